@@ -1,0 +1,20 @@
+cmake_minimum_required(VERSION 3.25)
+project(layercast VERSION 0.1.0 LANGUAGES CXX
+  DESCRIPTION "Plans and rehearses the broadcast of layered video to a crowd of phones")
+
+option(LAYERCAST_TESTS "Build the tests" ON)
+set(LAYERCAST_SANITIZE "" CACHE STRING "Sanitizers to build with, as -fsanitize takes them")
+
+include(cmake/Compiler.cmake)
+include(cmake/Dependencies.cmake)
+include(cmake/Parts.cmake)
+
+if(LAYERCAST_TESTS)
+  enable_testing()
+endif()
+
+# In the order of the data's path. Each part depends only on those before it.
+foreach(part base field coding channel scenario planner phone results simulation
+             layout net node feed store tower collector host cluster web cli)
+  add_subdirectory(src/${part})
+endforeach()

@@ -1,0 +1,50 @@
+# layercast_part(NAME [USES library...] [TESTS_USE library...])
+#
+# Builds the .cpp and .proto files of src/NAME into the library layercast::NAME, and those of
+# tests/NAME into the program tests/NAME_tests.
+function(layercast_part name)
+  cmake_parse_arguments(PARSE_ARGV 1 arg "" "" "USES;TESTS_USE")
+  file(GLOB sources CONFIGURE_DEPENDS *.h *.cpp)
+  add_library(layercast_${name} STATIC ${sources})
+  add_library(layercast::${name} ALIAS layercast_${name})
+  set_target_properties(layercast_${name} PROPERTIES LINKER_LANGUAGE CXX)
+  target_include_directories(layercast_${name} PUBLIC ${PROJECT_SOURCE_DIR}/src)
+  target_link_libraries(layercast_${name} PUBLIC ${arg_USES})
+  layercast_messages(${name})
+  layercast_tests(${name} layercast::${name} ${arg_TESTS_USE})
+endfunction()
+
+# Compiles src/NAME/X.proto, to be included as "NAME/X.pb.h".
+function(layercast_messages name)
+  file(GLOB protos CONFIGURE_DEPENDS *.proto)
+  set(generated ${PROJECT_BINARY_DIR}/generated)
+  file(MAKE_DIRECTORY ${generated})
+  foreach(proto ${protos})
+    cmake_path(GET proto STEM stem)
+    set(outputs ${generated}/${name}/${stem}.pb.h ${generated}/${name}/${stem}.pb.cc)
+    add_custom_command(OUTPUT ${outputs} DEPENDS ${proto}
+      COMMAND protobuf::protoc -I ${PROJECT_SOURCE_DIR}/src --cpp_out ${generated} ${proto})
+    set_source_files_properties(${outputs} PROPERTIES COMPILE_OPTIONS -w)
+    target_sources(layercast_${name} PRIVATE ${outputs})
+  endforeach()
+  if(protos)
+    target_include_directories(layercast_${name} SYSTEM PUBLIC ${generated})
+    target_link_libraries(layercast_${name} PUBLIC protobuf::libprotobuf-lite)
+  endif()
+endfunction()
+
+function(layercast_tests name)
+  file(GLOB sources CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/tests/${name}/*.cpp)
+  if(NOT LAYERCAST_TESTS OR NOT sources)
+    return()
+  endif()
+  add_executable(${name}_tests ${sources})
+  set_target_properties(${name}_tests PROPERTIES
+    RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
+  target_include_directories(${name}_tests PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+  target_compile_definitions(${name}_tests PRIVATE
+    LAYERCAST_EXAMPLES="${PROJECT_SOURCE_DIR}/examples")
+  target_link_libraries(${name}_tests PRIVATE ${ARGN} GTest::gmock_main rapidcheck)
+  gtest_discover_tests(${name}_tests DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60
+    PROPERTIES LABELS ${name} TIMEOUT 600)
+endfunction()

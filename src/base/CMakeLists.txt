@@ -1,0 +1,1 @@
+layercast_part(base USES fmt::fmt Threads::Threads)

@@ -1,0 +1,1 @@
+layercast_part(channel USES layercast::base)

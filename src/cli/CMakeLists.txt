@@ -1,0 +1,5 @@
+file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+add_executable(layercast ${sources})
+target_compile_definitions(layercast PRIVATE LAYERCAST_VERSION="${PROJECT_VERSION}")
+target_link_libraries(layercast PRIVATE
+  layercast::cluster layercast::simulation layercast::web CLI11::CLI11)

@@ -1,0 +1,1 @@
+layercast_part(cluster USES layercast::tower layercast::host)

@@ -1,0 +1,1 @@
+layercast_part(coding USES layercast::field PkgConfig::xxhash)

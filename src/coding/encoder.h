@@ -1,0 +1,29 @@
+#pragma once
+
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "base/bytes.h"
+#include "coding/air.h"
+#include "coding/plan.h"
+
+namespace layercast {
+
+// Each layer's length and checksum, as a plan records them.
+std::vector<LayerContent> contents_of(std::span<const Bytes> layers);
+
+// Every packet of one segment: a pure function of the plan and the source.
+class EncodedSegment {
+ public:
+  // The layers must be those of the plan: contents_of(layers) == plan.contents.
+  EncodedSegment(const Plan& plan, std::span<const Bytes> layers);
+
+  // Header and payload. Empty for an idle slot.
+  ByteView packet(std::uint32_t slot) const;
+
+  // Valid while this object lives.
+  SegmentAir air() const;
+};
+
+}  // namespace layercast

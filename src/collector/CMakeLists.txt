@@ -1,0 +1,1 @@
+layercast_part(collector USES layercast::node layercast::results)

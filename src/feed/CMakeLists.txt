@@ -1,0 +1,1 @@
+layercast_part(feed USES layercast::node)

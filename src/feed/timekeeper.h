@@ -1,0 +1,17 @@
+#pragma once
+
+#include "base/clock.h"
+#include "coding/plan.h"
+#include "layout/layout.h"
+#include "net/network.h"
+
+namespace layercast {
+
+// The operator's anchor for a run: while it lives, it tells the towers that run time 0 is `start`.
+class Timekeeper {
+ public:
+  Timekeeper(Loop& loop, Network& network, const Layout& layout, RunId run, Instant start);
+  ~Timekeeper();
+};
+
+}  // namespace layercast

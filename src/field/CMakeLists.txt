@@ -1,0 +1,1 @@
+layercast_part(field USES layercast::base PkgConfig::isal)

@@ -1,0 +1,1 @@
+layercast_part(host USES layercast::feed layercast::collector)

@@ -1,0 +1,1 @@
+layercast_part(layout USES layercast::base OpenSSL::Crypto tomlplusplus::tomlplusplus)

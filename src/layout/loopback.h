@@ -1,0 +1,21 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "base/files.h"
+#include "layout/layout.h"
+
+namespace layercast {
+
+// A whole cluster on free ports of 127.0.0.1. No other Layercast process picks those ports while
+// this object lives.
+class LoopbackLayout {
+ public:
+  // Throws MachineFailure if too few ports are free.
+  explicit LoopbackLayout(std::uint32_t hosts);
+
+  const Layout& layout() const;
+};
+
+}  // namespace layercast

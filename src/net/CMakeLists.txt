@@ -1,0 +1,1 @@
+layercast_part(net USES layercast::layout OpenSSL::SSL spdlog::spdlog)

@@ -1,0 +1,1 @@
+layercast_part(node USES layercast::net layercast::scenario prometheus-cpp::core PkgConfig::httplib)

@@ -1,0 +1,1 @@
+layercast_part(phone USES layercast::scenario)

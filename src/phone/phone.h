@@ -1,0 +1,60 @@
+// One phone's segment: channel, decode, verify, outcome. It touches no socket or clock.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <vector>
+
+#include "base/bytes.h"
+#include "coding/air.h"
+#include "phone/outcome.h"
+#include "scenario/scenario.h"
+
+namespace layercast {
+
+// What a phone heard of one layer, and what came of it.
+struct LayerAccount {
+  std::uint32_t source_packets = 0;  // 0 if it heard no header of the layer.
+  std::uint32_t sent = 0;
+  std::uint32_t heard = 0;
+  std::uint32_t source_heard = 0;
+  std::uint32_t duplicates = 0;
+  std::uint32_t dependent = 0;
+  std::uint32_t corrupted = 0;
+  std::uint32_t rank = 0;
+  std::uint64_t multiply_adds = 0;
+  bool verified = false;
+  Bytes bytes;  // Only if verified.
+};
+
+struct PhoneAccount {
+  Outcome outcome;
+  // From the base up to the layer at which the phone stopped.
+  std::vector<LayerAccount> layers;
+};
+
+// Plays any number of phones, one after another, on one thread. They share the packets, what
+// follows from one packet's header, and scratch memory: no solved system, recovered byte or hash.
+class Phones {
+ public:
+  // Keeps a reference to the scenario. It reads the channels and the timing, never the video.
+  explicit Phones(const Scenario& scenario);
+  ~Phones();
+
+  // Turns to a segment, whose memory must stay valid while its phones are played. A packet that
+  // does not belong there is counted and dropped. Memory that is overwritten meanwhile can spoil
+  // an outcome's cause, but never yields a false layer or a crash.
+  void tune(const SegmentAir& air);
+
+  // Asked after each layer is verified. On false, that layer does not count and the cause is
+  // kMissed.
+  using InTime = std::function<bool()>;
+
+  // The cause is kFeed where the phone ran short and a missing slot would have reached it.
+  Outcome play(std::uint32_t phone, const InTime& in_time = {});
+
+  // The same work as play(), told in full.
+  PhoneAccount explain(std::uint32_t phone);
+};
+
+}  // namespace layercast

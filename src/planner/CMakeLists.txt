@@ -1,0 +1,1 @@
+layercast_part(planner USES layercast::scenario)

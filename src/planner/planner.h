@@ -1,0 +1,31 @@
+// Chooses each segment's packets, slots and codes. The same scenario gives the same plans on any
+// CPU and with any number of threads, in whatever order the segments are asked for.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <string>
+#include <string_view>
+
+#include "base/bytes.h"
+#include "coding/plan.h"
+#include "scenario/scenario.h"
+
+namespace layercast {
+
+class Planner {
+ public:
+  // `hint` is empty, or the hint() of a planner of the same scenario.
+  explicit Planner(const Scenario& scenario, std::string_view hint = {});
+  ~Planner();
+
+  // The best plan that the budget allows, even where that keeps no promise. Several threads may
+  // call it at once.
+  Plan plan(RunId run, std::uint32_t segment, std::span<const Bytes> layers) const;
+
+  // Text that spares another planner of this scenario the slow first search.
+  std::string hint() const;
+};
+
+}  // namespace layercast

@@ -1,0 +1,1 @@
+layercast_part(results USES layercast::phone SQLiteCpp PkgConfig::zstd)

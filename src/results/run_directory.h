@@ -1,0 +1,62 @@
+// The directory that --out names: all that is kept of one run.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/files.h"
+#include "coding/plan.h"
+#include "results/report_store.h"
+#include "scenario/run_settings.h"
+
+namespace layercast {
+
+// Something that befell a node.
+struct Event {
+  double at_s = 0;  // In run time.
+  std::string node;
+  std::string what;  // "kill", "restart", "pause" or "cut" from the scenario; or "died".
+  double for_s = 0;
+};
+
+// What only the command that drove the run knows.
+struct RunLog {
+  std::vector<Event> events;
+  std::uint32_t node_restarts = 0;
+  // Of every process. Absent while the run lasts, when the batches' own figures stand in.
+  std::optional<double> cpu_seconds;
+  std::string kernel;
+};
+
+class RunDirectory {
+ public:
+  // Throws BadInput if `path` already holds a run. It changes nothing.
+  static void refuse_if_taken(const Path& path);
+  // Of two that race for one path, one throws BadInput.
+  static RunDirectory create(const Path& path, const RunSettings& settings);
+  // Throws BadInput if `path` holds no run, or one in a newer format.
+  static RunDirectory open(const Path& path);
+
+  const Path& path() const;
+  const RunSettings& settings() const;
+
+  // The ReportStore that simulate writes, and that run fills from the collectors.
+  Path outcomes_file() const;
+  // A local run's data directory for a node. Outcomes are read from the union of
+  // outcomes_file() and every collector's kReportsFile in these.
+  Path node_directory(const std::string& node) const;
+
+  void add_plans(std::span<const Plan> plans);
+  std::optional<Plan> plan(std::uint32_t segment) const;
+
+  void write_log(const RunLog& log);
+  RunLog log() const;
+};
+
+// A collector's ReportStore, inside its data directory.
+inline constexpr const char* kReportsFile = "reports.db";
+
+}  // namespace layercast

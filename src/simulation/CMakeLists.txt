@@ -1,0 +1,1 @@
+layercast_part(simulation USES layercast::planner layercast::results)

@@ -1,0 +1,1 @@
+layercast_part(store USES layercast::node)

@@ -1,0 +1,1 @@
+layercast_part(web USES layercast::results layercast::planner PkgConfig::httplib)
