@@ -1,1 +1,1 @@
-layercast_part(layout USES layercast::base OpenSSL::Crypto tomlplusplus::tomlplusplus)
+layercast_part(layout USES layercast::base fmt::fmt OpenSSL::Crypto tomlplusplus::tomlplusplus)

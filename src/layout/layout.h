@@ -1,6 +1,7 @@
 // Which nodes a cluster has, and where they listen.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <string>
 #include <string_view>
@@ -12,12 +13,16 @@ namespace layercast {
 
 enum class RoleKind { kStore, kTower, kHost, kCollector };
 
+inline constexpr std::array kRoleKinds{RoleKind::kStore, RoleKind::kTower, RoleKind::kHost,
+                                       RoleKind::kCollector};
+
 // "store", "tower", "host" or "collector".
 std::string_view name_of(RoleKind role);
 
 inline constexpr std::uint32_t kStores = 3;
 inline constexpr std::uint32_t kTowers = 2;
 inline constexpr std::uint32_t kCollectors = 3;
+inline constexpr std::uint32_t kMaxHosts = 20'000;
 
 // The name in the keys of whoever drives a run.
 inline constexpr const char* kOperator = "operator";
@@ -35,6 +40,8 @@ struct Node {
   // Such as "tower-1", for the tower of index 0.
   std::string name() const;
   std::uint16_t port(Port which) const { return first_port + static_cast<std::uint16_t>(which); }
+
+  bool operator==(const Node&) const = default;
 };
 
 struct Layout {
@@ -45,7 +52,13 @@ struct Layout {
   std::vector<Node> with_role(RoleKind role) const;
   // Null if no node has the name.
   const Node* find(std::string_view name) const;
+
+  bool operator==(const Layout&) const = default;
 };
+
+// Throws BadInput unless each role has the right number of nodes, every address is well formed,
+// and no two nodes share a port.
+void validate(const Layout& layout);
 
 // A node at a loopback address listens there alone. Any other listens on every interface.
 std::string listen_address(const Node& node);
@@ -65,10 +78,16 @@ class ClusterDirectory {
   // Throws BadInput if `path` holds no valid cluster.
   static ClusterDirectory open(const Path& path);
 
-  const Path& path() const;
-  const Layout& layout() const;
+  const Path& path() const { return path_; }
+  const Layout& layout() const { return layout_; }
   // Throws BadInput if they are not there. A machine needs only the keys of its own nodes.
   Keys keys_of(const std::string& name) const;
+
+ private:
+  ClusterDirectory(const Path& path, Layout layout);
+
+  Path path_;
+  Layout layout_;
 };
 
 }  // namespace layercast

@@ -15,7 +15,11 @@ class LoopbackLayout {
   // Throws MachineFailure if too few ports are free.
   explicit LoopbackLayout(std::uint32_t hosts);
 
-  const Layout& layout() const;
+  const Layout& layout() const { return layout_; }
+
+ private:
+  Layout layout_;
+  std::vector<Descriptor> claims_;
 };
 
 }  // namespace layercast

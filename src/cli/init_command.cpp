@@ -1,0 +1,70 @@
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <unistd.h>
+
+#include "cli/command.h"
+#include "layout/placement.h"
+
+namespace layercast {
+namespace {
+
+constexpr std::size_t kMaxHostsFileBytes = std::size_t{8} << 20;
+
+// One sync for all the keys, which were written without any.
+void sync_file_system(const Path& directory) {
+  const Descriptor opened(open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!opened || syncfs(opened.get()) != 0) throw_errno("cannot sync " + directory.string());
+}
+
+class InitCommand : public Command {
+ public:
+  void declare(Options& options) override {
+    options.required("DIR", directory_, "Where to write the layout and the keys");
+    options.required("--stores", stores_, "The addresses of the 3 stores, as A,B,C");
+    options.required("--towers", towers_, "The addresses of the 2 towers, as A,B");
+    options.required("--collectors", collectors_, "The addresses of the 3 collectors, as A,B,C");
+    options.optional("--hosts", hosts_, "The addresses of the hosts, as A,B,...");
+    options.optional("--hosts-file", hosts_file_, "Instead of --hosts: a file with one a line");
+    options.optional("--port", port_,
+                     fmt::format("The first port at each address, where each node takes the next "
+                                 "{} (default {})",
+                                 kPortsPerNode, kDefaultPort));
+  }
+
+  ExitStatus run() override {
+    const Layout layout = place_nodes({{RoleKind::kStore, split_addresses(stores_)},
+                                       {RoleKind::kTower, split_addresses(towers_)},
+                                       {RoleKind::kHost, split_addresses(host_list())},
+                                       {RoleKind::kCollector, split_addresses(collectors_)}},
+                                      port_);
+    sync_file_system(ClusterDirectory::create(directory_, layout).path());
+    fmt::print(
+        "Wrote a cluster of {} nodes to {}.\n"
+        "Each machine needs cluster.toml, authority.pem and the folders in keys/ of its own "
+        "nodes.\n"
+        "Start each node with `layercast node`, then rehearse with `layercast run --cluster`.\n",
+        layout.nodes.size(), directory_.string());
+    return ExitStatus::kSuccess;
+  }
+
+ private:
+  std::string host_list() const {
+    if (hosts_.has_value() == hosts_file_.has_value()) {
+      throw BadInput("give either --hosts or --hosts-file");
+    }
+    return hosts_ ? *hosts_ : read_file(*hosts_file_, kMaxHostsFileBytes);
+  }
+
+  Path directory_;
+  std::string stores_;
+  std::string towers_;
+  std::string collectors_;
+  std::optional<std::string> hosts_;
+  std::optional<Path> hosts_file_;
+  std::uint32_t port_ = kDefaultPort;
+};
+
+const Registration<InitCommand> registration("init", "Write the layout and keys of a cluster");
+
+}  // namespace
+}  // namespace layercast
