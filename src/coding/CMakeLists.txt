@@ -1,1 +1,1 @@
-layercast_part(coding USES layercast::field PkgConfig::xxhash)
+layercast_part(coding USES layercast::field TESTS_USE PkgConfig::isal)

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <memory>
+#include <cstdint>
 #include <span>
 #include <vector>
 
@@ -24,6 +24,13 @@ class EncodedSegment {
 
   // Valid while this object lives.
   SegmentAir air() const;
+
+ private:
+  RunId run_;
+  std::uint32_t segment_;
+  std::uint32_t packet_bytes_;
+  std::vector<SlotState> slots_;
+  AlignedBytes packets_;
 };
 
 }  // namespace layercast

@@ -12,18 +12,11 @@
 namespace layercast {
 
 inline constexpr std::uint32_t kMaxLayers = 16;
+inline constexpr std::uint32_t kMaxSourcePackets = 1 << 20;  // In one layer.
 inline constexpr std::uint32_t kCodingVersion = 1;
 
 using RunId = std::uint64_t;
 using PlanDigest = std::uint64_t;
-
-struct LayerAllocation {
-  std::uint32_t source_packets = 0;
-  std::uint32_t packets = 0;
-  LayerCode code;
-
-  bool operator==(const LayerAllocation&) const = default;
-};
 
 struct Allocation {
   std::vector<LayerAllocation> layers;
@@ -55,6 +48,10 @@ struct Plan {
 
   bool operator==(const Plan&) const = default;
 };
+
+// Whether the parts agree: a content for each layer, as many source packets as its bytes need, as
+// many slots as it has packets, and a code that exists.
+bool is_consistent(const Plan& plan);
 
 // The plan as it is stored. Equal plans give equal bytes.
 std::string serialize(const Plan& plan);

@@ -1,0 +1,31 @@
+// A repair packet's coefficients, which follow from its header alone.
+#pragma once
+
+#include <cstdint>
+
+#include "base/bytes.h"
+#include "coding/code.h"
+
+namespace layercast {
+
+// What the repair packets of one layer in one segment have in common.
+struct Recipe {
+  static constexpr std::uint16_t kDense = 0;
+
+  std::uint32_t seed = 0;
+  Field field = Field::kBytes;
+  // The chance that a coefficient is not zero, in 65,536ths, or kDense.
+  std::uint16_t density = kDense;
+
+  bool operator==(const Recipe&) const = default;
+};
+
+// The density is rounded up.
+Recipe recipe_for(const LayerCode& code, std::uint64_t seed, std::uint32_t segment,
+                  std::uint32_t layer);
+
+// Fills `row`, one coefficient for each source packet, for the layer's packet `number`. They are
+// independent: uniform over the field if dense, and otherwise zero or uniform over the rest.
+void draw_coefficients(const Recipe& recipe, std::uint32_t number, ByteSpan row);
+
+}  // namespace layercast
