@@ -3,8 +3,10 @@
 
 #include <cstdint>
 #include <optional>
+#include <span>
 #include <vector>
 
+#include "base/random.h"
 #include "channel/loss_model.h"
 #include "channel/slot_timing.h"
 
@@ -36,12 +38,12 @@ struct Chain {
 // Where a phone stands in its group's loss range: uniform in [0, 1), with 0 the best seat.
 double placement(std::uint64_t seed, std::uint32_t phone);
 
-// Cheap to make, one for each phone and segment. It refers to the model and the timing.
+// Cheap to make, one for each phone and segment. It refers to the model.
 class Channel {
  public:
   Channel(const LossModel& model, const SlotTiming& timing, double placement);
 
-  double mean_loss() const;
+  double mean_loss() const { return loss_; }
 
   // Nothing for a trace, which can only be sampled.
   std::optional<Chain> chain() const;
@@ -53,6 +55,13 @@ class Channel {
   // Reuses the memory of `reception`.
   void draw(std::uint64_t seed, std::uint32_t phone, std::uint32_t segment,
             Reception& reception) const;
+
+ private:
+  void draw_bad_slots(Random& random, std::span<std::uint64_t> bad) const;
+
+  const LossModel* model_;
+  SlotTiming timing_;
+  double loss_;
 };
 
 }  // namespace layercast

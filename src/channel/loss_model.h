@@ -1,10 +1,10 @@
 // How a group's radio channel loses packets, as the scenario describes it.
 #pragma once
 
-#include <cstdint>
 #include <memory>
 #include <variant>
-#include <vector>
+
+#include "channel/loss_trace.h"
 
 namespace layercast {
 
@@ -12,6 +12,8 @@ namespace layercast {
 struct LossRange {
   double best = 0;
   double worst = 0;
+
+  double at(double placement) const { return best + (worst - best) * placement; }
 };
 
 struct IndependentLoss {
@@ -40,8 +42,7 @@ struct GilbertElliott {
 
 // Measured losses. Each phone replays them in a loop from a seeded offset.
 struct TraceReplay {
-  // For each file, 1 for each packet lost and 0 for each received.
-  std::shared_ptr<const std::vector<std::vector<std::uint8_t>>> traces;
+  std::shared_ptr<const LossTrace> trace;
   double interval_ms = 0;
 };
 
@@ -50,6 +51,9 @@ struct LossModel {
   // The chance that a received packet has one flipped payload bit.
   double corrupt = 0;
 };
+
+// The mean losses of the group's phones. Corruption is no loss.
+LossRange loss_range(const LossModel& model);
 
 // The same mean losses and corruption, without any bursts.
 LossModel without_bursts(const LossModel& model);

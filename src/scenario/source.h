@@ -2,12 +2,17 @@
 #pragma once
 
 #include <cstdint>
+#include <string>
 #include <vector>
 
 #include "base/bytes.h"
+#include "base/files.h"
 #include "scenario/scenario.h"
 
 namespace layercast {
+
+// Fills in the {segment} and {layer} of Video::files. Layers count from 1 here.
+Path layer_file(std::string pattern, std::uint32_t segment, std::uint32_t layer);
 
 LayerSizes layer_sizes(const Scenario& scenario, std::uint32_t segment);
 
