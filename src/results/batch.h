@@ -9,6 +9,7 @@
 #include "base/ranges.h"
 #include "coding/plan.h"
 #include "phone/outcome.h"
+#include "results/histogram.h"
 
 namespace layercast {
 
@@ -28,19 +29,13 @@ struct Incarnation {
     std::uint32_t next_segment = 0;
     // It ended by its own abort or lack of memory, so the gap after it is `failed`, not `down`.
     bool failed = false;
+
+    bool operator==(const Previous&) const = default;
   };
   // What the host's disk knew of this run. Nothing on an empty disk.
   std::optional<Previous> previous;
-};
 
-// Counts times in buckets that widen with the time, to within 2%.
-class Histogram {
- public:
-  void add(Duration time, std::uint64_t count = 1);
-  void add(const Histogram& other);
-  std::uint64_t count() const;
-  // An upper bound on the time that this share of the counts stays within.
-  Duration quantile(double share) const;
+  bool operator==(const Incarnation&) const = default;
 };
 
 // One host's outcomes for one segment.
@@ -75,6 +70,8 @@ struct Batch {
   Histogram feed_delays;
   // From sealing to acknowledgement, for earlier batches acknowledged since the last one.
   Histogram acknowledgement_times;
+
+  bool operator==(const Batch&) const = default;
 };
 
 }  // namespace layercast

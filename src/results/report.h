@@ -30,9 +30,7 @@ struct Report {
   bool operator==(const Report&) const = default;
 };
 
-// The settings give the groups, which a batch counts apart.
-struct RunSettings;
-Report seal(const Batch& batch, const RunSettings& settings);
+Report seal(const Batch& batch);
 Report seal(const Incarnation& incarnation);
 
 // Throws BadInput unless the bytes are whole, in a known format, and those of the key.

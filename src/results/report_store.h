@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <map>
+#include <memory>
 #include <optional>
 #include <span>
 #include <utility>
@@ -17,6 +18,8 @@ namespace layercast {
 // Which reports of one run somebody holds: for each host and incarnation, the keys' segments.
 using Holdings = std::map<std::pair<std::uint32_t, IncarnationId>, RangeSet>;
 
+class Database;
+
 enum class Stored {
   kNew,
   kRepeat,    // The same bytes were there already.
@@ -28,6 +31,7 @@ enum class Stored {
 class ReportStore {
  public:
   enum class Access { kReadOnly, kReadWrite };
+  // For writing, it creates the file if need be, and syncs all that an earlier process left in it.
   ReportStore(const Path& file, Access access);
   ~ReportStore();
 
@@ -36,9 +40,14 @@ class ReportStore {
 
   std::optional<Report> find(const ReportKey& key) const;
   std::vector<Report> of_segment(RunId run, std::uint32_t segment) const;
+  // Oldest first.
   std::vector<RunId> runs() const;
+  // Takes time in proportion to the incarnations, not to the reports.
   Holdings holdings(RunId run) const;
   void erase(RunId run);
+
+ private:
+  std::unique_ptr<Database> database_;
 };
 
 }  // namespace layercast

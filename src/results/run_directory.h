@@ -2,7 +2,9 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <optional>
+#include <set>
 #include <span>
 #include <string>
 #include <vector>
@@ -31,6 +33,9 @@ struct RunLog {
   std::string kernel;
 };
 
+class PlanStore;
+
+// Other processes may read the directory while one writes to it.
 class RunDirectory {
  public:
   // Throws BadInput if `path` already holds a run. It changes nothing.
@@ -40,20 +45,35 @@ class RunDirectory {
   // Throws BadInput if `path` holds no run, or one in a newer format.
   static RunDirectory open(const Path& path);
 
-  const Path& path() const;
-  const RunSettings& settings() const;
+  const Path& path() const { return path_; }
+  const RunSettings& settings() const { return settings_; }
 
   // The ReportStore that simulate writes, and that run fills from the collectors.
   Path outcomes_file() const;
   // A local run's data directory for a node. Outcomes are read from the union of
   // outcomes_file() and every collector's kReportsFile in these.
   Path node_directory(const std::string& node) const;
+  // Those of the files above that exist.
+  std::vector<Path> report_files() const;
+  Path page_file() const;
 
+  // A segment keeps the first plan that it was given. Any thread may call these two.
   void add_plans(std::span<const Plan> plans);
   std::optional<Plan> plan(std::uint32_t segment) const;
 
   void write_log(const RunLog& log);
   RunLog log() const;
+
+  // Gives up on a host's unreported outcomes, from now on. Hosts are counted from 0 here.
+  void write_off(std::uint32_t host);
+  std::set<std::uint32_t> written_off() const;
+
+ private:
+  RunDirectory(Path path, RunSettings settings);
+
+  Path path_;
+  RunSettings settings_;
+  std::shared_ptr<PlanStore> plans_;
 };
 
 // A collector's ReportStore, inside its data directory.

@@ -1,0 +1,82 @@
+// An SQLite file as this part uses it: versioned, synced at every commit, and readable by other
+// processes while one writes.
+#pragma once
+
+#include <SQLiteCpp/SQLiteCpp.h>
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <string>
+#include <type_traits>
+
+#include "base/error.h"
+#include "base/files.h"
+
+namespace layercast {
+
+class Database {
+ public:
+  struct Schema {
+    unsigned format;
+    const char* tables;  // CREATE TABLE IF NOT EXISTS statements.
+  };
+
+  // Throws BadInput for a newer format, and MachineFailure if the file cannot be used.
+  Database(Path file, const Schema& schema, bool writable);
+
+  // Runs `work` on one snapshot. Throws MachineFailure when SQLite fails.
+  template <typename Work>
+  auto read(const Work& work) {
+    return transact("BEGIN", work);
+  }
+
+  // Commits all of `work` or none of it, and returns only after the sync.
+  template <typename Work>
+  auto write(const Work& work) {
+    return transact("BEGIN IMMEDIATE", work);
+  }
+
+  // Inside read() or write(): the statement, prepared once, with integers and blobs bound.
+  template <typename... Values>
+  SQLite::Statement& query(const char* sql, const Values&... values) {
+    SQLite::Statement& statement = statements_.try_emplace(sql, *connection_, sql).first->second;
+    statement.tryReset();
+    [[maybe_unused]] int index = 0;
+    (bind(statement, ++index, values), ...);
+    return statement;
+  }
+
+ private:
+  template <typename Work>
+  auto transact(const char* begin, const Work& work) {
+    try {
+      query(begin).exec();
+      if constexpr (std::is_void_v<decltype(work())>) {
+        work();
+        commit();
+      } else {
+        auto result = work();
+        commit();
+        return result;
+      }
+    } catch (...) {
+      roll_back_and_rethrow();
+    }
+  }
+
+  static void bind(SQLite::Statement& statement, int index, std::uint64_t number);
+  static void bind(SQLite::Statement& statement, int index, const std::string& blob);
+
+  void open(const Schema& schema, bool writable);
+  void close_queries();
+  void commit();
+  [[noreturn]] void roll_back_and_rethrow();
+
+  Path file_;
+  std::optional<SQLite::Database> connection_;
+  // By the address of their text.
+  std::map<const char*, SQLite::Statement> statements_;
+};
+
+}  // namespace layercast
