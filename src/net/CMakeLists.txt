@@ -1,1 +1,1 @@
-layercast_part(net USES layercast::layout OpenSSL::SSL spdlog::spdlog)
+layercast_part(net USES layercast::layout OpenSSL::SSL spdlog::spdlog TESTS_USE layercast::node)

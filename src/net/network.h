@@ -77,10 +77,9 @@ class Network {
   };
   Traffic traffic() const;
 
-  struct State;
-
  private:
-  std::shared_ptr<State> state_;
+  struct State;
+  std::unique_ptr<State> state_;
 };
 
 }  // namespace layercast

@@ -5,6 +5,7 @@
 #include <functional>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <thread>
 
 #include "net/loop.h"
@@ -28,6 +29,8 @@ class Worker {
     std::function<void()> then;
   };
 
+  // Waits for one. Nothing once the worker is stopping.
+  std::optional<Task> next_task();
   void work();
 
   Loop& loop_;

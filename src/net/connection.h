@@ -1,0 +1,88 @@
+// One TLS connection that carries frames: a 4-byte little-endian length, then the bytes. A length
+// of 0 only keeps the connection alive, and all ones stands for an empty message.
+#pragma once
+
+#include <asio/ip/tcp.hpp>
+#include <asio/ssl/stream.hpp>
+
+#include <functional>
+#include <memory>
+#include <string>
+#include <string_view>
+
+#include "net/network.h"
+
+namespace layercast {
+
+// How often each connection's tick() must be called.
+inline constexpr Duration kConnectionTick = std::chrono::milliseconds(500);
+
+class Connection : public std::enable_shared_from_this<Connection> {
+ public:
+  // Called from the loop alone, never from within a call to the connection.
+  class Observer {
+   public:
+    // The other end has shown a certificate of this cluster.
+    virtual void secured() {}
+    virtual void kept_alive() {}
+    virtual void received(std::string_view message) = 0;
+    virtual void ended() = 0;
+
+   protected:
+    ~Observer() = default;
+  };
+
+  Connection(asio::ip::tcp::socket socket, asio::ssl::context& tls, Network::Traffic& traffic);
+
+  // The socket was accepted.
+  void answer();
+  // The socket is not open yet.
+  void call(const std::string& address, std::uint16_t port);
+
+  // Null: tell nobody.
+  void observe(Observer* observer) { observer_ = observer; }
+
+  const std::string& peer() const { return peer_; }
+  bool is_closed() const { return closed_; }
+  std::size_t backlog() const { return waiting_.size() + writing_.size(); }
+
+  void send(std::string_view message);
+  void keep_alive();
+
+  // Keeps an idle connection alive, and closes a silent one. Silence is counted in ticks, so a
+  // process that stood still does not blame the other end.
+  void tick();
+
+  void close();
+
+ private:
+  // Wraps the next step: it is skipped after close(), and an error closes the connection.
+  template <typename Step>
+  auto then(Step step);
+
+  void connect(const asio::ip::tcp::resolver::results_type& endpoints);
+  void shake_hands(asio::ssl::stream_base::handshake_type side);
+  void read();
+  void deliver();
+  void queue(std::uint32_t length, std::string_view bytes);
+  void write();
+
+  asio::ssl::stream<asio::ip::tcp::socket> stream_;
+  asio::ip::tcp::resolver resolver_;
+  Network::Traffic& traffic_;
+  Observer* observer_ = nullptr;
+  std::string peer_;
+  bool secured_ = false;
+  bool greeted_ = false;  // Keep-alives begin only after the owner's first frame.
+  bool closed_ = false;
+
+  std::int64_t ticks_to_live_;
+  int ticks_since_send_ = 0;
+
+  std::string input_;
+  std::size_t input_filled_ = 0;
+  std::string waiting_;
+  std::string writing_;
+};
+
+}  // namespace layercast

@@ -1,0 +1,19 @@
+// Mutual TLS under a cluster's own authority.
+#pragma once
+
+#include <openssl/types.h>
+
+#include <string>
+
+#include "layout/layout.h"
+
+namespace layercast {
+
+// Makes `context` show these keys, and trust only certificates that their authority signed.
+// Throws BadInput if the keys are unusable.
+void use_cluster_keys(SSL_CTX* context, const Keys& keys);
+
+// The common name in the other end's certificate, after a handshake.
+std::string peer_name(const SSL* session);
+
+}  // namespace layercast
