@@ -28,7 +28,7 @@ std::vector<char*> pointers_to(std::vector<std::string>& strings) {
 void prepare_child(const Launch& launch, const Descriptor& log, pid_t parent) {
   prctl(PR_SET_PDEATHSIG, SIGKILL);
   if (getppid() != parent) _exit(1);
-  setpgid(0, 0);
+  if (launch.own_group) setpgid(0, 0);
   sigset_t none;
   sigemptyset(&none);
   sigprocmask(SIG_SETMASK, &none, nullptr);
@@ -97,6 +97,10 @@ Child::~Child() {
 
 void Child::signal(int number) const {
   if (!ending_) kill(pid_, number);
+}
+
+void Child::signal_group(int number) const {
+  if (!ending_) kill(-pid_, number);
 }
 
 std::optional<Ending> Child::poll() { return collect(WNOHANG); }

@@ -20,6 +20,8 @@ struct Launch {
   std::optional<std::vector<std::string>> environment;
   // Descriptors that the child keeps, under the same numbers. All others are closed.
   std::vector<int> shared;
+  // It leads a process group, which a terminal's Ctrl-C does not reach.
+  bool own_group = false;
 };
 
 struct Ending {
@@ -31,8 +33,7 @@ struct Ending {
 };
 
 // A child process that cannot outlive its parent: it is killed when this object is destroyed,
-// and by the kernel when the thread that started it ends, however that ends. It has its own
-// process group, so a terminal's Ctrl-C reaches the parent alone.
+// and by the kernel when the thread that started it ends, however that ends.
 class Child {
  public:
   // Throws MachineFailure if the program cannot be started.
@@ -45,6 +46,8 @@ class Child {
 
   // Does nothing once the ending has been collected.
   void signal(int number) const;
+  // To a child with its own group, and its descendants.
+  void signal_group(int number) const;
 
   // How the child ended, or nothing while it lives.
   std::optional<Ending> poll();
