@@ -1,0 +1,29 @@
+#include "cli/scenario_options.h"
+
+#include <fmt/core.h>
+
+namespace layercast {
+
+void ScenarioOptions::declare(Options& options) {
+  options.required("SCENARIO", request_.file, "The scenario file");
+  options.optional("--segments", request_.segments, "How many segments to broadcast");
+  options.optional("--phones", request_.phones, "Scale all groups to this many phones in all");
+  options.optional("--seed", request_.seed, "The seed of all losses, sizes and coefficients");
+  options.optional("--set", request_.settings,
+                   "Change a key, as in coding.scheme=plain or 'group.*.burst_ms=40'");
+  options.flag("--assume-independent", request_.assume_independent,
+               "Plan as if there were no bursts; the phones still see them");
+  options.flag("--best-effort", request_.best_effort, "Go on although the budget is too small");
+}
+
+Scenario ScenarioOptions::load() const {
+  LoadedScenario loaded = load_scenario(request_);
+  print_notes(loaded.notes);
+  return std::move(loaded.scenario);
+}
+
+void print_notes(const std::vector<std::string>& notes) {
+  for (const std::string& note : notes) fmt::print(stderr, "note: {}\n", note);
+}
+
+}  // namespace layercast

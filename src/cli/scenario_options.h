@@ -1,0 +1,27 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "cli/command.h"
+#include "scenario/load.h"
+
+namespace layercast {
+
+// The options of every command that reads a scenario.
+class ScenarioOptions {
+ public:
+  void declare(Options& options);
+
+  // Prints the scenario's notes on standard error.
+  Scenario load() const;
+
+  const ScenarioRequest& request() const { return request_; }
+
+ private:
+  ScenarioRequest request_;
+};
+
+void print_notes(const std::vector<std::string>& notes);
+
+}  // namespace layercast
