@@ -16,6 +16,7 @@ enum class Stream : std::uint64_t {
   kCoefficients,
   kPlanSearch,
   kPlanCertificate,
+  kSpareRelays,
 };
 
 // SplitMix64 (Steele, Lea and Flood, 2014). Its multiplications make it non-linear over GF(2),

@@ -1,35 +1,27 @@
 // A host's end of the feed: it hears the run's settings, its time and its slots, and relays them.
 #pragma once
 
-#include <cstdint>
 #include <functional>
+#include <memory>
 #include <optional>
 
 #include "base/bytes.h"
 #include "base/ranges.h"
+#include "feed/message.h"
 #include "feed/run_clock.h"
+#include "feed/uplink.h"
 #include "node/role.h"
 #include "scenario/run_settings.h"
 
 namespace layercast {
 
-// Slots are numbered through the whole run here: segment * budget + slot.
-using SlotNumber = std::uint64_t;
-
+// Never called from within a call to the feed.
 struct FeedHandlers {
   // The cluster has a run, or a newer one. All that follows belongs to it.
   std::function<void(const RunSettings& settings)> run_began;
   // Once for each slot, in any order, and once more for each copy with other bytes. An idle
-  // slot's packet is empty.
+  // slot's packet is empty, and any other has the run's length.
   std::function<void(SlotNumber slot, ByteView packet)> slot_arrived;
-};
-
-// Why slots are missing.
-struct FeedEvidence {
-  // Those that a tower or relay within reach said it held.
-  RangeSet known_aired;
-  // The host could reach neither a tower nor a relay that held them.
-  bool isolated = false;
 };
 
 class HostFeed {
@@ -43,8 +35,13 @@ class HostFeed {
   // Nothing until the run time is learnt. After that it lasts, with or without links.
   std::optional<RunClock> clock() const;
 
-  // For slots of the last few segments.
+  // For slots whose deadline passed less than a minute ago. Isolation takes up to a second to
+  // prove, so ask as late as possible.
   FeedEvidence evidence(const RangeSet& missing) const;
+
+ private:
+  class Relay;
+  std::unique_ptr<Relay> relay_;
 };
 
 }  // namespace layercast

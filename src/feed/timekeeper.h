@@ -1,5 +1,9 @@
 #pragma once
 
+#include <memory>
+#include <string_view>
+#include <vector>
+
 #include "base/clock.h"
 #include "coding/plan.h"
 #include "layout/layout.h"
@@ -11,7 +15,15 @@ namespace layercast {
 class Timekeeper {
  public:
   Timekeeper(Loop& loop, Network& network, const Layout& layout, RunId run, Instant start);
-  ~Timekeeper();
+  Timekeeper(const Timekeeper&) = delete;
+  Timekeeper& operator=(const Timekeeper&) = delete;
+
+ private:
+  void answer(Link& tower, std::string_view bytes) const;
+
+  RunId run_;
+  Instant start_;
+  std::vector<std::unique_ptr<Link>> towers_;
 };
 
 }  // namespace layercast

@@ -1,0 +1,33 @@
+// The bundles that a node holds, as the very bytes in which they travel.
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "base/ranges.h"
+#include "feed/message.h"
+
+namespace layercast {
+
+class BundleWindow {
+ public:
+  const RangeSet& held() const { return held_; }
+
+  // None of the slots may be held yet. The result lives until the bundle is forgotten.
+  const std::string& add(Range slots, std::string bytes);
+
+  // The bundle that starts at this slot, or null.
+  const std::string* find(SlotNumber first_slot) const;
+  // Those that start at any of these slots, oldest first.
+  std::vector<const std::string*> find(const RangeSet& slots) const;
+
+  // The slot must be the first of its bundle.
+  void forget_before(SlotNumber slot);
+
+ private:
+  std::map<SlotNumber, std::string> bundles_;
+  RangeSet held_;
+};
+
+}  // namespace layercast

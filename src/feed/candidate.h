@@ -1,0 +1,50 @@
+// What a host knows of one node that it could read from.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "base/clock.h"
+#include "base/ranges.h"
+#include "feed/message.h"
+#include "feed/tree.h"
+
+namespace layercast {
+
+struct Candidate {
+  // Counted in the periods of its own heartbeat.
+  static constexpr int kBeatsUntilQuiet = 2;
+  static constexpr int kBeatsUntilLost = 6;
+
+  // All of it is forgotten when the link closes.
+  struct Session {
+    std::optional<Instant> heard_at;
+    Heartbeat heartbeat;  // The last one, with the bundles since added to `held`.
+    bool streaming = false;
+    std::uint64_t requests = 0;
+    // What the last request fetched, and when.
+    RangeSet fetching;
+    Instant asked_at;
+  };
+
+  NodeId id;
+  bool regular = false;  // Otherwise it stands in for one that is lost.
+  Session session;
+
+  // It is known to have a way to the towers that does not lead through this host.
+  bool useful = false;
+  // When `useful` last changed.
+  Instant since;
+  // When it was last seen to be of no use, or behind the others.
+  Instant faltered_at;
+
+  bool heard_within(int beats, Instant now) const {
+    return session.heard_at && now - *session.heard_at <= beats * session.heartbeat.period;
+  }
+  bool alive(Instant now) const { return heard_within(kBeatsUntilLost, now); }
+  bool prompt(Instant now) const { return heard_within(kBeatsUntilQuiet, now); }
+  SlotNumber front() const { return front_of(session.heartbeat.held); }
+  bool owes_answer() const { return session.heartbeat.answered < session.requests; }
+};
+
+}  // namespace layercast

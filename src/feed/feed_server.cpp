@@ -1,0 +1,138 @@
+#include "feed/feed_server.h"
+
+#include <algorithm>
+
+#include "base/error.h"
+#include "feed/tree.h"
+
+namespace layercast {
+namespace {
+
+// Bundles show that a parent lives, but only a heartbeat shows a child what was skipped.
+constexpr Duration kLongestWithoutHeartbeat = std::chrono::milliseconds(200);
+constexpr std::size_t kLeastBacklogLimit = 1 << 20;
+
+}  // namespace
+
+struct FeedServer::Child {
+  std::optional<FeedLink> link;
+  bool seated = true;
+  bool streaming = false;
+  std::uint64_t answered = 0;
+  Instant last_heartbeat;
+  Instant last_bundle;
+};
+
+FeedServer::FeedServer(const NodeContext& context, KnownRun& run)
+    : context_(context),
+      run_(run),
+      sent_(context.metrics.counter("feed_bundles_sent_total", "Bundles streamed to children")),
+      fetched_(context.metrics.counter("feed_bundles_fetched_total",
+                                       "Bundles sent to children that asked for their holes")),
+      skipped_(context.metrics.counter("feed_bundles_skipped_total",
+                                       "Bundles not streamed to a child that was too far behind")),
+      streams_(context.metrics.gauge("feed_streams", "Children that read from this node")),
+      service_(context.network.serve(
+          kFeedService, [this](std::unique_ptr<Link> link) { accept(std::move(link)); })) {}
+
+FeedServer::~FeedServer() = default;
+
+void FeedServer::accept(std::unique_ptr<Link> link) {
+  std::optional<std::uint32_t> index;
+  if (link->peer() != kOperator) {
+    const Node* node = context_.layout.find(link->peer());
+    if (node == nullptr || node->role != RoleKind::kHost) {
+      return refused_feed_links(context_.metrics).Increment();
+    }
+    index = node->index;
+  }
+  Child& child = *children_.emplace(index, std::make_unique<Child>())->second;
+  const auto received = [this, &child](const FeedMessage& message, std::string_view /*bytes*/) {
+    handle(child, message);
+  };
+  child.link.emplace(run_, context_.metrics, std::move(link), FeedLink::Peer::kChild,
+                     FeedLink::Handlers{.received = received});
+  assign_seats();
+  send_heartbeat(child, BootClock::now());
+}
+
+void FeedServer::assign_seats() {
+  if (context_.self.role != RoleKind::kTower) return;
+  std::uint32_t taken = 0;
+  for (const auto& [index, child] : children_) child->seated = !index || taken++ < kTowerSeats;
+}
+
+void FeedServer::handle(Child& child, const FeedMessage& message) {
+  const auto* request = std::get_if<FeedRequest>(&message.body);
+  if (request == nullptr) throw BadInput("a child sent what only a parent may");
+  child.streaming = request->stream;
+  child.answered = request->number;
+  if (child.seated && message.run == run_.id()) {
+    // Half of the backlog stays free for the stream. The child asks again for the rest.
+    for (const std::string* bundle : window_.find(request->fetch)) {
+      if (child.link->link().backlog() > backlog_limit() / 2) break;
+      child.link->link().send(*bundle);
+      fetched_.Increment();
+    }
+  }
+  send_heartbeat(child, BootClock::now());
+}
+
+void FeedServer::publish(Range slots, std::string bytes) {
+  const std::string& bundle = window_.add(slots, std::move(bytes));
+  const Instant now = BootClock::now();
+  for (const auto& [index, child] : children_) {
+    if (!child->streaming || !child->seated) continue;
+    if (child->link->link().backlog() > backlog_limit()) {
+      skipped_.Increment();
+      continue;
+    }
+    child->link->link().send(bundle);
+    child->last_bundle = now;
+    sent_.Increment();
+  }
+}
+
+void FeedServer::beat(Instant now) {
+  window_.forget_before(run_.oldest_useful(now));
+  std::erase_if(children_, [](const auto& entry) { return !entry.second->link->link().is_open(); });
+  assign_seats();
+  std::size_t streams = 0;
+  for (const auto& [index, child] : children_) {
+    child->link->tend(now);
+    streams += child->streaming && child->seated ? 1 : 0;
+    // A call that comes a little early must not put the heartbeat off by a whole period.
+    const Duration quiet = now - std::max(child->last_heartbeat, child->last_bundle);
+    if (quiet >= period_for(*child, now) * 3 / 4 ||
+        now - child->last_heartbeat >= kLongestWithoutHeartbeat) {
+      send_heartbeat(*child, now);
+    }
+  }
+  streams_.Set(static_cast<double>(streams));
+}
+
+void FeedServer::set_supply(Supply supply) {
+  if (std::exchange(supply_, supply) == supply) return;
+  const Instant now = BootClock::now();
+  for (const auto& [index, child] : children_) send_heartbeat(*child, now);
+}
+
+void FeedServer::send_heartbeat(Child& child, Instant now) {
+  Heartbeat heartbeat{.period = period_for(child, now), .answered = child.answered};
+  if (child.seated) {
+    heartbeat.supply = supply_;
+    heartbeat.held = window_.held();
+  }
+  child.link->send(std::move(heartbeat));
+  child.last_heartbeat = now;
+}
+
+Duration FeedServer::period_for(const Child& child, Instant now) const {
+  return child.seated ? run_.beat(now) : kIdleBeat;
+}
+
+std::size_t FeedServer::backlog_limit() const {
+  return std::max(kLeastBacklogLimit, run_.fixed()->schedule.burst_bytes());
+}
+
+}  // namespace layercast

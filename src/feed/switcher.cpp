@@ -1,0 +1,122 @@
+#include "feed/switcher.h"
+
+#include <algorithm>
+#include <limits>
+
+namespace layercast {
+namespace {
+
+using namespace std::chrono_literals;
+
+// How far a living source may lag behind the best candidate.
+constexpr Duration kPatience = 100ms;
+// A new source has this long to catch up.
+constexpr Duration kSettling = 200ms;
+// A preferred candidate is trusted again after this long without a fault.
+constexpr Duration kProbation = 5s;
+// A fetch that takes longer is tried on another candidate too.
+constexpr Duration kFetchPatience = 300ms;
+
+constexpr SlotNumber kNoEnd = std::numeric_limits<SlotNumber>::max();
+
+// The first tier reads both towers at once.
+bool always_streams(const Candidate& candidate) {
+  return candidate.regular && candidate.id.is_tower();
+}
+
+Order ask(Candidate& candidate, bool stream, RangeSet fetch, Instant now) {
+  Candidate::Session& session = candidate.session;
+  session.streaming = stream;
+  session.fetching = fetch;
+  session.asked_at = now;
+  return {candidate.id, {++session.requests, stream, std::move(fetch)}};
+}
+
+}  // namespace
+
+void Switcher::begin_run() {
+  sightings_.clear();
+  furthest_ = 0;
+  overdue_ = 0;
+}
+
+std::vector<Order> Switcher::steer(std::span<Candidate> candidates, const RangeSet& missing,
+                                   Instant now) {
+  track_progress(candidates, now);
+  const Candidate* chosen = choose(candidates, now);
+  if (chosen != nullptr && chosen->id != source_) {
+    source_ = chosen->id;
+    switched_at_ = now;
+  }
+
+  std::vector<Order> orders;
+  for (Candidate& candidate : candidates) {
+    const bool stream = candidate.id == source_ || always_streams(candidate);
+    if (!candidate.session.heard_at || candidate.session.streaming == stream) continue;
+    // A new source first sends all that the host lacks, so the stream joins on without a gap.
+    orders.push_back(ask(candidate, stream, candidate.id == source_ ? missing : RangeSet(), now));
+  }
+  RangeSet unclaimed = holes(candidates, missing, now);
+  for (Candidate& candidate : candidates) {
+    if (unclaimed.empty()) break;
+    if (!candidate.prompt(now) || candidate.owes_answer()) continue;
+    RangeSet fetch = unclaimed.shared_with(candidate.session.heartbeat.held);
+    if (fetch.empty()) continue;
+    unclaimed = unclaimed.without(fetch);
+    orders.push_back(ask(candidate, candidate.session.streaming, std::move(fetch), now));
+  }
+  return orders;
+}
+
+void Switcher::track_progress(std::span<Candidate> candidates, Instant now) {
+  for (const Candidate& candidate : candidates) {
+    if (candidate.front() <= furthest_) continue;
+    furthest_ = candidate.front();
+    sightings_.push_back({now, furthest_});
+  }
+  for (; !sightings_.empty() && now - sightings_.front().at >= kPatience; sightings_.pop_front()) {
+    overdue_ = sightings_.front().front;
+  }
+  for (Candidate& candidate : candidates) {
+    if (!candidate.useful || candidate.front() < overdue_) candidate.faltered_at = now;
+  }
+}
+
+const Candidate* Switcher::choose(std::span<const Candidate> candidates, Instant now) const {
+  const auto found = std::ranges::find(candidates, source_, &Candidate::id);
+  const Candidate* source = found != candidates.end() && found->useful ? &*found : nullptr;
+
+  // Among those that keep up, the order of preference decides.
+  const auto merit = [&](const Candidate& candidate) {
+    return std::pair(candidate.prompt(now), std::min(candidate.front(), overdue_));
+  };
+  const Candidate* best = nullptr;
+  for (const Candidate& candidate : candidates) {
+    if (!candidate.useful) continue;
+    if (best == nullptr || merit(candidate) > merit(*best)) best = &candidate;
+  }
+  return source == nullptr || should_leave(*source, *best, now) ? best : source;
+}
+
+bool Switcher::should_leave(const Candidate& source, const Candidate& best, Instant now) const {
+  if (best.front() > source.front()) {
+    if (!source.prompt(now)) return true;
+    if (source.front() < overdue_ && now - switched_at_ >= kSettling) return true;
+  }
+  // Going back keeps the tree in its shape. Before the first slot it costs nothing.
+  return &best < &source && (furthest_ == 0 || now - best.faltered_at >= kProbation);
+}
+
+RangeSet Switcher::holes(std::span<const Candidate> candidates, RangeSet missing,
+                         Instant now) const {
+  missing.remove({overdue_, kNoEnd});
+  for (const Candidate& candidate : candidates) {
+    if (candidate.owes_answer() && candidate.prompt(now) &&
+        now - candidate.session.asked_at < kFetchPatience) {
+      missing = missing.without(candidate.session.fetching);
+    }
+  }
+  return missing;
+}
+
+}  // namespace layercast

@@ -1,0 +1,72 @@
+// A host's whole conduct towards the nodes above it, as a pure function of what it hears and
+// when: whom it links to, what it asks of them, and what it can testify afterwards.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "feed/roster.h"
+#include "feed/switcher.h"
+
+namespace layercast {
+
+// Why slots are missing.
+struct FeedEvidence {
+  // Those that a tower or relay within reach said it held.
+  RangeSet known_aired;
+  // The host could reach neither a tower nor a relay that held them.
+  bool isolated = false;
+};
+
+// Where a run stands at one moment.
+struct AirPosition {
+  // The slots that were on air in the last second or so. The next one has not started.
+  Range recent;
+  // Nobody will ask about slots below this one.
+  SlotNumber forgotten = 0;
+};
+
+class Uplink {
+ public:
+  Uplink(std::uint32_t host, std::uint32_t hosts, Instant now) : roster_(host, hosts, now) {}
+
+  // Slot numbers start again. Links and streams stay.
+  void begin_run();
+
+  // News from a node of links().
+  void heard(NodeId from, Heartbeat heartbeat, Instant now);
+  void delivered(NodeId from, Range slots, Instant now);
+  void closed(NodeId from);
+
+  // Call it at every beat. It may change links().
+  void review(const AirPosition& air, Instant now);
+  std::vector<NodeId> links() const;
+
+  // The requests to send now. Call it after review(), heard() and closed().
+  // `wanted` is the slots whose deadline has not passed, of which the host has `held`.
+  std::vector<Order> steer(Range wanted, const RangeSet& held, Instant now);
+
+  Supply supply() const { return roster_.supply(); }
+  const std::optional<NodeId>& source() const { return switcher_.source(); }
+  FeedEvidence evidence(const RangeSet& missing) const;
+
+ private:
+  void note_contact(Contact contact, Range recent);
+
+  Roster roster_;
+  Switcher switcher_;
+  RangeSet known_aired_;
+  // One past the highest slot that has arrived.
+  SlotNumber arrived_ = 0;
+  // The slots that were aired while the host was cut off.
+  RangeSet isolated_;
+  // While it is out of touch: the first slot that this has cost, and whether it is proven.
+  struct Spell {
+    SlotNumber first_slot = 0;
+    bool cut_off = false;
+  };
+  std::optional<Spell> spell_;
+};
+
+}  // namespace layercast
