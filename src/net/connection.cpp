@@ -28,6 +28,17 @@ constexpr std::int64_t kSilentTicks = kLinkTimeout / kConnectionTick;
 constexpr std::int64_t kHandshakeTicks = 4 * kSilentTicks;
 constexpr int kIdleTicks = 2;
 
+// A link works without either setting, so failures are ignored.
+void tune(tcp::socket& socket) {
+  std::error_code ignored;
+  socket.set_option(tcp::no_delay(true), ignored);
+  if (socket.remote_endpoint(ignored).address().is_loopback()) return;
+  // Congestion control that backs off on every loss cannot carry the feed over a lossy network.
+  constexpr std::string_view kCongestionControl = "bbr";
+  setsockopt(socket.native_handle(), IPPROTO_TCP, TCP_CONGESTION, kCongestionControl.data(),
+             kCongestionControl.size());
+}
+
 }  // namespace
 
 Connection::Connection(tcp::socket socket, asio::ssl::context& tls, Network::Traffic& traffic)
@@ -69,8 +80,7 @@ void Connection::connect(const tcp::resolver::results_type& endpoints) {
 }
 
 void Connection::shake_hands(asio::ssl::stream_base::handshake_type side) {
-  std::error_code shows_in_the_handshake;
-  stream_.next_layer().set_option(tcp::no_delay(true), shows_in_the_handshake);
+  tune(stream_.next_layer());
   ticks_to_live_ = kHandshakeTicks;
   stream_.async_handshake(side, then([this] {
                             peer_ = peer_name(stream_.native_handle());
