@@ -1,13 +1,94 @@
 #include "coding/checksum.h"
 
+#include <algorithm>
+#include <array>
+#include <cstring>
+
 #define XXH_INLINE_ALL
 #include <xxhash.h>
 
 namespace layercast {
+namespace {
+
+// The library can only stream scattered packets through a buffer, which takes twice as long. So
+// the start and the end of its long hash are here too, as the xxHash specification gives them.
+constexpr std::size_t kLongestShortInput = 240;
+constexpr std::size_t kStripe = 64;
+constexpr std::size_t kSecretBytes = 192;
+constexpr std::size_t kLastStripeKey = kSecretBytes - kStripe - 7;
+constexpr std::size_t kLowMergeKey = 11;
+constexpr std::size_t kHighMergeKey = kSecretBytes - kStripe - 11;
+constexpr HashLanes kFirstLanes{XXH_PRIME32_3, XXH_PRIME64_1, XXH_PRIME64_2, XXH_PRIME64_3,
+                                XXH_PRIME64_4, XXH_PRIME32_2, XXH_PRIME64_5, XXH_PRIME32_1};
+
+const std::uint8_t* secret() {
+  static const auto bytes = [] {
+    std::array<std::uint8_t, kSecretBytes> generated{};
+    XXH3_generateSecret_fromSeed(generated.data(), 0);
+    return generated;
+  }();
+  return bytes.data();
+}
+
+HashLanes key_at(std::size_t offset) {
+  HashLanes key;
+  std::memcpy(key.data(), secret() + offset, sizeof key);
+  return key;
+}
+
+void absorb_last_stripe(const ScatteredBytes& bytes, HashLanes& lanes) {
+  HashLanes words;
+  bytes.copy(bytes.size - kStripe, {reinterpret_cast<std::uint8_t*>(words.data()), kStripe});
+  const HashLanes key = key_at(kLastStripeKey);
+  for (std::size_t i = 0; i < lanes.size(); ++i) {
+    const std::uint64_t keyed = words[i] ^ key[i];
+    lanes[i] += words[i ^ 1] + (keyed & 0xffffffff) * (keyed >> 32);
+  }
+}
+
+std::uint64_t merge(const HashLanes& lanes, const HashLanes& key, std::uint64_t sum) {
+  __extension__ using Wide = unsigned __int128;
+  for (std::size_t i = 0; i < lanes.size(); i += 2) {
+    const Wide product = Wide{lanes[i] ^ key[i]} * (lanes[i + 1] ^ key[i + 1]);
+    sum += static_cast<std::uint64_t>(product ^ product >> 64);
+  }
+  sum = (sum ^ sum >> 37) * 0x165667919e3779f9;
+  return sum ^ sum >> 32;
+}
+
+}  // namespace
 
 Checksum checksum(ByteView bytes) {
   const XXH128_hash_t hash = XXH3_128bits(bytes.data(), bytes.size());
   return {hash.low64, hash.high64};
+}
+
+void ScatteredBytes::copy(std::size_t from, ByteSpan out) const {
+  while (!out.empty()) {
+    const std::size_t at = from % packet_bytes;
+    const std::size_t count = std::min(packet_bytes - at, out.size());
+    std::copy_n(packets[from / packet_bytes] + at, count, out.data());
+    from += count;
+    out = out.subspan(count);
+  }
+}
+
+Bytes ScatteredBytes::joined() const {
+  Bytes bytes(size);
+  copy(0, bytes);
+  return bytes;
+}
+
+Checksum checksum(const ScatteredBytes& bytes, const Kernel& kernel) {
+  if (bytes.size <= kLongestShortInput || bytes.packet_bytes < kStripe) {
+    return checksum(bytes.joined());
+  }
+  HashLanes lanes = kFirstLanes;
+  kernel.hash({bytes.packets.data(), bytes.packet_bytes, (bytes.size - 1) / kStripe, secret()},
+              lanes);
+  absorb_last_stripe(bytes, lanes);
+  return {merge(lanes, key_at(kLowMergeKey), bytes.size * XXH_PRIME64_1),
+          merge(lanes, key_at(kHighMergeKey), ~(bytes.size * XXH_PRIME64_2))};
 }
 
 }  // namespace layercast

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <vector>
 
 #include "base/bytes.h"
 #include "coding/code.h"
@@ -11,6 +12,7 @@ namespace layercast {
 // What the repair packets of one layer in one segment have in common.
 struct Recipe {
   static constexpr std::uint16_t kDense = 0;
+  static constexpr double kDensityUnits = 1 << 16;
 
   std::uint32_t seed = 0;
   Field field = Field::kBytes;
@@ -27,5 +29,14 @@ Recipe recipe_for(const LayerCode& code, std::uint64_t seed, std::uint32_t segme
 // Fills `row`, one coefficient for each source packet, for the layer's packet `number`. They are
 // independent: uniform over the field if dense, and otherwise zero or uniform over the rest.
 void draw_coefficients(const Recipe& recipe, std::uint32_t number, ByteSpan row);
+
+struct Coefficient {
+  std::uint32_t column : 24;
+  std::uint32_t factor : 8;
+};
+
+// Appends those of the same row that are not zero. The recipe must not be dense.
+void draw_sparse_coefficients(const Recipe& recipe, std::uint32_t number, std::uint32_t columns,
+                              std::vector<Coefficient>& row);
 
 }  // namespace layercast

@@ -1,10 +1,11 @@
 #include "coding/encoder.h"
 
 #include <algorithm>
+#include <numeric>
 
 #include "base/error.h"
 #include "coding/packet.h"
-#include "field/kernel.h"
+#include "field/packet_buffer.h"
 
 namespace layercast {
 namespace {
@@ -28,17 +29,18 @@ class LayerEncoder {
                std::size_t packet_bytes)
       : header_(header),
         allocation_(allocation),
-        lines_(divide_up(packet_bytes, kCacheLine)),
-        padded_(allocation.source_packets * lines_ * kCacheLine),
-        coefficients_(kRepairBatch * allocation.source_packets) {
-    for (std::size_t i = 0; i < allocation.source_packets; ++i) {
-      const ByteView rest = bytes.subspan(i * packet_bytes);
-      std::uint8_t* source = &padded_[i * lines_ * kCacheLine];
-      std::copy_n(rest.data(), std::min(packet_bytes, rest.size()), source);
-      sources_.push_back(source);
+        lines_(lines_of(packet_bytes)),
+        columns_(allocation.source_packets) {
+    std::iota(columns_.begin(), columns_.end(), 0);
+    coefficients_.take(kRepairBatch, lines_of(columns_.size()));
+    for (const PacketOut source : sources_.take(columns_.size(), lines_)) {
+      const std::size_t count = std::min(packet_bytes, bytes.size());
+      std::copy_n(bytes.data(), count, source);
+      bytes = bytes.subspan(count);
     }
   }
 
+  // The packet's payload must be zeros.
   void write_next(std::uint32_t slot, ByteSpan packet) {
     const std::optional<std::uint32_t> source = allocation_.source_sent_as(number_);
     header_.slot = slot;
@@ -46,13 +48,11 @@ class LayerEncoder {
     header_.index = source.value_or(number_);
     write_header(header_, packet);
 
-    std::uint8_t* payload = &packet[kHeaderBytes];
+    const PacketOut payload = &packet[kHeaderBytes];
     if (source) {
       std::copy_n(sources_[*source], lines_ * kCacheLine, payload);
     } else {
-      const std::size_t width = sources_.size();
-      draw_coefficients(header_.recipe, number_,
-                        ByteSpan(coefficients_).subspan(waiting_.size() * width, width));
+      draw_coefficients(header_.recipe, number_, {coefficients_[waiting_.size()], columns_.size()});
       waiting_.push_back(payload);
     }
     if (++number_ == allocation_.packets || waiting_.size() == kRepairBatch) compute_repair();
@@ -60,23 +60,24 @@ class LayerEncoder {
 
  private:
   void compute_repair() {
-    multiply({.outputs = waiting_,
-              .factors = coefficients_.data(),
-              .stride = sources_.size(),
-              .inputs = sources_,
-              .lines = lines_});
+    chosen_kernel().multiply({.outputs = waiting_,
+                              .addends = waiting_.data(),
+                              .rows = coefficients_.packets().data(),
+                              .columns = columns_,
+                              .inputs = sources_.packets().data(),
+                              .lines = lines_});
     waiting_.clear();
   }
 
   PacketHeader header_;
   LayerAllocation allocation_;
   std::size_t lines_;
-  AlignedBytes padded_;
-  std::vector<const std::uint8_t*> sources_;
+  std::vector<std::uint32_t> columns_;
+  PacketBuffer sources_;
   std::uint32_t number_ = 0;
   // Repair payloads that are not computed yet, and their coefficients.
-  std::vector<std::uint8_t*> waiting_;
-  Bytes coefficients_;
+  std::vector<PacketOut> waiting_;
+  PacketBuffer coefficients_;
 };
 
 }  // namespace

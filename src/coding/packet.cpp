@@ -12,7 +12,8 @@ namespace {
 
 enum Flags : std::uint8_t { kSource = 1, kBinary = 2 };
 
-// The header as it is on air.
+// The header as it is on air: little-endian, in this order, with no gaps. `check` is the low 32
+// bits of the XXH3-128 of the bytes before it.
 struct Wire {
   std::uint8_t version;
   std::uint8_t flags;

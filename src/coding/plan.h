@@ -59,6 +59,7 @@ std::string serialize(const Plan& plan);
 // Throws BadInput unless the bytes are a whole, consistent plan in a known format.
 Plan parse_plan(std::string_view bytes);
 
+// The low 64 bits of the XXH3-128 of the stored plan.
 PlanDigest digest(const Plan& plan);
 
 }  // namespace layercast

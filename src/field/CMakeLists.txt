@@ -1,1 +1,1 @@
-layercast_part(field USES layercast::base TESTS_USE PkgConfig::isal PkgConfig::xxhash)
+layercast_part(field USES layercast::base TESTS_USE PkgConfig::isal)

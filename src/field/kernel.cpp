@@ -1,34 +1,58 @@
 #include "field/kernel.h"
 
-#include <algorithm>
-#include <array>
+#include <cstdlib>
+#include <string>
+#include <vector>
 
-#include "base/bytes.h"
-#include "field/gf256.h"
+#include "base/error.h"
 
 namespace layercast {
 
-// Horner's rule over the bits of the factors, which needs only XOR and doubling.
-void multiply(const Product& product) {
-  for (std::size_t row = 0; row < product.outputs.size(); ++row) {
-    const std::uint8_t* factors = product.factors + row * product.stride;
-    for (std::size_t at = 0; at < product.lines * kCacheLine; at += kCacheLine) {
-      std::array<std::uint8_t, kCacheLine> sum{};
-      const auto add = [&](const std::uint8_t* packet) {
-        for (std::size_t i = 0; i < kCacheLine; ++i) sum[i] ^= packet[at + i];
-      };
-      for (unsigned bit = 0x80; bit != 0; bit >>= 1) {
-        for (std::uint8_t& byte : sum) byte = gf256::times_x(byte);
-        for (std::size_t column = 0; column < product.inputs.size(); ++column) {
-          if ((factors[column] & bit) != 0) add(product.inputs[column]);
-        }
-      }
-      if (!product.addends.empty()) add(product.addends[row]);
-      std::ranges::copy(sum, product.outputs[row] + at);
-    }
+// Each is defined in the file of its name.
+extern const Kernel kGfniKernel;
+extern const Kernel kAvx2Kernel;
+extern const Kernel kPortableKernel;
+
+namespace {
+
+std::vector<const Kernel*> find_usable_kernels() {
+  std::vector<const Kernel*> kernels;
+#ifdef __x86_64__
+  if (__builtin_cpu_supports("gfni") && __builtin_cpu_supports("avx512bw") &&
+      __builtin_cpu_supports("avx512dq")) {
+    kernels.push_back(&kGfniKernel);
   }
+  if (__builtin_cpu_supports("avx2")) kernels.push_back(&kAvx2Kernel);
+#endif
+  kernels.push_back(&kPortableKernel);
+  return kernels;
 }
 
-std::string_view kernel_name() { return "portable"; }
+const Kernel& choose_kernel() {
+  const char* name = std::getenv("LAYERCAST_KERNEL");
+  return name == nullptr || *name == '\0' ? *usable_kernels().front() : kernel_named(name);
+}
+
+}  // namespace
+
+std::span<const Kernel* const> usable_kernels() {
+  static const std::vector<const Kernel*> kernels = find_usable_kernels();
+  return kernels;
+}
+
+const Kernel& kernel_named(std::string_view name) {
+  std::string usable;
+  for (const Kernel* kernel : usable_kernels()) {
+    if (kernel->name == name) return *kernel;
+    usable.append(usable.empty() ? "" : ", ").append(kernel->name);
+  }
+  throw BadInput("LAYERCAST_KERNEL: this CPU has no kernel \"" + std::string(name) + "\"; it has " +
+                 usable);
+}
+
+const Kernel& chosen_kernel() {
+  static const Kernel& kernel = choose_kernel();
+  return kernel;
+}
 
 }  // namespace layercast

@@ -1,6 +1,11 @@
-// GF(256) arithmetic on packets, with one kernel for each instruction set.
+// GF(256) arithmetic on packets, with one kernel for each instruction set. All kernels give the
+// same bytes.
+//
+// A packet here is a whole number of cache lines, and starts on one. Byte positions never mix, so
+// whatever pads a packet to that length is harmless.
 #pragma once
 
+#include <array>
 #include <cstddef>
 #include <cstdint>
 #include <span>
@@ -8,20 +13,59 @@
 
 namespace layercast {
 
-// outputs[r] = addends[r] + the sum over c of factors[r * stride + c] * inputs[c].
+using PacketIn = const std::uint8_t*;
+using PacketOut = std::uint8_t*;
+
+struct Term {
+  PacketIn packet = nullptr;
+  std::uint8_t factor = 0;
+};
+
+// outputs[r] = addends[r] + the sum, for each c in `columns`, of rows[r][c] * inputs[c].
+// No output may be an input.
 struct Product {
-  std::span<std::uint8_t* const> outputs;
-  std::span<const std::uint8_t* const> addends;  // One for each output, or none.
-  const std::uint8_t* factors = nullptr;
-  std::size_t stride = 0;
-  std::span<const std::uint8_t* const> inputs;
+  std::span<const PacketOut> outputs;
+  const PacketIn* addends = nullptr;
+  const std::uint8_t* const* rows = nullptr;
+  std::span<const std::uint32_t> columns;
+  const PacketIn* inputs = nullptr;
   std::size_t lines = 0;
 };
 
-void multiply(const Product& product);
+// The bulk of XXH3: the first `stripes` runs of 64 bytes of packets laid end to end.
+struct HashJob {
+  const PacketIn* packets = nullptr;
+  std::size_t packet_bytes = 0;  // At least 64.
+  std::size_t stripes = 0;
+  const std::uint8_t* secret = nullptr;  // 192 bytes.
+};
 
-// The kernel in use: the best that the CPU has, or the one that LAYERCAST_KERNEL names. Throws
-// BadInput if that names one that is unknown or that the CPU lacks.
-std::string_view kernel_name();
+using HashLanes = std::array<std::uint64_t, 8>;
+
+struct Kernel {
+  std::string_view name;
+  // Many combinations of the same packets, which share their loads.
+  void (*multiply)(const Product& product);
+  // `scale` times the sum of the terms. The output may be one of them.
+  void (*combine)(PacketOut output, std::span<const Term> terms, std::uint8_t scale,
+                  std::size_t lines);
+  // The same, taking every factor as 1.
+  void (*add)(PacketOut output, std::span<const Term> terms, std::size_t lines);
+  // Adds row[column] times `pivot` to each row.
+  void (*eliminate)(std::span<const PacketOut> rows, std::size_t column, PacketIn pivot,
+                    std::size_t lines);
+  void (*hash)(const HashJob& job, HashLanes& lanes);
+};
+
+// Those that this CPU can run, the fastest first: "gfni", "avx2", "portable".
+std::span<const Kernel* const> usable_kernels();
+
+// Throws BadInput if the kernel is unknown or the CPU lacks it.
+const Kernel& kernel_named(std::string_view name);
+
+// The fastest, or the one that LAYERCAST_KERNEL names.
+const Kernel& chosen_kernel();
+
+inline std::string_view kernel_name() { return chosen_kernel().name; }
 
 }  // namespace layercast

@@ -7,7 +7,10 @@
 
 #include "base/bytes.h"
 #include "coding/air.h"
+#include "coding/decoder.h"
 #include "phone/outcome.h"
+#include "phone/radio.h"
+#include "phone/segment_index.h"
 #include "scenario/scenario.h"
 
 namespace layercast {
@@ -16,10 +19,10 @@ namespace layercast {
 struct LayerAccount {
   std::uint32_t source_packets = 0;  // 0 if it heard no header of the layer.
   std::uint32_t sent = 0;
-  std::uint32_t heard = 0;
-  std::uint32_t source_heard = 0;
-  std::uint32_t duplicates = 0;
-  std::uint32_t dependent = 0;
+  std::uint32_t heard = 0;         // Every copy counts.
+  std::uint32_t source_heard = 0;  // Different source packets.
+  std::uint32_t duplicates = 0;    // Further copies of packets that it had.
+  std::uint32_t dependent = 0;     // Repair packets that it tried, and that told it nothing new.
   std::uint32_t corrupted = 0;
   std::uint32_t rank = 0;
   std::uint64_t multiply_adds = 0;
@@ -38,13 +41,15 @@ struct PhoneAccount {
 class Phones {
  public:
   // Keeps a reference to the scenario. It reads the channels and the timing, never the video.
-  explicit Phones(const Scenario& scenario);
-  ~Phones();
+  explicit Phones(const Scenario& scenario, const Kernel& kernel = chosen_kernel());
+  Phones(const Phones&) = delete;
+  Phones& operator=(const Phones&) = delete;
 
   // Turns to a segment, whose memory must stay valid while its phones are played. A packet that
   // does not belong there is counted and dropped. Memory that is overwritten meanwhile can spoil
   // an outcome's cause, but never yields a false layer or a crash.
   void tune(const SegmentAir& air);
+  const Dropped& dropped() const { return index_.dropped(); }
 
   // Asked after each layer is verified. On false, that layer does not count and the cause is
   // kMissed.
@@ -55,6 +60,24 @@ class Phones {
 
   // The same work as play(), told in full.
   PhoneAccount explain(std::uint32_t phone);
+
+ private:
+  Outcome play(std::uint32_t phone, const InTime& in_time, std::vector<LayerAccount>* accounts);
+  // kNone if the layer is verified.
+  Cause receive(LayerIndex& layer, LayerAccount* account);
+  HeardLayer collect(const LayerIndex& layer);
+  void describe(const LayerIndex& layer, const DecodeWork& work, LayerAccount& account) const;
+
+  const Scenario& scenario_;
+  const SlotTiming timing_;
+  const Kernel& kernel_;
+  SegmentAir air_;
+  SegmentIndex index_;
+  Radio radio_{air_, index_};
+  Decoder decoder_;
+  Radio::Catch sources_;
+  Radio::Catch repairs_;
+  std::vector<std::uint32_t> repair_rows_;
 };
 
 }  // namespace layercast

@@ -1,0 +1,48 @@
+// Inverts a square system over GF(256), taking one equation at a time and refusing dependent ones.
+//
+// It is Gauss-Jordan elimination in place. Each equation is solved for one unknown, and its right
+// side takes over that unknown's column. With y[c] the right side that took column c, the end is
+//
+//   x[c] = y[c] + the sum over j of row[c][j] * y[j].
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "field/packet_buffer.h"
+
+namespace layercast {
+
+class Inverter {
+ public:
+  explicit Inverter(const Kernel& kernel) : kernel_(kernel) {}
+
+  void reset(std::uint32_t unknowns);
+
+  // Room for the next equation's factors, one for each unknown, in lines() cache lines.
+  PacketOut equation() const { return rows_[unknowns_]; }
+  std::size_t lines() const { return lines_of(unknowns_); }
+
+  // Takes equation(), and returns the column that it took. Nothing if it is dependent.
+  std::optional<std::uint32_t> add();
+
+  std::uint32_t rank() const { return solved_.size(); }
+  bool complete() const { return rank() == unknowns_; }
+
+  // Once complete: writes each unknown's packet, given the right sides by their columns.
+  Product solution(std::span<const PacketOut> unknowns, const PacketIn* right_sides,
+                   std::size_t packet_lines) const;
+
+ private:
+  const Kernel& kernel_;
+  std::uint32_t unknowns_ = 0;
+  // A row for each column, then the new equation and its reduced form.
+  PacketBuffer rows_;
+  // The first rank() columns are taken, and `solved_` has their rows.
+  std::vector<std::uint32_t> columns_;
+  std::vector<PacketOut> solved_;
+};
+
+}  // namespace layercast

@@ -1,0 +1,53 @@
+#include "coding/repair_rows.h"
+
+#include <numeric>
+
+namespace layercast {
+
+void SparseRows::draw(const Recipe& recipe, std::span<const std::uint32_t> numbers,
+                      std::uint32_t columns) {
+  entries_.clear();
+  row_starts_.assign(1, 0);
+  for (const std::uint32_t number : numbers) {
+    draw_sparse_coefficients(recipe, number, columns, entries_);
+    row_starts_.push_back(entries_.size());
+  }
+  index_columns(columns);
+}
+
+// A counting sort. Each column is filled from its end, which leaves its start behind.
+void SparseRows::index_columns(std::uint32_t columns) {
+  column_starts_.assign(columns + 1, 0);
+  for (const Coefficient entry : entries_) ++column_starts_[entry.column];
+  std::partial_sum(column_starts_.begin(), column_starts_.end(), column_starts_.begin());
+  rows_.resize(entries_.size());
+  for (std::uint32_t r = rows(); r-- > 0;) {
+    for (const Coefficient entry : row(r)) rows_[--column_starts_[entry.column]] = r;
+  }
+}
+
+void RepairRows::reset(const Recipe& recipe, std::uint32_t columns) {
+  recipe_ = recipe;
+  columns_ = columns;
+  numbers_.clear();
+  dense_.clear();
+  has_sparse_ = false;
+}
+
+const std::uint8_t* RepairRows::dense(std::uint32_t row) {
+  if (dense_.size() <= row) dense_.resize(row + 1);
+  Bytes& coefficients = dense_[row];
+  if (coefficients.empty()) {
+    coefficients.resize(columns_);
+    draw_coefficients(recipe_, numbers_[row], coefficients);
+  }
+  return coefficients.data();
+}
+
+const SparseRows& RepairRows::sparse() {
+  if (!has_sparse_) sparse_.draw(recipe_, numbers_, columns_);
+  has_sparse_ = true;
+  return sparse_;
+}
+
+}  // namespace layercast

@@ -1,0 +1,64 @@
+// The coefficients of one layer's repair packets in one segment: a row for each packet and a
+// column for each source packet. They follow from the headers alone, so phones may share them.
+// Nothing is drawn until a phone needs it.
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "coding/coefficients.h"
+
+namespace layercast {
+
+// The coefficients that are not zero, by row and by column.
+class SparseRows {
+ public:
+  void draw(const Recipe& recipe, std::span<const std::uint32_t> numbers, std::uint32_t columns);
+
+  std::size_t rows() const { return row_starts_.size() - 1; }
+  std::size_t columns() const { return column_starts_.size() - 1; }
+
+  std::span<const Coefficient> row(std::uint32_t row) const {
+    return {entries_.data() + row_starts_[row], entries_.data() + row_starts_[row + 1]};
+  }
+
+  std::span<const std::uint32_t> rows_with(std::uint32_t column) const {
+    return {rows_.data() + column_starts_[column], rows_.data() + column_starts_[column + 1]};
+  }
+
+ private:
+  void index_columns(std::uint32_t columns);
+
+  std::vector<Coefficient> entries_;
+  std::vector<std::size_t> row_starts_;
+  std::vector<std::uint32_t> rows_;
+  std::vector<std::size_t> column_starts_;
+};
+
+class RepairRows {
+ public:
+  // Starts on another layer or segment, with no rows.
+  void reset(const Recipe& recipe, std::uint32_t columns);
+
+  // The next row is that of the layer's packet `number`.
+  void add(std::uint32_t number) { numbers_.push_back(number); }
+
+  const Recipe& recipe() const { return recipe_; }
+
+  // One row in full. Valid until reset().
+  const std::uint8_t* dense(std::uint32_t row);
+
+  // All rows. No row may be added afterwards.
+  const SparseRows& sparse();
+
+ private:
+  Recipe recipe_;
+  std::uint32_t columns_ = 0;
+  std::vector<std::uint32_t> numbers_;
+  std::vector<Bytes> dense_;  // Empty where not drawn.
+  SparseRows sparse_;
+  bool has_sparse_ = false;
+};
+
+}  // namespace layercast

@@ -1,0 +1,102 @@
+#include "phone/phone.h"
+
+#include "base/error.h"
+
+namespace layercast {
+
+Phones::Phones(const Scenario& scenario, const Kernel& kernel)
+    : scenario_(scenario), timing_(scenario.timing()), kernel_(kernel), decoder_(kernel) {}
+
+void Phones::tune(const SegmentAir& air) {
+  ensure(air.slots.size() == timing_.slots &&
+         air.packets.size() >= air.slots.size() * slot_stride(air.packet_bytes));
+  air_ = air;
+  index_.read(air);
+}
+
+Outcome Phones::play(std::uint32_t phone, const InTime& in_time) {
+  return play(phone, in_time, nullptr);
+}
+
+PhoneAccount Phones::explain(std::uint32_t phone) {
+  PhoneAccount account;
+  account.outcome = play(phone, {}, &account.layers);
+  return account;
+}
+
+Outcome Phones::play(std::uint32_t phone, const InTime& in_time,
+                     std::vector<LayerAccount>* accounts) {
+  const LossModel& model = scenario_.groups[scenario_.group_of(phone)].loss;
+  radio_.listen(Channel(model, timing_, placement(scenario_.seed, phone)), scenario_.seed, phone);
+
+  // Any one header tells how many layers there are, and which of them are empty.
+  const bool heard_a_header = radio_.heard_any(index_.indexed_slots());
+  const Layering& layering = index_.layering();
+  Outcome outcome{.cause = heard_a_header ? Cause::kNone : Cause::kLoss};
+  while (outcome.cause == Cause::kNone && outcome.layer < layering.layers) {
+    const std::uint32_t layer = outcome.layer + 1;
+    LayerAccount* account = accounts != nullptr ? &accounts->emplace_back() : nullptr;
+    if (!layering.is_empty(layer)) outcome.cause = receive(index_.layer(layer), account);
+    if (outcome.cause == Cause::kNone && in_time && !in_time()) outcome.cause = Cause::kMissed;
+    if (outcome.cause == Cause::kNone) outcome.layer = layer;
+    if (account != nullptr) account->verified = outcome.cause == Cause::kNone;
+  }
+
+  const bool ran_short = outcome.cause == Cause::kLoss || outcome.cause == Cause::kRank;
+  if (ran_short && radio_.heard_any(index_.missing_slots())) outcome.cause = Cause::kFeed;
+  return outcome;
+}
+
+Cause Phones::receive(LayerIndex& layer, LayerAccount* account) {
+  if (layer.sources.empty()) return Cause::kLoss;
+  const HeardLayer heard = collect(layer);
+  const bool has_enough = heard.repair_rows.size() >= heard.lost.size();
+  if (!has_enough && account == nullptr) return Cause::kLoss;
+
+  const DecodeWork work = decoder_.decode(layer.rows, heard);
+  if (account != nullptr) describe(layer, work, *account);
+  if (work.rank < heard.sources.size()) return has_enough ? Cause::kRank : Cause::kLoss;
+
+  const ScatteredBytes bytes{heard.sources, air_.packet_bytes, layer.content.bytes};
+  if (checksum(bytes, kernel_) != layer.content.checksum) return Cause::kFailed;
+  if (account != nullptr) account->bytes = bytes.joined();
+  return Cause::kNone;
+}
+
+HeardLayer Phones::collect(const LayerIndex& layer) {
+  radio_.collect(layer.sources, sources_);
+  HeardLayer heard{
+      .sources = sources_.payloads, .lost = sources_.lost, .lines = lines_of(air_.packet_bytes)};
+  if (heard.lost.empty()) return heard;
+
+  radio_.collect(layer.repairs, repairs_);
+  repair_rows_.resize(layer.repairs.size());
+  std::size_t count = 0;
+  for (std::uint32_t row = 0; row < repair_rows_.size(); ++row) {
+    repair_rows_[count] = row;
+    count += repairs_.payloads[row] != nullptr;
+  }
+  heard.repairs = repairs_.payloads;
+  heard.repair_rows = std::span(repair_rows_).first(count);
+  return heard;
+}
+
+void Phones::describe(const LayerIndex& layer, const DecodeWork& work,
+                      LayerAccount& account) const {
+  Radio::Tally tally;
+  radio_.count(layer.sources, tally);
+  radio_.count(layer.repairs, tally);
+  account = {
+      .source_packets = tally.heard > 0 ? static_cast<std::uint32_t>(layer.sources.size()) : 0,
+      .sent = tally.sent,
+      .heard = tally.heard,
+      .source_heard = static_cast<std::uint32_t>(layer.sources.size() - sources_.lost.size()),
+      .duplicates = tally.duplicates,
+      .dependent = work.dependent,
+      .corrupted = tally.corrupted,
+      .rank = work.rank,
+      .multiply_adds = work.multiply_adds,
+  };
+}
+
+}  // namespace layercast

@@ -1,0 +1,55 @@
+// One phone's only way to the air: it hands out the packets that the phone's channel let through,
+// as the channel left them.
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "channel/channel.h"
+#include "field/packet_buffer.h"
+#include "phone/segment_index.h"
+
+namespace layercast {
+
+class Radio {
+ public:
+  // Of a list of packets, those that the phone has.
+  struct Catch {
+    std::vector<PacketIn> payloads;  // Null where it heard no copy.
+    std::vector<std::uint32_t> lost;
+  };
+
+  struct Tally {
+    std::uint32_t sent = 0;
+    std::uint32_t heard = 0;
+    std::uint32_t duplicates = 0;
+    std::uint32_t corrupted = 0;
+  };
+
+  // Keeps references to both.
+  Radio(const SegmentAir& air, const SegmentIndex& index) : air_(air), index_(index) {}
+
+  void listen(const Channel& channel, std::uint64_t seed, std::uint32_t phone);
+
+  bool heard_any(std::span<const std::uint64_t> slots) const;
+
+  // Takes the first copy heard of each packet, given their first slots. Payloads are valid until
+  // the next listen().
+  void collect(std::span<const std::uint32_t> first_slots, Catch& caught);
+
+  // Counts every copy of those packets.
+  void count(std::span<const std::uint32_t> first_slots, Tally& tally) const;
+
+ private:
+  const BitFlip* flip_in(std::uint32_t slot) const;
+  void corrupt(PacketIn& payload);
+
+  const SegmentAir& air_;
+  const SegmentIndex& index_;
+  Reception reception_;
+  std::vector<std::uint32_t> next_slots_;  // For each packet that is lost so far.
+  PacketBuffer corrupted_;                 // For each flip.
+};
+
+}  // namespace layercast

@@ -1,0 +1,36 @@
+#include "coding/checksum.h"
+
+#include "support/each_kernel.h"
+#include "support/made_up_segment.h"
+
+namespace layercast {
+namespace {
+
+TEST(Checksum, IsXxh3With128Bits) {
+  EXPECT_EQ(checksum(ByteView()), (Checksum{0x6001c324468d497f, 0x99aa06d3014798d8}));
+}
+
+using ScatteredChecksum = KernelTest;
+LAYERCAST_FOR_EACH_KERNEL(ScatteredChecksum);
+
+TEST_P(ScatteredChecksum, EqualsTheLibrarysOnJoinedBytes) {
+  const Bytes all = random_bytes(70'000, 1);
+  for (const std::size_t packet_bytes : {1, 63, 64, 65, 100, 194, 1000, 1023, 1024, 1400, 4097}) {
+    for (const std::size_t size : {0,    1,    240,  241,  256,  257,  999,  1000, 1001, 1023,
+                                   1024, 1025, 1088, 1089, 2048, 2049, 3684, 8000, 8001, 70'000}) {
+      std::vector<AlignedBytes> packets;
+      std::vector<PacketIn> pointers;
+      for (std::size_t at = 0; at < size; at += packet_bytes) {
+        packets.emplace_back(round_up(packet_bytes, kCacheLine), 0xee);
+        std::copy_n(&all[at], std::min(packet_bytes, size - at), packets.back().data());
+        pointers.push_back(packets.back().data());
+      }
+      ASSERT_EQ(checksum({pointers, packet_bytes, size}, kernel()),
+                checksum(ByteView(all).first(size)))
+          << size << " bytes in packets of " << packet_bytes;
+    }
+  }
+}
+
+}  // namespace
+}  // namespace layercast

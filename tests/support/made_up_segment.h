@@ -1,0 +1,46 @@
+// A segment of random bytes under a plan that a test dictates, with no planner.
+#pragma once
+
+#include <algorithm>
+#include <vector>
+
+#include "base/random.h"
+#include "coding/encoder.h"
+
+namespace layercast {
+
+inline Bytes random_bytes(std::size_t size, std::uint64_t seed) {
+  Random random(Stream::kLayerBytes, {seed});
+  Bytes bytes(size);
+  std::ranges::generate(bytes, [&] { return random.next(); });
+  return bytes;
+}
+
+struct LayerWish {
+  std::uint32_t bytes = 0;
+  std::uint32_t packets = 0;
+  LayerCode code;
+};
+
+struct MadeUpSegment {
+  // The layers go on air one after another.
+  MadeUpSegment(const std::vector<LayerWish>& wishes, std::uint32_t packet_bytes,
+                std::uint64_t seed = 1)
+      : plan{.run = 77, .segment = 5, .packet_bytes = packet_bytes, .seed = seed} {
+    for (const LayerWish& wish : wishes) {
+      layers.push_back(random_bytes(wish.bytes, seed + layers.size()));
+      const auto source_packets = static_cast<std::uint32_t>(divide_up(wish.bytes, packet_bytes));
+      plan.allocation.layers.push_back({source_packets, wish.packets, wish.code});
+      std::vector<std::uint8_t>& schedule = plan.allocation.schedule;
+      schedule.insert(schedule.end(), wish.packets, layers.size());
+    }
+    plan.contents = contents_of(layers);
+  }
+
+  EncodedSegment encode() const { return {plan, layers}; }
+
+  Plan plan;
+  std::vector<Bytes> layers;
+};
+
+}  // namespace layercast
