@@ -25,6 +25,9 @@ class Histogram {
   std::uint64_t count() const;
   // An upper bound on the time that this share of the counts stays within. 0 if there are none.
   Duration quantile(double share) const;
+  std::int64_t quantile_ms(double share) const {
+    return quantile(share) / std::chrono::milliseconds(1);
+  }
 
   // The count in each bucket, up to the last that has any.
   std::span<const std::uint64_t> buckets() const { return buckets_; }

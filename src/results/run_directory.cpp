@@ -145,9 +145,8 @@ RunLog RunDirectory::log() const {
   });
 }
 
-void RunDirectory::write_off(std::uint32_t host) {
-  std::set<std::uint32_t> hosts = written_off();
-  hosts.insert(host);
+void RunDirectory::write_off(std::set<std::uint32_t> hosts) {
+  hosts.merge(written_off());
   write_json(path_ / kWriteOffsFile, {{"hosts", hosts}});
 }
 

@@ -64,8 +64,8 @@ class RunDirectory {
   void write_log(const RunLog& log);
   RunLog log() const;
 
-  // Gives up on a host's unreported outcomes, from now on. Hosts are counted from 0 here.
-  void write_off(std::uint32_t host);
+  // Gives up on these hosts' unreported outcomes, from now on. Hosts are counted from 0 here.
+  void write_off(std::set<std::uint32_t> hosts);
   std::set<std::uint32_t> written_off() const;
 
  private:

@@ -1,0 +1,43 @@
+#include <fmt/core.h>
+
+#include <csignal>
+#include <cstdio>
+
+#include "cli/command.h"
+#include "results/export.h"
+#include "results/words.h"
+
+namespace layercast {
+namespace {
+
+void write_out(std::string_view text) {
+  if (std::fwrite(text.data(), 1, text.size(), stdout) != text.size()) {
+    throw_errno("cannot write to standard output");
+  }
+}
+
+class ExportCommand : public Command {
+ public:
+  void declare(Options& options) override {
+    options.required("DIR", directory_, "The --out of a simulate or a run");
+  }
+
+  ExitStatus run() override {
+    // A reader that has had enough ends this quietly, even if our parent ignored the signal.
+    std::signal(SIGPIPE, SIG_DFL);
+    const std::uint64_t unreported = export_outcomes(RunDirectory::open(directory_), write_out);
+    if (unreported > 0) {
+      fmt::print(stderr, "note: there is no row for {}\n",
+                 count_of(unreported, "unreported outcome"));
+    }
+    return ExitStatus::kSuccess;
+  }
+
+ private:
+  Path directory_;
+};
+
+const Registration<ExportCommand> kExport("export", "Print every outcome of a stored run as CSV");
+
+}  // namespace
+}  // namespace layercast

@@ -1,0 +1,36 @@
+#include "cli/table.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+namespace layercast {
+namespace {
+
+// In UTF-8, every byte of a character but the first begins with the bits 10.
+std::size_t characters_in(const std::string& text) {
+  return std::ranges::count_if(text, [](char byte) { return (byte & 0xc0) != 0x80; });
+}
+
+}  // namespace
+
+void print_table(const std::vector<Row>& rows, std::size_t text_columns) {
+  std::vector<std::size_t> widths;
+  for (const Row& row : rows) {
+    widths.resize(std::max(widths.size(), row.size()));
+    for (std::size_t column = 0; column < row.size(); ++column) {
+      widths[column] = std::max(widths[column], characters_in(row[column]));
+    }
+  }
+  for (const Row& row : rows) {
+    std::string line;
+    for (std::size_t column = 0; column < row.size(); ++column) {
+      const std::string padding(widths[column] - characters_in(row[column]), ' ');
+      line += column < text_columns ? row[column] + padding : padding + row[column];
+      line += "  ";
+    }
+    fmt::print("{}\n", line.substr(0, line.find_last_not_of(' ') + 1));
+  }
+}
+
+}  // namespace layercast

@@ -1,0 +1,126 @@
+#include "cli/verdict_text.h"
+
+#include <fmt/format.h>
+
+#include <cmath>
+
+#include "cli/table.h"
+#include "results/words.h"
+
+namespace layercast {
+namespace {
+
+constexpr const char* kNothing = "-";
+
+std::string shown(std::optional<double> share) { return share ? percent(*share) : kNothing; }
+
+Row counts_row(const std::string& name, const Group& group, const Counts& counts) {
+  return {name, std::to_string(group.target_layer), with_commas(counts.present()),
+          with_commas(counts.present() - counts.reached), shown(counts.share())};
+}
+
+Row group_row(const Group& group, const Verdict& verdict, std::size_t index) {
+  const GroupTally& tally = verdict.totals.groups[index];
+  const std::optional<Interval> interval = tally.sample.interval();
+  const std::optional<PhoneResult>& worst = verdict.worst.groups[index].worst;
+  Row row = counts_row(group.name, group, tally.judged);
+  row.push_back(interval ? percent(interval->low) + " - " + percent(interval->high) : kNothing);
+  row.push_back(verdict.predicted.empty() ? kNothing : percent(verdict.predicted[index]));
+  row.push_back(shown(tally.worst_band().counts.share()));
+  row.push_back(worst ? fmt::format("{} of {}", worst->reached, worst->present) : kNothing);
+  return row;
+}
+
+void print_groups(const Scenario& scenario, const Verdict& verdict) {
+  std::vector<Row> rows{{"Group", "Target", "Present", "Missed", "Reached", "95% interval",
+                         "Predicted", "Worst seats", "Worst phone"}};
+  const bool all_present = verdict.totals.all.present() == verdict.totals.all.scheduled();
+  if (!all_present) rows.back().emplace_back("Of scheduled");
+
+  for (std::size_t index = 0; index < scenario.groups.size(); ++index) {
+    const Group& group = scenario.groups[index];
+    const GroupTally& tally = verdict.totals.groups[index];
+    rows.push_back(group_row(group, verdict, index));
+    if (!all_present) {
+      rows.back().push_back(shown(share_of(tally.judged.reached, tally.judged.scheduled())));
+    }
+    if (tally.rest.phones > 0) {
+      rows.push_back(counts_row("  outside coverage", group, tally.rest.counts));
+    }
+  }
+  print_table(rows);
+}
+
+// Such as "none 1,190,000; loss 10,000".
+template <typename Enum>
+std::string list_counts(std::span<const std::uint64_t> counts) {
+  std::vector<std::string> parts;
+  for (const auto& [name, count] : named_counts<Enum>(counts)) {
+    parts.push_back(fmt::format("{} {}", name, with_commas(count)));
+  }
+  return parts.empty() ? kNothing : fmt::format("{}", fmt::join(parts, "; "));
+}
+
+void add_times(std::vector<Row>& facts, const char* name, const Histogram& times,
+               const char* meaning) {
+  if (times.count() == 0) return;
+  facts.push_back(
+      {name, fmt::format("median {} ms, 99% {} ms, 99.9% {} ms {}", times.quantile_ms(0.5),
+                         times.quantile_ms(0.99), times.quantile_ms(0.999), meaning)});
+}
+
+void add_cluster_facts(std::vector<Row>& facts, const Verdict& verdict) {
+  const Counts& all = verdict.totals.all;
+  const Measurements& measured = verdict.totals.measurements;
+  facts.push_back({"Absent", all.absent == 0
+                                 ? "0"
+                                 : fmt::format("{} of the outcomes: {}",
+                                               shown(share_of(all.absent, all.scheduled())),
+                                               list_counts<Absence>(verdict.totals.absences))});
+  facts.push_back({"Restarts", fmt::format("{}, {}", count_of(verdict.log.node_restarts, "node"),
+                                           count_of(measured.receiver_restarts, "receiver"))});
+  add_times(facts, "Decoded", measured.decode_times, "after the segment's end");
+  add_times(facts, "Feed delay", measured.feed_delays, "from the air to a host");
+  add_times(facts, "Acknowledged", measured.acknowledgement_times, "after sealing");
+}
+
+void print_facts(const RunSettings& settings, const Verdict& verdict) {
+  const Scenario& scenario = settings.scenario;
+  const Counts& all = verdict.totals.all;
+  std::vector<Row> facts{
+      {"Outcomes",
+       fmt::format("{}: {} for {}", with_commas(all.scheduled()),
+                   count_of(scenario.phones(), "phone"), count_of(scenario.segments, "segment"))},
+      {"Layout", fmt::format("{}, {} per process",
+                             settings.simulated ? "simulated" : count_of(settings.hosts, "host"),
+                             count_of(settings.deal().most_phones_per_process(), "phone"))},
+      {"Mean bitrate", with_commas(std::llround(all.mean_kbps())) + " kbit/s"},
+      {"Causes", list_counts<Cause>(verdict.totals.causes)}};
+  if (!settings.simulated) add_cluster_facts(facts, verdict);
+
+  const std::chrono::duration<double, std::micro> cpu_time = from_seconds(verdict.cpu_seconds());
+  std::string cpu = fmt::format("{:.1f} s, {:.1f} µs an outcome", verdict.cpu_seconds(),
+                                cpu_time.count() / static_cast<double>(all.scheduled()));
+  if (!verdict.log.kernel.empty()) cpu += fmt::format(", with the {} kernel", verdict.log.kernel);
+  facts.push_back({"CPU", cpu});
+  print_table(facts, facts.front().size());
+}
+
+}  // namespace
+
+void print_verdict(const RunSettings& settings, const Verdict& verdict) {
+  const Scenario& scenario = settings.scenario;
+  fmt::print("{}: {}\n", scenario.name, name_of(verdict.ruling));
+  if (verdict.ruling == Ruling::kKept) {
+    fmt::print("  Every group reached its target layer in at least {} of its outcomes.\n",
+               exact_percent(scenario.promise));
+  }
+  for (const std::string& reason : verdict.reasons) fmt::print("  {}\n", reason);
+  fmt::print("\n");
+  print_groups(scenario, verdict);
+  fmt::print("\n");
+  print_facts(settings, verdict);
+  if (!verdict.notes.empty()) fmt::print("\n{}\n", fmt::join(verdict.notes, "\n"));
+}
+
+}  // namespace layercast

@@ -1,0 +1,10 @@
+#pragma once
+
+#include "results/verdict.h"
+
+namespace layercast {
+
+// For people, on standard output.
+void print_verdict(const RunSettings& settings, const Verdict& verdict);
+
+}  // namespace layercast

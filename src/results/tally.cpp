@@ -1,0 +1,179 @@
+#include "results/tally.h"
+
+#include <algorithm>
+#include <numeric>
+#include <utility>
+
+#include "base/bytes.h"
+#include "channel/channel.h"
+#include "scenario/source.h"
+
+namespace layercast {
+namespace {
+
+constexpr std::uint32_t kBands = 10;
+constexpr std::uint32_t kMaxStretches = 600;
+
+void note_miss(PhoneRecord& record, std::uint32_t segment) {
+  ++record.missed;
+  record.run_length = record.run_end == segment ? record.run_length + 1 : 1;
+  record.run_end = segment + 1;
+  if (record.run_length > record.longest_length) {
+    record.longest_length = record.run_length;
+    record.longest_end = record.run_end;
+  }
+}
+
+// For each layer from 0, the bitrate of it and all below it.
+std::vector<double> kbps_by_layer(const Scenario& scenario, std::uint32_t segment) {
+  std::vector<double> kbps{0};
+  for (const std::uint32_t bytes : layer_sizes(scenario, segment)) {
+    kbps.push_back(kbps.back() + 8.0 * bytes / scenario.segment_ms);
+  }
+  return kbps;
+}
+
+}  // namespace
+
+void Counts::add(const Counts& other) {
+  std::ranges::transform(layers, other.layers, layers.begin(), std::plus{});
+  reached += other.reached;
+  written_off += other.written_off;
+  absent += other.absent;
+  unreported += other.unreported;
+  kbps += other.kbps;
+}
+
+std::uint64_t Counts::present() const { return std::reduce(layers.begin(), layers.end()); }
+
+double Counts::mean_kbps() const {
+  return kbps / static_cast<double>(std::max<std::uint64_t>(present(), 1));
+}
+
+std::uint32_t GroupTally::judged_phones() const {
+  std::uint32_t phones = 0;
+  for (const Band& band : bands) phones += band.phones;
+  return phones;
+}
+
+const Band& GroupTally::worst_band() const {
+  return *std::find_if(bands.rbegin(), bands.rend() - 1,
+                       [](const Band& band) { return band.phones > 0; });
+}
+
+Tally::Tally(const RunSettings& settings, std::set<std::uint32_t> written_off)
+    : settings_(settings), written_off_(std::move(written_off)), hosts_(settings.hosts) {
+  totals_.groups.resize(settings.scenario.groups.size());
+  for (std::uint32_t group = 0; group < totals_.groups.size(); ++group) seat_group(group);
+  for (Seats& seats : hosts_) seats.records.resize(seats.cells.size());
+}
+
+void Tally::seat_group(std::uint32_t index) {
+  const Group& group = settings_.scenario.groups[index];
+  GroupTally& tally = totals_.groups[index];
+  const LossRange losses = loss_range(group.loss);
+  const std::uint32_t bands = losses.best < losses.worst ? kBands : 1;
+  const std::uint32_t first_cell = cells_.size();
+  tally.bands.resize(bands);
+  for (Band& band : tally.bands) cells_.push_back({index, &band, group.target_layer});
+  cells_.push_back({index, &tally.rest, 0});
+
+  for (std::uint32_t phone = group.first_phone; phone < group.first_phone + group.phones; ++phone) {
+    const double place = placement(settings_.scenario.seed, phone);
+    const auto tenth = static_cast<std::uint32_t>(std::min(place / group.coverage, 1.0) * bands);
+    const std::uint32_t cell =
+        first_cell + (place < group.coverage ? std::min(tenth, bands - 1) : bands);
+    Band& band = *cells_[cell].band;
+    band.mean_loss += (losses.at(place) - band.mean_loss) / ++band.phones;
+    hosts_[phone % hosts_.size()].cells.push_back(cell);
+  }
+}
+
+void Tally::add(const SegmentOutcomes& outcomes) {
+  for (std::uint32_t host = 0; host < hosts_.size(); ++host) {
+    if (outcomes.hosts[host].seats.empty()) {
+      count_unreported(hosts_[host], written_off_.contains(host));
+    } else {
+      count_reported(outcomes.hosts[host].seats, hosts_[host]);
+    }
+  }
+  totals_.measurements.add(outcomes.measurements);
+  Stretch& stretch = stretch_in_hand();
+  stretch.slowest_decode =
+      std::max(stretch.slowest_decode, outcomes.measurements.decode_times.quantile(1));
+  close_segment(stretch);
+  stretch.segments.end = ++totals_.segments;
+}
+
+void Tally::count_reported(std::span<const Outcome> outcomes, Seats& seats) {
+  // Nearly every outcome has no cause, and a register counts those faster than memory can.
+  std::uint64_t flawless = 0;
+  for (std::size_t seat = 0; seat < outcomes.size(); ++seat) {
+    const Outcome outcome = outcomes[seat];
+    Cell& cell = cells_[seats.cells[seat]];
+    if (outcome.absent != Absence::kPresent) {
+      ++cell.counts.absent;
+      ++totals_.absences[static_cast<std::size_t>(outcome.absent)];
+      ++seats.records[seat].away;
+      continue;
+    }
+    ++cell.counts.layers[outcome.layer];
+    if (outcome.layer < cell.needs) note_miss(seats.records[seat], totals_.segments);
+    if (outcome.cause == Cause::kNone) {
+      ++flawless;
+    } else {
+      ++totals_.causes[static_cast<std::size_t>(outcome.cause)];
+    }
+  }
+  totals_.causes[static_cast<std::size_t>(Cause::kNone)] += flawless;
+}
+
+void Tally::count_unreported(Seats& seats, bool written_off) {
+  for (std::size_t seat = 0; seat < seats.cells.size(); ++seat) {
+    Cell& cell = cells_[seats.cells[seat]];
+    if (written_off) {
+      ++cell.counts.written_off;
+      ++cell.counts.layers[0];
+      if (cell.needs > 0) note_miss(seats.records[seat], totals_.segments);
+    } else {
+      ++cell.counts.unreported;
+      ++seats.records[seat].away;
+    }
+  }
+}
+
+Stretch& Tally::stretch_in_hand() {
+  if (totals_.segments % divide_up(settings_.scenario.segments, kMaxStretches) == 0) {
+    totals_.timeline.push_back({.segments = {totals_.segments, totals_.segments},
+                                .groups = std::vector<Counts>(totals_.groups.size())});
+  }
+  return totals_.timeline.back();
+}
+
+// Moves each cell's counts to all the sums that they belong to.
+void Tally::close_segment(Stretch& stretch) {
+  const std::vector<double> kbps = kbps_by_layer(settings_.scenario, totals_.segments);
+  std::vector<Counts> judged(totals_.groups.size());
+  for (Cell& cell : cells_) {
+    if (cell.band->phones == 0) continue;
+    Counts counts = std::exchange(cell.counts, {});
+    const std::uint32_t target = settings_.scenario.groups[cell.group].target_layer;
+    counts.reached = std::reduce(counts.layers.begin() + target, counts.layers.end());
+    counts.kbps = std::inner_product(kbps.begin(), kbps.end(), counts.layers.begin(), 0.0);
+    cell.band->counts.add(counts);
+    stretch.all.add(counts);
+    totals_.all.add(counts);
+    if (cell.band != &totals_.groups[cell.group].rest) judged[cell.group].add(counts);
+  }
+  for (std::size_t group = 0; group < judged.size(); ++group) {
+    stretch.groups[group].add(judged[group]);
+    totals_.groups[group].judged.add(judged[group]);
+    totals_.groups[group].sample.add(judged[group].reached, judged[group].present());
+  }
+}
+
+const PhoneRecord& Tally::record_of(std::uint32_t phone) const {
+  return hosts_[phone % hosts_.size()].records[phone / hosts_.size()];
+}
+
+}  // namespace layercast

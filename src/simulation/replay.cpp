@@ -1,0 +1,75 @@
+#include "simulation/replay.h"
+
+#include <fmt/core.h>
+
+#include "base/error.h"
+#include "channel/channel.h"
+#include "coding/encoder.h"
+#include "results/outcome_reader.h"
+#include "scenario/source.h"
+
+namespace layercast {
+namespace {
+
+void require_below(std::uint32_t number, std::uint32_t count, const char* noun) {
+  if (number < count) return;
+  throw BadInput(
+      fmt::format("there is no {0} {1}: this run's {0}s are 0 to {2}", noun, number, count - 1));
+}
+
+void draw_losses(const Scenario& scenario, std::uint32_t phone, Replay& replay) {
+  const Channel channel(scenario.groups[scenario.group_of(phone)].loss, scenario.timing(),
+                        placement(scenario.seed, phone));
+  Reception reception;
+  channel.draw(scenario.seed, phone, replay.plan.segment, reception);
+  for (std::uint32_t slot = 0; slot < scenario.budget; ++slot) {
+    if (!reception.hears(slot)) replay.lost_slots.add({slot, slot + 1});
+  }
+  replay.mean_loss = channel.mean_loss();
+}
+
+PhoneAccount play(const Scenario& scenario, std::uint32_t phone, const Replay& replay) {
+  const Plan& plan = replay.plan;
+  const std::vector<Bytes> layers = read_layers(scenario, plan.segment);
+  if (contents_of(layers) != plan.contents) {
+    throw BadInput(fmt::format("the video of segment {} has changed since the run", plan.segment));
+  }
+  const EncodedSegment encoded(plan, layers);
+  SegmentAir air = encoded.air();
+  std::vector<SlotState> slots(air.slots.begin(), air.slots.end());
+  for (std::size_t slot = 0; slot < slots.size(); ++slot) {
+    if (replay.missing_slots.contains(slot)) slots[slot] = SlotState::kMissing;
+  }
+  air.slots = slots;
+
+  Phones phones(scenario);
+  phones.tune(air);
+  return phones.explain(phone);
+}
+
+}  // namespace
+
+Replay replay(const RunDirectory& run, std::uint32_t phone, std::uint32_t segment) {
+  const Scenario& scenario = run.settings().scenario;
+  require_below(phone, scenario.phones(), "phone");
+  require_below(segment, scenario.segments, "segment");
+  const std::optional<Plan> plan = run.plan(segment);
+  if (!plan) {
+    throw BadInput(
+        fmt::format("no plan is stored for segment {}, so there is nothing to replay", segment));
+  }
+  if (plan->allocation.schedule.size() != scenario.budget ||
+      plan->packet_bytes != scenario.packet_bytes) {
+    throw BadInput(fmt::format("the plan of segment {} does not fit the run's settings", segment));
+  }
+
+  const SegmentOutcomes outcomes = OutcomeReader(run).read(segment);
+  Replay result{.plan = *plan,
+                .recorded = outcomes.of_phone(phone),
+                .missing_slots = outcomes.hosts[phone % outcomes.hosts.size()].missing_slots};
+  draw_losses(scenario, phone, result);
+  result.account = play(scenario, phone, result);
+  return result;
+}
+
+}  // namespace layercast
