@@ -1,0 +1,45 @@
+# Links between nodes: Asio and OpenSSL, not gRPC
+
+## The problem
+
+The starting design named gRPC for the feed, the reports and mutual TLS. Two goals made us doubt
+it. A local `run` may cost only 20% more CPU than `simulate`, and once the arena decodes on about
+one core, that leaves about 0.15 cores for everything else. And a one-core relay has to send eight
+21 Mbit/s streams and still serve its own 40 receivers.
+
+We chose before we measured, on a second ground: gRPC calls back on its own threads, so every role
+would have needed locks, and Debian's build is not instrumented for ThreadSanitizer. The
+measurement came a quarter of an hour later, when the choice was still cheap to undo.
+
+## Options
+
+One process sends 54 kB every 20 ms, which is Kestrel Arena's feed, to 1 or 8 listeners over mutual
+TLS on loopback. Share of one core of an Emerald Rapids Xeon, three runs of 10 s each:
+
+| | Sender, 1 stream | Listener | Sender, 8 streams | 8 listeners |
+|---|---|---|---|---|
+| gRPC 1.51, server streaming, synchronous API | 1.4, 1.4, 1.6% | 1.1, 1.1, 1.2% | 7.0, 7.6, 8.2% | 10.3, 11.4, 12.2% |
+| Asio and OpenSSL, length-prefixed frames | 1.0, 1.0, 1.0% | 0.6, 0.6, 0.7% | 2.6, 2.7, 3.4% | 1.8, 2.4, 2.6% |
+
+The program is in `links-grpc.patch`. It is not quite fair to gRPC: its synchronous API takes a
+thread and a wake-up for each stream, and we did not try the asynchronous one. The "8 listeners"
+column flatters ours, since one thread serves them all, which real hosts on separate machines
+cannot do.
+
+## Choice
+
+Asio and OpenSSL. A relay pays about a third as much, and a role is plain single-threaded code. We
+had guessed that gRPC would be five times dearer on one stream; it is 1.6 times, and would have
+fitted the local budget.
+
+The price is about 450 lines of our own in `src/net`: framing, keep-alives and redialling. Messages
+are still Protocol Buffers, and etcd is reached through its JSON gateway.
+
+## Details that mattered
+
+- Silence is counted in ticks of the loop, not in time. A process that comes back from a pause reads
+  its sockets before it blames anybody.
+- A Protocol Buffers message with only default values is zero bytes long, the same as a keep-alive.
+  It has its own length code, so that no role has to remember this.
+- TLS is always on, on loopback too. One code path is tested everywhere, and another user of the
+  machine cannot join a run.
