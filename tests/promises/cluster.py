@@ -1,0 +1,55 @@
+"""The directory that `layercast init` writes."""
+
+import ssl
+import tomllib
+from dataclasses import dataclass
+from pathlib import Path
+
+from promises.faults import role_of
+
+ROLES = ("store", "tower", "host", "collector")
+
+
+@dataclass(frozen=True)
+class Node:
+    name: str
+    address: str
+    port: int
+
+    @property
+    def role(self) -> str:
+        return role_of(self.name)
+
+    @property
+    def etcd_port(self) -> int:
+        return self.port + 3
+
+    @property
+    def etcd_peer_port(self) -> int:
+        return self.port + 4
+
+
+class Cluster:
+    def __init__(self, path: Path) -> None:
+        self.path = path
+        layout = tomllib.loads((path / "cluster.toml").read_text())
+        self.nodes = [
+            Node(f"{role}-{number}", entry["address"], entry["port"])
+            for role in ROLES
+            for number, entry in enumerate(layout[f"{role}s"], start=1)
+        ]
+
+    def with_role(self, role: str) -> list[Node]:
+        return [node for node in self.nodes if node.role == role]
+
+    def node(self, name: str) -> Node:
+        return next(node for node in self.nodes if node.name == name)
+
+    def tls(self, keys_from: "Cluster | None" = None) -> ssl.SSLContext:
+        """Trusts this cluster, and shows the operator's keys: its own, or another cluster's."""
+        keys = (keys_from or self).path / "keys" / "operator"
+        context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+        context.check_hostname = False
+        context.load_verify_locations(self.path / "authority.pem")
+        context.load_cert_chain(keys / "certificate.pem", keys / "private-key.pem")
+        return context

@@ -1,0 +1,128 @@
+"""Checks Layercast's promises from outside. Exits with 1 if a rule was violated."""
+
+import argparse
+import asyncio
+import json
+import tempfile
+import tomllib
+from pathlib import Path
+
+from promises.cluster import Cluster
+from promises.faults import Kind, read_faults
+from promises.history import History
+from promises.judge.findings import Findings
+from promises.judge.judgement import DEFAULT_SLACK_S, Case, judge
+from promises.lab.trial import Trial, conduct, enter_namespaces
+from promises.planted.bugs import BUGS, show_caught
+from promises.random_faults import Dice
+from promises.record.recorder import record
+from promises.run_directory import RunDirectory
+from promises.runner import default_program
+from promises.schedules import SCHEDULES
+
+
+def _present(findings: Findings, arguments: argparse.Namespace) -> int:
+    print(json.dumps(findings.as_json()) if arguments.json else findings)
+    return int(bool(findings.violations))
+
+
+def _record(arguments: argparse.Namespace) -> int:
+    asyncio.run(record(Cluster(arguments.cluster), arguments.history))
+    return 0
+
+
+def _judge(arguments: argparse.Namespace) -> int:
+    run = RunDirectory(arguments.run)
+    case = Case(
+        arguments.program,
+        run,
+        [RunDirectory(path) for path in arguments.simulations],
+        History.read(arguments.history, run.settings.run),
+        read_faults(arguments.faults) if arguments.faults else [],
+        arguments.slack,
+    )
+    return _present(judge(case), arguments)
+
+
+def _trial(arguments: argparse.Namespace) -> int:
+    enter_namespaces()
+    with tempfile.TemporaryDirectory() as scratch:
+        trial = SCHEDULES[arguments.schedule].trial(Path(scratch))
+        return _present(conduct(trial, arguments.program, arguments.out), arguments)
+
+
+def _random(arguments: argparse.Namespace) -> int:
+    enter_namespaces()
+    segment_s = tomllib.loads(arguments.scenario.read_text()).get("segment_ms", 1000) / 1000
+    kinds = {kind for kind in Kind.__members__.values() if kind not in arguments.without}
+    dice = Dice(arguments.seed, arguments.hosts, arguments.receivers_per_host, kinds)
+    options = [f"--segments={arguments.segments}"]
+    if arguments.phones:
+        options.append(f"--phones={arguments.phones}")
+    trial = Trial(
+        arguments.scenario,
+        options,
+        dice.draw(arguments.segments * segment_s, arguments.mean_gap),
+        arguments.hosts,
+        arguments.receivers_per_host,
+        arguments.rival_towers,
+    )
+    return _present(conduct(trial, arguments.program, arguments.out), arguments)
+
+
+def _planted(arguments: argparse.Namespace) -> int:
+    bugs = [BUGS[name] for name in arguments.only or BUGS]
+    return int(not show_caught(bugs, arguments.out))
+
+
+def _path(text: str) -> Path:
+    return Path(text).resolve()
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    commands = parser.add_subparsers(required=True, metavar="COMMAND")
+    judging = argparse.ArgumentParser(add_help=False)
+    judging.add_argument("--program", type=_path, default=default_program(), help="layercast")
+    judging.add_argument("--json", action="store_true")
+    working = argparse.ArgumentParser(add_help=False)
+    working.add_argument("--out", type=_path, required=True, help="a new directory")
+
+    command = commands.add_parser("record", help="record a cluster until SIGTERM or SIGINT")
+    command.add_argument("cluster", type=_path, help="what init wrote, with the operator's keys")
+    command.add_argument("history", type=_path, help="a new directory")
+    command.set_defaults(action=_record)
+
+    command = commands.add_parser("judge", parents=[judging], help="judge a recorded run")
+    command.add_argument("run", type=_path, help="the --out of run")
+    command.add_argument("history", type=_path, help="what record wrote")
+    command.add_argument("simulations", type=_path, nargs="+", help="the --out of simulate")
+    command.add_argument("--faults", type=_path, help="the log of faults")
+    command.add_argument(
+        "--slack", type=float, default=DEFAULT_SLACK_S, help="seconds by which its times may be off"
+    )
+    command.set_defaults(action=_judge)
+
+    command = commands.add_parser("trial", parents=[judging, working], help="run a test's schedule")
+    command.add_argument("schedule", choices=SCHEDULES)
+    command.set_defaults(action=_trial)
+
+    command = commands.add_parser("random", parents=[judging, working], help="run random faults")
+    command.add_argument("scenario", type=_path)
+    command.add_argument("--segments", type=int, required=True)
+    command.add_argument("--phones", type=int)
+    command.add_argument("--hosts", type=int, default=12)
+    command.add_argument("--receivers-per-host", type=int, default=2)
+    command.add_argument("--seed", type=int, default=1, help="of the faults")
+    command.add_argument("--mean-gap", type=float, default=5.0, help="seconds between faults")
+    command.add_argument("--without", type=Kind, nargs="+", default=[], metavar="KIND")
+    command.add_argument("--rival-towers", action="store_true", help="they propose other plans")
+    command.set_defaults(action=_random)
+
+    command = commands.add_parser("planted", parents=[working], help="show planted bugs caught")
+    command.add_argument("--only", nargs="+", choices=BUGS, metavar="BUG")
+    command.set_defaults(action=_planted)
+
+    arguments = parser.parse_args()
+    status: int = arguments.action(arguments)
+    return status

@@ -1,0 +1,156 @@
+"""What the recorder and the lab saw: one JSON object a line, in the .jsonl files of a directory.
+
+Times are wall-clock seconds. Hosts are counted from 0.
+"""
+
+import json
+import threading
+import time
+from collections import defaultdict
+from dataclasses import dataclass
+from pathlib import Path
+from typing import TypeVar
+
+_EPOCH = time.time() - time.monotonic()
+# Stands in a report's segment for the record of the incarnation itself.
+INCARNATION_RECORD = 0xFFFFFFFF
+
+
+def now() -> float:
+    """The wall clock as it stood at this process's start, advanced without steps."""
+    return _EPOCH + time.monotonic()
+
+
+@dataclass(frozen=True, slots=True)
+class Event:
+    at: float
+    node: str
+
+
+@dataclass(frozen=True, slots=True)
+class SegmentEvent(Event):
+    run: int
+    segment: int
+
+
+@dataclass(frozen=True, slots=True)
+class Aired(SegmentEvent):
+    """A tower's first packet of this segment under this plan."""
+
+    digest: int
+
+
+@dataclass(frozen=True, slots=True)
+class Heard(SegmentEvent):
+    """All that came from a tower for one segment."""
+
+    slots: int
+    # Slots that had other bytes than an earlier copy, from either tower.
+    differing: int
+    # Pairs of a layer and the checksum that its packets carried.
+    checksums: list[list[int]]
+
+
+@dataclass(frozen=True, slots=True)
+class Committed(SegmentEvent):
+    """The first time that a store member showed this plan."""
+
+    digest: int
+    shape: int
+
+
+@dataclass(frozen=True, slots=True)
+class Uncommitted(SegmentEvent):
+    """A linearizable read, begun after the segment went on air, found no plan."""
+
+
+@dataclass(frozen=True, slots=True)
+class Outage(Event):
+    """No store member answered a linearizable read from `at` to `until`."""
+
+    until: float
+
+
+@dataclass(frozen=True, slots=True)
+class Acknowledged(Event):
+    """A collector said that it has synced an incarnation's reports from `first` to `beyond`."""
+
+    run: int
+    host: int
+    incarnation: int
+    first: int
+    beyond: int
+
+
+@dataclass(frozen=True, slots=True)
+class Held(Event):
+    """All that a collector had: lists of run, host, incarnation, first and beyond."""
+
+    spans: list[list[int]]
+    after_the_run: bool
+
+
+@dataclass(frozen=True, slots=True)
+class Died(Event):
+    """A node ended although no fault had killed it."""
+
+    status: int
+
+
+@dataclass(frozen=True, slots=True)
+class Admitted(Event):
+    """A node answered somebody without the cluster's keys."""
+
+    door: str
+
+
+_KINDS = {
+    kind.__name__: kind
+    for kind in (Aired, Heard, Committed, Uncommitted, Outage, Acknowledged, Held, Died, Admitted)
+}
+SomeEvent = TypeVar("SomeEvent", bound=Event)
+
+
+class Log:
+    """Appends events to a file. Any thread may."""
+
+    def __init__(self, path: Path) -> None:
+        path.parent.mkdir(parents=True, exist_ok=True)
+        self._file = path.open("x", buffering=1)
+        self._lock = threading.Lock()
+
+    def add(self, event: Event) -> None:
+        line = json.dumps({"event": type(event).__name__} | vars_of(event))
+        with self._lock:
+            self._file.write(line + "\n")
+
+
+def vars_of(event: Event) -> dict[str, object]:
+    return {name: getattr(event, name) for name in event.__dataclass_fields__}
+
+
+def parse_event(line: str) -> Event:
+    fields = json.loads(line)
+    event: Event = _KINDS[fields.pop("event")](**fields)
+    return event
+
+
+class History:
+    def __init__(self, events: list[Event]) -> None:
+        self._by_kind: dict[type[Event], list[Event]] = defaultdict(list)
+        for event in sorted(events, key=lambda event: event.at):
+            self._by_kind[type(event)].append(event)
+
+    @staticmethod
+    def read(directory: Path, run: int) -> "History":
+        """Leaves out the events of other runs."""
+        events: list[Event] = []
+        for path in directory.glob("*.jsonl"):
+            with path.open() as file:
+                parsed = (parse_event(line) for line in file if line.endswith("\n"))
+                events += (event for event in parsed if getattr(event, "run", run) == run)
+        return History(events)
+
+    def of(self, kind: type[SomeEvent]) -> list[SomeEvent]:
+        """In the order of time."""
+        return [event for event in self._by_kind[kind] if isinstance(event, kind)]

@@ -1,0 +1,1 @@
+"""Holds a recorded history, and the run's outcomes, against each promise."""

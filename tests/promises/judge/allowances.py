@@ -1,0 +1,143 @@
+"""What the logged faults excuse. Whatever they do not excuse must equal the simulation."""
+
+import enum
+from collections import defaultdict
+from dataclasses import dataclass
+
+import numpy as np
+from numpy.typing import NDArray
+
+from promises.faults import CUTS, DISK_LOSSES, HARMLESS, KILLS, Fault, Kind, index_of
+from promises.judge.timeline import Timeline
+
+TOWERS = ("tower-1", "tower-2")
+# A host seals a batch 250 ms after the deadline, and then has to sync it.
+SEALING_S = 0.5
+# The segment in which a fault ends, and the next. The one after those must be right.
+RESUME_SEGMENTS = 2
+# For this much longer, a wrong outcome is put down to a slow resumption.
+CONVALESCENCE_SEGMENTS = 8
+
+Span = tuple[float, float]
+
+
+class Excuse(enum.IntFlag):
+    LOWER = enum.auto()  # A lower layer, with the cause missed, feed or off_air.
+    DOWN = enum.auto()
+    PAUSED = enum.auto()
+    CUT_OFF = enum.auto()
+    UNREPORTED = enum.auto()
+    # These two excuse nothing. A frozen phone cannot have verified any layer in time.
+    FROZEN = enum.auto()
+    CONVALESCENT = enum.auto()
+
+
+@dataclass(frozen=True)
+class Grant:
+    host: int
+    receiver: int | None
+    excuse: Excuse
+
+
+class Allowances:
+    def __init__(self, timeline: Timeline, outages: list[Span]) -> None:
+        """`outages` are those of the store that faults explain."""
+        self._timeline = timeline
+        self._outages = outages
+        self._grants: dict[int, list[Grant]] = defaultdict(list)
+        first, second = (self._silences(tower) for tower in TOWERS)
+        # The segments in which no tower need have been on air.
+        self.off_air = first & second
+        for fault in timeline.faults_of("host"):
+            self._grant_for(fault)
+
+    @property
+    def share_is_promised(self) -> bool:
+        starved = any(fault.kind is Kind.STARVE for fault in self._timeline.faults)
+        return not self.off_air and not starved
+
+    def excuses(self, segment: int) -> NDArray[np.uint8]:
+        """Each phone's Excuse."""
+        settings = self._timeline.settings
+        everyone = Excuse.LOWER if segment in self.off_air else 0
+        excuses = np.full(settings.phones, everyone, np.uint8)
+        for grant in self._grants.get(segment, []):
+            excuses[settings.phones_of(grant.host, grant.receiver)] |= np.uint8(grant.excuse)
+        return excuses
+
+    def _resumed(self, seconds: float) -> int:
+        """The first segment that must be right after a fault that ended then."""
+        return self._timeline.segment_at(seconds + self._timeline.slack_s) + RESUME_SEGMENTS
+
+    def _silences(self, tower: str) -> set[int]:
+        timeline = self._timeline
+        silent: set[int] = set()
+        planless = list(self._outages)
+        for fault in timeline.faults:
+            if fault.node != tower or fault.kind in HARMLESS:
+                continue
+            if fault.kind in CUTS and fault.cuts_from("store"):
+                planless.append((fault.start, fault.end))
+            if fault.kind not in CUTS or fault.cuts_from("host"):
+                # It cannot make up for the plans that it missed until the store is back.
+                end = max([fault.end, *(b for a, b in self._outages if a - 1 < fault.end < b)])
+                first = timeline.segment_at(fault.start - timeline.slack_s)
+                silent.update(range(first, self._resumed(end)))
+        # The newest plan may still have been in the making.
+        planned_s = timeline.air_time(timeline.settings.plan_ahead - 1)
+        for start, end in planless:
+            if end - start > planned_s:
+                silent.update(range(timeline.segment_at(start + planned_s), self._resumed(end)))
+        return silent
+
+    def _grant_for(self, fault: Fault) -> None:
+        excuse = self._excuse_of(fault)
+        if not excuse:
+            return
+        timeline = self._timeline
+        open_s = timeline.settings.deadline_s + SEALING_S + timeline.slack_s
+        first = timeline.segment_at(self._first_effect(fault) - open_s)
+        beyond = self._resumed(fault.end)
+        if fault.kind in KILLS | CUTS and not fault.spares_the_node:
+            # With no tower on air, it may find nobody to learn the run from.
+            while not self.off_air.isdisjoint(range(beyond - RESUME_SEGMENTS, beyond)):
+                beyond += 1
+        self._grant(fault, range(first, beyond), excuse)
+        self._grant(fault, range(beyond, beyond + CONVALESCENCE_SEGMENTS), Excuse.CONVALESCENT)
+        if fault.kind is Kind.PAUSE and fault.part != "host":
+            frozen = [s for s in range(first, beyond) if self._covers_all_of(fault, s)]
+            self._grant(fault, frozen, Excuse.FROZEN)
+
+    def _excuse_of(self, fault: Fault) -> Excuse:
+        if fault.kind in DISK_LOSSES or fault.end == float("inf"):
+            return Excuse.LOWER | Excuse.DOWN | Excuse.UNREPORTED
+        if fault.kind in KILLS:
+            return Excuse.LOWER | Excuse.DOWN
+        if fault.kind in CUTS and any(fault.cuts_from(tower) for tower in TOWERS):
+            return Excuse.LOWER | Excuse.CUT_OFF
+        others = {Kind.PAUSE: Excuse.LOWER | Excuse.PAUSED, Kind.STARVE: Excuse.LOWER}
+        return others.get(fault.kind, Excuse(0))
+
+    def _first_effect(self, fault: Fault) -> float:
+        """A kill also takes the batches that an earlier fault had kept from being saved."""
+        if fault.kind not in KILLS or fault.spares_the_node:
+            return fault.start
+        delays = {Kind.FULL, Kind.STALL, Kind.PAUSE}
+        if fault.kind in DISK_LOSSES:
+            delays |= CUTS
+        hindrances = [
+            other
+            for other in self._timeline.faults
+            if (other.node == fault.node and other.kind in delays)
+            or (other.role == "collector" and fault.kind in DISK_LOSSES and other.kind in KILLS)
+        ]
+        return min([fault.start, *(f.start for f in hindrances if f.end + 1 > fault.start)])
+
+    def _covers_all_of(self, fault: Fault, segment: int) -> bool:
+        timeline = self._timeline
+        start, end = fault.start + 2 * timeline.slack_s, fault.end - timeline.slack_s
+        return start <= timeline.air_time(segment) and timeline.deadline(segment) <= end
+
+    def _grant(self, fault: Fault, segments: range | list[int], excuse: Excuse) -> None:
+        for segment in segments:
+            self._grants[segment].append(Grant(index_of(fault.node), fault.receiver, excuse))

@@ -1,0 +1,100 @@
+"""Applies every rule to one run."""
+
+import json
+import subprocess
+from dataclasses import dataclass
+from pathlib import Path
+
+from promises.faults import Fault, Kind
+from promises.history import Acknowledged, Admitted, Aired, Committed, Died, History
+from promises.judge.allowances import Allowances
+from promises.judge.export import export
+from promises.judge.findings import Findings, Rule
+from promises.judge.layer_rules import LayerSample
+from promises.judge.outcome_rules import SegmentCheck
+from promises.judge.plan_rules import check_plans, explain_outages
+from promises.judge.report_rules import Reports, check_reports
+from promises.judge.timeline import Timeline
+from promises.judge.verdict_rules import Tally
+from promises.run_directory import RunDirectory
+
+DEFAULT_SLACK_S = 0.05
+
+
+@dataclass(frozen=True)
+class Case:
+    program: Path
+    run: RunDirectory
+    # One for each way in which a tower proposed plans.
+    simulations: list[RunDirectory]
+    history: History
+    faults: list[Fault]
+    slack_s: float = DEFAULT_SLACK_S
+
+
+def judge(case: Case) -> Findings:
+    findings = Findings()
+    findings.figures["faults"] = len(case.faults)
+    for kind in (Aired, Committed, Acknowledged):
+        if not case.history.of(kind):
+            findings.violate(Rule.EVIDENCE, f"the recorder saw nothing {kind.__name__.lower()}")
+    if not case.history.of(Aired):
+        return findings
+    timeline = Timeline.of(case.run.settings, case.history, case.faults, case.slack_s)
+    allowances = Allowances(timeline, explain_outages(case.history, timeline, findings))
+    check_plans(case.history, timeline, findings)
+    _check_nodes(case.history, timeline, findings)
+    acknowledged = check_reports(case.history, timeline, findings)
+    _check_outcomes(case, timeline, allowances, acknowledged, findings)
+    return findings
+
+
+def _check_nodes(history: History, timeline: Timeline, findings: Findings) -> None:
+    for admitted in history.of(Admitted):
+        findings.violate(Rule.STRANGERS, f"{admitted.node} answered {admitted.door}")
+    for died in history.of(Died):
+        at = died.at - timeline.start
+        full = (f for f in timeline.faults if f.node == died.node and f.kind is Kind.FULL)
+        if not any(fault.start <= at <= fault.end + 1 for fault in full):
+            where = timeline.describe(timeline.segment_at(at))
+            findings.violate(Rule.RECOVERY, f"{died.node} ended with {died.status} in {where}")
+
+
+def _check_outcomes(
+    case: Case,
+    timeline: Timeline,
+    allowances: Allowances,
+    acknowledged: Reports,
+    findings: Findings,
+) -> None:
+    settings = case.run.settings
+    tally, sample = Tally(settings), LayerSample(case.run)
+    shapes = {plan.segment: plan.shape for plan in case.history.of(Committed)}
+    exports = [export(case.program, each.path, settings) for each in (case.run, *case.simulations)]
+    for segment, (outcomes, *simulated) in enumerate(zip(*exports, strict=True)):
+        reference = simulated[_proposer(case, segment, shapes.get(segment), findings)]
+        check = SegmentCheck(segment, outcomes, reference, timeline, allowances, findings)
+        check.check_outcomes()
+        check.check_batches(case.run.batches(segment), acknowledged)
+        tally.add(outcomes, reference)
+        sample.draw(segment, outcomes, check.unchanged)
+    sample.check(case.program, case.history, findings)
+    if allowances.share_is_promised:
+        tally.check_share(findings)
+    command = [str(case.program), "report", str(case.run.path), "--json"]
+    report = subprocess.run(command, stdout=subprocess.PIPE, check=False).stdout
+    tally.check_verdict(json.loads(report), findings)
+
+
+def _proposer(case: Case, segment: int, shape: int | None, findings: Findings) -> int:
+    """Which simulation has the plan that was stored for the segment."""
+    shapes = [simulation.plan(segment).shape for simulation in case.simulations]
+    if len(set(shapes)) > 1:
+        findings.figures["segments with differing proposals"] += 1
+    if shape is None:
+        return 0
+    if shape not in shapes:
+        findings.violate(Rule.ONE_PLAN, f"no simulation has the stored plan of segment {segment}")
+        return 0
+    findings.figures[f"plans as in simulation {shapes.index(shape) + 1}"] += 1
+    return shapes.index(shape)

@@ -1,0 +1,122 @@
+"""Holds every outcome against the simulation, the faults and the stored batches."""
+
+import numpy as np
+from numpy.typing import NDArray
+
+from promises.judge.allowances import Allowances, Excuse
+from promises.judge.export import Absence, Cause, Outcomes
+from promises.judge.findings import Findings, Rule
+from promises.judge.report_rules import Reports
+from promises.judge.timeline import Timeline
+from promises.run_directory import Batch
+
+Mask = NDArray[np.bool_]
+
+EVIDENCE = {
+    Absence.DOWN: Excuse.DOWN,
+    Absence.PAUSED: Excuse.PAUSED,
+    Absence.CUT_OFF: Excuse.CUT_OFF,
+}
+
+
+class SegmentCheck:
+    def __init__(
+        self,
+        segment: int,
+        run: Outcomes,
+        simulated: Outcomes,
+        timeline: Timeline,
+        allowances: Allowances,
+        findings: Findings,
+    ) -> None:
+        self._segment = segment
+        self._run = run
+        self._simulated = simulated
+        self._timeline = timeline
+        self._findings = findings
+        self._excuses = allowances.excuses(segment)
+        self._reported = run.rows > 0
+        self._present = self._reported & (run.absent == Absence.PRESENT)
+        self.unchanged: Mask = (
+            self._present & (run.layer == simulated.layer) & (run.cause == simulated.cause)
+        )
+
+    def check_outcomes(self) -> None:
+        run, simulated = self._run, self._simulated
+        self._forbid(Rule.EVIDENCE, simulated.rows != 1)
+        self._forbid(Rule.COUNTED_ONCE, run.rows > 1)
+        self._forbid(Rule.DEADLINE, self._has(Excuse.FROZEN) & (run.layer > 0))
+        figures = self._findings.figures
+        figures["outcomes scheduled"] += len(run.rows)
+        figures["outcomes equal to the simulation"] += int(self.unchanged.sum())
+        if not self.unchanged.all():
+            self._check_absences()
+            self._check_changes()
+
+    def check_batches(self, batches: list[Batch], acknowledged: Reports) -> None:
+        stored = {(batch.host, batch.incarnation) for batch in batches}
+        for host, _ in set(acknowledged.writers_of(self._segment)) - stored:
+            self._complain(Rule.DURABLE, f"the run lacks an acknowledged batch of host-{host + 1}")
+        if len({digest for batch in batches for digest in batch.plans_heard}) > 1:
+            self._complain(Rule.ONE_PLAN, "the hosts heard two plans")
+
+        # Where incarnations overlap, present counts over absent, and then the lower layer.
+        nothing, absent = 0xFFFF, 0x100
+        ranks = np.full(len(self._excuses), nothing)
+        for batch in batches:
+            seats = self._timeline.settings.phones_of(batch.host)
+            ranks[seats] = np.minimum(ranks[seats], batch.absent * absent + batch.layers)
+            if batch.lacked_slots and not self._excuses[seats].all():
+                self._complain(Rule.ISOLATION, f"untouched host-{batch.host + 1} lacked slots")
+        altered = ~self._reported | (self._run.layer != ranks % absent)
+        self._forbid(Rule.DURABLE, (ranks != nothing) & altered)
+        self._forbid(Rule.COUNTED_ONCE, (ranks == nothing) & (self._run.layer > 0))
+
+    def _check_absences(self) -> None:
+        for absence, excuse in EVIDENCE.items():
+            claimed = self._run.absent == absence
+            self._count(f"outcomes absent: {absence.name.lower()}", claimed)
+            self._forbid_unless(excuse, Rule.ABSENCE, claimed)
+        self._count("outcomes unreported", ~self._reported)
+        self._forbid_unless(Excuse.UNREPORTED, Rule.DURABLE, ~self._reported)
+
+    def _check_changes(self) -> None:
+        run, simulated = self._run, self._simulated
+        changed = self._present & ~self.unchanged
+        for cause in Cause:
+            self._count(f"outcomes changed: {cause.name.lower()}", changed & (run.cause == cause))
+        # Going without a corrupt packet can take a phone higher.
+        spared = self._has(Excuse.LOWER) & (simulated.cause == Cause.FAILED)
+        self._forbid(Rule.TRUE_LAYERS, (run.layer > simulated.layer) & ~spared)
+        self._forbid(Rule.CAUSE, changed & (run.cause < Cause.MISSED) & ~spared)
+        self._forbid_unless(Excuse.LOWER, Rule.ISOLATION, changed)
+
+    def _has(self, excuse: Excuse) -> Mask:
+        has: Mask = self._excuses & np.uint8(excuse) != 0
+        return has
+
+    def _count(self, figure: str, phones: Mask) -> None:
+        if phones.any():
+            self._findings.figures[figure] += int(phones.sum())
+
+    def _forbid_unless(self, excuse: Excuse, rule: Rule, phones: Mask) -> None:
+        unexcused = phones & ~self._has(excuse)
+        slow = self._has(Excuse.CONVALESCENT) & ~self._has(Excuse.LOWER)
+        self._forbid(Rule.RESUME, unexcused & slow)
+        self._forbid(rule, unexcused & ~slow)
+
+    def _forbid(self, rule: Rule, mask: Mask) -> None:
+        phones = np.flatnonzero(mask)
+        if not phones.size:
+            return
+        phone = int(phones[0])
+        hosts = np.unique(phones % self._timeline.settings.hosts)[:12] + 1
+        self._complain(
+            rule,
+            f"{phones.size} phones of hosts {hosts}, such as phone {phone} "
+            f"({self._run.describe(phone)}; simulated {self._simulated.describe(phone)})",
+            phones.size,
+        )
+
+    def _complain(self, rule: Rule, what: str, count: int = 1) -> None:
+        self._findings.violate(rule, f"{what} in {self._timeline.describe(self._segment)}", count)

@@ -1,0 +1,83 @@
+"""Promise 2: each segment has one plan, committed before its first packet."""
+
+from collections import defaultdict
+
+from promises.faults import HARMLESS, Fault
+from promises.history import Aired, Committed, Heard, History, Outage, Uncommitted
+from promises.judge.allowances import Span
+from promises.judge.findings import Findings, Rule
+from promises.judge.timeline import Timeline
+
+# The longest that the store may be silent when it has lost a single member.
+ELECTION_S = 4.0
+# From the end of a fault until the member votes again, or the store is rebuilt.
+STORE_RECOVERY_S = 15.0
+
+
+def explain_outages(history: History, timeline: Timeline, findings: Findings) -> list[Span]:
+    """Returns the store's outages that the loss of two members explains."""
+    explained = []
+    for outage in history.of(Outage):
+        start, end = outage.at - timeline.start, outage.until - timeline.start
+        causes = [f for f in timeline.faults_of("store") if _may_cause(f, start, end, timeline)]
+        over = max((fault.end for fault in causes), default=0) + timeline.slack_s
+        if len({fault.node for fault in causes}) >= 2 and end <= over + STORE_RECOVERY_S:
+            explained.append((start, end))
+            findings.figures["store outages"] += 1
+        elif end - max(start, 0) > ELECTION_S:
+            where = timeline.describe(timeline.segment_at(start))
+            findings.violate(Rule.RECOVERY, f"the store was out for {end - start:.1f} s: {where}")
+    return explained
+
+
+def _may_cause(fault: Fault, start: float, end: float, timeline: Timeline) -> bool:
+    over = fault.end + STORE_RECOVERY_S + timeline.slack_s
+    return fault.kind not in HARMLESS and fault.start - timeline.slack_s < end and over > start
+
+
+def check_plans(history: History, timeline: Timeline, findings: Findings) -> None:
+    _check_one_plan(history, timeline, findings)
+    _check_commit_first(history, timeline, findings)
+
+
+def _check_one_plan(history: History, timeline: Timeline, findings: Findings) -> None:
+    witnesses: dict[int, dict[int, set[str]]] = defaultdict(lambda: defaultdict(set))
+    sightings: list[Aired | Committed] = [*history.of(Aired), *history.of(Committed)]
+    for seen in sightings:
+        witnesses[seen.segment][seen.digest].add(seen.node)
+    for segment, plans in sorted(witnesses.items()):
+        if len(plans) > 1:
+            sides = " against ".join(", ".join(sorted(nodes)) for nodes in plans.values())
+            findings.violate(Rule.ONE_PLAN, f"{sides} in {timeline.describe(segment)}")
+    for heard in history.of(Heard):
+        findings.figures["slots tapped"] += heard.slots
+        if heard.differing:
+            where = timeline.describe(heard.segment)
+            findings.violate(Rule.ONE_PLAN, f"{heard.node} aired other bytes in {where}")
+
+
+def _check_commit_first(history: History, timeline: Timeline, findings: Findings) -> None:
+    aired = {event.segment: event.at for event in reversed(history.of(Aired))}
+    stored = {event.segment: event.at for event in reversed(history.of(Committed))}
+    lacking = {event.segment: event for event in reversed(history.of(Uncommitted))}
+    outages = history.of(Outage)
+    for segment, at in sorted(aired.items()):
+        seen = stored.get(segment, float("inf"))
+        if segment in lacking:
+            read = lacking[segment]
+            what = "had forgotten the" if seen < read.at else "did not yet have the"
+            complaint = f"{read.node} {what} aired plan"
+        elif segment not in stored:
+            complaint = "no member ever showed the aired plan"
+        elif seen > at and _deep_in_outage(at, outages, timeline):
+            complaint = "a plan went on air that the store was in no state to take"
+        else:
+            order = "seen stored before air" if seen <= at else "stored too near air to tell"
+            findings.figures[f"plans {order}"] += 1
+            continue
+        findings.violate(Rule.COMMIT_FIRST, f"{complaint}: {timeline.describe(segment)}")
+
+
+def _deep_in_outage(at: float, outages: list[Outage], timeline: Timeline) -> bool:
+    planned_s = timeline.air_time(timeline.settings.plan_ahead + 2)
+    return any(outage.at + planned_s < at < outage.until - ELECTION_S for outage in outages)

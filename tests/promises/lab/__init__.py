@@ -1,0 +1,1 @@
+"""A whole cluster in namespaces on one machine, and faults to strike it with."""

@@ -1,0 +1,152 @@
+"""The nodes of one cluster, and how each kind of fault strikes them."""
+
+import contextlib
+import os
+import signal
+import subprocess
+import time
+from collections.abc import Callable, Iterator
+from dataclasses import replace
+from pathlib import Path
+
+from promises.cluster import Cluster
+from promises.etcd import UNANSWERED, Member
+from promises.faults import CUTS, KILLS, Fault, Kind
+from promises.history import Admitted, Held, Log, now
+from promises.lab.disk import Disk, build_shim
+from promises.lab.network import Network, address
+from promises.lab.node import LabNode, send, stopped
+from promises.lab.strangers import doors_open_to_strangers
+from promises.run_directory import reports_on_disk
+
+# As a fault's target: whichever member leads when the fault strikes.
+STORE_LEADER = "store-leader"
+KILL_AGAIN_S = 0.05
+HOGS = 4
+
+
+def init_cluster(program: Path, path: Path, hosts: int) -> Cluster:
+    addresses = (address(number) for number in range(2**16))
+    counts = {"stores": 3, "towers": 2, "collectors": 3, "hosts": hosts}
+    options = [
+        f"--{role}={','.join(next(addresses) for _ in range(count))}"
+        for role, count in counts.items()
+    ]
+    subprocess.run([str(program), "init", path, *options], check=True, stdout=subprocess.DEVNULL)
+    return Cluster(path)
+
+
+class Lab:
+    def __init__(
+        self, program: Path, home: Path, hosts: int, faults: list[Fault], rival_towers: bool
+    ) -> None:
+        """`faults` are those that will strike."""
+        self._program = program
+        self._home = home
+        self._log = Log(home / "history" / "lab.jsonl")
+        self.cluster = init_cluster(program, home / "cluster", hosts)
+        self._network = Network(self.cluster.nodes)
+        self.nodes: dict[str, LabNode] = {}
+        shim = build_shim(home)
+        for node in self.cluster.nodes:
+            own = home / "nodes" / node.name
+            disk = Disk(own, {fault.kind for fault in faults if fault.node == node.name}, shim)
+            command = [str(program), "node", str(self.cluster.path), node.name]
+            if rival_towers and node.name == "tower-2":
+                command.append("--assume-independent")
+            self.nodes[node.name] = LabNode(node, command, disk, own / "log", self._log)
+
+    def tend(self) -> None:
+        for node in self.nodes.values():
+            node.tend()
+
+    def store_leader(self) -> str | None:
+        for node in self.cluster.with_role("store"):
+            with contextlib.suppress(*UNANSWERED):
+                if Member(node, self.cluster.tls(), patience_s=0.5).leads():
+                    return node.name
+        return None
+
+    def keep_old_copies(self) -> None:
+        """What a rewind goes back to, until a later kill leaves a newer copy."""
+        for node in self.nodes.values():
+            with stopped(node.pids()):
+                node.disk.keep_old_copy()
+
+    def strike(self, fault: Fault) -> Fault:
+        """Carries out a fault whose times are on the wall clock. Returns it as it really was."""
+        time.sleep(max(0.0, fault.start - now()))
+        if fault.target == STORE_LEADER:
+            fault = replace(fault, target=self.store_leader() or "store-1")
+        start = now()
+        with self._effect(fault):
+            time.sleep(max(0.0, fault.end - now()))
+            end = now()
+        return replace(fault, start=start, end=end)
+
+    def _effect(self, fault: Fault) -> contextlib.AbstractContextManager[None]:
+        node = self.nodes[fault.node]
+        if fault.kind in KILLS:
+            return self._kill_receivers(node, fault) if fault.part else self._kill(node, fault.kind)
+        if fault.kind in CUTS:
+            return self._cut(node, fault)
+        effects: dict[Kind, Callable[[], contextlib.AbstractContextManager[None]]] = {
+            Kind.PAUSE: lambda: stopped(node.pids(fault.part)),
+            Kind.FULL: node.disk.full,
+            Kind.STALL: node.disk.stalled,
+            Kind.STARVE: lambda: self._starve(node.pids(fault.part)),
+            Kind.STRANGER: lambda: self._knock(node),
+        }
+        return effects[fault.kind]()
+
+    @contextlib.contextmanager
+    def _kill(self, node: LabNode, kind: Kind) -> Iterator[None]:
+        with node.killed():
+            if kind is Kind.POWER:
+                node.disk.lose_unsynced_writes()
+            if node.node.role == "collector":
+                self._log.add(Held(now(), node.node.name, reports_on_disk(node.disk.data), False))
+            if kind is Kind.WIPE:
+                node.disk.wipe()
+            elif kind is Kind.REWIND:
+                node.disk.rewind()
+            else:
+                node.disk.keep_old_copy()
+            yield
+
+    @contextlib.contextmanager
+    def _kill_receivers(self, host: LabNode, fault: Fault) -> Iterator[None]:
+        """Again whenever they restart, until the fault ends."""
+        send(host.pids(fault.part), signal.SIGKILL)
+        while now() + KILL_AGAIN_S < fault.end:
+            time.sleep(KILL_AGAIN_S)
+            send(host.pids(fault.part), signal.SIGKILL)
+        yield
+
+    def _cut(self, target: LabNode, fault: Fault) -> contextlib.AbstractContextManager[None]:
+        node = target.node
+        peers = [peer for peer in self.cluster.nodes if peer != node and fault.cuts_from(peer.name)]
+        outward = [(node, peer) for peer in peers if fault.kind is not Kind.DEAF]
+        inward = [(peer, node) for peer in peers if fault.kind is not Kind.MUTE]
+        return self._network.dropping(outward + inward)
+
+    @contextlib.contextmanager
+    def _starve(self, pids: list[int]) -> Iterator[None]:
+        """Makes them share one core with busy loops of ordinary priority."""
+        cores = os.sched_getaffinity(0)
+        hogs = [subprocess.Popen(["sh", "-c", "while :; do :; done"]) for _ in range(HOGS)]
+        for pid in [*(hog.pid for hog in hogs), *pids]:
+            os.sched_setaffinity(pid, {max(cores)})
+        yield
+        for hog in hogs:
+            hog.kill()
+            hog.wait()
+        for pid in pids:
+            os.sched_setaffinity(pid, cores)
+
+    @contextlib.contextmanager
+    def _knock(self, node: LabNode) -> Iterator[None]:
+        other = init_cluster(self._program, self._home / f"strangers-at-{node.node.name}", 1)
+        for door in doors_open_to_strangers(node.node, self.cluster, other):
+            self._log.add(Admitted(now(), node.node.name, door))
+        yield

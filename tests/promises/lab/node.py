@@ -1,0 +1,112 @@
+"""One node's process, with no keeper: the lab alone decides when it runs."""
+
+import contextlib
+import os
+import signal
+import subprocess
+import threading
+import time
+from collections.abc import Iterator
+from pathlib import Path
+
+from promises.cluster import Node
+from promises.history import Died, Log, now
+from promises.lab.disk import Disk
+from promises.lab.network import Network
+
+EXIT_POLL_S = 0.005
+
+
+def children(pid: int) -> list[int]:
+    found: list[int] = []
+    with contextlib.suppress(OSError):
+        for thread in Path(f"/proc/{pid}/task").iterdir():
+            found += map(int, (thread / "children").read_text().split())
+    return found
+
+
+def _read(pid: int, file: str) -> str:
+    """Empty once the process has gone."""
+    try:
+        return Path(f"/proc/{pid}/{file}").read_text()
+    except OSError:
+        return ""
+
+
+def send(pids: list[int], number: signal.Signals) -> None:
+    for pid in pids:
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(pid, number)
+
+
+@contextlib.contextmanager
+def stopped(pids: list[int]) -> Iterator[None]:
+    send(pids, signal.SIGSTOP)
+    yield
+    send(pids[::-1], signal.SIGCONT)
+
+
+class LabNode:
+    def __init__(self, node: Node, command: list[str], disk: Disk, output: Path, log: Log) -> None:
+        self.node = node
+        self.disk = disk
+        self._command = [*Network.inside(node), *command, "--once", "--data", str(disk.data)]
+        self._output = output
+        self._log = log
+        self._lock = threading.Lock()
+        self._held_down = 0
+        self._process: subprocess.Popen[bytes] | None = None
+
+    def tend(self) -> None:
+        """Starts the node unless it runs, or a fault holds it down."""
+        with self._lock:
+            if self._held_down:
+                return
+            if self._process is None:
+                self._start([])
+            elif (status := self._process.poll()) is not None:
+                self._log.add(Died(now(), self.node.name, status))
+                self._start(["--after-failure"])
+
+    @contextlib.contextmanager
+    def killed(self) -> Iterator[None]:
+        with self._lock:
+            self._held_down += 1
+            pids, process, self._process = self.pids(), self._process, None
+        send(pids, signal.SIGKILL)
+        if process is not None:
+            process.wait()
+        while any(_read(pid, "cmdline") for pid in pids):
+            time.sleep(EXIT_POLL_S)
+        yield
+        with self._lock:
+            self._held_down -= 1
+
+    def pids(self, part: str = "") -> list[int]:
+        """`part` is what follows the slash in a fault's target."""
+        process = self._process
+        if process is None:
+            return []
+        others = children(process.pid)
+        if part.isdigit():
+            return [pid for pid in others if _receiver_number(pid) == part]
+        return {"": [process.pid, *others], "host": [process.pid], "*": others}[part]
+
+    def memory_bytes(self) -> int:
+        """With its children's, and shared pages counted once."""
+        sums = (_read(pid, "smaps_rollup").partition("Pss:")[2].split() for pid in self.pids())
+        return 1024 * sum(int(words[0]) for words in sums if words)
+
+    def _start(self, options: list[str]) -> None:
+        with self._output.open("ab") as output:
+            self._process = subprocess.Popen(
+                [*self._command, *options],
+                stdout=output,
+                stderr=output,
+                env=os.environ | self.disk.environment,
+            )
+
+
+def _receiver_number(pid: int) -> str:
+    """A receiver's arguments begin with its host's number and its own."""
+    return "".join(_read(pid, "cmdline").split("\0")[2:3])

@@ -1,0 +1,153 @@
+"""One rehearsal in the lab: recorded, struck by a schedule of faults, and judged."""
+
+import concurrent.futures
+import contextlib
+import json
+import os
+import subprocess
+import sys
+import time
+from collections.abc import Callable
+from dataclasses import dataclass
+from pathlib import Path
+
+from promises.faults import Fault, write_faults
+from promises.history import Aired, History, now, parse_event
+from promises.judge.findings import Findings
+from promises.judge.judgement import Case, judge
+from promises.lab.lab import Lab
+from promises.record.recorder import RECORD_FILE
+from promises.run_directory import RunDirectory, Settings
+
+CHECK = Path(__file__).resolve().parents[1] / "check"
+INSIDE = "LAYERCAST_LAB"
+TEND_S = 0.02
+START_LIMIT_S = 120.0
+WAIT_S = 20
+USAGE_EVERY_S = 30.0
+
+
+@dataclass(frozen=True)
+class Trial:
+    scenario: Path
+    # For both `run` and `simulate`, such as --segments=30.
+    options: list[str]
+    # In run time.
+    faults: list[Fault]
+    hosts: int
+    receivers_per_host: int
+    # The second tower proposes other plans than the first.
+    rival_towers: bool = False
+
+
+def enter_namespaces() -> None:
+    """Starts this command again in namespaces of its own, which needs no privilege.
+
+    Nothing in them can reach another machine, and every process ends with the command.
+    """
+    if INSIDE not in os.environ:
+        spaces = ["--map-root-user", "--net", "--mount", "--pid", "--mount-proc", "--kill-child"]
+        path = f"{os.environ['PATH']}:/usr/sbin:/sbin"
+        command = ["unshare", *spaces, sys.executable, *sys.argv]
+        os.execvpe(command[0], command, os.environ | {INSIDE: "1", "PATH": path})
+    subprocess.run(["mount", "-t", "tmpfs", "run", "/run"], check=True)
+
+
+def conduct(trial: Trial, program: Path, home: Path) -> Findings:
+    """Leaves the run, the history, every node's log and findings.json in `home`."""
+    home.mkdir(parents=True)
+    faults = _Rehearsal(trial, program, home).hold()
+    write_faults(home / "faults.csv", faults)
+    ways: list[list[str]] = [[], ["--assume-independent"]] if trial.rival_towers else [[]]
+    simulations = [home / f"simulation-{number + 1}" for number in range(len(ways))]
+    for out, way in zip(simulations, ways):
+        command = [str(program), "simulate", str(trial.scenario), f"--out={out}"]
+        with (home / "simulate.log").open("ab") as log:
+            subprocess.run([*command, *trial.options, *way], stdout=log, stderr=log)
+    run = RunDirectory(home / "run")
+    history = History.read(home / "history", run.settings.run)
+    findings = judge(Case(program, run, [*map(RunDirectory, simulations)], history, faults))
+    (home / "findings.json").write_text(json.dumps(findings.as_json(), indent=1))
+    return findings
+
+
+class _Rehearsal:
+    def __init__(self, trial: Trial, program: Path, home: Path) -> None:
+        self._trial = trial
+        self._program = program
+        self._home = home
+        self._lab = Lab(program, home, trial.hosts, trial.faults, trial.rival_towers)
+        self._usage = (home / "usage.csv").open("w", buffering=1)
+        self._usage.write("time,node,memory_bytes,disk_bytes\n")
+        self._usage_noted = now()
+
+    def hold(self) -> list[Fault]:
+        """Returns the faults as they struck."""
+        self._lab.tend()
+        recorder = subprocess.Popen(
+            [sys.executable, CHECK, "record", self._lab.cluster.path, self._home / "history"]
+        )
+        self._tend_until(lambda: self._lab.store_leader() is not None, START_LIMIT_S)
+        self._lab.keep_old_copies()
+        operator = self._start_operator()
+        start = self._await_air(operator)
+        with concurrent.futures.ThreadPoolExecutor(1 + len(self._trial.faults)) as threads:
+            strikes = []
+            for fault in sorted((f.shifted(start) for f in self._trial.faults), key=_start_of):
+                self._tend_until(lambda: now() > fault.start - 1)
+                strikes.append(threads.submit(self._lab.strike, fault))
+            self._tend_until(lambda: all(strike.done() for strike in strikes))
+        self._tend_until(lambda: operator.poll() is not None)
+        recorder.terminate()
+        if recorder.wait() != 0 or operator.returncode not in (0, 1):
+            raise RuntimeError(f"the recorder or the operator failed: see {self._home}")
+        with contextlib.ExitStack() as stack:
+            for node in self._lab.nodes.values():
+                stack.enter_context(node.killed())
+        return [strike.result() for strike in strikes]
+
+    def _start_operator(self) -> "subprocess.Popen[bytes]":
+        trial = self._trial
+        options = [
+            f"--cluster={self._lab.cluster.path}",
+            f"--out={self._home / 'run'}",
+            f"--receivers-per-host={trial.receivers_per_host}",
+            f"--wait={WAIT_S}",
+        ]
+        command = [str(self._program), "run", str(trial.scenario), *options, *trial.options]
+        with (self._home / "run.log").open("wb") as log:
+            return subprocess.Popen(command, stdout=log, stderr=log)
+
+    def _await_air(self, operator: "subprocess.Popen[bytes]") -> float:
+        """When segment 0 began."""
+        record = self._home / "history" / RECORD_FILE
+
+        def aired() -> list[Aired]:
+            lines = record.read_text().split("\n")[:-1] if record.exists() else []
+            return [event for event in map(parse_event, lines) if isinstance(event, Aired)]
+
+        self._tend_until(lambda: bool(aired()) or operator.poll() is not None, START_LIMIT_S)
+        if not aired():
+            raise RuntimeError(f"nothing went on air: {(self._home / 'run.log').read_text()}")
+        settings = Settings((self._home / "run" / "run.json").read_text())
+        return min(event.at - event.segment * settings.segment_s for event in aired())
+
+    def _tend_until(self, done: Callable[[], bool], limit_s: float = float("inf")) -> None:
+        limit = now() + limit_s
+        while not done() and now() < limit:
+            self._lab.tend()
+            if now() > self._usage_noted + USAGE_EVERY_S:
+                self._note_usage()
+            time.sleep(TEND_S)
+
+    def _note_usage(self) -> None:
+        self._usage_noted = now()
+        for name, node in self._lab.nodes.items():
+            self._usage.write(
+                f"{now():.0f},{name},{node.memory_bytes()},{node.disk.used_bytes()}\n"
+            )
+            self._lab.tend()
+
+
+def _start_of(fault: Fault) -> float:
+    return fault.start

@@ -1,0 +1,1 @@
+"""Records what a running cluster airs, commits and acknowledges."""

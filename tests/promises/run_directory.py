@@ -1,0 +1,133 @@
+"""Reads what `run` or `simulate` left in its --out, and a collector's disk."""
+
+import contextlib
+import json
+import shutil
+import sqlite3
+import tempfile
+from dataclasses import dataclass
+from pathlib import Path
+
+import numpy as np
+import zstandard
+from numpy.typing import NDArray
+
+from promises.plans import Plan
+from promises.schema import message
+
+CAUSES = 7
+# A report begins with a checksum, a format, and whether the rest is compressed.
+ENVELOPE_BYTES = 10
+
+
+@dataclass(frozen=True)
+class Group:
+    name: str
+    phones: slice
+    target_layer: int
+
+
+class Settings:
+    def __init__(self, text: str) -> None:
+        settings = json.loads(text)
+        scenario = settings["scenario"]
+        self.run: int = settings["id"]
+        self.hosts: int = settings["hosts"]
+        self.receivers_per_host: int = settings["receivers_per_host"]
+        self.segments: int = scenario["segments"]
+        self.segment_s: float = scenario["segment_ms"] / 1000
+        self.deadline_s: float = scenario["deadline_ms"] / 1000
+        self.promise: float = scenario["promise"]
+        self.plan_ahead: int = scenario["plan_ahead"]
+        self._files = scenario["video"].get("files")
+        self.phones = 0
+        self.groups: list[Group] = []
+        for group in scenario["group"]:
+            if group["coverage"] != 1:
+                raise ValueError("the checker judges whole groups only: set coverage to 1")
+            phones = slice(self.phones, self.phones + group["phones"])
+            self.groups.append(Group(group["name"], phones, group["target_layer"]))
+            self.phones = phones.stop
+
+    def phones_of(self, host: int, receiver: int | None = None) -> slice:
+        """Phones are dealt like cards over the hosts, and a host's over its receivers."""
+        if receiver is None:
+            return slice(host, None, self.hosts)
+        return slice(receiver * self.hosts + host, None, self.hosts * self.receivers_per_host)
+
+    def source_file(self, segment: int, layer: int) -> Path | None:
+        """None if the video is synthetic."""
+        if self._files is None:
+            return None
+        row = segment % len(self._files["sizes"])
+        pattern: str = self._files["pattern"]
+        return Path(pattern.replace("{segment}", str(row)).replace("{layer}", str(layer)))
+
+
+@dataclass(frozen=True)
+class Batch:
+    host: int
+    incarnation: int
+    # By seat.
+    layers: NDArray[np.int64]
+    absent: NDArray[np.bool_]
+    plans_heard: list[int]
+    lacked_slots: bool
+
+    @staticmethod
+    def unseal(host: int, incarnation: int, report: bytes) -> "Batch":
+        content = report[ENVELOPE_BYTES:]
+        if report[ENVELOPE_BYTES - 1]:
+            content = zstandard.ZstdDecompressor().decompress(content)
+        sealed = message("SealedBatch").FromString(content)
+        layers = np.frombuffer(sealed.outcomes, np.uint8).astype(np.int64) // CAUSES
+        absent = np.frombuffer(sealed.absences or bytes(len(layers)), np.uint8) != 0
+        lacked_slots = bool(sealed.missing_slots.runs)
+        return Batch(host, incarnation, layers, absent, list(sealed.plans_heard), lacked_slots)
+
+
+def _unsigned(number: int) -> int:
+    return number % 2**64
+
+
+class RunDirectory:
+    def __init__(self, path: Path) -> None:
+        self.path = path
+        self.settings = Settings((path / "run.json").read_text())
+        self._outcomes = sqlite3.connect(path / "outcomes.db")
+        self._plans = sqlite3.connect(path / "plans.db")
+
+    def plan(self, segment: int) -> Plan:
+        query = "SELECT bytes FROM plans WHERE segment = ?"
+        return Plan.parse(self._plans.execute(query, [segment]).fetchone()[0])
+
+    def batches(self, segment: int) -> list[Batch]:
+        rows = self._outcomes.execute(
+            "SELECT host, incarnation, bytes FROM runs CROSS JOIN reports "
+            "ON reports.run = runs.number CROSS JOIN writers ON writers.number = writer "
+            "WHERE segment = ?",
+            [segment],
+        )
+        return [Batch.unseal(host, _unsigned(start), report) for host, start, report in rows]
+
+
+def reports_on_disk(data: Path) -> list[list[int]]:
+    """The spans of a Held event, read from a copy of a dead collector's data directory."""
+    spans: list[list[int]] = []
+    with tempfile.TemporaryDirectory() as copy:
+        for file in data.glob("reports.db*"):
+            shutil.copy(file, copy)
+        database = sqlite3.connect(Path(copy, "reports.db"))
+        # An unreadable file holds nothing.
+        with contextlib.closing(database), contextlib.suppress(sqlite3.DatabaseError):
+            for run, host, incarnation, segment in database.execute(
+                "SELECT id, host, incarnation, segment FROM reports "
+                "JOIN runs ON reports.run = runs.number JOIN writers ON writers.number = writer "
+                "ORDER BY writer, segment"
+            ):
+                writer = [_unsigned(run), host, _unsigned(incarnation)]
+                if spans and spans[-1][:3] == writer and spans[-1][4] == segment:
+                    spans[-1][4] += 1
+                else:
+                    spans.append([*writer, segment, segment + 1])
+    return spans

@@ -1,0 +1,59 @@
+"""Runs named schedules side by side, each in a process and namespaces of its own."""
+
+import concurrent.futures
+import json
+import os
+import subprocess
+import sys
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+from promises.lab.trial import CHECK
+from promises.schedules import SCHEDULES
+from promises.schema import REPOSITORY
+
+# A trial mostly waits for the air.
+TRIALS_PER_CORE = 1
+LIMIT_S = 400
+
+
+def default_program() -> Path:
+    return Path(os.environ.get("LAYERCAST", REPOSITORY / "build" / "layercast")).resolve()
+
+
+@dataclass(frozen=True)
+class Job:
+    schedule: str
+    program: Path
+    home: Path
+
+
+@dataclass(frozen=True)
+class Result:
+    output: str
+    # As in findings.json. None if the trial did not get that far.
+    findings: dict[str, Any] | None
+
+
+def run_all(jobs: list[Job]) -> dict[Job, Result]:
+    longest_first = sorted(jobs, key=lambda job: -SCHEDULES[job.schedule].segments)
+    sociable = [job for job in longest_first if not SCHEDULES[job.schedule].alone]
+    width = TRIALS_PER_CORE * len(os.sched_getaffinity(0))
+    with concurrent.futures.ThreadPoolExecutor(width) as threads:
+        results = dict(zip(sociable, threads.map(_run, sociable)))
+    return results | {job: _run(job) for job in jobs if job not in results}
+
+
+def _run(job: Job) -> Result:
+    limit = ["timeout", "--signal=KILL", str(LIMIT_S)]
+    options = [f"--program={job.program}", f"--out={job.home}"]
+    trial = subprocess.run(
+        [*limit, sys.executable, str(CHECK), "trial", job.schedule, *options],
+        stdout=subprocess.PIPE,
+        stderr=subprocess.STDOUT,
+        text=True,
+    )
+    findings = job.home / "findings.json"
+    output = f"{trial.stdout}The run, the history and the logs are in {job.home}."
+    return Result(output, json.loads(findings.read_text()) if findings.exists() else None)

@@ -1,0 +1,207 @@
+"""The schedules of faults that the tests run. Times are seconds of run time."""
+
+import random
+from dataclasses import dataclass, field
+from pathlib import Path
+
+from promises.faults import Fault, Kind
+from promises.lab.lab import STORE_LEADER
+from promises.lab.trial import Trial
+from promises.random_faults import Dice
+
+CROWD = Path(__file__).with_name("crowd.toml")
+# Enough for a second tier of relays.
+HOSTS = 12
+RECEIVERS = 2
+STORES = ("store-1", "store-2", "store-3")
+TOWERS = ("tower-1", "tower-2")
+COLLECTORS = ("collector-1", "collector-2", "collector-3")
+
+
+@dataclass(frozen=True)
+class Schedule:
+    segments: int
+    faults: list[Fault]
+    # Figures that must be above zero, lest the test pass because its faults did not bite.
+    must_see: list[str] = field(default_factory=list)
+    # The product's verdict, where the schedule settles it.
+    verdict: str | None = "kept"
+    options: list[str] = field(default_factory=list)
+    hosts: int = HOSTS
+    rival_towers: bool = True
+    real_bytes: bool = False
+    # It takes whole cores, so nothing else may run beside it.
+    alone: bool = False
+
+    def trial(self, scratch: Path) -> Trial:
+        scenario = _with_real_bytes(scratch, self.segments) if self.real_bytes else CROWD
+        options = [f"--segments={self.segments}", *self.options]
+        return Trial(scenario, options, self.faults, self.hosts, RECEIVERS, self.rival_towers)
+
+
+def _with_real_bytes(scratch: Path, segments: int) -> Path:
+    bytes_from = random.Random(1)
+    for segment in range(segments):
+        for layer, size in enumerate((2300, 4700, 9500), start=1):
+            (scratch / f"{segment}-{layer}.bin").write_bytes(bytes_from.randbytes(size))
+    synthetic = "layer_packets = [12, 24, 48]\nvariation = 0.2"
+    scenario = scratch / CROWD.name
+    scenario.write_text(CROWD.read_text().replace(synthetic, 'files = "{segment}-{layer}.bin"'))
+    return scenario
+
+
+def on(
+    targets: str | tuple[str, ...], kind: Kind, start: float, end: float, *peers: str
+) -> list[Fault]:
+    each = (targets,) if isinstance(targets, str) else targets
+    return [Fault(target, kind, start, end, peers) for target in each]
+
+
+def _drawn(seed: int) -> Schedule:
+    segments = 40
+    faults = Dice(seed, HOSTS, RECEIVERS, set(Kind)).draw(seconds=segments, mean_gap_s=1.2)
+    return Schedule(segments, faults, verdict=None)
+
+
+SCHEDULES = {
+    # A tenth of the phones get a corrupt packet in each segment, and strangers knock.
+    "corruption": Schedule(
+        8,
+        on(("store-1", "tower-1", "host-1", "collector-1"), Kind.STRANGER, 2, 2),
+        must_see=["decoded layers compared with the source"],
+        verdict="broken",
+        options=["--set=group.*.corrupt=0.004", "--best-effort"],
+        hosts=3,
+        rival_towers=False,
+        real_bytes=True,
+    ),
+    # Each tower in turn commits alone, and the other must air those plans.
+    "towers": Schedule(
+        34,
+        on("tower-1", Kind.KILL, 1.4, 3.7)
+        + on("tower-2", Kind.POWER, 6.5, 8.2)
+        + on("tower-1", Kind.PAUSE, 10.3, 12.6)
+        + on("tower-2", Kind.WIPE, 14.4, 15.1)
+        + on("tower-1", Kind.REWIND, 17.6, 18.3)
+        + on("tower-2", Kind.CUT, 20.2, 22.4)
+        + on("tower-1", Kind.MUTE, 24.7, 26.1)
+        + on("tower-2", Kind.FULL, 28.2, 31.5),
+        must_see=["plans as in simulation 1", "plans as in simulation 2"],
+    ),
+    "both_towers_down": Schedule(
+        18,
+        on("tower-1", Kind.KILL, 3.3, 9.4)
+        + on("tower-2", Kind.WIPE, 4.6, 8.5)
+        + on("host-2", Kind.KILL, 5.5, 6.5),
+        must_see=["outcomes changed: off_air"],
+        verdict="broken",
+    ),
+    "stores": Schedule(
+        40,
+        on(STORE_LEADER, Kind.KILL, 1.2, 2.5)
+        + on(STORE_LEADER, Kind.PAUSE, 7.2, 10.1)
+        + on("store-2", Kind.WIPE, 12.3, 13.0)
+        + on(STORE_LEADER, Kind.DEAF, 18.4, 21.2)
+        + on("store-3", Kind.REWIND, 23.5, 24.2)
+        + on(STORE_LEADER, Kind.CUT, 29.1, 31.3)
+        + on("store-1", Kind.FULL, 33.0, 36.0),
+        hosts=3,
+    ),
+    # Store 3 misses plans that 1 and 2 commit for tower 1. Then 2 forgets them, and 2 and 3 are a
+    # quorum. Tower 2 has never seen those plans, and proposes its own.
+    "etcd_trap": Schedule(
+        26,
+        on("store-3", Kind.KILL, 1.0, 7.0)
+        + on("tower-2", Kind.WIPE, 0.5, 7.0)
+        + on("store-2", Kind.REWIND, 6.4, 7.0)
+        + on("store-1", Kind.KILL, 6.4, 13.0),
+        must_see=["store outages", "segments with differing proposals"],
+        verdict=None,
+        hosts=3,
+    ),
+    "long_store_outage": Schedule(
+        30,
+        on(STORES, Kind.KILL, 2.3, 16.3),
+        must_see=["store outages", "outcomes changed: off_air"],
+        verdict="broken",
+        hosts=3,
+    ),
+    # The recorder still reads the store, and so knows for certain what was not in it.
+    "towers_cut_from_store": Schedule(
+        18,
+        on(TOWERS, Kind.CUT, 1.5, 11.5, "store"),
+        must_see=["outcomes changed: off_air"],
+        verdict="broken",
+        hosts=3,
+    ),
+    # Hosts 1 to 8 are the relays of the first tier.
+    "hosts": Schedule(
+        26,
+        on(("host-1", "host-2"), Kind.KILL, 2.4, 4.7)
+        + on("host-3", Kind.PAUSE, 3.6, 8.6)
+        + on("host-10", Kind.POWER, 5.3, 5.8)
+        + on("host-4/host", Kind.PAUSE, 7.5, 9.9)
+        + on(("host-5", "host-11"), Kind.CUT, 9.3, 14.2)
+        + on("host-1", Kind.MUTE, 12.4, 16.6)
+        + on("host-2", Kind.DEAF, 15.5, 19.3)
+        + on("host-6", Kind.CUT, 4.0, 20.0, "tower-1")
+        + on("host-7", Kind.FULL, 10.2, 16.2)
+        + on("host-12", Kind.STALL, 14.0, 19.0),
+        must_see=[f"outcomes absent: {why}" for why in ("down", "paused", "cut_off")],
+    ),
+    "hosts_lose_disks": Schedule(
+        20,
+        on("host-1", Kind.WIPE, 4.5, 6.5)
+        + on("host-2", Kind.KILL, 3.4, 4.1)
+        + on("host-2", Kind.REWIND, 11.4, 13.2)
+        + on("host-3", Kind.REWIND, 8.6, 9.2),
+        must_see=["outcomes unreported"],
+        verdict="incomplete",
+        hosts=4,
+    ),
+    # Some pauses end between a deadline and the sealing of its batch, 250 ms later.
+    "receivers": Schedule(
+        20,
+        on("host-1/0", Kind.KILL, 1.5, 1.5)
+        + on("host-1/1", Kind.KILL, 6.02, 6.02)
+        + on("host-2/0", Kind.PAUSE, 1.7, 4.12)
+        + on("host-2/1", Kind.PAUSE, 3.7, 9.12)
+        + on("host-2/*", Kind.PAUSE, 12.7, 15.12)
+        + on("host-3/*", Kind.KILL, 4.2, 9.2)
+        + on("host-3/0", Kind.PAUSE, 13.4, 14.4)
+        + on("host-4/1", Kind.PAUSE, 5.5, 8.5)
+        + on("host-4/1", Kind.KILL, 7.5, 7.5),
+        must_see=["outcomes absent: down", "outcomes absent: paused"],
+        hosts=4,
+    ),
+    "collectors": Schedule(
+        26,
+        on("collector-1", Kind.STALL, 3.0, 6.0)
+        + on("collector-1", Kind.POWER, 5.7, 6.5)
+        + on("collector-2", Kind.FULL, 6.0, 10.0)
+        + on("collector-2", Kind.POWER, 9.6, 10.5)
+        + on("collector-3", Kind.WIPE, 11.5, 12.5)
+        + on("collector-1", Kind.REWIND, 13.5, 14.0)
+        + on("collector-2", Kind.PAUSE, 13.0, 17.0)
+        + on("collector-3", Kind.MUTE, 15.0, 19.0)
+        + on(COLLECTORS, Kind.POWER, 22.6, 23.4),
+        hosts=4,
+    ),
+    "collectors_down_for_a_minute": Schedule(
+        66,
+        on(COLLECTORS, Kind.POWER, 4.5, 64.5) + on("host-2", Kind.POWER, 30.5, 32.5),
+        hosts=3,
+    ),
+    "overload": Schedule(
+        12,
+        on("host-1/*", Kind.STARVE, 2.5, 7.5),
+        must_see=["outcomes changed: missed"],
+        verdict="broken",
+        options=["--phones=12000"],
+        hosts=2,
+        rival_towers=False,
+        alone=True,
+    ),
+    "random_1": _drawn(1),
+    "random_2": _drawn(2),
+}

@@ -1,0 +1,177 @@
+"""The judge's own parts, on histories and exports that are made up."""
+
+import io
+import json
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+from promises.faults import Fault, Kind, read_faults, write_faults
+from promises.history import (
+    Acknowledged,
+    Aired,
+    Committed,
+    Event,
+    Held,
+    History,
+    Outage,
+    Uncommitted,
+)
+from promises.judge import export
+from promises.judge.allowances import Allowances
+from promises.judge.export import Absence, Cause, Outcomes
+from promises.judge.findings import Findings, Rule
+from promises.judge.outcome_rules import SegmentCheck
+from promises.judge.plan_rules import check_plans, explain_outages
+from promises.judge.report_rules import check_reports
+from promises.judge.timeline import Timeline
+from promises.run_directory import Settings
+
+RUN = 7
+PHONES = 8
+SETTINGS = Settings(
+    json.dumps(
+        {
+            "id": RUN,
+            "hosts": 2,
+            "receivers_per_host": 2,
+            "scenario": {
+                "segments": 40,
+                "segment_ms": 1000,
+                "deadline_ms": 1000,
+                "promise": 0.99,
+                "plan_ahead": 6,
+                "video": {},
+                "group": [{"name": "all", "phones": PHONES, "target_layer": 1, "coverage": 1}],
+            },
+        }
+    )
+)
+MISSED = 0, Cause.MISSED, Absence.PRESENT
+DOWN = 0, Cause.MISSED, Absence.DOWN
+# It plays phones 2 and 6.
+RECEIVER = "host-1/1"
+
+
+def timeline(*faults: Fault) -> Timeline:
+    return Timeline(SETTINGS, 0.0, list(faults), slack_s=0.05)
+
+
+def outcomes(phone: int, *outcome: int) -> Outcomes:
+    """Every other phone has layer 2."""
+    table = np.repeat([[1], [2], [Cause.LOSS], [Absence.PRESENT]], PHONES, axis=1)
+    table[1:, phone] = outcome
+    return Outcomes(*table)
+
+
+def broken_by(segment: int, run: Outcomes, *faults: Fault) -> set[Rule]:
+    findings, times = Findings(), timeline(*faults)
+    simulated = outcomes(0, 2, Cause.LOSS, Absence.PRESENT)
+    SegmentCheck(segment, run, simulated, times, Allowances(times, []), findings).check_outcomes()
+    return set(findings.violations)
+
+
+def test_a_killed_receiver_excuses_its_own_phones_for_two_segments() -> None:
+    kill = Fault(RECEIVER, Kind.KILL, 10.5, 10.5)
+    assert not broken_by(11, outcomes(6, *DOWN), kill)
+    assert broken_by(12, outcomes(6, *DOWN), kill) == {Rule.RESUME}
+    assert broken_by(8, outcomes(6, *DOWN), kill) == {Rule.ABSENCE}
+    assert broken_by(10, outcomes(4, *DOWN), kill) == {Rule.ABSENCE}
+    assert broken_by(10, outcomes(4, *MISSED), kill) == {Rule.ISOLATION}
+
+
+def test_overload_excuses_a_miss_but_no_absence_and_no_radio_loss() -> None:
+    starve = Fault("host-1/*", Kind.STARVE, 5, 15)
+    assert not broken_by(10, outcomes(2, *MISSED), starve)
+    assert broken_by(10, outcomes(2, *DOWN), starve) == {Rule.ABSENCE}
+    assert broken_by(10, outcomes(2, 1, Cause.LOSS, Absence.PRESENT), starve) == {Rule.CAUSE}
+
+
+def test_no_fault_excuses_a_higher_layer() -> None:
+    pause = Fault(RECEIVER, Kind.PAUSE, 10.2, 10.4)
+    assert broken_by(10, outcomes(2, 3, Cause.NONE, Absence.PAUSED), pause) == {Rule.TRUE_LAYERS}
+
+
+def test_a_receiver_stopped_until_after_the_deadline_can_have_no_layer() -> None:
+    pause = Fault(RECEIVER, Kind.PAUSE, 9.5, 12.1)
+    assert broken_by(10, outcomes(2, 2, Cause.LOSS, Absence.PAUSED), pause) == {Rule.DEADLINE}
+
+
+def test_only_the_loss_of_both_towers_excuses_silence() -> None:
+    first, second = Fault("tower-1", Kind.KILL, 5, 12), Fault("tower-2", Kind.PAUSE, 10.2, 20)
+    silent = outcomes(3, 0, Cause.OFF_AIR, Absence.PRESENT)
+    assert not broken_by(10, silent, first, second)
+    assert broken_by(7, silent, first, second) == {Rule.ISOLATION}
+
+
+def test_a_store_outage_excuses_silence_only_beyond_the_plans_made_ahead() -> None:
+    assert not Allowances(timeline(), [(10.5, 15.0)]).off_air
+    assert Allowances(timeline(), [(10.5, 20.5)]).off_air == set(range(15, 22))
+
+
+def test_the_loss_of_one_member_explains_no_long_outage() -> None:
+    history, findings = History([Outage(10, "store", 18)]), Findings()
+    first, second = Fault("store-1", Kind.KILL, 10, 17), Fault("store-2", Kind.CUT, 9, 17)
+    assert explain_outages(history, timeline(first, second), findings) == [(10, 18)]
+    assert not findings.violations
+    assert not explain_outages(history, timeline(first), findings)
+    assert set(findings.violations) == {Rule.RECOVERY}
+
+
+STORED = Committed(1, "store-1", RUN, 5, digest=11, shape=0)
+AIRED = Aired(5, "tower-1", RUN, 5, digest=11)
+
+
+@pytest.mark.parametrize(
+    "events, rules",
+    [
+        ([STORED, AIRED], set()),
+        ([STORED, AIRED, Aired(5.5, "tower-2", RUN, 5, digest=12)], {Rule.ONE_PLAN}),
+        ([STORED, AIRED, Committed(30, "store-2", RUN, 5, 12, 0)], {Rule.ONE_PLAN}),
+        ([STORED, AIRED, Uncommitted(30, "store-2", RUN, 5)], {Rule.COMMIT_FIRST}),
+        ([AIRED], {Rule.COMMIT_FIRST}),
+    ],
+)
+def test_an_aired_plan_is_the_one_that_was_and_stays_stored(
+    events: list[Event], rules: set[Rule]
+) -> None:
+    findings = Findings()
+    check_plans(History(events), timeline(), findings)
+    assert set(findings.violations) == rules
+
+
+def test_a_collector_owes_what_it_acknowledged_unless_its_disk_was_lost() -> None:
+    history = History(
+        [
+            Acknowledged(8, "collector-1", RUN, host=0, incarnation=9, first=0, beyond=6),
+            Held(12, "collector-1", [[RUN, 0, 9, 0, 4]], after_the_run=False),
+        ]
+    )
+    for kind, lost in ((Kind.POWER, 2), (Kind.REWIND, 0)):
+        findings = Findings()
+        check_reports(history, timeline(Fault("collector-1", kind, 10, 11)), findings)
+        assert findings.violations[Rule.DURABLE] == lost
+
+
+def test_an_export_is_read_whatever_its_blocks(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(export, "BLOCK_BYTES", 30)
+    csv = (
+        b"segment,phone,group,layer,cause,absent\n"
+        b'0,0,"a,b",12,none,\n0,100,c,0,off_air,\n0,100,c,0,off_air,\n'
+        b"2,1,c,1,feed,cut_off\n"
+    )
+    first, second, third = export.by_segment(io.BytesIO(csv), segments=3, phones=101)
+    assert first.describe(0) == "layer 12, none, present"
+    assert first.rows[100] == 2
+    assert not second.rows.any()
+    assert third.describe(1) == "layer 1, feed, cut_off"
+
+
+def test_a_log_of_faults_survives_its_file(tmp_path: Path) -> None:
+    faults = [
+        Fault("host-2", Kind.CUT, 1.5, 2.5, ("tower", "host-1")),
+        Fault("store-1", Kind.WIPE, 3, float("inf")),
+    ]
+    write_faults(tmp_path / "faults.csv", faults)
+    assert read_faults(tmp_path / "faults.csv") == faults
