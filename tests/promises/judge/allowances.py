@@ -95,7 +95,8 @@ class Allowances:
         if not excuse:
             return
         timeline = self._timeline
-        open_s = timeline.settings.deadline_s + SEALING_S + timeline.slack_s
+        sealing_s = 0 if fault.spares_the_node else SEALING_S
+        open_s = timeline.settings.deadline_s + sealing_s + timeline.slack_s
         first = timeline.segment_at(self._first_effect(fault) - open_s)
         beyond = self._resumed(fault.end)
         if fault.kind in KILLS | CUTS and not fault.spares_the_node:
