@@ -44,6 +44,8 @@ struct GilbertElliott {
 struct TraceReplay {
   std::shared_ptr<const LossTrace> trace;
   double interval_ms = 0;
+
+  double duration_ms() const { return static_cast<double>(trace->packets()) * interval_ms; }
 };
 
 struct LossModel {

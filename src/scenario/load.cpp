@@ -16,15 +16,14 @@ namespace {
 void note_replay(const Scenario& scenario, const Group& group, const TraceReplay& replay,
                  std::vector<std::string>& notes) {
   const LossTrace& trace = *replay.trace;
-  const double seconds = static_cast<double>(trace.packets()) * replay.interval_ms / 1000;
+  const double seconds = replay.duration_ms() / 1000;
   const double loops = to_seconds(scenario.start_of(scenario.segments)) / seconds;
   notes.push_back(fmt::format(
       "group {}: the trace lasts {} s, and loses {} of its {}. It repeats {:.3g} times for each "
       "phone, and {:.0f} times over the group's {}.",
       group.name, to_text(seconds), trace.losses(), counted(trace.packets(), "packet"), loops,
       loops * group.phones, counted(group.phones, "phone")));
-  const auto too_short =
-      shortfall(trace, replay.interval_ms, scenario.segment_ms, scenario.promise);
+  const auto too_short = shortfall(replay, scenario.segment_ms, scenario.promise);
   if (too_short && group.target_layer > 0)
     notes.push_back("group " + group.name + ": " + *too_short);
 }

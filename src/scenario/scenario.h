@@ -63,6 +63,9 @@ struct Fault {
   double for_s = 0;
 };
 
+// A plan at exactly the promise would miss it every other run.
+constexpr double default_plan_for(double promise) { return (promise + 1) / 2; }
+
 struct Scenario {
   std::string name;
   std::uint64_t seed = 1;

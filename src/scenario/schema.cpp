@@ -35,7 +35,7 @@ void read_promise(const Setting& document, Scenario& scenario) {
   if (const Setting promise = document["promise"]) {
     scenario.promise = promise.number(Bounds::between(0, 1));
   }
-  scenario.plan_for = (scenario.promise + 1) / 2;
+  scenario.plan_for = default_plan_for(scenario.promise);
   if (const Setting plan_for = document["plan_for"]) {
     scenario.plan_for = plan_for.number(Bounds::between(0, 1));
     if (scenario.plan_for < scenario.promise) {

@@ -193,9 +193,8 @@ LossTrace load_trace(const std::vector<Path>& files, const TraceOptions& options
   return LossTrace(std::move(joined));
 }
 
-std::optional<std::string> shortfall(const LossTrace& trace, double interval_ms, double segment_ms,
-                                     double promise) {
-  const double held = std::floor(static_cast<double>(trace.packets()) * interval_ms / segment_ms);
+std::optional<std::string> shortfall(const TraceReplay& replay, double segment_ms, double promise) {
+  const double held = std::floor(replay.duration_ms() / segment_ms);
   const double needed = std::round(3 / (1 - promise));
   if (held >= needed) return std::nullopt;
   return "the trace is too short: it cannot support a promise of " + to_text(100 * promise) +

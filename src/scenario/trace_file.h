@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "base/files.h"
-#include "channel/loss_trace.h"
+#include "channel/loss_model.h"
 
 namespace layercast {
 
@@ -37,7 +37,6 @@ LossTrace load_trace(const std::vector<Path>& files, const TraceOptions& options
 
 // Why the trace is too short to support the promise, if it is. To show with 95% confidence that
 // at most a share f of segments fail takes 3 / f separate segments (the rule of three).
-std::optional<std::string> shortfall(const LossTrace& trace, double interval_ms, double segment_ms,
-                                     double promise);
+std::optional<std::string> shortfall(const TraceReplay& replay, double segment_ms, double promise);
 
 }  // namespace layercast

@@ -1,0 +1,165 @@
+#include <fmt/core.h>
+
+#include <nlohmann/json.hpp>
+
+#include "channel/fit.h"
+#include "cli/command.h"
+#include "cli/scenario_options.h"
+#include "scenario/limits.h"
+#include "scenario/setting.h"
+#include "scenario/trace_file.h"
+#include "scenario/wording.h"
+
+namespace layercast {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+// The fit samples more segments the nearer the promise is to 1.
+constexpr Bounds kPromises{0.9, 0.9999};
+
+std::string model_lines(const Fit& fit) {
+  std::string lines = "loss = " + to_text(fit.loss) + "\n";
+  if (fit.burst_ms > 0) lines += "burst_ms = " + to_text(fit.burst_ms) + "\n";
+  return lines;
+}
+
+// JSON's strings are TOML's too.
+std::string toml_string(const std::string& text) {
+  return Json(text).dump(-1, ' ', false, Json::error_handler_t::replace);
+}
+
+class FitCommand : public Command {
+ public:
+  void declare(Options& options) override {
+    options.required("TRACE", files_, "The loss trace; several are joined end to end");
+    options.required("--format", format_, one_of(kTraceFormatNames));
+    options.required("--interval-ms", replay_.interval_ms, "The time between the trace's packets");
+    options.optional("--sent", trace_options_.sent, "How many packets each file covers");
+    options.optional("--first", trace_options_.first, "The first sequence number sent (default 0)");
+    options.optional("--segment-ms", goal_.segment_ms, "The segments to fit for (default 1000)");
+    options.optional("--promise", promise_, "The promise to fit for (default 0.99)");
+    options.flag("--json", json_, "Print one JSON object");
+  }
+
+  ExitStatus run() override {
+    check_options();
+    std::vector<std::string> notes;
+    replay_.trace = std::make_shared<const LossTrace>(
+        load_trace({files_.begin(), files_.end()}, trace_options_, notes));
+    print_notes(notes);
+
+    goal_.plan_for = default_plan_for(promise_);
+    const Fit fit = fit_trace(replay_, goal_);
+    if (json_) {
+      print_json(fit, notes);
+    } else {
+      print_text(fit);
+    }
+    return ExitStatus::kSuccess;
+  }
+
+ private:
+  void check_options() {
+    const nlohmann::json values{{"--format", format_},
+                                {"--interval-ms", replay_.interval_ms},
+                                {"--sent", trace_options_.sent.value_or(1)},
+                                {"--segment-ms", goal_.segment_ms},
+                                {"--promise", promise_}};
+    const Setting given(values);
+    trace_options_.format = static_cast<TraceFormat>(given["--format"].choice(kTraceFormatNames));
+    given["--interval-ms"].number({kMinIntervalMs, kMaxIntervalMs});
+    given["--sent"].whole(1, kMaxTracePackets);
+    given["--segment-ms"].whole(1, kMaxSegmentMs);
+    given["--promise"].number(kPromises);
+  }
+
+  std::string replay_line() const {
+    std::string files;
+    for (const std::string& file : files_) files += (files.empty() ? "" : ", ") + toml_string(file);
+    const auto& sent = trace_options_.sent;
+    const auto& first = trace_options_.first;
+    return fmt::format("trace = {{ file = {}, format = \"{}\"{}{}, interval_ms = {} }}",
+                       files_.size() == 1 ? files : "[" + files + "]", format_,
+                       sent ? fmt::format(", sent = {}", *sent) : "",
+                       first ? fmt::format(", first = {}", *first) : "",
+                       to_text(replay_.interval_ms));
+  }
+
+  std::optional<std::string> too_short() const {
+    return shortfall(replay_, goal_.segment_ms, promise_);
+  }
+
+  std::vector<std::string> warnings(const Fit& fit) const {
+    std::vector<std::string> lines;
+    for (const std::string& how : fit.disagreements) {
+      lines.push_back("the model and the replay disagree: " + how + ".");
+    }
+    if (const auto why = too_short()) lines.push_back(*why);
+    return lines;
+  }
+
+  // All of it can be pasted into a [[group]].
+  void print_text(const Fit& fit) const {
+    const LossTrace& trace = *replay_.trace;
+    fmt::print("{}\n", model_lines(fit));
+    fmt::print("# The trace lasts {} s, and loses {} of its {}.\n",
+               to_text(replay_.duration_ms() / 1000), trace.losses(),
+               counted(trace.packets(), "packet"));
+    if (trace.losses() > 0) {
+      fmt::print("# Its outages last {:.1f} ms on average, and {} ms at most.\n",
+                 fit.mean_outage_ms, to_text(fit.longest_outage_ms));
+    }
+    fmt::print("#\n# Of the packets spread over a segment of {} ms, the most that are lost:\n",
+               to_text(goal_.segment_ms));
+    fmt::print("#   packets  in segments  replay  model\n");
+    for (const LossComparison& row : fit.comparisons) {
+      fmt::print("#   {:7}  {:>10}%  {:6}  {:5}\n", row.packets, to_text(100 * row.share),
+                 row.replay, row.model);
+    }
+    fmt::print("#\n");
+    for (const std::string& warning : warnings(fit)) fmt::print("# Warning: {}\n", warning);
+    fmt::print("# To replay the trace itself, write this in place of the model:\n# {}\n",
+               replay_line());
+  }
+
+  void print_json(const Fit& fit, const std::vector<std::string>& notes) const {
+    Json comparisons = Json::array();
+    for (const LossComparison& row : fit.comparisons) {
+      comparisons.push_back({{"packets", row.packets},
+                             {"share_of_segments", row.share},
+                             {"replay_lost", row.replay},
+                             {"model_lost", row.model}});
+    }
+    const Json object{{"loss", fit.loss},
+                      {"burst_ms", fit.burst_ms},
+                      {"model_lines", model_lines(fit)},
+                      {"replay_line", replay_line()},
+                      {"trace",
+                       {{"packets", replay_.trace->packets()},
+                        {"lost", replay_.trace->losses()},
+                        {"mean_loss", replay_.trace->mean_loss()},
+                        {"seconds", replay_.duration_ms() / 1000},
+                        {"mean_outage_ms", fit.mean_outage_ms},
+                        {"longest_outage_ms", fit.longest_outage_ms}}},
+                      {"comparisons", comparisons},
+                      {"agrees", fit.disagreements.empty()},
+                      {"long_enough", !too_short()},
+                      {"warnings", warnings(fit)},
+                      {"notes", notes}};
+    fmt::print("{}\n", object.dump(2, ' ', false, Json::error_handler_t::replace));
+  }
+
+  std::vector<std::string> files_;
+  std::string format_;
+  TraceOptions trace_options_;
+  TraceReplay replay_;
+  FitGoal goal_;
+  double promise_ = Scenario().promise;
+  bool json_ = false;
+};
+
+const Registration<FitCommand> kFit("fit", "Turn a loss trace into scenario lines");
+
+}  // namespace
+}  // namespace layercast
