@@ -65,24 +65,41 @@ void draw_words(const Channel& channel, const SlotTiming& timing, Random& random
   }
 }
 
-// The phone's place in the loop is drawn once, and moves on with run time.
-void replay_trace(const TraceReplay& replay, const SlotTiming& timing, Random phone_random,
-                  std::uint32_t segment, Words lost) {
-  const LossTrace& trace = *replay.trace;
-  const double segment_packets = timing.segment_ms / replay.interval_ms;
-  const double start =
-      phone_random.uniform() * static_cast<double>(trace.packets()) + segment * segment_packets;
-  const auto look_ahead = static_cast<std::size_t>(segment_packets) + 1;
+// Walks the loop from `start`, a share of its length. Places in it are counted in packets, as
+// fixed-point numbers, so that a slot costs an addition.
+void replay_trace(const TraceReplay& replay, const SlotTiming& timing, double start, Words lost) {
+  constexpr int kFractionBits = 32;
+  const std::span<const std::uint8_t> trace = replay.trace->lost();
+  const std::uint64_t loop = std::uint64_t{trace.size()} << kFractionBits;
+  const auto in_loop = [&](double share) {
+    return static_cast<std::uint64_t>((share - std::floor(share)) * static_cast<double>(loop)) %
+           loop;
+  };
+  const std::uint64_t step = in_loop(timing.slot_ms() / replay.duration_ms());
   for (std::uint32_t slot = 0; slot < timing.slots;) {
-    const auto packet =
-        static_cast<std::uint64_t>(start + timing.start_ms(slot) / replay.interval_ms);
-    const std::size_t index = packet % trace.packets();
-    const auto run_end = static_cast<double>(packet + trace.run_length(index, look_ahead));
-    const std::uint32_t end =
-        std::max(slot + 1, timing.first_slot_from((run_end - start) * replay.interval_ms));
-    if (trace.lost()[index] != 0) set_slots(lost, slot, end);
-    slot = end;
+    std::uint64_t place = in_loop(start + timing.start_ms(slot) / replay.duration_ms());
+    for (const std::uint32_t window_end = timing.next_window(slot); slot < window_end;) {
+      const std::uint32_t word = slot / kWordSlots;
+      std::uint64_t bits = 0;
+      for (const std::uint32_t end = std::min(window_end, (word + 1) * kWordSlots); slot < end;
+           ++slot) {
+        bits |= std::uint64_t{trace[place >> kFractionBits]} << slot % kWordSlots;
+        place += step;
+        if (place >= loop) place -= loop;
+      }
+      lost[word] |= bits;
+    }
   }
+}
+
+// Makes a reception from `mark_lost`, which sets the bits of the slots lost in cleared words.
+void receive(std::uint32_t slots, Reception& reception, const auto& mark_lost) {
+  std::vector<std::uint64_t>& words = reception.heard;
+  words.assign(divide_up(slots, kWordSlots), 0);
+  mark_lost(Words(words));
+  for (std::uint64_t& word : words) word = ~word;
+  if (const std::uint32_t rest = slots % kWordSlots) words.back() &= ~(kAllSlots << rest);
+  reception.flips.clear();
 }
 
 void draw_flips(Random random, double chance, std::uint32_t slots, Reception& reception) {
@@ -155,28 +172,34 @@ void Channel::draw_bad_slots(Random& random, Words bad) const {
       [&](double slot) { return static_cast<std::uint32_t>(std::min<double>(slot, slots)); }, bad);
 }
 
-void Channel::draw(std::uint64_t seed, std::uint32_t phone, std::uint32_t segment,
-                   Reception& reception) const {
-  std::vector<std::uint64_t>& words = reception.heard;
-  words.assign(divide_up(timing_.slots, kWordSlots), 0);
-  reception.flips.clear();
-
-  // The words first hold the slots lost.
-  if (const auto* replay = std::get_if<TraceReplay>(&model_->process)) {
-    replay_trace(*replay, timing_, Random(Stream::kLosses, {seed, phone}), segment, words);
-  } else {
-    Random random(Stream::kLosses, {seed, phone, segment});
-    draw_bad_slots(random, words);
-    if (const auto* chain = std::get_if<GilbertElliott>(&model_->process)) {
-      for (std::uint64_t& word : words) {
-        const std::uint64_t in_fades = pick_slots(random, word, chain->loss_bad);
-        word = in_fades | pick_slots(random, ~word, chain->loss_good);
-      }
+void Channel::draw_lost_slots(Random random, Words lost) const {
+  draw_bad_slots(random, lost);
+  if (const auto* chain = std::get_if<GilbertElliott>(&model_->process)) {
+    for (std::uint64_t& word : lost) {
+      const std::uint64_t in_fades = pick_slots(random, word, chain->loss_bad);
+      word = in_fades | pick_slots(random, ~word, chain->loss_good);
     }
   }
-  for (std::uint64_t& word : words) word = ~word;
-  if (const std::uint32_t rest = timing_.slots % kWordSlots) words.back() &= ~(kAllSlots << rest);
+}
 
+void Channel::replay(double start, Reception& reception) const {
+  receive(timing_.slots, reception, [&](Words lost) {
+    replay_trace(std::get<TraceReplay>(model_->process), timing_, start, lost);
+  });
+}
+
+void Channel::draw(std::uint64_t seed, std::uint32_t phone, std::uint32_t segment,
+                   Reception& reception) const {
+  if (const auto* trace = std::get_if<TraceReplay>(&model_->process)) {
+    // The phone's place in the loop is drawn once, and moves on with run time.
+    const double loops = segment * timing_.segment_ms / trace->duration_ms();
+    replay(Random(Stream::kLosses, {seed, phone}).uniform() + (loops - std::floor(loops)),
+           reception);
+  } else {
+    receive(timing_.slots, reception, [&](Words lost) {
+      draw_lost_slots(Random(Stream::kLosses, {seed, phone, segment}), lost);
+    });
+  }
   if (model_->corrupt > 0) {
     draw_flips(Random(Stream::kCorruption, {seed, phone, segment}), model_->corrupt, timing_.slots,
                reception);

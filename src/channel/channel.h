@@ -56,7 +56,12 @@ class Channel {
   void draw(std::uint64_t seed, std::uint32_t phone, std::uint32_t segment,
             Reception& reception) const;
 
+  // Only for a trace: the losses, without flips, of a segment that begins this share of the way
+  // through the loop.
+  void replay(double start, Reception& reception) const;
+
  private:
+  void draw_lost_slots(Random random, std::span<std::uint64_t> lost) const;
   void draw_bad_slots(Random& random, std::span<std::uint64_t> bad) const;
 
   const LossModel* model_;

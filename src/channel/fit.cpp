@@ -68,7 +68,7 @@ class Yardstick {
       : goal_(goal),
         window_{kLayerPackets.back(),
                 std::min(goal.segment_ms, replay.duration_ms() / kFewestWindows)},
-        variance_(variance({replay})) {
+        variance_(variance({replay}) * allowance(replay.duration_ms() / window_.segment_ms)) {
     for (const std::uint32_t packets : kLayerPackets) {
       worst_.push_back(segments({replay}, packets).quantile(goal.plan_for));
     }
@@ -89,6 +89,10 @@ class Yardstick {
   }
 
  private:
+  // A variance taken from n windows is good to a factor of 1 +- sqrt(2 / n). This is the top of
+  // its one-sided 95% interval, so a shorter trace gets a more cautious model.
+  static double allowance(double windows) { return 1 + 1.645 * std::sqrt(2 / windows); }
+
   double variance(const LossModel& model) const {
     return LossCounts(model, window_, kSpreadSamples).variance();
   }
@@ -129,10 +133,10 @@ void measure_outages(const TraceReplay& replay, Fit& fit) {
   const LossTrace& trace = *replay.trace;
   std::size_t outages = 0;
   std::size_t longest = 0;
-  for (std::size_t at = 0, length = 0; at < trace.packets(); at += length) {
-    length = trace.run_length(at, trace.packets());
-    if (trace.lost()[at] == 0) continue;
-    ++outages;
+  std::size_t length = 0;
+  for (const std::uint8_t lost : trace.lost()) {
+    length = lost != 0 ? length + 1 : 0;
+    if (length == 1) ++outages;
     longest = std::max(longest, length);
   }
   if (outages == 0) return;

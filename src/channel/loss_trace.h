@@ -18,10 +18,6 @@ class LossTrace {
   std::size_t losses() const { return losses_; }
   double mean_loss() const { return static_cast<double>(losses_) / static_cast<double>(packets()); }
 
-  // How many packets in a row, from `first` on, share its fate. It looks at no more than `most`,
-  // and not past the end.
-  std::size_t run_length(std::size_t first, std::size_t most) const;
-
  private:
   std::vector<std::uint8_t> lost_;
   std::size_t losses_;

@@ -23,6 +23,8 @@ double windows_before_slot(const SlotTiming& timing, std::uint32_t slot) {
 
 }  // namespace
 
+double SlotTiming::slot_ms() const { return air_time_before_slot(*this, 1); }
+
 double SlotTiming::start_ms(std::uint32_t slot) const {
   const double pauses = air ? windows_before_slot(*this, slot) * (air->period_ms - air->on_ms) : 0;
   return air_time_before_slot(*this, slot) + pauses;

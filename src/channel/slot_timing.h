@@ -18,6 +18,9 @@ struct SlotTiming {
   double segment_ms = 0;
   std::optional<AirWindows> air;
 
+  // From one slot to the next, within a window.
+  double slot_ms() const;
+
   // From the start of the segment.
   double start_ms(std::uint32_t slot) const;
 

@@ -42,7 +42,7 @@ double share_losing_more(const LossModel& model, std::uint32_t spare) {
 TEST(Fit, FindsTheFadesThatMadeALongTrace) {
   const Fit fit = fit_of(record({TimedBursts{{0.2, 0.2}, 60}}, 1'000'000, 2), 2);
   EXPECT_NEAR(fit.loss, 0.2, 0.01);
-  EXPECT_NEAR(fit.burst_ms, 63, 9);
+  EXPECT_THAT(fit.burst_ms, testing::AllOf(testing::Ge(60), testing::Le(75)));
   EXPECT_THAT(fit.disagreements, IsEmpty());
 }
 

@@ -10,7 +10,7 @@ namespace {
 TEST(Source, SyntheticBytesArePinnedAndDifferBySeedSegmentAndLayer) {
   Scenario scenario{.video = {.sizes = {{9, 9, 0}}}};
   const std::vector<Bytes> layers = read_layers(scenario, 0);
-  EXPECT_THAT(layers[0], testing::ElementsAre(0));
+  EXPECT_THAT(layers[0], testing::ElementsAre(198, 134, 83, 110, 170, 232, 236, 14, 136));
   EXPECT_NE(layers[0], layers[1]);
   EXPECT_TRUE(layers[2].empty());
   EXPECT_NE(layers[0], read_layers(scenario, 1)[0]);
