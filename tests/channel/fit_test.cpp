@@ -24,19 +24,27 @@ Fit fit_of(std::vector<std::uint8_t> lost, double interval_ms) {
   return fit_trace({std::make_shared<LossTrace>(std::move(lost)), interval_ms}, {});
 }
 
-// The share of segments that lose more than `spare` of 400 packets.
-double share_losing_more(const LossModel& model, std::uint32_t spare) {
-  constexpr int kPhones = 20'000;
+// How many of 400 spread packets each of many segments loses, from the fewest to the most.
+std::vector<std::uint32_t> sorted_losses(const LossModel& model) {
   const SlotTiming timing{2400, 960};
+  std::vector<std::uint32_t> losses(40'000);
   Reception reception;
-  int failures = 0;
-  for (int phone = 0; phone < kPhones; ++phone) {
+  for (std::uint32_t phone = 0; phone < losses.size(); ++phone) {
     Channel(model, timing, 0).draw(5, phone, 0, reception);
-    std::uint32_t lost = 0;
-    for (std::uint32_t slot = 0; slot < timing.slots; slot += 6) lost += !reception.hears(slot);
-    failures += lost > spare;
+    for (std::uint32_t slot = 0; slot < timing.slots; slot += 6)
+      losses[phone] += !reception.hears(slot);
   }
-  return static_cast<double>(failures) / kPhones;
+  std::ranges::sort(losses);
+  return losses;
+}
+
+// The share of the true channel's segments that overwhelm a plan made for 99.5% under the model.
+double failure_of_plan(const LossModel& model, const LossModel& truth) {
+  const std::vector<std::uint32_t> expected = sorted_losses(model);
+  const std::uint32_t spare = expected[expected.size() * 995 / 1000];
+  const std::vector<std::uint32_t> met = sorted_losses(truth);
+  return static_cast<double>(met.end() - std::ranges::upper_bound(met, spare)) /
+         static_cast<double>(met.size());
 }
 
 TEST(Fit, FindsTheFadesThatMadeALongTrace) {
@@ -59,10 +67,8 @@ TEST(Fit, SeesLongFadesBehindShortOutages) {
 
   const LossModel fitted{TimedBursts{{fit.loss, fit.loss}, fit.burst_ms}};
   const LossModel by_mean_outage{TimedBursts{{fit.loss, fit.loss}, fit.mean_outage_ms}};
-  constexpr std::uint32_t kSpare = 150;
-  EXPECT_GT(share_losing_more(truth, kSpare), 0.005);
-  EXPECT_GT(share_losing_more(fitted, kSpare), 0.9 * share_losing_more(truth, kSpare));
-  EXPECT_EQ(share_losing_more(by_mean_outage, kSpare), 0);
+  EXPECT_LE(failure_of_plan(fitted, truth), 0.005);
+  EXPECT_GT(failure_of_plan(by_mean_outage, truth), 0.2);
 }
 
 TEST(Fit, SaysThatOneVeryLongOutageIsNotLikeItsModel) {
