@@ -20,6 +20,8 @@ struct Candidate {
   struct Session {
     std::optional<Instant> heard_at;
     Heartbeat heartbeat;  // The last one, with the bundles since added to `held`.
+    // One past the highest slot that it has held. It stays when old slots are forgotten.
+    SlotNumber front = 0;
     bool streaming = false;
     std::uint64_t requests = 0;
     // What the last request fetched, and when.
@@ -43,7 +45,7 @@ struct Candidate {
   }
   bool alive(Instant now) const { return heard_within(kBeatsUntilLost, now); }
   bool prompt(Instant now) const { return heard_within(kBeatsUntilQuiet, now); }
-  SlotNumber front() const { return front_of(session.heartbeat.held); }
+  SlotNumber front() const { return session.front; }
   bool owes_answer() const { return session.heartbeat.answered < session.requests; }
 };
 

@@ -12,6 +12,8 @@ constexpr Duration kShortestTrial = 250ms;
 constexpr Duration kLongestTrial = 2s;
 // A relay that answers but has no supply is searching too, and gets this many trials.
 constexpr int kTrialsWhileAlive = 3;
+// With no candidate of use, this many are tried at once.
+constexpr std::size_t kSparesWhenAdrift = 6;
 // A spare is let go once better candidates have been of use for this long.
 constexpr Duration kSteady = 1s;
 // In a long outage a host that hears other relays tries the towers for one second in this many,
@@ -90,7 +92,7 @@ void Roster::revise_relays(Instant now) {
     hopeful += candidate.useful || !candidate.regular ? 1 : 0;
   }
   // Picking comes first, so that no spare is picked again as it leaves.
-  for (; hopeful < regulars_; ++hopeful) {
+  for (; hopeful < (useful_ > 0 ? regulars_ : kSparesWhenAdrift); ++hopeful) {
     if (const auto spare = pick_spare()) add(*spare, now);
   }
   for (const NodeId id : leaving) {

@@ -6,7 +6,10 @@ namespace layercast {
 
 void Uplink::begin_run() {
   switcher_.begin_run();
-  for (Candidate& candidate : roster_.candidates()) candidate.session.heartbeat.held = {};
+  for (Candidate& candidate : roster_.candidates()) {
+    candidate.session.heartbeat.held = {};
+    candidate.session.front = 0;
+  }
   known_aired_ = {};
   arrived_ = 0;
   isolated_ = {};
@@ -17,6 +20,7 @@ void Uplink::heard(NodeId from, Heartbeat heartbeat, Instant now) {
   known_aired_.add(heartbeat.held);
   Candidate::Session& session = roster_.find(from)->session;
   session.heard_at = now;
+  session.front = std::max(session.front, front_of(heartbeat.held));
   session.heartbeat = std::move(heartbeat);
 }
 
@@ -25,6 +29,7 @@ void Uplink::delivered(NodeId from, Range slots, Instant now) {
   arrived_ = std::max(arrived_, slots.end);
   Candidate::Session& session = roster_.find(from)->session;
   session.heard_at = now;
+  session.front = std::max(session.front, slots.end);
   session.heartbeat.held.add(slots);
 }
 

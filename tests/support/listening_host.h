@@ -1,0 +1,48 @@
+// A host that only listens to the feed and relays it, and notes all that it hears.
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "feed/host_feed.h"
+#include "support/test_cluster.h"
+
+namespace layercast {
+
+inline double count_of(TestNode& node, const std::string& counter) {
+  return node.metrics.counter(counter, "").Value();
+}
+
+struct ListeningHost {
+  struct Arrival {
+    std::string packet;
+    Instant at;
+  };
+
+  ListeningHost(TestCluster& cluster, std::uint32_t index)
+      : node(cluster, name_of(NodeId{RoleKind::kHost, index})),
+        feed(node.context,
+             {.run_began =
+                  [this](const RunSettings& settings) {
+                    runs.push_back(settings.id);
+                    arrivals.clear();
+                    heard = {};
+                  },
+              .slot_arrived =
+                  [this](SlotNumber slot, ByteView packet) {
+                    arrivals.emplace(slot, Arrival{std::string(as_text(packet)), BootClock::now()});
+                    heard.add(Range{slot, slot + 1});
+                  }}) {}
+
+  bool has(Range slots) const { return RangeSet(slots).without(heard).empty(); }
+
+  TestNode node;
+  std::vector<RunId> runs;
+  // Of the newest run.
+  std::multimap<SlotNumber, Arrival> arrivals;
+  RangeSet heard;
+  HostFeed feed;
+};
+
+}  // namespace layercast
