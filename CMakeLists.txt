@@ -18,3 +18,4 @@ foreach(part base field coding channel scenario planner phone results simulation
              layout net node feed store tower collector host cluster web cli)
   add_subdirectory(src/${part})
 endforeach()
+add_subdirectory(bench)

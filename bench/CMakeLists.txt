@@ -1,0 +1,8 @@
+# Built only on request. bench/run builds what it needs.
+function(layercast_bench name)
+  add_executable(${name} EXCLUDE_FROM_ALL ${name}.cpp)
+  set_target_properties(${name} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bench)
+  target_link_libraries(${name} PRIVATE ${ARGN})
+endfunction()
+
+layercast_bench(phone_bench layercast::phone CLI11::CLI11 nlohmann_json::nlohmann_json)

@@ -1,0 +1,125 @@
+// Plays a scenario's phones on one thread, under an allocation that the command line dictates, and
+// prints their CPU time and what they reached as JSON. Encoding is not timed.
+//
+//   phone_bench examples/tight-cell.toml --packets 96,160,190,354 --density 0.3,0.2,0.2,0.13
+#include <CLI/CLI.hpp>
+#include <algorithm>
+#include <iostream>
+#include <nlohmann/json.hpp>
+
+#include "base/error.h"
+#include "coding/encoder.h"
+#include "phone/phone.h"
+#include "scenario/load.h"
+#include "scenario/source.h"
+
+namespace layercast {
+namespace {
+
+// Work is counted apart from the timing, on one phone in this many.
+constexpr std::uint32_t kExplainEvery = 16;
+
+// Each list has an entry for each layer, or one for all.
+struct Wishes {
+  std::vector<std::uint32_t> packets;
+  std::vector<std::uint32_t> copies{1};
+  std::vector<double> density{1};
+};
+
+template <typename T>
+T for_layer(const std::vector<T>& list, std::size_t layer) {
+  return list[std::min(layer, list.size() - 1)];
+}
+
+// Spreads each layer evenly, and leaves the last slots idle if the budget is not used up.
+std::vector<std::uint8_t> interleave(const std::vector<LayerAllocation>& layers,
+                                     std::size_t slots) {
+  std::vector<std::pair<double, std::uint8_t>> places;
+  for (std::size_t i = 0; i < layers.size(); ++i) {
+    for (std::uint32_t n = 0; n < layers[i].packets; ++n) {
+      places.emplace_back((n + 0.5) / layers[i].packets, i + 1);
+    }
+  }
+  if (places.size() > slots) throw BadInput("--packets exceeds the budget");
+  std::ranges::sort(places);
+  std::vector<std::uint8_t> schedule(slots);
+  for (std::size_t i = 0; i < places.size(); ++i) schedule[i] = places[i].second;
+  return schedule;
+}
+
+EncodedSegment encode(const Scenario& scenario, const Wishes& wishes, std::uint32_t segment) {
+  const std::vector<Bytes> layers = read_layers(scenario, segment);
+  Plan plan{.segment = segment,
+            .packet_bytes = scenario.packet_bytes,
+            .seed = scenario.seed,
+            .contents = contents_of(layers)};
+  for (std::size_t i = 0; i < layers.size(); ++i) {
+    plan.allocation.layers.push_back(
+        {static_cast<std::uint32_t>(divide_up(layers[i].size(), scenario.packet_bytes)),
+         for_layer(wishes.packets, i),
+         {scenario.coding.field, static_cast<std::uint8_t>(for_layer(wishes.copies, i)),
+          for_layer(wishes.density, i)}});
+  }
+  plan.allocation.schedule = interleave(plan.allocation.layers, scenario.budget);
+  return {plan, layers};
+}
+
+nlohmann::json measure(const Scenario& scenario, const Wishes& wishes) {
+  Phones phones(scenario);
+  std::vector<Outcome> outcomes(scenario.phones());
+  std::vector<std::vector<std::uint64_t>> layer_counts(
+      scenario.groups.size(), std::vector<std::uint64_t>(scenario.video.layers() + 1));
+  Duration cpu{};
+  double bits = 0;
+  double multiply_adds = 0;
+  for (std::uint32_t segment = 0; segment < scenario.segments; ++segment) {
+    const EncodedSegment encoded = encode(scenario, wishes, segment);
+    const Duration start = process_cpu_time();
+    phones.tune(encoded.air());
+    for (std::uint32_t phone = 0; phone < outcomes.size(); ++phone)
+      outcomes[phone] = phones.play(phone);
+    cpu += process_cpu_time() - start;
+
+    const LayerSizes sizes = layer_sizes(scenario, segment);
+    for (std::uint32_t phone = 0; phone < outcomes.size(); ++phone) {
+      ++layer_counts[scenario.group_of(phone)][outcomes[phone].layer];
+      for (std::size_t i = 0; i < outcomes[phone].layer; ++i) bits += 8.0 * sizes[i];
+      if (phone % kExplainEvery != 0) continue;
+      for (const LayerAccount& layer : phones.explain(phone).layers)
+        multiply_adds += layer.multiply_adds;
+    }
+  }
+  const double plays = static_cast<double>(scenario.segments) * outcomes.size();
+  const double explained = scenario.segments * divide_up(outcomes.size(), kExplainEvery);
+  return {{"kernel", kernel_name()},
+          {"microseconds", to_seconds(cpu) * 1e6 / plays},
+          {"multiply_adds", multiply_adds / explained},
+          {"mean_kbps", bits / plays / scenario.segment_ms},
+          {"layer_counts", layer_counts}};
+}
+
+int run(int argc, char** argv) {
+  ScenarioRequest request;
+  Wishes wishes;
+  CLI::App app("Times phones under a dictated allocation");
+  app.add_option("scenario", request.file)->required();
+  app.add_option("--segments", request.segments);
+  app.add_option("--phones", request.phones);
+  app.add_option("--set", request.settings);
+  app.add_option("--packets", wishes.packets)->delimiter(',')->required();
+  app.add_option("--copies", wishes.copies)->delimiter(',')->check(CLI::Range(0, 255));
+  app.add_option("--density", wishes.density)->delimiter(',')->check(CLI::Range(1e-5, 1.0));
+  CLI11_PARSE(app, argc, argv);
+  std::cout << measure(load_scenario(request).scenario, wishes) << '\n';
+  return 0;
+}
+
+}  // namespace
+}  // namespace layercast
+
+int main(int argc, char** argv) try {
+  return layercast::run(argc, argv);
+} catch (const std::exception& error) {
+  std::cerr << error.what() << '\n';
+  return 1;
+}
