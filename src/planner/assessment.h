@@ -9,27 +9,20 @@
 #include "base/progress.h"
 #include "coding/plan.h"
 #include "planner/planner.h"
+#include "planner/prediction.h"
 
 namespace layercast {
 
-enum class Certainty { kExact, kBound, kSampled };
-
-struct GroupPrediction {
-  double worst_success = 0;
-  Certainty worst_certainty = Certainty::kExact;
-  double mean_success = 0;
-  Certainty mean_certainty = Certainty::kExact;
-  double mean_kbps = 0;
-};
-
 struct Assessment {
+  // Whether the plans reach plan_for for every group's worst phone.
   bool feasible = false;
   // Nothing when no budget within the limits is enough.
   std::optional<std::uint32_t> min_budget;
   std::optional<std::uint32_t> min_budget_at_promise;
+  // Empty if no group is promised anything.
   std::string limiting_group;
   std::uint32_t limiting_segment = 0;
-  // The chance that the run misses a promise by bad luck.
+  // The chance that the run misses a promise by bad luck, were every segment the limiting one.
   double risk = 0;
 
   // The rest describes the limiting segment, at the scenario's budget.
@@ -37,8 +30,16 @@ struct Assessment {
   std::vector<double> mean_multiply_adds;  // For each layer.
   std::vector<GroupPrediction> groups;
   double mean_kbps = 0;
+  // Under assume_independent, all of the above takes losses as independent. This does not.
+  std::optional<Prediction> with_bursts;
 };
 
 Assessment assess(const Planner& planner, const Progress& progress = no_progress);
+
+// Whether a run must not start: the budget is too small, and the user has not insisted on it.
+bool is_refused(const Scenario& scenario, const Assessment& assessment);
+
+// The same answer, without the rest of the assessment.
+bool must_refuse(const Planner& planner, const Progress& progress = no_progress);
 
 }  // namespace layercast

@@ -1,0 +1,74 @@
+#include <fmt/core.h>
+
+#include <nlohmann/json.hpp>
+
+#include "cli/plan_output.h"
+
+namespace layercast {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+template <typename T>
+Json or_null(const std::optional<T>& value) {
+  return value ? Json(*value) : Json();
+}
+
+Json layers_json(const Assessment& assessment) {
+  Json layers = Json::array();
+  for (const LayerAllocation& layer : assessment.allocation.layers) {
+    layers.push_back({{"source_packets", layer.source_packets},
+                      {"packets", layer.packets},
+                      {"field", layer.code.field},
+                      {"copies", layer.code.copies},
+                      {"density", layer.code.density},
+                      {"mean_multiply_adds", assessment.mean_multiply_adds[layers.size()]}});
+  }
+  return layers;
+}
+
+Json groups_json(const Scenario& scenario, const std::vector<GroupPrediction>& predictions) {
+  Json groups = Json::array();
+  for (const Group& group : scenario.groups) {
+    const GroupPrediction& prediction = predictions[groups.size()];
+    groups.push_back({{"name", group.name},
+                      {"target_layer", group.target_layer},
+                      {"coverage", group.coverage},
+                      {"worst_success", prediction.worst_success},
+                      {"worst_success_is", name_of(prediction.worst_certainty)},
+                      {"mean_success", prediction.mean_success},
+                      {"mean_success_is", name_of(prediction.mean_certainty)},
+                      {"mean_kbps", prediction.mean_kbps}});
+  }
+  return groups;
+}
+
+}  // namespace
+
+void print_plan_json(const PlanReport& report) {
+  const Scenario& scenario = report.scenario;
+  const Assessment& assessment = report.assessment;
+  const std::optional<std::uint32_t>& min_budget = assessment.min_budget;
+  Json json{{"name", scenario.name},
+            {"feasible", assessment.feasible},
+            {"budget", scenario.budget},
+            {"min_budget", or_null(min_budget)},
+            {"min_budget_kbps", min_budget ? Json(air_kbps(scenario, *min_budget)) : Json()},
+            {"min_budget_at_promise", or_null(assessment.min_budget_at_promise)},
+            {"limiting_group",
+             assessment.limiting_group.empty() ? Json() : Json(assessment.limiting_group)},
+            {"limiting_segment", assessment.limiting_segment},
+            {"risk", assessment.risk},
+            {"mean_kbps", assessment.mean_kbps},
+            {"layers", layers_json(assessment)},
+            {"groups", groups_json(scenario, assessment.groups)}};
+  if (const std::optional<Prediction>& truth = assessment.with_bursts) {
+    json["with_bursts"] = {{"risk", truth->risk},
+                           {"mean_kbps", truth->mean_kbps},
+                           {"groups", groups_json(scenario, truth->groups)}};
+  }
+  json["schedule"] = assessment.allocation.schedule;
+  fmt::print("{}\n", json.dump(-1, ' ', false, Json::error_handler_t::replace));
+}
+
+}  // namespace layercast

@@ -1,0 +1,229 @@
+#include "planner/budget_search.h"
+
+#include <algorithm>
+#include <cmath>
+#include <set>
+
+#include "base/portable_math.h"
+
+namespace layercast {
+namespace {
+
+double mean_loss_of(const Promise& promise) {
+  return loss_range(*promise.loss).at(promise.placement);
+}
+
+bool is_hopeless(const Promise& promise) {
+  return promise.allowed <= 0 || mean_loss_of(promise) >= 1;
+}
+
+Packets source_packets(const Demand& demand) {
+  Packets packets(demand.layers.size());
+  for (std::size_t layer = 0; layer < packets.size(); ++layer) {
+    if (demand.needs(layer)) packets[layer] = demand.layers[layer].source_packets;
+  }
+  return packets;
+}
+
+// The recipe's rates, but at least what makes up for the mean loss, shrunk to fit the budget.
+Packets first_guess(const Demand& demand, const Recipe& recipe, std::uint32_t budget) {
+  std::vector<double> rates = recipe.rates;
+  rates.resize(demand.layers.size());
+  for (const Promise& promise : demand.promises) {
+    for (std::size_t layer = promise.first; layer < promise.end; ++layer) {
+      rates[layer] = std::max(rates[layer], 1 / (1 - mean_loss_of(promise)));
+    }
+  }
+  Packets packets = source_packets(demand);
+  Packets spare(packets.size());
+  for (std::size_t layer = 0; layer < packets.size(); ++layer) {
+    spare[layer] = std::lround(std::min<double>(packets[layer] * (rates[layer] - 1), budget));
+  }
+  const std::uint64_t wanted = total(spare);
+  const std::uint64_t room = std::min(wanted, budget - total(packets));
+  for (std::size_t layer = 0; room > 0 && layer < packets.size(); ++layer) {
+    packets[layer] += spare[layer] * room / wanted;
+  }
+  return packets;
+}
+
+Trial examine(Examiner& examiner, const Packets& packets, const Shape& shape) {
+  return examiner.examine(allocate(examiner.demand().layers, packets, shape, examiner.budget()));
+}
+
+// Follows the model's proposals from `best` until they repeat or stop helping.
+Trial follow_model(Examiner& examiner, Trial best, const Shape& shape, const PerPromise& allowed) {
+  constexpr std::size_t kMostTrials = 14;
+  constexpr int kMostIdleTrials = 2;
+  constexpr double kProgress = 0.003;
+  std::set<Packets> tried{packets_of(best.allocation.layers)};
+  LocalModel model = best.model;
+  for (int idle = 0; idle < kMostIdleTrials && tried.size() < kMostTrials;) {
+    const Packets packets = model.safest(allowed, examiner.budget());
+    if (!tried.insert(packets).second) break;
+    Trial trial = examine(examiner, packets, shape);
+    model = trial.model;
+    const double gain = best.excess(allowed) - trial.excess(allowed);
+    if (gain > 0) best = std::move(trial);
+    if (gain < kProgress) ++idle;
+    if (best.excess(allowed) < -0.5) break;
+  }
+  return best;
+}
+
+// Moves single packets between layers, for what no smooth model sees: the steps in the odds of a
+// few packets or of a short trace.
+Trial polish(Examiner& examiner, Trial best, const Shape& shape, const PerPromise& allowed) {
+  constexpr int kMostSweeps = 2;
+  const Packets least = source_packets(examiner.demand());
+  for (int sweep = 0; sweep < kMostSweeps; ++sweep) {
+    const double before = best.excess(allowed);
+    for (std::size_t from = 0; from < least.size(); ++from) {
+      for (std::size_t to = 0; to < least.size() && best.excess(allowed) > 0; ++to) {
+        Packets packets = packets_of(best.allocation.layers);
+        if (from == to || least[to] == 0 || packets[from] == least[from]) continue;
+        --packets[from];
+        ++packets[to];
+        Trial trial = examine(examiner, packets, shape);
+        if (trial.excess(allowed) < best.excess(allowed)) best = std::move(trial);
+      }
+    }
+    if (best.excess(allowed) == before) break;
+  }
+  return best;
+}
+
+// The smallest number in [least, most] that is enough, by steps that double from `guess`.
+std::optional<std::uint32_t> first_enough(std::int64_t guess, std::int64_t least, std::int64_t most,
+                                          const auto& is_enough) {
+  // Past this many slots, the last one costs less than the sampling error.
+  constexpr std::int64_t kFirstStepEvery = 1000;
+  std::int64_t short_of = least - 1;
+  std::int64_t enough = most + 1;
+  std::int64_t next = std::clamp(guess, least, most);
+  for (std::int64_t step = 1 + guess / kFirstStepEvery; enough - short_of > 1; step *= 2) {
+    const bool fits = is_enough(static_cast<std::uint32_t>(next));
+    (fits ? enough : short_of) = next;
+    next += fits ? -step : step;
+    if (next <= short_of || next >= enough) next = (short_of + enough) / 2;
+  }
+  return enough <= most ? std::optional<std::uint32_t>(enough) : std::nullopt;
+}
+
+std::size_t index_of_largest(const PerPromise& values) {
+  return std::ranges::max_element(values) - values.begin();
+}
+
+std::size_t most_broken(const Demand& demand, const std::optional<Trial>& trial) {
+  PerPromise breach;
+  for (const Promise& promise : demand.promises) {
+    breach.push_back(trial ? trial->failures[breach.size()].failure / promise.allowed
+                           : static_cast<double>(is_hopeless(promise)));
+  }
+  return index_of_largest(breach);
+}
+
+}  // namespace
+
+std::optional<Trial> balance(Examiner& examiner, const Recipe& recipe, const PerPromise& allowed) {
+  const Demand& demand = examiner.demand();
+  if (total(source_packets(demand)) > examiner.budget() ||
+      std::ranges::any_of(demand.promises, is_hopeless)) {
+    return std::nullopt;
+  }
+  Trial first = examine(examiner, first_guess(demand, recipe, examiner.budget()), recipe.shape);
+  return follow_model(examiner, std::move(first), recipe.shape, allowed);
+}
+
+PerPromise corrected_aim(PerPromise aim, const Demand& demand, const Trial& trial,
+                         const Certificate& certificate) {
+  for (std::size_t promise = 0; promise < aim.size(); ++promise) {
+    const double estimate = trial.failures[promise].failure;
+    const double found = certificate.findings[promise].failure;
+    if (estimate > 0 && found > estimate) {
+      aim[promise] = std::min(aim[promise], demand.promises[promise].allowed * estimate / found);
+    }
+  }
+  return aim;
+}
+
+std::optional<Fit> fit(Examiner& examiner, const Recipe& recipe) {
+  constexpr std::uint32_t kRounds = 2;
+  constexpr double kWorthPolishing = 1;
+  constexpr std::uint32_t kLargestPolished = 400;
+  PerPromise aim = examiner.demand().allowed();
+  std::optional<Trial> trial = balance(examiner, recipe, aim);
+  for (std::uint32_t round = 0; trial && round < kRounds; ++round) {
+    if (round > 0) trial = follow_model(examiner, std::move(*trial), recipe.shape, aim);
+    if (examiner.budget() <= kLargestPolished && trial->excess(aim) < kWorthPolishing) {
+      trial = polish(examiner, std::move(*trial), recipe.shape, aim);
+    }
+    if (trial->excess(aim) > 0) break;
+    Certificate certificate = examiner.certify(trial->allocation, round);
+    if (certificate.kept) return Fit{std::move(*trial), std::move(certificate)};
+    aim = corrected_aim(aim, examiner.demand(), *trial, certificate);
+  }
+  return std::nullopt;
+}
+
+// Finds the budget at which the excess is 0, by secants in its logarithm within a bracket.
+std::optional<Trial> approach_smallest_budget(const Demand& demand, Recipe recipe) {
+  constexpr int kMostSteps = 24;
+  constexpr double kNear = 0.002;
+  constexpr double kLongestStep = 1;
+  const PerPromise allowed = demand.allowed();
+  const std::uint64_t sources = total(source_packets(demand));
+  if (sources > demand.largest_budget || std::ranges::any_of(demand.promises, is_hopeless)) {
+    return std::nullopt;
+  }
+  double short_of = static_cast<double>(sources) - 1;
+  double enough = demand.largest_budget + 1;
+  double budget = std::max<double>(total(first_guess(demand, recipe, demand.largest_budget)), 1);
+  double last_budget = 0;
+  double last_excess = 0;
+  for (int step = 0;; ++step) {
+    Examiner examiner(demand, static_cast<std::uint32_t>(budget));
+    std::optional<Trial> trial = balance(examiner, recipe, allowed);
+    recipe.rates = rates_of(trial->allocation);
+    const double excess = trial->excess(allowed);
+    (excess > 0 ? short_of : enough) = budget;
+
+    const double slope =
+        step == 0 ? 0 : (excess - last_excess) / portable_log(budget / last_budget);
+    double change = excess > 0 ? kLongestStep : -kLongestStep;
+    if (slope < 0) change = -excess / slope;
+    if (step == 0) change = portable_log(trial->model.cheapest(allowed).total / budget);
+    if (std::abs(change) < kNear || enough - short_of <= 1 + kNear * budget || step == kMostSteps) {
+      return trial;
+    }
+
+    last_budget = budget;
+    last_excess = excess;
+    budget *= portable_exp(std::clamp(change, -kLongestStep, kLongestStep));
+    budget = std::min<double>(excess > 0 ? std::ceil(budget) : std::floor(budget),
+                              demand.largest_budget);
+    if (budget <= short_of || budget >= enough) budget = std::floor((short_of + enough) / 2);
+  }
+}
+
+SmallestBudget smallest_budget(const Demand& demand, const Recipe& recipe, std::uint32_t least) {
+  if (demand.promises.empty()) return {.slots = least, .packets = Packets(demand.layers.size())};
+  const std::optional<Trial> near = approach_smallest_budget(demand, recipe);
+  SmallestBudget smallest{.limiting_promise = most_broken(demand, near)};
+  if (!near || least > demand.largest_budget) return smallest;
+
+  const auto is_enough = [&](std::uint32_t budget) {
+    Examiner examiner(demand, budget);
+    const std::optional<Fit> found = fit(examiner, recipe);
+    if (!found) return false;
+    smallest.packets = packets_of(found->trial.allocation.layers);
+    smallest.limiting_promise =
+        index_of_largest(found->trial.model.cheapest(demand.allowed()).prices);
+    return true;
+  };
+  smallest.slots =
+      first_enough(near->allocation.schedule.size(), least, demand.largest_budget, is_enough);
+  return smallest;
+}
+
+}  // namespace layercast

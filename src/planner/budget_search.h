@@ -1,0 +1,46 @@
+// The packets per layer that keep the promises best, and the smallest budget at which they do.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "planner/demand.h"
+#include "planner/examiner.h"
+#include "planner/recipe.h"
+
+namespace layercast {
+
+// The allocation that keeps the worst promise furthest within `allowed`, as the search sees it.
+// Nothing if no allocation could: the budget does not hold the source packets, or a phone hears
+// nothing, or corruption alone breaks a promise.
+std::optional<Trial> balance(Examiner& examiner, const Recipe& recipe, const PerPromise& allowed);
+
+struct Fit {
+  Trial trial;
+  Certificate certificate;
+};
+
+// An allocation that is certified to keep the promises, if the search finds one. This is what it
+// means for a budget to be enough.
+std::optional<Fit> fit(Examiner& examiner, const Recipe& recipe);
+
+// The balanced allocation at about the smallest budget, without a certificate. If no budget is
+// enough, at the last one tried.
+std::optional<Trial> approach_smallest_budget(const Demand& demand, Recipe recipe);
+
+struct SmallestBudget {
+  // Nothing if none within the limits is enough. Otherwise fit() succeeds here, and not just below.
+  std::optional<std::uint32_t> slots;
+  // The promise that costs most at the margin, or that no budget keeps.
+  std::size_t limiting_promise = 0;
+  Packets packets;
+};
+
+// Budgets below `least` are not considered.
+SmallestBudget smallest_budget(const Demand& demand, const Recipe& recipe, std::uint32_t least = 1);
+
+// Aims lower at each promise by as much as the certificate was worse than the search's estimate.
+PerPromise corrected_aim(PerPromise aim, const Demand& demand, const Trial& trial,
+                         const Certificate& certificate);
+
+}  // namespace layercast

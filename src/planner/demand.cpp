@@ -1,0 +1,78 @@
+#include "planner/demand.h"
+
+#include <algorithm>
+
+#include "base/bytes.h"
+#include "planner/chance.h"
+#include "scenario/limits.h"
+
+namespace layercast {
+namespace {
+
+std::uint64_t source_packets_in(std::span<const LayerAllocation> layers) {
+  std::uint64_t packets = 0;
+  for (const LayerAllocation& layer : layers) packets += layer.source_packets;
+  return packets;
+}
+
+LayerCode code_asked_for(const Coding& coding, std::size_t layer) {
+  return {.field = coding.field,
+          .copies = static_cast<std::uint8_t>(coding.scheme == Scheme::kPlain ? 0 : 1),
+          .density = coding.density.empty() ? 1 : coding.density[layer]};
+}
+
+}  // namespace
+
+Demand::Demand(const Scenario& scenario, const LayerSizes& sizes, double success)
+    : timing(scenario.timing()),
+      largest_budget(std::min<std::uint64_t>(kMaxBudget, kMaxAirBytes / scenario.packet_bytes)) {
+  for (const std::uint32_t bytes : sizes) {
+    layers.push_back(
+        {.source_packets = static_cast<std::uint32_t>(divide_up(bytes, scenario.packet_bytes)),
+         .code = code_asked_for(scenario.coding, layers.size())});
+  }
+  for (std::size_t index = 0; index < scenario.groups.size(); ++index) {
+    const Group& group = scenario.groups[index];
+    const auto wanted = std::span(layers).first(group.target_layer);
+    if (source_packets_in(wanted) == 0) continue;
+    const double spoiled = chance_spoiled(group.loss, wanted);
+    promises.push_back({.group = index,
+                        .loss = &group.loss,
+                        .placement = group.coverage,
+                        .end = group.target_layer,
+                        .spoiled = spoiled,
+                        .allowed = spoiled < 1 ? 1 - success / (1 - spoiled) : 0});
+  }
+}
+
+SlotTiming Demand::timing_at(std::uint32_t budget) const {
+  SlotTiming changed = timing;
+  changed.slots = budget;
+  return changed;
+}
+
+PerPromise Demand::allowed() const {
+  PerPromise chances;
+  for (const Promise& promise : promises) chances.push_back(promise.allowed);
+  return chances;
+}
+
+bool Demand::needs(std::size_t layer) const {
+  return layers[layer].source_packets > 0 &&
+         std::ranges::any_of(promises, [&](const Promise& promise) {
+           return promise.first <= layer && layer < promise.end;
+         });
+}
+
+double chance_spoiled(const LossModel& loss, std::span<const LayerAllocation> layers) {
+  return any_of(loss.corrupt, source_packets_in(layers));
+}
+
+Scenario as_assumed(Scenario scenario) {
+  if (scenario.assume_independent) {
+    for (Group& group : scenario.groups) group.loss = without_bursts(group.loss);
+  }
+  return scenario;
+}
+
+}  // namespace layercast

@@ -1,0 +1,54 @@
+// What one segment asks of a plan.
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "coding/code.h"
+#include "scenario/scenario.h"
+
+namespace layercast {
+
+// The worst phone of a group must get the layers from `first` up to, but not including, `end`.
+struct Promise {
+  std::size_t group = 0;
+  const LossModel* loss = nullptr;
+  double placement = 1;
+  std::size_t first = 0;
+  std::size_t end = 0;
+  // The chance that a corrupted packet spoils one of them, which no plan can change.
+  double spoiled = 0;
+  // The chance of too few useful packets that this leaves room for. Not positive if none.
+  double allowed = 0;
+};
+
+// One number for each promise.
+using PerPromise = std::vector<double>;
+
+// Refers to the scenario that it was made from.
+struct Demand {
+  // Each group's worst phone must succeed with chance `success`.
+  Demand(const Scenario& scenario, const LayerSizes& sizes, double success);
+
+  SlotTiming timing_at(std::uint32_t budget) const;
+  PerPromise allowed() const;
+  // Whether some promise needs packets of the layer.
+  bool needs(std::size_t layer) const;
+
+  // Their source packets, and the code that the scenario asks for.
+  std::vector<LayerAllocation> layers;
+  // None for a group that is promised nothing, or only empty layers.
+  std::vector<Promise> promises;
+  SlotTiming timing;
+  std::uint32_t largest_budget = 0;
+};
+
+// The chance that a phone which decodes these layers has used a corrupted packet. It uses as many
+// packets as there are source packets.
+double chance_spoiled(const LossModel& loss, std::span<const LayerAllocation> layers);
+
+// The scenario as the planner is told to see it: without bursts under assume_independent.
+Scenario as_assumed(Scenario scenario);
+
+}  // namespace layercast

@@ -1,0 +1,62 @@
+// One place in a group, as the planner sees it: a channel model over a segment's slots, and paths
+// sampled from it. The paths are the planner's own, and never those of a phone.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "base/random.h"
+#include "channel/channel.h"
+#include "planner/chain_sampler.h"
+#include "planner/lanes.h"
+#include "planner/slot_chain.h"
+
+namespace layercast {
+
+struct PathBlock {
+  // For each slot, the paths that hear it.
+  std::vector<Lanes> heard;
+  // The weighted mean of anything over the paths estimates its true mean.
+  PerLane<double> weight;
+};
+
+// Which paths: samples that differ in stream or round share none.
+struct Sample {
+  Stream stream = Stream::kPlanSearch;
+  std::uint32_t round = 0;
+  std::uint32_t blocks = 0;
+};
+
+// Refers to the loss model. One object serves one thread.
+class Seat {
+ public:
+  Seat(const LossModel& model, const SlotTiming& timing, double placement);
+
+  double mean_loss() const { return channel_.mean_loss(); }
+  std::uint32_t slots() const { return slots_; }
+  // Nothing for a trace.
+  const std::optional<SlotChain>& chain() const { return chain_; }
+  // No path weighs more.
+  double heaviest_weight() const;
+
+  // A chain's paths lean towards the heavy losses that break a plan, and their weights undo that.
+  // A trace's paths start at even steps around its loop.
+  PathBlock draw(const Sample& sample, std::uint32_t block);
+
+ private:
+  void prepare_sampler();
+  double weight_of(std::uint32_t heard);
+
+  Channel channel_;
+  std::uint32_t slots_;
+  std::optional<SlotChain> chain_;
+  std::vector<TiltedChain> tilted_;
+  std::optional<ChainSampler> sampler_;
+  std::vector<double> weights_;  // By slots heard. Negative: not yet worked out.
+};
+
+// Block `block` of a sample of a group's phones, from the best seat to the worst, all of weight 1.
+PathBlock draw_crowd(const LossModel& model, const SlotTiming& timing, const Sample& sample,
+                     std::uint32_t block);
+
+}  // namespace layercast
