@@ -34,6 +34,11 @@ struct MachineFailure : Error {
       : Error(ExitStatus::kMachineFailed, message) {}
 };
 
+// The disk works, but a file on it no longer holds what was written.
+struct DamagedFile : MachineFailure {
+  using MachineFailure::MachineFailure;
+};
+
 // Throws a MachineFailure that reads "<attempt>: <what errno says>".
 [[noreturn]] void throw_errno(const std::string& attempt);
 

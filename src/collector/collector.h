@@ -1,3 +1,5 @@
+// A collector takes reports from the hosts and the other collectors, and gives them to the other
+// collectors and the operator. It is ready, and answers the operator, once it has caught up.
 #pragma once
 
 #include <memory>

@@ -2,7 +2,12 @@
 // collectors within reach hold of one run.
 #pragma once
 
+#include <memory>
+#include <string>
+#include <vector>
+
 #include "base/files.h"
+#include "collector/exchange.h"
 #include "layout/layout.h"
 #include "net/network.h"
 #include "results/report_store.h"
@@ -12,13 +17,24 @@ namespace layercast {
 class Mirror {
  public:
   Mirror(Loop& loop, Network& network, const Layout& layout, RunId run, const Path& file);
-  ~Mirror();
 
   // What is synced to the file.
   const Holdings& holdings() const;
 
   // Whether at least two collectors are known to hold each of those reports.
   bool all_acknowledged() const;
+
+  // Why the file cannot be written just now. Empty while it can.
+  const std::string& trouble() const { return archive_.trouble(); }
+
+ private:
+  void dial_collectors();
+
+  Network& network_;
+  const std::vector<Node> nodes_;
+  const RunId run_;
+  Archive archive_;
+  std::vector<std::unique_ptr<Taker>> collectors_;
 };
 
 }  // namespace layercast

@@ -1,6 +1,7 @@
 #include "results/database.h"
 
 #include <fmt/core.h>
+#include <sqlite3.h>
 
 namespace layercast {
 namespace {
@@ -59,7 +60,10 @@ void Database::roll_back_and_rethrow() {
   try {
     throw;
   } catch (const SQLite::Exception& error) {
-    throw MachineFailure(fmt::format("cannot use {}: {}", file_.string(), error.what()));
+    const std::string message = fmt::format("cannot use {}: {}", file_.string(), error.what());
+    const int code = error.getErrorCode();
+    if (code == SQLITE_CORRUPT || code == SQLITE_NOTADB) throw DamagedFile(message);
+    throw MachineFailure(message);
   }
 }
 
