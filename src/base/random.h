@@ -17,6 +17,7 @@ enum class Stream : std::uint64_t {
   kPlanSearch,
   kPlanCertificate,
   kSpareRelays,
+  kPlayingOrder,
 };
 
 // SplitMix64 (Steele, Lea and Flood, 2014). Its multiplications make it non-linear over GF(2),

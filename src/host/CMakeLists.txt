@@ -1,1 +1,2 @@
-layercast_part(host USES layercast::feed layercast::collector)
+layercast_part(host USES layercast::receiver layercast::feed layercast::collector)
+add_dependencies(layercast_host layercast-receiver)

@@ -1,3 +1,5 @@
+// A host relays the feed, runs receivers on it, and reports their phones' outcomes. It must be
+// started on a thread that lives as long as it does, since its receivers die with that thread.
 #pragma once
 
 #include <memory>

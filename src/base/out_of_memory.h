@@ -1,0 +1,29 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "base/clock.h"
+#include "base/files.h"
+
+namespace layercast {
+
+// The bytes that the machine can give without swapping, if the kernel says.
+std::optional<std::uint64_t> available_memory();
+
+// The kernel kills for lack of memory with a plain SIGKILL, and tells only by counting such kills
+// over the whole machine. So a SIGKILL is put down to memory when that count has just grown.
+class OutOfMemoryWatch {
+ public:
+  explicit OutOfMemoryWatch(Path counts = "/proc/vmstat");
+
+  // Call it every second or so as well, or an old kill will seem new.
+  bool struck_lately();
+
+ private:
+  Path counts_;
+  std::optional<std::uint64_t> kills_;
+  std::optional<Instant> last_growth_;
+};
+
+}  // namespace layercast

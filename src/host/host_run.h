@@ -1,0 +1,79 @@
+// A host's part in one run: it puts the feed's slots in the ring, keeps its receivers running, and
+// seals one batch for each segment. It waits for nobody.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+
+#include "feed/host_feed.h"
+#include "host/arrivals.h"
+#include "host/crew.h"
+#include "host/spells.h"
+#include "node/role.h"
+#include "receiver/gap_watch.h"
+#include "results/batch.h"
+
+namespace layercast {
+
+// What a run needs of the feed, and what it gives the reporter.
+struct HostRunHandlers {
+  std::function<std::optional<RunClock>()> clock;
+  std::function<FeedEvidence(const RangeSet& missing)> evidence;
+  // Once, when the run time is learnt. Every segment from this one on is then sealed, in order.
+  std::function<void(std::uint32_t first_segment)> began;
+  std::function<void(Batch batch)> sealed;
+};
+
+class HostRun {
+ public:
+  // Throws MachineFailure if the machine cannot hold the ring.
+  HostRun(Loop& loop, Metrics& metrics, RunSettings settings, std::uint32_t host,
+          HostRunHandlers handlers);
+
+  // As FeedHandlers::slot_arrived.
+  void slot_arrived(SlotNumber number, ByteView packet);
+
+  bool is_ready() const { return is_over() || crew_->is_ready(); }
+  std::string obstacle() const { return is_over() ? std::string() : crew_->obstacle(); }
+
+ private:
+  bool is_over() const { return origin_ && unsealed_ == scenario_.segments; }
+  void tick();
+  void read_clock();
+  void seal_due_segments(Instant now);
+  Batch make_batch(std::uint32_t segment, Instant now);
+  void add_feed_evidence(Batch& batch) const;
+  bool was_paused(const Turn& turn, bool slots_missing) const;
+  Instant seal_time(std::uint32_t segment) const;
+  void tick_after(Duration delay);
+
+  Loop& loop_;
+  const RunSettings settings_;
+  const Scenario& scenario_ = settings_.scenario;
+  HostRunHandlers handlers_;
+  Counter& foreign_packets_;
+  Counter& late_slots_;
+  Counter& restarts_;
+  Counter& batches_;
+
+  std::unique_ptr<Crew> crew_;  // Null once the last receiver has ended.
+  bool child_news_ = false;
+  GapWatch gaps_;
+  Spells paused_;
+
+  // See Schedule. The two are set together.
+  std::optional<Instant> origin_;
+  std::uint32_t unsealed_ = 0;
+  std::map<std::uint32_t, Arrivals> arrivals_;
+  Duration cpu_reported_ = process_cpu_time();
+
+  Instant asleep_since_ = BootClock::now();
+  Duration asleep_for_{};
+  Subscription next_tick_;
+  Subscription children_;
+};
+
+}  // namespace layercast

@@ -1,0 +1,25 @@
+// What the kernel tells a parent about a child. None of it needs a descriptor kept open.
+#pragma once
+
+#include <sys/types.h>
+
+#include <optional>
+
+#include "base/clock.h"
+#include "base/out_of_memory.h"
+#include "base/process.h"
+
+namespace layercast {
+
+// It exited, crashed, aborted or ran out of memory, rather than being killed from outside.
+bool is_own_fault(const Ending& ending, OutOfMemoryWatch& memory);
+
+// Whether the child is now stopped, if a signal has stopped or continued it since the last call.
+std::optional<bool> stop_news(pid_t child);
+
+// It is alive, but neither running nor waiting for a CPU.
+bool stands_still(pid_t process);
+
+Duration cpu_time_of(pid_t process);
+
+}  // namespace layercast

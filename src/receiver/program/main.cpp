@@ -1,0 +1,59 @@
+// layercast-receiver: one of a host's receivers. Thousands run on one machine, so it links no more
+// than a phone needs.
+
+#include <malloc.h>
+#include <sys/resource.h>
+#include <unistd.h>
+
+#include <cstdio>
+
+#include "base/error.h"
+#include "receiver/invocation.h"
+#include "receiver/receiver.h"
+#include "receiver/shared_memory.h"
+
+namespace layercast {
+namespace {
+
+constexpr int kLowestPriority = 19;
+
+// The descriptor is closed after this, so no other receiver's slate is within reach.
+Mapping map_own_slate(const Invocation& invocation, const RunSettings& settings) {
+  const std::size_t size = Slate::bytes_for(settings);
+  return {Descriptor(invocation.slates), Mapping::Access::kReadWrite, invocation.receiver * size,
+          size};
+}
+
+[[noreturn]] void receive(const Invocation& invocation) {
+  const Mapping ring_memory(Descriptor(invocation.ring), Mapping::Access::kReadOnly);
+  RingReader ring(ring_memory.bytes());
+  const RunSettings settings = parse_run_settings(ring.settings());
+  malloc_trim(0);  // Gives back what the parsing took.
+  const Mapping slate_memory = map_own_slate(invocation, settings);
+  Slate slate(slate_memory.bytes(), settings);
+  Receiver receiver(settings, {settings.deal(), invocation.host, invocation.receiver}, ring, slate);
+
+  // Starting at the host's priority lets a receiver resume promptly on a busy machine.
+  slate.set_ready_at(BootClock::now());
+  if (setpriority(PRIO_PROCESS, 0, kLowestPriority) != 0) throw_errno("cannot lower the priority");
+  while (receiver.step()) {
+  }
+  // The host ends its receivers after its last batch, and counts any earlier end as a failure.
+  while (true) pause();
+}
+
+}  // namespace
+}  // namespace layercast
+
+int main(int argc, char** argv) {
+  using namespace layercast;
+  try {
+    receive(Invocation::parse({argv + 1, argv + argc}));
+  } catch (const Error& error) {
+    std::fprintf(stderr, "%s: %s\n", kReceiverProgram, error.what());
+    return static_cast<int>(error.status());
+  } catch (const std::exception& error) {
+    std::fprintf(stderr, "%s: %s\n", kReceiverProgram, error.what());
+    return static_cast<int>(ExitStatus::kMachineFailed);
+  }
+}

@@ -1,0 +1,173 @@
+#include "receiver/receiver.h"
+
+#include <algorithm>
+
+#include "base/random.h"
+#include "receiver/timetable.h"
+
+namespace layercast {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Tries come at half the time left, until that is less than this.
+constexpr Duration kShortestRetry = 10ms;
+
+constexpr Duration kWaitForSchedule = 10s;
+
+}  // namespace
+
+Receiver::Receiver(const RunSettings& settings, const Seating& seating, RingReader& ring,
+                   Slate& slate)
+    : run_(settings.id),
+      scenario_(settings.scenario),
+      seating_(seating),
+      ring_(ring),
+      slate_(slate),
+      phones_(scenario_),
+      gaps_(scenario_) {}
+
+bool Receiver::step() {
+  const std::uint32_t bell = ring_.bell();
+  const std::optional<Schedule> schedule = ring_.schedule();
+  if (!schedule) {
+    sleep(bell, kWaitForSchedule);
+    return true;
+  }
+  const Duration now = run_time();
+  update_tasks(*schedule, now);
+  if (tasks_.empty()) return false;
+
+  const auto due =
+      std::ranges::find_if(tasks_, [&](const Task& task) { return is_due(task, now); });
+  if (due == tasks_.end()) {
+    note_gap();
+    sleep(bell, std::ranges::min(tasks_, {}, &Task::next_try).next_try - run_time());
+  } else if (work_on(*due)) {
+    tasks_.erase(due);
+  }
+  return true;
+}
+
+Duration Receiver::run_time() const { return BootClock::now() - ring_.schedule()->origin; }
+
+// Keeps a task for every segment that has begun and can still be played, and for the next.
+void Receiver::update_tasks(const Schedule& schedule, Duration now) {
+  const std::uint32_t first_open =
+      std::max(schedule.unsealed, first_segment_after(scenario_, now - scenario_.deadline_of(0)));
+  // A gap must be on the slate before the host can see that the segment was given up.
+  if (!tasks_.empty() && tasks_.front().segment < first_open) note_gap();
+  std::erase_if(tasks_, [&](const Task& task) { return task.segment < first_open; });
+
+  next_segment_ = std::max(next_segment_, first_open);
+  const std::uint32_t upcoming = std::max(first_open, first_segment_after(scenario_, now));
+  for (; next_segment_ < scenario_.segments && (next_segment_ <= upcoming || tasks_.empty());
+       ++next_segment_) {
+    // Under overload the last phones go unplayed, so each segment starts with other ones.
+    Random order(Stream::kPlayingOrder, {seating_.phone_at(0), next_segment_});
+    tasks_.push_back({.segment = next_segment_,
+                      .next_try = first_try(next_segment_),
+                      .place = order.below(seating_.phones())});
+  }
+  slate_.set_reached(tasks_.empty() ? next_segment_ : tasks_.front().segment);
+}
+
+// Waits for missing slots for up to half the time allowed, and less if the phones need the rest.
+// The least wait covers the feed's ordinary delay, so that overload is never blamed on the feed.
+Duration Receiver::first_try(std::uint32_t segment) const {
+  const Duration allowed = std::chrono::milliseconds(scenario_.deadline_ms);
+  const Duration to_spare = allowed - playing_time_ * 3 / 2;
+  return scenario_.start_of(segment + 1) + std::clamp(to_spare, allowed / 4, allowed / 2);
+}
+
+// A host that stands still has yet to read the older segment in the same row.
+bool Receiver::may_write(std::uint32_t segment) const {
+  return segment < ring_.schedule()->unsealed + Slate::rows_for(scenario_);
+}
+
+bool Receiver::is_due(const Task& task, Duration now) const {
+  return now >= task.next_try ||
+         (ring_.arrived(task.segment) == scenario_.budget && may_write(task.segment));
+}
+
+// Returns whether the segment is finished with.
+bool Receiver::work_on(Task& task) {
+  const std::uint32_t arrived = ring_.arrived(task.segment);
+  if (may_write(task.segment) && task.slots_played != arrived && play_all(task, arrived)) {
+    return true;
+  }
+  const Duration now = run_time();
+  const Duration wait = (scenario_.deadline_of(task.segment) - now) / 2;
+  // Even with no try left, the slot that completes the segment may yet ring the bell.
+  task.next_try = wait < kShortestRetry ? scenario_.deadline_of(task.segment) : now + wait;
+  return false;
+}
+
+// Returns whether no further slot could change an outcome.
+bool Receiver::play_all(Task& task, std::uint32_t arrived) {
+  const std::uint32_t segment = task.segment;
+  const bool complete = arrived == scenario_.budget;
+  const bool first_time = !task.slots_played;
+  const Instant began = BootClock::now();
+  task.slots_played = arrived;
+  if (!slate_.slots_played(segment)) slate_.set_slots_played(segment, arrived);
+  phones_.tune(ring_.air(run_, segment));
+
+  bool settled = true;
+  for (std::uint32_t left = seating_.phones(); left > 0; --left) {
+    if (run_time() > scenario_.deadline_of(segment)) {
+      playing_time_ = std::max(playing_time_, BootClock::now() - began);
+      return false;
+    }
+    // The phones still to come are better served by starting over with every slot.
+    if (!complete && ring_.arrived(segment) == scenario_.budget) return false;
+    settled &= play(segment, task.place);
+    task.place = (task.place + 1) % seating_.phones();
+  }
+  if (complete && first_time) playing_time_ = BootClock::now() - began;
+  return complete || settled;
+}
+
+// Returns whether the phone's outcome is final.
+bool Receiver::play(std::uint32_t segment, std::uint32_t place) {
+  const std::optional<PhoneResult> earlier = slate_.result(segment, place);
+  if (earlier && earlier->outcome.cause != Cause::kFeed) return true;
+
+  struct {
+    Duration deadline;
+    Duration verified{};
+  } times{scenario_.deadline_of(segment)};
+  Outcome outcome = phones_.play(seating_.phone_at(place), [this, &times] {
+    const Duration now = run_time();
+    if (now <= times.deadline) times.verified = now;
+    return now <= times.deadline;
+  });
+  if (ring_.lapped(segment)) return true;
+
+  PhoneResult result{outcome, times.verified - scenario_.start_of(segment + 1)};
+  // A second try that runs out of time is still the slow feed's doing.
+  if (earlier && outcome.cause == Cause::kMissed) result.outcome.cause = Cause::kFeed;
+  if (earlier && result.outcome.cause == Cause::kFeed && outcome.layer <= earlier->outcome.layer) {
+    return false;
+  }
+  slate_.set_result(segment, place, result);
+  return result.outcome.cause != Cause::kFeed;
+}
+
+void Receiver::sleep(std::uint32_t bell, Duration longest) {
+  const Instant start = BootClock::now();
+  gaps_.excuse(ring_.sleep(bell, start + longest) - start);
+}
+
+void Receiver::note_gap() {
+  const std::optional<Instant> since = gaps_.find_gap();
+  if (!since) return;
+  const Schedule schedule = *ring_.schedule();
+  const Range turns = turns_in(scenario_, {*since - schedule.origin, run_time()});
+  for (std::uint32_t segment = std::max<std::uint32_t>(turns.begin, schedule.unsealed);
+       segment < turns.end && may_write(segment); ++segment) {
+    slate_.set_paused(segment);
+  }
+}
+
+}  // namespace layercast

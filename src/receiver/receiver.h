@@ -1,0 +1,78 @@
+// A receiver plays its phones on each segment of its host's ring, and writes their results on its
+// slate. It plays a segment as soon as it is complete. If slots are missing it waits while it can
+// afford to, plays with what there is, and plays again for the phones that ran short whenever more
+// has come. It abandons a segment at its deadline.
+#pragma once
+
+#include <cstdint>
+#include <deque>
+
+#include "phone/phone.h"
+#include "receiver/gap_watch.h"
+#include "receiver/ring.h"
+#include "receiver/slate.h"
+#include "scenario/run_settings.h"
+
+namespace layercast {
+
+// Which of a run's phones a receiver holds: see Deal.
+struct Seating {
+  Deal deal;
+  std::uint32_t host = 0;
+  std::uint32_t receiver = 0;
+
+  std::uint32_t phones() const {
+    return (deal.seats(host) + deal.receivers_per_host - 1 - receiver) / deal.receivers_per_host;
+  }
+  // `place` counts the receiver's own phones from 0.
+  std::uint32_t seat_at(std::uint32_t place) const {
+    return place * deal.receivers_per_host + receiver;
+  }
+  std::uint32_t phone_at(std::uint32_t place) const { return deal.phone_at(host, seat_at(place)); }
+};
+
+class Receiver {
+ public:
+  // Keeps references to all but the seating.
+  Receiver(const RunSettings& settings, const Seating& seating, RingReader& ring, Slate& slate);
+
+  // Does what is due, or sleeps until something is. Returns false once the run is over.
+  bool step();
+
+ private:
+  // A segment that is not finished with.
+  struct Task {
+    std::uint32_t segment = 0;
+    // When to play it although it is incomplete.
+    Duration next_try{};
+    // How many slots it was last played with.
+    std::optional<std::uint32_t> slots_played;
+    // The phone to play first.
+    std::uint32_t place = 0;
+  };
+
+  Duration run_time() const;
+  void update_tasks(const Schedule& schedule, Duration now);
+  Duration first_try(std::uint32_t segment) const;
+  bool may_write(std::uint32_t segment) const;
+  bool is_due(const Task& task, Duration now) const;
+  bool work_on(Task& task);
+  bool play_all(Task& task, std::uint32_t arrived);
+  bool play(std::uint32_t segment, std::uint32_t place);
+  void sleep(std::uint32_t bell, Duration longest);
+  void note_gap();
+
+  const RunId run_;
+  const Scenario& scenario_;
+  const Seating seating_;
+  RingReader& ring_;
+  Slate& slate_;
+  Phones phones_;
+  GapWatch gaps_;
+  std::deque<Task> tasks_;  // In the order of their deadlines.
+  std::uint32_t next_segment_ = 0;
+  // How long the last complete segment took to play, waiting for the CPU included.
+  Duration playing_time_{};
+};
+
+}  // namespace layercast
