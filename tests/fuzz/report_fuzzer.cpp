@@ -1,0 +1,28 @@
+#include "base/bytes.h"
+#include "base/error.h"
+#include "results/envelope.h"
+#include "results/report.h"
+
+namespace layercast {
+namespace {
+
+void try_to_unseal(const Report& report) {
+  try {
+    const auto content = unseal(report);
+    ensure(unseal(std::visit([](const auto& held) { return seal(held); }, content)) == content);
+  } catch (const BadInput&) {
+  }
+}
+
+}  // namespace
+}  // namespace layercast
+
+// The input is tried as it is, and under a checksum that lets it through to the parsers.
+extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
+  using namespace layercast;
+  const std::string_view bytes = as_text({data, size});
+  try_to_unseal({{}, std::string(bytes)});
+  try_to_unseal(wrap({.segment = 0}, bytes));
+  try_to_unseal(wrap({.segment = kIncarnationRecord}, bytes));
+  return 0;
+}

@@ -1,0 +1,84 @@
+#include "results/merge.h"
+
+#include <gmock/gmock.h>
+
+#include "support/stored_run.h"
+
+namespace layercast {
+namespace {
+
+using testing::Each;
+using testing::ElementsAre;
+
+constexpr Outcome kStarved{1, Cause::kFeed};
+constexpr Outcome kOffAir{1, Cause::kOffAir};
+constexpr Outcome kPaused{0, Cause::kMissed, Absence::kPaused};
+
+// Each test changes the two hosts' batches, and looks at what becomes of host 0's phones.
+class MergeTest : public testing::Test {
+ protected:
+  std::vector<Outcome> merged(std::vector<Batch> batches) const {
+    return merge(two_hosts(), 0, std::move(batches), gaps).hosts.front().seats;
+  }
+
+  Batch ours{.host = 0, .outcomes = std::vector(4, kStarved), .missing_slots = RangeSet({4, 10})};
+  Batch theirs{.host = 1, .outcomes = std::vector(4, kBothLayers)};
+  std::vector<Gaps> gaps{2};
+};
+
+TEST_F(MergeTest, SlotsThatAnotherHostHeardWereLostByTheFeed) {
+  theirs.missing_slots = RangeSet({5, 10});
+  EXPECT_THAT(merged({ours, theirs}), Each(kStarved));
+}
+
+TEST_F(MergeTest, SoWereSlotsThatARelaySaidItHeld) {
+  theirs.missing_slots = ours.missing_slots;
+  ours.known_aired = RangeSet({4, 5});
+  EXPECT_THAT(merged({ours, theirs}), Each(kStarved));
+}
+
+TEST_F(MergeTest, SlotsThatNobodyKnowsOfWereOffAirAndNoAbsence) {
+  theirs.missing_slots = ours.missing_slots;
+  ours.isolated = true;
+  ours.outcomes[0] = kBaseOnly;
+  EXPECT_THAT(merged({ours, theirs}), ElementsAre(kBaseOnly, kOffAir, kOffAir, kOffAir));
+}
+
+TEST_F(MergeTest, AHostAloneCannotProveThatItWasCutOff) {
+  ours.isolated = true;
+  EXPECT_THAT(merged({ours}), Each(kOffAir));
+}
+
+TEST_F(MergeTest, AnIsolatedHostIsCutOffWhateverItsPhonesDecoded) {
+  ours.isolated = true;
+  ours.outcomes = {kBothLayers, kStarved, kNoLayer, kPaused};
+  EXPECT_THAT(merged({ours, theirs}),
+              ElementsAre(Outcome{2, Cause::kNone, Absence::kCutOff},
+                          Outcome{1, Cause::kFeed, Absence::kCutOff},
+                          Outcome{0, Cause::kLoss, Absence::kCutOff}, kPaused));
+}
+
+TEST_F(MergeTest, TowersThatFallSilentMakeNoHostAbsentThoughOthersGotALittleFurther) {
+  ours.isolated = true;
+  theirs.missing_slots = RangeSet({6, 10});
+  EXPECT_THAT(merged({ours, theirs}), Each(kStarved));
+}
+
+TEST_F(MergeTest, OverlappingIncarnationsCountOncePresentOverAbsentAndThenTheLowerLayer) {
+  const Batch old{.incarnation = 1, .outcomes = {kPaused, kBothLayers, kBaseOnly, kPaused}};
+  const Batch fresh{.incarnation = 2, .outcomes = {kBothLayers, kNoLayer, kBothLayers, kPaused}};
+  const auto expected = ElementsAre(kBothLayers, kNoLayer, kBaseOnly, kPaused);
+  EXPECT_THAT(merged({old, fresh}), expected);
+  EXPECT_THAT(merged({fresh, old}), expected);
+}
+
+TEST_F(MergeTest, AHostWithNoBatchGetsWhatItsGapSays) {
+  EXPECT_THAT(merged({theirs}), testing::IsEmpty());
+  gaps[0] = {.down = RangeSet({0, 1})};
+  EXPECT_EQ(merged({theirs}), std::vector(4, Outcome{0, Cause::kMissed, Absence::kDown}));
+  gaps[0] = {.failed = RangeSet({0, 1})};
+  EXPECT_EQ(merged({theirs}), std::vector(4, Outcome{0, Cause::kFailed}));
+}
+
+}  // namespace
+}  // namespace layercast
