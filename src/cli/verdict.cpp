@@ -7,6 +7,7 @@
 #include "cli/progress_line.h"
 #include "cli/verdict_text.h"
 #include "results/verdict_json.h"
+#include "web/report_page.h"
 
 namespace layercast {
 
@@ -18,6 +19,8 @@ ExitStatus present_verdict(const RunDirectory& run, bool json) {
   } else {
     print_verdict(run.settings(), verdict);
   }
+  write_file(run.page_file(), report_page(report_data(run.settings(), verdict, Extent::kWholeRun)));
+  if (!json) fmt::print("\nCharts: {}\n", run.page_file().string());
   return verdict.ruling == Ruling::kKept ? ExitStatus::kSuccess : ExitStatus::kNotKept;
 }
 

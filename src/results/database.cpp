@@ -27,7 +27,11 @@ void Database::open(const Schema& schema, bool writable) {
                       schema.format);
   if (!writable) return;
 
-  connection_->exec("PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL");
+  connection_->exec(
+      "PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; PRAGMA journal_size_limit = 8000000");
+  // The log's files stay, emptied, because a reader that may not write cannot make them.
+  int persist = 1;
+  sqlite3_file_control(connection_->getHandle(), "main", SQLITE_FCNTL_PERSIST_WAL, &persist);
   // This commit is made at every opening. A process that was killed between a write and its sync
   // leaves rows that can be read but would not survive a power loss, and this syncs them.
   write([&] {

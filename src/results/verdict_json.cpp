@@ -26,12 +26,6 @@ Json phones_json(const Scenario& scenario, std::span<const PhoneResult> results)
   return list;
 }
 
-Json band_json(const Scenario& scenario, const Band& band) {
-  Json json{{"phones", band.phones}, {"mean_loss", band.mean_loss}};
-  json.update(counts_json(scenario, band.counts));
-  return json;
-}
-
 Json group_json(const Scenario& scenario, const Verdict& verdict, std::size_t index) {
   const Group& group = scenario.groups[index];
   const GroupTally& tally = verdict.totals.groups[index];
@@ -91,6 +85,12 @@ Json counts_json(const Scenario& scenario, const Counts& counts) {
           {"share_of_scheduled", or_null(share_of(counts.reached, counts.scheduled()))},
           {"mean_kbps", counts.mean_kbps()},
           {"layer_counts", std::span(counts.layers).first(scenario.video.layers() + 1)}};
+}
+
+Json band_json(const Scenario& scenario, const Band& band) {
+  Json json{{"phones", band.phones}, {"mean_loss", band.mean_loss}};
+  json.update(counts_json(scenario, band.counts));
+  return json;
 }
 
 Json verdict_json(const RunSettings& settings, const Verdict& verdict) {

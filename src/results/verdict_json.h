@@ -9,7 +9,8 @@ namespace layercast {
 // The verdict as --json prints it. No share is rounded, and one of nothing is null.
 nlohmann::ordered_json verdict_json(const RunSettings& settings, const Verdict& verdict);
 
-// The fields that describe any set of outcomes there.
+// The fields that describe any set of outcomes there, and a band of phones.
 nlohmann::ordered_json counts_json(const Scenario& scenario, const Counts& counts);
+nlohmann::ordered_json band_json(const Scenario& scenario, const Band& band);
 
 }  // namespace layercast

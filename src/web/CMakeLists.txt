@@ -1,1 +1,15 @@
 layercast_part(web USES layercast::results layercast::planner PkgConfig::httplib)
+
+# Pages must open offline, so their sources and the charting library go into the program.
+find_file(CHART_JS chart.min.js PATHS /usr/share/javascript/chart.js REQUIRED)
+file(GLOB assets CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/web/*.js ${PROJECT_SOURCE_DIR}/web/*.css)
+set(asset_entries "")
+foreach(asset ${assets} ${CHART_JS})
+  file(READ ${asset} content)
+  cmake_path(GET asset FILENAME name)
+  string(APPEND asset_entries "{\"${name}\", R\"asset(${content})asset\"},\n")
+  set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${asset})
+endforeach()
+configure_file(assets.cpp.in assets.cpp @ONLY)
+set_source_files_properties(${CMAKE_CURRENT_BINARY_DIR}/assets.cpp PROPERTIES COMPILE_OPTIONS -w)
+target_sources(layercast_web PRIVATE ${CMAKE_CURRENT_BINARY_DIR}/assets.cpp)

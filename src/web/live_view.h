@@ -1,5 +1,6 @@
 #pragma once
 
+#include <memory>
 #include <string>
 
 #include "base/files.h"
@@ -10,10 +11,15 @@ namespace layercast {
 // long as it lives. It costs nothing while nobody looks.
 class LiveView {
  public:
+  // Throws BadInput if the directory holds no run, and MachineFailure if no port is free.
   explicit LiveView(const Path& run_directory);
   ~LiveView();
 
   std::string url() const;
+
+ private:
+  class Server;
+  std::unique_ptr<Server> server_;
 };
 
 }  // namespace layercast

@@ -1,0 +1,194 @@
+#include <fmt/format.h>
+
+#include <nlohmann/json.hpp>
+
+#include "cli/command.h"
+#include "cli/table.h"
+#include "results/words.h"
+#include "simulation/replay.h"
+
+namespace layercast {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+constexpr std::uint32_t kStripColumns = 80;
+
+// The segment from left to right, as the phone heard it.
+std::string strip_of(const Replay& replay) {
+  RangeSet unheard = replay.lost_slots;
+  unheard.add(replay.missing_slots);
+  const std::uint64_t slots = replay.plan.allocation.schedule.size();
+  const std::uint64_t columns = std::min<std::uint64_t>(slots, kStripColumns);
+  std::string strip;
+  for (std::uint64_t column = 0; column < columns; ++column) {
+    const RangeSet part({slots * column / columns, slots * (column + 1) / columns});
+    const std::uint64_t heard = part.without(unheard).count();
+    strip += heard == part.count() ? '#' : heard > 0 ? '+' : '.';
+  }
+  return strip;
+}
+
+std::uint64_t longest_of(const RangeSet& set) {
+  std::uint64_t longest = 0;
+  for (const Range range : set.ranges()) longest = std::max(longest, range.size());
+  return longest;
+}
+
+std::string why_it_stopped(const Outcome& outcome) {
+  const unsigned next = outcome.layer + 1;
+  switch (outcome.cause) {
+    case Cause::kNone:
+      return "it has every layer";
+    case Cause::kLoss:
+      return fmt::format("it heard too few packets of layer {}", next);
+    case Cause::kRank:
+      return fmt::format("it heard enough packets of layer {}, but too many were dependent", next);
+    case Cause::kFailed:
+      return fmt::format("layer {} failed verification, or the receiver did", next);
+    case Cause::kMissed:
+      return fmt::format("layer {} was not verified by the deadline", next);
+    case Cause::kFeed:
+      return fmt::format("its host lacked slots that it needed for layer {}", next);
+    case Cause::kOffAir:
+      return fmt::format("no tower sent slots that it needed for layer {}", next);
+  }
+  return {};
+}
+
+std::string told(const std::optional<Outcome>& outcome) {
+  if (!outcome) return "unreported";
+  const std::string facts =
+      fmt::format("layer {}, cause {}", outcome->layer, name_of(outcome->cause));
+  return outcome->absent == Absence::kPresent
+             ? fmt::format("{}: {}", facts, why_it_stopped(*outcome))
+             : fmt::format("{}, absent: {}", facts, name_of(outcome->absent));
+}
+
+Json outcome_json(const std::optional<Outcome>& outcome) {
+  if (!outcome) return nullptr;
+  return {{"layer", outcome->layer},
+          {"cause", name_of(outcome->cause)},
+          {"absent", name_of(outcome->absent)}};
+}
+
+Json ranges_json(const RangeSet& set) {
+  Json list = Json::array();
+  for (const Range range : set.ranges()) list.push_back({range.begin, range.end});
+  return list;
+}
+
+// The plan says what was sent, which a phone that heard no header of a layer cannot know.
+Json layers_json(const Replay& replay) {
+  Json list = Json::array();
+  for (std::size_t index = 0; index < replay.account.layers.size(); ++index) {
+    const LayerAccount& layer = replay.account.layers[index];
+    const LayerAllocation& planned = replay.plan.allocation.layers[index];
+    list.push_back({{"layer", index + 1},
+                    {"source_packets", planned.source_packets},
+                    {"sent", planned.packets},
+                    {"heard", layer.heard},
+                    {"source_heard", layer.source_heard},
+                    {"duplicates", layer.duplicates},
+                    {"dependent", layer.dependent},
+                    {"corrupted", layer.corrupted},
+                    {"rank", layer.rank},
+                    {"multiply_adds", layer.multiply_adds},
+                    {"verified", layer.verified}});
+  }
+  return list;
+}
+
+// A column for each layer, and a row for each field of the JSON.
+void print_layers(const Json& layers) {
+  std::vector<Row> rows;
+  for (const Json& layer : layers) {
+    std::size_t row = 0;
+    for (const auto& field : layer.items()) {
+      if (row == rows.size()) rows.push_back({field.key()});
+      rows[row++].push_back(field.value().dump());
+    }
+  }
+  print_table(rows);
+}
+
+// A layer that this phone lacks must not be left over from another's dump.
+void dump_layers(const Replay& replay, const Path& directory) {
+  make_directory(directory);
+  for (std::size_t index = 0; index < replay.plan.contents.size(); ++index) {
+    const Path file = directory / fmt::format("layer{}.bin", index + 1);
+    if (index < replay.account.outcome.layer) {
+      write_file(file, as_text(replay.account.layers[index].bytes));
+    } else {
+      std::filesystem::remove(file);
+    }
+  }
+}
+
+class ExplainCommand : public Command {
+ public:
+  void declare(Options& options) override {
+    options.required("DIR", directory_, "The --out of a simulate or a run");
+    options.required("--phone", phone_, "The phone, from 0");
+    options.required("--segment", segment_, "The segment, from 0");
+    options.optional("--dump", dump_, "Write the decoded bytes here, as layer1.bin and on");
+    options.flag("--json", json_, "Print one JSON object");
+  }
+
+  ExitStatus run() override {
+    const RunDirectory run = RunDirectory::open(directory_);
+    const Scenario& scenario = run.settings().scenario;
+    const Replay replayed = replay(run, phone_, segment_);
+    const Group& group = scenario.groups[scenario.group_of(phone_)];
+    if (dump_) dump_layers(replayed, *dump_);
+    if (json_) {
+      print_json(group, replayed);
+    } else {
+      print_text(group, replayed);
+    }
+    return ExitStatus::kSuccess;
+  }
+
+ private:
+  void print_json(const Group& group, const Replay& replayed) const {
+    Json json{{"phone", phone_},
+              {"segment", segment_},
+              {"group", group.name},
+              {"target_layer", group.target_layer},
+              {"mean_loss", replayed.mean_loss}};
+    json.update(outcome_json(replayed.account.outcome));
+    json["recorded"] = outcome_json(replayed.recorded);
+    json["layers"] = layers_json(replayed);
+    json["lost_slots"] = ranges_json(replayed.lost_slots);
+    json["missing_slots"] = ranges_json(replayed.missing_slots);
+    fmt::print("{}\n", json.dump());
+  }
+
+  void print_text(const Group& group, const Replay& replayed) const {
+    fmt::print("Phone {} of {}, segment {}. Its target is layer {}, and its mean loss {}.\n\n",
+               phone_, group.name, segment_, group.target_layer, percent(replayed.mean_loss));
+    fmt::print("Its channel lost {} of {}, at most {} in a row.\n",
+               with_commas(replayed.lost_slots.count()),
+               count_of(replayed.plan.allocation.schedule.size(), "slot"),
+               with_commas(longest_of(replayed.lost_slots)));
+    if (!replayed.missing_slots.empty()) {
+      fmt::print("Its host never had {}.\n", describe(replayed.missing_slots, "slot"));
+    }
+    fmt::print("{}\n(# heard, + partly heard, . not heard)\n\n", strip_of(replayed));
+    print_layers(layers_json(replayed));
+    fmt::print("\nReplayed: {}.\nRecorded: {}.\n", told(replayed.account.outcome),
+               told(replayed.recorded));
+  }
+
+  Path directory_;
+  std::uint32_t phone_ = 0;
+  std::uint32_t segment_ = 0;
+  std::optional<Path> dump_;
+  bool json_ = false;
+};
+
+const Registration<ExplainCommand> kExplain(
+    "explain", "Replay one phone in one segment: what it heard, and why it stopped");
+
+}  // namespace
+}  // namespace layercast

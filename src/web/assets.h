@@ -1,0 +1,10 @@
+#pragma once
+
+#include <string_view>
+
+namespace layercast {
+
+// A file of web/, or "chart.min.js", as it was when the program was built. It must exist.
+std::string_view asset(std::string_view name);
+
+}  // namespace layercast

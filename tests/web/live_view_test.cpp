@@ -1,0 +1,62 @@
+#include "web/live_view.h"
+
+#include <gmock/gmock.h>
+#include <httplib.h>
+
+#include <nlohmann/json.hpp>
+#include <thread>
+
+#include "support/stored_run.h"
+
+namespace layercast {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::HasSubstr;
+using testing::StartsWith;
+
+class LiveViewTest : public testing::Test {
+ protected:
+  httplib::Response get(const char* path, const httplib::Headers& headers = {}) const {
+    const std::string url = view.url();
+    httplib::Client client(url.substr(0, url.size() - 1));
+    client.set_read_timeout(1min);
+    const httplib::Result result = client.Get(path, headers);
+    return result ? *result : httplib::Response();
+  }
+  nlohmann::json data() const { return nlohmann::json::parse(get("/data").body); }
+
+  StoredRun run;
+  LiveView view{run.directory().path()};
+};
+
+TEST_F(LiveViewTest, ServesThePageOnLoopbackBeforeAnyReport) {
+  EXPECT_THAT(view.url(), StartsWith("http://127.0.0.1:"));
+  EXPECT_THAT(get("/").body, HasSubstr("<title>Two hosts: on air</title>"));
+  EXPECT_EQ(data()["segments_judged"], 0);
+}
+
+TEST_F(LiveViewTest, FollowsTheRunAsReportsArrive) {
+  EXPECT_EQ(data()["timeline"].size(), 0U);
+  run.store({run.batch(0, 0), run.batch(1, 0), run.batch(0, 1, kBaseOnly)});
+  while (data()["segments_judged"] == 0) std::this_thread::sleep_for(50ms);
+
+  const nlohmann::json now = data();
+  EXPECT_EQ(now["timeline"].size(), 2U);
+  EXPECT_EQ(now["timeline"][1]["layer_counts"], (nlohmann::json{0, 4, 0}));
+  EXPECT_EQ(now["timeline"][1]["unreported"], 4);
+}
+
+TEST_F(LiveViewTest, ServesNothingElseAndNothingUnderAnotherName) {
+  EXPECT_EQ(get("/run.json").status, 404);
+  EXPECT_EQ(get("/data", {{"Host", "elsewhere.invalid"}}).status, 403);
+}
+
+TEST_F(LiveViewTest, SaysWhyWhenTheRunCannotBeRead) {
+  write_file(run.directory().path() / "log.json", "{");
+  EXPECT_EQ(get("/").status, 503);
+  EXPECT_THAT(get("/").body, HasSubstr("log.json is damaged"));
+}
+
+}  // namespace
+}  // namespace layercast

@@ -1,0 +1,200 @@
+// The report's cards that follow the run through time.
+"use strict";
+
+/**
+ * Pale for the base and deep for the top.
+ * @param {number} layer
+ * @param {number} layers
+ */
+function layerColour(layer, layers) {
+  const height = layers > 1 ? (layer - 1) / (layers - 1) : 1;
+  return `hsl(${165 + 50 * height}, ${45 + 15 * height}%, ${76 - 40 * height}%)`;
+}
+
+/**
+ * Marks when each fault struck and how long it lasted. A label that has no room is left out.
+ * @param {RunReport} report
+ * @returns {ChartPlugin}
+ */
+function faultMarks(report) {
+  const events = [...report.events].sort((one, other) => one.at_s - other.at_s);
+  return {
+    id: "faults",
+    afterDatasetsDraw({ ctx, chartArea: area, scales }) {
+      const place = (/** @type {number} */ seconds) =>
+        Math.min(scales.x.getPixelForValue((seconds * 1000) / report.segment_ms), area.right);
+      let free = area.left;
+      ctx.save();
+      ctx.fillStyle = themeColour("warning");
+      ctx.textBaseline = "bottom";
+      for (const { at_s, for_s, node, what } of events) {
+        const left = place(at_s);
+        if (left < area.left || left >= area.right) continue;
+        ctx.globalAlpha = events.length > 20 ? 0.35 : 1;
+        ctx.fillRect(left, area.top, 1, area.bottom - area.top);
+        ctx.globalAlpha = 1;
+        ctx.fillRect(left, area.top - 4, Math.max(place(at_s + for_s) - left, 1), 4);
+        const label = `${node} ${what}`;
+        const width = ctx.measureText(label).width;
+        if (left < free || left + width > area.right) continue;
+        ctx.fillText(label, left, area.top - 5);
+        free = left + width + 10;
+      }
+      ctx.restore();
+    },
+  };
+}
+
+/**
+ * One step for each stretch of the timeline.
+ * @param {RunReport} report
+ * @param {string} label
+ * @param {string} colour
+ * @param {(stretch: Stretch) => number | null} value
+ * @param {(value: number) => string} format
+ */
+function steps(report, label, colour, value, format = percent) {
+  const data = report.timeline.flatMap((stretch) =>
+    [0, stretch.segments].map((offset) =>
+      ({ x: stretch.first_segment + offset, y: value(stretch), stretch })));
+  const describe = (/** @type {Stretch} */ stretch) => format(value(stretch) ?? 0);
+  return { label, data, describe, borderColor: colour, backgroundColor: colour, borderWidth: 1.5 };
+}
+
+/**
+ * @param {RunReport} report
+ * @param {{label: string, datasets: object[], y: object, limit?: ChartPlugin, height: number}} _
+ */
+function timeChart(report, { label, datasets, y, limit, height }) {
+  const title = (/** @type {{raw: {stretch: Stretch}}[]} */ [{ raw: { stretch } }]) => {
+    const { first_segment: first, segments } = stretch;
+    return segments > 1 ? `Segments ${first}–${first + segments - 1}` : `Segment ${first}`;
+  };
+  const describe = (/** @type {any} */ { dataset, raw }) =>
+    `${dataset.label}: ${dataset.describe(raw.stretch)}`;
+  // Charts above one another line up if their axes are equally wide.
+  const afterFit = (/** @type {{width: number}} */ scale) => (scale.width = 68);
+  return chart(label, {
+    type: "line",
+    data: { datasets },
+    options: {
+      elements: { point: { radius: 0 } },
+      interaction: { mode: "index", intersect: false },
+      scales: {
+        x: axis("Segment", { min: 0, max: report.segments, ticks: { precision: 0 } }),
+        y: { ...y, afterFit },
+      },
+      plugins: { tooltip: { callbacks: { title, label: describe } } },
+    },
+    plugins: [faultMarks(report), ...(limit ? [limit] : [])],
+  }, height);
+}
+
+/**
+ * The top layer lies at the bottom, and the axis leaves out what is only that layer all along.
+ * @param {RunReport} report
+ */
+function layersChart(report) {
+  /** @type {[label: string, colour: string, count: (stretch: Stretch) => number][]} */
+  const parts = [];
+  for (let layer = report.layers; layer > 0; --layer) {
+    parts.push([`Layer ${layer}`, layerColour(layer, report.layers), (s) => s.layer_counts[layer]]);
+  }
+  parts.push(["No layer", themeColour("bad"), (s) => s.layer_counts[0]]);
+  if (!report.simulated) parts.push(["Absent", themeColour("idle"), (s) => s.absent]);
+  if (report.unreported) parts.push(["Unreported", themeColour("warning"), (s) => s.unreported]);
+
+  const datasets = parts.map(([label, colour, count], index) => {
+    const below = parts.slice(0, index + 1);
+    const top = (/** @type {Stretch} */ s) => below.reduce((sum, part) => sum + part[2](s), 0);
+    return {
+      ...steps(report, label, colour, (s) => top(s) / s.scheduled),
+      describe: (/** @type {Stretch} */ s) => percent(count(s) / s.scheduled),
+      fill: "start",
+      borderWidth: 0,
+    };
+  });
+  const lowest = Math.min(0.999, ...datasets[0].data.map(({ y }) => y ?? 1));
+  const suggestedMin = Math.max(0, lowest - (1 - lowest) / 4);
+  return timeChart(report, {
+    label: "The share of phones at each layer, over time",
+    datasets,
+    y: axis("Phones", { suggestedMin, max: 1, ticks: { callback: exactPercent } }),
+    height: 260,
+  });
+}
+
+/** @param {RunReport} report */
+function missesChart(report) {
+  const allowed = 1 - report.promise;
+  return timeChart(report, {
+    label: "The share of each group that missed its target, over time",
+    datasets: report.groups.map((group, index) =>
+      steps(report, group.name, seriesColour(index), ({ groups }) => {
+        const [reached, present] = groups[index];
+        return present > 0 ? (present - reached) / present : null;
+      })),
+    y: axis("Missed target", { min: 0, suggestedMax: allowed, ticks: { callback: exactPercent } }),
+    limit: limitLine("y", allowed, "allowed over the whole run"),
+    height: 230,
+  });
+}
+
+/** @param {RunReport} report */
+function eventList(report) {
+  if (report.events.length === 0) return "";
+  const rows = report.events.map(({ node, what, at_s, for_s }) =>
+    [node, what, `${at_s.toFixed(1)} s`, for_s > 0 ? `${for_s.toFixed(1)} s` : "–"]);
+  const summary = element("summary.quiet", `Faults: ${commas(rows.length)}`);
+  return element("details", summary, table(["Node", "Fault", "At", "For"], rows, 2));
+}
+
+/** @param {RunReport} report */
+function timelineCard(report) {
+  const stride = report.timeline[0]?.segments ?? 1;
+  return card(
+    "Layers over time",
+    "The highest layer that each phone verified, and below it, how much of each group missed its " +
+      "target." +
+      (stride > 1 ? ` Each step is ${stride} segments.` : "") +
+      (report.events.length > 0 ? " Upright lines mark faults." : ""),
+    layersChart(report),
+    missesChart(report),
+    eventList(report),
+  );
+}
+
+/** @param {RunReport} report */
+function deadlineCard(report) {
+  const title = "Margin to the deadline";
+  const { decode_ms: decodes, deadline_ms: deadline } = report;
+  if (!decodes) {
+    return card(title, report.simulated
+      ? "A simulation has no clock. To measure the margin, rehearse with: layercast run"
+      : "No phone has verified a layer.");
+  }
+  const ms = (/** @type {number} */ time) => `${commas(time)} ms`;
+  /** @param {string} name @param {Quantiles | null} times */
+  const row = (name, times) =>
+    times ? [[name, ...[times.median, times.p99, times.p999, times.max].map(ms)]] : [];
+  const late = report.causes.missed ?? 0;
+  return card(
+    title,
+    `The deadline is ${ms(deadline)} after a segment's air time. ` + (late > 0
+      ? `Outcomes that missed it: ${commas(late)}.`
+      : `The slowest decode had ${ms(Math.max(deadline - decodes.max, 0))} to spare.`),
+    timeChart(report, {
+      label: "The slowest verified decode, over time",
+      datasets: [steps(report, "Slowest verified decode", themeColour("accent"),
+        (s) => (s.present > s.layer_counts[0] ? s.slowest_decode_ms : null), ms)],
+      y: axis("ms", { min: 0, suggestedMax: deadline }),
+      limit: limitLine("y", deadline, "deadline"),
+      height: 230,
+    }),
+    table(["Time", "Median", "99%", "99.9%", "Slowest"], [
+      ...row("From a segment's end to its verified decode", decodes),
+      ...row("From the air to a host", report.feed_delay_ms),
+      ...row("From sealing a batch to its acknowledgement", report.acknowledgement_ms),
+    ]),
+  );
+}
