@@ -1,11 +1,15 @@
 #pragma once
 
+#include <csignal>
 #include <string>
 
 #include "base/files.h"
 #include "tower/tower.h"
 
 namespace layercast {
+
+inline constexpr int kCutSignal = SIGUSR1;
+inline constexpr int kHealSignal = SIGUSR2;
 
 struct NodeRequest {
   Path cluster;
@@ -15,8 +19,11 @@ struct NodeRequest {
   TowerOptions tower;
 };
 
-// Makes this process the node, until SIGTERM or SIGINT. SIGUSR1 cuts its network, and SIGUSR2
-// heals it.
+// Throws BadInput if the cluster has no node of that name.
+const Node& node_named(const ClusterDirectory& cluster, const std::string& name);
+
+// Makes this process the node, until SIGTERM or SIGINT. kCutSignal cuts its network, and
+// kHealSignal heals it.
 void run_node(const NodeRequest& request);
 
 }  // namespace layercast

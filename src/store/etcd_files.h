@@ -17,10 +17,6 @@
 
 namespace layercast {
 
-struct DamagedFile : BadInput {
-  using BadInput::BadInput;
-};
-
 // Of two logs, the one that ends at the greater position holds every committed entry that the
 // other does (Ongaro and Ousterhout, "In Search of an Understandable Consensus Algorithm", 5.4.1).
 struct Position {

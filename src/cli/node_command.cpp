@@ -1,0 +1,32 @@
+#include "cli/command.h"
+#include "cluster/keeper.h"
+
+namespace layercast {
+namespace {
+
+class NodeCommand : public Command {
+  void declare(Options& options) override {
+    options.required("CLUSTER", request_.cluster, "The directory that init wrote");
+    options.required("NAME", request_.name, "The node to start, such as tower-1 or host-7");
+    options.required("--data", request_.data_directory, "The node's own data directory");
+    options.flag("--once", once_, "Be the node itself, with no keeper to restart it");
+    options.flag("--after-failure", request_.failed_before,
+                 "With --once: the last start ended by its own abort or lack of memory");
+    options.flag("--assume-independent", request_.tower.assume_independent,
+                 "For a tower: propose plans as if there were no bursts");
+  }
+
+  ExitStatus run() override {
+    if (!once_) return keep_node(request_);
+    run_node(request_);
+    return ExitStatus::kSuccess;
+  }
+
+  NodeRequest request_;
+  bool once_ = false;
+};
+
+const Registration<NodeCommand> kNode("node", "Start one node of a cluster");
+
+}  // namespace
+}  // namespace layercast

@@ -1,0 +1,147 @@
+#include <fmt/core.h>
+#include <unistd.h>
+
+#include "base/random.h"
+#include "cli/command.h"
+#include "cli/progress_line.h"
+#include "cli/refusal.h"
+#include "cli/scenario_options.h"
+#include "cli/verdict.h"
+#include "cluster/rehearsal.h"
+#include "cluster/sizing.h"
+#include "field/kernel.h"
+#include "layout/loopback.h"
+
+namespace layercast {
+namespace {
+
+constexpr double kLongestWaitSeconds = 86400;
+
+void announce(const std::string& news) {
+  fmt::print(stderr, "{}{}\n", isatty(STDERR_FILENO) != 0 ? "\r\033[K" : "", news);
+}
+
+// Two significant digits, rounded down.
+std::uint32_t round_number(std::uint32_t count) {
+  return count < 100 ? count : 10 * round_number(count / 10);
+}
+
+class RunCommand : public Command {
+  void declare(Options& options) override {
+    scenario_.declare(options);
+    options.required("--out", out_, "A new directory for the run");
+    options.optional("--cluster", cluster_, "Rehearse on the running cluster that init wrote here");
+    options.optional("--hosts", choice_.hosts, "Hosts on this machine");
+    options.optional("--receivers-per-host", choice_.receivers_per_host,
+                     "Receiver processes on each host; 40 on a cluster");
+    options.flag("--force", force_, "Run although this machine cannot carry the load");
+    options.flag("--fit", fit_, "Rehearse only as many phones as this machine can carry");
+    options.optional("--wait", wait_seconds_,
+                     "Seconds to wait for the nodes before air time, and for reports after it; 90");
+    options.flag("--json", json_, "Print the verdict as JSON");
+  }
+
+  ExitStatus run() override {
+    check_options();
+    kernel_name();  // A kernel that cannot be had is told before any node starts.
+    RunDirectory::refuse_if_taken(out_);
+    allow_many_links();
+    return cluster_ ? run_on_cluster() : run_here(scenario_.load());
+  }
+
+  void check_options() const {
+    if (choice_.hosts == 0 || choice_.receivers_per_host == 0) {
+      throw BadInput("--hosts and --receivers-per-host must be at least 1");
+    }
+    if (choice_.hosts > kMaxHosts || choice_.receivers_per_host > kMaxReceiversPerHost) {
+      throw BadInput(fmt::format("the limits are {} hosts, and {} receivers on each", kMaxHosts,
+                                 kMaxReceiversPerHost));
+    }
+    if (!(wait_seconds_ > 0 && wait_seconds_ <= kLongestWaitSeconds)) {
+      throw BadInput(fmt::format("--wait must be above 0 and at most {}", kLongestWaitSeconds));
+    }
+    if (cluster_ && (choice_.hosts || fit_)) {
+      throw BadInput("--hosts and --fit are for a run on this machine, not with --cluster");
+    }
+  }
+
+  ExitStatus run_here(const Scenario& scenario) {
+    const Planner planner(scenario);
+    if (refuse_small_budget(planner, json_)) return ExitStatus::kBudgetTooSmall;
+
+    const Sizing sizing =
+        size_for(this_machine(), scenario, measure_phone_cost(scenario, planner), choice_);
+    if (sizing.phones_that_fit < scenario.phones() && !force_) {
+      return run_smaller(scenario, sizing);
+    }
+    const LoopbackLayout ports(sizing.hosts);
+    RunDirectory run = begin(scenario, planner, ports.layout(), sizing.receivers_per_host);
+    rehearse_on_this_machine(run, ports.layout(), rehearsal_options());
+    return present_verdict(run, json_);
+  }
+
+  ExitStatus run_smaller(const Scenario& scenario, const Sizing& sizing) {
+    // With a margin, so that the advice still holds when the cost is measured again.
+    const std::uint32_t phones = round_number(sizing.phones_that_fit * 0.75);
+    const std::string problem =
+        fmt::format("this machine cannot carry {} phones: {}", scenario.phones(), sizing.limit);
+    if (phones < scenario.groups.size()) {
+      throw MachineFailure(problem + ". Use fewer hosts and receivers, or --force");
+    }
+    if (!fit_)
+      throw MachineFailure(fmt::format("{}. Use --phones {}, or --force", problem, phones));
+
+    announce(fmt::format("Rehearsing {} phones, because {}.", phones, problem));
+    ScenarioRequest request = scenario_.request();
+    request.phones = phones;
+    return run_here(load_scenario(request).scenario);
+  }
+
+  ExitStatus run_on_cluster() {
+    const Scenario scenario = scenario_.load();
+    const ClusterDirectory cluster = ClusterDirectory::open(*cluster_);
+    cluster.keys_of(kOperator);  // Their absence is told before anything is written.
+    const Planner planner(scenario);
+    if (refuse_small_budget(planner, json_)) return ExitStatus::kBudgetTooSmall;
+
+    RunDirectory run = begin(scenario, planner, cluster.layout(),
+                             choice_.receivers_per_host.value_or(kClusterReceiversPerHost));
+    rehearse_on_cluster(run, cluster, rehearsal_options());
+    return present_verdict(run, json_);
+  }
+
+  RunDirectory begin(const Scenario& scenario, const Planner& planner, const Layout& layout,
+                     std::uint32_t receivers_per_host) {
+    check_fault_targets(scenario, layout);
+    RunSettings settings{
+        .id = random_id(),
+        .scenario = scenario,
+        .hosts = static_cast<std::uint32_t>(layout.with_role(RoleKind::kHost).size()),
+        .planner_hint = planner.hint()};
+    settings.receivers_per_host = std::min(receivers_per_host, settings.deal().seats(0));
+    RunDirectory run = RunDirectory::create(out_, settings);
+    announce(fmt::format("Rehearsing {} segments for {} phones, on {} hosts of {} receivers.",
+                         scenario.segments, scenario.phones(), settings.hosts,
+                         settings.receivers_per_host));
+    return run;
+  }
+
+  RehearsalOptions rehearsal_options() const {
+    return {
+        .patience = from_seconds(wait_seconds_), .progress = progress_line(), .announce = announce};
+  }
+
+  ScenarioOptions scenario_;
+  Path out_;
+  std::optional<Path> cluster_;
+  ProcessChoice choice_;
+  bool force_ = false;
+  bool fit_ = false;
+  double wait_seconds_ = 90;
+  bool json_ = false;
+};
+
+const Registration<RunCommand> kRun("run", "Rehearse in real time on a cluster of processes");
+
+}  // namespace
+}  // namespace layercast

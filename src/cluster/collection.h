@@ -1,0 +1,41 @@
+#pragma once
+
+#include "base/progress.h"
+#include "cluster/stop_request.h"
+#include "collector/mirror.h"
+#include "net/worker.h"
+#include "results/run_directory.h"
+#include "store/store_client.h"
+
+namespace layercast {
+
+// Copies a run's reports from the collectors, and its plans from the store, into its directory.
+class Collection {
+ public:
+  Collection(Loop& loop, Network& network, const ClusterDirectory& cluster, RunDirectory& run);
+
+  // Runs the loop until every report is in and acknowledged, or `limit` has passed.
+  void finish(Duration limit, const StopRequest& stop, const Progress& progress);
+
+ private:
+  void copy_plans();
+  void await_reports(Instant end, const StopRequest& stop, const Progress& progress);
+  void await_plans(Instant end, const StopRequest& stop);
+
+  Loop& loop_;
+  RunDirectory& run_;
+  Mirror mirror_;
+  StoreClient store_;
+  // While this holds, the two after it are the worker's.
+  bool copying_ = false;
+  std::uint32_t next_plan_ = 0;  // The first segment whose plan is not copied.
+  bool store_answered_ = false;
+  Worker worker_;
+  Subscription beat_;
+};
+
+// Brings a finished run's directory up to date with the cluster, for reports that came late.
+void collect_late_reports(RunDirectory& run, const ClusterDirectory& cluster, Duration limit,
+                          const Progress& progress);
+
+}  // namespace layercast

@@ -1,0 +1,19 @@
+// What this machine has to give.
+#pragma once
+
+#include <cstdint>
+
+namespace layercast {
+
+struct Machine {
+  // Within this process's CPU affinity and its control group's quota.
+  double cores = 1;
+  std::uint64_t free_memory = 0;
+};
+
+Machine this_machine();
+
+// Lets this process open as many descriptors as its hard limit allows.
+void allow_many_links();
+
+}  // namespace layercast

@@ -1,0 +1,76 @@
+#include "cluster/node_process.h"
+
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
+
+#include "base/error.h"
+#include "cluster/machine.h"
+#include "cluster/status.h"
+#include "cluster/stop_request.h"
+#include "collector/collector.h"
+#include "host/host.h"
+#include "node/data_directory.h"
+#include "node/metrics_page.h"
+#include "store/store.h"
+
+namespace layercast {
+namespace {
+
+std::unique_ptr<Role> start_role(const NodeContext& context, const NodeRequest& request) {
+  switch (context.self.role) {
+    case RoleKind::kStore:
+      return start_store(context);
+    case RoleKind::kTower:
+      return start_tower(context, request.tower);
+    case RoleKind::kHost:
+      return start_host(context);
+    case RoleKind::kCollector:
+      return start_collector(context);
+  }
+  abort_on_bug(__FILE__, __LINE__);
+}
+
+}  // namespace
+
+const Node& node_named(const ClusterDirectory& cluster, const std::string& name) {
+  const Node* node = cluster.layout().find(name);
+  if (node == nullptr) {
+    throw BadInput("the cluster in " + cluster.path().string() + " has no node named \"" + name +
+                   "\"; nodes have names such as tower-1 and host-1");
+  }
+  return *node;
+}
+
+void run_node(const NodeRequest& request) {
+  const ClusterDirectory cluster = ClusterDirectory::open(request.cluster);
+  const Node& self = node_named(cluster, request.name);
+  const Keys keys = cluster.keys_of(request.name);
+  const Path data_directory = std::filesystem::absolute(request.data_directory);
+  const Descriptor claim = claim_data_directory(data_directory, cluster.layout(), self);
+  spdlog::set_default_logger(spdlog::stderr_logger_mt(request.name));
+  allow_many_links();
+
+  Loop loop;
+  const StopRequest stop(loop);
+  Network network(loop, keys);
+  const Subscription cut = loop.on_signal(kCutSignal, [&] { network.set_cut(true); });
+  const Subscription heal = loop.on_signal(kHealSignal, [&] { network.set_cut(false); });
+  network.listen(self);
+
+  Metrics metrics;
+  const NodeContext context{.layout = cluster.layout(),
+                            .self = self,
+                            .keys = keys,
+                            .data_directory = data_directory,
+                            .loop = loop,
+                            .network = network,
+                            .metrics = metrics,
+                            .failed_before = request.failed_before};
+  const MetricsPage metrics_page(context);
+  const std::unique_ptr<Role> role = start_role(context, request);
+  const StatusService status(context, *role);
+  spdlog::info("started");
+  loop.run();
+}
+
+}  // namespace layercast

@@ -1,0 +1,23 @@
+// Whether a run can go on air.
+#pragma once
+
+#include <span>
+#include <string>
+
+#include "cluster/status.h"
+
+namespace layercast {
+
+struct Readiness {
+  std::size_t ready = 0;
+  // Every host, one tower, and the two collectors that an acknowledgement takes.
+  bool enough = false;
+  // The first few nodes that are not ready, and why, in words. Empty when all are.
+  std::string missing;
+  // What a node says that waiting will not mend.
+  std::string obstacle;
+};
+
+Readiness readiness(std::span<const NodeState> nodes, RunId run);
+
+}  // namespace layercast

@@ -1,0 +1,108 @@
+#include "cluster/sizing.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <charconv>
+#include <cmath>
+#include <numbers>
+
+#include "coding/encoder.h"
+#include "phone/phone.h"
+#include "scenario/source.h"
+
+namespace layercast {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::uint32_t kSampledPhones = 500;
+constexpr Duration kLongestSampling = 200ms;
+
+// Two hosts are the fewest that can tell a host that was cut off from a silent tower.
+constexpr std::uint32_t kUsualHosts = 2;
+// The share of a core's time that phones may fill. The rest is slack.
+constexpr double kUsableShare = 0.8;
+// Receivers are added, up to one for each core, until each works this share of its time at most.
+constexpr double kComfortableShare = 0.2;
+
+// What the processes cost beside the phones, with room to spare: see docs/scale.md.
+constexpr double kFixedCores = 0.1;
+constexpr double kHostSecondsPerByte = 6e-9;
+constexpr double kReceiverSecondsPerWake = 200e-6;
+constexpr double kFixedBytes = 300e6;
+constexpr double kHostBytes = 10e6;
+constexpr double kSegmentsHeldByHost = 12;
+constexpr double kReceiverBytes = 0.6e6;
+
+// Enough for every host that a fault names.
+std::uint32_t default_hosts(const Scenario& scenario) {
+  constexpr std::string_view kPrefix = "host-";
+  std::uint32_t hosts = std::min(kUsualHosts, scenario.phones());
+  for (const Fault& fault : scenario.faults) {
+    if (!fault.node.starts_with(kPrefix)) continue;
+    std::uint32_t number = 0;
+    std::from_chars(&fault.node[kPrefix.size()], &fault.node[fault.node.size()], number);
+    hosts = std::max(hosts, number);
+  }
+  return hosts;
+}
+
+}  // namespace
+
+Duration measure_phone_cost(const Scenario& scenario, const Planner& planner) {
+  const std::vector<Bytes> layers = read_layers(scenario, 0);
+  const EncodedSegment segment(planner.plan(1, 0, layers), layers);
+  Phones phones(scenario);
+  phones.tune(segment.air());
+
+  // Steps of the golden ratio cover the groups evenly, wherever the sampling stops.
+  const auto play = [&](std::uint32_t sample) {
+    phones.play(std::fmod(sample * std::numbers::phi, 1.0) * scenario.phones());
+  };
+  const auto time_samples = [&](std::uint32_t first, std::uint32_t most) {
+    const Duration before = process_cpu_time();
+    std::uint32_t count = 0;
+    while (count < most && process_cpu_time() - before < kLongestSampling) play(first + count++);
+    return (process_cpu_time() - before) / count;
+  };
+  time_samples(kSampledPhones, kSampledPhones / 5);  // Warms the caches.
+  return time_samples(0, kSampledPhones);
+}
+
+Sizing size_for(const Machine& machine, const Scenario& scenario, Duration phone_cost,
+                const ProcessChoice& choice) {
+  const double segment_s = scenario.segment_ms / 1000.0;
+  const double window_s = std::min(scenario.segment_ms, scenario.deadline_ms) / 1000.0;
+  const double cores_per_phone = to_seconds(phone_cost) / window_s;
+
+  Sizing sizing{.hosts = choice.hosts.value_or(default_hosts(scenario))};
+  const double comfortable = scenario.phones() * cores_per_phone / kComfortableShare;
+  sizing.receivers_per_host = choice.receivers_per_host.value_or(
+      std::ceil(std::min(comfortable, machine.cores) / sizing.hosts));
+
+  const double receivers = static_cast<double>(sizing.hosts) * sizing.receivers_per_host;
+  const double segment_bytes =
+      static_cast<double>(scenario.budget) * slot_stride(scenario.packet_bytes);
+  const double memory = kFixedBytes + receivers * kReceiverBytes +
+                        sizing.hosts * (kHostBytes + kSegmentsHeldByHost * segment_bytes);
+  if (memory > static_cast<double>(machine.free_memory)) {
+    sizing.limit =
+        fmt::format("the processes need about {:.1f} GB of memory, and {:.1f} GB is free",
+                    memory / 1e9, static_cast<double>(machine.free_memory) / 1e9);
+    return sizing;
+  }
+
+  const double overhead = kFixedCores + (sizing.hosts * segment_bytes * kHostSecondsPerByte +
+                                         receivers * kReceiverSecondsPerWake) /
+                                            segment_s;
+  const double cores = std::clamp(machine.cores - overhead, 0.0, receivers) * kUsableShare;
+  sizing.phones_that_fit = std::min(cores / cores_per_phone, 1e9);
+  sizing.limit = fmt::format(
+      "the phones need {:.2f} cores at {:.0f} µs a segment each, and {:.0f} receivers on this "
+      "machine have {:.2f} to give",
+      scenario.phones() * cores_per_phone, to_seconds(phone_cost) * 1e6, receivers, cores);
+  return sizing;
+}
+
+}  // namespace layercast

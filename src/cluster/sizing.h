@@ -1,0 +1,39 @@
+// How a rehearsal fits on one machine.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+
+#include "base/clock.h"
+#include "cluster/machine.h"
+#include "planner/planner.h"
+#include "scenario/scenario.h"
+
+namespace layercast {
+
+inline constexpr std::uint32_t kClusterReceiversPerHost = 40;
+inline constexpr std::uint32_t kMaxReceiversPerHost = 100'000;
+
+// The mean CPU time of one phone's segment, from really playing a sample of the crowd here.
+Duration measure_phone_cost(const Scenario& scenario, const Planner& planner);
+
+struct ProcessChoice {
+  std::optional<std::uint32_t> hosts;
+  std::optional<std::uint32_t> receivers_per_host;
+};
+
+struct Sizing {
+  std::uint32_t hosts = 0;
+  std::uint32_t receivers_per_host = 0;
+  // With slack, for these hosts and receivers. 0 when the processes alone are too many.
+  std::uint32_t phones_that_fit = 0;
+  // What runs out first, in words.
+  std::string limit;
+};
+
+// Keeps what the user chose, and fills in the rest.
+Sizing size_for(const Machine& machine, const Scenario& scenario, Duration phone_cost,
+                const ProcessChoice& choice);
+
+}  // namespace layercast
