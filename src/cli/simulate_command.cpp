@@ -1,0 +1,56 @@
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <thread>
+
+#include "base/random.h"
+#include "cli/command.h"
+#include "cli/progress_line.h"
+#include "cli/refusal.h"
+#include "cli/scenario_options.h"
+#include "cli/verdict.h"
+#include "field/kernel.h"
+#include "simulation/simulate.h"
+
+namespace layercast {
+namespace {
+
+constexpr std::uint32_t kMaxThreads = 1024;
+
+class SimulateCommand : public Command {
+ public:
+  void declare(Options& options) override {
+    scenario_.declare(options);
+    options.required("--out", out_, "A new directory for the outcomes and the report");
+    options.optional("--threads", threads_, "How many threads play phones; default: one a core");
+    options.flag("--json", json_, "Print the verdict as one JSON object");
+  }
+
+  ExitStatus run() override {
+    // Whatever can be refused is refused before the directory is taken.
+    if (threads_ < 1 || threads_ > kMaxThreads) {
+      throw BadInput(fmt::format("--threads must be from 1 to {}", kMaxThreads));
+    }
+    kernel_name();
+    RunDirectory::refuse_if_taken(out_);
+    const Planner planner(scenario_.load());
+    if (refuse_small_budget(planner, json_)) return ExitStatus::kBudgetTooSmall;
+
+    RunDirectory run = RunDirectory::create(
+        out_, {.id = random_id(), .scenario = planner.scenario(), .simulated = true});
+    simulate(run, planner, threads_, progress_line());
+    return present_verdict(run, json_);
+  }
+
+ private:
+  ScenarioOptions scenario_;
+  Path out_;
+  std::uint32_t threads_ = std::clamp(std::thread::hardware_concurrency(), 1U, kMaxThreads);
+  bool json_ = false;
+};
+
+const Registration<SimulateCommand> kSimulate(
+    "simulate", "Play every phone with no cluster or clock, as fast as the CPU goes");
+
+}  // namespace
+}  // namespace layercast
