@@ -34,8 +34,8 @@ struct MachineFailure : Error {
       : Error(ExitStatus::kMachineFailed, message) {}
 };
 
-// The disk works, but a database on it no longer holds what was written.
-struct DamagedDatabase : MachineFailure {
+// The disk works, but a file on it no longer holds what was written.
+struct DamagedFile : MachineFailure {
   using MachineFailure::MachineFailure;
 };
 

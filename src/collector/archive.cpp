@@ -120,7 +120,7 @@ void Archive::on_disk(std::function<void()> job, std::function<void(bool)> then)
       [this, result, job = std::move(job)] {
         try {
           job();
-        } catch (const DamagedDatabase& error) {
+        } catch (const DamagedFile& error) {
           *result = {error.what(), true};
           store_.reset();
           damaged_ = true;

@@ -40,7 +40,7 @@ std::size_t copy_whole_reports(const Path& damaged, ReportStore& fresh) {
   Inventory left;
   try {
     left = inventory_of(old.emplace(damaged, ReportStore::Access::kReadOnly));
-  } catch (const DamagedDatabase&) {
+  } catch (const DamagedFile&) {
     return 0;
   }
   std::size_t copied = 0;
@@ -50,7 +50,7 @@ std::size_t copy_whole_reports(const Path& damaged, ReportStore& fresh) {
       left.remove(key);
       try {
         reports.push_back(read_whole(*old, key));
-      } catch (const DamagedDatabase& error) {
+      } catch (const DamagedFile& error) {
         spdlog::warn("{}", error.what());
       }
     }
@@ -79,7 +79,7 @@ Inventory inventory_of(const ReportStore& store) {
 Report read_whole(const ReportStore& store, const ReportKey& key) {
   std::optional<Report> report = store.find(key);
   const std::optional<std::string> flaw = report ? flaw_in(*report) : "it is gone";
-  if (flaw) throw DamagedDatabase("a stored report is damaged: " + describe({key, *flaw}));
+  if (flaw) throw DamagedFile("a stored report is damaged: " + describe({key, *flaw}));
   return std::move(*report);
 }
 

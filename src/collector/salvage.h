@@ -13,7 +13,7 @@ std::optional<std::string> flaw_in(const Report& report);
 
 Inventory inventory_of(const ReportStore& store);
 
-// A report that the store claims to hold. Throws DamagedDatabase if it is missing or flawed.
+// A report that the store claims to hold. Throws DamagedFile if it is missing or flawed.
 Report read_whole(const ReportStore& store, const ReportKey& key);
 
 // Moves a closed store out of the way, to await salvage().

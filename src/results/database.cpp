@@ -66,7 +66,7 @@ void Database::roll_back_and_rethrow() {
   } catch (const SQLite::Exception& error) {
     const std::string message = fmt::format("cannot use {}: {}", file_.string(), error.what());
     const int code = error.getErrorCode();
-    if (code == SQLITE_CORRUPT || code == SQLITE_NOTADB) throw DamagedDatabase(message);
+    if (code == SQLITE_CORRUPT || code == SQLITE_NOTADB) throw DamagedFile(message);
     throw MachineFailure(message);
   }
 }

@@ -30,7 +30,7 @@ struct Writer {
 RangeSet segments_in(const SQLite::Column& column) {
   wire::StoredRanges stored;
   if (!stored.ParseFromArray(column.getBlob(), column.getBytes())) {
-    throw DamagedDatabase("a stored list of segments is damaged");
+    throw DamagedFile("a stored list of segments is damaged");
   }
   return from_stored(stored);
 }
