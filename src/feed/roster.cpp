@@ -129,10 +129,13 @@ bool Roster::anyone_alive(Instant now) const {
   return std::ranges::any_of(candidates_, [now](const Candidate& c) { return c.alive(now); });
 }
 
+// Every other pick is from just below this host. Those are the ones left when the top of the tree
+// is gone, and picks from the whole pool would mostly be dead.
 std::optional<NodeId> Roster::pick_spare() {
-  const std::uint32_t start = random_.below(pool_);
+  const std::uint32_t reach = picks_++ % 2 == 0 ? pool_ : std::min(pool_, kTowerSeats);
+  const std::uint32_t start = pool_ - 1 - random_.below(reach);
   for (std::uint32_t step = 0; step < pool_; ++step) {
-    const NodeId id{RoleKind::kHost, (start + step) % pool_};
+    const NodeId id{RoleKind::kHost, (start + pool_ - step) % pool_};
     if (id.index != host_ && find(id) == nullptr) return id;
   }
   return std::nullopt;

@@ -51,6 +51,7 @@ class Roster {
   // Spares are the hosts below this index.
   std::uint32_t pool_;
   Random random_;
+  std::uint32_t picks_ = 0;
   Instant born_;
   std::vector<Candidate> candidates_;
   std::size_t regulars_;

@@ -82,14 +82,32 @@ TEST(TreeModel, ScatteredCrashesCutsAndADeadTowerCostNobodyElseASlot) {
 
 TEST(TreeModel, TheTreeGrowsBackWhenItsWholeTopIsLost) {
   TreeModel model(kHosts);
-  const Hosts crashed = fifty(0, 1);
-  const Hosts cut = fifty(50, 1);
+  const Hosts crashed = fifty(0, 2);
+  const Hosts cut = fifty(1, 2);
   model.run_until(kFaultTime);
   strike(model, crashed, Fault::kCrash);
   strike(model, cut, Fault::kCut);
-  model.run_until(3s);
-  EXPECT_LE(expect_untouched(model, kHosts, crashed, cut, 2900ms), 1s);
+  model.strike(kSecondTower, Fault::kCut);
+  model.run_until(2s);
+  EXPECT_LE(expect_untouched(model, kHosts, crashed, cut, 1900ms), 500ms);
   EXPECT_LE(model.bundles_sent(kFirstTower), 2 * kTowerSeats * model.record(999).received.count());
+}
+
+TEST(TreeModel, AnyFifthOfTheHostsMayFailAtOnce) {
+  for (std::uint64_t seed = 0; seed < 10; ++seed) {
+    SCOPED_TRACE(seed);
+    Random random(Stream::kLosses, {seed});
+    TreeModel model(100);
+    model.run_until(kFaultTime + random.below(40) * 1ms);
+    Hosts victims;
+    while (victims.size() < 20) {
+      const std::uint32_t index = random.below(random.below(2) == 0 ? 2 * kFanOut : 100);
+      if (!victims.insert(index).second) continue;
+      model.strike(host(index), random.below(2) == 0 ? Fault::kCrash : Fault::kCut);
+    }
+    model.run_until(1500ms);
+    EXPECT_LE(expect_untouched(model, 100, victims, {}, 1400ms), 1s);
+  }
 }
 
 TEST(TreeModel, HostsThatReachOnlyEachOtherAreIsolatedAndNobodyElseIs) {
