@@ -26,11 +26,12 @@ Database& PlanShelf::database() {
 std::optional<PlanShelf::Contents> PlanShelf::load() {
   try {
     return database().read([this] { return read(); });
+  } catch (const DamagedFile& error) {
+    discard(error);
   } catch (const MachineFailure& error) {
     spdlog::warn("starting without the plans on disk: {}", error.what());
-    discard();
-    return std::nullopt;
   }
+  return std::nullopt;
 }
 
 std::optional<PlanShelf::Contents> PlanShelf::read() {
@@ -48,11 +49,12 @@ std::optional<PlanShelf::Contents> PlanShelf::read() {
     }
     return contents;
   } catch (const BadInput& error) {
-    throw MachineFailure(file_.string() + " is damaged: " + error.what());
+    throw DamagedFile(file_.string() + " is damaged: " + error.what());
   }
 }
 
-void PlanShelf::discard() {
+void PlanShelf::discard(const DamagedFile& cause) {
+  spdlog::warn("throwing away the plans on disk: {}", cause.what());
   database_.reset();
   for (const char* suffix : {"-wal", "-shm", ""}) {
     std::error_code ignored;
@@ -62,22 +64,30 @@ void PlanShelf::discard() {
 
 void PlanShelf::keep(const RunSettings& settings, std::span<const Plan> plans,
                      std::uint32_t oldest) {
-  Database& db = database();
-  db.write([&] {
-    if (!db.query("SELECT 1 FROM run WHERE id = ? AND cluster = ?", settings.id, cluster_id_)
-             .executeStep()) {
-      db.query("DELETE FROM run").exec();
-      db.query("DELETE FROM plans").exec();
-      db.query("INSERT INTO run VALUES (?, ?, ?)", settings.id, cluster_id_, serialize(settings))
-          .exec();
-    }
-    db.query("DELETE FROM plans WHERE segment < ?", oldest).exec();
-    for (const Plan& plan : plans) {
-      db.query("INSERT OR IGNORE INTO plans VALUES (?, ?, ?)", plan.segment, digest(plan),
-               serialize(plan))
-          .exec();
-    }
-  });
+  try {
+    database().write([&] { write(settings, plans, oldest); });
+  } catch (const DamagedFile& error) {
+    discard(error);
+    throw;
+  }
+}
+
+void PlanShelf::write(const RunSettings& settings, std::span<const Plan> plans,
+                      std::uint32_t oldest) {
+  Database& db = *database_;
+  if (!db.query("SELECT 1 FROM run WHERE id = ? AND cluster = ?", settings.id, cluster_id_)
+           .executeStep()) {
+    db.query("DELETE FROM run").exec();
+    db.query("DELETE FROM plans").exec();
+    db.query("INSERT INTO run VALUES (?, ?, ?)", settings.id, cluster_id_, serialize(settings))
+        .exec();
+  }
+  db.query("DELETE FROM plans WHERE segment < ?", oldest).exec();
+  for (const Plan& plan : plans) {
+    db.query("INSERT OR IGNORE INTO plans VALUES (?, ?, ?)", plan.segment, digest(plan),
+             serialize(plan))
+        .exec();
+  }
 }
 
 }  // namespace layercast

@@ -9,6 +9,7 @@
 #include <span>
 #include <vector>
 
+#include "base/error.h"
 #include "base/files.h"
 #include "coding/plan.h"
 #include "scenario/run_settings.h"
@@ -39,7 +40,8 @@ class PlanShelf {
  private:
   Database& database();
   std::optional<Contents> read();
-  void discard();
+  void write(const RunSettings& settings, std::span<const Plan> plans, std::uint32_t oldest);
+  void discard(const DamagedFile& cause);
 
   Path file_;
   std::uint64_t cluster_id_;
