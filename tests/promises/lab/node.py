@@ -15,6 +15,8 @@ from promises.lab.disk import Disk
 from promises.lab.network import Network
 
 EXIT_POLL_S = 0.005
+# A node that ends by itself is started no more often than this.
+RESTART_S = 0.5
 
 
 def children(pid: int) -> list[int]:
@@ -55,6 +57,7 @@ class LabNode:
         self._log = log
         self._lock = threading.Lock()
         self._held_down = 0
+        self._started = 0.0
         self._process: subprocess.Popen[bytes] | None = None
 
     def tend(self) -> None:
@@ -64,7 +67,7 @@ class LabNode:
                 return
             if self._process is None:
                 self._start([])
-            elif (status := self._process.poll()) is not None:
+            elif now() > self._started + RESTART_S and (status := self._process.poll()) is not None:
                 self._log.add(Died(now(), self.node.name, status))
                 self._start(["--after-failure"])
 
@@ -98,6 +101,7 @@ class LabNode:
         return 1024 * sum(int(words[0]) for words in sums if words)
 
     def _start(self, options: list[str]) -> None:
+        self._started = now()
         with self._output.open("ab") as output:
             self._process = subprocess.Popen(
                 [*self._command, *options],

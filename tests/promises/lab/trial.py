@@ -22,7 +22,7 @@ from promises.run_directory import RunDirectory, Settings
 CHECK = Path(__file__).resolve().parents[1] / "check"
 INSIDE = "LAYERCAST_LAB"
 TEND_S = 0.02
-START_LIMIT_S = 120.0
+START_LIMIT_S = 60.0
 WAIT_S = 20
 USAGE_EVERY_S = 30.0
 
@@ -47,9 +47,11 @@ def enter_namespaces() -> None:
     """
     if INSIDE not in os.environ:
         spaces = ["--map-root-user", "--net", "--mount", "--pid", "--mount-proc", "--kill-child"]
-        path = f"{os.environ['PATH']}:/usr/sbin:/sbin"
-        command = ["unshare", *spaces, sys.executable, *sys.argv]
-        os.execvpe(command[0], command, os.environ | {INSIDE: "1", "PATH": path})
+        unshare = ["setpriv", "--pdeathsig=KILL", "unshare", *spaces]
+        reaper_of_orphans = ["sh", "-c", '"$@"; exit', "sh"]
+        environment = os.environ | {INSIDE: "1", "PATH": f"{os.environ['PATH']}:/usr/sbin:/sbin"}
+        command = [*unshare, *reaper_of_orphans, sys.executable, *sys.argv]
+        sys.exit(subprocess.run(command, env=environment).returncode)
     subprocess.run(["mount", "-t", "tmpfs", "run", "/run"], check=True)
 
 
