@@ -186,6 +186,6 @@ Chart.defaults.locale = "en-US";
 Chart.defaults.color = themeColour("quiet");
 Chart.defaults.borderColor = themeColour("rule");
 Chart.defaults.font.family = getComputedStyle(document.body).fontFamily;
-Chart.defaults.layout.padding = { top: 18 };
+Chart.defaults.layout.padding = { top: 20 };
 Chart.defaults.plugins.legend.position = "bottom";
 Object.assign(Chart.defaults.plugins.legend.labels, { boxWidth: 10, boxHeight: 10 });

@@ -11,8 +11,16 @@ function layerColour(layer, layers) {
   return `hsl(${165 + 50 * height}, ${45 + 15 * height}%, ${76 - 40 * height}%)`;
 }
 
+// More faults than this would hide the chart behind their lines and labels.
+const MOST_LABELLED_FAULTS = 12;
+
+/** @param {RunReport} report @param {number} seconds */
+function segmentAt(report, seconds) {
+  return (seconds * 1000) / report.segment_ms;
+}
+
 /**
- * Marks when each fault struck and how long it lasted. A label that has no room is left out.
+ * Marks above a chart when each fault struck and how long it lasted.
  * @param {RunReport} report
  * @returns {ChartPlugin}
  */
@@ -22,7 +30,7 @@ function faultMarks(report) {
     id: "faults",
     afterDatasetsDraw({ ctx, chartArea: area, scales }) {
       const place = (/** @type {number} */ seconds) =>
-        Math.min(scales.x.getPixelForValue((seconds * 1000) / report.segment_ms), area.right);
+        Math.min(scales.x.getPixelForValue(segmentAt(report, seconds)), area.right);
       let free = area.left;
       ctx.save();
       ctx.fillStyle = themeColour("warning");
@@ -30,19 +38,27 @@ function faultMarks(report) {
       for (const { at_s, for_s, node, what } of events) {
         const left = place(at_s);
         if (left < area.left || left >= area.right) continue;
-        ctx.globalAlpha = events.length > 20 ? 0.35 : 1;
-        ctx.fillRect(left, area.top, 1, area.bottom - area.top);
-        ctx.globalAlpha = 1;
-        ctx.fillRect(left, area.top - 4, Math.max(place(at_s + for_s) - left, 1), 4);
+        ctx.fillRect(left, area.top - 6, Math.max(place(at_s + for_s) - left, 1.5), 5);
+        if (events.length > MOST_LABELLED_FAULTS) continue;
+        ctx.fillRect(left, area.top - 1, 1, area.bottom - area.top);
         const label = `${node} ${what}`;
         const width = ctx.measureText(label).width;
         if (left < free || left + width > area.right) continue;
-        ctx.fillText(label, left, area.top - 5);
+        ctx.fillText(label, left, area.top - 6);
         free = left + width + 10;
       }
       ctx.restore();
     },
   };
+}
+
+/** @param {RunReport} report @param {Stretch} stretch */
+function faultsDuring(report, { first_segment: first, segments }) {
+  return report.events
+    .filter(({ at_s }) => segmentAt(report, at_s) < first + segments)
+    .filter(({ at_s, for_s }) => segmentAt(report, at_s + for_s) >= first)
+    .map(({ node, what }) => `${node} ${what}`)
+    .slice(0, MOST_LABELLED_FAULTS);
 }
 
 /**
@@ -72,6 +88,7 @@ function timeChart(report, { label, datasets, y, limit, height }) {
   };
   const describe = (/** @type {any} */ { dataset, raw }) =>
     `${dataset.label}: ${dataset.describe(raw.stretch)}`;
+  const footer = (/** @type {any} */ [{ raw }]) => faultsDuring(report, raw.stretch);
   // Charts above one another line up if their axes are equally wide.
   const afterFit = (/** @type {{width: number}} */ scale) => (scale.width = 68);
   return chart(label, {
@@ -84,7 +101,7 @@ function timeChart(report, { label, datasets, y, limit, height }) {
         x: axis("Segment", { min: 0, max: report.segments, ticks: { precision: 0 } }),
         y: { ...y, afterFit },
       },
-      plugins: { tooltip: { callbacks: { title, label: describe } } },
+      plugins: { tooltip: { callbacks: { title, label: describe, footer } } },
     },
     plugins: [faultMarks(report), ...(limit ? [limit] : [])],
   }, height);
@@ -157,7 +174,7 @@ function timelineCard(report) {
     "The highest layer that each phone verified, and below it, how much of each group missed its " +
       "target." +
       (stride > 1 ? ` Each step is ${stride} segments.` : "") +
-      (report.events.length > 0 ? " Upright lines mark faults." : ""),
+      (report.events.length > 0 ? " Faults are marked along the top." : ""),
     layersChart(report),
     missesChart(report),
     eventList(report),

@@ -1,7 +1,9 @@
 #include <fmt/core.h>
 
 #include "cli/command.h"
+#include "cli/progress_line.h"
 #include "cli/verdict.h"
+#include "cluster/collection.h"
 #include "results/verdict.h"
 
 namespace layercast {
@@ -21,6 +23,8 @@ class ReportCommand : public Command {
     options.required("DIR", directory_, "The --out of a simulate or a run");
     options.optional("--write-off", write_offs_,
                      "From now on, count this host's unreported outcomes as not reached");
+    options.optional("--cluster", cluster_, "First fetch late reports from this running cluster");
+    options.optional("--wait", wait_seconds_, "Seconds to wait for those reports; 30");
     options.flag("--json", json_, "Print the verdict as one JSON object");
   }
 
@@ -30,13 +34,22 @@ class ReportCommand : public Command {
     for (const std::string& name : write_offs_) {
       hosts.insert(host_called(name, run.settings().hosts));
     }
+    if (cluster_) collect(run);
     if (!hosts.empty()) run.write_off(hosts);
     return present_verdict(run, json_);
   }
 
  private:
+  void collect(RunDirectory& run) const {
+    if (run.settings().simulated) throw BadInput("--cluster: a simulation has no cluster");
+    collect_late_reports(run, ClusterDirectory::open(*cluster_),
+                         std::chrono::seconds(wait_seconds_), progress_line());
+  }
+
   Path directory_;
   std::vector<std::string> write_offs_;
+  std::optional<Path> cluster_;
+  std::uint32_t wait_seconds_ = 30;
   bool json_ = false;
 };
 

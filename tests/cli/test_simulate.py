@@ -1,0 +1,102 @@
+import os
+import time
+from collections import Counter
+from pathlib import Path
+
+import pytest
+
+from program import EXAMPLES, Program, write_scenario
+
+
+def contents(directory: Path) -> dict[Path, bytes]:
+    return {file: file.read_bytes() for file in directory.iterdir()}
+
+
+def test_kestrel_arena_keeps_its_promises(layercast: Program, tmp_path: Path) -> None:
+    scenario = EXAMPLES / "kestrel-arena.toml"
+    verdict = layercast.json(
+        "simulate", scenario, "--phones", 4000, "--segments", 3, "--out", tmp_path
+    )
+    assert verdict["verdict"] == "kept"
+    assert sum(group["present"] for group in verdict["groups"]) == 12_000
+    assert verdict["mean_kbps"] == pytest.approx(3990, rel=0.01)
+    assert "judges no deadlines" in verdict["notes"][0]
+
+
+def test_the_verdict_counts_what_the_export_lists(layercast: Program, tmp_path: Path) -> None:
+    run = tmp_path / "run"
+    verdict = layercast.json("simulate", write_scenario(tmp_path), "--out", run)
+    rows = layercast.export(run)
+
+    assert [(int(row["segment"]), int(row["phone"])) for row in rows] == [
+        (segment, phone) for segment in range(6) for phone in range(100)
+    ]
+    assert verdict["causes"] == Counter(row["cause"] for row in rows)
+    for group in verdict["groups"]:
+        layers = [int(row["layer"]) for row in rows if row["group"] == group["name"]]
+        assert group["layer_counts"] == [layers.count(layer) for layer in range(3)]
+        assert group["reached"] == sum(layer >= group["target_layer"] for layer in layers)
+    assert layercast.json("report", run) == verdict
+
+
+def test_threads_and_kernels_change_no_outcome(layercast: Program, tmp_path: Path) -> None:
+    simulate = ("simulate", write_scenario(tmp_path), "--phones", 1000)
+    layercast(*simulate, "--threads", 1, "--out", tmp_path / "one")
+    portable = {**os.environ, "LAYERCAST_KERNEL": "portable"}
+    verdict = layercast.json(*simulate, "--threads", 9, "--out", tmp_path / "nine", env=portable)
+    assert verdict["kernel"] == "portable"
+    assert layercast.export(tmp_path / "one") == layercast.export(tmp_path / "nine")
+
+
+def test_a_second_run_into_one_directory_touches_nothing(
+    layercast: Program, tmp_path: Path
+) -> None:
+    simulate = ("simulate", write_scenario(tmp_path), "--out", tmp_path / "run")
+    layercast(*simulate)
+    before = contents(tmp_path / "run")
+    assert "already holds a run" in layercast(*simulate, "--seed", 2, status=2).stderr
+    assert contents(tmp_path / "run") == before
+
+
+def test_a_small_budget_is_refused_and_with_best_effort_is_broken(
+    layercast: Program, tmp_path: Path
+) -> None:
+    run = tmp_path / "run"
+    simulate = ("simulate", write_scenario(tmp_path), "--set", "budget=48", "--out", run)
+    assert layercast.json(*simulate, status=3)["feasible"] is False
+    assert not run.exists()
+
+    told = layercast(*simulate, "--best-effort", status=1).stdout
+    assert told.startswith("Small cell: broken\n")
+    assert "below the promised 99%" in told
+
+
+@pytest.mark.parametrize("threads", [0, 5000, -1])
+def test_an_absurd_number_of_threads_is_refused(
+    layercast: Program, tmp_path: Path, threads: int
+) -> None:
+    run = tmp_path / "run"
+    simulate = ("simulate", write_scenario(tmp_path), "--out", run)
+    assert "--threads" in layercast(*simulate, "--threads", threads, status=2).stderr
+    assert not run.exists()
+
+
+def test_a_killed_simulation_is_incomplete_until_written_off(
+    layercast: Program, tmp_path: Path
+) -> None:
+    run = tmp_path / "run"
+    endless = ("--phones", 200_000, "--segments", 300, "--threads", 1)
+    with layercast.start("simulate", write_scenario(tmp_path), *endless, "--out", run) as process:
+        while not (run / "run.json").exists():
+            assert process.poll() is None
+            time.sleep(0.01)
+        process.kill()
+
+    verdict = layercast.json("report", run, status=1)
+    assert verdict["verdict"] == "incomplete"
+    assert "host-1 to host-1" in layercast("report", run, "--write-off", "host-2", status=2).stderr
+
+    layercast("report", run, "--write-off", "host-1", status=1)
+    remembered = layercast.json("report", run, status=1)
+    assert remembered["verdict"] == "broken"
+    assert remembered["written_off"] == verdict["unreported"] > 0
