@@ -1,6 +1,5 @@
 #include "cli/command.h"
 #include "cli/plan_output.h"
-#include "cli/progress_line.h"
 #include "cli/scenario_options.h"
 
 namespace layercast {
@@ -10,19 +9,22 @@ class PlanCommand : public Command {
  public:
   void declare(Options& options) override {
     scenario_.declare(options);
+    options.flag("--compare", compare_,
+                 "Add what one stream, equal overhead, simulcast and a plan for independent loss "
+                 "need and deliver");
     options.flag("--json", json_, "Print one JSON object");
   }
 
   ExitStatus run() override {
     const Planner planner(scenario_.load());
-    const PlanReport report{planner.scenario(), assess(planner, progress_line())};
-    print_plan(report, json_);
-    return is_refused(report.scenario, report.assessment) ? ExitStatus::kBudgetTooSmall
-                                                          : ExitStatus::kSuccess;
+    const PlanReport report(planner, compare_);
+    report.print(json_);
+    return report.refused() ? ExitStatus::kBudgetTooSmall : ExitStatus::kSuccess;
   }
 
  private:
   ScenarioOptions scenario_;
+  bool compare_ = false;
   bool json_ = false;
 };
 

@@ -43,6 +43,13 @@ Json groups_json(const Scenario& scenario, const std::vector<GroupPrediction>& p
   return groups;
 }
 
+Json alternatives_json(const Alternatives& alternatives) {
+  return {{"video_share", or_null(alternatives.video_share)},
+          {"limiting_target", or_null(alternatives.limiting_target)},
+          {"top_target", or_null(alternatives.top_target)},
+          {"coverage", or_null(alternatives.coverage)}};
+}
+
 }  // namespace
 
 void print_plan_json(const PlanReport& report) {
@@ -53,7 +60,7 @@ void print_plan_json(const PlanReport& report) {
             {"feasible", assessment.feasible},
             {"budget", scenario.budget},
             {"min_budget", or_null(min_budget)},
-            {"min_budget_kbps", min_budget ? Json(air_kbps(scenario, *min_budget)) : Json()},
+            {"min_budget_kbps", min_budget ? Json(report.air_kbps(*min_budget)) : Json()},
             {"min_budget_at_promise", or_null(assessment.min_budget_at_promise)},
             {"limiting_group",
              assessment.limiting_group.empty() ? Json() : Json(assessment.limiting_group)},
@@ -66,6 +73,13 @@ void print_plan_json(const PlanReport& report) {
     json["with_bursts"] = {{"risk", truth->risk},
                            {"mean_kbps", truth->mean_kbps},
                            {"groups", groups_json(scenario, truth->groups)}};
+  }
+  if (report.alternatives) json["would_fit"] = alternatives_json(*report.alternatives);
+  for (const Comparison& row : report.comparison) {
+    json["compare"].push_back({{"name", row.name},
+                               {"min_budget", or_null(row.min_budget)},
+                               {"mean_kbps", row.mean_kbps},
+                               {"worst_success", row.worst_success}});
   }
   json["schedule"] = assessment.allocation.schedule;
   fmt::print("{}\n", json.dump(-1, ' ', false, Json::error_handler_t::replace));

@@ -2,16 +2,25 @@
 
 #include <fmt/core.h>
 
+#include "cli/progress_line.h"
 #include "coding/air.h"
 
 namespace layercast {
 
-void print_plan(const PlanReport& report, bool json) {
-  json ? print_plan_json(report) : print_plan_text(report);
+PlanReport::PlanReport(const Planner& planner, bool with_comparison)
+    : scenario(planner.scenario()), assessment(assess(planner, progress_line())) {
+  if (budget_too_small()) alternatives = what_would_fit(planner, assessment);
+  if (with_comparison) comparison = compare(planner, assessment);
 }
 
-double air_kbps(const Scenario& scenario, std::uint32_t slots) {
+double PlanReport::air_kbps(std::uint32_t slots) const {
   return 8.0 * slots * (scenario.packet_bytes + kHeaderBytes) / scenario.segment_ms;
+}
+
+void PlanReport::print(bool json) const {
+  if (!json) return print_plan_text(*this);
+  if (refused()) fmt::print(stderr, "{}", budget_text(*this));
+  print_plan_json(*this);
 }
 
 }  // namespace layercast

@@ -6,9 +6,8 @@
 namespace layercast {
 
 bool refuse_small_budget(const Planner& planner, bool json) {
-  const Progress progress = progress_line();
-  if (!must_refuse(planner, progress)) return false;
-  print_plan({planner.scenario(), assess(planner, progress)}, json);
+  if (!must_refuse(planner, progress_line())) return false;
+  PlanReport(planner, false).print(json);
   return true;
 }
 

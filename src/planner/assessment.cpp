@@ -3,27 +3,13 @@
 #include <algorithm>
 
 #include "planner/chance.h"
+#include "planner/code_search.h"
 #include "planner/planner_memory.h"
 #include "planner/run_budget.h"
 #include "scenario/source.h"
 
 namespace layercast {
 namespace {
-
-std::vector<double> mean_multiply_adds(const Crowd& crowd, const Allocation& allocation) {
-  std::vector<double> means;
-  for (const PlacedLayer& layer : place(allocation)) {
-    double& mean = means.emplace_back();
-    for (const PathBlock& paths : crowd) {
-      const Leftover left(layer, paths);
-      for (std::size_t path = 0; path < kLanes; ++path) {
-        if (left.repair[path] < left.missing[path]) continue;
-        mean += paths.weight[path] * left.missing[path] * layer.allocation.source_packets;
-      }
-    }
-  }
-  return means;
-}
 
 // The certificate knows the worst phones better than the prediction does.
 void take_certificate(const Certificate& certificate, const Demand& demand,

@@ -5,6 +5,7 @@
 #include <numbers>
 #include <numeric>
 
+#include "planner/bisection.h"
 #include "planner/rank.h"
 
 namespace layercast {
@@ -193,12 +194,8 @@ bool BitrateSearch::trade(Packets& packets, std::span<const std::uint32_t> faili
       packets = with_split(best);
       return true;
     }
-    std::int64_t inside = now;
-    for (std::int64_t outside = best; std::abs(outside - inside) > 1;) {
-      const std::int64_t middle = (inside + outside) / 2;
-      (allowed(with_split(middle)) ? inside : outside) = middle;
-    }
-    (best < now ? least : most) = inside;
+    (best < now ? least : most) =
+        last_for_which(now, best, [&](std::int64_t split) { return allowed(with_split(split)); });
   }
 }
 

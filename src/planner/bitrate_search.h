@@ -27,9 +27,12 @@ class BitrateSearch {
   // Trades packets from `start`, which must be allowed and use the whole budget.
   Packets improved(Packets start, const Allowed& allowed) const;
 
+  // About the share of the video's bytes that the mean phone gets.
+  double score(const Packets& packets) const;
+
  private:
   Packets filled(Packets packets, std::size_t layers) const;
-  double score(const Packets& packets) const;
+
   double evenness(std::size_t layer, std::uint32_t packets) const;
   std::vector<std::uint32_t> failing_layers(const Packets& packets) const;
   std::vector<double> worth_of_splits(const Packets& packets,

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "base/portable_math.h"
+#include "planner/bisection.h"
 
 namespace layercast {
 namespace {
@@ -93,23 +94,6 @@ Trial polish(Examiner& examiner, Trial best, const Shape& shape, const PerPromis
   return best;
 }
 
-// The smallest number in [least, most] that is enough, by steps that double from `guess`.
-std::optional<std::uint32_t> first_enough(std::int64_t guess, std::int64_t least, std::int64_t most,
-                                          const auto& is_enough) {
-  // Past this many slots, the last one costs less than the sampling error.
-  constexpr std::int64_t kFirstStepEvery = 1000;
-  std::int64_t short_of = least - 1;
-  std::int64_t enough = most + 1;
-  std::int64_t next = std::clamp(guess, least, most);
-  for (std::int64_t step = 1 + guess / kFirstStepEvery; enough - short_of > 1; step *= 2) {
-    const bool fits = is_enough(static_cast<std::uint32_t>(next));
-    (fits ? enough : short_of) = next;
-    next += fits ? -step : step;
-    if (next <= short_of || next >= enough) next = (short_of + enough) / 2;
-  }
-  return enough <= most ? std::optional<std::uint32_t>(enough) : std::nullopt;
-}
-
 std::size_t index_of_largest(const PerPromise& values) {
   return std::ranges::max_element(values) - values.begin();
 }
@@ -148,12 +132,11 @@ PerPromise corrected_aim(PerPromise aim, const Demand& demand, const Trial& tria
 }
 
 std::optional<Fit> fit(Examiner& examiner, const Recipe& recipe) {
-  constexpr std::uint32_t kRounds = 2;
   constexpr double kWorthPolishing = 1;
   constexpr std::uint32_t kLargestPolished = 400;
   PerPromise aim = examiner.demand().allowed();
   std::optional<Trial> trial = balance(examiner, recipe, aim);
-  for (std::uint32_t round = 0; trial && round < kRounds; ++round) {
+  for (std::uint32_t round = 0; trial && round < kFitRounds; ++round) {
     if (round > 0) trial = follow_model(examiner, std::move(*trial), recipe.shape, aim);
     if (examiner.budget() <= kLargestPolished && trial->excess(aim) < kWorthPolishing) {
       trial = polish(examiner, std::move(*trial), recipe.shape, aim);

@@ -15,6 +15,9 @@ namespace layercast {
 // nothing, or corruption alone breaks a promise.
 std::optional<Trial> balance(Examiner& examiner, const Recipe& recipe, const PerPromise& allowed);
 
+// fit() draws the certificates of the rounds below this.
+inline constexpr std::uint32_t kFitRounds = 2;
+
 struct Fit {
   Trial trial;
   Certificate certificate;

@@ -23,7 +23,7 @@ LayerCode code_asked_for(const Coding& coding, std::size_t layer) {
 
 }  // namespace
 
-Demand::Demand(const Scenario& scenario, const LayerSizes& sizes, double success)
+Demand::Demand(const Scenario& scenario, const LayerSizes& sizes, double success, Streams streams)
     : timing(scenario.timing()),
       largest_budget(std::min<std::uint64_t>(kMaxBudget, kMaxAirBytes / scenario.packet_bytes)) {
   for (const std::uint32_t bytes : sizes) {
@@ -33,13 +33,16 @@ Demand::Demand(const Scenario& scenario, const LayerSizes& sizes, double success
   }
   for (std::size_t index = 0; index < scenario.groups.size(); ++index) {
     const Group& group = scenario.groups[index];
-    const auto wanted = std::span(layers).first(group.target_layer);
+    const std::size_t end = group.target_layer;
+    const std::size_t first = streams == Streams::kApart && end > 0 ? end - 1 : 0;
+    const auto wanted = std::span(layers).subspan(first, end - first);
     if (source_packets_in(wanted) == 0) continue;
     const double spoiled = chance_spoiled(group.loss, wanted);
     promises.push_back({.group = index,
                         .loss = &group.loss,
                         .placement = group.coverage,
-                        .end = group.target_layer,
+                        .first = first,
+                        .end = end,
                         .spoiled = spoiled,
                         .allowed = spoiled < 1 ? 1 - success / (1 - spoiled) : 0});
   }

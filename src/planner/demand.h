@@ -28,8 +28,12 @@ using PerPromise = std::vector<double>;
 
 // Refers to the scenario that it was made from.
 struct Demand {
+  // Whether a layer is decoded on top of those below it, or is a stream of its own.
+  enum class Streams { kLayered, kApart };
+
   // Each group's worst phone must succeed with chance `success`.
-  Demand(const Scenario& scenario, const LayerSizes& sizes, double success);
+  Demand(const Scenario& scenario, const LayerSizes& sizes, double success,
+         Streams streams = Streams::kLayered);
 
   SlotTiming timing_at(std::uint32_t budget) const;
   PerPromise allowed() const;

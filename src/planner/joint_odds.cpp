@@ -13,6 +13,11 @@ namespace {
 // Stands in for a code that has no formula.
 LayerCode plain_dense(const LayerCode& code) { return {.field = code.field, .copies = 0}; }
 
+// Paths this close to having too few packets are many times as common as those that do.
+bool is_close(std::uint32_t missing, std::uint32_t repair) {
+  return missing > 0 && repair < missing + missing / 16 + 2;
+}
+
 PerLane<double> plain_dense_failures(const PlacedLayer& layer, const PathBlock& paths) {
   RankOdds& odds = RankOdds::of(plain_dense(layer.allocation.code));
   PerLane<double> failures;
@@ -112,7 +117,8 @@ void JointOdds::add(const PathBlock& paths) {
   dense_.resize(layers_.size());
   for (std::size_t layer = 0; layer < layers_.size(); ++layer) {
     const PlacedLayer& placed = layers_[layer];
-    real_[layer] = Leftover(placed, paths).failures(placed.allocation.code);
+    const Leftover left(placed, paths);
+    real_[layer] = left.failures(placed.allocation.code);
     if (is_exact(layer)) {
       dense_[layer] = real_[layer];
       continue;
@@ -120,6 +126,9 @@ void JointOdds::add(const PathBlock& paths) {
     if (seat_.chain()) dense_[layer] = plain_dense_failures(placed, paths);
     for (std::size_t path = 0; path < kLanes; ++path) {
       added_[layer] += paths.weight[path] * (real_[layer][path] - dense_[layer][path]);
+      if (is_close(left.missing[path], left.repair[path])) {
+        heaviest_close_ = std::max(heaviest_close_, paths.weight[path]);
+      }
     }
   }
   for (Prefix& prefix : prefixes_) add_to(prefix, paths.weight);
@@ -161,7 +170,8 @@ Estimate JointOdds::joint(std::size_t layers) const {
   }
   if (!all_exact) {
     // The error allows for one failing path that the sample happened to miss.
-    const double missed = seat_.heaviest_weight();
+    constexpr double kLeastMissed = 0.2;
+    const double missed = std::max(heaviest_close_, kLeastMissed);
     failure += prefix.added.sum / paths_;
     variance += (prefix.added.step_squares / 2 + missed * missed) / (paths_ * paths_);
   }

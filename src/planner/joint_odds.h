@@ -88,6 +88,8 @@ class JointOdds {
   std::vector<Prefix> prefixes_;
   std::vector<double> added_;  // For each layer, the weighted sum of real less dense failure.
   double paths_ = 0;
+  // The weight of the heaviest path that came close to failing a layer without a formula.
+  double heaviest_close_ = 0;
   // For each layer and path of the latest block, its failure in the real and in the dense code.
   std::vector<PerLane<double>> real_, dense_;
 };

@@ -37,10 +37,9 @@ double RankOdds::work_out(std::uint32_t unknowns, std::uint32_t spare) {
   float& known = known_[unknowns][spare];
   if (known >= 0) return known;
 
-  double failure = row_by_row(unknowns, spare);
-  if (density_ < 1 && failure > kNegligible) {
-    failure = std::min(failure, over_circuits(unknowns, unknowns + spare));
-  }
+  double failure = density_ < 1 ? over_circuits(unknowns, unknowns + spare) : 1;
+  if (failure > whole_power(likeliest_, spare + 1))
+    failure = std::min(failure, row_by_row(unknowns, spare));
   known = failure > kNegligible ? static_cast<float>(failure) : 0;
   return known;
 }
@@ -63,9 +62,13 @@ double RankOdds::row_by_row(std::uint32_t unknowns, std::uint32_t spare) const {
 // whose rank of w - 1 takes at least as many rows that meet them.
 double RankOdds::over_circuits(std::uint32_t unknowns, std::uint32_t rows) {
   extend_weights(rows);
+  const bool falling = density_ * order_ < order_ - 1;
+  const double log_order = portable_log(order_);
   double failure = any_of(whole_power(1 - density_, rows), unknowns);
   for (std::uint32_t w = 2; w <= unknowns && failure < 1; ++w) {
     const Weight& weight = weights_[w];
+    // There are fewer than q^unknowns vectors, and no heavier one is likelier to be killed.
+    if (falling && unknowns * log_order + rows * weight.log_killed < kLogNegligible) break;
     double log_sets = log_choose(unknowns, w) + weight.log_vectors + rows * weight.log_killed;
     if (log_sets < kLogNegligible) continue;
 

@@ -70,10 +70,6 @@ Seat::Seat(const LossModel& model, const SlotTiming& timing, double placement)
   if (channel_.chain()) chain_.emplace(channel_, slots_);
 }
 
-double Seat::heaviest_weight() const {
-  return chain_ ? static_cast<double>(kTilts.size()) / std::ranges::count(kTilts, 0) : 1;
-}
-
 PathBlock Seat::draw(const Sample& sample, std::uint32_t block) {
   if (!chain_) return replay(channel_, slots_, sample, block);
   if (!sampler_) prepare_sampler();

@@ -36,8 +36,6 @@ class Seat {
   std::uint32_t slots() const { return slots_; }
   // Nothing for a trace.
   const std::optional<SlotChain>& chain() const { return chain_; }
-  // No path weighs more.
-  double heaviest_weight() const;
 
   // A chain's paths lean towards the heavy losses that break a plan, and their weights undo that.
   // A trace's paths start at even steps around its loop.

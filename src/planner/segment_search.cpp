@@ -4,91 +4,23 @@
 #include <cmath>
 
 #include "base/error.h"
+#include "planner/bisection.h"
 #include "planner/bitrate_search.h"
 #include "planner/budget_search.h"
-#include "planner/chance.h"
-#include "planner/prediction.h"
+#include "planner/code_search.h"
 #include "planner/risk.h"
+#include "planner/risk_aim.h"
 
 namespace layercast {
 namespace {
 
-// fit() has used the certificate's rounds below this.
-constexpr std::uint32_t kFirstRound = 2;
+// The share of its aim that the search uses, which leaves the certificate room for its bound.
+constexpr double kBelowAim = 0.98;
 
 PerPromise scaled(PerPromise chances, double factor) {
   for (double& chance : chances) chance *= factor;
   return chances;
 }
-
-// The largest x in [low, high] for which `holds`, or else `low`. It halves the logarithm.
-double largest_for_which(double low, double high, int halvings, const auto& holds) {
-  if (holds(high)) return high;
-  for (int halving = 0; halving < halvings; ++halving) {
-    const double middle = std::sqrt(low * high);
-    (holds(middle) ? low : high) = middle;
-  }
-  return low;
-}
-
-// How far below their allowance the promises must stay, for the run's risk to be at most a given
-// one. The groups that are at risk get equal shares of it.
-class RiskAim {
- public:
-  RiskAim(const Scenario& scenario, const Demand& demand)
-      : scenario_(scenario), demand_(demand), mean_over_worst_(demand.promises.size(), 1) {
-    constexpr double kNoRisk = kAcceptedRisk / 1000;
-    for (std::size_t promise = 0; promise < demand.promises.size(); ++promise) {
-      if (risk_at(promise, demand.promises[promise].allowed) > kNoRisk) at_risk_.push_back(promise);
-    }
-  }
-
-  bool matters() const { return !at_risk_.empty(); }
-
-  // Learns how the mean phone of each group fares beside its worst one.
-  void look_at(const Trial& trial) {
-    const std::vector<PlacedLayer> layers = place(trial.allocation);
-    for (const std::size_t index : at_risk_) {
-      const Promise& promise = demand_.promises[index];
-      LossModel uncorrupted = *promise.loss;
-      uncorrupted.corrupt = 0;
-      const LossRange range = loss_range(uncorrupted);
-      if (range.best == range.worst || trial.failures[index].failure <= kLeastChance) continue;
-      const Reach mean = reach_over(scenario_, uncorrupted, 0, promise.placement,
-                                    std::span(layers).first(promise.end));
-      mean_over_worst_[index] =
-          std::min(1.0, (1 - mean.chance.back()) / trial.failures[index].failure);
-    }
-  }
-
-  PerPromise aim_for(double risk) const {
-    constexpr double kLowest = 1e-9;
-    constexpr int kHalvings = 14;
-    PerPromise aim = demand_.allowed();
-    for (const std::size_t promise : at_risk_) {
-      // Corruption may leave a risk that no packet removes.
-      const double share = risk / at_risk_.size();
-      const double accepted = std::max(share, risk_at(promise, 0) * (1 + std::sqrt(share)));
-      aim[promise] = largest_for_which(kLowest, aim[promise], kHalvings, [&](double failure) {
-        return risk_at(promise, failure) <= accepted;
-      });
-    }
-    return aim;
-  }
-
- private:
-  double risk_at(std::size_t index, double failure) const {
-    const Promise& promise = demand_.promises[index];
-    return risk_of(scenario_, scenario_.groups[promise.group],
-                   either(promise.spoiled, failure * mean_over_worst_[index]),
-                   either(promise.spoiled, failure));
-  }
-
-  const Scenario& scenario_;
-  const Demand& demand_;
-  PerPromise mean_over_worst_;
-  std::vector<std::size_t> at_risk_;
-};
 
 class SegmentSearch {
  public:
@@ -105,9 +37,13 @@ class SegmentSearch {
   Choice own_packets() {
     Allocation allocation =
         allocate(demand_.layers, scenario_.coding.packets, {}, scenario_.budget);
-    Certificate certificate = examiner_.certify(allocation, kFirstRound);
+    Certificate certificate = certify(allocation);
     if (!certificate.kept) return {std::move(allocation)};
-    return {std::move(allocation), std::move(certificate)};
+    const Trial trial = examiner_.examine(allocation);
+    RiskAim risk(scenario_, demand_);
+    risk.look_at(trial);
+    aim_ = risk.aim_for(kRiskAimedAt);
+    return lower_work(trial).value_or(Choice{std::move(allocation), std::move(certificate)});
   }
 
   // Nothing if the budget is not enough.
@@ -124,27 +60,28 @@ class SegmentSearch {
   }
 
  private:
+  // The risk is reported from other paths than the search's, and is steep in the failure.
+  static constexpr double kRiskAimedAt = 0.7 * kAcceptedRisk;
+
+  Certificate certify(const Allocation& allocation) {
+    return examiner_.certify(allocation, next_round_++);
+  }
+
   // Sets the aim for the least risk, down to the accepted one, that the budget affords.
   Trial lower_risk(Trial trial) {
     constexpr int kRounds = 3;
     constexpr int kHalvings = 9;
-    // The risk is worked out again from other paths, and is steep in the failure.
-    constexpr double kMargin = 0.8;
     RiskAim risk(scenario_, demand_);
     for (int round = 0; risk.matters() && round < kRounds; ++round) {
       risk.look_at(trial);
       const auto affordable = [&](double safety) {
         return trial.model.cheapest(risk.aim_for(1 / safety)).total <= scenario_.budget;
       };
-      const double safety = 1 / (kMargin * kAcceptedRisk);
-      const PerPromise aim = risk.aim_for(
-          round == 0 ? 1 / safety : 1 / largest_for_which(1, safety, kHalvings, affordable));
-      const Recipe from_here{recipe_.shape, rates_of(trial.allocation)};
-      trial = *balance(examiner_, from_here, aim);
-      aim_ = aim;
+      aim_ = risk.aim_for(1 / largest_for_which(1, 1 / kRiskAimedAt, kHalvings, affordable));
+      trial = *balance(examiner_, {recipe_.shape, rates_of(trial.allocation)}, aim_);
     }
     for (std::size_t promise = 0; promise < aim_.size(); ++promise) {
-      aim_[promise] = std::clamp(trial.failures[promise].failure, aim_[promise],
+      aim_[promise] = std::clamp(trial.failures[promise].failure / kBelowAim, aim_[promise],
                                  demand_.promises[promise].allowed);
     }
     return trial;
@@ -152,40 +89,85 @@ class SegmentSearch {
 
   // The model is made anew around each proposal, until the proposal bears it out.
   std::optional<Choice> raise_bitrate(Trial trial) {
-    constexpr std::uint32_t kRounds = 7;
-    // Leaves the certificate room for its confidence bound.
-    constexpr double kMargin = 0.98;
+    constexpr int kRounds = 7;
+    constexpr int kRoundsAfresh = 2;
     const BitrateSearch bitrate(crowd_, demand_.layers, sizes_);
-    for (std::uint32_t round = 0; round < kRounds; ++round) {
-      const Packets before = packets_of(trial.allocation.layers);
-      const Packets packets = propose(bitrate, trial, scaled(aim_, kMargin), round < 2);
-      if (packets != before) {
+    double share_of_aim = kBelowAim;
+    for (int round = 0; round < kRounds; ++round) {
+      if (round == kRoundsAfresh && chooses_codes())
+        share_of_aim = leave_room_for_codes(bitrate, trial);
+      const Packets packets = propose(bitrate, trial, share_of_aim, round < kRoundsAfresh);
+      if (packets != packets_of(trial.allocation.layers)) {
         trial =
             examiner_.examine(allocate(demand_.layers, packets, recipe_.shape, scenario_.budget));
       }
-      const bool settled = packets == before || round >= 2;
-      if (!settled || trial.excess(aim_) > 0) continue;
-      Certificate certificate = examiner_.certify(trial.allocation, kFirstRound + round);
+      if (round < kRoundsAfresh || trial.excess(aim_) > 0) continue;
+      if (std::optional<Choice> choice = lower_work(trial)) return choice;
+      Certificate certificate = certify(trial.allocation);
       if (certificate.kept) return Choice{std::move(trial.allocation), std::move(certificate)};
       aim_ = corrected_aim(aim_, demand_, trial, certificate);
     }
     return std::nullopt;
   }
 
-  Packets propose(const BitrateSearch& bitrate, const Trial& trial, const PerPromise& aim,
+  // The best packets that, by the trial's model, use no more than a share of the aim.
+  Packets propose(const BitrateSearch& bitrate, const Trial& trial, double share_of_aim,
                   bool afresh) const {
+    constexpr double kSurelyWithin = 0.995;
+    constexpr double kRoundingError = 1e-6;
+    const PerPromise aim = scaled(aim_, share_of_aim);
     const auto allowed = [&](const Packets& packets) { return trial.model.keeps(packets, aim); };
     const Packets now = packets_of(trial.allocation.layers);
     if (!afresh && total(now) == scenario_.budget && allowed(now))
       return bitrate.improved(now, allowed);
 
-    constexpr double kSurelyWithin = 0.995;
     Packets least;
     for (const double packets : trial.model.cheapest(scaled(aim, kSurelyWithin)).packets) {
-      least.push_back(static_cast<std::uint32_t>(std::ceil(packets - 1e-6)));
+      least.push_back(static_cast<std::uint32_t>(std::ceil(packets - kRoundingError)));
     }
     if (total(least) > scenario_.budget) least = trial.model.safest(aim, scenario_.budget);
     return bitrate.best(least, allowed);
+  }
+
+  bool chooses_codes() const { return scenario_.coding.scheme == Scheme::kAuto; }
+
+  // A promise that is only just kept admits no cheaper code. Returns the share of the aim to use
+  // for the dense code: as small as a little of the bitrate pays for.
+  double leave_room_for_codes(const BitrateSearch& bitrate, const Trial& trial) {
+    constexpr double kMostSpent = kBitrateForSpeed / 3;
+    const double best = bitrate.score(propose(bitrate, trial, kBelowAim, false));
+    for (const double share : {0.6, 0.8, 0.92}) {
+      const double spent = 1 - bitrate.score(propose(bitrate, trial, share, false)) / best;
+      if (!(spent <= kMostSpent)) continue;
+      bitrate_slack_ -= std::max(spent, 0.0);
+      return share;
+    }
+    return kBelowAim;
+  }
+
+  // Nothing if no cheaper codes can be certified.
+  std::optional<Choice> lower_work(const Trial& trial) {
+    constexpr int kRounds = 2;
+    constexpr double kShareUsed = 0.7;
+    // Lost in the rounding of any prediction.
+    constexpr double kNoHarm = 0.0005;
+    if (!chooses_codes()) return std::nullopt;
+    Slack slack{.bitrate = bitrate_slack_};
+    for (std::size_t promise = 0; promise < aim_.size(); ++promise) {
+      const double room = kBelowAim * aim_[promise] - trial.failures[promise].failure;
+      slack.failure.push_back(std::max(kShareUsed * room, kNoHarm * aim_[promise]));
+    }
+    const CodeSearch codes(scenario_, sizes_, crowd_, examiner_, trial.allocation, slack);
+    for (int round = 0; round < kRounds; ++round) {
+      Allocation coded = codes.cheapest(slack);
+      if (coded == trial.allocation) break;
+      Certificate certificate = certify(coded);
+      if (certificate.kept) return Choice{std::move(coded), std::move(certificate)};
+      for (std::size_t promise = 0; promise < aim_.size(); ++promise) {
+        if (certificate.findings[promise].failure > aim_[promise]) slack.failure[promise] /= 10;
+      }
+    }
+    return std::nullopt;
   }
 
   const Scenario& scenario_;
@@ -194,8 +176,25 @@ class SegmentSearch {
   const Crowd& crowd_;
   Demand demand_;
   Examiner examiner_;
+  // The failure that each promise may have: its allowance, or less for the sake of the risk.
   PerPromise aim_;
+  // Some is held back for the error of the crowd's sample.
+  double bitrate_slack_ = 0.85 * kBitrateForSpeed;
+  std::uint32_t next_round_ = kFitRounds;
 };
+
+// The promises for as many layers as the budget allows, at plan_for or else without its margin.
+Allocation best_effort(const Scenario& scenario, const LayerSizes& sizes, const Recipe& recipe,
+                       const Crowd& crowd) {
+  for (std::uint32_t layers = sizes.size();; --layers) {
+    const Scenario modest = with_targets_up_to(scenario, layers);
+    for (const double success : {scenario.plan_for, scenario.promise}) {
+      std::optional<Choice> choice = SegmentSearch(modest, sizes, recipe, crowd, success).best();
+      if (choice) return std::move(choice->allocation);
+    }
+    ensure(layers > 0);
+  }
+}
 
 }  // namespace
 
@@ -211,16 +210,7 @@ Choice choose_allocation(const Scenario& scenario, const LayerSizes& sizes, cons
             Certificate{}};
   }
   if (std::optional<Choice> choice = search.best()) return std::move(*choice);
-
-  for (std::uint32_t layers = sizes.size();; --layers) {
-    const Scenario modest = with_targets_up_to(scenario, layers);
-    for (const double success : {scenario.plan_for, scenario.promise}) {
-      if (layers == sizes.size() && success == scenario.plan_for) continue;
-      std::optional<Choice> choice = SegmentSearch(modest, sizes, recipe, crowd, success).best();
-      if (choice) return {std::move(choice->allocation)};
-    }
-    ensure(layers > 0);
-  }
+  return {best_effort(scenario, sizes, recipe, crowd)};
 }
 
 Scenario with_targets_up_to(Scenario scenario, std::uint32_t layers) {

@@ -1,0 +1,35 @@
+// How far within their allowance the promises must stay, for a run's risk to be low.
+#pragma once
+
+#include <vector>
+
+#include "planner/demand.h"
+#include "planner/examiner.h"
+#include "scenario/scenario.h"
+
+namespace layercast {
+
+// Refers to the scenario and the demand.
+class RiskAim {
+ public:
+  RiskAim(const Scenario& scenario, const Demand& demand);
+
+  // False if keeping the promises leaves no risk to speak of, as with any large group.
+  bool matters() const { return !at_risk_.empty(); }
+
+  // Learns how the mean phone of each group fares beside its worst one.
+  void look_at(const Trial& trial);
+
+  // Never above the allowance. The groups that are at risk get equal shares of `risk`.
+  PerPromise aim_for(double risk) const;
+
+ private:
+  double risk_at(std::size_t index, double failure) const;
+
+  const Scenario& scenario_;
+  const Demand& demand_;
+  PerPromise mean_over_worst_;
+  std::vector<std::size_t> at_risk_;
+};
+
+}  // namespace layercast
