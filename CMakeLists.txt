@@ -14,7 +14,7 @@ if(LAYERCAST_TESTS)
 endif()
 
 # In the order of the data's path. Each part depends only on those before it.
-foreach(part base field coding channel scenario planner phone receiver results simulation
+foreach(part base field coding channel scenario planner phone receiver results simulation sweep
              layout net node feed store tower collector host cluster web cli)
   add_subdirectory(src/${part})
 endforeach()

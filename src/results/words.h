@@ -5,15 +5,13 @@
 #include <string>
 
 #include "base/ranges.h"
+#include "scenario/wording.h"
 
 namespace layercast {
 
 // Such as "99.97%". It is cut off, never rounded up, so no share is shown as 100% or as a promise
 // that it has not reached. A share above 0 gets as many decimals as it needs to show as such.
 std::string percent(double share);
-
-// Such as "1,200,000".
-std::string with_commas(std::uint64_t number);
 
 // Such as "1 phone" or "9,000 phones".
 std::string count_of(std::uint64_t number, const std::string& noun);

@@ -88,6 +88,7 @@ void scale_phones(std::vector<Group>& groups, std::uint32_t old_total, std::uint
 LoadedScenario load_scenario(const ScenarioRequest& request) {
   Document document(read_file(request.file, kMaxScenarioFileBytes), request.file);
   for (const std::string& setting : request.settings) document.set(setting, "--set " + setting);
+  for (const std::string& setting : request.varied) document.set(setting, "--vary " + setting);
   if (request.segments) document.set(fmt::format("segments={}", *request.segments), "--segments");
 
   LoadedScenario loaded;

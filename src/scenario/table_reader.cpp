@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cctype>
 #include <charconv>
+#include <cmath>
 
 #include "base/error.h"
 #include "scenario/wording.h"
@@ -42,6 +43,11 @@ bool looks_like_number(std::string_view cell) {
   return end != cell.data() && cell.find_first_not_of("0123456789., ", end - cell.data()) == kNone;
 }
 
+// A spreadsheet's #N/A or #REF! is a broken value, and no comment.
+bool is_comment(std::string_view line) {
+  return line.starts_with('#') && (line.size() == 1 || line[1] < 'A' || line[1] > 'Z');
+}
+
 std::string lower_case(std::string_view text) {
   std::string lower(text);
   for (char& letter : lower)
@@ -51,12 +57,25 @@ std::string lower_case(std::string_view text) {
 
 }  // namespace
 
+std::optional<std::uint64_t> to_whole(std::string_view cell) {
+  if (const auto digits_alone = to_number<std::uint64_t>(cell)) return digits_alone;
+  // Three digits after the last point or comma could be thousands.
+  const std::size_t mark = cell.find_last_of(".,");
+  if (mark != kNone && cell.size() - mark == 4 && cell.find_first_of("eE") == kNone)
+    return std::nullopt;
+  std::string decimal(cell);
+  std::ranges::replace(decimal, ',', '.');
+  const std::optional<double> number = to_number<double>(decimal);
+  if (!number || *number < 0 || *number > 0x1p53 || std::fmod(*number, 1) != 0) return std::nullopt;
+  return static_cast<std::uint64_t>(*number);
+}
+
 TableReader::TableReader(std::string_view text, std::string file)
     : rest_(text), file_(std::move(file)) {
   if (text.find('\0') != kNone) refuse("is not plain text; save it as CSV in UTF-8");
   if (rest_.starts_with(kByteOrderMark)) rest_.remove_prefix(kByteOrderMark.size());
   std::vector<std::string_view> words;
-  for (next(); !done() && !on_numbers(); next()) words = cells_;
+  for (next(); !done() && !on_numbers(words.size()); next()) words = cells_;
   if (done() && !words.empty()) refuse("has words in it, but no row of numbers");
   columns_ = cells_.size();
   if (words.size() == columns_)
@@ -73,7 +92,7 @@ void TableReader::next() {
     rest_.remove_prefix(length);
     rest_.remove_prefix(rest_.starts_with("\r\n") ? 2 : std::min<std::size_t>(1, rest_.size()));
     ++line_;
-    if (!line.starts_with('#')) split(line);
+    if (!is_comment(line)) split(line);
   }
 }
 
@@ -86,9 +105,11 @@ void TableReader::split(std::string_view line) {
   while (!cells_.empty() && cells_.back().empty()) cells_.pop_back();
 }
 
-bool TableReader::on_numbers() const {
+// Right below a header, one number is enough, so that a broken first row is not passed over.
+bool TableReader::on_numbers(std::size_t words_above) const {
   const std::size_t numbers = std::ranges::count_if(cells_, looks_like_number);
-  return looks_like_number(cells_.front()) || 2 * numbers > cells_.size();
+  return looks_like_number(cells_.front()) || 2 * numbers > cells_.size() ||
+         (numbers > 0 && cells_.size() == words_above);
 }
 
 std::uint64_t TableReader::whole(std::size_t column) const {
@@ -96,17 +117,13 @@ std::uint64_t TableReader::whole(std::size_t column) const {
     refuse("has " + counted(cells_.size(), "value") + ", but the first row of numbers has " +
            std::to_string(columns_));
   }
-  const std::string_view cell = cells_[column];
-  std::uint64_t number = 0;
-  const auto [end, error] = std::from_chars(cell.data(), cell.data() + cell.size(), number);
-  // Three zeros after the point could be thousands.
-  const std::string_view fraction = cell.substr(end - cell.data());
-  if (error != std::errc() || !(fraction.empty() || fraction == ".0" || fraction == ".00" ||
-                                fraction == ",0" || fraction == ",00")) {
+  const std::optional<std::uint64_t> number = to_whole(cells_[column]);
+  if (!number) {
     refuse("column " + std::to_string(column + 1) +
-           " must be a whole number in digits alone, not " + in_quotes(cell));
+           " must be a whole number without thousands separators, not " +
+           in_quotes(cells_[column]));
   }
-  return number;
+  return *number;
 }
 
 void TableReader::refuse(const std::string& cause) const {

@@ -9,6 +9,9 @@
 
 namespace layercast {
 
+// Such as 1200, 1200.0 or 1.2e3. Nothing for 1.200 or 1,200, whose meaning depends on the country.
+std::optional<std::uint64_t> to_whole(std::string_view cell);
+
 // Reads rows of numbers as spreadsheets and loggers save them. Cells are parted by semicolons,
 // tabs, commas or spaces, and may be in quotes. It passes over a byte-order mark, empty rows,
 // lines that start with #, and the words above the first row of numbers.
@@ -34,7 +37,7 @@ class TableReader {
 
  private:
   void split(std::string_view line);
-  bool on_numbers() const;
+  bool on_numbers(std::size_t words_above) const;
 
   std::string_view rest_;
   std::string file_;

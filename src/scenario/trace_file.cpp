@@ -128,6 +128,8 @@ Losses read_numbers(TableReader& table, const std::string& file, const TraceOpti
   return arrivals.take();
 }
 
+bool is_flag(std::string_view cell) { return to_whole(cell).value_or(2) <= 1; }
+
 // In a table with titles, the one column that holds nothing but 0 and 1.
 std::optional<std::size_t> flag_column(TableReader table) {
   if (table.header().size() < 2) return std::nullopt;
@@ -135,7 +137,7 @@ std::optional<std::size_t> flag_column(TableReader table) {
   for (; !table.done(); table.next()) {
     for (std::size_t column = 0; column < std::min(only_flags.size(), table.cells().size());
          ++column) {
-      if (table.cells()[column] != "0" && table.cells()[column] != "1") only_flags[column] = false;
+      if (!is_flag(table.cells()[column])) only_flags[column] = false;
     }
   }
   const std::size_t found = std::ranges::count(only_flags, true);
@@ -150,11 +152,14 @@ Losses read_flags(TableReader& table, const TraceOptions& options) {
   const std::optional<std::size_t> column = flag_column(table);
   Losses lost;
   const auto add_digits = [&](std::string_view cell) {
-    if (cell.empty() || cell.find_first_not_of("01") != std::string_view::npos) {
+    if (!cell.empty() && cell.find_first_not_of("01") == std::string_view::npos) {
+      for (const char digit : cell) lost.push_back((digit == '1') == (lost_flag == 1));
+    } else if (is_flag(cell)) {
+      lost.push_back(to_whole(cell) == lost_flag);
+    } else {
       table.refuse("expected only 0 and 1, not " + in_quotes(cell) +
                    "; a list of sequence numbers has the format received-seq");
     }
-    for (const char digit : cell) lost.push_back((digit == '1') == (lost_flag == 1));
   };
   for (; !table.done(); table.next()) {
     if (column) {

@@ -1,7 +1,9 @@
-// Pieces of messages, without a formatting library that every receiver would have to load.
+// Small jobs on text, without a formatting library that every receiver would have to load.
 #pragma once
 
+#include <charconv>
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -11,8 +13,20 @@ namespace layercast {
 // To ten significant digits, so that 0.1 + 0.2 reads 0.3.
 std::string to_text(double number);
 
-// "1 packet", "2 packets".
+// "1,200,000".
+std::string with_commas(std::uint64_t number);
+
+// "1 packet", "2,000 packets".
 std::string counted(std::uint64_t count, std::string_view noun);
+
+// Nothing unless the whole text is one such number.
+template <typename Number>
+std::optional<Number> to_number(std::string_view text) {
+  Number number = 0;
+  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), number);
+  if (error != std::errc() || end != text.data() + text.size()) return std::nullopt;
+  return number;
+}
 
 // Without the spaces around it.
 std::string_view trimmed(std::string_view text);

@@ -1,0 +1,120 @@
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <thread>
+
+#include "cli/command.h"
+#include "cli/progress_line.h"
+#include "cli/scenario_options.h"
+#include "cli/table.h"
+#include "field/kernel.h"
+#include "results/run_directory.h"
+#include "results/words.h"
+#include "sweep/sweep.h"
+#include "sweep/sweep_csv.h"
+#include "web/page.h"
+
+namespace layercast {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+constexpr std::uint32_t kMaxThreads = 1024;
+
+constexpr const char* kTableFile = "sweep.csv";
+constexpr const char* kPlotFile = "sweep.html";
+constexpr const char* kRunsDirectory = "points";
+
+std::string rounded(const Json& number) {
+  return number.is_null() ? "none" : with_commas(std::llround(number.get<double>()));
+}
+
+// The share of the group that fares worst.
+std::string lowest(const Json& point, const char* field) {
+  double share = 1;
+  for (const Json& group : point["groups"]) {
+    if (group[field].is_number()) share = std::min(share, group[field].get<double>());
+  }
+  return percent(share);
+}
+
+class SweepCommand : public Command {
+ public:
+  void declare(Options& options) override {
+    scenario_.declare(options);
+    options.required("--vary", varied_, "KEY=A,B,C or KEY=FROM:TO:STEP; several make a grid");
+    options.required("--out", out_, "A new directory for the table and the plot");
+    options.flag("--simulate", simulate_, "Put measured results beside the predicted ones");
+    options.optional("--threads", threads_, "How many threads work; default: one a core");
+    options.flag("--json", json_, "Print the points as one JSON object");
+  }
+
+  ExitStatus run() override {
+    if (threads_ < 1 || threads_ > kMaxThreads) {
+      throw BadInput(fmt::format("--threads must be from 1 to {}", kMaxThreads));
+    }
+    kernel_name();
+    refuse_taken_directory();
+    Sweep sweep(scenario_.request(), Grid(varied_));
+    print_notes(sweep.notes());
+    make_directory(out_);
+
+    sweep.plan(threads_, progress_line());
+    if (simulate_) sweep.simulate(out_ / kRunsDirectory, threads_, progress_line());
+
+    const Json& findings = sweep.findings();
+    write_file(out_ / kPlotFile,
+               make_page(findings["name"].get<std::string>(), {"sweep.js"}, findings));
+    write_file(out_ / kTableFile, to_csv(findings["points"]));
+    if (json_) {
+      fmt::print("{}\n", findings.dump(2, ' ', false, Json::error_handler_t::replace));
+    } else {
+      print_points(sweep);
+      fmt::print("\nTable: {}\nPlot:  {}\n", (out_ / kTableFile).string(),
+                 (out_ / kPlotFile).string());
+    }
+    return ExitStatus::kSuccess;
+  }
+
+ private:
+  void refuse_taken_directory() const {
+    RunDirectory::refuse_if_taken(out_);
+    for (const char* name : {kTableFile, kPlotFile, kRunsDirectory}) {
+      std::error_code unreadable;
+      if (std::filesystem::exists(out_ / name, unreadable)) {
+        throw BadInput(out_.string() + " already holds a sweep; choose another --out");
+      }
+    }
+  }
+
+  void print_points(const Sweep& sweep) const {
+    std::vector<Row> rows(1);
+    for (const Axis& axis : sweep.grid().axes()) rows[0].push_back(axis.key);
+    rows[0].insert(rows[0].end(),
+                   {"feasible", "min budget", "kbit/s", "multiply-adds", "lowest group"});
+    if (simulate_) rows[0].insert(rows[0].end(), {"measured", "verdict"});
+    for (const Json& point : sweep.findings()["points"]) {
+      Row row = sweep.grid().values_at(rows.size() - 1);
+      row.insert(row.end(), {point["feasible"].get<bool>() ? "yes" : "no",
+                             rounded(point["min_budget"]), rounded(point["mean_kbps"]),
+                             rounded(point["mean_multiply_adds"]), lowest(point, "predicted")});
+      if (simulate_)
+        row.insert(row.end(), {lowest(point, "measured"), point["verdict"].get<std::string>()});
+      rows.push_back(std::move(row));
+    }
+    print_table(rows, varied_.size() + 1);
+  }
+
+  ScenarioOptions scenario_;
+  std::vector<std::string> varied_;
+  Path out_;
+  std::uint32_t threads_ = std::clamp(std::thread::hardware_concurrency(), 1U, kMaxThreads);
+  bool simulate_ = false;
+  bool json_ = false;
+};
+
+const Registration<SweepCommand> kSweep(
+    "sweep", "Plan a scenario at many values of its keys, and plot them");
+
+}  // namespace
+}  // namespace layercast

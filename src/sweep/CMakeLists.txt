@@ -1,0 +1,1 @@
+layercast_part(sweep USES layercast::simulation)

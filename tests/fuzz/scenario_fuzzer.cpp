@@ -1,0 +1,46 @@
+// The input is a scenario file, and then --set options, each after a zero byte.
+#include "base/bytes.h"
+#include "scenario/document.h"
+#include "scenario/run_settings.h"
+#include "scenario/schema.h"
+
+namespace layercast {
+namespace {
+
+// Keeps the fuzzer from opening whatever paths it makes up.
+class NoFiles : public Attachments {
+  std::vector<LayerSizes> read_sizes(const Setting& sizes) override { sizes.refuse("no files"); }
+  Video read_files(const Setting& files, std::uint32_t /*segments*/) override {
+    files.refuse("no files");
+  }
+  LossTrace read_trace(const Setting& trace) override { trace.refuse("no files"); }
+};
+
+Scenario read(std::string_view text) {
+  Document document(text.substr(0, text.find('\0')), "fuzz.toml");
+  while (text.find('\0') != std::string_view::npos) {
+    text.remove_prefix(text.find('\0') + 1);
+    document.set(text.substr(0, text.find('\0')), "--set");
+  }
+  try {
+    NoFiles no_files;
+    return read_scenario(document.root(), no_files);
+  } catch (const BadSetting& error) {
+    throw BadInput(document.locate(error));
+  }
+}
+
+}  // namespace
+}  // namespace layercast
+
+extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
+  using namespace layercast;
+  std::string stored;
+  try {
+    stored = serialize(RunSettings{.scenario = read(as_text({data, size}))});
+  } catch (const BadInput&) {
+    return 0;
+  }
+  ensure(serialize(parse_run_settings(stored)) == stored);
+  return 0;
+}

@@ -1,0 +1,40 @@
+// What `sweep --json` prints. The measured fields are there only after --simulate.
+
+interface SweepGroup {
+  name: string;
+  worst_success: number;
+  predicted: number;
+  measured?: number | null;
+}
+
+interface SweepPoint {
+  values: Record<string, number | string>;
+  feasible: boolean;
+  budget: number;
+  promise: number;
+  min_budget: number | null;
+  min_budget_at_promise: number | null;
+  limiting_group: string;
+  mean_kbps: number;
+  mean_multiply_adds: number;
+  layers: { packets: number }[];
+  groups: SweepGroup[];
+  verdict?: string;
+  measured_mean_kbps?: number;
+  measured_cpu_us?: number;
+}
+
+interface SweepFindings {
+  name: string;
+  keys: string[];
+  points: SweepPoint[];
+}
+
+type Reading = (point: SweepPoint) => number | null | undefined;
+
+// A quantity to draw: a line for its prediction, and dots for its measurement.
+interface Curve {
+  name: string;
+  line?: Reading;
+  dots?: Reading;
+}
