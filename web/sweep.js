@@ -38,11 +38,15 @@ function sweepChart(sweep, unit, curves, scale = { beginAtZero: true }, plugins 
   };
 
   const lines = slices(sweep).flatMap(([slice, points]) =>
-    curves.map((curve) => ({ curve, points, label: [curve.name, slice].filter(Boolean).join(", ") })));
+    curves.map((curve) => {
+      const names = slice && curves.length === 1 ? [slice] : [curve.name, slice];
+      return { curve, points, label: names.filter(Boolean).join(", ") };
+    }));
   const datasets = lines.flatMap(({ curve, points, label }, index) => {
-    const style = { label, borderColor: seriesColour(index), backgroundColor: seriesColour(index) };
+    const colour = seriesColour(index);
+    const style = { label, borderColor: colour, backgroundColor: colour, borderWidth: 2, clip: 8 };
     return [
-      curve.line && { ...style, data: trace(points, curve.line), borderWidth: 2, pointRadius: 1.5 },
+      curve.line && { ...style, data: trace(points, curve.line), pointRadius: 1.5 },
       curve.dots && {
         ...style, label: `${label} (measured)`, data: trace(points, curve.dots),
         showLine: !curve.line, pointRadius: 4.5, pointBackgroundColor: "transparent",
@@ -56,7 +60,10 @@ function sweepChart(sweep, unit, curves, scale = { beginAtZero: true }, plugins 
     type: "line",
     data: { datasets },
     options: {
-      scales: { x: axis(key, numeric ? {} : { type: "category", offset: true }), y: axis(unit, scale) },
+      scales: {
+        x: axis(key, numeric ? {} : { type: "category", offset: true }),
+        y: axis(unit, scale),
+      },
       plugins: {
         legend: {
           display: lines.length > 1 && lines.length <= MOST_LINES_IN_LEGEND,
@@ -116,7 +123,9 @@ function bitrateSweep(sweep) {
 /** @param {SweepFindings} sweep */
 function workSweep(sweep) {
   return card("Decoding work", "Packets multiplied and added, by one phone in one segment.",
-    sweepChart(sweep, "multiply-adds", [{ name: "work", line: (point) => point.mean_multiply_adds }]));
+    sweepChart(sweep, "multiply-adds", [{
+      name: "work", line: (point) => point.mean_multiply_adds,
+    }]));
 }
 
 /** @param {SweepFindings} sweep */
@@ -146,7 +155,8 @@ function pointsTable(sweep) {
 function showSweep(sweep) {
   const measured = sweep.points[0].verdict !== undefined;
   const feasible = sweep.points.filter((point) => point.feasible).length;
-  const charts = [budgetSweep, successSweep, bitrateSweep, workSweep, ...(measured ? [cpuSweep] : [])];
+  const charts = [budgetSweep, successSweep, bitrateSweep, workSweep];
+  if (measured) charts.push(cpuSweep);
   show(
     element("header",
       element("h1", sweep.name),

@@ -1,13 +1,9 @@
-#include <fmt/core.h>
-
-#include <algorithm>
-#include <thread>
-
 #include "base/random.h"
 #include "cli/command.h"
 #include "cli/progress_line.h"
 #include "cli/refusal.h"
 #include "cli/scenario_options.h"
+#include "cli/threads_option.h"
 #include "cli/verdict.h"
 #include "field/kernel.h"
 #include "simulation/simulate.h"
@@ -15,22 +11,18 @@
 namespace layercast {
 namespace {
 
-constexpr std::uint32_t kMaxThreads = 1024;
-
 class SimulateCommand : public Command {
  public:
   void declare(Options& options) override {
     scenario_.declare(options);
     options.required("--out", out_, "A new directory for the outcomes and the report");
-    options.optional("--threads", threads_, "How many threads play phones; default: one a core");
+    threads_.declare(options);
     options.flag("--json", json_, "Print the verdict as one JSON object");
   }
 
   ExitStatus run() override {
     // Whatever can be refused is refused before the directory is taken.
-    if (threads_ < 1 || threads_ > kMaxThreads) {
-      throw BadInput(fmt::format("--threads must be from 1 to {}", kMaxThreads));
-    }
+    const std::uint32_t threads = threads_.count();
     kernel_name();
     RunDirectory::refuse_if_taken(out_);
     const Planner planner(scenario_.load());
@@ -38,14 +30,14 @@ class SimulateCommand : public Command {
 
     RunDirectory run = RunDirectory::create(
         out_, {.id = random_id(), .scenario = planner.scenario(), .simulated = true});
-    simulate(run, planner, threads_, progress_line());
+    simulate(run, planner, threads, progress_line());
     return present_verdict(run, json_);
   }
 
  private:
   ScenarioOptions scenario_;
   Path out_;
-  std::uint32_t threads_ = std::clamp(std::thread::hardware_concurrency(), 1U, kMaxThreads);
+  ThreadsOption threads_;
   bool json_ = false;
 };
 

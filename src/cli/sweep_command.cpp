@@ -1,12 +1,12 @@
 #include <fmt/core.h>
 
 #include <algorithm>
-#include <thread>
 
 #include "cli/command.h"
 #include "cli/progress_line.h"
 #include "cli/scenario_options.h"
 #include "cli/table.h"
+#include "cli/threads_option.h"
 #include "field/kernel.h"
 #include "results/run_directory.h"
 #include "results/words.h"
@@ -18,8 +18,6 @@ namespace layercast {
 namespace {
 
 using Json = nlohmann::ordered_json;
-
-constexpr std::uint32_t kMaxThreads = 1024;
 
 constexpr const char* kTableFile = "sweep.csv";
 constexpr const char* kPlotFile = "sweep.html";
@@ -45,22 +43,20 @@ class SweepCommand : public Command {
     options.required("--vary", varied_, "KEY=A,B,C or KEY=FROM:TO:STEP; several make a grid");
     options.required("--out", out_, "A new directory for the table and the plot");
     options.flag("--simulate", simulate_, "Put measured results beside the predicted ones");
-    options.optional("--threads", threads_, "How many threads work; default: one a core");
+    threads_.declare(options);
     options.flag("--json", json_, "Print the points as one JSON object");
   }
 
   ExitStatus run() override {
-    if (threads_ < 1 || threads_ > kMaxThreads) {
-      throw BadInput(fmt::format("--threads must be from 1 to {}", kMaxThreads));
-    }
+    const std::uint32_t threads = threads_.count();
     kernel_name();
     refuse_taken_directory();
     Sweep sweep(scenario_.request(), Grid(varied_));
     print_notes(sweep.notes());
     make_directory(out_);
 
-    sweep.plan(threads_, progress_line());
-    if (simulate_) sweep.simulate(out_ / kRunsDirectory, threads_, progress_line());
+    sweep.plan(threads, progress_line());
+    if (simulate_) sweep.simulate(out_ / kRunsDirectory, threads, progress_line());
 
     const Json& findings = sweep.findings();
     write_file(out_ / kPlotFile,
@@ -108,7 +104,7 @@ class SweepCommand : public Command {
   ScenarioOptions scenario_;
   std::vector<std::string> varied_;
   Path out_;
-  std::uint32_t threads_ = std::clamp(std::thread::hardware_concurrency(), 1U, kMaxThreads);
+  ThreadsOption threads_;
   bool simulate_ = false;
   bool json_ = false;
 };

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <string>
+#include <thread>
+
+#include "cli/command.h"
+
+namespace layercast {
+
+// --threads, for the commands that work as fast as the CPU goes.
+class ThreadsOption {
+ public:
+  void declare(Options& options) {
+    options.optional("--threads", threads_, "How many threads work; default: one a core");
+  }
+
+  // Throws BadInput for a count out of range.
+  std::uint32_t count() const {
+    if (threads_ < 1 || threads_ > kMost) {
+      throw BadInput("--threads must be from 1 to " + std::to_string(kMost));
+    }
+    return threads_;
+  }
+
+ private:
+  static constexpr std::uint32_t kMost = 1024;
+  std::uint32_t threads_ = std::clamp(std::thread::hardware_concurrency(), 1U, kMost);
+};
+
+}  // namespace layercast
