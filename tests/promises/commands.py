@@ -62,7 +62,7 @@ def _random(arguments: argparse.Namespace) -> int:
     trial = Trial(
         arguments.scenario,
         options,
-        dice.draw(arguments.segments * segment_s, arguments.mean_gap),
+        dice.draw(arguments.segments * segment_s, arguments.mean_gap, arguments.reckless),
         arguments.hosts,
         arguments.receivers_per_host,
         arguments.rival_towers,
@@ -117,6 +117,7 @@ def main() -> int:
     command.add_argument("--mean-gap", type=float, default=5.0, help="seconds between faults")
     command.add_argument("--without", type=Kind, nargs="+", default=[], metavar="KIND")
     command.add_argument("--rival-towers", action="store_true", help="they propose other plans")
+    command.add_argument("--reckless", action="store_true", help="go past promise 3's limits")
     command.set_defaults(action=_random)
 
     command = commands.add_parser("planted", parents=[working], help="show planted bugs caught")

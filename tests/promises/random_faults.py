@@ -1,4 +1,4 @@
-"""Draws faults that overlap freely, but stay within the limits of promise 3."""
+"""Draws a schedule of faults from a seed."""
 
 import random
 from collections import defaultdict
@@ -30,16 +30,17 @@ class Dice:
         self._receivers = receivers
         self._kinds = {role: [k for k in own if k in kinds] for role, own in KINDS.items()}
 
-    def draw(self, seconds: float, mean_gap_s: float) -> list[Fault]:
-        """All of them end within `seconds`."""
+    def draw(self, seconds: float, mean_gap_s: float, reckless: bool = False) -> list[Fault]:
+        """All end within `seconds`. Unless reckless, they stay within the limits of promise 3."""
         faults = []
         free_at: dict[str, float] = defaultdict(float)
         start = FIRST_S
         while (start := start + self._random.expovariate(1 / mean_gap_s)) < seconds - LONGEST_S:
             fault = self._one(start)
-            resting = fault.role if fault.role in ("store", "tower") else fault.node
-            if free_at[resting] <= start:
-                free_at[resting] = fault.end + REST_S[fault.role]
+            shared = fault.role in ("store", "tower") and not reckless
+            resting = fault.role if shared else fault.node
+            if free_at[resting] <= start and not (reckless and fault.target == STORE_LEADER):
+                free_at[resting] = fault.end + (SHORTEST_S if reckless else REST_S[fault.role])
                 faults.append(fault)
         return faults
 

@@ -96,6 +96,8 @@ def test_no_fault_excuses_a_higher_layer() -> None:
 def test_a_receiver_stopped_until_after_the_deadline_can_have_no_layer() -> None:
     pause = Fault(RECEIVER, Kind.PAUSE, 9.5, 12.1)
     assert broken_by(10, outcomes(2, 2, Cause.LOSS, Absence.PAUSED), pause) == {Rule.DEADLINE}
+    kill = Fault(RECEIVER, Kind.KILL, 11.5, 11.5)
+    assert not broken_by(10, outcomes(2, 2, Cause.LOSS, Absence.DOWN), pause, kill)
 
 
 def test_only_the_loss_of_both_towers_excuses_silence() -> None:

@@ -136,7 +136,10 @@ class Allowances:
 
     def _covers_all_of(self, fault: Fault, segment: int) -> bool:
         timeline = self._timeline
-        start, end = fault.start + 2 * timeline.slack_s, fault.end - timeline.slack_s
+        # A kill ends the pause: the process that takes its place runs.
+        kills = (f for f in timeline.faults if f.node == fault.node and f.kind in KILLS)
+        end = min([fault.end, *(kill.start for kill in kills if kill.end + 1 > fault.start)])
+        start, end = fault.start + 2 * timeline.slack_s, end - timeline.slack_s
         return start <= timeline.air_time(segment) and timeline.deadline(segment) <= end
 
     def _grant(self, fault: Fault, segments: range | list[int], excuse: Excuse) -> None:
