@@ -14,7 +14,7 @@ using Flags = std::map<std::string, std::string>;
 
 Flags tuning() {
   return {
-      // A leader's death stops writes for under a second.
+      // A leader's death stops writes for about a second.
       {"heartbeat-interval", "100"},
       {"election-timeout", "500"},
       {"pre-vote", "true"},
@@ -69,10 +69,11 @@ Launch prepare(const Path& program, const NodeContext& context, const StoreDisk&
   rename(disk.etcd_output(), disk.etcd_output().string() + ".1", ignored);
 
   // None of our own variables: ETCD_* would act as flags, and HTTPS_PROXY would divert its links.
+  // One thread is ample, and wakes less than several.
   Launch launch{.program = program,
                 .arguments = {"--data-dir=" + disk.etcd_directory().string()},
                 .log = disk.etcd_output(),
-                .environment = std::vector<std::string>{"GOMAXPROCS=2"}};
+                .environment = std::vector<std::string>{"GOMAXPROCS=1"}};
   for (const Flags& flags : {membership(context, me), security(context.keys), tuning()}) {
     for (const auto& [name, value] : flags) {
       launch.arguments.push_back(fmt::format("--{}={}", name, value));

@@ -11,7 +11,7 @@ template <typename Parser>
 void offer(std::string_view bytes, Parser parse) {
   try {
     parse(bytes);
-  } catch (const BadInput&) {
+  } catch (const Error&) {
   }
 }
 
