@@ -3,6 +3,7 @@ project(layercast VERSION 0.1.0 LANGUAGES CXX
   DESCRIPTION "Plans and rehearses the broadcast of layered video to a crowd of phones")
 
 option(LAYERCAST_TESTS "Build the tests" ON)
+option(LAYERCAST_FUZZ "Instrument the code for libFuzzer; needs clang and a sanitizer" OFF)
 set(LAYERCAST_SANITIZE "" CACHE STRING "Sanitizers to build with, as -fsanitize takes them")
 
 include(cmake/Compiler.cmake)
@@ -19,3 +20,8 @@ foreach(part base field coding channel scenario planner phone receiver results s
   add_subdirectory(src/${part})
 endforeach()
 add_subdirectory(bench)
+if(LAYERCAST_TESTS)
+  add_subdirectory(tests)
+endif()
+
+include(cmake/Install.cmake)

@@ -14,8 +14,15 @@ add_compile_options(-ffp-contract=off)
 
 if(LAYERCAST_SANITIZE)
   add_compile_options(-fsanitize=${LAYERCAST_SANITIZE} -fno-sanitize-recover=all
-                      -fno-omit-frame-pointer -g1)
+                      -fno-omit-frame-pointer -g1 -O1)
+  # GCC warns that ThreadSanitizer does not model the fences in Asio.
+  add_compile_options($<$<CXX_COMPILER_ID:GNU>:-Wno-tsan>)
   add_link_options(-fsanitize=${LAYERCAST_SANITIZE})
+endif()
+
+# Edge counters alone, which cost so little that the tests can share the build.
+if(LAYERCAST_FUZZ)
+  add_compile_options(-fsanitize-coverage=inline-8bit-counters,pc-table)
 endif()
 
 find_program(CCACHE ccache)

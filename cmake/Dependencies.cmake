@@ -15,6 +15,14 @@ pkg_check_modules(isal REQUIRED IMPORTED_TARGET libisal)
 pkg_check_modules(xxhash REQUIRED IMPORTED_TARGET libxxhash)
 pkg_check_modules(zstd REQUIRED IMPORTED_TARGET libzstd)
 
+# The stores run etcd 3.4. The Makefile unpacks it, and the programs look for it beside themselves.
+find_program(ETCD etcd HINTS ${PROJECT_SOURCE_DIR}/build/etcd-package/usr/bin)
+if(ETCD)
+  file(CREATE_LINK ${ETCD} ${PROJECT_BINARY_DIR}/etcd SYMBOLIC)
+else()
+  message(WARNING "etcd is missing, and `layercast run` needs it: build with `make`")
+endif()
+
 if(LAYERCAST_TESTS)
   find_package(GTest REQUIRED)
   find_package(rapidcheck REQUIRED)

@@ -1,3 +1,6 @@
+# All that must exist before a tool such as clang-tidy can read the code.
+add_custom_target(generated_sources)
+
 # layercast_part(NAME [USES library...] [TESTS_USE library...])
 #
 # Builds the .cpp and .proto files of src/NAME into the library layercast::NAME, and those of
@@ -25,9 +28,13 @@ function(layercast_messages name)
     add_custom_command(OUTPUT ${outputs} DEPENDS ${proto}
       COMMAND protobuf::protoc -I ${PROJECT_SOURCE_DIR}/src --cpp_out ${generated} ${proto})
     set_source_files_properties(${outputs} PROPERTIES COMPILE_OPTIONS -w)
-    target_sources(layercast_${name} PRIVATE ${outputs})
+    list(APPEND all_outputs ${outputs})
   endforeach()
   if(protos)
+    add_custom_target(${name}_messages DEPENDS ${all_outputs})
+    add_dependencies(generated_sources ${name}_messages)
+    add_dependencies(layercast_${name} ${name}_messages)
+    target_sources(layercast_${name} PRIVATE ${all_outputs})
     target_include_directories(layercast_${name} SYSTEM PUBLIC ${generated})
     target_link_libraries(layercast_${name} PUBLIC protobuf::libprotobuf-lite)
   endif()
@@ -42,6 +49,8 @@ function(layercast_tests name)
   set_target_properties(${name}_tests PROPERTIES
     RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
   target_include_directories(${name}_tests PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+  # Optimising the tests further would cost more time than it saves.
+  target_compile_options(${name}_tests PRIVATE -O1)
   target_compile_definitions(${name}_tests PRIVATE
     LAYERCAST_EXAMPLES="${PROJECT_SOURCE_DIR}/examples")
   target_link_libraries(${name}_tests PRIVATE ${ARGN} GTest::gmock_main rapidcheck)

@@ -1,0 +1,50 @@
+# Each target first installs what it lacks on Debian 12, with sudo unless you are root.
+#
+#   make            build build/layercast
+#   make run        rehearse Kestrel Arena into a new directory under out/
+#   make test       run the tests
+#   make install    install under PREFIX
+#   make deb        write build/layercast_VERSION_ARCH.deb
+#   make lint       check the format, style and types of all code
+
+PREFIX ?= /usr/local
+JOBS ?= $(shell nproc)
+
+ETCD := build/etcd-package/usr/bin/etcd
+BUILD := cmake --build build --parallel $(JOBS)
+
+.PHONY: all configure run test install deb lint clean
+.NOTPARALLEL:
+
+all: configure
+	$(BUILD) --target layercast manual
+
+configure: $(ETCD)
+	@scripts/install-packages build
+	@test -f build/build.ninja || cmake -S . -B build -G Ninja
+
+$(ETCD):
+	scripts/fetch-etcd build/etcd-package
+
+run: all
+	@mkdir -p out
+	build/layercast run examples/kestrel-arena.toml --fit --out out/kestrel-arena-$$(date +%Y%m%d-%H%M%S)
+
+test: configure
+	@scripts/install-packages package test
+	$(BUILD)
+	ctest --test-dir build --parallel $(JOBS) --output-on-failure --no-tests=error
+
+install: all
+	cmake --install build --prefix $(PREFIX)
+
+deb: all
+	@scripts/install-packages package
+	cd build && cpack
+
+lint: configure
+	@scripts/install-packages test lint
+	.ci/lint
+
+clean:
+	rm -rf build

@@ -1,0 +1,47 @@
+# `cmake --install`, and the .deb that `cpack` makes of it.
+include(GNUInstallDirs)
+
+set(manual ${PROJECT_BINARY_DIR}/layercast.1.gz)
+add_custom_command(OUTPUT ${manual} DEPENDS layercast packaging/write-manual
+  COMMAND ${PROJECT_SOURCE_DIR}/packaging/write-manual $<TARGET_FILE:layercast> ${manual})
+add_custom_target(manual ALL DEPENDS ${manual})
+
+# Where find_program() in base/files.h looks.
+set(helpers libexec/layercast)
+
+install(TARGETS layercast DESTINATION bin)
+install(TARGETS layercast-receiver DESTINATION ${helpers})
+install(DIRECTORY examples DESTINATION ${CMAKE_INSTALL_DATADIR}/layercast USE_SOURCE_PERMISSIONS)
+install(DIRECTORY docs DESTINATION ${CMAKE_INSTALL_DOCDIR})
+install(FILES README.md CHANGELOG.md LICENSE NOTICE DESTINATION ${CMAKE_INSTALL_DOCDIR} OPTIONAL)
+install(FILES NOTICE RENAME copyright DESTINATION ${CMAKE_INSTALL_DOCDIR})
+install(FILES ${manual} DESTINATION ${CMAKE_INSTALL_MANDIR}/man1)
+install(FILES packaging/completion.bash RENAME layercast
+  DESTINATION ${CMAKE_INSTALL_DATADIR}/bash-completion/completions)
+
+# The terms of what is compiled in.
+foreach(package libasio-dev libcli11-dev libjs-chart.js nlohmann-json3-dev)
+  install(FILES /usr/share/doc/${package}/copyright RENAME copyright.${package}
+    DESTINATION ${CMAKE_INSTALL_DOCDIR} OPTIONAL)
+endforeach()
+
+# A copy of our own, because depending on Debian's etcd-server would start a system service.
+if(ETCD)
+  file(REAL_PATH ${ETCD} etcd_program)
+  install(PROGRAMS ${etcd_program} DESTINATION ${helpers} RENAME etcd)
+  cmake_path(GET etcd_program PARENT_PATH etcd_bin)
+  install(FILES ${etcd_bin}/../share/doc/etcd-server/copyright RENAME copyright.etcd
+    DESTINATION ${CMAKE_INSTALL_DOCDIR} OPTIONAL)
+endif()
+
+set(CPACK_GENERATOR DEB)
+set(CPACK_PACKAGE_CONTACT "The Layercast project")
+set(CPACK_PACKAGE_DESCRIPTION "One tower broadcasts live layered video to tens of thousands of phones.
+Layercast plans the coded packets of each layer, rehearses the broadcast on
+one machine or many, and says whether each group of phones got its promise.")
+set(CPACK_STRIP_FILES ON)
+set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
+set(CPACK_DEBIAN_PACKAGE_SECTION net)
+set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
+set(CPACK_DEBIAN_PACKAGE_SUGGESTS "bash-completion, ffmpeg")
+include(CPack)

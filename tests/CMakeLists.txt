@@ -1,0 +1,24 @@
+# The tests of the whole program. Those of each part are added by layercast_part().
+
+# They run in real time, so ctest is told how many cores to keep free for each.
+function(layercast_pytest name label path)
+  add_test(NAME ${name} COMMAND /usr/bin/python3 -B -m pytest -q ${path}
+    WORKING_DIRECTORY ${PROJECT_SOURCE_DIR})
+  set(environment LAYERCAST=$<TARGET_FILE:layercast> LAYERCAST_BUILD=${PROJECT_BINARY_DIR})
+  set_tests_properties(${name} PROPERTIES
+    ENVIRONMENT "${environment}" LABELS ${label} PROCESSORS 8 TIMEOUT 900 ${ARGN})
+endfunction()
+
+file(GLOB files CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} */test_*.py)
+list(FILTER files EXCLUDE REGEX ^promises/)
+foreach(file ${files})
+  cmake_path(GET file PARENT_PATH folder)
+  layercast_pytest(${file} ${folder}-pytest tests/${file})
+endforeach()
+
+# The checker fills the machine by itself.
+if(EXISTS ${CMAKE_CURRENT_SOURCE_DIR}/promises)
+  layercast_pytest(promises promises tests/promises RUN_SERIAL ON TIMEOUT 3000)
+endif()
+
+add_subdirectory(fuzz)
