@@ -6,6 +6,7 @@
 #include <array>
 #include <cerrno>
 #include <cstdlib>
+#include <fstream>
 #include <sstream>
 #include <vector>
 
@@ -50,6 +51,15 @@ std::string read_file(const Path& path, std::size_t max_bytes) {
   return content;
 }
 
+std::string last_line(const Path& log) {
+  std::ifstream lines(log);
+  std::string last;
+  for (std::string line; std::getline(lines, line);) {
+    if (!line.empty()) last = line;
+  }
+  return last;
+}
+
 void write_file(const Path& path, std::string_view content, Readers readers) {
   const Path draft = path.string() + "." + std::to_string(gettid()) + ".part";
   const mode_t mode = readers == Readers::kOwnerOnly ? 0600 : 0666;
@@ -88,7 +98,10 @@ Path find_program(const std::string& name) {
   std::istringstream entries(search_path != nullptr ? search_path : "");
   for (std::string entry; std::getline(entries, entry, ':');) places.emplace_back(entry);
   for (const Path& place : places) {
-    if (access((place / name).c_str(), X_OK) == 0) return std::filesystem::absolute(place / name);
+    const Path program = place / name;
+    if (access(program.c_str(), X_OK) == 0 && !std::filesystem::is_directory(program)) {
+      return std::filesystem::absolute(program);
+    }
   }
   throw MachineFailure("cannot find the program " + name + " in " + here.string() + " or on PATH");
 }

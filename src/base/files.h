@@ -30,6 +30,9 @@ class Descriptor {
 // The whole file. Throws BadInput if it cannot be read or holds more than `max_bytes`.
 std::string read_file(const Path& path, std::size_t max_bytes = std::size_t{1} << 30);
 
+// The last line of a log that is not empty, or nothing if it cannot be read.
+std::string last_line(const Path& log);
+
 enum class Readers { kEveryone, kOwnerOnly };
 
 // Replaces the file in one step, and returns once the new one would survive a power loss.

@@ -11,6 +11,8 @@
 #include "cluster/sizing.h"
 #include "field/kernel.h"
 #include "layout/loopback.h"
+#include "scenario/wording.h"
+#include "web/live_view.h"
 
 namespace layercast {
 namespace {
@@ -45,7 +47,6 @@ class RunCommand : public Command {
     check_options();
     kernel_name();  // A kernel that cannot be had is told before any node starts.
     RunDirectory::refuse_if_taken(out_);
-    allow_many_links();
     return cluster_ ? run_on_cluster() : run_here(scenario_.load());
   }
 
@@ -74,10 +75,11 @@ class RunCommand : public Command {
     if (sizing.phones_that_fit < scenario.phones() && !force_) {
       return run_smaller(scenario, sizing);
     }
+    find_program("etcd");  // Its absence is told before anything is written.
+    allow_links_to(kStores + kTowers + kCollectors + sizing.hosts);
     const LoopbackLayout ports(sizing.hosts);
     RunDirectory run = begin(scenario, planner, ports.layout(), sizing.receivers_per_host);
-    rehearse_on_this_machine(run, ports.layout(), rehearsal_options());
-    return present_verdict(run, json_);
+    return show(run, [&] { rehearse_on_this_machine(run, ports.layout(), rehearsal_options()); });
   }
 
   ExitStatus run_smaller(const Scenario& scenario, const Sizing& sizing) {
@@ -100,14 +102,14 @@ class RunCommand : public Command {
   ExitStatus run_on_cluster() {
     const Scenario scenario = scenario_.load();
     const ClusterDirectory cluster = ClusterDirectory::open(*cluster_);
+    allow_links_to(cluster.layout().nodes.size());
     cluster.keys_of(kOperator);  // Their absence is told before anything is written.
     const Planner planner(scenario);
     if (refuse_small_budget(planner, json_)) return ExitStatus::kBudgetTooSmall;
 
     RunDirectory run = begin(scenario, planner, cluster.layout(),
                              choice_.receivers_per_host.value_or(kClusterReceiversPerHost));
-    rehearse_on_cluster(run, cluster, rehearsal_options());
-    return present_verdict(run, json_);
+    return show(run, [&] { rehearse_on_cluster(run, cluster, rehearsal_options()); });
   }
 
   RunDirectory begin(const Scenario& scenario, const Planner& planner, const Layout& layout,
@@ -120,10 +122,18 @@ class RunCommand : public Command {
         .planner_hint = planner.hint()};
     settings.receivers_per_host = std::min(receivers_per_host, settings.deal().seats(0));
     RunDirectory run = RunDirectory::create(out_, settings);
-    announce(fmt::format("Rehearsing {} segments for {} phones, on {} hosts of {} receivers.",
-                         scenario.segments, scenario.phones(), settings.hosts,
-                         settings.receivers_per_host));
+    announce(fmt::format("Rehearsing {} for {}, on {} of {}.",
+                         counted(scenario.segments, "segment"), counted(scenario.phones(), "phone"),
+                         counted(settings.hosts, "host"),
+                         counted(settings.receivers_per_host, "receiver")));
     return run;
+  }
+
+  ExitStatus show(const RunDirectory& run, const std::function<void()>& rehearse) const {
+    const LiveView view(run.path());
+    announce("Watch it at " + view.url());
+    rehearse();
+    return present_verdict(run, json_);
   }
 
   RehearsalOptions rehearsal_options() const {

@@ -11,6 +11,7 @@ using namespace std::chrono_literals;
 constexpr Duration kPlanBeat = 5s;
 constexpr Duration kStoreAttempt = 1s;
 constexpr Duration kPoll = 100ms;
+constexpr Duration kUsualWait = 1s;
 
 }  // namespace
 
@@ -49,11 +50,12 @@ void Collection::finish(Duration limit, const StopRequest& stop, const Progress&
 void Collection::await_reports(Instant end, const StopRequest& stop, const Progress& progress) {
   constexpr std::string_view kTask = "Hosts that have reported";
   const std::uint32_t hosts = run_.settings().hosts;
+  const Instant begun = BootClock::now();
   while (!loop_.run_until([&] { return stop.made(); }, kPoll) && BootClock::now() < end) {
     const ReportStore reports(run_.outcomes_file(), ReportStore::Access::kReadOnly);
     const std::size_t owing = unreported_segments(reports, run_.settings()).size();
     if (owing == 0 && mirror_.all_acknowledged()) break;
-    progress(kTask, hosts - owing, hosts);
+    if (BootClock::now() - begun > kUsualWait) progress(kTask, hosts - owing, hosts);
   }
   progress(kTask, hosts, hosts);
 }
@@ -73,7 +75,7 @@ void Collection::await_plans(Instant end, const StopRequest& stop) {
 
 void collect_late_reports(RunDirectory& run, const ClusterDirectory& cluster, Duration limit,
                           const Progress& progress) {
-  allow_many_links();
+  allow_links_to(cluster.layout().nodes.size());
   Loop loop;
   const StopRequest stop(loop);
   Network network(loop, cluster.keys_of(kOperator));

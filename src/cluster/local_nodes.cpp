@@ -7,7 +7,6 @@
 
 #include <algorithm>
 #include <cerrno>
-#include <fstream>
 
 #include "base/error.h"
 
@@ -15,15 +14,6 @@ namespace layercast {
 namespace {
 
 constexpr int kFailuresBeforeGivingUp = 3;
-
-std::string last_line(const Path& log) {
-  std::ifstream lines(log);
-  std::string last;
-  for (std::string line; std::getline(lines, line);) {
-    if (!line.empty()) last = line;
-  }
-  return last;
-}
 
 // A child that has ended, which is left to be collected. 0 if there is none.
 pid_t ended_child() {

@@ -8,6 +8,7 @@
 #include <limits>
 #include <string>
 
+#include "base/error.h"
 #include "base/out_of_memory.h"
 
 namespace layercast {
@@ -45,9 +46,15 @@ Machine this_machine() {
   return machine;
 }
 
-void allow_many_links() {
+void allow_links_to(std::size_t nodes) {
+  constexpr std::size_t kOtherDescriptors = 256;  // etcd refuses to start with 150.
   rlimit limit{};
   getrlimit(RLIMIT_NOFILE, &limit);
+  if (const std::size_t needed = nodes + kOtherDescriptors; limit.rlim_max < needed) {
+    throw MachineFailure("the limit on open files (ulimit -n) is " +
+                         std::to_string(limit.rlim_max) + ", and this cluster needs " +
+                         std::to_string(needed));
+  }
   limit.rlim_cur = limit.rlim_max;
   setrlimit(RLIMIT_NOFILE, &limit);
 }

@@ -13,7 +13,8 @@ struct Machine {
 
 Machine this_machine();
 
-// Lets this process open as many descriptors as its hard limit allows.
-void allow_many_links();
+// Lets this process open as many descriptors as its hard limit allows. Throws MachineFailure if
+// that is too few for a part of a cluster of so many nodes.
+void allow_links_to(std::size_t nodes);
 
 }  // namespace layercast

@@ -48,7 +48,7 @@ void run_node(const NodeRequest& request) {
   const Path data_directory = std::filesystem::absolute(request.data_directory);
   const Descriptor claim = claim_data_directory(data_directory, cluster.layout(), self);
   spdlog::set_default_logger(spdlog::stderr_logger_mt(request.name));
-  allow_many_links();
+  allow_links_to(cluster.layout().nodes.size());
 
   Loop loop;
   const StopRequest stop(loop);

@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <csignal>
-#include <fstream>
 
 #include "store/etcd_gateway.h"
 
@@ -80,13 +79,6 @@ Launch prepare(const Path& program, const NodeContext& context, const StoreDisk&
     }
   }
   return launch;
-}
-
-std::string last_line(const Path& path) {
-  std::ifstream file(path);
-  std::string last;
-  for (std::string line; std::getline(file, line);) last = line;
-  return last;
 }
 
 }  // namespace
