@@ -70,12 +70,7 @@ void HostRun::tick() {
   // Only what was due before the search for a gap is sealed, so no pause can slip in unseen.
   const Instant now = BootClock::now();
   gaps_.excuse(std::min(now - asleep_since_, asleep_for_));
-  if (const std::optional<Instant> since = gaps_.find_gap()) {
-    spdlog::warn("this host stood still for {:.2f} s", to_seconds(now - *since));
-    paused_.begin(*since);
-    paused_.end(now);
-    crew_->restart_resume_clocks(now);
-  }
+  if (const std::optional<Instant> since = gaps_.find_gap()) note_pause(*since, now);
   read_clock();
   if (!is_over()) {
     if (std::exchange(child_news_, false)) crew_->check_signals(now);
@@ -95,6 +90,13 @@ void HostRun::tick() {
   tick_after(more_to_start ? 0ms : std::clamp<Duration>(until_seal, 0ms, kTickPeriod));
 }
 
+void HostRun::note_pause(Instant from, Instant to) {
+  spdlog::warn("this host stood still for {:.2f} s", to_seconds(to - from));
+  paused_.begin(from);
+  paused_.end(to);
+  crew_->restart_resume_clocks(to);
+}
+
 void HostRun::tick_after(Duration delay) {
   asleep_since_ = BootClock::now();
   asleep_for_ = delay;
@@ -108,12 +110,14 @@ void HostRun::read_clock() {
   if (!clock) return;
   const Instant now = BootClock::now();
   const Instant horizon = now + scenario_.deadline_of(1);
-  const bool first = !origin_;
-  origin_ = horizon - clock->at_most(horizon);
-  if (first) {
+  const std::optional<Instant> before = std::exchange(origin_, horizon - clock->at_most(horizon));
+  if (!before) {
     unsealed_ = first_segment_after(scenario_, now - *origin_);
     crew_->ring().announce({*origin_, unsealed_});
     handlers_.began(unsealed_);
+  } else if (const Duration leap = *before - *origin_; leap > gaps_.shortest_gap()) {
+    // The whole machine stood still, and its clock with it.
+    note_pause(now - leap, now);
   }
 }
 

@@ -42,6 +42,7 @@ class HostRun {
  private:
   bool is_over() const { return origin_ && unsealed_ == scenario_.segments; }
   void tick();
+  void note_pause(Instant from, Instant to);
   void read_clock();
   void seal_due_segments(Instant now);
   Batch make_batch(std::uint32_t segment, Instant now);

@@ -15,7 +15,7 @@ using namespace std::chrono_literals;
 
 // A quarter of the time allowed for decoding, but well above the kernel's tick, by which the counts
 // may lag.
-Duration shortest_gap(const Scenario& scenario) {
+Duration shortest_gap_in(const Scenario& scenario) {
   return std::clamp<Duration>(std::chrono::milliseconds(scenario.deadline_ms) / 4, 50ms, 250ms);
 }
 
@@ -23,7 +23,7 @@ Duration shortest_gap(const Scenario& scenario) {
 
 GapWatch::GapWatch(const Scenario& scenario)
     : counts_(open("/proc/thread-self/schedstat", O_RDONLY | O_CLOEXEC)),
-      shortest_gap_(shortest_gap(scenario)),
+      shortest_gap_(shortest_gap_in(scenario)),
       last_busy_(time_running_or_queued()),
       last_look_(BootClock::now()) {}
 

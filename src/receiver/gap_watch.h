@@ -17,6 +17,8 @@ class GapWatch {
   // It overlooks gaps that are too short to matter to the scenario's deadline.
   explicit GapWatch(const Scenario& scenario);
 
+  Duration shortest_gap() const { return shortest_gap_; }
+
   // The thread chose to wait for this long.
   void excuse(Duration time) { excused_ += time; }
 

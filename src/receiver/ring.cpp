@@ -15,7 +15,7 @@ namespace layercast {
 struct RingNotices {
   std::uint32_t format;
   RingShape shape;
-  // A futex. It counts the times that there was news: the first schedule, or a complete segment.
+  // A futex. It counts the times that there was news: of run time, or of a complete segment.
   std::atomic<std::uint32_t> bell;
   std::atomic<Instant> rung_at;
   // Once true, the two below are valid.
@@ -28,6 +28,9 @@ namespace {
 
 // It covers the slates too.
 constexpr std::uint32_t kFormat = 1;
+
+// When run time leaps by more than this, sleeping readers are woken to set their alarms anew.
+constexpr Duration kOversleep = std::chrono::milliseconds(5);
 
 // Which segment has a frame, and how much of it is there. One word, so the two always agree.
 struct alignas(std::uint64_t) FrameProgress {
@@ -101,10 +104,11 @@ RingWriter::RingWriter(ByteSpan memory, const RingShape& shape, std::string_view
 }
 
 void RingWriter::announce(const Schedule& schedule) {
-  notices_.origin.store(schedule.origin, std::memory_order_relaxed);
+  const Instant before = notices_.origin.exchange(schedule.origin, std::memory_order_relaxed);
   // Release: the host has finished reading the slate rows that this lets receivers reuse.
   notices_.unsealed.store(schedule.unsealed, std::memory_order_release);
-  if (!notices_.announced.exchange(true, std::memory_order_release)) ring_bell();
+  const bool first = !notices_.announced.exchange(true, std::memory_order_release);
+  if (first || before - schedule.origin > kOversleep) ring_bell();
 }
 
 bool RingWriter::write(std::uint32_t segment, std::uint32_t slot, ByteView packet) {

@@ -1,9 +1,9 @@
 #include <gmock/gmock.h>
-#include <sys/resource.h>
 
 #include <csignal>
 
 #include "collector/fixtures.h"
+#include "support/lower_limit.h"
 
 namespace layercast {
 namespace {
@@ -14,19 +14,11 @@ using testing::IsEmpty;
 // While it lives, this process can write to no file.
 class FullDisk {
  public:
-  FullDisk() : handler_(std::signal(SIGXFSZ, SIG_IGN)) {
-    getrlimit(RLIMIT_FSIZE, &before_);
-    const rlimit none{0, before_.rlim_max};
-    setrlimit(RLIMIT_FSIZE, &none);
-  }
-  ~FullDisk() {
-    setrlimit(RLIMIT_FSIZE, &before_);
-    std::signal(SIGXFSZ, handler_);
-  }
+  ~FullDisk() { std::signal(SIGXFSZ, handler_); }
 
  private:
-  rlimit before_{};
-  void (*handler_)(int);
+  void (*handler_)(int) = std::signal(SIGXFSZ, SIG_IGN);
+  LowerLimit file_size_{RLIMIT_FSIZE, 0};
 };
 
 std::size_t damaged_files_beside(const Path& file) {
