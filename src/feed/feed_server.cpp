@@ -19,6 +19,7 @@ struct FeedServer::Child {
   bool seated = true;
   bool streaming = false;
   std::uint64_t answered = 0;
+  Duration promised_period{};
   Instant last_heartbeat;
   Instant last_bundle;
 };
@@ -101,14 +102,17 @@ void FeedServer::beat(Instant now) {
   for (const auto& [index, child] : children_) {
     child->link->tend(now);
     streams += child->streaming && child->seated ? 1 : 0;
-    // A call that comes a little early must not put the heartbeat off by a whole period.
-    const Duration quiet = now - std::max(child->last_heartbeat, child->last_bundle);
-    if (quiet >= period_for(*child, now) * 3 / 4 ||
-        now - child->last_heartbeat >= kLongestWithoutHeartbeat) {
-      send_heartbeat(*child, now);
-    }
+    if (heartbeat_due(*child, now)) send_heartbeat(*child, now);
   }
   streams_.Set(static_cast<double>(streams));
+}
+
+bool FeedServer::heartbeat_due(const Child& child, Instant now) const {
+  const Duration period = period_for(child, now);
+  const Duration quiet = now - std::max(child.last_heartbeat, child.last_bundle);
+  // A beat that comes a little early must not put the heartbeat off by a whole period.
+  return quiet >= period * 3 / 4 || period != child.promised_period ||
+         now - child.last_heartbeat >= kLongestWithoutHeartbeat;
 }
 
 void FeedServer::set_supply(Supply supply) {
@@ -123,6 +127,7 @@ void FeedServer::send_heartbeat(Child& child, Instant now) {
     heartbeat.supply = supply_;
     heartbeat.held = window_.held();
   }
+  child.promised_period = heartbeat.period;
   child.link->send(std::move(heartbeat));
   child.last_heartbeat = now;
 }

@@ -43,6 +43,7 @@ class FeedServer {
   void accept(std::unique_ptr<Link> link);
   void assign_seats();
   void handle(Child& child, const FeedMessage& message);
+  bool heartbeat_due(const Child& child, Instant now) const;
   void send_heartbeat(Child& child, Instant now);
   Duration period_for(const Child& child, Instant now) const;
   std::size_t backlog_limit() const;

@@ -276,6 +276,25 @@ TEST_F(Feed, OnlyHostsAndTheOperatorMayListen) {
   EXPECT_FALSE(heard);
 }
 
+TEST_F(Feed, AParentAnnouncesItsSlowerBeatBeforeKeepingIt) {
+  cluster.emplace(1);
+  ScriptedTower tower(*cluster, "tower-1");
+  tower.begin(settings, run_start);
+  TestNode child(*cluster, "host-1");
+  Duration period{};
+  const auto note = [&period](std::string_view bytes) {
+    const FeedMessage message = parse_feed_message(bytes);
+    if (const auto* beat = std::get_if<Heartbeat>(&message.body)) period = beat->period;
+  };
+  const auto link = child.network.dial(cluster->node("tower-1"), kFeedService, {.received = note});
+  ASSERT_TRUE(wait([&] { return period == kBriskBeat; }));
+
+  tower.beats.reset();
+  tower.run.offer(settings_of(12, 6));
+  tower.server.beat(BootClock::now());
+  EXPECT_TRUE(wait([&] { return period == kIdleBeat; }));
+}
+
 TEST_F(Feed, ATowerSeatsOnlyTheLowestHosts) {
   cluster.emplace(kTowerSeats + 1);
   const ScriptedTower tower(*cluster, "tower-1");
