@@ -6,14 +6,14 @@ import os
 import re
 import resource
 import signal
-import subprocess
 import time
 import urllib.request
 from pathlib import Path
 
 import pytest
 
-PROGRAM = os.environ["LAYERCAST"]
+from program import write_scenario
+
 PATIENCE_S = 120
 
 SMALL_STAND = """
@@ -44,22 +44,12 @@ loss = [0.3, 0.55]
 
 @pytest.fixture
 def stand(tmp_path):
-    path = tmp_path / "stand.toml"
-    path.write_text(SMALL_STAND)
-    return path
-
-
-def command(*words, **options):
-    return subprocess.run(
-        [PROGRAM, *map(str, words)], capture_output=True, text=True, timeout=PATIENCE_S, **options
-    )
+    return write_scenario(tmp_path, SMALL_STAND)
 
 
 @contextlib.contextmanager
-def started(*words):
-    with subprocess.Popen(
-        [PROGRAM, *map(str, words)], stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True
-    ) as process:
+def started(layercast, *words):
+    with layercast.start(*words) as process:
         try:
             yield process
         finally:
@@ -93,15 +83,15 @@ def families_of(nodes):
     return [pid for pid, group in living_processes() if group in leaders]
 
 
-def simulated(scenario, *options):
+def simulated(layercast, scenario, *options):
     out = scenario.parent / f"simulated{len(options)}"
-    command("simulate", scenario, "--out", out, *options)
-    return command("export", out).stdout
+    layercast("simulate", scenario, "--out", out, *options)
+    return layercast.export(out)
 
 
-def test_a_run_equals_the_simulation_although_a_tower_is_killed(stand, tmp_path):
+def test_a_run_equals_the_simulation_although_a_tower_is_killed(layercast, stand, tmp_path):
     out = tmp_path / "run"
-    with started("run", stand, "--out", out, "--json") as run:
+    with started(layercast, "run", stand, "--out", out, "--json") as run:
         nodes = nodes_on_air(out)
         time.sleep(1.5)
         os.kill(nodes["tower-1"]["pid"], signal.SIGKILL)
@@ -113,29 +103,29 @@ def test_a_run_equals_the_simulation_although_a_tower_is_killed(stand, tmp_path)
         3 * ["collector"] + 2 * ["host"] + 3 * ["store"] + 2 * ["tower"]
     )
     assert all(Path(node["data_dir"]).is_relative_to(out) for node in nodes.values())
-    assert command("export", out).stdout == simulated(stand)
+    assert layercast.export(out) == simulated(layercast, stand)
     assert families_of(nodes) == []
 
     before = (out / "run.json").read_bytes()
-    assert command("run", stand, "--out", out).returncode == 2
+    layercast("run", stand, "--out", out, status=2)
     assert (out / "run.json").read_bytes() == before
 
 
 @pytest.mark.parametrize("ending", [signal.SIGINT, signal.SIGKILL])
-def test_a_run_that_is_ended_early_leaves_no_process(stand, tmp_path, ending):
+def test_a_run_that_is_ended_early_leaves_no_process(layercast, stand, tmp_path, ending):
     out = tmp_path / "run"
-    with started("run", stand, "--out", out, "--segments", 1000) as run:
+    with started(layercast, "run", stand, "--out", out, "--segments", 1000) as run:
         nodes = nodes_on_air(out)
         assert len(families_of(nodes)) > len(nodes)
         run.send_signal(ending)
         run.wait(PATIENCE_S)
     eventually(lambda: families_of(nodes) == [])
-    assert json.loads(command("report", out, "--json").stdout)["verdict"] == "incomplete"
+    assert layercast.json("report", out, status=1)["verdict"] == "incomplete"
 
 
-def test_a_run_shows_itself_live_and_every_node_offers_metrics(stand, tmp_path):
+def test_a_run_shows_itself_live_and_every_node_offers_metrics(layercast, stand, tmp_path):
     out = tmp_path / "run"
-    with started("run", stand, "--out", out, "--segments", 1000) as run:
+    with started(layercast, "run", stand, "--out", out, "--segments", 1000) as run:
         url = next(found[0] for line in run.stderr if (found := re.search(r"http://\S+", line)))
         metrics = [
             f"http://127.0.0.1:{node['metrics_port']}/metrics"
@@ -147,83 +137,87 @@ def test_a_run_shows_itself_live_and_every_node_offers_metrics(stand, tmp_path):
             assert b"layercast_cpu_seconds_total" in direct.open(page).read()
 
 
-def test_a_scenarios_faults_strike_and_stand_in_the_verdict(stand, tmp_path):
+def test_a_scenarios_faults_strike_and_stand_in_the_verdict(layercast, stand, tmp_path):
     stand.write_text(
         SMALL_STAND
         + '[[fault]]\nat_s = 1.5\naction = "kill"\nnode = "host-3"\nfor_s = 1\n'
         + '[[fault]]\nat_s = 1.5\naction = "pause"\nnode = "host-2"\nfor_s = 2\n'
         + '[[fault]]\nat_s = 0.5\naction = "cut"\nnode = "tower-2"\nfor_s = 3\n'
     )
-    verdict = json.loads(command("run", stand, "--out", tmp_path / "run", "--json").stdout)
+    verdict = layercast.json("run", stand, "--out", tmp_path / "run")
     assert verdict["verdict"] == "kept"
     assert set(verdict["absences"]) == {"down", "paused"}
     assert len(verdict["events"]) == 3
 
-    refusal = command("run", stand, "--out", tmp_path / "other", "--hosts", 2)
-    assert (refusal.returncode, "host-3" in refusal.stderr) == (2, True)
+    refusal = layercast("run", stand, "--out", tmp_path / "other", "--hosts", 2, status=2)
+    assert "host-3" in refusal.stderr
     assert not (tmp_path / "other").exists()
 
 
-def test_a_load_past_the_machine_is_refused_with_a_crowd_that_fits(stand, tmp_path):
+def test_a_load_past_the_machine_is_refused_with_a_crowd_that_fits(layercast, stand, tmp_path):
     def on_one_core():
         os.sched_setaffinity(0, [min(os.sched_getaffinity(0))])
 
     out = tmp_path / "run"
-    refusal = command("run", stand, "--out", out, "--phones", 20_000_000, preexec_fn=on_one_core)
-    assert refusal.returncode == 4
+    refusal = layercast(
+        "run", stand, "--out", out, "--phones", 20_000_000, preexec_fn=on_one_core, status=4
+    )
     assert 0 < int(re.search(r"--phones (\d+)", refusal.stderr)[1]) < 20_000_000
     assert not out.exists()
 
 
-def test_a_budget_that_is_too_small_starts_nothing(stand, tmp_path):
-    refusal = command("run", stand, "--out", tmp_path / "run", "--set", "budget=50", "--json")
-    assert (refusal.returncode, json.loads(refusal.stdout)["feasible"]) == (3, False)
+def test_a_budget_that_is_too_small_starts_nothing(layercast, stand, tmp_path):
+    refusal = layercast.json(
+        "run", stand, "--out", tmp_path / "run", "--set", "budget=50", status=3
+    )
+    assert refusal["feasible"] is False
     assert not (tmp_path / "run").exists()
 
 
-def test_descriptors_limit_the_nodes_but_not_the_receivers(stand, tmp_path):
+def test_descriptors_limit_the_nodes_but_not_the_receivers(layercast, stand, tmp_path):
     out = tmp_path / "run"
 
-    def rehearse_within(limit):
-        return command(
+    def rehearse_within(limit, status):
+        return layercast(
             *("run", stand, "--out", out, "--phones", 400, "--force"),
             *("--hosts", 1, "--receivers-per-host", 400),
             preexec_fn=lambda: resource.setrlimit(resource.RLIMIT_NOFILE, (limit, limit)),
+            status=status,
         )
 
-    refusal = rehearse_within(64)
-    assert (refusal.returncode, "ulimit -n" in refusal.stderr) == (4, True)
+    assert "ulimit -n" in rehearse_within(64, status=4).stderr
     assert not out.exists()
 
-    assert rehearse_within(300).returncode == 0
-    assert command("export", out).stdout == simulated(stand, "--phones", 400)
+    rehearse_within(300, status=0)
+    assert layercast.export(out) == simulated(layercast, stand, "--phones", 400)
 
 
-def test_a_cluster_serves_one_run_after_another(stand, tmp_path):
+def test_a_cluster_serves_one_run_after_another(layercast, stand, tmp_path):
     # An address of its own in the loopback network keeps this test's ports free.
     here = f"127.77.{os.getpid() // 256 % 256}.{os.getpid() % 250 + 1}"
     cluster = tmp_path / "cluster"
     counts = {"store": 3, "tower": 2, "collector": 3, "host": 2}
     places = [word for role, n in counts.items() for word in (f"--{role}s", ",".join(n * [here]))]
-    assert command("init", cluster, *places).returncode == 0
+    layercast("init", cluster, *places)
 
-    def rehearse(out, *options):
+    def rehearse(out, *options, status=0):
         words = ("--cluster", cluster, "--out", tmp_path / out, "--receivers-per-host", 2)
-        return command("run", stand, *words, *options)
+        return layercast("run", stand, *words, *options, status=status)
 
-    early = rehearse("early", "--wait", 1)
-    assert (early.returncode, "out of reach" in early.stderr) == (4, True)
+    assert "out of reach" in rehearse("early", "--wait", 1, status=4).stderr
 
     with contextlib.ExitStack() as keepers:
         for name in (f"{role}-{i + 1}" for role, n in counts.items() for i in range(n)):
-            keepers.enter_context(started("node", cluster, name, "--data", tmp_path / name))
-        assert rehearse("first").returncode == 0
-        assert command("export", tmp_path / "first").stdout == simulated(stand)
+            keepers.enter_context(
+                started(layercast, "node", cluster, name, "--data", tmp_path / name)
+            )
+        rehearse("first")
+        assert layercast.export(tmp_path / "first") == simulated(layercast, stand)
 
         stand.write_text(
             SMALL_STAND + '[[fault]]\nat_s = 1\naction = "restart"\nnode = "tower-1"\n'
         )
         assert json.loads(rehearse("second", "--seed", 9, "--json").stdout)["restarts"] == 1
-        assert command("export", tmp_path / "second").stdout == simulated(stand, "--seed", 9)
+        assert layercast.export(tmp_path / "second") == simulated(layercast, stand, "--seed", 9)
 
-    assert command("node", cluster, "host-9", "--data", tmp_path / "none").returncode == 2
+    layercast("node", cluster, "host-9", "--data", tmp_path / "none", status=2)
