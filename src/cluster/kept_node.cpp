@@ -90,15 +90,15 @@ void KeptNode::strike(FaultKind kind, Duration length) {
       signal_group(SIGSTOP);
       return cast(paused_, length, [this] { signal_group(SIGCONT); });
     case FaultKind::kCut:
-      signal_node(kCutSignal);
-      // Said again and again, for a process that starts meanwhile.
-      keep_cut_ = loop_.every(kCutReminder, [this] { signal_node(kCutSignal); });
-      return cast(cut_, length, [this] {
-        keep_cut_.reset();
-        signal_node(kHealSignal);
-      });
+      cast(cut_, length, [this] { tell_cut(); });
+      cut_reminder_ = loop_.every(kCutReminder, [this] { tell_cut(); });
+      return tell_cut();
   }
 }
+
+// Said again and again from the first cut on: the process may be a new one, and two signals that
+// are pending together arrive in no set order.
+void KeptNode::tell_cut() { signal_node(cut_.holds() ? kCutSignal : kHealSignal); }
 
 void KeptNode::cast(Spell& spell, Duration length, std::function<void()> lift) {
   const Instant now = BootClock::now();

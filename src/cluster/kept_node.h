@@ -43,6 +43,7 @@ class KeptNode {
   void start();
   void start_after(Duration delay);
   void cast(Spell& spell, Duration length, std::function<void()> lift);
+  void tell_cut();
   void signal_group(int number);
   void signal_node(int number);
 
@@ -59,7 +60,7 @@ class KeptNode {
   Spell down_;
   Spell paused_;
   Spell cut_;
-  Subscription keep_cut_;
+  Subscription cut_reminder_;
 };
 
 }  // namespace layercast
