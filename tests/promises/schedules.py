@@ -134,6 +134,17 @@ SCHEDULES = {
         verdict="broken",
         hosts=3,
     ),
+    # The air comes back at different times before a deadline, and to some hosts before others.
+    # A silent tower is nobody's absence.
+    "towers_cut_from_hosts": Schedule(
+        30,
+        on(TOWERS, Kind.CUT, 2.3, 5.1, "host")
+        + on(TOWERS, Kind.MUTE, 8.9, 11.3, "host")
+        + on(TOWERS, Kind.CUT, 14.6, 18.5, "host")
+        + on(TOWERS, Kind.DEAF, 21.8, 25.7, "host"),
+        must_see=["outcomes changed: off_air"],
+        verdict="broken",
+    ),
     # Hosts 1 to 8 are the relays of the first tier.
     "hosts": Schedule(
         26,

@@ -1,14 +1,18 @@
 """Promise 4: what a collector acknowledged is never lost."""
 
+import itertools
+import math
 from collections import defaultdict
 from collections.abc import Iterable
 
-from promises.faults import DISK_LOSSES
+from promises.faults import DISK_LOSSES, index_of
 from promises.history import INCARNATION_RECORD, Acknowledged, Held, History
 from promises.judge.findings import Findings, Rule
 from promises.judge.timeline import Timeline
 
 COLLECTORS = 3
+# The time that a collector may take to fill an empty disk again.
+RECOPY_S = 5.0
 
 # A host and one of its incarnations.
 Writer = tuple[int, int]
@@ -53,7 +57,7 @@ def on_two_disks(copies: list[Reports]) -> Reports:
 
 
 def check_reports(history: History, timeline: Timeline, findings: Findings) -> Reports:
-    """Returns the reports that two collectors acknowledged."""
+    """Returns the reports that two collectors acknowledged, and that must still exist."""
     segments = timeline.settings.segments
     answers: dict[str, list[Acknowledged]] = defaultdict(list)
     for answer in history.of(Acknowledged):
@@ -74,6 +78,7 @@ def check_reports(history: History, timeline: Timeline, findings: Findings) -> R
             findings.violate(Rule.DURABLE, complaint, len(lost))
         if held.after_the_run:
             final[held.node] = reports
+    acknowledged = acknowledged.without(_destroyed(history, timeline))
     if len(final) == COLLECTORS and (thin := acknowledged.without(on_two_disks([*final.values()]))):
         findings.violate(Rule.DURABLE, f"not on two disks at the end: {thin.example()}", len(thin))
     return acknowledged
@@ -81,6 +86,24 @@ def check_reports(history: History, timeline: Timeline, findings: Findings) -> R
 
 def _reports(answers: Iterable[Acknowledged], segments: int) -> Reports:
     return Reports(segments, ((a.host, a.incarnation, a.first, a.beyond) for a in answers))
+
+
+def _destroyed(history: History, timeline: Timeline) -> Reports:
+    """The reports whose every copy faults may have destroyed: the host's and two collectors'."""
+    losses = [fault for fault in timeline.faults if fault.kind in DISK_LOSSES]
+    pairs = itertools.permutations((loss for loss in losses if loss.role == "collector"), 2)
+    last_double_loss = max(
+        (b.end for a, b in pairs if a.node != b.node and a.start <= b.start < a.end + RECOPY_S),
+        default=-math.inf,
+    )
+    # For each host, the last time that it lost what those two had lost.
+    lost_at = {
+        index_of(loss.node): timeline.start + min(loss.start, last_double_loss)
+        for loss in sorted(losses, key=lambda loss: loss.start)
+        if loss.role == "host" and loss.start < last_double_loss + RECOPY_S
+    }
+    answers = (a for a in history.of(Acknowledged) if a.at < lost_at.get(a.host, -math.inf))
+    return _reports(answers, timeline.settings.segments)
 
 
 def _last_disk_loss(held: Held, timeline: Timeline) -> float:
