@@ -49,6 +49,7 @@ function showReport(report) {
     qualityCard(report),
     allocationCard(report),
     causesCard(report),
+    headroomCard(report),
     worstPhonesCard(report),
     longestMissesCard(report),
     deadlineCard(report),

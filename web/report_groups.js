@@ -106,33 +106,46 @@ function promiseCard(report) {
 
 /** @param {RunReport} report */
 function qualityCard(report) {
-  const datasets = report.groups.map((group, index) => ({
-    label: group.name,
-    data: [...group.bands, ...(group.outside_coverage?.present ? [group.outside_coverage] : [])]
-      .map((band) => ({ x: band.mean_loss, y: band.mean_kbps, band })),
-    showLine: true,
-    borderWidth: 2,
+  /** @param {{mean_loss: number, mean_kbps: number}} point */
+  const placed = (point) => ({ x: point.mean_loss, y: point.mean_kbps, band: point });
+  const measured = report.groups.map(({ name, bands, outside_coverage: rest }, index) => ({
+    label: name,
+    data: [...bands, ...(rest?.present ? [rest] : [])].map(placed),
     borderColor: seriesColour(index),
     backgroundColor: seriesColour(index),
   }));
+  const predicted = report.groups.flatMap(({ curve }, index) => (curve?.length ? [{
+    data: curve.map(placed),
+    showLine: true,
+    cubicInterpolationMode: "monotone",
+    borderColor: `${seriesColour(index)}aa`,
+    borderWidth: 1.5,
+    pointRadius: 0,
+    pointHitRadius: 0,
+  }] : []));
+  const isMeasured = (/** @type {any} */ { datasetIndex }) => datasetIndex < measured.length;
   const label = (/** @type {{raw: {band: Band}}} */ { raw: { band } }) =>
     `${commas(band.phones)} phones at ${percent(band.mean_loss)} loss: ` +
     `${commas(band.mean_kbps)} kbit/s, ${percent(band.share)} on target`;
   return half(card(
     "Quality against loss rate",
-    "The mean bitrate that phones verified, for each tenth of a group from its best seats to its " +
-      "worst.",
+    "Each dot is the mean bitrate that a tenth of a group verified." +
+      (predicted.length > 0 ? " The lines predict it at any loss, under that group's fades." : ""),
     chart("Mean bitrate against mean loss", {
       type: "scatter",
-      data: { datasets },
+      data: { datasets: [...measured, ...predicted] },
       options: {
+        clip: false,
         scales: {
           x: axis("Mean loss", { beginAtZero: true, ticks: { callback: exactPercent } }),
-          y: axis("kbit/s"),
+          y: axis("kbit/s", { beginAtZero: true }),
         },
-        plugins: { tooltip: { callbacks: { label } } },
+        plugins: {
+          legend: { labels: { filter: isMeasured } },
+          tooltip: { filter: isMeasured, callbacks: { label } },
+        },
       },
-    }),
+    }, 310),
   ));
 }
 

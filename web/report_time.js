@@ -101,7 +101,11 @@ function timeChart(report, { label, datasets, y, limit, height }) {
         x: axis("Segment", { min: 0, max: report.segments, ticks: { precision: 0 } }),
         y: { ...y, afterFit },
       },
-      plugins: { tooltip: { callbacks: { title, label: describe, footer } } },
+      plugins: {
+        // Areas that lie on one another would mislead if one were hidden.
+        legend: datasets.some((dataset) => "fill" in dataset) ? { onClick: null } : {},
+        tooltip: { callbacks: { title, label: describe, footer } },
+      },
     },
     plugins: [faultMarks(report), ...(limit ? [limit] : [])],
   }, height);
@@ -171,8 +175,8 @@ function timelineCard(report) {
   const stride = report.timeline[0]?.segments ?? 1;
   return card(
     "Layers over time",
-    "The highest layer that each phone verified, and below it, how much of each group missed its " +
-      "target." +
+    "Above, phones by the highest layer that they verified; any below the axis had the top one. " +
+      "Below, how much of each group missed its target." +
       (stride > 1 ? ` Each step is ${stride} segments.` : "") +
       (report.events.length > 0 ? " Faults are marked along the top." : ""),
     layersChart(report),

@@ -26,6 +26,13 @@ interface PhoneResult {
   longest_miss: { first_segment: number; segments: number };
 }
 
+interface Headroom {
+  worst_loss: number;
+  loss: number | null;
+  fades: number | null;
+  longest_fades_tried: number;
+}
+
 interface GroupResult extends Counts {
   name: string;
   target_layer: number;
@@ -35,6 +42,8 @@ interface GroupResult extends Counts {
   worst_seats: Band;
   outside_coverage?: Band;
   bands: Band[];
+  curve?: { mean_loss: number; mean_kbps: number }[];
+  headroom?: Headroom;
 }
 
 interface Stretch extends Counts {

@@ -1,9 +1,8 @@
 #include <fmt/format.h>
 
-#include <nlohmann/json.hpp>
-
 #include "cli/command.h"
 #include "cli/table.h"
+#include "results/json.h"
 #include "results/words.h"
 #include "simulation/replay.h"
 
@@ -161,7 +160,7 @@ class ExplainCommand : public Command {
     json["layers"] = layers_json(replayed);
     json["lost_slots"] = ranges_json(replayed.lost_slots);
     json["missing_slots"] = ranges_json(replayed.missing_slots);
-    fmt::print("{}\n", json.dump());
+    fmt::print("{}\n", json_text(json));
   }
 
   void print_text(const Group& group, const Replay& replayed) const {
@@ -169,7 +168,7 @@ class ExplainCommand : public Command {
                phone_, group.name, segment_, group.target_layer, percent(replayed.mean_loss));
     fmt::print("Its channel lost {} of {}, at most {} in a row.\n",
                with_commas(replayed.lost_slots.count()),
-               count_of(replayed.plan.allocation.schedule.size(), "slot"),
+               counted(replayed.plan.allocation.schedule.size(), "slot"),
                with_commas(longest_of(replayed.lost_slots)));
     if (!replayed.missing_slots.empty()) {
       fmt::print("Its host never had {}.\n", describe(replayed.missing_slots, "slot"));

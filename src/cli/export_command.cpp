@@ -28,7 +28,7 @@ class ExportCommand : public Command {
     const std::uint64_t unreported = export_outcomes(RunDirectory::open(directory_), write_out);
     if (unreported > 0) {
       fmt::print(stderr, "note: there is no row for {}\n",
-                 count_of(unreported, "unreported outcome"));
+                 counted(unreported, "unreported outcome"));
     }
     return ExitStatus::kSuccess;
   }

@@ -1,18 +1,13 @@
 #include <fmt/core.h>
 
-#include <nlohmann/json.hpp>
-
 #include "cli/plan_output.h"
+
+#include "results/json.h"
 
 namespace layercast {
 namespace {
 
 using Json = nlohmann::ordered_json;
-
-template <typename T>
-Json or_null(const std::optional<T>& value) {
-  return value ? Json(*value) : Json();
-}
 
 Json layers_json(const Assessment& assessment) {
   Json layers = Json::array();
@@ -82,7 +77,7 @@ void print_plan_json(const PlanReport& report) {
                                {"worst_success", row.worst_success}});
   }
   json["schedule"] = assessment.allocation.schedule;
-  fmt::print("{}\n", json.dump(-1, ' ', false, Json::error_handler_t::replace));
+  fmt::print("{}\n", json_text(json));
 }
 
 }  // namespace layercast

@@ -16,7 +16,7 @@ std::string rounded(double number) { return with_commas(std::llround(number)); }
 
 std::string slots_text(const PlanReport& report, std::optional<std::uint32_t> slots) {
   if (!slots) return "more than any budget";
-  return fmt::format("{} ({} kbit/s with headers)", count_of(*slots, "slot"),
+  return fmt::format("{} ({} kbit/s with headers)", counted(*slots, "slot"),
                      rounded(report.air_kbps(*slots)));
 }
 
@@ -58,7 +58,7 @@ std::string obstacle_text(const PlanReport& report) {
   }
   return fmt::format(
       "Even {} are too few. Where one fade can outlast a segment, only longer segments help.\n",
-      count_of(demand.largest_budget, "slot"));
+      counted(demand.largest_budget, "slot"));
 }
 
 std::vector<std::string> remedies(const PlanReport& report, const Alternatives& alternatives) {
@@ -112,7 +112,7 @@ void print_prediction(const Scenario& scenario, const Prediction& prediction) {
   }
   print_table(rows);
   fmt::print("\nMean bitrate: {} kbit/s. Risk that a run of {} misses a promise: {}.\n",
-             rounded(prediction.mean_kbps), count_of(scenario.segments, "segment"),
+             rounded(prediction.mean_kbps), counted(scenario.segments, "segment"),
              prediction.risk < kLeastRiskShown ? fmt::format("below {:.0g}", kLeastRiskShown)
                                                : fmt::format("{:.2g}", prediction.risk));
 }
@@ -128,7 +128,7 @@ void print_comparison(const PlanReport& report) {
   fmt::print(
       "\nThe last two columns are for {} on the true channels. One stream is cut to what fits.\n"
       "The independent-loss plan only believes that its budget is enough.\n",
-      count_of(report.scenario.budget, "slot"));
+      counted(report.scenario.budget, "slot"));
 }
 
 std::string headline(const PlanReport& report) {

@@ -77,8 +77,8 @@ void add_cluster_facts(std::vector<Row>& facts, const Verdict& verdict) {
                                  : fmt::format("{} of the outcomes: {}",
                                                shown(share_of(all.absent, all.scheduled())),
                                                list_counts<Absence>(verdict.totals.absences))});
-  facts.push_back({"Restarts", fmt::format("{}, {}", count_of(verdict.log.node_restarts, "node"),
-                                           count_of(measured.receiver_restarts, "receiver"))});
+  facts.push_back({"Restarts", fmt::format("{}, {}", counted(verdict.log.node_restarts, "node"),
+                                           counted(measured.receiver_restarts, "receiver"))});
   add_times(facts, "Decoded", measured.decode_times, "after the segment's end");
   add_times(facts, "Feed delay", measured.feed_delays, "from the air to a host");
   add_times(facts, "Acknowledged", measured.acknowledgement_times, "after sealing");
@@ -90,10 +90,10 @@ void print_facts(const RunSettings& settings, const Verdict& verdict) {
   std::vector<Row> facts{
       {"Outcomes",
        fmt::format("{}: {} for {}", with_commas(all.scheduled()),
-                   count_of(scenario.phones(), "phone"), count_of(scenario.segments, "segment"))},
+                   counted(scenario.phones(), "phone"), counted(scenario.segments, "segment"))},
       {"Layout", fmt::format("{}, {} per process",
-                             settings.simulated ? "simulated" : count_of(settings.hosts, "host"),
-                             count_of(settings.deal().most_phones_per_process(), "phone"))},
+                             settings.simulated ? "simulated" : counted(settings.hosts, "host"),
+                             counted(settings.deal().most_phones_per_process(), "phone"))},
       {"Mean bitrate", with_commas(std::llround(all.mean_kbps())) + " kbit/s"},
       {"Causes", list_counts<Cause>(verdict.totals.causes)}};
   if (!settings.simulated) add_cluster_facts(facts, verdict);

@@ -31,10 +31,10 @@ std::string checksum_of(const ReportKey& key, std::string_view content) {
 }
 
 std::string compress(std::string_view message) {
-  thread_local const std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> kContext(
-      ZSTD_createCCtx(), ZSTD_freeCCtx);
+  thread_local const std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> context(ZSTD_createCCtx(),
+                                                                                  ZSTD_freeCCtx);
   std::string frame(ZSTD_compressBound(message.size()), '\0');
-  const std::size_t size = ZSTD_compressCCtx(kContext.get(), frame.data(), frame.size(),
+  const std::size_t size = ZSTD_compressCCtx(context.get(), frame.data(), frame.size(),
                                              message.data(), message.size(), kZstdLevel);
   if (ZSTD_isError(size) != 0) throw MachineFailure(ZSTD_getErrorName(size));
   frame.resize(size);
@@ -42,12 +42,12 @@ std::string compress(std::string_view message) {
 }
 
 std::string decompress(std::string_view frame) {
-  thread_local const std::unique_ptr<ZSTD_DCtx, decltype(&ZSTD_freeDCtx)> kContext(
-      ZSTD_createDCtx(), ZSTD_freeDCtx);
+  thread_local const std::unique_ptr<ZSTD_DCtx, decltype(&ZSTD_freeDCtx)> context(ZSTD_createDCtx(),
+                                                                                  ZSTD_freeDCtx);
   const std::uint64_t size = ZSTD_getFrameContentSize(frame.data(), frame.size());
   if (size > kMaxMessageBytes) throw BadInput("a report does not state a sensible size");
   std::string message(size, '\0');
-  if (ZSTD_decompressDCtx(kContext.get(), message.data(), size, frame.data(), frame.size()) !=
+  if (ZSTD_decompressDCtx(context.get(), message.data(), size, frame.data(), frame.size()) !=
       size) {
     throw BadInput("a report cannot be decompressed");
   }

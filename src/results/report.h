@@ -19,6 +19,7 @@ struct ReportKey {
   IncarnationId incarnation = 0;
   std::uint32_t segment = 0;
 
+  // NOLINTNEXTLINE(modernize-use-nullptr): it mistakes the comparison with 0 that this makes.
   auto operator<=>(const ReportKey&) const = default;
 };
 

@@ -31,7 +31,7 @@ Sentences violations(const RunSettings& /*settings*/, const Verdict& verdict) {
 
 Sentences silent_hosts(const RunSettings& settings, const Verdict& verdict) {
   if (verdict.unreported.empty()) return {};
-  const std::string outcomes = count_of(verdict.totals.all.unreported, "outcome");
+  const std::string outcomes = counted(verdict.totals.all.unreported, "outcome");
   if (settings.simulated) {
     return {fmt::format("The simulation did not finish: it lacks {}, of {}.", outcomes,
                         describe(verdict.unreported.begin()->second, "segment"))};
@@ -40,7 +40,7 @@ Sentences silent_hosts(const RunSettings& settings, const Verdict& verdict) {
   for (const auto& [host, segments] : verdict.unreported) {
     if (found.size() == kHostsListed) {
       found.push_back(fmt::format("The same goes for {}.",
-                                  count_of(verdict.unreported.size() - kHostsListed, "more host")));
+                                  counted(verdict.unreported.size() - kHostsListed, "more host")));
       break;
     }
     found.push_back(
@@ -58,7 +58,7 @@ Sentences short_groups(const RunSettings& settings, const Verdict& verdict) {
     if (counts.share().value_or(1) >= scenario.promise) continue;
     found.push_back(fmt::format("{} reached layer {} in {} of {} ({}), below the promised {}.",
                                 group.name, group.target_layer, with_commas(counts.reached),
-                                count_of(counts.present(), "outcome"), percent(*counts.share()),
+                                counted(counts.present(), "outcome"), percent(*counts.share()),
                                 exact_percent(scenario.promise)));
   }
   return found;
@@ -88,18 +88,22 @@ Sentences notes_on(const RunSettings& settings, const Verdict& verdict) {
   if (!settings.simulated && !verdict.unreported.empty()) {
     notes.push_back(fmt::format(
         "Unreported: {}. `layercast report DIR --write-off HOST` counts a host's as not reached.",
-        count_of(verdict.totals.all.unreported, "outcome")));
+        counted(verdict.totals.all.unreported, "outcome")));
   }
   if (verdict.totals.all.written_off > 0) {
     notes.push_back(fmt::format("Written off, and counted as not reached: {}.",
-                                count_of(verdict.totals.all.written_off, "outcome")));
+                                counted(verdict.totals.all.written_off, "outcome")));
+  }
+  if (!verdict.no_stored_plan.empty()) {
+    notes.push_back(fmt::format("No stored plan could be compared with what was heard of {}.",
+                                describe(verdict.no_stored_plan, "segment")));
   }
   for (const std::string& failure : verdict.damage.unreadable_stores) {
     notes.push_back(fmt::format("A store was passed over: {}.", failure));
   }
   if (verdict.damage.refused_reports > 0) {
     notes.push_back(fmt::format("Passed over {}; the first because {}.",
-                                count_of(verdict.damage.refused_reports, "stored report"),
+                                counted(verdict.damage.refused_reports, "stored report"),
                                 verdict.damage.first_refusal));
   }
   return notes;

@@ -5,19 +5,16 @@
 
 #include <algorithm>
 #include <cerrno>
-#include <nlohmann/json.hpp>
 
 #include "base/error.h"
+#include "results/json.h"
 #include "results/plan_store.h"
 
 namespace layercast {
-
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Event, at_s, node, what, for_s)
-
 namespace {
 
 namespace fs = std::filesystem;
-using Json = nlohmann::json;
+using Json = nlohmann::ordered_json;
 
 constexpr const char* kSettingsFile = "run.json";
 constexpr const char* kOutcomesFile = "outcomes.db";
@@ -32,9 +29,16 @@ BadInput taken(const Path& path) {
   return BadInput(path.string() + " already holds a run; choose another --out, or remove it");
 }
 
+bool belongs(const Plan& plan, const RunSettings& settings) {
+  const Scenario& scenario = settings.scenario;
+  return plan.run == settings.id && plan.packet_bytes == scenario.packet_bytes &&
+         plan.allocation.layers.size() == scenario.video.layers() &&
+         plan.allocation.schedule.size() == scenario.budget;
+}
+
 void write_json(const Path& file, Json content) {
   content["format"] = kFormat;
-  write_file(file, content.dump(1, ' ', false, Json::error_handler_t::replace) + "\n");
+  write_file(file, json_text(content, 1) + "\n");
 }
 
 // What `convert` makes of the file, or an empty value if there is no file.
@@ -51,6 +55,14 @@ auto read_json(const Path& file, const Convert& convert) -> decltype(convert(Jso
 }
 
 }  // namespace
+
+void to_json(Json& json, const Event& event) {
+  json = {{"at_s", event.at_s}, {"node", event.node}, {"what", event.what}, {"for_s", event.for_s}};
+}
+
+void from_json(const Json& json, Event& event) {
+  event = {json.at("at_s"), json.at("node"), json.at("what"), json.at("for_s")};
+}
 
 RunDirectory::RunDirectory(Path path, RunSettings settings)
     : path_(std::move(path)),
@@ -125,7 +137,11 @@ Path RunDirectory::page_file() const { return path_ / kPageFile; }
 void RunDirectory::add_plans(std::span<const Plan> plans) { plans_->add(plans); }
 
 std::optional<Plan> RunDirectory::plan(std::uint32_t segment) const {
-  return plans_->find(segment);
+  std::optional<Plan> plan = plans_->find(segment);
+  if (plan && !belongs(*plan, settings_)) {
+    throw BadInput(fmt::format("{} holds plans of another run", (path_ / kPlansFile).string()));
+  }
+  return plan;
 }
 
 void RunDirectory::write_log(const RunLog& log) {

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <nlohmann/json_fwd.hpp>
 #include <optional>
 #include <set>
 #include <span>
@@ -23,6 +24,9 @@ struct Event {
   std::string what;  // "kill", "restart", "pause" or "cut" from the scenario; or "died".
   double for_s = 0;
 };
+
+void to_json(nlohmann::ordered_json& json, const Event& event);
+void from_json(const nlohmann::ordered_json& json, Event& event);
 
 // What only the command that drove the run knows.
 struct RunLog {
@@ -59,6 +63,7 @@ class RunDirectory {
 
   // A segment keeps the first plan that it was given. Any thread may call these two.
   void add_plans(std::span<const Plan> plans);
+  // Throws BadInput if the stored plan is damaged, or is not of this run.
   std::optional<Plan> plan(std::uint32_t segment) const;
 
   void write_log(const RunLog& log);

@@ -26,6 +26,8 @@ class Evidence {
     if (const std::optional<Plan> plan = run_.plan(outcomes.segment)) {
       plans.insert(digest(*plan));
       add_plan(*plan);
+    } else if (!plans.empty()) {
+      verdict_.no_stored_plan.add(segment);
     }
     if (plans.size() > 1) verdict_.two_plans.add(segment);
 

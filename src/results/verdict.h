@@ -44,6 +44,8 @@ struct Verdict {
   std::map<std::uint32_t, RangeSet> unreported;
   // The segments for which two plans were heard, or one that is not the stored one.
   RangeSet two_plans;
+  // Those that were heard, but whose plan is not in the directory.
+  RangeSet no_stored_plan;
   std::uint32_t slowest_resume = 0;
   std::uint32_t slowest_host = 0;
   Damage damage;

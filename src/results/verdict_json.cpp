@@ -1,13 +1,11 @@
 #include "results/verdict_json.h"
 
-#include <nlohmann/json.hpp>
+#include "results/json.h"
 
 namespace layercast {
 namespace {
 
 using Json = nlohmann::ordered_json;
-
-Json or_null(std::optional<double> number) { return number ? Json(*number) : Json(); }
 
 Json phone_json(const Scenario& scenario, const PhoneResult& result) {
   return {
@@ -61,15 +59,6 @@ Json quantiles_json(const Histogram& times) {
           {"p99", times.quantile_ms(0.99)},
           {"p999", times.quantile_ms(0.999)},
           {"max", times.quantile_ms(1)}};
-}
-
-Json events_json(const RunLog& log) {
-  Json list = Json::array();
-  for (const Event& event : log.events) {
-    list.push_back(
-        {{"at_s", event.at_s}, {"node", event.node}, {"what", event.what}, {"for_s", event.for_s}});
-  }
-  return list;
 }
 
 }  // namespace
@@ -136,7 +125,7 @@ Json verdict_json(const RunSettings& settings, const Verdict& verdict) {
           {"groups", groups},
           {"worst_phones", phones_json(scenario, verdict.worst.by_share)},
           {"longest_misses", phones_json(scenario, verdict.worst.by_longest_miss)},
-          {"events", events_json(verdict.log)}};
+          {"events", verdict.log.events}};
 }
 
 }  // namespace layercast

@@ -21,10 +21,6 @@ std::string percent(double share) {
   return fmt::format("{}.{}%", std::stoi(digits.substr(0, 2)), digits.substr(2, kept - 2));
 }
 
-std::string count_of(std::uint64_t number, const std::string& noun) {
-  return fmt::format("{} {}{}", with_commas(number), noun, number == 1 ? "" : "s");
-}
-
 std::string exact_percent(double share) { return fmt::format("{:.12g}%", share * 100); }
 
 std::string describe(const RangeSet& numbers, const std::string& noun) {

@@ -13,9 +13,6 @@ namespace layercast {
 // that it has not reached. A share above 0 gets as many decimals as it needs to show as such.
 std::string percent(double share);
 
-// Such as "1 phone" or "9,000 phones".
-std::string count_of(std::uint64_t number, const std::string& noun);
-
 // Such as "99.995%": a setting, with all its digits.
 std::string exact_percent(double share);
 

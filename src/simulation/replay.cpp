@@ -58,10 +58,6 @@ Replay replay(const RunDirectory& run, std::uint32_t phone, std::uint32_t segmen
     throw BadInput(
         fmt::format("no plan is stored for segment {}, so there is nothing to replay", segment));
   }
-  if (plan->allocation.schedule.size() != scenario.budget ||
-      plan->packet_bytes != scenario.packet_bytes) {
-    throw BadInput(fmt::format("the plan of segment {} does not fit the run's settings", segment));
-  }
 
   const SegmentOutcomes outcomes = OutcomeReader(run).read(segment);
   Replay result{.plan = *plan,

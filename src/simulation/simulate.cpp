@@ -73,15 +73,15 @@ class Simulation {
         segment.outcomes()[phone] = phones.play(phone);
       }
       outcomes_played_ += taken.size();
-      if (segment.finish(taken)) keep(segment.plan(), std::move(segment.outcomes()));
+      if (segment.finish(taken)) keep(segment.plan(), segment.outcomes());
     }
   }
 
-  void keep(const Plan& plan, std::vector<Outcome> outcomes) {
+  void keep(const Plan& plan, const std::vector<Outcome>& outcomes) {
     Report report = seal(Batch{.run = plan.run,
                                .incarnation = kIncarnation,
                                .segment = plan.segment,
-                               .outcomes = std::move(outcomes),
+                               .outcomes = outcomes,
                                .plans_heard = {digest(plan)}});
     std::unique_lock lock(unsaved_mutex_);
     unsaved_plans_.push_back(plan);

@@ -8,6 +8,7 @@
 
 #include "base/random.h"
 #include "planner/assessment.h"
+#include "results/json.h"
 #include "results/verdict.h"
 #include "scenario/wording.h"
 #include "simulation/simulate.h"
@@ -16,11 +17,6 @@ namespace layercast {
 namespace {
 
 using Json = nlohmann::ordered_json;
-
-template <typename T>
-Json or_null(const std::optional<T>& value) {
-  return value ? Json(*value) : Json();
-}
 
 // A number where it reads as one, so that a plot can place it.
 Json typed(const std::string& value) {

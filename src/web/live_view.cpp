@@ -4,10 +4,10 @@
 
 #include <future>
 #include <mutex>
-#include <nlohmann/json.hpp>
 
 #include "base/clock.h"
 #include "base/error.h"
+#include "results/json.h"
 #include "web/report_page.h"
 
 namespace layercast {
@@ -22,7 +22,7 @@ constexpr int kForbidden = 403;
 constexpr int kUnavailable = 503;
 
 // A judgement is served for this many times as long as it took to make, so that watching a long
-// run takes at most a twentieth of a core from it.
+// run takes about a twentieth of a core from it.
 constexpr int kReuseFactor = 20;
 constexpr Duration kShortestReuse = 500ms;
 
@@ -42,9 +42,7 @@ class LiveView::Server {
     // An idle connection would hold up the end of the run.
     http_.set_keep_alive_max_count(1).set_keep_alive_timeout(1);
     offer("/", "text/html; charset=utf-8", report_page);
-    offer("/data", "application/json", [](const Json& data) {
-      return data.dump(-1, ' ', false, Json::error_handler_t::replace);
-    });
+    offer("/data", "application/json", [](const Json& data) { return json_text(data); });
     port_ = http_.bind_to_any_port(kLoopback);
     if (port_ < 0) throw_errno("cannot open a port for the live view");
     listening_ = std::async(std::launch::async, [this] { http_.listen_after_bind(); });
@@ -81,13 +79,16 @@ class LiveView::Server {
   const Json& latest() {
     const Instant start = BootClock::now();
     if (start < stale_at_) return data_;
-    data_ = report_data(run_.settings(), judge(run_, Extent::kSoFar), Extent::kSoFar);
-    stale_at_ = start + std::max(kShortestReuse, kReuseFactor * (BootClock::now() - start));
+    const Verdict verdict = judge(run_, Extent::kSoFar);
+    const Duration cost = BootClock::now() - start;
+    data_ = report_.of(verdict);
+    stale_at_ = start + std::max(kShortestReuse, kReuseFactor * cost);
     return data_;
   }
 
   RunDirectory run_;
   std::mutex mutex_;
+  ReportData report_{run_.settings(), Extent::kSoFar};
   Json data_;
   Instant stale_at_;
   httplib::Server http_;

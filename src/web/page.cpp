@@ -2,8 +2,7 @@
 
 #include <fmt/core.h>
 
-#include <nlohmann/json.hpp>
-
+#include "results/json.h"
 #include "web/assets.h"
 
 namespace layercast {
@@ -40,11 +39,10 @@ std::string make_page(std::string_view title, std::initializer_list<std::string_
                       const nlohmann::ordered_json& data) {
   std::string elements = script_element("chart.min.js") + script_element("page.js");
   for (const std::string_view name : scripts) elements += script_element(name);
-  const std::string json = data.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
   return fmt::format(
       kFrame, fmt::arg("title", replaced(replaced(title, '&', "&amp;"), '<', "&lt;")),
-      fmt::arg("style", asset("page.css")), fmt::arg("data", replaced(json, '<', "\\u003c")),
-      fmt::arg("scripts", elements));
+      fmt::arg("style", asset("page.css")),
+      fmt::arg("data", replaced(json_text(data), '<', "\\u003c")), fmt::arg("scripts", elements));
 }
 
 }  // namespace layercast

@@ -1,8 +1,9 @@
 #include "web/report_page.h"
 
-#include <nlohmann/json.hpp>
-
+#include "planner/headroom.h"
+#include "results/json.h"
 #include "results/verdict_json.h"
+#include "scenario/source.h"
 #include "web/page.h"
 
 namespace layercast {
@@ -11,6 +12,11 @@ namespace {
 using Json = nlohmann::ordered_json;
 
 constexpr std::size_t kScheduleParts = 100;
+
+// More predicted curves than this could not be told apart.
+constexpr std::size_t kMaxCurves = 7;
+constexpr int kCurvePoints = 17;
+constexpr double kCurveStep = 0.05;
 
 Json stretch_json(const Scenario& scenario, const Stretch& stretch) {
   Json groups = Json::array();
@@ -53,23 +59,61 @@ Json plan_json(const Plan& plan) {
           {"schedule", parts}};
 }
 
+// The predicted bitrate of a phone with the group's kind of channel, at any mean loss.
+Json curve_json(const Scenario& scenario, const Group& group, const Plan& plan) {
+  std::vector<double> losses(kCurvePoints);
+  for (int point = 0; point < kCurvePoints; ++point) losses[point] = point * kCurveStep;
+  const LayerSizes sizes = layer_sizes(scenario, plan.segment);
+  Json curve = Json::array();
+  for (const auto& [loss, reach] : quality_by_loss(scenario, group.loss, plan.allocation, losses)) {
+    curve.push_back({{"mean_loss", loss}, {"mean_kbps", reach.mean_kbps(scenario, sizes)}});
+  }
+  return curve;
+}
+
+// For each group.
+std::vector<Json> predictions_of(const Scenario& scenario, const Plan& plan) {
+  // Where sizes vary, one segment's bitrate says nothing of the mean that was measured.
+  const bool steady = scenario.video.sizes.size() == 1 && scenario.video.variation == 0;
+  const std::vector<Headroom> headrooms = headroom(scenario, plan.allocation);
+  std::vector<Json> groups(scenario.groups.size());
+  for (std::size_t index = 0; index < scenario.groups.size(); ++index) {
+    const Group& group = scenario.groups[index];
+    groups[index]["headroom"] = {{"worst_loss", loss_range(group.loss).at(group.coverage)},
+                                 {"loss", or_null(headrooms[index].loss)},
+                                 {"fades", or_null(headrooms[index].fades)},
+                                 {"longest_fades_tried", kLongestFadesTried}};
+    if (steady && scenario.groups.size() <= kMaxCurves) {
+      groups[index]["curve"] = curve_json(scenario, group, plan);
+    }
+  }
+  return groups;
+}
+
 }  // namespace
 
-Json report_data(const RunSettings& settings, const Verdict& verdict, Extent extent) {
-  const Scenario& scenario = settings.scenario;
-  Json data = verdict_json(settings, verdict);
-  data["live"] = extent == Extent::kSoFar;
+Json ReportData::of(const Verdict& verdict) {
+  const Scenario& scenario = settings_.scenario;
+  const std::optional<Plan>& plan = verdict.fullest_plan;
+  if (plan && plan->allocation != predicted_for_) {
+    predictions_ = predictions_of(scenario, *plan);
+    predicted_for_ = plan->allocation;
+  }
+
+  Json data = verdict_json(settings_, verdict);
+  data["live"] = extent_ == Extent::kSoFar;
   data["segments_judged"] = verdict.totals.segments;
   data["segment_ms"] = scenario.segment_ms;
   data["deadline_ms"] = scenario.deadline_ms;
   data["layers"] = scenario.video.layers();
-  data["plan"] = verdict.fullest_plan ? plan_json(*verdict.fullest_plan) : Json();
+  data["plan"] = plan ? plan_json(*plan) : Json();
   data["timeline"] = Json::array();
   for (const Stretch& stretch : verdict.totals.timeline) {
     data["timeline"].push_back(stretch_json(scenario, stretch));
   }
   for (std::size_t index = 0; index < scenario.groups.size(); ++index) {
     data["groups"][index]["bands"] = bands_json(scenario, verdict.totals.groups[index]);
+    if (plan) data["groups"][index].update(predictions_[index]);
   }
   return data;
 }

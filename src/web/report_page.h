@@ -1,17 +1,31 @@
 // The page that shows a verdict.
 #pragma once
 
-#include <nlohmann/json_fwd.hpp>
+#include <nlohmann/json.hpp>
+#include <optional>
 #include <string>
+#include <vector>
 
 #include "results/verdict.h"
 
 namespace layercast {
 
-// All that the page draws, as web/report_types.d.ts describes it. With Extent::kSoFar, the page
-// shows a run in progress, and keeps asking its server for more.
-nlohmann::ordered_json report_data(const RunSettings& settings, const Verdict& verdict,
-                                   Extent extent);
+// Makes all that the page draws, as web/report_types.d.ts describes it.
+class ReportData {
+ public:
+  // Keeps a reference to the settings. With Extent::kSoFar, the page shows a run in progress, and
+  // keeps asking its server for more.
+  ReportData(const RunSettings& settings, Extent extent) : settings_(settings), extent_(extent) {}
+
+  nlohmann::ordered_json of(const Verdict& verdict);
+
+ private:
+  const RunSettings& settings_;
+  Extent extent_;
+  // What a plan would do under other channels costs more than the verdict, so it is kept.
+  std::optional<Allocation> predicted_for_;
+  std::vector<nlohmann::ordered_json> predictions_;
+};
 
 std::string report_page(const nlohmann::ordered_json& data);
 

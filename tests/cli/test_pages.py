@@ -72,3 +72,24 @@ def test_the_page_rounds_no_share_up(layercast: Program, browser: Any, tmp_path:
     open_page(browser, (tmp_path / "run/report.html").as_uri())
     shown = browser.execute_script("return [1 - 1e-9, 0.989999, 0.29, 1.5e-5, 1].map(percent)")
     assert shown == ["99.99%", "98.99%", "29.00%", "0.001%", "100%"]
+
+
+def test_a_rehearsal_is_shown_live_and_its_report_marks_the_fault(
+    layercast: Program, browser: Any, tmp_path: Path
+) -> None:
+    fault = '[[fault]]\naction = "restart"\nnode = "tower-1"\nat_s = 1\n'
+    scenario = write_scenario(tmp_path, SMALL_CELL + fault)
+    run = tmp_path / "run"
+    with layercast.start("run", scenario, "--segments", 60, "--force", "--out", run) as process:
+        assert process.stderr
+        addresses = (re.search(r"http://\S+/", line) for line in process.stderr)
+        open_page(browser, next(filter(None, addresses))[0])
+        assert text_of(browser, ".badge") == ["on air"]
+        first = text_of(browser, "dd")[1]
+        await_that(lambda: text_of(browser, "dd")[1] != first)
+        process.communicate()
+    await_that(lambda: text_of(browser, ".badge") == ["ended"])
+
+    open_page(browser, (run / "report.html").as_uri())
+    assert browser.execute_script(CHARTS_DRAWN) == [True] * 6
+    assert text_of(browser, "details td")[:2] == ["tower-1", "restart"]

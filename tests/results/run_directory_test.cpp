@@ -33,6 +33,14 @@ TEST(RunDirectory, ASegmentKeepsItsFirstPlan) {
   EXPECT_EQ(stored.directory().plan(0), stored.plan(0));
 }
 
+TEST(RunDirectory, APlanOfAnotherRunIsRefused) {
+  StoredRun stored;
+  Plan stray = stored.plan(4);
+  ++stray.run;
+  stored.directory().add_plans({&stray, 1});
+  EXPECT_THROW(stored.directory().plan(4), BadInput);
+}
+
 TEST(RunDirectory, OfManyThatRaceForOnePathExactlyOneGetsIt) {
   const TemporaryDirectory directory;
   std::vector<std::future<RunId>> racers;

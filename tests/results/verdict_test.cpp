@@ -114,6 +114,15 @@ TEST_F(VerdictTest, ASecondPlanBreaksItEvenIfEveryHostHeardOnlyThatOne) {
   EXPECT_EQ(verdict().two_plans, RangeSet({1, 3}));
 }
 
+TEST_F(VerdictTest, WithoutTheStoredPlansItSaysSoAndPredictsNothing) {
+  run->store(batches);
+  std::filesystem::remove(run->directory().path() / "plans.db");
+  const Verdict told = judge(RunDirectory::open(run->directory().path()));
+  EXPECT_EQ(told.ruling, Ruling::kKept);
+  EXPECT_TRUE(told.predicted.empty());
+  EXPECT_THAT(told.notes, ElementsAre(HasSubstr("what was heard of segments 0-3")));
+}
+
 TEST_F(VerdictTest, AReceiverMayTakeTwoSegmentsToResumeButNotThree) {
   for (const std::uint32_t segments : {2, 3}) {
     begin(two_hosts());
