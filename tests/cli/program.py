@@ -59,8 +59,8 @@ class Program:
 
     def start(self, *arguments: object, **options: Any) -> subprocess.Popen[str]:
         command = [str(self.path), *map(str, arguments)]
-        pipes = {"stdout": subprocess.PIPE, "stderr": subprocess.PIPE}
-        return subprocess.Popen(command, encoding="utf-8", **{**pipes, **options})
+        pipe = subprocess.PIPE
+        return subprocess.Popen(command, stdout=pipe, stderr=pipe, encoding="utf-8", **options)
 
     def json(self, *arguments: object, **options: Any) -> Any:
         return json.loads(self(*arguments, "--json", **options).stdout)
