@@ -53,8 +53,8 @@ std::string_view name_of(RoleKind role) {
 std::string Node::name() const { return fmt::format("{}-{}", name_of(role), index + 1); }
 
 std::vector<Node> Layout::with_role(RoleKind role) const {
-  const auto found = std::ranges::equal_range(nodes, role, {}, &Node::role);
-  return {found.begin(), found.end()};
+  return {std::ranges::lower_bound(nodes, role, {}, &Node::role),
+          std::ranges::upper_bound(nodes, role, {}, &Node::role)};
 }
 
 const Node* Layout::find(std::string_view name) const {
