@@ -55,9 +55,7 @@ void Giver::offer() {
 
 void Giver::give() {
   const Inventory& held = archive().held();
-  owed_ = held.without(peer_holds()).without(refused_);
-  std::erase_if(owed_.runs,
-                [&](const auto& run) { return !peer_holds().runs.contains(run.first); });
+  owed_ = held.lacked_by(peer_holds()).without(refused_);
   deliver();
   const auto unoffered = [&](const auto& run) { return !offered_.runs.contains(run.first); };
   if (std::ranges::any_of(held.runs, unoffered)) offer();

@@ -57,19 +57,26 @@ void Inventory::update(const Inventory& newer) {
 }
 
 Inventory Inventory::without(const Inventory& other) const {
-  static const Holdings nothing;
-  Inventory rest;
+  Inventory rest = lacked_by(other);
   for (const auto& [run, holdings] : runs) {
-    const auto named = other.runs.find(run);
-    const Holdings& others = named == other.runs.end() ? nothing : named->second;
-    for (const auto& [writer, segments] : holdings) {
-      const auto found = others.find(writer);
-      if (found != others.end() && found->second == segments) continue;
-      RangeSet left = found == others.end() ? segments : segments.without(found->second);
-      if (!left.empty()) rest.runs[run][writer] = std::move(left);
-    }
+    if (!other.runs.contains(run)) rest.runs[run] = holdings;
   }
   return rest;
+}
+
+Inventory Inventory::lacked_by(const Inventory& other) const {
+  Inventory lacked;
+  for (const auto& [run, others] : other.runs) {
+    const auto own = runs.find(run);
+    if (own == runs.end()) continue;
+    for (const auto& [writer, segments] : own->second) {
+      const auto found = others.find(writer);
+      if (found != others.end() && found->second == segments) continue;
+      RangeSet rest = found == others.end() ? segments : segments.without(found->second);
+      if (!rest.empty()) lacked.runs[run][writer] = std::move(rest);
+    }
+  }
+  return lacked;
 }
 
 Holdings Inventory::of_run(RunId run, std::optional<std::uint32_t> host) const {

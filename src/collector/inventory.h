@@ -25,6 +25,8 @@ struct Inventory {
   void update(const Inventory& newer);
 
   Inventory without(const Inventory& other) const;
+  // The same, but only in the runs that `other` names.
+  Inventory lacked_by(const Inventory& other) const;
   // What it holds of one run: of every host, or of one.
   Holdings of_run(RunId run, std::optional<std::uint32_t> host = {}) const;
 

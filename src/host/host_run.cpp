@@ -154,7 +154,7 @@ Batch HostRun::make_batch(std::uint32_t segment, Instant now) {
       if (outcome.absent == Absence::kPresent) outcome.absent = Absence::kPaused;
     }
   }
-  if (!batch.missing_slots.empty()) add_feed_evidence(batch);
+  add_feed_evidence(batch, arrivals.missing_after(scenario_.budget, scenario_.budget));
   paused_.forget_before(*origin_ + scenario_.start_of(segment) - kFeedRecovery);
   return batch;
 }
@@ -167,15 +167,16 @@ bool HostRun::was_paused(const Turn& turn, bool slots_missing) const {
          (slots_missing && paused_.touch(began - kFeedRecovery, deadline));
 }
 
-// The feed numbers slots through the run, and a batch within its segment.
-void HostRun::add_feed_evidence(Batch& batch) const {
+// A slot that came in time, but too late for a receiver to use, was aired and within reach. The
+// feed numbers slots through the run, and a batch within its segment.
+void HostRun::add_feed_evidence(Batch& batch, const RangeSet& never_came) const {
+  batch.known_aired = batch.missing_slots.without(never_came);
+  if (never_came.empty()) return;
   const SlotNumber first = SlotNumber{batch.segment} * scenario_.budget;
-  RangeSet missing;
-  for (const Range range : batch.missing_slots.ranges()) {
-    missing.add({first + range.begin, first + range.end});
-  }
-  const FeedEvidence evidence = handlers_.evidence(missing);
-  const RangeSet aired = evidence.known_aired.shared_with(missing);
+  RangeSet numbers;
+  for (const Range range : never_came.ranges()) numbers.add({first + range.begin, first + range.end});
+  const FeedEvidence evidence = handlers_.evidence(numbers);
+  const RangeSet aired = evidence.known_aired.shared_with(numbers);
   for (const Range range : aired.ranges()) {
     batch.known_aired.add({range.begin - first, range.end - first});
   }

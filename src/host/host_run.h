@@ -46,7 +46,7 @@ class HostRun {
   void read_clock();
   void seal_due_segments(Instant now);
   Batch make_batch(std::uint32_t segment, Instant now);
-  void add_feed_evidence(Batch& batch) const;
+  void add_feed_evidence(Batch& batch, const RangeSet& never_came) const;
   bool was_paused(const Turn& turn, bool slots_missing) const;
   Instant seal_time(std::uint32_t segment) const;
   void tick_after(Duration delay);

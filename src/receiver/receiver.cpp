@@ -24,7 +24,6 @@ Receiver::Receiver(const RunSettings& settings, const Seating& seating, RingRead
       seating_(seating),
       ring_(ring),
       slate_(slate),
-      phones_(scenario_),
       gaps_(scenario_) {}
 
 bool Receiver::step() {
@@ -103,7 +102,7 @@ bool Receiver::work_on(Task& task) {
   return false;
 }
 
-// Returns whether no further slot could change an outcome.
+// Returns whether the segment is finished with.
 bool Receiver::play_all(Task& task, std::uint32_t arrived) {
   const std::uint32_t segment = task.segment;
   const bool complete = arrived == scenario_.budget;
@@ -111,47 +110,54 @@ bool Receiver::play_all(Task& task, std::uint32_t arrived) {
   const Instant began = BootClock::now();
   task.slots_played = arrived;
   if (!slate_.slots_played(segment)) slate_.set_slots_played(segment, arrived);
-  phones_.tune(ring_.air(run_, segment));
+  phones_->tune(ring_.air(run_, segment));
 
+  const auto in_time = [&] { return run_time() <= scenario_.deadline_of(segment); };
   bool settled = true;
-  for (std::uint32_t left = seating_.phones(); left > 0; --left) {
-    if (run_time() > scenario_.deadline_of(segment)) {
-      playing_time_ = std::max(playing_time_, BootClock::now() - began);
-      return false;
-    }
+  for (std::uint32_t left = seating_.phones(); left > 0 && in_time(); --left) {
     // The phones still to come are better served by starting over with every slot.
     if (!complete && ring_.arrived(segment) == scenario_.budget) return false;
     settled &= play(segment, task.place);
     task.place = (task.place + 1) % seating_.phones();
   }
-  if (complete && first_time) playing_time_ = BootClock::now() - began;
+  if (first_time) playing_time_ = std::max(BootClock::now() - began, playing_time_ / 2);
+  if (!in_time()) return false;
+  slate_.set_slots_played(segment, settled ? scenario_.budget : arrived);
   return complete || settled;
 }
 
-// Returns whether the phone's outcome is final.
+// Returns whether the phone's outcome is settled.
 bool Receiver::play(std::uint32_t segment, std::uint32_t place) {
+  const std::uint32_t phone = seating_.phone_at(place);
   const std::optional<PhoneResult> earlier = slate_.result(segment, place);
-  if (earlier && earlier->outcome.cause != Cause::kFeed) return true;
+  if (earlier && is_settled(phone, earlier->outcome)) return true;
 
   struct {
     Duration deadline;
     Duration verified{};
   } times{scenario_.deadline_of(segment)};
-  Outcome outcome = phones_.play(seating_.phone_at(place), [this, &times] {
+  Outcome outcome = phones_->play(phone, [this, &times] {
     const Duration now = run_time();
     if (now <= times.deadline) times.verified = now;
     return now <= times.deadline;
   });
   if (ring_.lapped(segment)) return true;
 
-  PhoneResult result{outcome, times.verified - scenario_.start_of(segment + 1)};
-  // A second try that runs out of time is still the slow feed's doing.
-  if (earlier && outcome.cause == Cause::kMissed) result.outcome.cause = Cause::kFeed;
-  if (earlier && result.outcome.cause == Cause::kFeed && outcome.layer <= earlier->outcome.layer) {
-    return false;
+  if (earlier && outcome.cause == Cause::kMissed) {
+    // A second try that runs out of time is still the slow feed's doing.
+    outcome = outcome.layer > earlier->outcome.layer ? Outcome{outcome.layer, Cause::kFeed}
+                                                     : earlier->outcome;
   }
-  slate_.set_result(segment, place, result);
-  return result.outcome.cause != Cause::kFeed;
+  if (!earlier || outcome != earlier->outcome) {
+    slate_.set_result(segment, place, {outcome, times.verified - scenario_.start_of(segment + 1)});
+  }
+  return is_settled(phone, outcome);
+}
+
+// No further slot could change the outcome. Where packets are corrupted, any might.
+bool Receiver::is_settled(std::uint32_t phone, Outcome outcome) const {
+  return outcome.cause != Cause::kFeed &&
+         scenario_.groups[scenario_.group_of(phone)].loss.corrupt == 0;
 }
 
 void Receiver::sleep(std::uint32_t bell, Duration longest) {

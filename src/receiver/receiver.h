@@ -6,6 +6,8 @@
 
 #include <cstdint>
 #include <deque>
+#include <memory>
+#include <optional>
 
 #include "phone/phone.h"
 #include "receiver/gap_watch.h"
@@ -39,6 +41,9 @@ class Receiver {
   // Does what is due, or sleeps until something is. Returns false once the run is over.
   bool step();
 
+  // Frees the memory that the phones keep from one segment to the next.
+  void free_scratch() { phones_ = std::make_unique<Phones>(scenario_); }
+
  private:
   // A segment that is not finished with.
   struct Task {
@@ -59,6 +64,7 @@ class Receiver {
   bool work_on(Task& task);
   bool play_all(Task& task, std::uint32_t arrived);
   bool play(std::uint32_t segment, std::uint32_t place);
+  bool is_settled(std::uint32_t phone, Outcome outcome) const;
   void sleep(std::uint32_t bell, Duration longest);
   void note_gap();
 
@@ -67,11 +73,11 @@ class Receiver {
   const Seating seating_;
   RingReader& ring_;
   Slate& slate_;
-  Phones phones_;
+  std::unique_ptr<Phones> phones_ = std::make_unique<Phones>(scenario_);
   GapWatch gaps_;
   std::deque<Task> tasks_;  // In the order of their deadlines.
   std::uint32_t next_segment_ = 0;
-  // How long the last complete segment took to play, waiting for the CPU included.
+  // How long recent segments took to play, waiting for the CPU included.
   Duration playing_time_{};
 };
 

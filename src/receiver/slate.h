@@ -48,7 +48,7 @@ class Slate {
   std::optional<PhoneResult> result(std::uint32_t segment, std::uint32_t place) const;
   void set_result(std::uint32_t segment, std::uint32_t place, const PhoneResult& result);
 
-  // How many slots had arrived when the receiver first played the segment.
+  // The outcomes are those that the first so many slots to arrive would give.
   std::optional<std::uint32_t> slots_played(std::uint32_t segment) const;
   void set_slots_played(std::uint32_t segment, std::uint32_t count);
 

@@ -127,6 +127,19 @@ TEST_F(HostRunTest, MissingSlotsAreReportedWithTheFeedsEvidenceAndAreNoAbsence) 
               Each(Field(&Outcome::cause, AnyOf(Cause::kFeed, Cause::kMissed))));
 }
 
+TEST_F(HostRunTest, AHostThatGetsItsSlotsLateButInTimeMissesNoneAndWasNotCutOff) {
+  start(1, 50, 4000);
+  set_time(-100ms);
+  evidence.isolated = true;
+  run_until_time(2300ms);
+  air(0);
+  finish();
+
+  EXPECT_EQ(batches.at(0).outcomes, run.simulate(0));
+  EXPECT_TRUE(batches[0].missing_slots.empty());
+  EXPECT_FALSE(batches[0].isolated);
+}
+
 TEST_F(HostRunTest, SlotsPastTheDeadlineCountAsMissing) {
   start(1, 50, 50);
   set_time(-100ms);

@@ -110,11 +110,27 @@ TEST(Receiver, SlotsThatComeLateAreStillUsed) {
   bench.start_receiver();
   ASSERT_TRUE(bench.plays(0));
   EXPECT_THAT(bench.outcomes(0), Each(Outcome{0, Cause::kFeed}));
+  EXPECT_EQ(bench.slate().slots_played(0), 8);
 
   bench.air(0, {8, SmallRun::kBudget});
   ASSERT_TRUE(bench.gives_up(0));
   EXPECT_EQ(bench.outcomes(0), run.simulate(0));
-  EXPECT_EQ(bench.slate().slots_played(0), 8);
+  EXPECT_EQ(bench.slate().slots_played(0), SmallRun::kBudget);
+}
+
+TEST(Receiver, LateSlotsThatAreCorruptedCountAsTheyWouldHaveOnTime) {
+  SmallRun run(200, 1, {0, 0});
+  run.scenario.groups[0].loss.corrupt = 0.02;
+  Bench bench(run);
+  bench.air(0, {8, SmallRun::kBudget});
+  bench.set_time(run.scenario.deadline_of(0) - 29s);
+  bench.start_receiver();
+  ASSERT_TRUE(bench.plays(0));
+  EXPECT_NE(bench.outcomes(0), run.simulate(0));
+
+  bench.air(0, {0, 8});
+  ASSERT_TRUE(bench.gives_up(0));
+  EXPECT_EQ(bench.outcomes(0), run.simulate(0));
 }
 
 TEST(Receiver, SomeOfTheMissingSlotsAreWorthAnotherTry) {

@@ -1,7 +1,6 @@
 // layercast-receiver: one of a host's receivers. Thousands run on one machine, so it links no more
 // than a phone needs.
 
-#include <malloc.h>
 #include <sys/resource.h>
 #include <unistd.h>
 
@@ -9,6 +8,7 @@
 
 #include "base/error.h"
 #include "receiver/invocation.h"
+#include "receiver/lean_heap.h"
 #include "receiver/receiver.h"
 #include "receiver/shared_memory.h"
 
@@ -28,15 +28,19 @@ Mapping map_own_slate(const Invocation& invocation, const RunSettings& settings)
   const Mapping ring_memory(Descriptor(invocation.ring), Mapping::Access::kReadOnly);
   RingReader ring(ring_memory.bytes());
   const RunSettings settings = parse_run_settings(ring.settings());
-  malloc_trim(0);  // Gives back what the parsing took.
   const Mapping slate_memory = map_own_slate(invocation, settings);
   Slate slate(slate_memory.bytes(), settings);
-  Receiver receiver(settings, {settings.deal(), invocation.host, invocation.receiver}, ring, slate);
+  const Seating seating{settings.deal(), invocation.host, invocation.receiver};
+  const LeanHeap heap(settings.scenario, seating.phones());
+  Receiver receiver(settings, seating, ring, slate);
 
   // Starting at the host's priority lets a receiver resume promptly on a busy machine.
   slate.set_ready_at(BootClock::now());
   if (setpriority(PRIO_PROCESS, 0, kLowestPriority) != 0) throw_errno("cannot lower the priority");
   while (receiver.step()) {
+    if (!heap.is_overgrown()) continue;
+    receiver.free_scratch();
+    LeanHeap::trim();
   }
   // The host ends its receivers after its last batch, and counts any earlier end as a failure.
   while (true) pause();
