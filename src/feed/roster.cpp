@@ -78,6 +78,13 @@ bool Roster::has_failed(const Candidate& spare, Instant now) const {
   return !spare.useful && now - spare.since >= trial * (spare.alive(now) ? kTrialsWhileAlive : 1);
 }
 
+// While any candidate serves there is no hurry. A starved one may return, and on a starved machine
+// handshakes would only make matters worse.
+std::size_t Roster::wanted(Instant now) const {
+  if (useful_ == 0) return kSparesWhenAdrift;
+  return now - last_loss_ >= kSteady ? regulars_ : 0;
+}
+
 void Roster::revise_relays(Instant now) {
   std::vector<NodeId> leaving;
   std::size_t steady = 0;
@@ -92,7 +99,7 @@ void Roster::revise_relays(Instant now) {
     hopeful += candidate.useful || !candidate.regular ? 1 : 0;
   }
   // Picking comes first, so that no spare is picked again as it leaves.
-  for (; hopeful < (useful_ > 0 ? regulars_ : kSparesWhenAdrift); ++hopeful) {
+  for (; hopeful < wanted(now); ++hopeful) {
     if (const auto spare = pick_spare()) add(*spare, now);
   }
   for (const NodeId id : leaving) {

@@ -41,6 +41,7 @@ class Roster {
   bool is_useful(const Candidate& candidate, Instant now) const;
   bool anyone_alive(Instant now) const;
   bool has_failed(const Candidate& spare, Instant now) const;
+  std::size_t wanted(Instant now) const;
   void revise_relays(Instant now);
   void revise_towers(Instant now);
   bool should_try_towers(Instant now) const;

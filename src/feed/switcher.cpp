@@ -17,6 +17,11 @@ constexpr Duration kProbation = 5s;
 // A fetch that takes longer is tried on another candidate too.
 constexpr Duration kFetchPatience = 300ms;
 
+// Each move away from a source that still lives doubles the waits above, up to this factor. It
+// halves again after each calm spell.
+constexpr int kMostCaution = 8;
+constexpr Duration kCalm = 2s;
+
 constexpr SlotNumber kNoEnd = std::numeric_limits<SlotNumber>::max();
 
 // The first tier reads both towers at once.
@@ -43,11 +48,7 @@ void Switcher::begin_run() {
 std::vector<Order> Switcher::steer(std::span<Candidate> candidates, const RangeSet& missing,
                                    Instant now) {
   track_progress(candidates, now);
-  const Candidate* chosen = choose(candidates, now);
-  if (chosen != nullptr && chosen->id != source_) {
-    source_ = chosen->id;
-    switched_at_ = now;
-  }
+  reconsider(candidates, now);
 
   std::vector<Order> orders;
   for (Candidate& candidate : candidates) {
@@ -74,7 +75,8 @@ void Switcher::track_progress(std::span<Candidate> candidates, Instant now) {
     furthest_ = candidate.front();
     sightings_.push_back({now, furthest_});
   }
-  for (; !sightings_.empty() && now - sightings_.front().at >= kPatience; sightings_.pop_front()) {
+  for (; !sightings_.empty() && now - sightings_.front().at >= caution_ * kPatience;
+       sightings_.pop_front()) {
     overdue_ = sightings_.front().front;
   }
   for (Candidate& candidate : candidates) {
@@ -82,11 +84,29 @@ void Switcher::track_progress(std::span<Candidate> candidates, Instant now) {
   }
 }
 
-const Candidate* Switcher::choose(std::span<const Candidate> candidates, Instant now) const {
+void Switcher::reconsider(std::span<const Candidate> candidates, Instant now) {
+  if (now - caution_changed_at_ >= kCalm) set_caution(caution_ / 2, now);
+  const Candidate* best = find_best(candidates, now);
   const auto found = std::ranges::find(candidates, source_, &Candidate::id);
   const Candidate* source = found != candidates.end() && found->useful ? &*found : nullptr;
+  if (best == nullptr || best == source) return;
 
-  // Among those that keep up, the order of preference decides.
+  if (source != nullptr) {
+    // Going back keeps the tree in its shape. Before the first slot it costs nothing.
+    const bool going_back =
+        best < source && (furthest_ == 0 || now - best->faltered_at >= kProbation);
+    if (has_fallen_behind(*source, *best, now)) {
+      set_caution(caution_ * 2, now);
+    } else if (!going_back) {
+      return;
+    }
+  }
+  source_ = best->id;
+  switched_at_ = now;
+}
+
+// Among those that keep up, the order of preference decides.
+const Candidate* Switcher::find_best(std::span<const Candidate> candidates, Instant now) const {
   const auto merit = [&](const Candidate& candidate) {
     return std::pair(candidate.prompt(now), std::min(candidate.front(), overdue_));
   };
@@ -95,16 +115,19 @@ const Candidate* Switcher::choose(std::span<const Candidate> candidates, Instant
     if (!candidate.useful) continue;
     if (best == nullptr || merit(candidate) > merit(*best)) best = &candidate;
   }
-  return source == nullptr || should_leave(*source, *best, now) ? best : source;
+  return best;
 }
 
-bool Switcher::should_leave(const Candidate& source, const Candidate& best, Instant now) const {
-  if (best.front() > source.front()) {
-    if (!source.prompt(now)) return true;
-    if (source.front() < overdue_ && now - switched_at_ >= kSettling) return true;
-  }
-  // Going back keeps the tree in its shape. Before the first slot it costs nothing.
-  return &best < &source && (furthest_ == 0 || now - best.faltered_at >= kProbation);
+bool Switcher::has_fallen_behind(const Candidate& source, const Candidate& best,
+                                 Instant now) const {
+  if (source.front() >= best.front()) return false;
+  return (caution_ == 1 && !source.prompt(now)) ||
+         (source.front() < overdue_ && now - switched_at_ >= caution_ * kSettling);
+}
+
+void Switcher::set_caution(int caution, Instant now) {
+  caution_ = std::clamp(caution, 1, kMostCaution);
+  caution_changed_at_ = now;
 }
 
 RangeSet Switcher::holes(std::span<const Candidate> candidates, RangeSet missing,
@@ -112,7 +135,7 @@ RangeSet Switcher::holes(std::span<const Candidate> candidates, RangeSet missing
   missing.remove({overdue_, kNoEnd});
   for (const Candidate& candidate : candidates) {
     if (candidate.owes_answer() && candidate.prompt(now) &&
-        now - candidate.session.asked_at < kFetchPatience) {
+        now - candidate.session.asked_at < caution_ * kFetchPatience) {
       missing = missing.without(candidate.session.fetching);
     }
   }

@@ -3,7 +3,8 @@
 //
 // Silence alone moves nobody: the host leaves its source only for one that is further on. It
 // leaves a quiet source sooner than one that lives but lags, so when a relay dies, its children
-// have moved before their own children lose patience.
+// have moved before their own children lose patience. When every path is slow, moving only adds
+// load, so each move makes the host slower to make the next.
 #pragma once
 
 #include <cstdint>
@@ -38,12 +39,16 @@ class Switcher {
   };
 
   void track_progress(std::span<Candidate> candidates, Instant now);
-  const Candidate* choose(std::span<const Candidate> candidates, Instant now) const;
-  bool should_leave(const Candidate& source, const Candidate& best, Instant now) const;
+  void reconsider(std::span<const Candidate> candidates, Instant now);
+  const Candidate* find_best(std::span<const Candidate> candidates, Instant now) const;
+  bool has_fallen_behind(const Candidate& source, const Candidate& best, Instant now) const;
+  void set_caution(int caution, Instant now);
   RangeSet holes(std::span<const Candidate> candidates, RangeSet missing, Instant now) const;
 
   std::optional<NodeId> source_;
   Instant switched_at_;
+  int caution_ = 1;
+  Instant caution_changed_at_;
   // When some candidate first offered each front, for those that are not yet overdue.
   std::deque<Sighting> sightings_;
   SlotNumber furthest_ = 0;

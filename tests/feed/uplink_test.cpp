@@ -125,7 +125,7 @@ TEST_F(UplinkStory, LeavesASilentParentSoonerThanALaggingOne) {
   parents[regulars[0]].speaks = false;
   pass(120ms);
   EXPECT_EQ(uplink.source(), regulars[1]);
-  pass(1s);
+  pass(3s);
 
   parents[regulars[1]].keeps_up = false;
   pass(120ms);
@@ -134,6 +134,21 @@ TEST_F(UplinkStory, LeavesASilentParentSoonerThanALaggingOne) {
   EXPECT_EQ(uplink.source(), regulars[2]);
   EXPECT_FALSE(parents[regulars[1]].request.stream);
   EXPECT_TRUE(missing().empty());
+}
+
+TEST_F(UplinkStory, MovesEverLessOftenWhenEverySourceTurnsOutSlow) {
+  int moves = 0;
+  for (const Instant end = now + 10s; now < end;) {
+    const NodeId source = *uplink.source();
+    for (const NodeId id : regulars) {
+      parents[id].keeps_up = id != source;
+      if (id != source) parents[id].held.add(Range{0, aired});
+    }
+    pass(kBriskBeat);
+    moves += uplink.source() != source ? 1 : 0;
+  }
+  EXPECT_THAT(moves, testing::AllOf(testing::Ge(5), testing::Le(10)));
+  EXPECT_GE(held.ranges().front().size(), aired - 25);
 }
 
 TEST_F(UplinkStory, StaysWhenNobodyIsFurtherOn) {
@@ -167,13 +182,15 @@ TEST_F(UplinkStory, GoesBackToItsParentOnlyAfterProbation) {
 
 TEST_F(UplinkStory, ReplacesADeadCandidateWithARelayNearerTheTowers) {
   close(regulars[2]);
-  pass(kBriskBeat);
+  pass(800ms);
+  EXPECT_EQ(uplink.links(), regulars);
+  pass(400ms);
   ASSERT_EQ(uplink.links().size(), 4);
   const NodeId first_try = uplink.links().back();
   EXPECT_FALSE(first_try.is_tower());
   EXPECT_LT(first_try.index, 100);
 
-  pass(320ms);
+  pass(1s);
   const NodeId second_try = uplink.links().back();
   EXPECT_NE(second_try, first_try);
   parents[second_try] = {};
