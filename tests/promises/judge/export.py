@@ -16,6 +16,7 @@ COLUMNS = b"segment,phone,group,layer,cause,absent"
 BLOCK_BYTES = 1 << 20
 
 Bytes = NDArray[np.uint8]
+Mask = NDArray[np.bool_]
 Numbers = NDArray[np.int64]
 
 

@@ -75,9 +75,10 @@ def _check_outcomes(
         reference = simulated[_proposer(case, segment, shapes.get(segment), findings)]
         check = SegmentCheck(segment, outcomes, reference, timeline, allowances, findings)
         check.check_outcomes()
-        check.check_batches(case.run.batches(segment), acknowledged)
+        batches = case.run.batches(segment)
+        check.check_batches(batches, acknowledged)
         tally.add(outcomes, reference)
-        sample.draw(segment, outcomes, check.unchanged)
+        sample.draw(segment, outcomes, check.unchanged, batches)
     sample.check(case.program, case.history, findings)
     if allowances.share_is_promised:
         tally.check_share(findings)

@@ -10,13 +10,12 @@ from dataclasses import dataclass
 from pathlib import Path
 
 import numpy as np
-from numpy.typing import NDArray
 
 from promises.history import Heard, History
-from promises.judge.export import Outcomes
+from promises.judge.export import Mask, Outcomes
 from promises.judge.findings import Findings, Rule
 from promises.plans import checksum
-from promises.run_directory import RunDirectory
+from promises.run_directory import Batch, RunDirectory
 
 SAMPLES = 60
 
@@ -33,13 +32,20 @@ class LayerSample:
         self._run = run
         self._random = random.Random(0)
         self._segments = self._random.choices(range(run.settings.segments), k=SAMPLES)
+        self._spare = SAMPLES
         self._claims: list[Claim] = []
 
-    def draw(self, segment: int, outcomes: Outcomes, replayable: NDArray[np.bool_]) -> None:
-        wanted = self._segments.count(segment)
-        if wanted and (phones := np.flatnonzero(replayable & (outcomes.layer > 0)).tolist()):
-            for phone in self._random.choices(phones, k=wanted):
-                self._claims.append(Claim(segment, phone, int(outcomes.layer[phone])))
+    def draw(
+        self, segment: int, outcomes: Outcomes, replayable: Mask, batches: list[Batch]
+    ) -> None:
+        """Some phones by chance, and one of each host that lacked slots, up to as many again."""
+        self._take(segment, outcomes, replayable, self._segments.count(segment))
+        for batch in batches:
+            if batch.lacked_slots and self._spare:
+                seats = self._run.settings.phones_of(batch.host)
+                seated = np.zeros_like(replayable)
+                seated[seats] = replayable[seats]
+                self._spare -= self._take(segment, outcomes, seated, 1)
 
     def check(self, program: Path, history: History, findings: Findings) -> None:
         aired = {
@@ -57,13 +63,20 @@ class LayerSample:
                     continue
                 findings.figures["decoded layers compared with the source"] += 1
                 if decoded != true:
-                    findings.violate(Rule.TRUE_LAYERS, f"layer {layer} is false in {claim}")
+                    what = "cannot be decoded again" if decoded is None else "is false"
+                    findings.violate(Rule.TRUE_LAYERS, f"layer {layer} {what} in {claim}")
+
+    def _take(self, segment: int, outcomes: Outcomes, among: Mask, wanted: int) -> int:
+        phones = np.flatnonzero(among & (outcomes.layer > 0)).tolist() if wanted else []
+        chosen = self._random.sample(phones, min(wanted, len(phones)))
+        self._claims += (Claim(segment, phone, int(outcomes.layer[phone])) for phone in chosen)
+        return len(chosen)
 
     def _decode(self, program: Path, claim: Claim) -> list[int | None]:
         """The checksum of each claimed layer, or None if the phone does not have it."""
         with tempfile.TemporaryDirectory() as dump:
             options = [f"--phone={claim.phone}", f"--segment={claim.segment}", f"--dump={dump}"]
             command = [str(program), "explain", str(self._run.path), *options]
-            subprocess.run(command, stdout=subprocess.DEVNULL, check=True)
+            subprocess.run(command, stdout=subprocess.DEVNULL, check=False)
             files = (Path(dump, f"layer{layer + 1}.bin") for layer in range(claim.layer))
             return [checksum(file.read_bytes()) if file.exists() else None for file in files]

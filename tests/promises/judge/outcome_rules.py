@@ -1,16 +1,13 @@
 """Holds every outcome against the simulation, the faults and the stored batches."""
 
 import numpy as np
-from numpy.typing import NDArray
 
 from promises.judge.allowances import Allowances, Excuse
-from promises.judge.export import Absence, Cause, Outcomes
+from promises.judge.export import Absence, Cause, Mask, Outcomes
 from promises.judge.findings import Findings, Rule
 from promises.judge.report_rules import Reports
 from promises.judge.timeline import Timeline
 from promises.run_directory import Batch
-
-Mask = NDArray[np.bool_]
 
 EVIDENCE = {
     Absence.DOWN: Excuse.DOWN,

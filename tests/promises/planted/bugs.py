@@ -28,6 +28,7 @@ BUGS = {
         Bug("skipped-verification", "corruption", Rule.TRUE_LAYERS),
         Bug("air-before-commit", "towers_cut_from_store", Rule.COMMIT_FIRST),
         Bug("overwritten-plan", "towers", Rule.ONE_PLAN),
+        Bug("forgotten-plan", "etcd_trap", Rule.COMMIT_FIRST),
         Bug("late-called-on-time", "receivers", Rule.DEADLINE),
         Bug("acknowledged-before-sync", "collectors", Rule.DURABLE),
         Bug("report-counted-twice", "corruption", Rule.COUNTED_ONCE),
@@ -37,8 +38,8 @@ BUGS = {
 
 
 def patch_command(bug: Bug, tree: Path) -> list[str]:
-    """It finds its place although the lines around it have moved or changed a little."""
-    options = ["-p1", "--force", "--fuzz=3", "--ignore-whitespace", "--no-backup-if-mismatch"]
+    """A patch has no context, so it applies for as long as the line that it changes stands."""
+    options = ["-p1", "--force", "--ignore-whitespace", "--no-backup-if-mismatch"]
     return ["patch", *options, "--quiet", f"--directory={tree}", f"--input={bug.patch}"]
 
 
