@@ -84,8 +84,7 @@ Checksum checksum(const ScatteredBytes& bytes, const Kernel& kernel) {
     return checksum(bytes.joined());
   }
   HashLanes lanes = kFirstLanes;
-  kernel.hash({bytes.packets.data(), bytes.packet_bytes, (bytes.size - 1) / kStripe, secret()},
-              lanes);
+  kernel.hash({bytes.packets, bytes.packet_bytes, (bytes.size - 1) / kStripe, secret()}, lanes);
   absorb_last_stripe(bytes, lanes);
   return {merge(lanes, key_at(kLowMergeKey), bytes.size * XXH_PRIME64_1),
           merge(lanes, key_at(kHighMergeKey), ~(bytes.size * XXH_PRIME64_2))};

@@ -16,77 +16,109 @@ template <typename Isa>
 class HashLoop {
  public:
   LAYERCAST_TARGET static void hash(const HashJob& job, HashLanes& lanes) {
-    HashLoop loop(job.secret, lanes);
-    std::size_t left = job.stripes;
-    std::size_t at = 0;
-    for (const PacketIn* packet = job.packets; left > 0; ++packet) {
-      const std::size_t inside = std::min((job.packet_bytes - at) / kStripe, left);
-      left -= inside;
-      for (const std::size_t end = at + inside * kStripe; at < end; at += kStripe) {
-        loop.absorb(*packet + at);
+    Stripe keys[kBlockStripes + 1];
+    LAYERCAST_UNROLL for (std::size_t i = 0; i <= kBlockStripes; ++i) keys[i] =
+        load(job.secret + i * kKeyStep);
+    Reader reader(job);
+    Stripe sums = load(lanes.data());
+    for (std::size_t block = 0; block < job.stripes / kBlockStripes; ++block) {
+      Stripe words{};
+      LAYERCAST_UNROLL for (std::size_t i = 0; i < kBlockStripes; ++i) {
+        absorb(reader.next(), keys[i], sums, words);
       }
-      const std::size_t tail = job.packet_bytes - at;
-      at = 0;
-      if (tail == 0 || left == 0) continue;
-      Vector stripe[kVectors];
-      Isa::join(packet[0] + job.packet_bytes, tail, packet[1], stripe);
-      loop.absorb(reinterpret_cast<const std::uint8_t*>(stripe));
-      at = kStripe - tail;
-      --left;
+      add_to_neighbours(words, sums);
+      scramble(keys[kBlockStripes], sums);
     }
-    loop.finish(lanes);
+    Stripe words{};
+    for (std::size_t i = 0; i < job.stripes % kBlockStripes; ++i) {
+      absorb(reader.next(), load(job.secret + i * kKeyStep), sums, words);
+    }
+    add_to_neighbours(words, sums);
+    LAYERCAST_UNROLL for (std::size_t v = 0; v < kVectors; ++v) {
+      Loops::store(&lanes[v * lanes.size() / kVectors], sums.part[v]);
+    }
   }
 
  private:
   using Loops = VectorLoops<Isa>;
   using Vector = typename Isa::Vector;
-  static constexpr std::size_t kStripe = 64;
-  static constexpr std::size_t kVectors = kStripe / sizeof(Vector);
-  static constexpr std::size_t kKeyStep = 8;
+  static constexpr std::size_t kStripeBytes = 64;
+  static constexpr std::size_t kVectors = kStripeBytes / sizeof(Vector);
   static constexpr std::size_t kBlockStripes = 16;
+  static constexpr std::size_t kKeyStep = 8;
   static constexpr std::uint64_t kScramblePrime = 0x9e3779b1;
 
-  LAYERCAST_INLINE HashLoop(const std::uint8_t* secret, const HashLanes& lanes)
-      : key_(secret), scramble_key_(secret + kBlockStripes * kKeyStep) {
-    std::memcpy(products_, lanes.data(), kStripe);
-  }
+  struct Stripe {
+    Vector part[kVectors];
+  };
 
-  LAYERCAST_INLINE void absorb(const std::uint8_t* stripe) {
-    LAYERCAST_UNROLL for (std::size_t v = 0; v < kVectors; ++v) {
-      const Vector words = Loops::load(stripe + v * sizeof(Vector));
-      products_[v] += Isa::times_halves(words ^ Loops::load(key_ + v * sizeof(Vector)));
-      words_[v] += words;
+  // Hands out the stripes in order. The CPU cannot guess where the packets to come lie, so each
+  // read also fetches the same place in a later packet.
+  class Reader {
+   public:
+    LAYERCAST_INLINE explicit Reader(const HashJob& job)
+        : packet_(job.packets.data()), last_(&job.packets.back()), bytes_(job.packet_bytes) {
+      enter(0);
     }
-    key_ += kKeyStep;
-    if (key_ == scramble_key_) scramble();
-  }
 
-  LAYERCAST_INLINE void scramble() {
-    LAYERCAST_UNROLL for (std::size_t v = 0; v < kVectors; ++v) {
-      const Vector sum = take_sum(v);
-      products_[v] =
-          Isa::add(sum, sum >> 47, Loops::load(key_ + v * sizeof(Vector))) * kScramblePrime;
+    LAYERCAST_INLINE Stripe next() {
+      __builtin_prefetch(ahead_ + at_);
+      if (at_ <= -kStep) [[likely]] {
+        const Stripe stripe = load(end_ + at_);
+        at_ += kStep;
+        return stripe;
+      }
+      Stripe stripe;
+      Isa::join(end_, -at_, *++packet_, stripe.part);
+      enter(at_ + kStep);
+      return stripe;
     }
-    key_ -= kBlockStripes * kKeyStep;
+
+   private:
+    static constexpr std::ptrdiff_t kStep = kStripeBytes;
+    static constexpr std::ptrdiff_t kPacketsAhead = 2;
+
+    LAYERCAST_INLINE void enter(std::ptrdiff_t offset) {
+      end_ = *packet_ + bytes_;
+      ahead_ = packet_[std::min(kPacketsAhead, last_ - packet_)] + bytes_;
+      at_ = offset - bytes_;
+    }
+
+    const PacketIn* packet_;
+    const PacketIn* last_;
+    std::ptrdiff_t bytes_;
+    PacketIn end_ = nullptr;
+    PacketIn ahead_ = nullptr;  // The end of the later packet.
+    std::ptrdiff_t at_ = 0;     // Counted from the end, so never above zero.
+  };
+
+  LAYERCAST_INLINE static Stripe load(const void* from) {
+    Stripe stripe;
+    LAYERCAST_UNROLL for (std::size_t v = 0; v < kVectors; ++v) {
+      stripe.part[v] = Loops::load(static_cast<const std::uint8_t*>(from) + v * sizeof(Vector));
+    }
+    return stripe;
   }
 
-  LAYERCAST_INLINE void finish(HashLanes& lanes) {
+  LAYERCAST_INLINE static void absorb(const Stripe& stripe, const Stripe& key, Stripe& sums,
+                                      Stripe& words) {
     LAYERCAST_UNROLL for (std::size_t v = 0; v < kVectors; ++v) {
-      Loops::store(&lanes[v * lanes.size() / kVectors], take_sum(v));
+      sums.part[v] += Isa::times_halves(stripe.part[v] ^ key.part[v]);
+      words.part[v] += stripe.part[v];
     }
   }
 
   // XXH3 adds each word to its neighbour's lane. One swap of their sum does the same.
-  LAYERCAST_INLINE Vector take_sum(std::size_t v) {
-    const Vector sum = products_[v] + Isa::swap_pairs(words_[v]);
-    words_[v] = Vector{};
-    return sum;
+  LAYERCAST_INLINE static void add_to_neighbours(const Stripe& words, Stripe& sums) {
+    LAYERCAST_UNROLL for (std::size_t v = 0; v < kVectors; ++v) sums.part[v] +=
+        Isa::swap_pairs(words.part[v]);
   }
 
-  Vector products_[kVectors];
-  Vector words_[kVectors] = {};
-  const std::uint8_t* key_;
-  const std::uint8_t* scramble_key_;
+  LAYERCAST_INLINE static void scramble(const Stripe& key, Stripe& sums) {
+    LAYERCAST_UNROLL for (std::size_t v = 0; v < kVectors; ++v) {
+      sums.part[v] = Isa::add(sums.part[v], sums.part[v] >> 47, key.part[v]) * kScramblePrime;
+    }
+  }
 };
 
 // A join() for instruction sets without masked loads.

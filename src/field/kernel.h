@@ -34,7 +34,7 @@ struct Product {
 
 // The bulk of XXH3: the first `stripes` runs of 64 bytes of packets laid end to end.
 struct HashJob {
-  const PacketIn* packets = nullptr;
+  std::span<const PacketIn> packets;
   std::size_t packet_bytes = 0;  // At least 64.
   std::size_t stripes = 0;
   const std::uint8_t* secret = nullptr;  // 192 bytes.

@@ -18,7 +18,7 @@ struct Portable {
   using Factor = PerBit;
   static constexpr std::size_t kTileRows = 4;
   static constexpr std::size_t kTileVectors = 4;
-  static constexpr std::size_t kRowVectors = 4;
+  static constexpr std::size_t kRowVectors = 8;
   static constexpr bool kPairsInputs = false;
 
   static Operand operand(Vector vector) {

@@ -20,7 +20,7 @@
 #include "field/kernel.h"
 
 #define LAYERCAST_INLINE LAYERCAST_TARGET [[gnu::always_inline]] inline
-#define LAYERCAST_UNROLL _Pragma("GCC unroll 16")
+#define LAYERCAST_UNROLL _Pragma("GCC unroll 32")
 
 namespace layercast {
 
@@ -39,7 +39,7 @@ class VectorLoops {
   LAYERCAST_INLINE static void store(void* to, Vector vector) { std::memcpy(to, &vector, kWidth); }
 
   LAYERCAST_TARGET static void multiply(const Product& product) {
-    multiply_strips<Isa::kTileVectors>(product, 0);
+    multiply_rows<Isa::kTileRows>(product, 0);
   }
 
   LAYERCAST_TARGET static void combine(PacketOut output, std::span<const Term> terms,
@@ -54,6 +54,8 @@ class VectorLoops {
 
   LAYERCAST_TARGET static void eliminate(std::span<const PacketOut> rows, std::size_t column,
                                          PacketIn pivot, std::size_t lines) {
+    if (lines == 1) return eliminate_short<kCacheLine / kWidth>(rows, column, pivot);
+    if (lines == 2) return eliminate_short<2 * kCacheLine / kWidth>(rows, column, pivot);
     for (const PacketOut row : rows) {
       const auto factor = Isa::factor(row[column]);
       for (std::size_t at = 0; at < lines * kCacheLine; at += kWidth) {
@@ -63,22 +65,40 @@ class VectorLoops {
   }
 
  private:
-  // Covers the packets from byte `at` on with strips of this many vectors, then narrower ones.
+  // Most matrices are so narrow that the pivot can stay in registers.
   template <std::size_t kVectors>
-  LAYERCAST_TARGET static void multiply_strips(const Product& product, std::size_t at) {
-    for (; at + kVectors * kWidth <= product.lines * kCacheLine; at += kVectors * kWidth) {
-      multiply_rows<Isa::kTileRows, kVectors>(product, 0, at);
+  LAYERCAST_INLINE static void eliminate_short(std::span<const PacketOut> rows, std::size_t column,
+                                               PacketIn pivot) {
+    typename Isa::Operand operands[kVectors];
+    LAYERCAST_UNROLL for (std::size_t v = 0; v < kVectors; ++v) operands[v] =
+        Isa::operand(load(pivot + v * kWidth));
+    for (const PacketOut row : rows) {
+      const auto factor = Isa::factor(row[column]);
+      LAYERCAST_UNROLL for (std::size_t v = 0; v < kVectors; ++v) {
+        store(row + v * kWidth, load(row + v * kWidth) ^ Isa::times(operands[v], factor));
+      }
     }
-    if constexpr (kVectors * kWidth > kCacheLine) multiply_strips<kVectors / 2>(product, at);
   }
 
+  // Covers the outputs from `row` on with tiles of this many rows, then a lower one.
+  template <std::size_t kRows>
+  LAYERCAST_INLINE static void multiply_rows(const Product& product, std::size_t row) {
+    constexpr std::size_t kVectors = kRows == 1 ? Isa::kRowVectors / 2 : Isa::kTileVectors;
+    for (; row + kRows <= product.outputs.size(); row += kRows)
+      multiply_strips<kRows, kVectors>(product, row, 0);
+    if constexpr (kRows > 1) multiply_rows<kRows - 1>(product, row);
+  }
+
+  // Covers the packets from byte `at` on with strips of this many vectors, then narrower ones.
   template <std::size_t kRows, std::size_t kVectors>
-  LAYERCAST_TARGET static void multiply_rows(const Product& product, std::size_t row,
-                                             std::size_t at) {
-    for (; row + kRows <= product.outputs.size(); row += kRows) {
+  LAYERCAST_TARGET static void multiply_strips(const Product& product, std::size_t row,
+                                               std::size_t at) {
+    for (; at + kVectors * kWidth <= product.lines * kCacheLine; at += kVectors * kWidth) {
       multiply_tile<kRows, kVectors>(product, row, at);
     }
-    if constexpr (kRows > 1) multiply_rows<kRows - 1, kVectors>(product, row, at);
+    if constexpr (kVectors * kWidth > kCacheLine) {
+      if (at < product.lines * kCacheLine) multiply_strips<kRows, kVectors / 2>(product, row, at);
+    }
   }
 
   template <std::size_t kRows, std::size_t kVectors>
@@ -91,15 +111,13 @@ class VectorLoops {
       }
     }
     const std::uint8_t* const* rows = product.rows + first_row;
-    const std::span<const std::uint32_t> columns = product.columns;
-    std::size_t next = 0;
+    const std::uint32_t* next = product.columns.data();
+    const std::uint32_t* const end = next + product.columns.size();
     if constexpr (Isa::kPairsInputs) {
-      for (; next + 2 <= columns.size(); next += 2) {
-        add_columns<2>(sums, rows, &columns[next], product.inputs, at);
-      }
-    }
-    for (; next < columns.size(); ++next) {
-      add_columns<1>(sums, rows, &columns[next], product.inputs, at);
+      if (product.columns.size() % 2 != 0) add_columns<1>(sums, rows, next++, product.inputs, at);
+      for (; next != end; next += 2) add_columns<2>(sums, rows, next, product.inputs, at);
+    } else {
+      for (; next != end; ++next) add_columns<1>(sums, rows, next, product.inputs, at);
     }
     LAYERCAST_UNROLL for (std::size_t r = 0; r < kRows; ++r) {
       const PacketOut output = product.outputs[first_row + r] + at;
@@ -107,6 +125,14 @@ class VectorLoops {
         store(output + v * kWidth, sums[r][v]);
       }
     }
+  }
+
+  // Hides the sum from the compiler, which would otherwise keep `at` plus each vector's offset in
+  // a register of its own, and run out of them.
+  LAYERCAST_INLINE static PacketIn strip_of(PacketIn packet, std::size_t at) {
+    packet += at;
+    asm("" : "+r"(packet));
+    return packet;
   }
 
   // Adds one or two inputs to every row of a tile.
@@ -117,11 +143,13 @@ class VectorLoops {
                                            std::size_t at) {
     const std::uint32_t first = columns[0];
     const std::uint32_t last = columns[kCount - 1];
+    const PacketIn from_first = strip_of(inputs[first], at);
+    const PacketIn from_last = kCount == 1 ? from_first : strip_of(inputs[last], at);
     typename Isa::Operand of_first[kVectors];
     typename Isa::Operand of_last[kVectors];
     LAYERCAST_UNROLL for (std::size_t v = 0; v < kVectors; ++v) {
-      of_first[v] = Isa::operand(load(inputs[first] + at + v * kWidth));
-      of_last[v] = Isa::operand(load(inputs[last] + at + v * kWidth));
+      of_first[v] = Isa::operand(load(from_first + v * kWidth));
+      of_last[v] = Isa::operand(load(from_last + v * kWidth));
     }
     LAYERCAST_UNROLL for (std::size_t r = 0; r < kRows; ++r) {
       const auto for_first = Isa::factor(rows[r][first]);
@@ -163,11 +191,13 @@ class VectorLoops {
   template <std::size_t kCount, bool kScaled, std::size_t kVectors>
   LAYERCAST_INLINE static void add_terms(Vector (&sums)[kVectors], const Term* terms,
                                          std::size_t at) {
+    const PacketIn from_first = strip_of(terms[0].packet, at);
+    const PacketIn from_last = strip_of(terms[kCount - 1].packet, at);
     const auto for_first = Isa::factor(terms[0].factor);
     const auto for_last = Isa::factor(terms[kCount - 1].factor);
     LAYERCAST_UNROLL for (std::size_t v = 0; v < kVectors; ++v) {
-      Vector first = load(terms[0].packet + at + v * kWidth);
-      Vector last = load(terms[kCount - 1].packet + at + v * kWidth);
+      Vector first = load(from_first + v * kWidth);
+      Vector last = load(from_last + v * kWidth);
       if constexpr (kScaled) {
         first = Isa::times(Isa::operand(first), for_first);
         last = Isa::times(Isa::operand(last), for_last);
