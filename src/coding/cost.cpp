@@ -4,7 +4,8 @@
 #include <array>
 
 #include "base/portable_math.h"
-#include "coding/decoder.h"
+#include "coding/repair_rows.h"
+#include "field/packet_buffer.h"
 
 namespace layercast {
 namespace {
@@ -25,7 +26,7 @@ constexpr Price kSparseTerm{2.5, 0.6};
 constexpr Price kPeeledPacket{100, 1.0};
 constexpr Price kInverseElement{1.5, 0.8};  // The lines are those of the matrix's rows.
 
-bool is_peeled(const LayerCode& code) { return code.density <= kMaxPeeledDensity; }
+bool is_peeled(const LayerCode& code) { return code.density < kMaxPeeledDensity; }
 
 // When x / density unknowns are left, a row has about Poisson(x) of them, and the rows with at
 // most one have been peeled. Unknowns that are gone besides those were inactivated.

@@ -10,9 +10,9 @@ namespace {
 
 constexpr std::uint32_t kNoColumn = std::numeric_limits<std::uint32_t>::max();
 
-bool is_peeled(const Recipe& recipe) {
-  return recipe.density != Recipe::kDense &&
-         recipe.density <= kMaxPeeledDensity * Recipe::kDensityUnits;
+void gather(const std::uint8_t* row, std::span<const std::uint32_t> columns, std::uint8_t* out) {
+#pragma GCC unroll 8
+  for (const std::uint32_t column : columns) *out++ = row[column];
 }
 
 }  // namespace
@@ -22,7 +22,7 @@ DecodeWork Decoder::decode(RepairRows& rows, const HeardLayer& heard) {
   is_binary_ = rows.recipe().field == Field::kBinary;
   work_ = {.rank = static_cast<std::uint32_t>(heard.sources.size() - heard.lost.size())};
   if (heard.lost.empty()) return work_;
-  if (is_peeled(rows.recipe())) {
+  if (rows.suits_peeling()) {
     decode_sparse(rows.sparse());
   } else {
     decode_dense(rows);
@@ -36,8 +36,7 @@ void Decoder::decode_dense(RepairRows& rows) {
   inverter_.reset(lost.size());
   chosen_rows_.resize(lost.size());
   for (const std::uint32_t row : heard_.repair_rows) {
-    const std::uint8_t* factors = rows.dense(row);
-    std::ranges::transform(lost, inverter_.equation(), [=](std::uint32_t c) { return factors[c]; });
+    gather(rows.dense(row), lost, inverter_.equation());
     offer(row);
     if (inverter_.complete()) break;
   }

@@ -37,9 +37,6 @@
 
 namespace layercast {
 
-// Above this density, dense arithmetic is faster than skipping the zeros.
-inline constexpr double kMaxPeeledDensity = 0.4;
-
 // What one phone has of one layer.
 struct HeardLayer {
   std::span<PacketIn> sources;                 // By column. Null where lost.

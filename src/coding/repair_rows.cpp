@@ -44,6 +44,13 @@ const std::uint8_t* RepairRows::dense(std::uint32_t row) {
   return coefficients.data();
 }
 
+bool RepairRows::suits_peeling() const {
+  constexpr double kMaxEntries = 1 << 23;
+  const double density = recipe_.density / Recipe::kDensityUnits;
+  return recipe_.density != Recipe::kDense && density <= kMaxPeeledDensity &&
+         density * numbers_.size() * columns_ <= kMaxEntries;
+}
+
 const SparseRows& RepairRows::sparse() {
   if (!has_sparse_) sparse_.draw(recipe_, numbers_, columns_);
   has_sparse_ = true;

@@ -11,6 +11,9 @@
 
 namespace layercast {
 
+// Above this density, dense arithmetic is faster than skipping the zeros.
+inline constexpr double kMaxPeeledDensity = 0.4;
+
 // The coefficients that are not zero, by row and by column.
 class SparseRows {
  public:
@@ -31,9 +34,9 @@ class SparseRows {
   void index_columns(std::uint32_t columns);
 
   std::vector<Coefficient> entries_;
-  std::vector<std::size_t> row_starts_;
+  std::vector<std::uint32_t> row_starts_;
   std::vector<std::uint32_t> rows_;
-  std::vector<std::size_t> column_starts_;
+  std::vector<std::uint32_t> column_starts_;
 };
 
 class RepairRows {
@@ -48,6 +51,9 @@ class RepairRows {
 
   // One row in full. Valid until reset().
   const std::uint8_t* dense(std::uint32_t row);
+
+  // Whether skipping the zeros pays, and the other entries are few enough to hold at once.
+  bool suits_peeling() const;
 
   // All rows. No row may be added afterwards.
   const SparseRows& sparse();

@@ -54,8 +54,6 @@ class VectorLoops {
 
   LAYERCAST_TARGET static void eliminate(std::span<const PacketOut> rows, std::size_t column,
                                          PacketIn pivot, std::size_t lines) {
-    if (lines == 1) return eliminate_short<kCacheLine / kWidth>(rows, column, pivot);
-    if (lines == 2) return eliminate_short<2 * kCacheLine / kWidth>(rows, column, pivot);
     for (const PacketOut row : rows) {
       const auto factor = Isa::factor(row[column]);
       for (std::size_t at = 0; at < lines * kCacheLine; at += kWidth) {
@@ -65,19 +63,9 @@ class VectorLoops {
   }
 
  private:
-  // Most matrices are so narrow that the pivot can stay in registers.
-  template <std::size_t kVectors>
-  LAYERCAST_INLINE static void eliminate_short(std::span<const PacketOut> rows, std::size_t column,
-                                               PacketIn pivot) {
-    typename Isa::Operand operands[kVectors];
-    LAYERCAST_UNROLL for (std::size_t v = 0; v < kVectors; ++v) operands[v] =
-        Isa::operand(load(pivot + v * kWidth));
-    for (const PacketOut row : rows) {
-      const auto factor = Isa::factor(row[column]);
-      LAYERCAST_UNROLL for (std::size_t v = 0; v < kVectors; ++v) {
-        store(row + v * kWidth, load(row + v * kWidth) ^ Isa::times(operands[v], factor));
-      }
-    }
+  // The next width of strip to try: whole lines, in steps that leave few strips.
+  static constexpr std::size_t narrower(std::size_t vectors) {
+    return vectors > 4 ? vectors / 2 : vectors - kCacheLine / kWidth;
   }
 
   // Covers the outputs from `row` on with tiles of this many rows, then a lower one.
@@ -97,7 +85,8 @@ class VectorLoops {
       multiply_tile<kRows, kVectors>(product, row, at);
     }
     if constexpr (kVectors * kWidth > kCacheLine) {
-      if (at < product.lines * kCacheLine) multiply_strips<kRows, kVectors / 2>(product, row, at);
+      if (at < product.lines * kCacheLine)
+        multiply_strips<kRows, narrower(kVectors)>(product, row, at);
     }
   }
 
@@ -183,7 +172,7 @@ class VectorLoops {
       }
     }
     if constexpr (kVectors * kWidth > kCacheLine) {
-      combine_strips<kVectors / 2, kScaled>(output, terms, scale, at, end);
+      combine_strips<narrower(kVectors), kScaled>(output, terms, scale, at, end);
     }
   }
 
