@@ -34,17 +34,17 @@ void Decoder::decode_dense(RepairRows& rows) {
   const std::span<const std::uint32_t> lost = heard_.lost;
   work_.inactive = lost.size();
   inverter_.reset(lost.size());
-  chosen_rows_.resize(lost.size());
   for (const std::uint32_t row : heard_.repair_rows) {
     gather(rows.dense(row), lost, inverter_.equation());
-    offer(row);
+    inverter_.add(row);
     if (inverter_.complete()) break;
   }
+  finish_inverting();
   if (!inverter_.complete()) return;
 
   chosen_factors_.clear();
   chosen_repairs_.clear();
-  for (const std::uint32_t row : chosen_rows_) {
+  for (const std::uint32_t row : inverter_.chosen()) {
     chosen_factors_.push_back(rows.dense(row));
     chosen_repairs_.push_back(heard_.repairs[row]);
   }
@@ -91,7 +91,6 @@ void Decoder::decode_sparse(const SparseRows& matrix) {
 // Takes each inactive packet to be a unit vector, so that every share is a row of factors.
 void Decoder::invert_inactive(const SparseRows& matrix) {
   inverter_.reset(work_.inactive);
-  chosen_rows_.resize(work_.inactive);
   const std::span<const PacketOut> units = units_.take(work_.inactive, inverter_.lines());
   for (std::size_t i = 0; i < units.size(); ++i) {
     std::fill_n(units[i], inverter_.lines() * kCacheLine, 0);
@@ -102,15 +101,16 @@ void Decoder::invert_inactive(const SparseRows& matrix) {
     if (!peeler_.is_spare(row)) continue;
     substitute(matrix.row(row), shares_.data(), nullptr, kNoColumn, inverter_.equation(),
                inverter_.lines());
-    offer(row);
+    inverter_.add(row);
     if (inverter_.complete()) break;
   }
+  finish_inverting();
 }
 
 void Decoder::recover_inactive(const SparseRows& matrix, std::span<const PacketOut> inactive) {
   const std::span<const PacketOut> right_sides = scratch_.take(inactive.size(), heard_.lines);
   for (std::size_t i = 0; i < inactive.size(); ++i) {
-    const std::uint32_t row = chosen_rows_[i];
+    const std::uint32_t row = inverter_.chosen()[i];
     work_.multiply_adds += substitute(matrix.row(row), heard_.sources.data(), heard_.repairs[row],
                                       kNoColumn, right_sides[i], heard_.lines);
   }
@@ -142,13 +142,10 @@ std::size_t Decoder::propagate_inactive(const SparseRows& matrix,
   return terms;
 }
 
-void Decoder::offer(std::uint32_t row) {
-  if (const std::optional<std::uint32_t> column = inverter_.add()) {
-    chosen_rows_[*column] = row;
-    ++work_.rank;
-  } else {
-    ++work_.dependent;
-  }
+void Decoder::finish_inverting() {
+  inverter_.flush();
+  work_.rank += inverter_.rank();
+  work_.dependent = inverter_.dependent();
 }
 
 void Decoder::multiply(const Product& product) {

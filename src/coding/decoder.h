@@ -71,8 +71,7 @@ class Decoder {
   std::size_t propagate_inactive(const SparseRows& matrix, std::span<const PacketOut> inactive,
                                  std::size_t lines);
 
-  // Gives the inverter's equation to it, as that of this row.
-  void offer(std::uint32_t row);
+  void finish_inverting();
   void multiply(const Product& product);
   // Writes the sum of `repair` and the row times `packets`, divided by the row's factor in the
   // column `solve_for`. Null packets count as zero. Returns the number of terms.
@@ -88,7 +87,6 @@ class Decoder {
   bool is_binary_ = false;
   DecodeWork work_;
 
-  std::vector<std::uint32_t> chosen_rows_;  // By the inverter's columns.
   std::vector<const std::uint8_t*> chosen_factors_;
   std::vector<PacketIn> chosen_repairs_;
   std::vector<std::uint32_t> known_;

@@ -9,61 +9,79 @@ namespace layercast {
 
 void Inverter::reset(std::uint32_t unknowns) {
   unknowns_ = unknowns;
-  const std::span<const PacketOut> memory = memory_.take(1 + kBlock + unknowns, lines());
-  equation_ = memory.front();
-  std::ranges::copy(memory.subspan(1, kBlock), spare_rows_.begin());
-  rows_.assign(memory.end() - unknowns, memory.end());
+  rank_ = dependent_ = waiting_ = 0;
   columns_.resize(unknowns);
   std::iota(columns_.begin(), columns_.end(), 0);
-  closed_ = 0;
-  block_.clear();
+  chosen_.resize(unknowns);
+  const std::span<const PacketOut> memory = memory_.take(2 * kBatch + unknowns, lines());
+  std::ranges::copy(memory.first(kBatch), batch_.begin());
+  std::ranges::copy(memory.subspan(kBatch, kBatch), spare_.begin());
+  rows_.assign(memory.end() - unknowns, memory.end());
 }
 
-std::optional<std::uint32_t> Inverter::add() {
-  const PacketOut reduced = spare_rows_[0];
-  const std::span<const std::uint32_t> columns = columns_;
-  if (closed_ > 0) {
-    substitute(equation_, columns.first(closed_), spare_rows_[1]);
-    std::swap(equation_, spare_rows_[1]);
+void Inverter::add(std::uint32_t name) {
+  names_[waiting_++] = name;
+  if (waiting_ == kBatch || rank_ + waiting_ == unknowns_) flush();
+}
+
+void Inverter::flush() {
+  if (waiting_ == 0) return;
+  const std::uint32_t older = rank_;
+  substitute(std::span(batch_).first(waiting_), std::span(columns_).first(older));
+  for (std::size_t i = 0; i < waiting_; ++i) {
+    if (solve(i)) {
+      std::swap(batch_[i], batch_[rank_ - older - 1]);  // Closes the gaps of dependent ones.
+    } else {
+      ++dependent_;
+    }
   }
-  substitute(equation_, columns.subspan(closed_, block_.size()), reduced);
+  waiting_ = 0;
 
-  const auto free = columns_.begin() + rank();
-  const auto found =
-      std::find_if(free, columns_.end(), [&](std::uint32_t c) { return reduced[c] != 0; });
-  if (found == columns_.end()) return std::nullopt;
-  std::iter_swap(free, found);
-
-  const std::uint32_t column = *free;
-  const std::uint8_t scale = gf256::inverse(reduced[column]);
-  reduced[column] ^= 1;
-  const Term term{reduced, 1};
-  kernel_.combine(rows_[column], {&term, 1}, scale, lines());
-  kernel_.eliminate(block_, column, rows_[column], lines());
-  block_.push_back(rows_[column]);
-  if (block_.size() == kBlock || complete()) close_block();
-  return column;
+  const auto newer = std::span(columns_).subspan(older, rank_ - older);
+  for (std::size_t i = 0; i < newer.size(); ++i) std::swap(rows_[newer[i]], batch_[i]);
+  for (std::size_t first = 0; first < older; first += kBatch) {
+    const auto columns = std::span(columns_).subspan(first, std::min(kBatch, older - first));
+    std::array<PacketOut, kBatch> stale;
+    for (std::size_t i = 0; i < columns.size(); ++i) stale[i] = rows_[columns[i]];
+    substitute(std::span(stale).first(columns.size()), newer);
+    for (std::size_t i = 0; i < columns.size(); ++i) rows_[columns[i]] = stale[i];
+  }
 }
 
+// Turns an equation of the batch into the row of its first free unknown, and removes that unknown
+// from the rest of the batch.
+//
 // Row c says what x[c] is in terms of the columns, with 1 added in its own place. Thanks to that 1,
 // adding f times the row to an equation that has f in column c both removes x[c] and puts in y[c].
-void Inverter::substitute(PacketIn equation, std::span<const std::uint32_t> columns,
-                          PacketOut result) {
-  kernel_.multiply({{&result, 1}, &equation, &equation, columns, rows_.data(), lines()});
+bool Inverter::solve(std::size_t equation) {
+  const PacketOut row = batch_[equation];
+  const auto free = columns_.begin() + rank_;
+  const auto found =
+      std::find_if(free, columns_.end(), [&](std::uint32_t c) { return row[c] != 0; });
+  if (found == columns_.end()) return false;
+  std::iter_swap(free, found);
+  const std::uint32_t column = columns_[rank_++];
+  chosen_[column] = names_[equation];
+
+  const Term term{row, 1};
+  const std::uint8_t scale = gf256::inverse(row[column]);
+  row[column] ^= 1;
+  kernel_.combine(row, {&term, 1}, scale, lines());
+  kernel_.eliminate(std::span(batch_).first(equation), column, row, lines());
+  kernel_.eliminate(std::span(batch_).first(waiting_).subspan(equation + 1), column, row, lines());
+  return true;
 }
 
-// A product may not write to the rows that hold its factors, so each moves to a spare row.
-void Inverter::close_block() {
-  const auto block_columns = std::span(columns_).subspan(closed_, block_.size());
-  for (std::size_t first = 0; first < closed_; first += kBlock) {
-    std::array<PacketIn, kBlock> stale;
-    for (std::size_t i = 0; i < kBlock; ++i) stale[i] = rows_[columns_[first + i]];
-    kernel_.multiply(
-        {spare_rows_, stale.data(), stale.data(), block_columns, rows_.data(), lines()});
-    for (std::size_t i = 0; i < kBlock; ++i) std::swap(rows_[columns_[first + i]], spare_rows_[i]);
-  }
-  closed_ = rank();
-  block_.clear();
+// A product may not write where its factors are, so each equation moves to a spare row.
+void Inverter::substitute(std::span<PacketOut> equations, std::span<const std::uint32_t> columns) {
+  if (columns.empty()) return;
+  kernel_.multiply({.outputs = std::span(spare_).first(equations.size()),
+                    .addends = equations.data(),
+                    .rows = equations.data(),
+                    .columns = columns,
+                    .inputs = rows_.data(),
+                    .lines = lines()});
+  std::swap_ranges(equations.begin(), equations.end(), spare_.begin());
 }
 
 Product Inverter::solution(std::span<const PacketOut> unknowns, const PacketIn* right_sides,

@@ -1,17 +1,16 @@
-// Inverts a square system over GF(256), taking one equation at a time and refusing dependent ones.
+// Inverts a square system over GF(256), taking equations in order and passing over dependent ones.
 //
 // It is Gauss-Jordan elimination in place. Each equation is solved for one unknown, and its right
 // side takes over that unknown's column. With y[c] the right side that took column c, the end is
 //
 //   x[c] = y[c] + the sum over j of row[c][j] * y[j].
 //
-// Equations come in blocks. A new one is eliminated at once only from the rows of its own block.
-// Older rows catch up when the block is full, by one product, which keeps them in registers.
+// Equations wait until there is a batch of them. One product removes the solved unknowns from the
+// batch, and one more removes the batch's unknowns from the older rows.
 #pragma once
 
 #include <array>
 #include <cstdint>
-#include <optional>
 #include <span>
 #include <vector>
 
@@ -26,36 +25,45 @@ class Inverter {
   void reset(std::uint32_t unknowns);
 
   // Room for the next equation's factors, one for each unknown, in lines() cache lines.
-  PacketOut equation() const { return equation_; }
+  PacketOut equation() const { return batch_[waiting_]; }
   std::size_t lines() const { return lines_of(unknowns_); }
 
-  // Takes equation(), and returns the column that it took. Nothing if it is dependent.
-  std::optional<std::uint32_t> add();
+  // Takes equation() under this name. The system must not be complete.
+  void add(std::uint32_t name);
 
-  std::uint32_t rank() const { return closed_ + block_.size(); }
-  bool complete() const { return rank() == unknowns_; }
+  // Where the equations run out first, makes rank() and dependent() count the last of them.
+  void flush();
 
-  // Once complete: writes each unknown's packet, given the right sides by their columns.
+  std::uint32_t rank() const { return rank_; }
+  std::uint32_t dependent() const { return dependent_; }
+  bool complete() const { return rank_ == unknowns_; }
+
+  // Once complete: for each column, the name of the equation that took it.
+  std::span<const std::uint32_t> chosen() const { return chosen_; }
+
+  // Once complete: writes each unknown's packet, given the right sides in the order of chosen().
   Product solution(std::span<const PacketOut> unknowns, const PacketIn* right_sides,
                    std::size_t packet_lines) const;
 
  private:
-  static constexpr std::size_t kBlock = 16;
+  static constexpr std::size_t kBatch = 16;
 
-  void substitute(PacketIn equation, std::span<const std::uint32_t> columns, PacketOut result);
-  void close_block();
+  bool solve(std::size_t equation);
+  void substitute(std::span<PacketOut> equations, std::span<const std::uint32_t> columns);
 
   const Kernel& kernel_;
   std::uint32_t unknowns_ = 0;
-  // The first `closed_` are taken by full blocks, and the next by the rows of `block_`.
-  std::vector<std::uint32_t> columns_;
-  std::uint32_t closed_ = 0;
-  std::vector<PacketOut> block_;
+  std::uint32_t rank_ = 0;
+  std::uint32_t dependent_ = 0;
+  std::vector<std::uint32_t> columns_;  // The first rank() are taken.
+  std::vector<PacketOut> rows_;         // By column.
+  std::vector<std::uint32_t> chosen_;   // By column.
 
+  std::size_t waiting_ = 0;
+  std::array<PacketOut, kBatch> batch_{};
+  std::array<std::uint32_t, kBatch> names_{};
+  std::array<PacketOut, kBatch> spare_{};
   PacketBuffer memory_;
-  std::vector<PacketOut> rows_;  // By column.
-  std::array<PacketOut, kBlock> spare_rows_{};
-  PacketOut equation_ = nullptr;
 };
 
 }  // namespace layercast

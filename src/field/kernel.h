@@ -22,7 +22,7 @@ struct Term {
 };
 
 // outputs[r] = addends[r] + the sum, for each c in `columns`, of rows[r][c] * inputs[c].
-// No output may be an input.
+// An output may be its own addend, but not an input or a row.
 struct Product {
   std::span<const PacketOut> outputs;
   const PacketIn* addends = nullptr;
@@ -30,6 +30,10 @@ struct Product {
   std::span<const std::uint32_t> columns;
   const PacketIn* inputs = nullptr;
   std::size_t lines = 0;
+
+  Product for_outputs(std::size_t first, std::size_t count) const {
+    return {outputs.subspan(first, count), addends + first, rows + first, columns, inputs, lines};
+  }
 };
 
 // The bulk of XXH3: the first `stripes` runs of 64 bytes of packets laid end to end.

@@ -44,6 +44,7 @@ void check_product(std::size_t rows, std::size_t inputs, std::size_t lines, std:
   for (std::uint32_t column = 0; column < inputs; ++column) {
     if (column % 5 != 4) columns.push_back(column);
   }
+  if (!columns.empty()) std::swap(columns[columns.size() / 3], columns.back());
 
   multiply(Product{out.pointers, addends.pointers.data(), factors.pointers.data(), columns,
                    in.pointers.data(), lines});
@@ -87,6 +88,11 @@ TEST_P(Kernels, MultiplyMatricesOfEveryShape) {
       }
     }
   }
+}
+
+TEST_P(Kernels, MultiplyMatricesLargeEnoughToBeSliced) {
+  for (std::size_t rows = 12; rows <= 75; rows += 3) check_product(rows, 60 + rows, 3, 0xff, kernel().multiply);
+  for (const std::size_t inputs : {320, 321, 700}) check_product(260, inputs, 1, 0xff, kernel().multiply);
 }
 
 TEST_P(Kernels, MultiplyBinaryMatrices) {
