@@ -13,7 +13,7 @@ void Inverter::reset(std::uint32_t unknowns) {
   columns_.resize(unknowns);
   std::iota(columns_.begin(), columns_.end(), 0);
   chosen_.resize(unknowns);
-  const std::span<const PacketOut> memory = memory_.take(2 * kBatch + unknowns, lines());
+  const std::span<const PacketOut> memory = memory_.take(2 * kBatch + unknowns, lines() + 1);
   std::ranges::copy(memory.first(kBatch), batch_.begin());
   std::ranges::copy(memory.subspan(kBatch, kBatch), spare_.begin());
   rows_.assign(memory.end() - unknowns, memory.end());

@@ -4,7 +4,7 @@
 
 #include <immintrin.h>
 
-#define LAYERCAST_TARGET [[gnu::target("gfni,avx512f,avx512bw,avx512dq,avx512vbmi2")]]
+#define LAYERCAST_TARGET [[gnu::target("gfni,avx512f,avx512bw,avx512dq,avx512vbmi2,popcnt")]]
 #include "field/gf256.h"
 #include "field/vector_loops.h"
 
@@ -56,6 +56,11 @@ struct Gfni {
 
   LAYERCAST_INLINE static Vector swap_pairs(Vector vector) {
     return __builtin_shufflevector(vector, vector, 1, 0, 3, 2, 5, 4, 7, 6);
+  }
+
+  // Of 64 bytes, writes those picked and then zeros.
+  LAYERCAST_INLINE static void pick(const std::uint8_t* from, std::uint64_t picked, std::uint8_t* to) {
+    _mm512_storeu_si512(to, _mm512_maskz_compress_epi8(picked, _mm512_maskz_loadu_epi8(picked, from)));
   }
 
   LAYERCAST_INLINE static void join(const std::uint8_t* end, std::size_t count,

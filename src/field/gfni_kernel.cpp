@@ -13,11 +13,19 @@ void multiply(const Product& product) {
   VectorLoops<Gfni>::multiply(product.for_outputs(sliced, product.outputs.size() - sliced));
 }
 
+LAYERCAST_TARGET void pick(const std::uint8_t* row, std::span<const std::uint64_t> columns, std::uint8_t* out) {
+  for (std::size_t word = 0; word < columns.size(); ++word) {
+    Gfni::pick(row + word * 64, columns[word], out);
+    out += std::popcount(columns[word]);
+  }
+}
+
 }  // namespace
 
 extern constexpr Kernel kGfniKernel = [] {
   Kernel kernel = make_kernel<Gfni>("gfni");
   kernel.multiply = multiply;
+  kernel.pick = pick;
   return kernel;
 }();
 

@@ -58,6 +58,9 @@ struct Kernel {
   // Adds row[column] times `pivot` to each row.
   void (*eliminate)(std::span<const PacketOut> rows, std::size_t column, PacketIn pivot,
                     std::size_t lines);
+  // Copies the bytes of `row` whose bits are set in `columns`, bit i % 64 of word i / 64. It may write
+  // a cache line of anything after them.
+  void (*pick)(const std::uint8_t* row, std::span<const std::uint64_t> columns, std::uint8_t* out);
   void (*hash)(const HashJob& job, HashLanes& lanes);
 };
 

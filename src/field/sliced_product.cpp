@@ -62,8 +62,7 @@ class ColumnPicker {
   // Writes up to a cache line of zeros after the last.
   LAYERCAST_INLINE void pick(const std::uint8_t* row, std::uint8_t* out) const {
     for (const Run& run : std::span(runs_, count_)) {
-      const __m512i spread = _mm512_maskz_loadu_epi8(run.picked, row + run.from);
-      _mm512_storeu_si512(out + run.to, _mm512_maskz_compress_epi8(run.picked, spread));
+      Gfni::pick(row + run.from, run.picked, out + run.to);
     }
   }
 

@@ -14,6 +14,7 @@
 //   kPairsInputs                whether add() is one instruction, so that inputs go two at a time
 #pragma once
 
+#include <bit>
 #include <cstring>
 
 #include "base/bytes.h"
@@ -59,6 +60,12 @@ class VectorLoops {
       for (std::size_t at = 0; at < lines * kCacheLine; at += kWidth) {
         store(row + at, load(row + at) ^ Isa::times(Isa::operand(load(pivot + at)), factor));
       }
+    }
+  }
+
+  static void pick(const std::uint8_t* row, std::span<const std::uint64_t> columns, std::uint8_t* out) {
+    for (std::size_t word = 0; word < columns.size(); ++word) {
+      for (std::uint64_t bits = columns[word]; bits != 0; bits &= bits - 1) *out++ = row[word * 64 + std::countr_zero(bits)];
     }
   }
 

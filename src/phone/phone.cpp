@@ -49,12 +49,12 @@ Outcome Phones::play(std::uint32_t phone, const InTime& in_time,
 
 Cause Phones::receive(LayerIndex& layer, LayerAccount* account) {
   if (layer.sources.empty()) return Cause::kLoss;
-  const HeardLayer heard = collect(layer);
+  const HeardLayer heard = radio_.collect(layer);
   const bool has_enough = heard.repair_rows.size() >= heard.lost.size();
   if (!has_enough && account == nullptr) return Cause::kLoss;
 
   const DecodeWork work = decoder_.decode(layer.rows, heard);
-  if (account != nullptr) describe(layer, work, *account);
+  if (account != nullptr) *account = describe(layer, heard, work);
   if (work.rank < heard.sources.size()) return has_enough ? Cause::kRank : Cause::kLoss;
 
   const ScatteredBytes bytes{heard.sources, air_.packet_bytes, layer.content.bytes};
@@ -63,34 +63,15 @@ Cause Phones::receive(LayerIndex& layer, LayerAccount* account) {
   return Cause::kNone;
 }
 
-HeardLayer Phones::collect(const LayerIndex& layer) {
-  radio_.collect(layer.sources, sources_);
-  HeardLayer heard{
-      .sources = sources_.payloads, .lost = sources_.lost, .lines = lines_of(air_.packet_bytes)};
-  if (heard.lost.empty()) return heard;
-
-  radio_.collect(layer.repairs, repairs_);
-  repair_rows_.resize(layer.repairs.size());
-  std::size_t count = 0;
-  for (std::uint32_t row = 0; row < repair_rows_.size(); ++row) {
-    repair_rows_[count] = row;
-    count += repairs_.payloads[row] != nullptr;
-  }
-  heard.repairs = repairs_.payloads;
-  heard.repair_rows = std::span(repair_rows_).first(count);
-  return heard;
-}
-
-void Phones::describe(const LayerIndex& layer, const DecodeWork& work,
-                      LayerAccount& account) const {
+LayerAccount Phones::describe(const LayerIndex& layer, const HeardLayer& heard, const DecodeWork& work) const {
   Radio::Tally tally;
   radio_.count(layer.sources, tally);
   radio_.count(layer.repairs, tally);
-  account = {
+  return {
       .source_packets = tally.heard > 0 ? static_cast<std::uint32_t>(layer.sources.size()) : 0,
       .sent = tally.sent,
       .heard = tally.heard,
-      .source_heard = static_cast<std::uint32_t>(layer.sources.size() - sources_.lost.size()),
+      .source_heard = static_cast<std::uint32_t>(layer.sources.size() - heard.lost.size()),
       .duplicates = tally.duplicates,
       .dependent = work.dependent,
       .corrupted = tally.corrupted,

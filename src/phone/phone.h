@@ -65,8 +65,7 @@ class Phones {
   Outcome play(std::uint32_t phone, const InTime& in_time, std::vector<LayerAccount>* accounts);
   // kNone if the layer is verified.
   Cause receive(LayerIndex& layer, LayerAccount* account);
-  HeardLayer collect(const LayerIndex& layer);
-  void describe(const LayerIndex& layer, const DecodeWork& work, LayerAccount& account) const;
+  LayerAccount describe(const LayerIndex& layer, const HeardLayer& heard, const DecodeWork& work) const;
 
   const Scenario& scenario_;
   const SlotTiming timing_;
@@ -75,9 +74,6 @@ class Phones {
   SegmentIndex index_;
   Radio radio_{air_, index_};
   Decoder decoder_;
-  Radio::Catch sources_;
-  Radio::Catch repairs_;
-  std::vector<std::uint32_t> repair_rows_;
 };
 
 }  // namespace layercast

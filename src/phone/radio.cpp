@@ -4,6 +4,39 @@
 #include <utility>
 
 namespace layercast {
+namespace {
+
+// With this many dense rows to spare, the chance that more would help is below 2^-64.
+constexpr std::size_t kSpareDenseRows = 64;
+
+template <typename T>
+std::span<T> room_in(std::vector<T>& memory, std::size_t count) {
+  if (memory.size() < count) memory.resize(count);
+  return {memory.data(), count};
+}
+
+// What the inner loops need, small enough to stay in registers.
+class Ear {
+ public:
+  Ear(const SegmentAir& air, const Reception& reception)
+      : heard_(reception.heard.data()), packets_(air.packets.data()), stride_(slot_stride(air.packet_bytes)) {}
+
+  bool hears(std::uint32_t slot) const { return (heard_[slot / 64] >> (slot % 64) & 1) != 0; }
+
+  // Null unless heard.
+  PacketIn payload(std::uint32_t slot) const {
+    const std::uintptr_t address = reinterpret_cast<std::uintptr_t>(packets_) + slot * stride_ + kHeaderBytes;
+    // NOLINTNEXTLINE(performance-no-int-to-ptr): a mask, where a choice would become a branch.
+    return reinterpret_cast<PacketIn>(address & -std::uintptr_t{hears(slot)});
+  }
+
+ private:
+  const std::uint64_t* heard_;
+  const std::uint8_t* packets_;
+  std::size_t stride_;
+};
+
+}  // namespace
 
 void Radio::listen(const Channel& channel, std::uint64_t seed, std::uint32_t phone) {
   channel.draw(seed, phone, air_.segment, reception_);
@@ -18,42 +51,61 @@ bool Radio::heard_any(std::span<const std::uint64_t> slots) const {
   return false;
 }
 
+HeardLayer Radio::collect(const LayerIndex& layer) {
+  HeardLayer heard{.lost = collect_sources(layer.sources), .lines = lines_of(air_.packet_bytes)};
+  heard.sources = std::span(sources_).first(layer.sources.size());
+  if (!heard.lost.empty()) {
+    const bool is_dense = layer.rows.recipe().density == Recipe::kDense;
+    heard.repair_rows = collect_repairs(layer.repairs, is_dense ? heard.lost.size() + kSpareDenseRows : layer.repairs.size());
+    heard.repairs = repairs_;
+  }
+  if (!reception_.flips.empty()) {
+    for (PacketIn& payload : heard.sources) corrupt(payload);
+    for (const std::uint32_t row : heard.repair_rows) corrupt(repairs_[row]);
+  }
+  return heard;
+}
+
 // Tries all first copies, then the second copies of what is still lost, and so on. The loops have
 // no branch on what was heard, since none could be predicted.
-void Radio::collect(std::span<const std::uint32_t> first_slots, Catch& caught) {
-  caught.payloads.resize(first_slots.size());
-  caught.lost.resize(first_slots.size());
-  next_slots_.resize(std::max(next_slots_.size(), first_slots.size()));
-  const std::uint8_t* const first_payload = air_.packets.data() + kHeaderBytes;
-  const std::size_t stride = slot_stride(air_.packet_bytes);
-  const std::uint32_t no_slot = index_.no_slot();
-
-  std::size_t lost = 0;
+std::span<const std::uint32_t> Radio::collect_sources(std::span<const std::uint32_t> first_slots) {
+  const auto sources = room_in(sources_, first_slots.size());
+  const auto lost = room_in(lost_, first_slots.size());
+  const auto tried = room_in(tried_slots_, first_slots.size());
+  const Ear ear(air_, reception_);
+  std::size_t count = 0;
   const auto try_slot = [&](std::uint32_t packet, std::uint32_t slot) {
-    const bool heard = reception_.hears(slot);
-    caught.payloads[packet] = first_payload + (heard ? slot : 0) * stride;
-    caught.lost[lost] = packet;
-    next_slots_[lost] = slot;
-    lost += !heard;
+    sources[packet] = ear.payload(slot);
+    lost[count] = packet;
+    tried[count] = slot;
+    count += !ear.hears(slot);
   };
-  for (std::uint32_t packet = 0; packet < first_slots.size(); ++packet) {
-    try_slot(packet, first_slots[packet]);
-  }
+  for (std::uint32_t packet = 0; packet < first_slots.size(); ++packet) try_slot(packet, first_slots[packet]);
   for (bool copies_left = true; copies_left;) {
     copies_left = false;
-    for (std::size_t i = 0, tries = std::exchange(lost, 0); i < tries; ++i) {
-      const std::uint32_t slot = index_.next_copy(next_slots_[i]);
-      copies_left |= slot != no_slot;
-      try_slot(caught.lost[i], slot);
+    for (std::size_t i = 0, tries = std::exchange(count, 0); i < tries; ++i) {
+      const std::uint32_t slot = index_.next_copy(tried[i]);
+      copies_left |= slot != index_.no_slot();
+      try_slot(lost[i], slot);
     }
   }
-  caught.lost.resize(lost);
-  for (const std::uint32_t packet : caught.lost) caught.payloads[packet] = nullptr;
+  return lost.first(count);
+}
 
-  if (reception_.flips.empty()) return;
-  for (PacketIn& payload : caught.payloads) {
-    if (payload != nullptr) corrupt(payload);
+std::span<const std::uint32_t> Radio::collect_repairs(std::span<const std::uint32_t> first_slots, std::size_t enough) {
+  const auto repairs = room_in(repairs_, first_slots.size());
+  const auto rows = room_in(repair_rows_, first_slots.size());
+  const Ear ear(air_, reception_);
+  const std::uint32_t no_slot = index_.no_slot();
+  std::size_t count = 0;
+  for (std::uint32_t row = 0; row < first_slots.size() && count < enough; ++row) {
+    std::uint32_t slot = first_slots[row];
+    while (index_.next_copy(slot) != no_slot && !ear.hears(slot)) slot = index_.next_copy(slot);
+    repairs[row] = ear.payload(slot);
+    rows[count] = row;
+    count += ear.hears(slot);
   }
+  return rows.first(count);
 }
 
 void Radio::count(std::span<const std::uint32_t> first_slots, Tally& tally) const {
@@ -76,6 +128,7 @@ const BitFlip* Radio::flip_in(std::uint32_t slot) const {
 
 // If the channel flipped a bit of this payload, points it at a private copy with that flip.
 void Radio::corrupt(PacketIn& payload) {
+  if (payload == nullptr) return;
   const BitFlip* flip = flip_in((payload - air_.packets.data()) / slot_stride(air_.packet_bytes));
   if (flip == nullptr) return;
   const PacketOut copy = corrupted_[flip - reception_.flips.data()];

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "channel/channel.h"
+#include "coding/workbench.h"
 #include "field/packet_buffer.h"
 #include "phone/segment_index.h"
 
@@ -14,12 +15,6 @@ namespace layercast {
 
 class Radio {
  public:
-  // Of a list of packets, those that the phone has.
-  struct Catch {
-    std::vector<PacketIn> payloads;  // Null where it heard no copy.
-    std::vector<std::uint32_t> lost;
-  };
-
   struct Tally {
     std::uint32_t sent = 0;
     std::uint32_t heard = 0;
@@ -34,21 +29,27 @@ class Radio {
 
   bool heard_any(std::span<const std::uint64_t> slots) const;
 
-  // Takes the first copy heard of each packet, given their first slots. Payloads are valid until
-  // the next listen().
-  void collect(std::span<const std::uint32_t> first_slots, Catch& caught);
+  // Takes the first copy heard of each source packet, and if any is lost, of repair packets. Valid
+  // until the next call.
+  HeardLayer collect(const LayerIndex& layer);
 
   // Counts every copy of those packets.
   void count(std::span<const std::uint32_t> first_slots, Tally& tally) const;
 
  private:
+  std::span<const std::uint32_t> collect_sources(std::span<const std::uint32_t> first_slots);
+  std::span<const std::uint32_t> collect_repairs(std::span<const std::uint32_t> first_slots, std::size_t enough);
   const BitFlip* flip_in(std::uint32_t slot) const;
   void corrupt(PacketIn& payload);
 
   const SegmentAir& air_;
   const SegmentIndex& index_;
   Reception reception_;
-  std::vector<std::uint32_t> next_slots_;  // For each packet that is lost so far.
+  std::vector<PacketIn> sources_;
+  std::vector<PacketIn> repairs_;
+  std::vector<std::uint32_t> repair_rows_;
+  std::vector<std::uint32_t> lost_;
+  std::vector<std::uint32_t> tried_slots_;  // For each packet that is lost so far.
   PacketBuffer corrupted_;                 // For each flip.
 };
 

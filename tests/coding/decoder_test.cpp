@@ -63,7 +63,7 @@ struct Trial {
   }
 
   DecodeWork decode(Decoder& decoder) {
-    return decoder.decode(rows, {sources, lost, repairs, repair_rows, lines_of(kPacketBytes)});
+    return decoder.decode(rows, {sources, lost, repair_rows, repairs, lines_of(kPacketBytes)});
   }
 
   bool is_exact() const {
@@ -111,7 +111,7 @@ TEST_P(Decoding, RecoversALargeLayerWithManyInactivePackets) {
   Trial trial({1000, 1750, {.density = 0.03}}, 0.4, 1);
   const DecodeWork work = trial.decode(decoder);
   ASSERT_EQ(work.rank, 1000);
-  EXPECT_GT(work.inactive, kCacheLine);
+  EXPECT_GT(work.inverted, kCacheLine);
   EXPECT_TRUE(trial.is_exact());
 }
 

@@ -5,6 +5,7 @@
 #include <isa-l/erasure_code.h>
 
 #include <cstdlib>
+#include <numeric>
 
 #include "base/error.h"
 #include "base/random.h"
@@ -91,8 +92,10 @@ TEST_P(Kernels, MultiplyMatricesOfEveryShape) {
 }
 
 TEST_P(Kernels, MultiplyMatricesLargeEnoughToBeSliced) {
-  for (std::size_t rows = 12; rows <= 75; rows += 3) check_product(rows, 60 + rows, 3, 0xff, kernel().multiply);
-  for (const std::size_t inputs : {320, 321, 700}) check_product(260, inputs, 1, 0xff, kernel().multiply);
+  for (std::size_t rows = 12; rows <= 75; rows += 3)
+    check_product(rows, 60 + rows, 3, 0xff, kernel().multiply);
+  for (const std::size_t inputs : {320, 321, 700})
+    check_product(260, inputs, 1, 0xff, kernel().multiply);
 }
 
 TEST_P(Kernels, MultiplyBinaryMatrices) {
@@ -135,6 +138,16 @@ TEST_P(Kernels, EliminateByEachRowsOwnFactor) {
     kernel().eliminate(rows.pointers, 3, pivot.pointers[0], lines);
     ASSERT_TRUE(rows.bytes == expected) << lines << " lines";
   }
+}
+
+TEST_P(Kernels, PickColumnsInOrder) {
+  Bytes row(131);
+  std::iota(row.begin(), row.end(), 0);
+  Bytes picked(5 + kCacheLine);
+  kernel().pick(row.data(), std::array<std::uint64_t, 3>{0x8000000000000005, 0, 0b110},
+                picked.data());
+  picked.resize(5);
+  EXPECT_THAT(picked, testing::ElementsAre(0, 2, 63, 129, 130));
 }
 
 TEST(KernelChoice, ThePortableOneIsAlwaysThere) {

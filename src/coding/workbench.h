@@ -1,0 +1,77 @@
+// What the dense and the sparse decoder have in common: the job, the tools and the tally.
+#pragma once
+
+#include <cstdint>
+#include <span>
+
+#include "coding/code.h"
+#include "coding/inverter.h"
+#include "field/binary_product.h"
+
+namespace layercast {
+
+// What one phone has of one layer.
+struct HeardLayer {
+  std::span<PacketIn> sources;                 // By column. Null where lost.
+  std::span<const std::uint32_t> lost;         // Those columns, in order.
+  std::span<const std::uint32_t> repair_rows;  // The rows that it heard.
+  std::span<const PacketIn> repairs;           // By row, for those rows.
+  std::size_t lines = 0;                       // Of each packet.
+};
+
+struct DecodeWork {
+  std::uint32_t rank = 0;       // Source packets included.
+  std::uint32_t dependent = 0;  // Repair packets that were tried and told nothing new.
+  std::uint32_t inverted = 0;   // Lost packets that needed elimination.
+  std::uint64_t multiply_adds = 0;
+};
+
+struct Workbench {
+  explicit Workbench(const Kernel& chosen) : kernel(chosen), inverter(chosen), binary(chosen) {}
+  Workbench(const Workbench&) = delete;
+  Workbench& operator=(const Workbench&) = delete;
+
+  void start(const HeardLayer& layer, Field layer_field) {
+    heard = layer;
+    field = layer_field;
+    work = {.rank = static_cast<std::uint32_t>(heard.sources.size() - heard.lost.size())};
+  }
+
+  // Offers heard rows to the inverter until it is complete. `write(row, equation)` fills in a
+  // row's factors, or returns false to leave the row out.
+  template <typename Write>
+  void invert(std::uint32_t unknowns, Write write) {
+    inverter.reset(unknowns);
+    for (const std::uint32_t row : heard.repair_rows) {
+      if (inverter.complete()) break;
+      if (write(row, inverter.equation())) inverter.add(row);
+    }
+    inverter.flush();
+    work.rank += inverter.rank();
+    work.dependent = inverter.dependent();
+    work.inverted = unknowns;
+  }
+
+  bool has_full_rank() const { return work.rank == heard.sources.size(); }
+
+  void multiply(const Product& product) {
+    work.multiply_adds += product.outputs.size() * product.columns.size();
+    if (field == Field::kBinary) {
+      binary.multiply(product);
+    } else {
+      kernel.multiply(product);
+    }
+  }
+
+  const Kernel& kernel;
+  Inverter inverter;
+  BinaryMultiplier binary;
+  PacketBuffer recovered;
+  PacketBuffer scratch;
+
+  HeardLayer heard;
+  Field field = Field::kBytes;
+  DecodeWork work;
+};
+
+}  // namespace layercast
