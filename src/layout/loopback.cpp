@@ -34,7 +34,7 @@ bool binds(const Descriptor& socket, const Address& address) {
 // A claim is a name in the abstract socket namespace, which the kernel frees when its holder ends.
 Descriptor claim_block(std::uint32_t first_port) {
   sockaddr_un name{.sun_family = AF_UNIX};
-  fmt::format_to(name.sun_path + 1, "layercast-ports-{}", first_port);
+  fmt::format("layercast-ports-{}", first_port).copy(name.sun_path + 1, sizeof name.sun_path - 1);
   Descriptor claim = open_socket(AF_UNIX);
   return binds(claim, name) ? std::move(claim) : Descriptor();
 }
