@@ -48,28 +48,60 @@ Packets first_guess(const Demand& demand, const Recipe& recipe, std::uint32_t bu
   return packets;
 }
 
+std::size_t index_of_largest(const PerPromise& values) {
+  return std::ranges::max_element(values) - values.begin();
+}
+
+std::size_t most_broken(const Trial& trial, const PerPromise& allowed) {
+  PerPromise breach;
+  for (const Estimate& estimate : trial.failures)
+    breach.push_back(estimate.failure / allowed[breach.size()]);
+  return index_of_largest(breach);
+}
+
 Trial examine(Examiner& examiner, const Packets& packets, const Shape& shape) {
   return examiner.examine(allocate(examiner.demand().layers, packets, shape, examiner.budget()));
 }
 
-// Follows the model's proposals from `best` until they repeat or stop helping.
+// No more packets in all than the larger of the two has.
+Packets halfway(Packets a, const Packets& b) {
+  std::uint32_t carry = 0;
+  for (std::size_t layer = 0; layer < a.size(); ++layer) {
+    const std::uint32_t both = a[layer] + b[layer];
+    a[layer] = (both + carry) / 2;
+    carry ^= both % 2;
+  }
+  return a;
+}
+
+// Follows the model's proposals from `best` until they repeat or stop helping. After one that
+// overshot, it goes only half of the way.
 Trial follow_model(Examiner& examiner, Trial best, const Shape& shape, const PerPromise& allowed) {
   constexpr std::size_t kMostTrials = 14;
-  constexpr int kMostIdleTrials = 2;
+  constexpr int kMostIdleTrials = 3;
   constexpr double kProgress = 0.003;
+  constexpr double kOvershot = 0.05;
+  constexpr double kWellWithin = -0.5;
   std::set<Packets> tried{packets_of(best.allocation.layers)};
-  LocalModel model = best.model;
-  for (int idle = 0; idle < kMostIdleTrials && tried.size() < kMostTrials;) {
-    const Packets packets = model.safest(allowed, examiner.budget());
-    if (!tried.insert(packets).second) break;
+  Packets packets = best.model.safest(allowed, examiner.budget());
+  for (int idle = 0;
+       idle < kMostIdleTrials && tried.size() < kMostTrials && tried.insert(packets).second;) {
     Trial trial = examine(examiner, packets, shape);
-    model = trial.model;
     const double gain = best.excess(allowed) - trial.excess(allowed);
+    packets = gain < -kOvershot ? halfway(packets, packets_of(best.allocation.layers))
+                                : trial.model.safest(allowed, examiner.budget());
     if (gain > 0) best = std::move(trial);
     if (gain < kProgress) ++idle;
-    if (best.excess(allowed) < -0.5) break;
+    if (best.excess(allowed) < kWellWithin) break;
   }
   return best;
+}
+
+// Looks at the worst promise first, since most changes do nothing for it.
+bool may_beat(Examiner& examiner, const Allocation& allocation, const Trial& best,
+              const PerPromise& allowed) {
+  const std::size_t worst = most_broken(best, allowed);
+  return examiner.estimate(worst, place(allocation)).failure < best.failures[worst].failure;
 }
 
 // Moves single packets between layers, for what no smooth model sees: the steps in the odds of a
@@ -85,26 +117,15 @@ Trial polish(Examiner& examiner, Trial best, const Shape& shape, const PerPromis
         if (from == to || least[to] == 0 || packets[from] == least[from]) continue;
         --packets[from];
         ++packets[to];
-        Trial trial = examine(examiner, packets, shape);
+        Allocation moved = allocate(examiner.demand().layers, packets, shape, examiner.budget());
+        if (!may_beat(examiner, moved, best, allowed)) continue;
+        Trial trial = examiner.examine(std::move(moved));
         if (trial.excess(allowed) < best.excess(allowed)) best = std::move(trial);
       }
     }
     if (best.excess(allowed) == before) break;
   }
   return best;
-}
-
-std::size_t index_of_largest(const PerPromise& values) {
-  return std::ranges::max_element(values) - values.begin();
-}
-
-std::size_t most_broken(const Demand& demand, const std::optional<Trial>& trial) {
-  PerPromise breach;
-  for (const Promise& promise : demand.promises) {
-    breach.push_back(trial ? trial->failures[breach.size()].failure / promise.allowed
-                           : static_cast<double>(is_hopeless(promise)));
-  }
-  return index_of_largest(breach);
 }
 
 }  // namespace
@@ -175,7 +196,8 @@ std::optional<Trial> approach_smallest_budget(const Demand& demand, Recipe recip
         step == 0 ? 0 : (excess - last_excess) / portable_log(budget / last_budget);
     double change = excess > 0 ? kLongestStep : -kLongestStep;
     if (slope < 0) change = -excess / slope;
-    if (step == 0) change = portable_log(trial->model.cheapest(allowed).total / budget);
+    if (step == 0)
+      change = portable_log(std::max(trial->model.cheapest(allowed).total, 1.0) / budget);
     if (std::abs(change) < kNear || enough - short_of <= 1 + kNear * budget || step == kMostSteps) {
       return trial;
     }
@@ -190,16 +212,20 @@ std::optional<Trial> approach_smallest_budget(const Demand& demand, Recipe recip
 }
 
 SmallestBudget smallest_budget(const Demand& demand, const Recipe& recipe, std::uint32_t least) {
-  if (demand.promises.empty()) return {.slots = least, .packets = Packets(demand.layers.size())};
+  if (demand.promises.empty()) return {.slots = least};
   const std::optional<Trial> near = approach_smallest_budget(demand, recipe);
-  SmallestBudget smallest{.limiting_promise = most_broken(demand, near)};
-  if (!near || least > demand.largest_budget) return smallest;
+  if (!near) {
+    const auto hopeless = std::ranges::find_if(demand.promises, is_hopeless);
+    return {.limiting_promise = static_cast<std::size_t>(hopeless - demand.promises.begin()) %
+                                demand.promises.size()};
+  }
 
+  SmallestBudget smallest{.limiting_promise = most_broken(*near, demand.allowed())};
   const auto is_enough = [&](std::uint32_t budget) {
     Examiner examiner(demand, budget);
     const std::optional<Fit> found = fit(examiner, recipe);
     if (!found) return false;
-    smallest.packets = packets_of(found->trial.allocation.layers);
+    smallest.allocation = found->trial.allocation;
     smallest.limiting_promise =
         index_of_largest(found->trial.model.cheapest(demand.allowed()).prices);
     return true;

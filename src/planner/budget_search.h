@@ -36,7 +36,8 @@ struct SmallestBudget {
   std::optional<std::uint32_t> slots;
   // The promise that costs most at the margin, or that no budget keeps.
   std::size_t limiting_promise = 0;
-  Packets packets;
+  // What fit() found there. Empty if nothing is promised.
+  Allocation allocation;
 };
 
 // Budgets below `least` are not considered.

@@ -103,8 +103,8 @@ Comparison simulcast(const Scenario& scenario, const LayerSizes& sizes) {
   const LayerSizes qualities = cumulative(sizes);
   const Demand demand(scenario, qualities, scenario.plan_for, Demand::Streams::kApart);
   const SmallestBudget smallest = smallest_budget(demand, {});
-  Packets shares = smallest.packets;
-  if (!smallest.slots || demand.promises.empty()) shares = qualities;
+  const Packets shares =
+      smallest.allocation.layers.empty() ? qualities : packets_of(smallest.allocation.layers);
   const Allocation allocation =
       allocate(demand.layers, in_proportion(shares, scenario.budget), {}, scenario.budget);
 

@@ -78,6 +78,21 @@ const std::vector<PathBlock>& Examiner::search_paths(std::size_t promise) {
   return paths;
 }
 
+JointOdds Examiner::search_odds(std::size_t promise, std::span<const PlacedLayer> layers) {
+  const double allowed = demand_.promises[promise].allowed;
+  JointOdds odds(seats_[promise], layers, layers.size());
+  if (!odds.layers_exact() || (odds.doubt(layers.size()) > kSmallDoubt * allowed &&
+                               odds.joint(layers.size()).failure > kFarWithin * allowed)) {
+    for (const PathBlock& paths : search_paths(promise)) odds.add(paths);
+  }
+  return odds;
+}
+
+Estimate Examiner::estimate(std::size_t promise, std::span<const PlacedLayer> layers) {
+  const std::span wanted = layers_of(demand_.promises[promise], layers);
+  return search_odds(promise, wanted).joint(wanted.size());
+}
+
 Trial Examiner::examine(Allocation allocation) {
   const std::vector<PlacedLayer> placed = place(allocation);
   LocalModel model(allocation.layers);
@@ -85,12 +100,7 @@ Trial Examiner::examine(Allocation allocation) {
   for (std::size_t index = 0; index < seats_.size(); ++index) {
     const Promise& promise = demand_.promises[index];
     const std::span layers = layers_of(promise, placed);
-    JointOdds odds(seats_[index], layers, layers.size());
-    if (!odds.layers_exact() ||
-        (odds.doubt(layers.size()) > kSmallDoubt * promise.allowed &&
-         odds.joint(layers.size()).failure > kFarWithin * promise.allowed)) {
-      for (const PathBlock& paths : search_paths(index)) odds.add(paths);
-    }
+    const JointOdds odds = search_odds(index, layers);
     failures.push_back(odds.joint(layers.size()));
 
     std::vector<LayerCurve> curves;

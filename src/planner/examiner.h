@@ -45,6 +45,9 @@ class Examiner {
   // Every layer that a promise needs must have at least its source packets.
   Trial examine(Allocation allocation);
 
+  // What examine() would find of one promise.
+  Estimate estimate(std::size_t promise, std::span<const PlacedLayer> layers);
+
   // On paths that the search has not seen, and that differ for each `round`. A promise counts as
   // kept only on an exact chance, a proven bound, or a 99.9% confidence bound.
   Certificate certify(const Allocation& allocation, std::uint32_t round);
@@ -53,6 +56,7 @@ class Examiner {
   const std::vector<PathBlock>& search_paths(std::size_t promise);
 
  private:
+  JointOdds search_odds(std::size_t promise, std::span<const PlacedLayer> layers);
   LayerCurve exact_curve(std::size_t promise, const PlacedLayer& layer,
                          const ExactOdds& odds) const;
   LayerCurve sampled_curve(std::size_t promise, const PlacedLayer& layer, double failure);

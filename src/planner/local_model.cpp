@@ -132,11 +132,20 @@ double LocalModel::best_growth(std::size_t layer, std::span<const Claim> claims,
                     kMostGrowth);
 }
 
+// What a promise's multiplier would be if it alone held up all its layers, at their largest.
+double LocalModel::highest_multiplier(const Norm& norm) const {
+  double multiplier = 0;
+  for (const LayerCurve& curve : norm.curves) {
+    multiplier += around_[curve.layer].packets / (norm.theta * curve.elasticity);
+  }
+  return multiplier * portable_exp(kMostGrowth);
+}
+
 // Each promise is a sum over layers of shares of its allowance, at most 1 in all. With a Lagrange
 // multiplier for each, the layers can be solved apart, and each multiplier is scaled by its sum.
 LocalModel::Optimum LocalModel::solve(const PerPromise& log_limits) const {
   constexpr int kRounds = 30;
-  constexpr double kMostLogMultiplier = 25;
+  constexpr double kLongestFall = 3;
   std::vector<std::vector<Claim>> claims(around_.size());
   for (std::size_t promise = 0; promise < norms_.size(); ++promise) {
     const Norm& norm = norms_[promise];
@@ -146,12 +155,16 @@ LocalModel::Optimum LocalModel::solve(const PerPromise& log_limits) const {
     }
   }
 
+  PerPromise ceilings;
+  for (const Norm& norm : norms_) ceilings.push_back(portable_log(highest_multiplier(norm)));
+
   std::vector<double> growth(around_.size());
-  PerPromise log_multipliers(norms_.size());
+  PerPromise log_multipliers = ceilings;
   PerPromise log_sums(norms_.size());
   for (int round = 0; round < kRounds; ++round) {
     for (std::size_t promise = 0; promise < norms_.size(); ++promise) {
-      log_multipliers[promise] += log_sums[promise];
+      log_multipliers[promise] = std::min(
+          log_multipliers[promise] + std::max(log_sums[promise], -kLongestFall), ceilings[promise]);
     }
     for (std::size_t layer = 0; layer < around_.size(); ++layer) {
       if (!needed_[layer]) continue;
@@ -170,7 +183,7 @@ LocalModel::Optimum LocalModel::solve(const PerPromise& log_limits) const {
     optimum.total += optimum.packets.back();
   }
   for (std::size_t promise = 0; promise < norms_.size(); ++promise) {
-    const double multiplier = portable_exp(std::min(log_multipliers[promise], kMostLogMultiplier));
+    const double multiplier = portable_exp(log_multipliers[promise]);
     // What the rounds left unsettled, at its price.
     optimum.total += multiplier * std::max(log_sums[promise], -1.0);
     optimum.prices.push_back(multiplier * norms_[promise].theta);

@@ -63,6 +63,7 @@ class LocalModel {
   };
 
   Optimum solve(const PerPromise& log_limits) const;
+  double highest_multiplier(const Norm& norm) const;
   double best_growth(std::size_t layer, std::span<const Claim> claims,
                      const PerPromise& log_multipliers, double growth) const;
   Packets whole(std::span<const double> packets, const PerPromise& log_limits,

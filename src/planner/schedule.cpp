@@ -91,6 +91,21 @@ Allocation allocate(std::span<const LayerAllocation> layers, std::span<const std
   return allocation;
 }
 
+Allocation stretched(const Allocation& allocation, std::uint32_t budget, double phase) {
+  const std::size_t old_slots = allocation.schedule.size();
+  Allocation longer{.layers = allocation.layers};
+  std::vector<std::uint32_t> repeats(old_slots);
+  for (std::size_t added = 0; old_slots + added < budget; ++added) {
+    ++repeats[static_cast<std::size_t>((added + phase) * old_slots / (budget - old_slots))];
+  }
+  for (std::size_t slot = 0; slot < old_slots; ++slot) {
+    const std::uint8_t layer = allocation.schedule[slot];
+    longer.schedule.insert(longer.schedule.end(), 1 + repeats[slot], layer);
+    if (layer != 0) longer.layers[layer - 1].packets += repeats[slot];
+  }
+  return longer;
+}
+
 PlacedLayer::PlacedLayer(const LayerAllocation& layer, std::vector<std::uint32_t> its_slots)
     : allocation(layer), slots(std::move(its_slots)) {
   for (std::uint32_t number = 0; number < slots.size(); ++number) {

@@ -59,6 +59,21 @@ class SegmentSearch {
     return Choice{std::move(tight->trial.allocation), std::move(tight->certificate)};
   }
 
+  // A search may succeed at one budget and narrowly fail at the next, when the layers interleave
+  // less luckily there. Then the order that succeeded is stretched. Nothing if none did.
+  std::optional<Choice> from_smaller_budget() {
+    constexpr int kPhases = 8;
+    const SmallestBudget smallest = smallest_budget(demand_, recipe_);
+    if (smallest.slots.value_or(~0U) > scenario_.budget) return std::nullopt;
+    for (int phase = 0; phase < kPhases; ++phase) {
+      Allocation allocation =
+          stretched(smallest.allocation, scenario_.budget, (phase + 0.5) / kPhases);
+      Certificate certificate = certify(allocation);
+      if (certificate.kept) return Choice{std::move(allocation), std::move(certificate)};
+    }
+    return std::nullopt;
+  }
+
  private:
   // The risk is reported from other paths than the search's, and is steep in the failure.
   static constexpr double kRiskAimedAt = 0.7 * kAcceptedRisk;
@@ -210,6 +225,7 @@ Choice choose_allocation(const Scenario& scenario, const LayerSizes& sizes, cons
             Certificate{}};
   }
   if (std::optional<Choice> choice = search.best()) return std::move(*choice);
+  if (std::optional<Choice> choice = search.from_smaller_budget()) return std::move(*choice);
   return {best_effort(scenario, sizes, recipe, crowd)};
 }
 

@@ -1,7 +1,6 @@
 // find_recipe(): the search for the order of the slots.
 #include <algorithm>
 #include <array>
-#include <cmath>
 
 #include "planner/budget_search.h"
 #include "planner/recipe.h"
@@ -9,90 +8,125 @@
 namespace layercast {
 namespace {
 
-// Tries shapes on one allocation, and keeps the one for which the model needs the fewest packets.
+// In multiples of a layer's source packets. An end or a run of 1 is enough to decode by itself.
+constexpr std::array kEnds{0.0, 0.1, 0.2, 0.35, 0.5, 0.75, 1.0};
+constexpr std::array kRuns{0.0, 0.25, 0.5, 1.0};
+// In shares of a layer's packets.
+constexpr std::array kSharedEnds{0.03, 0.06, 0.12};
+
+// Improves a shape step by step, at one budget. Each step screens its candidates on the present
+// packets, and takes the best one only if it still wins with the packets balanced for it.
 class ShapeSearch {
  public:
-  ShapeSearch(const Demand& demand, const Allocation& allocation, Shape start)
-      : examiner_(demand, allocation.schedule.size()),
-        layers_(allocation.layers),
-        best_(std::move(start)) {
-    best_.layers.resize(layers_.size());
-    schedule_ = lay_out(best_).schedule;
-    needed_ = needed_with(lay_out(best_));
-  }
+  ShapeSearch(const Demand& demand, const Trial& even)
+      : examiner_(demand, even.allocation.schedule.size()),
+        allowed_(demand.allowed()),
+        shape_{.layers = std::vector<LayerShape>(demand.layers.size())},
+        best_(even) {}
 
-  const Shape& best() const { return best_; }
+  Recipe recipe() const { return {shape_, rates_of(best_.allocation)}; }
 
   // Layers that fail together gain only if they all get the same share of the ends.
   void try_shared_ends() {
-    for (std::size_t top = 1; top <= layers_.size(); ++top) {
-      for (const double share : {0.03, 0.06, 0.12}) {
-        Shape shape{.layers = std::vector<LayerShape>(layers_.size()), .shared_ends = true};
-        for (std::size_t layer = 0; layer < top; ++layer) {
-          shape.layers[layer].ends = share * layers_[layer].packets / sources(layer);
-        }
-        consider(shape);
+    const std::vector<double> rates = rates_of(best_.allocation);
+    std::vector<Shape> shapes;
+    for (const double share : kSharedEnds) {
+      Shape shape{.layers = shape_.layers, .shared_ends = true};
+      for (std::size_t layer = 0; layer < rates.size(); ++layer) {
+        shape.layers[layer].ends = share * rates[layer];
+        shapes.push_back(shape);
       }
     }
+    take_best_of(shapes);
   }
 
-  void try_layer(std::size_t layer) {
-    for (const double run : {0.0, 0.25, 0.5, 1.0}) {
-      for (const double ends : {0.0, 0.1, 0.2, 0.35, 0.5, 0.75, 1.0}) {
-        Shape shape = best_;
-        shape.layers[layer] = {ends, run};
-        consider(shape);
-      }
+  void try_layer(std::size_t layer, double LayerShape::*trait, std::span<const double> values) {
+    std::vector<Shape> shapes;
+    for (const double value : values) {
+      shapes.push_back(shape_);
+      shapes.back().layers[layer].*trait = value;
     }
-    Shape shape = best_;
-    shape.shared_ends = !shape.shared_ends;
-    consider(shape);
+    take_best_of(shapes);
   }
+
+  void try_other_order_of_ends() { take_best_of({{shape_.layers, !shape_.shared_ends}}); }
 
  private:
-  double sources(std::size_t layer) const { return std::max(layers_[layer].source_packets, 1U); }
+  double needed(const Trial& trial) const { return trial.model.cheapest(allowed_).total; }
 
-  Allocation lay_out(const Shape& shape) const {
-    return allocate(layers_, packets_of(layers_), shape, examiner_.budget());
-  }
-
-  double needed_with(Allocation allocation) {
-    const Trial trial = examiner_.examine(std::move(allocation));
-    return trial.model.cheapest(examiner_.demand().allowed()).total;
-  }
-
-  bool consider(const Shape& shape) {
+  void take_best_of(const std::vector<Shape>& shapes) {
     constexpr double kWorthwhile = 0.0005;
-    Allocation allocation = lay_out(shape);
-    if (allocation.schedule == schedule_) return false;
-    const double needed = needed_with(allocation);
-    if (needed > needed_ * (1 - kWorthwhile)) return false;
-    best_ = shape;
-    needed_ = needed;
-    schedule_ = std::move(allocation.schedule);
-    return true;
+    const std::vector<LayerAllocation>& layers = best_.allocation.layers;
+    const double to_beat = needed(best_) * (1 - kWorthwhile);
+    double least = to_beat;
+    const Shape* promising = nullptr;
+    std::vector<std::uint8_t> last_schedule;
+    for (const Shape& shape : shapes) {
+      Allocation allocation = allocate(layers, packets_of(layers), shape, examiner_.budget());
+      if (allocation == best_.allocation || allocation.schedule == last_schedule) continue;
+      last_schedule = allocation.schedule;
+      if (const double slots = needed(examiner_.examine(std::move(allocation))); slots < least) {
+        least = slots;
+        promising = &shape;
+      }
+    }
+    if (promising == nullptr) return;
+    Trial balanced = *balance(examiner_, {*promising, rates_of(best_.allocation)}, allowed_);
+    if (balanced.excess(allowed_) >= best_.excess(allowed_) || needed(balanced) >= to_beat) return;
+    shape_ = *promising;
+    best_ = std::move(balanced);
   }
 
   Examiner examiner_;
-  std::vector<LayerAllocation> layers_;
-  Shape best_;
-  std::vector<std::uint8_t> schedule_;
-  double needed_ = 0;
+  PerPromise allowed_;
+  Shape shape_;
+  Trial best_;
 };
+
+// Against fades that are over within a hundredth of the segment, nothing beats an even spread.
+bool has_long_fades(const Demand& demand, std::uint32_t budget) {
+  constexpr double kLeastMemory = 0.2;
+  constexpr std::uint32_t kParts = 100;
+  return budget > 1 && std::ranges::any_of(demand.promises, [&](const Promise& promise) {
+    const Channel channel(*promise.loss, demand.timing_at(budget), promise.placement);
+    return !channel.chain() || channel.memory(0, std::max(budget / kParts, 1U)) > kLeastMemory;
+  });
+}
 
 }  // namespace
 
 Recipe find_recipe(const Demand& demand) {
-  Recipe recipe;
-  if (demand.promises.empty()) return recipe;
-  std::optional<Trial> trial = approach_smallest_budget(demand, recipe);
-  if (!trial || trial->allocation.schedule.size() == demand.largest_budget) return recipe;
-  ShapeSearch search(demand, trial->allocation, recipe.shape);
+  constexpr int kSweeps = 2;
+  // A smaller gain may be lost again to whole packets or to the certificate.
+  constexpr double kSureGain = 0.02;
+  constexpr double kSureSlots = 20;
+  if (demand.promises.empty()) return {};
+  const std::optional<Trial> even = approach_smallest_budget(demand, {});
+  if (!even || even->allocation.schedule.size() == demand.largest_budget) return {};
+  const std::uint32_t budget = even->allocation.schedule.size();
+  Recipe plain{.rates = rates_of(even->allocation)};
+  if (!has_long_fades(demand, budget)) return plain;
+
+  ShapeSearch search(demand, *even);
+  const Shape unshaped = search.recipe().shape;
   search.try_shared_ends();
-  for (std::size_t layer = 0; layer < demand.layers.size(); ++layer) search.try_layer(layer);
-  recipe = {search.best(), rates_of(trial->allocation)};
-  recipe.rates = rates_of(approach_smallest_budget(demand, recipe)->allocation);
-  return recipe;
+  for (int sweep = 0; sweep < kSweeps; ++sweep) {
+    const Shape before = search.recipe().shape;
+    for (std::size_t layer = 0; layer < demand.layers.size(); ++layer) {
+      search.try_layer(layer, &LayerShape::ends, kEnds);
+      search.try_layer(layer, &LayerShape::run, kRuns);
+    }
+    search.try_other_order_of_ends();
+    if (search.recipe().shape == before) break;
+  }
+  Recipe shaped = search.recipe();
+  if (shaped.shape == unshaped) return plain;
+
+  const Allocation smaller = approach_smallest_budget(demand, shaped)->allocation;
+  shaped.rates = rates_of(smaller);
+  if (budget >= smaller.schedule.size() + std::max(kSureGain * budget, kSureSlots)) return shaped;
+  const auto slots_with = [&](const Recipe& recipe) { return smallest_budget(demand, recipe).slots.value_or(~0U); };
+  return slots_with(shaped) < slots_with(plain) ? shaped : plain;
 }
 
 }  // namespace layercast
