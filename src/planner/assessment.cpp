@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "planner/chance.h"
-#include "planner/code_search.h"
+#include "planner/code_options.h"
 #include "planner/planner_memory.h"
 #include "planner/run_budget.h"
 #include "scenario/source.h"

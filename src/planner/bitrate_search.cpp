@@ -59,6 +59,24 @@ BitrateSearch::BitrateSearch(const Crowd& crowd, std::span<const LayerAllocation
       needs.insert(needs.end(), taken.begin(), taken.end());
     }
   }
+  thin_out(layers);
+}
+
+// Most phones decode everything whatever the search does, so a few of them stand for the rest.
+void BitrateSearch::thin_out(std::span<const LayerAllocation> layers) {
+  constexpr std::size_t kKeptOneIn = 15;
+  const std::vector<std::uint32_t> failing = failing_layers(packets_of(layers));
+  std::size_t kept = 0;
+  std::size_t easy = 0;
+  for (std::size_t path = 0; path < failing.size(); ++path) {
+    const bool is_easy = failing[path] == 1U << layers.size();
+    if (is_easy && easy++ % kKeptOneIn != 0) continue;
+    weights_[kept] = weights_[path] * (is_easy ? kKeptOneIn : 1);
+    for (Packets& needs : needs_) needs[kept] = needs[path];
+    ++kept;
+  }
+  weights_.resize(kept);
+  for (Packets& needs : needs_) needs.resize(kept);
 }
 
 // Bitrate as a function of the packets has several peaks: one for each number of layers that is

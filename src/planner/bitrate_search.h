@@ -15,6 +15,7 @@ namespace layercast {
 // That gives the mean bitrate of any allocation, and of every trade between two layers at once.
 class BitrateSearch {
  public:
+  // The layers' packets are a guess at the fewest that the search will give them.
   BitrateSearch(const Crowd& crowd, std::span<const LayerAllocation> layers,
                 const LayerSizes& sizes);
 
@@ -31,6 +32,7 @@ class BitrateSearch {
   double score(const Packets& packets) const;
 
  private:
+  void thin_out(std::span<const LayerAllocation> layers);
   Packets filled(Packets packets, std::size_t layers) const;
 
   double evenness(std::size_t layer, std::uint32_t packets) const;

@@ -1,48 +1,34 @@
-// Chooses the codes that are cheapest to decode: repeated source packets leave less to solve, and
-// sparse repair packets solve it in fewer steps. Both fail a little more often than a dense code.
+// Chooses, among each layer's options, the codes that are fastest to decode.
 #pragma once
 
+#include <span>
 #include <vector>
 
 #include "coding/plan.h"
-#include "planner/crowd.h"
-#include "planner/examiner.h"
-#include "scenario/scenario.h"
+#include "planner/code_options.h"
 
 namespace layercast {
 
 // The most bitrate that decoding speed may cost, as a share of the mean.
 inline constexpr double kBitrateForSpeed = 0.0025;
 
-// What the codes may give up.
-struct Slack {
-  double bitrate = 0;  // As a share of the mean.
-  PerPromise failure;  // What may be added to each promise's chance of failure.
+// The harm that the codes may do.
+struct Room {
+  Harm most;
+  // A promise bears this much as the packets stand. For more, packets must move, and each unit of
+  // failure then costs this share of the bitrate, which counts towards most.bitrate.
+  PerPromise free;
+  PerPromise prices;
 };
 
-// Weighs every code of every layer once, on the crowd and on each promise's search paths.
-class CodeSearch {
- public:
-  CodeSearch(const Scenario& scenario, const LayerSizes& sizes, const Crowd& crowd,
-             Examiner& examiner, const Allocation& allocation, const Slack& most);
+struct Codes {
+  // No layer gets more copies than its packets hold.
+  Allocation applied_to(Allocation allocation) const;
 
-  // The same packets in the same slots, within a slack no greater than `most`. It adds up the
-  // layers' harms, which errs on the safe side, but is no certificate.
-  Allocation cheapest(const Slack& slack) const;
-
-  struct Option {
-    LayerCode code;
-    double nanoseconds = 0;
-    // To the bitrate, and then to each promise.
-    std::vector<double> harms;
-  };
-
- private:
-  Allocation allocation_;
-  std::vector<std::vector<Option>> options_;  // For each layer. Its own code is the first.
+  std::vector<LayerCode> layers;
+  Harm harm;
 };
 
-// For each layer, over all phones.
-std::vector<double> mean_multiply_adds(const Crowd& crowd, const Allocation& allocation);
+Codes fastest_codes(std::span<const std::vector<CodeOption>> options, const Room& room);
 
 }  // namespace layercast

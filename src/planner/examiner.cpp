@@ -11,8 +11,8 @@
 namespace layercast {
 namespace {
 
-// Standard errors for a one-sided confidence of 99.9%.
-constexpr double kConfidence = 3.1;
+// Standard errors for a one-sided confidence of 99.9% over all of a certificate's looks (Pocock).
+constexpr double kConfidence = 3.5;
 // A doubt below this share of the allowance is not worth any paths.
 constexpr double kSmallDoubt = 0.002;
 // The search takes the union bound for a promise that even so uses less of its allowance.
@@ -68,13 +68,16 @@ std::uint32_t Examiner::blocks_for(std::uint32_t slots_in_all, std::uint32_t few
   return std::clamp(slots_in_all / budget_, fewest, most);
 }
 
+// A trace's paths cannot lean towards failure, so it takes more of them.
+Sample Examiner::search_sample(std::size_t promise) const {
+  return {.blocks =
+              seats_[promise].chain() ? blocks_for(20'000, 2, 8) : blocks_for(100'000, 4, 32)};
+}
+
 const std::vector<PathBlock>& Examiner::search_paths(std::size_t promise) {
   std::vector<PathBlock>& paths = search_paths_[promise];
-  Seat& seat = seats_[promise];
-  // A trace's paths cannot lean towards failure, so it takes more of them.
-  const Sample sample{.blocks =
-                          seat.chain() ? blocks_for(20'000, 2, 8) : blocks_for(100'000, 4, 32)};
-  while (paths.size() < sample.blocks) paths.push_back(seat.draw(sample, paths.size()));
+  const Sample sample = search_sample(promise);
+  while (paths.size() < sample.blocks) paths.push_back(seats_[promise].draw(sample, paths.size()));
   return paths;
 }
 
@@ -177,36 +180,35 @@ Certificate Examiner::certify(const Allocation& allocation, std::uint32_t round)
   return certificate;
 }
 
-// The search's own paths only tell how many new ones are needed: enough to show that the promise
-// is kept, or else to bring the bound close to the estimate.
+// Doubles the paths until the bound is within the allowance, or has no prospect of getting there.
 Finding Examiner::certify_promise(std::size_t promise, std::span<const PlacedLayer> layers,
                                   std::uint32_t round) {
-  constexpr double kCloseEnough = 0.007;
+  constexpr std::uint32_t kMostLooks = 6;
   const double allowed = demand_.promises[promise].allowed;
   const std::size_t count = layers.size();
   JointOdds odds(seats_[promise], layers, count);
-  if (odds.doubt(count) <= kSmallDoubt * allowed || odds.doubt(count) == 0) {
-    return {odds.joint(count).failure,
-            odds.doubt(count) == 0 ? Certainty::kExact : Certainty::kBound};
-  }
-
-  JointOdds pilot = odds;
-  for (const PathBlock& paths : search_paths(promise)) pilot.add(paths);
-  const Estimate rough = pilot.joint(count);
-  const double room = std::max(kCloseEnough * std::max(allowed, rough.failure),
-                               (allowed - rough.failure - rough.error) / 2);
-  const double shrink = kConfidence * rough.error / room;
-  const double pilot_blocks = search_paths(promise).size();
-  const double blocks = std::clamp<double>(pilot_blocks * shrink * shrink, pilot_blocks,
-                                           blocks_for(400'000, 16, 512));
-  const Sample sample{Stream::kPlanCertificate, round, static_cast<std::uint32_t>(blocks)};
-
+  if (odds.doubt(count) == 0) return {odds.joint(count).failure, Certainty::kExact};
   const double proven = odds.layers_exact() ? odds.joint(count).failure : 1;
-  for (std::uint32_t block = 0; block < sample.blocks; ++block) {
-    odds.add(seats_[promise].draw(sample, block));
+  if (odds.doubt(count) <= kSmallDoubt * allowed) return {proven, Certainty::kBound};
+
+  const std::uint32_t most_blocks = blocks_for(400'000, 32, 512);
+  std::uint32_t drawn = 0;
+  for (std::uint32_t look = 0;; ++look) {
+    const Sample sample{Stream::kPlanCertificate, round * kMostLooks + look,
+                        drawn == 0 ? search_sample(promise).blocks : drawn};
+    for (std::uint32_t block = 0; block < sample.blocks; ++block)
+      odds.add(seats_[promise].draw(sample, block));
+    drawn += sample.blocks;
+
+    const Estimate now = odds.joint(count);
+    const double bound = std::min(proven, now.failure + kConfidence * now.error);
+    if (bound <= allowed || drawn >= most_blocks || look + 1 == kMostLooks)
+      return {bound, Certainty::kBound};
+    const double prospect =
+        now.failure + kConfidence * now.error * std::sqrt(1.0 * drawn / most_blocks);
+    if (prospect - 2 * now.error > allowed)
+      return {std::min(proven, prospect), Certainty::kSampled};
   }
-  const Estimate fine = odds.joint(count);
-  return {std::min(proven, fine.failure + kConfidence * fine.error), Certainty::kBound};
 }
 
 }  // namespace layercast

@@ -62,6 +62,7 @@ class Examiner {
   LayerCurve sampled_curve(std::size_t promise, const PlacedLayer& layer, double failure);
   Finding certify_promise(std::size_t promise, std::span<const PlacedLayer> layers,
                           std::uint32_t round);
+  Sample search_sample(std::size_t promise) const;
   std::uint32_t blocks_for(std::uint32_t slots_in_all, std::uint32_t fewest,
                            std::uint32_t most) const;
 

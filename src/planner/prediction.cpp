@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
 #include <cmath>
 
 #include "planner/chance.h"
@@ -16,6 +17,9 @@ namespace {
 constexpr double kSmallDoubt = 2e-6;
 // A single seat gets the paths that a range of seats shares.
 constexpr std::uint32_t kSingleSeatEffort = 4;
+
+// Above this budget each path costs more and chance matters less, so there are fewer.
+constexpr std::uint32_t kUsualSlots = 2500;
 
 struct Node {
   double place;
@@ -47,6 +51,14 @@ std::uint32_t panels_for(const Scenario& scenario, const LossModel& loss, double
   return static_cast<std::uint32_t>(std::clamp(std::ceil(panels), 1.0, kMostPanels));
 }
 
+// Each seat and allocation has paths of its own, so that their errors cancel in a mean.
+std::uint32_t round_for(double placement, std::span<const PlacedLayer> layers) {
+  std::uint64_t key = std::bit_cast<std::uint64_t>(placement);
+  for (const PlacedLayer& layer : layers)
+    key = Random(Stream::kPlanCertificate, {key, layer.allocation.packets}).next();
+  return static_cast<std::uint32_t>(key);
+}
+
 void add_share(Reach& sum, double share, const Reach& part) {
   sum.chance.resize(part.chance.size());
   sum.certainty.resize(part.chance.size());
@@ -74,8 +86,9 @@ Reach reach_at(const Scenario& scenario, const LossModel& loss, double placement
   for (std::size_t count = 1; count <= layers.size(); ++count) {
     sampled = sampled || odds.doubt(count) > kSmallDoubt;
   }
-  const std::uint32_t blocks = effort * std::clamp(10'000 / scenario.budget, 1U, 4U);
-  const Sample sample{Stream::kPlanCertificate, static_cast<std::uint32_t>(placement * 1e9),
+  const std::uint32_t blocks =
+      std::clamp(effort * kUsualSlots / scenario.budget, (effort + 3) / 4, effort);
+  const Sample sample{Stream::kPlanCertificate, round_for(placement, layers),
                       seat.chain() ? blocks : 8 * blocks};
   for (std::uint32_t block = 0; sampled && block < sample.blocks; ++block) {
     odds.add(seat.draw(sample, block));
@@ -112,19 +125,21 @@ Reach reach_over(const Scenario& scenario, const LossModel& loss, double from, d
   return mean;
 }
 
-std::vector<double> mean_successes(const Scenario& scenario, const Allocation& allocation) {
+std::vector<double> mean_successes(const Scenario& scenario, const Allocation& allocation,
+                                   std::uint32_t effort) {
   const std::vector<PlacedLayer> layers = place(allocation);
   std::vector<double> successes;
   for (const Group& group : scenario.groups) {
     const auto wanted = std::span(layers).first(group.target_layer);
-    successes.push_back(reach_over(scenario, group.loss, 0, group.coverage, wanted).chance.back());
+    successes.push_back(
+        reach_over(scenario, group.loss, 0, group.coverage, wanted, effort).chance.back());
   }
   return successes;
 }
 
 Prediction predict(const Scenario& scenario, const LayerSizes& sizes,
                    const Allocation& allocation) {
-  constexpr std::uint32_t kEffort = 4;
+  constexpr std::uint32_t kEffort = 3 * kUsualEffort;
   const std::vector<PlacedLayer> layers = place(allocation);
   Prediction prediction;
   for (const Group& group : scenario.groups) {

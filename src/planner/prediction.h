@@ -19,16 +19,20 @@ struct Reach {
   double mean_kbps(const Scenario& scenario, const LayerSizes& sizes) const;
 };
 
-// For the phone at `placement`. `effort` multiplies the sampled paths.
+// Multiplies the sampled paths. Four times the effort halves the sampling error.
+inline constexpr std::uint32_t kUsualEffort = 4;
+
+// For the phone at `placement`.
 Reach reach_at(const Scenario& scenario, const LossModel& loss, double placement,
-               std::span<const PlacedLayer> layers, std::uint32_t effort = 1);
+               std::span<const PlacedLayer> layers, std::uint32_t effort = kUsualEffort);
 
 // Averaged over the phones between two placements.
 Reach reach_over(const Scenario& scenario, const LossModel& loss, double from, double to,
-                 std::span<const PlacedLayer> layers, std::uint32_t effort = 1);
+                 std::span<const PlacedLayer> layers, std::uint32_t effort = kUsualEffort);
 
 // For each group, the share of its judged phones that reach the target.
-std::vector<double> mean_successes(const Scenario& scenario, const Allocation& allocation);
+std::vector<double> mean_successes(const Scenario& scenario, const Allocation& allocation,
+                                   std::uint32_t effort);
 
 struct GroupPrediction {
   // Of the target layer, among the judged phones.

@@ -10,11 +10,10 @@ namespace layercast {
 namespace {
 
 // No plan turns on a chance as small as this.
-constexpr double kNegligible = 1e-15;
-constexpr double kLogNegligible = -40;
+constexpr double kNegligible = 1e-12;
+constexpr double kLogNegligible = -35;
 // Past this many spare rows, a phone's odds are taken to get no better.
-constexpr std::uint32_t kMostSpare = 4096;
-constexpr std::uint32_t kMostDenseSpare = 50;
+constexpr std::uint32_t kMostSpare = 1 << 14;
 
 }  // namespace
 
@@ -29,19 +28,24 @@ RankOdds& RankOdds::of(const LayerCode& code) {
   return by_code.try_emplace({code.field, code.density}, code.field, code.density).first->second;
 }
 
-double RankOdds::work_out(std::uint32_t unknowns, std::uint32_t spare) {
-  if (density_ == 1 && spare > kMostDenseSpare) return 0;
-  spare = std::min(spare, kMostSpare);
+double RankOdds::look_up(std::uint32_t unknowns, std::uint32_t spare) {
   if (unknowns >= known_.size()) known_.resize(unknowns + 1);
-  if (spare >= known_[unknowns].size()) known_[unknowns].resize(spare + 1, -1);
-  float& known = known_[unknowns][spare];
-  if (known >= 0) return known;
+  std::vector<float>& known = known_[unknowns];
+  if (known.empty()) {
+    std::uint32_t enough = 0;
+    while (enough < kMostSpare && work_out(unknowns, enough) > 0) enough += 4 + enough / 2;
+    known.assign(enough + 1, -1);
+  }
+  spare = std::min<std::size_t>(spare, known.size() - 1);
+  if (known[spare] < 0) known[spare] = static_cast<float>(work_out(unknowns, spare));
+  return known[spare];
+}
 
+double RankOdds::work_out(std::uint32_t unknowns, std::uint32_t spare) {
   double failure = density_ < 1 ? over_circuits(unknowns, unknowns + spare) : 1;
   if (failure > whole_power(likeliest_, spare + 1))
     failure = std::min(failure, row_by_row(unknowns, spare));
-  known = failure > kNegligible ? static_cast<float>(failure) : 0;
-  return known;
+  return failure > kNegligible ? failure : 0;
 }
 
 // 1 - prod(j = spare + 1 .. rows) (1 - likeliest^j): exact for dense rows, and the bound of

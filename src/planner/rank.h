@@ -1,6 +1,7 @@
 // The chance that random repair rows fail to determine the packets that a phone lost.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <vector>
 
@@ -17,14 +18,16 @@ class RankOdds {
   // This thread's object for the code.
   static RankOdds& of(const LayerCode& code);
 
+  // Chances below 1e-12 count as 0.
   double failure(std::uint32_t unknowns, std::uint32_t rows) {
     if (rows < unknowns) return 1;
-    if (unknowns == 0) return 0;
     const std::uint32_t spare = rows - unknowns;
-    if (unknowns < known_.size() && spare < known_[unknowns].size()) {
-      if (const float known = known_[unknowns][spare]; known >= 0) return known;
+    if (unknowns < known_.size() && !known_[unknowns].empty()) {
+      const std::vector<float>& known = known_[unknowns];
+      if (const float failure = known[std::min<std::size_t>(spare, known.size() - 1)]; failure >= 0)
+        return failure;
     }
-    return work_out(unknowns, spare);
+    return look_up(unknowns, spare);
   }
 
  private:
@@ -38,6 +41,7 @@ class RankOdds {
     double log_untouched = 0;
   };
 
+  double look_up(std::uint32_t unknowns, std::uint32_t spare);
   double work_out(std::uint32_t unknowns, std::uint32_t spare);
   double row_by_row(std::uint32_t unknowns, std::uint32_t spare) const;
   double over_circuits(std::uint32_t unknowns, std::uint32_t rows);
@@ -49,7 +53,8 @@ class RankOdds {
   // The most that any one value of a coefficient is likely.
   double likeliest_;
   std::vector<Weight> weights_;
-  std::vector<std::vector<float>> known_;  // By unknowns and spare rows. Negative: not yet.
+  // By unknowns and spare rows, up to where more make no difference. Negative: not yet known.
+  std::vector<std::vector<float>> known_;
 };
 
 }  // namespace layercast

@@ -17,6 +17,13 @@ namespace {
 // The share of its aim that the search uses, which leaves the certificate room for its bound.
 constexpr double kBelowAim = 0.98;
 
+// The same with codes that have no formula, whose bound is wider.
+constexpr double kBelowAimWithCodes = 0.96;
+// A code's harm is known from few failing paths, and may be this many times greater.
+constexpr double kHarmDoubted = 1.25;
+// The rest is held back for the error of the crowd's sample.
+constexpr double kShareOfBitrateUsed = 0.9;
+
 PerPromise scaled(PerPromise chances, double factor) {
   for (double& chance : chances) chance *= factor;
   return chances;
@@ -43,7 +50,8 @@ class SegmentSearch {
     RiskAim risk(scenario_, demand_);
     risk.look_at(trial);
     aim_ = risk.aim_for(kRiskAimedAt);
-    return lower_work(trial).value_or(Choice{std::move(allocation), std::move(certificate)});
+    return lower_work(trial, nullptr)
+        .value_or(Choice{std::move(allocation), std::move(certificate)});
   }
 
   // Nothing if the budget is not enough.
@@ -106,18 +114,11 @@ class SegmentSearch {
   std::optional<Choice> raise_bitrate(Trial trial) {
     constexpr int kRounds = 7;
     constexpr int kRoundsAfresh = 2;
-    const BitrateSearch bitrate(crowd_, demand_.layers, sizes_);
-    double share_of_aim = kBelowAim;
+    const BitrateSearch bitrate(crowd_, least_layers(trial), sizes_);
     for (int round = 0; round < kRounds; ++round) {
-      if (round == kRoundsAfresh && chooses_codes())
-        share_of_aim = leave_room_for_codes(bitrate, trial);
-      const Packets packets = propose(bitrate, trial, share_of_aim, round < kRoundsAfresh);
-      if (packets != packets_of(trial.allocation.layers)) {
-        trial =
-            examiner_.examine(allocate(demand_.layers, packets, recipe_.shape, scenario_.budget));
-      }
-      if (round < kRoundsAfresh || trial.excess(aim_) > 0) continue;
-      if (std::optional<Choice> choice = lower_work(trial)) return choice;
+      follow(propose(bitrate, trial, scaled(aim_, kBelowAim), round < kRoundsAfresh), trial);
+      if (round == 0 || trial.excess(aim_) > 0) continue;
+      if (std::optional<Choice> choice = lower_work(trial, &bitrate)) return choice;
       Certificate certificate = certify(trial.allocation);
       if (certificate.kept) return Choice{std::move(trial.allocation), std::move(certificate)};
       aim_ = corrected_aim(aim_, demand_, trial, certificate);
@@ -125,12 +126,28 @@ class SegmentSearch {
     return std::nullopt;
   }
 
-  // The best packets that, by the trial's model, use no more than a share of the aim.
-  Packets propose(const BitrateSearch& bitrate, const Trial& trial, double share_of_aim,
+  void follow(const Packets& packets, Trial& trial) {
+    if (packets == packets_of(trial.allocation.layers)) return;
+    trial = examiner_.examine(allocate(demand_.layers, packets, recipe_.shape, scenario_.budget));
+  }
+
+  // With somewhat fewer packets than the promises need.
+  std::vector<LayerAllocation> least_layers(const Trial& trial) const {
+    constexpr double kEased = 3;
+    const std::vector<double> least = trial.model.cheapest(scaled(aim_, kEased)).packets;
+    std::vector<LayerAllocation> layers = demand_.layers;
+    for (std::size_t layer = 0; layer < layers.size(); ++layer) {
+      layers[layer].packets = static_cast<std::uint32_t>(least[layer]);
+    }
+    return layers;
+  }
+
+  // The best packets that, by the trial's model, stay within `aim`.
+  Packets propose(const BitrateSearch& bitrate, const Trial& trial, const PerPromise& aim,
                   bool afresh) const {
     constexpr double kSurelyWithin = 0.995;
     constexpr double kRoundingError = 1e-6;
-    const PerPromise aim = scaled(aim_, share_of_aim);
+
     const auto allowed = [&](const Packets& packets) { return trial.model.keeps(packets, aim); };
     const Packets now = packets_of(trial.allocation.layers);
     if (!afresh && total(now) == scenario_.budget && allowed(now))
@@ -144,43 +161,73 @@ class SegmentSearch {
     return bitrate.best(least, allowed);
   }
 
-  bool chooses_codes() const { return scenario_.coding.scheme == Scheme::kAuto; }
-
-  // A promise that is only just kept admits no cheaper code. Returns the share of the aim to use
-  // for the dense code: as small as a little of the bitrate pays for.
-  double leave_room_for_codes(const BitrateSearch& bitrate, const Trial& trial) {
-    constexpr double kMostSpent = kBitrateForSpeed / 3;
-    const double best = bitrate.score(propose(bitrate, trial, kBelowAim, false));
-    for (const double share : {0.6, 0.8, 0.92}) {
-      const double spent = 1 - bitrate.score(propose(bitrate, trial, share, false)) / best;
-      if (!(spent <= kMostSpent)) continue;
-      bitrate_slack_ -= std::max(spent, 0.0);
-      return share;
-    }
-    return kBelowAim;
-  }
-
-  // Nothing if no cheaper codes can be certified.
-  std::optional<Choice> lower_work(const Trial& trial) {
-    constexpr int kRounds = 2;
-    constexpr double kShareUsed = 0.7;
+  // The room that each promise has for weaker codes, and what more room would cost.
+  Room room_for_codes(const Trial& trial, const BitrateSearch* bitrate) const {
     // Lost in the rounding of any prediction.
     constexpr double kNoHarm = 0.0005;
-    if (!chooses_codes()) return std::nullopt;
-    Slack slack{.bitrate = bitrate_slack_};
+    constexpr double kShareBought = 0.3;
+    Room room{.most{.bitrate = kShareOfBitrateUsed * kBitrateForSpeed}};
+    const double score = bitrate ? bitrate->score(packets_of(trial.allocation.layers)) : 0;
     for (std::size_t promise = 0; promise < aim_.size(); ++promise) {
-      const double room = kBelowAim * aim_[promise] - trial.failures[promise].failure;
-      slack.failure.push_back(std::max(kShareUsed * room, kNoHarm * aim_[promise]));
+      const double failure = trial.failures[promise].failure;
+      const double free = std::max((kBelowAimWithCodes * aim_[promise] - failure) / kHarmDoubted,
+                                   kNoHarm * aim_[promise]);
+      double bought =
+          bitrate && score > 0 && free < kShareBought * aim_[promise] ? kShareBought * failure : 0;
+      double price = 0;
+      if (bought > 0) {
+        PerPromise aim = scaled(aim_, kBelowAim);
+        aim[promise] = failure - bought;
+        const Packets packets = propose(*bitrate, trial, aim, false);
+        price = std::max(1 - bitrate->score(packets) / score, 0.0) / bought * kHarmDoubted;
+        if (!trial.model.keeps(packets, aim)) bought = 0;
+      }
+      room.free.push_back(free);
+      room.prices.push_back(price);
+      room.most.failure.push_back(free + bought / kHarmDoubted);
     }
-    const CodeSearch codes(scenario_, sizes_, crowd_, examiner_, trial.allocation, slack);
+    return room;
+  }
+
+  // Packets under which the promises have room for the harm, unless that costs too much bitrate.
+  // A wide margin is tried first, since its certificate takes few paths.
+  std::optional<Allocation> make_room(const Harm& harm, const BitrateSearch& bitrate,
+                                      const Trial& dense) {
+    constexpr int kRounds = 3;
+    const double score = bitrate.score(packets_of(dense.allocation.layers));
+    for (const double share : {0.88, kBelowAimWithCodes}) {
+      PerPromise aim = scaled(aim_, share);
+      for (std::size_t promise = 0; promise < aim.size(); ++promise)
+        aim[promise] -= kHarmDoubted * harm.failure[promise];
+      Trial trial = dense;
+      for (int round = 0; round < kRounds && trial.excess(aim) > 0; ++round) {
+        follow(propose(bitrate, trial, aim, false), trial);
+      }
+      const double spent = 1 - bitrate.score(packets_of(trial.allocation.layers)) / score;
+      if (trial.excess(aim) <= 1 - kBelowAim && spent + harm.bitrate <= kBitrateForSpeed)
+        return trial.allocation;
+    }
+    return std::nullopt;
+  }
+
+  // Nothing if no cheaper codes can be certified. Without `bitrate`, no packet is moved.
+  std::optional<Choice> lower_work(const Trial& dense, const BitrateSearch* bitrate) {
+    constexpr int kRounds = 3;
+    if (scenario_.coding.scheme != Scheme::kAuto) return std::nullopt;
+    Room room = room_for_codes(dense, bitrate);
+    const auto options =
+        code_options(scenario_, sizes_, crowd_, examiner_, dense.allocation, room.most);
     for (int round = 0; round < kRounds; ++round) {
-      Allocation coded = codes.cheapest(slack);
-      if (coded == trial.allocation) break;
+      const Codes codes = fastest_codes(options, room);
+      if (codes.applied_to(dense.allocation) == dense.allocation) break;
+      // If these fail, buy no more room, and then use little of the free room.
+      room.most.failure = scaled(room.free, round == 0 ? 1 : 0.1);
+      const std::optional<Allocation> roomy =
+          round == 0 && bitrate ? make_room(codes.harm, *bitrate, dense) : dense.allocation;
+      if (!roomy) continue;
+      Allocation coded = codes.applied_to(*roomy);
       Certificate certificate = certify(coded);
       if (certificate.kept) return Choice{std::move(coded), std::move(certificate)};
-      for (std::size_t promise = 0; promise < aim_.size(); ++promise) {
-        if (certificate.findings[promise].failure > aim_[promise]) slack.failure[promise] /= 10;
-      }
     }
     return std::nullopt;
   }
@@ -193,8 +240,6 @@ class SegmentSearch {
   Examiner examiner_;
   // The failure that each promise may have: its allowance, or less for the sake of the risk.
   PerPromise aim_;
-  // Some is held back for the error of the crowd's sample.
-  double bitrate_slack_ = 0.85 * kBitrateForSpeed;
   std::uint32_t next_round_ = kFitRounds;
 };
 

@@ -88,9 +88,10 @@ bool has_long_fades(const Demand& demand, std::uint32_t budget) {
   constexpr double kLeastMemory = 0.2;
   constexpr std::uint32_t kParts = 100;
   return budget > 1 && std::ranges::any_of(demand.promises, [&](const Promise& promise) {
-    const Channel channel(*promise.loss, demand.timing_at(budget), promise.placement);
-    return !channel.chain() || channel.memory(0, std::max(budget / kParts, 1U)) > kLeastMemory;
-  });
+           const Channel channel(*promise.loss, demand.timing_at(budget), promise.placement);
+           return !channel.chain() ||
+                  channel.memory(0, std::max(budget / kParts, 1U)) > kLeastMemory;
+         });
 }
 
 }  // namespace
@@ -125,7 +126,9 @@ Recipe find_recipe(const Demand& demand) {
   const Allocation smaller = approach_smallest_budget(demand, shaped)->allocation;
   shaped.rates = rates_of(smaller);
   if (budget >= smaller.schedule.size() + std::max(kSureGain * budget, kSureSlots)) return shaped;
-  const auto slots_with = [&](const Recipe& recipe) { return smallest_budget(demand, recipe).slots.value_or(~0U); };
+  const auto slots_with = [&](const Recipe& recipe) {
+    return smallest_budget(demand, recipe).slots.value_or(~0U);
+  };
   return slots_with(shaped) < slots_with(plain) ? shaped : plain;
 }
 
