@@ -39,11 +39,18 @@ struct CacheLineAllocator {
   template <typename U>
   explicit CacheLineAllocator(const CacheLineAllocator<U>& /*other*/) {}
 
+  // Not the aligned operator new: glibc 2.36 cannot fit such a block in the hole that an equal one
+  // left, so a heap that sees a segment come and go grows by megabytes at a time. The byte before
+  // the block says how far it was moved.
   T* allocate(std::size_t count) {
-    return static_cast<T*>(::operator new (count * sizeof(T), std::align_val_t{kCacheLine}));
+    auto* start = static_cast<std::uint8_t*>(::operator new(count * sizeof(T) + kCacheLine));
+    const std::size_t shift = kCacheLine - reinterpret_cast<std::uintptr_t>(start) % kCacheLine;
+    start[shift - 1] = static_cast<std::uint8_t>(shift);
+    return reinterpret_cast<T*>(start + shift);
   }
   void deallocate(T* memory, std::size_t /*count*/) {
-    ::operator delete (memory, std::align_val_t{kCacheLine});
+    auto* block = reinterpret_cast<std::uint8_t*>(memory);
+    ::operator delete(block - block[-1]);
   }
   bool operator==(const CacheLineAllocator&) const = default;
 };
