@@ -174,7 +174,8 @@ void HostRun::add_feed_evidence(Batch& batch, const RangeSet& never_came) const 
   if (never_came.empty()) return;
   const SlotNumber first = SlotNumber{batch.segment} * scenario_.budget;
   RangeSet numbers;
-  for (const Range range : never_came.ranges()) numbers.add({first + range.begin, first + range.end});
+  for (const Range range : never_came.ranges())
+    numbers.add({first + range.begin, first + range.end});
   const FeedEvidence evidence = handlers_.evidence(numbers);
   const RangeSet aired = evidence.known_aired.shared_with(numbers);
   for (const Range range : aired.ranges()) {

@@ -57,14 +57,6 @@ struct Frame {
   ByteSpan packets;
 };
 
-// ThreadSanitizer does not model fences. These order only the overwriting of a frame against a
-// lapped reader, which is a race by design: the reader throws away what it read.
-void fence([[maybe_unused]] std::memory_order order) {
-#ifndef __SANITIZE_THREAD__
-  std::atomic_thread_fence(order);
-#endif
-}
-
 const RingNotices& notices_in(ByteView memory) {
   const auto* notices = reinterpret_cast<const RingNotices*>(memory.data());
   if (memory.size() < sizeof(RingNotices) || notices->format != kFormat ||
@@ -122,7 +114,7 @@ bool RingWriter::write(std::uint32_t segment, std::uint32_t slot, ByteView packe
     // has changed hands. With none arrived, the new segment's readers do not look at the states.
     progress = {segment, 0};
     frame.progress.store(progress, std::memory_order_relaxed);
-    fence(std::memory_order_release);
+    std::atomic_thread_fence(std::memory_order_release);
     for (auto& state : frame.states) state.store(SlotState::kMissing, std::memory_order_relaxed);
   }
   if (frame.states[slot].load(std::memory_order_relaxed) != SlotState::kMissing) return false;
@@ -177,7 +169,8 @@ SegmentAir RingReader::air(RunId run, std::uint32_t segment) {
 }
 
 bool RingReader::lapped(std::uint32_t segment) const {
-  fence(std::memory_order_acquire);  // Keeps the reading of packets before this load.
+  // Keeps the reading of packets before this load.
+  std::atomic_thread_fence(std::memory_order_acquire);
   return Frame(memory_, shape_, segment).progress.load(std::memory_order_relaxed).segment > segment;
 }
 

@@ -37,11 +37,11 @@ class CrewTest : public testing::Test {
   }
 
   // The segment's turn begins now.
-  void air(std::uint32_t segment) {
+  void air(std::uint32_t segment) { air(segment, run.encode(segment)); }
+  void air(std::uint32_t segment, const EncodedSegment& encoded) {
     turn = {segment, BootClock::now(), Instant::max()};
     crew->ring().announce({turn.begins - run.scenario.start_of(segment + 1), segment});
-    const EncodedSegment encoded = run.encode(segment);
-    for (std::uint32_t slot = 0; slot < SmallRun::kBudget; ++slot) {
+    for (std::uint32_t slot = 0; slot < run.scenario.budget; ++slot) {
       crew->ring().write(segment, slot, encoded.packet(slot));
     }
   }
@@ -127,15 +127,10 @@ TEST_F(CrewTest, AReceiverThatAbortsHasFailedAndIsNotAbsent) {
   expect_outcomes(run.simulate(1));
 }
 
-TEST_F(CrewTest, AReceiverThatCannotBeStartedAgainShowsHowLongItHasTaken) {
+TEST_F(CrewTest, AReceiverThatHasYetToResumeShowsHowLongItHasTaken) {
   start();
   air(0);
   end_receiver_1(SIGKILL);
-  {
-    const LowerLimit no_descriptors(RLIMIT_NOFILE, 0);
-    crew->start_some();
-  }
-  EXPECT_THAT(crew->obstacle(), HasSubstr("receiver 2 of 3"));
   crew->add_to(batch, turn, BootClock::now() + run.scenario.start_of(3));
   EXPECT_EQ(batch.slowest_resume, 4);
   await_ready();
@@ -201,6 +196,31 @@ TEST_F(CrewTest, TwoHundredReceiversNeedNoMoreThanSixtyFourDescriptors) {
 
   EXPECT_TRUE(soon([&] { return crew->dismiss(); }));
   EXPECT_EQ(read_file("/proc/thread-self/children"), "");
+}
+
+TEST_F(CrewTest, AReceiverThatTheMachineRefusesIsAnObstacleUntilItStarts) {
+  if (kSanitized) GTEST_SKIP() << "the sanitizers need descriptors of their own";
+  crew.emplace(run.settings, 0);
+  {
+    const LowerLimit no_descriptors(RLIMIT_NOFILE, 0);
+    crew->start_some();
+  }
+  EXPECT_THAT(crew->obstacle(), HasSubstr("receiver 1 of 3"));
+  await_ready();
+  EXPECT_EQ(crew->obstacle(), "");
+}
+
+TEST_F(CrewTest, AReceiverOfOnePhoneKeepsUnderAMegabyteOfItsOwnWhateverItHasDecoded) {
+  if (kSanitized) GTEST_SKIP() << "the sanitizers hold far more";
+  run.scenario.groups[0] = {.name = "one", .phones = 1};
+  run.scenario.packet_bytes = 1000;
+  run.scenario.budget = 1010;
+  run.scenario.video.sizes = {{1'000'000}};
+  start();
+  MadeUpSegment all_coded({{1'000'000, 1010, {.copies = 0}}}, run.scenario.packet_bytes);
+  air(all_coded.plan.segment, all_coded.encode());
+  expect_outcomes({{1, Cause::kNone}});
+  EXPECT_TRUE(soon([] { return std::stoi(status_of(receivers().at(0), "RssAnon")) < 900; }));
 }
 
 TEST_F(CrewTest, NoReceiverIsStartedWithoutAPhone) {

@@ -25,11 +25,12 @@ class HostRunTest : public testing::Test {
     run.scenario.segments = segments;
     run.scenario.segment_ms = segment_ms;
     run.scenario.deadline_ms = deadline_ms;
-    host.emplace(loop, metrics, run.settings, 0,
-                 HostRunHandlers{.clock = [this] { return read_clock(); },
-                                 .evidence = [this](const RangeSet&) { return evidence; },
-                                 .began = [this](std::uint32_t first) { first_segment = first; },
-                                 .sealed = [this](Batch batch) { batches.push_back(batch); }});
+    host.emplace(
+        loop, metrics, run.settings, 0,
+        HostRunHandlers{.clock = [this] { return read_clock(); },
+                        .evidence = [this](const RangeSet&) { return evidence; },
+                        .began = [this](std::uint32_t first) { first_segment = first; },
+                        .sealed = [this](Batch batch) { batches.push_back(std::move(batch)); }});
     ASSERT_TRUE(loop.run_until([&] { return host->is_ready(); }, kPatience));
   }
 

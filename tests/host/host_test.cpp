@@ -92,6 +92,7 @@ TEST_F(HostTest, TooLittleSharedMemoryIsAnObstacleThatNamesTheLimit) {
 }
 
 TEST_F(HostTest, TooFewDescriptorsAreAnObstacleThatNamesTheLimit) {
+  if (kSanitized) GTEST_SKIP() << "the sanitizers need descriptors of their own";
   begin_run(-1h);
   ASSERT_TRUE(gets_ready());
   ++run.settings.id;

@@ -13,6 +13,12 @@
 
 namespace layercast {
 
+#ifdef LAYERCAST_SANITIZED
+inline constexpr bool kSanitized = true;
+#else
+inline constexpr bool kSanitized = false;
+#endif
+
 inline Path proc(pid_t pid, const char* entry) {
   return Path("/proc") / std::to_string(pid) / entry;
 }
