@@ -8,6 +8,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/error.h"
+#include "coding/cost.h"
 #include "coding/encoder.h"
 #include "phone/phone.h"
 #include "scenario/load.h"
@@ -17,7 +18,7 @@ namespace layercast {
 namespace {
 
 // Work is counted apart from the timing, on one phone in this many.
-constexpr std::uint32_t kExplainEvery = 16;
+constexpr std::uint32_t kExplainEvery = 4;
 
 // Each list has an entry for each layer, or one for all.
 struct Wishes {
@@ -47,8 +48,8 @@ std::vector<std::uint8_t> interleave(const std::vector<LayerAllocation>& layers,
   return schedule;
 }
 
-EncodedSegment encode(const Scenario& scenario, const Wishes& wishes, std::uint32_t segment) {
-  const std::vector<Bytes> layers = read_layers(scenario, segment);
+Plan plan_for(const Scenario& scenario, const Wishes& wishes, std::uint32_t segment,
+              std::span<const Bytes> layers) {
   Plan plan{.segment = segment,
             .packet_bytes = scenario.packet_bytes,
             .seed = scenario.seed,
@@ -61,8 +62,30 @@ EncodedSegment encode(const Scenario& scenario, const Wishes& wishes, std::uint3
           for_layer(wishes.density, i)}});
   }
   plan.allocation.schedule = interleave(plan.allocation.layers, scenario.budget);
-  return {plan, layers};
+  return plan;
 }
+
+// The work that phones did, beside what the cost model makes of their losses.
+struct WorkTally {
+  double phones = 0;
+  double multiply_adds = 0;
+  double modelled_multiply_adds = 0;
+  double modelled_ns = 0;
+
+  void add(const Plan& plan, const PhoneAccount& account) {
+    ++phones;
+    for (std::size_t i = 0; i < account.layers.size(); ++i) {
+      const LayerAccount& layer = account.layers[i];
+      const LayerAllocation& sent = plan.allocation.layers[i];
+      const double lost = sent.source_packets - layer.source_heard;
+      const double repairs = layer.heard - layer.duplicates - layer.source_heard;
+      multiply_adds += layer.multiply_adds;
+      modelled_multiply_adds +=
+          layercast::multiply_adds(sent.code, sent.source_packets, lost, repairs);
+      modelled_ns += decode_ns(sent.code, sent.source_packets, lost, repairs, plan.packet_bytes);
+    }
+  }
+};
 
 nlohmann::json measure(const Scenario& scenario, const Wishes& wishes) {
   Phones phones(scenario);
@@ -71,29 +94,28 @@ nlohmann::json measure(const Scenario& scenario, const Wishes& wishes) {
       scenario.groups.size(), std::vector<std::uint64_t>(scenario.video.layers() + 1));
   Duration cpu{};
   double bits = 0;
-  double multiply_adds = 0;
+  WorkTally work;
   for (std::uint32_t segment = 0; segment < scenario.segments; ++segment) {
-    const EncodedSegment encoded = encode(scenario, wishes, segment);
+    const std::vector<Bytes> layers = read_layers(scenario, segment);
+    const Plan plan = plan_for(scenario, wishes, segment, layers);
+    const EncodedSegment encoded(plan, layers);
     const Duration start = process_cpu_time();
     phones.tune(encoded.air());
     for (std::uint32_t phone = 0; phone < outcomes.size(); ++phone)
       outcomes[phone] = phones.play(phone);
     cpu += process_cpu_time() - start;
 
-    const LayerSizes sizes = layer_sizes(scenario, segment);
     for (std::uint32_t phone = 0; phone < outcomes.size(); ++phone) {
       ++layer_counts[scenario.group_of(phone)][outcomes[phone].layer];
-      for (std::size_t i = 0; i < outcomes[phone].layer; ++i) bits += 8.0 * sizes[i];
-      if (phone % kExplainEvery != 0) continue;
-      for (const LayerAccount& layer : phones.explain(phone).layers)
-        multiply_adds += layer.multiply_adds;
+      for (std::size_t i = 0; i < outcomes[phone].layer; ++i) bits += 8.0 * layers[i].size();
+      if (phone % kExplainEvery == 0) work.add(plan, phones.explain(phone));
     }
   }
   const double plays = static_cast<double>(scenario.segments) * outcomes.size();
-  const double explained = scenario.segments * divide_up(outcomes.size(), kExplainEvery);
-  return {{"kernel", kernel_name()},
-          {"microseconds", to_seconds(cpu) * 1e6 / plays},
-          {"multiply_adds", multiply_adds / explained},
+  return {{"microseconds", to_seconds(cpu) * 1e6 / plays},
+          {"modelled_microseconds", work.modelled_ns / 1e3 / work.phones},
+          {"multiply_adds", work.multiply_adds / work.phones},
+          {"modelled_multiply_adds", work.modelled_multiply_adds / work.phones},
           {"mean_kbps", bits / plays / scenario.segment_ms},
           {"layer_counts", layer_counts}};
 }

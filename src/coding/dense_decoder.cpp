@@ -7,7 +7,8 @@ void DenseDecoder::decode(RepairRows& rows) {
   if (!bench_.has_full_rank()) return;
 
   const HeardLayer& heard = bench_.heard;
-  const std::span<const PacketOut> recovered = bench_.recovered.take(heard.lost.size(), heard.lines);
+  const std::span<const PacketOut> recovered =
+      bench_.recovered.take(heard.lost.size(), heard.lines);
   bench_.multiply(bench_.inverter.solution(recovered, remove_known(rows), heard.lines));
   for (std::size_t i = 0; i < recovered.size(); ++i) heard.sources[heard.lost[i]] = recovered[i];
 }
@@ -15,7 +16,8 @@ void DenseDecoder::decode(RepairRows& rows) {
 void DenseDecoder::invert(RepairRows& rows) {
   const HeardLayer& heard = bench_.heard;
   lost_bits_.assign(divide_up(heard.sources.size(), 64), 0);
-  for (const std::uint32_t column : heard.lost) lost_bits_[column / 64] |= std::uint64_t{1} << (column % 64);
+  for (const std::uint32_t column : heard.lost)
+    lost_bits_[column / 64] |= std::uint64_t{1} << (column % 64);
   bench_.invert(heard.lost.size(), [&](std::uint32_t row, PacketOut equation) {
     bench_.kernel.pick(rows.dense(row), lost_bits_, equation);
     return true;

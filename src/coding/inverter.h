@@ -24,7 +24,8 @@ class Inverter {
 
   void reset(std::uint32_t unknowns);
 
-  // Room for the next equation's factors, one for each unknown, in lines() cache lines, and a line to spare.
+  // Room for the next equation's factors, one for each unknown, in lines() cache lines, and a line
+  // to spare.
   PacketOut equation() const { return batch_[waiting_]; }
   std::size_t lines() const { return lines_of(unknowns_); }
 

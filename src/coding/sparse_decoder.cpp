@@ -22,7 +22,8 @@ void SparseDecoder::decode(const SparseRows& matrix) {
   if (!peeler_.inactive().empty()) invert_inactive();
   if (!bench_.has_full_rank()) return;
 
-  const std::span<const PacketOut> recovered = bench_.recovered.take(heard.lost.size(), heard.lines);
+  const std::span<const PacketOut> recovered =
+      bench_.recovered.take(heard.lost.size(), heard.lines);
   const std::span<const PacketOut> peeled = recovered.first(peeler_.steps().size());
   const std::span<const PacketOut> inactive = recovered.subspan(peeled.size());
   recover_peeled(peeled);
@@ -52,7 +53,8 @@ void SparseDecoder::recover_peeled(std::span<const PacketOut> peeled) {
   const HeardLayer& heard = bench_.heard;
   for (std::size_t i = 0; i < peeled.size(); ++i) {
     const Peeler::Step step = peeler_.steps()[i];
-    bench_.work.multiply_adds += solve(step, heard.repairs[step.row], heard.sources.data(), peeled[i], heard.lines);
+    bench_.work.multiply_adds +=
+        solve(step, heard.repairs[step.row], heard.sources.data(), peeled[i], heard.lines);
     heard.sources[step.column] = peeled[i];
   }
 }
@@ -62,13 +64,16 @@ void SparseDecoder::recover_inactive(std::span<const PacketOut> inactive) {
   const std::span<const PacketOut> remainders = bench_.scratch.take(inactive.size(), heard.lines);
   for (std::size_t i = 0; i < inactive.size(); ++i) {
     const std::uint32_t row = bench_.inverter.chosen()[i];
-    bench_.work.multiply_adds += solve(spare(row), heard.repairs[row], heard.sources.data(), remainders[i], heard.lines);
+    bench_.work.multiply_adds +=
+        solve(spare(row), heard.repairs[row], heard.sources.data(), remainders[i], heard.lines);
   }
   bench_.multiply(bench_.inverter.solution(inactive, remainders.data(), heard.lines));
-  for (std::size_t i = 0; i < inactive.size(); ++i) heard.sources[peeler_.inactive()[i]] = inactive[i];
+  for (std::size_t i = 0; i < inactive.size(); ++i)
+    heard.sources[peeler_.inactive()[i]] = inactive[i];
 }
 
-void SparseDecoder::add_shares(std::span<const PacketOut> peeled, std::span<const PacketOut> inactive) {
+void SparseDecoder::add_shares(std::span<const PacketOut> peeled,
+                               std::span<const PacketOut> inactive) {
   const std::size_t lines = bench_.heard.lines;
   bench_.work.multiply_adds += find_shares(inactive, lines);
   const std::span<const Peeler::Step> steps = peeler_.late_steps();

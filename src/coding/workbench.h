@@ -6,7 +6,6 @@
 
 #include "coding/code.h"
 #include "coding/inverter.h"
-#include "field/binary_product.h"
 
 namespace layercast {
 
@@ -27,7 +26,7 @@ struct DecodeWork {
 };
 
 struct Workbench {
-  explicit Workbench(const Kernel& chosen) : kernel(chosen), inverter(chosen), binary(chosen) {}
+  explicit Workbench(const Kernel& chosen) : kernel(chosen), inverter(chosen) {}
   Workbench(const Workbench&) = delete;
   Workbench& operator=(const Workbench&) = delete;
 
@@ -56,16 +55,11 @@ struct Workbench {
 
   void multiply(const Product& product) {
     work.multiply_adds += product.outputs.size() * product.columns.size();
-    if (field == Field::kBinary) {
-      binary.multiply(product);
-    } else {
-      kernel.multiply(product);
-    }
+    (field == Field::kBinary ? kernel.multiply_binary : kernel.multiply)(product);
   }
 
   const Kernel& kernel;
   Inverter inverter;
-  BinaryMultiplier binary;
   PacketBuffer recovered;
   PacketBuffer scratch;
 

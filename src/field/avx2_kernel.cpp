@@ -6,7 +6,7 @@
 
 #define LAYERCAST_TARGET [[gnu::target("avx2")]]
 #include "field/gf256.h"
-#include "field/hash_loop.h"
+#include "field/make_kernel.h"
 
 namespace layercast {
 namespace {

@@ -59,8 +59,10 @@ struct Gfni {
   }
 
   // Of 64 bytes, writes those picked and then zeros.
-  LAYERCAST_INLINE static void pick(const std::uint8_t* from, std::uint64_t picked, std::uint8_t* to) {
-    _mm512_storeu_si512(to, _mm512_maskz_compress_epi8(picked, _mm512_maskz_loadu_epi8(picked, from)));
+  LAYERCAST_INLINE static void pick(const std::uint8_t* from, std::uint64_t picked,
+                                    std::uint8_t* to) {
+    _mm512_storeu_si512(to,
+                        _mm512_maskz_compress_epi8(picked, _mm512_maskz_loadu_epi8(picked, from)));
   }
 
   LAYERCAST_INLINE static void join(const std::uint8_t* end, std::size_t count,

@@ -130,10 +130,4 @@ LAYERCAST_INLINE static void join_in_memory(const std::uint8_t* end, std::size_t
   std::memcpy(stripe, both + kCacheLine - count, kCacheLine);
 }
 
-template <typename Isa>
-constexpr Kernel make_kernel(std::string_view name) {
-  using Loops = VectorLoops<Isa>;
-  return {name, Loops::multiply, Loops::combine, Loops::add, Loops::eliminate, Loops::pick, HashLoop<Isa>::hash};
-}
-
 }  // namespace layercast

@@ -50,6 +50,8 @@ struct Kernel {
   std::string_view name;
   // Many combinations of the same packets, which share their loads.
   void (*multiply)(const Product& product);
+  // The same, where every factor is 0 or 1.
+  void (*multiply_binary)(const Product& product);
   // `scale` times the sum of the terms. The output may be one of them.
   void (*combine)(PacketOut output, std::span<const Term> terms, std::uint8_t scale,
                   std::size_t lines);
@@ -58,8 +60,8 @@ struct Kernel {
   // Adds row[column] times `pivot` to each row.
   void (*eliminate)(std::span<const PacketOut> rows, std::size_t column, PacketIn pivot,
                     std::size_t lines);
-  // Copies the bytes of `row` whose bits are set in `columns`, bit i % 64 of word i / 64. It may write
-  // a cache line of anything after them.
+  // Copies the bytes of `row` whose bits are set in `columns`, bit i % 64 of word i / 64. It may
+  // write a cache line of anything after them.
   void (*pick)(const std::uint8_t* row, std::span<const std::uint64_t> columns, std::uint8_t* out);
   void (*hash)(const HashJob& job, HashLanes& lanes);
 };

@@ -2,7 +2,7 @@
 // needs only shifts and logic on plain words.
 #define LAYERCAST_TARGET
 #include "field/gf256.h"
-#include "field/hash_loop.h"
+#include "field/make_kernel.h"
 
 namespace layercast {
 namespace {

@@ -19,17 +19,20 @@ constexpr std::size_t kPartBlocks = 32;
 constexpr std::size_t kPart = kPartBlocks * kBlock;
 constexpr std::size_t kTileBlocks = 8;  // Blocks of outputs in registers at a time.
 
-constexpr auto kEachSummand = std::make_index_sequence<kSummands.size()>();
+template <typename Method>
+constexpr auto kEachSummand = std::make_index_sequence<Method::kSummands.size()>();
 constexpr auto kEachPlane = std::make_index_sequence<kBlock>();
 
 // For one block of outputs: each summand's matrix of bits for each block of inputs.
+template <typename Method>
 struct alignas(kCacheLine) Matrices {
-  std::uint64_t of[kSummands.size()][kPartBlocks];
+  std::uint64_t of[Method::kSummands.size()][kPartBlocks];
 };
 
 // For one block of outputs: each summand's result.
+template <typename Method>
 struct Results {
-  Vector of[kSummands.size()];
+  Vector of[Method::kSummands.size()];
 };
 
 // Step 1, for one line of each input. A block's inputs go in reverse, as GFNI numbers a matrix.
@@ -78,19 +81,21 @@ class ColumnPicker {
 };
 
 // Sliced across its rows, each word of factors is a matrix that lies on its side.
-template <std::size_t... kSummand>
+template <typename Method, std::size_t... kSummand>
 LAYERCAST_INLINE void store_matrices(const Block& factors, std::size_t first_block,
-                                     Matrices& matrices,
+                                     Matrices<Method>& matrices,
                                      std::index_sequence<kSummand...> /*each*/) {
   const __m512i transposing = _mm512_set1_epi64(0x0102040810204080);
   Block planes = slice(factors);
   LAYERCAST_UNROLL for (Vector& plane : planes.of) plane = Gfni::times(transposing, __m512i(plane));
-  (Loops::store(&matrices.of[kSummand][first_block], sum_of<kSummands[kSummand].from>(planes.of)),
+  (Loops::store(&matrices.of[kSummand][first_block],
+                sum_of<Method::kSummands[kSummand].of_factor>(planes.of)),
    ...);
 }
 
 // Step 2. Rows past the last output hold anything, and their results are dropped.
-LAYERCAST_TARGET void slice_factors(const Product& part, Matrices* matrices) {
+template <typename Method>
+LAYERCAST_TARGET void slice_factors(const Product& part, Matrices<Method>* matrices) {
   const ColumnPicker picker(part.columns);
   alignas(kCacheLine) std::uint8_t picked[kBlock][kPart + kCacheLine] = {};
   for (std::size_t first = 0; first < part.outputs.size(); first += kBlock, ++matrices) {
@@ -101,7 +106,7 @@ LAYERCAST_TARGET void slice_factors(const Product& part, Matrices* matrices) {
       Block factors;
       LAYERCAST_UNROLL for (std::size_t r = 0; r < kBlock; ++r) factors.of[r] =
           Loops::load(&picked[r][column]);
-      store_matrices(factors, column / kBlock, *matrices, kEachSummand);
+      store_matrices(factors, column / kBlock, *matrices, kEachSummand<Method>);
     }
   }
 }
@@ -118,10 +123,10 @@ LAYERCAST_INLINE Vector times(Vector plane, const std::uint64_t& matrix) {
 }
 
 // Step 3, for one summand and kRows blocks of outputs.
-template <std::size_t kSummand, std::size_t kRows>
-LAYERCAST_INLINE void multiply_planes(std::span<const Block> inputs, const Matrices* matrices,
-                                      Results* results) {
-  constexpr std::uint32_t kFrom = kSummands[kSummand].from;
+template <std::size_t kSummand, std::size_t kRows, typename Method>
+LAYERCAST_INLINE void multiply_planes(std::span<const Block> inputs,
+                                      const Matrices<Method>* matrices, Results<Method>* results) {
+  constexpr std::uint32_t kFrom = Method::kSummands[kSummand].of_input;
   Vector sums[kRows] = {};
   std::size_t next = inputs.size() % 2;
   if (next != 0) {
@@ -141,9 +146,10 @@ LAYERCAST_INLINE void multiply_planes(std::span<const Block> inputs, const Matri
 }
 
 // Step 3, for at most kRows blocks of outputs.
-template <std::size_t kRows, std::size_t... kSummand>
+template <std::size_t kRows, typename Method, std::size_t... kSummand>
 LAYERCAST_TARGET void multiply_tile(std::span<const Block> inputs,
-                                    std::span<const Matrices> matrices, Results* results,
+                                    std::span<const Matrices<Method>> matrices,
+                                    Results<Method>* results,
                                     std::index_sequence<kSummand...> each) {
   if constexpr (kRows > 1) {
     if (matrices.size() < kRows) return multiply_tile<kRows - 1>(inputs, matrices, results, each);
@@ -152,10 +158,11 @@ LAYERCAST_TARGET void multiply_tile(std::span<const Block> inputs,
 }
 
 // Step 4, for one block of outputs.
-template <std::size_t... kPlane>
-LAYERCAST_INLINE void store_outputs(const Results& results, const Product& part, std::size_t first,
-                                    std::size_t at, std::index_sequence<kPlane...> /*each*/) {
-  const Block sums = slice({sum_of<summands_of(kPlane)>(results.of)...});
+template <typename Method, std::size_t... kPlane>
+LAYERCAST_INLINE void store_outputs(const Results<Method>& results, const Product& part,
+                                    std::size_t first, std::size_t at,
+                                    std::index_sequence<kPlane...> /*each*/) {
+  const Block sums = slice({sum_of<summands_of<Method>(kPlane)>(results.of)...});
   const Product block = part.for_outputs(first, std::min(kBlock, part.outputs.size() - first));
   LAYERCAST_UNROLL for (std::size_t r = 0; r < kBlock; ++r) {
     if (r < block.outputs.size())
@@ -163,11 +170,12 @@ LAYERCAST_INLINE void store_outputs(const Results& results, const Product& part,
   }
 }
 
+template <typename Method>
 LAYERCAST_TARGET void multiply_part(const Product& part) {
-  static thread_local std::vector<Matrices> memory;
+  static thread_local std::vector<Matrices<Method>> memory;
   const std::size_t row_blocks = divide_up(part.outputs.size(), kBlock);
   memory.resize(std::max(memory.size(), row_blocks));
-  const std::span<Matrices> matrices = memory;
+  const std::span<Matrices<Method>> matrices = memory;
   slice_factors(part, matrices.data());
 
   // The last block is filled up with any input, whose factors are zero there.
@@ -178,13 +186,13 @@ LAYERCAST_TARGET void multiply_part(const Product& part) {
 
   const std::size_t tile = divide_up(row_blocks, divide_up(row_blocks, kTileBlocks));
   Block planes[kPartBlocks];
-  Results results[kTileBlocks];
+  Results<Method> results[kTileBlocks];
   for (std::size_t at = 0; at < part.lines * kCacheLine; at += kCacheLine) {
     slice_inputs(inputs, at, {planes, blocks});
     for (std::size_t first = 0; first < row_blocks; first += tile) {
       const std::size_t count = std::min(tile, row_blocks - first);
-      multiply_tile<kTileBlocks>({planes, blocks}, matrices.subspan(first, count), results,
-                                 kEachSummand);
+      multiply_tile<kTileBlocks, Method>({planes, blocks}, matrices.subspan(first, count), results,
+                                         kEachSummand<Method>);
       for (std::size_t i = 0; i < count; ++i)
         store_outputs(results[i], part, (first + i) * kBlock, at, kEachPlane);
     }
@@ -194,15 +202,16 @@ LAYERCAST_TARGET void multiply_part(const Product& part) {
 }  // namespace
 
 // The costs are measured cycles for each line.
-std::size_t outputs_worth_slicing(const Product& product) {
+template <typename Method>
+std::size_t SlicedProduct<Method>::outputs_worth_slicing(const Product& product) {
   constexpr std::size_t kPlainBlock = 72;
-  constexpr std::size_t kSlicedBlock = 28;
+  constexpr std::size_t kSlicedBlock = Method::kSummands.size() + 1;
   constexpr std::size_t kSlicingPackets = 60;
   constexpr std::size_t kSlicingFactors = 36;  // Once for all lines.
   constexpr std::size_t kFewestInBlock = 4;
 
   const std::size_t rows = (product.outputs.size() + kBlock - kFewestInBlock) / kBlock;
-  if (rows < 2) return 0;
+  if (rows == 0) return 0;
   const std::size_t outputs = std::min(rows * kBlock, product.outputs.size());
   const std::size_t columns = divide_up(product.columns.size(), kBlock);
   const std::size_t sliced = rows * columns * (kSlicedBlock + kSlicingFactors / product.lines) +
@@ -211,17 +220,21 @@ std::size_t outputs_worth_slicing(const Product& product) {
   return sliced < plain ? outputs : 0;
 }
 
-void multiply_sliced(const Product& product) {
+template <typename Method>
+void SlicedProduct<Method>::multiply(const Product& product) {
   for (std::size_t row = 0; row < product.outputs.size(); row += kPart) {
     Product part = product.for_outputs(row, std::min(kPart, product.outputs.size() - row));
     for (std::size_t column = 0; column < product.columns.size(); column += kPart) {
       part.columns =
           product.columns.subspan(column, std::min(kPart, product.columns.size() - column));
-      multiply_part(part);
+      multiply_part<Method>(part);
       part.addends = part.outputs.data();
     }
   }
 }
+
+template struct SlicedProduct<Karatsuba>;
+template struct SlicedProduct<PlaneByPlane>;
 
 }  // namespace layercast
 

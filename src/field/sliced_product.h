@@ -10,17 +10,24 @@
 //   3. For each of Karatsuba's 27 sums, multiply that sum of matrices by that sum of planes.
 //   4. Add the 27 results up into the outputs' 8 planes, and slice those back into bytes.
 //
-// Step 1 serves all outputs and step 4 all inputs, so step 3 is most of a large product.
+// Step 1 serves all outputs and step 4 all inputs, so step 3 is most of a large product. Factors
+// of 0 and 1 have only one matrix, which multiplies each plane by itself: 8 instructions for 64.
 #pragma once
 
 #include "field/kernel.h"
 
 namespace layercast {
 
-// How many of the outputs it pays to slice. The plain way is faster for the rest.
-std::size_t outputs_worth_slicing(const Product& product);
+struct Karatsuba;
+struct PlaneByPlane;
 
-// The product must have a column, and the CPU must be able to run the GFNI kernel.
-void multiply_sliced(const Product& product);
+template <typename Method>
+struct SlicedProduct {
+  // How many of the outputs it pays to slice. The plain way is faster for the rest.
+  static std::size_t outputs_worth_slicing(const Product& product);
+
+  // The product must have a column, and the CPU must be able to run the GFNI kernel.
+  static void multiply(const Product& product);
+};
 
 }  // namespace layercast

@@ -63,9 +63,11 @@ class VectorLoops {
     }
   }
 
-  static void pick(const std::uint8_t* row, std::span<const std::uint64_t> columns, std::uint8_t* out) {
+  static void pick(const std::uint8_t* row, std::span<const std::uint64_t> columns,
+                   std::uint8_t* out) {
     for (std::size_t word = 0; word < columns.size(); ++word) {
-      for (std::uint64_t bits = columns[word]; bits != 0; bits &= bits - 1) *out++ = row[word * 64 + std::countr_zero(bits)];
+      for (std::uint64_t bits = columns[word]; bits != 0; bits &= bits - 1)
+        *out++ = row[word * 64 + std::countr_zero(bits)];
     }
   }
 

@@ -63,7 +63,8 @@ Cause Phones::receive(LayerIndex& layer, LayerAccount* account) {
   return Cause::kNone;
 }
 
-LayerAccount Phones::describe(const LayerIndex& layer, const HeardLayer& heard, const DecodeWork& work) const {
+LayerAccount Phones::describe(const LayerIndex& layer, const HeardLayer& heard,
+                              const DecodeWork& work) const {
   Radio::Tally tally;
   radio_.count(layer.sources, tally);
   radio_.count(layer.repairs, tally);

@@ -65,7 +65,8 @@ class Phones {
   Outcome play(std::uint32_t phone, const InTime& in_time, std::vector<LayerAccount>* accounts);
   // kNone if the layer is verified.
   Cause receive(LayerIndex& layer, LayerAccount* account);
-  LayerAccount describe(const LayerIndex& layer, const HeardLayer& heard, const DecodeWork& work) const;
+  LayerAccount describe(const LayerIndex& layer, const HeardLayer& heard,
+                        const DecodeWork& work) const;
 
   const Scenario& scenario_;
   const SlotTiming timing_;

@@ -19,13 +19,16 @@ std::span<T> room_in(std::vector<T>& memory, std::size_t count) {
 class Ear {
  public:
   Ear(const SegmentAir& air, const Reception& reception)
-      : heard_(reception.heard.data()), packets_(air.packets.data()), stride_(slot_stride(air.packet_bytes)) {}
+      : heard_(reception.heard.data()),
+        packets_(air.packets.data()),
+        stride_(slot_stride(air.packet_bytes)) {}
 
   bool hears(std::uint32_t slot) const { return (heard_[slot / 64] >> (slot % 64) & 1) != 0; }
 
   // Null unless heard.
   PacketIn payload(std::uint32_t slot) const {
-    const std::uintptr_t address = reinterpret_cast<std::uintptr_t>(packets_) + slot * stride_ + kHeaderBytes;
+    const std::uintptr_t address =
+        reinterpret_cast<std::uintptr_t>(packets_) + slot * stride_ + kHeaderBytes;
     // NOLINTNEXTLINE(performance-no-int-to-ptr): a mask, where a choice would become a branch.
     return reinterpret_cast<PacketIn>(address & -std::uintptr_t{hears(slot)});
   }
@@ -56,7 +59,8 @@ HeardLayer Radio::collect(const LayerIndex& layer) {
   heard.sources = std::span(sources_).first(layer.sources.size());
   if (!heard.lost.empty()) {
     const bool is_dense = layer.rows.recipe().density == Recipe::kDense;
-    heard.repair_rows = collect_repairs(layer.repairs, is_dense ? heard.lost.size() + kSpareDenseRows : layer.repairs.size());
+    heard.repair_rows = collect_repairs(
+        layer.repairs, is_dense ? heard.lost.size() + kSpareDenseRows : layer.repairs.size());
     heard.repairs = repairs_;
   }
   if (!reception_.flips.empty()) {
@@ -80,7 +84,8 @@ std::span<const std::uint32_t> Radio::collect_sources(std::span<const std::uint3
     tried[count] = slot;
     count += !ear.hears(slot);
   };
-  for (std::uint32_t packet = 0; packet < first_slots.size(); ++packet) try_slot(packet, first_slots[packet]);
+  for (std::uint32_t packet = 0; packet < first_slots.size(); ++packet)
+    try_slot(packet, first_slots[packet]);
   for (bool copies_left = true; copies_left;) {
     copies_left = false;
     for (std::size_t i = 0, tries = std::exchange(count, 0); i < tries; ++i) {
@@ -92,7 +97,8 @@ std::span<const std::uint32_t> Radio::collect_sources(std::span<const std::uint3
   return lost.first(count);
 }
 
-std::span<const std::uint32_t> Radio::collect_repairs(std::span<const std::uint32_t> first_slots, std::size_t enough) {
+std::span<const std::uint32_t> Radio::collect_repairs(std::span<const std::uint32_t> first_slots,
+                                                      std::size_t enough) {
   const auto repairs = room_in(repairs_, first_slots.size());
   const auto rows = room_in(repair_rows_, first_slots.size());
   const Ear ear(air_, reception_);

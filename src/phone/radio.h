@@ -38,7 +38,8 @@ class Radio {
 
  private:
   std::span<const std::uint32_t> collect_sources(std::span<const std::uint32_t> first_slots);
-  std::span<const std::uint32_t> collect_repairs(std::span<const std::uint32_t> first_slots, std::size_t enough);
+  std::span<const std::uint32_t> collect_repairs(std::span<const std::uint32_t> first_slots,
+                                                 std::size_t enough);
   const BitFlip* flip_in(std::uint32_t slot) const;
   void corrupt(PacketIn& payload);
 
@@ -50,7 +51,7 @@ class Radio {
   std::vector<std::uint32_t> repair_rows_;
   std::vector<std::uint32_t> lost_;
   std::vector<std::uint32_t> tried_slots_;  // For each packet that is lost so far.
-  PacketBuffer corrupted_;                 // For each flip.
+  PacketBuffer corrupted_;                  // For each flip.
 };
 
 }  // namespace layercast

@@ -9,8 +9,8 @@
 
 #include "base/error.h"
 #include "base/random.h"
-#include "field/binary_product.h"
 #include "field/gf256.h"
+#include "field/packet_buffer.h"
 #include "support/each_kernel.h"
 
 namespace layercast {
@@ -33,9 +33,8 @@ void add_multiple(AlignedBytes& sum, std::uint8_t factor, PacketIn packet) {
   for (std::size_t i = 0; i < sum.size(); ++i) sum[i] ^= gf_mul(factor, packet[i]);
 }
 
-template <typename Multiply>
 void check_product(std::size_t rows, std::size_t inputs, std::size_t lines, std::uint8_t mask,
-                   Multiply multiply) {
+                   void (*multiply)(const Product&)) {
   Random random(Stream::kCoefficients, {rows, inputs, lines});
   const Packets in(inputs, lines, random);
   const Packets addends(rows, lines, random);
@@ -99,10 +98,9 @@ TEST_P(Kernels, MultiplyMatricesLargeEnoughToBeSliced) {
 }
 
 TEST_P(Kernels, MultiplyBinaryMatrices) {
-  BinaryMultiplier binary(kernel());
-  for (const std::size_t rows : {1, 5, 6, 13}) {
+  for (const std::size_t rows : {1, 5, 6, 13, 70}) {
     for (const std::size_t inputs : {0, 1, 30, 70, 600, 100, 170}) {
-      check_product(rows, inputs, 3, 1, [&](const Product& product) { binary.multiply(product); });
+      check_product(rows, inputs, 3, 1, kernel().multiply_binary);
     }
   }
 }

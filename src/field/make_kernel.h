@@ -1,0 +1,24 @@
+#pragma once
+
+#include "field/binary_product.h"
+#include "field/hash_loop.h"
+#include "field/vector_loops.h"
+
+namespace layercast {
+
+template <typename Isa>
+constexpr Kernel make_kernel(std::string_view name) {
+  using Loops = VectorLoops<Isa>;
+  return {
+      .name = name,
+      .multiply = Loops::multiply,
+      .multiply_binary = [](const Product& product) { multiply_by_patterns(product, Loops::add); },
+      .combine = Loops::combine,
+      .add = Loops::add,
+      .eliminate = Loops::eliminate,
+      .pick = Loops::pick,
+      .hash = HashLoop<Isa>::hash,
+  };
+}
+
+}  // namespace layercast
