@@ -87,6 +87,11 @@ function sharedLimit(sweep, setting) {
 }
 
 /** @param {SweepFindings} sweep */
+function shareScale(sweep) {
+  return { max: 1, suggestedMin: sweep.points[0].promise, ticks: { callback: exactPercent } };
+}
+
+/** @param {SweepFindings} sweep */
 function budgetSweep(sweep) {
   /** @type {Curve[]} */
   const curves = [{ name: "as planned", line: (point) => point.min_budget }];
@@ -105,11 +110,8 @@ function successSweep(sweep) {
     line: (point) => point.groups[index]?.predicted,
     dots: (point) => point.groups[index]?.measured,
   }));
-  const scale = {
-    max: 1, suggestedMin: sweep.points[0].promise, ticks: { callback: exactPercent },
-  };
   return card("Success", "How often each group's phones reach their target layer.",
-    sweepChart(sweep, "share", curves, scale, sharedLimit(sweep, "promise")));
+    sweepChart(sweep, "share", curves, shareScale(sweep), sharedLimit(sweep, "promise")));
 }
 
 /** @param {SweepFindings} sweep */
@@ -132,6 +134,27 @@ function workSweep(sweep) {
 function cpuSweep(sweep) {
   return card("CPU", "All of the simulation's time on this machine, for each phone and segment.",
     sweepChart(sweep, "microseconds", [{ name: "CPU", dots: (point) => point.measured_cpu_us }]));
+}
+
+/**
+ * Nothing unless the sweep was made with --compare.
+ * @param {SweepFindings} sweep
+ */
+function rivalCards(sweep) {
+  const rivals = sweep.points[0].compare;
+  if (!rivals) return [];
+  /** @param {"min_budget" | "mean_kbps" | "worst_success"} field @returns {Curve[]} */
+  const curves = (field) =>
+    rivals.map(({ name }, index) => ({ name, line: (point) => point.compare?.[index][field] }));
+  return [
+    card("Rivals: smallest budget", "The slots that each way of sending says it needs.",
+      sweepChart(sweep, "slots", curves("min_budget"))),
+    card("Rivals: mean bitrate", "At the scenario's budget. Layering is taken to cost no bitrate.",
+      sweepChart(sweep, "kbit/s", curves("mean_kbps"))),
+    card("Rivals: worst phone", "Its chance of the quality promised to its group.",
+      sweepChart(sweep, "share", curves("worst_success"), shareScale(sweep),
+        sharedLimit(sweep, "promise"))),
+  ];
 }
 
 /** @param {SweepFindings} sweep */
@@ -162,7 +185,7 @@ function showSweep(sweep) {
       element("h1", sweep.name),
       element("p", `A sweep of ${sweep.keys.join(" and ")}. Feasible points: ${feasible} of ` +
         `${sweep.points.length}. Lines are predicted${measured ? ", and rings measured" : ""}.`)),
-    ...charts.map((draw) => half(draw(sweep))),
+    ...[...rivalCards(sweep), ...charts.map((draw) => draw(sweep))].map(half),
     pointsTable(sweep),
   );
 }

@@ -7,6 +7,13 @@ interface SweepGroup {
   measured?: number | null;
 }
 
+interface SweepRival {
+  name: string;
+  min_budget: number | null;
+  mean_kbps: number;
+  worst_success: number;
+}
+
 interface SweepPoint {
   values: Record<string, number | string>;
   feasible: boolean;
@@ -19,6 +26,7 @@ interface SweepPoint {
   mean_multiply_adds: number;
   layers: { packets: number }[];
   groups: SweepGroup[];
+  compare?: SweepRival[];
   verdict?: string;
   measured_mean_kbps?: number;
   measured_cpu_us?: number;

@@ -1,6 +1,7 @@
 #!/bin/bash
 # Success against spare packets for three sparse binary codes, beside a published simulation of
-# each. The published figures are from github.com/andreatassi/SparseRLNC (Apache-2.0).
+# each. The published figures are by Andrea Tassi and his co-authors, from
+# github.com/andreatassi/SparseRLNC (Apache-2.0).
 # shellcheck source=examples/setup.sh
 source "$(dirname "$0")/../setup.sh"
 

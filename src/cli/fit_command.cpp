@@ -104,7 +104,7 @@ class FitCommand : public Command {
     const LossTrace& trace = *replay_.trace;
     fmt::print("{}\n", model_lines(fit));
     fmt::print("# The trace lasts {} s, and loses {} of its {}.\n",
-               to_text(replay_.duration_ms() / 1000), trace.losses(),
+               to_text(replay_.duration_ms() / 1000), with_commas(trace.losses()),
                counted(trace.packets(), "packet"));
     if (trace.losses() > 0) {
       fmt::print("# Its outages last {:.1f} ms on average, and {} ms at most.\n",

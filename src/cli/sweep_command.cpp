@@ -36,6 +36,44 @@ std::string lowest(const Json& point, const char* field) {
   return percent(share);
 }
 
+// A row for each point: its values, and then its `cells`.
+void print_rows(const Sweep& sweep, const Row& headings, const auto& cells) {
+  std::vector<Row> rows(1);
+  for (const Axis& axis : sweep.grid().axes()) rows[0].push_back(axis.key);
+  rows[0].insert(rows[0].end(), headings.begin(), headings.end());
+  for (const Json& point : sweep.findings()["points"]) {
+    rows.push_back(sweep.grid().values_at(rows.size() - 1));
+    std::ranges::move(cells(point), std::back_inserter(rows.back()));
+  }
+  print_table(rows, sweep.grid().axes().size());
+}
+
+void print_points(const Sweep& sweep, bool simulated) {
+  Row headings{"Feasible", "Smallest budget", "kbit/s", "Multiply-adds", "Lowest group"};
+  if (simulated) headings.insert(headings.end(), {"Measured", "Verdict"});
+  print_rows(sweep, headings, [&](const Json& point) {
+    Row row{point["feasible"].get<bool>() ? "yes" : "no", rounded(point["min_budget"]),
+            rounded(point["mean_kbps"]), rounded(point["mean_multiply_adds"]),
+            lowest(point, "predicted")};
+    if (simulated)
+      row.insert(row.end(), {lowest(point, "measured"), point["verdict"].get<std::string>()});
+    return row;
+  });
+}
+
+void print_rivals(const Sweep& sweep) {
+  fmt::print("\nThe smallest budget / the mean kbit/s at the scenario's budget:\n");
+  Row headings;
+  for (const Json& rival : sweep.findings()["points"][0]["compare"])
+    headings.push_back(rival["name"]);
+  print_rows(sweep, headings, [](const Json& point) {
+    Row row;
+    for (const Json& rival : point["compare"])
+      row.push_back(rounded(rival["min_budget"]) + " / " + rounded(rival["mean_kbps"]));
+    return row;
+  });
+}
+
 class SweepCommand : public Command {
  public:
   void declare(Options& options) override {
@@ -43,6 +81,7 @@ class SweepCommand : public Command {
     options.required("--vary", varied_, "KEY=A,B,C or KEY=FROM:TO:STEP; several make a grid");
     options.required("--out", out_, "A new directory for the table and the plot");
     options.flag("--simulate", simulate_, "Put measured results beside the predicted ones");
+    options.flag("--compare", compare_, "Add simulcast, one stream and other rivals, as plan does");
     threads_.declare(options);
     options.flag("--json", json_, "Print the points as one JSON object");
   }
@@ -55,7 +94,7 @@ class SweepCommand : public Command {
     print_notes(sweep.notes());
     make_directory(out_);
 
-    sweep.plan(threads, progress_line());
+    sweep.plan(compare_, threads, progress_line());
     if (simulate_) sweep.simulate(out_ / kRunsDirectory, threads, progress_line());
 
     const Json& findings = sweep.findings();
@@ -65,7 +104,8 @@ class SweepCommand : public Command {
     if (json_) {
       fmt::print("{}\n", findings.dump(2, ' ', false, Json::error_handler_t::replace));
     } else {
-      print_points(sweep);
+      print_points(sweep, simulate_);
+      if (compare_) print_rivals(sweep);
       fmt::print("\nTable: {}\nPlot:  {}\n", (out_ / kTableFile).string(),
                  (out_ / kPlotFile).string());
     }
@@ -83,29 +123,12 @@ class SweepCommand : public Command {
     }
   }
 
-  void print_points(const Sweep& sweep) const {
-    std::vector<Row> rows(1);
-    for (const Axis& axis : sweep.grid().axes()) rows[0].push_back(axis.key);
-    rows[0].insert(rows[0].end(),
-                   {"feasible", "min budget", "kbit/s", "multiply-adds", "lowest group"});
-    if (simulate_) rows[0].insert(rows[0].end(), {"measured", "verdict"});
-    for (const Json& point : sweep.findings()["points"]) {
-      Row row = sweep.grid().values_at(rows.size() - 1);
-      row.insert(row.end(), {point["feasible"].get<bool>() ? "yes" : "no",
-                             rounded(point["min_budget"]), rounded(point["mean_kbps"]),
-                             rounded(point["mean_multiply_adds"]), lowest(point, "predicted")});
-      if (simulate_)
-        row.insert(row.end(), {lowest(point, "measured"), point["verdict"].get<std::string>()});
-      rows.push_back(std::move(row));
-    }
-    print_table(rows, varied_.size() + 1);
-  }
-
   ScenarioOptions scenario_;
   std::vector<std::string> varied_;
   Path out_;
   ThreadsOption threads_;
   bool simulate_ = false;
+  bool compare_ = false;
   bool json_ = false;
 };
 

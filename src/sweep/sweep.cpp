@@ -8,6 +8,7 @@
 
 #include "base/random.h"
 #include "planner/assessment.h"
+#include "planner/comparison.h"
 #include "results/json.h"
 #include "results/verdict.h"
 #include "scenario/wording.h"
@@ -53,6 +54,17 @@ Json predictions(const Scenario& scenario, const Assessment& found) {
                                {"predicted", groups[i].mean_success}});
   }
   return point;
+}
+
+Json rivals(const Planner& planner, const Assessment& assessment) {
+  Json rows;
+  for (const Comparison& row : compare(planner, assessment)) {
+    rows.push_back({{"name", row.name},
+                    {"min_budget", or_null(row.min_budget)},
+                    {"mean_kbps", row.mean_kbps},
+                    {"worst_success", row.worst_success}});
+  }
+  return rows;
 }
 
 void add_measurements(const Verdict& verdict, Json& point) {
@@ -112,12 +124,14 @@ LoadedScenario Sweep::load(std::size_t point) const {
   return load_scenario(grid_.request_at(point, base_));
 }
 
-void Sweep::plan(std::uint32_t threads, const Progress& progress) {
+void Sweep::plan(bool with_rivals, std::uint32_t threads, const Progress& progress) {
   std::mutex mutex;
   std::size_t done = 0;
   in_parallel(grid_.points(), threads, [&](std::size_t point) {
     const Planner planner(load(point).scenario);
-    const Json found = predictions(planner.scenario(), assess(planner));
+    const Assessment assessment = assess(planner);
+    Json found = predictions(planner.scenario(), assessment);
+    if (with_rivals) found["compare"] = rivals(planner, assessment);
     planner_hints_[point] = planner.hint();
     const std::lock_guard lock(mutex);
     findings_["points"][point].update(found);

@@ -21,7 +21,8 @@ class Sweep {
   const std::vector<std::string>& notes() const { return notes_; }
 
   // Plans several points at a time. A budget that is too small is a finding, and no error.
-  void plan(std::uint32_t threads, const Progress& progress = no_progress);
+  // `with_rivals` adds what other ways of sending the video would need and deliver.
+  void plan(bool with_rivals, std::uint32_t threads, const Progress& progress = no_progress);
 
   // After plan(): simulates one point at a time, feasible or not. Point N's run, from 1, is kept
   // in `directory`/N.

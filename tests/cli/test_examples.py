@@ -1,0 +1,75 @@
+"""Every example script runs, and shows what it is there to show."""
+
+import os
+import re
+import shutil
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from program import EXAMPLES, Program
+from test_sweep import table_in
+
+
+def run_example(layercast: Program, script: str, out: Path, *options: str, **more: str) -> str:
+    environment = {**os.environ, "LAYERCAST": str(layercast.path), **more}
+    command = [str(EXAMPLES / script), str(out), *options]
+    done = subprocess.run(command, env=environment, capture_output=True, encoding="utf-8")
+    assert done.returncode == 0, done.stdout + done.stderr
+    return done.stdout
+
+
+def column(out: Path, heading: str) -> list[float]:
+    return [float(row[heading]) for row in table_in(out)]
+
+
+# A tenth of the bitrate, in a tenth of the slots, is planned far sooner.
+SMALLER = ("--set", "video.layer_kbps=[30,100,200,400]", "--set", "budget=250")
+
+
+def test_longer_fades_need_more_budget(layercast: Program, tmp_path: Path) -> None:
+    run_example(layercast, "sweeps/budget-against-bursts.sh", tmp_path, *SMALLER)
+    budgets = column(tmp_path, "min_budget")[-8:]
+    assert budgets == sorted(budgets) and budgets[-1] > 2 * budgets[0]
+
+
+def test_sparse_codes_trade_slots_for_work(layercast: Program, tmp_path: Path) -> None:
+    run_example(layercast, "sweeps/work-against-density.sh", tmp_path, *SMALLER)
+    work, budgets = column(tmp_path, "mean_multiply_adds"), column(tmp_path, "min_budget")
+    assert work[0] < work[-1] and budgets[0] > budgets[-1]
+
+
+def test_layers_need_fewer_slots_than_simulcast_or_one_stream(
+    layercast: Program, tmp_path: Path
+) -> None:
+    run_example(layercast, "sweeps/layers-against-simulcast.sh", tmp_path, *SMALLER)
+    for row in table_in(tmp_path):
+        rivals = (int(row[f"compare.{name}.min_budget"]) for name in ("simulcast", "one-stream"))
+        assert int(row["compare.layered.min_budget"]) < min(rivals)
+
+
+def test_the_published_success_rates_are_met(layercast: Program, tmp_path: Path) -> None:
+    segments = 2000
+    script = "sweeps/success-against-spare-packets.sh"
+    run_example(layercast, script, tmp_path, "--segments", str(segments))
+    for source, sent, published in ((10, 25, 0.99518), (20, 35, 0.99878), (50, 65, 0.87728)):
+        (row,) = (r for r in table_in(tmp_path / f"k{source}") if r["coding.packets"] == str(sent))
+        sigma = (published * (1 - published) / segments) ** 0.5
+        assert float(row["groups.everyone.measured"]) == pytest.approx(published, abs=3 * sigma)
+
+
+@pytest.mark.skipif(not shutil.which("ffmpeg"), reason="needs the package ffmpeg")
+def test_the_good_seat_plays_a_truer_picture_than_the_bad_one(
+    layercast: Program, tmp_path: Path
+) -> None:
+    out = tmp_path / "a video"
+    run_example(layercast, "real-video/run.sh", out, CLIP_SECONDS="2")
+
+    def psnr(seat: str) -> float:
+        command = ["ffmpeg", "-i", f"{seat}.mp4", "-i", "clip.mp4", "-lavfi", "psnr", "-f", "null"]
+        log = subprocess.run([*command, "-"], cwd=out, capture_output=True, text=True).stderr
+        return float(re.findall(r"average:([0-9.]+)", log)[0])
+
+    assert psnr("good-seat") > psnr("bad-seat") + 2
+    assert psnr("good-seat") > 30

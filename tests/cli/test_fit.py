@@ -1,0 +1,62 @@
+"""Sizing a venue from a measured trace."""
+
+import tomllib
+from pathlib import Path
+
+import pytest
+
+from program import EXAMPLES, SMALL_CELL, Program, write_scenario
+
+VENUE = EXAMPLES / "measured-venue"
+FIT_WALK = ("fit", VENUE / "walk.txt", "--format", "1-is-lost", "--interval-ms", 20)
+WITHOUT_LAST_LOSS = SMALL_CELL[: SMALL_CELL.rindex("loss =")]
+
+
+def test_the_whole_output_and_the_replay_line_each_paste_into_a_group(
+    layercast: Program, tmp_path: Path
+) -> None:
+    text = layercast(*FIT_WALK, "--segment-ms", 250).stdout
+    fit = layercast.json(*FIT_WALK, "--segment-ms", 250)
+    assert tomllib.loads(text) == {"loss": fit["loss"], "burst_ms": fit["burst_ms"]}
+    assert fit["long_enough"]
+
+    def min_budget(lines: str) -> int:
+        scenario = write_scenario(tmp_path, WITHOUT_LAST_LOSS + lines)
+        return int(layercast.json("plan", scenario, "--set", "budget=2000")["min_budget"])
+
+    assert min_budget(text) >= min_budget(fit["replay_line"])
+
+
+def test_the_example_venue_holds_what_fit_prints_and_keeps_its_promises(
+    layercast: Program, tmp_path: Path
+) -> None:
+    assert layercast.json(*FIT_WALK)["model_lines"] in (VENUE / "venue.toml").read_text()
+    verdict = layercast.json("simulate", VENUE / "venue.toml", "--phones", 400, "--out", tmp_path)
+    assert verdict["verdict"] == "kept"
+
+
+def test_a_short_trace_with_one_long_outage_gets_both_warnings(
+    layercast: Program, tmp_path: Path
+) -> None:
+    trace = tmp_path / "Tribüne süd.txt"
+    received = [number for number in range(6000) if number % 20 and not 1000 < number < 1800]
+    trace.write_text("\ufeff" + "\r\n".join(map(str, received)), encoding="utf-8")
+    done = layercast("fit", trace, "--format", "received-seq", "--interval-ms", 10)
+    assert "the model and the replay disagree: one very long outage" in done.stdout
+    assert "cannot support a promise of 99%" in done.stdout
+    assert "assuming that packets 0 to 5999 were sent" in done.stderr
+
+
+@pytest.mark.parametrize(
+    ("options", "message"),
+    [
+        ("--format 1-is-lost", "--interval-ms is required"),
+        ("--format 1-is-lost --interval-ms 0", "--interval-ms: must be a number from"),
+        ("--format 1-is-lost --interval-ms nan", "--interval-ms: must be a number from"),
+        ("--format one-is-lost --interval-ms 20", "did you mean 1-is-lost?"),
+        ("--format 1-is-lost --interval-ms 20 --sent 5", "`sent` is 5"),
+        ("--format received-seq --interval-ms 20", "walk.txt, line 2"),
+    ],
+)
+def test_bad_input_is_refused(layercast: Program, options: str, message: str) -> None:
+    assert message in layercast("fit", VENUE / "walk.txt", *options.split(), status=2).stderr

@@ -1,0 +1,96 @@
+"""Studying a trade-off."""
+
+import csv
+from pathlib import Path
+from typing import Any
+
+import pytest
+
+from program import SMALL_CELL, Program, write_scenario
+from test_pages import CHARTS_DRAWN, MARKUP, open_page, text_of
+
+
+def table_in(out: Path) -> list[dict[str, str]]:
+    with (out / "sweep.csv").open(encoding="utf-8", newline="") as file:
+        return list(csv.DictReader(file))
+
+
+def test_each_point_of_a_grid_is_what_plan_says_feasible_or_not(
+    layercast: Program, tmp_path: Path
+) -> None:
+    scenario = write_scenario(tmp_path)
+    grid = ("--vary", "budget=40:100:30", "--vary", "group.far.loss=0.1,[0.3,0.4]")
+    layercast("sweep", scenario, *grid, "--out", tmp_path / "out")
+
+    rows = table_in(tmp_path / "out")
+    assert [row["budget"] for row in rows] == ["40", "70", "100"] * 2
+    assert {row["feasible"] for row in rows} == {"true", "false"}
+    for row in rows:
+        settings = [f"--set={key}={row[key]}" for key in ("budget", "group.far.loss")]
+        plan = layercast.json("plan", scenario, *settings, status=3 * (row["feasible"] == "false"))
+        assert int(row["min_budget"]) == plan["min_budget"]
+        assert int(row["layers.2.packets"]) == plan["layers"][1]["packets"]
+        assert float(row["groups.far.predicted"]) == plan["groups"][1]["mean_success"]
+
+
+def test_the_number_of_threads_changes_nothing(layercast: Program, tmp_path: Path) -> None:
+    sweep = ("sweep", write_scenario(tmp_path), "--vary", "group.*.burst_ms=0:20:4", "--compare")
+    one, many = (
+        layercast.json(*sweep, "--threads", threads, "--out", tmp_path / str(threads))
+        for threads in (1, 5)
+    )
+    assert one == many
+
+
+def test_measured_stands_beside_predicted_and_each_run_is_kept(
+    layercast: Program, tmp_path: Path
+) -> None:
+    out = tmp_path / "out"
+    packets = ("--set", "coding.packets=[16,40]", "--vary", "coding.packets.1=16,20")
+    size = ("--phones", 5000, "--segments", 20)
+    layercast("sweep", write_scenario(tmp_path), *packets, *size, "--simulate", "--out", out)
+
+    for number, row in enumerate(table_in(out), start=1):
+        measured = float(row["groups.far.measured"])
+        assert 0.3 < measured < 0.99
+        assert measured == pytest.approx(float(row["groups.far.predicted"]), abs=0.015)
+        far = layercast.json("report", out / "points" / str(number), status=1)["groups"][1]
+        assert measured == far["reached"] / far["present"]
+
+
+def test_a_bad_point_is_refused_before_anything_is_written(
+    layercast: Program, tmp_path: Path
+) -> None:
+    sweep = ("sweep", write_scenario(tmp_path), "--out", tmp_path / "out", "--vary")
+    refusal = layercast(*sweep, "group.far.loss=0.5:1.5:0.5", status=2).stderr
+    assert "--vary group.far.loss=1.5: group.far.loss: must be a number from 0 to 1" in refusal
+    assert "did you mean budget?" in layercast(*sweep, "budgte=1,2", status=2).stderr
+    assert not (tmp_path / "out").exists()
+
+
+def test_a_second_sweep_leaves_the_first_untouched(layercast: Program, tmp_path: Path) -> None:
+    sweep = ("sweep", write_scenario(tmp_path), "--out", tmp_path / "out", "--vary")
+    layercast(*sweep, "phones=10,20")
+    first = table_in(tmp_path / "out")
+    assert "already holds a sweep" in layercast(*sweep, "seed=1,2", status=2).stderr
+    assert table_in(tmp_path / "out") == first
+
+
+def test_names_stay_text_in_the_table(layercast: Program, tmp_path: Path) -> None:
+    scenario = write_scenario(tmp_path, SMALL_CELL.replace('"near"', "'=1+1, \"süd\"'"))
+    layercast("sweep", scenario, "--vary", "group.far.loss=0", "--out", tmp_path / "out")
+    (row,) = table_in(tmp_path / "out")
+    assert row["limiting_group"] == '\'=1+1, "süd"'
+    assert 'groups.=1+1, "süd".predicted' in row
+
+
+@pytest.mark.parametrize("varied", ["budget=80,100", "coding.scheme=plain,systematic"])
+def test_the_plot_draws_offline_and_names_stay_text(
+    layercast: Program, browser: Any, tmp_path: Path, varied: str
+) -> None:
+    scenario = write_scenario(tmp_path, SMALL_CELL.replace("Small cell", MARKUP))
+    layercast("sweep", scenario, "--vary", varied, "--simulate", "--compare", "--out", tmp_path)
+    open_page(browser, (tmp_path / "sweep.html").as_uri())
+    assert text_of(browser, "h1") == [MARKUP]
+    assert browser.execute_script(CHARTS_DRAWN) == [True] * 8
+    assert len(text_of(browser, "tbody tr")) == 2
