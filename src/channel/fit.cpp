@@ -15,6 +15,10 @@ namespace {
 // A small layer, a middling one, and a whole budget.
 constexpr std::array<std::uint32_t, 3> kLayerPackets{50, 250, 2000};
 
+// The model must meet, in its worst segments, losses that the replay meets only this much as often.
+// That pays for the trace's few bad segments being a sample, and for layers not spread evenly.
+constexpr double kRarer = 0.5;
+
 // Each quantile rests on this many sampled segments beyond it.
 constexpr double kSegmentsInTail = 200;
 constexpr std::uint32_t kSpreadSamples = 10'000;
@@ -70,7 +74,7 @@ class Yardstick {
                 std::min(goal.segment_ms, replay.duration_ms() / kFewestWindows)},
         variance_(variance({replay}) * allowance(replay.duration_ms() / window_.segment_ms)) {
     for (const std::uint32_t packets : kLayerPackets) {
-      worst_.push_back(segments({replay}, packets).quantile(goal.plan_for));
+      worst_.push_back(segments({replay}, packets).quantile(1 - kRarer * (1 - goal.plan_for)));
     }
   }
 
@@ -157,6 +161,10 @@ void find_disagreements(const TraceReplay& replay, const FitGoal& goal, Fit& fit
   }
   if (fit.loss > round_up(mean_loss)) {
     fit.disagreements.emplace_back("no bursts are bad enough at the mean loss, so loss is raised");
+  }
+  const LossComparison& worst = fit.comparisons.back();
+  if (worst.model == worst.packets && worst.replay < worst.packets) {
+    fit.disagreements.emplace_back("the model loses so many whole segments that no budget will do");
   }
   const auto far_apart = [](const LossComparison& row) {
     return std::abs(row.model - row.replay) > 0.1 * row.packets;

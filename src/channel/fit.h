@@ -2,7 +2,7 @@
 //
 // A plan must outlast a segment's worst losses, and a trace's mean burst says little about those:
 // stray single losses hide the long fades. So the fit takes the shortest bursts under which a
-// segment fares at least as badly as it does when phones replay the trace.
+// segment fares at least as badly as it does when phones replay the trace, with a margin.
 #pragma once
 
 #include <cstdint>

@@ -90,6 +90,11 @@ TEST(Fit, RaisesTheLossWhereNoBurstsAreBadEnough) {
   EXPECT_THAT(fit.disagreements, Contains(HasSubstr("loss is raised")));
 }
 
+TEST(Fit, SaysWhenItsTotalFadesMakeAPlanImpossible) {
+  const Fit fit = fit_of(record({GilbertElliott{0.005, 0.005, 0, 0.95}}, 100'000, 10), 10);
+  EXPECT_THAT(fit.disagreements, Contains(HasSubstr("no budget will do")));
+}
+
 TEST(Fit, NeedsNoBurstsForNoLossOrTotalLoss) {
   for (const std::uint8_t fate : {0, 1}) {
     const Fit fit = fit_of(std::vector<std::uint8_t>(500, fate), 10);
