@@ -19,8 +19,9 @@ constexpr std::array<std::uint32_t, 3> kLayerPackets{50, 250, 2000};
 // That pays for the trace's few bad segments being a sample, and for layers not spread evenly.
 constexpr double kRarer = 0.5;
 
-// Each quantile rests on this many sampled segments beyond it.
+// Each quantile rests on this many sampled segments beyond it, where the limit allows.
 constexpr double kSegmentsInTail = 200;
+constexpr double kMostSegments = 400'000;
 constexpr std::uint32_t kSpreadSamples = 10'000;
 
 // The spread is taken over windows so short that the trace holds this many.
@@ -79,7 +80,8 @@ class Yardstick {
   }
 
   LossCounts segments(const LossModel& model, std::uint32_t packets) const {
-    const auto samples = static_cast<std::uint32_t>(kSegmentsInTail / (1 - goal_.plan_for));
+    const auto samples =
+        static_cast<std::uint32_t>(std::min(kSegmentsInTail / (1 - goal_.plan_for), kMostSegments));
     return {model, {packets, goal_.segment_ms}, samples};
   }
 

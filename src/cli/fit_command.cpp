@@ -15,7 +15,7 @@ namespace {
 
 using Json = nlohmann::ordered_json;
 
-// The fit samples more segments the nearer the promise is to 1.
+// Nearer to 1, the fit would sample too few bad segments.
 constexpr Bounds kPromises{0.9, 0.9999};
 
 std::string model_lines(const Fit& fit) {

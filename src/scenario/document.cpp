@@ -79,12 +79,17 @@ std::optional<std::string_view> path_after(std::string_view step, std::string_vi
   return std::nullopt;
 }
 
+// A burst length alone cannot stand in for a whole channel, so it leaves that conflict to be seen.
 void remove_rivals(Json& table, std::string_view key) {
   using Keys = std::span<const std::string_view>;
+  const auto among = [](Keys keys, std::string_view one) {
+    return std::ranges::count(keys, one) > 0;
+  };
   for (const Keys keys : {Keys(kVideoSources), Keys(kLossSources), Keys(kBurstSources)}) {
-    if (std::ranges::find(keys, key) == keys.end()) continue;
+    if (!among(keys, key)) continue;
     for (const std::string_view rival : keys) {
-      if (rival != key) table.erase(std::string(rival));
+      const bool irreplaceable = among(kLossSources, rival) && !among(kLossSources, key);
+      if (rival != key && !irreplaceable) table.erase(std::string(rival));
     }
   }
 }

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <cmath>
 
 #include "scenario/document.h"
 #include "scenario/file_attachments.h"
@@ -20,9 +21,9 @@ void note_replay(const Scenario& scenario, const Group& group, const TraceReplay
   const double loops = to_seconds(scenario.start_of(scenario.segments)) / seconds;
   notes.push_back(fmt::format(
       "group {}: the trace lasts {} s, and loses {} of its {}. It repeats {:.3g} times for each "
-      "phone, and {:.0f} times over the group's {}.",
+      "phone, and {} times over the group's {}.",
       group.name, to_text(seconds), with_commas(trace.losses()), counted(trace.packets(), "packet"),
-      loops, loops * group.phones, counted(group.phones, "phone")));
+      loops, with_commas(std::llround(loops * group.phones)), counted(group.phones, "phone")));
   const auto too_short = shortfall(replay, scenario.segment_ms, scenario.promise);
   if (too_short && group.target_layer > 0)
     notes.push_back("group " + group.name + ": " + *too_short);

@@ -171,6 +171,8 @@ TEST_F(Load, SetReplacesTheKeyThatItWouldConflictWith) {
   EXPECT_EQ(std::get<GilbertElliott>(process("group.*.gilbert_elliott={p=0.1,r=0.2}")).loss_bad, 1);
   EXPECT_TRUE(std::holds_alternative<IndependentLoss>(process("group.*.burst_ms=0")));
   EXPECT_TRUE(std::holds_alternative<IndependentLoss>(process("group.*.burst_packets=")));
+  EXPECT_THAT(refusal(kStart + "gilbert_elliott = {p = 0.1, r = 0.2}", {"group.*.burst_ms=5"}),
+              HasSubstr("conflicts with burst_ms"));
 }
 
 TEST_F(Load, FaultsAreReadAndThoseAfterTheEndAreNoted) {

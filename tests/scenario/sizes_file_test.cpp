@@ -17,8 +17,7 @@ TEST(SizesFile, ReadsTheSameHoweverItWasSaved) {
            "0,900,40\n1,1100,0",
            "9.00e+02 4.0e+01\n1.1e+03 0.000000",
            "1 900  40\r2 1100 0\r",
-           "\xef\xbb\xbf"
-           "900,40\r\n1100,0\r\n",
+           "\ufeff900,40\r\n1100,0\r\n",
            "Größen, Spieltag 3;;\n;;\nNr.;Basis;Schärfe\n1;900;40\n\n2;1100,00;0\n;;\n",
            "# from the encoder\n\"base\",\"top, sharp\"\n\"900\",\" 40 \"\n\"1100.0\",\"0\"\n",
            "Layer 2\tnote\tSegment\tLayer 1\ttotal\n40\tgoal\t7\t900\t940\n0\t\t8\t1100\t1100\n",
@@ -43,9 +42,7 @@ TEST(SizesFile, WhatCouldBeMisreadIsRefusedWithItsLine) {
       {"900,40\ntotal,40\n", "line 2: column 1"},
       {"segment,a\n0,900\n2,900\n", "line 3: has segment 2 where 1 is due"},
       {"layer1,layer3\n900,900\n", "none as layer 2"},
-      {"\xff\xfe"
-       "9\0"s,
-       "save it as CSV in UTF-8"},
+      {"\377\3769\0"s, "save it as CSV in UTF-8"},
   };
   for (const auto& mistake : mistakes) {
     EXPECT_THAT([&] { parse_sizes(mistake.first, "sizes.csv"); },

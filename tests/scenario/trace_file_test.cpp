@@ -50,9 +50,7 @@ TEST_F(TraceFile, AnEmptyListLostAllThatWasSent) {
 }
 
 TEST_F(TraceFile, NumbersReadTheSameHoweverTheyWereSaved) {
-  for (const char* text : {"0 -61\n2 -70\n3 -65\n",
-                           "\xef\xbb\xbf"
-                           "0\r\n\r\n2\r\n3",
+  for (const char* text : {"0 -61\n2 -70\n3 -65\n", "\ufeff0\r\n\r\n2\r\n3",
                            "Tribüne süd\nseq;rssi\n0;-61,5\n2;-70\n3;-65\n",
                            "time,rssi,Seq no\n12:00:01,-61,0\n12:00:02,-70,2\n12:00:03,-65,3\n"}) {
     EXPECT_EQ(read(text), "0100") << text;
