@@ -65,7 +65,7 @@ function table(headings, rows, textColumns = 1) {
 function keyed(name, colour) {
   const swatch = element("span.swatch");
   swatch.style.background = colour;
-  return element("span", swatch, name);
+  return element("span.keyed", swatch, name);
 }
 
 /**

@@ -7,6 +7,23 @@ function groupKey(report, name) {
 }
 
 /**
+ * A chart cannot wrap a long name, as a table does.
+ * @param {string} name
+ */
+function shortened(name) {
+  const letters = [...name];
+  return letters.length > 28 ? `${letters.slice(0, 27).join("")}…` : name;
+}
+
+/**
+ * A longer legend would crowd out its chart. The first table has every group's colour.
+ * @param {RunReport} report
+ */
+function groupsFitLegend(report) {
+  return report.groups.length <= 12;
+}
+
+/**
  * An axis on which each further nine of 90%, 99% and 99.9% is one step, and 100% is the last.
  * @param {RunReport} report
  */
@@ -56,7 +73,7 @@ function promiseChart(report) {
     `${dataset.label}: ${dataset.shares[dataIndex].map(percent).join(" – ")}`;
   return chart("Each group's share against the promise", {
     type: "bar",
-    data: { labels: report.groups.map((group) => group.name), datasets },
+    data: { labels: report.groups.map(({ name }) => shortened(name)), datasets },
     options: {
       indexAxis: "y",
       scales: { x: scale, y: { grid: { display: false }, ticks: { autoSkip: false } } },
@@ -83,7 +100,7 @@ function groupRows(report, group) {
     group.confidence_interval?.map(percent).join(" – ") ?? "–",
     ...[group.predicted, group.worst_seats.share, group.share_of_scheduled].map(percent),
   ];
-  if (!rest) return [judged];
+  if (!rest?.phones) return [judged];
   const name = element("span.quiet", "outside its coverage");
   const ofScheduled = percent(rest.share_of_scheduled);
   return [judged, [name, ...sizes(rest), percent(rest.share), "", "", "", ofScheduled]];
@@ -109,7 +126,7 @@ function qualityCard(report) {
   /** @param {{mean_loss: number, mean_kbps: number}} point */
   const placed = (point) => ({ x: point.mean_loss, y: point.mean_kbps, band: point });
   const measured = report.groups.map(({ name, bands, outside_coverage: rest }, index) => ({
-    label: name,
+    label: shortened(name),
     data: [...bands, ...(rest?.present ? [rest] : [])].map(placed),
     borderColor: seriesColour(index),
     backgroundColor: seriesColour(index),
@@ -141,7 +158,7 @@ function qualityCard(report) {
           y: axis("kbit/s", { beginAtZero: true }),
         },
         plugins: {
-          legend: { labels: { filter: isMeasured } },
+          legend: { display: groupsFitLegend(report), labels: { filter: isMeasured } },
           tooltip: { filter: isMeasured, callbacks: { label } },
         },
       },

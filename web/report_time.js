@@ -79,9 +79,10 @@ function steps(report, label, colour, value, format = percent) {
 
 /**
  * @param {RunReport} report
- * @param {{label: string, datasets: object[], y: object, limit?: ChartPlugin, height: number}} _
+ * @param {{label: string, datasets: object[], y: object, legend?: object, limit?: ChartPlugin,
+ *          height: number}} drawing
  */
-function timeChart(report, { label, datasets, y, limit, height }) {
+function timeChart(report, { label, datasets, y, legend = {}, limit, height }) {
   const title = (/** @type {{raw: {stretch: Stretch}}[]} */ [{ raw: { stretch } }]) => {
     const { first_segment: first, segments } = stretch;
     return segments > 1 ? `Segments ${first}–${first + segments - 1}` : `Segment ${first}`;
@@ -90,7 +91,7 @@ function timeChart(report, { label, datasets, y, limit, height }) {
     `${dataset.label}: ${dataset.describe(raw.stretch)}`;
   const footer = (/** @type {any} */ [{ raw }]) => faultsDuring(report, raw.stretch);
   // Charts above one another line up if their axes are equally wide.
-  const afterFit = (/** @type {{width: number}} */ scale) => (scale.width = 68);
+  const afterFit = (/** @type {{width: number}} */ scale) => (scale.width = 80);
   return chart(label, {
     type: "line",
     data: { datasets },
@@ -101,11 +102,7 @@ function timeChart(report, { label, datasets, y, limit, height }) {
         x: axis("Segment", { min: 0, max: report.segments, ticks: { precision: 0 } }),
         y: { ...y, afterFit },
       },
-      plugins: {
-        // Areas that lie on one another would mislead if one were hidden.
-        legend: datasets.some((dataset) => "fill" in dataset) ? { onClick: null } : {},
-        tooltip: { callbacks: { title, label: describe, footer } },
-      },
+      plugins: { legend, tooltip: { callbacks: { title, label: describe, footer } } },
     },
     plugins: [faultMarks(report), ...(limit ? [limit] : [])],
   }, height);
@@ -141,6 +138,8 @@ function layersChart(report) {
     label: "The share of phones at each layer, over time",
     datasets,
     y: axis("Phones", { suggestedMin, max: 1, ticks: { callback: exactPercent } }),
+    // Areas that lie on one another would mislead if one were hidden.
+    legend: { onClick: null },
     height: 260,
   });
 }
@@ -151,11 +150,12 @@ function missesChart(report) {
   return timeChart(report, {
     label: "The share of each group that missed its target, over time",
     datasets: report.groups.map((group, index) =>
-      steps(report, group.name, seriesColour(index), ({ groups }) => {
+      steps(report, shortened(group.name), seriesColour(index), ({ groups }) => {
         const [reached, present] = groups[index];
         return present > 0 ? (present - reached) / present : null;
       })),
     y: axis("Missed target", { min: 0, suggestedMax: allowed, ticks: { callback: exactPercent } }),
+    legend: { display: groupsFitLegend(report) },
     limit: limitLine("y", allowed, "allowed over the whole run"),
     height: 230,
   });

@@ -100,6 +100,7 @@ Json layers_json(const Replay& replay) {
 
 // A column for each layer, and a row for each field of the JSON.
 void print_layers(const Json& layers) {
+  if (layers.empty()) fmt::print("It heard no packet of any layer.\n");
   std::vector<Row> rows;
   for (const Json& layer : layers) {
     std::size_t row = 0;

@@ -106,8 +106,6 @@ void Tally::add(const SegmentOutcomes& outcomes) {
 }
 
 void Tally::count_reported(std::span<const Outcome> outcomes, Seats& seats) {
-  // Nearly every outcome has no cause, and a register counts those faster than memory can.
-  std::uint64_t flawless = 0;
   for (std::size_t seat = 0; seat < outcomes.size(); ++seat) {
     const Outcome outcome = outcomes[seat];
     Cell& cell = cells_[seats.cells[seat]];
@@ -119,13 +117,8 @@ void Tally::count_reported(std::span<const Outcome> outcomes, Seats& seats) {
     }
     ++cell.counts.layers[outcome.layer];
     if (outcome.layer < cell.needs) note_miss(seats.records[seat], totals_.segments);
-    if (outcome.cause == Cause::kNone) {
-      ++flawless;
-    } else {
-      ++totals_.causes[static_cast<std::size_t>(outcome.cause)];
-    }
+    ++totals_.causes[static_cast<std::size_t>(outcome.cause)];
   }
-  totals_.causes[static_cast<std::size_t>(Cause::kNone)] += flawless;
 }
 
 void Tally::count_unreported(Seats& seats, bool written_off) {
