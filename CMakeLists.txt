@@ -15,8 +15,9 @@ if(LAYERCAST_TESTS)
 endif()
 
 # In the order of the data's path. Each part depends only on those before it.
-foreach(part base field coding channel scenario planner phone receiver results simulation sweep
-             layout net node feed store tower collector host cluster web cli)
+set(LAYERCAST_PARTS base field coding channel scenario planner phone receiver results simulation sweep
+                    layout net node feed store tower collector host cluster web)
+foreach(part ${LAYERCAST_PARTS} cli)
   add_subdirectory(src/${part})
 endforeach()
 add_subdirectory(bench)

@@ -114,7 +114,10 @@ LAYERCAST_TARGET void slice_factors(const Product& part, Matrices<Method>* matri
 // GCC 12 would spend an instruction of its own on spreading the matrix over a register.
 LAYERCAST_INLINE Vector times(Vector plane, const std::uint64_t& matrix) {
 #ifdef __clang__
-  return Gfni::times(__m512i(plane), _mm512_set1_epi64(matrix));
+  // Clang 14 encodes a short displacement wrongly if it folds this load into the instruction.
+  __m512i spread = _mm512_set1_epi64(matrix);
+  asm("" : "+v"(spread));
+  return Gfni::times(__m512i(plane), spread);
 #else
   Vector product;
   asm("vgf2p8affineqb $0, %2%{1to8%}, %1, %0" : "=v"(product) : "v"(plane), "m"(matrix));

@@ -188,7 +188,10 @@ TEST(StoreStart, NamesATakenPortAndGoesOnOnceItIsFree) {
   Descriptor squatter(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
   const sockaddr_in address{
       AF_INET, htons(store.node(0).port(Port::kEtcdClient)), {htonl(INADDR_LOOPBACK)}};
+  const int yes = 1;
+  setsockopt(squatter.get(), SOL_SOCKET, SO_REUSEADDR, &yes, sizeof yes);
   ASSERT_EQ(bind(squatter.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address), 0);
+  ASSERT_EQ(listen(squatter.get(), 0), 0);
   for (const Member member : {0, 1, 2}) store.start(member);
   store.loop().run_until([&] { return !store.status(0).obstacle.empty(); }, kPatience);
   EXPECT_THAT(store.status(0).obstacle, HasSubstr("address already in use"));
