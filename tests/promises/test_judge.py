@@ -143,6 +143,12 @@ def test_an_aired_plan_is_the_one_that_was_and_stays_stored(
     assert set(findings.violations) == rules
 
 
+def test_a_paused_tower_may_not_make_up_for_a_segment() -> None:
+    findings = Findings()
+    check_plans(History([STORED, AIRED]), timeline(Fault("tower-1", Kind.PAUSE, 4, 7)), findings)
+    assert set(findings.violations) == {Rule.LOST_AIR}
+
+
 def test_a_collector_owes_what_it_acknowledged_unless_its_disk_was_lost() -> None:
     history = History(
         [

@@ -1,6 +1,7 @@
 """What the logged faults excuse. Whatever they do not excuse must equal the simulation."""
 
 import enum
+import math
 from collections import defaultdict
 from dataclasses import dataclass
 
@@ -94,6 +95,8 @@ class Allowances:
         excuse = self._excuse_of(fault)
         if not excuse:
             return
+        if fault.kind in DISK_LOSSES or math.isinf(fault.end):
+            excuse |= Excuse.UNREPORTED
         timeline = self._timeline
         sealing_s = 0 if fault.spares_the_node else SEALING_S
         open_s = timeline.settings.deadline_s + sealing_s + timeline.slack_s
@@ -106,12 +109,13 @@ class Allowances:
         self._grant(fault, range(first, beyond), excuse)
         self._grant(fault, range(beyond, beyond + CONVALESCENCE_SEGMENTS), Excuse.CONVALESCENT)
         if fault.kind is Kind.PAUSE and fault.part != "host":
-            frozen = [s for s in range(first, beyond) if self._covers_all_of(fault, s)]
-            self._grant(fault, frozen, Excuse.FROZEN)
+            for segment in range(first, beyond):
+                if timeline.stood_still(
+                    fault, timeline.air_time(segment), timeline.deadline(segment)
+                ):
+                    self._grant(fault, range(segment, segment + 1), Excuse.FROZEN)
 
     def _excuse_of(self, fault: Fault) -> Excuse:
-        if fault.kind in DISK_LOSSES or fault.end == float("inf"):
-            return Excuse.LOWER | Excuse.DOWN | Excuse.UNREPORTED
         if fault.kind in KILLS:
             return Excuse.LOWER | Excuse.DOWN
         if fault.kind in CUTS and any(fault.cuts_from(tower) for tower in TOWERS):
@@ -134,14 +138,6 @@ class Allowances:
         ]
         return min([fault.start, *(f.start for f in hindrances if f.end + 1 > fault.start)])
 
-    def _covers_all_of(self, fault: Fault, segment: int) -> bool:
-        timeline = self._timeline
-        # A kill ends the pause: the process that takes its place runs.
-        kills = (f for f in timeline.faults if f.node == fault.node and f.kind in KILLS)
-        end = min([fault.end, *(kill.start for kill in kills if kill.end + 1 > fault.start)])
-        start, end = fault.start + 2 * timeline.slack_s, end - timeline.slack_s
-        return start <= timeline.air_time(segment) and timeline.deadline(segment) <= end
-
-    def _grant(self, fault: Fault, segments: range | list[int], excuse: Excuse) -> None:
+    def _grant(self, fault: Fault, segments: range, excuse: Excuse) -> None:
         for segment in segments:
             self._grants[segment].append(Grant(index_of(fault.node), fault.receiver, excuse))

@@ -11,6 +11,7 @@ class Rule(enum.StrEnum):
     TRUE_LAYERS = "true layers"
     ONE_PLAN = "one plan"
     COMMIT_FIRST = "commit before air"
+    LOST_AIR = "lost air time stays lost"
     SHARE = "promised share"
     ISOLATION = "isolation"
     RESUME = "resume within 2 segments"

@@ -2,7 +2,7 @@
 
 from collections import defaultdict
 
-from promises.faults import HARMLESS, Fault
+from promises.faults import HARMLESS, Fault, Kind
 from promises.history import Aired, Committed, Heard, History, Outage, Uncommitted
 from promises.judge.allowances import Span
 from promises.judge.findings import Findings, Rule
@@ -12,6 +12,8 @@ from promises.judge.timeline import Timeline
 ELECTION_S = 4.0
 # From the end of a fault until the member votes again, or the store is rebuilt.
 STORE_RECOVERY_S = 15.0
+# How late a tower may air a slot.
+LATEST_S = 0.25
 
 
 def explain_outages(history: History, timeline: Timeline, findings: Findings) -> list[Span]:
@@ -38,6 +40,7 @@ def _may_cause(fault: Fault, start: float, end: float, timeline: Timeline) -> bo
 def check_plans(history: History, timeline: Timeline, findings: Findings) -> None:
     _check_one_plan(history, timeline, findings)
     _check_commit_first(history, timeline, findings)
+    _check_lost_air(history, timeline, findings)
 
 
 def _check_one_plan(history: History, timeline: Timeline, findings: Findings) -> None:
@@ -76,6 +79,15 @@ def _check_commit_first(history: History, timeline: Timeline, findings: Findings
             findings.figures[f"plans {order}"] += 1
             continue
         findings.violate(Rule.COMMIT_FIRST, f"{complaint}: {timeline.describe(segment)}")
+
+
+def _check_lost_air(history: History, timeline: Timeline, findings: Findings) -> None:
+    """A tower that stood still through a segment must not make up for it."""
+    pauses = [fault for fault in timeline.faults_of("tower") if fault.kind is Kind.PAUSE]
+    for aired in history.of(Aired):
+        span = timeline.air_time(aired.segment), timeline.air_time(aired.segment + 1) + LATEST_S
+        if any(p.node == aired.node and timeline.stood_still(p, *span) for p in pauses):
+            findings.violate(Rule.LOST_AIR, f"{aired.node}: {timeline.describe(aired.segment)}")
 
 
 def _deep_in_outage(at: float, outages: list[Outage], timeline: Timeline) -> bool:

@@ -103,4 +103,6 @@ class Disk:
         return self._synced / str(file.stat().st_ino)
 
     def _mount(self, options: str, *source: str) -> None:
-        subprocess.run(["mount", "-o", options, *source, self._volume], check=True)
+        # The options in force name the owner as the outer namespace knows it, so they are left out.
+        command = ["mount", "--options-mode=ignore", "-o", options, *source, str(self._volume)]
+        subprocess.run(command, check=True)
