@@ -1,5 +1,7 @@
 #include "web/report_page.h"
 
+#include <future>
+
 #include "planner/headroom.h"
 #include "results/json.h"
 #include "results/verdict_json.h"
@@ -71,21 +73,26 @@ Json curve_json(const Scenario& scenario, const Group& group, const Plan& plan) 
   return curve;
 }
 
-// For each group.
+// For each group. A simulation's other cores are idle by now, so each curve gets a thread.
 std::vector<Json> predictions_of(const Scenario& scenario, const Plan& plan) {
   // Where sizes vary, one segment's bitrate says nothing of the mean that was measured.
   const bool steady = scenario.video.sizes.size() == 1 && scenario.video.variation == 0;
+  std::vector<std::future<Json>> curves;
+  if (steady && scenario.groups.size() <= kMaxCurves) {
+    for (const Group& group : scenario.groups) {
+      curves.push_back(std::async([&] { return curve_json(scenario, group, plan); }));
+    }
+  }
+
   const std::vector<Headroom> headrooms = headroom(scenario, plan.allocation);
   std::vector<Json> groups(scenario.groups.size());
-  for (std::size_t index = 0; index < scenario.groups.size(); ++index) {
+  for (std::size_t index = 0; index < groups.size(); ++index) {
     const Group& group = scenario.groups[index];
     groups[index]["headroom"] = {{"worst_loss", loss_range(group.loss).at(group.coverage)},
                                  {"loss", or_null(headrooms[index].loss)},
                                  {"fades", or_null(headrooms[index].fades)},
                                  {"longest_fades_tried", kLongestFadesTried}};
-    if (steady && scenario.groups.size() <= kMaxCurves) {
-      groups[index]["curve"] = curve_json(scenario, group, plan);
-    }
+    if (!curves.empty()) groups[index]["curve"] = curves[index].get();
   }
   return groups;
 }
