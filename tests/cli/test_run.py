@@ -8,11 +8,14 @@ import resource
 import signal
 import time
 import urllib.request
+from collections.abc import Callable, Iterator
 from pathlib import Path
+from subprocess import CompletedProcess, Popen
+from typing import Any
 
 import pytest
 
-from program import write_scenario
+from program import Program, write_scenario
 
 PATIENCE_S = 120
 
@@ -43,12 +46,12 @@ loss = [0.3, 0.55]
 
 
 @pytest.fixture
-def stand(tmp_path):
+def stand(tmp_path: Path) -> Path:
     return write_scenario(tmp_path, SMALL_STAND)
 
 
 @contextlib.contextmanager
-def started(layercast, *words):
+def started(layercast: Program, *words: object) -> Iterator[Popen[str]]:
     with layercast.start(*words) as process:
         try:
             yield process
@@ -56,20 +59,19 @@ def started(layercast, *words):
             process.kill()
 
 
-def eventually(look):
+def eventually(look: Callable[[], bool]) -> None:
     limit = time.monotonic() + PATIENCE_S
-    while not (seen := look()):
+    while not look():
         assert time.monotonic() < limit
         time.sleep(0.02)
-    return seen
 
 
-def nodes_on_air(out):
+def nodes_on_air(out: Path) -> dict[str, Any]:
     eventually((out / "nodes.json").exists)
     return {node["name"]: node for node in json.loads((out / "nodes.json").read_text())}
 
 
-def living_processes():
+def living_processes() -> Iterator[tuple[int, int]]:
     """Each living process's id, with its group's."""
     for stat in Path("/proc").glob("[0-9]*/stat"):
         with contextlib.suppress(OSError):
@@ -78,18 +80,20 @@ def living_processes():
                 yield int(stat.parent.name), int(group)
 
 
-def families_of(nodes):
+def families_of(nodes: dict[str, Any]) -> list[int]:
     leaders = {node["pid"] for node in nodes.values()}
     return [pid for pid, group in living_processes() if group in leaders]
 
 
-def simulated(layercast, scenario, *options):
+def simulated(layercast: Program, scenario: Path, *options: object) -> list[dict[str, str]]:
     out = scenario.parent / f"simulated{len(options)}"
     layercast("simulate", scenario, "--out", out, *options)
     return layercast.export(out)
 
 
-def test_a_run_equals_the_simulation_although_a_tower_is_killed(layercast, stand, tmp_path):
+def test_a_run_equals_the_simulation_although_a_tower_is_killed(
+    layercast: Program, stand: Path, tmp_path: Path
+) -> None:
     out = tmp_path / "run"
     with started(layercast, "run", stand, "--out", out, "--json") as run:
         nodes = nodes_on_air(out)
@@ -112,7 +116,9 @@ def test_a_run_equals_the_simulation_although_a_tower_is_killed(layercast, stand
 
 
 @pytest.mark.parametrize("ending", [signal.SIGINT, signal.SIGKILL])
-def test_a_run_that_is_ended_early_leaves_no_process(layercast, stand, tmp_path, ending):
+def test_a_run_that_is_ended_early_leaves_no_process(
+    layercast: Program, stand: Path, tmp_path: Path, ending: signal.Signals
+) -> None:
     out = tmp_path / "run"
     with started(layercast, "run", stand, "--out", out, "--segments", 1000) as run:
         nodes = nodes_on_air(out)
@@ -123,9 +129,12 @@ def test_a_run_that_is_ended_early_leaves_no_process(layercast, stand, tmp_path,
     assert layercast.json("report", out, status=1)["verdict"] == "incomplete"
 
 
-def test_a_run_shows_itself_live_and_every_node_offers_metrics(layercast, stand, tmp_path):
+def test_a_run_shows_itself_live_and_every_node_offers_metrics(
+    layercast: Program, stand: Path, tmp_path: Path
+) -> None:
     out = tmp_path / "run"
     with started(layercast, "run", stand, "--out", out, "--segments", 1000) as run:
+        assert run.stderr
         url = next(found[0] for line in run.stderr if (found := re.search(r"http://\S+", line)))
         metrics = [
             f"http://127.0.0.1:{node['metrics_port']}/metrics"
@@ -137,7 +146,9 @@ def test_a_run_shows_itself_live_and_every_node_offers_metrics(layercast, stand,
             assert b"layercast_cpu_seconds_total" in direct.open(page).read()
 
 
-def test_a_scenarios_faults_strike_and_stand_in_the_verdict(layercast, stand, tmp_path):
+def test_a_scenarios_faults_strike_and_stand_in_the_verdict(
+    layercast: Program, stand: Path, tmp_path: Path
+) -> None:
     stand.write_text(
         SMALL_STAND
         + '[[fault]]\nat_s = 1.5\naction = "kill"\nnode = "host-3"\nfor_s = 1\n'
@@ -154,19 +165,23 @@ def test_a_scenarios_faults_strike_and_stand_in_the_verdict(layercast, stand, tm
     assert not (tmp_path / "other").exists()
 
 
-def test_a_load_past_the_machine_is_refused_with_a_crowd_that_fits(layercast, stand, tmp_path):
-    def on_one_core():
+def test_a_load_past_the_machine_is_refused_with_a_crowd_that_fits(
+    layercast: Program, stand: Path, tmp_path: Path
+) -> None:
+    def on_one_core() -> None:
         os.sched_setaffinity(0, [min(os.sched_getaffinity(0))])
 
     out = tmp_path / "run"
     refusal = layercast(
         "run", stand, "--out", out, "--phones", 20_000_000, preexec_fn=on_one_core, status=4
     )
-    assert 0 < int(re.search(r"--phones (\d+)", refusal.stderr)[1]) < 20_000_000
+    assert 0 < int(re.findall(r"--phones (\d+)", refusal.stderr)[0]) < 20_000_000
     assert not out.exists()
 
 
-def test_a_budget_that_is_too_small_starts_nothing(layercast, stand, tmp_path):
+def test_a_budget_that_is_too_small_starts_nothing(
+    layercast: Program, stand: Path, tmp_path: Path
+) -> None:
     refusal = layercast.json(
         "run", stand, "--out", tmp_path / "run", "--set", "budget=50", status=3
     )
@@ -174,10 +189,12 @@ def test_a_budget_that_is_too_small_starts_nothing(layercast, stand, tmp_path):
     assert not (tmp_path / "run").exists()
 
 
-def test_descriptors_limit_the_nodes_but_not_the_receivers(layercast, stand, tmp_path):
+def test_descriptors_limit_the_nodes_but_not_the_receivers(
+    layercast: Program, stand: Path, tmp_path: Path
+) -> None:
     out = tmp_path / "run"
 
-    def rehearse_within(limit, status):
+    def rehearse_within(limit: int, status: int) -> CompletedProcess[str]:
         return layercast(
             *("run", stand, "--out", out, "--phones", 400, "--force"),
             *("--hosts", 1, "--receivers-per-host", 400),
@@ -192,7 +209,9 @@ def test_descriptors_limit_the_nodes_but_not_the_receivers(layercast, stand, tmp
     assert layercast.export(out) == simulated(layercast, stand, "--phones", 400)
 
 
-def test_a_cluster_serves_one_run_after_another(layercast, stand, tmp_path):
+def test_a_cluster_serves_one_run_after_another(
+    layercast: Program, stand: Path, tmp_path: Path
+) -> None:
     # An address of its own in the loopback network keeps this test's ports free.
     here = f"127.77.{os.getpid() // 256 % 256}.{os.getpid() % 250 + 1}"
     cluster = tmp_path / "cluster"
@@ -200,7 +219,7 @@ def test_a_cluster_serves_one_run_after_another(layercast, stand, tmp_path):
     places = [word for role, n in counts.items() for word in (f"--{role}s", ",".join(n * [here]))]
     layercast("init", cluster, *places)
 
-    def rehearse(out, *options, status=0):
+    def rehearse(out: str, *options: object, status: int = 0) -> CompletedProcess[str]:
         words = ("--cluster", cluster, "--out", tmp_path / out, "--receivers-per-host", 2)
         return layercast("run", stand, *words, *options, status=status)
 
