@@ -59,7 +59,7 @@ def started(layercast: Program, *words: object) -> Iterator[Popen[str]]:
             process.kill()
 
 
-def eventually(look: Callable[[], bool]) -> None:
+def eventually(look: Callable[[], object]) -> None:
     limit = time.monotonic() + PATIENCE_S
     while not look():
         assert time.monotonic() < limit
