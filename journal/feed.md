@@ -1,0 +1,119 @@
+# The feed: one tree, or stripes
+
+One stream of 21 Mbit/s must reach 1,000 one-core hosts with no multicast, and no host's failure may
+cost another a slot. The product has one tree of fan-out 8 with warm spare candidates. Its rival, four
+striped trees, is `feed-stripes.patch`.
+
+All runs below were on one 32-core Xeon over loopback, with every link in TLS. Other work kept its
+load average between 60 and 140, so the runs had `nice -n -10`, and their delays are noisy. CPU is a
+node's own process, from `/proc/PID/task/*/schedstat`, over 6 s with no fault.
+
+## The tree against stripes
+
+In the rival, bundles are dealt over four trees in turn. Each tree has the hosts rotated by a quarter,
+so a host relays at most one. Switching, fetching and evidence are the same code, once for each stripe.
+
+The trial was Kestrel Arena with `--hosts 100 --receivers-per-host 1 --phones 400`, 18 segments, at
+commit `f1f3717`. At 8.3 s, and for 4 s, it killed tower-2 and hosts 1, 2, 12, 40 and 77, paused hosts
+3, 10, 26, 51 and 90, and cut off hosts 4, 9, 33, 60 and 99. That is half of the first tier. Three runs
+of each, alternating:
+
+| | Tree | Four stripes |
+|---|---|---|
+| Verdict | kept, 3 of 3 | kept, 3 of 3 |
+| Slots missing on the 85 untouched hosts | 0 | 0 |
+| Their median delay, ms | 17, 17, 15 | 18, 16, 15 |
+| Their 99th percentile, ms | 132, 230, 27 | 81, 216, 85 |
+| Their longest delay, ms | 268, 436, 130 | 256, 528, 312 |
+| Median host, % of a core | 1.4, 1.4, 1.3 | 2.8, 2.5, 2.6 |
+| Busiest host, % | 5.7, 5.9, 5.7 | 4.7, 4.7, 4.8 |
+| A tower, % | 3.6, 3.4, 4.2 | 4.8, 5.4, 5.8 |
+| All hosts, cores | 1.8, 1.9, 1.8 | 3.3, 3.0, 3.1 |
+| Most bytes sent by one host, MB | 544, 510, 570 | 144, 131, 142 |
+| Switches, on all hosts | 323, 393, 270 | 1,313, 1,479, 1,072 |
+
+I expected stripes to cut the busiest host's CPU to a quarter, as they do its traffic. They cut it by a
+fifth. Four times the links carry four times the heartbeats, and a host that relays one stripe spends
+on those most of what it saves on bytes. The busiest host was never the limit anyway, at 6% of a core.
+Stripes gain nothing in delay or loss either, because a hole is fetched in both designs.
+
+The tree stays: it takes 40% less CPU in all, and has a quarter of the links. Stripes would win where
+a host cannot send eight streams, which is 170 Mbit/s for Kestrel.
+
+I did not build UDP. It would need its own encryption, retransmission and congestion control, and the
+kernel here has no netem with which to show the lossy network where it might pay.
+
+## The size of a bundle
+
+The first design said 10 ms. With 16 hosts, two runs each:
+
+| Bundle | All hosts, % of a core | A tower, % | Delay, median and 99th percentile |
+|---|---|---|---|
+| 10 ms | 31.8, 37.3 | 4.2, 5.3 | 8 and 13 ms |
+| 20 ms | 33.9, 29.5 | 4.7, 4.6 | 14 and 24 ms |
+| 40 ms | 27.7, 28.2 | 4.1, 4.1 | 24 and 45 ms |
+
+I had guessed that wake-ups were the main cost. Bytes are: a quarter of the wake-ups saves a fifth of
+the CPU. 20 ms stays, as it delays no decode. A segment's last bundle leaves with its last slot.
+
+Bundles are cut by the schedule, not by when a tower happens to wake. Both towers therefore send the
+same bytes, a host finds a repeat with one lookup, and it forwards the very message that it received.
+
+## What the model of 1,000 hosts found
+
+`tests/feed/tree_model.h` runs the real switching logic over modelled links with 1 ms of delay.
+
+- **Switching in a silence.** A candidate's progress was the end of what it held. When the towers fell
+  silent and old slots expired, that fell to 0 on one candidate before another, and hosts moved.
+  Progress now never goes back.
+- **Losing the top of the tree.** With the lowest 100 of 1,000 hosts dead, three spares at a time,
+  drawn from all lower hosts, took 1.26 s to heal it. The lowest survivors drew almost only dead hosts,
+  and all others waited on them. Six at a time made my one test pass, by luck: over 20 seeds the
+  median was still 1.12 s. Drawing every other spare from the 16 hosts just below brought it to 0.29 s.
+
+The final logic, with 10% of 1,000 hosts and one tower struck at once, over 20 seeds each:
+
+| Victims | Longest delay on another host: median, worst | Slots lost | Most streams from one relay |
+|---|---|---|---|
+| At random | 110, 271 ms | 0 | 14 |
+| The whole first tier, and others at random | 280, 360 ms | 0 | 30 |
+| The lowest 100 | 288, 295 ms | 0 | 17 |
+| Half crashed, half in a partition of their own | 129, 278 ms | 0 | 16 |
+
+Every cut host had proven its isolation 1.25 s after the cut.
+
+## What real processes found
+
+- **A herd at the end of every run.** Parents slowed their heartbeat from 40 to 250 ms without saying
+  so first. Every candidate looked dead for a moment. One stray switch in a log gave it away.
+- **Switching feeds overload.** I pinned the trial above to two cores, which the feed alone nearly
+  fills. Every path was slow, so hosts switched about once a second, and each switch fetched a backlog
+  that was already on its way. Now each move doubles the wait before the next, and spares wait a second
+  while any candidate serves.
+
+| On two cores | Switches | Bundles fetched | Slots missing on untouched hosts, of 3.8 million |
+|---|---|---|---|
+| Before | 2,221, 1,922 | 16,792, 16,581 | 973,000, 546,000 |
+| Slower switching | 914 | 9,925 | 228,000 |
+| And slower spares | 786, 781 | 6,043, 8,414 | 302,000, 125,000 |
+
+No untouched host claimed isolation in any of these runs, nor on one core, where almost nothing
+arrived. A host counts only the time in which its own loop was running.
+
+## What breaks first at 10,000 machines
+
+This is arithmetic from the figures above, not a measurement. In calm, nothing changes: the tree has
+five tiers for four, a relay still has 8 children and at most 32 links, and a tower has 8.
+
+1. **Handshakes at a returning tower.** When both towers are away, every host tries them from 250 ms
+   to 1 s, and an eighth of the hosts do after that. A tower that returns meets 1,250 to 10,000
+   handshakes on the thread that airs. At an assumed millisecond each it would drop slots for seconds,
+   and the first tier queues among the rest. The cure is to let only the upper tiers dial a tower, or to
+   shake hands on another thread. The first weakens the proof of isolation for deep hosts.
+2. **The collectors and the operator**, which have a link to every host and no tree. They will
+   probably feel the size before the feed does in calm.
+3. **Crowding after a mass failure.** The first relay to recover becomes the source of all that list
+   it, for 5 s or more. That was 30 streams in the model, or 640 Mbit/s. Relays would need seats, as
+   towers have.
+4. **Large settings.** A host may fetch them from each of its three candidates, and a relay serializes
+   them for each child. With 10 MB of traces that is 240 MB from every relay at the start of a run.

@@ -1,0 +1,60 @@
+# Run time without a wall clock
+
+A tower must not air early or more than 250 ms late, and a host must never call a late decode timely.
+Wall clocks may be wrong or stepped, processes may be paused at any instruction, and the operator, who
+picks the start, may go away.
+
+## Bounds, not an estimate
+
+An offset in the manner of NTP assumes that the delay is the same both ways. A pause between reading
+the clock and sending breaks that by the length of the pause, in either direction. So each node keeps
+an interval. An answer was true at some instant between the question and its arrival, which no pause
+or lopsided link can falsify. It can only make the interval wide, and a wide interval takes nothing
+from a narrow one.
+
+Intervals from any peers can be intersected, and passing one on never narrows it. That removed a whole
+mechanism that I had planned: there are no strata and no master to elect. One class, `FeedLink`, serves
+operator to tower, tower to tower, parent to child, and child to restarted tower.
+
+| Option | Why not, or what it costs |
+|---|---|
+| Wall clocks, kept by NTP | One stepped clock makes late decodes look early |
+| One measurement at the start | At 200 ppm it is 1.08 s out after 90 minutes |
+| Time stamps on the bundles | They give a lower bound alone. Deadlines need the upper one. |
+| Round trips once a second, with 200 ppm for drift | Chosen. Two small messages a second on each link. |
+
+Only the last was built. The gap between the bounds, read from `layercast_clock_doubt_seconds` on a
+busy 32-core machine over loopback:
+
+| Hosts | Least | Median | Most |
+|---|---|---|---|
+| 2 | 0.8 ms | 0.8 ms | 0.8 ms |
+| 16 | 1.2 ms | 1.3 ms | 1.4 ms |
+| 100 | 1.1 ms | 2.0 ms | 2.7 ms |
+
+Drift is much of that. Each second since an answer adds 0.4 ms, and each tier has its own second.
+
+A test runs 90 minutes of two machines at +190 and -190 ppm from the operator, with one message in a
+hundred held for up to 20 s. The bounds hold the truth throughout.
+
+## When the operator goes away
+
+True bounds on a clock that nobody can read grow for ever. After ten minutes they would be 240 ms
+apart, no slot could be proven both due and timely, and the towers would go off air with nothing wrong.
+
+So once drift has added 100 ms, a tower trims its bounds evenly at both ends. That redefines run time
+by the towers' clocks, inside the bounds that every host already holds. My first thought was to trim any
+interval that is too wide. That is unsafe: an interval can be wide from one slow round trip, with the
+truth at its edge, and the tower would air seconds early. Only width that came from drift is trimmed.
+
+## When bounds contradict
+
+A clock that is slewed faster than 200 ppm gives an answer outside the bounds. Nobody can tell which
+side is wrong, so the node covers both and counts it. The next answer narrows the bounds to the peer's.
+Until a fault of this kind shows, a bound can be out by the excess drift, which is 0.3 ms a second at
+the kernel's usual limit of 500 ppm.
+
+## A tower's disk holds no time
+
+A boot clock's reading means nothing after a reboot, and an old disk looks like a new one. A tower that
+restarts alone therefore stays off air until somebody who is running tells it the time.
