@@ -160,6 +160,16 @@ SCHEDULES = {
         + on("host-12", Kind.STALL, 14.0, 19.0),
         must_see=[f"outcomes absent: {why}" for why in ("down", "paused", "cut_off")],
     ),
+    # At this bitrate TCP soon stops for want of acknowledgements.
+    "hosts_cut_one_way": Schedule(
+        18,
+        on("host-1", Kind.MUTE, 1.8, 6.1)
+        + on("host-2", Kind.DEAF, 4.7, 9.3)
+        + on("host-3", Kind.MUTE, 10.4, 14.6),
+        must_see=["outcomes absent: cut_off"],
+        options=["--set=packet_bytes=1400", "--set=budget=1200"],
+        hosts=4,
+    ),
     "hosts_lose_disks": Schedule(
         20,
         on("host-1", Kind.WIPE, 4.5, 6.5)

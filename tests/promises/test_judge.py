@@ -100,6 +100,14 @@ def test_a_receiver_stopped_until_after_the_deadline_can_have_no_layer() -> None
     assert not broken_by(10, outcomes(2, 2, Cause.LOSS, Absence.DOWN), pause, kill)
 
 
+def test_a_host_cut_off_for_a_whole_segment_is_absent_from_it() -> None:
+    cut, starved = Fault("host-1", Kind.MUTE, 9.5, 12.5), outcomes(
+        2, 0, Cause.FEED, Absence.PRESENT
+    )
+    assert broken_by(10, starved, cut) == {Rule.OWN_FAULT}
+    assert not broken_by(9, starved, cut)
+
+
 def test_only_the_loss_of_both_towers_excuses_silence() -> None:
     first, second = Fault("tower-1", Kind.KILL, 5, 12), Fault("tower-2", Kind.PAUSE, 10.2, 20)
     silent = outcomes(3, 0, Cause.OFF_AIR, Absence.PRESENT)

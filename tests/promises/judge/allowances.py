@@ -28,9 +28,10 @@ class Excuse(enum.IntFlag):
     PAUSED = enum.auto()
     CUT_OFF = enum.auto()
     UNREPORTED = enum.auto()
-    # These two excuse nothing. A frozen phone cannot have verified any layer in time.
-    FROZEN = enum.auto()
-    CONVALESCENT = enum.auto()
+    # The rest excuse nothing.
+    FROZEN = enum.auto()  # The phone cannot have verified any layer in time.
+    AWAY = enum.auto()  # What the phone lost must not count against the promised share.
+    CONVALESCENT = enum.auto()  # A fault ended lately.
 
 
 @dataclass(frozen=True)
@@ -108,12 +109,16 @@ class Allowances:
                 beyond += 1
         self._grant(fault, range(first, beyond), excuse)
         self._grant(fault, range(beyond, beyond + CONVALESCENCE_SEGMENTS), Excuse.CONVALESCENT)
-        if fault.kind is Kind.PAUSE and fault.part != "host":
+        if certainty := self._certainty_of(fault):
             for segment in range(first, beyond):
-                if timeline.stood_still(
-                    fault, timeline.air_time(segment), timeline.deadline(segment)
-                ):
-                    self._grant(fault, range(segment, segment + 1), Excuse.FROZEN)
+                if timeline.lasted(fault, timeline.air_time(segment), timeline.deadline(segment)):
+                    self._grant(fault, range(segment, segment + 1), certainty)
+
+    def _certainty_of(self, fault: Fault) -> Excuse:
+        """What must hold for a segment that the fault covers from its air time to its deadline."""
+        if fault.kind is Kind.PAUSE:
+            return Excuse.AWAY if fault.part == "host" else Excuse.AWAY | Excuse.FROZEN
+        return Excuse.AWAY if fault.kind in CUTS and not fault.peers else Excuse(0)
 
     def _excuse_of(self, fault: Fault) -> Excuse:
         if fault.kind in KILLS:

@@ -18,6 +18,7 @@ class Rule(enum.StrEnum):
     RECOVERY = "recovery"
     DEADLINE = "deadline"
     ABSENCE = "absence by evidence"
+    OWN_FAULT = "a plain absence is no miss"
     CAUSE = "honest cause"
     DURABLE = "durable reports"
     COUNTED_ONCE = "counted once"

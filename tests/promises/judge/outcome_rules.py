@@ -87,6 +87,9 @@ class SegmentCheck:
         self._forbid(Rule.TRUE_LAYERS, (run.layer > simulated.layer) & ~spared)
         self._forbid(Rule.CAUSE, changed & (run.cause < Cause.MISSED) & ~spared)
         self._forbid_unless(Excuse.LOWER, Rule.ISOLATION, changed)
+        # Nobody is cut off unless some other host heard the slots.
+        if not self._has(Excuse.LOWER).all():
+            self._forbid(Rule.OWN_FAULT, changed & self._has(Excuse.AWAY))
 
     def _has(self, excuse: Excuse) -> Mask:
         has: Mask = self._excuses & np.uint8(excuse) != 0

@@ -86,7 +86,7 @@ def _check_lost_air(history: History, timeline: Timeline, findings: Findings) ->
     pauses = [fault for fault in timeline.faults_of("tower") if fault.kind is Kind.PAUSE]
     for aired in history.of(Aired):
         span = timeline.air_time(aired.segment), timeline.air_time(aired.segment + 1) + LATEST_S
-        if any(p.node == aired.node and timeline.stood_still(p, *span) for p in pauses):
+        if any(p.node == aired.node and timeline.lasted(p, *span) for p in pauses):
             findings.violate(Rule.LOST_AIR, f"{aired.node}: {timeline.describe(aired.segment)}")
 
 

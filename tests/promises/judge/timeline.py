@@ -37,11 +37,11 @@ class Timeline:
     def faults_of(self, role: str) -> list[Fault]:
         return [fault for fault in self.faults if fault.role == role]
 
-    def stood_still(self, pause: Fault, since: float, until: float) -> bool:
-        """Whether the pause surely lasted all that time. A kill ends it: the next process runs."""
-        kills = (f for f in self.faults if f.node == pause.node and f.kind in KILLS)
-        end = min([pause.end, *(kill.start for kill in kills if kill.end + 1 > pause.start)])
-        return pause.start + 2 * self.slack_s <= since and until <= end - self.slack_s
+    def lasted(self, fault: Fault, since: float, until: float) -> bool:
+        """Whether a pause or a cut surely held all that time, with no kill in between."""
+        kills = (f for f in self.faults if f.node == fault.node and f.kind in KILLS)
+        end = min([fault.end, *(kill.start for kill in kills if kill.end + 1 > fault.start)])
+        return fault.start + 2 * self.slack_s <= since and until <= end - self.slack_s
 
     def describe(self, segment: int) -> str:
         """The segment, with the faults around it."""
