@@ -28,15 +28,15 @@ std::int64_t last_for_which(std::int64_t inside, std::int64_t outside, const aut
   return inside;
 }
 
-// The smallest number in [least, most] that is enough, by steps that double from `guess`.
+// The smallest number in [least, most] that is enough, by steps that double from `guess`. A
+// large one may be a two-thousandth too high.
 std::optional<std::uint32_t> first_enough(std::int64_t guess, std::int64_t least, std::int64_t most,
                                           const auto& is_enough) {
-  // A guess is seldom better than this.
-  constexpr std::int64_t kFirstStepEvery = 1000;
+  const std::int64_t grain = 1 + guess / 2000;
   std::int64_t short_of = least - 1;
   std::int64_t enough = most + 1;
   std::int64_t next = std::max(std::min(guess, most), least);
-  for (std::int64_t step = 1 + guess / kFirstStepEvery; enough - short_of > 1; step *= 2) {
+  for (std::int64_t step = 2 * grain - 1; enough - short_of > grain; step *= 2) {
     const bool fits = is_enough(static_cast<std::uint32_t>(next));
     (fits ? enough : short_of) = next;
     next += fits ? -step : step;

@@ -81,6 +81,7 @@ Trial follow_model(Examiner& examiner, Trial best, const Shape& shape, const Per
   constexpr int kMostIdleTrials = 3;
   constexpr double kProgress = 0.003;
   constexpr double kOvershot = 0.05;
+  constexpr double kLittle = 0.1;
   constexpr double kWellWithin = -0.5;
   std::set<Packets> tried{packets_of(best.allocation.layers)};
   Packets packets = best.model.safest(allowed, examiner.budget());
@@ -92,7 +93,11 @@ Trial follow_model(Examiner& examiner, Trial best, const Shape& shape, const Per
                                 : trial.model.safest(allowed, examiner.budget());
     if (gain > 0) best = std::move(trial);
     if (gain < kProgress) ++idle;
-    if (best.excess(allowed) < kWellWithin) break;
+    const double excess = best.excess(allowed);
+    if (excess < kWellWithin) break;
+    // Far from the limit, a little progress decides nothing.
+    if (gain > 0 && excess - best.model.excess(packets, allowed) < kLittle * std::abs(excess))
+      break;
   }
   return best;
 }

@@ -6,6 +6,7 @@
 
 #include "coding/cost.h"
 #include "planner/chance.h"
+#include "planner/risk.h"
 
 namespace layercast {
 namespace {
@@ -107,7 +108,8 @@ class OptionFinder {
 
   // More copies, and with each ever sparser rows, until they do too much harm.
   std::vector<CodeOption> options_for(std::size_t layer) {
-    LayerAllocation allocation = layers_[layer].allocation;
+    layer_ = layer;
+LayerAllocation allocation = layers_[layer].allocation;
     std::vector<CodeOption> options{
         {.code = allocation.code, .harm{.failure = PerPromise(worst_seats_.size())}}};
     if (allocation.source_packets == 0) return options;
@@ -139,11 +141,21 @@ class OptionFinder {
     }
   }
 
+  // Whether a bad draw of the layer's coefficients could use up a promise's margin.
+  bool adds_risk(const LayerAllocation& allocation) const {
+    constexpr double kNegligible = kAcceptedRisk / 20;
+    return std::ranges::any_of(scenario_.groups, [&](const Group& group) {
+      if (layer_ >= group.target_layer) return false;
+      const BadDraw together = bad_draw({&allocation, 1}, judged_loss(group));
+      return risk_of_bad_draws(scenario_, together) > kNegligible;
+    });
+  }
+
   bool add_option(const LayerAllocation& layer, std::vector<CodeOption>& options) const {
     Harm harm{.bitrate =
                   everyone_.harm_of(layer.code) / std::max(everyone_.gained(), kLeastChance)};
     for (const Audience& seat : worst_seats_) harm.failure.push_back(seat.harm_of(layer.code));
-    if (harm.exceeds(most_)) return false;
+    if (harm.exceeds(most_) || adds_risk(layer)) return false;
     options.push_back({layer.code, nanoseconds(layer), std::move(harm)});
     return true;
   }
@@ -161,6 +173,7 @@ class OptionFinder {
   const Harm& most_;
   Audience everyone_;
   std::vector<Audience> worst_seats_;
+ std::size_t layer_ = 0;
 };
 
 }  // namespace

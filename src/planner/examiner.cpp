@@ -149,6 +149,7 @@ LayerCurve Examiner::sampled_curve(std::size_t promise, const PlacedLayer& layer
   constexpr double kLeastSeen = 0.05;
   const std::vector<PathBlock>& blocks = search_paths(promise);
   std::vector<Leftover> leftovers;
+  leftovers.reserve(blocks.size());
   for (const PathBlock& paths : blocks) leftovers.emplace_back(layer, paths);
 
   const double allowed = demand_.promises[promise].allowed;

@@ -103,15 +103,20 @@ double LocalModel::strain(std::span<const std::uint32_t> packets,
   return sum.value() / kSharpness;
 }
 
+double LocalModel::excess(std::span<const std::uint32_t> packets, const PerPromise& allowed) const {
+  const std::vector<double> growth = growth_of(packets);
+  double worst = -kInfinity;
+  for (std::size_t promise = 0; promise < norms_.size(); ++promise) {
+    worst = std::max(worst, norms_[promise].log_hazard(growth) - log_hazard(allowed[promise]));
+  }
+  return worst;
+}
+
 bool LocalModel::keeps(std::span<const std::uint32_t> packets, const PerPromise& allowed) const {
   for (std::size_t layer = 0; layer < around_.size(); ++layer) {
     if (packets[layer] < fewest(layer)) return false;
   }
-  const std::vector<double> growth = growth_of(packets);
-  for (std::size_t promise = 0; promise < norms_.size(); ++promise) {
-    if (norms_[promise].log_hazard(growth) > log_hazard(allowed[promise])) return false;
-  }
-  return true;
+  return excess(packets, allowed) <= 0;
 }
 
 LocalModel::Optimum LocalModel::cheapest(const PerPromise& allowed) const {

@@ -43,6 +43,10 @@ class LocalModel {
   // Some are left over once all are well within it. The budget must hold the source packets.
   Packets safest(const PerPromise& allowed, std::uint32_t budget) const;
 
+  // As Trial::excess(), by the model.
+  double excess(std::span<const std::uint32_t> packets, const PerPromise& allowed) const;
+
+  // Whether the model is trusted there, and finds no excess.
   bool keeps(std::span<const std::uint32_t> packets, const PerPromise& allowed) const;
 
  private:

@@ -32,6 +32,8 @@ class Failures {
 
   // Sums the side of `most` that lies away from the mean, where the terms die out.
   double more_than(double most) const {
+ if (most < 0 || mean_ >= 1 - kLeastChance) return 1;
+ if (most >= tries_ || mean_ <= kLeastChance) return 0;
     const bool upwards = most + 1 >= tries_ * mean_;
     double count = upwards ? most + 1 : most;
     double sum = 0;
@@ -71,22 +73,46 @@ class Failures {
 
 }  // namespace
 
-double risk_of(const Scenario& scenario, const Group& group, double mean_failure,
-               double worst_failure) {
+double judged_loss(const Group& group) { return loss_range(group.loss).at(group.coverage / 2); }
+
+BadDraw bad_draw_for(const Group& group, std::span<const LayerAllocation> layers) {
+  return bad_draw(layers.first(group.target_layer), judged_loss(group));
+}
+
+double risk_of_bad_draws(const Scenario& scenario, const BadDraw& together) {
+  if (together.share == 0) return 0;
+  const double margin = std::max(scenario.plan_for - scenario.promise, (1 - scenario.promise) / 10);
+  return Failures(scenario.segments, std::min(together.chance, 0.5), 0).more_than(std::floor(margin * scenario.segments / together.share));
+}
+
+double risk_of(const Scenario& scenario, const Group& group, const GroupFailure& failure) {
   constexpr double kRounding = 1e-6;
-  if (group.target_layer == 0 || group.phones == 0 || mean_failure <= kLeastChance) return 0;
-  if (mean_failure >= 1 - kLeastChance) return 1;
-  worst_failure = std::clamp(worst_failure, mean_failure, 1 - kLeastChance);
+  // Bad draws that come more often than this in a run average out like any other failure.
+  constexpr double kMostDraws = 30;
+  constexpr double kNegligible = 1e-12;
+  if (group.target_layer == 0 || group.phones == 0) return 0;
   const double phones = std::max(1.0, std::round(group.phones * group.coverage));
   const double tries = phones * scenario.segments;
   const double most = std::min(std::floor(tries * (1 - scenario.promise) + kRounding), tries - 1);
 
+  const double share = failure.together.share;
+  double draws = share > 0 ? scenario.segments * std::min(failure.together.chance, failure.mean / share) : 0;
+  if (draws > kMostDraws || share * phones < 1) draws = 0;
+  const double mean = failure.mean - draws * share / scenario.segments;
+  const double worst = std::max(failure.worst - failure.mean, 0.0) + mean;
   // A few phones may all have drawn bad seats. Failure that grows exponentially over the seats
   // has about this variance, of which one segment's tries already hold their share.
-  const double seats = mean_failure * (worst_failure - mean_failure) / 2;
-  const double shared = seats / phones * (1 - 1.0 / scenario.segments);
-  return std::min(Failures(tries, mean_failure, shared).more_than(most),
-                  Failures(tries, worst_failure, 0).more_than(most));
+  const double seats = mean * (worst - mean) / 2;
+  const Failures in_any_seats(tries, mean, seats / phones * (1 - 1.0 / scenario.segments));
+  const Failures in_worst_seats(tries, worst, 0);
+
+  double risk = 0;
+  double chance = portable_exp(-draws);  // Of `count` bad draws, by Poisson's law.
+  for (int count = 0; count <= draws || chance > kNegligible; chance *= draws / ++count) {
+    const double left = std::floor(most - count * share * phones);
+    risk += chance * std::min(in_any_seats.more_than(left), in_worst_seats.more_than(left));
+  }
+  return std::min(risk, 1.0);
 }
 
 }  // namespace layercast

@@ -1,6 +1,9 @@
 // The chance that a group misses its promise over a whole run by bad luck alone.
 #pragma once
 
+#include <span>
+
+#include "planner/bad_draw.h"
 #include "scenario/scenario.h"
 
 namespace layercast {
@@ -8,9 +11,25 @@ namespace layercast {
 // What a plan aims to bring the risk down to, over all groups together.
 inline constexpr double kAcceptedRisk = 1e-4;
 
-// From the chance that a judged phone misses the target in one segment: on average, and at the
-// worst seat. Phones and segments are taken as independent, given where each phone sits.
-double risk_of(const Scenario& scenario, const Group& group, double mean_failure,
-               double worst_failure);
+// The chance that a judged phone misses its target in one segment.
+struct GroupFailure {
+  double mean = 0;
+  double worst = 0;
+  // The part of the mean that strikes many phones at once.
+  BadDraw together;
+};
+
+// The mean loss of the group's judged phones.
+double judged_loss(const Group& group);
+
+// For the layers up to the group's target, of all of these.
+BadDraw bad_draw_for(const Group& group, std::span<const LayerAllocation> layers);
+
+// The chance that bad draws alone fail more phones than the gap from plan_for to the promise holds,
+// or than a tenth of the promise's failures if that is more.
+double risk_of_bad_draws(const Scenario& scenario, const BadDraw& together);
+
+// Apart from bad draws, phones and segments are taken as independent, given where each phone sits.
+double risk_of(const Scenario& scenario, const Group& group, const GroupFailure& failure);
 
 }  // namespace layercast

@@ -6,32 +6,33 @@
 #include "planner/bisection.h"
 #include "planner/chance.h"
 #include "planner/prediction.h"
-#include "planner/risk.h"
+
 
 namespace layercast {
 
 RiskAim::RiskAim(const Scenario& scenario, const Demand& demand)
-    : scenario_(scenario), demand_(demand), mean_over_worst_(demand.promises.size(), 1) {
-  const double negligible = kAcceptedRisk / 10 / std::max<double>(demand.promises.size(), 1);
-  for (std::size_t promise = 0; promise < demand.promises.size(); ++promise) {
-    if (risk_at(promise, demand.promises[promise].allowed) > negligible)
-      at_risk_.push_back(promise);
-  }
-}
+    : scenario_(scenario), demand_(demand), proportions_(demand.promises.size()) {}
 
-void RiskAim::look_at(const Trial& trial) {
-  const std::vector<PlacedLayer> layers = place(trial.allocation);
-  for (const std::size_t index : at_risk_) {
+bool RiskAim::look_at(const Trial& trial) {
+  const double negligible = kAcceptedRisk / 10 / static_cast<double>(proportions_.size());
+  at_risk_.clear();
+  for (std::size_t index = 0; index < proportions_.size(); ++index) {
     const Promise& promise = demand_.promises[index];
+    const double worst = std::max(trial.failures[index].failure, kLeastChance);
+    GroupFailure& proportions = proportions_[index];
+    proportions = {1, 1, bad_draw_for(scenario_.groups[promise.group], trial.allocation.layers)};
+    proportions.together.chance /= worst;
+    if (risk_at(index, promise.allowed) <= negligible) continue;
+    at_risk_.push_back(index);
+
     LossModel uncorrupted = *promise.loss;
     uncorrupted.corrupt = 0;
-    const LossRange range = loss_range(uncorrupted);
-    const double worst = trial.failures[index].failure;
-    if (range.best == range.worst || worst <= kLeastChance) continue;
-    const Reach mean = reach_over(scenario_, uncorrupted, 0, promise.placement,
-                                  std::span(layers).first(promise.end));
-    mean_over_worst_[index] = std::min(1.0, (1 - mean.chance.back()) / worst);
+    if (const LossRange range = loss_range(uncorrupted); range.best == range.worst) continue;
+    const std::vector<PlacedLayer> layers = place(trial.allocation);
+    const Reach mean = reach_over(scenario_, uncorrupted, 0, promise.placement, std::span(layers).first(promise.end));
+    if (worst > kLeastChance) proportions.mean = std::min(1.0, (1 - mean.chance.back()) / worst);
   }
+  return !at_risk_.empty();
 }
 
 PerPromise RiskAim::aim_for(double risk) const {
@@ -51,9 +52,8 @@ PerPromise RiskAim::aim_for(double risk) const {
 
 double RiskAim::risk_at(std::size_t index, double failure) const {
   const Promise& promise = demand_.promises[index];
-  return risk_of(scenario_, scenario_.groups[promise.group],
-                 either(promise.spoiled, failure * mean_over_worst_[index]),
-                 either(promise.spoiled, failure));
+  const GroupFailure& proportions = proportions_[index];
+return risk_of(scenario_, scenario_.groups[promise.group], {.mean = either(promise.spoiled, failure * proportions.mean), .worst = either(promise.spoiled, failure), .together = {failure * proportions.together.chance, proportions.together.share}});
 }
 
 }  // namespace layercast

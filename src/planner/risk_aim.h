@@ -6,6 +6,7 @@
 #include "planner/demand.h"
 #include "planner/examiner.h"
 #include "scenario/scenario.h"
+#include "planner/risk.h"
 
 namespace layercast {
 
@@ -14,13 +15,11 @@ class RiskAim {
  public:
   RiskAim(const Scenario& scenario, const Demand& demand);
 
-  // False if keeping the promises leaves no risk to speak of, as with any large group.
-  bool matters() const { return !at_risk_.empty(); }
+  // Learns how the mean phone of each group fares beside its worst one, and how often many fail at
+  // once. Returns false if keeping the promises leaves no risk to speak of.
+  bool look_at(const Trial& trial);
 
-  // Learns how the mean phone of each group fares beside its worst one.
-  void look_at(const Trial& trial);
-
-  // Never above the allowance. The groups that are at risk get equal shares of `risk`.
+// Never above the allowance. The groups that are at risk get equal shares of `risk`.
   PerPromise aim_for(double risk) const;
 
  private:
@@ -28,7 +27,8 @@ class RiskAim {
 
   const Scenario& scenario_;
   const Demand& demand_;
-  PerPromise mean_over_worst_;
+  // As if the worst phone always failed. All but the share of a bad draw shrinks as its failure does.
+ std::vector<GroupFailure> proportions_;
   std::vector<std::size_t> at_risk_;
 };
 

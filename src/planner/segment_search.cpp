@@ -56,17 +56,19 @@ class SegmentSearch {
 
   // Nothing if the budget is not enough.
   std::optional<Choice> best() {
+    constexpr double kFarOff = 1.5;
     std::optional<Trial> safest = balance(examiner_, recipe_, aim_);
-    if (!safest) return std::nullopt;
+    if (!safest || safest->excess(aim_) > kFarOff) return std::nullopt;
     if (safest->excess(aim_) <= 0) {
       if (std::optional<Choice> choice = raise_bitrate(lower_risk(std::move(*safest))))
         return choice;
     }
     std::optional<Fit> tight = fit(examiner_, recipe_);
-    if (!tight) return std::nullopt;
+    if (!tight) return from_smaller_budget();
     return Choice{std::move(tight->trial.allocation), std::move(tight->certificate)};
   }
 
+ private:
   // A search may succeed at one budget and narrowly fail at the next, when the layers interleave
   // less luckily there. Then the order that succeeded is stretched. Nothing if none did.
   std::optional<Choice> from_smaller_budget() {
@@ -82,7 +84,6 @@ class SegmentSearch {
     return std::nullopt;
   }
 
- private:
   // The risk is reported from other paths than the search's, and is steep in the failure.
   static constexpr double kRiskAimedAt = 0.7 * kAcceptedRisk;
 
@@ -95,8 +96,7 @@ class SegmentSearch {
     constexpr int kRounds = 3;
     constexpr int kHalvings = 9;
     RiskAim risk(scenario_, demand_);
-    for (int round = 0; risk.matters() && round < kRounds; ++round) {
-      risk.look_at(trial);
+    for (int round = 0; round < kRounds && risk.look_at(trial); ++round) {
       const auto affordable = [&](double safety) {
         return trial.model.cheapest(risk.aim_for(1 / safety)).total <= scenario_.budget;
       };
@@ -118,12 +118,33 @@ class SegmentSearch {
     for (int round = 0; round < kRounds; ++round) {
       follow(propose(bitrate, trial, scaled(aim_, kBelowAim), round < kRoundsAfresh), trial);
       if (round == 0 || trial.excess(aim_) > 0) continue;
+      shave_small_layers(bitrate, trial);
       if (std::optional<Choice> choice = lower_work(trial, &bitrate)) return choice;
       Certificate certificate = certify(trial.allocation);
       if (certificate.kept) return Choice{std::move(trial.allocation), std::move(certificate)};
       aim_ = corrected_aim(aim_, demand_, trial, certificate);
     }
     return std::nullopt;
+  }
+
+  // The model overrates what one packet of a very few is needed for, so each is tried elsewhere.
+  void shave_small_layers(const BitrateSearch& bitrate, Trial& trial) {
+    constexpr std::uint32_t kFew = 24;
+    constexpr double kWorthwhile = 0.0003;
+    for (std::size_t from = 0; from < sizes_.size(); ++from) {
+      Packets packets = packets_of(trial.allocation.layers);
+      if (packets[from] > kFew || packets[from] <= demand_.layers[from].source_packets) continue;
+      std::pair best{bitrate.score(packets) + kWorthwhile, packets};
+      --packets[from];
+      for (std::uint32_t& to : packets) {
+        ++to;
+        best = std::max(best, {bitrate.score(packets), packets});
+        --to;
+      }
+      Trial shaved = trial;
+      follow(best.second, shaved);
+      if (shaved.excess(scaled(aim_, kBelowAim)) <= 0) trial = std::move(shaved);
+    }
   }
 
   void follow(const Packets& packets, Trial& trial) {
@@ -270,7 +291,7 @@ Choice choose_allocation(const Scenario& scenario, const LayerSizes& sizes, cons
             Certificate{}};
   }
   if (std::optional<Choice> choice = search.best()) return std::move(*choice);
-  if (std::optional<Choice> choice = search.from_smaller_budget()) return std::move(*choice);
+
   return {best_effort(scenario, sizes, recipe, crowd)};
 }
 

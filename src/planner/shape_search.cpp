@@ -46,7 +46,7 @@ class ShapeSearch {
       shapes.push_back(shape_);
       shapes.back().layers[layer].*trait = value;
     }
-    take_best_of(shapes);
+    take_best_of(shapes, trait == &LayerShape::ends && shape_.layers[layer].ends == 0);
   }
 
   void try_other_order_of_ends() { take_best_of({{shape_.layers, !shape_.shared_ends}}); }
@@ -54,18 +54,24 @@ class ShapeSearch {
  private:
   double needed(const Trial& trial) const { return trial.model.cheapest(allowed_).total; }
 
-  void take_best_of(const std::vector<Shape>& shapes) {
+  // `ordered` shapes go ever further in one direction, which is left once it only gets worse.
+  void take_best_of(const std::vector<Shape>& shapes, bool ordered = false) {
+    constexpr double kHopeless = 0.004;
     constexpr double kWorthwhile = 0.0005;
     const std::vector<LayerAllocation>& layers = best_.allocation.layers;
     const double to_beat = needed(best_) * (1 - kWorthwhile);
     double least = to_beat;
+    double last = to_beat;
     const Shape* promising = nullptr;
     std::vector<std::uint8_t> last_schedule;
     for (const Shape& shape : shapes) {
       Allocation allocation = allocate(layers, packets_of(layers), shape, examiner_.budget());
       if (allocation == best_.allocation || allocation.schedule == last_schedule) continue;
       last_schedule = allocation.schedule;
-      if (const double slots = needed(examiner_.examine(std::move(allocation))); slots < least) {
+      const double slots = needed(examiner_.examine(std::move(allocation)));
+      if (ordered && slots > least * (1 + kHopeless) && slots > last) break;
+      last = slots;
+      if (slots < least) {
         least = slots;
         promising = &shape;
       }
@@ -97,9 +103,10 @@ bool has_long_fades(const Demand& demand, std::uint32_t budget) {
 }  // namespace
 
 Recipe find_recipe(const Demand& demand) {
-  constexpr int kSweeps = 2;
+  // A second sweep gains a few slots, at a cost that grows with slots and promises.
+  constexpr std::size_t kLargestSweptTwice = 10'000;
   // A smaller gain may be lost again to whole packets or to the certificate.
-  constexpr double kSureGain = 0.02;
+  constexpr double kSureGain = 0.003;
   constexpr double kSureSlots = 20;
   if (demand.promises.empty()) return {};
   const std::optional<Trial> even = approach_smallest_budget(demand, {});
@@ -111,7 +118,8 @@ Recipe find_recipe(const Demand& demand) {
   ShapeSearch search(demand, *even);
   const Shape unshaped = search.recipe().shape;
   search.try_shared_ends();
-  for (int sweep = 0; sweep < kSweeps; ++sweep) {
+  const int sweeps = budget * demand.promises.size() <= kLargestSweptTwice ? 2 : 1;
+  for (int sweep = 0; sweep < sweeps; ++sweep) {
     const Shape before = search.recipe().shape;
     for (std::size_t layer = 0; layer < demand.layers.size(); ++layer) {
       search.try_layer(layer, &LayerShape::ends, kEnds);
