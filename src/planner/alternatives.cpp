@@ -18,8 +18,8 @@ Alternatives what_would_fit(const Planner& planner, const Assessment& assessment
   const LayerSizes sizes = layer_sizes(scenario, assessment.limiting_segment);
   const auto fits = [&](const Scenario& changed, const LayerSizes& its_sizes) {
     const Demand demand(changed, its_sizes, scenario.plan_for);
-    Examiner examiner(demand, scenario.budget - scenario.budget / kSlotsPerSpare);
-    return fit(examiner, planner.memory().recipe()).has_value();
+    const std::uint32_t budget = scenario.budget - scenario.budget / kSlotsPerSpare;
+    return fit(demand, budget, planner.memory().recipe()).has_value();
   };
 
   const std::int64_t percent = last_for_which(0, kPercent, [&](std::int64_t share) {

@@ -19,7 +19,8 @@ struct Binomial {
       chances.push_back(chances.back() * (tries - count) * chance / ((count + 1) * (1 - chance)));
     }
     for (; first > 0 && chances.front() > kNegligible; --first) {
-      chances.insert(chances.begin(), chances.front() * first * (1 - chance) / ((tries - first + 1) * chance));
+      chances.insert(chances.begin(),
+                     chances.front() * first * (1 - chance) / ((tries - first + 1) * chance));
     }
     const double sum = std::accumulate(chances.begin(), chances.end(), 0.0);
     for (double& each : chances) each /= sum;

@@ -157,20 +157,22 @@ PerPromise corrected_aim(PerPromise aim, const Demand& demand, const Trial& tria
   return aim;
 }
 
-std::optional<Fit> fit(Examiner& examiner, const Recipe& recipe) {
+std::optional<Fit> fit(const Demand& demand, std::uint32_t budget, const Recipe& recipe) {
+  constexpr int kRounds = 2;
   constexpr double kWorthPolishing = 1;
   constexpr std::uint32_t kLargestPolished = 400;
-  PerPromise aim = examiner.demand().allowed();
+  Examiner examiner(demand, budget);
+  PerPromise aim = demand.allowed();
   std::optional<Trial> trial = balance(examiner, recipe, aim);
-  for (std::uint32_t round = 0; trial && round < kFitRounds; ++round) {
+  for (int round = 0; trial && round < kRounds; ++round) {
     if (round > 0) trial = follow_model(examiner, std::move(*trial), recipe.shape, aim);
-    if (examiner.budget() <= kLargestPolished && trial->excess(aim) < kWorthPolishing) {
+    if (budget <= kLargestPolished && trial->excess(aim) < kWorthPolishing) {
       trial = polish(examiner, std::move(*trial), recipe.shape, aim);
     }
     if (trial->excess(aim) > 0) break;
-    Certificate certificate = examiner.certify(trial->allocation, round);
+    Certificate certificate = examiner.certify(trial->allocation);
     if (certificate.kept) return Fit{std::move(*trial), std::move(certificate)};
-    aim = corrected_aim(aim, examiner.demand(), *trial, certificate);
+    aim = corrected_aim(aim, demand, *trial, certificate);
   }
   return std::nullopt;
 }
@@ -227,8 +229,7 @@ SmallestBudget smallest_budget(const Demand& demand, const Recipe& recipe, std::
 
   SmallestBudget smallest{.limiting_promise = most_broken(*near, demand.allowed())};
   const auto is_enough = [&](std::uint32_t budget) {
-    Examiner examiner(demand, budget);
-    const std::optional<Fit> found = fit(examiner, recipe);
+    const std::optional<Fit> found = fit(demand, budget, recipe);
     if (!found) return false;
     smallest.allocation = found->trial.allocation;
     smallest.limiting_promise =

@@ -15,9 +15,6 @@ namespace layercast {
 // nothing, or corruption alone breaks a promise.
 std::optional<Trial> balance(Examiner& examiner, const Recipe& recipe, const PerPromise& allowed);
 
-// fit() draws the certificates of the rounds below this.
-inline constexpr std::uint32_t kFitRounds = 2;
-
 struct Fit {
   Trial trial;
   Certificate certificate;
@@ -25,7 +22,7 @@ struct Fit {
 
 // An allocation that is certified to keep the promises, if the search finds one. This is what it
 // means for a budget to be enough.
-std::optional<Fit> fit(Examiner& examiner, const Recipe& recipe);
+std::optional<Fit> fit(const Demand& demand, std::uint32_t budget, const Recipe& recipe);
 
 // The balanced allocation at about the smallest budget, without a certificate. If no budget is
 // enough, at the last one tried.

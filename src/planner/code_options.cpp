@@ -109,7 +109,7 @@ class OptionFinder {
   // More copies, and with each ever sparser rows, until they do too much harm.
   std::vector<CodeOption> options_for(std::size_t layer) {
     layer_ = layer;
-LayerAllocation allocation = layers_[layer].allocation;
+    LayerAllocation allocation = layers_[layer].allocation;
     std::vector<CodeOption> options{
         {.code = allocation.code, .harm{.failure = PerPromise(worst_seats_.size())}}};
     if (allocation.source_packets == 0) return options;
@@ -173,7 +173,7 @@ LayerAllocation allocation = layers_[layer].allocation;
   const Harm& most_;
   Audience everyone_;
   std::vector<Audience> worst_seats_;
- std::size_t layer_ = 0;
+  std::size_t layer_ = 0;
 };
 
 }  // namespace

@@ -57,7 +57,7 @@ class Knapsack {
   // The time, and a little more for the bitrate and for each code without a formula, so that
   // neither is given up for a trifle. Nothing if the picks do not fit the room.
   std::optional<double> burden_of(std::span<const std::size_t> picks) const {
-    constexpr double kForAllBitrate = 0.03;
+    constexpr double kForAllBitrate = 0.1;
     constexpr double kForEachCode = 0.004;
     Harm harm = harm_of(picks);
     for (std::size_t promise = 0; promise < harm.failure.size(); ++promise) {

@@ -53,7 +53,7 @@ Comparison one_stream(const Scenario& layered, const LayerSizes& sizes) {
       0, divide_up(qualities.back(), scenario.packet_bytes) + 1, [&](std::int64_t packets) {
         const Demand demand = demand_for(bytes_in(packets));
         return packets <= scenario.budget &&
-               Examiner(demand, scenario.budget).certify(filling_the_budget(demand), 0).kept;
+               Examiner(demand, scenario.budget).certify(filling_the_budget(demand)).kept;
       }));
   Prediction prediction =
       predict(scenario, {static_cast<std::uint32_t>(bytes)}, filling_the_budget(demand_for(bytes)));
@@ -75,7 +75,7 @@ Comparison equal_overhead(const Scenario& scenario, const LayerSizes& sizes,
   if (layered_budget) {
     row.min_budget =
         first_enough(*layered_budget, 1, demand.largest_budget, [&](std::uint32_t budget) {
-          return Examiner(demand, budget).certify(allocation_at(budget), 0).kept;
+          return Examiner(demand, budget).certify(allocation_at(budget)).kept;
         });
   }
   return row;
@@ -110,7 +110,7 @@ Comparison simulcast(const Scenario& scenario, const LayerSizes& sizes) {
 
   Comparison row{"simulcast", smallest.slots,
                  simulcast_kbps(scenario, qualities, place(allocation)), 1};
-  const Certificate certificate = Examiner(demand, scenario.budget).certify(allocation, 0);
+  const Certificate certificate = Examiner(demand, scenario.budget).certify(allocation);
   for (std::size_t promise = 0; promise < demand.promises.size(); ++promise) {
     const double failure =
         either(certificate.findings[promise].failure, demand.promises[promise].spoiled);

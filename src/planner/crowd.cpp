@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "planner/chance.h"
+
 namespace layercast {
 
 Crowd sample_crowd(const Scenario& scenario) {
@@ -21,6 +23,40 @@ Crowd sample_crowd(const Scenario& scenario) {
     }
   }
   return crowd;
+}
+
+PerLane<double> bytes_delivered(const PathBlock& paths, std::span<const PlacedLayer> layers,
+                                const LayerSizes& sizes) {
+  PerLane<double> passing = paths.weight;
+  PerLane<double> bytes{};
+  for (std::size_t layer = 0; layer < layers.size(); ++layer) {
+    const PerLane<double> failures =
+        Leftover(layers[layer], paths).failures(layers[layer].allocation.code);
+    for (std::size_t path = 0; path < kLanes; ++path) {
+      passing[path] *= 1 - failures[path];
+      bytes[path] += passing[path] * sizes[layer];
+    }
+  }
+  return bytes;
+}
+
+Estimate bitrate_given_up(const Crowd& crowd, const LayerSizes& sizes, const Allocation& from,
+                          const Allocation& to) {
+  const std::vector<PlacedLayer> layers_before = place(from);
+  const std::vector<PlacedLayer> layers_after = place(to);
+  double bytes = kLeastChance;
+  double lost = 0;
+  double squares = 0;
+  for (const PathBlock& paths : crowd) {
+    const PerLane<double> before = bytes_delivered(paths, layers_before, sizes);
+    const PerLane<double> after = bytes_delivered(paths, layers_after, sizes);
+    for (std::size_t path = 0; path < kLanes; ++path) {
+      bytes += before[path];
+      lost += before[path] - after[path];
+      squares += (before[path] - after[path]) * (before[path] - after[path]);
+    }
+  }
+  return {lost / bytes, std::sqrt(squares) / bytes};
 }
 
 }  // namespace layercast

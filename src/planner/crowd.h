@@ -4,6 +4,7 @@
 
 #include <vector>
 
+#include "planner/joint_odds.h"
 #include "planner/seat.h"
 #include "scenario/scenario.h"
 
@@ -13,5 +14,13 @@ namespace layercast {
 using Crowd = std::vector<PathBlock>;
 
 Crowd sample_crowd(const Scenario& scenario);
+
+// For each path, its weight times the bytes that it gets.
+PerLane<double> bytes_delivered(const PathBlock& paths, std::span<const PlacedLayer> layers,
+                                const LayerSizes& sizes);
+
+// The share of the crowd's bitrate under one allocation that it loses under another.
+Estimate bitrate_given_up(const Crowd& crowd, const LayerSizes& sizes, const Allocation& from,
+                          const Allocation& to);
 
 }  // namespace layercast

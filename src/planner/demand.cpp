@@ -23,6 +23,11 @@ LayerCode code_asked_for(const Coding& coding, std::size_t layer) {
 
 }  // namespace
 
+PerPromise scaled(PerPromise values, double factor) {
+  for (double& value : values) value *= factor;
+  return values;
+}
+
 Demand::Demand(const Scenario& scenario, const LayerSizes& sizes, double success, Streams streams)
     : timing(scenario.timing()),
       largest_budget(std::min<std::uint64_t>(kMaxBudget, kMaxAirBytes / scenario.packet_bytes)) {

@@ -26,6 +26,8 @@ struct Promise {
 // One number for each promise.
 using PerPromise = std::vector<double>;
 
+PerPromise scaled(PerPromise values, double factor);
+
 // Refers to the scenario that it was made from.
 struct Demand {
   // Whether a layer is decoded on top of those below it, or is a stream of its own.

@@ -170,20 +170,20 @@ LayerCurve Examiner::sampled_curve(std::size_t promise, const PlacedLayer& layer
           .elasticity = std::max(-change / portable_log(1 + more / packets), kLeastElasticity)};
 }
 
-Certificate Examiner::certify(const Allocation& allocation, std::uint32_t round) {
+Certificate Examiner::certify(const Allocation& allocation) {
+  ++certificates_;
   const std::vector<PlacedLayer> placed = place(allocation);
   Certificate certificate;
   for (std::size_t index = 0; index < seats_.size(); ++index) {
     const Promise& promise = demand_.promises[index];
-    certificate.findings.push_back(certify_promise(index, layers_of(promise, placed), round));
+    certificate.findings.push_back(certify_promise(index, layers_of(promise, placed)));
     if (certificate.findings.back().failure > promise.allowed) certificate.kept = false;
   }
   return certificate;
 }
 
 // Doubles the paths until the bound is within the allowance, or has no prospect of getting there.
-Finding Examiner::certify_promise(std::size_t promise, std::span<const PlacedLayer> layers,
-                                  std::uint32_t round) {
+Finding Examiner::certify_promise(std::size_t promise, std::span<const PlacedLayer> layers) {
   constexpr std::uint32_t kMostLooks = 6;
   const double allowed = demand_.promises[promise].allowed;
   const std::size_t count = layers.size();
@@ -195,7 +195,7 @@ Finding Examiner::certify_promise(std::size_t promise, std::span<const PlacedLay
   const std::uint32_t most_blocks = blocks_for(400'000, 32, 512);
   std::uint32_t drawn = 0;
   for (std::uint32_t look = 0;; ++look) {
-    const Sample sample{Stream::kPlanCertificate, round * kMostLooks + look,
+    const Sample sample{Stream::kPlanCertificate, certificates_ * kMostLooks + look,
                         drawn == 0 ? search_sample(promise).blocks : drawn};
     for (std::uint32_t block = 0; block < sample.blocks; ++block)
       odds.add(seats_[promise].draw(sample, block));

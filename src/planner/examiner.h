@@ -33,8 +33,12 @@ struct Certificate {
   std::vector<Finding> findings;
 };
 
-// Refers to the demand. Each answer is a pure function of the demand, the budget and the
-// arguments. One object serves one thread.
+struct Certified {
+  Allocation allocation;
+  Certificate certificate;
+};
+
+// Refers to the demand. One object serves one thread.
 class Examiner {
  public:
   Examiner(const Demand& demand, std::uint32_t budget);
@@ -48,9 +52,9 @@ class Examiner {
   // What examine() would find of one promise.
   Estimate estimate(std::size_t promise, std::span<const PlacedLayer> layers);
 
-  // On paths that the search has not seen, and that differ for each `round`. A promise counts as
+  // On paths that neither the search nor an earlier certificate has seen. A promise counts as
   // kept only on an exact chance, a proven bound, or a 99.9% confidence bound.
-  Certificate certify(const Allocation& allocation, std::uint32_t round);
+  Certificate certify(const Allocation& allocation);
 
   // The paths on which the search judges a promise.
   const std::vector<PathBlock>& search_paths(std::size_t promise);
@@ -60,14 +64,14 @@ class Examiner {
   LayerCurve exact_curve(std::size_t promise, const PlacedLayer& layer,
                          const ExactOdds& odds) const;
   LayerCurve sampled_curve(std::size_t promise, const PlacedLayer& layer, double failure);
-  Finding certify_promise(std::size_t promise, std::span<const PlacedLayer> layers,
-                          std::uint32_t round);
+  Finding certify_promise(std::size_t promise, std::span<const PlacedLayer> layers);
   Sample search_sample(std::size_t promise) const;
   std::uint32_t blocks_for(std::uint32_t slots_in_all, std::uint32_t fewest,
                            std::uint32_t most) const;
 
   const Demand& demand_;
   std::uint32_t budget_;
+  std::uint32_t certificates_ = 0;
   std::vector<Seat> seats_;
   std::vector<std::vector<PathBlock>> search_paths_;
 };

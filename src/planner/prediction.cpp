@@ -155,9 +155,10 @@ Prediction predict(const Scenario& scenario, const LayerSizes& sizes,
     prediction.groups.push_back({worst.chance[target], worst.certainty[target],
                                  judged.chance[target], judged.certainty[target], kbps});
     prediction.mean_kbps += kbps * group.phones / scenario.phones();
-    const GroupFailure failure{1 - judged.chance[target], 1 - worst.chance[target], bad_draw_for(group, allocation.layers)};
-prediction.risk = either(prediction.risk, risk_of(scenario, group, failure));
-}
+    const GroupFailure failure{1 - judged.chance[target], 1 - worst.chance[target],
+                               bad_draw_for(group, allocation.layers)};
+    prediction.risk = either(prediction.risk, risk_of(scenario, group, failure));
+  }
   return prediction;
 }
 

@@ -32,8 +32,8 @@ class Failures {
 
   // Sums the side of `most` that lies away from the mean, where the terms die out.
   double more_than(double most) const {
- if (most < 0 || mean_ >= 1 - kLeastChance) return 1;
- if (most >= tries_ || mean_ <= kLeastChance) return 0;
+    if (most < 0 || mean_ >= 1 - kLeastChance) return 1;
+    if (most >= tries_ || mean_ <= kLeastChance) return 0;
     const bool upwards = most + 1 >= tries_ * mean_;
     double count = upwards ? most + 1 : most;
     double sum = 0;
@@ -82,7 +82,8 @@ BadDraw bad_draw_for(const Group& group, std::span<const LayerAllocation> layers
 double risk_of_bad_draws(const Scenario& scenario, const BadDraw& together) {
   if (together.share == 0) return 0;
   const double margin = std::max(scenario.plan_for - scenario.promise, (1 - scenario.promise) / 10);
-  return Failures(scenario.segments, std::min(together.chance, 0.5), 0).more_than(std::floor(margin * scenario.segments / together.share));
+  return Failures(scenario.segments, std::min(together.chance, 0.5), 0)
+      .more_than(std::floor(margin * scenario.segments / together.share));
 }
 
 double risk_of(const Scenario& scenario, const Group& group, const GroupFailure& failure) {
@@ -96,7 +97,8 @@ double risk_of(const Scenario& scenario, const Group& group, const GroupFailure&
   const double most = std::min(std::floor(tries * (1 - scenario.promise) + kRounding), tries - 1);
 
   const double share = failure.together.share;
-  double draws = share > 0 ? scenario.segments * std::min(failure.together.chance, failure.mean / share) : 0;
+  double draws =
+      share > 0 ? scenario.segments * std::min(failure.together.chance, failure.mean / share) : 0;
   if (draws > kMostDraws || share * phones < 1) draws = 0;
   const double mean = failure.mean - draws * share / scenario.segments;
   const double worst = std::max(failure.worst - failure.mean, 0.0) + mean;

@@ -7,7 +7,6 @@
 #include "planner/chance.h"
 #include "planner/prediction.h"
 
-
 namespace layercast {
 
 RiskAim::RiskAim(const Scenario& scenario, const Demand& demand)
@@ -29,7 +28,8 @@ bool RiskAim::look_at(const Trial& trial) {
     uncorrupted.corrupt = 0;
     if (const LossRange range = loss_range(uncorrupted); range.best == range.worst) continue;
     const std::vector<PlacedLayer> layers = place(trial.allocation);
-    const Reach mean = reach_over(scenario_, uncorrupted, 0, promise.placement, std::span(layers).first(promise.end));
+    const Reach mean = reach_over(scenario_, uncorrupted, 0, promise.placement,
+                                  std::span(layers).first(promise.end));
     if (worst > kLeastChance) proportions.mean = std::min(1.0, (1 - mean.chance.back()) / worst);
   }
   return !at_risk_.empty();
@@ -53,7 +53,10 @@ PerPromise RiskAim::aim_for(double risk) const {
 double RiskAim::risk_at(std::size_t index, double failure) const {
   const Promise& promise = demand_.promises[index];
   const GroupFailure& proportions = proportions_[index];
-return risk_of(scenario_, scenario_.groups[promise.group], {.mean = either(promise.spoiled, failure * proportions.mean), .worst = either(promise.spoiled, failure), .together = {failure * proportions.together.chance, proportions.together.share}});
+  return risk_of(scenario_, scenario_.groups[promise.group],
+                 {.mean = either(promise.spoiled, failure * proportions.mean),
+                  .worst = either(promise.spoiled, failure),
+                  .together = {failure * proportions.together.chance, proportions.together.share}});
 }
 
 }  // namespace layercast

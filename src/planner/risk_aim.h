@@ -5,8 +5,8 @@
 
 #include "planner/demand.h"
 #include "planner/examiner.h"
-#include "scenario/scenario.h"
 #include "planner/risk.h"
+#include "scenario/scenario.h"
 
 namespace layercast {
 
@@ -19,7 +19,7 @@ class RiskAim {
   // once. Returns false if keeping the promises leaves no risk to speak of.
   bool look_at(const Trial& trial);
 
-// Never above the allowance. The groups that are at risk get equal shares of `risk`.
+  // Never above the allowance. The groups that are at risk get equal shares of `risk`.
   PerPromise aim_for(double risk) const;
 
  private:
@@ -27,8 +27,9 @@ class RiskAim {
 
   const Scenario& scenario_;
   const Demand& demand_;
-  // As if the worst phone always failed. All but the share of a bad draw shrinks as its failure does.
- std::vector<GroupFailure> proportions_;
+  // As if the worst phone always failed. All but the share of a bad draw shrinks as its failure
+  // does.
+  std::vector<GroupFailure> proportions_;
   std::vector<std::size_t> at_risk_;
 };
 

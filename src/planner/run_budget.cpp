@@ -69,8 +69,8 @@ RunBudget budget_for_run(const Scenario& scenario, const Recipe& recipe, double 
     const Demand demand(scenario, layer_sizes(scenario, candidate.segment), success);
     if (budget.slots) {
       if (demand.promises.empty()) continue;
-      Examiner examiner(demand, *budget.slots);
-      if (const std::optional<Fit> found = fit(examiner, recipe)) {
+
+      if (const std::optional<Fit> found = fit(demand, *budget.slots, recipe)) {
         fitting.push_back(surely_fitting(candidate.sources, demand, found->trial));
         continue;
       }

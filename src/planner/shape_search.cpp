@@ -18,14 +18,25 @@ constexpr std::array kSharedEnds{0.03, 0.06, 0.12};
 // packets, and takes the best one only if it still wins with the packets balanced for it.
 class ShapeSearch {
  public:
-  ShapeSearch(const Demand& demand, const Trial& even)
-      : examiner_(demand, even.allocation.schedule.size()),
+  // `start` is balanced for `shape`.
+  ShapeSearch(const Demand& demand, const Trial& start, Shape shape)
+      : examiner_(demand, start.allocation.schedule.size()),
         allowed_(demand.allowed()),
-        shape_{.layers = std::vector<LayerShape>(demand.layers.size())},
-        best_(even) {}
+        shape_(std::move(shape)),
+        best_(start) {}
 
   Recipe recipe() const { return {shape_, rates_of(best_.allocation)}; }
 
+  void sweep() {
+    if (shape_.layers == std::vector<LayerShape>(shape_.layers.size())) try_shared_ends();
+    for (std::size_t layer = 0; layer < shape_.layers.size(); ++layer) {
+      try_layer(layer, &LayerShape::ends, kEnds);
+      try_layer(layer, &LayerShape::run, kRuns);
+    }
+    take_best_of({{shape_.layers, !shape_.shared_ends}});
+  }
+
+ private:
   // Layers that fail together gain only if they all get the same share of the ends.
   void try_shared_ends() {
     const std::vector<double> rates = rates_of(best_.allocation);
@@ -46,12 +57,9 @@ class ShapeSearch {
       shapes.push_back(shape_);
       shapes.back().layers[layer].*trait = value;
     }
-    take_best_of(shapes, trait == &LayerShape::ends && shape_.layers[layer].ends == 0);
+    take_best_of(shapes, shape_.layers[layer].*trait == 0);
   }
 
-  void try_other_order_of_ends() { take_best_of({{shape_.layers, !shape_.shared_ends}}); }
-
- private:
   double needed(const Trial& trial) const { return trial.model.cheapest(allowed_).total; }
 
   // `ordered` shapes go ever further in one direction, which is left once it only gets worse.
@@ -100,44 +108,48 @@ bool has_long_fades(const Demand& demand, std::uint32_t budget) {
          });
 }
 
+std::uint32_t slots_of(const Trial& trial) { return trial.allocation.schedule.size(); }
+
+struct Candidate {
+  Recipe recipe;
+  std::uint32_t slots = 0;  // About the smallest budget.
+};
+
+// A small gain may be lost again to whole packets or to the certificate, so it is put to the test.
+bool needs_less(const Demand& demand, const Candidate& one, const Candidate& other) {
+  const double doubt = std::max(0.003 * other.slots, 5.0);
+  if (one.slots > other.slots + doubt) return false;
+  if (one.slots < other.slots - doubt) return true;
+  return smallest_budget(demand, one.recipe).slots.value_or(~0U) <
+         smallest_budget(demand, other.recipe).slots.value_or(~0U);
+}
+
 }  // namespace
 
+// The model flatters some shapes, so each sweep is judged by a search for the budget, and the next
+// one starts from that budget.
 Recipe find_recipe(const Demand& demand) {
-  // A second sweep gains a few slots, at a cost that grows with slots and promises.
-  constexpr std::size_t kLargestSweptTwice = 10'000;
-  // A smaller gain may be lost again to whole packets or to the certificate.
-  constexpr double kSureGain = 0.003;
-  constexpr double kSureSlots = 20;
+  // Further sweeps gain a few slots, at a cost that grows with slots and promises.
+  constexpr std::size_t kLargestSweptAgain = 10'000;
+  constexpr int kSweeps = 3;
   if (demand.promises.empty()) return {};
-  const std::optional<Trial> even = approach_smallest_budget(demand, {});
-  if (!even || even->allocation.schedule.size() == demand.largest_budget) return {};
-  const std::uint32_t budget = even->allocation.schedule.size();
-  Recipe plain{.rates = rates_of(even->allocation)};
-  if (!has_long_fades(demand, budget)) return plain;
+  std::optional<Trial> trial = approach_smallest_budget(demand, {});
+  if (!trial || slots_of(*trial) == demand.largest_budget) return {};
+  Candidate best{{.rates = rates_of(trial->allocation)}, slots_of(*trial)};
+  if (!has_long_fades(demand, best.slots)) return best.recipe;
 
-  ShapeSearch search(demand, *even);
-  const Shape unshaped = search.recipe().shape;
-  search.try_shared_ends();
-  const int sweeps = budget * demand.promises.size() <= kLargestSweptTwice ? 2 : 1;
+  Shape shape{.layers = std::vector<LayerShape>(demand.layers.size())};
+  const int sweeps = best.slots * demand.promises.size() <= kLargestSweptAgain ? kSweeps : 1;
   for (int sweep = 0; sweep < sweeps; ++sweep) {
-    const Shape before = search.recipe().shape;
-    for (std::size_t layer = 0; layer < demand.layers.size(); ++layer) {
-      search.try_layer(layer, &LayerShape::ends, kEnds);
-      search.try_layer(layer, &LayerShape::run, kRuns);
-    }
-    search.try_other_order_of_ends();
-    if (search.recipe().shape == before) break;
+    ShapeSearch search(demand, *trial, shape);
+    search.sweep();
+    if (search.recipe().shape == shape) break;
+    shape = search.recipe().shape;
+    trial = approach_smallest_budget(demand, search.recipe());
+    const Candidate shaped{{shape, rates_of(trial->allocation)}, slots_of(*trial)};
+    if (needs_less(demand, shaped, best)) best = shaped;
   }
-  Recipe shaped = search.recipe();
-  if (shaped.shape == unshaped) return plain;
-
-  const Allocation smaller = approach_smallest_budget(demand, shaped)->allocation;
-  shaped.rates = rates_of(smaller);
-  if (budget >= smaller.schedule.size() + std::max(kSureGain * budget, kSureSlots)) return shaped;
-  const auto slots_with = [&](const Recipe& recipe) {
-    return smallest_budget(demand, recipe).slots.value_or(~0U);
-  };
-  return slots_with(shaped) < slots_with(plain) ? shaped : plain;
+  return best.recipe;
 }
 
 }  // namespace layercast

@@ -93,15 +93,7 @@ class PlainSearch {
     const std::vector<PlacedLayer> layers = place(spread(packets));
     double bytes = 0;
     for (const PathBlock& paths : crowd) {
-      PerLane<double> passing = paths.weight;
-      for (std::size_t layer = 0; layer < layers.size(); ++layer) {
-        const PerLane<double> failures =
-            Leftover(layers[layer], paths).failures(layers[layer].allocation.code);
-        for (std::size_t path = 0; path < kLanes; ++path) {
-          passing[path] *= 1 - failures[path];
-          bytes += passing[path] * sizes_[layer];
-        }
-      }
+      for (const double its_bytes : bytes_delivered(paths, layers, sizes_)) bytes += its_bytes;
     }
     return bytes;
   }

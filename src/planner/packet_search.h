@@ -1,0 +1,39 @@
+// Moves packets between layers for the sake of bitrate, while the promises stay within an aim.
+#pragma once
+
+#include "planner/bitrate_search.h"
+#include "planner/examiner.h"
+
+namespace layercast {
+
+// The share of an aim that a search uses, which leaves the certificate room for its bound.
+inline constexpr double kBelowAim = 0.98;
+
+// Refers to the examiner and the shape.
+class PacketSearch {
+ public:
+  // `start` is balanced for `aim`.
+  PacketSearch(Examiner& examiner, const Shape& shape, const Crowd& crowd, const LayerSizes& sizes,
+               const Trial& start, const PerPromise& aim);
+
+  enum class Start { kAfresh, kFromTrial };
+
+  // The best packets that stay within `aim` by the trial's model, or else the nearest to that.
+  Packets propose(const Trial& trial, const PerPromise& aim, Start start = Start::kFromTrial) const;
+
+  // The trial of these packets.
+  Trial follow(const Packets& packets, const Trial& trial) const;
+
+  // The model overrates what one packet of a very few is needed for, so this tries each elsewhere.
+  Trial shave_small_layers(Trial trial, const PerPromise& aim) const;
+
+  // About the share of its bitrate that the trial would lose with these packets.
+  double bitrate_lost(const Trial& trial, const Packets& packets) const;
+
+ private:
+  Examiner& examiner_;
+  const Shape& shape_;
+  BitrateSearch bitrate_;
+};
+
+}  // namespace layercast
