@@ -73,7 +73,7 @@ struct Avx2 {
 
 }  // namespace
 
-extern constexpr Kernel kAvx2Kernel = make_kernel<Avx2>("avx2");
+extern constexpr Kernel kAvx2Kernel = make_kernel<Avx2>("avx2", VectorLoops<Avx2>::multiply);
 
 }  // namespace layercast
 

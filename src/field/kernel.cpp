@@ -1,5 +1,6 @@
 #include "field/kernel.h"
 
+#include <algorithm>
 #include <cstdlib>
 #include <string>
 #include <vector>
@@ -34,6 +35,20 @@ const Kernel& choose_kernel() {
 }
 
 }  // namespace
+
+void Product::for_each_part(std::size_t max_outputs, std::size_t max_columns,
+                            void (*multiply)(const Product& part)) const {
+  for (std::size_t row = 0; row < outputs.size(); row += max_outputs) {
+    Product part = for_outputs(row, std::min(max_outputs, outputs.size() - row));
+    std::span<const std::uint32_t> rest = columns;
+    do {
+      part.columns = rest.first(std::min(max_columns, rest.size()));
+      rest = rest.subspan(part.columns.size());
+      multiply(part);
+      part.addends = part.outputs.data();
+    } while (!rest.empty());
+  }
+}
 
 std::span<const Kernel* const> usable_kernels() {
   static const std::vector<const Kernel*> kernels = find_usable_kernels();

@@ -34,6 +34,10 @@ struct Product {
   Product for_outputs(std::size_t first, std::size_t count) const {
     return {outputs.subspan(first, count), addends + first, rows + first, columns, inputs, lines};
   }
+
+  // Computes the product as a series of smaller ones.
+  void for_each_part(std::size_t max_outputs, std::size_t max_columns,
+                     void (*multiply)(const Product& part)) const;
 };
 
 // The bulk of XXH3: the first `stripes` runs of 64 bytes of packets laid end to end.

@@ -7,11 +7,11 @@
 namespace layercast {
 
 template <typename Isa>
-constexpr Kernel make_kernel(std::string_view name) {
+constexpr Kernel make_kernel(std::string_view name, decltype(Kernel::multiply) multiply) {
   using Loops = VectorLoops<Isa>;
   return {
       .name = name,
-      .multiply = Loops::multiply,
+      .multiply = multiply,
       .multiply_binary = [](const Product& product) { multiply_by_patterns(product, Loops::add); },
       .combine = Loops::combine,
       .add = Loops::add,

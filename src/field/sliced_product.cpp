@@ -225,15 +225,7 @@ std::size_t SlicedProduct<Method>::outputs_worth_slicing(const Product& product)
 
 template <typename Method>
 void SlicedProduct<Method>::multiply(const Product& product) {
-  for (std::size_t row = 0; row < product.outputs.size(); row += kPart) {
-    Product part = product.for_outputs(row, std::min(kPart, product.outputs.size() - row));
-    for (std::size_t column = 0; column < product.columns.size(); column += kPart) {
-      part.columns =
-          product.columns.subspan(column, std::min(kPart, product.columns.size() - column));
-      multiply_part<Method>(part);
-      part.addends = part.outputs.data();
-    }
-  }
+  product.for_each_part(kPart, kPart, multiply_part<Method>);
 }
 
 template struct SlicedProduct<Karatsuba>;

@@ -26,7 +26,7 @@ struct SlicedProduct {
   // How many of the outputs it pays to slice. The plain way is faster for the rest.
   static std::size_t outputs_worth_slicing(const Product& product);
 
-  // The product must have a column, and the CPU must be able to run the GFNI kernel.
+  // The CPU must be able to run the GFNI kernel.
   static void multiply(const Product& product);
 };
 

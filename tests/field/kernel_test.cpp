@@ -90,7 +90,7 @@ TEST_P(Kernels, MultiplyMatricesOfEveryShape) {
   }
 }
 
-TEST_P(Kernels, MultiplyMatricesLargeEnoughToBeSliced) {
+TEST_P(Kernels, MultiplyMatricesLargeEnoughForPlanesOrTables) {
   for (std::size_t rows = 12; rows <= 75; rows += 3)
     check_product(rows, 60 + rows, 3, 0xff, kernel().multiply);
   for (const std::size_t inputs : {320, 321, 700})
