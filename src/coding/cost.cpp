@@ -18,13 +18,17 @@ struct Price {
   double at(double lines) const { return fixed + per_line * lines; }
 };
 
-constexpr Price kSourcePacket{2.0, 1.1};  // Found and hashed.
-constexpr double kRepairPacket = 4.0;     // Found.
-constexpr Price kDenseTerm{0.1, 0.36};
-constexpr Price kBinaryTerm{0.3, 0.2};
-constexpr Price kSparseTerm{2.5, 0.6};
-constexpr Price kPeeledPacket{100, 1.0};
-constexpr Price kInverseElement{1.5, 0.8};  // The lines are those of the matrix's rows.
+// Fitted by least squares to measured layers.
+constexpr Price kSourcePacket{2.9, 1.06};  // Found and hashed.
+constexpr Price kSparseTerm{2.1, 0.65};
+constexpr Price kDenseTerm{0.06, 0.185};
+constexpr Price kBinaryTerm{0.06, 0.066};
+constexpr Price kUnslicedExtra{0, 0.25};     // For each term of about the first kUnslicedRows.
+constexpr Price kInverseElement{0.3, 0.62};  // The lines are those of the matrix's rows.
+constexpr double kUnslicedRows = 12;
+constexpr double kSparseRow = 2;  // Heard, whether it is used or not.
+constexpr double kPeeledPacket = 140;
+constexpr double kInvertedPacket = 100;
 
 bool is_peeled(const LayerCode& code) { return code.density < kMaxPeeledDensity; }
 
@@ -62,6 +66,14 @@ Work work_for(const LayerCode& code, double source_packets, double lost, double 
           .inverted = inactive};
 }
 
+double dense_ns(const Work& work, Field field, double lines) {
+  const double side = work.inverted;
+  const double unsliced = kUnslicedRows / std::max(side, kUnslicedRows);
+  const Price term = field == Field::kBinary ? kBinaryTerm : kDenseTerm;
+  return work.dense_terms * (term.at(lines) + unsliced * kUnslicedExtra.at(lines)) +
+         side * (kInvertedPacket + side * kInverseElement.at(side / kCacheLine));
+}
+
 }  // namespace
 
 double multiply_adds(const LayerCode& code, std::uint32_t source_packets, double lost,
@@ -79,12 +91,9 @@ double decode_ns(const LayerCode& code, std::uint32_t source_packets, double los
   if (lost <= 0) return verifying;
 
   const Work work = work_for(code, source_packets, lost, repairs);
-  const Price dense_term = code.field == Field::kBinary ? kBinaryTerm : kDenseTerm;
-  const double matrix_lines = 1 + work.inverted / kCacheLine;
-  return verifying + repairs * kRepairPacket + work.sparse_terms * kSparseTerm.at(lines) +
-         (is_peeled(code) ? lost * kPeeledPacket.at(lines) : 0) +
-         work.dense_terms * dense_term.at(lines) +
-         work.inverted * work.inverted * kInverseElement.at(matrix_lines);
+  const double peeling = is_peeled(code) ? repairs * kSparseRow + lost * kPeeledPacket : 0;
+  return verifying + peeling + work.sparse_terms * kSparseTerm.at(lines) +
+         dense_ns(work, code.field, lines);
 }
 
 }  // namespace layercast

@@ -2,6 +2,7 @@
 
 #include <isa-l/erasure_code.h>
 
+#include "coding/cost.h"
 #include "coding/packet.h"
 #include "support/each_kernel.h"
 #include "support/made_up_segment.h"
@@ -125,6 +126,28 @@ TEST(Decoder, SolvesOnlyForWhatWasLost) {
   EXPECT_TRUE(sparse.is_exact());
 
   EXPECT_EQ(Trial({250, 400}, 0, 1).decode(decoder).multiply_adds, 0);
+}
+
+TEST(CostModel, ForeseesTheDecodersMultiplyAdds) {
+  Decoder decoder(chosen_kernel());
+  for (const LayerCode code : {LayerCode{}, LayerCode{.density = 0.12}, LayerCode{.density = 0.3}}) {
+    for (const double loss : {0.03, 0.15, 0.25}) {
+      double done = 0;
+      double foreseen = 0;
+      for (std::uint64_t seed = 0; seed < 10; ++seed) {
+        Trial trial({250, 360, code}, loss, seed);
+        done += trial.decode(decoder).multiply_adds;
+        foreseen += multiply_adds(code, 250, trial.lost.size(), trial.repair_rows.size());
+      }
+      EXPECT_NEAR(foreseen / done, 1, 0.15) << code.density << " at " << loss;
+    }
+  }
+}
+
+TEST(CostModel, ChargesOnlyVerifyingWithoutLossAndNothingWithTooFewPackets) {
+  EXPECT_GT(decode_ns({}, 250, 0, 100, 1000), 0);
+  EXPECT_EQ(decode_ns({}, 250, 0, 100, 1000), decode_ns({.density = 0.1}, 250, 0, 9, 1000));
+  EXPECT_EQ(decode_ns({}, 250, 10, 9, 1000), 0);
 }
 
 }  // namespace
