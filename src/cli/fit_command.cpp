@@ -5,6 +5,7 @@
 #include "channel/fit.h"
 #include "cli/command.h"
 #include "cli/scenario_options.h"
+#include "results/json.h"
 #include "scenario/limits.h"
 #include "scenario/setting.h"
 #include "scenario/trace_file.h"
@@ -22,11 +23,6 @@ std::string model_lines(const Fit& fit) {
   std::string lines = "loss = " + to_text(fit.loss) + "\n";
   if (fit.burst_ms > 0) lines += "burst_ms = " + to_text(fit.burst_ms) + "\n";
   return lines;
-}
-
-// JSON's strings are TOML's too.
-std::string toml_string(const std::string& text) {
-  return Json(text).dump(-1, ' ', false, Json::error_handler_t::replace);
 }
 
 class FitCommand : public Command {
@@ -76,7 +72,8 @@ class FitCommand : public Command {
 
   std::string replay_line() const {
     std::string files;
-    for (const std::string& file : files_) files += (files.empty() ? "" : ", ") + toml_string(file);
+    // JSON's strings are TOML's too.
+    for (const std::string& file : files_) files += (files.empty() ? "" : ", ") + json_text(file);
     const auto& sent = trace_options_.sent;
     const auto& first = trace_options_.first;
     return fmt::format("trace = {{ file = {}, format = \"{}\"{}{}, interval_ms = {} }}",
@@ -147,7 +144,7 @@ class FitCommand : public Command {
                       {"long_enough", !too_short()},
                       {"warnings", warnings(fit)},
                       {"notes", notes}};
-    fmt::print("{}\n", object.dump(2, ' ', false, Json::error_handler_t::replace));
+    fmt::print("{}\n", json_text(object));
   }
 
   std::vector<std::string> files_;

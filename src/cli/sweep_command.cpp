@@ -8,6 +8,7 @@
 #include "cli/table.h"
 #include "cli/threads_option.h"
 #include "field/kernel.h"
+#include "results/json.h"
 #include "results/run_directory.h"
 #include "results/words.h"
 #include "sweep/sweep.h"
@@ -102,7 +103,7 @@ class SweepCommand : public Command {
                make_page(findings["name"].get<std::string>(), {"sweep.js"}, findings));
     write_file(out_ / kTableFile, to_csv(findings["points"]));
     if (json_) {
-      fmt::print("{}\n", findings.dump(2, ' ', false, Json::error_handler_t::replace));
+      fmt::print("{}\n", json_text(findings));
     } else {
       print_points(sweep, simulate_);
       if (compare_) print_rivals(sweep);

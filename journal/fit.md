@@ -1,0 +1,65 @@
+# Fitting a channel model to a trace
+
+The usual fit sets the burst to the trace's mean run of losses. It is unsafe: stray single losses
+pull the mean down, while the long fades decide the budget. The question was what to fit instead.
+
+## Method
+
+Four true channels, each recorded 20 times at three lengths, one packet every 0.4 ms. Each
+recording was fitted, a layer of 250 packets was planned for 99.5% on the fitted model (ideal code,
+spread over 2,500 slots), and that plan was judged on the true channel. The program, with its
+Baum-Welch, is in `fit-baum-welch.patch`.
+
+- leaky: Gilbert-Elliott with p = 0.002, r = 0.004, losing 5% when good and 50% when bad.
+- fades: 20% loss in total fades of 60 ms.
+- two scales: 15% in bursts of 3 ms, and on top of them 3% in fades of 150 ms.
+- independent: 20%.
+
+Each cell has the median packets planned, and how many of the 20 plans broke a promise of 99%.
+
+| Channel (true need) | Trace | Mean run | Baum-Welch | Tail, as shipped |
+|---|---|---|---|---|
+| leaky (427) | 3 s | 334, 20 | 417, 9 | 486, 1 |
+| | 30 s | 337, 20 | 430, 0 | 491, 0 |
+| | 400 s | 337, 20 | 428, 0 | 469, 0 |
+| fades (588) | 3 s | 570, 8 | 549, 10 | 764, 1 |
+| | 30 s | 604, 2 | 606, 2 | 823, 0 |
+| | 400 s | 591, 0 | 591, 0 | 683, 0 |
+| two scales (603) | 3 s | 339, 20 | 339, 20 | 375, 15 |
+| | 30 s | 339, 20 | 340, 20 | 508, 11 |
+| | 400 s | 338, 20 | 338, 20 | 719, 0 |
+| independent (337) | 3 s | 337, 3 | 337, 3 | 338, 0 |
+| | 30 s | 336, 0 | 336, 0 | 340, 0 |
+| | 400 s | 337, 0 | 337, 0 | 339, 0 |
+
+## The choice
+
+Baum-Welch is the tightest where the truth is a two-state chain, and with only the first two
+channels it looked like the winner. On two scales it explains the many short bursts and ignores the
+rare fades, and its plans fail about one segment in ten, however long the trace. Fast fading on top
+of shadowing is what radio channels do. Its result is also per slot, so it would hold for one budget
+only.
+
+So the fit matches what a plan has to survive, the worst losses of a segment, and prints `loss` and
+`burst_ms`. It pays 10% to 19% more packets than the truth needs on a long bursty trace. The replay
+is there for those who have such a trace and want the tight answer.
+
+Below 300 segments no method was safe on two scales, because the trace often holds no long fade.
+That agrees with the rule of three, which is what the warning uses.
+
+## What went wrong on the way
+
+1. The first version matched the replay's quantile and variance with no margin. On the 3 s traces
+   of leaky and fades, 11 and 10 of 20 plans broke the promise. Allowing for the variance's own
+   sampling error brought both to 1.
+2. A test compared the model's and the truth's failure rates at 1.9%, and failed. The fit promises
+   nothing at that level, since the tails have different shapes. The test now plans on the model,
+   and judges that plan on the truth.
+3. With the real planner and segments of 250 ms, the model of the example walk asked for 72 slots
+   where the replay needed 77, and its plans kept only 99.26% to 99.45% on the trace. The guess was
+   that the planner's packing of the segment's ends was to blame. A probe with packets at both ends
+   changed none of those figures, and was taken out.
+4. Matching the model's worst 0.5% to the replay's worst 0.25% did: 81 slots, and 99.52% or more in
+   all 12 plans with segments of 250 ms to 1 s. It also took two scales at 400 s from 3 broken plans
+   to none. With segments of 100 ms the model now loses whole segments too often for any budget,
+   which `fit` reports as a disagreement.
