@@ -1,11 +1,12 @@
 #pragma once
 
-#include <algorithm>
+#include <cmath>
 #include <cstdint>
+#include <optional>
 #include <string>
-#include <thread>
 
 #include "cli/command.h"
+#include "cluster/machine.h"
 
 namespace layercast {
 
@@ -18,15 +19,16 @@ class ThreadsOption {
 
   // Throws BadInput for a count out of range.
   std::uint32_t count() const {
-    if (threads_ < 1 || threads_ > kMost) {
+    if (!threads_) return static_cast<std::uint32_t>(std::ceil(this_machine().cores));
+    if (*threads_ < 1 || *threads_ > kMost) {
       throw BadInput("--threads must be from 1 to " + std::to_string(kMost));
     }
-    return threads_;
+    return *threads_;
   }
 
  private:
   static constexpr std::uint32_t kMost = 1024;
-  std::uint32_t threads_ = std::clamp(std::thread::hardware_concurrency(), 1U, kMost);
+  std::optional<std::uint32_t> threads_;
 };
 
 }  // namespace layercast

@@ -17,19 +17,27 @@ using Pointer = Json::json_pointer;
 // Each dot of a key opens a table, and toml++ walks tables by recursion without a limit.
 constexpr std::ptrdiff_t kMostDotsInLine = 200;
 
+// Twice as deep as any setting lies.
+constexpr std::ptrdiff_t kDeepestValue = 10;
+
 void refuse_deep_keys(std::string_view text, const std::string& origin) {
   std::ptrdiff_t dots = 0;
   for (const char letter : text) {
     dots = letter == '\n' ? 0 : dots + (letter == '.');
     if (dots > kMostDotsInLine) {
-      throw BadInput(origin + ": a line has more than " + counted(kMostDotsInLine, "dot"));
+      throw BadInput(origin + ": a line has more than " + counted(kMostDotsInLine, "dot") +
+                     "; break it into several lines");
     }
   }
 }
 
 // Tells `seen` of every value, with its place and its line.
 Json convert(const toml::node& node, const Pointer& at, const auto& seen) {
-  seen(at, node.source().begin.line);
+  const std::string place = at.to_string();
+  if (std::ranges::count(place, '/') > kDeepestValue) {
+    throw toml::parse_error("tables and lists are nested too deeply", node.source());
+  }
+  seen(place, node.source().begin.line);
   if (const toml::table* table = node.as_table()) {
     Json object = Json::object();
     for (const auto& [key, value] : *table) {
@@ -100,9 +108,10 @@ Document::Document(std::string_view toml_text, const std::string& file) {
   refuse_deep_keys(toml_text, file);
   const auto at_line = [&](std::size_t line) { return file + ", line " + std::to_string(line); };
   try {
-    values_ = convert(toml::parse(toml_text), Pointer(), [&](const Pointer& at, std::size_t line) {
-      origins_[at.to_string()] = at.empty() ? file : at_line(line);
-    });
+    values_ =
+        convert(toml::parse(toml_text), Pointer(), [&](const std::string& place, std::size_t line) {
+          origins_[place] = place.empty() ? file : at_line(line);
+        });
   } catch (const toml::parse_error& error) {
     const std::size_t line = error.source().begin.line;
     const std::string_view cause = error.description();

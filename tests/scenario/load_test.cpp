@@ -151,6 +151,8 @@ TEST_F(Load, WhatPassesALimitIsRefused) {
   std::string deep = "a";
   for (int level = 0; level < 100'000; ++level) deep += ".a";
   EXPECT_THAT(refusal(deep + " = 1"), HasSubstr("dots"));
+  EXPECT_THAT(refusal(deep.substr(0, 99) + " = 1"),
+              HasSubstr("line 1: tables and lists are nested"));
 }
 
 TEST_F(Load, SetReachesGroupsByNameAndListItemsByNumber) {
