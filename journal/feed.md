@@ -5,7 +5,7 @@ cost another a slot. The product has one tree of fan-out 8 with warm spare candi
 striped trees, is `feed-stripes.patch`.
 
 All runs below were on one 32-core Xeon over loopback, with every link in TLS. Other work kept its
-load average between 60 and 140, so the runs had `nice -n -10`, and their delays are noisy. CPU is a
+load average between 60 and 140, so the runs had raised priority, and their delays are noisy. CPU is a
 node's own process, from `/proc/PID/task/*/schedstat`, over 6 s with no fault.
 
 ## The tree against stripes
@@ -33,8 +33,8 @@ of each, alternating:
 | Switches, on all hosts | 323, 393, 270 | 1,313, 1,479, 1,072 |
 
 I expected stripes to cut the busiest host's CPU to a quarter, as they do its traffic. They cut it by a
-fifth. Four times the links carry four times the heartbeats, and a host that relays one stripe spends
-on those most of what it saves on bytes. The busiest host was never the limit anyway, at 6% of a core.
+fifth. The likely cause is that four times the links carry four times the heartbeats: a host that
+relays nothing costs twice as much too. The busiest host was never the limit anyway, at 6% of a core.
 Stripes gain nothing in delay or loss either, because a hole is fetched in both designs.
 
 The tree stays: it takes 40% less CPU in all, and has a quarter of the links. Stripes would win where
@@ -115,5 +115,5 @@ five tiers for four, a relay still has 8 children and at most 32 links, and a to
 3. **Crowding after a mass failure.** The first relay to recover becomes the source of all that list
    it, for 5 s or more. That was 30 streams in the model, or 640 Mbit/s. Relays would need seats, as
    towers have.
-4. **Large settings.** A host may fetch them from each of its three candidates, and a relay serializes
-   them for each child. With 10 MB of traces that is 240 MB from every relay at the start of a run.
+4. **Large settings.** A host may fetch them from each of its three candidates.
+   With 10 MB of traces that is 240 MB from every relay at the start of a run.

@@ -84,9 +84,9 @@ void FeedLink::dispatch(const FeedMessage& message, std::string_view bytes) {
     conversation_.question_gap = {};
     tend(now);
   } else if (std::holds_alternative<SettingsQuestion>(message.body)) {
-    if (run_.fixed()) send(SettingsAnswer{serialize(run_.fixed()->settings)});
+    if (run_.fixed()) send(SettingsAnswer{run_.fixed()->settings_text});
   } else if (const auto* settings = std::get_if<SettingsAnswer>(&message.body)) {
-    run_.offer(parse_run_settings(settings->text));
+    if (message.run != run_.id()) run_.offer(parse_run_settings(settings->text));
   } else if (const auto* question = std::get_if<TimeQuestion>(&message.body)) {
     if (const auto& clock = run_.clock()) {
       send(TimeAnswer{question->asked, clock->at_least(now), clock->at_most(now)});

@@ -4,7 +4,8 @@
 
 namespace layercast {
 
-FixedRun::FixedRun(RunSettings given) : settings(std::move(given)), schedule(settings.scenario) {}
+FixedRun::FixedRun(RunSettings given)
+    : settings(std::move(given)), settings_text(serialize(settings)), schedule(settings.scenario) {}
 
 KnownRun::KnownRun(Metrics& metrics, Handlers handlers)
     : handlers_(std::move(handlers)),

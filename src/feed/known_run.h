@@ -5,6 +5,7 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <string>
 
 #include "feed/air_schedule.h"
 #include "feed/clock_estimate.h"
@@ -22,6 +23,7 @@ struct FixedRun {
   explicit FixedRun(RunSettings given);
 
   RunSettings settings;
+  std::string settings_text;
   AirSchedule schedule;
 };
 

@@ -90,7 +90,7 @@ TEST(TreeModel, TheTreeGrowsBackWhenItsWholeTopIsLost) {
   model.strike(kSecondTower, Fault::kCut);
   model.run_until(2s);
   EXPECT_LE(expect_untouched(model, kHosts, crashed, cut, 1900ms), 500ms);
-  EXPECT_LE(model.bundles_sent(kFirstTower), 2 * kTowerSeats * model.record(999).received.count());
+  EXPECT_LE(model.bundles_sent(kFirstTower), model.record(999).received.count() * 2 * kTowerSeats);
 }
 
 TEST(TreeModel, AnyFifthOfTheHostsMayFailAtOnce) {
