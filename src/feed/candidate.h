@@ -15,6 +15,7 @@ struct Candidate {
   // Counted in the periods of its own heartbeat.
   static constexpr int kBeatsUntilQuiet = 2;
   static constexpr int kBeatsUntilLost = 6;
+  static constexpr int kBeatsUntilDeaf = 8;
 
   // All of it is forgotten when the link closes.
   struct Session {
@@ -27,6 +28,8 @@ struct Candidate {
     // What the last request fetched, and when.
     RangeSet fetching;
     Instant asked_at;
+    // While it owes an answer: since when it has sent neither one nor a bundle.
+    Instant unheeded_since;
   };
 
   NodeId id;
@@ -43,7 +46,12 @@ struct Candidate {
   bool heard_within(int beats, Instant now) const {
     return session.heard_at && now - *session.heard_at <= beats * session.heartbeat.period;
   }
-  bool alive(Instant now) const { return heard_within(kBeatsUntilLost, now); }
+  // Heartbeats alone do not put a node within reach: the link may be cut on the way there.
+  bool deaf(Instant now) const {
+    return owes_answer() &&
+           now - session.unheeded_since > kBeatsUntilDeaf * session.heartbeat.period;
+  }
+  bool alive(Instant now) const { return heard_within(kBeatsUntilLost, now) && !deaf(now); }
   bool prompt(Instant now) const { return heard_within(kBeatsUntilQuiet, now); }
   SlotNumber front() const { return session.front; }
   bool owes_answer() const { return session.heartbeat.answered < session.requests; }

@@ -31,6 +31,7 @@ bool always_streams(const Candidate& candidate) {
 
 Order ask(Candidate& candidate, bool stream, RangeSet fetch, Instant now) {
   Candidate::Session& session = candidate.session;
+  if (!candidate.owes_answer()) session.unheeded_since = now;
   session.streaming = stream;
   session.fetching = fetch;
   session.asked_at = now;
@@ -48,12 +49,15 @@ void Switcher::begin_run() {
 std::vector<Order> Switcher::steer(std::span<Candidate> candidates, const RangeSet& missing,
                                    Instant now) {
   track_progress(candidates, now);
+  const std::optional<NodeId> before = source_;
   reconsider(candidates, now);
 
   std::vector<Order> orders;
   for (Candidate& candidate : candidates) {
     const bool stream = candidate.id == source_ || always_streams(candidate);
-    if (!candidate.session.heard_at || candidate.session.streaming == stream) continue;
+    // After a switch every candidate is asked something, to learn who can still hear this host.
+    const bool probe = source_ != before && !candidate.owes_answer();
+    if (!candidate.session.heard_at || (candidate.session.streaming == stream && !probe)) continue;
     // A new source first sends all that the host lacks, so the stream joins on without a gap.
     orders.push_back(ask(candidate, stream, candidate.id == source_ ? missing : RangeSet(), now));
   }

@@ -21,6 +21,7 @@ void Uplink::heard(NodeId from, Heartbeat heartbeat, Instant now) {
   Candidate::Session& session = roster_.find(from)->session;
   session.heard_at = now;
   session.front = std::max(session.front, front_of(heartbeat.held));
+  if (heartbeat.answered > session.heartbeat.answered) session.unheeded_since = now;
   session.heartbeat = std::move(heartbeat);
 }
 
@@ -30,6 +31,7 @@ void Uplink::delivered(NodeId from, Range slots, Instant now) {
   Candidate::Session& session = roster_.find(from)->session;
   session.heard_at = now;
   session.front = std::max(session.front, slots.end);
+  session.unheeded_since = now;
   session.heartbeat.held.add(slots);
 }
 

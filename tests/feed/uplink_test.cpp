@@ -57,6 +57,7 @@ class UplinkStory : public testing::Test {
     bool speaks = true;
     bool keeps_up = true;
     bool delivers = true;
+    bool hears = true;
     Supply supply = Supply::kRelayed;
     RangeSet held;
     FeedRequest request;
@@ -76,7 +77,7 @@ class UplinkStory : public testing::Test {
       }
       uplink.review({.recent = {aired - std::min<SlotNumber>(aired, 25), aired}}, now);
       for (const Order& order : uplink.steer({0, 100'000}, held, now)) {
-        parents[order.to].request = order.request;
+        if (parents[order.to].hears) parents[order.to].request = order.request;
       }
     }
   }
@@ -220,6 +221,25 @@ TEST_F(UplinkStory, IsIsolatedOnlyAfterTryingTheTowers) {
   pass(600ms);
   EXPECT_TRUE(uplink.evidence(missing()).isolated);
   EXPECT_FALSE(uplink.evidence(RangeSet({0, aired})).isolated);
+}
+
+TEST_F(UplinkStory, IsIsolatedWhenItHearsHeartbeatsButNobodyHearsIt) {
+  for (auto& entry : parents) entry.second.hears = false;
+  parents[regulars[0]].speaks = false;
+  pass(1200ms);
+  EXPECT_THAT(uplink.links(), Contains(kTower));
+  EXPECT_TRUE(uplink.evidence(missing()).isolated);
+}
+
+TEST_F(UplinkStory, IsNotIsolatedWhileBundlesArriveThoughItsAnswersAreStuck) {
+  for (auto& entry : parents) entry.second.hears = false;
+  parents[regulars[0]].keeps_up = false;
+  pass(kBriskBeat);
+  parents[regulars[0]].keeps_up = true;
+  pass(3s);
+  EXPECT_EQ(missing().count(), 1);
+  EXPECT_EQ(uplink.source(), regulars[0]);
+  EXPECT_FALSE(uplink.evidence(missing()).isolated);
 }
 
 TEST_F(UplinkStory, AFailedRelayUpstreamIsNoIsolationWhileATowerAnswers) {
