@@ -15,6 +15,7 @@ HOSTS = 12
 RECEIVERS = 2
 STORES = ("store-1", "store-2", "store-3")
 TOWERS = ("tower-1", "tower-2")
+FIRST_TIER = tuple(f"host-{number}" for number in range(1, 9))
 COLLECTORS = ("collector-1", "collector-2", "collector-3")
 
 
@@ -145,7 +146,6 @@ SCHEDULES = {
         must_see=["outcomes changed: off_air"],
         verdict="broken",
     ),
-    # Hosts 1 to 8 are the relays of the first tier.
     "hosts": Schedule(
         26,
         on(("host-1", "host-2"), Kind.KILL, 2.4, 4.7)
@@ -159,6 +159,15 @@ SCHEDULES = {
         + on("host-7", Kind.FULL, 10.2, 16.2)
         + on("host-12", Kind.STALL, 14.0, 19.0),
         must_see=[f"outcomes absent: {why}" for why in ("down", "paused", "cut_off")],
+    ),
+    # More hosts lose every relay at once than the towers will feed.
+    "first_tier": Schedule(
+        30,
+        on(FIRST_TIER, Kind.KILL, 2.3, 4.4)
+        + on(FIRST_TIER, Kind.PAUSE, 11.8, 14.3)
+        + on(FIRST_TIER, Kind.CUT, 22.6, 25.5),
+        must_see=[f"outcomes absent: {why}" for why in ("down", "paused", "cut_off")],
+        hosts=28,
     ),
     # At this bitrate TCP soon stops for want of acknowledgements.
     "hosts_cut_one_way": Schedule(
