@@ -6,7 +6,10 @@ namespace layercast {
 
 void SparseRows::draw(const Recipe& recipe, std::span<const std::uint32_t> numbers,
                       std::uint32_t columns) {
+  // Growing by doubling would waste much of a receiver's memory.
+  constexpr double kMargin = 1.05;
   entries_.clear();
+  entries_.reserve(kMargin * recipe.density / Recipe::kDensityUnits * numbers.size() * columns);
   row_starts_.assign(1, 0);
   for (const std::uint32_t number : numbers) {
     draw_sparse_coefficients(recipe, number, columns, entries_);
@@ -20,6 +23,7 @@ void SparseRows::index_columns(std::uint32_t columns) {
   column_starts_.assign(columns + 1, 0);
   for (const Coefficient entry : entries_) ++column_starts_[entry.column];
   std::partial_sum(column_starts_.begin(), column_starts_.end(), column_starts_.begin());
+  rows_.reserve(entries_.capacity());
   rows_.resize(entries_.size());
   for (std::uint32_t r = rows(); r-- > 0;) {
     for (const Coefficient entry : row(r)) rows_[--column_starts_[entry.column]] = r;

@@ -14,9 +14,11 @@ namespace {
 using Vector = Gfni::Vector;
 using Loops = VectorLoops<Gfni>;
 
-// A product is cut into parts of at most this many inputs and outputs, to stay in the caches.
+// A product is cut into parts of at most this many inputs and outputs, to stay in the caches and
+// within a receiver's memory.
 constexpr std::size_t kPartBlocks = 32;
 constexpr std::size_t kPart = kPartBlocks * kBlock;
+constexpr std::size_t kPartOutputs = 128;
 constexpr std::size_t kTileBlocks = 8;  // Blocks of outputs in registers at a time.
 
 template <typename Method>
@@ -177,13 +179,14 @@ template <typename Method>
 LAYERCAST_TARGET void multiply_part(const Product& part) {
   static thread_local std::vector<Matrices<Method>> memory;
   const std::size_t row_blocks = divide_up(part.outputs.size(), kBlock);
+  memory.reserve(kPartOutputs / kBlock);
   memory.resize(std::max(memory.size(), row_blocks));
   const std::span<Matrices<Method>> matrices = memory;
   slice_factors(part, matrices.data());
 
   // The last block is filled up with any input, whose factors are zero there.
   const std::size_t blocks = divide_up(part.columns.size(), kBlock);
-  PacketIn inputs[kPart];
+  PacketIn inputs[kPart] = {};
   for (std::size_t i = 0; i < blocks * kBlock; ++i)
     inputs[i] = part.inputs[part.columns[i < part.columns.size() ? i : 0]];
 
@@ -225,7 +228,10 @@ std::size_t SlicedProduct<Method>::outputs_worth_slicing(const Product& product)
 
 template <typename Method>
 void SlicedProduct<Method>::multiply(const Product& product) {
-  product.for_each_part(kPart, kPart, multiply_part<Method>);
+  const std::size_t blocks = divide_up(product.outputs.size(), kBlock);
+  const std::size_t parts = divide_up(product.outputs.size(), kPartOutputs);
+  if (parts > 0)
+    product.for_each_part(divide_up(blocks, parts) * kBlock, kPart, multiply_part<Method>);
 }
 
 template struct SlicedProduct<Karatsuba>;

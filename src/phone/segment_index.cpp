@@ -25,9 +25,11 @@ void SegmentIndex::read(const SegmentAir& air) {
   descriptions_.clear();
   votes_.clear();
   entries_.clear();
+  entries_.reserve(no_slot_);
   for (std::uint32_t slot = 0; slot < no_slot_; ++slot) read_header(air, slot);
   if (entries_.empty()) return;
 
+  std::ranges::reverse(entries_);  // Copies are chained from the last to the first.
   const Description& chosen = most_named_plan();
   layering_ = chosen.layering;
   layers_.resize(layering_.layers);
@@ -95,13 +97,13 @@ void SegmentIndex::index_layer(std::uint32_t description, std::uint32_t packet_b
   index.rows.reset(shared.recipe, index.sources.size());
 
   repairs_.clear();
-  for (auto entry = entries_.rbegin(); entry != entries_.rend(); ++entry) {
-    if (entry->description != description) continue;
-    insert(indexed_, entry->slot);
-    if (entry->is_source) {
-      next_copy_[entry->slot] = std::exchange(index.sources[entry->index], entry->slot);
+  for (const Entry& entry : entries_) {
+    if (entry.description != description) continue;
+    insert(indexed_, entry.slot);
+    if (entry.is_source) {
+      next_copy_[entry.slot] = std::exchange(index.sources[entry.index], entry.slot);
     } else {
-      repairs_.push_back(*entry);
+      repairs_.push_back(entry);
     }
   }
 
