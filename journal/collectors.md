@@ -1,0 +1,59 @@
+# Collectors: one protocol for three links
+
+## The problem
+
+Reports travel from hosts to collectors, between collectors, and to the operator. On each link either
+end can restart with less than it had. Three protocols would be three sets of recovery bugs.
+
+## Choice
+
+On every link one end gives and the other takes. The giver says what it holds, the taker answers with
+what it holds, and the giver sends the difference, one delivery at a time. Nothing is remembered about
+a peer from one connection to the next, so a first delivery, a retry and the refilling of a wiped disk
+are the same code.
+
+We considered, and did not build:
+
+- **A cursor into the giver's log.** It is smaller on the wire, but a rewound disk reuses positions, and
+  that is the very fault that we must survive.
+- **Hash trees.** Keys are runs of consecutive segments, so ranges are already exact and small: a match
+  on 1,000 hosts takes under 40 kB, and a host hears only of its own few bytes.
+
+Ranges do not show two collectors holding different bytes under one key. That is found only when the
+second copy is delivered. A key has one writer, with a random 64-bit name, so it would take a bug.
+
+## Catching up
+
+A restarted collector answers the operator once it has everything that its peers held when it reached
+them. If it waited for a peer that is out of reach, the verdict could be kept from the last copy of a
+report. It waits 3 s and then answers, which is safe because the verdict reads the union and calls the
+rest `unreported`. For the same reason a collector whose disk takes nothing answers at once.
+
+## Damage
+
+At first we meant only to set a damaged file aside. But one rotten row would then have cost a host all
+its unsent reports, so every readable report is copied to the new file first. A giver checks each
+report as it reads it. Otherwise it would go on claiming a copy that nobody will take, and the lost
+copy would never be made again.
+
+A host whose disk is full could send its reports unsynced. We keep them in memory instead, so that
+collectors never hold segments that the host's next incarnation does not know of. The price is that
+they are lost if the host dies before the disk recovers.
+
+## Measurements
+
+On a 32-core virtual machine at a load of about 80, with batches of 40 phones:
+
+| | |
+|---|---|
+| A collector under 100 hosts | 17 ms of CPU a second |
+| From sealing to acknowledgement, 100 hosts | 16 ms at the median, 43 ms at 99%, 75 ms at most |
+| Refilling a wiped collector with 540,000 reports of 1,000 hosts, all three in one process | 6.8 s |
+| The refilled file, against one written segment by segment | 24.6 MB, 24.5 MB |
+
+The refill stored 1,072,480 reports, since both peers send nearly everything. A whole match on 1,000
+hosts would take about 70 s at that rate, during which the other two answer. Asking each peer for half
+would need the two links to know of each other, and we left it.
+
+Deliveries take the earliest segments of every host together. That is the order of the table, so a
+refill appends as a run does.

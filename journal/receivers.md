@@ -1,0 +1,78 @@
+# The ring and the receivers
+
+All figures are from Kestrel Arena on a 32-core virtual machine that other builds and tests kept at a
+load of 60 to 140. Compare them only within a table.
+
+## Sharing memory
+
+The ring is a `memfd`, so nothing is left behind however the host ends, and a seal lets the kernel
+refuse every writable mapping but the host's. It is a few whole segments rather than a stream of
+packets, because slots come out of order after a failover and the decoder wants them by slot.
+
+Results go back the same way. A pipe for each receiver would need 200 descriptors under
+`ulimit -n 64`, and one shared pipe would let a receiver speak for another. Each receiver maps only its
+own slate and closes the descriptor. Every entry is one word that names its segment, so nothing is
+ever cleared, and a restarted receiver goes on where the last one stopped.
+
+Receivers sleep on one futex in the ring, which works through a read-only mapping. `strace` shows two
+calls a segment: the `futex`, and a `pread64` of `schedstat`. The kernel counts 1.00 sleeps a segment.
+
+## Priority under overload
+
+200,000 phones on two cores for 12 segments, about twice what they carry. Two runs of each.
+
+| Receivers | Priority | Decoded in time | Feed delay, 99% | Acknowledgement, median | `feed` or `off_air` |
+|---|---|---|---|---|---|
+| 160 | Normal | 51, 52% | 568, 472 ms | 344, 288 ms | 1,289, 174 |
+| 160 | **Nice 19** | 54, 53% | 45, 33 ms | 19, 20 ms | 0, 0 |
+| 160 | `SCHED_IDLE` | 47, 47% | 37, 28 ms | 5, 5 ms | 0, 0 |
+| 2,000 | **Nice 19** | 29, 39% | 500, 600 ms | 50, 63 ms | 222, 8 |
+| 2,000 | `SCHED_IDLE` | 37, 36% | 864, 888 ms | 14, 13 ms | 8,000, 502 |
+
+At normal priority the towers starve, as expected. We had guessed that `SCHED_IDLE`, with a fifth of
+nice 19's weight, would protect them where nice 19 no longer does. It did not: with 1,000 receivers to
+a core both fail, and with 80 it sped up acknowledgements but decoded fewer phones. It is kept as
+`receivers-idle.patch`, on ff6a400.
+
+A receiver lowers its priority only once it is ready, so that overload cannot delay a restart.
+
+## Own memory
+
+The goal is 1 MB for a receiver of one phone. The first 7 segments showed 952 kB at most, but it
+kept growing, because the decoder's buffers grow to fit the worst segment so far. Largest `RssAnon` among 80 to 160 receivers, in kB:
+
+| | Planner's code, 32 segments | Dense, 32 | Planner's code, 425 | Dense, 425 |
+|---|---|---|---|---|
+| Plain `malloc` | 1,060 | 1,432 | | |
+| Own pages for blocks from 32 kB | 924 | 892 | 1,084 | 1,136 |
+| **And scratch freed when past 700 kB** | 916 | 820 | 860 | 940 |
+
+The 425-segment runs had the same layers in segments of 100 ms. Freeing cost the dense code 19 page
+faults a segment where it had had 0.6, and about a sixth more CPU; the planner's code, 3 faults.
+Receivers of many phones never free. The bound holds between segments: one bad segment can take more
+while it is decoded, and the worst peak that we saw was about 1.5 MB, with the dense code.
+
+These runs had 160 phones or fewer, for which the planner sends a denser code. With 4,000 phones the
+mean was 334 kB and the largest 704 kB. Page tables add 54 kB.
+
+## Starting
+
+| | Own memory at the start | CPU to start |
+|---|---|---|
+| Shared libstdc++ and libc | 344 kB | 2.7 ms |
+| **Static** | 232 kB | 1.6 ms |
+
+Mappings are populated when they are made, and the part of the heap that every segment needs is
+touched. That took the first segment from 86 page faults to 57. It costs 1.2 times a later one with the
+denser code, and 1.07 times with that for 4,000 phones.
+
+## 100 hosts of 40 one-phone receivers
+
+On 27 cores, for 20 segments, the verdict was `kept` with nothing missed. A receiver took 245 µs a
+segment, a host 18 ms with its relaying, and a collector 17 ms. Decodes ended 59 ms after the air
+time at the median, 312 ms at 99% and 392 ms at 99.9%, on a machine that was already full.
+
+We had expected about 50 µs for a receiver: a wake and one phone. A profile with the dense code put
+about 190 µs in checking and indexing the 2,500 headers, which a receiver of many phones does once for
+all. An index made once by the host would save it, but 40 receivers cost only 1% of a core as
+they are.
