@@ -55,6 +55,10 @@ while it is decoded, and the worst peak that we saw was about 1.5 MB, with the d
 These runs had 160 phones or fewer, for which the planner sends a denser code. With 4,000 phones the
 mean was 334 kB and the largest 704 kB. Page tables add 54 kB.
 
+Over 5,400 small segments of 25 ms, a receiver stayed at 120 kB. Its host grew by 0.6 MB, and a
+collector of two hosts by 1.2 MB, both at 135 bytes a batch. We take that for SQLite's page cache,
+which ends at 2 MB, but the run was too short to show it level off.
+
 ## Starting
 
 | | Own memory at the start | CPU to start |
@@ -76,3 +80,18 @@ We had expected about 50 µs for a receiver: a wake and one phone. A profile wit
 about 190 µs in checking and indexing the 2,500 headers, which a receiver of many phones does once for
 all. An index made once by the host would save it, but 40 receivers cost only 1% of a core as
 they are.
+
+## The tail of decode times
+
+40,000 phones on 10 hosts of 4 receivers, for 30 segments. From the end of air time to the verified
+decode, in ms:
+
+| | Median | 99% | 99.9% | Missed |
+|---|---|---|---|---|
+| No fault, two runs | 126, 162 | 528, 696 | 624, 832 | 0, 0 |
+| A first-tier host restarted | 115 | 704 | 840 | 62 |
+| That, and another paused for 5 s | 104 | 356 | 520 | 0 |
+
+The feed's share was 14 ms at the median and 26 ms at 99% in all four, and a receiver's 1,000 phones
+need about 25 ms of CPU. The rest is waiting for a core behind the machine's other work, and it hides
+any effect of the faults.

@@ -70,7 +70,7 @@ void HostRun::tick() {
   // Only what was due before the search for a gap is sealed, so no pause can slip in unseen.
   const Instant now = BootClock::now();
   gaps_.excuse(std::min(now - asleep_since_, asleep_for_));
-  if (const std::optional<Instant> since = gaps_.find_gap()) note_pause(*since, now);
+  if (const std::optional<Instant> since = gaps_.find_gap()) note_pause(*since, BootClock::now());
   read_clock();
   if (!is_over()) {
     if (std::exchange(child_news_, false)) crew_->check_signals(now);
@@ -149,12 +149,13 @@ Batch HostRun::make_batch(std::uint32_t segment, Instant now) {
   const Duration cpu_time = process_cpu_time();
   batch.cpu_time += cpu_time - std::exchange(cpu_reported_, cpu_time);
 
-  if (was_paused(turn, !batch.missing_slots.empty())) {
+  const RangeSet never_came = arrivals.missing_after(scenario_.budget, scenario_.budget);
+  add_feed_evidence(batch, never_came);
+  if (was_paused(turn, !never_came.empty())) {
     for (Outcome& outcome : batch.outcomes) {
       if (outcome.absent == Absence::kPresent) outcome.absent = Absence::kPaused;
     }
   }
-  add_feed_evidence(batch, arrivals.missing_after(scenario_.budget, scenario_.budget));
   paused_.forget_before(*origin_ + scenario_.start_of(segment) - kFeedRecovery);
   return batch;
 }
@@ -174,8 +175,9 @@ void HostRun::add_feed_evidence(Batch& batch, const RangeSet& never_came) const 
   if (never_came.empty()) return;
   const SlotNumber first = SlotNumber{batch.segment} * scenario_.budget;
   RangeSet numbers;
-  for (const Range range : never_came.ranges())
+  for (const Range range : never_came.ranges()) {
     numbers.add({first + range.begin, first + range.end});
+  }
   const FeedEvidence evidence = handlers_.evidence(numbers);
   const RangeSet aired = evidence.known_aired.shared_with(numbers);
   for (const Range range : aired.ranges()) {

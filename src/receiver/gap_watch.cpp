@@ -24,22 +24,27 @@ Duration shortest_gap_in(const Scenario& scenario) {
 GapWatch::GapWatch(const Scenario& scenario)
     : counts_(open("/proc/thread-self/schedstat", O_RDONLY | O_CLOEXEC)),
       shortest_gap_(shortest_gap_in(scenario)),
-      last_busy_(time_running_or_queued()),
-      last_look_(BootClock::now()) {}
+      last_(take_reading()) {}
 
 std::optional<Instant> GapWatch::find_gap() {
-  // The clock is read on both sides of the counts, so that being descheduled in between can only
-  // hide a gap and never make one.
-  const Instant now = BootClock::now();
-  const std::optional<Duration> before = std::exchange(last_busy_, time_running_or_queued());
-  const Instant due = std::exchange(last_look_, BootClock::now()) + std::exchange(excused_, {});
-  if (!before || !last_busy_) return std::nullopt;
+  const Reading before = std::exchange(last_, take_reading());
+  const Instant due = before.at + std::exchange(excused_, {});
+  if (!before.busy || !last_.busy) return std::nullopt;
 
   // A hypervisor that is short of CPU steals time that neither count shows, in proportion to the
   // time that the thread is busy. So a gap must also outweigh that.
-  const Duration busy = *last_busy_ - *before;
-  if (now - due - busy < std::max(shortest_gap_, busy)) return std::nullopt;
+  const Duration busy = *last_.busy - *before.busy;
+  if (last_.at - due - busy < std::max(shortest_gap_, busy)) return std::nullopt;
   return due;
+}
+
+// Time off the CPU between the clock and the counts would fall in one reading's stretch for the
+// first and the next one's for the second, so it means starting again.
+GapWatch::Reading GapWatch::take_reading() const {
+  while (true) {
+    const Reading reading{BootClock::now(), time_running_or_queued()};
+    if (BootClock::now() - reading.at < shortest_gap_ / 4) return reading;
+  }
 }
 
 // The file holds the nanoseconds on a CPU, the nanoseconds in a run queue, and the number of turns

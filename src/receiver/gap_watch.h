@@ -27,12 +27,17 @@ class GapWatch {
   std::optional<Instant> find_gap();
 
  private:
+  struct Reading {
+    Instant at;
+    std::optional<Duration> busy;
+  };
+
+  Reading take_reading() const;
   std::optional<Duration> time_running_or_queued() const;
 
   Descriptor counts_;
   Duration shortest_gap_;
-  std::optional<Duration> last_busy_;
-  Instant last_look_;
+  Reading last_;
   Duration excused_{};
 };
 
