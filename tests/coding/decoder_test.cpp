@@ -130,7 +130,8 @@ TEST(Decoder, SolvesOnlyForWhatWasLost) {
 
 TEST(CostModel, ForeseesTheDecodersMultiplyAdds) {
   Decoder decoder(chosen_kernel());
-  for (const LayerCode code : {LayerCode{}, LayerCode{.density = 0.12}, LayerCode{.density = 0.3}}) {
+  for (const LayerCode code :
+       {LayerCode{}, LayerCode{.density = 0.12}, LayerCode{.density = 0.3}}) {
     for (const double loss : {0.03, 0.15, 0.25}) {
       double done = 0;
       double foreseen = 0;
