@@ -1,1 +1,1 @@
-layercast_part(planner USES layercast::scenario)
+layercast_part(planner USES layercast::scenario TESTS_USE layercast::phone)

@@ -68,10 +68,14 @@ std::uint32_t Examiner::blocks_for(std::uint32_t slots_in_all, std::uint32_t few
   return std::clamp(slots_in_all / budget_, fewest, most);
 }
 
-// A trace's paths cannot lean towards failure, so it takes more of them.
+// A trace's paths cannot lean towards failure, so it takes more of them, up to a few for each place
+// at which a segment can begin.
 Sample Examiner::search_sample(std::size_t promise) const {
-  return {.blocks =
-              seats_[promise].chain() ? blocks_for(20'000, 2, 8) : blocks_for(100'000, 4, 32)};
+  constexpr std::size_t kPathsPerTracePacket = 8;
+  const auto* replay = std::get_if<TraceReplay>(&demand_.promises[promise].loss->process);
+  if (replay == nullptr) return {.blocks = blocks_for(20'000, 2, 8)};
+  const std::uint32_t useful = 4 + kPathsPerTracePacket * replay->trace->packets() / kLanes;
+  return {.blocks = blocks_for(100'000, 4, std::min(useful, 32U))};
 }
 
 const std::vector<PathBlock>& Examiner::search_paths(std::size_t promise) {

@@ -5,6 +5,7 @@
 #include <numeric>
 
 #include "planner/chance.h"
+#include "planner/likely_rank.h"
 #include "planner/rank.h"
 
 namespace layercast {
@@ -36,13 +37,14 @@ Leftover::Leftover(const PlacedLayer& layer, const PathBlock& paths)
   for (std::uint32_t& count : missing) count = layer.allocation.source_packets - count;
 }
 
-PerLane<double> Leftover::failures(const LayerCode& code) const {
-  RankOdds& odds = RankOdds::of(code);
-  PerLane<double> failures;
-  for (std::size_t path = 0; path < kLanes; ++path) {
-    failures[path] = odds.failure(missing[path], repair[path]);
-  }
-  return failures;
+PerLane<double> Leftover::failures(const LayerCode& code, Outlook outlook) const {
+  const auto by = [&](auto& odds) {
+    PerLane<double> failures;
+    for (std::size_t path = 0; path < kLanes; ++path)
+      failures[path] = odds.failure(missing[path], repair[path]);
+    return failures;
+  };
+  return outlook == Outlook::kSafe ? by(RankOdds::of(code)) : by(LikelyRankOdds::of(code));
 }
 
 void JointOdds::Share::add(double whole, double part) {
@@ -53,16 +55,17 @@ void JointOdds::Share::add(double whole, double part) {
   part_squares += part * part;
 }
 
-// The ratio estimator and its delta-method error. One made-up path that counts in full keeps a
-// sample with few failures on the safe side.
+// The ratio estimator and its delta-method error. One made-up path that counts in full is added
+// to both, which keeps a sample with few failures on the safe side.
 Estimate JointOdds::Share::estimate() const {
   if (whole_squares <= 0) return {.failure = 1};
+  const double typical = whole_squares / wholes;
   Share padded = *this;
-  padded.add(whole_squares / wholes, whole_squares / wholes);
+  padded.add(typical, typical);
   const double share = padded.parts / padded.wholes;
   const double scatter =
       padded.part_squares - 2 * share * padded.products + share * share * padded.whole_squares;
-  return {share, std::sqrt(std::max(scatter, 0.0)) / padded.wholes};
+  return {share, (std::sqrt(std::max(scatter, 0.0)) + (1 - share) * typical) / padded.wholes};
 }
 
 void JointOdds::Mean::add(double value) {
@@ -71,10 +74,12 @@ void JointOdds::Mean::add(double value) {
   last = value;
 }
 
-JointOdds::JointOdds(const Seat& seat, std::span<const PlacedLayer> layers, std::size_t fewest)
+JointOdds::JointOdds(const Seat& seat, std::span<const PlacedLayer> layers, std::size_t fewest,
+                     Outlook outlook)
     : seat_(seat),
       layers_(layers),
       fewest_(fewest),
+      outlook_(outlook),
       independent_(seat.chain() && seat.chain()->independent()),
       exact_(layers.size()),
       added_(layers.size()) {
@@ -118,7 +123,7 @@ void JointOdds::add(const PathBlock& paths) {
   for (std::size_t layer = 0; layer < layers_.size(); ++layer) {
     const PlacedLayer& placed = layers_[layer];
     const Leftover left(placed, paths);
-    real_[layer] = left.failures(placed.allocation.code);
+    real_[layer] = left.failures(placed.allocation.code, outlook_);
     if (is_exact(layer)) {
       dense_[layer] = real_[layer];
       continue;

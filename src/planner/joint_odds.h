@@ -11,12 +11,15 @@
 
 namespace layercast {
 
+// Whether sparse rows are taken at their bound, or as they are likely to fare.
+enum class Outlook { kSafe, kLikely };
+
 // What each path is left with in one layer.
 struct Leftover {
   Leftover(const PlacedLayer& layer, const PathBlock& paths);
 
   // For each path, the chance that the repair packets do not make up for the missing ones.
-  PerLane<double> failures(const LayerCode& code) const;
+  PerLane<double> failures(const LayerCode& code, Outlook outlook = Outlook::kSafe) const;
 
   PerLane<std::uint32_t> missing;
   PerLane<std::uint32_t> repair;
@@ -37,7 +40,8 @@ struct Estimate {
 class JointOdds {
  public:
   // It will be asked about the first `fewest` layers or more.
-  JointOdds(const Seat& seat, std::span<const PlacedLayer> layers, std::size_t fewest);
+  JointOdds(const Seat& seat, std::span<const PlacedLayer> layers, std::size_t fewest,
+            Outlook outlook = Outlook::kSafe);
 
   // Whether every layer's own chance is exact, so that joint() is safe without any path.
   bool layers_exact() const { return layers_exact_; }
@@ -82,6 +86,7 @@ class JointOdds {
   const Seat& seat_;
   std::span<const PlacedLayer> layers_;
   std::size_t fewest_;
+  Outlook outlook_;
   bool layers_exact_ = true;
   bool independent_;
   std::vector<ExactOdds> exact_;

@@ -103,6 +103,10 @@ double LocalModel::strain(std::span<const std::uint32_t> packets,
   return sum.value() / kSharpness;
 }
 
+bool LocalModel::is_at_edge(std::span<const std::uint32_t> packets) const {
+  return std::ranges::min(growth_of(packets)) < portable_log(kLeastShare) / 3;
+}
+
 double LocalModel::excess(std::span<const std::uint32_t> packets, const PerPromise& allowed) const {
   const std::vector<double> growth = growth_of(packets);
   double worst = -kInfinity;

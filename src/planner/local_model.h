@@ -43,6 +43,9 @@ class LocalModel {
   // Some are left over once all are well within it. The budget must hold the source packets.
   Packets safest(const PerPromise& allowed, std::uint32_t budget) const;
 
+  // Whether some layer has fallen by a good part of what the model is trusted for.
+  bool is_at_edge(std::span<const std::uint32_t> packets) const;
+
   // As Trial::excess(), by the model.
   double excess(std::span<const std::uint32_t> packets, const PerPromise& allowed) const;
 

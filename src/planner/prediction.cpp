@@ -81,7 +81,9 @@ double Reach::mean_kbps(const Scenario& scenario, const LayerSizes& sizes) const
 Reach reach_at(const Scenario& scenario, const LossModel& loss, double placement,
                std::span<const PlacedLayer> layers, std::uint32_t effort) {
   Seat seat(loss, scenario.timing(), placement);
-  JointOdds odds(seat, layers, 0);
+  // The planner's own choice of density fails too seldom for the bound to be loose.
+  JointOdds odds(seat, layers, 0,
+                 scenario.coding.density.empty() ? Outlook::kSafe : Outlook::kLikely);
   bool sampled = false;
   for (std::size_t count = 1; count <= layers.size(); ++count) {
     sampled = sampled || odds.doubt(count) > kSmallDoubt;

@@ -10,7 +10,10 @@
 namespace layercast {
 
 RiskAim::RiskAim(const Scenario& scenario, const Demand& demand)
-    : scenario_(scenario), demand_(demand), proportions_(demand.promises.size()) {}
+    : scenario_(scenario),
+      demand_(demand),
+      proportions_(demand.promises.size()),
+      claims_(demand.promises.size(), 1) {}
 
 bool RiskAim::look_at(const Trial& trial) {
   const double negligible = kAcceptedRisk / 10 / static_cast<double>(proportions_.size());
@@ -35,12 +38,27 @@ bool RiskAim::look_at(const Trial& trial) {
   return !at_risk_.empty();
 }
 
+// At the optimum, a packet takes as much off any group's risk as off another's.
+void RiskAim::reshare(const LocalModel& model, const PerPromise& aim) {
+  constexpr double kStep = 0.9;
+  constexpr double kLeastPackets = 0.5;
+  const PerPromise prices = model.cheapest(aim).prices;
+  for (const std::size_t promise : at_risk_) {
+    const double now = std::max(risk_at(promise, aim[promise]), kLeastChance);
+    const double lower = std::max(risk_at(promise, kStep * aim[promise]), kLeastChance);
+    const double steepness = std::max(portable_log(lower / now) / portable_log(kStep), 1.0);
+    claims_[promise] = std::max(prices[promise], kLeastPackets) / steepness;
+  }
+}
+
 PerPromise RiskAim::aim_for(double risk) const {
   constexpr double kLowest = 1e-9;
   constexpr int kHalvings = 13;
   PerPromise aim = demand_.allowed();
-  const double share = risk / static_cast<double>(at_risk_.size());
+  double all_claims = 0;
+  for (const std::size_t promise : at_risk_) all_claims += claims_[promise];
   for (const std::size_t promise : at_risk_) {
+    const double share = risk * claims_[promise] / all_claims;
     // Corruption may leave a risk that no packet removes.
     const double accepted = std::max(share, risk_at(promise, 0) * (1 + std::sqrt(share)));
     aim[promise] = largest_for_which(kLowest, aim[promise], kHalvings, [&](double failure) {

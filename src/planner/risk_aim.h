@@ -19,7 +19,10 @@ class RiskAim {
   // once. Returns false if keeping the promises leaves no risk to speak of.
   bool look_at(const Trial& trial);
 
-  // Never above the allowance. The groups that are at risk get equal shares of `risk`.
+  // Gives more of the risk to the groups for which less would cost most packets, around `aim`.
+  void reshare(const LocalModel& model, const PerPromise& aim);
+
+  // For this risk over all groups. Never above the allowance.
   PerPromise aim_for(double risk) const;
 
  private:
@@ -31,6 +34,7 @@ class RiskAim {
   // does.
   std::vector<GroupFailure> proportions_;
   std::vector<std::size_t> at_risk_;
+  PerPromise claims_;  // To shares of the risk.
 };
 
 }  // namespace layercast

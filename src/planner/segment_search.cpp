@@ -50,7 +50,10 @@ class SegmentSearch {
     std::optional<Trial> safest = balance(examiner_, recipe_, aim_);
     if (!safest || safest->excess(aim_) > kFarOff) return std::nullopt;
     if (safest->excess(aim_) <= 0) {
-      if (auto richest = raise_bitrate(lower_risk(std::move(*safest)))) return richest;
+      safest = lower_risk(std::move(*safest));
+      if (std::optional<Certified> richest = raise_bitrate(*safest)) return richest;
+      Certificate certificate = examiner_.certify(safest->allocation);
+      if (certificate.kept) return Certified{std::move(safest->allocation), std::move(certificate)};
     }
     std::optional<Fit> tight = fit(demand_, scenario_.budget, recipe_);
     if (!tight) return from_smaller_budget();
@@ -60,10 +63,11 @@ class SegmentSearch {
  private:
   // Sets the aim for the least risk, down to the accepted one, that the budget affords.
   Trial lower_risk(Trial trial) {
-    constexpr int kRounds = 3;
+    constexpr int kRounds = 4;
     constexpr int kHalvings = 9;
     RiskAim risk(scenario_, demand_);
     for (int round = 0; round < kRounds && risk.look_at(trial); ++round) {
+      risk.reshare(trial.model, aim_);
       const auto affordable = [&](double safety) {
         return trial.model.cheapest(risk.aim_for(1 / safety)).total <= scenario_.budget;
       };
@@ -79,15 +83,19 @@ class SegmentSearch {
 
   // The model is made anew around each proposal, until a proposal bears it out.
   std::optional<Certified> raise_bitrate(Trial trial) {
-    constexpr int kRounds = 7;
+    constexpr int kRounds = 9;
+    constexpr int kRoundsToSettle = 5;
     constexpr int kRoundsAfresh = 2;
     const PacketSearch packets(examiner_, recipe_.shape, crowd_, sizes_, trial, aim_);
     for (int round = 0; round < kRounds; ++round) {
       const PerPromise aim = scaled(aim_, kBelowAim);
       const auto start =
           round < kRoundsAfresh ? PacketSearch::Start::kAfresh : PacketSearch::Start::kFromTrial;
-      trial = packets.follow(packets.propose(trial, aim, start), trial);
-      if (round == 0 || trial.excess(aim_) > 0) continue;
+      const Packets proposal = packets.propose(trial, aim, start);
+      const bool settled =
+          round >= kRoundsToSettle || (round > 0 && !trial.model.is_at_edge(proposal));
+      trial = packets.follow(proposal, trial);
+      if (!settled || trial.excess(aim_) > 0) continue;
       trial = packets.shave_small_layers(std::move(trial), aim);
       if (std::optional<Certified> faster = lower_work(trial, &packets)) return faster;
       Certificate certificate = examiner_.certify(trial.allocation);
@@ -126,11 +134,26 @@ class SegmentSearch {
   PerPromise aim_;
 };
 
+// Lowers each target that the budget could not reach even if that group were the only one.
+Scenario with_reachable_targets(const Scenario& scenario, const LayerSizes& sizes,
+                                const Recipe& recipe) {
+  Scenario reachable = scenario;
+  Scenario alone = scenario;
+  for (Group& group : reachable.groups) {
+    alone.groups = {group};
+    for (; group.target_layer > 0; alone.groups.front().target_layer = --group.target_layer) {
+      if (fit(Demand(alone, sizes, scenario.promise), scenario.budget, recipe)) break;
+    }
+  }
+  return reachable;
+}
+
 // The promises for as many layers as the budget allows, at plan_for or else without its margin.
 Allocation best_effort(const Scenario& scenario, const LayerSizes& sizes, const Recipe& recipe,
                        const Crowd& crowd) {
+  const Scenario reachable = with_reachable_targets(scenario, sizes, recipe);
   for (std::uint32_t layers = sizes.size();; --layers) {
-    const Scenario modest = with_targets_up_to(scenario, layers);
+    const Scenario modest = with_targets_up_to(reachable, layers);
     for (const double success : {scenario.plan_for, scenario.promise}) {
       std::optional<Certified> found = SegmentSearch(modest, sizes, recipe, crowd, success).best();
       if (found) return std::move(found->allocation);

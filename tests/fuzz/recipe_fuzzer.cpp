@@ -1,0 +1,13 @@
+#include "base/bytes.h"
+#include "base/error.h"
+#include "planner/recipe.h"
+
+extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
+  using namespace layercast;
+  try {
+    const Recipe recipe = parse_recipe(as_text({data, size}));
+    ensure(parse_recipe(serialize(recipe)) == recipe);
+  } catch (const Error&) {
+  }
+  return 0;
+}
