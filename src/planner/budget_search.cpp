@@ -88,6 +88,7 @@ Trial follow_model(Examiner& examiner, Trial best, const Shape& shape, const Per
   for (int idle = 0;
        idle < kMostIdleTrials && tried.size() < kMostTrials && tried.insert(packets).second;) {
     Trial trial = examine(examiner, packets, shape);
+    trial.model.learn_from(best.model);
     const double gain = best.excess(allowed) - trial.excess(allowed);
     packets = gain < -kOvershot ? halfway(packets, packets_of(best.allocation.layers))
                                 : trial.model.safest(allowed, examiner.budget());
@@ -150,8 +151,9 @@ PerPromise corrected_aim(PerPromise aim, const Demand& demand, const Trial& tria
   for (std::size_t promise = 0; promise < aim.size(); ++promise) {
     const double estimate = trial.failures[promise].failure;
     const double found = certificate.findings[promise].failure;
-    if (estimate > 0 && found > estimate) {
-      aim[promise] = std::min(aim[promise], demand.promises[promise].allowed * estimate / found);
+    const double allowed = demand.promises[promise].allowed;
+    if (found > allowed) {
+      aim[promise] = std::min(aim[promise], std::max(estimate, aim[promise] / 2) * allowed / found);
     }
   }
   return aim;

@@ -40,7 +40,7 @@ struct SmallestBudget {
 // Budgets below `least` are not considered.
 SmallestBudget smallest_budget(const Demand& demand, const Recipe& recipe, std::uint32_t least = 1);
 
-// Aims lower at each promise by as much as the certificate was worse than the search's estimate.
+// Aims lower at each promise that the certificate did not bear out, by as much as it fell short.
 PerPromise corrected_aim(PerPromise aim, const Demand& demand, const Trial& trial,
                          const Certificate& certificate);
 

@@ -103,8 +103,26 @@ double LocalModel::strain(std::span<const std::uint32_t> packets,
   return sum.value() / kSharpness;
 }
 
-bool LocalModel::is_at_edge(std::span<const std::uint32_t> packets) const {
-  return std::ranges::min(growth_of(packets)) < portable_log(kLeastShare) / 3;
+void LocalModel::learn_from(const LocalModel& earlier) {
+  // A smaller change is mostly that of the interleaving, and a larger one leaves the curve.
+  constexpr double kLeastChange = 0.08;
+  constexpr double kMostChange = 1.2;
+  constexpr std::int64_t kLeastPackets = 4;
+  const std::vector<double> growth = earlier.growth_of(packets_of(around_));
+  for (std::size_t promise = 0; promise < norms_.size(); ++promise) {
+    for (std::size_t index = 0; index < norms_[promise].curves.size(); ++index) {
+      LayerCurve& curve = norms_[promise].curves[index];
+      const LayerCurve& before = earlier.norms_[promise].curves[index];
+      const double fall = before.log_hazard - curve.log_hazard;
+      const std::int64_t moved =
+          std::int64_t{around_[curve.layer].packets} - earlier.around_[curve.layer].packets;
+      if (std::abs(moved) < kLeastPackets || std::abs(fall) < kLeastChange) {
+        if (before.is_secant) curve = {curve.layer, curve.log_hazard, before.elasticity, true};
+      } else if (std::abs(fall) < kMostChange && fall * moved > 0) {
+        curve = {curve.layer, curve.log_hazard, fall / growth[curve.layer], true};
+      }
+    }
+  }
 }
 
 double LocalModel::excess(std::span<const std::uint32_t> packets, const PerPromise& allowed) const {

@@ -20,6 +20,7 @@ struct LayerCurve {
   double log_hazard = 0;
   // How much log_hazard falls for each unit of ln(packets).
   double elasticity = 0;
+  bool is_secant = false;
 };
 
 class LocalModel {
@@ -28,6 +29,10 @@ class LocalModel {
 
   // The next promise, with its joint chance of failure at the allocation.
   void add_promise(std::vector<LayerCurve> curves, double failure);
+
+  // Where the model of a nearby allocation in the same shape shows how a layer's hazard really
+  // moved, takes that secant for its slope. Runs of packets and sampling both mislead a tangent.
+  void learn_from(const LocalModel& earlier);
 
   struct Optimum {
     std::vector<double> packets;
@@ -42,9 +47,6 @@ class LocalModel {
   // At most `budget` packets, which keep the worst promise as far within `allowed` as they can.
   // Some are left over once all are well within it. The budget must hold the source packets.
   Packets safest(const PerPromise& allowed, std::uint32_t budget) const;
-
-  // Whether some layer has fallen by a good part of what the model is trusted for.
-  bool is_at_edge(std::span<const std::uint32_t> packets) const;
 
   // As Trial::excess(), by the model.
   double excess(std::span<const std::uint32_t> packets, const PerPromise& allowed) const;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <limits>
 
 #include "planner/chance.h"
 
@@ -44,9 +45,38 @@ Packets PacketSearch::propose(const Trial& trial, const PerPromise& aim, Start s
 
 Trial PacketSearch::follow(const Packets& packets, const Trial& trial) const {
   if (packets == packets_of(trial.allocation.layers)) return trial;
-  return examiner_.examine(allocate(trial.allocation.layers, packets, shape_, examiner_.budget()));
+  Trial next =
+      examiner_.examine(allocate(trial.allocation.layers, packets, shape_, examiner_.budget()));
+  next.model.learn_from(trial.model);
+  return next;
 }
 
+// The model is made anew around each proposal, until it promises no more than the best so far.
+std::optional<Trial> PacketSearch::richest(Trial trial, const PerPromise& aim) const {
+  constexpr double kBelowExactAim = 0.999;
+  constexpr int kRounds = 7;
+  constexpr int kRoundsAfresh = 2;
+  constexpr double kWorthwhile = 0.00005;
+  PerPromise below = aim;
+  for (std::size_t promise = 0; promise < aim.size(); ++promise) {
+    below[promise] *= trial.failures[promise].error > 0 ? kBelowAim : kBelowExactAim;
+  }
+  std::optional<Trial> best;
+  double to_beat = std::numeric_limits<double>::lowest();
+  for (int round = 0; round < kRounds; ++round) {
+    const Packets packets =
+        propose(trial, below, round < kRoundsAfresh ? Start::kAfresh : Start::kFromTrial);
+    const double score = bitrate_.score(packets);
+    if (score <= to_beat) break;
+    trial = follow(packets, trial);
+    if (trial.excess(aim) > 0) continue;
+    best = trial;
+    to_beat = score + kWorthwhile;
+  }
+  return best ? std::optional(shave_small_layers(std::move(*best), below)) : std::nullopt;
+}
+
+// The model overrates what one packet of a very few is needed for, so this tries each elsewhere.
 Trial PacketSearch::shave_small_layers(Trial trial, const PerPromise& aim) const {
   constexpr std::uint32_t kFew = 24;
   constexpr double kWorthwhile = 0.0003;

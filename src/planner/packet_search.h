@@ -1,6 +1,8 @@
 // Moves packets between layers for the sake of bitrate, while the promises stay within an aim.
 #pragma once
 
+#include <optional>
+
 #include "planner/bitrate_search.h"
 #include "planner/examiner.h"
 
@@ -16,6 +18,9 @@ class PacketSearch {
   PacketSearch(Examiner& examiner, const Shape& shape, const Crowd& crowd, const LayerSizes& sizes,
                const Trial& start, const PerPromise& aim);
 
+  // The best bitrate that the search finds within `aim`, if it finds any that stays within it.
+  std::optional<Trial> richest(Trial trial, const PerPromise& aim) const;
+
   enum class Start { kAfresh, kFromTrial };
 
   // The best packets that stay within `aim` by the trial's model, or else the nearest to that.
@@ -24,13 +29,12 @@ class PacketSearch {
   // The trial of these packets.
   Trial follow(const Packets& packets, const Trial& trial) const;
 
-  // The model overrates what one packet of a very few is needed for, so this tries each elsewhere.
-  Trial shave_small_layers(Trial trial, const PerPromise& aim) const;
-
   // About the share of its bitrate that the trial would lose with these packets.
   double bitrate_lost(const Trial& trial, const Packets& packets) const;
 
  private:
+  Trial shave_small_layers(Trial trial, const PerPromise& aim) const;
+
   Examiner& examiner_;
   const Shape& shape_;
   BitrateSearch bitrate_;

@@ -38,16 +38,52 @@ bool RiskAim::look_at(const Trial& trial) {
   return !at_risk_.empty();
 }
 
-// At the optimum, a packet takes as much off any group's risk as off another's.
-void RiskAim::reshare(const LocalModel& model, const PerPromise& aim) {
-  constexpr double kStep = 0.9;
-  constexpr double kLeastPackets = 0.5;
-  const PerPromise prices = model.cheapest(aim).prices;
+bool RiskAim::concerns(std::size_t promise) const {
+  return std::ranges::find(at_risk_, promise) != at_risk_.end();
+}
+
+double RiskAim::of(const Trial& trial) const {
+  double risk = 0;
+  for (const std::size_t promise : at_risk_)
+    risk += risk_at(promise, trial.failures[promise].failure);
+  return risk;
+}
+
+PerPromise RiskAim::affordable_aim(const LocalModel& model, std::uint32_t budget) {
+  constexpr int kReshares = 4;
+  constexpr int kHalvings = 8;
+  const auto find_affordable = [&] {
+    // The risks of several groups may add up to more than 1.
+    const double most = std::max<double>(at_risk_.size(), 1);
+    affordable_ = most / largest_for_which(1, most / kGoal, kHalvings, [&](double safety) {
+                    return model.cheapest(aim_for(most / safety)).total <= budget;
+                  });
+  };
+  find_affordable();
+  for (int round = 0; round < kReshares; ++round) reshare(model);
+  find_affordable();
+  return aim_for(affordable_);
+}
+
+// At the optimum, a packet takes as much off one group's risk as off another's. A price swings
+// widely between groups that lean on the same layer, so each claim takes only a short step.
+void RiskAim::reshare(const LocalModel& model) {
+  constexpr double kLower = 0.9;
+  constexpr double kLongestStep = 1.4;
+  const PerPromise aim = aim_for(affordable_);
+  PerPromise costs = model.cheapest(aim).prices;
+  double all_costs = kLeastChance;
+  double all_claims = 0;
   for (const std::size_t promise : at_risk_) {
     const double now = std::max(risk_at(promise, aim[promise]), kLeastChance);
-    const double lower = std::max(risk_at(promise, kStep * aim[promise]), kLeastChance);
-    const double steepness = std::max(portable_log(lower / now) / portable_log(kStep), 1.0);
-    claims_[promise] = std::max(prices[promise], kLeastPackets) / steepness;
+    const double lower = std::max(risk_at(promise, kLower * aim[promise]), kLeastChance);
+    costs[promise] /= std::max(portable_log(lower / now) / portable_log(kLower), 1.0);
+    all_costs += costs[promise];
+    all_claims += claims_[promise];
+  }
+  for (const std::size_t promise : at_risk_) {
+    const double due = costs[promise] / all_costs * all_claims / claims_[promise];
+    claims_[promise] *= std::clamp(std::sqrt(due), 1 / kLongestStep, kLongestStep);
   }
 }
 

@@ -92,16 +92,17 @@ Allocation allocate(std::span<const LayerAllocation> layers, std::span<const std
 }
 
 Allocation stretched(const Allocation& allocation, std::uint32_t budget, double phase) {
-  const std::size_t old_slots = allocation.schedule.size();
-  Allocation longer{.layers = allocation.layers};
-  std::vector<std::uint32_t> repeats(old_slots);
-  for (std::size_t added = 0; old_slots + added < budget; ++added) {
-    ++repeats[static_cast<std::size_t>((added + phase) * old_slots / (budget - old_slots))];
+  std::vector<std::uint8_t> order = allocation.schedule;
+  std::erase(order, 0);
+  if (order.empty()) return allocate(allocation.layers, packets_of(allocation.layers), {}, budget);
+  std::vector<std::uint32_t> repeats(order.size());
+  for (std::size_t added = 0; order.size() + added < budget; ++added) {
+    ++repeats[static_cast<std::size_t>((added + phase) * order.size() / (budget - order.size()))];
   }
-  for (std::size_t slot = 0; slot < old_slots; ++slot) {
-    const std::uint8_t layer = allocation.schedule[slot];
-    longer.schedule.insert(longer.schedule.end(), 1 + repeats[slot], layer);
-    if (layer != 0) longer.layers[layer - 1].packets += repeats[slot];
+  Allocation longer{.layers = allocation.layers};
+  for (std::size_t packet = 0; packet < order.size(); ++packet) {
+    longer.schedule.insert(longer.schedule.end(), 1 + repeats[packet], order[packet]);
+    longer.layers[order[packet] - 1].packets += repeats[packet];
   }
   return longer;
 }

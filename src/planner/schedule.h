@@ -39,8 +39,8 @@ Packets packets_of(std::span<const LayerAllocation> layers);
 Allocation allocate(std::span<const LayerAllocation> layers, std::span<const std::uint32_t> packets,
                     const Shape& shape, std::uint32_t budget);
 
-// The same order of packets in a larger budget. Each new slot repeats the layer of an old one, at
-// even steps that start `phase`, in [0, 1), of a step into the segment.
+// The same order of packets in every slot of a budget that holds them. Each new packet repeats
+// the layer of an old one, at even steps that start `phase`, in [0, 1), of a step into the segment.
 Allocation stretched(const Allocation& allocation, std::uint32_t budget, double phase);
 
 // A layer with the slots that carry it.

@@ -3,18 +3,15 @@
 #include <algorithm>
 
 #include "base/error.h"
-#include "planner/bisection.h"
+
 #include "planner/budget_search.h"
 #include "planner/packet_search.h"
-#include "planner/risk.h"
+
 #include "planner/risk_aim.h"
 #include "planner/work_search.h"
 
 namespace layercast {
 namespace {
-
-// The risk is reported from other paths than the search's, and is steep in the failure.
-constexpr double kRiskAimedAt = 0.7 * kAcceptedRisk;
 
 Choice as_choice(Certified certified) {
   return {std::move(certified.allocation), std::move(certified.certificate)};
@@ -39,7 +36,7 @@ class SegmentSearch {
     if (!certificate.kept) return {std::move(allocation)};
     const Trial trial = examiner_.examine(allocation);
     RiskAim risk(scenario_, demand_);
-    if (risk.look_at(trial)) aim_ = risk.aim_for(kRiskAimedAt);
+    if (risk.look_at(trial)) aim_ = risk.aim_for(RiskAim::kGoal);
     return as_choice(lower_work(trial, nullptr)
                          .value_or(Certified{std::move(allocation), std::move(certificate)}));
   }
@@ -52,8 +49,7 @@ class SegmentSearch {
     if (safest->excess(aim_) <= 0) {
       safest = lower_risk(std::move(*safest));
       if (std::optional<Certified> richest = raise_bitrate(*safest)) return richest;
-      Certificate certificate = examiner_.certify(safest->allocation);
-      if (certificate.kept) return Certified{std::move(safest->allocation), std::move(certificate)};
+      if (std::optional<Certified> filled = stretch(safest->allocation, 0)) return filled;
     }
     std::optional<Fit> tight = fit(demand_, scenario_.budget, recipe_);
     if (!tight) return from_smaller_budget();
@@ -63,40 +59,32 @@ class SegmentSearch {
  private:
   // Sets the aim for the least risk, down to the accepted one, that the budget affords.
   Trial lower_risk(Trial trial) {
-    constexpr int kRounds = 4;
-    constexpr int kHalvings = 9;
+    constexpr int kRounds = 5;
     RiskAim risk(scenario_, demand_);
-    for (int round = 0; round < kRounds && risk.look_at(trial); ++round) {
-      risk.reshare(trial.model, aim_);
-      const auto affordable = [&](double safety) {
-        return trial.model.cheapest(risk.aim_for(1 / safety)).total <= scenario_.budget;
-      };
-      aim_ = risk.aim_for(1 / largest_for_which(1, 1 / kRiskAimedAt, kHalvings, affordable));
+    if (!risk.look_at(trial)) return trial;
+    Trial safest = trial;
+    for (int round = 0; round < kRounds; ++round) {
+      aim_ = risk.affordable_aim(trial.model, scenario_.budget);
       trial = *balance(examiner_, {recipe_.shape, rates_of(trial.allocation)}, aim_);
+      if (trial.excess(demand_.allowed()) <= 0 && risk.of(trial) < risk.of(safest)) safest = trial;
+      if (round > 0 && risk.of(safest) <= RiskAim::kGoal && trial.excess(aim_) <= 0) return trial;
+      if (round == 0) risk.look_at(trial);
     }
     for (std::size_t promise = 0; promise < aim_.size(); ++promise) {
-      aim_[promise] = std::clamp(trial.failures[promise].failure / kBelowAim, aim_[promise],
-                                 demand_.promises[promise].allowed);
+      const double allowed = demand_.promises[promise].allowed;
+      const double reached = safest.failures[promise].failure / kBelowAim;
+      aim_[promise] = risk.concerns(promise) ? std::min(reached, allowed) : allowed;
     }
-    return trial;
+    return safest;
   }
 
-  // The model is made anew around each proposal, until a proposal bears it out.
   std::optional<Certified> raise_bitrate(Trial trial) {
-    constexpr int kRounds = 9;
-    constexpr int kRoundsToSettle = 5;
-    constexpr int kRoundsAfresh = 2;
+    constexpr int kRounds = 3;
     const PacketSearch packets(examiner_, recipe_.shape, crowd_, sizes_, trial, aim_);
     for (int round = 0; round < kRounds; ++round) {
-      const PerPromise aim = scaled(aim_, kBelowAim);
-      const auto start =
-          round < kRoundsAfresh ? PacketSearch::Start::kAfresh : PacketSearch::Start::kFromTrial;
-      const Packets proposal = packets.propose(trial, aim, start);
-      const bool settled =
-          round >= kRoundsToSettle || (round > 0 && !trial.model.is_at_edge(proposal));
-      trial = packets.follow(proposal, trial);
-      if (!settled || trial.excess(aim_) > 0) continue;
-      trial = packets.shave_small_layers(std::move(trial), aim);
+      std::optional<Trial> richest = packets.richest(std::move(trial), aim_);
+      if (!richest) break;
+      trial = std::move(*richest);
       if (std::optional<Certified> faster = lower_work(trial, &packets)) return faster;
       Certificate certificate = examiner_.certify(trial.allocation);
       if (certificate.kept) return Certified{std::move(trial.allocation), std::move(certificate)};
@@ -109,6 +97,14 @@ class SegmentSearch {
     return WorkSearch{scenario_, sizes_, crowd_, examiner_, trial, aim_, packets}.lower_work();
   }
 
+  // The same order of packets over the whole budget, if that earns a certificate.
+  std::optional<Certified> stretch(const Allocation& shorter, double phase) {
+    Allocation allocation = stretched(shorter, scenario_.budget, phase);
+    Certificate certificate = examiner_.certify(allocation);
+    if (!certificate.kept) return std::nullopt;
+    return Certified{std::move(allocation), std::move(certificate)};
+  }
+
   // A search may succeed at one budget and narrowly fail at the next, when the layers interleave
   // less luckily there. Then the order that succeeded is stretched. Nothing if none did.
   std::optional<Certified> from_smaller_budget() {
@@ -116,10 +112,7 @@ class SegmentSearch {
     const SmallestBudget smallest = smallest_budget(demand_, recipe_);
     if (smallest.slots.value_or(~0U) > scenario_.budget) return std::nullopt;
     for (int phase = 0; phase < kPhases; ++phase) {
-      Allocation allocation =
-          stretched(smallest.allocation, scenario_.budget, (phase + 0.5) / kPhases);
-      Certificate certificate = examiner_.certify(allocation);
-      if (certificate.kept) return Certified{std::move(allocation), std::move(certificate)};
+      if (auto longer = stretch(smallest.allocation, (phase + 0.5) / kPhases)) return longer;
     }
     return std::nullopt;
   }
