@@ -72,7 +72,7 @@ Assessment assess(const Planner& planner, const Progress& progress) {
       .limiting_segment = needed.limiting_segment,
       .risk = prediction.risk,
       .allocation = choice.allocation,
-      .mean_multiply_adds = mean_multiply_adds(memory.crowd(), choice.allocation),
+      .mean_multiply_adds = mean_multiply_adds(memory.crowds().unseen, choice.allocation),
       .groups = std::move(prediction.groups),
       .mean_kbps = prediction.mean_kbps};
   if (scenario.assume_independent) {

@@ -6,6 +6,7 @@
 
 #include "coding/cost.h"
 #include "planner/chance.h"
+#include "planner/rank.h"
 #include "planner/risk.h"
 
 namespace layercast {
@@ -45,35 +46,47 @@ class Audience {
 
   // Turns to a layer, sent with some number of copies.
   void look_at(std::size_t layer, const PlacedLayer& placed) {
-    layer_ = layer;
     leftovers_.clear();
-    if (layer >= stakes_.size()) return;
-    for (const PathBlock& paths : blocks_) leftovers_.emplace_back(placed, paths);
+    exposed_.clear();
+    for (std::size_t block = 0; layer < stakes_.size() && block < blocks_.size(); ++block) {
+      const Leftover& left = leftovers_.emplace_back(placed, blocks_[block]);
+      for (std::size_t path = 0; path < kLanes; ++path) {
+        const double stake = stakes_[layer][block][path];
+        const double failure = failures_[layer][block][path];
+        if (left.missing[path] == 0 || stake * (1 - failure) == 0) continue;
+        exposed_.push_back({left.missing[path], left.repair[path], stake, failure});
+      }
+    }
   }
 
   // What the audience loses to the code, and one standard error more.
   double harm_of(const LayerCode& code) const {
+    RankOdds& odds = RankOdds::of(code);
     double harm = 0;
     double squares = 0;
-    for (std::size_t block = 0; block < leftovers_.size(); ++block) {
-      const PerLane<double> failures = leftovers_[block].failures(code);
-      for (std::size_t path = 0; path < kLanes; ++path) {
-        const double lost =
-            stakes_[layer_][block][path] * (failures[path] - failures_[layer_][block][path]);
-        harm += lost;
-        squares += lost * lost;
-      }
+    for (const Exposed& path : exposed_) {
+      const double lost = path.stake * (odds.failure(path.missing, path.repair) - path.failure);
+      harm += lost;
+      squares += lost * lost;
     }
     return std::max(harm, 0.0) + std::sqrt(squares);
   }
 
  private:
+  // A path that needs repair packets, and has something to lose.
+  struct Exposed {
+    std::uint32_t missing;
+    std::uint32_t repair;
+    double stake;
+    double failure;
+  };
+
   std::span<const PathBlock> blocks_;
   // By layer, block and path: what is lost if the layer fails, and the chance that it does now.
   std::vector<std::vector<PerLane<double>>> stakes_, failures_;
   double gained_ = 0;
-  std::size_t layer_ = 0;
   std::vector<Leftover> leftovers_;
+  std::vector<Exposed> exposed_;
 };
 
 // The crowd's mean of cost(lost, repairs), from one path in `stride`.
@@ -133,8 +146,10 @@ class OptionFinder {
   // Stops, too, where sparser rows have little time left to save.
   void add_sparse_options(LayerAllocation layer, std::vector<CodeOption>& options) const {
     constexpr double kSlowerThan = 0.97;
+
     for (const double density : kDensities) {
       const double before = options.back().nanoseconds;
+
       layer.code.density = density;
       if (!add_option(layer, options)) break;
       if (density != kDensities.front() && options.back().nanoseconds > kSlowerThan * before) break;
@@ -161,7 +176,7 @@ class OptionFinder {
   }
 
   double nanoseconds(const LayerAllocation& layer) const {
-    constexpr std::size_t kStride = 32;
+    constexpr std::size_t kStride = 64;
     return mean_cost(crowd_, everyone_.leftovers(), kStride, [&](double lost, double repairs) {
       return decode_ns(layer.code, layer.source_packets, lost, repairs, scenario_.packet_bytes);
     });

@@ -60,10 +60,7 @@ class Knapsack {
     constexpr double kForAllBitrate = 0.1;
     constexpr double kForEachCode = 0.004;
     Harm harm = harm_of(picks);
-    for (std::size_t promise = 0; promise < harm.failure.size(); ++promise) {
-      harm.bitrate +=
-          room_.prices[promise] * std::max(harm.failure[promise] - room_.free[promise], 0.0);
-    }
+    harm.bitrate += room_.cost_of_making(harm);
     if (harm.exceeds(room_.most)) return std::nullopt;
     const double changed = std::ssize(picks) - std::ranges::count(picks, 0);
     return nanoseconds_of(picks) *
@@ -76,6 +73,14 @@ class Knapsack {
 };
 
 }  // namespace
+
+double Room::cost_of_making(const Harm& harm) const {
+  double cost = 0;
+  for (std::size_t promise = 0; promise < prices.size(); ++promise) {
+    cost += prices[promise] * std::max(harm.failure[promise] - free[promise], 0.0);
+  }
+  return cost;
+}
 
 Allocation Codes::applied_to(Allocation allocation) const {
   for (std::size_t index = 0; index < layers.size(); ++index) {

@@ -14,6 +14,9 @@ inline constexpr double kBitrateForSpeed = 0.0025;
 
 // The harm that the codes may do.
 struct Room {
+  // The share of the bitrate that moving packets would cost, for the promises to bear the harm.
+  double cost_of_making(const Harm& harm) const;
+
   Harm most;
   // A promise bears this much as the packets stand. For more, packets must move, and each unit of
   // failure then costs this share of the bitrate, which counts towards most.bitrate.

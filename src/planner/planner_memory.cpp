@@ -27,13 +27,13 @@ const Recipe& Planner::Memory::recipe() {
       [&] { return find_recipe(Demand(assumed_, largest_sizes(assumed_), assumed_.plan_for)); });
 }
 
-const Crowd& Planner::Memory::crowd() {
-  return crowd_.get([&] { return sample_crowd(assumed_); });
+const Crowds& Planner::Memory::crowds() {
+  return crowds_.get([&] { return Crowds(assumed_); });
 }
 
 Choice Planner::Memory::choice(const LayerSizes& sizes) {
   return segment(sizes)->choice.get(
-      [&] { return choose_allocation(assumed_, sizes, recipe(), crowd()); });
+      [&] { return choose_allocation(assumed_, sizes, recipe(), crowds()); });
 }
 
 std::vector<double> Planner::Memory::mean_successes(const LayerSizes& sizes,

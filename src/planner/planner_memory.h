@@ -37,7 +37,7 @@ class Planner::Memory {
   const Scenario& assumed() const { return assumed_; }
 
   const Recipe& recipe();
-  const Crowd& crowd();
+  const Crowds& crowds();
   Choice choice(const LayerSizes& sizes);
   // Under the true channels.
   std::vector<double> mean_successes(const LayerSizes& sizes, const Allocation& allocation);
@@ -53,7 +53,7 @@ class Planner::Memory {
   Scenario scenario_;
   Scenario assumed_;
   MadeOnce<Recipe> recipe_;
-  MadeOnce<Crowd> crowd_;
+  MadeOnce<Crowds> crowds_;
   std::mutex mutex_;
   std::map<LayerSizes, std::shared_ptr<Segment>> segments_;
 };

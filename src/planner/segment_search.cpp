@@ -20,11 +20,11 @@ Choice as_choice(Certified certified) {
 class SegmentSearch {
  public:
   SegmentSearch(const Scenario& scenario, const LayerSizes& sizes, const Recipe& recipe,
-                const Crowd& crowd, double success)
+                const Crowds& crowds, double success)
       : scenario_(scenario),
         sizes_(sizes),
         recipe_(recipe),
-        crowd_(crowd),
+        crowds_(crowds),
         demand_(scenario, sizes, success),
         examiner_(demand_, scenario.budget),
         aim_(demand_.allowed()) {}
@@ -80,7 +80,7 @@ class SegmentSearch {
 
   std::optional<Certified> raise_bitrate(Trial trial) {
     constexpr int kRounds = 3;
-    const PacketSearch packets(examiner_, recipe_.shape, crowd_, sizes_, trial, aim_);
+    const PacketSearch packets(examiner_, recipe_.shape, crowds_.seen, sizes_, trial, aim_);
     for (int round = 0; round < kRounds; ++round) {
       std::optional<Trial> richest = packets.richest(std::move(trial), aim_);
       if (!richest) break;
@@ -94,7 +94,7 @@ class SegmentSearch {
   }
 
   std::optional<Certified> lower_work(const Trial& trial, const PacketSearch* packets) {
-    return WorkSearch{scenario_, sizes_, crowd_, examiner_, trial, aim_, packets}.lower_work();
+    return WorkSearch{scenario_, sizes_, crowds_, examiner_, trial, aim_, packets}.lower_work();
   }
 
   // The same order of packets over the whole budget, if that earns a certificate.
@@ -120,7 +120,7 @@ class SegmentSearch {
   const Scenario& scenario_;
   const LayerSizes& sizes_;
   const Recipe& recipe_;
-  const Crowd& crowd_;
+  const Crowds& crowds_;
   Demand demand_;
   Examiner examiner_;
   // The failure that each promise may have: its allowance, or less for the sake of the risk.
@@ -143,12 +143,12 @@ Scenario with_reachable_targets(const Scenario& scenario, const LayerSizes& size
 
 // The promises for as many layers as the budget allows, at plan_for or else without its margin.
 Allocation best_effort(const Scenario& scenario, const LayerSizes& sizes, const Recipe& recipe,
-                       const Crowd& crowd) {
+                       const Crowds& crowds) {
   const Scenario reachable = with_reachable_targets(scenario, sizes, recipe);
   for (std::uint32_t layers = sizes.size();; --layers) {
     const Scenario modest = with_targets_up_to(reachable, layers);
     for (const double success : {scenario.plan_for, scenario.promise}) {
-      std::optional<Certified> found = SegmentSearch(modest, sizes, recipe, crowd, success).best();
+      std::optional<Certified> found = SegmentSearch(modest, sizes, recipe, crowds, success).best();
       if (found) return std::move(found->allocation);
     }
     ensure(layers > 0);
@@ -158,8 +158,8 @@ Allocation best_effort(const Scenario& scenario, const LayerSizes& sizes, const 
 }  // namespace
 
 Choice choose_allocation(const Scenario& scenario, const LayerSizes& sizes, const Recipe& recipe,
-                         const Crowd& crowd) {
-  SegmentSearch search(scenario, sizes, recipe, crowd, scenario.plan_for);
+                         const Crowds& crowds) {
+  SegmentSearch search(scenario, sizes, recipe, crowds, scenario.plan_for);
   if (!scenario.coding.packets.empty()) return search.own_packets();
   if (total(sizes) == 0) {
     // Only a packet's header can tell a phone that there is nothing to decode.
@@ -170,7 +170,7 @@ Choice choose_allocation(const Scenario& scenario, const LayerSizes& sizes, cons
   }
   if (std::optional<Certified> found = search.best()) return as_choice(std::move(*found));
 
-  return {best_effort(scenario, sizes, recipe, crowd)};
+  return {best_effort(scenario, sizes, recipe, crowds)};
 }
 
 Scenario with_targets_up_to(Scenario scenario, std::uint32_t layers) {

@@ -21,7 +21,7 @@ struct Choice {
 // Wherever fit() finds the budget enough, the choice has a certificate, unless the packets are
 // the user's own. With too small a budget it keeps the promises for as many layers as it can.
 Choice choose_allocation(const Scenario& scenario, const LayerSizes& sizes, const Recipe& recipe,
-                         const Crowd& crowd);
+                         const Crowds& crowds);
 
 // Lowers every target above `layers` to it.
 Scenario with_targets_up_to(Scenario scenario, std::uint32_t layers);

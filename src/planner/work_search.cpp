@@ -23,7 +23,7 @@ struct Attempt {
 };
 
 constexpr std::array<Attempt, 6> kAttempts{
-    {{1.5, {}}, {1.2, {}}, {0.9, {}}, {0.9, 1}, {0.6, 1}, {0.4, 0.1}}};
+    {{1.2, {}}, {0.9, {}}, {0.65, {}}, {0.9, 1}, {0.6, 1}, {0.7, 0.3}}};
 
 // The room that each promise has for weaker codes, and what more room would cost.
 Room room_for_codes(const WorkSearch& search) {
@@ -52,11 +52,12 @@ Room room_for_codes(const WorkSearch& search) {
   return room;
 }
 
-bool costs_little(const WorkSearch& search, const Allocation& coded) {
-  constexpr double kErrors = 3;
+// `besides` is a share of the bitrate that is yet to be lost.
+bool costs_little(const WorkSearch& search, const Allocation& coded, double besides = 0) {
+  constexpr double kErrors = 2.5;
   const Estimate lost =
-      bitrate_given_up(search.crowd, search.sizes, search.trial.allocation, coded);
-  return lost.failure + kErrors * lost.error <= kBitrateForSpeed;
+      bitrate_given_up(search.crowds.unseen, search.sizes, search.trial.allocation, coded);
+  return besides + lost.failure + kErrors * lost.error <= kBitrateForSpeed;
 }
 
 // The codes, on packets under which the promises have room for their harm.
@@ -77,19 +78,18 @@ std::optional<Allocation> with_room_for(const Codes& codes, const WorkSearch& se
   return std::nullopt;
 }
 
-std::optional<Allocation> in_place(const Codes& codes, const WorkSearch& search) {
-  Allocation coded = codes.applied_to(search.trial.allocation);
-  return costs_little(search, coded) ? std::optional(coded) : std::nullopt;
-}
-
 }  // namespace
 
 std::optional<Certified> WorkSearch::lower_work() const {
   if (scenario.coding.scheme != Scheme::kAuto) return std::nullopt;
   Room room = room_for_codes(*this);
-  const auto options = code_options(scenario, sizes, crowd, examiner, trial.allocation, room.most);
+  const auto options =
+      code_options(scenario, sizes, crowds.seen, examiner, trial.allocation, room.most);
   std::pair<std::vector<LayerCode>, bool> last;
+  bool refuted = false;
   for (const Attempt& attempt : kAttempts) {
+    // A certificate that fails is dear, so after one only the most modest codes are tried.
+    if (refuted && &attempt != &kAttempts.back()) continue;
     room.most.bitrate = attempt.bitrate * kBitrateForSpeed;
     if (attempt.free_room) room.most.failure = scaled(room.free, *attempt.free_room);
     const Codes codes = fastest_codes(options, room);
@@ -97,10 +97,13 @@ std::optional<Certified> WorkSearch::lower_work() const {
     const bool moves = packets != nullptr && !attempt.free_room;
     if (std::exchange(last, {codes.layers, moves}) == std::pair(codes.layers, moves)) continue;
 
-    std::optional<Allocation> coded = moves ? with_room_for(codes, *this) : in_place(codes, *this);
+    std::optional coded = codes.applied_to(trial.allocation);
+    if (!costs_little(*this, *coded, moves ? room.cost_of_making(codes.harm) / 2 : 0)) continue;
+    if (moves) coded = with_room_for(codes, *this);
     if (!coded) continue;
     Certificate certificate = examiner.certify(*coded);
     if (certificate.kept) return Certified{std::move(*coded), std::move(certificate)};
+    refuted = true;
   }
   return std::nullopt;
 }

@@ -17,7 +17,7 @@ struct WorkSearch {
 
   const Scenario& scenario;
   const LayerSizes& sizes;
-  const Crowd& crowd;
+  const Crowds& crowds;
   Examiner& examiner;
   const Trial& trial;
   const PerPromise& aim;
