@@ -42,9 +42,6 @@ class Cluster:
     def with_role(self, role: str) -> list[Node]:
         return [node for node in self.nodes if node.role == role]
 
-    def node(self, name: str) -> Node:
-        return next(node for node in self.nodes if node.name == name)
-
     def tls(self, keys_from: "Cluster | None" = None) -> ssl.SSLContext:
         """Trusts this cluster, and shows the operator's keys: its own, or another cluster's."""
         keys = (keys_from or self).path / "keys" / "operator"

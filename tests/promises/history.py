@@ -7,7 +7,7 @@ import json
 import threading
 import time
 from collections import defaultdict
-from dataclasses import dataclass
+from dataclasses import asdict, dataclass
 from pathlib import Path
 from typing import TypeVar
 
@@ -120,13 +120,9 @@ class Log:
         self._lock = threading.Lock()
 
     def add(self, event: Event) -> None:
-        line = json.dumps({"event": type(event).__name__} | vars_of(event))
+        line = json.dumps({"event": type(event).__name__} | asdict(event))
         with self._lock:
             self._file.write(line + "\n")
-
-
-def vars_of(event: Event) -> dict[str, object]:
-    return {name: getattr(event, name) for name in event.__dataclass_fields__}
 
 
 def parse_event(line: str) -> Event:

@@ -1,12 +1,11 @@
 """A stored plan's bytes, as far as the checker needs them."""
 
-import struct
 from dataclasses import dataclass
 
 import xxhash
 
-# Mark, format, coding version, run, segment.
-HEAD = struct.Struct("<IIIQI")
+# A mark, the format, the coding version, and the run.
+HEAD_BYTES = 20
 TRAILING_CHECKSUM_BYTES = 8
 
 
@@ -16,8 +15,6 @@ def checksum(content: bytes) -> int:
 
 @dataclass(frozen=True)
 class Plan:
-    run: int
-    segment: int
     # What its packets carry.
     digest: int
     # A hash of all but the run, so that a simulation's plan can equal a rehearsal's.
@@ -25,6 +22,5 @@ class Plan:
 
     @staticmethod
     def parse(stored: bytes) -> "Plan":
-        *_, run, segment = HEAD.unpack_from(stored)
-        shape = xxhash.xxh3_64_intdigest(stored[HEAD.size : -TRAILING_CHECKSUM_BYTES])
-        return Plan(run, segment, checksum(stored) % 2**64, shape)
+        shape = xxhash.xxh3_64_intdigest(stored[HEAD_BYTES:-TRAILING_CHECKSUM_BYTES])
+        return Plan(checksum(stored) % 2**64, shape)

@@ -13,8 +13,6 @@ from promises.lab.trial import CHECK
 from promises.schedules import SCHEDULES
 from promises.schema import REPOSITORY
 
-# A trial mostly waits for the air.
-TRIALS_PER_CORE = 1
 LIMIT_S = 400
 
 
@@ -39,8 +37,7 @@ class Result:
 def run_all(jobs: list[Job]) -> dict[Job, Result]:
     longest_first = sorted(jobs, key=lambda job: -SCHEDULES[job.schedule].segments)
     sociable = [job for job in longest_first if not SCHEDULES[job.schedule].alone]
-    width = TRIALS_PER_CORE * len(os.sched_getaffinity(0))
-    with concurrent.futures.ThreadPoolExecutor(width) as threads:
+    with concurrent.futures.ThreadPoolExecutor(len(os.sched_getaffinity(0))) as threads:
         results = dict(zip(sociable, threads.map(_run, sociable)))
     return results | {job: _run(job) for job in jobs if job not in results}
 

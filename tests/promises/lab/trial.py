@@ -95,9 +95,10 @@ class _Rehearsal:
         start = self._await_air(operator)
         with concurrent.futures.ThreadPoolExecutor(1 + len(self._trial.faults)) as threads:
             strikes = []
-            for fault in sorted((f.shifted(start) for f in self._trial.faults), key=_start_of):
-                self._tend_until(lambda: now() > fault.start - 1)
-                strikes.append(threads.submit(self._lab.strike, fault))
+            for fault in sorted(self._trial.faults, key=lambda fault: fault.start):
+                # Its thread starts a second early, and waits for the moment itself.
+                self._tend_until(lambda: now() > start + fault.start - 1)
+                strikes.append(threads.submit(self._lab.strike, fault.shifted(start)))
             self._tend_until(lambda: all(strike.done() for strike in strikes))
         self._tend_until(lambda: operator.poll() is not None)
         recorder.terminate()
@@ -149,7 +150,3 @@ class _Rehearsal:
                 f"{now():.0f},{name},{node.memory_bytes()},{node.disk.used_bytes()}\n"
             )
             self._lab.tend()
-
-
-def _start_of(fault: Fault) -> float:
-    return fault.start
