@@ -53,9 +53,10 @@ carries its own etcd for that reason as well. In return:
 | Anything that I did not think of | An etcd that serves nobody for 10 s with all three in touch is replaced. Ending an etcd is always safe. |
 
 The rules are pure functions, and `recovery_test.cpp` runs them through 500 random orders of crashes
-and late messages. Against real etcd, 240 seeds of `storm_test.cpp` (4 run in CI) made 3,248 founder
-starts and 358 rejoins under kills, pauses, cuts, wipes and rewinds, with two towers proposing
-different plans. No segment had two plans, none was lost, and every storm settled.
+and late messages. It fails at the 27th if a member founds on its own view without waiting for the
+other two signatures. Against real etcd, 240 seeds of `storm_test.cpp` (4 run in CI) made 3,248
+founder starts and 358 rejoins under kills, pauses, cuts, wipes and rewinds, with two towers
+proposing different plans. No segment had two plans, none was lost, and every storm settled.
 
 ## Tuning
 

@@ -10,7 +10,8 @@ namespace {
 
 constexpr int kLengthBits = 56;
 constexpr std::uint64_t kPaddingMask = 7;
-constexpr std::uint64_t kMaxRecordBytes = std::uint64_t{32} << 20;
+// Well above the largest request that etcd takes.
+constexpr std::uint64_t kMaxRecordBytes = std::uint64_t{10} << 20;
 
 // CRC-32C, carried on from all earlier records.
 std::uint32_t extend_crc(std::uint32_t crc, std::string& data) {
@@ -41,8 +42,8 @@ void WriteAheadLog::read(std::istream& file) {
   std::uint64_t frame = 0;
   while (!ended_ && file.read(reinterpret_cast<char*>(&frame), sizeof frame) && frame != 0) {
     const std::uint64_t length = frame & ((std::uint64_t{1} << kLengthBits) - 1);
-    std::string record(std::min(length, kMaxRecordBytes), '\0');
-    ended_ = !file.read(record.data(), record.size()) || !take_record(record);
+    std::string record(length <= kMaxRecordBytes ? length : 0, '\0');
+    ended_ = record.empty() || !file.read(record.data(), record.size()) || !take_record(record);
     file.ignore((frame >> kLengthBits) & kPaddingMask);
   }
 }
