@@ -1,0 +1,59 @@
+# From reports to a verdict
+
+## One pass, one reader
+
+The verdict, the export and `explain` must never disagree, and 216 million outcomes must take seconds.
+We had planned on summaries or threads if a plain pass was too slow. It was not. One reader merges a
+segment at a time, and the tally keeps 28 bytes for each phone and at most 600 stretches of time.
+
+`report` on one Emerald Rapids core, page included. The first two rows are simulations, and the
+rest made-up reports:
+
+| Phones | Segments | Hosts | `report`, CPU | Peak memory | `export`, CPU |
+|---|---|---|---|---|---|
+| 40,000 | 30 | 1 | 0.26 s | 25 MB | 0.03 s |
+| 400,000 | 30 | 1 | 0.40 s | 30 MB | 0.26 s |
+| 40,000 | 120 | 1,000 | 0.54 s | 32 MB | |
+| 40,000 | 5,400 | 8 | 1.95 s | 33 MB | 5.2 s, for 6.4 GB |
+| 40,000 | 5,400 | 1,000 | 12.6 s, before the page had predictions | 22 MB | |
+
+The page's predictions are 0.25 s of each. An outcome costs about 7 ns and a batch about 2 µs, in a
+flat profile of `malloc` and Protocol Buffers. Only a whole match on 1,000 hosts would gain from
+threads. Counting the commonest cause in a register saved 12% on the match (1.56 s against 1.78 s,
+three alternating runs), and we took it out again for the plainer loop.
+
+Since a batch is so cheap, the reader reads every copy in every store instead of one of each. That is
+how it gets past a damaged copy, and notices two different batches under one key.
+
+## When is a host cut off?
+
+The rule is that the host could reach nobody with its missing slots, "and other hosts heard them".
+Any of them, or all? When both towers die, hosts stop a few slots apart. One that is a little behind
+can reach nobody with the rest, and another host heard some of it. With "any", a silent tower would
+turn into absence for that host and leave the 99%. So it is "all". The price is that a host which really is
+cut off counts against the promise in a segment that was also partly off air.
+
+Random faults then found the same hole from the other side. Hosts listed slots as missing that had come
+late but in time, and five of twelve were called cut off while the towers were silent for all.
+That was mended in the host, which now lists what its phones finally went without.
+
+## When is a gap `down`?
+
+Only between two chained records, and a rewound disk forges such a chain: it names an older
+incarnation, or the right one with too early an end. Two things expose it: a batch of the
+predecessor past its supposed end, and any incarnation outside the disk's lineage that began within the
+gap, even one that sealed nothing. Either makes the whole gap unreported, not only the part that is
+contradicted, because the forgotten incarnation may have gone on for any time.
+
+## Broken or incomplete?
+
+A run can have both a group below its promise and reports still to come. It is `incomplete`, since
+the share is not final, and both reasons are printed. A second plan or a slow resume is `broken` at
+once, since no later report can mend it.
+
+## The interval
+
+Phones of one segment share coefficients and faults, so a binomial interval over outcomes claims too
+much. A t interval over the segments' shares has the opposite fault for the best groups: with no miss it
+is 100% to 100%. Wilson's interval on the effective number of outcomes has neither. The tests check
+that it holds the truth about 95% of the time, with and without phones that miss together.
