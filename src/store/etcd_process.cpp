@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <csignal>
+#include <fstream>
 
 #include "store/etcd_gateway.h"
 
@@ -81,6 +82,19 @@ Launch prepare(const Path& program, const NodeContext& context, const StoreDisk&
   return launch;
 }
 
+// etcd logs a fatal error as JSON. Go's runtime says it in plain text, above a stack trace.
+std::string cause_of_death(const Path& output) {
+  std::ifstream file(output);
+  for (std::string line; std::getline(file, line);) {
+    if (line.starts_with("panic:") || line.starts_with("fatal error:")) return line;
+    if (line.starts_with(R"({"level":"fatal")") || line.starts_with(R"({"level":"panic")")) {
+      const std::size_t begin = std::min(line.find(R"("msg")"), line.size());
+      return line.substr(begin, line.find(R"(,"stacktrace")") - begin);
+    }
+  }
+  return "no cause given";
+}
+
 }  // namespace
 
 EtcdProcess::EtcdProcess(const Path& program, const NodeContext& context, const StoreDisk& disk,
@@ -94,8 +108,9 @@ void EtcdProcess::set_frozen(bool frozen) {
 std::optional<std::string> EtcdProcess::ending() {
   const std::optional<Ending> ending = child_.poll();
   if (!ending) return std::nullopt;
-  const std::string last_words = ending->signal == 0 ? ": " + last_line(output_) : "";
-  return "etcd " + ending->describe() + last_words;
+  if (ending->signal != 0) return "etcd " + ending->describe();
+  return fmt::format("etcd {}: {} (see {})", ending->describe(), cause_of_death(output_),
+                     output_.string());
 }
 
 }  // namespace layercast

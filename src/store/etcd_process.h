@@ -20,7 +20,7 @@ class EtcdProcess {
   // A frozen etcd neither sends nor answers, like one whose network is cut.
   void set_frozen(bool frozen);
 
-  // How it ended, with its last words. Nothing while it lives.
+  // How it ended and why. Nothing while it lives.
   std::optional<std::string> ending();
 
  private:
