@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
 #include <set>
 
 #include "base/portable_math.h"
@@ -26,8 +27,10 @@ Packets source_packets(const Demand& demand) {
   return packets;
 }
 
-// The recipe's rates, but at least what makes up for the mean loss, shrunk to fit the budget.
+// The recipe's rates, but at least what makes up for the mean loss, shrunk or a little stretched
+// to fit the budget.
 Packets first_guess(const Demand& demand, const Recipe& recipe, std::uint32_t budget) {
+  constexpr double kStretchedBy = 1.1;
   std::vector<double> rates = recipe.rates;
   rates.resize(demand.layers.size());
   for (const Promise& promise : demand.promises) {
@@ -40,10 +43,19 @@ Packets first_guess(const Demand& demand, const Recipe& recipe, std::uint32_t bu
   for (std::size_t layer = 0; layer < packets.size(); ++layer) {
     spare[layer] = std::lround(std::min<double>(packets[layer] * (rates[layer] - 1), budget));
   }
-  const std::uint64_t wanted = total(spare);
-  const std::uint64_t room = std::min(wanted, budget - total(packets));
-  for (std::size_t layer = 0; room > 0 && layer < packets.size(); ++layer) {
-    packets[layer] += spare[layer] * room / wanted;
+  // From the smallest layer up, so that the largest takes up the rounding.
+  std::uint64_t wanted = total(spare);
+  std::uint64_t room = budget - total(packets);
+  if (room > kStretchedBy * wanted) room = wanted;
+  std::vector<std::size_t> layers(packets.size());
+  std::iota(layers.begin(), layers.end(), 0);
+  std::ranges::stable_sort(layers, {}, [&](std::size_t layer) { return spare[layer]; });
+  for (const std::size_t layer : layers) {
+    if (spare[layer] == 0) continue;
+    const std::uint64_t share = (2 * spare[layer] * room + wanted) / (2 * wanted);
+    packets[layer] += share;
+    room -= share;
+    wanted -= spare[layer];
   }
   return packets;
 }

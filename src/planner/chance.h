@@ -31,11 +31,19 @@ constexpr double whole_power(double base, std::uint64_t exponent) {
 // Chances nearer than this to 0 or 1 are not told apart.
 inline constexpr double kLeastChance = 1e-15;
 
+// Below this, a chance and its hazard are taken as equal.
+inline constexpr double kSmallChance = 1e-6;
+
 // ln(-ln(1 - failure)): the logarithm of a small failure, yet unbounded as it nears 1.
 inline double log_hazard(double failure) {
-  constexpr double kSmall = 1e-6;
   failure = std::clamp(failure, kLeastChance, 1 - kLeastChance);
-  return portable_log(failure < kSmall ? failure : -portable_log(1 - failure));
+  return portable_log(failure < kSmallChance ? failure : -portable_log(1 - failure));
+}
+
+// The inverse of log_hazard().
+inline double failure_for(double log_hazard) {
+  const double hazard = portable_exp(log_hazard);
+  return hazard < kSmallChance ? hazard : 1 - portable_exp(-hazard);
 }
 
 }  // namespace layercast

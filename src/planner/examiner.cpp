@@ -117,13 +117,9 @@ Trial Examiner::examine(Allocation allocation) {
                            ? exact_curve(index, layers[layer], odds.exact(layer))
                            : sampled_curve(index, layers[layer], odds.failure(layer)));
       curves.back().layer = promise.first + layer;
+      curves.back().alone = odds.alone(layer);
     }
-    // A sample without any failure says less than the curves do.
-    double failure = failures.back().failure;
-    for (const LayerCurve& curve : curves) {
-      failure = std::max(failure, 1 - portable_exp(-portable_exp(curve.log_hazard)));
-    }
-    model.add_promise(std::move(curves), failure);
+    model.add_promise({curves, failures.back().failure});
   }
   return {std::move(allocation), std::move(failures), std::move(model)};
 }

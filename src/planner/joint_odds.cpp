@@ -183,6 +183,11 @@ Estimate JointOdds::joint(std::size_t layers) const {
   return {std::clamp(failure, 0.0, 1.0), std::sqrt(variance)};
 }
 
+std::optional<double> JointOdds::alone(std::size_t layer) const {
+  if (!layers_exact_ || independent_) return std::nullopt;
+  return prefixes_.back().alone[layer].estimate().failure;
+}
+
 double JointOdds::failure(std::size_t layer) const {
   const double added = is_exact(layer) ? 0 : added_[layer] / paths_;
   return std::clamp(exact_[layer].failure + added, 0.0, 1.0);

@@ -2,6 +2,7 @@
 // together, so this is far below the sum of their own chances.
 #pragma once
 
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -58,6 +59,10 @@ class JointOdds {
   bool is_exact(std::size_t layer) const;
   // The layer's own chance of failure in its real code.
   double failure(std::size_t layer) const;
+
+  // Of the layer's failures, the share in which no likelier one of all the layers fails too.
+  // Nothing where the layers are independent, or not all exact.
+  std::optional<double> alone(std::size_t layer) const;
 
  private:
   // Estimates sum(part) / sum(whole).

@@ -7,6 +7,7 @@
 
 #include "base/portable_math.h"
 #include "planner/chance.h"
+#include "planner/log_sum.h"
 
 namespace layercast {
 namespace {
@@ -15,33 +16,6 @@ constexpr double kInfinity = std::numeric_limits<double>::infinity();
 // The model is trusted from this share of a layer's packets up to this multiple.
 constexpr double kLeastShare = 0.7;
 constexpr double kMostGrowth = 0.7;  // As a logarithm: about double.
-constexpr double kMostTheta = 12;
-
-// ln(sum of exp(term)), without overflow.
-class LogSum {
- public:
-  // `tag` is averaged with exp(term) as its weight.
-  void add(double term, double tag = 0) {
-    if (term > top_) {
-      const double shrink = portable_exp(top_ - term);
-      sum_ = sum_ * shrink + 1;
-      tags_ = tags_ * shrink + tag;
-      top_ = term;
-    } else if (term > top_ - kIgnoredBelow) {
-      const double weight = portable_exp(term - top_);
-      sum_ += weight;
-      tags_ += weight * tag;
-    }
-  }
-  double value() const { return sum_ == 1 ? top_ : top_ + portable_log(sum_); }
-  double mean_tag() const { return tags_ / sum_; }
-
- private:
-  static constexpr double kIgnoredBelow = 20;
-  double top_ = -kInfinity;
-  double sum_ = 0;
-  double tags_ = 0;
-};
 
 PerPromise log_limits_of(PerPromise allowed) {
   for (double& chance : allowed) chance = log_hazard(chance);
@@ -50,31 +24,12 @@ PerPromise log_limits_of(PerPromise allowed) {
 
 }  // namespace
 
-double LocalModel::Norm::log_hazard(std::span<const double> growth) const {
-  LogSum sum;
-  for (const LayerCurve& curve : curves) {
-    sum.add(theta * (curve.log_hazard - curve.elasticity * growth[curve.layer]));
-  }
-  return offset + sum.value() / theta;
-}
-
 LocalModel::LocalModel(std::span<const LayerAllocation> around)
     : around_(around.begin(), around.end()), needed_(around.size()) {}
 
-void LocalModel::add_promise(std::vector<LayerCurve> curves, double failure) {
-  constexpr int kHalvings = 10;
-  for (const LayerCurve& curve : curves) needed_[curve.layer] = true;
-  const std::vector<double> no_growth(around_.size());
-  const double joint = log_hazard(failure);
-  Norm norm{.curves = std::move(curves)};
-  double low = 1;
-  double high = kMostTheta;
-  for (int halving = 0; halving < kHalvings; ++halving) {
-    norm.theta = std::sqrt(low * high);
-    (norm.log_hazard(no_growth) > joint + kLeastChance ? low : high) = norm.theta;
-  }
-  norm.offset = joint - norm.log_hazard(no_growth);
-  norms_.push_back(std::move(norm));
+void LocalModel::add_promise(PromiseModel promise) {
+  for (const PromiseModel::Term& term : promise.terms()) needed_[term.curve.layer] = true;
+  promises_.push_back(std::move(promise));
 }
 
 std::uint32_t LocalModel::fewest(std::size_t layer) const {
@@ -97,39 +52,30 @@ double LocalModel::strain(std::span<const std::uint32_t> packets,
   constexpr double kSharpness = 100;
   const std::vector<double> growth = growth_of(packets);
   LogSum sum;
-  for (std::size_t promise = 0; promise < norms_.size(); ++promise) {
-    sum.add(kSharpness * (norms_[promise].log_hazard(growth) - log_limits[promise]));
+  for (std::size_t promise = 0; promise < promises_.size(); ++promise) {
+    sum.add(kSharpness * (promises_[promise].log_hazard(growth) - log_limits[promise]));
   }
   return sum.value() / kSharpness;
 }
 
 void LocalModel::learn_from(const LocalModel& earlier) {
-  // A smaller change is mostly that of the interleaving, and a larger one leaves the curve.
-  constexpr double kLeastChange = 0.08;
-  constexpr double kMostChange = 1.2;
-  constexpr std::int64_t kLeastPackets = 4;
-  const std::vector<double> growth = earlier.growth_of(packets_of(around_));
-  for (std::size_t promise = 0; promise < norms_.size(); ++promise) {
-    for (std::size_t index = 0; index < norms_[promise].curves.size(); ++index) {
-      LayerCurve& curve = norms_[promise].curves[index];
-      const LayerCurve& before = earlier.norms_[promise].curves[index];
-      const double fall = before.log_hazard - curve.log_hazard;
-      const std::int64_t moved =
-          std::int64_t{around_[curve.layer].packets} - earlier.around_[curve.layer].packets;
-      if (std::abs(moved) < kLeastPackets || std::abs(fall) < kLeastChange) {
-        if (before.is_secant) curve = {curve.layer, curve.log_hazard, before.elasticity, true};
-      } else if (std::abs(fall) < kMostChange && fall * moved > 0) {
-        curve = {curve.layer, curve.log_hazard, fall / growth[curve.layer], true};
-      }
-    }
+  constexpr std::int64_t kLeastMove = 4;
+  std::vector<double> growth = earlier.growth_of(packets_of(around_));
+  for (std::size_t layer = 0; layer < around_.size(); ++layer) {
+    const std::int64_t moved =
+        std::int64_t{around_[layer].packets} - earlier.around_[layer].packets;
+    if (std::abs(moved) < kLeastMove) growth[layer] = 0;
+  }
+  for (std::size_t promise = 0; promise < promises_.size(); ++promise) {
+    promises_[promise].learn_from(earlier.promises_[promise], growth);
   }
 }
 
 double LocalModel::excess(std::span<const std::uint32_t> packets, const PerPromise& allowed) const {
   const std::vector<double> growth = growth_of(packets);
   double worst = -kInfinity;
-  for (std::size_t promise = 0; promise < norms_.size(); ++promise) {
-    worst = std::max(worst, norms_[promise].log_hazard(growth) - log_hazard(allowed[promise]));
+  for (std::size_t promise = 0; promise < promises_.size(); ++promise) {
+    worst = std::max(worst, promises_[promise].log_hazard(growth) - log_hazard(allowed[promise]));
   }
   return worst;
 }
@@ -160,11 +106,10 @@ double LocalModel::best_growth(std::size_t layer, std::span<const Claim> claims,
 }
 
 // What a promise's multiplier would be if it alone held up all its layers, at their largest.
-double LocalModel::highest_multiplier(const Norm& norm) const {
+double LocalModel::highest_multiplier(const PromiseModel& promise) const {
   double multiplier = 0;
-  for (const LayerCurve& curve : norm.curves) {
-    multiplier += around_[curve.layer].packets / (norm.theta * curve.elasticity);
-  }
+  for (const PromiseModel::Term& term : promise.terms())
+    multiplier += around_[term.curve.layer].packets / term.decay();
   return multiplier * portable_exp(kMostGrowth);
 }
 
@@ -174,22 +119,23 @@ LocalModel::Optimum LocalModel::solve(const PerPromise& log_limits) const {
   constexpr int kRounds = 30;
   constexpr double kLongestFall = 3;
   std::vector<std::vector<Claim>> claims(around_.size());
-  for (std::size_t promise = 0; promise < norms_.size(); ++promise) {
-    const Norm& norm = norms_[promise];
-    for (const LayerCurve& curve : norm.curves) {
-      const double log_share = norm.theta * (curve.log_hazard + norm.offset - log_limits[promise]);
-      claims[curve.layer].push_back({promise, log_share, norm.theta * curve.elasticity});
+  for (std::size_t promise = 0; promise < promises_.size(); ++promise) {
+    const PromiseModel& model = promises_[promise];
+    const double log_sum = model.theta() * (model.log_hazard_now() - log_limits[promise]);
+    for (const PromiseModel::Term& term : model.terms()) {
+      claims[term.curve.layer].push_back({promise, log_sum + term.log_share, term.decay()});
     }
   }
 
   PerPromise ceilings;
-  for (const Norm& norm : norms_) ceilings.push_back(portable_log(highest_multiplier(norm)));
+  for (const PromiseModel& model : promises_)
+    ceilings.push_back(portable_log(highest_multiplier(model)));
 
   std::vector<double> growth(around_.size());
   PerPromise log_multipliers = ceilings;
-  PerPromise log_sums(norms_.size());
+  PerPromise log_sums(promises_.size());
   for (int round = 0; round < kRounds; ++round) {
-    for (std::size_t promise = 0; promise < norms_.size(); ++promise) {
+    for (std::size_t promise = 0; promise < promises_.size(); ++promise) {
       log_multipliers[promise] = std::min(
           log_multipliers[promise] + std::max(log_sums[promise], -kLongestFall), ceilings[promise]);
     }
@@ -197,9 +143,9 @@ LocalModel::Optimum LocalModel::solve(const PerPromise& log_limits) const {
       if (!needed_[layer]) continue;
       growth[layer] = best_growth(layer, claims[layer], log_multipliers, growth[layer]);
     }
-    for (std::size_t promise = 0; promise < norms_.size(); ++promise) {
-      const Norm& norm = norms_[promise];
-      log_sums[promise] = norm.theta * (norm.log_hazard(growth) - log_limits[promise]);
+    for (std::size_t promise = 0; promise < promises_.size(); ++promise) {
+      const PromiseModel& model = promises_[promise];
+      log_sums[promise] = model.theta() * (model.log_hazard(growth) - log_limits[promise]);
     }
   }
 
@@ -209,11 +155,11 @@ LocalModel::Optimum LocalModel::solve(const PerPromise& log_limits) const {
                                              : 0);
     optimum.total += optimum.packets.back();
   }
-  for (std::size_t promise = 0; promise < norms_.size(); ++promise) {
+  for (std::size_t promise = 0; promise < promises_.size(); ++promise) {
     const double multiplier = portable_exp(log_multipliers[promise]);
     // What the rounds left unsettled, at its price.
     optimum.total += multiplier * std::max(log_sums[promise], -1.0);
-    optimum.prices.push_back(multiplier * norms_[promise].theta);
+    optimum.prices.push_back(multiplier * promises_[promise].theta());
   }
   return optimum;
 }

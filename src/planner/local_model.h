@@ -1,9 +1,5 @@
 // A smooth picture of how each promise depends on the packets per layer, around one allocation
 // that was examined. It only proposes: whatever it proposes is examined in turn.
-//
-// A layer's hazard h = -ln(success) follows a power of its packets. A promise's hazard is the
-// theta-norm of its layers' hazards (Gumbel's copula), from theta = 1 for layers that fail
-// independently to their maximum for layers that always fail together.
 #pragma once
 
 #include <cstdint>
@@ -11,27 +7,18 @@
 #include <vector>
 
 #include "planner/demand.h"
+#include "planner/promise_model.h"
 #include "planner/schedule.h"
 
 namespace layercast {
-
-struct LayerCurve {
-  std::size_t layer = 0;
-  double log_hazard = 0;
-  // How much log_hazard falls for each unit of ln(packets).
-  double elasticity = 0;
-  bool is_secant = false;
-};
 
 class LocalModel {
  public:
   explicit LocalModel(std::span<const LayerAllocation> around);
 
-  // The next promise, with its joint chance of failure at the allocation.
-  void add_promise(std::vector<LayerCurve> curves, double failure);
+  void add_promise(PromiseModel promise);
 
-  // Where the model of a nearby allocation in the same shape shows how a layer's hazard really
-  // moved, takes that secant for its slope. Runs of packets and sampling both mislead a tangent.
+  // As PromiseModel::learn_from(), from a nearby allocation in the same shape.
   void learn_from(const LocalModel& earlier);
 
   struct Optimum {
@@ -55,15 +42,6 @@ class LocalModel {
   bool keeps(std::span<const std::uint32_t> packets, const PerPromise& allowed) const;
 
  private:
-  struct Norm {
-    std::vector<LayerCurve> curves;
-    double theta = 1;
-    double offset = 0;  // What theta alone does not explain of the joint log hazard.
-
-    // At these logarithms of packets over the packets examined.
-    double log_hazard(std::span<const double> growth) const;
-  };
-
   // A promise's claim on one layer.
   struct Claim {
     std::size_t promise = 0;
@@ -72,7 +50,7 @@ class LocalModel {
   };
 
   Optimum solve(const PerPromise& log_limits) const;
-  double highest_multiplier(const Norm& norm) const;
+  double highest_multiplier(const PromiseModel& promise) const;
   double best_growth(std::size_t layer, std::span<const Claim> claims,
                      const PerPromise& log_multipliers, double growth) const;
   Packets whole(std::span<const double> packets, const PerPromise& log_limits,
@@ -83,7 +61,7 @@ class LocalModel {
 
   std::vector<LayerAllocation> around_;
   std::vector<bool> needed_;
-  std::vector<Norm> norms_;
+  std::vector<PromiseModel> promises_;
 };
 
 }  // namespace layercast
