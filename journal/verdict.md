@@ -37,6 +37,13 @@ Random faults then found the same hole from the other side. Hosts listed slots a
 late but in time, and five of twelve were called cut off while the towers were silent for all.
 That was mended in the host, which now lists what its phones finally went without.
 
+It came back a third time. When the towers return just before a deadline, some hosts fetch the
+segment in time and some do not, and those were called cut off: 8 of 12 in one trial. The others had
+"heard" the slots 1.1 to 1.9 s late, where the usual delay is under 30 ms. So a witness now also needs
+a longest delay below half of the time that the first missing slot had until the deadline. A fixed
+limit would not suit both 50 ms and 4 s segments. The hole is narrower, not closed: a host that takes
+that long again to recover after the others still passes for cut off.
+
 ## When is a gap `down`?
 
 Only between two chained records, and a rewound disk forges such a chain: it names an older

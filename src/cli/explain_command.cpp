@@ -161,6 +161,7 @@ class ExplainCommand : public Command {
     json["layers"] = layers_json(replayed);
     json["lost_slots"] = ranges_json(replayed.lost_slots);
     json["missing_slots"] = ranges_json(replayed.missing_slots);
+    json["late_slots"] = ranges_json(replayed.late_slots);
     fmt::print("{}\n", json_text(json));
   }
 
@@ -173,6 +174,10 @@ class ExplainCommand : public Command {
                with_commas(longest_of(replayed.lost_slots)));
     if (!replayed.missing_slots.empty()) {
       fmt::print("Its host never had {}.\n", describe(replayed.missing_slots, "slot"));
+    }
+    if (!replayed.late_slots.empty()) {
+      fmt::print("Its host got {} too late for some of its phones. The replay has them.\n",
+                 describe(replayed.late_slots, "slot"));
     }
     fmt::print("{}\n(# heard, + partly heard, . not heard)\n\n", strip_of(replayed));
     print_layers(layers_json(replayed));

@@ -9,32 +9,51 @@ namespace {
 constexpr Outcome kWhileDown{0, Cause::kMissed, Absence::kDown};
 constexpr Outcome kWhileFailed{0, Cause::kFailed, Absence::kPresent};
 
-// What the hosts together know of a segment's slots.
-struct AirEvidence {
-  RangeSet heard_by_none;
+// What the hosts together know of a segment's slots. It refers to their batches.
+class AirEvidence {
+ public:
+  AirEvidence(const Scenario& scenario, std::span<const Batch> batches)
+      : scenario_(scenario), batches_(batches), heard_by_none_({0, scenario.budget}) {
+    for (const Batch& batch : batches) {
+      heard_by_none_ = heard_by_none_.shared_with(batch.missing_slots);
+    }
+    never_aired_ = heard_by_none_;
+    for (const Batch& batch : batches) never_aired_ = never_aired_.without(batch.known_aired);
+  }
+
+  bool shows_off_air(const Batch& batch) const { return batch.missing_slots == never_aired_; }
+
+  // Silent towers must not pass for a cut. When they fall silent, hosts stop a few slots apart, so
+  // the witness must have all of the missing slots. When they come back, some hosts fetch those
+  // before the deadline and some do not, so the witness must have had them in half that time.
+  bool shows_cut_off(const Batch& batch) const {
+    if (!batch.isolated || !heard_by_none_.empty()) return false;
+    const double first_ms = scenario_.timing().start_ms(batch.missing_slots.ranges().front().begin);
+    const double allowed_ms = scenario_.segment_ms - first_ms + scenario_.deadline_ms;
+    return std::ranges::any_of(batches_, [&](const Batch& witness) {
+      return witness.missing_slots.shared_with(batch.missing_slots).empty() &&
+             static_cast<double>(witness.feed_delays.quantile_ms(1)) <= allowed_ms / 2;
+    });
+  }
+
+ private:
+  const Scenario& scenario_;
+  std::span<const Batch> batches_;
+  RangeSet heard_by_none_;
   // Those of them that no tower or relay was known to hold either.
-  RangeSet never_aired;
+  RangeSet never_aired_;
 };
 
-AirEvidence compare_hosts(std::span<const Batch> batches, std::uint32_t slots) {
-  AirEvidence air{.heard_by_none = RangeSet({0, slots})};
-  for (const Batch& batch : batches) {
-    air.heard_by_none = air.heard_by_none.shared_with(batch.missing_slots);
-  }
-  air.never_aired = air.heard_by_none;
-  for (const Batch& batch : batches) air.never_aired = air.never_aired.without(batch.known_aired);
-  return air;
-}
-
-void apply(const AirEvidence& air, Batch& batch) {
-  if (batch.missing_slots.empty()) return;
-  const bool off_air = batch.missing_slots == air.never_aired;
-  // With even one slot that nobody heard, the towers may have fallen silent, and a host that is a
-  // few slots behind the others must not pass for absent.
-  const bool cut_off = batch.isolated && air.heard_by_none.empty();
-  for (Outcome& outcome : batch.outcomes) {
-    if (off_air && outcome.cause == Cause::kFeed) outcome.cause = Cause::kOffAir;
-    if (cut_off && outcome.absent == Absence::kPresent) outcome.absent = Absence::kCutOff;
+void compare_hosts(const Scenario& scenario, std::span<Batch> batches) {
+  const AirEvidence air(scenario, batches);
+  for (Batch& batch : batches) {
+    if (batch.missing_slots.empty()) continue;
+    const bool off_air = air.shows_off_air(batch);
+    const bool cut_off = air.shows_cut_off(batch);
+    for (Outcome& outcome : batch.outcomes) {
+      if (off_air && outcome.cause == Cause::kFeed) outcome.cause = Cause::kOffAir;
+      if (cut_off && outcome.absent == Absence::kPresent) outcome.absent = Absence::kCutOff;
+    }
   }
 }
 
@@ -59,7 +78,9 @@ void take(Batch batch, HostOutcomes& host) {
 bool fits(const Batch& batch, const RunSettings& settings) {
   std::uint8_t highest = 0;
   for (const Outcome& outcome : batch.outcomes) highest = std::max(highest, outcome.layer);
-  return batch.host < settings.hosts &&
+  const std::span<const Range> missing = batch.missing_slots.ranges();
+  return (missing.empty() || missing.back().end <= settings.scenario.budget) &&
+         batch.host < settings.hosts &&
          batch.outcomes.size() == settings.deal().seats(batch.host) &&
          highest <= settings.scenario.video.layers();
 }
@@ -67,9 +88,8 @@ bool fits(const Batch& batch, const RunSettings& settings) {
 SegmentOutcomes merge(const RunSettings& settings, std::uint32_t segment,
                       std::vector<Batch> batches, std::span<const Gaps> gaps) {
   SegmentOutcomes merged{.segment = segment, .hosts = std::vector<HostOutcomes>(settings.hosts)};
-  const AirEvidence air = compare_hosts(batches, settings.scenario.budget);
+  compare_hosts(settings.scenario, batches);
   for (Batch& batch : batches) {
-    apply(air, batch);
     merged.plans_heard.insert(batch.plans_heard.begin(), batch.plans_heard.end());
     merged.measurements.add(batch);
     HostOutcomes& host = merged.hosts[batch.host];

@@ -53,13 +53,14 @@ struct SegmentOutcomes {
   }
 };
 
-// Whether the batch has a host of the run, that host's seats, and only layers of the video.
+// Whether the batch has a host of the run, that host's seats, and only the run's layers and slots.
 bool fits(const Batch& batch, const RunSettings& settings);
 
 // Every batch must fit. Their order changes no phone's layer or presence.
 //
 // 1. Hosts are compared. A kFeed becomes kOffAir if nobody knows that any of the host's missing
-//    slots was aired. An isolated host's phones are kCutOff if others heard all of those slots.
+//    slots was aired. An isolated host's phones are kCutOff if another host heard all of those
+//    slots in good time.
 // 2. Where a host's incarnations overlap, each phone counts once: present over absent, and then
 //    the lower layer.
 // 3. A host with no batch gets what its gap says.

@@ -52,7 +52,7 @@ SegmentOutcomes OutcomeReader::read(std::uint32_t segment) {
   std::vector<Batch> batches = contents_of<Batch>(segment);
   std::erase_if(batches, [&](const Batch& batch) {
     if (fits(batch, settings_)) return false;
-    refuse("a batch does not fit the run's hosts, phones or layers");
+    refuse("a batch does not fit the run's hosts, phones, layers or slots");
     return true;
   });
   const auto writer = [](const Batch& batch) { return std::pair(batch.host, batch.incarnation); };

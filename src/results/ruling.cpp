@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "results/words.h"
+#include "scenario/trace_file.h"
 
 namespace layercast {
 namespace {
@@ -75,6 +76,18 @@ Sentences unseen_groups(const RunSettings& settings, const Verdict& verdict) {
   return found;
 }
 
+void note_on_group(const Scenario& scenario, const Group& group, const GroupTally& tally,
+                   Sentences& notes) {
+  if (tally.judged_phones() == 0) {
+    notes.push_back(group.name + " has no phone to judge within its coverage.");
+  }
+  const auto* replay = std::get_if<TraceReplay>(&group.loss.process);
+  if (replay == nullptr || group.target_layer == 0) return;
+  if (const auto too_short = shortfall(*replay, scenario.segment_ms, scenario.promise)) {
+    notes.push_back(fmt::format("{}: {}", group.name, *too_short));
+  }
+}
+
 Sentences notes_on(const RunSettings& settings, const Verdict& verdict) {
   const Scenario& scenario = settings.scenario;
   Sentences notes;
@@ -82,8 +95,7 @@ Sentences notes_on(const RunSettings& settings, const Verdict& verdict) {
   if (scenario.assume_independent)
     notes.emplace_back("The plans assumed that there are no bursts.");
   for (std::size_t index = 0; index < scenario.groups.size(); ++index) {
-    if (verdict.totals.groups[index].judged_phones() > 0) continue;
-    notes.push_back(scenario.groups[index].name + " has no phone to judge within its coverage.");
+    note_on_group(scenario, scenario.groups[index], verdict.totals.groups[index], notes);
   }
   if (!settings.simulated && !verdict.unreported.empty()) {
     notes.push_back(fmt::format(

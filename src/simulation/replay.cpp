@@ -47,6 +47,13 @@ PhoneAccount play(const Scenario& scenario, std::uint32_t phone, const Replay& r
   return phones.explain(phone);
 }
 
+// A batch lists the slots that any of its phones went without. When they came just before the
+// deadline, only its outcome tells whether one phone was in time to use them.
+bool had_more_slots(Outcome recorded, Outcome replayed) {
+  const bool radio_stopped_it = recorded.cause == Cause::kLoss || recorded.cause == Cause::kRank;
+  return recorded.layer > replayed.layer || (radio_stopped_it && replayed.cause == Cause::kFeed);
+}
+
 }  // namespace
 
 Replay replay(const RunDirectory& run, std::uint32_t phone, std::uint32_t segment) {
@@ -65,6 +72,15 @@ Replay replay(const RunDirectory& run, std::uint32_t phone, std::uint32_t segmen
                 .missing_slots = outcomes.hosts[phone % outcomes.hosts.size()].missing_slots};
   draw_losses(scenario, phone, result);
   result.account = play(scenario, phone, result);
+  if (!result.recorded) return result;
+
+  Outcome& outcome = result.account.outcome;
+  if (had_more_slots(*result.recorded, outcome)) {
+    std::swap(result.late_slots, result.missing_slots);
+    result.account = play(scenario, phone, result);
+  } else if (outcome.cause == Cause::kFeed && result.recorded->cause == Cause::kOffAir) {
+    outcome.cause = Cause::kOffAir;  // No phone can tell the two apart.
+  }
   return result;
 }
 

@@ -16,6 +16,8 @@ struct Replay {
   std::optional<Outcome> recorded;
   // The slots that the phone's host went without, which the replay lacks too.
   RangeSet missing_slots;
+  // Those that came in time for this phone, but not for all of its host's. The replay has them.
+  RangeSet late_slots;
   // The slots that the phone's own channel lost, and the mean that it draws from.
   RangeSet lost_slots;
   double mean_loss = 0;

@@ -5,7 +5,7 @@ from pathlib import Path
 
 import pytest
 
-from program import EXAMPLES, Program, write_scenario
+from program import EXAMPLES, SMALL_CELL, Program, write_scenario
 
 
 def contents(directory: Path) -> dict[Path, bytes]:
@@ -100,3 +100,11 @@ def test_a_killed_simulation_is_incomplete_until_written_off(
     remembered = layercast.json("report", run, status=1)
     assert remembered["verdict"] == "broken"
     assert remembered["written_off"] == verdict["unreported"] > 0
+
+
+def test_the_verdict_says_when_a_trace_is_too_short(layercast: Program, tmp_path: Path) -> None:
+    (tmp_path / "walk.txt").write_text("0\n0\n0\n0\n1\n" * 60)
+    trace = 'trace = { file = "walk.txt", format = "1-is-lost", interval_ms = 10 }'
+    scenario = write_scenario(tmp_path, SMALL_CELL.replace("loss = [0.30, 0.40]", trace))
+    notes = layercast.json("simulate", scenario, "--out", tmp_path / "run")["notes"]
+    assert any(note.startswith("far: ") and "99%" in note for note in notes)

@@ -64,6 +64,15 @@ TEST_F(MergeTest, TowersThatFallSilentMakeNoHostAbsentThoughOthersGotALittleFurt
   EXPECT_THAT(merged({ours, theirs}), Each(kStarved));
 }
 
+TEST_F(MergeTest, NorDoTowersThatComeBackInTimeForSomeHostsOnly) {
+  // Slot 4 was due 1,600 ms before the deadline.
+  ours.isolated = true;
+  theirs.feed_delays.add(std::chrono::milliseconds(600));
+  EXPECT_EQ(merged({ours, theirs}).front().absent, Absence::kCutOff);
+  theirs.feed_delays.add(std::chrono::milliseconds(1400));
+  EXPECT_THAT(merged({ours, theirs}), Each(kStarved));
+}
+
 TEST_F(MergeTest, OverlappingIncarnationsCountOncePresentOverAbsentAndThenTheLowerLayer) {
   const Batch old{.incarnation = 1, .outcomes = {kPaused, kBothLayers, kBaseOnly, kPaused}};
   const Batch fresh{.incarnation = 2, .outcomes = {kBothLayers, kNoLayer, kBothLayers, kPaused}};

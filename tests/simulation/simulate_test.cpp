@@ -56,7 +56,7 @@ TEST_F(SimulateTest, AReplayComesToTheRecordedOutcomeAndTheSourcesBytes) {
   }
 }
 
-TEST_F(SimulateTest, AReplayGoesWithoutTheSlotsThatThePhonesHostLacked) {
+TEST_F(SimulateTest, AReplayGoesWithoutTheSlotsThatThePhoneLacked) {
   RunSettings settings = two_hosts(8, 1);
   for (Group& group : settings.scenario.groups) group.loss = {IndependentLoss{}};
   RunDirectory run = RunDirectory::create(directory / "run", settings);
@@ -66,12 +66,16 @@ TEST_F(SimulateTest, AReplayGoesWithoutTheSlotsThatThePhonesHostLacked) {
   ReportStore(run.outcomes_file(), ReportStore::Access::kReadWrite)
       .add(std::vector{seal(Batch{.run = settings.id,
                                   .host = 1,
-                                  .outcomes = std::vector(4, starved),
+                                  .outcomes = {starved, starved, kBothLayers, starved},
                                   .missing_slots = RangeSet({0, 10}),
                                   .known_aired = RangeSet({0, 10})})});
 
   EXPECT_EQ(replay(run, 3, 0).account.outcome, starved);
   EXPECT_EQ(replay(run, 3, 0).recorded, starved);
+  // The slots came so late that only this phone of the host was played again.
+  EXPECT_EQ(replay(run, 5, 0).account.outcome, kBothLayers);
+  EXPECT_EQ(replay(run, 5, 0).late_slots, RangeSet({0, 10}));
+  // The other host has not reported.
   EXPECT_EQ(replay(run, 2, 0).account.outcome, kBothLayers);
   EXPECT_EQ(replay(run, 2, 0).recorded, std::nullopt);
 }
