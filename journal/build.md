@@ -1,0 +1,40 @@
+# A build and a CI that fit two cores
+
+The whole CI has to pass within 90 minutes on two cores, and compiles the tree three times: for
+release, under ASan and UBSan, and under TSan. The figures are CPU time on a shared, loaded machine.
+
+## clang-tidy
+
+The first full pass took 43 CPU minutes, more than any of the builds. I expected the headers to be
+the cost. They were not: on three sample files, parsing took 1 to 2 s, the matching checks 4 to 6 s
+more, and the static analyzer 5 to 15 s more. Three changes brought it to 23 minutes, with every file
+still checked:
+
+- The analyzer gets a tenth of its usual budget of paths, and skips the tests.
+- `bugprone-reserved-identifier` went, the dearest matcher by a factor of two.
+- `bugprone-stringview-nullptr` went, the third dearest.
+
+## One build for sanitizers and fuzzers
+
+libFuzzer needs clang, and a fourth build would cost about as much as the others. So the sanitizer
+builds use clang, and the ASan one carries edge counters, without the tracing of comparisons. Seeds
+in `tests/fuzz/seeds/` make up for the magic numbers that the fuzzers can then not guess.
+
+A second compiler paid for itself at once. Under clang 14, large GF(256) products came out wrong
+with no sanitizer report. Keeping the broadcast operand of `vgf2p8affineqb` in a register cured it.
+The phones reported those layers as `failed`, as they should.
+
+| Stage | CPU minutes |
+|---|---|
+| Lint | 24 |
+| ASan and UBSan, build and tests | 18 |
+| Fuzzers, 10 s each | 2 |
+| TSan, build and tests | 10 |
+| Release build | 11 |
+
+## etcd in the package
+
+Depending on Debian's `etcd-server` would start a system service on every machine that installs
+Layercast. The package carries Debian's binary in `libexec/layercast/` instead. That is 21 of its
+28 MB, and fixes the version whose files the store reads. The price is that a fix to etcd needs a new
+package.
