@@ -160,6 +160,17 @@ SCHEDULES = {
         + on("host-12", Kind.STALL, 14.0, 19.0),
         must_see=[f"outcomes absent: {why}" for why in ("down", "paused", "cut_off")],
     ),
+    # So near a deadline, some hosts fetch the slots in time and others do not.
+    "towers_back_at_the_deadline": Schedule(
+        34,
+        [
+            fault
+            for turn in range(8)
+            for fault in on(TOWERS, Kind.DEAF, 1.2 + 4 * turn, 3.65 + 4.04 * turn, "host")
+        ],
+        must_see=["outcomes changed: off_air"],
+        verdict="broken",
+    ),
     # More hosts lose every relay at once than the towers will feed.
     "first_tier": Schedule(
         30,
