@@ -11,14 +11,6 @@
 namespace layercast {
 namespace {
 
-double mean_loss_of(const Promise& promise) {
-  return loss_range(*promise.loss).at(promise.placement);
-}
-
-bool is_hopeless(const Promise& promise) {
-  return promise.allowed <= 0 || mean_loss_of(promise) >= 1;
-}
-
 Packets source_packets(const Demand& demand) {
   Packets packets(demand.layers.size());
   for (std::size_t layer = 0; layer < packets.size(); ++layer) {
@@ -35,7 +27,7 @@ Packets first_guess(const Demand& demand, const Recipe& recipe, std::uint32_t bu
   rates.resize(demand.layers.size());
   for (const Promise& promise : demand.promises) {
     for (std::size_t layer = promise.first; layer < promise.end; ++layer) {
-      rates[layer] = std::max(rates[layer], 1 / (1 - mean_loss_of(promise)));
+      rates[layer] = std::max(rates[layer], 1 / (1 - promise.mean_loss()));
     }
   }
   Packets packets = source_packets(demand);
@@ -150,8 +142,7 @@ Trial polish(Examiner& examiner, Trial best, const Shape& shape, const PerPromis
 
 std::optional<Trial> balance(Examiner& examiner, const Recipe& recipe, const PerPromise& allowed) {
   const Demand& demand = examiner.demand();
-  if (total(source_packets(demand)) > examiner.budget() ||
-      std::ranges::any_of(demand.promises, is_hopeless)) {
+  if (total(source_packets(demand)) > examiner.budget() || demand.hopeless_promise()) {
     return std::nullopt;
   }
   Trial first = examine(examiner, first_guess(demand, recipe, examiner.budget()), recipe.shape);
@@ -198,7 +189,7 @@ std::optional<Trial> approach_smallest_budget(const Demand& demand, Recipe recip
   constexpr double kLongestStep = 1;
   const PerPromise allowed = demand.allowed();
   const std::uint64_t sources = total(source_packets(demand));
-  if (sources > demand.largest_budget || std::ranges::any_of(demand.promises, is_hopeless)) {
+  if (sources > demand.largest_budget || demand.hopeless_promise()) {
     return std::nullopt;
   }
   double short_of = static_cast<double>(sources) - 1;
@@ -235,11 +226,7 @@ std::optional<Trial> approach_smallest_budget(const Demand& demand, Recipe recip
 SmallestBudget smallest_budget(const Demand& demand, const Recipe& recipe, std::uint32_t least) {
   if (demand.promises.empty()) return {.slots = least};
   const std::optional<Trial> near = approach_smallest_budget(demand, recipe);
-  if (!near) {
-    const auto hopeless = std::ranges::find_if(demand.promises, is_hopeless);
-    return {.limiting_promise = static_cast<std::size_t>(hopeless - demand.promises.begin()) %
-                                demand.promises.size()};
-  }
+  if (!near) return {.limiting_promise = demand.hopeless_promise().value_or(0)};
 
   SmallestBudget smallest{.limiting_promise = most_broken(*near, demand.allowed())};
   const auto is_enough = [&](std::uint32_t budget) {

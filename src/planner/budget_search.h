@@ -11,8 +11,7 @@
 namespace layercast {
 
 // The allocation that keeps the worst promise furthest within `allowed`, as the search sees it.
-// Nothing if no allocation could: the budget does not hold the source packets, or a phone hears
-// nothing, or corruption alone breaks a promise.
+// Nothing if the budget does not hold the source packets, or a promise is hopeless.
 std::optional<Trial> balance(Examiner& examiner, const Recipe& recipe, const PerPromise& allowed);
 
 struct Fit {

@@ -65,6 +65,19 @@ PerPromise Demand::allowed() const {
   return chances;
 }
 
+std::optional<std::size_t> Demand::hopeless_promise() const {
+  for (std::size_t index = 0; index < promises.size(); ++index) {
+    const Promise& promise = promises[index];
+    double silent = promise.mean_loss() >= 1 ? 1 : 0;
+    if (const auto* bursts = std::get_if<TimedBursts>(&promise.loss->process)) {
+      silent = std::max(silent,
+                        promise.mean_loss() * portable_exp(-timing.segment_ms / bursts->burst_ms));
+    }
+    if (silent >= promise.allowed) return index;
+  }
+  return std::nullopt;
+}
+
 bool Demand::needs(std::size_t layer) const {
   return layers[layer].source_packets > 0 &&
          std::ranges::any_of(promises, [&](const Promise& promise) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -12,6 +13,8 @@ namespace layercast {
 
 // The worst phone of a group must get the layers from `first` up to, but not including, `end`.
 struct Promise {
+  double mean_loss() const { return loss_range(*loss).at(placement); }
+
   std::size_t group = 0;
   const LossModel* loss = nullptr;
   double placement = 1;
@@ -39,6 +42,9 @@ struct Demand {
 
   SlotTiming timing_at(std::uint32_t budget) const;
   PerPromise allowed() const;
+  // The first promise that no budget could keep for a plain reason: corruption alone breaks it, or
+  // its phone too often hears nothing in a whole segment.
+  std::optional<std::size_t> hopeless_promise() const;
   // Whether some promise needs packets of the layer.
   bool needs(std::size_t layer) const;
 

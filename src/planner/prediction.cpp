@@ -155,7 +155,8 @@ Prediction predict(const Scenario& scenario, const LayerSizes& sizes,
       kbps += (1 - group.coverage) * rest.mean_kbps(scenario, sizes);
     }
     prediction.groups.push_back({worst.chance[target], worst.certainty[target],
-                                 judged.chance[target], judged.certainty[target], kbps});
+                                 judged.chance[target], judged.certainty[target], kbps,
+                                 judged.certainty.back()});
     prediction.mean_kbps += kbps * group.phones / scenario.phones();
     const GroupFailure failure{1 - judged.chance[target], 1 - worst.chance[target],
                                bad_draw_for(group, allocation.layers)};

@@ -42,6 +42,7 @@ struct GroupPrediction {
   Certainty mean_certainty = Certainty::kExact;
   // Over all of the group's phones.
   double mean_kbps = 0;
+  Certainty kbps_certainty = Certainty::kExact;
 };
 
 struct Prediction {

@@ -83,8 +83,12 @@ PathBlock Seat::draw(const Sample& sample, std::uint32_t block) {
 
 void Seat::prepare_sampler() {
   const double strongest = tilt_for(*chain_, kDivergence);
-  for (const double share : kTilts) tilted_.emplace_back(*chain_, share * strongest);
-  sampler_.emplace(std::span<const TiltedChain, kLaneWords>(tilted_));
+  std::vector<TiltedChain> chains;
+  for (const double share : kTilts) {
+    const TiltedChain& chain = chains.emplace_back(*chain_, share * strongest);
+    tilts_.push_back({chain.tilt, chain.log_norm});
+  }
+  sampler_.emplace(std::span<const TiltedChain, kLaneWords>(chains));
   weights_.assign(slots_ + 1, -1);
 }
 
@@ -93,8 +97,8 @@ double Seat::weight_of(std::uint32_t heard) {
   double& weight = weights_[heard];
   if (weight < 0) {
     double favoured = 0;
-    for (const TiltedChain& chain : tilted_) {
-      favoured += portable_exp(chain.tilt * (slots_ - heard) - chain.log_norm);
+    for (const Tilt& each : tilts_) {
+      favoured += portable_exp(each.tilt * (slots_ - heard) - each.log_norm);
     }
     weight = kLaneWords / favoured;
   }

@@ -42,13 +42,18 @@ class Seat {
   PathBlock draw(const Sample& sample, std::uint32_t block);
 
  private:
+  struct Tilt {
+    double tilt;
+    double log_norm;
+  };
+
   void prepare_sampler();
   double weight_of(std::uint32_t heard);
 
   Channel channel_;
   std::uint32_t slots_;
   std::optional<SlotChain> chain_;
-  std::vector<TiltedChain> tilted_;
+  std::vector<Tilt> tilts_;
   std::optional<ChainSampler> sampler_;
   std::vector<double> weights_;  // By slots heard. Negative: not yet worked out.
 };

@@ -1,0 +1,66 @@
+"""The plan command, and the refusal that every command shares."""
+
+from collections import Counter
+from pathlib import Path
+
+from program import EXAMPLES, Program, write_scenario
+
+TIGHT_CELL = EXAMPLES / "tight-cell.toml"
+
+
+def test_the_schedule_holds_each_layers_packets(layercast: Program) -> None:
+    plan = layercast.json("plan", TIGHT_CELL)
+    assert plan["feasible"] and len(plan["schedule"]) == plan["budget"]
+    assert plan["min_budget_at_promise"] < plan["min_budget"] <= plan["budget"]
+    slots = Counter(plan["schedule"])
+    assert [slots[number] for number in (1, 2, 3, 4)] == [x["packets"] for x in plan["layers"]]
+    for group in plan["groups"]:
+        assert 0.995 <= group["worst_success"] <= group["mean_success"]
+        assert group["worst_success_is"] in ("exact", "bound")
+
+
+def test_one_slot_less_than_the_smallest_budget_is_refused(layercast: Program) -> None:
+    smallest = layercast.json("plan", TIGHT_CELL)["min_budget"]
+    layercast("plan", TIGHT_CELL, "--set", f"budget={smallest}")
+    refusal = layercast.json("plan", TIGHT_CELL, "--set", f"budget={smallest - 1}", status=3)
+    assert not refusal["feasible"] and refusal["min_budget"] == smallest
+
+
+def test_a_refusal_says_who_needs_what_and_what_would_fit(layercast: Program) -> None:
+    plan = layercast.json("plan", TIGHT_CELL)
+    text = layercast("plan", TIGHT_CELL, "--set", "budget=745", status=3).stdout
+    assert f"set by {plan['limiting_group']}" in text
+    assert f"Without the margin: {plan['min_budget_at_promise']} slots" in text
+    for remedy in (f"budget = {plan['min_budget']}", "plan_for = 0.99", "% of its bitrate"):
+        assert remedy in text
+
+
+def test_a_refusal_names_corruption_that_no_budget_overcomes(layercast: Program) -> None:
+    text = layercast("plan", TIGHT_CELL, "--set", "group.concourse.corrupt=0.001", status=3).stdout
+    assert "Corrupted packets alone spoil 3.7" in text and "more than any budget" in text
+
+
+def test_best_effort_and_own_packets_are_not_refused(layercast: Program, tmp_path: Path) -> None:
+    scenario = write_scenario(tmp_path)
+    assert not layercast.json("plan", scenario, "--set", "budget=45", "--best-effort")["feasible"]
+    own = layercast.json("plan", scenario, "--set", "coding.packets=[12, 33]")
+    assert not own["feasible"] and [layer["packets"] for layer in own["layers"]] == [12, 33]
+
+
+def test_compare_adds_four_other_ways(layercast: Program) -> None:
+    rows = layercast.json("plan", TIGHT_CELL, "--compare")["compare"]
+    names = ["layered", "one-stream", "equal-overhead", "simulcast", "independent-loss"]
+    assert [row["name"] for row in rows] == names
+    assert all(row["min_budget"] > rows[0]["min_budget"] for row in rows[1:4])
+    assert all(name in layercast("plan", TIGHT_CELL, "--compare").stdout for name in names)
+
+
+def test_the_bursty_group_falls_only_if_bursts_are_ignored(
+    layercast: Program, tmp_path: Path
+) -> None:
+    run = ("simulate", EXAMPLES / "same-average.toml", "--phones", 2000, "--segments", 10, "--out")
+    assert layercast.json(*run, tmp_path / "aware")["verdict"] == "kept"
+    groups = layercast.json(*run, tmp_path / "blind", "--assume-independent", status=1)["groups"]
+    steady, bursty = (group["reached"] / group["present"] for group in groups)
+    assert steady >= 0.99 > bursty
+    assert abs(bursty - groups[1]["predicted"]) < 0.025
