@@ -101,8 +101,9 @@ nlohmann::json measure(const Scenario& scenario, const Wishes& wishes) {
     const EncodedSegment encoded(plan, layers);
     const Duration start = process_cpu_time();
     phones.tune(encoded.air());
-    for (std::uint32_t phone = 0; phone < outcomes.size(); ++phone)
+    for (std::uint32_t phone = 0; phone < outcomes.size(); ++phone) {
       outcomes[phone] = phones.play(phone);
+    }
     cpu += process_cpu_time() - start;
 
     for (std::uint32_t phone = 0; phone < outcomes.size(); ++phone) {

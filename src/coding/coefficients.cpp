@@ -52,8 +52,9 @@ Recipe recipe_for(const LayerCode& code, std::uint64_t seed, std::uint32_t segme
 }
 
 void draw_coefficients(const Recipe& recipe, std::uint32_t number, ByteSpan row) {
-  if (recipe.density == Recipe::kDense)
+  if (recipe.density == Recipe::kDense) {
     return draw_dense(stream_of(recipe, number), recipe.field, row);
+  }
   std::vector<Coefficient> entries;
   draw_sparse_coefficients(recipe, number, row.size(), entries);
   std::ranges::fill(row, 0);

@@ -16,8 +16,9 @@ void DenseDecoder::decode(RepairRows& rows) {
 void DenseDecoder::invert(RepairRows& rows) {
   const HeardLayer& heard = bench_.heard;
   lost_bits_.assign(divide_up(heard.sources.size(), 64), 0);
-  for (const std::uint32_t column : heard.lost)
+  for (const std::uint32_t column : heard.lost) {
     lost_bits_[column / 64] |= std::uint64_t{1} << (column % 64);
+  }
   bench_.invert(heard.lost.size(), [&](std::uint32_t row, PacketOut equation) {
     bench_.kernel.pick(rows.dense(row), lost_bits_, equation);
     return true;

@@ -68,8 +68,9 @@ void SparseDecoder::recover_inactive(std::span<const PacketOut> inactive) {
         solve(spare(row), heard.repairs[row], heard.sources.data(), remainders[i], heard.lines);
   }
   bench_.multiply(bench_.inverter.solution(inactive, remainders.data(), heard.lines));
-  for (std::size_t i = 0; i < inactive.size(); ++i)
+  for (std::size_t i = 0; i < inactive.size(); ++i) {
     heard.sources[peeler_.inactive()[i]] = inactive[i];
+  }
 }
 
 void SparseDecoder::add_shares(std::span<const PacketOut> peeled,

@@ -26,8 +26,9 @@ LAYERCAST_INLINE Block slice(const Block& block) {
   constexpr std::array<char, 3> kMovingBits{'\xaa', '\xcc', '\xf0'};
   constexpr int kSecondWhereThird = 0xd8;
   Block now;
-  LAYERCAST_UNROLL for (unsigned i = 0; i < kBlock; ++i) now.of[-i % kBlock] =
-      rotate(block.of[i], i);
+  LAYERCAST_UNROLL for (unsigned i = 0; i < kBlock; ++i) {
+    now.of[-i % kBlock] = rotate(block.of[i], i);
+  }
   LAYERCAST_UNROLL for (unsigned stage = 0; stage < kMovingBits.size(); ++stage) {
     const Block before = now;
     LAYERCAST_UNROLL for (unsigned i = 0; i < kBlock; ++i) {
@@ -99,8 +100,9 @@ struct PlaneByPlane {
 template <typename Method>
 constexpr std::uint32_t summands_of(std::size_t plane) {
   std::uint32_t set = 0;
-  for (std::size_t i = 0; i < Method::kSummands.size(); ++i)
+  for (std::size_t i = 0; i < Method::kSummands.size(); ++i) {
     set |= (Method::kSummands[i].to >> plane & 1U) << i;
+  }
   return set;
 }
 

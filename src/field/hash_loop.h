@@ -17,8 +17,9 @@ class HashLoop {
  public:
   LAYERCAST_TARGET static void hash(const HashJob& job, HashLanes& lanes) {
     Stripe keys[kBlockStripes + 1];
-    LAYERCAST_UNROLL for (std::size_t i = 0; i <= kBlockStripes; ++i) keys[i] =
-        load(job.secret + i * kKeyStep);
+    LAYERCAST_UNROLL for (std::size_t i = 0; i <= kBlockStripes; ++i) {
+      keys[i] = load(job.secret + i * kKeyStep);
+    }
     Reader reader(job);
     Stripe sums = load(lanes.data());
     for (std::size_t block = 0; block < job.stripes / kBlockStripes; ++block) {
@@ -110,8 +111,9 @@ class HashLoop {
 
   // XXH3 adds each word to its neighbour's lane. One swap of their sum does the same.
   LAYERCAST_INLINE static void add_to_neighbours(const Stripe& words, Stripe& sums) {
-    LAYERCAST_UNROLL for (std::size_t v = 0; v < kVectors; ++v) sums.part[v] +=
-        Isa::swap_pairs(words.part[v]);
+    LAYERCAST_UNROLL for (std::size_t v = 0; v < kVectors; ++v) {
+      sums.part[v] += Isa::swap_pairs(words.part[v]);
+    }
   }
 
   LAYERCAST_INLINE static void scramble(const Stripe& key, Stripe& sums) {

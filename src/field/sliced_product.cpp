@@ -106,8 +106,9 @@ LAYERCAST_TARGET void slice_factors(const Product& part, Matrices<Method>* matri
     }
     for (std::size_t column = 0; column < part.columns.size(); column += kCacheLine) {
       Block factors;
-      LAYERCAST_UNROLL for (std::size_t r = 0; r < kBlock; ++r) factors.of[r] =
-          Loops::load(&picked[r][column]);
+      LAYERCAST_UNROLL for (std::size_t r = 0; r < kBlock; ++r) {
+        factors.of[r] = Loops::load(&picked[r][column]);
+      }
       store_matrices(factors, column / kBlock, *matrices, kEachSummand<Method>);
     }
   }
@@ -136,8 +137,9 @@ LAYERCAST_INLINE void multiply_planes(std::span<const Block> inputs,
   std::size_t next = inputs.size() % 2;
   if (next != 0) {
     const Vector only = sum_of<kFrom>(inputs[0].of);
-    LAYERCAST_UNROLL for (std::size_t r = 0; r < kRows; ++r) sums[r] =
-        times(only, matrices[r].of[kSummand][0]);
+    LAYERCAST_UNROLL for (std::size_t r = 0; r < kRows; ++r) {
+      sums[r] = times(only, matrices[r].of[kSummand][0]);
+    }
   }
   for (; next != inputs.size(); next += 2) {
     const Vector first = sum_of<kFrom>(inputs[next].of);
@@ -170,8 +172,9 @@ LAYERCAST_INLINE void store_outputs(const Results<Method>& results, const Produc
   const Block sums = slice({sum_of<summands_of<Method>(kPlane)>(results.of)...});
   const Product block = part.for_outputs(first, std::min(kBlock, part.outputs.size() - first));
   LAYERCAST_UNROLL for (std::size_t r = 0; r < kBlock; ++r) {
-    if (r < block.outputs.size())
+    if (r < block.outputs.size()) {
       Loops::store(block.outputs[r] + at, sums.of[r] ^ Loops::load(block.addends[r] + at));
+    }
   }
 }
 
@@ -187,8 +190,9 @@ LAYERCAST_TARGET void multiply_part(const Product& part) {
   // The last block is filled up with any input, whose factors are zero there.
   const std::size_t blocks = divide_up(part.columns.size(), kBlock);
   PacketIn inputs[kPart] = {};
-  for (std::size_t i = 0; i < blocks * kBlock; ++i)
+  for (std::size_t i = 0; i < blocks * kBlock; ++i) {
     inputs[i] = part.inputs[part.columns[i < part.columns.size() ? i : 0]];
+  }
 
   const std::size_t tile = divide_up(row_blocks, divide_up(row_blocks, kTileBlocks));
   Block planes[kPartBlocks];
@@ -199,8 +203,9 @@ LAYERCAST_TARGET void multiply_part(const Product& part) {
       const std::size_t count = std::min(tile, row_blocks - first);
       multiply_tile<kTileBlocks, Method>({planes, blocks}, matrices.subspan(first, count), results,
                                          kEachSummand<Method>);
-      for (std::size_t i = 0; i < count; ++i)
+      for (std::size_t i = 0; i < count; ++i) {
         store_outputs(results[i], part, (first + i) * kBlock, at, kEachPlane);
+      }
     }
   }
 }
@@ -230,8 +235,9 @@ template <typename Method>
 void SlicedProduct<Method>::multiply(const Product& product) {
   const std::size_t blocks = divide_up(product.outputs.size(), kBlock);
   const std::size_t parts = divide_up(product.outputs.size(), kPartOutputs);
-  if (parts > 0)
+  if (parts > 0) {
     product.for_each_part(divide_up(blocks, parts) * kBlock, kPart, multiply_part<Method>);
+  }
 }
 
 template struct SlicedProduct<Karatsuba>;

@@ -66,8 +66,9 @@ class VectorLoops {
   static void pick(const std::uint8_t* row, std::span<const std::uint64_t> columns,
                    std::uint8_t* out) {
     for (std::size_t word = 0; word < columns.size(); ++word) {
-      for (std::uint64_t bits = columns[word]; bits != 0; bits &= bits - 1)
+      for (std::uint64_t bits = columns[word]; bits != 0; bits &= bits - 1) {
         *out++ = row[word * 64 + std::countr_zero(bits)];
+      }
     }
   }
 
@@ -81,8 +82,9 @@ class VectorLoops {
   template <std::size_t kRows>
   LAYERCAST_INLINE static void multiply_rows(const Product& product, std::size_t row) {
     constexpr std::size_t kVectors = kRows == 1 ? Isa::kRowVectors / 2 : Isa::kTileVectors;
-    for (; row + kRows <= product.outputs.size(); row += kRows)
+    for (; row + kRows <= product.outputs.size(); row += kRows) {
       multiply_strips<kRows, kVectors>(product, row, 0);
+    }
     if constexpr (kRows > 1) multiply_rows<kRows - 1>(product, row);
   }
 
@@ -94,8 +96,9 @@ class VectorLoops {
       multiply_tile<kRows, kVectors>(product, row, at);
     }
     if constexpr (kVectors * kWidth > kCacheLine) {
-      if (at < product.lines * kCacheLine)
+      if (at < product.lines * kCacheLine) {
         multiply_strips<kRows, narrower(kVectors)>(product, row, at);
+      }
     }
   }
 

@@ -84,8 +84,9 @@ std::span<const std::uint32_t> Radio::collect_sources(std::span<const std::uint3
     tried[count] = slot;
     count += !ear.hears(slot);
   };
-  for (std::uint32_t packet = 0; packet < first_slots.size(); ++packet)
+  for (std::uint32_t packet = 0; packet < first_slots.size(); ++packet) {
     try_slot(packet, first_slots[packet]);
+  }
   for (bool copies_left = true; copies_left;) {
     copies_left = false;
     for (std::size_t i = 0, tries = std::exchange(count, 0); i < tries; ++i) {

@@ -51,8 +51,9 @@ void check_product(std::size_t rows, std::size_t inputs, std::size_t lines, std:
 
   std::vector<AlignedBytes> expected = addends.bytes;
   for (std::size_t r = 0; r < rows; ++r) {
-    for (const std::uint32_t c : columns)
+    for (const std::uint32_t c : columns) {
       add_multiple(expected[r], factors.bytes[r][c], in.pointers[c]);
+    }
   }
   ASSERT_TRUE(out.bytes == expected) << rows << " by " << inputs << ", " << lines << " lines";
 }
@@ -91,10 +92,12 @@ TEST_P(Kernels, MultiplyMatricesOfEveryShape) {
 }
 
 TEST_P(Kernels, MultiplyMatricesLargeEnoughForPlanesOrTables) {
-  for (std::size_t rows = 12; rows <= 75; rows += 3)
+  for (std::size_t rows = 12; rows <= 75; rows += 3) {
     check_product(rows, 60 + rows, 3, 0xff, kernel().multiply);
-  for (const std::size_t inputs : {320, 321, 700})
+  }
+  for (const std::size_t inputs : {320, 321, 700}) {
     check_product(260, inputs, 1, 0xff, kernel().multiply);
+  }
 }
 
 TEST_P(Kernels, MultiplyBinaryMatrices) {

@@ -162,8 +162,9 @@ TEST(Phone, CountsDuplicatesApartFromDependentPackets) {
     stage.append(stage.sent(slot));
     order.insert(order.end(), 2, 11 + slot * 7 % 19);  // 19 different packets.
   }
-  for (std::uint32_t slot = 0; slot < 60; ++slot)
+  for (std::uint32_t slot = 0; slot < 60; ++slot) {
     stage.put(slot * 37 % 60, stage.sent(order[slot]));
+  }
 
   const PhoneAccount account = stage.tune().explain(0);
   EXPECT_EQ(account.outcome, (Outcome{0, Cause::kLoss}));
@@ -253,6 +254,28 @@ TEST(Phone, NeverReportsALayerFromMemoryThatWasOverwritten) {
   const Stage next(kFourLayers, 100, 2);
   for (std::uint32_t slot = 0; slot < 80; ++slot) stage.put(slot, next.sent(slot));
   EXPECT_EQ(phones.play(0), (Outcome{0, Cause::kFailed}));
+}
+
+TEST(Phone, KeepsNothingOfTheSegmentBefore) {
+  const Scenario scenario{.budget = 120, .groups = {{.phones = 50, .loss = losing(0.2)}}};
+  const LayerCode sparse{.density = 0.3};
+  const std::vector<std::vector<LayerWish>> segments{
+      {{1000, 40}, {2000, 80, sparse}},
+      {{1500, 60, sparse}, {0, 0}, {900, 60}},
+      {{1000, 120, sparse}, {2000, 0}},
+      {{3000, 120}},
+  };
+  Phones phones(scenario);
+  for (std::uint32_t segment = 0; segment < segments.size(); ++segment) {
+    const EncodedSegment encoded = MadeUpSegment(segments[segment], 100, segment).encode();
+    Phones fresh(scenario);
+    phones.tune(encoded.air());
+    fresh.tune(encoded.air());
+    for (std::uint32_t phone = 0; phone < 50; ++phone) {
+      ASSERT_EQ(phones.play(phone), fresh.play(phone)) << segment;
+      ASSERT_GE(phones.play(phone).layer, 1);
+    }
+  }
 }
 
 using Crowd = KernelTest;
