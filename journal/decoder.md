@@ -1,0 +1,65 @@
+# The decoder and the phone
+
+The method and the codes named here are those of `codes.md`.
+
+## Peeling, inactivation or elimination
+
+All three ran on the same sparse rows (`codes-rivals.patch`).
+
+| Decoder | Tight cell, sparse B | Kestrel, repeated and sparse D |
+|---|---|---|
+| Elimination over all lost packets | 3,710 multiply-adds, 52.1 µs, 3,734.9 kbit/s | 334, 15.3 µs, 3,983.6 kbit/s |
+| Peeling alone | 627, 16.9 µs, 2,273.6 kbit/s | 50, 19.0 µs, 3,838.7 kbit/s |
+| **Peeling with inactivation** | 1,938, 44.2 µs, 3,734.9 kbit/s | 121, 14.0 µs, 3,983.6 kbit/s |
+
+Peeling alone is cheap because it gives up. Inactivation decodes exactly what elimination does, so
+the planner's probabilities depend on the code and never on the decoder. Its gain here is smaller
+than the counts suggest, 15% and 8%, because a dense term costs under half as much as a sparse one.
+It grows with the layer, as elimination is cubic.
+
+The inactive packets' shares go down the peeled rows a second time, sparsely. One dense product
+would do the same in (peeled times inactive) terms, which is as cheap for 250 packets and far dearer
+for 2,000. We reckoned that and did not build it.
+
+## What did not pay
+
+Scanning whole rows for their few lost entries was 13% of the tight cell's profile, so we had the
+peeler keep a short list of them for each row (`decoder-short-lists.patch`). Filling the lists cost
+what reading them saved: 45.4 to 44.7 µs in the tight cell, and 14.7 to 15.9 µs in Kestrel, as
+medians of nine alternating runs.
+
+## Inverting
+
+The first inverter updated every row for every equation. We had sized it for the mean of 41 lost
+packets, where it takes a few microseconds. The profile showed most of its time in matrices wider
+than 128: fades make the loss of a layer all or nothing. It now takes 16 equations at a time, and
+both of its cubic parts are tiled products.
+
+## The cost model
+
+`decode_ns` is linear in a few counts: packets hashed, sparse and dense terms, peeled packets and
+the inverted matrix's size. The number of inactive packets comes from a Poisson picture of peeling,
+with no fitted constant. We fitted the prices by least squares on relative error, over 192 layers:
+100, 1,000 and 1,400 bytes; 38 to 800 packets; 1% to 40% loss; and dense, binary, sparse and
+repeated codes. The fit was between 0.81 and 1.16 of the measurement for nine layers in ten. One
+price, for each sparse row heard, came out as zero because those layers had few spare rows; we set
+it to 2 ns by estimate, since Kestrel's have many. The count of multiply-adds is up to 37% too high
+for 800 packets at 40% loss, where the peeler's choices beat the Poisson picture.
+
+## One phone in a process
+
+A cluster runs 40 such processes on a core, each within 1 MB. For a phone at 30% to 40% loss with
+150 ms fades, over 3,000 segments of Kestrel:
+
+| Code | `tune` | `play` | Most heap | Most heap, at first |
+|---|---|---|---|---|
+| Repeated and sparse | 110 µs | 89 µs | 698 kB | 889 kB |
+| Systematic and dense | 119 µs | 179 µs | 932 kB | 1,040 kB |
+| Plain | 127 µs | 486 µs | 677 kB | 703 kB |
+
+The peak comes from the rare fade that takes a whole layer: two buffers of 250 packets. The first
+version also let vectors double and sliced 256 outputs at a time. Dense rows are drawn one by one
+as they are needed, and sparse rows only for a layer that lost a packet.
+
+Debian has ISA-L only as a shared library, and its xxHash is a header if asked. We wanted the
+receiver static, so the portable kernel is our own and ISA-L serves as the tests' reference.
