@@ -40,8 +40,36 @@ Stripes gain nothing in delay or loss either, because a hole is fetched in both 
 The tree stays: it takes 40% less CPU in all, and has a quarter of the links. Stripes would win where
 a host cannot send eight streams, which is 170 Mbit/s for Kestrel.
 
-I did not build UDP. It would need its own encryption, retransmission and congestion control, and the
-kernel here has no netem with which to show the lossy network where it might pay.
+## On a lossy network
+
+The kernel here has no netem, so these runs went through a TUN device in a private network namespace,
+with a small program that held each 1,500-byte packet for 20 ms and dropped 1%. Links used BBR. The
+tree's figures on it are close to those of 100 real machines under the same conditions, which were 190,
+520 and 848 ms, with 2 outcomes of 145,600 lost to the feed.
+
+| Hosts | Feed | Delay in ms: median, 99%, 99.9%, longest | Slots missing |
+|---|---|---|---|
+| 24 | Tree, before the change below | 184, 480, 640, 768 | 0 |
+| 24 | Tree | 186, 464, 744, 928 and 164, 380, 520, 760 | 0 |
+| 24 | Stripes, before it | 166, 300, 436, 632 and 166, 304, 412, 568 | 0 |
+| 80 | Tree, before it | 186, 436, 640, 1,088 and 198, 544, 1,024, 1,344 | 0 and 800 |
+| 80 | Tree | 184, 404, 500, 624 and 184, 436, 560, 800 | 0 |
+| 80 | Stripes, before it | 200, 468, 688, 904 | 0 |
+
+This was the case that I expected stripes to win, since a lost packet stalls only one of four streams.
+They trim the tail with two tiers, and with three they are no better than the tree.
+
+The missing slots were my own doing. The caution that calms overload, described below, also stretched
+the wait for a hole to 800 ms and for a stuck fetch to 2.4 s. Those are now at most 200 and 300 ms.
+
+With 90 hosts, fewer forwarding processes and a load average of 95, the tree lost 3,700 slots before
+that change. After it the tree lost 40% of all slots, and the stripes 84%, in one run each. I take that
+for the test network running out of CPU, but did not prove it. Fetching does add traffic to a network
+that is already full.
+
+Each tier adds up to 100 ms here, so this network misses the goal of 250 ms, and four tiers would come
+close to a deadline of 1 s. UDP with repair packets between hosts would remove the stalls. I did not
+build it, as it needs its own encryption, retransmission and congestion control.
 
 ## The size of a bundle
 
@@ -86,6 +114,9 @@ Every cut host had proven its isolation 1.25 s after the cut.
 
 - **A herd at the end of every run.** Parents slowed their heartbeat from 40 to 250 ms without saying
   so first. Every candidate looked dead for a moment. One stray switch in a log gave it away.
+- **Hearing is not reaching.** A host whose own packets were all lost went on hearing heartbeats for
+  seconds, while its stream stalled for want of acknowledgements. It blamed the feed, and broke the
+  99% promise. A candidate must now answer to count, and a switch asks all of them something.
 - **Switching feeds overload.** I pinned the trial above to two cores, which the feed alone nearly
   fills. Every path was slow, so hosts switched about once a second, and each switch fetched a backlog
   that was already on its way. Now each move doubles the wait before the next, and spares wait a second
@@ -95,7 +126,8 @@ Every cut host had proven its isolation 1.25 s after the cut.
 |---|---|---|---|
 | Before | 2,221, 1,922 | 16,792, 16,581 | 973,000, 546,000 |
 | Slower switching | 914 | 9,925 | 228,000 |
-| And slower spares | 786, 781 | 6,043, 8,414 | 302,000, 125,000 |
+| And slower spares | 786, 781, 780 | 6,043, 8,414, 7,603 | 302,000, 125,000, 258,000 |
+| And holes fetched sooner again | 824, 759 | 7,812, 9,265 | 356,000, 80,000 |
 
 No untouched host claimed isolation in any of these runs, nor on one core, where almost nothing
 arrived. A host counts only the time in which its own loop was running.

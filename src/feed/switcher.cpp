@@ -17,9 +17,10 @@ constexpr Duration kProbation = 5s;
 // A fetch that takes longer is tried on another candidate too.
 constexpr Duration kFetchPatience = 300ms;
 
-// Each move away from a source that still lives doubles the waits above, up to this factor. It
-// halves again after each calm spell.
+// Each move away from a source that still lives doubles kSettling and kPatience, up to these
+// factors, and each calm spell halves them. Holes wait for kPatience too, and have a deadline.
 constexpr int kMostCaution = 8;
+constexpr int kMostPatienceFactor = 2;
 constexpr Duration kCalm = 2s;
 
 constexpr SlotNumber kNoEnd = std::numeric_limits<SlotNumber>::max();
@@ -79,8 +80,8 @@ void Switcher::track_progress(std::span<Candidate> candidates, Instant now) {
     furthest_ = candidate.front();
     sightings_.push_back({now, furthest_});
   }
-  for (; !sightings_.empty() && now - sightings_.front().at >= caution_ * kPatience;
-       sightings_.pop_front()) {
+  const Duration patience = std::min(caution_, kMostPatienceFactor) * kPatience;
+  for (; !sightings_.empty() && now - sightings_.front().at >= patience; sightings_.pop_front()) {
     overdue_ = sightings_.front().front;
   }
   for (Candidate& candidate : candidates) {
@@ -139,7 +140,7 @@ RangeSet Switcher::holes(std::span<const Candidate> candidates, RangeSet missing
   missing.remove({overdue_, kNoEnd});
   for (const Candidate& candidate : candidates) {
     if (candidate.owes_answer() && candidate.prompt(now) &&
-        now - candidate.session.asked_at < caution_ * kFetchPatience) {
+        now - candidate.session.asked_at < kFetchPatience) {
       missing = missing.without(candidate.session.fetching);
     }
   }

@@ -149,7 +149,7 @@ TEST_F(UplinkStory, MovesEverLessOftenWhenEverySourceTurnsOutSlow) {
     moves += uplink.source() != source ? 1 : 0;
   }
   EXPECT_THAT(moves, testing::AllOf(testing::Ge(5), testing::Le(10)));
-  EXPECT_GE(held.ranges().front().size(), aired - 25);
+  EXPECT_GE(held.ranges().front().size(), aired - 10);
 }
 
 TEST_F(UplinkStory, StaysWhenNobodyIsFurtherOn) {
