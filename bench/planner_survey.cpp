@@ -37,7 +37,7 @@ void survey(std::uint64_t seed, std::uint32_t most_packets) {
 }  // namespace
 }  // namespace layercast
 
-int main(int argc, char** argv) {
+int main(int argc, char** argv) try {
   std::uint64_t first = 0;
   std::uint64_t count = 20;
   std::uint32_t most_packets = 1000;
@@ -50,4 +50,7 @@ int main(int argc, char** argv) {
   fmt::print("seed,layers,groups,seconds,min_budget,plain_min_budget,mean_kbps,plain_mean_kbps\n");
   for (std::uint64_t seed = first; seed < first + count; ++seed)
     layercast::survey(seed, most_packets);
+} catch (const std::exception& error) {
+  fmt::print(stderr, "{}\n", error.what());
+  return 1;
 }

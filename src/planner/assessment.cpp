@@ -34,7 +34,8 @@ bool is_insisted_on(const Scenario& scenario) {
 
 RunBudget needed_budget(Planner::Memory& memory, const Progress& progress) {
   const Scenario& scenario = memory.assumed();
-  const RunBudget needed = budget_for_run(scenario, memory.recipe(), scenario.plan_for, progress);
+  const RunBudget needed =
+      budget_for_run(scenario, memory.recipe(progress), scenario.plan_for, progress);
   if (!is_enough(scenario, needed) || !scenario.coding.packets.empty() ||
       memory.choice(layer_sizes(scenario, needed.limiting_segment)).certificate) {
     return needed;

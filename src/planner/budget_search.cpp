@@ -44,7 +44,7 @@ Packets first_guess(const Demand& demand, const Recipe& recipe, std::uint32_t bu
   std::ranges::stable_sort(layers, {}, [&](std::size_t layer) { return spare[layer]; });
   for (const std::size_t layer : layers) {
     if (spare[layer] == 0) continue;
-    const std::uint64_t share = (2 * spare[layer] * room + wanted) / (2 * wanted);
+    const std::uint64_t share = (2 * room * spare[layer] + wanted) / (2 * wanted);
     packets[layer] += share;
     room -= share;
     wanted -= spare[layer];

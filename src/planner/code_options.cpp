@@ -13,7 +13,8 @@ namespace layercast {
 namespace {
 
 constexpr std::uint32_t kMostCopies = 6;
-constexpr std::array kDensities{0.3, 0.22, 0.16, 0.12, 0.09, 0.065, 0.045, 0.03, 0.02, 0.012};
+constexpr std::array kDensities{0.3,  0.22, 0.16,  0.12, 0.09,  0.065, 0.045,
+                                0.03, 0.02, 0.014, 0.01, 0.007, 0.004, 0.002};
 
 // Sampled phones that a weaker code can harm: the crowd, or the worst seat of a group.
 class Audience {
@@ -59,7 +60,8 @@ class Audience {
     }
   }
 
-  // What the audience loses to the code, and one standard error more.
+  // What the audience loses to the code, and one standard error more. Only 0 if it does not
+  // want the layer.
   double harm_of(const LayerCode& code) const {
     RankOdds& odds = RankOdds::of(code);
     double harm = 0;
@@ -69,7 +71,7 @@ class Audience {
       harm += lost;
       squares += lost * lost;
     }
-    return std::max(harm, 0.0) + std::sqrt(squares);
+    return leftovers_.empty() ? 0 : std::max(harm, kLeastChance) + std::sqrt(squares);
   }
 
  private:
@@ -145,14 +147,13 @@ class OptionFinder {
  private:
   // Stops, too, where sparser rows have little time left to save.
   void add_sparse_options(LayerAllocation layer, std::vector<CodeOption>& options) const {
-    constexpr double kSlowerThan = 0.97;
-
+    constexpr double kLittleLeft = 1.15;
+    const double unrepaired =
+        decode_ns(layer.code, layer.source_packets, 0, 0, scenario_.packet_bytes);
     for (const double density : kDensities) {
-      const double before = options.back().nanoseconds;
-
+      if (options.back().nanoseconds < kLittleLeft * unrepaired) break;
       layer.code.density = density;
       if (!add_option(layer, options)) break;
-      if (density != kDensities.front() && options.back().nanoseconds > kSlowerThan * before) break;
     }
   }
 

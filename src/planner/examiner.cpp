@@ -160,7 +160,8 @@ LayerCurve Examiner::sampled_curve(std::size_t promise, const PlacedLayer& layer
   const double way = log_hazard(allowed) - start;
   const double wanted = std::max(std::abs(way), kClearChange);
   const double packets = layer.allocation.packets;
-  double more = (way < 0 ? 1 : -1) * std::max(0.5, packets / 256);
+  // Losses scatter as the root of the packets.
+  double more = -std::copysign(std::min(wanted * std::sqrt(packets), packets) / 4, way);
   double change = 0;
   for (;; more *= 2) {
     change = seen(failure_with(more, layer.allocation, leftovers, blocks)) - start;

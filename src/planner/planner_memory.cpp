@@ -22,9 +22,10 @@ Planner::Memory::Memory(const Scenario& scenario, std::string_view hint)
   if (!hint.empty()) recipe_.get([&] { return parse_recipe(hint); });
 }
 
-const Recipe& Planner::Memory::recipe() {
-  return recipe_.get(
-      [&] { return find_recipe(Demand(assumed_, largest_sizes(assumed_), assumed_.plan_for)); });
+const Recipe& Planner::Memory::recipe(const Progress& progress) {
+  return recipe_.get([&] {
+    return find_recipe(Demand(assumed_, largest_sizes(assumed_), assumed_.plan_for), progress);
+  });
 }
 
 const Crowds& Planner::Memory::crowds() {
@@ -43,7 +44,7 @@ std::vector<double> Planner::Memory::mean_successes(const LayerSizes& sizes,
   const std::uint32_t different =
       video.variation > 0 ? scenario_.segments
                           : std::min<std::size_t>(video.sizes.size(), scenario_.segments);
-  const std::uint32_t effort = divide_up(3 * kUsualEffort, different);
+  const std::uint32_t effort = divide_up(kFullEffort, different);
   return segment(sizes)->mean_successes.get(
       [&] { return layercast::mean_successes(scenario_, allocation, effort); });
 }

@@ -36,7 +36,7 @@ class Planner::Memory {
   // What plans are made for: the same, unless it is to be taken without bursts.
   const Scenario& assumed() const { return assumed_; }
 
-  const Recipe& recipe();
+  const Recipe& recipe(const Progress& progress = no_progress);
   const Crowds& crowds();
   Choice choice(const LayerSizes& sizes);
   // Under the true channels.

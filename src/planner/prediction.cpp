@@ -141,14 +141,13 @@ std::vector<double> mean_successes(const Scenario& scenario, const Allocation& a
 
 Prediction predict(const Scenario& scenario, const LayerSizes& sizes,
                    const Allocation& allocation) {
-  constexpr std::uint32_t kEffort = 3 * kUsualEffort;
   const std::vector<PlacedLayer> layers = place(allocation);
   Prediction prediction;
   for (const Group& group : scenario.groups) {
     const std::size_t target = group.target_layer;
     const Reach worst = reach_at(scenario, group.loss, group.coverage,
-                                 std::span(layers).first(target), kSingleSeatEffort * kEffort);
-    const Reach judged = reach_over(scenario, group.loss, 0, group.coverage, layers, kEffort);
+                                 std::span(layers).first(target), kSingleSeatEffort * kFullEffort);
+    const Reach judged = reach_over(scenario, group.loss, 0, group.coverage, layers, kFullEffort);
     double kbps = group.coverage * judged.mean_kbps(scenario, sizes);
     if (group.coverage < 1) {
       const Reach rest = reach_over(scenario, group.loss, group.coverage, 1, layers);

@@ -21,6 +21,7 @@ struct Reach {
 
 // Multiplies the sampled paths. Four times the effort halves the sampling error.
 inline constexpr std::uint32_t kUsualEffort = 4;
+inline constexpr std::uint32_t kFullEffort = 12;
 
 // For the phone at `placement`.
 Reach reach_at(const Scenario& scenario, const LossModel& loss, double placement,

@@ -5,6 +5,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/progress.h"
 #include "planner/demand.h"
 #include "planner/schedule.h"
 
@@ -21,7 +22,7 @@ struct Recipe {
 std::vector<double> rates_of(const Allocation& allocation);
 
 // Searches the order of the slots for the one that needs the smallest budget.
-Recipe find_recipe(const Demand& demand);
+Recipe find_recipe(const Demand& demand, const Progress& progress = no_progress);
 
 // Every number survives the round trip exactly.
 std::string serialize(const Recipe& recipe);

@@ -27,11 +27,12 @@ class ShapeSearch {
 
   Recipe recipe() const { return {shape_, rates_of(best_.allocation)}; }
 
-  void sweep() {
+  void sweep(const Progress& progress) {
     if (shape_.layers == std::vector<LayerShape>(shape_.layers.size())) try_shared_ends();
     for (std::size_t layer = 0; layer < shape_.layers.size(); ++layer) {
       try_layer(layer, &LayerShape::ends, kEnds);
       try_layer(layer, &LayerShape::run, kRuns);
+      progress("ordering the layers' slots", layer + 1, shape_.layers.size());
     }
     take_best_of({{shape_.layers, !shape_.shared_ends}});
   }
@@ -128,7 +129,7 @@ bool needs_less(const Demand& demand, const Candidate& one, const Candidate& oth
 
 // The model flatters some shapes, so each sweep is judged by a search for the budget, and the next
 // one starts from that budget.
-Recipe find_recipe(const Demand& demand) {
+Recipe find_recipe(const Demand& demand, const Progress& progress) {
   // Further sweeps gain a few slots, at a cost that grows with slots and promises.
   constexpr std::size_t kLargestSweptAgain = 10'000;
   constexpr int kSweeps = 3;
@@ -142,7 +143,7 @@ Recipe find_recipe(const Demand& demand) {
   const int sweeps = best.slots * demand.promises.size() <= kLargestSweptAgain ? kSweeps : 1;
   for (int sweep = 0; sweep < sweeps; ++sweep) {
     ShapeSearch search(demand, *trial, shape);
-    search.sweep();
+    search.sweep(progress);
     if (search.recipe().shape == shape) break;
     shape = search.recipe().shape;
     trial = approach_smallest_budget(demand, search.recipe());

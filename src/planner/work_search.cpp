@@ -22,8 +22,8 @@ struct Attempt {
   std::optional<double> free_room;
 };
 
-constexpr std::array<Attempt, 6> kAttempts{
-    {{1.2, {}}, {0.9, {}}, {0.65, {}}, {0.9, 1}, {0.6, 1}, {0.7, 0.3}}};
+constexpr std::array<Attempt, 5> kAttempts{
+    {{1.2, {}}, {0.9, {}}, {0.65, {}}, {0.9, 1}, {0.6, 0.8}}};
 
 // The room that each promise has for weaker codes, and what more room would cost.
 Room room_for_codes(const WorkSearch& search) {
@@ -88,7 +88,7 @@ std::optional<Certified> WorkSearch::lower_work() const {
   std::pair<std::vector<LayerCode>, bool> last;
   bool refuted = false;
   for (const Attempt& attempt : kAttempts) {
-    // A certificate that fails is dear, so after one only the most modest codes are tried.
+    // A certificate is dear, so after a failed one its broken promises keep their dense layers.
     if (refuted && &attempt != &kAttempts.back()) continue;
     room.most.bitrate = attempt.bitrate * kBitrateForSpeed;
     if (attempt.free_room) room.most.failure = scaled(room.free, *attempt.free_room);
@@ -104,6 +104,10 @@ std::optional<Certified> WorkSearch::lower_work() const {
     Certificate certificate = examiner.certify(*coded);
     if (certificate.kept) return Certified{std::move(*coded), std::move(certificate)};
     refuted = true;
+    for (std::size_t promise = 0; promise < aim.size(); ++promise) {
+      const double allowed = examiner.demand().promises[promise].allowed;
+      if (certificate.findings[promise].failure > allowed) room.free[promise] = 0;
+    }
   }
   return std::nullopt;
 }

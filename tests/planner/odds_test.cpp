@@ -82,7 +82,7 @@ TEST(ExactOdds, SourcePacketsAloneAreSureWithoutLoss) {
 
 TEST(Lanes, CountAsAPlainLoopDoes) {
   Random random(Stream::kPlanSearch, {1});
-  std::vector<Lanes> heard(3 * 101);
+  std::vector<Lanes> heard(303);
   for (Lanes& slot : heard) {
     for (std::size_t word = 0; word < kLaneWords; ++word)
       slot.bits[word] = random.next() & random.next();
