@@ -37,6 +37,11 @@ The threads add 4 to 7% of CPU at 16. The rest is serial, and does not grow with
 0.11 s since. Against 20 s of phones, that alone holds 30 segments to about 75% on 16 cores, by
 Amdahl's law; 300 segments would allow 97%.
 
+A later build, with faster phones and about 20 cores idle, did worse than that. One thread took
+16.29 s. Sixteen took 1.72, 1.87 and 1.89 s, which is 59% of linear at best and misses the goal. For 150
+segments they took 6.05 s for 81.9 s of CPU, which is 85% of sixteen cores. The two lengths put the
+serial part at about 0.65 s. Only planning on several threads would remove most of it.
+
 ## A wrong guess about memory
 
 The pool holds one segment for each thread, so memory had to be flat. We measured anyway, and 3,000
