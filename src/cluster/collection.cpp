@@ -12,6 +12,8 @@ constexpr Duration kPlanBeat = 5s;
 constexpr Duration kStoreAttempt = 1s;
 constexpr Duration kPoll = 100ms;
 constexpr Duration kUsualWait = 1s;
+// Several rounds of the collectors' reconciling.
+constexpr Duration kWaitInVain = 15s;
 
 }  // namespace
 
@@ -41,21 +43,28 @@ void Collection::copy_plans() {
   worker_.submit(copy, [this] { copying_ = false; });
 }
 
-void Collection::finish(Duration limit, const StopRequest& stop, const Progress& progress) {
+void Collection::finish(Duration limit, const StopRequest& stop, const Progress& progress,
+                        const AllWell& all_well) {
   const Instant end = BootClock::now() + limit;
-  await_reports(end, stop, progress);
+  await_reports(end, stop, progress, all_well);
   await_plans(end, stop);
 }
 
-void Collection::await_reports(Instant end, const StopRequest& stop, const Progress& progress) {
+void Collection::await_reports(Instant end, const StopRequest& stop, const Progress& progress,
+                               const AllWell& all_well) {
   constexpr std::string_view kTask = "Hosts that have reported";
   const std::uint32_t hosts = run_.settings().hosts;
   const Instant begun = BootClock::now();
+  Instant last_hope = begun;
+  std::map<std::uint32_t, RangeSet> owed;
   while (!loop_.run_until([&] { return stop.made(); }, kPoll) && BootClock::now() < end) {
     const ReportStore reports(run_.outcomes_file(), ReportStore::Access::kReadOnly);
-    const std::size_t owing = unreported_segments(reports, run_.settings()).size();
-    if (owing == 0 && mirror_.all_acknowledged()) break;
-    if (BootClock::now() - begun > kUsualWait) progress(kTask, hosts - owing, hosts);
+    const auto before = std::exchange(owed, unreported_segments(reports, run_.settings()));
+    const bool acknowledged = mirror_.all_acknowledged();
+    const Instant now = BootClock::now();
+    if (owed != before || !all_well()) last_hope = now;
+    if (acknowledged && (owed.empty() || now - last_hope > kWaitInVain)) break;
+    if (now - begun > kUsualWait) progress(kTask, hosts - owed.size(), hosts);
   }
   progress(kTask, hosts, hosts);
 }

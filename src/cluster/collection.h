@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+
 #include "base/progress.h"
 #include "cluster/stop_request.h"
 #include "collector/mirror.h"
@@ -12,14 +14,21 @@ namespace layercast {
 // Copies a run's reports from the collectors, and its plans from the store, into its directory.
 class Collection {
  public:
+  // Whether every node is up and reaches every other. Between machines, the operator cannot tell.
+  using AllWell = std::function<bool()>;
+  static bool cannot_tell() { return false; }
+
   Collection(Loop& loop, Network& network, const ClusterDirectory& cluster, RunDirectory& run);
 
-  // Runs the loop until every report is in and acknowledged, or `limit` has passed.
-  void finish(Duration limit, const StopRequest& stop, const Progress& progress);
+  // Runs the loop until every report is in and acknowledged, or `limit` has passed. Reports that
+  // stay away although all is well went with a disk, and are given up sooner.
+  void finish(Duration limit, const StopRequest& stop, const Progress& progress,
+              const AllWell& all_well = cannot_tell);
 
  private:
   void copy_plans();
-  void await_reports(Instant end, const StopRequest& stop, const Progress& progress);
+  void await_reports(Instant end, const StopRequest& stop, const Progress& progress,
+                     const AllWell& all_well);
   void await_plans(Instant end, const StopRequest& stop);
 
   Loop& loop_;

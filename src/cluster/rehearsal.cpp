@@ -48,7 +48,9 @@ class Rehearsal {
     await_nodes(limit);
   }
 
-  RunLog broadcast(const Strike& strike) {
+  bool all_ready() const { return nodes().ready == roster_.nodes().size(); }
+
+  RunLog broadcast(const Strike& strike, const Collection::AllWell& all_well) {
     start_ = BootClock::now() + lead_time(run_.settings().hosts);
     const Timekeeper timekeeper(loop_, network_, cluster_.layout(), run_.settings().id, *start_);
     Collection collection(loop_, network_, cluster_, run_);
@@ -64,7 +66,7 @@ class Rehearsal {
     }
     options_.progress("Segments on air", scenario_.segments, scenario_.segments);
     run_to(scenario_.deadline_of(scenario_.segments - 1));
-    collection.finish(options_.patience, stop_, options_.progress);
+    collection.finish(options_.patience, stop_, options_.progress, all_well);
     on_air_ = false;
     return log();
   }
@@ -88,6 +90,13 @@ class Rehearsal {
 
   Readiness nodes() const { return readiness(roster_.nodes(), run_.settings().id); }
 
+  // An obstacle will not go away by itself, so nobody is kept waiting for it.
+  void refuse_obstacles() const {
+    if (const std::string obstacle = nodes().obstacle; !obstacle.empty()) {
+      throw MachineFailure(obstacle);
+    }
+  }
+
   void publish_settings(Instant limit) {
     StoreClient store(cluster_.layout(), cluster_.keys_of(kOperator));
     std::atomic<bool> published = false;
@@ -102,21 +111,24 @@ class Rehearsal {
       }
     };
     worker.submit(attempt);
-    if (!await([&] { return published.load(); }, limit)) {
+    const auto stored = [&] {
+      refuse_obstacles();
+      return published.load();
+    };
+    if (!await(stored, limit))
       throw MachineFailure("the store does not answer: " + nodes().missing);
-    }
   }
 
   void await_nodes(Instant limit) {
     const std::size_t all = roster_.nodes().size();
     const auto enough = [&] {
+      refuse_obstacles();
       const Readiness state = nodes();
-      if (!state.obstacle.empty()) throw MachineFailure(state.obstacle);
       options_.progress("Nodes ready", state.ready, all);
       return state.enough;
     };
     if (!await(enough, limit)) throw MachineFailure("the cluster is not ready: " + nodes().missing);
-    if (!await([&] { return nodes().ready == all; }, BootClock::now() + kWaitForSpares)) {
+    if (!await([this] { return all_ready(); }, BootClock::now() + kWaitForSpares)) {
       options_.announce("Starting although " + nodes().missing + ".");
     }
     options_.progress("Nodes ready", all, all);
@@ -187,10 +199,11 @@ void rehearse_on_this_machine(RunDirectory& run, const Layout& layout,
     LocalNodes nodes(rehearsal.loop(), cluster, run);
     rehearsal.prepare();
     nodes.tolerate_failures();
-    log = rehearsal.broadcast([&](const Fault& fault) {
+    const auto strike = [&](const Fault& fault) {
       nodes.strike(fault);
       return true;
-    });
+    };
+    log = rehearsal.broadcast(strike, [&] { return rehearsal.all_ready(); });
   }
   log.cpu_seconds = to_seconds(family_cpu_time());
   run.write_log(log);
@@ -201,7 +214,8 @@ void rehearse_on_cluster(RunDirectory& run, const ClusterDirectory& cluster,
   Rehearsal rehearsal(run, cluster, options);
   Keepers keepers(rehearsal.network(), cluster.layout(), run.settings().scenario.faults);
   rehearsal.prepare();
-  run.write_log(rehearsal.broadcast([&](const Fault& fault) { return keepers.strike(fault); }));
+  const auto strike = [&](const Fault& fault) { return keepers.strike(fault); };
+  run.write_log(rehearsal.broadcast(strike, Collection::cannot_tell));
 }
 
 void check_fault_targets(const Scenario& scenario, const Layout& layout) {

@@ -5,13 +5,14 @@ import json
 import os
 import re
 import resource
+import shutil
 import signal
 import time
 import urllib.request
 from collections.abc import Callable, Iterator
 from pathlib import Path
 from subprocess import CompletedProcess, Popen
-from typing import Any
+from typing import Any, NamedTuple
 
 import pytest
 
@@ -71,18 +72,24 @@ def nodes_on_air(out: Path) -> dict[str, Any]:
     return {node["name"]: node for node in json.loads((out / "nodes.json").read_text())}
 
 
-def living_processes() -> Iterator[tuple[int, int]]:
-    """Each living process's id, with its group's."""
+class Process(NamedTuple):
+    pid: int
+    parent: int
+    group: int
+    session: int
+
+
+def living_processes() -> Iterator[Process]:
     for stat in Path("/proc").glob("[0-9]*/stat"):
         with contextlib.suppress(OSError):
-            state, _parent, group = stat.read_text().rsplit(")", 1)[1].split()[:3]
+            state, *family = stat.read_text().rsplit(")", 1)[1].split()[:4]
             if state != "Z":
-                yield int(stat.parent.name), int(group)
+                yield Process(int(stat.parent.name), *map(int, family))
 
 
 def families_of(nodes: dict[str, Any]) -> list[int]:
     leaders = {node["pid"] for node in nodes.values()}
-    return [pid for pid, group in living_processes() if group in leaders]
+    return [process.pid for process in living_processes() if process.group in leaders]
 
 
 def simulated(layercast: Program, scenario: Path, *options: object) -> list[dict[str, str]]:
@@ -189,24 +196,101 @@ def test_a_budget_that_is_too_small_starts_nothing(
     assert not (tmp_path / "run").exists()
 
 
+def rehearse_within(
+    layercast: Program, limit: tuple[int, int], *words: object, status: int
+) -> list[str]:
+    """The lines of a run's standard error, under a resource limit. No process may outlive it."""
+    kind, most = limit
+
+    def confine() -> None:
+        os.setsid()
+        resource.setrlimit(kind, (most, most))
+
+    with layercast.start("run", *words, "--force", preexec_fn=confine) as run:
+        told = run.communicate(timeout=PATIENCE_S)[1]
+    assert run.returncode == status, told
+    assert [process for process in living_processes() if process.session == run.pid] == []
+    return told.splitlines()
+
+
 def test_descriptors_limit_the_nodes_but_not_the_receivers(
     layercast: Program, stand: Path, tmp_path: Path
 ) -> None:
     out = tmp_path / "run"
+    crowd = (stand, "--out", out, "--phones", 400, "--hosts", 1, "--receivers-per-host", 400)
 
-    def rehearse_within(limit: int, status: int) -> CompletedProcess[str]:
-        return layercast(
-            *("run", stand, "--out", out, "--phones", 400, "--force"),
-            *("--hosts", 1, "--receivers-per-host", 400),
-            preexec_fn=lambda: resource.setrlimit(resource.RLIMIT_NOFILE, (limit, limit)),
-            status=status,
-        )
-
-    assert "ulimit -n" in rehearse_within(64, status=4).stderr
+    told = rehearse_within(layercast, (resource.RLIMIT_NOFILE, 64), *crowd, status=4)
+    assert "ulimit -n" in told[-1]
     assert not out.exists()
 
-    rehearse_within(300, status=0)
+    rehearse_within(layercast, (resource.RLIMIT_NOFILE, 300), *crowd, status=0)
     assert layercast.export(out) == simulated(layercast, stand, "--phones", 400)
+
+
+# The limit on a file's size holds for shared memory too.
+@pytest.mark.parametrize(("megabytes", "named"), [(100, "shared memory"), (1, "etcd")])
+def test_a_node_that_cannot_start_is_named_before_air_time(
+    layercast: Program, stand: Path, tmp_path: Path, megabytes: int, named: str
+) -> None:
+    large_ring = ("--set", "packet_bytes=16000", "--set", "budget=3000")
+    limit = (resource.RLIMIT_FSIZE, megabytes << 20)
+    told = rehearse_within(
+        layercast, limit, stand, "--out", tmp_path / "run", *large_ring, status=4
+    )
+    assert named in told[-1]
+    assert "On air." not in told
+
+
+@pytest.mark.parametrize("ending", [signal.SIGTERM, signal.SIGKILL])
+def test_a_host_that_is_ended_from_outside_is_down(
+    layercast: Program, stand: Path, tmp_path: Path, ending: signal.Signals
+) -> None:
+    out = tmp_path / "run"
+    with started(layercast, "run", stand, "--out", out, "--json") as run:
+        host = nodes_on_air(out)["host-1"]
+        time.sleep(1.5)
+        os.kill(host["pid"], ending)
+        verdict = json.loads(run.communicate(timeout=PATIENCE_S)[0])
+
+    assert (verdict["verdict"], list(verdict["absences"])) == ("kept", ["down"])
+    assert "failed" not in verdict["causes"]
+
+
+def test_receivers_killed_as_soon_as_they_restart_stand_in_the_verdict(
+    layercast: Program, stand: Path, tmp_path: Path
+) -> None:
+    out = tmp_path / "run"
+    with started(layercast, "run", stand, "--out", out, "--json") as run:
+        host = nodes_on_air(out)["host-1"]["pid"]
+        end = time.monotonic() + 3
+        while time.monotonic() < end:
+            for process in living_processes():
+                if process.parent == host:
+                    with contextlib.suppress(ProcessLookupError):
+                        os.kill(process.pid, signal.SIGKILL)
+        verdict = json.loads(run.communicate(timeout=PATIENCE_S)[0])
+
+    absent = [row for row in layercast.export(out) if row["absent"]]
+    assert {(row["absent"], int(row["phone"]) % 2) for row in absent} == {("down", 0)}
+    assert verdict["absent_share"] == pytest.approx(len(absent) / 1000)
+    assert verdict["restarts"] == verdict["receiver_restarts"] > 1
+
+
+def test_reports_that_went_with_a_disk_are_given_up_and_can_be_written_off(
+    layercast: Program, stand: Path, tmp_path: Path
+) -> None:
+    out = tmp_path / "run"
+    with started(layercast, "run", stand, "--out", out, "--wait", 86_400, "--json") as run:
+        host = nodes_on_air(out)["host-1"]
+        time.sleep(1.5)
+        os.kill(host["pid"], signal.SIGSTOP)
+        shutil.rmtree(host["data_dir"])
+        os.kill(host["pid"], signal.SIGKILL)
+        verdict = json.loads(run.communicate(timeout=PATIENCE_S)[0])
+
+    assert (run.returncode, verdict["verdict"]) == (1, "incomplete")
+    settled = layercast.json("report", out, "--write-off", "host-1", status=1)
+    assert (settled["verdict"], settled["written_off"]) == ("broken", verdict["unreported"])
 
 
 def test_a_cluster_serves_one_run_after_another(

@@ -139,6 +139,7 @@ TEST_F(CrewTest, AReceiverThatHasYetToResumeShowsHowLongItHasTaken) {
 TEST_F(CrewTest, AStoppedReceiverIsPausedIsLeftAloneAndResumes) {
   start();
   const pid_t pid = receivers().at(1);
+  std::vector<int> own_kilobytes;
   for (const std::uint32_t segments : {1, 5, 500}) {
     stop_receiver_1();
     const std::uint32_t first_after = turn.segment + 1 + segments;
@@ -150,8 +151,10 @@ TEST_F(CrewTest, AStoppedReceiverIsPausedIsLeftAloneAndResumes) {
     crew->check_signals(BootClock::now());
     air(first_after);
     expect_outcomes(run.simulate(first_after));
+    own_kilobytes.push_back(std::stoi(status_of(pid, "RssAnon")));
   }
   EXPECT_EQ(receivers().at(1), pid);
+  EXPECT_TRUE(kSanitized || own_kilobytes.back() < own_kilobytes.front() + 100);
 }
 
 // A freezer sends the parent no signal.
