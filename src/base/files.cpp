@@ -80,6 +80,7 @@ void make_directory(const Path& path) {
   if (std::filesystem::is_directory(path, error)) return;
   make_directory(directory_of(path));
   std::filesystem::create_directory(path, error);
+  if (error == std::errc::file_exists) throw BadInput(path.string() + " is not a directory");
   if (error) throw MachineFailure("cannot create " + path.string() + ": " + error.message());
   sync_directory(directory_of(path));
 }

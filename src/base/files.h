@@ -39,7 +39,8 @@ enum class Readers { kEveryone, kOwnerOnly };
 // Throws MachineFailure otherwise, and leaves the old one whole.
 void write_file(const Path& path, std::string_view content, Readers readers = Readers::kEveryone);
 
-// Creates the directory and its parents so that they survive a power loss.
+// Creates the directory and its parents so that they survive a power loss. A file in the way is
+// BadInput.
 void make_directory(const Path& path);
 
 // Makes the directory's entries survive a power loss.

@@ -2,8 +2,25 @@
 
 #include <CLI/CLI.hpp>
 
+#include <charconv>
+
 namespace layercast {
 namespace {
+
+template <typename T, typename Value>
+constexpr bool kHolds = std::is_same_v<T, Value> || std::is_same_v<T, std::optional<Value>>;
+
+// CLI11 alone would read 010 as 8, wrap -1 around, and take an empty word for no option at all.
+template <typename Whole>
+std::string to_plain_decimal(const std::string& word) {
+  Whole number = 0;
+  const char* end = word.data() + word.size();
+  const auto [stop, error] = std::from_chars(word.data(), end, number);
+  if (error == std::errc() && stop == end) return std::to_string(number);
+  throw CLI::ValidationError(error == std::errc::result_out_of_range
+                                 ? word + " is too large"
+                                 : "must be a whole number in digits, not \"" + word + "\"");
+}
 
 template <typename T>
 CLI::Option* add(CLI::App& app, const std::string& name, T& value, const std::string& help) {
@@ -12,6 +29,8 @@ CLI::Option* add(CLI::App& app, const std::string& name, T& value, const std::st
     // One value for each use, so that a repeated option does not swallow a positional one.
     if (option->nonpositional()) option->allow_extra_args(false);
   }
+  if constexpr (kHolds<T, std::uint32_t>) option->transform(to_plain_decimal<std::uint32_t>);
+  if constexpr (kHolds<T, std::uint64_t>) option->transform(to_plain_decimal<std::uint64_t>);
   return option;
 }
 

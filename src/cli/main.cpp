@@ -1,13 +1,28 @@
+#include <fcntl.h>
+#include <unistd.h>
+
 #include <CLI/CLI.hpp>
 
 #include <algorithm>
 #include <cstdio>
+#include <cwchar>
 #include <map>
+#include <span>
 
 #include "cli/command.h"
+#include "results/json.h"
 
 namespace layercast {
 namespace {
+
+// Otherwise the next file to be opened would take a closed stream's place, and its text.
+void hold_closed_streams() {
+  for (const int stream : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
+    // Progress may vanish, but writing a result that nobody can get still fails.
+    const int access = stream == STDERR_FILENO ? O_WRONLY : O_RDONLY;
+    if (fcntl(stream, F_GETFD) < 0) open("/dev/null", access);
+  }
+}
 
 ExitStatus dispatch(int argc, char** argv) {
   CLI::App app("Plans and rehearses the broadcast of layered video to a crowd of phones.",
@@ -25,8 +40,11 @@ ExitStatus dispatch(int argc, char** argv) {
 
   try {
     app.parse(argc, argv);
+  } catch (const CLI::Success& help_or_version) {
+    app.exit(help_or_version);
+    return ExitStatus::kSuccess;
   } catch (const CLI::ParseError& error) {
-    return app.exit(error) == 0 ? ExitStatus::kSuccess : ExitStatus::kBadInput;
+    throw BadInput(std::string(error.what()) + "; see --help");
   }
   if (app.get_subcommands().empty()) {
     std::fputs(app.help().c_str(), stderr);
@@ -38,8 +56,14 @@ ExitStatus dispatch(int argc, char** argv) {
   return status;
 }
 
-int fail(const std::exception& error, ExitStatus status) {
+// With --json, standard output is one object whatever happens.
+int fail(const std::exception& error, ExitStatus status, std::span<char*> words) {
   std::fprintf(stderr, "layercast: %s\n", error.what());
+  const bool json = std::ranges::count(words, std::string_view("--json")) > 0;
+  const bool printed = std::fwide(stdout, 0) != 0;  // A stream's first use orients it.
+  if (json && !printed) {
+    std::puts(json_text({{"error", error.what()}, {"exit_status", status}}).c_str());
+  }
   return static_cast<int>(status);
 }
 
@@ -48,11 +72,13 @@ int fail(const std::exception& error, ExitStatus status) {
 
 int main(int argc, char** argv) {
   using layercast::ExitStatus;
+  layercast::hold_closed_streams();
+  const std::span words(argv, argc);
   try {
     return static_cast<int>(layercast::dispatch(argc, argv));
   } catch (const layercast::Error& error) {
-    return layercast::fail(error, error.status());
+    return layercast::fail(error, error.status(), words);
   } catch (const std::exception& error) {
-    return layercast::fail(error, ExitStatus::kMachineFailed);
+    return layercast::fail(error, ExitStatus::kMachineFailed, words);
   }
 }
