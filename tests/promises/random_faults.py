@@ -3,7 +3,7 @@
 import random
 from collections import defaultdict
 
-from promises.faults import CUTS, KILLS, Fault, Kind
+from promises.faults import CUTS, DISK_LOSSES, KILLS, Fault, Kind
 from promises.lab.lab import STORE_LEADER
 
 COMMON = [Kind.KILL, Kind.WIPE, Kind.REWIND, Kind.PAUSE, *sorted(CUTS), Kind.FULL]
@@ -18,9 +18,26 @@ KINDS = {
 }
 SHORTEST_S, LONGEST_S = 0.2, 5.0
 FIRST_S = 1.0
-# After a fault, the same node is left alone for this long. The towers share one rest, and so do
-# the stores, so that a tower stays on air and the store keeps its quorum.
+# How long a node is left alone after a fault.
 REST_S = {"store": 8.0, "tower": 4.0, "collector": 1.0, "host": 4.0}
+
+
+def _careful_rests(fault: Fault) -> dict[str, float]:
+    """The towers share one rest, as do the stores, so a tower and a quorum always remain."""
+    whose = fault.role if fault.role in ("store", "tower") else fault.node
+    return {whose: REST_S[fault.role]}
+
+
+def _reckless_rests(fault: Fault) -> dict[str, float]:
+    """The stores lose their disks one at a time, since no plan can outlive all its copies.
+
+    Empty for the leader, who may be a member that is already struck.
+    """
+    if fault.target == STORE_LEADER:
+        return {}
+    if fault.role == "store" and fault.kind in DISK_LOSSES:
+        return {fault.node: SHORTEST_S, "a store's disk": REST_S["store"]}
+    return {fault.node: SHORTEST_S}
 
 
 class Dice:
@@ -37,10 +54,9 @@ class Dice:
         start = FIRST_S
         while (start := start + self._random.expovariate(1 / mean_gap_s)) < seconds - LONGEST_S:
             fault = self._one(start)
-            shared = fault.role in ("store", "tower") and not reckless
-            resting = fault.role if shared else fault.node
-            if free_at[resting] <= start and not (reckless and fault.target == STORE_LEADER):
-                free_at[resting] = fault.end + (SHORTEST_S if reckless else REST_S[fault.role])
+            rests = _reckless_rests(fault) if reckless else _careful_rests(fault)
+            if rests and all(free_at[whose] <= start for whose in rests):
+                free_at.update({whose: fault.end + rest_s for whose, rest_s in rests.items()})
                 faults.append(fault)
         return faults
 

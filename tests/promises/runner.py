@@ -50,6 +50,8 @@ def _run(job: Job) -> Result:
         stdout=subprocess.PIPE,
         stderr=subprocess.STDOUT,
         text=True,
+        # Linux shares the CPU between sessions first, so no trial starves another's receivers.
+        start_new_session=True,
     )
     findings = job.home / "findings.json"
     output = f"{trial.stdout}The run, the history and the logs are in {job.home}."

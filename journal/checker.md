@@ -1,0 +1,72 @@
+# Checking the promises from outside
+
+## The problem
+
+A run's verdict is the product marking its own work. If a tower aired before its commit, or a
+collector answered before its sync, the verdict would still say `kept` on all but the unluckiest
+day. So the checker keeps its own record and its own log of faults, and is written in another
+language, which keeps it from sharing a helper with the product by accident.
+
+## What a fault may excuse
+
+The obvious judge trusts the product's evidence: an outcome may differ from `simulate` if it is
+absent or its batch lists missing slots. That judge passes a product that calls overload a pause, or
+goes off air for no reason. Ours derives every excuse from the log of faults alone, and holds the
+rest to exact equality. The one exception is the length of a store outage, which the recorder
+measures, and which must then be explained by faults on two members.
+
+The price is that a miss caused by the machine is reported too. Kestrel Arena on 10 cores that were
+shared with builds (load about 90) missed 750,807 of 4.8 million outcomes. Under `setsid`, which gave
+the run a scheduling group of its own, it missed none of 2.4 million on 6 cores, at a load of 100 to
+360. The tests now start each trial that way.
+
+## Options that were weighed
+
+Only the last row was built both ways.
+
+| Question | Chosen | Left, and why |
+|---|---|---|
+| Partitions | A network namespace for each node, with nftables between them, inside a user namespace | TCP proxies need a layout for each node, and cannot lose acknowledgements one way. That is exactly what exposed the third bug below. |
+| Seeing acknowledgements | The collector copies them to the operator | A proxy would carry 3,000 TLS links at 1,000 hosts, and change what it measures. A host of our own would test one link. The copy is the product's word, so the killed collector's disk is then read directly. |
+| Losing unsynced writes | A preloaded `fsync` that keeps a copy of each synced file, to be put back after a kill | Only delaying `fsync` shows an early answer, but not a sync that is never made. Neither reaches etcd, which does not call libc. |
+| Commit before air | Proof of absence: a linearizable read, begun after the first packet, that finds no plan | Comparing the times of first sight accuses a tower that commits and airs at once after an outage. Up to 4 plans a run were seen only after they aired; those are counted apart. |
+| False layers | Decode a sample again, and compare the bytes with the source files | `simulate` shares the decoder. With verification skipped, the two agree on every false layer. |
+| Reading outcomes | `export`, parsed with numpy: 180 ns a row | Python's `csv` took 710 ns a row on the same 2.4 million rows. Reading only the batches would skip the merge, where absence is decided. |
+
+Streaming 8 million rows took 2.1 s and 65 MB.
+
+## What it found
+
+The first 15 schedules, written one fault at a time from the design, found nothing. All the bugs
+came from random faults, and from a rule added after looking at an excused oddity. Each has a
+schedule now.
+
+1. **A batch listed the slots that were lacking at the first try**, even if all of them then came in
+   time. After both towers had been cut off, 5 of 12 hosts were `cut_off` with every layer decoded,
+   and `explain` contradicted the record. Schedule: `towers_cut_from_hosts`.
+2. **A late witness made a cut.** When the air came back 0.19 s before a deadline, the hosts that
+   fetched in time were taken as proof that the others had been cut off. `explain` also disagreed with
+   phones that had used those late slots. Schedule: `towers_back_at_the_deadline`, which showed it in
+   1 of 4 tries before the fix and 0 of 8 after.
+3. **A host muted one way counted against the share.** Its parents' heartbeats still arrived, so it
+   thought that they were within reach. One such host of four made the verdict `broken`. The small
+   crowd hid this, because at 80 kB/s TCP mostly went on without acknowledgements until the link timed
+   out. It showed as 4,013 `feed` outcomes in a Kestrel run that no rule objected to, since any fault
+   on a host excused a lower layer. Hence the rule that a plain absence is no miss. Schedule:
+   `hosts_cut_one_way`, which failed 4 of 6 times before the fix and 0 of 8 after.
+
+With 250 ms segments, the first segment of a cut still counts as `feed`, because proof of isolation
+takes longer than the deadline. That errs against the product, and is a stated limit.
+
+## Where the checker was wrong
+
+- It accused a receiver of a late decode when a kill had ended its pause, and its successor had
+  decoded in time.
+- It accused the collectors of losing 14 reports after random faults had destroyed the host's disk
+  and then all three of theirs within 3 s. The judge now excuses that.
+- It accused the store of forgetting 45 plans after all three of its disks went within 2.2 s. The dice
+  now take those disks one at a time. The judge stays strict, because an excuse there could also
+  cover the very trap that it exists to catch.
+- Its own unit test showed that a receiver's kill excused a segment whose deadline had passed.
+- Two planted bugs at first crashed it instead of being caught: with no stored plan `explain` fails,
+  and the judge took that for its own error.
