@@ -85,10 +85,8 @@ JointOdds::JointOdds(const Seat& seat, std::span<const PlacedLayer> layers, std:
       added_(layers.size()) {
   for (std::size_t layer = 0; layer < layers.size(); ++layer) {
     LayerAllocation allocation = layers[layer].allocation;
-    if (!is_exact(layer)) {
-      layers_exact_ = false;
-      allocation.code = plain_dense(allocation.code);
-    }
+    if (!is_exact(layer)) layers_exact_ = false;
+    if (!has_exact_odds(allocation.code)) allocation.code = plain_dense(allocation.code);
     if (seat.chain()) exact_[layer] = exact_odds(*seat.chain(), allocation, layers[layer].slots);
   }
   for (std::size_t count = fewest; count <= layers.size(); ++count) {

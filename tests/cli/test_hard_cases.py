@@ -56,6 +56,12 @@ def test_without_loss_the_source_packets_alone_are_enough(
     assert [(layer["sent"], layer["multiply_adds"]) for layer in layers] == [(40, 0), (10, 0)]
 
 
+def test_an_empty_layer_may_have_a_sparse_code(layercast: Program, tmp_path: Path) -> None:
+    hollow = ("--set", "video.layer_packets=[40,0,10]", "--set", "coding.density=0.3")
+    plan = layercast.json("plan", write_scenario(tmp_path, ONE_STAND), *hollow)
+    assert plan["feasible"] and plan["layers"][1]["packets"] == 0
+
+
 def test_a_few_misses_in_a_hundred_thousand_are_counted_and_not_rounded_away(
     layercast: Program, tmp_path: Path
 ) -> None:
