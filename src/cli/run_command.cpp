@@ -71,7 +71,7 @@ class RunCommand : public Command {
     if (refuse_small_budget(planner, json_)) return ExitStatus::kBudgetTooSmall;
 
     const Sizing sizing =
-        size_for(this_machine(), scenario, measure_phone_cost(scenario, planner), choice_);
+        size_for(this_machine(), scenario, measure_costs(scenario, planner), choice_);
     if (sizing.phones_that_fit < scenario.phones() && !force_) {
       return run_smaller(scenario, sizing);
     }
@@ -85,11 +85,12 @@ class RunCommand : public Command {
   ExitStatus run_smaller(const Scenario& scenario, const Sizing& sizing) {
     // With a margin, so that the advice still holds when the cost is measured again.
     const std::uint32_t phones = round_number(sizing.phones_that_fit * 0.75);
+    if (phones < scenario.groups.size()) {
+      throw MachineFailure(fmt::format("this machine cannot carry the run: {}. Use {}, or --force",
+                                       sizing.limit, sizing.remedy));
+    }
     const std::string problem =
         fmt::format("this machine cannot carry {} phones: {}", scenario.phones(), sizing.limit);
-    if (phones < scenario.groups.size()) {
-      throw MachineFailure(problem + ". Use fewer hosts and receivers, or --force");
-    }
     if (!fit_)
       throw MachineFailure(fmt::format("{}. Use --phones {}, or --force", problem, phones));
 

@@ -6,8 +6,10 @@
 #include <charconv>
 #include <cmath>
 #include <numbers>
+#include <set>
 
 #include "coding/encoder.h"
+#include "layout/layout.h"
 #include "phone/phone.h"
 #include "scenario/source.h"
 
@@ -17,6 +19,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr std::uint32_t kSampledPhones = 500;
+constexpr std::size_t kSampledPlans = 4;
 constexpr Duration kLongestSampling = 200ms;
 
 // Two hosts are the fewest that can tell a host that was cut off from a silent tower.
@@ -48,8 +51,6 @@ std::uint32_t default_hosts(const Scenario& scenario) {
   return hosts;
 }
 
-}  // namespace
-
 Duration measure_phone_cost(const Scenario& scenario, const Planner& planner) {
   const std::vector<Bytes> layers = read_layers(scenario, 0);
   const EncodedSegment segment(planner.plan(1, 0, layers), layers);
@@ -70,11 +71,41 @@ Duration measure_phone_cost(const Scenario& scenario, const Planner& planner) {
   return time_samples(0, kSampledPhones);
 }
 
-Sizing size_for(const Machine& machine, const Scenario& scenario, Duration phone_cost,
+// Those of a size that is new, and too late to be planned before air time.
+std::vector<std::uint32_t> segments_planned_on_air(const Scenario& scenario) {
+  std::vector<std::uint32_t> segments;
+  std::set<LayerSizes> seen;
+  for (std::uint32_t segment = 0; segment < scenario.segments; ++segment) {
+    const bool is_new = seen.insert(layer_sizes(scenario, segment)).second;
+    if (is_new && segment > scenario.plan_ahead) segments.push_back(segment);
+  }
+  return segments;
+}
+
+Duration measure_planning_cost(const Scenario& scenario, const Planner& planner) {
+  const std::vector<std::uint32_t> segments = segments_planned_on_air(scenario);
+  if (segments.empty()) return {};
+  const std::size_t samples = std::min(segments.size(), kSampledPlans);
+  const Duration before = process_cpu_time();
+  for (const std::uint32_t segment : std::span(segments).first(samples)) {
+    planner.plan(1, segment, read_layers(scenario, segment));
+  }
+  // A tower has until the last of them goes on air.
+  return (process_cpu_time() - before) / samples * segments.size() / segments.back();
+}
+
+}  // namespace
+
+Costs measure_costs(const Scenario& scenario, const Planner& planner) {
+  return {.phone = measure_phone_cost(scenario, planner),
+          .planning = measure_planning_cost(scenario, planner)};
+}
+
+Sizing size_for(const Machine& machine, const Scenario& scenario, const Costs& costs,
                 const ProcessChoice& choice) {
   const double segment_s = scenario.segment_ms / 1000.0;
   const double window_s = std::min(scenario.segment_ms, scenario.deadline_ms) / 1000.0;
-  const double cores_per_phone = to_seconds(phone_cost) / window_s;
+  const double cores_per_phone = to_seconds(costs.phone) / window_s;
 
   Sizing sizing{.hosts = choice.hosts.value_or(default_hosts(scenario))};
   const double comfortable = scenario.phones() * cores_per_phone / kComfortableShare;
@@ -93,15 +124,24 @@ Sizing size_for(const Machine& machine, const Scenario& scenario, Duration phone
     return sizing;
   }
 
-  const double overhead = kFixedCores + (sizing.hosts * segment_bytes * kHostSecondsPerByte +
-                                         receivers * kReceiverSecondsPerWake) /
-                                            segment_s;
+  const double planning = to_seconds(costs.planning) / segment_s;
+  if (const double spare = std::min(1.0, machine.cores / kTowers); planning > spare) {
+    sizing.limit = fmt::format("each tower needs {:.2f} cores to plan in time, and can use {:.2f}",
+                               planning, spare);
+    sizing.remedy = "longer segments, fewer groups or a larger plan_ahead";
+    return sizing;
+  }
+
+  const double overhead =
+      kFixedCores + kTowers * planning +
+      (sizing.hosts * segment_bytes * kHostSecondsPerByte + receivers * kReceiverSecondsPerWake) /
+          segment_s;
   const double cores = std::clamp(machine.cores - overhead, 0.0, receivers) * kUsableShare;
   sizing.phones_that_fit = std::min(cores / cores_per_phone, 1e9);
   sizing.limit = fmt::format(
       "the phones need {:.2f} cores at {:.0f} µs a segment each, and {:.0f} receivers on this "
       "machine have {:.2f} to give",
-      scenario.phones() * cores_per_phone, to_seconds(phone_cost) * 1e6, receivers, cores);
+      scenario.phones() * cores_per_phone, to_seconds(costs.phone) * 1e6, receivers, cores);
   return sizing;
 }
 

@@ -15,8 +15,15 @@ namespace layercast {
 inline constexpr std::uint32_t kClusterReceiversPerHost = 40;
 inline constexpr std::uint32_t kMaxReceiversPerHost = 100'000;
 
-// The mean CPU time of one phone's segment, from really playing a sample of the crowd here.
-Duration measure_phone_cost(const Scenario& scenario, const Planner& planner);
+// Mean CPU times for one segment.
+struct Costs {
+  Duration phone{};
+  // Of one tower, while it is on air. Sizes that it has planned before cost nothing.
+  Duration planning{};
+};
+
+// From really playing a sample of the crowd here, and planning a few segments.
+Costs measure_costs(const Scenario& scenario, const Planner& planner);
 
 struct ProcessChoice {
   std::optional<std::uint32_t> hosts;
@@ -30,10 +37,12 @@ struct Sizing {
   std::uint32_t phones_that_fit = 0;
   // What runs out first, in words.
   std::string limit;
+  // What to change when no smaller crowd would help.
+  std::string remedy = "fewer hosts and receivers";
 };
 
 // Keeps what the user chose, and fills in the rest.
-Sizing size_for(const Machine& machine, const Scenario& scenario, Duration phone_cost,
+Sizing size_for(const Machine& machine, const Scenario& scenario, const Costs& costs,
                 const ProcessChoice& choice);
 
 }  // namespace layercast
