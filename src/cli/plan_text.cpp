@@ -37,7 +37,7 @@ std::string needs_text(const PlanReport& report) {
   const Scenario& scenario = report.scenario;
   const Assessment& assessment = report.assessment;
   if (assessment.limiting_group.empty()) return "No group is promised anything.\n";
-  const bool sizes_vary = scenario.video.variation > 0 || scenario.video.sizes.size() > 1;
+  const bool sizes_vary = different_segments(scenario) > 1;
   return fmt::format("Smallest budget: {} for {}, set by {}{}.\nWithout the margin: {} for {}.\n",
                      slots_text(report, assessment.min_budget), exact_percent(scenario.plan_for),
                      assessment.limiting_group,

@@ -14,60 +14,63 @@ std::uint64_t binary_fraction(double chance) {
   return chance >= 1 ? ~std::uint64_t{0} : static_cast<std::uint64_t>(chance * 0x1p64);
 }
 
-// A random bit for each lane, from one SFC64 generator (Doty-Humphrey) for each word.
+// Random bits for a part of the lanes, from one SFC64 generator (Doty-Humphrey) for each word.
+template <typename Part>
 class Coins {
  public:
-  explicit Coins(Random random) {
-    for (std::size_t word = 0; word < kLaneWords; ++word) {
-      a_.bits[word] = random.next();
-      b_.bits[word] = random.next();
-      c_.bits[word] = random.next();
+  using Vector = typename Part::Vector;
+
+  Coins(Part part, std::uint64_t seed) : part_(part) {
+    for (std::size_t word = 0; word < Part::kWords; ++word) {
+      Random& random =
+          late_.emplace_back(Random(Stream::kPlanSearch, {seed, part.first_word + word}));
+      a_[word] = random.next();
+      b_[word] = random.next();
+      c_[word] = random.next();
     }
   }
 
   // Sets each lane of `bad` with the chance that belongs to its present value. A lane takes the
   // digit of its chance at which its coin first comes up, and digit k has the chance 2^-k.
-  [[gnu::always_inline]] void pick(Chances chances, Lanes& bad) {
-    constexpr int kDigitsPerLook = 4;
-    LaneBits open = ~LaneBits{};
-    LaneBits picked{};
-    for (std::uint64_t any_open = 1; any_open != 0;) {
-      for (int digit = 0; digit < kDigitsPerLook; ++digit) {
-        const LaneBits coins = a_.bits + b_.bits + ++count_;
-        a_.bits = b_.bits ^ (b_.bits >> 11);
-        b_.bits = c_.bits + (c_.bits << 3);
-        c_.bits = (c_.bits << 24 | c_.bits >> 40) + coins;
-
-        const LaneBits if_good = -(chances.if_good.bits >> 63);
-        const LaneBits if_bad = -(chances.if_bad.bits >> 63);
-        chances.if_good.bits <<= 1;
-        chances.if_bad.bits <<= 1;
-        picked |= open & coins & ((bad.bits & if_bad) | (~bad.bits & if_good));
-        open &= ~coins;
-      }
-      any_open = 0;
-      for (std::size_t word = 0; word < kLaneWords; ++word) any_open |= open[word];
+  void pick(const Chances& chances, Vector& bad) {
+    constexpr int kDigits = 12;
+    Vector if_good = part_.of(chances.if_good);
+    Vector if_bad = part_.of(chances.if_bad);
+    Vector open = ~Vector{};
+    Vector picked{};
+    for (int digit = 0; digit < kDigits; ++digit, if_good += if_good, if_bad += if_bad) {
+      const Vector coins = a_ + b_ + (count_ += 1);
+      a_ = b_ ^ (b_ >> 11);
+      b_ = c_ + (c_ << 3);
+      c_ = (c_ << 24 | c_ >> 40) + coins;
+      picked |= open & coins & ((bad & -(if_bad >> 63)) | (~bad & -(if_good >> 63)));
+      open &= ~coins;
     }
-    bad.bits = picked;
+
+    // The one lane in thousands that is still open draws against the rest of its chance.
+    std::uint64_t any_open = 0;
+    for (std::size_t word = 0; word < Part::kWords; ++word) any_open |= open[word];
+    if (any_open != 0) pick_late(open, bad, if_good, if_bad, picked);
+    bad = picked;
   }
 
  private:
-  Lanes a_, b_, c_;
-  std::uint64_t count_ = 0;
-};
-
-// `loses` is null where the bad state loses everything and the good one nothing.
-LAYERCAST_WIDE void walk(std::span<const Chances> turns_bad, const Chances* loses, Random random,
-                         std::span<Lanes> heard) {
-  Coins coins(random);
-  Lanes bad;
-  for (std::size_t slot = 0; slot < heard.size(); ++slot) {
-    coins.pick(turns_bad[slot], bad);
-    Lanes lost = bad;
-    if (loses != nullptr) coins.pick(*loses, lost);
-    heard[slot].bits = ~lost.bits;
+  void pick_late(const Vector& open, const Vector& bad, const Vector& if_good, const Vector& if_bad,
+                 Vector& picked) {
+#pragma GCC unroll 8
+    for (std::size_t word = 0; word < Part::kWords; ++word) {
+      for (std::uint64_t lanes = open[word]; lanes != 0; lanes &= lanes - 1) {
+        const std::uint64_t lane = lanes & -lanes;
+        const std::uint64_t chance = (bad[word] & lane) != 0 ? if_bad[word] : if_good[word];
+        if (late_[word].next() < chance) picked[word] |= lane;
+      }
+    }
   }
-}
+
+  Vector a_{}, b_{}, c_{}, count_{};
+  Part part_;
+  std::vector<Random> late_;
+};
 
 }  // namespace
 
@@ -131,18 +134,28 @@ ChainSampler::ChainSampler(std::span<const TiltedChain, kLaneWords> chains)
   for (std::size_t word = 0; word < kLaneWords; ++word) {
     const TiltedChain& chain = chains[word];
     for (std::size_t slot = 0; slot < turns_bad_.size(); ++slot) {
-      turns_bad_[slot].if_good.bits[word] = binary_fraction(chain.bad_after_good[slot]);
-      turns_bad_[slot].if_bad.bits[word] = binary_fraction(chain.bad_after_bad[slot]);
+      turns_bad_[slot].if_good.words[word] = binary_fraction(chain.bad_after_good[slot]);
+      turns_bad_[slot].if_bad.words[word] = binary_fraction(chain.bad_after_bad[slot]);
     }
-    loses_.if_good.bits[word] = binary_fraction(chain.loss_good);
-    loses_.if_bad.bits[word] = binary_fraction(chain.loss_bad);
+    loses_.if_good.words[word] = binary_fraction(chain.loss_good);
+    loses_.if_bad.words[word] = binary_fraction(chain.loss_bad);
     loses_only_when_bad_ = loses_only_when_bad_ && chain.loss_good == 0 && chain.loss_bad == 1;
   }
 }
 
 std::vector<Lanes> ChainSampler::draw(Random random) const {
   std::vector<Lanes> heard(turns_bad_.size());
-  walk(turns_bad_, loses_only_when_bad_ ? nullptr : &loses_, random, heard);
+  const std::uint64_t seed = random.next();
+  for_each_lane_part([&]<typename Part>(Part part) {
+    Coins coins(part, seed);
+    typename Part::Vector bad{};
+    for (std::size_t slot = 0; slot < heard.size(); ++slot) {
+      coins.pick(turns_bad_[slot], bad);
+      auto lost = bad;
+      if (!loses_only_when_bad_) coins.pick(loses_, lost);
+      part.of(heard[slot]) = ~lost;
+    }
+  });
   return heard;
 }
 

@@ -4,13 +4,16 @@
 #include <cmath>
 
 #include "planner/chance.h"
+#include "planner/demand.h"
 
 namespace layercast {
 
 Crowd sample_crowd(const Scenario& scenario, Stream stream) {
   // Fewer paths at large budgets, where each costs more and chance matters less.
   constexpr std::uint32_t kSlotsInAll = 200'000;
-  const std::uint32_t blocks = std::clamp(kSlotsInAll / scenario.budget, 4U, 24U);
+  // More where one plan serves the whole run.
+  const std::uint32_t blocks = std::clamp(kSlotsInAll / scenario.budget, 4U, 20U) *
+                               (different_segments(scenario) == 1 ? 3 : 1);
   Crowd crowd;
   for (const Group& group : scenario.groups) {
     const double share = 1.0 * group.phones / scenario.phones();

@@ -89,6 +89,11 @@ double chance_spoiled(const LossModel& loss, std::span<const LayerAllocation> la
   return any_of(loss.corrupt, source_packets_in(layers));
 }
 
+std::uint32_t different_segments(const Scenario& scenario) {
+  if (scenario.video.variation > 0) return scenario.segments;
+  return std::min<std::size_t>(scenario.video.sizes.size(), scenario.segments);
+}
+
 Scenario as_assumed(Scenario scenario) {
   if (scenario.assume_independent) {
     for (Group& group : scenario.groups) group.loss = without_bursts(group.loss);

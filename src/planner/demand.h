@@ -60,6 +60,9 @@ struct Demand {
 // packets as there are source packets.
 double chance_spoiled(const LossModel& loss, std::span<const LayerAllocation> layers);
 
+// At most this many of the run's segments differ in size.
+std::uint32_t different_segments(const Scenario& scenario);
+
 // The scenario as the planner is told to see it: without bursts under assume_independent.
 Scenario as_assumed(Scenario scenario);
 

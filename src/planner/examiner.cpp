@@ -193,7 +193,7 @@ Finding Examiner::certify_promise(std::size_t promise, std::span<const PlacedLay
   const double proven = odds.layers_exact() ? odds.joint(count).failure : 1;
   if (odds.doubt(count) <= kSmallDoubt * allowed) return {proven, Certainty::kBound};
 
-  const std::uint32_t most_blocks = blocks_for(400'000, 32, 512);
+  const std::uint32_t most_blocks = blocks_for(440'000, 32, 256);
   std::uint32_t drawn = 0;
   for (std::uint32_t look = 0;; ++look) {
     const Sample sample{Stream::kPlanCertificate, certificates_ * kMostLooks + look,
@@ -204,7 +204,7 @@ Finding Examiner::certify_promise(std::size_t promise, std::span<const PlacedLay
 
     const Estimate now = odds.joint(count);
     const double bound = std::min(proven, now.failure + kConfidence * now.error);
-    if (bound <= allowed || drawn >= most_blocks || look + 1 == kMostLooks)
+    if (bound <= allowed || 2 * drawn > most_blocks || look + 1 == kMostLooks)
       return {bound, Certainty::kBound};
     const double prospect =
         now.failure + kConfidence * now.error * std::sqrt(1.0 * drawn / most_blocks);

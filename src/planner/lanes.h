@@ -7,13 +7,7 @@
 #include <cstdint>
 #include <span>
 
-// Compiles a function for several instruction sets, one of which is chosen when the program
-// starts. Such a function must give the same bits in each: it never sums floats across a vector.
-#if defined(__x86_64__) && !defined(__clang__) && !defined(__SANITIZE_THREAD__)
-#define LAYERCAST_WIDE __attribute__((target_clones("avx512f", "avx2", "default")))
-#else
-#define LAYERCAST_WIDE
-#endif
+#include "planner/wide.h"
 
 namespace layercast {
 
@@ -21,11 +15,30 @@ inline constexpr std::size_t kLaneWords = 8;
 inline constexpr std::size_t kWordLanes = 64;
 inline constexpr std::size_t kLanes = kLaneWords * kWordLanes;
 
-using LaneBits = std::uint64_t __attribute__((vector_size(kLanes / 8)));
-
 struct alignas(kLanes / 8) Lanes {
-  LaneBits bits{};
+  std::array<std::uint64_t, kLaneWords> words{};
 };
+
+// As many of the lanes' words as fit one vector.
+template <typename W>
+struct LanePart {
+  using Vector = typename W::Vector;
+  static constexpr std::size_t kWords = W::kWords;
+
+  const Vector& of(const Lanes& lanes) const {
+    return reinterpret_cast<const Vector&>(lanes.words[first_word]);
+  }
+  Vector& of(Lanes& lanes) const { return reinterpret_cast<Vector&>(lanes.words[first_word]); }
+
+  std::size_t first_word = 0;
+};
+
+// Calls work(LanePart) until every word has had its turn.
+void for_each_lane_part(const auto& work) {
+  in_widest_vectors([&]<typename W>(W /*width*/) {
+    for (std::size_t word = 0; word < kLaneWords; word += W::kWords) work(LanePart<W>{word});
+  });
+}
 
 template <typename T>
 using PerLane = std::array<T, kLanes>;

@@ -40,11 +40,7 @@ Choice Planner::Memory::choice(const LayerSizes& sizes) {
 std::vector<double> Planner::Memory::mean_successes(const LayerSizes& sizes,
                                                     const Allocation& allocation) {
   // A run's prediction is the mean over its segments, so different ones share the effort.
-  const Video& video = scenario_.video;
-  const std::uint32_t different =
-      video.variation > 0 ? scenario_.segments
-                          : std::min<std::size_t>(video.sizes.size(), scenario_.segments);
-  const std::uint32_t effort = divide_up(kFullEffort, different);
+  const std::uint32_t effort = divide_up(kFullEffort, different_segments(scenario_));
   return segment(sizes)->mean_successes.get(
       [&] { return layercast::mean_successes(scenario_, allocation, effort); });
 }

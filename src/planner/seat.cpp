@@ -56,7 +56,7 @@ PathBlock replay(const Channel& channel, std::uint32_t slots, const Sample& samp
       transpose(square);
       for (std::size_t slot = first; slot < std::min<std::size_t>(slots, first + kWordLanes);
            ++slot) {
-        heard[slot].bits[word] = square[slot - first];
+        heard[slot].words[word] = square[slot - first];
       }
     }
   }
@@ -67,7 +67,7 @@ PathBlock replay(const Channel& channel, std::uint32_t slots, const Sample& samp
 
 Seat::Seat(const LossModel& model, const SlotTiming& timing, double placement)
     : channel_(model, timing, placement), slots_(timing.slots) {
-  if (channel_.chain()) chain_.emplace(channel_, slots_);
+  if (channel_.chain()) chain_.emplace(channel_, timing);
 }
 
 PathBlock Seat::draw(const Sample& sample, std::uint32_t block) {
@@ -98,7 +98,7 @@ double Seat::weight_of(std::uint32_t heard) {
   if (weight < 0) {
     double favoured = 0;
     for (const Tilt& each : tilts_) {
-      favoured += portable_exp(each.tilt * (slots_ - heard) - each.log_norm);
+      favoured += each.tilt == 0 ? 1 : portable_exp(each.tilt * (slots_ - heard) - each.log_norm);
     }
     weight = kLaneWords / favoured;
   }
@@ -112,7 +112,7 @@ PathBlock draw_crowd(const LossModel& model, const SlotTiming& timing, const Sam
     const double placement = (block * kLaneWords + word + 0.5) / (sample.blocks * kLaneWords);
     const Channel channel(model, timing, placement);
     if (!channel.chain()) return replay(channel, timing.slots, sample, block);
-    chains.emplace_back(SlotChain(channel, timing.slots), 0);
+    chains.emplace_back(SlotChain(channel, timing), 0);
   }
   const ChainSampler sampler{std::span<const TiltedChain, kLaneWords>(chains)};
   return of_equal_weight(sampler.draw(random_for(sample, block)));

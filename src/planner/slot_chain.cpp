@@ -4,7 +4,7 @@
 #include <cmath>
 
 #include "base/error.h"
-#include "planner/lanes.h"
+#include "planner/wide.h"
 
 namespace layercast {
 namespace {
@@ -20,9 +20,9 @@ struct Step {
 };
 
 // One packet. Entry i of each array belongs to one rank, and entry -1 can be read.
-LAYERCAST_WIDE void advance(Step step, std::ptrdiff_t ranks, const double* __restrict useful,
-                            const double* __restrict good, const double* __restrict bad,
-                            double* __restrict next_good, double* __restrict next_bad) {
+void advance(Step step, std::ptrdiff_t ranks, const double* __restrict useful,
+             const double* __restrict good, const double* __restrict bad,
+             double* __restrict next_good, double* __restrict next_bad) {
   for (std::ptrdiff_t rank = 0; rank < ranks; ++rank) {
     const double turn = good[rank] * step.good_to_bad - bad[rank] * step.bad_to_good;
     const double turn_below = good[rank - 1] * step.good_to_bad - bad[rank - 1] * step.bad_to_good;
@@ -51,8 +51,10 @@ class RankDistribution {
   void send(const Step& step, std::span<const double> useful) {
     good_[low_ - 1] = bad_[low_ - 1] = good_[high_ + 1] = bad_[high_ + 1] = 0;
     high_ = std::min(high_ + 1, last_);
-    advance(step, high_ - low_ + 1, &useful[low_], &good_[low_], &bad_[low_], &next_good_[low_],
-            &next_bad_[low_]);
+    in_widest_vectors([&](auto /*width*/) {
+      advance(step, high_ - low_ + 1, &useful[low_], &good_[low_], &bad_[low_], &next_good_[low_],
+              &next_bad_[low_]);
+    });
     good_.swap(next_good_);
     bad_.swap(next_bad_);
   }
@@ -102,9 +104,11 @@ double hears_another(const SlotChain& chain, const LayerAllocation& layer, doubl
 
 }  // namespace
 
-SlotChain::SlotChain(const Channel& channel, std::uint32_t slots)
-    : chain(*channel.chain()), memory(slots) {
-  for (std::uint32_t slot = 1; slot < slots; ++slot) memory[slot] = channel.memory(slot - 1, slot);
+SlotChain::SlotChain(const Channel& channel, const SlotTiming& timing)
+    : chain(*channel.chain()), memory(timing.slots) {
+  for (std::uint32_t slot = 1; slot < timing.slots; ++slot) {
+    memory[slot] = slot > 1 && !timing.air ? memory[1] : channel.memory(slot - 1, slot);
+  }
 }
 
 bool SlotChain::independent() const {

@@ -22,8 +22,8 @@ struct Attempt {
   std::optional<double> free_room;
 };
 
-constexpr std::array<Attempt, 5> kAttempts{
-    {{1.2, {}}, {0.9, {}}, {0.65, {}}, {0.9, 1}, {0.6, 0.8}}};
+constexpr std::array<Attempt, 6> kAttempts{
+    {{1.15, {}}, {1, {}}, {0.85, {}}, {0.65, {}}, {0.9, 1}, {0.6, 0.8}}};
 
 // The room that each promise has for weaker codes, and what more room would cost.
 Room room_for_codes(const WorkSearch& search) {

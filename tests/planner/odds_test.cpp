@@ -15,7 +15,7 @@ using Slots = std::vector<std::uint32_t>;
 
 ExactOdds odds_of(const LossModel& loss, std::uint32_t budget, const LayerAllocation& layer,
                   const Slots& slots) {
-  return exact_odds(SlotChain(Channel(loss, {budget, 1000}, 1), budget), layer, slots);
+  return exact_odds(SlotChain(Channel(loss, {budget, 1000}, 1), {budget, 1000}), layer, slots);
 }
 
 Slots spread_evenly(std::uint32_t packets, std::uint32_t budget) {
@@ -85,7 +85,7 @@ TEST(Lanes, CountAsAPlainLoopDoes) {
   std::vector<Lanes> heard(303);
   for (Lanes& slot : heard) {
     for (std::size_t word = 0; word < kLaneWords; ++word)
-      slot.bits[word] = random.next() & random.next();
+      slot.words[word] = random.next() & random.next();
   }
   Slots slots(heard.size());
   std::iota(slots.rbegin(), slots.rend(), 0);
@@ -94,7 +94,7 @@ TEST(Lanes, CountAsAPlainLoopDoes) {
 
   for (std::size_t path = 0; path < kLanes; ++path) {
     const auto hears = [&](std::size_t index) -> std::uint32_t {
-      return heard[slots[index]].bits[path / kWordLanes] >> path % kWordLanes & 1;
+      return heard[slots[index]].words[path / kWordLanes] >> path % kWordLanes & 1;
     };
     std::uint32_t items = 0;
     for (std::size_t item = 0; item < 101; ++item)
@@ -167,12 +167,13 @@ TEST(Certificate, IsNeverGrantedToAnAllocationThatJustFails) {
   Seat seat(scenario.groups[0].loss, scenario.timing(), 1);
   JointOdds odds(seat, layers, 3);
   for (std::uint32_t block = 0; block < 500; ++block) odds.add(seat.draw({.blocks = 500}, block));
-  const double truth = odds.joint(3).failure;
+  const Estimate truth = odds.joint(3);
 
-  const Demand too_much(scenario, scenario.video.sizes[0], 1 - 0.997 * truth);
+  const Demand too_much(scenario, scenario.video.sizes[0], 1 - (truth.failure - 3 * truth.error));
   Examiner strict(too_much, scenario.budget);
   for (int attempt = 0; attempt < 10; ++attempt) EXPECT_FALSE(strict.certify(allocation).kept);
-  const Demand fair(scenario, scenario.video.sizes[0], 1 - 1.015 * truth);
+  const Demand fair(scenario, scenario.video.sizes[0],
+                    1 - 1.03 * (truth.failure + 3 * truth.error));
   EXPECT_TRUE(Examiner(fair, scenario.budget).certify(allocation).kept);
 }
 

@@ -49,7 +49,7 @@ TEST(Planner, ItsArithmeticIsPinned) {
   scenario.coding.scheme = Scheme::kSystematic;
   const Plan plan = plan_of(Planner(scenario));
   EXPECT_EQ(plan.allocation.layers[0].packets, 64);
-  EXPECT_EQ(plan.predicted[0], 0x1.ff14440ed2e7bp-1) << std::hexfloat << plan.predicted[0];
+  EXPECT_EQ(plan.predicted[0], 0x1.ff13f1df5e534p-1) << std::hexfloat << plan.predicted[0];
 }
 
 TEST(Planner, FasterCodesCostNoBudgetAndAQuarterPercentOfBitrateAtMost) {
