@@ -37,7 +37,7 @@ Streaming 8 million rows took 2.1 s and 65 MB.
 
 ## What it found
 
-The first 15 schedules, written one fault at a time from the design, found nothing. All the bugs
+The first 15 schedules, written from the design, found nothing in the product. All the bugs
 came from random faults, and from a rule added after looking at an excused oddity. Each has a
 schedule now.
 
@@ -57,6 +57,8 @@ schedule now.
 
 With 250 ms segments, the first segment of a cut still counts as `feed`, because proof of isolation
 takes longer than the deadline. That errs against the product, and is a stated limit.
+
+After the fixes, six reckless runs of 300 segments, with 2,768 faults in all, violated no rule.
 
 ## Where the checker was wrong
 
