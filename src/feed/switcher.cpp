@@ -60,7 +60,8 @@ std::vector<Order> Switcher::steer(std::span<Candidate> candidates, const RangeS
     const bool probe = source_ != before && !candidate.owes_answer();
     if (!candidate.session.heard_at || (candidate.session.streaming == stream && !probe)) continue;
     // A new source first sends all that the host lacks, so the stream joins on without a gap.
-    orders.push_back(ask(candidate, stream, candidate.id == source_ ? missing : RangeSet(), now));
+    const bool joins = candidate.id == source_ && !candidate.session.streaming;
+    orders.push_back(ask(candidate, stream, joins ? missing : RangeSet(), now));
   }
   RangeSet unclaimed = holes(candidates, missing, now);
   for (Candidate& candidate : candidates) {
