@@ -10,7 +10,7 @@ namespace layercast {
 PlanReport::PlanReport(const Planner& planner, bool with_comparison)
     : scenario(planner.scenario()), assessment(assess(planner, progress_line())) {
   if (budget_too_small()) alternatives = what_would_fit(planner, assessment);
-  if (with_comparison) comparison = compare(planner, assessment);
+  if (with_comparison) comparison = compare(planner, assessment, progress_line());
 }
 
 double PlanReport::air_kbps(std::uint32_t slots) const {

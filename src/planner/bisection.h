@@ -36,7 +36,7 @@ std::optional<std::uint32_t> first_enough(std::int64_t guess, std::int64_t least
   std::int64_t short_of = least - 1;
   std::int64_t enough = most + 1;
   std::int64_t next = std::max(std::min(guess, most), least);
-  for (std::int64_t step = 2 * grain - 1; enough - short_of > grain; step *= 2) {
+  for (std::int64_t step = 4 * grain - 3; enough - short_of > grain; step *= 2) {
     const bool fits = is_enough(static_cast<std::uint32_t>(next));
     (fits ? enough : short_of) = next;
     next += fits ? -step : step;

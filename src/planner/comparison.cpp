@@ -1,12 +1,14 @@
 #include "planner/comparison.h"
 
 #include <algorithm>
+#include <cmath>
 #include <numeric>
 
 #include "planner/bisection.h"
 #include "planner/budget_search.h"
 #include "planner/chance.h"
 #include "planner/crowd.h"
+#include "planner/planner_memory.h"
 #include "scenario/source.h"
 
 namespace layercast {
@@ -63,7 +65,7 @@ Comparison one_stream(const Scenario& layered, const LayerSizes& sizes) {
 }
 
 Comparison equal_overhead(const Scenario& scenario, const LayerSizes& sizes,
-                          std::optional<std::uint32_t> layered_budget) {
+                          const Recipe& layered) {
   const Demand demand(scenario, sizes, scenario.plan_for);
   Packets sources;
   for (const LayerAllocation& layer : demand.layers) sources.push_back(layer.source_packets);
@@ -72,9 +74,12 @@ Comparison equal_overhead(const Scenario& scenario, const LayerSizes& sizes,
   };
   const Prediction prediction = predict(scenario, sizes, allocation_at(scenario.budget));
   Comparison row{"equal-overhead", {}, prediction.mean_kbps, least_success(prediction.groups)};
-  if (layered_budget) {
+  if (!layered.rates.empty() || demand.promises.empty()) {
+    // Every layer needs about the overhead of the layered plan's best protected one.
+    const double guess =
+        layered.rates.empty() ? 1 : std::ranges::max(layered.rates) * total(sources);
     row.min_budget =
-        first_enough(*layered_budget, 1, demand.largest_budget, [&](std::uint32_t budget) {
+        first_enough(std::llround(guess), 1, demand.largest_budget, [&](std::uint32_t budget) {
           return Examiner(demand, budget).certify(allocation_at(budget)).kept;
         });
   }
@@ -133,12 +138,22 @@ Comparison independent_loss(Scenario scenario) {
 
 }  // namespace
 
-std::vector<Comparison> compare(const Planner& planner, const Assessment& assessment) {
+std::vector<Comparison> compare(const Planner& planner, const Assessment& assessment,
+                                const Progress& progress) {
+  constexpr std::size_t kRows = 5;
   const Scenario& scenario = planner.scenario();
   const LayerSizes sizes = layer_sizes(scenario, assessment.limiting_segment);
-  return {on_true_channels("layered", assessment), one_stream(scenario, sizes),
-          equal_overhead(scenario, sizes, assessment.min_budget), simulcast(scenario, sizes),
-          independent_loss(scenario)};
+  std::vector<Comparison> rows;
+  const auto add = [&](Comparison row) {
+    rows.push_back(std::move(row));
+    progress("comparing", rows.size(), kRows);
+  };
+  add(on_true_channels("layered", assessment));
+  add(one_stream(scenario, sizes));
+  add(equal_overhead(scenario, sizes, planner.memory().recipe()));
+  add(simulcast(scenario, sizes));
+  add(independent_loss(scenario));
+  return rows;
 }
 
 }  // namespace layercast

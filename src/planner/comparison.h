@@ -30,6 +30,7 @@ struct Comparison {
 //   simulcast         a stream of its own for each promised quality; a phone takes the best it gets
 //   independent-loss  the plan under assume_independent, with the budget that it claims to need
 // The second to fourth spread their packets evenly. `assessment` is assess(planner).
-std::vector<Comparison> compare(const Planner& planner, const Assessment& assessment);
+std::vector<Comparison> compare(const Planner& planner, const Assessment& assessment,
+                                const Progress& progress = no_progress);
 
 }  // namespace layercast

@@ -4,6 +4,7 @@
 
 #include "base/bytes.h"
 #include "planner/chance.h"
+
 #include "scenario/limits.h"
 
 namespace layercast {
@@ -35,6 +36,13 @@ Demand::Demand(const Scenario& scenario, const LayerSizes& sizes, double success
     layers.push_back(
         {.source_packets = static_cast<std::uint32_t>(divide_up(bytes, scenario.packet_bytes)),
          .code = code_asked_for(scenario.coding, layers.size())});
+  }
+  const auto wants_only_headers = [&](const Group& group) {
+    return group.target_layer > 0 &&
+           source_packets_in(std::span(layers).first(group.target_layer)) == 0;
+  };
+  if (source_packets_in(layers) == 0 || std::ranges::any_of(scenario.groups, wants_only_headers)) {
+    layers.front() = {.source_packets = 1};
   }
   for (std::size_t index = 0; index < scenario.groups.size(); ++index) {
     const Group& group = scenario.groups[index];

@@ -48,9 +48,10 @@ struct Demand {
   // Whether some promise needs packets of the layer.
   bool needs(std::size_t layer) const;
 
-  // Their source packets, and the code that the scenario asks for.
+  // Their source packets, and the code that the scenario asks for. If some phone wants only empty
+  // layers, the base counts as one packet: it takes a header to learn that they are empty.
   std::vector<LayerAllocation> layers;
-  // None for a group that is promised nothing, or only empty layers.
+  // None for a group that is promised nothing.
   std::vector<Promise> promises;
   SlotTiming timing;
   std::uint32_t largest_budget = 0;

@@ -53,7 +53,7 @@ std::optional<LossModel> with_longer_fades(const LossModel& model, double factor
 std::vector<Headroom> headroom(const Scenario& scenario, const Allocation& allocation) {
   constexpr double kLeastLoss = 0.001;
   constexpr int kHalvings = 7;
-  const std::vector<PlacedLayer> layers = place(allocation);
+  const std::vector<PlacedLayer> layers = place_as_heard(allocation);
   std::vector<Headroom> headrooms;
   for (const Group& group : scenario.groups) {
     Headroom& room = headrooms.emplace_back();
@@ -85,7 +85,7 @@ std::vector<Headroom> headroom(const Scenario& scenario, const Allocation& alloc
 std::vector<QualityAtLoss> quality_by_loss(const Scenario& scenario, const LossModel& model,
                                            const Allocation& allocation,
                                            std::span<const double> losses) {
-  const std::vector<PlacedLayer> layers = place(allocation);
+  const std::vector<PlacedLayer> layers = place_as_heard(allocation);
   std::vector<QualityAtLoss> curve;
   for (const double loss : losses) {
     if (const std::optional<LossModel> changed = with_mean_loss(model, loss)) {

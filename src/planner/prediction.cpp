@@ -129,7 +129,7 @@ Reach reach_over(const Scenario& scenario, const LossModel& loss, double from, d
 
 std::vector<double> mean_successes(const Scenario& scenario, const Allocation& allocation,
                                    std::uint32_t effort) {
-  const std::vector<PlacedLayer> layers = place(allocation);
+  const std::vector<PlacedLayer> layers = place_as_heard(allocation);
   std::vector<double> successes;
   for (const Group& group : scenario.groups) {
     const auto wanted = std::span(layers).first(group.target_layer);
@@ -141,7 +141,7 @@ std::vector<double> mean_successes(const Scenario& scenario, const Allocation& a
 
 Prediction predict(const Scenario& scenario, const LayerSizes& sizes,
                    const Allocation& allocation) {
-  const std::vector<PlacedLayer> layers = place(allocation);
+  const std::vector<PlacedLayer> layers = place_as_heard(allocation);
   Prediction prediction;
   for (const Group& group : scenario.groups) {
     const std::size_t target = group.target_layer;

@@ -126,4 +126,17 @@ std::vector<PlacedLayer> place(const Allocation& allocation) {
   return placed;
 }
 
+std::vector<PlacedLayer> place_as_heard(const Allocation& allocation) {
+  std::vector<PlacedLayer> placed = place(allocation);
+  if (allocation.layers.front().source_packets > 0) return placed;
+  std::vector<std::uint32_t> slots;
+  for (std::uint32_t slot = 0; slot < allocation.schedule.size(); ++slot) {
+    if (allocation.schedule[slot] != 0) slots.push_back(slot);
+  }
+  const LayerAllocation headers{.source_packets = 1,
+                                .packets = static_cast<std::uint32_t>(slots.size())};
+  placed.front() = {headers, std::move(slots)};
+  return placed;
+}
+
 }  // namespace layercast

@@ -56,4 +56,8 @@ struct PlacedLayer {
 
 std::vector<PlacedLayer> place(const Allocation& allocation);
 
+// The same, as a phone meets it. Only a header can tell that the base layer is empty, so such a
+// layer is one packet for which any packet of the segment will do.
+std::vector<PlacedLayer> place_as_heard(const Allocation& allocation);
+
 }  // namespace layercast

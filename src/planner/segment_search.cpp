@@ -160,17 +160,16 @@ Allocation best_effort(const Scenario& scenario, const LayerSizes& sizes, const 
 Choice choose_allocation(const Scenario& scenario, const LayerSizes& sizes, const Recipe& recipe,
                          const Crowds& crowds) {
   SegmentSearch search(scenario, sizes, recipe, crowds, scenario.plan_for);
-  if (!scenario.coding.packets.empty()) return search.own_packets();
-  if (total(sizes) == 0) {
-    // Only a packet's header can tell a phone that there is nothing to decode.
-    Packets packets(sizes.size());
-    packets.front() = scenario.budget;
-    return {allocate(Demand(scenario, sizes, 0).layers, packets, {}, scenario.budget),
-            Certificate{}};
+  Choice choice;
+  if (!scenario.coding.packets.empty()) {
+    choice = search.own_packets();
+  } else if (std::optional<Certified> found = search.best()) {
+    choice = as_choice(std::move(*found));
+  } else {
+    choice.allocation = best_effort(scenario, sizes, recipe, crowds);
   }
-  if (std::optional<Certified> found = search.best()) return as_choice(std::move(*found));
-
-  return {best_effort(scenario, sizes, recipe, crowds)};
+  if (sizes.front() == 0) choice.allocation.layers.front().source_packets = 0;
+  return choice;
 }
 
 Scenario with_targets_up_to(Scenario scenario, std::uint32_t layers) {

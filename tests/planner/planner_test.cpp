@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <cmath>
 #include <numeric>
 #include <thread>
 
@@ -96,6 +97,17 @@ TEST(Planner, GivesAnEmptyLayerNothingUnlessAllAreEmpty) {
   const Planner empty(one_group({0, 0}, independent(0.1), 20));
   EXPECT_EQ(packets_of(plan_of(empty).allocation.layers), (Packets{20, 0}));
   EXPECT_TRUE(assess(empty).feasible);
+}
+
+TEST(Planner, APhoneMustHearAHeaderToKnowThatItsLayersAreEmpty) {
+  Scenario scenario = one_group({0, 1}, independent(0.4), 6);
+  scenario.groups[0].target_layer = 1;
+  const Planner planner(scenario);
+  EXPECT_EQ(assess(planner).min_budget, 6);
+  const Plan plan = plan_of(planner);
+  EXPECT_LE(plan.predicted[0], 1 - std::pow(0.4, 6));
+  EXPECT_GE(plan.predicted[0], scenario.plan_for);
+  EXPECT_EQ(parse_plan(serialize(plan)), plan);
 }
 
 TEST(Planner, WithTooSmallABudgetKeepsThePromisesOfTheLowerLayers) {
