@@ -89,16 +89,31 @@ Kestrel, dense, in microseconds. Debian's ISA-L 2.30, held to AVX2, took 382 to 
 
 | | AVX2 | Portable |
 |---|---|---|
-| Register tiles, 4 rows | **385** | 4,030 |
+| Register tiles, 4 rows | 385 | 4,030 |
 | Tiles of 3, 5 and 8 rows | 401, 392, 392 | |
 | Tables of each input's 16 multiples | 404 | 869 |
 | The same with offsets worked out first (`kernels-avx2-tables.patch`) | 381 | 922 |
 | Tables, written for one cache line at a time | | **789** |
 
 By counting instructions we expected tables to halve AVX2's time. They gained 3% within their own
-run, and need two loads for each product where shuffles need a fraction of one, which older CPUs
-would feel more. So AVX2 keeps its shuffles and is about level with ISA-L on the dense code, hashing
-included. Its users gain from the cheaper codes.
+run, so AVX2 kept its shuffles, level with ISA-L. Then a quiet AMD EPYC without GFNI put us at 0.92
+of ISA-L 2.32 on this code, which made it the worst gap. Ending one spill and taking 24 inputs at a
+time gave only 5%.
+
+What worked was to use the tables on bit planes (`src/field/plane_tables.h`). Karatsuba's 27 binary
+products need 27/32 of a table entry for each multiply-add, where tables of multiples need two.
+
+| Outputs by inputs | Shuffles, ns | Tables of planes, ns |
+|---|---|---|
+| 16 by 200 | 22.7 | 22.9, so not used |
+| 48 by 48 | 21.8 | 18.7 |
+| 48 by 200 | 21.4 | 13.4 |
+| 250 by 250 | 23.0 | 12.5 |
+| 400 by 1,600 | 31.4 | 12.5 |
+
+Kestrel went from 379 to 293 µs. The first version reached only 328 at best, because GCC spilled
+while it filled the tables. The price is 215 kB of scratch memory in a thread that meets a large
+product. We have not measured it on the EPYC.
 
 ## GF(2)
 

@@ -7,6 +7,7 @@
 #define LAYERCAST_TARGET [[gnu::target("avx2")]]
 #include "field/gf256.h"
 #include "field/make_kernel.h"
+#include "field/plane_tables.h"
 
 namespace layercast {
 namespace {
@@ -71,9 +72,17 @@ struct Avx2 {
   }
 };
 
+void multiply(const Product& product) {
+  if (is_worth_plane_tables(product)) {
+    multiply_by_plane_tables(product);
+  } else {
+    VectorLoops<Avx2>::multiply(product);
+  }
+}
+
 }  // namespace
 
-extern constexpr Kernel kAvx2Kernel = make_kernel<Avx2>("avx2", VectorLoops<Avx2>::multiply);
+extern constexpr Kernel kAvx2Kernel = make_kernel<Avx2>("avx2", multiply);
 
 }  // namespace layercast
 

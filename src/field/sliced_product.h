@@ -15,11 +15,9 @@
 #pragma once
 
 #include "field/kernel.h"
+#include "field/summands.h"
 
 namespace layercast {
-
-struct Karatsuba;
-struct PlaneByPlane;
 
 template <typename Method>
 struct SlicedProduct {

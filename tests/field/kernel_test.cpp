@@ -100,6 +100,10 @@ TEST_P(Kernels, MultiplyMatricesLargeEnoughForPlanesOrTables) {
   }
 }
 
+TEST_P(Kernels, MultiplyLargeMatricesOfPacketsOfAnyLength) {
+  for (const std::size_t lines : {3, 5, 8, 11, 13, 16, 17, 22}) check_product(70, 45, lines, 0xff, kernel().multiply);
+}
+
 TEST_P(Kernels, MultiplyBinaryMatrices) {
   for (const std::size_t rows : {1, 5, 6, 13, 70}) {
     for (const std::size_t inputs : {0, 1, 30, 70, 600, 100, 170}) {
