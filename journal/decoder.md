@@ -51,14 +51,18 @@ for 800 packets at 40% loss, where the peeler's choices beat the Poisson picture
 A cluster runs 40 such processes on a core, each within 1 MB. For a phone at 30% to 40% loss with
 150 ms fades, over 3,000 segments of Kestrel:
 
-| Code | `tune` | `play` | Most heap | Most heap, at first |
+| Code | `tune` | `play` | Most heap, GFNI | Most heap, AVX2 |
 |---|---|---|---|---|
-| Repeated and sparse | 110 µs | 89 µs | 698 kB | 889 kB |
-| Systematic and dense | 119 µs | 179 µs | 932 kB | 1,040 kB |
-| Plain | 127 µs | 486 µs | 677 kB | 703 kB |
+| Repeated and sparse | 109 µs | 89 µs | 820 kB | 925 kB |
+| Systematic and dense | 119 µs | 176 µs | 1,061 kB | 1,166 kB |
+| Plain | 133 µs | 482 µs | 814 kB | 919 kB |
 
-The peak comes from the rare fade that takes a whole layer: two buffers of 250 packets. The first
-version also let vectors double and sliced 256 outputs at a time. Dense rows are drawn one by one
+The times are GFNI's. The peak comes from the rare fade that takes a whole layer: two buffers of 250
+packets. That is too much to keep, so the receiver frees its scratch after such a segment
+(`receivers.md`). The kernel's own scratch, 110 kB with GFNI and 215 kB with AVX2, belongs to the
+thread and stays. Our first count missed it, because the encoder had taken it on the same thread.
+
+Dense rows are drawn one by one
 as they are needed, and sparse rows only for a layer that lost a packet.
 
 Debian has ISA-L only as a shared library, and its xxHash is a header if asked. We wanted the
