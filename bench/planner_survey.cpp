@@ -48,8 +48,9 @@ int main(int argc, char** argv) try {
   CLI11_PARSE(app, argc, argv);
 
   fmt::print("seed,layers,groups,seconds,min_budget,plain_min_budget,mean_kbps,plain_mean_kbps\n");
-  for (std::uint64_t seed = first; seed < first + count; ++seed)
+  for (std::uint64_t seed = first; seed < first + count; ++seed) {
     layercast::survey(seed, most_packets);
+  }
 } catch (const std::exception& error) {
   fmt::print(stderr, "{}\n", error.what());
   return 1;

@@ -8,8 +8,8 @@ a second.
 
 ## Joint failure
 
-Adding the layers' exact rates is safe and costs nothing. On `long-fades.toml` with equal overhead it
-needs 2,360 slots for 99.5% and 1,941 for 99%. The joint rate needs 1,648 and 1,399.
+Adding the layers' exact rates is safe and costs nothing. On `long-fades.toml` with equal overhead
+it needs 2,360 slots for 99.5% and 1,941 for 99%. The joint rate needs 1,648 and 1,399.
 
 We built no exact joint recursion. Its state is a count for every layer: already 87 million steps
 for Kestrel Arena's top two layers alone.
@@ -32,14 +32,14 @@ one representation serves every channel, repeated packets included, at a cost th
 on the number of fades.
 
 The first version let the compiler split 512-bit words for narrower CPUs. AVX2 was then no faster
-than SSE2: 121 and 123 ms for a further segment, against 67 with AVX-512. Written for each width from
-one template, it took 88, 124 and 74 ms.
+than SSE2: 121 and 123 ms for a further segment, against 67 with AVX-512. Written for each width
+from one template, it took 88, 124 and 74 ms.
 
 ## The certificate
 
 The first certificate sized its sample from the search's paths, and often drew its maximum, since a
-good plan sits at its limit. It now doubles its paths until the bound decides, at 3.5 standard errors
-for the repeated looks.
+good plan sits at its limit. It now doubles its paths until the bound decides, at 3.5 standard
+errors for the repeated looks.
 
 A unit test then saw it pass an allocation that just fails. We measured it on 23 allocations, each
 judged 300 times against a limit just below its rate from 6 million paths. It passed 6 of 6,900.
@@ -65,8 +65,8 @@ column, which is a lower bound too.
 
 We expected that to do for predictions. It did not where failure is common: on layers of 12 and 30
 packets with too few repair packets, real decoders beat it by 2 to 6 points in 13 of 18 sparse
-cases. Predictions for a user's density now eliminate random matrices wherever the bound is above 3%,
-and all 48 combinations of code and channel agree within 4 standard errors.
+cases. Predictions for a user's density now eliminate random matrices wherever the bound is above
+3%, and all 48 combinations of code and channel agree within 4 standard errors.
 
 ## Coefficients are shared
 
@@ -75,8 +75,8 @@ group then measured 0.0022 against a prediction of 0.0005, 39 standard errors aw
 small sparse layers were 5 to 13 away, in both directions.
 
 Our first guess was a wrong probability, but the mean was right. All phones hear the same repair
-rows, so one poor draw fails a crowd. With 2,000 segments and a hundredth of the phones, no group of 60
-scenarios was more than 3.6 standard errors off.
+rows, so one poor draw fails a crowd. With 2,000 segments and a hundredth of the phones, no group of
+60 scenarios was more than 3.6 standard errors off.
 
 So `risk` now has a term for it. Two phones fail on the same dependency exactly when a phone that
 heard the packets of both would. That gives the second moment of the share that one segment fails,

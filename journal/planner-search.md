@@ -3,9 +3,9 @@
 ## Packets per layer
 
 Each evaluation gives every layer's exact failure, its slope, and the joint rate. A smooth model
-fitted to those proposes the next allocation, and a few evaluations settle a budget. The yardstick is
-a plain search that moves packets between every pair of layers (`tests/planner/plain_search.cpp`),
-and takes minutes on the largest scenarios.
+fitted to those proposes the next allocation, and a few evaluations settle a budget. The yardstick
+is a plain search that moves packets between every pair of layers
+(`tests/planner/plain_search.cpp`), and takes minutes on the largest scenarios.
 
 What went wrong on the way, each found on seeded random scenarios and none on the four examples:
 
@@ -13,13 +13,13 @@ What went wrong on the way, each found on seeded random scenarios and none on th
   the layers of 200, and was starved: 943 slots where the plain search needed 922. With a parameter
   for each layer and a better rounding of the first guess, 930. On 159 other scenarios the change
   saved 0.2% on average and 4.8% at most, and cost 1.1% at worst.
-- **Tangents.** They were about half of the true slope for a layer sent in runs, and the search swung
-  between 454 and 563 packets. Secants from the previous evaluation replace them.
+- **Tangents.** They were about half of the true slope for a layer sent in runs, and the search
+  swung between 454 and 563 packets. Secants from the previous evaluation replace them.
 - **More slots can be worse.** In 4 of 70 scenarios a budget up to 3 above the smallest was refused,
   since the layers interleaved less luckily there. The planner now stretches the order that worked.
 - **A loose bound taken for an error.** After a failed certificate every promise's aim was corrected
-  by bound over estimate, also where the estimate was near 0. A plain sparse Kestrel Arena fell back on a
-  plan with 500 idle slots and 8% less bitrate.
+  by bound over estimate, also where the estimate was near 0. A plain sparse Kestrel Arena fell back
+  on a plan with 500 idle slots and 8% less bitrate.
 
 ## Slot order
 
@@ -39,8 +39,9 @@ No order changed tight-cell, whose fades are short, or long-fades, where one gro
 and each slot is taken. Ends help same-average only when both of the bursty group's layers get them,
 which no search of one layer at a time finds.
 
-Runs were a guess that held. Kestrel Arena's base layer needs 38 of about 400 packets. Spread evenly,
-a phone must be out of its fade for a tenth of the segment. In runs of 19, two runs are enough.
+Runs were a guess that held. Kestrel Arena's base layer needs 38 of about 400 packets. Spread
+evenly, a phone must be out of its fade for a tenth of the segment. In runs of 19, two runs are
+enough.
 
 The first search scored a shape by the model alone, at unchanged packets. The model promised gains
 from runs that turned into losses of up to 12% once the packets were balanced, and more sweeps made
@@ -53,8 +54,8 @@ rest, for up to 2 s each. We left it out; `planner-search-free-order.patch` has 
 ## Risk
 
 With 40 phones and 10 segments Kestrel Arena cannot reach 1e-4. Equal shares of risk for the groups
-gave 0.12. Shares in proportion to each group's price in packets swung from one group to the next and
-ended at 0.18. The same in short steps gives 0.064.
+gave 0.12. Shares in proportion to each group's price in packets swung from one group to the next
+and ended at 0.18. The same in short steps gives 0.064.
 
 ## Codes
 
@@ -69,7 +70,7 @@ Mean multiply-adds and bitrate on Kestrel Arena, as the choice improved:
 
 The best dense allocation sits at some promise's limit, which barred a second copy of layer 2 and
 left that layer with nearly half of the decoding time. One margin for all promises was too dear,
-since the concourse's long fades make its margin cost a fifth of its packets. Each promise now has
+since under the concourse's long fades a margin costs many packets. Each promise now has
 its own price.
 
 Adding up the layers' costs in bitrate overstated them about twofold: 0.225% for a true 0.12%.

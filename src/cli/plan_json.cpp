@@ -1,7 +1,6 @@
 #include <fmt/core.h>
 
 #include "cli/plan_output.h"
-
 #include "results/json.h"
 
 namespace layercast {

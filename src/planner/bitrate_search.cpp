@@ -16,8 +16,9 @@ std::vector<std::uint32_t> golden_order(std::uint32_t slots, std::uint32_t first
   auto stride = static_cast<std::uint32_t>(slots / std::numbers::phi);
   while (std::gcd(stride, slots) != 1) ++stride;
   std::vector<std::uint32_t> order(slots);
-  for (std::uint64_t index = 0; index < slots; ++index)
+  for (std::uint64_t index = 0; index < slots; ++index) {
     order[index] = (first + index) * stride % slots;
+  }
   return order;
 }
 
@@ -158,8 +159,9 @@ double BitrateSearch::score(const Packets& packets) const {
   for (std::size_t path = 0; path < failing.size(); ++path) {
     sum += weights_[path] * share_below_[std::countr_zero(failing[path])];
   }
-  for (std::size_t layer = 0; layer < packets.size(); ++layer)
+  for (std::size_t layer = 0; layer < packets.size(); ++layer) {
     sum += evenness(layer, packets[layer]);
+  }
   return sum;
 }
 

@@ -58,8 +58,9 @@ std::size_t index_of_largest(const PerPromise& values) {
 
 std::size_t most_broken(const Trial& trial, const PerPromise& allowed) {
   PerPromise breach;
-  for (const Estimate& estimate : trial.failures)
+  for (const Estimate& estimate : trial.failures) {
     breach.push_back(estimate.failure / allowed[breach.size()]);
+  }
   return index_of_largest(breach);
 }
 
@@ -101,8 +102,9 @@ Trial follow_model(Examiner& examiner, Trial best, const Shape& shape, const Per
     const double excess = best.excess(allowed);
     if (excess < kWellWithin) break;
     // Far from the limit, a little progress decides nothing.
-    if (gain > 0 && excess - best.model.excess(packets, allowed) < kLittle * std::abs(excess))
+    if (gain > 0 && excess - best.model.excess(packets, allowed) < kLittle * std::abs(excess)) {
       break;
+    }
   }
   return best;
 }
@@ -208,8 +210,9 @@ std::optional<Trial> approach_smallest_budget(const Demand& demand, Recipe recip
         step == 0 ? 0 : (excess - last_excess) / portable_log(budget / last_budget);
     double change = excess > 0 ? kLongestStep : -kLongestStep;
     if (slope < 0) change = -excess / slope;
-    if (step == 0)
+    if (step == 0) {
       change = portable_log(std::max(trial->model.cheapest(allowed).total, 1.0) / budget);
+    }
     if (std::abs(change) < kNear || enough - short_of <= 1 + kNear * budget || step == kMostSteps) {
       return trial;
     }

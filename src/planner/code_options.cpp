@@ -196,8 +196,9 @@ class OptionFinder {
 
 Harm& Harm::operator+=(const Harm& other) {
   bitrate += other.bitrate;
-  for (std::size_t promise = 0; promise < failure.size(); ++promise)
+  for (std::size_t promise = 0; promise < failure.size(); ++promise) {
     failure[promise] += other.failure[promise];
+  }
   return *this;
 }
 
@@ -210,8 +211,9 @@ std::vector<std::vector<CodeOption>> code_options(const Scenario& scenario, cons
                                                   const Allocation& allocation, const Harm& most) {
   OptionFinder finder(scenario, sizes, crowd, examiner, allocation, most);
   std::vector<std::vector<CodeOption>> options;
-  for (std::size_t layer = 0; layer < sizes.size(); ++layer)
+  for (std::size_t layer = 0; layer < sizes.size(); ++layer) {
     options.push_back(finder.options_for(layer));
+  }
   return options;
 }
 

@@ -42,15 +42,17 @@ class Knapsack {
  private:
   Harm harm_of(std::span<const std::size_t> picks) const {
     Harm harm{.failure = PerPromise(room_.free.size())};
-    for (std::size_t layer = 0; layer < picks.size(); ++layer)
+    for (std::size_t layer = 0; layer < picks.size(); ++layer) {
       harm += options_[layer][picks[layer]].harm;
+    }
     return harm;
   }
 
   double nanoseconds_of(std::span<const std::size_t> picks) const {
     double sum = 0;
-    for (std::size_t layer = 0; layer < picks.size(); ++layer)
+    for (std::size_t layer = 0; layer < picks.size(); ++layer) {
       sum += options_[layer][picks[layer]].nanoseconds;
+    }
     return sum;
   }
 
@@ -86,8 +88,9 @@ Allocation Codes::applied_to(Allocation allocation) const {
   for (std::size_t index = 0; index < layers.size(); ++index) {
     LayerAllocation& layer = allocation.layers[index];
     layer.code = layers[index];
-    while (layer.code.copies > 1 && layer.code.copies * layer.source_packets > layer.packets)
+    while (layer.code.copies > 1 && layer.code.copies * layer.source_packets > layer.packets) {
       --layer.code.copies;
+    }
   }
   return allocation;
 }
@@ -97,8 +100,9 @@ Codes fastest_codes(std::span<const std::vector<CodeOption>> options, const Room
   for (bool improved = true; improved;) {
     improved = false;
     for (std::size_t first = 0; first < options.size(); ++first) {
-      for (std::size_t second = 0; second <= first; ++second)
+      for (std::size_t second = 0; second <= first; ++second) {
         improved |= knapsack.improve(first, second);
+      }
     }
   }
   return knapsack.codes();

@@ -4,7 +4,6 @@
 
 #include "base/bytes.h"
 #include "planner/chance.h"
-
 #include "scenario/limits.h"
 
 namespace layercast {

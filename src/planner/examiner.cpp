@@ -23,8 +23,7 @@ std::span<const PlacedLayer> layers_of(const Promise& promise, std::span<const P
   return all.subspan(promise.first, promise.end - promise.first);
 }
 
-// The layer's failure on the paths if it had `more` packets, of which each path hears its own
-// share.
+// The layer's failure if it had `more` packets, of which each path hears its own share.
 double failure_with(double more, const LayerAllocation& layer, std::span<const Leftover> leftovers,
                     std::span<const PathBlock> blocks) {
   constexpr double kGoldenStep = 0.6180339887498949;
@@ -198,18 +197,21 @@ Finding Examiner::certify_promise(std::size_t promise, std::span<const PlacedLay
   for (std::uint32_t look = 0;; ++look) {
     const Sample sample{Stream::kPlanCertificate, certificates_ * kMostLooks + look,
                         drawn == 0 ? search_sample(promise).blocks : drawn};
-    for (std::uint32_t block = 0; block < sample.blocks; ++block)
+    for (std::uint32_t block = 0; block < sample.blocks; ++block) {
       odds.add(seats_[promise].draw(sample, block));
+    }
     drawn += sample.blocks;
 
     const Estimate now = odds.joint(count);
     const double bound = std::min(proven, now.failure + kConfidence * now.error);
-    if (bound <= allowed || 2 * drawn > most_blocks || look + 1 == kMostLooks)
+    if (bound <= allowed || 2 * drawn > most_blocks || look + 1 == kMostLooks) {
       return {bound, Certainty::kBound};
+    }
     const double prospect =
         now.failure + kConfidence * now.error * std::sqrt(1.0 * drawn / most_blocks);
-    if (prospect - 2 * now.error > allowed)
+    if (prospect - 2 * now.error > allowed) {
       return {std::min(proven, prospect), Certainty::kSampled};
+    }
   }
 }
 

@@ -40,8 +40,9 @@ Leftover::Leftover(const PlacedLayer& layer, const PathBlock& paths)
 PerLane<double> Leftover::failures(const LayerCode& code, Outlook outlook) const {
   const auto by = [&](auto& odds) {
     PerLane<double> failures;
-    for (std::size_t path = 0; path < kLanes; ++path)
+    for (std::size_t path = 0; path < kLanes; ++path) {
       failures[path] = odds.failure(missing[path], repair[path]);
+    }
     return failures;
   };
   return outlook == Outlook::kSafe ? by(RankOdds::of(code)) : by(LikelyRankOdds::of(code));

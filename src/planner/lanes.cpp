@@ -83,8 +83,9 @@ PerLane<std::uint32_t> count_heard(std::span<const Lanes> heard,
       for (std::size_t copy = 0; copy < copies; ++copy) {
 #pragma GCC unroll 8
         for (std::size_t leaf = 0; leaf < kLeaves; ++leaf) {
-          if (first + leaf < items)
+          if (first + leaf < items) {
             leaves.of[leaf] |= part.of(heard[slots[copy * items + first + leaf]]);
+          }
         }
       }
       counters.add(leaves);

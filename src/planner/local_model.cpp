@@ -108,8 +108,9 @@ double LocalModel::best_growth(std::size_t layer, std::span<const Claim> claims,
 // What a promise's multiplier would be if it alone held up all its layers, at their largest.
 double LocalModel::highest_multiplier(const PromiseModel& promise) const {
   double multiplier = 0;
-  for (const PromiseModel::Term& term : promise.terms())
+  for (const PromiseModel::Term& term : promise.terms()) {
     multiplier += around_[term.curve.layer].packets / term.decay();
+  }
   return multiplier * portable_exp(kMostGrowth);
 }
 
@@ -128,8 +129,9 @@ LocalModel::Optimum LocalModel::solve(const PerPromise& log_limits) const {
   }
 
   PerPromise ceilings;
-  for (const PromiseModel& model : promises_)
+  for (const PromiseModel& model : promises_) {
     ceilings.push_back(portable_log(highest_multiplier(model)));
+  }
 
   std::vector<double> growth(around_.size());
   PerPromise log_multipliers = ceilings;

@@ -82,8 +82,9 @@ Trial PacketSearch::shave_small_layers(Trial trial, const PerPromise& aim) const
   constexpr double kWorthwhile = 0.0003;
   for (std::size_t from = 0; from < trial.allocation.layers.size(); ++from) {
     Packets packets = packets_of(trial.allocation.layers);
-    if (packets[from] > kFew || packets[from] <= trial.allocation.layers[from].source_packets)
+    if (packets[from] > kFew || packets[from] <= trial.allocation.layers[from].source_packets) {
       continue;
+    }
     std::pair best{bitrate_.score(packets) + kWorthwhile, packets};
     --packets[from];
     for (std::uint32_t& to : packets) {
@@ -91,8 +92,9 @@ Trial PacketSearch::shave_small_layers(Trial trial, const PerPromise& aim) const
       best = std::max(best, {bitrate_.score(packets), packets});
       --to;
     }
-    if (Trial shaved = follow(best.second, trial); shaved.excess(aim) <= 0)
+    if (Trial shaved = follow(best.second, trial); shaved.excess(aim) <= 0) {
       trial = std::move(shaved);
+    }
   }
   return trial;
 }

@@ -54,8 +54,9 @@ std::uint32_t panels_for(const Scenario& scenario, const LossModel& loss, double
 // Each seat and allocation has paths of its own, so that their errors cancel in a mean.
 std::uint32_t round_for(double placement, std::span<const PlacedLayer> layers) {
   std::uint64_t key = std::bit_cast<std::uint64_t>(placement);
-  for (const PlacedLayer& layer : layers)
+  for (const PlacedLayer& layer : layers) {
     key = Random(Stream::kPlanCertificate, {key, layer.allocation.packets}).next();
+  }
   return static_cast<std::uint32_t>(key);
 }
 
@@ -73,8 +74,9 @@ void add_share(Reach& sum, double share, const Reach& part) {
 
 double Reach::mean_kbps(const Scenario& scenario, const LayerSizes& sizes) const {
   double bytes = 0;
-  for (std::size_t layer = 0; layer < sizes.size(); ++layer)
+  for (std::size_t layer = 0; layer < sizes.size(); ++layer) {
     bytes += chance[layer + 1] * sizes[layer];
+  }
   return bytes * 8 / scenario.segment_ms;
 }
 

@@ -58,8 +58,9 @@ PromiseModel::PromiseModel(std::span<const LayerCurve> curves, double failure) {
 
   // The likeliest layer leans on the others as they do on it.
   LogSum others;
-  for (const Term* term : std::span(likeliest_first).subspan(1))
+  for (const Term* term : std::span(likeliest_first).subspan(1)) {
     others.add(term->log_share, term->theta);
+  }
   if (terms_.size() > 1) likeliest_first.front()->theta = others.mean_tag();
 
   LogSum shares;

@@ -43,8 +43,9 @@ double RankOdds::look_up(std::uint32_t unknowns, std::uint32_t spare) {
 
 double RankOdds::work_out(std::uint32_t unknowns, std::uint32_t spare) {
   double failure = density_ < 1 ? over_circuits(unknowns, unknowns + spare) : 1;
-  if (failure > whole_power(likeliest_, spare + 1))
+  if (failure > whole_power(likeliest_, spare + 1)) {
     failure = std::min(failure, row_by_row(unknowns, spare));
+  }
   return failure > kNegligible ? failure : 0;
 }
 

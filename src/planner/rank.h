@@ -24,8 +24,10 @@ class RankOdds {
     const std::uint32_t spare = rows - unknowns;
     if (unknowns < known_.size() && !known_[unknowns].empty()) {
       const std::vector<float>& known = known_[unknowns];
-      if (const float failure = known[std::min<std::size_t>(spare, known.size() - 1)]; failure >= 0)
+      if (const float failure = known[std::min<std::size_t>(spare, known.size() - 1)];
+          failure >= 0) {
         return failure;
+      }
     }
     return look_up(unknowns, spare);
   }

@@ -44,8 +44,9 @@ bool RiskAim::concerns(std::size_t promise) const {
 
 double RiskAim::of(const Trial& trial) const {
   double risk = 0;
-  for (const std::size_t promise : at_risk_)
+  for (const std::size_t promise : at_risk_) {
     risk += risk_at(promise, trial.failures[promise].failure);
+  }
   return risk;
 }
 

@@ -39,8 +39,7 @@ class RiskAim {
 
   const Scenario& scenario_;
   const Demand& demand_;
-  // As if the worst phone always failed. All but the share of a bad draw shrinks as its failure
-  // does.
+  // In multiples of the worst phone's failure, but for the share that a bad draw strikes.
   std::vector<GroupFailure> proportions_;
   std::vector<std::size_t> at_risk_;
   double affordable_ = kGoal;

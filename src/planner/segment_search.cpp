@@ -3,10 +3,8 @@
 #include <algorithm>
 
 #include "base/error.h"
-
 #include "planner/budget_search.h"
 #include "planner/packet_search.h"
-
 #include "planner/risk_aim.h"
 #include "planner/work_search.h"
 

@@ -84,8 +84,9 @@ TEST(Lanes, CountAsAPlainLoopDoes) {
   Random random(Stream::kPlanSearch, {1});
   std::vector<Lanes> heard(303);
   for (Lanes& slot : heard) {
-    for (std::size_t word = 0; word < kLaneWords; ++word)
+    for (std::size_t word = 0; word < kLaneWords; ++word) {
       slot.words[word] = random.next() & random.next();
+    }
   }
   Slots slots(heard.size());
   std::iota(slots.rbegin(), slots.rend(), 0);
@@ -97,8 +98,9 @@ TEST(Lanes, CountAsAPlainLoopDoes) {
       return heard[slots[index]].words[path / kWordLanes] >> path % kWordLanes & 1;
     };
     std::uint32_t items = 0;
-    for (std::size_t item = 0; item < 101; ++item)
+    for (std::size_t item = 0; item < 101; ++item) {
       items += hears(item) | hears(item + 101) | hears(item + 202);
+    }
     EXPECT_EQ(in_any_copy[path], items);
     std::uint32_t used = 0;
     std::uint32_t got = 0;

@@ -83,8 +83,9 @@ class PlainSearch {
   bool keeps_promises(const Packets& packets) {
     const std::vector<PlacedLayer> layers = place(spread(packets));
     for (std::size_t promise = 0; promise < demand_.promises.size(); ++promise) {
-      if (examiner_.estimate(promise, layers).failure > demand_.promises[promise].allowed)
+      if (examiner_.estimate(promise, layers).failure > demand_.promises[promise].allowed) {
         return false;
+      }
     }
     return true;
   }

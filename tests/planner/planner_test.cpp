@@ -114,14 +114,16 @@ TEST(Planner, WithTooSmallABudgetKeepsThePromisesOfTheLowerLayers) {
   const Assessment assessment = assess(Planner(example("tight-cell", {"budget=500"})));
   EXPECT_FALSE(assessment.feasible);
   EXPECT_LT(assessment.groups[0].worst_success, 0.5);
-  for (const std::size_t group : {1, 2, 3})
+  for (const std::size_t group : {1, 2, 3}) {
     EXPECT_GT(assessment.groups[group].worst_success, 0.994);
+  }
 }
 
 TEST(Planner, AGroupThatHearsNothingCostsTheOthersNothing) {
   const Assessment assessment = assess(Planner(example("tight-cell", {"group.concourse.loss=1"})));
-  for (const std::size_t group : {0, 1, 2})
+  for (const std::size_t group : {0, 1, 2}) {
     EXPECT_GT(assessment.groups[group].worst_success, 0.994);
+  }
 }
 
 TEST(Planner, AssumingIndependentLossLetsTheBurstyGroupFall) {

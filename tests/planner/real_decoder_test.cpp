@@ -99,8 +99,8 @@ TEST(Predictions, HoldForRepeatedSourcePacketsAndShapedSlotsInAirWindows) {
   EXPECT_NEAR(measured_success(planner), predicted, four_errors_at(predicted));
 }
 
-// The simulations of Brown, Johnson and Tassi (github.com/andreatassi/SparseRLNC, Apache-2.0):
-// plain coding over GF(2) at 10% independent loss.
+// The simulations published at github.com/andreatassi/SparseRLNC (Apache-2.0): plain coding over
+// GF(2) at 10% independent loss.
 TEST(Predictions, AndDecodersMatchThePublishedTable) {
   struct Row {
     std::uint32_t source_packets;

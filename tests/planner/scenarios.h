@@ -18,8 +18,9 @@ inline Scenario one_group(const std::vector<std::uint32_t>& source_packets, cons
                           std::uint32_t budget) {
   Scenario scenario{.name = "One group", .packet_bytes = 16, .budget = budget};
   LayerSizes& sizes = scenario.video.sizes.emplace_back();
-  for (const std::uint32_t packets : source_packets)
+  for (const std::uint32_t packets : source_packets) {
     sizes.push_back(packets * scenario.packet_bytes);
+  }
   scenario.groups.push_back(
       {.name = "all", .phones = 10'000, .target_layer = scenario.video.layers(), .loss = loss});
   return scenario;
