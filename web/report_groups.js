@@ -202,9 +202,9 @@ function causesCard(report) {
 
 /**
  * @param {RunReport} report
- * @param {PhoneResult[]} phones
+ * @param {JudgedPhone[]} phones
  * @param {string[]} headings
- * @param {(phone: PhoneResult) => string[]} cells
+ * @param {(phone: JudgedPhone) => string[]} cells
  */
 function phoneTable(report, phones, headings, cells) {
   if (phones.length === 0) return element("p", "No phone missed its target.");

@@ -17,7 +17,7 @@ interface Band extends Counts {
   mean_loss: number;
 }
 
-interface PhoneResult {
+interface JudgedPhone {
   phone: number;
   group: string;
   mean_loss: number;
@@ -113,8 +113,8 @@ interface RunReport {
   feed_delay_ms: Quantiles | null;
   acknowledgement_ms: Quantiles | null;
   groups: GroupResult[];
-  worst_phones: PhoneResult[];
-  longest_misses: PhoneResult[];
+  worst_phones: JudgedPhone[];
+  longest_misses: JudgedPhone[];
   events: NodeEvent[];
   timeline: Stretch[];
   plan: SegmentPlan | null;

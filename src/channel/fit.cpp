@@ -135,7 +135,7 @@ TimedBursts mildest_safe_model(const TraceReplay& replay, const FitGoal& goal,
   return {{1, 1}};
 }
 
-void measure_outages(const TraceReplay& replay, Fit& fit) {
+void measure_outages(const TraceReplay& replay, TraceFit& fit) {
   const LossTrace& trace = *replay.trace;
   std::size_t outages = 0;
   std::size_t longest = 0;
@@ -150,7 +150,7 @@ void measure_outages(const TraceReplay& replay, Fit& fit) {
   fit.mean_outage_ms = trace.mean_loss() * replay.duration_ms() / static_cast<double>(outages);
 }
 
-void find_disagreements(const TraceReplay& replay, const FitGoal& goal, Fit& fit) {
+void find_disagreements(const TraceReplay& replay, const FitGoal& goal, TraceFit& fit) {
   const double mean_loss = replay.trace->mean_loss();
   if (fit.burst_ms == 0 && fit.loss == mean_loss) return;
 
@@ -179,13 +179,13 @@ void find_disagreements(const TraceReplay& replay, const FitGoal& goal, Fit& fit
 
 }  // namespace
 
-Fit fit_trace(const TraceReplay& replay, const FitGoal& goal) {
+TraceFit fit_trace(const TraceReplay& replay, const FitGoal& goal) {
   const Yardstick yardstick(replay, goal);
   const TimedBursts bursts = mildest_safe_model(replay, goal, yardstick);
   const LossModel model =
       bursts.burst_ms > 0 ? LossModel{bursts} : LossModel{IndependentLoss{bursts.loss}};
 
-  Fit fit{.loss = bursts.loss.worst, .burst_ms = bursts.burst_ms};
+  TraceFit fit{.loss = bursts.loss.worst, .burst_ms = bursts.burst_ms};
   measure_outages(replay, fit);
   for (const std::uint32_t packets : kLayerPackets) {
     LossCounts replayed = yardstick.segments({replay}, packets);

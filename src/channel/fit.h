@@ -27,7 +27,7 @@ struct LossComparison {
   double model = 0;
 };
 
-struct Fit {
+struct TraceFit {
   // Above the trace's mean only where no length of burst is bad enough at that mean.
   double loss = 0;
   // 0 if the trace loses nothing or everything.
@@ -43,6 +43,6 @@ struct Fit {
 };
 
 // The same trace and goal give the same fit on any machine.
-Fit fit_trace(const TraceReplay& replay, const FitGoal& goal);
+TraceFit fit_trace(const TraceReplay& replay, const FitGoal& goal);
 
 }  // namespace layercast

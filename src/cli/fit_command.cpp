@@ -19,7 +19,7 @@ using Json = nlohmann::ordered_json;
 // Nearer to 1, the fit would sample too few bad segments.
 constexpr Bounds kPromises{0.9, 0.9999};
 
-std::string model_lines(const Fit& fit) {
+std::string model_lines(const TraceFit& fit) {
   std::string lines = "loss = " + to_text(fit.loss) + "\n";
   if (fit.burst_ms > 0) lines += "burst_ms = " + to_text(fit.burst_ms) + "\n";
   return lines;
@@ -46,7 +46,7 @@ class FitCommand : public Command {
     print_notes(notes);
 
     goal_.plan_for = default_plan_for(promise_);
-    const Fit fit = fit_trace(replay_, goal_);
+    const TraceFit fit = fit_trace(replay_, goal_);
     if (json_) {
       print_json(fit, notes);
     } else {
@@ -87,7 +87,7 @@ class FitCommand : public Command {
     return shortfall(replay_, goal_.segment_ms, promise_);
   }
 
-  std::vector<std::string> warnings(const Fit& fit) const {
+  std::vector<std::string> warnings(const TraceFit& fit) const {
     std::vector<std::string> lines;
     for (const std::string& how : fit.disagreements) {
       lines.push_back("the model and the replay disagree: " + how + ".");
@@ -97,7 +97,7 @@ class FitCommand : public Command {
   }
 
   // All of it can be pasted into a [[group]].
-  void print_text(const Fit& fit) const {
+  void print_text(const TraceFit& fit) const {
     const LossTrace& trace = *replay_.trace;
     fmt::print("{}\n", model_lines(fit));
     fmt::print("# The trace lasts {} s, and loses {} of its {}.\n",
@@ -120,7 +120,7 @@ class FitCommand : public Command {
                replay_line());
   }
 
-  void print_json(const Fit& fit, const std::vector<std::string>& notes) const {
+  void print_json(const TraceFit& fit, const std::vector<std::string>& notes) const {
     Json comparisons = Json::array();
     for (const LossComparison& row : fit.comparisons) {
       comparisons.push_back({{"packets", row.packets},

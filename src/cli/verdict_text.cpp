@@ -21,8 +21,8 @@ Row counts_row(const std::string& name, const Group& group, const Counts& counts
 
 Row group_row(const Group& group, const Verdict& verdict, std::size_t index) {
   const GroupTally& tally = verdict.totals.groups[index];
-  const std::optional<Interval> interval = tally.sample.interval();
-  const std::optional<PhoneResult>& worst = verdict.worst.groups[index].worst;
+  const std::optional<ShareInterval> interval = tally.sample.interval();
+  const std::optional<JudgedPhone>& worst = verdict.worst.groups[index].worst;
   Row row = counts_row(group.name, group, tally.judged);
   row.push_back(interval ? percent(interval->low) + " - " + percent(interval->high) : kNothing);
   row.push_back(verdict.predicted.empty() ? kNothing : percent(verdict.predicted[index]));

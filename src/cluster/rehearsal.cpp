@@ -181,7 +181,7 @@ class Rehearsal {
   Loop loop_;
   const StopRequest stop_{loop_};
   Network network_;
-  Roster roster_;
+  RollCall roster_;
   Chronicle chronicle_;
   std::optional<Instant> start_;
   bool on_air_ = false;

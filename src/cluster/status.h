@@ -39,11 +39,11 @@ struct NodeState {
 };
 
 // The operator's end.
-class Roster {
+class RollCall {
  public:
   using Changed = std::function<void(const NodeState& before, const NodeState& now)>;
 
-  Roster(Network& network, const Layout& layout, Changed changed);
+  RollCall(Network& network, const Layout& layout, Changed changed);
 
   // In the layout's order.
   const std::vector<NodeState>& nodes() const { return nodes_; }

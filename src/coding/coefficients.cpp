@@ -11,7 +11,7 @@
 namespace layercast {
 namespace {
 
-Random stream_of(const Recipe& recipe, std::uint32_t number) {
+Random stream_of(const RepairRecipe& recipe, std::uint32_t number) {
   return {Stream::kCoefficients, {recipe.seed, number}};
 }
 
@@ -40,19 +40,19 @@ std::uint64_t draw_bits(Random& random, std::uint16_t density) {
 
 }  // namespace
 
-Recipe recipe_for(const LayerCode& code, std::uint64_t seed, std::uint32_t segment,
-                  std::uint32_t layer) {
-  Recipe recipe{.field = code.field};
+RepairRecipe recipe_for(const LayerCode& code, std::uint64_t seed, std::uint32_t segment,
+                        std::uint32_t layer) {
+  RepairRecipe recipe{.field = code.field};
   recipe.seed = Random(Stream::kCoefficients, {seed, segment, layer}).next();
   if (code.density < 1) {
-    recipe.density = static_cast<std::uint16_t>(
-        std::min(std::ceil(code.density * Recipe::kDensityUnits), Recipe::kDensityUnits - 1));
+    recipe.density = static_cast<std::uint16_t>(std::min(
+        std::ceil(code.density * RepairRecipe::kDensityUnits), RepairRecipe::kDensityUnits - 1));
   }
   return recipe;
 }
 
-void draw_coefficients(const Recipe& recipe, std::uint32_t number, ByteSpan row) {
-  if (recipe.density == Recipe::kDense) {
+void draw_coefficients(const RepairRecipe& recipe, std::uint32_t number, ByteSpan row) {
+  if (recipe.density == RepairRecipe::kDense) {
     return draw_dense(stream_of(recipe, number), recipe.field, row);
   }
   std::vector<Coefficient> entries;
@@ -61,8 +61,8 @@ void draw_coefficients(const Recipe& recipe, std::uint32_t number, ByteSpan row)
   for (const Coefficient entry : entries) row[entry.column] = entry.factor;
 }
 
-void draw_sparse_coefficients(const Recipe& recipe, std::uint32_t number, std::uint32_t columns,
-                              std::vector<Coefficient>& row) {
+void draw_sparse_coefficients(const RepairRecipe& recipe, std::uint32_t number,
+                              std::uint32_t columns, std::vector<Coefficient>& row) {
   Random random = stream_of(recipe, number);
   for (std::uint32_t first = 0; first < columns; first += 64) {
     for (std::uint64_t bits = draw_bits(random, recipe.density); bits != 0; bits &= bits - 1) {

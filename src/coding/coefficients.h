@@ -10,7 +10,7 @@
 namespace layercast {
 
 // What the repair packets of one layer in one segment have in common.
-struct Recipe {
+struct RepairRecipe {
   static constexpr std::uint16_t kDense = 0;
   static constexpr double kDensityUnits = 1 << 16;
 
@@ -19,16 +19,16 @@ struct Recipe {
   // The chance that a coefficient is not zero, in 65,536ths, or kDense.
   std::uint16_t density = kDense;
 
-  bool operator==(const Recipe&) const = default;
+  bool operator==(const RepairRecipe&) const = default;
 };
 
 // The density is rounded up.
-Recipe recipe_for(const LayerCode& code, std::uint64_t seed, std::uint32_t segment,
-                  std::uint32_t layer);
+RepairRecipe recipe_for(const LayerCode& code, std::uint64_t seed, std::uint32_t segment,
+                        std::uint32_t layer);
 
 // Fills `row`, one coefficient for each source packet, for the layer's packet `number`. They are
 // independent: uniform over the field if dense, and otherwise zero or uniform over the rest.
-void draw_coefficients(const Recipe& recipe, std::uint32_t number, ByteSpan row);
+void draw_coefficients(const RepairRecipe& recipe, std::uint32_t number, ByteSpan row);
 
 struct Coefficient {
   std::uint32_t column : 24;
@@ -36,7 +36,7 @@ struct Coefficient {
 };
 
 // Appends those of the same row that are not zero. The recipe must not be dense.
-void draw_sparse_coefficients(const Recipe& recipe, std::uint32_t number, std::uint32_t columns,
-                              std::vector<Coefficient>& row);
+void draw_sparse_coefficients(const RepairRecipe& recipe, std::uint32_t number,
+                              std::uint32_t columns, std::vector<Coefficient>& row);
 
 }  // namespace layercast

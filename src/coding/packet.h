@@ -27,7 +27,7 @@ struct PacketHeader {
   PlanDigest plan = 0;
   LayerContent content;
   Layering layering;
-  Recipe recipe;
+  RepairRecipe recipe;
   bool is_source = false;
   // Which source packet this is, or else its number among the layer's packets.
   std::uint32_t index = 0;

@@ -4,12 +4,13 @@
 
 namespace layercast {
 
-void SparseRows::draw(const Recipe& recipe, std::span<const std::uint32_t> numbers,
+void SparseRows::draw(const RepairRecipe& recipe, std::span<const std::uint32_t> numbers,
                       std::uint32_t columns) {
   // Growing by doubling would waste much of a receiver's memory.
   constexpr double kMargin = 1.05;
   entries_.clear();
-  entries_.reserve(kMargin * recipe.density / Recipe::kDensityUnits * numbers.size() * columns);
+  entries_.reserve(kMargin * recipe.density / RepairRecipe::kDensityUnits * numbers.size() *
+                   columns);
   row_starts_.assign(1, 0);
   for (const std::uint32_t number : numbers) {
     draw_sparse_coefficients(recipe, number, columns, entries_);
@@ -30,7 +31,7 @@ void SparseRows::index_columns(std::uint32_t columns) {
   }
 }
 
-void RepairRows::reset(const Recipe& recipe, std::uint32_t columns) {
+void RepairRows::reset(const RepairRecipe& recipe, std::uint32_t columns) {
   recipe_ = recipe;
   columns_ = columns;
   numbers_.clear();
@@ -50,8 +51,8 @@ const std::uint8_t* RepairRows::dense(std::uint32_t row) {
 
 bool RepairRows::suits_peeling() const {
   constexpr double kMaxEntries = 1 << 23;
-  const double density = recipe_.density / Recipe::kDensityUnits;
-  return recipe_.density != Recipe::kDense && density <= kMaxPeeledDensity &&
+  const double density = recipe_.density / RepairRecipe::kDensityUnits;
+  return recipe_.density != RepairRecipe::kDense && density <= kMaxPeeledDensity &&
          density * numbers_.size() * columns_ <= kMaxEntries;
 }
 

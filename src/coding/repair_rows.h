@@ -17,7 +17,8 @@ inline constexpr double kMaxPeeledDensity = 0.4;
 // The coefficients that are not zero, by row and by column.
 class SparseRows {
  public:
-  void draw(const Recipe& recipe, std::span<const std::uint32_t> numbers, std::uint32_t columns);
+  void draw(const RepairRecipe& recipe, std::span<const std::uint32_t> numbers,
+            std::uint32_t columns);
 
   std::size_t rows() const { return row_starts_.size() - 1; }
   std::size_t columns() const { return column_starts_.size() - 1; }
@@ -42,12 +43,12 @@ class SparseRows {
 class RepairRows {
  public:
   // Starts on another layer or segment, with no rows.
-  void reset(const Recipe& recipe, std::uint32_t columns);
+  void reset(const RepairRecipe& recipe, std::uint32_t columns);
 
   // The next row is that of the layer's packet `number`.
   void add(std::uint32_t number) { numbers_.push_back(number); }
 
-  const Recipe& recipe() const { return recipe_; }
+  const RepairRecipe& recipe() const { return recipe_; }
 
   // One row in full. Valid until reset().
   const std::uint8_t* dense(std::uint32_t row);
@@ -59,7 +60,7 @@ class RepairRows {
   const SparseRows& sparse();
 
  private:
-  Recipe recipe_;
+  RepairRecipe recipe_;
   std::uint32_t columns_ = 0;
   std::vector<std::uint32_t> numbers_;
   std::vector<Bytes> dense_;  // Empty where not drawn.

@@ -58,7 +58,7 @@ HeardLayer Radio::collect(const LayerIndex& layer) {
   HeardLayer heard{.lost = collect_sources(layer.sources), .lines = lines_of(air_.packet_bytes)};
   heard.sources = std::span(sources_).first(layer.sources.size());
   if (!heard.lost.empty()) {
-    const bool is_dense = layer.rows.recipe().density == Recipe::kDense;
+    const bool is_dense = layer.rows.recipe().density == RepairRecipe::kDense;
     heard.repair_rows = collect_repairs(
         layer.repairs, is_dense ? heard.lost.size() + kSpareDenseRows : layer.repairs.size());
     heard.repairs = repairs_;

@@ -65,7 +65,7 @@ class SegmentIndex {
     Layering layering;
     std::uint8_t layer;
     LayerContent content;
-    Recipe recipe;
+    RepairRecipe recipe;
 
     bool shares_plan_with(const Description& other) const {
       return plan == other.plan && layering == other.layering;

@@ -37,7 +37,7 @@ void SegmentSample::add(std::uint64_t reached, std::uint64_t present) {
   missed_by_present_ += missed * all;
 }
 
-std::optional<Interval> SegmentSample::interval() const {
+std::optional<ShareInterval> SegmentSample::interval() const {
   if (segments_ < 2) return std::nullopt;
   const double q = missed_ / present_;
   const double p = (present_ - missed_) / present_;
@@ -50,8 +50,8 @@ std::optional<Interval> SegmentSample::interval() const {
   const double weight = std::pow(student_t(segments_ - 1), 2) / effective;
   const double centre = (p + weight / 2) / (1 + weight);
   const double reach = std::sqrt(weight * p * q + weight * weight / 4) / (1 + weight);
-  return Interval{std::clamp(centre - reach, 0.0, p),
-                  q == 0 ? 1 : std::clamp(centre + reach, p, 1.0)};
+  return ShareInterval{std::clamp(centre - reach, 0.0, p),
+                       q == 0 ? 1 : std::clamp(centre + reach, p, 1.0)};
 }
 
 }  // namespace layercast

@@ -9,7 +9,7 @@ namespace layercast {
 // Nothing if the whole is 0.
 std::optional<double> share_of(std::uint64_t part, std::uint64_t whole);
 
-struct Interval {
+struct ShareInterval {
   double low = 0;
   double high = 0;
 };
@@ -25,7 +25,7 @@ class SegmentSample {
   void add(std::uint64_t reached, std::uint64_t present);
 
   // Nothing until two segments have had a phone present.
-  std::optional<Interval> interval() const;
+  std::optional<ShareInterval> interval() const;
 
  private:
   std::uint64_t segments_ = 0;

@@ -7,7 +7,7 @@ namespace {
 
 using Json = nlohmann::ordered_json;
 
-Json phone_json(const Scenario& scenario, const PhoneResult& result) {
+Json phone_json(const Scenario& scenario, const JudgedPhone& result) {
   return {
       {"phone", result.phone},
       {"group", scenario.groups[result.group].name},
@@ -18,9 +18,9 @@ Json phone_json(const Scenario& scenario, const PhoneResult& result) {
        {{"first_segment", result.longest_miss.begin}, {"segments", result.longest_miss.size()}}}};
 }
 
-Json phones_json(const Scenario& scenario, std::span<const PhoneResult> results) {
+Json phones_json(const Scenario& scenario, std::span<const JudgedPhone> results) {
   Json list = Json::array();
-  for (const PhoneResult& result : results) list.push_back(phone_json(scenario, result));
+  for (const JudgedPhone& result : results) list.push_back(phone_json(scenario, result));
   return list;
 }
 
@@ -28,7 +28,7 @@ Json group_json(const Scenario& scenario, const Verdict& verdict, std::size_t in
   const Group& group = scenario.groups[index];
   const GroupTally& tally = verdict.totals.groups[index];
   const WorstPhones::OfGroup& phones = verdict.worst.groups[index];
-  const std::optional<Interval> interval = tally.sample.interval();
+  const std::optional<ShareInterval> interval = tally.sample.interval();
 
   Json json{{"name", group.name},
             {"target_layer", group.target_layer},

@@ -9,20 +9,20 @@ namespace {
 
 constexpr std::size_t kListed = 10;
 
-double share_reached(const PhoneResult& result) {
+double share_reached(const JudgedPhone& result) {
   return *share_of(result.reached, result.present);
 }
 
-bool lower_share(const PhoneResult& one, const PhoneResult& other) {
+bool lower_share(const JudgedPhone& one, const JudgedPhone& other) {
   return share_reached(one) < share_reached(other);
 }
 
-bool longer_miss(const PhoneResult& one, const PhoneResult& other) {
+bool longer_miss(const JudgedPhone& one, const JudgedPhone& other) {
   return one.longest_miss.size() > other.longest_miss.size();
 }
 
 template <typename Worse>
-void enter(std::vector<PhoneResult>& list, const PhoneResult& result, Worse worse) {
+void enter(std::vector<JudgedPhone>& list, const JudgedPhone& result, Worse worse) {
   list.insert(std::ranges::upper_bound(list, result, worse), result);
   if (list.size() > kListed) list.pop_back();
 }
@@ -40,7 +40,7 @@ WorstPhones find_worst_phones(const Scenario& scenario, const Tally& tally) {
       const PhoneRecord& record = tally.record_of(phone);
       if (record.missed == 0) continue;
       const std::uint32_t present = tally.totals().segments - record.away;
-      const PhoneResult result{
+      const JudgedPhone result{
           .phone = phone,
           .group = index,
           .mean_loss = losses.at(placement(scenario.seed, phone)),

@@ -9,7 +9,7 @@
 
 namespace layercast {
 
-struct PhoneResult {
+struct JudgedPhone {
   std::uint32_t phone = 0;
   std::uint32_t group = 0;
   double mean_loss = 0;
@@ -22,14 +22,14 @@ struct PhoneResult {
 // Only phones that missed their target at least once. Ties go to the lower number.
 struct WorstPhones {
   struct OfGroup {
-    std::optional<PhoneResult> worst;
+    std::optional<JudgedPhone> worst;
     // The promise is to the group. In a short run, one miss puts a single phone below it.
     std::uint32_t below_promise = 0;
   };
   std::vector<OfGroup> groups;
   // The first few of all groups, worst first.
-  std::vector<PhoneResult> by_share;
-  std::vector<PhoneResult> by_longest_miss;
+  std::vector<JudgedPhone> by_share;
+  std::vector<JudgedPhone> by_longest_miss;
 };
 
 WorstPhones find_worst_phones(const Scenario& scenario, const Tally& tally);

@@ -133,9 +133,9 @@ class BoltFile {
 
 }  // namespace
 
-Database parse_database(std::string_view bytes) {
+EtcdDatabase parse_database(std::string_view bytes) {
   BoltFile file(bytes);
-  Database database;
+  EtcdDatabase database;
   const std::string_view applied = file.tree("meta")["consistent_index"];
   if (!applied.empty()) database.applied_index = be64toh(load<std::uint64_t>(applied));
   for (const auto& [revision, value] : file.tree("key")) {

@@ -29,11 +29,12 @@ WriteAheadLog read_write_ahead_log(const Path& directory) {
 }
 
 // Beside `db` there may be a `*.snap.db` from the leader that etcd was about to put in its place.
-Database read_newest_database(const Path& directory) {
+EtcdDatabase read_newest_database(const Path& directory) {
   if (!exists(directory / "db")) throw DamagedFile("etcd's database is missing");
-  Database newest;
+  EtcdDatabase newest;
   for (const Path& path : files_in(directory, "db")) {
-    Database database = parse_database(read_file(path, std::numeric_limits<std::size_t>::max()));
+    EtcdDatabase database =
+        parse_database(read_file(path, std::numeric_limits<std::size_t>::max()));
     if (database.applied_index >= newest.applied_index) newest = std::move(database);
   }
   return newest;
@@ -55,7 +56,7 @@ void apply(const Transaction& transaction, Records& records) {
 Log read_etcd_directory(const Path& directory) {
   const WriteAheadLog write_ahead = read_write_ahead_log(directory / "member/wal");
   if (write_ahead.entries().empty()) return {};
-  Database database = read_newest_database(directory / "member/snap");
+  EtcdDatabase database = read_newest_database(directory / "member/snap");
 
   Log log{.records = std::move(database.records)};
   for (const auto& [index, entry] : write_ahead.entries()) {

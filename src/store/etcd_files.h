@@ -38,13 +38,13 @@ struct Log {
 Log read_etcd_directory(const Path& directory);
 
 // etcd's database: the records as of one entry of the log.
-struct Database {
+struct EtcdDatabase {
   std::uint64_t applied_index = 0;
   Records records;
 };
 
 // Throws DamagedFile.
-Database parse_database(std::string_view bytes);
+EtcdDatabase parse_database(std::string_view bytes);
 
 // The entries of etcd's write-ahead log that a restarted etcd would hold.
 class WriteAheadLog {

@@ -32,7 +32,7 @@ Position from_wire(const wire::StorePosition& message) {
 
 }  // namespace
 
-std::string serialize(const StoredRun& run) {
+std::string serialize(const RunHeader& run) {
   wire::StoredRun message;
   message.set_format(kFormat);
   message.set_id(run.id);
@@ -40,7 +40,7 @@ std::string serialize(const StoredRun& run) {
   return message.SerializeAsString();
 }
 
-StoredRun parse_stored_run(std::string_view bytes) {
+RunHeader parse_stored_run(std::string_view bytes) {
   const auto message = parse_versioned<wire::StoredRun>("the stored run", bytes);
   return {message.id(), message.pieces()};
 }

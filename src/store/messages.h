@@ -12,17 +12,17 @@
 
 namespace layercast {
 
-struct StoredRun {
+struct RunHeader {
   RunId id = 0;
   std::uint32_t pieces = 0;
 };
 
-std::string serialize(const StoredRun& run);
+std::string serialize(const RunHeader& run);
 std::string serialize(const Log& log);
 std::string serialize(const Presence& presence);
 
 // These throw BadInput for a newer format, and DamagedFile for anything else that is wrong.
-StoredRun parse_stored_run(std::string_view bytes);
+RunHeader parse_stored_run(std::string_view bytes);
 Log parse_log(std::string_view bytes);
 
 // Nothing unless the bytes are a presence in a known format.

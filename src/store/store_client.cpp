@@ -70,7 +70,7 @@ RunSettings StoreClient::begin_run(RunSettings settings, Duration limit) {
 
 bool StoreClient::publish(const RunSettings& settings, Instant deadline) {
   const std::string text = serialize(settings);
-  StoredRun run{.id = settings.id};
+  RunHeader run{.id = settings.id};
   for (std::size_t offset = 0; offset < text.size(); offset += kPieceBytes) {
     const std::string key = piece_key(settings.serial, run.pieces++);
     if (!create(key, std::string_view(text).substr(offset, kPieceBytes), deadline)) return false;

@@ -20,7 +20,7 @@ std::vector<std::uint8_t> record(const LossModel& model, std::uint32_t packets,
   return lost;
 }
 
-Fit fit_of(std::vector<std::uint8_t> lost, double interval_ms) {
+TraceFit fit_of(std::vector<std::uint8_t> lost, double interval_ms) {
   return fit_trace({std::make_shared<LossTrace>(std::move(lost)), interval_ms}, {});
 }
 
@@ -48,21 +48,21 @@ double failure_of_plan(const LossModel& model, const LossModel& truth) {
 }
 
 TEST(Fit, FindsTheFadesThatMadeALongTrace) {
-  const Fit fit = fit_of(record({TimedBursts{{0.2, 0.2}, 60}}, 1'000'000, 2), 2);
+  const TraceFit fit = fit_of(record({TimedBursts{{0.2, 0.2}, 60}}, 1'000'000, 2), 2);
   EXPECT_NEAR(fit.loss, 0.2, 0.01);
   EXPECT_THAT(fit.burst_ms, testing::AllOf(testing::Ge(60), testing::Le(75)));
   EXPECT_THAT(fit.disagreements, IsEmpty());
 }
 
 TEST(Fit, InventsNoFadesForIndependentLoss) {
-  const Fit fit = fit_of(record({IndependentLoss{{0.2, 0.2}}}, 1'000'000, 0.4), 0.4);
+  const TraceFit fit = fit_of(record({IndependentLoss{{0.2, 0.2}}}, 1'000'000, 0.4), 0.4);
   EXPECT_LT(fit.burst_ms, 1);
   EXPECT_THAT(fit.disagreements, IsEmpty());
 }
 
 TEST(Fit, SeesLongFadesBehindShortOutages) {
   const LossModel truth{GilbertElliott{0.002, 0.004, 0.05, 0.5}};
-  const Fit fit = fit_of(record(truth, 1'000'000, 0.4), 0.4);
+  const TraceFit fit = fit_of(record(truth, 1'000'000, 0.4), 0.4);
   ASSERT_LT(fit.mean_outage_ms, 1);
 
   const LossModel fitted{TimedBursts{{fit.loss, fit.loss}, fit.burst_ms}};
@@ -75,7 +75,7 @@ TEST(Fit, SaysThatOneVeryLongOutageIsNotLikeItsModel) {
   for (const std::uint32_t outage : {200, 2000, 20'000}) {
     std::vector<std::uint8_t> lost = record({IndependentLoss{{0.05, 0.05}}}, 100'000, 10);
     std::fill_n(lost.begin() + 5000, outage, 1);
-    const Fit fit = fit_of(lost, 10);
+    const TraceFit fit = fit_of(lost, 10);
     EXPECT_THAT(fit.disagreements, Contains(HasSubstr("one very long outage"))) << outage;
     EXPECT_GE(fit.comparisons.back().model + 1, fit.comparisons.back().replay) << outage;
   }
@@ -85,19 +85,19 @@ TEST(Fit, RaisesTheLossWhereNoBurstsAreBadEnough) {
   // One second in a hundred loses every third packet, and the others nothing.
   std::vector<std::uint8_t> lost(100'000);
   for (std::size_t i = 0; i < lost.size(); i += 3) lost[i] = i / 200 % 100 == 0;
-  const Fit fit = fit_of(lost, 10);
+  const TraceFit fit = fit_of(lost, 10);
   EXPECT_GT(fit.loss, 0.004);
   EXPECT_THAT(fit.disagreements, Contains(HasSubstr("loss is raised")));
 }
 
 TEST(Fit, SaysWhenItsTotalFadesMakeAPlanImpossible) {
-  const Fit fit = fit_of(record({GilbertElliott{0.005, 0.005, 0, 0.95}}, 100'000, 10), 10);
+  const TraceFit fit = fit_of(record({GilbertElliott{0.005, 0.005, 0, 0.95}}, 100'000, 10), 10);
   EXPECT_THAT(fit.disagreements, Contains(HasSubstr("no budget will do")));
 }
 
 TEST(Fit, NeedsNoBurstsForNoLossOrTotalLoss) {
   for (const std::uint8_t fate : {0, 1}) {
-    const Fit fit = fit_of(std::vector<std::uint8_t>(500, fate), 10);
+    const TraceFit fit = fit_of(std::vector<std::uint8_t>(500, fate), 10);
     EXPECT_EQ(fit.loss, fate);
     EXPECT_EQ(fit.burst_ms, 0);
     EXPECT_THAT(fit.disagreements, IsEmpty());

@@ -83,8 +83,8 @@ TEST_F(Operator, HearsEachChangeOfANode) {
   const StatusService service(tower.context, role);
   Network network(cluster.loop, cluster.directory.keys_of(kOperator));
   NodeState heard;
-  const Roster roster(network, cluster.layout(),
-                      [&](const NodeState& /*before*/, const NodeState& now) { heard = now; });
+  const RollCall roster(network, cluster.layout(),
+                        [&](const NodeState& /*before*/, const NodeState& now) { heard = now; });
 
   ASSERT_TRUE(cluster.loop.run_until([&] { return heard.reachable; }, kPatience));
   EXPECT_FALSE(heard.status.ready);
