@@ -5,7 +5,7 @@
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   using namespace layercast;
   try {
-    const RepairRecipe recipe = parse_recipe(as_text({data, size}));
+    const Recipe recipe = parse_recipe(as_text({data, size}));
     ensure(parse_recipe(serialize(recipe)) == recipe);
   } catch (const Error&) {
   }
