@@ -185,7 +185,7 @@ std::optional<Fit> fit(const Demand& demand, std::uint32_t budget, const Recipe&
 }
 
 // Finds the budget at which the excess is 0, by secants in its logarithm within a bracket.
-std::optional<Trial> approach_smallest_budget(const Demand& demand, Recipe recipe) {
+std::optional<Approach> approach_smallest_budget(const Demand& demand, Recipe recipe) {
   constexpr int kMostSteps = 24;
   constexpr double kNear = 0.002;
   constexpr double kLongestStep = 1;
@@ -199,6 +199,7 @@ std::optional<Trial> approach_smallest_budget(const Demand& demand, Recipe recip
   double budget = std::max<double>(total(first_guess(demand, recipe, demand.largest_budget)), 1);
   double last_budget = 0;
   double last_excess = 0;
+  double last_slope = 0;
   for (int step = 0;; ++step) {
     Examiner examiner(demand, static_cast<std::uint32_t>(budget));
     std::optional<Trial> trial = balance(examiner, recipe, allowed);
@@ -214,11 +215,18 @@ std::optional<Trial> approach_smallest_budget(const Demand& demand, Recipe recip
       change = portable_log(std::max(trial->model.cheapest(allowed).total, 1.0) / budget);
     }
     if (std::abs(change) < kNear || enough - short_of <= 1 + kNear * budget || step == kMostSteps) {
-      return trial;
+      return Approach{std::move(*trial), short_of < demand.largest_budget};
+    }
+    // Gains that dwindle will not carry further than the last one would.
+    const bool dwindling = step > 2 && slope < 0 && slope > last_slope;
+    if (dwindling && enough > demand.largest_budget &&
+        change > 2 * portable_log(demand.largest_budget / budget)) {
+      return Approach{std::move(*trial), false};
     }
 
     last_budget = budget;
     last_excess = excess;
+    last_slope = slope;
     budget *= portable_exp(std::clamp(change, -kLongestStep, kLongestStep));
     budget = std::min<double>(excess > 0 ? std::ceil(budget) : std::floor(budget),
                               demand.largest_budget);
@@ -228,10 +236,11 @@ std::optional<Trial> approach_smallest_budget(const Demand& demand, Recipe recip
 
 SmallestBudget smallest_budget(const Demand& demand, const Recipe& recipe, std::uint32_t least) {
   if (demand.promises.empty()) return {.slots = least};
-  const std::optional<Trial> near = approach_smallest_budget(demand, recipe);
+  const std::optional<Approach> near = approach_smallest_budget(demand, recipe);
   if (!near) return {.limiting_promise = demand.hopeless_promise().value_or(0)};
 
-  SmallestBudget smallest{.limiting_promise = most_broken(*near, demand.allowed())};
+  SmallestBudget smallest{.limiting_promise = most_broken(near->trial, demand.allowed())};
+  if (!near->reached) return smallest;
   const auto is_enough = [&](std::uint32_t budget) {
     const std::optional<Fit> found = fit(demand, budget, recipe);
     if (!found) return false;
@@ -240,8 +249,7 @@ SmallestBudget smallest_budget(const Demand& demand, const Recipe& recipe, std::
         index_of_largest(found->trial.model.cheapest(demand.allowed()).prices);
     return true;
   };
-  smallest.slots =
-      first_enough(near->allocation.schedule.size(), least, demand.largest_budget, is_enough);
+  smallest.slots = first_enough(near->slots(), least, demand.largest_budget, is_enough);
   return smallest;
 }
 

@@ -23,9 +23,17 @@ struct Fit {
 // means for a budget to be enough.
 std::optional<Fit> fit(const Demand& demand, std::uint32_t budget, const Recipe& recipe);
 
-// The balanced allocation at about the smallest budget, without a certificate. If no budget is
-// enough, at the last one tried.
-std::optional<Trial> approach_smallest_budget(const Demand& demand, Recipe recipe);
+struct Approach {
+  std::uint32_t slots() const { return trial.allocation.schedule.size(); }
+
+  Trial trial;
+  // False if no budget within the limits would be enough. The trial is then the last one made.
+  bool reached = true;
+};
+
+// The balanced allocation at about the smallest budget, without a certificate. Nothing where
+// balance() gives nothing at any budget.
+std::optional<Approach> approach_smallest_budget(const Demand& demand, Recipe recipe);
 
 struct SmallestBudget {
   // Nothing if none within the limits is enough. Otherwise fit() succeeds here, and not just below.

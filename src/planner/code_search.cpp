@@ -60,13 +60,13 @@ class Knapsack {
   // neither is given up for a trifle. Nothing if the picks do not fit the room.
   std::optional<double> burden_of(std::span<const std::size_t> picks) const {
     constexpr double kForAllBitrate = 0.1;
-    constexpr double kForEachCode = 0.004;
+    constexpr double kNanosecondsForEachCode = 150;
     Harm harm = harm_of(picks);
     harm.bitrate += room_.cost_of_making(harm);
     if (harm.exceeds(room_.most)) return std::nullopt;
     const double changed = std::ssize(picks) - std::ranges::count(picks, 0);
-    return nanoseconds_of(picks) *
-           (1 + kForAllBitrate * harm.bitrate / kBitrateForSpeed + kForEachCode * changed);
+    return nanoseconds_of(picks) * (1 + kForAllBitrate * harm.bitrate / kBitrateForSpeed) +
+           kNanosecondsForEachCode * changed;
   }
 
   std::span<const std::vector<CodeOption>> options_;

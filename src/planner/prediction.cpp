@@ -90,10 +90,12 @@ Reach reach_at(const Scenario& scenario, const LossModel& loss, double placement
   for (std::size_t count = 1; count <= layers.size(); ++count) {
     sampled = sampled || odds.doubt(count) > kSmallDoubt;
   }
+  // Without a formula more is left to the paths, which are cheap at a small budget.
+  const std::uint32_t most = odds.layers_exact() ? effort : 6 * effort;
   const std::uint32_t blocks =
-      std::clamp(effort * kUsualSlots / scenario.budget, (effort + 3) / 4, effort);
+      std::clamp(effort * kUsualSlots / scenario.budget, (effort + 3) / 4, most);
   const Sample sample{Stream::kPlanCertificate, round_for(placement, layers),
-                      seat.chain() ? blocks : 8 * blocks};
+                      seat.chain() ? blocks : std::min(8 * blocks, 8 * effort)};
   for (std::uint32_t block = 0; sampled && block < sample.blocks; ++block) {
     odds.add(seat.draw(sample, block));
   }

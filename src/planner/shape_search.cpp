@@ -109,8 +109,6 @@ bool has_long_fades(const Demand& demand, std::uint32_t budget) {
          });
 }
 
-std::uint32_t slots_of(const Trial& trial) { return trial.allocation.schedule.size(); }
-
 struct Candidate {
   Recipe recipe;
   std::uint32_t slots = 0;  // About the smallest budget.
@@ -134,20 +132,21 @@ Recipe find_recipe(const Demand& demand, const Progress& progress) {
   constexpr std::size_t kLargestSweptAgain = 10'000;
   constexpr int kSweeps = 3;
   if (demand.promises.empty()) return {};
-  std::optional<Trial> trial = approach_smallest_budget(demand, {});
-  if (!trial || slots_of(*trial) == demand.largest_budget) return {};
-  Candidate best{{.rates = rates_of(trial->allocation)}, slots_of(*trial)};
+  std::optional<Approach> near = approach_smallest_budget(demand, {});
+  if (!near || !near->reached) return {};
+  Candidate best{{.rates = rates_of(near->trial.allocation)}, near->slots()};
   if (!has_long_fades(demand, best.slots)) return best.recipe;
 
   Shape shape{.layers = std::vector<LayerShape>(demand.layers.size())};
   const int sweeps = best.slots * demand.promises.size() <= kLargestSweptAgain ? kSweeps : 1;
   for (int sweep = 0; sweep < sweeps; ++sweep) {
-    ShapeSearch search(demand, *trial, shape);
+    ShapeSearch search(demand, near->trial, shape);
     search.sweep(progress);
     if (search.recipe().shape == shape) break;
     shape = search.recipe().shape;
-    trial = approach_smallest_budget(demand, search.recipe());
-    const Candidate shaped{{shape, rates_of(trial->allocation)}, slots_of(*trial)};
+    near = approach_smallest_budget(demand, search.recipe());
+    if (!near->reached) break;
+    const Candidate shaped{{shape, rates_of(near->trial.allocation)}, near->slots()};
     if (needs_less(demand, shaped, best)) best = shaped;
   }
   return best.recipe;

@@ -1,5 +1,7 @@
 #include <gtest/gtest.h>
 
+#include <cmath>
+
 #include "planner/alternatives.h"
 #include "planner/assessment.h"
 #include "planner/budget_search.h"
@@ -93,6 +95,13 @@ TEST(Budget, NoneHelpsAgainstCorruptionSilenceOrEndlessFades) {
     EXPECT_EQ(assessment.limiting_group, "all");
     EXPECT_TRUE(must_refuse(planner));
   }
+}
+
+TEST(Budget, BurstsCountedInSlotsAreOutlastedByEnoughSlots) {
+  const Assessment assessment =
+      assess(Planner(one_group({3}, {SlotBursts{{0.2, 0.2}, 2000}}, 100)));
+  // A fifth of the phones start in a burst, which must have ended for all but 1 in 40 of them.
+  EXPECT_NEAR(*assessment.min_budget, 2000 * std::log(40), 20);
 }
 
 TEST(Budget, TheLimitingSegmentIsNotAlwaysTheLargest) {
