@@ -52,11 +52,6 @@ Range AirSchedule::bundle_of(SlotNumber slot) const {
   return {base + *(next - 1), base + *next};
 }
 
-std::uint64_t AirSchedule::bundle_number(SlotNumber slot) const {
-  const auto next = std::ranges::upper_bound(cuts_, slot % starts_.size());
-  return segment_of(slot) * (cuts_.size() - 1) + (next - cuts_.begin() - 1);
-}
-
 bool AirSchedule::fits(const Bundle& bundle) const {
   return bundle.first_slot < end() && bundle.slots() == bundle_of(bundle.first_slot) &&
          std::ranges::all_of(bundle.packets, [this](const std::string& packet) {

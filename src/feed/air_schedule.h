@@ -36,8 +36,6 @@ class AirSchedule {
 
   // The slots that travel with this one.
   Range bundle_of(SlotNumber slot) const;
-  // Its bundle's place among all those of the run.
-  std::uint64_t bundle_number(SlotNumber slot) const;
   // Whether it is one of this run's bundles, with packets of the right length.
   bool fits(const Bundle& bundle) const;
 

@@ -24,18 +24,17 @@ struct FeedServer::Child {
   Instant last_bundle;
 };
 
-FeedServer::FeedServer(const NodeContext& context, KnownRun& run, Stripe stripe)
+FeedServer::FeedServer(const NodeContext& context, KnownRun& run)
     : context_(context),
       run_(run),
-      stripe_(stripe),
       sent_(context.metrics.counter("feed_bundles_sent_total", "Bundles streamed to children")),
       fetched_(context.metrics.counter("feed_bundles_fetched_total",
                                        "Bundles sent to children that asked for their holes")),
       skipped_(context.metrics.counter("feed_bundles_skipped_total",
                                        "Bundles not streamed to a child that was too far behind")),
-      streams_(context.metrics.gauge("feed_streams", "Streams that children read from this node")),
+      streams_(context.metrics.gauge("feed_streams", "Children that read from this node")),
       service_(context.network.serve(
-          stripe.service(), [this](std::unique_ptr<Link> link) { accept(std::move(link)); })) {}
+          kFeedService, [this](std::unique_ptr<Link> link) { accept(std::move(link)); })) {}
 
 FeedServer::~FeedServer() = default;
 
@@ -46,7 +45,7 @@ void FeedServer::accept(std::unique_ptr<Link> link) {
     if (node == nullptr || node->role != RoleKind::kHost) {
       return refused_feed_links(context_.metrics).Increment();
     }
-    index = stripe_.place_of(node->index);
+    index = node->index;
   }
   Child& child = *children_.emplace(index, std::make_unique<Child>())->second;
   const auto received = [this, &child](const FeedMessage& message, std::string_view /*bytes*/) {
@@ -81,8 +80,7 @@ void FeedServer::handle(Child& child, const FeedMessage& message) {
 }
 
 void FeedServer::publish(Range slots, std::string bytes) {
-  const std::string& bundle =
-      window_.add(stripe_.cover(run_.fixed()->schedule, slots.begin), std::move(bytes));
+  const std::string& bundle = window_.add(slots, std::move(bytes));
   const Instant now = BootClock::now();
   for (const auto& [index, child] : children_) {
     if (!child->streaming || !child->seated) continue;
@@ -100,13 +98,13 @@ void FeedServer::beat(Instant now) {
   window_.forget_before(run_.oldest_useful(now));
   std::erase_if(children_, [](const auto& entry) { return !entry.second->link->link().is_open(); });
   assign_seats();
-  double streams = 0;
+  std::size_t streams = 0;
   for (const auto& [index, child] : children_) {
     child->link->tend(now);
     streams += child->streaming && child->seated ? 1 : 0;
     if (heartbeat_due(*child, now)) send_heartbeat(*child, now);
   }
-  streams_.Increment(streams - std::exchange(streams_counted_, streams));
+  streams_.Set(static_cast<double>(streams));
 }
 
 bool FeedServer::heartbeat_due(const Child& child, Instant now) const {

@@ -1,4 +1,4 @@
-// The parent's end of one stripe, in a tower or a host. It holds each bundle until its deadline,
+// The parent's end of the feed, in a tower or a host. It holds each bundle until its deadline,
 // passes new ones to the children that stream, and sends old ones to those that fetch. It never
 // waits for a child: one that falls too far behind is skipped, and fetches its holes later.
 #pragma once
@@ -13,15 +13,14 @@
 #include "feed/bundle_window.h"
 #include "feed/feed_link.h"
 #include "feed/known_run.h"
-#include "feed/stripes.h"
 #include "node/role.h"
 
 namespace layercast {
 
 class FeedServer {
  public:
-  // A tower feeds only the kTowerSeats hosts of lowest place among those that are linked to it.
-  FeedServer(const NodeContext& context, KnownRun& run, Stripe stripe);
+  // A tower feeds only the kTowerSeats hosts of lowest index among those that are linked to it.
+  FeedServer(const NodeContext& context, KnownRun& run);
   ~FeedServer();
 
   const BundleWindow& window() const { return window_; }
@@ -51,15 +50,13 @@ class FeedServer {
 
   NodeContext context_;
   KnownRun& run_;
-  Stripe stripe_;
   Counter& sent_;
   Counter& fetched_;
   Counter& skipped_;
   Gauge& streams_;
-  double streams_counted_ = 0;  // This stripe's part of the gauge.
   Supply supply_ = Supply::kNone;
   BundleWindow window_;
-  // By the host's place. The operator has none, and comes first.
+  // By the host's index. The operator has none, and comes first.
   std::multimap<std::optional<std::uint32_t>, std::unique_ptr<Child>> children_;
   Subscription service_;
 };

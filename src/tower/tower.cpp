@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
+#include "feed/feed_server.h"
 #include "feed/known_run.h"
-#include "feed/tower_feed.h"
 #include "tower/plan_supply.h"
 #include "tower/run_watcher.h"
 #include "tower/time_links.h"
@@ -12,20 +12,21 @@
 namespace layercast {
 namespace {
 
-// store -> PlanSupply -> Transmitter -> TowerFeed -> hosts
+// store -> PlanSupply -> Transmitter -> FeedServer -> hosts
 class Tower : public Role {
  public:
   Tower(const NodeContext& context, const TowerOptions& options)
       : loop_(context.loop),
         run_(context.metrics,
              {.run_began = [this] { begin_run(); }, .time_learnt = [this] { wake(); }}),
-        feed_(context, run_),
+        server_(context, run_),
         time_links_(context, run_),
         plans_(context, options, run_, [this] { wake(); }),
         transmitter_(
-            context, run_, feed_, [this](std::uint32_t segment) { return plans_.find(segment); },
+            context, run_, server_, [this](std::uint32_t segment) { return plans_.find(segment); },
             [this] { wake(); }),
         watcher_(context, run_) {
+    server_.set_supply(Supply::kDirect);
     plans_.restore();
     wake();
   }
@@ -39,7 +40,7 @@ class Tower : public Role {
 
  private:
   void begin_run() {
-    feed_.begin_run();
+    server_.begin_run();
     plans_.begin_run();
     transmitter_.begin_run();
     wake();
@@ -57,13 +58,13 @@ class Tower : public Role {
     plans_.advance();
     const Instant now = BootClock::now();
     time_links_.tend(now);
-    feed_.beat(now);
+    server_.beat(now);
     step_after(std::min(run_.beat(now), next_bundle.value_or(Duration::max())));
   }
 
   Loop& loop_;
   KnownRun run_;
-  TowerFeed feed_;
+  FeedServer server_;
   TimeLinks time_links_;
   PlanSupply plans_;
   Transmitter transmitter_;

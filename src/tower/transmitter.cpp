@@ -47,10 +47,10 @@ std::map<SlotNumber, std::string> encode_bundles(const FixedRun& run, const Plan
 
 }  // namespace
 
-Transmitter::Transmitter(const NodeContext& context, const KnownRun& run, TowerFeed& feed,
+Transmitter::Transmitter(const NodeContext& context, const KnownRun& run, FeedServer& server,
                          PlanFinder find_plan, std::function<void()> encoded)
     : run_(run),
-      feed_(feed),
+      server_(server),
       find_plan_(std::move(find_plan)),
       encoded_(std::move(encoded)),
       aired_(context.metrics.counter("tower_slots_aired_total", "Slots put on air")),
@@ -94,7 +94,7 @@ std::optional<Duration> Transmitter::air_due_bundles() {
     if (clock.at_most(now) - schedule.start_of(next) > kLatestAiring - kSendingTime) {
       (planned ? late_ : unplanned_).Increment(static_cast<double>(slots.size()));
     } else if (planned && bundle != progress_.waiting.end()) {
-      feed_.publish(slots, std::move(bundle->second));
+      server_.publish(slots, std::move(bundle->second));
       aired_.Increment(static_cast<double>(slots.size()));
     } else {
       break;

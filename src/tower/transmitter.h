@@ -8,8 +8,8 @@
 #include <optional>
 #include <string>
 
+#include "feed/feed_server.h"
 #include "feed/known_run.h"
-#include "feed/tower_feed.h"
 #include "net/worker.h"
 #include "node/role.h"
 
@@ -24,7 +24,7 @@ class Transmitter {
   using PlanFinder = std::function<const Plan*(std::uint32_t segment)>;
 
   // `encoded` is called when another segment is ready for the air.
-  Transmitter(const NodeContext& context, const KnownRun& run, TowerFeed& feed,
+  Transmitter(const NodeContext& context, const KnownRun& run, FeedServer& server,
               PlanFinder find_plan, std::function<void()> encoded);
 
   void begin_run() { progress_ = {}; }
@@ -55,7 +55,7 @@ class Transmitter {
   void encode(const Plan& plan);
 
   const KnownRun& run_;
-  TowerFeed& feed_;
+  FeedServer& server_;
   PlanFinder find_plan_;
   std::function<void()> encoded_;
   Counter& aired_;

@@ -8,7 +8,7 @@
 #include <thread>
 
 #include "coding/air.h"
-#include "feed/tower_feed.h"
+#include "feed/feed_server.h"
 #include "scenario/load.h"
 #include "support/listening_host.h"
 
@@ -35,7 +35,9 @@ struct ScriptedTower {
       : node(cluster, name),
         run(node.metrics, {.run_began = [this] { server.begin_run(); }, .time_learnt = [] {}}),
         server(node.context, run),
-        beats(cluster.loop.every(kBriskBeat, [this] { server.beat(BootClock::now()); })) {}
+        beats(cluster.loop.every(kBriskBeat, [this] { server.beat(BootClock::now()); })) {
+    server.set_supply(Supply::kDirect);
+  }
 
   void begin(const RunSettings& settings, Instant start) {
     run.offer(settings);
@@ -52,7 +54,7 @@ struct ScriptedTower {
 
   TestNode node;
   KnownRun run;
-  TowerFeed server;
+  FeedServer server;
   Subscription beats;
 };
 
@@ -199,7 +201,7 @@ TEST_F(Feed, ACopyWithOtherBytesIsHeardToo) {
 
 TEST_F(Feed, BundlesOfAnotherRunOrLengthAreCountedAndDropped) {
   start(1);
-  TowerFeed& server = towers[0]->server;
+  FeedServer& server = towers[0]->server;
   server.publish({0, 2}, serialize(FeedMessage{99, Bundle{0, {packet_of(0), packet_of(1)}}}));
   server.publish({2, 4}, serialize(FeedMessage{settings.id, Bundle{2, {"short", "ones"}}}));
   server.publish({4, 6}, "no message at all");
@@ -238,7 +240,7 @@ TEST_F(Feed, BundlesAreForgottenAfterTheirDeadline) {
   air({0, 2});
   air({6000, 6002});
   expect_each_once({6000, 6002});
-  EXPECT_TRUE(wait([&] { return towers[0]->server.window(0).held() == RangeSet({6000, 6002}); }));
+  EXPECT_TRUE(wait([&] { return towers[0]->server.window().held() == RangeSet({6000, 6002}); }));
 }
 
 TEST_F(Feed, AChildThatDoesNotReadIsSkippedWhileOthersAreServed) {

@@ -44,7 +44,7 @@ class HostTest : public testing::Test {
   TestNode tower{cluster, "tower-1"};
   KnownRun known{tower.metrics,
                  {.run_began = [this] { server.begin_run(); }, .time_learnt = [] {}}};
-  FeedServer server{tower.context, known, Stripe()};
+  FeedServer server{tower.context, known};
   Subscription beats = cluster.loop.every(kBriskBeat, [this] { server.beat(BootClock::now()); });
   TestNode node{cluster, "host-1"};
   std::unique_ptr<Role> host = start_host(node.context);

@@ -17,11 +17,6 @@ HEADER = struct.Struct("<2xB5xQIIQ16s")
 OPEN_SEGMENTS = 8
 
 
-def feed_services(hosts: int) -> list[str]:
-    """The stripes over which a cluster of this size deals its bundles."""
-    return ["feed", "feed-1", "feed-2", "feed-3"] if hosts > 8 else ["feed"]
-
-
 @dataclass
 class _TowerSegment:
     digests: set[int] = field(default_factory=set)
@@ -46,7 +41,7 @@ class AirTap:
         self.first_aired: dict[tuple[int, int], float] = {}
         self.newest: dict[int, int] = {}
 
-    async def listen(self, tower: Node, service: str) -> None:
+    async def listen(self, tower: Node) -> None:
         async def tap(link: Link) -> None:
             feed_message = message("FeedMessage")
             link.send(feed_message(request={"number": 1, "stream": True}).SerializeToString())
@@ -57,7 +52,7 @@ class AirTap:
                     if packet:
                         self._hear(tower.name, packet, arrived)
 
-        await stay_linked(tower, service, self._tls, tap)
+        await stay_linked(tower, "feed", self._tls, tap)
 
     def close(self) -> None:
         for run, segment in list(self._open):

@@ -7,7 +7,7 @@ from pathlib import Path
 
 from promises.cluster import Cluster
 from promises.history import Log
-from promises.record.air_tap import AirTap, feed_services
+from promises.record.air_tap import AirTap
 from promises.record.collector_tap import CollectorTap
 from promises.record.store_tap import Quorum, StoreTap
 from promises.schema import message
@@ -26,11 +26,7 @@ async def record(cluster: Cluster, history: Path) -> None:
         asyncio.get_running_loop().add_signal_handler(number, stop.set)
     try:
         async with asyncio.TaskGroup() as tasks:
-            listeners = [
-                air.listen(tower, service)
-                for tower in cluster.with_role("tower")
-                for service in feed_services(len(cluster.with_role("host")))
-            ]
+            listeners = [air.listen(tower) for tower in cluster.with_role("tower")]
             listeners += [collector.listen() for collector in collectors]
             listening = [tasks.create_task(listener) for listener in listeners]
             await asyncio.gather(*(asyncio.to_thread(store.watch, stop) for store in stores))
