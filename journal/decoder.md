@@ -67,3 +67,20 @@ as they are needed, and sparse rows only for a layer that lost a packet.
 
 Debian has ISA-L only as a shared library, and its xxHash is a header if asked. We wanted the
 receiver static, so the portable kernel is our own and ISA-L serves as the tests' reference.
+
+## Against the baseline
+
+All the CPU of `simulate --threads 1` for each phone and segment, in microseconds: the median and
+the range of three runs of each, alternating on one core. The tight cell's three pairs ran side by
+side on three cores. The dense code ran for 6 segments and the others for 30. This was at commit
+`516b1fe`, and `2ecb118` for the tight cell.
+
+| | `baseline` | Then |
+|---|---|---|
+| kestrel-arena | 149.0 (148.3 to 149.2) | 17.2 (17.2 to 17.3) |
+| tight-cell | 112.2 (111.8 to 112.6) | 46.2 (46.2 to 46.7) |
+| kestrel-arena, systematic and dense | 148.3 (146.2 to 148.6) | 87.2 (87.2 to 87.6) |
+
+We first timed the tight cell over 10 segments to save time, got 62.9, and went looking for a
+slowdown in `simulate`. There was none. All phones hear the same coefficients, so one bad draw can
+sink a short run, and the planner answers with denser rows.
