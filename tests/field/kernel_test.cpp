@@ -101,7 +101,8 @@ TEST_P(Kernels, MultiplyMatricesLargeEnoughForPlanesOrTables) {
 }
 
 TEST_P(Kernels, MultiplyLargeMatricesOfPacketsOfAnyLength) {
-  for (const std::size_t lines : {3, 5, 8, 11, 13, 16, 17, 22}) check_product(70, 45, lines, 0xff, kernel().multiply);
+  for (const std::size_t lines : {3, 5, 8, 11, 13, 16, 17, 22})
+    check_product(70, 45, lines, 0xff, kernel().multiply);
 }
 
 TEST_P(Kernels, MultiplyBinaryMatrices) {
