@@ -78,6 +78,9 @@ Our first guess was a wrong probability, but the mean was right. All phones hear
 rows, so one poor draw fails a crowd. With 2,000 segments and a hundredth of the phones, no group of
 60 scenarios was more than 3.6 standard errors off.
 
+Groups of 60 phones with a loss range can still stray by 14, since they may draw bad seats. With
+hundreds of times the phones, the two that we reran agreed.
+
 So `risk` now has a term for it. Two phones fail on the same dependency exactly when a phone that
 heard the packets of both would. That gives the second moment of the share that one segment fails,
 three phones give the third, and we match both with segments that are either fine or spoilt for a

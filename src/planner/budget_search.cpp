@@ -173,6 +173,10 @@ std::optional<Fit> fit(const Demand& demand, std::uint32_t budget, const Recipe&
   std::optional<Trial> trial = balance(examiner, recipe, aim);
   for (int round = 0; trial && round < kRounds; ++round) {
     if (round > 0) trial = follow_model(examiner, std::move(*trial), recipe.shape, aim);
+    if (round > 0 && total(packets_of(trial->allocation.layers)) < budget) {
+      // The search saw no use for the last slots, but the certificate may.
+      trial = examiner.examine(stretched(trial->allocation, budget, 0));
+    }
     if (budget <= kLargestPolished && trial->excess(aim) < kWorthPolishing) {
       trial = polish(examiner, std::move(*trial), recipe.shape, aim);
     }
@@ -249,7 +253,12 @@ SmallestBudget smallest_budget(const Demand& demand, const Recipe& recipe, std::
         index_of_largest(found->trial.model.cheapest(demand.allowed()).prices);
     return true;
   };
-  smallest.slots = first_enough(near->slots(), least, demand.largest_budget, is_enough);
+  // If far more is still not enough, the chance is too small for any certificate to show.
+  constexpr std::uint32_t kFarMore = 4;
+  constexpr std::uint32_t kFewSlots = 100;
+  const std::uint32_t most =
+      std::min(kFarMore * std::max({near->slots(), least, kFewSlots}), demand.largest_budget);
+  smallest.slots = first_enough(near->slots(), least, most, is_enough);
   return smallest;
 }
 

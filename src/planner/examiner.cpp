@@ -71,9 +71,9 @@ std::uint32_t Examiner::blocks_for(std::uint32_t slots_in_all, std::uint32_t few
 // at which a segment can begin.
 Sample Examiner::search_sample(std::size_t promise) const {
   constexpr std::size_t kPathsPerTracePacket = 8;
-  const auto* replay = std::get_if<TraceReplay>(&demand_.promises[promise].loss->process);
-  if (replay == nullptr) return {.blocks = blocks_for(20'000, 2, 8)};
-  const std::uint32_t useful = 4 + kPathsPerTracePacket * replay->trace->packets() / kLanes;
+  const std::optional<std::size_t> packets = seats_[promise].trace_packets();
+  if (!packets) return {.blocks = blocks_for(20'000, 2, 8)};
+  const std::uint32_t useful = 4 + kPathsPerTracePacket * *packets / kLanes;
   return {.blocks = blocks_for(100'000, 4, std::min(useful, 32U))};
 }
 

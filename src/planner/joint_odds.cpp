@@ -175,7 +175,9 @@ Estimate JointOdds::joint(std::size_t layers) const {
   if (!all_exact) {
     // The error allows for one failing path that the sample happened to miss.
     constexpr double kLeastMissed = 0.2;
-    const double missed = std::max(heaviest_close_, kLeastMissed);
+    const bool seen_whole =
+        seat_.trace_packets() && paths_ >= static_cast<double>(*seat_.trace_packets());
+    const double missed = std::max(heaviest_close_, seen_whole ? 0 : kLeastMissed);
     failure += prefix.added.sum / paths_;
     variance += (prefix.added.step_squares / 2 + missed * missed) / (paths_ * paths_);
   }

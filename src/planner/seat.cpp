@@ -66,8 +66,13 @@ PathBlock replay(const Channel& channel, std::uint32_t slots, const Sample& samp
 }  // namespace
 
 Seat::Seat(const LossModel& model, const SlotTiming& timing, double placement)
-    : channel_(model, timing, placement), slots_(timing.slots) {
+    : model_(model), channel_(model, timing, placement), slots_(timing.slots) {
   if (channel_.chain()) chain_.emplace(channel_, timing);
+}
+
+std::optional<std::size_t> Seat::trace_packets() const {
+  const auto* replay = std::get_if<TraceReplay>(&model_.process);
+  return replay != nullptr ? std::optional(replay->trace->packets()) : std::nullopt;
 }
 
 PathBlock Seat::draw(const Sample& sample, std::uint32_t block) {

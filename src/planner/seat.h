@@ -37,6 +37,9 @@ class Seat {
   // Nothing for a trace.
   const std::optional<SlotChain>& chain() const { return chain_; }
 
+  // How many places a trace's replay can begin at, a packet apart. Nothing for a chain.
+  std::optional<std::size_t> trace_packets() const;
+
   // A chain's paths lean towards the heavy losses that break a plan, and their weights undo that.
   // A trace's paths start at even steps around its loop.
   PathBlock draw(const Sample& sample, std::uint32_t block);
@@ -50,6 +53,7 @@ class Seat {
   void prepare_sampler();
   double weight_of(std::uint32_t heard);
 
+  const LossModel& model_;
   Channel channel_;
   std::uint32_t slots_;
   std::optional<SlotChain> chain_;

@@ -67,6 +67,12 @@ TEST(Budget, ATraceNeedsWhatOutlastsItsOutage) {
   EXPECT_NEAR(*assessment.min_budget, 200 / 0.66, 3);
 }
 
+TEST(Budget, ATraceThatNeverFailsKeepsEvenTheStrictestPromise) {
+  Scenario scenario = one_group({200}, trace_with_outage(33), 400);
+  scenario.plan_for = 0.999999;
+  EXPECT_TRUE(assess(Planner(scenario)).feasible);
+}
+
 TEST(Budget, CoverageLeavesOutTheWorstSeats) {
   Scenario covered = one_group({100}, {IndependentLoss{{0.1, 0.5}}}, 200);
   covered.groups[0].coverage = 0.5;
