@@ -60,6 +60,11 @@ takes longer than the deadline. That errs against the product, and is a stated l
 
 After the fixes, six reckless runs of 300 segments, with 2,768 faults in all, violated no rule.
 
+One more showed only on 2 cores. When all eight first-tier relays go at once (`first_tier`), 28 hosts
+rise from 0.26 to 1.2 CPU-seconds a second as they dial spares, and the towers beside them drop slots
+as late. On shared pairs of cores the schedule failed 5 of 6 times. With the hosts started at nice 5,
+in the same minute, it failed 0 of 6.
+
 ## Where the checker was wrong
 
 - It accused a receiver of a late decode when a kill had ended its pause, and its successor had
