@@ -2,6 +2,7 @@
 
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
+#include <sys/resource.h>
 
 #include "base/error.h"
 #include "cluster/machine.h"
@@ -15,6 +16,13 @@
 
 namespace layercast {
 namespace {
+
+// Where nodes share a machine, hosts that all seek new relays at once must not starve the towers.
+// Threads inherit the priority, so this comes before any is made.
+void yield_to_towers() {
+  constexpr int kHostNiceness = 5;
+  if (getpriority(PRIO_PROCESS, 0) < kHostNiceness) setpriority(PRIO_PROCESS, 0, kHostNiceness);
+}
 
 std::unique_ptr<Role> start_role(const NodeContext& context, const NodeRequest& request) {
   switch (context.self.role) {
@@ -49,6 +57,7 @@ void run_node(const NodeRequest& request) {
   const Descriptor claim = claim_data_directory(data_directory, cluster.layout(), self);
   spdlog::set_default_logger(spdlog::stderr_logger_mt(request.name));
   allow_links_to(cluster.layout().nodes.size());
+  if (self.role == RoleKind::kHost) yield_to_towers();
 
   Loop loop;
   const StopRequest stop(loop);
