@@ -109,8 +109,10 @@ Sizing size_for(const Machine& machine, const Scenario& scenario, const Costs& c
 
   Sizing sizing{.hosts = choice.hosts.value_or(default_hosts(scenario))};
   const double comfortable = scenario.phones() * cores_per_phone / kComfortableShare;
-  sizing.receivers_per_host = choice.receivers_per_host.value_or(
-      std::ceil(std::min(comfortable, machine.cores) / sizing.hosts));
+  // Two busy receivers on one core would both be late, while other cores stood idle.
+  const double most = std::max(1.0, std::floor(machine.cores / sizing.hosts));
+  sizing.receivers_per_host =
+      choice.receivers_per_host.value_or(std::min(most, std::ceil(comfortable / sizing.hosts)));
 
   const double receivers = static_cast<double>(sizing.hosts) * sizing.receivers_per_host;
   const double segment_bytes =

@@ -28,6 +28,11 @@ TEST(Sizing, UsesFewProcessesForALightLoadAndEveryCoreForAHeavyOne) {
   EXPECT_GE(heavy.phones_that_fit, 1'000'000);
 }
 
+TEST(Sizing, StartsNoMoreReceiversThanThereAreCores) {
+  const Sizing sizing = size_for({27, kPlentyOfMemory}, crowd_of(1'000'000), {20us}, {});
+  EXPECT_EQ(sizing.hosts * sizing.receivers_per_host, 26);
+}
+
 TEST(Sizing, NamesACrowdThatFitsASmallMachine) {
   const Machine machine{2, kPlentyOfMemory};
   const std::uint32_t fit = size_for(machine, crowd_of(40000), {100us}, {}).phones_that_fit;
