@@ -4,7 +4,7 @@ One stream of 21 Mbit/s must reach 1,000 one-core hosts with no multicast, and n
 cost another a slot. The product has one tree of fan-out 8 with warm spare candidates. Its rival, four
 striped trees, is `feed-stripes.patch`.
 
-All runs below were on one 32-core Xeon over loopback, with every link in TLS. Other work kept its
+Except where real machines are named, the runs below were on one 32-core Xeon over loopback, with every link in TLS. Other work kept its
 load average between 60 and 140, so the runs had raised priority, and their delays are noisy. CPU is a
 node's own process, from `/proc/PID/task/*/schedstat`, over 6 s with no fault.
 
@@ -14,7 +14,7 @@ In the rival, bundles are dealt over four trees in turn. Each tree has the hosts
 so a host relays at most one. Switching, fetching and evidence are the same code, once for each stripe.
 
 The trial was Kestrel Arena with `--hosts 100 --receivers-per-host 1 --phones 400`, 18 segments, at
-commit `f1f3717`. At 8.3 s, and for 4 s, it killed tower-2 and hosts 1, 2, 12, 40 and 77, paused hosts
+commit `f1f3717`, with a first version of the rival. At 8.3 s, and for 4 s, it killed tower-2 and hosts 1, 2, 12, 40 and 77, paused hosts
 3, 10, 26, 51 and 90, and cut off hosts 4, 9, 33, 60 and 99. That is half of the first tier. Three runs
 of each, alternating:
 
@@ -37,7 +37,7 @@ fifth. The likely cause is that four times the links carry four times the heartb
 relays nothing costs twice as much too. The busiest host was never the limit anyway, at 6% of a core.
 Stripes gain nothing in delay or loss either, because a hole is fetched in both designs.
 
-The tree stays: it takes 40% less CPU in all, and has a quarter of the links. Stripes would win where
+On this evidence the tree stays: it takes 40% less CPU in all, and has a quarter of the links. Stripes would win where
 a host cannot send eight streams, which is 170 Mbit/s for Kestrel.
 
 ## On a lossy network
@@ -70,6 +70,53 @@ that is already full.
 Each tier adds up to 100 ms here, so this network misses the goal of 250 ms, and four tiers would come
 close to a deadline of 1 s. UDP with repair packets between hosts would remove the stalls. I did not
 build it, as it needs its own encryption, retransmission and congestion control.
+
+## On real machines: stripes won, and then lost
+
+100 one-core virtual machines with 1,500-byte packets, 91 hosts of 40 one-phone receivers, 40
+segments. Their network runs through a tunnel in user space on each machine's own core, which takes
+several times as much CPU as Layercast. Clusters A, B and C were separate sets of machines; C was
+about half as fast. "Lossy" is a round trip of 40 ms with 1% loss each way. "Warm" links were opened
+before the loss began, and "cold" ones under it.
+
+| Cluster | Network | Feed | Delay in ms: median, 99%, 99.9% | Outcomes lost to the feed, of 145,600 | Core used: tower, busiest host, median host |
+|---|---|---|---|---|---|
+| A | Clean | Tree | 24, 37, 58 | 0 | 22 to 34%, 41%, 11% |
+| B | Clean, 25 segments | Stripes | 21, 34, 42 | 0 | |
+| A | Lossy, warm | Tree, before holes were fetched sooner | 190, 520, 848 | 2 | |
+| B | Lossy, warm | Stripes | 178, 368, 488 | 0 | 28 to 35%, 32%, 18% |
+| B | Lossy, cold | Tree | 308, 1,808, 1,952 | 67,125 | 60 to 63%, 70%, 15% |
+| B | Lossy, cold | Tree with thrift | 316, 1,728, 1,920 | 39,563 | |
+| B | Lossy, cold, 45 segments | Tree with thrift | 736, 1,824, 1,952 | 75,090 of 163,800 | |
+| B | Lossy, cold | Stripes | 280, 632, 824 | 0 | 58%, 52%, 28% |
+| C | Lossy, cold | Stripes | 364, 1,744, 1,920 | 78,546 | 68%, 69%, 34% |
+| C | Lossy, cold | Tree of fan-out 4 | 388, 1,872, 1,952 | 68,641 | |
+
+Each row is one run. Three guesses were wrong, in this order:
+
+1. **That fetching doubled the traffic.** The first tier's CPU had doubled, so it looked certain.
+   `feed-thrift.patch` lets a host ask a second time for only a tenth of its slots. The tower then
+   sent exactly eight streams, and the feed collapsed all the same. The patch also fails the test in
+   which every stream stalls and only fetching helps. One piece of it stayed: a first-tier host no
+   longer fetches from a tower that is already streaming.
+2. **That stripes were the cure.** They were the only thing that held on B, so they went into the
+   product, with their tests. Ten minutes later they failed on C. They also doubled every host's CPU,
+   and with four times the handshakes they failed the first-tier schedule on two cores 4 times in 4.
+   We took them out again; `feed-stripes.patch` is that finished version.
+3. **That half the fan-out would be enough.** It was not, on C.
+
+What `ss` and `top` showed on a failing tower: the tunnel and the kernel took 70% of the core and the
+hypervisor stole 12 to 15%, against 4.5% for Layercast. The round trip had grown from 40 to 60 ms.
+BBR's estimate of each link stood at 21 to 33 Mbit/s, barely above the stream, so a backlog of 1.3 MB
+never drained. Our reading is that a warm link keeps the high estimate from before the loss, and sends
+large bursts that are cheap to tunnel, while a cold one is paced in small ones. We did not prove that.
+
+Under the same 25 faults on a clean network, both feeds ended `kept` with no slot missing on an
+untouched host. The tree's delays were 22, 148 and 760 ms on B, and the stripes' 31, 200 and 1,040 on C.
+
+So the tree stays, and a lossy network between one-core machines is a stated limit. The verdict is
+honest there: `broken`, with the cause `feed`. The next thing to try is UDP with repair packets, at a
+fixed rate, which needs no estimate of the link.
 
 ## The size of a bundle
 
@@ -142,8 +189,8 @@ five tiers for four, a relay still has 8 children and at most 32 links, and a to
    handshakes on the thread that airs. At an assumed millisecond each it would drop slots for seconds,
    and the first tier queues among the rest. The cure is to let only the upper tiers dial a tower, or to
    shake hands on another thread. The first weakens the proof of isolation for deep hosts.
-2. **The collectors and the operator**, which have a link to every host and no tree. They will
-   probably feel the size before the feed does in calm.
+2. **The collectors and the operator**, which have a link to every host and no tree. At 1,000 machines a
+   collector used half a core, tunnel included, so at 10,000 its one thread would be the first to fail in calm.
 3. **Crowding after a mass failure.** The first relay to recover becomes the source of all that list
    it, for 5 s or more. That was 30 streams in the model, or 640 Mbit/s. Relays would need seats, as
    towers have.
