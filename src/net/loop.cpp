@@ -1,15 +1,10 @@
 #include "net/loop.h"
 
-#include <fcntl.h>
-
 #include <asio/executor_work_guard.hpp>
 #include <asio/io_context.hpp>
-#include <asio/posix/stream_descriptor.hpp>
 #include <asio/post.hpp>
 #include <asio/signal_set.hpp>
 #include <asio/steady_timer.hpp>
-
-#include "base/error.h"
 
 namespace layercast {
 namespace {
@@ -90,16 +85,6 @@ Subscription Loop::every(Duration period, Callback callback) {
     timer.async_wait(unless_cancelled(std::move(due)));
   };
   return subscribe(asio::steady_timer(*context_, Duration::zero()), arm, std::move(callback));
-}
-
-Subscription Loop::on_readable(int fd, Callback callback) {
-  using Stream = asio::posix::stream_descriptor;
-  const int copy = fcntl(fd, F_DUPFD_CLOEXEC, 0);
-  if (copy < 0) throw_errno("cannot watch a descriptor");
-  auto arm = [](Stream& stream, Callback due) {
-    stream.async_wait(Stream::wait_read, unless_cancelled(std::move(due)));
-  };
-  return subscribe(Stream(*context_, copy), arm, std::move(callback));
 }
 
 Subscription Loop::on_signal(int number, Callback callback) {

@@ -37,8 +37,6 @@ class Loop {
   [[nodiscard]] Subscription after(Duration delay, Callback callback);
   // Beats that come due while the thread is busy are skipped, not made up.
   [[nodiscard]] Subscription every(Duration period, Callback callback);
-  // Calls back as long as there is something to read. The descriptor stays the caller's.
-  [[nodiscard]] Subscription on_readable(int fd, Callback callback);
   [[nodiscard]] Subscription on_signal(int number, Callback callback);
 
   asio::io_context& context() { return *context_; }

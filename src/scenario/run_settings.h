@@ -22,7 +22,6 @@ struct Deal {
   std::uint32_t phone_at(std::uint32_t host, std::uint32_t seat) const {
     return seat * hosts + host;
   }
-  std::uint32_t receiver_of(std::uint32_t seat) const { return seat % receivers_per_host; }
   std::uint32_t most_phones_per_process() const {
     return (seats(0) + receivers_per_host - 1) / receivers_per_host;
   }

@@ -59,7 +59,7 @@ class CrewTest : public testing::Test {
   std::vector<Outcome> but_for_receiver_1(const std::function<void(Outcome&)>& change) const {
     std::vector<Outcome> outcomes = run.simulate(turn.segment);
     for (std::uint32_t seat = 0; seat < outcomes.size(); ++seat) {
-      if (run.settings.deal().receiver_of(seat) == 1) change(outcomes[seat]);
+      if (seat % run.settings.receivers_per_host == 1) change(outcomes[seat]);
     }
     return outcomes;
   }

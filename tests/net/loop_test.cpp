@@ -1,9 +1,7 @@
 #include "net/loop.h"
 
 #include <gtest/gtest.h>
-#include <unistd.h>
 
-#include <array>
 #include <csignal>
 
 #include "net/worker.h"
@@ -35,23 +33,6 @@ TEST(Loop, ACallbackMayEndItsOwnSubscription) {
   });
   ASSERT_TRUE(loop.run_until([&] { return beats > 0; }, kPatience));
   EXPECT_FALSE(loop.run_until([&] { return beats > 1; }, 20ms));
-}
-
-TEST(Loop, CallsBackUntilADescriptorIsDrained) {
-  Loop loop;
-  std::array<int, 2> ends{};
-  ASSERT_EQ(pipe(ends.data()), 0);
-  const Descriptor in(ends[0]);
-  const Descriptor out(ends[1]);
-  ASSERT_EQ(write(out.get(), "abc", 3), 3);
-  std::string text;
-  const Subscription watch = loop.on_readable(in.get(), [&] {
-    char letter = 0;
-    ASSERT_EQ(read(in.get(), &letter, 1), 1);
-    text += letter;
-  });
-  EXPECT_TRUE(loop.run_until([&] { return text == "abc"; }, kPatience));
-  EXPECT_FALSE(loop.run_until([&] { return text != "abc"; }, 20ms));
 }
 
 TEST(Loop, HearsSignals) {
