@@ -37,7 +37,7 @@ less than a millisecond, so that is the narrowest bucket.
 - Each incarnation's row lists its segments as ranges, updated in the same transaction. Collectors
   compare holdings every few seconds, and finding them from the reports themselves took 45 ms for
   120,000 rows, which would be 2 s for a match.
-- The starting design put counts for each group in every batch. We left them out. The verdict cannot
+- We first meant to put counts for each group in every batch, and left them out. The verdict cannot
   use them: it has to see each phone for overlapping incarnations, cut-off hosts, coverage and the
   worst phones, and it is fast enough that way (`verdict.md`).
 

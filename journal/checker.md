@@ -37,7 +37,7 @@ Streaming 8 million rows took 2.1 s and 65 MB.
 
 ## What it found
 
-The first 15 schedules, written from the design, found nothing in the product. All the bugs
+The first 15 schedules, written from the promises, found nothing in the product. All the bugs
 came from random faults, and from a rule added after looking at an excused oddity. Each has a
 schedule now.
 
@@ -63,7 +63,7 @@ After the fixes, six reckless runs of 300 segments, with 2,768 faults in all, vi
 One more showed only on 2 cores. When all eight first-tier relays go at once (`first_tier`), 28 hosts
 rise from 0.26 to 1.2 CPU-seconds a second as they dial spares, and the towers beside them drop slots
 as late. On shared pairs of cores the schedule failed 5 of 6 times. With the hosts started at nice 5,
-in the same minute, it failed 0 of 6.
+in the same minute, it failed 0 of 6, so a host now lowers itself to nice 5.
 
 ## Where the checker was wrong
 

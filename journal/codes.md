@@ -11,7 +11,7 @@ than 0.25% of the bitrate.
 ## Method
 
 Each rival ran with real decoders in `phone_bench`, evenly interleaved, on one core of an Emerald
-Rapids Xeon that others were using. `codes-rivals.patch` has the rivals, chosen by
+Rapids Xeon that was busy with other work. `codes-rivals.patch` has the rivals, chosen by
 `LAYERCAST_TRIAL`. Work and bitrate come from 100 segments of the same 400 phones, so rows can be
 compared with each other but not with the whole crowd's bitrate. Times are the least of four runs,
 and a few still caught a busy moment.

@@ -1,7 +1,7 @@
 # The kernels
 
-All times are from one core of an Emerald Rapids Xeon at 3.0 GHz, in a virtual machine that others
-were using. Rivals ran alternately, and we give medians unless we say otherwise.
+All times are from one core of an Emerald Rapids Xeon at 3.0 GHz, in a virtual machine that was busy
+with other work. Rivals ran alternately, and we give medians unless we say otherwise.
 
 ## The problem
 

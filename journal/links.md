@@ -2,7 +2,7 @@
 
 ## The problem
 
-The starting design named gRPC for the feed, the reports and mutual TLS. Two goals made us doubt
+We first meant to use gRPC for the feed, the reports and mutual TLS. Two goals made us doubt
 it. A local `run` may cost only 20% more CPU than `simulate`, and once the arena decodes on about
 one core, that leaves about 0.15 cores for everything else. And a one-core relay has to send eight
 21 Mbit/s streams and still serve its own 40 receivers.

@@ -1,0 +1,37 @@
+# Journal
+
+Each page records one design decision: the problem, the options with their measurements, and the
+choice. Its figures are those of the code at the time; the current ones are in `docs/`.
+
+| Page | Decides |
+|---|---|
+| [Baseline](baseline.md) | The version that later ones are measured against |
+| [Kernels](kernels.md) | How packets are multiplied and hashed on each instruction set |
+| [Codes](codes.md) | Which code makes decoding cheap |
+| [Decoder](decoder.md) | Peeling, inactivation or elimination, and the model of their cost |
+| [Channel](channel.md) | How a phone's losses are drawn |
+| [Fit](fit.md) | What a channel model should match in a trace |
+| [Scenario files](scenario-files.md) | How scenarios, traces and sizes are read |
+| [Planner: odds](planner-odds.md) | How likely a plan is to fail under long fades |
+| [Planner: search](planner-search.md) | How packets, slot order, risk and codes are chosen |
+| [Simulation](simulation.md) | How threads share a simulation |
+| [Links](links.md) | Asio and OpenSSL, or gRPC |
+| [Run time](run-time.md) | How nodes agree on the time without a wall clock |
+| [Feed](feed.md) | One tree of relays, or stripes |
+| [Store](store.md) | How etcd recovers without trusting a disk |
+| [Receivers](receivers.md) | Shared memory, priority and the cost of a process |
+| [Absence](absence.md) | What evidence excuses a phone |
+| [Batches](batches.md) | How an outcome fits in under four bytes |
+| [Collectors](collectors.md) | One protocol for all links that carry reports |
+| [Verdict](verdict.md) | How reports become a verdict |
+| [Pages](pages.md) | What the report page is made of |
+| [Checker](checker.md) | How the promises are checked from outside, and what that found |
+| [Build](build.md) | How the build and the CI fit two cores |
+
+A `.patch` file holds a rival that lost, or the program that measured it. Its first lines name the
+commit that it applies to:
+
+```sh
+git worktree add ../rival 1978476
+git -C ../rival apply "$PWD/journal/codes-rivals.patch"
+```
