@@ -26,6 +26,13 @@ bool write_all(const Descriptor& file, std::string_view content) {
   return true;
 }
 
+void sync_with(int (*system_call)(int), const Path& path) {
+  const Descriptor directory(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!directory || system_call(directory.get()) != 0) {
+    throw_errno("cannot sync " + path.string());
+  }
+}
+
 }  // namespace
 
 Descriptor::~Descriptor() {
@@ -49,6 +56,11 @@ std::string read_file(const Path& path, std::size_t max_bytes) {
     }
   }
   return content;
+}
+
+std::string_view without_byte_order_mark(std::string_view text) {
+  constexpr std::string_view kMark = "\xef\xbb\xbf";
+  return text.starts_with(kMark) ? text.substr(kMark.size()) : text;
 }
 
 std::string last_line(const Path& log) {
@@ -85,10 +97,9 @@ void make_directory(const Path& path) {
   sync_directory(directory_of(path));
 }
 
-void sync_directory(const Path& path) {
-  const Descriptor directory(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  if (!directory || fsync(directory.get()) != 0) throw_errno("cannot sync " + path.string());
-}
+void sync_directory(const Path& path) { sync_with(fsync, path); }
+
+void sync_file_system(const Path& directory) { sync_with(syncfs, directory); }
 
 Path this_program() { return std::filesystem::read_symlink("/proc/self/exe"); }
 

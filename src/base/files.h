@@ -30,6 +30,9 @@ class Descriptor {
 // The whole file. Throws BadInput if it cannot be read or holds more than `max_bytes`.
 std::string read_file(const Path& path, std::size_t max_bytes = std::size_t{1} << 30);
 
+// Some editors and spreadsheets put this mark at the start of a UTF-8 file.
+std::string_view without_byte_order_mark(std::string_view text);
+
 // The last line of a log that is not empty, or nothing if it cannot be read.
 std::string last_line(const Path& log);
 
@@ -45,6 +48,9 @@ void make_directory(const Path& path);
 
 // Makes the directory's entries survive a power loss.
 void sync_directory(const Path& path);
+
+// The same for all that was written to the directory's file system, in one sync.
+void sync_file_system(const Path& directory);
 
 // Finds one of Layercast's helper programs: beside this one, in ../libexec/layercast, in the
 // parent directory (where a test finds them), or on PATH. Throws MachineFailure if it is missing.

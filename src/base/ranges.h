@@ -11,6 +11,8 @@ struct Range {
   std::uint64_t begin = 0;
   std::uint64_t end = 0;
 
+  static Range only(std::uint64_t number) { return {number, number + 1}; }
+
   std::uint64_t size() const { return end - begin; }
   bool empty() const { return end <= begin; }
   bool operator==(const Range&) const = default;

@@ -1,7 +1,6 @@
-#include <fcntl.h>
 #include <fmt/core.h>
-#include <unistd.h>
 
+#include "base/files.h"
 #include "cli/command.h"
 #include "layout/placement.h"
 
@@ -9,12 +8,6 @@ namespace layercast {
 namespace {
 
 constexpr std::size_t kMaxHostsFileBytes = std::size_t{8} << 20;
-
-// One sync for all the keys, which were written without any.
-void sync_file_system(const Path& directory) {
-  const Descriptor opened(open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  if (!opened || syncfs(opened.get()) != 0) throw_errno("cannot sync " + directory.string());
-}
 
 class InitCommand : public Command {
  public:
@@ -37,6 +30,7 @@ class InitCommand : public Command {
                                        {RoleKind::kHost, split_addresses(host_list())},
                                        {RoleKind::kCollector, split_addresses(collectors_)}},
                                       port_);
+    // One sync for all the keys, which were written without any.
     sync_file_system(ClusterDirectory::create(directory_, layout).path());
     fmt::print(
         "Wrote a cluster of {} nodes to {}.\n"

@@ -4,12 +4,13 @@
 
 #include <algorithm>
 
+#include "scenario/wording.h"
+
 namespace layercast {
 namespace {
 
-// In UTF-8, every byte of a character but the first begins with the bits 10.
 std::size_t characters_in(const std::string& text) {
-  return std::ranges::count_if(text, [](char byte) { return (byte & 0xc0) != 0x80; });
+  return text.size() - std::ranges::count_if(text, continues_character);
 }
 
 }  // namespace

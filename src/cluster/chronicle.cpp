@@ -1,7 +1,6 @@
 #include "cluster/chronicle.h"
 
-#include <nlohmann/json.hpp>
-
+#include "results/json.h"
 #include "scenario/schema.h"
 
 namespace layercast {
@@ -52,7 +51,7 @@ std::string nodes_json(std::span<const NodeState> nodes) {
                     {"address", state.node.address},
                     {"metrics_port", state.node.port(Port::kMetrics)}});
   }
-  return list.dump(1, ' ', false, nlohmann::json::error_handler_t::replace) + "\n";
+  return json_text(list, 1) + "\n";
 }
 
 }  // namespace layercast

@@ -77,6 +77,12 @@ bool exists(const LayerCode& code) {
 
 }  // namespace
 
+std::uint64_t source_packets_in(std::span<const LayerAllocation> layers) {
+  std::uint64_t packets = 0;
+  for (const LayerAllocation& layer : layers) packets += layer.source_packets;
+  return packets;
+}
+
 bool is_consistent(const Plan& plan) {
   const std::vector<LayerAllocation>& layers = plan.allocation.layers;
   if (plan.coding_version != kCodingVersion || plan.packet_bytes == 0) return false;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -48,6 +49,8 @@ struct Plan {
 
   bool operator==(const Plan&) const = default;
 };
+
+std::uint64_t source_packets_in(std::span<const LayerAllocation> layers);
 
 // Whether the parts agree: a content for each layer, as many source packets as its bytes need, as
 // many slots as it has packets, and a code that exists.

@@ -7,8 +7,6 @@
 namespace layercast {
 namespace {
 
-Range only(std::uint64_t segment) { return {segment, segment + 1}; }
-
 std::vector<std::uint32_t> earliest_of(const RangeSet& segments, std::size_t count) {
   std::vector<std::uint32_t> chosen;
   if (count > 0 && segments.contains(kIncarnationRecord)) chosen.push_back(kIncarnationRecord);
@@ -35,7 +33,7 @@ bool Inventory::empty() const {
 }
 
 void Inventory::add(const ReportKey& key) {
-  runs[key.run][{key.host, key.incarnation}].add(only(key.segment));
+  runs[key.run][{key.host, key.incarnation}].add(Range::only(key.segment));
 }
 
 void Inventory::add(const Inventory& other) {
@@ -48,7 +46,7 @@ void Inventory::remove(const ReportKey& key) {
   if (!contains(key)) return;
   Holdings& holdings = runs[key.run];
   const auto writer = holdings.find({key.host, key.incarnation});
-  writer->second.remove(only(key.segment));
+  writer->second.remove(Range::only(key.segment));
   if (writer->second.empty()) holdings.erase(writer);
 }
 

@@ -14,7 +14,7 @@ RangeSet Arrivals::missing_after(std::size_t count, std::uint32_t budget) const 
       std::span(slots).first(std::min(count, slots.size()));
   if (early.size() == budget) return {};
   RangeSet missing({0, budget});
-  for (const std::uint32_t slot : early) missing.remove({slot, slot + 1});
+  for (const std::uint32_t slot : early) missing.remove(Range::only(slot));
   return missing;
 }
 

@@ -5,15 +5,14 @@
 #include <limits>
 #include <sstream>
 
+#include "base/files.h"
 #include "base/random.h"
 
 namespace layercast {
 
 std::vector<std::string> split_addresses(std::string_view list) {
-  constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
-  if (list.starts_with(kByteOrderMark)) list.remove_prefix(kByteOrderMark.size());
   std::vector<std::string> addresses;
-  std::istringstream lines{std::string(list)};
+  std::istringstream lines{std::string(without_byte_order_mark(list))};
   for (std::string line; std::getline(lines, line);) {
     std::ranges::replace(line, ',', ' ');
     std::istringstream words(line.substr(0, line.find('#')));

@@ -3,17 +3,12 @@
 #include <algorithm>
 
 #include "base/bytes.h"
+#include "coding/plan.h"
 #include "planner/chance.h"
 #include "scenario/limits.h"
 
 namespace layercast {
 namespace {
-
-std::uint64_t source_packets_in(std::span<const LayerAllocation> layers) {
-  std::uint64_t packets = 0;
-  for (const LayerAllocation& layer : layers) packets += layer.source_packets;
-  return packets;
-}
 
 LayerCode code_asked_for(const Coding& coding, std::size_t layer) {
   return {.field = coding.field,

@@ -1,17 +1,16 @@
 #include "receiver/invocation.h"
 
-#include <charconv>
-
 #include "base/error.h"
+#include "scenario/wording.h"
 
 namespace layercast {
 namespace {
 
 template <typename Number>
 bool read_number(const std::string& word, Number& number) {
-  const char* end = word.data() + word.size();
-  const std::from_chars_result read = std::from_chars(word.data(), end, number);
-  return read.ec == std::errc() && read.ptr == end;
+  const std::optional<Number> read = to_number<Number>(word);
+  if (read) number = *read;
+  return read.has_value();
 }
 
 }  // namespace

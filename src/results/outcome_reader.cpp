@@ -57,7 +57,7 @@ SegmentOutcomes OutcomeReader::read(std::uint32_t segment) {
   });
   const auto writer = [](const Batch& batch) { return std::pair(batch.host, batch.incarnation); };
   if (std::ranges::adjacent_find(batches, {}, writer) != batches.end()) {
-    damage_.conflicting_segments.add({segment, segment + 1});
+    damage_.conflicting_segments.add(Range::only(segment));
   }
   return merge(settings_, segment, std::move(batches), gaps_);
 }

@@ -70,7 +70,7 @@ Stored insert(Database& database, Writer& writer, const Report& report) {
       .query("INSERT INTO reports VALUES (?, ?, ?, ?)", writer.run, segment, writer.number,
              report.bytes)
       .exec();
-  writer.segments.add({segment, segment + 1});
+  writer.segments.add(Range::only(segment));
   return Stored::kNew;
 }
 

@@ -8,12 +8,6 @@
 namespace layercast {
 namespace {
 
-std::uint64_t source_packets(const Plan& plan) {
-  std::uint64_t packets = 0;
-  for (const LayerAllocation& layer : plan.allocation.layers) packets += layer.source_packets;
-  return packets;
-}
-
 // Gathers what the verdict needs beside the counts.
 class Evidence {
  public:
@@ -21,7 +15,7 @@ class Evidence {
       : run_(run), written_off_(run.written_off()), verdict_(verdict) {}
 
   void add(const SegmentOutcomes& outcomes) {
-    const Range segment{outcomes.segment, outcomes.segment + 1};
+    const Range segment = Range::only(outcomes.segment);
     std::set<PlanDigest> plans = outcomes.plans_heard;
     if (const std::optional<Plan> plan = run_.plan(outcomes.segment)) {
       plans.insert(digest(*plan));
@@ -49,7 +43,10 @@ class Evidence {
  private:
   void add_plan(const Plan& plan) {
     std::optional<Plan>& fullest = verdict_.fullest_plan;
-    if (!fullest || source_packets(plan) > source_packets(*fullest)) fullest = plan;
+    if (!fullest ||
+        source_packets_in(plan.allocation.layers) > source_packets_in(fullest->allocation.layers)) {
+      fullest = plan;
+    }
 
     if (plan.predicted.size() != run_.settings().scenario.groups.size()) return;
     std::vector<double>& mean = verdict_.predicted;

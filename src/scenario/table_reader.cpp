@@ -6,12 +6,12 @@
 #include <cmath>
 
 #include "base/error.h"
+#include "base/files.h"
 #include "scenario/wording.h"
 
 namespace layercast {
 namespace {
 
-constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
 constexpr std::size_t kNone = std::string_view::npos;
 
 std::size_t find_outside_quotes(std::string_view text, char wanted) {
@@ -71,9 +71,8 @@ std::optional<std::uint64_t> to_whole(std::string_view cell) {
 }
 
 TableReader::TableReader(std::string_view text, std::string file)
-    : rest_(text), file_(std::move(file)) {
+    : rest_(without_byte_order_mark(text)), file_(std::move(file)) {
   if (text.find('\0') != kNone) refuse("is not plain text; save it as CSV in UTF-8");
-  if (rest_.starts_with(kByteOrderMark)) rest_.remove_prefix(kByteOrderMark.size());
   std::vector<std::string_view> words;
   for (next(); !done() && !on_numbers(words.size()); next()) words = cells_;
   if (done() && !words.empty()) refuse("has words in it, but no row of numbers");

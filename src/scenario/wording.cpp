@@ -25,8 +25,6 @@ std::size_t edit_distance(std::string_view word, std::string_view known) {
   return row.back();
 }
 
-bool continues_character(char byte) { return (byte & 0xc0) == 0x80; }
-
 }  // namespace
 
 std::string to_text(double number) {

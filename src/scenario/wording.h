@@ -28,6 +28,9 @@ std::optional<Number> to_number(std::string_view text) {
   return number;
 }
 
+// In UTF-8, every byte of a character but the first begins with the bits 10.
+constexpr bool continues_character(char byte) { return (byte & 0xc0) == 0x80; }
+
 // Without the spaces around it.
 std::string_view trimmed(std::string_view text);
 

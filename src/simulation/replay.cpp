@@ -23,7 +23,7 @@ void draw_losses(const Scenario& scenario, std::uint32_t phone, Replay& replay) 
   Reception reception;
   channel.draw(scenario.seed, phone, replay.plan.segment, reception);
   for (std::uint32_t slot = 0; slot < scenario.budget; ++slot) {
-    if (!reception.hears(slot)) replay.lost_slots.add({slot, slot + 1});
+    if (!reception.hears(slot)) replay.lost_slots.add(Range::only(slot));
   }
   replay.mean_loss = channel.mean_loss();
 }
