@@ -245,8 +245,11 @@ SmallestBudget smallest_budget(const Demand& demand, const Recipe& recipe, std::
 
   SmallestBudget smallest{.limiting_promise = most_broken(near->trial, demand.allowed())};
   if (!near->reached) return smallest;
+  // A fit that starts from nothing may stop long before the packets that a sparse layer needs.
+  Recipe start = recipe;
+  if (start.rates.empty()) start.rates = rates_of(near->trial.allocation);
   const auto is_enough = [&](std::uint32_t budget) {
-    const std::optional<Fit> found = fit(demand, budget, recipe);
+    const std::optional<Fit> found = fit(demand, budget, start);
     if (!found) return false;
     smallest.allocation = found->trial.allocation;
     smallest.limiting_promise =

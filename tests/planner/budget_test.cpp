@@ -164,6 +164,21 @@ TEST(Comparison, LayersNeedLessThanSimulcastAndCarryMoreThanOneStream) {
   EXPECT_LT(rows[4].worst_success, 0.99);
 }
 
+TEST(Comparison, SimulcastOfTinySparseLayersNeedsAboutWhatItsStreamsNeedAlone) {
+  Scenario scenario = one_group({1, 2}, {IndependentLoss{{0.4, 0.4}}}, 6);
+  scenario.coding = {.scheme = Scheme::kSystematic, .density = {0.1, 0.1}};
+  Group base_only = scenario.groups[0];
+  base_only.first_phone = base_only.phones;
+  base_only.target_layer = 1;
+  scenario.groups.push_back(base_only);
+
+  const Planner planner(scenario);
+  const std::vector<Comparison> rows = compare(planner, assess(planner));
+  ASSERT_TRUE(rows[3].min_budget);
+  EXPECT_GT(*rows[3].min_budget, *rows[1].min_budget);
+  EXPECT_LT(*rows[3].min_budget, 2 * *rows[1].min_budget);
+}
+
 struct Untuned {
   std::uint64_t seed;
   std::uint32_t most_packets;
