@@ -25,6 +25,7 @@ choice. Its figures are those of the code at the time; the current ones are in `
 | [Collectors](collectors.md) | One protocol for all links that carry reports |
 | [Verdict](verdict.md) | How reports become a verdict |
 | [Pages](pages.md) | What the report page is made of |
+| [Scale](scale.md) | What broke on the way to 1,000 machines, a whole match and a million phones |
 | [Checker](checker.md) | How the promises are checked from outside, and what that found |
 | [Build](build.md) | How the build and the CI fit two cores |
 

@@ -120,7 +120,7 @@ fixed rate, which needs no estimate of the link.
 
 ## The size of a bundle
 
-The first design said 10 ms. With 16 hosts, two runs each:
+We began with 10 ms. With 16 hosts, two runs each:
 
 | Bundle | All hosts, % of a core | A tower, % | Delay, median and 99th percentile |
 |---|---|---|---|

@@ -1,0 +1,45 @@
+# Scale: what we expected to break, and what did
+
+## The problem
+
+The product has to run as 40,000 processes on 1,000 machines, for a 90-minute match, and with a million
+phones on one machine. Machines are dear, so we climbed: 24, then 100, then 1,000 once. The figures
+are in `docs/scale.md`.
+
+## Guesses and findings
+
+| We expected | What happened |
+|---|---|
+| Handshakes of 991 hosts would swamp the collectors and the operator at the start | All were ready in a few seconds. A collector then used half a core, tunnel included, and 1.3 cores for a few seconds after its restart. |
+| Killing 5% of the hosts would overload the surviving relays, as our model had one serve 30 streams | The busiest host's worst 5 s took 36% of its core, against 32% in calm. |
+| Four tiers would be slower than three | 99% of slots took 39 ms on 1,000 machines and 37 ms on 100, though with larger network packets. The 20 ms bundle is most of it. |
+| A lossy network would add delay, and nothing else | It broke the feed on one-core machines. See `feed.md`. |
+| A million phones would be a matter of CPU alone | It was also a matter of counting receivers, below. |
+| Something would leak over 5,400 segments | An allocator that never reused its holes was found before the match began. In the match only etcd grew. |
+
+## Receivers and cores
+
+With 27 cores, `run` chose 14 receivers for each of two hosts. Each needed 0.56 s of every second, so
+whenever two shared a core both were late, while a third of the machine stood idle: 56,920 of 30
+million outcomes were missed. Rounding down to 26 receivers missed none. One more run with 26, while
+compilers filled the machine, missed 30%: receivers run at the lowest priority, and the verdict said so.
+
+Without GFNI a million phones do not fit 32 cores. A phone costs 31 µs on one idle EPYC core, and 36
+to 54 µs when all are busy. `run` refused that load unless forced, but its estimate comes from one
+core, so its advice has a margin of a quarter on top of its slack.
+
+## The matches
+
+We ran two, with the same seed. The first began before a host that is cut off one way was recognised
+as absent, and had 39,251 `feed` outcomes, all on struck hosts. The second had that fix.
+
+Both ran on builds from before a fix to `explain`, which replayed a phone without slots that had come
+late. The judge, using that `explain`, reported that two sampled phones of the first match "cannot be
+decoded again". Judged again from the same records with the final program, no rule was violated. Both
+builds also had the duplicate type names that `build.md` describes. No match has run on the final code.
+
+## What was run on what
+
+The 1,000 machines ran commit `aac77d3`, and the last 24 ran `71794df`. One recorded history of 100
+machines was lost, because we gave the machines back before checking that it had been copied. That
+run had 43 `feed` outcomes. The same faults were run again after the one-way fix, and had none.
