@@ -31,12 +31,15 @@ core, so its advice has a margin of a quarter on top of its slack.
 ## The matches
 
 We ran two, with the same seed. The first began before a host that is cut off one way was recognised
-as absent, and had 39,251 `feed` outcomes, all on struck hosts. The second had that fix.
+as absent, and had 39,251 `feed` outcomes, all on struck hosts. The second had that fix, and
+8,365.
 
 Both ran on builds from before a fix to `explain`, which replayed a phone without slots that had come
-late. The judge, using that `explain`, reported that two sampled phones of the first match "cannot be
-decoded again". Judged again from the same records with the final program, no rule was violated. Both
-builds also had the duplicate type names that `build.md` describes. No match has run on the final code.
+late. The judge, using that `explain`, reported under "true layers" that two sampled phones of the
+first match and three of the second could not be decoded again. Judged again from the same records
+with the final program's `explain`, no rule was violated in either. Both builds also had seven type
+names that were each defined twice, which AddressSanitizer found later. The second match ran commit
+`516b1fe`; none has run on the final code.
 
 ## What was run on what
 
