@@ -1,5 +1,8 @@
 #include "base/out_of_memory.h"
 
+#include <algorithm>
+#include <array>
+#include <csignal>
 #include <cstdlib>
 #include <string>
 #include <utility>
@@ -39,6 +42,14 @@ bool OutOfMemoryWatch::struck_lately() {
     kills_ = kills;
   }
   return last_growth_ && now - *last_growth_ < kTimeToDie;
+}
+
+bool is_own_fault(const Ending& ending, OutOfMemoryWatch& memory) {
+  constexpr std::array kOwnSignals{SIGABRT, SIGBUS,  SIGFPE,  SIGILL, SIGSEGV,
+                                   SIGSYS,  SIGTRAP, SIGXCPU, SIGXFSZ};
+  if (ending.signal == SIGKILL) return memory.struck_lately();
+  if (ending.signal == 0) return ending.exit_status != 0;
+  return std::ranges::count(kOwnSignals, ending.signal) > 0;
 }
 
 }  // namespace layercast

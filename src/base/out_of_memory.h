@@ -5,6 +5,7 @@
 
 #include "base/clock.h"
 #include "base/files.h"
+#include "base/process.h"
 
 namespace layercast {
 
@@ -25,5 +26,9 @@ class OutOfMemoryWatch {
   std::optional<std::uint64_t> kills_;
   std::optional<Instant> last_growth_;
 };
+
+// Whether a node or a receiver failed, crashed, aborted or ran out of memory, rather than being
+// ended from outside. They exit with success only when a signal has asked them to.
+bool is_own_fault(const Ending& ending, OutOfMemoryWatch& memory);
 
 }  // namespace layercast

@@ -4,7 +4,6 @@
 #include <thread>
 
 #include "base/error.h"
-#include "host/process_signs.h"
 
 namespace layercast {
 namespace {
@@ -72,9 +71,7 @@ void KeptNode::check() {
   const std::optional<Ending> ending = child_ ? child_->poll() : std::nullopt;
   if (!ending) return;
   child_.reset();
-  // A node exits with success only when a signal has asked it to, which is no fault of its own.
-  const bool asked = ending->signal == 0 && ending->exit_status == 0;
-  request_.failed_before = !asked && is_own_fault(*ending, memory_);
+  request_.failed_before = is_own_fault(*ending, memory_);
   const bool settled = BootClock::now() - started_ > kSettled;
   patience_ = settled ? 0ms : std::clamp(2 * patience_, kShortestWait, kLongestWait);
   start_after(patience_);

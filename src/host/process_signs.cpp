@@ -2,22 +2,14 @@
 
 #include <sys/wait.h>
 
-#include <algorithm>
-#include <array>
 #include <csignal>
 #include <ctime>
 #include <string>
 
 #include "base/error.h"
+#include "base/files.h"
 
 namespace layercast {
-
-bool is_own_fault(const Ending& ending, OutOfMemoryWatch& memory) {
-  constexpr std::array kOwnSignals{SIGABRT, SIGBUS,  SIGFPE,  SIGILL, SIGSEGV,
-                                   SIGSYS,  SIGTRAP, SIGXCPU, SIGXFSZ};
-  if (ending.signal == SIGKILL) return memory.struck_lately();
-  return ending.signal == 0 || std::ranges::count(kOwnSignals, ending.signal) > 0;
-}
 
 std::optional<bool> stop_news(pid_t child) {
   siginfo_t news{};

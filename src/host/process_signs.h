@@ -6,13 +6,8 @@
 #include <optional>
 
 #include "base/clock.h"
-#include "base/out_of_memory.h"
-#include "base/process.h"
 
 namespace layercast {
-
-// It exited, crashed, aborted or ran out of memory, rather than being killed from outside.
-bool is_own_fault(const Ending& ending, OutOfMemoryWatch& memory);
 
 // Whether the child is now stopped, if a signal has stopped or continued it since the last call.
 std::optional<bool> stop_news(pid_t child);

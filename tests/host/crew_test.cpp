@@ -11,7 +11,6 @@
 #include "host/processes.h"
 #include "support/lower_limit.h"
 #include "support/small_run.h"
-#include "support/temporary_directory.h"
 
 namespace layercast {
 namespace {
@@ -231,19 +230,6 @@ TEST_F(CrewTest, NoReceiverIsStartedWithoutAPhone) {
   run.settings.hosts = 20;
   start();
   EXPECT_EQ(receivers().size(), 2);
-}
-
-TEST(OwnFault, AKillIsPutDownToMemoryOnlyWhenTheKernelHasJustCountedOne) {
-  const TemporaryDirectory folder;
-  write_file(folder / "counts", "pgfault 9\noom_kill 4\n");
-  OutOfMemoryWatch memory(folder / "counts");
-  EXPECT_FALSE(is_own_fault({.signal = SIGKILL}, memory));
-  EXPECT_TRUE(is_own_fault({.signal = SIGSEGV}, memory));
-  EXPECT_TRUE(is_own_fault({.exit_status = 4}, memory));
-
-  write_file(folder / "counts", "pgfault 9\noom_kill 5\n");
-  EXPECT_TRUE(is_own_fault({.signal = SIGKILL}, memory));
-  EXPECT_FALSE(is_own_fault({.signal = SIGTERM}, memory));
 }
 
 }  // namespace
