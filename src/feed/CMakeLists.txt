@@ -1,1 +1,1 @@
-layercast_part(feed USES layercast::node)
+layercast_part(feed USES layercast::node layercast::results)

@@ -82,7 +82,8 @@ class HostFeed::Relay {
     if (!run_.clock()) return {};
     const AirSchedule& schedule = run_.fixed()->schedule;
     const Duration time = run_.clock()->at_least(now);
-    return {.recent = {schedule.next_slot(time - kRecent), schedule.next_slot(time)},
+    return {.time = time,
+            .recent = {schedule.next_slot(time - kRecent), schedule.next_slot(time)},
             .forgotten = schedule.oldest_useful(time - kEvidenceLife)};
   }
 
@@ -190,6 +191,10 @@ std::optional<RunClock> HostFeed::clock() const { return relay_->run().clock(); 
 
 FeedEvidence HostFeed::evidence(const RangeSet& missing) const {
   return relay_->uplink().evidence(missing);
+}
+
+std::vector<Outage> HostFeed::outages_before(SlotNumber slot) const {
+  return relay_->uplink().outages_before(slot);
 }
 
 }  // namespace layercast

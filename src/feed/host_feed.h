@@ -4,6 +4,7 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <vector>
 
 #include "base/bytes.h"
 #include "base/ranges.h"
@@ -35,9 +36,9 @@ class HostFeed {
   // Nothing until the run time is learnt. After that it lasts, with or without links.
   std::optional<RunClock> clock() const;
 
-  // For slots whose deadline passed less than a minute ago. Isolation takes up to a second to
-  // prove, so ask as late as possible.
+  // As Uplink's, for slots whose deadline passed less than a minute ago.
   FeedEvidence evidence(const RangeSet& missing) const;
+  std::vector<Outage> outages_before(SlotNumber slot) const;
 
  private:
   class Relay;

@@ -36,10 +36,10 @@ class Roster {
   // What this host can offer its own children.
   Supply supply() const;
   Contact contact(Instant now) const;
+  bool anyone_alive(Instant now) const;
 
  private:
   bool is_useful(const Candidate& candidate, Instant now) const;
-  bool anyone_alive(Instant now) const;
   bool has_failed(const Candidate& spare, Instant now) const;
   std::size_t wanted(Instant now) const;
   void revise_relays(Instant now);

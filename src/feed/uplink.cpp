@@ -11,9 +11,7 @@ void Uplink::begin_run() {
     candidate.session.front = 0;
   }
   known_aired_ = {};
-  arrived_ = 0;
-  isolated_ = {};
-  spell_.reset();
+  log_ = {};
 }
 
 void Uplink::heard(NodeId from, Heartbeat heartbeat, Instant now) {
@@ -21,13 +19,16 @@ void Uplink::heard(NodeId from, Heartbeat heartbeat, Instant now) {
   Candidate::Session& session = roster_.find(from)->session;
   session.heard_at = now;
   session.front = std::max(session.front, front_of(heartbeat.held));
-  if (heartbeat.answered > session.heartbeat.answered) session.unheeded_since = now;
+  if (heartbeat.answered > session.heartbeat.answered) {
+    session.unheeded_since = now;
+    log_.got_answer();
+  }
   session.heartbeat = std::move(heartbeat);
 }
 
 void Uplink::delivered(NodeId from, Range slots, Instant now) {
   known_aired_.add(slots);
-  arrived_ = std::max(arrived_, slots.end);
+  log_.slots_arrived(slots);
   Candidate::Session& session = roster_.find(from)->session;
   session.heard_at = now;
   session.front = std::max(session.front, slots.end);
@@ -40,18 +41,8 @@ void Uplink::closed(NodeId from) { roster_.find(from)->session = {}; }
 void Uplink::review(const AirPosition& air, Instant now) {
   roster_.assess(now);
   roster_.revise(now);
-  note_contact(roster_.contact(now), air.recent);
+  log_.note(roster_.contact(now), !roster_.anyone_alive(now), air);
   known_aired_.remove({0, air.forgotten});
-  isolated_.remove({0, air.forgotten});
-}
-
-// Losing touch is noticed late, so a spell is dated back to the last slot that arrived. It counts
-// only once it is proven, and then up to the moment when touch is regained.
-void Uplink::note_contact(Contact contact, Range recent) {
-  if (contact != Contact::kInTouch && !spell_) spell_ = Spell{std::max(arrived_, recent.begin)};
-  if (contact == Contact::kCutOff) spell_->cut_off = true;
-  if (spell_ && spell_->cut_off) isolated_.add(Range{spell_->first_slot, recent.end});
-  if (contact == Contact::kInTouch) spell_.reset();
 }
 
 std::vector<NodeId> Uplink::links() const {
@@ -62,12 +53,16 @@ std::vector<NodeId> Uplink::links() const {
 
 std::vector<Order> Uplink::steer(Range wanted, const RangeSet& held, Instant now) {
   roster_.assess(now);
-  return switcher_.steer(roster_.candidates(), RangeSet(wanted).without(held), now);
+  std::vector<Order> orders =
+      switcher_.steer(roster_.candidates(), RangeSet(wanted).without(held), now);
+  for (const Order& order : orders) log_.asked_for(order.request.fetch);
+  return orders;
 }
 
 FeedEvidence Uplink::evidence(const RangeSet& missing) const {
   return {.known_aired = missing.shared_with(known_aired_),
-          .isolated = !missing.empty() && missing.without(isolated_).empty()};
+          .isolated = log_.proves_cut(missing),
+          .undecided = log_.may_prove_cut(missing)};
 }
 
 }  // namespace layercast

@@ -6,6 +6,7 @@
 #include <optional>
 #include <vector>
 
+#include "feed/contact_log.h"
 #include "feed/roster.h"
 #include "feed/switcher.h"
 
@@ -15,16 +16,10 @@ namespace layercast {
 struct FeedEvidence {
   // Those that a tower or relay within reach said it held.
   RangeSet known_aired;
-  // The host could reach neither a tower nor a relay that held them.
+  // For some of them, the host could reach neither a tower nor a relay that held them.
   bool isolated = false;
-};
-
-// Where a run stands at one moment.
-struct AirPosition {
-  // The slots that were on air in the last second or so. The next one has not started.
-  Range recent;
-  // Nobody will ask about slots below this one.
-  SlotNumber forgotten = 0;
+  // That is not proven, but may be within a few seconds.
+  bool undecided = false;
 };
 
 class Uplink {
@@ -50,23 +45,14 @@ class Uplink {
   Supply supply() const { return roster_.supply(); }
   const std::optional<NodeId>& source() const { return switcher_.source(); }
   FeedEvidence evidence(const RangeSet& missing) const;
+  // The times without a way to a tower that began before this slot was aired, oldest first.
+  std::vector<Outage> outages_before(SlotNumber slot) const { return log_.outages_before(slot); }
 
  private:
-  void note_contact(Contact contact, Range recent);
-
   Roster roster_;
   Switcher switcher_;
+  ContactLog log_;
   RangeSet known_aired_;
-  // One past the highest slot that has arrived.
-  SlotNumber arrived_ = 0;
-  // The slots that were aired while the host was cut off.
-  RangeSet isolated_;
-  // While it is out of touch: the first slot that this has cost, and whether it is proven.
-  struct Spell {
-    SlotNumber first_slot = 0;
-    bool cut_off = false;
-  };
-  std::optional<Spell> spell_;
 };
 
 }  // namespace layercast

@@ -13,6 +13,8 @@ namespace layercast {
 struct Arrivals {
   // The slots that went into the ring by the deadline, in the order in which they did.
   std::vector<std::uint32_t> slots;
+  // How many of them came before they were overdue: see overdue_at().
+  std::size_t punctual = 0;
   std::vector<PlanDigest> plans;
   Histogram delays;
 

@@ -51,7 +51,7 @@ Crew::Crew(const RunSettings& settings, std::uint32_t host, const std::string& r
 // Killed together they die together, rather than each while the one before is waited for.
 Crew::~Crew() { dismiss(); }
 
-bool Crew::start_some() {
+bool Crew::start_some(GapWatch& gaps) {
   const Instant began = BootClock::now();
   if (began < next_start_) return false;
   for (std::uint32_t i = 0; i < receivers_.size(); ++i) {
@@ -59,14 +59,15 @@ bool Crew::start_some() {
     if (BootClock::now() - began > kLongestStarting) return true;
     const Invocation invocation{host_, i, ring_memory_.get(), slate_memory_.get()};
     try {
-      receivers_[i].start({.program = program_,
-                           .arguments = invocation.arguments(),
-                           .shared = {invocation.ring, invocation.slates}});
+      gaps.excuse(receivers_[i].start({.program = program_,
+                                       .arguments = invocation.arguments(),
+                                       .shared = {invocation.ring, invocation.slates}}));
       refusal_.clear();
     } catch (const MachineFailure& error) {
       const std::string refusal =
           fmt::format("receiver {} of {}: {}", i + 1, receivers_.size(), error.what());
       if (std::exchange(refusal_, refusal) != refusal) spdlog::error("{}", refusal);
+      gaps.excuse(BootClock::now() - began);
       next_start_ = began + kRetryAfterRefusal;
       break;
     }

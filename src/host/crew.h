@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "host/receiver_process.h"
+#include "receiver/gap_watch.h"
 #include "receiver/ring.h"
 #include "receiver/shared_memory.h"
 
@@ -22,8 +23,9 @@ class Crew {
   RingWriter& ring() { return ring_; }
 
   // Starts receivers that are not running, for a few milliseconds at most, so that the host keeps
-  // relaying. Returns whether more are waiting.
-  bool start_some();
+  // relaying. Returns whether more are waiting. The wait for a new process to get a CPU is
+  // overload, so it is excused to `gaps`.
+  bool start_some(GapWatch& gaps);
 
   void check_signals(Instant now);
   void check_ready(Instant now);

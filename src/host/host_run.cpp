@@ -61,6 +61,7 @@ void HostRun::slot_arrived(SlotNumber number, ByteView packet) {
   if (now > scenario_.deadline_of(segment)) return late_slots_.Increment();
   if (!crew_->ring().write(segment, slot, packet)) return;
   arrivals.slots.push_back(slot);
+  if (now <= overdue_at(scenario_, segment)) ++arrivals.punctual;
   const Duration aired = from_seconds(scenario_.timing().start_ms(slot) / 1000);
   arrivals.delays.add(now - scenario_.start_of(segment) - aired);
 }
@@ -77,15 +78,13 @@ void HostRun::tick() {
     crew_->check_ready(now);
     if (origin_) seal_due_segments(now);
   }
+  while (std::optional<Batch> batch = inquiry_.close_next()) handlers_.sealed(std::move(*batch));
   if (is_over()) {
-    if (crew_->dismiss()) return crew_.reset();
+    if (crew_->dismiss() && inquiry_.is_idle()) return crew_.reset();
     return tick_after(kTickPeriod);
   }
 
-  // Starting a receiver waits for its turn on a CPU, and that is overload rather than a gap.
-  const Instant starting = BootClock::now();
-  const bool more_to_start = crew_->start_some();
-  gaps_.excuse(BootClock::now() - starting);
+  const bool more_to_start = crew_->start_some(gaps_);
   const Duration until_seal = origin_ ? seal_time(unsealed_) - BootClock::now() : kTickPeriod;
   tick_after(more_to_start ? 0ms : std::clamp<Duration>(until_seal, 0ms, kTickPeriod));
 }
@@ -126,16 +125,11 @@ Instant HostRun::seal_time(std::uint32_t segment) const {
 }
 
 void HostRun::seal_due_segments(Instant now) {
-  for (; !is_over() && seal_time(unsealed_) <= now; ++unsealed_) {
-    Batch batch = make_batch(unsealed_, now);
-    restarts_.Increment(batch.receiver_restarts);
-    batches_.Increment();
-    handlers_.sealed(std::move(batch));
-  }
+  for (; !is_over() && seal_time(unsealed_) <= now; ++unsealed_) seal(unsealed_, now);
   crew_->ring().announce({*origin_, unsealed_});
 }
 
-Batch HostRun::make_batch(std::uint32_t segment, Instant now) {
+void HostRun::seal(std::uint32_t segment, Instant now) {
   Arrivals arrivals = std::move(arrivals_[segment]);
   arrivals_.erase(segment);
   const Interval times = turn_of(scenario_, segment);
@@ -149,41 +143,29 @@ Batch HostRun::make_batch(std::uint32_t segment, Instant now) {
   const Duration cpu_time = process_cpu_time();
   batch.cpu_time += cpu_time - std::exchange(cpu_reported_, cpu_time);
 
-  const RangeSet never_came = arrivals.missing_after(scenario_.budget, scenario_.budget);
-  add_feed_evidence(batch, never_came);
-  if (was_paused(turn, !never_came.empty())) {
+  // A slot that came in time, but too late for a receiver to use, was aired.
+  batch.known_aired =
+      batch.missing_slots.without(arrivals.missing_after(scenario_.budget, scenario_.budget));
+
+  // Absence goes by the slots that were overdue, whether or not the phones got to use them.
+  RangeSet overdue = arrivals.missing_after(arrivals.punctual, scenario_.budget);
+  if (was_paused(turn, !overdue.empty())) {
     for (Outcome& outcome : batch.outcomes) {
       if (outcome.absent == Absence::kPresent) outcome.absent = Absence::kPaused;
     }
   }
   paused_.forget_before(*origin_ + scenario_.start_of(segment) - kFeedRecovery);
-  return batch;
+  restarts_.Increment(batch.receiver_restarts);
+  batches_.Increment();
+  inquiry_.open(std::move(batch), std::move(overdue));
 }
 
 // Slots that were due while the host stood still are the pause's loss, and not the feed's.
-bool HostRun::was_paused(const Turn& turn, bool slots_missing) const {
+bool HostRun::was_paused(const Turn& turn, bool slots_overdue) const {
   const Instant began = *origin_ + scenario_.start_of(turn.segment);
   const Instant deadline = *origin_ + scenario_.deadline_of(turn.segment);
   return paused_.touch(turn.begins, turn.ends) ||
-         (slots_missing && paused_.touch(began - kFeedRecovery, deadline));
-}
-
-// A slot that came in time, but too late for a receiver to use, was aired and within reach. The
-// feed numbers slots through the run, and a batch within its segment.
-void HostRun::add_feed_evidence(Batch& batch, const RangeSet& never_came) const {
-  batch.known_aired = batch.missing_slots.without(never_came);
-  if (never_came.empty()) return;
-  const SlotNumber first = SlotNumber{batch.segment} * scenario_.budget;
-  RangeSet numbers;
-  for (const Range range : never_came.ranges()) {
-    numbers.add({first + range.begin, first + range.end});
-  }
-  const FeedEvidence evidence = handlers_.evidence(numbers);
-  const RangeSet aired = evidence.known_aired.shared_with(numbers);
-  for (const Range range : aired.ranges()) {
-    batch.known_aired.add({range.begin - first, range.end - first});
-  }
-  batch.isolated = evidence.isolated;
+         (slots_overdue && paused_.touch(began - kFeedRecovery, deadline));
 }
 
 }  // namespace layercast

@@ -11,6 +11,7 @@
 #include "feed/host_feed.h"
 #include "host/arrivals.h"
 #include "host/crew.h"
+#include "host/inquiry.h"
 #include "host/spells.h"
 #include "node/role.h"
 #include "receiver/gap_watch.h"
@@ -21,7 +22,7 @@ namespace layercast {
 // What a run needs of the feed, and what it gives the reporter.
 struct HostRunHandlers {
   std::function<std::optional<RunClock>()> clock;
-  std::function<FeedEvidence(const RangeSet& missing)> evidence;
+  FeedWitness feed;
   // Once, when the run time is learnt. Every segment from this one on is then sealed, in order.
   std::function<void(std::uint32_t first_segment)> began;
   std::function<void(Batch batch)> sealed;
@@ -45,9 +46,8 @@ class HostRun {
   void note_pause(Instant from, Instant to);
   void read_clock();
   void seal_due_segments(Instant now);
-  Batch make_batch(std::uint32_t segment, Instant now);
-  void add_feed_evidence(Batch& batch, const RangeSet& never_came) const;
-  bool was_paused(const Turn& turn, bool slots_missing) const;
+  void seal(std::uint32_t segment, Instant now);
+  bool was_paused(const Turn& turn, bool slots_overdue) const;
   Instant seal_time(std::uint32_t segment) const;
   void tick_after(Duration delay);
 
@@ -69,6 +69,7 @@ class HostRun {
   std::optional<Instant> origin_;
   std::uint32_t unsealed_ = 0;
   std::map<std::uint32_t, Arrivals> arrivals_;
+  Inquiry inquiry_{scenario_, handlers_.feed};
   Duration cpu_reported_ = process_cpu_time();
 
   Instant asleep_since_ = BootClock::now();

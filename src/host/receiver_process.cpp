@@ -20,12 +20,13 @@ ReceiverProcess::ReceiverProcess(const RunSettings& settings, const Seating& sea
                                  ByteSpan slate)
     : scenario_(settings.scenario), seating_(seating), slate_(slate, settings) {}
 
-void ReceiverProcess::start(const Launch& launch) {
+Duration ReceiverProcess::start(const Launch& launch) {
   started_ = BootClock::now();
   next_start_ = started_ + kCrashLoopPeriod;
   slate_.set_ready_at(std::nullopt);
   child_ = std::make_unique<Child>(launch);
   if (resuming_since_) ++restarts_;
+  return child_->time_waited();
 }
 
 void ReceiverProcess::check_signals(Instant now, OutOfMemoryWatch& memory) {

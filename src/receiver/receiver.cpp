@@ -72,11 +72,11 @@ void Receiver::update_tasks(const Schedule& schedule, Duration now) {
 }
 
 // Waits for missing slots for up to half the time allowed, and less if the phones need the rest.
-// The least wait covers the feed's ordinary delay, so that overload is never blamed on the feed.
 Duration Receiver::first_try(std::uint32_t segment) const {
   const Duration allowed = std::chrono::milliseconds(scenario_.deadline_ms);
   const Duration to_spare = allowed - playing_time_ * 3 / 2;
-  return scenario_.start_of(segment + 1) + std::clamp(to_spare, allowed / 4, allowed / 2);
+  return std::max(scenario_.start_of(segment + 1) + std::min(to_spare, allowed / 2),
+                  overdue_at(scenario_, segment));
 }
 
 // A host that stands still has yet to read the older segment in the same row.

@@ -14,6 +14,11 @@ Interval turn_of(const Scenario& scenario, std::uint32_t segment) {
           std::min(scenario.deadline_of(segment), scenario.start_of(segment + 2))};
 }
 
+Duration overdue_at(const Scenario& scenario, std::uint32_t segment) {
+  const Duration allowed = std::chrono::milliseconds(scenario.deadline_ms);
+  return scenario.start_of(segment + 1) + allowed / 4;
+}
+
 Range turns_in(const Scenario& scenario, Interval interval) {
   const Interval first = turn_of(scenario, 0);
   return {first_segment_after(scenario, interval.from - first.to),

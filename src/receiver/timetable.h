@@ -27,6 +27,10 @@ std::uint32_t first_segment_after(const Scenario& scenario, Duration time);
 
 Interval turn_of(const Scenario& scenario, std::uint32_t segment);
 
+// A receiver waits for missing slots until then at least. It covers the feed's ordinary delay, so
+// that overload is never blamed on the feed.
+Duration overdue_at(const Scenario& scenario, std::uint32_t segment);
+
 // The segments whose turn the interval touches.
 Range turns_in(const Scenario& scenario, Interval interval);
 

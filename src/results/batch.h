@@ -10,6 +10,7 @@
 #include "coding/plan.h"
 #include "phone/outcome.h"
 #include "results/histogram.h"
+#include "results/outage.h"
 
 namespace layercast {
 
@@ -54,8 +55,13 @@ struct Batch {
   RangeSet missing_slots;
   // Those of them that a tower or relay within reach said it held.
   RangeSet known_aired;
-  // The host could reach neither a tower nor a relay that held the missing slots.
+  // Slots were overdue, and for some of them the host could reach neither a tower nor a relay that
+  // held them.
   bool isolated = false;
+  // If so, all that were overdue, whether or not they came in time for the phones to use them.
+  RangeSet overdue_slots;
+  // The host's outages that began before the segment's end, as far back as kLongestRecovery.
+  std::vector<Outage> outages;
 
   // Receivers started again since the last batch.
   std::uint32_t receiver_restarts = 0;

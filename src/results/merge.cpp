@@ -9,6 +9,13 @@ namespace {
 constexpr Outcome kWhileDown{0, Cause::kMissed, Absence::kDown};
 constexpr Outcome kWhileFailed{0, Cause::kFailed, Absence::kPresent};
 
+// The slots that a host lacked when its phones needed them.
+RangeSet slots_lacked(const Batch& batch) {
+  RangeSet slots = batch.overdue_slots;
+  slots.add(batch.missing_slots);
+  return slots;
+}
+
 // What the hosts together know of a segment's slots. It refers to their batches.
 class AirEvidence {
  public:
@@ -24,19 +31,34 @@ class AirEvidence {
   bool shows_off_air(const Batch& batch) const { return batch.missing_slots == never_aired_; }
 
   // Silent towers must not pass for a cut. When they fall silent, hosts stop a few slots apart, so
-  // the witness must have all of the missing slots. When they come back, some hosts fetch those
-  // before the deadline and some do not, so the witness must have had them in half that time.
+  // the witness must have all of the slots. When they come back, some hosts fetch those before the
+  // deadline and some do not, so the witness must have had them in half that time. And some hosts
+  // find the towers sooner than others, so the witness must not have shared the outage.
   bool shows_cut_off(const Batch& batch) const {
-    if (!batch.isolated || !heard_by_none_.empty()) return false;
-    const double first_ms = scenario_.timing().start_ms(batch.missing_slots.ranges().front().begin);
+    const RangeSet lacked = slots_lacked(batch);
+    if (!batch.isolated || lacked.empty() || !heard_by_none_.empty()) return false;
+    const double first_ms = scenario_.timing().start_ms(lacked.ranges().front().begin);
     const double allowed_ms = scenario_.segment_ms - first_ms + scenario_.deadline_ms;
+    const Outage outage = outage_of(batch);
     return std::ranges::any_of(batches_, [&](const Batch& witness) {
-      return witness.missing_slots.shared_with(batch.missing_slots).empty() &&
-             static_cast<double>(witness.feed_delays.quantile_ms(1)) <= allowed_ms / 2;
+      return witness.host != batch.host && witness.missing_slots.shared_with(lacked).empty() &&
+             static_cast<double>(witness.feed_delays.quantile_ms(1)) <= allowed_ms / 2 &&
+             std::ranges::none_of(witness.outages,
+                                  [&](const Outage& theirs) { return explains(theirs, outage); });
     });
   }
 
  private:
+  // The longest that reaches into the segment.
+  Outage outage_of(const Batch& batch) const {
+    Outage longest;
+    for (const Outage& outage : batch.outages) {
+      if (outage.to < scenario_.start_of(batch.segment)) continue;
+      longest = std::ranges::max(longest, outage, {}, &Outage::length);
+    }
+    return longest;
+  }
+
   const Scenario& scenario_;
   std::span<const Batch> batches_;
   RangeSet heard_by_none_;
@@ -47,8 +69,8 @@ class AirEvidence {
 void compare_hosts(const Scenario& scenario, std::span<Batch> batches) {
   const AirEvidence air(scenario, batches);
   for (Batch& batch : batches) {
-    if (batch.missing_slots.empty()) continue;
-    const bool off_air = air.shows_off_air(batch);
+    if (batch.missing_slots.empty() && !batch.isolated) continue;
+    const bool off_air = !batch.missing_slots.empty() && air.shows_off_air(batch);
     const bool cut_off = air.shows_cut_off(batch);
     for (Outcome& outcome : batch.outcomes) {
       if (off_air && outcome.cause == Cause::kFeed) outcome.cause = Cause::kOffAir;
@@ -78,8 +100,8 @@ void take(Batch batch, HostOutcomes& host) {
 bool fits(const Batch& batch, const RunSettings& settings) {
   std::uint8_t highest = 0;
   for (const Outcome& outcome : batch.outcomes) highest = std::max(highest, outcome.layer);
-  const std::span<const Range> missing = batch.missing_slots.ranges();
-  return (missing.empty() || missing.back().end <= settings.scenario.budget) &&
+  const RangeSet lacked = slots_lacked(batch);
+  return (lacked.empty() || lacked.ranges().back().end <= settings.scenario.budget) &&
          batch.host < settings.hosts &&
          batch.outcomes.size() == settings.deal().seats(batch.host) &&
          highest <= settings.scenario.video.layers();

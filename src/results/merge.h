@@ -59,8 +59,8 @@ bool fits(const Batch& batch, const RunSettings& settings);
 // Every batch must fit. Their order changes no phone's layer or presence.
 //
 // 1. Hosts are compared. A kFeed becomes kOffAir if nobody knows that any of the host's missing
-//    slots was aired. An isolated host's phones are kCutOff if another host heard all of those
-//    slots in good time.
+//    slots was aired. An isolated host's phones are kCutOff if another host heard all of its
+//    overdue slots in good time, and had not itself just been without the towers.
 // 2. Where a host's incarnations overlap, each phone counts once: present over absent, and then
 //    the lower layer.
 // 3. A host with no batch gets what its gap says.

@@ -12,9 +12,12 @@
 namespace layercast {
 namespace {
 
+using namespace std::chrono_literals;
 using Numbers = google::protobuf::RepeatedField<std::uint64_t>;
 
 constexpr unsigned kCauses = static_cast<unsigned>(Cause::kOffAir) + 1;
+// Beyond any run, and near enough for sums of such times not to overflow.
+constexpr Duration kFurthestTime = std::chrono::years(10);
 
 void require(bool condition) {
   if (!condition) throw BadInput("a report is malformed");
@@ -82,6 +85,24 @@ std::vector<Outcome> unpack_outcomes(const wire::SealedBatch& sealed) {
   return outcomes;
 }
 
+void pack(const Outage& outage, wire::SealedOutage& sealed) {
+  sealed.set_from_ms(outage.from / 1ms);
+  sealed.set_to_ms(outage.to / 1ms);
+  sealed.set_alone_for_ms(outage.alone_for / 1ms);
+}
+
+std::vector<Outage> unpack_outages(const wire::SealedBatch& sealed) {
+  const auto time = [](std::int64_t ms) {
+    require(std::chrono::abs(std::chrono::duration<double, std::milli>(ms)) <= kFurthestTime);
+    return Duration(ms * 1ms);
+  };
+  std::vector<Outage> outages;
+  for (const wire::SealedOutage& one : sealed.outages()) {
+    outages.push_back({time(one.from_ms()), time(one.to_ms()), time(one.alone_for_ms())});
+  }
+  return outages;
+}
+
 template <typename Message>
 Message open(const Report& report) {
   Message message;
@@ -100,6 +121,8 @@ Batch unseal_batch(const Report& report) {
           .missing_slots = from_stored(sealed.missing_slots()),
           .known_aired = from_stored(sealed.known_aired()),
           .isolated = sealed.isolated(),
+          .overdue_slots = from_stored(sealed.overdue_slots()),
+          .outages = unpack_outages(sealed),
           .receiver_restarts = sealed.receiver_restarts(),
           .slowest_resume = sealed.slowest_resume(),
           .cpu_time = Duration(sealed.cpu_ns()),
@@ -129,6 +152,10 @@ Report seal(const Batch& batch) {
     *sealed.mutable_missing_slots() = to_stored(batch.missing_slots);
   if (!batch.known_aired.empty()) *sealed.mutable_known_aired() = to_stored(batch.known_aired);
   sealed.set_isolated(batch.isolated);
+  if (!batch.overdue_slots.empty()) {
+    *sealed.mutable_overdue_slots() = to_stored(batch.overdue_slots);
+  }
+  for (const Outage& outage : batch.outages) pack(outage, *sealed.add_outages());
   sealed.set_receiver_restarts(batch.receiver_restarts);
   sealed.set_slowest_resume(batch.slowest_resume);
   sealed.set_cpu_ns(batch.cpu_time.count());

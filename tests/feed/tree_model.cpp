@@ -95,7 +95,7 @@ void TreeModel::air(SlotNumber slot) {
 void TreeModel::beat(Machine& machine) {
   if (machine.crashed) return;
   if (machine.uplink) {
-    machine.uplink->review({.recent = {slot_at(1s), slot_at(0s)}}, now_);
+    machine.uplink->review({.time = now_ - kRunStart, .recent = {slot_at(1s), slot_at(0s)}}, now_);
     relink(machine);
     steer(machine);
   }

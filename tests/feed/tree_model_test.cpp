@@ -2,7 +2,10 @@
 
 #include <gtest/gtest.h>
 
+#include <algorithm>
 #include <set>
+
+#include "feed/air_schedule.h"
 
 namespace layercast {
 namespace {
@@ -90,6 +93,9 @@ TEST(TreeModel, TheTreeGrowsBackWhenItsWholeTopIsLost) {
   model.strike(kSecondTower, Fault::kCut);
   model.run_until(2s);
   EXPECT_LE(expect_untouched(model, kHosts, crashed, cut, 1900ms), 500ms);
+  for (std::uint32_t index = 100; index < kHosts; ++index) {
+    EXPECT_FALSE(model.uplink(index).evidence(TreeModel::slots_between(0s, 2s)).isolated) << index;
+  }
   EXPECT_LE(model.bundles_sent(kFirstTower), model.record(999).received.count() * 2 * kTowerSeats);
 }
 
@@ -143,6 +149,30 @@ TEST(TreeModel, SilentTowersMoveNobodyAndIsolateNobody) {
     EXPECT_FALSE(evidence.isolated) << index;
     EXPECT_TRUE(evidence.known_aired.empty()) << index;
     EXPECT_EQ(model.record(index).switches, 0) << index;
+  }
+}
+
+// With the first tier gone, each host waits for its turn to try the towers, or for a relay's.
+TEST(TreeModel, HoweverLateAHostFindsTheReturningTowersTheOthersOutagesExplainIt) {
+  constexpr std::uint32_t kFew = 100;
+  for (const Duration back : {900ms, 1500ms, 2300ms, 4000ms, 7700ms}) {
+    SCOPED_TRACE(to_seconds(back));
+    TreeModel model(kFew);
+    model.run_until(kFaultTime);
+    for (std::uint32_t index = 0; index < kFanOut; ++index)
+      model.strike(host(index), Fault::kCrash);
+    for (const NodeId tower : {kFirstTower, kSecondTower}) model.strike(tower, Fault::kCut);
+    model.run_until(back);
+    for (const NodeId tower : {kFirstTower, kSecondTower}) model.heal(tower);
+    model.run_until(back + 4s);
+
+    std::vector<Outage> outages;
+    for (std::uint32_t index = kFanOut; index < kFew; ++index) {
+      const std::vector<Outage> own = model.uplink(index).outages_before(back / kBundlePeriod);
+      outages.push_back(std::ranges::max(own, {}, &Outage::length));
+    }
+    const auto [first, last] = std::ranges::minmax(outages, {}, &Outage::to);
+    EXPECT_TRUE(explains(first, last));
   }
 }
 

@@ -75,11 +75,23 @@ class UplinkStory : public testing::Test {
       for (const NodeId id : uplink.links()) {
         if (parents.contains(id) && parents[id].speaks) speak(id, parents[id], slot);
       }
-      uplink.review({.recent = {aired - std::min<SlotNumber>(aired, 25), aired}}, now);
+      uplink.review(position(), now);
       for (const Order& order : uplink.steer({0, 100'000}, held, now)) {
         if (parents[order.to].hears) parents[order.to].request = order.request;
       }
     }
+  }
+
+  AirPosition position() const {
+    return {.time = now - Instant(), .recent = {aired - std::min<SlotNumber>(aired, 25), aired}};
+  }
+
+  // The stream loses one bundle.
+  RangeSet lose_a_slot() {
+    parents[regulars[0]].delivers = false;
+    pass(kBriskBeat);
+    parents[regulars[0]].delivers = true;
+    return missing();
   }
 
   void speak(NodeId id, Parent& parent, Range slot) {
@@ -220,7 +232,67 @@ TEST_F(UplinkStory, IsIsolatedOnlyAfterTryingTheTowers) {
   EXPECT_FALSE(uplink.evidence(missing()).isolated);
   pass(600ms);
   EXPECT_TRUE(uplink.evidence(missing()).isolated);
-  EXPECT_FALSE(uplink.evidence(RangeSet({0, aired})).isolated);
+  EXPECT_FALSE(uplink.evidence(held).isolated);
+}
+
+TEST_F(UplinkStory, CannotTellFromTheFirstSlotOfACutUntilItsProof) {
+  for (auto& entry : parents) entry.second.speaks = false;
+  pass(kBriskBeat);
+  const RangeSet lost = missing();
+  for (int beats = 0; !uplink.evidence(lost).isolated; ++beats) {
+    ASSERT_TRUE(uplink.evidence(lost).undecided);
+    ASSERT_LT(beats, 1s / kBriskBeat);
+    pass(kBriskBeat);
+  }
+  EXPECT_FALSE(uplink.evidence(lost).undecided);
+}
+
+TEST_F(UplinkStory, CanTellWithinASecondThatSilentAirIsNoCut) {
+  for (auto& entry : parents) entry.second.keeps_up = false;
+  pass(kBriskBeat);
+  const RangeSet lost = missing();
+  pass(1s);
+  EXPECT_FALSE(uplink.evidence(lost).undecided);
+  EXPECT_TRUE(uplink.outages_before(aired).empty());
+}
+
+TEST_F(UplinkStory, AHoleThatNobodyHearsItAskForBelongsToTheCutThoughTheStreamGoesOnAWhile) {
+  for (auto& entry : parents) entry.second.hears = false;
+  const RangeSet hole = lose_a_slot();
+  pass(1500ms);
+  EXPECT_TRUE(uplink.evidence(hole).undecided);
+  for (auto& entry : parents) entry.second.delivers = false;
+  pass(1400ms);
+  EXPECT_TRUE(uplink.evidence(hole).isolated);
+}
+
+TEST_F(UplinkStory, AHoleThatWasFetchedBeforeACutIsNoPartOfIt) {
+  const RangeSet hole = lose_a_slot();
+  pass(200ms);
+  for (auto& entry : parents) entry.second.speaks = false;
+  pass(1s);
+  EXPECT_TRUE(uplink.evidence(missing()).isolated);
+  EXPECT_FALSE(uplink.evidence(hole).isolated);
+  EXPECT_FALSE(uplink.evidence(hole).undecided);
+}
+
+TEST_F(UplinkStory, RemembersAnOutageAndWhetherItHeardAnybody) {
+  const SlotNumber first_lost = aired;
+  for (const NodeId id : regulars) parents[id].keeps_up = false;
+  for (const NodeId id : regulars) parents[id].supply = Supply::kNone;
+  pass(2s);
+  for (const NodeId id : regulars) close(id);
+  pass(1s);
+  parents[regulars[0]] = {};
+  pass(1s);
+  EXPECT_THAT(uplink.outages_before(aired), testing::ElementsAre(Outage{1s, 4s, 1s}));
+  EXPECT_TRUE(uplink.outages_before(first_lost).empty());
+}
+
+TEST_F(UplinkStory, CannotVouchForTheTimeThatItSleptThrough) {
+  const Duration asleep = position().time - kBriskBeat;
+  uplink.review({.time = 9s, .recent = {200, 225}}, now);
+  EXPECT_THAT(uplink.outages_before(225), testing::ElementsAre(Outage{asleep, 9s}));
 }
 
 TEST_F(UplinkStory, IsIsolatedWhenItHearsHeartbeatsButNobodyHearsIt) {
@@ -240,6 +312,8 @@ TEST_F(UplinkStory, IsNotIsolatedWhileBundlesArriveThoughItsAnswersAreStuck) {
   EXPECT_EQ(missing().count(), 1);
   EXPECT_EQ(uplink.source(), regulars[0]);
   EXPECT_FALSE(uplink.evidence(missing()).isolated);
+  pass(1s);
+  EXPECT_FALSE(uplink.evidence(missing()).undecided);
 }
 
 TEST_F(UplinkStory, AFailedRelayUpstreamIsNoIsolationWhileATowerAnswers) {

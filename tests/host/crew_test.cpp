@@ -30,7 +30,7 @@ class CrewTest : public testing::Test {
       if (hears_signals) crew->check_signals(BootClock::now());
       crew->check_ready(BootClock::now());
       if (holds()) return true;
-      crew->start_some();
+      crew->start_some(gaps);
       return false;
     });
   }
@@ -81,6 +81,7 @@ class CrewTest : public testing::Test {
 
   const LowerLimit no_core_files{RLIMIT_CORE, 0};
   SmallRun run{30, 3};
+  GapWatch gaps{run.scenario};
   std::optional<Crew> crew;
   bool hears_signals = true;
   Turn turn;
@@ -205,7 +206,7 @@ TEST_F(CrewTest, AReceiverThatTheMachineRefusesIsAnObstacleUntilItStarts) {
   crew.emplace(run.settings, 0);
   {
     const LowerLimit no_descriptors(RLIMIT_NOFILE, 0);
-    crew->start_some();
+    crew->start_some(gaps);
   }
   EXPECT_THAT(crew->obstacle(), HasSubstr("receiver 1 of 3"));
   await_ready();

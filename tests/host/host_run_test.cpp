@@ -2,6 +2,7 @@
 #include "host/host_run.h"
 
 #include <gmock/gmock.h>
+#include <pthread.h>
 
 #include <algorithm>
 #include <csignal>
@@ -18,6 +19,23 @@ using namespace std::chrono_literals;
 using testing::AnyOf;
 using testing::Each;
 using testing::Field;
+using testing::Not;
+
+// For how long the next fork holds up the host, and its child.
+Duration host_holdup{};
+Duration child_holdup{};
+
+void hold_up_next_fork(Duration& holdup, Duration time) {
+  static const int refused = pthread_atfork(
+      nullptr,
+      [] {
+        child_holdup = {};
+        std::this_thread::sleep_for(std::exchange(host_holdup, {}));
+      },
+      [] { std::this_thread::sleep_for(child_holdup); });
+  ASSERT_EQ(refused, 0);
+  holdup = time;
+}
 
 class HostRunTest : public testing::Test {
  protected:
@@ -28,7 +46,11 @@ class HostRunTest : public testing::Test {
     host.emplace(
         loop, metrics, run.settings, 0,
         HostRunHandlers{.clock = [this] { return read_clock(); },
-                        .evidence = [this](const RangeSet&) { return evidence; },
+                        .feed = {.evidence =
+                                     [this](const RangeSet& slots) {
+                                       return slots.empty() ? FeedEvidence{} : evidence;
+                                     },
+                                 .outages_before = [this](SlotNumber) { return outages; }},
                         .began = [this](std::uint32_t first) { first_segment = first; },
                         .sealed = [this](Batch batch) { batches.push_back(std::move(batch)); }});
     ASSERT_TRUE(loop.run_until([&] { return host->is_ready(); }, kPatience));
@@ -78,6 +100,7 @@ class HostRunTest : public testing::Test {
   std::optional<Duration> next_reading;
   std::optional<RunClock> clock;
   FeedEvidence evidence;
+  std::vector<Outage> outages;
   std::optional<std::uint32_t> first_segment;
   std::vector<Batch> batches;
   std::optional<HostRun> host;
@@ -128,17 +151,50 @@ TEST_F(HostRunTest, MissingSlotsAreReportedWithTheFeedsEvidenceAndAreNoAbsence) 
               Each(Field(&Outcome::cause, AnyOf(Cause::kFeed, Cause::kMissed))));
 }
 
-TEST_F(HostRunTest, AHostThatGetsItsSlotsLateButInTimeMissesNoneAndWasNotCutOff) {
+TEST_F(HostRunTest, ACutThatMadeSlotsOverdueIsReportedThoughEveryPhoneGotToUseThem) {
   start(1, 50, 4000);
   set_time(-100ms);
   evidence.isolated = true;
+  air(0, {0, 25});
   run_until_time(2300ms);
-  air(0);
+  air(0, {25, SmallRun::kBudget});
   finish();
 
   EXPECT_EQ(batches.at(0).outcomes, run.simulate(0));
   EXPECT_TRUE(batches[0].missing_slots.empty());
-  EXPECT_FALSE(batches[0].isolated);
+  EXPECT_TRUE(batches[0].isolated);
+  EXPECT_EQ(batches[0].overdue_slots, RangeSet({25, SmallRun::kBudget}));
+}
+
+TEST_F(HostRunTest, ACutThatHealsBeforeAnySlotIsOverdueIsNot) {
+  start(1, 50, 4000);
+  set_time(-100ms);
+  evidence.isolated = true;
+  run_until_time(100ms);
+  air(0);
+  finish();
+  EXPECT_FALSE(batches.at(0).isolated);
+}
+
+TEST_F(HostRunTest, BatchesWaitInOrderForTheProofOfACutEvenPastTheEndOfTheRun) {
+  start(3, 50, 100);
+  set_time(-100ms);
+  evidence.undecided = true;
+  air(1);
+  run_until_time(run.scenario.deadline_of(2) + kSealDelay + 200ms);
+  EXPECT_TRUE(batches.empty());
+  evidence = {.isolated = true};
+  finish();
+  EXPECT_TRUE(batches.at(0).isolated);
+  EXPECT_TRUE(batches.at(2).isolated);
+}
+
+TEST_F(HostRunTest, ABatchListsOnlyTheOutagesThatCouldExplainAnothers) {
+  start(301, 50, 50);
+  outages = {{.from = 1s, .to = 2s}, {.from = 4s, .to = 6s}};
+  set_time(run.scenario.start_of(299));
+  finish();
+  EXPECT_THAT(batches.at(0).outages, testing::ElementsAre(outages[1]));
 }
 
 TEST_F(HostRunTest, SlotsPastTheDeadlineCountAsMissing) {
@@ -189,6 +245,24 @@ TEST_F(HostRunTest, SegmentsLostToTheHostsPauseArePausedAndNotTheFeeds) {
     EXPECT_THAT(batches.at(segment).outcomes, Each(absent(Absence::kPaused))) << segment;
   }
   EXPECT_THAT(batches.at(0).outcomes, Each(absent(Absence::kPresent)));
+}
+
+TEST_F(HostRunTest, AHostThatIsPausedWhileItStartsAReceiverIsPaused) {
+  start(5, 200, 200);
+  set_time(-100ms);
+  hold_up_next_fork(host_holdup, 1200ms);
+  kill(receivers().at(0), SIGKILL);
+  finish();
+  EXPECT_THAT(batches.at(3).outcomes, Each(Not(absent(Absence::kPresent))));
+}
+
+TEST_F(HostRunTest, OneThatWaitsForTheReceiverToGetACpuIsNot) {
+  start(5, 200, 200);
+  set_time(-100ms);
+  hold_up_next_fork(child_holdup, 1200ms);
+  kill(receivers().at(0), SIGKILL);
+  finish();
+  EXPECT_THAT(batches.at(3).outcomes, Each(Not(absent(Absence::kPaused))));
 }
 
 TEST_F(HostRunTest, AMachineFrozenWithItsClockFor500SegmentsSealsThemAllAndResumes) {

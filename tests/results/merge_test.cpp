@@ -7,6 +7,7 @@
 namespace layercast {
 namespace {
 
+using namespace std::chrono_literals;
 using testing::Each;
 using testing::ElementsAre;
 
@@ -19,6 +20,15 @@ class MergeTest : public testing::Test {
  protected:
   std::vector<Outcome> merged(std::vector<Batch> batches) const {
     return merge(two_hosts(), 0, std::move(batches), gaps).hosts.front().seats;
+  }
+
+  // Of host 0, isolated in the segment from 30 to 31 s, all of which the other heard at once.
+  Absence absence_after(Outage our_outage, std::vector<Outage> their_outages) {
+    ours.segment = theirs.segment = 30;
+    ours.isolated = true;
+    ours.outages = {our_outage};
+    theirs.outages = std::move(their_outages);
+    return merged({ours, theirs}).front().absent;
   }
 
   Batch ours{.host = 0, .outcomes = std::vector(4, kStarved), .missing_slots = RangeSet({4, 10})};
@@ -71,6 +81,40 @@ TEST_F(MergeTest, NorDoTowersThatComeBackInTimeForSomeHostsOnly) {
   EXPECT_EQ(merged({ours, theirs}).front().absent, Absence::kCutOff);
   theirs.feed_delays.add(std::chrono::milliseconds(1400));
   EXPECT_THAT(merged({ours, theirs}), Each(kStarved));
+}
+
+TEST_F(MergeTest, NorDoTowersThatOneHostFindsMuchLaterThanTheRest) {
+  const Outage late{.from = 20s, .to = 32s};
+  EXPECT_EQ(absence_after(late, {{.from = 20s, .to = 25s}}), Absence::kPresent);
+  EXPECT_EQ(absence_after(late, {{.from = 20s, .to = 25s}, {.from = 26s, .to = 26040ms}}),
+            Absence::kPresent);
+  EXPECT_EQ(absence_after({.from = 29s, .to = 31300ms}, {{.from = 29s, .to = 30s}}),
+            Absence::kPresent);
+}
+
+TEST_F(MergeTest, ACutThatBeginsAfterTheTowersAreBackIsOne) {
+  EXPECT_EQ(absence_after({.from = 30s, .to = 32s}, {{.from = 20s, .to = 29s}}), Absence::kCutOff);
+}
+
+TEST_F(MergeTest, SoIsACutOfTheRelaysThatOthersSoonGetRound) {
+  EXPECT_EQ(absence_after({.from = 30s, .to = 32s}, {{.from = 30s, .to = 30080ms}}),
+            Absence::kCutOff);
+}
+
+TEST_F(MergeTest, SoIsACutThatOutlastsAnyRecoveryFromSilentTowers) {
+  EXPECT_EQ(absence_after({.from = 10s, .to = 32s}, {{.from = 10s, .to = 22s}}), Absence::kCutOff);
+
+  const Outage alone{.from = 20s, .to = 32s, .alone_for = 12s};
+  EXPECT_EQ(absence_after(alone, {{.from = 20s, .to = 29s}}), Absence::kCutOff);
+  EXPECT_EQ(absence_after(alone, {{.from = 20s, .to = 30s}}), Absence::kPresent);
+}
+
+TEST_F(MergeTest, ACutThatHealsInTimeForEveryPhoneIsStillOne) {
+  ours = {.outcomes = std::vector(4, kBothLayers),
+          .isolated = true,
+          .overdue_slots = RangeSet({4, 10})};
+  EXPECT_THAT(merged({ours, theirs}), Each(Outcome{2, Cause::kNone, Absence::kCutOff}));
+  EXPECT_THAT(merged({ours}), Each(kBothLayers));
 }
 
 TEST_F(MergeTest, OverlappingIncarnationsCountOncePresentOverAbsentAndThenTheLowerLayer) {
