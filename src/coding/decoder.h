@@ -11,14 +11,15 @@ namespace layercast {
 // Keeps nothing from one layer to the next but scratch memory.
 class Decoder {
  public:
-  explicit Decoder(const Kernel& kernel) : bench_(kernel) {}
+  explicit Decoder(const Kernel& kernel, Scratch scratch = Scratch::kAmple)
+      : bench_(kernel, scratch) {}
 
   // If the rank is full, points each lost source at its bytes, which last until the next call.
   DecodeWork decode(RepairRows& rows, const HeardLayer& heard) {
     bench_.start(heard, rows.recipe().field);
     if (heard.lost.empty()) return bench_.work;
     if (rows.suits_peeling()) {
-      sparse_.decode(rows.sparse());
+      sparse_.decode(rows.sparse(bench_.allowed));
     } else {
       dense_.decode(rows);
     }

@@ -7,10 +7,10 @@ void DenseDecoder::decode(RepairRows& rows) {
   if (!bench_.has_full_rank()) return;
 
   const HeardLayer& heard = bench_.heard;
-  const std::span<const PacketOut> recovered =
-      bench_.recovered.take(heard.lost.size(), heard.lines);
-  bench_.multiply(bench_.inverter.solution(recovered, remove_known(rows), heard.lines));
-  for (std::size_t i = 0; i < recovered.size(); ++i) heard.sources[heard.lost[i]] = recovered[i];
+  bench_.recover([&](std::span<const PacketOut> recovered) {
+    bench_.multiply(bench_.inverter.solution(recovered, remove_known(rows), heard.lines));
+    for (std::size_t i = 0; i < recovered.size(); ++i) heard.sources[heard.lost[i]] = recovered[i];
+  });
 }
 
 void DenseDecoder::invert(RepairRows& rows) {

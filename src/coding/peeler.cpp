@@ -70,7 +70,7 @@ std::uint32_t Peeler::column_to_inactivate(std::span<const std::uint32_t> heard_
   return std::ranges::max(matrix_->row(nearest), {},
                           [&](Coefficient entry) {
                             return is_unknown_[entry.column] *
-                                   matrix_->rows_with(entry.column).size();
+                                   matrix_->count_rows_with(entry.column);
                           })
       .column;
 }

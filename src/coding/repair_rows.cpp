@@ -5,12 +5,23 @@
 namespace layercast {
 
 void SparseRows::draw(const RepairRecipe& recipe, std::span<const std::uint32_t> numbers,
-                      std::uint32_t columns) {
+                      std::uint32_t columns, Scratch scratch) {
+  constexpr double kMostLeanEntries = 8000;
+  const double expected = recipe.density / RepairRecipe::kDensityUnits * numbers.size() * columns;
+  const bool too_many = scratch == Scratch::kLean && expected > kMostLeanEntries;
+  if (too_many) *this = {};
+  row_count_ = numbers.size();
+  column_count_ = columns;
+  if (too_many) {
+    redrawn_.emplace(recipe, numbers, columns);
+    return;
+  }
+  redrawn_.reset();
+
   // Growing by doubling would waste much of a receiver's memory.
   constexpr double kMargin = 1.05;
   entries_.clear();
-  entries_.reserve(kMargin * recipe.density / RepairRecipe::kDensityUnits * numbers.size() *
-                   columns);
+  entries_.reserve(kMargin * expected);
   row_starts_.assign(1, 0);
   for (const std::uint32_t number : numbers) {
     draw_sparse_coefficients(recipe, number, columns, entries_);
@@ -56,8 +67,8 @@ bool RepairRows::suits_peeling() const {
          density * numbers_.size() * columns_ <= kMaxEntries;
 }
 
-const SparseRows& RepairRows::sparse() {
-  if (!has_sparse_) sparse_.draw(recipe_, numbers_, columns_);
+const SparseRows& RepairRows::sparse(Scratch scratch) {
+  if (!has_sparse_) sparse_.draw(recipe_, numbers_, columns_, scratch);
   has_sparse_ = true;
   return sparse_;
 }

@@ -4,36 +4,52 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <vector>
 
 #include "coding/coefficients.h"
+#include "coding/redrawn_rows.h"
+#include "coding/scratch.h"
 
 namespace layercast {
 
 // Above this density, dense arithmetic is faster than skipping the zeros.
 inline constexpr double kMaxPeeledDensity = 0.4;
 
-// The coefficients that are not zero, by row and by column.
+// The coefficients that are not zero, by row and by column. A span is valid until the next call of
+// the function that gave it.
 class SparseRows {
  public:
+  // Keeps a view of `numbers`.
   void draw(const RepairRecipe& recipe, std::span<const std::uint32_t> numbers,
-            std::uint32_t columns);
+            std::uint32_t columns, Scratch scratch);
 
-  std::size_t rows() const { return row_starts_.size() - 1; }
-  std::size_t columns() const { return column_starts_.size() - 1; }
+  std::size_t rows() const { return row_count_; }
+  std::size_t columns() const { return column_count_; }
 
   std::span<const Coefficient> row(std::uint32_t row) const {
+    if (redrawn_) [[unlikely]]
+      return redrawn_->row(row);
     return {entries_.data() + row_starts_[row], entries_.data() + row_starts_[row + 1]};
   }
 
   std::span<const std::uint32_t> rows_with(std::uint32_t column) const {
+    if (redrawn_) [[unlikely]]
+      return redrawn_->rows_with(column);
     return {rows_.data() + column_starts_[column], rows_.data() + column_starts_[column + 1]};
+  }
+
+  std::size_t count_rows_with(std::uint32_t column) const {
+    return redrawn_ ? redrawn_->count_rows_with(column) : rows_with(column).size();
   }
 
  private:
   void index_columns(std::uint32_t columns);
 
+  std::size_t row_count_ = 0;
+  std::size_t column_count_ = 0;
+  mutable std::optional<RedrawnRows> redrawn_;  // In place of the lists, if they are too long.
   std::vector<Coefficient> entries_;
   std::vector<std::uint32_t> row_starts_;
   std::vector<std::uint32_t> rows_;
@@ -57,7 +73,7 @@ class RepairRows {
   bool suits_peeling() const;
 
   // All rows. No row may be added afterwards.
-  const SparseRows& sparse();
+  const SparseRows& sparse(Scratch scratch);
 
  private:
   RepairRecipe recipe_;

@@ -22,21 +22,21 @@ void SparseDecoder::decode(const SparseRows& matrix) {
   if (!peeler_.inactive().empty()) invert_inactive();
   if (!bench_.has_full_rank()) return;
 
-  const std::span<const PacketOut> recovered =
-      bench_.recovered.take(heard.lost.size(), heard.lines);
-  const std::span<const PacketOut> peeled = recovered.first(peeler_.steps().size());
-  const std::span<const PacketOut> inactive = recovered.subspan(peeled.size());
-  recover_peeled(peeled);
-  if (inactive.empty()) return;
-  recover_inactive(inactive);
-  add_shares(peeled, inactive);
+  bench_.recover([this](std::span<const PacketOut> recovered) {
+    const std::span<const PacketOut> peeled = recovered.first(peeler_.steps().size());
+    const std::span<const PacketOut> inactive = recovered.subspan(peeled.size());
+    recover_peeled(peeled);
+    if (inactive.empty()) return;
+    recover_inactive(inactive);
+    add_shares(peeled, inactive);
+  });
 }
 
 // Takes each inactive packet to be a unit vector, so that every share is a row of factors.
 void SparseDecoder::invert_inactive() {
   const std::size_t count = peeler_.inactive().size();
   const std::size_t lines = lines_of(count);
-  const std::span<const PacketOut> units = units_.take(count, lines);
+  const std::span<const PacketOut> units = bench_.recovered.take(count, lines);  // Not yet in use.
   for (std::size_t i = 0; i < count; ++i) {
     std::fill_n(units[i], lines * kCacheLine, 0);
     units[i][i] = 1;

@@ -46,7 +46,6 @@ class SparseDecoder {
   Peeler peeler_;
   std::vector<PacketIn> shares_;  // By column.
   std::vector<Term> terms_;
-  PacketBuffer units_;
 };
 
 }  // namespace layercast

@@ -2,10 +2,13 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <span>
+#include <vector>
 
 #include "coding/code.h"
 #include "coding/inverter.h"
+#include "coding/scratch.h"
 
 namespace layercast {
 
@@ -26,7 +29,8 @@ struct DecodeWork {
 };
 
 struct Workbench {
-  explicit Workbench(const Kernel& chosen) : kernel(chosen), inverter(chosen) {}
+  Workbench(const Kernel& chosen, Scratch memory)
+      : kernel(chosen), allowed(memory), inverter(chosen) {}
   Workbench(const Workbench&) = delete;
   Workbench& operator=(const Workbench&) = delete;
 
@@ -53,12 +57,23 @@ struct Workbench {
 
   bool has_full_rank() const { return work.rank == heard.sources.size(); }
 
-  void multiply(const Product& product) {
-    work.multiply_adds += product.outputs.size() * product.columns.size();
-    (field == Field::kBinary ? kernel.multiply_binary : kernel.multiply)(product);
+  // `recover(outputs)` writes the lost packets to `outputs`, in any order, and points the lost
+  // sources at them. Byte positions never mix, so a lean bench has it done a strip at a time:
+  // `heard` and `outputs` are then that strip of each packet.
+  template <typename Recover>
+  void recover(Recover recover) {
+    const std::span<const PacketOut> outputs = recovered.take(heard.lost.size(), heard.lines);
+    if (allowed == Scratch::kLean) {
+      recover_in_strips(outputs, recover);
+    } else {
+      recover(outputs);
+    }
   }
 
+  void multiply(const Product& product);
+
   const Kernel& kernel;
+  const Scratch allowed;
   Inverter inverter;
   PacketBuffer recovered;
   PacketBuffer scratch;
@@ -66,6 +81,14 @@ struct Workbench {
   HeardLayer heard;
   Field field = Field::kBytes;
   DecodeWork work;
+
+ private:
+  void recover_in_strips(std::span<const PacketOut> outputs,
+                         const std::function<void(std::span<const PacketOut>)>& recover);
+
+  std::vector<PacketIn> strip_sources_;
+  std::vector<PacketIn> strip_repairs_;
+  std::vector<PacketOut> strip_outputs_;
 };
 
 }  // namespace layercast

@@ -23,7 +23,7 @@ constexpr std::size_t kInputsInTable = 4;
 // Inputs go this many at a time, so that their tables fit the first-level cache.
 constexpr std::size_t kChunk = 32;
 constexpr std::size_t kTables = kChunk / kInputsInTable;
-constexpr std::size_t kMaxOutputs = 48;  // Their sums must fit a receiver's memory.
+constexpr std::size_t kMaxOutputs = 48;  // Their sums take 166 kB.
 // One vector of each plane comes from this many bytes of a packet.
 constexpr std::size_t kGroupBytes = kPlanes * sizeof(Vector);
 constexpr std::size_t kMaxGroups = 4;

@@ -14,8 +14,7 @@ namespace {
 using Vector = Gfni::Vector;
 using Loops = VectorLoops<Gfni>;
 
-// A product is cut into parts of at most this many inputs and outputs, to stay in the caches and
-// within a receiver's memory.
+// A product is cut into parts of at most this many inputs and outputs, to stay in the caches.
 constexpr std::size_t kPartBlocks = 32;
 constexpr std::size_t kPart = kPartBlocks * kBlock;
 constexpr std::size_t kPartOutputs = 128;
@@ -182,7 +181,6 @@ template <typename Method>
 LAYERCAST_TARGET void multiply_part(const Product& part) {
   static thread_local std::vector<Matrices<Method>> memory;
   const std::size_t row_blocks = divide_up(part.outputs.size(), kBlock);
-  memory.reserve(kPartOutputs / kBlock);
   memory.resize(std::max(memory.size(), row_blocks));
   const std::span<Matrices<Method>> matrices = memory;
   slice_factors(part, matrices.data());

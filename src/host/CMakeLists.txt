@@ -1,4 +1,5 @@
-layercast_part(host USES layercast::receiver layercast::feed layercast::collector)
+layercast_part(host USES layercast::receiver layercast::feed layercast::collector
+  TESTS_USE layercast::planner)
 add_dependencies(layercast_host layercast-receiver)
 if(TARGET host_tests AND LAYERCAST_SANITIZE)
   target_compile_definitions(host_tests PRIVATE LAYERCAST_SANITIZED)

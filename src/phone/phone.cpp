@@ -4,8 +4,12 @@
 
 namespace layercast {
 
-Phones::Phones(const Scenario& scenario, const Kernel& kernel)
-    : scenario_(scenario), timing_(scenario.timing()), kernel_(kernel), decoder_(kernel) {}
+Phones::Phones(const Scenario& scenario, const Kernel& kernel, Scratch scratch)
+    : scenario_(scenario),
+      timing_(scenario.timing()),
+      kernel_(kernel),
+      scratch_(scratch),
+      decoder_(kernel, scratch) {}
 
 void Phones::tune(const SegmentAir& air) {
   ensure(air.slots.size() == timing_.slots &&
@@ -53,7 +57,7 @@ Cause Phones::receive(LayerIndex& layer, LayerAccount* account) {
   const bool has_enough = heard.repair_rows.size() >= heard.lost.size();
   if (!has_enough && account == nullptr) return Cause::kLoss;
 
-  const DecodeWork work = decoder_.decode(layer.rows, heard);
+  const DecodeWork work = decoder_.decode(rows_of(layer), heard);
   if (account != nullptr) *account = describe(layer, heard, work);
   if (work.rank < heard.sources.size()) return has_enough ? Cause::kRank : Cause::kLoss;
 
@@ -61,6 +65,14 @@ Cause Phones::receive(LayerIndex& layer, LayerAccount* account) {
   if (checksum(bytes, kernel_) != layer.content.checksum) return Cause::kFailed;
   if (account != nullptr) account->bytes = bytes.joined();
   return Cause::kNone;
+}
+
+// What is drawn in a layer's own rows is kept for the next phone. Lean phones draw every layer's
+// anew, in the same memory.
+RepairRows& Phones::rows_of(LayerIndex& layer) {
+  if (scratch_ == Scratch::kAmple) return layer.rows;
+  lean_rows_ = layer.rows;
+  return lean_rows_;
 }
 
 LayerAccount Phones::describe(const LayerIndex& layer, const HeardLayer& heard,

@@ -41,7 +41,8 @@ struct PhoneAccount {
 class Phones {
  public:
   // Keeps a reference to the scenario. It reads the channels and the timing, never the video.
-  explicit Phones(const Scenario& scenario, const Kernel& kernel = chosen_kernel());
+  explicit Phones(const Scenario& scenario, const Kernel& kernel = chosen_kernel(),
+                  Scratch scratch = Scratch::kAmple);
   Phones(const Phones&) = delete;
   Phones& operator=(const Phones&) = delete;
 
@@ -65,16 +66,19 @@ class Phones {
   Outcome play(std::uint32_t phone, const InTime& in_time, std::vector<LayerAccount>* accounts);
   // kNone if the layer is verified.
   Cause receive(LayerIndex& layer, LayerAccount* account);
+  RepairRows& rows_of(LayerIndex& layer);
   LayerAccount describe(const LayerIndex& layer, const HeardLayer& heard,
                         const DecodeWork& work) const;
 
   const Scenario& scenario_;
   const SlotTiming timing_;
   const Kernel& kernel_;
+  const Scratch scratch_;
   SegmentAir air_;
   SegmentIndex index_;
   Radio radio_{air_, index_};
   Decoder decoder_;
+  RepairRows lean_rows_;
 };
 
 }  // namespace layercast

@@ -29,6 +29,7 @@ LeanHeap::LeanHeap(const Scenario& scenario, std::uint32_t phones)
     : allowance_(bytes_in_use() + phones * kBytesPerPhone) {
   mallopt(M_MMAP_THRESHOLD, kLargeBlock);
   mallopt(M_TRIM_THRESHOLD, -1);  // Only when asked.
+  mallopt(M_TOP_PAD, 0);
   trim();
   const Bytes small_block(kLargeBlock / 2);
   const std::vector<Bytes> touched(scenario.budget * kSmallBytesPerSlot / small_block.size(),

@@ -154,6 +154,12 @@ bool Receiver::play(std::uint32_t segment, std::uint32_t place) {
   return is_settled(phone, outcome);
 }
 
+// With a process for each phone, memory runs out long before time does.
+std::unique_ptr<Phones> Receiver::make_phones() const {
+  return std::make_unique<Phones>(scenario_, chosen_kernel(),
+                                  seating_.phones() == 1 ? Scratch::kLean : Scratch::kAmple);
+}
+
 // No further slot could change the outcome. Where packets are corrupted, any might.
 bool Receiver::is_settled(std::uint32_t phone, Outcome outcome) const {
   return outcome.cause != Cause::kFeed &&

@@ -42,7 +42,7 @@ class Receiver {
   bool step();
 
   // Frees the memory that the phones keep from one segment to the next.
-  void free_scratch() { phones_ = std::make_unique<Phones>(scenario_); }
+  void free_scratch() { phones_ = make_phones(); }
 
  private:
   // A segment that is not finished with.
@@ -56,6 +56,7 @@ class Receiver {
     std::uint32_t place = 0;
   };
 
+  std::unique_ptr<Phones> make_phones() const;
   Duration run_time() const;
   void update_tasks(const Schedule& schedule, Duration now);
   Duration first_try(std::uint32_t segment) const;
@@ -73,7 +74,7 @@ class Receiver {
   const Seating seating_;
   RingReader& ring_;
   Slate& slate_;
-  std::unique_ptr<Phones> phones_ = std::make_unique<Phones>(scenario_);
+  std::unique_ptr<Phones> phones_ = make_phones();
   GapWatch gaps_;
   std::deque<Task> tasks_;  // In the order of their deadlines.
   std::uint32_t next_segment_ = 0;

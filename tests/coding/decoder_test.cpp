@@ -116,6 +116,24 @@ TEST_P(Decoding, RecoversALargeLayerWithManyInactivePackets) {
   EXPECT_TRUE(trial.is_exact());
 }
 
+TEST_P(Decoding, ALeanDecoderDoesTheSameWorkInStrips) {
+  Decoder ample(kernel());
+  Decoder lean(kernel(), Scratch::kLean);
+  for (const Field field : {Field::kBinary, Field::kBytes}) {
+    for (const double density : {0.05, 0.3, 1.0}) {
+      for (const std::uint8_t copies : {0, 1}) {
+        const LayerAllocation layer{400, 760, {field, copies, density}};
+        Trial first(layer, 0.4, 1);
+        Trial second(layer, 0.4, 1);
+        const DecodeWork work = second.decode(lean);
+        ASSERT_EQ(work.rank, layer.source_packets);
+        EXPECT_TRUE(second.is_exact());
+        EXPECT_EQ(work.multiply_adds, first.decode(ample).multiply_adds);
+      }
+    }
+  }
+}
+
 TEST(Decoder, SolvesOnlyForWhatWasLost) {
   Decoder decoder(chosen_kernel());
   Trial dense({250, 400}, 0.1, 1);
