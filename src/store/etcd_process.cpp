@@ -20,8 +20,8 @@ Flags tuning() {
       {"pre-vote", "true"},
       // The write-ahead log is synced before every answer, so the database need not be.
       {"backend-batch-interval", "2s"},
-      // These bound the log in memory and on disk.
-      {"snapshot-count", "2000"},
+      // These bound the log in memory, where etcd keeps 5,000 entries more, and on disk.
+      {"snapshot-count", "500"},
       {"max-wals", "2"},
       // The check delays a rejoin by 5 s. Ours can only remove a member that is dead for good.
       {"strict-reconfig-check", "false"},
@@ -69,11 +69,12 @@ Launch prepare(const Path& program, const NodeContext& context, const StoreDisk&
   rename(disk.etcd_output(), disk.etcd_output().string() + ".1", ignored);
 
   // None of our own variables: ETCD_* would act as flags, and HTTPS_PROXY would divert its links.
-  // One thread is ample, and wakes less than several.
+  // One thread is ample, and wakes less than several. Go lets garbage grow to GOGC percent of the
+  // live heap, which is mostly the log.
   Launch launch{.program = program,
                 .arguments = {"--data-dir=" + disk.etcd_directory().string()},
                 .log = disk.etcd_output(),
-                .environment = std::vector<std::string>{"GOMAXPROCS=1"}};
+                .environment = std::vector<std::string>{"GOMAXPROCS=1", "GOGC=25"}};
   for (const Flags& flags : {membership(context, me), security(context.keys), tuning()}) {
     for (const auto& [name, value] : flags) {
       launch.arguments.push_back(fmt::format("--{}={}", name, value));

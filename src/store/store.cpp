@@ -1,6 +1,7 @@
 #include "store/store.h"
 
 #include <fmt/core.h>
+#include <malloc.h>
 #include <spdlog/spdlog.h>
 
 #include "base/random.h"
@@ -28,6 +29,8 @@ constexpr Duration kFirstTolerance = 10s;
 
 constexpr Duration kPauseAfterFailedStart = 500ms;
 constexpr int kFailedStartsToReport = 3;
+
+constexpr int kMostIdleBytes = 1 << 20;
 
 class Store : public Role {
  public:
@@ -78,6 +81,7 @@ class Store : public Role {
           } catch (const EtcdFailure& failure) {
             spdlog::debug("{}", failure.what());
           }
+          malloc_trim(0);  // Saving a log, or filling a generation, takes several copies of it.
         },
         [this, result, then = std::move(then), life = me_.life] {
           if (life != me_.life) return;
@@ -222,6 +226,8 @@ std::unique_ptr<Role> start_store(const NodeContext& context) {
         fmt::format("the keys of {} are not for the address {}: run `layercast init` again",
                     context.self.name(), context.self.address));
   }
+  // malloc_trim spares the top of the worker's heap, and glibc would let that grow to 64 MB.
+  mallopt(M_TRIM_THRESHOLD, kMostIdleBytes);
   return std::make_unique<Store>(context);
 }
 
