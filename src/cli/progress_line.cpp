@@ -6,22 +6,33 @@
 #include "base/clock.h"
 
 namespace layercast {
+namespace {
 
 using namespace std::chrono_literals;
 
+bool on_terminal() { return isatty(STDERR_FILENO) != 0; }
+
+// On a terminal, `text` takes the place of the line that is showing.
+void overwrite(const std::string& text) {
+  fmt::print(stderr, "{}{}", on_terminal() ? "\r\033[K" : "", text);
+}
+
+}  // namespace
+
 Progress progress_line() {
-  return [terminal = isatty(STDERR_FILENO) != 0, due = BootClock::now() + 1s, showing = false](
+  return [terminal = on_terminal(), due = BootClock::now() + 1s, showing = false](
              std::string_view task, std::uint64_t done, std::uint64_t total) mutable {
     if (done >= total) {
-      if (showing) fmt::print(stderr, "\r\033[K");
+      if (showing) overwrite("");
       showing = false;
     } else if (BootClock::now() >= due) {
-      fmt::print(stderr, "{}{}: {} of {}{}", terminal ? "\r" : "", task, done, total,
-                 terminal ? "\033[K" : "\n");
+      overwrite(fmt::format("{}: {} of {}{}", task, done, total, terminal ? "" : "\n"));
       due = BootClock::now() + (terminal ? 100ms : 5000ms);
       showing = terminal;
     }
   };
 }
+
+void announce(const std::string& news) { overwrite(news + "\n"); }
 
 }  // namespace layercast

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <string>
+
 #include "base/progress.h"
 
 namespace layercast {
@@ -7,5 +9,8 @@ namespace layercast {
 // Shows progress on standard error: one line that rewrites itself on a terminal, and a line every
 // few seconds elsewhere. Work that ends within a second shows nothing.
 Progress progress_line();
+
+// Prints a line on standard error, in place of any progress that is showing.
+void announce(const std::string& news);
 
 }  // namespace layercast

@@ -1,5 +1,4 @@
 #include <fmt/core.h>
-#include <unistd.h>
 
 #include "base/random.h"
 #include "cli/command.h"
@@ -18,10 +17,6 @@ namespace layercast {
 namespace {
 
 constexpr double kLongestWaitSeconds = 86400;
-
-void announce(const std::string& news) {
-  fmt::print(stderr, "{}{}\n", isatty(STDERR_FILENO) != 0 ? "\r\033[K" : "", news);
-}
 
 // Two significant digits, rounded down.
 std::uint32_t round_number(std::uint32_t count) {
@@ -47,7 +42,9 @@ class RunCommand : public Command {
     check_options();
     kernel_name();  // A kernel that cannot be had is told before any node starts.
     RunDirectory::refuse_if_taken(out_);
-    return cluster_ ? run_on_cluster() : run_here(scenario_.load());
+    const Scenario scenario = scenario_.load();
+    if (!force_) check_pace(scenario);
+    return cluster_ ? run_on_cluster(scenario) : run_here(scenario);
   }
 
   void check_options() const {
@@ -100,8 +97,7 @@ class RunCommand : public Command {
     return run_here(load_scenario(request).scenario);
   }
 
-  ExitStatus run_on_cluster() {
-    const Scenario scenario = scenario_.load();
+  ExitStatus run_on_cluster(const Scenario& scenario) {
     const ClusterDirectory cluster = ClusterDirectory::open(*cluster_);
     allow_links_to(cluster.layout().nodes.size());
     cluster.keys_of(kOperator);  // Their absence is told before anything is written.

@@ -8,6 +8,7 @@
 #include <numbers>
 #include <set>
 
+#include "base/error.h"
 #include "coding/encoder.h"
 #include "layout/layout.h"
 #include "phone/phone.h"
@@ -37,6 +38,9 @@ constexpr double kFixedBytes = 300e6;
 constexpr double kHostBytes = 10e6;
 constexpr double kSegmentsHeldByHost = 12;
 constexpr double kReceiverBytes = 0.6e6;
+
+// A tower commits one plan at a time. The smallest took about 3 ms with the store on its machine.
+constexpr std::uint32_t kQuickestCommitMs = 2;
 
 // Enough for every host that a fault names.
 std::uint32_t default_hosts(const Scenario& scenario) {
@@ -145,6 +149,17 @@ Sizing size_for(const Machine& machine, const Scenario& scenario, const Costs& c
       "machine have {:.2f} to give",
       scenario.phones() * cores_per_phone, to_seconds(costs.phone) * 1e6, receivers, cores);
   return sizing;
+}
+
+void check_pace(const Scenario& scenario) {
+  const std::uint64_t before_air = std::uint64_t{scenario.plan_ahead} + 1;
+  const std::uint64_t on_air =
+      std::uint64_t{scenario.segments} * scenario.segment_ms / kQuickestCommitMs;
+  if (before_air + on_air >= scenario.segments) return;
+  throw MachineFailure(fmt::format(
+      "segments of {} ms cannot be aired in real time: the store takes at least {} ms to commit "
+      "each one's plan. Use longer segments, a plan_ahead that covers the run, or --force",
+      scenario.segment_ms, kQuickestCommitMs));
 }
 
 }  // namespace layercast

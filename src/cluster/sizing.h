@@ -45,4 +45,7 @@ struct Sizing {
 Sizing size_for(const Machine& machine, const Scenario& scenario, const Costs& costs,
                 const ProcessChoice& choice);
 
+// Throws MachineFailure if segments would go on air faster than any store can commit their plans.
+void check_pace(const Scenario& scenario);
+
 }  // namespace layercast

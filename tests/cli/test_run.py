@@ -227,6 +227,16 @@ def test_descriptors_limit_the_nodes_but_not_the_receivers(
     assert layercast.export(out) == simulated(layercast, stand, "--phones", 400)
 
 
+def test_segments_that_outrun_the_store_are_refused_by_run_alone(
+    layercast: Program, stand: Path, tmp_path: Path
+) -> None:
+    hurried = (stand, "--set", "segment_ms=1", "--segments", 30, "--set", "video.variation=0")
+    refusal = layercast("run", *hurried, "--out", tmp_path / "run", status=4)
+    assert "plan_ahead" in refusal.stderr
+    assert not (tmp_path / "run").exists()
+    layercast("plan", *hurried, "--best-effort")
+
+
 # The limit on a file's size holds for shared memory too.
 @pytest.mark.parametrize(("megabytes", "named"), [(100, "shared memory"), (1, "etcd")])
 def test_a_node_that_cannot_start_is_named_before_air_time(

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "base/error.h"
 #include "scenario/load.h"
 
 namespace layercast {
@@ -82,6 +83,13 @@ TEST(Sizing, OnlyNewSizesCostPlanningOnAir) {
   };
   EXPECT_EQ(planning_with("video.variation=0"), 0s);
   EXPECT_GT(planning_with("video.variation=0.3"), 0s);
+}
+
+TEST(Sizing, RefusesOnlySegmentsThatOutrunTheStore) {
+  EXPECT_THROW(check_pace({.segments = 3000, .segment_ms = 1}), MachineFailure);
+  EXPECT_NO_THROW(check_pace({.segments = 3000, .segment_ms = 2}));
+  EXPECT_NO_THROW(check_pace({.segments = 10, .segment_ms = 1}));
+  EXPECT_NO_THROW(check_pace({.segments = 3000, .segment_ms = 1, .plan_ahead = 3000}));
 }
 
 TEST(Sizing, StartsEveryHostThatAFaultNames) {
