@@ -44,4 +44,9 @@ Readiness readiness(std::span<const NodeState> nodes, RunId run) {
   return result;
 }
 
+bool is_tower_newly_hindered(const NodeState& before, const NodeState& after, RunId run) {
+  return after.node.role == RoleKind::kTower && concerns(after, run) &&
+         !after.status.obstacle.empty() && after.status.obstacle != before.status.obstacle;
+}
+
 }  // namespace layercast

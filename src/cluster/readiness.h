@@ -20,4 +20,7 @@ struct Readiness {
 
 Readiness readiness(std::span<const NodeState> nodes, RunId run);
 
+// Whether a tower has just met an obstacle in this run. What it keeps off air is lost to all.
+bool is_tower_newly_hindered(const NodeState& before, const NodeState& after, RunId run);
+
 }  // namespace layercast

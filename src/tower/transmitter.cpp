@@ -1,5 +1,6 @@
 #include "tower/transmitter.h"
 
+#include <fmt/core.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -72,6 +73,16 @@ std::optional<Duration> Transmitter::advance() {
 bool Transmitter::primed() const {
   return !progress_.waiting.empty() ||
          (run_.fixed() && progress_.next_slot == run_.fixed()->schedule.end());
+}
+
+std::string Transmitter::obstacle() const {
+  // A bundle waits for its last slot by the lower bound, and is late with its first by the upper.
+  constexpr Duration kMostDoubt = kLatestAiring - kSendingTime - kBundlePeriod;
+  if (!run_.clock() || run_.clock()->doubt(BootClock::now()) < kMostDoubt) return progress_.trouble;
+  return fmt::format(
+      "slots stay off air, because the round trip to the operator takes {:.0f} ms or more and "
+      "leaves run time in doubt. Start `run` nearer the towers",
+      to_seconds(kMostDoubt) * 1000);
 }
 
 std::optional<Duration> Transmitter::air_due_bundles() {

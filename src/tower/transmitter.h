@@ -35,8 +35,8 @@ class Transmitter {
 
   // The first segment that is still to be aired is encoded, or none is left.
   bool primed() const;
-  // Why a segment could not be encoded. Empty if nothing is wrong.
-  const std::string& obstacle() const { return progress_.trouble; }
+  // Why a segment could not be encoded, or nothing can be aired. Empty if nothing is wrong.
+  std::string obstacle() const;
 
  private:
   // Serialized bundles, by their first slot.

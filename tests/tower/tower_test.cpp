@@ -162,6 +162,33 @@ TEST_F(Towers, WaitForTheTimeAndThenAirTheStoredPlansWithIdleSlotsEmpty) {
   EXPECT_TRUE(std::ranges::any_of(host.arrivals, [](auto& a) { return a.second.packet.empty(); }));
 }
 
+TEST_F(Towers, SayWhenTheOperatorIsTooFarAwayForAnythingToAir) {
+  start("tower-1");
+  begin_run();
+  wait_until_ready();
+  const std::unique_ptr<Link> link =
+      operator_network.dial(cluster.node("tower-1"), kTimeService, {});
+  const auto send = [&](FeedMessage::Body body) {
+    link->send(serialize(FeedMessage{settings.id, std::move(body)}));
+  };
+  std::vector<Subscription> on_their_way;
+  const auto answer_late = [&](std::string_view bytes) {
+    const FeedMessage message = parse_feed_message(bytes);
+    const auto* question = std::get_if<TimeQuestion>(&message.body);
+    if (question == nullptr) return;
+    const Duration time = BootClock::now() - run_start;
+    const TimeAnswer answer{question->asked, time, time};
+    on_their_way.push_back(cluster.loop.after(250ms, [&send, answer] { send(answer); }));
+  };
+  run_start = BootClock::now() + 500ms;
+  link->set_handlers({.opened = [&] { send(Hello{.knows_time = true}); }, .received = answer_late});
+
+  ASSERT_TRUE(wait([&] { return !status().obstacle.empty(); }));
+  EXPECT_THAT(status().obstacle, testing::HasSubstr("220 ms"));
+  wait_until(settings.scenario.start_of(settings.scenario.segments));
+  EXPECT_EQ(count("tower_slots_aired_total"), 0);
+}
+
 TEST_F(Towers, AirAStoredPlanThatTheirOwnPlannerWouldNotChoose) {
   begin_run();
   const Plan rival = rival_plan(2);
