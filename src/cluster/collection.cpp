@@ -56,10 +56,11 @@ void Collection::await_reports(Instant end, const StopRequest& stop, const Progr
   const std::uint32_t hosts = run_.settings().hosts;
   const Instant begun = BootClock::now();
   Instant last_hope = begun;
+  std::optional<ReportStore> reports;  // The mirror may have yet to make the file.
   std::map<std::uint32_t, RangeSet> owed;
   while (!loop_.run_until([&] { return stop.made(); }, kPoll) && BootClock::now() < end) {
-    const ReportStore reports(run_.outcomes_file(), ReportStore::Access::kReadOnly);
-    const auto before = std::exchange(owed, unreported_segments(reports, run_.settings()));
+    if (!reports) reports.emplace(run_.outcomes_file(), ReportStore::Access::kReadOnly);
+    const auto before = std::exchange(owed, unreported_segments(*reports, run_.settings()));
     const bool acknowledged = mirror_.all_acknowledged();
     const Instant now = BootClock::now();
     if (owed != before || !all_well()) last_hope = now;

@@ -9,6 +9,7 @@
 #include "cluster/keeper.h"
 #include "cluster/local_nodes.h"
 #include "cluster/readiness.h"
+#include "cluster/scribe.h"
 #include "cluster/stop_request.h"
 #include "feed/timekeeper.h"
 #include "field/kernel.h"
@@ -57,8 +58,8 @@ class Rehearsal {
     const std::vector<Subscription> faults = schedule_faults(strike);
 
     run_to(0s);
-    on_air_ = true;
-    write_nodes();
+    scribe_.emplace(loop_, run_, [this] { return Scribe::State{roster_.nodes(), log()}; });
+    scribe_->save_now();
     options_.announce("On air.");
     for (std::uint32_t segment = 0; segment < scenario_.segments && !stop_.made(); ++segment) {
       options_.progress("Segments on air", segment, scenario_.segments);
@@ -67,7 +68,8 @@ class Rehearsal {
     options_.progress("Segments on air", scenario_.segments, scenario_.segments);
     run_to(scenario_.deadline_of(scenario_.segments - 1));
     collection.finish(options_.patience, stop_, options_.progress, all_well);
-    on_air_ = false;
+    scribe_->save_now();
+    scribe_.reset();
     return log();
   }
 
@@ -144,29 +146,21 @@ class Rehearsal {
                                       struck ? "" : " did not happen: no keeper answers there"));
         if (!struck) return;
         chronicle_.struck(fault, run_time());
-        save_soon();
+        if (scribe_) scribe_->save_soon();
       }));
     }
     return timers;
   }
 
   void saw(const NodeState& before, const NodeState& after) {
-    if (!on_air_) return;
+    // Until the start is fixed, an obstacle ends the run instead.
+    if (start_ && is_tower_newly_hindered(before, after, run_.settings().id)) {
+      options_.announce(fmt::format("{}: {}.", after.node.name(), after.status.obstacle));
+    }
+    if (!scribe_) return;
     chronicle_.changed(before, after, run_time());
-    save_soon();
+    scribe_->save_soon();
   }
-
-  // Changes that come together are written together.
-  void save_soon() {
-    if (saving_) return;
-    saving_ = loop_.after(5ms, [this] {
-      saving_.reset();
-      write_nodes();
-      run_.write_log(log());
-    });
-  }
-
-  void write_nodes() { write_file(run_.path() / "nodes.json", nodes_json(roster_.nodes())); }
 
   RunLog log() const {
     RunLog log = chronicle_.log();
@@ -184,8 +178,7 @@ class Rehearsal {
   RollCall roster_;
   Chronicle chronicle_;
   std::optional<Instant> start_;
-  bool on_air_ = false;
-  Subscription saving_;
+  std::optional<Scribe> scribe_;  // While on air.
 };
 
 }  // namespace

@@ -23,6 +23,8 @@ struct Event {
   std::string node;
   std::string what;  // "kill", "restart", "pause" or "cut" from the scenario; or "died".
   double for_s = 0;
+
+  bool operator==(const Event&) const = default;
 };
 
 void to_json(nlohmann::ordered_json& json, const Event& event);
@@ -35,6 +37,8 @@ struct RunLog {
   // Of every process. Absent while the run lasts, when the batches' own figures stand in.
   std::optional<double> cpu_seconds;
   std::string kernel;
+
+  bool operator==(const RunLog&) const = default;
 };
 
 class PlanStore;

@@ -2,6 +2,8 @@
 
 #include "cluster/chronicle.h"
 #include "cluster/readiness.h"
+#include "cluster/scribe.h"
+#include "support/stored_run.h"
 #include "support/test_cluster.h"
 
 namespace layercast {
@@ -50,6 +52,38 @@ TEST_F(Operator, HeedsOnlyTheObstaclesOfItsOwnRun) {
   EXPECT_EQ(readiness(nodes, kRun).obstacle, "");
   state("host-1").status.run = kRun;
   EXPECT_EQ(readiness(nodes, kRun).obstacle, "host-1: too many processes");
+}
+
+TEST_F(Operator, TellsOnceOfWhatHindersATower) {
+  const NodeState well = state("tower-1");
+  NodeState hindered = well;
+  hindered.status.obstacle = "the disk is full";
+  EXPECT_TRUE(is_tower_newly_hindered(well, hindered, kRun));
+  EXPECT_FALSE(is_tower_newly_hindered(hindered, hindered, kRun));
+  EXPECT_FALSE(is_tower_newly_hindered(hindered, well, kRun));
+  EXPECT_FALSE(is_tower_newly_hindered(well, hindered, kRun + 1));
+}
+
+TEST_F(Operator, RewritesOnlyTheFileThatChanged) {
+  StoredRun run;
+  const Path nodes_file = run.directory().path() / "nodes.json";
+  Scribe scribe(cluster.loop, run.directory(), [&] {
+    return Scribe::State{nodes, chronicle.log()};
+  });
+  scribe.save_now();
+  ASSERT_TRUE(remove(nodes_file));
+
+  for (const char* host : {"host-1", "host-2"}) {
+    sees(host, false, 1, 2s);
+    scribe.save_soon();
+  }
+  scribe.save_now();
+  EXPECT_EQ(run.directory().log().events.size(), 2);
+  EXPECT_FALSE(exists(nodes_file));
+
+  state("host-1").pid = 99;
+  scribe.save_now();
+  EXPECT_EQ(read_file(nodes_file), nodes_json(nodes));
 }
 
 TEST_F(Operator, TellsADeathFromASilence) {
