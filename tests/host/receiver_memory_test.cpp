@@ -71,8 +71,9 @@ TEST_P(ReceiverOfOnePhone, NeverHoldsAMegabyteOfItsOwn) {
   constexpr std::uint32_t kSegments = 5;
   const Planner planner(scenario);
   Crew crew(settings, 0);
+  GapWatch gaps(scenario);
   ASSERT_TRUE(soon([&] {
-    crew.start_some();
+    crew.start_some(gaps);
     crew.check_ready(BootClock::now());
     return crew.is_ready();
   }));
