@@ -21,6 +21,10 @@ class Node:
         return role_of(self.name)
 
     @property
+    def metrics_port(self) -> int:
+        return self.port + 2
+
+    @property
     def etcd_port(self) -> int:
         return self.port + 3
 

@@ -8,10 +8,11 @@ import tomllib
 from pathlib import Path
 
 from promises.cluster import Cluster
-from promises.faults import Kind, read_faults
+from promises.faults import Fault, Kind, read_faults
 from promises.history import History
 from promises.judge.findings import Findings
 from promises.judge.judgement import DEFAULT_SLACK_S, Case, judge
+from promises.lab.conditions import Conditions
 from promises.lab.trial import Trial, conduct, enter_namespaces
 from promises.planted.bugs import BUGS, show_caught
 from promises.random_faults import Dice
@@ -51,21 +52,31 @@ def _trial(arguments: argparse.Namespace) -> int:
         return _present(conduct(trial, arguments.program, arguments.out), arguments)
 
 
+def _calm(arguments: argparse.Namespace) -> int:
+    return _rehearse(arguments, [])
+
+
 def _random(arguments: argparse.Namespace) -> int:
-    enter_namespaces()
     segment_s = tomllib.loads(arguments.scenario.read_text()).get("segment_ms", 1000) / 1000
     kinds = {kind for kind in Kind.__members__.values() if kind not in arguments.without}
     dice = Dice(arguments.seed, arguments.hosts, arguments.receivers_per_host, kinds)
+    faults = dice.draw(arguments.segments * segment_s, arguments.mean_gap, arguments.reckless)
+    return _rehearse(arguments, faults)
+
+
+def _rehearse(arguments: argparse.Namespace, faults: list[Fault]) -> int:
+    enter_namespaces()
     options = [f"--segments={arguments.segments}"]
     if arguments.phones:
         options.append(f"--phones={arguments.phones}")
     trial = Trial(
         arguments.scenario,
         options,
-        dice.draw(arguments.segments * segment_s, arguments.mean_gap, arguments.reckless),
+        faults,
         arguments.hosts,
         arguments.receivers_per_host,
         arguments.rival_towers,
+        Conditions(arguments.loss, arguments.duplication, arguments.reordering, arguments.delay_ms),
     )
     return _present(conduct(trial, arguments.program, arguments.out), arguments)
 
@@ -79,6 +90,27 @@ def _path(text: str) -> Path:
     return Path(text).resolve()
 
 
+def _chance(text: str) -> float:
+    if not 0 <= float(text) < 1:
+        raise argparse.ArgumentTypeError("a chance is below 1, such as 0.01 for 1%")
+    return float(text)
+
+
+def _rehearsal_options() -> argparse.ArgumentParser:
+    options = argparse.ArgumentParser(add_help=False)
+    options.add_argument("scenario", type=_path)
+    options.add_argument("--segments", type=int, required=True)
+    options.add_argument("--phones", type=int)
+    options.add_argument("--hosts", type=int, default=12)
+    options.add_argument("--receivers-per-host", type=int, default=2)
+    options.add_argument("--rival-towers", action="store_true", help="they propose other plans")
+    network = options.add_argument_group("for every packet between two nodes")
+    for harm in ("loss", "duplication", "reordering"):
+        network.add_argument(f"--{harm}", type=_chance, default=0.0, metavar="CHANCE")
+    network.add_argument("--delay-ms", type=float, default=0.0, metavar="MS", help="each way")
+    return options
+
+
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     commands = parser.add_subparsers(required=True, metavar="COMMAND")
@@ -87,6 +119,7 @@ def main() -> int:
     judging.add_argument("--json", action="store_true")
     working = argparse.ArgumentParser(add_help=False)
     working.add_argument("--out", type=_path, required=True, help="a new directory")
+    rehearsing = [judging, working, _rehearsal_options()]
 
     command = commands.add_parser("record", help="record a cluster until SIGTERM or SIGINT")
     command.add_argument("cluster", type=_path, help="what init wrote, with the operator's keys")
@@ -107,16 +140,13 @@ def main() -> int:
     command.add_argument("schedule", choices=SCHEDULES)
     command.set_defaults(action=_trial)
 
-    command = commands.add_parser("random", parents=[judging, working], help="run random faults")
-    command.add_argument("scenario", type=_path)
-    command.add_argument("--segments", type=int, required=True)
-    command.add_argument("--phones", type=int)
-    command.add_argument("--hosts", type=int, default=12)
-    command.add_argument("--receivers-per-host", type=int, default=2)
+    command = commands.add_parser("calm", parents=rehearsing, help="run a scenario without faults")
+    command.set_defaults(action=_calm)
+
+    command = commands.add_parser("random", parents=rehearsing, help="run random faults")
     command.add_argument("--seed", type=int, default=1, help="of the faults")
     command.add_argument("--mean-gap", type=float, default=5.0, help="seconds between faults")
     command.add_argument("--without", type=Kind, nargs="+", default=[], metavar="KIND")
-    command.add_argument("--rival-towers", action="store_true", help="they propose other plans")
     command.add_argument("--reckless", action="store_true", help="go past promise 3's limits")
     command.set_defaults(action=_random)
 

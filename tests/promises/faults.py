@@ -20,13 +20,14 @@ class Kind(enum.StrEnum):
     STALL = "stall"  # The disk is slow, or its syncs hang.
     STARVE = "starve"  # The receivers get next to no CPU.
     CLOCK = "clock"  # The wall clock is stepped.
-    STRANGER = "stranger"  # Somebody with another cluster's keys knocks.
+    STRANGER = "stranger"  # Somebody with another cluster's keys knocks, and forges datagrams.
+    NO_UDP = "no_udp"  # No datagram passes to or from the node.
 
 
 KILLS = frozenset({Kind.KILL, Kind.POWER, Kind.WIPE, Kind.REWIND})
 DISK_LOSSES = frozenset({Kind.WIPE, Kind.REWIND})
 CUTS = frozenset({Kind.CUT, Kind.MUTE, Kind.DEAF})
-HARMLESS = frozenset({Kind.CLOCK, Kind.STRANGER})
+HARMLESS = frozenset({Kind.CLOCK, Kind.STRANGER, Kind.NO_UDP})
 
 
 @dataclass(frozen=True)

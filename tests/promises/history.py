@@ -99,7 +99,7 @@ class Died(Event):
 
 @dataclass(frozen=True, slots=True)
 class Admitted(Event):
-    """A node answered somebody without the cluster's keys."""
+    """A node answered or believed somebody without the cluster's keys."""
 
     door: str
 

@@ -11,9 +11,9 @@ COMMON = [Kind.KILL, Kind.WIPE, Kind.REWIND, Kind.PAUSE, *sorted(CUTS), Kind.FUL
 SHIMMED = [Kind.POWER, Kind.STALL]
 KINDS = {
     "store": COMMON,
-    "tower": COMMON + SHIMMED,
+    "tower": COMMON + SHIMMED + [Kind.NO_UDP],
     "collector": COMMON + SHIMMED,
-    "host": COMMON + SHIMMED,
+    "host": COMMON + SHIMMED + [Kind.NO_UDP],
     "receiver": [Kind.KILL, Kind.PAUSE],
 }
 SHORTEST_S, LONGEST_S = 0.2, 5.0

@@ -1,9 +1,11 @@
 """The product keeps its promises under every schedule of faults."""
 
 import shutil
+from collections import Counter
 
 import pytest
 
+from promises.lab.network import BY_TCP, BY_UDP
 from promises.runner import Job, Result, default_program, run_all
 from promises.schedules import SCHEDULES
 
@@ -29,7 +31,9 @@ def test_promises_hold(name: str, trials: Trials) -> None:
     assert result.findings is not None, result.output
     if result.findings["violations"]:
         pytest.fail(result.output, pytrace=False)
+    figures = Counter(result.findings["figures"])
     for figure in schedule.must_see:
-        assert result.findings["figures"].get(figure), f"no {figure}:\n{result.output}"
+        assert figures[figure], f"no {figure}:\n{result.output}"
+    assert not schedule.by_datagrams or figures[BY_UDP] > figures[BY_TCP], result.output
     assert schedule.verdict in (None, result.findings["verdict"]), result.output
     shutil.rmtree(job.home)

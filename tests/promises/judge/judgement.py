@@ -51,7 +51,7 @@ def judge(case: Case) -> Findings:
 
 def _check_nodes(history: History, timeline: Timeline, findings: Findings) -> None:
     for admitted in history.of(Admitted):
-        findings.violate(Rule.STRANGERS, f"{admitted.node} answered {admitted.door}")
+        findings.violate(Rule.STRANGERS, f"{admitted.node} let in {admitted.door}")
     for died in history.of(Died):
         at = died.at - timeline.start
         full = (f for f in timeline.faults if f.node == died.node and f.kind is Kind.FULL)

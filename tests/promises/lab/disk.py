@@ -18,13 +18,6 @@ ROOMY = "16g"
 PAGE = bytes(4096)
 
 
-def build_shim(directory: Path) -> Path:
-    shim = directory / "disk_shim.so"
-    source = Path(__file__).with_name("disk_shim.c")
-    subprocess.run(["cc", "-O2", "-shared", "-fPIC", "-o", shim, source], check=True)
-    return shim
-
-
 class Disk:
     """All but `full` and `stalled` need the node to be dead or stopped."""
 

@@ -5,24 +5,33 @@ import os
 import signal
 import subprocess
 import time
+from collections import Counter
 from collections.abc import Callable, Iterator
 from dataclasses import replace
 from pathlib import Path
 
-from promises.cluster import Cluster
+from promises.cluster import Cluster, Node
 from promises.etcd import UNANSWERED, Member
 from promises.faults import CUTS, KILLS, Fault, Kind
 from promises.history import Admitted, Held, Log, now
-from promises.lab.disk import Disk, build_shim
+from promises.lab.conditions import Conditions
+from promises.lab.disk import Disk
+from promises.lab.forger import forge_datagrams
 from promises.lab.network import Network, address
 from promises.lab.node import LabNode, send, stopped
 from promises.lab.strangers import doors_open_to_strangers
+from promises.lab.tools import compile_c
+from promises.metrics import read_counters
 from promises.run_directory import reports_on_disk
 
 # As a fault's target: whichever member leads when the fault strikes.
 STORE_LEADER = "store-leader"
 KILL_AGAIN_S = 0.05
 HOGS = 4
+FORGED = "datagrams forged"
+DATAGRAM_COUNTERS = "layercast_datagram"
+# No node sends such things, so they were garbled or forged, and then let in.
+GARBAGE_COUNTERS = ("layercast_feed_bad_messages_total", "layercast_feed_bundles_differing_total")
 
 
 def init_cluster(program: Path, path: Path, hosts: int) -> Cluster:
@@ -38,16 +47,23 @@ def init_cluster(program: Path, path: Path, hosts: int) -> Cluster:
 
 class Lab:
     def __init__(
-        self, program: Path, home: Path, hosts: int, faults: list[Fault], rival_towers: bool
+        self,
+        program: Path,
+        home: Path,
+        hosts: int,
+        faults: list[Fault],
+        conditions: Conditions,
+        rival_towers: bool,
     ) -> None:
         """`faults` are those that will strike."""
         self._program = program
         self._home = home
         self._log = Log(home / "history" / "lab.jsonl")
         self.cluster = init_cluster(program, home / "cluster", hosts)
-        self._network = Network(self.cluster.nodes)
+        self._network = Network(self.cluster.nodes, conditions, home)
+        self._forged: list[int] = []
         self.nodes: dict[str, LabNode] = {}
-        shim = build_shim(home)
+        shim = compile_c("disk_shim", home, "-shared", "-fPIC")
         for node in self.cluster.nodes:
             own = home / "nodes" / node.name
             disk = Disk(own, {fault.kind for fault in faults if fault.node == node.name}, shim)
@@ -66,6 +82,17 @@ class Lab:
                 if Member(node, self.cluster.tls(), patience_s=0.5).leads():
                     return node.name
         return None
+
+    def read_meters(self) -> Counter[str]:
+        """The figures of the network, and what the nodes that now run have counted of it."""
+        figures = Counter({**self._network.figures(), FORGED: sum(self._forged)})
+        for node in self.cluster.with_role("tower") + self.cluster.with_role("host"):
+            for name, count in read_counters(node, self.cluster.tls()).items():
+                if name.startswith(DATAGRAM_COUNTERS):
+                    figures[name] += count
+                if name in GARBAGE_COUNTERS and count:
+                    self._log.add(Admitted(now(), node.name, f"{count} of {name}"))
+        return +figures
 
     def keep_old_copies(self) -> None:
         """What a rewind goes back to, until a later kill leaves a newer copy."""
@@ -95,7 +122,8 @@ class Lab:
             Kind.FULL: node.disk.full,
             Kind.STALL: node.disk.stalled,
             Kind.STARVE: lambda: self._starve(node.pids(fault.part)),
-            Kind.STRANGER: lambda: self._knock(node),
+            Kind.STRANGER: lambda: self._intrude(node.node, fault.end),
+            Kind.NO_UDP: lambda: self._network.blocking_udp(node.node),
         }
         return effects[fault.kind]()
 
@@ -145,8 +173,9 @@ class Lab:
             os.sched_setaffinity(pid, cores)
 
     @contextlib.contextmanager
-    def _knock(self, node: LabNode) -> Iterator[None]:
-        other = init_cluster(self._program, self._home / f"strangers-at-{node.node.name}", 1)
-        for door in doors_open_to_strangers(node.node, self.cluster, other):
-            self._log.add(Admitted(now(), node.node.name, door))
+    def _intrude(self, node: Node, until: float) -> Iterator[None]:
+        other = init_cluster(self._program, self._home / f"strangers-at-{node.name}", 1)
+        for door in doors_open_to_strangers(node, self.cluster, other):
+            self._log.add(Admitted(now(), node.name, door))
+        self._forged.append(forge_datagrams(node, until))
         yield

@@ -1,69 +1,109 @@
 """A network namespace for each node, all routed through this process's own.
 
-The operator and the recorder stay in the middle, where no cut reaches them.
+The operator and the recorder stay in the middle, where no cut and no bad condition reaches them.
 """
 
 import contextlib
 import ipaddress
 import itertools
+import json
 import subprocess
 from collections.abc import Iterator
 from pathlib import Path
 
 from promises.cluster import Node
+from promises.lab.conditions import PERFECT, Conditions
+from promises.lab.tools import ip, nft
 
 HUB = ipaddress.IPv4Address("198.18.0.1")  # In the range kept for test networks (RFC 2544).
-MTU = 9000
+JUMBO_FRAMES = "mtu 9000"
+# Linux would otherwise pass up to 64 kB on as one packet, to be lost or delayed as one.
+SINGLE_FRAMES = "mtu 1500 gso_max_segs 1"
+
+BY_UDP = "bytes fed to hosts in datagrams"
+BY_TCP = "bytes fed to hosts over TCP"
+LOST = "packets lost"
+BLOCKED = "datagrams blocked"
+# The name of each figure's counter, and which of its two numbers is meant.
+COUNTERS = {
+    BY_UDP: ("by_udp", "bytes"),
+    BY_TCP: ("by_tcp", "bytes"),
+    LOST: ("lost", "packets"),
+    BLOCKED: ("blocked", "packets"),
+}
 
 
 def address(number: int) -> str:
     return str(HUB + 1 + number)
 
 
-def _run(command: list[str], script: str) -> None:
-    subprocess.run(command, input=script, text=True, check=True)
+def _addresses(nodes: list[Node], *roles: str) -> str:
+    return f"{{ {', '.join(node.address for node in nodes if node.role in roles)} }}"
 
 
 class Network:
-    def __init__(self, nodes: list[Node]) -> None:
-        self._cut_numbers = itertools.count()
+    def __init__(self, nodes: list[Node], conditions: Conditions, scratch: Path) -> None:
+        self._chain_numbers = itertools.count()
         Path("/proc/sys/net/ipv4/ip_forward").write_text("1")
-        _run(["ip", "-batch", "-"], f"link set lo up\naddress add {HUB}/32 dev lo")
+        ip(f"link set lo up\naddress add {HUB}/32 dev lo")
         for node in nodes:
-            self._attach(node)
+            self._attach(node, JUMBO_FRAMES if conditions == PERFECT else SINGLE_FRAMES)
+        counters = "\n".join(f"add counter ip lab {name}" for name, _ in COUNTERS.values())
+        parents, hosts = _addresses(nodes, "tower", "host"), _addresses(nodes, "host")
+        feed = f'oifname != "detour*" ip saddr {parents} ip daddr {hosts}'
+        nft(
+            f"""add table ip lab
+                {counters}
+                add chain ip lab arriving {{ type filter hook prerouting priority 0; }}
+                add chain ip lab leaving {{ type filter hook forward priority 1; }}
+                add rule ip lab leaving {feed} meta l4proto udp counter name by_udp
+                add rule ip lab leaving {feed} meta l4proto tcp counter name by_tcp"""
+        )
+        if conditions != PERFECT:
+            conditions.impose(scratch)
 
     @staticmethod
-    def inside(node: Node) -> list[str]:
+    def inside(node: Node) -> tuple[str, ...]:
         """The prefix of a command that is to run on the node's network."""
-        return ["nsenter", f"--net=/run/netns/{node.name}"]
+        return "nsenter", f"--net=/run/netns/{node.name}"
+
+    def dropping(self, routes: list[tuple[Node, Node]]) -> contextlib.AbstractContextManager[None]:
+        """Silently drops every packet, of any protocol, from the first of a pair to the second."""
+        pairs = ", ".join(f"{sender.address} . {other.address}" for sender, other in routes)
+        return self._filtering([f"ip saddr . ip daddr {{ {pairs} }} drop"])
+
+    def blocking_udp(self, node: Node) -> contextlib.AbstractContextManager[None]:
+        ends = (f"ip {end} {node.address}" for end in ("saddr", "daddr"))
+        return self._filtering(
+            [f"{end} meta l4proto udp counter name blocked drop" for end in ends]
+        )
+
+    def figures(self) -> dict[str, int]:
+        listing = json.loads(subprocess.check_output(["nft", "--json", "list", "counters"]))
+        counters = [item["counter"] for item in listing["nftables"] if "counter" in item]
+        by_name = {counter["name"]: counter for counter in counters}
+        return {figure: by_name[name][unit] for figure, (name, unit) in COUNTERS.items()}
 
     @contextlib.contextmanager
-    def dropping(self, routes: list[tuple[Node, Node]]) -> Iterator[None]:
-        """Silently drops every packet from the first of a pair to the second."""
-        table = f"ip cut{next(self._cut_numbers)}"
-        pairs = ", ".join(f"{sender.address} . {other.address}" for sender, other in routes)
-        _run(
-            ["nft", "-f", "-"],
-            f"""add table {table}
-                add chain {table} cut {{ type filter hook forward priority 0; }}
-                add rule {table} cut ip saddr . ip daddr {{ {pairs} }} drop""",
-        )
+    def _filtering(self, rules: list[str]) -> Iterator[None]:
+        chain = f"ip lab filter{next(self._chain_numbers)}"
+        opening = f"add chain {chain} {{ type filter hook prerouting priority -1; }}"
+        nft("\n".join([opening, *(f"add rule {chain} {rule}" for rule in rules)]))
         yield
-        _run(["nft", "-f", "-"], f"delete table {table}")
+        nft(f"flush chain {chain}\ndelete chain {chain}")
 
-    def _attach(self, node: Node) -> None:
+    def _attach(self, node: Node, frames: str) -> None:
         name = node.name
-        _run(
-            ["ip", "-batch", "-"],
+        ip(
             f"""netns add {name}
-                link add name {name} mtu {MTU} type veth peer name hub mtu {MTU} netns {name}
+                link add name {name} {frames} type veth peer name hub {frames} netns {name}
                 link set dev {name} up
-                route add {node.address}/32 dev {name}""",
+                route add {node.address}/32 dev {name}"""
         )
-        _run(
-            [*self.inside(node), "ip", "-batch", "-"],
+        ip(
             f"""link set lo up
                 address add {node.address}/32 dev hub
                 link set dev hub up
                 route add default via {HUB} dev hub onlink""",
+            self.inside(node),
         )

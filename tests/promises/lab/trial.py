@@ -7,6 +7,7 @@ import os
 import subprocess
 import sys
 import time
+from collections import Counter
 from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
@@ -15,6 +16,7 @@ from promises.faults import Fault, write_faults
 from promises.history import Aired, History, now, parse_event
 from promises.judge.findings import Findings
 from promises.judge.judgement import Case, judge
+from promises.lab.conditions import PERFECT, Conditions
 from promises.lab.lab import Lab
 from promises.record.recorder import RECORD_FILE
 from promises.run_directory import RunDirectory, Settings
@@ -38,6 +40,7 @@ class Trial:
     receivers_per_host: int
     # The second tower proposes other plans than the first.
     rival_towers: bool = False
+    conditions: Conditions = PERFECT
 
 
 def enter_namespaces() -> None:
@@ -58,7 +61,7 @@ def enter_namespaces() -> None:
 def conduct(trial: Trial, program: Path, home: Path) -> Findings:
     """Leaves the run, the history, every node's log and findings.json in `home`."""
     home.mkdir(parents=True)
-    faults = _Rehearsal(trial, program, home).hold()
+    faults, meters = _Rehearsal(trial, program, home).hold()
     write_faults(home / "faults.csv", faults)
     ways: list[list[str]] = [[], ["--assume-independent"]] if trial.rival_towers else [[]]
     simulations = [home / f"simulation-{number + 1}" for number in range(len(ways))]
@@ -69,6 +72,7 @@ def conduct(trial: Trial, program: Path, home: Path) -> Findings:
     run = RunDirectory(home / "run")
     history = History.read(home / "history", run.settings.run)
     findings = judge(Case(program, run, [*map(RunDirectory, simulations)], history, faults))
+    findings.figures.update(meters)
     (home / "findings.json").write_text(json.dumps(findings.as_json(), indent=1))
     return findings
 
@@ -78,13 +82,15 @@ class _Rehearsal:
         self._trial = trial
         self._program = program
         self._home = home
-        self._lab = Lab(program, home, trial.hosts, trial.faults, trial.rival_towers)
+        self._lab = Lab(
+            program, home, trial.hosts, trial.faults, trial.conditions, trial.rival_towers
+        )
         self._usage = (home / "usage.csv").open("w", buffering=1)
         self._usage.write("time,node,memory_bytes,disk_bytes\n")
         self._usage_noted = now()
 
-    def hold(self) -> list[Fault]:
-        """Returns the faults as they struck."""
+    def hold(self) -> tuple[list[Fault], Counter[str]]:
+        """Returns the faults as they struck, and the lab's meters."""
         self._lab.tend()
         recorder = subprocess.Popen(
             [sys.executable, CHECK, "record", self._lab.cluster.path, self._home / "history"]
@@ -104,10 +110,11 @@ class _Rehearsal:
         recorder.terminate()
         if recorder.wait() != 0 or operator.returncode not in (0, 1):
             raise RuntimeError(f"the recorder or the operator failed: see {self._home}")
+        meters = self._lab.read_meters()
         with contextlib.ExitStack() as stack:
             for node in self._lab.nodes.values():
                 stack.enter_context(node.killed())
-        return [strike.result() for strike in strikes]
+        return [strike.result() for strike in strikes], meters
 
     def _start_operator(self) -> "subprocess.Popen[bytes]":
         trial = self._trial
