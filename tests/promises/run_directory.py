@@ -25,6 +25,7 @@ class Group:
     name: str
     phones: slice
     target_layer: int
+    coverage: float
 
 
 class Settings:
@@ -34,6 +35,7 @@ class Settings:
         self.run: int = settings["id"]
         self.hosts: int = settings["hosts"]
         self.receivers_per_host: int = settings["receivers_per_host"]
+        self.seed: int = scenario["seed"]
         self.segments: int = scenario["segments"]
         self.segment_s: float = scenario["segment_ms"] / 1000
         self.deadline_s: float = scenario["deadline_ms"] / 1000
@@ -43,10 +45,10 @@ class Settings:
         self.phones = 0
         self.groups: list[Group] = []
         for group in scenario["group"]:
-            if group["coverage"] != 1:
-                raise ValueError("the checker judges whole groups only: set coverage to 1")
             phones = slice(self.phones, self.phones + group["phones"])
-            self.groups.append(Group(group["name"], phones, group["target_layer"]))
+            self.groups.append(
+                Group(group["name"], phones, group["target_layer"], group["coverage"])
+            )
             self.phones = phones.stop
 
     def phones_of(self, host: int, receiver: int | None = None) -> slice:

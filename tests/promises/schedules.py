@@ -208,6 +208,14 @@ SCHEDULES = {
         options=["--set=packet_bytes=1400", "--set=budget=1200"],
         hosts=4,
     ),
+    # The worst-placed phones fall short, and the verdict must not count them.
+    "partial_coverage": Schedule(
+        6,
+        on("host-2", Kind.PAUSE, 1.6, 3.3),
+        must_see=["outcomes absent: paused"],
+        options=["--set=group.far.coverage=0.5", "--set=group.far.loss=[0.0, 0.9]"],
+        hosts=3,
+    ),
     "hosts_lose_disks": Schedule(
         20,
         on("host-1", Kind.WIPE, 4.5, 6.5)

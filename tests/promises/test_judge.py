@@ -26,6 +26,7 @@ from promises.judge.outcome_rules import SegmentCheck
 from promises.judge.plan_rules import check_plans, explain_outages
 from promises.judge.report_rules import check_reports
 from promises.judge.timeline import Timeline
+from promises.judge.verdict_rules import Tally
 from promises.run_directory import Settings
 
 RUN = 7
@@ -37,6 +38,7 @@ SETTINGS = Settings(
             "hosts": 2,
             "receivers_per_host": 2,
             "scenario": {
+                "seed": 1,
                 "segments": 40,
                 "segment_ms": 1000,
                 "deadline_ms": 1000,
@@ -113,6 +115,17 @@ def test_only_the_loss_of_both_towers_excuses_silence() -> None:
     silent = outcomes(3, 0, Cause.OFF_AIR, Absence.PRESENT)
     assert not broken_by(10, silent, first, second)
     assert broken_by(7, silent, first, second) == {Rule.ISOLATION}
+
+
+def test_a_silence_lifts_the_promised_share_from_its_own_segments_alone() -> None:
+    times = timeline(Fault("tower-1", Kind.KILL, 5, 7), Fault("tower-2", Kind.KILL, 5, 7))
+    simulated, missed = outcomes(0, 2, Cause.LOSS, Absence.PRESENT), outcomes(2, *MISSED)
+    for segment, rules in ((6, set()), (20, {Rule.SHARE})):
+        findings, tally = Findings(), Tally(SETTINGS)
+        check = SegmentCheck(segment, missed, simulated, times, Allowances(times, []), findings)
+        tally.add(missed, simulated, check.promised)
+        tally.check_share(findings)
+        assert set(findings.violations) == rules
 
 
 def test_a_store_outage_excuses_silence_only_beyond_the_plans_made_ahead() -> None:

@@ -28,6 +28,7 @@ class Excuse(enum.IntFlag):
     PAUSED = enum.auto()
     CUT_OFF = enum.auto()
     UNREPORTED = enum.auto()
+    UNPROMISED = enum.auto()  # Past the limits of promise 3.
     # The rest excuse nothing.
     FROZEN = enum.auto()  # The phone cannot have verified any layer in time.
     AWAY = enum.auto()  # What the phone lost must not count against the promised share.
@@ -53,18 +54,13 @@ class Allowances:
         for fault in timeline.faults_of("host"):
             self._grant_for(fault)
 
-    @property
-    def share_is_promised(self) -> bool:
-        starved = any(fault.kind is Kind.STARVE for fault in self._timeline.faults)
-        return not self.off_air and not starved
-
-    def excuses(self, segment: int) -> NDArray[np.uint8]:
+    def excuses(self, segment: int) -> NDArray[np.uint16]:
         """Each phone's Excuse."""
         settings = self._timeline.settings
-        everyone = Excuse.LOWER if segment in self.off_air else 0
-        excuses = np.full(settings.phones, everyone, np.uint8)
+        everyone = Excuse.LOWER | Excuse.UNPROMISED if segment in self.off_air else 0
+        excuses = np.full(settings.phones, everyone, np.uint16)
         for grant in self._grants.get(segment, []):
-            excuses[settings.phones_of(grant.host, grant.receiver)] |= np.uint8(grant.excuse)
+            excuses[settings.phones_of(grant.host, grant.receiver)] |= np.uint16(grant.excuse)
         return excuses
 
     def _resumed(self, seconds: float) -> int:
@@ -125,7 +121,10 @@ class Allowances:
             return Excuse.LOWER | Excuse.DOWN
         if fault.kind in CUTS and any(fault.cuts_from(tower) for tower in TOWERS):
             return Excuse.LOWER | Excuse.CUT_OFF
-        others = {Kind.PAUSE: Excuse.LOWER | Excuse.PAUSED, Kind.STARVE: Excuse.LOWER}
+        others = {
+            Kind.PAUSE: Excuse.LOWER | Excuse.PAUSED,
+            Kind.STARVE: Excuse.LOWER | Excuse.UNPROMISED,
+        }
         return others.get(fault.kind, Excuse(0))
 
     def _first_effect(self, fault: Fault) -> float:

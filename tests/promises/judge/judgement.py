@@ -77,11 +77,10 @@ def _check_outcomes(
         check.check_outcomes()
         batches = case.run.batches(segment)
         check.check_batches(batches, acknowledged)
-        tally.add(outcomes, reference)
+        tally.add(outcomes, reference, check.promised)
         sample.draw(segment, outcomes, check.unchanged, batches)
     sample.check(case.program, case.history, findings)
-    if allowances.share_is_promised:
-        tally.check_share(findings)
+    tally.check_share(findings)
     command = [str(case.program), "report", str(case.run.path), "--json"]
     report = subprocess.run(command, stdout=subprocess.PIPE, check=False).stdout
     tally.check_verdict(json.loads(report), findings)

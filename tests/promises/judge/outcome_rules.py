@@ -37,6 +37,7 @@ class SegmentCheck:
         self.unchanged: Mask = (
             self._present & (run.layer == simulated.layer) & (run.cause == simulated.cause)
         )
+        self.promised: Mask = ~self._has(Excuse.UNPROMISED)
 
     def check_outcomes(self) -> None:
         run, simulated = self._run, self._simulated
@@ -92,7 +93,7 @@ class SegmentCheck:
             self._forbid(Rule.OWN_FAULT, changed & self._has(Excuse.AWAY))
 
     def _has(self, excuse: Excuse) -> Mask:
-        has: Mask = self._excuses & np.uint8(excuse) != 0
+        has: Mask = self._excuses & np.uint16(excuse) != 0
         return has
 
     def _count(self, figure: str, phones: Mask) -> None:

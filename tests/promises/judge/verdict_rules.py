@@ -6,79 +6,112 @@ from typing import Any
 
 import numpy as np
 
-from promises.judge.export import Absence, Cause, Outcomes
+from promises.judge.export import Absence, Cause, Mask, Numbers, Outcomes
 from promises.judge.findings import Findings, Rule
+from promises.placement import placements
 from promises.run_directory import Group, Settings
 
 
 @dataclass
-class GroupTally:
-    group: Group
-    present: int = 0
-    reached: int = 0
-    # What the simulation reached in those same phones and segments.
-    reachable: int = 0
+class Counts:
+    """Of some phones of one group."""
+
+    phones: Numbers
+    target_layer: int
     layers: Counter[int] = field(default_factory=Counter)
 
-    def keeps(self, reached: int, promise: float) -> bool:
-        return not self.present or reached / self.present >= promise
+    def add(self, outcomes: Outcomes, counted: Mask) -> None:
+        layers = outcomes.layer[self.phones[counted[self.phones]]]
+        self.layers.update(dict(enumerate(np.bincount(layers).tolist())))
+
+    @property
+    def present(self) -> int:
+        return self.layers.total()
+
+    @property
+    def reached(self) -> int:
+        return sum(count for layer, count in self.layers.items() if layer >= self.target_layer)
+
+    def keeps(self, promise: float) -> bool:
+        return not self.present or self.reached / self.present >= promise
+
+
+class GroupTally:
+    def __init__(self, group: Group, seed: int) -> None:
+        phones = np.arange(group.phones.start, group.phones.stop)
+        covered = placements(seed, group.phones) < group.coverage
+        self.group = group
+        self.judged = Counts(phones[covered], group.target_layer)
+        self.outside = Counts(phones[~covered], group.target_layer)
+        # The judged outcomes within the limits of promise 3, and the same in the simulation.
+        self.promised = Counts(phones[covered], group.target_layer)
+        self.simulated = Counts(phones[covered], group.target_layer)
 
 
 class Tally:
     def __init__(self, settings: Settings) -> None:
         self._settings = settings
-        self._groups = [GroupTally(group) for group in settings.groups]
+        self._groups = [GroupTally(group, settings.seed) for group in settings.groups]
         self._causes = np.zeros(len(Cause), np.int64)
         self._unreported = 0
 
-    def add(self, run: Outcomes, simulated: Outcomes) -> None:
+    def add(self, run: Outcomes, simulated: Outcomes, promised: Mask) -> None:
+        """`promised` are the phones for which this segment lay within the limits of promise 3."""
         present = (run.rows > 0) & (run.absent == Absence.PRESENT)
         self._unreported += int((run.rows == 0).sum())
         self._causes += np.bincount(run.cause[present], minlength=len(Cause))
         for tally in self._groups:
-            phones, target = tally.group.phones, tally.group.target_layer
-            layers = run.layer[phones][present[phones]]
-            tally.present += len(layers)
-            tally.reached += int((layers >= target).sum())
-            tally.reachable += int((simulated.layer[phones][present[phones]] >= target).sum())
-            tally.layers.update(dict(enumerate(np.bincount(layers).tolist())))
+            tally.judged.add(run, present)
+            tally.outside.add(run, present)
+            tally.promised.add(run, present & promised)
+            tally.simulated.add(simulated, present & promised)
 
     def check_share(self, findings: Findings) -> None:
         """Bad luck, which the simulation shares, is the planner's risk and no fault's doing."""
         promise = self._settings.promise
         for tally in self._groups:
-            if tally.keeps(tally.reachable, promise) and not tally.keeps(tally.reached, promise):
-                share = f"{tally.reached} of {tally.present}, simulated {tally.reachable}"
+            run, simulated = tally.promised, tally.simulated
+            findings.figures["outcomes held to the promised share"] += run.present
+            if simulated.keeps(promise) and not run.keeps(promise):
+                share = f"{run.reached} of {run.present}, simulated {simulated.reached}"
                 findings.violate(Rule.SHARE, f"{tally.group.name} reached its target in {share}")
 
     def check_verdict(self, report: dict[str, Any], findings: Findings) -> None:
-        def compare(what: str, stated: object, counted: object) -> None:
-            if stated != counted:
-                findings.violate(Rule.COUNTED_ONCE, f"{what}: stated {stated}, counted {counted}")
-
-        compare("unreported", report["unreported"], self._unreported)
+        figures = [("unreported", report["unreported"], self._unreported)]
         for cause in Cause:
             name = cause.name.lower()
-            compare(f"cause {name}", report["causes"].get(name, 0), self._causes[cause])
-        for tally, stated in zip(self._groups, report["groups"], strict=True):
-            group = tally.group
-            counted = {
-                "scheduled": (group.phones.stop - group.phones.start) * self._settings.segments,
-                "present": tally.present,
-                "reached": tally.reached,
-                "layer_counts": [tally.layers[n] for n in range(len(stated["layer_counts"]))],
-            }
-            for key, value in counted.items():
-                compare(f"{group.name}'s {key}", stated[key], value)
+            figures.append((f"cause {name}", report["causes"].get(name, 0), self._causes[cause]))
+        for tally, group in zip(self._groups, report["groups"], strict=True):
+            name = tally.group.name
+            figures += self._figures(name, group, tally.judged)
+            if tally.group.coverage < 1:
+                outside = group["outside_coverage"]
+                figures += self._figures(f"{name} outside coverage", outside, tally.outside)
+        for what, stated, counted in figures:
+            if stated != counted:
+                findings.violate(Rule.COUNTED_ONCE, f"{what}: stated {stated}, counted {counted}")
 
         findings.verdict = report["verdict"]
         if findings.verdict not in (right := self._right_verdicts()):
             findings.violate(Rule.VERDICT, f"{findings.verdict} in place of {' or '.join(right)}")
 
+    def _figures(
+        self, whose: str, stated: dict[str, Any], counts: Counts
+    ) -> list[tuple[str, Any, Any]]:
+        """What each is, as it was stated, and as it was counted."""
+        counted = {
+            "scheduled": len(counts.phones) * self._settings.segments,
+            "present": counts.present,
+            "reached": counts.reached,
+            "layer_counts": [counts.layers[n] for n in range(len(stated["layer_counts"]))],
+        }
+        return [(f"{key} of {whose}", stated[key], value) for key, value in counted.items()]
+
     def _right_verdicts(self) -> list[str]:
+        judged = [tally.judged for tally in self._groups if tally.judged.phones.size]
         right = []
-        if not all(tally.keeps(tally.reached, self._settings.promise) for tally in self._groups):
+        if not all(counts.keeps(self._settings.promise) for counts in judged):
             right.append("broken")
-        if self._unreported or not all(tally.present for tally in self._groups):
+        if self._unreported or not all(counts.present for counts in judged):
             right.append("incomplete")
         return right or ["kept"]
