@@ -35,6 +35,11 @@ def _read(pid: int, file: str) -> str:
         return ""
 
 
+def _bytes(memory_map: str, field: str) -> int:
+    kilobytes = memory_map.partition(f"{field}:")[2].split()
+    return 1024 * int(kilobytes[0]) if kilobytes else 0
+
+
 def send(pids: list[int], number: signal.Signals) -> None:
     for pid in pids:
         with contextlib.suppress(ProcessLookupError):
@@ -95,10 +100,12 @@ class LabNode:
             return [pid for pid in others if _receiver_number(pid) == part]
         return {"": [process.pid, *others], "host": [process.pid], "*": others}[part]
 
-    def memory_bytes(self) -> int:
-        """With its children's, and shared pages counted once."""
-        sums = (_read(pid, "smaps_rollup").partition("Pss:")[2].split() for pid in self.pids())
-        return 1024 * sum(int(words[0]) for words in sums if words)
+    def memory_bytes(self) -> tuple[int, int]:
+        """With its children's, and shared pages counted once; and its largest receiver's own."""
+        maps = [_read(pid, "smaps_rollup") for pid in self.pids()]
+        receivers = maps[1:] if self.node.role == "host" else []
+        largest = max((_bytes(each, "Private_Dirty") for each in receivers), default=0)
+        return sum(_bytes(each, "Pss") for each in maps), largest
 
     def _start(self, options: list[str]) -> None:
         self._started = now()

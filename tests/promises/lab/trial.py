@@ -26,6 +26,8 @@ INSIDE = "LAYERCAST_LAB"
 TEND_S = 0.02
 START_LIMIT_S = 60.0
 WAIT_S = 20
+# The operator waits longer for a great crowd of them to start.
+RECEIVERS_STARTED_PER_S = 300
 USAGE_EVERY_S = 30.0
 
 
@@ -41,6 +43,10 @@ class Trial:
     # The second tower proposes other plans than the first.
     rival_towers: bool = False
     conditions: Conditions = PERFECT
+
+    @property
+    def wait_s(self) -> int:
+        return WAIT_S + self.hosts * self.receivers_per_host // RECEIVERS_STARTED_PER_S
 
 
 def enter_namespaces() -> None:
@@ -86,7 +92,7 @@ class _Rehearsal:
             program, home, trial.hosts, trial.faults, trial.conditions, trial.rival_towers
         )
         self._usage = (home / "usage.csv").open("w", buffering=1)
-        self._usage.write("time,node,memory_bytes,disk_bytes\n")
+        self._usage.write("time,node,memory_bytes,disk_bytes,receiver_bytes\n")
         self._usage_noted = now()
 
     def hold(self) -> tuple[list[Fault], Counter[str]]:
@@ -122,7 +128,7 @@ class _Rehearsal:
             f"--cluster={self._lab.cluster.path}",
             f"--out={self._home / 'run'}",
             f"--receivers-per-host={trial.receivers_per_host}",
-            f"--wait={WAIT_S}",
+            f"--wait={trial.wait_s}",
         ]
         command = [str(self._program), "run", str(trial.scenario), *options, *trial.options]
         with (self._home / "run.log").open("wb") as log:
@@ -136,7 +142,8 @@ class _Rehearsal:
             lines = record.read_text().split("\n")[:-1] if record.exists() else []
             return [event for event in map(parse_event, lines) if isinstance(event, Aired)]
 
-        self._tend_until(lambda: bool(aired()) or operator.poll() is not None, START_LIMIT_S)
+        limit_s = START_LIMIT_S + self._trial.wait_s
+        self._tend_until(lambda: bool(aired()) or operator.poll() is not None, limit_s)
         if not aired():
             raise RuntimeError(f"nothing went on air: {(self._home / 'run.log').read_text()}")
         settings = Settings((self._home / "run" / "run.json").read_text())
@@ -153,7 +160,6 @@ class _Rehearsal:
     def _note_usage(self) -> None:
         self._usage_noted = now()
         for name, node in self._lab.nodes.items():
-            self._usage.write(
-                f"{now():.0f},{name},{node.memory_bytes()},{node.disk.used_bytes()}\n"
-            )
+            memory, receiver = node.memory_bytes()
+            self._usage.write(f"{now():.0f},{name},{memory},{node.disk.used_bytes()},{receiver}\n")
             self._lab.tend()
