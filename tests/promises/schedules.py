@@ -1,5 +1,6 @@
 """The schedules of faults that the tests run. Times are seconds of run time."""
 
+import itertools
 import random
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -80,6 +81,15 @@ def _drawn(seed: int) -> Schedule:
     kinds = set(Kind.__members__.values()) - HARMLESS
     faults = Dice(seed, HOSTS, RECEIVERS, kinds).draw(seconds=segments, mean_gap_s=1.2)
     return Schedule(segments, faults, verdict=None)
+
+
+def _cuts_in_turn(start: float, ends: list[float]) -> list[Fault]:
+    """Each strikes the next host a second later, and the times count from that second."""
+    kinds = itertools.cycle((Kind.CUT, Kind.DEAF, Kind.MUTE))
+    return [
+        Fault(f"host-{turn + 1}", kind, turn + start, turn + end)
+        for turn, (kind, end) in enumerate(zip(kinds, ends))
+    ]
 
 
 SCHEDULES = {
@@ -197,6 +207,36 @@ SCHEDULES = {
         + on(FIRST_TIER, Kind.CUT, 22.6, 25.5),
         must_see=[f"outcomes absent: {why}" for why in ("down", "paused", "cut_off")],
         hosts=28,
+    ),
+    # The slots come back with ever less time to fetch and decode them. Later cuts outlast a link.
+    "cuts_heal_at_the_deadline": Schedule(
+        17,
+        _cuts_in_turn(1.3, [2.6, 2.7, 2.8, 2.9, 2.95, 3.6, 3.8, 3.95, 4.6, 4.8, 4.9, 4.97]),
+        must_see=["outcomes absent: cut_off"],
+        options=WIDE_STREAM,
+    ),
+    # A batch is sealed 650 ms after the last slot, and some cuts are younger than a second by then.
+    "cuts_with_a_short_deadline": Schedule(
+        11,
+        _cuts_in_turn(1.85, [2.3, 2.4, 2.6, 3.0, 3.3, 3.35]),
+        must_see=["outcomes absent: cut_off"],
+        options=["--set=deadline_ms=400", *WIDE_STREAM],
+        hosts=6,
+    ),
+    # Hosts 1 and 3 get the towers back long after the rest, and their relays stand still. No fault
+    # struck them, so they are present. So is host 5, although it is cut off from the silence.
+    "late_after_silent_towers": Schedule(
+        18,
+        [
+            fault
+            for start, back in ((1.4, 5.2), (10.4, 13.9))
+            for fault in on(TOWERS, Kind.CUT, start, back, "host")
+            + on(TOWERS, Kind.CUT, start, back + 1.5, "host-1", "host-3")
+            + on(("host-2", "host-4"), Kind.PAUSE, back - 0.3, back + 1.5)
+        ]
+        + on("host-5", Kind.CUT, 1.2, 4.3),
+        must_see=["outcomes changed: off_air"],
+        verdict="broken",
     ),
     # At this bitrate TCP soon stops for want of acknowledgements.
     "hosts_cut_one_way": Schedule(

@@ -54,16 +54,20 @@ MISSED = 0, Cause.MISSED, Absence.PRESENT
 DOWN = 0, Cause.MISSED, Absence.DOWN
 # It plays phones 2 and 6.
 RECEIVER = "host-1/1"
+# The phones of host-1.
+SEATS = SETTINGS.phones_of(0)
+UNFED = 0, Cause.FEED, Absence.PRESENT
+CUT_OFF = 0, Cause.FEED, Absence.CUT_OFF
 
 
 def timeline(*faults: Fault) -> Timeline:
     return Timeline(SETTINGS, 0.0, list(faults), slack_s=0.05)
 
 
-def outcomes(phone: int, *outcome: int) -> Outcomes:
+def outcomes(phone: int | slice, *outcome: int) -> Outcomes:
     """Every other phone has layer 2."""
     table = np.repeat([[1], [2], [Cause.LOSS], [Absence.PRESENT]], PHONES, axis=1)
-    table[1:, phone] = outcome
+    table.T[phone, 1:] = outcome
     return Outcomes(*table)
 
 
@@ -102,12 +106,36 @@ def test_a_receiver_stopped_until_after_the_deadline_can_have_no_layer() -> None
     assert not broken_by(10, outcomes(2, 2, Cause.LOSS, Absence.DOWN), pause, kill)
 
 
-def test_a_host_cut_off_for_a_whole_segment_is_absent_from_it() -> None:
-    cut, starved = Fault("host-1", Kind.MUTE, 9.5, 12.5), outcomes(
-        2, 0, Cause.FEED, Absence.PRESENT
-    )
-    assert broken_by(10, starved, cut) == {Rule.OWN_FAULT}
-    assert not broken_by(9, starved, cut)
+def test_a_cut_that_heals_shortly_before_the_deadline_is_still_an_absence() -> None:
+    cut = Fault("host-1", Kind.MUTE, 10.8, 12.7)
+    for segment in (10, 11):
+        assert broken_by(segment, outcomes(SEATS, *UNFED), cut) == {Rule.OWN_FAULT}
+        assert not broken_by(segment, outcomes(SEATS, *CUT_OFF), cut)
+    assert not broken_by(12, outcomes(SEATS, *UNFED), cut)
+
+
+def test_a_cut_is_no_absence_from_a_segment_that_it_cannot_have_touched() -> None:
+    brief = Fault("host-1", Kind.CUT, 10.1, 10.3)
+    for segment in (8, 10, 11):
+        assert broken_by(segment, outcomes(SEATS, *CUT_OFF), brief) == {Rule.ABSENCE}
+
+
+def test_a_host_that_can_reach_a_tower_or_the_relays_is_not_cut_off() -> None:
+    for peers in (("tower-1",), ("tower",), ("host",)):
+        cut = Fault("host-1", Kind.CUT, 5, 15, peers)
+        assert broken_by(10, outcomes(SEATS, *CUT_OFF), cut) == {Rule.ABSENCE}
+
+
+def test_nobody_is_cut_off_from_silent_towers() -> None:
+    cut, first = Fault("host-1", Kind.CUT, 5, 15), Fault("tower-1", Kind.KILL, 9, 13)
+    second = Fault("tower-2", Kind.MUTE, 9, 13, ("host",))
+    assert not broken_by(10, outcomes(SEATS, *CUT_OFF), cut, first)
+    assert broken_by(10, outcomes(SEATS, *CUT_OFF), cut, first, second) == {Rule.ABSENCE}
+
+
+def test_the_phones_of_a_host_are_cut_off_all_together() -> None:
+    cut = Fault("host-1", Kind.CUT, 5, 15)
+    assert broken_by(10, outcomes(2, *CUT_OFF), cut) == {Rule.ABSENCE}
 
 
 def test_only_the_loss_of_both_towers_excuses_silence() -> None:

@@ -8,7 +8,7 @@ from dataclasses import dataclass
 import numpy as np
 from numpy.typing import NDArray
 
-from promises.faults import CUTS, DISK_LOSSES, HARMLESS, KILLS, Fault, Kind, index_of
+from promises.faults import CUTS, DISK_LOSSES, HARMLESS, KILLS, Fault, Kind, index_of, role_of
 from promises.judge.timeline import Timeline
 
 TOWERS = ("tower-1", "tower-2")
@@ -18,6 +18,9 @@ SEALING_S = 0.5
 RESUME_SEGMENTS = 2
 # For this much longer, a wrong outcome is put down to a slow resumption.
 CONVALESCENCE_SEGMENTS = 8
+# TCP doubles its wait after each loss, so a link stays silent after a cut for as long again as the
+# cut lasted, and for its first wait.
+FIRST_RETRY_S = 0.3
 
 Span = tuple[float, float]
 
@@ -42,6 +45,30 @@ class Grant:
     excuse: Excuse
 
 
+def _isolates(fault: Fault) -> bool:
+    """Whether it may have left a host with neither a tower nor a relay."""
+    from_relays = not fault.peers or any(role_of(peer) == "host" for peer in fault.peers)
+    return fault.kind in CUTS and from_relays and any(map(fault.cuts_from, TOWERS))
+
+
+def _silences_wholly(fault: Fault) -> bool:
+    """Whether no host can hear a tower that it strikes."""
+    gagged = fault.kind in (Kind.CUT, Kind.MUTE) and fault.cuts_from("host")
+    return gagged or fault.kind in KILLS or fault.kind is Kind.PAUSE
+
+
+def _excuse_of(fault: Fault) -> Excuse:
+    """For a fault on a host. CUT_OFF is granted apart, and for fewer segments."""
+    if fault.kind in KILLS:
+        return Excuse.LOWER | Excuse.DOWN
+    if _isolates(fault) or (fault.kind in CUTS and all(map(fault.cuts_from, TOWERS))):
+        return Excuse.LOWER
+    return {
+        Kind.PAUSE: Excuse.LOWER | Excuse.PAUSED,
+        Kind.STARVE: Excuse.LOWER | Excuse.UNPROMISED,
+    }.get(fault.kind, Excuse(0))
+
+
 class Allowances:
     def __init__(self, timeline: Timeline, outages: list[Span]) -> None:
         """`outages` are those of the store that faults explain."""
@@ -53,6 +80,8 @@ class Allowances:
         self.off_air = first & second
         for fault in timeline.faults_of("host"):
             self._grant_for(fault)
+            if _isolates(fault):
+                self._grant_cut_off(fault)
 
     def excuses(self, segment: int) -> NDArray[np.uint16]:
         """Each phone's Excuse."""
@@ -89,7 +118,7 @@ class Allowances:
         return silent
 
     def _grant_for(self, fault: Fault) -> None:
-        excuse = self._excuse_of(fault)
+        excuse = _excuse_of(fault)
         if not excuse:
             return
         if fault.kind in DISK_LOSSES or math.isinf(fault.end):
@@ -105,27 +134,36 @@ class Allowances:
                 beyond += 1
         self._grant(fault, range(first, beyond), excuse)
         self._grant(fault, range(beyond, beyond + CONVALESCENCE_SEGMENTS), Excuse.CONVALESCENT)
-        if certainty := self._certainty_of(fault):
-            for segment in range(first, beyond):
-                if timeline.lasted(fault, timeline.air_time(segment), timeline.deadline(segment)):
-                    self._grant(fault, range(segment, segment + 1), certainty)
+        for segment in range(first, beyond):
+            self._grant(fault, range(segment, segment + 1), self._certainty_of(fault, segment))
 
-    def _certainty_of(self, fault: Fault) -> Excuse:
-        """What must hold for a segment that the fault covers from its air time to its deadline."""
-        if fault.kind is Kind.PAUSE:
+    def _grant_cut_off(self, cut: Fault) -> None:
+        """Where the cut itself can have kept slots from the host that others heard."""
+        timeline = self._timeline
+        first = timeline.segment_at(cut.start - timeline.settings.deadline_s - timeline.slack_s)
+        mended = cut.end + (cut.end - cut.start) + FIRST_RETRY_S + timeline.slack_s
+        for segment in range(first, min(timeline.segment_at(mended), self._resumed(cut.end))):
+            if not all(self._surely_unheard(tower, segment) for tower in TOWERS):
+                self._grant(cut, range(segment, segment + 1), Excuse.CUT_OFF)
+
+    def _surely_unheard(self, tower: str, segment: int) -> bool:
+        timeline = self._timeline
+        span = timeline.air_time(segment), timeline.deadline(segment)
+        faults = (fault for fault in timeline.faults if fault.node == tower)
+        return any(_silences_wholly(fault) and timeline.lasted(fault, *span) for fault in faults)
+
+    def _certainty_of(self, fault: Fault, segment: int) -> Excuse:
+        """What must hold for the segment."""
+        timeline = self._timeline
+        start, end = timeline.air_time(segment), timeline.air_time(segment + 1)
+        deadline = timeline.deadline(segment)
+        if fault.kind is Kind.PAUSE and timeline.lasted(fault, start, deadline):
             return Excuse.AWAY if fault.part == "host" else Excuse.AWAY | Excuse.FROZEN
-        return Excuse.AWAY if fault.kind in CUTS and not fault.peers else Excuse(0)
-
-    def _excuse_of(self, fault: Fault) -> Excuse:
-        if fault.kind in KILLS:
-            return Excuse.LOWER | Excuse.DOWN
-        if fault.kind in CUTS and any(fault.cuts_from(tower) for tower in TOWERS):
-            return Excuse.LOWER | Excuse.CUT_OFF
-        others = {
-            Kind.PAUSE: Excuse.LOWER | Excuse.PAUSED,
-            Kind.STARVE: Excuse.LOWER | Excuse.UNPROMISED,
-        }
-        return others.get(fault.kind, Excuse(0))
+        # It kept the last slots away for half of the time that there is to decode them. Whatever is
+        # lost then is the cut's doing, however short the deadline and however soon it heals.
+        if fault.kind in CUTS and not fault.peers:
+            return Excuse.AWAY if timeline.lasted(fault, end, (end + deadline) / 2) else Excuse(0)
+        return Excuse(0)
 
     def _first_effect(self, fault: Fault) -> float:
         """A kill also takes the batches that an earlier fault had kept from being saved."""

@@ -75,8 +75,15 @@ class SegmentCheck:
             claimed = self._run.absent == absence
             self._count(f"outcomes absent: {absence.name.lower()}", claimed)
             self._forbid_unless(excuse, Rule.ABSENCE, claimed)
+        self._check_cut_off_together()
         self._count("outcomes unreported", ~self._reported)
         self._forbid_unless(Excuse.UNREPORTED, Rule.DURABLE, ~self._reported)
+
+    def _check_cut_off_together(self) -> None:
+        """The evidence is the host's, so it holds for all its phones, however they decoded."""
+        hosts = np.arange(len(self._present)) % self._timeline.settings.hosts
+        cut_off = np.isin(hosts, hosts[self._run.absent == Absence.CUT_OFF])
+        self._forbid(Rule.ABSENCE, cut_off & self._present & (self._run.cause != Cause.FAILED))
 
     def _check_changes(self) -> None:
         run, simulated = self._run, self._simulated

@@ -38,8 +38,8 @@ class Timeline:
         return [fault for fault in self.faults if fault.role == role]
 
     def lasted(self, fault: Fault, since: float, until: float) -> bool:
-        """Whether a pause or a cut surely held all that time, with no kill in between."""
-        kills = (f for f in self.faults if f.node == fault.node and f.kind in KILLS)
+        """Whether a fault surely held all that time, with no other kill in between."""
+        kills = (f for f in self.faults if f.node == fault.node and f.kind in KILLS and f != fault)
         end = min([fault.end, *(kill.start for kill in kills if kill.end + 1 > fault.start)])
         return fault.start + 2 * self.slack_s <= since and until <= end - self.slack_s
 
