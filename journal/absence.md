@@ -35,7 +35,9 @@ What is left of the elapsed time, less chosen sleep, is a gap. Four things were 
   receiver that has not yet given the segment up, 250 ms past its deadline. In state R it is starved,
   and in any other it stands still. It looks again afterwards, in case it caught up in between.
 - **Starting a child blocks until the child has had a CPU.** That is overload which shows as sleep,
-  so the host excuses it. The cost is that a pause which begins in those milliseconds goes unseen.
+  so the host excuses it. At first it excused the whole call, and with it any pause that began
+  there. Now it waits in naps of 10 ms and excuses only those. Excusing the child's own `schedstat`
+  was the other idea, but a child that waits for its program's pages is in neither count.
 - **Time stolen by a hypervisor is in neither count.** A gap must therefore outweigh the busy time
   around it. We reasoned this and could not provoke it.
 
@@ -54,10 +56,76 @@ every host fetched every slot in time and every phone had its full layer, yet 5 
 `cut_off`: they had "missed" slots that others heard, while out of reach. `explain` replayed the same
 phones to layer 0.
 
-A batch now lists what the final plays went without, and isolation is asked only about slots that never
-came. To make that exact, phones whose channel corrupts packets are played again even after a success,
+A batch now lists what the final plays went without, and isolation was then asked only about slots that
+never came. To make that exact, phones whose channel corrupts packets are played again even after a success,
 because a late slot can spoil them as it would have on time.
 
 Writing the test for a 500-segment pause showed one more case. A virtual machine that is frozen with
 its clock sees no gap at all, only a leap in run time when the feed next tells it. The leap is now
 evidence too.
+
+## Cuts, a second time
+
+The first release had three wrong answers about cuts. Each trial below ran once under the promise
+checker, on one machine with 4 hosts, on the release (74aee59) and on the fix (37c2c81).
+
+### A cut that heals just before a deadline
+
+The 90-minute match had 8,365 `feed` outcomes. They lay in three batches, and a run on VMs had 177 in
+one more. All four were alike: every slot had come, the latest 1.86 to 1.92 s after its air time, and
+the receivers were still decoding at the deadline. No refill was partial. As no slot "never came", the
+host did not even ask about isolation.
+
+| Ask about the slots that | Why not |
+|---|---|
+| The phones went without | A slow receiver is excused and a fast one is not, on the same feed. |
+| Had not come by some margin before the deadline | The margin is the time to decode, which depends on the load. |
+| **Were overdue: had not come when receivers may stop waiting** | Chosen. No other slot can cause `feed`, and only the feed decides it. |
+
+This is close to the rule that had made 5 of 12 hosts `cut_off` above. It is safe now only because the
+verdict has since learnt to doubt its witnesses.
+
+| 15 cuts of 1.85 to 2.34 s, 400,000 phones | `feed` | `cut_off` |
+|---|---|---|
+| Release | 93,627 | 2,600,000 |
+| Fix | 0 | 3,500,000 |
+
+The price is plain: most of the newly absent phones had decoded. With 60,000 phones the release showed
+no `feed` at all, which is why the small schedules had never found it.
+
+Isolation used to need *all* the slots to lie in the cut. Now one overdue slot does, since the slots
+aired just after a cut queue behind the refill, and a datagram lost just before it cannot be fetched.
+For the same reason a spell is dated back to the first hole that the host asked for in vain.
+
+### Short deadlines
+
+Proof of a silent cut takes about 0.9 s, and a batch was sealed 250 ms after the deadline.
+
+| Option | Why not |
+|---|---|
+| Prove it sooner | A slow link would pass for a cut. |
+| Put the proof in a later batch | The last segments have none, and each reader must look ahead by up to thousands of segments. |
+| **Fix the outcomes on time, and keep the batch until the feed can tell** | Chosen. A host that is cut off cannot send it anyway. |
+
+These were compared on paper. The price is that a host killed while it keeps a batch is `down` for that
+segment too. With 200 ms segments and deadlines, seven cuts gave 1,850 `feed` outcomes on the release,
+537 of them in segments that a cut covered wholly, and none with the fix.
+
+### A host that finds the towers late
+
+Six silences of both towers with 20 real hosts never made one late enough. The tree model did, with a
+third or more of the hosts dead: in 6 of 570 trials the last host found the towers more than a second
+after the first, and once 2.3 s after. It hears only relays as lost as itself, and waits for its turn
+to try the towers. From its own side that is exactly a partition, so no rule within one host can tell.
+
+| Option | Why not |
+|---|---|
+| Count slots only up to the last failed try of the towers | Sound, but a real partition would lose up to its last 8 s. |
+| Count no cut that began while the air was silent | A cut of a minute would count against the share throughout. |
+| Accept no witness that has had an outage | When the first tier is cut off, every other host has a short one. |
+| **A witness's outage explains others for a time that grows with its length** | Chosen. |
+
+The times come from the roster's own: 8 s between turns at the towers, and 3 s to give up a stale link.
+The factor of eight is a judgement. In all 570 trials, every host's outage was explained by every
+other's. It is a bound on recovery and no proof, and it errs against the promise for a real cut that
+overlaps the silence. Batches of the first release list no outages, so they are judged as before.

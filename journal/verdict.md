@@ -41,8 +41,8 @@ It came back a third time. When the towers return just before a deadline, some h
 segment in time and some do not, and those were called cut off: 8 of 12 in one trial. The others had
 "heard" the slots 1.1 to 1.9 s late, where the usual delay is under 30 ms. So a witness now also needs
 a longest delay below half of the time that the first missing slot had until the deadline. A fixed
-limit would not suit both 50 ms and 4 s segments. The hole is narrower, not closed: a host that takes
-that long again to recover after the others still passes for cut off.
+limit would not suit both 50 ms and 4 s segments. That narrowed the hole: a host that took that
+long again to recover after the others still passed for cut off. `absence.md` tells how it was closed.
 
 ## When is a gap `down`?
 

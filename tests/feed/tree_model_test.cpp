@@ -152,28 +152,43 @@ TEST(TreeModel, SilentTowersMoveNobodyAndIsolateNobody) {
   }
 }
 
-// With the first tier gone, each host waits for its turn to try the towers, or for a relay's.
-TEST(TreeModel, HoweverLateAHostFindsTheReturningTowersTheOthersOutagesExplainIt) {
-  constexpr std::uint32_t kFew = 100;
-  for (const Duration back : {900ms, 1500ms, 2300ms, 4000ms, 7700ms}) {
-    SCOPED_TRACE(to_seconds(back));
-    TreeModel model(kFew);
-    model.run_until(kFaultTime);
-    for (std::uint32_t index = 0; index < kFanOut; ++index)
+// With the first tier and most other relays gone, a host may have to wait for its turn to try the
+// towers. Returns each survivor's outage.
+std::vector<Outage> outages_of_a_thin_tree(std::uint64_t seed, Duration towers_back) {
+  constexpr std::uint32_t kFew = 30;
+  Random random(Stream::kLosses, {seed});
+  TreeModel model(kFew);
+  model.run_until(kFaultTime);
+  Hosts survivors;
+  for (std::uint32_t index = 0; index < kFew; ++index) {
+    if (index >= kFanOut && random.below(3) == 0) {
+      survivors.insert(index);
+    } else {
       model.strike(host(index), Fault::kCrash);
-    for (const NodeId tower : {kFirstTower, kSecondTower}) model.strike(tower, Fault::kCut);
-    model.run_until(back);
-    for (const NodeId tower : {kFirstTower, kSecondTower}) model.heal(tower);
-    model.run_until(back + 4s);
-
-    std::vector<Outage> outages;
-    for (std::uint32_t index = kFanOut; index < kFew; ++index) {
-      const std::vector<Outage> own = model.uplink(index).outages_before(back / kBundlePeriod);
-      outages.push_back(std::ranges::max(own, {}, &Outage::length));
     }
-    const auto [first, last] = std::ranges::minmax(outages, {}, &Outage::to);
-    EXPECT_TRUE(explains(first, last));
   }
+  model.run_until(2s);
+  for (const NodeId tower : {kFirstTower, kSecondTower}) model.strike(tower, Fault::kCut);
+  model.run_until(towers_back);
+  for (const NodeId tower : {kFirstTower, kSecondTower}) model.heal(tower);
+  model.run_until(towers_back + kLongestRecovery);
+
+  std::vector<Outage> outages;
+  for (const std::uint32_t index : survivors) {
+    outages.push_back(model.uplink(index).outages_before(towers_back / kBundlePeriod).back());
+  }
+  return outages;
+}
+
+TEST(TreeModel, HoweverLateAHostFindsTheReturningTowersTheOthersOutagesExplainIt) {
+  Duration longest_lag{};
+  for (int seed = 0; seed < 60; ++seed) {
+    const std::vector<Outage> outages = outages_of_a_thin_tree(seed, 3s + seed * 70ms);
+    const auto [first, last] = std::ranges::minmax(outages, {}, &Outage::to);
+    EXPECT_TRUE(explains(first, last)) << seed;
+    longest_lag = std::max(longest_lag, last.to - first.to);
+  }
+  EXPECT_GT(longest_lag, 1s) << "no host was late enough to pass for cut off";
 }
 
 TEST(TreeModel, TheTreeTakesItsShapeAgainAfterBothTowersWereAway) {
