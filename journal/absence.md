@@ -128,4 +128,16 @@ to try the towers. From its own side that is exactly a partition, so no rule wit
 The times come from the roster's own: 8 s between turns at the towers, and 3 s to give up a stale link.
 The factor of eight is a judgement. In all 570 trials, every host's outage was explained by every
 other's. It is a bound on recovery and no proof, and it errs against the promise for a real cut that
-overlaps the silence. Batches of the first release list no outages, so they are judged as before.
+ends soon after the silence. Batches of the first release list no outages, so they are judged as before.
+
+The first version judged an outage by how far it had got when its batch was sealed. The checker at once
+had three hosts, cut for over 15 s, whose first segment after the towers' return counted as `feed`.
+Keeping the batch until the outage was 10 s old would have let a kill turn 10 s of `off_air` into
+`down`. So the verdict reads one later segment instead, and only where a witness had an outage.
+
+### What is left
+
+A cut shorter than its proof is never proven. With 200 ms segments and deadlines, the checker cut a
+host for 470 ms and got 179 `feed` outcomes. A first-tier host has nobody more to try and could claim
+isolation after 240 ms of silence. We left it: the 600 ms are the margin between hosts that notice a
+short stall of the towers and witnesses that just fail to, and any limit leaves a shorter cut unproven.

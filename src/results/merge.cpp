@@ -16,11 +16,19 @@ RangeSet slots_lacked(const Batch& batch) {
   return slots;
 }
 
+bool any_explains(std::span<const Outage> theirs, const Outage& ours) {
+  return std::ranges::any_of(theirs, [&](const Outage& one) { return explains(one, ours); });
+}
+
 // What the hosts together know of a segment's slots. It refers to their batches.
 class AirEvidence {
  public:
-  AirEvidence(const Scenario& scenario, std::span<const Batch> batches)
-      : scenario_(scenario), batches_(batches), heard_by_none_({0, scenario.budget}) {
+  AirEvidence(const Scenario& scenario, std::span<const Batch> batches,
+              std::span<const Batch> later)
+      : scenario_(scenario),
+        batches_(batches),
+        later_(later),
+        heard_by_none_({0, scenario.budget}) {
     for (const Batch& batch : batches) {
       heard_by_none_ = heard_by_none_.shared_with(batch.missing_slots);
     }
@@ -39,16 +47,33 @@ class AirEvidence {
     if (!batch.isolated || lacked.empty() || !heard_by_none_.empty()) return false;
     const double first_ms = scenario_.timing().start_ms(lacked.ranges().front().begin);
     const double allowed_ms = scenario_.segment_ms - first_ms + scenario_.deadline_ms;
-    const Outage outage = outage_of(batch);
     return std::ranges::any_of(batches_, [&](const Batch& witness) {
       return witness.host != batch.host && witness.missing_slots.shared_with(lacked).empty() &&
              static_cast<double>(witness.feed_delays.quantile_ms(1)) <= allowed_ms / 2 &&
-             std::ranges::none_of(witness.outages,
-                                  [&](const Outage& theirs) { return explains(theirs, outage); });
+             !shared_an_outage(batch, witness);
     });
   }
 
  private:
+  // What looks like a slow recovery may go on for too long to be one, as later batches show.
+  bool shared_an_outage(const Batch& batch, const Batch& witness) const {
+    const Outage ours = outage_of(batch);
+    if (!any_explains(witness.outages, ours)) return false;
+    const Batch* our_later = later_batch_of(batch);
+    const Batch* their_later = later_batch_of(witness);
+    if (our_later == nullptr || their_later == nullptr) return true;
+    const auto whole = std::ranges::find(our_later->outages, ours.from, &Outage::from);
+    return whole == our_later->outages.end() || any_explains(witness.outages, *whole) ||
+           any_explains(their_later->outages, *whole);
+  }
+
+  const Batch* later_batch_of(const Batch& batch) const {
+    const auto found = std::ranges::find_if(later_, [&](const Batch& later) {
+      return later.host == batch.host && later.incarnation == batch.incarnation;
+    });
+    return found != later_.end() ? &*found : nullptr;
+  }
+
   // The longest that reaches into the segment.
   Outage outage_of(const Batch& batch) const {
     Outage longest;
@@ -61,13 +86,15 @@ class AirEvidence {
 
   const Scenario& scenario_;
   std::span<const Batch> batches_;
+  std::span<const Batch> later_;
   RangeSet heard_by_none_;
   // Those of them that no tower or relay was known to hold either.
   RangeSet never_aired_;
 };
 
-void compare_hosts(const Scenario& scenario, std::span<Batch> batches) {
-  const AirEvidence air(scenario, batches);
+void compare_hosts(const Scenario& scenario, std::span<Batch> batches,
+                   std::span<const Batch> later) {
+  const AirEvidence air(scenario, batches, later);
   for (Batch& batch : batches) {
     if (batch.missing_slots.empty() && !batch.isolated) continue;
     const bool off_air = !batch.missing_slots.empty() && air.shows_off_air(batch);
@@ -107,10 +134,17 @@ bool fits(const Batch& batch, const RunSettings& settings) {
          highest <= settings.scenario.video.layers();
 }
 
+bool needs_hindsight(std::span<const Batch> batches) {
+  return std::ranges::any_of(batches, &Batch::isolated) &&
+         std::ranges::any_of(
+             batches, [](const Batch& batch) { return !batch.isolated && !batch.outages.empty(); });
+}
+
 SegmentOutcomes merge(const RunSettings& settings, std::uint32_t segment,
-                      std::vector<Batch> batches, std::span<const Gaps> gaps) {
+                      std::vector<Batch> batches, std::span<const Gaps> gaps,
+                      std::span<const Batch> later) {
   SegmentOutcomes merged{.segment = segment, .hosts = std::vector<HostOutcomes>(settings.hosts)};
-  compare_hosts(settings.scenario, batches);
+  compare_hosts(settings.scenario, batches, later);
   for (Batch& batch : batches) {
     merged.plans_heard.insert(batch.plans_heard.begin(), batch.plans_heard.end());
     merged.measurements.add(batch);

@@ -59,7 +59,20 @@ SegmentOutcomes OutcomeReader::read(std::uint32_t segment) {
   if (std::ranges::adjacent_find(batches, {}, writer) != batches.end()) {
     damage_.conflicting_segments.add(Range::only(segment));
   }
-  return merge(settings_, segment, std::move(batches), gaps_);
+  const std::vector<Batch> later =
+      needs_hindsight(batches) ? batches_well_after(segment) : std::vector<Batch>();
+  return merge(settings_, segment, std::move(batches), gaps_, later);
+}
+
+// Those of the last segment that still lists this one's outages. Their damage is counted when that
+// segment is read for its own sake.
+std::vector<Batch> OutcomeReader::batches_well_after(std::uint32_t segment) {
+  const auto reach = static_cast<std::uint32_t>(kLongestRecovery / settings_.scenario.start_of(1));
+  const std::uint32_t later = std::min(segment + std::max(reach, 1U), segments_reported_ - 1);
+  const Damage before = damage_;
+  std::vector<Batch> batches = contents_of<Batch>(later);
+  damage_ = before;
+  return batches;
 }
 
 std::vector<Report> OutcomeReader::distinct_reports(std::uint32_t segment) {

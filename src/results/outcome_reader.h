@@ -44,6 +44,7 @@ class OutcomeReader {
   template <typename Content>
   std::vector<Content> contents_of(std::uint32_t segment);
 
+  std::vector<Batch> batches_well_after(std::uint32_t segment);
   std::vector<Report> distinct_reports(std::uint32_t segment);
   void refuse(const std::string& why);
 

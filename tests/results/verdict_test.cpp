@@ -226,5 +226,35 @@ TEST_F(VerdictTest, ARunInProgressIsJudgedAsFarAsItHasCome) {
   EXPECT_EQ(judge(run->directory(), Extent::kSoFar).totals.all.scheduled(), 16U);
 }
 
+// The towers are silent until 5 s, and host 0 is still isolated in the segment from 6 to 7 s.
+class VerdictAfterSilentTowers : public VerdictTest {
+ protected:
+  void SetUp() override {
+    begin(two_hosts(8, 20));
+    batch(0, 6).isolated = true;
+    batch(0, 6).missing_slots = RangeSet({0, 10});
+    batch(0, 6).outages = {{.from = 2s, .to = 8s}};
+    batch(1, 6).outages = {{.from = 2s, .to = 5s}};
+  }
+
+  int absent() { return json()["absent"]; }
+};
+
+TEST_F(VerdictAfterSilentTowers, AHostThatSoonFindsThemTooWasNotCutOff) {
+  batch(0, 16).outages = {{.from = 2s, .to = 9s}};
+  EXPECT_EQ(absent(), 0);
+}
+
+TEST_F(VerdictAfterSilentTowers, OneThatStaysOutOfTouchWasCutOffFromTheStart) {
+  batch(0, 16).outages = {{.from = 2s, .to = 18s}};
+  EXPECT_EQ(absent(), 4);
+}
+
+TEST_F(VerdictAfterSilentTowers, UnlessTheyFellSilentAgainBeforeItFoundThem) {
+  batch(0, 16).outages = {{.from = 2s, .to = 18s}};
+  batch(1, 16).outages = {{.from = 8s, .to = 18s}};
+  EXPECT_EQ(absent(), 0);
+}
+
 }  // namespace
 }  // namespace layercast
