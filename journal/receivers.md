@@ -59,6 +59,51 @@ Over 5,400 small segments of 25 ms, a receiver stayed at 120 kB. Its host grew b
 collector of two hosts by 1.2 MB, both at 135 bytes a batch. We take that for SQLite's page cache,
 which ends at 2 MB, but the run was too short to show it level off.
 
+## The peak
+
+Sampling `RssAnon` between segments had hidden the peak. The kernel records one exactly only for the
+address space, so we took `VmPeak`, less what is not the process's data, plus its resident stack. That
+errs upwards by about 50 kB, and for the old build by up to 128 kB more of untouched heap. The largest
+of 40 receivers of one phone over each example's segments, in kB, on the `gfni` or `avx2` kernel,
+whichever was larger:
+
+| Before, after | Planner's code | Systematic, dense | Plain, dense | Plain, GF(2) | Plain, density 0.2 |
+|---|---|---|---|---|---|
+| kestrel-arena | 1,089, **618** | 1,593, **933** | 1,318, **892** | 1,306, **905** | 2,166, **909** |
+| long-fades | 1,425, **798** | 1,437, **888** | 1,282, **827** | 1,228, **843** | 1,986, **831** |
+| measured-venue | 745, **479** | 1,228, **839** | 1,286, **843** | 1,269, **860** | 1,921, **913** |
+| real-video | 937, **540** | 1,056, **618** | 1,110, **778** | 1,277, **778** | 1,601, **819** |
+| same-average | 925, **557** | 987, **626** | 1,110, **749** | 1,138, **757** | 1,658, **835** |
+| tight-cell | 749, **475** | 823, **475** | 1,171, **737** | 1,126, **745** | 1,650, **823** |
+| bad-day | 557, **352** | 929, **573** | 942, **516** | 778, **512** | 1,196, **638** |
+
+We had blamed the dense code, but a sparse plain one was far worse, and the planner's own passed 1 MB
+on `avx2`. Over 400 segments Kestrel Arena's first three columns were 679, 933 and 901 kB. In 108
+more runs of it, with each scheme, field and kernel and densities from 0.02 to 0.9, the most was 917.
+
+Only the recovered packets, 272 kB for Kestrel Arena's top layer, have to be whole. The rest:
+
+| Held | Size | With `Scratch::kLean` |
+|---|---|---|
+| A second set of packets, for remainders or shares | 272 kB | Packets are recovered in strips of 48 kB in all |
+| A kernel's tables or matrices | 110 to 215 kB | Products go in parts of 16 by 64, too small for those |
+| Every layer's coefficients, kept for the next phone | | There is no next phone, so the layers share one place |
+| Lists of sparse coefficients | 470 kB at density 0.2 | From 8,000 on, one bit each, and rows are drawn again |
+
+Without the last, density 0.2 still took 1,437 kB. Handing such layers to the dense decoder would have
+been simpler, but it picks other repair packets, so with `corrupt` a phone would no longer equal its
+simulation.
+
+A receiver's CPU time for a segment of Kestrel Arena, in µs, one run each on a busy machine:
+
+| Before, after | Planner's code | Plain, dense | Plain, GF(2) | Plain, density 0.2 |
+|---|---|---|---|---|
+| `gfni` | 333, 312 | 1,452, 1,400 | 1,223, 1,450 | 3,402, 3,703 |
+| `avx2` | 352, 308 | 3,180, 3,965 | 1,899, 2,466 | 4,821, 5,138 |
+
+That is cheap for 40 phones on a core and dear for 40,000, so only receivers of one phone are lean.
+`simulate` took 3.31 to 3.44 s of CPU before and 3.33 to 3.43 s after, in four alternating runs.
+
 ## Starting
 
 | | Own memory at the start | CPU to start |

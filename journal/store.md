@@ -78,3 +78,61 @@ With the 5,400 plans of a match stored (GOMAXPROCS=2), a commit took 3 ms and a 
 took either 0.4 s or 6.3 s. The slow ones match etcd's request timeout; my guess, not confirmed, is
 that the learner's announcement of itself reaches it inside a snapshot, so it waits for an answer
 that never comes. The other two commit meanwhile, so I left it.
+
+## Memory over a match
+
+In a 90-minute match a member grew from 35 to about 150 MB. I took that for the plans themselves, but
+5,400 plans of 2,748 bytes are only 15 MB. To see what it was, I started three real members and
+committed one of Kestrel Arena's plans under 20,000 keys as fast as they would go, each twice, as two
+towers do. Then I read `/proc` for the member and its etcd apart. Three things grew.
+
+**etcd's log in memory.** After a snapshot etcd 3.4 keeps 5,000 entries for slow followers, and has no
+flag for that. Both towers' proposals enter the log with their plans, so it is full after 2,500
+segments, and Go lets as much garbage lie as there is live data. etcd's `RssAnon` in MB, lowest and
+highest of the three members:
+
+| Snapshot every | `GOGC` | 1,350 plans | 2,700 | 5,400 | 20,000 | CPU for 20,000, a follower |
+|---|---|---|---|---|---|---|
+| 2,000 entries | 100 | 48-58 | 70-81 | 81-94 | 93-112 | 22 s |
+| 200 | 100 | 40-56 | 64-76 | 69-83 | 78-95 | 22 s |
+| 200 | 25 | 26-30 | 37-43 | 40-45 | 57-59 | 31 s |
+| **500** | **25** | **26-31** | **38-45** | **42-47** | **58-62** | **29 s** |
+| 200, with plans deflated to 463 bytes | 25 | 18-23 | 22-29 | 24-32 | 35-44 | 24 s |
+
+Deflating is best, and it shrinks the next two items as well. I left it out because it changes the
+stored values: a tower of the released build, or anything else that reads a plan from etcd, could not
+read them. That is a high price for 15 MB. Go's extra collections cost about 0.1 s of CPU in a local
+run of 10 s.
+
+**The member's own heap.** Saving a log holds the database, the write-ahead log and two serialized
+copies at once: 89 MB for 5,400 plans, and 288 MB for 20,000. glibc kept 66 MB of that for good, so
+every member that had ever restarted stayed large. `malloc_trim` alone left 33 MB, because it spares
+the top of a thread's heap, and the threshold for that top rises with the largest block freed. With
+the threshold fixed too, a member is back at 2 MB after a rejoin, and at 2 to 14 MB after a rebuild.
+
+**The database's pages.** bbolt maps its file, at about 4 kB a plan, and a member that has been sent a
+snapshot has all of it mapped: 22 MB for 5,400. These are clean pages of a file, which the kernel can
+take back, and only deleting plans would stop their growth. The store keeps every plan of a run,
+because a key that is gone can take a second plan.
+
+After a rebuild the log holds every plan until 5,000 more entries have passed: etcd then had 56 to
+62 MB for 5,400 plans, where it had had 82 to 104, and 130 MB for 20,000.
+
+Members of the released build were killed after 1,300 plans and started again on the new one, which
+was killed after 2,700 and 3,333. Each rebuild, from logs with several snapshots, gave back every plan.
+
+## How short a segment can be
+
+A tower commits one plan at a time. Outcomes that were `off_air` in 3 s of a scenario of 20 slots,
+with the store on the same machine:
+
+| `segment_ms` | `plan_ahead` 10 | A third of the run, or nearly | The whole run |
+|---|---|---|---|
+| 1 | 81% | 37% | 0 |
+| 2 | 32% | 0 | |
+| 3 | 1.2% | 0 | |
+| 5 | 0 | 0 | |
+
+So a commit takes about 3 ms, and it is the only thing in the way: with every plan committed before
+air time, segments of 1 ms are kept. A least `segment_ms` would therefore refuse runs that work.
+`run` refuses only those that would fall behind even at 2 ms a commit.
