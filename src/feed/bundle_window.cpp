@@ -12,12 +12,12 @@ const std::string* BundleWindow::find(SlotNumber first_slot) const {
   return found != bundles_.end() ? &found->second : nullptr;
 }
 
-std::vector<const std::string*> BundleWindow::find(const RangeSet& slots) const {
-  std::vector<const std::string*> found;
+std::vector<SlotNumber> BundleWindow::starts_among(const RangeSet& slots) const {
+  std::vector<SlotNumber> found;
   for (const Range range : slots.ranges()) {
     const auto last = bundles_.lower_bound(range.end);
     for (auto next = bundles_.lower_bound(range.begin); next != last; ++next) {
-      found.push_back(&next->second);
+      found.push_back(next->first);
     }
   }
   return found;

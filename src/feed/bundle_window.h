@@ -19,8 +19,8 @@ class BundleWindow {
 
   // The bundle that starts at this slot, or null.
   const std::string* find(SlotNumber first_slot) const;
-  // Those that start at any of these slots, oldest first.
-  std::vector<const std::string*> find(const RangeSet& slots) const;
+  // The first slots of those that start at any of these, oldest first.
+  std::vector<SlotNumber> starts_among(const RangeSet& slots) const;
 
   // The slot must be the first of its bundle.
   void forget_before(SlotNumber slot);

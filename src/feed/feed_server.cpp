@@ -1,6 +1,7 @@
 #include "feed/feed_server.h"
 
 #include <algorithm>
+#include <set>
 
 #include "base/error.h"
 #include "feed/tree.h"
@@ -11,6 +12,8 @@ namespace {
 // Bundles show that a parent lives, but only a heartbeat shows a child what was skipped.
 constexpr Duration kLongestWithoutHeartbeat = std::chrono::milliseconds(200);
 constexpr std::size_t kLeastBacklogLimit = 1 << 20;
+// Nothing paces datagrams, so a fetch gets only what a usual socket buffer holds.
+constexpr std::size_t kFetchedAsDatagrams = 200'000;
 
 }  // namespace
 
@@ -22,6 +25,17 @@ struct FeedServer::Child {
   Duration promised_period{};
   Instant last_heartbeat;
   Instant last_bundle;
+  std::set<SlotNumber> sent_as_datagrams;
+
+  // A bundle that is wanted a second time takes the sure way. Returns whether it went as datagrams.
+  bool send(SlotNumber first_slot, const std::string& bundle) {
+    if (!sent_as_datagrams.contains(first_slot) && link->link().send_datagrams(bundle)) {
+      sent_as_datagrams.insert(first_slot);
+      return true;
+    }
+    link->link().send(bundle);
+    return false;
+  }
 };
 
 FeedServer::FeedServer(const NodeContext& context, KnownRun& run)
@@ -37,6 +51,11 @@ FeedServer::FeedServer(const NodeContext& context, KnownRun& run)
           kFeedService, [this](std::unique_ptr<Link> link) { accept(std::move(link)); })) {}
 
 FeedServer::~FeedServer() = default;
+
+void FeedServer::begin_run() {
+  window_ = {};
+  for (const auto& [index, child] : children_) child->sent_as_datagrams.clear();
+}
 
 void FeedServer::accept(std::unique_ptr<Link> link) {
   std::optional<std::uint32_t> index;
@@ -58,9 +77,12 @@ void FeedServer::accept(std::unique_ptr<Link> link) {
 }
 
 void FeedServer::assign_seats() {
-  if (context_.self.role != RoleKind::kTower) return;
+  const bool seats_are_few = context_.self.role == RoleKind::kTower;
   std::uint32_t taken = 0;
-  for (const auto& [index, child] : children_) child->seated = !index || taken++ < kTowerSeats;
+  for (const auto& [index, child] : children_) {
+    child->seated = !index || !seats_are_few || taken++ < kTowerSeats;
+    if (index && child->seated) child->link->link().allow_datagrams();
+  }
 }
 
 void FeedServer::handle(Child& child, const FeedMessage& message) {
@@ -68,15 +90,20 @@ void FeedServer::handle(Child& child, const FeedMessage& message) {
   if (request == nullptr) throw BadInput("a child sent what only a parent may");
   child.streaming = request->stream;
   child.answered = request->number;
-  if (child.seated && message.run == run_.id()) {
-    // Half of the backlog stays free for the stream. The child asks again for the rest.
-    for (const std::string* bundle : window_.find(request->fetch)) {
-      if (child.link->link().backlog() > backlog_limit() / 2) break;
-      child.link->link().send(*bundle);
-      fetched_.Increment();
-    }
-  }
+  if (child.seated && message.run == run_.id()) send_fetched(child, request->fetch);
   send_heartbeat(child, BootClock::now());
+}
+
+// Half of the backlog stays free for the stream. The child asks again for the rest.
+void FeedServer::send_fetched(Child& child, const RangeSet& slots) {
+  std::size_t as_datagrams = 0;
+  for (const SlotNumber first_slot : window_.starts_among(slots)) {
+    if (child.link->link().backlog() > backlog_limit() / 2) break;
+    if (as_datagrams >= kFetchedAsDatagrams) break;
+    const std::string& bundle = *window_.find(first_slot);
+    if (child.send(first_slot, bundle)) as_datagrams += bundle.size();
+    fetched_.Increment();
+  }
 }
 
 void FeedServer::publish(Range slots, std::string bytes) {
@@ -88,19 +115,21 @@ void FeedServer::publish(Range slots, std::string bytes) {
       skipped_.Increment();
       continue;
     }
-    child->link->link().send(bundle);
+    child->send(slots.begin, bundle);
     child->last_bundle = now;
     sent_.Increment();
   }
 }
 
 void FeedServer::beat(Instant now) {
-  window_.forget_before(run_.oldest_useful(now));
+  const SlotNumber oldest = run_.oldest_useful(now);
+  window_.forget_before(oldest);
   std::erase_if(children_, [](const auto& entry) { return !entry.second->link->link().is_open(); });
   assign_seats();
   std::size_t streams = 0;
   for (const auto& [index, child] : children_) {
     child->link->tend(now);
+    std::erase_if(child->sent_as_datagrams, [oldest](SlotNumber slot) { return slot < oldest; });
     streams += child->streaming && child->seated ? 1 : 0;
     if (heartbeat_due(*child, now)) send_heartbeat(*child, now);
   }

@@ -26,7 +26,7 @@ class FeedServer {
   const BundleWindow& window() const { return window_; }
 
   // Forgets the old run's bundles. Children stay as they are.
-  void begin_run() { window_ = {}; }
+  void begin_run();
 
   // `bytes` is a serialized bundle that is not held yet.
   void publish(Range slots, std::string bytes);
@@ -43,6 +43,7 @@ class FeedServer {
   void accept(std::unique_ptr<Link> link);
   void assign_seats();
   void handle(Child& child, const FeedMessage& message);
+  void send_fetched(Child& child, const RangeSet& slots);
   bool heartbeat_due(const Child& child, Instant now) const;
   void send_heartbeat(Child& child, Instant now);
   Duration period_for(const Child& child, Instant now) const;

@@ -128,6 +128,7 @@ class HostFeed::Relay {
   void receive(NodeId from, const FeedMessage& message, std::string_view bytes) {
     const bool same_run = run_.fixed() && message.run == run_.id();
     if (const auto* heartbeat = std::get_if<Heartbeat>(&message.body)) {
+      parents_.at(from).link().allow_datagrams();
       Heartbeat news = *heartbeat;
       if (!same_run) news.held = {};
       uplink_.heard(from, std::move(news), awake());

@@ -41,7 +41,7 @@ void tune(tcp::socket& socket) {
 
 }  // namespace
 
-Connection::Connection(tcp::socket socket, asio::ssl::context& tls, Network::Traffic& traffic)
+Connection::Connection(tcp::socket socket, asio::ssl::context& tls, Traffic& traffic)
     : stream_(std::move(socket), tls),
       resolver_(stream_.get_executor()),
       traffic_(traffic),
@@ -129,6 +129,19 @@ void Connection::send(std::string_view message) {
 
 void Connection::keep_alive() { queue(kKeepAlive, {}); }
 
+bool Connection::send_datagrams(std::string_view message) {
+  return !closed_ && datagrams_ && datagrams_->send(message);
+}
+
+void Connection::allow_datagrams() {
+  if (closed_ || datagrams_) return;
+  datagrams_ = std::make_shared<DatagramChannel>(
+      stream_.next_layer(), export_datagram_keys(stream_.native_handle()), traffic_);
+  datagrams_->start([this](std::string_view message) {
+    if (observer_ != nullptr) observer_->received(message);
+  });
+}
+
 void Connection::queue(std::uint32_t length, std::string_view bytes) {
   if (closed_) return;
   if (backlog() == 0) {
@@ -152,12 +165,14 @@ void Connection::write() {
 void Connection::tick() {
   if (--ticks_to_live_ < 0) return close();
   if (greeted_ && ++ticks_since_send_ >= kIdleTicks) keep_alive();
+  if (datagrams_) datagrams_->tick();
 }
 
 void Connection::close() {
   if (std::exchange(closed_, true)) return;
   std::error_code closed_anyway;
   stream_.next_layer().close(closed_anyway);
+  if (datagrams_) datagrams_->close();
   asio::post(stream_.get_executor(), [self = shared_from_this()] {
     if (self->observer_ != nullptr) self->observer_->ended();
   });

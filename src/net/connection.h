@@ -1,5 +1,6 @@
 // One TLS connection that carries frames: a 4-byte little-endian length, then the bytes. A length
 // of 0 only keeps the connection alive, and all ones stands for an empty message.
+// It may have a DatagramChannel beside it, whose keys come from the same handshake.
 #pragma once
 
 #include <asio/ip/tcp.hpp>
@@ -10,6 +11,7 @@
 #include <string>
 #include <string_view>
 
+#include "net/datagram_channel.h"
 #include "net/network.h"
 
 namespace layercast {
@@ -32,7 +34,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
     ~Observer() = default;
   };
 
-  Connection(asio::ip::tcp::socket socket, asio::ssl::context& tls, Network::Traffic& traffic);
+  Connection(asio::ip::tcp::socket socket, asio::ssl::context& tls, Traffic& traffic);
 
   // The socket was accepted.
   void answer();
@@ -48,6 +50,10 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   void send(std::string_view message);
   void keep_alive();
+
+  // See Link. The connection must be secured.
+  bool send_datagrams(std::string_view message);
+  void allow_datagrams();
 
   // Keeps an idle connection alive, and closes a silent one. Silence is counted in ticks, so a
   // process that stood still does not blame the other end.
@@ -69,7 +75,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   asio::ssl::stream<asio::ip::tcp::socket> stream_;
   asio::ip::tcp::resolver resolver_;
-  Network::Traffic& traffic_;
+  Traffic& traffic_;
+  std::shared_ptr<DatagramChannel> datagrams_;
   Observer* observer_ = nullptr;
   std::string peer_;
   bool secured_ = false;

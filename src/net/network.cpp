@@ -44,7 +44,7 @@ class Connections {
   }
 
   bool is_cut() const { return cut_; }
-  Network::Traffic traffic() const { return traffic_; }
+  Traffic traffic() const { return traffic_; }
 
  private:
   void for_each(void (Connection::*action)()) {
@@ -53,7 +53,7 @@ class Connections {
   }
 
   asio::ssl::context tls_{asio::ssl::context::tls};
-  Network::Traffic traffic_;
+  Traffic traffic_;
   std::vector<std::weak_ptr<Connection>> all_;
   bool cut_ = false;
   Subscription ticker_;
@@ -73,6 +73,12 @@ class ConnectedLink : public Link, protected Connection::Observer {
   std::size_t backlog() const final { return open_ ? connection_->backlog() : 0; }
   void send(std::string_view message) final {
     if (open_) connection_->send(message);
+  }
+  bool send_datagrams(std::string_view message) final {
+    return open_ && connection_->send_datagrams(message);
+  }
+  void allow_datagrams() final {
+    if (open_) connection_->allow_datagrams();
   }
   void drop() final { connection_->close(); }
 
@@ -282,6 +288,6 @@ void Network::set_cut(bool cut) { state_->connections.set_cut(cut); }
 
 bool Network::is_cut() const { return state_->connections.is_cut(); }
 
-Network::Traffic Network::traffic() const { return state_->connections.traffic(); }
+Traffic Network::traffic() const { return state_->connections.traffic(); }
 
 }  // namespace layercast

@@ -10,6 +10,7 @@
 
 #include "layout/layout.h"
 #include "net/loop.h"
+#include "net/traffic.h"
 
 namespace layercast {
 
@@ -41,6 +42,14 @@ class Link {
   // their system calls.
   virtual void send(std::string_view message) = 0;
 
+  // Sends at once as datagrams, with repairs for those that the path will lose. No loss can stall
+  // the message, but it may pass others, and is now and then lost. False, with nothing sent, unless
+  // both ends have allowed datagrams, they get through, and the message has at most 200 of them.
+  virtual bool send_datagrams(std::string_view message) = 0;
+
+  // Until the link closes. It takes one more file descriptor, and asking again does nothing.
+  virtual void allow_datagrams() = 0;
+
   // The bytes sent that the kernel has not yet taken.
   virtual std::size_t backlog() const = 0;
 
@@ -70,11 +79,6 @@ class Network {
   void set_cut(bool cut);
   bool is_cut() const;
 
-  struct Traffic {
-    std::uint64_t bytes_sent = 0;
-    std::uint64_t bytes_received = 0;
-    std::uint64_t strangers_refused = 0;
-  };
   Traffic traffic() const;
 
  private:

@@ -4,6 +4,7 @@
 #include <openssl/ssl.h>
 
 #include <array>
+#include <string_view>
 
 #include "base/error.h"
 
@@ -16,6 +17,13 @@ void check(int result, const Path& file) {
   ERR_clear_error();
   throw BadInput("cannot use the key file " + file.string() + ": " +
                  (reason != nullptr ? reason : "it is unreadable"));
+}
+
+DatagramKeys::Key export_key(SSL* session, std::string_view label) {
+  DatagramKeys::Key key{};
+  ensure(SSL_export_keying_material(session, key.data(), key.size(), label.data(), label.size(),
+                                    nullptr, 0, 0) == 1);
+  return key;
 }
 
 }  // namespace
@@ -40,6 +48,13 @@ std::string peer_name(const SSL* session) {
   X509_NAME_get_text_by_NID(X509_get_subject_name(certificate), NID_commonName, name.data(),
                             name.size());
   return name.data();
+}
+
+DatagramKeys export_datagram_keys(SSL* session) {
+  const auto listener = export_key(session, "EXPERIMENTAL layercast datagrams from the listener");
+  const auto dialler = export_key(session, "EXPERIMENTAL layercast datagrams from the dialler");
+  return SSL_is_server(session) == 1 ? DatagramKeys{listener, dialler}
+                                     : DatagramKeys{dialler, listener};
 }
 
 }  // namespace layercast

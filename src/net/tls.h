@@ -6,6 +6,7 @@
 #include <string>
 
 #include "layout/layout.h"
+#include "net/datagram_cipher.h"
 
 namespace layercast {
 
@@ -15,5 +16,8 @@ void use_cluster_keys(SSL_CTX* context, const Keys& keys);
 
 // The common name in the other end's certificate, after a handshake.
 std::string peer_name(const SSL* session);
+
+// Keys that only the two ends of this handshake know (RFC 8446, section 7.5).
+DatagramKeys export_datagram_keys(SSL* session);
 
 }  // namespace layercast

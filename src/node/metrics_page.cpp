@@ -23,10 +23,18 @@ void refresh_common_metrics(const NodeContext& context) {
     Counter& counter = context.metrics.counter(name, help);
     counter.Increment(total - counter.Value());
   };
-  const Network::Traffic traffic = context.network.traffic();
+  const Traffic traffic = context.network.traffic();
   raise("sent_bytes_total", "Bytes sent on links.", traffic.bytes_sent);
   raise("received_bytes_total", "Bytes received on links.", traffic.bytes_received);
   raise("strangers_refused_total", "Handshakes that failed.", traffic.strangers_refused);
+  raise("datagrams_sent_total", "Datagrams sent beside links.", traffic.datagrams_sent);
+  raise("datagrams_received_total", "Datagrams received beside links.", traffic.datagrams_received);
+  raise("datagrams_refused_total", "Datagrams that were forged, damaged or repeated.",
+        traffic.datagrams_refused);
+  raise("datagram_messages_sent_total", "Messages sent as datagrams.",
+        traffic.datagram_messages_sent);
+  raise("datagram_messages_repaired_total", "Messages rebuilt from repair shards.",
+        traffic.datagram_messages_repaired);
   raise("cpu_seconds_total", "CPU time of the node's own process.", to_seconds(process_cpu_time()));
 }
 

@@ -4,6 +4,7 @@
 
 #include <optional>
 
+#include "net/datagram_session.h"
 #include "support/test_cluster.h"
 
 namespace layercast {
@@ -142,6 +143,60 @@ TEST_F(Links, DoNotOpenToAnotherNodeOrAnUnknownService) {
   const auto to_wrong_service = dial(host.network, cluster.node("tower-2"), "other");
   EXPECT_TRUE(stays_closed());
   EXPECT_TRUE(echo.links.empty());
+}
+
+// On one address a link has no datagrams, so the tower gets another address of this machine.
+class DistantLinks : public Links {
+ protected:
+  DistantLinks() {
+    distant.address = "127.0.0.2";
+    echo.node.network.listen(distant);
+  }
+
+  // Returns whether it could be sent as datagrams.
+  bool connect_and_send(const Node& to, const std::string& message, Duration limit) {
+    links.push_back(dial(host.network, to));
+    EXPECT_TRUE(eventually([&] { return links.back()->is_open(); }));
+    echo.links.back()->allow_datagrams();
+    if (child_allows) links.back()->allow_datagrams();
+    bool sent = false;
+    return cluster.loop.run_until(
+        [&] { return sent = sent || echo.links.back()->send_datagrams(message); }, limit);
+  }
+
+  Echo echo{cluster};
+  Node distant = tower;
+  bool child_allows = true;
+  std::vector<std::unique_ptr<Link>> links;
+};
+
+TEST_F(DistantLinks, CarryDatagramsToEachOfSeveralDiallers) {
+  const std::vector<std::string> sent{std::string(100'000, 'x'), "short"};
+  for (const std::string& message : sent)
+    ASSERT_TRUE(connect_and_send(distant, message, kPatience));
+  ASSERT_TRUE(eventually([&] { return heard.size() == sent.size(); }));
+  EXPECT_TRUE(heard == sent);
+  EXPECT_EQ(host.network.traffic().datagrams_refused, 0);
+  EXPECT_GT(host.network.traffic().datagrams_received, sent[0].size() / kLargestDatagram);
+}
+
+TEST_F(DistantLinks, HaveNoDatagramsOnOneAddressOrUnlessBothEndsAllowThem) {
+  EXPECT_FALSE(connect_and_send(tower, "near", 700ms));
+  child_allows = false;
+  EXPECT_FALSE(connect_and_send(distant, "unwanted", 700ms));
+  EXPECT_TRUE(heard.empty());
+}
+
+TEST_F(DistantLinks, MayBeDestroyedByTheHandlerOfADatagram) {
+  ASSERT_TRUE(connect_and_send(distant, "one", kPatience));
+  ASSERT_TRUE(echo.links[0]->send_datagrams("two"));
+  links[0]->set_handlers({.received = [this](std::string_view text) {
+    links.clear();
+    heard.emplace_back(text);
+  }});
+  ASSERT_TRUE(eventually([&] { return !echo.links[0]->is_open(); }));
+  EXPECT_EQ(heard, std::vector<std::string>{"one"});
+  EXPECT_FALSE(echo.links[0]->send_datagrams("three"));
 }
 
 TEST_F(Links, NeedAFreePort) {
