@@ -1,5 +1,6 @@
 #include "net/connection.h"
 
+#include <spdlog/spdlog.h>
 #include <asio/connect.hpp>
 #include <asio/post.hpp>
 #include <asio/ssl/error.hpp>
@@ -52,11 +53,17 @@ auto Connection::then(Step step) {
   return [self = shared_from_this(), step](const std::error_code& error, const auto&... results) {
     if (self->closed_) return;
     if (!error) return step(results...);
-    if (!self->secured_ && error.category() == asio::error::get_ssl_category()) {
-      ++self->traffic_.strangers_refused;
-    }
+    if (!self->secured_ && error.category() == asio::error::get_ssl_category()) self->refuse(error);
     self->close();
   };
+}
+
+// Only the first is logged, since a node with the wrong keys dials again and again.
+void Connection::refuse(const std::error_code& reason) {
+  if (traffic_.strangers_refused++ > 0) return;
+  std::error_code gone;
+  spdlog::warn("a handshake with {} failed: {}. Are its keys and ours from the same `init`?",
+               stream_.next_layer().remote_endpoint(gone).address().to_string(), reason.message());
 }
 
 void Connection::answer() { shake_hands(asio::ssl::stream_base::server); }

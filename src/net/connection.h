@@ -66,6 +66,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   template <typename Step>
   auto then(Step step);
 
+  void refuse(const std::error_code& reason);
   void connect(const asio::ip::tcp::resolver::results_type& endpoints);
   void shake_hands(asio::ssl::stream_base::handshake_type side);
   void read();
