@@ -3,7 +3,6 @@
 #include <netinet/tcp.h>
 #include <netinet/udp.h>
 
-#include <algorithm>
 #include <array>
 
 namespace layercast {
@@ -16,9 +15,8 @@ using asio::ip::udp;
 constexpr int kBufferBytes = 4 << 20;
 // Then timers and other sockets get their turn.
 constexpr int kReadsInARow = 256;
-// The most that Linux takes in one call.
-constexpr std::size_t kBatchDatagrams = 64;
-constexpr std::size_t kBatchBytes = 65000;
+// Linux takes less than 64 kB in one call.
+constexpr std::size_t kBatchDatagrams = 65'000 / kLargestDatagram;
 
 udp::socket open_beside(tcp::socket& stream) {
   udp::socket socket(stream.get_executor());
@@ -103,10 +101,10 @@ bool DatagramChannel::write(const std::optional<Burst>& burst) {
   const bool batched =
       setsockopt(socket_.native_handle(), SOL_UDP, UDP_SEGMENT, &cut_at, sizeof cut_at) == 0 &&
       batching_;
-  const std::size_t batch = batched ? std::min(kBatchDatagrams, kBatchBytes / burst->length) : 1;
-  for (auto rest = asio::buffer(burst->bytes); rest.size() > 0; rest += batch * burst->length) {
+  const std::size_t step = burst->length * (batched ? kBatchDatagrams : 1);
+  for (auto rest = asio::buffer(burst->bytes); rest.size() > 0; rest += step) {
     std::error_code error;
-    const std::size_t sent = socket_.send(asio::buffer(rest, batch * burst->length), 0, error);
+    const std::size_t sent = socket_.send(asio::buffer(rest, step), 0, error);
     if (error.value() == EIO) batching_ = false;  // The network device cannot do it.
     traffic_.bytes_sent += sent;
     traffic_.datagrams_sent += sent / burst->length;

@@ -19,9 +19,10 @@
 
 namespace layercast {
 
-// The least that every IPv4 path carries, and the most in a jumbo frame.
+// The least that every IPv4 path carries, and the most that fits in a packet of 1,500 bytes. Jumbo
+// frames would make each repair shard a large part of its message.
 inline constexpr std::size_t kSmallestDatagramLimit = 512;
-inline constexpr std::size_t kLargestDatagram = 8948;
+inline constexpr std::size_t kLargestDatagram = 1452;
 
 // Datagrams of one length, end to end.
 struct Burst {
