@@ -7,7 +7,8 @@ from pathlib import Path
 
 from promises.faults import HARMLESS, Fault, Kind
 from promises.lab.conditions import PERFECT, Conditions
-from promises.lab.lab import STORE_LEADER
+from promises.lab.lab import FORGED, STORE_LEADER
+from promises.lab.network import BLOCKED, LOST
 from promises.lab.trial import Trial
 from promises.random_faults import Dice
 
@@ -19,7 +20,9 @@ STORES = ("store-1", "store-2", "store-3")
 TOWERS = ("tower-1", "tower-2")
 FIRST_TIER = tuple(f"host-{number}" for number in range(1, 9))
 COLLECTORS = ("collector-1", "collector-2", "collector-3")
-# A bundle of the crowd's is one datagram. With these it is several, and TCP's window matters.
+REPAIRED = "layercast_datagram_messages_repaired_total"
+REFUSED = "layercast_datagrams_refused_total"
+# A bundle then takes many packets, and TCP's window matters.
 WIDE_STREAM = ["--set=packet_bytes=1400", "--set=budget=600"]
 
 
@@ -227,6 +230,16 @@ SCHEDULES = {
         must_see=["outcomes changed: off_air"],
         verdict="broken",
     ),
+    # At first these hosts only seem slow to find the towers again.
+    "cut_while_towers_are_silent": Schedule(
+        20,
+        on(TOWERS, Kind.CUT, 1.4, 4.9, "host")
+        + on("host-2", Kind.CUT, 2.5, 17.5)
+        + on("host-3", Kind.MUTE, 3.5, 17.5)
+        + on("host-10", Kind.DEAF, 4.7, 17.5),
+        must_see=["outcomes changed: off_air", "outcomes absent: cut_off"],
+        verdict="broken",
+    ),
     # At this bitrate TCP soon stops for want of acknowledgements.
     "hosts_cut_one_way": Schedule(
         18,
@@ -297,6 +310,53 @@ SCHEDULES = {
         hosts=2,
         rival_towers=False,
         alone=True,
+    ),
+    "distant_and_lossy": Schedule(
+        12,
+        on(("host-1", "tower-2"), Kind.KILL, 3.4, 6.6),
+        must_see=[LOST, REPAIRED],
+        options=WIDE_STREAM,
+        conditions=Conditions(loss=0.01, delay_ms=10),
+        by_datagrams=True,
+    ),
+    # The cut shows that no datagram slips through one.
+    "very_lossy": Schedule(
+        12,
+        on("host-1", Kind.KILL, 2.4, 4.6) + on("host-2", Kind.DEAF, 6.7, 9.2),
+        must_see=[LOST, REPAIRED, "outcomes absent: cut_off"],
+        conditions=Conditions(loss=0.05, duplication=0.02, reordering=0.05),
+        by_datagrams=True,
+    ),
+    "udp_blocked": Schedule(
+        8,
+        on("host-1", Kind.KILL, 2.4, 4.6),
+        must_see=[BLOCKED],
+        conditions=Conditions(longest_datagram=0),
+    ),
+    # Short datagrams pass, so a path seems to work until it is given a bundle.
+    "long_datagrams_vanish": Schedule(
+        8,
+        on("host-1", Kind.KILL, 2.4, 4.6),
+        must_see=[BLOCKED],
+        options=WIDE_STREAM,
+        hosts=4,
+        conditions=Conditions(longest_datagram=576),
+    ),
+    # Datagrams carry most of the feed only if the links go back to them.
+    "udp_comes_and_goes": Schedule(
+        24,
+        on(FIRST_TIER, Kind.NO_UDP, 1.8, 4.3) + on("host-9", Kind.NO_UDP, 17.9, 18.2),
+        must_see=[BLOCKED],
+        options=WIDE_STREAM,
+        by_datagrams=True,
+    ),
+    # With reordering, a forgery can arrive before the datagram that it was made from.
+    "forged_datagrams": Schedule(
+        10,
+        on(("tower-1", "host-1", "host-9"), Kind.STRANGER, 1, 9) + on("host-1", Kind.KILL, 5, 5.5),
+        must_see=[FORGED, REFUSED],
+        conditions=Conditions(reordering=0.2),
+        by_datagrams=True,
     ),
     "random_1": _drawn(1),
     "random_2": _drawn(2),
