@@ -125,10 +125,15 @@ to try the towers. From its own side that is exactly a partition, so no rule wit
 | Accept no witness that has had an outage | When the first tier is cut off, every other host has a short one. |
 | **A witness's outage explains others for a time that grows with its length** | Chosen. |
 
-The times come from the roster's own: 8 s between turns at the towers, and 3 s to give up a stale link.
-The factor of eight is a judgement. In all 570 trials, every host's outage was explained by every
-other's. It is a bound on recovery and no proof, and it errs against the promise for a real cut that
-ends soon after the silence. Batches of the first release list no outages, so they are judged as before.
+The times come from the feed's own: 8 s between turns at the towers, 1 s until TCP dials again, and 3
+s to give up a stale link. We first allowed 0.6 s plus eight times the witness's outage. On an
+overloaded machine the witnesses of a first-tier cut took up to 0.7 s to reach the towers, and a host
+that was cut for 2.9 s counted as `feed`. An outage that short ends before anyone starts taking turns,
+so it now explains far less. In those 570 trials, and in 1,293 more with silences of 0.3 to 1.2 s,
+every host's outage of 240 ms or more was explained by every other's.
+
+It is a bound on recovery and no proof, and it errs against the promise for a real cut that ends soon
+after the silence. Batches of the first release list no outages, so they are judged as before.
 
 The first version judged an outage by how far it had got when its batch was sealed. The checker at once
 had three hosts, cut for over 15 s, whose first segment after the towers' return counted as `feed`.

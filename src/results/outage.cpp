@@ -7,20 +7,20 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// A search slows down as an outage drags on, so the time that recovery may take grows with it.
-constexpr Duration kShortestRecovery = 600ms;
-constexpr int kRecoveryPerOutage = 8;
-// A host that hears nobody tries the towers all the time, and gives up a stale link after this.
-constexpr Duration kLongestRecoveryAlone = 3s;
+// A host that keeps trying the towers is held up only by TCP. That repeats a dial after a second,
+// backs off for about as long as a link was silent, and gives the link up after three.
+constexpr Duration kRedial = 1s;
+constexpr Duration kLinkGivenUp = 3s;
+// Every host keeps trying for the first second. An outage shorter than this ends well within it.
+constexpr Duration kShortOutage = 600ms;
 
 }  // namespace
 
 bool explains(const Outage& theirs, const Outage& ours) {
   if (theirs.to <= ours.from || ours.to < theirs.from) return false;
-  const Duration lag = ours.to - theirs.to;
-  const Duration recovery = kShortestRecovery + kRecoveryPerOutage * theirs.length();
-  return lag < std::min(recovery, kLongestRecovery) &&
-         std::min(lag, ours.alone_for) < kLongestRecoveryAlone;
+  const Duration quick_recovery = std::min(kRedial + theirs.length(), kLinkGivenUp);
+  const bool kept_trying = theirs.length() < kShortOutage || ours.alone_for >= quick_recovery;
+  return ours.to - theirs.to < (kept_trying ? quick_recovery : kLongestRecovery);
 }
 
 }  // namespace layercast

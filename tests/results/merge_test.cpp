@@ -99,6 +99,8 @@ TEST_F(MergeTest, ACutThatBeginsAfterTheTowersAreBackIsOne) {
 TEST_F(MergeTest, SoIsACutOfTheRelaysThatOthersSoonGetRound) {
   EXPECT_EQ(absence_after({.from = 30s, .to = 32s}, {{.from = 30s, .to = 30080ms}}),
             Absence::kCutOff);
+  EXPECT_EQ(absence_after({.from = 30s, .to = 32500ms}, {{.from = 30s, .to = 30500ms}}),
+            Absence::kCutOff);
 }
 
 TEST_F(MergeTest, SoIsACutThatOutlastsAnyRecoveryFromSilentTowers) {
