@@ -18,6 +18,7 @@ choice. Its figures are those of the code at the time; the current ones are in `
 | [Links](links.md) | Asio and OpenSSL, or gRPC |
 | [Run time](run-time.md) | How nodes agree on the time without a wall clock |
 | [Feed](feed.md) | One tree of relays, or stripes |
+| [Datagrams](datagrams.md) | Whether the stream travels by TCP, SRT or our own datagrams |
 | [Store](store.md) | How etcd recovers without trusting a disk |
 | [Receivers](receivers.md) | Shared memory, priority and the cost of a process |
 | [Absence](absence.md) | What evidence excuses a phone |

@@ -2,7 +2,7 @@
 
 One stream of 21 Mbit/s must reach 1,000 one-core hosts with no multicast, and no host's failure may
 cost another a slot. The product has one tree of fan-out 8 with warm spare candidates. Its rival, four
-striped trees, is `feed-stripes.patch`.
+striped trees, is `feed-stripes.patch`. All the runs on this page streamed over TCP.
 
 Except where real machines are named, the runs below were on one 32-core Xeon over loopback, with every link in TLS. Other work kept its
 load average between 60 and 140, so the runs had raised priority, and their delays are noisy. CPU is a
@@ -68,8 +68,8 @@ for the test network running out of CPU, but did not prove it. Fetching does add
 that is already full.
 
 Each tier adds up to 100 ms here, so this network misses the goal of 250 ms, and four tiers would come
-close to a deadline of 1 s. UDP with repair packets between hosts would remove the stalls. I did not
-build it, as it needs its own encryption, retransmission and congestion control.
+close to a deadline of 1 s. UDP with repair packets between hosts would remove the stalls. I put it
+off, as it needs its own encryption, retransmission and congestion control.
 
 ## On real machines: stripes won, and then lost
 
@@ -114,9 +114,8 @@ large bursts that are cheap to tunnel, while a cold one is paced in small ones. 
 Under the same 25 faults on a clean network, both feeds ended `kept` with no slot missing on an
 untouched host. The tree's delays were 22, 148 and 760 ms on B, and the stripes' 31, 200 and 1,040 on C.
 
-So the tree stays, and a lossy network between one-core machines is a stated limit. The verdict is
-honest there: `broken`, with the cause `feed`. The next thing to try is UDP with repair packets, at a
-fixed rate, which needs no estimate of the link.
+So the tree stayed, and the first release stated a lossy network between one-core machines as a limit.
+The fault lay in TCP, not in the shape of the tree: [datagrams.md](datagrams.md) has the cure.
 
 ## The size of a bundle
 
