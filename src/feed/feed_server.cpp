@@ -36,6 +36,10 @@ struct FeedServer::Child {
     link->link().send(bundle);
     return false;
   }
+
+  void forget_before(SlotNumber slot) {
+    sent_as_datagrams.erase(sent_as_datagrams.begin(), sent_as_datagrams.lower_bound(slot));
+  }
 };
 
 FeedServer::FeedServer(const NodeContext& context, KnownRun& run)
@@ -129,7 +133,7 @@ void FeedServer::beat(Instant now) {
   std::size_t streams = 0;
   for (const auto& [index, child] : children_) {
     child->link->tend(now);
-    std::erase_if(child->sent_as_datagrams, [oldest](SlotNumber slot) { return slot < oldest; });
+    child->forget_before(oldest);
     streams += child->streaming && child->seated ? 1 : 0;
     if (heartbeat_due(*child, now)) send_heartbeat(*child, now);
   }

@@ -266,6 +266,42 @@ TEST_F(Feed, AChildThatDoesNotReadIsSkippedWhileOthersAreServed) {
   expect_each_once({0, next});
 }
 
+// On one address a link has no datagrams, so the tower gets another address of this machine.
+TEST_F(Feed, AFetchedBundleGoesAsDatagramsOnceInEachRun) {
+  cluster.emplace(1);
+  ScriptedTower tower(*cluster, "tower-1");
+  Node distant = cluster->node("tower-1");
+  distant.address = "127.0.0.2";
+  tower.node.network.listen(distant);
+  TestNode child(*cluster, "host-1");
+  std::uint64_t answered = 0;
+  const auto note = [&answered](std::string_view bytes) {
+    const FeedMessage message = parse_feed_message(bytes);
+    if (const auto* beat = std::get_if<Heartbeat>(&message.body)) answered = beat->answered;
+  };
+  const auto link = child.network.dial(distant, kFeedService, {.received = note});
+  ASSERT_TRUE(wait([&] { return link->is_open(); }));
+  link->allow_datagrams();
+  const auto comes_as_datagrams = [&](Range slots) {
+    const std::uint64_t before = tower.node.network.traffic().datagram_messages_sent;
+    const FeedRequest request{.number = answered + 1, .fetch = RangeSet(slots)};
+    link->send(serialize(FeedMessage{tower.run.id(), request}));
+    EXPECT_TRUE(wait([&] { return answered == request.number; }));
+    return tower.node.network.traffic().datagram_messages_sent > before;
+  };
+  // By its third receipt, the child has heard the tower and said so.
+  ASSERT_TRUE(wait([&] { return tower.node.network.traffic().datagrams_received >= 3; }));
+
+  for (const RunSettings& run : {settings, settings_of(12, 6)}) {
+    tower.begin(run, BootClock::now());
+    tower.air({0, 4});
+    EXPECT_TRUE(comes_as_datagrams({0, 2}));
+    pass(2 * kBriskBeat);
+    EXPECT_FALSE(comes_as_datagrams({0, 2}));
+    EXPECT_TRUE(comes_as_datagrams({2, 4}));
+  }
+}
+
 TEST_F(Feed, OnlyHostsAndTheOperatorMayListen) {
   start(1);
   TestNode collector(*cluster, "collector-1");
