@@ -55,9 +55,6 @@ schedule now.
    on a host excused a lower layer. Hence the rule that a plain absence is no miss. Schedule:
    `hosts_cut_one_way`, which failed 4 of 6 times before the fix and 0 of 8 after.
 
-With 250 ms segments, the first segment of a cut still counts as `feed`, because proof of isolation
-takes longer than the deadline. That errs against the product, and is a stated limit.
-
 After the fixes, six reckless runs of 300 segments, with 2,768 faults in all, violated no rule.
 
 One more showed only on 2 cores. When all eight first-tier relays go at once (`first_tier`), 28 hosts
@@ -65,8 +62,74 @@ rise from 0.26 to 1.2 CPU-seconds a second as they dial spares, and the towers b
 as late. On shared pairs of cores the schedule failed 5 of 6 times. With the hosts started at nice 5,
 in the same minute, it failed 0 of 6, so a host now lowers itself to nice 5.
 
+## A bad network without netem
+
+The feed collapsed on lossy links between real machines, and the lab could not show it: the kernel
+has no netem, and nftables' `queue` is missing too. It does have `numgen random`, `dup` and TUN.
+
+| Need | Means |
+|---|---|
+| Loss, blocked UDP, a black hole for long datagrams | nftables rules where the namespaces meet |
+| Duplication | nftables' `dup` |
+| Delay and reordering | A mark routes the packet to a TUN device, where 60 lines of C hold it. A second line, 10 ms longer, reorders. |
+
+A veth passes a whole burst of segments on as one packet, so a rule would lose a bundle with all its
+repair packets at once. `gso_max_segs 1` makes the sender split it first. As a calibration, 10,000
+datagrams were sent in bursts of ten, with 5% loss, 2% duplication, 10% reordering and 10 ms of delay.
+498 were lost and 179 came twice, and 990 took 20 ms. Under a cut, none arrived.
+
+The collapse then showed on one machine. Kestrel Arena, 24 hosts, 20 segments, 1% loss and 10 ms each
+way:
+
+| Feed | Outcomes lost, of 800,000 | A slot's way: median, 99% |
+|---|---|---|
+| TCP | 719,587 | 1,424, 1,952 ms |
+| Datagrams with repair packets | 0 | 52, 71 ms |
+
+Without the delay, TCP lost nothing on 6 hosts. So loss alone would have passed the old feed, and a
+long run should take both options.
+
+With datagrams and 4,000 phones, calm runs at 5%, 12% and 18% loss changed no outcome, and four runs
+of 120 segments under random faults at 1% and 5% broke no rule. At 25% a store member and the towers
+were not ready within 20 s.
+
+## What `cut_off` must mean
+
+The definition is that the host could reach neither a tower nor a relay with those slots, that others
+heard them, and that the decode has no say. The judge had been looser on both sides. Any cut from one
+tower excused a host for as long as it lasted, and a cut had to cover a segment from its first slot to
+its deadline before a loss was held against the product. Now:
+
+- A cut that takes half of the time for decoding answers for whatever is lost. If slow phones would be
+  absent then, fast ones must be too, so a host that heard nobody from the segment's start is absent
+  even where every layer came through.
+- `cut_off` needs a cut from a tower and from relays, a tower that others could hear, and a segment
+  that ended before the links can have mended. It holds for all of a host's phones or for none.
+
+| Schedule | Before the evidence was changed | After |
+|---|---|---|
+| `cuts_with_a_short_deadline` | Failed 3 of 3 | 0 of 3 |
+| `cuts_heal_at_the_deadline` | Failed 1 of 2 | 0 of 5 |
+| `late_after_silent_towers` | Passed | Passes |
+
+The third does not provoke the old fault. Of seven other shapes one did, by leaving the towers to a
+single leaf of the tree, but there it is open to argument whether the rest are cut off. The feed's own
+tests cover the case with a model.
+
+The first change of the evidence counted a real cut against the share for 3 s, if it began while the
+towers were silent. `cut_while_towers_are_silent` holds the fix for that.
+
+One case stays wrong. With 200 ms segments and deadlines, a cut of 0.47 s that covered a whole segment
+made 179 phones `feed` and the verdict `broken`, because proof takes longer than the cut. A cut of
+0.45 s with a deadline of 400 ms changed one outcome. The judge reports both. The schedule with the
+short deadline had such cuts at first, and now has none below 1.1 s, so the tests do not cover them. At
+the default deadline, 240 cuts of 0.5 to 1.6 s, half of them on a lossy network, broke no rule.
+
 ## Where the checker was wrong
 
+- Its forged datagrams at first missed a planted bug that believed any tag. Random bytes were taken
+  for a huge sequence number, all later datagrams looked old, and the link was safe on TCP before a
+  flipped bit could do harm. The crude forgeries now wait, and the bug was caught 4 times of 4.
 - It accused a receiver of a late decode when a kill had ended its pause, and its successor had
   decoded in time.
 - It accused the collectors of losing 14 reports after random faults had destroyed the host's disk

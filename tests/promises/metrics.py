@@ -6,16 +6,18 @@ import ssl
 from collections import Counter
 
 from promises.cluster import Node
+from promises.etcd import UNANSWERED
 
 PATIENCE_S = 10.0
 
 
 def read_counters(node: Node, tls: ssl.SSLContext) -> Counter[str]:
-    """Each is summed over its labels."""
+    """Each is summed over its labels. A node that does not answer has none."""
     connection = http.client.HTTPSConnection(
         node.address, node.metrics_port, timeout=PATIENCE_S, context=tls
     )
-    with contextlib.closing(connection):
+    lines: list[str] = []
+    with contextlib.closing(connection), contextlib.suppress(*UNANSWERED):
         connection.request("GET", "/metrics")
         lines = connection.getresponse().read().decode().splitlines()
     counters: Counter[str] = Counter()

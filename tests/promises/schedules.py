@@ -211,9 +211,17 @@ SCHEDULES = {
     # The slots come back with ever less time to fetch and decode them. Later cuts outlast a link.
     "cuts_heal_at_the_deadline": Schedule(
         17,
-        _cuts_in_turn(1.3, [2.6, 2.7, 2.8, 2.9, 2.95, 3.6, 3.8, 3.95, 4.6, 4.8, 4.9, 4.97]),
+        _cuts_in_turn(0.8, [2.6, 2.7, 2.8, 2.9, 2.95, 3.6, 3.7, 3.6, 3.95, 4.6, 4.8, 4.97]),
         must_see=["outcomes absent: cut_off"],
         options=WIDE_STREAM,
+    ),
+    # A batch is due 650 ms after the last slot, too soon for proof of a cut that has just begun.
+    "cuts_with_a_short_deadline": Schedule(
+        12,
+        _cuts_in_turn(1.85, [3.0, 3.3, 4.6, 3.35, 4.25, 5.3]),
+        must_see=["outcomes absent: cut_off"],
+        options=["--set=deadline_ms=400", *WIDE_STREAM],
+        hosts=6,
     ),
     # Hosts 1 and 3 get the towers back long after the rest, and their relays stand still. No fault
     # struck them, so they are present. So is host 5, although it is cut off from the silence.

@@ -114,6 +114,13 @@ def test_a_cut_that_heals_shortly_before_the_deadline_is_still_an_absence() -> N
     assert not broken_by(12, outcomes(SEATS, *UNFED), cut)
 
 
+def test_a_host_left_unfed_is_absent_even_if_its_phones_then_decode() -> None:
+    decoded = outcomes(SEATS, 2, Cause.LOSS, Absence.PRESENT)
+    assert broken_by(10, decoded, Fault("host-1", Kind.CUT, 9.5, 11.7)) == {Rule.OWN_FAULT}
+    assert not broken_by(10, decoded, Fault("host-1", Kind.CUT, 9.5, 11.2))
+    assert not broken_by(10, decoded, Fault("host-1", Kind.MUTE, 9.5, 11.7))
+
+
 def test_a_cut_is_no_absence_from_a_segment_that_it_cannot_have_touched() -> None:
     brief = Fault("host-1", Kind.CUT, 10.1, 10.3)
     for segment in (8, 10, 11):
@@ -134,7 +141,7 @@ def test_nobody_is_cut_off_from_silent_towers() -> None:
 
 
 def test_the_phones_of_a_host_are_cut_off_all_together() -> None:
-    cut = Fault("host-1", Kind.CUT, 5, 15)
+    cut = Fault("host-1", Kind.MUTE, 5, 15)
     assert broken_by(10, outcomes(2, *CUT_OFF), cut) == {Rule.ABSENCE}
 
 

@@ -35,6 +35,7 @@ class Excuse(enum.IntFlag):
     # The rest excuse nothing.
     FROZEN = enum.auto()  # The phone cannot have verified any layer in time.
     AWAY = enum.auto()  # What the phone lost must not count against the promised share.
+    UNFED = enum.auto()  # The phone must be absent, even if it went on to decode everything.
     CONVALESCENT = enum.auto()  # A fault ended lately.
 
 
@@ -159,11 +160,14 @@ class Allowances:
         deadline = timeline.deadline(segment)
         if fault.kind is Kind.PAUSE and timeline.lasted(fault, start, deadline):
             return Excuse.AWAY if fault.part == "host" else Excuse.AWAY | Excuse.FROZEN
-        # It kept the last slots away for half of the time that there is to decode them. Whatever is
-        # lost then is the cut's doing, however short the deadline and however soon it heals.
-        if fault.kind in CUTS and not fault.peers:
-            return Excuse.AWAY if timeline.lasted(fault, end, (end + deadline) / 2) else Excuse(0)
-        return Excuse(0)
+        halfway = (end + deadline) / 2
+        if fault.kind not in CUTS or fault.peers or not timeline.lasted(fault, end, halfway):
+            return Excuse(0)
+        # The cut took half of the time that there is to decode, so whatever is lost is its doing.
+        # Absence may not depend on the decode, so it holds too if nothing is lost. But a stream can
+        # go on to a host that is only mute.
+        unfed = fault.kind is not Kind.MUTE and timeline.lasted(fault, start, halfway)
+        return Excuse.AWAY | Excuse.UNFED if unfed else Excuse.AWAY
 
     def _first_effect(self, fault: Fault) -> float:
         """A kill also takes the batches that an earlier fault had kept from being saved."""

@@ -47,6 +47,7 @@ class SegmentCheck:
         figures = self._findings.figures
         figures["outcomes scheduled"] += len(run.rows)
         figures["outcomes equal to the simulation"] += int(self.unchanged.sum())
+        self._check_plain_absences()
         if not self.unchanged.all():
             self._check_absences()
             self._check_changes()
@@ -95,9 +96,12 @@ class SegmentCheck:
         self._forbid(Rule.TRUE_LAYERS, (run.layer > simulated.layer) & ~spared)
         self._forbid(Rule.CAUSE, changed & (run.cause < Cause.MISSED) & ~spared)
         self._forbid_unless(Excuse.LOWER, Rule.ISOLATION, changed)
+
+    def _check_plain_absences(self) -> None:
         # Nobody is cut off unless some other host heard the slots.
         if not self._has(Excuse.LOWER).all():
-            self._forbid(Rule.OWN_FAULT, changed & self._has(Excuse.AWAY))
+            away = self._has(Excuse.UNFED) | self._has(Excuse.AWAY) & ~self.unchanged
+            self._forbid(Rule.OWN_FAULT, self._present & away)
 
     def _has(self, excuse: Excuse) -> Mask:
         has: Mask = self._excuses & np.uint16(excuse) != 0

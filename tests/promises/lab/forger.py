@@ -50,33 +50,44 @@ class Datagram:
 
 
 def forge_datagrams(node: Node, until: float) -> int:
-    """Returns how many it sent."""
-    dice, sent = random.Random(node.name), 0
+    """Returns how many it sent.
+
+    Crude ones begin only halfway. If one were believed it would ruin the path, and the link would
+    be safe on TCP before a subtle one could show any harm.
+    """
+    dice, sent, halfway = random.Random(node.name), 0, (now() + until) / 2
     heard: list[Datagram] = []
     with socket.socket(socket.AF_INET, socket.SOCK_RAW, socket.IPPROTO_RAW) as mouth:
-        for original in _overhear(node, until):
-            heard.append(original)
-            for forged in _forgeries(original, dice.choice(heard), dice):
+        for newest in _overhear(node, until):
+            heard.append(newest)
+            older = dice.choice(heard)
+            forgeries = _subtle(newest, older, dice)
+            if now() > halfway:
+                forgeries += _crude(newest, older, dice)
+            for forged in forgeries:
                 mouth.sendto(forged.packet(), (forged.addressee[0], 0))
-                sent += 1
+            sent += len(forgeries)
     return sent
 
 
-def _forgeries(newest: Datagram, older: Datagram, dice: random.Random) -> list[Datagram]:
-    payload = newest.payload
+def _subtle(newest: Datagram, older: Datagram, dice: random.Random) -> list[Datagram]:
+    head, rest = newest.payload[:HEAD_BYTES], newest.payload[HEAD_BYTES:]
+    return [replace(newest, payload=head + _with_a_bit_flipped(rest, dice)), newest, older]
+
+
+def _crude(newest: Datagram, older: Datagram, dice: random.Random) -> list[Datagram]:
+    head, rest = newest.payload[:HEAD_BYTES], newest.payload[HEAD_BYTES:]
     payloads = [
         b"",
         dice.randbytes(dice.randint(1, LONGEST_PAYLOAD)),
-        payload[: dice.randint(0, len(payload))],
-        payload[:HEAD_BYTES] + dice.randbytes(len(payload[HEAD_BYTES:])),
-        _with_a_bit_flipped(payload, dice),
-        _with_a_bit_flipped(payload[:HEAD_BYTES], dice) + payload[HEAD_BYTES:],
+        newest.payload[: dice.randint(0, len(newest.payload))],
+        head + dice.randbytes(len(rest)),
+        _with_a_bit_flipped(head, dice) + rest,
         older.payload,  # Perhaps of another link.
     ]
-    reflected = Datagram(newest.addressee, newest.sender, payload)
+    reflected = Datagram(newest.addressee, newest.sender, newest.payload)
     from_another_port = replace(newest, sender=(newest.sender[0], dice.randint(1024, 65535)))
-    altered = [replace(newest, payload=each) for each in payloads]
-    return [*altered, newest, older, reflected, from_another_port]
+    return [*(replace(newest, payload=each) for each in payloads), reflected, from_another_port]
 
 
 def _with_a_bit_flipped(content: bytes, dice: random.Random) -> bytes:

@@ -33,6 +33,7 @@ BUGS = {
         Bug("acknowledged-before-sync", "collectors", Rule.DURABLE),
         Bug("report-counted-twice", "corruption", Rule.COUNTED_ONCE),
         Bug("overload-called-absence", "overload", Rule.ABSENCE),
+        Bug("unchecked-datagram", "forged_datagrams", Rule.STRANGERS),
     )
 }
 
