@@ -2,7 +2,7 @@
 
 import itertools
 import random
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 
 from promises.faults import HARMLESS, Fault, Kind
@@ -24,6 +24,8 @@ REPAIRED = "layercast_datagram_messages_repaired_total"
 REFUSED = "layercast_datagrams_refused_total"
 # A bundle then takes many packets, and TCP's window matters.
 WIDE_STREAM = ["--set=packet_bytes=1400", "--set=budget=600"]
+# The feed then streams over TCP, as it does in a local run.
+WITHOUT_UDP = Conditions(longest_datagram=0)
 
 
 @dataclass(frozen=True)
@@ -188,7 +190,8 @@ SCHEDULES = {
         + on("host-12", Kind.STALL, 14.0, 19.0),
         must_see=[f"outcomes absent: {why}" for why in ("down", "paused", "cut_off")],
     ),
-    # So near a deadline, some hosts fetch the slots in time and others do not.
+    # So near a deadline, some hosts fetch the slots in time and others do not. Datagrams would go
+    # on from a deaf tower for most of its fault.
     "towers_back_at_the_deadline": Schedule(
         34,
         [
@@ -198,6 +201,7 @@ SCHEDULES = {
         ],
         must_see=["outcomes changed: off_air"],
         verdict="broken",
+        conditions=WITHOUT_UDP,
     ),
     # More hosts lose every relay at once than the towers will feed.
     "first_tier": Schedule(
@@ -248,7 +252,7 @@ SCHEDULES = {
         must_see=["outcomes changed: off_air", "outcomes absent: cut_off"],
         verdict="broken",
     ),
-    # At this bitrate TCP soon stops for want of acknowledgements.
+    # At this bitrate a stream over TCP soon stops for want of acknowledgements.
     "hosts_cut_one_way": Schedule(
         18,
         on("host-1", Kind.MUTE, 1.8, 6.1)
@@ -339,7 +343,7 @@ SCHEDULES = {
         8,
         on("host-1", Kind.KILL, 2.4, 4.6),
         must_see=[BLOCKED],
-        conditions=Conditions(longest_datagram=0),
+        conditions=WITHOUT_UDP,
     ),
     # Short datagrams pass, so a path seems to work until it is given a bundle.
     "long_datagrams_vanish": Schedule(
@@ -368,4 +372,8 @@ SCHEDULES = {
     ),
     "random_1": _drawn(1),
     "random_2": _drawn(2),
+}
+SCHEDULES |= {
+    f"{name}_over_tcp": replace(SCHEDULES[name], conditions=WITHOUT_UDP)
+    for name in ("hosts", "hosts_cut_one_way")
 }
