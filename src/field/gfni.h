@@ -54,6 +54,10 @@ struct Gfni {
     return Vector(_mm512_maskz_mul_epu32(kAll, __m512i(vector), high));
   }
 
+  LAYERCAST_INLINE static Vector times_small(Vector vector, std::uint32_t factor) {
+    return vector * factor;
+  }
+
   LAYERCAST_INLINE static Vector swap_pairs(Vector vector) {
     return __builtin_shufflevector(vector, vector, 1, 0, 3, 2, 5, 4, 7, 6);
   }

@@ -2,6 +2,7 @@
 // straight from scattered packets. Besides what vector_loops.h needs, `Isa` gives:
 //
 //   times_halves(vector)   in each word, its low 32 bits times its high 32 bits
+//   times_small(vector, factor)   each word times a factor of 32 bits
 //   swap_pairs(vector)     words 0 and 1 swapped, 2 and 3, and so on
 //   join(end, count, next, stripe)   the `count` bytes before `end`, then the start of `next`
 #pragma once
@@ -47,7 +48,7 @@ class HashLoop {
   static constexpr std::size_t kVectors = kStripeBytes / sizeof(Vector);
   static constexpr std::size_t kBlockStripes = 16;
   static constexpr std::size_t kKeyStep = 8;
-  static constexpr std::uint64_t kScramblePrime = 0x9e3779b1;
+  static constexpr std::uint32_t kScramblePrime = 0x9e3779b1;
 
   struct Stripe {
     Vector part[kVectors];
@@ -118,12 +119,13 @@ class HashLoop {
 
   LAYERCAST_INLINE static void scramble(const Stripe& key, Stripe& sums) {
     LAYERCAST_UNROLL for (std::size_t v = 0; v < kVectors; ++v) {
-      sums.part[v] = Isa::add(sums.part[v], sums.part[v] >> 47, key.part[v]) * kScramblePrime;
+      const Vector mixed = Isa::add(sums.part[v], sums.part[v] >> 47, key.part[v]);
+      sums.part[v] = Isa::times_small(mixed, kScramblePrime);
     }
   }
 };
 
-// A join() for instruction sets without masked loads.
+// A join() without masked loads. It is slow, as its load must wait for both stores to finish.
 LAYERCAST_INLINE static void join_in_memory(const std::uint8_t* end, std::size_t count,
                                             const std::uint8_t* next, void* stripe) {
   alignas(kCacheLine) std::uint8_t both[2 * kCacheLine];

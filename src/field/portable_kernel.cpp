@@ -53,6 +53,8 @@ struct Portable {
 
   static Vector times_halves(Vector vector) { return (vector & 0xffffffff) * (vector >> 32); }
 
+  static Vector times_small(Vector vector, std::uint32_t factor) { return vector * factor; }
+
   static Vector swap_pairs(Vector vector) { return Vector{vector[1], vector[0]}; }
 
   static void join(const std::uint8_t* end, std::size_t count, const std::uint8_t* next,
