@@ -101,9 +101,7 @@ nlohmann::json measure(const Scenario& scenario, const Wishes& wishes) {
     const EncodedSegment encoded(plan, layers);
     const Duration start = process_cpu_time();
     phones.tune(encoded.air());
-    for (std::uint32_t phone = 0; phone < outcomes.size(); ++phone) {
-      outcomes[phone] = phones.play(phone);
-    }
+    phones.play_all({0, outcomes.size()}, outcomes);
     cpu += process_cpu_time() - start;
 
     for (std::uint32_t phone = 0; phone < outcomes.size(); ++phone) {

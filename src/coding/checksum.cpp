@@ -13,11 +13,10 @@ namespace {
 // The library can only stream scattered packets through a buffer, which takes twice as long. So
 // the start and the end of its long hash are here too, as the xxHash specification gives them.
 constexpr std::size_t kLongestShortInput = 240;
-constexpr std::size_t kStripe = 64;
 constexpr std::size_t kSecretBytes = 192;
-constexpr std::size_t kLastStripeKey = kSecretBytes - kStripe - 7;
+constexpr std::size_t kLastStripeKey = kSecretBytes - kStripeBytes - 7;
 constexpr std::size_t kLowMergeKey = 11;
-constexpr std::size_t kHighMergeKey = kSecretBytes - kStripe - 11;
+constexpr std::size_t kHighMergeKey = kSecretBytes - kStripeBytes - 11;
 constexpr HashLanes kFirstLanes{XXH_PRIME32_3, XXH_PRIME64_1, XXH_PRIME64_2, XXH_PRIME64_3,
                                 XXH_PRIME64_4, XXH_PRIME32_2, XXH_PRIME64_5, XXH_PRIME32_1};
 
@@ -38,7 +37,8 @@ HashLanes key_at(std::size_t offset) {
 
 void absorb_last_stripe(const ScatteredBytes& bytes, HashLanes& lanes) {
   HashLanes words;
-  bytes.copy(bytes.size - kStripe, {reinterpret_cast<std::uint8_t*>(words.data()), kStripe});
+  bytes.copy(bytes.size - kStripeBytes,
+             {reinterpret_cast<std::uint8_t*>(words.data()), kStripeBytes});
   const HashLanes key = key_at(kLastStripeKey);
   for (std::size_t i = 0; i < lanes.size(); ++i) {
     const std::uint64_t keyed = words[i] ^ key[i];
@@ -79,15 +79,38 @@ Bytes ScatteredBytes::joined() const {
   return bytes;
 }
 
-Checksum checksum(const ScatteredBytes& bytes, const Kernel& kernel) {
-  if (bytes.size <= kLongestShortInput || bytes.packet_bytes < kStripe) {
-    return checksum(bytes.joined());
+ScatteredChecksum::ScatteredChecksum(const ScatteredBytes& bytes, const Kernel& kernel)
+    : bytes_(bytes),
+      kernel_(&kernel),
+      stripes_(suits_kernel() ? (bytes.size - 1) / kStripeBytes : 0),
+      lanes_(kFirstLanes) {}
+
+bool ScatteredChecksum::suits_kernel() const {
+  return bytes_.size > kLongestShortInput && bytes_.packet_bytes >= kStripeBytes;
+}
+
+bool ScatteredChecksum::advance(std::size_t blocks) {
+  const std::size_t stripes = std::min(blocks * kBlockStripes, stripes_ - stripes_done_);
+  if (stripes > 0) {
+    const std::size_t from = stripes_done_ * kStripeBytes;
+    kernel_->hash({.packets = bytes_.packets.subspan(from / bytes_.packet_bytes),
+                   .packet_bytes = bytes_.packet_bytes,
+                   .offset = from % bytes_.packet_bytes,
+                   .stripes = stripes,
+                   .secret = secret()},
+                  lanes_);
+    stripes_done_ += stripes;
   }
-  HashLanes lanes = kFirstLanes;
-  kernel.hash({bytes.packets, bytes.packet_bytes, (bytes.size - 1) / kStripe, secret()}, lanes);
-  absorb_last_stripe(bytes, lanes);
-  return {merge(lanes, key_at(kLowMergeKey), bytes.size * XXH_PRIME64_1),
-          merge(lanes, key_at(kHighMergeKey), ~(bytes.size * XXH_PRIME64_2))};
+  return stripes_done_ < stripes_;
+}
+
+Checksum ScatteredChecksum::finish() {
+  if (!suits_kernel()) return checksum(bytes_.joined());
+  advance(divide_up(stripes_, kBlockStripes));
+  HashLanes lanes = lanes_;
+  absorb_last_stripe(bytes_, lanes);
+  return {merge(lanes, key_at(kLowMergeKey), bytes_.size * XXH_PRIME64_1),
+          merge(lanes, key_at(kHighMergeKey), ~(bytes_.size * XXH_PRIME64_2))};
 }
 
 }  // namespace layercast

@@ -29,7 +29,27 @@ struct ScatteredBytes {
   Bytes joined() const;
 };
 
-// The same as checksum(bytes.joined()), without the copy.
-Checksum checksum(const ScatteredBytes& bytes, const Kernel& kernel);
+// The same as checksum(bytes.joined()), without the copy, and in as many steps as the caller likes.
+class ScatteredChecksum {
+ public:
+  ScatteredChecksum(const ScatteredBytes& bytes, const Kernel& kernel);
+
+  const ScatteredBytes& bytes() const { return bytes_; }
+
+  // Hashes up to this many more of XXH3's blocks of 1,024 bytes. False once none is left.
+  bool advance(std::size_t blocks);
+
+  // Hashes all that is left.
+  Checksum finish();
+
+ private:
+  bool suits_kernel() const;
+
+  ScatteredBytes bytes_;
+  const Kernel* kernel_;
+  std::size_t stripes_;  // For the kernel to hash: all but the last.
+  std::size_t stripes_done_ = 0;
+  HashLanes lanes_;
+};
 
 }  // namespace layercast

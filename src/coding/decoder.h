@@ -14,9 +14,9 @@ class Decoder {
   explicit Decoder(const Kernel& kernel, Scratch scratch = Scratch::kAmple)
       : bench_(kernel, scratch) {}
 
-  // If the rank is full, points each lost source at its bytes, which last until the next call.
-  DecodeWork decode(RepairRows& rows, const HeardLayer& heard) {
-    bench_.start(heard, rows.recipe().field);
+  // If the rank is full, points each lost source at its bytes, which it puts in `recovered`.
+  DecodeWork decode(RepairRows& rows, const HeardLayer& heard, PacketBuffer& recovered) {
+    bench_.start(heard, rows.recipe().field, recovered);
     if (heard.lost.empty()) return bench_.work;
     if (rows.suits_peeling()) {
       sparse_.decode(rows.sparse(bench_.allowed));

@@ -36,7 +36,7 @@ void SparseDecoder::decode(const SparseRows& matrix) {
 void SparseDecoder::invert_inactive() {
   const std::size_t count = peeler_.inactive().size();
   const std::size_t lines = lines_of(count);
-  const std::span<const PacketOut> units = bench_.recovered.take(count, lines);  // Not yet in use.
+  const std::span<const PacketOut> units = bench_.recovered->take(count, lines);  // Not yet in use.
   for (std::size_t i = 0; i < count; ++i) {
     std::fill_n(units[i], lines * kCacheLine, 0);
     units[i][i] = 1;

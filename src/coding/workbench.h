@@ -34,7 +34,8 @@ struct Workbench {
   Workbench(const Workbench&) = delete;
   Workbench& operator=(const Workbench&) = delete;
 
-  void start(const HeardLayer& layer, Field layer_field) {
+  void start(const HeardLayer& layer, Field layer_field, PacketBuffer& room) {
+    recovered = &room;
     heard = layer;
     field = layer_field;
     work = {.rank = static_cast<std::uint32_t>(heard.sources.size() - heard.lost.size())};
@@ -62,7 +63,7 @@ struct Workbench {
   // `heard` and `outputs` are then that strip of each packet.
   template <typename Recover>
   void recover(Recover recover) {
-    const std::span<const PacketOut> outputs = recovered.take(heard.lost.size(), heard.lines);
+    const std::span<const PacketOut> outputs = recovered->take(heard.lost.size(), heard.lines);
     if (allowed == Scratch::kLean) {
       recover_in_strips(outputs, recover);
     } else {
@@ -75,10 +76,10 @@ struct Workbench {
   const Kernel& kernel;
   const Scratch allowed;
   Inverter inverter;
-  PacketBuffer recovered;
   PacketBuffer scratch;
 
   HeardLayer heard;
+  PacketBuffer* recovered = nullptr;
   Field field = Field::kBytes;
   DecodeWork work;
 

@@ -44,9 +44,7 @@ class HashLoop {
  private:
   using Loops = VectorLoops<Isa>;
   using Vector = typename Isa::Vector;
-  static constexpr std::size_t kStripeBytes = 64;
   static constexpr std::size_t kVectors = kStripeBytes / sizeof(Vector);
-  static constexpr std::size_t kBlockStripes = 16;
   static constexpr std::size_t kKeyStep = 8;
   static constexpr std::uint32_t kScramblePrime = 0x9e3779b1;
 
@@ -60,7 +58,7 @@ class HashLoop {
    public:
     LAYERCAST_INLINE explicit Reader(const HashJob& job)
         : packet_(job.packets.data()), last_(&job.packets.back()), bytes_(job.packet_bytes) {
-      enter(0);
+      enter(job.offset);
     }
 
     LAYERCAST_INLINE Stripe next() {

@@ -40,10 +40,15 @@ struct Product {
                      void (*multiply)(const Product& part)) const;
 };
 
-// The bulk of XXH3: the first `stripes` runs of 64 bytes of packets laid end to end.
+// XXH3 takes its input in stripes, and scrambles its sums after each block of them.
+inline constexpr std::size_t kStripeBytes = 64;
+inline constexpr std::size_t kBlockStripes = 16;
+
+// The bulk of XXH3: some stripes of packets laid end to end, from the start of a block.
 struct HashJob {
   std::span<const PacketIn> packets;
-  std::size_t packet_bytes = 0;  // At least 64.
+  std::size_t packet_bytes = 0;  // At least a stripe.
+  std::size_t offset = 0;        // Of the first stripe, in the first packet.
   std::size_t stripes = 0;
   const std::uint8_t* secret = nullptr;  // 192 bytes.
 };

@@ -3,10 +3,14 @@
 
 #include <cstdint>
 #include <functional>
+#include <optional>
+#include <span>
 #include <vector>
 
 #include "base/bytes.h"
+#include "base/ranges.h"
 #include "coding/air.h"
+#include "coding/checksum.h"
 #include "coding/decoder.h"
 #include "phone/outcome.h"
 #include "phone/radio.h"
@@ -36,10 +40,13 @@ struct PhoneAccount {
   std::vector<LayerAccount> layers;
 };
 
-// Plays any number of phones, one after another, on one thread. They share the packets, what
-// follows from one packet's header, and scratch memory: no solved system, recovered byte or hash.
+// Plays any number of phones on one thread. They share the packets, what follows from one packet's
+// header, and scratch memory: no solved system, recovered byte or hash.
 class Phones {
  public:
+  // How many of a crowd of this size are best played at once.
+  static std::uint32_t abreast(const Scenario& scenario, std::uint32_t crowd);
+
   // Keeps a reference to the scenario. It reads the channels and the timing, never the video.
   explicit Phones(const Scenario& scenario, const Kernel& kernel = chosen_kernel(),
                   Scratch scratch = Scratch::kAmple);
@@ -54,21 +61,41 @@ class Phones {
 
   // Asked after each layer is verified. On false, that layer does not count and the cause is
   // kMissed.
-  using InTime = std::function<bool()>;
+  using InTime = std::function<bool(std::uint32_t layer)>;
 
   // The cause is kFeed where the phone ran short and a missing slot would have reached it.
   Outcome play(std::uint32_t phone, const InTime& in_time = {});
+
+  // The same outcomes as one by one, in less time: the phones go up the layers abreast, and each
+  // hashes a stretch of packets while the cache still holds them. Valid until the next call.
+  std::span<const Outcome> play(std::span<const std::uint32_t> phones, const InTime& in_time = {});
+
+  // Plays a range of phones abreast, into the `outcomes` of the same numbers.
+  void play_all(Range phones, std::span<Outcome> outcomes);
 
   // The same work as play(), told in full.
   PhoneAccount explain(std::uint32_t phone);
 
  private:
-  Outcome play(std::uint32_t phone, const InTime& in_time, std::vector<LayerAccount>* accounts);
-  // kNone if the layer is verified.
-  Cause receive(LayerIndex& layer, LayerAccount* account);
+  // What each of the phones that are played at once has to itself.
+  struct Handset {
+    Radio radio;
+    PacketBuffer recovered;
+    std::optional<ScatteredChecksum> hash;  // Of the layer that it decoded last.
+    Outcome outcome;
+  };
+
+  // Accounts are for a single phone.
+  std::span<const Outcome> play(std::span<const std::uint32_t> phones, const InTime& in_time,
+                                std::vector<LayerAccount>* accounts);
+  void switch_on(std::span<const std::uint32_t> phones);
+  void climb_to(std::uint32_t layer, const InTime& in_time, LayerAccount* account);
+  void receive(LayerIndex& layer, LayerAccount* account);
+  // kNone if the handset has all the layer's bytes, and is ready to hash them.
+  Cause decode(Handset& handset, LayerIndex& layer, LayerAccount* account);
+  // Takes the phones that have a cause to stop out of `climbing_`.
+  void drop_stopped();
   RepairRows& rows_of(LayerIndex& layer);
-  LayerAccount describe(const LayerIndex& layer, const HeardLayer& heard,
-                        const DecodeWork& work) const;
 
   const Scenario& scenario_;
   const SlotTiming timing_;
@@ -76,9 +103,11 @@ class Phones {
   const Scratch scratch_;
   SegmentAir air_;
   SegmentIndex index_;
-  Radio radio_{air_, index_};
   Decoder decoder_;
   RepairRows lean_rows_;
+  std::vector<Handset> handsets_;
+  std::vector<Handset*> climbing_;
+  std::vector<Outcome> outcomes_;
 };
 
 }  // namespace layercast

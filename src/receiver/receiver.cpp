@@ -1,6 +1,7 @@
 #include "receiver/receiver.h"
 
 #include <algorithm>
+#include <array>
 
 #include "base/random.h"
 #include "receiver/timetable.h"
@@ -114,11 +115,16 @@ bool Receiver::play_all(Task& task, std::uint32_t arrived) {
 
   const auto in_time = [&] { return run_time() <= scenario_.deadline_of(segment); };
   bool settled = true;
-  for (std::uint32_t left = seating_.phones(); left > 0 && in_time(); --left) {
+  const std::uint32_t abreast = Phones::abreast(scenario_, seating_.phones());
+  for (std::uint32_t left = seating_.phones(); left > 0 && in_time();) {
     // The phones still to come are better served by starting over with every slot.
     if (!complete && ring_.arrived(segment) == scenario_.budget) return false;
-    settled &= play(segment, task.place);
-    task.place = (task.place + 1) % seating_.phones();
+    places_.clear();
+    for (; left > 0 && places_.size() < abreast; --left) {
+      if (!is_settled(segment, task.place)) places_.push_back(task.place);
+      task.place = (task.place + 1) % seating_.phones();
+    }
+    settled &= play(segment, places_);
   }
   if (first_time) playing_time_ = std::max(BootClock::now() - began, playing_time_ / 2);
   if (!in_time()) return false;
@@ -126,32 +132,40 @@ bool Receiver::play_all(Task& task, std::uint32_t arrived) {
   return complete || settled;
 }
 
-// Returns whether the phone's outcome is settled.
-bool Receiver::play(std::uint32_t segment, std::uint32_t place) {
-  const std::uint32_t phone = seating_.phone_at(place);
-  const std::optional<PhoneResult> earlier = slate_.result(segment, place);
-  if (earlier && is_settled(phone, earlier->outcome)) return true;
+// Returns whether the phones' outcomes are settled.
+bool Receiver::play(std::uint32_t segment, std::span<const std::uint32_t> places) {
+  numbers_.clear();
+  for (const std::uint32_t place : places) numbers_.push_back(seating_.phone_at(place));
 
   struct {
     Duration deadline;
-    Duration verified{};
+    std::array<Duration, kMaxLayers + 1> verified{};  // By layer.
   } times{scenario_.deadline_of(segment)};
-  Outcome outcome = phones_->play(phone, [this, &times] {
-    const Duration now = run_time();
-    if (now <= times.deadline) times.verified = now;
-    return now <= times.deadline;
-  });
+  const std::span<const Outcome> outcomes =
+      phones_->play(numbers_, [this, &times](std::uint32_t layer) {
+        times.verified[layer] = run_time();
+        return times.verified[layer] <= times.deadline;
+      });
   if (ring_.lapped(segment)) return true;
 
+  bool settled = true;
+  for (std::size_t i = 0; i < places.size(); ++i) {
+    const Duration verified = times.verified[outcomes[i].layer];
+    note_result(segment, places[i], {outcomes[i], verified - scenario_.start_of(segment + 1)});
+    settled &= is_settled(segment, places[i]);
+  }
+  return settled;
+}
+
+void Receiver::note_result(std::uint32_t segment, std::uint32_t place, PhoneResult result) {
+  const std::optional<PhoneResult> earlier = slate_.result(segment, place);
+  Outcome& outcome = result.outcome;
   if (earlier && outcome.cause == Cause::kMissed) {
     // A second try that runs out of time is still the slow feed's doing.
     outcome = outcome.layer > earlier->outcome.layer ? Outcome{outcome.layer, Cause::kFeed}
                                                      : earlier->outcome;
   }
-  if (!earlier || outcome != earlier->outcome) {
-    slate_.set_result(segment, place, {outcome, times.verified - scenario_.start_of(segment + 1)});
-  }
-  return is_settled(phone, outcome);
+  if (!earlier || outcome != earlier->outcome) slate_.set_result(segment, place, result);
 }
 
 // With a process for each phone, memory runs out long before time does.
@@ -161,9 +175,10 @@ std::unique_ptr<Phones> Receiver::make_phones() const {
 }
 
 // No further slot could change the outcome. Where packets are corrupted, any might.
-bool Receiver::is_settled(std::uint32_t phone, Outcome outcome) const {
-  return outcome.cause != Cause::kFeed &&
-         scenario_.groups[scenario_.group_of(phone)].loss.corrupt == 0;
+bool Receiver::is_settled(std::uint32_t segment, std::uint32_t place) const {
+  const std::optional<PhoneResult> result = slate_.result(segment, place);
+  return result && result->outcome.cause != Cause::kFeed &&
+         scenario_.groups[scenario_.group_of(seating_.phone_at(place))].loss.corrupt == 0;
 }
 
 void Receiver::sleep(std::uint32_t bell, Duration longest) {

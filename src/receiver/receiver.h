@@ -64,8 +64,9 @@ class Receiver {
   bool is_due(const Task& task, Duration now) const;
   bool work_on(Task& task);
   bool play_all(Task& task, std::uint32_t arrived);
-  bool play(std::uint32_t segment, std::uint32_t place);
-  bool is_settled(std::uint32_t phone, Outcome outcome) const;
+  bool play(std::uint32_t segment, std::span<const std::uint32_t> places);
+  void note_result(std::uint32_t segment, std::uint32_t place, PhoneResult result);
+  bool is_settled(std::uint32_t segment, std::uint32_t place) const;
   void sleep(std::uint32_t bell, Duration longest);
   void note_gap();
 
@@ -75,6 +76,9 @@ class Receiver {
   RingReader& ring_;
   Slate& slate_;
   std::unique_ptr<Phones> phones_ = make_phones();
+  // Of the phones that are being played.
+  std::vector<std::uint32_t> places_;
+  std::vector<std::uint32_t> numbers_;
   GapWatch gaps_;
   std::deque<Task> tasks_;  // In the order of their deadlines.
   std::uint32_t next_segment_ = 0;

@@ -69,9 +69,7 @@ class Simulation {
   void play(OpenSegment& segment, Phones& phones) {
     phones.tune(segment.air());
     for (Range taken = segment.take(); !taken.empty() && !stopped_; taken = segment.take()) {
-      for (std::uint32_t phone = taken.begin; phone < taken.end; ++phone) {
-        segment.outcomes()[phone] = phones.play(phone);
-      }
+      phones.play_all(taken, segment.outcomes());
       outcomes_played_ += taken.size();
       if (segment.finish(taken)) keep(segment.plan(), segment.outcomes());
     }

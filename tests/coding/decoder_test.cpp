@@ -64,7 +64,8 @@ struct Trial {
   }
 
   DecodeWork decode(Decoder& decoder) {
-    return decoder.decode(rows, {sources, lost, repair_rows, repairs, lines_of(kPacketBytes)});
+    return decoder.decode(rows, {sources, lost, repair_rows, repairs, lines_of(kPacketBytes)},
+                          recovered);
   }
 
   bool is_exact() const {
@@ -79,6 +80,7 @@ struct Trial {
   std::vector<PacketIn> repairs;
   std::vector<std::uint32_t> lost;
   std::vector<std::uint32_t> repair_rows;
+  PacketBuffer recovered;
 };
 
 using Decoding = KernelTest;

@@ -243,8 +243,36 @@ TEST(Phone, BlamesTheFeedOnlyWhereMissingSlotsLeftItShort) {
 
 TEST(Phone, CountsNoLayerThatWasVerifiedLate) {
   Stage stage(kFourLayers);
-  int asked = 0;
-  EXPECT_EQ(stage.tune().play(0, [&] { return ++asked < 3; }), (Outcome{2, Cause::kMissed}));
+  EXPECT_EQ(stage.tune().play(0, [](std::uint32_t layer) { return layer < 3; }),
+            (Outcome{2, Cause::kMissed}));
+}
+
+TEST(Phone, ThoseAbreastKeepWhatTheyVerifiedInTime) {
+  Stage stage(kFourLayers);
+  const std::vector<std::uint32_t> three{0, 1, 2};
+  EXPECT_THAT(stage.tune().play(three, [](std::uint32_t layer) { return layer < 3; }),
+              testing::AllOf(testing::SizeIs(3), testing::Each(Outcome{2, Cause::kMissed})));
+}
+
+TEST(Phone, ThoseAbreastEachHashAllOfALongLayer) {
+  for (const std::uint32_t spoiled : {0, 40, 99}) {
+    Stage stage({{100'000, 104}}, 1000);
+    stage.flip(spoiled);
+    stage.channel = losing(0.02);
+    std::vector<Outcome> together(200);
+    stage.tune().play_all({0, together.size()}, together);
+    for (std::uint32_t phone = 0; phone < together.size(); ++phone) {
+      ASSERT_EQ(stage.tune().play(phone), together[phone]) << phone;
+    }
+    EXPECT_THAT(together, testing::Contains(Outcome{0, Cause::kFailed}));
+    EXPECT_THAT(together, testing::Contains(Outcome{1, Cause::kNone}));  // They lost that packet.
+  }
+}
+
+TEST(Phone, OnlyALargeCrowdWithModestSegmentsPlaysAbreast) {
+  EXPECT_GT(Phones::abreast({.budget = 2500}, 10'000), 1);
+  EXPECT_EQ(Phones::abreast({.budget = 2500}, 40), 1);
+  EXPECT_EQ(Phones::abreast({.budget = 60'000}, 10'000), 1);
 }
 
 TEST(Phone, NeverReportsALayerFromMemoryThatWasOverwritten) {
@@ -281,15 +309,14 @@ TEST(Phone, KeepsNothingOfTheSegmentBefore) {
 using Crowd = KernelTest;
 LAYERCAST_FOR_EACH_KERNEL(Crowd);
 
-TEST_P(Crowd, FaresTheSameOnAnyKernelAndWhoeverPlayedBefore) {
+TEST_P(Crowd, FaresTheSameOnAnyKernelAndWhoeverPlaysBeforeOrAbreast) {
   Stage stage({{2000, 60, {.copies = 2, .density = 0.2}},
                {3000, 50, {.density = 0.25}},
                {3000, 46, {Field::kBinary}},
                {4000, 56}});
   stage.channel = {IndependentLoss{{0.1, 0.45}}, 0.002};
-  std::vector<Outcome> together;
-  Phones& phones = stage.tune(kernel());
-  for (std::uint32_t phone = 0; phone < 300; ++phone) together.push_back(phones.play(phone));
+  std::vector<Outcome> together(300);
+  stage.tune(kernel()).play_all({0, together.size()}, together);
 
   for (std::uint32_t phone = 0; phone < together.size(); ++phone) {
     ASSERT_EQ(stage.tune().explain(phone).outcome, together[phone]) << phone;
