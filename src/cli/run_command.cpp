@@ -67,8 +67,9 @@ class RunCommand : public Command {
     const Planner planner(scenario);
     if (refuse_small_budget(planner, json_)) return ExitStatus::kBudgetTooSmall;
 
+    const Machine machine = this_machine();
     const Sizing sizing =
-        size_for(this_machine(), scenario, measure_costs(scenario, planner), choice_);
+        size_for(machine, scenario, measure_costs(machine, scenario, planner), choice_);
     if (sizing.phones_that_fit < scenario.phones() && !force_) {
       return run_smaller(scenario, sizing);
     }

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <charconv>
 #include <cmath>
+#include <deque>
+#include <future>
 #include <numbers>
 #include <set>
 
@@ -20,6 +22,8 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr std::uint32_t kSampledPhones = 500;
+// On each core, and enough for all to be at work together.
+constexpr std::uint32_t kSampledPhonesWhenBusy = 4000;
 constexpr std::size_t kSampledPlans = 4;
 constexpr Duration kLongestSampling = 200ms;
 
@@ -29,6 +33,10 @@ constexpr std::uint32_t kUsualHosts = 2;
 constexpr double kUsableShare = 0.8;
 // Receivers are added, up to one for each core, until each works this share of its time at most.
 constexpr double kComfortableShare = 0.2;
+// Past this share of a machine, one slow core could make its receiver late while others stood
+// idle. With several receivers for each core, the kernel moves work to those that have finished.
+constexpr double kBusyShare = 0.4;
+constexpr double kReceiversPerBusyCore = 4;
 
 // What the processes cost beside the phones, with room to spare: see docs/scale.md.
 constexpr double kFixedCores = 0.1;
@@ -55,24 +63,63 @@ std::uint32_t default_hosts(const Scenario& scenario) {
   return hosts;
 }
 
-Duration measure_phone_cost(const Scenario& scenario, const Planner& planner) {
-  const std::vector<Bytes> layers = read_layers(scenario, 0);
-  const EncodedSegment segment(planner.plan(1, 0, layers), layers);
-  Phones phones(scenario);
-  phones.tune(segment.air());
+double cores_per_phone(const Scenario& scenario, Duration phone_cost) {
+  return to_seconds(phone_cost) * 1000 / std::min(scenario.segment_ms, scenario.deadline_ms);
+}
 
-  // Steps of the golden ratio cover the groups evenly, wherever the sampling stops.
-  const auto play = [&](std::uint32_t sample) {
-    phones.play(std::fmod(sample * std::numbers::phi, 1.0) * scenario.phones());
-  };
-  const auto time_samples = [&](std::uint32_t first, std::uint32_t most) {
+bool is_busy(const Machine& machine, double cores) { return cores > machine.cores * kBusyShare; }
+
+// For phones that need this many cores.
+std::uint32_t default_receivers_per_host(const Machine& machine, double cores,
+                                         std::uint32_t hosts) {
+  const double wanted = is_busy(machine, cores)
+                            ? std::floor(machine.cores * kReceiversPerBusyCore / hosts)
+                            : std::min(std::floor(machine.cores / hosts),
+                                       std::ceil(cores / kComfortableShare / hosts));
+  return std::max(1.0, wanted);
+}
+
+// Plays about this many phones, or fewer if that takes long. Returns how many.
+std::uint32_t play_sample(const Scenario& scenario, Phones& phones, std::uint32_t wanted) {
+  const Instant end = BootClock::now() + kLongestSampling;
+  std::vector<std::uint32_t> some(Phones::abreast(scenario, scenario.phones()));
+  std::uint32_t count = 0;
+  do {
+    // Steps of the golden ratio cover the groups evenly, wherever the sampling stops.
+    for (std::uint32_t& phone : some) {
+      phone = std::fmod(count++ * std::numbers::phi, 1.0) * scenario.phones();
+    }
+    phones.play(some);
+  } while (count < wanted && BootClock::now() < end);
+  return count;
+}
+
+Duration time_phones(const Scenario& scenario, const SegmentAir& air, std::uint32_t threads,
+                     std::uint32_t sample) {
+  std::deque<Phones> players;
+  while (players.size() < threads) players.emplace_back(scenario).tune(air);
+  const auto time_samples = [&](std::uint32_t wanted) {
     const Duration before = process_cpu_time();
-    std::uint32_t count = 0;
-    while (count < most && process_cpu_time() - before < kLongestSampling) play(first + count++);
+    std::vector<std::future<std::uint32_t>> others;
+    for (std::size_t i = 1; i < threads; ++i) {
+      others.push_back(std::async([&, i] { return play_sample(scenario, players[i], wanted); }));
+    }
+    std::uint32_t count = play_sample(scenario, players[0], wanted);
+    for (std::future<std::uint32_t>& other : others) count += other.get();
     return (process_cpu_time() - before) / count;
   };
-  time_samples(kSampledPhones, kSampledPhones / 5);  // Warms the caches.
-  return time_samples(0, kSampledPhones);
+  time_samples(sample / 5);  // Warms the caches.
+  return time_samples(sample);
+}
+
+// Cores share caches, and two may be threads of one, so a phone costs more on a busy machine.
+Duration measure_phone_cost(const Machine& machine, const Scenario& scenario,
+                            const Planner& planner) {
+  const std::vector<Bytes> layers = read_layers(scenario, 0);
+  const EncodedSegment segment(planner.plan(1, 0, layers), layers);
+  const Duration alone = time_phones(scenario, segment.air(), 1, kSampledPhones);
+  if (!is_busy(machine, scenario.phones() * cores_per_phone(scenario, alone))) return alone;
+  return time_phones(scenario, segment.air(), std::ceil(machine.cores), kSampledPhonesWhenBusy);
 }
 
 // Those of a size that is new, and too late to be planned before air time.
@@ -100,23 +147,20 @@ Duration measure_planning_cost(const Scenario& scenario, const Planner& planner)
 
 }  // namespace
 
-Costs measure_costs(const Scenario& scenario, const Planner& planner) {
-  return {.phone = measure_phone_cost(scenario, planner),
+Costs measure_costs(const Machine& machine, const Scenario& scenario, const Planner& planner) {
+  return {.phone = measure_phone_cost(machine, scenario, planner),
           .planning = measure_planning_cost(scenario, planner)};
 }
 
 Sizing size_for(const Machine& machine, const Scenario& scenario, const Costs& costs,
                 const ProcessChoice& choice) {
   const double segment_s = scenario.segment_ms / 1000.0;
-  const double window_s = std::min(scenario.segment_ms, scenario.deadline_ms) / 1000.0;
-  const double cores_per_phone = to_seconds(costs.phone) / window_s;
+  const double per_phone = cores_per_phone(scenario, costs.phone);
+  const double needed = scenario.phones() * per_phone;
 
   Sizing sizing{.hosts = choice.hosts.value_or(default_hosts(scenario))};
-  const double comfortable = scenario.phones() * cores_per_phone / kComfortableShare;
-  // Two busy receivers on one core would both be late, while other cores stood idle.
-  const double most = std::max(1.0, std::floor(machine.cores / sizing.hosts));
   sizing.receivers_per_host =
-      choice.receivers_per_host.value_or(std::min(most, std::ceil(comfortable / sizing.hosts)));
+      choice.receivers_per_host.value_or(default_receivers_per_host(machine, needed, sizing.hosts));
 
   const double receivers = static_cast<double>(sizing.hosts) * sizing.receivers_per_host;
   const double segment_bytes =
@@ -143,11 +187,11 @@ Sizing size_for(const Machine& machine, const Scenario& scenario, const Costs& c
       (sizing.hosts * segment_bytes * kHostSecondsPerByte + receivers * kReceiverSecondsPerWake) /
           segment_s;
   const double cores = std::clamp(machine.cores - overhead, 0.0, receivers) * kUsableShare;
-  sizing.phones_that_fit = std::min(cores / cores_per_phone, 1e9);
+  sizing.phones_that_fit = std::min(cores / per_phone, 1e9);
   sizing.limit = fmt::format(
       "the phones need {:.2f} cores at {:.0f} µs a segment each, and {:.0f} receivers on this "
       "machine have {:.2f} to give",
-      scenario.phones() * cores_per_phone, to_seconds(costs.phone) * 1e6, receivers, cores);
+      needed, to_seconds(costs.phone) * 1e6, receivers, cores);
   return sizing;
 }
 

@@ -22,8 +22,9 @@ struct Costs {
   Duration planning{};
 };
 
-// From really playing a sample of the crowd here, and planning a few segments.
-Costs measure_costs(const Scenario& scenario, const Planner& planner);
+// From really playing a sample of the crowd here, on all cores if it would keep them busy, and
+// planning a few segments.
+Costs measure_costs(const Machine& machine, const Scenario& scenario, const Planner& planner);
 
 struct ProcessChoice {
   std::optional<std::uint32_t> hosts;

@@ -18,19 +18,19 @@ Scenario crowd_of(std::uint32_t phones) {
   return {.budget = 2500, .groups = {{.name = "all", .phones = phones}}};
 }
 
-TEST(Sizing, UsesFewProcessesForALightLoadAndEveryCoreForAHeavyOne) {
+TEST(Sizing, UsesFewProcessesForALightLoadAndSeveralACoreForAHeavyOne) {
   const Machine machine{32, kPlentyOfMemory};
   const Sizing light = size_for(machine, crowd_of(1000), {20us}, {});
   EXPECT_EQ(light.hosts * light.receivers_per_host, 2);
   EXPECT_GE(light.phones_that_fit, 1000);
 
   const Sizing heavy = size_for(machine, crowd_of(1'000'000), {20us}, {});
-  EXPECT_EQ(heavy.hosts * heavy.receivers_per_host, 32);
+  EXPECT_EQ(heavy.hosts * heavy.receivers_per_host, 4 * 32);
   EXPECT_GE(heavy.phones_that_fit, 1'000'000);
 }
 
-TEST(Sizing, StartsNoMoreReceiversThanThereAreCores) {
-  const Sizing sizing = size_for({27, kPlentyOfMemory}, crowd_of(1'000'000), {20us}, {});
+TEST(Sizing, StartsNoMoreReceiversThanThereAreCoresForAMiddlingLoad) {
+  const Sizing sizing = size_for({27, kPlentyOfMemory}, crowd_of(500'000), {20us}, {});
   EXPECT_EQ(sizing.hosts * sizing.receivers_per_host, 26);
 }
 
@@ -79,10 +79,18 @@ TEST(Sizing, OnlyNewSizesCostPlanningOnAir) {
         load_scenario({.file = LAYERCAST_EXAMPLES "/kestrel-arena.toml",
                        .settings = {"video.layer_packets=[2,2,2,2]", "budget=200", setting}})
             .scenario;
-    return measure_costs(scenario, Planner(scenario)).planning;
+    return measure_costs({2, kPlentyOfMemory}, scenario, Planner(scenario)).planning;
   };
   EXPECT_EQ(planning_with("video.variation=0"), 0s);
   EXPECT_GT(planning_with("video.variation=0.3"), 0s);
+}
+
+TEST(Sizing, MeasuresACrowdThatKeepsEveryCoreBusy) {
+  const Scenario scenario =
+      load_scenario({.file = LAYERCAST_EXAMPLES "/kestrel-arena.toml",
+                     .settings = {"video.layer_packets=[2,2,2,2]", "budget=200", "deadline_ms=10"}})
+          .scenario;
+  EXPECT_GT(measure_costs({2.5, kPlentyOfMemory}, scenario, Planner(scenario)).phone, 0s);
 }
 
 TEST(Sizing, RefusesOnlySegmentsThatOutrunTheStore) {
