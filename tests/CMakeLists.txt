@@ -16,6 +16,11 @@ foreach(file ${files})
   layercast_pytest(${file} ${folder}-pytest tests/${file})
 endforeach()
 
+# With GFNI a receiver plays its phones one by one, and with the other kernels abreast.
+add_test(NAME receiver-abreast COMMAND receiver_tests --gtest_filter=Receiver.*)
+set_tests_properties(receiver-abreast PROPERTIES
+  ENVIRONMENT LAYERCAST_KERNEL=portable LABELS receiver)
+
 # The checker fills the machine by itself.
 if(EXISTS ${CMAKE_CURRENT_SOURCE_DIR}/promises)
   layercast_pytest(promises promises tests/promises RUN_SERIAL ON TIMEOUT 3000)

@@ -28,6 +28,7 @@ extern constexpr Kernel kGfniKernel = [] {
   Kernel kernel = make_kernel<Gfni>("gfni", multiply<Karatsuba>);
   kernel.multiply_binary = multiply<PlaneByPlane>;
   kernel.pick = pick;
+  kernel.has_small_cache = false;
   return kernel;
 }();
 

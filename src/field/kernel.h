@@ -73,6 +73,8 @@ struct Kernel {
   // write a cache line of anything after them.
   void (*pick)(const std::uint8_t* row, std::span<const std::uint64_t> columns, std::uint8_t* out);
   void (*hash)(const HashJob& job, HashLanes& lanes);
+  // Whether the CPUs that choose it tend to have too little cache for one phone's packets.
+  bool has_small_cache = true;
 };
 
 // Those that this CPU can run, the fastest first: "gfni", "avx2", "portable".

@@ -37,12 +37,6 @@ LayerAccount describe(const Radio& radio, const LayerIndex& layer, const HeardLa
 
 }  // namespace
 
-std::uint32_t Phones::abreast(const Scenario& scenario, std::uint32_t crowd) {
-  const std::size_t segment_bytes = std::size_t{scenario.budget} * scenario.packet_bytes;
-  return std::clamp<std::size_t>(
-      std::min(crowd / kCrowdPerPhoneAbreast, kMostBytesAbreast / segment_bytes), 1, kMostAbreast);
-}
-
 Phones::Phones(const Scenario& scenario, const Kernel& kernel, Scratch scratch)
     : scenario_(scenario),
       timing_(scenario.timing()),
@@ -66,8 +60,15 @@ std::span<const Outcome> Phones::play(std::span<const std::uint32_t> phones,
   return play(phones, in_time, nullptr);
 }
 
+std::uint32_t Phones::abreast(std::uint32_t crowd) const {
+  if (!kernel_.has_small_cache) return 1;
+  const std::size_t segment_bytes = std::size_t{scenario_.budget} * scenario_.packet_bytes;
+  return std::clamp<std::size_t>(
+      std::min(crowd / kCrowdPerPhoneAbreast, kMostBytesAbreast / segment_bytes), 1, kMostAbreast);
+}
+
 void Phones::play_all(Range phones, std::span<Outcome> outcomes) {
-  const std::size_t most = abreast(scenario_, scenario_.phones());
+  const std::size_t most = abreast(scenario_.phones());
   std::vector<std::uint32_t> some;
   for (std::uint64_t first = phones.begin; first < phones.end; first += most) {
     some.resize(std::min(most, phones.end - first));

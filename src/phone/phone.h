@@ -44,9 +44,6 @@ struct PhoneAccount {
 // header, and scratch memory: no solved system, recovered byte or hash.
 class Phones {
  public:
-  // How many of a crowd of this size are best played at once.
-  static std::uint32_t abreast(const Scenario& scenario, std::uint32_t crowd);
-
   // Keeps a reference to the scenario. It reads the channels and the timing, never the video.
   explicit Phones(const Scenario& scenario, const Kernel& kernel = chosen_kernel(),
                   Scratch scratch = Scratch::kAmple);
@@ -66,9 +63,12 @@ class Phones {
   // The cause is kFeed where the phone ran short and a missing slot would have reached it.
   Outcome play(std::uint32_t phone, const InTime& in_time = {});
 
-  // The same outcomes as one by one, in less time: the phones go up the layers abreast, and each
+  // The same outcomes as one by one. The phones go up the layers abreast, and each
   // hashes a stretch of packets while the cache still holds them. Valid until the next call.
   std::span<const Outcome> play(std::span<const std::uint32_t> phones, const InTime& in_time = {});
+
+  // How many of a crowd of this size are best played at once.
+  std::uint32_t abreast(std::uint32_t crowd) const;
 
   // Plays a range of phones abreast, into the `outcomes` of the same numbers.
   void play_all(Range phones, std::span<Outcome> outcomes);

@@ -260,7 +260,7 @@ TEST(Phone, ThoseAbreastEachHashAllOfALongLayer) {
     stage.flip(spoiled);
     stage.channel = losing(0.02);
     std::vector<Outcome> together(200);
-    stage.tune().play_all({0, together.size()}, together);
+    stage.tune(kernel_named("portable")).play_all({0, together.size()}, together);
     for (std::uint32_t phone = 0; phone < together.size(); ++phone) {
       ASSERT_EQ(stage.tune().play(phone), together[phone]) << phone;
     }
@@ -270,9 +270,12 @@ TEST(Phone, ThoseAbreastEachHashAllOfALongLayer) {
 }
 
 TEST(Phone, OnlyALargeCrowdWithModestSegmentsPlaysAbreast) {
-  EXPECT_GT(Phones::abreast({.budget = 2500}, 10'000), 1);
-  EXPECT_EQ(Phones::abreast({.budget = 2500}, 40), 1);
-  EXPECT_EQ(Phones::abreast({.budget = 60'000}, 10'000), 1);
+  const auto abreast = [](std::uint32_t budget, std::uint32_t crowd) {
+    return Phones({.budget = budget}, kernel_named("portable")).abreast(crowd);
+  };
+  EXPECT_GT(abreast(2500, 10'000), 1);
+  EXPECT_EQ(abreast(2500, 40), 1);
+  EXPECT_EQ(abreast(60'000, 10'000), 1);
 }
 
 TEST(Phone, NeverReportsALayerFromMemoryThatWasOverwritten) {
