@@ -67,12 +67,14 @@ std::uint32_t Peeler::column_to_inactivate(std::span<const std::uint32_t> heard_
   if (fewest == kOutOfPlay / 2) {  // No row covers what is left.
     return *std::ranges::find(lost_columns, 1, [&](std::uint32_t c) { return is_unknown_[c]; });
   }
-  return std::ranges::max(matrix_->row(nearest), {},
-                          [&](Coefficient entry) {
-                            return is_unknown_[entry.column] *
-                                   matrix_->count_rows_with(entry.column);
-                          })
-      .column;
+  std::uint32_t best = 0;
+  std::size_t most = 0;
+  for (const Coefficient entry : matrix_->row(nearest)) {  // No branch here could be predicted.
+    const std::size_t rows = is_unknown_[entry.column] * matrix_->count_rows_with(entry.column);
+    best = rows > most ? entry.column : best;
+    most = std::max(rows, most);
+  }
+  return best;
 }
 
 void Peeler::resolve(std::uint32_t column) {
