@@ -1,6 +1,7 @@
 #include "phone/radio.h"
 
 #include <algorithm>
+#include <bit>
 #include <utility>
 
 namespace layercast {
@@ -27,16 +28,23 @@ class Ear {
 
   // Null unless heard.
   PacketIn payload(std::uint32_t slot) const {
-    const std::uintptr_t address =
-        reinterpret_cast<std::uintptr_t>(packets_) + slot * stride_ + kHeaderBytes;
-    // NOLINTNEXTLINE(performance-no-int-to-ptr): a mask, where a choice would become a branch.
-    return reinterpret_cast<PacketIn>(address & -std::uintptr_t{hears(slot)});
+    return pointer(address(slot) & -std::uintptr_t{hears(slot)});
   }
 
+  PacketIn payload_if_it_were_heard(std::uint32_t slot) const { return pointer(address(slot)); }
+
  private:
+  std::uintptr_t address(std::uint32_t slot) const {
+    return reinterpret_cast<std::uintptr_t>(packets_) + std::uint64_t{slot} * stride_ +
+           kHeaderBytes;
+  }
+
+  // NOLINTNEXTLINE(performance-no-int-to-ptr): for a mask, where a choice would become a branch.
+  static PacketIn pointer(std::uintptr_t address) { return reinterpret_cast<PacketIn>(address); }
+
   const std::uint64_t* heard_;
   const std::uint8_t* packets_;
-  std::size_t stride_;
+  std::uint32_t stride_;
 };
 
 }  // namespace
@@ -55,7 +63,7 @@ bool Radio::heard_any(std::span<const std::uint64_t> slots) const {
 }
 
 HeardLayer Radio::collect(const LayerIndex& layer) {
-  HeardLayer heard{.lost = collect_sources(layer.sources), .lines = lines_of(air_.packet_bytes)};
+  HeardLayer heard{.lost = collect_sources(layer), .lines = lines_of(air_.packet_bytes)};
   heard.sources = std::span(sources_).first(layer.sources.size());
   if (!heard.lost.empty()) {
     const bool is_dense = layer.rows.recipe().density == RepairRecipe::kDense;
@@ -70,32 +78,50 @@ HeardLayer Radio::collect(const LayerIndex& layer) {
   return heard;
 }
 
-// Tries all first copies, then the second copies of what is still lost, and so on. The loops have
-// no branch on what was heard, since none could be predicted.
-std::span<const std::uint32_t> Radio::collect_sources(std::span<const std::uint32_t> first_slots) {
-  const auto sources = room_in(sources_, first_slots.size());
-  const auto lost = room_in(lost_, first_slots.size());
-  const auto tried = room_in(tried_slots_, first_slots.size());
+// Tries all first copies, then the second copies of what is still lost, and so on. No branch
+// depends on one slot, since none could be predicted.
+std::span<const std::uint32_t> Radio::collect_sources(const LayerIndex& layer) {
+  const auto sources = room_in(sources_, layer.sources.size());
+  const auto lost = room_in(lost_, sources.size());
+  const auto tried = room_in(tried_slots_, sources.size());
   const Ear ear(air_, reception_);
-  std::size_t count = 0;
-  const auto try_slot = [&](std::uint32_t packet, std::uint32_t slot) {
-    sources[packet] = ear.payload(slot);
-    lost[count] = packet;
-    tried[count] = slot;
-    count += !ear.hears(slot);
-  };
-  for (std::uint32_t packet = 0; packet < first_slots.size(); ++packet) {
-    try_slot(packet, first_slots[packet]);
-  }
+  // Most first copies are heard. Each of the others is replaced below.
+  std::ranges::transform(layer.sources, sources.begin(),
+                         [&](std::uint32_t slot) { return ear.payload_if_it_were_heard(slot); });
+  std::size_t count = list_unheard_first_copies(layer, lost, tried);
   for (bool copies_left = true; copies_left;) {
     copies_left = false;
     for (std::size_t i = 0, tries = std::exchange(count, 0); i < tries; ++i) {
+      const std::uint32_t packet = lost[i];
       const std::uint32_t slot = index_.next_copy(tried[i]);
       copies_left |= slot != index_.no_slot();
-      try_slot(lost[i], slot);
+      sources[packet] = ear.payload(slot);
+      lost[count] = packet;
+      tried[count] = slot;
+      count += !ear.hears(slot);
     }
   }
-  return lost.first(count);
+  const auto still_lost = lost.first(count);
+  if (!std::ranges::is_sorted(still_lost)) std::ranges::sort(still_lost);
+  return still_lost;
+}
+
+std::size_t Radio::list_unheard_first_copies(const LayerIndex& layer,
+                                             std::span<std::uint32_t> packets,
+                                             std::span<std::uint32_t> slots) const {
+  std::size_t count = 0;
+  for (std::size_t word = 0; word < layer.first_copies.size(); ++word) {
+    std::uint64_t unheard = layer.first_copies[word] & ~reception_.heard[word];
+    for (; unheard != 0; unheard &= unheard - 1, ++count) {
+      slots[count] = word * 64 + std::countr_zero(unheard);
+      packets[count] = index_.source_in(slots[count]);
+    }
+  }
+  for (const std::uint32_t packet : layer.unsent) {
+    slots[count] = index_.no_slot();
+    packets[count++] = packet;
+  }
+  return count;
 }
 
 std::span<const std::uint32_t> Radio::collect_repairs(std::span<const std::uint32_t> first_slots,

@@ -37,7 +37,10 @@ class Radio {
   void count(std::span<const std::uint32_t> first_slots, Tally& tally) const;
 
  private:
-  std::span<const std::uint32_t> collect_sources(std::span<const std::uint32_t> first_slots);
+  std::span<const std::uint32_t> collect_sources(const LayerIndex& layer);
+  // Returns how many it wrote.
+  std::size_t list_unheard_first_copies(const LayerIndex& layer, std::span<std::uint32_t> packets,
+                                        std::span<std::uint32_t> slots) const;
   std::span<const std::uint32_t> collect_repairs(std::span<const std::uint32_t> first_slots,
                                                  std::size_t enough);
   const BitFlip* flip_in(std::uint32_t slot) const;

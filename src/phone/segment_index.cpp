@@ -18,6 +18,7 @@ void insert(std::vector<std::uint64_t>& slots, std::uint32_t slot) {
 void SegmentIndex::read(const SegmentAir& air) {
   no_slot_ = air.slots.size();
   next_copy_.assign(no_slot_ + 1, no_slot_);
+  source_in_.resize(no_slot_);
   indexed_.assign(divide_up(no_slot_, 64), 0);
   missing_.assign(indexed_.size(), 0);
   layering_ = {};
@@ -106,6 +107,7 @@ void SegmentIndex::index_layer(std::uint32_t description, std::uint32_t packet_b
       repairs_.push_back(entry);
     }
   }
+  index_first_copies(index);
 
   std::ranges::sort(repairs_, {}, [](const Entry& e) { return std::pair(e.index, e.slot); });
   for (std::size_t i = 0; i < repairs_.size(); ++i) {
@@ -114,6 +116,19 @@ void SegmentIndex::index_layer(std::uint32_t description, std::uint32_t packet_b
     } else {
       index.repairs.push_back(repairs_[i].slot);
       index.rows.add(repairs_[i].index);
+    }
+  }
+}
+
+void SegmentIndex::index_first_copies(LayerIndex& index) {
+  index.first_copies.assign(indexed_.size(), 0);
+  index.unsent.clear();
+  for (std::uint32_t packet = 0; packet < index.sources.size(); ++packet) {
+    if (const std::uint32_t slot = index.sources[packet]; slot == no_slot_) {
+      index.unsent.push_back(packet);
+    } else {
+      insert(index.first_copies, slot);
+      source_in_[slot] = packet;
     }
   }
 }

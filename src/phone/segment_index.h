@@ -29,6 +29,9 @@ struct LayerIndex {
   std::vector<std::uint32_t> sources;
   std::vector<std::uint32_t> repairs;
   RepairRows rows;
+  // The slots in `sources`, laid out as Reception::heard, and the packets that have none.
+  std::vector<std::uint64_t> first_copies;
+  std::vector<std::uint32_t> unsent;
 };
 
 class SegmentIndex {
@@ -45,6 +48,9 @@ class SegmentIndex {
   std::uint32_t no_slot() const { return no_slot_; }
   // The next slot with the same packet as `slot`, or no_slot(), which is its own next.
   std::uint32_t next_copy(std::uint32_t slot) const { return next_copy_[slot]; }
+
+  // Which source packet has its first copy in this slot.
+  std::uint32_t source_in(std::uint32_t slot) const { return source_in_[slot]; }
 
   // Sets of slots, laid out as Reception::heard.
   std::span<const std::uint64_t> indexed_slots() const { return indexed_; }
@@ -77,12 +83,14 @@ class SegmentIndex {
   std::uint32_t find_or_add(const Description& description);
   const Description& most_named_plan() const;
   void index_layer(std::uint32_t description, std::uint32_t packet_bytes);
+  void index_first_copies(LayerIndex& index);
 
   Layering layering_;
   std::vector<LayerIndex> layers_;
   Dropped dropped_;
   std::uint32_t no_slot_ = 0;
   std::vector<std::uint32_t> next_copy_;
+  std::vector<std::uint32_t> source_in_;
   std::vector<std::uint64_t> indexed_;
   std::vector<std::uint64_t> missing_;
 

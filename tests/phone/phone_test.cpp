@@ -241,6 +241,14 @@ TEST(Phone, BlamesTheFeedOnlyWhereMissingSlotsLeftItShort) {
   EXPECT_EQ(stage.play(), (Outcome{0, Cause::kLoss}));
 }
 
+TEST(Phone, RecoversWhatItLostOrWasNeverSentInWhateverOrder) {
+  Stage stage({{10'000, 180}});
+  for (std::uint32_t slot = 0; slot < 180; ++slot) stage.put(slot, stage.sent(179 - slot));
+  stage.lose(120, 3);
+  stage.channel = losing(0.2);
+  EXPECT_EQ(stage.decoded(), stage.segment.layers);
+}
+
 TEST(Phone, CountsNoLayerThatWasVerifiedLate) {
   Stage stage(kFourLayers);
   EXPECT_EQ(stage.tune().play(0, [](std::uint32_t layer) { return layer < 3; }),
