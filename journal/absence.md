@@ -140,6 +140,20 @@ had three hosts, cut for over 15 s, whose first segment after the towers' return
 Keeping the batch until the outage was 10 s old would have let a kill turn 10 s of `off_air` into
 `down`. So the verdict reads one later segment instead, and only where a witness had an outage.
 
+### The first tier, on a slow network
+
+The independent check on real machines cut the whole first tier off, at a round trip of 40 ms. Four of
+its hosts had 205 `feed` outcomes. There were three causes, and the checker's lab showed each at 80 ms:
+
+- The release's rule that a witness must have been prompt was still in force, and every witness had
+  itself taken 650 ms to get round the cut. Outages do that rule's job better. It now serves only
+  batches that list none.
+- Hosts of the first tier that were cut off together heard each other, and were allowed 10 s as if they
+  took turns at the towers. They never take turns, and their outages now say so.
+- The witnesses had a second outage, 1.5 s after the first. Each read a tower, saw that its neighbour
+  did too, and left the tower for that neighbour, all at once. That had been in the feed from the
+  start, costing only delay. Now only a host with a lower number relieves another.
+
 ### What is left
 
 A cut shorter than its proof is never proven. With 200 ms segments and deadlines, the checker cut a

@@ -21,12 +21,12 @@ void ContactLog::asked_for(const RangeSet& slots) {
   if (!unanswered_ && !slots.empty()) unanswered_ = Fetch{slots.ranges().front().begin, air_.time};
 }
 
-void ContactLog::note(Contact contact, bool alone, const AirPosition& air) {
+void ContactLog::note(Contact contact, bool trying, const AirPosition& air) {
   if (!out_of_touch_ && air.time - air_.time > kLongestLookAway) {
     spells_.push_back({{.from = air_.time, .to = air.time}, {air_.recent.end, air.recent.end}});
   }
   if (unanswered_ && air.time - unanswered_->asked_at > kLongestUnnoticed) unanswered_.reset();
-  if (out_of_touch_) extend_spell(contact, alone, air);
+  if (out_of_touch_) extend_spell(contact, trying, air);
   air_ = air;
   if (contact == Contact::kInTouch) {
     out_of_touch_ = proven_ = false;
@@ -47,11 +47,11 @@ SlotNumber ContactLog::first_slot_at_stake() const {
 }
 
 // A spell counts as a cut only once it is proven, and then for as long as touch is not regained.
-void ContactLog::extend_spell(Contact contact, bool alone, const AirPosition& air) {
+void ContactLog::extend_spell(Contact contact, bool trying, const AirPosition& air) {
   Spell& spell = spells_.back();
   spell.outage.to = air.time;
   if (contact == Contact::kInTouch) return;
-  spell.outage.alone_for = alone ? spell.outage.alone_for + (air.time - air_.time) : 0s;
+  spell.outage.trying_for = trying ? spell.outage.trying_for + (air.time - air_.time) : 0s;
   spell.slots.end = air.recent.end;
   proven_ = proven_ || contact == Contact::kCutOff;
   if (proven_) cut_off_.add(spell.slots);

@@ -28,8 +28,8 @@ class ContactLog {
   void asked_for(const RangeSet& slots);
   void got_answer() { unanswered_.reset(); }
 
-  // Call it at every beat. `alone` is whether the host hears no node at all.
-  void note(Contact contact, bool alone, const AirPosition& air);
+  // Call it at every beat. `trying` is whether the host dials the towers without a break.
+  void note(Contact contact, bool trying, const AirPosition& air);
 
   // Whether any of the slots is known to have been out of reach, and whether one may yet prove so.
   bool proves_cut(const RangeSet& slots) const { return !slots.shared_with(cut_off_).empty(); }
@@ -49,7 +49,7 @@ class ContactLog {
   };
 
   SlotNumber first_slot_at_stake() const;
-  void extend_spell(Contact contact, bool alone, const AirPosition& air);
+  void extend_spell(Contact contact, bool trying, const AirPosition& air);
 
   AirPosition air_;  // At the last beat.
   // One past the highest slot that has arrived.

@@ -115,8 +115,9 @@ void Roster::revise_towers(Instant now) {
     }
     return;
   }
-  const bool relieved = std::ranges::any_of(candidates_, [now](const Candidate& candidate) {
-    return !candidate.id.is_tower() && is_steady(candidate, now);
+  // Only a lower host relieves. Otherwise all that read a tower could leave it for each other.
+  const bool relieved = std::ranges::any_of(candidates_, [&](const Candidate& candidate) {
+    return !candidate.id.is_tower() && candidate.id.index < host_ && is_steady(candidate, now);
   });
   std::erase_if(candidates_, [&](const Candidate& candidate) {
     return is_spare_tower(candidate) && (relieved || !candidate.alive(now));
@@ -125,15 +126,16 @@ void Roster::revise_towers(Instant now) {
 
 bool Roster::should_try_towers(Instant now) const {
   if (useful_ > 0) return false;
-  if (!anyone_alive(now)) return true;
+  if (keeps_trying_towers(now)) return true;
   // The relays that it hears get one trial to find a way themselves.
   const Duration adrift = now - last_loss_;
   if (adrift < kSteady) return adrift >= kShortestTrial;
   return (adrift / 1s + host_) % kTowerRotaSeconds == 0;
 }
 
-bool Roster::anyone_alive(Instant now) const {
-  return std::ranges::any_of(candidates_, [now](const Candidate& c) { return c.alive(now); });
+bool Roster::keeps_trying_towers(Instant now) const {
+  return host_ < kFanOut ||
+         std::ranges::none_of(candidates_, [now](const Candidate& c) { return c.alive(now); });
 }
 
 // Every other pick is from just below this host. Those are the ones left when the top of the tree

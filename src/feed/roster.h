@@ -36,7 +36,8 @@ class Roster {
   // What this host can offer its own children.
   Supply supply() const;
   Contact contact(Instant now) const;
-  bool anyone_alive(Instant now) const;
+  // While it is out of touch. Other hosts take turns, so as not to swamp a returning tower.
+  bool keeps_trying_towers(Instant now) const;
 
  private:
   bool is_useful(const Candidate& candidate, Instant now) const;

@@ -41,7 +41,7 @@ void Uplink::closed(NodeId from) { roster_.find(from)->session = {}; }
 void Uplink::review(const AirPosition& air, Instant now) {
   roster_.assess(now);
   roster_.revise(now);
-  log_.note(roster_.contact(now), !roster_.anyone_alive(now), air);
+  log_.note(roster_.contact(now), roster_.keeps_trying_towers(now), air);
   known_aired_.remove({0, air.forgotten});
 }
 

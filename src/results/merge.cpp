@@ -39,22 +39,29 @@ class AirEvidence {
   bool shows_off_air(const Batch& batch) const { return batch.missing_slots == never_aired_; }
 
   // Silent towers must not pass for a cut. When they fall silent, hosts stop a few slots apart, so
-  // the witness must have all of the slots. When they come back, some hosts fetch those before the
-  // deadline and some do not, so the witness must have had them in half that time. And some hosts
-  // find the towers sooner than others, so the witness must not have shared the outage.
+  // the witness must have all of the slots. When they come back, some hosts find them sooner than
+  // others, so the witness must not have shared the outage.
   bool shows_cut_off(const Batch& batch) const {
     const RangeSet lacked = slots_lacked(batch);
     if (!batch.isolated || lacked.empty() || !heard_by_none_.empty()) return false;
-    const double first_ms = scenario_.timing().start_ms(lacked.ranges().front().begin);
-    const double allowed_ms = scenario_.segment_ms - first_ms + scenario_.deadline_ms;
     return std::ranges::any_of(batches_, [&](const Batch& witness) {
-      return witness.host != batch.host && witness.missing_slots.shared_with(lacked).empty() &&
-             static_cast<double>(witness.feed_delays.quantile_ms(1)) <= allowed_ms / 2 &&
-             !shared_an_outage(batch, witness);
+      if (witness.host == batch.host || !witness.missing_slots.shared_with(lacked).empty()) {
+        return false;
+      }
+      return batch.outages.empty() ? was_prompt(witness, lacked)
+                                   : !shared_an_outage(batch, witness);
     });
   }
 
  private:
+  // Batches stored by version 0.1 list no outages. A witness is then trusted if it had the slots in
+  // half of the time that the first had until the deadline.
+  bool was_prompt(const Batch& witness, const RangeSet& slots) const {
+    const double first_ms = scenario_.timing().start_ms(slots.ranges().front().begin);
+    const double allowed_ms = scenario_.segment_ms - first_ms + scenario_.deadline_ms;
+    return static_cast<double>(witness.feed_delays.quantile_ms(1)) <= allowed_ms / 2;
+  }
+
   // What looks like a slow recovery may go on for too long to be one, as later batches show.
   bool shared_an_outage(const Batch& batch, const Batch& witness) const {
     const Outage ours = outage_of(batch);

@@ -19,7 +19,7 @@ constexpr Duration kShortOutage = 600ms;
 bool explains(const Outage& theirs, const Outage& ours) {
   if (theirs.to <= ours.from || ours.to < theirs.from) return false;
   const Duration quick_recovery = std::min(kRedial + theirs.length(), kLinkGivenUp);
-  const bool kept_trying = theirs.length() < kShortOutage || ours.alone_for >= quick_recovery;
+  const bool kept_trying = theirs.length() < kShortOutage || ours.trying_for >= quick_recovery;
   return ours.to - theirs.to < (kept_trying ? quick_recovery : kLongestRecovery);
 }
 

@@ -13,8 +13,8 @@ namespace layercast {
 struct Outage {
   Duration from{};
   Duration to{};  // Or how far it had got, if it was not over.
-  // For this long at its end, the host heard no relay either.
-  Duration alone_for{};
+  // For this long at its end, the host tried the towers without a break.
+  Duration trying_for{};
 
   Duration length() const { return to - from; }
   bool operator==(const Outage&) const = default;

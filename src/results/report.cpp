@@ -88,7 +88,7 @@ std::vector<Outcome> unpack_outcomes(const wire::SealedBatch& sealed) {
 void pack(const Outage& outage, wire::SealedOutage& sealed) {
   sealed.set_from_ms(outage.from / 1ms);
   sealed.set_to_ms(outage.to / 1ms);
-  sealed.set_alone_for_ms(outage.alone_for / 1ms);
+  sealed.set_trying_for_ms(outage.trying_for / 1ms);
 }
 
 std::vector<Outage> unpack_outages(const wire::SealedBatch& sealed) {
@@ -98,7 +98,7 @@ std::vector<Outage> unpack_outages(const wire::SealedBatch& sealed) {
   };
   std::vector<Outage> outages;
   for (const wire::SealedOutage& one : sealed.outages()) {
-    outages.push_back({time(one.from_ms()), time(one.to_ms()), time(one.alone_for_ms())});
+    outages.push_back({time(one.from_ms()), time(one.to_ms()), time(one.trying_for_ms())});
   }
   return outages;
 }

@@ -152,6 +152,26 @@ TEST(TreeModel, SilentTowersMoveNobodyAndIsolateNobody) {
   }
 }
 
+TEST(TreeModel, HostsThatReadATowerDoNotAllLeaveItForEachOther) {
+  constexpr std::uint32_t kFew = kFanOut + 4;
+  TreeModel model(kFew);
+  model.run_until(kFaultTime);
+  for (std::uint32_t index = 0; index < kFanOut; ++index) model.strike(host(index), Fault::kCut);
+  model.run_until(10s);
+  for (std::uint32_t index = kFanOut; index < kFew; ++index) {
+    EXPECT_LT(model.uplink(index).outages_before(10s / kBundlePeriod).back().to, 1s) << index;
+  }
+}
+
+TEST(TreeModel, AFirstTierThatIsCutOffTogetherKeepsTryingTheTowers) {
+  TreeModel model(2 * kFanOut);
+  model.run_until(kFaultTime);
+  for (std::uint32_t index = 0; index < kFanOut; ++index) model.set_apart(host(index));
+  model.run_until(5s);
+  const Outage ours = model.uplink(0).outages_before(5s / kBundlePeriod).back();
+  EXPECT_FALSE(explains({.from = kFaultTime, .to = kFaultTime + 900ms}, ours));
+}
+
 // With the first tier and most other relays gone, a host may have to wait for its turn to try the
 // towers. Returns each survivor's outage.
 std::vector<Outage> outages_of_a_thin_tree(std::uint64_t seed, Duration towers_back) {

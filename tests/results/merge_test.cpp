@@ -103,10 +103,18 @@ TEST_F(MergeTest, SoIsACutOfTheRelaysThatOthersSoonGetRound) {
             Absence::kCutOff);
 }
 
+TEST_F(MergeTest, HoweverLongTheirSlotsTookOnTheWayRound) {
+  theirs.feed_delays.add(1400ms);
+  EXPECT_EQ(absence_after({.from = 30s, .to = 32s}, {{.from = 30s, .to = 30160ms}}),
+            Absence::kCutOff);
+  EXPECT_EQ(absence_after({.from = 30s, .to = 32s}, {{.from = 30s, .to = 31500ms}}),
+            Absence::kPresent);
+}
+
 TEST_F(MergeTest, SoIsACutThatOutlastsAnyRecoveryFromSilentTowers) {
   EXPECT_EQ(absence_after({.from = 10s, .to = 32s}, {{.from = 10s, .to = 22s}}), Absence::kCutOff);
 
-  const Outage alone{.from = 20s, .to = 32s, .alone_for = 12s};
+  const Outage alone{.from = 20s, .to = 32s, .trying_for = 12s};
   EXPECT_EQ(absence_after(alone, {{.from = 20s, .to = 29s}}), Absence::kCutOff);
   EXPECT_EQ(absence_after(alone, {{.from = 20s, .to = 30s}}), Absence::kPresent);
 }

@@ -25,7 +25,7 @@ Batch eventful_batch() {
   batch.known_aired.add({200, 300});
   batch.isolated = true;
   batch.overdue_slots.add({0, 2500});
-  batch.outages = {{.from = -20ms, .to = 3s}, {.from = 9s, .to = 14s, .alone_for = 4s}};
+  batch.outages = {{.from = -20ms, .to = 3s}, {.from = 9s, .to = 14s, .trying_for = 4s}};
   batch.receiver_restarts = 2;
   batch.slowest_resume = 1;
   batch.cpu_time = 1234567ns;
