@@ -117,7 +117,10 @@ single leaf of the tree, but there it is open to argument whether the rest are c
 tests cover the case with a model.
 
 The first change of the evidence counted a real cut against the share for 3 s, if it began while the
-towers were silent. `cut_while_towers_are_silent` holds the fix for that.
+towers were silent. `cut_while_towers_are_silent` holds the fix for that. Separate machines showed one
+more: when the whole first tier was cut off on a slow network, every witness was late from its own
+failover, and so none counted. The lab showed it in 6 of 6 runs with 40 ms each way, in none of 6 with
+20 ms, and in none of 6 after the fix (`first_tier_cut_from_afar`).
 
 One case stays wrong. With 200 ms segments and deadlines, a cut of 0.47 s that covered a whole segment
 made 179 phones `feed` and the verdict `broken`, because proof takes longer than the cut. A cut of

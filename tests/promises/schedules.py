@@ -212,6 +212,15 @@ SCHEDULES = {
         must_see=[f"outcomes absent: {why}" for why in ("down", "paused", "cut_off")],
         hosts=28,
     ),
+    # The only witnesses of the cut are slow themselves, because they have to find the towers.
+    "first_tier_cut_from_afar": Schedule(
+        9,
+        on(FIRST_TIER, Kind.CUT, 2.7, 6.2),
+        must_see=["outcomes absent: cut_off"],
+        conditions=Conditions(loss=0.01, delay_ms=40),
+    ),
+    # The feed has to run up the tree, and no host is cut off.
+    "first_tier_cut_from_towers": Schedule(10, on(FIRST_TIER, Kind.CUT, 2.1, 8, "tower"), hosts=15),
     # The slots come back with ever less time to fetch and decode them. Later cuts outlast a link.
     "cuts_heal_at_the_deadline": Schedule(
         17,
