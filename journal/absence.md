@@ -152,7 +152,10 @@ its hosts had 205 `feed` outcomes. There were three causes, and the checker's la
   took turns at the towers. They never take turns, and their outages now say so.
 - The witnesses had a second outage, 1.5 s after the first. Each read a tower, saw that its neighbour
   did too, and left the tower for that neighbour, all at once. That had been in the feed from the
-  start, costing only delay. Now only a host with a lower number relieves another.
+  start, costing only delay. Letting only a lower host relieve another was not enough, since a lower
+  relay may be fed by that very host. Now a heartbeat says when a way comes from a spare tower, and
+  such a way relieves nobody. With the first tier of 15 hosts cut from the towers for 11 s, at 40 ms
+  and 1% loss, each host changed its source 4 to 8 times, against 12 to 30 before either change.
 
 ### What is left
 

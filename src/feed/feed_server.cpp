@@ -148,8 +148,10 @@ bool FeedServer::heartbeat_due(const Child& child, Instant now) const {
          now - child.last_heartbeat >= kLongestWithoutHeartbeat;
 }
 
-void FeedServer::set_supply(Supply supply) {
-  if (std::exchange(supply_, supply) == supply) return;
+void FeedServer::set_supply(Supply supply, bool detour) {
+  if (supply == supply_ && detour == detour_) return;
+  supply_ = supply;
+  detour_ = detour;
   const Instant now = BootClock::now();
   for (const auto& [index, child] : children_) send_heartbeat(*child, now);
 }
@@ -158,6 +160,7 @@ void FeedServer::send_heartbeat(Child& child, Instant now) {
   Heartbeat heartbeat{.period = period_for(child, now), .answered = child.answered};
   if (child.seated) {
     heartbeat.supply = supply_;
+    heartbeat.detour = detour_;
     heartbeat.held = window_.held();
   }
   child.promised_period = heartbeat.period;

@@ -35,7 +35,7 @@ class FeedServer {
   void beat(Instant now);
 
   // Children hear of a change at once.
-  void set_supply(Supply supply);
+  void set_supply(Supply supply, bool detour = false);
 
  private:
   struct Child;
@@ -56,6 +56,7 @@ class FeedServer {
   Counter& skipped_;
   Gauge& streams_;
   Supply supply_ = Supply::kNone;
+  bool detour_ = false;
   BundleWindow window_;
   // By the host's index. The operator has none, and comes first.
   std::multimap<std::optional<std::uint32_t>, std::unique_ptr<Child>> children_;

@@ -122,7 +122,7 @@ class HostFeed::Relay {
       spdlog::info("reading from {}", name_of(*uplink_.source()));
       counters_.switches.Increment();
     }
-    server_.set_supply(uplink_.supply());
+    server_.set_supply(uplink_.supply(), uplink_.on_detour());
   }
 
   void receive(NodeId from, const FeedMessage& message, std::string_view bytes) {

@@ -68,6 +68,7 @@ struct Writer {
     body.set_period_ms(std::chrono::ceil<milliseconds>(heartbeat.period).count());
     write(heartbeat.held, *body.mutable_held());
     body.set_answered(heartbeat.answered);
+    body.set_detour(heartbeat.detour);
   }
   void operator()(const FeedRequest& request) const {
     wire::FeedRequest& body = *out.mutable_request();
@@ -92,7 +93,8 @@ Heartbeat read(const wire::FeedHeartbeat& body) {
   const milliseconds period(body.period_ms());
   require(body.supply() <= static_cast<std::uint32_t>(Supply::kDirect), "has an unknown supply");
   require(period <= kLongestPeriod, "has an impossible period");
-  return {static_cast<Supply>(body.supply()), period, read(body.held()), body.answered()};
+  return {static_cast<Supply>(body.supply()), period, read(body.held()), body.answered(),
+          body.detour()};
 }
 
 Bundle take(wire::FeedBundle& body) {

@@ -59,6 +59,8 @@ struct Heartbeat {
   Duration period{};
   RangeSet held;
   std::uint64_t answered = 0;
+  // Every way that it has leaves the towers through a host that is not of the first tier.
+  bool detour = false;
 };
 
 struct FeedRequest {

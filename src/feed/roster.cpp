@@ -50,17 +50,22 @@ Candidate* Roster::find(NodeId id) {
   return found != candidates_.end() ? &*found : nullptr;
 }
 
-// A relayed supply counts only from a lower index, so no ring of hosts can vouch for itself.
+// A relayed supply counts only from a lower index, so no ring without a tower can vouch for itself.
 bool Roster::is_useful(const Candidate& candidate, Instant now) const {
   const Supply supply = candidate.session.heartbeat.supply;
   return candidate.alive(now) &&
          (supply == Supply::kDirect || (supply == Supply::kRelayed && candidate.id.index < host_));
 }
 
+// A relay's detour may lead through this very host, so it never takes the place of a spare tower.
 void Roster::assess(Instant now) {
+  const bool has_spare_tower = std::ranges::any_of(candidates_, [&](const Candidate& candidate) {
+    return is_spare_tower(candidate) && is_useful(candidate, now);
+  });
   std::size_t useful = 0;
   for (Candidate& candidate : candidates_) {
-    const bool is = is_useful(candidate, now);
+    const bool is =
+        is_useful(candidate, now) && !(has_spare_tower && candidate.session.heartbeat.detour);
     if (std::exchange(candidate.useful, is) != is) candidate.since = now;
     useful += is ? 1 : 0;
   }
@@ -115,9 +120,8 @@ void Roster::revise_towers(Instant now) {
     }
     return;
   }
-  // Only a lower host relieves. Otherwise all that read a tower could leave it for each other.
-  const bool relieved = std::ranges::any_of(candidates_, [&](const Candidate& candidate) {
-    return !candidate.id.is_tower() && candidate.id.index < host_ && is_steady(candidate, now);
+  const bool relieved = std::ranges::any_of(candidates_, [now](const Candidate& candidate) {
+    return !candidate.id.is_tower() && is_steady(candidate, now);
   });
   std::erase_if(candidates_, [&](const Candidate& candidate) {
     return is_spare_tower(candidate) && (relieved || !candidate.alive(now));
@@ -163,6 +167,13 @@ Supply Roster::supply() const {
     best = std::max(best, candidate.id.is_tower() ? Supply::kDirect : Supply::kRelayed);
   }
   return best;
+}
+
+bool Roster::on_detour() const {
+  return useful_ > 0 && std::ranges::all_of(candidates_, [](const Candidate& candidate) {
+           return !candidate.useful || is_spare_tower(candidate) ||
+                  candidate.session.heartbeat.detour;
+         });
 }
 
 Contact Roster::contact(Instant now) const {

@@ -35,6 +35,8 @@ class Roster {
 
   // What this host can offer its own children.
   Supply supply() const;
+  // Whether all of that comes from a spare tower, its own or another host's.
+  bool on_detour() const;
   Contact contact(Instant now) const;
   // While it is out of touch. Other hosts take turns, so as not to swamp a returning tower.
   bool keeps_trying_towers(Instant now) const;

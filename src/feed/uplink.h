@@ -43,6 +43,7 @@ class Uplink {
   std::vector<Order> steer(Range wanted, const RangeSet& held, Instant now);
 
   Supply supply() const { return roster_.supply(); }
+  bool on_detour() const { return roster_.on_detour(); }
   const std::optional<NodeId>& source() const { return switcher_.source(); }
   FeedEvidence evidence(const RangeSet& missing) const;
   // The times without a way to a tower that began before this slot was aired, oldest first.

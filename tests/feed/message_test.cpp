@@ -23,6 +23,7 @@ TEST(FeedMessage, SurvivesTheRoundTrip) {
   EXPECT_EQ(round_trip(SettingsAnswer{"{}"}).text, "{}");
   EXPECT_EQ(round_trip(TimeAnswer{Instant(5s), -3s, -2s}).at_least, -3s);
   EXPECT_EQ(round_trip(Heartbeat{Supply::kRelayed, 40ms, slots, 2}).held, slots);
+  EXPECT_TRUE(round_trip(Heartbeat{.period = 40ms, .detour = true}).detour);
   EXPECT_EQ(round_trip(FeedRequest{1, true, slots}).fetch, slots);
   const Bundle bundle{12, {"a", "", std::string("\0b", 2)}};
   EXPECT_EQ(round_trip(bundle).packets, bundle.packets);

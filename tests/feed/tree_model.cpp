@@ -72,6 +72,7 @@ void TreeModel::after(Duration delay, std::function<void()> event) {
 }
 
 void TreeModel::send(Machine& from, Machine& to, std::function<void()> arrival) {
+  if ((from.id.is_tower() && !to.sees_towers) || (to.id.is_tower() && !from.sees_towers)) return;
   if (!from.crashed && !to.crashed && from.side == to.side) after(kDelay, std::move(arrival));
 }
 
@@ -148,7 +149,10 @@ void TreeModel::steer(Machine& host) {
     });
   }
   if (now_ > kRunStart && host.uplink->source() != before) ++host.record.switches;
-  if (std::exchange(host.supply, host.uplink->supply()) != host.supply) send_heartbeats(host);
+  if (host.supply == host.uplink->supply() && host.detour == host.uplink->on_detour()) return;
+  host.supply = host.uplink->supply();
+  host.detour = host.uplink->on_detour();
+  send_heartbeats(host);
 }
 
 void TreeModel::answer(Machine& parent, std::uint32_t host, const FeedRequest& request) {
@@ -170,6 +174,7 @@ void TreeModel::send_heartbeat(Machine& parent, std::uint32_t host) {
   Heartbeat heartbeat{.period = kBriskBeat, .answered = parent.children.at(host).answered};
   if (seated(parent, host)) {
     heartbeat.supply = parent.supply;
+    heartbeat.detour = parent.detour;
     heartbeat.held = held(parent);
   }
   send_down(parent, host, [this, from = parent.id, heartbeat](Machine& child) {

@@ -33,6 +33,8 @@ class TreeModel {
   void heal(NodeId id);
   // The nodes that are apart reach only each other.
   void set_apart(NodeId id);
+  // The host reaches every node but the towers.
+  void hide_towers_from(NodeId id) { at(id).sees_towers = false; }
   void set_on_air(bool on_air) { on_air_ = on_air; }
 
   // The slots that were aired in this stretch of run time.
@@ -58,8 +60,10 @@ class TreeModel {
     NodeId id;
     bool crashed = false;
     int side = 0;
+    bool sees_towers = true;
     std::optional<Uplink> uplink;
     Supply supply = Supply::kNone;
+    bool detour = false;
     std::map<NodeId, Connection> parents;
     std::map<std::uint32_t, Child> children;
     std::uint64_t bundles_sent = 0;

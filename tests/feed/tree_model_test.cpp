@@ -211,6 +211,20 @@ TEST(TreeModel, HoweverLateAHostFindsTheReturningTowersTheOthersOutagesExplainIt
   EXPECT_GT(longest_lag, 1s) << "no host was late enough to pass for cut off";
 }
 
+TEST(TreeModel, NoHostLeavesATowerForTheRelaysThatItFeeds) {
+  for (const std::uint32_t hosts : {9, 15, 40, 200}) {
+    TreeModel model(hosts);
+    model.run_until(kFaultTime);
+    for (std::uint32_t index = 0; index < kFanOut; ++index) model.hide_towers_from(host(index));
+    model.run_until(20s);
+    for (std::uint32_t index = 0; index < hosts; ++index) {
+      const std::vector<Outage> outages = model.uplink(index).outages_before(20s / kBundlePeriod);
+      for (const Outage& outage : outages) EXPECT_LT(outage.from, 3s) << index << " of " << hosts;
+      EXPECT_TRUE(TreeModel::slots_between(4s, 19s).without(model.record(index).received).empty());
+    }
+  }
+}
+
 TEST(TreeModel, TheTreeTakesItsShapeAgainAfterBothTowersWereAway) {
   TreeModel model(200);
   model.run_until(kFaultTime);
