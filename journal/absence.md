@@ -157,6 +157,9 @@ its hosts had 205 `feed` outcomes. There were three causes, and the checker's la
   such a way relieves nobody. With the first tier of 15 hosts cut from the towers for 11 s, at 40 ms
   and 1% loss, each host changed its source 4 to 8 times, against 12 to 30 before either change.
 
+One of the four hosts stayed `feed` after all that. It was killed 9 s later, and the one later segment
+that the verdict read belonged to its next incarnation. The verdict now reads up to ten.
+
 ### What is left
 
 A cut shorter than its proof is never proven. With 200 ms segments and deadlines, the checker cut a

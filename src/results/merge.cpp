@@ -1,6 +1,7 @@
 #include "results/merge.h"
 
 #include <algorithm>
+#include <map>
 #include <utility>
 
 namespace layercast {
@@ -25,13 +26,11 @@ class AirEvidence {
  public:
   AirEvidence(const Scenario& scenario, std::span<const Batch> batches,
               std::span<const Batch> later)
-      : scenario_(scenario),
-        batches_(batches),
-        later_(later),
-        heard_by_none_({0, scenario.budget}) {
+      : scenario_(scenario), batches_(batches), heard_by_none_({0, scenario.budget}) {
     for (const Batch& batch : batches) {
       heard_by_none_ = heard_by_none_.shared_with(batch.missing_slots);
     }
+    for (const Batch& batch : later) latest_[{batch.host, batch.incarnation}] = &batch;
     never_aired_ = heard_by_none_;
     for (const Batch& batch : batches) never_aired_ = never_aired_.without(batch.known_aired);
   }
@@ -69,16 +68,15 @@ class AirEvidence {
     const Batch* our_later = later_batch_of(batch);
     const Batch* their_later = later_batch_of(witness);
     if (our_later == nullptr || their_later == nullptr) return true;
+    if (their_later->segment < our_later->segment) return true;
     const auto whole = std::ranges::find(our_later->outages, ours.from, &Outage::from);
     return whole == our_later->outages.end() || any_explains(witness.outages, *whole) ||
            any_explains(their_later->outages, *whole);
   }
 
   const Batch* later_batch_of(const Batch& batch) const {
-    const auto found = std::ranges::find_if(later_, [&](const Batch& later) {
-      return later.host == batch.host && later.incarnation == batch.incarnation;
-    });
-    return found != later_.end() ? &*found : nullptr;
+    const auto found = latest_.find({batch.host, batch.incarnation});
+    return found != latest_.end() ? found->second : nullptr;
   }
 
   // The longest that reaches into the segment.
@@ -93,7 +91,8 @@ class AirEvidence {
 
   const Scenario& scenario_;
   std::span<const Batch> batches_;
-  std::span<const Batch> later_;
+  // By host and incarnation.
+  std::map<std::pair<std::uint32_t, std::uint64_t>, const Batch*> latest_;
   RangeSet heard_by_none_;
   // Those of them that no tower or relay was known to hold either.
   RangeSet never_aired_;

@@ -63,8 +63,8 @@ bool needs_hindsight(std::span<const Batch> batches);
 //
 // 1. Hosts are compared. A kFeed becomes kOffAir if nobody knows that any of the host's missing
 //    slots was aired. An isolated host's phones are kCutOff if another host heard all of its
-//    overdue slots in good time, and had not itself just been without the towers. `later` is
-//    the batches of a segment up to kLongestRecovery on, which tell how the outages went on.
+//    overdue slots, and had not itself just been without the towers. `later` is batches from up
+//    to kLongestRecovery on, oldest first, which tell how the outages went on.
 // 2. Where a host's incarnations overlap, each phone counts once: present over absent, and then
 //    the lower layer.
 // 3. A host with no batch gets what its gap says.

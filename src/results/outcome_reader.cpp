@@ -1,6 +1,8 @@
 #include "results/outcome_reader.h"
 
 #include <algorithm>
+#include <iterator>
+#include <set>
 #include <tuple>
 
 #include "base/error.h"
@@ -64,13 +66,20 @@ SegmentOutcomes OutcomeReader::read(std::uint32_t segment) {
   return merge(settings_, segment, std::move(batches), gaps_, later);
 }
 
-// Those of the last segment that still lists this one's outages. Their damage is counted when that
-// segment is read for its own sake.
+// Those of a few segments, up to the last that still lists this one's outages: an incarnation may
+// end before that one. Their damage is counted when each is read for its own sake.
 std::vector<Batch> OutcomeReader::batches_well_after(std::uint32_t segment) {
+  constexpr std::uint32_t kLooks = 10;
   const auto reach = static_cast<std::uint32_t>(kLongestRecovery / settings_.scenario.start_of(1));
-  const std::uint32_t later = std::min(segment + std::max(reach, 1U), segments_reported_ - 1);
+  std::set<std::uint32_t> looks;
+  for (std::uint32_t look = 1; look <= kLooks; ++look) {
+    looks.insert(std::min(segment + std::max(reach * look / kLooks, 1U), segments_reported_ - 1));
+  }
   const Damage before = damage_;
-  std::vector<Batch> batches = contents_of<Batch>(later);
+  std::vector<Batch> batches;
+  for (const std::uint32_t later : looks) {
+    std::ranges::move(contents_of<Batch>(later), std::back_inserter(batches));
+  }
   damage_ = before;
   return batches;
 }

@@ -250,6 +250,12 @@ TEST_F(VerdictAfterSilentTowers, OneThatStaysOutOfTouchWasCutOffFromTheStart) {
   EXPECT_EQ(absent(), 4);
 }
 
+TEST_F(VerdictAfterSilentTowers, EvenIfItIsKilledSoonAfterThatShows) {
+  batch(0, 9).outages = {{.from = 2s, .to = 11s, .trying_for = 9s}};
+  for (std::uint32_t segment = 10; segment < 20; ++segment) ++batch(0, segment).incarnation;
+  EXPECT_EQ(absent(), 4);
+}
+
 TEST_F(VerdictAfterSilentTowers, UnlessTheyFellSilentAgainBeforeItFoundThem) {
   batch(0, 16).outages = {{.from = 2s, .to = 18s}};
   batch(1, 16).outages = {{.from = 8s, .to = 18s}};
