@@ -128,6 +128,15 @@ made 179 phones `feed` and the verdict `broken`, because proof takes longer than
 short deadline had such cuts at first, and now has none below 1.1 s, so the tests do not cover them. At
 the default deadline, 240 cuts of 0.5 to 1.6 s, half of them on a lossy network, broke no rule.
 
+## A stall without a stopwatch
+
+With the first tier cut from the towers alone, relays vouched for each other in a ring, and the feed
+stalled every 1.5 s. The default deadline hides that, and a test may not assert on delays. A deadline
+of 400 ms turned the stalls into lost outcomes, but the first failover then failed the mended feed too,
+in most runs on two shared cores. Segments of 2.2 s give that failover time and still meet later
+stalls: `first_tier_cut_from_towers` fails 6 of 6 times before the fix, and 0 of 24 after it on two
+shared cores.
+
 ## Where the checker was wrong
 
 - Its forged datagrams at first missed a planted bug that believed any tag. Random bytes were taken

@@ -219,8 +219,15 @@ SCHEDULES = {
         must_see=["outcomes absent: cut_off"],
         conditions=Conditions(loss=0.01, delay_ms=40),
     ),
-    # The feed has to run up the tree, and no host is cut off.
-    "first_tier_cut_from_towers": Schedule(10, on(FIRST_TIER, Kind.CUT, 2.1, 8, "tower"), hosts=15),
+    # The feed has to run up the tree, and no host is cut off. A long segment leaves time to fail
+    # over. If relays then vouch for each other in a ring, the feed stalls again at some deadline.
+    "first_tier_cut_from_towers": Schedule(
+        8,
+        on(FIRST_TIER, Kind.CUT, 2.3, 17.8, "tower"),
+        options=["--set=segment_ms=2200", "--set=deadline_ms=400"],
+        hosts=15,
+        conditions=Conditions(loss=0.01, delay_ms=20),
+    ),
     # The slots come back with ever less time to fetch and decode them. Later cuts outlast a link.
     "cuts_heal_at_the_deadline": Schedule(
         17,
