@@ -47,7 +47,7 @@ class DatagramCipher {
   std::optional<Opened> open(ByteSpan datagram);
 
   // Of what has been opened.
-  Receipt receipt() const { return receipt_; }
+  DatagramReceipt receipt() const { return receipt_; }
 
  private:
   using Context = std::unique_ptr<EVP_CIPHER_CTX, void (*)(EVP_CIPHER_CTX*)>;
@@ -58,7 +58,7 @@ class DatagramCipher {
   Context sending_;
   Context receiving_;
   std::uint64_t sealed_ = 0;
-  Receipt receipt_;
+  DatagramReceipt receipt_;
   std::bitset<kWindow> seen_;  // Bit n stands for the number n below the highest.
 };
 

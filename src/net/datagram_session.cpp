@@ -69,7 +69,7 @@ std::optional<std::string_view> DatagramSession::unpack(ByteSpan datagram) {
     return gather(opened->number - header.index, {header.message_bytes, header.sources},
                   header.index, opened->bytes);
   }
-  if (Receipt receipt; take(opened->bytes, receipt)) gauge_.hear(receipt);
+  if (DatagramReceipt receipt; take(opened->bytes, receipt)) gauge_.hear(receipt);
   return std::nullopt;
 }
 
@@ -101,7 +101,7 @@ void DatagramSession::tick() {
 std::optional<Burst> DatagramSession::due_receipt() {
   if (!std::exchange(receipt_due_, false)) return std::nullopt;
   Burst burst{.length = kOverhead + shard_limit_};
-  const Bytes padding(shard_limit_ - sizeof(Receipt));
+  const Bytes padding(shard_limit_ - sizeof(DatagramReceipt));
   cipher_.seal({bytes_of(ShardHeader{}), bytes_of(cipher_.receipt()), padding}, burst.bytes);
   return burst;
 }

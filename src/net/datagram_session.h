@@ -3,7 +3,7 @@
 //
 // Inside the seal, a datagram is a header and a shard. The header is the message's length (4 bytes,
 // little-endian), its number of source shards and this shard's index (a byte each). A message's
-// datagrams are numbered in a row. With no source shards it is a Receipt, padded to the largest
+// datagrams are numbered in a row. With no source shards it is a receipt, padded to the largest
 // size, so that its arrival proves the path for all the others.
 #pragma once
 

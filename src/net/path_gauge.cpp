@@ -14,7 +14,7 @@ constexpr double kFewestForStrike = 20;
 
 }  // namespace
 
-void PathGauge::hear(Receipt receipt) {
+void PathGauge::hear(DatagramReceipt receipt) {
   if (receipt.highest <= last_.highest) return;
   const auto sent = static_cast<double>(receipt.highest - last_.highest);
   const double lost = sent - static_cast<double>(receipt.count - last_.count);

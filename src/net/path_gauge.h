@@ -10,7 +10,7 @@
 namespace layercast {
 
 // Datagrams are numbered from 1.
-struct Receipt {
+struct DatagramReceipt {
   std::uint64_t highest = 0;
   std::uint64_t count = 0;
 };
@@ -24,7 +24,7 @@ class PathGauge {
   static constexpr int kStrikes = 3;
   static constexpr double kMostLoss = 0.2;
 
-  void hear(Receipt receipt);
+  void hear(DatagramReceipt receipt);
   void tick();
 
   bool is_usable() const { return trust_ > 0 && rest_ == 0; }
@@ -32,7 +32,7 @@ class PathGauge {
   double loss() const;
 
  private:
-  Receipt last_;
+  DatagramReceipt last_;
   double sent_ = 0;
   double lost_ = 0;
   int trust_ = 0;
