@@ -106,8 +106,10 @@ class HostFeed::Relay {
               steer();
             }};
     const Node& node = *context_.layout.find(name_of(id));
-    parents_.try_emplace(id, run_, context_.metrics, context_.network.dial(node, kFeedService, {}),
-                         FeedLink::Peer::kParent, std::move(handlers));
+    std::unique_ptr<Link> link = context_.network.dial(node, kFeedService, {});
+    link->allow_datagrams();
+    parents_.try_emplace(id, run_, context_.metrics, std::move(link), FeedLink::Peer::kParent,
+                         std::move(handlers));
     counters_.dials.Increment();
   }
 
@@ -128,7 +130,6 @@ class HostFeed::Relay {
   void receive(NodeId from, const FeedMessage& message, std::string_view bytes) {
     const bool same_run = run_.fixed() && message.run == run_.id();
     if (const auto* heartbeat = std::get_if<Heartbeat>(&message.body)) {
-      parents_.at(from).link().allow_datagrams();
       Heartbeat news = *heartbeat;
       if (!same_run) news.held = {};
       uplink_.heard(from, std::move(news), awake());

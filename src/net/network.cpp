@@ -78,6 +78,7 @@ class ConnectedLink : public Link, protected Connection::Observer {
     return open_ && connection_->send_datagrams(message);
   }
   void allow_datagrams() final {
+    allows_datagrams_ = true;
     if (open_) connection_->allow_datagrams();
   }
   void drop() final { connection_->close(); }
@@ -99,6 +100,7 @@ class ConnectedLink : public Link, protected Connection::Observer {
 
  protected:
   Connection& connection() { return *connection_; }
+  bool allows_datagrams() const { return allows_datagrams_; }
 
   void received(std::string_view message) override { notify(&LinkHandlers::received, message); }
   void ended() override {
@@ -117,6 +119,7 @@ class ConnectedLink : public Link, protected Connection::Observer {
   std::shared_ptr<Connection> connection_;
   std::shared_ptr<LinkHandlers> handlers_ = std::make_shared<LinkHandlers>();
   bool open_ = false;
+  bool allows_datagrams_ = false;
 };
 
 class DialledLink final : public ConnectedLink {
@@ -140,6 +143,7 @@ class DialledLink final : public ConnectedLink {
 
   void secured() override {
     if (connection().peer() == peer()) {
+      if (allows_datagrams()) connection().allow_datagrams();
       connection().send(service_);
     } else {
       drop();

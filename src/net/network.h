@@ -47,7 +47,9 @@ class Link {
   // both ends have allowed datagrams, they get through, and the message has at most 200 of them.
   virtual bool send_datagrams(std::string_view message) = 0;
 
-  // Until the link closes. It takes one more file descriptor, and asking again does nothing.
+  // It takes one more file descriptor, and asking again does nothing. If a dialled link is asked
+  // before it opens, and the listener's end as it is accepted, datagrams are ready for the answer
+  // to the dialler's first message.
   virtual void allow_datagrams() = 0;
 
   // The bytes sent that the kernel has not yet taken.

@@ -180,6 +180,25 @@ TEST_F(DistantLinks, CarryDatagramsToEachOfSeveralDiallers) {
   EXPECT_GT(host.network.traffic().datagrams_received, sent[0].size() / kLargestDatagram);
 }
 
+// Or a host that has just found a relay would catch up over TCP, in its slow start.
+TEST_F(DistantLinks, HaveDatagramsReadyForTheFirstAnswerEachTimeTheyOpen) {
+  std::vector<bool> as_datagrams;
+  std::unique_ptr<Link> parent;
+  const Subscription service = echo.node.network.serve("answer", [&](std::unique_ptr<Link> link) {
+    parent = std::move(link);
+    parent->allow_datagrams();
+    parent->set_handlers({.received = [&](std::string_view text) {
+      as_datagrams.push_back(parent->send_datagrams(text));
+      parent->drop();
+    }});
+  });
+  std::unique_ptr<Link> child;
+  child = host.network.dial(distant, "answer", {.opened = [&] { child->send("question"); }});
+  child->allow_datagrams();
+  ASSERT_TRUE(eventually([&] { return as_datagrams.size() == 3; }));
+  EXPECT_EQ(as_datagrams, std::vector(3, true));
+}
+
 TEST_F(DistantLinks, HaveNoDatagramsOnOneAddressOrUnlessBothEndsAllowThem) {
   EXPECT_FALSE(connect_and_send(tower, "near", 700ms));
   child_allows = false;
