@@ -27,6 +27,7 @@ choice. Its figures are those of the code at the time; the current ones are in `
 | [Verdict](verdict.md) | How reports become a verdict |
 | [Pages](pages.md) | What the report page is made of |
 | [Scale](scale.md) | What broke on the way to 1,000 machines, a whole match and a million phones |
+| [A million phones](million.md) | What a phone must cost without GFNI, and how near it has come |
 | [Checker](checker.md) | How the promises are checked from outside, and what that found |
 | [Build](build.md) | How the build and the CI fit two cores |
 
