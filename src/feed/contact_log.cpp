@@ -62,11 +62,10 @@ bool ContactLog::may_prove_cut(const RangeSet& slots) const {
   return !slots.empty() && slots.ranges().back().end > first && !proves_cut(slots);
 }
 
-std::vector<Outage> ContactLog::outages_before(SlotNumber slot) const {
+std::vector<Outage> ContactLog::outages() const {
   std::vector<Outage> outages;
-  for (const Spell& spell : spells_) {
-    if (spell.slots.begin < slot) outages.push_back(spell.outage);
-  }
+  outages.reserve(spells_.size());
+  for (const Spell& spell : spells_) outages.push_back(spell.outage);
   return outages;
 }
 

@@ -35,8 +35,8 @@ class ContactLog {
   bool proves_cut(const RangeSet& slots) const { return !slots.shared_with(cut_off_).empty(); }
   bool may_prove_cut(const RangeSet& slots) const;
 
-  // Those that began before this slot was aired, oldest first.
-  std::vector<Outage> outages_before(SlotNumber slot) const;
+  // Oldest first.
+  std::vector<Outage> outages() const;
 
  private:
   struct Spell {

@@ -195,8 +195,6 @@ FeedEvidence HostFeed::evidence(const RangeSet& missing) const {
   return relay_->uplink().evidence(missing);
 }
 
-std::vector<Outage> HostFeed::outages_before(SlotNumber slot) const {
-  return relay_->uplink().outages_before(slot);
-}
+std::vector<Outage> HostFeed::outages() const { return relay_->uplink().outages(); }
 
 }  // namespace layercast

@@ -38,7 +38,7 @@ class HostFeed {
 
   // As Uplink's, for slots whose deadline passed less than a minute ago.
   FeedEvidence evidence(const RangeSet& missing) const;
-  std::vector<Outage> outages_before(SlotNumber slot) const;
+  std::vector<Outage> outages() const;
 
  private:
   class Relay;

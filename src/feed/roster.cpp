@@ -124,7 +124,9 @@ void Roster::revise_towers(Instant now) {
     return !candidate.id.is_tower() && is_steady(candidate, now);
   });
   std::erase_if(candidates_, [&](const Candidate& candidate) {
-    return is_spare_tower(candidate) && (relieved || !candidate.alive(now));
+    // A tower that many hosts dial at once is slow to answer, and hanging up would start that anew.
+    const bool silent = !candidate.alive(now) && now - candidate.since >= kSteady;
+    return is_spare_tower(candidate) && (relieved || silent);
   });
 }
 

@@ -46,8 +46,8 @@ class Uplink {
   bool on_detour() const { return roster_.on_detour(); }
   const std::optional<NodeId>& source() const { return switcher_.source(); }
   FeedEvidence evidence(const RangeSet& missing) const;
-  // The times without a way to a tower that began before this slot was aired, oldest first.
-  std::vector<Outage> outages_before(SlotNumber slot) const { return log_.outages_before(slot); }
+  // The times without a way to a tower, oldest first.
+  std::vector<Outage> outages() const { return log_.outages(); }
 
  private:
   Roster roster_;

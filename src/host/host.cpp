@@ -73,7 +73,7 @@ class Host final : public Role {
     return {
         .clock = [this] { return feed_.clock(); },
         .feed = {.evidence = [this](const RangeSet& missing) { return feed_.evidence(missing); },
-                 .outages_before = [this](SlotNumber slot) { return feed_.outages_before(slot); }},
+                 .outages = [this] { return feed_.outages(); }},
         .began = [this](std::uint32_t first_segment) { reporter_.begin(run_id_, first_segment); },
         .sealed = [this](Batch batch) { reporter_.report(std::move(batch)); }};
   }

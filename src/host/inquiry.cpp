@@ -34,7 +34,8 @@ std::optional<Batch> Inquiry::close_next() {
   batch.known_aired.add(aired.shared_with(batch.missing_slots));
   batch.isolated = evidence.isolated;
   if (batch.isolated) batch.overdue_slots = std::move(closed.overdue);
-  batch.outages = feed_.outages_before(first + scenario_.budget);
+  // Those after the segment too: this host may have had the last slots that others just missed.
+  batch.outages = feed_.outages();
   std::erase_if(batch.outages, [&](const Outage& outage) {
     return outage.to + kLongestRecovery < scenario_.start_of(batch.segment);
   });

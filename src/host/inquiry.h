@@ -17,7 +17,7 @@ namespace layercast {
 // As the functions of HostFeed.
 struct FeedWitness {
   std::function<FeedEvidence(const RangeSet& missing)> evidence;
-  std::function<std::vector<Outage>(SlotNumber slot)> outages_before;
+  std::function<std::vector<Outage>()> outages;
 };
 
 class Inquiry {

@@ -159,7 +159,7 @@ TEST(TreeModel, HostsThatReadATowerDoNotAllLeaveItForEachOther) {
   for (std::uint32_t index = 0; index < kFanOut; ++index) model.strike(host(index), Fault::kCut);
   model.run_until(10s);
   for (std::uint32_t index = kFanOut; index < kFew; ++index) {
-    EXPECT_LT(model.uplink(index).outages_before(10s / kBundlePeriod).back().to, 1s) << index;
+    EXPECT_LT(model.uplink(index).outages().back().to, 1s) << index;
   }
 }
 
@@ -168,7 +168,7 @@ TEST(TreeModel, AFirstTierThatIsCutOffTogetherKeepsTryingTheTowers) {
   model.run_until(kFaultTime);
   for (std::uint32_t index = 0; index < kFanOut; ++index) model.set_apart(host(index));
   model.run_until(5s);
-  const Outage ours = model.uplink(0).outages_before(5s / kBundlePeriod).back();
+  const Outage ours = model.uplink(0).outages().back();
   EXPECT_FALSE(explains({.from = kFaultTime, .to = kFaultTime + 900ms}, ours));
 }
 
@@ -195,7 +195,7 @@ std::vector<Outage> outages_of_a_thin_tree(std::uint64_t seed, Duration towers_b
 
   std::vector<Outage> outages;
   for (const std::uint32_t index : survivors) {
-    outages.push_back(model.uplink(index).outages_before(towers_back / kBundlePeriod).back());
+    outages.push_back(model.uplink(index).outages().back());
   }
   return outages;
 }
@@ -218,7 +218,7 @@ TEST(TreeModel, NoHostLeavesATowerForTheRelaysThatItFeeds) {
     for (std::uint32_t index = 0; index < kFanOut; ++index) model.hide_towers_from(host(index));
     model.run_until(20s);
     for (std::uint32_t index = 0; index < hosts; ++index) {
-      const std::vector<Outage> outages = model.uplink(index).outages_before(20s / kBundlePeriod);
+      const std::vector<Outage> outages = model.uplink(index).outages();
       for (const Outage& outage : outages) EXPECT_LT(outage.from, 3s) << index << " of " << hosts;
       EXPECT_TRUE(TreeModel::slots_between(4s, 19s).without(model.record(index).received).empty());
     }

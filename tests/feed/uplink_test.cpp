@@ -225,6 +225,16 @@ TEST_F(UplinkStory, ReadsFromATowerOnlyWhileNoRelayServes) {
   EXPECT_THAT(uplink.links(), Not(Contains(kTower)));
 }
 
+TEST_F(UplinkStory, GoesOnDiallingTheTowersWhenARelayAsLostAsItselfAnswersFirst) {
+  for (const NodeId id : regulars) close(id);
+  pass(kBriskBeat);
+  parents[uplink.links().at(regulars.size())] = {.keeps_up = false, .supply = Supply::kNone};
+  for (Duration waited{}; waited < 800ms; waited += kBriskBeat) {
+    ASSERT_THAT(uplink.links(), Contains(kTower)) << waited / 1ms;
+    pass(kBriskBeat);
+  }
+}
+
 TEST_F(UplinkStory, IsIsolatedOnlyAfterTryingTheTowers) {
   for (auto& entry : parents) entry.second.speaks = false;
   pass(400ms);
@@ -253,7 +263,7 @@ TEST_F(UplinkStory, CanTellWithinASecondThatSilentAirIsNoCut) {
   const RangeSet lost = missing();
   pass(1s);
   EXPECT_FALSE(uplink.evidence(lost).undecided);
-  EXPECT_TRUE(uplink.outages_before(aired).empty());
+  EXPECT_TRUE(uplink.outages().empty());
 }
 
 TEST_F(UplinkStory, AHoleThatNobodyHearsItAskForBelongsToTheCutThoughTheStreamGoesOnAWhile) {
@@ -277,7 +287,6 @@ TEST_F(UplinkStory, AHoleThatWasFetchedBeforeACutIsNoPartOfIt) {
 }
 
 TEST_F(UplinkStory, RemembersAnOutageAndWhetherItHeardAnybody) {
-  const SlotNumber first_lost = aired;
   for (const NodeId id : regulars) parents[id].keeps_up = false;
   for (const NodeId id : regulars) parents[id].supply = Supply::kNone;
   pass(2s);
@@ -285,14 +294,13 @@ TEST_F(UplinkStory, RemembersAnOutageAndWhetherItHeardAnybody) {
   pass(1s);
   parents[regulars[0]] = {};
   pass(1s);
-  EXPECT_THAT(uplink.outages_before(aired), testing::ElementsAre(Outage{1s, 4s, 1s}));
-  EXPECT_TRUE(uplink.outages_before(first_lost).empty());
+  EXPECT_THAT(uplink.outages(), testing::ElementsAre(Outage{1s, 4s, 1s}));
 }
 
 TEST_F(UplinkStory, CannotVouchForTheTimeThatItSleptThrough) {
   const Duration asleep = position().time - kBriskBeat;
   uplink.review({.time = 9s, .recent = {200, 225}}, now);
-  EXPECT_THAT(uplink.outages_before(225), testing::ElementsAre(Outage{asleep, 9s}));
+  EXPECT_THAT(uplink.outages(), testing::ElementsAre(Outage{asleep, 9s}));
 }
 
 TEST_F(UplinkStory, IsIsolatedWhenItHearsHeartbeatsButNobodyHearsIt) {

@@ -50,7 +50,7 @@ class HostRunTest : public testing::Test {
                                      [this](const RangeSet& slots) {
                                        return slots.empty() ? FeedEvidence{} : evidence;
                                      },
-                                 .outages_before = [this](SlotNumber) { return outages; }},
+                                 .outages = [this] { return outages; }},
                         .began = [this](std::uint32_t first) { first_segment = first; },
                         .sealed = [this](Batch batch) { batches.push_back(std::move(batch)); }});
     ASSERT_TRUE(loop.run_until([&] { return host->is_ready(); }, kPatience));
@@ -195,6 +195,15 @@ TEST_F(HostRunTest, ABatchListsOnlyTheOutagesThatCouldExplainAnothers) {
   set_time(run.scenario.start_of(299));
   finish();
   EXPECT_THAT(batches.at(0).outages, testing::ElementsAre(outages[1]));
+}
+
+TEST_F(HostRunTest, ThatIncludesOneThatBeganJustAfterItsLastSlotCame) {
+  start(1, 50, 300);
+  outages = {{.from = 290ms, .to = 550ms}};
+  set_time(-100ms);
+  air(0);
+  finish();
+  EXPECT_EQ(batches.at(0).outages, outages);
 }
 
 TEST_F(HostRunTest, SlotsPastTheDeadlineCountAsMissing) {

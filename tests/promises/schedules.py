@@ -391,5 +391,5 @@ SCHEDULES = {
 }
 SCHEDULES |= {
     f"{name}_over_tcp": replace(SCHEDULES[name], conditions=WITHOUT_UDP)
-    for name in ("hosts", "hosts_cut_one_way")
+    for name in ("hosts", "hosts_cut_one_way", "first_tier", "towers")
 }
