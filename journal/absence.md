@@ -160,6 +160,12 @@ its hosts had 205 `feed` outcomes. There were three causes, and the checker's la
 One of the four hosts stayed `feed` after all that. It was killed 9 s later, and the one later segment
 that the verdict read belonged to its next incarnation. The verdict now reads up to ten.
 
+The next check found the opposite error: eight hosts that nobody had cut were `cut_off` for a segment.
+The first tier had gone just as that segment ended. Those eight lacked its last bundle and took 680 ms
+to find a way, and the others had just caught it. A batch listed only the outages that had cost its own
+segment a slot, so the witnesses kept quiet about the one that they shared. A batch now lists all that
+its host knows of when it is sealed. [feed.md](feed.md#losing-the-whole-first-tier) has the 680 ms.
+
 ### What is left
 
 A cut shorter than its proof is never proven. With 200 ms segments and deadlines, the checker cut a

@@ -90,6 +90,6 @@ a paused child or a short cut gives one.
 
 ## The price
 
-About 600 lines in `src/net`, 5% more bytes on a clean network and 14% at 1% loss, and a UDP port to
+About 750 lines in `src/net`, 5% more bytes on a clean network and 14% at 1% loss, and a UDP port to
 open. Heartbeats and requests still stall behind a lost TCP packet. `datagrams-rivals.patch` has the
 losers.
