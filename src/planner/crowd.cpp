@@ -44,16 +44,23 @@ PerLane<double> bytes_delivered(const PathBlock& paths, std::span<const PlacedLa
   return bytes;
 }
 
-Estimate bitrate_given_up(const Crowd& crowd, const LayerSizes& sizes, const Allocation& from,
-                          const Allocation& to) {
-  const std::vector<PlacedLayer> layers_before = place(from);
-  const std::vector<PlacedLayer> layers_after = place(to);
+BitrateYardstick::BitrateYardstick(const Crowd& crowd, const LayerSizes& sizes,
+                                   const Allocation& standard)
+    : crowd_(crowd), sizes_(sizes) {
+  const std::vector<PlacedLayer> layers = place(standard);
+  for (const PathBlock& paths : crowd) {
+    standard_bytes_.push_back(bytes_delivered(paths, layers, sizes));
+  }
+}
+
+Estimate BitrateYardstick::given_up(const Allocation& allocation) const {
+  const std::vector<PlacedLayer> layers = place(allocation);
   double bytes = kLeastChance;
   double lost = 0;
   double squares = 0;
-  for (const PathBlock& paths : crowd) {
-    const PerLane<double> before = bytes_delivered(paths, layers_before, sizes);
-    const PerLane<double> after = bytes_delivered(paths, layers_after, sizes);
+  for (std::size_t block = 0; block < crowd_.size(); ++block) {
+    const PerLane<double>& before = standard_bytes_[block];
+    const PerLane<double> after = bytes_delivered(crowd_[block], layers, sizes_);
     for (std::size_t path = 0; path < kLanes; ++path) {
       bytes += before[path];
       lost += before[path] - after[path];

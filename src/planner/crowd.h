@@ -28,8 +28,18 @@ struct Crowds {
 PerLane<double> bytes_delivered(const PathBlock& paths, std::span<const PlacedLayer> layers,
                                 const LayerSizes& sizes);
 
-// The share of the crowd's bitrate under one allocation that it loses under another.
-Estimate bitrate_given_up(const Crowd& crowd, const LayerSizes& sizes, const Allocation& from,
-                          const Allocation& to);
+// Sets other allocations against one, path by path. Refers to the crowd and the sizes.
+class BitrateYardstick {
+ public:
+  BitrateYardstick(const Crowd& crowd, const LayerSizes& sizes, const Allocation& standard);
+
+  // The share of the crowd's bitrate under the standard that it loses under this allocation.
+  Estimate given_up(const Allocation& allocation) const;
+
+ private:
+  const Crowd& crowd_;
+  const LayerSizes& sizes_;
+  std::vector<PerLane<double>> standard_bytes_;  // For each block.
+};
 
 }  // namespace layercast

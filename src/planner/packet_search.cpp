@@ -45,8 +45,11 @@ Packets PacketSearch::propose(const Trial& trial, const PerPromise& aim, Start s
 
 Trial PacketSearch::follow(const Packets& packets, const Trial& trial) const {
   if (packets == packets_of(trial.allocation.layers)) return trial;
-  Trial next =
-      examiner_.examine(allocate(trial.allocation.layers, packets, shape_, examiner_.budget()));
+  if (!examined_.contains(packets)) {
+    examined_.emplace(packets, examiner_.examine(allocate(trial.allocation.layers, packets, shape_,
+                                                          examiner_.budget())));
+  }
+  Trial next = examined_.at(packets);
   next.model.learn_from(trial.model);
   return next;
 }

@@ -1,6 +1,7 @@
 // Moves packets between layers for the sake of bitrate, while the promises stay within an aim.
 #pragma once
 
+#include <map>
 #include <optional>
 
 #include "planner/bitrate_search.h"
@@ -11,7 +12,7 @@ namespace layercast {
 // The share of an aim that a search uses, which leaves the certificate room for its bound.
 inline constexpr double kBelowAim = 0.98;
 
-// Refers to the examiner and the shape.
+// Refers to the examiner and the shape. One object serves one thread.
 class PacketSearch {
  public:
   // `start` is balanced for `aim`.
@@ -38,6 +39,8 @@ class PacketSearch {
   Examiner& examiner_;
   const Shape& shape_;
   BitrateSearch bitrate_;
+  // Searches for different aims often pass through the same packets.
+  mutable std::map<Packets, Trial> examined_;
 };
 
 }  // namespace layercast

@@ -63,6 +63,25 @@ TEST(Planner, FasterCodesCostNoBudgetAndAQuarterPercentOfBitrateAtMost) {
   }
 }
 
+// At these budgets the first codes narrowly miss their certificate. To give up their copies
+// there, for want of a few packets, would cost the phones 600 multiply-adds or more.
+TEST(Planner, GivesRefutedCodesMoreRoom) {
+  for (const std::string budget : {"budget=2425", "budget=2450"}) {
+    const Scenario scenario = example("kestrel-arena", {budget}, 1'000'000);
+    const Assessment assessment = assess(Planner(scenario));
+    EXPECT_LT(work_of(assessment), 300) << budget;
+    for (const GroupPrediction& group : assessment.groups) {
+      EXPECT_GE(group.worst_success, scenario.plan_for) << budget;
+    }
+  }
+}
+
+// In this segment the judging sample rejects the first six attempts for their bitrate.
+TEST(Planner, TriesHumblerCodesBeforeItSettlesForDenseOnes) {
+  const Planner planner(example("bad-day", {"video.variation=0.2"}));
+  EXPECT_GT(plan_of(planner, 3).allocation.layers.back().code.copies, 1);
+}
+
 TEST(Planner, SendsTheCodeThatTheScenarioNames) {
   Scenario scenario = one_group({30, 60}, independent(0.1), 400);
   scenario.coding = {.scheme = Scheme::kPlain, .field = Field::kBinary, .density{0.5, 0.25}};

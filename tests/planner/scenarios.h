@@ -1,6 +1,7 @@
 // Scenarios for the planner's tests.
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -8,8 +9,11 @@
 
 namespace layercast {
 
-inline Scenario example(const std::string& name, const std::vector<std::string>& settings = {}) {
-  return load_scenario({.file = Path(LAYERCAST_EXAMPLES) / (name + ".toml"), .settings = settings})
+inline Scenario example(const std::string& name, const std::vector<std::string>& settings = {},
+                        std::optional<std::uint32_t> phones = {}) {
+  return load_scenario({.file = Path(LAYERCAST_EXAMPLES) / (name + ".toml"),
+                        .phones = phones,
+                        .settings = settings})
       .scenario;
 }
 
