@@ -3,10 +3,23 @@
 #include <algorithm>
 #include <cmath>
 
+#include "base/bytes.h"
 #include "planner/chance.h"
 #include "planner/demand.h"
 
 namespace layercast {
+namespace {
+
+constexpr std::uint32_t kMillion = 1'000'000;
+
+// In steps so coarse that rounding a large crowd's groups to whole phones does not show.
+std::uint32_t in_a_crowd_of_a_million(std::uint32_t phones, const Scenario& scenario) {
+  constexpr std::uint32_t kStep = 1'000;
+  const double share = 1.0 * phones / scenario.phones();
+  return kStep * static_cast<std::uint32_t>(std::lround(share * kMillion / kStep));
+}
+
+}  // namespace
 
 Crowd sample_crowd(const Scenario& scenario, Stream stream) {
   // Fewer paths at large budgets, where each costs more and chance matters less.
@@ -17,9 +30,10 @@ Crowd sample_crowd(const Scenario& scenario, Stream stream) {
   Crowd crowd;
   for (const Group& group : scenario.groups) {
     const double share = 1.0 * group.phones / scenario.phones();
+    const std::size_t phones = std::max(in_a_crowd_of_a_million(group.phones, scenario), 1U);
     const Sample sample{.stream = stream,
-                        .round = 1 + group.first_phone,
-                        .blocks = static_cast<std::uint32_t>(std::ceil(share * blocks))};
+                        .round = 1 + in_a_crowd_of_a_million(group.first_phone, scenario),
+                        .blocks = static_cast<std::uint32_t>(divide_up(phones * blocks, kMillion))};
     for (std::uint32_t block = 0; block < sample.blocks; ++block) {
       crowd.push_back(draw_crowd(group.loss, scenario.timing(), sample, block));
       // Corruption takes the same toll of every allocation, so it is left out.

@@ -13,6 +13,7 @@ namespace layercast {
 // The paths' weights add up to 1 over all blocks.
 using Crowd = std::vector<PathBlock>;
 
+// The paths depend on the groups' shares of the crowd, and not on its size.
 Crowd sample_crowd(const Scenario& scenario, Stream stream = Stream::kPlanSearch);
 
 // A search fits its choice to the chance features of its sample, so another one judges the choice.

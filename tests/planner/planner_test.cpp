@@ -63,6 +63,18 @@ TEST(Planner, FasterCodesCostNoBudgetAndAQuarterPercentOfBitrateAtMost) {
   }
 }
 
+TEST(Planner, GivesLargeCrowdsOfAnySizeTheSamePlan) {
+  const auto allocation_for = [](const std::string& name, std::uint32_t phones) {
+    return plan_of(Planner(example(name, {}, phones))).allocation;
+  };
+  for (const std::string name : {"kestrel-arena", "same-average"}) {
+    const Allocation for_a_million = allocation_for(name, 1'000'000);
+    for (const std::uint32_t phones : {40'000, 123'457, 850'000}) {
+      EXPECT_TRUE(allocation_for(name, phones) == for_a_million) << name << " for " << phones;
+    }
+  }
+}
+
 // At these budgets the first codes narrowly miss their certificate. To give up their copies
 // there, for want of a few packets, would cost the phones 600 multiply-adds or more.
 TEST(Planner, GivesRefutedCodesMoreRoom) {
