@@ -14,6 +14,7 @@ choice. Its figures are those of the code at the time; the current ones are in `
 | [Scenario files](scenario-files.md) | How scenarios, traces and sizes are read |
 | [Planner: odds](planner-odds.md) | How likely a plan is to fail under long fades |
 | [Planner: search](planner-search.md) | How packets, slot order, risk and codes are chosen |
+| [Planner: crowd size](planner-crowd-size.md) | Why the cost of decoding jumped with the number of phones |
 | [Simulation](simulation.md) | How threads share a simulation |
 | [Links](links.md) | Asio and OpenSSL, or gRPC |
 | [Run time](run-time.md) | How nodes agree on the time without a wall clock |

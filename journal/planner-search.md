@@ -79,4 +79,4 @@ tight-cell lose 0.26%. It also made every move of packets look like a loss, as t
 to that sample. A second sample now judges, with 2.5 standard errors to spare.
 
 The last row is a range because the optimum is flat: other random numbers give layer 3 two copies or
-three.
+three. The range turned out wider than that: see [the size of the crowd](planner-crowd-size.md).
