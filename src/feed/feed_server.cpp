@@ -12,8 +12,9 @@ namespace {
 // Bundles show that a parent lives, but only a heartbeat shows a child what was skipped.
 constexpr Duration kLongestWithoutHeartbeat = std::chrono::milliseconds(200);
 constexpr std::size_t kLeastBacklogLimit = 1 << 20;
-// Nothing paces datagrams, so a fetch gets only what a usual socket buffer holds.
-constexpr std::size_t kFetchedAsDatagrams = 200'000;
+// A fetch gets about this much at a time. Nothing paces datagrams, so they must fit a usual socket
+// buffer, and a TCP link that has been idle would hold up everything behind more.
+constexpr std::size_t kFetchBytes = 200'000;
 
 }  // namespace
 
@@ -27,14 +28,13 @@ struct FeedServer::Child {
   Instant last_bundle;
   std::set<SlotNumber> sent_as_datagrams;
 
-  // A bundle that is wanted a second time takes the sure way. Returns whether it went as datagrams.
-  bool send(SlotNumber first_slot, const std::string& bundle) {
+  // A bundle that is wanted a second time takes the sure way.
+  void send(SlotNumber first_slot, const std::string& bundle) {
     if (!sent_as_datagrams.contains(first_slot) && link->link().send_datagrams(bundle)) {
       sent_as_datagrams.insert(first_slot);
-      return true;
+    } else {
+      link->link().send(bundle);
     }
-    link->link().send(bundle);
-    return false;
   }
 
   void forget_before(SlotNumber slot) {
@@ -100,12 +100,12 @@ void FeedServer::handle(Child& child, const FeedMessage& message) {
 
 // Half of the backlog stays free for the stream. The child asks again for the rest.
 void FeedServer::send_fetched(Child& child, const RangeSet& slots) {
-  std::size_t as_datagrams = 0;
+  std::size_t bytes = 0;
   for (const SlotNumber first_slot : window_.starts_among(slots)) {
-    if (child.link->link().backlog() > backlog_limit() / 2) break;
-    if (as_datagrams >= kFetchedAsDatagrams) break;
+    if (bytes >= kFetchBytes || child.link->link().backlog() > backlog_limit() / 2) break;
     const std::string& bundle = *window_.find(first_slot);
-    if (child.send(first_slot, bundle)) as_datagrams += bundle.size();
+    child.send(first_slot, bundle);
+    bytes += bundle.size();
     fetched_.Increment();
   }
 }

@@ -79,13 +79,13 @@ void DatagramChannel::await() {
       [self = shared_from_this()](const std::error_code& /*error*/) { self->read(); });
 }
 
-// An error is the end of the queue, or news that an earlier datagram met a closed port.
 void DatagramChannel::read() {
   std::array<std::uint8_t, kLargestDatagram> buffer;
   for (int reads = 0; reads < kReadsInARow && socket_.is_open(); ++reads) {
     std::error_code error;
     const std::size_t length = socket_.receive(asio::buffer(buffer), 0, error);
-    if (error) break;
+    if (error == asio::error::would_block) break;
+    if (error) continue;  // News that an earlier datagram met a closed port.
     ++traffic_.datagrams_received;
     traffic_.bytes_received += length;
     if (const auto message = session_.unpack(ByteSpan(buffer).first(length))) receive_(*message);

@@ -18,6 +18,8 @@ constexpr std::size_t kOverhead = DatagramCipher::kOverhead + sizeof(ShardHeader
 constexpr std::size_t kMostSources = 200;
 // A message is given up once this many later ones have begun.
 constexpr std::size_t kOpenMessages = 4;
+// A receipt that must first prove the path is repeated, or one loss would put that off by a tick.
+constexpr int kCopiesOfProbe = 3;
 
 template <typename Value>
 ByteView bytes_of(const Value& value) {
@@ -102,7 +104,9 @@ std::optional<Burst> DatagramSession::due_receipt() {
   if (!std::exchange(receipt_due_, false)) return std::nullopt;
   Burst burst{.length = kOverhead + shard_limit_};
   const Bytes padding(shard_limit_ - sizeof(DatagramReceipt));
-  cipher_.seal({bytes_of(ShardHeader{}), bytes_of(cipher_.receipt()), padding}, burst.bytes);
+  for (int copies = gauge_.is_usable() ? 1 : kCopiesOfProbe; copies > 0; --copies) {
+    cipher_.seal({bytes_of(ShardHeader{}), bytes_of(cipher_.receipt()), padding}, burst.bytes);
+  }
   return burst;
 }
 

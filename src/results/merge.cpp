@@ -61,10 +61,17 @@ class AirEvidence {
     return static_cast<double>(witness.feed_delays.quantile_ms(1)) <= allowed_ms / 2;
   }
 
-  // What looks like a slow recovery may go on for too long to be one, as later batches show.
+  // An outage that began after the segment is shared only if it began about when ours did. And
+  // what looks like a slow recovery may go on for too long to be one, as later batches show.
   bool shared_an_outage(const Batch& batch, const Batch& witness) const {
     const Outage ours = outage_of(batch);
-    if (!any_explains(witness.outages, ours)) return false;
+    const Duration latest_onset =
+        std::max(scenario_.start_of(batch.segment + 1), ours.from + kSameOnset);
+    if (std::ranges::none_of(witness.outages, [&](const Outage& theirs) {
+          return theirs.from <= latest_onset && explains(theirs, ours);
+        })) {
+      return false;
+    }
     const Batch* our_later = later_batch_of(batch);
     const Batch* their_later = later_batch_of(witness);
     if (our_later == nullptr || their_later == nullptr) return true;

@@ -24,6 +24,9 @@ struct Outage {
 // wait 8 s for its turn to try the towers.
 inline constexpr Duration kLongestRecovery = std::chrono::seconds(10);
 
+// Hosts notice one loss of the towers within this time of each other.
+inline constexpr Duration kSameOnset = std::chrono::milliseconds(500);
+
 // Whether one cause could account for both, with `ours` the slower to recover.
 bool explains(const Outage& theirs, const Outage& ours);
 

@@ -289,8 +289,8 @@ TEST_F(Feed, AFetchedBundleGoesAsDatagramsOnceInEachRun) {
     EXPECT_TRUE(wait([&] { return answered == request.number; }));
     return tower.node.network.traffic().datagram_messages_sent > before;
   };
-  // By its third receipt, the child has heard the tower and said so.
-  ASSERT_TRUE(wait([&] { return tower.node.network.traffic().datagrams_received >= 3; }));
+  // By its third receipt, the child has heard the tower and said so. Each has up to three copies.
+  ASSERT_TRUE(wait([&] { return tower.node.network.traffic().datagrams_received >= 9; }));
 
   for (const RunSettings& run : {settings, settings_of(12, 6)}) {
     tower.begin(run, BootClock::now());

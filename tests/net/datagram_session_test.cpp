@@ -82,10 +82,16 @@ TEST_F(Datagram, NothingIsSentBeforeADatagramOfFullSizeIsKnownToHaveArrived) {
   EXPECT_THAT(pack(bundle), IsEmpty());
 
   const Datagrams probe = datagrams_of(parent.due_receipt());
-  ASSERT_THAT(probe, ElementsAre(testing::SizeIs(kLimit)));
+  ASSERT_THAT(probe, testing::Each(testing::SizeIs(kLimit)));
   deliver(probe, child);
   deliver(datagrams_of(child.due_receipt()), parent);
   EXPECT_THAT(pack(bundle), testing::Each(testing::SizeIs(testing::Le(kLimit))));
+  EXPECT_THAT(deliver(pack(bundle), child), ElementsAre(bundle));
+}
+
+TEST_F(Datagram, TheFirstExchangeProvesThePathThoughEachWayLosesTwo) {
+  deliver({datagrams_of(parent.due_receipt()).at(2)}, child);
+  deliver({datagrams_of(child.due_receipt()).at(2)}, parent);
   EXPECT_THAT(deliver(pack(bundle), child), ElementsAre(bundle));
 }
 

@@ -219,6 +219,15 @@ SCHEDULES = {
         must_see=["outcomes absent: cut_off"],
         conditions=Conditions(loss=0.01, delay_ms=40),
     ),
+    # The others' outage comes after the segment that the cut cost, and must not explain that cut.
+    "first_tier_cut_after_a_host": Schedule(
+        16,
+        on("host-10", Kind.CUT, 2.1, 4.3) + on(FIRST_TIER, Kind.CUT, 3.15, 7),
+        must_see=["outcomes absent: cut_off"],
+        verdict=None,
+        options=WIDE_STREAM,
+        conditions=Conditions(loss=0.01, delay_ms=20),
+    ),
     # The feed has to run up the tree, and no host is cut off. A long segment leaves time to fail
     # over. If relays then vouch for each other in a ring, the feed stalls again at some deadline.
     "first_tier_cut_from_towers": Schedule(

@@ -111,6 +111,12 @@ TEST_F(MergeTest, HoweverLongTheirSlotsTookOnTheWayRound) {
             Absence::kPresent);
 }
 
+TEST_F(MergeTest, AnOutageAfterTheSegmentExplainsOnlyOneThatBeganWithIt) {
+  const std::vector<Outage> later{{.from = 31400ms, .to = 31600ms}};
+  EXPECT_EQ(absence_after({.from = 30300ms, .to = 32100ms}, later), Absence::kCutOff);
+  EXPECT_EQ(absence_after({.from = 31250ms, .to = 32100ms}, later), Absence::kPresent);
+}
+
 TEST_F(MergeTest, SoIsACutThatOutlastsAnyRecoveryFromSilentTowers) {
   EXPECT_EQ(absence_after({.from = 10s, .to = 32s}, {{.from = 10s, .to = 22s}}), Absence::kCutOff);
 
