@@ -1,5 +1,6 @@
 #include "base/error.h"
 
+#include <array>
 #include <cerrno>
 #include <cstdio>
 #include <cstdlib>
@@ -11,9 +12,11 @@ void throw_errno(const std::string& attempt) {
   throw MachineFailure(attempt + ": " + std::generic_category().message(errno));
 }
 
-void refuse_newer_format(const std::string& what, unsigned found, unsigned known) {
-  if (found <= known) return;
-  throw BadInput(what + " is in format " + std::to_string(found) +
+void refuse_newer_format(const std::string& what, double found, unsigned known) {
+  if (found >= 0 && found <= known) return;
+  std::array<char, 32> number{};
+  std::snprintf(number.data(), number.size(), "%g", found);
+  throw BadInput(what + " is in format " + number.data() +
                  ", but this Layercast reads formats up to " + std::to_string(known) +
                  "; use a newer Layercast");
 }

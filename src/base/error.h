@@ -42,8 +42,9 @@ struct DamagedFile : MachineFailure {
 // Throws a MachineFailure that reads "<attempt>: <what errno says>".
 [[noreturn]] void throw_errno(const std::string& attempt);
 
-// Throws BadInput if `what` was stored in a format newer than this program knows.
-void refuse_newer_format(const std::string& what, unsigned found, unsigned known);
+// Throws BadInput if `what` was stored in a format newer than this program knows. Any number
+// that a damaged file holds fits `found`.
+void refuse_newer_format(const std::string& what, double found, unsigned known);
 
 [[noreturn]] void abort_on_bug(const char* file, int line);
 

@@ -41,7 +41,7 @@ std::string serialize(const Recipe& recipe) {
 Recipe parse_recipe(std::string_view text) {
   try {
     const auto json = nlohmann::json::parse(text);
-    refuse_newer_format("the planner's hint", json.at("format").get<unsigned>(), kFormat);
+    refuse_newer_format("the planner's hint", json.at("format"), kFormat);
     Recipe recipe{.shape{.shared_ends = json.at("shared_ends").get<bool>()}};
     for (const auto& layer : json.at("layers")) {
       recipe.shape.layers.push_back({multiple_in(layer.at("ends")), multiple_in(layer.at("run"))});

@@ -44,6 +44,8 @@ TEST(Recipe, SurvivesAsTextExactly) {
 TEST(Recipe, DamagedOrNewerTextIsRefused) {
   EXPECT_THROW(parse_recipe("{"), BadInput);
   EXPECT_THROW(parse_recipe(R"({"format":2})"), BadInput);
+  EXPECT_THROW(parse_recipe(R"({"format":4294967297,"layers":[],"shared_ends":true,"rates":[]})"),
+               BadInput);
   EXPECT_THROW(parse_recipe(R"({"format":1,"layers":[],"shared_ends":true,"rates":[-1]})"),
                BadInput);
 }
