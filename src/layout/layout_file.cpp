@@ -39,8 +39,11 @@ void refuse_unknown_keys(const toml::table& table, const std::vector<std::string
 
 template <typename T>
 T field(const toml::table& table, std::string_view key, std::string_view expected) {
-  if (const std::optional<T> value = table[key].value<T>()) return *value;
   const toml::node* found = table.get(key);
+  // No field is a fraction, and toml++ would cast a huge one to an integer before checking it.
+  if (found != nullptr && !found->is_floating_point()) {
+    if (const std::optional<T> value = found->value<T>()) return *value;
+  }
   throw complaint(found != nullptr ? found->source() : table.source(),
                   fmt::format("`{}` must be {}", key, expected));
 }

@@ -71,6 +71,7 @@ TEST(LayoutFile, FollowsAnEdit) {
 TEST(LayoutFile, NamesTheCauseOfABadEdit) {
   EXPECT_THAT([] { edited("port = 7400", "prot = 7400"); }, refusal("line 9: unknown key `prot`"));
   EXPECT_THAT([] { edited("port = 7400", "port = 74000"); }, refusal("line 9: `port` must be"));
+  EXPECT_THAT([] { edited("port = 7400", "port = 7e40"); }, refusal("line 9: `port` must be"));
   EXPECT_THAT([] { edited("7405", "7404"); }, refusal("store-1 and tower-1 share ports on a"));
   EXPECT_THAT([] { edited("{ address", "# { address"); }, refusal("needs 3 stores, not 2"));
   EXPECT_THAT([] { edited("format = 1", "format = 2"); }, refusal("newer"));
