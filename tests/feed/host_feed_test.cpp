@@ -302,6 +302,26 @@ TEST_F(Feed, AFetchedBundleGoesAsDatagramsOnceInEachRun) {
   }
 }
 
+TEST_F(Feed, AFetchIsAnsweredWithItsOldest200Kilobytes) {
+  cluster.emplace(1);
+  ScriptedTower tower(*cluster, "tower-1");
+  tower.begin(settings, run_start);
+  tower.air({0, 40});
+  TestNode child(*cluster, "host-1");
+  RangeSet fetched;
+  bool answered = false;
+  const auto note = [&](std::string_view bytes) {
+    const FeedMessage message = parse_feed_message(bytes);
+    if (const auto* bundle = std::get_if<Bundle>(&message.body)) fetched.add(bundle->slots());
+    if (const auto* beat = std::get_if<Heartbeat>(&message.body)) answered = beat->answered == 1;
+  };
+  const auto link = child.network.dial(cluster->node("tower-1"), kFeedService, {.received = note});
+  ASSERT_TRUE(wait([&] { return link->is_open(); }));
+  link->send(serialize(FeedMessage{settings.id, FeedRequest{1, false, RangeSet({0, 40})}}));
+  ASSERT_TRUE(wait([&] { return answered; }));
+  EXPECT_EQ(fetched, RangeSet({0, 14}));  // 13 packets of 16 kB, and an idle slot.
+}
+
 TEST_F(Feed, OnlyHostsAndTheOperatorMayListen) {
   start(1);
   TestNode collector(*cluster, "collector-1");

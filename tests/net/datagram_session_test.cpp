@@ -82,7 +82,7 @@ TEST_F(Datagram, NothingIsSentBeforeADatagramOfFullSizeIsKnownToHaveArrived) {
   EXPECT_THAT(pack(bundle), IsEmpty());
 
   const Datagrams probe = datagrams_of(parent.due_receipt());
-  ASSERT_THAT(probe, testing::Each(testing::SizeIs(kLimit)));
+  ASSERT_THAT(probe, testing::AllOf(testing::SizeIs(3), testing::Each(testing::SizeIs(kLimit))));
   deliver(probe, child);
   deliver(datagrams_of(child.due_receipt()), parent);
   EXPECT_THAT(pack(bundle), testing::Each(testing::SizeIs(testing::Le(kLimit))));
@@ -93,6 +93,8 @@ TEST_F(Datagram, TheFirstExchangeProvesThePathThoughEachWayLosesTwo) {
   deliver({datagrams_of(parent.due_receipt()).at(2)}, child);
   deliver({datagrams_of(child.due_receipt()).at(2)}, parent);
   EXPECT_THAT(deliver(pack(bundle), child), ElementsAre(bundle));
+  parent.tick();
+  EXPECT_THAT(datagrams_of(parent.due_receipt()), testing::SizeIs(1));
 }
 
 TEST_F(Datagram, MessagesThatDoNotFitGoAnotherWay) {
