@@ -166,6 +166,9 @@ to find a way, and the others had just caught it. A batch listed only the outage
 segment a slot, so the witnesses kept quiet about the one that they shared. A batch now lists all that
 its host knows of when it is sealed. [feed.md](feed.md#losing-the-whole-first-tier) has the 680 ms.
 
+That fix was too wide, as the check after it found: a witness's outage that began a second after a real
+cut now explained that cut. One that begins after the segment counts only within 0.5 s of ours.
+
 ### What is left
 
 A cut shorter than its proof is never proven. With 200 ms segments and deadlines, the checker cut a

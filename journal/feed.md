@@ -117,6 +117,35 @@ untouched host. The tree's delays were 22, 148 and 760 ms on B, and the stripes'
 So the tree stayed, and the first release stated a lossy network between one-core machines as a limit.
 The fault lay in TCP, not in the shape of the tree: [datagrams.md](datagrams.md) has the cure.
 
+## Losing the whole first tier
+
+With datagrams, one fault still cost slots on the lossy network: all eight hosts of the first tier
+falling silent at once. Every other host must notice (300 ms), shake hands with a tower or a spare (three
+round trips) and fetch its backlog, within the deadline of 1 s. Each independent check on 100 machines
+found the next cause. Their clusters differed, and the first spared the operator the delay.
+
+| Commit | Change before it | One cut at a segment's end: uncut hosts that lacked slots, and outcomes changed | Ten cuts: the same in batches, and the longest delay |
+|---|---|---|---|
+| `fd50ba4` | | 10, 1 | |
+| `465afc2` | Datagrams are ready when a link opens | 73, 45 | 105, 20, 1,504 ms |
+| `9ff35b6` | A host no longer hangs up on a tower that it is dialling | 1, 2 | 0, 0, 1,184 ms |
+| `1864fee` | Probes are repeated, and fetches are short | 1, 0 | 0, 0, 1,344 ms |
+
+- I first blamed the backlog, which went over a new TCP link in slow start. The lab showed that with 30
+  hosts, and the fix cut its longest delay from 1,728 to 944 ms. On real machines it was not the main
+  cause, and the lab had too few hosts to show the one that was.
+- The logs then showed two kinds of failover, of 0.5 s and of 0.9 s. We suspected 80 handshakes at a
+  one-core tower. But the tower only had to be *slower than a spare relay*. A host that heard a relay, even
+  one as lost as itself, hung up on the towers to give it a chance, and dialled again 250 ms later.
+- The last straggler had found a tower at once, and was still a second behind. We did not trace it. Its
+  numbers fit a link whose first probe or receipt was lost, which left it on TCP with its whole backlog.
+  That would strike one link in fifty. Probes are now sent three times, and every fetch is cut to 200 kB.
+
+One host still lacked one bundle after that, and the median host had 40 ms to spare, so the fault is a
+stated limit. On a clean network the same cut costs 576 ms. Two things are untried: dialling the towers
+when all candidates have been quiet for 120 ms rather than 240, and keeping one more link warm, to a
+tower, in the second tier. Both trade against the storms of handshakes described below.
+
 ## The size of a bundle
 
 We began with 10 ms. With 16 hosts, two runs each:
@@ -189,7 +218,7 @@ five tiers for four, a relay still has 8 children and at most 32 links, and a to
    and the first tier queues among the rest. The cure is to let only the upper tiers dial a tower, or to
    shake hands on another thread. The first weakens the proof of isolation for deep hosts.
 2. **The collectors and the operator**, which have a link to every host and no tree. At 1,000 machines a
-   collector used half a core, tunnel included, so at 10,000 its one thread would be the first to fail in calm.
+   collector used half a core, tunnel included, and 85% with 1,500-byte packets. So at 10,000 its one thread would be the first to fail in calm.
 3. **Crowding after a mass failure.** The first relay to recover becomes the source of all that list
    it, for 5 s or more. That was 30 streams in the model, or 640 Mbit/s. Relays would need seats, as
    towers have.

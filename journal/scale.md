@@ -4,7 +4,7 @@
 
 The product has to run as 40,000 processes on 1,000 machines, for a 90-minute match, and with a million
 phones on one machine. Machines are dear, so we climbed: 24, then 100, then 1,000 once. The figures
-are in `docs/scale.md`.
+of the second round are in `docs/scale.md`; the sections before it tell of the first.
 
 ## Guesses and findings
 
@@ -39,10 +39,39 @@ late. The judge, using that `explain`, reported under "true layers" that two sam
 first match and three of the second could not be decoded again. Judged again from the same records
 with the final program's `explain`, no rule was violated in either. Both builds also had seven type
 names that were each defined twice, which AddressSanitizer found later. The second match ran commit
-`516b1fe`; none has run on the final code.
+`516b1fe`; none ran on the first release itself.
 
-## What was run on what
+## What the first round ran on
 
 The 1,000 machines ran commit `aac77d3`, and the last 24 ran `71794df`. One recorded history of 100
 machines was lost, because we gave the machines back before checking that it had been copied. That
 run had 43 `feed` outcomes. The same faults were run again after the one-way fix, and had none.
+
+## The second round
+
+The lossy network was cured by [datagrams](datagrams.md), and so everything was run again, this time
+with the recorder on every run. `docs/scale.md` has these figures, and the first round's were:
+
+| Run | First round | Second |
+|---|---|---|
+| 1,000 machines: 99% of slots, the busiest host, a tower's process | 39 ms, 31%, 4 to 5%, over TCP in 60,000-byte packets | 56 ms, 46%, 10%, in 1,500-byte packets |
+| 100 machines, lossy from the start | 46% of outcomes lost | None |
+| The match: outcomes changed by the feed | 8,365, on a clean network | None, at 1% loss |
+| The match: a store member | 150 MB | 68 MB |
+| A million phones without GFNI | 12 to 14% missed | 0 to 0.09%, and up to 5.6% on a busy host ([million.md](million.md)) |
+
+The two runs on 1,000 machines differ in packet size and in their machines, so they do not show what
+datagrams cost. On one cluster of 100, a relay's machine used less CPU with them than with TCP.
+
+The first round also had 24 machines under 291 faults, three of them destroyed: `kept`, with 177 `feed`
+outcomes after a cut that healed late. The second had 24 under 319 faults on the lossy network, which
+found the errors about the first tier in [absence.md](absence.md).
+
+At 1,000 machines the judge first reported 20,885 phones that should have been absent. The fault log was
+wrong. It came from each cut host's probe to the operator, but the partition reached the machines in two
+waves 6 s apart, and those phones had every slot. The independent checker rewrote the log from the
+probes and the machines' CPU, after seeing that complaint. The seconds at the cut's edges are unchecked.
+
+The match ran `fd50ba4`. The machines ran `1864fee`, which adds the later fixes for a lost first tier and
+the planner's new sample. The million phones and the 30,000 processes ran `d13784b`, which differs from
+that only in refusing two kinds of damaged number.
