@@ -400,5 +400,9 @@ SCHEDULES = {
 }
 SCHEDULES |= {
     f"{name}_over_tcp": replace(SCHEDULES[name], conditions=WITHOUT_UDP)
-    for name in ("hosts", "hosts_cut_one_way", "first_tier", "towers")
+    for name in ("hosts", "hosts_cut_one_way", "towers")
 }
+# Beside its twin, 56 hosts would shake hands at once, which two cores cannot do in time.
+SCHEDULES["first_tier_over_tcp"] = replace(
+    SCHEDULES["first_tier"], conditions=WITHOUT_UDP, alone=True
+)
