@@ -152,3 +152,18 @@ shared cores.
 - Its own unit test showed that a receiver's kill excused a segment whose deadline had passed.
 - Two planted bugs at first crashed it instead of being caught: with no stored plan `explain` fails,
   and the judge took that for its own error.
+
+## The first tier on two cores
+
+`first_tier` has 28 hosts fail over at once, and is at the edge of what two shared cores can do. We
+pinned it to two cores beside one other trial, while the machine's other cores ran the same:
+
+| Beside | Trials with a violation, 0.1.0 | 0.2.0 |
+|---|---|---|
+| Its twin over TCP, in lockstep | 6 of 6 | 6 of 6 |
+| `first_tier_cut_from_towers` | 6 of 7 | 5 of 7 |
+
+The twin now runs alone, and the schedule itself is unchanged. With only the five schedules of the first
+tier on a pair of cores, it then passed twice and failed once, by three outcomes. In 4 of the 30 lockstep
+trials, over five builds of which one was 0.1.0, a starved host also passed for `cut_off`: no tower had
+answered it within the 250 ms that prove a cut when every link is closed. Neither is mended.
