@@ -167,3 +167,8 @@ The twin now runs alone, and the schedule itself is unchanged. With only the fiv
 tier on a pair of cores, it then passed twice and failed once, by three outcomes. In 4 of the 30 lockstep
 trials, over five builds of which one was 0.1.0, a starved host also passed for `cut_off`: no tower had
 answered it within the 250 ms that prove a cut when every link is closed. Neither is mended.
+
+The whole suite on two cores, while the other cores were busy for its first minutes, failed 2 of 69:
+`first_tier` again, and `random_2`, where a host that nobody had paused was `paused` for a segment just
+as it restarted a killed receiver. We suspect the new wait for a starting receiver, and have not traced
+it. Both passed in one later run on an idle machine, which does not clear them.
