@@ -14,11 +14,14 @@ if(LAYERCAST_TESTS)
   enable_testing()
 endif()
 
-# In the order of the data's path. Each part depends only on those before it.
-set(LAYERCAST_PARTS base field coding channel scenario planner phone receiver results simulation sweep
-                    layout net node feed store tower collector host cluster web)
-foreach(part ${LAYERCAST_PARTS} cli)
-  add_subdirectory(src/${part})
+# Each part depends only on those before it.
+foreach(folder
+    core/base core/field core/coding core/channel core/scenario core/planner core/phone
+    os results study/simulation study/sweep
+    cluster/layout cluster/net cluster/node cluster/feed cluster/store
+    cluster/receiver cluster/tower cluster/collector cluster/host cluster/control
+    web cli)
+  add_subdirectory(src/${folder})
 endforeach()
 add_subdirectory(bench)
 if(LAYERCAST_TESTS)

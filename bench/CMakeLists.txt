@@ -5,10 +5,10 @@ function(layercast_bench name)
   target_link_libraries(${name} PRIVATE ${ARGN})
 endfunction()
 
-layercast_bench(phone_bench layercast::phone CLI11::CLI11 nlohmann_json::nlohmann_json)
+layercast_bench(phone_bench layercast::os layercast::phone CLI11::CLI11 nlohmann_json::nlohmann_json)
 
-layercast_bench(planner_bench layercast::planner CLI11::CLI11 fmt::fmt)
-layercast_bench(planner_survey layercast::planner CLI11::CLI11 fmt::fmt)
+layercast_bench(planner_bench layercast::os layercast::planner CLI11::CLI11 fmt::fmt)
+layercast_bench(planner_survey layercast::os layercast::planner CLI11::CLI11 fmt::fmt)
 target_sources(planner_survey PRIVATE
-  ../tests/planner/plain_search.cpp ../tests/planner/untuned_scenario.cpp)
+  ../tests/core/planner/plain_search.cpp ../tests/core/planner/untuned_scenario.cpp)
 target_include_directories(planner_survey PRIVATE ../tests)

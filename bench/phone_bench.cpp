@@ -7,12 +7,12 @@
 #include <iostream>
 #include <nlohmann/json.hpp>
 
-#include "base/error.h"
-#include "coding/cost.h"
-#include "coding/encoder.h"
-#include "phone/phone.h"
-#include "scenario/load.h"
-#include "scenario/source.h"
+#include "core/base/error.h"
+#include "core/coding/cost.h"
+#include "core/coding/encoder.h"
+#include "core/phone/phone.h"
+#include "core/scenario/load.h"
+#include "core/scenario/source.h"
 
 namespace layercast {
 namespace {

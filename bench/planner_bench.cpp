@@ -6,10 +6,10 @@
 
 #include <algorithm>
 
-#include "base/clock.h"
-#include "planner/assessment.h"
-#include "scenario/load.h"
-#include "scenario/source.h"
+#include "core/planner/assessment.h"
+#include "core/scenario/load.h"
+#include "core/scenario/source.h"
+#include "os/clock.h"
 
 namespace layercast {
 namespace {

@@ -3,12 +3,12 @@
 
 #include <CLI/CLI.hpp>
 
-#include "base/clock.h"
-#include "planner/assessment.h"
-#include "planner/bisection.h"
-#include "planner/plain_search.h"
-#include "planner/untuned_scenario.h"
-#include "scenario/limits.h"
+#include "core/planner/assessment.h"
+#include "core/planner/bisection.h"
+#include "core/planner/plain_search.h"
+#include "core/planner/untuned_scenario.h"
+#include "core/scenario/limits.h"
+#include "os/clock.h"
 
 namespace layercast {
 namespace {

@@ -3,11 +3,14 @@ add_custom_target(generated_sources)
 
 # layercast_part(NAME [USES library...] [TESTS_USE library...])
 #
-# Builds the .cpp and .proto files of src/NAME into the library layercast::NAME, and those of
-# tests/NAME into the program tests/NAME_tests.
+# Builds the .cpp and .proto files in and below this folder of src/ into the library
+# layercast::NAME, and those of the same folder of tests/ into the program tests/NAME_tests.
+# A program's main.cpp is left out.
 function(layercast_part name)
   cmake_parse_arguments(PARSE_ARGV 1 arg "" "" "USES;TESTS_USE")
-  file(GLOB sources CONFIGURE_DEPENDS *.h *.cpp)
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.h *.cpp)
+  list(FILTER sources EXCLUDE REGEX "/main\\.cpp$")
+  set_property(GLOBAL APPEND PROPERTY LAYERCAST_PARTS layercast::${name})
   add_library(layercast_${name} STATIC ${sources})
   add_library(layercast::${name} ALIAS layercast_${name})
   set_target_properties(layercast_${name} PROPERTIES LINKER_LANGUAGE CXX)
@@ -17,14 +20,15 @@ function(layercast_part name)
   layercast_tests(${name} layercast::${name} ${arg_TESTS_USE})
 endfunction()
 
-# Compiles src/NAME/X.proto, to be included as "NAME/X.pb.h".
+# Compiles src/FOLDER/X.proto, to be included as "FOLDER/X.pb.h".
 function(layercast_messages name)
-  file(GLOB protos CONFIGURE_DEPENDS *.proto)
+  file(GLOB_RECURSE protos CONFIGURE_DEPENDS *.proto)
   set(generated ${PROJECT_BINARY_DIR}/generated)
   file(MAKE_DIRECTORY ${generated})
   foreach(proto ${protos})
-    cmake_path(GET proto STEM stem)
-    set(outputs ${generated}/${name}/${stem}.pb.h ${generated}/${name}/${stem}.pb.cc)
+    file(RELATIVE_PATH stem ${PROJECT_SOURCE_DIR}/src ${proto})
+    cmake_path(REMOVE_EXTENSION stem)
+    set(outputs ${generated}/${stem}.pb.h ${generated}/${stem}.pb.cc)
     add_custom_command(OUTPUT ${outputs} DEPENDS ${proto}
       COMMAND protobuf::protoc -I ${PROJECT_SOURCE_DIR}/src --cpp_out ${generated} ${proto})
     set_source_files_properties(${outputs} PROPERTIES COMPILE_OPTIONS -w)
@@ -41,7 +45,8 @@ function(layercast_messages name)
 endfunction()
 
 function(layercast_tests name)
-  file(GLOB sources CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/tests/${name}/*.cpp)
+  file(RELATIVE_PATH folder ${PROJECT_SOURCE_DIR}/src ${CMAKE_CURRENT_SOURCE_DIR})
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/tests/${folder}/*.cpp)
   if(NOT LAYERCAST_TESTS OR NOT sources)
     return()
   endif()

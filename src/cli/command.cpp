@@ -4,7 +4,7 @@
 
 #include <charconv>
 
-namespace layercast {
+namespace layercast::inline cli {
 namespace {
 
 template <typename T, typename Value>
@@ -71,4 +71,4 @@ std::vector<CommandEntry>& commands() {
   return entries;
 }
 
-}  // namespace layercast
+}  // namespace layercast::inline cli

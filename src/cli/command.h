@@ -8,14 +8,14 @@
 #include <string>
 #include <vector>
 
-#include "base/error.h"
-#include "base/files.h"
+#include "core/base/error.h"
+#include "core/base/files.h"
 
 namespace CLI {
 class App;
 }
 
-namespace layercast {
+namespace layercast::inline cli {
 
 // A command's options. It stands before CLI11, which is slow to compile.
 class Options {
@@ -58,4 +58,4 @@ struct Registration {
   }
 };
 
-}  // namespace layercast
+}  // namespace layercast::inline cli

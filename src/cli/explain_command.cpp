@@ -4,9 +4,9 @@
 #include "cli/table.h"
 #include "results/json.h"
 #include "results/words.h"
-#include "simulation/replay.h"
+#include "study/simulation/replay.h"
 
-namespace layercast {
+namespace layercast::inline cli {
 namespace {
 
 using Json = nlohmann::ordered_json;
@@ -196,4 +196,4 @@ const Registration<ExplainCommand> kExplain(
     "explain", "Replay one phone in one segment: what it heard, and why it stopped");
 
 }  // namespace
-}  // namespace layercast
+}  // namespace layercast::inline cli

@@ -7,7 +7,7 @@
 #include "results/export.h"
 #include "results/words.h"
 
-namespace layercast {
+namespace layercast::inline cli {
 namespace {
 
 void write_out(std::string_view text) {
@@ -40,4 +40,4 @@ class ExportCommand : public Command {
 const Registration<ExportCommand> kExport("export", "Print every outcome of a stored run as CSV");
 
 }  // namespace
-}  // namespace layercast
+}  // namespace layercast::inline cli

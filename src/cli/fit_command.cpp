@@ -2,16 +2,16 @@
 
 #include <nlohmann/json.hpp>
 
-#include "channel/fit.h"
 #include "cli/command.h"
 #include "cli/scenario_options.h"
+#include "core/channel/fit.h"
+#include "core/scenario/limits.h"
+#include "core/scenario/setting.h"
+#include "core/scenario/trace_file.h"
+#include "core/scenario/wording.h"
 #include "results/json.h"
-#include "scenario/limits.h"
-#include "scenario/setting.h"
-#include "scenario/trace_file.h"
-#include "scenario/wording.h"
 
-namespace layercast {
+namespace layercast::inline cli {
 namespace {
 
 using Json = nlohmann::ordered_json;
@@ -159,4 +159,4 @@ class FitCommand : public Command {
 const Registration<FitCommand> kFit("fit", "Turn a loss trace into scenario lines");
 
 }  // namespace
-}  // namespace layercast
+}  // namespace layercast::inline cli

@@ -1,10 +1,10 @@
 #include <fmt/core.h>
 
-#include "base/files.h"
 #include "cli/command.h"
-#include "layout/placement.h"
+#include "cluster/layout/placement.h"
+#include "core/base/files.h"
 
-namespace layercast {
+namespace layercast::inline cli {
 namespace {
 
 constexpr std::size_t kMaxHostsFileBytes = std::size_t{8} << 20;
@@ -61,4 +61,4 @@ class InitCommand : public Command {
 const Registration<InitCommand> registration("init", "Write the layout and keys of a cluster");
 
 }  // namespace
-}  // namespace layercast
+}  // namespace layercast::inline cli

@@ -12,7 +12,7 @@
 #include "cli/command.h"
 #include "results/json.h"
 
-namespace layercast {
+namespace layercast::inline cli {
 namespace {
 
 // Otherwise the next file to be opened would take a closed stream's place, and its text.
@@ -68,7 +68,7 @@ int fail(const std::exception& error, ExitStatus status, std::span<char*> words)
 }
 
 }  // namespace
-}  // namespace layercast
+}  // namespace layercast::inline cli
 
 int main(int argc, char** argv) {
   using layercast::ExitStatus;

@@ -1,7 +1,7 @@
 #include "cli/command.h"
-#include "cluster/keeper.h"
+#include "cluster/control/keeper.h"
 
-namespace layercast {
+namespace layercast::inline cli {
 namespace {
 
 class NodeCommand : public Command {
@@ -29,4 +29,4 @@ class NodeCommand : public Command {
 const Registration<NodeCommand> kNode("node", "Start one node of a cluster");
 
 }  // namespace
-}  // namespace layercast
+}  // namespace layercast::inline cli

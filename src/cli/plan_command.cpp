@@ -2,7 +2,7 @@
 #include "cli/plan_output.h"
 #include "cli/scenario_options.h"
 
-namespace layercast {
+namespace layercast::inline cli {
 namespace {
 
 class PlanCommand : public Command {
@@ -32,4 +32,4 @@ const Registration<PlanCommand> registration(
     "plan", "Show the allocation, the predictions and the smallest budget. Starts nothing");
 
 }  // namespace
-}  // namespace layercast
+}  // namespace layercast::inline cli

@@ -3,7 +3,7 @@
 #include "cli/plan_output.h"
 #include "results/json.h"
 
-namespace layercast {
+namespace layercast::inline cli {
 namespace {
 
 using Json = nlohmann::ordered_json;
@@ -80,4 +80,4 @@ void print_plan_json(const PlanReport& report) {
   fmt::print("{}\n", json_text(json));
 }
 
-}  // namespace layercast
+}  // namespace layercast::inline cli

@@ -3,9 +3,9 @@
 #include <fmt/core.h>
 
 #include "cli/progress_line.h"
-#include "coding/air.h"
+#include "core/coding/air.h"
 
-namespace layercast {
+namespace layercast::inline cli {
 
 PlanReport::PlanReport(const Planner& planner, bool with_comparison)
     : scenario(planner.scenario()), assessment(assess(planner, progress_line())) {
@@ -23,4 +23,4 @@ void PlanReport::print(bool json) const {
   print_plan_json(*this);
 }
 
-}  // namespace layercast
+}  // namespace layercast::inline cli

@@ -6,11 +6,11 @@
 #include <string>
 #include <vector>
 
-#include "planner/alternatives.h"
-#include "planner/assessment.h"
-#include "planner/comparison.h"
+#include "core/planner/alternatives.h"
+#include "core/planner/assessment.h"
+#include "core/planner/comparison.h"
 
-namespace layercast {
+namespace layercast::inline cli {
 
 struct PlanReport {
   // Shows progress on standard error.
@@ -37,4 +37,4 @@ void print_plan_json(const PlanReport& report);
 // Whether the budget is enough, which one would be, and what else would fit.
 std::string budget_text(const PlanReport& report);
 
-}  // namespace layercast
+}  // namespace layercast::inline cli

@@ -4,12 +4,12 @@
 
 #include "cli/plan_output.h"
 #include "cli/table.h"
-#include "planner/demand.h"
-#include "planner/risk.h"
+#include "core/planner/demand.h"
+#include "core/planner/risk.h"
+#include "core/scenario/source.h"
 #include "results/words.h"
-#include "scenario/source.h"
 
-namespace layercast {
+namespace layercast::inline cli {
 namespace {
 
 std::string rounded(double number) { return with_commas(std::llround(number)); }
@@ -170,4 +170,4 @@ void print_plan_text(const PlanReport& report) {
   if (!report.comparison.empty()) print_comparison(report);
 }
 
-}  // namespace layercast
+}  // namespace layercast::inline cli

@@ -3,9 +3,9 @@
 #include <fmt/core.h>
 #include <unistd.h>
 
-#include "base/clock.h"
+#include "os/clock.h"
 
-namespace layercast {
+namespace layercast::inline cli {
 namespace {
 
 using namespace std::chrono_literals;
@@ -35,4 +35,4 @@ Progress progress_line() {
 
 void announce(const std::string& news) { overwrite(news + "\n"); }
 
-}  // namespace layercast
+}  // namespace layercast::inline cli

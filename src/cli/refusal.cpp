@@ -3,7 +3,7 @@
 #include "cli/plan_output.h"
 #include "cli/progress_line.h"
 
-namespace layercast {
+namespace layercast::inline cli {
 
 bool refuse_small_budget(const Planner& planner, bool json) {
   if (!must_refuse(planner, progress_line())) return false;
@@ -11,4 +11,4 @@ bool refuse_small_budget(const Planner& planner, bool json) {
   return true;
 }
 
-}  // namespace layercast
+}  // namespace layercast::inline cli

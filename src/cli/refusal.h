@@ -1,11 +1,11 @@
 #pragma once
 
-#include "planner/planner.h"
+#include "core/planner/planner.h"
 
-namespace layercast {
+namespace layercast::inline cli {
 
 // To be called before any packet. Returns true, having printed why, if the budget is too small
 // and the user has not insisted on it. The command then ends with ExitStatus::kBudgetTooSmall.
 bool refuse_small_budget(const Planner& planner, bool json);
 
-}  // namespace layercast
+}  // namespace layercast::inline cli

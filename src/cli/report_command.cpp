@@ -3,10 +3,10 @@
 #include "cli/command.h"
 #include "cli/progress_line.h"
 #include "cli/verdict.h"
-#include "cluster/collection.h"
+#include "cluster/control/collection.h"
 #include "results/verdict.h"
 
-namespace layercast {
+namespace layercast::inline cli {
 namespace {
 
 std::uint32_t host_called(const std::string& name, std::uint32_t hosts) {
@@ -57,4 +57,4 @@ const Registration<ReportCommand> kReport("report",
                                           "Give a stored run's verdict again, and write its page");
 
 }  // namespace
-}  // namespace layercast
+}  // namespace layercast::inline cli

@@ -1,19 +1,19 @@
 #include <fmt/core.h>
 
-#include "base/random.h"
 #include "cli/command.h"
 #include "cli/progress_line.h"
 #include "cli/refusal.h"
 #include "cli/scenario_options.h"
 #include "cli/verdict.h"
-#include "cluster/rehearsal.h"
-#include "cluster/sizing.h"
-#include "field/kernel.h"
-#include "layout/loopback.h"
-#include "scenario/wording.h"
+#include "cluster/control/rehearsal.h"
+#include "cluster/control/sizing.h"
+#include "cluster/layout/loopback.h"
+#include "core/base/random.h"
+#include "core/field/kernel.h"
+#include "core/scenario/wording.h"
 #include "web/live_view.h"
 
-namespace layercast {
+namespace layercast::inline cli {
 namespace {
 
 constexpr double kLongestWaitSeconds = 86400;
@@ -152,4 +152,4 @@ class RunCommand : public Command {
 const Registration<RunCommand> kRun("run", "Rehearse in real time on a cluster of processes");
 
 }  // namespace
-}  // namespace layercast
+}  // namespace layercast::inline cli

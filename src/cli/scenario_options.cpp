@@ -2,7 +2,7 @@
 
 #include <fmt/core.h>
 
-namespace layercast {
+namespace layercast::inline cli {
 
 void ScenarioOptions::declare(Options& options) {
   options.required("SCENARIO", request_.file, "The scenario file");
@@ -26,4 +26,4 @@ void print_notes(const std::vector<std::string>& notes) {
   for (const std::string& note : notes) fmt::print(stderr, "note: {}\n", note);
 }
 
-}  // namespace layercast
+}  // namespace layercast::inline cli

@@ -4,9 +4,9 @@
 #include <vector>
 
 #include "cli/command.h"
-#include "scenario/load.h"
+#include "core/scenario/load.h"
 
-namespace layercast {
+namespace layercast::inline cli {
 
 // The options of every command that reads a scenario.
 class ScenarioOptions {
@@ -24,4 +24,4 @@ class ScenarioOptions {
 
 void print_notes(const std::vector<std::string>& notes);
 
-}  // namespace layercast
+}  // namespace layercast::inline cli

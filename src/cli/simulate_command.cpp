@@ -1,14 +1,14 @@
-#include "base/random.h"
 #include "cli/command.h"
 #include "cli/progress_line.h"
 #include "cli/refusal.h"
 #include "cli/scenario_options.h"
 #include "cli/threads_option.h"
 #include "cli/verdict.h"
-#include "field/kernel.h"
-#include "simulation/simulate.h"
+#include "core/base/random.h"
+#include "core/field/kernel.h"
+#include "study/simulation/simulate.h"
 
-namespace layercast {
+namespace layercast::inline cli {
 namespace {
 
 class SimulateCommand : public Command {
@@ -45,4 +45,4 @@ const Registration<SimulateCommand> kSimulate(
     "simulate", "Play every phone with no cluster or clock, as fast as the CPU goes");
 
 }  // namespace
-}  // namespace layercast
+}  // namespace layercast::inline cli

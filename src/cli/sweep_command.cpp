@@ -7,15 +7,15 @@
 #include "cli/scenario_options.h"
 #include "cli/table.h"
 #include "cli/threads_option.h"
-#include "field/kernel.h"
+#include "core/field/kernel.h"
 #include "results/json.h"
 #include "results/run_directory.h"
 #include "results/words.h"
-#include "sweep/sweep.h"
-#include "sweep/sweep_csv.h"
+#include "study/sweep/sweep.h"
+#include "study/sweep/sweep_csv.h"
 #include "web/page.h"
 
-namespace layercast {
+namespace layercast::inline cli {
 namespace {
 
 using Json = nlohmann::ordered_json;
@@ -137,4 +137,4 @@ const Registration<SweepCommand> kSweep(
     "sweep", "Plan a scenario at many values of its keys, and plot them");
 
 }  // namespace
-}  // namespace layercast
+}  // namespace layercast::inline cli

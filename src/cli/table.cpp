@@ -4,9 +4,9 @@
 
 #include <algorithm>
 
-#include "scenario/wording.h"
+#include "core/scenario/wording.h"
 
-namespace layercast {
+namespace layercast::inline cli {
 namespace {
 
 std::size_t characters_in(const std::string& text) {
@@ -34,4 +34,4 @@ void print_table(const std::vector<Row>& rows, std::size_t text_columns) {
   }
 }
 
-}  // namespace layercast
+}  // namespace layercast::inline cli

@@ -3,7 +3,7 @@
 #include <string>
 #include <vector>
 
-namespace layercast {
+namespace layercast::inline cli {
 
 using Row = std::vector<std::string>;
 
@@ -11,4 +11,4 @@ using Row = std::vector<std::string>;
 // the rest right, as numbers are.
 void print_table(const std::vector<Row>& rows, std::size_t text_columns = 1);
 
-}  // namespace layercast
+}  // namespace layercast::inline cli

@@ -6,9 +6,9 @@
 #include <string>
 
 #include "cli/command.h"
-#include "cluster/machine.h"
+#include "cluster/control/machine.h"
 
-namespace layercast {
+namespace layercast::inline cli {
 
 // --threads, for the commands that work as fast as the CPU goes.
 class ThreadsOption {
@@ -31,4 +31,4 @@ class ThreadsOption {
   std::optional<std::uint32_t> threads_;
 };
 
-}  // namespace layercast
+}  // namespace layercast::inline cli

@@ -8,7 +8,7 @@
 #include "results/verdict_json.h"
 #include "web/report_page.h"
 
-namespace layercast {
+namespace layercast::inline cli {
 
 ExitStatus present_verdict(const RunDirectory& run, bool json) {
   const Verdict verdict = judge(run, Extent::kWholeRun, progress_line());
@@ -23,4 +23,4 @@ ExitStatus present_verdict(const RunDirectory& run, bool json) {
   return verdict.ruling == Ruling::kKept ? ExitStatus::kSuccess : ExitStatus::kNotKept;
 }
 
-}  // namespace layercast
+}  // namespace layercast::inline cli

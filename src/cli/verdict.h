@@ -1,12 +1,12 @@
 #pragma once
 
-#include "base/error.h"
+#include "core/base/error.h"
 #include "results/run_directory.h"
 
-namespace layercast {
+namespace layercast::inline cli {
 
 // Judges the stored outcomes, writes the directory's page, and prints the verdict as text or as
 // one JSON object. Returns kSuccess if the promises were kept, and kNotKept otherwise.
 ExitStatus present_verdict(const RunDirectory& run, bool json);
 
-}  // namespace layercast
+}  // namespace layercast::inline cli

@@ -7,7 +7,7 @@
 #include "cli/table.h"
 #include "results/words.h"
 
-namespace layercast {
+namespace layercast::inline cli {
 namespace {
 
 constexpr const char* kNothing = "-";
@@ -123,4 +123,4 @@ void print_verdict(const RunSettings& settings, const Verdict& verdict) {
   if (!verdict.notes.empty()) fmt::print("\n{}\n", fmt::join(verdict.notes, "\n"));
 }
 
-}  // namespace layercast
+}  // namespace layercast::inline cli

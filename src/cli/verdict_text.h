@@ -2,9 +2,9 @@
 
 #include "results/verdict.h"
 
-namespace layercast {
+namespace layercast::inline cli {
 
 // For people, on standard output.
 void print_verdict(const RunSettings& settings, const Verdict& verdict);
 
-}  // namespace layercast
+}  // namespace layercast::inline cli

@@ -5,14 +5,14 @@
 #include <optional>
 #include <vector>
 
-#include "base/clock.h"
-#include "base/ranges.h"
-#include "coding/plan.h"
-#include "phone/outcome.h"
+#include "core/base/ranges.h"
+#include "core/coding/plan.h"
+#include "core/phone/outcome.h"
+#include "os/clock.h"
 #include "results/histogram.h"
 #include "results/outage.h"
 
-namespace layercast {
+namespace layercast::inline results {
 
 using IncarnationId = std::uint64_t;
 
@@ -80,4 +80,4 @@ struct Batch {
   bool operator==(const Batch&) const = default;
 };
 
-}  // namespace layercast
+}  // namespace layercast::inline results

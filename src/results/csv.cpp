@@ -1,6 +1,6 @@
 #include "results/csv.h"
 
-namespace layercast {
+namespace layercast::inline results {
 
 std::string csv_text(std::string_view text) {
   constexpr std::string_view kFormulaStarts = "=+-@\t\r";
@@ -12,4 +12,4 @@ std::string csv_text(std::string_view text) {
   return text.find_first_of(",;\"\t\r\n") == text.npos ? cell : '"' + cell + '"';
 }
 
-}  // namespace layercast
+}  // namespace layercast::inline results

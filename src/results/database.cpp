@@ -3,7 +3,7 @@
 #include <fmt/core.h>
 #include <sqlite3.h>
 
-namespace layercast {
+namespace layercast::inline results {
 namespace {
 
 constexpr int kBusyTimeoutMs = 30'000;
@@ -71,4 +71,4 @@ void Database::roll_back_and_rethrow() {
   }
 }
 
-}  // namespace layercast
+}  // namespace layercast::inline results

@@ -10,10 +10,10 @@
 #include <string>
 #include <type_traits>
 
-#include "base/error.h"
-#include "base/files.h"
+#include "core/base/error.h"
+#include "core/base/files.h"
 
-namespace layercast {
+namespace layercast::inline results {
 
 class Database {
  public:
@@ -79,4 +79,4 @@ class Database {
   std::map<const char*, SQLite::Statement> statements_;
 };
 
-}  // namespace layercast
+}  // namespace layercast::inline results

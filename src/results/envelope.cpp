@@ -7,9 +7,9 @@
 #include <bit>
 #include <memory>
 
-#include "base/error.h"
+#include "core/base/error.h"
 
-namespace layercast {
+namespace layercast::inline results {
 namespace {
 
 static_assert(std::endian::native == std::endian::little);
@@ -75,4 +75,4 @@ std::string unwrap(const Report& report) {
   return bytes[kChecksumBytes + 1] == kZstd ? decompress(message) : std::string(message);
 }
 
-}  // namespace layercast
+}  // namespace layercast::inline results

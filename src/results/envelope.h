@@ -10,11 +10,11 @@
 
 #include "results/report.h"
 
-namespace layercast {
+namespace layercast::inline results {
 
 Report wrap(const ReportKey& key, std::string_view message);
 
 // Throws BadInput unless the bytes are whole, in a known format, and those of the key.
 std::string unwrap(const Report& report);
 
-}  // namespace layercast
+}  // namespace layercast::inline results

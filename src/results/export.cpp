@@ -5,7 +5,7 @@
 #include "results/csv.h"
 #include "results/outcome_reader.h"
 
-namespace layercast {
+namespace layercast::inline results {
 namespace {
 
 constexpr std::size_t kBlockBytes = std::size_t{1} << 16;
@@ -66,4 +66,4 @@ std::uint64_t export_outcomes(const RunDirectory& run,
   return unreported;
 }
 
-}  // namespace layercast
+}  // namespace layercast::inline results

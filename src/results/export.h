@@ -6,7 +6,7 @@
 
 #include "results/run_directory.h"
 
-namespace layercast {
+namespace layercast::inline results {
 
 // Streams the run's outcomes as CSV, ordered by segment and then phone, under the heading
 // "segment,phone,group,layer,cause,absent". An unreported outcome has no row. Returns how many
@@ -14,4 +14,4 @@ namespace layercast {
 std::uint64_t export_outcomes(const RunDirectory& run,
                               const std::function<void(std::string_view text)>& write);
 
-}  // namespace layercast
+}  // namespace layercast::inline results

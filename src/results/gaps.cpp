@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <set>
 
-namespace layercast {
+namespace layercast::inline results {
 namespace {
 
 // All that is known of one host's incarnations.
@@ -92,4 +92,4 @@ std::map<std::uint32_t, RangeSet> unreported_segments(const ReportStore& store,
   return unreported;
 }
 
-}  // namespace layercast
+}  // namespace layercast::inline results

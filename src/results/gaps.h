@@ -6,11 +6,11 @@
 #include <span>
 #include <vector>
 
-#include "base/ranges.h"
+#include "core/base/ranges.h"
+#include "core/scenario/run_settings.h"
 #include "results/report_store.h"
-#include "scenario/run_settings.h"
 
-namespace layercast {
+namespace layercast::inline results {
 
 // The run's segments for which one host has no batch. No segment is in two of the sets.
 struct Gaps {
@@ -31,4 +31,4 @@ std::vector<Gaps> find_gaps(const RunSettings& settings, const Holdings& holding
 std::map<std::uint32_t, RangeSet> unreported_segments(const ReportStore& store,
                                                       const RunSettings& settings);
 
-}  // namespace layercast
+}  // namespace layercast::inline results

@@ -5,7 +5,7 @@
 #include <cmath>
 #include <numeric>
 
-namespace layercast {
+namespace layercast::inline results {
 namespace {
 
 using std::chrono::milliseconds;
@@ -59,4 +59,4 @@ Duration Histogram::limit_of(std::size_t bucket) {
   return milliseconds((bucket - dropped * kBucketsPerDoubling) << dropped);
 }
 
-}  // namespace layercast
+}  // namespace layercast::inline results

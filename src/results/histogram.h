@@ -4,9 +4,9 @@
 #include <span>
 #include <vector>
 
-#include "base/clock.h"
+#include "os/clock.h"
 
-namespace layercast {
+namespace layercast::inline results {
 
 // Counts times in buckets that widen with the time: to within 1 ms or 2%, whichever is more.
 class Histogram {
@@ -40,4 +40,4 @@ class Histogram {
   std::vector<std::uint64_t> buckets_;
 };
 
-}  // namespace layercast
+}  // namespace layercast::inline results

@@ -5,7 +5,7 @@
 #include <optional>
 #include <string>
 
-namespace layercast {
+namespace layercast::inline results {
 
 template <typename T>
 nlohmann::ordered_json or_null(const std::optional<T>& value) {
@@ -17,4 +17,4 @@ inline std::string json_text(const nlohmann::ordered_json& json, int indent = -1
   return json.dump(indent, ' ', false, nlohmann::ordered_json::error_handler_t::replace);
 }
 
-}  // namespace layercast
+}  // namespace layercast::inline results

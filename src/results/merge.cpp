@@ -4,7 +4,7 @@
 #include <map>
 #include <utility>
 
-namespace layercast {
+namespace layercast::inline results {
 namespace {
 
 constexpr Outcome kWhileDown{0, Cause::kMissed, Absence::kDown};
@@ -175,4 +175,4 @@ SegmentOutcomes merge(const RunSettings& settings, std::uint32_t segment,
   return merged;
 }
 
-}  // namespace layercast
+}  // namespace layercast::inline results

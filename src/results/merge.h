@@ -7,11 +7,11 @@
 #include <span>
 #include <vector>
 
+#include "core/scenario/run_settings.h"
 #include "results/batch.h"
 #include "results/gaps.h"
-#include "scenario/run_settings.h"
 
-namespace layercast {
+namespace layercast::inline results {
 
 struct HostOutcomes {
   // By seat. Empty if the host's segment is unreported.
@@ -72,4 +72,4 @@ SegmentOutcomes merge(const RunSettings& settings, std::uint32_t segment,
                       std::vector<Batch> batches, std::span<const Gaps> gaps,
                       std::span<const Batch> later = {});
 
-}  // namespace layercast
+}  // namespace layercast::inline results

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-namespace layercast {
+namespace layercast::inline results {
 namespace {
 
 using namespace std::chrono_literals;
@@ -23,4 +23,4 @@ bool explains(const Outage& theirs, const Outage& ours) {
   return ours.to - theirs.to < (kept_trying ? quick_recovery : kLongestRecovery);
 }
 
-}  // namespace layercast
+}  // namespace layercast::inline results

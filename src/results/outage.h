@@ -5,9 +5,9 @@
 // cut off. Only the others' own outages show the difference.
 #pragma once
 
-#include "base/clock.h"
+#include "os/clock.h"
 
-namespace layercast {
+namespace layercast::inline results {
 
 // A stretch of run time in which a host knew of no way to a tower.
 struct Outage {
@@ -30,4 +30,4 @@ inline constexpr Duration kSameOnset = std::chrono::milliseconds(500);
 // Whether one cause could account for both, with `ours` the slower to recover.
 bool explains(const Outage& theirs, const Outage& ours);
 
-}  // namespace layercast
+}  // namespace layercast::inline results

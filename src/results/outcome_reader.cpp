@@ -5,9 +5,9 @@
 #include <set>
 #include <tuple>
 
-#include "base/error.h"
+#include "core/base/error.h"
 
-namespace layercast {
+namespace layercast::inline results {
 
 template <typename Read>
 void OutcomeReader::attempt(const Read& read) {
@@ -100,4 +100,4 @@ void OutcomeReader::refuse(const std::string& why) {
   if (damage_.refused_reports++ == 0) damage_.first_refusal = why;
 }
 
-}  // namespace layercast
+}  // namespace layercast::inline results

@@ -8,12 +8,12 @@
 #include <string>
 #include <vector>
 
-#include "base/ranges.h"
+#include "core/base/ranges.h"
 #include "results/gaps.h"
 #include "results/merge.h"
 #include "results/run_directory.h"
 
-namespace layercast {
+namespace layercast::inline results {
 
 // What was wrong with the stores, as far as they have been read.
 struct Damage {
@@ -55,4 +55,4 @@ class OutcomeReader {
   Damage damage_;
 };
 
-}  // namespace layercast
+}  // namespace layercast::inline results

@@ -2,7 +2,7 @@
 
 #include "results/database.h"
 
-namespace layercast {
+namespace layercast::inline results {
 namespace {
 
 constexpr Database::Schema kSchema{
@@ -40,4 +40,4 @@ std::optional<Plan> PlanStore::find(std::uint32_t segment) {
   return bytes.empty() ? std::nullopt : std::optional(parse_plan(bytes));
 }
 
-}  // namespace layercast
+}  // namespace layercast::inline results

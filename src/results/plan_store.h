@@ -6,10 +6,10 @@
 #include <optional>
 #include <span>
 
-#include "base/files.h"
-#include "coding/plan.h"
+#include "core/base/files.h"
+#include "core/coding/plan.h"
 
-namespace layercast {
+namespace layercast::inline results {
 
 class Database;
 
@@ -30,4 +30,4 @@ class PlanStore {
   bool writable_ = false;
 };
 
-}  // namespace layercast
+}  // namespace layercast::inline results

@@ -3,13 +3,13 @@
 #include <algorithm>
 #include <utility>
 
-#include "base/bytes.h"
-#include "base/error.h"
+#include "core/base/bytes.h"
+#include "core/base/error.h"
 #include "results/envelope.h"
 #include "results/report.pb.h"
 #include "results/stored_ranges.h"
 
-namespace layercast {
+namespace layercast::inline results {
 namespace {
 
 using namespace std::chrono_literals;
@@ -183,4 +183,4 @@ std::variant<Batch, Incarnation> unseal(const Report& report) {
   return unseal_batch(report);
 }
 
-}  // namespace layercast
+}  // namespace layercast::inline results

@@ -8,7 +8,7 @@
 
 #include "results/batch.h"
 
-namespace layercast {
+namespace layercast::inline results {
 
 // Stands in a key's segment for the record of the incarnation itself.
 inline constexpr std::uint32_t kIncarnationRecord = 0xffffffff;
@@ -37,4 +37,4 @@ Report seal(const Incarnation& incarnation);
 // Throws BadInput unless the bytes are whole, in a known format, and those of the key.
 std::variant<Batch, Incarnation> unseal(const Report& report);
 
-}  // namespace layercast
+}  // namespace layercast::inline results

@@ -6,7 +6,7 @@
 #include "results/report.pb.h"
 #include "results/stored_ranges.h"
 
-namespace layercast {
+namespace layercast::inline results {
 namespace {
 
 // A report's row is about as small as its key would be in full, so it holds short numbers for the
@@ -157,4 +157,4 @@ void ReportStore::erase(RunId run) {
   });
 }
 
-}  // namespace layercast
+}  // namespace layercast::inline results

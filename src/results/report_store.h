@@ -9,11 +9,11 @@
 #include <utility>
 #include <vector>
 
-#include "base/files.h"
-#include "base/ranges.h"
+#include "core/base/files.h"
+#include "core/base/ranges.h"
 #include "results/report.h"
 
-namespace layercast {
+namespace layercast::inline results {
 
 // Which reports of one run somebody holds: for each host and incarnation, the keys' segments.
 using Holdings = std::map<std::pair<std::uint32_t, IncarnationId>, RangeSet>;
@@ -50,4 +50,4 @@ class ReportStore {
   std::unique_ptr<Database> database_;
 };
 
-}  // namespace layercast
+}  // namespace layercast::inline results

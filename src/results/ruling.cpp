@@ -2,10 +2,10 @@
 
 #include <fmt/format.h>
 
+#include "core/scenario/trace_file.h"
 #include "results/words.h"
-#include "scenario/trace_file.h"
 
-namespace layercast {
+namespace layercast::inline results {
 namespace {
 
 using Sentences = std::vector<std::string>;
@@ -141,4 +141,4 @@ void rule(const RunSettings& settings, Verdict& verdict) {
   verdict.notes = notes_on(settings, verdict);
 }
 
-}  // namespace layercast
+}  // namespace layercast::inline results

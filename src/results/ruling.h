@@ -2,9 +2,9 @@
 
 #include "results/verdict.h"
 
-namespace layercast {
+namespace layercast::inline results {
 
 // Fills in the verdict's ruling, reasons and notes from the rest of it.
 void rule(const RunSettings& settings, Verdict& verdict);
 
-}  // namespace layercast
+}  // namespace layercast::inline results

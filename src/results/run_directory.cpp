@@ -6,11 +6,11 @@
 #include <algorithm>
 #include <cerrno>
 
-#include "base/error.h"
+#include "core/base/error.h"
 #include "results/json.h"
 #include "results/plan_store.h"
 
-namespace layercast {
+namespace layercast::inline results {
 namespace {
 
 namespace fs = std::filesystem;
@@ -172,4 +172,4 @@ std::set<std::uint32_t> RunDirectory::written_off() const {
   });
 }
 
-}  // namespace layercast
+}  // namespace layercast::inline results

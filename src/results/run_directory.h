@@ -10,12 +10,12 @@
 #include <string>
 #include <vector>
 
-#include "base/files.h"
-#include "coding/plan.h"
+#include "core/base/files.h"
+#include "core/coding/plan.h"
+#include "core/scenario/run_settings.h"
 #include "results/report_store.h"
-#include "scenario/run_settings.h"
 
-namespace layercast {
+namespace layercast::inline results {
 
 // Something that befell a node.
 struct Event {
@@ -88,4 +88,4 @@ class RunDirectory {
 // A collector's ReportStore, inside its data directory.
 inline constexpr const char* kReportsFile = "reports.db";
 
-}  // namespace layercast
+}  // namespace layercast::inline results

@@ -4,7 +4,7 @@
 #include <array>
 #include <cmath>
 
-namespace layercast {
+namespace layercast::inline results {
 namespace {
 
 // The normal distribution's 97.5% point.
@@ -54,4 +54,4 @@ std::optional<ShareInterval> SegmentSample::interval() const {
                        q == 0 ? 1 : std::clamp(centre + reach, p, 1.0)};
 }
 
-}  // namespace layercast
+}  // namespace layercast::inline results

@@ -4,7 +4,7 @@
 #include <cstdint>
 #include <optional>
 
-namespace layercast {
+namespace layercast::inline results {
 
 // Nothing if the whole is 0.
 std::optional<double> share_of(std::uint64_t part, std::uint64_t whole);
@@ -37,4 +37,4 @@ class SegmentSample {
   double missed_by_present_ = 0;
 };
 
-}  // namespace layercast
+}  // namespace layercast::inline results

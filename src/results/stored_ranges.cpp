@@ -1,9 +1,9 @@
 #include "results/stored_ranges.h"
 
-#include "base/error.h"
+#include "core/base/error.h"
 #include "results/report.pb.h"
 
-namespace layercast {
+namespace layercast::inline results {
 
 wire::StoredRanges to_stored(const RangeSet& set) {
   wire::StoredRanges stored;
@@ -29,4 +29,4 @@ RangeSet from_stored(const wire::StoredRanges& stored) {
   return set;
 }
 
-}  // namespace layercast
+}  // namespace layercast::inline results

@@ -1,16 +1,16 @@
 #pragma once
 
-#include "base/ranges.h"
+#include "core/base/ranges.h"
 
-namespace layercast {
-
-namespace wire {
+namespace layercast::wire {
 class StoredRanges;
 }
+
+namespace layercast::inline results {
 
 wire::StoredRanges to_stored(const RangeSet& set);
 
 // Throws BadInput if the ranges run past the largest number.
 RangeSet from_stored(const wire::StoredRanges& stored);
 
-}  // namespace layercast
+}  // namespace layercast::inline results

@@ -4,11 +4,11 @@
 #include <numeric>
 #include <utility>
 
-#include "base/bytes.h"
-#include "channel/channel.h"
-#include "scenario/source.h"
+#include "core/base/bytes.h"
+#include "core/channel/channel.h"
+#include "core/scenario/source.h"
 
-namespace layercast {
+namespace layercast::inline results {
 namespace {
 
 constexpr std::uint32_t kBands = 10;
@@ -169,4 +169,4 @@ const PhoneRecord& Tally::record_of(std::uint32_t phone) const {
   return hosts_[phone % hosts_.size()].records[phone / hosts_.size()];
 }
 
-}  // namespace layercast
+}  // namespace layercast::inline results

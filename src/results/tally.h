@@ -10,11 +10,11 @@
 #include <utility>
 #include <vector>
 
+#include "core/scenario/run_settings.h"
 #include "results/merge.h"
 #include "results/share.h"
-#include "scenario/run_settings.h"
 
-namespace layercast {
+namespace layercast::inline results {
 
 // Of some phones in some segments.
 struct Counts {
@@ -139,4 +139,4 @@ class Tally {
   Totals totals_;
 };
 
-}  // namespace layercast
+}  // namespace layercast::inline results

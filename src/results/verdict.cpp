@@ -5,7 +5,7 @@
 
 #include "results/ruling.h"
 
-namespace layercast {
+namespace layercast::inline results {
 namespace {
 
 // Gathers what the verdict needs beside the counts.
@@ -99,4 +99,4 @@ Verdict judge(const RunDirectory& run, Extent extent, const Progress& progress) 
   return verdict;
 }
 
-}  // namespace layercast
+}  // namespace layercast::inline results

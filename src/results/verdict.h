@@ -8,13 +8,13 @@
 #include <string_view>
 #include <vector>
 
-#include "base/progress.h"
+#include "core/base/progress.h"
 #include "results/outcome_reader.h"
 #include "results/run_directory.h"
 #include "results/tally.h"
 #include "results/worst_phones.h"
 
-namespace layercast {
+namespace layercast::inline results {
 
 // A restarted receiver must decode again within this many segments.
 inline constexpr std::uint32_t kResumeSegments = 2;
@@ -69,4 +69,4 @@ enum class Extent {
 Verdict judge(const RunDirectory& run, Extent extent = Extent::kWholeRun,
               const Progress& progress = no_progress);
 
-}  // namespace layercast
+}  // namespace layercast::inline results

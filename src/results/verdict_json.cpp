@@ -2,7 +2,7 @@
 
 #include "results/json.h"
 
-namespace layercast {
+namespace layercast::inline results {
 namespace {
 
 using Json = nlohmann::ordered_json;
@@ -128,4 +128,4 @@ Json verdict_json(const RunSettings& settings, const Verdict& verdict) {
           {"events", verdict.log.events}};
 }
 
-}  // namespace layercast
+}  // namespace layercast::inline results

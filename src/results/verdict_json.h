@@ -4,7 +4,7 @@
 
 #include "results/verdict.h"
 
-namespace layercast {
+namespace layercast::inline results {
 
 // The verdict as --json prints it. No share is rounded, and one of nothing is null.
 nlohmann::ordered_json verdict_json(const RunSettings& settings, const Verdict& verdict);
@@ -13,4 +13,4 @@ nlohmann::ordered_json verdict_json(const RunSettings& settings, const Verdict& 
 nlohmann::ordered_json counts_json(const Scenario& scenario, const Counts& counts);
 nlohmann::ordered_json band_json(const Scenario& scenario, const Band& band);
 
-}  // namespace layercast
+}  // namespace layercast::inline results

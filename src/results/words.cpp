@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <vector>
 
-namespace layercast {
+namespace layercast::inline results {
 
 std::string percent(double share) {
   if (share <= 0) return "0%";
@@ -37,4 +37,4 @@ std::string describe(const RangeSet& numbers, const std::string& noun) {
   return fmt::format("{}{} {}", noun, numbers.count() == 1 ? "" : "s", fmt::join(parts, ", "));
 }
 
-}  // namespace layercast
+}  // namespace layercast::inline results

@@ -4,10 +4,10 @@
 #include <cstdint>
 #include <string>
 
-#include "base/ranges.h"
-#include "scenario/wording.h"
+#include "core/base/ranges.h"
+#include "core/scenario/wording.h"
 
-namespace layercast {
+namespace layercast::inline results {
 
 // Such as "99.97%". It is cut off, never rounded up, so no share is shown as 100% or as a promise
 // that it has not reached. A share above 0 gets as many decimals as it needs to show as such.
@@ -19,4 +19,4 @@ std::string exact_percent(double share);
 // Such as "segment 4" or "segments 4-9, 12". A long list is cut short.
 std::string describe(const RangeSet& numbers, const std::string& noun);
 
-}  // namespace layercast
+}  // namespace layercast::inline results

@@ -2,9 +2,9 @@
 
 #include <algorithm>
 
-#include "channel/channel.h"
+#include "core/channel/channel.h"
 
-namespace layercast {
+namespace layercast::inline results {
 namespace {
 
 constexpr std::size_t kListed = 10;
@@ -56,4 +56,4 @@ WorstPhones find_worst_phones(const Scenario& scenario, const Tally& tally) {
   return worst;
 }
 
-}  // namespace layercast
+}  // namespace layercast::inline results

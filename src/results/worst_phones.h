@@ -7,7 +7,7 @@
 
 #include "results/tally.h"
 
-namespace layercast {
+namespace layercast::inline results {
 
 struct JudgedPhone {
   std::uint32_t phone = 0;
@@ -34,4 +34,4 @@ struct WorstPhones {
 
 WorstPhones find_worst_phones(const Scenario& scenario, const Tally& tally);
 
-}  // namespace layercast
+}  // namespace layercast::inline results

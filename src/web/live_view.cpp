@@ -5,12 +5,12 @@
 #include <future>
 #include <mutex>
 
-#include "base/clock.h"
-#include "base/error.h"
+#include "core/base/error.h"
+#include "os/clock.h"
 #include "results/json.h"
 #include "web/report_page.h"
 
-namespace layercast {
+namespace layercast::inline web {
 namespace {
 
 using namespace std::chrono_literals;
@@ -104,4 +104,4 @@ std::string LiveView::url() const {
   return std::string("http://") + kLoopback + ":" + std::to_string(server_->port()) + "/";
 }
 
-}  // namespace layercast
+}  // namespace layercast::inline web

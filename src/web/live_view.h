@@ -3,9 +3,9 @@
 #include <memory>
 #include <string>
 
-#include "base/files.h"
+#include "core/base/files.h"
 
-namespace layercast {
+namespace layercast::inline web {
 
 // Serves the report of a run in progress on a free loopback port, from its own threads, for as
 // long as it lives. It costs nothing while nobody looks.
@@ -22,4 +22,4 @@ class LiveView {
   std::unique_ptr<Server> server_;
 };
 
-}  // namespace layercast
+}  // namespace layercast::inline web

@@ -5,7 +5,7 @@
 #include "results/json.h"
 #include "web/assets.h"
 
-namespace layercast {
+namespace layercast::inline web {
 namespace {
 
 constexpr const char* kFrame = R"(<!DOCTYPE html>
@@ -45,4 +45,4 @@ std::string make_page(std::string_view title, std::initializer_list<std::string_
       fmt::arg("data", replaced(json_text(data), '<', "\\u003c")), fmt::arg("scripts", elements));
 }
 
-}  // namespace layercast
+}  // namespace layercast::inline web

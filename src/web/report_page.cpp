@@ -2,13 +2,13 @@
 
 #include <future>
 
-#include "planner/headroom.h"
+#include "core/planner/headroom.h"
+#include "core/scenario/source.h"
 #include "results/json.h"
 #include "results/verdict_json.h"
-#include "scenario/source.h"
 #include "web/page.h"
 
-namespace layercast {
+namespace layercast::inline web {
 namespace {
 
 using Json = nlohmann::ordered_json;
@@ -131,4 +131,4 @@ std::string report_page(const Json& data) {
                    {"report_groups.js", "report_time.js", "report_plan.js", "report.js"}, data);
 }
 
-}  // namespace layercast
+}  // namespace layercast::inline web

@@ -8,7 +8,7 @@
 
 #include "results/verdict.h"
 
-namespace layercast {
+namespace layercast::inline web {
 
 // Makes all that the page draws, as web/report_types.d.ts describes it.
 class ReportData {
@@ -29,4 +29,4 @@ class ReportData {
 
 std::string report_page(const nlohmann::ordered_json& data);
 
-}  // namespace layercast
+}  // namespace layercast::inline web

@@ -1,7 +1,7 @@
 # Each NAME_fuzzer.cpp is a libFuzzer program. Without LAYERCAST_FUZZ they are declared all the
 # same, so that clang-tidy knows how to read them.
 add_custom_target(fuzzers)
-list(TRANSFORM LAYERCAST_PARTS PREPEND layercast:: OUTPUT_VARIABLE parts)
+get_property(parts GLOBAL PROPERTY LAYERCAST_PARTS)
 file(GLOB sources CONFIGURE_DEPENDS *_fuzzer.cpp)
 foreach(source ${sources})
   cmake_path(GET source STEM name)

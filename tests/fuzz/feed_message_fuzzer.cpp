@@ -2,11 +2,11 @@
 #include <cstddef>
 #include <cstdint>
 
-#include "base/bytes.h"
-#include "base/error.h"
-#include "feed/air_schedule.h"
-#include "feed/clock_estimate.h"
-#include "feed/uplink.h"
+#include "cluster/feed/air_schedule.h"
+#include "cluster/feed/clock_estimate.h"
+#include "cluster/feed/uplink.h"
+#include "core/base/bytes.h"
+#include "core/base/error.h"
 
 namespace layercast {
 namespace {

@@ -1,8 +1,8 @@
 #include <cstring>
 
-#include "base/error.h"
-#include "coding/air.h"
-#include "coding/packet.h"
+#include "core/base/error.h"
+#include "core/coding/air.h"
+#include "core/coding/packet.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   using namespace layercast;

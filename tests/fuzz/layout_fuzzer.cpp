@@ -1,7 +1,7 @@
-#include "base/bytes.h"
-#include "base/error.h"
-#include "layout/layout_file.h"
-#include "layout/placement.h"
+#include "cluster/layout/layout_file.h"
+#include "cluster/layout/placement.h"
+#include "core/base/bytes.h"
+#include "core/base/error.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   using namespace layercast;

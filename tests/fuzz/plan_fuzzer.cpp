@@ -1,5 +1,5 @@
-#include "base/error.h"
-#include "coding/plan.h"
+#include "core/base/error.h"
+#include "core/coding/plan.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   using namespace layercast;

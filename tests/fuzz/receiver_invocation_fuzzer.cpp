@@ -2,9 +2,9 @@
 #include <cstdint>
 #include <sstream>
 
-#include "base/bytes.h"
-#include "base/error.h"
-#include "receiver/invocation.h"
+#include "cluster/receiver/invocation.h"
+#include "core/base/bytes.h"
+#include "core/base/error.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   using namespace layercast;

@@ -1,6 +1,6 @@
-#include "base/bytes.h"
-#include "base/error.h"
-#include "planner/recipe.h"
+#include "core/base/bytes.h"
+#include "core/base/error.h"
+#include "core/planner/recipe.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   using namespace layercast;

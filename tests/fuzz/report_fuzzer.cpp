@@ -1,5 +1,5 @@
-#include "base/bytes.h"
-#include "base/error.h"
+#include "core/base/bytes.h"
+#include "core/base/error.h"
 #include "results/envelope.h"
 #include "results/report.h"
 

@@ -1,9 +1,9 @@
 #include <cstddef>
 #include <cstdint>
 
-#include "base/bytes.h"
-#include "base/error.h"
-#include "collector/messages.h"
+#include "cluster/collector/messages.h"
+#include "core/base/bytes.h"
+#include "core/base/error.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   using namespace layercast;

@@ -1,7 +1,7 @@
-#include "base/bytes.h"
-#include "base/error.h"
-#include "channel/channel.h"
-#include "scenario/run_settings.h"
+#include "core/base/bytes.h"
+#include "core/base/error.h"
+#include "core/channel/channel.h"
+#include "core/scenario/run_settings.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   using namespace layercast;

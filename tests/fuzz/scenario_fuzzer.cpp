@@ -1,8 +1,8 @@
 // The input is a scenario file, and then --set options, each after a zero byte.
-#include "base/bytes.h"
-#include "scenario/document.h"
-#include "scenario/run_settings.h"
-#include "scenario/schema.h"
+#include "core/base/bytes.h"
+#include "core/scenario/document.h"
+#include "core/scenario/run_settings.h"
+#include "core/scenario/schema.h"
 
 namespace layercast {
 namespace {

@@ -1,6 +1,6 @@
-#include "base/bytes.h"
-#include "base/error.h"
-#include "scenario/sizes_file.h"
+#include "core/base/bytes.h"
+#include "core/base/error.h"
+#include "core/scenario/sizes_file.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   using namespace layercast;

@@ -1,8 +1,8 @@
 #include <sstream>
 
-#include "base/bytes.h"
-#include "store/etcd_files.h"
-#include "store/messages.h"
+#include "cluster/store/etcd_files.h"
+#include "cluster/store/messages.h"
+#include "core/base/bytes.h"
 
 namespace layercast {
 namespace {

@@ -1,6 +1,6 @@
-#include "base/bytes.h"
-#include "base/error.h"
-#include "sweep/grid.h"
+#include "core/base/bytes.h"
+#include "core/base/error.h"
+#include "study/sweep/grid.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   using namespace layercast;

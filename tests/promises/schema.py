@@ -15,7 +15,7 @@ REPOSITORY = Path(__file__).resolve().parents[2]
 def _classes() -> dict[str, Any]:
     source = REPOSITORY / "src"
     with tempfile.NamedTemporaryFile() as compiled:
-        protos = sorted(str(proto) for proto in source.glob("*/*.proto"))
+        protos = sorted(str(proto) for proto in source.rglob("*.proto"))
         subprocess.run(["protoc", f"-I{source}", f"-o{compiled.name}", *protos], check=True)
         files = descriptor_pb2.FileDescriptorSet.FromString(compiled.read())
     return dict(message_factory.GetMessages(list(files.file)))

@@ -3,7 +3,7 @@
 #include <SQLiteCpp/SQLiteCpp.h>
 #include <gmock/gmock.h>
 
-#include "base/random.h"
+#include "core/base/random.h"
 #include "support/temporary_directory.h"
 
 namespace layercast {

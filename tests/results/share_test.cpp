@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "base/random.h"
+#include "core/base/random.h"
 #include "results/words.h"
 
 namespace layercast {

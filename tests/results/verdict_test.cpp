@@ -4,7 +4,7 @@
 
 #include <nlohmann/json.hpp>
 
-#include "channel/channel.h"
+#include "core/channel/channel.h"
 #include "results/verdict_json.h"
 #include "support/stored_run.h"
 

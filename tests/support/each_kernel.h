@@ -4,7 +4,7 @@
 
 #include <string>
 
-#include "field/kernel.h"
+#include "core/field/kernel.h"
 
 namespace layercast {
 

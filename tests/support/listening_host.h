@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "feed/host_feed.h"
+#include "cluster/feed/host_feed.h"
 #include "support/test_cluster.h"
 
 namespace layercast {

@@ -4,8 +4,8 @@
 #include <algorithm>
 #include <vector>
 
-#include "base/random.h"
-#include "coding/encoder.h"
+#include "core/base/random.h"
+#include "core/coding/encoder.h"
 
 namespace layercast {
 

@@ -5,8 +5,8 @@
 #include <thread>
 #include <vector>
 
-#include "phone/phone.h"
-#include "scenario/run_settings.h"
+#include "core/phone/phone.h"
+#include "core/scenario/run_settings.h"
 #include "support/made_up_segment.h"
 
 namespace layercast {

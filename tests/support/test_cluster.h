@@ -3,8 +3,8 @@
 
 #include <string>
 
-#include "layout/loopback.h"
-#include "node/role.h"
+#include "cluster/layout/loopback.h"
+#include "cluster/node/role.h"
 #include "support/temporary_directory.h"
 
 namespace layercast {

@@ -1,1 +1,0 @@
-layercast_part(cluster USES layercast::tower layercast::host)

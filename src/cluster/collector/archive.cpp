@@ -1,0 +1,156 @@
+#include "cluster/collector/archive.h"
+
+#include <spdlog/spdlog.h>
+
+#include <utility>
+
+#include "cluster/collector/salvage.h"
+#include "core/base/error.h"
+
+namespace layercast::inline collector {
+namespace {
+
+constexpr Duration kOpeningRetry = std::chrono::milliseconds(500);
+constexpr std::size_t kFetchBytes = std::size_t{1} << 20;
+
+}  // namespace
+
+Archive::Archive(Loop& loop, Path file, Loop::Callback opened)
+    : loop_(loop), file_(std::move(file)), opened_(std::move(opened)), worker_(loop) {
+  open();
+}
+
+void Archive::open() {
+  const auto found = std::make_shared<Inventory>();
+  on_disk(
+      [this, found] {
+        store_.reset();
+        if (damaged_) set_aside(file_);
+        damaged_ = false;
+        auto store = std::make_unique<ReportStore>(file_, ReportStore::Access::kReadWrite);
+        salvage(file_, *store);
+        *found = inventory_of(*store);
+        store_ = std::move(store);
+      },
+      [this, found](bool succeeded) {
+        if (!succeeded) {
+          next_opening_ = loop_.after(kOpeningRetry, [this] { open(); });
+          return;
+        }
+        open_ = true;
+        held_ = std::move(*found);
+        note_trouble({});
+        opened_();
+      });
+}
+
+void Archive::add(std::vector<Report> reports, std::function<void(Receipt)> done) {
+  waiting_.push_back({std::move(reports), std::move(done)});
+  commit();
+}
+
+void Archive::commit() {
+  if (committing_ || waiting_.empty()) return;
+  committing_ = true;
+  const auto requests = std::make_shared<std::vector<Request>>(std::exchange(waiting_, {}));
+  on_disk([this, requests] { store_all(store(), *requests); },
+          [this, requests](bool succeeded) {
+            for (Request& request : *requests) {
+              for (const ReportKey& key : request.receipt.stored) held_.add(key);
+              request.done(std::move(request.receipt));
+            }
+            if (succeeded) note_trouble({});
+            committing_ = false;
+            commit();
+          });
+}
+
+// A receipt lists nothing as stored before the commit has returned.
+void Archive::store_all(ReportStore& store, std::vector<Request>& requests) {
+  std::vector<Report> whole;
+  std::vector<Receipt*> receipts;
+  for (Request& request : requests) {
+    for (Report& report : request.reports) {
+      if (const std::optional<std::string> flaw = flaw_in(report)) {
+        request.receipt.refused.push_back({report.key, *flaw});
+        continue;
+      }
+      whole.push_back(std::move(report));
+      receipts.push_back(&request.receipt);
+    }
+  }
+  const std::vector<Stored> answers = store.add(whole);
+  for (std::size_t i = 0; i < whole.size(); ++i) {
+    if (answers[i] == Stored::kConflict) {
+      receipts[i]->refused.push_back({whole[i].key, "conflict: other bytes stand under its key"});
+    } else {
+      receipts[i]->stored.push_back(whole[i].key);
+    }
+  }
+}
+
+void Archive::fetch(std::vector<ReportKey> keys, std::function<void(std::vector<Report>)> done) {
+  const auto reports = std::make_shared<std::vector<Report>>();
+  std::erase_if(keys, [this](const ReportKey& key) { return !held_.contains(key); });
+  on_disk(
+      [this, reports, keys = std::move(keys)] {
+        std::size_t bytes = 0;
+        for (auto key = keys.begin(); key != keys.end() && bytes < kFetchBytes; ++key) {
+          bytes += reports->emplace_back(read_whole(store(), *key)).bytes.size();
+        }
+      },
+      [reports, done = std::move(done)](bool succeeded) {
+        if (!succeeded) reports->clear();
+        done(std::move(*reports));
+      });
+}
+
+void Archive::erase(RunId run) {
+  held_.runs.erase(run);
+  on_disk([this, run] { store().erase(run); }, [](bool /*succeeded*/) {});
+}
+
+void Archive::on_disk(std::function<void()> job, std::function<void(bool)> then) {
+  struct Result {
+    std::string failure;
+    bool damaged = false;
+  };
+  const auto result = std::make_shared<Result>();
+  worker_.submit(
+      [this, result, job = std::move(job)] {
+        try {
+          job();
+        } catch (const DamagedFile& error) {
+          *result = {error.what(), true};
+          store_.reset();
+          damaged_ = true;
+        } catch (const MachineFailure& error) {
+          result->failure = error.what();
+        }
+      },
+      [this, result, then = std::move(then)] {
+        if (!result->failure.empty()) note_trouble(result->failure);
+        if (result->damaged && std::exchange(open_, false)) {
+          held_ = {};
+          open();
+        }
+        then(result->failure.empty());
+      });
+}
+
+void Archive::note_trouble(const std::string& trouble) {
+  if (trouble == trouble_) return;
+  trouble_ = trouble;
+  if (trouble.empty()) {
+    spdlog::info("{} can be written again", file_.string());
+  } else {
+    spdlog::error("{}", trouble);
+  }
+}
+
+ReportStore& Archive::store() {
+  if (!store_) throw MachineFailure(file_.string() + " is not open");
+  return *store_;
+}
+
+}  // namespace layercast::inline collector

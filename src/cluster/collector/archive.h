@@ -1,0 +1,70 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "cluster/collector/inventory.h"
+#include "cluster/collector/messages.h"
+#include "cluster/net/worker.h"
+
+namespace layercast::inline collector {
+
+// A ReportStore for a node's loop: a thread of its own waits for the disk, and callbacks come on
+// the loop's. A failing disk is never fatal, and the archive works again as soon as the disk does.
+// A damaged file is set aside, and a new one starts with whatever can still be read.
+class Archive {
+ public:
+  // `opened` is called once the file is read, and again whenever a new file has replaced a damaged
+  // one. The archive may then hold less than others were told, so its owner makes its links anew.
+  // A file in a newer format throws BadInput from the loop.
+  Archive(Loop& loop, Path file, Loop::Callback opened);
+
+  bool is_open() const { return open_; }
+  // Why the disk last failed. Empty if it has been written since.
+  const std::string& trouble() const { return trouble_; }
+  // Only what is synced.
+  const Inventory& held() const { return held_; }
+
+  // Answers after the sync. Calls that come during one commit share the next.
+  void add(std::vector<Report> reports, std::function<void(Receipt)> done);
+
+  // Reads reports that it holds, as many from the front of `keys` as fit one message. Answers with
+  // none if the disk fails.
+  void fetch(std::vector<ReportKey> keys, std::function<void(std::vector<Report>)> done);
+
+  void erase(RunId run);
+
+ private:
+  struct Request {
+    std::vector<Report> reports;
+    std::function<void(Receipt)> done;
+    Receipt receipt;
+  };
+
+  void open();
+  void commit();
+  void on_disk(std::function<void()> job, std::function<void(bool succeeded)> then);
+  void note_trouble(const std::string& trouble);
+  ReportStore& store();
+  static void store_all(ReportStore& store, std::vector<Request>& requests);
+
+  Loop& loop_;
+  const Path file_;
+  Loop::Callback opened_;
+  bool open_ = false;
+  bool committing_ = false;
+  std::string trouble_;
+  Inventory held_;
+  std::vector<Request> waiting_;
+  Subscription next_opening_;
+
+  // These two belong to the worker's thread.
+  std::unique_ptr<ReportStore> store_;
+  bool damaged_ = false;
+  Worker worker_;
+};
+
+}  // namespace layercast::inline collector

@@ -1,0 +1,155 @@
+#include "cluster/collector/collector.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <vector>
+
+#include "cluster/collector/exchange.h"
+#include "results/run_directory.h"
+
+namespace layercast::inline collector {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Collectors get nearly everything from the hosts, while the operator has no other source.
+constexpr Duration kCollectorOfferPeriod = 2s;
+constexpr Duration kOperatorOfferPeriod = 200ms;
+constexpr std::size_t kReportsPerDelivery = 4096;
+
+constexpr Duration kReviewPeriod = 100ms;
+
+// A witness that reads too slowly is dropped.
+constexpr std::size_t kMaxWitnessBacklog = std::size_t{16} << 20;
+
+class Collector final : public Role {
+ public:
+  explicit Collector(const NodeContext& context)
+      : context_(context),
+        archive_(context.loop, context.data_directory / kReportsFile, [this] { start_over(); }),
+        reviews_(context.loop.every(kReviewPeriod, [this] { review(); })) {}
+
+  RoleStatus status() const override { return {.ready = archive_.is_open() && caught_up_}; }
+
+ private:
+  void start_over() {
+    services_.clear();
+    callers_.clear();
+    witnesses_.clear();
+    peers_.clear();
+    caught_up_ = false;
+    started_ = BootClock::now();
+    serve(kGiveService, &Collector::accept_giver);
+    serve(kTakeService, &Collector::accept_taker);
+    serve(kWitnessService, &Collector::accept_witness);
+    for (const Node& node : context_.layout.with_role(RoleKind::kCollector)) {
+      if (node.index == context_.self.index) continue;
+      peers_.push_back(std::make_unique<Taker>(
+          archive_, context_.network.dial(node, kTakeService, {}),
+          Taker::Options{.answered = [this](const ReportMessage& answer) { count(answer); }}));
+    }
+  }
+
+  void serve(const char* service, void (Collector::*accept)(std::unique_ptr<Link>)) {
+    services_.push_back(context_.network.serve(
+        service, [this, accept](std::unique_ptr<Link> link) { (this->*accept)(std::move(link)); }));
+  }
+
+  const Node* caller(const Link& link, RoleKind role) const {
+    const Node* node = context_.layout.find(link.peer());
+    return node != nullptr && node->role == role ? node : nullptr;
+  }
+
+  void accept_giver(std::unique_ptr<Link> link) {
+    const Node* host = caller(*link, RoleKind::kHost);
+    if (host == nullptr) return turn_away(*link);
+    const auto answered = [this](const ReportMessage& answer) {
+      count(answer);
+      show_witnesses(answer);
+    };
+    callers_.push_back(std::make_unique<Taker>(
+        archive_, std::move(link), Taker::Options{.host = host->index, .answered = answered}));
+  }
+
+  void accept_taker(std::unique_ptr<Link> link) {
+    const bool is_operator = link->peer() == kOperator;
+    if (!is_operator && caller(*link, RoleKind::kCollector) == nullptr) return turn_away(*link);
+    if (is_operator && !caught_up_) return;  // It will dial again.
+    const Duration period = is_operator ? kOperatorOfferPeriod : kCollectorOfferPeriod;
+    callers_.push_back(std::make_unique<Giver>(context_.loop, archive_, std::move(link),
+                                               Giver::Options{period, kReportsPerDelivery}));
+  }
+
+  void accept_witness(std::unique_ptr<Link> link) {
+    if (link->peer() != kOperator) return turn_away(*link);
+    witnesses_.push_back(std::move(link));
+  }
+
+  void turn_away(const Link& link) {
+    spdlog::warn("{} asked for a service that is not for its role", link.peer());
+    turned_away_.Increment();
+  }
+
+  void count(const ReportMessage& answer) {
+    if (const auto* receipt = std::get_if<Receipt>(&answer)) {
+      stored_.Increment(static_cast<double>(receipt->stored.size()));
+      refused_.Increment(static_cast<double>(receipt->refused.size()));
+    }
+  }
+
+  void show_witnesses(const ReportMessage& answer) {
+    for (const std::unique_ptr<Link>& witness : witnesses_) {
+      witness->send(serialize(answer));
+      if (witness->backlog() > kMaxWitnessBacklog) witness->drop();
+    }
+  }
+
+  void review() {
+    const auto closed = [](const auto& link) { return !link->is_open(); };
+    std::erase_if(callers_, closed);
+    std::erase_if(witnesses_, closed);
+    disk_failing_.Set(archive_.trouble().empty() ? 0 : 1);
+    if (!caught_up_ && archive_.is_open() && has_all_within_reach()) {
+      spdlog::info("caught up with the collectors within reach");
+      caught_up_ = true;
+    }
+  }
+
+  // To wait for a peer out of reach, or for a disk that takes nothing, could hide the last copy of
+  // a report. To answer without them is safe: what is missing shows as unreported.
+  bool has_all_within_reach() const {
+    if (!archive_.trouble().empty()) return true;
+    const bool waited = BootClock::now() - started_ > kLinkTimeout;
+    return std::ranges::all_of(peers_, [&](const std::unique_ptr<Taker>& peer) {
+      return peer->has_caught_up() || (waited && !peer->is_open());
+    });
+  }
+
+  const NodeContext context_;
+  Counter& stored_ = context_.metrics.counter("collector_reports_stored_total",
+                                              "Reports synced and answered for, repeats included");
+  Counter& refused_ = context_.metrics.counter("collector_reports_refused_total",
+                                               "Reports that were damaged, foreign or in conflict");
+  Counter& turned_away_ = context_.metrics.counter("collector_links_turned_away_total",
+                                                   "Links that asked for another role's service");
+  Gauge& disk_failing_ =
+      context_.metrics.gauge("collector_disk_failing", "1 while reports cannot be stored");
+
+  Archive archive_;
+  Instant started_;
+  bool caught_up_ = false;
+  std::vector<std::unique_ptr<Taker>> peers_;
+  std::vector<std::unique_ptr<Exchange>> callers_;
+  std::vector<std::unique_ptr<Link>> witnesses_;
+  std::vector<Subscription> services_;
+  Subscription reviews_;
+};
+
+}  // namespace
+
+std::unique_ptr<Role> start_collector(const NodeContext& context) {
+  return std::make_unique<Collector>(context);
+}
+
+}  // namespace layercast::inline collector

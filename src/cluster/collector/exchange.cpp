@@ -1,0 +1,166 @@
+#include "cluster/collector/exchange.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "core/base/error.h"
+
+namespace layercast::inline collector {
+
+Exchange::Exchange(Archive& archive, std::unique_ptr<Link> link)
+    : archive_(archive), link_(std::move(link)) {
+  const auto opened = [this] {
+    opening_ = std::make_shared<bool>();
+    peer_holds_ = {};
+    start_over();
+  };
+  const auto received = [this](std::string_view bytes) {
+    try {
+      receive(parse_report_message(bytes));
+    } catch (const BadInput& error) {
+      spdlog::error("dropping the reports link with {}: {}", peer(), error.what());
+      link_->drop();
+    }
+  };
+  link_->set_handlers({.opened = opened, .received = received});
+}
+
+Giver::Giver(Loop& loop, Archive& archive, std::unique_ptr<Link> link, Options options)
+    : Exchange(archive, std::move(link)),
+      options_(std::move(options)),
+      offers_(loop.every(options_.offer_period, [this] { offer(); })) {
+  offer();
+}
+
+void Giver::start_over() {
+  offered_ = owed_ = refused_ = {};
+  offering_ = delivering_ = false;
+  offer();
+}
+
+void Giver::offer() {
+  if (!is_open() || std::exchange(offering_, true)) return;
+  Offer changed;
+  for (const auto& [run, holdings] : archive().held().runs) {
+    const auto before = offered_.runs.find(run);
+    if (before == offered_.runs.end() || before->second != holdings) {
+      changed.held.runs[run] = holdings;
+    }
+  }
+  offered_.update(changed.held);
+  send(std::move(changed));
+}
+
+void Giver::give() {
+  const Inventory& held = archive().held();
+  owed_ = held.lacked_by(peer_holds()).without(refused_);
+  deliver();
+  const auto unoffered = [&](const auto& run) { return !offered_.runs.contains(run.first); };
+  if (std::ranges::any_of(held.runs, unoffered)) offer();
+}
+
+void Giver::deliver() {
+  if (!is_open() || owed_.empty() || std::exchange(delivering_, true)) return;
+  archive().fetch(owed_.earliest(options_.reports_per_delivery),
+                  while_open([this](std::vector<Report> reports) {
+                    delivering_ = !reports.empty();
+                    if (delivering_) send(Delivery{std::move(reports)});
+                  }));
+}
+
+void Giver::receive(ReportMessage message) {
+  if (const auto* inventory = std::get_if<Inventory>(&message); inventory != nullptr && offering_) {
+    offering_ = false;
+    learnt().update(*inventory);
+    give();
+  } else if (const auto* receipt = std::get_if<Receipt>(&message);
+             receipt != nullptr && delivering_) {
+    delivering_ = false;
+    settle(*receipt);
+  } else {
+    throw BadInput("it answered what was not asked");
+  }
+  options_.heard();
+}
+
+void Giver::settle(const Receipt& receipt) {
+  for (const ReportKey& key : receipt.stored) {
+    owed_.remove(key);
+    learnt().add(key);
+  }
+  for (const Refusal& refusal : receipt.refused) {
+    spdlog::critical("{} refused {}", peer(), describe(refusal));
+    owed_.remove(refusal.key);
+    refused_.add(refusal.key);
+  }
+  // A taker whose disk failed is left in peace until the next offer.
+  if (!receipt.stored.empty() || !receipt.refused.empty()) deliver();
+}
+
+Taker::Taker(Archive& archive, std::unique_ptr<Link> link, Options options)
+    : Exchange(archive, std::move(link)), options_(std::move(options)) {}
+
+bool Taker::has_caught_up() const {
+  return awaited_ && awaited_->without(archive().held()).empty();
+}
+
+void Taker::start_over() {
+  awaited_.reset();
+  storing_ = false;
+}
+
+void Taker::receive(ReportMessage message) {
+  if (const auto* offer = std::get_if<Offer>(&message)) {
+    take_stock(*offer);
+  } else if (auto* delivery = std::get_if<Delivery>(&message); delivery != nullptr && !storing_) {
+    take(std::move(*delivery));
+  } else {
+    throw BadInput("it sent a message out of turn");
+  }
+}
+
+void Taker::take_stock(const Offer& offer) {
+  Inventory inventory;
+  for (const auto& [run, holdings] : offer.held.runs) {
+    if (options_.run.value_or(run) != run) continue;
+    learnt().runs[run] = holdings;
+    inventory.runs[run] = archive().held().of_run(run, options_.host);
+  }
+  if (!awaited_) awaited_ = peer_holds();
+  answer(std::move(inventory));
+}
+
+void Taker::take(Delivery delivery) {
+  std::vector<Report> welcome;
+  std::vector<Refusal> foreign;
+  for (Report& report : delivery.reports) {
+    const ReportKey& key = report.key;
+    if (options_.host.value_or(key.host) != key.host) {
+      foreign.push_back({key, "a host may only report as itself"});
+    } else if (options_.run.value_or(key.run) != key.run) {
+      foreign.push_back({key, "that run was not asked for"});
+    } else {
+      welcome.push_back(std::move(report));
+    }
+  }
+  storing_ = true;
+  archive().add(std::move(welcome), while_open([this, foreign](Receipt receipt) {
+                  storing_ = false;
+                  receipt.refused.insert(receipt.refused.end(), foreign.begin(), foreign.end());
+                  for (const ReportKey& key : receipt.stored) learnt().add(key);
+                  for (const Refusal& refusal : receipt.refused) {
+                    spdlog::critical("refused from {} {}", peer(), describe(refusal));
+                    if (awaited_) awaited_->remove(refusal.key);
+                  }
+                  answer(std::move(receipt));
+                }));
+}
+
+void Taker::answer(const ReportMessage& message) {
+  send(message);
+  options_.answered(message);
+}
+
+}  // namespace layercast::inline collector

@@ -1,0 +1,116 @@
+// The two ends of the protocol in reconcile.proto, which copies to one archive what it lacks of
+// another. Hosts, collectors and the operator are all made of these.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "cluster/collector/archive.h"
+#include "cluster/collector/messages.h"
+#include "cluster/net/network.h"
+
+namespace layercast::inline collector {
+
+// What both ends do with their link. It may be dialled or accepted.
+class Exchange {
+ public:
+  Exchange(const Exchange&) = delete;
+  Exchange& operator=(const Exchange&) = delete;
+  virtual ~Exchange() = default;
+
+  bool is_open() const { return link_->is_open(); }
+  const std::string& peer() const { return link_->peer(); }
+
+  // What the other end has said that it holds, since the link last opened.
+  const Inventory& peer_holds() const { return peer_holds_; }
+
+ protected:
+  Exchange(Archive& archive, std::unique_ptr<Link> link);
+
+  // Forgets all about the link's last opening.
+  virtual void start_over() = 0;
+  // Throws BadInput for a message that is out of place, which drops the link.
+  virtual void receive(ReportMessage message) = 0;
+
+  void send(const ReportMessage& message) { link_->send(serialize(message)); }
+
+  // Wraps a callback so that it does nothing once this object or this opening of the link is gone.
+  template <typename Callback>
+  auto while_open(Callback callback) {
+    return [opening = std::weak_ptr(opening_), callback](auto answer) {
+      if (!opening.expired()) callback(std::move(answer));
+    };
+  }
+
+  Archive& archive() const { return archive_; }
+  Inventory& learnt() { return peer_holds_; }
+
+ private:
+  Archive& archive_;
+  std::unique_ptr<Link> link_;
+  std::shared_ptr<bool> opening_ = std::make_shared<bool>();
+  Inventory peer_holds_;
+};
+
+class Giver final : public Exchange {
+ public:
+  struct Options {
+    Duration offer_period{};
+    std::size_t reports_per_delivery = 0;
+    // The taker has said more of what it holds.
+    Loop::Callback heard = [] {};
+  };
+
+  Giver(Loop& loop, Archive& archive, std::unique_ptr<Link> link, Options options);
+
+  // Delivers what the taker lacks, without waiting for the next offer.
+  void give();
+
+ private:
+  void start_over() override;
+  void receive(ReportMessage message) override;
+  void offer();
+  void deliver();
+  void settle(const Receipt& receipt);
+
+  Options options_;
+  Inventory offered_;
+  Inventory owed_;
+  Inventory refused_;
+  bool offering_ = false;
+  bool delivering_ = false;
+  Subscription offers_;
+};
+
+class Taker final : public Exchange {
+ public:
+  struct Options {
+    // Takes only this run's, or this host's, reports.
+    std::optional<RunId> run;
+    std::optional<std::uint32_t> host;
+    // Shown each inventory and receipt as it is sent.
+    std::function<void(const ReportMessage&)> answered = [](const ReportMessage&) {};
+  };
+
+  Taker(Archive& archive, std::unique_ptr<Link> link, Options options);
+
+  // It has dealt with all that the giver held when the link opened.
+  bool has_caught_up() const;
+
+ private:
+  void start_over() override;
+  void receive(ReportMessage message) override;
+  void take_stock(const Offer& offer);
+  void take(Delivery delivery);
+  void answer(const ReportMessage& message);
+
+  Options options_;
+  std::optional<Inventory> awaited_;
+  bool storing_ = false;
+};
+
+}  // namespace layercast::inline collector

@@ -1,0 +1,40 @@
+// The operator's end of the collectors: keeps a ReportStore equal to the union of what the
+// collectors within reach hold of one run.
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "cluster/collector/exchange.h"
+#include "cluster/layout/layout.h"
+#include "cluster/net/network.h"
+#include "core/base/files.h"
+#include "results/report_store.h"
+
+namespace layercast::inline collector {
+
+class Mirror {
+ public:
+  Mirror(Loop& loop, Network& network, const Layout& layout, RunId run, const Path& file);
+
+  // What is synced to the file.
+  const Holdings& holdings() const;
+
+  // Whether at least two collectors are known to hold each of those reports.
+  bool all_acknowledged() const;
+
+  // Why the file cannot be written just now. Empty while it can.
+  const std::string& trouble() const { return archive_.trouble(); }
+
+ private:
+  void dial_collectors();
+
+  Network& network_;
+  const std::vector<Node> nodes_;
+  const RunId run_;
+  Archive archive_;
+  std::vector<std::unique_ptr<Taker>> collectors_;
+};
+
+}  // namespace layercast::inline collector

@@ -1,0 +1,1 @@
+layercast_part(control USES layercast::tower layercast::host)

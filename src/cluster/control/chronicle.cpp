@@ -1,0 +1,57 @@
+#include "cluster/control/chronicle.h"
+
+#include "core/scenario/schema.h"
+#include "results/json.h"
+
+namespace layercast::inline control {
+namespace {
+
+// The time that a link takes to notice that a fault has closed it.
+constexpr Duration kEcho = std::chrono::milliseconds(500);
+
+}  // namespace
+
+std::string_view name_of(FaultKind kind) { return kFaultNames.at(static_cast<std::size_t>(kind)); }
+
+void Chronicle::struck(const Fault& fault, Duration now) {
+  log_.events.push_back(
+      {to_seconds(now), fault.node, std::string(name_of(fault.kind)), fault.for_s});
+  Duration& until = struck_until_[fault.node];
+  until = std::max(until, now + from_seconds(fault.for_s) + kEcho);
+}
+
+bool Chronicle::explained(const std::string& node, Duration now) const {
+  const auto found = struck_until_.find(node);
+  return found != struck_until_.end() && now <= found->second;
+}
+
+void Chronicle::changed(const NodeState& before, const NodeState& after, Duration now) {
+  const std::string node = after.node.name();
+  const bool restarted = before.start != 0 && before.start != after.start;
+  if (restarted) ++log_.node_restarts;
+
+  if (before.reachable && !after.reachable && !explained(node, now)) {
+    open_events_[node] = log_.events.size();
+    log_.events.push_back({.at_s = to_seconds(now), .node = node, .what = "unreachable"});
+  } else if (const auto open = open_events_.extract(node)) {
+    Event& event = log_.events[open.mapped()];
+    event.for_s = to_seconds(now) - event.at_s;
+    if (restarted) event.what = "died";
+  }
+}
+
+std::string nodes_json(std::span<const NodeState> nodes) {
+  nlohmann::ordered_json list = nlohmann::ordered_json::array();
+  for (const NodeState& state : nodes) {
+    if (state.start == 0) continue;
+    list.push_back({{"name", state.node.name()},
+                    {"role", name_of(state.node.role)},
+                    {"pid", state.pid},
+                    {"data_dir", state.data_directory},
+                    {"address", state.node.address},
+                    {"metrics_port", state.node.port(Port::kMetrics)}});
+  }
+  return json_text(list, 1) + "\n";
+}
+
+}  // namespace layercast::inline control

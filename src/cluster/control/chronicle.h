@@ -1,0 +1,35 @@
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "cluster/control/status.h"
+#include "results/run_directory.h"
+
+namespace layercast::inline control {
+
+// Turns what the operator does and sees during a run into the run's log. Times are run time.
+class Chronicle {
+ public:
+  void struck(const Fault& fault, Duration now);
+  void changed(const NodeState& before, const NodeState& after, Duration now);
+
+  const RunLog& log() const { return log_; }
+
+ private:
+  // A scenario's fault explains a silence that begins soon after it.
+  bool explained(const std::string& node, Duration now) const;
+
+  RunLog log_;
+  std::map<std::string, Duration> struck_until_;
+  // For each node out of reach without a known reason, its event in the log.
+  std::map<std::string, std::size_t> open_events_;
+};
+
+// The word that a scenario uses for it.
+std::string_view name_of(FaultKind kind);
+
+// The text of nodes.json: every node that has been heard, as it was last heard.
+std::string nodes_json(std::span<const NodeState> nodes);
+
+}  // namespace layercast::inline control

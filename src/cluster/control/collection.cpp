@@ -1,0 +1,95 @@
+#include "cluster/control/collection.h"
+
+#include "cluster/control/machine.h"
+#include "results/gaps.h"
+
+namespace layercast::inline control {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kPlanBeat = 5s;
+constexpr Duration kStoreAttempt = 1s;
+constexpr Duration kPoll = 100ms;
+constexpr Duration kUsualWait = 1s;
+// Several rounds of the collectors' reconciling.
+constexpr Duration kWaitInVain = 15s;
+
+}  // namespace
+
+Collection::Collection(Loop& loop, Network& network, const ClusterDirectory& cluster,
+                       RunDirectory& run)
+    : loop_(loop),
+      run_(run),
+      mirror_(loop, network, cluster.layout(), run.settings().id, run.outcomes_file()),
+      store_(cluster.layout(), cluster.keys_of(kOperator)),
+      worker_(loop),
+      beat_(loop.every(kPlanBeat, [this] { copy_plans(); })) {
+  copy_plans();
+}
+
+void Collection::copy_plans() {
+  if (std::exchange(copying_, true)) return;
+  const auto copy = [this] {
+    try {
+      const std::vector<Plan> plans = store_.plans(run_.settings().id, next_plan_, kStoreAttempt);
+      run_.add_plans(plans);
+      for (const Plan& plan : plans) next_plan_ += plan.segment == next_plan_ ? 1 : 0;
+      store_answered_ = true;
+    } catch (const StoreUnreachable&) {
+      store_answered_ = false;
+    }
+  };
+  worker_.submit(copy, [this] { copying_ = false; });
+}
+
+void Collection::finish(Duration limit, const StopRequest& stop, const Progress& progress,
+                        const AllWell& all_well) {
+  const Instant end = BootClock::now() + limit;
+  await_reports(end, stop, progress, all_well);
+  await_plans(end, stop);
+}
+
+void Collection::await_reports(Instant end, const StopRequest& stop, const Progress& progress,
+                               const AllWell& all_well) {
+  constexpr std::string_view kTask = "Hosts that have reported";
+  const std::uint32_t hosts = run_.settings().hosts;
+  const Instant begun = BootClock::now();
+  Instant last_hope = begun;
+  std::optional<ReportStore> reports;  // The mirror may have yet to make the file.
+  std::map<std::uint32_t, RangeSet> owed;
+  while (!loop_.run_until([&] { return stop.made(); }, kPoll) && BootClock::now() < end) {
+    if (!reports) reports.emplace(run_.outcomes_file(), ReportStore::Access::kReadOnly);
+    const auto before = std::exchange(owed, unreported_segments(*reports, run_.settings()));
+    const bool acknowledged = mirror_.all_acknowledged();
+    const Instant now = BootClock::now();
+    if (owed != before || !all_well()) last_hope = now;
+    if (acknowledged && (owed.empty() || now - last_hope > kWaitInVain)) break;
+    if (now - begun > kUsualWait) progress(kTask, hosts - owed.size(), hosts);
+  }
+  progress(kTask, hosts, hosts);
+}
+
+// A segment that no tower could air has no plan, so one fresh answer from the store is enough.
+void Collection::await_plans(Instant end, const StopRequest& stop) {
+  const auto settle = [&] {
+    while (copying_ && !stop.made()) loop_.run_until([&] { return !copying_; }, kPoll);
+    return !stop.made() && next_plan_ < run_.settings().scenario.segments;
+  };
+  beat_.reset();
+  if (!settle()) return;
+  do {
+    copy_plans();
+  } while (settle() && !store_answered_ && BootClock::now() < end);
+}
+
+void collect_late_reports(RunDirectory& run, const ClusterDirectory& cluster, Duration limit,
+                          const Progress& progress) {
+  allow_links_to(cluster.layout().nodes.size());
+  Loop loop;
+  const StopRequest stop(loop);
+  Network network(loop, cluster.keys_of(kOperator));
+  Collection(loop, network, cluster, run).finish(limit, stop, progress);
+}
+
+}  // namespace layercast::inline control

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <functional>
+
+#include "cluster/collector/mirror.h"
+#include "cluster/control/stop_request.h"
+#include "cluster/net/worker.h"
+#include "cluster/store/store_client.h"
+#include "core/base/progress.h"
+#include "results/run_directory.h"
+
+namespace layercast::inline control {
+
+// Copies a run's reports from the collectors, and its plans from the store, into its directory.
+class Collection {
+ public:
+  // Whether every node is up and reaches every other. Between machines, the operator cannot tell.
+  using AllWell = std::function<bool()>;
+  static bool cannot_tell() { return false; }
+
+  Collection(Loop& loop, Network& network, const ClusterDirectory& cluster, RunDirectory& run);
+
+  // Runs the loop until every report is in and acknowledged, or `limit` has passed. Reports that
+  // stay away although all is well went with a disk, and are given up sooner.
+  void finish(Duration limit, const StopRequest& stop, const Progress& progress,
+              const AllWell& all_well = cannot_tell);
+
+ private:
+  void copy_plans();
+  void await_reports(Instant end, const StopRequest& stop, const Progress& progress,
+                     const AllWell& all_well);
+  void await_plans(Instant end, const StopRequest& stop);
+
+  Loop& loop_;
+  RunDirectory& run_;
+  Mirror mirror_;
+  StoreClient store_;
+  // While this holds, the two after it are the worker's.
+  bool copying_ = false;
+  std::uint32_t next_plan_ = 0;  // The first segment whose plan is not copied.
+  bool store_answered_ = false;
+  Worker worker_;
+  Subscription beat_;
+};
+
+// Brings a finished run's directory up to date with the cluster, for reports that came late.
+void collect_late_reports(RunDirectory& run, const ClusterDirectory& cluster, Duration limit,
+                          const Progress& progress);
+
+}  // namespace layercast::inline control

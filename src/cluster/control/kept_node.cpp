@@ -1,0 +1,119 @@
+#include "cluster/control/kept_node.h"
+
+#include <algorithm>
+#include <thread>
+
+#include "core/base/error.h"
+
+namespace layercast::inline control {
+namespace {
+
+using namespace std::chrono_literals;
+
+// A node that dies soon after its start is given ever more time, up to the longest wait.
+constexpr Duration kSettled = 1s;
+constexpr Duration kShortestWait = 20ms;
+constexpr Duration kLongestWait = 500ms;
+constexpr Duration kCutReminder = 50ms;
+constexpr Duration kTimeToEnd = 5s;
+
+std::vector<std::string> command_line(const NodeRequest& request) {
+  std::vector<std::string> words{"node",   request.cluster,        request.name,
+                                 "--data", request.data_directory, "--once"};
+  if (request.failed_before) words.emplace_back("--after-failure");
+  if (request.tower.assume_independent) words.emplace_back("--assume-independent");
+  return words;
+}
+
+}  // namespace
+
+KeptNode::KeptNode(Loop& loop, NodeRequest request, Path log, Died died)
+    : loop_(loop), request_(std::move(request)), log_(std::move(log)), died_(std::move(died)) {
+  // The child inherits this, so a cut that comes before its handlers does not kill it.
+  std::signal(kCutSignal, SIG_IGN);
+  std::signal(kHealSignal, SIG_IGN);
+  start();
+  watch_memory_ = loop.every(1s, [this] { memory_.struck_lately(); });
+}
+
+KeptNode::~KeptNode() {
+  ask_to_end();
+  const Instant limit = BootClock::now() + kTimeToEnd;
+  while (child_ && !child_->poll() && BootClock::now() < limit) std::this_thread::sleep_for(2ms);
+}
+
+void KeptNode::ask_to_end() {
+  signal_node(SIGTERM);
+  signal_group(SIGCONT);
+}
+
+void KeptNode::start() {
+  if (child_ || down_.holds()) return;
+  started_ = BootClock::now();
+  child_.emplace(Launch{.program = this_program(),
+                        .arguments = command_line(request_),
+                        .log = log_,
+                        .own_group = true});
+  if (paused_.holds()) signal_group(SIGSTOP);
+}
+
+void KeptNode::start_after(Duration delay) {
+  restart_ = loop_.after(delay, [this] {
+    try {
+      start();
+    } catch (const MachineFailure&) {  // Out of processes or memory, which may pass.
+      start_after(kLongestWait);
+    }
+  });
+}
+
+void KeptNode::check() {
+  const std::optional<Ending> ending = child_ ? child_->poll() : std::nullopt;
+  if (!ending) return;
+  child_.reset();
+  request_.failed_before = is_own_fault(*ending, memory_);
+  const bool settled = BootClock::now() - started_ > kSettled;
+  patience_ = settled ? 0ms : std::clamp(2 * patience_, kShortestWait, kLongestWait);
+  start_after(patience_);
+  died_(*ending);
+}
+
+void KeptNode::strike(FaultKind kind, Duration length) {
+  switch (kind) {
+    case FaultKind::kKill:
+    case FaultKind::kRestart:
+      child_.reset();
+      request_.failed_before = false;
+      return cast(down_, length, [this] { start_after(0ms); });
+    case FaultKind::kPause:
+      signal_group(SIGSTOP);
+      return cast(paused_, length, [this] { signal_group(SIGCONT); });
+    case FaultKind::kCut:
+      cast(cut_, length, [this] { tell_cut(); });
+      cut_reminder_ = loop_.every(kCutReminder, [this] { tell_cut(); });
+      return tell_cut();
+  }
+}
+
+// Said again and again from the first cut on: the process may be a new one, and two signals that
+// are pending together arrive in no set order.
+void KeptNode::tell_cut() { signal_node(cut_.holds() ? kCutSignal : kHealSignal); }
+
+void KeptNode::cast(Spell& spell, Duration length, std::function<void()> lift) {
+  const Instant now = BootClock::now();
+  spell.end = std::max(spell.end, now + length);
+  spell.lift = loop_.after(spell.end - now, [&spell, lift = std::move(lift)] {
+    spell.lift.reset();
+    lift();
+  });
+}
+
+void KeptNode::signal_group(int number) {
+  if (child_) child_->signal_group(number);
+}
+
+void KeptNode::signal_node(int number) {
+  if (child_) child_->signal(number);
+}
+
+}  // namespace layercast::inline control

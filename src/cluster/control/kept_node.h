@@ -1,0 +1,66 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+
+#include "cluster/control/node_process.h"
+#include "core/scenario/scenario.h"
+#include "os/out_of_memory.h"
+#include "os/process.h"
+
+namespace layercast::inline control {
+
+// A node as a child process, started again whenever it dies.
+class KeptNode {
+ public:
+  // Told of each end that no fault caused. It may throw, to end the loop.
+  using Died = std::function<void(const Ending& ending)>;
+
+  // An empty `log` leaves the node this process's standard error.
+  KeptNode(Loop& loop, NodeRequest request, Path log, Died died);
+  // Asks the node to end, and kills it if it does not.
+  ~KeptNode();
+
+  // Notices whether the process has ended. Call it on SIGCHLD.
+  void check();
+
+  bool is(pid_t pid) const { return child_ && child_->pid() == pid; }
+
+  void strike(FaultKind kind, Duration length);
+
+  // Lets many nodes end side by side, before their destructors wait for them.
+  void ask_to_end();
+
+ private:
+  // One kind of fault, which lasts until the latest end of those that struck.
+  struct Spell {
+    Instant end;
+    Subscription lift;
+
+    bool holds() const { return lift != nullptr; }
+  };
+
+  void start();
+  void start_after(Duration delay);
+  void cast(Spell& spell, Duration length, std::function<void()> lift);
+  void tell_cut();
+  void signal_group(int number);
+  void signal_node(int number);
+
+  Loop& loop_;
+  NodeRequest request_;
+  Path log_;
+  Died died_;
+  std::optional<Child> child_;
+  Instant started_;
+  Duration patience_{};
+  Subscription restart_;
+  OutOfMemoryWatch memory_;
+  Subscription watch_memory_;
+  Spell down_;
+  Spell paused_;
+  Spell cut_;
+  Subscription cut_reminder_;
+};
+
+}  // namespace layercast::inline control

@@ -1,0 +1,85 @@
+#include "cluster/control/node_process.h"
+
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
+#include <sys/resource.h>
+
+#include "cluster/collector/collector.h"
+#include "cluster/control/machine.h"
+#include "cluster/control/status.h"
+#include "cluster/control/stop_request.h"
+#include "cluster/host/host.h"
+#include "cluster/node/data_directory.h"
+#include "cluster/node/metrics_page.h"
+#include "cluster/store/store.h"
+#include "core/base/error.h"
+
+namespace layercast::inline control {
+namespace {
+
+// Where nodes share a machine, hosts that all seek new relays at once must not starve the towers.
+// Threads inherit the priority, so this comes before any is made.
+void yield_to_towers() {
+  constexpr int kHostNiceness = 5;
+  if (getpriority(PRIO_PROCESS, 0) < kHostNiceness) setpriority(PRIO_PROCESS, 0, kHostNiceness);
+}
+
+std::unique_ptr<Role> start_role(const NodeContext& context, const NodeRequest& request) {
+  switch (context.self.role) {
+    case RoleKind::kStore:
+      return start_store(context);
+    case RoleKind::kTower:
+      return start_tower(context, request.tower);
+    case RoleKind::kHost:
+      return start_host(context);
+    case RoleKind::kCollector:
+      return start_collector(context);
+  }
+  abort_on_bug(__FILE__, __LINE__);
+}
+
+}  // namespace
+
+const Node& node_named(const ClusterDirectory& cluster, const std::string& name) {
+  const Node* node = cluster.layout().find(name);
+  if (node == nullptr) {
+    throw BadInput("the cluster in " + cluster.path().string() + " has no node named \"" + name +
+                   "\"; nodes have names such as tower-1 and host-1");
+  }
+  return *node;
+}
+
+void run_node(const NodeRequest& request) {
+  const ClusterDirectory cluster = ClusterDirectory::open(request.cluster);
+  const Node& self = node_named(cluster, request.name);
+  const Keys keys = cluster.keys_of(request.name);
+  const Path data_directory = std::filesystem::absolute(request.data_directory);
+  const Descriptor claim = claim_data_directory(data_directory, cluster.layout(), self);
+  spdlog::set_default_logger(spdlog::stderr_logger_mt(request.name));
+  allow_links_to(cluster.layout().nodes.size());
+  if (self.role == RoleKind::kHost) yield_to_towers();
+
+  Loop loop;
+  const StopRequest stop(loop);
+  Network network(loop, keys);
+  const Subscription cut = loop.on_signal(kCutSignal, [&] { network.set_cut(true); });
+  const Subscription heal = loop.on_signal(kHealSignal, [&] { network.set_cut(false); });
+  network.listen(self);
+
+  Metrics metrics;
+  const NodeContext context{.layout = cluster.layout(),
+                            .self = self,
+                            .keys = keys,
+                            .data_directory = data_directory,
+                            .loop = loop,
+                            .network = network,
+                            .metrics = metrics,
+                            .failed_before = request.failed_before};
+  const MetricsPage metrics_page(context);
+  const std::unique_ptr<Role> role = start_role(context, request);
+  const StatusService status(context, *role);
+  spdlog::info("started");
+  loop.run();
+}
+
+}  // namespace layercast::inline control

@@ -1,0 +1,222 @@
+#include "cluster/control/rehearsal.h"
+
+#include <fmt/core.h>
+
+#include <atomic>
+
+#include "cluster/control/chronicle.h"
+#include "cluster/control/collection.h"
+#include "cluster/control/keeper.h"
+#include "cluster/control/local_nodes.h"
+#include "cluster/control/readiness.h"
+#include "cluster/control/scribe.h"
+#include "cluster/control/stop_request.h"
+#include "cluster/feed/timekeeper.h"
+#include "core/field/kernel.h"
+
+namespace layercast::inline control {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kStoreAttempt = 2s;
+// How long a run that could start waits for its spare tower, collector and store member.
+constexpr Duration kWaitForSpares = 5s;
+
+// The time that every host needs to learn the run time, before segment 0.
+Duration lead_time(std::uint32_t hosts) { return 700ms + hosts * 4ms; }
+
+class Rehearsal {
+ public:
+  // Whether the fault struck.
+  using Strike = std::function<bool(const Fault& fault)>;
+
+  Rehearsal(RunDirectory& run, const ClusterDirectory& cluster, const RehearsalOptions& options)
+      : run_(run),
+        scenario_(run.settings().scenario),
+        cluster_(cluster),
+        options_(options),
+        network_(loop_, cluster.keys_of(kOperator)),
+        roster_(network_, cluster.layout(),
+                [this](const NodeState& before, const NodeState& after) { saw(before, after); }) {}
+
+  Loop& loop() { return loop_; }
+  Network& network() { return network_; }
+
+  void prepare() {
+    const Instant limit = BootClock::now() + options_.patience;
+    publish_settings(limit);
+    await_nodes(limit);
+  }
+
+  bool all_ready() const { return nodes().ready == roster_.nodes().size(); }
+
+  RunLog broadcast(const Strike& strike, const Collection::AllWell& all_well) {
+    start_ = BootClock::now() + lead_time(run_.settings().hosts);
+    const Timekeeper timekeeper(loop_, network_, cluster_.layout(), run_.settings().id, *start_);
+    Collection collection(loop_, network_, cluster_, run_);
+    const std::vector<Subscription> faults = schedule_faults(strike);
+
+    run_to(0s);
+    scribe_.emplace(loop_, run_, [this] { return Scribe::State{roster_.nodes(), log()}; });
+    scribe_->save_now();
+    options_.announce("On air.");
+    for (std::uint32_t segment = 0; segment < scenario_.segments && !stop_.made(); ++segment) {
+      options_.progress("Segments on air", segment, scenario_.segments);
+      run_to(scenario_.start_of(segment + 1));
+    }
+    options_.progress("Segments on air", scenario_.segments, scenario_.segments);
+    run_to(scenario_.deadline_of(scenario_.segments - 1));
+    collection.finish(options_.patience, stop_, options_.progress, all_well);
+    scribe_->save_now();
+    scribe_.reset();
+    return log();
+  }
+
+ private:
+  Duration run_time() const { return BootClock::now() - *start_; }
+
+  void run_to(Duration time) {
+    loop_.run_until([this] { return stop_.made(); }, time - run_time());
+  }
+
+  // Asks `done` ten times a second, until `limit`.
+  bool await(const std::function<bool()>& done, Instant limit) {
+    while (!done()) {
+      if (stop_.made()) throw MachineFailure("interrupted before air time");
+      if (BootClock::now() >= limit) return false;
+      loop_.run_until([this] { return stop_.made(); }, 100ms);
+    }
+    return true;
+  }
+
+  Readiness nodes() const { return readiness(roster_.nodes(), run_.settings().id); }
+
+  // An obstacle will not go away by itself, so nobody is kept waiting for it.
+  void refuse_obstacles() const {
+    if (const std::string obstacle = nodes().obstacle; !obstacle.empty()) {
+      throw MachineFailure(obstacle);
+    }
+  }
+
+  void publish_settings(Instant limit) {
+    StoreClient store(cluster_.layout(), cluster_.keys_of(kOperator));
+    std::atomic<bool> published = false;
+    std::function<void()> attempt;
+    Worker worker(loop_);
+    attempt = [&] {
+      try {
+        store.begin_run(run_.settings(), kStoreAttempt);
+        published = true;
+      } catch (const StoreUnreachable&) {
+        worker.submit(attempt);
+      }
+    };
+    worker.submit(attempt);
+    const auto stored = [&] {
+      refuse_obstacles();
+      return published.load();
+    };
+    if (!await(stored, limit))
+      throw MachineFailure("the store does not answer: " + nodes().missing);
+  }
+
+  void await_nodes(Instant limit) {
+    const std::size_t all = roster_.nodes().size();
+    const auto enough = [&] {
+      refuse_obstacles();
+      const Readiness state = nodes();
+      options_.progress("Nodes ready", state.ready, all);
+      return state.enough;
+    };
+    if (!await(enough, limit)) throw MachineFailure("the cluster is not ready: " + nodes().missing);
+    if (!await([this] { return all_ready(); }, BootClock::now() + kWaitForSpares)) {
+      options_.announce("Starting although " + nodes().missing + ".");
+    }
+    options_.progress("Nodes ready", all, all);
+  }
+
+  std::vector<Subscription> schedule_faults(const Strike& strike) {
+    std::vector<Subscription> timers;
+    for (const Fault& fault : scenario_.faults) {
+      timers.push_back(loop_.after(from_seconds(fault.at_s) - run_time(), [this, &strike, &fault] {
+        const bool struck = strike(fault);
+        options_.announce(fmt::format("At {:g} s: {} {}{}.", fault.at_s, name_of(fault.kind),
+                                      fault.node,
+                                      struck ? "" : " did not happen: no keeper answers there"));
+        if (!struck) return;
+        chronicle_.struck(fault, run_time());
+        if (scribe_) scribe_->save_soon();
+      }));
+    }
+    return timers;
+  }
+
+  void saw(const NodeState& before, const NodeState& after) {
+    // Until the start is fixed, an obstacle ends the run instead.
+    if (start_ && is_tower_newly_hindered(before, after, run_.settings().id)) {
+      options_.announce(fmt::format("{}: {}.", after.node.name(), after.status.obstacle));
+    }
+    if (!scribe_) return;
+    chronicle_.changed(before, after, run_time());
+    scribe_->save_soon();
+  }
+
+  RunLog log() const {
+    RunLog log = chronicle_.log();
+    log.kernel = kernel_name();
+    return log;
+  }
+
+  RunDirectory& run_;
+  const Scenario& scenario_;
+  const ClusterDirectory& cluster_;
+  const RehearsalOptions& options_;
+  Loop loop_;
+  const StopRequest stop_{loop_};
+  Network network_;
+  RollCall roster_;
+  Chronicle chronicle_;
+  std::optional<Instant> start_;
+  std::optional<Scribe> scribe_;  // While on air.
+};
+
+}  // namespace
+
+void rehearse_on_this_machine(RunDirectory& run, const Layout& layout,
+                              const RehearsalOptions& options) {
+  const auto cluster = ClusterDirectory::create(run.path() / "cluster", layout);
+  Rehearsal rehearsal(run, cluster, options);
+  RunLog log;
+  {
+    LocalNodes nodes(rehearsal.loop(), cluster, run);
+    rehearsal.prepare();
+    nodes.tolerate_failures();
+    const auto strike = [&](const Fault& fault) {
+      nodes.strike(fault);
+      return true;
+    };
+    log = rehearsal.broadcast(strike, [&] { return rehearsal.all_ready(); });
+  }
+  log.cpu_seconds = to_seconds(family_cpu_time());
+  run.write_log(log);
+}
+
+void rehearse_on_cluster(RunDirectory& run, const ClusterDirectory& cluster,
+                         const RehearsalOptions& options) {
+  Rehearsal rehearsal(run, cluster, options);
+  Keepers keepers(rehearsal.network(), cluster.layout(), run.settings().scenario.faults);
+  rehearsal.prepare();
+  const auto strike = [&](const Fault& fault) { return keepers.strike(fault); };
+  run.write_log(rehearsal.broadcast(strike, Collection::cannot_tell));
+}
+
+void check_fault_targets(const Scenario& scenario, const Layout& layout) {
+  for (const Fault& fault : scenario.faults) {
+    if (layout.find(fault.node) != nullptr) continue;
+    throw BadInput(fmt::format("the fault at {:g} s strikes {}, and this run has no such node",
+                               fault.at_s, fault.node));
+  }
+}
+
+}  // namespace layercast::inline control

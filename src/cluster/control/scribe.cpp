@@ -1,0 +1,33 @@
+#include "cluster/control/scribe.h"
+
+#include <utility>
+
+#include "cluster/control/chronicle.h"
+
+namespace layercast::inline control {
+
+Scribe::Scribe(Loop& loop, RunDirectory& run, std::function<State()> state)
+    : loop_(loop), run_(run), state_(std::move(state)) {}
+
+void Scribe::save_soon() {
+  stale_ = std::exchange(writing_, true);
+  if (stale_) return;
+  worker_.submit([this, state = state_()] { write(state); },
+                 [this] {
+                   writing_ = false;
+                   if (stale_) save_soon();
+                 });
+}
+
+void Scribe::save_now() {
+  save_soon();
+  while (writing_) loop_.run_until([this] { return !writing_; }, std::chrono::seconds(1));
+}
+
+void Scribe::write(const State& state) {
+  const std::string nodes = nodes_json(state.nodes);
+  if (std::exchange(saved_nodes_, nodes) != nodes) write_file(run_.path() / "nodes.json", nodes);
+  if (std::exchange(saved_log_, state.log) != state.log) run_.write_log(state.log);
+}
+
+}  // namespace layercast::inline control

@@ -1,0 +1,52 @@
+// How a rehearsal fits on one machine.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+
+#include "cluster/control/machine.h"
+#include "core/planner/planner.h"
+#include "core/scenario/scenario.h"
+#include "os/clock.h"
+
+namespace layercast::inline control {
+
+inline constexpr std::uint32_t kClusterReceiversPerHost = 40;
+inline constexpr std::uint32_t kMaxReceiversPerHost = 100'000;
+
+// Mean CPU times for one segment.
+struct Costs {
+  Duration phone{};
+  // Of one tower, while it is on air. Sizes that it has planned before cost nothing.
+  Duration planning{};
+};
+
+// From really playing a sample of the crowd here, on all cores if it would keep them busy, and
+// planning a few segments.
+Costs measure_costs(const Machine& machine, const Scenario& scenario, const Planner& planner);
+
+struct ProcessChoice {
+  std::optional<std::uint32_t> hosts;
+  std::optional<std::uint32_t> receivers_per_host;
+};
+
+struct Sizing {
+  std::uint32_t hosts = 0;
+  std::uint32_t receivers_per_host = 0;
+  // With slack, for these hosts and receivers. 0 when the processes alone are too many.
+  std::uint32_t phones_that_fit = 0;
+  // What runs out first, in words.
+  std::string limit;
+  // What to change when no smaller crowd would help.
+  std::string remedy = "fewer hosts and receivers";
+};
+
+// Keeps what the user chose, and fills in the rest.
+Sizing size_for(const Machine& machine, const Scenario& scenario, const Costs& costs,
+                const ProcessChoice& choice);
+
+// Throws MachineFailure if segments would go on air faster than any store can commit their plans.
+void check_pace(const Scenario& scenario);
+
+}  // namespace layercast::inline control

@@ -1,0 +1,72 @@
+#include "cluster/control/status.h"
+
+#include <unistd.h>
+
+#include "cluster/control/control.pb.h"
+#include "core/base/random.h"
+
+namespace layercast::inline control {
+namespace {
+
+constexpr const char* kService = "status";
+constexpr Duration kBeat = std::chrono::milliseconds(200);
+
+}  // namespace
+
+StatusService::StatusService(const NodeContext& context, const Role& role)
+    : context_(context), role_(role), start_(random_id()) {
+  service_ = context.network.serve(kService, [this](std::unique_ptr<Link> link) {
+    if (link->peer() != kOperator) return;
+    publish();
+    link->send(published_);
+    links_.push_back(std::move(link));
+  });
+  beat_ = context.loop.every(kBeat, [this] { publish(); });
+}
+
+void StatusService::publish() {
+  const RoleStatus status = role_.status();
+  wire::NodeStatus message;
+  message.set_start(start_);
+  message.set_pid(getpid());
+  message.set_data_directory(context_.data_directory);
+  message.set_run(status.run);
+  message.set_ready(status.ready);
+  message.set_obstacle(status.obstacle);
+
+  links_.remove_if([](const auto& link) { return !link->is_open(); });
+  if (std::exchange(published_, message.SerializeAsString()) == published_) return;
+  for (const auto& link : links_) link->send(published_);
+}
+
+RollCall::RollCall(Network& network, const Layout& layout, Changed changed)
+    : changed_(std::move(changed)) {
+  for (const Node& node : layout.nodes) nodes_.push_back({.node = node});
+  for (NodeState& state : nodes_) {
+    const auto received = [this, &state](std::string_view message) { hear(state, message); };
+    const auto closed = [this, &state] {
+      NodeState now = state;
+      now.reachable = false;
+      update(state, now);
+    };
+    links_.push_back(network.dial(state.node, kService, {.received = received, .closed = closed}));
+  }
+}
+
+void RollCall::hear(NodeState& state, std::string_view message) {
+  wire::NodeStatus heard;
+  if (!heard.ParseFromArray(message.data(), message.size())) return;
+  update(state, {.node = state.node,
+                 .reachable = true,
+                 .start = heard.start(),
+                 .pid = heard.pid(),
+                 .data_directory = heard.data_directory(),
+                 .status = {heard.run(), heard.ready(), heard.obstacle()}});
+}
+
+void RollCall::update(NodeState& state, NodeState now) {
+  const NodeState before = std::exchange(state, std::move(now));
+  changed_(before, state);
+}
+
+}  // namespace layercast::inline control

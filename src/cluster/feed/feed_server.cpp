@@ -1,0 +1,179 @@
+#include "cluster/feed/feed_server.h"
+
+#include <algorithm>
+#include <set>
+
+#include "cluster/feed/tree.h"
+#include "core/base/error.h"
+
+namespace layercast::inline feed {
+namespace {
+
+// Bundles show that a parent lives, but only a heartbeat shows a child what was skipped.
+constexpr Duration kLongestWithoutHeartbeat = std::chrono::milliseconds(200);
+constexpr std::size_t kLeastBacklogLimit = 1 << 20;
+// A fetch gets about this much at a time. Nothing paces datagrams, so they must fit a usual socket
+// buffer, and a TCP link that has been idle would hold up everything behind more.
+constexpr std::size_t kFetchBytes = 200'000;
+
+}  // namespace
+
+struct FeedServer::Child {
+  std::optional<FeedLink> link;
+  bool seated = true;
+  bool streaming = false;
+  std::uint64_t answered = 0;
+  Duration promised_period{};
+  Instant last_heartbeat;
+  Instant last_bundle;
+  std::set<SlotNumber> sent_as_datagrams;
+
+  // A bundle that is wanted a second time takes the sure way.
+  void send(SlotNumber first_slot, const std::string& bundle) {
+    if (!sent_as_datagrams.contains(first_slot) && link->link().send_datagrams(bundle)) {
+      sent_as_datagrams.insert(first_slot);
+    } else {
+      link->link().send(bundle);
+    }
+  }
+
+  void forget_before(SlotNumber slot) {
+    sent_as_datagrams.erase(sent_as_datagrams.begin(), sent_as_datagrams.lower_bound(slot));
+  }
+};
+
+FeedServer::FeedServer(const NodeContext& context, KnownRun& run)
+    : context_(context),
+      run_(run),
+      sent_(context.metrics.counter("feed_bundles_sent_total", "Bundles streamed to children")),
+      fetched_(context.metrics.counter("feed_bundles_fetched_total",
+                                       "Bundles sent to children that asked for their holes")),
+      skipped_(context.metrics.counter("feed_bundles_skipped_total",
+                                       "Bundles not streamed to a child that was too far behind")),
+      streams_(context.metrics.gauge("feed_streams", "Children that read from this node")),
+      service_(context.network.serve(
+          kFeedService, [this](std::unique_ptr<Link> link) { accept(std::move(link)); })) {}
+
+FeedServer::~FeedServer() = default;
+
+void FeedServer::begin_run() {
+  window_ = {};
+  for (const auto& [index, child] : children_) child->sent_as_datagrams.clear();
+}
+
+void FeedServer::accept(std::unique_ptr<Link> link) {
+  std::optional<std::uint32_t> index;
+  if (link->peer() != kOperator) {
+    const Node* node = context_.layout.find(link->peer());
+    if (node == nullptr || node->role != RoleKind::kHost) {
+      return refused_feed_links(context_.metrics).Increment();
+    }
+    index = node->index;
+  }
+  Child& child = *children_.emplace(index, std::make_unique<Child>())->second;
+  const auto received = [this, &child](const FeedMessage& message, std::string_view /*bytes*/) {
+    handle(child, message);
+  };
+  child.link.emplace(run_, context_.metrics, std::move(link), FeedLink::Peer::kChild,
+                     FeedLink::Handlers{.received = received});
+  assign_seats();
+  send_heartbeat(child, BootClock::now());
+}
+
+void FeedServer::assign_seats() {
+  const bool seats_are_few = context_.self.role == RoleKind::kTower;
+  std::uint32_t taken = 0;
+  for (const auto& [index, child] : children_) {
+    child->seated = !index || !seats_are_few || taken++ < kTowerSeats;
+    if (index && child->seated) child->link->link().allow_datagrams();
+  }
+}
+
+void FeedServer::handle(Child& child, const FeedMessage& message) {
+  const auto* request = std::get_if<FeedRequest>(&message.body);
+  if (request == nullptr) throw BadInput("a child sent what only a parent may");
+  child.streaming = request->stream;
+  child.answered = request->number;
+  if (child.seated && message.run == run_.id()) send_fetched(child, request->fetch);
+  send_heartbeat(child, BootClock::now());
+}
+
+// Half of the backlog stays free for the stream. The child asks again for the rest.
+void FeedServer::send_fetched(Child& child, const RangeSet& slots) {
+  std::size_t bytes = 0;
+  for (const SlotNumber first_slot : window_.starts_among(slots)) {
+    if (bytes >= kFetchBytes || child.link->link().backlog() > backlog_limit() / 2) break;
+    const std::string& bundle = *window_.find(first_slot);
+    child.send(first_slot, bundle);
+    bytes += bundle.size();
+    fetched_.Increment();
+  }
+}
+
+void FeedServer::publish(Range slots, std::string bytes) {
+  const std::string& bundle = window_.add(slots, std::move(bytes));
+  const Instant now = BootClock::now();
+  for (const auto& [index, child] : children_) {
+    if (!child->streaming || !child->seated) continue;
+    if (child->link->link().backlog() > backlog_limit()) {
+      skipped_.Increment();
+      continue;
+    }
+    child->send(slots.begin, bundle);
+    child->last_bundle = now;
+    sent_.Increment();
+  }
+}
+
+void FeedServer::beat(Instant now) {
+  const SlotNumber oldest = run_.oldest_useful(now);
+  window_.forget_before(oldest);
+  std::erase_if(children_, [](const auto& entry) { return !entry.second->link->link().is_open(); });
+  assign_seats();
+  std::size_t streams = 0;
+  for (const auto& [index, child] : children_) {
+    child->link->tend(now);
+    child->forget_before(oldest);
+    streams += child->streaming && child->seated ? 1 : 0;
+    if (heartbeat_due(*child, now)) send_heartbeat(*child, now);
+  }
+  streams_.Set(static_cast<double>(streams));
+}
+
+bool FeedServer::heartbeat_due(const Child& child, Instant now) const {
+  const Duration period = period_for(child, now);
+  const Duration quiet = now - std::max(child.last_heartbeat, child.last_bundle);
+  // A beat that comes a little early must not put the heartbeat off by a whole period.
+  return quiet >= period * 3 / 4 || period != child.promised_period ||
+         now - child.last_heartbeat >= kLongestWithoutHeartbeat;
+}
+
+void FeedServer::set_supply(Supply supply, bool detour) {
+  if (supply == supply_ && detour == detour_) return;
+  supply_ = supply;
+  detour_ = detour;
+  const Instant now = BootClock::now();
+  for (const auto& [index, child] : children_) send_heartbeat(*child, now);
+}
+
+void FeedServer::send_heartbeat(Child& child, Instant now) {
+  Heartbeat heartbeat{.period = period_for(child, now), .answered = child.answered};
+  if (child.seated) {
+    heartbeat.supply = supply_;
+    heartbeat.detour = detour_;
+    heartbeat.held = window_.held();
+  }
+  child.promised_period = heartbeat.period;
+  child.link->send(std::move(heartbeat));
+  child.last_heartbeat = now;
+}
+
+Duration FeedServer::period_for(const Child& child, Instant now) const {
+  return child.seated ? run_.beat(now) : kIdleBeat;
+}
+
+std::size_t FeedServer::backlog_limit() const {
+  return std::max(kLeastBacklogLimit, run_.fixed()->schedule.burst_bytes());
+}
+
+}  // namespace layercast::inline feed

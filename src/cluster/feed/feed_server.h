@@ -1,0 +1,66 @@
+// The parent's end of the feed, in a tower or a host. It holds each bundle until its deadline,
+// passes new ones to the children that stream, and sends old ones to those that fetch. It never
+// waits for a child: one that falls too far behind is skipped, and fetches its holes later.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "cluster/feed/bundle_window.h"
+#include "cluster/feed/feed_link.h"
+#include "cluster/feed/known_run.h"
+#include "cluster/node/role.h"
+
+namespace layercast::inline feed {
+
+class FeedServer {
+ public:
+  // A tower feeds only the kTowerSeats hosts of lowest index among those that are linked to it.
+  FeedServer(const NodeContext& context, KnownRun& run);
+  ~FeedServer();
+
+  const BundleWindow& window() const { return window_; }
+
+  // Forgets the old run's bundles. Children stay as they are.
+  void begin_run();
+
+  // `bytes` is a serialized bundle that is not held yet.
+  void publish(Range slots, std::string bytes);
+
+  // Call it at least as often as KnownRun::beat() says.
+  void beat(Instant now);
+
+  // Children hear of a change at once.
+  void set_supply(Supply supply, bool detour = false);
+
+ private:
+  struct Child;
+
+  void accept(std::unique_ptr<Link> link);
+  void assign_seats();
+  void handle(Child& child, const FeedMessage& message);
+  void send_fetched(Child& child, const RangeSet& slots);
+  bool heartbeat_due(const Child& child, Instant now) const;
+  void send_heartbeat(Child& child, Instant now);
+  Duration period_for(const Child& child, Instant now) const;
+  std::size_t backlog_limit() const;
+
+  NodeContext context_;
+  KnownRun& run_;
+  Counter& sent_;
+  Counter& fetched_;
+  Counter& skipped_;
+  Gauge& streams_;
+  Supply supply_ = Supply::kNone;
+  bool detour_ = false;
+  BundleWindow window_;
+  // By the host's index. The operator has none, and comes first.
+  std::multimap<std::optional<std::uint32_t>, std::unique_ptr<Child>> children_;
+  Subscription service_;
+};
+
+}  // namespace layercast::inline feed

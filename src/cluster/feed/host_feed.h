@@ -1,0 +1,48 @@
+// A host's end of the feed: it hears the run's settings, its time and its slots, and relays them.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "cluster/feed/message.h"
+#include "cluster/feed/run_clock.h"
+#include "cluster/feed/uplink.h"
+#include "cluster/node/role.h"
+#include "core/base/bytes.h"
+#include "core/base/ranges.h"
+#include "core/scenario/run_settings.h"
+
+namespace layercast::inline feed {
+
+// Never called from within a call to the feed.
+struct FeedHandlers {
+  // The cluster has a run, or a newer one. All that follows belongs to it.
+  std::function<void(const RunSettings& settings)> run_began;
+  // Once for each slot, in any order, and once more for each copy with other bytes. An idle
+  // slot's packet is empty, and any other has the run's length.
+  std::function<void(SlotNumber slot, ByteView packet)> slot_arrived;
+};
+
+class HostFeed {
+ public:
+  HostFeed(const NodeContext& context, FeedHandlers handlers);
+  ~HostFeed();
+
+  // It knows the run, and has a link that will bring its slots.
+  bool ready() const;
+
+  // Nothing until the run time is learnt. After that it lasts, with or without links.
+  std::optional<RunClock> clock() const;
+
+  // As Uplink's, for slots whose deadline passed less than a minute ago.
+  FeedEvidence evidence(const RangeSet& missing) const;
+  std::vector<Outage> outages() const;
+
+ private:
+  class Relay;
+  std::unique_ptr<Relay> relay_;
+};
+
+}  // namespace layercast::inline feed

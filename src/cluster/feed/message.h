@@ -1,0 +1,93 @@
+// The messages of feed.proto, as plain values. That file describes the protocol.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <variant>
+#include <vector>
+
+#include "core/base/ranges.h"
+#include "core/coding/plan.h"
+#include "os/clock.h"
+
+namespace layercast::inline feed {
+
+inline constexpr const char* kFeedService = "feed";
+inline constexpr const char* kTimeService = "time";
+
+// Slots are numbered through the whole run here: segment * budget + slot.
+using SlotNumber = std::uint64_t;
+
+// One past the highest slot of the set.
+inline SlotNumber front_of(const RangeSet& slots) {
+  return slots.empty() ? 0 : slots.ranges().back().end;
+}
+
+// How a parent would come by the slots that it offers.
+enum class Supply : std::uint8_t {
+  kNone,     // It has lost the way to the towers, or it is a tower with no room for this child.
+  kRelayed,  // Through other hosts.
+  kDirect,   // It is a tower, or hears one.
+};
+
+struct Hello {
+  std::uint64_t serial = 0;
+  bool knows_time = false;
+
+  bool operator==(const Hello&) const = default;
+};
+
+struct SettingsQuestion {};
+
+struct SettingsAnswer {
+  std::string text;
+};
+
+struct TimeQuestion {
+  Instant asked;
+};
+
+struct TimeAnswer {
+  Instant asked;
+  Duration at_least{};
+  Duration at_most{};
+};
+
+struct Heartbeat {
+  Supply supply = Supply::kNone;
+  Duration period{};
+  RangeSet held;
+  std::uint64_t answered = 0;
+  // Every way that it has leaves the towers through a host that is not of the first tier.
+  bool detour = false;
+};
+
+struct FeedRequest {
+  std::uint64_t number = 0;
+  bool stream = false;
+  RangeSet fetch;
+};
+
+// The packets of some slots in a row: the unit in which the feed carries them.
+struct Bundle {
+  SlotNumber first_slot = 0;
+  std::vector<std::string> packets;
+
+  Range slots() const { return {first_slot, first_slot + packets.size()}; }
+};
+
+struct FeedMessage {
+  using Body = std::variant<Hello, SettingsQuestion, SettingsAnswer, TimeQuestion, TimeAnswer,
+                            Heartbeat, FeedRequest, Bundle>;
+
+  RunId run = 0;
+  Body body;
+};
+
+std::string serialize(FeedMessage message);
+
+// Throws BadInput unless the bytes are a whole message whose numbers are safe to compute with.
+FeedMessage parse_feed_message(std::string_view bytes);
+
+}  // namespace layercast::inline feed

@@ -1,0 +1,81 @@
+// A host's part in one run: it puts the feed's slots in the ring, keeps its receivers running, and
+// seals one batch for each segment. It waits for nobody.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+
+#include "cluster/feed/host_feed.h"
+#include "cluster/host/arrivals.h"
+#include "cluster/host/crew.h"
+#include "cluster/host/inquiry.h"
+#include "cluster/host/spells.h"
+#include "cluster/node/role.h"
+#include "cluster/receiver/gap_watch.h"
+#include "results/batch.h"
+
+namespace layercast::inline host {
+
+// What a run needs of the feed, and what it gives the reporter.
+struct HostRunHandlers {
+  std::function<std::optional<RunClock>()> clock;
+  FeedWitness feed;
+  // Once, when the run time is learnt. Every segment from this one on is then sealed, in order.
+  std::function<void(std::uint32_t first_segment)> began;
+  std::function<void(Batch batch)> sealed;
+};
+
+class HostRun {
+ public:
+  // Throws MachineFailure if the machine cannot hold the ring.
+  HostRun(Loop& loop, Metrics& metrics, RunSettings settings, std::uint32_t host,
+          HostRunHandlers handlers);
+
+  // As FeedHandlers::slot_arrived.
+  void slot_arrived(SlotNumber number, ByteView packet);
+
+  bool is_ready() const { return is_over() || crew_->is_ready(); }
+  std::string obstacle() const { return is_over() ? std::string() : crew_->obstacle(); }
+
+ private:
+  bool is_over() const { return origin_ && unsealed_ == scenario_.segments; }
+  void tick();
+  void note_pause(Instant from, Instant to);
+  void read_clock();
+  void seal_due_segments(Instant now);
+  void seal(std::uint32_t segment, Instant now);
+  bool was_paused(const Turn& turn, bool slots_overdue) const;
+  Instant seal_time(std::uint32_t segment) const;
+  void tick_after(Duration delay);
+
+  Loop& loop_;
+  const RunSettings settings_;
+  const Scenario& scenario_ = settings_.scenario;
+  HostRunHandlers handlers_;
+  Counter& foreign_packets_;
+  Counter& late_slots_;
+  Counter& restarts_;
+  Counter& batches_;
+
+  std::unique_ptr<Crew> crew_;  // Null once the last receiver has ended.
+  bool child_news_ = false;
+  GapWatch gaps_;
+  Spells paused_;
+
+  // See Schedule. The two are set together.
+  std::optional<Instant> origin_;
+  std::uint32_t unsealed_ = 0;
+  std::map<std::uint32_t, Arrivals> arrivals_;
+  Inquiry inquiry_{scenario_, handlers_.feed};
+  Duration cpu_reported_ = process_cpu_time();
+
+  Instant asleep_since_ = BootClock::now();
+  Duration asleep_for_{};
+  Subscription next_tick_;
+  Subscription children_;
+};
+
+}  // namespace layercast::inline host

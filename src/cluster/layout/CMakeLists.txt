@@ -1,0 +1,1 @@
+layercast_part(layout USES layercast::os fmt::fmt OpenSSL::Crypto tomlplusplus::tomlplusplus)

@@ -1,0 +1,122 @@
+#include "cluster/layout/authority.h"
+
+#include <fmt/core.h>
+#include <openssl/err.h>
+#include <openssl/pem.h>
+#include <openssl/x509v3.h>
+
+#include "cluster/layout/address.h"
+#include "core/base/bytes.h"
+#include "core/base/error.h"
+#include "core/base/random.h"
+
+namespace layercast::inline layout {
+namespace {
+
+struct Free {
+  void operator()(BIO* stream) const { BIO_free(stream); }
+  void operator()(EVP_PKEY* key) const { EVP_PKEY_free(key); }
+  void operator()(X509* certificate) const { X509_free(certificate); }
+  void operator()(X509_EXTENSION* extension) const { X509_EXTENSION_free(extension); }
+};
+
+template <typename T>
+using Owned = std::unique_ptr<T, Free>;
+
+void check(bool succeeded) {
+  if (succeeded) return;
+  throw MachineFailure(fmt::format("cannot make the cluster's keys: {}",
+                                   ERR_error_string(ERR_get_error(), nullptr)));
+}
+
+template <typename T>
+Owned<T> own(T* made) {
+  check(made != nullptr);
+  return Owned<T>(made);
+}
+
+template <typename Write>
+std::string to_pem(const Write& write) {
+  const Owned<BIO> stream = own(BIO_new(BIO_s_mem()));
+  check(write(stream.get()) == 1);
+  char* text = nullptr;
+  const long length = BIO_get_mem_data(stream.get(), &text);
+  return {text, static_cast<std::size_t>(length)};
+}
+
+// etcd's members check each other's address. Layercast's own links check the common name.
+std::string alternative_names(const std::string& name, const std::string& address) {
+  if (address.empty()) return "DNS:" + name;
+  const bool named = kind_of_address(address) == AddressKind::kHostName;
+  return fmt::format("DNS:{},{}:{}", name, named ? "DNS" : "IP", address);
+}
+
+}  // namespace
+
+struct Authority::Identity {
+  explicit Identity(const std::string& name) {
+    X509* draft = certificate.get();
+    check(X509_set_version(draft, X509_VERSION_3) == 1);
+    check(ASN1_INTEGER_set_uint64(X509_get_serialNumber(draft), random_id()) == 1);
+    check(ASN1_TIME_set_string_X509(X509_getm_notBefore(draft), "19700101000000Z") == 1);
+    check(ASN1_TIME_set_string_X509(X509_getm_notAfter(draft), "99991231235959Z") == 1);
+    check(X509_NAME_add_entry_by_NID(X509_get_subject_name(draft), NID_commonName, MBSTRING_UTF8,
+                                     as_bytes(name).data(), name.size(), -1, 0) == 1);
+    check(X509_set_pubkey(draft, key.get()) == 1);
+  }
+
+  void extend(int kind, const std::string& value) const {
+    const auto extension = own(X509V3_EXT_conf_nid(nullptr, nullptr, kind, value.c_str()));
+    check(X509_add_ext(certificate.get(), extension.get(), -1) == 1);
+  }
+
+  void sign(const Identity& subject) const {
+    X509* draft = subject.certificate.get();
+    check(X509_set_issuer_name(draft, X509_get_subject_name(certificate.get())) == 1);
+    check(X509_sign(draft, key.get(), EVP_sha256()) > 0);
+  }
+
+  Credentials credentials() const {
+    return {to_pem([&](BIO* out) { return PEM_write_bio_X509(out, certificate.get()); }),
+            to_pem([&](BIO* out) {
+              return PEM_write_bio_PrivateKey(out, key.get(), nullptr, nullptr, 0, nullptr,
+                                              nullptr);
+            })};
+  }
+
+  Owned<EVP_PKEY> key = own(EVP_PKEY_Q_keygen(nullptr, nullptr, "EC", "P-256"));
+  Owned<X509> certificate = own(X509_new());
+};
+
+Authority::Authority(std::uint64_t cluster_id)
+    : root_(std::make_unique<Identity>(fmt::format("Layercast cluster {:016x}", cluster_id))) {
+  root_->extend(NID_basic_constraints, "critical,CA:TRUE,pathlen:0");
+  root_->extend(NID_key_usage, "critical,keyCertSign");
+  root_->sign(*root_);
+}
+
+Authority::~Authority() = default;
+
+std::string Authority::certificate() const { return root_->credentials().certificate; }
+
+Credentials Authority::issue(const std::string& name, const std::string& address) const {
+  const Identity member(name);
+  member.extend(NID_basic_constraints, "critical,CA:FALSE");
+  member.extend(NID_key_usage, "critical,digitalSignature");
+  member.extend(NID_ext_key_usage, "serverAuth,clientAuth");
+  member.extend(NID_subject_alt_name, alternative_names(name, address));
+  root_->sign(member);
+  return member.credentials();
+}
+
+bool is_issued_for(const Path& certificate, const std::string& address) {
+  const Owned<BIO> file(BIO_new_file(certificate.c_str(), "r"));
+  const Owned<X509> read(file ? PEM_read_bio_X509(file.get(), nullptr, nullptr, nullptr) : nullptr);
+  const bool issued =
+      read && (X509_check_ip_asc(read.get(), address.c_str(), 0) == 1 ||
+               X509_check_host(read.get(), address.data(), address.size(), 0, nullptr) == 1);
+  ERR_clear_error();
+  return issued;
+}
+
+}  // namespace layercast::inline layout

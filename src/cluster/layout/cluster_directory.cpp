@@ -1,0 +1,94 @@
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <cerrno>
+
+#include "cluster/layout/authority.h"
+#include "cluster/layout/layout.h"
+#include "cluster/layout/layout_file.h"
+#include "core/base/error.h"
+
+namespace layercast::inline layout {
+namespace {
+
+constexpr const char* kLayoutFile = "cluster.toml";
+constexpr const char* kKeysFolder = "keys";
+constexpr std::size_t kMaxLayoutBytes = std::size_t{8} << 20;
+
+Keys keys_in(const Path& cluster, const std::string& name) {
+  const Path folder = cluster / kKeysFolder / name;
+  return {cluster / "authority.pem", folder / "certificate.pem", folder / "private-key.pem"};
+}
+
+void make_private_folder(const Path& path) {
+  if (mkdir(path.c_str(), S_IRWXU) != 0 && (errno != EEXIST || chmod(path.c_str(), S_IRWXU) != 0)) {
+    throw_errno("cannot create " + path.string());
+  }
+}
+
+// Unlike write_file, it does not wait for the disk, which thousands of files could not afford.
+void write_private_file(const Path& path, std::string_view content) {
+  unlink(path.c_str());
+  const Descriptor file(
+      open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, S_IRUSR | S_IWUSR));
+  if (!file || write(file.get(), content.data(), content.size()) != std::ssize(content)) {
+    throw_errno("cannot write " + path.string());
+  }
+}
+
+void write_keys(const Path& cluster, const Layout& layout) {
+  const Authority authority(layout.cluster_id);
+  const auto issue = [&](const std::string& name, const std::string& address) {
+    const Keys keys = keys_in(cluster, name);
+    const Credentials credentials = authority.issue(name, address);
+    make_private_folder(keys.private_key.parent_path());
+    write_private_file(keys.certificate, credentials.certificate);
+    write_private_file(keys.private_key, credentials.private_key);
+  };
+  make_private_folder(cluster / kKeysFolder);
+  issue(kOperator, "");
+  for (const Node& node : layout.nodes) issue(node.name(), node.address);
+  write_file(keys_in(cluster, kOperator).authority, authority.certificate());
+}
+
+}  // namespace
+
+ClusterDirectory::ClusterDirectory(const Path& path, Layout layout)
+    : path_(std::filesystem::absolute(path)), layout_(std::move(layout)) {}
+
+ClusterDirectory ClusterDirectory::create(const Path& path, const Layout& layout) {
+  validate(layout);
+  if (access((path / kLayoutFile).c_str(), F_OK) == 0) {
+    throw BadInput(path.string() + " already holds a cluster");
+  }
+  make_directory(path);
+  write_keys(path, layout);
+  // Last, so that an interrupted attempt leaves no cluster and can be repeated.
+  write_file(path / kLayoutFile, to_toml(layout));
+  return {path, layout};
+}
+
+ClusterDirectory ClusterDirectory::open(const Path& path) {
+  const Path file = path / kLayoutFile;
+  const std::string text = read_file(file, kMaxLayoutBytes);
+  try {
+    return {path, parse_layout(text)};
+  } catch (const BadInput& error) {
+    throw BadInput(fmt::format("{}: {}", file.string(), error.what()));
+  }
+}
+
+Keys ClusterDirectory::keys_of(const std::string& name) const {
+  Keys keys = keys_in(path_, name);
+  for (const Path& file : {keys.authority, keys.certificate, keys.private_key}) {
+    if (access(file.c_str(), R_OK) != 0) {
+      throw BadInput(fmt::format("cannot read the keys of {}: {}: {}", name, file.string(),
+                                 std::generic_category().message(errno)));
+    }
+  }
+  return keys;
+}
+
+}  // namespace layercast::inline layout

@@ -1,0 +1,80 @@
+#include "cluster/layout/layout.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <limits>
+#include <tuple>
+
+#include "cluster/layout/address.h"
+#include "core/base/error.h"
+
+namespace layercast::inline layout {
+namespace {
+
+void validate_count(const Layout& layout, RoleKind role, std::size_t least, std::size_t most) {
+  const std::size_t count = std::ranges::count(layout.nodes, role, &Node::role);
+  if (count >= least && count <= most) return;
+  const std::string wanted =
+      least == most ? std::to_string(least) : fmt::format("{} to {}", least, most);
+  throw BadInput(fmt::format("a cluster needs {} {}s, not {}", wanted, name_of(role), count));
+}
+
+void validate_place(const Node& node) {
+  if (kind_of_address(node.address) == AddressKind::kMalformed) {
+    throw BadInput(fmt::format("the address of {}, \"{}\", is not a host name or an IP address",
+                               node.name(), node.address));
+  }
+  constexpr int kLastFirstPort = std::numeric_limits<std::uint16_t>::max() - kPortsPerNode + 1;
+  if (node.first_port == 0 || node.first_port > kLastFirstPort) {
+    throw BadInput(fmt::format("the port of {} must be from 1 to {}", node.name(), kLastFirstPort));
+  }
+}
+
+void refuse_shared_ports(std::vector<Node> nodes) {
+  std::ranges::stable_sort(
+      nodes, {}, [](const Node& node) { return std::tie(node.address, node.first_port); });
+  const auto clash = std::ranges::adjacent_find(nodes, [](const Node& low, const Node& high) {
+    return low.address == high.address && high.first_port - low.first_port < kPortsPerNode;
+  });
+  if (clash == nodes.end()) return;
+  throw BadInput(fmt::format("{} and {} share ports on {}: each node needs {} in a row",
+                             clash->name(), std::next(clash)->name(), clash->address,
+                             kPortsPerNode));
+}
+
+}  // namespace
+
+std::string_view name_of(RoleKind role) {
+  constexpr std::array kNames{"store", "tower", "host", "collector"};
+  return kNames.at(static_cast<std::size_t>(role));
+}
+
+std::string Node::name() const { return fmt::format("{}-{}", name_of(role), index + 1); }
+
+std::vector<Node> Layout::with_role(RoleKind role) const {
+  return {std::ranges::lower_bound(nodes, role, {}, &Node::role),
+          std::ranges::upper_bound(nodes, role, {}, &Node::role)};
+}
+
+const Node* Layout::find(std::string_view name) const {
+  const auto found = std::ranges::find(nodes, name, &Node::name);
+  return found == nodes.end() ? nullptr : &*found;
+}
+
+void validate(const Layout& layout) {
+  validate_count(layout, RoleKind::kStore, kStores, kStores);
+  validate_count(layout, RoleKind::kTower, kTowers, kTowers);
+  validate_count(layout, RoleKind::kHost, 1, kMaxHosts);
+  validate_count(layout, RoleKind::kCollector, kCollectors, kCollectors);
+  std::ranges::for_each(layout.nodes, validate_place);
+  refuse_shared_ports(layout.nodes);
+}
+
+std::string listen_address(const Node& node) {
+  if (node.address == "localhost") return "127.0.0.1";
+  if (is_loopback(node.address)) return node.address;
+  return kind_of_address(node.address) == AddressKind::kIpv6 ? "::" : "0.0.0.0";
+}
+
+}  // namespace layercast::inline layout

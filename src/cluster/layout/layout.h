@@ -1,0 +1,93 @@
+// Which nodes a cluster has, and where they listen.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "core/base/files.h"
+
+namespace layercast::inline layout {
+
+enum class RoleKind { kStore, kTower, kHost, kCollector };
+
+inline constexpr std::array kRoleKinds{RoleKind::kStore, RoleKind::kTower, RoleKind::kHost,
+                                       RoleKind::kCollector};
+
+// "store", "tower", "host" or "collector".
+std::string_view name_of(RoleKind role);
+
+inline constexpr std::uint32_t kStores = 3;
+inline constexpr std::uint32_t kTowers = 2;
+inline constexpr std::uint32_t kCollectors = 3;
+inline constexpr std::uint32_t kMaxHosts = 20'000;
+
+// The name in the keys of whoever drives a run.
+inline constexpr const char* kOperator = "operator";
+
+// A node listens on up to kPortsPerNode ports in a row.
+enum class Port : std::uint16_t { kLinks, kKeeper, kMetrics, kEtcdClient, kEtcdPeer };
+inline constexpr std::uint16_t kPortsPerNode = 5;
+
+struct Node {
+  RoleKind role = RoleKind::kHost;
+  std::uint32_t index = 0;  // From 0, within the role.
+  std::string address;      // A host name or an IP address.
+  std::uint16_t first_port = 0;
+
+  // Such as "tower-1", for the tower of index 0.
+  std::string name() const;
+  std::uint16_t port(Port which) const { return first_port + static_cast<std::uint16_t>(which); }
+
+  bool operator==(const Node&) const = default;
+};
+
+struct Layout {
+  std::uint64_t cluster_id = 0;
+  // Ordered by role, then index.
+  std::vector<Node> nodes;
+
+  std::vector<Node> with_role(RoleKind role) const;
+  // Null if no node has the name.
+  const Node* find(std::string_view name) const;
+
+  bool operator==(const Layout&) const = default;
+};
+
+// Throws BadInput unless each role has the right number of nodes, every address is well formed,
+// and no two nodes share a port.
+void validate(const Layout& layout);
+
+// A node at a loopback address listens there alone. Any other listens on every interface.
+std::string listen_address(const Node& node);
+
+// PEM files. A certificate's common name is its owner's name.
+struct Keys {
+  Path authority;
+  Path certificate;
+  Path private_key;
+};
+
+// The directory that `init` writes: the layout, and keys for each node and the operator.
+class ClusterDirectory {
+ public:
+  // Throws BadInput if `path` already holds a cluster.
+  static ClusterDirectory create(const Path& path, const Layout& layout);
+  // Throws BadInput if `path` holds no valid cluster.
+  static ClusterDirectory open(const Path& path);
+
+  const Path& path() const { return path_; }
+  const Layout& layout() const { return layout_; }
+  // Throws BadInput if they are not there. A machine needs only the keys of its own nodes.
+  Keys keys_of(const std::string& name) const;
+
+ private:
+  ClusterDirectory(const Path& path, Layout layout);
+
+  Path path_;
+  Layout layout_;
+};
+
+}  // namespace layercast::inline layout

@@ -1,0 +1,23 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "cluster/layout/layout.h"
+
+namespace layercast::inline layout {
+
+inline constexpr std::uint16_t kDefaultPort = 7400;
+
+// The addresses in a list that commas, spaces or lines separate. A # begins a comment.
+std::vector<std::string> split_addresses(std::string_view list);
+
+// A new cluster with a node at each address. The nodes of one address get successive ports from
+// `first_port` on. Throws BadInput if that is not a valid layout.
+Layout place_nodes(const std::map<RoleKind, std::vector<std::string>>& addresses,
+                   std::uint32_t first_port);
+
+}  // namespace layercast::inline layout

@@ -1,0 +1,188 @@
+#include "cluster/net/connection.h"
+
+#include <spdlog/spdlog.h>
+#include <asio/connect.hpp>
+#include <asio/post.hpp>
+#include <asio/ssl/error.hpp>
+#include <asio/write.hpp>
+
+#include <bit>
+#include <cstring>
+
+#include "cluster/net/tls.h"
+#include "core/base/error.h"
+
+namespace layercast::inline net {
+namespace {
+
+using asio::ip::tcp;
+
+static_assert(std::endian::native == std::endian::little);
+
+constexpr std::uint32_t kKeepAlive = 0;
+constexpr std::uint32_t kEmptyMessage = 0xffffffff;
+constexpr std::size_t kLengthBytes = sizeof(std::uint32_t);
+constexpr std::size_t kTlsRecordBytes = 16384;
+
+constexpr std::int64_t kSilentTicks = kLinkTimeout / kConnectionTick;
+// A collector that comes back shakes hands with every host at once, and needs longer.
+constexpr std::int64_t kHandshakeTicks = 4 * kSilentTicks;
+constexpr int kIdleTicks = 2;
+
+// A link works without either setting, so failures are ignored.
+void tune(tcp::socket& socket) {
+  std::error_code ignored;
+  socket.set_option(tcp::no_delay(true), ignored);
+  if (socket.remote_endpoint(ignored).address().is_loopback()) return;
+  // Congestion control that backs off on every loss cannot carry the feed over a lossy network.
+  constexpr std::string_view kCongestionControl = "bbr";
+  setsockopt(socket.native_handle(), IPPROTO_TCP, TCP_CONGESTION, kCongestionControl.data(),
+             kCongestionControl.size());
+}
+
+}  // namespace
+
+Connection::Connection(tcp::socket socket, asio::ssl::context& tls, Traffic& traffic)
+    : stream_(std::move(socket), tls),
+      resolver_(stream_.get_executor()),
+      traffic_(traffic),
+      ticks_to_live_(kSilentTicks) {}
+
+template <typename Step>
+auto Connection::then(Step step) {
+  return [self = shared_from_this(), step](const std::error_code& error, const auto&... results) {
+    if (self->closed_) return;
+    if (!error) return step(results...);
+    if (!self->secured_ && error.category() == asio::error::get_ssl_category()) self->refuse(error);
+    self->close();
+  };
+}
+
+// Only the first is logged, since a node with the wrong keys dials again and again.
+void Connection::refuse(const std::error_code& reason) {
+  if (traffic_.strangers_refused++ > 0) return;
+  std::error_code gone;
+  spdlog::warn("a handshake with {} failed: {}. Are its keys and ours from the same `init`?",
+               stream_.next_layer().remote_endpoint(gone).address().to_string(), reason.message());
+}
+
+void Connection::answer() { shake_hands(asio::ssl::stream_base::server); }
+
+void Connection::call(const std::string& address, std::uint16_t port) {
+  // Names are resolved one at a time on another thread, where a numeric address need not queue.
+  std::error_code not_numeric;
+  const tcp::endpoint endpoint(asio::ip::make_address(address, not_numeric), port);
+  if (not_numeric) {
+    resolver_.async_resolve(address, std::to_string(port), tcp::resolver::numeric_service,
+                            then([this](const auto& endpoints) { connect(endpoints); }));
+  } else {
+    connect(tcp::resolver::results_type::create(endpoint, address, ""));
+  }
+}
+
+void Connection::connect(const tcp::resolver::results_type& endpoints) {
+  asio::async_connect(stream_.next_layer(), endpoints, then([this](const auto& /*endpoint*/) {
+                        shake_hands(asio::ssl::stream_base::client);
+                      }));
+}
+
+void Connection::shake_hands(asio::ssl::stream_base::handshake_type side) {
+  tune(stream_.next_layer());
+  ticks_to_live_ = kHandshakeTicks;
+  stream_.async_handshake(side, then([this] {
+                            peer_ = peer_name(stream_.native_handle());
+                            secured_ = true;
+                            read();
+                            if (observer_ != nullptr) observer_->secured();
+                          }));
+}
+
+void Connection::read() {
+  if (input_.size() < input_filled_ + kTlsRecordBytes) {
+    input_.resize(input_filled_ + kTlsRecordBytes);
+  }
+  stream_.async_read_some(asio::buffer(input_) + input_filled_, then([this](std::size_t count) {
+                            input_filled_ += count;
+                            traffic_.bytes_received += count;
+                            ticks_to_live_ = kSilentTicks;
+                            deliver();
+                            if (!closed_) read();
+                          }));
+}
+
+void Connection::deliver() {
+  std::string_view rest(input_.data(), input_filled_);
+  while (!closed_ && observer_ != nullptr && rest.size() >= kLengthBytes) {
+    std::uint32_t length = 0;
+    std::memcpy(&length, rest.data(), kLengthBytes);
+    const std::size_t size = length == kEmptyMessage ? 0 : length;
+    if (size > kMaxMessageBytes) return close();
+    if (rest.size() < kLengthBytes + size) break;
+    if (length == kKeepAlive) {
+      observer_->kept_alive();
+    } else {
+      observer_->received(rest.substr(kLengthBytes, size));
+    }
+    rest.remove_prefix(kLengthBytes + size);
+  }
+  if (rest.size() < input_filled_) std::memmove(input_.data(), rest.data(), rest.size());
+  input_filled_ = rest.size();
+}
+
+void Connection::send(std::string_view message) {
+  ensure(message.size() <= kMaxMessageBytes);
+  queue(message.empty() ? kEmptyMessage : message.size(), message);
+}
+
+void Connection::keep_alive() { queue(kKeepAlive, {}); }
+
+bool Connection::send_datagrams(std::string_view message) {
+  return !closed_ && datagrams_ && datagrams_->send(message);
+}
+
+void Connection::allow_datagrams() {
+  if (closed_ || datagrams_) return;
+  datagrams_ = std::make_shared<DatagramChannel>(
+      stream_.next_layer(), export_datagram_keys(stream_.native_handle()), traffic_);
+  datagrams_->start([this](std::string_view message) {
+    if (observer_ != nullptr) observer_->received(message);
+  });
+}
+
+void Connection::queue(std::uint32_t length, std::string_view bytes) {
+  if (closed_) return;
+  if (backlog() == 0) {
+    asio::post(stream_.get_executor(), [self = shared_from_this()] { self->write(); });
+  }
+  waiting_.append(reinterpret_cast<const char*>(&length), kLengthBytes).append(bytes);
+  ticks_since_send_ = 0;
+  greeted_ = true;
+}
+
+void Connection::write() {
+  if (closed_ || waiting_.empty()) return;
+  writing_.swap(waiting_);
+  asio::async_write(stream_, asio::buffer(writing_), then([this](std::size_t count) {
+                      traffic_.bytes_sent += count;
+                      writing_.clear();
+                      write();
+                    }));
+}
+
+void Connection::tick() {
+  if (--ticks_to_live_ < 0) return close();
+  if (greeted_ && ++ticks_since_send_ >= kIdleTicks) keep_alive();
+  if (datagrams_) datagrams_->tick();
+}
+
+void Connection::close() {
+  if (std::exchange(closed_, true)) return;
+  std::error_code closed_anyway;
+  stream_.next_layer().close(closed_anyway);
+  if (datagrams_) datagrams_->close();
+  asio::post(stream_.get_executor(), [self = shared_from_this()] {
+    if (self->observer_ != nullptr) self->observer_->ended();
+  });
+}
+
+}  // namespace layercast::inline net

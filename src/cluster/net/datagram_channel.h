@@ -1,0 +1,44 @@
+// A UDP socket beside a TCP connection, between the same two addresses and ports. So neither end
+// has an address to announce, and a firewall sees traffic in both directions.
+#pragma once
+
+#include <asio/ip/tcp.hpp>
+#include <asio/ip/udp.hpp>
+
+#include <functional>
+#include <memory>
+#include <string_view>
+
+#include "cluster/net/datagram_session.h"
+
+namespace layercast::inline net {
+
+// A channel whose socket cannot be had just carries nothing.
+class DatagramChannel : public std::enable_shared_from_this<DatagramChannel> {
+ public:
+  // It may close the channel.
+  using Receiver = std::function<void(std::string_view message)>;
+
+  DatagramChannel(asio::ip::tcp::socket& beside, const DatagramKeys& keys, Traffic& traffic);
+
+  // `receive` is called from the loop, until close().
+  void start(Receiver receive);
+  void close();
+
+  // False if the message must go another way.
+  bool send(std::string_view message);
+  void tick();
+
+ private:
+  void await();
+  void read();
+  bool write(const std::optional<Burst>& burst);
+
+  asio::ip::udp::socket socket_;
+  DatagramSession session_;
+  Traffic& traffic_;
+  Receiver receive_;
+  bool batching_ = true;
+};
+
+}  // namespace layercast::inline net

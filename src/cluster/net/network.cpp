@@ -1,0 +1,297 @@
+// A link begins when the dialler sends the name of a service as its first message, and opens when
+// the listener answers with a keep-alive.
+#include "cluster/net/network.h"
+
+#include <asio/ssl/context.hpp>
+
+#include <list>
+#include <map>
+
+#include "cluster/net/connection.h"
+#include "cluster/net/tls.h"
+#include "core/base/error.h"
+#include "core/base/random.h"
+
+namespace layercast::inline net {
+
+using namespace std::chrono_literals;
+using asio::ip::tcp;
+
+namespace {
+
+constexpr Duration kFirstRedial = 10ms;
+constexpr Duration kSlowestRedial = 400ms;
+constexpr Duration kAcceptRetry = 100ms;
+
+// Makes connections, and reaches all that live.
+class Connections {
+ public:
+  Connections(Loop& loop, const Keys& keys)
+      : ticker_(loop.every(kConnectionTick, [this] { for_each(&Connection::tick); })) {
+    use_cluster_keys(tls_.native_handle(), keys);
+  }
+
+  std::shared_ptr<Connection> make(tcp::socket socket) {
+    auto connection = std::make_shared<Connection>(std::move(socket), tls_, traffic_);
+    all_.push_back(connection);
+    if (cut_) connection->close();
+    return connection;
+  }
+
+  void set_cut(bool cut) {
+    cut_ = cut;
+    if (cut) for_each(&Connection::close);
+  }
+
+  bool is_cut() const { return cut_; }
+  Traffic traffic() const { return traffic_; }
+
+ private:
+  void for_each(void (Connection::*action)()) {
+    std::erase_if(all_, [](const auto& connection) { return connection.expired(); });
+    for (const auto& connection : all_) (*connection.lock().*action)();
+  }
+
+  asio::ssl::context tls_{asio::ssl::context::tls};
+  Traffic traffic_;
+  std::vector<std::weak_ptr<Connection>> all_;
+  bool cut_ = false;
+  Subscription ticker_;
+};
+
+// What accepted and dialled links share.
+class ConnectedLink : public Link, protected Connection::Observer {
+ public:
+  explicit ConnectedLink(std::string peer) : peer_(std::move(peer)) {}
+  ~ConnectedLink() override { attach(nullptr); }
+
+  void set_handlers(LinkHandlers handlers) final {
+    handlers_ = std::make_shared<LinkHandlers>(std::move(handlers));
+  }
+  const std::string& peer() const final { return peer_; }
+  bool is_open() const final { return open_; }
+  std::size_t backlog() const final { return open_ ? connection_->backlog() : 0; }
+  void send(std::string_view message) final {
+    if (open_) connection_->send(message);
+  }
+  bool send_datagrams(std::string_view message) final {
+    return open_ && connection_->send_datagrams(message);
+  }
+  void allow_datagrams() final {
+    allows_datagrams_ = true;
+    if (open_) connection_->allow_datagrams();
+  }
+  void drop() final { connection_->close(); }
+
+  // Closes the connection in use, without a word, and takes this one.
+  void attach(std::shared_ptr<Connection> connection) {
+    if (connection_) {
+      connection_->observe(nullptr);
+      connection_->close();
+    }
+    connection_ = std::move(connection);
+    if (connection_) connection_->observe(this);
+  }
+
+  void open() {
+    open_ = true;
+    notify(&LinkHandlers::opened);
+  }
+
+ protected:
+  Connection& connection() { return *connection_; }
+  bool allows_datagrams() const { return allows_datagrams_; }
+
+  void received(std::string_view message) override { notify(&LinkHandlers::received, message); }
+  void ended() override {
+    if (std::exchange(open_, false)) notify(&LinkHandlers::closed);
+  }
+
+ private:
+  // The handler may destroy this link, so it runs from a copy of the pointer, and comes last.
+  template <typename Handler, typename... Arguments>
+  void notify(Handler LinkHandlers::*which, Arguments... arguments) {
+    const std::shared_ptr<LinkHandlers> handlers = handlers_;
+    if (const Handler& handler = *handlers.*which) handler(arguments...);
+  }
+
+  std::string peer_;
+  std::shared_ptr<Connection> connection_;
+  std::shared_ptr<LinkHandlers> handlers_ = std::make_shared<LinkHandlers>();
+  bool open_ = false;
+  bool allows_datagrams_ = false;
+};
+
+class DialledLink final : public ConnectedLink {
+ public:
+  DialledLink(Loop& loop, Connections& connections, const Node& node, Port port,
+              std::string service)
+      : ConnectedLink(node.name()),
+        loop_(loop),
+        connections_(connections),
+        address_(node.address),
+        port_(node.port(port)),
+        service_(std::move(service)) {
+    dial();
+  }
+
+ private:
+  void dial() {
+    attach(connections_.make(tcp::socket(loop_.context())));
+    if (!connection().is_closed()) connection().call(address_, port_);
+  }
+
+  void secured() override {
+    if (connection().peer() == peer()) {
+      if (allows_datagrams()) connection().allow_datagrams();
+      connection().send(service_);
+    } else {
+      drop();
+    }
+  }
+
+  void kept_alive() override {
+    if (!is_open()) {
+      opened_at_ = BootClock::now();
+      open();
+    }
+  }
+
+  void ended() override {
+    // A link that the other end closes at once goes on backing off.
+    if (is_open() && BootClock::now() - opened_at_ > kSlowestRedial) patience_ = kFirstRedial;
+    const Duration jitter(random_id() % (patience_.count() / 2));
+    redial_ = loop_.after(patience_ - jitter, [this] { dial(); });
+    patience_ = std::min(2 * patience_, kSlowestRedial);
+    ConnectedLink::ended();
+  }
+
+  Loop& loop_;
+  Connections& connections_;
+  std::string address_;
+  std::uint16_t port_;
+  std::string service_;
+  Instant opened_at_;
+  Duration patience_ = kFirstRedial;
+  Subscription redial_;
+};
+
+using Services = std::map<std::string, std::weak_ptr<Network::Acceptor>, std::less<>>;
+
+// Accepts connections on one port, and hands each to the service that it names.
+class Listener {
+ public:
+  Listener(Loop& loop, Connections& connections, const Services& services,
+           const tcp::endpoint& endpoint)
+      : loop_(loop),
+        connections_(connections),
+        services_(services),
+        acceptor_(std::make_shared<tcp::acceptor>(loop.context(), endpoint)) {
+    accept();
+  }
+
+ private:
+  // A connection that has yet to name its service.
+  struct Caller final : Connection::Observer {
+    Caller(Listener& owner, std::shared_ptr<Connection> accepted)
+        : listener(owner), connection(std::move(accepted)) {
+      connection->observe(this);
+    }
+    ~Caller() {
+      if (!connection) return;
+      connection->observe(nullptr);
+      connection->close();
+    }
+
+    void received(std::string_view service) override { listener.hand_over(*this, service); }
+    void ended() override { listener.callers_.erase(this); }
+
+    Listener& listener;
+    std::shared_ptr<Connection> connection;
+  };
+
+  void accept() {
+    acceptor_->async_accept(
+        [this, alive = std::weak_ptr(acceptor_)](const std::error_code& error, tcp::socket socket) {
+          if (alive.expired()) return;
+          if (error) {  // Such as too many open files, which may pass.
+            retry_ = loop_.after(kAcceptRetry, [this] { accept(); });
+            return;
+          }
+          auto caller = std::make_unique<Caller>(*this, connections_.make(std::move(socket)));
+          caller->connection->answer();
+          callers_.emplace(caller.get(), std::move(caller));
+          accept();
+        });
+  }
+
+  void hand_over(Caller& caller, std::string_view service) {
+    const auto found = services_.find(service);
+    const auto acceptor = found != services_.end() ? found->second.lock() : nullptr;
+    if (!acceptor) return caller.connection->close();
+
+    auto link = std::make_unique<ConnectedLink>(caller.connection->peer());
+    caller.connection->keep_alive();
+    link->attach(std::move(caller.connection));
+    link->open();
+    callers_.erase(&caller);
+    (*acceptor)(std::move(link));
+  }
+
+  Loop& loop_;
+  Connections& connections_;
+  const Services& services_;
+  std::shared_ptr<tcp::acceptor> acceptor_;
+  std::map<Caller*, std::unique_ptr<Caller>> callers_;
+  Subscription retry_;
+};
+
+}  // namespace
+
+struct Network::State {
+  State(Loop& event_loop, const Keys& keys) : loop(event_loop), connections(event_loop, keys) {}
+
+  Loop& loop;
+  Connections connections;
+  Services services;
+  std::list<Listener> listeners;
+};
+
+Network::Network(Loop& loop, const Keys& keys) : state_(std::make_unique<State>(loop, keys)) {}
+
+Network::~Network() = default;
+
+void Network::listen(const Node& self, Port port) {
+  const std::string address = listen_address(self);
+  try {
+    const auto endpoints =
+        tcp::resolver(state_->loop.context())
+            .resolve(address, std::to_string(self.port(port)), tcp::resolver::numeric_service);
+    state_->listeners.emplace_back(state_->loop, state_->connections, state_->services,
+                                   *endpoints.begin());
+  } catch (const std::system_error& error) {
+    throw MachineFailure(self.name() + " cannot listen on " + address + " port " +
+                         std::to_string(self.port(port)) + ": " + error.code().message());
+  }
+}
+
+Subscription Network::serve(const std::string& service, Acceptor accept) {
+  auto acceptor = std::make_shared<Acceptor>(std::move(accept));
+  state_->services[service] = acceptor;
+  return acceptor;
+}
+
+std::unique_ptr<Link> Network::dial(const Node& node, const std::string& service,
+                                    LinkHandlers handlers, Port port) {
+  auto link = std::make_unique<DialledLink>(state_->loop, state_->connections, node, port, service);
+  link->set_handlers(std::move(handlers));
+  return link;
+}
+
+void Network::set_cut(bool cut) { state_->connections.set_cut(cut); }
+
+bool Network::is_cut() const { return state_->connections.is_cut(); }
+
+Traffic Network::traffic() const { return state_->connections.traffic(); }
+
+}  // namespace layercast::inline net

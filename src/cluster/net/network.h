@@ -1,0 +1,91 @@
+// Links between nodes: ordered messages over mutual TLS. Only the holders of the cluster's keys
+// get a link, and each end knows the other's name. All of it runs on the loop's thread.
+#pragma once
+
+#include <cstddef>
+#include <functional>
+#include <memory>
+#include <string>
+#include <string_view>
+
+#include "cluster/layout/layout.h"
+#include "cluster/net/loop.h"
+#include "cluster/net/traffic.h"
+
+namespace layercast::inline net {
+
+inline constexpr std::size_t kMaxMessageBytes = std::size_t{64} << 20;
+
+// A link that has heard nothing for this long closes. Idle links keep themselves alive.
+inline constexpr Duration kLinkTimeout = std::chrono::seconds(3);
+
+// Never called from within a call to the link, nor after its destruction. A handler may destroy
+// its own link. Any may be empty.
+struct LinkHandlers {
+  std::function<void()> opened;  // Dialled links only: an accepted one starts open.
+  std::function<void(std::string_view message)> received;
+  std::function<void()> closed;
+};
+
+// Destroying a link closes it, and drops what is unsent.
+class Link {
+ public:
+  virtual ~Link() = default;
+
+  virtual void set_handlers(LinkHandlers handlers) = 0;
+
+  // The name in the other end's certificate.
+  virtual const std::string& peer() const = 0;
+  virtual bool is_open() const = 0;
+
+  // Never waits. A closed link drops the message. Messages sent in one turn of the loop share
+  // their system calls.
+  virtual void send(std::string_view message) = 0;
+
+  // Sends at once as datagrams, with repairs for those that the path will lose. No loss can stall
+  // the message, but it may pass others, and is now and then lost. False, with nothing sent, unless
+  // both ends have allowed datagrams, they get through, and the message has at most 200 of them.
+  virtual bool send_datagrams(std::string_view message) = 0;
+
+  // It takes one more file descriptor, and asking again does nothing. If a dialled link is asked
+  // before it opens, and the listener's end as it is accepted, datagrams are ready for the answer
+  // to the dialler's first message.
+  virtual void allow_datagrams() = 0;
+
+  // The bytes sent that the kernel has not yet taken.
+  virtual std::size_t backlog() const = 0;
+
+  // Closes as if the network had failed, so a dialled link opens anew.
+  virtual void drop() = 0;
+};
+
+class Network {
+ public:
+  using Acceptor = std::function<void(std::unique_ptr<Link> link)>;
+
+  // Throws BadInput if the keys are unusable. It must outlive its links.
+  Network(Loop& loop, const Keys& keys);
+  ~Network();
+
+  // Throws MachineFailure if the port is taken.
+  void listen(const Node& self, Port port = Port::kLinks);
+
+  // Hands each link that asks for `service` to `accept`. Links for other services are refused.
+  [[nodiscard]] Subscription serve(const std::string& service, Acceptor accept);
+
+  // A link that dials the node until it opens, and again whenever it closes.
+  std::unique_ptr<Link> dial(const Node& node, const std::string& service, LinkHandlers handlers,
+                             Port port = Port::kLinks);
+
+  // While cut, every link is closed and none opens: a scenario's fault.
+  void set_cut(bool cut);
+  bool is_cut() const;
+
+  Traffic traffic() const;
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace layercast::inline net

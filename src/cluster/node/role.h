@@ -1,0 +1,46 @@
+// What a store, tower, host and collector have in common. A role does its work in the loop's
+// callbacks from its construction to its destruction. It needs no orderly end: being killed at
+// any moment is the ordinary way to stop. It throws an Error when it cannot go on.
+#pragma once
+
+#include <string>
+
+#include "cluster/layout/layout.h"
+#include "cluster/net/loop.h"
+#include "cluster/net/network.h"
+#include "cluster/node/metrics.h"
+#include "core/base/files.h"
+#include "core/coding/plan.h"
+
+namespace layercast::inline node {
+
+struct NodeContext {
+  const Layout& layout;
+  const Node& self;
+  Keys keys;
+  // It exists, and no other process uses it.
+  Path data_directory;
+  Loop& loop;
+  // Already listening.
+  Network& network;
+  Metrics& metrics;
+  // The node's last process on this disk ended by its own abort or lack of memory.
+  bool failed_before = false;
+};
+
+struct RoleStatus {
+  // The run that a tower or host is set up for.
+  RunId run = 0;
+  // A tower has its first plans, a host its receivers and feed; a store or collector answers.
+  bool ready = false;
+  // Why it cannot get ready, such as a limit of the machine. It ends a run before air time.
+  std::string obstacle;
+};
+
+class Role {
+ public:
+  virtual ~Role() = default;
+  virtual RoleStatus status() const = 0;
+};
+
+}  // namespace layercast::inline node

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <optional>
+
+#include "core/base/files.h"
+#include "core/scenario/scenario.h"
+#include "os/clock.h"
+
+namespace layercast::inline receiver {
+
+// Tells a pause from overload. A thread that is short of CPU is always either running or in a run
+// queue, and the kernel counts both. Time spent in neither, and not asleep by choice, is a gap: a
+// stop signal, a freezer, a debugger or a suspended machine. It watches the thread that makes it.
+// On a kernel that lacks those counts it never finds a gap.
+class GapWatch {
+ public:
+  // It overlooks gaps that are too short to matter to the scenario's deadline.
+  explicit GapWatch(const Scenario& scenario);
+
+  Duration shortest_gap() const { return shortest_gap_; }
+
+  // The thread chose to wait for this long.
+  void excuse(Duration time) { excused_ += time; }
+
+  // If there has been a gap since the last call, when the thread should have been back from its
+  // waiting: the gap lies between then and now. One system call.
+  std::optional<Instant> find_gap();
+
+ private:
+  struct Reading {
+    Instant at;
+    std::optional<Duration> busy;
+  };
+
+  Reading take_reading() const;
+  std::optional<Duration> time_running_or_queued() const;
+
+  Descriptor counts_;
+  Duration shortest_gap_;
+  Reading last_;
+  Duration excused_{};
+};
+
+}  // namespace layercast::inline receiver

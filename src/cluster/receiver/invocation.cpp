@@ -1,0 +1,34 @@
+#include "cluster/receiver/invocation.h"
+
+#include "core/base/error.h"
+#include "core/scenario/wording.h"
+
+namespace layercast::inline receiver {
+namespace {
+
+template <typename Number>
+bool read_number(const std::string& word, Number& number) {
+  const std::optional<Number> read = to_number<Number>(word);
+  if (read) number = *read;
+  return read.has_value();
+}
+
+}  // namespace
+
+std::vector<std::string> Invocation::arguments() const {
+  return {std::to_string(host), std::to_string(receiver), std::to_string(ring),
+          std::to_string(slates)};
+}
+
+Invocation Invocation::parse(const std::vector<std::string>& arguments) {
+  Invocation invocation;
+  if (arguments.size() != 4 || !read_number(arguments[0], invocation.host) ||
+      !read_number(arguments[1], invocation.receiver) ||
+      !read_number(arguments[2], invocation.ring) ||
+      !read_number(arguments[3], invocation.slates)) {
+    throw BadInput("only a host starts this program; see `layercast run --help`");
+  }
+  return invocation;
+}
+
+}  // namespace layercast::inline receiver

@@ -1,0 +1,43 @@
+#include "cluster/receiver/lean_heap.h"
+
+#include <malloc.h>
+
+#include <vector>
+
+#include "core/base/bytes.h"
+
+namespace layercast::inline receiver {
+namespace {
+
+// With the stack and the program's own data, a receiver of one phone stays well under 1 MB.
+constexpr std::size_t kBytesPerPhone = std::size_t{700} << 10;
+
+// A buffer that grows would leave holes in the heap, so from this size on it gets its own pages.
+constexpr int kLargeBlock = 32 << 10;
+
+// About what the phones keep in smaller blocks.
+constexpr std::size_t kSmallBytesPerSlot = 48;
+
+std::size_t bytes_in_use() {
+  const struct mallinfo2 heap = mallinfo2();
+  return heap.uordblks + heap.hblkhd;
+}
+
+}  // namespace
+
+LeanHeap::LeanHeap(const Scenario& scenario, std::uint32_t phones)
+    : allowance_(bytes_in_use() + phones * kBytesPerPhone) {
+  mallopt(M_MMAP_THRESHOLD, kLargeBlock);
+  mallopt(M_TRIM_THRESHOLD, -1);  // Only when asked.
+  mallopt(M_TOP_PAD, 0);
+  trim();
+  const Bytes small_block(kLargeBlock / 2);
+  const std::vector<Bytes> touched(scenario.budget * kSmallBytesPerSlot / small_block.size(),
+                                   small_block);
+}
+
+bool LeanHeap::is_overgrown() const { return bytes_in_use() > allowance_; }
+
+void LeanHeap::trim() { malloc_trim(0); }
+
+}  // namespace layercast::inline receiver

@@ -1,0 +1,27 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+#include "core/scenario/scenario.h"
+
+namespace layercast::inline receiver {
+
+// Keeps the heap of a receiver's process small. The phones' scratch buffers grow to fit the worst
+// segment so far, so over a match every receiver would come to hold the worst case.
+class LeanHeap {
+ public:
+  // Gives back all that has been freed, and touches what the first segment will surely need.
+  LeanHeap(const Scenario& scenario, std::uint32_t phones);
+
+  // More has been allocated since construction than so many phones should keep. No system call.
+  bool is_overgrown() const;
+
+  // Gives back to the kernel all that has been freed.
+  static void trim();
+
+ private:
+  std::size_t allowance_;
+};
+
+}  // namespace layercast::inline receiver

@@ -1,0 +1,63 @@
+// layercast-receiver: one of a host's receivers. Thousands run on one machine, so it links no more
+// than a phone needs.
+
+#include <sys/resource.h>
+#include <unistd.h>
+
+#include <cstdio>
+
+#include "cluster/receiver/invocation.h"
+#include "cluster/receiver/lean_heap.h"
+#include "cluster/receiver/receiver.h"
+#include "cluster/receiver/shared_memory.h"
+#include "core/base/error.h"
+
+namespace layercast::inline receiver {
+namespace {
+
+constexpr int kLowestPriority = 19;
+
+// The descriptor is closed after this, so no other receiver's slate is within reach.
+Mapping map_own_slate(const Invocation& invocation, const RunSettings& settings) {
+  const std::size_t size = Slate::bytes_for(settings);
+  return {Descriptor(invocation.slates), Mapping::Access::kReadWrite, invocation.receiver * size,
+          size};
+}
+
+[[noreturn]] void receive(const Invocation& invocation) {
+  const Mapping ring_memory(Descriptor(invocation.ring), Mapping::Access::kReadOnly);
+  RingReader ring(ring_memory.bytes());
+  const RunSettings settings = parse_run_settings(ring.settings());
+  const Mapping slate_memory = map_own_slate(invocation, settings);
+  Slate slate(slate_memory.bytes(), settings);
+  const Seating seating{settings.deal(), invocation.host, invocation.receiver};
+  const LeanHeap heap(settings.scenario, seating.phones());
+  Receiver receiver(settings, seating, ring, slate);
+
+  // Starting at the host's priority lets a receiver resume promptly on a busy machine.
+  slate.set_ready_at(BootClock::now());
+  if (setpriority(PRIO_PROCESS, 0, kLowestPriority) != 0) throw_errno("cannot lower the priority");
+  while (receiver.step()) {
+    if (!heap.is_overgrown()) continue;
+    receiver.free_scratch();
+    LeanHeap::trim();
+  }
+  // The host ends its receivers after its last batch, and counts any earlier end as a failure.
+  while (true) pause();
+}
+
+}  // namespace
+}  // namespace layercast::inline receiver
+
+int main(int argc, char** argv) {
+  using namespace layercast;
+  try {
+    receive(Invocation::parse({argv + 1, argv + argc}));
+  } catch (const Error& error) {
+    std::fprintf(stderr, "%s: %s\n", kReceiverProgram, error.what());
+    return static_cast<int>(error.status());
+  } catch (const std::exception& error) {
+    std::fprintf(stderr, "%s: %s\n", kReceiverProgram, error.what());
+    return static_cast<int>(ExitStatus::kMachineFailed);
+  }
+}

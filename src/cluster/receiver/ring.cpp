@@ -1,0 +1,189 @@
+#include "cluster/receiver/ring.h"
+
+#include <linux/futex.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <climits>
+#include <cstring>
+
+#include "core/base/error.h"
+
+namespace layercast::inline receiver {
+
+struct RingNotices {
+  std::uint32_t format;
+  RingShape shape;
+  // A futex. It counts the times that there was news: of run time, or of a complete segment.
+  std::atomic<std::uint32_t> bell;
+  std::atomic<Instant> rung_at;
+  // Once true, the two below are valid.
+  std::atomic<bool> announced;
+  std::atomic<Instant> origin;
+  std::atomic<std::uint32_t> unsealed;
+};
+
+namespace {
+
+// It covers the slates too.
+constexpr std::uint32_t kFormat = 1;
+
+// When run time leaps by more than this, sleeping readers are woken to set their alarms anew.
+constexpr Duration kOversleep = std::chrono::milliseconds(5);
+
+// Which segment has a frame, and how much of it is there. One word, so the two always agree.
+struct alignas(std::uint64_t) FrameProgress {
+  std::uint32_t segment;
+  std::uint32_t arrived;
+};
+
+static_assert(std::atomic<FrameProgress>::is_always_lock_free &&
+                  std::atomic<Instant>::is_always_lock_free,
+              "only lock-free atomics work between processes");
+
+// Readers get a view that they could write through, but their mapping would not let them.
+struct Frame {
+  Frame(ByteView memory, const RingShape& shape, std::uint32_t segment)
+      : Frame(const_cast<std::uint8_t*>(memory.data()) + shape.frame_offset(segment), shape) {}
+
+  Frame(std::uint8_t* start, const RingShape& shape)
+      : progress(*reinterpret_cast<std::atomic<FrameProgress>*>(start)),
+        states(reinterpret_cast<std::atomic<SlotState>*>(start + kCacheLine), shape.slots),
+        packets(start + shape.packets_offset(), shape.slots * slot_stride(shape.packet_bytes)) {}
+
+  std::atomic<FrameProgress>& progress;
+  std::span<std::atomic<SlotState>> states;
+  ByteSpan packets;
+};
+
+const RingNotices& notices_in(ByteView memory) {
+  const auto* notices = reinterpret_cast<const RingNotices*>(memory.data());
+  if (memory.size() < sizeof(RingNotices) || notices->format != kFormat ||
+      notices->shape.bytes() != memory.size()) {
+    throw BadInput("the host's ring is in another format; install both programs from one build");
+  }
+  return *notices;
+}
+
+}  // namespace
+
+RingShape RingShape::of(const Scenario& scenario, std::string_view settings) {
+  const std::size_t live = 1 + divide_up(scenario.deadline_ms, scenario.segment_ms);
+  return {.frames = static_cast<std::uint32_t>(std::min<std::size_t>(live + 1, scenario.segments)),
+          .slots = scenario.budget,
+          .packet_bytes = scenario.packet_bytes,
+          .settings_bytes = static_cast<std::uint32_t>(settings.size())};
+}
+
+std::size_t RingShape::packets_offset() const { return kCacheLine + round_up(slots, kCacheLine); }
+
+std::size_t RingShape::frame_bytes() const {
+  return packets_offset() + slots * slot_stride(packet_bytes);
+}
+
+std::size_t RingShape::frame_offset(std::uint32_t segment) const {
+  return round_up(sizeof(RingNotices) + settings_bytes, kCacheLine) +
+         segment % frames * frame_bytes();
+}
+
+std::size_t RingShape::bytes() const { return frame_offset(0) + frames * frame_bytes(); }
+
+RingWriter::RingWriter(ByteSpan memory, const RingShape& shape, std::string_view settings)
+    : memory_(memory), shape_(shape), notices_(*new (memory.data()) RingNotices{kFormat, shape}) {
+  ensure(memory.size() == shape.bytes() && settings.size() == shape.settings_bytes);
+  std::ranges::copy(settings, memory.begin() + sizeof(RingNotices));
+}
+
+void RingWriter::announce(const Schedule& schedule) {
+  const Instant before = notices_.origin.exchange(schedule.origin, std::memory_order_relaxed);
+  // Release: the host has finished reading the slate rows that this lets receivers reuse.
+  notices_.unsealed.store(schedule.unsealed, std::memory_order_release);
+  const bool first = !notices_.announced.exchange(true, std::memory_order_release);
+  if (first || before - schedule.origin > kOversleep) ring_bell();
+}
+
+bool RingWriter::write(std::uint32_t segment, std::uint32_t slot, ByteView packet) {
+  ensure(slot < shape_.slots);
+  ensure(packet.empty() || packet.size() == kHeaderBytes + shape_.packet_bytes);
+  const Frame frame(memory_, shape_, segment);
+  FrameProgress progress = frame.progress.load(std::memory_order_relaxed);
+  if (progress.segment > segment) return false;
+  if (progress.segment < segment) {
+    // As in a sequence lock: whoever reads any of the new bytes will see in lapped() that the frame
+    // has changed hands. With none arrived, the new segment's readers do not look at the states.
+    progress = {segment, 0};
+    frame.progress.store(progress, std::memory_order_relaxed);
+    std::atomic_thread_fence(std::memory_order_release);
+    for (auto& state : frame.states) state.store(SlotState::kMissing, std::memory_order_relaxed);
+  }
+  if (frame.states[slot].load(std::memory_order_relaxed) != SlotState::kMissing) return false;
+
+  std::ranges::copy(packet, frame.packets.begin() + slot * slot_stride(shape_.packet_bytes));
+  // Release: whoever sees the state sees the packet, and whoever sees the count sees the states.
+  frame.states[slot].store(packet.empty() ? SlotState::kIdle : SlotState::kPacket,
+                           std::memory_order_release);
+  frame.progress.store({segment, ++progress.arrived}, std::memory_order_release);
+  if (progress.arrived == shape_.slots) ring_bell();
+  return true;
+}
+
+void RingWriter::ring_bell() {
+  notices_.rung_at.store(BootClock::now(), std::memory_order_relaxed);
+  // Release: whoever sees the new count sees the news.
+  notices_.bell.fetch_add(1, std::memory_order_release);
+  syscall(SYS_futex, &notices_.bell, FUTEX_WAKE, INT_MAX);
+}
+
+RingReader::RingReader(ByteView memory)
+    : memory_(memory),
+      notices_(notices_in(memory)),
+      shape_(notices_.shape),
+      states_(shape_.slots) {}
+
+std::string_view RingReader::settings() const {
+  return as_text(memory_.subspan(sizeof(RingNotices), shape_.settings_bytes));
+}
+
+std::optional<Schedule> RingReader::schedule() const {
+  if (!notices_.announced.load(std::memory_order_acquire)) return std::nullopt;
+  return Schedule{notices_.origin.load(std::memory_order_relaxed),
+                  notices_.unsealed.load(std::memory_order_acquire)};
+}
+
+std::uint32_t RingReader::arrived(std::uint32_t segment) const {
+  const FrameProgress progress =
+      Frame(memory_, shape_, segment).progress.load(std::memory_order_acquire);
+  return progress.segment == segment ? progress.arrived : 0;
+}
+
+SegmentAir RingReader::air(RunId run, std::uint32_t segment) {
+  const Frame frame(memory_, shape_, segment);
+  if (arrived(segment) == 0) {
+    std::ranges::fill(states_, SlotState::kMissing);
+  } else {
+    std::ranges::transform(frame.states, states_.begin(),
+                           [](const auto& state) { return state.load(std::memory_order_acquire); });
+  }
+  return {run, segment, shape_.packet_bytes, states_, frame.packets};
+}
+
+bool RingReader::lapped(std::uint32_t segment) const {
+  // Keeps the reading of packets before this load.
+  std::atomic_thread_fence(std::memory_order_acquire);
+  return Frame(memory_, shape_, segment).progress.load(std::memory_order_relaxed).segment > segment;
+}
+
+std::uint32_t RingReader::bell() const { return notices_.bell.load(std::memory_order_acquire); }
+
+Instant RingReader::sleep(std::uint32_t bell, Instant until) const {
+  const Instant start = BootClock::now();
+  if (until <= start) return start;
+  const auto seconds = std::chrono::floor<std::chrono::seconds>(until - start);
+  const timespec limit{seconds.count(), (until - start - seconds).count()};
+  syscall(SYS_futex, &notices_.bell, FUTEX_WAIT, bell, &limit);
+  if (this->bell() == bell) return std::min(until, BootClock::now());
+  return std::clamp(notices_.rung_at.load(std::memory_order_relaxed), start, until);
+}
+
+}  // namespace layercast::inline receiver

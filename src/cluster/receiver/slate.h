@@ -1,0 +1,71 @@
+// The only shared memory that a receiver can write: its phones' results, for the host to read. It
+// outlasts the process, so a restarted receiver goes on where the last one stopped.
+//
+//   | status | row 0 | row 1 | ...                          segment s lies in row s % rows
+//
+// Every entry is one word that names its segment. So rows need no clearing, a crash cannot leave
+// half an entry, and whatever else the memory may hold reads as no entry.
+#pragma once
+
+#include <atomic>
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+
+#include "core/base/bytes.h"
+#include "core/phone/outcome.h"
+#include "core/scenario/run_settings.h"
+#include "os/clock.h"
+
+namespace layercast::inline receiver {
+
+struct PhoneResult {
+  Outcome outcome;
+  // From the end of the air time to the verifying of its highest layer. It is kept rounded up to a
+  // 65,535th of the time allowed.
+  Duration decode_time{};
+};
+
+class Slate {
+ public:
+  // The same for every receiver of a run, in whole pages.
+  static std::size_t bytes_for(const RunSettings& settings);
+  // A receiver may write of this many segments, from the first that is unsealed.
+  static std::uint32_t rows_for(const Scenario& scenario);
+
+  // `memory` starts out zeroed.
+  Slate(ByteSpan memory, const RunSettings& settings);
+
+  // When the present process was ready to decode. The host clears it before starting one.
+  std::optional<Instant> ready_at() const;
+  void set_ready_at(std::optional<Instant> instant);
+
+  // The receiver has finished with, or abandoned, every segment before this one.
+  std::uint32_t reached() const;
+  void set_reached(std::uint32_t segment);
+
+  // `place` counts the receiver's own phones from 0.
+  std::optional<PhoneResult> result(std::uint32_t segment, std::uint32_t place) const;
+  void set_result(std::uint32_t segment, std::uint32_t place, const PhoneResult& result);
+
+  // The outcomes are those that the first so many slots to arrive would give.
+  std::optional<std::uint32_t> slots_played(std::uint32_t segment) const;
+  void set_slots_played(std::uint32_t segment, std::uint32_t count);
+
+  // The receiver found that it had stood still in the segment's turn.
+  bool paused(std::uint32_t segment) const;
+  void set_paused(std::uint32_t segment);
+
+ private:
+  std::optional<std::uint32_t> read(std::uint32_t segment, std::size_t column) const;
+  void write(std::uint32_t segment, std::size_t column, std::uint32_t value);
+  std::size_t word_of(std::uint32_t segment, std::size_t column) const;
+
+  std::span<std::atomic<std::uint64_t>> words_;
+  std::uint32_t rows_;
+  std::size_t columns_;
+  std::uint32_t layers_;
+  Duration time_unit_;
+};
+
+}  // namespace layercast::inline receiver

@@ -1,0 +1,37 @@
+// When hosts and receivers deal with a segment, in run time.
+//
+//   start            end                     deadline
+//     |--- on air ---|--- its turn ---| - - - - |--- kSealDelay ---| sealed
+//
+// A segment's turn is when its phones normally decode it. It lasts until the deadline or the next
+// segment's turn, whichever comes first. Absence is judged by turns, and not by what was decoded.
+#pragma once
+
+#include <cstdint>
+
+#include "core/base/ranges.h"
+#include "core/scenario/scenario.h"
+#include "os/clock.h"
+
+namespace layercast::inline receiver {
+
+inline constexpr Duration kSealDelay = std::chrono::milliseconds(250);
+
+struct Interval {
+  Duration from{};
+  Duration to{};
+};
+
+// The first segment that begins after `time`, or the number of segments if there is none.
+std::uint32_t first_segment_after(const Scenario& scenario, Duration time);
+
+Interval turn_of(const Scenario& scenario, std::uint32_t segment);
+
+// A receiver waits for missing slots until then at least. It covers the feed's ordinary delay, so
+// that overload is never blamed on the feed.
+Duration overdue_at(const Scenario& scenario, std::uint32_t segment);
+
+// The segments whose turn the interval touches.
+Range turns_in(const Scenario& scenario, Interval interval);
+
+}  // namespace layercast::inline receiver

@@ -1,0 +1,182 @@
+// The gateway ignores a field that it does not know, so a misspelt name would silently turn a
+// conditional write into a plain one. Each name is therefore written once, here, and tested against
+// a real etcd. It leaves out fields that are zero, false or empty, and gives 64-bit numbers as
+// text.
+#include "cluster/store/etcd_gateway.h"
+
+#include <fmt/core.h>
+#include <httplib.h>
+#include <openssl/evp.h>
+
+#include <csignal>
+#include <nlohmann/json.hpp>
+
+#include "cluster/layout/address.h"
+#include "core/base/bytes.h"
+
+namespace layercast::inline store {
+namespace {
+
+using Json = nlohmann::json;
+
+constexpr int kHttpOk = 200;
+
+unsigned char* bytes_of(std::string& text) { return reinterpret_cast<unsigned char*>(text.data()); }
+
+std::string to_base64(std::string_view bytes) {
+  std::string text(4 * divide_up(bytes.size(), 3) + 1, '\0');
+  text.resize(EVP_EncodeBlock(bytes_of(text), as_bytes(bytes).data(), bytes.size()));
+  return text;
+}
+
+std::string from_base64(std::string_view text) {
+  std::string bytes(text.size(), '\0');
+  const int padded = EVP_DecodeBlock(bytes_of(bytes), as_bytes(text).data(), text.size());
+  const int padding = text.size() - (text.find_last_not_of('=') + 1);
+  if (padded < padding) throw EtcdFailure("etcd's answer is not base64");
+  bytes.resize(padded - padding);
+  return bytes;
+}
+
+std::uint64_t number(const Json& object, const char* name) {
+  return std::strtoull(object.value(name, "0").c_str(), nullptr, 10);
+}
+
+Json child(const Json& object, const char* name) { return object.value(name, Json::object()); }
+
+Json to_json(const KeyRange& range) {
+  return {{"key", to_base64(range.begin)}, {"range_end", to_base64(range.end)}};
+}
+
+// A key that does not exist has the creation revision 0.
+Json compare_creation(const std::string& key, const char* with_zero) {
+  return {
+      {"key", to_base64(key)}, {"target", "CREATE"}, {"result", with_zero}, {"create_revision", 0}};
+}
+
+Json to_json(const Transaction& transaction) {
+  Json compare = Json::array();
+  Json success = Json::array();
+  Json failure = Json::array();
+  for (const auto& key : transaction.absent) compare.push_back(compare_creation(key, "EQUAL"));
+  for (const auto& key : transaction.present) compare.push_back(compare_creation(key, "GREATER"));
+  for (const auto& [key, value] : transaction.puts) {
+    success.push_back({{"request_put", {{"key", to_base64(key)}, {"value", to_base64(value)}}}});
+  }
+  for (const KeyRange& range : transaction.deletes) {
+    success.push_back({{"request_delete_range", to_json(range)}});
+  }
+  for (const KeyRange& range : transaction.reads) {
+    failure.push_back({{"request_range", to_json(range)}});
+    success.push_back(failure.back());
+  }
+  return {{"compare", compare}, {"success", success}, {"failure", failure}};
+}
+
+}  // namespace
+
+std::string etcd_url(const std::string& address, std::uint16_t port) {
+  return "https://" + with_port(address, port);
+}
+
+std::string peer_url(const Node& node) {
+  return etcd_url(node.address, node.port(Port::kEtcdPeer));
+}
+
+class EtcdGateway::Connection {
+ public:
+  Connection(const Node& member, const Keys& keys)
+      : name_(member.name()),
+        client_(member.address, member.port(Port::kEtcdClient), keys.certificate,
+                keys.private_key) {
+    if (!client_.is_valid()) throw BadInput("cannot use the key " + keys.private_key.string());
+    // OpenSSL writes to the socket without MSG_NOSIGNAL.
+    static const auto previous_handler [[maybe_unused]] = std::signal(SIGPIPE, SIG_IGN);
+    client_.set_ca_cert_path(keys.authority);
+    client_.enable_server_certificate_verification(true);
+    client_.set_keep_alive(true);
+    client_.set_tcp_nodelay(true);
+    // A member without a leader then refuses at once, instead of holding the request.
+    client_.set_default_headers({{"Grpc-Metadata-Hasleader", "true"}});
+  }
+
+  void set_patience(Duration patience) {
+    client_.set_connection_timeout(patience);
+    client_.set_read_timeout(patience);
+    client_.set_write_timeout(patience);
+  }
+
+  Json call(const std::string& method, const Json& request = Json::object()) {
+    const httplib::Result reply = client_.Post("/v3/" + method, request.dump(), "application/json");
+    if (!reply) fail(fmt::format("no answer ({})", to_string(reply.error())));
+    Json answer = Json::parse(reply->body, nullptr, /*allow_exceptions=*/false);
+    if (!answer.is_object()) fail(fmt::format("HTTP status {} without JSON", reply->status));
+    if (reply->status != kHttpOk) fail(answer.value("error", "refused"));
+    return answer;
+  }
+
+ private:
+  [[noreturn]] void fail(const std::string& cause) const {
+    throw EtcdFailure(fmt::format("{}: {}", name_, cause));
+  }
+
+  std::string name_;
+  httplib::SSLClient client_;
+};
+
+EtcdGateway::EtcdGateway(const Node& member, const Keys& keys)
+    : member_(member), connection_(std::make_unique<Connection>(member, keys)) {}
+
+EtcdGateway::EtcdGateway(EtcdGateway&&) noexcept = default;
+
+EtcdGateway::~EtcdGateway() = default;
+
+void EtcdGateway::set_patience(Duration patience) { connection_->set_patience(patience); }
+
+EtcdGateway::Answer EtcdGateway::transact(const Transaction& transaction) {
+  const Json reply = connection_->call("kv/txn", to_json(transaction));
+  Answer answer{.written = reply.value("succeeded", false),
+                .revision = number(child(reply, "header"), "revision")};
+  for (const Json& response : child(reply, "responses")) {
+    for (const Json& record : child(child(response, "response_range"), "kvs")) {
+      answer.records[from_base64(record.value("key", ""))] = from_base64(record.value("value", ""));
+    }
+  }
+  return answer;
+}
+
+void EtcdGateway::compact(std::uint64_t revision) {
+  connection_->call("kv/compaction", {{"revision", std::to_string(revision)}, {"physical", true}});
+}
+
+EtcdGateway::Status EtcdGateway::status() {
+  const Json reply = connection_->call("maintenance/status");
+  return {.id = number(child(reply, "header"), "member_id"),
+          .leader = number(reply, "leader"),
+          .learner = reply.value("isLearner", false)};
+}
+
+std::vector<MemberId> EtcdGateway::identities_of(const Node& node) {
+  std::vector<MemberId> identities;
+  for (const Json& listed : child(connection_->call("cluster/member/list"), "members")) {
+    if (child(listed, "peerURLs") == Json::array({peer_url(node)})) {
+      identities.push_back(number(listed, "ID"));
+    }
+  }
+  return identities;
+}
+
+MemberId EtcdGateway::add_learner(const Node& node) {
+  const Json request{{"peerURLs", Json::array({peer_url(node)})}, {"isLearner", true}};
+  return number(child(connection_->call("cluster/member/add", request), "member"), "ID");
+}
+
+void EtcdGateway::promote(MemberId learner) {
+  connection_->call("cluster/member/promote", {{"ID", std::to_string(learner)}});
+}
+
+void EtcdGateway::remove(MemberId id) {
+  connection_->call("cluster/member/remove", {{"ID", std::to_string(id)}});
+}
+
+}  // namespace layercast::inline store

@@ -1,0 +1,71 @@
+// One etcd member's JSON gateway, over a kept-alive connection with mutual TLS. Calls block. One
+// thread at a time may use an object.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "cluster/layout/layout.h"
+#include "cluster/store/records.h"
+#include "core/base/error.h"
+#include "os/clock.h"
+
+namespace layercast::inline store {
+
+// The member refused or did not answer in time. A change may still take effect later.
+struct EtcdFailure : MachineFailure {
+  using MachineFailure::MachineFailure;
+};
+
+using MemberId = std::uint64_t;
+
+std::string etcd_url(const std::string& address, std::uint16_t port);
+std::string peer_url(const Node& node);
+
+class EtcdGateway {
+ public:
+  struct Answer {
+    bool written = false;
+    std::uint64_t revision = 0;
+    Records records;  // Of all the reads.
+  };
+
+  struct Status {
+    MemberId id = 0;
+    MemberId leader = 0;  // 0: none.
+    bool learner = false;
+  };
+
+  // Throws BadInput if the keys are unusable.
+  EtcdGateway(const Node& member, const Keys& keys);
+  EtcdGateway(EtcdGateway&& other) noexcept;
+  ~EtcdGateway();
+
+  const Node& member() const { return member_; }
+
+  // The longest silence that later calls put up with.
+  void set_patience(Duration patience);
+
+  Answer transact(const Transaction& transaction);
+  // Frees the space of what was deleted before `revision`.
+  void compact(std::uint64_t revision);
+
+  // etcd answers only once it has applied the log up to its own arrival.
+  Status status();
+
+  // The identities under which this member lists `node`. The answer may be stale.
+  std::vector<MemberId> identities_of(const Node& node);
+  MemberId add_learner(const Node& node);
+  void promote(MemberId learner);
+  void remove(MemberId id);
+
+ private:
+  class Connection;
+
+  Node member_;
+  std::unique_ptr<Connection> connection_;
+};
+
+}  // namespace layercast::inline store

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <functional>
+#include <list>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "cluster/node/role.h"
+#include "cluster/store/recovery.h"
+
+namespace layercast::inline store {
+
+// A member's links to the other two. It hears each on the one link that it dials, so presences
+// arrive in order even across restarts.
+class Fellows {
+ public:
+  // `changed` is called when what we hear has changed.
+  Fellows(const NodeContext& context, const std::function<void()>& changed);
+
+  void announce(const Presence& me);
+
+  // Our own entry is the last one announced.
+  const Members& members() const { return members_; }
+
+ private:
+  void admit(std::unique_ptr<Link> link);
+
+  std::uint32_t self_;
+  Members members_;
+  std::vector<std::unique_ptr<Link>> dialled_;
+  std::list<std::unique_ptr<Link>> listeners_;
+  Subscription service_;
+};
+
+}  // namespace layercast::inline store

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <list>
+#include <memory>
+
+#include "cluster/feed/feed_link.h"
+#include "cluster/feed/known_run.h"
+#include "cluster/node/role.h"
+
+namespace layercast::inline tower {
+
+// A tower's links to the other tower and from the operator, which carry settings and time.
+class TimeLinks {
+ public:
+  TimeLinks(const NodeContext& context, KnownRun& run);
+
+  // Call it at every beat.
+  void tend(Instant now);
+
+ private:
+  void accept(std::unique_ptr<Link> link);
+
+  NodeContext context_;
+  KnownRun& run_;
+  std::list<FeedLink> dialled_;
+  std::list<FeedLink> accepted_;
+  Subscription service_;
+};
+
+}  // namespace layercast::inline tower

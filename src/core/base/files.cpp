@@ -1,0 +1,121 @@
+#include "core/base/files.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <array>
+#include <cerrno>
+#include <cstdlib>
+#include <fstream>
+#include <sstream>
+#include <vector>
+
+#include "core/base/error.h"
+
+namespace layercast::inline base {
+namespace {
+
+Path directory_of(const Path& path) { return std::filesystem::absolute(path).parent_path(); }
+
+bool write_all(const Descriptor& file, std::string_view content) {
+  while (!content.empty()) {
+    const ssize_t written = write(file.get(), content.data(), content.size());
+    if (written < 0 && errno != EINTR) return false;
+    if (written > 0) content.remove_prefix(written);
+  }
+  return true;
+}
+
+void sync_with(int (*system_call)(int), const Path& path) {
+  const Descriptor directory(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!directory || system_call(directory.get()) != 0) {
+    throw_errno("cannot sync " + path.string());
+  }
+}
+
+}  // namespace
+
+Descriptor::~Descriptor() {
+  if (fd_ >= 0) close(fd_);
+}
+
+std::string read_file(const Path& path, std::size_t max_bytes) {
+  const auto unreadable = [&] {
+    return BadInput("cannot read " + path.string() + ": " + std::generic_category().message(errno));
+  };
+  const Descriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  if (!file) throw unreadable();
+  std::string content;
+  std::array<char, 1 << 14> block;
+  while (const ssize_t count = read(file.get(), block.data(), block.size())) {
+    if (count < 0 && errno != EINTR) throw unreadable();
+    if (count > 0) content.append(block.data(), count);
+    if (content.size() > max_bytes) {
+      throw BadInput(path.string() + " is larger than the limit of " + std::to_string(max_bytes) +
+                     " bytes");
+    }
+  }
+  return content;
+}
+
+std::string_view without_byte_order_mark(std::string_view text) {
+  constexpr std::string_view kMark = "\xef\xbb\xbf";
+  return text.starts_with(kMark) ? text.substr(kMark.size()) : text;
+}
+
+std::string last_line(const Path& log) {
+  std::ifstream lines(log);
+  std::string last;
+  for (std::string line; std::getline(lines, line);) {
+    if (!line.empty()) last = line;
+  }
+  return last;
+}
+
+void write_file(const Path& path, std::string_view content, Readers readers) {
+  const Path draft = path.string() + "." + std::to_string(gettid()) + ".part";
+  const mode_t mode = readers == Readers::kOwnerOnly ? 0600 : 0666;
+  unlink(draft.c_str());
+  const Descriptor file(open(draft.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, mode));
+  if (!file || !write_all(file, content) || fsync(file.get()) != 0 ||
+      rename(draft.c_str(), path.c_str()) != 0) {
+    const int cause = errno;
+    unlink(draft.c_str());
+    errno = cause;
+    throw_errno("cannot write " + path.string());
+  }
+  sync_directory(directory_of(path));
+}
+
+void make_directory(const Path& path) {
+  std::error_code error;
+  if (std::filesystem::is_directory(path, error)) return;
+  make_directory(directory_of(path));
+  std::filesystem::create_directory(path, error);
+  if (error == std::errc::file_exists) throw BadInput(path.string() + " is not a directory");
+  if (error) throw MachineFailure("cannot create " + path.string() + ": " + error.message());
+  sync_directory(directory_of(path));
+}
+
+void sync_directory(const Path& path) { sync_with(fsync, path); }
+
+void sync_file_system(const Path& directory) { sync_with(syncfs, directory); }
+
+Path this_program() { return std::filesystem::read_symlink("/proc/self/exe"); }
+
+Path find_program(const std::string& name) {
+  const Path here = this_program().parent_path();
+  std::vector<Path> places{here, here.parent_path() / "libexec/layercast", here.parent_path()};
+  const char* search_path = std::getenv("PATH");
+  std::istringstream entries(search_path != nullptr ? search_path : "");
+  for (std::string entry; std::getline(entries, entry, ':');) places.emplace_back(entry);
+  for (const Path& place : places) {
+    const Path program = place / name;
+    if (access(program.c_str(), X_OK) == 0 && !std::filesystem::is_directory(program)) {
+      return std::filesystem::absolute(program);
+    }
+  }
+  throw MachineFailure("cannot find the program " + name + " in " + here.string() + " or on PATH");
+}
+
+}  // namespace layercast::inline base

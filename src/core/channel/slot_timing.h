@@ -1,0 +1,34 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+namespace layercast::inline channel {
+
+// Air time that fills only the first `on_ms` of every `period_ms`. The periods start afresh
+// with each segment.
+struct AirWindows {
+  double period_ms = 0;
+  double on_ms = 0;
+};
+
+// When a segment's slots are on air: evenly spaced over its air time.
+struct SlotTiming {
+  std::uint32_t slots = 0;
+  double segment_ms = 0;
+  std::optional<AirWindows> air;
+
+  // From one slot to the next, within a window.
+  double slot_ms() const;
+
+  // From the start of the segment.
+  double start_ms(std::uint32_t slot) const;
+
+  // The first slot that starts at or after this time, or `slots` if none does.
+  std::uint32_t first_slot_from(double ms) const;
+
+  // The first later slot with a pause in the air time before it, or `slots` if there is none.
+  std::uint32_t next_window(std::uint32_t slot) const;
+};
+
+}  // namespace layercast::inline channel

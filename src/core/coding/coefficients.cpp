@@ -1,0 +1,76 @@
+#include "core/coding/coefficients.h"
+
+#include <algorithm>
+#include <bit>
+#include <cmath>
+#include <cstring>
+
+#include "core/base/random.h"
+#include "core/field/gf256.h"
+
+namespace layercast::inline coding {
+namespace {
+
+Random stream_of(const RepairRecipe& recipe, std::uint32_t number) {
+  return {Stream::kCoefficients, {recipe.seed, number}};
+}
+
+void draw_dense(Random random, Field field, ByteSpan row) {
+  const std::uint64_t mask = field == Field::kBinary ? 0x0101010101010101 : ~std::uint64_t{0};
+  std::size_t at = 0;
+  for (; at + sizeof mask <= row.size(); at += sizeof mask) {
+    const std::uint64_t eight = random.next() & mask;
+    std::memcpy(&row[at], &eight, sizeof eight);
+  }
+  for (std::uint64_t rest = random.next() & mask; at < row.size(); rest >>= 8) row[at++] = rest;
+}
+
+// 64 bits, each set with chance density / 65,536. It compares 64 random numbers with the density
+// all at once, from their top bits down, until each is known to be above or below.
+std::uint64_t draw_bits(Random& random, std::uint16_t density) {
+  std::uint64_t below = 0;
+  std::uint64_t undecided = ~std::uint64_t{0};
+  for (unsigned bit = 0x8000; bit != 0 && undecided != 0; bit >>= 1) {
+    const std::uint64_t differ = random.next() & undecided;
+    if ((density & bit) != 0) below |= differ;
+    undecided ^= differ;
+  }
+  return below;
+}
+
+}  // namespace
+
+RepairRecipe recipe_for(const LayerCode& code, std::uint64_t seed, std::uint32_t segment,
+                        std::uint32_t layer) {
+  RepairRecipe recipe{.field = code.field};
+  recipe.seed = Random(Stream::kCoefficients, {seed, segment, layer}).next();
+  if (code.density < 1) {
+    recipe.density = static_cast<std::uint16_t>(std::min(
+        std::ceil(code.density * RepairRecipe::kDensityUnits), RepairRecipe::kDensityUnits - 1));
+  }
+  return recipe;
+}
+
+void draw_coefficients(const RepairRecipe& recipe, std::uint32_t number, ByteSpan row) {
+  if (recipe.density == RepairRecipe::kDense) {
+    return draw_dense(stream_of(recipe, number), recipe.field, row);
+  }
+  std::vector<Coefficient> entries;
+  draw_sparse_coefficients(recipe, number, row.size(), entries);
+  std::ranges::fill(row, 0);
+  for (const Coefficient entry : entries) row[entry.column] = entry.factor;
+}
+
+void draw_sparse_coefficients(const RepairRecipe& recipe, std::uint32_t number,
+                              std::uint32_t columns, std::vector<Coefficient>& row) {
+  Random random = stream_of(recipe, number);
+  for (std::uint32_t first = 0; first < columns; first += 64) {
+    for (std::uint64_t bits = draw_bits(random, recipe.density); bits != 0; bits &= bits - 1) {
+      const std::uint32_t column = first + std::countr_zero(bits);
+      if (column >= columns) break;
+      row.push_back({column, recipe.field == Field::kBinary ? 1 : 1 + random.below(gf256::kUnits)});
+    }
+  }
+}
+
+}  // namespace layercast::inline coding

@@ -1,0 +1,42 @@
+// A repair packet's coefficients, which follow from its header alone.
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "core/base/bytes.h"
+#include "core/coding/code.h"
+
+namespace layercast::inline coding {
+
+// What the repair packets of one layer in one segment have in common.
+struct RepairRecipe {
+  static constexpr std::uint16_t kDense = 0;
+  static constexpr double kDensityUnits = 1 << 16;
+
+  std::uint32_t seed = 0;
+  Field field = Field::kBytes;
+  // The chance that a coefficient is not zero, in 65,536ths, or kDense.
+  std::uint16_t density = kDense;
+
+  bool operator==(const RepairRecipe&) const = default;
+};
+
+// The density is rounded up.
+RepairRecipe recipe_for(const LayerCode& code, std::uint64_t seed, std::uint32_t segment,
+                        std::uint32_t layer);
+
+// Fills `row`, one coefficient for each source packet, for the layer's packet `number`. They are
+// independent: uniform over the field if dense, and otherwise zero or uniform over the rest.
+void draw_coefficients(const RepairRecipe& recipe, std::uint32_t number, ByteSpan row);
+
+struct Coefficient {
+  std::uint32_t column : 24;
+  std::uint32_t factor : 8;
+};
+
+// Appends those of the same row that are not zero. The recipe must not be dense.
+void draw_sparse_coefficients(const RepairRecipe& recipe, std::uint32_t number,
+                              std::uint32_t columns, std::vector<Coefficient>& row);
+
+}  // namespace layercast::inline coding

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "core/base/bytes.h"
+#include "core/coding/air.h"
+#include "core/coding/plan.h"
+
+namespace layercast::inline coding {
+
+// Each layer's length and checksum, as a plan records them.
+std::vector<LayerContent> contents_of(std::span<const Bytes> layers);
+
+// Every packet of one segment: a pure function of the plan and the source.
+class EncodedSegment {
+ public:
+  // The layers must be those of the plan: contents_of(layers) == plan.contents.
+  EncodedSegment(const Plan& plan, std::span<const Bytes> layers);
+
+  // Header and payload. Empty for an idle slot.
+  ByteView packet(std::uint32_t slot) const;
+
+  // Valid while this object lives.
+  SegmentAir air() const;
+
+ private:
+  RunId run_;
+  std::uint32_t segment_;
+  std::uint32_t packet_bytes_;
+  std::vector<SlotState> slots_;
+  AlignedBytes packets_;
+};
+
+}  // namespace layercast::inline coding

@@ -1,0 +1,68 @@
+// A segment's plan: with the source, it fixes every byte that goes on air.
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "core/coding/checksum.h"
+#include "core/coding/code.h"
+
+namespace layercast::inline coding {
+
+inline constexpr std::uint32_t kMaxLayers = 16;
+inline constexpr std::uint32_t kMaxSourcePackets = 1 << 20;  // In one layer.
+inline constexpr std::uint32_t kCodingVersion = 1;
+
+using RunId = std::uint64_t;
+using PlanDigest = std::uint64_t;
+
+struct Allocation {
+  std::vector<LayerAllocation> layers;
+  // The layer of each slot, from 1, with 0 for an idle slot. A layer's packets are numbered in
+  // the order of their slots.
+  std::vector<std::uint8_t> schedule;
+
+  bool operator==(const Allocation&) const = default;
+};
+
+struct LayerContent {
+  std::uint32_t bytes = 0;
+  Checksum checksum;
+
+  bool operator==(const LayerContent&) const = default;
+};
+
+struct Plan {
+  RunId run = 0;
+  std::uint32_t segment = 0;
+  std::uint32_t coding_version = kCodingVersion;
+  std::uint32_t packet_bytes = 0;
+  // Coefficients are a pure function of this seed, the segment, the layer and the packet's number.
+  std::uint64_t seed = 0;
+  Allocation allocation;
+  std::vector<LayerContent> contents;
+  // For each group, the share of its judged phones that should reach the target. Never on air.
+  std::vector<double> predicted;
+
+  bool operator==(const Plan&) const = default;
+};
+
+std::uint64_t source_packets_in(std::span<const LayerAllocation> layers);
+
+// Whether the parts agree: a content for each layer, as many source packets as its bytes need, as
+// many slots as it has packets, and a code that exists.
+bool is_consistent(const Plan& plan);
+
+// The plan as it is stored. Equal plans give equal bytes.
+std::string serialize(const Plan& plan);
+
+// Throws BadInput unless the bytes are a whole, consistent plan in a known format.
+Plan parse_plan(std::string_view bytes);
+
+// The low 64 bits of the XXH3-128 of the stored plan.
+PlanDigest digest(const Plan& plan);
+
+}  // namespace layercast::inline coding

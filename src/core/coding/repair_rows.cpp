@@ -1,0 +1,76 @@
+#include "core/coding/repair_rows.h"
+
+#include <numeric>
+
+namespace layercast::inline coding {
+
+void SparseRows::draw(const RepairRecipe& recipe, std::span<const std::uint32_t> numbers,
+                      std::uint32_t columns, Scratch scratch) {
+  constexpr double kMostLeanEntries = 8000;
+  const double expected = recipe.density / RepairRecipe::kDensityUnits * numbers.size() * columns;
+  const bool too_many = scratch == Scratch::kLean && expected > kMostLeanEntries;
+  if (too_many) *this = {};
+  row_count_ = numbers.size();
+  column_count_ = columns;
+  if (too_many) {
+    redrawn_.emplace(recipe, numbers, columns);
+    return;
+  }
+  redrawn_.reset();
+
+  // Growing by doubling would waste much of a receiver's memory.
+  constexpr double kMargin = 1.05;
+  entries_.clear();
+  entries_.reserve(kMargin * expected);
+  row_starts_.assign(1, 0);
+  for (const std::uint32_t number : numbers) {
+    draw_sparse_coefficients(recipe, number, columns, entries_);
+    row_starts_.push_back(entries_.size());
+  }
+  index_columns(columns);
+}
+
+// A counting sort. Each column is filled from its end, which leaves its start behind.
+void SparseRows::index_columns(std::uint32_t columns) {
+  column_starts_.assign(columns + 1, 0);
+  for (const Coefficient entry : entries_) ++column_starts_[entry.column];
+  std::partial_sum(column_starts_.begin(), column_starts_.end(), column_starts_.begin());
+  rows_.reserve(entries_.capacity());
+  rows_.resize(entries_.size());
+  for (std::uint32_t r = rows(); r-- > 0;) {
+    for (const Coefficient entry : row(r)) rows_[--column_starts_[entry.column]] = r;
+  }
+}
+
+void RepairRows::reset(const RepairRecipe& recipe, std::uint32_t columns) {
+  recipe_ = recipe;
+  columns_ = columns;
+  numbers_.clear();
+  dense_.clear();
+  has_sparse_ = false;
+}
+
+const std::uint8_t* RepairRows::dense(std::uint32_t row) {
+  if (dense_.size() <= row) dense_.resize(row + 1);
+  Bytes& coefficients = dense_[row];
+  if (coefficients.empty()) {
+    coefficients.resize(columns_);
+    draw_coefficients(recipe_, numbers_[row], coefficients);
+  }
+  return coefficients.data();
+}
+
+bool RepairRows::suits_peeling() const {
+  constexpr double kMaxEntries = 1 << 23;
+  const double density = recipe_.density / RepairRecipe::kDensityUnits;
+  return recipe_.density != RepairRecipe::kDense && density <= kMaxPeeledDensity &&
+         density * numbers_.size() * columns_ <= kMaxEntries;
+}
+
+const SparseRows& RepairRows::sparse(Scratch scratch) {
+  if (!has_sparse_) sparse_.draw(recipe_, numbers_, columns_, scratch);
+  has_sparse_ = true;
+  return sparse_;
+}
+
+}  // namespace layercast::inline coding

@@ -1,0 +1,87 @@
+// The coefficients of one layer's repair packets in one segment: a row for each packet and a
+// column for each source packet. They follow from the headers alone, so phones may share them.
+// Nothing is drawn until a phone needs it.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "core/coding/coefficients.h"
+#include "core/coding/redrawn_rows.h"
+#include "core/coding/scratch.h"
+
+namespace layercast::inline coding {
+
+// Above this density, dense arithmetic is faster than skipping the zeros.
+inline constexpr double kMaxPeeledDensity = 0.4;
+
+// The coefficients that are not zero, by row and by column. A span is valid until the next call of
+// the function that gave it.
+class SparseRows {
+ public:
+  // Keeps a view of `numbers`.
+  void draw(const RepairRecipe& recipe, std::span<const std::uint32_t> numbers,
+            std::uint32_t columns, Scratch scratch);
+
+  std::size_t rows() const { return row_count_; }
+  std::size_t columns() const { return column_count_; }
+
+  std::span<const Coefficient> row(std::uint32_t row) const {
+    if (redrawn_) [[unlikely]]
+      return redrawn_->row(row);
+    return {entries_.data() + row_starts_[row], entries_.data() + row_starts_[row + 1]};
+  }
+
+  std::span<const std::uint32_t> rows_with(std::uint32_t column) const {
+    if (redrawn_) [[unlikely]]
+      return redrawn_->rows_with(column);
+    return {rows_.data() + column_starts_[column], rows_.data() + column_starts_[column + 1]};
+  }
+
+  std::size_t count_rows_with(std::uint32_t column) const {
+    return redrawn_ ? redrawn_->count_rows_with(column) : rows_with(column).size();
+  }
+
+ private:
+  void index_columns(std::uint32_t columns);
+
+  std::size_t row_count_ = 0;
+  std::size_t column_count_ = 0;
+  mutable std::optional<RedrawnRows> redrawn_;  // In place of the lists, if they are too long.
+  std::vector<Coefficient> entries_;
+  std::vector<std::uint32_t> row_starts_;
+  std::vector<std::uint32_t> rows_;
+  std::vector<std::uint32_t> column_starts_;
+};
+
+class RepairRows {
+ public:
+  // Starts on another layer or segment, with no rows.
+  void reset(const RepairRecipe& recipe, std::uint32_t columns);
+
+  // The next row is that of the layer's packet `number`.
+  void add(std::uint32_t number) { numbers_.push_back(number); }
+
+  const RepairRecipe& recipe() const { return recipe_; }
+
+  // One row in full. Valid until reset().
+  const std::uint8_t* dense(std::uint32_t row);
+
+  // Whether skipping the zeros pays, and the other entries are few enough to hold at once.
+  bool suits_peeling() const;
+
+  // All rows. No row may be added afterwards.
+  const SparseRows& sparse(Scratch scratch);
+
+ private:
+  RepairRecipe recipe_;
+  std::uint32_t columns_ = 0;
+  std::vector<std::uint32_t> numbers_;
+  std::vector<Bytes> dense_;  // Empty where not drawn.
+  SparseRows sparse_;
+  bool has_sparse_ = false;
+};
+
+}  // namespace layercast::inline coding

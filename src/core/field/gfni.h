@@ -1,0 +1,80 @@
+// AVX-512 with GFNI. Multiplying by a constant is linear over GF(2), so it is an 8 by 8 matrix of
+// bits, which one instruction applies to 64 bytes.
+#pragma once
+
+#include <immintrin.h>
+
+#define LAYERCAST_TARGET [[gnu::target("gfni,avx512f,avx512bw,avx512dq,avx512vbmi2,popcnt")]]
+#include "core/field/gf256.h"
+#include "core/field/vector_loops.h"
+
+namespace layercast::inline field {
+
+// Byte 7 - i of a matrix selects the input bits whose sum is output bit i.
+inline constexpr std::array<std::uint64_t, 256> kFactorMatrices = [] {
+  std::array<std::uint64_t, 256> matrices{};
+  for (unsigned factor = 0; factor < matrices.size(); ++factor) {
+    for (unsigned in = 0; in < 8; ++in) {
+      const std::uint64_t image = gf256::product(factor, 1 << in);
+      for (unsigned out = 0; out < 8; ++out) {
+        matrices[factor] |= (image >> out & 1) << (8 * (7 - out) + in);
+      }
+    }
+  }
+  return matrices;
+}();
+
+struct Gfni {
+  using Vector [[gnu::vector_size(64)]] = std::uint64_t;
+  using Operand = __m512i;
+  using Factor = __m512i;
+  static constexpr std::size_t kTileRows = 4;
+  static constexpr std::size_t kTileVectors = 4;
+  static constexpr std::size_t kRowVectors = 16;
+  static constexpr bool kPairsInputs = true;
+
+  LAYERCAST_INLINE static Operand operand(Vector vector) { return Operand(vector); }
+
+  LAYERCAST_INLINE static Factor factor(std::uint8_t byte) {
+    return _mm512_set1_epi64(static_cast<std::int64_t>(kFactorMatrices[byte]));
+  }
+
+  LAYERCAST_INLINE static Vector times(Operand operand, Factor factor) {
+    return Vector(_mm512_gf2p8affine_epi64_epi8(operand, factor, 0));
+  }
+
+  LAYERCAST_INLINE static Vector add(Vector a, Vector b, Vector c) {
+    constexpr int kOddParity = 0x96;
+    return Vector(_mm512_ternarylogic_epi64(__m512i(a), __m512i(b), __m512i(c), kOddParity));
+  }
+
+  LAYERCAST_INLINE static Vector times_halves(Vector vector) {
+    constexpr __mmask8 kAll = 0xff;
+    const __m512i high = _mm512_maskz_shuffle_epi32(0xffff, __m512i(vector), _MM_PERM_CDAB);
+    return Vector(_mm512_maskz_mul_epu32(kAll, __m512i(vector), high));
+  }
+
+  LAYERCAST_INLINE static Vector times_small(Vector vector, std::uint32_t factor) {
+    return vector * factor;
+  }
+
+  LAYERCAST_INLINE static Vector swap_pairs(Vector vector) {
+    return __builtin_shufflevector(vector, vector, 1, 0, 3, 2, 5, 4, 7, 6);
+  }
+
+  // Of 64 bytes, writes those picked and then zeros.
+  LAYERCAST_INLINE static void pick(const std::uint8_t* from, std::uint64_t picked,
+                                    std::uint8_t* to) {
+    _mm512_storeu_si512(to,
+                        _mm512_maskz_compress_epi8(picked, _mm512_maskz_loadu_epi8(picked, from)));
+  }
+
+  LAYERCAST_INLINE static void join(const std::uint8_t* end, std::size_t count,
+                                    const std::uint8_t* next, Vector* stripe) {
+    const __mmask64 from_next = ~std::uint64_t{0} << count;
+    const __m512i tail = _mm512_maskz_loadu_epi8(~from_next, end - count);
+    *stripe = Vector(_mm512_mask_loadu_epi8(tail, from_next, next - count));
+  }
+};
+
+}  // namespace layercast::inline field

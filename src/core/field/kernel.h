@@ -1,0 +1,91 @@
+// GF(256) arithmetic on packets, with one kernel for each instruction set. All kernels give the
+// same bytes.
+//
+// A packet here is a whole number of cache lines, and starts on one. Byte positions never mix, so
+// whatever pads a packet to that length is harmless.
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <cstdint>
+#include <span>
+#include <string_view>
+
+namespace layercast::inline field {
+
+using PacketIn = const std::uint8_t*;
+using PacketOut = std::uint8_t*;
+
+struct Term {
+  PacketIn packet = nullptr;
+  std::uint8_t factor = 0;
+};
+
+// outputs[r] = addends[r] + the sum, for each c in `columns`, of rows[r][c] * inputs[c].
+// An output may be its own addend, but not an input or a row.
+struct Product {
+  std::span<const PacketOut> outputs;
+  const PacketIn* addends = nullptr;
+  const std::uint8_t* const* rows = nullptr;
+  std::span<const std::uint32_t> columns;
+  const PacketIn* inputs = nullptr;
+  std::size_t lines = 0;
+
+  Product for_outputs(std::size_t first, std::size_t count) const {
+    return {outputs.subspan(first, count), addends + first, rows + first, columns, inputs, lines};
+  }
+
+  // Computes the product as a series of smaller ones.
+  void for_each_part(std::size_t max_outputs, std::size_t max_columns,
+                     void (*multiply)(const Product& part)) const;
+};
+
+// XXH3 takes its input in stripes, and scrambles its sums after each block of them.
+inline constexpr std::size_t kStripeBytes = 64;
+inline constexpr std::size_t kBlockStripes = 16;
+
+// The bulk of XXH3: some stripes of packets laid end to end, from the start of a block.
+struct HashJob {
+  std::span<const PacketIn> packets;
+  std::size_t packet_bytes = 0;  // At least a stripe.
+  std::size_t offset = 0;        // Of the first stripe, in the first packet.
+  std::size_t stripes = 0;
+  const std::uint8_t* secret = nullptr;  // 192 bytes.
+};
+
+using HashLanes = std::array<std::uint64_t, 8>;
+
+struct Kernel {
+  std::string_view name;
+  // Many combinations of the same packets, which share their loads.
+  void (*multiply)(const Product& product);
+  // The same, where every factor is 0 or 1.
+  void (*multiply_binary)(const Product& product);
+  // `scale` times the sum of the terms. The output may be one of them.
+  void (*combine)(PacketOut output, std::span<const Term> terms, std::uint8_t scale,
+                  std::size_t lines);
+  // The same, taking every factor as 1.
+  void (*add)(PacketOut output, std::span<const Term> terms, std::size_t lines);
+  // Adds row[column] times `pivot` to each row.
+  void (*eliminate)(std::span<const PacketOut> rows, std::size_t column, PacketIn pivot,
+                    std::size_t lines);
+  // Copies the bytes of `row` whose bits are set in `columns`, bit i % 64 of word i / 64. It may
+  // write a cache line of anything after them.
+  void (*pick)(const std::uint8_t* row, std::span<const std::uint64_t> columns, std::uint8_t* out);
+  void (*hash)(const HashJob& job, HashLanes& lanes);
+  // Whether the CPUs that choose it tend to have too little cache for one phone's packets.
+  bool has_small_cache = true;
+};
+
+// Those that this CPU can run, the fastest first: "gfni", "avx2", "portable".
+std::span<const Kernel* const> usable_kernels();
+
+// Throws BadInput if the kernel is unknown or the CPU lacks it.
+const Kernel& kernel_named(std::string_view name);
+
+// The fastest, or the one that LAYERCAST_KERNEL names.
+const Kernel& chosen_kernel();
+
+inline std::string_view kernel_name() { return chosen_kernel().name; }
+
+}  // namespace layercast::inline field

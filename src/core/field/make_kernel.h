@@ -1,0 +1,24 @@
+#pragma once
+
+#include "core/field/binary_product.h"
+#include "core/field/hash_loop.h"
+#include "core/field/vector_loops.h"
+
+namespace layercast::inline field {
+
+template <typename Isa>
+constexpr Kernel make_kernel(std::string_view name, decltype(Kernel::multiply) multiply) {
+  using Loops = VectorLoops<Isa>;
+  return {
+      .name = name,
+      .multiply = multiply,
+      .multiply_binary = [](const Product& product) { multiply_by_patterns(product, Loops::add); },
+      .combine = Loops::combine,
+      .add = Loops::add,
+      .eliminate = Loops::eliminate,
+      .pick = Loops::pick,
+      .hash = HashLoop<Isa>::hash,
+  };
+}
+
+}  // namespace layercast::inline field

@@ -1,0 +1,211 @@
+// The loops of a kernel, written once for all instruction sets.
+//
+// A kernel's file defines LAYERCAST_TARGET, the attribute that enables its instructions, and then
+// includes this. Only functions with that attribute use them, so the program runs on any CPU.
+// The kernel's `Isa` gives:
+//
+//   Vector                      a register, as 64-bit words
+//   Operand, operand(vector)    a vector made ready to be multiplied by many factors
+//   Factor, factor(byte)        a factor made ready to multiply many vectors
+//   times(operand, factor)
+//   add(a, b, c)                a ^ b ^ c
+//   kTileRows, kTileVectors     the block of outputs that multiply() keeps in registers
+//   kRowVectors                 the same for one output alone
+//   kPairsInputs                whether add() is one instruction, so that inputs go two at a time
+#pragma once
+
+#include <bit>
+#include <cstring>
+
+#include "core/base/bytes.h"
+#include "core/field/kernel.h"
+
+#define LAYERCAST_INLINE LAYERCAST_TARGET [[gnu::always_inline]] inline
+#define LAYERCAST_UNROLL _Pragma("GCC unroll 32")
+
+namespace layercast::inline field {
+
+template <typename Isa>
+class VectorLoops {
+ public:
+  using Vector = typename Isa::Vector;
+  static constexpr std::size_t kWidth = sizeof(Vector);
+
+  LAYERCAST_INLINE static Vector load(const void* from) {
+    Vector vector;
+    std::memcpy(&vector, from, kWidth);
+    return vector;
+  }
+
+  LAYERCAST_INLINE static void store(void* to, Vector vector) { std::memcpy(to, &vector, kWidth); }
+
+  LAYERCAST_TARGET static void multiply(const Product& product) {
+    multiply_rows<Isa::kTileRows>(product, 0);
+  }
+
+  LAYERCAST_TARGET static void combine(PacketOut output, std::span<const Term> terms,
+                                       std::uint8_t scale, std::size_t lines) {
+    combine_strips<Isa::kRowVectors, true>(output, terms, scale, 0, lines * kCacheLine);
+  }
+
+  LAYERCAST_TARGET static void add(PacketOut output, std::span<const Term> terms,
+                                   std::size_t lines) {
+    combine_strips<Isa::kRowVectors, false>(output, terms, 1, 0, lines * kCacheLine);
+  }
+
+  LAYERCAST_TARGET static void eliminate(std::span<const PacketOut> rows, std::size_t column,
+                                         PacketIn pivot, std::size_t lines) {
+    for (const PacketOut row : rows) {
+      const auto factor = Isa::factor(row[column]);
+      for (std::size_t at = 0; at < lines * kCacheLine; at += kWidth) {
+        store(row + at, load(row + at) ^ Isa::times(Isa::operand(load(pivot + at)), factor));
+      }
+    }
+  }
+
+  static void pick(const std::uint8_t* row, std::span<const std::uint64_t> columns,
+                   std::uint8_t* out) {
+    for (std::size_t word = 0; word < columns.size(); ++word) {
+      for (std::uint64_t bits = columns[word]; bits != 0; bits &= bits - 1) {
+        *out++ = row[word * 64 + std::countr_zero(bits)];
+      }
+    }
+  }
+
+ private:
+  // The next width of strip to try: whole lines, in steps that leave few strips.
+  static constexpr std::size_t narrower(std::size_t vectors) {
+    return vectors > 4 ? vectors / 2 : vectors - kCacheLine / kWidth;
+  }
+
+  // Covers the outputs from `row` on with tiles of this many rows, then a lower one.
+  template <std::size_t kRows>
+  LAYERCAST_INLINE static void multiply_rows(const Product& product, std::size_t row) {
+    constexpr std::size_t kVectors = kRows == 1 ? Isa::kRowVectors / 2 : Isa::kTileVectors;
+    for (; row + kRows <= product.outputs.size(); row += kRows) {
+      multiply_strips<kRows, kVectors>(product, row, 0);
+    }
+    if constexpr (kRows > 1) multiply_rows<kRows - 1>(product, row);
+  }
+
+  // Covers the packets from byte `at` on with strips of this many vectors, then narrower ones.
+  template <std::size_t kRows, std::size_t kVectors>
+  LAYERCAST_TARGET static void multiply_strips(const Product& product, std::size_t row,
+                                               std::size_t at) {
+    for (; at + kVectors * kWidth <= product.lines * kCacheLine; at += kVectors * kWidth) {
+      multiply_tile<kRows, kVectors>(product, row, at);
+    }
+    if constexpr (kVectors * kWidth > kCacheLine) {
+      if (at < product.lines * kCacheLine) {
+        multiply_strips<kRows, narrower(kVectors)>(product, row, at);
+      }
+    }
+  }
+
+  template <std::size_t kRows, std::size_t kVectors>
+  LAYERCAST_INLINE static void multiply_tile(const Product& product, std::size_t first_row,
+                                             std::size_t at) {
+    Vector sums[kRows][kVectors];
+    LAYERCAST_UNROLL for (std::size_t r = 0; r < kRows; ++r) {
+      LAYERCAST_UNROLL for (std::size_t v = 0; v < kVectors; ++v) {
+        sums[r][v] = load(product.addends[first_row + r] + at + v * kWidth);
+      }
+    }
+    const std::uint8_t* const* rows = product.rows + first_row;
+    const std::uint32_t* next = product.columns.data();
+    const std::uint32_t* const end = next + product.columns.size();
+    if constexpr (Isa::kPairsInputs) {
+      if (product.columns.size() % 2 != 0) add_columns<1>(sums, rows, next++, product.inputs, at);
+      for (; next != end; next += 2) add_columns<2>(sums, rows, next, product.inputs, at);
+    } else {
+      for (; next != end; ++next) add_columns<1>(sums, rows, next, product.inputs, at);
+    }
+    LAYERCAST_UNROLL for (std::size_t r = 0; r < kRows; ++r) {
+      const PacketOut output = product.outputs[first_row + r] + at;
+      LAYERCAST_UNROLL for (std::size_t v = 0; v < kVectors; ++v) {
+        store(output + v * kWidth, sums[r][v]);
+      }
+    }
+  }
+
+  // Hides the sum from the compiler, which would otherwise keep `at` plus each vector's offset in
+  // a register of its own, and run out of them.
+  LAYERCAST_INLINE static PacketIn strip_of(PacketIn packet, std::size_t at) {
+    packet += at;
+    asm("" : "+r"(packet));
+    return packet;
+  }
+
+  // Adds one or two inputs to every row of a tile.
+  template <std::size_t kCount, std::size_t kRows, std::size_t kVectors>
+  LAYERCAST_INLINE static void add_columns(Vector (&sums)[kRows][kVectors],
+                                           const std::uint8_t* const* rows,
+                                           const std::uint32_t* columns, const PacketIn* inputs,
+                                           std::size_t at) {
+    const std::uint32_t first = columns[0];
+    const std::uint32_t last = columns[kCount - 1];
+    const PacketIn from_first = strip_of(inputs[first], at);
+    const PacketIn from_last = kCount == 1 ? from_first : strip_of(inputs[last], at);
+    typename Isa::Operand of_first[kVectors];
+    typename Isa::Operand of_last[kVectors];
+    LAYERCAST_UNROLL for (std::size_t v = 0; v < kVectors; ++v) {
+      of_first[v] = Isa::operand(load(from_first + v * kWidth));
+      of_last[v] = Isa::operand(load(from_last + v * kWidth));
+    }
+    LAYERCAST_UNROLL for (std::size_t r = 0; r < kRows; ++r) {
+      const auto for_first = Isa::factor(rows[r][first]);
+      const auto for_last = Isa::factor(rows[r][last]);
+      LAYERCAST_UNROLL for (std::size_t v = 0; v < kVectors; ++v) {
+        accumulate<kCount>(sums[r][v], Isa::times(of_first[v], for_first),
+                           Isa::times(of_last[v], for_last));
+      }
+    }
+  }
+
+  template <std::size_t kCount>
+  LAYERCAST_INLINE static void accumulate(Vector& sum, Vector first, Vector last) {
+    sum = kCount == 1 ? sum ^ first : Isa::add(sum, first, last);
+  }
+
+  template <std::size_t kVectors, bool kScaled>
+  LAYERCAST_INLINE static void combine_strips(PacketOut output, std::span<const Term> terms,
+                                              std::uint8_t scale, std::size_t at, std::size_t end) {
+    for (; at + kVectors * kWidth <= end; at += kVectors * kWidth) {
+      Vector sums[kVectors] = {};
+      std::size_t next = 0;
+      if constexpr (Isa::kPairsInputs) {
+        for (; next + 2 <= terms.size(); next += 2) add_terms<2, kScaled>(sums, &terms[next], at);
+      }
+      for (; next < terms.size(); ++next) add_terms<1, kScaled>(sums, &terms[next], at);
+      const auto factor = Isa::factor(scale);
+      LAYERCAST_UNROLL for (std::size_t v = 0; v < kVectors; ++v) {
+        store(output + at + v * kWidth,
+              kScaled ? Isa::times(Isa::operand(sums[v]), factor) : sums[v]);
+      }
+    }
+    if constexpr (kVectors * kWidth > kCacheLine) {
+      combine_strips<narrower(kVectors), kScaled>(output, terms, scale, at, end);
+    }
+  }
+
+  // Adds one or two terms to a strip.
+  template <std::size_t kCount, bool kScaled, std::size_t kVectors>
+  LAYERCAST_INLINE static void add_terms(Vector (&sums)[kVectors], const Term* terms,
+                                         std::size_t at) {
+    const PacketIn from_first = strip_of(terms[0].packet, at);
+    const PacketIn from_last = strip_of(terms[kCount - 1].packet, at);
+    const auto for_first = Isa::factor(terms[0].factor);
+    const auto for_last = Isa::factor(terms[kCount - 1].factor);
+    LAYERCAST_UNROLL for (std::size_t v = 0; v < kVectors; ++v) {
+      Vector first = load(from_first + v * kWidth);
+      Vector last = load(from_last + v * kWidth);
+      if constexpr (kScaled) {
+        first = Isa::times(Isa::operand(first), for_first);
+        last = Isa::times(Isa::operand(last), for_last);
+      }
+      accumulate<kCount>(sums[v], first, last);
+    }
+  }
+};
+
+}  // namespace layercast::inline field

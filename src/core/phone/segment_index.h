@@ -1,0 +1,103 @@
+// Which slots hold which packets: what the headers of a segment say, sorted so that a phone can
+// look up the packets that it heard.
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "core/coding/air.h"
+#include "core/coding/packet.h"
+#include "core/coding/repair_rows.h"
+
+namespace layercast::inline phone {
+
+// Packets that were on air but do not belong to the segment.
+struct Dropped {
+  std::uint32_t malformed = 0;
+  std::uint32_t other_run = 0;
+  std::uint32_t other_segment = 0;
+  std::uint32_t other_plan = 0;
+
+  bool operator==(const Dropped&) const = default;
+};
+
+struct LayerIndex {
+  LayerContent content;
+  // The first slot of each source packet, and of each repair packet in the order of `rows`.
+  // Both are empty if no packet of the layer is there.
+  std::vector<std::uint32_t> sources;
+  std::vector<std::uint32_t> repairs;
+  RepairRows rows;
+  // The slots in `sources`, laid out as Reception::heard, and the packets that have none.
+  std::vector<std::uint64_t> first_copies;
+  std::vector<std::uint32_t> unsent;
+};
+
+class SegmentIndex {
+ public:
+  // Reads each header once. Where plans differ, the segment's is the one that most packets name.
+  void read(const SegmentAir& air);
+
+  // No layers if there is no packet.
+  const Layering& layering() const { return layering_; }
+  LayerIndex& layer(std::uint32_t layer) { return layers_[layer - 1]; }
+  const Dropped& dropped() const { return dropped_; }
+
+  // Stands for a packet that is nowhere. It is one past the last slot, so no phone hears it.
+  std::uint32_t no_slot() const { return no_slot_; }
+  // The next slot with the same packet as `slot`, or no_slot(), which is its own next.
+  std::uint32_t next_copy(std::uint32_t slot) const { return next_copy_[slot]; }
+
+  // Which source packet has its first copy in this slot.
+  std::uint32_t source_in(std::uint32_t slot) const { return source_in_[slot]; }
+
+  // Sets of slots, laid out as Reception::heard.
+  std::span<const std::uint64_t> indexed_slots() const { return indexed_; }
+  std::span<const std::uint64_t> missing_slots() const { return missing_; }
+
+ private:
+  // What one header says besides what its whole layer shares.
+  struct Entry {
+    std::uint32_t description;  // Among `descriptions_`.
+    std::uint32_t index;
+    std::uint32_t slot;
+    bool is_source;
+  };
+
+  // What the packets of one layer under one plan share.
+  struct Description {
+    PlanDigest plan;
+    Layering layering;
+    std::uint8_t layer;
+    LayerContent content;
+    RepairRecipe recipe;
+
+    bool shares_plan_with(const Description& other) const {
+      return plan == other.plan && layering == other.layering;
+    }
+    bool operator==(const Description&) const = default;
+  };
+
+  void read_header(const SegmentAir& air, std::uint32_t slot);
+  std::uint32_t find_or_add(const Description& description);
+  const Description& most_named_plan() const;
+  void index_layer(std::uint32_t description, std::uint32_t packet_bytes);
+  void index_first_copies(LayerIndex& index);
+
+  Layering layering_;
+  std::vector<LayerIndex> layers_;
+  Dropped dropped_;
+  std::uint32_t no_slot_ = 0;
+  std::vector<std::uint32_t> next_copy_;
+  std::vector<std::uint32_t> source_in_;
+  std::vector<std::uint64_t> indexed_;
+  std::vector<std::uint64_t> missing_;
+
+  std::vector<Description> descriptions_;
+  std::vector<std::uint32_t> votes_;  // For each description, its packets.
+  std::vector<Entry> entries_;
+  std::vector<Entry> repairs_;
+};
+
+}  // namespace layercast::inline phone

@@ -1,0 +1,198 @@
+#include "core/scenario/document.h"
+
+#include <toml++/toml.h>
+
+#include <algorithm>
+#include <sstream>
+
+#include "core/scenario/schema.h"
+#include "core/scenario/wording.h"
+
+namespace layercast::inline scenario {
+namespace {
+
+using Json = nlohmann::json;
+using Pointer = Json::json_pointer;
+
+// Each dot of a key opens a table, and toml++ walks tables by recursion without a limit.
+constexpr std::ptrdiff_t kMostDotsInLine = 200;
+
+// Twice as deep as any setting lies.
+constexpr std::ptrdiff_t kDeepestValue = 10;
+
+void refuse_deep_keys(std::string_view text, const std::string& origin) {
+  std::ptrdiff_t dots = 0;
+  for (const char letter : text) {
+    dots = letter == '\n' ? 0 : dots + (letter == '.');
+    if (dots > kMostDotsInLine) {
+      throw BadInput(origin + ": a line has more than " + counted(kMostDotsInLine, "dot") +
+                     "; break it into several lines");
+    }
+  }
+}
+
+// Tells `seen` of every value, with its place and its line.
+Json convert(const toml::node& node, const Pointer& at, const auto& seen) {
+  const std::string place = at.to_string();
+  if (std::ranges::count(place, '/') > kDeepestValue) {
+    throw toml::parse_error("tables and lists are nested too deeply", node.source());
+  }
+  seen(place, node.source().begin.line);
+  if (const toml::table* table = node.as_table()) {
+    Json object = Json::object();
+    for (const auto& [key, value] : *table) {
+      const std::string name(key.str());
+      object[name] = convert(value, at / name, seen);
+    }
+    return object;
+  }
+  if (const toml::array* array = node.as_array()) {
+    Json list = Json::array();
+    for (const toml::node& item : *array) list.push_back(convert(item, at / list.size(), seen));
+    return list;
+  }
+  if (const auto* whole = node.as_integer()) {
+    return whole->get() < 0 ? Json(whole->get()) : Json(static_cast<std::uint64_t>(whole->get()));
+  }
+  if (const auto* number = node.as_floating_point()) return number->get();
+  if (const auto* flag = node.as_boolean()) return flag->get();
+  if (const auto* text = node.as_string()) return text->get();
+  std::ostringstream date_or_time;
+  date_or_time << toml::node_view(node);
+  return date_or_time.str();
+}
+
+std::string_view line_of(std::string_view text, std::size_t line) {
+  for (; line > 1 && text.find('\n') != std::string_view::npos; --line) {
+    text.remove_prefix(text.find('\n') + 1);
+  }
+  return trimmed(text.substr(0, text.find_first_of("\r\n")));
+}
+
+Json parse_value(std::string_view text) {
+  if (text.empty()) return nullptr;
+  try {
+    const toml::table table = toml::parse("value = " + std::string(text));
+    if (table.size() == 1) return convert(*table.get("value"), Pointer(), [](auto&&...) {});
+  } catch (const toml::parse_error&) {
+    // Bare text. The schema refuses it, and shows it, where it wants anything else.
+  }
+  return text;
+}
+
+// What follows `step` in a dotted path that begins with it.
+std::optional<std::string_view> path_after(std::string_view step, std::string_view path) {
+  if (path == step) return "";
+  if (path.starts_with(step) && path[step.size()] == '.') return path.substr(step.size() + 1);
+  return std::nullopt;
+}
+
+// A burst length alone cannot stand in for a whole channel, so it leaves that conflict to be seen.
+void remove_rivals(Json& table, std::string_view key) {
+  using Keys = std::span<const std::string_view>;
+  const auto among = [](Keys keys, std::string_view one) {
+    return std::ranges::count(keys, one) > 0;
+  };
+  for (const Keys keys : {Keys(kVideoSources), Keys(kLossSources), Keys(kBurstSources)}) {
+    if (!among(keys, key)) continue;
+    for (const std::string_view rival : keys) {
+      const bool irreplaceable = among(kLossSources, rival) && !among(kLossSources, key);
+      if (rival != key && !irreplaceable) table.erase(std::string(rival));
+    }
+  }
+}
+
+}  // namespace
+
+Document::Document(std::string_view toml_text, const std::string& file) {
+  refuse_deep_keys(toml_text, file);
+  const auto at_line = [&](std::size_t line) { return file + ", line " + std::to_string(line); };
+  try {
+    values_ =
+        convert(toml::parse(toml_text), Pointer(), [&](const std::string& place, std::size_t line) {
+          origins_[place] = place.empty() ? file : at_line(line);
+        });
+  } catch (const toml::parse_error& error) {
+    const std::size_t line = error.source().begin.line;
+    const std::string_view cause = error.description();
+    if (cause.find("utf-8") != std::string_view::npos) {
+      throw BadInput(file + ": is not UTF-8 text; save it as UTF-8");
+    }
+    throw BadInput(at_line(line) + ": " + std::string(cause) + ", in " +
+                   in_quotes(line_of(toml_text, line)));
+  }
+}
+
+void Document::set(std::string_view assignment, const std::string& origin) {
+  refuse_deep_keys(assignment, origin);
+  const std::size_t equals = assignment.find('=');
+  const std::string_view key = trimmed(assignment.substr(0, equals));
+  if (equals == std::string_view::npos || key.empty()) {
+    throw BadInput(origin + ": expected KEY=VALUE, such as coding.scheme=plain");
+  }
+  apply({parse_value(trimmed(assignment.substr(equals + 1))), origin}, Pointer(), key);
+}
+
+void Document::apply(const Change& change, const Pointer& at, std::string_view rest) {
+  const std::string place = at.to_string();
+  if (rest.empty()) {
+    values_[at] = change.value;
+    std::erase_if(origins_,
+                  [&](const auto& entry) { return entry.first.starts_with(place + "/"); });
+    origins_[place] = change.origin;
+  } else if (values_[at].is_array()) {
+    apply_in_list(change, at, rest);
+  } else if (values_[at].is_object()) {
+    apply_in_table(change, at, rest);
+  } else {
+    throw BadInput(change.origin + ": " + at.back() + " is a single value, and has no " +
+                   in_quotes(rest) + " in it");
+  }
+}
+
+void Document::apply_in_list(const Change& change, const Pointer& list, std::string_view rest) {
+  const Json& items = values_[list];
+  if (const auto after = path_after("*", rest)) {
+    for (std::size_t i = 0; i < items.size(); ++i) apply(change, list / i, *after);
+    return;
+  }
+  // A name may have dots in it, so the longest that fits wins.
+  std::vector<std::string> names;
+  for (std::size_t i = 0; i < items.size(); ++i) names.push_back(name_in_list(items[i], i));
+  const auto fit = [&](const std::string& name) {
+    return path_after(name, rest) ? name.size() : 0;
+  };
+  const auto best = std::ranges::max_element(names, {}, fit);
+  if (best == names.end() || fit(*best) == 0) {
+    std::vector<std::string_view> known(names.begin(), names.end());
+    known.emplace_back("*");
+    const std::string_view step = rest.substr(0, rest.find('.'));
+    throw BadInput(change.origin + ": there is no " + list.back() + " " + in_quotes(step) + "; " +
+                   suggest(step, known));
+  }
+  apply(change, list / static_cast<std::size_t>(best - names.begin()), *path_after(*best, rest));
+}
+
+void Document::apply_in_table(const Change& change, const Pointer& table, std::string_view rest) {
+  const std::string key(rest.substr(0, rest.find('.')));
+  const std::string_view after = *path_after(key, rest);
+  Json& entries = values_[table];
+  if (change.value.is_null() && (after.empty() || !entries.contains(key))) {
+    entries.erase(key);
+    return;
+  }
+  remove_rivals(entries, key);
+  if (!entries.contains(key)) {
+    entries[key] = Json::object();
+    origins_[(table / key).to_string()] = change.origin;
+  }
+  apply(change, table / key, after);
+}
+
+std::string Document::locate(const BadSetting& error) const {
+  Pointer at = error.pointer;
+  while (!origins_.contains(at.to_string())) at.pop_back();
+  return origins_.at(at.to_string()) + ": " + error.what();
+}
+
+}  // namespace layercast::inline scenario

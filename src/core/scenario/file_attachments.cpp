@@ -1,0 +1,97 @@
+#include "core/scenario/file_attachments.h"
+
+#include <fmt/format.h>
+
+#include <limits>
+
+#include "core/coding/plan.h"
+#include "core/scenario/limits.h"
+#include "core/scenario/sizes_file.h"
+#include "core/scenario/source.h"
+#include "core/scenario/trace_file.h"
+#include "core/scenario/wording.h"
+
+namespace layercast::inline scenario {
+namespace {
+
+constexpr std::size_t kMaxTraceFiles = 10'000;
+
+// Lays the faults of a file at the door of the setting that names it.
+auto read_for(const Setting& setting, const auto& read) {
+  try {
+    return read();
+  } catch (const BadInput& error) {
+    setting.refuse(error.what());
+  }
+}
+
+// The sizes of a segment's files, from layer 1 up to the first that is missing.
+LayerSizes sizes_on_disk(const Setting& files, const std::string& pattern, std::uint32_t segment) {
+  LayerSizes sizes;
+  for (std::uint32_t layer = 1;; ++layer) {
+    const Path file = layer_file(pattern, segment, layer);
+    std::error_code missing;
+    const std::uintmax_t bytes = std::filesystem::file_size(file, missing);
+    if (missing) return sizes;
+    if (layer > kMaxLayers) files.refuse("passes the limit of " + counted(kMaxLayers, "layer"));
+    if (bytes > std::numeric_limits<std::uint32_t>::max()) {
+      files.refuse(file.string() + " is too large for one layer");
+    }
+    sizes.push_back(static_cast<std::uint32_t>(bytes));
+  }
+}
+
+}  // namespace
+
+std::vector<LayerSizes> FileAttachments::read_sizes(const Setting& sizes) {
+  const Path file = directory_ / sizes.text();
+  SizesTable table =
+      read_for(sizes, [&] { return parse_sizes(read_file(file, kMaxTableFileBytes), file); });
+  for (std::size_t& column : table.columns) ++column;
+  notes_.push_back(fmt::format("{}: {}, with the layers' bytes from {} {}.", file.string(),
+                               counted(table.rows.size(), "segment"),
+                               table.columns.size() == 1 ? "column" : "columns",
+                               fmt::join(table.columns, ", ")));
+  return std::move(table.rows);
+}
+
+Video FileAttachments::read_files(const Setting& files, std::uint32_t segments) {
+  const std::string pattern = files.text();
+  if (pattern.find("{segment}") == std::string::npos ||
+      pattern.find("{layer}") == std::string::npos) {
+    files.refuse("must have both {segment} and {layer} in it");
+  }
+  if (segments > kMaxSizeRows) files.refuse("can fill at most " + counted(kMaxSizeRows, "segment"));
+  Video video{.files = std::filesystem::absolute(directory_ / pattern)};
+  if (!is_storable(video.files)) files.refuse("lies in a directory whose name is not UTF-8");
+
+  for (std::uint32_t segment = 0; segment < segments; ++segment) {
+    video.sizes.push_back(sizes_on_disk(files, video.files, segment));
+    const auto layers = static_cast<std::uint32_t>(video.sizes.back().size());
+    const auto no_file = [&](std::uint32_t at, std::uint32_t layer) {
+      return "there is no file " + layer_file(video.files, at, layer).string();
+    };
+    if (layers == 0) {
+      files.refuse(no_file(segment, 1) +
+                   (segment == 0
+                        ? "; segments count from 0, and layers from 1"
+                        : fmt::format("; if the video ends there, set segments = {}", segment)));
+    }
+    if (layers < video.layers()) files.refuse(no_file(segment, layers + 1));
+    if (layers > video.layers()) files.refuse(no_file(0, video.layers() + 1));
+  }
+  return video;
+}
+
+LossTrace FileAttachments::read_trace(const Setting& trace) {
+  trace.allow_only({"file", "format", "sent", "first", "interval_ms"});
+  TraceOptions options{static_cast<TraceFormat>(trace["format"].choice(kTraceFormatNames))};
+  if (trace["sent"]) options.sent = trace["sent"].whole(1, kMaxTracePackets);
+  if (trace["first"]) options.first = trace["first"].whole();
+  std::vector<Path> files;
+  for (const Setting& file : trace["file"].list(kMaxTraceFiles))
+    files.push_back(directory_ / file.text());
+  return read_for(trace, [&] { return load_trace(files, options, notes_); });
+}
+
+}  // namespace layercast::inline scenario

@@ -1,0 +1,27 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "core/base/files.h"
+#include "core/scenario/schema.h"
+
+namespace layercast::inline scenario {
+
+// Reads the files that a scenario file names, and adds to `notes` what it made of them.
+class FileAttachments : public Attachments {
+ public:
+  // Paths are relative to `directory`.
+  FileAttachments(Path directory, std::vector<std::string>& notes)
+      : directory_(std::move(directory)), notes_(notes) {}
+
+  std::vector<LayerSizes> read_sizes(const Setting& sizes) override;
+  Video read_files(const Setting& files, std::uint32_t segments) override;
+  LossTrace read_trace(const Setting& trace) override;
+
+ private:
+  Path directory_;
+  std::vector<std::string>& notes_;
+};
+
+}  // namespace layercast::inline scenario

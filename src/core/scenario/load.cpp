@@ -1,0 +1,112 @@
+#include "core/scenario/load.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <cmath>
+
+#include "core/scenario/document.h"
+#include "core/scenario/file_attachments.h"
+#include "core/scenario/limits.h"
+#include "core/scenario/trace_file.h"
+#include "core/scenario/wording.h"
+
+namespace layercast::inline scenario {
+namespace {
+
+void note_replay(const Scenario& scenario, const Group& group, const TraceReplay& replay,
+                 std::vector<std::string>& notes) {
+  const LossTrace& trace = *replay.trace;
+  const double seconds = replay.duration_ms() / 1000;
+  const double loops = to_seconds(scenario.start_of(scenario.segments)) / seconds;
+  notes.push_back(fmt::format(
+      "group {}: the trace lasts {} s, and loses {} of its {}. It repeats {:.3g} times for each "
+      "phone, and {} times over the group's {}.",
+      group.name, to_text(seconds), with_commas(trace.losses()), counted(trace.packets(), "packet"),
+      loops, with_commas(std::llround(loops * group.phones)), counted(group.phones, "phone")));
+  const auto too_short = shortfall(replay, scenario.segment_ms, scenario.promise);
+  if (too_short && group.target_layer > 0)
+    notes.push_back("group " + group.name + ": " + *too_short);
+}
+
+void add_notes(const Scenario& scenario, std::vector<std::string>& notes) {
+  const std::size_t rows = scenario.video.sizes.size();
+  if (rows > 1 && rows < scenario.segments) {
+    notes.push_back(
+        fmt::format("the run has {} segments, so the {} rows of sizes repeat from the top.",
+                    scenario.segments, rows));
+  }
+  for (const Group& group : scenario.groups) {
+    if (const auto* replay = std::get_if<TraceReplay>(&group.loss.process)) {
+      note_replay(scenario, group, *replay, notes);
+    }
+  }
+  const double end_s = to_seconds(scenario.deadline_of(scenario.segments - 1));
+  const auto late = std::ranges::count_if(scenario.faults,
+                                          [&](const Fault& fault) { return fault.at_s >= end_s; });
+  if (late > 0) {
+    notes.push_back(fmt::format("the run ends at {} s, too early for {}.", to_text(end_s),
+                                counted(late, "fault")));
+  }
+}
+
+// Gives each group the whole part of its exact share, and at least one phone. The rest go to the
+// groups furthest below their share, or come from those furthest above (largest remainders).
+void scale_phones(std::vector<Group>& groups, std::uint32_t old_total, std::uint32_t total) {
+  if (total < groups.size() || total > kMaxPhones) {
+    throw BadInput(fmt::format("--phones {}: must be from {}, one for each group, to {}", total,
+                               groups.size(), kMaxPhones));
+  }
+  struct Share {
+    Group* group;
+    std::int64_t owed;  // In phones, times old_total.
+
+    void give(std::int64_t phones, std::int64_t unit) {
+      group->phones += phones;
+      owed -= phones * unit;
+    }
+  };
+  std::vector<Share> shares;
+  std::int64_t left = total;
+  for (Group& group : groups) {
+    Share share{&group, std::int64_t{std::exchange(group.phones, 0)} * total};
+    share.give(std::max<std::int64_t>(1, share.owed / old_total), old_total);
+    shares.push_back(share);
+    left -= group.phones;
+  }
+  for (; left > 0; --left) std::ranges::max_element(shares, {}, &Share::owed)->give(1, old_total);
+  const auto need = [](const Share& share) {
+    return std::pair(share.group->phones == 1, share.owed);
+  };
+  for (; left < 0; ++left) std::ranges::min_element(shares, {}, need)->give(-1, old_total);
+
+  std::uint32_t first = 0;
+  for (Group& group : groups) group.first_phone = std::exchange(first, first + group.phones);
+}
+
+}  // namespace
+
+LoadedScenario load_scenario(const ScenarioRequest& request) {
+  Document document(read_file(request.file, kMaxScenarioFileBytes), request.file);
+  for (const std::string& setting : request.settings) document.set(setting, "--set " + setting);
+  for (const std::string& setting : request.varied) document.set(setting, "--vary " + setting);
+  if (request.segments) document.set(fmt::format("segments={}", *request.segments), "--segments");
+
+  LoadedScenario loaded;
+  Scenario& scenario = loaded.scenario;
+  try {
+    FileAttachments attachments(request.file.parent_path(), loaded.notes);
+    scenario = read_scenario(document.root(), attachments);
+  } catch (const BadSetting& error) {
+    throw BadInput(document.locate(error));
+  }
+  if (scenario.name.empty() && is_name(request.file.stem())) scenario.name = request.file.stem();
+  if (request.phones) scale_phones(scenario.groups, scenario.phones(), *request.phones);
+  scenario.seed = request.seed.value_or(scenario.seed);
+  scenario.assume_independent = request.assume_independent;
+  scenario.best_effort = request.best_effort;
+  add_notes(scenario, loaded.notes);
+  return loaded;
+}
+
+}  // namespace layercast::inline scenario

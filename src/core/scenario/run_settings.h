@@ -1,0 +1,51 @@
+// All that a node, or a reader of stored outcomes, needs to know about a run.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+#include "core/coding/plan.h"
+#include "core/scenario/scenario.h"
+
+namespace layercast::inline scenario {
+
+// How phones are dealt over hosts and receivers, like cards: every host and receiver gets an even
+// share of every group. Hosts and receivers are counted from 0 here.
+struct Deal {
+  std::uint32_t phones = 0;
+  std::uint32_t hosts = 1;
+  std::uint32_t receivers_per_host = 1;
+
+  // A host's phones are its seats 0, 1, 2 and on, in the order of their numbers.
+  std::uint32_t seats(std::uint32_t host) const { return (phones + hosts - 1 - host) / hosts; }
+  std::uint32_t phone_at(std::uint32_t host, std::uint32_t seat) const {
+    return seat * hosts + host;
+  }
+  std::uint32_t most_phones_per_process() const {
+    return (seats(0) + receivers_per_host - 1) / receivers_per_host;
+  }
+};
+
+struct RunSettings {
+  RunId id = 0;
+  // Grows with each run on one cluster, so that a node can tell the newer of two.
+  std::uint64_t serial = 0;
+  Scenario scenario;
+  // A simulation has no cluster or clock, and judges no deadlines.
+  bool simulated = false;
+  std::uint32_t hosts = 1;
+  std::uint32_t receivers_per_host = 1;
+  // From Planner::hint(), as text. It saves the towers work, and changes no plan.
+  std::string planner_hint;
+
+  Deal deal() const { return {scenario.phones(), hosts, receivers_per_host}; }
+};
+
+// JSON with a format version. Every number survives the round trip exactly.
+std::string serialize(const RunSettings& settings);
+
+// Throws BadInput unless the text is whole, valid settings in a known format.
+RunSettings parse_run_settings(std::string_view text);
+
+}  // namespace layercast::inline scenario

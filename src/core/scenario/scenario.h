@@ -1,0 +1,101 @@
+// A scenario, checked and complete: every default is filled in, and every trace and table of
+// sizes is read. Only the video's own files stay outside it.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "core/base/duration.h"
+#include "core/channel/loss_model.h"
+#include "core/channel/slot_timing.h"
+#include "core/coding/code.h"
+
+namespace layercast::inline scenario {
+
+// Each layer's own bytes in a segment.
+using LayerSizes = std::vector<std::uint32_t>;
+
+struct Video {
+  // One row for each segment, repeated from the top if the run is longer.
+  std::vector<LayerSizes> sizes;
+  // Each size varies per segment, uniformly within this fraction.
+  double variation = 0;
+  // An absolute path with {segment} and {layer} in it. Empty for synthetic bytes.
+  std::string files;
+
+  std::uint32_t layers() const { return static_cast<std::uint32_t>(sizes.front().size()); }
+};
+
+enum class Scheme { kAuto, kSystematic, kPlain };
+
+struct Coding {
+  Scheme scheme = Scheme::kAuto;
+  Field field = Field::kBytes;
+  // Each is empty, or has one entry for each layer.
+  std::vector<double> density;
+  std::vector<std::uint32_t> packets;
+};
+
+struct Group {
+  std::string name;
+  std::uint32_t first_phone = 0;
+  std::uint32_t phones = 0;
+  std::uint32_t target_layer = 0;
+  // Only phones whose placement is below this are planned for and judged.
+  double coverage = 1;
+  LossModel loss;
+};
+
+enum class FaultKind {
+  kKill,     // The node dies, and stays down for `for_s`.
+  kRestart,  // The node dies, and starts again at once.
+  kPause,    // The node and its children stand still for `for_s`.
+  kCut,      // The node runs on without its network for `for_s`.
+};
+
+struct Fault {
+  FaultKind kind = FaultKind::kRestart;
+  std::string node;  // Such as "tower-1". Nodes are numbered from 1.
+  double at_s = 0;   // In run time.
+  double for_s = 0;
+};
+
+// A plan at exactly the promise would miss it every other run.
+constexpr double default_plan_for(double promise) { return (promise + 1) / 2; }
+
+struct Scenario {
+  std::string name;
+  std::uint64_t seed = 1;
+  std::uint32_t segments = 30;
+  std::uint32_t segment_ms = 1000;
+  std::uint32_t deadline_ms = 1000;
+  std::uint32_t packet_bytes = 1000;
+  std::uint32_t budget = 0;
+  double promise = 0.99;
+  double plan_for = 0.995;
+  std::uint32_t plan_ahead = 10;
+  std::optional<AirWindows> air;
+  Video video;
+  Coding coding;
+  std::vector<Group> groups;
+  std::vector<Fault> faults;
+  bool assume_independent = false;
+  bool best_effort = false;
+
+  std::uint32_t phones() const { return groups.back().first_phone + groups.back().phones; }
+  std::size_t group_of(std::uint32_t phone) const;
+  SlotTiming timing() const { return {budget, static_cast<double>(segment_ms), air}; }
+
+  // In run time, which is 0 when segment 0 begins.
+  Duration start_of(std::uint32_t segment) const {
+    return std::chrono::milliseconds(std::int64_t{segment} * segment_ms);
+  }
+  Duration deadline_of(std::uint32_t segment) const {
+    return start_of(segment + 1) + std::chrono::milliseconds(deadline_ms);
+  }
+};
+
+}  // namespace layercast::inline scenario

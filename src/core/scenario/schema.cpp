@@ -1,0 +1,113 @@
+#include "core/scenario/schema.h"
+
+#include <algorithm>
+#include <cctype>
+
+#include "core/scenario/limits.h"
+#include "core/scenario/wording.h"
+
+namespace layercast::inline scenario {
+namespace {
+
+void read_if_given(const Setting& setting, std::uint32_t low, std::uint32_t high,
+                   std::uint32_t& value) {
+  if (setting) value = setting.whole(low, high);
+}
+
+void read_air_time(const Setting& document, Scenario& scenario) {
+  read_if_given(document["segments"], 1, kMaxSegments, scenario.segments);
+  read_if_given(document["segment_ms"], 1, kMaxSegmentMs, scenario.segment_ms);
+  read_if_given(document["deadline_ms"], 0, kMaxDeadlineMs, scenario.deadline_ms);
+  read_if_given(document["packet_bytes"], 1, kMaxPacketBytes, scenario.packet_bytes);
+  scenario.budget = document["budget"].whole(1, kMaxBudget);
+  if (std::uint64_t{scenario.budget} * scenario.packet_bytes > kMaxAirBytes) {
+    document["budget"].refuse("times packet_bytes passes the limit of " +
+                              counted(kMaxAirBytes, "byte") + " a segment");
+  }
+  if (const Setting air = document["air"]) {
+    air.allow_only({"period_ms", "on_ms"});
+    const double period_ms = air["period_ms"].number({kMinIntervalMs, kMaxIntervalMs});
+    scenario.air = AirWindows{period_ms, air["on_ms"].number({kMinIntervalMs, period_ms})};
+  }
+}
+
+void read_promise(const Setting& document, Scenario& scenario) {
+  if (const Setting promise = document["promise"]) {
+    scenario.promise = promise.number(Bounds::between(0, 1));
+  }
+  scenario.plan_for = default_plan_for(scenario.promise);
+  if (const Setting plan_for = document["plan_for"]) {
+    scenario.plan_for = plan_for.number(Bounds::between(0, 1));
+    if (scenario.plan_for < scenario.promise) {
+      plan_for.refuse("is below the promise of " + to_text(scenario.promise));
+    }
+  } else if (scenario.plan_for == 1) {
+    document["promise"].refuse("is too near 1 to plan for");
+  }
+  read_if_given(document["plan_ahead"], 1, kMaxPlanAhead, scenario.plan_ahead);
+}
+
+bool is_node_name(std::string_view name) {
+  for (const std::string_view role : {"store-", "tower-", "host-", "collector-"}) {
+    if (!name.starts_with(role)) continue;
+    const std::string_view number = name.substr(role.size());
+    return !number.empty() && number.front() != '0' &&
+           number.find_first_not_of("0123456789") == std::string_view::npos;
+  }
+  return false;
+}
+
+Fault read_fault(const Setting& table) {
+  constexpr double kLongestRunS = double{kMaxSegments} * kMaxSegmentMs / 1000;
+  table.allow_only({"at_s", "action", "node", "for_s"});
+  Fault fault{.kind = static_cast<FaultKind>(table["action"].choice(kFaultNames)),
+              .node = table["node"].text(),
+              .at_s = table["at_s"].number({0, kLongestRunS})};
+  if (!is_node_name(fault.node)) {
+    table["node"].refuse("must be store-N, tower-N, host-N or collector-N with N from 1, not " +
+                         in_quotes(fault.node));
+  }
+  if (fault.kind != FaultKind::kRestart) {
+    fault.for_s = table["for_s"].number(Bounds::above(0, kLongestRunS));
+  } else if (table["for_s"]) {
+    table["for_s"].refuse("a restart takes no time; kill keeps a node down for a while");
+  }
+  return fault;
+}
+
+}  // namespace
+
+bool is_name(const std::string& text) {
+  return text.size() <= kMaxNameBytes && is_storable(text) &&
+         std::ranges::none_of(text, [](unsigned char byte) { return std::iscntrl(byte) != 0; });
+}
+
+std::string read_name(const Setting& name) {
+  std::string text = name.text();
+  if (!is_name(text)) {
+    name.refuse("must have at most " + counted(kMaxNameBytes, "byte") +
+                ", and no line break or other control character");
+  }
+  return text;
+}
+
+Scenario read_scenario(const Setting& document, Attachments& attachments) {
+  document.allow_only({"name", "seed", "segments", "segment_ms", "deadline_ms", "packet_bytes",
+                       "budget", "promise", "plan_for", "plan_ahead", "air", "video", "coding",
+                       "group", "fault"});
+  Scenario scenario;
+  if (document["name"]) scenario.name = read_name(document["name"]);
+  if (document["seed"]) scenario.seed = document["seed"].whole();
+  read_air_time(document, scenario);
+  read_promise(document, scenario);
+  scenario.video = read_video(document["video"], scenario, attachments);
+  scenario.coding = read_coding(document["coding"], scenario);
+  scenario.groups = read_groups(document["group"], scenario, attachments);
+  if (const Setting faults = document["fault"]) {
+    for (const Setting& fault : faults.list(kMaxFaults))
+      scenario.faults.push_back(read_fault(fault));
+  }
+  return scenario;
+}
+
+}  // namespace layercast::inline scenario

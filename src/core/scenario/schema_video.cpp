@@ -1,0 +1,111 @@
+// The [video] and [coding] tables.
+#include <algorithm>
+#include <cmath>
+#include <numeric>
+
+#include "core/base/bytes.h"
+#include "core/coding/plan.h"
+#include "core/scenario/limits.h"
+#include "core/scenario/schema.h"
+#include "core/scenario/wording.h"
+
+namespace layercast::inline scenario {
+namespace {
+
+void check_layer_bytes(const Setting& source, double bytes, const Scenario& scenario) {
+  const double packets = std::ceil(bytes / scenario.packet_bytes);
+  if (packets > kMaxLayerPackets) {
+    source.refuse("makes a layer of " + to_text(packets) + " packets, and the limit is " +
+                  std::to_string(kMaxLayerPackets) + "; use larger packets or shorter segments");
+  }
+}
+
+LayerSizes sizes_from_rates(const Setting& rates, const Scenario& scenario) {
+  constexpr double kMostKbps = 1e9;
+  LayerSizes sizes;
+  double kbps_below = 0;
+  for (const Setting& rate : rates.list(kMaxLayers)) {
+    const double kbps = rate.number(Bounds::above(0, kMostKbps));
+    if (kbps < kbps_below) {
+      rate.refuse("is less than the " + to_text(kbps_below) +
+                  " before it, but each rate includes the layers below");
+    }
+    // Up to a whole byte, though not for the error of a decimal fraction.
+    const double bytes = std::ceil((kbps - kbps_below) * scenario.segment_ms / 8 - 1e-6);
+    check_layer_bytes(rate, bytes, scenario);
+    sizes.push_back(static_cast<std::uint32_t>(bytes));
+    kbps_below = kbps;
+  }
+  return sizes;
+}
+
+LayerSizes sizes_from_packets(const Setting& counts, const Scenario& scenario) {
+  LayerSizes sizes;
+  for (const Setting& count : counts.list(kMaxLayers)) {
+    sizes.push_back(count.whole(0, kMaxLayerPackets) * scenario.packet_bytes);
+  }
+  return sizes;
+}
+
+// A list with an item for each layer, or one value for them all.
+std::vector<Setting> for_each_layer(const Setting& setting, const Video& video) {
+  if (!setting) return {};
+  if (!setting.is_list()) return {video.layers(), setting};
+  std::vector<Setting> items = setting.list(kMaxLayers);
+  if (items.size() != video.layers()) {
+    setting.refuse("has " + counted(items.size(), "item") + ", but the video has " +
+                   counted(video.layers(), "layer"));
+  }
+  return items;
+}
+
+Field read_field(const Setting& field) {
+  const std::uint64_t size = field.whole();
+  if (size != 2 && size != 256) field.refuse("must be 2 or 256, not " + std::to_string(size));
+  return static_cast<Field>(size);
+}
+
+}  // namespace
+
+Video read_video(const Setting& table, const Scenario& scenario, Attachments& attachments) {
+  table.allow_only({"layer_kbps", "layer_packets", "sizes", "files", "variation"});
+  const std::optional<std::string_view> key = table.at_most_one_of(kVideoSources);
+  if (!key) table.refuse("needs " + one_of(kVideoSources));
+  const Setting source = table[*key];
+
+  Video video;
+  if (key == "layer_kbps") video.sizes = {sizes_from_rates(source, scenario)};
+  if (key == "layer_packets") video.sizes = {sizes_from_packets(source, scenario)};
+  if (key == "sizes") video.sizes = attachments.read_sizes(source);
+  if (key == "files") video = attachments.read_files(source, scenario.segments);
+
+  if (const Setting variation = table["variation"]) {
+    video.variation = variation.number({0, 1});
+    if (key == "files" && video.variation > 0) variation.refuse("real files cannot vary in size");
+  }
+  for (const LayerSizes& row : video.sizes) {
+    check_layer_bytes(source, std::ranges::max(row) * (1 + video.variation), scenario);
+  }
+  return video;
+}
+
+Coding read_coding(const Setting& table, const Scenario& scenario) {
+  table.allow_only({"scheme", "field", "density", "packets"});
+  Coding coding;
+  if (table["scheme"]) coding.scheme = static_cast<Scheme>(table["scheme"].choice(kSchemeNames));
+  if (table["field"]) coding.field = read_field(table["field"]);
+  for (const Setting& density : for_each_layer(table["density"], scenario.video)) {
+    coding.density.push_back(density.number(Bounds::above(0, 1)));
+  }
+  for (const Setting& packets : for_each_layer(table["packets"], scenario.video)) {
+    coding.packets.push_back(packets.whole(0, kMaxBudget));
+  }
+  const std::uint32_t slots = std::reduce(coding.packets.begin(), coding.packets.end());
+  if (slots > scenario.budget) {
+    table["packets"].refuse("takes " + counted(slots, "slot") + ", but the budget is " +
+                            std::to_string(scenario.budget));
+  }
+  return coding;
+}
+
+}  // namespace layercast::inline scenario

@@ -1,0 +1,74 @@
+#include "core/scenario/source.h"
+
+#include <bit>
+#include <cmath>
+#include <cstring>
+
+#include "core/base/error.h"
+#include "core/base/random.h"
+
+namespace layercast::inline scenario {
+namespace {
+
+void fill_in(std::string& text, std::string_view blank, std::uint32_t number) {
+  for (std::size_t at = text.find(blank); at != std::string::npos; at = text.find(blank, at)) {
+    text.replace(at, blank.size(), std::to_string(number));
+  }
+}
+
+Bytes synthetic_bytes(Random random, std::size_t size) {
+  static_assert(std::endian::native == std::endian::little, "the bytes would differ");
+  Bytes bytes(round_up(size, sizeof(std::uint64_t)));
+  std::uint8_t* const end = bytes.data() + bytes.size();
+  for (std::uint8_t* at = bytes.data(); at != end; at += sizeof(std::uint64_t)) {
+    const std::uint64_t word = random.next();
+    std::memcpy(at, &word, sizeof word);
+  }
+  bytes.resize(size);
+  return bytes;
+}
+
+Bytes file_bytes(const Path& file, std::size_t size) {
+  const std::string content = read_file(file);
+  if (content.size() != size) {
+    throw BadInput(file.string() + " has changed from " + std::to_string(size) + " to " +
+                   std::to_string(content.size()) + " bytes since the scenario was read");
+  }
+  return {content.begin(), content.end()};
+}
+
+}  // namespace
+
+Path layer_file(std::string pattern, std::uint32_t segment, std::uint32_t layer) {
+  fill_in(pattern, "{segment}", segment);
+  fill_in(pattern, "{layer}", layer);
+  return pattern;
+}
+
+LayerSizes layer_sizes(const Scenario& scenario, std::uint32_t segment) {
+  const Video& video = scenario.video;
+  LayerSizes sizes = video.sizes[segment % video.sizes.size()];
+  Random random(Stream::kLayerSizes, {scenario.seed, segment});
+  for (std::uint32_t& size : sizes) {
+    const double factor = 1 + video.variation * (2 * random.uniform() - 1);
+    size = static_cast<std::uint32_t>(std::round(size * factor));
+  }
+  return sizes;
+}
+
+std::vector<Bytes> read_layers(const Scenario& scenario, std::uint32_t segment) {
+  const Video& video = scenario.video;
+  const auto row = static_cast<std::uint32_t>(segment % video.sizes.size());
+  std::vector<Bytes> layers;
+  std::uint32_t layer = 0;
+  for (const std::uint32_t size : layer_sizes(scenario, segment)) {
+    ++layer;
+    layers.push_back(
+        video.files.empty()
+            ? synthetic_bytes(Random(Stream::kLayerBytes, {scenario.seed, segment, layer}), size)
+            : file_bytes(layer_file(video.files, row, layer), size));
+  }
+  return layers;
+}
+
+}  // namespace layercast::inline scenario

@@ -1,0 +1,22 @@
+// The video that goes on air: a pure function of the scenario and the segment.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "core/base/bytes.h"
+#include "core/base/files.h"
+#include "core/scenario/scenario.h"
+
+namespace layercast::inline scenario {
+
+// Fills in the {segment} and {layer} of Video::files. Layers count from 1 here.
+Path layer_file(std::string pattern, std::uint32_t segment, std::uint32_t layer);
+
+LayerSizes layer_sizes(const Scenario& scenario, std::uint32_t segment);
+
+// Each layer's bytes. Throws BadInput if a file of the video is unreadable or has changed size.
+std::vector<Bytes> read_layers(const Scenario& scenario, std::uint32_t segment);
+
+}  // namespace layercast::inline scenario

@@ -1,0 +1,1 @@
+layercast_part(os USES layercast::base)

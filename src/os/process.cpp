@@ -1,0 +1,139 @@
+#include "os/process.h"
+
+#include <fcntl.h>
+#include <poll.h>
+#include <sys/prctl.h>
+#include <sys/resource.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+#include <cerrno>
+#include <csignal>
+#include <cstring>
+
+#include "core/base/error.h"
+
+namespace layercast::inline os {
+namespace {
+
+std::vector<char*> pointers_to(std::vector<std::string>& strings) {
+  std::vector<char*> pointers;
+  pointers.reserve(strings.size() + 1);
+  for (std::string& text : strings) pointers.push_back(text.data());
+  pointers.push_back(nullptr);
+  return pointers;
+}
+
+// Runs between fork and exec, so it may only make system calls.
+void prepare_child(const Launch& launch, const Descriptor& log, pid_t parent) {
+  prctl(PR_SET_PDEATHSIG, SIGKILL);
+  if (getppid() != parent) _exit(1);
+  if (launch.own_group) setpgid(0, 0);
+  sigset_t none;
+  sigemptyset(&none);
+  sigprocmask(SIG_SETMASK, &none, nullptr);
+  if (log) {
+    dup2(log.get(), STDOUT_FILENO);
+    dup2(log.get(), STDERR_FILENO);
+  }
+  close_range(STDERR_FILENO + 1, ~0U, CLOSE_RANGE_CLOEXEC);
+  for (const int fd : launch.shared) fcntl(fd, F_SETFD, 0);
+}
+
+// Returns how long it chose to sleep. It does so in short naps, since whatever one overruns by was
+// not its choice.
+Duration sleep_until_readable(const Descriptor& pipe) {
+  constexpr std::chrono::milliseconds kNap(10);
+  Duration slept{};
+  for (pollfd watched{.fd = pipe.get(), .events = POLLIN}; watched.revents == 0;) {
+    const Instant began = BootClock::now();
+    ::poll(&watched, 1, kNap.count());
+    slept += std::min<Duration>(BootClock::now() - began, kNap);
+  }
+  return slept;
+}
+
+Duration to_duration(timeval time) {
+  return std::chrono::seconds(time.tv_sec) + std::chrono::microseconds(time.tv_usec);
+}
+
+}  // namespace
+
+std::string Ending::describe() const {
+  if (signal == 0) return "exited with status " + std::to_string(exit_status);
+  return "ended by signal " + std::to_string(signal) + " (" + strsignal(signal) + ")";
+}
+
+Child::Child(const Launch& launch) {
+  const std::string attempt = "cannot start " + launch.program.string();
+  std::vector<std::string> words{launch.program};
+  words.insert(words.end(), launch.arguments.begin(), launch.arguments.end());
+  std::vector<std::string> variables = launch.environment.value_or(std::vector<std::string>{});
+  const std::vector<char*> argv = pointers_to(words);
+  const std::vector<char*> envp = pointers_to(variables);
+
+  Descriptor log;
+  if (!launch.log.empty()) {
+    log = Descriptor(open(launch.log.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0666));
+    if (!log) throw_errno("cannot open " + launch.log.string());
+  }
+
+  // The pipe closes on a successful exec, and carries errno after a failed one.
+  std::array<int, 2> ends{};
+  if (pipe2(ends.data(), O_CLOEXEC) != 0) throw_errno(attempt);
+  const Descriptor failure_in(ends[0]);
+  Descriptor failure_out(ends[1]);
+
+  const pid_t parent = getpid();
+  pid_ = fork();
+  if (pid_ < 0) throw_errno(attempt);
+  if (pid_ == 0) {
+    prepare_child(launch, log, parent);
+    execve(argv[0], argv.data(), launch.environment ? envp.data() : environ);
+    const int cause = errno;
+    _exit(write(failure_out.get(), &cause, sizeof cause) < 0 ? 126 : 127);
+  }
+
+  failure_out = Descriptor();
+  time_waited_ = sleep_until_readable(failure_in);
+  int cause = 0;
+  if (TEMP_FAILURE_RETRY(read(failure_in.get(), &cause, sizeof cause)) > 0) {
+    wait();
+    errno = cause;
+    throw_errno(attempt);
+  }
+}
+
+Child::~Child() {
+  signal(SIGKILL);
+  wait();
+}
+
+void Child::signal(int number) const {
+  if (!ending_) kill(pid_, number);
+}
+
+void Child::signal_group(int number) const {
+  if (!ending_) kill(-pid_, number);
+}
+
+std::optional<Ending> Child::poll() { return collect(WNOHANG); }
+
+Ending Child::wait() { return *collect(0); }
+
+std::optional<Ending> Child::collect(int options) {
+  if (ending_) return ending_;
+  int status = 0;
+  rusage usage{};
+  const pid_t ended = TEMP_FAILURE_RETRY(wait4(pid_, &status, options, &usage));
+  ensure(ended >= 0);
+  if (ended == 0) return std::nullopt;
+  ending_ = Ending{.exit_status = WIFEXITED(status) ? WEXITSTATUS(status) : 0,
+                   .signal = WIFSIGNALED(status) ? WTERMSIG(status) : 0,
+                   .cpu_time = to_duration(usage.ru_utime) + to_duration(usage.ru_stime)};
+  return ending_;
+}
+
+}  // namespace layercast::inline os

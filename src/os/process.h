@@ -1,0 +1,67 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "core/base/files.h"
+#include "os/clock.h"
+
+namespace layercast::inline os {
+
+struct Launch {
+  Path program;
+  std::vector<std::string> arguments;
+  // Where standard output and error are appended. Empty: the parent's own.
+  Path log;
+  // "NAME=value" entries. Absent: the parent's own.
+  std::optional<std::vector<std::string>> environment;
+  // Descriptors that the child keeps, under the same numbers. All others are closed.
+  std::vector<int> shared;
+  // It leads a process group, which a terminal's Ctrl-C does not reach.
+  bool own_group = false;
+};
+
+struct Ending {
+  int exit_status = 0;  // Meaningful when `signal` is 0.
+  int signal = 0;
+  Duration cpu_time{};  // Its own, and that of the children it waited for.
+
+  std::string describe() const;
+};
+
+// A child process that cannot outlive its parent: it is killed when this object is destroyed,
+// and by the kernel when the thread that started it ends, however that ends.
+class Child {
+ public:
+  // Throws MachineFailure if the program cannot be started.
+  explicit Child(const Launch& launch);
+  Child(const Child&) = delete;
+  Child& operator=(const Child&) = delete;
+  ~Child();
+
+  pid_t pid() const { return pid_; }
+  // How long the constructor chose to sleep until the program had started. A pause of this process
+  // adds a few milliseconds at most.
+  Duration time_waited() const { return time_waited_; }
+
+  // Does nothing once the ending has been collected.
+  void signal(int number) const;
+  // To a child with its own group, and its descendants.
+  void signal_group(int number) const;
+
+  // How the child ended, or nothing while it lives.
+  std::optional<Ending> poll();
+  Ending wait();
+
+ private:
+  std::optional<Ending> collect(int options);
+
+  pid_t pid_ = 0;
+  Duration time_waited_{};
+  std::optional<Ending> ending_;
+};
+
+}  // namespace layercast::inline os

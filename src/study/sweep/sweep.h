@@ -1,0 +1,45 @@
+// Plans, and perhaps simulates, every point of a grid.
+#pragma once
+
+#include <cstdint>
+#include <nlohmann/json.hpp>
+#include <string>
+#include <vector>
+
+#include "core/base/progress.h"
+#include "study/sweep/grid.h"
+
+namespace layercast::inline sweep {
+
+class Sweep {
+ public:
+  // Loads the scenario of every point, so that a bad one throws BadInput before any work is done.
+  Sweep(ScenarioRequest base, Grid grid);
+
+  const Grid& grid() const { return grid_; }
+  // The notes of all points, each once.
+  const std::vector<std::string>& notes() const { return notes_; }
+
+  // Plans several points at a time. A budget that is too small is a finding, and no error.
+  // `with_rivals` adds what other ways of sending the video would need and deliver.
+  void plan(bool with_rivals, std::uint32_t threads, const Progress& progress = no_progress);
+
+  // After plan(): simulates one point at a time, feasible or not. Point N's run, from 1, is kept
+  // in `directory`/N.
+  void simulate(const Path& directory, std::uint32_t threads,
+                const Progress& progress = no_progress);
+
+  // {"name", "keys", "points"}. docs/scenario.md lists the fields of a point.
+  const nlohmann::ordered_json& findings() const { return findings_; }
+
+ private:
+  LoadedScenario load(std::size_t point) const;
+
+  ScenarioRequest base_;
+  Grid grid_;
+  std::vector<std::string> notes_;
+  std::vector<std::string> planner_hints_;
+  nlohmann::ordered_json findings_;
+};
+
+}  // namespace layercast::inline sweep

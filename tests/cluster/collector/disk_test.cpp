@@ -1,0 +1,135 @@
+#include <gmock/gmock.h>
+
+#include <csignal>
+
+#include "cluster/collector/fixtures.h"
+#include "support/lower_limit.h"
+
+namespace layercast {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+// While it lives, this process can write to no file.
+class FullDisk {
+ public:
+  ~FullDisk() { std::signal(SIGXFSZ, handler_); }
+
+ private:
+  void (*handler_)(int) = std::signal(SIGXFSZ, SIG_IGN);
+  LowerLimit file_size_{RLIMIT_FSIZE, 0};
+};
+
+std::size_t damaged_files_beside(const Path& file) {
+  std::size_t found = 0;
+  for (const auto& entry : std::filesystem::directory_iterator(file.parent_path())) {
+    const std::string name = entry.path();
+    found += name.starts_with(file.string() + ".damaged-") && !name.ends_with("-wal") &&
+             !name.ends_with("-shm");
+  }
+  return found;
+}
+
+TEST_F(Collectors, AFullDiskAcknowledgesNothingUntilThereIsRoom) {
+  start(0);
+  Caller host(cluster, "host-1", kGiveService);
+  deliver(host, {report_of(0, 0)});
+  Receipt while_full;
+  {
+    const FullDisk full;
+    while_full = deliver(host, {report_of(0, 1)});
+    host.link->send(serialize(Offer{{{{kRun, {}}}}}));
+    ASSERT_TRUE(eventually([&] { return host.heard.size() == 2; }));
+  }
+  EXPECT_THAT(while_full.stored, IsEmpty());
+  EXPECT_THAT(while_full.refused, IsEmpty());
+  EXPECT_FALSE(std::get<Inventory>(host.heard[1]).contains(report_of(0, 1).key));
+
+  EXPECT_THAT(deliver(host, {report_of(0, 1)}).stored, ElementsAre(report_of(0, 1).key));
+  EXPECT_EQ(on_disk(file_of(0)), 2);
+}
+
+TEST_F(Collectors, NodesThatStartOnFullDisksCarryOnWhenThereIsRoom) {
+  std::optional<FullDisk> full(std::in_place);
+  start_all();
+  RunningReporter host(cluster, "host-1");
+  host.reporter->begin(kRun, 0);
+  host.report({0, 3});
+  const bool troubled = eventually([&] { return !host.reporter->trouble().empty(); });
+  full.reset();
+
+  EXPECT_TRUE(troubled);
+  ASSERT_TRUE(acknowledged(host));
+  EXPECT_EQ(host.reporter->trouble(), "");
+  EXPECT_EQ(on_disk(spool_file()), 4);
+}
+
+TEST_F(Collectors, ReportsWaitOutAFullSpool) {
+  start_all();
+  RunningReporter host(cluster, "host-1");
+  host.reporter->begin(kRun, 0);
+  ASSERT_TRUE(acknowledged(host));
+  {
+    const FullDisk full;
+    host.report({0, 2});
+    ASSERT_TRUE(eventually([&] { return !host.reporter->trouble().empty(); }));
+    host.report({2, 5});
+  }
+  ASSERT_TRUE(acknowledged(host));
+  EXPECT_EQ(on_disk(spool_file()), 6);
+}
+
+TEST_F(Collectors, AFileThatIsNoDatabaseIsSetAsideAndFilledAgain) {
+  for (const Path& file : {file_of(0), spool_file()}) {
+    make_directory(file.parent_path());
+    write_file(file, std::string(8192, 'x'));
+  }
+  start_all();
+  RunningReporter host(cluster, "host-1");
+  host.reporter->begin(kRun, 0);
+  host.report({0, 3});
+
+  EXPECT_TRUE(eventually([&] { return on_disk(file_of(0)) == 4; }));
+  EXPECT_EQ(damaged_files_beside(file_of(0)), 1);
+  EXPECT_EQ(damaged_files_beside(spool_file()), 1);
+}
+
+TEST_F(Collectors, OneRottenReportCostsNoOtherAndIsCopiedAgain) {
+  const std::vector<Report> reports{report_of(0, 0), report_of(0, 1), report_of(0, 2)};
+  const auto plant = [&](std::size_t collector, std::span<const Report> some) {
+    make_directory(file_of(collector).parent_path());
+    ReportStore(file_of(collector), ReportStore::Access::kReadWrite).add(some);
+  };
+  plant(0, reports);
+  plant(1, std::span(reports).subspan(1, 1));
+  std::string bytes = read_file(file_of(0));
+  bytes.at(bytes.find(reports[1].bytes) + 3) ^= 1;
+  write_file(file_of(0), bytes);
+
+  start(0);
+  start(2);
+  ASSERT_TRUE(eventually([&] { return on_disk(file_of(2)) == 2; }));
+  EXPECT_EQ(damaged_files_beside(file_of(0)), 1);
+
+  start(1);
+  ASSERT_TRUE(eventually([&] { return on_disk(file_of(0)) == 3; }));
+  EXPECT_EQ(ReportStore(file_of(0), ReportStore::Access::kReadOnly).find(reports[1].key),
+            reports[1]);
+}
+
+TEST_F(Collectors, AFileInANewerFormatIsRefusedAndLeftAlone) {
+  constexpr std::size_t kUserVersionOffset = 63;  // In SQLite's file header.
+  make_directory(file_of(0).parent_path());
+  { const ReportStore created(file_of(0), ReportStore::Access::kReadWrite); }
+  std::string bytes = read_file(file_of(0));
+  bytes.at(kUserVersionOffset) = 99;
+  write_file(file_of(0), bytes);
+
+  start(0);
+  EXPECT_THROW(wait_for(kPatience), BadInput);
+  EXPECT_EQ(read_file(file_of(0)), bytes);
+}
+
+}  // namespace
+}  // namespace layercast

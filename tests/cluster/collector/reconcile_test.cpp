@@ -1,0 +1,243 @@
+#include <gmock/gmock.h>
+
+#include "cluster/collector/fixtures.h"
+
+namespace layercast {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+std::vector<Incarnation> records_in(const Path& file) {
+  std::vector<Incarnation> records;
+  const ReportStore store(file, ReportStore::Access::kReadOnly);
+  for (const Report& report : store.of_segment(kRun, kIncarnationRecord)) {
+    records.push_back(std::get<Incarnation>(unseal(report)));
+  }
+  std::ranges::sort(records, {}, &Incarnation::first_segment);
+  return records;
+}
+
+TEST_F(Collectors, ReportsReachEveryCollectorAndTheOperatorOnce) {
+  start_all();
+  RunningReporter first(cluster, "host-1");
+  RunningReporter second(cluster, "host-2");
+  const RunningMirror operators(cluster);
+  for (RunningReporter* host : {&first, &second}) {
+    host->reporter->begin(kRun, 0);
+    host->report({0, 600});
+  }
+
+  ASSERT_TRUE(eventually([&] { return count(operators.mirror.holdings()) == 1202; }));
+  EXPECT_TRUE(eventually([&] { return operators.mirror.all_acknowledged(); }));
+  EXPECT_EQ(on_disk(operators.folder / "outcomes.db"), 1202);
+  for (std::size_t i = 0; i < kCollectors; ++i) {
+    EXPECT_TRUE(eventually([&] { return on_disk(file_of(i)) == 1202; }));
+  }
+}
+
+TEST_F(Collectors, OneDiskIsNoAcknowledgementButTheOperatorStillGetsItsReports) {
+  start(0);
+  RunningReporter host(cluster, "host-1");
+  host.reporter->begin(kRun, 0);
+  host.report({0, 3});
+  const RunningMirror operators(cluster);
+
+  ASSERT_TRUE(eventually([&] { return count(operators.mirror.holdings()) == 4; }));
+  EXPECT_EQ(host.reporter->unacknowledged(), 4);
+  EXPECT_FALSE(operators.mirror.all_acknowledged());
+
+  start(2);
+  EXPECT_TRUE(acknowledged(host));
+  EXPECT_EQ(on_disk(file_of(2)), 4);
+  EXPECT_TRUE(eventually([&] { return operators.mirror.all_acknowledged(); }));
+}
+
+TEST_F(Collectors, ABatchTellsHowLongEarlierOnesWaited) {
+  start_all();
+  RunningReporter host(cluster, "host-1");
+  host.reporter->begin(kRun, 0);
+  host.report({0, 3});
+  ASSERT_TRUE(acknowledged(host));
+  host.report({3, 4});
+  ASSERT_TRUE(acknowledged(host));
+
+  const ReportStore spool(spool_file(), ReportStore::Access::kReadOnly);
+  EXPECT_EQ(std::get<Batch>(unseal(spool.of_segment(kRun, 3).at(0))).acknowledgement_times.count(),
+            3);
+}
+
+TEST_F(Collectors, ARestartedHostSendsWhatItsLastIncarnationCouldNot) {
+  {
+    RunningReporter host(cluster, "host-1");
+    host.reporter->begin(kRun, 0);
+    host.report({0, 5});
+    ASSERT_TRUE(eventually([&] { return on_disk(spool_file()) == 6; }));
+  }
+  const RunningReporter host(cluster, "host-1");
+  start_all();
+  EXPECT_TRUE(eventually([&] { return on_disk(file_of(1)) == 6; }));
+}
+
+TEST_F(Collectors, EachIncarnationNamesTheLastAndHowItEnded) {
+  start_all();
+  const auto live = [&](Range segments, bool failed_before) {
+    RunningReporter host(cluster, "host-1", failed_before);
+    host.reporter->begin(kRun, segments.begin);
+    host.report(segments);
+    ASSERT_TRUE(acknowledged(host));
+  };
+  live({0, 4}, false);
+  live({6, 6}, true);
+  live({9, 12}, false);
+  std::filesystem::remove_all(cluster.root / "host-1");
+  live({15, 16}, true);
+
+  ASSERT_TRUE(eventually([&] { return on_disk(file_of(0)) == 12; }));
+  const std::vector<Incarnation> chain = records_in(file_of(0));
+  EXPECT_EQ(chain.at(0).previous, std::nullopt);
+  EXPECT_EQ(chain.at(1).previous, (Incarnation::Previous{chain[0].id, 4, true}));
+  EXPECT_EQ(chain.at(2).previous, (Incarnation::Previous{chain[1].id, 6, false}));
+  EXPECT_EQ(chain.at(3).previous, std::nullopt);
+}
+
+TEST_F(Collectors, AWipedCollectorAnswersTheOperatorOnlyOnceItHasCaughtUp) {
+  start_all();
+  {
+    RunningReporter host(cluster, "host-1");
+    host.reporter->begin(kRun, 0);
+    host.report({0, 2000});
+    ASSERT_TRUE(acknowledged(host));
+  }
+  collectors[0].reset();
+  std::filesystem::remove_all(cluster.root / name(0));
+  start(0);
+  Caller operators(cluster, kOperator, kTakeService);
+
+  ASSERT_TRUE(eventually([&] { return !operators.heard.empty(); }));
+  EXPECT_EQ(count(std::get<Offer>(operators.heard[0]).held.of_run(kRun)), 2001);
+  EXPECT_TRUE(collectors[0]->role->status().ready);
+}
+
+TEST_F(Collectors, AHostMakesALostCopyAgainOnARewoundDisk) {
+  start(0);
+  RunningReporter host(cluster, "host-1");
+  host.reporter->begin(kRun, 0);
+  host.report({0, 2});
+  ASSERT_TRUE(eventually([&] { return on_disk(file_of(0)) == 3; }));
+  collectors[0].reset();
+  std::filesystem::copy(cluster.root / name(0), cluster.root / "old");
+  start(0);
+  host.report({2, 9});
+  ASSERT_TRUE(eventually([&] { return on_disk(file_of(0)) == 10; }));
+
+  collectors[0].reset();
+  std::filesystem::remove_all(cluster.root / name(0));
+  std::filesystem::rename(cluster.root / "old", cluster.root / name(0));
+  ASSERT_EQ(on_disk(file_of(0)), 3);
+  start(0);
+  EXPECT_TRUE(eventually([&] { return on_disk(file_of(0)) == 10; }));
+}
+
+TEST_F(Collectors, AnOldRunLeavesTheSpoolOnlyWhenEveryCollectorHasIt) {
+  constexpr RunId kNextRun = kRun + 1;
+  start(0);
+  start(1);
+  RunningReporter host(cluster, "host-1");
+  host.reporter->begin(kRun, 0);
+  host.report({0, 5});
+  host.reporter->begin(kNextRun, 0);
+  host.report({0, 2});
+  ASSERT_TRUE(acknowledged(host));
+  EXPECT_EQ(on_disk(spool_file()), 6);
+
+  start(2);
+  ASSERT_TRUE(eventually([&] { return on_disk(spool_file()) == 0; }));
+  EXPECT_EQ(on_disk(file_of(2)), 6);
+  EXPECT_EQ(on_disk(spool_file(), kNextRun), 3);
+
+  const RunningMirror operators(cluster, kNextRun);
+  ASSERT_TRUE(eventually([&] { return count(operators.mirror.holdings()) == 3; }));
+  EXPECT_EQ(on_disk(operators.folder / "outcomes.db", kRun), 0);
+}
+
+TEST_F(Collectors, ARepeatChangesNothingAndOtherBytesAreRefused) {
+  start(0);
+  Caller host(cluster, "host-1", kGiveService);
+  const Report first = report_of(0, 3);
+  EXPECT_THAT(deliver(host, {first}).stored, ElementsAre(first.key));
+  EXPECT_THAT(deliver(host, {first}).stored, ElementsAre(first.key));
+
+  const Receipt receipt = deliver(host, {report_of(0, 3, 2)});
+  EXPECT_THAT(receipt.stored, IsEmpty());
+  EXPECT_THAT(receipt.refused.at(0).reason, HasSubstr("conflict"));
+  EXPECT_EQ(ReportStore(file_of(0), ReportStore::Access::kReadOnly).find(first.key), first);
+  EXPECT_THAT(collectors[0]->metrics.text(), HasSubstr("collector_reports_refused_total 1"));
+}
+
+TEST_F(Collectors, AHostMayReportOnlyAsItselfAndOnlyWholeReports) {
+  start(0);
+  Caller host(cluster, "host-2", kGiveService);
+  Report torn = report_of(1, 1);
+  torn.bytes.pop_back();
+
+  const Receipt receipt = deliver(host, {report_of(0, 0), torn, report_of(1, 2)});
+  EXPECT_THAT(receipt.stored, ElementsAre(report_of(1, 2).key));
+  EXPECT_EQ(receipt.refused.size(), 2);
+  EXPECT_EQ(on_disk(file_of(0)), 1);
+}
+
+TEST_F(Collectors, AHostIsToldOfItsOwnReportsAlone) {
+  start(0);
+  Caller first(cluster, "host-1", kGiveService);
+  Caller second(cluster, "host-2", kGiveService);
+  deliver(first, {report_of(0, 0)});
+  deliver(second, {report_of(1, 5)});
+
+  first.link->send(serialize(Offer{{{{kRun, {}}}}}));
+  ASSERT_TRUE(eventually([&] { return first.heard.size() == 2; }));
+  EXPECT_THAT(std::get<Inventory>(first.heard[1]).earliest(10), ElementsAre(report_of(0, 0).key));
+}
+
+TEST_F(Collectors, EachServiceIsForItsOwnRoles) {
+  start_all();
+  ASSERT_TRUE(eventually([&] { return collectors[0]->role->status().ready; }));
+  const Counter& turned_away =
+      collectors[0]->metrics.counter("collector_links_turned_away_total", "");
+  for (const auto& [name, service] : {std::pair{"tower-1", kGiveService},
+                                      {"host-1", kTakeService},
+                                      {"host-1", kWitnessService}}) {
+    const double before = turned_away.Value();
+    const Caller caller(cluster, name, service);
+    EXPECT_TRUE(eventually([&] { return turned_away.Value() > before; }));
+    EXPECT_FALSE(caller.link->is_open());
+  }
+}
+
+TEST_F(Collectors, NonsenseCostsTheLinkAndNothingElse) {
+  start(0);
+  Caller host(cluster, "host-1", kGiveService);
+  for (const std::string& nonsense : {std::string("\xff\xff"), serialize(Receipt{})}) {
+    ASSERT_TRUE(eventually([&] { return host.link->is_open(); }));
+    const int before = host.closings;
+    host.link->send(nonsense);
+    ASSERT_TRUE(eventually([&] { return host.closings > before; }));
+  }
+  EXPECT_EQ(deliver(host, {report_of(0, 0)}).stored.size(), 1);
+}
+
+TEST_F(Collectors, AWitnessSeesTheReceiptsThatHostsGet) {
+  start(0);
+  Caller witness(cluster, kOperator, kWitnessService);
+  ASSERT_TRUE(eventually([&] { return witness.link->is_open(); }));
+  Caller host(cluster, "host-1", kGiveService);
+  deliver(host, {report_of(0, 4)});
+
+  ASSERT_TRUE(eventually([&] { return !witness.heard.empty(); }));
+  EXPECT_THAT(std::get<Receipt>(witness.heard[0]).stored, ElementsAre(report_of(0, 4).key));
+}
+
+}  // namespace
+}  // namespace layercast

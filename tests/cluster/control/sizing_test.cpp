@@ -1,0 +1,110 @@
+#include "cluster/control/sizing.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "core/base/error.h"
+#include "core/scenario/load.h"
+
+namespace layercast {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::HasSubstr;
+
+constexpr std::uint64_t kPlentyOfMemory = std::uint64_t{64} << 30;
+
+Scenario crowd_of(std::uint32_t phones) {
+  return {.budget = 2500, .groups = {{.name = "all", .phones = phones}}};
+}
+
+TEST(Sizing, UsesFewProcessesForALightLoadAndSeveralACoreForAHeavyOne) {
+  const Machine machine{32, kPlentyOfMemory};
+  const Sizing light = size_for(machine, crowd_of(1000), {20us}, {});
+  EXPECT_EQ(light.hosts * light.receivers_per_host, 2);
+  EXPECT_GE(light.phones_that_fit, 1000);
+
+  const Sizing heavy = size_for(machine, crowd_of(1'000'000), {20us}, {});
+  EXPECT_EQ(heavy.hosts * heavy.receivers_per_host, 4 * 32);
+  EXPECT_GE(heavy.phones_that_fit, 1'000'000);
+}
+
+TEST(Sizing, StartsNoMoreReceiversThanThereAreCoresForAMiddlingLoad) {
+  const Sizing sizing = size_for({27, kPlentyOfMemory}, crowd_of(500'000), {20us}, {});
+  EXPECT_EQ(sizing.hosts * sizing.receivers_per_host, 26);
+}
+
+TEST(Sizing, NamesACrowdThatFitsASmallMachine) {
+  const Machine machine{2, kPlentyOfMemory};
+  const std::uint32_t fit = size_for(machine, crowd_of(40000), {100us}, {}).phones_that_fit;
+  EXPECT_GT(fit, 10000);
+  EXPECT_LT(fit, 20000);
+  EXPECT_GE(size_for(machine, crowd_of(fit), {100us}, {}).phones_that_fit, fit);
+}
+
+TEST(Sizing, CountsOnlyTheCoresThatTheChosenReceiversCanUse) {
+  const Sizing sizing = size_for({32, kPlentyOfMemory}, crowd_of(100000), {20us}, {1, 1});
+  EXPECT_LT(sizing.phones_that_fit, 50000);
+}
+
+TEST(Sizing, LeavesLessRoomUnderAShortDeadline) {
+  Scenario hurried = crowd_of(1'000'000);
+  hurried.deadline_ms = 100;
+  EXPECT_LT(size_for({32, kPlentyOfMemory}, hurried, {20us}, {}).phones_that_fit, 160000);
+}
+
+TEST(Sizing, FitsNothingWhenTheProcessesAloneFillTheMemory) {
+  const Sizing sizing = size_for({32, 1 << 30}, crowd_of(4000), {20us}, {100, 40});
+  EXPECT_EQ(sizing.phones_that_fit, 0);
+  EXPECT_THAT(sizing.limit, HasSubstr("memory"));
+}
+
+TEST(Sizing, TakesTheTowersPlanningFromThePhonesCores) {
+  const Machine machine{2, kPlentyOfMemory};
+  const auto fit = [&](Duration planning) {
+    return size_for(machine, crowd_of(40000), {100us, planning}, {}).phones_that_fit;
+  };
+  EXPECT_NEAR(fit(500ms), fit(0ms) / 2.0, 1000);
+}
+
+TEST(Sizing, FitsNothingWhenATowerPlansSlowerThanItAirs) {
+  const Sizing sizing = size_for({32, kPlentyOfMemory}, crowd_of(10), {20us, 1100ms}, {});
+  EXPECT_EQ(sizing.phones_that_fit, 0);
+  EXPECT_THAT(sizing.remedy, HasSubstr("plan_ahead"));
+}
+
+TEST(Sizing, OnlyNewSizesCostPlanningOnAir) {
+  const auto planning_with = [](const std::string& setting) {
+    const Scenario scenario =
+        load_scenario({.file = LAYERCAST_EXAMPLES "/kestrel-arena.toml",
+                       .settings = {"video.layer_packets=[2,2,2,2]", "budget=200", setting}})
+            .scenario;
+    return measure_costs({2, kPlentyOfMemory}, scenario, Planner(scenario)).planning;
+  };
+  EXPECT_EQ(planning_with("video.variation=0"), 0s);
+  EXPECT_GT(planning_with("video.variation=0.3"), 0s);
+}
+
+TEST(Sizing, MeasuresACrowdThatKeepsEveryCoreBusy) {
+  const Scenario scenario =
+      load_scenario({.file = LAYERCAST_EXAMPLES "/kestrel-arena.toml",
+                     .settings = {"video.layer_packets=[2,2,2,2]", "budget=200", "deadline_ms=10"}})
+          .scenario;
+  EXPECT_GT(measure_costs({2.5, kPlentyOfMemory}, scenario, Planner(scenario)).phone, 0s);
+}
+
+TEST(Sizing, RefusesOnlySegmentsThatOutrunTheStore) {
+  EXPECT_THROW(check_pace({.segments = 3000, .segment_ms = 1}), MachineFailure);
+  EXPECT_NO_THROW(check_pace({.segments = 3000, .segment_ms = 2}));
+  EXPECT_NO_THROW(check_pace({.segments = 10, .segment_ms = 1}));
+  EXPECT_NO_THROW(check_pace({.segments = 3000, .segment_ms = 1, .plan_ahead = 3000}));
+}
+
+TEST(Sizing, StartsEveryHostThatAFaultNames) {
+  Scenario scenario = crowd_of(1000);
+  scenario.faults = {{.node = "host-12"}, {.node = "tower-2"}};
+  EXPECT_EQ(size_for({32, kPlentyOfMemory}, scenario, {20us}, {}).hosts, 12);
+}
+
+}  // namespace
+}  // namespace layercast

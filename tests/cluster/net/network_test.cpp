@@ -1,0 +1,226 @@
+#include "cluster/net/network.h"
+
+#include <gtest/gtest.h>
+
+#include <optional>
+
+#include "cluster/net/datagram_session.h"
+#include "support/test_cluster.h"
+
+namespace layercast {
+namespace {
+
+using namespace std::chrono_literals;
+
+// A tower that sends every message back.
+struct Echo {
+  explicit Echo(TestCluster& cluster, const std::string& name = "tower-1") : node(cluster, name) {
+    service = node.network.serve("echo", [this](std::unique_ptr<Link> link) {
+      link->set_handlers(
+          {.received = [to = link.get()](std::string_view text) { to->send(text); }});
+      links.push_back(std::move(link));
+    });
+  }
+
+  TestNode node;
+  std::vector<std::unique_ptr<Link>> links;
+  Subscription service;
+};
+
+class Links : public testing::Test {
+ protected:
+  std::unique_ptr<Link> dial(Network& from, const Node& to, const std::string& service = "echo") {
+    return from.dial(to, service,
+                     {.opened = [this] { ++opened; },
+                      .received = [this](std::string_view text) { heard.emplace_back(text); },
+                      .closed = [this] { ++closed; }});
+  }
+  bool eventually(const std::function<bool()>& done) {
+    return cluster.loop.run_until(done, kPatience);
+  }
+  bool stays_closed() {
+    return !cluster.loop.run_until([this] { return opened > closed; }, 300ms);
+  }
+
+  TestCluster cluster;
+  TestNode host{cluster, "host-1"};
+  const Node& tower = cluster.node("tower-1");
+  int opened = 0;
+  int closed = 0;
+  std::vector<std::string> heard;
+};
+
+TEST_F(Links, CarryMessagesOfAnySizeInOrderBetweenNamedEnds) {
+  const Echo echo(cluster);
+  const auto link = dial(host.network, tower);
+  ASSERT_TRUE(eventually([&] { return link->is_open(); }));
+  const std::vector<std::string> sent{"a", "", std::string(3'000'000, 'x'), "b"};
+  for (const std::string& message : sent) link->send(message);
+  ASSERT_TRUE(eventually([&] { return heard.size() == sent.size(); }));
+  EXPECT_TRUE(heard == sent);
+  EXPECT_EQ(link->peer(), "tower-1");
+  EXPECT_EQ(echo.links.at(0)->peer(), "host-1");
+}
+
+TEST_F(Links, OpenAgainWhenTheOtherEndComesBack) {
+  const auto link = dial(host.network, tower);
+  std::optional<Echo> echo(cluster);
+  ASSERT_TRUE(eventually([&] { return opened == 1; }));
+  echo.reset();
+  ASSERT_TRUE(eventually([&] { return closed == 1; }));
+  echo.emplace(cluster);
+  EXPECT_TRUE(eventually([&] { return opened == 2; }));
+}
+
+TEST_F(Links, StayOpenWhileIdle) {
+  const Echo echo(cluster);
+  const auto link = dial(host.network, tower);
+  ASSERT_TRUE(eventually([&] { return opened == 1; }));
+  EXPECT_FALSE(cluster.loop.run_until([&] { return closed > 0; }, kLinkTimeout + 1s));
+  EXPECT_TRUE(heard.empty());
+}
+
+TEST_F(Links, CloseWhenTheOtherEndFallsSilent) {
+  Loop frozen_loop;
+  Network frozen(frozen_loop, cluster.directory.keys_of("tower-1"));
+  frozen.listen(tower);
+  std::unique_ptr<Link> accepted;
+  const Subscription service =
+      frozen.serve("echo", [&](std::unique_ptr<Link> link) { accepted = std::move(link); });
+  const auto link = dial(host.network, tower);
+  while (!cluster.loop.run_until([&] { return opened == 1; }, 5ms)) {
+    frozen_loop.run_until([] { return false; }, 5ms);
+  }
+  EXPECT_TRUE(eventually([&] { return closed == 1; }));
+}
+
+TEST_F(Links, StayClosedWhileCut) {
+  Echo echo(cluster);
+  const auto link = dial(host.network, tower);
+  ASSERT_TRUE(eventually([&] { return opened == 1; }));
+  echo.node.network.set_cut(true);
+  ASSERT_TRUE(eventually([&] { return closed == 1; }));
+  EXPECT_TRUE(stays_closed());
+  echo.node.network.set_cut(false);
+  EXPECT_TRUE(eventually([&] { return opened == 2; }));
+}
+
+TEST_F(Links, MayBeDestroyedByTheirOwnHandler) {
+  const Echo echo(cluster);
+  std::unique_ptr<Link> link;
+  link = host.network.dial(tower, "echo",
+                           {.opened =
+                                [&] {
+                                  link->send("one");
+                                  link->send("two");
+                                },
+                            .received =
+                                [&](std::string_view text) {
+                                  link.reset();
+                                  heard.emplace_back(text);
+                                }});
+  ASSERT_TRUE(eventually([&] { return !echo.links.empty() && !echo.links[0]->is_open(); }));
+  EXPECT_EQ(heard, std::vector<std::string>{"one"});
+}
+
+TEST_F(Links, AreRefusedToAStrangerWhoKnowsTheAuthority) {
+  const Echo echo(cluster);
+  const TestCluster other;
+  Keys keys = other.directory.keys_of("host-1");
+  keys.authority = host.context.keys.authority;
+  Network stranger(cluster.loop, keys);
+  const auto link = dial(stranger, tower);
+  ASSERT_TRUE(eventually([&] { return echo.node.network.traffic().strangers_refused > 1; }));
+  EXPECT_EQ(opened, 0);
+  EXPECT_TRUE(echo.links.empty());
+}
+
+TEST_F(Links, DoNotOpenToAnotherNodeOrAnUnknownService) {
+  const Echo echo(cluster, "tower-2");
+  Node misplaced = tower;
+  misplaced.first_port = cluster.node("tower-2").first_port;
+  const auto to_wrong_node = dial(host.network, misplaced);
+  const auto to_wrong_service = dial(host.network, cluster.node("tower-2"), "other");
+  EXPECT_TRUE(stays_closed());
+  EXPECT_TRUE(echo.links.empty());
+}
+
+// On one address a link has no datagrams, so the tower gets another address of this machine.
+class DistantLinks : public Links {
+ protected:
+  DistantLinks() {
+    distant.address = "127.0.0.2";
+    echo.node.network.listen(distant);
+  }
+
+  // Returns whether it could be sent as datagrams.
+  bool connect_and_send(const Node& to, const std::string& message, Duration limit) {
+    links.push_back(dial(host.network, to));
+    EXPECT_TRUE(eventually([&] { return links.back()->is_open(); }));
+    echo.links.back()->allow_datagrams();
+    if (child_allows) links.back()->allow_datagrams();
+    bool sent = false;
+    return cluster.loop.run_until(
+        [&] { return sent = sent || echo.links.back()->send_datagrams(message); }, limit);
+  }
+
+  Echo echo{cluster};
+  Node distant = tower;
+  bool child_allows = true;
+  std::vector<std::unique_ptr<Link>> links;
+};
+
+TEST_F(DistantLinks, CarryDatagramsToEachOfSeveralDiallers) {
+  const std::vector<std::string> sent{std::string(100'000, 'x'), "short"};
+  for (const std::string& message : sent)
+    ASSERT_TRUE(connect_and_send(distant, message, kPatience));
+  ASSERT_TRUE(eventually([&] { return heard.size() == sent.size(); }));
+  EXPECT_TRUE(heard == sent);
+  EXPECT_EQ(host.network.traffic().datagrams_refused, 0);
+  EXPECT_GT(host.network.traffic().datagrams_received, sent[0].size() / kLargestDatagram);
+}
+
+// Or a host that has just found a relay would catch up over TCP, in its slow start.
+TEST_F(DistantLinks, HaveDatagramsReadyForTheFirstAnswerEachTimeTheyOpen) {
+  std::vector<bool> as_datagrams;
+  std::unique_ptr<Link> parent;
+  const Subscription service = echo.node.network.serve("answer", [&](std::unique_ptr<Link> link) {
+    parent = std::move(link);
+    parent->allow_datagrams();
+    parent->set_handlers({.received = [&](std::string_view text) {
+      as_datagrams.push_back(parent->send_datagrams(text));
+      parent->drop();
+    }});
+  });
+  std::unique_ptr<Link> child;
+  child = host.network.dial(distant, "answer", {.opened = [&] { child->send("question"); }});
+  child->allow_datagrams();
+  ASSERT_TRUE(eventually([&] { return as_datagrams.size() == 3; }));
+  EXPECT_EQ(as_datagrams, std::vector(3, true));
+}
+
+TEST_F(DistantLinks, HaveNoDatagramsOnOneAddressOrUnlessBothEndsAllowThem) {
+  EXPECT_FALSE(connect_and_send(tower, "near", 700ms));
+  child_allows = false;
+  EXPECT_FALSE(connect_and_send(distant, "unwanted", 700ms));
+  EXPECT_TRUE(heard.empty());
+}
+
+TEST_F(DistantLinks, MayBeDestroyedByTheHandlerOfADatagram) {
+  ASSERT_TRUE(connect_and_send(distant, "one", kPatience));
+  ASSERT_TRUE(echo.links[0]->send_datagrams("two"));
+  links[0]->set_handlers({.received = [this](std::string_view text) {
+    links.clear();
+    heard.emplace_back(text);
+  }});
+  ASSERT_TRUE(eventually([&] { return !echo.links[0]->is_open(); }));
+  EXPECT_EQ(heard, std::vector<std::string>{"one"});
+  EXPECT_FALSE(echo.links[0]->send_datagrams("three"));
+}
+
+TEST_F(Links, NeedAFreePort) {
+  EXPECT_THROW(host.network.listen(host.context.self), MachineFailure);
+}
+
+}  // namespace
+}  // namespace layercast

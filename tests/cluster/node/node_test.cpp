@@ -1,0 +1,60 @@
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+#include <httplib.h>
+
+#include "cluster/node/data_directory.h"
+#include "cluster/node/metrics_page.h"
+#include "support/test_cluster.h"
+
+namespace layercast {
+namespace {
+
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+class DataDirectory : public testing::Test {
+ protected:
+  Descriptor claim(const TestCluster& of, const std::string& name) {
+    return claim_data_directory(path, of.layout(), of.node(name));
+  }
+
+  TestCluster cluster;
+  Path path = cluster.root / "data";
+};
+
+TEST_F(DataDirectory, ServesOneProcessAtATime) {
+  Descriptor first = claim(cluster, "host-1");
+  EXPECT_THROW(claim(cluster, "host-1"), MachineFailure);
+  first = Descriptor();
+  EXPECT_TRUE(claim(cluster, "host-1"));
+}
+
+TEST_F(DataDirectory, IsRefusedToAnotherNodeOrCluster) {
+  claim(cluster, "host-1");
+  EXPECT_THAT([&] { claim(cluster, "tower-1"); }, ThrowsMessage<BadInput>(HasSubstr("host-1")));
+  EXPECT_THAT([&] { claim(TestCluster(), "host-1"); },
+              ThrowsMessage<BadInput>(HasSubstr("another cluster")));
+}
+
+TEST_F(DataDirectory, IsRefusedInANewerFormat) {
+  make_directory(path);
+  write_file(path / "node.json", R"({"format": 2})");
+  EXPECT_THAT([&] { claim(cluster, "host-1"); }, ThrowsMessage<BadInput>(HasSubstr("newer")));
+}
+
+TEST(MetricsPage, ShowsARolesCountersBesideTheCommonOnes) {
+  TestCluster cluster;
+  TestNode node(cluster, "host-1");
+  node.metrics.counter("drops_total", "Drops.").Increment(2);
+  node.metrics.counter("drops_total", "Drops.").Increment();
+  const MetricsPage page(node.context);
+
+  const auto answer =
+      httplib::Client("127.0.0.1", node.context.self.port(Port::kMetrics)).Get("/metrics");
+  ASSERT_TRUE(answer);
+  EXPECT_THAT(answer->body, HasSubstr("layercast_drops_total 3"));
+  EXPECT_THAT(answer->body, HasSubstr("layercast_sent_bytes_total 0"));
+}
+
+}  // namespace
+}  // namespace layercast

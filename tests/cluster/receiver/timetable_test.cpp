@@ -1,0 +1,33 @@
+#include "cluster/receiver/timetable.h"
+
+#include <gtest/gtest.h>
+
+namespace layercast {
+namespace {
+
+using namespace std::chrono_literals;
+
+TEST(Timetable, AHostReportsOnlySegmentsThatHaveYetToBegin) {
+  const Scenario scenario{.segments = 30};
+  EXPECT_EQ(first_segment_after(scenario, -1ns), 0);
+  EXPECT_EQ(first_segment_after(scenario, 0s), 1);
+  EXPECT_EQ(first_segment_after(scenario, 4500ms), 5);
+  EXPECT_EQ(first_segment_after(scenario, 1000h), 30);
+}
+
+TEST(Timetable, AnInstantIsInOneTurnHoweverLongTheDeadline) {
+  const Scenario scenario{.segment_ms = 100, .deadline_ms = 1000};
+  EXPECT_EQ(turns_in(scenario, {450ms, 450ms}), (Range{3, 4}));
+  EXPECT_EQ(turns_in(scenario, {500ms, 500ms}), (Range{4, 5}));
+  EXPECT_EQ(turns_in(scenario, {450ms, 750ms}), (Range{3, 7}));
+  EXPECT_TRUE(turns_in(scenario, {-1h, 99ms}).empty());
+}
+
+TEST(Timetable, BetweenADeadlineAndTheNextTurnNobodyIsNeeded) {
+  const Scenario scenario{.segment_ms = 1000, .deadline_ms = 200};
+  EXPECT_TRUE(turns_in(scenario, {1200ms, 1999ms}).empty());
+  EXPECT_EQ(turns_in(scenario, {1199ms, 2000ms}), (Range{0, 2}));
+}
+
+}  // namespace
+}  // namespace layercast

@@ -1,0 +1,222 @@
+#include "cluster/store/store.h"
+
+#include <gmock/gmock.h>
+#include <netinet/in.h>
+#include <sys/socket.h>
+
+#include <csignal>
+
+#include "cluster/store/store_cluster.h"
+
+namespace layercast {
+namespace {
+
+using namespace std::chrono_literals;
+using Member = StoreCluster::Member;
+using testing::HasSubstr;
+
+class StoreTest : public testing::Test {
+ protected:
+  StoreTest() { store.start_all(); }
+
+  // Leaves the member running.
+  Path take_copy(Member member) {
+    store.crash(member);
+    Path copy = store.copy_disk(member);
+    store.start_all();
+    return copy;
+  }
+
+  StoreCluster store;
+};
+
+TEST_F(StoreTest, EachMemberInTurnIsWipedAndRejoinsAsALearner) {
+  store.commit(0, kFirst);
+  for (const Member member : {0, 1, 2}) {
+    store.crash(member);
+    store.wipe(member);
+    store.commit(1 + member, kFirst);
+    store.start_all();
+    EXPECT_GE(store.counter(member, "store_joins_total"), 1);
+  }
+  for (const std::uint32_t segment : {0, 1, 2, 3}) EXPECT_EQ(store.commit(segment, kRival), kFirst);
+}
+
+// With their old flags, the two that never saw the plan would elect a leader and commit another.
+TEST_F(StoreTest, ARewoundMemberAndALaggingOneCannotOutvoteTheLastCopyOfAPlan) {
+  const Path before_the_plan = take_copy(1);
+  store.crash(2);
+  store.commit(0, kFirst);
+  store.crash_all();
+  store.rewind(1, before_the_plan);
+  store.start(1);
+  store.start(2);
+  EXPECT_THROW(store.commit(0, kRival, 2s), StoreUnreachable);
+
+  store.start(0);
+  EXPECT_EQ(store.commit(0, kRival), kFirst);
+}
+
+// One of the two was the follower, which may not have heard that the plan committed.
+TEST_F(StoreTest, EitherDiskOfAQuorumIsEnough) {
+  for (const Member lost : {0, 1}) {
+    store.crash(2);
+    store.commit(lost, kFirst);
+    store.crash_all();
+    store.wipe(lost);
+    store.wipe(2);
+    store.start_all();
+    EXPECT_EQ(store.commit(lost, kRival), kFirst);
+  }
+}
+
+TEST_F(StoreTest, ALoneSurvivorGivesUpItsEtcdForARebuild) {
+  store.commit(0, kFirst);
+  store.crash(0);
+  store.crash(2);
+  store.start_all();
+  EXPECT_EQ(store.commit(0, kRival), kFirst);
+}
+
+TEST_F(StoreTest, ASecondMemberDiesDuringARejoin) {
+  store.crash(2);
+  store.wipe(2);
+  store.commit(0, kFirst);
+  store.start(2);
+  ASSERT_TRUE(store.loop().run_until([&] { return store.etcd_pid(2) != 0; }, kPatience));
+  store.crash(1);
+  store.wipe(1);
+  store.start(1);
+  EXPECT_EQ(store.commit(0, kRival), kFirst);
+}
+
+TEST_F(StoreTest, TheOnlyCopyOfAPlanSurvivesCrashesAllThroughARebuild) {
+  store.crash(0);
+  store.commit(0, kFirst);
+  store.crash_all();
+  store.wipe(1);
+  for (const Duration time : {20ms, 100ms, 250ms, 400ms, 600ms}) {
+    for (const Member member : {0, 1, 2}) store.start(member);
+    store.let_pass(time);
+    store.crash_all();
+  }
+  store.start_all();
+  EXPECT_EQ(store.commit(0, kRival), kFirst);
+}
+
+TEST_F(StoreTest, ALongLogFromBeforeARebuildLosesToAShortOneFromAfterIt) {
+  for (std::uint32_t segment = 0; segment < 50; ++segment) store.commit(segment, kFirst);
+  store.crash_all();
+  const Path long_log = store.copy_disk(0);
+  store.start_all();
+  store.commit(50, kFirst);
+  store.crash_all();
+  store.rewind(0, long_log);
+  store.start_all();
+  for (const std::uint32_t segment : {0, 49, 50}) EXPECT_EQ(store.commit(segment, kRival), kFirst);
+}
+
+TEST_F(StoreTest, AMemberThatIsCutOffIsAwaited) {
+  store.commit(0, kFirst);
+  store.set_cut(0, true);
+  store.let_pass(200ms);
+  store.crash(1);
+  store.start(1);
+  EXPECT_THROW(store.commit(1, kRival, 2s), StoreUnreachable);
+
+  store.set_cut(0, false);
+  EXPECT_EQ(store.commit(0, kRival), kFirst);
+}
+
+TEST_F(StoreTest, AnEtcdThatDiesOrHangsIsReplaced) {
+  store.commit(0, kFirst);
+  for (const int signal : {SIGKILL, SIGSTOP}) {
+    const pid_t old = store.etcd_pid(0);
+    store.signal_etcd(0, signal);
+    EXPECT_TRUE(store.loop().run_until(
+        [&] { return store.etcd_pid(0) != old && store.etcd_pid(0) != 0; }, kPatience));
+    store.start_all();
+  }
+  EXPECT_EQ(store.commit(0, kRival), kFirst);
+}
+
+TEST_F(StoreTest, AnOrderlyStopLeavesLittleOnTheDisk) {
+  store.commit(0, kFirst);
+  for (const Member member : {0, 1, 2}) store.stop(member);
+  EXPECT_FALSE(exists(store.disk(0) / "etcd"));
+  store.start_all();
+  EXPECT_EQ(store.commit(0, kRival), kFirst);
+}
+
+TEST_F(StoreTest, ADamagedDiskIsSetAsideAndCountsAsEmpty) {
+  store.commit(0, kFirst);
+  store.crash_all();
+  write_file(store.disk(0) / "etcd/member/snap/db", "scribble");
+  write_file(store.disk(0) / "saved-log", "scribble");
+  store.start_all();
+  EXPECT_EQ(store.commit(0, kRival), kFirst);
+  EXPECT_EQ(read_file(store.disk(0) / "etcd.damaged/member/snap/db"), "scribble");
+}
+
+// After 7,000 entries etcd has dropped the start of its log, and sends a learner a snapshot.
+TEST_F(StoreTest, ADiskFilledFromASnapshotCanRebuildTheStore) {
+  constexpr std::uint32_t kWriters = 32;
+  constexpr std::uint32_t kRecordsEach = 260;
+  const auto write = [&](std::uint32_t writer) {
+    StoreClient client(store.layout(), store.keys());
+    for (std::uint32_t i = 0; i < kRecordsEach; ++i) {
+      client.commit(proposal(i % 8 * kWriters + writer, kFirst), kPatience);
+    }
+  };
+  store.await([&] {
+    std::vector<std::future<void>> writers(kWriters);
+    for (std::uint32_t i = 0; i < kWriters; ++i) writers[i] = std::async(write, i);
+    for (std::future<void>& writer : writers) writer.get();
+  });
+  store.crash(0);
+  store.wipe(0);
+  store.start_all();
+  store.crash_all();
+  store.wipe(1);
+  store.wipe(2);
+  store.start_all();
+  EXPECT_EQ(store.client().plans(1, 0, kPatience).size(), 8 * kWriters);
+}
+
+TEST(StoreStart, NamesATakenPortAndGoesOnOnceItIsFree) {
+  StoreCluster store;
+  Descriptor squatter(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
+  const sockaddr_in address{
+      AF_INET, htons(store.node(0).port(Port::kEtcdClient)), {htonl(INADDR_LOOPBACK)}};
+  const int yes = 1;
+  setsockopt(squatter.get(), SOL_SOCKET, SO_REUSEADDR, &yes, sizeof yes);
+  ASSERT_EQ(bind(squatter.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address), 0);
+  ASSERT_EQ(listen(squatter.get(), 0), 0);
+  for (const Member member : {0, 1, 2}) store.start(member);
+  store.loop().run_until([&] { return !store.status(0).obstacle.empty(); }, kPatience);
+  EXPECT_THAT(store.status(0).obstacle, HasSubstr("address already in use"));
+
+  squatter = Descriptor();
+  store.start_all();
+  EXPECT_EQ(store.status(0).obstacle, "");
+}
+
+TEST(StoreStart, IgnoresEtcdsVariables) {
+  setenv("ETCD_NAME", "another", /*replace=*/1);
+  StoreCluster store;
+  store.start_all();
+  EXPECT_EQ(store.commit(0, kFirst), kFirst);
+}
+
+TEST(StoreStart, RefusesKeysForAnotherAddress) {
+  TestCluster cluster;
+  TestNode node(cluster, "store-1");
+  Node moved = node.context.self;
+  moved.address = "127.0.0.2";
+  const NodeContext context{cluster.layout(), moved,        node.context.keys, cluster.root.path(),
+                            cluster.loop,     node.network, node.metrics};
+  EXPECT_THROW(start_store(context), BadInput);
+}
+
+}  // namespace
+}  // namespace layercast

@@ -1,0 +1,351 @@
+// Real towers, between a real store and a host that listens.
+#include "cluster/tower/tower.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <future>
+#include <thread>
+
+#include "cluster/feed/air_schedule.h"
+#include "cluster/feed/timekeeper.h"
+#include "cluster/store/store.h"
+#include "cluster/store/store_client.h"
+#include "cluster/tower/plan_shelf.h"
+#include "core/coding/encoder.h"
+#include "core/planner/planner.h"
+#include "core/scenario/load.h"
+#include "core/scenario/source.h"
+#include "support/listening_host.h"
+
+namespace layercast {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::uint32_t kBudget = 40;
+constexpr const char* kScenario = R"(
+  segments = 5
+  segment_ms = 200
+  deadline_ms = 30000
+  packet_bytes = 100
+  budget = 40
+  [video]
+  layer_packets = [4, 6]
+  [coding]
+  packets = [12, 18]
+  [[group]]
+  name = "all"
+  phones = 10
+  target_layer = 1
+  loss = 0.1
+)";
+
+Range slots_of(std::uint32_t first_segment, std::uint32_t end_segment) {
+  return {SlotNumber{first_segment} * kBudget, SlotNumber{end_segment} * kBudget};
+}
+
+struct Running {
+  Running(TestCluster& cluster, const std::string& name)
+      : node(cluster, name),
+        role(node.context.self.role == RoleKind::kStore ? start_store(node.context)
+                                                        : start_tower(node.context, {})) {}
+  TestNode node;
+  std::unique_ptr<Role> role;
+};
+
+class Towers : public testing::Test {
+ protected:
+  Towers() {
+    write_file(cluster.root / "scenario.toml", kScenario);
+    start_stores();
+  }
+
+  void start(const std::string& name) { nodes[name] = std::make_unique<Running>(cluster, name); }
+  void start_stores() {
+    for (const Node& node : cluster.layout().with_role(RoleKind::kStore)) start(node.name());
+  }
+  void stop_stores() {
+    for (const Node& node : cluster.layout().with_role(RoleKind::kStore)) nodes.erase(node.name());
+  }
+  RoleStatus status(const std::string& name = "tower-1") { return nodes.at(name)->role->status(); }
+  double count(const std::string& counter) { return count_of(nodes.at("tower-1")->node, counter); }
+
+  bool wait(const std::function<bool()>& done) { return cluster.loop.run_until(done, kPatience); }
+  void wait_until(Duration run_time) {
+    cluster.loop.run_until([] { return false; }, run_start + run_time - BootClock::now());
+  }
+  void wait_until_ready(const std::string& name = "tower-1") {
+    ASSERT_TRUE(wait([&] { return status(name).ready && status(name).run == settings.id; }));
+  }
+  // Until the tower has aired or given up every slot, and the host has heard those it aired.
+  void wait_for_the_end() {
+    ASSERT_TRUE(wait([&] {
+      const double aired = count("tower_slots_aired_total");
+      const double lost = count("tower_slots_late_total") + count("tower_slots_unplanned_total");
+      return aired + lost == settings.scenario.segments * kBudget && host.heard.count() >= aired;
+    }));
+  }
+
+  // The store's members share this thread, so a call to them needs another.
+  template <typename Call>
+  auto ask_store(Call call) {
+    auto answer = std::async(std::launch::async, call);
+    const Subscription beats = cluster.loop.every(1ms, [] {});
+    wait([&] { return answer.wait_for(0s) == std::future_status::ready; });
+    return answer.get();
+  }
+
+  void begin_run(const std::vector<std::string>& changes = {}) {
+    const ScenarioRequest request{.file = cluster.root / "scenario.toml", .settings = changes};
+    const RunSettings wish{.id = random_id(), .scenario = load_scenario(request).scenario};
+    settings = ask_store([&] { return store.begin_run(wish, kPatience); });
+  }
+
+  void go_on_air() {
+    run_start = BootClock::now() + 100ms;
+    timekeeper.emplace(cluster.loop, operator_network, cluster.layout(), settings.id, run_start);
+  }
+
+  // A plan that the towers would never propose.
+  Plan rival_plan(std::uint32_t segment) const {
+    const Scenario& scenario = settings.scenario;
+    Plan plan = Planner(scenario).plan(settings.id, segment, read_layers(scenario, segment));
+    std::ranges::reverse(plan.allocation.schedule);
+    ++plan.seed;
+    return plan;
+  }
+
+  bool heard_any(Range slots) const { return !host.heard.shared_with(RangeSet(slots)).empty(); }
+
+  // Each slot that was heard came once, not early, and with the bytes of the stored plan.
+  void expect_the_stored_plans_on_air() {
+    ASSERT_FALSE(host.heard.empty());
+    const AirSchedule schedule(settings.scenario);
+    std::map<std::uint32_t, EncodedSegment> segments;
+    for (const Plan& plan : ask_store([&] { return store.plans(settings.id, 0, kPatience); })) {
+      segments.try_emplace(plan.segment, plan, read_layers(settings.scenario, plan.segment));
+    }
+    EXPECT_EQ(host.arrivals.size(), host.heard.count());
+    for (const auto& [slot, arrival] : host.arrivals) {
+      const EncodedSegment& segment = segments.at(schedule.segment_of(slot));
+      ASSERT_EQ(arrival.packet, as_text(segment.packet(slot % kBudget))) << slot;
+      ASSERT_GE(arrival.at - run_start, schedule.start_of(slot)) << slot;
+    }
+  }
+
+  TestCluster cluster;
+  const Keys operator_keys = cluster.directory.keys_of(kOperator);
+  Network operator_network{cluster.loop, operator_keys};
+  StoreClient store{cluster.layout(), operator_keys};
+  std::map<std::string, std::unique_ptr<Running>> nodes;
+  ListeningHost host{cluster, 0};
+  RunSettings settings;
+  Instant run_start;
+  std::optional<Timekeeper> timekeeper;
+};
+
+TEST_F(Towers, WaitForTheTimeAndThenAirTheStoredPlansWithIdleSlotsEmpty) {
+  start("tower-1");
+  start("tower-2");
+  begin_run();
+  wait_until_ready("tower-1");
+  wait_until_ready("tower-2");
+  ASSERT_TRUE(wait([&] { return host.feed.ready(); }));
+  EXPECT_TRUE(host.heard.empty());
+
+  go_on_air();
+  wait_for_the_end();
+  expect_the_stored_plans_on_air();
+  EXPECT_EQ(count("tower_slots_unplanned_total"), 0);
+  EXPECT_TRUE(std::ranges::any_of(host.arrivals, [](auto& a) { return a.second.packet.empty(); }));
+}
+
+TEST_F(Towers, SayWhenTheOperatorIsTooFarAwayForAnythingToAir) {
+  start("tower-1");
+  begin_run();
+  wait_until_ready();
+  const std::unique_ptr<Link> link =
+      operator_network.dial(cluster.node("tower-1"), kTimeService, {});
+  const auto send = [&](FeedMessage::Body body) {
+    link->send(serialize(FeedMessage{settings.id, std::move(body)}));
+  };
+  std::vector<Subscription> on_their_way;
+  const auto answer_late = [&](std::string_view bytes) {
+    const FeedMessage message = parse_feed_message(bytes);
+    const auto* question = std::get_if<TimeQuestion>(&message.body);
+    if (question == nullptr) return;
+    const Duration time = BootClock::now() - run_start;
+    const TimeAnswer answer{question->asked, time, time};
+    on_their_way.push_back(cluster.loop.after(250ms, [&send, answer] { send(answer); }));
+  };
+  run_start = BootClock::now() + 500ms;
+  link->set_handlers({.opened = [&] { send(Hello{.knows_time = true}); }, .received = answer_late});
+
+  ASSERT_TRUE(wait([&] { return !status().obstacle.empty(); }));
+  EXPECT_THAT(status().obstacle, testing::HasSubstr("220 ms"));
+  wait_until(settings.scenario.start_of(settings.scenario.segments));
+  EXPECT_EQ(count("tower_slots_aired_total"), 0);
+}
+
+TEST_F(Towers, AirAStoredPlanThatTheirOwnPlannerWouldNotChoose) {
+  begin_run();
+  const Plan rival = rival_plan(2);
+  ask_store([&] { return store.commit(rival, kPatience); });
+  start("tower-1");
+  wait_until_ready();
+  go_on_air();
+  wait_for_the_end();
+  expect_the_stored_plans_on_air();
+  EXPECT_EQ(count("tower_slots_unplanned_total"), 0);
+}
+
+TEST_F(Towers, OneCarriesOnWhenTheOtherDiesInMidSegment) {
+  begin_run();
+  start("tower-1");
+  start("tower-2");
+  wait_until_ready("tower-1");
+  wait_until_ready("tower-2");
+  go_on_air();
+  wait_until(300ms);
+  nodes.erase("tower-2");
+  wait_for_the_end();
+  expect_the_stored_plans_on_air();
+}
+
+TEST_F(Towers, ARestartWithNoStoreOrOperatorAirsFromDiskByTheHostsTime) {
+  begin_run({"segments=60", "plan_ahead=60"});
+  start("tower-1");
+  wait_until_ready();
+  stop_stores();
+  go_on_air();
+  ASSERT_TRUE(wait([&] { return !host.heard.empty() && host.feed.clock(); }));
+  timekeeper.reset();
+  nodes.erase("tower-1");
+
+  const SlotNumber later = AirSchedule(settings.scenario).next_slot(BootClock::now() - run_start);
+  start("tower-1");
+  EXPECT_TRUE(wait([&] { return front_of(host.heard) > later + kBudget; }));
+  EXPECT_EQ(count("tower_plans_committed_total"), 0);
+  nodes.erase("tower-1");
+  start_stores();
+  expect_the_stored_plans_on_air();
+}
+
+TEST_F(Towers, AnEmptyDiskMeansNoPacketsUntilTheStoreIsBack) {
+  begin_run({"segments=1000", "plan_ahead=2"});
+  start("tower-1");
+  wait_until_ready();
+  go_on_air();
+  ASSERT_TRUE(wait([&] { return !host.heard.empty() && host.feed.clock(); }));
+  nodes.erase("tower-1");
+  stop_stores();
+  std::filesystem::remove_all(cluster.root / "tower-1");
+
+  start("tower-1");
+  ASSERT_TRUE(wait([&] { return count("tower_slots_unplanned_total") > kBudget; }));
+  EXPECT_EQ(status().run, settings.id);
+  EXPECT_EQ(count("tower_slots_aired_total"), 0);
+
+  start_stores();
+  const SlotNumber before = front_of(host.heard);
+  EXPECT_TRUE(wait([&] { return front_of(host.heard) > before; }));
+  expect_the_stored_plans_on_air();
+}
+
+TEST_F(Towers, AirTimeLostInAStandstillStaysLost) {
+  begin_run({"segments=8"});
+  start("tower-1");
+  wait_until_ready();
+  go_on_air();
+  ASSERT_TRUE(wait([&] { return count("tower_slots_aired_total") > 0; }));
+  const Duration stopped = BootClock::now() - run_start;
+  std::this_thread::sleep_for(700ms);
+  const Duration resumed = BootClock::now() - run_start;
+  wait_for_the_end();
+
+  const AirSchedule schedule(settings.scenario);
+  EXPECT_FALSE(heard_any({schedule.next_slot(stopped), schedule.next_slot(resumed - 250ms)}));
+  expect_the_stored_plans_on_air();
+}
+
+TEST_F(Towers, StayOffAirWhereTheirDiskAndTheStoreDisagree) {
+  begin_run();
+  Plan on_disk = rival_plan(2);
+  ask_store([&] { return store.commit(on_disk, kPatience); });
+  ++on_disk.seed;
+  make_directory(cluster.root / "tower-1");
+  PlanShelf(cluster.root / "tower-1", cluster.layout().cluster_id).keep(settings, {&on_disk, 1}, 0);
+
+  start("tower-1");
+  wait_until_ready();
+  go_on_air();
+  wait_for_the_end();
+  EXPECT_EQ(count("tower_plan_conflicts_total"), 1);
+  EXPECT_FALSE(heard_any(slots_of(2, 3)));
+  expect_the_stored_plans_on_air();
+}
+
+TEST_F(Towers, StayOffAirWhereTheirVideoIsNotThePlannedOne) {
+  begin_run();
+  Plan other_video = rival_plan(2);
+  ++other_video.contents[1].checksum.low;
+  ask_store([&] { return store.commit(other_video, kPatience); });
+
+  start("tower-1");
+  wait_until_ready();
+  go_on_air();
+  wait_for_the_end();
+  EXPECT_FALSE(heard_any(slots_of(2, 3)));
+  EXPECT_TRUE(heard_any(slots_of(3, 5)));
+}
+
+TEST_F(Towers, AirNothingThatTheirDiskWouldNotTake) {
+  const Path blocked = cluster.root / "tower-1" / "plans.db";
+  make_directory(blocked / "in-the-way");
+  begin_run({"segments=1000"});
+  start("tower-1");
+  ASSERT_TRUE(wait([&] { return !status().obstacle.empty(); }));
+  EXPECT_THAT(status().obstacle, testing::HasSubstr("plans.db"));
+  EXPECT_FALSE(status().ready);
+
+  go_on_air();
+  ASSERT_TRUE(wait([&] { return count("tower_slots_unplanned_total") > 0; }));
+  EXPECT_TRUE(host.heard.empty());
+  std::filesystem::remove_all(blocked);
+  EXPECT_TRUE(wait([&] { return !host.heard.empty(); }));
+  EXPECT_EQ(status().obstacle, "");
+}
+
+TEST_F(Towers, ASecondRunTakesNothingFromTheFirst) {
+  begin_run({"segments=2"});
+  start("tower-1");
+  wait_until_ready();
+  go_on_air();
+  wait_for_the_end();
+
+  begin_run({"seed=2"});
+  wait_until_ready();
+  ASSERT_TRUE(wait([&] { return host.runs.back() == settings.id; }));
+  EXPECT_FALSE(host.feed.clock());
+  go_on_air();
+  ASSERT_TRUE(wait([&] { return heard_any(slots_of(2, 5)); }));
+  expect_the_stored_plans_on_air();
+}
+
+TEST_F(Towers, TakeTheTimeOfTheirOwnRunAloneAndFromNoCollector) {
+  begin_run();
+  start("tower-1");
+  wait_until_ready();
+  TestNode collector(cluster, "collector-1");
+  const Instant now = BootClock::now();
+  const Timekeeper wrong_role(cluster.loop, collector.network, cluster.layout(), settings.id, now);
+  const Timekeeper wrong_run(cluster.loop, operator_network, cluster.layout(), 1, now);
+  ASSERT_TRUE(wait([&] { return count("feed_links_refused_total") >= 3; }));
+  EXPECT_FALSE(host.feed.clock());
+  EXPECT_EQ(count("tower_slots_aired_total"), 0);
+}
+
+}  // namespace
+}  // namespace layercast

@@ -1,0 +1,175 @@
+#include "core/coding/decoder.h"
+
+#include <isa-l/erasure_code.h>
+
+#include "core/coding/cost.h"
+#include "core/coding/packet.h"
+#include "support/each_kernel.h"
+#include "support/made_up_segment.h"
+
+namespace layercast {
+namespace {
+
+constexpr std::uint32_t kPacketBytes = 70;
+
+// Textbook elimination, one byte at a time.
+std::uint32_t rank_of(std::vector<Bytes> rows, std::size_t columns) {
+  std::uint32_t rank = 0;
+  for (std::size_t c = 0; c < columns; ++c) {
+    const auto pivot = std::find_if(rows.begin() + rank, rows.end(),
+                                    [&](const Bytes& row) { return row[c] != 0; });
+    if (pivot == rows.end()) continue;
+    std::swap(*pivot, rows[rank]);
+    const Bytes& top = rows[rank++];
+    for (std::size_t r = rank; r < rows.size(); ++r) {
+      const std::uint8_t factor = gf_mul(rows[r][c], gf_inv(top[c]));
+      for (std::size_t i = c; i < columns; ++i) rows[r][i] ^= gf_mul(factor, top[i]);
+    }
+  }
+  return rank;
+}
+
+// One layer after independent losses.
+struct Trial {
+  Trial(const LayerAllocation& layer, double loss, std::uint64_t seed)
+      : segment({{layer.source_packets * kPacketBytes, layer.packets, layer.code}}, kPacketBytes,
+                seed),
+        encoded(segment.encode()),
+        sources(layer.source_packets) {
+    rows.reset(recipe_for(layer.code, seed, segment.plan.segment, 1), layer.source_packets);
+    Random random(Stream::kLosses, {seed});
+    for (std::uint32_t number = 0; number < layer.packets; ++number) {
+      const PacketIn payload =
+          random.uniform() < loss ? nullptr : &encoded.packet(number)[kHeaderBytes];
+      if (const std::optional<std::uint32_t> source = layer.source_sent_as(number)) {
+        if (payload != nullptr) sources[*source] = payload;
+        continue;
+      }
+      if (payload != nullptr) repair_rows.push_back(repairs.size());
+      repairs.push_back(payload);
+      rows.add(number);
+    }
+    for (std::uint32_t column = 0; column < sources.size(); ++column) {
+      if (sources[column] == nullptr) lost.push_back(column);
+    }
+  }
+
+  std::uint32_t true_rank() {
+    std::vector<Bytes> system;
+    for (const std::uint32_t row : repair_rows) {
+      Bytes& factors = system.emplace_back();
+      for (const std::uint32_t column : lost) factors.push_back(rows.dense(row)[column]);
+    }
+    return sources.size() - lost.size() + rank_of(system, lost.size());
+  }
+
+  DecodeWork decode(Decoder& decoder) {
+    return decoder.decode(rows, {sources, lost, repair_rows, repairs, lines_of(kPacketBytes)},
+                          recovered);
+  }
+
+  bool is_exact() const {
+    const Bytes& layer = segment.layers[0];
+    return ScatteredBytes{sources, kPacketBytes, layer.size()}.joined() == layer;
+  }
+
+  MadeUpSegment segment;
+  EncodedSegment encoded;
+  RepairRows rows;
+  std::vector<PacketIn> sources;
+  std::vector<PacketIn> repairs;
+  std::vector<std::uint32_t> lost;
+  std::vector<std::uint32_t> repair_rows;
+  PacketBuffer recovered;
+};
+
+using Decoding = KernelTest;
+LAYERCAST_FOR_EACH_KERNEL(Decoding);
+
+TEST_P(Decoding, RecoversTheSourceExactlyWhenTheRankIsFull) {
+  Decoder decoder(kernel());
+  Random random(Stream::kPlanSearch, {});
+  int recovered = 0;
+  int singular = 0;
+  for (std::uint64_t seed = 0; seed < 1000; ++seed) {
+    const std::uint32_t k = 1 + random.below(seed % 20 == 0 ? 200 : 40);
+    const LayerCode code{seed % 3 == 0 ? Field::kBinary : Field::kBytes,
+                         static_cast<std::uint8_t>(random.below(3)),
+                         std::array{0.05, 0.15, 0.35, 0.6, 1.0}[random.below(5)]};
+    const std::uint32_t packets = k * std::max<std::uint32_t>(code.copies, 1) + random.below(k + 4);
+    Trial trial({k, packets, code}, 0.4 * random.uniform(), seed);
+
+    const std::uint32_t rank = trial.true_rank();
+    ASSERT_EQ(trial.decode(decoder).rank, rank) << seed;
+    ASSERT_TRUE(rank < k || trial.is_exact()) << seed;
+    recovered += rank == k && !trial.lost.empty();
+    singular += rank < k && trial.repair_rows.size() >= trial.lost.size();
+  }
+  EXPECT_GT(recovered, 200);
+  EXPECT_GT(singular, 100);
+}
+
+TEST_P(Decoding, RecoversALargeLayerWithManyInactivePackets) {
+  Decoder decoder(kernel());
+  Trial trial({1000, 1750, {.density = 0.03}}, 0.4, 1);
+  const DecodeWork work = trial.decode(decoder);
+  ASSERT_EQ(work.rank, 1000);
+  EXPECT_GT(work.inverted, kCacheLine);
+  EXPECT_TRUE(trial.is_exact());
+}
+
+TEST_P(Decoding, ALeanDecoderDoesTheSameWorkInStrips) {
+  Decoder ample(kernel());
+  Decoder lean(kernel(), Scratch::kLean);
+  for (const Field field : {Field::kBinary, Field::kBytes}) {
+    for (const double density : {0.05, 0.3, 1.0}) {
+      for (const std::uint8_t copies : {0, 1}) {
+        const LayerAllocation layer{400, 760, {field, copies, density}};
+        Trial first(layer, 0.4, 1);
+        Trial second(layer, 0.4, 1);
+        const DecodeWork work = second.decode(lean);
+        ASSERT_EQ(work.rank, layer.source_packets);
+        EXPECT_TRUE(second.is_exact());
+        EXPECT_EQ(work.multiply_adds, first.decode(ample).multiply_adds);
+      }
+    }
+  }
+}
+
+TEST(Decoder, SolvesOnlyForWhatWasLost) {
+  Decoder decoder(chosen_kernel());
+  Trial dense({250, 400}, 0.1, 1);
+  EXPECT_EQ(dense.decode(decoder).multiply_adds, dense.lost.size() * 250);
+
+  Trial sparse({250, 400, {.density = 0.1}}, 0.1, 1);
+  EXPECT_LT(sparse.decode(decoder).multiply_adds, sparse.lost.size() * 30);
+  EXPECT_TRUE(sparse.is_exact());
+
+  EXPECT_EQ(Trial({250, 400}, 0, 1).decode(decoder).multiply_adds, 0);
+}
+
+TEST(CostModel, ForeseesTheDecodersMultiplyAdds) {
+  Decoder decoder(chosen_kernel());
+  for (const LayerCode code :
+       {LayerCode{}, LayerCode{.density = 0.12}, LayerCode{.density = 0.3}}) {
+    for (const double loss : {0.03, 0.15, 0.25}) {
+      double done = 0;
+      double foreseen = 0;
+      for (std::uint64_t seed = 0; seed < 10; ++seed) {
+        Trial trial({250, 360, code}, loss, seed);
+        done += trial.decode(decoder).multiply_adds;
+        foreseen += multiply_adds(code, 250, trial.lost.size(), trial.repair_rows.size());
+      }
+      EXPECT_NEAR(foreseen / done, 1, 0.15) << code.density << " at " << loss;
+    }
+  }
+}
+
+TEST(CostModel, ChargesOnlyVerifyingWithoutLossAndNothingWithTooFewPackets) {
+  EXPECT_GT(decode_ns({}, 250, 0, 100, 1000), 0);
+  EXPECT_EQ(decode_ns({}, 250, 0, 100, 1000), decode_ns({.density = 0.1}, 250, 0, 9, 1000));
+  EXPECT_EQ(decode_ns({}, 250, 10, 9, 1000), 0);
+}
+
+}  // namespace
+}  // namespace layercast

@@ -1,0 +1,71 @@
+#include "core/coding/plan.h"
+
+#include <gmock/gmock.h>
+
+#include "core/base/error.h"
+#include "support/made_up_segment.h"
+
+namespace layercast {
+namespace {
+
+Plan some_plan() {
+  Plan plan = MadeUpSegment({{250, 6}, {0, 0}, {100, 3, {Field::kBinary, 2, 0.25}}}, 100).plan;
+  plan.allocation.schedule.push_back(0);
+  plan.predicted = {0.995, 1};
+  return plan;
+}
+
+auto is_refused_for(const char* cause) {
+  return testing::ThrowsMessage<BadInput>(testing::HasSubstr(cause));
+}
+
+TEST(Plan, ComesBackAsItWasStored) { EXPECT_EQ(parse_plan(serialize(some_plan())), some_plan()); }
+
+TEST(Plan, IsStoredTheSameByEveryBuild) { EXPECT_EQ(digest(some_plan()), 2918351233967578451U); }
+
+TEST(Plan, AnyChangeGivesAnotherDigest) {
+  Plan other = some_plan();
+  std::swap(other.allocation.schedule.front(), other.allocation.schedule.back());
+  EXPECT_NE(digest(other), digest(some_plan()));
+}
+
+TEST(Plan, AnyCutOrFlippedByteIsRefused) {
+  const std::string stored = serialize(some_plan());
+  for (std::size_t i = 0; i < stored.size(); ++i) {
+    std::string flipped = stored;
+    flipped[i] ^= 0x40;
+    EXPECT_THROW(parse_plan(flipped), BadInput) << i;
+    EXPECT_THROW(parse_plan(stored.substr(0, i)), BadInput) << i;
+  }
+  EXPECT_THROW(parse_plan(stored + '\0'), BadInput);
+}
+
+TEST(Plan, ANewerFormatOrCodingIsRefusedAsSuch) {
+  std::string stored = serialize(some_plan());
+  ++stored[4];
+  EXPECT_THAT([&] { parse_plan(stored); }, is_refused_for("use a newer Layercast"));
+
+  Plan plan = some_plan();
+  ++plan.coding_version;
+  EXPECT_THAT([&] { parse_plan(serialize(plan)); }, is_refused_for("use a newer Layercast"));
+}
+
+TEST(Plan, OneThatContradictsItselfIsRefused) {
+  const std::vector<void (*)(Plan&)> mistakes{
+      [](Plan& plan) { plan.packet_bytes = 0; },
+      [](Plan& plan) { plan.contents.pop_back(); },
+      [](Plan& plan) { plan.contents[0].bytes = 301; },
+      [](Plan& plan) { plan.allocation.schedule.back() = 1; },
+      [](Plan& plan) { plan.allocation.schedule.back() = 4; },
+      [](Plan& plan) { plan.allocation.layers[0].code.density = 0; },
+      [](Plan& plan) { plan.allocation.layers[0].code.field = Field{16}; },
+  };
+  for (const auto make_mistake : mistakes) {
+    Plan plan = some_plan();
+    make_mistake(plan);
+    EXPECT_THAT([&] { parse_plan(serialize(plan)); }, is_refused_for("contradicts"));
+  }
+}
+
+}  // namespace
+}  // namespace layercast

@@ -1,0 +1,341 @@
+#include "core/phone/phone.h"
+
+#include <gmock/gmock.h>
+
+#include <cmath>
+#include <optional>
+
+#include "support/each_kernel.h"
+#include "support/made_up_segment.h"
+
+namespace layercast {
+
+void PrintTo(const Outcome& outcome, std::ostream* out) {
+  *out << "layer " << +outcome.layer << ", " << name_of(outcome.cause);
+}
+
+namespace {
+
+// An air that a test can tamper with, and a crowd that listens to it.
+class Stage {
+ public:
+  explicit Stage(const std::vector<LayerWish>& wishes, std::uint32_t packet_bytes = 100,
+                 std::uint64_t seed = 1)
+      : segment(wishes, packet_bytes, seed), encoded_(segment.encode()) {
+    for (std::uint32_t slot = 0; slot < segment.plan.allocation.schedule.size(); ++slot) {
+      append(encoded_.packet(slot));
+    }
+  }
+
+  ByteView sent(std::uint32_t slot) const { return encoded_.packet(slot); }
+
+  void append(ByteView packet) {
+    slots_.push_back(SlotState::kPacket);
+    packets_.resize(slots_.size() * stride());
+    put(slots_.size() - 1, packet);
+  }
+
+  void put(std::uint32_t slot, ByteView packet) {
+    std::ranges::copy(packet, &packets_[slot * stride()]);
+  }
+
+  void lose(std::uint32_t first, std::uint32_t count, SlotState state = SlotState::kIdle) {
+    std::fill_n(slots_.begin() + first, count, state);
+  }
+
+  void flip(std::uint32_t slot) { packets_[slot * stride() + kHeaderBytes + 7] ^= 0x10; }
+
+  Phones& tune(const Kernel& kernel = chosen_kernel()) {
+    scenario_.budget = slots_.size();
+    scenario_.groups = {{.phones = 100'000, .loss = channel}};
+    const Plan& plan = segment.plan;
+    phones_.emplace(scenario_, kernel);
+    phones_->tune({plan.run, plan.segment, plan.packet_bytes, slots_, packets_});
+    return *phones_;
+  }
+
+  Outcome play() { return tune().play(0); }
+
+  std::vector<Bytes> decoded() {
+    std::vector<Bytes> layers;
+    for (const LayerAccount& layer : tune().explain(0).layers) layers.push_back(layer.bytes);
+    return layers;
+  }
+
+  MadeUpSegment segment;
+  LossModel channel;
+
+ private:
+  std::size_t stride() const { return slot_stride(segment.plan.packet_bytes); }
+
+  EncodedSegment encoded_;
+  std::vector<SlotState> slots_;
+  AlignedBytes packets_;
+  Scenario scenario_;
+  std::optional<Phones> phones_;
+};
+
+// Four layers of 10 source packets, in 20 slots each.
+const std::vector<LayerWish> kFourLayers(4, {1000, 20});
+
+LossModel losing(double share) { return {IndependentLoss{{share, share}}}; }
+
+TEST(Phone, NeedsNoRepairWithoutLoss) {
+  Stage stage({{1000, 10}, {250, 3}});
+  EXPECT_EQ(stage.play(), (Outcome{2, Cause::kNone}));
+  EXPECT_EQ(stage.decoded(), stage.segment.layers);
+}
+
+TEST(Phone, RoundTripsLayersOfAwkwardSizes) {
+  for (const LayerCode code : {LayerCode{}, LayerCode{.copies = 0}, LayerCode{Field::kBinary, 0}}) {
+    Stage stage({{0, 0},
+                 {1, 40, code},
+                 {193, 40, code},
+                 {194, 40, code},
+                 {195, 40, code},
+                 {3684, 60, code},
+                 {0, 0}},
+                194);
+    stage.channel = losing(0.3);
+    EXPECT_EQ(stage.play(), (Outcome{7, Cause::kNone}));
+    EXPECT_EQ(stage.decoded(), stage.segment.layers);
+  }
+}
+
+TEST(Phone, KnowsOfEmptyLayersOnlyFromAHeaderThatItHeard) {
+  Stage stage({{0, 1}, {0, 0}});
+  EXPECT_EQ(stage.play(), (Outcome{2, Cause::kNone}));
+  stage.channel = losing(1);
+  EXPECT_EQ(stage.play(), (Outcome{0, Cause::kLoss}));
+}
+
+TEST(Phone, DecodesFromRepairAlone) {
+  for (const std::uint32_t k : {1, 32, 500}) {
+    Stage stage({{k * 100, 2 * k + 302}});
+    stage.lose(0, k + 300);
+    EXPECT_EQ(stage.decoded(), stage.segment.layers) << k;
+  }
+}
+
+TEST(Phone, DecodesFromTheHeadersThatComeAfterALongFade) {
+  Stage stage({{3800, 250}, {1000, 20}});
+  stage.lose(0, 200);
+  EXPECT_EQ(stage.decoded(), stage.segment.layers);
+}
+
+TEST(Phone, StopsBelowALayerThatItNeverHeard) {
+  Stage stage(kFourLayers);
+  stage.lose(20, 20);
+  EXPECT_EQ(stage.play(), (Outcome{1, Cause::kLoss}));
+}
+
+TEST(Phone, TellsWhatItLackedWhenOnePacketShort) {
+  Stage stage(kFourLayers);
+  stage.lose(44, 11);
+  const PhoneAccount account = stage.tune().explain(0);
+  EXPECT_EQ(account.outcome, (Outcome{2, Cause::kLoss}));
+  ASSERT_EQ(account.layers.size(), 3);
+  EXPECT_EQ(account.layers[2].source_heard, 4);
+  EXPECT_EQ(account.layers[2].rank, 9);
+  EXPECT_FALSE(account.layers[2].verified);
+}
+
+TEST(Phone, BlamesRankForASingularSetAndDecodesWithOnePacketMore) {
+  int singular = 0;
+  for (std::uint64_t seed = 1; seed <= 1500; ++seed) {  // One set in 255 is singular.
+    Stage stage({{400, 5, {.copies = 0}}}, 100, seed);
+    const PhoneAccount with_five = stage.tune().explain(0);
+    stage.lose(4, 1);
+    if (stage.play().layer == 1) continue;
+    ++singular;
+    EXPECT_EQ(stage.play(), (Outcome{0, Cause::kRank}));
+    EXPECT_EQ(with_five.outcome, (Outcome{1, Cause::kNone}));
+    EXPECT_EQ(with_five.layers[0].dependent, 1);
+  }
+  EXPECT_GT(singular, 0);
+}
+
+TEST(Phone, CountsDuplicatesApartFromDependentPackets) {
+  Stage stage({{2000, 30}});
+  std::vector<std::uint32_t> order;
+  for (std::uint32_t slot = 0; slot < 30; ++slot) {
+    stage.append(stage.sent(slot));
+    order.insert(order.end(), 2, 11 + slot * 7 % 19);  // 19 different packets.
+  }
+  for (std::uint32_t slot = 0; slot < 60; ++slot) {
+    stage.put(slot * 37 % 60, stage.sent(order[slot]));
+  }
+
+  const PhoneAccount account = stage.tune().explain(0);
+  EXPECT_EQ(account.outcome, (Outcome{0, Cause::kLoss}));
+  EXPECT_EQ(account.layers[0].rank, 19);
+  EXPECT_EQ(account.layers[0].duplicates, 41);
+  EXPECT_EQ(account.layers[0].dependent, 0);
+
+  stage.append(stage.sent(0));
+  EXPECT_EQ(stage.decoded(), stage.segment.layers);
+}
+
+TEST(Phone, TakesWhicheverCopyItHeard) {
+  Stage stage({{1000, 30, {.copies = 3}}});
+  stage.lose(2, 10);
+  stage.lose(15, 10);
+  EXPECT_EQ(stage.decoded(), stage.segment.layers);
+}
+
+TEST(Phone, CountsAndDropsPacketsThatDoNotBelong) {
+  Stage stage(kFourLayers);
+  const auto stray = [&](std::uint32_t slot, void (*change)(Plan&)) {
+    MadeUpSegment other(kFourLayers, 100, 2);
+    change(other.plan);
+    stage.put(slot, other.encode().packet(slot));
+  };
+  stray(0, [](Plan&) {});
+  stray(1, [](Plan& plan) { ++plan.run; });
+  stray(2, [](Plan& plan) { ++plan.segment; });
+  stage.put(3, Bytes(kHeaderBytes / 2));
+
+  EXPECT_EQ(stage.tune().dropped(), (Dropped{1, 1, 1, 1}));
+  EXPECT_EQ(stage.decoded(), stage.segment.layers);
+}
+
+TEST(Phone, NeverReportsALayerWithAFlippedBitNorOneAboveIt) {
+  Stage stage(kFourLayers);
+  stage.flip(23);
+  EXPECT_EQ(stage.play(), (Outcome{1, Cause::kFailed}));
+  stage.flip(24);
+  EXPECT_EQ(stage.play(), (Outcome{1, Cause::kFailed}));
+}
+
+TEST(Phone, FindsAFlippedBitInARepairPacketOnlyIfItUsesIt) {
+  Stage stage(kFourLayers);
+  stage.flip(30);
+  EXPECT_EQ(stage.play(), (Outcome{4, Cause::kNone}));
+  stage.lose(20, 1);
+  EXPECT_EQ(stage.play(), (Outcome{1, Cause::kFailed}));
+}
+
+TEST(Phone, SuffersItsOwnCorruptionInExactlyThePacketsThatItUses) {
+  for (const double density : {1.0, 0.3}) {
+    Stage stage({{2000, 120, {.density = density}}});
+    stage.channel = losing(0.3);
+    stage.channel.corrupt = 0.02;
+    Phones& phones = stage.tune();
+    int failed = 0;
+    for (std::uint32_t phone = 0; phone < 4000; ++phone) {
+      failed += phones.play(phone).cause == Cause::kFailed;
+    }
+    EXPECT_NEAR(failed / 4000.0, 1 - std::pow(0.98, 20), 0.025);
+  }
+}
+
+TEST(Phone, BlamesTheFeedOnlyWhereMissingSlotsLeftItShort) {
+  Stage stage(kFourLayers);
+  stage.lose(20, 5, SlotState::kMissing);
+  EXPECT_EQ(stage.play(), (Outcome{4, Cause::kNone}));
+  stage.lose(20, 11, SlotState::kMissing);
+  EXPECT_EQ(stage.play(), (Outcome{1, Cause::kFeed}));
+  stage.lose(0, 80, SlotState::kMissing);
+  EXPECT_EQ(stage.play(), (Outcome{0, Cause::kFeed}));
+  stage.channel = losing(1);
+  EXPECT_EQ(stage.play(), (Outcome{0, Cause::kLoss}));
+}
+
+TEST(Phone, RecoversWhatItLostOrWasNeverSentInWhateverOrder) {
+  Stage stage({{10'000, 180}});
+  for (std::uint32_t slot = 0; slot < 180; ++slot) stage.put(slot, stage.sent(179 - slot));
+  stage.lose(120, 3);
+  stage.channel = losing(0.2);
+  EXPECT_EQ(stage.decoded(), stage.segment.layers);
+}
+
+TEST(Phone, CountsNoLayerThatWasVerifiedLate) {
+  Stage stage(kFourLayers);
+  EXPECT_EQ(stage.tune().play(0, [](std::uint32_t layer) { return layer < 3; }),
+            (Outcome{2, Cause::kMissed}));
+}
+
+TEST(Phone, ThoseAbreastKeepWhatTheyVerifiedInTime) {
+  Stage stage(kFourLayers);
+  const std::vector<std::uint32_t> three{0, 1, 2};
+  EXPECT_THAT(stage.tune().play(three, [](std::uint32_t layer) { return layer < 3; }),
+              testing::AllOf(testing::SizeIs(3), testing::Each(Outcome{2, Cause::kMissed})));
+}
+
+TEST(Phone, ThoseAbreastEachHashAllOfALongLayer) {
+  for (const std::uint32_t spoiled : {0, 40, 99}) {
+    Stage stage({{100'000, 104}}, 1000);
+    stage.flip(spoiled);
+    stage.channel = losing(0.02);
+    std::vector<Outcome> together(200);
+    stage.tune(kernel_named("portable")).play_all({0, together.size()}, together);
+    for (std::uint32_t phone = 0; phone < together.size(); ++phone) {
+      ASSERT_EQ(stage.tune().play(phone), together[phone]) << phone;
+    }
+    EXPECT_THAT(together, testing::Contains(Outcome{0, Cause::kFailed}));
+    EXPECT_THAT(together, testing::Contains(Outcome{1, Cause::kNone}));  // They lost that packet.
+  }
+}
+
+TEST(Phone, OnlyALargeCrowdWithModestSegmentsPlaysAbreast) {
+  const auto abreast = [](std::uint32_t budget, std::uint32_t crowd) {
+    return Phones({.budget = budget}, kernel_named("portable")).abreast(crowd);
+  };
+  EXPECT_GT(abreast(2500, 10'000), 1);
+  EXPECT_EQ(abreast(2500, 40), 1);
+  EXPECT_EQ(abreast(60'000, 10'000), 1);
+}
+
+TEST(Phone, NeverReportsALayerFromMemoryThatWasOverwritten) {
+  Stage stage(kFourLayers);
+  stage.lose(0, 3);
+  Phones& phones = stage.tune();
+  const Stage next(kFourLayers, 100, 2);
+  for (std::uint32_t slot = 0; slot < 80; ++slot) stage.put(slot, next.sent(slot));
+  EXPECT_EQ(phones.play(0), (Outcome{0, Cause::kFailed}));
+}
+
+TEST(Phone, KeepsNothingOfTheSegmentBefore) {
+  const Scenario scenario{.budget = 120, .groups = {{.phones = 50, .loss = losing(0.2)}}};
+  const LayerCode sparse{.density = 0.3};
+  const std::vector<std::vector<LayerWish>> segments{
+      {{1000, 40}, {2000, 80, sparse}},
+      {{1500, 60, sparse}, {0, 0}, {900, 60}},
+      {{1000, 120, sparse}, {2000, 0}},
+      {{3000, 120}},
+  };
+  Phones phones(scenario);
+  for (std::uint32_t segment = 0; segment < segments.size(); ++segment) {
+    const EncodedSegment encoded = MadeUpSegment(segments[segment], 100, segment).encode();
+    Phones fresh(scenario);
+    phones.tune(encoded.air());
+    fresh.tune(encoded.air());
+    for (std::uint32_t phone = 0; phone < 50; ++phone) {
+      ASSERT_EQ(phones.play(phone), fresh.play(phone)) << segment;
+      ASSERT_GE(phones.play(phone).layer, 1);
+    }
+  }
+}
+
+using Crowd = KernelTest;
+LAYERCAST_FOR_EACH_KERNEL(Crowd);
+
+TEST_P(Crowd, FaresTheSameOnAnyKernelAndWhoeverPlaysBeforeOrAbreast) {
+  Stage stage({{2000, 60, {.copies = 2, .density = 0.2}},
+               {3000, 50, {.density = 0.25}},
+               {3000, 46, {Field::kBinary}},
+               {4000, 56}});
+  stage.channel = {IndependentLoss{{0.1, 0.45}}, 0.002};
+  std::vector<Outcome> together(300);
+  stage.tune(kernel()).play_all({0, together.size()}, together);
+
+  for (std::uint32_t phone = 0; phone < together.size(); ++phone) {
+    ASSERT_EQ(stage.tune().explain(phone).outcome, together[phone]) << phone;
+  }
+  for (const Cause cause : {Cause::kNone, Cause::kLoss, Cause::kRank, Cause::kFailed}) {
+    EXPECT_THAT(together, testing::Contains(testing::Field(&Outcome::cause, cause)));
+  }
+}
+
+}  // namespace
+}  // namespace layercast

@@ -1,0 +1,38 @@
+#include "os/process.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <csignal>
+
+#include "support/temporary_directory.h"
+
+namespace layercast {
+namespace {
+
+using testing::HasSubstr;
+
+using testing::ThrowsMessage;
+
+TEST(Child, TellsHowItEnded) {
+  const TemporaryDirectory directory;
+  Child shell({.program = find_program("sh"),
+               .arguments = {"-c", "echo $WORD; exit 3"},
+               .log = directory / "log",
+               .environment = {{"WORD=hello"}}});
+  EXPECT_EQ(shell.wait().exit_status, 3);
+  EXPECT_EQ(read_file(directory / "log"), "hello\n");
+
+  Child sleeper({.program = find_program("sleep"), .arguments = {"100"}});
+  EXPECT_FALSE(sleeper.poll());
+  sleeper.signal(SIGKILL);
+  EXPECT_EQ(sleeper.wait().signal, SIGKILL);
+}
+
+TEST(Child, ThatCannotStartThrows) {
+  EXPECT_THAT([] { Child({.program = "/no/such/program"}); },
+              ThrowsMessage<MachineFailure>(HasSubstr("No such file")));
+}
+
+}  // namespace
+}  // namespace layercast
