@@ -2,8 +2,8 @@
 
 #include "cli/command.h"
 #include "cli/table.h"
-#include "results/json.h"
-#include "results/words.h"
+#include "results/export/json.h"
+#include "results/verdict/words.h"
 #include "study/simulation/replay.h"
 
 namespace layercast::inline cli {

@@ -4,8 +4,8 @@
 #include <cstdio>
 
 #include "cli/command.h"
-#include "results/export.h"
-#include "results/words.h"
+#include "results/export/export.h"
+#include "results/verdict/words.h"
 
 namespace layercast::inline cli {
 namespace {

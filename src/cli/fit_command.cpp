@@ -9,7 +9,7 @@
 #include "core/scenario/setting.h"
 #include "core/scenario/trace_file.h"
 #include "core/scenario/wording.h"
-#include "results/json.h"
+#include "results/export/json.h"
 
 namespace layercast::inline cli {
 namespace {

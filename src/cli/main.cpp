@@ -10,7 +10,7 @@
 #include <span>
 
 #include "cli/command.h"
-#include "results/json.h"
+#include "results/export/json.h"
 
 namespace layercast::inline cli {
 namespace {

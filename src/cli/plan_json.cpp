@@ -1,7 +1,7 @@
 #include <fmt/core.h>
 
 #include "cli/plan_output.h"
-#include "results/json.h"
+#include "results/export/json.h"
 
 namespace layercast::inline cli {
 namespace {

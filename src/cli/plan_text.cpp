@@ -7,7 +7,7 @@
 #include "core/planner/demand.h"
 #include "core/planner/risk.h"
 #include "core/scenario/source.h"
-#include "results/words.h"
+#include "results/verdict/words.h"
 
 namespace layercast::inline cli {
 namespace {

@@ -4,7 +4,7 @@
 #include "cli/progress_line.h"
 #include "cli/verdict.h"
 #include "cluster/control/collection.h"
-#include "results/verdict.h"
+#include "results/verdict/verdict.h"
 
 namespace layercast::inline cli {
 namespace {

@@ -4,14 +4,14 @@
 
 #include "cli/progress_line.h"
 #include "cli/verdict_text.h"
-#include "results/json.h"
-#include "results/verdict_json.h"
+#include "results/export/json.h"
+#include "results/export/verdict_json.h"
 #include "web/report_page.h"
 
 namespace layercast::inline cli {
 
 ExitStatus present_verdict(const RunDirectory& run, bool json) {
-  const Verdict verdict = judge(run, Extent::kWholeRun, progress_line());
+  const Verdict verdict = compute_verdict(run, Extent::kWholeRun, progress_line());
   if (json) {
     fmt::print("{}\n", json_text(verdict_json(run.settings(), verdict)));
   } else {

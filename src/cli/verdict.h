@@ -1,7 +1,7 @@
 #pragma once
 
 #include "core/base/error.h"
-#include "results/run_directory.h"
+#include "results/storage/run_directory.h"
 
 namespace layercast::inline cli {
 

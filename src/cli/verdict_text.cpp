@@ -5,7 +5,7 @@
 #include <cmath>
 
 #include "cli/table.h"
-#include "results/words.h"
+#include "results/verdict/words.h"
 
 namespace layercast::inline cli {
 namespace {

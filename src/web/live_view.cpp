@@ -7,7 +7,7 @@
 
 #include "core/base/error.h"
 #include "os/clock.h"
-#include "results/json.h"
+#include "results/export/json.h"
 #include "web/report_page.h"
 
 namespace layercast::inline web {
@@ -79,7 +79,7 @@ class LiveView::Server {
   const Json& latest() {
     const Instant start = BootClock::now();
     if (start < stale_at_) return data_;
-    const Verdict verdict = judge(run_, Extent::kSoFar);
+    const Verdict verdict = compute_verdict(run_, Extent::kSoFar);
     const Duration cost = BootClock::now() - start;
     data_ = report_.of(verdict);
     stale_at_ = start + std::max(kShortestReuse, kReuseFactor * cost);

@@ -2,7 +2,7 @@
 
 #include <fmt/core.h>
 
-#include "results/json.h"
+#include "results/export/json.h"
 #include "web/assets.h"
 
 namespace layercast::inline web {

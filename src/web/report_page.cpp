@@ -4,8 +4,8 @@
 
 #include "core/planner/headroom.h"
 #include "core/scenario/source.h"
-#include "results/json.h"
-#include "results/verdict_json.h"
+#include "results/export/json.h"
+#include "results/export/verdict_json.h"
 #include "web/page.h"
 
 namespace layercast::inline web {
@@ -20,7 +20,7 @@ constexpr std::size_t kMaxCurves = 7;
 constexpr int kCurvePoints = 17;
 constexpr double kCurveStep = 0.05;
 
-Json stretch_json(const Scenario& scenario, const Stretch& stretch) {
+Json stretch_json(const Scenario& scenario, const TimeBucket& stretch) {
   Json groups = Json::array();
   for (const Counts& counts : stretch.groups) groups.push_back({counts.reached, counts.present()});
   Json json{{"first_segment", stretch.segments.begin},
@@ -115,7 +115,7 @@ Json ReportData::of(const Verdict& verdict) {
   data["layers"] = scenario.video.layers();
   data["plan"] = plan ? plan_json(*plan) : Json();
   data["timeline"] = Json::array();
-  for (const Stretch& stretch : verdict.totals.timeline) {
+  for (const TimeBucket& stretch : verdict.totals.timeline) {
     data["timeline"].push_back(stretch_json(scenario, stretch));
   }
   for (std::size_t index = 0; index < scenario.groups.size(); ++index) {

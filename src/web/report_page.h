@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "results/verdict.h"
+#include "results/verdict/verdict.h"
 
 namespace layercast::inline web {
 

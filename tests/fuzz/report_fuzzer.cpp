@@ -1,7 +1,7 @@
 #include "core/base/bytes.h"
 #include "core/base/error.h"
-#include "results/envelope.h"
-#include "results/report.h"
+#include "results/format/envelope.h"
+#include "results/format/report.h"
 
 namespace layercast {
 namespace {

@@ -3,7 +3,7 @@
 #include <string>
 #include <vector>
 
-#include "results/run_directory.h"
+#include "results/storage/run_directory.h"
 #include "support/temporary_directory.h"
 
 namespace layercast {

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "cluster/collector/exchange.h"
-#include "results/run_directory.h"
+#include "results/storage/run_directory.h"
 
 namespace layercast::inline collector {
 namespace {

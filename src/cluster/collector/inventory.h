@@ -6,7 +6,7 @@
 #include <optional>
 #include <vector>
 
-#include "results/report_store.h"
+#include "results/storage/report_store.h"
 
 namespace layercast::inline collector {
 

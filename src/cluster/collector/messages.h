@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "cluster/collector/inventory.h"
-#include "results/report.h"
+#include "results/format/report.h"
 
 namespace layercast::inline collector {
 

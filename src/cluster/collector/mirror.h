@@ -10,7 +10,7 @@
 #include "cluster/layout/layout.h"
 #include "cluster/net/network.h"
 #include "core/base/files.h"
-#include "results/report_store.h"
+#include "results/storage/report_store.h"
 
 namespace layercast::inline collector {
 

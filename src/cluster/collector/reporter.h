@@ -15,7 +15,7 @@
 
 #include "cluster/collector/exchange.h"
 #include "cluster/node/role.h"
-#include "results/batch.h"
+#include "results/format/batch.h"
 
 namespace layercast::inline collector {
 

@@ -1,7 +1,7 @@
 #include "cluster/control/chronicle.h"
 
 #include "core/scenario/schema.h"
-#include "results/json.h"
+#include "results/export/json.h"
 
 namespace layercast::inline control {
 namespace {
@@ -34,7 +34,7 @@ void Chronicle::changed(const NodeState& before, const NodeState& after, Duratio
     open_events_[node] = log_.events.size();
     log_.events.push_back({.at_s = to_seconds(now), .node = node, .what = "unreachable"});
   } else if (const auto open = open_events_.extract(node)) {
-    Event& event = log_.events[open.mapped()];
+    NodeEvent& event = log_.events[open.mapped()];
     event.for_s = to_seconds(now) - event.at_s;
     if (restarted) event.what = "died";
   }

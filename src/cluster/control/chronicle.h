@@ -4,7 +4,7 @@
 #include <string>
 
 #include "cluster/control/status.h"
-#include "results/run_directory.h"
+#include "results/storage/run_directory.h"
 
 namespace layercast::inline control {
 

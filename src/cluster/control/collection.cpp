@@ -1,7 +1,7 @@
 #include "cluster/control/collection.h"
 
 #include "cluster/control/machine.h"
-#include "results/gaps.h"
+#include "results/outcomes/gaps.h"
 
 namespace layercast::inline control {
 namespace {

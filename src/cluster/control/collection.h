@@ -7,7 +7,7 @@
 #include "cluster/net/worker.h"
 #include "cluster/store/store_client.h"
 #include "core/base/progress.h"
-#include "results/run_directory.h"
+#include "results/storage/run_directory.h"
 
 namespace layercast::inline control {
 

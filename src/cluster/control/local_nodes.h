@@ -5,7 +5,7 @@
 #include <string>
 
 #include "cluster/control/kept_node.h"
-#include "results/run_directory.h"
+#include "results/storage/run_directory.h"
 
 namespace layercast::inline control {
 

@@ -7,7 +7,7 @@
 #include "cluster/layout/layout.h"
 #include "core/base/progress.h"
 #include "os/clock.h"
-#include "results/run_directory.h"
+#include "results/storage/run_directory.h"
 
 namespace layercast::inline control {
 

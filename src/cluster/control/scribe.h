@@ -7,7 +7,7 @@
 
 #include "cluster/control/status.h"
 #include "cluster/net/worker.h"
-#include "results/run_directory.h"
+#include "results/storage/run_directory.h"
 
 namespace layercast::inline control {
 

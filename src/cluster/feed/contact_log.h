@@ -9,7 +9,7 @@
 #include "cluster/feed/message.h"
 #include "cluster/feed/roster.h"
 #include "core/base/ranges.h"
-#include "results/outage.h"
+#include "results/format/outage.h"
 
 namespace layercast::inline feed {
 

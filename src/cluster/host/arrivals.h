@@ -5,7 +5,7 @@
 
 #include "core/base/ranges.h"
 #include "core/coding/plan.h"
-#include "results/histogram.h"
+#include "results/format/histogram.h"
 
 namespace layercast::inline host {
 

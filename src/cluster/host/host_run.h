@@ -15,7 +15,7 @@
 #include "cluster/host/spells.h"
 #include "cluster/node/role.h"
 #include "cluster/receiver/gap_watch.h"
-#include "results/batch.h"
+#include "results/format/batch.h"
 
 namespace layercast::inline host {
 

@@ -10,7 +10,7 @@
 
 #include "cluster/feed/uplink.h"
 #include "core/scenario/scenario.h"
-#include "results/batch.h"
+#include "results/format/batch.h"
 
 namespace layercast::inline host {
 

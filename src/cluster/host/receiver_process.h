@@ -10,7 +10,7 @@
 #include "cluster/receiver/receiver.h"
 #include "os/out_of_memory.h"
 #include "os/process.h"
-#include "results/batch.h"
+#include "results/format/batch.h"
 
 namespace layercast::inline host {
 

@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "results/database.h"
+#include "results/storage/database.h"
 
 namespace layercast::inline tower {
 namespace {

@@ -13,7 +13,7 @@
 #include "core/base/files.h"
 #include "core/coding/plan.h"
 #include "core/scenario/run_settings.h"
-#include "results/database.h"
+#include "results/storage/database.h"
 
 namespace layercast::inline tower {
 

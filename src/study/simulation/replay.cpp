@@ -6,7 +6,7 @@
 #include "core/channel/channel.h"
 #include "core/coding/encoder.h"
 #include "core/scenario/source.h"
-#include "results/outcome_reader.h"
+#include "results/outcomes/outcome_reader.h"
 
 namespace layercast::inline simulation {
 namespace {

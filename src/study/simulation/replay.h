@@ -6,7 +6,7 @@
 
 #include "core/base/ranges.h"
 #include "core/phone/phone.h"
-#include "results/run_directory.h"
+#include "results/storage/run_directory.h"
 
 namespace layercast::inline simulation {
 

@@ -5,7 +5,7 @@
 
 #include "core/base/progress.h"
 #include "core/planner/planner.h"
-#include "results/run_directory.h"
+#include "results/storage/run_directory.h"
 
 namespace layercast::inline simulation {
 

@@ -10,8 +10,8 @@
 #include "core/planner/assessment.h"
 #include "core/planner/comparison.h"
 #include "core/scenario/wording.h"
-#include "results/json.h"
-#include "results/verdict.h"
+#include "results/export/json.h"
+#include "results/verdict/verdict.h"
 #include "study/simulation/simulate.h"
 
 namespace layercast::inline sweep {
@@ -152,7 +152,7 @@ void Sweep::simulate(const Path& directory, std::uint32_t threads, const Progres
     RunLog log = run.log();
     log.cpu_seconds = to_seconds(process_cpu_time() - cpu_before);
     run.write_log(log);
-    add_measurements(judge(run), findings_["points"][point]);
+    add_measurements(compute_verdict(run), findings_["points"][point]);
   }
   progress("Simulating points", grid_.points(), grid_.points());
 }

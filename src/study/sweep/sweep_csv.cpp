@@ -6,7 +6,7 @@
 #include <nlohmann/json.hpp>
 #include <vector>
 
-#include "results/csv.h"
+#include "results/export/csv.h"
 
 namespace layercast::inline sweep {
 namespace {

@@ -13,7 +13,7 @@
 #include "cluster/collector/mirror.h"
 #include "cluster/collector/reporter.h"
 #include "cluster/collector/salvage.h"
-#include "results/run_directory.h"
+#include "results/storage/run_directory.h"
 #include "support/test_cluster.h"
 
 namespace layercast {

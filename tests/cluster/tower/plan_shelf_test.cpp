@@ -4,7 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "core/scenario/load.h"
-#include "results/database.h"
+#include "results/storage/database.h"
 #include "support/made_up_segment.h"
 #include "support/temporary_directory.h"
 

@@ -3,7 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "core/scenario/source.h"
-#include "results/outcome_reader.h"
+#include "results/outcomes/outcome_reader.h"
 #include "study/simulation/replay.h"
 #include "study/simulation/segment_pool.h"
 #include "support/made_up_segment.h"

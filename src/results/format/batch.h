@@ -1,0 +1,83 @@
+// What hosts report. Nothing here ever changes once it is written.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "core/base/ranges.h"
+#include "core/coding/plan.h"
+#include "core/phone/outcome.h"
+#include "os/clock.h"
+#include "results/format/histogram.h"
+#include "results/format/outage.h"
+
+namespace layercast::inline results {
+
+using IncarnationId = std::uint64_t;
+
+// One start of a host, in one run.
+struct Incarnation {
+  RunId run = 0;
+  std::uint32_t host = 0;  // From 0.
+  IncarnationId id = 0;
+  // It reports every segment from this one on, until it ends.
+  std::uint32_t first_segment = 0;
+
+  struct Previous {
+    IncarnationId id = 0;
+    // The first segment that it did not seal.
+    std::uint32_t next_segment = 0;
+    // It ended by its own abort or lack of memory, so the gap after it is `failed`, not `down`.
+    bool failed = false;
+
+    bool operator==(const Previous&) const = default;
+  };
+  // What the host's disk knew of this run. Nothing on an empty disk.
+  std::optional<Previous> previous;
+
+  bool operator==(const Incarnation&) const = default;
+};
+
+// One host's outcomes for one segment.
+struct Batch {
+  RunId run = 0;
+  std::uint32_t host = 0;
+  IncarnationId incarnation = 0;
+  std::uint32_t segment = 0;
+
+  // By seat: see Deal. A host never writes kOffAir or kCutOff, since only the verdict can
+  // compare hosts. It writes kFeed, and the evidence below.
+  std::vector<Outcome> outcomes;
+  std::vector<PlanDigest> plans_heard;
+
+  // The slots of this segment, from 0, that the host's phones went without.
+  RangeSet missing_slots;
+  // Those of them that a tower or relay within reach said it held.
+  RangeSet known_aired;
+  // Slots were overdue, and for some of them the host could reach neither a tower nor a relay that
+  // held them.
+  bool isolated = false;
+  // If so, all that were overdue, whether or not they came in time for the phones to use them.
+  RangeSet overdue_slots;
+  // The host's outages that began before the segment's end, as far back as kLongestRecovery.
+  std::vector<Outage> outages;
+
+  // Receivers started again since the last batch.
+  std::uint32_t receiver_restarts = 0;
+  // The most segments that a receiver took to resume, among those that did so in this one or
+  // have yet to.
+  std::uint32_t slowest_resume = 0;
+  // The host's and its receivers', since the last batch.
+  Duration cpu_time{};
+  // From the end of the segment's air time to each phone's verified decode.
+  Histogram decode_times;
+  // From each slot's air time to its arrival at the host.
+  Histogram feed_delays;
+  // From sealing to acknowledgement, for earlier batches acknowledged since the last one.
+  Histogram acknowledgement_times;
+
+  bool operator==(const Batch&) const = default;
+};
+
+}  // namespace layercast::inline results

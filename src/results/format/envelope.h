@@ -1,0 +1,20 @@
+// The wrapping of a report's message:
+//
+//   checksum (8 bytes) | format (1) | packing (1) | the message, as it is or as a zstd frame
+//
+// The checksum covers the key and all that follows it, so the key itself takes no room here.
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "results/format/report.h"
+
+namespace layercast::inline results {
+
+Report wrap(const ReportKey& key, std::string_view message);
+
+// Throws BadInput unless the bytes are whole, in a known format, and those of the key.
+std::string unwrap(const Report& report);
+
+}  // namespace layercast::inline results

@@ -1,0 +1,186 @@
+#include "results/format/report.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "core/base/bytes.h"
+#include "core/base/error.h"
+#include "results/format/envelope.h"
+#include "results/format/report.pb.h"
+#include "results/format/stored_ranges.h"
+
+namespace layercast::inline results {
+namespace {
+
+using namespace std::chrono_literals;
+using Numbers = google::protobuf::RepeatedField<std::uint64_t>;
+
+constexpr unsigned kCauses = static_cast<unsigned>(Cause::kOffAir) + 1;
+// Beyond any run, and near enough for sums of such times not to overflow.
+constexpr Duration kFurthestTime = std::chrono::years(10);
+
+void require(bool condition) {
+  if (!condition) throw BadInput("a report is malformed");
+}
+
+void pack(const Histogram& histogram, Numbers& packed) {
+  std::uint64_t empty = 0;
+  for (const std::uint64_t count : histogram.buckets()) {
+    if (count == 0) {
+      ++empty;
+      continue;
+    }
+    if (empty > 0) {
+      packed.Add(0);
+      packed.Add(std::exchange(empty, 0));
+    }
+    packed.Add(count);
+  }
+}
+
+Histogram unpack(const Numbers& packed) {
+  std::vector<std::uint64_t> buckets;
+  for (int at = 0; at < packed.size(); ++at) {
+    const std::uint64_t count = packed[at];
+    const std::uint64_t times = count == 0 && ++at < packed.size() ? packed[at] : 1;
+    require(times <= Histogram::kMaxBuckets - buckets.size());
+    buckets.insert(buckets.end(), times, count);
+  }
+  return Histogram(std::move(buckets));
+}
+
+void pack(const std::vector<Outcome>& outcomes, wire::SealedBatch& sealed) {
+  sealed.mutable_outcomes()->resize(outcomes.size());
+  std::ranges::transform(outcomes, sealed.mutable_outcomes()->begin(), [](Outcome outcome) {
+    return static_cast<char>(outcome.layer * kCauses + static_cast<unsigned>(outcome.cause));
+  });
+  if (std::ranges::all_of(outcomes, [](Outcome one) { return one.absent == Absence::kPresent; })) {
+    return;
+  }
+  sealed.mutable_absences()->resize(outcomes.size());
+  std::ranges::transform(outcomes, sealed.mutable_absences()->begin(),
+                         [](Outcome outcome) { return static_cast<char>(outcome.absent); });
+}
+
+std::uint8_t largest_of(ByteView codes) {
+  std::uint8_t largest = 0;
+  for (const std::uint8_t code : codes) largest = std::max(largest, code);
+  return largest;
+}
+
+std::vector<Outcome> unpack_outcomes(const wire::SealedBatch& sealed) {
+  const ByteView codes = as_bytes(sealed.outcomes());
+  const ByteView absences = as_bytes(sealed.absences());
+  require(largest_of(codes) / kCauses <= kMaxLayers);
+  require(largest_of(absences) <= static_cast<std::uint8_t>(Absence::kCutOff));
+  require(absences.empty() || absences.size() == codes.size());
+
+  std::vector<Outcome> outcomes(codes.size());
+  std::ranges::transform(codes, outcomes.begin(), [](std::uint8_t code) {
+    return Outcome{static_cast<std::uint8_t>(code / kCauses), static_cast<Cause>(code % kCauses)};
+  });
+  for (std::size_t seat = 0; seat < absences.size(); ++seat) {
+    outcomes[seat].absent = static_cast<Absence>(absences[seat]);
+  }
+  return outcomes;
+}
+
+void pack(const Outage& outage, wire::SealedOutage& sealed) {
+  sealed.set_from_ms(outage.from / 1ms);
+  sealed.set_to_ms(outage.to / 1ms);
+  sealed.set_trying_for_ms(outage.trying_for / 1ms);
+}
+
+std::vector<Outage> unpack_outages(const wire::SealedBatch& sealed) {
+  const auto time = [](std::int64_t ms) {
+    require(std::chrono::abs(std::chrono::duration<double, std::milli>(ms)) <= kFurthestTime);
+    return Duration(ms * 1ms);
+  };
+  std::vector<Outage> outages;
+  for (const wire::SealedOutage& one : sealed.outages()) {
+    outages.push_back({time(one.from_ms()), time(one.to_ms()), time(one.trying_for_ms())});
+  }
+  return outages;
+}
+
+template <typename Message>
+Message open(const Report& report) {
+  Message message;
+  require(message.ParseFromString(unwrap(report)));
+  return message;
+}
+
+Batch unseal_batch(const Report& report) {
+  const auto sealed = open<wire::SealedBatch>(report);
+  return {.run = report.key.run,
+          .host = report.key.host,
+          .incarnation = report.key.incarnation,
+          .segment = report.key.segment,
+          .outcomes = unpack_outcomes(sealed),
+          .plans_heard = {sealed.plans_heard().begin(), sealed.plans_heard().end()},
+          .missing_slots = from_stored(sealed.missing_slots()),
+          .known_aired = from_stored(sealed.known_aired()),
+          .isolated = sealed.isolated(),
+          .overdue_slots = from_stored(sealed.overdue_slots()),
+          .outages = unpack_outages(sealed),
+          .receiver_restarts = sealed.receiver_restarts(),
+          .slowest_resume = sealed.slowest_resume(),
+          .cpu_time = Duration(sealed.cpu_ns()),
+          .decode_times = unpack(sealed.decode_times()),
+          .feed_delays = unpack(sealed.feed_delays()),
+          .acknowledgement_times = unpack(sealed.acknowledgement_times())};
+}
+
+Incarnation unseal_incarnation(const Report& report) {
+  const auto sealed = open<wire::SealedIncarnation>(report);
+  Incarnation incarnation{report.key.run, report.key.host, report.key.incarnation,
+                          sealed.first_segment()};
+  if (sealed.has_previous()) {
+    const auto& previous = sealed.previous();
+    incarnation.previous = {previous.id(), previous.next_segment(), previous.failed()};
+  }
+  return incarnation;
+}
+
+}  // namespace
+
+Report seal(const Batch& batch) {
+  wire::SealedBatch sealed;
+  pack(batch.outcomes, sealed);
+  sealed.mutable_plans_heard()->Add(batch.plans_heard.begin(), batch.plans_heard.end());
+  if (!batch.missing_slots.empty())
+    *sealed.mutable_missing_slots() = to_stored(batch.missing_slots);
+  if (!batch.known_aired.empty()) *sealed.mutable_known_aired() = to_stored(batch.known_aired);
+  sealed.set_isolated(batch.isolated);
+  if (!batch.overdue_slots.empty()) {
+    *sealed.mutable_overdue_slots() = to_stored(batch.overdue_slots);
+  }
+  for (const Outage& outage : batch.outages) pack(outage, *sealed.add_outages());
+  sealed.set_receiver_restarts(batch.receiver_restarts);
+  sealed.set_slowest_resume(batch.slowest_resume);
+  sealed.set_cpu_ns(batch.cpu_time.count());
+  pack(batch.decode_times, *sealed.mutable_decode_times());
+  pack(batch.feed_delays, *sealed.mutable_feed_delays());
+  pack(batch.acknowledgement_times, *sealed.mutable_acknowledgement_times());
+  return wrap({batch.run, batch.host, batch.incarnation, batch.segment},
+              sealed.SerializeAsString());
+}
+
+Report seal(const Incarnation& incarnation) {
+  wire::SealedIncarnation sealed;
+  sealed.set_first_segment(incarnation.first_segment);
+  if (const auto& previous = incarnation.previous) {
+    sealed.mutable_previous()->set_id(previous->id);
+    sealed.mutable_previous()->set_next_segment(previous->next_segment);
+    sealed.mutable_previous()->set_failed(previous->failed);
+  }
+  return wrap({incarnation.run, incarnation.host, incarnation.id, kIncarnationRecord},
+              sealed.SerializeAsString());
+}
+
+std::variant<Batch, Incarnation> unseal(const Report& report) {
+  if (report.key.segment == kIncarnationRecord) return unseal_incarnation(report);
+  return unseal_batch(report);
+}
+
+}  // namespace layercast::inline results

@@ -1,0 +1,34 @@
+// What it means that a host has no batch for a segment. A gap is never filled in by guesswork.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <span>
+#include <vector>
+
+#include "core/base/ranges.h"
+#include "core/scenario/run_settings.h"
+#include "results/storage/report_store.h"
+
+namespace layercast::inline results {
+
+// The run's segments for which one host has no batch. No segment is in two of the sets.
+struct Gaps {
+  // Between two chained incarnations that nothing contradicts, the first of which was killed...
+  RangeSet down;
+  // ...or ended by its own fault.
+  RangeSet failed;
+  // All others. A batch may yet come, or may be lost with its disk.
+  RangeSet unreported;
+};
+
+// For each host. `records` are the incarnations among the holdings.
+std::vector<Gaps> find_gaps(const RunSettings& settings, const Holdings& holdings,
+                            std::span<const Incarnation> records);
+
+// The hosts that have unreported segments in the store, and which. It reads no batch, so it is
+// cheap enough to ask again and again.
+std::map<std::uint32_t, RangeSet> unreported_segments(const ReportStore& store,
+                                                      const RunSettings& settings);
+
+}  // namespace layercast::inline results

@@ -1,0 +1,75 @@
+// From all the batches of one segment to one outcome for each phone.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <set>
+#include <span>
+#include <vector>
+
+#include "core/scenario/run_settings.h"
+#include "results/format/batch.h"
+#include "results/outcomes/gaps.h"
+
+namespace layercast::inline results {
+
+struct HostOutcomes {
+  // By seat. Empty if the host's segment is unreported.
+  std::vector<Outcome> seats;
+  // The slots that its phones went without.
+  RangeSet missing_slots;
+  std::uint32_t slowest_resume = 0;
+};
+
+// What the hosts measured beside the outcomes.
+struct Measurements {
+  std::uint64_t receiver_restarts = 0;
+  Duration cpu_time{};
+  Histogram decode_times;
+  Histogram feed_delays;
+  Histogram acknowledgement_times;
+
+  // From a Batch, or from other Measurements.
+  template <typename Part>
+  void add(const Part& part) {
+    receiver_restarts += part.receiver_restarts;
+    cpu_time += part.cpu_time;
+    decode_times.add(part.decode_times);
+    feed_delays.add(part.feed_delays);
+    acknowledgement_times.add(part.acknowledgement_times);
+  }
+};
+
+struct SegmentOutcomes {
+  std::uint32_t segment = 0;
+  std::vector<HostOutcomes> hosts;
+  std::set<PlanDigest> plans_heard;
+  Measurements measurements;
+
+  // Nothing if it is unreported.
+  std::optional<Outcome> of_phone(std::uint32_t phone) const {
+    const std::vector<Outcome>& seats = hosts[phone % hosts.size()].seats;
+    return seats.empty() ? std::nullopt : std::optional(seats[phone / hosts.size()]);
+  }
+};
+
+// Whether the batch has a host of the run, that host's seats, and only the run's layers and slots.
+bool fits(const Batch& batch, const RunSettings& settings);
+
+// Whether a later segment's batches might show that one of these hosts was cut off.
+bool needs_later_batches(std::span<const Batch> batches);
+
+// Every batch must fit. Their order changes no phone's layer or presence.
+//
+// 1. Hosts are compared. A kFeed becomes kOffAir if nobody knows that any of the host's missing
+//    slots was aired. An isolated host's phones are kCutOff if another host heard all of its
+//    overdue slots, and had not itself just been without the towers. `later` is batches from up
+//    to kLongestRecovery on, oldest first, which tell how the outages went on.
+// 2. Where a host's incarnations overlap, each phone counts once: present over absent, and then
+//    the lower layer.
+// 3. A host with no batch gets what its gap says.
+SegmentOutcomes merge(const RunSettings& settings, std::uint32_t segment,
+                      std::vector<Batch> batches, std::span<const Gaps> gaps,
+                      std::span<const Batch> later = {});
+
+}  // namespace layercast::inline results

@@ -1,0 +1,53 @@
+// Reports on disk, one SQLite row each: a host's spool, a collector's store, a run's outcomes.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <optional>
+#include <span>
+#include <utility>
+#include <vector>
+
+#include "core/base/files.h"
+#include "core/base/ranges.h"
+#include "results/format/report.h"
+
+namespace layercast::inline results {
+
+// Which reports of one run somebody holds: for each host and incarnation, the keys' segments.
+using Holdings = std::map<std::pair<std::uint32_t, IncarnationId>, RangeSet>;
+
+class Database;
+
+enum class Stored {
+  kNew,
+  kRepeat,    // The same bytes were there already.
+  kConflict,  // Other bytes stand under the key, and stay.
+};
+
+// One thread at a time may use an object. Other processes may read the file meanwhile. Every call
+// throws MachineFailure when the disk fails, and opening throws BadInput for a newer format.
+class ReportStore {
+ public:
+  enum class Access { kReadOnly, kReadWrite };
+  // For writing, it creates the file if need be, and syncs all that an earlier process left in it.
+  ReportStore(const Path& file, Access access);
+  ~ReportStore();
+
+  // Stores all or none, and returns only after the sync.
+  std::vector<Stored> add(std::span<const Report> reports);
+
+  std::optional<Report> find(const ReportKey& key) const;
+  std::vector<Report> of_segment(RunId run, std::uint32_t segment) const;
+  // Oldest first.
+  std::vector<RunId> runs() const;
+  // Takes time in proportion to the incarnations, not to the reports.
+  Holdings holdings(RunId run) const;
+  void erase(RunId run);
+
+ private:
+  std::unique_ptr<Database> database_;
+};
+
+}  // namespace layercast::inline results

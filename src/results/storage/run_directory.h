@@ -1,0 +1,91 @@
+// The directory that --out names: all that is kept of one run.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <nlohmann/json_fwd.hpp>
+#include <optional>
+#include <set>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "core/base/files.h"
+#include "core/coding/plan.h"
+#include "core/scenario/run_settings.h"
+#include "results/storage/report_store.h"
+
+namespace layercast::inline results {
+
+// Something that befell a node.
+struct NodeEvent {
+  double at_s = 0;  // In run time.
+  std::string node;
+  std::string what;  // "kill", "restart", "pause" or "cut" from the scenario; or "died".
+  double for_s = 0;
+
+  bool operator==(const NodeEvent&) const = default;
+};
+
+void to_json(nlohmann::ordered_json& json, const NodeEvent& event);
+void from_json(const nlohmann::ordered_json& json, NodeEvent& event);
+
+// What only the command that drove the run knows.
+struct RunLog {
+  std::vector<NodeEvent> events;
+  std::uint32_t node_restarts = 0;
+  // Of every process. Absent while the run lasts, when the batches' own figures stand in.
+  std::optional<double> cpu_seconds;
+  std::string kernel;
+
+  bool operator==(const RunLog&) const = default;
+};
+
+class PlanStore;
+
+// Other processes may read the directory while one writes to it.
+class RunDirectory {
+ public:
+  // Throws BadInput if `path` already holds a run. It changes nothing.
+  static void refuse_if_taken(const Path& path);
+  // Of two that race for one path, one throws BadInput.
+  static RunDirectory create(const Path& path, const RunSettings& settings);
+  // Throws BadInput if `path` holds no run, or one in a newer format.
+  static RunDirectory open(const Path& path);
+
+  const Path& path() const { return path_; }
+  const RunSettings& settings() const { return settings_; }
+
+  // The ReportStore that simulate writes, and that run fills from the collectors.
+  Path outcomes_file() const;
+  // A local run's data directory for a node. Outcomes are read from the union of
+  // outcomes_file() and every collector's kReportsFile in these.
+  Path node_directory(const std::string& node) const;
+  // Those of the files above that exist.
+  std::vector<Path> report_files() const;
+  Path page_file() const;
+
+  // A segment keeps the first plan that it was given. Any thread may call these two.
+  void add_plans(std::span<const Plan> plans);
+  // Throws BadInput if the stored plan is damaged, or is not of this run.
+  std::optional<Plan> plan(std::uint32_t segment) const;
+
+  void write_log(const RunLog& log);
+  RunLog log() const;
+
+  // Gives up on these hosts' unreported outcomes, from now on. Hosts are counted from 0 here.
+  void write_off(std::set<std::uint32_t> hosts);
+  std::set<std::uint32_t> written_off() const;
+
+ private:
+  RunDirectory(Path path, RunSettings settings);
+
+  Path path_;
+  RunSettings settings_;
+  std::shared_ptr<PlanStore> plans_;
+};
+
+// A collector's ReportStore, inside its data directory.
+inline constexpr const char* kReportsFile = "reports.db";
+
+}  // namespace layercast::inline results

@@ -1,0 +1,144 @@
+#include "results/verdict/ruling.h"
+
+#include <fmt/format.h>
+
+#include "core/scenario/trace_file.h"
+#include "results/verdict/words.h"
+
+namespace layercast::inline results {
+namespace {
+
+using Sentences = std::vector<std::string>;
+
+constexpr std::size_t kHostsListed = 5;
+
+Sentences violations(const RunSettings& /*settings*/, const Verdict& verdict) {
+  Sentences found;
+  if (!verdict.two_plans.empty()) {
+    found.push_back(fmt::format("There was more than one plan for {}.",
+                                describe(verdict.two_plans, "segment")));
+  }
+  if (!verdict.damage.conflicting_segments.empty()) {
+    found.push_back(fmt::format("The stores hold different batches under one key for {}.",
+                                describe(verdict.damage.conflicting_segments, "segment")));
+  }
+  if (verdict.slowest_resume > kResumeSegments) {
+    found.push_back(fmt::format("A receiver of {} took {} segments to resume, and {} are allowed.",
+                                host_name(verdict.slowest_host), verdict.slowest_resume,
+                                kResumeSegments));
+  }
+  return found;
+}
+
+Sentences silent_hosts(const RunSettings& settings, const Verdict& verdict) {
+  if (verdict.unreported.empty()) return {};
+  const std::string outcomes = counted(verdict.totals.all.unreported, "outcome");
+  if (settings.simulated) {
+    return {fmt::format("The simulation did not finish: it lacks {}, of {}.", outcomes,
+                        describe(verdict.unreported.begin()->second, "segment"))};
+  }
+  Sentences found;
+  for (const auto& [host, segments] : verdict.unreported) {
+    if (found.size() == kHostsListed) {
+      found.push_back(fmt::format("The same goes for {}.",
+                                  counted(verdict.unreported.size() - kHostsListed, "more host")));
+      break;
+    }
+    found.push_back(
+        fmt::format("{} has not reported {}.", host_name(host), describe(segments, "segment")));
+  }
+  return found;
+}
+
+Sentences short_groups(const RunSettings& settings, const Verdict& verdict) {
+  const Scenario& scenario = settings.scenario;
+  Sentences found;
+  for (std::size_t index = 0; index < scenario.groups.size(); ++index) {
+    const Group& group = scenario.groups[index];
+    const Counts& counts = verdict.totals.groups[index].judged;
+    if (counts.share().value_or(1) >= scenario.promise) continue;
+    found.push_back(fmt::format("{} reached layer {} in {} of {} ({}), below the promised {}.",
+                                group.name, group.target_layer, with_commas(counts.reached),
+                                counted(counts.present(), "outcome"), percent(*counts.share()),
+                                exact_percent(scenario.promise)));
+  }
+  return found;
+}
+
+Sentences unseen_groups(const RunSettings& settings, const Verdict& verdict) {
+  Sentences found;
+  for (std::size_t index = 0; index < settings.scenario.groups.size(); ++index) {
+    const Counts& counts = verdict.totals.groups[index].judged;
+    if (counts.absent > 0 && counts.present() == 0) {
+      found.push_back(settings.scenario.groups[index].name + " was never present.");
+    }
+  }
+  return found;
+}
+
+void note_on_group(const Scenario& scenario, const Group& group, const GroupTally& tally,
+                   Sentences& notes) {
+  if (tally.judged_phones() == 0) {
+    notes.push_back(group.name + " has no phone to judge within its coverage.");
+  }
+  const auto* replay = std::get_if<TraceReplay>(&group.loss.process);
+  if (replay == nullptr || group.target_layer == 0) return;
+  if (const auto too_short = shortfall(*replay, scenario.segment_ms, scenario.promise)) {
+    notes.push_back(fmt::format("{}: {}", group.name, *too_short));
+  }
+}
+
+Sentences notes_on(const RunSettings& settings, const Verdict& verdict) {
+  const Scenario& scenario = settings.scenario;
+  Sentences notes;
+  if (settings.simulated) notes.emplace_back("A simulation has no clock, and judges no deadlines.");
+  if (scenario.assume_independent)
+    notes.emplace_back("The plans assumed that there are no bursts.");
+  for (std::size_t index = 0; index < scenario.groups.size(); ++index) {
+    note_on_group(scenario, scenario.groups[index], verdict.totals.groups[index], notes);
+  }
+  if (!settings.simulated && !verdict.unreported.empty()) {
+    notes.push_back(fmt::format(
+        "Unreported: {}. `layercast report DIR --write-off HOST` counts a host's as not reached.",
+        counted(verdict.totals.all.unreported, "outcome")));
+  }
+  if (verdict.totals.all.written_off > 0) {
+    notes.push_back(fmt::format("Written off, and counted as not reached: {}.",
+                                counted(verdict.totals.all.written_off, "outcome")));
+  }
+  if (!verdict.no_stored_plan.empty()) {
+    notes.push_back(fmt::format("No stored plan could be compared with what was heard of {}.",
+                                describe(verdict.no_stored_plan, "segment")));
+  }
+  for (const std::string& failure : verdict.damage.unreadable_stores) {
+    notes.push_back(fmt::format("A store was passed over: {}.", failure));
+  }
+  if (verdict.damage.refused_reports > 0) {
+    notes.push_back(fmt::format("Passed over {}; the first because {}.",
+                                counted(verdict.damage.refused_reports, "stored report"),
+                                verdict.damage.first_refusal));
+  }
+  return notes;
+}
+
+struct Rule {
+  Sentences (*reasons)(const RunSettings&, const Verdict&);
+  Ruling ruling;
+};
+
+}  // namespace
+
+void rule(const RunSettings& settings, Verdict& verdict) {
+  verdict.ruling = Ruling::kKept;
+  for (const Rule next :
+       {Rule{violations, Ruling::kBroken}, Rule{silent_hosts, Ruling::kIncomplete},
+        Rule{short_groups, Ruling::kBroken}, Rule{unseen_groups, Ruling::kIncomplete}}) {
+    for (std::string& reason : next.reasons(settings, verdict)) {
+      if (verdict.reasons.empty()) verdict.ruling = next.ruling;
+      verdict.reasons.push_back(std::move(reason));
+    }
+  }
+  verdict.notes = notes_on(settings, verdict);
+}
+
+}  // namespace layercast::inline results

@@ -1,0 +1,102 @@
+#include "results/verdict/verdict.h"
+
+#include <array>
+#include <set>
+
+#include "results/verdict/ruling.h"
+
+namespace layercast::inline results {
+namespace {
+
+// Gathers what the verdict needs beside the counts.
+class Evidence {
+ public:
+  Evidence(const RunDirectory& run, Verdict& verdict)
+      : run_(run), written_off_(run.written_off()), verdict_(verdict) {}
+
+  void add(const SegmentOutcomes& outcomes) {
+    const Range segment = Range::only(outcomes.segment);
+    std::set<PlanDigest> plans = outcomes.plans_heard;
+    if (const std::optional<Plan> plan = run_.plan(outcomes.segment)) {
+      plans.insert(digest(*plan));
+      add_plan(*plan);
+    } else if (!plans.empty()) {
+      verdict_.no_stored_plan.add(segment);
+    }
+    if (plans.size() > 1) verdict_.two_plans.add(segment);
+
+    const Deal deal = run_.settings().deal();
+    for (std::uint32_t index = 0; index < deal.hosts; ++index) {
+      const HostOutcomes& host = outcomes.hosts[index];
+      if (host.seats.size() < deal.seats(index) && !written_off_.contains(index)) {
+        verdict_.unreported[index].add(segment);
+      }
+      if (host.slowest_resume > verdict_.slowest_resume) {
+        verdict_.slowest_resume = host.slowest_resume;
+        verdict_.slowest_host = index;
+      }
+    }
+  }
+
+  const std::set<std::uint32_t>& written_off() const { return written_off_; }
+
+ private:
+  void add_plan(const Plan& plan) {
+    std::optional<Plan>& fullest = verdict_.fullest_plan;
+    if (!fullest ||
+        source_packets_in(plan.allocation.layers) > source_packets_in(fullest->allocation.layers)) {
+      fullest = plan;
+    }
+
+    if (plan.predicted.size() != run_.settings().scenario.groups.size()) return;
+    std::vector<double>& mean = verdict_.predicted;
+    mean.resize(plan.predicted.size());
+    ++predictions_;
+    for (std::size_t group = 0; group < mean.size(); ++group) {
+      mean[group] += (plan.predicted[group] - mean[group]) / predictions_;
+    }
+  }
+
+  const RunDirectory& run_;
+  std::set<std::uint32_t> written_off_;
+  Verdict& verdict_;
+  std::uint32_t predictions_ = 0;
+};
+
+}  // namespace
+
+std::string_view name_of(Ruling ruling) {
+  constexpr std::array kNames{"kept", "broken", "incomplete"};
+  return kNames.at(static_cast<std::size_t>(ruling));
+}
+
+std::string host_name(std::uint32_t host) { return "host-" + std::to_string(host + 1); }
+
+double Verdict::cpu_seconds() const {
+  return log.cpu_seconds.value_or(to_seconds(totals.measurements.cpu_time));
+}
+
+Verdict compute_verdict(const RunDirectory& run, Extent extent, const Progress& progress) {
+  const RunSettings& settings = run.settings();
+  Verdict verdict{.log = run.log()};
+  OutcomeReader reader(run);
+  Evidence evidence(run, verdict);
+  Tally tally(settings, evidence.written_off());
+
+  const std::uint32_t segments =
+      extent == Extent::kSoFar ? reader.segments_reported() : settings.scenario.segments;
+  for (std::uint32_t segment = 0; segment < segments; ++segment) {
+    const SegmentOutcomes outcomes = reader.read(segment);
+    tally.add(outcomes);
+    evidence.add(outcomes);
+    progress("Judging segments", segment + 1, segments);
+  }
+
+  verdict.totals = tally.totals();
+  verdict.worst = find_worst_phones(settings.scenario, tally);
+  verdict.damage = reader.damage();
+  rule(settings, verdict);
+  return verdict;
+}
+
+}  // namespace layercast::inline results

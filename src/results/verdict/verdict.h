@@ -1,0 +1,72 @@
+// Whether a run kept its promises, and all that shows it.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "core/base/progress.h"
+#include "results/outcomes/outcome_reader.h"
+#include "results/storage/run_directory.h"
+#include "results/verdict/tally.h"
+#include "results/verdict/worst_phones.h"
+
+namespace layercast::inline results {
+
+// A restarted receiver must decode again within this many segments.
+inline constexpr std::uint32_t kResumeSegments = 2;
+
+enum class Ruling { kKept, kBroken, kIncomplete };
+
+std::string_view name_of(Ruling ruling);
+
+// A host's name, such as "host-1" for host 0.
+std::string host_name(std::uint32_t host);
+
+struct Verdict {
+  Ruling ruling = Ruling::kIncomplete;
+  // Why it is not kKept, a sentence each.
+  std::vector<std::string> reasons;
+  // What else its reader should know.
+  std::vector<std::string> notes;
+
+  Totals totals;
+  WorstPhones worst;
+  // For each group, the mean over the stored plans. Empty if there are none.
+  std::vector<double> predicted;
+  // The stored plan with the most source packets.
+  std::optional<Plan> fullest_plan;
+
+  // The segments that lack a batch, for each host that is not written off.
+  std::map<std::uint32_t, RangeSet> unreported;
+  // The segments for which two plans were heard, or one that is not the stored one.
+  RangeSet two_plans;
+  // Those that were heard, but whose plan is not in the directory.
+  RangeSet no_stored_plan;
+  std::uint32_t slowest_resume = 0;
+  std::uint32_t slowest_host = 0;
+  Damage damage;
+  RunLog log;
+
+  double cpu_seconds() const;
+};
+
+enum class Extent {
+  kWholeRun,
+  kSoFar,  // Up to the last segment that has a batch, for a run in progress.
+};
+
+// Reads every outcome once. The first of these that applies decides:
+//
+// 1. kBroken for what no later report could mend: two plans for a segment, two batches under one
+//    key, or a receiver that was too slow to resume.
+// 2. kIncomplete while any outcome is unreported.
+// 3. kBroken if a group reached its target less often than promised.
+// 4. kIncomplete if a group was never present.
+Verdict compute_verdict(const RunDirectory& run, Extent extent = Extent::kWholeRun,
+                        const Progress& progress = no_progress);
+
+}  // namespace layercast::inline results

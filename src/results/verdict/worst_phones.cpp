@@ -1,0 +1,59 @@
+#include "results/verdict/worst_phones.h"
+
+#include <algorithm>
+
+#include "core/channel/channel.h"
+
+namespace layercast::inline results {
+namespace {
+
+constexpr std::size_t kListed = 10;
+
+double share_reached(const JudgedPhone& result) {
+  return *share_of(result.reached, result.present);
+}
+
+bool lower_share(const JudgedPhone& one, const JudgedPhone& other) {
+  return share_reached(one) < share_reached(other);
+}
+
+bool longer_miss(const JudgedPhone& one, const JudgedPhone& other) {
+  return one.longest_miss.size() > other.longest_miss.size();
+}
+
+template <typename Worse>
+void enter(std::vector<JudgedPhone>& list, const JudgedPhone& result, Worse worse) {
+  list.insert(std::ranges::upper_bound(list, result, worse), result);
+  if (list.size() > kListed) list.pop_back();
+}
+
+}  // namespace
+
+WorstPhones find_worst_phones(const Scenario& scenario, const Tally& tally) {
+  WorstPhones worst;
+  for (std::uint32_t index = 0; index < scenario.groups.size(); ++index) {
+    const Group& group = scenario.groups[index];
+    const LossRange losses = loss_range(group.loss);
+    WorstPhones::OfGroup& of_group = worst.groups.emplace_back();
+    for (std::uint32_t phone = group.first_phone; phone < group.first_phone + group.phones;
+         ++phone) {
+      const PhoneRecord& record = tally.record_of(phone);
+      if (record.missed == 0) continue;
+      const std::uint32_t present = tally.totals().segments - record.away;
+      const JudgedPhone result{
+          .phone = phone,
+          .group = index,
+          .mean_loss = losses.at(placement(scenario.seed, phone)),
+          .present = present,
+          .reached = present - record.missed,
+          .longest_miss = {record.longest_end - record.longest_length, record.longest_end}};
+      if (share_reached(result) < scenario.promise) ++of_group.below_promise;
+      if (!of_group.worst || lower_share(result, *of_group.worst)) of_group.worst = result;
+      enter(worst.by_share, result, lower_share);
+      enter(worst.by_longest_miss, result, longer_miss);
+    }
+  }
+  return worst;
+}
+
+}  // namespace layercast::inline results

@@ -1,0 +1,76 @@
+#include "results/format/report.h"
+
+#include <gtest/gtest.h>
+
+#include "core/base/error.h"
+#include "results/format/envelope.h"
+
+namespace layercast {
+namespace {
+
+using namespace std::chrono_literals;
+
+Batch eventful_batch() {
+  Batch batch{.run = ~RunId{0}, .host = 3, .incarnation = 77, .segment = 12};
+  for (std::uint8_t layer = 0; layer <= kMaxLayers; ++layer) {
+    for (const Cause cause : {Cause::kNone, Cause::kRank, Cause::kOffAir}) {
+      for (const Absence absent : {Absence::kPresent, Absence::kPaused, Absence::kCutOff}) {
+        batch.outcomes.push_back({layer, cause, absent});
+      }
+    }
+  }
+  batch.plans_heard = {1, ~PlanDigest{0}};
+  batch.missing_slots.add({0, 3});
+  batch.missing_slots.add({100, 2500});
+  batch.known_aired.add({200, 300});
+  batch.isolated = true;
+  batch.overdue_slots.add({0, 2500});
+  batch.outages = {{.from = -20ms, .to = 3s}, {.from = 9s, .to = 14s, .trying_for = 4s}};
+  batch.receiver_restarts = 2;
+  batch.slowest_resume = 1;
+  batch.cpu_time = 1234567ns;
+  batch.decode_times.add(0ms, 3);
+  batch.decode_times.add(900ms);
+  batch.feed_delays.add(7ms, 2500);
+  batch.acknowledgement_times.add(1min);
+  return batch;
+}
+
+TEST(Report, ABatchComesBackAsItWasSealed) {
+  for (const Batch& batch : {eventful_batch(), Batch{}}) {
+    EXPECT_EQ(std::get<Batch>(unseal(seal(batch))), batch);
+  }
+}
+
+TEST(Report, AnIncarnationComesBackWithOrWithoutItsPredecessor) {
+  Incarnation incarnation{.run = 5, .host = 1, .id = 9, .first_segment = 40};
+  EXPECT_EQ(seal(incarnation).key, (ReportKey{5, 1, 9, kIncarnationRecord}));
+  EXPECT_EQ(std::get<Incarnation>(unseal(seal(incarnation))), incarnation);
+
+  incarnation.previous = {.id = 8, .next_segment = 0, .failed = true};
+  EXPECT_EQ(std::get<Incarnation>(unseal(seal(incarnation))), incarnation);
+}
+
+TEST(Report, AnyChangedOrMissingByteIsRefused) {
+  const Report whole = seal(eventful_batch());
+  for (std::size_t at = 0; at < whole.bytes.size(); ++at) {
+    Report changed = whole;
+    changed.bytes[at] ^= 1;
+    EXPECT_THROW(unseal(changed), BadInput);
+    EXPECT_THROW(unseal({whole.key, whole.bytes.substr(0, at)}), BadInput);
+  }
+}
+
+TEST(Report, BytesUnderAnotherKeyAreRefused) {
+  Report report = seal(eventful_batch());
+  ++report.key.segment;
+  EXPECT_THROW(unseal(report), BadInput);
+}
+
+TEST(Report, AWellWrappedMessageWithAnImpossibleLayerIsRefused) {
+  EXPECT_NO_THROW(unseal(wrap({}, "\x0a\x01\x70")));
+  EXPECT_THROW(unseal(wrap({}, "\x0a\x01\x77")), BadInput);
+}
+
+}  // namespace
+}  // namespace layercast

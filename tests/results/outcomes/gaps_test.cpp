@@ -1,0 +1,111 @@
+#include "results/outcomes/gaps.h"
+
+#include <gmock/gmock.h>
+
+#include "support/stored_run.h"
+
+namespace layercast {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::Pair;
+
+// The life of host 0 in a run of 20 segments.
+class GapsTest : public testing::Test {
+ protected:
+  void ran(IncarnationId id, Range segments, std::optional<Incarnation::Previous> previous = {}) {
+    holdings[{0, id}].add(segments);
+    records.push_back({42, 0, id, static_cast<std::uint32_t>(segments.begin), previous});
+  }
+  Gaps gaps() const { return find_gaps(two_hosts(8, 20), holdings, records).front(); }
+
+  Holdings holdings;
+  std::vector<Incarnation> records;
+};
+
+TEST_F(GapsTest, AHostWasDownBetweenTwoChainedIncarnations) {
+  ran(1, {0, 5});
+  ran(2, {8, 20}, {{1, 5}});
+  EXPECT_EQ(gaps().down, RangeSet({5, 8}));
+  EXPECT_TRUE(gaps().unreported.empty());
+}
+
+TEST_F(GapsTest, AfterItsOwnAbortTheGapIsFailedAndNoAbsence) {
+  ran(1, {0, 5});
+  ran(2, {8, 20}, {{1, 5, true}});
+  EXPECT_EQ(gaps().failed, RangeSet({5, 8}));
+  EXPECT_TRUE(gaps().down.empty());
+}
+
+TEST_F(GapsTest, BatchesThatWereSealedButHaveNotArrivedAreUnreported) {
+  ran(1, {0, 3});
+  ran(2, {8, 20}, {{1, 5}});
+  EXPECT_EQ(gaps().unreported, RangeSet({3, 5}));
+  EXPECT_EQ(gaps().down, RangeSet({5, 8}));
+}
+
+TEST_F(GapsTest, AnEmptyDiskExplainsNothing) {
+  ran(1, {0, 5});
+  ran(2, {8, 20});
+  EXPECT_EQ(gaps().unreported, RangeSet({5, 8}));
+}
+
+TEST_F(GapsTest, NorDoesAChainToARecordThatNobodyHolds) {
+  holdings[{0, 1}].add({0, 5});
+  ran(2, {8, 20}, {{1, 5}});
+  EXPECT_EQ(gaps().unreported, RangeSet({5, 8}));
+}
+
+TEST_F(GapsTest, ALaterBatchOfThePredecessorExposesARewoundDisk) {
+  ran(1, {0, 6});
+  ran(2, {10, 20}, {{1, 3}});
+  EXPECT_EQ(gaps().unreported, RangeSet({6, 10}));
+  EXPECT_TRUE(gaps().down.empty());
+}
+
+TEST_F(GapsTest, SoDoesAnIncarnationThatTheDiskForgotEvenIfItLeftNoBatch) {
+  ran(1, {0, 3});
+  ran(2, {5, 5}, {{1, 3}});
+  ran(3, {12, 20}, {{1, 3}});
+  EXPECT_EQ(gaps().down, RangeSet({3, 5}));
+  EXPECT_EQ(gaps().unreported, RangeSet({5, 12}));
+}
+
+TEST_F(GapsTest, IncarnationsThatDiedBeforeSealingAnythingStillChain) {
+  ran(1, {0, 3});
+  ran(2, {5, 5}, {{1, 3}});
+  ran(3, {5, 5}, {{2, 5}});
+  ran(4, {9, 20}, {{3, 5}});
+  EXPECT_EQ(gaps().down, RangeSet({3, 9}));
+}
+
+TEST_F(GapsTest, TheEndOfTheRunIsUnreportedUntilTheHostComesBack) {
+  ran(1, {0, 15});
+  EXPECT_EQ(gaps().unreported, RangeSet({15, 20}));
+  ran(2, {26, 26}, {{1, 15}});
+  EXPECT_EQ(gaps().down, RangeSet({15, 20}));
+  EXPECT_TRUE(gaps().unreported.empty());
+}
+
+TEST_F(GapsTest, RecordsThatNameEachOtherEndTheSearch) {
+  ran(1, {0, 5}, {{2, 20}});
+  ran(2, {8, 20}, {{1, 5}});
+  EXPECT_EQ(gaps().down, RangeSet({5, 8}));
+}
+
+TEST(UnreportedSegments, NamesTheHostsThatAreStillAwaited) {
+  StoredRun run;
+  const RunSettings& settings = run.directory().settings();
+  std::vector<Batch> batches = run.flawless_batches();
+  batches.pop_back();
+  run.store(batches);
+  const ReportStore store(run.directory().outcomes_file(), ReportStore::Access::kReadOnly);
+  EXPECT_THAT(unreported_segments(store, settings), ElementsAre(Pair(1, RangeSet({3, 4}))));
+
+  run.store({seal(Incarnation{42, 1, 1, 0}), seal(Incarnation{42, 1, 2, 4, {{1, 3}}})});
+  EXPECT_THAT(unreported_segments(store, settings), IsEmpty());
+}
+
+}  // namespace
+}  // namespace layercast

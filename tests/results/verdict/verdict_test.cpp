@@ -1,0 +1,266 @@
+#include "results/verdict/verdict.h"
+
+#include <gmock/gmock.h>
+
+#include <nlohmann/json.hpp>
+
+#include "core/channel/channel.h"
+#include "results/export/verdict_json.h"
+#include "support/stored_run.h"
+
+namespace layercast {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::Contains;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using Json = nlohmann::ordered_json;
+
+class VerdictTest : public testing::Test {
+ protected:
+  void begin(const RunSettings& settings) {
+    run.emplace(settings);
+    batches = run->flawless_batches();
+  }
+  void SetUp() override { begin(two_hosts()); }
+
+  Batch& batch(std::uint32_t host, std::uint32_t segment) { return batches[segment * 2 + host]; }
+  Outcome& outcome(std::uint32_t phone, std::uint32_t segment) {
+    return batch(phone % 2, segment).outcomes[phone / 2];
+  }
+
+  Verdict verdict() {
+    run->store(batches);
+    return compute_verdict(run->directory());
+  }
+  Json json() { return verdict_json(run->directory().settings(), verdict()); }
+
+  std::optional<StoredRun> run;
+  std::vector<Batch> batches;
+};
+
+TEST_F(VerdictTest, CountsEachGroupAgainstItsOwnTarget) {
+  outcome(7, 1) = kBaseOnly;
+  const Json told = json();
+  EXPECT_EQ(told["verdict"], "kept");
+  EXPECT_EQ(told["phones_per_process"], 4);
+  EXPECT_EQ(told["causes"], (Json{{"none", 31}, {"loss", 1}}));
+  EXPECT_EQ(told["mean_kbps"], (31 * 24 + 8) / 32.0);
+  const Json& far = told["groups"][1];
+  EXPECT_EQ(far["reached"], 16);
+  EXPECT_EQ(far["layer_counts"], (Json{0, 1, 15}));
+  EXPECT_EQ(far["predicted"], 0.998);
+}
+
+TEST_F(VerdictTest, ExactlyThePromiseIsKeptAndOneMissMoreIsBroken) {
+  for (const std::uint32_t misses : {1, 2}) {
+    begin(two_hosts(50, 4));
+    for (std::uint32_t phone = 0; phone < misses; ++phone) outcome(phone, 0) = kBaseOnly;
+    EXPECT_EQ(verdict().ruling, misses == 1 ? Ruling::kKept : Ruling::kBroken);
+  }
+  EXPECT_THAT(verdict().reasons, ElementsAre("near reached layer 2 in 98 of 100 outcomes (98.00%), "
+                                             "below the promised 99%."));
+}
+
+TEST_F(VerdictTest, AbsentPhonesAreLeftOutWhateverTheyDecodedButOverloadIsNot) {
+  outcome(0, 0) = {0, Cause::kMissed, Absence::kDown};
+  outcome(1, 0) = {2, Cause::kNone, Absence::kPaused};
+  outcome(4, 0) = {0, Cause::kMissed};
+  batch(0, 1).receiver_restarts = 3;
+  run->directory().write_log({.node_restarts = 1});
+
+  const Json told = json();
+  EXPECT_EQ(told["groups"][0]["share"], 1.0);
+  EXPECT_EQ(told["groups"][0]["share_of_scheduled"], 14 / 16.0);
+  EXPECT_EQ(told["groups"][1]["share"], 15 / 16.0);
+  EXPECT_EQ(told["absent_share"], 2 / 32.0);
+  EXPECT_EQ(told["absences"], (Json{{"down", 1}, {"paused", 1}}));
+  EXPECT_EQ(told["causes"]["missed"], 1);
+  EXPECT_EQ(told["restarts"], 4);
+}
+
+TEST_F(VerdictTest, AMissingBatchLeavesItIncompleteUntilItIsWrittenOff) {
+  batches.pop_back();
+  EXPECT_EQ(json()["verdict"], "incomplete");
+  EXPECT_EQ(json()["unreported"], 4);
+  EXPECT_THAT(verdict().reasons, ElementsAre("host-2 has not reported segment 3."));
+
+  run->directory().write_off({1});
+  const Json told = json();
+  EXPECT_EQ(told["verdict"], "broken");
+  EXPECT_EQ(told["unreported"], 0);
+  EXPECT_EQ(told["written_off"], 4);
+  EXPECT_EQ(told["groups"][0]["present"], 16);
+  EXPECT_EQ(told["groups"][0]["reached"], 14);
+}
+
+TEST_F(VerdictTest, AReportThatArrivesAfterItsWriteOffCounts) {
+  run->directory().write_off({1});
+  EXPECT_EQ(verdict().ruling, Ruling::kKept);
+}
+
+TEST_F(VerdictTest, AGroupThatWasNeverPresentLeavesItIncomplete) {
+  for (Batch& each : batches) each.outcomes[2].absent = each.outcomes[3].absent = Absence::kDown;
+  EXPECT_EQ(verdict().ruling, Ruling::kIncomplete);
+  EXPECT_THAT(verdict().reasons, ElementsAre("far was never present."));
+}
+
+TEST_F(VerdictTest, ASecondPlanBreaksItEvenIfEveryHostHeardOnlyThatOne) {
+  batch(0, 1).plans_heard.push_back(7);
+  batch(0, 2).plans_heard = batch(1, 2).plans_heard = {7};
+  batches.pop_back();
+  EXPECT_EQ(verdict().ruling, Ruling::kBroken);
+  EXPECT_EQ(verdict().two_plans, RangeSet({1, 3}));
+}
+
+TEST_F(VerdictTest, WithoutTheStoredPlansItSaysSoAndPredictsNothing) {
+  run->store(batches);
+  std::filesystem::remove(run->directory().path() / "plans.db");
+  const Verdict told = compute_verdict(RunDirectory::open(run->directory().path()));
+  EXPECT_EQ(told.ruling, Ruling::kKept);
+  EXPECT_TRUE(told.predicted.empty());
+  EXPECT_THAT(told.notes, ElementsAre(HasSubstr("what was heard of segments 0-3")));
+}
+
+TEST_F(VerdictTest, AReceiverMayTakeTwoSegmentsToResumeButNotThree) {
+  for (const std::uint32_t segments : {2, 3}) {
+    begin(two_hosts());
+    batch(1, 3).slowest_resume = segments;
+    EXPECT_EQ(verdict().ruling, segments == 2 ? Ruling::kKept : Ruling::kBroken);
+  }
+  EXPECT_THAT(verdict().reasons, ElementsAre(HasSubstr("host-2 took 3 segments")));
+}
+
+TEST_F(VerdictTest, ReadsTheUnionOfTheStoresAndCountsEachCopyOnce) {
+  batches[3].receiver_restarts = 1;
+  run->store(std::vector(batches.begin(), batches.begin() + 5), "collector-1");
+  run->store(std::vector(batches.begin() + 2, batches.end()), "collector-3");
+  batches.resize(4);
+  EXPECT_EQ(json()["verdict"], "kept");
+  EXPECT_EQ(json()["causes"]["none"], 32);
+  EXPECT_EQ(json()["restarts"], 1);
+}
+
+TEST_F(VerdictTest, DamagedStoresAndCopiesArePassedOverAndNamed) {
+  Report damaged = seal(batches[0]);
+  damaged.bytes.back() ^= 1;
+  run->store({damaged}, "collector-1");
+  make_directory(run->directory().node_directory("collector-2"));
+  write_file(run->directory().node_directory("collector-2") / kReportsFile, std::string(512, '?'));
+
+  EXPECT_EQ(verdict().ruling, Ruling::kKept);
+  EXPECT_THAT(verdict().notes, ElementsAre(HasSubstr("collector-2"), HasSubstr("checksum")));
+}
+
+TEST_F(VerdictTest, ABatchThatDoesNotFitTheRunIsUnreported) {
+  batch(0, 0).outcomes.pop_back();
+  batch(0, 1).outcomes[0].layer = 3;
+  batch(0, 2).host = 2;
+  EXPECT_EQ(verdict().unreported.at(0), RangeSet({0, 3}));
+}
+
+TEST_F(VerdictTest, TwoBatchesUnderOneKeyBreakIt) {
+  Batch other = batch(1, 2);
+  other.cpu_time = 1s;
+  run->store({other}, "collector-1");
+  EXPECT_EQ(verdict().ruling, Ruling::kBroken);
+  EXPECT_THAT(verdict().reasons, Contains(HasSubstr("one key for segment 2")));
+}
+
+TEST_F(VerdictTest, OnlyTheBestPlacedPhonesAreJudgedAndTheRestStandApart) {
+  RunSettings settings = two_hosts(200);
+  settings.scenario.groups[0].coverage = 0.8;
+  begin(settings);
+  std::uint32_t outside = 0;
+  for (std::uint32_t phone = 0; phone < 100; ++phone) {
+    if (placement(settings.scenario.seed, phone) < 0.8) continue;
+    ++outside;
+    outcome(phone, 0) = kNoLayer;
+  }
+
+  const Json told = json();
+  EXPECT_EQ(told["verdict"], "kept");
+  EXPECT_EQ(told["groups"][0]["scheduled"], (100 - outside) * 4);
+  EXPECT_EQ(told["groups"][0]["outside_coverage"]["phones"], outside);
+  EXPECT_EQ(told["groups"][0]["outside_coverage"]["share"], 0.75);
+  EXPECT_TRUE(told["worst_phones"].empty());
+}
+
+TEST_F(VerdictTest, NamesTheWorstPhonesAndTheLongestRunsOfMisses) {
+  begin(two_hosts(8, 10));
+  for (const std::uint32_t segment : {0, 2, 4, 6}) outcome(1, segment) = kBaseOnly;
+  for (const std::uint32_t segment : {5, 6, 7}) outcome(6, segment) = kNoLayer;
+  outcome(6, 0).absent = Absence::kPaused;
+
+  const WorstPhones worst = verdict().worst;
+  ASSERT_EQ(worst.by_share.size(), 2U);
+  EXPECT_EQ(worst.by_share[0].phone, 1U);
+  EXPECT_EQ(worst.by_share[1].reached, 6U);
+  EXPECT_EQ(worst.by_share[1].present, 9U);
+  EXPECT_EQ(worst.by_longest_miss[0].phone, 6U);
+  EXPECT_EQ(worst.by_longest_miss[0].longest_miss, (Range{5, 8}));
+  EXPECT_EQ(worst.groups[1].below_promise, 1U);
+}
+
+TEST_F(VerdictTest, TakesQuantilesOverAllHostsAndSegments) {
+  for (Batch& each : batches) each.decode_times.add(10ms, 100);
+  batch(1, 2).decode_times.add(120ms, 2);
+  EXPECT_EQ(json()["decode_ms"], (Json{{"median", 10}, {"p99", 10}, {"p999", 120}, {"max", 120}}));
+  EXPECT_TRUE(json()["feed_delay_ms"].is_null());
+}
+
+TEST_F(VerdictTest, ALongRunsTimelineHasFewStretchesAndEveryOutcome) {
+  begin(two_hosts(8, 1301));
+  const Totals totals = verdict().totals;
+  Counts all;
+  for (const TimeBucket& stretch : totals.timeline) all.add(stretch.all);
+  EXPECT_LE(totals.timeline.size(), 600U);
+  EXPECT_EQ(totals.timeline.back().segments.end, 1301U);
+  EXPECT_EQ(all.reached, 8U * 1301);
+}
+
+TEST_F(VerdictTest, ARunInProgressIsJudgedAsFarAsItHasCome) {
+  batches.resize(4);
+  run->store(batches);
+  EXPECT_EQ(compute_verdict(run->directory(), Extent::kSoFar).totals.all.scheduled(), 16U);
+}
+
+// The towers are silent until 5 s, and host 0 is still isolated in the segment from 6 to 7 s.
+class VerdictAfterSilentTowers : public VerdictTest {
+ protected:
+  void SetUp() override {
+    begin(two_hosts(8, 20));
+    batch(0, 6).isolated = true;
+    batch(0, 6).missing_slots = RangeSet({0, 10});
+    batch(0, 6).outages = {{.from = 2s, .to = 8s}};
+    batch(1, 6).outages = {{.from = 2s, .to = 5s}};
+  }
+
+  int absent() { return json()["absent"]; }
+};
+
+TEST_F(VerdictAfterSilentTowers, AHostThatSoonFindsThemTooWasNotCutOff) {
+  batch(0, 16).outages = {{.from = 2s, .to = 9s}};
+  EXPECT_EQ(absent(), 0);
+}
+
+TEST_F(VerdictAfterSilentTowers, OneThatStaysOutOfTouchWasCutOffFromTheStart) {
+  batch(0, 16).outages = {{.from = 2s, .to = 18s}};
+  EXPECT_EQ(absent(), 4);
+}
+
+TEST_F(VerdictAfterSilentTowers, EvenIfItIsKilledSoonAfterThatShows) {
+  batch(0, 9).outages = {{.from = 2s, .to = 11s, .trying_for = 9s}};
+  for (std::uint32_t segment = 10; segment < 20; ++segment) ++batch(0, segment).incarnation;
+  EXPECT_EQ(absent(), 4);
+}
+
+TEST_F(VerdictAfterSilentTowers, UnlessTheyFellSilentAgainBeforeItFoundThem) {
+  batch(0, 16).outages = {{.from = 2s, .to = 18s}};
+  batch(1, 16).outages = {{.from = 8s, .to = 18s}};
+  EXPECT_EQ(absent(), 0);
+}
+
+}  // namespace
+}  // namespace layercast
