@@ -16,7 +16,7 @@ endif()
 
 # Each part depends only on those before it.
 foreach(folder
-    core/base core/field core/coding core/channel core/scenario core/planner core/phone
+    core/base core/field core/coding core/timeline core/channel core/scenario core/planner core/phone
     os results study/simulation study/sweep
     cluster/layout cluster/net cluster/node cluster/feed cluster/store
     cluster/receiver cluster/tower cluster/collector cluster/host cluster/control

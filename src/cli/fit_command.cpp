@@ -41,7 +41,8 @@ class FitCommand : public Command {
   ExitStatus run() override {
     check_options();
     std::vector<std::string> notes;
-    replay_.trace = std::make_shared<const LossTrace>(
+    replay_.spots.resize(1);
+    replay_.spots.front() = std::make_shared<const LossTrace>(
         load_trace({files_.begin(), files_.end()}, trace_options_, notes));
     print_notes(notes);
 
@@ -98,11 +99,11 @@ class FitCommand : public Command {
 
   // All of it can be pasted into a [[group]].
   void print_text(const TraceFit& fit) const {
-    const LossTrace& trace = *replay_.trace;
+    const LossTrace& trace = *replay_.spots.front();
     fmt::print("{}\n", model_lines(fit));
     fmt::print("# The trace lasts {} s, and loses {} of its {}.\n",
-               to_text(replay_.duration_ms() / 1000), with_commas(trace.losses()),
-               counted(trace.packets(), "packet"));
+               to_text(replay_.duration_ms(*replay_.spots.front()) / 1000),
+               with_commas(trace.losses()), counted(trace.packets(), "packet"));
     if (trace.losses() > 0) {
       fmt::print("# Its outages last {:.1f} ms on average, and {} ms at most.\n",
                  fit.mean_outage_ms, to_text(fit.longest_outage_ms));
@@ -133,10 +134,10 @@ class FitCommand : public Command {
                       {"model_lines", model_lines(fit)},
                       {"replay_line", replay_line()},
                       {"trace",
-                       {{"packets", replay_.trace->packets()},
-                        {"lost", replay_.trace->losses()},
-                        {"mean_loss", replay_.trace->mean_loss()},
-                        {"seconds", replay_.duration_ms() / 1000},
+                       {{"packets", replay_.spots.front()->packets()},
+                        {"lost", replay_.spots.front()->losses()},
+                        {"mean_loss", replay_.spots.front()->mean_loss()},
+                        {"seconds", replay_.duration_ms(*replay_.spots.front()) / 1000},
                         {"mean_outage_ms", fit.mean_outage_ms},
                         {"longest_outage_ms", fit.longest_outage_ms}}},
                       {"comparisons", comparisons},

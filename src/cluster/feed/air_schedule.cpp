@@ -17,7 +17,7 @@ AirSchedule::AirSchedule(const Scenario& scenario)
       segment_length_(scenario.start_of(1)),
       deadline_(std::chrono::milliseconds(scenario.deadline_ms)),
       packet_size_(kHeaderBytes + scenario.packet_bytes) {
-  const SlotTiming timing = scenario.timing();
+  const FrameTiming timing = scenario.timing();
   for (std::uint32_t slot = 0; slot < timing.slots; ++slot) {
     starts_.push_back(from_seconds(timing.start_ms(slot) / std::milli::den));
     if (slot == 0 || starts_[slot] / kBundlePeriod != starts_[slot - 1] / kBundlePeriod ||

@@ -6,7 +6,7 @@ if(LAYERCAST_SANITIZE)
 else()
   # Linked statically, a receiver starts sooner and holds less memory of its own. Naming the parts'
   # files leaves out the shared libraries that their other objects need.
-  foreach(part receiver os phone scenario channel coding field base)
+  foreach(part receiver os phone scenario channel timeline coding field base)
     target_link_libraries(layercast-receiver PRIVATE $<TARGET_FILE:layercast_${part}>)
     add_dependencies(layercast-receiver layercast_${part})
   endforeach()

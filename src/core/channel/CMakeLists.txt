@@ -1,1 +1,1 @@
-layercast_part(channel USES layercast::base)
+layercast_part(channel USES layercast::timeline)

@@ -38,7 +38,7 @@ void draw_stays(bool starts_bad, std::uint32_t slots, const auto& stay, const au
 }
 
 // Draws the chain 64 slots at a time, which is quicker when it changes state often.
-void draw_words(const Channel& channel, const SlotTiming& timing, Random& random, Words bad) {
+void draw_words(const Channel& channel, const FrameTiming& timing, Random& random, Words bad) {
   const double share = channel.chain()->bad_share;
   const auto after_good = [&](double memory) { return share * (1 - memory); };
   const auto after_bad = [&](double memory) { return share + (1 - share) * memory; };
@@ -67,17 +67,18 @@ void draw_words(const Channel& channel, const SlotTiming& timing, Random& random
 
 // Walks the loop from `start`, a share of its length. Places in it are counted in packets, as
 // fixed-point numbers, so that a slot costs an addition.
-void replay_trace(const TraceReplay& replay, const SlotTiming& timing, double start, Words lost) {
+void replay_trace(const TraceReplay& replay, const FrameTiming& timing, double start, Words lost) {
   constexpr int kFractionBits = 32;
-  const std::span<const std::uint8_t> trace = replay.trace->lost();
+  const std::span<const std::uint8_t> trace = replay.spots.front()->lost();
   const std::uint64_t loop = std::uint64_t{trace.size()} << kFractionBits;
   const auto in_loop = [&](double share) {
     return static_cast<std::uint64_t>((share - std::floor(share)) * static_cast<double>(loop)) %
            loop;
   };
-  const std::uint64_t step = in_loop(timing.slot_ms() / replay.duration_ms());
+  const std::uint64_t step = in_loop(timing.slot_ms() / replay.duration_ms(*replay.spots.front()));
   for (std::uint32_t slot = 0; slot < timing.slots;) {
-    std::uint64_t place = in_loop(start + timing.start_ms(slot) / replay.duration_ms());
+    std::uint64_t place =
+        in_loop(start + timing.start_ms(slot) / replay.duration_ms(*replay.spots.front()));
     for (const std::uint32_t window_end = timing.next_window(slot); slot < window_end;) {
       const std::uint32_t word = slot / kWordSlots;
       std::uint64_t bits = 0;
@@ -118,7 +119,7 @@ double placement(std::uint64_t seed, std::uint32_t phone) {
   return Random(Stream::kPlacement, {seed, phone}).uniform();
 }
 
-Channel::Channel(const LossModel& model, const SlotTiming& timing, double placement)
+Channel::Channel(const LossModel& model, const FrameTiming& timing, double placement)
     : model_(&model), timing_(timing), loss_(loss_range(model).at(placement)) {}
 
 std::optional<Chain> Channel::chain() const {
@@ -192,7 +193,7 @@ void Channel::draw(std::uint64_t seed, std::uint32_t phone, std::uint32_t segmen
                    Reception& reception) const {
   if (const auto* trace = std::get_if<TraceReplay>(&model_->process)) {
     // The phone's place in the loop is drawn once, and moves on with run time.
-    const double loops = segment * timing_.segment_ms / trace->duration_ms();
+    const double loops = segment * timing_.segment_ms / trace->duration_ms(*trace->spots.front());
     replay(Random(Stream::kLosses, {seed, phone}).uniform() + (loops - std::floor(loops)),
            reception);
   } else {

@@ -8,7 +8,7 @@
 
 #include "core/base/random.h"
 #include "core/channel/loss_model.h"
-#include "core/channel/slot_timing.h"
+#include "core/timeline/frame_timing.h"
 
 namespace layercast::inline channel {
 
@@ -41,7 +41,7 @@ double placement(std::uint64_t seed, std::uint32_t phone);
 // Cheap to make, one for each phone and segment. It refers to the model.
 class Channel {
  public:
-  Channel(const LossModel& model, const SlotTiming& timing, double placement);
+  Channel(const LossModel& model, const FrameTiming& timing, double placement);
 
   double mean_loss() const { return loss_; }
 
@@ -65,7 +65,7 @@ class Channel {
   void draw_bad_slots(Random& random, std::span<std::uint64_t> bad) const;
 
   const LossModel* model_;
-  SlotTiming timing_;
+  FrameTiming timing_;
   double loss_;
 };
 

@@ -35,7 +35,7 @@ constexpr double kLossStep = 1.25;
 // How many of a window's evenly spread packets are lost, over many phones.
 class LossCounts {
  public:
-  LossCounts(const LossModel& model, const SlotTiming& window, std::uint32_t samples)
+  LossCounts(const LossModel& model, const FrameTiming& window, std::uint32_t samples)
       : counts_(samples) {
     const Channel channel(model, window, 0);
     Reception reception;
@@ -71,9 +71,11 @@ class Yardstick {
  public:
   Yardstick(const TraceReplay& replay, const FitGoal& goal)
       : goal_(goal),
-        window_{kLayerPackets.back(),
-                std::min(goal.segment_ms, replay.duration_ms() / kFewestWindows)},
-        variance_(variance({replay}) * allowance(replay.duration_ms() / window_.segment_ms)) {
+        window_{
+            kLayerPackets.back(),
+            std::min(goal.segment_ms, replay.duration_ms(*replay.spots.front()) / kFewestWindows)},
+        variance_(variance({replay}) *
+                  allowance(replay.duration_ms(*replay.spots.front()) / window_.segment_ms)) {
     for (const std::uint32_t packets : kLayerPackets) {
       worst_.push_back(segments({replay}, packets).quantile(1 - kRarer * (1 - goal.plan_for)));
     }
@@ -104,7 +106,7 @@ class Yardstick {
   }
 
   FitGoal goal_;
-  SlotTiming window_;
+  FrameTiming window_;
   double variance_;
   std::vector<double> worst_;
 };
@@ -118,7 +120,7 @@ double round_up(double value) {
 
 TimedBursts mildest_safe_model(const TraceReplay& replay, const FitGoal& goal,
                                const Yardstick& yardstick) {
-  double loss = replay.trace->mean_loss();
+  double loss = replay.spots.front()->mean_loss();
   if (loss == 0) return {};
   // A replay holds each packet's fate for a whole interval, which is like bursts of half of one.
   const double longest_ms = kLongestBurstSegments * goal.segment_ms;
@@ -136,7 +138,7 @@ TimedBursts mildest_safe_model(const TraceReplay& replay, const FitGoal& goal,
 }
 
 void measure_outages(const TraceReplay& replay, TraceFit& fit) {
-  const LossTrace& trace = *replay.trace;
+  const LossTrace& trace = *replay.spots.front();
   std::size_t outages = 0;
   std::size_t longest = 0;
   std::size_t length = 0;
@@ -147,15 +149,16 @@ void measure_outages(const TraceReplay& replay, TraceFit& fit) {
   }
   if (outages == 0) return;
   fit.longest_outage_ms = static_cast<double>(longest) * replay.interval_ms;
-  fit.mean_outage_ms = trace.mean_loss() * replay.duration_ms() / static_cast<double>(outages);
+  fit.mean_outage_ms =
+      trace.mean_loss() * replay.duration_ms(*replay.spots.front()) / static_cast<double>(outages);
 }
 
 void find_disagreements(const TraceReplay& replay, const FitGoal& goal, TraceFit& fit) {
-  const double mean_loss = replay.trace->mean_loss();
+  const double mean_loss = replay.spots.front()->mean_loss();
   if (fit.burst_ms == 0 && fit.loss == mean_loss) return;
 
   // The model's outages are exponential, so this many of them would be as long in as much time.
-  const double lost_ms = mean_loss * replay.duration_ms();
+  const double lost_ms = mean_loss * replay.duration_ms(*replay.spots.front());
   const double as_long = lost_ms / fit.burst_ms * std::exp(-fit.longest_outage_ms / fit.burst_ms);
   if (fit.longest_outage_ms > goal.segment_ms / 2 &&
       (as_long < 0.01 || fit.longest_outage_ms > lost_ms / 3)) {

@@ -1,5 +1,7 @@
 #include "core/channel/loss_model.h"
 
+#include <algorithm>
+
 namespace layercast::inline channel {
 namespace {
 
@@ -11,10 +13,25 @@ LossRange range_of(const GilbertElliott& chain) {
 }
 
 LossRange range_of(const TraceReplay& replay) {
-  return {replay.trace->mean_loss(), replay.trace->mean_loss()};
+  return {replay.spots.front()->mean_loss(), replay.spots.back()->mean_loss()};
 }
 
 }  // namespace
+
+const LossTrace& TraceReplay::spot_at(double placement) const {
+  const auto spot = static_cast<std::size_t>(placement * static_cast<double>(spots.size()));
+  return *spots[std::min(spot, spots.size() - 1)];
+}
+
+LossModel in_mode(const LossModel& model, std::size_t mode) {
+  LossModel result = model;
+  result.modes.clear();
+  if (mode < model.modes.size()) {
+    result.extra = model.modes[mode].extra;
+    if (const auto& trace = model.modes[mode].trace) result.process = *trace;
+  }
+  return result;
+}
 
 LossRange loss_range(const LossModel& model) {
   return std::visit([](const auto& process) { return range_of(process); }, model.process);

@@ -2,7 +2,9 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <variant>
+#include <vector>
 
 #include "core/channel/loss_trace.h"
 
@@ -32,27 +34,59 @@ struct SlotBursts {
   double burst_packets = 0;
 };
 
-// Per slot, p leads from good to bad and r back.
+// In each step, p leads from good to bad and r back.
 struct GilbertElliott {
   double p = 0;
   double r = 0;
   double loss_good = 0;
   double loss_bad = 1;
+  // 0 makes a step of each slot.
+  double step_ms = 0;
 };
 
-// Measured losses. Each phone replays them in a loop from a seeded offset.
+// Measured losses. Each phone replays one spot's in a loop, from a seeded offset.
 struct TraceReplay {
-  std::shared_ptr<const LossTrace> trace;
+  // At least one, the best first. Equal shares of the placements fall to each.
+  std::vector<std::shared_ptr<const LossTrace>> spots;
   double interval_ms = 0;
 
-  double duration_ms() const { return static_cast<double>(trace->packets()) * interval_ms; }
+  const LossTrace& spot_at(double placement) const;
+  double duration_ms(const LossTrace& spot) const {
+    return static_cast<double>(spot.packets()) * interval_ms;
+  }
 };
 
+using LossProcess =
+    std::variant<IndependentLoss, TimedBursts, SlotBursts, GilbertElliott, TraceReplay>;
+
+// Fades that strike many phones at once: one chain like TimedBursts for all of them.
+struct SharedFades {
+  double loss = 0;
+  double burst_ms = 0;
+};
+
+// What a transmission mode changes in a group's channel.
+struct ModeLoss {
+  LossRange extra;
+  // Stands in for the group's own process.
+  std::optional<TraceReplay> trace;
+};
+
+// A packet is lost if any of the parts loses it.
 struct LossModel {
-  std::variant<IndependentLoss, TimedBursts, SlotBursts, GilbertElliott, TraceReplay> process;
+  LossProcess process;
   // The chance that a received packet has one flipped payload bit.
   double corrupt = 0;
+  std::optional<SharedFades> group_fades;
+  std::optional<SharedFades> cell_fades;
+  // Independent loss on top.
+  LossRange extra;
+  // Empty, or one for each of the scenario's modes. They take effect through in_mode().
+  std::vector<ModeLoss> modes;
 };
+
+// The channel that packets of one mode go through. It has no `modes` of its own.
+LossModel in_mode(const LossModel& model, std::size_t mode);
 
 // The mean losses of the group's phones. Corruption is no loss.
 LossRange loss_range(const LossModel& model);

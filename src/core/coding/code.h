@@ -15,6 +15,10 @@ struct LayerCode {
   std::uint8_t copies = 1;
   // The chance that a repair coefficient is not zero. 1 is dense: uniform over the whole field.
   double density = 1;
+  // The source packets are cut into this many groups, whose repair packets cover one group alone.
+  std::uint32_t groups = 1;
+  // With several groups, how many of the repair packets cover the whole layer.
+  std::uint32_t globals = 0;
 
   bool operator==(const LayerCode&) const = default;
 };
@@ -27,6 +31,8 @@ struct LayerAllocation {
   std::uint32_t source_packets = 0;
   std::uint32_t packets = 0;
   LayerCode code;
+  // Among the scenario's transmission modes, from 0.
+  std::uint8_t mode = 0;
 
   // The number of a round's first packet, for round <= copies and copies > 0.
   constexpr std::uint32_t round_start(std::uint32_t round) const {

@@ -98,7 +98,7 @@ class Phones {
   RepairRows& rows_of(LayerIndex& layer);
 
   const Scenario& scenario_;
-  const SlotTiming timing_;
+  const FrameTiming timing_;
   const Kernel& kernel_;
   const Scratch scratch_;
   SegmentAir air_;

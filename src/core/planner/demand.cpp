@@ -55,8 +55,8 @@ Demand::Demand(const Scenario& scenario, const LayerSizes& sizes, double success
   }
 }
 
-SlotTiming Demand::timing_at(std::uint32_t budget) const {
-  SlotTiming changed = timing;
+FrameTiming Demand::timing_at(std::uint32_t budget) const {
+  FrameTiming changed = timing;
   changed.slots = budget;
   return changed;
 }
@@ -94,13 +94,6 @@ double chance_spoiled(const LossModel& loss, std::span<const LayerAllocation> la
 std::uint32_t different_segments(const Scenario& scenario) {
   if (scenario.video.variation > 0) return scenario.segments;
   return std::min<std::size_t>(scenario.video.sizes.size(), scenario.segments);
-}
-
-Scenario as_assumed(Scenario scenario) {
-  if (scenario.assume_independent) {
-    for (Group& group : scenario.groups) group.loss = without_bursts(group.loss);
-  }
-  return scenario;
 }
 
 }  // namespace layercast::inline planner

@@ -40,7 +40,7 @@ struct Demand {
   Demand(const Scenario& scenario, const LayerSizes& sizes, double success,
          Streams streams = Streams::kLayered);
 
-  SlotTiming timing_at(std::uint32_t budget) const;
+  FrameTiming timing_at(std::uint32_t budget) const;
   PerPromise allowed() const;
   // The first promise that no budget could keep for a plain reason: corruption alone breaks it, or
   // its phone too often hears nothing in a whole segment.
@@ -53,7 +53,7 @@ struct Demand {
   std::vector<LayerAllocation> layers;
   // None for a group that is promised nothing.
   std::vector<Promise> promises;
-  SlotTiming timing;
+  FrameTiming timing;
   std::uint32_t largest_budget = 0;
 };
 
@@ -63,8 +63,5 @@ double chance_spoiled(const LossModel& loss, std::span<const LayerAllocation> la
 
 // At most this many of the run's segments differ in size.
 std::uint32_t different_segments(const Scenario& scenario);
-
-// The scenario as the planner is told to see it: without bursts under assume_independent.
-Scenario as_assumed(Scenario scenario);
 
 }  // namespace layercast::inline planner

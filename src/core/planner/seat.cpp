@@ -65,14 +65,14 @@ PathBlock replay(const Channel& channel, std::uint32_t slots, const Sample& samp
 
 }  // namespace
 
-Seat::Seat(const LossModel& model, const SlotTiming& timing, double placement)
+Seat::Seat(const LossModel& model, const FrameTiming& timing, double placement)
     : model_(model), channel_(model, timing, placement), slots_(timing.slots) {
   if (channel_.chain()) chain_.emplace(channel_, timing);
 }
 
 std::optional<std::size_t> Seat::trace_packets() const {
   const auto* replay = std::get_if<TraceReplay>(&model_.process);
-  return replay != nullptr ? std::optional(replay->trace->packets()) : std::nullopt;
+  return replay != nullptr ? std::optional(replay->spots.front()->packets()) : std::nullopt;
 }
 
 PathBlock Seat::draw(const Sample& sample, std::uint32_t block) {
@@ -110,7 +110,7 @@ double Seat::weight_of(std::uint32_t heard) {
   return weight;
 }
 
-PathBlock draw_crowd(const LossModel& model, const SlotTiming& timing, const Sample& sample,
+PathBlock draw_crowd(const LossModel& model, const FrameTiming& timing, const Sample& sample,
                      std::uint32_t block) {
   std::vector<TiltedChain> chains;
   for (std::size_t word = 0; word < kLaneWords; ++word) {

@@ -30,7 +30,7 @@ struct Sample {
 // Refers to the loss model. One object serves one thread.
 class Seat {
  public:
-  Seat(const LossModel& model, const SlotTiming& timing, double placement);
+  Seat(const LossModel& model, const FrameTiming& timing, double placement);
 
   double mean_loss() const { return channel_.mean_loss(); }
   std::uint32_t slots() const { return slots_; }
@@ -63,7 +63,7 @@ class Seat {
 };
 
 // Block `block` of a sample of a group's phones, from the best seat to the worst, all of weight 1.
-PathBlock draw_crowd(const LossModel& model, const SlotTiming& timing, const Sample& sample,
+PathBlock draw_crowd(const LossModel& model, const FrameTiming& timing, const Sample& sample,
                      std::uint32_t block);
 
 }  // namespace layercast::inline planner

@@ -104,7 +104,7 @@ double hears_another(const SlotChain& chain, const LayerAllocation& layer, doubl
 
 }  // namespace
 
-SlotChain::SlotChain(const Channel& channel, const SlotTiming& timing)
+SlotChain::SlotChain(const Channel& channel, const FrameTiming& timing)
     : chain(*channel.chain()), memory(timing.slots) {
   for (std::uint32_t slot = 1; slot < timing.slots; ++slot) {
     memory[slot] = slot > 1 && !timing.air ? memory[1] : channel.memory(slot - 1, slot);

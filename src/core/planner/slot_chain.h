@@ -12,7 +12,7 @@ namespace layercast::inline planner {
 
 struct SlotChain {
   // The channel must have a chain.
-  SlotChain(const Channel& channel, const SlotTiming& timing);
+  SlotChain(const Channel& channel, const FrameTiming& timing);
 
   double mean_loss() const { return chain.loss_good + chain.bad_share * fade_depth(); }
   double fade_depth() const { return chain.loss_bad - chain.loss_good; }

@@ -16,8 +16,8 @@ namespace {
 
 void note_replay(const Scenario& scenario, const Group& group, const TraceReplay& replay,
                  std::vector<std::string>& notes) {
-  const LossTrace& trace = *replay.trace;
-  const double seconds = replay.duration_ms() / 1000;
+  const LossTrace& trace = *replay.spots.front();
+  const double seconds = replay.duration_ms(*replay.spots.front()) / 1000;
   const double loops = to_seconds(scenario.start_of(scenario.segments)) / seconds;
   notes.push_back(fmt::format(
       "group {}: the trace lasts {} s, and loses {} of its {}. It repeats {:.3g} times for each "

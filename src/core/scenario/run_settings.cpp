@@ -38,7 +38,7 @@ Json keys_of(const GilbertElliott& chain) {
 }
 
 Json keys_of(const TraceReplay& replay) {
-  const std::span<const std::uint8_t> lost = replay.trace->lost();
+  const std::span<const std::uint8_t> lost = replay.spots.front()->lost();
   std::string digits(divide_up(lost.size(), kPacketsPerDigit), 0);
   for (std::size_t i = 0; i < lost.size(); ++i) {
     digits[i / kPacketsPerDigit] |= static_cast<char>(lost[i] << i % kPacketsPerDigit);

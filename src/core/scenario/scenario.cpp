@@ -1,6 +1,7 @@
 #include "core/scenario/scenario.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "core/base/error.h"
 
@@ -9,6 +10,15 @@ namespace layercast::inline scenario {
 std::size_t Scenario::group_of(std::uint32_t phone) const {
   ensure(phone < phones());
   return std::ranges::upper_bound(groups, phone, {}, &Group::first_phone) - groups.begin() - 1;
+}
+
+Scenario as_assumed(Scenario scenario) {
+  for (Group& group : scenario.groups) {
+    if (group.assumed) group.loss = *std::exchange(group.assumed, std::nullopt);
+    if (scenario.assume_independent) group.loss = without_bursts(group.loss);
+  }
+  scenario.events.clear();
+  return scenario;
 }
 
 }  // namespace layercast::inline scenario

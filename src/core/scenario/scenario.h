@@ -10,8 +10,8 @@
 
 #include "core/base/duration.h"
 #include "core/channel/loss_model.h"
-#include "core/channel/slot_timing.h"
 #include "core/coding/code.h"
+#include "core/timeline/timeline.h"
 
 namespace layercast::inline scenario {
 
@@ -25,6 +25,8 @@ struct Video {
   double variation = 0;
   // An absolute path with {segment} and {layer} in it. Empty for synthetic bytes.
   std::string files;
+  // The share of bitrate that layered encoding costs over one stream.
+  double layering_overhead = 0;
 
   std::uint32_t layers() const { return static_cast<std::uint32_t>(sizes.front().size()); }
 };
@@ -37,7 +39,17 @@ struct Coding {
   // Each is empty, or has one entry for each layer.
   std::vector<double> density;
   std::vector<std::uint32_t> packets;
+  std::vector<std::uint8_t> modes;
 };
+
+// A modulation and coding scheme. Slots are equally long in all of them.
+struct Mode {
+  std::string name;
+  std::uint32_t packet_bytes = 0;
+};
+
+// Who is promised the target: each judged phone, or only a group's share of outcomes.
+enum class Protect { kWorstPhone, kGroup };
 
 struct Group {
   std::string name;
@@ -46,6 +58,16 @@ struct Group {
   std::uint32_t target_layer = 0;
   // Only phones whose placement is below this are planned for and judged.
   double coverage = 1;
+  LossModel loss;
+  // What the planner is told instead of `loss`, if anything.
+  std::optional<LossModel> assumed;
+};
+
+// Losses on top of some groups' own, for a while. The planner does not see them.
+struct ChannelEvent {
+  double at_s = 0;
+  double for_s = 0;
+  std::vector<std::size_t> groups;
   LossModel loss;
 };
 
@@ -72,22 +94,37 @@ struct Scenario {
   std::uint32_t segments = 30;
   std::uint32_t segment_ms = 1000;
   std::uint32_t deadline_ms = 1000;
+  // With modes, the largest of theirs.
   std::uint32_t packet_bytes = 1000;
   std::uint32_t budget = 0;
   double promise = 0.99;
   double plan_for = 0.995;
   std::uint32_t plan_ahead = 10;
+  Protect protect = Protect::kWorstPhone;
+  // Unset until the user or the planner has chosen. The edge is always the planner's choice.
+  std::optional<std::uint32_t> spread_ms;
+  std::uint32_t spread_edge = 0;
   std::optional<AirWindows> air;
+  std::vector<Mode> modes;
   Video video;
   Coding coding;
   std::vector<Group> groups;
+  std::vector<ChannelEvent> events;
   std::vector<Fault> faults;
   bool assume_independent = false;
   bool best_effort = false;
+  // Only in runs stored by 0.2.0, whose chains started afresh with each segment.
+  bool channel_restarts = false;
 
   std::uint32_t phones() const { return groups.back().first_phone + groups.back().phones; }
   std::size_t group_of(std::uint32_t phone) const;
-  SlotTiming timing() const { return {budget, static_cast<double>(segment_ms), air}; }
+  FrameTiming timing() const { return {budget, static_cast<double>(segment_ms), air}; }
+  Spread spread() const { return {spread_ms.value_or(0), spread_edge}; }
+  // Takes time and memory in proportion to the budget, so keep the result.
+  Timeline timeline() const { return {timing(), spread(), deadline_ms}; }
+  std::uint32_t packet_bytes_in(std::size_t mode) const {
+    return modes.empty() ? packet_bytes : modes[mode].packet_bytes;
+  }
 
   // In run time, which is 0 when segment 0 begins.
   Duration start_of(std::uint32_t segment) const {
@@ -97,5 +134,8 @@ struct Scenario {
     return start_of(segment + 1) + std::chrono::milliseconds(deadline_ms);
   }
 };
+
+// The scenario as the planner is told to see it: with the assumed channels, and without events.
+Scenario as_assumed(Scenario scenario);
 
 }  // namespace layercast::inline scenario

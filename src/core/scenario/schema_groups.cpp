@@ -42,7 +42,7 @@ TraceReplay read_replay(const Setting& table, Attachments& attachments) {
   auto trace = std::make_shared<const LossTrace>(attachments.read_trace(table));
   const Setting interval = table["interval_ms"];
   if (!interval) interval.refuse("is missing; give the time between the trace's packets");
-  return {std::move(trace), interval.number({kMinIntervalMs, kMaxIntervalMs})};
+  return {{std::move(trace)}, interval.number({kMinIntervalMs, kMaxIntervalMs})};
 }
 
 LossModel read_process(const Setting& group, Attachments& attachments) {
@@ -90,7 +90,7 @@ std::vector<Group> read_groups(const Setting& tables, const Scenario& scenario,
       table["phones"].refuse("takes the groups past the limit of " + counted(kMaxPhones, "phone"));
     }
     if (const auto* replay = std::get_if<TraceReplay>(&group.loss.process)) {
-      trace_packets += replay->trace->packets();
+      trace_packets += replay->spots.front()->packets();
     }
     if (trace_packets > kMaxTracePackets) {
       table["trace"].refuse("takes the groups' traces past the limit of " +

@@ -199,7 +199,7 @@ LossTrace load_trace(const std::vector<Path>& files, const TraceOptions& options
 }
 
 std::optional<std::string> shortfall(const TraceReplay& replay, double segment_ms, double promise) {
-  const double held = std::floor(replay.duration_ms() / segment_ms);
+  const double held = std::floor(replay.duration_ms(*replay.spots.front()) / segment_ms);
   const double needed = std::round(3 / (1 - promise));
   if (held >= needed) return std::nullopt;
   return "the trace is too short: it cannot support a promise of " + to_text(100 * promise) +

@@ -9,14 +9,14 @@
 namespace layercast {
 namespace {
 
-const SlotTiming kEven{2500, 1000};
-const SlotTiming kWindows{2500, 1000, AirWindows{80, 20}};
+const FrameTiming kEven{2500, 1000};
+const FrameTiming kWindows{2500, 1000, AirWindows{80, 20}};
 
 LossModel trace_of(std::vector<std::uint8_t> lost, double interval_ms) {
-  return {TraceReplay{std::make_shared<LossTrace>(std::move(lost)), interval_ms}};
+  return {TraceReplay{{std::make_shared<LossTrace>(std::move(lost))}, interval_ms}};
 }
 
-Reception draw(const LossModel& model, const SlotTiming& timing, std::uint32_t phone,
+Reception draw(const LossModel& model, const FrameTiming& timing, std::uint32_t phone,
                std::uint32_t segment = 0) {
   Reception reception;
   Channel(model, timing, 0.5).draw(7, phone, segment, reception);
@@ -26,7 +26,7 @@ Reception draw(const LossModel& model, const SlotTiming& timing, std::uint32_t p
 struct Story {
   std::string name;
   LossModel model;
-  SlotTiming timing;
+  FrameTiming timing;
   // Of the first ten phones' receptions. A change here changes every user's results.
   std::uint64_t fingerprint = 0;
 };
@@ -117,7 +117,7 @@ TEST(Channel, TimedBurstsKeepTheirTimeWhenTheBudgetChanges) {
 }
 
 TEST(Channel, NoLossHearsEverySlotAndTotalLossNone) {
-  const SlotTiming timing{70, 1000};
+  const FrameTiming timing{70, 1000};
   for (const double loss : {0.0, 1.0}) {
     for (const LossModel& model :
          {LossModel{IndependentLoss{{loss, loss}}}, LossModel{TimedBursts{{loss, loss}, 10}},

@@ -21,12 +21,12 @@ std::vector<std::uint8_t> record(const LossModel& model, std::uint32_t packets,
 }
 
 TraceFit fit_of(std::vector<std::uint8_t> lost, double interval_ms) {
-  return fit_trace({std::make_shared<LossTrace>(std::move(lost)), interval_ms}, {});
+  return fit_trace({{std::make_shared<LossTrace>(std::move(lost))}, interval_ms}, {});
 }
 
 // How many of 400 spread packets each of many segments loses, from the fewest to the most.
 std::vector<std::uint32_t> sorted_losses(const LossModel& model) {
-  const SlotTiming timing{2400, 960};
+  const FrameTiming timing{2400, 960};
   std::vector<std::uint32_t> losses(40'000);
   Reception reception;
   for (std::uint32_t phone = 0; phone < losses.size(); ++phone) {

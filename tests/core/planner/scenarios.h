@@ -42,7 +42,7 @@ inline LossModel trace_with_outage(std::size_t outage) {
   for (std::size_t packet = 0; packet < lost.size(); ++packet) {
     lost[packet] = packet % 97 == 96 || packet < outage ? 1 : 0;
   }
-  return {TraceReplay{std::make_shared<const LossTrace>(std::move(lost)), 10}};
+  return {TraceReplay{{std::make_shared<const LossTrace>(std::move(lost))}, 10}};
 }
 
 }  // namespace layercast

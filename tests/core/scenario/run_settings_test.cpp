@@ -26,7 +26,8 @@ RunSettings elaborate_settings() {
                      .assume_independent = true})
           .scenario;
   const std::vector<std::uint8_t> lost{1, 0, 0, 1, 1, 0, 1};
-  settings.scenario.groups.back().loss = {TraceReplay{std::make_shared<LossTrace>(lost), 1.0 / 3}};
+  settings.scenario.groups.back().loss = {
+      TraceReplay{{std::make_shared<LossTrace>(lost)}, 1.0 / 3}};
   return settings;
 }
 
@@ -46,7 +47,7 @@ TEST(RunSettings, SurviveTheRoundTripExactly) {
   EXPECT_EQ(read.scenario.faults.at(0).kind, FaultKind::kPause);
   EXPECT_EQ(read.scenario.groups[3].first_phone, 37000);
   const auto& replay = std::get<TraceReplay>(read.scenario.groups[3].loss.process);
-  EXPECT_THAT(std::vector(replay.trace->lost().begin(), replay.trace->lost().end()),
+  EXPECT_THAT(std::vector(replay.spots.front()->lost().begin(), replay.spots.front()->lost().end()),
               testing::ElementsAre(1, 0, 0, 1, 1, 0, 1));
   EXPECT_EQ(replay.interval_ms, 1.0 / 3);
 }

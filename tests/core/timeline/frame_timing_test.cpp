@@ -1,4 +1,4 @@
-#include "core/channel/slot_timing.h"
+#include "core/timeline/frame_timing.h"
 
 #include <gtest/gtest.h>
 
@@ -7,8 +7,8 @@
 namespace layercast {
 namespace {
 
-TEST(SlotTiming, SlotsAreEvenlySpaced) {
-  const SlotTiming timing{2500, 1000};
+TEST(FrameTiming, SlotsAreEvenlySpaced) {
+  const FrameTiming timing{2500, 1000};
   EXPECT_EQ(timing.start_ms(0), 0);
   EXPECT_EQ(timing.start_ms(1250), 500);
   EXPECT_EQ(timing.first_slot_from(0.5), 2);
@@ -16,9 +16,9 @@ TEST(SlotTiming, SlotsAreEvenlySpaced) {
   EXPECT_EQ(timing.next_window(7), 2500);
 }
 
-TEST(SlotTiming, WindowsSqueezeTheSlotsIntoTheAirTime) {
+TEST(FrameTiming, WindowsSqueezeTheSlotsIntoTheAirTime) {
   // Thirteen windows of 20 ms.
-  const SlotTiming timing{260, 1000, AirWindows{80, 20}};
+  const FrameTiming timing{260, 1000, AirWindows{80, 20}};
   EXPECT_EQ(timing.start_ms(19), 19);
   EXPECT_EQ(timing.start_ms(20), 80);
   EXPECT_EQ(timing.start_ms(259), 979);
@@ -26,9 +26,9 @@ TEST(SlotTiming, WindowsSqueezeTheSlotsIntoTheAirTime) {
   EXPECT_EQ(timing.next_window(20), 40);
 }
 
-TEST(SlotTiming, WindowsAreFoundAtEveryPauseDespiteRounding) {
+TEST(FrameTiming, WindowsAreFoundAtEveryPauseDespiteRounding) {
   for (const std::uint32_t slots : {1U, 7U, 300U, 1000U, 3000U}) {
-    const SlotTiming timing{slots, 100, AirWindows{1, 0.3}};
+    const FrameTiming timing{slots, 100, AirWindows{1, 0.3}};
     for (std::uint32_t slot = 1; slot < slots; ++slot) {
       const double gap = timing.start_ms(slot) - timing.start_ms(slot - 1);
       ASSERT_EQ(timing.next_window(slot - 1) == slot, gap > 0.7) << slot << " of " << slots;

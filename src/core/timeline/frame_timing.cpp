@@ -1,9 +1,9 @@
-#include "core/channel/slot_timing.h"
+#include "core/timeline/frame_timing.h"
 
 #include <algorithm>
 #include <cmath>
 
-namespace layercast::inline channel {
+namespace layercast::inline timeline {
 namespace {
 
 // How much of the segment's first `ms` is air time.
@@ -13,24 +13,24 @@ double air_time_before(double ms, const std::optional<AirWindows>& air) {
   return periods * air->on_ms + std::min(ms - periods * air->period_ms, air->on_ms);
 }
 
-double air_time_before_slot(const SlotTiming& timing, std::uint32_t slot) {
+double air_time_before_slot(const FrameTiming& timing, std::uint32_t slot) {
   return slot * air_time_before(timing.segment_ms, timing.air) / timing.slots;
 }
 
-double windows_before_slot(const SlotTiming& timing, std::uint32_t slot) {
+double windows_before_slot(const FrameTiming& timing, std::uint32_t slot) {
   return std::floor(air_time_before_slot(timing, slot) / timing.air->on_ms);
 }
 
 }  // namespace
 
-double SlotTiming::slot_ms() const { return air_time_before_slot(*this, 1); }
+double FrameTiming::slot_ms() const { return air_time_before_slot(*this, 1); }
 
-double SlotTiming::start_ms(std::uint32_t slot) const {
+double FrameTiming::start_ms(std::uint32_t slot) const {
   const double pauses = air ? windows_before_slot(*this, slot) * (air->period_ms - air->on_ms) : 0;
   return air_time_before_slot(*this, slot) + pauses;
 }
 
-std::uint32_t SlotTiming::first_slot_from(double ms) const {
+std::uint32_t FrameTiming::first_slot_from(double ms) const {
   if (ms >= segment_ms) return slots;
   const double exact = air_time_before(ms, air) * slots / air_time_before(segment_ms, air);
   auto slot = static_cast<std::uint32_t>(std::clamp<double>(std::ceil(exact), 0, slots));
@@ -42,11 +42,16 @@ std::uint32_t SlotTiming::first_slot_from(double ms) const {
   return slot;
 }
 
-std::uint32_t SlotTiming::next_window(std::uint32_t slot) const {
+std::uint32_t FrameTiming::slots_over_by(double ms) const {
+  return static_cast<std::uint32_t>(air_time_before(ms, air) * slots /
+                                    air_time_before(segment_ms, air));
+}
+
+std::uint32_t FrameTiming::next_window(std::uint32_t slot) const {
   if (!air || air->on_ms == air->period_ms) return slots;
   const double mid_pause = (air->on_ms + air->period_ms) / 2;
   const double pause = windows_before_slot(*this, slot) * air->period_ms + mid_pause;
   return std::max(slot + 1, first_slot_from(pause));
 }
 
-}  // namespace layercast::inline channel
+}  // namespace layercast::inline timeline

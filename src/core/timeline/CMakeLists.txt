@@ -1,0 +1,1 @@
+layercast_part(timeline USES layercast::base)
