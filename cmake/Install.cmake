@@ -6,7 +6,7 @@ add_custom_command(OUTPUT ${manual} DEPENDS layercast packaging/write-manual
   COMMAND ${PROJECT_SOURCE_DIR}/packaging/write-manual $<TARGET_FILE:layercast> ${manual})
 add_custom_target(manual ALL DEPENDS ${manual})
 
-# Where find_program() in base/files.h looks.
+# Where find_program() in os/programs.h looks.
 set(helpers libexec/layercast)
 
 install(TARGETS layercast DESTINATION bin)

@@ -8,9 +8,10 @@
 #include "cluster/control/rehearsal.h"
 #include "cluster/control/sizing.h"
 #include "cluster/layout/loopback.h"
-#include "core/base/random.h"
 #include "core/field/kernel.h"
 #include "core/scenario/wording.h"
+#include "os/programs.h"
+#include "os/random_id.h"
 #include "web/live_view.h"
 
 namespace layercast::inline cli {

@@ -4,8 +4,8 @@
 #include "cli/scenario_options.h"
 #include "cli/threads_option.h"
 #include "cli/verdict.h"
-#include "core/base/random.h"
 #include "core/field/kernel.h"
+#include "os/random_id.h"
 #include "study/simulation/simulate.h"
 
 namespace layercast::inline cli {

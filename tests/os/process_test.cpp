@@ -5,6 +5,7 @@
 
 #include <csignal>
 
+#include "os/programs.h"
 #include "support/temporary_directory.h"
 
 namespace layercast {

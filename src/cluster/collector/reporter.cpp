@@ -7,7 +7,7 @@
 #include <utility>
 
 #include "core/base/error.h"
-#include "core/base/random.h"
+#include "os/random_id.h"
 
 namespace layercast::inline collector {
 namespace {

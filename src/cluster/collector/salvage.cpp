@@ -9,7 +9,7 @@
 
 #include "cluster/collector/messages.h"
 #include "core/base/error.h"
-#include "core/base/random.h"
+#include "os/random_id.h"
 
 namespace layercast::inline collector {
 namespace {

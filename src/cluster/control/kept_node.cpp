@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "core/base/error.h"
+#include "os/programs.h"
 
 namespace layercast::inline control {
 namespace {

@@ -3,7 +3,7 @@
 #include <unistd.h>
 
 #include "cluster/control/control.pb.h"
-#include "core/base/random.h"
+#include "os/random_id.h"
 
 namespace layercast::inline control {
 namespace {

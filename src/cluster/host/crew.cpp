@@ -6,6 +6,7 @@
 
 #include "cluster/receiver/invocation.h"
 #include "core/base/error.h"
+#include "os/programs.h"
 
 namespace layercast::inline host {
 namespace {

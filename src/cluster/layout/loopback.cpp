@@ -8,7 +8,7 @@
 #include <deque>
 
 #include "core/base/error.h"
-#include "core/base/random.h"
+#include "os/random_id.h"
 
 namespace layercast::inline layout {
 namespace {

@@ -6,7 +6,7 @@
 #include <sstream>
 
 #include "core/base/files.h"
-#include "core/base/random.h"
+#include "os/random_id.h"
 
 namespace layercast::inline layout {
 

@@ -10,7 +10,7 @@
 #include "cluster/net/connection.h"
 #include "cluster/net/tls.h"
 #include "core/base/error.h"
-#include "core/base/random.h"
+#include "os/random_id.h"
 
 namespace layercast::inline net {
 

@@ -10,7 +10,8 @@
 #include "cluster/store/fellows.h"
 #include "cluster/store/membership.h"
 #include "cluster/store/serial.h"
-#include "core/base/random.h"
+#include "os/programs.h"
+#include "os/random_id.h"
 
 namespace layercast::inline store {
 namespace {

@@ -5,10 +5,7 @@
 
 #include <array>
 #include <cerrno>
-#include <cstdlib>
 #include <fstream>
-#include <sstream>
-#include <vector>
 
 #include "core/base/error.h"
 
@@ -100,22 +97,5 @@ void make_directory(const Path& path) {
 void sync_directory(const Path& path) { sync_with(fsync, path); }
 
 void sync_file_system(const Path& directory) { sync_with(syncfs, directory); }
-
-Path this_program() { return std::filesystem::read_symlink("/proc/self/exe"); }
-
-Path find_program(const std::string& name) {
-  const Path here = this_program().parent_path();
-  std::vector<Path> places{here, here.parent_path() / "libexec/layercast", here.parent_path()};
-  const char* search_path = std::getenv("PATH");
-  std::istringstream entries(search_path != nullptr ? search_path : "");
-  for (std::string entry; std::getline(entries, entry, ':');) places.emplace_back(entry);
-  for (const Path& place : places) {
-    const Path program = place / name;
-    if (access(program.c_str(), X_OK) == 0 && !std::filesystem::is_directory(program)) {
-      return std::filesystem::absolute(program);
-    }
-  }
-  throw MachineFailure("cannot find the program " + name + " in " + here.string() + " or on PATH");
-}
 
 }  // namespace layercast::inline base

@@ -52,10 +52,4 @@ void sync_directory(const Path& path);
 // The same for all that was written to the directory's file system, in one sync.
 void sync_file_system(const Path& directory);
 
-// Finds one of Layercast's helper programs: beside this one, in ../libexec/layercast, in the
-// parent directory (where a test finds them), or on PATH. Throws MachineFailure if it is missing.
-Path find_program(const std::string& name);
-
-Path this_program();
-
 }  // namespace layercast::inline base

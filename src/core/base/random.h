@@ -51,7 +51,4 @@ class Random {
   std::uint64_t state_;
 };
 
-// A fresh identifier from the system's entropy. Never 0.
-std::uint64_t random_id();
-
 }  // namespace layercast::inline base

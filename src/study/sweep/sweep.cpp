@@ -6,10 +6,10 @@
 #include <numeric>
 #include <set>
 
-#include "core/base/random.h"
 #include "core/planner/assessment.h"
 #include "core/planner/comparison.h"
 #include "core/scenario/wording.h"
+#include "os/random_id.h"
 #include "results/export/json.h"
 #include "results/verdict/verdict.h"
 #include "study/simulation/simulate.h"

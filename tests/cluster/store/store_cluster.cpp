@@ -8,6 +8,7 @@
 
 #include "cluster/store/store.h"
 #include "os/process.h"
+#include "os/programs.h"
 
 namespace layercast {
 namespace {

@@ -17,6 +17,7 @@
 #include "core/planner/planner.h"
 #include "core/scenario/load.h"
 #include "core/scenario/source.h"
+#include "os/random_id.h"
 #include "support/listening_host.h"
 
 namespace layercast {

@@ -1,10 +1,10 @@
-#include "core/base/random.h"
+#include "os/random_id.h"
 
 #include <sys/random.h>
 
 #include "core/base/error.h"
 
-namespace layercast::inline base {
+namespace layercast::inline os {
 
 std::uint64_t random_id() {
   std::uint64_t id = 0;
@@ -15,4 +15,4 @@ std::uint64_t random_id() {
   return id;
 }
 
-}  // namespace layercast::inline base
+}  // namespace layercast::inline os
