@@ -129,10 +129,10 @@ class RunCommand : public Command {
   }
 
   ExitStatus show(const RunDirectory& run, const std::function<void()>& rehearse) const {
-    const LiveView view(run.path());
+    LiveView view(run.path());
     announce("Watch it at " + view.url());
     rehearse();
-    return present_verdict(run, json_);
+    return present_verdict(run, json_, &view);
   }
 
   RehearsalOptions rehearsal_options() const {

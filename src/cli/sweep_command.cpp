@@ -99,8 +99,7 @@ class SweepCommand : public Command {
     if (simulate_) sweep.simulate(out_ / kRunsDirectory, threads, progress_line());
 
     const Json& findings = sweep.findings();
-    write_file(out_ / kPlotFile,
-               make_page(findings["name"].get<std::string>(), {"sweep.js"}, findings));
+    write_file(out_ / kPlotFile, make_page(findings["name"].get<std::string>(), "sweep", findings));
     write_file(out_ / kTableFile, to_csv(findings["points"]));
     if (json_) {
       fmt::print("{}\n", json_text(findings));

@@ -10,15 +10,16 @@
 
 namespace layercast::inline cli {
 
-ExitStatus present_verdict(const RunDirectory& run, bool json) {
+ExitStatus present_verdict(const RunDirectory& run, bool json, LiveView* view) {
   const Verdict verdict = compute_verdict(run, Extent::kWholeRun, progress_line());
   if (json) {
     fmt::print("{}\n", json_text(verdict_json(run.settings(), verdict)));
   } else {
     print_verdict(run.settings(), verdict);
   }
-  write_file(run.page_file(),
-             report_page(ReportData(run.settings(), Extent::kWholeRun).of(verdict)));
+  const nlohmann::ordered_json data = ReportData(run.settings(), Extent::kWholeRun).of(verdict);
+  if (view != nullptr) view->finish(data);
+  write_file(run.page_file(), report_page(data));
   if (!json) fmt::print("\nCharts: {}\n", run.page_file().string());
   return verdict.ruling == Ruling::kKept ? ExitStatus::kSuccess : ExitStatus::kNotKept;
 }

@@ -1,10 +1,12 @@
 #pragma once
 
+#include <map>
 #include <string_view>
 
 namespace layercast::inline web {
 
-// A file of web/, or "chart.min.js", as it was when the program was built. It must exist.
-std::string_view asset(std::string_view name);
+// The scripts and style sheets of web/ by their paths, such as "report/main.js", as they were when
+// the program was built. The charting library is under "library/".
+const std::map<std::string_view, std::string_view>& assets();
 
 }  // namespace layercast::inline web

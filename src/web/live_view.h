@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <nlohmann/json_fwd.hpp>
 #include <string>
 
 #include "core/base/files.h"
@@ -13,9 +14,13 @@ class LiveView {
  public:
   // Throws BadInput if the directory holds no run, and MachineFailure if no port is free.
   explicit LiveView(const Path& run_directory);
+  // After finish(), this waits a few seconds if somebody is watching, so that they get the verdict.
   ~LiveView();
 
   std::string url() const;
+
+  // From now on it serves this: the ReportData of the whole run.
+  void finish(const nlohmann::ordered_json& data);
 
  private:
   class Server;

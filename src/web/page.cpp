@@ -8,19 +8,26 @@
 namespace layercast::inline web {
 namespace {
 
+using namespace std::string_view_literals;
+
 constexpr const char* kFrame = R"(<!DOCTYPE html>
 <html lang="en">
 <meta charset="utf-8">
 <meta name="viewport" content="width=device-width, initial-scale=1">
 <meta http-equiv="Content-Security-Policy" content="default-src 'none'; connect-src 'self';
-  img-src data:; script-src 'unsafe-inline'; style-src 'unsafe-inline'">
+  worker-src 'self'; img-src data:; script-src 'unsafe-inline'; style-src 'unsafe-inline'">
 <link rel="icon" href="data:,">
 <title>{title}</title>
 <style>{style}</style>
 <main></main>
 <noscript>This page draws itself with JavaScript.</noscript>
 <script id="data" type="application/json">{data}</script>
-{scripts}</html>
+<script>
+"use strict";
+{scripts}
+{folder}Main(JSON.parse(document.getElementById("data").textContent));
+</script>
+</html>
 )";
 
 std::string replaced(std::string_view text, char letter, std::string_view escape) {
@@ -29,20 +36,28 @@ std::string replaced(std::string_view text, char letter, std::string_view escape
   return result;
 }
 
-std::string script_element(std::string_view name) {
-  return fmt::format("<script>\n{}\n</script>\n", asset(name));
+// Of the files that every page has, and of those in the page's own folder.
+std::string joined(std::string_view own_folder, std::string_view extension) {
+  std::string text;
+  for (const std::string_view folder : {"library"sv, "common"sv, "chart"sv, own_folder}) {
+    for (const auto& [path, content] : assets()) {
+      if (path.substr(0, path.find('/')) == folder && path.ends_with(extension)) {
+        text += fmt::format("{}\n", content);
+      }
+    }
+  }
+  return text;
 }
 
 }  // namespace
 
-std::string make_page(std::string_view title, std::initializer_list<std::string_view> scripts,
+std::string make_page(std::string_view title, std::string_view folder,
                       const nlohmann::ordered_json& data) {
-  std::string elements = script_element("chart.min.js") + script_element("page.js");
-  for (const std::string_view name : scripts) elements += script_element(name);
-  return fmt::format(
-      kFrame, fmt::arg("title", replaced(replaced(title, '&', "&amp;"), '<', "&lt;")),
-      fmt::arg("style", asset("page.css")),
-      fmt::arg("data", replaced(json_text(data), '<', "\\u003c")), fmt::arg("scripts", elements));
+  return fmt::format(kFrame,
+                     fmt::arg("title", replaced(replaced(title, '&', "&amp;"), '<', "&lt;")),
+                     fmt::arg("style", joined(folder, ".css")),
+                     fmt::arg("data", replaced(json_text(data), '<', "\\u003c")),
+                     fmt::arg("scripts", joined(folder, ".js")), fmt::arg("folder", folder));
 }
 
 }  // namespace layercast::inline web

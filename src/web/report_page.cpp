@@ -128,7 +128,7 @@ Json ReportData::of(const Verdict& verdict) {
 std::string report_page(const Json& data) {
   const auto text = [&](const char* key) { return data.at(key).get<std::string>(); };
   return make_page(text("name") + ": " + (data.at("live") == true ? "on air" : text("verdict")),
-                   {"report_groups.js", "report_time.js", "report_plan.js", "report.js"}, data);
+                   "report", data);
 }
 
 }  // namespace layercast::inline web

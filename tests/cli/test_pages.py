@@ -1,5 +1,6 @@
 """The report and the live view, in a real browser."""
 
+import json
 import re
 import time
 from pathlib import Path
@@ -80,15 +81,17 @@ def test_a_rehearsal_is_shown_live_and_its_report_marks_the_fault(
     fault = '[[fault]]\naction = "restart"\nnode = "tower-1"\nat_s = 1\n'
     scenario = write_scenario(tmp_path, SMALL_CELL + fault)
     run = tmp_path / "run"
-    with layercast.start("run", scenario, "--segments", 60, "--force", "--out", run) as process:
+    with layercast.start(
+        "run", scenario, "--segments=60", "--force", "--json", "--out", run
+    ) as process:
         assert process.stderr
         addresses = (re.search(r"http://\S+/", line) for line in process.stderr)
         open_page(browser, next(filter(None, addresses))[0])
         assert text_of(browser, ".badge") == ["on air"]
         first = text_of(browser, "dd")[1]
         await_that(lambda: text_of(browser, "dd")[1] != first)
-        process.communicate()
-    await_that(lambda: text_of(browser, ".badge") == ["ended"])
+        output, _ = process.communicate()
+    await_that(lambda: text_of(browser, ".badge") == [json.loads(output)["verdict"]])
 
     open_page(browser, (run / "report.html").as_uri())
     assert browser.execute_script(CHARTS_DRAWN) == [True] * 6

@@ -47,6 +47,13 @@ TEST_F(LiveViewTest, FollowsTheRunAsReportsArrive) {
   EXPECT_EQ(now["timeline"][1]["unreported"], 4);
 }
 
+TEST_F(LiveViewTest, EndsOnTheReportThatItIsGiven) {
+  view.finish({{"name", "Two hosts"}, {"live", false}, {"verdict", "broken"}});
+  EXPECT_THAT(get("/").body, HasSubstr("<title>Two hosts: broken</title>"));
+  EXPECT_EQ(data()["verdict"], "broken");
+  EXPECT_EQ(get("/next").body, get("/data").body);
+}
+
 TEST_F(LiveViewTest, ServesNothingElseAndNothingUnderAnotherName) {
   EXPECT_EQ(get("/run.json").status, 404);
   EXPECT_EQ(get("/data", {{"Host", "elsewhere.invalid"}}).status, 403);

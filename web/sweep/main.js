@@ -175,7 +175,7 @@ function pointsTable(sweep) {
 }
 
 /** @param {SweepFindings} sweep */
-function showSweep(sweep) {
+function sweepMain(sweep) {
   const measured = sweep.points[0].verdict !== undefined;
   const feasible = sweep.points.filter((point) => point.feasible).length;
   const charts = [budgetSweep, successSweep, bitrateSweep, workSweep];
@@ -189,5 +189,3 @@ function showSweep(sweep) {
     pointsTable(sweep),
   );
 }
-
-showSweep(pageData());

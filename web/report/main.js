@@ -1,8 +1,6 @@
 // The report: the verdict first, and then what shows it. A live one keeps itself current.
 "use strict";
 
-const REFRESH_MS = 2000;
-
 /** @param {RunReport} report */
 function keyFigures(report) {
   const judged = report.live ? `${commas(report.segments_judged)} of ` : "";
@@ -54,16 +52,10 @@ function showReport(report) {
     longestMissesCard(report),
     deadlineCard(report),
   );
-  if (report.live) setTimeout(refresh, REFRESH_MS);
 }
 
-async function refresh() {
-  const response = await fetch("data").catch(() => null);
-  if (response?.ok) return showReport(await response.json());
-  if (response) return void setTimeout(refresh, REFRESH_MS);
-  document.querySelector(".badge")?.replaceChildren("ended");
-  document.querySelector("header p")?.replaceChildren(
-    "The run has ended. Its verdict is in report.html, in the run's directory.");
+/** @param {RunReport} report */
+function reportMain(report) {
+  showReport(report);
+  if (report.live) followRun(showReport);
 }
-
-showReport(pageData());

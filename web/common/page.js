@@ -5,14 +5,6 @@
 /** @typedef {Node | string} Content */
 
 /**
- * What the program put into this page.
- * @returns {any}
- */
-function pageData() {
-  return JSON.parse(document.getElementById("data")?.textContent ?? "null");
-}
-
-/**
  * @param {string} kind A tag and its classes, such as "p.quiet".
  * @param {...Content} contents
  */

@@ -1,0 +1,51 @@
+// Keeps the page of a run in progress current, until it shows the verdict.
+"use strict";
+
+const RETRY_MS = 1000;
+// One failed poll is not worth telling the reader.
+const FAILURES_TO_TELL = 3;
+
+// Keeps a copy of the page for live/worker.js. Without one, only a refresh after the run is lost.
+async function keepPage() {
+  try {
+    await Promise.all([
+      navigator.serviceWorker.register("worker.js"),
+      caches.open("layercast").then((cache) => cache.add("/")),
+    ]);
+  } catch (error) {
+    console.info("The page could not be kept for a refresh after the run.", error);
+  }
+}
+
+function showLostContact() {
+  document.querySelector("header")?.setAttribute("class", "incomplete");
+  document.querySelector(".badge")?.replaceChildren("no contact");
+  document.querySelector("header p")?.replaceChildren(
+    "The run does not answer. These figures are old, and are not its verdict. Once it has " +
+      "stopped, this gives the verdict: ", element("code", "layercast report DIR"));
+}
+
+/** @param {(report: RunReport) => void} showReport */
+async function followRun(showReport) {
+  keepPage();
+  for (let shown = "", failures = 0; ;) {
+    /** @type {RunReport} */
+    let report;
+    let text;
+    try {
+      const response = await fetch("next");
+      if (!response.ok) throw new Error(response.statusText);
+      text = await response.text();
+      report = JSON.parse(text);
+    } catch (error) {
+      if (++failures === FAILURES_TO_TELL) showLostContact();
+      shown = "";
+      await new Promise((resume) => setTimeout(resume, RETRY_MS));
+      continue;
+    }
+    if (!report.live) await keepPage();
+    if (text !== shown) showReport(report);
+    if (!report.live) return;
+    [shown, failures] = [text, 0];
+  }
+}
