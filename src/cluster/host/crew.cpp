@@ -37,15 +37,15 @@ Crew::Crew(const RunSettings& settings, std::uint32_t host, const std::string& r
       ring_memory_(make_shared_memory("layercast-ring", shape_.bytes())),
       ring_mapping_(ring_memory_, Mapping::Access::kReadWrite),
       ring_(ring_mapping_.bytes(), shape_, receivers_settings),
-      slate_memory_(make_shared_memory("layercast-slates",
-                                       Slate::bytes_for(settings) * settings.receivers_per_host)),
-      slate_mapping_(slate_memory_, Mapping::Access::kReadWrite) {
+      table_memory_(make_shared_memory(
+          "layercast-tables", ResultTable::bytes_for(settings) * settings.receivers_per_host)),
+      table_mapping_(table_memory_, Mapping::Access::kReadWrite) {
   forbid_new_writers(ring_memory_);
   const Deal deal = settings.deal();
-  const std::size_t size = Slate::bytes_for(settings);
+  const std::size_t size = ResultTable::bytes_for(settings);
   for (std::uint32_t i = 0; i < std::min(deal.receivers_per_host, deal.seats(host)); ++i) {
-    receivers_.emplace_back(settings, Seating{deal, host, i},
-                            slate_mapping_.bytes().subspan(i * size, size));
+    receivers_.emplace_back(settings, PhoneShare{deal, host, i},
+                            table_mapping_.bytes().subspan(i * size, size));
   }
 }
 
@@ -58,11 +58,11 @@ bool Crew::start_some(GapWatch& gaps) {
   for (std::uint32_t i = 0; i < receivers_.size(); ++i) {
     if (!receivers_[i].wants_start(began)) continue;
     if (BootClock::now() - began > kLongestStarting) return true;
-    const Invocation invocation{host_, i, ring_memory_.get(), slate_memory_.get()};
+    const Invocation invocation{host_, i, ring_memory_.get(), table_memory_.get()};
     try {
       gaps.excuse(receivers_[i].start({.program = program_,
                                        .arguments = invocation.arguments(),
-                                       .shared = {invocation.ring, invocation.slates}}));
+                                       .shared = {invocation.ring, invocation.tables}}));
       refusal_.clear();
     } catch (const MachineFailure& error) {
       const std::string refusal =

@@ -51,8 +51,8 @@ class Crew {
   const Descriptor ring_memory_;
   const Mapping ring_mapping_;
   RingWriter ring_;
-  const Descriptor slate_memory_;
-  const Mapping slate_mapping_;
+  const Descriptor table_memory_;
+  const Mapping table_mapping_;
   std::vector<ReceiverProcess> receivers_;
   OutOfMemoryWatch memory_watch_;
   std::string refusal_;

@@ -16,14 +16,14 @@ constexpr Duration kCrashLoopPeriod = std::chrono::milliseconds(100);
 
 }  // namespace
 
-ReceiverProcess::ReceiverProcess(const RunSettings& settings, const Seating& seating,
-                                 ByteSpan slate)
-    : scenario_(settings.scenario), seating_(seating), slate_(slate, settings) {}
+ReceiverProcess::ReceiverProcess(const RunSettings& settings, const PhoneShare& share,
+                                 ByteSpan table)
+    : scenario_(settings.scenario), share_(share), table_(table, settings) {}
 
 Duration ReceiverProcess::start(const Launch& launch) {
   started_ = BootClock::now();
   next_start_ = started_ + kCrashLoopPeriod;
-  slate_.set_ready_at(std::nullopt);
+  table_.set_ready_at(std::nullopt);
   child_ = std::make_unique<Child>(launch);
   if (resuming_since_) ++restarts_;
   return child_->time_waited();
@@ -43,7 +43,7 @@ void ReceiverProcess::check_signals(Instant now, OutOfMemoryWatch& memory) {
 }
 
 void ReceiverProcess::note_ending(const Ending& ending, bool own_fault, Instant now) {
-  const std::string news = fmt::format("receiver {} {}", seating_.receiver + 1, ending.describe());
+  const std::string news = fmt::format("receiver {} {}", share_.receiver + 1, ending.describe());
   spdlog::warn("{}; its phones count as {}", news, own_fault ? "failed" : "down");
   check_ready(now);
   child_.reset();
@@ -64,7 +64,7 @@ void ReceiverProcess::note_ending(const Ending& ending, bool own_fault, Instant 
 
 void ReceiverProcess::check_ready(Instant now) {
   if (paused_.ongoing()) restart_resume_clock(now);
-  const std::optional<Instant> claimed = slate_.ready_at();
+  const std::optional<Instant> claimed = table_.ready_at();
   if (!child_ || ready_ || !claimed) return;
   const Instant at = std::max(std::min(*claimed, now), started_);
   ready_ = true;
@@ -88,11 +88,11 @@ void ReceiverProcess::add_to(Batch& batch, const Turn& turn, Instant now) {
   // A process that broke by itself may have written anything first.
   const bool failed = failed_.touch(turn.begins, turn.ends);
   const Absence absence = failed ? Absence::kPresent : absence_in(turn);
-  for (std::uint32_t place = 0, phones = seating_.phones(); place < phones; ++place) {
+  for (std::uint32_t place = 0, phones = share_.phones(); place < phones; ++place) {
     PhoneResult result = failed ? PhoneResult{{.cause = Cause::kFailed}}
-                                : slate_.result(turn.segment, place).value_or(PhoneResult{});
+                                : table_.result(turn.segment, place).value_or(PhoneResult{});
     result.outcome.absent = absence;
-    batch.outcomes[seating_.seat_at(place)] = result.outcome;
+    batch.outcomes[share_.seat_at(place)] = result.outcome;
     if (result.outcome.layer > 0) batch.decode_times.add(result.decode_time);
   }
   for (Spells* spells : {&paused_, &down_, &failed_}) spells->forget_before(turn.ends);
@@ -106,14 +106,14 @@ void ReceiverProcess::add_to(Batch& batch, const Turn& turn, Instant now) {
 Absence ReceiverProcess::absence_in(const Turn& turn) const {
   if (down_.touch(turn.begins, turn.ends)) return Absence::kDown;
   const bool paused = paused_.touch(turn.begins, turn.ends) || is_stuck_before(turn.segment + 1) ||
-                      slate_.paused(turn.segment);
+                      table_.paused(turn.segment);
   return paused ? Absence::kPaused : Absence::kPresent;
 }
 
 // A receiver that is frozen cannot report its gap. Well past a deadline, one that has yet to give
 // the segment up is either short of CPU, and then in a run queue, or standing still.
 bool ReceiverProcess::is_stuck_before(std::uint32_t segment) const {
-  const auto behind = [&] { return slate_.reached() < segment; };
+  const auto behind = [&] { return table_.reached() < segment; };
   // Asked twice, since it may have caught up and gone to sleep in between.
   return ready_ && behind() && stands_still(child_->pid()) && behind();
 }

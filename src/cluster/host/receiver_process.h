@@ -24,7 +24,7 @@ struct Turn {
 class ReceiverProcess {
  public:
   // Keeps a reference to the settings.
-  ReceiverProcess(const RunSettings& settings, const Seating& seating, ByteSpan slate);
+  ReceiverProcess(const RunSettings& settings, const PhoneShare& share, ByteSpan table);
 
   bool wants_start(Instant now) const { return !child_ && now >= next_start_; }
   // Returns Child::time_waited(). Throws MachineFailure if the machine refuses.
@@ -43,7 +43,7 @@ class ReceiverProcess {
   // Enters its phones' outcomes and its own figures. Segments come in order.
   void add_to(Batch& batch, const Turn& turn, Instant now);
   std::optional<std::uint32_t> slots_played(std::uint32_t segment) const {
-    return slate_.slots_played(segment);
+    return table_.slots_played(segment);
   }
 
   void kill() const;
@@ -57,8 +57,8 @@ class ReceiverProcess {
   Duration take_cpu_time();
 
   const Scenario& scenario_;
-  Seating seating_;
-  Slate slate_;
+  PhoneShare share_;
+  ResultTable table_;
   std::unique_ptr<Child> child_;
   Instant started_;
   Instant next_start_;

@@ -17,7 +17,7 @@ bool read_number(const std::string& word, Number& number) {
 
 std::vector<std::string> Invocation::arguments() const {
   return {std::to_string(host), std::to_string(receiver), std::to_string(ring),
-          std::to_string(slates)};
+          std::to_string(tables)};
 }
 
 Invocation Invocation::parse(const std::vector<std::string>& arguments) {
@@ -25,7 +25,7 @@ Invocation Invocation::parse(const std::vector<std::string>& arguments) {
   if (arguments.size() != 4 || !read_number(arguments[0], invocation.host) ||
       !read_number(arguments[1], invocation.receiver) ||
       !read_number(arguments[2], invocation.ring) ||
-      !read_number(arguments[3], invocation.slates)) {
+      !read_number(arguments[3], invocation.tables)) {
     throw BadInput("only a host starts this program; see `layercast run --help`");
   }
   return invocation;

@@ -12,9 +12,9 @@ inline constexpr const char* kReceiverProgram = "layercast-receiver";
 struct Invocation {
   std::uint32_t host = 0;
   std::uint32_t receiver = 0;
-  // Inherited descriptors: the ring, and the slates of all the host's receivers in order.
+  // Inherited descriptors: the ring, and the result tables of all the host's receivers in order.
   int ring = -1;
-  int slates = -1;
+  int tables = -1;
 
   std::vector<std::string> arguments() const;
 

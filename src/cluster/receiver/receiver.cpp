@@ -18,13 +18,13 @@ constexpr Duration kWaitForSchedule = 10s;
 
 }  // namespace
 
-Receiver::Receiver(const RunSettings& settings, const Seating& seating, RingReader& ring,
-                   Slate& slate)
+Receiver::Receiver(const RunSettings& settings, const PhoneShare& share, RingReader& ring,
+                   ResultTable& table)
     : run_(settings.id),
       scenario_(settings.scenario),
-      seating_(seating),
+      share_(share),
       ring_(ring),
-      slate_(slate),
+      table_(table),
       gaps_(scenario_) {}
 
 bool Receiver::step() {
@@ -55,7 +55,7 @@ Duration Receiver::run_time() const { return BootClock::now() - ring_.schedule()
 void Receiver::update_tasks(const Schedule& schedule, Duration now) {
   const std::uint32_t first_open =
       std::max(schedule.unsealed, first_segment_after(scenario_, now - scenario_.deadline_of(0)));
-  // A gap must be on the slate before the host can see that the segment was given up.
+  // A gap must be in the result table before the host can see that the segment was given up.
   if (!tasks_.empty() && tasks_.front().segment < first_open) note_gap();
   std::erase_if(tasks_, [&](const Task& task) { return task.segment < first_open; });
 
@@ -64,12 +64,12 @@ void Receiver::update_tasks(const Schedule& schedule, Duration now) {
   for (; next_segment_ < scenario_.segments && (next_segment_ <= upcoming || tasks_.empty());
        ++next_segment_) {
     // Under overload the last phones go unplayed, so each segment starts with other ones.
-    Random order(Stream::kPlayingOrder, {seating_.phone_at(0), next_segment_});
+    Random order(Stream::kPlayingOrder, {share_.phone_at(0), next_segment_});
     tasks_.push_back({.segment = next_segment_,
                       .next_try = first_try(next_segment_),
-                      .place = order.below(seating_.phones())});
+                      .place = order.below(share_.phones())});
   }
-  slate_.set_reached(tasks_.empty() ? next_segment_ : tasks_.front().segment);
+  table_.set_reached(tasks_.empty() ? next_segment_ : tasks_.front().segment);
 }
 
 // Waits for missing slots for up to half the time allowed, and less if the phones need the rest.
@@ -82,7 +82,7 @@ Duration Receiver::first_try(std::uint32_t segment) const {
 
 // A host that stands still has yet to read the older segment in the same row.
 bool Receiver::may_write(std::uint32_t segment) const {
-  return segment < ring_.schedule()->unsealed + Slate::rows_for(scenario_);
+  return segment < ring_.schedule()->unsealed + ResultTable::rows_for(scenario_);
 }
 
 bool Receiver::is_due(const Task& task, Duration now) const {
@@ -110,32 +110,32 @@ bool Receiver::play_all(Task& task, std::uint32_t arrived) {
   const bool first_time = !task.slots_played;
   const Instant began = BootClock::now();
   task.slots_played = arrived;
-  if (!slate_.slots_played(segment)) slate_.set_slots_played(segment, arrived);
+  if (!table_.slots_played(segment)) table_.set_slots_played(segment, arrived);
   phones_->tune(ring_.air(run_, segment));
 
   const auto in_time = [&] { return run_time() <= scenario_.deadline_of(segment); };
   bool settled = true;
-  const std::uint32_t abreast = phones_->abreast(seating_.phones());
-  for (std::uint32_t left = seating_.phones(); left > 0 && in_time();) {
+  const std::uint32_t abreast = phones_->abreast(share_.phones());
+  for (std::uint32_t left = share_.phones(); left > 0 && in_time();) {
     // The phones still to come are better served by starting over with every slot.
     if (!complete && ring_.arrived(segment) == scenario_.budget) return false;
     places_.clear();
     for (; left > 0 && places_.size() < abreast; --left) {
       if (!is_settled(segment, task.place)) places_.push_back(task.place);
-      task.place = (task.place + 1) % seating_.phones();
+      task.place = (task.place + 1) % share_.phones();
     }
     settled &= play(segment, places_);
   }
   if (first_time) playing_time_ = std::max(BootClock::now() - began, playing_time_ / 2);
   if (!in_time()) return false;
-  slate_.set_slots_played(segment, settled ? scenario_.budget : arrived);
+  table_.set_slots_played(segment, settled ? scenario_.budget : arrived);
   return complete || settled;
 }
 
 // Returns whether the phones' outcomes are settled.
 bool Receiver::play(std::uint32_t segment, std::span<const std::uint32_t> places) {
   numbers_.clear();
-  for (const std::uint32_t place : places) numbers_.push_back(seating_.phone_at(place));
+  for (const std::uint32_t place : places) numbers_.push_back(share_.phone_at(place));
 
   struct {
     Duration deadline;
@@ -158,27 +158,27 @@ bool Receiver::play(std::uint32_t segment, std::span<const std::uint32_t> places
 }
 
 void Receiver::note_result(std::uint32_t segment, std::uint32_t place, PhoneResult result) {
-  const std::optional<PhoneResult> earlier = slate_.result(segment, place);
+  const std::optional<PhoneResult> earlier = table_.result(segment, place);
   Outcome& outcome = result.outcome;
   if (earlier && outcome.cause == Cause::kMissed) {
     // A second try that runs out of time is still the slow feed's doing.
     outcome = outcome.layer > earlier->outcome.layer ? Outcome{outcome.layer, Cause::kFeed}
                                                      : earlier->outcome;
   }
-  if (!earlier || outcome != earlier->outcome) slate_.set_result(segment, place, result);
+  if (!earlier || outcome != earlier->outcome) table_.set_result(segment, place, result);
 }
 
 // With a process for each phone, memory runs out long before time does.
 std::unique_ptr<Phones> Receiver::make_phones() const {
   return std::make_unique<Phones>(scenario_, chosen_kernel(),
-                                  seating_.phones() == 1 ? Scratch::kLean : Scratch::kAmple);
+                                  share_.phones() == 1 ? Scratch::kLean : Scratch::kAmple);
 }
 
 // No further slot could change the outcome. Where packets are corrupted, any might.
 bool Receiver::is_settled(std::uint32_t segment, std::uint32_t place) const {
-  const std::optional<PhoneResult> result = slate_.result(segment, place);
+  const std::optional<PhoneResult> result = table_.result(segment, place);
   return result && result->outcome.cause != Cause::kFeed &&
-         scenario_.groups[scenario_.group_of(seating_.phone_at(place))].loss.corrupt == 0;
+         scenario_.groups[scenario_.group_of(share_.phone_at(place))].loss.corrupt == 0;
 }
 
 void Receiver::sleep(std::uint32_t bell, Duration longest) {
@@ -193,7 +193,7 @@ void Receiver::note_gap() {
   const Range turns = turns_in(scenario_, {*since - schedule.origin, run_time()});
   for (std::uint32_t segment = std::max<std::uint32_t>(turns.begin, schedule.unsealed);
        segment < turns.end && may_write(segment); ++segment) {
-    slate_.set_paused(segment);
+    table_.set_paused(segment);
   }
 }
 

@@ -1,7 +1,7 @@
 // A receiver plays its phones on each segment of its host's ring, and writes their results on its
-// slate. It plays a segment as soon as it is complete. If slots are missing it waits while it can
-// afford to, plays with what there is, and plays again for the phones that ran short whenever more
-// has come. It abandons a segment at its deadline.
+// result table. It plays a segment as soon as it is complete. If slots are missing it waits while
+// it can afford to, plays with what there is, and plays again for the phones that ran short
+// whenever more has come. It abandons a segment at its deadline.
 #pragma once
 
 #include <cstdint>
@@ -10,15 +10,15 @@
 #include <optional>
 
 #include "cluster/receiver/gap_watch.h"
+#include "cluster/receiver/result_table.h"
 #include "cluster/receiver/ring.h"
-#include "cluster/receiver/slate.h"
 #include "core/phone/phone.h"
 #include "core/scenario/run_settings.h"
 
 namespace layercast::inline receiver {
 
 // Which of a run's phones a receiver holds: see Deal.
-struct Seating {
+struct PhoneShare {
   Deal deal;
   std::uint32_t host = 0;
   std::uint32_t receiver = 0;
@@ -35,8 +35,9 @@ struct Seating {
 
 class Receiver {
  public:
-  // Keeps references to all but the seating.
-  Receiver(const RunSettings& settings, const Seating& seating, RingReader& ring, Slate& slate);
+  // Keeps references to all but the share.
+  Receiver(const RunSettings& settings, const PhoneShare& share, RingReader& ring,
+           ResultTable& table);
 
   // Does what is due, or sleeps until something is. Returns false once the run is over.
   bool step();
@@ -72,9 +73,9 @@ class Receiver {
 
   const RunId run_;
   const Scenario& scenario_;
-  const Seating seating_;
+  const PhoneShare share_;
   RingReader& ring_;
-  Slate& slate_;
+  ResultTable& table_;
   std::unique_ptr<Phones> phones_ = make_phones();
   // Of the phones that are being played.
   std::vector<std::uint32_t> places_;

@@ -26,7 +26,7 @@ struct RingNotices {
 
 namespace {
 
-// It covers the slates too.
+// It covers the result tables too.
 constexpr std::uint32_t kFormat = 1;
 
 // When run time leaps by more than this, sleeping readers are woken to set their alarms anew.
@@ -97,7 +97,7 @@ RingWriter::RingWriter(ByteSpan memory, const RingShape& shape, std::string_view
 
 void RingWriter::announce(const Schedule& schedule) {
   const Instant before = notices_.origin.exchange(schedule.origin, std::memory_order_relaxed);
-  // Release: the host has finished reading the slate rows that this lets receivers reuse.
+  // Release: the host has finished reading the result table rows that this lets receivers reuse.
   notices_.unsealed.store(schedule.unsealed, std::memory_order_release);
   const bool first = !notices_.announced.exchange(true, std::memory_order_release);
   if (first || before - schedule.origin > kOversleep) ring_bell();

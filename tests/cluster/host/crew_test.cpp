@@ -180,10 +180,10 @@ TEST_F(CrewTest, AReceiverCanWriteItsOwnSlateAndNoOtherSharedMemory) {
   for (std::string line; std::getline(maps, line);) {
     if (line.find("memfd:") != std::string::npos) shared.push_back(line);
   }
-  const std::string own_offset = fmt::format("rw-s {:08x}", Slate::bytes_for(run.settings));
+  const std::string own_offset = fmt::format("rw-s {:08x}", ResultTable::bytes_for(run.settings));
   EXPECT_THAT(shared, testing::UnorderedElementsAre(
                           testing::AllOf(HasSubstr("r--s"), HasSubstr("layercast-ring")),
-                          testing::AllOf(HasSubstr(own_offset), HasSubstr("layercast-slates"))));
+                          testing::AllOf(HasSubstr(own_offset), HasSubstr("layercast-tables"))));
   for (const auto& descriptor : std::filesystem::directory_iterator(proc(pid, "fd"))) {
     EXPECT_THAT(read_symlink(descriptor).string(), testing::Not(HasSubstr("memfd:")));
   }

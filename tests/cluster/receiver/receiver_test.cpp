@@ -19,18 +19,18 @@ class Bench {
   explicit Bench(const SmallRun& run)
       : run_(run),
         ring_memory_(RingShape::of(run.scenario, {}).bytes()),
-        slate_memory_(Slate::bytes_for(run.settings)),
-        slate_(slate_memory_, run.settings),
+        table_memory_(ResultTable::bytes_for(run.settings)),
+        table_(table_memory_, run.settings),
         writer_(ring_memory_, RingShape::of(run.scenario, {}), {}) {}
 
   ~Bench() { set_time(run_.scenario.deadline_of(run_.scenario.segments)); }
 
-  Slate& slate() { return slate_; }
+  ResultTable& table() { return table_; }
 
   void start_receiver() {
     receiving_ = std::jthread([this] {
       RingReader ring(ring_memory_);
-      for (Receiver receiver(run_.settings, {run_.settings.deal()}, ring, slate_);
+      for (Receiver receiver(run_.settings, {run_.settings.deal()}, ring, table_);
            receiver.step();) {
       }
     });
@@ -50,7 +50,7 @@ class Bench {
   std::vector<Outcome> outcomes(std::uint32_t segment) const {
     std::vector<Outcome> found;
     for (std::uint32_t place = 0; place < run_.scenario.phones(); ++place) {
-      if (const auto result = slate_.result(segment, place)) found.push_back(result->outcome);
+      if (const auto result = table_.result(segment, place)) found.push_back(result->outcome);
     }
     return found;
   }
@@ -60,14 +60,14 @@ class Bench {
   }
 
   [[nodiscard]] bool gives_up(std::uint32_t segment) const {
-    return soon([&] { return slate_.reached() > segment; });
+    return soon([&] { return table_.reached() > segment; });
   }
 
  private:
   const SmallRun& run_;
   AlignedBytes ring_memory_;
-  AlignedBytes slate_memory_;
-  Slate slate_;
+  AlignedBytes table_memory_;
+  ResultTable table_;
   RingWriter writer_;
   std::jthread receiving_;
 };
@@ -81,10 +81,10 @@ TEST(Receiver, PlaysACompleteSegmentAtOnceAsASimulationWould) {
 
   ASSERT_TRUE(bench.gives_up(0));
   EXPECT_EQ(bench.outcomes(0), run.simulate(0));
-  EXPECT_EQ(bench.slate().slots_played(0), SmallRun::kBudget);
+  EXPECT_EQ(bench.table().slots_played(0), SmallRun::kBudget);
   const std::vector<Outcome> outcomes = bench.outcomes(0);
   const auto best = std::ranges::max_element(outcomes, {}, &Outcome::layer) - outcomes.begin();
-  EXPECT_GE(bench.slate().result(0, best)->decode_time, 3s);
+  EXPECT_GE(bench.table().result(0, best)->decode_time, 3s);
 }
 
 TEST(Receiver, ASlowFeedIsNeverRadioLoss) {
@@ -110,12 +110,12 @@ TEST(Receiver, SlotsThatComeLateAreStillUsed) {
   bench.start_receiver();
   ASSERT_TRUE(bench.plays(0));
   EXPECT_THAT(bench.outcomes(0), Each(Outcome{0, Cause::kFeed}));
-  EXPECT_EQ(bench.slate().slots_played(0), 8);
+  EXPECT_EQ(bench.table().slots_played(0), 8);
 
   bench.air(0, {8, SmallRun::kBudget});
   ASSERT_TRUE(bench.gives_up(0));
   EXPECT_EQ(bench.outcomes(0), run.simulate(0));
-  EXPECT_EQ(bench.slate().slots_played(0), SmallRun::kBudget);
+  EXPECT_EQ(bench.table().slots_played(0), SmallRun::kBudget);
 }
 
 TEST(Receiver, LateSlotsThatAreCorruptedCountAsTheyWouldHaveOnTime) {
@@ -156,7 +156,7 @@ TEST(Receiver, AnIncompleteSegmentDoesNotHoldUpTheNext) {
   bench.start_receiver();
 
   ASSERT_TRUE(bench.plays(1));
-  EXPECT_EQ(bench.slate().reached(), 0);
+  EXPECT_EQ(bench.table().reached(), 0);
 }
 
 TEST(Receiver, PlaysNothingPastItsDeadline) {
@@ -187,7 +187,7 @@ TEST(Receiver, AbandonsASegmentAtItsDeadlineAndCallsThatNoLoss) {
 TEST(Receiver, GoesOnWhereItsLastProcessStopped) {
   const SmallRun run(3, 1, {0, 0});
   Bench bench(run);
-  bench.slate().set_result(0, 1, {{1, Cause::kMissed}});
+  bench.table().set_result(0, 1, {{1, Cause::kMissed}});
   bench.air(0);
   bench.set_time(run.scenario.start_of(1));
   bench.start_receiver();
@@ -200,7 +200,7 @@ TEST(Receiver, GoesOnWhereItsLastProcessStopped) {
 
 TEST(Receiver, KeepsResultsForAHostThatHasYetToSealThem) {
   const SmallRun run(20);
-  const std::uint32_t same_row = Slate::rows_for(run.scenario);
+  const std::uint32_t same_row = ResultTable::rows_for(run.scenario);
   Bench bench(run);
   bench.air(0);
   bench.set_time(run.scenario.start_of(1));
@@ -212,14 +212,14 @@ TEST(Receiver, KeepsResultsForAHostThatHasYetToSealThem) {
   EXPECT_EQ(bench.outcomes(0), run.simulate(0));
 }
 
-TEST(Seating, EveryPhoneHasOnePlace) {
+TEST(PhoneShare, EveryPhoneHasOnePlace) {
   const Deal deal{.phones = 103, .hosts = 4, .receivers_per_host = 30};
   std::vector<int> places(deal.phones);
   for (std::uint32_t host = 0; host < deal.hosts; ++host) {
     for (std::uint32_t receiver = 0; receiver < deal.receivers_per_host; ++receiver) {
-      const Seating seating{deal, host, receiver};
-      for (std::uint32_t place = 0; place < seating.phones(); ++place) {
-        ++places.at(seating.phone_at(place));
+      const PhoneShare share{deal, host, receiver};
+      for (std::uint32_t place = 0; place < share.phones(); ++place) {
+        ++places.at(share.phone_at(place));
       }
     }
   }

@@ -17,10 +17,10 @@ namespace {
 
 constexpr int kLowestPriority = 19;
 
-// The descriptor is closed after this, so no other receiver's slate is within reach.
-Mapping map_own_slate(const Invocation& invocation, const RunSettings& settings) {
-  const std::size_t size = Slate::bytes_for(settings);
-  return {Descriptor(invocation.slates), Mapping::Access::kReadWrite, invocation.receiver * size,
+// The descriptor is closed after this, so no other receiver's result table is within reach.
+Mapping map_own_table(const Invocation& invocation, const RunSettings& settings) {
+  const std::size_t size = ResultTable::bytes_for(settings);
+  return {Descriptor(invocation.tables), Mapping::Access::kReadWrite, invocation.receiver * size,
           size};
 }
 
@@ -28,14 +28,14 @@ Mapping map_own_slate(const Invocation& invocation, const RunSettings& settings)
   const Mapping ring_memory(Descriptor(invocation.ring), Mapping::Access::kReadOnly);
   RingReader ring(ring_memory.bytes());
   const RunSettings settings = parse_run_settings(ring.settings());
-  const Mapping slate_memory = map_own_slate(invocation, settings);
-  Slate slate(slate_memory.bytes(), settings);
-  const Seating seating{settings.deal(), invocation.host, invocation.receiver};
-  const LeanHeap heap(settings.scenario, seating.phones());
-  Receiver receiver(settings, seating, ring, slate);
+  const Mapping table_memory = map_own_table(invocation, settings);
+  ResultTable table(table_memory.bytes(), settings);
+  const PhoneShare share{settings.deal(), invocation.host, invocation.receiver};
+  const LeanHeap heap(settings.scenario, share.phones());
+  Receiver receiver(settings, share, ring, table);
 
   // Starting at the host's priority lets a receiver resume promptly on a busy machine.
-  slate.set_ready_at(BootClock::now());
+  table.set_ready_at(BootClock::now());
   if (setpriority(PRIO_PROCESS, 0, kLowestPriority) != 0) throw_errno("cannot lower the priority");
   while (receiver.step()) {
     if (!heap.is_overgrown()) continue;

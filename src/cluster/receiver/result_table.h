@@ -26,7 +26,7 @@ struct PhoneResult {
   Duration decode_time{};
 };
 
-class Slate {
+class ResultTable {
  public:
   // The same for every receiver of a run, in whole pages.
   static std::size_t bytes_for(const RunSettings& settings);
@@ -34,7 +34,7 @@ class Slate {
   static std::uint32_t rows_for(const Scenario& scenario);
 
   // `memory` starts out zeroed.
-  Slate(ByteSpan memory, const RunSettings& settings);
+  ResultTable(ByteSpan memory, const RunSettings& settings);
 
   // When the present process was ready to decode. The host clears it before starting one.
   std::optional<Instant> ready_at() const;

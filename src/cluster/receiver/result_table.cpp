@@ -1,4 +1,4 @@
-#include "cluster/receiver/slate.h"
+#include "cluster/receiver/result_table.h"
 
 #include <algorithm>
 #include <bit>
@@ -35,16 +35,16 @@ std::size_t columns_for(const RunSettings& settings) {
 
 }  // namespace
 
-std::size_t Slate::bytes_for(const RunSettings& settings) {
+std::size_t ResultTable::bytes_for(const RunSettings& settings) {
   const std::size_t words = kStatusWords + rows_for(settings.scenario) * columns_for(settings);
   return round_up_to_pages(words * sizeof(std::uint64_t));
 }
 
-std::uint32_t Slate::rows_for(const Scenario& scenario) {
+std::uint32_t ResultTable::rows_for(const Scenario& scenario) {
   return first_segment_after(scenario, scenario.deadline_of(0) + kSealDelay + kSealSlack);
 }
 
-Slate::Slate(ByteSpan memory, const RunSettings& settings)
+ResultTable::ResultTable(ByteSpan memory, const RunSettings& settings)
     : words_(reinterpret_cast<std::atomic<std::uint64_t>*>(memory.data()),
              memory.size() / sizeof(std::uint64_t)),
       rows_(rows_for(settings.scenario)),
@@ -55,23 +55,25 @@ Slate::Slate(ByteSpan memory, const RunSettings& settings)
 
 // Each word stands alone and publishes no other memory, so relaxed order serves throughout.
 
-std::optional<Instant> Slate::ready_at() const {
+std::optional<Instant> ResultTable::ready_at() const {
   const std::uint64_t word = words_[kReadyAt].load(std::memory_order_relaxed);
   return word == 0 ? std::nullopt : std::optional(std::bit_cast<Instant>(word));
 }
 
-void Slate::set_ready_at(std::optional<Instant> instant) {
+void ResultTable::set_ready_at(std::optional<Instant> instant) {
   words_[kReadyAt].store(instant ? std::bit_cast<std::uint64_t>(*instant) : 0,
                          std::memory_order_relaxed);
 }
 
-std::uint32_t Slate::reached() const { return words_[kReached].load(std::memory_order_relaxed); }
+std::uint32_t ResultTable::reached() const {
+  return words_[kReached].load(std::memory_order_relaxed);
+}
 
-void Slate::set_reached(std::uint32_t segment) {
+void ResultTable::set_reached(std::uint32_t segment) {
   words_[kReached].store(segment, std::memory_order_relaxed);
 }
 
-std::optional<PhoneResult> Slate::result(std::uint32_t segment, std::uint32_t place) const {
+std::optional<PhoneResult> ResultTable::result(std::uint32_t segment, std::uint32_t place) const {
   const std::optional<std::uint32_t> value = read(segment, kFirstResult + place);
   if (!value) return std::nullopt;
   const auto packed = std::bit_cast<PackedResult>(*value);
@@ -82,7 +84,8 @@ std::optional<PhoneResult> Slate::result(std::uint32_t segment, std::uint32_t pl
   return PhoneResult{{packed.layer, packed.cause}, packed.decode_time * time_unit_};
 }
 
-void Slate::set_result(std::uint32_t segment, std::uint32_t place, const PhoneResult& result) {
+void ResultTable::set_result(std::uint32_t segment, std::uint32_t place,
+                             const PhoneResult& result) {
   const std::int64_t units = (result.decode_time + time_unit_ - Duration(1)) / time_unit_;
   const PackedResult packed{
       result.outcome.layer, result.outcome.cause,
@@ -90,30 +93,30 @@ void Slate::set_result(std::uint32_t segment, std::uint32_t place, const PhoneRe
   write(segment, kFirstResult + place, std::bit_cast<std::uint32_t>(packed));
 }
 
-std::optional<std::uint32_t> Slate::slots_played(std::uint32_t segment) const {
+std::optional<std::uint32_t> ResultTable::slots_played(std::uint32_t segment) const {
   return read(segment, kSlotsPlayed);
 }
 
-void Slate::set_slots_played(std::uint32_t segment, std::uint32_t count) {
+void ResultTable::set_slots_played(std::uint32_t segment, std::uint32_t count) {
   write(segment, kSlotsPlayed, count);
 }
 
-bool Slate::paused(std::uint32_t segment) const { return read(segment, kPaused).has_value(); }
+bool ResultTable::paused(std::uint32_t segment) const { return read(segment, kPaused).has_value(); }
 
-void Slate::set_paused(std::uint32_t segment) { write(segment, kPaused, 0); }
+void ResultTable::set_paused(std::uint32_t segment) { write(segment, kPaused, 0); }
 
-std::optional<std::uint32_t> Slate::read(std::uint32_t segment, std::size_t column) const {
+std::optional<std::uint32_t> ResultTable::read(std::uint32_t segment, std::size_t column) const {
   const auto entry =
       std::bit_cast<Entry>(words_[word_of(segment, column)].load(std::memory_order_relaxed));
   return entry.segment_from_1 == segment + 1 ? std::optional(entry.value) : std::nullopt;
 }
 
-void Slate::write(std::uint32_t segment, std::size_t column, std::uint32_t value) {
+void ResultTable::write(std::uint32_t segment, std::size_t column, std::uint32_t value) {
   words_[word_of(segment, column)].store(std::bit_cast<std::uint64_t>(Entry{segment + 1, value}),
                                          std::memory_order_relaxed);
 }
 
-std::size_t Slate::word_of(std::uint32_t segment, std::size_t column) const {
+std::size_t ResultTable::word_of(std::uint32_t segment, std::size_t column) const {
   return kStatusWords + segment % rows_ * columns_ + column;
 }
 
