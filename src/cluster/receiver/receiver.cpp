@@ -74,9 +74,9 @@ void Receiver::update_tasks(const Schedule& schedule, Duration now) {
 
 // Waits for missing slots for up to half the time allowed, and less if the phones need the rest.
 Duration Receiver::first_try(std::uint32_t segment) const {
-  const Duration allowed = std::chrono::milliseconds(scenario_.deadline_ms);
-  const Duration to_spare = allowed - playing_time_ * 3 / 2;
-  return std::max(scenario_.start_of(segment + 1) + std::min(to_spare, allowed / 2),
+  const SegmentTimes times = scenario_.times();
+  const Duration to_spare = times.margin() - playing_time_ * 3 / 2;
+  return std::max(times.block_end(segment) + std::min(to_spare, times.margin() / 2),
                   overdue_at(scenario_, segment));
 }
 

@@ -10,13 +10,13 @@ std::uint32_t first_segment_after(const Scenario& scenario, Duration time) {
 }
 
 Interval turn_of(const Scenario& scenario, std::uint32_t segment) {
-  return {scenario.start_of(segment + 1),
-          std::min(scenario.deadline_of(segment), scenario.start_of(segment + 2))};
+  const SegmentTimes times = scenario.times();
+  const Duration to = std::min(times.deadline(segment), times.block_end(segment + 1));
+  return {to - std::min(times.time_allowed(), times.frame_length()), to};
 }
 
 Duration overdue_at(const Scenario& scenario, std::uint32_t segment) {
-  const Duration allowed = std::chrono::milliseconds(scenario.deadline_ms);
-  return scenario.start_of(segment + 1) + allowed / 4;
+  return scenario.times().block_end(segment) + scenario.times().margin() / 4;
 }
 
 Range turns_in(const Scenario& scenario, Interval interval) {

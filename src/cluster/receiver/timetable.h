@@ -1,10 +1,13 @@
 // When hosts and receivers deal with a segment, in run time.
 //
-//   start            end                     deadline
-//     |--- on air ---|--- its turn ---| - - - - |--- kSealDelay ---| sealed
+//   start                     block end   deadline
+//     |--------- on air ----------|-- margin --|--- kSealDelay ---| sealed
+//                   |-------- its turn --------|
 //
-// A segment's turn is when its phones normally decode it. It lasts until the deadline or the next
-// segment's turn, whichever comes first. Absence is judged by turns, and not by what was decoded.
+// A segment's turn is when its phones do most of their decoding. It ends at the deadline or with
+// the next block, whichever comes first, and is as long as `deadline_ms` or a frame, whichever is
+// less. So turns never overlap, and a spread does not widen them. Absence is judged by turns, and
+// not by what was decoded.
 #pragma once
 
 #include <cstdint>

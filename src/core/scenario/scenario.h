@@ -126,13 +126,12 @@ struct Scenario {
     return modes.empty() ? packet_bytes : modes[mode].packet_bytes;
   }
 
-  // In run time, which is 0 when segment 0 begins.
-  Duration start_of(std::uint32_t segment) const {
-    return std::chrono::milliseconds(std::int64_t{segment} * segment_ms);
+  SegmentTimes times() const {
+    using std::chrono::milliseconds;
+    return {milliseconds(segment_ms), milliseconds(spread().ms), milliseconds(deadline_ms)};
   }
-  Duration deadline_of(std::uint32_t segment) const {
-    return start_of(segment + 1) + std::chrono::milliseconds(deadline_ms);
-  }
+  Duration start_of(std::uint32_t segment) const { return times().frame_start(segment); }
+  Duration deadline_of(std::uint32_t segment) const { return times().deadline(segment); }
 };
 
 // The scenario as the planner is told to see it: with the assumed channels, and without events.

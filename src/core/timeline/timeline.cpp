@@ -41,9 +41,8 @@ std::vector<std::uint32_t> deal_frame(const FrameTiming& frame, Spread spread) {
 }  // namespace
 
 Timeline::Timeline(const FrameTiming& frame, Spread spread, std::uint32_t deadline_ms)
-    : frame_(frame),
-      spread_(spread),
-      deadline_ms_(deadline_ms),
+    : SegmentTimes(from_ms(frame.segment_ms), from_ms(spread.ms), from_ms(deadline_ms)),
+      frame_(frame),
       offsets_(frame.slots),
       block_slots_(frame.slots) {
   ensure(frame.slots > 0 && spread.edge_percent <= kMaxEdgePercent);
@@ -75,18 +74,6 @@ std::optional<BlockSlot> Timeline::owner(std::uint64_t run_slot) const {
 
 Duration Timeline::start_of_slot(std::uint64_t run_slot) const {
   return frame_start(run_slot / slots()) + from_ms(frame_.start_ms(run_slot % slots()));
-}
-
-Duration Timeline::frame_start(std::uint32_t frame) const {
-  return from_ms(frame_.segment_ms) * frame;
-}
-
-Duration Timeline::block_end(std::uint32_t segment) const {
-  return frame_start(segment + 1) + std::chrono::milliseconds(spread_.ms);
-}
-
-Duration Timeline::deadline(std::uint32_t segment) const {
-  return frame_start(segment + 1) + std::chrono::milliseconds(deadline_ms_);
 }
 
 }  // namespace layercast::inline timeline

@@ -18,6 +18,7 @@
 
 #include "core/base/duration.h"
 #include "core/timeline/frame_timing.h"
+#include "core/timeline/segment_times.h"
 
 namespace layercast::inline timeline {
 
@@ -43,8 +44,8 @@ struct BlockSlot {
   bool operator==(const BlockSlot&) const = default;
 };
 
-// Run time is 0 when frame 0 begins, and run slots are numbered from there.
-class Timeline {
+// Run slots are numbered from the start of frame 0.
+class Timeline : public SegmentTimes {
  public:
   Timeline(const FrameTiming& frame, Spread spread, std::uint32_t deadline_ms);
 
@@ -65,15 +66,8 @@ class Timeline {
   std::optional<BlockSlot> owner(std::uint64_t run_slot) const;
   Duration start_of_slot(std::uint64_t run_slot) const;
 
-  Duration frame_start(std::uint32_t frame) const;
-  // No packet of the segment is on air after this.
-  Duration block_end(std::uint32_t segment) const;
-  Duration deadline(std::uint32_t segment) const;
-
  private:
   FrameTiming frame_;
-  Spread spread_;
-  std::uint32_t deadline_ms_;
   std::vector<std::uint64_t> offsets_;
   std::vector<std::uint32_t> block_slots_;  // For each slot of a frame.
 };

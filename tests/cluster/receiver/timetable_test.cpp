@@ -23,6 +23,18 @@ TEST(Timetable, AnInstantIsInOneTurnHoweverLongTheDeadline) {
   EXPECT_TRUE(turns_in(scenario, {-1h, 99ms}).empty());
 }
 
+TEST(Timetable, ASpreadMovesATurnButNeverWidensIt) {
+  for (const std::uint32_t deadline_ms : {200, 1000, 1500, 8000}) {
+    Scenario scenario{.segment_ms = 1000, .deadline_ms = deadline_ms};
+    const Interval plain = turn_of(scenario, 5);
+    scenario.spread_ms = longest_spread_ms(deadline_ms);
+    const Interval spread = turn_of(scenario, 5);
+    EXPECT_EQ(spread.to - spread.from, plain.to - plain.from);
+    EXPECT_LE(spread.from, scenario.times().block_end(5));
+    EXPECT_GT(spread.to, scenario.times().block_end(5));
+  }
+}
+
 TEST(Timetable, BetweenADeadlineAndTheNextTurnNobodyIsNeeded) {
   const Scenario scenario{.segment_ms = 1000, .deadline_ms = 200};
   EXPECT_TRUE(turns_in(scenario, {1200ms, 1999ms}).empty());

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <cstdint>
+
+#include "core/base/duration.h"
+
+namespace layercast::inline timeline {
+
+// The part of a Timeline that needs no slots, and so costs nothing to make. Run time is 0 when
+// frame 0 begins.
+//
+//   frame_start        frame_start of the next       block_end      deadline
+//        |--------- its frame ---------|---- the spread ----|-- margin --|
+class SegmentTimes {
+ public:
+  constexpr SegmentTimes(Duration frame, Duration spread, Duration deadline)
+      : frame_(frame), spread_(spread), deadline_(deadline) {}
+
+  constexpr Duration frame_length() const { return frame_; }
+  // From the end of a segment's frame to its deadline.
+  constexpr Duration time_allowed() const { return deadline_; }
+  // From the end of a block to its deadline.
+  constexpr Duration margin() const { return deadline_ - spread_; }
+
+  constexpr Duration frame_start(std::uint32_t frame) const { return frame_ * frame; }
+  // No packet of the segment is on air after this.
+  constexpr Duration block_end(std::uint32_t segment) const {
+    return frame_start(segment + 1) + spread_;
+  }
+  constexpr Duration deadline(std::uint32_t segment) const {
+    return frame_start(segment + 1) + deadline_;
+  }
+
+ private:
+  Duration frame_;
+  Duration spread_;
+  Duration deadline_;
+};
+
+}  // namespace layercast::inline timeline
