@@ -1,5 +1,5 @@
 #include "cli/command.h"
-#include "cluster/control/keeper.h"
+#include "cluster/control/supervisor/supervisor.h"
 
 namespace layercast::inline cli {
 namespace {
@@ -9,7 +9,7 @@ class NodeCommand : public Command {
     options.required("CLUSTER", request_.cluster, "The directory that init wrote");
     options.required("NAME", request_.name, "The node to start, such as tower-1 or host-7");
     options.required("--data", request_.data_directory, "The node's own data directory");
-    options.flag("--once", once_, "Be the node itself, with no keeper to restart it");
+    options.flag("--once", once_, "Be the node itself, with no supervisor to restart it");
     options.flag("--after-failure", request_.failed_before,
                  "With --once: the last start ended by its own abort or lack of memory");
     options.flag("--assume-independent", request_.tower.assume_independent,
@@ -17,7 +17,7 @@ class NodeCommand : public Command {
   }
 
   ExitStatus run() override {
-    if (!once_) return keep_node(request_);
+    if (!once_) return supervise_node(request_);
     run_node(request_);
     return ExitStatus::kSuccess;
   }

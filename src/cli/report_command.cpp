@@ -3,7 +3,7 @@
 #include "cli/command.h"
 #include "cli/progress_line.h"
 #include "cli/verdict.h"
-#include "cluster/control/collection.h"
+#include "cluster/control/run/collection.h"
 #include "results/verdict/verdict.h"
 
 namespace layercast::inline cli {

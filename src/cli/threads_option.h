@@ -6,7 +6,7 @@
 #include <string>
 
 #include "cli/command.h"
-#include "cluster/control/machine.h"
+#include "cluster/control/sizing/machine.h"
 
 namespace layercast::inline cli {
 

@@ -319,9 +319,9 @@ def test_a_cluster_serves_one_run_after_another(
 
     assert "out of reach" in rehearse("early", "--wait", 1, status=4).stderr
 
-    with contextlib.ExitStack() as keepers:
+    with contextlib.ExitStack() as supervisors:
         for name in (f"{role}-{i + 1}" for role, n in counts.items() for i in range(n)):
-            keepers.enter_context(
+            supervisors.enter_context(
                 started(layercast, "node", cluster, name, "--data", tmp_path / name)
             )
         rehearse("first")

@@ -28,7 +28,7 @@ inline constexpr std::uint32_t kMaxHosts = 20'000;
 inline constexpr const char* kOperator = "operator";
 
 // A node listens on up to kPortsPerNode ports in a row.
-enum class Port : std::uint16_t { kLinks, kKeeper, kMetrics, kEtcdClient, kEtcdPeer };
+enum class Port : std::uint16_t { kLinks, kSupervisor, kMetrics, kEtcdClient, kEtcdPeer };
 inline constexpr std::uint16_t kPortsPerNode = 5;
 
 struct Node {

@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "cluster/control/status.h"
+#include "cluster/control/status/status.h"
 #include "cluster/net/worker.h"
 #include "results/storage/run_directory.h"
 
@@ -13,14 +13,14 @@ namespace layercast::inline control {
 
 // Keeps a run's nodes.json and log up to date, without holding up the loop. It writes a file only
 // if its content has changed, and changes that come during one write share the next.
-class Scribe {
+class StateWriter {
  public:
   struct State {
     std::vector<NodeState> nodes;
     RunLog log;
   };
 
-  Scribe(Loop& loop, RunDirectory& run, std::function<State()> state);
+  StateWriter(Loop& loop, RunDirectory& run, std::function<State()> state);
 
   void save_soon();
   // Runs the loop until the present state is saved.

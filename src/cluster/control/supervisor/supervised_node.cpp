@@ -1,4 +1,4 @@
-#include "cluster/control/kept_node.h"
+#include "cluster/control/supervisor/supervised_node.h"
 
 #include <algorithm>
 #include <thread>
@@ -28,7 +28,7 @@ std::vector<std::string> command_line(const NodeRequest& request) {
 
 }  // namespace
 
-KeptNode::KeptNode(Loop& loop, NodeRequest request, Path log, Died died)
+SupervisedNode::SupervisedNode(Loop& loop, NodeRequest request, Path log, Died died)
     : loop_(loop), request_(std::move(request)), log_(std::move(log)), died_(std::move(died)) {
   // The child inherits this, so a cut that comes before its handlers does not kill it.
   std::signal(kCutSignal, SIG_IGN);
@@ -37,18 +37,18 @@ KeptNode::KeptNode(Loop& loop, NodeRequest request, Path log, Died died)
   watch_memory_ = loop.every(1s, [this] { memory_.struck_lately(); });
 }
 
-KeptNode::~KeptNode() {
+SupervisedNode::~SupervisedNode() {
   ask_to_end();
   const Instant limit = BootClock::now() + kTimeToEnd;
   while (child_ && !child_->poll() && BootClock::now() < limit) std::this_thread::sleep_for(2ms);
 }
 
-void KeptNode::ask_to_end() {
+void SupervisedNode::ask_to_end() {
   signal_node(SIGTERM);
   signal_group(SIGCONT);
 }
 
-void KeptNode::start() {
+void SupervisedNode::start() {
   if (child_ || down_.holds()) return;
   started_ = BootClock::now();
   child_.emplace(Launch{.program = this_program(),
@@ -58,7 +58,7 @@ void KeptNode::start() {
   if (paused_.holds()) signal_group(SIGSTOP);
 }
 
-void KeptNode::start_after(Duration delay) {
+void SupervisedNode::start_after(Duration delay) {
   restart_ = loop_.after(delay, [this] {
     try {
       start();
@@ -68,7 +68,7 @@ void KeptNode::start_after(Duration delay) {
   });
 }
 
-void KeptNode::check() {
+void SupervisedNode::check() {
   const std::optional<Ending> ending = child_ ? child_->poll() : std::nullopt;
   if (!ending) return;
   child_.reset();
@@ -79,18 +79,18 @@ void KeptNode::check() {
   died_(*ending);
 }
 
-void KeptNode::strike(FaultKind kind, Duration length) {
+void SupervisedNode::strike(FaultKind kind, Duration length) {
   switch (kind) {
     case FaultKind::kKill:
     case FaultKind::kRestart:
       child_.reset();
       request_.failed_before = false;
-      return cast(down_, length, [this] { start_after(0ms); });
+      return apply_for(down_, length, [this] { start_after(0ms); });
     case FaultKind::kPause:
       signal_group(SIGSTOP);
-      return cast(paused_, length, [this] { signal_group(SIGCONT); });
+      return apply_for(paused_, length, [this] { signal_group(SIGCONT); });
     case FaultKind::kCut:
-      cast(cut_, length, [this] { tell_cut(); });
+      apply_for(cut_, length, [this] { tell_cut(); });
       cut_reminder_ = loop_.every(kCutReminder, [this] { tell_cut(); });
       return tell_cut();
   }
@@ -98,22 +98,22 @@ void KeptNode::strike(FaultKind kind, Duration length) {
 
 // Said again and again from the first cut on: the process may be a new one, and two signals that
 // are pending together arrive in no set order.
-void KeptNode::tell_cut() { signal_node(cut_.holds() ? kCutSignal : kHealSignal); }
+void SupervisedNode::tell_cut() { signal_node(cut_.holds() ? kCutSignal : kHealSignal); }
 
-void KeptNode::cast(Spell& spell, Duration length, std::function<void()> lift) {
+void SupervisedNode::apply_for(ActiveFault& fault, Duration length, std::function<void()> lift) {
   const Instant now = BootClock::now();
-  spell.end = std::max(spell.end, now + length);
-  spell.lift = loop_.after(spell.end - now, [&spell, lift = std::move(lift)] {
-    spell.lift.reset();
+  fault.end = std::max(fault.end, now + length);
+  fault.lift = loop_.after(fault.end - now, [&fault, lift = std::move(lift)] {
+    fault.lift.reset();
     lift();
   });
 }
 
-void KeptNode::signal_group(int number) {
+void SupervisedNode::signal_group(int number) {
   if (child_) child_->signal_group(number);
 }
 
-void KeptNode::signal_node(int number) {
+void SupervisedNode::signal_node(int number) {
   if (child_) child_->signal(number);
 }
 

@@ -1,4 +1,4 @@
-#include "cluster/control/local_nodes.h"
+#include "cluster/control/supervisor/local_nodes.h"
 
 #include <sys/prctl.h>
 #include <sys/times.h>
@@ -51,7 +51,7 @@ void LocalNodes::add(Loop& loop, const NodeRequest& request, const Path& log) {
     throw MachineFailure(name + " " + ending.describe() + " before air time. Its log, " +
                          log.string() + ", ends with: " + last_line(log));
   };
-  nodes_[request.name] = std::make_unique<KeptNode>(loop, request, log, died);
+  nodes_[request.name] = std::make_unique<SupervisedNode>(loop, request, log, died);
 }
 
 void LocalNodes::collect_endings() {

@@ -5,7 +5,7 @@
 #include <optional>
 #include <string>
 
-#include "cluster/control/machine.h"
+#include "cluster/control/sizing/machine.h"
 #include "core/planner/planner.h"
 #include "core/scenario/scenario.h"
 #include "os/clock.h"

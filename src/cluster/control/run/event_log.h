@@ -3,13 +3,13 @@
 #include <map>
 #include <string>
 
-#include "cluster/control/status.h"
+#include "cluster/control/status/status.h"
 #include "results/storage/run_directory.h"
 
 namespace layercast::inline control {
 
 // Turns what the operator does and sees during a run into the run's log. Times are run time.
-class Chronicle {
+class EventLog {
  public:
   void struck(const Fault& fault, Duration now);
   void changed(const NodeState& before, const NodeState& after, Duration now);

@@ -1,12 +1,12 @@
-#include "cluster/control/node_process.h"
+#include "cluster/control/supervisor/node_process.h"
 
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 #include <sys/resource.h>
 
 #include "cluster/collector/collector.h"
-#include "cluster/control/machine.h"
-#include "cluster/control/status.h"
+#include "cluster/control/sizing/machine.h"
+#include "cluster/control/status/status.h"
 #include "cluster/control/stop_request.h"
 #include "cluster/host/host.h"
 #include "cluster/node/data_directory.h"

@@ -1,4 +1,4 @@
-#include "cluster/control/machine.h"
+#include "cluster/control/sizing/machine.h"
 
 #include <sched.h>
 #include <sys/resource.h>

@@ -1,4 +1,4 @@
-#include "cluster/control/sizing.h"
+#include "cluster/control/sizing/sizing.h"
 
 #include <fmt/core.h>
 

@@ -1,4 +1,4 @@
-#include "cluster/control/keeper.h"
+#include "cluster/control/supervisor/supervisor.h"
 
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
@@ -6,8 +6,8 @@
 #include <list>
 
 #include "cluster/control/control.pb.h"
-#include "cluster/control/kept_node.h"
 #include "cluster/control/stop_request.h"
+#include "cluster/control/supervisor/supervised_node.h"
 
 namespace layercast::inline control {
 namespace {
@@ -20,7 +20,7 @@ static_assert(static_cast<int>(FaultKind::kKill) == wire::FaultOrder::KILL &&
               static_cast<int>(FaultKind::kPause) == wire::FaultOrder::PAUSE &&
               static_cast<int>(FaultKind::kCut) == wire::FaultOrder::CUT);
 
-void obey(std::string_view message, KeptNode& node) {
+void obey(std::string_view message, SupervisedNode& node) {
   wire::FaultOrder order;
   if (order.ParseFromArray(message.data(), message.size()) &&
       wire::FaultOrder::Kind_IsValid(order.kind()) && order.seconds() >= 0) {
@@ -31,18 +31,18 @@ void obey(std::string_view message, KeptNode& node) {
 
 }  // namespace
 
-ExitStatus keep_node(const NodeRequest& request) {
+ExitStatus supervise_node(const NodeRequest& request) {
   const ClusterDirectory cluster = ClusterDirectory::open(request.cluster);
   const Node& self = node_named(cluster, request.name);
-  spdlog::set_default_logger(spdlog::stderr_logger_mt(request.name + " keeper"));
+  spdlog::set_default_logger(spdlog::stderr_logger_mt(request.name + " supervisor"));
 
   Loop loop;
   const StopRequest stop(loop);
   Network network(loop, cluster.keys_of(request.name));
-  network.listen(self, Port::kKeeper);
+  network.listen(self, Port::kSupervisor);
 
   ExitStatus status = ExitStatus::kSuccess;
-  KeptNode node(loop, request, {}, [&](const Ending& ending) {
+  SupervisedNode node(loop, request, {}, [&](const Ending& ending) {
     if (ending.exit_status == static_cast<int>(ExitStatus::kBadInput)) {
       status = ExitStatus::kBadInput;  // The node has said why, and would only say it again.
       loop.stop();
@@ -64,14 +64,15 @@ ExitStatus keep_node(const NodeRequest& request) {
   return status;
 }
 
-Keepers::Keepers(Network& network, const Layout& layout, const std::vector<Fault>& faults) {
+SupervisorLinks::SupervisorLinks(Network& network, const Layout& layout,
+                                 const std::vector<Fault>& faults) {
   for (const Fault& fault : faults) {
     std::unique_ptr<Link>& link = links_[fault.node];
-    if (!link) link = network.dial(*layout.find(fault.node), kService, {}, Port::kKeeper);
+    if (!link) link = network.dial(*layout.find(fault.node), kService, {}, Port::kSupervisor);
   }
 }
 
-bool Keepers::strike(const Fault& fault) {
+bool SupervisorLinks::strike(const Fault& fault) {
   wire::FaultOrder order;
   order.set_kind(static_cast<wire::FaultOrder::Kind>(fault.kind));
   order.set_seconds(fault.for_s);

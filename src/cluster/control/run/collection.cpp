@@ -1,6 +1,6 @@
-#include "cluster/control/collection.h"
+#include "cluster/control/run/collection.h"
 
-#include "cluster/control/machine.h"
+#include "cluster/control/sizing/machine.h"
 #include "results/outcomes/gaps.h"
 
 namespace layercast::inline control {

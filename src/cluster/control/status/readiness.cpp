@@ -1,4 +1,4 @@
-#include "cluster/control/readiness.h"
+#include "cluster/control/status/readiness.h"
 
 #include <fmt/format.h>
 

@@ -1,8 +1,8 @@
 #include <gtest/gtest.h>
 
-#include "cluster/control/chronicle.h"
-#include "cluster/control/readiness.h"
-#include "cluster/control/scribe.h"
+#include "cluster/control/run/event_log.h"
+#include "cluster/control/run/state_writer.h"
+#include "cluster/control/status/readiness.h"
 #include "support/stored_run.h"
 #include "support/test_cluster.h"
 
@@ -29,12 +29,12 @@ class Operator : public testing::Test {
     const NodeState before = state(name);
     state(name).reachable = reachable;
     state(name).start = start;
-    chronicle.changed(before, state(name), now);
+    events.changed(before, state(name), now);
   }
 
   TestCluster cluster{2};
   std::vector<NodeState> nodes;
-  Chronicle chronicle;
+  EventLog events;
 };
 
 TEST_F(Operator, CanStartWithoutItsSparesButNotWithoutAHost) {
@@ -67,22 +67,22 @@ TEST_F(Operator, TellsOnceOfWhatHindersATower) {
 TEST_F(Operator, RewritesOnlyTheFileThatChanged) {
   StoredRun run;
   const Path nodes_file = run.directory().path() / "nodes.json";
-  Scribe scribe(cluster.loop, run.directory(), [&] {
-    return Scribe::State{nodes, chronicle.log()};
+  StateWriter writer(cluster.loop, run.directory(), [&] {
+    return StateWriter::State{nodes, events.log()};
   });
-  scribe.save_now();
+  writer.save_now();
   ASSERT_TRUE(remove(nodes_file));
 
   for (const char* host : {"host-1", "host-2"}) {
     sees(host, false, 1, 2s);
-    scribe.save_soon();
+    writer.save_soon();
   }
-  scribe.save_now();
+  writer.save_now();
   EXPECT_EQ(run.directory().log().events.size(), 2);
   EXPECT_FALSE(exists(nodes_file));
 
   state("host-1").pid = 99;
-  scribe.save_now();
+  writer.save_now();
   EXPECT_EQ(read_file(nodes_file), nodes_json(nodes));
 }
 
@@ -91,7 +91,7 @@ TEST_F(Operator, TellsADeathFromASilence) {
   sees("host-2", false, 1, 3s);
   sees("host-1", true, 2, 4s);
   sees("host-2", true, 1, 8s);
-  const RunLog& log = chronicle.log();
+  const RunLog& log = events.log();
   ASSERT_EQ(log.events.size(), 2);
   EXPECT_EQ(log.events[0].what, "died");
   EXPECT_EQ(log.events[0].for_s, 2);
@@ -100,12 +100,12 @@ TEST_F(Operator, TellsADeathFromASilence) {
 }
 
 TEST_F(Operator, LogsItsOwnFaultOnce) {
-  chronicle.struck({FaultKind::kKill, "tower-1", 2, 3}, 2s);
+  events.struck({FaultKind::kKill, "tower-1", 2, 3}, 2s);
   sees("tower-1", false, 1, 2010ms);
   sees("tower-1", true, 2, 5100ms);
-  ASSERT_EQ(chronicle.log().events.size(), 1);
-  EXPECT_EQ(chronicle.log().events[0].what, "kill");
-  EXPECT_EQ(chronicle.log().node_restarts, 1);
+  ASSERT_EQ(events.log().events.size(), 1);
+  EXPECT_EQ(events.log().events[0].what, "kill");
+  EXPECT_EQ(events.log().node_restarts, 1);
 }
 
 TEST_F(Operator, HearsEachChangeOfANode) {
@@ -117,8 +117,9 @@ TEST_F(Operator, HearsEachChangeOfANode) {
   const StatusService service(tower.context, role);
   Network network(cluster.loop, cluster.directory.keys_of(kOperator));
   NodeState heard;
-  const RollCall roster(network, cluster.layout(),
-                        [&](const NodeState& /*before*/, const NodeState& now) { heard = now; });
+  const StatusMonitor monitor(
+      network, cluster.layout(),
+      [&](const NodeState& /*before*/, const NodeState& now) { heard = now; });
 
   ASSERT_TRUE(cluster.loop.run_until([&] { return heard.reachable; }, kPatience));
   EXPECT_FALSE(heard.status.ready);

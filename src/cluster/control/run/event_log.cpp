@@ -1,4 +1,4 @@
-#include "cluster/control/chronicle.h"
+#include "cluster/control/run/event_log.h"
 
 #include "core/scenario/schema.h"
 #include "results/export/json.h"
@@ -13,19 +13,19 @@ constexpr Duration kEcho = std::chrono::milliseconds(500);
 
 std::string_view name_of(FaultKind kind) { return kFaultNames.at(static_cast<std::size_t>(kind)); }
 
-void Chronicle::struck(const Fault& fault, Duration now) {
+void EventLog::struck(const Fault& fault, Duration now) {
   log_.events.push_back(
       {to_seconds(now), fault.node, std::string(name_of(fault.kind)), fault.for_s});
   Duration& until = struck_until_[fault.node];
   until = std::max(until, now + from_seconds(fault.for_s) + kEcho);
 }
 
-bool Chronicle::explained(const std::string& node, Duration now) const {
+bool EventLog::explained(const std::string& node, Duration now) const {
   const auto found = struck_until_.find(node);
   return found != struck_until_.end() && now <= found->second;
 }
 
-void Chronicle::changed(const NodeState& before, const NodeState& after, Duration now) {
+void EventLog::changed(const NodeState& before, const NodeState& after, Duration now) {
   const std::string node = after.node.name();
   const bool restarted = before.start != 0 && before.start != after.start;
   if (restarted) ++log_.node_restarts;

@@ -3,7 +3,7 @@
 #include <functional>
 #include <optional>
 
-#include "cluster/control/node_process.h"
+#include "cluster/control/supervisor/node_process.h"
 #include "core/scenario/scenario.h"
 #include "os/out_of_memory.h"
 #include "os/process.h"
@@ -11,15 +11,15 @@
 namespace layercast::inline control {
 
 // A node as a child process, started again whenever it dies.
-class KeptNode {
+class SupervisedNode {
  public:
   // Told of each end that no fault caused. It may throw, to end the loop.
   using Died = std::function<void(const Ending& ending)>;
 
   // An empty `log` leaves the node this process's standard error.
-  KeptNode(Loop& loop, NodeRequest request, Path log, Died died);
+  SupervisedNode(Loop& loop, NodeRequest request, Path log, Died died);
   // Asks the node to end, and kills it if it does not.
-  ~KeptNode();
+  ~SupervisedNode();
 
   // Notices whether the process has ended. Call it on SIGCHLD.
   void check();
@@ -33,7 +33,7 @@ class KeptNode {
 
  private:
   // One kind of fault, which lasts until the latest end of those that struck.
-  struct Spell {
+  struct ActiveFault {
     Instant end;
     Subscription lift;
 
@@ -42,7 +42,7 @@ class KeptNode {
 
   void start();
   void start_after(Duration delay);
-  void cast(Spell& spell, Duration length, std::function<void()> lift);
+  void apply_for(ActiveFault& fault, Duration length, std::function<void()> lift);
   void tell_cut();
   void signal_group(int number);
   void signal_node(int number);
@@ -57,9 +57,9 @@ class KeptNode {
   Subscription restart_;
   OutOfMemoryWatch memory_;
   Subscription watch_memory_;
-  Spell down_;
-  Spell paused_;
-  Spell cut_;
+  ActiveFault down_;
+  ActiveFault paused_;
+  ActiveFault cut_;
   Subscription cut_reminder_;
 };
 

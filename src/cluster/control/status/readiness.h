@@ -4,7 +4,7 @@
 #include <span>
 #include <string>
 
-#include "cluster/control/status.h"
+#include "cluster/control/status/status.h"
 
 namespace layercast::inline control {
 

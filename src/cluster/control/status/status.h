@@ -39,11 +39,11 @@ struct NodeState {
 };
 
 // The operator's end.
-class RollCall {
+class StatusMonitor {
  public:
   using Changed = std::function<void(const NodeState& before, const NodeState& now)>;
 
-  RollCall(Network& network, const Layout& layout, Changed changed);
+  StatusMonitor(Network& network, const Layout& layout, Changed changed);
 
   // In the layout's order.
   const std::vector<NodeState>& nodes() const { return nodes_; }

@@ -1,4 +1,4 @@
-#include "cluster/control/sizing.h"
+#include "cluster/control/sizing/sizing.h"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>

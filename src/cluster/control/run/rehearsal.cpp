@@ -1,16 +1,16 @@
-#include "cluster/control/rehearsal.h"
+#include "cluster/control/run/rehearsal.h"
 
 #include <fmt/core.h>
 
 #include <atomic>
 
-#include "cluster/control/chronicle.h"
-#include "cluster/control/collection.h"
-#include "cluster/control/keeper.h"
-#include "cluster/control/local_nodes.h"
-#include "cluster/control/readiness.h"
-#include "cluster/control/scribe.h"
+#include "cluster/control/run/collection.h"
+#include "cluster/control/run/event_log.h"
+#include "cluster/control/run/state_writer.h"
+#include "cluster/control/status/readiness.h"
 #include "cluster/control/stop_request.h"
+#include "cluster/control/supervisor/local_nodes.h"
+#include "cluster/control/supervisor/supervisor.h"
 #include "cluster/feed/timekeeper.h"
 #include "core/field/kernel.h"
 
@@ -37,8 +37,8 @@ class Rehearsal {
         cluster_(cluster),
         options_(options),
         network_(loop_, cluster.keys_of(kOperator)),
-        roster_(network_, cluster.layout(),
-                [this](const NodeState& before, const NodeState& after) { saw(before, after); }) {}
+        monitor_(network_, cluster.layout(),
+                 [this](const NodeState& before, const NodeState& after) { saw(before, after); }) {}
 
   Loop& loop() { return loop_; }
   Network& network() { return network_; }
@@ -49,7 +49,7 @@ class Rehearsal {
     await_nodes(limit);
   }
 
-  bool all_ready() const { return nodes().ready == roster_.nodes().size(); }
+  bool all_ready() const { return nodes().ready == monitor_.nodes().size(); }
 
   RunLog broadcast(const Strike& strike, const Collection::AllWell& all_well) {
     start_ = BootClock::now() + lead_time(run_.settings().hosts);
@@ -58,8 +58,8 @@ class Rehearsal {
     const std::vector<Subscription> faults = schedule_faults(strike);
 
     run_to(0s);
-    scribe_.emplace(loop_, run_, [this] { return Scribe::State{roster_.nodes(), log()}; });
-    scribe_->save_now();
+    writer_.emplace(loop_, run_, [this] { return StateWriter::State{monitor_.nodes(), log()}; });
+    writer_->save_now();
     options_.announce("On air.");
     for (std::uint32_t segment = 0; segment < scenario_.segments && !stop_.made(); ++segment) {
       options_.progress("Segments on air", segment, scenario_.segments);
@@ -68,8 +68,8 @@ class Rehearsal {
     options_.progress("Segments on air", scenario_.segments, scenario_.segments);
     run_to(scenario_.deadline_of(scenario_.segments - 1));
     collection.finish(options_.patience, stop_, options_.progress, all_well);
-    scribe_->save_now();
-    scribe_.reset();
+    writer_->save_now();
+    writer_.reset();
     return log();
   }
 
@@ -90,7 +90,7 @@ class Rehearsal {
     return true;
   }
 
-  Readiness nodes() const { return readiness(roster_.nodes(), run_.settings().id); }
+  Readiness nodes() const { return readiness(monitor_.nodes(), run_.settings().id); }
 
   // An obstacle will not go away by itself, so nobody is kept waiting for it.
   void refuse_obstacles() const {
@@ -122,7 +122,7 @@ class Rehearsal {
   }
 
   void await_nodes(Instant limit) {
-    const std::size_t all = roster_.nodes().size();
+    const std::size_t all = monitor_.nodes().size();
     const auto enough = [&] {
       refuse_obstacles();
       const Readiness state = nodes();
@@ -141,12 +141,12 @@ class Rehearsal {
     for (const Fault& fault : scenario_.faults) {
       timers.push_back(loop_.after(from_seconds(fault.at_s) - run_time(), [this, &strike, &fault] {
         const bool struck = strike(fault);
-        options_.announce(fmt::format("At {:g} s: {} {}{}.", fault.at_s, name_of(fault.kind),
-                                      fault.node,
-                                      struck ? "" : " did not happen: no keeper answers there"));
+        options_.announce(
+            fmt::format("At {:g} s: {} {}{}.", fault.at_s, name_of(fault.kind), fault.node,
+                        struck ? "" : " did not happen: no supervisor answers there"));
         if (!struck) return;
-        chronicle_.struck(fault, run_time());
-        if (scribe_) scribe_->save_soon();
+        events_.struck(fault, run_time());
+        if (writer_) writer_->save_soon();
       }));
     }
     return timers;
@@ -157,13 +157,13 @@ class Rehearsal {
     if (start_ && is_tower_newly_hindered(before, after, run_.settings().id)) {
       options_.announce(fmt::format("{}: {}.", after.node.name(), after.status.obstacle));
     }
-    if (!scribe_) return;
-    chronicle_.changed(before, after, run_time());
-    scribe_->save_soon();
+    if (!writer_) return;
+    events_.changed(before, after, run_time());
+    writer_->save_soon();
   }
 
   RunLog log() const {
-    RunLog log = chronicle_.log();
+    RunLog log = events_.log();
     log.kernel = kernel_name();
     return log;
   }
@@ -175,10 +175,10 @@ class Rehearsal {
   Loop loop_;
   const StopRequest stop_{loop_};
   Network network_;
-  RollCall roster_;
-  Chronicle chronicle_;
+  StatusMonitor monitor_;
+  EventLog events_;
   std::optional<Instant> start_;
-  std::optional<Scribe> scribe_;  // While on air.
+  std::optional<StateWriter> writer_;  // While on air.
 };
 
 }  // namespace
@@ -205,9 +205,10 @@ void rehearse_on_this_machine(RunDirectory& run, const Layout& layout,
 void rehearse_on_cluster(RunDirectory& run, const ClusterDirectory& cluster,
                          const RehearsalOptions& options) {
   Rehearsal rehearsal(run, cluster, options);
-  Keepers keepers(rehearsal.network(), cluster.layout(), run.settings().scenario.faults);
+  SupervisorLinks supervisors(rehearsal.network(), cluster.layout(),
+                              run.settings().scenario.faults);
   rehearsal.prepare();
-  const auto strike = [&](const Fault& fault) { return keepers.strike(fault); };
+  const auto strike = [&](const Fault& fault) { return supervisors.strike(fault); };
   run.write_log(rehearsal.broadcast(strike, Collection::cannot_tell));
 }
 

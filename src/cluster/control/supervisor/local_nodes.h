@@ -4,7 +4,7 @@
 #include <memory>
 #include <string>
 
-#include "cluster/control/kept_node.h"
+#include "cluster/control/supervisor/supervised_node.h"
 #include "results/storage/run_directory.h"
 
 namespace layercast::inline control {
@@ -26,7 +26,7 @@ class LocalNodes {
   void collect_endings();
 
   bool tolerant_ = false;
-  std::map<std::string, std::unique_ptr<KeptNode>> nodes_;
+  std::map<std::string, std::unique_ptr<SupervisedNode>> nodes_;
   Subscription endings_;
 };
 

@@ -1,4 +1,4 @@
-#include "cluster/control/status.h"
+#include "cluster/control/status/status.h"
 
 #include <unistd.h>
 
@@ -39,7 +39,7 @@ void StatusService::publish() {
   for (const auto& link : links_) link->send(published_);
 }
 
-RollCall::RollCall(Network& network, const Layout& layout, Changed changed)
+StatusMonitor::StatusMonitor(Network& network, const Layout& layout, Changed changed)
     : changed_(std::move(changed)) {
   for (const Node& node : layout.nodes) nodes_.push_back({.node = node});
   for (NodeState& state : nodes_) {
@@ -53,7 +53,7 @@ RollCall::RollCall(Network& network, const Layout& layout, Changed changed)
   }
 }
 
-void RollCall::hear(NodeState& state, std::string_view message) {
+void StatusMonitor::hear(NodeState& state, std::string_view message) {
   wire::NodeStatus heard;
   if (!heard.ParseFromArray(message.data(), message.size())) return;
   update(state, {.node = state.node,
@@ -64,7 +64,7 @@ void RollCall::hear(NodeState& state, std::string_view message) {
                  .status = {heard.run(), heard.ready(), heard.obstacle()}});
 }
 
-void RollCall::update(NodeState& state, NodeState now) {
+void StatusMonitor::update(NodeState& state, NodeState now) {
   const NodeState before = std::exchange(state, std::move(now));
   changed_(before, state);
 }

@@ -1,0 +1,30 @@
+// On a cluster of machines, each node has a supervisor: its parent process, which starts it again
+// when it dies, and strikes it with the scenario's faults on the operator's order.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <string>
+
+#include "cluster/control/supervisor/node_process.h"
+#include "core/base/error.h"
+#include "core/scenario/scenario.h"
+
+namespace layercast::inline control {
+
+// Makes this process the node's supervisor, until SIGTERM or SIGINT.
+ExitStatus supervise_node(const NodeRequest& request);
+
+// The operator's links to the supervisors of the nodes that a scenario's faults name.
+class SupervisorLinks {
+ public:
+  SupervisorLinks(Network& network, const Layout& layout, const std::vector<Fault>& faults);
+
+  // Whether the order could be sent.
+  bool strike(const Fault& fault);
+
+ private:
+  std::map<std::string, std::unique_ptr<Link>> links_;
+};
+
+}  // namespace layercast::inline control
