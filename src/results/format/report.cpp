@@ -6,6 +6,7 @@
 #include "core/base/bytes.h"
 #include "core/base/error.h"
 #include "results/format/envelope.h"
+#include "results/format/outcome_code.h"
 #include "results/format/report.pb.h"
 #include "results/format/stored_ranges.h"
 
@@ -15,7 +16,6 @@ namespace {
 using namespace std::chrono_literals;
 using Numbers = google::protobuf::RepeatedField<std::uint64_t>;
 
-constexpr unsigned kCauses = static_cast<unsigned>(Cause::kOffAir) + 1;
 // Beyond any run, and near enough for sums of such times not to overflow.
 constexpr Duration kFurthestTime = std::chrono::years(10);
 
@@ -51,9 +51,7 @@ Histogram unpack(const Numbers& packed) {
 
 void pack(const std::vector<Outcome>& outcomes, wire::SealedBatch& sealed) {
   sealed.mutable_outcomes()->resize(outcomes.size());
-  std::ranges::transform(outcomes, sealed.mutable_outcomes()->begin(), [](Outcome outcome) {
-    return static_cast<char>(outcome.layer * kCauses + static_cast<unsigned>(outcome.cause));
-  });
+  std::ranges::transform(outcomes, sealed.mutable_outcomes()->begin(), code_of);
   if (std::ranges::all_of(outcomes, [](Outcome one) { return one.absent == Absence::kPresent; })) {
     return;
   }
@@ -71,14 +69,12 @@ std::uint8_t largest_of(ByteView codes) {
 std::vector<Outcome> unpack_outcomes(const wire::SealedBatch& sealed) {
   const ByteView codes = as_bytes(sealed.outcomes());
   const ByteView absences = as_bytes(sealed.absences());
-  require(largest_of(codes) / kCauses <= kMaxLayers);
+  require(largest_of(codes) < kOutcomeCodes);
   require(largest_of(absences) <= static_cast<std::uint8_t>(Absence::kCutOff));
   require(absences.empty() || absences.size() == codes.size());
 
   std::vector<Outcome> outcomes(codes.size());
-  std::ranges::transform(codes, outcomes.begin(), [](std::uint8_t code) {
-    return Outcome{static_cast<std::uint8_t>(code / kCauses), static_cast<Cause>(code % kCauses)};
-  });
+  std::ranges::transform(codes, outcomes.begin(), outcome_of);
   for (std::size_t seat = 0; seat < absences.size(); ++seat) {
     outcomes[seat].absent = static_cast<Absence>(absences[seat]);
   }
