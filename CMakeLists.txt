@@ -1,7 +1,8 @@
 cmake_minimum_required(VERSION 3.25)
-project(layercast VERSION 0.2.0 LANGUAGES CXX
+project(layercast VERSION 0.3.0 LANGUAGES CXX
   DESCRIPTION "Plans and rehearses the broadcast of layered video to a crowd of phones")
 
+option(LAYERCAST_CORE_ONLY "Build only src/core and its library, without the program" OFF)
 option(LAYERCAST_TESTS "Build the tests" ON)
 option(LAYERCAST_FUZZ "Instrument the code for libFuzzer; needs clang and a sanitizer" OFF)
 set(LAYERCAST_SANITIZE "" CACHE STRING "Sanitizers to build with, as -fsanitize takes them")
@@ -14,9 +15,13 @@ if(LAYERCAST_TESTS)
   enable_testing()
 endif()
 
+add_subdirectory(src/core)
+if(LAYERCAST_CORE_ONLY)
+  return()
+endif()
+
 # Each part depends only on those before it.
 foreach(folder
-    core/base core/field core/coding core/timeline core/channel core/scenario core/planner core/phone
     os results study/simulation study/sweep
     cluster/layout cluster/net cluster/node cluster/feed cluster/store
     cluster/receiver cluster/tower cluster/collector cluster/host cluster/control

@@ -1,8 +1,9 @@
-# Each target first installs what it lacks on Debian 12, with sudo unless you are root.
+# Each target first installs what it lacks on Debian 12 or 13, with sudo unless you are root.
+# Without apt, it lists what it needs.
 #
 #   make            build build/layercast
 #   make run        rehearse Kestrel Arena into a new directory under out/
-#   make test       run the tests
+#   make test       run the tests, but for those that need a browser, an emulator or ffmpeg
 #   make install    install under PREFIX
 #   make deb        write build/layercast_VERSION_ARCH.deb
 #   make lint       check the format, style and types of all code
@@ -10,7 +11,6 @@
 PREFIX ?= /usr/local
 JOBS ?= $(shell nproc)
 
-ETCD := build/etcd-package/usr/bin/etcd
 BUILD := cmake --build build --parallel $(JOBS)
 
 .PHONY: all configure run test install deb lint clean
@@ -19,12 +19,10 @@ BUILD := cmake --build build --parallel $(JOBS)
 all: configure
 	$(BUILD) --target layercast manual
 
-configure: $(ETCD)
-	@scripts/install-packages build
+configure:
+	@scripts/install-packages core build
+	@test -f build/etcd-package/usr/bin/etcd || scripts/fetch-etcd build/etcd-package
 	@test -f build/build.ninja || cmake -S . -B build -G Ninja
-
-$(ETCD):
-	scripts/fetch-etcd build/etcd-package
 
 run: all
 	@mkdir -p out

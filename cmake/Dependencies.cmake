@@ -1,18 +1,33 @@
+# What the core needs.
 find_package(PkgConfig REQUIRED)
 find_package(Threads REQUIRED)
-find_package(CLI11 REQUIRED)
 find_package(fmt REQUIRED)
 find_package(nlohmann_json REQUIRED)
+find_package(tomlplusplus REQUIRED)
+pkg_check_modules(sodium REQUIRED IMPORTED_TARGET libsodium)
+pkg_check_modules(xxhash REQUIRED IMPORTED_TARGET libxxhash)
+
+if(LAYERCAST_TESTS)
+  find_package(GTest REQUIRED)
+  find_package(rapidcheck REQUIRED)
+  pkg_check_modules(isal REQUIRED IMPORTED_TARGET libisal)
+  include(GoogleTest)
+endif()
+
+if(LAYERCAST_CORE_ONLY)
+  return()
+endif()
+
+# What the rest needs.
+find_package(CLI11 REQUIRED)
 find_package(OpenSSL REQUIRED)
 find_package(prometheus-cpp REQUIRED)
 find_package(Protobuf REQUIRED)
 find_package(spdlog REQUIRED)
 find_package(SQLite3 REQUIRED)
 find_package(SQLiteCpp REQUIRED)
-find_package(tomlplusplus REQUIRED)
 pkg_check_modules(httplib REQUIRED IMPORTED_TARGET cpp-httplib)
 pkg_check_modules(isal REQUIRED IMPORTED_TARGET libisal)
-pkg_check_modules(xxhash REQUIRED IMPORTED_TARGET libxxhash)
 pkg_check_modules(zstd REQUIRED IMPORTED_TARGET libzstd)
 
 # The stores run etcd 3.4. The Makefile unpacks it, and the programs look for it beside themselves.
@@ -21,10 +36,4 @@ if(ETCD)
   file(CREATE_LINK ${ETCD} ${PROJECT_BINARY_DIR}/etcd SYMBOLIC)
 else()
   message(WARNING "etcd is missing, and `layercast run` needs it: build with `make`")
-endif()
-
-if(LAYERCAST_TESTS)
-  find_package(GTest REQUIRED)
-  find_package(rapidcheck REQUIRED)
-  include(GoogleTest)
 endif()

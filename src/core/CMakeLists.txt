@@ -1,0 +1,14 @@
+# The parts go into the shared library as they are. Without interposition, that costs no speed.
+set(CMAKE_POSITION_INDEPENDENT_CODE ON)
+add_compile_options(-fno-semantic-interposition)
+
+# Each part depends only on those before it.
+foreach(folder base field coding timeline channel scenario planner phone)
+  add_subdirectory(${folder})
+endforeach()
+
+if(LAYERCAST_TESTS)
+  get_property(parts GLOBAL PROPERTY LAYERCAST_PARTS)
+  list(TRANSFORM parts REPLACE "(.+)" "$<TARGET_FILE:\\1>")
+  add_test(NAME core-is-pure COMMAND ${PROJECT_SOURCE_DIR}/tests/core/check-purity ${CMAKE_NM} ${parts})
+endif()
