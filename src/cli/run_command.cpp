@@ -131,7 +131,12 @@ class RunCommand : public Command {
   ExitStatus show(const RunDirectory& run, const std::function<void()>& rehearse) const {
     LiveView view(run.path());
     announce("Watch it at " + view.url());
-    rehearse();
+    try {
+      rehearse();
+    } catch (const MachineFailure&) {
+      refuse_full_disk(out_);
+      throw;
+    }
     return present_verdict(run, json_, &view);
   }
 

@@ -19,8 +19,12 @@ ExitStatus present_verdict(const RunDirectory& run, bool json, LiveView* view) {
   }
   const nlohmann::ordered_json data = ReportData(run.settings(), Extent::kWholeRun).of(verdict);
   if (view != nullptr) view->finish(data);
-  write_file(run.page_file(), report_page(data));
-  if (!json) fmt::print("\nCharts: {}\n", run.page_file().string());
+  if (is_writable(run.path())) {
+    write_file(run.page_file(), report_page(data));
+    if (!json) fmt::print("\nCharts: {}\n", run.page_file().string());
+  } else {
+    fmt::print(stderr, "note: {} is read-only, so no page was written\n", run.path().string());
+  }
   return verdict.ruling == Ruling::kKept ? ExitStatus::kSuccess : ExitStatus::kNotKept;
 }
 

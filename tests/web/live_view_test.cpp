@@ -60,9 +60,9 @@ TEST_F(LiveViewTest, ServesNothingElseAndNothingUnderAnotherName) {
 }
 
 TEST_F(LiveViewTest, SaysWhyWhenTheRunCannotBeRead) {
-  write_file(run.directory().path() / "log.json", "{");
+  write_file(run.directory().path() / "written-off.json", "{");
   EXPECT_EQ(get("/").status, 503);
-  EXPECT_THAT(get("/").body, HasSubstr("log.json is damaged"));
+  EXPECT_THAT(get("/").body, HasSubstr("written-off.json is damaged"));
 }
 
 }  // namespace

@@ -1,11 +1,13 @@
 #include "core/base/files.h"
 
 #include <fcntl.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <array>
 #include <cerrno>
 #include <fstream>
+#include <optional>
 
 #include "core/base/error.h"
 
@@ -21,6 +23,22 @@ bool write_all(const Descriptor& file, std::string_view content) {
     if (written > 0) content.remove_prefix(written);
   }
   return true;
+}
+
+std::optional<dev_t> device_of(const Path& path) {
+  struct stat status {};
+  return stat(path.c_str(), &status) == 0 ? std::optional(status.st_dev) : std::nullopt;
+}
+
+// The highest directory on the same file system. `path` need not exist.
+Path mount_point_of(const Path& path) {
+  std::error_code ignored;
+  Path point = std::filesystem::weakly_canonical(std::filesystem::absolute(path), ignored);
+  while (point.has_relative_path() &&
+         (!device_of(point) || device_of(point) == device_of(point.parent_path()))) {
+    point = point.parent_path();
+  }
+  return point;
 }
 
 void sync_with(int (*system_call)(int), const Path& path) {
@@ -78,6 +96,7 @@ void write_file(const Path& path, std::string_view content, Readers readers) {
       rename(draft.c_str(), path.c_str()) != 0) {
     const int cause = errno;
     unlink(draft.c_str());
+    if (cause == ENOSPC) throw full_disk(path);
     errno = cause;
     throw_errno("cannot write " + path.string());
   }
@@ -90,9 +109,24 @@ void make_directory(const Path& path) {
   make_directory(directory_of(path));
   std::filesystem::create_directory(path, error);
   if (error == std::errc::file_exists) throw BadInput(path.string() + " is not a directory");
+  if (error == std::errc::no_space_on_device) throw full_disk(path);
   if (error) throw MachineFailure("cannot create " + path.string() + ": " + error.message());
   sync_directory(directory_of(path));
 }
+
+MachineFailure full_disk(const Path& path) {
+  return MachineFailure("the disk at " + mount_point_of(path).string() +
+                        " is full: no space left for " + path.string());
+}
+
+void refuse_full_disk(const Path& path) {
+  constexpr std::uintmax_t kNextToNothing = 1 << 20;
+  std::error_code unknown;
+  const std::uintmax_t room = std::filesystem::space(mount_point_of(path), unknown).available;
+  if (!unknown && room < kNextToNothing) throw full_disk(path);
+}
+
+bool is_writable(const Path& directory) { return access(directory.c_str(), W_OK) == 0; }
 
 void sync_directory(const Path& path) { sync_with(fsync, path); }
 

@@ -5,6 +5,8 @@
 #include <string_view>
 #include <utility>
 
+#include "core/base/error.h"
+
 namespace layercast::inline base {
 
 using Path = std::filesystem::path;
@@ -45,6 +47,15 @@ void write_file(const Path& path, std::string_view content, Readers readers = Re
 // Creates the directory and its parents so that they survive a power loss. A file in the way is
 // BadInput.
 void make_directory(const Path& path);
+
+// Says that there is no room for `path`, and names its disk by the mount point.
+MachineFailure full_disk(const Path& path);
+
+// Throws that if the disk has next to no room left. Many failures have no other sign of it.
+void refuse_full_disk(const Path& path);
+
+// Whether this process may create files there.
+bool is_writable(const Path& directory);
 
 // Makes the directory's entries survive a power loss.
 void sync_directory(const Path& path);

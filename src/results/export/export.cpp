@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "core/scenario/wording.h"
 #include "results/export/csv.h"
 #include "results/outcomes/outcome_reader.h"
 
@@ -30,6 +31,13 @@ class RowEnd {
   Outcome outcome_;
   std::string text_;
 };
+
+void refuse_damage(const Damage& damage, std::uint64_t unreported) {
+  if (damage.unreadable_stores.empty() && damage.refused_reports == 0) return;
+  throw BadInput(fmt::format(
+      "there is no row for {}: {}", counted(unreported, "outcome"),
+      damage.unreadable_stores.empty() ? damage.first_refusal : *damage.unreadable_stores.begin()));
+}
 
 }  // namespace
 
@@ -62,7 +70,10 @@ std::uint64_t export_outcomes(const RunDirectory& run,
       }
     }
   }
-  write(block);
+  const bool has_rows = unreported < std::uint64_t{scenario.phones()} * scenario.segments;
+  if (has_rows) write(block);
+  if (unreported > 0) refuse_damage(reader.damage(), unreported);
+  if (!has_rows) throw BadInput(run.path().string() + " holds no outcomes");
   return unreported;
 }
 

@@ -10,7 +10,8 @@ namespace layercast::inline results {
 
 // Streams the run's outcomes as CSV, ordered by segment and then phone, under the heading
 // "segment,phone,group,layer,cause,absent". An unreported outcome has no row. Returns how many
-// those are.
+// those are. Throws BadInput, after the rows that there are, if there are none or if damage to a
+// store may have cost some.
 std::uint64_t export_outcomes(const RunDirectory& run,
                               const std::function<void(std::string_view text)>& write);
 

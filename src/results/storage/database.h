@@ -15,6 +15,11 @@
 
 namespace layercast::inline results {
 
+// Gives a new file one bit that stays with it. The first Database to write it syncs that.
+void stamp_database(const Path& file);
+// False too if the file cannot be read.
+bool is_stamped_database(const Path& file);
+
 class Database {
  public:
   struct Schema {

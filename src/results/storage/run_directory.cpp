@@ -4,10 +4,13 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <array>
 #include <cerrno>
 
 #include "core/base/error.h"
 #include "results/export/json.h"
+#include "results/storage/checksummed_json.h"
+#include "results/storage/database.h"
 #include "results/storage/plan_store.h"
 
 namespace layercast::inline results {
@@ -23,6 +26,9 @@ constexpr const char* kLogFile = "log.json";
 constexpr const char* kPageFile = "report.html";
 constexpr const char* kWriteOffsFile = "written-off.json";
 constexpr const char* kNodesDirectory = "nodes";
+// Their stamp says that the run's JSON files were written with checksums, as those of 0.2.0 were
+// not. So a file that has lost its checksum cannot pass for one of that release.
+constexpr std::array kDatabases{kOutcomesFile, kPlansFile};
 constexpr unsigned kFormat = 1;
 
 BadInput taken(const Path& path) {
@@ -36,22 +42,8 @@ bool belongs(const Plan& plan, const RunSettings& settings) {
          plan.allocation.schedule.size() == scenario.budget;
 }
 
-void write_json(const Path& file, Json content) {
-  content["format"] = kFormat;
-  write_file(file, json_text(content, 1) + "\n");
-}
-
-// What `convert` makes of the file, or an empty value if there is no file.
-template <typename Convert>
-auto read_json(const Path& file, const Convert& convert) -> decltype(convert(Json())) {
-  if (!fs::exists(file)) return {};
-  try {
-    const Json content = Json::parse(read_file(file));
-    refuse_newer_format(file.string(), content.at("format"), kFormat);
-    return convert(content);
-  } catch (const Json::exception& error) {
-    throw BadInput(fmt::format("{} is damaged: {}", file.string(), error.what()));
-  }
+BadInput changed(const Path& file) {
+  return BadInput(file.string() + " fails its checksum: it was damaged or edited after the run");
 }
 
 }  // namespace
@@ -64,10 +56,32 @@ void from_json(const Json& json, NodeEvent& event) {
   event = {json.at("at_s"), json.at("node"), json.at("what"), json.at("for_s")};
 }
 
-RunDirectory::RunDirectory(Path path, RunSettings settings)
+RunDirectory::RunDirectory(Path path, RunSettings settings, bool checksummed)
     : path_(std::move(path)),
       settings_(std::move(settings)),
+      checksummed_(checksummed),
       plans_(std::make_shared<PlanStore>(path_ / kPlansFile)) {}
+
+void RunDirectory::write_json(const char* name, Json content) const {
+  content["format"] = kFormat;
+  write_file(path_ / name, with_checksum(json_text(content, 1), settings_.id) + "\n");
+}
+
+template <typename Convert>
+auto RunDirectory::read_json(const char* name, const Convert& convert) const {
+  const Path file = path_ / name;
+  if (!fs::exists(file)) return decltype(convert(Json())){};
+  const std::string text = read_file(file);
+  try {
+    const Json content = Json::parse(text);
+    refuse_newer_format(file.string(), content.at("format"), kFormat);
+    const bool needs_checksum = checksummed_ || content.contains("checksum");
+    if (needs_checksum && !passes_checksum(text, settings_.id)) throw changed(file);
+    return convert(content);
+  } catch (const Json::exception&) {
+    throw BadInput(file.string() + (text.empty() ? " is empty" : " is damaged"));
+  }
+}
 
 void RunDirectory::refuse_if_taken(const Path& path) {
   if (path.empty()) throw BadInput("--out names no directory");
@@ -84,18 +98,20 @@ void RunDirectory::refuse_if_taken(const Path& path) {
 RunDirectory RunDirectory::create(const Path& path, const RunSettings& settings) {
   refuse_if_taken(path);
   make_directory(path);
-  RunDirectory run(path, settings);
+  RunDirectory run(path, settings, true);
   // Whoever creates the outcomes' file has the directory. The settings come last, so a reader
   // that finds them finds the rest.
   constexpr mode_t kAnyone = 0666;
   if (!Descriptor(
           ::open(run.outcomes_file().c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, kAnyone))) {
     if (errno == EEXIST) throw taken(path);
+    if (errno == ENOSPC) throw full_disk(path);
     throw_errno("cannot write in " + path.string());
   }
+  for (const char* name : kDatabases) stamp_database(path / name);
   const ReportStore outcomes(run.outcomes_file(), ReportStore::Access::kReadWrite);
   run.add_plans({});
-  write_file(path / kSettingsFile, serialize(settings));
+  write_file(path / kSettingsFile, with_checksum(serialize(settings), settings.id));
   return run;
 }
 
@@ -106,11 +122,16 @@ RunDirectory RunDirectory::open(const Path& path) {
     throw BadInput(path.string() + " holds no run; name the --out of a simulate or a run");
   }
   const std::string text = read_file(file);
+  RunSettings settings;
   try {
-    return {path, parse_run_settings(text)};
+    settings = parse_run_settings(without_checksum(text));
   } catch (const BadInput& refusal) {
     throw BadInput(file.string() + ": " + refusal.what());
   }
+  const auto stamped = [&](const char* name) { return is_stamped_database(path / name); };
+  const bool checksummed = has_checksum(text) || std::ranges::any_of(kDatabases, stamped);
+  if (checksummed && !passes_checksum(text, settings.id)) throw changed(file);
+  return {path, std::move(settings), checksummed};
 }
 
 Path RunDirectory::outcomes_file() const { return path_ / kOutcomesFile; }
@@ -127,8 +148,8 @@ std::vector<Path> RunDirectory::report_files() const {
     if (node.filename().string().starts_with("collector-")) files.push_back(node / kReportsFile);
   }
   std::ranges::sort(files);
-  files.insert(files.begin(), outcomes_file());
   std::erase_if(files, [](const Path& file) { return !fs::exists(file); });
+  files.insert(files.begin(), outcomes_file());
   return files;
 }
 
@@ -137,22 +158,27 @@ Path RunDirectory::page_file() const { return path_ / kPageFile; }
 void RunDirectory::add_plans(std::span<const Plan> plans) { plans_->add(plans); }
 
 std::optional<Plan> RunDirectory::plan(std::uint32_t segment) const {
-  std::optional<Plan> plan = plans_->find(segment);
-  if (plan && !belongs(*plan, settings_)) {
-    throw BadInput(fmt::format("{} holds plans of another run", (path_ / kPlansFile).string()));
+  try {
+    std::optional<Plan> plan = plans_->find(segment);
+    if (plan && (plan->segment != segment || !belongs(*plan, settings_))) {
+      throw BadInput("it holds the plan of another run or segment");
+    }
+    return plan;
+  } catch (const BadInput& refusal) {
+    throw BadInput(
+        fmt::format("{}, segment {}: {}", (path_ / kPlansFile).string(), segment, refusal.what()));
   }
-  return plan;
 }
 
 void RunDirectory::write_log(const RunLog& log) {
   Json content{
       {"events", log.events}, {"node_restarts", log.node_restarts}, {"kernel", log.kernel}};
   if (log.cpu_seconds) content["cpu_seconds"] = *log.cpu_seconds;
-  write_json(path_ / kLogFile, std::move(content));
+  write_json(kLogFile, std::move(content));
 }
 
 RunLog RunDirectory::log() const {
-  return read_json(path_ / kLogFile, [](const Json& content) {
+  return read_json(kLogFile, [](const Json& content) {
     RunLog log{.events = content.at("events"),
                .node_restarts = content.at("node_restarts"),
                .kernel = content.at("kernel")};
@@ -163,11 +189,11 @@ RunLog RunDirectory::log() const {
 
 void RunDirectory::write_off(std::set<std::uint32_t> hosts) {
   hosts.merge(written_off());
-  write_json(path_ / kWriteOffsFile, {{"hosts", hosts}});
+  write_json(kWriteOffsFile, {{"hosts", hosts}});
 }
 
 std::set<std::uint32_t> RunDirectory::written_off() const {
-  return read_json(path_ / kWriteOffsFile, [](const Json& content) {
+  return read_json(kWriteOffsFile, [](const Json& content) {
     return content.at("hosts").get<std::set<std::uint32_t>>();
   });
 }

@@ -50,7 +50,7 @@ class RunDirectory {
   static void refuse_if_taken(const Path& path);
   // Of two that race for one path, one throws BadInput.
   static RunDirectory create(const Path& path, const RunSettings& settings);
-  // Throws BadInput if `path` holds no run, or one in a newer format.
+  // Throws BadInput if `path` holds no run, or one whose settings are damaged or in a newer format.
   static RunDirectory open(const Path& path);
 
   const Path& path() const { return path_; }
@@ -61,7 +61,7 @@ class RunDirectory {
   // A local run's data directory for a node. Outcomes are read from the union of
   // outcomes_file() and every collector's kReportsFile in these.
   Path node_directory(const std::string& node) const;
-  // Those of the files above that exist.
+  // outcomes_file(), and the collectors' files that exist.
   std::vector<Path> report_files() const;
   Path page_file() const;
 
@@ -71,6 +71,7 @@ class RunDirectory {
   std::optional<Plan> plan(std::uint32_t segment) const;
 
   void write_log(const RunLog& log);
+  // Throws BadInput if the file is damaged, as does written_off().
   RunLog log() const;
 
   // Gives up on these hosts' unreported outcomes, from now on. Hosts are counted from 0 here.
@@ -78,10 +79,16 @@ class RunDirectory {
   std::set<std::uint32_t> written_off() const;
 
  private:
-  RunDirectory(Path path, RunSettings settings);
+  RunDirectory(Path path, RunSettings settings, bool checksummed);
+
+  void write_json(const char* name, nlohmann::ordered_json content) const;
+  // What `convert` makes of the file, or an empty value if there is no file.
+  template <typename Convert>
+  auto read_json(const char* name, const Convert& convert) const;
 
   Path path_;
   RunSettings settings_;
+  bool checksummed_;
   std::shared_ptr<PlanStore> plans_;
 };
 

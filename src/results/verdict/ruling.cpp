@@ -113,6 +113,10 @@ Sentences notes_on(const RunSettings& settings, const Verdict& verdict) {
   for (const std::string& failure : verdict.damage.unreadable_stores) {
     notes.push_back(fmt::format("A store was passed over: {}.", failure));
   }
+  if (!verdict.log_damage.empty()) {
+    notes.push_back(fmt::format("The faults, the nodes' restarts and the CPU time are unknown: {}.",
+                                verdict.log_damage));
+  }
   if (verdict.damage.refused_reports > 0) {
     notes.push_back(fmt::format("Passed over {}; the first because {}.",
                                 counted(verdict.damage.refused_reports, "stored report"),

@@ -78,7 +78,12 @@ double Verdict::cpu_seconds() const {
 
 Verdict compute_verdict(const RunDirectory& run, Extent extent, const Progress& progress) {
   const RunSettings& settings = run.settings();
-  Verdict verdict{.log = run.log()};
+  Verdict verdict;
+  try {
+    verdict.log = run.log();
+  } catch (const BadInput& damage) {
+    verdict.log_damage = damage.what();
+  }
   OutcomeReader reader(run);
   Evidence evidence(run, verdict);
   Tally tally(settings, evidence.written_off());

@@ -50,6 +50,8 @@ struct Verdict {
   std::uint32_t slowest_host = 0;
   Damage damage;
   RunLog log;
+  // Why the log is empty, if it could not be read. No ruling rests on it.
+  std::string log_damage;
 
   double cpu_seconds() const;
 };
