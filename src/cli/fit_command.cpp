@@ -6,8 +6,8 @@
 #include "cli/scenario_options.h"
 #include "core/channel/fit.h"
 #include "core/scenario/limits.h"
-#include "core/scenario/setting.h"
-#include "core/scenario/trace_file.h"
+#include "core/scenario/schema/setting.h"
+#include "core/scenario/tables/trace_file.h"
 #include "core/scenario/wording.h"
 #include "results/export/json.h"
 

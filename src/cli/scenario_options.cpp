@@ -11,6 +11,8 @@ void ScenarioOptions::declare(Options& options) {
   options.optional("--seed", request_.seed, "The seed of all losses, sizes and coefficients");
   options.optional("--set", request_.settings,
                    "Change a key, as in coding.scheme=plain or 'group.*.burst_ms=40'");
+  options.flag("--freeze", request_.freeze,
+               "Plan for the file's channels; changes to them reach only the phones");
   options.flag("--assume-independent", request_.assume_independent,
                "Plan as if there were no bursts; the phones still see them");
   options.flag("--best-effort", request_.best_effort, "Go on although the budget is too small");

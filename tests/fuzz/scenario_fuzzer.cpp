@@ -1,8 +1,8 @@
 // The input is a scenario file, and then --set options, each after a zero byte.
 #include "core/base/bytes.h"
-#include "core/scenario/document.h"
+#include "core/scenario/file/document.h"
 #include "core/scenario/run_settings.h"
-#include "core/scenario/schema.h"
+#include "core/scenario/schema/schema.h"
 
 namespace layercast {
 namespace {
@@ -13,7 +13,7 @@ class NoFiles : public Attachments {
   Video read_files(const Setting& files, std::uint32_t /*segments*/) override {
     files.refuse("no files");
   }
-  LossTrace read_trace(const Setting& trace) override { trace.refuse("no files"); }
+  TraceReplay read_trace(const Setting& trace) override { trace.refuse("no files"); }
 };
 
 Scenario read(std::string_view text) {

@@ -23,8 +23,8 @@ const Plan& Committer::propose(const RunSettings& settings, std::uint32_t segmen
     proposal_.reset();
     run_ = settings.id;
     scenario_ = settings.scenario;
-    scenario_.assume_independent |= options_.assume_independent;
-    const bool hint_fits = scenario_.assume_independent == settings.scenario.assume_independent;
+    if (options_.assume_independent) assume_independent(scenario_);
+    const bool hint_fits = scenario_.assumption == settings.scenario.assumption;
     planner_.emplace(scenario_, hint_fits ? settings.planner_hint : std::string());
   }
   if (!proposal_ || proposal_->segment != segment) {

@@ -76,7 +76,7 @@ Assessment assess(const Planner& planner, const Progress& progress) {
       .mean_multiply_adds = mean_multiply_adds(memory.crowds().unseen, choice.allocation),
       .groups = std::move(prediction.groups),
       .mean_kbps = prediction.mean_kbps};
-  if (scenario.assume_independent) {
+  if (memory.scenario().assumption != Assumption::kNone) {
     assessment.with_bursts = predict(memory.scenario(), sizes, choice.allocation);
   }
   return assessment;

@@ -131,7 +131,7 @@ Comparison on_true_channels(const std::string& name, const Assessment& assessmen
 }
 
 Comparison independent_loss(Scenario scenario) {
-  scenario.assume_independent = true;
+  assume_independent(scenario);
   scenario.coding.packets.clear();
   return on_true_channels("independent-loss", assess(Planner(scenario)));
 }

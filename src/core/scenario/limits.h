@@ -14,6 +14,9 @@ inline constexpr std::uint32_t kMaxSegmentMs = 60'000;
 inline constexpr std::uint32_t kMaxDeadlineMs = 600'000;
 inline constexpr std::uint32_t kMaxPlanAhead = 10'000;
 inline constexpr std::uint32_t kMaxFaults = 10'000;
+inline constexpr std::uint32_t kMaxEvents = 1'000;
+inline constexpr std::uint32_t kMaxModes = 16;
+inline constexpr double kLongestRunS = double{kMaxSegments} * kMaxSegmentMs / 1000;
 inline constexpr std::size_t kMaxNameBytes = 200;
 
 inline constexpr std::uint32_t kMaxPacketBytes = 16'384;
@@ -24,7 +27,8 @@ inline constexpr std::uint64_t kMaxAirBytes = 256 << 20;
 inline constexpr std::uint32_t kMaxLayerPackets = 10'000;
 
 inline constexpr std::size_t kMaxSizeRows = 100'000;
-// Of all groups together.
+inline constexpr std::size_t kMaxTraceFiles = 10'000;
+// Of all traces together.
 inline constexpr std::uint32_t kMaxTracePackets = 10'000'000;
 inline constexpr double kMinIntervalMs = 0.001;
 inline constexpr double kMaxIntervalMs = 60'000;

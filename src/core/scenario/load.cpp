@@ -5,10 +5,10 @@
 #include <algorithm>
 #include <cmath>
 
-#include "core/scenario/document.h"
-#include "core/scenario/file_attachments.h"
+#include "core/scenario/file/document.h"
+#include "core/scenario/file/file_attachments.h"
 #include "core/scenario/limits.h"
-#include "core/scenario/trace_file.h"
+#include "core/scenario/tables/trace_file.h"
 #include "core/scenario/wording.h"
 
 namespace layercast::inline scenario {
@@ -42,12 +42,15 @@ void add_notes(const Scenario& scenario, std::vector<std::string>& notes) {
     }
   }
   const double end_s = to_seconds(scenario.deadline_of(scenario.segments - 1));
-  const auto late = std::ranges::count_if(scenario.faults,
-                                          [&](const Fault& fault) { return fault.at_s >= end_s; });
-  if (late > 0) {
+  const auto note_late = [&](const auto& items, std::string_view noun) {
+    const auto late =
+        std::ranges::count_if(items, [&](const auto& item) { return item.at_s >= end_s; });
+    if (late == 0) return;
     notes.push_back(fmt::format("the run ends at {} s, too early for {}.", to_text(end_s),
-                                counted(late, "fault")));
-  }
+                                counted(late, noun)));
+  };
+  note_late(scenario.events, "event");
+  note_late(scenario.faults, "fault");
 }
 
 // Gives each group the whole part of its exact share, and at least one phone. The rest go to the
@@ -87,23 +90,34 @@ void scale_phones(std::vector<Group>& groups, std::uint32_t old_total, std::uint
 }  // namespace
 
 LoadedScenario load_scenario(const ScenarioRequest& request) {
-  Document document(read_file(request.file, kMaxScenarioFileBytes), request.file);
+  const Document as_written(read_file(request.file, kMaxScenarioFileBytes), request.file);
+  Document document = as_written;
   for (const std::string& setting : request.settings) document.set(setting, "--set " + setting);
   for (const std::string& setting : request.varied) document.set(setting, "--vary " + setting);
   if (request.segments) document.set(fmt::format("segments={}", *request.segments), "--segments");
 
   LoadedScenario loaded;
   Scenario& scenario = loaded.scenario;
-  try {
-    FileAttachments attachments(request.file.parent_path(), loaded.notes);
-    scenario = read_scenario(document.root(), attachments);
-  } catch (const BadSetting& error) {
-    throw BadInput(document.locate(error));
+  const auto read = [&](const Document& from, const auto& reader) {
+    try {
+      FileAttachments attachments(request.file.parent_path(), loaded.notes);
+      reader(from.root(), attachments);
+    } catch (const BadSetting& error) {
+      throw BadInput(from.locate(error));
+    }
+  };
+  read(document, [&](const Setting& root, Attachments& attachments) {
+    scenario = read_scenario(root, attachments);
+  });
+  if (request.freeze) {
+    read(as_written, [&](const Setting& root, Attachments& attachments) {
+      assume_channels_of(root, scenario, attachments);
+    });
   }
   if (scenario.name.empty() && is_name(request.file.stem())) scenario.name = request.file.stem();
   if (request.phones) scale_phones(scenario.groups, scenario.phones(), *request.phones);
   scenario.seed = request.seed.value_or(scenario.seed);
-  scenario.assume_independent = request.assume_independent;
+  if (request.assume_independent) assume_independent(scenario);
   scenario.best_effort = request.best_effort;
   add_notes(scenario, loaded.notes);
   return loaded;

@@ -20,6 +20,8 @@ struct ScenarioRequest {
   std::vector<std::string> settings;  // Each is KEY=VALUE.
   bool assume_independent = false;
   bool best_effort = false;
+  // The planner sees the channels as the file has them.
+  bool freeze = false;
   // The KEY=VALUE of one point of a sweep, applied after `settings`.
   std::vector<std::string> varied;
 };

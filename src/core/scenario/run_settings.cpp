@@ -4,14 +4,16 @@
 
 #include "core/base/bytes.h"
 #include "core/scenario/limits.h"
-#include "core/scenario/schema.h"
+#include "core/scenario/schema/schema.h"
 
 namespace layercast::inline scenario {
 namespace {
 
 using Json = nlohmann::json;
 
-constexpr std::uint32_t kFormat = 1;
+constexpr std::uint32_t kFormat = 2;
+
+constexpr std::array<std::string_view, 3> kAssumptionNames{"none", "frozen", "independent"};
 
 // A trace is stored as hexadecimal digits, with the earliest packet in each digit's lowest bit.
 constexpr std::string_view kDigits = "0123456789abcdef";
@@ -30,44 +32,92 @@ Json keys_of(const SlotBursts& process) {
 }
 
 Json keys_of(const GilbertElliott& chain) {
-  return {{"gilbert_elliott",
-           {{"p", chain.p},
-            {"r", chain.r},
-            {"loss_good", chain.loss_good},
-            {"loss_bad", chain.loss_bad}}}};
+  Json table{
+      {"p", chain.p}, {"r", chain.r}, {"loss_good", chain.loss_good}, {"loss_bad", chain.loss_bad}};
+  if (chain.step_ms > 0) table["step_ms"] = chain.step_ms;
+  return {{"gilbert_elliott", table}};
 }
 
-Json keys_of(const TraceReplay& replay) {
-  const std::span<const std::uint8_t> lost = replay.spots.front()->lost();
+Json document_of(const LossTrace& trace) {
+  const std::span<const std::uint8_t> lost = trace.lost();
   std::string digits(divide_up(lost.size(), kPacketsPerDigit), 0);
   for (std::size_t i = 0; i < lost.size(); ++i) {
     digits[i / kPacketsPerDigit] |= static_cast<char>(lost[i] << i % kPacketsPerDigit);
   }
   for (char& digit : digits) digit = kDigits[digit];
-  return {
-      {"trace", {{"packets", lost.size()}, {"lost", digits}, {"interval_ms", replay.interval_ms}}}};
+  return {{"packets", lost.size()}, {"lost", digits}};
 }
 
-Json document_of(const Group& group) {
-  Json table = std::visit([](const auto& process) { return keys_of(process); }, group.loss.process);
+Json document_of(const TraceReplay& replay) {
+  Json table{{"interval_ms", replay.interval_ms}};
+  for (const auto& spot : replay.spots) table["spots"].push_back(document_of(*spot));
+  return table;
+}
+
+Json keys_of(const TraceReplay& replay) { return {{"trace", document_of(replay)}}; }
+
+Json document_of(const SharedFades& fades) {
+  return {{"loss", fades.loss}, {"burst_ms", fades.burst_ms}};
+}
+
+// All but the cell's fades.
+Json keys_of(const LossModel& model, const std::vector<Mode>& modes) {
+  Json table{{"corrupt", model.corrupt}};
+  if (!has_trace_for_each_mode(model)) {
+    table.update(std::visit([](const auto& process) { return keys_of(process); }, model.process));
+  }
+  if (model.group_fades) table["shared_fades"] = document_of(*model.group_fades);
+  for (std::size_t mode = 0; mode < model.modes.size(); ++mode) {
+    const auto& [extra, trace] = model.modes[mode];
+    table["mode_loss"][modes[mode].name] = loss_document(extra);
+    if (trace) table["mode_trace"][modes[mode].name] = document_of(*trace);
+  }
+  return table;
+}
+
+Json document_of(const Group& group, const std::vector<Mode>& modes) {
+  const auto whole = [&](const LossModel& model) {
+    Json table = keys_of(model, modes);
+    if (model.cell_fades) table["cell_fades"] = document_of(*model.cell_fades);
+    return table;
+  };
+  Json table = whole(group.loss);
+  if (group.assumed) {
+    if (Json assumed = whole(*group.assumed); assumed != table)
+      table["assumed"] = std::move(assumed);
+  }
+  table.erase("cell_fades");
   table.update({{"name", group.name},
                 {"phones", group.phones},
                 {"target_layer", group.target_layer},
-                {"coverage", group.coverage},
-                {"corrupt", group.loss.corrupt}});
+                {"coverage", group.coverage}});
+  return table;
+}
+
+Json document_of(const ChannelEvent& event, const Scenario& scenario) {
+  Json table = keys_of(event.loss, scenario.modes);
+  table.update({{"at_s", event.at_s}, {"for_s", event.for_s}});
+  for (const std::size_t group : event.groups)
+    table["group"].push_back(scenario.groups[group].name);
   return table;
 }
 
 Json document_of(const Video& video) {
-  if (video.files.empty()) return {{"sizes", video.sizes}, {"variation", video.variation}};
-  return {{"files", {{"pattern", video.files}, {"sizes", video.sizes}}}};
+  Json table{{"variation", video.variation}, {"layering_overhead", video.layering_overhead}};
+  if (video.files.empty()) {
+    table["sizes"] = video.sizes;
+  } else {
+    table["files"] = {{"pattern", video.files}, {"sizes", video.sizes}};
+  }
+  return table;
 }
 
-Json document_of(const Coding& coding) {
+Json document_of(const Coding& coding, const std::vector<Mode>& modes) {
   Json table{{"scheme", kSchemeNames[static_cast<std::size_t>(coding.scheme)]},
              {"field", static_cast<unsigned>(coding.field)}};
   if (!coding.density.empty()) table["density"] = coding.density;
   if (!coding.packets.empty()) table["packets"] = coding.packets;
+  for (const std::uint8_t mode : coding.modes) table["mode"].push_back(modes[mode].name);
   return table;
 }
 
@@ -85,17 +135,29 @@ Json document_of(const Scenario& scenario) {
              {"segments", scenario.segments},
              {"segment_ms", scenario.segment_ms},
              {"deadline_ms", scenario.deadline_ms},
-             {"packet_bytes", scenario.packet_bytes},
              {"budget", scenario.budget},
              {"promise", scenario.promise},
              {"plan_for", scenario.plan_for},
+             {"protect", kProtectNames[static_cast<std::size_t>(scenario.protect)]},
+             {"spread_edge", scenario.spread_edge},
              {"plan_ahead", scenario.plan_ahead},
              {"video", document_of(scenario.video)},
-             {"coding", document_of(scenario.coding)}};
+             {"coding", document_of(scenario.coding, scenario.modes)}};
+  if (scenario.spread_ms) table["spread_ms"] = *scenario.spread_ms;
+  if (scenario.modes.empty()) table["packet_bytes"] = scenario.packet_bytes;
+  for (const auto& [name, packet_bytes] : scenario.modes) {
+    table["mode"].push_back({{"name", name}, {"packet_bytes", packet_bytes}});
+  }
+  if (const auto& fades = scenario.groups.front().loss.cell_fades) {
+    table["shared_fades"] = document_of(*fades);
+  }
   if (scenario.air) {
     table["air"] = {{"period_ms", scenario.air->period_ms}, {"on_ms", scenario.air->on_ms}};
   }
-  for (const Group& group : scenario.groups) table["group"].push_back(document_of(group));
+  for (const Group& group : scenario.groups)
+    table["group"].push_back(document_of(group, scenario.modes));
+  for (const ChannelEvent& event : scenario.events)
+    table["event"].push_back(document_of(event, scenario));
   for (const Fault& fault : scenario.faults) table["fault"].push_back(document_of(fault));
   return table;
 }
@@ -118,7 +180,19 @@ class StoredAttachments : public Attachments {
     return {.sizes = read_sizes(files["sizes"]), .files = files["pattern"].text()};
   }
 
-  LossTrace read_trace(const Setting& trace) override {
+  TraceReplay read_trace(const Setting& trace) override {
+    TraceReplay replay{.interval_ms = trace["interval_ms"].number(kIntervalsMs)};
+    // Format 1 has one spot, in the trace's own table.
+    for (const Setting& spot : (trace["spots"] ? trace["spots"] : trace).list(kMaxTraceFiles)) {
+      replay.spots.push_back(std::make_shared<const LossTrace>(read_spot(spot)));
+    }
+    return replay;
+  }
+
+  bool are_stored() const override { return true; }
+
+ private:
+  static LossTrace read_spot(const Setting& trace) {
     std::vector<std::uint8_t> lost(trace["packets"].whole(1, kMaxTracePackets));
     const std::string digits = trace["lost"].text();
     if (digits.size() != divide_up(lost.size(), kPacketsPerDigit) ||
@@ -143,24 +217,34 @@ RunSettings read_settings(const Setting& document) {
                        .hosts = document["hosts"].whole(1, kMaxPhones),
                        .receivers_per_host = document["receivers_per_host"].whole(1, kMaxPhones),
                        .planner_hint = document["planner_hint"].text()};
-  settings.scenario.assume_independent = document["assume_independent"].flag();
-  settings.scenario.best_effort = document["best_effort"].flag();
+  Scenario& scenario = settings.scenario;
+  scenario.best_effort = document["best_effort"].flag();
+  if (format == 1) {
+    scenario.spread_ms = 0;
+    scenario.channel_restarts = true;
+    if (document["assume_independent"].flag()) assume_independent(scenario);
+  } else {
+    scenario.channel_restarts = document["channel_restarts"].flag();
+    scenario.assumption = static_cast<Assumption>(document["assumption"].choice(kAssumptionNames));
+  }
   return settings;
 }
 
 }  // namespace
 
 std::string serialize(const RunSettings& settings) {
-  return Json{{"format", kFormat},
-              {"id", settings.id},
-              {"serial", settings.serial},
-              {"scenario", document_of(settings.scenario)},
-              {"assume_independent", settings.scenario.assume_independent},
-              {"best_effort", settings.scenario.best_effort},
-              {"simulated", settings.simulated},
-              {"hosts", settings.hosts},
-              {"receivers_per_host", settings.receivers_per_host},
-              {"planner_hint", settings.planner_hint}}
+  return Json{
+      {"format", kFormat},
+      {"id", settings.id},
+      {"serial", settings.serial},
+      {"scenario", document_of(settings.scenario)},
+      {"assumption", kAssumptionNames[static_cast<std::size_t>(settings.scenario.assumption)]},
+      {"channel_restarts", settings.scenario.channel_restarts},
+      {"best_effort", settings.scenario.best_effort},
+      {"simulated", settings.simulated},
+      {"hosts", settings.hosts},
+      {"receivers_per_host", settings.receivers_per_host},
+      {"planner_hint", settings.planner_hint}}
       .dump();
 }
 

@@ -85,6 +85,9 @@ struct Fault {
   double for_s = 0;
 };
 
+// Where the groups' `assumed` channels came from.
+enum class Assumption { kNone, kFrozen, kIndependent };
+
 // A plan at exactly the promise would miss it every other run.
 constexpr double default_plan_for(double promise) { return (promise + 1) / 2; }
 
@@ -111,7 +114,7 @@ struct Scenario {
   std::vector<Group> groups;
   std::vector<ChannelEvent> events;
   std::vector<Fault> faults;
-  bool assume_independent = false;
+  Assumption assumption = Assumption::kNone;
   bool best_effort = false;
   // Only in runs stored by 0.2.0, whose chains started afresh with each segment.
   bool channel_restarts = false;
@@ -133,6 +136,9 @@ struct Scenario {
   Duration start_of(std::uint32_t segment) const { return times().frame_start(segment); }
   Duration deadline_of(std::uint32_t segment) const { return times().deadline(segment); }
 };
+
+// Has the planner assume that the channels which it would have seen have no bursts.
+void assume_independent(Scenario& scenario);
 
 // The scenario as the planner is told to see it: with the assumed channels, and without events.
 Scenario as_assumed(Scenario scenario);

@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "core/scenario/trace_file.h"
+#include "core/scenario/tables/trace_file.h"
 #include "results/verdict/words.h"
 
 namespace layercast::inline results {
@@ -92,8 +92,11 @@ Sentences notes_on(const RunSettings& settings, const Verdict& verdict) {
   const Scenario& scenario = settings.scenario;
   Sentences notes;
   if (settings.simulated) notes.emplace_back("A simulation has no clock, and judges no deadlines.");
-  if (scenario.assume_independent)
+  if (scenario.assumption == Assumption::kIndependent) {
     notes.emplace_back("The plans assumed that there are no bursts.");
+  } else if (scenario.assumption == Assumption::kFrozen) {
+    notes.emplace_back("The plans were frozen: they are for the channels in the scenario's file.");
+  }
   for (std::size_t index = 0; index < scenario.groups.size(); ++index) {
     note_on_group(scenario, scenario.groups[index], verdict.totals.groups[index], notes);
   }

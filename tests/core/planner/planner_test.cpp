@@ -159,7 +159,7 @@ TEST(Planner, AGroupThatHearsNothingCostsTheOthersNothing) {
 
 TEST(Planner, AssumingIndependentLossLetsTheBurstyGroupFall) {
   Scenario scenario = example("same-average");
-  scenario.assume_independent = true;
+  assume_independent(scenario);
   const Planner planner(scenario);
   const Assessment assessment = assess(planner);
   EXPECT_TRUE(assessment.feasible);

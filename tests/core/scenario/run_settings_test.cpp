@@ -41,7 +41,7 @@ TEST(RunSettings, SurviveTheRoundTripExactly) {
   EXPECT_EQ(serialize(read), text);
   EXPECT_EQ(read.id, ~RunId{0});
   EXPECT_EQ(read.scenario.seed, ~std::uint64_t{1});
-  EXPECT_TRUE(read.scenario.assume_independent);
+  EXPECT_EQ(read.scenario.assumption, Assumption::kIndependent);
   EXPECT_EQ(read.scenario.air->on_ms, 20.1);
   EXPECT_EQ(read.scenario.coding.field, Field::kBinary);
   EXPECT_EQ(read.scenario.faults.at(0).kind, FaultKind::kPause);
@@ -50,6 +50,56 @@ TEST(RunSettings, SurviveTheRoundTripExactly) {
   EXPECT_THAT(std::vector(replay.spots.front()->lost().begin(), replay.spots.front()->lost().end()),
               testing::ElementsAre(1, 0, 0, 1, 1, 0, 1));
   EXPECT_EQ(replay.interval_ms, 1.0 / 3);
+}
+
+TEST(RunSettings, KeepModesEventsSharedFadesAndWhatThePlannerAssumed) {
+  RunSettings settings;
+  settings.scenario =
+      load_scenario(
+          {.file = LAYERCAST_EXAMPLES "/kestrel-arena.toml",
+           .settings = {"packet_bytes=", "spread_ms=500", "protect=group",
+                        "video.layering_overhead=0.1",
+                        "mode=[{name='slow',packet_bytes=400},{name='fast',packet_bytes=900}]",
+                        "coding.mode=['slow','slow','fast','fast']",
+                        "shared_fades={loss=0.01,burst_ms=400}",
+                        "group.concourse.shared_fades={loss=0.05,burst_ms=300}",
+                        "group.concourse.mode_loss.fast=[0.3,0.9]",
+                        "event={at_s=1,for_s=2,group='concourse',gilbert_elliott={p=0.1,r=0.2,step_"
+                        "ms=10}}"},
+           .freeze = true})
+          .scenario;
+  settings.scenario.spread_edge = 12;
+  const std::string text = serialize(settings);
+  EXPECT_EQ(serialize(parse_run_settings(text)), text);
+
+  const Scenario read = parse_run_settings(text).scenario;
+  EXPECT_EQ(read.spread(), (Spread{500, 12}));
+  EXPECT_EQ(read.protect, Protect::kGroup);
+  EXPECT_EQ(read.video.layering_overhead, 0.1);
+  EXPECT_EQ(read.packet_bytes, 900);
+  EXPECT_THAT(read.coding.modes, testing::ElementsAre(0, 0, 1, 1));
+  EXPECT_FALSE(read.channel_restarts);
+  EXPECT_THAT(read.events.at(0).groups, testing::ElementsAre(3));
+  EXPECT_EQ(std::get<GilbertElliott>(read.events[0].loss.process).step_ms, 10);
+  const Group& concourse = read.groups[3];
+  EXPECT_EQ(concourse.loss.cell_fades->burst_ms, 400);
+  EXPECT_EQ(concourse.loss.group_fades->burst_ms, 300);
+  EXPECT_EQ(concourse.loss.modes.at(1).extra.worst, 0.9);
+  EXPECT_FALSE(concourse.assumed.value().cell_fades);
+}
+
+TEST(RunSettings, OfFormatOneHaveNoSpreadAndAChannelThatRestarts) {
+  const RunSettings settings = parse_run_settings(R"({
+      "format":1,"id":1,"serial":1,"simulated":true,"hosts":1,"receivers_per_host":1,
+      "planner_hint":"","assume_independent":true,"best_effort":false,
+      "scenario":{"budget":90,"video":{"sizes":[[900]]},"group":[{"name":"a","phones":1,
+        "target_layer":1,"trace":{"packets":8,"lost":"90","interval_ms":10}}]}})");
+  for (const RunSettings& read : {settings, parse_run_settings(serialize(settings))}) {
+    EXPECT_EQ(read.scenario.spread_ms, 0);
+    EXPECT_TRUE(read.scenario.channel_restarts);
+    const LossProcess assumed = as_assumed(read.scenario).groups[0].loss.process;
+    EXPECT_EQ(std::get<IndependentLoss>(assumed).loss.worst, 0.25);
+  }
 }
 
 TEST(RunSettings, NameTheVideoFilesWithoutOpeningThem) {
@@ -66,7 +116,7 @@ TEST(RunSettings, ThatAreCutShortInvalidOrNewerAreRefused) {
   EXPECT_THROW(parse_run_settings(text.substr(0, text.size() - 1)), BadInput);
   EXPECT_THAT([&] { parse_run_settings(changed(text, "\"budget\":2500", "\"budget\":0")); },
               ThrowsMessage<BadInput>(HasSubstr("scenario.budget")));
-  EXPECT_THAT([&] { parse_run_settings(changed(text, "\"format\":1", "\"format\":2")); },
+  EXPECT_THAT([&] { parse_run_settings(changed(text, "\"format\":2", "\"format\":3")); },
               ThrowsMessage<BadInput>(HasSubstr("format")));
 }
 

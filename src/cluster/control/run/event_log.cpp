@@ -1,6 +1,6 @@
 #include "cluster/control/run/event_log.h"
 
-#include "core/scenario/schema.h"
+#include "core/scenario/schema/schema.h"
 #include "results/export/json.h"
 
 namespace layercast::inline control {

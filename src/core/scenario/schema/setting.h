@@ -30,6 +30,7 @@ struct Bounds {
   bool high_allowed = true;
 
   static constexpr Bounds above(double low, double high) { return {low, high, false, true}; }
+  static constexpr Bounds below(double low, double high) { return {low, high, true, false}; }
   static constexpr Bounds between(double low, double high) { return {low, high, false, false}; }
 };
 
@@ -46,7 +47,7 @@ class Setting {
 
   // An absent table counts as an empty one.
   Setting operator[](std::string_view key) const;
-  void allow_only(std::initializer_list<std::string_view> keys) const;
+  void allow_only(const std::vector<std::string_view>& keys, const std::string& noun = "key") const;
   // The key, among these, that the table has. It may not have two.
   std::optional<std::string_view> at_most_one_of(std::span<const std::string_view> keys) const;
 

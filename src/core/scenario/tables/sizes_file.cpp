@@ -1,4 +1,4 @@
-#include "core/scenario/sizes_file.h"
+#include "core/scenario/tables/sizes_file.h"
 
 #include <algorithm>
 #include <charconv>
@@ -8,7 +8,7 @@
 
 #include "core/coding/plan.h"
 #include "core/scenario/limits.h"
-#include "core/scenario/table_reader.h"
+#include "core/scenario/tables/table_reader.h"
 #include "core/scenario/wording.h"
 
 namespace layercast::inline scenario {

@@ -1,4 +1,4 @@
-#include "core/scenario/sizes_file.h"
+#include "core/scenario/tables/sizes_file.h"
 
 #include <gmock/gmock.h>
 

@@ -1,4 +1,4 @@
-#include "core/scenario/schema.h"
+#include "core/scenario/schema/schema.h"
 
 #include <algorithm>
 #include <cctype>
@@ -14,11 +14,48 @@ void read_if_given(const Setting& setting, std::uint32_t low, std::uint32_t high
   if (setting) value = setting.whole(low, high);
 }
 
+std::string read_name(const Setting& name) {
+  std::string text = name.text();
+  if (!is_name(text)) {
+    name.refuse("must have at most " + counted(kMaxNameBytes, "byte") +
+                ", and no line break or other control character");
+  }
+  return text;
+}
+
+void read_modes(const Setting& document, Scenario& scenario) {
+  read_if_given(document["packet_bytes"], 1, kMaxPacketBytes, scenario.packet_bytes);
+  if (!document["mode"]) return;
+  if (document["packet_bytes"]) {
+    document["packet_bytes"].refuse("conflicts with [[mode]], where each mode gives its own");
+  }
+  for (const Setting& table : document["mode"].list(kMaxModes)) {
+    table.allow_only({"name", "packet_bytes"});
+    Mode mode{read_item_name(table["name"]), table["packet_bytes"].whole(1, kMaxPacketBytes)};
+    if (std::ranges::find(scenario.modes, mode.name, &Mode::name) != scenario.modes.end()) {
+      table["name"].refuse("an earlier mode has this name too");
+    }
+    scenario.modes.push_back(std::move(mode));
+  }
+  scenario.packet_bytes = std::ranges::max(scenario.modes, {}, &Mode::packet_bytes).packet_bytes;
+}
+
+void read_spread(const Setting& document, Scenario& scenario) {
+  read_if_given(document["spread_edge"], 0, kMaxEdgePercent, scenario.spread_edge);
+  const Setting spread = document["spread_ms"];
+  if (!spread) return;
+  scenario.spread_ms = spread.whole(0, kMaxDeadlineMs);
+  const std::uint32_t longest = longest_spread_ms(scenario.deadline_ms);
+  if (scenario.spread_ms > longest) {
+    spread.refuse("may be at most " + std::to_string(longest) +
+                  ", three quarters of deadline_ms; the rest is for decoding");
+  }
+}
+
 void read_air_time(const Setting& document, Scenario& scenario) {
   read_if_given(document["segments"], 1, kMaxSegments, scenario.segments);
   read_if_given(document["segment_ms"], 1, kMaxSegmentMs, scenario.segment_ms);
   read_if_given(document["deadline_ms"], 0, kMaxDeadlineMs, scenario.deadline_ms);
-  read_if_given(document["packet_bytes"], 1, kMaxPacketBytes, scenario.packet_bytes);
   scenario.budget = document["budget"].whole(1, kMaxBudget);
   if (std::uint64_t{scenario.budget} * scenario.packet_bytes > kMaxAirBytes) {
     document["budget"].refuse("times packet_bytes passes the limit of " +
@@ -26,7 +63,7 @@ void read_air_time(const Setting& document, Scenario& scenario) {
   }
   if (const Setting air = document["air"]) {
     air.allow_only({"period_ms", "on_ms"});
-    const double period_ms = air["period_ms"].number({kMinIntervalMs, kMaxIntervalMs});
+    const double period_ms = air["period_ms"].number(kIntervalsMs);
     scenario.air = AirWindows{period_ms, air["on_ms"].number({kMinIntervalMs, period_ms})};
   }
 }
@@ -45,6 +82,9 @@ void read_promise(const Setting& document, Scenario& scenario) {
     document["promise"].refuse("is too near 1 to plan for");
   }
   read_if_given(document["plan_ahead"], 1, kMaxPlanAhead, scenario.plan_ahead);
+  if (const Setting protect = document["protect"]) {
+    scenario.protect = static_cast<Protect>(protect.choice(kProtectNames));
+  }
 }
 
 bool is_node_name(std::string_view name) {
@@ -58,7 +98,6 @@ bool is_node_name(std::string_view name) {
 }
 
 Fault read_fault(const Setting& table) {
-  constexpr double kLongestRunS = double{kMaxSegments} * kMaxSegmentMs / 1000;
   table.allow_only({"at_s", "action", "node", "for_s"});
   Fault fault{.kind = static_cast<FaultKind>(table["action"].choice(kFaultNames)),
               .node = table["node"].text(),
@@ -82,27 +121,41 @@ bool is_name(const std::string& text) {
          std::ranges::none_of(text, [](unsigned char byte) { return std::iscntrl(byte) != 0; });
 }
 
-std::string read_name(const Setting& name) {
-  std::string text = name.text();
-  if (!is_name(text)) {
-    name.refuse("must have at most " + counted(kMaxNameBytes, "byte") +
-                ", and no line break or other control character");
-  }
+std::string read_item_name(const Setting& name) {
+  std::string text = read_name(name);
+  if (text.empty()) name.refuse("is empty");
   return text;
 }
 
+std::vector<std::string_view> mode_names(const Setting& asking, const Scenario& scenario) {
+  if (scenario.modes.empty()) asking.refuse("names a mode, but the scenario has no [[mode]]");
+  std::vector<std::string_view> names;
+  for (const Mode& mode : scenario.modes) names.emplace_back(mode.name);
+  return names;
+}
+
 Scenario read_scenario(const Setting& document, Attachments& attachments) {
-  document.allow_only({"name", "seed", "segments", "segment_ms", "deadline_ms", "packet_bytes",
-                       "budget", "promise", "plan_for", "plan_ahead", "air", "video", "coding",
-                       "group", "fault"});
+  std::vector<std::string_view> keys{
+      "name",   "seed",    "segments", "segment_ms", "deadline_ms", "spread_ms", "packet_bytes",
+      "budget", "promise", "plan_for", "protect",    "plan_ahead",  "air",       "shared_fades",
+      "mode",   "video",   "coding",   "group",      "event",       "fault"};
+  if (attachments.are_stored()) keys.emplace_back("spread_edge");
+  document.allow_only(keys);
   Scenario scenario;
   if (document["name"]) scenario.name = read_name(document["name"]);
   if (document["seed"]) scenario.seed = document["seed"].whole();
+  read_modes(document, scenario);
   read_air_time(document, scenario);
+  read_spread(document, scenario);
   read_promise(document, scenario);
   scenario.video = read_video(document["video"], scenario, attachments);
   scenario.coding = read_coding(document["coding"], scenario);
-  scenario.groups = read_groups(document["group"], scenario, attachments);
+  scenario.groups = read_groups(document, scenario, attachments);
+  if (const Setting events = document["event"]) {
+    for (const Setting& event : events.list(kMaxEvents)) {
+      scenario.events.push_back(read_event(event, scenario, attachments));
+    }
+  }
   if (const Setting faults = document["fault"]) {
     for (const Setting& fault : faults.list(kMaxFaults))
       scenario.faults.push_back(read_fault(fault));

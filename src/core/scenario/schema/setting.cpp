@@ -1,4 +1,4 @@
-#include "core/scenario/setting.h"
+#include "core/scenario/schema/setting.h"
 
 #include <algorithm>
 #include <cmath>
@@ -68,10 +68,10 @@ Setting Setting::operator[](std::string_view key) const {
   return {*this, name, name, found == table().end() ? nullptr : &*found};
 }
 
-void Setting::allow_only(std::initializer_list<std::string_view> keys) const {
+void Setting::allow_only(const std::vector<std::string_view>& keys, const std::string& noun) const {
   for (const auto& entry : table().items()) {
     if (std::ranges::find(keys, entry.key()) == keys.end()) {
-      (*this)[entry.key()].refuse("unknown key; " + suggest(entry.key(), keys));
+      (*this)[entry.key()].refuse("unknown " + noun + "; " + suggest(entry.key(), keys));
     }
   }
 }

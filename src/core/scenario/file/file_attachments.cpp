@@ -1,4 +1,4 @@
-#include "core/scenario/file_attachments.h"
+#include "core/scenario/file/file_attachments.h"
 
 #include <fmt/format.h>
 
@@ -6,15 +6,13 @@
 
 #include "core/coding/plan.h"
 #include "core/scenario/limits.h"
-#include "core/scenario/sizes_file.h"
 #include "core/scenario/source.h"
-#include "core/scenario/trace_file.h"
+#include "core/scenario/tables/sizes_file.h"
+#include "core/scenario/tables/trace_file.h"
 #include "core/scenario/wording.h"
 
 namespace layercast::inline scenario {
 namespace {
-
-constexpr std::size_t kMaxTraceFiles = 10'000;
 
 // Lays the faults of a file at the door of the setting that names it.
 auto read_for(const Setting& setting, const auto& read) {
@@ -83,7 +81,7 @@ Video FileAttachments::read_files(const Setting& files, std::uint32_t segments) 
   return video;
 }
 
-LossTrace FileAttachments::read_trace(const Setting& trace) {
+TraceReplay FileAttachments::read_trace(const Setting& trace) {
   trace.allow_only({"file", "format", "sent", "first", "interval_ms"});
   TraceOptions options{static_cast<TraceFormat>(trace["format"].choice(kTraceFormatNames))};
   if (trace["sent"]) options.sent = trace["sent"].whole(1, kMaxTracePackets);
@@ -91,7 +89,15 @@ LossTrace FileAttachments::read_trace(const Setting& trace) {
   std::vector<Path> files;
   for (const Setting& file : trace["file"].list(kMaxTraceFiles))
     files.push_back(directory_ / file.text());
-  return read_for(trace, [&] { return load_trace(files, options, notes_); });
+  const auto spot = std::make_shared<const LossTrace>(
+      read_for(trace, [&] { return load_trace(files, options, notes_); }));
+  trace_packets_ += spot->packets();
+  if (trace_packets_ > kMaxTracePackets) {
+    trace.refuse("takes the traces past the limit of " + counted(kMaxTracePackets, "packet"));
+  }
+  const Setting interval = trace["interval_ms"];
+  if (!interval) interval.refuse("is missing; give the time between the trace's packets");
+  return {{spot}, interval.number(kIntervalsMs)};
 }
 
 }  // namespace layercast::inline scenario

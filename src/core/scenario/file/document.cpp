@@ -1,11 +1,11 @@
-#include "core/scenario/document.h"
+#include "core/scenario/file/document.h"
 
 #include <toml++/toml.h>
 
 #include <algorithm>
 #include <sstream>
 
-#include "core/scenario/schema.h"
+#include "core/scenario/schema/schema.h"
 #include "core/scenario/wording.h"
 
 namespace layercast::inline scenario {
@@ -174,9 +174,17 @@ void Document::apply_in_list(const Change& change, const Pointer& list, std::str
 }
 
 void Document::apply_in_table(const Change& change, const Pointer& table, std::string_view rest) {
-  const std::string key(rest.substr(0, rest.find('.')));
-  const std::string_view after = *path_after(key, rest);
   Json& entries = values_[table];
+  // The keys of these tables are names of modes, which may have dots in them.
+  const bool by_mode = !table.empty() && table.back().starts_with("mode_");
+  std::string key(rest.substr(0, rest.find('.')));
+  if (by_mode && values_.contains("mode")) {
+    for (const Json& mode : values_["mode"]) {
+      const std::string name = name_in_list(mode, 0);
+      if (name.size() > key.size() && path_after(name, rest)) key = name;
+    }
+  }
+  const std::string_view after = *path_after(key, rest);
   if (change.value.is_null() && (after.empty() || !entries.contains(key))) {
     entries.erase(key);
     return;

@@ -6,7 +6,7 @@
 #include <string>
 #include <string_view>
 
-#include "core/scenario/setting.h"
+#include "core/scenario/schema/setting.h"
 
 namespace layercast::inline scenario {
 

@@ -6,16 +6,23 @@
 #include "core/base/bytes.h"
 #include "core/coding/plan.h"
 #include "core/scenario/limits.h"
-#include "core/scenario/schema.h"
+#include "core/scenario/schema/schema.h"
 #include "core/scenario/wording.h"
 
 namespace layercast::inline scenario {
 namespace {
 
+std::uint32_t smallest_packet_bytes(const Scenario& scenario) {
+  if (scenario.modes.empty()) return scenario.packet_bytes;
+  return std::ranges::min_element(scenario.modes, {}, &Mode::packet_bytes)->packet_bytes;
+}
+
 void check_layer_bytes(const Setting& source, double bytes, const Scenario& scenario) {
-  const double packets = std::ceil(bytes / scenario.packet_bytes);
+  const std::uint32_t packet_bytes = smallest_packet_bytes(scenario);
+  const double packets = std::ceil(bytes / packet_bytes);
   if (packets > kMaxLayerPackets) {
-    source.refuse("makes a layer of " + to_text(packets) + " packets, and the limit is " +
+    source.refuse("makes a layer of " + to_text(packets) + " packets of " +
+                  counted(packet_bytes, "byte") + ", and the limit is " +
                   std::to_string(kMaxLayerPackets) + "; use larger packets or shorter segments");
   }
 }
@@ -40,6 +47,9 @@ LayerSizes sizes_from_rates(const Setting& rates, const Scenario& scenario) {
 }
 
 LayerSizes sizes_from_packets(const Setting& counts, const Scenario& scenario) {
+  if (smallest_packet_bytes(scenario) != scenario.packet_bytes) {
+    counts.refuse("is no size where each mode has its own packet_bytes; give layer_kbps or sizes");
+  }
   LayerSizes sizes;
   for (const Setting& count : counts.list(kMaxLayers)) {
     sizes.push_back(count.whole(0, kMaxLayerPackets) * scenario.packet_bytes);
@@ -68,7 +78,8 @@ Field read_field(const Setting& field) {
 }  // namespace
 
 Video read_video(const Setting& table, const Scenario& scenario, Attachments& attachments) {
-  table.allow_only({"layer_kbps", "layer_packets", "sizes", "files", "variation"});
+  table.allow_only(
+      {"layer_kbps", "layer_packets", "sizes", "files", "variation", "layering_overhead"});
   const std::optional<std::string_view> key = table.at_most_one_of(kVideoSources);
   if (!key) table.refuse("needs " + one_of(kVideoSources));
   const Setting source = table[*key];
@@ -83,6 +94,9 @@ Video read_video(const Setting& table, const Scenario& scenario, Attachments& at
     video.variation = variation.number({0, 1});
     if (key == "files" && video.variation > 0) variation.refuse("real files cannot vary in size");
   }
+  if (const Setting overhead = table["layering_overhead"]) {
+    video.layering_overhead = overhead.number(Bounds::below(0, 1));
+  }
   for (const LayerSizes& row : video.sizes) {
     check_layer_bytes(source, std::ranges::max(row) * (1 + video.variation), scenario);
   }
@@ -90,7 +104,7 @@ Video read_video(const Setting& table, const Scenario& scenario, Attachments& at
 }
 
 Coding read_coding(const Setting& table, const Scenario& scenario) {
-  table.allow_only({"scheme", "field", "density", "packets"});
+  table.allow_only({"scheme", "field", "density", "packets", "mode"});
   Coding coding;
   if (table["scheme"]) coding.scheme = static_cast<Scheme>(table["scheme"].choice(kSchemeNames));
   if (table["field"]) coding.field = read_field(table["field"]);
@@ -99,6 +113,9 @@ Coding read_coding(const Setting& table, const Scenario& scenario) {
   }
   for (const Setting& packets : for_each_layer(table["packets"], scenario.video)) {
     coding.packets.push_back(packets.whole(0, kMaxBudget));
+  }
+  for (const Setting& mode : for_each_layer(table["mode"], scenario.video)) {
+    coding.modes.push_back(static_cast<std::uint8_t>(mode.choice(mode_names(mode, scenario))));
   }
   const std::uint32_t slots = std::reduce(coding.packets.begin(), coding.packets.end());
   if (slots > scenario.budget) {

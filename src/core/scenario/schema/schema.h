@@ -7,14 +7,18 @@
 #include <string_view>
 #include <vector>
 
+#include "core/scenario/limits.h"
 #include "core/scenario/scenario.h"
-#include "core/scenario/setting.h"
+#include "core/scenario/schema/setting.h"
 
 namespace layercast::inline scenario {
 
 // In the order of their enums.
 inline constexpr std::array<std::string_view, 3> kSchemeNames{"auto", "systematic", "plain"};
 inline constexpr std::array<std::string_view, 4> kFaultNames{"kill", "restart", "pause", "cut"};
+inline constexpr std::array<std::string_view, 2> kProtectNames{"worst-phone", "group"};
+
+inline constexpr Bounds kIntervalsMs{kMinIntervalMs, kMaxIntervalMs};
 
 // A table may have only one key from each of these sets.
 inline constexpr std::array<std::string_view, 4> kVideoSources{"layer_kbps", "layer_packets",
@@ -30,21 +34,37 @@ class Attachments {
   virtual ~Attachments() = default;
   virtual std::vector<LayerSizes> read_sizes(const Setting& sizes) = 0;
   virtual Video read_files(const Setting& files, std::uint32_t segments) = 0;
-  // All of the table but its interval_ms.
-  virtual LossTrace read_trace(const Setting& trace) = 0;
+  virtual TraceReplay read_trace(const Setting& trace) = 0;
+  // Stored settings also have keys that only Layercast writes.
+  virtual bool are_stored() const { return false; }
 };
 
 // Throws BadSetting.
 Scenario read_scenario(const Setting& document, Attachments& attachments);
 
+// Has the planner assume, for each group, the channel that another document gives it.
+void assume_channels_of(const Setting& document, Scenario& scenario, Attachments& attachments);
+
 // The parts of read_scenario. Each relies on the fields that come before its own in Scenario.
 Video read_video(const Setting& table, const Scenario& scenario, Attachments& attachments);
 Coding read_coding(const Setting& table, const Scenario& scenario);
-std::vector<Group> read_groups(const Setting& tables, const Scenario& scenario,
+std::vector<Group> read_groups(const Setting& document, const Scenario& scenario,
                                Attachments& attachments);
+ChannelEvent read_event(const Setting& table, const Scenario& scenario, Attachments& attachments);
+// Refuses any key that is neither a channel's nor among `other_keys`.
+LossModel read_channel(const Setting& table, std::vector<std::string_view> other_keys,
+                       const Scenario& scenario, Attachments& attachments);
+std::optional<SharedFades> read_shared_fades(const Setting& table);
 
-// The name of a scenario or a group: short UTF-8 text on one line.
+// Then the model's own process is the first mode's trace, and is not written.
+bool has_trace_for_each_mode(const LossModel& model);
+
+// Refuses the setting that asks for them if the scenario has no modes.
+std::vector<std::string_view> mode_names(const Setting& asking, const Scenario& scenario);
+
+// Short UTF-8 text on one line.
 bool is_name(const std::string& text);
-std::string read_name(const Setting& name);
+// The name of a group or a mode, which may not be empty.
+std::string read_item_name(const Setting& name);
 
 }  // namespace layercast::inline scenario

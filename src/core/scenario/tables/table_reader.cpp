@@ -1,4 +1,4 @@
-#include "core/scenario/table_reader.h"
+#include "core/scenario/tables/table_reader.h"
 
 #include <algorithm>
 #include <cctype>

@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "core/base/files.h"
-#include "core/scenario/schema.h"
+#include "core/scenario/schema/schema.h"
 
 namespace layercast::inline scenario {
 
@@ -17,11 +17,12 @@ class FileAttachments : public Attachments {
 
   std::vector<LayerSizes> read_sizes(const Setting& sizes) override;
   Video read_files(const Setting& files, std::uint32_t segments) override;
-  LossTrace read_trace(const Setting& trace) override;
+  TraceReplay read_trace(const Setting& trace) override;
 
  private:
   Path directory_;
   std::vector<std::string>& notes_;
+  std::size_t trace_packets_ = 0;
 };
 
 }  // namespace layercast::inline scenario

@@ -1,4 +1,4 @@
-#include "core/scenario/trace_file.h"
+#include "core/scenario/tables/trace_file.h"
 
 #include <gmock/gmock.h>
 

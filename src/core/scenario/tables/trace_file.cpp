@@ -1,11 +1,11 @@
-#include "core/scenario/trace_file.h"
+#include "core/scenario/tables/trace_file.h"
 
 #include <algorithm>
 #include <cmath>
 
 #include "core/base/error.h"
 #include "core/scenario/limits.h"
-#include "core/scenario/table_reader.h"
+#include "core/scenario/tables/table_reader.h"
 #include "core/scenario/wording.h"
 
 namespace layercast::inline scenario {
