@@ -19,7 +19,8 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
     peer.seal({bytes}, sealed);
     ensure(!session.unpack(bytes));
     if (const auto message = session.unpack(sealed)) ensure(!message->empty());
-    session.pack("a message");
+    ShardedMessage message("a message");
+    session.pack(message);
   }
   return 0;
 }

@@ -29,11 +29,11 @@ struct FeedServer::Child {
   std::set<SlotNumber> sent_as_datagrams;
 
   // A bundle that is wanted a second time takes the sure way.
-  void send(SlotNumber first_slot, const std::string& bundle) {
+  void send(SlotNumber first_slot, ShardedMessage& bundle) {
     if (!sent_as_datagrams.contains(first_slot) && link->link().send_datagrams(bundle)) {
       sent_as_datagrams.insert(first_slot);
     } else {
-      link->link().send(bundle);
+      link->link().send(bundle.message());
     }
   }
 
@@ -103,15 +103,15 @@ void FeedServer::send_fetched(Child& child, const RangeSet& slots) {
   std::size_t bytes = 0;
   for (const SlotNumber first_slot : window_.starts_among(slots)) {
     if (bytes >= kFetchBytes || child.link->link().backlog() > backlog_limit() / 2) break;
-    const std::string& bundle = *window_.find(first_slot);
+    ShardedMessage bundle(*window_.find(first_slot));
     child.send(first_slot, bundle);
-    bytes += bundle.size();
+    bytes += bundle.message().size();
     fetched_.Increment();
   }
 }
 
 void FeedServer::publish(Range slots, std::string bytes) {
-  const std::string& bundle = window_.add(slots, std::move(bytes));
+  ShardedMessage bundle(window_.add(slots, std::move(bytes)));
   const Instant now = BootClock::now();
   for (const auto& [index, child] : children_) {
     if (!child->streaming || !child->seated) continue;

@@ -87,6 +87,7 @@ void Connection::connect(const tcp::resolver::results_type& endpoints) {
 }
 
 void Connection::shake_hands(asio::ssl::stream_base::handshake_type side) {
+  connected_ = true;
   tune(stream_.next_layer());
   ticks_to_live_ = kHandshakeTicks;
   stream_.async_handshake(side, then([this] {
@@ -105,6 +106,7 @@ void Connection::read() {
                             input_filled_ += count;
                             traffic_.bytes_received += count;
                             ticks_to_live_ = kSilentTicks;
+                            heard_at_ = BootClock::now();
                             deliver();
                             if (!closed_) read();
                           }));
@@ -136,7 +138,7 @@ void Connection::send(std::string_view message) {
 
 void Connection::keep_alive() { queue(kKeepAlive, {}); }
 
-bool Connection::send_datagrams(std::string_view message) {
+bool Connection::send_datagrams(ShardedMessage& message) {
   return !closed_ && datagrams_ && datagrams_->send(message);
 }
 

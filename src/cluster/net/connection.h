@@ -46,13 +46,16 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   const std::string& peer() const { return peer_; }
   bool is_closed() const { return closed_; }
+  // The other end's kernel has answered, whether or not its process has.
+  bool is_connected() const { return connected_; }
+  Instant heard_at() const { return heard_at_; }
   std::size_t backlog() const { return waiting_.size() + writing_.size(); }
 
   void send(std::string_view message);
   void keep_alive();
 
   // See Link. The connection must be secured.
-  bool send_datagrams(std::string_view message);
+  bool send_datagrams(ShardedMessage& message);
   void allow_datagrams();
 
   // Keeps an idle connection alive, and closes a silent one. Silence is counted in ticks, so a
@@ -80,6 +83,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   std::shared_ptr<DatagramChannel> datagrams_;
   Observer* observer_ = nullptr;
   std::string peer_;
+  Instant heard_at_;
+  bool connected_ = false;
   bool secured_ = false;
   bool greeted_ = false;  // Keep-alives begin only after the owner's first frame.
   bool closed_ = false;

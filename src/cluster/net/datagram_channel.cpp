@@ -63,7 +63,7 @@ void DatagramChannel::close() {
   socket_.close(closed_anyway);
 }
 
-bool DatagramChannel::send(std::string_view message) { return write(session_.pack(message)); }
+bool DatagramChannel::send(ShardedMessage& message) { return write(session_.pack(message)); }
 
 void DatagramChannel::tick() {
   if (!socket_.is_open()) return;
@@ -98,10 +98,11 @@ bool DatagramChannel::write(const std::optional<Burst>& burst) {
   if (!burst) return false;
   // The kernel cuts a batch apart as late as it can, which saves a quarter of a relay's CPU.
   const int cut_at = batching_ ? static_cast<int>(burst->length) : 0;
-  const bool batched =
-      setsockopt(socket_.native_handle(), SOL_UDP, UDP_SEGMENT, &cut_at, sizeof cut_at) == 0 &&
-      batching_;
-  const std::size_t step = burst->length * (batched ? kBatchDatagrams : 1);
+  if (cut_at != cut_at_ &&
+      setsockopt(socket_.native_handle(), SOL_UDP, UDP_SEGMENT, &cut_at, sizeof cut_at) == 0) {
+    cut_at_ = cut_at;
+  }
+  const std::size_t step = burst->length * (cut_at_ > 0 ? kBatchDatagrams : 1);
   for (auto rest = asio::buffer(burst->bytes); rest.size() > 0; rest += step) {
     std::error_code error;
     const std::size_t sent = socket_.send(asio::buffer(rest, step), 0, error);

@@ -26,7 +26,7 @@ class DatagramChannel : public std::enable_shared_from_this<DatagramChannel> {
   void close();
 
   // False if the message must go another way.
-  bool send(std::string_view message);
+  bool send(ShardedMessage& message);
   void tick();
 
  private:
@@ -39,6 +39,8 @@ class DatagramChannel : public std::enable_shared_from_this<DatagramChannel> {
   Traffic& traffic_;
   Receiver receive_;
   bool batching_ = true;
+  // The length at which the kernel cuts what it is given. 0 for none.
+  int cut_at_ = 0;
 };
 
 }  // namespace layercast::inline net

@@ -42,18 +42,19 @@ DatagramSession::DatagramSession(const DatagramKeys& keys, std::size_t limit, Tr
       shard_limit_(std::clamp(limit, kSmallestDatagramLimit, kLargestDatagram) - kOverhead),
       traffic_(traffic) {}
 
-std::optional<Burst> DatagramSession::pack(std::string_view message) {
-  const Cut cut{message.size(), divide_up(message.size(), shard_limit_)};
+std::optional<Burst> DatagramSession::pack(ShardedMessage& message) {
+  const std::size_t bytes = message.message().size();
+  const Cut cut{bytes, divide_up(bytes, shard_limit_)};
   if (!gauge_.is_usable() || cut.sources == 0 || cut.sources > kMostSources) return std::nullopt;
 
   const std::size_t repairs = repairs_for(cut.sources, gauge_.loss());
-  const Bytes shards = make_shards(message, cut, repairs);
+  const ByteView shards = message.shards(cut.sources, repairs);
   Burst burst{.length = kOverhead + cut.shard_bytes()};
   burst.bytes.reserve((cut.sources + repairs) * burst.length);
   ShardHeader header{static_cast<std::uint32_t>(cut.message_bytes),
                      static_cast<std::uint8_t>(cut.sources)};
   for (std::size_t at = 0; at < shards.size(); at += cut.shard_bytes(), ++header.index) {
-    cipher_.seal({bytes_of(header), ByteView(shards).subspan(at, cut.shard_bytes())}, burst.bytes);
+    cipher_.seal({bytes_of(header), shards.subspan(at, cut.shard_bytes())}, burst.bytes);
   }
   ++traffic_.datagram_messages_sent;
   return burst;

@@ -36,7 +36,7 @@ class DatagramSession {
   DatagramSession(const DatagramKeys& keys, std::size_t limit, Traffic& traffic);
 
   // Nothing if the message must go another way: the path is not usable, or it does not fit.
-  std::optional<Burst> pack(std::string_view message);
+  std::optional<Burst> pack(ShardedMessage& message);
 
   // The message that this datagram completes, if any. It lives until the next call.
   std::optional<std::string_view> unpack(ByteSpan datagram);

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cmath>
 #include <numeric>
+#include <utility>
 
 #include "core/base/error.h"
 
@@ -47,16 +48,27 @@ void multiply(Bytes matrix, Shards inputs, Shards outputs, std::size_t length) {
 
 }  // namespace
 
-Bytes make_shards(std::string_view message, Cut cut, std::size_t repairs) {
-  ensure(message.size() == cut.message_bytes && cut.sources + repairs <= kMostShards);
+// A repair shard does not depend on how many follow it, so a lossier link only adds some.
+ByteView ShardedMessage::shards(std::size_t sources, std::size_t repairs) {
+  ensure(sources + repairs <= kMostShards);
+  const Cut cut{message_.size(), sources};
   const std::size_t length = cut.shard_bytes();
-  Bytes shards((cut.sources + repairs) * length);
-  std::ranges::copy(as_bytes(message), shards.begin());
-  Bytes matrix;
-  for (std::size_t i = 0; i < repairs; ++i) append_row(matrix, cut.sources + i, cut.sources);
-  multiply(std::move(matrix), shards_in(ByteSpan(shards).first(cut.sources * length), length),
-           shards_in(ByteSpan(shards).last(repairs * length), length), length);
-  return shards;
+  const std::size_t wanted = (sources + repairs) * length;
+  if (std::exchange(cut_, cut) != cut) {
+    shards_.reserve(wanted);
+    shards_.assign(message_.begin(), message_.end());
+    shards_.resize(sources * length);
+  }
+  if (const std::size_t made = shards_.size(); made < wanted) {
+    shards_.resize(wanted);
+    Bytes matrix;
+    for (std::size_t index = made / length; index < sources + repairs; ++index) {
+      append_row(matrix, index, sources);
+    }
+    multiply(std::move(matrix), shards_in(ByteSpan(shards_).first(sources * length), length),
+             shards_in(ByteSpan(shards_).subspan(made), length), length);
+  }
+  return ByteView(shards_).first(wanted);
 }
 
 // The number of shards that are lost before enough have arrived is negative binomial.

@@ -22,8 +22,22 @@ struct Cut {
   bool operator==(const Cut&) const = default;
 };
 
-// The source shards and then the repair shards, end to end.
-Bytes make_shards(std::string_view message, Cut cut, std::size_t repairs);
+// A message on its way to several links. Each shard is made once, however many of them want it.
+class ShardedMessage {
+ public:
+  // Keeps a view of the message.
+  explicit ShardedMessage(std::string_view message) : message_(message) {}
+
+  std::string_view message() const { return message_; }
+
+  // The source shards and then the repair shards, end to end. They live until the next call.
+  ByteView shards(std::size_t sources, std::size_t repairs);
+
+ private:
+  std::string_view message_;
+  Cut cut_;
+  Bytes shards_;
+};
 
 // The fewest repair shards that lose at most one message in 10,000, if each shard is lost
 // independently with this chance. Never more than kMostShards has room for.

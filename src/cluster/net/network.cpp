@@ -21,6 +21,9 @@ namespace {
 
 constexpr Duration kFirstRedial = 10ms;
 constexpr Duration kSlowestRedial = 400ms;
+// The kernel repeats an unanswered dial only after a second, which would nearly double a short cut.
+// So for kLinkTimeout after a link has closed, a dial is given up after this long.
+constexpr Duration kQuickDial = 150ms;
 constexpr Duration kAcceptRetry = 100ms;
 
 // Makes connections, and reaches all that live.
@@ -70,11 +73,12 @@ class ConnectedLink : public Link, protected Connection::Observer {
   }
   const std::string& peer() const final { return peer_; }
   bool is_open() const final { return open_; }
+  Instant heard_at() const final { return open_ ? connection_->heard_at() : Instant(); }
   std::size_t backlog() const final { return open_ ? connection_->backlog() : 0; }
   void send(std::string_view message) final {
     if (open_) connection_->send(message);
   }
-  bool send_datagrams(std::string_view message) final {
+  bool send_datagrams(ShardedMessage& message) final {
     return open_ && connection_->send_datagrams(message);
   }
   void allow_datagrams() final {
@@ -138,7 +142,12 @@ class DialledLink final : public ConnectedLink {
  private:
   void dial() {
     attach(connections_.make(tcp::socket(loop_.context())));
-    if (!connection().is_closed()) connection().call(address_, port_);
+    if (connection().is_closed()) return;
+    connection().call(address_, port_);
+    if (BootClock::now() - closed_at_ > kLinkTimeout) return;
+    redial_ = loop_.after(kQuickDial, [this] {
+      if (!connection().is_connected()) dial();
+    });
   }
 
   void secured() override {
@@ -158,6 +167,7 @@ class DialledLink final : public ConnectedLink {
   }
 
   void ended() override {
+    if (is_open()) closed_at_ = BootClock::now();
     // A link that the other end closes at once goes on backing off.
     if (is_open() && BootClock::now() - opened_at_ > kSlowestRedial) patience_ = kFirstRedial;
     const Duration jitter(random_id() % (patience_.count() / 2));
@@ -172,6 +182,7 @@ class DialledLink final : public ConnectedLink {
   std::uint16_t port_;
   std::string service_;
   Instant opened_at_;
+  Instant closed_at_;
   Duration patience_ = kFirstRedial;
   Subscription redial_;
 };

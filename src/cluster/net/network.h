@@ -9,6 +9,7 @@
 #include <string_view>
 
 #include "cluster/layout/layout.h"
+#include "cluster/net/erasure.h"
 #include "cluster/net/loop.h"
 #include "cluster/net/traffic.h"
 
@@ -37,6 +38,8 @@ class Link {
   // The name in the other end's certificate.
   virtual const std::string& peer() const = 0;
   virtual bool is_open() const = 0;
+  // When anything last came. Even an idle link brings something once a second. Long ago if closed.
+  virtual Instant heard_at() const = 0;
 
   // Never waits. A closed link drops the message. Messages sent in one turn of the loop share
   // their system calls.
@@ -45,7 +48,7 @@ class Link {
   // Sends at once as datagrams, with repairs for those that the path will lose. No loss can stall
   // the message, but it may pass others, and is now and then lost. False, with nothing sent, unless
   // both ends have allowed datagrams, they get through, and the message has at most 200 of them.
-  virtual bool send_datagrams(std::string_view message) = 0;
+  virtual bool send_datagrams(ShardedMessage& message) = 0;
 
   // It takes one more file descriptor, and asking again does nothing. If a dialled link is asked
   // before it opens, and the listener's end as it is accepted, datagrams are ready for the answer

@@ -103,20 +103,32 @@ void RingWriter::announce(const Schedule& schedule) {
   if (first || before - schedule.origin > kOversleep) ring_bell();
 }
 
-bool RingWriter::write(std::uint32_t segment, std::uint32_t slot, ByteView packet) {
-  ensure(slot < shape_.slots);
-  ensure(packet.empty() || packet.size() == kHeaderBytes + shape_.packet_bytes);
+bool RingWriter::take_frame(std::uint32_t segment) {
   const Frame frame(memory_, shape_, segment);
-  FrameProgress progress = frame.progress.load(std::memory_order_relaxed);
-  if (progress.segment > segment) return false;
-  if (progress.segment < segment) {
+  const std::uint32_t holder = frame.progress.load(std::memory_order_relaxed).segment;
+  if (holder < segment) {
     // As in a sequence lock: whoever reads any of the new bytes will see in lapped() that the frame
     // has changed hands. With none arrived, the new segment's readers do not look at the states.
-    progress = {segment, 0};
-    frame.progress.store(progress, std::memory_order_relaxed);
+    frame.progress.store({segment, 0}, std::memory_order_relaxed);
     std::atomic_thread_fence(std::memory_order_release);
     for (auto& state : frame.states) state.store(SlotState::kMissing, std::memory_order_relaxed);
   }
+  return holder <= segment;
+}
+
+void RingWriter::close(std::uint32_t segment) {
+  if (!take_frame(segment)) return;
+  const FrameProgress before =
+      Frame(memory_, shape_, segment)
+          .progress.exchange({segment, shape_.slots}, std::memory_order_release);
+  if (before.arrived < shape_.slots) ring_bell();
+}
+
+bool RingWriter::write(std::uint32_t segment, std::uint32_t slot, ByteView packet) {
+  ensure(slot < shape_.slots && packet.size() <= kHeaderBytes + shape_.packet_bytes);
+  if (!take_frame(segment)) return false;
+  const Frame frame(memory_, shape_, segment);
+  FrameProgress progress = frame.progress.load(std::memory_order_relaxed);
   if (frame.states[slot].load(std::memory_order_relaxed) != SlotState::kMissing) return false;
 
   std::ranges::copy(packet, frame.packets.begin() + slot * slot_stride(shape_.packet_bytes));

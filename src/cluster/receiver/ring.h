@@ -56,12 +56,17 @@ class RingWriter {
   // Readers sleep until the first call.
   void announce(const Schedule& schedule);
 
-  // An idle slot's packet is empty, and any other has a header and packet_bytes. Returns false, and
-  // changes nothing, if the slot is there already or a later segment has its frame. The slot that
-  // completes a segment wakes the readers.
+  // An idle slot's packet is empty, and any other has a header and at most packet_bytes. Returns
+  // false, and changes nothing, if the slot is there already or a later segment has its frame. The
+  // slot that completes a segment wakes the readers.
   bool write(std::uint32_t segment, std::uint32_t slot, ByteView packet);
 
+  // The slots that are not there never will be. They count as arrived, and stay missing.
+  void close(std::uint32_t segment);
+
  private:
+  // False if a later segment has the frame.
+  bool take_frame(std::uint32_t segment);
   void ring_bell();
 
   ByteSpan memory_;

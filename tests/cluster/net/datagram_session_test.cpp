@@ -52,7 +52,10 @@ class Datagram : public testing::Test {
     swap_receipts();
   }
 
-  Datagrams pack(std::string_view message) { return datagrams_of(parent.pack(message)); }
+  Datagrams pack(std::string_view message) {
+    ShardedMessage sharded(message);
+    return datagrams_of(parent.pack(sharded));
+  }
 
   // 25 bundles to a tick. Returns how many arrived.
   std::size_t stream(int ticks, double loss) {

@@ -16,7 +16,11 @@ TEST(Erasure, AnyShardsAsManyAsTheSourcesGiveTheMessageBack) {
     std::ranges::generate(message, [&] { return static_cast<char>(random()); });
     const Cut cut{message.size(), 1 + random() % std::min<std::size_t>(message.size(), 200)};
     const std::size_t repairs = random() % 56;
-    const Bytes shards = make_shards(message, cut, repairs);
+    // Other links have asked before, for another cut and for fewer or more repairs.
+    ShardedMessage sharded(message);
+    sharded.shards(1, 1);
+    sharded.shards(cut.sources, random() % 56);
+    const ByteView shards = sharded.shards(cut.sources, repairs);
 
     std::vector<std::size_t> order(cut.sources + repairs);
     std::iota(order.begin(), order.end(), 0);
@@ -24,7 +28,7 @@ TEST(Erasure, AnyShardsAsManyAsTheSourcesGiveTheMessageBack) {
     Assembly assembly(cut);
     for (const std::size_t index : std::span(order).first(cut.sources)) {
       ASSERT_FALSE(assembly.is_whole());
-      assembly.add(index, ByteView(shards).subspan(index * cut.shard_bytes(), cut.shard_bytes()));
+      assembly.add(index, shards.subspan(index * cut.shard_bytes(), cut.shard_bytes()));
     }
     ASSERT_TRUE(assembly.is_whole());
     ASSERT_TRUE(assembly.message() == message) << "trial " << trial;

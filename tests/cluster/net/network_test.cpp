@@ -145,6 +145,11 @@ TEST_F(Links, DoNotOpenToAnotherNodeOrAnUnknownService) {
   EXPECT_TRUE(echo.links.empty());
 }
 
+bool send_datagrams(Link& link, std::string_view message) {
+  ShardedMessage sharded(message);
+  return link.send_datagrams(sharded);
+}
+
 // On one address a link has no datagrams, so the tower gets another address of this machine.
 class DistantLinks : public Links {
  protected:
@@ -161,7 +166,7 @@ class DistantLinks : public Links {
     if (child_allows) links.back()->allow_datagrams();
     bool sent = false;
     return cluster.loop.run_until(
-        [&] { return sent = sent || echo.links.back()->send_datagrams(message); }, limit);
+        [&] { return sent = sent || send_datagrams(*echo.links.back(), message); }, limit);
   }
 
   Echo echo{cluster};
@@ -188,7 +193,7 @@ TEST_F(DistantLinks, HaveDatagramsReadyForTheFirstAnswerEachTimeTheyOpen) {
     parent = std::move(link);
     parent->allow_datagrams();
     parent->set_handlers({.received = [&](std::string_view text) {
-      as_datagrams.push_back(parent->send_datagrams(text));
+      as_datagrams.push_back(send_datagrams(*parent, text));
       parent->drop();
     }});
   });
@@ -208,14 +213,14 @@ TEST_F(DistantLinks, HaveNoDatagramsOnOneAddressOrUnlessBothEndsAllowThem) {
 
 TEST_F(DistantLinks, MayBeDestroyedByTheHandlerOfADatagram) {
   ASSERT_TRUE(connect_and_send(distant, "one", kPatience));
-  ASSERT_TRUE(echo.links[0]->send_datagrams("two"));
+  ASSERT_TRUE(send_datagrams(*echo.links[0], "two"));
   links[0]->set_handlers({.received = [this](std::string_view text) {
     links.clear();
     heard.emplace_back(text);
   }});
   ASSERT_TRUE(eventually([&] { return !echo.links[0]->is_open(); }));
   EXPECT_EQ(heard, std::vector<std::string>{"one"});
-  EXPECT_FALSE(echo.links[0]->send_datagrams("three"));
+  EXPECT_FALSE(send_datagrams(*echo.links[0], "three"));
 }
 
 TEST_F(Links, NeedAFreePort) {
