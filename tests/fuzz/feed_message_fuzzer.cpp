@@ -2,9 +2,9 @@
 #include <cstddef>
 #include <cstdint>
 
-#include "cluster/feed/air_schedule.h"
-#include "cluster/feed/clock_estimate.h"
-#include "cluster/feed/uplink.h"
+#include "cluster/feed/clock/clock_estimate.h"
+#include "cluster/feed/protocol/feed_schedule.h"
+#include "cluster/feed/uplink/uplink.h"
 #include "core/base/bytes.h"
 #include "core/base/error.h"
 
@@ -12,7 +12,7 @@ namespace layercast {
 namespace {
 
 void act_on(const FeedMessage& message) {
-  static const AirSchedule schedule(Scenario{.packet_bytes = 1, .budget = 100});
+  static const FeedSchedule schedule(Scenario{.packet_bytes = 1, .budget = 100});
   const Instant now(std::chrono::hours(1));
   if (const auto* bundle = std::get_if<Bundle>(&message.body)) {
     ensure(!schedule.fits(*bundle) || bundle->slots().end <= schedule.end());

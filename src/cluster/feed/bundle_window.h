@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "cluster/feed/message.h"
+#include "cluster/feed/protocol/message.h"
 #include "core/base/ranges.h"
 
 namespace layercast::inline feed {

@@ -6,8 +6,8 @@
 #include <optional>
 #include <vector>
 
-#include "cluster/feed/message.h"
-#include "cluster/feed/roster.h"
+#include "cluster/feed/protocol/message.h"
+#include "cluster/feed/uplink/candidate_set.h"
 #include "core/base/ranges.h"
 #include "results/format/outage.h"
 

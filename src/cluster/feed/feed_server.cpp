@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <set>
 
-#include "cluster/feed/tree.h"
+#include "cluster/feed/uplink/tree.h"
 #include "core/base/error.h"
 
 namespace layercast::inline feed {

@@ -11,8 +11,8 @@
 #include <string>
 
 #include "cluster/feed/bundle_window.h"
-#include "cluster/feed/feed_link.h"
-#include "cluster/feed/known_run.h"
+#include "cluster/feed/protocol/feed_link.h"
+#include "cluster/feed/protocol/known_run.h"
 #include "cluster/node/role.h"
 
 namespace layercast::inline feed {

@@ -5,10 +5,10 @@
 #include <algorithm>
 #include <map>
 
-#include "cluster/feed/awake_clock.h"
-#include "cluster/feed/feed_link.h"
 #include "cluster/feed/feed_server.h"
-#include "cluster/feed/known_run.h"
+#include "cluster/feed/protocol/feed_link.h"
+#include "cluster/feed/protocol/known_run.h"
+#include "cluster/feed/uplink/awake_clock.h"
 #include "core/base/error.h"
 
 namespace layercast::inline feed {
@@ -80,7 +80,7 @@ class HostFeed::Relay {
 
   AirPosition position(Instant now) const {
     if (!run_.clock()) return {};
-    const AirSchedule& schedule = run_.fixed()->schedule;
+    const FeedSchedule& schedule = run_.fixed()->schedule;
     const Duration time = run_.clock()->at_least(now);
     return {.time = time,
             .recent = {schedule.next_slot(time - kRecent), schedule.next_slot(time)},

@@ -6,9 +6,9 @@
 #include <optional>
 #include <vector>
 
-#include "cluster/feed/message.h"
-#include "cluster/feed/run_clock.h"
-#include "cluster/feed/uplink.h"
+#include "cluster/feed/clock/run_clock.h"
+#include "cluster/feed/protocol/message.h"
+#include "cluster/feed/uplink/uplink.h"
 #include "cluster/node/role.h"
 #include "core/base/bytes.h"
 #include "core/base/ranges.h"

@@ -32,7 +32,7 @@ HostRun::HostRun(Loop& loop, Metrics& metrics, RunSettings settings, std::uint32
       late_slots_(metrics.counter("host_late_slots_total", "Slots that came past their deadline")),
       restarts_(metrics.counter("host_receiver_restarts_total", "Receivers started again")),
       batches_(metrics.counter("host_batches_total", "Batches sealed")),
-      crew_(std::make_unique<Crew>(settings_, host)),
+      pool_(std::make_unique<ReceiverPool>(settings_, host)),
       gaps_(scenario_),
       children_(loop.on_signal(SIGCHLD, [this] {
         child_news_ = true;
@@ -59,7 +59,7 @@ void HostRun::slot_arrived(SlotNumber number, ByteView packet) {
   }
   const Duration now = BootClock::now() - *origin_;
   if (now > scenario_.deadline_of(segment)) return late_slots_.Increment();
-  if (!crew_->ring().write(segment, slot, packet)) return;
+  if (!pool_->ring().write(segment, slot, packet)) return;
   arrivals.slots.push_back(slot);
   if (now <= overdue_at(scenario_, segment)) ++arrivals.punctual;
   const Duration aired = from_seconds(scenario_.timing().start_ms(slot) / 1000);
@@ -67,24 +67,24 @@ void HostRun::slot_arrived(SlotNumber number, ByteView packet) {
 }
 
 void HostRun::tick() {
-  if (!crew_) return;
+  if (!pool_) return;
   // Only what was due before the search for a gap is sealed, so no pause can slip in unseen.
   const Instant now = BootClock::now();
   gaps_.excuse(std::min(now - asleep_since_, asleep_for_));
   if (const std::optional<Instant> since = gaps_.find_gap()) note_pause(*since, BootClock::now());
   read_clock();
   if (!is_over()) {
-    if (std::exchange(child_news_, false)) crew_->check_signals(now);
-    crew_->check_ready(now);
+    if (std::exchange(child_news_, false)) pool_->check_signals(now);
+    pool_->check_ready(now);
     if (origin_) seal_due_segments(now);
   }
   while (std::optional<Batch> batch = inquiry_.close_next()) handlers_.sealed(std::move(*batch));
   if (is_over()) {
-    if (crew_->dismiss() && inquiry_.is_idle()) return crew_.reset();
+    if (pool_->dismiss() && inquiry_.is_idle()) return pool_.reset();
     return tick_after(kTickPeriod);
   }
 
-  const bool more_to_start = crew_->start_some(gaps_);
+  const bool more_to_start = pool_->start_some(gaps_);
   const Duration until_seal = origin_ ? seal_time(unsealed_) - BootClock::now() : kTickPeriod;
   tick_after(more_to_start ? 0ms : std::clamp<Duration>(until_seal, 0ms, kTickPeriod));
 }
@@ -93,7 +93,7 @@ void HostRun::note_pause(Instant from, Instant to) {
   spdlog::warn("this host stood still for {:.2f} s", to_seconds(to - from));
   paused_.begin(from);
   paused_.end(to);
-  crew_->restart_resume_clocks(to);
+  pool_->restart_resume_clocks(to);
 }
 
 void HostRun::tick_after(Duration delay) {
@@ -112,7 +112,7 @@ void HostRun::read_clock() {
   const std::optional<Instant> before = std::exchange(origin_, horizon - clock->at_most(horizon));
   if (!before) {
     unsealed_ = first_segment_after(scenario_, now - *origin_);
-    crew_->ring().announce({*origin_, unsealed_});
+    pool_->ring().announce({*origin_, unsealed_});
     handlers_.began(unsealed_);
   } else if (const Duration leap = *before - *origin_; leap > gaps_.shortest_gap()) {
     // The whole machine stood still, and its clock with it.
@@ -126,7 +126,7 @@ Instant HostRun::seal_time(std::uint32_t segment) const {
 
 void HostRun::seal_due_segments(Instant now) {
   for (; !is_over() && seal_time(unsealed_) <= now; ++unsealed_) seal(unsealed_, now);
-  crew_->ring().announce({*origin_, unsealed_});
+  pool_->ring().announce({*origin_, unsealed_});
 }
 
 void HostRun::seal(std::uint32_t segment, Instant now) {
@@ -136,7 +136,7 @@ void HostRun::seal(std::uint32_t segment, Instant now) {
   const Turn turn{segment, *origin_ + times.from, *origin_ + times.to};
 
   Batch batch{.segment = segment};
-  const std::uint32_t slots_played = crew_->add_to(batch, turn, now);
+  const std::uint32_t slots_played = pool_->add_to(batch, turn, now);
   batch.missing_slots = arrivals.missing_after(slots_played, scenario_.budget);
   batch.plans_heard = std::move(arrivals.plans);
   batch.feed_delays = std::move(arrivals.delays);

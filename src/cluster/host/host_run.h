@@ -10,9 +10,9 @@
 
 #include "cluster/feed/host_feed.h"
 #include "cluster/host/arrivals.h"
-#include "cluster/host/crew.h"
 #include "cluster/host/inquiry.h"
-#include "cluster/host/spells.h"
+#include "cluster/host/receivers/receiver_pool.h"
+#include "cluster/host/time_spans.h"
 #include "cluster/node/role.h"
 #include "cluster/receiver/gap_watch.h"
 #include "results/format/batch.h"
@@ -37,8 +37,8 @@ class HostRun {
   // As FeedHandlers::slot_arrived.
   void slot_arrived(SlotNumber number, ByteView packet);
 
-  bool is_ready() const { return is_over() || crew_->is_ready(); }
-  std::string obstacle() const { return is_over() ? std::string() : crew_->obstacle(); }
+  bool is_ready() const { return is_over() || pool_->is_ready(); }
+  std::string obstacle() const { return is_over() ? std::string() : pool_->obstacle(); }
 
  private:
   bool is_over() const { return origin_ && unsealed_ == scenario_.segments; }
@@ -60,10 +60,10 @@ class HostRun {
   Counter& restarts_;
   Counter& batches_;
 
-  std::unique_ptr<Crew> crew_;  // Null once the last receiver has ended.
+  std::unique_ptr<ReceiverPool> pool_;  // Null once the last receiver has ended.
   bool child_news_ = false;
   GapWatch gaps_;
-  Spells paused_;
+  TimeSpans paused_;
 
   // See Schedule. The two are set together.
   std::optional<Instant> origin_;

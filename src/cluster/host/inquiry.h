@@ -8,7 +8,7 @@
 #include <optional>
 #include <vector>
 
-#include "cluster/feed/uplink.h"
+#include "cluster/feed/uplink/uplink.h"
 #include "core/scenario/scenario.h"
 #include "results/format/batch.h"
 

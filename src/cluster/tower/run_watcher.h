@@ -2,7 +2,7 @@
 
 #include <optional>
 
-#include "cluster/feed/known_run.h"
+#include "cluster/feed/protocol/known_run.h"
 #include "cluster/net/worker.h"
 #include "cluster/node/role.h"
 #include "cluster/store/store_client.h"

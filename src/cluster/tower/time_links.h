@@ -3,8 +3,8 @@
 #include <list>
 #include <memory>
 
-#include "cluster/feed/feed_link.h"
-#include "cluster/feed/known_run.h"
+#include "cluster/feed/protocol/feed_link.h"
+#include "cluster/feed/protocol/known_run.h"
 #include "cluster/node/role.h"
 
 namespace layercast::inline tower {

@@ -3,8 +3,8 @@
 #include <algorithm>
 
 #include "cluster/feed/feed_server.h"
-#include "cluster/feed/known_run.h"
-#include "cluster/tower/plan_supply.h"
+#include "cluster/feed/protocol/known_run.h"
+#include "cluster/tower/plans/plan_supply.h"
 #include "cluster/tower/run_watcher.h"
 #include "cluster/tower/time_links.h"
 #include "cluster/tower/transmitter.h"

@@ -86,7 +86,7 @@ std::string Transmitter::obstacle() const {
 }
 
 std::optional<Duration> Transmitter::air_due_bundles() {
-  const AirSchedule& schedule = run_.fixed()->schedule;
+  const FeedSchedule& schedule = run_.fixed()->schedule;
   const RunClock& clock = *run_.clock();
   SlotNumber& next = progress_.next_slot;
   if (!std::exchange(progress_.started, true)) {
@@ -120,7 +120,7 @@ void Transmitter::encode_ahead() {
   waiting.erase(waiting.begin(), waiting.lower_bound(progress_.next_slot));
   if (encoding_) return;
 
-  const AirSchedule& schedule = run_.fixed()->schedule;
+  const FeedSchedule& schedule = run_.fixed()->schedule;
   const std::uint32_t last =
       run_.clock()
           ? schedule.segment_at(run_.clock()->at_least(BootClock::now()) + kEncodingLead) + 1

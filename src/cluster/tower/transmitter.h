@@ -9,7 +9,7 @@
 #include <string>
 
 #include "cluster/feed/feed_server.h"
-#include "cluster/feed/known_run.h"
+#include "cluster/feed/protocol/known_run.h"
 #include "cluster/net/worker.h"
 #include "cluster/node/role.h"
 

@@ -8,11 +8,11 @@
 #include <future>
 #include <thread>
 
-#include "cluster/feed/air_schedule.h"
-#include "cluster/feed/timekeeper.h"
+#include "cluster/feed/clock/timekeeper.h"
+#include "cluster/feed/protocol/feed_schedule.h"
 #include "cluster/store/store.h"
 #include "cluster/store/store_client.h"
-#include "cluster/tower/plan_shelf.h"
+#include "cluster/tower/plans/plan_cache.h"
 #include "core/coding/encoder.h"
 #include "core/planner/planner.h"
 #include "core/scenario/load.h"
@@ -123,7 +123,7 @@ class Towers : public testing::Test {
   // Each slot that was heard came once, not early, and with the bytes of the stored plan.
   void expect_the_stored_plans_on_air() {
     ASSERT_FALSE(host.heard.empty());
-    const AirSchedule schedule(settings.scenario);
+    const FeedSchedule schedule(settings.scenario);
     std::map<std::uint32_t, EncodedSegment> segments;
     for (const Plan& plan : ask_store([&] { return store.plans(settings.id, 0, kPatience); })) {
       segments.try_emplace(plan.segment, plan, read_layers(settings.scenario, plan.segment));
@@ -225,7 +225,7 @@ TEST_F(Towers, ARestartWithNoStoreOrOperatorAirsFromDiskByTheHostsTime) {
   timekeeper.reset();
   nodes.erase("tower-1");
 
-  const SlotNumber later = AirSchedule(settings.scenario).next_slot(BootClock::now() - run_start);
+  const SlotNumber later = FeedSchedule(settings.scenario).next_slot(BootClock::now() - run_start);
   start("tower-1");
   EXPECT_TRUE(wait([&] { return front_of(host.heard) > later + kBudget; }));
   EXPECT_EQ(count("tower_plans_committed_total"), 0);
@@ -266,7 +266,7 @@ TEST_F(Towers, AirTimeLostInAStandstillStaysLost) {
   const Duration resumed = BootClock::now() - run_start;
   wait_for_the_end();
 
-  const AirSchedule schedule(settings.scenario);
+  const FeedSchedule schedule(settings.scenario);
   EXPECT_FALSE(heard_any({schedule.next_slot(stopped), schedule.next_slot(resumed - 250ms)}));
   expect_the_stored_plans_on_air();
 }
@@ -277,7 +277,7 @@ TEST_F(Towers, StayOffAirWhereTheirDiskAndTheStoreDisagree) {
   ask_store([&] { return store.commit(on_disk, kPatience); });
   ++on_disk.seed;
   make_directory(cluster.root / "tower-1");
-  PlanShelf(cluster.root / "tower-1", cluster.layout().cluster_id).keep(settings, {&on_disk, 1}, 0);
+  PlanCache(cluster.root / "tower-1", cluster.layout().cluster_id).keep(settings, {&on_disk, 1}, 0);
 
   start("tower-1");
   wait_until_ready();

@@ -11,7 +11,7 @@
 #include "cluster/control/stop_request.h"
 #include "cluster/control/supervisor/local_nodes.h"
 #include "cluster/control/supervisor/supervisor.h"
-#include "cluster/feed/timekeeper.h"
+#include "cluster/feed/clock/timekeeper.h"
 #include "core/field/kernel.h"
 
 namespace layercast::inline control {

@@ -1,0 +1,104 @@
+#include "cluster/feed/protocol/feed_link.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "core/base/error.h"
+
+namespace layercast::inline feed {
+namespace {
+
+using namespace std::chrono_literals;
+
+// The first questions come quickly, since a busy start makes for slow round trips.
+constexpr Duration kFirstQuestionGap = 40ms;
+constexpr Duration kLongestQuestionGap = 1s;
+constexpr Duration kGoodDoubt = 20ms;
+
+}  // namespace
+
+Counter& refused_feed_links(Metrics& metrics) {
+  return metrics.counter("feed_links_refused_total", "Links from roles that may not use them");
+}
+
+FeedLink::FeedLink(KnownRun& run, Metrics& metrics, std::unique_ptr<Link> link, Peer peer,
+                   Handlers handlers)
+    : run_(run),
+      bad_messages_(metrics.counter("feed_bad_messages_total", "Messages dropped as malformed")),
+      link_(std::move(link)),
+      peer_(peer),
+      handlers_(std::move(handlers)) {
+  link_->set_handlers({.opened = [this] { tend(BootClock::now()); },
+                       .received = [this](std::string_view bytes) { receive(bytes); },
+                       .closed =
+                           [this] {
+                             conversation_ = {};
+                             if (handlers_.closed) handlers_.closed();
+                           }});
+  tend(BootClock::now());
+}
+
+void FeedLink::tend(Instant now) {
+  if (!link_->is_open()) return;
+  Conversation& talk = conversation_;
+  if (const Hello hello{run_.serial(), run_.clock().has_value()}; talk.ours != hello) {
+    talk.ours = hello;
+    send(hello);
+  }
+  if (talk.theirs.serial > std::max(run_.serial(), talk.serial_asked)) {
+    talk.serial_asked = talk.theirs.serial;
+    send(SettingsQuestion{});
+  }
+  if (talk.theirs.knows_time && talk.their_run == run_.id() && now >= talk.next_question &&
+      needs_time(now)) {
+    talk.question_gap = std::clamp(2 * talk.question_gap, kFirstQuestionGap, kLongestQuestionGap);
+    talk.next_question = now + talk.question_gap;
+    send(TimeQuestion{now});
+  }
+}
+
+void FeedLink::send(FeedMessage::Body body) {
+  link_->send(serialize(FeedMessage{run_.id(), std::move(body)}));
+}
+
+bool FeedLink::needs_time(Instant now) const {
+  return peer_ == Peer::kParent || !run_.clock() || run_.clock()->doubt(now) > kGoodDoubt;
+}
+
+void FeedLink::receive(std::string_view bytes) {
+  try {
+    dispatch(parse_feed_message(bytes), bytes);
+  } catch (const BadInput& error) {
+    if (bad_messages_.Value() == 0) spdlog::warn("from {}: {}", link_->peer(), error.what());
+    bad_messages_.Increment();
+  }
+}
+
+void FeedLink::dispatch(const FeedMessage& message, std::string_view bytes) {
+  const Instant now = BootClock::now();
+  if (const auto* hello = std::get_if<Hello>(&message.body)) {
+    conversation_.their_run = message.run;
+    conversation_.theirs = *hello;
+    conversation_.next_question = now;
+    conversation_.question_gap = {};
+    tend(now);
+  } else if (std::holds_alternative<SettingsQuestion>(message.body)) {
+    if (run_.fixed()) send(SettingsAnswer{run_.fixed()->settings_text});
+  } else if (const auto* settings = std::get_if<SettingsAnswer>(&message.body)) {
+    if (message.run != run_.id()) run_.offer(parse_run_settings(settings->text));
+  } else if (const auto* question = std::get_if<TimeQuestion>(&message.body)) {
+    if (const auto& clock = run_.clock()) {
+      send(TimeAnswer{question->asked, clock->at_least(now), clock->at_most(now)});
+    }
+  } else if (const auto* answer = std::get_if<TimeAnswer>(&message.body)) {
+    if (answer->asked > now) throw BadInput("an answer came before its question");
+    if (run_.fixed() && message.run == run_.id()) run_.learn(*answer, now);
+  } else if (handlers_.received) {
+    handlers_.received(message, bytes);
+  } else {
+    throw BadInput("a feed message came on a link for the time");
+  }
+}
+
+}  // namespace layercast::inline feed

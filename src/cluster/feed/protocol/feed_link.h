@@ -1,0 +1,70 @@
+// A link on which both ends share what they know of the run. Whichever has older settings, or
+// needs the time, asks the other. That is how both spread down the tree, and back up to a tower
+// that has restarted.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string_view>
+
+#include "cluster/feed/protocol/known_run.h"
+#include "cluster/feed/protocol/message.h"
+#include "cluster/net/network.h"
+#include "cluster/node/metrics.h"
+
+namespace layercast::inline feed {
+
+// Counts the links from roles that may not use the service they asked for.
+Counter& refused_feed_links(Metrics& metrics);
+
+class FeedLink {
+ public:
+  enum class Peer {
+    kParent,  // Asked for the time all through the run. So are the operator and the other tower.
+    kChild,   // Asked only while this node has no good time.
+  };
+
+  // Neither may destroy the link, and either may be empty.
+  struct Handlers {
+    // Heartbeats, requests and bundles, with the bytes that they came as. It may throw BadInput.
+    std::function<void(const FeedMessage& message, std::string_view bytes)> received;
+    std::function<void()> closed;
+  };
+
+  FeedLink(KnownRun& run, Metrics& metrics, std::unique_ptr<Link> link, Peer peer,
+           Handlers handlers = {});
+  FeedLink(const FeedLink&) = delete;
+  FeedLink& operator=(const FeedLink&) = delete;
+
+  // Announces what is new, and asks what is due. Call it at every beat.
+  void tend(Instant now);
+
+  void send(FeedMessage::Body body);
+  Link& link() const { return *link_; }
+
+ private:
+  // All of it is forgotten when the link closes.
+  struct Conversation {
+    RunId their_run = 0;
+    Hello theirs;
+    std::optional<Hello> ours;
+    std::uint64_t serial_asked = 0;
+    Instant next_question;
+    Duration question_gap{};
+  };
+
+  void receive(std::string_view bytes);
+  void dispatch(const FeedMessage& message, std::string_view bytes);
+  bool needs_time(Instant now) const;
+
+  KnownRun& run_;
+  Counter& bad_messages_;
+  std::unique_ptr<Link> link_;
+  Peer peer_;
+  Handlers handlers_;
+  Conversation conversation_;
+};
+
+}  // namespace layercast::inline feed

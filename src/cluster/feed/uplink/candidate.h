@@ -1,0 +1,60 @@
+// What a host knows of one node that it could read from.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "cluster/feed/protocol/message.h"
+#include "cluster/feed/uplink/tree.h"
+#include "core/base/ranges.h"
+#include "os/clock.h"
+
+namespace layercast::inline feed {
+
+struct Candidate {
+  // Counted in the periods of its own heartbeat.
+  static constexpr int kBeatsUntilQuiet = 2;
+  static constexpr int kBeatsUntilLost = 6;
+  static constexpr int kBeatsUntilDeaf = 8;
+
+  // All of it is forgotten when the link closes.
+  struct Session {
+    std::optional<Instant> heard_at;
+    Heartbeat heartbeat;  // The last one, with the bundles since added to `held`.
+    // One past the highest slot that it has held. It stays when old slots are forgotten.
+    SlotNumber front = 0;
+    bool streaming = false;
+    std::uint64_t requests = 0;
+    // What the last request fetched, and when.
+    RangeSet fetching;
+    Instant asked_at;
+    // While it owes an answer: since when it has sent neither one nor a bundle.
+    Instant unheeded_since;
+  };
+
+  NodeId id;
+  bool regular = false;  // Otherwise it stands in for one that is lost.
+  Session session;
+
+  // It is known to have a way to the towers that does not lead through this host.
+  bool useful = false;
+  // When `useful` last changed.
+  Instant since;
+  // When it was last seen to be of no use, or behind the others.
+  Instant faltered_at;
+
+  bool heard_within(int beats, Instant now) const {
+    return session.heard_at && now - *session.heard_at <= beats * session.heartbeat.period;
+  }
+  // Heartbeats alone do not put a node within reach: the link may be cut on the way there.
+  bool deaf(Instant now) const {
+    return owes_answer() &&
+           now - session.unheeded_since > kBeatsUntilDeaf * session.heartbeat.period;
+  }
+  bool alive(Instant now) const { return heard_within(kBeatsUntilLost, now) && !deaf(now); }
+  bool prompt(Instant now) const { return heard_within(kBeatsUntilQuiet, now); }
+  SlotNumber front() const { return session.front; }
+  bool owes_answer() const { return session.heartbeat.answered < session.requests; }
+};
+
+}  // namespace layercast::inline feed

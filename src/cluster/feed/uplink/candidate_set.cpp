@@ -1,0 +1,193 @@
+#include "cluster/feed/uplink/candidate_set.h"
+
+#include <algorithm>
+
+namespace layercast::inline feed {
+namespace {
+
+using namespace std::chrono_literals;
+
+// How long a node gets to answer. It grows as a search drags on, for slow links and long outages.
+constexpr Duration kShortestTrial = 250ms;
+constexpr Duration kLongestTrial = 2s;
+// A relay that answers but has no supply is searching too, and gets this many trials.
+constexpr int kTrialsWhileAlive = 3;
+// With no candidate of use, this many are tried at once.
+constexpr std::size_t kSparesWhenAdrift = 6;
+// A spare is let go once better candidates have been of use for this long.
+constexpr Duration kSteady = 1s;
+// In a long outage a host that hears other relays tries the towers for one second in this many,
+// so that a returning tower is not met by every host at once.
+constexpr std::uint32_t kTowerRotaSeconds = 8;
+// Open links that bring nothing may only be slow, so they get longer than refused ones.
+constexpr Duration kCutOffAfterRefusals = kShortestTrial;
+constexpr Duration kCutOffAfterSilence = 2 * kShortestTrial + 100ms;
+
+bool is_steady(const Candidate& candidate, Instant now) {
+  return candidate.useful && now - candidate.since >= kSteady;
+}
+
+bool is_spare_tower(const Candidate& candidate) {
+  return !candidate.regular && candidate.id.is_tower();
+}
+
+}  // namespace
+
+CandidateSet::CandidateSet(std::uint32_t host, std::uint32_t hosts, Instant now)
+    : host_(host),
+      pool_(std::max(host, std::min(hosts, kTowerSeats))),
+      random_(Stream::kSpareRelays, {host}),
+      born_(now),
+      last_loss_(now) {
+  for (const NodeId id : regular_candidates(host, hosts)) {
+    candidates_.push_back({.id = id, .regular = true, .since = now});
+  }
+  regulars_ = candidates_.size();
+}
+
+Candidate* CandidateSet::find(NodeId id) {
+  const auto found = std::ranges::find(candidates_, id, &Candidate::id);
+  return found != candidates_.end() ? &*found : nullptr;
+}
+
+// A relayed supply counts only from a lower index, so no ring without a tower can vouch for itself.
+bool CandidateSet::is_useful(const Candidate& candidate, Instant now) const {
+  const Supply supply = candidate.session.heartbeat.supply;
+  return candidate.alive(now) &&
+         (supply == Supply::kDirect || (supply == Supply::kRelayed && candidate.id.index < host_));
+}
+
+// A relay's detour may lead through this very host, so it never takes the place of a spare tower.
+void CandidateSet::assess(Instant now) {
+  const bool has_spare_tower = std::ranges::any_of(candidates_, [&](const Candidate& candidate) {
+    return is_spare_tower(candidate) && is_useful(candidate, now);
+  });
+  std::size_t useful = 0;
+  for (Candidate& candidate : candidates_) {
+    const bool is =
+        is_useful(candidate, now) && !(has_spare_tower && candidate.session.heartbeat.detour);
+    if (std::exchange(candidate.useful, is) != is) candidate.since = now;
+    useful += is ? 1 : 0;
+  }
+  if (std::exchange(useful_, useful) > useful) last_loss_ = now;
+}
+
+void CandidateSet::revise(Instant now) {
+  if (now - born_ < kShortestTrial) return;
+  revise_relays(now);
+  revise_towers(now);
+}
+
+bool CandidateSet::has_failed(const Candidate& spare, Instant now) const {
+  const Duration trial = std::clamp(spare.since - last_loss_, kShortestTrial, kLongestTrial);
+  return !spare.useful && now - spare.since >= trial * (spare.alive(now) ? kTrialsWhileAlive : 1);
+}
+
+// While any candidate serves there is no hurry. A starved one may return, and on a starved machine
+// handshakes would only make matters worse.
+std::size_t CandidateSet::wanted(Instant now) const {
+  if (useful_ == 0) return kSparesWhenAdrift;
+  return now - last_loss_ >= kSteady ? regulars_ : 0;
+}
+
+void CandidateSet::revise_relays(Instant now) {
+  std::vector<NodeId> leaving;
+  std::size_t steady = 0;
+  std::size_t hopeful = 0;
+  for (const Candidate& candidate : candidates_) {
+    if (is_spare_tower(candidate)) continue;
+    if (!candidate.regular && (steady >= regulars_ || has_failed(candidate, now))) {
+      leaving.push_back(candidate.id);
+      continue;
+    }
+    steady += is_steady(candidate, now) ? 1 : 0;
+    hopeful += candidate.useful || !candidate.regular ? 1 : 0;
+  }
+  // Picking comes first, so that no spare is picked again as it leaves.
+  for (; hopeful < wanted(now); ++hopeful) {
+    if (const auto spare = pick_spare()) add(*spare, now);
+  }
+  for (const NodeId id : leaving) {
+    candidates_.erase(std::ranges::find(candidates_, id, &Candidate::id));
+  }
+}
+
+void CandidateSet::revise_towers(Instant now) {
+  if (should_try_towers(now)) {
+    for (std::uint32_t turn = 0; turn < kTowers; ++turn) {
+      const NodeId tower{RoleKind::kTower, (host_ + turn) % kTowers};
+      if (find(tower) == nullptr) add(tower, now);
+    }
+    return;
+  }
+  const bool relieved = std::ranges::any_of(candidates_, [now](const Candidate& candidate) {
+    return !candidate.id.is_tower() && is_steady(candidate, now);
+  });
+  std::erase_if(candidates_, [&](const Candidate& candidate) {
+    // A tower that many hosts dial at once is slow to answer, and hanging up would start that anew.
+    const bool silent = !candidate.alive(now) && now - candidate.since >= kSteady;
+    return is_spare_tower(candidate) && (relieved || silent);
+  });
+}
+
+bool CandidateSet::should_try_towers(Instant now) const {
+  if (useful_ > 0) return false;
+  if (keeps_trying_towers(now)) return true;
+  // The relays that it hears get one trial to find a way themselves.
+  const Duration adrift = now - last_loss_;
+  if (adrift < kSteady) return adrift >= kShortestTrial;
+  return (adrift / 1s + host_) % kTowerRotaSeconds == 0;
+}
+
+bool CandidateSet::keeps_trying_towers(Instant now) const {
+  return host_ < kFanOut ||
+         std::ranges::none_of(candidates_, [now](const Candidate& c) { return c.alive(now); });
+}
+
+// Every other pick is from just below this host. Those are the ones left when the top of the tree
+// is gone, and picks from the whole pool would mostly be dead.
+std::optional<NodeId> CandidateSet::pick_spare() {
+  const std::uint32_t reach = picks_++ % 2 == 0 ? pool_ : std::min(pool_, kTowerSeats);
+  const std::uint32_t start = pool_ - 1 - random_.below(reach);
+  for (std::uint32_t step = 0; step < pool_; ++step) {
+    const NodeId id{RoleKind::kHost, (start + pool_ - step) % pool_};
+    if (id.index != host_ && find(id) == nullptr) return id;
+  }
+  return std::nullopt;
+}
+
+void CandidateSet::add(NodeId id, Instant now) {
+  const auto place =
+      id.is_tower() ? candidates_.end() : std::ranges::find_if(candidates_, is_spare_tower);
+  candidates_.insert(place, {.id = id, .since = now});
+}
+
+Supply CandidateSet::supply() const {
+  Supply best = Supply::kNone;
+  for (const Candidate& candidate : candidates_) {
+    if (!candidate.useful) continue;
+    best = std::max(best, candidate.id.is_tower() ? Supply::kDirect : Supply::kRelayed);
+  }
+  return best;
+}
+
+bool CandidateSet::on_detour() const {
+  return useful_ > 0 && std::ranges::all_of(candidates_, [](const Candidate& candidate) {
+           return !candidate.useful || is_spare_tower(candidate) ||
+                  candidate.session.heartbeat.detour;
+         });
+}
+
+Contact CandidateSet::contact(Instant now) const {
+  bool any_open = false;
+  for (const Candidate& candidate : candidates_) {
+    const bool supplied = candidate.session.heartbeat.supply != Supply::kNone;
+    if (candidate.alive(now) && (supplied || candidate.id.is_tower())) return Contact::kInTouch;
+    any_open = any_open || candidate.session.heard_at;
+  }
+  const Duration needed = any_open ? kCutOffAfterSilence : kCutOffAfterRefusals;
+  return now - std::max(last_loss_, born_ + kShortestTrial) >= needed ? Contact::kCutOff
+                                                                      : Contact::kSearching;
+}
+
+}  // namespace layercast::inline feed

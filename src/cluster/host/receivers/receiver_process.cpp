@@ -1,0 +1,133 @@
+#include "cluster/host/receivers/receiver_process.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <csignal>
+#include <utility>
+
+#include "cluster/host/receivers/child_state.h"
+
+namespace layercast::inline host {
+namespace {
+
+// A receiver that fails as soon as it starts is started no more often than this.
+constexpr Duration kCrashLoopPeriod = std::chrono::milliseconds(100);
+
+}  // namespace
+
+ReceiverProcess::ReceiverProcess(const RunSettings& settings, const PhoneShare& share,
+                                 ByteSpan table)
+    : scenario_(settings.scenario), share_(share), table_(table, settings) {}
+
+Duration ReceiverProcess::start(const Launch& launch) {
+  started_ = BootClock::now();
+  next_start_ = started_ + kCrashLoopPeriod;
+  table_.set_ready_at(std::nullopt);
+  child_ = std::make_unique<Child>(launch);
+  if (resuming_since_) ++restarts_;
+  return child_->time_waited();
+}
+
+void ReceiverProcess::check_signals(Instant now, OutOfMemoryWatch& memory) {
+  if (!child_) return;
+  if (const std::optional<Ending> ending = child_->poll()) {
+    return note_ending(*ending, is_own_fault(*ending, memory), now);
+  }
+  if (const std::optional<bool> stopped = stop_news(child_->pid())) {
+    // Word that it has continued may have overtaken word that it stopped.
+    paused_.begin(now);
+    if (!*stopped) paused_.end(now);
+    restart_resume_clock(now);
+  }
+}
+
+void ReceiverProcess::note_ending(const Ending& ending, bool own_fault, Instant now) {
+  const std::string news = fmt::format("receiver {} {}", share_.receiver + 1, ending.describe());
+  spdlog::warn("{}; its phones count as {}", news, own_fault ? "failed" : "down");
+  check_ready(now);
+  child_.reset();
+  ready_ = false;
+  cpu_of_the_dead_ += ending.cpu_time;
+  paused_.end(now);
+  if (own_fault) {
+    failure_ = news;
+    down_.end(now);
+    failed_.begin(now);
+    resuming_since_ = resuming_since_.value_or(now);
+  } else {
+    // Each kill from outside is a new fault, with its own time to resume in.
+    down_.begin(now);
+    resuming_since_ = next_start_ = now;
+  }
+}
+
+void ReceiverProcess::check_ready(Instant now) {
+  if (paused_.ongoing()) restart_resume_clock(now);
+  const std::optional<Instant> claimed = table_.ready_at();
+  if (!child_ || ready_ || !claimed) return;
+  const Instant at = std::max(std::min(*claimed, now), started_);
+  ready_ = true;
+  failure_.clear();
+  down_.end(at);
+  failed_.end(at);
+  slowest_resume_ = std::max(slowest_resume_, segments_to_resume(at));
+  resuming_since_.reset();
+}
+
+void ReceiverProcess::restart_resume_clock(Instant now) {
+  if (resuming_since_) resuming_since_ = now;
+}
+
+std::uint32_t ReceiverProcess::segments_to_resume(Instant at) const {
+  if (!resuming_since_) return 0;
+  return 1 + std::max(at - *resuming_since_, Duration::zero()) / scenario_.start_of(1);
+}
+
+void ReceiverProcess::add_to(Batch& batch, const Turn& turn, Instant now) {
+  // A process that broke by itself may have written anything first.
+  const bool failed = failed_.touch(turn.begins, turn.ends);
+  const Absence absence = failed ? Absence::kPresent : absence_in(turn);
+  for (std::uint32_t place = 0, phones = share_.phones(); place < phones; ++place) {
+    PhoneResult result = failed ? PhoneResult{{.cause = Cause::kFailed}}
+                                : table_.result(turn.segment, place).value_or(PhoneResult{});
+    result.outcome.absent = absence;
+    batch.outcomes[share_.seat_at(place)] = result.outcome;
+    if (result.outcome.layer > 0) batch.decode_times.add(result.decode_time);
+  }
+  for (TimeSpans* spans : {&paused_, &down_, &failed_}) spans->forget_before(turn.ends);
+
+  batch.receiver_restarts += std::exchange(restarts_, 0);
+  batch.slowest_resume =
+      std::max({batch.slowest_resume, std::exchange(slowest_resume_, 0), segments_to_resume(now)});
+  batch.cpu_time += take_cpu_time();
+}
+
+Absence ReceiverProcess::absence_in(const Turn& turn) const {
+  if (down_.touch(turn.begins, turn.ends)) return Absence::kDown;
+  const bool paused = paused_.touch(turn.begins, turn.ends) || is_stuck_before(turn.segment + 1) ||
+                      table_.paused(turn.segment);
+  return paused ? Absence::kPaused : Absence::kPresent;
+}
+
+// A receiver that is frozen cannot report its gap. Well past a deadline, one that has yet to give
+// the segment up is either short of CPU, and then in a run queue, or standing still.
+bool ReceiverProcess::is_stuck_before(std::uint32_t segment) const {
+  const auto behind = [&] { return table_.reached() < segment; };
+  // Asked twice, since it may have caught up and gone to sleep in between.
+  return ready_ && behind() && stands_still(child_->pid()) && behind();
+}
+
+Duration ReceiverProcess::take_cpu_time() {
+  const Duration living = child_ ? cpu_time_of(child_->pid()) : Duration::zero();
+  const Duration total = std::max(cpu_of_the_dead_ + living, cpu_reported_);
+  return total - std::exchange(cpu_reported_, total);
+}
+
+void ReceiverProcess::kill() const {
+  if (child_) child_->signal(SIGKILL);
+}
+
+bool ReceiverProcess::has_ended() { return !child_ || child_->poll(); }
+
+}  // namespace layercast::inline host

@@ -1,0 +1,80 @@
+// A host's watch over one receiver, through all its restarts, and the evidence of its absence.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "cluster/host/time_spans.h"
+#include "cluster/receiver/receiver.h"
+#include "os/out_of_memory.h"
+#include "os/process.h"
+#include "results/format/batch.h"
+
+namespace layercast::inline host {
+
+// A segment that is being sealed, and its turn on this machine's clock.
+struct Turn {
+  std::uint32_t segment = 0;
+  Instant begins;
+  Instant ends;
+};
+
+class ReceiverProcess {
+ public:
+  // Keeps a reference to the settings.
+  ReceiverProcess(const RunSettings& settings, const PhoneShare& share, ByteSpan table);
+
+  bool wants_start(Instant now) const { return !child_ && now >= next_start_; }
+  // Returns Child::time_waited(). Throws MachineFailure if the machine refuses.
+  Duration start(const Launch& launch);
+
+  // Looks whether the process has been stopped, continued or ended.
+  void check_signals(Instant now, OutOfMemoryWatch& memory);
+  void check_ready(Instant now);
+  // The host has stood still, which is not the receiver's delay.
+  void restart_resume_clock(Instant now);
+
+  bool is_ready() const { return ready_; }
+  // How it last ended, if that was by its own fault and it has not been ready since.
+  const std::string& failure() const { return failure_; }
+
+  // Enters its phones' outcomes and its own figures. Segments come in order.
+  void add_to(Batch& batch, const Turn& turn, Instant now);
+  std::optional<std::uint32_t> slots_played(std::uint32_t segment) const {
+    return table_.slots_played(segment);
+  }
+
+  void kill() const;
+  bool has_ended();
+
+ private:
+  void note_ending(const Ending& ending, bool own_fault, Instant now);
+  Absence absence_in(const Turn& turn) const;
+  bool is_stuck_before(std::uint32_t segment) const;
+  std::uint32_t segments_to_resume(Instant at) const;
+  Duration take_cpu_time();
+
+  const Scenario& scenario_;
+  PhoneShare share_;
+  ResultTable table_;
+  std::unique_ptr<Child> child_;
+  Instant started_;
+  Instant next_start_;
+  bool ready_ = false;
+  std::string failure_;
+
+  TimeSpans paused_;
+  TimeSpans down_;
+  TimeSpans failed_;
+  std::optional<Instant> resuming_since_;
+
+  // Since the last batch.
+  std::uint32_t restarts_ = 0;
+  std::uint32_t slowest_resume_ = 0;
+  Duration cpu_of_the_dead_{};
+  Duration cpu_reported_{};
+};
+
+}  // namespace layercast::inline host

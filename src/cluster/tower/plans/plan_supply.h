@@ -1,0 +1,82 @@
+// Keeps a tower `plan_ahead` segments ahead of the air. A plan can be found here only after the
+// store has confirmed it and the tower's own disk holds it. The store and the disk each have a
+// thread, so that neither holds up the other or the air.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "cluster/feed/protocol/known_run.h"
+#include "cluster/net/worker.h"
+#include "cluster/node/role.h"
+#include "cluster/tower/plans/committer.h"
+#include "cluster/tower/plans/plan_cache.h"
+
+namespace layercast::inline tower {
+
+class PlanSupply {
+ public:
+  // `gained` is called when more plans can be found.
+  PlanSupply(const NodeContext& context, const TowerOptions& options, KnownRun& run,
+             std::function<void()> gained);
+
+  // Offers the run that the disk knows, and takes up its plans. Call it once, before all else.
+  void restore();
+
+  void begin_run() { progress_ = {}; }
+
+  // Starts whatever work is due. Call it at every beat.
+  void advance();
+
+  // Null if the segment must stay off air, at least for now.
+  const Plan* find(std::uint32_t segment) const;
+
+  // It has once been as far ahead as it should be.
+  bool stocked() const { return progress_.stocked; }
+  // Why a plan could not be made or kept. Empty if nothing is wrong.
+  std::string obstacle() const;
+
+ private:
+  struct Progress {
+    std::map<std::uint32_t, Plan> synced;
+    std::vector<Plan> unsynced;
+    std::uint32_t next_to_commit = 0;
+    bool stocked = false;
+    std::string plan_trouble;
+    std::string disk_trouble;
+  };
+  struct Commit;
+
+  void commit(std::uint32_t segment);
+  void take(const Commit& commit);
+  void sync(std::uint32_t oldest);
+  void take(const std::vector<Plan>& written, const std::string& trouble);
+
+  KnownRun& run_;
+  std::function<void()> gained_;
+  Counter& committed_;
+  Counter& unreachable_;
+  Counter& unplanned_;
+  Counter& conflicts_;
+  Counter& sync_failures_;
+  Progress progress_;
+
+  bool committing_ = false;
+  bool syncing_ = false;
+  // After a failure, neither is tried again before its instant.
+  Instant next_commit_;
+  Instant next_sync_;
+
+  // Each belongs to the worker after it.
+  Committer committer_;
+  Worker store_worker_;
+  PlanCache cache_;
+  Worker disk_worker_;
+};
+
+}  // namespace layercast::inline tower

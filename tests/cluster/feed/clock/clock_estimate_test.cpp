@@ -1,0 +1,91 @@
+#include "cluster/feed/clock/clock_estimate.h"
+
+#include <gtest/gtest.h>
+
+#include "core/base/random.h"
+
+namespace layercast {
+namespace {
+
+using namespace std::chrono_literals;
+
+// A machine whose boot clock is off by a constant and runs at its own rate.
+struct Machine {
+  Instant clock_at(Duration run_time) const {
+    return Instant(offset + run_time + run_time * parts_per_million / 1'000'000);
+  }
+
+  Duration offset{};
+  int parts_per_million = 0;
+  ClockEstimate estimate;
+};
+
+TimeAnswer exact_answer(Instant asked, Duration time) { return {asked, time, time}; }
+
+void expect_true_bounds(const Machine& machine, Duration run_time) {
+  const RunClock& clock = *machine.estimate.clock();
+  ASSERT_LE(clock.at_least(machine.clock_at(run_time)), run_time);
+  ASSERT_GE(clock.at_most(machine.clock_at(run_time)), run_time);
+}
+
+TEST(ClockEstimate, HoldsTheTruthThroughAMatchOfDriftPausesAndLopsidedDelays) {
+  Random random(Stream::kSpareRelays, {1});
+  const auto delay = [&random]() -> Duration {
+    const bool paused = random.below(100) == 0;
+    return std::chrono::microseconds(random.below(paused ? 20'000'000 : 2000));
+  };
+  Machine tower{.offset = 1000h, .parts_per_million = 190};
+  Machine host{.offset = 3min, .parts_per_million = -190};
+
+  for (Duration time = -1s; time < 90min; time += 1s) {
+    Instant asked = tower.clock_at(time);
+    const TimeAnswer from_operator = exact_answer(asked, time += delay());
+    ASSERT_TRUE(tower.estimate.learn(from_operator, tower.clock_at(time += delay())));
+    expect_true_bounds(tower, time);
+
+    asked = host.clock_at(time);
+    const Instant answered = tower.clock_at(time += delay());
+    const RunClock& clock = *tower.estimate.clock();
+    ASSERT_TRUE(host.estimate.learn({asked, clock.at_least(answered), clock.at_most(answered)},
+                                    host.clock_at(time += delay())));
+    expect_true_bounds(host, time);
+    expect_true_bounds(host, time + 10min);
+  }
+}
+
+TEST(ClockEstimate, IsAsTightAsItsQuickestRoundTrip) {
+  ClockEstimate estimate;
+  estimate.learn(exact_answer(Instant(0s), 5s), Instant(3s));
+  EXPECT_GE(estimate.clock()->doubt(Instant(3s)), 3s);
+  estimate.learn(exact_answer(Instant(4s), 9s), Instant(4s + 1ms));
+  estimate.learn(exact_answer(Instant(5s), 10s + 400ms), Instant(6s));
+  EXPECT_LT(estimate.clock()->doubt(Instant(6s)), 2ms);
+}
+
+TEST(ClockEstimate, CoversBothSidesOfAContradictionAndThenFollowsThePeer) {
+  ClockEstimate estimate;
+  estimate.learn(exact_answer(Instant(0s), 0s), Instant(0s));
+  EXPECT_FALSE(estimate.learn(exact_answer(Instant(1s), 1500ms), Instant(1s)));
+  EXPECT_LE(estimate.clock()->at_least(Instant(1s)), 1s);
+  EXPECT_GE(estimate.clock()->at_most(Instant(1s)), 1500ms);
+  EXPECT_TRUE(estimate.learn(exact_answer(Instant(2s), 2500ms), Instant(2s)));
+  EXPECT_EQ(estimate.clock()->at_least(Instant(2s)), 2500ms);
+}
+
+TEST(ClockEstimate, ATowerWithoutTheOperatorKeepsBoundsThatLetItAir) {
+  Machine tower;
+  tower.estimate.learn(exact_answer(Instant(0s), 0s), Instant(1ms));
+  for (Duration time = 1s; time <= 90min; time += 1s) tower.estimate.hold_over(Instant(time));
+  expect_true_bounds(tower, 90min);
+  EXPECT_LT(tower.estimate.clock()->doubt(Instant(90min)), 110ms);
+}
+
+TEST(ClockEstimate, HoldingOverNeverTrimsTheDoubtOfASlowRoundTrip) {
+  ClockEstimate estimate;
+  estimate.learn(exact_answer(Instant(0s), 0s), Instant(5s));
+  estimate.hold_over(Instant(6s));
+  EXPECT_GE(estimate.clock()->doubt(Instant(6s)), 5s);
+}
+
+}  // namespace
+}  // namespace layercast

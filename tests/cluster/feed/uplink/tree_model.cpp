@@ -1,0 +1,220 @@
+#include "cluster/feed/uplink/tree_model.h"
+
+#include <algorithm>
+#include <limits>
+
+#include "cluster/feed/protocol/feed_schedule.h"
+#include "cluster/feed/protocol/known_run.h"
+#include "cluster/net/network.h"
+
+namespace layercast {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Instant kRunStart(400ms);
+constexpr Duration kDelay = 1ms;
+constexpr Duration kHandshake = 10ms;
+constexpr Duration kRedial = 100ms;
+constexpr Duration kDeadline = 1500ms;
+
+}  // namespace
+
+TreeModel::TreeModel(std::uint32_t hosts) : machines_(kTowers + hosts) {
+  for (std::uint32_t i = 0; i < machines_.size(); ++i) {
+    Machine& machine = machines_[i];
+    if (i < kTowers) {
+      machine.id = {RoleKind::kTower, i};
+      machine.supply = Supply::kDirect;
+    } else {
+      machine.id = {RoleKind::kHost, i - kTowers};
+      machine.uplink.emplace(machine.id.index, hosts, now_);
+    }
+    after(Duration(random_.below(kBriskBeat.count())), [this, &machine] { beat(machine); });
+  }
+  after(kRunStart - now_, [this] { air(0); });
+}
+
+void TreeModel::run_until(Duration run_time) {
+  while (events_.begin()->first <= kRunStart + run_time) {
+    const auto event = events_.extract(events_.begin());
+    now_ = event.key();
+    event.mapped()();
+  }
+}
+
+void TreeModel::strike(NodeId id, Fault fault) {
+  Machine& machine = at(id);
+  if (fault == Fault::kCut) {
+    machine.side = ++sides_;
+    return;
+  }
+  machine.crashed = true;
+  while (!machine.children.empty()) {
+    Machine& child = at({RoleKind::kHost, machine.children.begin()->first});
+    hang_up(child, id);
+    steer(child);
+  }
+  for (const auto& entry : machine.parents) at(entry.first).children.erase(id.index);
+}
+
+void TreeModel::heal(NodeId id) { at(id).side = 0; }
+
+void TreeModel::set_apart(NodeId id) { at(id).side = 1; }
+
+RangeSet TreeModel::slots_between(Duration from, Duration to) {
+  return RangeSet(
+      {static_cast<SlotNumber>(from / kBundlePeriod), static_cast<SlotNumber>(to / kBundlePeriod)});
+}
+
+void TreeModel::after(Duration delay, std::function<void()> event) {
+  events_.emplace(now_ + delay, std::move(event));
+}
+
+void TreeModel::send(Machine& from, Machine& to, std::function<void()> arrival) {
+  if ((from.id.is_tower() && !to.sees_towers) || (to.id.is_tower() && !from.sees_towers)) return;
+  if (!from.crashed && !to.crashed && from.side == to.side) after(kDelay, std::move(arrival));
+}
+
+void TreeModel::send_down(Machine& parent, std::uint32_t host,
+                          std::function<void(Machine&)> arrival) {
+  Machine& child = at({RoleKind::kHost, host});
+  const std::uint64_t number = parent.children.at(host).connection;
+  send(parent, child, [this, &parent, &child, number, arrival = std::move(arrival)] {
+    const auto link = child.parents.find(parent.id);
+    if (link == child.parents.end() || link->second.number != number) return;
+    link->second.last_sign = now_;
+    arrival(child);
+  });
+}
+
+void TreeModel::air(SlotNumber slot) {
+  for (std::uint32_t tower = 0; on_air_ && tower < kTowers; ++tower) take(machines_[tower], slot);
+  after(kBundlePeriod, [this, slot] { air(slot + 1); });
+}
+
+void TreeModel::beat(Machine& machine) {
+  if (machine.crashed) return;
+  if (machine.uplink) {
+    machine.uplink->review({.time = now_ - kRunStart, .recent = {slot_at(1s), slot_at(0s)}}, now_);
+    relink(machine);
+    steer(machine);
+  }
+  send_heartbeats(machine);
+  after(kBriskBeat, [this, &machine] { beat(machine); });
+}
+
+void TreeModel::relink(Machine& host) {
+  const std::vector<NodeId> wanted = host.uplink->links();
+  std::erase_if(host.parents, [&](const auto& entry) {
+    if (std::ranges::count(wanted, entry.first) > 0) return false;
+    at(entry.first).children.erase(host.id.index);
+    return true;
+  });
+  for (const NodeId id : wanted) {
+    const auto [link, added] = host.parents.try_emplace(id);
+    const Duration silence = now_ - link->second.last_sign;
+    if (link->second.open && silence > kLinkTimeout) hang_up(host, id);
+    if (added || (!link->second.open && silence > kRedial)) dial(host, at(id));
+  }
+}
+
+void TreeModel::dial(Machine& host, Machine& parent) {
+  const std::uint64_t number = ++connections_;
+  host.parents[parent.id] = {.number = number, .last_sign = now_};
+  after(kHandshake, [this, &host, &parent, number] {
+    send(host, parent, [this, &host, &parent, number] {
+      const auto link = host.parents.find(parent.id);
+      if (link == host.parents.end() || link->second.number != number) return;
+      link->second.open = true;
+      parent.children[host.id.index] = {.connection = number};
+      send_heartbeat(parent, host.id.index);
+    });
+  });
+}
+
+void TreeModel::hang_up(Machine& host, NodeId parent) {
+  at(parent).children.erase(host.id.index);
+  host.parents[parent] = {.last_sign = now_};
+  host.uplink->closed(parent);
+}
+
+void TreeModel::steer(Machine& host) {
+  const std::optional<NodeId> before = host.uplink->source();
+  const Range wanted{slot_at(kDeadline), std::numeric_limits<std::uint32_t>::max()};
+  for (const Order& order : host.uplink->steer(wanted, host.record.received, now_)) {
+    Machine& parent = at(order.to);
+    send(host, parent, [this, &parent, index = host.id.index, request = order.request] {
+      if (parent.children.contains(index)) answer(parent, index, request);
+    });
+  }
+  if (now_ > kRunStart && host.uplink->source() != before) ++host.record.switches;
+  if (host.supply == host.uplink->supply() && host.detour == host.uplink->on_detour()) return;
+  host.supply = host.uplink->supply();
+  host.detour = host.uplink->on_detour();
+  send_heartbeats(host);
+}
+
+void TreeModel::answer(Machine& parent, std::uint32_t host, const FeedRequest& request) {
+  parent.children.at(host).streaming = request.stream;
+  parent.children.at(host).answered = request.number;
+  const RangeSet slots =
+      seated(parent, host) ? held(parent).shared_with(request.fetch) : RangeSet();
+  for (const Range range : slots.ranges()) {
+    for (SlotNumber slot = range.begin; slot < range.end; ++slot) send_slot(parent, host, slot);
+  }
+  send_heartbeat(parent, host);
+}
+
+void TreeModel::send_heartbeats(Machine& parent) {
+  for (const auto& entry : parent.children) send_heartbeat(parent, entry.first);
+}
+
+void TreeModel::send_heartbeat(Machine& parent, std::uint32_t host) {
+  Heartbeat heartbeat{.period = kBriskBeat, .answered = parent.children.at(host).answered};
+  if (seated(parent, host)) {
+    heartbeat.supply = parent.supply;
+    heartbeat.detour = parent.detour;
+    heartbeat.held = held(parent);
+  }
+  send_down(parent, host, [this, from = parent.id, heartbeat](Machine& child) {
+    child.uplink->heard(from, heartbeat, now_);
+    steer(child);
+  });
+}
+
+void TreeModel::send_slot(Machine& parent, std::uint32_t host, SlotNumber slot) {
+  ++parent.bundles_sent;
+  send_down(parent, host, [this, from = parent.id, slot](Machine& child) {
+    child.uplink->delivered(from, {slot, slot + 1}, now_);
+    take(child, slot);
+  });
+}
+
+void TreeModel::take(Machine& machine, SlotNumber slot) {
+  Record& record = machine.record;
+  if (record.received.contains(slot)) return;
+  record.received.add(Range{slot, slot + 1});
+  const Instant aired = kRunStart + static_cast<int>(slot) * kBundlePeriod;
+  record.longest_delay = std::max(record.longest_delay, now_ - aired);
+  for (const auto& [host, child] : machine.children) {
+    if (child.streaming && seated(machine, host)) send_slot(machine, host, slot);
+  }
+}
+
+bool TreeModel::seated(const Machine& parent, std::uint32_t host) {
+  return !parent.id.is_tower() ||
+         std::distance(parent.children.begin(), parent.children.find(host)) < kTowerSeats;
+}
+
+SlotNumber TreeModel::slot_at(Duration ago) const {
+  return now_ - ago < kRunStart ? 0 : (now_ - ago - kRunStart) / kBundlePeriod + 1;
+}
+
+RangeSet TreeModel::held(const Machine& machine) const {
+  RangeSet slots = machine.record.received;
+  slots.remove({0, slot_at(kDeadline)});
+  return slots;
+}
+
+}  // namespace layercast

@@ -1,0 +1,237 @@
+// Real receiver processes, with the test as the master of run time.
+#include "cluster/host/receivers/receiver_pool.h"
+
+#include <fmt/core.h>
+#include <gmock/gmock.h>
+
+#include <algorithm>
+#include <csignal>
+
+#include "cluster/host/processes.h"
+#include "cluster/host/receivers/child_state.h"
+#include "support/lower_limit.h"
+#include "support/small_run.h"
+
+namespace layercast {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::HasSubstr;
+
+class ReceiverPoolTest : public testing::Test {
+ protected:
+  void start() {
+    pool.emplace(run.settings, 0);
+    ASSERT_TRUE(tend_until([&] { return pool->is_ready(); }));
+  }
+
+  [[nodiscard]] bool tend_until(const std::function<bool()>& holds) {
+    return soon([&] {
+      if (hears_signals) pool->check_signals(BootClock::now());
+      pool->check_ready(BootClock::now());
+      if (holds()) return true;
+      pool->start_some(gaps);
+      return false;
+    });
+  }
+
+  // The segment's turn begins now.
+  void air(std::uint32_t segment) { air(segment, run.encode(segment)); }
+  void air(std::uint32_t segment, const EncodedSegment& encoded) {
+    turn = {segment, BootClock::now(), Instant::max()};
+    pool->ring().announce({turn.begins - run.scenario.start_of(segment + 1), segment});
+    for (std::uint32_t slot = 0; slot < run.scenario.budget; ++slot) {
+      pool->ring().write(segment, slot, encoded.packet(slot));
+    }
+  }
+
+  // Seals the segment over and over, until its outcomes are those given.
+  void expect_outcomes(const std::vector<Outcome>& expected) {
+    EXPECT_TRUE(tend_until([&] {
+      pool->add_to(batch, turn, BootClock::now());
+      return batch.outcomes == expected;
+    }));
+    EXPECT_EQ(batch.outcomes, expected);
+  }
+
+  // The simulated outcomes, with those of receiver 1's phones changed.
+  std::vector<Outcome> but_for_receiver_1(const std::function<void(Outcome&)>& change) const {
+    std::vector<Outcome> outcomes = run.simulate(turn.segment);
+    for (std::uint32_t seat = 0; seat < outcomes.size(); ++seat) {
+      if (seat % run.settings.receivers_per_host == 1) change(outcomes[seat]);
+    }
+    return outcomes;
+  }
+
+  void end_receiver_1(int signal) {
+    kill(receivers().at(1), signal);
+    ASSERT_TRUE(tend_until([&] { return !pool->is_ready(); }));
+  }
+
+  void stop_receiver_1() {
+    const pid_t pid = receivers().at(1);
+    ASSERT_TRUE(soon([&] { return status_of(pid, "State") == "S"; }));
+    kill(pid, SIGSTOP);
+    ASSERT_TRUE(soon([&] { return status_of(pid, "State") == "T"; }));
+  }
+
+  void await_ready() {
+    ASSERT_TRUE(tend_until([&] { return pool->is_ready(); }));
+  }
+
+  const LowerLimit no_core_files{RLIMIT_CORE, 0};
+  SmallRun run{30, 3};
+  GapWatch gaps{run.scenario};
+  std::optional<ReceiverPool> pool;
+  bool hears_signals = true;
+  Turn turn;
+  Batch batch;
+};
+
+TEST_F(ReceiverPoolTest, PhonesFareAsInASimulationWhicheverProcessHoldsThem) {
+  start();
+  for (std::uint32_t segment = 0; segment < 8; ++segment) {
+    air(segment);
+    expect_outcomes(run.simulate(segment));
+  }
+  EXPECT_EQ(batch.receiver_restarts, 0);
+  EXPECT_GT(batch.cpu_time, 0s);
+}
+
+TEST_F(ReceiverPoolTest, AKilledReceiverIsDownWhateverItDecodedAndResumes) {
+  start();
+  for (const int signal : {SIGKILL, SIGTERM}) {
+    air(turn.segment + 1);
+    expect_outcomes(run.simulate(turn.segment));
+    end_receiver_1(signal);
+    expect_outcomes(but_for_receiver_1([](Outcome& one) { one.absent = Absence::kDown; }));
+    await_ready();
+  }
+  air(3);
+  expect_outcomes(run.simulate(3));
+  EXPECT_EQ(batch.receiver_restarts, 2);
+  EXPECT_EQ(batch.slowest_resume, 1);
+}
+
+TEST_F(ReceiverPoolTest, AReceiverThatAbortsHasFailedAndIsNotAbsent) {
+  start();
+  air(0);
+  expect_outcomes(run.simulate(0));
+  end_receiver_1(SIGABRT);
+  EXPECT_THAT(pool->obstacle(), HasSubstr("receiver 2 ended by signal 6"));
+  expect_outcomes(but_for_receiver_1([](Outcome& one) { one = {0, Cause::kFailed}; }));
+
+  await_ready();
+  EXPECT_EQ(pool->obstacle(), "");
+  air(1);
+  expect_outcomes(run.simulate(1));
+}
+
+TEST_F(ReceiverPoolTest, AReceiverThatHasYetToResumeShowsHowLongItHasTaken) {
+  start();
+  air(0);
+  end_receiver_1(SIGKILL);
+  pool->add_to(batch, turn, BootClock::now() + run.scenario.start_of(3));
+  EXPECT_EQ(batch.slowest_resume, 4);
+  await_ready();
+}
+
+TEST_F(ReceiverPoolTest, AStoppedReceiverIsPausedIsLeftAloneAndResumes) {
+  start();
+  const pid_t pid = receivers().at(1);
+  std::vector<int> own_kilobytes;
+  for (const std::uint32_t segments : {1, 5, 500}) {
+    stop_receiver_1();
+    const std::uint32_t first_after = turn.segment + 1 + segments;
+    for (const std::uint32_t segment : {turn.segment + 1, first_after - 1}) {
+      air(segment);
+      expect_outcomes(but_for_receiver_1([](Outcome& one) { one = {.absent = Absence::kPaused}; }));
+    }
+    kill(pid, SIGCONT);
+    pool->check_signals(BootClock::now());
+    air(first_after);
+    expect_outcomes(run.simulate(first_after));
+    own_kilobytes.push_back(std::stoi(status_of(pid, "RssAnon")));
+  }
+  EXPECT_EQ(receivers().at(1), pid);
+  EXPECT_TRUE(kSanitized || own_kilobytes.back() < own_kilobytes.front() + 100);
+}
+
+// A freezer sends the parent no signal.
+TEST_F(ReceiverPoolTest, AFrozenReceiverIsPausedBothBeforeAndAfterItThaws) {
+  hears_signals = false;
+  start();
+  air(0);
+  expect_outcomes(run.simulate(0));
+  stop_receiver_1();
+  air(1);
+  expect_outcomes(but_for_receiver_1([](Outcome& one) { one = {.absent = Absence::kPaused}; }));
+
+  std::this_thread::sleep_for(1s);
+  kill(receivers().at(1), SIGCONT);
+  expect_outcomes(but_for_receiver_1([](Outcome& one) { one.absent = Absence::kPaused; }));
+}
+
+TEST_F(ReceiverPoolTest, AReceiverCanWriteItsOwnSlateAndNoOtherSharedMemory) {
+  start();
+  const pid_t pid = receivers().at(1);
+  std::vector<std::string> shared;
+  std::istringstream maps(read_file(proc(pid, "maps")));
+  for (std::string line; std::getline(maps, line);) {
+    if (line.find("memfd:") != std::string::npos) shared.push_back(line);
+  }
+  const std::string own_offset = fmt::format("rw-s {:08x}", ResultTable::bytes_for(run.settings));
+  EXPECT_THAT(shared, testing::UnorderedElementsAre(
+                          testing::AllOf(HasSubstr("r--s"), HasSubstr("layercast-ring")),
+                          testing::AllOf(HasSubstr(own_offset), HasSubstr("layercast-tables"))));
+  for (const auto& descriptor : std::filesystem::directory_iterator(proc(pid, "fd"))) {
+    EXPECT_THAT(read_symlink(descriptor).string(), testing::Not(HasSubstr("memfd:")));
+  }
+  EXPECT_TRUE(soon([&] { return getpriority(PRIO_PROCESS, pid) == 19; }));
+}
+
+TEST_F(ReceiverPoolTest, TwoHundredReceiversNeedNoMoreThanSixtyFourDescriptors) {
+  run.settings.receivers_per_host = run.scenario.groups[0].phones = 200;
+  const LowerLimit few_descriptors(RLIMIT_NOFILE, 64);
+  start();
+  air(0);
+  expect_outcomes(run.simulate(0));
+
+  EXPECT_TRUE(soon([&] { return pool->dismiss(); }));
+  EXPECT_EQ(read_file("/proc/thread-self/children"), "");
+}
+
+TEST_F(ReceiverPoolTest, AReceiverThatTheMachineRefusesIsAnObstacleUntilItStarts) {
+  if (kSanitized) GTEST_SKIP() << "the sanitizers need descriptors of their own";
+  pool.emplace(run.settings, 0);
+  {
+    const LowerLimit no_descriptors(RLIMIT_NOFILE, 0);
+    pool->start_some(gaps);
+  }
+  EXPECT_THAT(pool->obstacle(), HasSubstr("receiver 1 of 3"));
+  await_ready();
+  EXPECT_EQ(pool->obstacle(), "");
+}
+
+TEST_F(ReceiverPoolTest, AReceiverOfOnePhoneKeepsUnderAMegabyteOfItsOwnWhateverItHasDecoded) {
+  if (kSanitized) GTEST_SKIP() << "the sanitizers hold far more";
+  run.scenario.groups[0] = {.name = "one", .phones = 1};
+  run.scenario.packet_bytes = 1000;
+  run.scenario.budget = 1010;
+  run.scenario.video.sizes = {{1'000'000}};
+  start();
+  MadeUpSegment all_coded({{1'000'000, 1010, {.copies = 0}}}, run.scenario.packet_bytes);
+  air(all_coded.plan.segment, all_coded.encode());
+  expect_outcomes({{1, Cause::kNone}});
+  EXPECT_TRUE(soon([] { return std::stoi(status_of(receivers().at(0), "RssAnon")) < 900; }));
+}
+
+TEST_F(ReceiverPoolTest, NoReceiverIsStartedWithoutAPhone) {
+  run.settings.receivers_per_host = 40;
+  run.settings.hosts = 20;
+  start();
+  EXPECT_EQ(receivers().size(), 2);
+}
+
+}  // namespace
+}  // namespace layercast

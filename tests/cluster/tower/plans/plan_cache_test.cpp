@@ -1,0 +1,102 @@
+#include "cluster/tower/plans/plan_cache.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "core/scenario/load.h"
+#include "results/storage/database.h"
+#include "support/made_up_segment.h"
+#include "support/temporary_directory.h"
+
+namespace layercast {
+namespace {
+
+using testing::ElementsAre;
+
+constexpr std::uint64_t kCluster = 0xfedcba9876543210;
+
+RunSettings settings_of(RunId id) {
+  return {.id = id,
+          .serial = 3,
+          .scenario = load_scenario({.file = LAYERCAST_EXAMPLES "/tight-cell.toml"}).scenario};
+}
+
+Plan plan_of(std::uint32_t segment, std::uint64_t seed = 1) {
+  Plan plan = MadeUpSegment({{.bytes = 100, .packets = 2500}}, 100, seed).plan;
+  plan.segment = segment;
+  return plan;
+}
+
+class Shelf : public testing::Test {
+ protected:
+  void keep(const Plan& plan, std::uint32_t oldest = 0) {
+    cache->keep(settings, {&plan, 1}, oldest);
+  }
+
+  std::optional<PlanCache::Contents> restart(std::uint64_t cluster = kCluster) {
+    return cache.emplace(disk.path(), cluster).load();
+  }
+
+  void tamper(const char* statement) {
+    cache.reset();
+    SQLite::Database(disk / "plans.db", SQLite::OPEN_READWRITE).exec(statement);
+  }
+
+  TemporaryDirectory disk;
+  RunSettings settings = settings_of(0x8000000000000077);
+  std::optional<PlanCache> cache{std::in_place, disk.path(), kCluster};
+};
+
+TEST_F(Shelf, KeepsTheFirstPlanOfEachSegmentThatIsStillToCome) {
+  EXPECT_FALSE(cache->load());
+  keep(plan_of(0));
+  keep(plan_of(1));
+  keep(plan_of(1, 2));
+  keep(plan_of(2), 1);
+  const auto contents = restart();
+  EXPECT_EQ(contents->settings.id, settings.id);
+  EXPECT_THAT(contents->plans, ElementsAre(plan_of(1), plan_of(2)));
+}
+
+TEST_F(Shelf, ANewRunTakesNothingFromTheLast) {
+  keep(plan_of(0));
+  settings = settings_of(78);
+  keep(plan_of(1));
+  EXPECT_THAT(restart()->plans, ElementsAre(plan_of(1)));
+}
+
+TEST_F(Shelf, AnotherClustersDiskCountsAsEmpty) {
+  keep(plan_of(0));
+  EXPECT_FALSE(restart(kCluster + 1));
+}
+
+TEST_F(Shelf, ADamagedDiskCountsAsEmptyAndWorksAgain) {
+  keep(plan_of(0));
+  tamper("UPDATE plans SET digest = 1");
+  EXPECT_FALSE(restart());
+
+  cache.reset();
+  write_file(disk / "plans.db", std::string(8192, 'x'));
+  EXPECT_FALSE(restart());
+  keep(plan_of(4));
+  EXPECT_THAT(restart()->plans, ElementsAre(plan_of(4)));
+}
+
+TEST_F(Shelf, ANewerFormatIsRefused) {
+  keep(plan_of(0));
+  tamper("PRAGMA user_version = 2");
+  EXPECT_THROW(restart(), BadInput);
+}
+
+TEST_F(Shelf, DoesNotGrowWithTheRun) {
+  const auto size_after = [this](std::uint32_t first, std::uint32_t end) {
+    for (std::uint32_t segment = first; segment < end; ++segment) keep(plan_of(segment), segment);
+    restart();
+    return std::filesystem::file_size(disk / "plans.db");
+  };
+  const auto early = size_after(0, 5);
+  EXPECT_EQ(size_after(5, 50), early);
+}
+
+}  // namespace
+}  // namespace layercast
