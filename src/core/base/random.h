@@ -18,6 +18,8 @@ enum class Stream : std::uint64_t {
   kPlanCertificate,
   kSpareRelays,
   kPlayingOrder,
+  kSharedFades,
+  kModeLosses,
 };
 
 // SplitMix64 (Steele, Lea and Flood, 2014). Its multiplications make it non-linear over GF(2),
@@ -36,6 +38,14 @@ class Random {
     bits = (bits ^ (bits >> 30)) * 0xbf58476d1ce4e5b9;
     bits = (bits ^ (bits >> 27)) * 0x94d049bb133111eb;
     return bits ^ (bits >> 31);
+  }
+
+  // Another stream for each key, which is a pure function of this one's state.
+  constexpr Random fork(std::uint64_t key) const {
+    Random forked = *this;
+    forked.state_ ^= (key + 1) * 0xd1342543de82ef95;
+    forked.state_ = forked.next();
+    return forked;
   }
 
   // Uniform in [0, 1).

@@ -93,34 +93,10 @@ void replay_trace(const TraceReplay& replay, const FrameTiming& timing, double s
   }
 }
 
-// Makes a reception from `mark_lost`, which sets the bits of the slots lost in cleared words.
-void receive(std::uint32_t slots, Reception& reception, const auto& mark_lost) {
-  std::vector<std::uint64_t>& words = reception.heard;
-  words.assign(divide_up(slots, kWordSlots), 0);
-  mark_lost(Words(words));
-  for (std::uint64_t& word : words) word = ~word;
-  if (const std::uint32_t rest = slots % kWordSlots) words.back() &= ~(kAllSlots << rest);
-  reception.flips.clear();
-}
-
-void draw_flips(Random random, double chance, std::uint32_t slots, Reception& reception) {
-  const Geometric gap(chance);
-  double next = gap.draw(random) - 1;
-  while (next < slots) {
-    const BitFlip flip{static_cast<std::uint32_t>(next), static_cast<std::uint32_t>(random.next())};
-    if (reception.hears(flip.slot)) reception.flips.push_back(flip);
-    next += gap.draw(random);
-  }
-}
-
 }  // namespace
 
-double placement(std::uint64_t seed, std::uint32_t phone) {
-  return Random(Stream::kPlacement, {seed, phone}).uniform();
-}
-
 Channel::Channel(const LossModel& model, const FrameTiming& timing, double placement)
-    : model_(&model), timing_(timing), loss_(loss_range(model).at(placement)) {}
+    : model_(&model), timing_(timing), loss_(channel::mean_loss({model.process}, placement)) {}
 
 std::optional<Chain> Channel::chain() const {
   if (std::holds_alternative<TraceReplay>(model_->process)) return std::nullopt;
@@ -184,7 +160,7 @@ void Channel::draw_lost_slots(Random random, Words lost) const {
 }
 
 void Channel::replay(double start, Reception& reception) const {
-  receive(timing_.slots, reception, [&](Words lost) {
+  reception.receive(timing_.slots, [&](Words lost) {
     replay_trace(std::get<TraceReplay>(model_->process), timing_, start, lost);
   });
 }
@@ -197,13 +173,13 @@ void Channel::draw(std::uint64_t seed, std::uint32_t phone, std::uint32_t segmen
     replay(Random(Stream::kLosses, {seed, phone}).uniform() + (loops - std::floor(loops)),
            reception);
   } else {
-    receive(timing_.slots, reception, [&](Words lost) {
+    reception.receive(timing_.slots, [&](Words lost) {
       draw_lost_slots(Random(Stream::kLosses, {seed, phone, segment}), lost);
     });
   }
   if (model_->corrupt > 0) {
-    draw_flips(Random(Stream::kCorruption, {seed, phone, segment}), model_->corrupt, timing_.slots,
-               reception);
+    reception.corrupt(Random(Stream::kCorruption, {seed, phone, segment}), model_->corrupt, 0,
+                      timing_.slots);
   }
 }
 

@@ -8,25 +8,10 @@
 
 #include "core/base/random.h"
 #include "core/channel/loss_model.h"
+#include "core/channel/reception.h"
 #include "core/timeline/frame_timing.h"
 
 namespace layercast::inline channel {
-
-struct BitFlip {
-  std::uint32_t slot = 0;
-  // The flipped bit is this number modulo the payload's bits.
-  std::uint32_t bit = 0;
-};
-
-// What the channel did to one segment.
-struct Reception {
-  // Bit i % 64 of word i / 64 is set if slot i got through. Bits past the last slot are clear.
-  std::vector<std::uint64_t> heard;
-  // Among the slots heard, in order.
-  std::vector<BitFlip> flips;
-
-  bool hears(std::uint32_t slot) const { return (heard[slot / 64] >> (slot % 64) & 1) != 0; }
-};
 
 // A channel as a two-state chain that starts in its stationary state.
 struct Chain {
@@ -34,9 +19,6 @@ struct Chain {
   double loss_good = 0;
   double loss_bad = 1;
 };
-
-// Where a phone stands in its group's loss range: uniform in [0, 1), with 0 the best seat.
-double placement(std::uint64_t seed, std::uint32_t phone);
 
 // Cheap to make, one for each phone and segment. It refers to the model.
 class Channel {

@@ -2,19 +2,23 @@
 
 #include <algorithm>
 
+#include "core/base/random.h"
+
 namespace layercast::inline channel {
 namespace {
 
-LossRange range_of(const auto& process) { return process.loss; }
+double loss_at(const auto& process, double placement) { return process.loss.at(placement); }
 
-LossRange range_of(const GilbertElliott& chain) {
-  const double loss = (chain.r * chain.loss_good + chain.p * chain.loss_bad) / (chain.p + chain.r);
-  return {loss, loss};
+double loss_at(const GilbertElliott& chain, double /*placement*/) {
+  return (chain.r * chain.loss_good + chain.p * chain.loss_bad) / (chain.p + chain.r);
 }
 
-LossRange range_of(const TraceReplay& replay) {
-  return {replay.spots.front()->mean_loss(), replay.spots.back()->mean_loss()};
+double loss_at(const TraceReplay& replay, double placement) {
+  return replay.spot_at(placement).mean_loss();
 }
+
+// Of two independent ways to lose a packet. It is exact where one of them loses none.
+double either(double one, double other) { return one + other * (1 - one); }
 
 }  // namespace
 
@@ -33,12 +37,34 @@ LossModel in_mode(const LossModel& model, std::size_t mode) {
   return result;
 }
 
-LossRange loss_range(const LossModel& model) {
-  return std::visit([](const auto& process) { return range_of(process); }, model.process);
+double placement(std::uint64_t seed, std::uint32_t phone) {
+  return Random(Stream::kPlacement, {seed, phone}).uniform();
 }
 
+double mean_loss(const LossModel& model, double placement) {
+  double loss =
+      std::visit([&](const auto& kind) { return loss_at(kind, placement); }, model.process);
+  for (const auto& fades : {model.group_fades, model.cell_fades}) {
+    if (fades) loss = either(loss, fades->loss);
+  }
+  return either(loss, model.extra.at(placement));
+}
+
+LossRange loss_range(const LossModel& model) { return {mean_loss(model, 0), mean_loss(model, 1)}; }
+
 LossModel without_bursts(const LossModel& model) {
-  return {IndependentLoss{loss_range(model)}, model.corrupt};
+  LossModel plain{IndependentLoss{loss_range(model)}, model.corrupt};
+  plain.modes = model.modes;
+  if (std::ranges::none_of(model.modes,
+                           [](const ModeLoss& mode) { return mode.trace.has_value(); })) {
+    return plain;
+  }
+  // The modes have no process in common, so each takes all of its loss as extra.
+  plain.process = IndependentLoss{};
+  for (std::size_t mode = 0; mode < model.modes.size(); ++mode) {
+    plain.modes[mode] = {loss_range(in_mode(model, mode))};
+  }
+  return plain;
 }
 
 }  // namespace layercast::inline channel

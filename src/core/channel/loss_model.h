@@ -1,6 +1,7 @@
 // How a group's radio channel loses packets, as the scenario describes it.
 #pragma once
 
+#include <cstdint>
 #include <memory>
 #include <optional>
 #include <variant>
@@ -88,7 +89,13 @@ struct LossModel {
 // The channel that packets of one mode go through. It has no `modes` of its own.
 LossModel in_mode(const LossModel& model, std::size_t mode);
 
-// The mean losses of the group's phones. Corruption is no loss.
+// Where a phone stands in its group's loss ranges: uniform in [0, 1), with 0 the best seat.
+double placement(std::uint64_t seed, std::uint32_t phone);
+
+// Of all the parts together, but for `modes`. Corruption is no loss.
+double mean_loss(const LossModel& model, double placement);
+
+// The mean losses of the group's best and worst phones.
 LossRange loss_range(const LossModel& model);
 
 // The same mean losses and corruption, without any bursts.

@@ -168,11 +168,5 @@ TEST(Channel, ATraceFasterThanTheSlotsIsSampled) {
   EXPECT_NEAR(heard, 2500 * 5.0 / 7, 2);
 }
 
-TEST(Channel, WithoutBurstsKeepsTheMeanLossAndTheCorruption) {
-  const LossModel plain = without_bursts({GilbertElliott{0.002, 0.004, 0.05, 0.5}, 1e-5});
-  EXPECT_NEAR(std::get<IndependentLoss>(plain.process).loss.worst, 0.2, 1e-12);
-  EXPECT_EQ(plain.corrupt, 1e-5);
-}
-
 }  // namespace
 }  // namespace layercast

@@ -1,0 +1,144 @@
+#include "core/phone/crowd_channel.h"
+
+#include <algorithm>
+#include <limits>
+
+namespace layercast::inline phone {
+namespace {
+
+// In the place of a group's number.
+constexpr std::uint64_t kWholeCell = std::numeric_limits<std::uint64_t>::max();
+
+constexpr double kMsPerSecond = 1000;
+
+}  // namespace
+
+CrowdChannel::CrowdChannel(const Scenario& scenario)
+    : scenario_(scenario), sampler_(scenario.timeline()), groups_(scenario.groups.size()) {}
+
+void CrowdChannel::tune(std::uint32_t segment, std::span<const Slots> slots_by_mode) {
+  slots_by_mode_ = slots_by_mode;
+  if (segment == segment_) return;
+  segment_ = segment;
+  for (GroupBlock& group : groups_) group.sources.clear();
+}
+
+void CrowdChannel::add(const Source& source, SlotWords lost, const auto& mark_lost) {
+  source_lost_.assign(lost.size(), 0);
+  mark_lost(SlotWords(source_lost_));
+  for_each_word(source.slots.begin, source.slots.end, [&](std::size_t word, std::uint64_t mask) {
+    lost[word] |= source_lost_[word] & mask;
+  });
+}
+
+void CrowdChannel::draw(std::uint32_t phone, Reception& reception) {
+  const GroupBlock& block = block_of(scenario_.group_of(phone));
+  const double place = placement(scenario_.seed, phone);
+  reception.receive(scenario_.budget, [&](SlotWords lost) {
+    draw_own_losses(block.sources.front(), phone, place, lost);
+    for (const Source& event : std::span(block.sources).subspan(1)) {
+      add(event, lost, [&](SlotWords words) { draw_own_losses(event, phone, place, words); });
+    }
+    for (std::size_t word = 0; word < lost.size(); ++word) lost[word] |= block.shared_fades[word];
+  });
+  for (const Source& source : block.sources) {
+    if (source.model->corrupt == 0) continue;
+    reception.corrupt(Random(Stream::kCorruption, {scenario_.seed, phone, segment_, source.number}),
+                      source.model->corrupt, source.slots.begin, source.slots.end);
+  }
+}
+
+const CrowdChannel::Slots& CrowdChannel::shared_fades(std::size_t group) {
+  return block_of(group).shared_fades;
+}
+
+Range CrowdChannel::slots_during(const ChannelEvent& event) const {
+  const auto slot_from = [&](double seconds) {
+    return sampler_.times().first_from(seconds * kMsPerSecond -
+                                       segment_ * timeline().frame().segment_ms);
+  };
+  return {slot_from(event.at_s), slot_from(event.at_s + event.for_s)};
+}
+
+const CrowdChannel::GroupBlock& CrowdChannel::block_of(std::size_t group) {
+  GroupBlock& block = groups_[group];
+  if (!block.sources.empty()) return block;
+
+  block.sources.push_back({&scenario_.groups[group].loss, 0, {0, scenario_.budget}});
+  for (std::size_t index = 0; index < scenario_.events.size(); ++index) {
+    const ChannelEvent& event = scenario_.events[index];
+    const Range slots = slots_during(event);
+    if (!slots.empty() && std::ranges::count(event.groups, group) > 0) {
+      block.sources.push_back({&event.loss, index + 1, slots});
+    }
+  }
+  block.shared_fades.assign(words_for(scenario_.budget), 0);
+  for (const Source& source : block.sources) add_shared_fades(source, group, block.shared_fades);
+  return block;
+}
+
+void CrowdChannel::add_shared_fades(const Source& source, std::size_t group, SlotWords lost) {
+  const auto add_chain = [&](const std::optional<SharedFades>& fades, std::uint64_t sharers) {
+    if (!fades) return;
+    const Random random(Stream::kSharedFades, {scenario_.seed, sharers, source.number});
+    add(source, lost, [&](SlotWords words) {
+      sampler_.draw(TimedBursts{{fades->loss, fades->loss}, fades->burst_ms}, 0, random, segment_,
+                    words);
+    });
+  };
+  add_chain(source.model->group_fades, group);
+  add_chain(source.model->cell_fades, kWholeCell);
+}
+
+void CrowdChannel::draw_own_losses(const Source& source, std::uint32_t phone, double place,
+                                   SlotWords lost) {
+  const LossModel& model = *source.model;
+  const Random random(Stream::kLosses, {scenario_.seed, phone, source.number});
+  sampler_.draw(model.process, place, random, segment_, lost);
+  if (model.modes.empty() && model.extra.worst == 0) return;
+  replay_mode_traces(model, random, place, lost);
+  add_extra_losses(model,
+                   Random(Stream::kModeLosses, {scenario_.seed, phone, source.number, segment_}),
+                   place, lost);
+}
+
+// A phone is equally far through the trace of every mode.
+void CrowdChannel::replay_mode_traces(const LossModel& model, const Random& random, double place,
+                                      SlotWords lost) {
+  for (std::size_t mode = 0; mode < model.modes.size(); ++mode) {
+    if (!model.modes[mode].trace) continue;
+    trace_lost_.assign(lost.size(), 0);
+    sampler_.draw(*model.modes[mode].trace, place, random, segment_, trace_lost_);
+    for (std::size_t word = 0; word < lost.size(); ++word) {
+      std::uint64_t known = 0;
+      for (std::size_t any = 0; any < model.modes.size(); ++any) known |= slots_in_mode(any, word);
+      const std::uint64_t own = slots_in_mode(mode, word);
+      lost[word] = (lost[word] & ~own & (known | trace_lost_[word])) | (trace_lost_[word] & own);
+    }
+  }
+}
+
+// Each word has a stream of its own, so that a slot's fate does not depend on which others are
+// drawn with it.
+void CrowdChannel::add_extra_losses(const LossModel& model, const Random& random, double place,
+                                    SlotWords lost) const {
+  for (std::size_t word = 0; word < lost.size(); ++word) {
+    const auto add_in = [&](std::uint64_t slots, const LossRange& extra) {
+      Random stream = random.fork(word);
+      lost[word] |= pick_slots(stream, slots & ~lost[word], extra.at(place));
+    };
+    if (model.modes.empty()) add_in(kAllSlots, model.extra);
+    for (std::size_t mode = 0; mode < model.modes.size(); ++mode) {
+      if (const std::uint64_t slots = slots_in_mode(mode, word)) {
+        add_in(slots, model.modes[mode].extra);
+      }
+    }
+  }
+}
+
+std::uint64_t CrowdChannel::slots_in_mode(std::size_t mode, std::size_t word) const {
+  const bool known = mode < slots_by_mode_.size() && word < slots_by_mode_[mode].size();
+  return known ? slots_by_mode_[mode][word] : 0;
+}
+
+}  // namespace layercast::inline phone
