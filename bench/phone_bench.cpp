@@ -24,6 +24,8 @@ constexpr std::uint32_t kExplainEvery = 4;
 struct Wishes {
   std::vector<std::uint32_t> packets;
   std::vector<std::uint32_t> copies{1};
+  std::vector<std::uint32_t> groups{1};
+  std::vector<std::uint32_t> globals{0};
   std::vector<double> density{1};
 };
 
@@ -59,7 +61,8 @@ Plan plan_for(const Scenario& scenario, const Wishes& wishes, std::uint32_t segm
         {static_cast<std::uint32_t>(divide_up(layers[i].size(), scenario.packet_bytes)),
          for_layer(wishes.packets, i),
          {scenario.coding.field, static_cast<std::uint8_t>(for_layer(wishes.copies, i)),
-          for_layer(wishes.density, i)}});
+          for_layer(wishes.density, i), for_layer(wishes.groups, i),
+          for_layer(wishes.globals, i)}});
   }
   plan.allocation.schedule = interleave(plan.allocation.layers, scenario.budget);
   return plan;
@@ -129,6 +132,8 @@ int run(int argc, char** argv) {
   app.add_option("--set", request.settings);
   app.add_option("--packets", wishes.packets)->delimiter(',')->required();
   app.add_option("--copies", wishes.copies)->delimiter(',')->check(CLI::Range(0, 255));
+  app.add_option("--groups", wishes.groups)->delimiter(',');
+  app.add_option("--globals", wishes.globals)->delimiter(',');
   app.add_option("--density", wishes.density)->delimiter(',')->check(CLI::Range(1e-5, 1.0));
   CLI11_PARSE(app, argc, argv);
   std::cout << measure(load_scenario(request).scenario, wishes) << '\n';

@@ -20,6 +20,7 @@ struct LayerWish {
   std::uint32_t bytes = 0;
   std::uint32_t packets = 0;
   LayerCode code;
+  std::uint8_t mode = 0;
 };
 
 struct MadeUpSegment {
@@ -27,10 +28,22 @@ struct MadeUpSegment {
   MadeUpSegment(const std::vector<LayerWish>& wishes, std::uint32_t packet_bytes,
                 std::uint64_t seed = 1)
       : plan{.run = 77, .segment = 5, .packet_bytes = packet_bytes, .seed = seed} {
+    add_layers(wishes);
+  }
+
+  // With the payload of each mode.
+  MadeUpSegment(const std::vector<LayerWish>& wishes, std::initializer_list<std::uint32_t> modes)
+      : MadeUpSegment({}, std::max(modes)) {
+    plan.mode_bytes = modes;
+    add_layers(wishes);
+  }
+
+  void add_layers(const std::vector<LayerWish>& wishes) {
     for (const LayerWish& wish : wishes) {
-      layers.push_back(random_bytes(wish.bytes, seed + layers.size()));
-      const auto source_packets = static_cast<std::uint32_t>(divide_up(wish.bytes, packet_bytes));
-      plan.allocation.layers.push_back({source_packets, wish.packets, wish.code});
+      layers.push_back(random_bytes(wish.bytes, plan.seed + layers.size()));
+      LayerAllocation layer{0, wish.packets, wish.code, wish.mode};
+      layer.source_packets = divide_up(wish.bytes, plan.packet_bytes_of(layer));
+      plan.allocation.layers.push_back(layer);
       std::vector<std::uint8_t>& schedule = plan.allocation.schedule;
       schedule.insert(schedule.end(), wish.packets, layers.size());
     }

@@ -50,7 +50,7 @@ void HostRun::slot_arrived(SlotNumber number, ByteView packet) {
 
   Arrivals& arrivals = arrivals_[segment];
   if (!packet.empty()) {
-    const std::optional<PacketHeader> header = parse_header(packet, scenario_.packet_bytes);
+    const std::optional<PacketHeader> header = parse_header(packet);
     if (!header || header->run != settings_.id || header->segment != segment ||
         header->slot != slot) {
       return foreign_packets_.Increment();

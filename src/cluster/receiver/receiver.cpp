@@ -115,7 +115,7 @@ bool Receiver::play_all(Task& task, std::uint32_t arrived) {
 
   const auto in_time = [&] { return run_time() <= scenario_.deadline_of(segment); };
   bool settled = true;
-  const std::uint32_t abreast = phones_->abreast(share_.phones());
+  const std::uint32_t abreast = phones_->batch_size(share_.phones());
   for (std::uint32_t left = share_.phones(); left > 0 && in_time();) {
     // The phones still to come are better served by starting over with every slot.
     if (!complete && ring_.arrived(segment) == scenario_.budget) return false;

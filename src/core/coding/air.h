@@ -9,7 +9,7 @@
 
 namespace layercast::inline coding {
 
-// A packet is this many bytes of header, then packet_bytes of payload.
+// A packet is this many bytes of header, then its payload.
 inline constexpr std::size_t kHeaderBytes = 64;
 
 // The room that a slot takes in memory. Every payload starts on a cache line.
@@ -26,7 +26,7 @@ enum class SlotState : std::uint8_t {
 struct SegmentAir {
   RunId run = 0;
   std::uint32_t segment = 0;
-  std::uint32_t packet_bytes = 0;
+  std::uint32_t packet_bytes = 0;  // The largest payload. Anything may follow a shorter one.
   std::span<const SlotState> slots;
   // Starts on a cache line. Slot i's packet is at i * slot_stride(packet_bytes).
   ByteView packets;

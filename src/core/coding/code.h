@@ -1,6 +1,21 @@
 // The codes that a layer can be sent in, and the order of its packets.
+//
+// With one group, every repair packet is a random combination of the whole layer. With more, most
+// are local rows, which cover one group and are cheap to decode, and a few stay global:
+//
+//   source packets   [ group 0 ][ group 1 ][ group 2 ]
+//   local rows       [ Cauchy  ]
+//                               [ Cauchy  ]
+//                                          [ Cauchy  ]
+//   global rows      [            random             ]
+//
+// A group of k source packets is an MDS code: any k of its packets give it back, and fewer have
+// full rank. Its *shortfall* is how many of k a phone lacks. The layer can be decoded only if the
+// shortfalls add up to no more than the global rows heard. It then fails exactly as often as that
+// many uniform rows are singular on that many unknowns.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <optional>
 
@@ -8,25 +23,59 @@ namespace layercast::inline coding {
 
 enum class Field : std::uint16_t { kBinary = 2, kBytes = 256 };
 
-// A layer of K source packets sends `copies` rounds of them, and random combinations as repair.
+// A group's source packets and local rows each take one element of GF(256).
+inline constexpr std::uint32_t kMaxGroupPackets = 256;
+inline constexpr std::uint32_t kMaxCodeGroups = 0xffff;
+
 struct LayerCode {
   Field field = Field::kBytes;
-  // 0 is plain coding, 1 is systematic, and more repeats each source packet.
+  // How often the source packets are sent. 0 is plain coding, and 1 is systematic.
   std::uint8_t copies = 1;
   // The chance that a repair coefficient is not zero. 1 is dense: uniform over the whole field.
   double density = 1;
-  // The source packets are cut into this many groups, whose repair packets cover one group alone.
+  // Several groups need the defaults of all three above.
   std::uint32_t groups = 1;
-  // With several groups, how many of the repair packets cover the whole layer.
+  // With several groups, how many of the repair packets are global rows. With one, it is 0.
   std::uint32_t globals = 0;
 
   bool operator==(const LayerCode&) const = default;
 };
 
-// A layer's packets fall into `copies` equal rounds. Each is the source packets in order, then
-// repair packets, so the copies of one packet lie as far from each other's fades as they can:
-//
-//   3 source packets, 2 copies, 10 packets:   0 1 2 R R 0 1 2 R R
+// Source packets cut into contiguous groups. The first few have one packet more than the rest.
+class Grouping {
+ public:
+  // 1 <= groups <= source_packets, or one group of none.
+  constexpr Grouping(std::uint32_t source_packets, std::uint32_t groups)
+      : groups_(groups), least_(source_packets / groups), larger_(source_packets % groups) {}
+
+  constexpr std::uint32_t groups() const { return groups_; }
+  constexpr std::uint32_t size(std::uint32_t group) const { return least_ + (group < larger_); }
+  constexpr std::uint32_t first(std::uint32_t group) const {
+    return group * least_ + std::min(group, larger_);
+  }
+  constexpr std::uint32_t group_of(std::uint32_t source) const {
+    return source < first(larger_) ? source / (least_ + 1) : (source - larger_) / least_;
+  }
+
+ private:
+  std::uint32_t groups_;
+  std::uint32_t least_;
+  std::uint32_t larger_;
+};
+
+enum class PacketKind : std::uint8_t { kSource, kLocal, kGlobal };
+
+// What one of a layer's packets carries.
+struct PacketRole {
+  PacketKind kind = PacketKind::kGlobal;
+  std::uint32_t group = 0;  // 0 for a global row.
+  // Which of the layer's source packets, which of the group's local rows, or for a global row the
+  // packet's number in the layer.
+  std::uint32_t index = 0;
+
+  bool operator==(const PacketRole&) const = default;
+};
+
 struct LayerAllocation {
   std::uint32_t source_packets = 0;
   std::uint32_t packets = 0;
@@ -34,17 +83,28 @@ struct LayerAllocation {
   // Among the scenario's transmission modes, from 0.
   std::uint8_t mode = 0;
 
-  // The number of a round's first packet, for round <= copies and copies > 0.
-  constexpr std::uint32_t round_start(std::uint32_t round) const {
-    return static_cast<std::uint32_t>(std::uint64_t{round} * packets / code.copies);
-  }
+  constexpr Grouping grouping() const { return {source_packets, code.groups}; }
+
+  // Whether the code exists for these counts. No group may have more than kMaxGroupPackets.
+  bool is_valid() const;
+
+  // For number < packets, in a valid code.
+  //
+  // With one group, the packets fall into `copies` equal rounds of source packets, then repair:
+  //
+  //   3 source packets, 2 copies, 10 packets:   0 1 2 G G 0 1 2 G G
+  //
+  // With several, the global rows are evenly spaced. The other packets are dealt to the groups in
+  // turn, so that a fade takes as much from each, in rounds in which a group gets as many as it has
+  // source packets. The first round is those.
+  //
+  //   groups 0 1 2 and 3 4, 2 globals, 12 packets:   0 3 G 1 4 2 a b G a b a
+  PacketRole role_of(std::uint32_t number) const;
 
   // The source packet that packet `number` carries, or nothing if it is a repair packet.
-  constexpr std::optional<std::uint32_t> source_sent_as(std::uint32_t number) const {
-    if (code.copies == 0) return std::nullopt;
-    const std::uint64_t round = ((std::uint64_t{number} + 1) * code.copies - 1) / packets;
-    const std::uint32_t place = number - round_start(static_cast<std::uint32_t>(round));
-    return place < source_packets ? std::optional(place) : std::nullopt;
+  std::optional<std::uint32_t> source_sent_as(std::uint32_t number) const {
+    const PacketRole role = role_of(number);
+    return role.kind == PacketKind::kSource ? std::optional(role.index) : std::nullopt;
   }
 
   bool operator==(const LayerAllocation&) const = default;

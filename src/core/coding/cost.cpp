@@ -4,7 +4,7 @@
 #include <array>
 
 #include "core/base/portable_math.h"
-#include "core/coding/repair_rows.h"
+#include "core/coding/rows/repair_rows.h"
 #include "core/field/packet_buffer.h"
 
 namespace layercast::inline coding {
@@ -25,6 +25,9 @@ constexpr Price kDenseTerm{0.06, 0.185};
 constexpr Price kBinaryTerm{0.06, 0.066};
 constexpr Price kUnslicedExtra{0, 0.25};     // For each term of about the first kUnslicedRows.
 constexpr Price kInverseElement{0.3, 0.62};  // The lines are those of the matrix's rows.
+constexpr Price kLocalTerm{0.6, 0.32};
+constexpr double kLostPacket = 12;
+constexpr double kDamagedGroup = 40;
 constexpr double kUnslicedRows = 12;
 constexpr double kSparseRow = 2;  // Heard, whether it is used or not.
 constexpr double kPeeledPacket = 140;
@@ -75,6 +78,21 @@ double dense_ns(const Work& work, Field field, double lines) {
 }
 
 }  // namespace
+
+DecodeCost group_cost(std::uint32_t size, std::uint32_t lost, std::uint32_t shortfall,
+                      std::uint32_t packet_bytes) {
+  const double covered = lost - shortfall;
+  if (size == 1 || covered == 0) return {0, lost * kLostPacket};
+  const double terms = covered * (size + shortfall);
+  return {terms,
+          kDamagedGroup + lost * kLostPacket + terms * kLocalTerm.at(lines_of(packet_bytes))};
+}
+
+DecodeCost layer_cost(std::uint32_t source_packets, std::uint32_t shortfall,
+                      std::uint32_t packet_bytes) {
+  const double terms = static_cast<double>(shortfall) * source_packets;
+  return {terms, decode_ns({}, source_packets, shortfall, shortfall, packet_bytes)};
+}
 
 double multiply_adds(const LayerCode& code, std::uint32_t source_packets, double lost,
                      double repairs) {

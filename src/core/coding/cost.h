@@ -7,6 +7,30 @@
 
 namespace layercast::inline coding {
 
+struct DecodeCost {
+  double multiply_adds = 0;
+  double ns = 0;
+
+  DecodeCost& operator+=(const DecodeCost& other) {
+    multiply_adds += other.multiply_adds;
+    ns += other.ns;
+    return *this;
+  }
+};
+
+// With several groups, a layer that a phone decodes costs it layer_cost() once, and group_cost()
+// for each group. One that it cannot decode costs next to nothing.
+
+// A group of `size` source packets, `lost` of them lost, and `shortfall` of those with no local
+// row.
+DecodeCost group_cost(std::uint32_t size, std::uint32_t lost, std::uint32_t shortfall,
+                      std::uint32_t packet_bytes);
+
+// Finding and hashing the source packets, and solving the sum of the shortfalls from global rows.
+// It is the whole cost of a dense layer too, whose shortfall is its lost source packets.
+DecodeCost layer_cost(std::uint32_t source_packets, std::uint32_t shortfall,
+                      std::uint32_t packet_bytes);
+
 // The mean number of packets that a phone scales and adds to recover `lost` of the source packets,
 // having heard `repairs` repair packets. None if those are too few, since it does not try.
 double multiply_adds(const LayerCode& code, std::uint32_t source_packets, double lost,

@@ -3,8 +3,9 @@
 // many repair packets as it lost source packets.
 #pragma once
 
-#include "core/coding/dense_decoder.h"
-#include "core/coding/sparse_decoder.h"
+#include "core/coding/solvers/dense_decoder.h"
+#include "core/coding/solvers/group_decoder.h"
+#include "core/coding/solvers/sparse_decoder.h"
 
 namespace layercast::inline coding {
 
@@ -12,24 +13,27 @@ namespace layercast::inline coding {
 class Decoder {
  public:
   explicit Decoder(const Kernel& kernel, Scratch scratch = Scratch::kAmple)
-      : bench_(kernel, scratch) {}
+      : context_(kernel, scratch) {}
 
   // If the rank is full, points each lost source at its bytes, which it puts in `recovered`.
   DecodeWork decode(RepairRows& rows, const HeardLayer& heard, PacketBuffer& recovered) {
-    bench_.start(heard, rows.recipe().field, recovered);
-    if (heard.lost.empty()) return bench_.work;
-    if (rows.suits_peeling()) {
-      sparse_.decode(rows.sparse(bench_.allowed));
+    context_.start(heard, rows.parameters().field, recovered);
+    if (heard.lost.empty()) return context_.work;
+    if (rows.parameters().groups > 1) {
+      groups_.decode(rows);
+    } else if (rows.suits_peeling()) {
+      sparse_.decode(rows.sparse(context_.allowed));
     } else {
       dense_.decode(rows);
     }
-    return bench_.work;
+    return context_.work;
   }
 
  private:
-  Workbench bench_;
-  DenseDecoder dense_{bench_};
-  SparseDecoder sparse_{bench_};
+  DecodeContext context_;
+  DenseDecoder dense_{context_};
+  GroupDecoder groups_{context_};
+  SparseDecoder sparse_{context_};
 };
 
 }  // namespace layercast::inline coding

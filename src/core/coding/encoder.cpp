@@ -1,17 +1,19 @@
 #include "core/coding/encoder.h"
 
 #include <algorithm>
+#include <array>
 #include <numeric>
 
 #include "core/base/error.h"
 #include "core/coding/packet.h"
+#include "core/coding/rows/cauchy.h"
 #include "core/field/packet_buffer.h"
 
 namespace layercast::inline coding {
 namespace {
 
-// Repair packets are computed this many at a time, which bounds their coefficients' memory.
-constexpr std::size_t kRepairBatch = 48;
+// Global rows are computed this many at a time, which bounds their coefficients' memory.
+constexpr std::size_t kGlobalBatch = 48;
 
 Layering layering_of(const Plan& plan) {
   Layering layering{.layers = static_cast<std::uint8_t>(plan.contents.size())};
@@ -25,16 +27,15 @@ Layering layering_of(const Plan& plan) {
 class LayerEncoder {
  public:
   // `header` has all that the layer's packets share.
-  LayerEncoder(const PacketHeader& header, const LayerAllocation& allocation, ByteView bytes,
-               std::size_t packet_bytes)
+  LayerEncoder(const PacketHeader& header, const LayerAllocation& allocation, ByteView bytes)
       : header_(header),
         allocation_(allocation),
-        lines_(lines_of(packet_bytes)),
+        lines_(lines_of(header.packet_bytes)),
         columns_(allocation.source_packets) {
     std::iota(columns_.begin(), columns_.end(), 0);
-    coefficients_.take(kRepairBatch, lines_of(columns_.size()));
+    coefficients_.take(kGlobalBatch, lines_of(columns_.size()));
     for (const PacketOut source : sources_.take(columns_.size(), lines_)) {
-      const std::size_t count = std::min(packet_bytes, bytes.size());
+      const std::size_t count = std::min<std::size_t>(header.packet_bytes, bytes.size());
       std::copy_n(bytes.data(), count, source);
       bytes = bytes.subspan(count);
     }
@@ -42,24 +43,39 @@ class LayerEncoder {
 
   // The packet's payload must be zeros.
   void write_next(std::uint32_t slot, ByteSpan packet) {
-    const std::optional<std::uint32_t> source = allocation_.source_sent_as(number_);
+    const PacketRole role = allocation_.role_of(number_);
     header_.slot = slot;
-    header_.is_source = source.has_value();
-    header_.index = source.value_or(number_);
+    header_.role = role;
     write_header(header_, packet);
 
     const PacketOut payload = &packet[kHeaderBytes];
-    if (source) {
-      std::copy_n(sources_[*source], lines_ * kCacheLine, payload);
+    if (role.kind == PacketKind::kSource) {
+      std::copy_n(sources_[role.index], lines_ * kCacheLine, payload);
+    } else if (role.kind == PacketKind::kLocal) {
+      compute_local(role, payload);
     } else {
-      draw_coefficients(header_.recipe, number_, {coefficients_[waiting_.size()], columns_.size()});
+      draw_coefficients(header_.repair, number_, {coefficients_[waiting_.size()], columns_.size()});
       waiting_.push_back(payload);
     }
-    if (++number_ == allocation_.packets || waiting_.size() == kRepairBatch) compute_repair();
+    if (++number_ == allocation_.packets || waiting_.size() == kGlobalBatch) compute_globals();
   }
 
  private:
-  void compute_repair() {
+  void compute_local(const PacketRole& role, PacketOut payload) {
+    const Grouping grouping = allocation_.grouping();
+    const std::uint32_t size = grouping.size(role.group);
+    std::array<std::uint8_t, kMaxGroupPackets> factors;
+    local_row(role.index, std::span(factors).first(size));
+    const std::uint8_t* row = factors.data();
+    chosen_kernel().multiply({.outputs = {&payload, 1},
+                              .addends = &payload,
+                              .rows = &row,
+                              .columns = std::span(columns_).first(size),
+                              .inputs = &sources_.packets()[grouping.first(role.group)],
+                              .lines = lines_});
+  }
+
+  void compute_globals() {
     chosen_kernel().multiply({.outputs = waiting_,
                               .addends = waiting_.data(),
                               .rows = coefficients_.packets().data(),
@@ -75,7 +91,7 @@ class LayerEncoder {
   std::vector<std::uint32_t> columns_;
   PacketBuffer sources_;
   std::uint32_t number_ = 0;
-  // Repair payloads that are not computed yet, and their coefficients.
+  // Global rows that are not computed yet, and their coefficients.
   std::vector<PacketOut> waiting_;
   PacketBuffer coefficients_;
 };
@@ -95,6 +111,7 @@ EncodedSegment::EncodedSegment(const Plan& plan, std::span<const Bytes> layers)
       segment_(plan.segment),
       packet_bytes_(plan.packet_bytes),
       slots_(plan.allocation.schedule.size(), SlotState::kIdle),
+      payload_bytes_(slots_.size()),
       packets_(slots_.size() * slot_stride(packet_bytes_)) {
   ensure(is_consistent(plan) && contents_of(layers) == plan.contents);
   const std::size_t stride = slot_stride(packet_bytes_);
@@ -103,12 +120,15 @@ EncodedSegment::EncodedSegment(const Plan& plan, std::span<const Bytes> layers)
   for (std::size_t i = 0; i < layers.size(); ++i) {
     const LayerAllocation& allocation = plan.allocation.layers[i];
     header.layer = i + 1;
+    header.mode = allocation.mode;
+    header.packet_bytes = plan.packet_bytes_of(allocation);
     header.content = plan.contents[i];
-    header.recipe = recipe_for(allocation.code, plan.seed, segment_, header.layer);
-    LayerEncoder encoder(header, allocation, layers[i], packet_bytes_);
+    header.repair = repair_parameters(allocation.code, plan.seed, segment_, header.layer);
+    LayerEncoder encoder(header, allocation, layers[i]);
     for (std::uint32_t slot = 0; slot < slots_.size(); ++slot) {
       if (plan.allocation.schedule[slot] != header.layer) continue;
       slots_[slot] = SlotState::kPacket;
+      payload_bytes_[slot] = header.packet_bytes;
       encoder.write_next(slot, ByteSpan(packets_).subspan(slot * stride, stride));
     }
   }
@@ -118,7 +138,7 @@ ByteView EncodedSegment::packet(std::uint32_t slot) const {
   ensure(slot < slots_.size());
   if (slots_[slot] == SlotState::kIdle) return {};
   return ByteView(packets_).subspan(slot * slot_stride(packet_bytes_),
-                                    kHeaderBytes + packet_bytes_);
+                                    kHeaderBytes + payload_bytes_[slot]);
 }
 
 SegmentAir EncodedSegment::air() const { return {run_, segment_, packet_bytes_, slots_, packets_}; }

@@ -19,7 +19,7 @@ class EncodedSegment {
   // The layers must be those of the plan: contents_of(layers) == plan.contents.
   EncodedSegment(const Plan& plan, std::span<const Bytes> layers);
 
-  // Header and payload. Empty for an idle slot.
+  // The header, and the payload of its layer's mode. Empty for an idle slot.
   ByteView packet(std::uint32_t slot) const;
 
   // Valid while this object lives.
@@ -30,6 +30,7 @@ class EncodedSegment {
   std::uint32_t segment_;
   std::uint32_t packet_bytes_;
   std::vector<SlotState> slots_;
+  std::vector<std::uint16_t> payload_bytes_;  // By slot.
   AlignedBytes packets_;
 };
 

@@ -1,7 +1,6 @@
 #include "core/coding/packet.h"
 
 #include <bit>
-#include <cstddef>
 #include <cstring>
 
 #include "core/base/error.h"
@@ -10,88 +9,130 @@
 namespace layercast::inline coding {
 namespace {
 
-enum Flags : std::uint8_t { kSource = 1, kBinary = 2 };
-
-// The header as it is on air: little-endian, in this order, with no gaps. `check` is the low 32
-// bits of the XXH3-128 of the bytes before it.
+// The header as it is on air: little-endian, in this order from the lowest bit, with no gaps.
+// Reserved bits are zero. `check` is the low bits of the XXH3-128 of the bytes before it.
 struct Wire {
   std::uint8_t version;
-  std::uint8_t flags;
-  std::uint8_t layer;
-  std::uint8_t layers;
+  std::uint8_t kind : 2;
+  std::uint8_t binary : 1;
+  std::uint8_t grouped : 1;
+  std::uint8_t repeated : 1;
+  std::uint8_t reserved_flags : 3;
+  std::uint8_t layers_below : 4;
+  std::uint8_t layers_above : 4;
+  std::uint8_t mode;
   std::uint16_t empty_layers;
-  std::uint16_t density;
+  std::uint16_t density_or_groups;
   std::uint64_t run;
   std::uint32_t segment;
-  std::uint32_t slot;
+  std::uint32_t seed;
   std::uint64_t plan;
   std::uint64_t checksum_low;
   std::uint64_t checksum_high;
-  std::uint32_t layer_bytes;
-  std::uint32_t seed;
-  std::uint32_t index;
-  std::uint32_t check;
+  std::uint64_t layer_bytes : 32;
+  std::uint64_t index : 24;  // A local row has its group in the upper 16 bits.
+  std::uint64_t reserved : 8;
+  std::uint64_t slot : 24;
+  std::uint64_t packet_bytes : 16;
+  std::uint64_t check : 24;
 };
 static_assert(sizeof(Wire) == kHeaderBytes && std::endian::native == std::endian::little);
 
 std::uint32_t check_of(const Wire& wire) {
-  return checksum({reinterpret_cast<const std::uint8_t*>(&wire), offsetof(Wire, check)}).low;
+  const ByteView checked(reinterpret_cast<const std::uint8_t*>(&wire), kCheckedHeaderBytes);
+  return checksum(checked).low & 0xffffff;
 }
 
-bool is_well_formed(const Wire& wire, std::uint32_t packet_bytes) {
-  if (wire.version != kCodingVersion || wire.flags > (kSource | kBinary)) return false;
-  if (wire.layer < 1 || wire.layer > wire.layers || wire.layers > kMaxLayers) return false;
-  const Layering layering{wire.layers, wire.empty_layers};
-  if (layering.is_empty(wire.layer) != (wire.layer_bytes == 0)) return false;
-  if (wire.layer_bytes > std::uint64_t{kMaxSourcePackets} * packet_bytes) return false;
-  const bool lies_in_layer = std::uint64_t{wire.index} * packet_bytes < wire.layer_bytes;
-  return ((wire.flags & kSource) == 0 || lies_in_layer) && wire.check == check_of(wire);
+bool has_known_form(const Wire& wire) {
+  return wire.version == kCodingVersion && wire.reserved_flags == 0 && wire.reserved == 0 &&
+         wire.kind <= static_cast<int>(PacketKind::kGlobal) && wire.packet_bytes != 0 &&
+         wire.layers_below + wire.layers_above < static_cast<int>(kMaxLayers) &&
+         wire.mode < kMaxPlanModes && wire.check == check_of(wire);
+}
+
+// Also fills in the group of a source packet.
+bool names_a_packet(const Wire& wire, PacketHeader& header) {
+  const std::uint32_t sources = header.source_packets();
+  if (header.layering.is_empty(header.layer) != (sources == 0)) return false;
+  if (sources > kMaxSourcePackets) return false;
+  const std::uint32_t groups = header.repair.groups;
+  if (wire.grouped && (groups < 2 || groups > sources || wire.binary || wire.repeated))
+    return false;
+  const Grouping grouping(sources, groups);
+  if (wire.grouped && grouping.size(0) > kMaxGroupPackets) return false;
+
+  PacketRole& role = header.role;
+  if (role.kind == PacketKind::kGlobal) return true;
+  if (role.kind == PacketKind::kLocal) {
+    return wire.grouped && role.group < groups &&
+           grouping.size(role.group) + role.index < kMaxGroupPackets;
+  }
+  if (role.index >= sources) return false;
+  role.group = grouping.group_of(role.index);
+  return true;
 }
 
 }  // namespace
 
 void write_header(const PacketHeader& header, ByteSpan packet) {
   ensure(packet.size() >= kHeaderBytes);
+  const RepairParameters& repair = header.repair;
+  const PacketRole& role = header.role;
   Wire wire{
       .version = kCodingVersion,
-      .flags = static_cast<std::uint8_t>((header.is_source ? kSource : 0) |
-                                         (header.recipe.field == Field::kBinary ? kBinary : 0)),
-      .layer = header.layer,
-      .layers = header.layering.layers,
+      .kind = static_cast<std::uint8_t>(role.kind),
+      .binary = repair.field == Field::kBinary,
+      .grouped = repair.groups > 1,
+      .repeated = repair.repeated,
+      .layers_below = static_cast<std::uint8_t>(header.layer - 1),
+      .layers_above = static_cast<std::uint8_t>(header.layering.layers - header.layer),
+      .mode = header.mode,
       .empty_layers = header.layering.empty,
-      .density = header.recipe.density,
+      .density_or_groups = repair.groups > 1 ? repair.groups : repair.density,
       .run = header.run,
       .segment = header.segment,
-      .slot = header.slot,
+      .seed = repair.seed,
       .plan = header.plan,
       .checksum_low = header.content.checksum.low,
       .checksum_high = header.content.checksum.high,
       .layer_bytes = header.content.bytes,
-      .seed = header.recipe.seed,
-      .index = header.index,
+      .index = role.kind == PacketKind::kLocal ? role.group << 8 | role.index : role.index,
+      .slot = header.slot,
+      .packet_bytes = header.packet_bytes,
   };
   wire.check = check_of(wire);
   std::memcpy(packet.data(), &wire, sizeof wire);
 }
 
-std::optional<PacketHeader> parse_header(ByteView packet, std::uint32_t packet_bytes) {
-  if (packet_bytes == 0 || packet.size() != kHeaderBytes + packet_bytes) return std::nullopt;
+std::optional<PacketHeader> parse_header(ByteView packet) {
+  if (packet.size() < kHeaderBytes) return std::nullopt;
   Wire wire;
   std::memcpy(&wire, packet.data(), sizeof wire);
-  if (!is_well_formed(wire, packet_bytes)) return std::nullopt;
-  const Field field = (wire.flags & kBinary) != 0 ? Field::kBinary : Field::kBytes;
-  return PacketHeader{
+  if (!has_known_form(wire) || packet.size() < kHeaderBytes + wire.packet_bytes)
+    return std::nullopt;
+
+  const auto kind = static_cast<PacketKind>(wire.kind);
+  const auto index = static_cast<std::uint32_t>(wire.index);
+  PacketHeader header{
       .run = wire.run,
       .segment = wire.segment,
-      .slot = wire.slot,
-      .layer = wire.layer,
+      .slot = static_cast<std::uint32_t>(wire.slot),
+      .layer = static_cast<std::uint8_t>(wire.layers_below + 1),
+      .mode = wire.mode,
+      .packet_bytes = static_cast<std::uint16_t>(wire.packet_bytes),
       .plan = wire.plan,
-      .content = {wire.layer_bytes, {wire.checksum_low, wire.checksum_high}},
-      .layering = {wire.layers, wire.empty_layers},
-      .recipe = {wire.seed, field, wire.density},
-      .is_source = (wire.flags & kSource) != 0,
-      .index = wire.index,
+      .content = {static_cast<std::uint32_t>(wire.layer_bytes),
+                  {wire.checksum_low, wire.checksum_high}},
+      .layering = {static_cast<std::uint8_t>(wire.layers_below + 1 + wire.layers_above),
+                   wire.empty_layers},
+      .repair = {.seed = wire.seed,
+                 .field = wire.binary ? Field::kBinary : Field::kBytes,
+                 .repeated = wire.repeated != 0},
+      .role = kind == PacketKind::kLocal ? PacketRole{kind, index >> 8, index & 0xff}
+                                         : PacketRole{kind, 0, index},
   };
+  (wire.grouped ? header.repair.groups : header.repair.density) = wire.density_or_groups;
+  return names_a_packet(wire, header) ? std::optional(header) : std::nullopt;
 }
 
 }  // namespace layercast::inline coding

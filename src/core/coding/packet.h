@@ -5,8 +5,8 @@
 #include <optional>
 
 #include "core/base/bytes.h"
-#include "core/coding/coefficients.h"
 #include "core/coding/plan.h"
+#include "core/coding/rows/coefficients.h"
 
 namespace layercast::inline coding {
 
@@ -24,22 +24,26 @@ struct PacketHeader {
   std::uint32_t segment = 0;
   std::uint32_t slot = 0;
   std::uint8_t layer = 0;  // From 1.
+  std::uint8_t mode = 0;
+  std::uint16_t packet_bytes = 0;  // Of each of the layer's payloads.
   PlanDigest plan = 0;
   LayerContent content;
   Layering layering;
-  RepairRecipe recipe;
-  bool is_source = false;
-  // Which source packet this is, or else its number among the layer's packets.
-  std::uint32_t index = 0;
+  RepairParameters repair;
+  PacketRole role;
 
+  std::uint32_t source_packets() const { return divide_up(content.bytes, packet_bytes); }
   bool operator==(const PacketHeader&) const = default;
 };
+
+// The rest of a header is a check of these.
+inline constexpr std::size_t kCheckedHeaderBytes = 61;
 
 // Fills the first kHeaderBytes of `packet`.
 void write_header(const PacketHeader& header, ByteSpan packet);
 
-// Nothing unless `packet` is a well-formed header followed by exactly `packet_bytes`. The header
-// has a check of its own, so one that is damaged or half overwritten is not well-formed.
-std::optional<PacketHeader> parse_header(ByteView packet, std::uint32_t packet_bytes);
+// Nothing unless `packet` starts with a well-formed header and the whole payload that it names.
+// One that is damaged or half overwritten fails its own check, and is not well-formed.
+std::optional<PacketHeader> parse_header(ByteView packet);
 
 }  // namespace layercast::inline coding

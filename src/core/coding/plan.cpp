@@ -13,7 +13,6 @@ namespace {
 // A stored plan is the mark, the format, the fields in the order of `visit`, and a checksum of all
 // that. Numbers are little-endian, and a list is its length followed by its items.
 constexpr std::uint32_t kMark = 0x4e4c504c;  // "LPLN"
-constexpr std::uint32_t kFormat = 1;
 static_assert(std::endian::native == std::endian::little);
 
 // Shows each field to a Writer or a Reader, so that the two cannot disagree.
@@ -23,12 +22,15 @@ void visit(Archive& archive, SomePlan& plan) {
   archive.list(plan.allocation.layers, [&](auto& layer) {
     archive.numbers(layer.source_packets, layer.packets, layer.code.field, layer.code.copies,
                     layer.code.density);
+    if (plan.coding_version > 1) archive.numbers(layer.code.groups, layer.code.globals, layer.mode);
   });
   archive.list(plan.allocation.schedule, [&](auto& layer) { archive.numbers(layer); });
   archive.list(plan.contents, [&](auto& content) {
     archive.numbers(content.bytes, content.checksum.low, content.checksum.high);
   });
   archive.list(plan.predicted, [&](auto& share) { archive.numbers(share); });
+  if (plan.coding_version > 1)
+    archive.list(plan.mode_bytes, [&](auto& bytes) { archive.numbers(bytes); });
 }
 
 struct Writer {
@@ -70,9 +72,15 @@ struct Reader {
   }
 };
 
-bool exists(const LayerCode& code) {
-  return (code.field == Field::kBinary || code.field == Field::kBytes) && code.density > 0 &&
-         code.density <= 1;
+// What a packet's header can hold.
+constexpr std::uint32_t kMaxPayload = 0xffff;
+constexpr std::size_t kMaxSlots = 1 << 24;
+
+bool has_valid_payloads(const Plan& plan) {
+  const auto fits = [&](std::uint32_t bytes) { return bytes > 0 && bytes <= plan.packet_bytes; };
+  return plan.packet_bytes > 0 && plan.packet_bytes <= kMaxPayload &&
+         plan.mode_bytes.size() <= (plan.coding_version == 1 ? 0 : kMaxPlanModes) &&
+         std::ranges::all_of(plan.mode_bytes, fits);
 }
 
 }  // namespace
@@ -85,7 +93,8 @@ std::uint64_t source_packets_in(std::span<const LayerAllocation> layers) {
 
 bool is_consistent(const Plan& plan) {
   const std::vector<LayerAllocation>& layers = plan.allocation.layers;
-  if (plan.coding_version != kCodingVersion || plan.packet_bytes == 0) return false;
+  if (plan.coding_version == 0 || plan.coding_version > kCodingVersion) return false;
+  if (!has_valid_payloads(plan) || plan.allocation.schedule.size() > kMaxSlots) return false;
   if (layers.empty() || layers.size() > kMaxLayers) return false;
   if (plan.contents.size() != layers.size()) return false;
 
@@ -95,16 +104,18 @@ bool is_consistent(const Plan& plan) {
     ++slots[layer];
   }
   for (std::size_t i = 0; i < layers.size(); ++i) {
-    const std::size_t needed = divide_up(plan.contents[i].bytes, plan.packet_bytes);
+    if (layers[i].mode >= std::max<std::size_t>(plan.mode_bytes.size(), 1)) return false;
+    const std::size_t needed = divide_up(plan.contents[i].bytes, plan.packet_bytes_of(layers[i]));
     if (needed > kMaxSourcePackets || layers[i].source_packets != needed) return false;
-    if (layers[i].packets != slots[i + 1] || !exists(layers[i].code)) return false;
+    if (layers[i].packets != slots[i + 1] || !layers[i].is_valid()) return false;
+    if (plan.coding_version == 1 && layers[i].code.groups != 1) return false;
   }
   return true;
 }
 
 std::string serialize(const Plan& plan) {
   Writer writer;
-  writer.numbers(kMark, kFormat);
+  writer.numbers(kMark, plan.coding_version);
   visit(writer, plan);
   writer.numbers(checksum(as_bytes(writer.bytes)).low);
   return std::move(writer.bytes);
@@ -116,12 +127,11 @@ Plan parse_plan(std::string_view bytes) {
   std::uint32_t format = 0;
   reader.numbers(mark, format);
   if (mark != kMark) throw BadInput("the stored bytes are not a plan");
-  refuse_newer_format("the stored plan", format, kFormat);
+  refuse_newer_format("the stored plan", format, kCodingVersion);
 
   Plan plan;
   visit(reader, plan);
   if (serialize(plan) != bytes) throw BadInput("the stored plan is damaged");
-  refuse_newer_format("the stored plan's coding", plan.coding_version, kCodingVersion);
   if (!is_consistent(plan)) throw BadInput("the stored plan contradicts itself");
   return plan;
 }

@@ -14,7 +14,9 @@ namespace layercast::inline coding {
 
 inline constexpr std::uint32_t kMaxLayers = 16;
 inline constexpr std::uint32_t kMaxSourcePackets = 1 << 20;  // In one layer.
-inline constexpr std::uint32_t kCodingVersion = 1;
+inline constexpr std::uint32_t kMaxPlanModes = 16;
+// Version 1 has no groups or modes. A plan is stored in the format of the same number.
+inline constexpr std::uint32_t kCodingVersion = 2;
 
 using RunId = std::uint64_t;
 using PlanDigest = std::uint64_t;
@@ -39,21 +41,26 @@ struct Plan {
   RunId run = 0;
   std::uint32_t segment = 0;
   std::uint32_t coding_version = kCodingVersion;
-  std::uint32_t packet_bytes = 0;
+  std::uint32_t packet_bytes = 0;  // The largest payload that a slot can carry.
   // Coefficients are a pure function of this seed, the segment, the layer and the packet's number.
   std::uint64_t seed = 0;
   Allocation allocation;
   std::vector<LayerContent> contents;
   // For each group, the share of its judged phones that should reach the target. Never on air.
   std::vector<double> predicted;
+  // The payload of each transmission mode. Empty if there is only mode 0, of `packet_bytes`.
+  std::vector<std::uint32_t> mode_bytes;
 
+  std::uint32_t packet_bytes_of(const LayerAllocation& layer) const {
+    return mode_bytes.empty() ? packet_bytes : mode_bytes[layer.mode];
+  }
   bool operator==(const Plan&) const = default;
 };
 
 std::uint64_t source_packets_in(std::span<const LayerAllocation> layers);
 
 // Whether the parts agree: a content for each layer, as many source packets as its bytes need, as
-// many slots as it has packets, and a code that exists.
+// many slots as it has packets, and a code and a mode that exist.
 bool is_consistent(const Plan& plan);
 
 // The plan as it is stored. Equal plans give equal bytes.

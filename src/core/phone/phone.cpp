@@ -8,20 +8,18 @@
 namespace layercast::inline phone {
 namespace {
 
-constexpr std::size_t kMostAbreast = 8;
-// Phones abreast miss a deadline together, so they must be a small share of their crowd.
-constexpr std::size_t kCrowdPerPhoneAbreast = 100;
+constexpr std::size_t kMostInBatch = 8;
+// A batch's phones miss a deadline together, so they must be a small share of their crowd.
+constexpr std::size_t kCrowdPerPhoneInBatch = 100;
 // Each may have to recover a whole segment.
-constexpr std::size_t kMostBytesAbreast = std::size_t{32} << 20;
+constexpr std::size_t kMostBatchBytes = std::size_t{32} << 20;
 
 // A phone hashes this many kB in its turn.
 constexpr std::size_t kBlocksPerTurn = 32;
 
 LayerAccount describe(const Radio& radio, const LayerIndex& layer, const HeardLayer& heard,
                       const DecodeWork& work) {
-  Radio::Tally tally;
-  radio.count(layer.sources, tally);
-  radio.count(layer.repairs, tally);
+  const Radio::Tally tally = radio.tally(layer);
   return {
       .source_packets = tally.heard > 0 ? static_cast<std::uint32_t>(layer.sources.size()) : 0,
       .sent = tally.sent,
@@ -33,6 +31,25 @@ LayerAccount describe(const Radio& radio, const LayerIndex& layer, const HeardLa
       .rank = work.rank,
       .multiply_adds = work.multiply_adds,
   };
+}
+
+// Whether the packets that a phone took stay its choice, whatever it hears after them. A local or
+// dense row comes after the source packets that it could replace, and rows are taken in order.
+bool is_settled(const RepairParameters& code, const HeardLayer& heard) {
+  if (heard.shortfall() == 0) return true;
+  return code.groups == 1 && code.density == RepairParameters::kDense && !code.repeated;
+}
+
+std::uint32_t needed_slot(const Radio& radio, const LayerIndex& layer, const HeardLayer& heard,
+                          const DecodeWork& work) {
+  if (!is_settled(layer.rows.parameters(), heard)) return layer.last_slot;
+  if (heard.repair_rows.empty()) return radio.last_taken();
+  return layer.repairs[heard.repair_rows[heard.lost.size() + work.dependent - 1]];
+}
+
+Cause cause_of_shortage(const Radio& radio, const LayerIndex& layer) {
+  const Radio::Tally tally = radio.tally(layer);
+  return tally.heard - tally.duplicates < layer.sources.size() ? Cause::kLoss : Cause::kRank;
 }
 
 }  // namespace
@@ -51,24 +68,32 @@ void Phones::tune(const SegmentAir& air) {
   index_.read(air);
 }
 
+void Phones::play(std::span<Attempt> attempts, Patience patience, const InTime& in_time) {
+  play(attempts, patience, in_time, nullptr);
+}
+
 Outcome Phones::play(std::uint32_t phone, const InTime& in_time) {
-  return play({&phone, 1}, in_time, nullptr).front();
+  return play(std::span<const std::uint32_t>(&phone, 1), in_time).front();
 }
 
 std::span<const Outcome> Phones::play(std::span<const std::uint32_t> phones,
                                       const InTime& in_time) {
-  return play(phones, in_time, nullptr);
+  const std::span<Attempt> attempts = draw_receptions(phones);
+  play(attempts, Patience::kLastChance, in_time);
+  outcomes_.resize(attempts.size());
+  std::ranges::transform(attempts, outcomes_.begin(), &Attempt::outcome);
+  return outcomes_;
 }
 
-std::uint32_t Phones::abreast(std::uint32_t crowd) const {
+std::uint32_t Phones::batch_size(std::uint32_t crowd) const {
   if (!kernel_.has_small_cache) return 1;
   const std::size_t segment_bytes = std::size_t{scenario_.budget} * scenario_.packet_bytes;
   return std::clamp<std::size_t>(
-      std::min(crowd / kCrowdPerPhoneAbreast, kMostBytesAbreast / segment_bytes), 1, kMostAbreast);
+      std::min(crowd / kCrowdPerPhoneInBatch, kMostBatchBytes / segment_bytes), 1, kMostInBatch);
 }
 
 void Phones::play_all(Range phones, std::span<Outcome> outcomes) {
-  const std::size_t most = abreast(scenario_.phones());
+  const std::size_t most = batch_size(scenario_.phones());
   std::vector<std::uint32_t> some;
   for (std::uint64_t first = phones.begin; first < phones.end; first += most) {
     some.resize(std::min(most, phones.end - first));
@@ -78,62 +103,93 @@ void Phones::play_all(Range phones, std::span<Outcome> outcomes) {
 }
 
 PhoneAccount Phones::explain(std::uint32_t phone) {
+  return explain(*draw_receptions({&phone, 1}).front().reception);
+}
+
+PhoneAccount Phones::explain(const Reception& reception) {
   PhoneAccount account;
-  account.outcome = play({&phone, 1}, {}, &account.layers).front();
+  Attempt attempt{&reception};
+  play({&attempt, 1}, Patience::kLastChance, {}, &account.layers);
+  account.outcome = attempt.outcome;
   return account;
 }
 
-std::span<const Outcome> Phones::play(std::span<const std::uint32_t> phones, const InTime& in_time,
-                                      std::vector<LayerAccount>* accounts) {
-  switch_on(phones);
-  for (std::uint32_t layer = 1; layer <= index_.layering().layers && !climbing_.empty(); ++layer) {
-    climb_to(layer, in_time, accounts != nullptr ? &accounts->emplace_back() : nullptr);
+std::span<Attempt> Phones::draw_receptions(std::span<const std::uint32_t> phones) {
+  receptions_.resize(std::max(receptions_.size(), phones.size()));
+  attempts_.clear();
+  for (const std::uint32_t phone : phones) {
+    Reception& reception = receptions_[attempts_.size()];
+    const LossModel& model = scenario_.groups[scenario_.group_of(phone)].loss;
+    Channel(model, timing_, placement(scenario_.seed, phone))
+        .draw(scenario_.seed, phone, air_.segment, reception);
+    attempts_.push_back({&reception});
   }
-
-  outcomes_.clear();
-  for (const Handset& handset : std::span(handsets_).first(phones.size())) {
-    Outcome& outcome = outcomes_.emplace_back(handset.outcome);
-    const bool ran_short = outcome.cause == Cause::kLoss || outcome.cause == Cause::kRank;
-    if (ran_short && handset.radio.heard_any(index_.missing_slots())) outcome.cause = Cause::kFeed;
-  }
-  return outcomes_;
+  return attempts_;
 }
 
-void Phones::switch_on(std::span<const std::uint32_t> phones) {
-  while (handsets_.size() < phones.size()) handsets_.push_back({.radio{air_, index_}});
-  climbing_.clear();
-  for (const std::uint32_t phone : phones) {
-    Handset& handset = handsets_[climbing_.size()];
-    const LossModel& model = scenario_.groups[scenario_.group_of(phone)].loss;
-    handset.radio.listen(Channel(model, timing_, placement(scenario_.seed, phone)), scenario_.seed,
-                         phone);
-    // Any one header tells how many layers there are, and which of them are empty.
-    const bool heard_a_header = handset.radio.heard_any(index_.indexed_slots());
-    handset.outcome = {.cause = heard_a_header ? Cause::kNone : Cause::kLoss};
-    climbing_.push_back(&handset);
+void Phones::play(std::span<Attempt> attempts, Patience patience, const InTime& in_time,
+                  std::vector<LayerAccount>* accounts) {
+  patience_ = patience;
+  switch_on(attempts);
+  const std::span<Handset> handsets = std::span(handsets_).first(attempts.size());
+  for (std::uint32_t layer = 1; layer <= index_.layering().layers; ++layer) {
+    climbing_.clear();
+    for (Handset& handset : handsets) {
+      const Outcome& outcome = handset.attempt->outcome;
+      if (outcome.cause == Cause::kNone && outcome.layer < layer) climbing_.push_back(&handset);
+    }
+    if (climbing_.empty()) continue;
+    climb_to(layer, in_time, accounts != nullptr ? &accounts->emplace_back() : nullptr);
   }
-  drop_stopped();
+  for (const Handset& handset : handsets) {
+    Cause& cause = handset.attempt->outcome.cause;
+    const bool ran_short = cause == Cause::kLoss || cause == Cause::kRank;
+    if (ran_short && handset.radio.lacks_a_slot()) cause = Cause::kFeed;
+  }
+}
+
+void Phones::switch_on(std::span<Attempt> attempts) {
+  while (handsets_.size() < attempts.size()) handsets_.push_back({.radio{air_, index_}});
+  for (std::size_t i = 0; i < attempts.size(); ++i) {
+    Radio& radio = handsets_[i].radio;
+    radio.listen(*attempts[i].reception);
+    if (patience_ == Patience::kWait) radio.stop_at_first_lacking();
+    // Any one header tells how many layers there are, and which of them are empty.
+    const bool knows_layers =
+        attempts[i].outcome.layer > 0 || radio.count_heard(index_.indexed_slots()) > 0;
+    attempts[i].outcome.cause =
+        knows_layers && index_.layering().layers > 0 ? Cause::kNone : Cause::kLoss;
+    handsets_[i].attempt = &attempts[i];
+    handsets_[i].needed_slot = attempts[i].needed_slot;
+  }
 }
 
 void Phones::climb_to(std::uint32_t layer, const InTime& in_time, LayerAccount* account) {
   if (!index_.layering().is_empty(layer)) receive(index_.layer(layer), account);
   if (!climbing_.empty() && in_time && !in_time(layer)) {
-    for (Handset* handset : climbing_) handset->outcome.cause = Cause::kMissed;
+    for (Handset* handset : climbing_) handset->attempt->outcome.cause = Cause::kMissed;
     drop_stopped();
   }
-  for (Handset* handset : climbing_) handset->outcome.layer = layer;
+  for (Handset* handset : climbing_) {
+    handset->attempt->outcome.layer = layer;
+    handset->attempt->needed_slot = std::max(handset->attempt->needed_slot, handset->needed_slot);
+  }
   if (account != nullptr) account->verified = !climbing_.empty();
 }
 
 void Phones::receive(LayerIndex& layer, LayerAccount* account) {
-  for (Handset* handset : climbing_) handset->outcome.cause = decode(*handset, layer, account);
+  for (Handset* handset : climbing_) {
+    handset->attempt->outcome.cause = decode(*handset, layer, account);
+  }
   drop_stopped();
 
   for (bool has_more = climbing_.size() > 1; has_more;) {
     for (Handset* handset : climbing_) has_more = handset->hash->advance(kBlocksPerTurn);
   }
   for (Handset* handset : climbing_) {
-    if (handset->hash->finish() != layer.content.checksum) handset->outcome.cause = Cause::kFailed;
+    if (handset->hash->finish() != layer.content.checksum) {
+      handset->attempt->outcome.cause = Cause::kFailed;
+    }
   }
   drop_stopped();
   if (account != nullptr && !climbing_.empty()) {
@@ -142,23 +198,31 @@ void Phones::receive(LayerIndex& layer, LayerAccount* account) {
 }
 
 Cause Phones::decode(Handset& handset, LayerIndex& layer, LayerAccount* account) {
+  Radio& radio = handset.radio;
   if (layer.sources.empty()) return Cause::kLoss;
-  const HeardLayer heard = handset.radio.collect(layer);
-  const bool has_enough = heard.repair_rows.size() >= heard.lost.size();
-  if (!has_enough && account == nullptr) return Cause::kLoss;
+  if (account == nullptr && radio.count_heard(layer.slots) < layer.sources.size())
+    return Cause::kLoss;
+  const HeardLayer heard = radio.collect(layer);
+  const bool waits = patience_ == Patience::kWait && radio.lacks_a_slot();
+  if (waits && !is_settled(layer.rows.parameters(), heard)) return Cause::kFeed;
+  if (account == nullptr && heard.repair_rows.size() < heard.shortfall()) {
+    return cause_of_shortage(radio, layer);
+  }
 
   const DecodeWork work = decoder_.decode(rows_of(layer), heard, handset.recovered);
-  if (account != nullptr) *account = describe(handset.radio, layer, heard, work);
-  if (work.rank < heard.sources.size()) return has_enough ? Cause::kRank : Cause::kLoss;
+  if (account != nullptr) *account = describe(radio, layer, heard, work);
+  if (work.rank < heard.sources.size()) return cause_of_shortage(radio, layer);
 
-  handset.hash.emplace(ScatteredBytes{heard.sources, air_.packet_bytes, layer.content.bytes},
+  handset.needed_slot = needed_slot(radio, layer, heard, work);
+  handset.hash.emplace(ScatteredBytes{heard.sources, layer.packet_bytes, layer.content.bytes},
                        kernel_);
   return Cause::kNone;
 }
 
 void Phones::drop_stopped() {
-  std::erase_if(climbing_,
-                [](const Handset* handset) { return handset->outcome.cause != Cause::kNone; });
+  std::erase_if(climbing_, [](const Handset* handset) {
+    return handset->attempt->outcome.cause != Cause::kNone;
+  });
 }
 
 // What is drawn in a layer's own rows is kept for the next phone. Lean phones draw every layer's

@@ -40,6 +40,24 @@ struct PhoneAccount {
   std::vector<LayerAccount> layers;
 };
 
+// One phone's way through a segment, which it may take in several steps as the slots come in.
+struct Attempt {
+  const Reception* reception = nullptr;
+  // Going in, `layer` is the highest that an earlier step verified. Those are not decoded again.
+  Outcome outcome;
+  // Raised, for each layer gained, to the last slot that could have changed the packets it used.
+  std::uint32_t needed_slot = 0;
+};
+
+// What a phone does about missing slots that its channel would let through.
+enum class Patience {
+  // It decodes a layer only if they cannot change which packets it uses. Otherwise it stops with
+  // kFeed. Any other cause, and every layer, is what it would get once all slots are there.
+  kWait,
+  // It decodes with what there is, and the cause is kFeed if it then runs short.
+  kLastChance,
+};
+
 // Plays any number of phones on one thread. They share the packets, what follows from one packet's
 // header, and scratch memory: no solved system, recovered byte or hash.
 class Phones {
@@ -60,35 +78,43 @@ class Phones {
   // kMissed.
   using InTime = std::function<bool(std::uint32_t layer)>;
 
-  // The cause is kFeed where the phone ran short and a missing slot would have reached it.
+  // For each transmission mode, the slots that its packets are in.
+  std::span<const std::vector<std::uint64_t>> slots_by_mode() const {
+    return index_.slots_by_mode();
+  }
+
+  // Takes a batch of phones up the layers together, so that they find the packets in the cache.
+  // The outcomes are the same as one by one.
+  void play(std::span<Attempt> attempts, Patience patience, const InTime& in_time = {});
+
+  // How many of a crowd of this size are best played in one batch.
+  std::uint32_t batch_size(std::uint32_t crowd) const;
+
+  // These draw each phone's channel, and play it from the base with Patience::kLastChance.
   Outcome play(std::uint32_t phone, const InTime& in_time = {});
-
-  // The same outcomes as one by one. The phones go up the layers abreast, and each
-  // hashes a stretch of packets while the cache still holds them. Valid until the next call.
+  // Valid until the next call.
   std::span<const Outcome> play(std::span<const std::uint32_t> phones, const InTime& in_time = {});
-
-  // How many of a crowd of this size are best played at once.
-  std::uint32_t abreast(std::uint32_t crowd) const;
-
-  // Plays a range of phones abreast, into the `outcomes` of the same numbers.
+  // In batches, into the `outcomes` of the same numbers.
   void play_all(Range phones, std::span<Outcome> outcomes);
-
-  // The same work as play(), told in full.
+  // The same work, told in full.
   PhoneAccount explain(std::uint32_t phone);
+  PhoneAccount explain(const Reception& reception);
 
  private:
-  // What each of the phones that are played at once has to itself.
+  // What each phone of a batch has to itself.
   struct Handset {
     Radio radio;
+    Attempt* attempt = nullptr;
     PacketBuffer recovered;
     std::optional<ScatteredChecksum> hash;  // Of the layer that it decoded last.
-    Outcome outcome;
+    std::uint32_t needed_slot = 0;          // For that layer.
   };
 
   // Accounts are for a single phone.
-  std::span<const Outcome> play(std::span<const std::uint32_t> phones, const InTime& in_time,
-                                std::vector<LayerAccount>* accounts);
-  void switch_on(std::span<const std::uint32_t> phones);
+  void play(std::span<Attempt> attempts, Patience patience, const InTime& in_time,
+            std::vector<LayerAccount>* accounts);
+  std::span<Attempt> draw_receptions(std::span<const std::uint32_t> phones);
+  void switch_on(std::span<Attempt> attempts);
   void climb_to(std::uint32_t layer, const InTime& in_time, LayerAccount* account);
   void receive(LayerIndex& layer, LayerAccount* account);
   // kNone if the handset has all the layer's bytes, and is ready to hash them.
@@ -105,8 +131,11 @@ class Phones {
   SegmentIndex index_;
   Decoder decoder_;
   RepairRows lean_rows_;
+  Patience patience_ = Patience::kLastChance;
   std::vector<Handset> handsets_;
-  std::vector<Handset*> climbing_;
+  std::vector<Handset*> climbing_;  // Those that are trying for the next layer.
+  std::vector<Reception> receptions_;
+  std::vector<Attempt> attempts_;
   std::vector<Outcome> outcomes_;
 };
 

@@ -1,6 +1,8 @@
 #include "core/phone/segment_index.h"
 
 #include <algorithm>
+#include <numeric>
+#include <tuple>
 #include <utility>
 
 namespace layercast::inline phone {
@@ -18,7 +20,7 @@ void insert(std::vector<std::uint64_t>& slots, std::uint32_t slot) {
 void SegmentIndex::read(const SegmentAir& air) {
   no_slot_ = air.slots.size();
   next_copy_.assign(no_slot_ + 1, no_slot_);
-  source_in_.resize(no_slot_);
+  slots_by_mode_.clear();
   indexed_.assign(divide_up(no_slot_, 64), 0);
   missing_.assign(indexed_.size(), 0);
   layering_ = {};
@@ -41,7 +43,7 @@ void SegmentIndex::read(const SegmentAir& air) {
   for (std::uint32_t i = 0; i < descriptions_.size(); ++i) {
     const Description& description = descriptions_[i];
     if (description.shares_plan_with(chosen) && layer(description.layer).sources.empty()) {
-      index_layer(i, air.packet_bytes);
+      index_layer(i);
     } else {
       dropped_.other_plan += votes_[i];
     }
@@ -55,8 +57,8 @@ void SegmentIndex::read_header(const SegmentAir& air, std::uint32_t slot) {
 
   const std::size_t stride = slot_stride(air.packet_bytes);
   __builtin_prefetch(&air.packets[std::min(slot + kSlotsAhead, no_slot_ - 1) * stride]);
-  const std::optional<PacketHeader> header = parse_header(
-      air.packets.subspan(slot * stride, kHeaderBytes + air.packet_bytes), air.packet_bytes);
+  const std::optional<PacketHeader> header =
+      parse_header(air.packets.subspan(slot * stride, kHeaderBytes + air.packet_bytes));
   if (!header) {
     ++dropped_.malformed;
   } else if (header->run != air.run) {
@@ -64,10 +66,11 @@ void SegmentIndex::read_header(const SegmentAir& air, std::uint32_t slot) {
   } else if (header->segment != air.segment) {
     ++dropped_.other_segment;
   } else {
-    const std::uint32_t description = find_or_add(
-        {header->plan, header->layering, header->layer, header->content, header->recipe});
+    const std::uint32_t description =
+        find_or_add({header->plan, header->layering, header->layer, header->mode,
+                     header->packet_bytes, header->content, header->repair});
     ++votes_[description];
-    entries_.push_back({description, header->index, slot, header->is_source});
+    entries_.push_back({description, header->role, slot});
   }
 }
 
@@ -90,47 +93,56 @@ const SegmentIndex::Description& SegmentIndex::most_named_plan() const {
   });
 }
 
-void SegmentIndex::index_layer(std::uint32_t description, std::uint32_t packet_bytes) {
+void SegmentIndex::index_layer(std::uint32_t description) {
   const Description& shared = descriptions_[description];
   LayerIndex& index = layer(shared.layer);
   index.content = shared.content;
-  index.sources.assign(divide_up(shared.content.bytes, packet_bytes), no_slot_);
-  index.rows.reset(shared.recipe, index.sources.size());
+  index.packet_bytes = shared.packet_bytes;
+  index.slots.assign(indexed_.size(), 0);
+  index.sources.assign(divide_up(shared.content.bytes, shared.packet_bytes), no_slot_);
+  index.rows.reset(shared.repair, index.sources.size());
+  index.has_copies = false;
+  index.last_slot = 0;
+  while (slots_by_mode_.size() <= shared.mode) slots_by_mode_.emplace_back(indexed_.size());
 
   repairs_.clear();
   for (const Entry& entry : entries_) {
     if (entry.description != description) continue;
     insert(indexed_, entry.slot);
-    if (entry.is_source) {
-      next_copy_[entry.slot] = std::exchange(index.sources[entry.index], entry.slot);
+    insert(index.slots, entry.slot);
+    index.last_slot = std::max(index.last_slot, entry.slot);
+    insert(slots_by_mode_[shared.mode], entry.slot);
+    if (entry.role.kind == PacketKind::kSource) {
+      next_copy_[entry.slot] = std::exchange(index.sources[entry.role.index], entry.slot);
+      index.has_copies |= next_copy_[entry.slot] != no_slot_;
     } else {
       repairs_.push_back(entry);
     }
   }
-  index_first_copies(index);
-
-  std::ranges::sort(repairs_, {}, [](const Entry& e) { return std::pair(e.index, e.slot); });
-  for (std::size_t i = 0; i < repairs_.size(); ++i) {
-    if (i > 0 && repairs_[i].index == repairs_[i - 1].index) {
-      next_copy_[repairs_[i - 1].slot] = repairs_[i].slot;
-    } else {
-      index.repairs.push_back(repairs_[i].slot);
-      index.rows.add(repairs_[i].index);
-    }
-  }
+  index_repairs(index);
 }
 
-void SegmentIndex::index_first_copies(LayerIndex& index) {
-  index.first_copies.assign(indexed_.size(), 0);
-  index.unsent.clear();
-  for (std::uint32_t packet = 0; packet < index.sources.size(); ++packet) {
-    if (const std::uint32_t slot = index.sources[packet]; slot == no_slot_) {
-      index.unsent.push_back(packet);
+void SegmentIndex::index_repairs(LayerIndex& index) {
+  std::ranges::sort(repairs_, {}, [](const Entry& entry) {
+    return std::tuple(entry.role.kind, entry.role.group, entry.role.index, entry.slot);
+  });
+  index.locals.clear();
+  index.local_starts.assign(index.rows.parameters().groups + 1, 0);
+  for (std::size_t i = 0; i < repairs_.size(); ++i) {
+    const auto& [description, role, slot] = repairs_[i];
+    if (i > 0 && role == repairs_[i - 1].role) {
+      next_copy_[repairs_[i - 1].slot] = slot;
+      index.has_copies = true;
+    } else if (role.kind == PacketKind::kLocal) {
+      index.locals.push_back({slot, role.index});
+      ++index.local_starts[role.group + 1];
     } else {
-      insert(index.first_copies, slot);
-      source_in_[slot] = packet;
+      index.repairs.push_back(slot);
+      index.rows.add(role.index);
     }
   }
+  std::partial_sum(index.local_starts.begin(), index.local_starts.end(),
+                   index.local_starts.begin());
 }
 
 }  // namespace layercast::inline phone

@@ -8,7 +8,7 @@
 
 #include "core/coding/air.h"
 #include "core/coding/packet.h"
-#include "core/coding/repair_rows.h"
+#include "core/coding/rows/repair_rows.h"
 
 namespace layercast::inline phone {
 
@@ -23,15 +23,25 @@ struct Dropped {
 };
 
 struct LayerIndex {
+  struct Local {
+    std::uint32_t slot : 24;
+    std::uint32_t row : 8;
+  };
+
   LayerContent content;
-  // The first slot of each source packet, and of each repair packet in the order of `rows`.
+  std::uint32_t packet_bytes = 0;
+  // All its slots, laid out as Reception::heard.
+  std::vector<std::uint64_t> slots;
+  std::uint32_t last_slot = 0;
+  // The first slot of each source packet, and of each global row in the order of `rows`.
   // Both are empty if no packet of the layer is there.
   std::vector<std::uint32_t> sources;
   std::vector<std::uint32_t> repairs;
   RepairRows rows;
-  // The slots in `sources`, laid out as Reception::heard, and the packets that have none.
-  std::vector<std::uint64_t> first_copies;
-  std::vector<std::uint32_t> unsent;
+  // The local rows, by group and then by row. Group g's start at local_starts[g].
+  std::vector<Local> locals;
+  std::vector<std::uint32_t> local_starts;
+  bool has_copies = false;  // Whether any packet is in several slots.
 };
 
 class SegmentIndex {
@@ -49,20 +59,18 @@ class SegmentIndex {
   // The next slot with the same packet as `slot`, or no_slot(), which is its own next.
   std::uint32_t next_copy(std::uint32_t slot) const { return next_copy_[slot]; }
 
-  // Which source packet has its first copy in this slot.
-  std::uint32_t source_in(std::uint32_t slot) const { return source_in_[slot]; }
-
   // Sets of slots, laid out as Reception::heard.
   std::span<const std::uint64_t> indexed_slots() const { return indexed_; }
   std::span<const std::uint64_t> missing_slots() const { return missing_; }
+  // For each transmission mode up to the last in use.
+  std::span<const std::vector<std::uint64_t>> slots_by_mode() const { return slots_by_mode_; }
 
  private:
   // What one header says besides what its whole layer shares.
   struct Entry {
     std::uint32_t description;  // Among `descriptions_`.
-    std::uint32_t index;
+    PacketRole role;
     std::uint32_t slot;
-    bool is_source;
   };
 
   // What the packets of one layer under one plan share.
@@ -70,8 +78,10 @@ class SegmentIndex {
     PlanDigest plan;
     Layering layering;
     std::uint8_t layer;
+    std::uint8_t mode;
+    std::uint16_t packet_bytes;
     LayerContent content;
-    RepairRecipe recipe;
+    RepairParameters repair;
 
     bool shares_plan_with(const Description& other) const {
       return plan == other.plan && layering == other.layering;
@@ -82,17 +92,17 @@ class SegmentIndex {
   void read_header(const SegmentAir& air, std::uint32_t slot);
   std::uint32_t find_or_add(const Description& description);
   const Description& most_named_plan() const;
-  void index_layer(std::uint32_t description, std::uint32_t packet_bytes);
-  void index_first_copies(LayerIndex& index);
+  void index_layer(std::uint32_t description);
+  void index_repairs(LayerIndex& index);
 
   Layering layering_;
   std::vector<LayerIndex> layers_;
   Dropped dropped_;
   std::uint32_t no_slot_ = 0;
   std::vector<std::uint32_t> next_copy_;
-  std::vector<std::uint32_t> source_in_;
   std::vector<std::uint64_t> indexed_;
   std::vector<std::uint64_t> missing_;
+  std::vector<std::vector<std::uint64_t>> slots_by_mode_;
 
   std::vector<Description> descriptions_;
   std::vector<std::uint32_t> votes_;  // For each description, its packets.

@@ -4,6 +4,7 @@
 
 #include "core/coding/cost.h"
 #include "core/coding/packet.h"
+#include "core/coding/rows/cauchy.h"
 #include "support/each_kernel.h"
 #include "support/made_up_segment.h"
 
@@ -35,38 +36,61 @@ struct Trial {
       : segment({{layer.source_packets * kPacketBytes, layer.packets, layer.code}}, kPacketBytes,
                 seed),
         encoded(segment.encode()),
+        grouping(layer.grouping()),
+        heard_locals(layer.code.groups),
         sources(layer.source_packets) {
-    rows.reset(recipe_for(layer.code, seed, segment.plan.segment, 1), layer.source_packets);
+    rows.reset(repair_parameters(layer.code, seed, segment.plan.segment, 1), layer.source_packets);
     Random random(Stream::kLosses, {seed});
     for (std::uint32_t number = 0; number < layer.packets; ++number) {
       const PacketIn payload =
           random.uniform() < loss ? nullptr : &encoded.packet(number)[kHeaderBytes];
-      if (const std::optional<std::uint32_t> source = layer.source_sent_as(number)) {
-        if (payload != nullptr) sources[*source] = payload;
-        continue;
-      }
-      if (payload != nullptr) repair_rows.push_back(repairs.size());
-      repairs.push_back(payload);
-      rows.add(number);
+      if (payload != nullptr) hear(layer.role_of(number), payload);
     }
+    std::vector<std::size_t> taken(grouping.groups());
     for (std::uint32_t column = 0; column < sources.size(); ++column) {
-      if (sources[column] == nullptr) lost.push_back(column);
+      if (sources[column] != nullptr) continue;
+      lost.push_back(column);
+      if (grouping.groups() == 1) continue;
+      const std::uint32_t group = grouping.group_of(column);
+      const std::size_t next = taken[group]++;
+      locals.push_back(next < heard_locals[group].size() ? heard_locals[group][next] : LocalRow{});
+    }
+  }
+
+  void hear(const PacketRole& role, PacketIn payload) {
+    if (role.kind == PacketKind::kSource) {
+      sources[role.index] = payload;
+    } else if (role.kind == PacketKind::kLocal) {
+      heard_locals[role.group].push_back({payload, static_cast<std::uint8_t>(role.index)});
+    } else {
+      repair_rows.push_back(repairs.size());
+      repairs.push_back(payload);
+      rows.add(role.index);
     }
   }
 
   std::uint32_t true_rank() {
     std::vector<Bytes> system;
-    for (const std::uint32_t row : repair_rows) {
+    const auto add_row = [&](const std::uint8_t* row) {
       Bytes& factors = system.emplace_back();
-      for (const std::uint32_t column : lost) factors.push_back(rows.dense(row)[column]);
+      for (const std::uint32_t column : lost) factors.push_back(row[column]);
+    };
+    for (const std::uint32_t row : repair_rows) add_row(rows.dense(row));
+    for (std::uint32_t group = 0; group < grouping.groups(); ++group) {
+      for (const LocalRow local : heard_locals[group]) {
+        Bytes row(sources.size());
+        local_row(local.row, ByteSpan(row).subspan(grouping.first(group), grouping.size(group)));
+        add_row(row.data());
+      }
     }
     return sources.size() - lost.size() + rank_of(system, lost.size());
   }
 
-  DecodeWork decode(Decoder& decoder) {
-    return decoder.decode(rows, {sources, lost, repair_rows, repairs, lines_of(kPacketBytes)},
-                          recovered);
+  HeardLayer heard() {
+    return {sources, lost, repair_rows, repairs, lines_of(kPacketBytes), locals};
   }
+
+  DecodeWork decode(Decoder& decoder) { return decoder.decode(rows, heard(), recovered); }
 
   bool is_exact() const {
     const Bytes& layer = segment.layers[0];
@@ -75,6 +99,9 @@ struct Trial {
 
   MadeUpSegment segment;
   EncodedSegment encoded;
+  Grouping grouping;
+  std::vector<std::vector<LocalRow>> heard_locals;
+  std::vector<LocalRow> locals;
   RepairRows rows;
   std::vector<PacketIn> sources;
   std::vector<PacketIn> repairs;
@@ -107,6 +134,46 @@ TEST_P(Decoding, RecoversTheSourceExactlyWhenTheRankIsFull) {
   }
   EXPECT_GT(recovered, 200);
   EXPECT_GT(singular, 100);
+}
+
+TEST_P(Decoding, RecoversGroupsExactlyWhenTheRankIsFull) {
+  Decoder decoder(kernel());
+  Random random(Stream::kPlanSearch, {});
+  int by_local_rows = 0;
+  int by_global_rows = 0;
+  int short_of_rows = 0;
+  for (std::uint64_t seed = 0; seed < 1000; ++seed) {
+    const std::uint32_t k = 2 + random.below(seed % 20 == 0 ? 250 : 50);
+    const std::uint32_t groups = 2 + random.below(seed % 4 == 0 ? k - 1 : std::min(k - 1, 4U));
+    const std::uint32_t packets = k + random.below(k + 4);
+    Trial trial({k, packets, {.groups = groups, .globals = random.below(packets / 3 + 1)}},
+                0.45 * random.uniform(), seed);
+
+    const std::uint32_t rank = trial.true_rank();
+    const std::size_t shortfall = trial.heard().shortfall();
+    ASSERT_EQ(trial.decode(decoder).rank, rank) << seed;
+    ASSERT_TRUE(rank < k || trial.is_exact()) << seed;
+    // The counting rule, with two rows to spare against chance.
+    ASSERT_TRUE(rank == k || shortfall + 2 > trial.repair_rows.size()) << seed;
+    ASSERT_TRUE(rank < k || shortfall <= trial.repair_rows.size()) << seed;
+    by_local_rows += shortfall == 0 && !trial.lost.empty();
+    by_global_rows += shortfall > 0 && rank == k;
+    short_of_rows += rank < k;
+  }
+  EXPECT_GT(std::min({by_local_rows, by_global_rows, short_of_rows}), 100);
+}
+
+TEST_P(Decoding, RecoversGroupsThatFillTheFieldAndAShortfallOfManyLines) {
+  Decoder decoder(kernel());
+  for (const auto& [layer, loss] :
+       {std::pair<LayerAllocation, double>{{256, 512, {.groups = 2}}, 0.4},
+        {{6, 512, {.groups = 2}}, 0.97},
+        {{500, 512, {.groups = 2}}, 0.005},
+        {{400, 900, {.groups = 9, .globals = 400}}, 0.5}}) {
+    Trial trial(layer, loss, 1);
+    ASSERT_EQ(trial.decode(decoder).rank, layer.source_packets);
+    EXPECT_TRUE(trial.is_exact());
+  }
 }
 
 TEST_P(Decoding, RecoversALargeLayerWithManyInactivePackets) {

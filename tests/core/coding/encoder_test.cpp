@@ -3,7 +3,10 @@
 #include <gmock/gmock.h>
 #include <isa-l/erasure_code.h>
 
+#include <numeric>
+
 #include "core/coding/packet.h"
+#include "core/coding/rows/cauchy.h"
 #include "support/made_up_segment.h"
 
 namespace layercast {
@@ -12,8 +15,10 @@ namespace {
 std::string order_of(const LayerAllocation& layer) {
   std::string order;
   for (std::uint32_t number = 0; number < layer.packets; ++number) {
-    const std::optional<std::uint32_t> source = layer.source_sent_as(number);
-    order += source ? static_cast<char>('0' + *source) : 'R';
+    const PacketRole role = layer.role_of(number);
+    order += role.kind == PacketKind::kSource  ? static_cast<char>('0' + role.index)
+             : role.kind == PacketKind::kLocal ? static_cast<char>('a' + role.group)
+                                               : 'R';
   }
   return order;
 }
@@ -26,9 +31,42 @@ TEST(PacketOrder, IsEqualRoundsOfSourceThenRepair) {
   EXPECT_EQ(order_of({3, 11, {.copies = 3}}), "012012R012R");
 }
 
+TEST(PacketOrder, DealsToGroupsInTurnBetweenEvenGlobalRows) {
+  EXPECT_EQ(order_of({5, 12, {.groups = 2, .globals = 2}}), "03R142abRaba");
+  EXPECT_EQ(order_of({3, 8, {.groups = 3}}), "012abcab");
+  EXPECT_EQ(order_of({3, 2, {.groups = 3, .globals = 2}}), "RR");
+}
+
+TEST(PacketOrder, IsValidExactlyWhileEveryGroupFitsTheField) {
+  Random random(Stream::kPlanSearch, {});
+  int valid = 0;
+  for (int trial = 0; trial < 500; ++trial) {
+    const std::uint32_t sources = 2 + random.below(400);
+    const std::uint32_t groups = 2 + random.below(std::min(3U, sources - 1));
+    const std::uint32_t globals = random.below(40);
+    const LayerAllocation layer{sources,
+                                globals + 250 * groups + random.below(10 * groups),
+                                {.groups = groups, .globals = globals}};
+    std::vector<std::uint32_t> dealt(groups);
+    for (std::uint32_t number = 0; number < layer.packets; ++number) {
+      const PacketRole role = layer.role_of(number);
+      if (role.kind == PacketKind::kGlobal) continue;
+      const Grouping grouping = layer.grouping();
+      const std::uint32_t place = role.kind == PacketKind::kSource
+                                      ? role.index - grouping.first(role.group)
+                                      : role.index + grouping.size(role.group);
+      ASSERT_EQ(place, dealt[role.group]++);
+    }
+    ASSERT_EQ(std::accumulate(dealt.begin(), dealt.end(), globals), layer.packets);
+    ASSERT_EQ(layer.is_valid(), std::ranges::max(dealt) <= kMaxGroupPackets);
+    valid += layer.is_valid();
+  }
+  EXPECT_THAT(valid, testing::AllOf(testing::Gt(100), testing::Lt(400)));
+}
+
 Bytes row_of(const LayerCode& code, std::uint32_t segment, std::size_t columns) {
   Bytes row(columns);
-  draw_coefficients(recipe_for(code, 1, segment, 1), 300, row);
+  draw_coefficients(repair_parameters(code, 1, segment, 1), 300, row);
   return row;
 }
 
@@ -57,24 +95,29 @@ TEST(Encoder, SendsWhatEachHeaderSays) {
   constexpr std::uint32_t kPacketBytes = 194;
   const MadeUpSegment segment({{3684, 130},
                                {0, 1},
+                               {4000, 60, {.groups = 4, .globals = 7}},
                                {1000, 20, {Field::kBinary, 2}},
                                {2000, 20, {.copies = 0, .density = 0.3}}},
                               kPacketBytes);
   const EncodedSegment encoded = segment.encode();
   for (std::uint32_t slot = 0; slot < segment.plan.allocation.schedule.size(); ++slot) {
-    const PacketHeader header = parse_header(encoded.packet(slot), kPacketBytes).value();
+    const PacketHeader header = parse_header(encoded.packet(slot)).value();
     EXPECT_EQ(header.slot, slot);
     EXPECT_EQ(header.plan, digest(segment.plan));
-    EXPECT_EQ(header.layering, (Layering{4, 0b0010}));
+    EXPECT_EQ(header.layering, (Layering{5, 0b0010}));
     ASSERT_EQ(header.layer, segment.plan.allocation.schedule[slot]);
     EXPECT_EQ(header.content, segment.plan.contents[header.layer - 1]);
 
     const Bytes& layer = segment.layers[header.layer - 1];
     Bytes row(divide_up(layer.size(), kPacketBytes));
-    if (header.is_source) {
-      row[header.index] = 1;
+    if (header.role.kind == PacketKind::kSource) {
+      row[header.role.index] = 1;
+    } else if (header.role.kind == PacketKind::kLocal) {
+      const Grouping grouping(row.size(), header.repair.groups);
+      local_row(header.role.index, ByteSpan(row).subspan(grouping.first(header.role.group),
+                                                         grouping.size(header.role.group)));
     } else {
-      draw_coefficients(header.recipe, header.index, row);
+      draw_coefficients(header.repair, header.role.index, row);
     }
     Bytes expected(kPacketBytes);
     for (std::size_t i = 0; i < layer.size(); ++i) {
@@ -85,9 +128,21 @@ TEST(Encoder, SendsWhatEachHeaderSays) {
 }
 
 TEST(Encoder, SendsTheSameBytesInEveryBuild) {
-  const EncodedSegment encoded =
-      MadeUpSegment({{900, 20}, {9000, 200, {.copies = 2, .density = 0.1}}}, 100).encode();
-  EXPECT_EQ(checksum(encoded.air().packets).low, 3052159410632194088U);
+  const EncodedSegment encoded = MadeUpSegment({{900, 20},
+                                                {9000, 200, {.copies = 2, .density = 0.1}},
+                                                {2000, 50, {.groups = 3, .globals = 5}}},
+                                               100)
+                                     .encode();
+  EXPECT_EQ(checksum(encoded.air().packets).low, 9737693791113158204U);
+}
+
+TEST(Encoder, GivesEachLayerThePayloadOfItsMode) {
+  const EncodedSegment encoded = MadeUpSegment({{100, 5, {}, 1}, {100, 2}}, {100, 30}).encode();
+  EXPECT_EQ(encoded.packet(0).size(), kHeaderBytes + 30);
+  EXPECT_EQ(encoded.packet(5).size(), kHeaderBytes + 100);
+  const PacketHeader header = parse_header(encoded.packet(0)).value();
+  EXPECT_EQ(header.mode, 1);
+  EXPECT_EQ(header.source_packets(), 4);
 }
 
 TEST(Encoder, LeavesIdleSlotsEmpty) {
@@ -98,35 +153,47 @@ TEST(Encoder, LeavesIdleSlotsEmpty) {
   EXPECT_THAT(encoded.air().slots, testing::ElementsAre(SlotState::kIdle, SlotState::kPacket));
 }
 
-TEST(Header, IsRefusedIfThePacketIsShortLongOrDamaged) {
+TEST(Header, IsRefusedIfThePacketIsShortOrDamaged) {
   const EncodedSegment encoded = MadeUpSegment({{100, 2}}, 100).encode();
   Bytes packet(encoded.packet(0).begin(), encoded.packet(0).end());
-  EXPECT_TRUE(parse_header(packet, 100));
-  EXPECT_FALSE(parse_header(packet, 99));
-  EXPECT_FALSE(parse_header(packet, 101));
-  EXPECT_FALSE(parse_header(ByteView(packet).first(10), 100));
+  EXPECT_TRUE(parse_header(packet));
+  EXPECT_FALSE(parse_header(ByteView(packet).first(packet.size() - 1)));
+  EXPECT_FALSE(parse_header(ByteView(packet).first(10)));
   for (std::size_t bit = 0; bit < kHeaderBytes * 8; ++bit) {
     packet[bit / 8] ^= 1 << (bit % 8);
-    EXPECT_FALSE(parse_header(packet, 100)) << bit;
+    EXPECT_FALSE(parse_header(packet)) << bit;
     packet[bit / 8] ^= 1 << (bit % 8);
   }
 }
 
 TEST(Header, IsRefusedIfItNamesWhatCannotExist) {
-  const auto survives = [](const PacketHeader& header) {
+  const auto survives = [](void (*change)(PacketHeader&)) {
+    PacketHeader header{.layer = 1,
+                        .packet_bytes = 10,
+                        .content = {41},
+                        .layering = {1},
+                        .repair = {.groups = 2},
+                        .role = {PacketKind::kLocal, 1, 253}};
+    change(header);
     Bytes packet(kHeaderBytes + 10);
     write_header(header, packet);
-    return parse_header(packet, 10).has_value();
+    return parse_header(packet).has_value();
   };
-  EXPECT_TRUE(
-      survives({.layer = 1, .content = {11}, .layering = {1}, .is_source = true, .index = 1}));
-  EXPECT_FALSE(
-      survives({.layer = 1, .content = {10}, .layering = {1}, .is_source = true, .index = 1}));
-  EXPECT_FALSE(survives({.layer = 0, .content = {10}, .layering = {1}}));
-  EXPECT_FALSE(survives({.layer = 2, .content = {10}, .layering = {1}}));
-  EXPECT_FALSE(survives({.layer = 1, .content = {10}, .layering = {17}}));
-  EXPECT_FALSE(survives({.layer = 1, .content = {10}, .layering = {1, 0b1}}));
-  EXPECT_FALSE(survives({.layer = 1, .content = {4'000'000'000}, .layering = {1}}));
+  EXPECT_TRUE(survives([](PacketHeader&) {}));
+  EXPECT_TRUE(survives([](PacketHeader& h) { h.role = {PacketKind::kSource, 1, 4}; }));
+  EXPECT_FALSE(survives([](PacketHeader& h) { h.role = {PacketKind::kSource, 1, 5}; }));
+  EXPECT_FALSE(survives([](PacketHeader& h) { ++h.role.index; }));
+  EXPECT_FALSE(survives([](PacketHeader& h) { ++h.role.group; }));
+  EXPECT_FALSE(survives([](PacketHeader& h) { h.repair.groups = 1; }));
+  EXPECT_FALSE(survives([](PacketHeader& h) { h.repair.groups = 6; }));
+  EXPECT_FALSE(survives([](PacketHeader& h) { h.repair.field = Field::kBinary; }));
+  EXPECT_FALSE(survives([](PacketHeader& h) { h.layer = 0; }));
+  EXPECT_FALSE(survives([](PacketHeader& h) { h.layer = 2; }));
+  EXPECT_FALSE(survives([](PacketHeader& h) { h.mode = 16; }));
+  EXPECT_FALSE(survives([](PacketHeader& h) { h.packet_bytes = 0; }));
+  EXPECT_FALSE(survives([](PacketHeader& h) { h.layering.empty = 1; }));
+  EXPECT_FALSE(survives([](PacketHeader& h) { h.content.bytes = 10'000; }));
+  EXPECT_FALSE(survives([](PacketHeader& h) { h.content.bytes = 4'000'000'000; }));
 }
 
 }  // namespace

@@ -21,7 +21,24 @@ auto is_refused_for(const char* cause) {
 
 TEST(Plan, ComesBackAsItWasStored) { EXPECT_EQ(parse_plan(serialize(some_plan())), some_plan()); }
 
-TEST(Plan, IsStoredTheSameByEveryBuild) { EXPECT_EQ(digest(some_plan()), 2918351233967578451U); }
+Plan plan_with_groups_and_modes() {
+  return MadeUpSegment({{250, 12, {.groups = 3, .globals = 2}, 1}, {100, 3}}, {100, 40}).plan;
+}
+
+TEST(Plan, KeepsItsGroupsAndModes) {
+  EXPECT_EQ(parse_plan(serialize(plan_with_groups_and_modes())), plan_with_groups_and_modes());
+}
+
+TEST(Plan, IsStoredTheSameByEveryBuild) {
+  EXPECT_EQ(digest(plan_with_groups_and_modes()), 13787211320332844445U);
+}
+
+TEST(Plan, OneOfTheFirstFormatKeepsItsBytesAndDigest) {
+  Plan plan = some_plan();
+  plan.coding_version = 1;
+  EXPECT_EQ(digest(plan), 2918351233967578451U);
+  EXPECT_EQ(parse_plan(serialize(plan)), plan);
+}
 
 TEST(Plan, AnyChangeGivesAnotherDigest) {
   Plan other = some_plan();
@@ -59,6 +76,16 @@ TEST(Plan, OneThatContradictsItselfIsRefused) {
       [](Plan& plan) { plan.allocation.schedule.back() = 4; },
       [](Plan& plan) { plan.allocation.layers[0].code.density = 0; },
       [](Plan& plan) { plan.allocation.layers[0].code.field = Field{16}; },
+      [](Plan& plan) { plan.allocation.layers[0].code.groups = 0; },
+      [](Plan& plan) { plan.allocation.layers[0].code.groups = 4; },
+      [](Plan& plan) { plan.allocation.layers[0].code.globals = 1; },
+      [](Plan& plan) { plan.allocation.layers[0].code = {.groups = 2, .globals = 7}; },
+      [](Plan& plan) { plan.allocation.layers[0].code = {.density = 0.5, .groups = 2}; },
+      [](Plan& plan) { plan.allocation.layers[0].mode = 1; },
+      [](Plan& plan) {
+        plan.mode_bytes = {100, 101};
+      },
+      [](Plan& plan) { plan.mode_bytes = {0}; },
   };
   for (const auto make_mistake : mistakes) {
     Plan plan = some_plan();

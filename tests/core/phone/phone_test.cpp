@@ -21,7 +21,9 @@ class Stage {
  public:
   explicit Stage(const std::vector<LayerWish>& wishes, std::uint32_t packet_bytes = 100,
                  std::uint64_t seed = 1)
-      : segment(wishes, packet_bytes, seed), encoded_(segment.encode()) {
+      : Stage(MadeUpSegment(wishes, packet_bytes, seed)) {}
+
+  explicit Stage(MadeUpSegment made_up) : segment(std::move(made_up)), encoded_(segment.encode()) {
     for (std::uint32_t slot = 0; slot < segment.plan.allocation.schedule.size(); ++slot) {
       append(encoded_.packet(slot));
     }
@@ -216,8 +218,10 @@ TEST(Phone, FindsAFlippedBitInARepairPacketOnlyIfItUsesIt) {
 }
 
 TEST(Phone, SuffersItsOwnCorruptionInExactlyThePacketsThatItUses) {
-  for (const double density : {1.0, 0.3}) {
-    Stage stage({{2000, 120, {.density = density}}});
+  for (const LayerCode code :
+       {LayerCode{}, LayerCode{.density = 0.3}, LayerCode{.groups = 20, .globals = 40},
+        LayerCode{.groups = 3, .globals = 90}}) {
+    Stage stage({{2000, 120, code}});
     stage.channel = losing(0.3);
     stage.channel.corrupt = 0.02;
     Phones& phones = stage.tune();
@@ -255,14 +259,14 @@ TEST(Phone, CountsNoLayerThatWasVerifiedLate) {
             (Outcome{2, Cause::kMissed}));
 }
 
-TEST(Phone, ThoseAbreastKeepWhatTheyVerifiedInTime) {
+TEST(Phone, ThoseOfABatchKeepWhatTheyVerifiedInTime) {
   Stage stage(kFourLayers);
   const std::vector<std::uint32_t> three{0, 1, 2};
   EXPECT_THAT(stage.tune().play(three, [](std::uint32_t layer) { return layer < 3; }),
               testing::AllOf(testing::SizeIs(3), testing::Each(Outcome{2, Cause::kMissed})));
 }
 
-TEST(Phone, ThoseAbreastEachHashAllOfALongLayer) {
+TEST(Phone, ThoseOfABatchEachHashAllOfALongLayer) {
   for (const std::uint32_t spoiled : {0, 40, 99}) {
     Stage stage({{100'000, 104}}, 1000);
     stage.flip(spoiled);
@@ -277,13 +281,13 @@ TEST(Phone, ThoseAbreastEachHashAllOfALongLayer) {
   }
 }
 
-TEST(Phone, OnlyALargeCrowdWithModestSegmentsPlaysAbreast) {
-  const auto abreast = [](std::uint32_t budget, std::uint32_t crowd) {
-    return Phones({.budget = budget}, kernel_named("portable")).abreast(crowd);
+TEST(Phone, OnlyALargeCrowdWithModestSegmentsPlaysInBatches) {
+  const auto batch_size = [](std::uint32_t budget, std::uint32_t crowd) {
+    return Phones({.budget = budget}, kernel_named("portable")).batch_size(crowd);
   };
-  EXPECT_GT(abreast(2500, 10'000), 1);
-  EXPECT_EQ(abreast(2500, 40), 1);
-  EXPECT_EQ(abreast(60'000, 10'000), 1);
+  EXPECT_GT(batch_size(2500, 10'000), 1);
+  EXPECT_EQ(batch_size(2500, 40), 1);
+  EXPECT_EQ(batch_size(60'000, 10'000), 1);
 }
 
 TEST(Phone, NeverReportsALayerFromMemoryThatWasOverwritten) {
@@ -317,12 +321,96 @@ TEST(Phone, KeepsNothingOfTheSegmentBefore) {
   }
 }
 
+TEST(Phone, DecodesLayersWhosePacketsDifferInSize) {
+  Stage stage(MadeUpSegment(
+      {{1000, 80, {.groups = 5, .globals = 9}, 1}, {3000, 40, {}, 0}, {900, 30, {}, 2}},
+      {200, 33, 70}));
+  stage.lose(3, 20);
+  stage.lose(82, 5);
+  stage.lose(121, 4);
+  EXPECT_EQ(stage.decoded(), stage.segment.layers);
+}
+
+TEST(Phone, BlamesRankWhereOneGroupIsShortAndAnotherHasRowsToSpare) {
+  Stage stage({{400, 8, {.groups = 2}}});
+  for (const std::uint32_t slot : {0, 2, 4}) stage.lose(slot, 1);
+  EXPECT_EQ(stage.play(), (Outcome{0, Cause::kRank}));
+  stage.lose(1, 1);
+  stage.lose(3, 1);
+  EXPECT_EQ(stage.play(), (Outcome{0, Cause::kLoss}));
+}
+
+Reception random_reception(std::uint32_t slots, double loss, Random& random) {
+  Reception reception{std::vector<std::uint64_t>(divide_up(slots, 64))};
+  for (std::uint32_t slot = 0; slot < slots; ++slot) {
+    if (random.uniform() < loss) continue;
+    reception.heard[slot / 64] |= std::uint64_t{1} << (slot % 64);
+    if (random.uniform() < 0.004) reception.flips.push_back({slot, random.below(800)});
+  }
+  return reception;
+}
+
+TEST(Phone, FaresTheSameWheneverItLooks) {
+  constexpr std::uint32_t kSlots = 240;
+  Random random(Stream::kLosses, {});
+  for (const LayerCode code :
+       {LayerCode{}, LayerCode{.copies = 0}, LayerCode{.copies = 2}, LayerCode{Field::kBinary},
+        LayerCode{.density = 0.3}, LayerCode{.groups = 5, .globals = 12},
+        LayerCode{.groups = 30, .globals = 9}}) {
+    MadeUpSegment segment({{3000, 80, code}, {0, 0}, {3500, 80, code}, {4000, 80, code}}, 100);
+    for (std::uint32_t slot = 0; slot < kSlots; ++slot) {
+      segment.plan.allocation.schedule[slot] = std::array{1, 3, 4}[slot % 3];
+    }
+    std::vector<Reception> receptions;
+    std::vector<Attempt> at_once(150);
+    receptions.reserve(at_once.size());
+    for (Attempt& attempt : at_once) {
+      attempt.reception =
+          &receptions.emplace_back(random_reception(kSlots, 0.6 * random.uniform(), random));
+    }
+    std::vector<Attempt> in_steps = at_once;
+    Stage stage(segment);
+    stage.tune().play(at_once, Patience::kLastChance);
+
+    int early = 0;
+    for (std::uint32_t known = 0; known <= kSlots; known += 12) {
+      stage.lose(0, known, SlotState::kPacket);
+      stage.lose(known, kSlots - known, SlotState::kMissing);
+      if (known < kSlots) stage.lose(random.below(kSlots), 1, SlotState::kMissing);
+      Phones& phones = stage.tune();
+      for (Attempt& attempt : in_steps) {
+        if (known > 0 && attempt.outcome.cause != Cause::kFeed) continue;
+        phones.play({&attempt, 1}, Patience::kWait);
+        early += known < kSlots && attempt.outcome.layer > 0;
+      }
+    }
+    for (std::size_t i = 0; i < at_once.size(); ++i) {
+      ASSERT_EQ(in_steps[i].outcome, at_once[i].outcome) << i;
+    }
+    EXPECT_TRUE(early > 0 || code.density < 1);
+  }
+}
+
+TEST(Phone, TellsTheLastSlotThatItNeeded) {
+  const auto needed_slot = [](const LayerCode& code) {
+    Stage stage({{400, 12, code}});
+    const Reception reception{{0b1111'1110'1110}};
+    Attempt attempt{&reception};
+    stage.tune().play({&attempt, 1}, Patience::kWait);
+    return attempt.needed_slot;
+  };
+  EXPECT_EQ(needed_slot({}), 5);
+  EXPECT_EQ(needed_slot({.groups = 2}), 6);
+  EXPECT_EQ(needed_slot({.groups = 2, .globals = 8}), 11);
+}
+
 using Crowd = KernelTest;
 LAYERCAST_FOR_EACH_KERNEL(Crowd);
 
-TEST_P(Crowd, FaresTheSameOnAnyKernelAndWhoeverPlaysBeforeOrAbreast) {
+TEST_P(Crowd, FaresTheSameOnAnyKernelAndWhoeverPlaysBeforeOrBeside) {
   Stage stage({{2000, 60, {.copies = 2, .density = 0.2}},
                {3000, 50, {.density = 0.25}},
+               {3000, 54, {.groups = 4, .globals = 8}},
                {3000, 46, {Field::kBinary}},
                {4000, 56}});
   stage.channel = {IndependentLoss{{0.1, 0.45}}, 0.002};

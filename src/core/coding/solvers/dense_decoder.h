@@ -8,14 +8,14 @@
 
 #include <vector>
 
-#include "core/coding/repair_rows.h"
-#include "core/coding/workbench.h"
+#include "core/coding/rows/repair_rows.h"
+#include "core/coding/solvers/decode_context.h"
 
 namespace layercast::inline coding {
 
 class DenseDecoder {
  public:
-  explicit DenseDecoder(Workbench& bench) : bench_(bench) {}
+  explicit DenseDecoder(DecodeContext& context) : context_(context) {}
 
   void decode(RepairRows& rows);
 
@@ -23,7 +23,7 @@ class DenseDecoder {
   void invert(RepairRows& rows);
   const PacketIn* remove_known(RepairRows& rows);
 
-  Workbench& bench_;
+  DecodeContext& context_;
   std::vector<std::uint64_t> lost_bits_;
   std::vector<std::uint32_t> known_;
   std::vector<const std::uint8_t*> chosen_rows_;

@@ -1,4 +1,4 @@
-#include "core/field/binary_product.h"
+#include "core/field/kernels/binary_product.h"
 
 #include <algorithm>
 #include <array>

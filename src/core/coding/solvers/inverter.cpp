@@ -1,4 +1,4 @@
-#include "core/coding/inverter.h"
+#include "core/coding/solvers/inverter.h"
 
 #include <algorithm>
 #include <numeric>

@@ -1,4 +1,4 @@
-#include "core/field/sliced_product.h"
+#include "core/field/kernels/gfni/sliced_product.h"
 
 #ifdef __x86_64__
 
@@ -6,7 +6,7 @@
 #include <utility>
 #include <vector>
 
-#include "core/field/bit_planes.h"
+#include "core/field/kernels/gfni/bit_planes.h"
 
 namespace layercast::inline field {
 namespace {

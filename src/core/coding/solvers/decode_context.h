@@ -1,24 +1,38 @@
-// What the dense and the sparse decoder have in common: the job, the tools and the tally.
+// What all ways of decoding have in common: the packets heard, the kernel and the count of work.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <functional>
 #include <span>
 #include <vector>
 
 #include "core/coding/code.h"
-#include "core/coding/inverter.h"
 #include "core/coding/scratch.h"
+#include "core/coding/solvers/inverter.h"
 
 namespace layercast::inline coding {
+
+struct LocalRow {
+  PacketIn payload = nullptr;
+  std::uint8_t row = 0;  // Within its group.
+};
 
 // What one phone has of one layer.
 struct HeardLayer {
   std::span<PacketIn> sources;                 // By column. Null where lost.
   std::span<const std::uint32_t> lost;         // Those columns, in order.
-  std::span<const std::uint32_t> repair_rows;  // The rows that it heard.
+  std::span<const std::uint32_t> repair_rows;  // The global rows that it heard.
   std::span<const PacketIn> repairs;           // By row, for those rows.
   std::size_t lines = 0;                       // Of each packet.
+  // With several groups, one for each lost column. A group's lost columns take different local rows
+  // of that group, in rising order, and null payloads only once those run out.
+  std::span<const LocalRow> locals;
+
+  // How many lost packets only global rows can give.
+  std::size_t shortfall() const {
+    return locals.empty() ? lost.size() : std::ranges::count(locals, nullptr, &LocalRow::payload);
+  }
 };
 
 struct DecodeWork {
@@ -28,11 +42,11 @@ struct DecodeWork {
   std::uint64_t multiply_adds = 0;
 };
 
-struct Workbench {
-  Workbench(const Kernel& chosen, Scratch memory)
+struct DecodeContext {
+  DecodeContext(const Kernel& chosen, Scratch memory)
       : kernel(chosen), allowed(memory), inverter(chosen) {}
-  Workbench(const Workbench&) = delete;
-  Workbench& operator=(const Workbench&) = delete;
+  DecodeContext(const DecodeContext&) = delete;
+  DecodeContext& operator=(const DecodeContext&) = delete;
 
   void start(const HeardLayer& layer, Field layer_field, PacketBuffer& room) {
     recovered = &room;
@@ -59,7 +73,7 @@ struct Workbench {
   bool has_full_rank() const { return work.rank == heard.sources.size(); }
 
   // `recover(outputs)` writes the lost packets to `outputs`, in any order, and points the lost
-  // sources at them. Byte positions never mix, so a lean bench has it done a strip at a time:
+  // sources at them. Byte positions never mix, so a lean decoder has it done a strip at a time:
   // `heard` and `outputs` are then that strip of each packet.
   template <typename Recover>
   void recover(Recover recover) {

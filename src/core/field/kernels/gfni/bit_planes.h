@@ -4,7 +4,7 @@
 #include <array>
 #include <bit>
 
-#include "core/field/gfni.h"
+#include "core/field/kernels/gfni/gfni.h"
 
 namespace layercast::inline field {
 

@@ -9,7 +9,7 @@
 #include <span>
 #include <vector>
 
-#include "core/coding/repair_rows.h"
+#include "core/coding/rows/repair_rows.h"
 
 namespace layercast::inline coding {
 

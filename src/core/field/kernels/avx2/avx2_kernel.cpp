@@ -6,8 +6,8 @@
 
 #define LAYERCAST_TARGET [[gnu::target("avx2")]]
 #include "core/field/gf256.h"
-#include "core/field/make_kernel.h"
-#include "core/field/plane_tables.h"
+#include "core/field/kernels/avx2/plane_tables.h"
+#include "core/field/kernels/make_kernel.h"
 
 namespace layercast::inline field {
 namespace {

@@ -1,4 +1,4 @@
-#include "core/coding/sparse_decoder.h"
+#include "core/coding/solvers/sparse_decoder.h"
 
 #include <algorithm>
 #include <limits>
@@ -14,15 +14,15 @@ Peeler::Step spare(std::uint32_t row) { return {row, std::numeric_limits<std::ui
 }  // namespace
 
 void SparseDecoder::decode(const SparseRows& matrix) {
-  const HeardLayer& heard = bench_.heard;
+  const HeardLayer& heard = context_.heard;
   matrix_ = &matrix;
   terms_.resize(std::max(terms_.size(), 1 + matrix.columns()));
   peeler_.peel(matrix, heard.repair_rows, heard.lost);
-  bench_.work.rank += peeler_.steps().size();
+  context_.work.rank += peeler_.steps().size();
   if (!peeler_.inactive().empty()) invert_inactive();
-  if (!bench_.has_full_rank()) return;
+  if (!context_.has_full_rank()) return;
 
-  bench_.recover([this](std::span<const PacketOut> recovered) {
+  context_.recover([this](std::span<const PacketOut> recovered) {
     const std::span<const PacketOut> peeled = recovered.first(peeler_.steps().size());
     const std::span<const PacketOut> inactive = recovered.subspan(peeled.size());
     recover_peeled(peeled);
@@ -36,13 +36,14 @@ void SparseDecoder::decode(const SparseRows& matrix) {
 void SparseDecoder::invert_inactive() {
   const std::size_t count = peeler_.inactive().size();
   const std::size_t lines = lines_of(count);
-  const std::span<const PacketOut> units = bench_.recovered->take(count, lines);  // Not yet in use.
+  const std::span<const PacketOut> units =
+      context_.recovered->take(count, lines);  // Not yet in use.
   for (std::size_t i = 0; i < count; ++i) {
     std::fill_n(units[i], lines * kCacheLine, 0);
     units[i][i] = 1;
   }
   find_shares(units, lines);
-  bench_.invert(count, [&](std::uint32_t row, PacketOut equation) {
+  context_.invert(count, [&](std::uint32_t row, PacketOut equation) {
     if (!peeler_.is_spare(row)) return false;
     solve(spare(row), nullptr, shares_.data(), equation, lines);
     return true;
@@ -50,24 +51,24 @@ void SparseDecoder::invert_inactive() {
 }
 
 void SparseDecoder::recover_peeled(std::span<const PacketOut> peeled) {
-  const HeardLayer& heard = bench_.heard;
+  const HeardLayer& heard = context_.heard;
   for (std::size_t i = 0; i < peeled.size(); ++i) {
     const Peeler::Step step = peeler_.steps()[i];
-    bench_.work.multiply_adds +=
+    context_.work.multiply_adds +=
         solve(step, heard.repairs[step.row], heard.sources.data(), peeled[i], heard.lines);
     heard.sources[step.column] = peeled[i];
   }
 }
 
 void SparseDecoder::recover_inactive(std::span<const PacketOut> inactive) {
-  const HeardLayer& heard = bench_.heard;
-  const std::span<const PacketOut> remainders = bench_.scratch.take(inactive.size(), heard.lines);
+  const HeardLayer& heard = context_.heard;
+  const std::span<const PacketOut> remainders = context_.scratch.take(inactive.size(), heard.lines);
   for (std::size_t i = 0; i < inactive.size(); ++i) {
-    const std::uint32_t row = bench_.inverter.chosen()[i];
-    bench_.work.multiply_adds +=
+    const std::uint32_t row = context_.inverter.chosen()[i];
+    context_.work.multiply_adds +=
         solve(spare(row), heard.repairs[row], heard.sources.data(), remainders[i], heard.lines);
   }
-  bench_.multiply(bench_.inverter.solution(inactive, remainders.data(), heard.lines));
+  context_.multiply(context_.inverter.solution(inactive, remainders.data(), heard.lines));
   for (std::size_t i = 0; i < inactive.size(); ++i) {
     heard.sources[peeler_.inactive()[i]] = inactive[i];
   }
@@ -75,13 +76,13 @@ void SparseDecoder::recover_inactive(std::span<const PacketOut> inactive) {
 
 void SparseDecoder::add_shares(std::span<const PacketOut> peeled,
                                std::span<const PacketOut> inactive) {
-  const std::size_t lines = bench_.heard.lines;
-  bench_.work.multiply_adds += find_shares(inactive, lines);
+  const std::size_t lines = context_.heard.lines;
+  context_.work.multiply_adds += find_shares(inactive, lines);
   const std::span<const Peeler::Step> steps = peeler_.late_steps();
   const std::span<const PacketOut> late = peeled.last(steps.size());
   for (std::size_t i = 0; i < late.size(); ++i) {
     const std::array<Term, 2> parts{{{late[i]}, {shares_[steps[i].column]}}};
-    bench_.kernel.add(late[i], parts, lines);
+    context_.kernel.add(late[i], parts, lines);
   }
 }
 
@@ -89,7 +90,7 @@ std::size_t SparseDecoder::find_shares(std::span<const PacketOut> inactive, std:
   shares_.assign(matrix_->columns(), nullptr);
   for (std::size_t i = 0; i < inactive.size(); ++i) shares_[peeler_.inactive()[i]] = inactive[i];
   const std::span<const Peeler::Step> steps = peeler_.late_steps();
-  const std::span<const PacketOut> shares = bench_.scratch.take(steps.size(), lines);
+  const std::span<const PacketOut> shares = context_.scratch.take(steps.size(), lines);
   std::size_t multiply_adds = 0;
   for (std::size_t i = 0; i < steps.size(); ++i) {
     multiply_adds += solve(steps[i], nullptr, shares_.data(), shares[i], lines);
@@ -110,10 +111,10 @@ std::size_t SparseDecoder::solve(Peeler::Step step, PacketIn right_side, const P
     count += packet != nullptr;
     divisor = entry.column == step.column ? entry.factor : divisor;
   }
-  if (bench_.field == Field::kBinary) {
-    bench_.kernel.add(output, {terms, count}, lines);
+  if (context_.field == Field::kBinary) {
+    context_.kernel.add(output, {terms, count}, lines);
   } else {
-    bench_.kernel.combine(output, {terms, count}, gf256::inverse(divisor), lines);
+    context_.kernel.combine(output, {terms, count}, gf256::inverse(divisor), lines);
   }
   return count;
 }

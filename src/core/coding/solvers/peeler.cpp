@@ -1,4 +1,4 @@
-#include "core/coding/peeler.h"
+#include "core/coding/solvers/peeler.h"
 
 #include <algorithm>
 

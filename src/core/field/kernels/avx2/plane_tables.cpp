@@ -1,4 +1,4 @@
-#include "core/field/plane_tables.h"
+#include "core/field/kernels/avx2/plane_tables.h"
 
 #ifdef __x86_64__
 
@@ -8,9 +8,9 @@
 #include <limits>
 
 #define LAYERCAST_TARGET [[gnu::target("avx2")]]
+#include "core/field/kernels/summands.h"
+#include "core/field/kernels/vector_loops.h"
 #include "core/field/packet_buffer.h"
-#include "core/field/summands.h"
-#include "core/field/vector_loops.h"
 
 namespace layercast::inline field {
 namespace {

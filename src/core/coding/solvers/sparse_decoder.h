@@ -16,14 +16,14 @@
 
 #include <vector>
 
-#include "core/coding/peeler.h"
-#include "core/coding/workbench.h"
+#include "core/coding/solvers/decode_context.h"
+#include "core/coding/solvers/peeler.h"
 
 namespace layercast::inline coding {
 
 class SparseDecoder {
  public:
-  explicit SparseDecoder(Workbench& bench) : bench_(bench) {}
+  explicit SparseDecoder(DecodeContext& context) : context_(context) {}
 
   void decode(const SparseRows& matrix);
 
@@ -41,7 +41,7 @@ class SparseDecoder {
   std::size_t solve(Peeler::Step step, PacketIn right_side, const PacketIn* packets,
                     PacketOut output, std::size_t lines);
 
-  Workbench& bench_;
+  DecodeContext& context_;
   const SparseRows* matrix_ = nullptr;
   Peeler peeler_;
   std::vector<PacketIn> shares_;  // By column.

@@ -1,4 +1,4 @@
-// The coefficients of one layer's repair packets in one segment: a row for each packet and a
+// The coefficients of one layer's global rows in one segment: a row for each packet and a
 // column for each source packet. They follow from the headers alone, so phones may share them.
 // Nothing is drawn until a phone needs it.
 #pragma once
@@ -8,8 +8,8 @@
 #include <span>
 #include <vector>
 
-#include "core/coding/coefficients.h"
-#include "core/coding/redrawn_rows.h"
+#include "core/coding/rows/coefficients.h"
+#include "core/coding/rows/redrawn_rows.h"
 #include "core/coding/scratch.h"
 
 namespace layercast::inline coding {
@@ -22,7 +22,7 @@ inline constexpr double kMaxPeeledDensity = 0.4;
 class SparseRows {
  public:
   // Keeps a view of `numbers`.
-  void draw(const RepairRecipe& recipe, std::span<const std::uint32_t> numbers,
+  void draw(const RepairParameters& parameters, std::span<const std::uint32_t> numbers,
             std::uint32_t columns, Scratch scratch);
 
   std::size_t rows() const { return row_count_; }
@@ -59,12 +59,12 @@ class SparseRows {
 class RepairRows {
  public:
   // Starts on another layer or segment, with no rows.
-  void reset(const RepairRecipe& recipe, std::uint32_t columns);
+  void reset(const RepairParameters& parameters, std::uint32_t columns);
 
   // The next row is that of the layer's packet `number`.
   void add(std::uint32_t number) { numbers_.push_back(number); }
 
-  const RepairRecipe& recipe() const { return recipe_; }
+  const RepairParameters& parameters() const { return parameters_; }
 
   // One row in full. Valid until reset().
   const std::uint8_t* dense(std::uint32_t row);
@@ -76,7 +76,7 @@ class RepairRows {
   const SparseRows& sparse(Scratch scratch);
 
  private:
-  RepairRecipe recipe_;
+  RepairParameters parameters_;
   std::uint32_t columns_ = 0;
   std::vector<std::uint32_t> numbers_;
   std::vector<Bytes> dense_;  // Empty where not drawn.

@@ -1,4 +1,4 @@
-#include "core/coding/coefficients.h"
+#include "core/coding/rows/coefficients.h"
 
 #include <algorithm>
 #include <bit>
@@ -11,8 +11,8 @@
 namespace layercast::inline coding {
 namespace {
 
-Random stream_of(const RepairRecipe& recipe, std::uint32_t number) {
-  return {Stream::kCoefficients, {recipe.seed, number}};
+Random stream_of(const RepairParameters& parameters, std::uint32_t number) {
+  return {Stream::kCoefficients, {parameters.seed, number}};
 }
 
 void draw_dense(Random random, Field field, ByteSpan row) {
@@ -40,35 +40,39 @@ std::uint64_t draw_bits(Random& random, std::uint16_t density) {
 
 }  // namespace
 
-RepairRecipe recipe_for(const LayerCode& code, std::uint64_t seed, std::uint32_t segment,
-                        std::uint32_t layer) {
-  RepairRecipe recipe{.field = code.field};
-  recipe.seed = Random(Stream::kCoefficients, {seed, segment, layer}).next();
+RepairParameters repair_parameters(const LayerCode& code, std::uint64_t seed, std::uint32_t segment,
+                                   std::uint32_t layer) {
+  RepairParameters parameters{.field = code.field,
+                              .groups = static_cast<std::uint16_t>(code.groups),
+                              .repeated = code.copies > 1};
+  parameters.seed = Random(Stream::kCoefficients, {seed, segment, layer}).next();
   if (code.density < 1) {
-    recipe.density = static_cast<std::uint16_t>(std::min(
-        std::ceil(code.density * RepairRecipe::kDensityUnits), RepairRecipe::kDensityUnits - 1));
+    parameters.density = static_cast<std::uint16_t>(
+        std::min(std::ceil(code.density * RepairParameters::kDensityUnits),
+                 RepairParameters::kDensityUnits - 1));
   }
-  return recipe;
+  return parameters;
 }
 
-void draw_coefficients(const RepairRecipe& recipe, std::uint32_t number, ByteSpan row) {
-  if (recipe.density == RepairRecipe::kDense) {
-    return draw_dense(stream_of(recipe, number), recipe.field, row);
+void draw_coefficients(const RepairParameters& parameters, std::uint32_t number, ByteSpan row) {
+  if (parameters.density == RepairParameters::kDense) {
+    return draw_dense(stream_of(parameters, number), parameters.field, row);
   }
   std::vector<Coefficient> entries;
-  draw_sparse_coefficients(recipe, number, row.size(), entries);
+  draw_sparse_coefficients(parameters, number, row.size(), entries);
   std::ranges::fill(row, 0);
   for (const Coefficient entry : entries) row[entry.column] = entry.factor;
 }
 
-void draw_sparse_coefficients(const RepairRecipe& recipe, std::uint32_t number,
+void draw_sparse_coefficients(const RepairParameters& parameters, std::uint32_t number,
                               std::uint32_t columns, std::vector<Coefficient>& row) {
-  Random random = stream_of(recipe, number);
+  Random random = stream_of(parameters, number);
   for (std::uint32_t first = 0; first < columns; first += 64) {
-    for (std::uint64_t bits = draw_bits(random, recipe.density); bits != 0; bits &= bits - 1) {
+    for (std::uint64_t bits = draw_bits(random, parameters.density); bits != 0; bits &= bits - 1) {
       const std::uint32_t column = first + std::countr_zero(bits);
       if (column >= columns) break;
-      row.push_back({column, recipe.field == Field::kBinary ? 1 : 1 + random.below(gf256::kUnits)});
+      row.push_back(
+          {column, parameters.field == Field::kBinary ? 1 : 1 + random.below(gf256::kUnits)});
     }
   }
 }

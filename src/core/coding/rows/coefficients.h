@@ -1,4 +1,4 @@
-// A repair packet's coefficients, which follow from its header alone.
+// A global row's coefficients, which follow from its header alone.
 #pragma once
 
 #include <cstdint>
@@ -10,7 +10,7 @@
 namespace layercast::inline coding {
 
 // What the repair packets of one layer in one segment have in common.
-struct RepairRecipe {
+struct RepairParameters {
   static constexpr std::uint16_t kDense = 0;
   static constexpr double kDensityUnits = 1 << 16;
 
@@ -18,25 +18,27 @@ struct RepairRecipe {
   Field field = Field::kBytes;
   // The chance that a coefficient is not zero, in 65,536ths, or kDense.
   std::uint16_t density = kDense;
+  std::uint16_t groups = 1;
+  bool repeated = false;  // Whether source packets are sent again after repair packets.
 
-  bool operator==(const RepairRecipe&) const = default;
+  bool operator==(const RepairParameters&) const = default;
 };
 
 // The density is rounded up.
-RepairRecipe recipe_for(const LayerCode& code, std::uint64_t seed, std::uint32_t segment,
-                        std::uint32_t layer);
+RepairParameters repair_parameters(const LayerCode& code, std::uint64_t seed, std::uint32_t segment,
+                                   std::uint32_t layer);
 
 // Fills `row`, one coefficient for each source packet, for the layer's packet `number`. They are
 // independent: uniform over the field if dense, and otherwise zero or uniform over the rest.
-void draw_coefficients(const RepairRecipe& recipe, std::uint32_t number, ByteSpan row);
+void draw_coefficients(const RepairParameters& parameters, std::uint32_t number, ByteSpan row);
 
 struct Coefficient {
   std::uint32_t column : 24;
   std::uint32_t factor : 8;
 };
 
-// Appends those of the same row that are not zero. The recipe must not be dense.
-void draw_sparse_coefficients(const RepairRecipe& recipe, std::uint32_t number,
+// Appends those of the same row that are not zero. The parameters must not be dense.
+void draw_sparse_coefficients(const RepairParameters& parameters, std::uint32_t number,
                               std::uint32_t columns, std::vector<Coefficient>& row);
 
 }  // namespace layercast::inline coding

@@ -6,14 +6,14 @@
 #include <span>
 #include <vector>
 
-#include "core/coding/coefficients.h"
+#include "core/coding/rows/coefficients.h"
 
 namespace layercast::inline coding {
 
 class RedrawnRows {
  public:
   // Keeps a view of `numbers`.
-  RedrawnRows(const RepairRecipe& recipe, std::span<const std::uint32_t> numbers,
+  RedrawnRows(const RepairParameters& parameters, std::span<const std::uint32_t> numbers,
               std::uint32_t columns);
 
   // Each is valid until its own next call.
@@ -23,7 +23,7 @@ class RedrawnRows {
   std::size_t count_rows_with(std::uint32_t column) const { return counts_[column]; }
 
  private:
-  RepairRecipe recipe_;
+  RepairParameters parameters_;
   std::span<const std::uint32_t> numbers_;
   std::size_t words_in_column_;
   std::vector<std::uint64_t> bits_;    // By column, then by row.

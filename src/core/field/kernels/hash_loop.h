@@ -9,7 +9,7 @@
 
 #include <algorithm>
 
-#include "core/field/vector_loops.h"
+#include "core/field/kernels/vector_loops.h"
 
 namespace layercast::inline field {
 

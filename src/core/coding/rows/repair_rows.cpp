@@ -1,19 +1,20 @@
-#include "core/coding/repair_rows.h"
+#include "core/coding/rows/repair_rows.h"
 
 #include <numeric>
 
 namespace layercast::inline coding {
 
-void SparseRows::draw(const RepairRecipe& recipe, std::span<const std::uint32_t> numbers,
+void SparseRows::draw(const RepairParameters& parameters, std::span<const std::uint32_t> numbers,
                       std::uint32_t columns, Scratch scratch) {
   constexpr double kMostLeanEntries = 8000;
-  const double expected = recipe.density / RepairRecipe::kDensityUnits * numbers.size() * columns;
+  const double expected =
+      parameters.density / RepairParameters::kDensityUnits * numbers.size() * columns;
   const bool too_many = scratch == Scratch::kLean && expected > kMostLeanEntries;
   if (too_many) *this = {};
   row_count_ = numbers.size();
   column_count_ = columns;
   if (too_many) {
-    redrawn_.emplace(recipe, numbers, columns);
+    redrawn_.emplace(parameters, numbers, columns);
     return;
   }
   redrawn_.reset();
@@ -24,7 +25,7 @@ void SparseRows::draw(const RepairRecipe& recipe, std::span<const std::uint32_t>
   entries_.reserve(kMargin * expected);
   row_starts_.assign(1, 0);
   for (const std::uint32_t number : numbers) {
-    draw_sparse_coefficients(recipe, number, columns, entries_);
+    draw_sparse_coefficients(parameters, number, columns, entries_);
     row_starts_.push_back(entries_.size());
   }
   index_columns(columns);
@@ -42,8 +43,8 @@ void SparseRows::index_columns(std::uint32_t columns) {
   }
 }
 
-void RepairRows::reset(const RepairRecipe& recipe, std::uint32_t columns) {
-  recipe_ = recipe;
+void RepairRows::reset(const RepairParameters& parameters, std::uint32_t columns) {
+  parameters_ = parameters;
   columns_ = columns;
   numbers_.clear();
   dense_.clear();
@@ -55,20 +56,20 @@ const std::uint8_t* RepairRows::dense(std::uint32_t row) {
   Bytes& coefficients = dense_[row];
   if (coefficients.empty()) {
     coefficients.resize(columns_);
-    draw_coefficients(recipe_, numbers_[row], coefficients);
+    draw_coefficients(parameters_, numbers_[row], coefficients);
   }
   return coefficients.data();
 }
 
 bool RepairRows::suits_peeling() const {
   constexpr double kMaxEntries = 1 << 23;
-  const double density = recipe_.density / RepairRecipe::kDensityUnits;
-  return recipe_.density != RepairRecipe::kDense && density <= kMaxPeeledDensity &&
+  const double density = parameters_.density / RepairParameters::kDensityUnits;
+  return parameters_.density != RepairParameters::kDense && density <= kMaxPeeledDensity &&
          density * numbers_.size() * columns_ <= kMaxEntries;
 }
 
 const SparseRows& RepairRows::sparse(Scratch scratch) {
-  if (!has_sparse_) sparse_.draw(recipe_, numbers_, columns_, scratch);
+  if (!has_sparse_) sparse_.draw(parameters_, numbers_, columns_, scratch);
   has_sparse_ = true;
   return sparse_;
 }

@@ -5,7 +5,7 @@
 
 #define LAYERCAST_TARGET
 #include "core/field/gf256.h"
-#include "core/field/make_kernel.h"
+#include "core/field/kernels/make_kernel.h"
 
 namespace layercast::inline field {
 namespace {

@@ -1,8 +1,8 @@
 #pragma once
 
-#include "core/field/binary_product.h"
-#include "core/field/hash_loop.h"
-#include "core/field/vector_loops.h"
+#include "core/field/kernels/binary_product.h"
+#include "core/field/kernels/hash_loop.h"
+#include "core/field/kernels/vector_loops.h"
 
 namespace layercast::inline field {
 

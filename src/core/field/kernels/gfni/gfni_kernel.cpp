@@ -1,8 +1,8 @@
 #ifdef __x86_64__
 
-#include "core/field/gfni.h"
-#include "core/field/make_kernel.h"
-#include "core/field/sliced_product.h"
+#include "core/field/kernels/gfni/gfni.h"
+#include "core/field/kernels/gfni/sliced_product.h"
+#include "core/field/kernels/make_kernel.h"
 
 namespace layercast::inline field {
 namespace {

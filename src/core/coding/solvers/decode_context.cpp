@@ -1,4 +1,4 @@
-#include "core/coding/workbench.h"
+#include "core/coding/solvers/decode_context.h"
 
 #include <algorithm>
 
@@ -14,7 +14,7 @@ constexpr std::size_t kLeanColumns = 64;
 
 }  // namespace
 
-void Workbench::multiply(const Product& product) {
+void DecodeContext::multiply(const Product& product) {
   work.multiply_adds += product.outputs.size() * product.columns.size();
   const auto in_field = field == Field::kBinary ? kernel.multiply_binary : kernel.multiply;
   if (allowed == Scratch::kLean) {
@@ -24,8 +24,9 @@ void Workbench::multiply(const Product& product) {
   }
 }
 
-void Workbench::recover_in_strips(std::span<const PacketOut> outputs,
-                                  const std::function<void(std::span<const PacketOut>)>& recover) {
+void DecodeContext::recover_in_strips(
+    std::span<const PacketOut> outputs,
+    const std::function<void(std::span<const PacketOut>)>& recover) {
   const HeardLayer whole = heard;
   const std::uint64_t work_before = work.multiply_adds;
   const std::size_t width = std::max<std::size_t>(1, kLeanStripBytes / kCacheLine / outputs.size());

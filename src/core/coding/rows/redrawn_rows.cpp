@@ -1,12 +1,12 @@
-#include "core/coding/redrawn_rows.h"
+#include "core/coding/rows/redrawn_rows.h"
 
 #include <bit>
 
 namespace layercast::inline coding {
 
-RedrawnRows::RedrawnRows(const RepairRecipe& recipe, std::span<const std::uint32_t> numbers,
+RedrawnRows::RedrawnRows(const RepairParameters& parameters, std::span<const std::uint32_t> numbers,
                          std::uint32_t columns)
-    : recipe_(recipe),
+    : parameters_(parameters),
       numbers_(numbers),
       words_in_column_(divide_up(numbers.size(), 64)),
       bits_(columns * words_in_column_),
@@ -21,7 +21,7 @@ RedrawnRows::RedrawnRows(const RepairRecipe& recipe, std::span<const std::uint32
 
 std::span<const Coefficient> RedrawnRows::row(std::uint32_t row) {
   row_.clear();
-  draw_sparse_coefficients(recipe_, numbers_[row], counts_.size(), row_);
+  draw_sparse_coefficients(parameters_, numbers_[row], counts_.size(), row_);
   return row_;
 }
 

@@ -6,7 +6,7 @@
 
 #define LAYERCAST_TARGET [[gnu::target("gfni,avx512f,avx512bw,avx512dq,avx512vbmi2,popcnt")]]
 #include "core/field/gf256.h"
-#include "core/field/vector_loops.h"
+#include "core/field/kernels/vector_loops.h"
 
 namespace layercast::inline field {
 

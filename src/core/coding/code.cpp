@@ -1,0 +1,49 @@
+#include "core/coding/code.h"
+
+namespace layercast::inline coding {
+namespace {
+
+PacketRole role_in_one_group(const LayerAllocation& layer, std::uint64_t number) {
+  const PacketRole global{PacketKind::kGlobal, 0, static_cast<std::uint32_t>(number)};
+  const std::uint64_t copies = layer.code.copies;
+  if (copies == 0) return global;
+  const std::uint64_t round = ((number + 1) * copies - 1) / layer.packets;
+  const auto place = static_cast<std::uint32_t>(number - round * layer.packets / copies);
+  return place < layer.source_packets ? PacketRole{PacketKind::kSource, 0, place} : global;
+}
+
+std::uint32_t globals_before(const LayerAllocation& layer, std::uint64_t number) {
+  return static_cast<std::uint32_t>((number * layer.code.globals + layer.packets / 2) /
+                                    layer.packets);
+}
+
+}  // namespace
+
+bool LayerAllocation::is_valid() const {
+  if (code.groups == 1) {
+    return (code.field == Field::kBinary || code.field == Field::kBytes) && code.density > 0 &&
+           code.density <= 1 && code.globals == 0;
+  }
+  if (code != LayerCode{.groups = code.groups, .globals = code.globals}) return false;
+  if (code.groups == 0 || code.groups > std::min(source_packets, kMaxCodeGroups)) return false;
+  if (code.globals > packets) return false;
+  // No group is dealt more than the first.
+  const std::uint64_t dealt = packets - code.globals;
+  const std::uint64_t in_last_round = (dealt % source_packets + code.groups - 1) / code.groups;
+  return dealt / source_packets * grouping().size(0) + in_last_round <= kMaxGroupPackets;
+}
+
+PacketRole LayerAllocation::role_of(std::uint32_t number) const {
+  if (code.groups == 1) return role_in_one_group(*this, number);
+  const std::uint32_t globals = globals_before(*this, number);
+  if (globals_before(*this, number + 1) > globals) return {PacketKind::kGlobal, 0, number};
+
+  const std::uint32_t round = (number - globals) / source_packets;
+  const std::uint32_t turn = (number - globals) % source_packets;
+  const std::uint32_t group = turn % code.groups;
+  const std::uint32_t place = turn / code.groups;
+  if (round == 0) return {PacketKind::kSource, group, grouping().first(group) + place};
+  return {PacketKind::kLocal, group, (round - 1) * grouping().size(group) + place};
+}
+
+}  // namespace layercast::inline coding
