@@ -56,6 +56,14 @@ LayerSizes layer_sizes(const Scenario& scenario, std::uint32_t segment) {
   return sizes;
 }
 
+double video_kbps(const Scenario& scenario) {
+  double bytes = 0;
+  for (std::uint32_t segment = 0; segment < scenario.segments; ++segment) {
+    for (const std::uint32_t size : layer_sizes(scenario, segment)) bytes += size;
+  }
+  return 8 * bytes / scenario.segments / scenario.segment_ms;
+}
+
 std::vector<Bytes> read_layers(const Scenario& scenario, std::uint32_t segment) {
   const Video& video = scenario.video;
   const auto row = static_cast<std::uint32_t>(segment % video.sizes.size());

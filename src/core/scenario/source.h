@@ -16,6 +16,9 @@ Path layer_file(std::string pattern, std::uint32_t segment, std::uint32_t layer)
 
 LayerSizes layer_sizes(const Scenario& scenario, std::uint32_t segment);
 
+// The bitrate of all layers together, as a mean over the run's segments.
+double video_kbps(const Scenario& scenario);
+
 // Each layer's bytes. Throws BadInput if a file of the video is unreadable or has changed size.
 std::vector<Bytes> read_layers(const Scenario& scenario, std::uint32_t segment);
 

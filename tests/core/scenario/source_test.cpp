@@ -18,6 +18,13 @@ TEST(Source, SyntheticBytesArePinnedAndDifferBySeedSegmentAndLayer) {
   EXPECT_NE(layers[0], read_layers(scenario, 0)[0]);
 }
 
+TEST(Source, TheBitrateIsOfTheRowsThatAreSentAndFollowsTheSegmentsLength) {
+  Scenario scenario{.segments = 3, .video = {.sizes = {{1000, 2000}, {2000, 4000}}}};
+  EXPECT_DOUBLE_EQ(video_kbps(scenario), 32);
+  scenario.segment_ms = 500;
+  EXPECT_DOUBLE_EQ(video_kbps(scenario), 64);
+}
+
 TEST(Source, VariationFillsItsRangeAndMovesEachLayerAlone) {
   const Scenario scenario{.video = {.sizes = {{1000, 1000}}, .variation = 0.25}};
   std::vector<std::uint32_t> sizes;
