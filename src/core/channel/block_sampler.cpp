@@ -11,9 +11,6 @@
 namespace layercast::inline channel {
 namespace {
 
-// Drawing a stay in one state costs as much as drawing this many slots a word at a time.
-constexpr double kSlotsPerStay = 16;
-
 // A trace with this many slots to a packet has few enough outages to take them one by one.
 constexpr double kSlotsPerPacket = 3;
 
@@ -79,7 +76,7 @@ void BlockSampler::draw(const LossProcess& process, double placement, const Rand
   Random each_slot = random.fork(kEachSlot).fork(segment);
   if (chain->is_memoryless()) {
     for (std::uint64_t& word : lost) word = pick_slots(each_slot, kAllSlots, chain->bad_share);
-  } else if (stays_per_frame(*chain, frame) * kSlotsPerStay > frame.slots) {
+  } else if (!has_long_stays(*chain, frame)) {
     word_scan_.draw(*chain, phase, random.fork(kStates), segment, lost);
   } else {
     walk_fades(*chain, phase, random.fork(kStates), timeline_, times_, segment, lost);

@@ -12,6 +12,9 @@ using Clock = TwoStateChain::Clock;
 // A stretch is a frame, or so long that the chain forgets this many times in it.
 constexpr double kFewestForgettings = 2;
 
+// By clock: drawing a stay costs as much as drawing this many slots a word at a time.
+constexpr std::array kSlotsPerStay{16.0, 32.0, 8.0};
+
 // Longer than any run, in any unit, and far from overflow.
 constexpr double kForever = 1e30;
 
@@ -96,9 +99,10 @@ class FadeWalk {
 
 }  // namespace
 
-double stays_per_frame(const TwoStateChain& chain, const FrameTiming& frame) {
+bool has_long_stays(const TwoStateChain& chain, const FrameTiming& frame) {
   const double changes = chain.alternates ? 1 : 2 * chain.bad_share * (1 - chain.bad_share);
-  return changes * chain.forget_rate * units_per_frame(chain, frame);
+  const double stays = changes * chain.forget_rate * units_per_frame(chain, frame);
+  return stays * kSlotsPerStay[static_cast<std::size_t>(chain.clock)] <= frame.slots;
 }
 
 void walk_fades(const TwoStateChain& chain, double phase, const Random& random,

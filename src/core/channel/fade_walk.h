@@ -23,8 +23,8 @@
 
 namespace layercast::inline channel {
 
-// About how many draws the walk makes for each frame.
-double stays_per_frame(const TwoStateChain& chain, const FrameTiming& frame);
+// Whether the walk is quicker than drawing every slot, a word at a time.
+bool has_long_stays(const TwoStateChain& chain, const FrameTiming& frame);
 
 // Sets the bits of the block's slots in which the chain is bad, in clear words. `phase` is how much
 // of a step had passed when the run began.

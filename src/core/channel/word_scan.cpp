@@ -19,6 +19,33 @@ constexpr double kRounding = 1e-13;
 
 bool ends_bad(std::uint64_t word) { return word >> (kWordSlots - 1) != 0; }
 
+// A fraction's first 64 binary digits.
+std::uint64_t digits_of(double fraction) {
+  return fraction >= 1 ? kAllSlots : static_cast<std::uint64_t>(std::max(fraction, 0.0) * 0x1p64);
+}
+
+// As pick_slots() for two chances at once, which compare with the same uniform numbers. After so
+// many digits it is rare for a slot to be tied, so the loop's end is easy to predict.
+std::array<std::uint64_t, 2> pick_twice(Random& random, std::uint64_t slots,
+                                        std::array<std::uint64_t, 2> digits) {
+  constexpr int kDigitsAtOnce = 9;
+  std::array<std::uint64_t, 2> picked{};
+  std::array tied{slots, slots};
+  while ((tied[0] | tied[1]) != 0) {
+    for (int digit = 0; digit < kDigitsAtOnce; ++digit) {
+      const std::uint64_t uniform = random.next();
+      for (std::size_t i = 0; i < 2; ++i) {
+        const std::uint64_t chance = -(digits[i] >> 63);
+        const std::uint64_t settled = tied[i] & (uniform ^ chance);
+        picked[i] |= settled & chance;
+        tied[i] ^= settled;
+        digits[i] <<= 1;
+      }
+    }
+  }
+  return picked;
+}
+
 }  // namespace
 
 // One phone's chain.
@@ -36,7 +63,8 @@ class WordScan::Draw {
       : scan_(scan), chain_(chain), phase_(phase), random_(random) {
     for (std::size_t gap = 0; gap < scan.gaps_.size(); ++gap) {
       const double units = fewest_units_in(scan.gaps_[gap]);
-      memory_[gap] = {chain.memory(units), has_steps() ? chain.memory(units + 1) : 0};
+      chances_[gap][0] = chances_across(units);
+      if (has_steps()) chances_[gap][1] = chances_across(units + 1);
     }
   }
 
@@ -44,17 +72,17 @@ class WordScan::Draw {
   Moves moves_in(std::uint64_t word) const {
     Random random = random_.fork(word);
     Moves moves{.after_bad = kAllSlots};
-    const auto move = [&](std::uint64_t slots, double memory) {
-      const double turns_bad = chain_.bad_share * (1 - memory);
-      moves.after_good |= pick_slots(random, slots, turns_bad);
-      moves.after_bad ^= slots ^ pick_slots(random, slots, turns_bad + memory);
+    const auto move = [&](std::uint64_t slots, const Chances& chances) {
+      const auto [after_good, after_bad] = pick_twice(random, slots, chances);
+      moves.after_good |= after_good;
+      moves.after_bad ^= slots ^ after_bad;
     };
     for (std::size_t gap = 0; gap < scan_.gaps_.size(); ++gap) {
       const std::uint64_t slots = scan_.gaps_[gap].slots[word % words_per_frame()];
       if (slots == 0) continue;
       const std::uint64_t longer = has_steps() ? with_one_more_step(word, scan_.gaps_[gap]) : 0;
-      move(slots ^ longer, memory_[gap][0]);
-      if (longer != 0) move(longer, memory_[gap][1]);
+      move(slots ^ longer, chances_[gap][0]);
+      move(longer, chances_[gap][1]);
     }
     return moves;
   }
@@ -70,6 +98,15 @@ class WordScan::Draw {
   }
 
  private:
+  // Of a bad slot after a good one, and after a bad one.
+  using Chances = std::array<std::uint64_t, 2>;
+
+  Chances chances_across(double units) const {
+    const double memory = chain_.memory(units);
+    const double turns_bad = chain_.bad_share * (1 - memory);
+    return {digits_of(turns_bad), digits_of(turns_bad + memory)};
+  }
+
   bool has_steps() const { return chain_.clock == Clock::kSteps; }
   std::uint32_t words_per_frame() const { return words_for(scan_.frame_.slots); }
 
@@ -83,20 +120,21 @@ class WordScan::Draw {
     const FrameTiming& frame = scan_.frame_;
     const std::uint64_t frames = word / words_per_frame();
     const std::uint32_t in_frame = word % words_per_frame();
-    const double excess = gap.ms / chain_.step_ms - fewest_units_in(gap);
-    const double steps_per_slot = frame.slot_ms() / chain_.step_ms;
+    const auto into_step = [&](double ms, double phase) {
+      const double steps = ms / chain_.step_ms + phase;
+      return digits_of(steps - std::floor(steps));
+    };
+    const std::uint64_t excess = into_step(gap.ms, 0);
+    const std::uint64_t each_slot = into_step(frame.slot_ms(), 0);
+    const std::uint32_t end = std::min((in_frame + 1) * kWordSlots, frame.slots);
     std::uint64_t longer = 0;
-    double steps = 0;
-    for (std::uint32_t bit = 0; bit < kWordSlots; ++bit) {
-      const std::uint32_t slot = in_frame * kWordSlots + bit;
-      if (bit > 0 && !frame.air) {
-        steps += steps_per_slot;
-      } else {
-        const double ms = static_cast<double>(frames) * frame.segment_ms + frame.start_ms(slot);
-        steps = ms / chain_.step_ms + phase_;
+    for (std::uint32_t slot = in_frame * kWordSlots; slot < end;) {
+      std::uint64_t passed =
+          into_step(static_cast<double>(frames) * frame.segment_ms + frame.start_ms(slot), phase_);
+      for (const std::uint32_t stop = std::min(frame.next_window(slot), end); slot < stop; ++slot) {
+        longer |= std::uint64_t{passed < excess} << slot % kWordSlots;
+        passed += each_slot;
       }
-      const auto whole = static_cast<double>(static_cast<std::int64_t>(steps));
-      longer |= std::uint64_t{steps - whole < excess} << bit;
     }
     return longer & gap.slots[in_frame];
   }
@@ -105,7 +143,8 @@ class WordScan::Draw {
   const TwoStateChain& chain_;
   double phase_;
   Random random_;
-  std::array<std::array<double, 2>, kMostGaps> memory_{};
+  // For each gap, with the fewest steps and with one more.
+  std::array<std::array<Chances, 2>, kMostGaps> chances_{};
 };
 
 WordScan::WordScan(const Timeline& timeline) : frame_(timeline.frame()) {

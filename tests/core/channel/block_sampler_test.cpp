@@ -164,12 +164,12 @@ INSTANTIATE_TEST_SUITE_P(
     testing::Values(
         Story{"Fades", TimedBursts{{0.2, 0.2}, 100}, kEven, 0xc9b4389079388c68},
         Story{"FadesOfManySegments", TimedBursts{{0.3, 0.3}, 5000}, kEven, 0xfcf416ab408f9194},
-        Story{"ShortFades", TimedBursts{{0.3, 0.3}, 5}, kEven, 0x797272baf6f309b4},
+        Story{"ShortFades", TimedBursts{{0.3, 0.3}, 5}, kEven, 0xac54096547da2a17},
         Story{"FadesInWindows", TimedBursts{{0.2, 0.2}, 60}, kWindows, 0x55374447551c2295},
-        Story{"ShortFadesInWindows", TimedBursts{{0.3, 0.3}, 15}, kWindows, 0x9e6420763ef98e6e},
+        Story{"ShortFadesInWindows", TimedBursts{{0.3, 0.3}, 15}, kWindows, 0xcc6842422868dad4},
         Story{"LongBursts", SlotBursts{{0.2, 0.2}, 100}, kWindows, 0x877329060df4844b},
-        Story{"ShortBursts", SlotBursts{{0.2, 0.2}, 3}, kWindows, 0xc930f5c7d61e055b},
-        Story{"SingleLosses", SlotBursts{{0.4, 0.4}, 1}, kEven, 0x3736481592d8dcc1},
+        Story{"ShortBursts", SlotBursts{{0.2, 0.2}, 3}, kWindows, 0xcc1623a356d9964b},
+        Story{"SingleLosses", SlotBursts{{0.4, 0.4}, 1}, kEven, 0x133106f69b72ab7a},
         Story{"LeakyStates", GilbertElliott{0.002, 0.004, 0.05, 0.5}, kEven, 0xf66c4172e88658ad},
         Story{"NearlyAlternating", GilbertElliott{0.999, 0.98}, kEven, 0xf40278733887a9a7},
         Story{"Alternating", GilbertElliott{1, 1}, kEven, 0x7f60f08b034635d2},
@@ -180,9 +180,9 @@ INSTANTIATE_TEST_SUITE_P(
         Story{"LongAlternatingSteps", GilbertElliott{.p = 0.5, .r = 0.9, .step_ms = 70}, kWindows,
               0xe90de1b0bc3e7aa2},
         Story{"QuickSteps", GilbertElliott{.p = 0.1, .r = 0.3, .step_ms = 0.7}, kEven,
-              0x5f2996fbf737580c},
+              0x38ba0e5238ca4c6b},
         Story{"QuickAlternatingSteps", GilbertElliott{.p = 0.8, .r = 0.9, .step_ms = 1.3}, kWindows,
-              0x8679e658ec8b4dd3}),
+              0x90cd227da646acd3}),
     testing::PrintToStringParamName());
 
 // Fades are exponential, so e^-2 of them last more than twice the mean.
