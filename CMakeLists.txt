@@ -34,3 +34,4 @@ if(LAYERCAST_TESTS)
 endif()
 
 include(cmake/Install.cmake)
+include(cmake/Package.cmake)

@@ -17,7 +17,7 @@ BUILD := cmake --build build --parallel $(JOBS)
 .NOTPARALLEL:
 
 all: configure
-	$(BUILD) --target layercast manual
+	$(BUILD) --target layercast layercast_core manual
 
 configure:
 	@scripts/install-packages core build

@@ -1,4 +1,4 @@
-# `cmake --install`, and the .deb that `cpack` makes of it.
+# What `cmake --install` installs, besides the library of src/core/api.
 include(GNUInstallDirs)
 
 set(manual ${PROJECT_BINARY_DIR}/layercast.1.gz)
@@ -11,10 +11,10 @@ set(helpers libexec/layercast)
 
 install(TARGETS layercast DESTINATION bin)
 install(TARGETS layercast-receiver DESTINATION ${helpers})
-install(DIRECTORY examples DESTINATION ${CMAKE_INSTALL_DATADIR}/layercast USE_SOURCE_PERMISSIONS)
+install(DIRECTORY examples DESTINATION ${CMAKE_INSTALL_DATADIR}/layercast USE_SOURCE_PERMISSIONS
+  PATTERN build EXCLUDE)
 install(DIRECTORY docs DESTINATION ${CMAKE_INSTALL_DOCDIR})
 install(FILES README.md CHANGELOG.md LICENSE NOTICE DESTINATION ${CMAKE_INSTALL_DOCDIR} OPTIONAL)
-install(FILES NOTICE RENAME copyright DESTINATION ${CMAKE_INSTALL_DOCDIR})
 install(FILES ${manual} DESTINATION ${CMAKE_INSTALL_MANDIR}/man1)
 install(FILES packaging/completion.bash RENAME layercast
   DESTINATION ${CMAKE_INSTALL_DATADIR}/bash-completion/completions)
@@ -34,15 +34,3 @@ if(ETCD)
   install(FILES ${etcd_bin}/../share/doc/etcd-server/copyright RENAME copyright.etcd
     DESTINATION ${CMAKE_INSTALL_DOCDIR} OPTIONAL)
 endif()
-
-set(CPACK_GENERATOR DEB)
-set(CPACK_PACKAGE_CONTACT "The Layercast project")
-set(CPACK_PACKAGE_DESCRIPTION "One tower broadcasts live layered video to tens of thousands of phones.
-Layercast plans the coded packets of each layer, rehearses the broadcast on
-one machine or many, and says whether each group of phones got its promise.")
-set(CPACK_STRIP_FILES ON)
-set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
-set(CPACK_DEBIAN_PACKAGE_SECTION net)
-set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
-set(CPACK_DEBIAN_PACKAGE_SUGGESTS "bash-completion, ffmpeg")
-include(CPack)

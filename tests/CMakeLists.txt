@@ -26,4 +26,9 @@ if(EXISTS ${CMAKE_CURRENT_SOURCE_DIR}/promises)
   layercast_pytest(promises promises tests/promises RUN_SERIAL ON TIMEOUT 3000)
 endif()
 
+# tests/install builds this example as users do. Here it is declared for clang-tidy.
+file(GLOB example CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/examples/multicast/*.cpp)
+add_library(multicast_example OBJECT EXCLUDE_FROM_ALL ${example})
+target_link_libraries(multicast_example PRIVATE Layercast::core)
+
 add_subdirectory(fuzz)

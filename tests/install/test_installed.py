@@ -2,6 +2,7 @@
 
 import json
 import os
+import shutil
 import subprocess
 import tempfile
 from collections.abc import Iterator
@@ -52,6 +53,30 @@ def test_the_package_declares_its_libraries_and_starts_no_service(package: Path)
     assert "libssl3" in depends and "libsqlite3-0" in depends
     assert "etcd" not in depends
     assert "./etc/" not in output("dpkg-deb", "--contents", package)
+
+
+@pytest.mark.skipif(not shutil.which("lintian"), reason="needs the package lintian")
+def test_the_package_passes_lintian(package: Path) -> None:
+    lintian = subprocess.run(["lintian", "--fail-on", "error,warning", package])
+    assert lintian.returncode == 0
+
+
+def test_the_multicast_example_builds_against_the_installed_library(
+    home: Path, prefix: Path
+) -> None:
+    source, build = prefix / "share/layercast/examples/multicast", home / "multicast"
+    output("cmake", "-S", source, "-B", build, "-G", "Ninja", f"-DCMAKE_PREFIX_PATH={prefix}")
+    output("cmake", "--build", build)
+    ctest = subprocess.run(["ctest", "--output-on-failure", "--no-tests=error"], cwd=build)
+    assert ctest.returncode == 0
+
+
+def test_the_library_exports_only_its_public_api(prefix: Path) -> None:
+    library = next(prefix.glob("lib*/**/liblayercast.so"))
+    symbols = output("nm", "--dynamic", "--defined-only", "--demangle", "-j", library).splitlines()
+    assert symbols
+    for symbol in symbols:
+        assert symbol.removeprefix("typeinfo for ").startswith("layercast::api::")
 
 
 def test_the_installed_copy_rehearses_kestrel_arena(home: Path, prefix: Path) -> None:

@@ -1,0 +1,61 @@
+// Turns datagrams, as they come and in any order, back into layers.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "layercast/announcement.h"
+
+namespace layercast::inline api {
+
+struct DecodedLayer {
+  std::uint32_t segment = 0;
+  std::uint32_t layer = 0;   // From 1.
+  std::uint32_t layers = 0;  // How many the segment has.
+  std::vector<std::uint8_t> bytes;
+
+  bool operator==(const DecodedLayer&) const = default;
+};
+
+// Each datagram counts in exactly one of these. A signature is checked only where the packet could
+// be used, so a forgery may count as unneeded or late.
+struct PacketCounts {
+  std::uint64_t used = 0;
+  std::uint64_t unneeded = 0;  // A repeat, or for a layer that is already whole.
+  std::uint64_t late = 0;      // Its segment has left the window.
+  std::uint64_t rejected = 0;  // Damaged, a stranger's, or at odds with the segment's first packet.
+
+  bool operator==(const PacketCounts&) const = default;
+};
+
+// Whatever it is given, it guarantees this:
+//
+// - A layer has the very bytes that the holder of the secret key encoded as that layer of that
+//   segment. It comes once, and after the layers below it.
+// - It comes as soon as the packets so far determine it and those below, unless its segment has
+//   left the window.
+// - A datagram that the sender did not sign changes nothing but the counts.
+// - It holds no more than the sender's packets of the segments in the window.
+//
+// One thread at a time may use it.
+class PacketDecoder {
+ public:
+  // Throws std::invalid_argument if the window is 0.
+  explicit PacketDecoder(const Announcement& announcement);
+  PacketDecoder(PacketDecoder&&) noexcept;
+  PacketDecoder& operator=(PacketDecoder&&) noexcept;
+  ~PacketDecoder();
+
+  // The layers that this datagram completed, the lowest first. Usually there are none.
+  std::vector<DecodedLayer> receive(std::span<const std::uint8_t> datagram);
+
+  const PacketCounts& counts() const;
+
+ private:
+  class State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace layercast::inline api

@@ -1,0 +1,59 @@
+// Turns a segment's layers into signed packets, each with its air time.
+#pragma once
+
+#include <array>
+#include <chrono>
+#include <cstdint>
+#include <span>
+#include <stdexcept>
+#include <vector>
+
+#include "layercast/announcement.h"
+#include "layercast/plan.h"
+
+namespace layercast::inline api {
+
+// Draw one from the system's entropy for each broadcast. A broadcast is whatever one key signed, so
+// if two had the same, a stranger could play the packets of one into the other.
+using SecretKey = std::array<std::uint8_t, 32>;
+
+struct TimedPacket {
+  // From the start of segment 0.
+  std::chrono::nanoseconds air_time{};
+  std::uint32_t layer = 0;  // From 1.
+  std::uint32_t mode = 0;   // Among the scenario's modes, from 0.
+  // One datagram: header, payload and signature.
+  std::vector<std::uint8_t> bytes;
+
+  bool operator==(const TimedPacket&) const = default;
+};
+
+struct BudgetTooSmall : std::runtime_error {
+  using std::runtime_error::runtime_error;
+};
+
+// Its packets are a pure function of the scenario, the key, the segment and the layers, so a second
+// sender can take over at any time. Several threads may use one at once.
+class PacketEncoder {
+ public:
+  // Throws std::invalid_argument for a key of zeros, which nobody drew.
+  PacketEncoder(BroadcastPlan plan, const SecretKey& key);
+
+  const Announcement& announcement() const { return announcement_; }
+
+  // In the order of their air times. Where the plan spreads a segment into its deadline, they
+  // interleave with those of later segments.
+  //
+  // The segment is planned for the sizes that its layers really have, and any may be empty. Throws
+  // BudgetTooSmall if they are too large to keep the promises, and std::invalid_argument if there
+  // are more or fewer layers than the scenario has.
+  std::vector<TimedPacket> encode(std::uint32_t segment,
+                                  std::span<const std::vector<std::uint8_t>> layers) const;
+
+ private:
+  BroadcastPlan plan_;
+  SecretKey key_;
+  Announcement announcement_;
+};
+
+}  // namespace layercast::inline api

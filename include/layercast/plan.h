@@ -1,0 +1,47 @@
+// Plans a broadcast from a scenario file, as `layercast plan` does.
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <filesystem>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+namespace layercast::inline api {
+
+// The same scenario gives the same plans on every CPU. Copies are cheap and share their work, and
+// several threads may use one at once. Times count from the start of segment 0.
+class BroadcastPlan {
+ public:
+  // Each setting is KEY=VALUE, as `--set` takes it. Throws std::runtime_error for a bad scenario,
+  // with the key, the line and the cause.
+  explicit BroadcastPlan(const std::filesystem::path& scenario,
+                         const std::vector<std::string>& settings = {});
+
+  // What the user should know about the scenario, such as that a trace is too short.
+  const std::vector<std::string>& notes() const;
+
+  // Slots for each segment.
+  std::uint32_t budget() const;
+  // The least that keeps the promises. Nothing if no budget within the limits does.
+  std::optional<std::uint32_t> min_budget() const;
+  bool keeps_promises() const;
+
+  // The bytes that the scenario gives each layer of a segment, from the base up.
+  std::vector<std::uint32_t> layer_bytes(std::uint32_t segment) const;
+
+  // No packet of this segment or a later one is on air before this.
+  std::chrono::nanoseconds start(std::uint32_t segment) const;
+  // When a phone must have decoded the segment.
+  std::chrono::nanoseconds deadline(std::uint32_t segment) const;
+
+  struct State;
+
+ private:
+  friend class PacketEncoder;
+  std::shared_ptr<const State> state_;
+};
+
+}  // namespace layercast::inline api

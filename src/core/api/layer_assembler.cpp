@@ -1,0 +1,78 @@
+#include "core/api/layer_assembler.h"
+
+#include <algorithm>
+#include <limits>
+
+#include "core/coding/checksum.h"
+
+namespace layercast::inline api {
+
+LayerAssembler::LayerAssembler(const PacketHeader& header)
+    : first_(header), shortfall_(header.source_packets()) {}
+
+bool LayerAssembler::matches(const PacketHeader& header) const {
+  return header.content == first_.content && header.repair == first_.repair &&
+         header.packet_bytes == first_.packet_bytes;
+}
+
+bool LayerAssembler::has(const PacketHeader& header) const {
+  return payloads_.contains(key_of(header.role));
+}
+
+std::optional<Bytes> LayerAssembler::add(const PacketHeader& header, ByteView payload,
+                                         Decoder& decoder) {
+  AlignedBytes& held = payloads_[key_of(header.role)];
+  held.resize(round_up(payload.size(), kCacheLine));
+  std::ranges::copy(payload, held.begin());
+  return --shortfall_ == 0 ? decode(decoder) : std::nullopt;
+}
+
+std::optional<Bytes> LayerAssembler::decode(Decoder& decoder) {
+  std::vector<PacketIn> sources(first_.source_packets());
+  RepairRows rows;
+  rows.reset(first_.repair, sources.size());
+  std::vector<std::uint32_t> heard_rows;
+  std::vector<PacketIn> globals;
+  for (const auto& [key, payload] : payloads_) {
+    const auto [kind, group, index] = key;
+    if (kind == PacketKind::kSource) sources[index] = payload.data();
+    if (kind != PacketKind::kGlobal) continue;
+    rows.add(index);
+    heard_rows.push_back(globals.size());
+    globals.push_back(payload.data());
+  }
+  std::vector<std::uint32_t> lost;
+  for (std::uint32_t index = 0; index < sources.size(); ++index) {
+    if (sources[index] == nullptr) lost.push_back(index);
+  }
+
+  const std::vector<LocalRow> locals = local_rows_for(lost);
+  const HeardLayer heard{sources, lost, heard_rows, globals, lines_of(first_.packet_bytes), locals};
+  PacketBuffer recovered;
+  shortfall_ = sources.size() - decoder.decode(rows, heard, recovered).rank;
+  if (shortfall_ > 0) return std::nullopt;
+
+  Bytes bytes = ScatteredBytes{sources, first_.packet_bytes, first_.content.bytes}.joined();
+  if (checksum(bytes) == first_.content.checksum) return bytes;
+  // The sender signed a wrong packet, and nothing tells which.
+  shortfall_ = std::numeric_limits<std::size_t>::max();
+  return std::nullopt;
+}
+
+std::vector<LocalRow> LayerAssembler::local_rows_for(std::span<const std::uint32_t> lost) const {
+  if (first_.repair.groups == 1) return {};
+  const Grouping grouping(first_.source_packets(), first_.repair.groups);
+  std::vector<LocalRow> rows(lost.size());
+  std::size_t next = 0;
+  for (const auto& [key, payload] : payloads_) {
+    const auto [kind, group, index] = key;
+    if (kind != PacketKind::kLocal) continue;
+    while (next < lost.size() && grouping.group_of(lost[next]) < group) ++next;
+    if (next < lost.size() && grouping.group_of(lost[next]) == group) {
+      rows[next++] = {payload.data(), static_cast<std::uint8_t>(index)};
+    }
+  }
+  return rows;
+}
+
+}  // namespace layercast::inline api

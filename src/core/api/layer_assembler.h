@@ -1,0 +1,40 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <tuple>
+#include <vector>
+
+#include "core/base/bytes.h"
+#include "core/coding/decoder.h"
+#include "core/coding/packet.h"
+
+namespace layercast::inline api {
+
+// Gathers one layer's packets, and hands them to the phones' decoder once they may be enough.
+class LayerAssembler {
+ public:
+  // Takes the layer to be as this packet describes it, without adding the packet.
+  explicit LayerAssembler(const PacketHeader& header);
+
+  bool matches(const PacketHeader& header) const;
+  bool has(const PacketHeader& header) const;
+
+  // The packet must match and be new. Gives the layer if it is now whole and has its checksum.
+  std::optional<Bytes> add(const PacketHeader& header, ByteView payload, Decoder& decoder);
+
+ private:
+  using RowKey = std::tuple<PacketKind, std::uint32_t, std::uint32_t>;
+  static RowKey key_of(const PacketRole& role) { return {role.kind, role.group, role.index}; }
+
+  std::optional<Bytes> decode(Decoder& decoder);
+  std::vector<LocalRow> local_rows_for(std::span<const std::uint32_t> lost) const;
+
+  PacketHeader first_;
+  // A packet adds at most 1 to the rank, so it is no use to try before this many more have come.
+  std::size_t shortfall_;
+  std::map<RowKey, AlignedBytes> payloads_;
+};
+
+}  // namespace layercast::inline api

@@ -1,0 +1,18 @@
+#pragma once
+
+#include "core/planner/assessment.h"
+#include "core/scenario/load.h"
+#include "layercast/plan.h"
+
+namespace layercast::inline api {
+
+struct BroadcastPlan::State {
+  explicit State(const LoadedScenario& loaded) : notes(loaded.notes), planner(loaded.scenario) {}
+
+  std::vector<std::string> notes;
+  Planner planner;
+  Assessment assessment = assess(planner);
+  Timeline timeline = planner.scenario().timeline();
+};
+
+}  // namespace layercast::inline api

@@ -1,0 +1,85 @@
+#include "layercast/encoder.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <set>
+
+#include "core/api/small_broadcast.h"
+
+namespace layercast {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+std::vector<Bytes> zeros_for(const BroadcastPlan& plan, std::uint32_t segment) {
+  std::vector<Bytes> layers;
+  for (const std::uint32_t size : plan.layer_bytes(segment)) layers.emplace_back(size);
+  return layers;
+}
+
+TEST(BroadcastPlan, KeepsThePromisesFromTheSmallestBudgetUp) {
+  const BroadcastPlan plan = small_plan();
+  EXPECT_EQ(plan.budget(), 90);
+  EXPECT_THAT(plan.layer_bytes(0), ElementsAre(625, 1250, 1875));
+  EXPECT_EQ(plan.start(3), 3s);
+  EXPECT_EQ(plan.deadline(3), 5s);
+
+  const std::uint32_t least = plan.min_budget().value();
+  EXPECT_TRUE(small_plan({"budget=" + std::to_string(least)}).keeps_promises());
+  EXPECT_FALSE(small_plan({"budget=" + std::to_string(least - 1)}).keeps_promises());
+}
+
+TEST(BroadcastPlan, NamesWhatIsWrongWithAScenario) {
+  EXPECT_THAT([] { small_plan({"budgit=3"}); },
+              ThrowsMessage<std::runtime_error>(HasSubstr("budgit")));
+  EXPECT_THAT([] { BroadcastPlan("/no/such.toml"); },
+              ThrowsMessage<std::runtime_error>(HasSubstr("/no/such.toml")));
+}
+
+TEST(PacketEncoder, GivesASecondSenderTheSameBytes) {
+  const SmallBroadcast first(small_plan(), 2);
+  const SmallBroadcast second(small_plan(), 2);
+  EXPECT_EQ(first.encoder.announcement(), second.encoder.announcement());
+  EXPECT_EQ(first.datagrams, second.datagrams);
+}
+
+TEST(PacketEncoder, SpreadSegmentsInterleaveAndShareNoAirTime) {
+  const BroadcastPlan plan = small_plan({"spread_ms=750"});
+  const PacketEncoder encoder(plan, {1});
+  std::set<std::chrono::nanoseconds> taken;
+  for (std::uint32_t segment = 0; segment < 3; ++segment) {
+    const std::vector<TimedPacket> packets = encoder.encode(segment, zeros_for(plan, segment));
+    EXPECT_TRUE(std::ranges::is_sorted(packets, {}, &TimedPacket::air_time));
+    EXPECT_GE(packets.front().air_time, plan.start(segment));
+    EXPECT_GT(packets.back().air_time, plan.start(segment + 1));
+    EXPECT_LT(packets.back().air_time, plan.start(segment + 1) + 750ms);
+    for (const TimedPacket& packet : packets) EXPECT_TRUE(taken.insert(packet.air_time).second);
+  }
+}
+
+TEST(PacketEncoder, AnnouncesAWindowThatOutlastsTheDeadline) {
+  EXPECT_EQ(PacketEncoder(small_plan(), {1}).announcement().window, 4);
+  EXPECT_EQ(PacketEncoder(small_plan({"deadline_ms=9500"}), {1}).announcement().window, 13);
+}
+
+TEST(PacketEncoder, RefusesWhatItCannotPromiseUnlessThePacketsAreFixed) {
+  const BroadcastPlan plan = small_plan({"budget=40"});
+  EXPECT_THROW(PacketEncoder(plan, {1}).encode(0, zeros_for(plan, 0)), BudgetTooSmall);
+  const BroadcastPlan fixed = small_plan({"budget=40", "coding.packets=[8,13,19]"});
+  EXPECT_EQ(PacketEncoder(fixed, {1}).encode(0, zeros_for(fixed, 0)).size(), 40);
+}
+
+TEST(PacketEncoder, RefusesMistakes) {
+  const BroadcastPlan plan = small_plan();
+  EXPECT_THROW(PacketEncoder(plan, {}), std::invalid_argument);
+  const PacketEncoder encoder(plan, {1});
+  EXPECT_THROW(encoder.encode(0, std::vector<Bytes>(2)), std::invalid_argument);
+  EXPECT_THROW(encoder.encode(0, std::vector<Bytes>(3, Bytes(2'000'000))), std::invalid_argument);
+}
+
+}  // namespace
+}  // namespace layercast

@@ -1,0 +1,49 @@
+// A made-up segment as the datagrams that a PacketDecoder takes.
+#pragma once
+
+#include <array>
+#include <vector>
+
+#include "core/api/signature.h"
+#include "layercast/decoder.h"
+#include "support/made_up_segment.h"
+
+namespace layercast {
+
+inline constexpr std::array<LayerCode, 6> kEveryKindOfCode{{
+    {},
+    {.copies = 0},
+    {.copies = 2},
+    {.density = 0.2},
+    {.field = Field::kBinary, .density = 0.3},
+    {.groups = 3, .globals = 6},
+}};
+
+struct SignedSegment {
+  explicit SignedSegment(MadeUpSegment made_up) : segment(std::move(made_up)) {
+    segment.plan.run = run_of(signer.public_key());
+    const EncodedSegment encoded = segment.encode();
+    for (std::uint32_t slot = 0; slot < segment.plan.allocation.schedule.size(); ++slot) {
+      datagrams.push_back(signer.datagram_of(encoded.packet(slot)));
+    }
+  }
+  SignedSegment(const std::vector<LayerWish>& wishes, std::uint32_t packet_bytes)
+      : SignedSegment(MadeUpSegment(wishes, packet_bytes)) {}
+
+  Announcement announcement() const { return {signer.public_key(), 3}; }
+
+  std::vector<DecodedLayer> decoded_layers() const {
+    std::vector<DecodedLayer> layers;
+    const auto count = static_cast<std::uint32_t>(segment.layers.size());
+    for (std::uint32_t i = 0; i < count; ++i) {
+      layers.push_back({segment.plan.segment, i + 1, count, segment.layers[i]});
+    }
+    return layers;
+  }
+
+  PacketSigner signer{{1}};
+  MadeUpSegment segment;
+  std::vector<Bytes> datagrams;
+};
+
+}  // namespace layercast
