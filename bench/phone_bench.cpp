@@ -13,6 +13,7 @@
 #include "core/phone/phone.h"
 #include "core/scenario/load.h"
 #include "core/scenario/source.h"
+#include "os/clock.h"
 
 namespace layercast {
 namespace {

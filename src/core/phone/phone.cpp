@@ -56,13 +56,12 @@ Cause cause_of_shortage(const Radio& radio, const LayerIndex& layer) {
 
 Phones::Phones(const Scenario& scenario, const Kernel& kernel, Scratch scratch)
     : scenario_(scenario),
-      timing_(scenario.timing()),
       kernel_(kernel),
       scratch_(scratch),
       decoder_(kernel, scratch) {}
 
 void Phones::tune(const SegmentAir& air) {
-  ensure(air.slots.size() == timing_.slots &&
+  ensure(air.slots.size() == scenario_.budget &&
          air.packets.size() >= air.slots.size() * slot_stride(air.packet_bytes));
   air_ = air;
   index_.read(air);
@@ -115,13 +114,13 @@ PhoneAccount Phones::explain(const Reception& reception) {
 }
 
 std::span<Attempt> Phones::draw_receptions(std::span<const std::uint32_t> phones) {
+  if (!channel_) channel_.emplace(scenario_);
+  channel_->tune(air_.segment, index_.slots_by_mode());
   receptions_.resize(std::max(receptions_.size(), phones.size()));
   attempts_.clear();
   for (const std::uint32_t phone : phones) {
     Reception& reception = receptions_[attempts_.size()];
-    const LossModel& model = scenario_.groups[scenario_.group_of(phone)].loss;
-    Channel(model, timing_, placement(scenario_.seed, phone))
-        .draw(scenario_.seed, phone, air_.segment, reception);
+    channel_->draw(phone, reception);
     attempts_.push_back({&reception});
   }
   return attempts_;

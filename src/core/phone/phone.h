@@ -12,6 +12,7 @@
 #include "core/coding/air.h"
 #include "core/coding/checksum.h"
 #include "core/coding/decoder.h"
+#include "core/phone/crowd_channel.h"
 #include "core/phone/outcome.h"
 #include "core/phone/radio.h"
 #include "core/phone/segment_index.h"
@@ -124,7 +125,6 @@ class Phones {
   RepairRows& rows_of(LayerIndex& layer);
 
   const Scenario& scenario_;
-  const FrameTiming timing_;
   const Kernel& kernel_;
   const Scratch scratch_;
   SegmentAir air_;
@@ -134,6 +134,7 @@ class Phones {
   Patience patience_ = Patience::kLastChance;
   std::vector<Handset> handsets_;
   std::vector<Handset*> climbing_;  // Those that are trying for the next layer.
+  std::optional<CrowdChannel> channel_;  // Only once a channel is drawn here.
   std::vector<Reception> receptions_;
   std::vector<Attempt> attempts_;
   std::vector<Outcome> outcomes_;

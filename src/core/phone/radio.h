@@ -6,7 +6,7 @@
 #include <span>
 #include <vector>
 
-#include "core/channel/channel.h"
+#include "core/channel/reception.h"
 #include "core/coding/solvers/decode_context.h"
 #include "core/field/packet_buffer.h"
 #include "core/phone/segment_index.h"

@@ -17,18 +17,27 @@ void require_below(std::uint32_t number, std::uint32_t count, const char* noun) 
       fmt::format("there is no {0} {1}: this run's {0}s are 0 to {2}", noun, number, count - 1));
 }
 
-void draw_losses(const Scenario& scenario, std::uint32_t phone, Replay& replay) {
+Reception draw_losses(const Scenario& scenario, std::uint32_t phone, const Phones& phones,
+                      Replay& replay) {
   const Channel channel(scenario.groups[scenario.group_of(phone)].loss, scenario.timing(),
                         placement(scenario.seed, phone));
   Reception reception;
-  channel.draw(scenario.seed, phone, replay.plan.segment, reception);
+  if (scenario.channel_restarts) {
+    channel.draw(scenario.seed, phone, replay.plan.segment, reception);
+  } else {
+    CrowdChannel crowd(scenario);
+    crowd.tune(replay.plan.segment, phones.slots_by_mode());
+    crowd.draw(phone, reception);
+  }
+  replay.lost_slots = {};
   for (std::uint32_t slot = 0; slot < scenario.budget; ++slot) {
     if (!reception.hears(slot)) replay.lost_slots.add(Range::only(slot));
   }
   replay.mean_loss = channel.mean_loss();
+  return reception;
 }
 
-PhoneAccount play(const Scenario& scenario, std::uint32_t phone, const Replay& replay) {
+PhoneAccount play(const Scenario& scenario, std::uint32_t phone, Replay& replay) {
   const Plan& plan = replay.plan;
   const std::vector<Bytes> layers = read_layers(scenario, plan.segment);
   if (contents_of(layers) != plan.contents) {
@@ -44,7 +53,7 @@ PhoneAccount play(const Scenario& scenario, std::uint32_t phone, const Replay& r
 
   Phones phones(scenario);
   phones.tune(air);
-  return phones.explain(phone);
+  return phones.explain(draw_losses(scenario, phone, phones, replay));
 }
 
 // A batch lists the slots that any of its phones went without. When they came just before the
@@ -70,7 +79,6 @@ Replay replay(const RunDirectory& run, std::uint32_t phone, std::uint32_t segmen
   Replay result{.plan = *plan,
                 .recorded = outcomes.of_phone(phone),
                 .missing_slots = outcomes.hosts[phone % outcomes.hosts.size()].missing_slots};
-  draw_losses(scenario, phone, result);
   result.account = play(scenario, phone, result);
   if (!result.recorded) return result;
 
