@@ -12,9 +12,10 @@ using namespace std::chrono_literals;
 
 bool on_terminal() { return isatty(STDERR_FILENO) != 0; }
 
-// On a terminal, `text` takes the place of the line that is showing.
+// On a terminal, `text` takes the place of the line that is showing. A failure is ignored, since a
+// terminal that has hung up must not cut the work short.
 void overwrite(const std::string& text) {
-  fmt::print(stderr, "{}{}", on_terminal() ? "\r\033[K" : "", text);
+  std::fputs(((on_terminal() ? "\r\033[K" : "") + text).c_str(), stderr);
 }
 
 }  // namespace

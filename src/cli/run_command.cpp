@@ -74,6 +74,7 @@ class RunCommand : public Command {
     if (sizing.phones_that_fit < scenario.phones() && !force_) {
       return run_smaller(scenario, sizing);
     }
+    if (!force_) check_disk(scenario, out_);
     find_program("etcd");  // Its absence is told before anything is written.
     allow_links_to(kStores + kTowers + kCollectors + sizing.hosts);
     const LoopbackLayout ports(sizing.hosts);

@@ -6,7 +6,7 @@
 #include <string>
 
 #include "cli/command.h"
-#include "cluster/control/sizing/machine.h"
+#include "os/machine.h"
 
 namespace layercast::inline cli {
 

@@ -3,11 +3,9 @@
 #include <algorithm>
 #include <array>
 #include <csignal>
-#include <cstdlib>
-#include <string>
 #include <utility>
 
-#include "core/base/error.h"
+#include "os/machine.h"
 
 namespace layercast::inline os {
 namespace {
@@ -15,29 +13,13 @@ namespace {
 // The count grows before the victim dies, which takes a while on a machine in that state.
 constexpr Duration kTimeToDie = std::chrono::seconds(3);
 
-std::optional<std::uint64_t> number_after(const std::string& label, const Path& file) {
-  try {
-    const std::string text = read_file(file);
-    const std::size_t found = text.find(label);
-    if (found == std::string::npos) return std::nullopt;
-    return std::strtoull(&text[found + label.size()], nullptr, 10);
-  } catch (const BadInput&) {
-    return std::nullopt;
-  }
-}
-
 }  // namespace
-
-std::optional<std::uint64_t> available_memory() {
-  const std::optional<std::uint64_t> kilobytes = number_after("\nMemAvailable:", "/proc/meminfo");
-  return kilobytes ? std::optional(*kilobytes * 1024) : std::nullopt;
-}
 
 OutOfMemoryWatch::OutOfMemoryWatch(Path counts) : counts_(std::move(counts)) { struck_lately(); }
 
 bool OutOfMemoryWatch::struck_lately() {
   const Instant now = BootClock::now();
-  if (const std::optional<std::uint64_t> kills = number_after("\noom_kill ", counts_)) {
+  if (const std::optional<std::uint64_t> kills = number_after("oom_kill", counts_)) {
     if (kills_ && *kills > *kills_) last_growth_ = now;
     kills_ = kills;
   }

@@ -9,9 +9,6 @@
 
 namespace layercast::inline os {
 
-// The bytes that the machine can give without swapping, if the kernel says.
-std::optional<std::uint64_t> available_memory();
-
 // The kernel kills for lack of memory with a plain SIGKILL, and tells only by counting such kills
 // over the whole machine. So a SIGKILL is put down to memory when that count has just grown.
 class OutOfMemoryWatch {

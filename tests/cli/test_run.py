@@ -7,6 +7,7 @@ import re
 import resource
 import shutil
 import signal
+import subprocess
 import time
 import urllib.request
 from collections.abc import Callable, Iterator
@@ -122,7 +123,7 @@ def test_a_run_equals_the_simulation_although_a_tower_is_killed(
     assert (out / "run.json").read_bytes() == before
 
 
-@pytest.mark.parametrize("ending", [signal.SIGINT, signal.SIGKILL])
+@pytest.mark.parametrize("ending", [signal.SIGINT, signal.SIGHUP, signal.SIGKILL])
 def test_a_run_that_is_ended_early_leaves_no_process(
     layercast: Program, stand: Path, tmp_path: Path, ending: signal.Signals
 ) -> None:
@@ -131,7 +132,7 @@ def test_a_run_that_is_ended_early_leaves_no_process(
         nodes = nodes_on_air(out)
         assert len(families_of(nodes)) > len(nodes)
         run.send_signal(ending)
-        run.wait(PATIENCE_S)
+        assert run.wait(PATIENCE_S) == (-ending if ending == signal.SIGKILL else 1)
     eventually(lambda: families_of(nodes) == [])
     assert layercast.json("report", out, status=1)["verdict"] == "incomplete"
 
@@ -184,6 +185,40 @@ def test_a_load_past_the_machine_is_refused_with_a_crowd_that_fits(
     )
     assert 0 < int(re.findall(r"--phones (\d+)", refusal.stderr)[0]) < 20_000_000
     assert not out.exists()
+
+
+# The disk is a tmpfs of that size, in namespaces of the test's own.
+FILL_THE_DISK = """
+mount -t tmpfs -o size=$1 disk "$2" || exit 77
+"$3" run "$4" --out "$2/run" --segments 1000 &
+while kill -0 $! 2>/dev/null && ! test -e "$2/run/nodes.json"; do sleep 0.1; done
+cat /dev/zero > "$2/ballast" 2>/dev/null
+wait $!
+"""
+
+
+@pytest.mark.parametrize("size", ["100m", "600m"])
+def test_a_disk_that_is_too_small_or_fills_on_air_is_named(
+    layercast: Program, stand: Path, tmp_path: Path, size: str
+) -> None:
+    disk = tmp_path / "disk"
+    disk.mkdir()
+    isolated = ["unshare", "--map-root-user", "--mount"]
+    if subprocess.run([*isolated, "true"]).returncode != 0:
+        pytest.skip("this machine allows no user namespaces")
+    words = ["sh", "-c", FILL_THE_DISK, "sh", size, *map(str, (disk, layercast.path, stand))]
+    done = subprocess.run(isolated + words, capture_output=True, text=True, timeout=PATIENCE_S)
+    assert done.returncode == 4, done.stderr
+    assert str(disk) in done.stderr.splitlines()[-1]
+    assert ("On air." in done.stderr) == (size == "600m")
+
+
+def test_a_run_ends_before_its_last_deadline_if_all_is_in(
+    layercast: Program, stand: Path, tmp_path: Path
+) -> None:
+    distant = ("--set", "deadline_ms=600000", "--segments", 1)
+    with started(layercast, "run", stand, "--out", tmp_path / "run", *distant) as run:
+        assert run.wait(PATIENCE_S) == 0
 
 
 def test_a_budget_that_is_too_small_starts_nothing(

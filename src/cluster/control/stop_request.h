@@ -7,11 +7,12 @@
 
 namespace layercast::inline control {
 
-// Stops the loop when the user or the system asks this process to end.
+// Stops the loop when the user or the system asks this process to end, or its terminal hangs up.
 class StopRequest {
  public:
   explicit StopRequest(Loop& loop) {
-    for (const int number : {SIGINT, SIGTERM}) {
+    for (const int number : {SIGINT, SIGTERM, SIGHUP}) {
+      if (number == SIGHUP && is_ignored(number)) continue;  // As under nohup.
       signals_.push_back(loop.on_signal(number, [this, &loop] {
         made_ = true;
         loop.stop();
@@ -22,6 +23,12 @@ class StopRequest {
   bool made() const { return made_; }
 
  private:
+  static bool is_ignored(int number) {
+    struct sigaction action {};
+    sigaction(number, nullptr, &action);
+    return action.sa_handler == SIG_IGN;
+  }
+
   bool made_ = false;
   std::vector<Subscription> signals_;
 };

@@ -9,7 +9,7 @@
 #include <string>
 
 #include "core/base/error.h"
-#include "os/out_of_memory.h"
+#include "os/machine.h"
 
 namespace layercast::inline receiver {
 namespace {
@@ -30,7 +30,7 @@ void refuse_past_limits(std::size_t size) {
   if (getrlimit(RLIMIT_FSIZE, &file_size) == 0 && size > file_size.rlim_cur) {
     throw MachineFailure(attempt_on(size) + ": the limit on file size (ulimit -f) is lower");
   }
-  if (size > available_memory().value_or(size)) {
+  if (size > this_machine().free_memory) {
     throw MachineFailure(attempt_on(size) + ": the machine has less memory available");
   }
 }

@@ -1,6 +1,6 @@
 #include "cluster/control/run/collection.h"
 
-#include "cluster/control/sizing/machine.h"
+#include "os/machine.h"
 #include "results/outcomes/gaps.h"
 
 namespace layercast::inline control {
@@ -10,7 +10,7 @@ using namespace std::chrono_literals;
 
 constexpr Duration kPlanBeat = 5s;
 constexpr Duration kStoreAttempt = 1s;
-constexpr Duration kPoll = 100ms;
+constexpr Duration kPoll = 20ms;
 constexpr Duration kUsualWait = 1s;
 // Several rounds of the collectors' reconciling.
 constexpr Duration kWaitInVain = 15s;
@@ -43,19 +43,19 @@ void Collection::copy_plans() {
   worker_.submit(copy, [this] { copying_ = false; });
 }
 
-void Collection::finish(Duration limit, const StopRequest& stop, const Progress& progress,
-                        const AllWell& all_well) {
-  const Instant end = BootClock::now() + limit;
-  await_reports(end, stop, progress, all_well);
+void Collection::finish(Instant due, Duration limit, const StopRequest& stop,
+                        const Progress& progress, const AllWell& all_well) {
+  const Instant end = due + limit;
+  await_reports(due, end, stop, progress, all_well);
+  if (!mirror_.trouble().empty()) throw MachineFailure(mirror_.trouble());
   await_plans(end, stop);
 }
 
-void Collection::await_reports(Instant end, const StopRequest& stop, const Progress& progress,
-                               const AllWell& all_well) {
+void Collection::await_reports(Instant due, Instant end, const StopRequest& stop,
+                               const Progress& progress, const AllWell& all_well) {
   constexpr std::string_view kTask = "Hosts that have reported";
   const std::uint32_t hosts = run_.settings().hosts;
-  const Instant begun = BootClock::now();
-  Instant last_hope = begun;
+  Instant last_hope = due;
   std::optional<ReportStore> reports;  // The mirror may have yet to make the file.
   std::map<std::uint32_t, RangeSet> owed;
   while (!loop_.run_until([&] { return stop.made(); }, kPoll) && BootClock::now() < end) {
@@ -63,9 +63,9 @@ void Collection::await_reports(Instant end, const StopRequest& stop, const Progr
     const auto before = std::exchange(owed, unreported_segments(*reports, run_.settings()));
     const bool acknowledged = mirror_.all_acknowledged();
     const Instant now = BootClock::now();
-    if (owed != before || !all_well()) last_hope = now;
+    if (owed != before || !all_well()) last_hope = std::max(due, now);
     if (acknowledged && (owed.empty() || now - last_hope > kWaitInVain)) break;
-    if (now - begun > kUsualWait) progress(kTask, hosts - owed.size(), hosts);
+    if (now - due > kUsualWait) progress(kTask, hosts - owed.size(), hosts);
   }
   progress(kTask, hosts, hosts);
 }
@@ -89,7 +89,7 @@ void collect_late_reports(RunDirectory& run, const ClusterDirectory& cluster, Du
   Loop loop;
   const StopRequest stop(loop);
   Network network(loop, cluster.keys_of(kOperator));
-  Collection(loop, network, cluster, run).finish(limit, stop, progress);
+  Collection(loop, network, cluster, run).finish(BootClock::now(), limit, stop, progress);
 }
 
 }  // namespace layercast::inline control

@@ -20,14 +20,15 @@ class Collection {
 
   Collection(Loop& loop, Network& network, const ClusterDirectory& cluster, RunDirectory& run);
 
-  // Runs the loop until every report is in and acknowledged, or `limit` has passed. Reports that
-  // stay away although all is well went with a disk, and are given up sooner.
-  void finish(Duration limit, const StopRequest& stop, const Progress& progress,
+  // Runs the loop until every report is in and acknowledged, or until `limit` after they are `due`.
+  // Reports that stay away although all is well went with a disk, and are given up sooner. Throws
+  // MachineFailure if the directory cannot take them.
+  void finish(Instant due, Duration limit, const StopRequest& stop, const Progress& progress,
               const AllWell& all_well = cannot_tell);
 
  private:
   void copy_plans();
-  void await_reports(Instant end, const StopRequest& stop, const Progress& progress,
+  void await_reports(Instant due, Instant end, const StopRequest& stop, const Progress& progress,
                      const AllWell& all_well);
   void await_plans(Instant end, const StopRequest& stop);
 

@@ -13,6 +13,7 @@
 #include "cluster/control/supervisor/supervisor.h"
 #include "cluster/feed/clock/timekeeper.h"
 #include "core/field/kernel.h"
+#include "os/machine.h"
 
 namespace layercast::inline control {
 namespace {
@@ -22,6 +23,8 @@ using namespace std::chrono_literals;
 constexpr Duration kStoreAttempt = 2s;
 // How long a run that could start waits for its spare tower, collector and store member.
 constexpr Duration kWaitForSpares = 5s;
+constexpr Duration kDiskCheckPeriod = 100ms;
+constexpr std::uint64_t kLeastFreeBytes = 1 << 20;
 
 // The time that every host needs to learn the run time, before segment 0.
 Duration lead_time(std::uint32_t hosts) { return 700ms + hosts * 4ms; }
@@ -63,11 +66,12 @@ class Rehearsal {
     options_.announce("On air.");
     for (std::uint32_t segment = 0; segment < scenario_.segments && !stop_.made(); ++segment) {
       options_.progress("Segments on air", segment, scenario_.segments);
-      run_to(scenario_.start_of(segment + 1));
+      run_to(times_.frame_start(segment + 1));
     }
     options_.progress("Segments on air", scenario_.segments, scenario_.segments);
-    run_to(scenario_.deadline_of(scenario_.segments - 1));
-    collection.finish(options_.patience, stop_, options_.progress, all_well);
+    run_to(times_.block_end(scenario_.segments - 1));
+    const Instant due = *start_ + times_.deadline(scenario_.segments - 1);
+    collection.finish(due, options_.patience, stop_, options_.progress, all_well);
     writer_->save_now();
     writer_.reset();
     return log();
@@ -88,6 +92,12 @@ class Rehearsal {
       loop_.run_until([this] { return stop_.made(); }, 100ms);
     }
     return true;
+  }
+
+  // Nodes sit out a full disk, and the verdict would blame the cell for what that costs.
+  void refuse_full_disk() const {
+    if (free_disk_space(run_.path()) >= kLeastFreeBytes) return;
+    throw MachineFailure(fmt::format("the disk that holds {} is full", run_.path().string()));
   }
 
   Readiness nodes() const { return readiness(monitor_.nodes(), run_.settings().id); }
@@ -170,10 +180,12 @@ class Rehearsal {
 
   RunDirectory& run_;
   const Scenario& scenario_;
+  const SegmentTimes times_ = scenario_.times();
   const ClusterDirectory& cluster_;
   const RehearsalOptions& options_;
   Loop loop_;
   const StopRequest stop_{loop_};
+  const Subscription disk_checks_ = loop_.every(kDiskCheckPeriod, [this] { refuse_full_disk(); });
   Network network_;
   StatusMonitor monitor_;
   EventLog events_;

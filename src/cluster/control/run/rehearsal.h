@@ -20,7 +20,8 @@ struct RehearsalOptions {
 };
 
 // Both leave the outcomes, plans and log in the run's directory. They throw MachineFailure if the
-// run never goes on air. After that, SIGINT or SIGTERM ends it early with what has been reported.
+// run never goes on air, or its disk fills. On air, SIGINT, SIGTERM or SIGHUP ends it early with
+// what has been reported.
 void rehearse_on_this_machine(RunDirectory& run, const Layout& layout,
                               const RehearsalOptions& options);
 void rehearse_on_cluster(RunDirectory& run, const ClusterDirectory& cluster,

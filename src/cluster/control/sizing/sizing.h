@@ -5,26 +5,13 @@
 #include <optional>
 #include <string>
 
-#include "cluster/control/sizing/machine.h"
-#include "core/planner/planner.h"
+#include "cluster/control/sizing/costs.h"
 #include "core/scenario/scenario.h"
-#include "os/clock.h"
 
 namespace layercast::inline control {
 
 inline constexpr std::uint32_t kClusterReceiversPerHost = 40;
 inline constexpr std::uint32_t kMaxReceiversPerHost = 100'000;
-
-// Mean CPU times for one segment.
-struct Costs {
-  Duration phone{};
-  // Of one tower, while it is on air. Sizes that it has planned before cost nothing.
-  Duration planning{};
-};
-
-// From really playing a sample of the crowd here, on all cores if it would keep them busy, and
-// planning a few segments.
-Costs measure_costs(const Machine& machine, const Scenario& scenario, const Planner& planner);
 
 struct ProcessChoice {
   std::optional<std::uint32_t> hosts;
@@ -45,6 +32,9 @@ struct Sizing {
 // Keeps what the user chose, and fills in the rest.
 Sizing size_for(const Machine& machine, const Scenario& scenario, const Costs& costs,
                 const ProcessChoice& choice);
+
+// Throws MachineFailure if the disk that would hold `out` is too small for a run on this machine.
+void check_disk(const Scenario& scenario, const Path& out);
 
 // Throws MachineFailure if segments would go on air faster than any store can commit their plans.
 void check_pace(const Scenario& scenario);

@@ -5,7 +5,6 @@
 #include <sys/resource.h>
 
 #include "cluster/collector/collector.h"
-#include "cluster/control/sizing/machine.h"
 #include "cluster/control/status/status.h"
 #include "cluster/control/stop_request.h"
 #include "cluster/host/host.h"
@@ -13,6 +12,7 @@
 #include "cluster/node/metrics_page.h"
 #include "cluster/store/store.h"
 #include "core/base/error.h"
+#include "os/machine.h"
 
 namespace layercast::inline control {
 namespace {

@@ -5,6 +5,7 @@
 
 #include "core/base/error.h"
 #include "core/scenario/load.h"
+#include "support/temporary_directory.h"
 
 namespace layercast {
 namespace {
@@ -83,6 +84,22 @@ TEST(Sizing, OnlyNewSizesCostPlanningOnAir) {
   };
   EXPECT_EQ(planning_with("video.variation=0"), 0s);
   EXPECT_GT(planning_with("video.variation=0.3"), 0s);
+}
+
+TEST(Sizing, SamplesTheDearestSegmentWhereverItLies) {
+  const TemporaryDirectory folder;
+  write_file(folder / "sizes.csv", "layer1,layer2\n100,100\n100,100\n900,100\n100,100\n100,5000\n");
+  write_file(folder / "cell.toml", R"(budget = 100
+segments = 5
+[video]
+sizes = "sizes.csv"
+[[group]]
+name = "all"
+phones = 1
+target_layer = 1
+loss = 0.1)");
+  EXPECT_THAT(candidates_for_dearest(load_scenario({.file = folder / "cell.toml"}).scenario),
+              testing::IsSupersetOf({2, 4}));
 }
 
 TEST(Sizing, MeasuresACrowdThatKeepsEveryCoreBusy) {

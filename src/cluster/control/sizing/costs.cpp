@@ -1,0 +1,157 @@
+#include "cluster/control/sizing/costs.h"
+
+#include <algorithm>
+#include <cmath>
+#include <deque>
+#include <future>
+#include <map>
+#include <numbers>
+
+#include "core/coding/encoder.h"
+#include "core/phone/phone.h"
+#include "core/scenario/source.h"
+#include "os/clock.h"
+
+namespace layercast::inline control {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::uint32_t kSampledPhones = 500;
+// On each core, and enough for all to be at work together.
+constexpr std::uint32_t kSampledPhonesWhenBusy = 4000;
+constexpr std::size_t kSampledPlans = 4;
+constexpr Duration kLongestSampling = 200ms;
+
+constexpr double kBusyShare = 0.4;
+
+// Plays about this many phones, or fewer if that takes long. Returns how many.
+std::uint32_t play_sample(const Scenario& scenario, Phones& phones, std::uint32_t wanted) {
+  const Instant end = BootClock::now() + kLongestSampling;
+  std::vector<std::uint32_t> some(phones.batch_size(scenario.phones()));
+  std::uint32_t count = 0;
+  do {
+    // Steps of the golden ratio cover the groups evenly, wherever the sampling stops.
+    for (std::uint32_t& phone : some) {
+      phone = std::fmod(count++ * std::numbers::phi, 1.0) * scenario.phones();
+    }
+    phones.play(some);
+  } while (count < wanted && BootClock::now() < end);
+  return count;
+}
+
+Duration time_phones(const Scenario& scenario, const SegmentAir& air, std::uint32_t threads,
+                     std::uint32_t sample) {
+  std::deque<Phones> players;
+  while (players.size() < threads) players.emplace_back(scenario).tune(air);
+  const auto time_samples = [&](std::uint32_t wanted) {
+    const Duration before = process_cpu_time();
+    std::vector<std::future<std::uint32_t>> others;
+    for (std::size_t i = 1; i < threads; ++i) {
+      others.push_back(std::async([&, i] { return play_sample(scenario, players[i], wanted); }));
+    }
+    std::uint32_t count = play_sample(scenario, players[0], wanted);
+    for (std::future<std::uint32_t>& other : others) count += other.get();
+    return (process_cpu_time() - before) / count;
+  };
+  time_samples(sample / 5);  // Warms the caches.
+  return time_samples(sample);
+}
+
+EncodedSegment encode(const Scenario& scenario, const Planner& planner, std::uint32_t segment) {
+  const std::vector<Bytes> layers = read_layers(scenario, segment);
+  return {planner.plan(1, segment, layers), layers};
+}
+
+// Cores share caches, and two may be threads of one, so a phone costs more on a busy machine.
+Duration measure_phone_cost(const Machine& machine, const Scenario& scenario,
+                            const Planner& planner) {
+  std::pair<Duration, std::uint32_t> dearest;
+  for (const std::uint32_t segment : candidates_for_dearest(scenario)) {
+    const EncodedSegment encoded = encode(scenario, planner, segment);
+    dearest = std::max(dearest, {time_phones(scenario, encoded.air(), 1, kSampledPhones), segment});
+  }
+  const auto [alone, segment] = dearest;
+  if (!is_busy(machine, scenario.phones() * cores_per_phone(scenario, alone))) return alone;
+  return time_phones(scenario, encode(scenario, planner, segment).air(), std::ceil(machine.cores),
+                     kSampledPhonesWhenBusy);
+}
+
+// Those of a size that is new, and too late to be planned before air time.
+std::vector<std::uint32_t> segments_planned_on_air(const Scenario& scenario) {
+  std::vector<std::uint32_t> segments;
+  std::set<LayerSizes> seen;
+  for (std::uint32_t segment = 0; segment < scenario.segments; ++segment) {
+    const bool is_new = seen.insert(layer_sizes(scenario, segment)).second;
+    if (is_new && segment > scenario.plan_ahead) segments.push_back(segment);
+  }
+  return segments;
+}
+
+Duration measure_planning_cost(const Scenario& scenario, const Planner& planner) {
+  const std::vector<std::uint32_t> segments = segments_planned_on_air(scenario);
+  if (segments.empty()) return {};
+  const std::size_t samples = std::min(segments.size(), kSampledPlans);
+  const Duration before = process_cpu_time();
+  for (const std::uint32_t segment : std::span(segments).first(samples)) {
+    planner.plan(1, segment, read_layers(scenario, segment));
+  }
+  // A tower has until the last of them goes on air.
+  return (process_cpu_time() - before) / samples * segments.size() / segments.back();
+}
+
+}  // namespace
+
+// Hashing goes with a layer's size, and solving with up to
+// its square, over the layers up to some group's target or over all. A segment can also be so large
+// that its upper layers are not sent, so one of the median size stands in for the rest.
+std::set<std::uint32_t> candidates_for_dearest(const Scenario& scenario) {
+  struct Largest {
+    double load = -1;
+    std::uint32_t segment = 0;
+  };
+  std::set<std::size_t> tops{layer_sizes(scenario, 0).size()};
+  for (const Group& group : scenario.groups) tops.insert(group.target_layer);
+  std::map<std::pair<std::size_t, int>, Largest> largest;
+  std::vector<std::pair<double, std::uint32_t>> totals;
+  for (std::uint32_t segment = 0; segment < scenario.segments; ++segment) {
+    double bytes = 0;
+    double squares = 0;
+    std::size_t layer = 0;
+    for (const double size : layer_sizes(scenario, segment)) {
+      bytes += size;
+      squares += size * size;
+      if (!tops.contains(++layer)) continue;
+      for (const auto& [power, load] : {std::pair(1, bytes), std::pair(2, squares)}) {
+        Largest& so_far = largest[{layer, power}];
+        if (load > so_far.load) so_far = {load, segment};
+      }
+    }
+    totals.emplace_back(bytes, segment);
+  }
+  const auto median = totals.begin() + std::ssize(totals) / 2;
+  std::ranges::nth_element(totals, median);
+
+  std::map<LayerSizes, std::uint32_t> by_sizes{
+      {layer_sizes(scenario, median->second), median->second}};
+  for (const auto& [measure, one] : largest) {
+    by_sizes.emplace(layer_sizes(scenario, one.segment), one.segment);
+  }
+  std::set<std::uint32_t> segments;
+  for (const auto& [sizes, segment] : by_sizes) segments.insert(segment);
+  return segments;
+}
+
+Costs measure_costs(const Machine& machine, const Scenario& scenario, const Planner& planner) {
+  // First, because the planner remembers the sizes that it has planned.
+  const Duration planning = measure_planning_cost(scenario, planner);
+  return {.phone = measure_phone_cost(machine, scenario, planner), .planning = planning};
+}
+
+double cores_per_phone(const Scenario& scenario, Duration phone_cost) {
+  return to_seconds(phone_cost) * 1000 / std::min(scenario.segment_ms, scenario.deadline_ms);
+}
+
+bool is_busy(const Machine& machine, double cores) { return cores > machine.cores * kBusyShare; }
+
+}  // namespace layercast::inline control

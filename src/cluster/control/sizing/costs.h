@@ -1,0 +1,35 @@
+// What a scenario's phones and plans cost on this machine.
+#pragma once
+
+#include <cstdint>
+#include <set>
+
+#include "core/planner/planner.h"
+#include "core/scenario/scenario.h"
+#include "os/machine.h"
+
+namespace layercast::inline control {
+
+// CPU times for one segment.
+struct Costs {
+  // Of the mean phone, in the dearest segment.
+  Duration phone{};
+  // The mean of one tower, while it is on air. Sizes that it has planned before cost nothing.
+  Duration planning{};
+};
+
+// From really playing a sample of the crowd here, on all cores if it would keep them busy, and
+// planning a few segments.
+Costs measure_costs(const Machine& machine, const Scenario& scenario, const Planner& planner);
+
+// The few segments among which measure_costs() looks for the dearest.
+std::set<std::uint32_t> candidates_for_dearest(const Scenario& scenario);
+
+// The share of a core that one phone needs to meet its deadlines.
+double cores_per_phone(const Scenario& scenario, Duration phone_cost);
+
+// Whether work for so many cores leaves the machine so little slack that one slow core could make
+// its receiver late.
+bool is_busy(const Machine& machine, double cores);
+
+}  // namespace layercast::inline control

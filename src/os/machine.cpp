@@ -1,0 +1,115 @@
+#include "os/machine.h"
+
+#include <sched.h>
+#include <sys/resource.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <fstream>
+#include <limits>
+#include <string>
+#include <vector>
+
+#include "core/base/error.h"
+
+namespace layercast::inline os {
+namespace {
+
+// The directories of this process's control group and of all above it. Version 1 has a hierarchy
+// for each controller, and version 2 a single one, whose controller is "".
+std::vector<Path> control_groups(const Path& root, const std::string& controller) {
+  std::vector<Path> directories;
+  std::ifstream lines(root / "proc/self/cgroup");
+  for (std::string id, controllers, group; std::getline(lines, id, ':') &&
+                                           std::getline(lines, controllers, ':') &&
+                                           std::getline(lines, group);) {
+    if (("," + controllers + ",").find("," + controller + ",") == std::string::npos) continue;
+    directories.push_back(root / "sys/fs/cgroup" / controller);
+    for (const Path& step : Path(group).relative_path()) {
+      directories.push_back(directories.back() / step);
+    }
+  }
+  return directories;
+}
+
+// A quota that is not set reads "max" or -1.
+double cores_allowed(const Path& root) {
+  cpu_set_t allowed;
+  sched_getaffinity(0, sizeof allowed, &allowed);
+  double cores = CPU_COUNT(&allowed);
+  double quota = 0;
+  double period = 0;
+  for (const Path& group : control_groups(root, "")) {
+    if (std::ifstream(group / "cpu.max") >> quota >> period)
+      cores = std::min(cores, quota / period);
+  }
+  for (const Path& group : control_groups(root, "cpu")) {
+    if (std::ifstream(group / "cpu.cfs_quota_us") >> quota && quota > 0 &&
+        std::ifstream(group / "cpu.cfs_period_us") >> period) {
+      cores = std::min(cores, quota / period);
+    }
+  }
+  return cores;
+}
+
+struct MemoryFiles {
+  std::string controller, limit, usage, statistic_prefix;
+};
+
+std::uint64_t memory_free(const Path& root) {
+  const std::optional<std::uint64_t> kilobytes =
+      number_after("MemAvailable:", root / "proc/meminfo");
+  std::uint64_t bytes = kilobytes ? *kilobytes * 1024 : std::numeric_limits<std::uint64_t>::max();
+  for (const MemoryFiles& files :
+       {MemoryFiles{"", "memory.max", "memory.current", ""},
+        MemoryFiles{"memory", "memory.limit_in_bytes", "memory.usage_in_bytes", "total_"}}) {
+    for (const Path& group : control_groups(root, files.controller)) {
+      std::uint64_t limit = 0;
+      std::uint64_t used = 0;
+      if (!(std::ifstream(group / files.limit) >> limit)) continue;
+      std::ifstream(group / files.usage) >> used;
+      // The usage counts cached files, which the kernel drops when it needs the room.
+      for (const char* cache : {"active_file", "inactive_file"}) {
+        const auto cached = number_after(files.statistic_prefix + cache, group / "memory.stat");
+        used -= std::min(used, cached.value_or(0));
+      }
+      bytes = std::min(bytes, limit - std::min(limit, used));
+    }
+  }
+  return bytes;
+}
+
+}  // namespace
+
+Machine this_machine(const Path& root) { return {cores_allowed(root), memory_free(root)}; }
+
+std::uint64_t free_disk_space(const Path& path) {
+  const Path place = std::filesystem::absolute(path);
+  std::error_code unknown;  // Then the space is the largest number.
+  const std::filesystem::space_info space = std::filesystem::space(place, unknown);
+  if (unknown && place.has_relative_path()) return free_disk_space(place.parent_path());
+  return geteuid() == 0 ? space.free : space.available;
+}
+
+std::optional<std::uint64_t> number_after(const std::string& label, const Path& file) {
+  std::ifstream words(file);
+  for (std::string word; words >> word;) {
+    if (std::uint64_t number = 0; word == label && words >> number) return number;
+  }
+  return std::nullopt;
+}
+
+void allow_links_to(std::size_t nodes) {
+  constexpr std::size_t kOtherDescriptors = 256;  // etcd refuses to start with 150.
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  if (const std::size_t needed = nodes + kOtherDescriptors; limit.rlim_max < needed) {
+    throw MachineFailure("the limit on open files (ulimit -n) is " +
+                         std::to_string(limit.rlim_max) + ", and this cluster needs " +
+                         std::to_string(needed));
+  }
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+}  // namespace layercast::inline os

@@ -1,0 +1,60 @@
+#include "os/machine.h"
+
+#include <gtest/gtest.h>
+
+#include "support/temporary_directory.h"
+
+namespace layercast {
+namespace {
+
+class MachineTest : public testing::Test {
+ protected:
+  MachineTest() { put("proc/meminfo", "MemTotal: 64 kB\nMemAvailable:   10 kB\n"); }
+
+  void put(const Path& file, std::string_view text) {
+    make_directory((root / file).parent_path());
+    write_file(root / file, text);
+  }
+
+  Machine machine() const { return this_machine(root.path()); }
+
+  TemporaryDirectory root;
+};
+
+TEST_F(MachineTest, GroupsWithoutLimitsLeaveTheWholeMachine) {
+  const double cores = machine().cores;
+  put("proc/self/cgroup", "2:cpu,cpuacct:/\n0::/a\n");
+  put("sys/fs/cgroup/a/memory.max", "max\n");
+  put("sys/fs/cgroup/a/cpu.max", "max 100000\n");
+  put("sys/fs/cgroup/cpu/cpu.cfs_quota_us", "-1\n");
+  put("sys/fs/cgroup/cpu/cpu.cfs_period_us", "100000\n");
+  EXPECT_EQ(machine().free_memory, 10240);
+  EXPECT_EQ(machine().cores, cores);
+}
+
+TEST_F(MachineTest, TheFullestGroupOfVersion2Counts) {
+  put("proc/self/cgroup", "0::/a/b\n");
+  put("sys/fs/cgroup/a/b/memory.max", "4000\n");
+  put("sys/fs/cgroup/a/b/memory.current", "1000\n");
+  put("sys/fs/cgroup/a/memory.max", "9000\n");
+  put("sys/fs/cgroup/a/memory.current", "8500\n");
+  put("sys/fs/cgroup/a/memory.stat", "anon 8200\ninactive_file 200\nactive_file 100\n");
+  put("sys/fs/cgroup/a/cpu.max", "50000 100000\n");
+  EXPECT_EQ(machine().free_memory, 800);
+  EXPECT_EQ(machine().cores, 0.5);
+}
+
+// A container sees its own group as the root, although its path names the group in full.
+TEST_F(MachineTest, KnowsVersion1InAContainer) {
+  put("proc/self/cgroup", "4:memory:/docker/1\n3:cpuset:/\n2:cpu,cpuacct:/docker/1\n0::/\n");
+  put("sys/fs/cgroup/memory/memory.limit_in_bytes", "5000\n");
+  put("sys/fs/cgroup/memory/memory.usage_in_bytes", "4000\n");
+  put("sys/fs/cgroup/memory/memory.stat", "inactive_file 1\ntotal_inactive_file 500\n");
+  put("sys/fs/cgroup/cpu/cpu.cfs_quota_us", "25000\n");
+  put("sys/fs/cgroup/cpu/cpu.cfs_period_us", "100000\n");
+  EXPECT_EQ(machine().free_memory, 1500);
+  EXPECT_EQ(machine().cores, 0.25);
+}
+
+}  // namespace
+}  // namespace layercast
