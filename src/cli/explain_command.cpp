@@ -13,19 +13,59 @@ using Json = nlohmann::ordered_json;
 
 constexpr std::uint32_t kStripColumns = 80;
 
-// The segment from left to right, as the phone heard it.
-std::string strip_of(const Replay& replay) {
-  RangeSet unheard = replay.lost_slots;
-  unheard.add(replay.missing_slots);
-  const std::uint64_t slots = replay.plan.allocation.schedule.size();
-  const std::uint64_t columns = std::min<std::uint64_t>(slots, kStripColumns);
+// The block's span from left to right: `marks` has a character each for a column in which all, some
+// and none of the slots are `chosen`. A column that is all other segments' is blank.
+std::string strip_of(const Timeline& timeline, const RangeSet& chosen, std::string_view marks) {
+  const std::span<const std::uint64_t> offsets = timeline.offsets();
+  const std::uint64_t columns = std::min<std::uint64_t>(timeline.slots(), kStripColumns);
+  const auto first_slot_of = [&](std::uint64_t column) -> std::uint64_t {
+    return std::ranges::lower_bound(offsets, timeline.span_slots() * column / columns) -
+           offsets.begin();
+  };
   std::string strip;
   for (std::uint64_t column = 0; column < columns; ++column) {
-    const RangeSet part({slots * column / columns, slots * (column + 1) / columns});
-    const std::uint64_t heard = part.without(unheard).count();
-    strip += heard == part.count() ? '#' : heard > 0 ? '+' : '.';
+    const RangeSet part({first_slot_of(column), first_slot_of(column + 1)});
+    const std::uint64_t others = part.without(chosen).count();
+    strip += part.empty() ? ' ' : marks[others == 0 ? 0 : others < part.count() ? 1 : 2];
   }
   return strip;
+}
+
+void print_strips(const Timeline& timeline, const Replay& replay) {
+  RangeSet unheard = replay.lost_slots;
+  unheard.add(replay.missing_slots);
+  fmt::print("{}\n", strip_of(timeline, unheard, ".+#"));
+  std::string legend = "# heard, + partly heard, . not heard";
+  if (!replay.shared_fade_slots.empty()) {
+    fmt::print("{}\n", strip_of(timeline, replay.shared_fade_slots, "ss "));
+    legend += ", s a shared fade";
+  }
+  RangeSet in_events;
+  for (const auto& [event, slots] : replay.event_slots) in_events.add(slots);
+  if (!in_events.empty()) {
+    fmt::print("{}\n", strip_of(timeline, in_events, "ee "));
+    legend += ", e an event";
+  }
+  fmt::print("({})\n\n", legend);
+}
+
+double seconds_at(const Timeline& timeline, const Replay& replay, std::uint32_t slot) {
+  return to_seconds(timeline.start_of_slot(timeline.run_slot({replay.plan.segment, slot})));
+}
+
+Json block_json(const Timeline& timeline, const Replay& replay) {
+  return {{"first_slot_s", seconds_at(timeline, replay, 0)},
+          {"last_slot_s", seconds_at(timeline, replay, timeline.slots() - 1)},
+          {"deadline_s", to_seconds(timeline.deadline(replay.plan.segment))},
+          {"offsets", std::vector(timeline.offsets().begin(), timeline.offsets().end())}};
+}
+
+Json events_json(const Replay& replay) {
+  Json list = Json::array();
+  for (const auto& [event, slots] : replay.event_slots) {
+    list.push_back({{"event", event + 1}, {"slots", {slots.begin, slots.end}}});
+  }
+  return list;
 }
 
 std::uint64_t longest_of(const RangeSet& set) {
@@ -142,15 +182,15 @@ class ExplainCommand : public Command {
     const Group& group = scenario.groups[scenario.group_of(phone_)];
     if (dump_) dump_layers(replayed, *dump_);
     if (json_) {
-      print_json(group, replayed);
+      print_json(scenario.timeline(), group, replayed);
     } else {
-      print_text(group, replayed);
+      print_text(scenario.timeline(), group, replayed);
     }
     return ExitStatus::kSuccess;
   }
 
  private:
-  void print_json(const Group& group, const Replay& replayed) const {
+  void print_json(const Timeline& timeline, const Group& group, const Replay& replayed) const {
     Json json{{"phone", phone_},
               {"segment", segment_},
               {"group", group.name},
@@ -160,18 +200,36 @@ class ExplainCommand : public Command {
     json["recorded"] = outcome_json(replayed.recorded);
     json["layers"] = layers_json(replayed);
     json["lost_slots"] = ranges_json(replayed.lost_slots);
+    json["shared_fade_slots"] = ranges_json(replayed.shared_fade_slots);
+    json["events"] = events_json(replayed);
     json["missing_slots"] = ranges_json(replayed.missing_slots);
     json["late_slots"] = ranges_json(replayed.late_slots);
+    json["block"] = block_json(timeline, replayed);
     fmt::print("{}\n", json_text(json));
   }
 
-  void print_text(const Group& group, const Replay& replayed) const {
+  void print_text(const Timeline& timeline, const Group& group, const Replay& replayed) const {
     fmt::print("Phone {} of {}, segment {}. Its target is layer {}, and its mean loss {}.\n\n",
                phone_, group.name, segment_, group.target_layer, percent(replayed.mean_loss));
+    if (timeline.span_slots() > timeline.slots()) {
+      fmt::print(
+          "The segment was on air from {:.3f} s to {:.3f} s, in turn with others, and due at "
+          "{:.3f} s.\n",
+          seconds_at(timeline, replayed, 0), seconds_at(timeline, replayed, timeline.slots() - 1),
+          to_seconds(timeline.deadline(segment_)));
+    }
     fmt::print("Its channel lost {} of {}, at most {} in a row.\n",
                with_commas(replayed.lost_slots.count()),
                counted(replayed.plan.allocation.schedule.size(), "slot"),
                with_commas(longest_of(replayed.lost_slots)));
+    if (!replayed.shared_fade_slots.empty()) {
+      fmt::print("Its whole group lost {} of those to shared fades.\n",
+                 with_commas(replayed.shared_fade_slots.count()));
+    }
+    for (const auto& [event, slots] : replayed.event_slots) {
+      fmt::print("Event {} added its losses in {}.\n", event + 1,
+                 describe(RangeSet(slots), "slot"));
+    }
     if (!replayed.missing_slots.empty()) {
       fmt::print("Its host never had {}.\n", describe(replayed.missing_slots, "slot"));
     }
@@ -179,7 +237,7 @@ class ExplainCommand : public Command {
       fmt::print("Its host got {} too late for some of its phones. The replay has them.\n",
                  describe(replayed.late_slots, "slot"));
     }
-    fmt::print("{}\n(# heard, + partly heard, . not heard)\n\n", strip_of(replayed));
+    print_strips(timeline, replayed);
     print_layers(layers_json(replayed));
     fmt::print("\nReplayed: {}.\nRecorded: {}.\n", told(replayed.account.outcome),
                told(replayed.recorded));

@@ -46,6 +46,29 @@ def test_it_says_why_a_phone_stopped(layercast: Program, run: Path) -> None:
     assert f"Replayed: layer 1, cause {told['cause']}: it heard" in layercast(*explain).stdout
 
 
+def test_it_shows_the_block_in_time_with_shared_fades_and_events(
+    layercast: Program, tmp_path: Path
+) -> None:
+    text = "spread_ms = 500\nshared_fades = { loss = 0.2, burst_ms = 30 }\n" + SMALL_CELL
+    text += '[[event]]\nat_s = 1.25\nfor_s = 9\ngroup = "far"\nloss = 1\n'
+    run = tmp_path / "run"
+    scenario = write_scenario(tmp_path, text.replace("budget = 90", "budget = 400"))
+    layercast("simulate", scenario, "--best-effort", "--out", run, status=1)
+    near, far = (layercast.json("explain", run, "--segment", 3, "--phone", n) for n in (0, 99))
+
+    assert near["shared_fade_slots"] == far["shared_fade_slots"] != []
+    assert near["block"]["first_slot_s"] == 0.75
+    assert 1.49 < near["block"]["last_slot_s"] < 1.5
+    assert near["events"] == []
+    first = sum(offset < 2 * 400 for offset in far["block"]["offsets"])
+    assert far["events"] == [{"event": 1, "slots": [first, 400]}]
+    assert far["lost_slots"][-1][0] <= first and far["lost_slots"][-1][1] == 400
+    for told in (near, far):
+        assert told["recorded"]["layer"] == told["layer"]
+    said = layercast("explain", run, "--segment", 3, "--phone", 99).stdout
+    assert f"Event 1 added its losses in slots {first}-399." in said
+
+
 def test_what_cannot_be_replayed_is_bad_input(layercast: Program, run: Path) -> None:
     def refusal(phone: int, segment: int) -> str:
         return layercast("explain", run, "--phone", phone, "--segment", segment, status=2).stderr

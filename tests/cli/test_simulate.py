@@ -108,3 +108,25 @@ def test_the_verdict_says_when_a_trace_is_too_short(layercast: Program, tmp_path
     scenario = write_scenario(tmp_path, SMALL_CELL.replace("loss = [0.30, 0.40]", trace))
     notes = layercast.json("simulate", scenario, "--out", tmp_path / "run")["notes"]
     assert any(note.startswith("far: ") and "99%" in note for note in notes)
+
+
+def test_fades_of_five_seconds_stall_a_phone_for_many_segments(
+    layercast: Program, tmp_path: Path
+) -> None:
+    """1,000 phones meet about 600 fades in 600 s, and the longest is near 5 s * ln(600), or 32 s."""
+    text = """
+        budget = 40
+        segments = 600
+        packet_bytes = 16
+        video.layer_packets = [8]
+        group = [{ name = "a", phones = 1000, target_layer = 1, loss = 0.005, burst_ms = 5000 }]
+    """
+    run = tmp_path / "run"
+    layercast("simulate", write_scenario(tmp_path, text), "--best-effort", "--out", run)
+    stalls = [0] * 1000
+    longest = 0
+    for row in layercast.export(run):
+        phone = int(row["phone"])
+        stalls[phone] = stalls[phone] + 1 if row["layer"] == "0" else 0
+        longest = max(longest, stalls[phone])
+    assert 22 <= longest <= 60

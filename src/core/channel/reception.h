@@ -23,7 +23,7 @@ struct Reception {
   // Among the slots heard, in order.
   std::vector<BitFlip> flips;
 
-  bool hears(std::uint32_t slot) const { return (heard[slot / 64] >> (slot % 64) & 1) != 0; }
+  bool hears(std::uint32_t slot) const { return has_slot(heard, slot); }
 
   // Starts afresh, in the same memory. `mark_lost` sets the bits of the slots lost in clear words.
   void receive(std::uint32_t slots, const auto& mark_lost) {

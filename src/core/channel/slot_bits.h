@@ -24,6 +24,10 @@ constexpr std::uint32_t words_for(std::uint32_t slots) {
   return (slots + kWordSlots - 1) / kWordSlots;
 }
 
+inline bool has_slot(std::span<const std::uint64_t> words, std::uint32_t slot) {
+  return (words[slot / kWordSlots] >> (slot % kWordSlots) & 1) != 0;
+}
+
 // Calls `use(word, mask)` for the slots from `begin` up to, but not including, `end`.
 void for_each_word(std::uint32_t begin, std::uint32_t end, const auto& use) {
   if (begin >= end) return;

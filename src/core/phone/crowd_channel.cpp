@@ -52,12 +52,13 @@ const CrowdChannel::Slots& CrowdChannel::shared_fades(std::size_t group) {
   return block_of(group).shared_fades;
 }
 
-Range CrowdChannel::slots_during(const ChannelEvent& event) const {
+Range CrowdChannel::slots_struck(const ChannelEvent& event, std::size_t group) const {
   const auto slot_from = [&](double seconds) {
     return sampler_.times().first_from(seconds * kMsPerSecond -
                                        segment_ * timeline().frame().segment_ms);
   };
-  return {slot_from(event.at_s), slot_from(event.at_s + event.for_s)};
+  const Range slots{slot_from(event.at_s), slot_from(event.at_s + event.for_s)};
+  return slots.empty() || std::ranges::count(event.groups, group) > 0 ? slots : Range{};
 }
 
 const CrowdChannel::GroupBlock& CrowdChannel::block_of(std::size_t group) {
@@ -67,10 +68,8 @@ const CrowdChannel::GroupBlock& CrowdChannel::block_of(std::size_t group) {
   block.sources.push_back({&scenario_.groups[group].loss, 0, {0, scenario_.budget}});
   for (std::size_t index = 0; index < scenario_.events.size(); ++index) {
     const ChannelEvent& event = scenario_.events[index];
-    const Range slots = slots_during(event);
-    if (!slots.empty() && std::ranges::count(event.groups, group) > 0) {
-      block.sources.push_back({&event.loss, index + 1, slots});
-    }
+    const Range slots = slots_struck(event, group);
+    if (!slots.empty()) block.sources.push_back({&event.loss, index + 1, slots});
   }
   block.shared_fades.assign(words_for(scenario_.budget), 0);
   for (const Source& source : block.sources) add_shared_fades(source, group, block.shared_fades);

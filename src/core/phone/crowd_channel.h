@@ -33,8 +33,8 @@ class CrowdChannel {
 
   // The slots that the whole group loses to fades, those of the cell and of events included.
   const Slots& shared_fades(std::size_t group);
-  // The slots of the block that are on air during the event.
-  Range slots_during(const ChannelEvent& event) const;
+  // The slots of the block that are on air during the event. None unless it strikes the group.
+  Range slots_struck(const ChannelEvent& event, std::size_t group) const;
 
  private:
   // One of the loss models that act on a group in this segment: its own, or an event's.

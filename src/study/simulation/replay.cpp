@@ -5,6 +5,7 @@
 #include "core/base/error.h"
 #include "core/channel/channel.h"
 #include "core/coding/encoder.h"
+#include "core/phone/crowd_channel.h"
 #include "core/scenario/source.h"
 #include "results/outcomes/outcome_reader.h"
 
@@ -17,27 +18,43 @@ void require_below(std::uint32_t number, std::uint32_t count, const char* noun) 
       fmt::format("there is no {0} {1}: this run's {0}s are 0 to {2}", noun, number, count - 1));
 }
 
-Reception draw_losses(const Scenario& scenario, std::uint32_t phone, const Phones& phones,
-                      Replay& replay) {
-  const Channel channel(scenario.groups[scenario.group_of(phone)].loss, scenario.timing(),
-                        placement(scenario.seed, phone));
+RangeSet slots_where(const Scenario& scenario, const auto& holds) {
+  RangeSet slots;
+  for (std::uint32_t slot = 0; slot < scenario.budget; ++slot) {
+    if (holds(slot)) slots.add(Range::only(slot));
+  }
+  return slots;
+}
+
+Reception receive(const Scenario& scenario, std::uint32_t phone, const Phones& phones,
+                  Replay& replay) {
+  const std::size_t group = scenario.group_of(phone);
+  const LossModel& model = scenario.groups[group].loss;
+  const double place = placement(scenario.seed, phone);
+  replay.mean_loss = mean_loss(model, place);
+
+  CrowdChannel channel(scenario);
+  channel.tune(replay.plan.segment, phones.slots_by_mode());
   Reception reception;
   if (scenario.channel_restarts) {
-    channel.draw(scenario.seed, phone, replay.plan.segment, reception);
+    Channel(model, scenario.timing(), place)
+        .draw(scenario.seed, phone, replay.plan.segment, reception);
   } else {
-    CrowdChannel crowd(scenario);
-    crowd.tune(replay.plan.segment, phones.slots_by_mode());
-    crowd.draw(phone, reception);
+    channel.draw(phone, reception);
   }
-  replay.lost_slots = {};
-  for (std::uint32_t slot = 0; slot < scenario.budget; ++slot) {
-    if (!reception.hears(slot)) replay.lost_slots.add(Range::only(slot));
+  replay.lost_slots =
+      slots_where(scenario, [&](std::uint32_t slot) { return !reception.hears(slot); });
+  replay.shared_fade_slots = slots_where(
+      scenario, [&](std::uint32_t slot) { return has_slot(channel.shared_fades(group), slot); });
+  replay.event_slots.clear();
+  for (std::size_t event = 0; event < scenario.events.size(); ++event) {
+    const Range slots = channel.slots_struck(scenario.events[event], group);
+    if (!slots.empty()) replay.event_slots[event] = slots;
   }
-  replay.mean_loss = channel.mean_loss();
   return reception;
 }
 
-PhoneAccount play(const Scenario& scenario, std::uint32_t phone, Replay& replay) {
+void play(const Scenario& scenario, std::uint32_t phone, Replay& replay) {
   const Plan& plan = replay.plan;
   const std::vector<Bytes> layers = read_layers(scenario, plan.segment);
   if (contents_of(layers) != plan.contents) {
@@ -53,11 +70,11 @@ PhoneAccount play(const Scenario& scenario, std::uint32_t phone, Replay& replay)
 
   Phones phones(scenario);
   phones.tune(air);
-  return phones.explain(draw_losses(scenario, phone, phones, replay));
+  replay.account = phones.explain(receive(scenario, phone, phones, replay));
 }
 
-// A batch lists the slots that any of its phones went without. When they came just before the
-// deadline, only its outcome tells whether one phone was in time to use them.
+// A batch lists the slots that any of its phones went without. The hosts of 0.2.0 took slots until
+// the deadline, and only its outcome tells whether one phone was in time to use them.
 bool had_more_slots(Outcome recorded, Outcome replayed) {
   const bool radio_stopped_it = recorded.cause == Cause::kLoss || recorded.cause == Cause::kRank;
   return recorded.layer > replayed.layer || (radio_stopped_it && replayed.cause == Cause::kFeed);
@@ -79,13 +96,13 @@ Replay replay(const RunDirectory& run, std::uint32_t phone, std::uint32_t segmen
   Replay result{.plan = *plan,
                 .recorded = outcomes.of_phone(phone),
                 .missing_slots = outcomes.hosts[phone % outcomes.hosts.size()].missing_slots};
-  result.account = play(scenario, phone, result);
+  play(scenario, phone, result);
   if (!result.recorded) return result;
 
   Outcome& outcome = result.account.outcome;
   if (had_more_slots(*result.recorded, outcome)) {
     std::swap(result.late_slots, result.missing_slots);
-    result.account = play(scenario, phone, result);
+    play(scenario, phone, result);
   } else if (outcome.cause == Cause::kFeed && result.recorded->cause == Cause::kOffAir) {
     outcome.cause = Cause::kOffAir;  // No phone can tell the two apart.
   }

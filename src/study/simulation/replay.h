@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <optional>
 
 #include "core/base/ranges.h"
@@ -10,6 +11,7 @@
 
 namespace layercast::inline simulation {
 
+// All slots are those of the segment's block.
 struct Replay {
   Plan plan;
   // What the run stored. Nothing if it is unreported.
@@ -18,9 +20,13 @@ struct Replay {
   RangeSet missing_slots;
   // Those that came in time for this phone, but not for all of its host's. The replay has them.
   RangeSet late_slots;
-  // The slots that the phone's own channel lost, and the mean that it draws from.
+  // The slots that the phone's channel lost, and its mean loss without events and modes.
   RangeSet lost_slots;
   double mean_loss = 0;
+  // Those of them that its whole group lost to shared fades.
+  RangeSet shared_fade_slots;
+  // The slots that were on air during an event that struck its group, by the event's index.
+  std::map<std::size_t, Range> event_slots;
   // A replay has no deadline, and its receiver is never down.
   PhoneAccount account;
 };
