@@ -111,12 +111,6 @@ Json outcome_json(const std::optional<Outcome>& outcome) {
           {"absent", name_of(outcome->absent)}};
 }
 
-Json ranges_json(const RangeSet& set) {
-  Json list = Json::array();
-  for (const Range range : set.ranges()) list.push_back({range.begin, range.end});
-  return list;
-}
-
 // The plan says what was sent, which a phone that heard no header of a layer cannot know.
 Json layers_json(const Replay& replay) {
   Json list = Json::array();

@@ -5,14 +5,11 @@
 #include <cmath>
 
 #include "cli/table.h"
+#include "cli/verdict_costs.h"
 #include "results/verdict/words.h"
 
 namespace layercast::inline cli {
 namespace {
-
-constexpr const char* kNothing = "-";
-
-std::string shown(std::optional<double> share) { return share ? percent(*share) : kNothing; }
 
 Row counts_row(const std::string& name, const Group& group, const Counts& counts) {
   return {name, std::to_string(group.target_layer), with_commas(counts.present()),
@@ -21,7 +18,7 @@ Row counts_row(const std::string& name, const Group& group, const Counts& counts
 
 Row group_row(const Group& group, const Verdict& verdict, std::size_t index) {
   const GroupTally& tally = verdict.totals.groups[index];
-  const std::optional<ShareInterval> interval = tally.sample.interval();
+  const std::optional<ShareInterval>& interval = tally.interval;
   const std::optional<JudgedPhone>& worst = verdict.worst.groups[index].worst;
   Row row = counts_row(group.name, group, tally.judged);
   row.push_back(interval ? percent(interval->low) + " - " + percent(interval->high) : kNothing);
@@ -51,14 +48,27 @@ void print_groups(const Scenario& scenario, const Verdict& verdict) {
   print_table(rows);
 }
 
-// Such as "none 1,190,000; loss 10,000".
-template <typename Enum>
-std::string list_counts(std::span<const std::uint64_t> counts) {
-  std::vector<std::string> parts;
-  for (const auto& [name, count] : named_counts<Enum>(counts)) {
-    parts.push_back(fmt::format("{} {}", name, with_commas(count)));
+std::string decimal(double number) { return fmt::format("{:.{}f}", number, number < 10 ? 2 : 0); }
+
+void print_viewers(const Scenario& scenario, const Totals& totals) {
+  std::vector<Row> rows{{"Viewers: mean (worst 1%)", "Stalls an hour", "Mean stall",
+                         "Longest stall", "Switches a minute"}};
+  for (std::size_t index = 0; index < scenario.groups.size(); ++index) {
+    const std::optional<Viewer>& viewer = totals.groups[index].viewer;
+    if (!viewer) continue;
+    const auto both = [&](double ViewerFigures::*figure) {
+      return fmt::format("{} ({})", decimal(viewer->all.*figure), decimal(viewer->worst.*figure));
+    };
+    const auto length = [](double seconds) {
+      return seconds > 0 ? fmt::format("{:.4g} s", seconds) : kNothing;
+    };
+    rows.push_back({scenario.groups[index].name, both(&ViewerFigures::stalls_per_hour),
+                    length(viewer->mean_stall_s), length(viewer->all.longest_stall_s),
+                    both(&ViewerFigures::switches_per_minute)});
   }
-  return parts.empty() ? kNothing : fmt::format("{}", fmt::join(parts, "; "));
+  if (rows.size() == 1) return;
+  fmt::print("\n");
+  print_table(rows);
 }
 
 void add_times(std::vector<Row>& facts, const char* name, const Histogram& times,
@@ -72,11 +82,12 @@ void add_times(std::vector<Row>& facts, const char* name, const Histogram& times
 void add_cluster_facts(std::vector<Row>& facts, const Verdict& verdict) {
   const Counts& all = verdict.totals.all;
   const Measurements& measured = verdict.totals.measurements;
-  facts.push_back({"Absent", all.absent == 0
-                                 ? "0"
-                                 : fmt::format("{} of the outcomes: {}",
-                                               shown(share_of(all.absent, all.scheduled())),
-                                               list_counts<Absence>(verdict.totals.absences))});
+  facts.push_back(
+      {"Absent",
+       all.absent == 0
+           ? "0"
+           : fmt::format("{} of the outcomes: {}", shown(share_of(all.absent, all.scheduled())),
+                         listed(named_counts<Absence>(verdict.totals.absences)))});
   facts.push_back({"Restarts", fmt::format("{}, {}", counted(verdict.log.node_restarts, "node"),
                                            counted(measured.receiver_restarts, "receiver"))});
   add_times(facts, "Decoded", measured.decode_times, "after the segment's end");
@@ -95,7 +106,7 @@ void print_facts(const RunSettings& settings, const Verdict& verdict) {
                              settings.simulated ? "simulated" : counted(settings.hosts, "host"),
                              counted(settings.deal().most_phones_per_process(), "phone"))},
       {"Mean bitrate", with_commas(std::llround(all.mean_kbps())) + " kbit/s"},
-      {"Causes", list_counts<Cause>(verdict.totals.causes)}};
+      {"Causes", listed(named_counts(verdict.totals.causes))}};
   if (!settings.simulated) add_cluster_facts(facts, verdict);
 
   const std::chrono::duration<double, std::micro> cpu_time = from_seconds(verdict.cpu_seconds());
@@ -110,14 +121,17 @@ void print_facts(const RunSettings& settings, const Verdict& verdict) {
 
 void print_verdict(const RunSettings& settings, const Verdict& verdict) {
   const Scenario& scenario = settings.scenario;
-  fmt::print("{}: {}\n", scenario.name, name_of(verdict.ruling));
+  fmt::print("{}: {}\n", scenario.name, verdict.headline());
   if (verdict.ruling == Ruling::kKept) {
     fmt::print("  Every group reached its target layer in at least {} of its outcomes.\n",
                exact_percent(scenario.promise));
   }
-  for (const std::string& reason : verdict.reasons) fmt::print("  {}\n", reason);
+  for (const Reason& reason : verdict.reasons) fmt::print("  {}\n", reason.sentence);
   fmt::print("\n");
   print_groups(scenario, verdict);
+  print_viewers(scenario, verdict.totals);
+  print_events(scenario, verdict.totals);
+  print_faults(verdict);
   fmt::print("\n");
   print_facts(settings, verdict);
   if (!verdict.notes.empty()) fmt::print("\n{}\n", fmt::join(verdict.notes, "\n"));

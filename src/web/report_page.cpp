@@ -33,7 +33,7 @@ Json stretch_json(const Scenario& scenario, const TimeBucket& stretch) {
 
 Json bands_json(const Scenario& scenario, const GroupTally& group) {
   Json list = Json::array();
-  for (const Band& band : group.bands) {
+  for (const BandTally& band : group.bands) {
     if (band.counts.present() > 0) list.push_back(band_json(scenario, band));
   }
   return list;

@@ -3,6 +3,7 @@
 #include <cstdint>
 
 #include "core/base/duration.h"
+#include "core/base/ranges.h"
 
 namespace layercast::inline timeline {
 
@@ -29,6 +30,12 @@ class SegmentTimes {
   }
   constexpr Duration deadline(std::uint32_t segment) const {
     return frame_start(segment + 1) + deadline_;
+  }
+
+  // The segments that may have a packet on air from `from` up to `to`, which are not negative.
+  constexpr Range segments_on_air(Duration from, Duration to) const {
+    const std::uint64_t first = from > spread_ ? (from - spread_) / frame_ : 0;
+    return {first, static_cast<std::uint64_t>((to + frame_ - Duration(1)) / frame_)};
   }
 
  private:

@@ -1,5 +1,7 @@
 #include "results/export/verdict_json.h"
 
+#include <algorithm>
+
 #include "results/export/json.h"
 
 namespace layercast::inline results {
@@ -24,11 +26,24 @@ Json phones_json(const Scenario& scenario, std::span<const JudgedPhone> results)
   return list;
 }
 
+Json named_json(const NamedCounts& counts) {
+  Json json = Json::object();
+  for (const auto& [name, count] : counts) json[std::string(name)] = count;
+  return json;
+}
+
+Json figures_json(const ViewerFigures& figures) {
+  return {{"longest_stall_s", figures.longest_stall_s},
+          {"stalls_per_hour", figures.stalls_per_hour},
+          {"stalled_share", figures.stalled_share},
+          {"switches_per_minute", figures.switches_per_minute}};
+}
+
 Json group_json(const Scenario& scenario, const Verdict& verdict, std::size_t index) {
   const Group& group = scenario.groups[index];
   const GroupTally& tally = verdict.totals.groups[index];
   const WorstPhones::OfGroup& phones = verdict.worst.groups[index];
-  const std::optional<ShareInterval> interval = tally.sample.interval();
+  const std::optional<ShareInterval>& interval = tally.interval;
 
   Json json{{"name", group.name},
             {"target_layer", group.target_layer},
@@ -39,18 +54,79 @@ Json group_json(const Scenario& scenario, const Verdict& verdict, std::size_t in
   json["worst_seats"] = band_json(scenario, tally.worst_band());
   json["worst_phone"] = phones.worst ? phone_json(scenario, *phones.worst) : Json();
   json["phones_below_promise"] = phones.below_promise;
+  json["miss_causes"] = named_json(miss_causes(tally.judged));
+  json["viewer"] = viewer_json(tally.viewer);
+  if (!scenario.events.empty()) {
+    json["outside_events"] = counts_json(scenario, tally.outside_events);
+  }
   if (group.coverage < 1) {
     json["coverage"] = group.coverage;
     json["outside_coverage"] = band_json(scenario, tally.rest);
+    json["outside_coverage"]["viewer"] = viewer_json(tally.rest_viewer);
   }
   return json;
 }
 
-template <typename Enum>
-Json named_json(std::span<const std::uint64_t> counts) {
-  Json json = Json::object();
-  for (const auto& [name, count] : named_counts<Enum>(counts)) json[std::string(name)] = count;
-  return json;
+Json event_json(const Scenario& scenario, const ChannelEvent& event, const EventCost& cost) {
+  Json groups = Json::array();
+  for (std::size_t index = 0; index < scenario.groups.size(); ++index) {
+    groups.push_back({{"name", scenario.groups[index].name},
+                      {"struck", std::ranges::count(event.groups, index) > 0}});
+    groups.back().update(counts_json(scenario, cost.groups[index]));
+  }
+  return {{"at_s", event.at_s},
+          {"for_s", event.for_s},
+          {"first_segment", cost.segments.begin},
+          {"segments", cost.segments.size()},
+          {"missed", cost.missed},
+          {"usual_missed", or_null(cost.usual_missed)},
+          {"phones_missed", cost.phones_missed},
+          {"missed_segments", ranges_json(cost.missed_segments)},
+          {"groups", groups}};
+}
+
+Json cost_json(const Scenario& scenario, const std::optional<FaultCost>& cost,
+               std::optional<std::size_t> fault = std::nullopt) {
+  if (!cost) return nullptr;
+  Json hosts = Json::array();
+  for (const Range range : cost->hosts.ranges()) {
+    for (std::uint32_t host = range.begin; host < range.end; ++host) {
+      hosts.push_back(host_name(host));
+    }
+  }
+  Json groups = Json::array();
+  for (std::size_t index = 0; index < scenario.groups.size(); ++index) {
+    if (cost->missed[index] == 0) continue;
+    groups.push_back({{"name", scenario.groups[index].name}, {"missed", cost->missed[index]}});
+  }
+  FaultNumbers others = cost->faults;
+  std::erase(others, fault);
+  return {{"phones", cost->phones},
+          {"hosts", hosts},
+          {"segments", ranges_json(cost->segments)},
+          {"absent", sum_of(cost->absences)},
+          {"absences", named_json(named_counts<Absence>(cost->absences))},
+          {"degraded", sum_of(cost->causes)},
+          {"causes", named_json(named_counts<Cause>(cost->causes))},
+          {"unreported", cost->unreported},
+          {"missed", sum_of(cost->missed)},
+          {"groups", groups},
+          {"shared_with", others}};
+}
+
+// What befell the groups' channels and the nodes, and what each cost.
+Json incidents_json(const Scenario& scenario, const Verdict& verdict) {
+  Json events = Json::array();
+  for (std::size_t index = 0; index < scenario.events.size(); ++index) {
+    events.push_back(event_json(scenario, scenario.events[index], verdict.totals.events[index]));
+  }
+  Json faults = verdict.log.events;
+  for (std::size_t index = 0; index < faults.size(); ++index) {
+    faults[index]["cost"] = cost_json(scenario, verdict.fault_costs[index], index);
+  }
+  return {{"channel_events", events},
+          {"events", faults},
+          {"unexplained_cost", cost_json(scenario, verdict.unexplained)}};
 }
 
 Json quantiles_json(const Histogram& times) {
@@ -76,7 +152,16 @@ Json counts_json(const Scenario& scenario, const Counts& counts) {
           {"layer_counts", std::span(counts.layers).first(scenario.video.layers() + 1)}};
 }
 
-Json band_json(const Scenario& scenario, const Band& band) {
+Json viewer_json(const std::optional<Viewer>& viewer) {
+  if (!viewer) return nullptr;
+  Json json = figures_json(viewer->all);
+  json["mean_stall_s"] = viewer->mean_stall_s;
+  json["worst_1_percent"] = figures_json(viewer->worst);
+  json["worst_1_percent"]["phones"] = viewer->worst_phones;
+  return json;
+}
+
+Json band_json(const Scenario& scenario, const BandTally& band) {
   Json json{{"phones", band.phones}, {"mean_loss", band.mean_loss}};
   json.update(counts_json(scenario, band.counts));
   return json;
@@ -92,40 +177,50 @@ Json verdict_json(const RunSettings& settings, const Verdict& verdict) {
   }
   Json silent_hosts = Json::array();
   for (const auto& [host, segments] : verdict.unreported) silent_hosts.push_back(host_name(host));
+  Json reasons = Json::array();
+  Json reason_kinds = Json::array();
+  for (const Reason& reason : verdict.reasons) {
+    reasons.push_back(reason.sentence);
+    reason_kinds.push_back(reason.kind);
+  }
 
-  return {{"verdict", name_of(verdict.ruling)},
-          {"reasons", verdict.reasons},
-          {"notes", verdict.notes},
-          {"name", scenario.name},
-          {"seed", scenario.seed},
-          {"promise", scenario.promise},
-          {"simulated", settings.simulated},
-          {"phones", scenario.phones()},
-          {"segments", scenario.segments},
-          {"hosts", settings.hosts},
-          {"phones_per_process", settings.deal().most_phones_per_process()},
-          {"kernel", verdict.log.kernel},
-          {"mean_kbps", totals.all.mean_kbps()},
-          {"cpu_seconds", verdict.cpu_seconds()},
-          {"unreported", totals.all.unreported},
-          {"unreported_hosts", silent_hosts},
-          {"written_off", totals.all.written_off},
-          {"causes", named_json<Cause>(totals.causes)},
-          {"absent", totals.all.absent},
-          {"absent_share", share_of(totals.all.absent, totals.all.scheduled()).value_or(0)},
-          {"absences", named_json<Absence>(totals.absences)},
-          {"restarts", verdict.log.node_restarts + measured.receiver_restarts},
-          {"node_restarts", verdict.log.node_restarts},
-          {"receiver_restarts", measured.receiver_restarts},
-          {"slowest_resume", verdict.slowest_resume},
-          {"segments_with_two_plans", verdict.two_plans.count()},
-          {"decode_ms", quantiles_json(measured.decode_times)},
-          {"feed_delay_ms", quantiles_json(measured.feed_delays)},
-          {"acknowledgement_ms", quantiles_json(measured.acknowledgement_times)},
-          {"groups", groups},
-          {"worst_phones", phones_json(scenario, verdict.worst.by_share)},
-          {"longest_misses", phones_json(scenario, verdict.worst.by_longest_miss)},
-          {"events", verdict.log.events}};
+  Json json{{"verdict", name_of(verdict.ruling)},
+            {"headline", verdict.headline()},
+            {"reasons", reasons},
+            {"reason_kinds", reason_kinds},
+            {"notes", verdict.notes},
+            {"name", scenario.name},
+            {"seed", scenario.seed},
+            {"promise", scenario.promise},
+            {"simulated", settings.simulated},
+            {"phones", scenario.phones()},
+            {"segments", scenario.segments},
+            {"hosts", settings.hosts},
+            {"phones_per_process", settings.deal().most_phones_per_process()},
+            {"kernel", verdict.log.kernel},
+            {"mean_kbps", totals.all.mean_kbps()},
+            {"cpu_seconds", verdict.cpu_seconds()},
+            {"unreported", totals.all.unreported},
+            {"unreported_hosts", silent_hosts},
+            {"written_off", totals.all.written_off},
+            {"causes", named_json(named_counts<Cause>(totals.causes.by_cause))},
+            {"not_sent", totals.causes.not_sent},
+            {"absent", totals.all.absent},
+            {"absent_share", totals.absent_share()},
+            {"absences", named_json(named_counts<Absence>(totals.absences))},
+            {"restarts", verdict.log.node_restarts + measured.receiver_restarts},
+            {"node_restarts", verdict.log.node_restarts},
+            {"receiver_restarts", measured.receiver_restarts},
+            {"slowest_resume", verdict.slowest_resume},
+            {"segments_with_two_plans", verdict.two_plans.count()},
+            {"decode_ms", quantiles_json(measured.decode_times)},
+            {"feed_delay_ms", quantiles_json(measured.feed_delays)},
+            {"acknowledgement_ms", quantiles_json(measured.acknowledgement_times)},
+            {"groups", groups},
+            {"worst_phones", phones_json(scenario, verdict.worst.by_share)},
+            {"longest_misses", phones_json(scenario, verdict.worst.by_longest_miss)}};
+  json.update(incidents_json(scenario, verdict));
+  return json;
 }
 
 }  // namespace layercast::inline results

@@ -11,6 +11,8 @@ nlohmann::ordered_json verdict_json(const RunSettings& settings, const Verdict& 
 
 // The fields that describe any set of outcomes there, and a band of phones.
 nlohmann::ordered_json counts_json(const Scenario& scenario, const Counts& counts);
-nlohmann::ordered_json band_json(const Scenario& scenario, const Band& band);
+nlohmann::ordered_json band_json(const Scenario& scenario, const BandTally& band);
+
+nlohmann::ordered_json viewer_json(const std::optional<Viewer>& viewer);
 
 }  // namespace layercast::inline results

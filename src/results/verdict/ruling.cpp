@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <array>
+
 #include "core/scenario/tables/trace_file.h"
 #include "results/verdict/words.h"
 
@@ -12,22 +14,22 @@ using Sentences = std::vector<std::string>;
 
 constexpr std::size_t kHostsListed = 5;
 
-Sentences violations(const RunSettings& /*settings*/, const Verdict& verdict) {
-  Sentences found;
-  if (!verdict.two_plans.empty()) {
-    found.push_back(fmt::format("There was more than one plan for {}.",
-                                describe(verdict.two_plans, "segment")));
-  }
-  if (!verdict.damage.conflicting_segments.empty()) {
-    found.push_back(fmt::format("The stores hold different batches under one key for {}.",
-                                describe(verdict.damage.conflicting_segments, "segment")));
-  }
-  if (verdict.slowest_resume > kResumeSegments) {
-    found.push_back(fmt::format("A receiver of {} took {} segments to resume, and {} are allowed.",
-                                host_name(verdict.slowest_host), verdict.slowest_resume,
-                                kResumeSegments));
-  }
-  return found;
+Sentences two_plans(const RunSettings& /*settings*/, const Verdict& verdict) {
+  if (verdict.two_plans.empty()) return {};
+  return {
+      fmt::format("There was more than one plan for {}.", describe(verdict.two_plans, "segment"))};
+}
+
+Sentences conflicts(const RunSettings& /*settings*/, const Verdict& verdict) {
+  if (verdict.damage.conflicting_segments.empty()) return {};
+  return {fmt::format("The stores hold different batches under one key for {}.",
+                      describe(verdict.damage.conflicting_segments, "segment"))};
+}
+
+Sentences slow_resume(const RunSettings& /*settings*/, const Verdict& verdict) {
+  if (verdict.slowest_resume <= kResumeSegments) return {};
+  return {fmt::format("A receiver of {} took {} segments to resume, and {} are allowed.",
+                      host_name(verdict.slowest_host), verdict.slowest_resume, kResumeSegments)};
 }
 
 Sentences silent_hosts(const RunSettings& settings, const Verdict& verdict) {
@@ -129,20 +131,26 @@ Sentences notes_on(const RunSettings& settings, const Verdict& verdict) {
 }
 
 struct Rule {
+  const char* kind;
   Sentences (*reasons)(const RunSettings&, const Verdict&);
   Ruling ruling;
 };
+
+constexpr std::array kRules{Rule{"two_plans", two_plans, Ruling::kBroken},
+                            Rule{"conflict", conflicts, Ruling::kBroken},
+                            Rule{"slow_resume", slow_resume, Ruling::kBroken},
+                            Rule{"unreported", silent_hosts, Ruling::kIncomplete},
+                            Rule{"short_group", short_groups, Ruling::kBroken},
+                            Rule{"never_present", unseen_groups, Ruling::kIncomplete}};
 
 }  // namespace
 
 void rule(const RunSettings& settings, Verdict& verdict) {
   verdict.ruling = Ruling::kKept;
-  for (const Rule next :
-       {Rule{violations, Ruling::kBroken}, Rule{silent_hosts, Ruling::kIncomplete},
-        Rule{short_groups, Ruling::kBroken}, Rule{unseen_groups, Ruling::kIncomplete}}) {
-    for (std::string& reason : next.reasons(settings, verdict)) {
+  for (const Rule& next : kRules) {
+    for (std::string& sentence : next.reasons(settings, verdict)) {
       if (verdict.reasons.empty()) verdict.ruling = next.ruling;
-      verdict.reasons.push_back(std::move(reason));
+      verdict.reasons.push_back({next.kind, std::move(sentence)});
     }
   }
   verdict.notes = notes_on(settings, verdict);

@@ -1,9 +1,12 @@
 #include "results/verdict/verdict.h"
 
+#include <fmt/core.h>
+
 #include <array>
 #include <set>
 
 #include "results/verdict/ruling.h"
+#include "results/verdict/words.h"
 
 namespace layercast::inline results {
 namespace {
@@ -14,10 +17,10 @@ class Evidence {
   Evidence(const RunDirectory& run, Verdict& verdict)
       : run_(run), written_off_(run.written_off()), verdict_(verdict) {}
 
-  void add(const SegmentOutcomes& outcomes) {
+  void add(const SegmentOutcomes& outcomes, const std::optional<Plan>& plan) {
     const Range segment = Range::only(outcomes.segment);
     std::set<PlanDigest> plans = outcomes.plans_heard;
-    if (const std::optional<Plan> plan = run_.plan(outcomes.segment)) {
+    if (plan) {
       plans.insert(digest(*plan));
       add_plan(*plan);
     } else if (!plans.empty()) {
@@ -70,7 +73,12 @@ std::string_view name_of(Ruling ruling) {
   return kNames.at(static_cast<std::size_t>(ruling));
 }
 
-std::string host_name(std::uint32_t host) { return "host-" + std::to_string(host + 1); }
+std::string Verdict::headline() const {
+  constexpr double kMuchAbsence = 0.1;
+  if (totals.absent_share() <= kMuchAbsence) return std::string(name_of(ruling));
+  return fmt::format("{}, {} {} of the outcomes were absent", name_of(ruling),
+                     ruling == Ruling::kKept ? "but" : "and", percent(totals.absent_share()));
+}
 
 double Verdict::cpu_seconds() const {
   return log.cpu_seconds.value_or(to_seconds(totals.measurements.cpu_time));
@@ -86,19 +94,26 @@ Verdict compute_verdict(const RunDirectory& run, Extent extent, const Progress& 
   }
   OutcomeReader reader(run);
   Evidence evidence(run, verdict);
-  Tally tally(settings, evidence.written_off());
+  const Bands bands(settings);
+  Tally tally(settings, bands, evidence.written_off());
+  FaultCosts faults(settings, bands, verdict.log.events, evidence.written_off());
 
   const std::uint32_t segments =
       extent == Extent::kSoFar ? reader.segments_reported() : settings.scenario.segments;
   for (std::uint32_t segment = 0; segment < segments; ++segment) {
     const SegmentOutcomes outcomes = reader.read(segment);
-    tally.add(outcomes);
-    evidence.add(outcomes);
+    const std::optional<Plan> plan = run.plan(segment);
+    const SentLayers sent = plan ? SentLayers(plan->allocation) : SentLayers();
+    tally.add(outcomes, sent);
+    if (!settings.simulated) faults.add(outcomes, sent);
+    evidence.add(outcomes, plan);
     progress("Judging segments", segment + 1, segments);
   }
 
   verdict.totals = tally.totals();
-  verdict.worst = find_worst_phones(settings.scenario, tally);
+  verdict.worst = find_worst_phones(settings.scenario, tally.histories());
+  verdict.fault_costs = faults.costs();
+  verdict.unexplained = faults.unexplained();
   verdict.damage = reader.damage();
   rule(settings, verdict);
   return verdict;

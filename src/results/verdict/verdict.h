@@ -9,10 +9,12 @@
 #include <vector>
 
 #include "core/base/progress.h"
+#include "results/format/host_name.h"
 #include "results/outcomes/outcome_reader.h"
 #include "results/storage/run_directory.h"
-#include "results/verdict/tally.h"
-#include "results/verdict/worst_phones.h"
+#include "results/tally/fault_costs.h"
+#include "results/tally/tally.h"
+#include "results/tally/worst_phones.h"
 
 namespace layercast::inline results {
 
@@ -23,13 +25,16 @@ enum class Ruling { kKept, kBroken, kIncomplete };
 
 std::string_view name_of(Ruling ruling);
 
-// A host's name, such as "host-1" for host 0.
-std::string host_name(std::uint32_t host);
+// Why a verdict is not kKept.
+struct Reason {
+  // Such as "short_group".
+  std::string_view kind;
+  std::string sentence;
+};
 
 struct Verdict {
   Ruling ruling = Ruling::kIncomplete;
-  // Why it is not kKept, a sentence each.
-  std::vector<std::string> reasons;
+  std::vector<Reason> reasons;
   // What else its reader should know.
   std::vector<std::string> notes;
 
@@ -52,8 +57,14 @@ struct Verdict {
   RunLog log;
   // Why the log is empty, if it could not be read. No ruling rests on it.
   std::string log_damage;
+  // For each event of the log. Nothing if it cost nothing.
+  std::vector<std::optional<FaultCost>> fault_costs;
+  // The harm in a rehearsal that no fault accounts for.
+  std::optional<FaultCost> unexplained;
 
   double cpu_seconds() const;
+  // The ruling, and what must not be overlooked beside it.
+  std::string headline() const;
 };
 
 enum class Extent {

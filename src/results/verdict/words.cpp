@@ -21,6 +21,16 @@ std::string percent(double share) {
   return fmt::format("{}.{}%", std::stoi(digits.substr(0, 2)), digits.substr(2, kept - 2));
 }
 
+std::string shown(std::optional<double> share) { return share ? percent(*share) : kNothing; }
+
+std::string listed(const NamedCounts& counts) {
+  std::vector<std::string> parts;
+  for (const auto& [name, count] : counts) {
+    parts.push_back(fmt::format("{} {}", name, with_commas(count)));
+  }
+  return parts.empty() ? kNothing : fmt::format("{}", fmt::join(parts, "; "));
+}
+
 std::string exact_percent(double share) { return fmt::format("{:.12g}%", share * 100); }
 
 std::string describe(const RangeSet& numbers, const std::string& noun) {

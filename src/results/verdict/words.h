@@ -2,16 +2,26 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 
 #include "core/base/ranges.h"
 #include "core/scenario/wording.h"
+#include "results/tally/counts.h"
 
 namespace layercast::inline results {
 
 // Such as "99.97%". It is cut off, never rounded up, so no share is shown as 100% or as a promise
 // that it has not reached. A share above 0 gets as many decimals as it needs to show as such.
 std::string percent(double share);
+
+inline constexpr const char* kNothing = "-";
+
+// The same, or kNothing.
+std::string shown(std::optional<double> share);
+
+// Such as "none 1,190,000; loss 10,000", or kNothing.
+std::string listed(const NamedCounts& counts);
 
 // Such as "99.995%": a setting, with all its digits.
 std::string exact_percent(double share);

@@ -76,7 +76,7 @@ void add_measurements(const Verdict& verdict, Json& point) {
                                         static_cast<double>(all.scheduled())}});
   for (std::size_t i = 0; i < verdict.totals.groups.size(); ++i) {
     const GroupTally& group = verdict.totals.groups[i];
-    const std::optional<ShareInterval> interval = group.sample.interval();
+    const std::optional<ShareInterval>& interval = group.interval;
     point["groups"][i].update({{"predicted", verdict.predicted[i]},
                                {"measured", or_null(group.judged.share())},
                                {"measured_low", interval ? Json(interval->low) : Json()},

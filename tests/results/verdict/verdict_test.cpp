@@ -2,11 +2,8 @@
 
 #include <gmock/gmock.h>
 
-#include <nlohmann/json.hpp>
-
-#include "core/channel/channel.h"
-#include "results/export/verdict_json.h"
-#include "support/stored_run.h"
+#include "core/channel/loss_model.h"
+#include "support/verdict_test.h"
 
 namespace layercast {
 namespace {
@@ -15,30 +12,6 @@ using namespace std::chrono_literals;
 using testing::Contains;
 using testing::ElementsAre;
 using testing::HasSubstr;
-using Json = nlohmann::ordered_json;
-
-class VerdictTest : public testing::Test {
- protected:
-  void begin(const RunSettings& settings) {
-    run.emplace(settings);
-    batches = run->flawless_batches();
-  }
-  void SetUp() override { begin(two_hosts()); }
-
-  Batch& batch(std::uint32_t host, std::uint32_t segment) { return batches[segment * 2 + host]; }
-  Outcome& outcome(std::uint32_t phone, std::uint32_t segment) {
-    return batch(phone % 2, segment).outcomes[phone / 2];
-  }
-
-  Verdict verdict() {
-    run->store(batches);
-    return compute_verdict(run->directory());
-  }
-  Json json() { return verdict_json(run->directory().settings(), verdict()); }
-
-  std::optional<StoredRun> run;
-  std::vector<Batch> batches;
-};
 
 TEST_F(VerdictTest, CountsEachGroupAgainstItsOwnTarget) {
   outcome(7, 1) = kBaseOnly;
@@ -59,8 +32,8 @@ TEST_F(VerdictTest, ExactlyThePromiseIsKeptAndOneMissMoreIsBroken) {
     for (std::uint32_t phone = 0; phone < misses; ++phone) outcome(phone, 0) = kBaseOnly;
     EXPECT_EQ(verdict().ruling, misses == 1 ? Ruling::kKept : Ruling::kBroken);
   }
-  EXPECT_THAT(verdict().reasons, ElementsAre("near reached layer 2 in 98 of 100 outcomes (98.00%), "
-                                             "below the promised 99%."));
+  EXPECT_THAT(reasons(), ElementsAre("near reached layer 2 in 98 of 100 outcomes (98.00%), "
+                                     "below the promised 99%."));
 }
 
 TEST_F(VerdictTest, AbsentPhonesAreLeftOutWhateverTheyDecodedButOverloadIsNot) {
@@ -80,11 +53,40 @@ TEST_F(VerdictTest, AbsentPhonesAreLeftOutWhateverTheyDecodedButOverloadIsNot) {
   EXPECT_EQ(told["restarts"], 4);
 }
 
+TEST_F(VerdictTest, TheHeadlineSaysWhenOverATenthWereAbsent) {
+  for (const std::uint32_t absent : {4, 5}) {
+    begin(two_hosts(8, 5));
+    for (std::uint32_t phone = 0; phone < absent; ++phone)
+      outcome(phone, 0).absent = Absence::kDown;
+    EXPECT_EQ(json()["headline"],
+              absent == 4 ? "kept" : "kept, but 12.50% of the outcomes were absent");
+  }
+}
+
+TEST_F(VerdictTest, ALayerThatWasNeverSentIsNotBlamedOnLoss) {
+  begin(two_hosts(8, 5));
+  std::filesystem::remove(run->directory().path() / "plans.db");
+  std::vector<Plan> plans{run->plan(0), run->plan(1)};
+  plans[0].allocation = {{{1, 9}, {2, 1}}, {1, 1, 1, 1, 2, 1, 1, 1, 1, 1}};
+  RunDirectory::open(run->directory().path()).add_plans(plans);
+  for (std::uint32_t phone = 0; phone < 8; ++phone) outcome(phone, 0) = kBaseOnly;
+  outcome(0, 0) = kNoLayer;
+  outcome(1, 1) = kBaseOnly;
+  run->store(batches);
+
+  const RunDirectory reopened = RunDirectory::open(run->directory().path());
+  const Json told = verdict_json(reopened.settings(), compute_verdict(reopened));
+  EXPECT_EQ(told["causes"]["loss"], 9);
+  EXPECT_EQ(told["not_sent"], 7);
+  EXPECT_EQ(told["groups"][0]["miss_causes"], (Json{{"loss", 2}, {"not_sent", 3}}));
+  EXPECT_TRUE(told["groups"][1]["miss_causes"].empty());
+}
+
 TEST_F(VerdictTest, AMissingBatchLeavesItIncompleteUntilItIsWrittenOff) {
   batches.pop_back();
   EXPECT_EQ(json()["verdict"], "incomplete");
   EXPECT_EQ(json()["unreported"], 4);
-  EXPECT_THAT(verdict().reasons, ElementsAre("host-2 has not reported segment 3."));
+  EXPECT_THAT(reasons(), ElementsAre("host-2 has not reported segment 3."));
 
   run->directory().write_off({1});
   const Json told = json();
@@ -103,7 +105,7 @@ TEST_F(VerdictTest, AReportThatArrivesAfterItsWriteOffCounts) {
 TEST_F(VerdictTest, AGroupThatWasNeverPresentLeavesItIncomplete) {
   for (Batch& each : batches) each.outcomes[2].absent = each.outcomes[3].absent = Absence::kDown;
   EXPECT_EQ(verdict().ruling, Ruling::kIncomplete);
-  EXPECT_THAT(verdict().reasons, ElementsAre("far was never present."));
+  EXPECT_THAT(reasons(), ElementsAre("far was never present."));
 }
 
 TEST_F(VerdictTest, ASecondPlanBreaksItEvenIfEveryHostHeardOnlyThatOne) {
@@ -129,7 +131,7 @@ TEST_F(VerdictTest, AReceiverMayTakeTwoSegmentsToResumeButNotThree) {
     batch(1, 3).slowest_resume = segments;
     EXPECT_EQ(verdict().ruling, segments == 2 ? Ruling::kKept : Ruling::kBroken);
   }
-  EXPECT_THAT(verdict().reasons, ElementsAre(HasSubstr("host-2 took 3 segments")));
+  EXPECT_THAT(reasons(), ElementsAre(HasSubstr("host-2 took 3 segments")));
 }
 
 TEST_F(VerdictTest, ReadsTheUnionOfTheStoresAndCountsEachCopyOnce) {
@@ -165,7 +167,7 @@ TEST_F(VerdictTest, TwoBatchesUnderOneKeyBreakIt) {
   other.cpu_time = 1s;
   run->store({other}, "collector-1");
   EXPECT_EQ(verdict().ruling, Ruling::kBroken);
-  EXPECT_THAT(verdict().reasons, Contains(HasSubstr("one key for segment 2")));
+  EXPECT_THAT(reasons(), Contains(HasSubstr("one key for segment 2")));
 }
 
 TEST_F(VerdictTest, OnlyTheBestPlacedPhonesAreJudgedAndTheRestStandApart) {

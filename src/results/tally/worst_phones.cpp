@@ -1,8 +1,9 @@
-#include "results/verdict/worst_phones.h"
+#include "results/tally/worst_phones.h"
 
 #include <algorithm>
 
-#include "core/channel/channel.h"
+#include "core/channel/loss_model.h"
+#include "results/tally/share.h"
 
 namespace layercast::inline results {
 namespace {
@@ -29,24 +30,21 @@ void enter(std::vector<JudgedPhone>& list, const JudgedPhone& result, Worse wors
 
 }  // namespace
 
-WorstPhones find_worst_phones(const Scenario& scenario, const Tally& tally) {
+WorstPhones find_worst_phones(const Scenario& scenario, const PhoneHistories& histories) {
   WorstPhones worst;
   for (std::uint32_t index = 0; index < scenario.groups.size(); ++index) {
     const Group& group = scenario.groups[index];
-    const LossRange losses = loss_range(group.loss);
     WorstPhones::OfGroup& of_group = worst.groups.emplace_back();
     for (std::uint32_t phone = group.first_phone; phone < group.first_phone + group.phones;
          ++phone) {
-      const PhoneRecord& record = tally.record_of(phone);
-      if (record.missed == 0) continue;
-      const std::uint32_t present = tally.totals().segments - record.away;
-      const JudgedPhone result{
-          .phone = phone,
-          .group = index,
-          .mean_loss = losses.at(placement(scenario.seed, phone)),
-          .present = present,
-          .reached = present - record.missed,
-          .longest_miss = {record.longest_end - record.longest_length, record.longest_end}};
+      const PhoneHistory history = histories.of(phone);
+      if (history.misses.segments() == 0) continue;
+      const JudgedPhone result{.phone = phone,
+                               .group = index,
+                               .mean_loss = mean_loss(group.loss, placement(scenario.seed, phone)),
+                               .present = history.present,
+                               .reached = history.present - history.misses.segments(),
+                               .longest_miss = history.misses.longest()};
       if (share_reached(result) < scenario.promise) ++of_group.below_promise;
       if (!of_group.worst || lower_share(result, *of_group.worst)) of_group.worst = result;
       enter(worst.by_share, result, lower_share);

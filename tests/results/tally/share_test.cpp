@@ -1,4 +1,4 @@
-#include "results/verdict/share.h"
+#include "results/tally/share.h"
 
 #include <gtest/gtest.h>
 
@@ -37,29 +37,29 @@ double coverage(double swing) {
   Random random(Stream::kLosses, {1});
   int covered = 0;
   for (int run = 0; run < 400; ++run) {
-    SegmentSample sample;
+    ShareSample sample;
     for (int segment = 0; segment < 30; ++segment) {
       const double miss = 0.01 * (1 + swing * (2 * random.uniform() - 1));
       std::uint64_t reached = 0;
       for (int phone = 0; phone < 1000; ++phone) reached += random.uniform() >= miss;
-      sample.add(reached, 1000);
+      sample.add_segment(reached, 1000);
     }
     covered += sample.interval()->low <= 0.99 && 0.99 <= sample.interval()->high;
   }
   return covered / 400.0;
 }
 
-TEST(SegmentSample, HoldsTheTruthAsOftenAsItClaimsEvenWhenPhonesMissTogether) {
+TEST(ShareSample, HoldsTheTruthAsOftenAsItClaimsEvenWhenPhonesMissTogether) {
   EXPECT_NEAR(coverage(0), 0.96, 0.03);
   EXPECT_NEAR(coverage(1), 0.95, 0.03);
 }
 
-TEST(SegmentSample, NeedsTwoSegmentsAndClaimsNoCertaintyWithoutAMiss) {
-  SegmentSample sample;
-  sample.add(100, 100);
-  sample.add(0, 0);
+TEST(ShareSample, NeedsTwoSegmentsAndClaimsNoCertaintyWithoutAMiss) {
+  ShareSample sample;
+  sample.add_segment(100, 100);
+  sample.add_segment(0, 0);
   EXPECT_FALSE(sample.interval());
-  for (int segment = 1; segment < 30; ++segment) sample.add(100, 100);
+  for (int segment = 1; segment < 30; ++segment) sample.add_segment(100, 100);
   EXPECT_NEAR(sample.interval()->low, 0.9986, 1e-4);
   EXPECT_EQ(sample.interval()->high, 1);
 }

@@ -5,7 +5,7 @@
 #include <optional>
 #include <vector>
 
-#include "results/verdict/tally.h"
+#include "results/tally/phone_histories.h"
 
 namespace layercast::inline results {
 
@@ -32,6 +32,6 @@ struct WorstPhones {
   std::vector<JudgedPhone> by_longest_miss;
 };
 
-WorstPhones find_worst_phones(const Scenario& scenario, const Tally& tally);
+WorstPhones find_worst_phones(const Scenario& scenario, const PhoneHistories& histories);
 
 }  // namespace layercast::inline results

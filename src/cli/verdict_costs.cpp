@@ -1,0 +1,86 @@
+#include "cli/verdict_costs.h"
+
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+
+#include <cmath>
+
+#include "cli/table.h"
+#include "results/verdict/words.h"
+
+namespace layercast::inline cli {
+namespace {
+
+// The JSON and the page have them all.
+constexpr std::size_t kFaultsListed = 20;
+
+std::string told(const EventCost& cost) {
+  if (cost.segments.empty()) return "it lies outside the run";
+  if (cost.missed == 0) return "no phone missed its target";
+  std::string text =
+      fmt::format("{} missed {} in {}", counted(cost.phones_missed, "phone"),
+                  counted(cost.missed, "outcome"), describe(cost.missed_segments, "segment"));
+  if (!cost.usual_missed) return text;
+  return fmt::format("{}, where {} would be usual", text,
+                     with_commas(std::llround(*cost.usual_missed)));
+}
+
+std::string told(const std::optional<FaultCost>& cost) {
+  if (!cost) return "nothing";
+  NamedCounts harm = named_counts<Absence>(cost->absences);
+  std::ranges::copy(named_counts<Cause>(cost->causes), std::back_inserter(harm));
+  if (cost->unreported > 0) harm.emplace_back("unreported", cost->unreported);
+  std::string text = fmt::format("{} in {}: {}", counted(cost->phones, "phone"),
+                                 describe(cost->segments, "segment"), listed(harm));
+  if (const std::uint64_t missed = sum_of(cost->missed); missed > 0) {
+    text += fmt::format(", of which {} missed the target", with_commas(missed));
+  }
+  if (cost->faults.size() > 1) {
+    text += fmt::format(", shared with {}", counted(cost->faults.size() - 1, "other fault"));
+  }
+  return text;
+}
+
+}  // namespace
+
+void print_events(const Scenario& scenario, const Totals& totals) {
+  if (scenario.events.empty()) return;
+  std::vector<Row> shares{{"Event", "Group", "Reached during it", "Outside events"}};
+  std::vector<std::string> costs;
+  for (std::size_t index = 0; index < scenario.events.size(); ++index) {
+    const ChannelEvent& event = scenario.events[index];
+    const std::string name = fmt::format("At {:g} s for {:g} s", event.at_s, event.for_s);
+    for (const std::size_t group : event.groups) {
+      shares.push_back({name, scenario.groups[group].name,
+                        shown(totals.events[index].groups[group].share()),
+                        shown(totals.groups[group].outside_events.share())});
+    }
+    costs.push_back(fmt::format("{}, {}.", name, told(totals.events[index])));
+  }
+  fmt::print("\n");
+  print_table(shares, 2);
+  fmt::print("{}\n", fmt::join(costs, "\n"));
+}
+
+void print_faults(const Verdict& verdict) {
+  const std::vector<NodeEvent>& faults = verdict.log.events;
+  if (faults.empty() && !verdict.unexplained) return;
+  std::vector<Row> rows{{"Fault", "Cost"}};
+  std::size_t unlisted = 0;
+  for (std::size_t index = 0; index < faults.size(); ++index) {
+    const bool of_no_interest = faults.size() > kFaultsListed && !verdict.fault_costs[index];
+    if (of_no_interest || rows.size() > kFaultsListed) {
+      ++unlisted;
+      continue;
+    }
+    const NodeEvent& fault = faults[index];
+    rows.push_back({fmt::format("At {:.1f} s, {}: {}", fault.at_s, fault.node, fault.what),
+                    told(verdict.fault_costs[index])});
+  }
+  if (unlisted > 0) rows.push_back({fmt::format("{} more", unlisted), "see the page, or --json"});
+  if (verdict.unexplained) rows.push_back({"No known fault", told(verdict.unexplained)});
+  fmt::print("\n");
+  print_table(rows, 2);
+}
+
+}  // namespace layercast::inline cli

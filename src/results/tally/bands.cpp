@@ -1,0 +1,41 @@
+#include "results/tally/bands.h"
+
+#include <algorithm>
+
+#include "core/channel/loss_model.h"
+#include "core/scenario/limits.h"
+
+namespace layercast::inline results {
+namespace {
+
+constexpr std::uint32_t kTenths = 10;
+static_assert(kMaxGroups * (kTenths + 1) <= UINT16_MAX);
+
+}  // namespace
+
+Bands::Bands(const RunSettings& settings) : hosts_(settings.hosts) {
+  for (std::uint32_t group = 0; group < settings.scenario.groups.size(); ++group) {
+    add_group(settings.scenario, group);
+  }
+}
+
+void Bands::add_group(const Scenario& scenario, std::uint32_t index) {
+  const Group& group = scenario.groups[index];
+  const LossRange losses = loss_range(group.loss);
+  const std::uint32_t judged = losses.best < losses.worst ? kTenths : 1;
+  const std::size_t first = bands_.size();
+  bands_.insert(bands_.end(), judged, {.group = index, .needs = group.target_layer});
+  bands_.push_back({.group = index, .judged = false});
+
+  for (std::uint32_t phone = group.first_phone; phone < group.first_phone + group.phones; ++phone) {
+    const double place = placement(scenario.seed, phone);
+    const auto tenth = static_cast<std::uint32_t>(std::min(place / group.coverage, 1.0) * judged);
+    const std::size_t number =
+        first + (place < group.coverage ? std::min(tenth, judged - 1) : judged);
+    Band& band = bands_[number];
+    band.mean_loss += (mean_loss(group.loss, place) - band.mean_loss) / ++band.phones;
+    hosts_[phone % hosts_.size()].push_back(number);
+  }
+}
+
+}  // namespace layercast::inline results

@@ -1,0 +1,78 @@
+#include "results/tally/event_costs.h"
+
+#include <algorithm>
+
+namespace layercast::inline results {
+
+EventCosts::EventCosts(const RunSettings& settings, const Bands& bands)
+    : events_(settings.scenario.events),
+      bands_(bands),
+      open_(settings.scenario.groups.size()),
+      open_before_(open_),
+      miss_ends_(settings.hosts) {
+  const Scenario& scenario = settings.scenario;
+  for (const ChannelEvent& event : events_) {
+    const Range during = scenario.times().segments_on_air(from_seconds(event.at_s),
+                                                          from_seconds(event.at_s + event.for_s));
+    const std::uint64_t end = std::min<std::uint64_t>(during.end, scenario.segments);
+    costs_.push_back({.segments = {std::min(during.begin, end), end},
+                      .groups = std::vector<Counts>(scenario.groups.size())});
+  }
+}
+
+void EventCosts::add(const SegmentOutcomes& outcomes, const SentLayers& sent,
+                     std::span<const Counts> groups) {
+  std::swap(open_, open_before_);
+  for (std::vector<std::size_t>& open : open_) open.clear();
+  bool any_missed = false;
+  for (std::size_t index = 0; index < costs_.size(); ++index) {
+    EventCost& cost = costs_[index];
+    if (outcomes.segment < cost.segments.begin || outcomes.segment >= cost.segments.end) continue;
+    for (std::size_t group = 0; group < groups.size(); ++group) {
+      cost.groups[group].add(groups[group]);
+    }
+    for (const std::size_t group : events_[index].groups) {
+      open_[group].push_back(index);
+      if (groups[group].misses.by_channel() == 0) continue;
+      any_missed = true;
+      cost.missed += groups[group].misses.by_channel();
+      cost.missed_segments.add(Range::only(outcomes.segment));
+    }
+  }
+  if (any_missed) count_phones(outcomes, sent);
+}
+
+void EventCosts::count_phones(const SegmentOutcomes& outcomes, const SentLayers& sent) {
+  for (std::uint32_t host = 0; host < outcomes.hosts.size(); ++host) {
+    const std::vector<Outcome>& seats = outcomes.hosts[host].seats;
+    miss_ends_[host].resize(bands_.of_host(host).size());
+    for (std::size_t seat = 0; seat < seats.size(); ++seat) {
+      const Outcome outcome = seats[seat];
+      const Band& band = bands_.of_seat(host, seat);
+      if (outcome.layer >= band.needs || outcome.absent != Absence::kPresent) continue;
+      const bool lost = outcome.cause == Cause::kLoss && !sent.is_ceiling(outcome.layer);
+      if (!lost && outcome.cause != Cause::kRank) continue;
+      std::uint32_t& miss_end = miss_ends_[host][seat];
+      for (const std::size_t event : open_[band.group]) {
+        if (miss_end <= costs_[event].segments.begin) ++costs_[event].phones_missed;
+      }
+      miss_end = outcomes.segment + 1;
+    }
+  }
+}
+
+std::vector<EventCost> EventCosts::costs(std::span<const Counts> outside_events) const {
+  std::vector<EventCost> costs = costs_;
+  for (std::size_t index = 0; index < costs.size(); ++index) {
+    std::optional<double>& usual = costs[index].usual_missed = 0;
+    for (const std::size_t group : events_[index].groups) {
+      const Counts& outside = outside_events[group];
+      const std::optional<double> rate = share_of(outside.misses.by_channel(), outside.present());
+      const auto present = static_cast<double>(costs[index].groups[group].present());
+      usual = usual && rate ? std::optional(*usual + *rate * present) : std::nullopt;
+    }
+  }
+  return costs;
+}
+
+}  // namespace layercast::inline results

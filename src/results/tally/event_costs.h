@@ -1,0 +1,58 @@
+// How the groups fared during each of the scenario's events.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "results/outcomes/merge.h"
+#include "results/tally/bands.h"
+#include "results/tally/counts.h"
+#include "results/tally/sent_layers.h"
+
+namespace layercast::inline results {
+
+struct EventCost {
+  // Those that may have had a packet on air during it.
+  Range segments;
+  // The judged phones of every group in them.
+  std::vector<Counts> groups;
+
+  // The rest is of the struck groups' judged phones, and of misses by loss or rank alone. So no
+  // fault's harm is in it.
+  std::uint64_t missed = 0;
+  std::uint32_t phones_missed = 0;
+  RangeSet missed_segments;
+  // What `missed` would be at the groups' rates outside events, if they were ever outside one.
+  std::optional<double> usual_missed;
+};
+
+class EventCosts {
+ public:
+  // Keeps references to both.
+  EventCosts(const RunSettings& settings, const Bands& bands);
+
+  // Takes the segments in order, from 0, with the counts of each group's judged phones.
+  void add(const SegmentOutcomes& outcomes, const SentLayers& sent, std::span<const Counts> groups);
+
+  // These two are of the last segment added.
+  bool strikes(std::size_t group) const { return !open_[group].empty(); }
+  bool changed_for(std::size_t group) const { return open_[group] != open_before_[group]; }
+
+  std::vector<EventCost> costs(std::span<const Counts> outside_events) const;
+
+ private:
+  void count_phones(const SegmentOutcomes& outcomes, const SentLayers& sent);
+
+  const std::vector<ChannelEvent>& events_;
+  const Bands& bands_;
+  std::vector<EventCost> costs_;
+  // For each group, the events that strike it.
+  std::vector<std::vector<std::size_t>> open_;
+  std::vector<std::vector<std::size_t>> open_before_;
+  // By host and seat: one past the segment of the phone's last miss during an event.
+  std::vector<std::vector<std::uint32_t>> miss_ends_;
+};
+
+}  // namespace layercast::inline results

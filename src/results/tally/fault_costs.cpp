@@ -1,0 +1,209 @@
+#include "results/tally/fault_costs.h"
+
+#include <algorithm>
+
+#include "results/format/host_name.h"
+
+namespace layercast::inline results {
+namespace {
+
+// A batch is sealed after its deadline, and a death is logged only once it has been noticed.
+constexpr Duration kSealingAndNotice = std::chrono::seconds(2);
+
+Duration end_of(const NodeEvent& fault) {
+  const bool never_came_back = fault.what == "unreachable" && fault.for_s == 0;
+  return never_came_back ? Duration::max() : from_seconds(fault.at_s + fault.for_s);
+}
+
+template <typename Numbers>
+void add_each(Numbers& sums, const Numbers& more) {
+  std::ranges::transform(sums, more, sums.begin(), std::plus{});
+}
+
+}  // namespace
+
+FaultCosts::FaultCosts(const RunSettings& settings, const Bands& bands,
+                       std::span<const NodeEvent> log, const std::set<std::uint32_t>& written_off)
+    : scenario_(settings.scenario),
+      bands_(bands),
+      log_(log),
+      written_off_(written_off),
+      episodes_(settings.hosts) {
+  for (std::size_t number = 0; number < log.size(); ++number) {
+    by_node_[log[number].node].push_back(number);
+  }
+}
+
+void FaultCosts::add(const SegmentOutcomes& outcomes, const SentLayers& sent) {
+  segment_ = outcomes.segment;
+  for (std::uint32_t host = 0; host < outcomes.hosts.size(); ++host) {
+    const std::vector<Outcome>& seats = outcomes.hosts[host].seats;
+    for (std::size_t seat = 0; seat < seats.size(); ++seat) {
+      const Outcome outcome = seats[seat];
+      if (outcome.absent == Absence::kPresent && outcome.cause <= Cause::kRank) continue;
+      const Band& band = bands_.of_seat(host, seat);
+      const std::optional<Harm> harm = harm_in(outcome, band, sent);
+      if (!harm) continue;
+      FaultCost& cost = charge(*harm, host, seat);
+      if (outcome.absent != Absence::kPresent) {
+        ++cost.absences[static_cast<std::size_t>(outcome.absent)];
+        continue;
+      }
+      ++cost.causes[static_cast<std::size_t>(outcome.cause)];
+      if (outcome.layer < band.needs) ++cost.missed[band.group];
+    }
+    if (!seats.empty()) continue;
+    for (std::size_t seat = 0; seat < bands_.of_host(host).size(); ++seat) {
+      FaultCost& cost = charge(kUnreported, host, seat);
+      const Band& band = bands_.of_seat(host, seat);
+      ++cost.unreported;
+      if (band.needs > 0 && written_off_.contains(host)) ++cost.missed[band.group];
+    }
+  }
+}
+
+std::optional<FaultCosts::Harm> FaultCosts::harm_in(Outcome outcome, const Band& band,
+                                                    const SentLayers& sent) const {
+  switch (outcome.absent) {
+    case Absence::kDown:
+      return kDown;
+    case Absence::kPaused:
+      return kPaused;
+    case Absence::kCutOff:
+      return kCutOff;
+    case Absence::kPresent:
+      break;
+  }
+  if (sent.is_ceiling(outcome.layer)) return std::nullopt;
+  if (outcome.cause != Cause::kFailed) return outcome.cause == Cause::kOffAir ? kOffAir : kLate;
+  // A channel that corrupts packets fails verification by itself.
+  return scenario_.groups[band.group].loss.corrupt > 0 ? std::nullopt : std::optional(kFailed);
+}
+
+FaultCost& FaultCosts::charge(Harm harm, std::uint32_t host, std::size_t seat) {
+  Episode& episode = episodes_[host][harm];
+  if (episode.end <= segment_) {
+    const FaultNumbers faults = blame(harm, host);
+    Account& account = accounts_[faults];
+    account.cost.faults = faults;
+    account.cost.missed.resize(scenario_.groups.size());
+    account.cost.hosts.add(Range::only(host));
+    account.cost.segments.add(Range::only(segment_));
+    account.harmed[host].resize(bands_.of_host(host).size());
+    episode = {segment_ + 1, &account, &account.harmed[host]};
+  }
+  (*episode.harmed)[seat] = true;
+  return episode.account->cost;
+}
+
+FaultNumbers FaultCosts::blame(Harm harm, std::uint32_t host) const {
+  const auto going_on = [&](const Episode& episode) {
+    return episode.account != nullptr && episode.end >= segment_;
+  };
+  const Episode& before = episodes_[host][harm];
+  const Duration from = scenario_.start_of(segment_);
+  const auto of_the_host = [&](Duration slack) {
+    FaultNumbers faults = faults_of(host_name(host), from, scenario_.deadline_of(segment_) + slack);
+    std::erase_if(faults, [&](std::size_t fault) { return !can_do(log_[fault], harm); });
+    return faults;
+  };
+
+  // A host that was late already needs no fault to be late.
+  if (harm == kLate && going_on(before) && before.account->cost.faults.empty()) return {};
+  FaultNumbers faults = of_the_host({});
+  if (faults.empty() && (harm == kOffAir || harm == kLate)) faults = of_the_air();
+  if (!faults.empty()) return faults;
+  if (going_on(before) && !before.account->cost.faults.empty()) return before.account->cost.faults;
+  if (harm != kLate) return of_the_host(kSealingAndNotice);
+
+  // A host that recovers from any harm may lack slots a little longer.
+  const auto other = std::ranges::find_if(episodes_[host], going_on);
+  return other != episodes_[host].end() ? other->account->cost.faults : FaultNumbers{};
+}
+
+bool FaultCosts::can_do(const NodeEvent& fault, Harm harm) const {
+  if (harm == kOffAir) return false;
+  if (harm == kLate || fault.what == "unreachable") return true;
+  if (harm == kUnreported && end_of(fault) > scenario_.deadline_of(scenario_.segments - 1)) {
+    return true;
+  }
+  if (fault.what == "pause") return harm == kPaused;
+  if (fault.what == "cut") return harm == kCutOff;
+  if (fault.what == "died") return harm == kDown || harm == kFailed || harm == kUnreported;
+  return harm == kDown;
+}
+
+FaultNumbers FaultCosts::faults_of(const std::string& node, Duration from, Duration to) const {
+  const auto found = by_node_.find(node);
+  if (found == by_node_.end()) return {};
+  FaultNumbers faults = found->second;
+  std::erase_if(faults, [&](std::size_t fault) {
+    return from_seconds(log_[fault].at_s) > to || end_of(log_[fault]) < from;
+  });
+  return faults;
+}
+
+FaultNumbers FaultCosts::of_any_two(std::span<const std::string> nodes, Duration from,
+                                    Duration to) const {
+  FaultNumbers faults;
+  std::uint32_t struck = 0;
+  for (const std::string& node : nodes) {
+    const FaultNumbers its = faults_of(node, from, to);
+    faults.insert(faults.end(), its.begin(), its.end());
+    if (!its.empty()) ++struck;
+  }
+  std::ranges::sort(faults);
+  return struck >= 2 ? faults : FaultNumbers{};
+}
+
+FaultNumbers FaultCosts::of_the_air() const {
+  static const std::array<std::string, 2> kTowers{"tower-1", "tower-2"};
+  static const std::array<std::string, 3> kStores{"store-1", "store-2", "store-3"};
+  const Duration start = scenario_.start_of(segment_);
+  const FaultNumbers towers = of_any_two(kTowers, start, scenario_.times().block_end(segment_));
+  // To cost a plan, the store must be out for about all the time in which that could be committed.
+  const Duration midway = start - scenario_.start_of(scenario_.plan_ahead) / 2;
+  return towers.empty() ? of_any_two(kStores, midway, midway) : towers;
+}
+
+std::optional<FaultCost> FaultCosts::sum(std::span<const Account* const> accounts) {
+  if (accounts.empty()) return std::nullopt;
+  FaultCost sum{.missed = std::vector<std::uint64_t>(accounts.front()->cost.missed.size())};
+  std::set<std::size_t> faults;
+  std::map<std::uint32_t, std::vector<bool>> harmed;
+  for (const Account* account : accounts) {
+    const FaultCost& cost = account->cost;
+    faults.insert(cost.faults.begin(), cost.faults.end());
+    sum.hosts.add(cost.hosts);
+    sum.segments.add(cost.segments);
+    add_each(sum.absences, cost.absences);
+    add_each(sum.causes, cost.causes);
+    add_each(sum.missed, cost.missed);
+    sum.unreported += cost.unreported;
+    for (const auto& [host, seats] : account->harmed) {
+      harmed[host].resize(seats.size());
+      std::transform(seats.begin(), seats.end(), harmed[host].begin(), harmed[host].begin(),
+                     std::logical_or{});
+    }
+  }
+  sum.faults.assign(faults.begin(), faults.end());
+  for (const auto& [host, seats] : harmed) sum.phones += std::ranges::count(seats, true);
+  return sum;
+}
+
+std::vector<std::optional<FaultCost>> FaultCosts::costs() const {
+  std::vector<std::vector<const Account*>> accounts(log_.size());
+  for (const auto& [faults, account] : accounts_) {
+    for (const std::size_t fault : faults) accounts[fault].push_back(&account);
+  }
+  std::vector<std::optional<FaultCost>> costs(log_.size());
+  std::ranges::transform(accounts, costs.begin(), sum);
+  return costs;
+}
+
+std::optional<FaultCost> FaultCosts::unexplained() const {
+  const auto found = accounts_.find({});
+  return found == accounts_.end() ? std::nullopt : sum(std::array{&found->second});
+}
+
+}  // namespace layercast::inline results

@@ -1,0 +1,111 @@
+// Which phones and segments each fault cost.
+//
+// An outcome is harmed if it is absent or unreported, or if something other than its channel
+// stopped it. Each kind of harm is evidence of only some faults:
+//
+//   down           its host was killed, or died
+//   paused         its host was paused
+//   cut_off        its host was cut
+//   failed         its host died
+//   unreported     its host died, or had a fault that outlasted the run
+//   off_air        both towers had a fault; or else two store members had, while its plan was due
+//   missed, feed   any fault of its host; or else as for off_air
+//
+// A host that was only seen to be unreachable fits every kind. The fault must overlap the time from
+// the segment's start to its deadline, or the harm must have gone on without a break since it did.
+// All other harm is unexplained: no fault is named for being near in time.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <set>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "results/outcomes/merge.h"
+#include "results/storage/run_directory.h"
+#include "results/tally/bands.h"
+#include "results/tally/counts.h"
+#include "results/tally/sent_layers.h"
+
+namespace layercast::inline results {
+
+// Places in the run's log, in rising order.
+using FaultNumbers = std::vector<std::size_t>;
+
+struct FaultCost {
+  // Several if some of the harm took more than one, or fits more than one. None if unexplained.
+  FaultNumbers faults;
+  std::uint32_t phones = 0;
+  RangeSet hosts;
+  RangeSet segments;
+  AbsenceCounts absences{};
+  // Of the present ones.
+  std::array<std::uint64_t, kCauses> causes{};
+  // Written off or not.
+  std::uint64_t unreported = 0;
+  // For each group, the judged outcomes among these that count against its promise.
+  std::vector<std::uint64_t> missed;
+};
+
+class FaultCosts {
+ public:
+  // Keeps references to all.
+  FaultCosts(const RunSettings& settings, const Bands& bands, std::span<const NodeEvent> log,
+             const std::set<std::uint32_t>& written_off);
+
+  // Takes the segments in order, from 0.
+  void add(const SegmentOutcomes& outcomes, const SentLayers& sent);
+
+  // For each fault of the log, all the harm in which it had a part.
+  std::vector<std::optional<FaultCost>> costs() const;
+  std::optional<FaultCost> unexplained() const;
+
+ private:
+  enum Harm : std::uint8_t {
+    kDown,
+    kPaused,
+    kCutOff,
+    kFailed,
+    kUnreported,
+    kOffAir,
+    kLate,
+    kHarms
+  };
+
+  struct Account {
+    FaultCost cost;
+    // By host and seat.
+    std::map<std::uint32_t, std::vector<bool>> harmed;
+  };
+  // One kind of harm on one host, as far as it has gone on.
+  struct Episode {
+    std::uint32_t end = 0;
+    Account* account = nullptr;
+    std::vector<bool>* harmed = nullptr;
+  };
+
+  std::optional<Harm> harm_in(Outcome outcome, const Band& band, const SentLayers& sent) const;
+  FaultCost& charge(Harm harm, std::uint32_t host, std::size_t seat);
+  FaultNumbers blame(Harm harm, std::uint32_t host) const;
+  bool can_do(const NodeEvent& fault, Harm harm) const;
+  FaultNumbers faults_of(const std::string& node, Duration from, Duration to) const;
+  FaultNumbers of_any_two(std::span<const std::string> nodes, Duration from, Duration to) const;
+  FaultNumbers of_the_air() const;
+  static std::optional<FaultCost> sum(std::span<const Account* const> accounts);
+
+  const Scenario& scenario_;
+  const Bands& bands_;
+  std::span<const NodeEvent> log_;
+  const std::set<std::uint32_t>& written_off_;
+  std::map<std::string, FaultNumbers> by_node_;
+  std::uint32_t segment_ = 0;
+  std::map<FaultNumbers, Account> accounts_;
+  // By host.
+  std::vector<std::array<Episode, kHarms>> episodes_;
+};
+
+}  // namespace layercast::inline results

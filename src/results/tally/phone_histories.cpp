@@ -1,0 +1,67 @@
+#include "results/tally/phone_histories.h"
+
+namespace layercast::inline results {
+namespace {
+
+// Stands for the layer of a phone that was not present.
+constexpr std::uint8_t kAway = UINT8_MAX;
+
+}  // namespace
+
+void Streaks::add(std::uint32_t segment) {
+  ++segments_;
+  length_ = end_ == segment ? length_ + 1 : 1;
+  if (length_ == 1) ++count_;
+  end_ = segment + 1;
+  if (length_ > longest_length_) {
+    longest_length_ = length_;
+    longest_end_ = end_;
+  }
+}
+
+PhoneHistories::PhoneHistories(const Bands& bands, std::uint32_t hosts) : bands_(bands) {
+  for (std::uint32_t host = 0; host < hosts; ++host) {
+    const std::size_t seats = bands.of_host(host).size();
+    hosts_.push_back({std::vector(seats, kAway), std::vector<std::uint32_t>(seats),
+                      std::vector<Troubles>(seats)});
+  }
+}
+
+void PhoneHistories::add(std::uint32_t host, std::span<const Outcome> seats) {
+  OfHost& phones = hosts_[host];
+  const std::uint32_t segment = phones.segments++;
+  // As spans, so that a write to one byte need not reload the others' addresses.
+  const std::span last_layers(phones.last_layers);
+  const std::span switches(phones.switches);
+  const std::span troubles(phones.troubles);
+  const std::span bands = bands_.all();
+  const std::span numbers = bands_.of_host(host);
+  for (std::size_t seat = 0; seat < seats.size(); ++seat) {
+    const Outcome outcome = seats[seat];
+    if (outcome.absent != Absence::kPresent) {
+      last_layers[seat] = kAway;
+      ++troubles[seat].away;
+      continue;
+    }
+    const std::uint8_t last = last_layers[seat];
+    switches[seat] += last != kAway && last != outcome.layer ? 1 : 0;
+    last_layers[seat] = outcome.layer;
+    if (outcome.layer < bands[numbers[seat]].needs) troubles[seat].misses.add(segment);
+    if (outcome.layer == 0) troubles[seat].stalls.add(segment);
+  }
+}
+
+void PhoneHistories::add_alike(std::uint32_t host, Outcome outcome) {
+  add(host, std::vector(bands_.of_host(host).size(), outcome));
+}
+
+PhoneHistory PhoneHistories::of(std::uint32_t phone) const {
+  const std::uint32_t host = phone % hosts_.size();
+  const std::uint32_t seat = phone / hosts_.size();
+  const OfHost& phones = hosts_[host];
+  const Troubles& troubles = phones.troubles[seat];
+  return {bands_.of_seat(host, seat), phones.segments - troubles.away, troubles.misses,
+          troubles.stalls, phones.switches[seat]};
+}
+
+}  // namespace layercast::inline results

@@ -1,0 +1,75 @@
+// What each phone has been through, in a few numbers however long the run is.
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "core/base/ranges.h"
+#include "core/phone/outcome.h"
+#include "results/tally/bands.h"
+
+namespace layercast::inline results {
+
+// Segments of one kind. A streak is as many of them as lie in a row.
+class Streaks {
+ public:
+  // In rising order.
+  void add(std::uint32_t segment);
+
+  std::uint32_t segments() const { return segments_; }
+  std::uint32_t count() const { return count_; }
+  // The first of the longest.
+  Range longest() const { return {longest_end_ - longest_length_, longest_end_}; }
+
+ private:
+  std::uint32_t segments_ = 0;
+  std::uint32_t count_ = 0;
+  std::uint32_t end_ = 0;
+  std::uint32_t length_ = 0;
+  std::uint32_t longest_end_ = 0;
+  std::uint32_t longest_length_ = 0;
+};
+
+// A segment for which the phone was absent or unreported ends a streak, and is no switch.
+struct PhoneHistory {
+  const Band& band;
+  std::uint32_t present;
+  // Present, and below the band's `needs`.
+  const Streaks& misses;
+  // Present, with no layer.
+  const Streaks& stalls;
+  // Segments in which its layer was not that of the one before.
+  std::uint32_t switches;
+};
+
+class PhoneHistories {
+ public:
+  // Keeps a reference to the bands.
+  PhoneHistories(const Bands& bands, std::uint32_t hosts);
+
+  // Each host gets one of these two for each segment, in order from 0.
+  void add(std::uint32_t host, std::span<const Outcome> seats);
+  void add_alike(std::uint32_t host, Outcome outcome);
+
+  PhoneHistory of(std::uint32_t phone) const;
+
+ private:
+  struct Troubles {
+    Streaks misses;
+    Streaks stalls;
+    std::uint32_t away = 0;
+  };
+  // By seat. An ordinary outcome touches only the 5 bytes of the first two.
+  struct OfHost {
+    std::vector<std::uint8_t> last_layers;
+    std::vector<std::uint32_t> switches;
+    std::vector<Troubles> troubles;
+    std::uint32_t segments = 0;
+  };
+
+  const Bands& bands_;
+  std::vector<OfHost> hosts_;
+};
+
+}  // namespace layercast::inline results

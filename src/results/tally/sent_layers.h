@@ -1,0 +1,26 @@
+#pragma once
+
+#include <bitset>
+
+#include "core/coding/plan.h"
+
+namespace layercast::inline results {
+
+// Which layers of a segment had enough packets for a phone that lost none. All, without a plan.
+class SentLayers {
+ public:
+  SentLayers() = default;
+  explicit SentLayers(const Allocation& allocation) {
+    for (std::size_t index = 0; index < allocation.layers.size(); ++index) {
+      unsent_[index] = allocation.layers[index].packets < allocation.layers[index].source_packets;
+    }
+  }
+
+  // Whether no phone could have got any higher.
+  bool is_ceiling(std::size_t layer) const { return unsent_[layer]; }
+
+ private:
+  std::bitset<kMaxLayers + 1> unsent_;
+};
+
+}  // namespace layercast::inline results

@@ -1,0 +1,175 @@
+#include "results/tally/tally.h"
+
+#include <algorithm>
+#include <numeric>
+#include <utility>
+
+#include "core/base/bytes.h"
+#include "core/scenario/source.h"
+#include "results/tally/correlation.h"
+
+namespace layercast::inline results {
+namespace {
+
+constexpr std::uint32_t kMaxTimeBuckets = 600;
+
+// For each layer from 0, the bitrate of it and all below it.
+std::vector<double> kbps_by_layer(const Scenario& scenario, std::uint32_t segment) {
+  std::vector<double> kbps{0};
+  for (const std::uint32_t bytes : layer_sizes(scenario, segment)) {
+    kbps.push_back(kbps.back() + 8.0 * bytes / scenario.segment_ms);
+  }
+  return kbps;
+}
+
+}  // namespace
+
+std::uint32_t GroupTally::judged_phones() const {
+  std::uint32_t phones = 0;
+  for (const Band& band : bands) phones += band.phones;
+  return phones;
+}
+
+const BandTally& GroupTally::worst_band() const {
+  return *std::find_if(bands.rbegin(), bands.rend() - 1,
+                       [](const Band& band) { return band.phones > 0; });
+}
+
+Tally::Tally(const RunSettings& settings, const Bands& bands, std::set<std::uint32_t> written_off)
+    : scenario_(settings.scenario),
+      bands_(bands),
+      written_off_(std::move(written_off)),
+      cells_(bands.all().size()),
+      band_counts_(bands.all().size()),
+      histories_(bands, settings.hosts),
+      events_(settings, bands) {
+  totals_.groups.resize(scenario_.groups.size());
+  for (std::size_t group = 0; group < scenario_.groups.size(); ++group) {
+    samples_.emplace_back(correlation_of(scenario_, group));
+  }
+}
+
+void Tally::add(const SegmentOutcomes& outcomes, const SentLayers& sent) {
+  for (std::uint32_t host = 0; host < outcomes.hosts.size(); ++host) {
+    if (outcomes.hosts[host].seats.empty()) {
+      count_unreported(host);
+    } else {
+      count_reported(host, outcomes.hosts[host].seats);
+    }
+  }
+  TimeBucket& bucket = current_bucket();
+  const std::vector<Counts> judged = close_cells(sent, bucket.all);
+  events_.add(outcomes, sent, judged);
+  for (std::size_t index = 0; index < judged.size(); ++index) {
+    const Counts& counts = judged[index];
+    bucket.groups[index].add(counts);
+    totals_.groups[index].judged.add(counts);
+    if (!events_.strikes(index)) totals_.groups[index].outside_events.add(counts);
+    if (events_.changed_for(index)) samples_[index].begin_period();
+    samples_[index].add_segment(counts.reached, counts.present());
+  }
+  totals_.measurements.add(outcomes.measurements);
+  bucket.slowest_decode =
+      std::max(bucket.slowest_decode, outcomes.measurements.decode_times.quantile(1));
+  bucket.segments.end = ++totals_.segments;
+}
+
+void Tally::count_reported(std::uint32_t host, std::span<const Outcome> seats) {
+  const std::span numbers = bands_.of_host(host);
+  for (std::size_t seat = 0; seat < seats.size(); ++seat) {
+    const Outcome outcome = seats[seat];
+    Cell& cell = cells_[numbers[seat]];
+    if (outcome.absent == Absence::kPresent) {
+      ++cell.present[outcome.layer][static_cast<std::size_t>(outcome.cause)];
+    } else {
+      ++cell.others.absent;
+      ++totals_.absences[static_cast<std::size_t>(outcome.absent)];
+    }
+  }
+  histories_.add(host, seats);
+}
+
+void Tally::count_unreported(std::uint32_t host) {
+  const bool written_off = written_off_.contains(host);
+  for (const std::uint16_t band : bands_.of_host(host)) {
+    ++(written_off ? cells_[band].others.written_off : cells_[band].others.unreported);
+  }
+  histories_.add_alike(host, {.absent = written_off ? Absence::kPresent : Absence::kDown});
+}
+
+TimeBucket& Tally::current_bucket() {
+  if (totals_.segments % divide_up(scenario_.segments, kMaxTimeBuckets) == 0) {
+    totals_.timeline.push_back({.segments = {totals_.segments, totals_.segments},
+                                .groups = std::vector<Counts>(totals_.groups.size())});
+  }
+  return totals_.timeline.back();
+}
+
+Counts Tally::empty_cell(std::size_t band, const SentLayers& sent) {
+  const std::uint32_t target = scenario_.groups[bands_.all()[band].group].target_layer;
+  Counts counts = std::exchange(cells_[band].others, {});
+  counts.layers[0] = counts.written_off;
+  for (std::uint32_t layer = 0; layer <= scenario_.video.layers(); ++layer) {
+    const auto present = std::exchange(cells_[band].present[layer], {});
+    CauseCounts causes;
+    std::ranges::copy(present, causes.by_cause.begin());
+    if (sent.is_ceiling(layer)) causes.not_sent = present[static_cast<std::size_t>(Cause::kLoss)];
+    totals_.causes.add(causes);
+    counts.layers[layer] += std::reduce(present.begin(), present.end());
+    if (layer < target) {
+      counts.misses.add(causes);
+    } else {
+      counts.reached += counts.layers[layer];
+    }
+  }
+  return counts;
+}
+
+// Moves each cell's counts to the sums that they belong to, and returns each group's judged ones.
+std::vector<Counts> Tally::close_cells(const SentLayers& sent, Counts& all) {
+  const std::vector<double> kbps = kbps_by_layer(scenario_, totals_.segments);
+  std::vector<Counts> judged(totals_.groups.size());
+  for (std::size_t number = 0; number < cells_.size(); ++number) {
+    const Band& band = bands_.all()[number];
+    if (band.phones == 0) continue;
+    Counts counts = empty_cell(number, sent);
+    counts.kbps = std::inner_product(kbps.begin(), kbps.end(), counts.layers.begin(), 0.0);
+    band_counts_[number].add(counts);
+    all.add(counts);
+    totals_.all.add(counts);
+    if (band.judged) judged[band.group].add(counts);
+  }
+  return judged;
+}
+
+// Adds what follows from the phones' histories.
+void Tally::complete(std::uint32_t index, GroupTally& tally) const {
+  const Group& group = scenario_.groups[index];
+  ShareSample sample = samples_[index];
+  for (std::uint32_t phone = group.first_phone; phone < group.first_phone + group.phones; ++phone) {
+    const PhoneHistory history = histories_.of(phone);
+    if (!history.band.judged) continue;
+    sample.add_phone(history.present - history.misses.segments(), history.present);
+  }
+  tally.interval = sample.interval();
+  tally.viewer = viewer_of(scenario_, group, true, histories_);
+  if (tally.rest.phones > 0) tally.rest_viewer = viewer_of(scenario_, group, false, histories_);
+}
+
+Totals Tally::totals() const {
+  Totals totals = totals_;
+  for (std::size_t number = 0; number < cells_.size(); ++number) {
+    const BandTally band{bands_.all()[number], band_counts_[number]};
+    GroupTally& group = totals.groups[band.group];
+    (band.judged ? group.bands.emplace_back() : group.rest) = band;
+  }
+  std::vector<Counts> outside_events;
+  for (std::uint32_t index = 0; index < totals.groups.size(); ++index) {
+    complete(index, totals.groups[index]);
+    outside_events.push_back(totals.groups[index].outside_events);
+  }
+  totals.events = events_.costs(outside_events);
+  return totals;
+}
+
+}  // namespace layercast::inline results

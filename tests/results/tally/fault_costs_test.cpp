@@ -1,0 +1,92 @@
+#include "support/verdict_test.h"
+
+namespace layercast {
+namespace {
+
+constexpr Outcome kDown{0, Cause::kMissed, Absence::kDown};
+constexpr Outcome kPaused{0, Cause::kMissed, Absence::kPaused};
+constexpr Outcome kLate{1, Cause::kMissed};
+constexpr Outcome kOffAir{0, Cause::kOffAir};
+
+class FaultCostsTest : public VerdictTest {
+ protected:
+  void SetUp() override { begin(two_hosts(8, 30)); }
+
+  void harm(std::uint32_t host, Range segments, Outcome outcome) {
+    for (std::uint32_t segment = segments.begin; segment < segments.end; ++segment) {
+      std::ranges::fill(batch(host, segment).outcomes, outcome);
+    }
+  }
+
+  // The segments that each fault cost, and then the unexplained ones.
+  std::string segments_of(std::vector<NodeEvent> faults) {
+    run->directory().write_log({.events = std::move(faults)});
+    told = json();
+    Json segments = Json::array();
+    for (Json fault : told["events"]) segments.push_back(fault["cost"]["segments"]);
+    segments.push_back(Json(told["unexplained_cost"])["segments"]);
+    return segments.dump();
+  }
+
+  Json told;
+};
+
+TEST_F(FaultCostsTest, EachKindOfHarmGoesToItsOwnFaultOnItsOwnHost) {
+  harm(0, {3, 9}, kDown);
+  harm(0, {9, 10}, kLate);
+  harm(1, {4, 7}, kPaused);
+  EXPECT_EQ(segments_of({{5.2, "host-1", "kill", 1},
+                         {5.2, "tower-1", "kill", 3},
+                         {5.3, "host-2", "pause", 2},
+                         {5.5, "host-2", "cut", 0.2},
+                         {6, "collector-1", "pause", 5}}),
+            "[[[3,10]],null,[[4,7]],null,null,null]");
+  EXPECT_EQ(told["events"][0]["cost"], Json::parse(R"({"phones": 4, "hosts": ["host-1"],
+      "segments": [[3, 10]], "absent": 24, "absences": {"down": 24}, "degraded": 4,
+      "causes": {"missed": 4}, "unreported": 0, "missed": 2,
+      "groups": [{"name": "near", "missed": 2}], "shared_with": []})"));
+}
+
+TEST_F(FaultCostsTest, AHostThatIsKilledAgainBeforeItIsBackSplitsItsGap) {
+  harm(0, {3, 14}, kDown);
+  EXPECT_EQ(segments_of({{4.5, "host-1", "restart"}, {10.5, "host-1", "restart"}}),
+            "[[[3,9]],[[9,14]],null]");
+}
+
+TEST_F(FaultCostsTest, OverloadIsNoFaultsDoing) {
+  harm(0, {2, 20}, kLate);
+  harm(1, {12, 13}, kLate);
+  EXPECT_EQ(segments_of({{10, "host-1", "pause", 0.1},
+                         {9, "host-2", "cut", 1},
+                         {12, "tower-2", "kill", 2},
+                         {14.5, "host-2", "cut", 1}}),
+            "[null,null,null,null,[[2,20]]]");
+}
+
+TEST_F(FaultCostsTest, SilenceTakesBothTowersOrMostOfTheStore) {
+  for (const std::uint32_t host : {0, 1}) {
+    harm(host, {3, 6}, kOffAir);
+    harm(host, {20, 23}, kOffAir);
+    harm(host, {28, 29}, kOffAir);
+  }
+  EXPECT_EQ(segments_of({{1, "tower-1", "kill", 25},
+                         {3.5, "tower-2", "pause", 1},
+                         {4, "store-3", "restart"},
+                         {4, "host-1", "cut", 1},
+                         {9, "store-1", "kill", 12},
+                         {10, "store-2", "pause", 12}}),
+            "[[[3,6]],[[3,6]],null,null,[[20,23]],[[20,23]],[[28,29]]]");
+  EXPECT_EQ(told["events"][0]["cost"]["shared_with"], Json{1});
+  EXPECT_EQ(told["events"][0]["cost"]["phones"], 8);
+}
+
+TEST_F(FaultCostsTest, UnreportedOutcomesGoToTheFaultThatTheHostNeverCameBackFrom) {
+  std::erase_if(batches, [](const Batch& one) { return one.host == 1 && one.segment >= 20; });
+  run->directory().write_off({1});
+  EXPECT_EQ(segments_of({{20.5, "host-2", "cut", 0.5}, {22.1, "host-2", "unreachable"}}),
+            "[null,[[20,30]],null]");
+  EXPECT_EQ(told["events"][1]["cost"]["missed"], 40);
+}
+
+}  // namespace
+}  // namespace layercast
