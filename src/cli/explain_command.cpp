@@ -3,6 +3,7 @@
 #include "cli/command.h"
 #include "cli/table.h"
 #include "results/export/json.h"
+#include "results/tally/sent_layers.h"
 #include "results/verdict/words.h"
 #include "study/simulation/replay.h"
 
@@ -74,8 +75,11 @@ std::uint64_t longest_of(const RangeSet& set) {
   return longest;
 }
 
-std::string why_it_stopped(const Outcome& outcome) {
+std::string why_it_stopped(const Outcome& outcome, const Plan& plan) {
   const unsigned next = outcome.layer + 1;
+  if (SentLayers(plan.allocation).is_ceiling(outcome.layer)) {
+    return fmt::format("the plan did not send layer {}, or too little of it for any phone", next);
+  }
   switch (outcome.cause) {
     case Cause::kNone:
       return "it has every layer";
@@ -95,12 +99,12 @@ std::string why_it_stopped(const Outcome& outcome) {
   return {};
 }
 
-std::string told(const std::optional<Outcome>& outcome) {
+std::string told(const std::optional<Outcome>& outcome, const Plan& plan) {
   if (!outcome) return "unreported";
   const std::string facts =
       fmt::format("layer {}, cause {}", outcome->layer, name_of(outcome->cause));
   return outcome->absent == Absence::kPresent
-             ? fmt::format("{}: {}", facts, why_it_stopped(*outcome))
+             ? fmt::format("{}: {}", facts, why_it_stopped(*outcome, plan))
              : fmt::format("{}, absent: {}", facts, name_of(outcome->absent));
 }
 
@@ -233,8 +237,8 @@ class ExplainCommand : public Command {
     }
     print_strips(timeline, replayed);
     print_layers(layers_json(replayed));
-    fmt::print("\nReplayed: {}.\nRecorded: {}.\n", told(replayed.account.outcome),
-               told(replayed.recorded));
+    fmt::print("\nReplayed: {}.\nRecorded: {}.\n", told(replayed.account.outcome, replayed.plan),
+               told(replayed.recorded, replayed.plan));
   }
 
   Path directory_;

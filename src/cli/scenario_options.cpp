@@ -24,6 +24,18 @@ Scenario ScenarioOptions::load() const {
   return std::move(loaded.scenario);
 }
 
+std::vector<std::string> ScenarioOptions::given() const {
+  std::vector<std::string> options;
+  if (request_.segments) options.push_back(fmt::format("--segments {}", *request_.segments));
+  if (request_.phones) options.push_back(fmt::format("--phones {}", *request_.phones));
+  if (request_.seed) options.push_back(fmt::format("--seed {}", *request_.seed));
+  for (const std::string& setting : request_.settings) options.push_back("--set " + setting);
+  if (request_.freeze) options.emplace_back("--freeze");
+  if (request_.assume_independent) options.emplace_back("--assume-independent");
+  if (request_.best_effort) options.emplace_back("--best-effort");
+  return options;
+}
+
 void print_notes(const std::vector<std::string>& notes) {
   for (const std::string& note : notes) fmt::print(stderr, "note: {}\n", note);
 }

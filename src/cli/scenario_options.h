@@ -17,6 +17,8 @@ class ScenarioOptions {
   Scenario load() const;
 
   const ScenarioRequest& request() const { return request_; }
+  // The options that were given, such as "--seed 3", without the file.
+  std::vector<std::string> given() const;
 
  private:
   ScenarioRequest request_;

@@ -21,6 +21,7 @@ namespace {
 using Json = nlohmann::ordered_json;
 
 constexpr const char* kTableFile = "sweep.csv";
+constexpr const char* kFindingsFile = "sweep.json";
 constexpr const char* kPlotFile = "sweep.html";
 constexpr const char* kRunsDirectory = "points";
 
@@ -50,11 +51,16 @@ void print_rows(const Sweep& sweep, const Row& headings, const auto& cells) {
 }
 
 void print_points(const Sweep& sweep, bool simulated) {
-  Row headings{"Feasible", "Smallest budget", "kbit/s", "Multiply-adds", "Lowest group"};
+  Row headings{"Feasible",    "Smallest budget", "Air kbit/s",  "Video kbit/s",
+               "Mean kbit/s", "Multiply-adds",   "Lowest group"};
   if (simulated) headings.insert(headings.end(), {"Measured", "Verdict"});
   print_rows(sweep, headings, [&](const Json& point) {
-    Row row{point["feasible"].get<bool>() ? "yes" : "no", rounded(point["min_budget"]),
-            rounded(point["mean_kbps"]), rounded(point["mean_multiply_adds"]),
+    Row row{point["feasible"].get<bool>() ? "yes" : "no",
+            rounded(point["min_budget"]),
+            rounded(point["air_kbps"]),
+            rounded(point["video_kbps"]),
+            rounded(point["mean_kbps"]),
+            rounded(point["mean_multiply_adds"]),
             lowest(point, "predicted")};
     if (simulated)
       row.insert(row.end(), {lowest(point, "measured"), point["verdict"].get<std::string>()});
@@ -91,7 +97,7 @@ class SweepCommand : public Command {
     const std::uint32_t threads = threads_.count();
     kernel_name();
     refuse_taken_directory();
-    Sweep sweep(scenario_.request(), Grid(varied_));
+    Sweep sweep(scenario_.request(), Grid(varied_), given_options());
     print_notes(sweep.notes());
     make_directory(out_);
 
@@ -101,6 +107,7 @@ class SweepCommand : public Command {
     const Json& findings = sweep.findings();
     write_file(out_ / kPlotFile, make_page(findings["name"].get<std::string>(), "sweep", findings));
     write_file(out_ / kTableFile, to_csv(findings["points"]));
+    write_file(out_ / kFindingsFile, json_text(findings) + "\n");
     if (json_) {
       fmt::print("{}\n", json_text(findings));
     } else {
@@ -113,9 +120,18 @@ class SweepCommand : public Command {
   }
 
  private:
+  // Those that bear on the findings.
+  std::vector<std::string> given_options() const {
+    std::vector<std::string> options = scenario_.given();
+    for (const std::string& varied : varied_) options.push_back("--vary " + varied);
+    if (simulate_) options.emplace_back("--simulate");
+    if (compare_) options.emplace_back("--compare");
+    return options;
+  }
+
   void refuse_taken_directory() const {
     RunDirectory::refuse_if_taken(out_);
-    for (const char* name : {kTableFile, kPlotFile, kRunsDirectory}) {
+    for (const char* name : {kTableFile, kFindingsFile, kPlotFile, kRunsDirectory}) {
       std::error_code unreadable;
       if (std::filesystem::exists(out_ / name, unreadable)) {
         throw BadInput(out_.string() + " already holds a sweep; choose another --out");

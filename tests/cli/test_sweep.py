@@ -1,6 +1,7 @@
 """Studying a trade-off."""
 
 import csv
+import json
 from pathlib import Path
 from typing import Any
 
@@ -56,6 +57,35 @@ def test_measured_stands_beside_predicted_and_each_run_is_kept(
         assert measured == pytest.approx(float(row["groups.far.predicted"]), abs=0.015)
         far = layercast.json("report", out / "points" / str(number), status=1)["groups"][1]
         assert measured == far["reached"] / far["present"]
+
+
+def test_it_records_its_options_and_the_rates_that_result(
+    layercast: Program, tmp_path: Path
+) -> None:
+    options = ["--seed 4", "--assume-independent", "--vary segment_ms=250,500"]
+    words = " ".join(options).split()
+    found = layercast.json("sweep", write_scenario(tmp_path), *words, "--out", tmp_path / "out")
+    assert found["options"] == options
+    assert json.loads((tmp_path / "out/sweep.json").read_text()) == found
+    rows = table_in(tmp_path / "out")
+    assert [float(row["video_kbps"]) for row in rows] == [128, 64]
+    assert float(rows[0]["air_kbps"]) == 2 * float(rows[1]["air_kbps"]) > 90 * 100 * 8 / 250
+
+
+def test_a_frozen_plan_meets_every_channel_and_viewers_feel_it(
+    layercast: Program, tmp_path: Path
+) -> None:
+    out = tmp_path / "out"
+    fades = ("--freeze", "--vary", "group.far.burst_ms=0,40,400", "--simulate")
+    layercast("sweep", write_scenario(tmp_path), *fades, "--segments", 40, "--out", out)
+    rows = table_in(out)
+    plan = [key for key in rows[0] if key.startswith("layers.")] + ["spread_ms"]
+    assert len({tuple(row[key] for key in plan) for row in rows}) == 1
+
+    stalls = [float(row["groups.far.stalls_per_hour"]) for row in rows]
+    assert stalls[0] < stalls[1] < stalls[2]
+    viewer = layercast.json("report", out / "points/3", status=1)["groups"][1]["viewer"]
+    assert float(rows[2]["groups.far.longest_stall_s"]) == viewer["longest_stall_s"] > 1
 
 
 def test_a_bad_point_is_refused_before_anything_is_written(

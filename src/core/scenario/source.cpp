@@ -6,6 +6,7 @@
 
 #include "core/base/error.h"
 #include "core/base/random.h"
+#include "core/coding/air.h"
 
 namespace layercast::inline scenario {
 namespace {
@@ -54,6 +55,10 @@ LayerSizes layer_sizes(const Scenario& scenario, std::uint32_t segment) {
     size = static_cast<std::uint32_t>(std::round(size * factor));
   }
   return sizes;
+}
+
+double air_kbps(const Scenario& scenario, std::uint32_t slots) {
+  return 8.0 * slots * (scenario.packet_bytes + kHeaderBytes) / scenario.segment_ms;
 }
 
 double video_kbps(const Scenario& scenario) {

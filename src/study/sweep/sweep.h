@@ -14,11 +14,12 @@ namespace layercast::inline sweep {
 class Sweep {
  public:
   // Loads the scenario of every point, so that a bad one throws BadInput before any work is done.
-  Sweep(ScenarioRequest base, Grid grid);
+  // `options` are those of the command line, for the record.
+  Sweep(ScenarioRequest base, Grid grid, const std::vector<std::string>& options);
 
   const Grid& grid() const { return grid_; }
   // The notes of all points, each once.
-  const std::vector<std::string>& notes() const { return notes_; }
+  std::vector<std::string> notes() const { return findings_["notes"]; }
 
   // Plans several points at a time. A budget that is too small is a finding, and no error.
   // `with_rivals` adds what other ways of sending the video would need and deliver.
@@ -29,7 +30,7 @@ class Sweep {
   void simulate(const Path& directory, std::uint32_t threads,
                 const Progress& progress = no_progress);
 
-  // {"name", "keys", "points"}. docs/scenario.md lists the fields of a point.
+  // {"name", "options", "notes", "keys", "points"}.
   const nlohmann::ordered_json& findings() const { return findings_; }
 
  private:
@@ -37,7 +38,6 @@ class Sweep {
 
   ScenarioRequest base_;
   Grid grid_;
-  std::vector<std::string> notes_;
   std::vector<std::string> planner_hints_;
   nlohmann::ordered_json findings_;
 };

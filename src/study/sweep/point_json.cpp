@@ -1,0 +1,100 @@
+#include "study/sweep/point_json.h"
+
+#include <numeric>
+
+#include "core/planner/comparison.h"
+#include "core/scenario/source.h"
+#include "results/export/json.h"
+#include "results/export/verdict_json.h"
+
+namespace layercast::inline sweep {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+Json layer_json(const Scenario& scenario, const LayerAllocation& layer) {
+  Json json{{"source_packets", layer.source_packets},
+            {"packets", layer.packets},
+            {"copies", layer.code.copies},
+            {"density", layer.code.density},
+            {"field", layer.code.field},
+            {"groups", layer.code.groups},
+            {"globals", layer.code.globals}};
+  if (!scenario.modes.empty()) json["mode"] = scenario.modes[layer.mode].name;
+  return json;
+}
+
+// A table has no room for objects within a group, so the worst 1%'s figures get a prefix.
+Json flat_viewer_json(const Viewer& viewer) {
+  Json json = viewer_json(viewer);
+  Json worst = json["worst_1_percent"];
+  json.erase("worst_1_percent");
+  worst.erase("phones");
+  for (const auto& figure : worst.items()) json["worst_1_percent_" + figure.key()] = figure.value();
+  return json;
+}
+
+}  // namespace
+
+Json predictions_json(const Scenario& scenario, const Assessment& found) {
+  Json point{
+      {"feasible", found.feasible},
+      {"budget", scenario.budget},
+      {"promise", scenario.promise},
+      {"min_budget", or_null(found.min_budget)},
+      {"min_budget_at_promise", or_null(found.min_budget_at_promise)},
+      {"limiting_group", found.limiting_group},
+      {"risk", found.risk},
+      {"mean_kbps", found.mean_kbps},
+      {"mean_multiply_adds",
+       std::accumulate(found.mean_multiply_adds.begin(), found.mean_multiply_adds.end(), 0.0)},
+      {"air_kbps", air_kbps(scenario, scenario.budget)},
+      {"min_budget_kbps", found.min_budget ? Json(air_kbps(scenario, *found.min_budget)) : Json()},
+      {"video_kbps", video_kbps(scenario)},
+      {"spread_ms", scenario.spread().ms}};
+  for (const LayerAllocation& layer : found.allocation.layers) {
+    point["layers"].push_back(layer_json(scenario, layer));
+  }
+  // What phones will see, which need not be what the planner was told.
+  const auto& groups = found.with_bursts ? found.with_bursts->groups : found.groups;
+  if (found.with_bursts) {
+    point.update({{"risk", found.with_bursts->risk}, {"mean_kbps", found.with_bursts->mean_kbps}});
+  }
+  for (std::size_t i = 0; i < groups.size(); ++i) {
+    point["groups"].push_back({{"name", scenario.groups[i].name},
+                               {"worst_success", groups[i].worst_success},
+                               {"predicted", groups[i].mean_success}});
+  }
+  return point;
+}
+
+Json rivals_json(const Planner& planner, const Assessment& assessment) {
+  Json rows;
+  for (const Comparison& row : compare(planner, assessment)) {
+    rows.push_back({{"name", row.name},
+                    {"min_budget", or_null(row.min_budget)},
+                    {"mean_kbps", row.mean_kbps},
+                    {"worst_success", row.worst_success}});
+  }
+  return rows;
+}
+
+void add_measurements(const Verdict& verdict, Json& point) {
+  constexpr double kMicrosecondsPerSecond = 1e6;
+  const Counts& all = verdict.totals.all;
+  point.update({{"verdict", name_of(verdict.ruling)},
+                {"measured_mean_kbps", all.mean_kbps()},
+                {"measured_cpu_us", kMicrosecondsPerSecond * verdict.cpu_seconds() /
+                                        static_cast<double>(all.scheduled())}});
+  for (std::size_t i = 0; i < verdict.totals.groups.size(); ++i) {
+    const GroupTally& group = verdict.totals.groups[i];
+    const std::optional<ShareInterval>& interval = group.interval;
+    point["groups"][i].update({{"predicted", verdict.predicted[i]},
+                               {"measured", or_null(group.judged.share())},
+                               {"measured_low", interval ? Json(interval->low) : Json()},
+                               {"measured_high", interval ? Json(interval->high) : Json()}});
+    if (group.viewer) point["groups"][i].update(flat_viewer_json(*group.viewer));
+  }
+}
+
+}  // namespace layercast::inline sweep

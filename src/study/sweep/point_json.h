@@ -1,0 +1,19 @@
+// The fields of one point of a sweep, as docs/scenario.md lists them.
+#pragma once
+
+#include <nlohmann/json_fwd.hpp>
+
+#include "core/planner/assessment.h"
+#include "results/verdict/verdict.h"
+
+namespace layercast::inline sweep {
+
+// `scenario` is the planner's, with its spread settled.
+nlohmann::ordered_json predictions_json(const Scenario& scenario, const Assessment& found);
+
+nlohmann::ordered_json rivals_json(const Planner& planner, const Assessment& assessment);
+
+// To a point that has its predictions.
+void add_measurements(const Verdict& verdict, nlohmann::ordered_json& point);
+
+}  // namespace layercast::inline sweep
