@@ -4,10 +4,10 @@
 
 #include "cli/command.h"
 #include "cli/scenario_options.h"
-#include "core/channel/fit.h"
+#include "core/channel/fit/fit.h"
+#include "core/scenario/file/trace_spots.h"
 #include "core/scenario/limits.h"
 #include "core/scenario/schema/setting.h"
-#include "core/scenario/tables/trace_file.h"
 #include "core/scenario/wording.h"
 #include "results/export/json.h"
 
@@ -28,11 +28,16 @@ std::string model_lines(const TraceFit& fit) {
 class FitCommand : public Command {
  public:
   void declare(Options& options) override {
-    options.required("TRACE", files_, "The loss trace; several are joined end to end");
+    TraceOptions& trace = request_.options;
+    options.required("TRACE", request_.files, "The loss trace; several are spots of one venue");
     options.required("--format", format_, one_of(kTraceFormatNames));
-    options.required("--interval-ms", replay_.interval_ms, "The time between the trace's packets");
-    options.optional("--sent", trace_options_.sent, "How many packets each file covers");
-    options.optional("--first", trace_options_.first, "The first sequence number sent (default 0)");
+    options.required("--interval-ms", request_.interval_ms,
+                     "The time between the trace's packets, or its rows of counts");
+    options.optional("--column", trace.column,
+                     "The column to read, by heading or by number from 1");
+    options.optional("--sent", trace.sent.count, "How many packets each file covers");
+    options.optional("--first", trace.sent.first, "The first sequence number sent");
+    options.flag("--joined", request_.joined, "The files are pieces of one walk");
     options.optional("--segment-ms", goal_.segment_ms, "The segments to fit for (default 1000)");
     options.optional("--promise", promise_, "The promise to fit for (default 0.99)");
     options.flag("--json", json_, "Print one JSON object");
@@ -41,9 +46,7 @@ class FitCommand : public Command {
   ExitStatus run() override {
     check_options();
     std::vector<std::string> notes;
-    replay_.spots.resize(1);
-    replay_.spots.front() = std::make_shared<const LossTrace>(
-        load_trace({files_.begin(), files_.end()}, trace_options_, notes));
+    replay_ = load_spots(request_, notes);
     print_notes(notes);
 
     goal_.plan_for = default_plan_for(promise_);
@@ -59,12 +62,12 @@ class FitCommand : public Command {
  private:
   void check_options() {
     const nlohmann::json values{{"--format", format_},
-                                {"--interval-ms", replay_.interval_ms},
-                                {"--sent", trace_options_.sent.value_or(1)},
+                                {"--interval-ms", request_.interval_ms},
+                                {"--sent", request_.options.sent.count.value_or(1)},
                                 {"--segment-ms", goal_.segment_ms},
                                 {"--promise", promise_}};
     const Setting given(values);
-    trace_options_.format = static_cast<TraceFormat>(given["--format"].choice(kTraceFormatNames));
+    request_.options.format = static_cast<TraceFormat>(given["--format"].choice(kTraceFormatNames));
     given["--interval-ms"].number({kMinIntervalMs, kMaxIntervalMs});
     given["--sent"].whole(1, kMaxTracePackets);
     given["--segment-ms"].whole(1, kMaxSegmentMs);
@@ -74,14 +77,16 @@ class FitCommand : public Command {
   std::string replay_line() const {
     std::string files;
     // JSON's strings are TOML's too.
-    for (const std::string& file : files_) files += (files.empty() ? "" : ", ") + json_text(file);
-    const auto& sent = trace_options_.sent;
-    const auto& first = trace_options_.first;
-    return fmt::format("trace = {{ file = {}, format = \"{}\"{}{}, interval_ms = {} }}",
-                       files_.size() == 1 ? files : "[" + files + "]", format_,
-                       sent ? fmt::format(", sent = {}", *sent) : "",
-                       first ? fmt::format(", first = {}", *first) : "",
-                       to_text(replay_.interval_ms));
+    for (const std::string& file : request_.files)
+      files += (files.empty() ? "" : ", ") + json_text(file);
+    std::string keys = fmt::format("file = {}, format = \"{}\"",
+                                   request_.files.size() == 1 ? files : "[" + files + "]", format_);
+    const auto& [format, sent, column] = request_.options;
+    if (column) keys += ", column = " + json_text(*column);
+    if (sent.count) keys += fmt::format(", sent = {}", *sent.count);
+    if (sent.first) keys += fmt::format(", first = {}", *sent.first);
+    if (request_.joined) keys += ", joined = true";
+    return fmt::format("trace = {{ {}, interval_ms = {} }}", keys, to_text(request_.interval_ms));
   }
 
   std::optional<std::string> too_short() const {
@@ -99,14 +104,16 @@ class FitCommand : public Command {
 
   // All of it can be pasted into a [[group]].
   void print_text(const TraceFit& fit) const {
-    const LossTrace& trace = *replay_.spots.front();
     fmt::print("{}\n", model_lines(fit));
-    fmt::print("# The trace lasts {} s, and loses {} of its {}.\n",
-               to_text(replay_.duration_ms(*replay_.spots.front()) / 1000),
-               with_commas(trace.losses()), counted(trace.packets(), "packet"));
-    if (trace.losses() > 0) {
-      fmt::print("# Its outages last {:.1f} ms on average, and {} ms at most.\n",
-                 fit.mean_outage_ms, to_text(fit.longest_outage_ms));
+    for (const auto& spot : replay_.spots) fmt::print("# {}\n", describe_spot(*spot, replay_));
+    if (replay_.spots.size() > 1) {
+      fmt::print(
+          "# The model is safe for each of these spots, and the figures below are the worst of "
+          "any.\n");
+    }
+    if (fit.longest_outage_ms > 0) {
+      fmt::print("# Outages last {:.1f} ms on average, and {} ms at most.\n", fit.mean_outage_ms,
+                 to_text(fit.longest_outage_ms));
     }
     fmt::print("#\n# Of the packets spread over a segment of {} ms, the most that are lost:\n",
                to_text(goal_.segment_ms));
@@ -129,17 +136,23 @@ class FitCommand : public Command {
                              {"replay_lost", row.replay},
                              {"model_lost", row.model}});
     }
+    Json spots = Json::array();
+    for (const auto& spot : replay_.spots) {
+      spots.push_back({{"source", spot->source()},
+                       {"packets", spot->packets()},
+                       {"lost", spot->losses()},
+                       {"mean_loss", spot->mean_loss()},
+                       {"seconds", replay_.duration_ms(*spot) / 1000}});
+    }
+    Json worst = spots.back();
+    worst["mean_outage_ms"] = fit.mean_outage_ms;
+    worst["longest_outage_ms"] = fit.longest_outage_ms;
     const Json object{{"loss", fit.loss},
                       {"burst_ms", fit.burst_ms},
                       {"model_lines", model_lines(fit)},
                       {"replay_line", replay_line()},
-                      {"trace",
-                       {{"packets", replay_.spots.front()->packets()},
-                        {"lost", replay_.spots.front()->losses()},
-                        {"mean_loss", replay_.spots.front()->mean_loss()},
-                        {"seconds", replay_.duration_ms(*replay_.spots.front()) / 1000},
-                        {"mean_outage_ms", fit.mean_outage_ms},
-                        {"longest_outage_ms", fit.longest_outage_ms}}},
+                      {"trace", worst},
+                      {"spots", spots},
                       {"comparisons", comparisons},
                       {"agrees", fit.disagreements.empty()},
                       {"long_enough", !too_short()},
@@ -148,9 +161,8 @@ class FitCommand : public Command {
     fmt::print("{}\n", json_text(object));
   }
 
-  std::vector<std::string> files_;
+  TraceRequest request_;
   std::string format_;
-  TraceOptions trace_options_;
   TraceReplay replay_;
   FitGoal goal_;
   double promise_ = Scenario().promise;

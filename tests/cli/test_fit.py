@@ -44,7 +44,21 @@ def test_a_short_trace_with_one_long_outage_gets_both_warnings(
     done = layercast("fit", trace, "--format", "received-seq", "--interval-ms", 10)
     assert "the model and the replay disagree: one very long outage" in done.stdout
     assert "cannot support a promise of 99%" in done.stdout
-    assert "assuming that packets 0 to 5999 were sent" in done.stderr
+    assert "assuming that packets 1 to 5999 were sent" in done.stderr
+
+
+def test_several_files_are_spots_and_the_model_is_for_the_worst(
+    layercast: Program, tmp_path: Path
+) -> None:
+    (tmp_path / "box.csv").write_text("second,sent,lost\n0,250,0\n1,250,5\n")
+    (tmp_path / "stairs.csv").write_text("second,sent,lost\n0,250,100\n1,250,125\n2,250,90\n")
+    command = ("fit", tmp_path / "*.csv", "--format", "counts", "--interval-ms", 1000)
+    fit = layercast.json(*command)
+    assert [(spot["lost"], spot["packets"]) for spot in fit["spots"]] == [(5, 500), (315, 750)]
+    assert fit["trace"]["seconds"] == 3
+    assert fit["trace"]["source"].endswith('stairs.csv, columns 2 ("sent"), 3 ("lost")')
+    assert fit["loss"] >= 0.42
+    assert layercast.json(*command, "--joined")["trace"]["lost"] == 320
 
 
 @pytest.mark.parametrize(

@@ -5,8 +5,9 @@
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   using namespace layercast;
   try {
-    const SizesTable table = parse_sizes(as_text({data, size}), "fuzz.csv");
-    ensure(!table.rows.empty() && !table.columns.empty());
+    std::vector<std::string> notes;
+    const auto rows = read_sizes_table({std::string(as_text({data, size})), "fuzz.csv"}, notes);
+    ensure(!rows.empty() && !rows.front().empty());
   } catch (const BadInput&) {
   }
   return 0;

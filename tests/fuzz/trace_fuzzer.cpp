@@ -4,11 +4,13 @@
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   using namespace layercast;
-  for (const TraceOptions& options : {TraceOptions{}, TraceOptions{.sent = 20, .first = 5},
-                                      TraceOptions{TraceFormat::kOneIsLost}}) {
+  for (const TraceOptions& options :
+       {TraceOptions{}, TraceOptions{.sent = {20, 5}}, TraceOptions{.column = "2"},
+        TraceOptions{TraceFormat::kCounts}, TraceOptions{TraceFormat::kOneIsLost}}) {
     try {
       std::vector<std::string> notes;
-      ensure(!parse_trace(as_text({data, size}), "fuzz.txt", options, notes).empty());
+      ensure(!parse_trace(std::string(as_text({data, size})), "fuzz.txt", options, notes)
+                  .lost.empty());
     } catch (const BadInput&) {
     }
   }

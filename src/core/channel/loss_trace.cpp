@@ -7,9 +7,16 @@
 
 namespace layercast::inline channel {
 
-LossTrace::LossTrace(std::vector<std::uint8_t> lost)
-    : lost_(std::move(lost)), losses_(std::ranges::count(lost_, 1)) {
+LossTrace::LossTrace(std::vector<std::uint8_t> lost, std::string source)
+    : lost_(std::move(lost)), source_(std::move(source)) {
   ensure(!lost_.empty());
+  std::size_t outage = 0;
+  for (const std::uint8_t fate : lost_) {
+    outage = fate != 0 ? outage + 1 : 0;
+    losses_ += fate;
+    outages_ += outage == 1;
+    longest_outage_ = std::max(longest_outage_, outage);
+  }
 }
 
 }  // namespace layercast::inline channel

@@ -1,3 +1,3 @@
-# Receivers use run_settings.cpp and the schema, so those files call neither toml++ nor fmt.
+# Receivers use run_settings.cpp and the schema, so those files call none of toml++, fmt and libcsv.
 layercast_part(scenario USES layercast::coding layercast::channel
-  fmt::fmt nlohmann_json::nlohmann_json tomlplusplus::tomlplusplus)
+  fmt::fmt nlohmann_json::nlohmann_json tomlplusplus::tomlplusplus ${CSV_LIBRARY})

@@ -36,5 +36,8 @@ inline constexpr double kMaxIntervalMs = 60'000;
 inline constexpr std::size_t kMaxScenarioFileBytes = 1 << 20;
 // A trace, or a table of sizes.
 inline constexpr std::size_t kMaxTableFileBytes = 256 << 20;
+inline constexpr std::size_t kMaxTableRows = 20'000'000;
+inline constexpr std::size_t kMaxTableColumns = 1'000;
+inline constexpr std::size_t kMaxTableCells = 100'000'000;
 
 }  // namespace layercast::inline scenario

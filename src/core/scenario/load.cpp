@@ -1,32 +1,65 @@
 #include "core/scenario/load.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
 #include <cmath>
+#include <set>
 
 #include "core/scenario/file/document.h"
 #include "core/scenario/file/file_attachments.h"
+#include "core/scenario/file/trace_spots.h"
 #include "core/scenario/limits.h"
-#include "core/scenario/tables/trace_file.h"
 #include "core/scenario/wording.h"
 
 namespace layercast::inline scenario {
 namespace {
 
-void note_replay(const Scenario& scenario, const Group& group, const TraceReplay& replay,
-                 std::vector<std::string>& notes) {
-  const LossTrace& trace = *replay.spots.front();
-  const double seconds = replay.duration_ms(*replay.spots.front()) / 1000;
-  const double loops = to_seconds(scenario.start_of(scenario.segments)) / seconds;
-  notes.push_back(fmt::format(
-      "group {}: the trace lasts {} s, and loses {} of its {}. It repeats {:.3g} times for each "
-      "phone, and {} times over the group's {}.",
-      group.name, to_text(seconds), with_commas(trace.losses()), counted(trace.packets(), "packet"),
-      loops, with_commas(std::llround(loops * group.phones)), counted(group.phones, "phone")));
-  const auto too_short = shortfall(replay, scenario.segment_ms, scenario.promise);
-  if (too_short && group.target_layer > 0)
-    notes.push_back("group " + group.name + ": " + *too_short);
+// Each trace of a channel, with the words that tell it from the others.
+std::vector<std::pair<std::string, const TraceReplay*>> replays_in(const std::string& owner,
+                                                                   const LossModel& model,
+                                                                   const Scenario& scenario) {
+  std::vector<std::pair<std::string, const TraceReplay*>> replays;
+  const auto* own = std::get_if<TraceReplay>(&model.process);
+  if (own != nullptr && !has_trace_for_each_mode(model)) replays.emplace_back(owner, own);
+  for (std::size_t mode = 0; mode < model.modes.size(); ++mode) {
+    if (const auto& trace = model.modes[mode].trace)
+      replays.emplace_back(owner + " in mode " + scenario.modes[mode].name, &*trace);
+  }
+  return replays;
+}
+
+void note_traces(const Scenario& scenario, std::vector<std::string>& notes) {
+  const auto note_spots = [&](const std::string& owner, const TraceReplay& replay) {
+    for (const auto& spot : replay.spots)
+      notes.push_back(owner + ": " + describe_spot(*spot, replay));
+  };
+  for (const Group& group : scenario.groups) {
+    for (const auto& [owner, replay] : replays_in("group " + group.name, group.loss, scenario)) {
+      note_spots(owner, *replay);
+      if (replay->spots.size() > 1) {
+        notes.push_back(
+            fmt::format("{}: its phones are dealt among these {} spots. For pieces of one walk, "
+                        "give joined = true.",
+                        owner, replay->spots.size()));
+      } else {
+        const double loops = 1.0 * scenario.segments * scenario.segment_ms /
+                             replay->duration_ms(*replay->spots.front());
+        notes.back() += fmt::format(
+            " It repeats {:.3g} times for each phone, and {} times over the group's {}.", loops,
+            with_commas(std::llround(loops * group.phones)), counted(group.phones, "phone"));
+      }
+      const auto too_short = shortfall(*replay, scenario.segment_ms, scenario.promise);
+      if (too_short && group.target_layer > 0) notes.push_back(owner + ": " + *too_short);
+    }
+  }
+  for (std::size_t event = 0; event < scenario.events.size(); ++event) {
+    for (const auto& [owner, replay] :
+         replays_in(fmt::format("event {}", event + 1), scenario.events[event].loss, scenario)) {
+      note_spots(owner, *replay);
+    }
+  }
 }
 
 void add_notes(const Scenario& scenario, std::vector<std::string>& notes) {
@@ -36,11 +69,7 @@ void add_notes(const Scenario& scenario, std::vector<std::string>& notes) {
         fmt::format("the run has {} segments, so the {} rows of sizes repeat from the top.",
                     scenario.segments, rows));
   }
-  for (const Group& group : scenario.groups) {
-    if (const auto* replay = std::get_if<TraceReplay>(&group.loss.process)) {
-      note_replay(scenario, group, *replay, notes);
-    }
-  }
+  note_traces(scenario, notes);
   const double end_s = to_seconds(scenario.deadline_of(scenario.segments - 1));
   const auto note_late = [&](const auto& items, std::string_view noun) {
     const auto late =
@@ -114,12 +143,20 @@ LoadedScenario load_scenario(const ScenarioRequest& request) {
       assume_channels_of(root, scenario, attachments);
     });
   }
+  if (const Setting video = document.root()["video"]; video["sizes"] || video["files"]) {
+    loaded.notes.push_back(
+        fmt::format("with segments of {} ms, those bytes make layer_kbps = [{:.0f}] on average.",
+                    scenario.segment_ms, fmt::join(scenario.layer_kbps(), ", ")));
+  }
   if (scenario.name.empty() && is_name(request.file.stem())) scenario.name = request.file.stem();
   if (request.phones) scale_phones(scenario.groups, scenario.phones(), *request.phones);
   scenario.seed = request.seed.value_or(scenario.seed);
   if (request.assume_independent) assume_independent(scenario);
   scenario.best_effort = request.best_effort;
   add_notes(scenario, loaded.notes);
+  // A file may be read for several groups, and again to freeze it.
+  std::set<std::string> said;
+  std::erase_if(loaded.notes, [&](const std::string& note) { return !said.insert(note).second; });
   return loaded;
 }
 

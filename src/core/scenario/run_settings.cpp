@@ -45,7 +45,7 @@ Json document_of(const LossTrace& trace) {
     digits[i / kPacketsPerDigit] |= static_cast<char>(lost[i] << i % kPacketsPerDigit);
   }
   for (char& digit : digits) digit = kDigits[digit];
-  return {{"packets", lost.size()}, {"lost", digits}};
+  return {{"packets", lost.size()}, {"lost", digits}, {"source", trace.source()}};
 }
 
 Json document_of(const TraceReplay& replay) {
@@ -202,7 +202,7 @@ class StoredAttachments : public Attachments {
     for (std::size_t i = 0; i < lost.size(); ++i) {
       lost[i] = kDigits.find(digits[i / kPacketsPerDigit]) >> i % kPacketsPerDigit & 1;
     }
-    return LossTrace(std::move(lost));
+    return LossTrace(std::move(lost), trace["source"] ? trace["source"].text() : "");
   }
 };
 
@@ -245,7 +245,7 @@ std::string serialize(const RunSettings& settings) {
       {"hosts", settings.hosts},
       {"receivers_per_host", settings.receivers_per_host},
       {"planner_hint", settings.planner_hint}}
-      .dump();
+      .dump(-1, ' ', false, Json::error_handler_t::replace);  // A file's name need not be UTF-8.
 }
 
 RunSettings parse_run_settings(std::string_view text) {

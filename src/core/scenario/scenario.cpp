@@ -1,6 +1,7 @@
 #include "core/scenario/scenario.h"
 
 #include <algorithm>
+#include <numeric>
 #include <utility>
 
 #include "core/base/error.h"
@@ -10,6 +11,17 @@ namespace layercast::inline scenario {
 std::size_t Scenario::group_of(std::uint32_t phone) const {
   ensure(phone < phones());
   return std::ranges::upper_bound(groups, phone, {}, &Group::first_phone) - groups.begin() - 1;
+}
+
+std::vector<double> Scenario::layer_kbps() const {
+  std::vector<double> kbps(video.layers());
+  for (std::uint32_t segment = 0; segment < segments; ++segment) {
+    std::ranges::transform(kbps, video.sizes[segment % video.sizes.size()], kbps.begin(),
+                           std::plus());
+  }
+  std::partial_sum(kbps.begin(), kbps.end(), kbps.begin());
+  for (double& rate : kbps) rate = rate * 8 / segments / segment_ms;
+  return kbps;
 }
 
 void assume_independent(Scenario& scenario) {

@@ -121,6 +121,8 @@ struct Scenario {
 
   std::uint32_t phones() const { return groups.back().first_phone + groups.back().phones; }
   std::size_t group_of(std::uint32_t phone) const;
+  // The mean bitrate of each layer with those below it, over the run.
+  std::vector<double> layer_kbps() const;
   FrameTiming timing() const { return {budget, static_cast<double>(segment_ms), air}; }
   Spread spread() const { return {spread_ms.value_or(0), spread_edge}; }
   // Takes time and memory in proportion to the budget, so keep the result.

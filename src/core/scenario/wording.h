@@ -34,6 +34,9 @@ constexpr bool continues_character(char byte) { return (byte & 0xc0) == 0x80; }
 // Without the spaces around it.
 std::string_view trimmed(std::string_view text);
 
+// Of the letters A to Z.
+std::string lower_case(std::string_view text);
+
 // In double quotes, cut short if long, and with control characters made harmless.
 std::string in_quotes(std::string_view text);
 

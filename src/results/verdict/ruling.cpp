@@ -4,7 +4,7 @@
 
 #include <array>
 
-#include "core/scenario/tables/trace_file.h"
+#include "core/scenario/file/trace_spots.h"
 #include "results/verdict/words.h"
 
 namespace layercast::inline results {

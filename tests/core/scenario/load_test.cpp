@@ -154,10 +154,11 @@ TEST_F(Load, AShortTraceSaysHowOftenItRepeatsAndThatItCannotSupportThePromise) {
               HasSubstr("line 9: group.tribüne.nord.trace.interval_ms: is missing"));
 }
 
-TEST_F(Load, AListOfTracesIsJoined) {
+TEST_F(Load, AListOfTracesMayBeJoined) {
   save("a.txt", "1110");
   save("b.txt", "000000");
-  const std::string trace = "trace = {format = '0-is-lost', interval_ms = 1, file = ['a.txt', ";
+  const std::string trace =
+      "trace = {format = '0-is-lost', interval_ms = 1, joined = true, file = ['a.txt', ";
   EXPECT_EQ(loss_range(load(kStart + trace + "'b.txt']}").scenario.groups[0].loss).best, 0.7);
   EXPECT_THAT(refusal(kStart + trace + "'c.txt']}"),
               AllOf(HasSubstr("line 9"), HasSubstr("c.txt")));

@@ -1,14 +1,14 @@
 #include "core/scenario/file/file_attachments.h"
 
-#include <fmt/format.h>
+#include <fmt/core.h>
 
 #include <limits>
 
 #include "core/coding/plan.h"
+#include "core/scenario/file/trace_spots.h"
 #include "core/scenario/limits.h"
 #include "core/scenario/source.h"
 #include "core/scenario/tables/sizes_file.h"
-#include "core/scenario/tables/trace_file.h"
 #include "core/scenario/wording.h"
 
 namespace layercast::inline scenario {
@@ -43,14 +43,9 @@ LayerSizes sizes_on_disk(const Setting& files, const std::string& pattern, std::
 
 std::vector<LayerSizes> FileAttachments::read_sizes(const Setting& sizes) {
   const Path file = directory_ / sizes.text();
-  SizesTable table =
-      read_for(sizes, [&] { return parse_sizes(read_file(file, kMaxTableFileBytes), file); });
-  for (std::size_t& column : table.columns) ++column;
-  notes_.push_back(fmt::format("{}: {}, with the layers' bytes from {} {}.", file.string(),
-                               counted(table.rows.size(), "segment"),
-                               table.columns.size() == 1 ? "column" : "columns",
-                               fmt::join(table.columns, ", ")));
-  return std::move(table.rows);
+  return read_for(sizes, [&] {
+    return read_sizes_table({read_file(file, kMaxTableFileBytes), file}, notes_);
+  });
 }
 
 Video FileAttachments::read_files(const Setting& files, std::uint32_t segments) {
@@ -82,22 +77,30 @@ Video FileAttachments::read_files(const Setting& files, std::uint32_t segments) 
 }
 
 TraceReplay FileAttachments::read_trace(const Setting& trace) {
-  trace.allow_only({"file", "format", "sent", "first", "interval_ms"});
-  TraceOptions options{static_cast<TraceFormat>(trace["format"].choice(kTraceFormatNames))};
-  if (trace["sent"]) options.sent = trace["sent"].whole(1, kMaxTracePackets);
-  if (trace["first"]) options.first = trace["first"].whole();
-  std::vector<Path> files;
+  trace.allow_only({"file", "format", "column", "sent", "first", "joined", "interval_ms"});
+  TraceRequest request{.directory = directory_};
   for (const Setting& file : trace["file"].list(kMaxTraceFiles))
-    files.push_back(directory_ / file.text());
-  const auto spot = std::make_shared<const LossTrace>(
-      read_for(trace, [&] { return load_trace(files, options, notes_); }));
-  trace_packets_ += spot->packets();
+    request.files.push_back(file.text());
+  TraceOptions& options = request.options;
+  options.format = static_cast<TraceFormat>(trace["format"].choice(kTraceFormatNames));
+  if (const Setting column = trace["column"]) {
+    options.column =
+        column.is_text() ? column.text() : std::to_string(column.whole(1, kMaxTableColumns));
+  }
+  if (trace["sent"]) options.sent.count = trace["sent"].whole(1, kMaxTracePackets);
+  if (trace["first"]) options.sent.first = trace["first"].whole();
+  request.joined = trace["joined"] && trace["joined"].flag();
+  const Setting interval = trace["interval_ms"];
+  if (!interval)
+    interval.refuse("is missing; give the time between the trace's packets, or its rows of counts");
+  request.interval_ms = interval.number(kIntervalsMs);
+
+  TraceReplay replay = read_for(trace, [&] { return load_spots(request, notes_); });
+  for (const auto& spot : replay.spots) trace_packets_ += spot->packets();
   if (trace_packets_ > kMaxTracePackets) {
     trace.refuse("takes the traces past the limit of " + counted(kMaxTracePackets, "packet"));
   }
-  const Setting interval = trace["interval_ms"];
-  if (!interval) interval.refuse("is missing; give the time between the trace's packets");
-  return {{spot}, interval.number(kIntervalsMs)};
+  return replay;
 }
 
 }  // namespace layercast::inline scenario

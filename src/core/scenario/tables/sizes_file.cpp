@@ -1,107 +1,153 @@
 #include "core/scenario/tables/sizes_file.h"
 
+#include <fmt/core.h>
+
 #include <algorithm>
-#include <charconv>
 #include <limits>
 #include <map>
-#include <optional>
 
 #include "core/coding/plan.h"
 #include "core/scenario/limits.h"
-#include "core/scenario/tables/table_reader.h"
+#include "core/scenario/tables/heading.h"
 #include "core/scenario/wording.h"
 
 namespace layercast::inline scenario {
 namespace {
 
-// The 2 of "layer2", "layer 2 (bytes)" or "l_2".
-std::optional<std::size_t> layer_in_title(std::string_view title) {
-  const std::size_t digits = title.find_first_of("0123456789");
-  if (digits == std::string_view::npos) return std::nullopt;
-  const std::string_view word = title.substr(0, std::min(digits, title.find_first_of(" _-")));
-  if (word != "layer" && word != "l") return std::nullopt;
-  std::size_t layer = 0;
-  std::from_chars(title.data() + digits, title.data() + title.size(), layer);
-  return layer;
+constexpr std::string_view kNoSizes =
+    "time timestamp ts pts dts date start end duration sec secs second seconds ms msec us "
+    "total sum cumulative cum frames psnr ssim vmaf qp crf width height";
+constexpr std::string_view kRemedy = "; head each layer's own bytes layer1, layer2 and on";
+
+bool is_bytes(std::string_view heading) {
+  return !mentions(heading, kOtherUnits) && !mentions(heading, kNoSizes);
 }
 
-// Empty unless the titles number all the layers, from 0 or from 1.
-std::vector<std::size_t> titled_layers(const TableReader& table) {
-  std::map<std::size_t, std::size_t> by_layer;
-  for (std::size_t column = 0; column < table.header().size(); ++column) {
-    const std::optional<std::size_t> layer = layer_in_title(table.header()[column]);
-    if (layer && !by_layer.emplace(*layer, column).second) {
-      table.refuse("two columns above are headed as layer " + std::to_string(*layer));
-    }
+// The 2 of "layer2", "Layer 2 (bytes)" or "size_l2".
+std::optional<std::size_t> layer_number(std::string_view heading) {
+  const std::vector<std::string> words = words_of(heading);
+  for (std::size_t i = 1; i < words.size(); ++i) {
+    if (words[i - 1] != "layer" && words[i - 1] != "l") continue;
+    if (const auto number = to_number<std::size_t>(words[i])) return number;
   }
-  std::vector<std::size_t> columns;
-  std::size_t expected = by_layer.contains(0) ? 0 : 1;
-  for (const auto& [layer, column] : by_layer) {
-    if (layer != expected) {
-      table.refuse("a column above is headed as layer " + std::to_string(layer) +
-                   ", but none as layer " + std::to_string(expected));
-    }
-    columns.push_back(column);
-    ++expected;
-  }
-  return columns;
-}
-
-// By its title, or else the first column if it starts at 0 or 1 and goes up by one.
-std::optional<std::size_t> segment_column(TableReader table) {
-  const std::vector<std::string>& header = table.header();
-  const auto titled = std::ranges::find_if(
-      header, [](const std::string& title) { return title.starts_with("seg"); });
-  if (table.cells().size() == 1) return std::nullopt;
-  if (titled != header.end()) return titled - header.begin();
-  if (!titled_layers(table).empty()) return std::nullopt;
-  const std::uint64_t first = table.whole(0);
-  table.next();
-  if (first <= 1 && (table.done() || table.whole(0) == first + 1)) return 0;
   return std::nullopt;
 }
 
-std::vector<std::size_t> layer_columns(const TableReader& table,
-                                       std::optional<std::size_t> segments) {
-  std::vector<std::size_t> columns = titled_layers(table);
-  if (columns.empty()) {
-    for (std::size_t column = 0; column < table.cells().size(); ++column) {
-      if (column != segments) columns.push_back(column);
+// Empty unless headings number the layers. A column headed "base" comes below them.
+Columns numbered_layers(const Table& table) {
+  const auto has_bytes = [&](std::size_t column) { return is_bytes(table.heading(column)); };
+  std::map<std::size_t, Columns> by_number;
+  for (const std::size_t column :
+       table.columns_where([&](auto c) { return layer_number(table.heading(c)).has_value(); })) {
+    by_number[layer_number(table.heading(column)).value_or(0)].push_back(column);
+  }
+  if (by_number.empty()) return {};
+  Columns layers = table.columns_where([&](std::size_t column) {
+    return mentions(table.heading(column), "base bl") && !layer_number(table.heading(column)) &&
+           has_bytes(column);
+  });
+  std::size_t due = std::min(by_number.begin()->first, 1 + layers.size());
+  for (const auto& [number, columns] : by_number) {
+    const std::string layer = "layer " + std::to_string(due);
+    if (number != due++) table.refuse("has " + table.describe(columns) + ", but none for " + layer);
+    if (std::ranges::count_if(columns, has_bytes) != 1) {
+      table.refuse("has " + table.describe(columns) + " for " + layer +
+                   ", and needs just one, of its own bytes");
     }
+    layers.push_back(*std::ranges::find_if(columns, has_bytes));
   }
-  if (columns.size() > kMaxLayers) {
-    table.refuse("has " + counted(columns.size(), "layer") + ", and the limit is " +
-                 std::to_string(kMaxLayers));
+  return layers;
+}
+
+// By its heading, or else the first column if it starts at 0 or 1 and goes up by one.
+Columns segment_column(const Table& table, const Columns& layers) {
+  if (table.width() == 1) return {};
+  Columns headed = table.columns_where([&](std::size_t column) {
+    return means(table.heading(column), "segment segments seg", "no nr num number id idx index");
+  });
+  if (!headed.empty() || !layers.empty() || !is_bytes(table.heading(0))) return headed;
+  const std::uint64_t first = to_whole(table.cell(0, 0)).value_or(2);
+  const bool counts = first <= 1 && (table.rows() == 1 || to_whole(table.cell(1, 0)) == first + 1);
+  return counts ? Columns{0} : Columns{};
+}
+
+// Whether it goes on rising as a clock does, if out of order by a few frames.
+bool rises_like_time(const Table& table, std::size_t column) {
+  constexpr std::size_t kRowsToTell = 5;
+  const std::size_t lag = std::clamp<std::size_t>(table.rows() / 4, 1, 16);
+  if (table.rows() < (table.whole(0, column) == 0 && column == 0 ? 2 : kRowsToTell)) return false;
+  for (std::size_t row = lag; row < table.rows(); ++row) {
+    if (table.whole(row, column) <= table.whole(row - lag, column)) return false;
   }
-  return columns;
+  return true;
+}
+
+Columns unnumbered_layers(const Table& table, const Columns& segments) {
+  const auto refuse = [&](const Columns& columns, std::string_view cause) {
+    table.refuse(fmt::format("the numbers in {} {}{}", table.describe(columns), cause, kRemedy));
+  };
+  const auto has_digit = [](std::string_view cell) {
+    return cell.find_first_of("0123456789") != std::string_view::npos;
+  };
+  Columns layers = table.columns_where([&](std::size_t column) {
+    const std::string_view heading = table.heading(column);
+    if (std::ranges::count(segments, column) > 0 || table.count(column, has_digit) == 0)
+      return false;
+    if (means(heading, kNoSizes, "t s db b byte bytes size segment") || means(heading, "t s"))
+      return false;
+    if (!is_bytes(heading)) refuse({column}, "are not a layer's bytes");
+    return true;
+  });
+  if (layers.empty())
+    refuse(table.columns_where([](auto) { return true; }), "are not a layer's bytes");
+  if (!table.has_headings() && table.cell(0, 0) == "0" && table.cell(0, 1) == "1") {
+    table.refuse(0, fmt::format("numbers the columns, it seems{}", kRemedy));
+  }
+  Columns clocks = layers;
+  std::erase_if(clocks, [&](std::size_t column) { return !rises_like_time(table, column); });
+  if (!clocks.empty() && (clocks.size() < layers.size() || table.whole(0, clocks.front()) == 0)) {
+    refuse(clocks, "keep rising, as times do");
+  }
+  return layers;
 }
 
 }  // namespace
 
-SizesTable parse_sizes(std::string_view text, const std::string& file) {
-  TableReader table(text, file);
-  if (table.done()) table.refuse("is empty");
-  const std::optional<std::size_t> segments = segment_column(table);
-  const std::uint64_t first_segment = segments ? table.whole(*segments) : 0;
-  SizesTable sizes{.columns = layer_columns(table, segments)};
-  for (; !table.done(); table.next()) {
-    if (sizes.rows.size() == kMaxSizeRows) {
-      table.refuse("passes the limit of " + counted(kMaxSizeRows, "row"));
+std::vector<LayerSizes> read_sizes_table(const Table& table, std::vector<std::string>& notes) {
+  if (table.rows() == 0) table.refuse("is empty");
+  if (table.rows() > kMaxSizeRows)
+    table.refuse("passes the limit of " + counted(kMaxSizeRows, "row"));
+  Columns layers = numbered_layers(table);
+  const Columns segments = segment_column(table, layers);
+  if (layers.empty()) layers = unnumbered_layers(table, segments);
+  if (layers.size() > kMaxLayers) {
+    table.refuse("has " + counted(layers.size(), "layer") + ", and the limit is " +
+                 std::to_string(kMaxLayers));
+  }
+
+  std::vector<LayerSizes> sizes(table.rows());
+  for (std::size_t row = 0; row < table.rows(); ++row) {
+    for (const std::size_t column : segments) {
+      const std::uint64_t due = table.whole(0, column) + row;
+      if (table.whole(row, column) == due) continue;
+      table.refuse(row, "has segment " + std::to_string(table.whole(row, column)) + " where " +
+                            std::to_string(due) +
+                            " is due; the rows must be in order, with none missing");
     }
-    const std::uint64_t due = first_segment + sizes.rows.size();
-    if (segments && table.whole(*segments) != due) {
-      table.refuse("has segment " + std::to_string(table.whole(*segments)) + " where " +
-                   std::to_string(due) + " is due; the rows must be in order, with none missing");
-    }
-    LayerSizes& row = sizes.rows.emplace_back();
-    for (const std::size_t column : sizes.columns) {
-      const std::uint64_t bytes = table.whole(column);
+    for (const std::size_t column : layers) {
+      const std::uint64_t bytes = table.whole(row, column);
       if (bytes > std::numeric_limits<std::uint32_t>::max()) {
-        table.refuse(counted(bytes, "byte") + " are too many for one layer");
+        table.refuse(row, counted(bytes, "byte") + " are too many for one layer");
       }
-      row.push_back(static_cast<std::uint32_t>(bytes));
+      sizes[row].push_back(static_cast<std::uint32_t>(bytes));
     }
   }
+  const Columns others = table.columns_where([&](std::size_t column) {
+    return std::ranges::count(layers, column) + std::ranges::count(segments, column) == 0;
+  });
+  notes.push_back(table.file() + ": " + counted(table.rows(), "segment") +
+                  ", with the layers' bytes from " + table.describe(layers) +
+                  (others.empty() ? "" : ", and not " + table.describe(others)) + ".");
   return sizes;
 }
 

@@ -1,210 +1,250 @@
 #include "core/scenario/tables/trace_file.h"
 
 #include <algorithm>
-#include <cmath>
+#include <utility>
 
 #include "core/base/error.h"
 #include "core/scenario/limits.h"
-#include "core/scenario/tables/table_reader.h"
+#include "core/scenario/tables/heading.h"
 #include "core/scenario/wording.h"
 
 namespace layercast::inline scenario {
 namespace {
 
-using Losses = std::vector<std::uint8_t>;
+constexpr std::string_view kSentWords = "sent tx transmitted";
 
-// A number this far behind the highest so far is no late packet: the count has started again.
-constexpr std::uint64_t kMostReordering = 1000;
-
-std::string past_the_limit() {
-  return "passes the limit of " + counted(kMaxTracePackets, "packet");
+Columns headed(const Table& table, std::string_view vocabulary) {
+  return table.columns_where(
+      [&](std::size_t column) { return means(table.heading(column), vocabulary); });
 }
 
-// The numbers of the packets received, in the order of their arrival.
-class Arrivals {
- public:
-  explicit Arrivals(const TraceOptions& options)
-      : options_(options), lost_(options.sent.value_or(0), 1) {}
+bool says_fate(std::string_view heading) {
+  return means(heading, kLostWords) || means(heading, kReceivedWords);
+}
 
-  void add(const TableReader& table, std::size_t column) {
-    const std::uint64_t number = table.whole(column);
-    const std::uint64_t packet = number - first();
-    if (number < first() || (options_.sent && packet >= *options_.sent)) {
-      ++out_of_range_;
-      return;
-    }
-    if (packet >= kMaxTracePackets) {
-      table.refuse("number " + std::to_string(number) + " " + past_the_limit() +
-                   "; give `first` if the count does not start at 0, or `sent` if this is a stray");
-    }
-    if (packet + kMostReordering < highest_) {
-      table.refuse(
-          "number " + std::to_string(number) + " comes long after " +
-          std::to_string(first() + highest_) +
-          "; if the counter wrapped, make it count on, and if that was a stray, give `sent`");
-    }
-    if (packet >= lost_.size()) lost_.resize(packet + 1, 1);
-    if (lost_[packet] == 0) {
-      ++repeated_;
-    } else if (packet < highest_) {
-      ++reordered_;
-    }
-    lost_[packet] = 0;
-    highest_ = std::max(highest_, packet);
-  }
+bool holds_flags(const Table& table, std::size_t column) {
+  return 2 * table.count(column, [](std::string_view cell) { return to_flag(cell).has_value(); }) >
+         table.rows();
+}
 
-  // Refuses a trace whose losses would mostly be a wrong guess at its numbering.
-  void check(const TableReader& table) const {
-    const auto received = static_cast<std::size_t>(std::ranges::count(lost_, 0));
-    const std::size_t leading = std::ranges::find(lost_, 0) - lost_.begin();
-    if (lost_.empty()) table.refuse("lists no packet; if all were lost, say how many with `sent`");
-    if (options_.first) return;
-    if (out_of_range_ > received && received < lost_.size() / 2) {
-      table.refuse("most of its numbers are not below `sent`; give `first` if they start above 0");
-    }
-    if (!options_.sent && leading > lost_.size() - leading) {
-      table.refuse("its lowest number is " + std::to_string(leading) +
-                   "; give the number of the first packet sent as `first`");
-    }
-  }
-
-  void report(const std::string& file, std::vector<std::string>& notes) const {
-    if (!options_.sent) {
-      notes.push_back(file + ": assuming that packets " + std::to_string(first()) + " to " +
-                      std::to_string(first() + highest_) +
-                      " were sent. Losses after the last one received cannot be seen; give `sent`"
-                      " to count them.");
-    }
-    if (reordered_ + repeated_ + out_of_range_ > 0) {
-      notes.push_back(file + ": " + std::to_string(reordered_) + " reordered, " +
-                      std::to_string(repeated_) + " repeated and " + std::to_string(out_of_range_) +
-                      " out of range. A reordered packet counts as received, and the others are"
-                      " left out.");
-    }
-  }
-
-  Losses take() { return std::move(lost_); }
-
- private:
-  std::uint64_t first() const { return options_.first.value_or(0); }
-
-  TraceOptions options_;
-  Losses lost_;
-  std::uint64_t highest_ = 0;
-  std::size_t reordered_ = 0;
-  std::size_t repeated_ = 0;
-  std::size_t out_of_range_ = 0;
-};
-
-// The column whose title has "seq" in it, or else the first.
-std::size_t sequence_column(const TableReader& table) {
-  const auto titled = std::ranges::find_if(table.header(), [](const std::string& title) {
-    return title.find("seq") != std::string::npos;
+bool mostly_rises(const Table& table, std::size_t column) {
+  std::optional<std::uint64_t> before;
+  const std::size_t rises = table.count(column, [&](std::string_view cell) {
+    const std::optional<std::uint64_t> number = to_whole(cell);
+    return number && std::exchange(before, number) < number;
   });
-  return titled == table.header().end() ? 0 : titled - table.header().begin();
+  return 3 * rises > 2 * table.rows();
 }
 
-// A lone row, such as "0, 2, 3, 5", is a list of numbers and not one packet's record.
-bool is_lone_list(TableReader table) {
-  const bool untitled_list = table.header().empty() && table.cells().size() > 1;
-  table.next();
-  return untitled_list && table.done();
-}
-
-Losses read_numbers(TableReader& table, const std::string& file, const TraceOptions& options,
-                    std::vector<std::string>& notes) {
-  Arrivals arrivals(options);
-  if (is_lone_list(table)) {
-    notes.push_back(file + ": reading its only row as a list of sequence numbers.");
-    for (std::size_t column = 0; column < table.cells().size(); ++column)
-      arrivals.add(table, column);
-    table.next();
-  }
-  for (const std::size_t column = sequence_column(table); !table.done(); table.next()) {
-    arrivals.add(table, column);
-  }
-  arrivals.check(table);
-  arrivals.report(file, notes);
-  return arrivals.take();
-}
-
-bool is_flag(std::string_view cell) { return to_whole(cell).value_or(2) <= 1; }
-
-// In a table with titles, the one column that holds nothing but 0 and 1.
-std::optional<std::size_t> flag_column(TableReader table) {
-  if (table.header().size() < 2) return std::nullopt;
-  std::vector<bool> only_flags(table.header().size(), true);
-  for (; !table.done(); table.next()) {
-    for (std::size_t column = 0; column < std::min(only_flags.size(), table.cells().size());
-         ++column) {
-      if (!is_flag(table.cells()[column])) only_flags[column] = false;
-    }
-  }
-  const std::size_t found = std::ranges::count(only_flags, true);
-  if (found != 1) {
-    table.refuse("has " + counted(found, "column") + " of only 0 and 1, and must have exactly one");
-  }
-  return std::ranges::find(only_flags, true) - only_flags.begin();
-}
-
-Losses read_flags(TableReader& table, const TraceOptions& options) {
-  const std::uint64_t lost_flag = options.format == TraceFormat::kOneIsLost ? 1 : 0;
-  const std::optional<std::size_t> column = flag_column(table);
-  Losses lost;
-  const auto add_digits = [&](std::string_view cell) {
-    if (!cell.empty() && cell.find_first_not_of("01") == std::string_view::npos) {
-      for (const char digit : cell) lost.push_back((digit == '1') == (lost_flag == 1));
-    } else if (is_flag(cell)) {
-      lost.push_back(to_whole(cell) == lost_flag);
-    } else {
-      table.refuse("expected only 0 and 1, not " + in_quotes(cell) +
-                   "; a list of sequence numbers has the format received-seq");
-    }
+// The column that `column` names, or else the only one of those that `find` gives.
+std::size_t choose(const Table& table, const TraceOptions& options, const std::string& content,
+                   const auto& find) {
+  const std::string name = lower_case(options.column.value_or(""));
+  const auto is_named = [&](std::size_t column) {
+    if (const auto number = to_number<std::size_t>(name)) return column + 1 == *number;
+    const std::string heading = lower_case(table.heading(column));
+    return heading == name ||
+           (heading.starts_with(name + " ") && is_unit(heading.substr(name.size())));
   };
-  for (; !table.done(); table.next()) {
-    if (column) {
-      lost.push_back(table.whole(*column) == lost_flag);
-    } else {
-      std::ranges::for_each(table.cells(), add_digits);
+  const Columns found = options.column ? table.columns_where(is_named) : find();
+  if (found.size() == 1) return found.front();
+  const std::string all = table.describe(table.columns_where([](auto) { return true; }));
+  if (options.column)
+    table.refuse("`column` is " + in_quotes(*options.column) + ", but must name one of " + all);
+  if (options.format != TraceFormat::kCounts && !headed(table, kSentWords).empty()) {
+    table.refuse("has " + all +
+                 "; for a row of each interval, the format is counts, and else give `column`");
+  }
+  table.refuse((found.empty() ? "none of " + all + " clearly holds "
+                              : "each of " + table.describe(found) + " may hold ") +
+               content + "; name one with `column`, or --column");
+}
+
+Columns sequence_columns(const Table& table) {
+  Columns found = table.columns_where([&](std::size_t column) {
+    const std::string_view heading = table.heading(column);
+    if (mentions(heading, kLostWords)) return false;
+    if (table.width() == 1) return !means(heading, "no") && !mentions(heading, "frame time");
+    return !table.has_headings() || lower_case(heading).find("seq") != std::string::npos;
+  });
+  if (found.empty() && means(table.heading(0), "packet pkt", "no nr num number id")) {
+    found = table.columns_where([&](std::size_t column) { return mostly_rises(table, column); });
+    return found == Columns{0} ? found : Columns{};
+  }
+  if (found.size() > 1)
+    std::erase_if(found, [&](std::size_t column) { return !mostly_rises(table, column); });
+  return found;
+}
+
+// Numbers without a gap may be those of all packets sent, with their fates in another column.
+void refuse_rows_for_losses(const Table& table, std::size_t numbers, bool has_gaps) {
+  const Columns fates = table.columns_where([&](std::size_t column) {
+    const bool by_heading = says_fate(table.heading(column));
+    if (column == numbers || (has_gaps && !by_heading)) return false;
+    const auto holds = [&](bool flag) {
+      return table.count(column, [&](std::string_view cell) { return to_flag(cell) == flag; }) > 0;
+    };
+    if (holds_flags(table, column)) return holds(false) && holds(true);
+    const auto says_lost = [](std::string_view cell) {
+      return cell.size() > 3 && cell[0] > '9' && means(cell, kLostWords);
+    };
+    return !has_gaps && (by_heading || table.count(column, says_lost) > 0);
+  });
+  if (fates.empty()) return;
+  table.refuse(
+      "seems to list lost packets too, by " + table.describe(fates) +
+      "; use the format 1-is-lost, 0-is-lost or counts, or give `column` if every row arrived");
+}
+
+TraceFile read_numbers(const Table& table, const TraceOptions& options,
+                       std::vector<std::string>& notes) {
+  std::vector<Arrival> arrivals;
+  if (table.rows() <= 1 && !table.has_headings() && !options.column) {
+    for (std::size_t column = 0; column < table.width(); ++column)
+      arrivals.push_back({table.whole(0, column)});
+    return {losses_from(arrivals, options.sent, table, notes), 0, "its only row"};
+  }
+  const std::size_t column =
+      choose(table, options, "the sequence numbers", [&] { return sequence_columns(table); });
+  for (std::size_t row = 0; row < table.rows(); ++row) {
+    if (!table.cell(row, column).empty()) arrivals.push_back({table.whole(row, column), row});
+  }
+  if (arrivals.size() < table.rows()) {
+    notes.push_back(table.file() + ": leaving out " +
+                    counted(table.rows() - arrivals.size(), "row") + " with nothing in " +
+                    table.describe({column}) + ".");
+  }
+  TraceFile trace{losses_from(arrivals, options.sent, table, notes), 0, table.describe({column})};
+  constexpr std::size_t kRowsToTell = 20;
+  const auto both_arrived = [](std::uint8_t one, std::uint8_t next) { return one + next == 0; };
+  const auto arrived = static_cast<std::size_t>(std::ranges::count(trace.lost, 0));
+  if (arrivals.size() >= kRowsToTell &&
+      (arrived <= 2 ||
+       (!options.sent.count &&
+        std::ranges::adjacent_find(trace.lost, both_arrived) == trace.lost.end()))) {
+    table.refuse(
+        trace.column +
+        " does not count up by ones, as sequence numbers do; if that is all loss, give `sent`");
+  }
+  const auto first_gap = std::is_sorted_until(std::ranges::find(trace.lost, 0), trace.lost.end());
+  if (!options.column) refuse_rows_for_losses(table, column, first_gap != trace.lost.end());
+  return trace;
+}
+
+bool is_digits(std::string_view cell) {
+  return cell.find_first_not_of("01") == std::string_view::npos;
+}
+
+// Whether the file is one run of flags, broken into lines. A few columns side by side are more
+// likely those of several receivers.
+bool is_one_run(const Table& table) {
+  constexpr std::size_t kShortestLine = 8;
+  if (table.width() <= 1) return true;
+  if (table.has_headings()) return false;
+  for (std::size_t column = 0; column < table.width(); ++column) {
+    if (!is_digits(table.cell(0, column)) && !to_flag(table.cell(0, column)))
+      return table.rows() == 1;
+  }
+  const bool packed = table.cell(0, 0).size() > 1 && is_digits(table.cell(0, 0));
+  return packed || table.width() >= std::min(kShortestLine, table.rows());
+}
+
+TraceFile read_flags(const Table& table, const TraceOptions& options) {
+  if (table.rows() == 0) table.refuse("is empty");
+  const bool lost_flag = options.format == TraceFormat::kOneIsLost;
+  const bool one_run = is_one_run(table) && (!options.column || table.width() == 1);
+  const std::size_t first =
+      one_run && !options.column ? 0 : choose(table, options, "a 0 or 1 for each packet", [&] {
+        Columns found =
+            table.columns_where([&](std::size_t column) { return holds_flags(table, column); });
+        const Columns fates = table.columns_where(
+            [&](std::size_t column) { return says_fate(table.heading(column)); });
+        Columns both;
+        std::ranges::set_intersection(found, fates, std::back_inserter(both));
+        return both.empty() ? found : both;
+      });
+  if (means(table.heading(first), lost_flag ? kReceivedWords : kLostWords)) {
+    table.refuse(table.describe({first}) + " says the opposite of the format; use " +
+                 (lost_flag ? "0-is-lost" : "1-is-lost"));
+  }
+
+  TraceFile trace{.column = one_run && table.width() > 1 ? "every column, row by row"
+                                                         : table.describe({first})};
+  for (std::size_t row = 0; row < table.rows(); ++row) {
+    if (!one_run) table.check_width(row);
+    for (std::size_t column = first; column < (one_run ? table.cells_in(row) : first + 1);
+         ++column) {
+      const std::string_view cell = table.cell(row, column);
+      if (one_run && !cell.empty() && is_digits(cell)) {
+        for (const char digit : cell) trace.lost.push_back((digit == '1') == lost_flag);
+      } else if (const std::optional<bool> flag = to_flag(cell)) {
+        trace.lost.push_back(*flag == lost_flag);
+      } else {
+        table.refuse(row, "expected only 0 and 1, not " + in_quotes(cell) +
+                              (table.width() == 1
+                                   ? "; a list of sequence numbers has the format received-seq"
+                                   : ""));
+      }
     }
-    if (lost.size() > kMaxTracePackets) table.refuse(past_the_limit());
   }
-  if (lost.empty()) table.refuse("is empty");
-  if (options.sent && options.sent != lost.size()) {
-    table.refuse("has " + counted(lost.size(), "packet") + ", but `sent` is " +
-                 std::to_string(*options.sent));
+  return trace;
+}
+
+TraceFile read_counts(const Table& table, const TraceOptions& options) {
+  const Columns sent = headed(table, kSentWords);
+  if (sent.size() != 1)
+    table.refuse("counts need one column headed sent, and one headed lost or received");
+  const std::size_t column = choose(table, options, "the count of packets lost or received", [&] {
+    const Columns lost = headed(table, kLostWords);
+    return lost.empty() ? headed(table, kReceivedWords) : lost;
+  });
+  const bool counts_lost = mentions(table.heading(column), kLostWords);
+  if (counts_lost == mentions(table.heading(column), kReceivedWords)) {
+    table.refuse(table.describe({column}) + " must be headed lost or received");
   }
-  if (options.first) table.refuse("has no sequence numbers, so `first` does not apply");
-  return lost;
+  TraceFile trace{{}, table.rows(), table.describe({sent.front(), column})};
+  for (std::size_t row = 0; row < table.rows(); ++row) {
+    const std::uint64_t packets = table.whole(row, sent.front());
+    const std::uint64_t count = table.whole(row, column);
+    if (count > packets) table.refuse(row, table.describe({column}) + " is more than was sent");
+    if (packets > kMaxTracePackets - trace.lost.size())
+      table.refuse(row, "passes the limit of " + counted(kMaxTracePackets, "packet"));
+    const std::uint64_t lost = counts_lost ? count : packets - count;
+    trace.lost.insert(trace.lost.end(), lost, 1);
+    trace.lost.insert(trace.lost.end(), packets - lost, 0);
+  }
+  if (trace.lost.empty()) table.refuse("has no packet sent");
+  const auto sent_in = [&](std::size_t row) { return table.whole(row, sent.front()); };
+  std::size_t rising = 1;
+  while (rising < table.rows() && sent_in(rising) > sent_in(rising - 1)) ++rising;
+  if (rising == table.rows() && rising > 2 && sent_in(rising - 1) > 2 * sent_in(0)) {
+    table.refuse(table.describe(sent) + " holds running totals; give each interval's own counts");
+  }
+  return trace;
 }
 
 }  // namespace
 
-Losses parse_trace(std::string_view text, const std::string& file, const TraceOptions& options,
-                   std::vector<std::string>& notes) {
-  TableReader table(text, file);
-  return options.format == TraceFormat::kReceivedSeq ? read_numbers(table, file, options, notes)
-                                                     : read_flags(table, options);
-}
-
-LossTrace load_trace(const std::vector<Path>& files, const TraceOptions& options,
-                     std::vector<std::string>& notes) {
-  Losses joined;
-  for (const Path& file : files) {
-    const Losses lost = parse_trace(read_file(file, kMaxTableFileBytes), file, options, notes);
-    joined.insert(joined.end(), lost.begin(), lost.end());
-    if (joined.size() > kMaxTracePackets) throw BadInput(file.string() + ": " + past_the_limit());
+TraceFile parse_trace(std::string text, const std::string& file, const TraceOptions& options,
+                      std::vector<std::string>& notes) {
+  if (text.find("icmp_seq=") != std::string::npos) {
+    throw BadInput(
+        file +
+        R"(: is a log of ping; cut the numbers out with grep -oP 'bytes from.*icmp_seq=\K\d+')");
   }
-  return LossTrace(std::move(joined));
-}
-
-std::optional<std::string> shortfall(const TraceReplay& replay, double segment_ms, double promise) {
-  const double held = std::floor(replay.duration_ms(*replay.spots.front()) / segment_ms);
-  const double needed = std::round(3 / (1 - promise));
-  if (held >= needed) return std::nullopt;
-  return "the trace is too short: it cannot support a promise of " + to_text(100 * promise) +
-         "%. That takes about " + to_text(needed) + " separate segments (" +
-         to_text(needed * segment_ms / 1000) + " s), and it holds " + to_text(held) + ".";
+  const Table table(std::move(text), file);
+  const bool numbered = options.format == TraceFormat::kReceivedSeq;
+  TraceFile trace = numbered                                 ? read_numbers(table, options, notes)
+                    : options.format == TraceFormat::kCounts ? read_counts(table, options)
+                                                             : read_flags(table, options);
+  if (options.sent.count.value_or(trace.lost.size()) != trace.lost.size()) {
+    table.refuse("has " + counted(trace.lost.size(), "packet") + ", but `sent` is " +
+                 std::to_string(options.sent.count.value_or(0)));
+  }
+  if (options.sent.first && !numbered)
+    table.refuse("has no sequence numbers, so `first` does not apply");
+  if (trace.intervals == 0) trace.intervals = trace.lost.size();
+  return trace;
 }
 
 }  // namespace layercast::inline scenario

@@ -8,35 +8,31 @@
 #include <string_view>
 #include <vector>
 
-#include "core/base/files.h"
-#include "core/channel/loss_model.h"
+#include "core/scenario/tables/sequence.h"
 
 namespace layercast::inline scenario {
 
-enum class TraceFormat { kReceivedSeq, kOneIsLost, kZeroIsLost };
+enum class TraceFormat { kReceivedSeq, kOneIsLost, kZeroIsLost, kCounts };
 
-inline constexpr std::array<std::string_view, 3> kTraceFormatNames{"received-seq", "1-is-lost",
-                                                                   "0-is-lost"};
+inline constexpr std::array<std::string_view, 4> kTraceFormatNames{"received-seq", "1-is-lost",
+                                                                   "0-is-lost", "counts"};
 
 struct TraceOptions {
   TraceFormat format = TraceFormat::kReceivedSeq;
-  // How many packets each file covers, from 1 to kMaxTracePackets.
-  std::optional<std::uint32_t> sent;
-  // The sequence number of the first packet sent. Absent, it is taken to be 0.
-  std::optional<std::uint64_t> first;
+  SentRange sent;
+  // A heading, or a number from 1.
+  std::optional<std::string> column;
 };
 
-// 1 for each packet lost, and never empty. It adds to `notes` what it assumed or passed over.
-// Throws BadInput that names `file` and the line.
-std::vector<std::uint8_t> parse_trace(std::string_view text, const std::string& file,
-                                      const TraceOptions& options, std::vector<std::string>& notes);
+struct TraceFile {
+  std::vector<std::uint8_t> lost;  // 1 for each packet lost. Never empty.
+  std::size_t intervals = 0;       // One for each packet, or for each row of counts.
+  std::string column;              // What was read, in words.
+};
 
-// One or more files, joined end to end.
-LossTrace load_trace(const std::vector<Path>& files, const TraceOptions& options,
-                     std::vector<std::string>& notes);
-
-// Why the trace is too short to support the promise, if it is. To show with 95% confidence that
-// at most a share f of segments fail takes 3 / f separate segments (the rule of three).
-std::optional<std::string> shortfall(const TraceReplay& replay, double segment_ms, double promise);
+// Reads the column that the options name, or the only one that can be meant, and adds to `notes`
+// what it assumed or passed over. Throws BadInput that names `file` and the line.
+TraceFile parse_trace(std::string text, const std::string& file, const TraceOptions& options,
+                      std::vector<std::string>& notes);
 
 }  // namespace layercast::inline scenario

@@ -42,6 +42,7 @@ struct TraceFit {
   std::vector<std::string> disagreements;
 };
 
+// The model is safe for every spot, and the figures are the worst of any.
 // The same trace and goal give the same fit on any machine.
 TraceFit fit_trace(const TraceReplay& replay, const FitGoal& goal);
 

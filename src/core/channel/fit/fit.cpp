@@ -1,0 +1,159 @@
+#include "core/channel/fit/fit.h"
+
+#include <algorithm>
+#include <array>
+#include <cmath>
+#include <map>
+
+#include "core/channel/fit/loss_counts.h"
+
+namespace layercast::inline channel {
+namespace {
+
+// A small layer, a middling one, and a whole budget.
+constexpr std::array<std::uint32_t, 3> kLayerPackets{50, 250, 2000};
+
+// The model must meet, in its worst segments, losses that the replay meets only this much as often.
+// That pays for the trace's few bad segments being a sample, and for layers not spread evenly.
+constexpr double kRarer = 0.5;
+
+// The variance is taken over windows so short that the trace holds this many.
+constexpr double kFewestWindows = 8;
+
+// Each try makes the bursts this much longer, up to several segments, and then the loss higher.
+constexpr double kBurstStep = 1.08;
+constexpr double kLongestBurstSegments = 4;
+constexpr double kLossStep = 1.25;
+
+// How badly the spots treat a segment, by two measures. The quantile is what a plan must
+// survive, but a short trace understates it. The variance in shorter windows needs less data.
+class Severity {
+ public:
+  Severity(const TraceReplay& replay, const FitGoal& goal) : goal_(goal) {
+    for (const std::uint32_t packets : kLayerPackets) {
+      for (const double share : {0.5, 0.9, goal.plan_for}) comparisons_.push_back({packets, share});
+    }
+    for (const auto& spot : replay.spots) add(*spot, replay);
+  }
+
+  // Phases alone can move the replay's quantile by one packet, which must not pass for a burst.
+  bool is_covered_by(const TimedBursts& model) const {
+    for (const auto& [ms, variance] : variances_) {
+      if (variance_of_losses(model, {kLayerPackets.back(), ms}) < variance) return false;
+    }
+    return std::ranges::all_of(worst_, [&](const auto& worst) {
+      const LossCounts counts(model, {worst.first, goal_.segment_ms});
+      return counts.quantile(goal_.plan_for) + 1 >= worst.second;
+    });
+  }
+
+  std::vector<LossComparison> compared_with(const TimedBursts& model) const {
+    std::vector<LossComparison> rows = comparisons_;
+    for (LossComparison& row : rows) {
+      row.model = LossCounts(model, {row.packets, goal_.segment_ms}).quantile(row.share);
+    }
+    return rows;
+  }
+
+ private:
+  // A variance taken from n windows is good to a factor of 1 +- sqrt(2 / n). This is the top of
+  // its one-sided 95% interval, so a shorter trace gets a more cautious model.
+  static double allowance(double windows) { return 1 + 1.645 * std::sqrt(2 / windows); }
+
+  void add(const LossTrace& spot, const TraceReplay& replay) {
+    const auto raise = [](double& most, double value) { most = std::max(most, value); };
+    const double duration_ms = replay.duration_ms(spot);
+    const Window window{kLayerPackets.back(),
+                        std::min(goal_.segment_ms, duration_ms / kFewestWindows)};
+    raise(variances_[window.ms], LossCounts(spot, replay.interval_ms, window).variance() *
+                                     allowance(duration_ms / window.ms));
+    for (const std::uint32_t packets : kLayerPackets) {
+      const LossCounts counts(spot, replay.interval_ms, {packets, goal_.segment_ms});
+      raise(worst_[packets], counts.quantile(1 - kRarer * (1 - goal_.plan_for)));
+      for (LossComparison& row : comparisons_) {
+        if (row.packets == packets) raise(row.replay, counts.quantile(row.share));
+      }
+    }
+  }
+
+  FitGoal goal_;
+  std::map<double, double> variances_;     // By the window's length.
+  std::map<std::uint32_t, double> worst_;  // By its packets.
+  std::vector<LossComparison> comparisons_;
+};
+
+// To three significant digits, so that the model tested is the model printed.
+double round_up(double value) {
+  double scale = 1;
+  while (value * scale < 100) scale *= 10;
+  return std::ceil(value * scale - 1e-9) / scale;
+}
+
+TimedBursts mildest_safe_model(const TraceReplay& replay, const FitGoal& goal,
+                               const Severity& severity) {
+  double loss = replay.spots.back()->mean_loss();
+  if (loss == 0) return {};
+  // A replay holds each packet's fate for a whole interval, which is like bursts of half of one.
+  const double longest_ms = kLongestBurstSegments * goal.segment_ms;
+  const double shortest_ms = std::min(replay.interval_ms / 2, longest_ms / 2);
+  while ((loss = round_up(loss)) < 1) {
+    double burst_ms = round_up(shortest_ms);
+    while (burst_ms <= longest_ms) {
+      const TimedBursts model{{loss, loss}, burst_ms};
+      if (severity.is_covered_by(model)) return model;
+      burst_ms = round_up(burst_ms * kBurstStep);
+    }
+    loss *= kLossStep;
+  }
+  return {{1, 1}};
+}
+
+void find_disagreements(const TraceReplay& replay, const FitGoal& goal, TraceFit& fit) {
+  const double mean_loss = replay.spots.back()->mean_loss();
+  if (fit.burst_ms == 0 && fit.loss == mean_loss) return;
+
+  // The model's outages are exponential, so this many of them would be as long in as much time.
+  const auto& struck = *std::ranges::max_element(replay.spots, {}, &LossTrace::longest_outage);
+  const double lost_ms = static_cast<double>(struck->losses()) * replay.interval_ms;
+  const double as_long = lost_ms / fit.burst_ms * std::exp(-fit.longest_outage_ms / fit.burst_ms);
+  if (fit.longest_outage_ms > goal.segment_ms / 2 &&
+      (as_long < 0.01 || fit.longest_outage_ms > lost_ms / 3)) {
+    fit.disagreements.emplace_back("one very long outage stands apart from the other losses");
+  }
+  if (fit.loss > round_up(mean_loss)) {
+    fit.disagreements.emplace_back("no bursts are bad enough at the mean loss, so loss is raised");
+  }
+  const LossComparison& worst = fit.comparisons.back();
+  if (worst.model == worst.packets && worst.replay < worst.packets) {
+    fit.disagreements.emplace_back("the model loses so many whole segments that no budget will do");
+  }
+  const auto far_apart = [](const LossComparison& row) {
+    return std::abs(row.model - row.replay) > 0.1 * row.packets;
+  };
+  if (std::ranges::any_of(fit.comparisons, far_apart)) {
+    fit.disagreements.emplace_back(
+        "their losses in a segment differ by over a tenth of its packets");
+  }
+}
+
+}  // namespace
+
+TraceFit fit_trace(const TraceReplay& replay, const FitGoal& goal) {
+  const Severity severity(replay, goal);
+  const TimedBursts model = mildest_safe_model(replay, goal, severity);
+  TraceFit fit{.loss = model.loss.worst,
+               .burst_ms = model.burst_ms,
+               .comparisons = severity.compared_with(model)};
+  for (const auto& spot : replay.spots) {
+    const auto ms = [&](std::size_t packets) {
+      return static_cast<double>(packets) * replay.interval_ms;
+    };
+    const double outages = std::max(1.0, static_cast<double>(spot->outages()));
+    fit.mean_outage_ms = std::max(fit.mean_outage_ms, ms(spot->losses()) / outages);
+    fit.longest_outage_ms = std::max(fit.longest_outage_ms, ms(spot->longest_outage()));
+  }
+  find_disagreements(replay, goal, fit);
+  return fit;
+}
+
+}  // namespace layercast::inline channel

@@ -1,0 +1,117 @@
+#include "core/scenario/file/trace_spots.h"
+
+#include <glob.h>
+
+#include <algorithm>
+#include <cmath>
+#include <cstring>
+
+#include "core/base/error.h"
+#include "core/scenario/limits.h"
+#include "core/scenario/wording.h"
+
+namespace layercast::inline scenario {
+namespace {
+
+// In the order of their numbers, so that walk2 comes before walk10.
+std::vector<std::string> expand(const Path& directory, const std::string& pattern) {
+  const Path path = directory / pattern;
+  std::error_code unreadable;
+  if (pattern.find_first_of("*?[") == std::string::npos ||
+      std::filesystem::exists(path, unreadable))
+    return {path};
+  std::string escaped;
+  for (const char letter : directory.string()) {
+    if (std::strchr("*?[\\", letter) != nullptr) escaped += '\\';
+    escaped += letter;
+  }
+  glob_t found{};
+  glob((Path(escaped) / pattern).c_str(), GLOB_NOSORT, nullptr, &found);
+  std::vector<std::string> files(found.gl_pathv, found.gl_pathv + found.gl_pathc);
+  globfree(&found);
+  if (files.empty()) throw BadInput("no file matches " + path.string());
+  std::ranges::sort(files, [](const std::string& a, const std::string& b) {
+    return strverscmp(a.c_str(), b.c_str()) < 0;
+  });
+  return files;
+}
+
+void check_length(double packets) {
+  if (packets > kMaxTracePackets)
+    throw BadInput("the traces pass the limit of " + counted(kMaxTracePackets, "packet"));
+}
+
+double packets_per_interval(const TraceFile& file) {
+  return static_cast<double>(file.lost.size()) / static_cast<double>(file.intervals);
+}
+
+// Counts may come at several rates, and a replay has one. A slower file's packets last longer.
+std::vector<std::uint8_t> at_rate(const TraceFile& file, double rate) {
+  std::vector<std::uint8_t> lost(std::llround(rate * static_cast<double>(file.intervals)));
+  for (std::size_t packet = 0; packet < lost.size(); ++packet) {
+    lost[packet] = file.lost[(2 * packet + 1) * file.lost.size() / (2 * lost.size())];
+  }
+  return lost;
+}
+
+}  // namespace
+
+TraceReplay load_spots(const TraceRequest& request, std::vector<std::string>& notes) {
+  std::vector<std::string> paths;
+  for (const std::string& pattern : request.files) {
+    std::ranges::move(expand(request.directory, pattern), std::back_inserter(paths));
+    if (paths.size() > kMaxTraceFiles)
+      throw BadInput("the traces pass the limit of " + counted(kMaxTraceFiles, "file"));
+  }
+
+  std::vector<TraceFile> files;
+  std::vector<std::string> sources;
+  double rate = 0;
+  double intervals = 0;
+  for (const std::string& path : paths) {
+    const TraceFile& file = files.emplace_back(
+        parse_trace(read_file(path, kMaxTableFileBytes), path, request.options, notes));
+    sources.push_back(path + ", " + file.column);
+    rate = std::max(rate, packets_per_interval(file));
+    intervals += static_cast<double>(file.intervals);
+    check_length(std::floor(rate * intervals));
+  }
+
+  TraceReplay replay{.interval_ms = request.interval_ms / rate};
+  if (replay.interval_ms < kMinIntervalMs || replay.interval_ms > kMaxIntervalMs) {
+    throw BadInput("the counts have a packet every " + to_text(replay.interval_ms) +
+                   " ms; interval_ms is the time that one row covers");
+  }
+  std::vector<std::uint8_t> walk;
+  std::string source;
+  for (std::size_t i = 0; i < files.size(); ++i) {
+    std::ranges::copy(at_rate(files[i], rate), std::back_inserter(walk));
+    source += (source.empty() ? "" : "; ") + sources[i];
+    if (request.joined && i + 1 < files.size()) continue;
+    replay.spots.push_back(
+        std::make_shared<const LossTrace>(std::exchange(walk, {}), std::exchange(source, {})));
+  }
+  std::ranges::stable_sort(replay.spots, {}, [](const auto& spot) {
+    return std::pair(spot->mean_loss(), spot->longest_outage());
+  });
+  return replay;
+}
+
+std::string describe_spot(const LossTrace& spot, const TraceReplay& replay) {
+  return spot.source() + ": the trace lasts " + to_text(replay.duration_ms(spot) / 1000) +
+         " s, and loses " + with_commas(spot.losses()) + " of its " +
+         counted(spot.packets(), "packet") + ".";
+}
+
+std::optional<std::string> shortfall(const TraceReplay& replay, double segment_ms, double promise) {
+  const auto& shortest = *std::ranges::min_element(replay.spots, {}, &LossTrace::packets);
+  const double held = std::floor(replay.duration_ms(*shortest) / segment_ms + 1e-9);
+  const double needed = std::round(3 / (1 - promise));
+  if (held >= needed) return std::nullopt;
+  return std::string(replay.spots.size() > 1 ? "the shortest spot's" : "the") +
+         " trace is too short: it cannot support a promise of " + to_text(100 * promise) +
+         "%. That takes about " + to_text(needed) + " separate segments (" +
+         to_text(needed * segment_ms / 1000) + " s), and it holds " + to_text(held) + ".";
+}
+
+}  // namespace layercast::inline scenario

@@ -1,0 +1,35 @@
+// A group's trace files, as the spots of a venue.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "core/base/files.h"
+#include "core/channel/loss_model.h"
+#include "core/scenario/tables/trace_file.h"
+
+namespace layercast::inline scenario {
+
+struct TraceRequest {
+  // Paths or globs, relative to `directory`.
+  std::vector<std::string> files;
+  Path directory;
+  TraceOptions options;
+  // Between two packets, or two rows of counts.
+  double interval_ms = 0;
+  // The files are pieces of one walk, and make one spot.
+  bool joined = false;
+};
+
+// A spot for each file, from the lowest mean loss to the highest. Throws BadInput.
+TraceReplay load_spots(const TraceRequest& request, std::vector<std::string>& notes);
+
+// One sentence: what was read, how long it lasts and what it loses.
+std::string describe_spot(const LossTrace& spot, const TraceReplay& replay);
+
+// Why the shortest spot is too short to support the promise, if it is. To show with 95% confidence
+// that at most a share f of segments fail takes 3 / f separate segments (the rule of three).
+std::optional<std::string> shortfall(const TraceReplay& replay, double segment_ms, double promise);
+
+}  // namespace layercast::inline scenario
