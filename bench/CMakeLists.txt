@@ -7,6 +7,8 @@ endfunction()
 
 layercast_bench(phone_bench layercast::os layercast::phone CLI11::CLI11 nlohmann_json::nlohmann_json)
 
+layercast_bench(library_bench Layercast::core layercast::base CLI11::CLI11)
+
 layercast_bench(planner_bench layercast::os layercast::planner CLI11::CLI11 fmt::fmt)
 layercast_bench(planner_survey layercast::os layercast::planner CLI11::CLI11 fmt::fmt)
 target_sources(planner_survey PRIVATE

@@ -38,3 +38,25 @@ Depending on Debian's `etcd-server` would start a system service on every machin
 Layercast. The package carries Debian's binary in `libexec/layercast/` instead. That is 21 of its
 28 MB, and fixes the version whose files the store reads. The price is that a fix to etcd needs a new
 package.
+
+## Proving that the core stands alone
+
+An option that leaves the other parts out proves little on a machine that has Asio and SQLite in
+`/usr/include`. The aarch64 build has a sysroot with only the core's packages, so one build shows both
+that the core is portable and that it needs nothing else. The sysroot comes from apt with package lists
+of its own: `dpkg --add-architecture` would have changed the machine for good.
+
+The core needed no change for aarch64. One test did, because a death test starts its program anew, and
+QEMU's user mode cannot. Plans, datagrams and outcomes are compared between the two builds on each run.
+Pinned digests would have had to change with every improvement of the planner.
+
+Purity is checked on the archives' undefined symbols, not by searching the source, so a clock that comes
+in through a header is caught too.
+
+## Lintian
+
+The first package with the library had five errors and six warnings. CPack writes maintainer scripts that
+call `ldconfig` whenever a package has a shared library, and 3.25 has no switch for that, so the package is
+repacked with the trigger alone. Four warnings are overridden, each with its reason in
+`packaging/debian/lintian-overrides`. Two of those would go if the library and its headers were packages
+of their own, at the price of three files to install.

@@ -166,6 +166,7 @@ TEST(KernelChoice, AnUnknownNameIsRefusedWithTheKnownOnes) {
 }
 
 TEST(KernelChoice, TheEnvironmentForcesOne) {
+  if (usable_kernels().size() == 1) GTEST_SKIP() << "this CPU has one kernel";
   GTEST_FLAG_SET(death_test_style, "threadsafe");  // A new process, which has not chosen yet.
   EXPECT_EXIT(
       {
