@@ -51,5 +51,6 @@ divisions.
 Slot by slot is the less code, and has no bad case. The walk by runs is in
 `channel-trace-runs.patch`.
 
-A list of files is joined into one loop. Giving each phone one file would make "the worst phone"
-mean the worst file, which a user can say more plainly with a group for each file.
+At first a list of files was joined into one loop. That hid a venue's worst spot, so each phone now
+replays one of them. [The channel that runs on](channel-over-time.md) also brought the walk by runs
+back, for coarse traces alone.
