@@ -1,6 +1,7 @@
 #include "results/verdict/words.h"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
 #include <vector>

@@ -1,6 +1,7 @@
 #include "study/sweep/sweep_csv.h"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <map>
 #include <nlohmann/json.hpp>

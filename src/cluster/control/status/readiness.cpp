@@ -1,6 +1,7 @@
 #include "cluster/control/status/readiness.h"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <map>
 
