@@ -20,8 +20,8 @@ install(FILES packaging/completion.bash RENAME layercast
   DESTINATION ${CMAKE_INSTALL_DATADIR}/bash-completion/completions)
 
 # The terms of what is compiled in.
-foreach(package libasio-dev libc6-dev libcli11-dev libjs-chart.js libsqlitecpp-dev libxxhash-dev
-                nlohmann-json3-dev)
+foreach(package libasio-dev libc6-dev libcli11-dev libsqlitecpp-dev libxxhash-dev
+                nlohmann-json3-dev node-d3)
   install(FILES /usr/share/doc/${package}/copyright RENAME copyright.${package}
     DESTINATION ${CMAKE_INSTALL_DOCDIR} OPTIONAL)
 endforeach()

@@ -1,14 +1,14 @@
 layercast_part(web USES layercast::results layercast::planner PkgConfig::httplib)
 
 # Pages must open offline, so their sources and the charting library go into the program.
-find_file(CHART_JS chart.min.js PATHS /usr/share/javascript/chart.js REQUIRED)
+find_file(D3_JS d3.min.js PATHS /usr/share/nodejs/d3/dist REQUIRED)
 set(asset_entries "")
 macro(embed name file)
   file(READ ${file} content)
   string(APPEND asset_entries "{\"${name}\", R\"asset(${content})asset\"},\n")
   set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${file})
 endmacro()
-embed(library/chart.js ${CHART_JS})
+embed(library/d3.js ${D3_JS})
 set(web ${PROJECT_SOURCE_DIR}/web)
 file(GLOB assets CONFIGURE_DEPENDS RELATIVE ${web} ${web}/*/*.js ${web}/*/*.css)
 foreach(asset ${assets})

@@ -10,7 +10,7 @@
 
 namespace layercast::inline web {
 
-// Makes all that the page draws, as web/report_types.d.ts describes it.
+// Makes all that the page draws, as web/report/types.d.ts describes it.
 class ReportData {
  public:
   // Keeps a reference to the settings. With Extent::kSoFar, the page shows a run in progress, and

@@ -3,10 +3,11 @@
 import os
 import shutil
 from pathlib import Path
-from typing import Any, Iterator
+from typing import Iterator
 
 import pytest
 
+from browser import Browser
 from program import ROOT, Program
 
 
@@ -16,7 +17,7 @@ def layercast() -> Program:
 
 
 @pytest.fixture(scope="session")
-def browser() -> Iterator[Any]:
+def browser() -> Iterator[Browser]:
     """Headless Chromium, driven by Selenium, with its console kept."""
     webdriver = pytest.importorskip("selenium.webdriver")
     chromium, driver = shutil.which("chromium"), shutil.which("chromedriver")
@@ -25,7 +26,7 @@ def browser() -> Iterator[Any]:
     options = webdriver.ChromeOptions()
     options.binary_location = chromium
     options.set_capability("goog:loggingPrefs", {"browser": "ALL"})
-    for flag in ("--headless", "--disable-gpu", "--disable-quic", "--window-size=1200,900"):
+    for flag in ("--headless", "--disable-gpu", "--disable-quic", "--hide-scrollbars"):
         options.add_argument(flag)
     for service in ("background-networking", "component-update", "sync", "dev-shm-usage"):
         options.add_argument(f"--disable-{service}")
@@ -33,4 +34,4 @@ def browser() -> Iterator[Any]:
         options.add_argument("--no-sandbox")  # Chromium does not start as root otherwise.
     service = webdriver.chrome.service.Service(driver)
     with webdriver.Chrome(options=options, service=service) as chrome:
-        yield chrome
+        yield Browser(chrome)

@@ -3,12 +3,10 @@
 import csv
 import json
 from pathlib import Path
-from typing import Any
 
 import pytest
 
 from program import SMALL_CELL, Program, write_scenario
-from test_pages import CHARTS_DRAWN, MARKUP, open_page, text_of
 
 
 def table_in(out: Path) -> list[dict[str, str]]:
@@ -112,15 +110,3 @@ def test_names_stay_text_in_the_table(layercast: Program, tmp_path: Path) -> Non
     (row,) = table_in(tmp_path / "out")
     assert row["limiting_group"] == '\'=1+1, "süd"'
     assert 'groups.=1+1, "süd".predicted' in row
-
-
-@pytest.mark.parametrize("varied", ["budget=80,100", "coding.scheme=plain,systematic"])
-def test_the_plot_draws_offline_and_names_stay_text(
-    layercast: Program, browser: Any, tmp_path: Path, varied: str
-) -> None:
-    scenario = write_scenario(tmp_path, SMALL_CELL.replace("Small cell", MARKUP))
-    layercast("sweep", scenario, "--vary", varied, "--simulate", "--compare", "--out", tmp_path)
-    open_page(browser, (tmp_path / "sweep.html").as_uri())
-    assert text_of(browser, "h1") == [MARKUP]
-    assert browser.execute_script(CHARTS_DRAWN) == [True] * 8
-    assert len(text_of(browser, "tbody tr")) == 2

@@ -20,7 +20,7 @@ TEST(Page, NoTextCanEndTheTitleOrTheData) {
 
 TEST(Page, HoldsTheChartingLibraryAndTheScriptsThatWereAskedFor) {
   const std::string page = make_page("", "report", {});
-  EXPECT_THAT(page, HasSubstr("Chart.js v"));
+  EXPECT_THAT(page, HasSubstr("d3js.org v"));
   EXPECT_THAT(page, HasSubstr("function reportMain("));
   EXPECT_THAT(page, Not(HasSubstr("function sweepMain(")));
 }

@@ -20,9 +20,9 @@ async function keepPage() {
 function showLostContact() {
   document.querySelector("header")?.setAttribute("class", "incomplete");
   document.querySelector(".badge")?.replaceChildren("no contact");
-  document.querySelector("header p")?.replaceChildren(
+  document.querySelector(".headline")?.replaceChildren(
     "The run does not answer. These figures are old, and are not its verdict. Once it has " +
-      "stopped, this gives the verdict: ", element("code", "layercast report DIR"));
+      "stopped, this gives the verdict: ", code("layercast report DIR"));
 }
 
 /** @param {(report: RunReport) => void} showReport */

@@ -12,6 +12,20 @@ interface Counts {
   layer_counts: number[];
 }
 
+type SegmentRanges = [begin: number, end: number][];
+
+interface ViewerFigures {
+  longest_stall_s: number;
+  stalls_per_hour: number;
+  stalled_share: number;
+  switches_per_minute: number;
+}
+
+interface Viewer extends ViewerFigures {
+  mean_stall_s: number | null;
+  worst_1_percent: ViewerFigures;
+}
+
 interface Band extends Counts {
   phones: number;
   mean_loss: number;
@@ -40,13 +54,16 @@ interface GroupResult extends Counts {
   predicted: number | null;
   confidence_interval: [number, number] | null;
   worst_seats: Band;
-  outside_coverage?: Band;
+  outside_coverage?: Band & { viewer: Viewer | null };
+  outside_events?: Counts;
+  viewer: Viewer | null;
+  miss_causes: Record<string, number>;
   bands: Band[];
   curve?: { mean_loss: number; mean_kbps: number }[];
   headroom?: Headroom;
 }
 
-interface Stretch extends Counts {
+interface TimeBucket extends Counts {
   first_segment: number;
   segments: number;
   groups: [reached: number, present: number][];
@@ -59,14 +76,29 @@ interface LayerPlan {
   copies: number;
   density: number;
   field: number;
+  groups: number;
+  globals: number;
+  mode: string | null;
+  packet_bytes: number;
+  kbps: number;
+}
+
+// Times are from the segment's start. The kinds of slot are numbered from 0: each layer's, and then
+// the idle ones, those of earlier segments and those of later ones.
+interface Schedule {
+  spread_ms: number;
+  deadline_ms: number;
+  // Each has a count for each kind.
+  parts: { from_ms: number; to_ms: number; slots: number[] }[];
+  // The kind of each slot.
+  close_up: { from_ms: number; slots: number[] };
 }
 
 interface SegmentPlan {
   segment: number;
   budget: number;
   layers: LayerPlan[];
-  // For each part of the segment, its idle slots and then those of each layer.
-  schedule: number[][];
+  schedule: Schedule;
 }
 
 interface Quantiles {
@@ -76,20 +108,46 @@ interface Quantiles {
   max: number;
 }
 
-interface NodeEvent {
+interface Cost {
+  phones: number;
+  hosts: string[];
+  segments: SegmentRanges;
+  absent: number;
+  degraded: number;
+  causes: Record<string, number>;
+  unreported: number;
+  missed: number;
+  groups: { name: string; missed: number }[];
+  shared_with: number[];
+}
+
+interface ChannelEvent {
+  at_s: number;
+  for_s: number;
+  phones_missed: number;
+  missed: number;
+  usual_missed: number | null;
+  missed_segments: SegmentRanges;
+  groups: (Counts & { name: string; struck: boolean })[];
+}
+
+interface Fault {
   at_s: number;
   node: string;
   what: string;
   for_s: number;
+  cost: Cost | null;
 }
 
 interface RunReport {
   verdict: "kept" | "broken" | "incomplete";
   live: boolean;
   reasons: string[];
+  reason_kinds: string[];
   notes: string[];
   name: string;
-  seed: number;
+  // As text, because JavaScript's numbers have too few digits.
+  seed: string;
   promise: number;
   simulated: boolean;
   phones: number;
@@ -98,6 +156,14 @@ interface RunReport {
   segment_ms: number;
   deadline_ms: number;
   layers: number;
+  video_kbps: number;
+  budget: number;
+  // For the true channels. Null if no budget is enough, and left out unless the air is to blame.
+  min_budget?: number | null;
+  // Whether the user, and not the planner, chose each layer's packets.
+  own_packets: boolean;
+  // Whether the planner was told of other channels than the phones had.
+  misinformed: boolean;
   hosts: number;
   phones_per_process: number;
   kernel: string;
@@ -108,6 +174,7 @@ interface RunReport {
   absent_share: number;
   restarts: number;
   causes: Record<string, number>;
+  not_sent: number;
   absences: Record<string, number>;
   decode_ms: Quantiles | null;
   feed_delay_ms: Quantiles | null;
@@ -115,7 +182,9 @@ interface RunReport {
   groups: GroupResult[];
   worst_phones: JudgedPhone[];
   longest_misses: JudgedPhone[];
-  events: NodeEvent[];
-  timeline: Stretch[];
+  events: Fault[];
+  unexplained_cost: Cost | null;
+  channel_events: ChannelEvent[];
+  timeline: TimeBucket[];
   plan: SegmentPlan | null;
 }

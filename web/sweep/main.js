@@ -1,191 +1,113 @@
-// A sweep: each finding against the first varied key, with a line for each setting of the others.
+// The page of a sweep: a plot of the reader's choice, the usual ones, and a table of the points.
 "use strict";
 
-// More lines than this make a legend taller than its chart. The pointer still names them.
-const MOST_LINES_IN_LEGEND = 14;
+const LIST_TITLES = {
+  "": "The whole cell", groups: "Each group", layers: "Each layer", compare: "Each rival",
+};
 
 /**
- * The points that differ only in the first key, by the values of the other keys.
- * @param {SweepFindings} sweep
+ * @param {string} label
+ * @param {{text: string, heading?: string}[]} choices
+ * @param {number} chosen
+ * @param {(index: number) => void} choose
  */
-function slices(sweep) {
-  /** @type {Map<string, SweepPoint[]>} */
-  const found = new Map();
-  for (const point of sweep.points) {
-    const name = sweep.keys.slice(1).map((key) => `${key} = ${point.values[key]}`).join(", ");
-    if (!found.has(name)) found.set(name, []);
-    found.get(name)?.push(point);
+function menu(label, choices, chosen, choose) {
+  const select = document.createElement("select");
+  select.name = label;
+  for (const [heading, items] of d3.group(choices, (choice) => choice.heading)) {
+    const parent = heading ? select.appendChild(element("optgroup")) : select;
+    if (heading) parent.setAttribute("label", heading);
+    parent.append(...items.map(({ text }) => element("option", text)));
   }
-  return [...found];
-}
-
-/**
- * @param {SweepFindings} sweep
- * @param {string} unit
- * @param {Curve[]} curves
- * @param {object} scale Settings of the upright axis.
- * @param {ChartPlugin[]} plugins
- */
-function sweepChart(sweep, unit, curves, scale = { beginAtZero: true }, plugins = []) {
-  const key = sweep.keys[0];
-  const numeric = sweep.points.every((point) => typeof point.values[key] === "number");
-  /** @param {SweepPoint[]} points @param {Reading} read */
-  const trace = (points, read) => {
-    const data = points.map((point) => ({ x: point.values[key], y: read(point) ?? null }));
-    return numeric
-      ? data.sort((a, b) => Number(a.x) - Number(b.x))
-      : data.map(({ x, y }) => ({ x: String(x), y }));
-  };
-
-  const lines = slices(sweep).flatMap(([slice, points]) =>
-    curves.map((curve) => {
-      const names = slice && curves.length === 1 ? [slice] : [curve.name, slice];
-      return { curve, points, label: names.filter(Boolean).join(", ") };
-    }));
-  const datasets = lines.flatMap(({ curve, points, label }, index) => {
-    const colour = seriesColour(index);
-    const style = { label, borderColor: colour, backgroundColor: colour, borderWidth: 2, clip: 8 };
-    return [
-      curve.line && { ...style, data: trace(points, curve.line), pointRadius: 1.5 },
-      curve.dots && {
-        ...style, label: `${label} (measured)`, data: trace(points, curve.dots),
-        showLine: !curve.line, pointRadius: 4.5, pointBackgroundColor: "transparent",
-        unlisted: Boolean(curve.line),
-      },
-    ].flatMap((dataset) => dataset ?? []);
+  select.selectedIndex = chosen;
+  select.addEventListener("change", () => {
+    choose(select.selectedIndex);
+    document.getElementsByName(label)[0]?.focus();
   });
-  /** @param {any} item @param {any} data */
-  const listed = (item, data) => !data.datasets[item.datasetIndex].unlisted;
-  return chart(`${unit} against ${key}`, {
-    type: "line",
-    data: { datasets },
-    options: {
-      scales: {
-        x: axis(key, numeric ? {} : { type: "category", offset: true }),
-        y: axis(unit, scale),
-      },
-      plugins: {
-        legend: {
-          display: lines.length > 1 && lines.length <= MOST_LINES_IN_LEGEND,
-          labels: { filter: listed },
-        },
-      },
-    },
-    plugins,
-  }, 320);
+  return element("label", element("span.quiet", label), select);
 }
 
-/**
- * A dashed line at a setting, if all points have the same one.
- * @param {SweepFindings} sweep
- * @param {"budget" | "promise"} setting
- */
-function sharedLimit(sweep, setting) {
-  const value = sweep.points[0][setting];
-  const shared = sweep.points.every((point) => point[setting] === value);
-  return shared ? [limitLine("y", value, setting)] : [];
+/** @param {SweepFindings} sweep @param {SweepView} view @param {() => void} redraw */
+function keyMenus(sweep, view, redraw) {
+  if (sweep.keys.length === 1) return [];
+  const against = menu("Against", sweep.keys.map((text) => ({ text })),
+    sweep.keys.indexOf(view.against), (index) => {
+      view.against = sweep.keys[index];
+      view.held.delete(view.against);
+      redraw();
+    });
+  return [against, ...sweep.keys.filter((key) => key !== view.against).map((key) => {
+    const values = [...new Set(sweep.points.map((point) => `${point.values[key]}`))];
+    const chosen = values.findIndex((value) => value === view.held.get(key)) + 1;
+    return menu(key, ["every value", ...values].map((text) => ({ text })), chosen, (index) => {
+      if (index > 0) view.held.set(key, values[index - 1]);
+      else view.held.delete(key);
+      redraw();
+    });
+  })];
 }
 
-/** @param {SweepFindings} sweep */
-function shareScale(sweep) {
-  return { max: 1, suggestedMin: sweep.points[0].promise, ticks: { callback: exactPercent } };
-}
-
-/** @param {SweepFindings} sweep */
-function budgetSweep(sweep) {
-  /** @type {Curve[]} */
-  const curves = [{ name: "as planned", line: (point) => point.min_budget }];
-  if (sweep.keys.length === 1) {
-    curves.push({ name: "with no margin", line: (point) => point.min_budget_at_promise });
-  }
-  const scale = { beginAtZero: true, suggestedMax: sweep.points[0].budget };
-  return card("Smallest budget", "The slots a segment needs to keep every promise.",
-    sweepChart(sweep, "slots", curves, scale, sharedLimit(sweep, "budget")));
+/** @param {SweepFindings} sweep @param {HTMLElement[]} menus */
+function sweepHeader(sweep, menus) {
+  const feasible = sweep.points.filter((point) => point.feasible).length;
+  return element("header",
+    element(sweep.name.length > 50 ? "h1.long" : "h1", sweep.name),
+    element("p", "A sweep of ", ...listed(sweep.keys), ". The budget is enough for the promises " +
+      `at ${commas(feasible)} of ${counted(sweep.points.length, "point")}.`),
+    element("p.options", "Options: ", code(sweep.options.join(" "))),
+    ...sweep.notes.map((note) => element("p.quiet", note)),
+    element("div.menus", ...menus));
 }
 
 /** @param {SweepFindings} sweep */
-function successSweep(sweep) {
-  const curves = sweep.points[0].groups.map(({ name }, index) => /** @type {Curve} */ ({
-    name,
-    line: (point) => point.groups[index]?.predicted,
-    dots: (point) => point.groups[index]?.measured,
-  }));
-  return card("Success", "How often each group's phones reach their target layer.",
-    sweepChart(sweep, "share", curves, shareScale(sweep), sharedLimit(sweep, "promise")));
-}
-
-/** @param {SweepFindings} sweep */
-function bitrateSweep(sweep) {
-  return card("Mean bitrate", "What all phones get, at the scenario's budget.",
-    sweepChart(sweep, "kbit/s", [{
-      name: "mean", line: (point) => point.mean_kbps, dots: (point) => point.measured_mean_kbps,
-    }]));
-}
-
-/** @param {SweepFindings} sweep */
-function workSweep(sweep) {
-  return card("Decoding work", "Packets multiplied and added, by one phone in one segment.",
-    sweepChart(sweep, "multiply-adds", [{
-      name: "work", line: (point) => point.mean_multiply_adds,
-    }]));
-}
-
-/** @param {SweepFindings} sweep */
-function cpuSweep(sweep) {
-  return card("CPU", "All of the simulation's time on this machine, for each phone and segment.",
-    sweepChart(sweep, "microseconds", [{ name: "CPU", dots: (point) => point.measured_cpu_us }]));
-}
-
-/**
- * Nothing unless the sweep was made with --compare.
- * @param {SweepFindings} sweep
- */
-function rivalCards(sweep) {
-  const rivals = sweep.points[0].compare;
-  if (!rivals) return [];
-  /** @param {"min_budget" | "mean_kbps" | "worst_success"} field @returns {Curve[]} */
-  const curves = (field) =>
-    rivals.map(({ name }, index) => ({ name, line: (point) => point.compare?.[index][field] }));
-  return [
-    card("Rivals: smallest budget", "The slots that each way of sending says it needs.",
-      sweepChart(sweep, "slots", curves("min_budget"))),
-    card("Rivals: mean bitrate", "At the scenario's budget. Layering is taken to cost no bitrate.",
-      sweepChart(sweep, "kbit/s", curves("mean_kbps"))),
-    card("Rivals: worst phone", "Its chance of the quality promised to its group.",
-      sweepChart(sweep, "share", curves("worst_success"), shareScale(sweep),
-        sharedLimit(sweep, "promise"))),
-  ];
-}
-
-/** @param {SweepFindings} sweep */
-function pointsTable(sweep) {
+function pointsCard(sweep) {
   const rows = sweep.points.map((point) => [
-    ...sweep.keys.map((key) => String(point.values[key])),
+    ...sweep.keys.map((key) => named(`${point.values[key]}`)),
     point.feasible ? "yes" : element("span.bad", "no"),
-    point.limiting_group,
-    point.min_budget === null ? "none" : commas(point.min_budget),
+    named(point.limiting_group),
     point.layers.map((layer) => layer.packets).join(" + "),
-    commas(point.mean_kbps),
+    point.min_budget === null ? "none" : commas(point.min_budget),
+    kbps(point.video_kbps),
+    kbps(point.mean_kbps),
     ...(point.verdict ? [point.verdict] : []),
   ]);
-  const headings = [...sweep.keys, "Feasible", "Limiting group", "Smallest budget", "Packets",
-    "kbit/s", ...(sweep.points[0].verdict ? ["Verdict"] : [])];
-  return card("Points", "sweep.csv has these and all other figures.",
-    table(headings, rows, sweep.keys.length + 2));
+  const headings = [...sweep.keys, "Budget is enough", "Hardest group", "Packets by layer",
+    "Smallest budget", "Video", "Mean received", ...(sweep.points[0].verdict ? ["Verdict"] : [])];
+  return card("Points", "sweep.csv, beside this page, has these and all other figures.",
+    table(headings, rows, sweep.keys.length + 3));
 }
 
 /** @param {SweepFindings} sweep */
 function sweepMain(sweep) {
-  const measured = sweep.points[0].verdict !== undefined;
-  const feasible = sweep.points.filter((point) => point.feasible).length;
-  const charts = [budgetSweep, successSweep, bitrateSweep, workSweep];
-  if (measured) charts.push(cpuSweep);
-  show(
-    element("header",
-      element("h1", sweep.name),
-      element("p", `A sweep of ${sweep.keys.join(" and ")}. Feasible points: ${feasible} of ` +
-        `${sweep.points.length}. Lines are predicted${measured ? ", and rings measured" : ""}.`)),
-    ...[...rivalCards(sweep), ...charts.map((draw) => draw(sweep))].map(half),
-    pointsTable(sweep),
+  const quantities = quantitiesOf(sweep);
+  const choices = quantities.map(({ title, list }) =>
+    ({ text: title, heading: LIST_TITLES[list ?? ""] }));
+  const points = pointsCard(sweep);
+  /** @type {SweepView} */
+  const view = { against: sweep.keys[0], held: new Map() };
+  // Rivals come first, and the smallest budget does not change with the budget.
+  const telling = quantities.filter(({ featured, predicted }) =>
+    featured && (view.against !== "budget" || predicted !== "min_budget"));
+  let chosen = telling.find(({ list }) => list === "compare") ?? telling[0];
+  let log = false;
+
+  const redraw = () => show(
+    sweepHeader(sweep, [
+      menu("Plot", choices, quantities.indexOf(chosen), (index) => {
+        chosen = quantities[index];
+        log = chosen.unit === SHARE;
+        redraw();
+      }),
+      menu("Scale", [{ text: "linear" }, { text: "logarithmic" }], Number(log), (index) => {
+        log = index > 0;
+        redraw();
+      }),
+      ...keyMenus(sweep, view, redraw),
+    ]),
+    plotCard(sweep, view, chosen, { log, height: 340 }),
+    ...quantities.filter((one) => one.featured && one !== chosen).map((one) =>
+      half(plotCard(sweep, view, one, { log: one.unit === SHARE, height: 220 }))),
+    points,
   );
+  redraw();
 }

@@ -1,48 +1,51 @@
 // What `sweep --json` prints. The measured fields are there only after --simulate.
 
-interface SweepGroup {
-  name: string;
-  worst_success: number;
-  predicted: number;
-  measured?: number | null;
-}
+// Every number in these can be plotted, whatever its name.
+type SweepFields = Record<string, unknown>;
 
-interface SweepRival {
-  name: string;
-  min_budget: number | null;
-  mean_kbps: number;
-  worst_success: number;
-}
-
-interface SweepPoint {
+interface SweepPoint extends SweepFields {
   values: Record<string, number | string>;
   feasible: boolean;
   budget: number;
   promise: number;
   min_budget: number | null;
-  min_budget_at_promise: number | null;
   limiting_group: string;
   mean_kbps: number;
-  mean_multiply_adds: number;
-  layers: { packets: number }[];
-  groups: SweepGroup[];
-  compare?: SweepRival[];
+  video_kbps: number;
+  layers: (SweepFields & { packets: number })[];
+  groups: SweepFields[];
+  compare?: SweepFields[];
   verdict?: string;
-  measured_mean_kbps?: number;
-  measured_cpu_us?: number;
 }
 
 interface SweepFindings {
   name: string;
   keys: string[];
+  options: string[];
+  notes: string[];
   points: SweepPoint[];
 }
 
-type Reading = (point: SweepPoint) => number | null | undefined;
+// Something that can be plotted.
+interface Quantity {
+  title: string;
+  unit: string;
+  about?: string;
+  // The list of a point that has it for each entry. Without one, the point itself has it.
+  list?: "groups" | "layers" | "compare";
+  // The names of its fields.
+  predicted?: string;
+  measured?: string;
+  // A setting to draw across the plot.
+  limit?: "budget" | "promise";
+  // Whether it has a plot of its own, and is not only a choice.
+  featured?: boolean;
+}
 
-// A quantity to draw: a line for its prediction, and dots for its measurement.
-interface Curve {
-  name: string;
-  line?: Reading;
-  dots?: Reading;
+// What the reader has chosen for all plots.
+interface SweepView {
+  // The key along the level axis.
+  against: string;
+  // Those of the other keys that are held at one value.
+  held: Map<string, string>;
 }

@@ -61,13 +61,7 @@ double air_kbps(const Scenario& scenario, std::uint32_t slots) {
   return 8.0 * slots * (scenario.packet_bytes + kHeaderBytes) / scenario.segment_ms;
 }
 
-double video_kbps(const Scenario& scenario) {
-  double bytes = 0;
-  for (std::uint32_t segment = 0; segment < scenario.segments; ++segment) {
-    for (const std::uint32_t size : layer_sizes(scenario, segment)) bytes += size;
-  }
-  return 8 * bytes / scenario.segments / scenario.segment_ms;
-}
+double video_kbps(const Scenario& scenario) { return scenario.layer_kbps().back(); }
 
 std::vector<Bytes> read_layers(const Scenario& scenario, std::uint32_t segment) {
   const Video& video = scenario.video;

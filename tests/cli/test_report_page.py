@@ -1,0 +1,211 @@
+"""The report, in a real browser."""
+
+import base64
+import re
+import shutil
+from pathlib import Path
+from typing import Any
+
+import pytest
+
+from browser import DESKTOP, MARKUP, PHONE, Browser, await_that
+from program import ROOT, SMALL_CELL, Program, write_scenario
+
+STORED = ROOT / "tests/compat/0.2.0"
+LONG_NAME = "Block {}: upper tier of the north-east stand, behind the big screen, " + "x" * 60
+
+
+class Reader:
+    """Makes a report and opens it. Each call gives the run's verdict."""
+
+    def __init__(self, layercast: Program, browser: Browser, directory: Path) -> None:
+        self.layercast, self.browser, self.directory = layercast, browser, directory
+        self.run = directory / "run"
+        self.page = self.run / "report.html"
+
+    def simulated(self, scenario: str, *options: str, status: int = 0) -> Any:
+        file = write_scenario(self.directory, scenario)
+        verdict = self.layercast.json("simulate", file, *options, "--out", self.run, status=status)
+        self.browser.open(self.page)
+        return verdict
+
+    def stored(self, name: str, status: int = 0) -> Any:
+        shutil.copytree(STORED / name, self.run)
+        verdict = self.layercast.json("report", self.run, status=status)
+        self.browser.open(self.page)
+        return verdict
+
+
+@pytest.fixture
+def reader(layercast: Program, browser: Browser, tmp_path: Path) -> Reader:
+    return Reader(layercast, browser, tmp_path)
+
+
+def test_a_kept_run_says_so_first_and_needs_no_network(reader: Reader, browser: Browser) -> None:
+    far = reader.simulated(SMALL_CELL)["groups"][1]
+    browser.open(reader.page.rename(reader.directory / "alone.html"))
+
+    assert browser.texts("main > :first-child .badge") == ["kept"]
+    assert browser.texts(".finding") == []
+    assert len(browser.texts(".chart")) == 8
+    assert "Video128 kbit/s" in browser.texts("header .figures > div")
+    counts = browser.rows("The counts behind the shares")[1]
+    assert counts[:1] + counts[2:5] == ["far", "40", "240", str(far["present"] - far["reached"])]
+    assert browser.run("return performance.getEntriesByType('resource')") == []
+
+
+def test_the_budget_that_the_first_screen_advises_keeps_the_promise(
+    reader: Reader, browser: Browser
+) -> None:
+    reader.simulated(SMALL_CELL, "--set", "budget=50", "--best-effort", status=1)
+    advice = re.search(r"Raise the budget from 50 to (\d+) slots", browser.text(".finding"))
+    assert advice
+    for screen in (DESKTOP, PHONE):
+        browser.open(reader.page, screen)
+        assert browser.bottom_of(".finding") < screen[1]
+
+    shutil.rmtree(reader.run)
+    assert reader.simulated(SMALL_CELL, "--set", f"budget={advice[1]}")["verdict"] == "kept"
+
+
+def test_loss_is_not_blamed_for_a_layer_that_was_never_sent(
+    reader: Reader, browser: Browser
+) -> None:
+    own = ("--set", "coding.packets=[60,0]", "--best-effort")
+    reader.simulated(SMALL_CELL, *own, status=1)
+    who, why, fix = browser.texts(".finding dd")
+    assert who == "0% for near"
+    assert "did not send the layer" in why
+    assert "coding.packets" in fix
+    assert [row[0] for row in browser.rows("Why phones got no higher")] == ["Not sent not_sent"]
+    assert "not sent" in browser.rows("The plan")[1]
+
+
+def test_a_plan_for_another_channel_is_blamed(reader: Reader, browser: Browser) -> None:
+    bursty = SMALL_CELL + "burst_ms = 150\n"
+    reader.simulated(bursty, "--assume-independent", status=1)
+    assert "than the planner was told" in browser.text(".finding")
+
+
+def test_an_event_is_blamed_and_each_share_is_split_by_it(reader: Reader, browser: Browser) -> None:
+    events = "".join(
+        f'[[event]]\nat_s = {at}\nfor_s = 2\ngroup = "{group}"\nloss = {loss}\n'
+        for at, group, loss in ((1, "near", 0.0001), (5, "far", 0.9))
+    )
+    verdict = reader.simulated(SMALL_CELL + events, "--segments", "40", status=1)
+    who, why, _ = browser.texts(".finding dd")
+    assert who.endswith(" for far")
+    assert "event 2 (at 5 s for 2 s)" in why and "event 1" not in why
+
+    _, cost, near, far = browser.rows("What each event cost")
+    assert f"struck far. {verdict['channel_events'][1]['phones_missed']} phones in" in cost[1]
+    whole, outside, during = (float(far[at].rstrip("%")) for at in (1, 2, 4))
+    assert during < 50 < whole < 99 <= outside
+    assert near[4].startswith("(")
+    stall = verdict["groups"][1]["viewer"]["longest_stall_s"]
+    assert stall >= 1.5 and browser.rows("What viewers saw")[1][1] == f"{stall:g} s"
+
+
+def test_each_fault_has_its_own_cost_and_the_headline_tells_of_absence(
+    reader: Reader, browser: Browser
+) -> None:
+    verdict = reader.stored("absences")
+    costs = {row[0].split(" at ")[0]: row[1] for row in browser.rows("What each fault cost")}
+    for fault in ("store-2 restarted", "tower-1 killed", "collector-3 paused"):
+        assert costs[fault] == "Nothing."
+    for fault in ("host-1 killed", "host-2 cut off", "host-3 paused"):
+        assert re.match(rf"8 phones in segments \d+–\d+, on {fault[:6]}\. ", costs[fault])
+    assert verdict["absent_share"] > 0.1
+    assert re.search(r"But \S+% of the outcomes were absent", browser.text(".headline"))
+
+
+def test_silent_towers_are_blamed_and_a_later_cut_is_not(reader: Reader, browser: Browser) -> None:
+    reader.stored("silence", status=1)
+    _, why, fix = browser.texts(".finding dd")
+    assert why == "No tower was sending: tower-1 paused at 2.2 s and tower-2 paused at 2.2 s."
+    assert "Keep one tower running" in fix
+
+
+def test_missing_results_are_named(reader: Reader, browser: Browser) -> None:
+    reader.stored("lost-host", status=1)
+    assert browser.texts(".badge") == ["incomplete"]
+    assert browser.texts(".finding dd")[0].startswith("host-2 has not reported")
+
+
+@pytest.mark.parametrize("name", ["air", "binary", "channels", "sparse", "unsent", "written-off"])
+def test_a_run_of_an_earlier_release_opens(layercast: Program, reader: Reader, name: str) -> None:
+    shutil.copytree(STORED / name, reader.run)
+    with layercast.start("report", reader.run) as process:
+        first_line = process.communicate()[0].splitlines()[0]
+    reader.browser.open(reader.page)
+    assert reader.browser.text(".badge") in first_line
+
+
+def test_the_schedule_shows_a_block_among_its_neighbours(reader: Reader, browser: Browser) -> None:
+    reader.simulated(SMALL_CELL, "--set", "spread_ms=500")
+    plan = browser.run("return JSON.parse(document.getElementById('data').textContent).plan")
+    slots = [sum(kind) for kind in zip(*(part["slots"] for part in plan["schedule"]["parts"]))]
+    assert slots[:2] == [layer["packets"] for layer in plan["layers"]]
+    assert sum(slots[:3]) == 90 and min(slots[3:]) > 0
+    labels = browser.texts("svg text")
+    assert {"its own frame", "the next frame", "Earlier segments", "Later segments"} <= set(labels)
+
+
+def test_twenty_long_names_and_sixteen_layers_fit_any_screen(
+    reader: Reader, browser: Browser
+) -> None:
+    scenario = (
+        f"segments = 4\npacket_bytes = 20\nbudget = 90\n[video]\nlayer_packets = {[4] * 16}\n"
+    )
+    for index in range(20):
+        scenario += f'[[group]]\nname = "{LONG_NAME.format(index)}"\nphones = 10\n'
+        scenario += f"target_layer = {1 + index % 16}\nloss = 0.2\n"
+    reader.simulated(scenario, "--best-effort", status=1)
+    assert browser.texts(".share bdi") == [LONG_NAME.format(index) for index in range(20)]
+    assert LONG_NAME.format(19) in browser.texts("svg text")
+    assert browser.clipped() == []
+
+    browser.resize(PHONE)
+    await_that(
+        lambda: browser.run("return document.querySelector('svg').width.baseVal.value") < 360
+    )
+    assert browser.clipped() == []
+    assert browser.bottom_of(".finding .bad") < PHONE[1]
+
+
+def test_charts_follow_the_theme_and_print_in_dark_ink(reader: Reader, browser: Browser) -> None:
+    reader.simulated(SMALL_CELL)
+    light = browser.style("text.strong", "fill")
+    browser.emulate("dark")
+    assert light != browser.style("text.strong", "fill") == browser.style("h1", "color")
+    browser.emulate("dark", "print")
+    assert browser.style("text.strong", "fill") == light
+
+    widest = (
+        "Math.max(...[...document.querySelectorAll('svg')].map((one) => one.width.baseVal.value))"
+    )
+    browser.run(f"addEventListener('beforeprint', () => {{ window.printed = {widest}; }})")
+    assert base64.b64decode(browser.command("Page.printToPDF")["data"]).startswith(b"%PDF")
+    assert browser.run("return window.printed") < 700 < browser.run(f"return {widest}")
+
+
+def test_names_stay_text(reader: Reader, browser: Browser) -> None:
+    scenario = re.sub("Small cell|near|far", lambda name: MARKUP + name[0], SMALL_CELL)
+    reader.simulated(scenario, "--set", "budget=42", "--best-effort", status=1)
+    assert browser.driver.title == f"{MARKUP}Small cell: broken"
+    assert MARKUP in browser.text(".finding")
+    assert f"{MARKUP}near" in browser.texts("svg text")
+    assert MARKUP in browser.tooltip_at(".measured")
+    assert browser.texts("img") == []
+
+
+def test_a_term_explains_itself_and_no_share_is_rounded_up(
+    reader: Reader, browser: Browser
+) -> None:
+    reader.simulated(SMALL_CELL)
+    assert browser.tooltip_at("header .term").startswith("The slots that each segment has.")
+    shares = "[1 - 1e-9, 0.989999, 0.29, 1.5e-5, 1, 1 - 2 ** -53]"
+    shown = browser.run(f"return {shares}.map((share) => percent(share))")
+    assert shown == ["99.99%", "98.99%", "29.00%", "0.001%", "100%", "99.99%"]
+    fine = browser.run(f"return {shares}.map(finePercent)")
+    assert fine[1:] == ["98.99%", "29.00%", "0.001%", "100%", "99.9999999999%"]

@@ -1,0 +1,95 @@
+"""The page of a sweep, in a real browser."""
+
+import csv
+from pathlib import Path
+from typing import Any
+from xml.etree import ElementTree
+
+import pytest
+
+from browser import MARKUP, PHONE, Browser
+from program import SMALL_CELL, Program, write_scenario
+
+FORMULA = '=1+1; "süd"'
+SERIES = "section:first-of-type .series"
+
+
+@pytest.fixture(scope="module")
+def grid(layercast: Program, tmp_path_factory: pytest.TempPathFactory) -> tuple[Path, Any]:
+    """A page, and what `sweep --json` said."""
+    out = tmp_path_factory.mktemp("sweep")
+    text = SMALL_CELL.replace("Small cell", MARKUP).replace('"near"', f"'{FORMULA}'")
+    varied = ("--vary", "budget=70,80,90", "--vary", "coding.scheme=plain,systematic")
+    options = ("--simulate", "--compare", "--assume-independent", "--out", out)
+    return out / "sweep.html", layercast.json("sweep", write_scenario(out, text), *varied, *options)
+
+
+def test_it_shows_its_options_and_names_stay_text(grid: tuple[Path, Any], browser: Browser) -> None:
+    browser.open(grid[0], PHONE)
+    assert browser.texts("h1") == [MARKUP]
+    assert "--assume-independent" in browser.text(".options")
+    assert len(browser.rows("Points")) == 6
+    assert browser.texts("img") == browser.clipped() == []
+
+
+def test_every_choice_draws(grid: tuple[Path, Any], browser: Browser) -> None:
+    browser.open(grid[0])
+    browser.choose("Against", "coding.scheme")
+    browser.choose("budget", "80")
+    choices = browser.texts("[name=Plot] option")
+    assert {"Smallest budget", "Air rate", "Longest stall", "Packets sent"} <= set(choices)
+    for index, choice in enumerate(choices):
+        menu = "document.getElementsByName('Plot')[0]"
+        browser.run(f"{menu}.selectedIndex = {index}; {menu}.dispatchEvent(new Event('change'))")
+        assert browser.texts("h2")[0] == f"{choice} against coding.scheme"
+        browser.assert_sound()
+
+
+def test_a_plot_is_saved_as_its_exact_figures(
+    grid: tuple[Path, Any], browser: Browser, tmp_path: Path
+) -> None:
+    browser.open(grid[0])
+    browser.choose("Plot", "Share on target")
+    browser.choose("coding.scheme", "plain")
+    with browser.download("Save CSV", tmp_path / "saved").open(encoding="utf-8") as file:
+        rows = list(csv.DictReader(file))
+
+    plain = [point for point in grid[1]["points"] if point["values"]["coding.scheme"] == "plain"]
+    groups = [group for point in plain for group in point["groups"]]
+    assert [row["groups"] for row in rows] == [f"'{FORMULA}", "far"] * 3
+    for field in ("predicted", "measured"):
+        assert [float(row[field]) for row in rows] == [group[field] for group in groups]
+
+
+def test_a_plot_is_saved_as_a_picture_that_stands_alone(
+    grid: tuple[Path, Any], browser: Browser, tmp_path: Path
+) -> None:
+    browser.open(grid[0])
+    browser.choose("Plot", "Share on target")
+    light = browser.download("Save SVG", tmp_path / "light").read_text(encoding="utf-8")
+    browser.emulate("dark")
+    assert browser.download("Save SVG", tmp_path / "dark").read_text(encoding="utf-8") == light
+
+    words = "".join(ElementTree.fromstring(light).itertext())
+    for part in (MARKUP, f"{FORMULA}, coding.scheme = plain", "--assume-independent"):
+        assert part in words
+    assert "var(" not in light
+
+
+def test_no_two_series_look_alike_and_no_tooltip_rounds_a_share_up(
+    layercast: Program, browser: Browser, tmp_path: Path
+) -> None:
+    varied = ("--vary", "group.far.loss=0.2,0.3", "--vary", "budget=90:145:5")
+    found = layercast.json("sweep", write_scenario(tmp_path), *varied, "--out", tmp_path)
+    browser.open(tmp_path / "sweep.html")
+    browser.choose("Plot", "Share on target")
+    looks = browser.run(
+        "return [...document.querySelectorAll(arguments[0])].map((series) =>"
+        " series.lastChild.style.fill + series.lastChild.getAttribute('d'))",
+        SERIES,
+    )
+    assert len(set(looks)) == len(looks) == 24
+
+    browser.choose("budget", "90")
+    assert 0.9999 < found["points"][0]["groups"][1]["predicted"] < 1
+    assert "Predicted: 99.99" in browser.tooltip_at(f"{SERIES} .predicted", 2)

@@ -1,0 +1,66 @@
+// What each event in the channel cost, and each group's share during it.
+"use strict";
+
+const EVENTS_ACROSS = 5;
+
+/** @param {RunReport} report @param {ChannelEvent} event */
+function eventName(report, event) {
+  return `Event ${report.channel_events.indexOf(event) + 1}`;
+}
+
+/**
+ * Those that struck any of the groups while they were present.
+ * @param {RunReport} report @param {GroupResult[]} groups
+ */
+function eventsOn(report, groups) {
+  const names = new Set(groups.map(({ name }) => name));
+  return report.channel_events.filter((event) =>
+    event.groups.some(({ name, struck, present }) => struck && present > 0 && names.has(name)));
+}
+
+/** @param {ChannelEvent} event */
+function struckGroups({ groups }) {
+  const struck = groups.filter((group) => group.struck).map(({ name }) => named(name));
+  return struck.length === groups.length ? ["every group"] : listed(struck, MOST_NAMED);
+}
+
+/** @param {ChannelEvent} event */
+function eventCost({ phones_missed: phones, missed, usual_missed: usual, missed_segments: when }) {
+  if (missed === 0) return "Nobody missed the target.";
+  return element("span",
+    element("strong", `${counted(phones, "phone")} in ${segmentsText(when)}`),
+    ` missed the target, in ${counted(missed, "outcome")}.`,
+    usual === null ? "" : ` Without it, about ${commas(usual)} would have been missed.`);
+}
+
+/** @param {RunReport} report @param {ChannelEvent[]} events */
+function eventShares(report, events) {
+  return table(
+    ["Group", "Whole run", "Outside its events", ...events.map((one) => eventName(report, one))],
+    report.groups.map((group, index) => [
+      named(group.name),
+      shareCell(report, group),
+      shareCell(report, group.outside_events ?? group),
+      ...events.map(({ groups: { [index]: during } }) => (during.struck
+        ? shareCell(report, during)
+        : element("span.quiet", `(${percent(during.share)})`))),
+    ]));
+}
+
+/** @param {RunReport} report */
+function eventsCard(report) {
+  const events = report.channel_events;
+  if (events.length === 0) return "";
+  const section = card("What each event cost",
+    ["An ", term("event"), " adds loss for a while, and the planner is not told of it."],
+    table(["Event", "Cost"], events.map((event) => [
+      element("span.fault", eventName(report, event), " ", element("span.quiet", span(event))),
+      element("span", "It struck ", ...struckGroups(event), ". ", eventCost(event)),
+    ]), 2),
+    element("h3", "Each group's share on target"),
+    element("p.quiet", "In brackets: the event did not strike that group."),
+    ...d3.range(0, events.length, EVENTS_ACROSS).map((first) =>
+      eventShares(report, events.slice(first, first + EVENTS_ACROSS))));
+  section.id = "events";
+  return section;
+}

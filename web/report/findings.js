@@ -1,0 +1,67 @@
+// Which causes a run that was not kept is charged to.
+"use strict";
+
+/** @typedef {{who: Content[], why: Content[], fix: Content[]}} Finding */
+
+/** @param {GroupResult[]} groups @param {...string} causes */
+function missesBy(groups, ...causes) {
+  return d3.sum(groups.flatMap((group) => causes.map((cause) => group.miss_causes[cause] ?? 0)));
+}
+
+/**
+ * How many of a group's misses each diagnosis accounts for.
+ * @param {RunReport} report @param {GroupResult} group
+ * @returns {[Diagnosis, number][]}
+ */
+function blameFor(report, group) {
+  const radio = missesBy([group], "loss", "rank");
+  const unsent = missesBy([group], "not_sent");
+  const machines = group.present - group.reached - radio - unsent;
+  // An event is blamed only for what it added to the misses of an ordinary day.
+  const { present, reached } = group.outside_events ?? group;
+  const measured = present > 0 ? Math.max(present - reached - machines - unsent, 0) / present : 0;
+  const usual = Math.max(measured, 1 - (group.predicted ?? 1)) * group.present;
+  const added = eventsOn(report, [group]).length > 0 ? Math.max(radio - usual, 0) : 0;
+  return [[layerNotSent, unsent], [tooMuchLoss, radio - added], [struckByEvents, added],
+    [machinesFailed, machines]];
+}
+
+/**
+ * So few that the cause and the fix stay on the first screen.
+ * @param {GroupResult[]} groups
+ */
+function shortGroupLines(groups) {
+  const most = groups.slice(0, MOST_NAMED).some(({ name }) => name.length > 40) ? 1 : MOST_NAMED;
+  const lines = groups.slice(0, most).map(({ name, share }) =>
+    element("div", element("strong.bad", percent(share)), " for ", named(name)));
+  if (groups.length > most) lines.push(element("div", `and ${groups.length - most} more, below`));
+  return lines;
+}
+
+/**
+ * A group is listed under its largest cause, and any other that alone would break the promise.
+ * @param {RunReport} report
+ * @returns {Finding[]}
+ */
+function findingsOf(report) {
+  const blames = groupsByShare(report).filter((group) => isShort(report, group)).flatMap((group) =>
+    blameFor(report, group).sort(([, one], [, other]) => other - one)
+      .filter(([, misses], rank) => rank === 0 || misses > (1 - report.promise) * group.present)
+      .map(([diagnose]) => ({ diagnose, group })));
+  const shortfalls = [...d3.group(blames, ({ diagnose }) => diagnose)].map(([diagnose, blamed]) => {
+    const groups = blamed.map(({ group }) => group);
+    return { who: shortGroupLines(groups), ...diagnose(report, groups) };
+  });
+
+  const byKind = d3.group([...report.reasons.entries()], ([index]) => report.reason_kinds[index]);
+  const others = [...byKind].filter(([kind]) => kind !== "short_group").map(([kind, reasons]) =>
+    ({ who: [reasons.map(([, text]) => text).join(" ")], ...OTHER_REASONS[kind] }));
+  return [...others, ...shortfalls];
+}
+
+/** @param {Finding} finding */
+function findingBlock({ who, why, fix }) {
+  return element("dl.finding", ...Object.entries({ "Who fell short": who, Why: why,
+    "What would fix it": fix }).map(([name, contents]) =>
+    element("div", element("dt", name), element("dd", ...contents))));
+}

@@ -1,0 +1,101 @@
+// The first screen: whether the promises were kept, who fell short and why, and what would fix it.
+"use strict";
+
+// Above this share of absent outcomes, a verdict says little about the whole crowd.
+const MANY_ABSENT = 0.1;
+
+/** @param {RunReport} report @param {{share: number | null}} counts */
+function isShort(report, { share }) {
+  return share !== null && share < report.promise;
+}
+
+/**
+ * The worst first.
+ * @param {RunReport} report
+ */
+function groupsByShare(report) {
+  return [...report.groups].sort((one, other) => (one.share ?? 2) - (other.share ?? 2));
+}
+
+/** @param {RunReport} report */
+function headline(report) {
+  const all = report.groups.length;
+  const short = report.groups.filter((group) => isShort(report, group)).length;
+  const promise = exactPercent(report.promise);
+  const who = short < all ? `${short} of ${all} groups of phones` : "Every group of phones";
+  const shortfall = `${who} got the promised video quality less than ${promise} of the time.`;
+  if (report.live) {
+    return `No verdict yet: ${commas(report.segments_judged)} of ` +
+      `${counted(report.segments, "segment")} are in.${short > 0 ? ` So far: ${shortfall}` : ""}`;
+  }
+  if (report.verdict === "kept") {
+    return `Every group of phones got the promised video quality at least ${promise} of the time.`;
+  }
+  if (report.verdict === "incomplete") return "Results are missing, so there is no verdict.";
+  return short > 0 ? shortfall : "The system that ran the rehearsal broke one of its own promises.";
+}
+
+/** @param {RunReport} report */
+function absenceWarning(report) {
+  if (report.absent_share <= MANY_ABSENT) return "";
+  return element("strong.warning", ` ${report.verdict === "kept" ? "But" : "Also,"} ` +
+    `${percent(report.absent_share)} of the outcomes were `, term("absent"),
+  ", and the verdict says nothing of those.");
+}
+
+/**
+ * A run can be kept although a group was below the promise during an event.
+ * @param {RunReport} report
+ * @returns {Content[]}
+ */
+function deepestDip(report) {
+  const [dip] = report.channel_events
+    .flatMap((event) => event.groups.map((during) => ({ event, during })))
+    .filter(({ during }) => during.struck && isShort(report, during))
+    .sort((one, other) => (one.during.share ?? 1) - (other.during.share ?? 1));
+  if (!dip) return [];
+  return [" During ", link("events", eventName(report, dip.event).toLowerCase()), ", ",
+    named(dip.during.name), " fell to ", element("strong", percent(dip.during.share)), "."];
+}
+
+/**
+ * What a reader of a kept run asks next.
+ * @param {RunReport} report
+ */
+function closestCall(report) {
+  const lowest = groupsByShare(report).find((group) => group.target_layer > 0);
+  if (report.verdict !== "kept" || report.live || !lowest || lowest.share === null) return "";
+  const costly = report.events.filter((fault) => fault.cost).length;
+  return element("p",
+    ...(lowest.share === 1 ? ["No phone that was present missed it once."]
+      : [report.groups.length > 1 ? "The lowest was " : "That is ", named(lowest.name), ", at ",
+        element("strong", percent(lowest.share)), "."]),
+    ...deepestDip(report),
+    ...(report.events.length === 0 ? [] : [" ", link("faults", counted(report.events.length,
+      "fault")), ` struck, and ${costly === 0 ? "none" : commas(costly)} touched any phone.`]));
+}
+
+/** @param {[name: Content, value: string][]} figures */
+function figureList(figures) {
+  return element("dl.figures", ...figures.map(([name, value]) =>
+    element("div", element("dt", name), element("dd", value))));
+}
+
+/** @param {RunReport} report */
+function reportHeader(report) {
+  const doubtful = report.verdict === "kept" && report.absent_share > MANY_ABSENT;
+  return element(`header.${report.live ? "live" : doubtful ? "incomplete" : report.verdict}`,
+    element(report.name.length > 50 ? "h1.long" : "h1",
+      element("span.badge", report.live ? "on air" : report.verdict), named(report.name)),
+    element("p.headline", headline(report), absenceWarning(report)),
+    closestCall(report),
+    ...(report.live ? [] : findingsOf(report).map(findingBlock)),
+    figureList([
+      ["Phones", commas(report.phones)],
+      ["Length", duration((report.segments * report.segment_ms) / 1000)],
+      [term("budget", "Budget"), counted(report.budget, "slot")],
+      ["Video", kbps(report.video_kbps)],
+      ["Mean received", kbps(report.mean_kbps)],
+    ]),
+    ...(report.live ? [] : report.notes.map((note) => element("p.quiet", note))));
+}

@@ -1,0 +1,54 @@
+// The words that the report cannot do without. Each is explained where it stands, and at the end.
+"use strict";
+
+const TERMS = {
+  layer: "The video is sent in layers. Layer 1 can be watched alone, and each further layer " +
+    "makes the picture better, but only with all those below it.",
+  segment: "The video is cut into segments of equal length, numbered from 0. A phone gets each " +
+    "one anew, in as many layers as it can.",
+  group: "Phones with a similar signal, such as those of one stand.",
+  target: "The layer that a group's phones were promised.",
+  outcome: "What one phone got of one segment.",
+  absent: "The machine that played the phone was down, paused or cut off. Such an outcome counts " +
+    "neither for nor against the promise.",
+  loss: "The share of packets that never reach a phone.",
+  fade: "A moment of bad signal, in which a phone loses many packets in a row.",
+  slot: "The air time of one packet.",
+  budget: "The slots that each segment has. It is what a broadcaster pays for.",
+  plan: "How a segment's slots are shared among its layers. The planner makes it beforehand, " +
+    "from the losses that the scenario describes. No phone ever talks back.",
+  "repair packet": "A mix of a layer's own packets, which can stand in for one that was lost.",
+  code: "What a layer's repair packets mix. A dense one mixes all source packets, and a sparse " +
+    "one a few. With groups, most mix one group of them, which is quicker to decode, and only " +
+    "the global rows mix them all.",
+  frame: "The air time of one segment's length. A segment begins in its own frame, and may run " +
+    "on into later ones.",
+  deadline: "How long after its frame a phone may take to decode a segment.",
+  mode: "The modulation and coding of a packet. A robust mode carries few bytes in a slot, and a " +
+    "fast one carries more but is lost more often.",
+  "95% interval": "Where the share would probably lie in a far longer run.",
+  "worst seats": "The tenth of a group's phones that lose the most packets.",
+  coverage: "A group may leave its worst-placed phones out of the promise.",
+  stall: "One or more segments in a row in which a phone has no layer, and so no picture.",
+  switch: "A change of layer from one segment to the next.",
+  event: "Extra loss for some groups for a while, such as at half-time. The planner is not told.",
+  fault: "A machine of the rehearsal was killed, paused or cut off, on purpose or not. Towers " +
+    "send the packets, hosts play the phones, stores hold the plans and collectors the outcomes.",
+};
+
+/**
+ * @param {keyof TERMS} word
+ * @param {string} text As it stands in its sentence.
+ */
+function term(word, text = word) {
+  const made = element("span.term", text);
+  made.tabIndex = 0;
+  withTooltip(made, () => [TERMS[word]]);
+  return made;
+}
+
+function termsCard() {
+  return card("Terms", "A word with a dotted line under it shows its meaning when you point at it.",
+    element("dl.terms", ...Object.entries(TERMS).map(([word, meaning]) =>
+      element("div", element("dt", word), element("dd", meaning)))));
+}

@@ -1,0 +1,160 @@
+// One quantity against one varied key, with a series for each setting of the other keys.
+"use strict";
+
+/**
+ * @typedef {object} Reading
+ * @property {SweepPoint} point
+ * @property {string} entry The group, layer or rival.
+ * @property {string} setting The values of the keys that are neither plotted against nor held.
+ * @property {number | null} predicted
+ * @property {number | null} measured
+ * @property {(number | null)[]} interval
+ */
+
+/** @param {SweepPoint} point @param {string[]} keys */
+function settingOf(point, keys) {
+  return keys.map((key) => `${key} = ${point.values[key]}`).join(", ");
+}
+
+/**
+ * @param {SweepFindings} sweep @param {SweepView} view @param {Quantity} quantity
+ * @returns {Reading[]}
+ */
+function readingsOf(sweep, { against, held }, quantity) {
+  const free = sweep.keys.filter((key) => key !== against && !held.has(key));
+  return sweep.points
+    .filter((point) => [...held].every(([key, value]) => `${point.values[key]}` === value))
+    .flatMap((point) => entriesOf(point, quantity.list).map(([entry, fields]) => {
+      const read = (field = "") => {
+        const value = fields[field];
+        return typeof value === "number" ? value : null;
+      };
+      return {
+        point,
+        entry,
+        setting: settingOf(point, free),
+        predicted: read(quantity.predicted),
+        measured: read(quantity.measured),
+        interval: INTERVAL_FIELDS.map((field) => (quantity.unit === SHARE ? read(field) : null)),
+      };
+    }));
+}
+
+/** @param {Reading} reading @param {string} against @param {string} unit */
+function readingNote({ point, predicted, measured, interval: [low, high] }, against, unit) {
+  const text = (/** @type {number} */ value) =>
+    (unit === SHARE ? finePercent(value) : `${figure(value)} ${unit}`);
+  return [
+    settingOf(point, [against]),
+    ...(predicted === null ? [] : [`Predicted: ${text(predicted)}`]),
+    ...(measured === null ? [] : [`Measured: ${text(measured)}`]),
+    ...(low === null || high === null ? [] : [`95% interval: ${text(low)} – ${text(high)}`]),
+    ...(point.feasible ? [] : ["Its budget is too small for the promises."]),
+  ];
+}
+
+/**
+ * While there are enough, the colour tells the entry, and the symbol and dashes the setting.
+ * @param {Reading[]} readings
+ * @param {Quantity} quantity
+ * @param {string} against
+ * @param {(point: SweepPoint) => number} place
+ * @returns {Series[]}
+ */
+function seriesOf(readings, quantity, against, place) {
+  const entries = [...new Set(readings.map(({ entry }) => entry))];
+  const settings = [...new Set(readings.map(({ setting }) => setting))];
+  const crossed = entries.length > 1 && entries.length <= SERIES_COLOURS &&
+    settings.length > 1 && settings.length <= SYMBOLS.length;
+  const bySeries = d3.group(readings, ({ entry, setting }) => JSON.stringify([entry, setting]));
+  return [...bySeries.values()].map((own, index) => {
+    const { entry, setting } = own[0];
+    own.sort((one, other) => place(one.point) - place(other.point));
+    /** @param {"predicted" | "measured"} kind @returns {Dot[]} */
+    const dots = (kind) => own.map((reading) => ({
+      x: place(reading.point),
+      y: reading[kind] ?? NaN,
+      interval: [reading.interval[0] ?? NaN, reading.interval[1] ?? NaN],
+      note: readingNote(reading, against, quantity.unit),
+    }));
+    const form = settings.indexOf(setting);
+    const measured = dots("measured");
+    return {
+      label: [entry, setting].filter(Boolean).join(", ") || quantity.title,
+      style: crossed ? seriesStyle(entries.indexOf(entry), form, form) : seriesStyle(index),
+      line: quantity.predicted ? dots("predicted") : measured.map(({ x, y }) => ({ x, y })),
+      measured,
+    };
+  });
+}
+
+/**
+ * @param {Reading[]} readings @param {Quantity} quantity @param {string} against
+ * @param {{log: boolean, height: number}} look A share's logarithmic axis counts its nines.
+ */
+function sweepDrawing(readings, quantity, against, { log, height }) {
+  const values = [...new Set(readings.map(({ point }) => point.values[against]))];
+  const numeric = values.every((value) => typeof value === "number");
+  const place = (/** @type {SweepPoint} */ point) =>
+    (numeric ? Number(point.values[against]) : values.indexOf(point.values[against]));
+
+  const { limit: label, unit } = quantity;
+  const limits = new Set(label ? readings.map(({ point }) => point[label]) : []);
+  const limit = label && limits.size === 1 ? { label, value: [...limits][0] } : undefined;
+  const heights = readings.flatMap(({ predicted, measured, interval }) =>
+    [predicted, measured, interval[0]].flatMap((value) => value ?? []));
+  if (limit) heights.push(limit.value);
+  const shareAxis = () => (log
+    ? ninesAxis("Share of segments", heights)
+    : numberAxis("Share of segments", [...heights, 1], { format: exactPercent }));
+  return lineDrawing({
+    x: numeric ? numberAxis(against, values.map(Number)) : nameAxis(against, values.map(String)),
+    y: unit === SHARE ? shareAxis() : numberAxis(unit, [0, ...heights], { log }),
+    series: seriesOf(readings, quantity, against, place),
+    limit,
+    height,
+  });
+}
+
+/** @param {SweepFindings} sweep @param {Reading[]} readings @param {Quantity} quantity */
+function readingsCsv(sweep, readings, { list, predicted, measured }) {
+  /** @type {[heading: string, cell: (reading: Reading) => string | number | null][]} */
+  const columns = sweep.keys.map((key) => [key, ({ point }) => point.values[key]]);
+  if (list) columns.push([list, ({ entry }) => entry]);
+  if (predicted) columns.push([predicted, (reading) => reading.predicted]);
+  if (measured && readings.some((reading) => reading.measured !== null)) {
+    columns.push([measured, (reading) => reading.measured]);
+  }
+  if (readings.some(({ interval }) => interval[0] !== null)) {
+    INTERVAL_FIELDS.forEach((field, end) => columns.push([field, ({ interval }) => interval[end]]));
+  }
+  return csvText([columns.map(([heading]) => heading),
+    ...readings.map((reading) => columns.map(([, cell]) => cell(reading)))]);
+}
+
+/**
+ * @param {SweepFindings} sweep @param {SweepView} view @param {Quantity} quantity
+ * @param {{log: boolean, height: number}} look
+ */
+function plotCard(sweep, view, quantity, look) {
+  const readings = readingsOf(sweep, view, quantity);
+  const draw = sweepDrawing(readings, quantity, view.against, look);
+  const title = `${quantity.title} against ${view.against}`;
+  const gaps = quantity.predicted?.startsWith("min_budget") &&
+    readings.some(({ predicted }) => predicted === null);
+  const about = [
+    quantity.about,
+    [...view.held].map(([key, value]) => `With ${key} = ${value}.`),
+    gaps && "Where a line has no point, no budget is enough.",
+    quantity.predicted && readings.some(({ measured }) => measured !== null) &&
+      "Lines are predicted, and hollow markers measured.",
+  ].flat().filter(Boolean).join(" ");
+
+  const file = title.toLowerCase().replace(/[^a-z0-9]+/g, "-");
+  const captions = [about, `Options: ${sweep.options.join(" ")}`];
+  return card(title, about, chart(title, draw), element("p.saves",
+    button("Save SVG", () => download(`${file}.svg`, "image/svg+xml",
+      svgText(draw, `${sweep.name}: ${title}`, captions))),
+    button("Save CSV", () =>
+      download(`${file}.csv`, "text/csv", readingsCsv(sweep, readings, quantity)))));
+}

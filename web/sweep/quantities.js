@@ -1,0 +1,95 @@
+// What a sweep can plot: every number that its points have.
+"use strict";
+
+const SHARE = "share";
+
+/** @type {Quantity[]} */
+const KNOWN_QUANTITIES = [
+  { title: "Smallest budget", unit: "slots", predicted: "min_budget", limit: "budget",
+    featured: true, about: "The packet slots that a segment needs to keep every promise." },
+  { title: "Smallest budget with no margin", unit: "slots", predicted: "min_budget_at_promise",
+    limit: "budget", about: "Planned for the promise itself, which luck would often break." },
+  { title: "Smallest air rate", unit: "kbit/s", predicted: "min_budget_kbps",
+    about: "What the smallest budget takes from the cell, whatever the segments' length." },
+  { title: "Mean bitrate received", unit: "kbit/s", predicted: "mean_kbps",
+    measured: "measured_mean_kbps", featured: true,
+    about: "What the mean phone gets, at the point's budget." },
+  { title: "Video bitrate", unit: "kbit/s", predicted: "video_kbps",
+    about: "Of all layers together." },
+  { title: "Air rate", unit: "kbit/s", predicted: "air_kbps",
+    about: "What the point's budget takes from the cell." },
+  { title: "Spread", unit: "ms", predicted: "spread_ms",
+    about: "How long a segment's packets run on among those of the next." },
+  { title: "Risk", unit: "chance", predicted: "risk",
+    about: "The chance that a run breaks a promise by bad luck." },
+  { title: "Decoding work", unit: "multiply-adds", predicted: "mean_multiply_adds", featured: true,
+    about: "Packets multiplied and added, by one phone in one segment." },
+  { title: "CPU", unit: "microseconds", measured: "measured_cpu_us",
+    about: "All of the simulation's time, for each phone and segment." },
+
+  { list: "groups", title: "Share on target", unit: SHARE, predicted: "predicted",
+    measured: "measured", limit: "promise", featured: true,
+    about: "How often each group's phones get the video layer that they were promised." },
+  { list: "groups", title: "Worst phone on target", unit: SHARE, predicted: "worst_success",
+    limit: "promise", about: "The same chance for the phone of each group that loses most." },
+  { list: "groups", title: "Longest stall", unit: "seconds", measured: "longest_stall_s",
+    about: "The longest time for which any phone had no picture." },
+  { list: "groups", title: "Stalls", unit: "per hour", measured: "stalls_per_hour",
+    about: "How often the mean phone loses its picture." },
+  { list: "groups", title: "Mean stall", unit: "seconds", measured: "mean_stall_s" },
+  { list: "groups", title: "Time stalled", unit: "of the run", measured: "stalled_share" },
+  { list: "groups", title: "Quality switches", unit: "per minute", measured: "switches_per_minute",
+    about: "How often the mean phone changes layer." },
+  { list: "groups", title: "Longest stall of the worst 1%", unit: "seconds",
+    measured: "worst_1_percent_longest_stall_s" },
+  { list: "groups", title: "Stalls of the worst 1%", unit: "per hour",
+    measured: "worst_1_percent_stalls_per_hour" },
+  { list: "groups", title: "Time stalled of the worst 1%", unit: "of the run",
+    measured: "worst_1_percent_stalled_share" },
+  { list: "groups", title: "Quality switches of the worst 1%", unit: "per minute",
+    measured: "worst_1_percent_switches_per_minute" },
+
+  { list: "layers", title: "Packets sent", unit: "packets", predicted: "packets" },
+  { list: "layers", title: "Source packets", unit: "packets", predicted: "source_packets" },
+
+  { list: "compare", title: "Rivals' smallest budget", unit: "slots", predicted: "min_budget",
+    featured: true, about: "The slots that each way of sending says it needs." },
+  { list: "compare", title: "Rivals' mean bitrate", unit: "kbit/s", predicted: "mean_kbps",
+    featured: true, about: "What the mean phone gets, at the point's budget." },
+  { list: "compare", title: "Rivals' worst phone", unit: SHARE, predicted: "worst_success",
+    limit: "promise", featured: true, about: "Its chance of the quality promised to its group." },
+];
+
+// These are drawn with `measured`, as its interval.
+const INTERVAL_FIELDS = ["measured_low", "measured_high"];
+
+/**
+ * The parts of a point that have a quantity, by their names.
+ * @param {SweepPoint} point
+ * @param {Quantity["list"]} list
+ * @returns {[string, SweepFields][]}
+ */
+function entriesOf(point, list) {
+  if (!list) return [["", point]];
+  return (point[list] ?? []).map((entry, index) =>
+    [list === "layers" ? `layer ${index + 1}` : `${entry.name}`, entry]);
+}
+
+/**
+ * A field that is not known here goes by its name in sweep.csv.
+ * @param {SweepFindings} sweep
+ * @returns {Quantity[]}
+ */
+function quantitiesOf(sweep) {
+  return /** @type {const} */ ([undefined, "groups", "layers", "compare"]).flatMap((list) => {
+    const fields = new Set(sweep.points.flatMap((point) => entriesOf(point, list).flatMap(
+      ([, entry]) => Object.keys(entry).filter((field) => typeof entry[field] === "number"))));
+    const known = KNOWN_QUANTITIES.filter((one) => one.list === list &&
+      (one.featured && !list || fields.has(one.predicted ?? one.measured ?? "")));
+    for (const field of known.flatMap((one) => [one.predicted, one.measured, ...INTERVAL_FIELDS])) {
+      fields.delete(field ?? "");
+    }
+    return [...known, ...[...fields].map((field) =>
+      ({ list, title: field, unit: field, predicted: field }))];
+  });
+}
