@@ -115,6 +115,7 @@ class RunCommand : public Command {
   RunDirectory begin(const Scenario& scenario, const Planner& planner, const Layout& layout,
                      std::uint32_t receivers_per_host) {
     check_fault_targets(scenario, layout);
+    check_store(planner);
     RunSettings settings{
         .id = random_id(),
         .scenario = scenario,

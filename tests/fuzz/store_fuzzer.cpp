@@ -1,8 +1,6 @@
-#include <sstream>
-
-#include "cluster/store/etcd_files.h"
 #include "cluster/store/messages.h"
 #include "core/base/bytes.h"
+#include "core/base/error.h"
 
 namespace layercast {
 namespace {
@@ -21,11 +19,9 @@ void offer(std::string_view bytes, Parser parse) {
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   using namespace layercast;
   const std::string_view bytes = as_text({data, size});
-  std::istringstream file{std::string(bytes)};
-  WriteAheadLog().read(file);
-  offer(bytes, parse_database);
-  offer(bytes, parse_log);
+  offer(bytes, parse_ledger_request);
+  offer(bytes, parse_ledger_reply);
   offer(bytes, parse_stored_run);
-  offer(bytes, parse_presence);
+  offer(bytes, parse_member_state);
   return 0;
 }

@@ -10,9 +10,10 @@
 namespace layercast::inline node {
 namespace {
 
-constexpr unsigned kFormat = 1;
+constexpr unsigned kFormat = 2;
 
-void check_owner(const Path& label_file, const nlohmann::json& own) {
+// Returns whether the label is in today's format.
+bool check_owner(const Path& label_file, const nlohmann::json& own) {
   const std::string directory = label_file.parent_path();
   try {
     const nlohmann::json label = nlohmann::json::parse(read_file(label_file));
@@ -23,6 +24,7 @@ void check_owner(const Path& label_file, const nlohmann::json& own) {
     if (label.at("node") != own.at("node")) {
       throw BadInput(directory + " holds the data of " + label.at("node").get<std::string>());
     }
+    return label.at("format") == kFormat;
   } catch (const nlohmann::json::exception& error) {
     throw BadInput(label_file.string() + " is damaged: " + error.what());
   }
@@ -41,9 +43,8 @@ Descriptor claim_data_directory(const Path& path, const Layout& layout, const No
   const nlohmann::json own{
       {"format", kFormat}, {"cluster", std::to_string(layout.cluster_id)}, {"node", node.name()}};
   const Path label_file = path / "node.json";
-  if (std::filesystem::exists(label_file)) {
-    check_owner(label_file, own);
-  } else {
+  // The roles upgrade what they find, after which an older release must keep out.
+  if (!std::filesystem::exists(label_file) || !check_owner(label_file, own)) {
     write_file(label_file, own.dump() + "\n");
   }
   return lock;

@@ -1,1 +1,1 @@
-layercast_part(store USES layercast::node nlohmann_json::nlohmann_json PkgConfig::isal)
+layercast_part(store USES layercast::node layercast::results nlohmann_json::nlohmann_json)

@@ -1,16 +1,25 @@
-// What the store holds, and the one kind of request that changes it.
+// What the store holds, and the one kind of request that changes it. store.proto lists the keys.
 #pragma once
 
+#include <algorithm>
+#include <cstdint>
 #include <map>
 #include <string>
 #include <vector>
+
+#include "core/coding/checksum.h"
 
 namespace layercast::inline store {
 
 using Records = std::map<std::string, std::string>;
 
-// Written last when a generation is founded, with its number as the value. Until then the
-// generation may lack records, so it answers nobody and its logs count for nothing.
+// By key, a hash of each value.
+using Digests = std::map<std::string, std::uint64_t>;
+
+inline std::uint64_t digest_of(std::string_view value) { return checksum(as_bytes(value)).low; }
+
+// Written last when a generation is bootstrapped. Until then the generation may lack records, so it
+// answers nobody.
 inline constexpr const char* kOpenKey = "open";
 
 // The keys from `begin` up to, but not including, `end`.
@@ -19,19 +28,50 @@ struct KeyRange {
   std::string end;
 };
 
-inline KeyRange only(const std::string& key) { return {key, key + '\0'}; }
+inline std::string key_after(const std::string& key) { return key + '\0'; }
+
+inline KeyRange only(const std::string& key) { return {key, key_after(key)}; }
 
 // Keys are ASCII.
 inline KeyRange with_prefix(const std::string& prefix) { return {prefix, prefix + '\x7f'}; }
 
-// The writes happen if all of `absent` are absent and all of `present` are present. The reads
-// follow either way. With any write in it, a transaction goes through the log and is never stale.
+inline KeyRange run_keys() { return with_prefix("runs/"); }
+
+// All that clients write. The keys before it are the members' own, and last for one generation.
+inline KeyRange client_keys() { return {"plans/", "\x7f"}; }
+
+// The writes happen if `absent` holds no key and all of `present` are present. The reads follow
+// either way. With any write in it, a transaction goes through the log and is never stale.
 struct Transaction {
-  std::vector<std::string> absent;
+  std::vector<KeyRange> absent;
   std::vector<std::string> present;
   Records puts;
   std::vector<KeyRange> deletes;
   std::vector<KeyRange> reads;
+  std::vector<KeyRange> reads_if_refused;
+  // The most records that each read returns, from its start. 0 for all.
+  std::size_t read_limit = 0;
+};
+
+// How many records to ask for at once, so that a page stays near half a megabyte. etcd limits a
+// read by its count alone, so the last page's sizes have to stand in for the next one's.
+class PageSize {
+ public:
+  static constexpr std::size_t kBytes = std::size_t{512} << 10;
+  static constexpr std::size_t kMostRecords = 100;  // etcd takes 128 operations in a transaction.
+
+  std::size_t records() const { return records_; }
+
+  void learn(const Records& page) {
+    if (page.empty()) return;
+    records_ = kMostRecords;
+    for (const auto& [key, value] : page) {
+      records_ = std::min(records_, 1 + kBytes / (key.size() + value.size()));
+    }
+  }
+
+ private:
+  std::size_t records_ = 16;
 };
 
 }  // namespace layercast::inline store

@@ -2,12 +2,14 @@
 #include "cluster/store/store_client.h"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
 #include <thread>
 
 #include "cluster/store/messages.h"
 #include "cluster/store/serial.h"
+#include "results/format/compression.h"
 
 namespace layercast::inline store {
 namespace {
@@ -15,132 +17,165 @@ namespace {
 using namespace std::chrono_literals;
 
 // A paused leader holds a write for seconds, so an attempt is given up early. It gets longer when
-// answers are slow, or a store on slow disks could never be used.
+// answers are slow, or a store on a slow machine could never be used.
 constexpr Duration kLeastPatience = 400ms;
 constexpr Duration kMostPatience = 5s;
 constexpr Duration kPauseBetweenRounds = 50ms;
+constexpr Duration kLedgerPatience = 1s;
+// What is written gets this on top: the time that it takes as base64 at 100 kbit/s.
+constexpr Duration kPatiencePerByte = 107us;
 
-constexpr std::size_t kPieceBytes = std::size_t{256} << 10;
+constexpr std::size_t kPieceBytes = std::size_t{128} << 10;
 
-constexpr std::string_view kRuns = "runs/";
-
-std::string run_key(std::uint64_t serial) { return fmt::format("{}{:020}", kRuns, serial); }
+std::string run_key(std::uint64_t serial) {
+  return fmt::format("{}{:020}", run_keys().begin, serial);
+}
 std::string settings_prefix(std::uint64_t serial) {
   return fmt::format("settings/{:020}/", serial);
 }
 std::string plans_prefix(RunId run) { return fmt::format("plans/{:016x}/", run); }
-std::string ended_key(RunId run) { return fmt::format("ended/{:016x}", run); }
 
 std::string piece_key(std::uint64_t serial, std::uint32_t piece) {
   return fmt::format("{}{:06}", settings_prefix(serial), piece);
 }
 
-std::string plan_key(RunId run, std::uint32_t segment) {
+std::string plan_key(RunId run, std::uint64_t segment) {
   return fmt::format("{}{:010}", plans_prefix(run), segment);
 }
 
-KeyRange runs_after(std::uint64_t serial) {
-  return {only(run_key(serial)).end, with_prefix(std::string(kRuns)).end};
-}
+KeyRange runs_after(std::uint64_t serial) { return {key_after(run_key(serial)), run_keys().end}; }
 
 std::uint64_t newest_serial(const Records& runs) {
-  return runs.empty() ? 0 : std::stoull(runs.rbegin()->first.substr(kRuns.size()));
+  return runs.empty() ? 0 : std::stoull(runs.rbegin()->first.substr(run_keys().begin.size()));
+}
+
+Duration time_to_send(const Transaction& transaction) {
+  Duration time{};
+  for (const auto& [key, value] : transaction.puts) time += kPatiencePerByte * value.size();
+  return time;
 }
 
 }  // namespace
 
-StoreClient::StoreClient(const Layout& layout, const Keys& keys) {
+std::size_t stored_size(const Plan& plan) { return compress(serialize(plan)).size(); }
+
+StoreClient::StoreClient(const Layout& layout, const Keys& keys) : ledgers_(layout, keys) {
   for (const Node& member : layout.with_role(RoleKind::kStore)) members_.emplace_back(member, keys);
 }
 
 RunSettings StoreClient::begin_run(RunSettings settings, Duration limit) {
-  const Instant deadline = BootClock::now() + limit;
-  // Deleting nothing makes it a write, so the answer is not stale.
-  const Records earlier =
-      transact({.deletes = {only(run_key(0))}, .reads = {runs_after(0)}}, deadline).records;
-  settings.serial = serial_after(newest_serial(earlier));
-  while (!publish(settings, deadline)) settings.serial = serial_after(settings.serial);
+  bool replaces = false;
+  do {
+    // Deleting nothing makes it a write, so the answer is not stale.
+    const Records runs =
+        transact_durably({.deletes = {only(run_key(0))}, .reads = {run_keys()}}, limit);
+    replaces = !runs.empty();
+    const bool begun = replaces && parse_stored_run(runs.rbegin()->second).id == settings.id;
+    settings.serial = begun ? newest_serial(runs) : serial_after(newest_serial(runs));
+    if (begun) break;
+  } while (!publish(settings, limit));
   try {
-    if (!earlier.empty()) clear_away(earlier, settings, deadline);
+    if (replaces) delete_other_runs(settings, limit);
   } catch (const MachineFailure&) {
-    // The run has begun all the same, and the next one clears away what is left.
+    // The run has begun all the same, and the next one deletes what is left.
   }
   return settings;
 }
 
-bool StoreClient::publish(const RunSettings& settings, Instant deadline) {
+bool StoreClient::publish(const RunSettings& settings, Duration limit) {
+  const auto stored = [&](const std::string& key, const std::string& value) {
+    return create(settings.serial, key, value, limit) == value;
+  };
   const std::string text = serialize(settings);
   RunHeader run{.id = settings.id};
   for (std::size_t offset = 0; offset < text.size(); offset += kPieceBytes) {
-    const std::string key = piece_key(settings.serial, run.pieces++);
-    if (!create(key, std::string_view(text).substr(offset, kPieceBytes), deadline)) return false;
+    const std::string_view piece = std::string_view(text).substr(offset, kPieceBytes);
+    if (!stored(piece_key(settings.serial, run.pieces++), compress(piece))) return false;
   }
-  return create(run_key(settings.serial), serialize(run), deadline);
+  return stored(run_key(settings.serial), serialize(run));
 }
 
-// Compaction is left to this moment, when nothing is on air: this etcd version can crash in it.
-void StoreClient::clear_away(const Records& earlier_runs, const RunSettings& current,
-                             Instant deadline) {
-  for (const auto& [key, value] : earlier_runs) {
-    const RunId id = parse_stored_run(value).id;
-    if (id == current.id) continue;
-    transact({.puts = {{ended_key(id), ""}}, .deletes = {with_prefix(plans_prefix(id)), only(key)}},
-             deadline);
-  }
-  const KeyRange old_settings{settings_prefix(0), settings_prefix(current.serial)};
-  const std::uint64_t revision = transact({.deletes = {old_settings}}, deadline).revision;
+// Compaction is left to this moment, when nothing is on air: etcd 3.4 can crash in it.
+void StoreClient::delete_other_runs(const RunSettings& current, Duration limit) {
+  const KeyRange all_plans = with_prefix("plans/");
+  const KeyRange own_plans = with_prefix(plans_prefix(current.id));
+  const Transaction deletion{.absent = {runs_after(current.serial)},
+                             .deletes = {{all_plans.begin, own_plans.begin},
+                                         {own_plans.end, all_plans.end},
+                                         {run_key(0), run_key(current.serial)},
+                                         {settings_prefix(0), settings_prefix(current.serial)}}};
+  const std::uint64_t revision = transact(deletion, BootClock::now() + limit).revision;
   members_[current_].compact(revision);
 }
 
 std::optional<RunSettings> StoreClient::newer_run(std::uint64_t known_serial, Duration limit) {
-  const Instant deadline = BootClock::now() + limit;
-  const Records runs = transact({.reads = {runs_after(known_serial)}}, deadline).records;
+  const auto read = [&](const KeyRange& range) {
+    return transact({.reads = {range}}, BootClock::now() + limit).records;
+  };
+  const Records runs = read(runs_after(known_serial));
   if (runs.empty()) return std::nullopt;
   std::string text;
   const std::uint32_t pieces = parse_stored_run(runs.rbegin()->second).pieces;
   for (std::uint32_t piece = 0; piece < pieces; ++piece) {
-    const std::string key = piece_key(newest_serial(runs), piece);
-    const Records found = transact({.reads = {only(key)}}, deadline).records;
+    const Records found = read(only(piece_key(newest_serial(runs), piece)));
     if (found.empty()) return std::nullopt;  // The run has just been replaced.
-    text += found.at(key);
+    text += decompress(found.begin()->second, "the stored run");
   }
   return parse_run_settings(text);
 }
 
-Plan StoreClient::commit(const Plan& proposal, Duration limit) {
-  const std::string key = plan_key(proposal.run, proposal.segment);
-  const Transaction create_or_read{.absent = {key, ended_key(proposal.run)},
-                                   .puts = {{key, serialize(proposal)}},
-                                   .reads = {only(key)}};
-  const Records stored = transact(create_or_read, BootClock::now() + limit).records;
-  if (stored.empty()) throw StoreUnreachable("the store has moved on to a later run");
-  return parse_plan(stored.at(key));
+Plan StoreClient::commit(std::uint64_t serial, const Plan& proposal, Duration limit) {
+  const std::optional<std::string> stored = create(serial, plan_key(proposal.run, proposal.segment),
+                                                   compress(serialize(proposal)), limit);
+  if (!stored) throw StoreUnreachable("the store has moved on to a later run");
+  return parse_plan(decompress(*stored, "the stored plan"));
 }
 
-std::vector<Plan> StoreClient::plans(RunId run, std::uint32_t first_segment, Duration limit) {
-  const KeyRange range{plan_key(run, first_segment), with_prefix(plans_prefix(run)).end};
+std::vector<Plan> StoreClient::plans(RunId run, Range segments, Duration limit) {
+  // A plan is larger once it is decompressed, and the caller holds a whole page of them.
+  const KeyRange range{plan_key(run, segments.begin), plan_key(run, segments.end)};
+  Records page = transact_durably({.reads = {range}, .read_limit = page_size_.records()}, limit);
   std::vector<Plan> plans;
-  for (const auto& [key, value] : transact({.reads = {range}}, BootClock::now() + limit).records) {
+  for (auto& [key, value] : page) {
+    value = decompress(value, "the stored plan");
     plans.push_back(parse_plan(value));
   }
+  page_size_.learn(page);
   return plans;
 }
 
-bool StoreClient::create(const std::string& key, std::string_view value, Instant deadline) {
-  const Transaction create_or_read{
-      .absent = {key}, .puts = {{key, std::string(value)}}, .reads = {only(key)}};
-  return transact(create_or_read, deadline).records[key] == value;
+std::optional<std::string> StoreClient::create(std::uint64_t serial, const std::string& key,
+                                               std::string value, Duration limit) {
+  Records stored = transact_durably({.absent = {only(key), runs_after(serial)},
+                                     .puts = {{key, std::move(value)}},
+                                     .reads_if_refused = {only(key)}},
+                                    limit);
+  return stored.empty() ? std::nullopt : std::optional(std::move(stored.at(key)));
+}
+
+Records StoreClient::transact_durably(const Transaction& transaction, Duration limit) {
+  const Instant deadline = BootClock::now() + limit + time_to_send(transaction);
+  // What no ledger took may be gone with its generation, so etcd is asked again.
+  do {
+    EtcdGateway::Answer answer = transact(transaction, deadline);
+    if (answer.written) answer.records.insert(transaction.puts.begin(), transaction.puts.end());
+    if (answer.records.empty() || ledgers_.confirm(answer.records, kLedgerPatience)) {
+      return std::move(answer.records);
+    }
+  } while (BootClock::now() < deadline);
+  throw StoreUnreachable("no two members of the store could sync a record to their disks in time");
 }
 
 EtcdGateway::Answer StoreClient::transact(Transaction transaction, Instant deadline) {
   transaction.present.emplace_back(kOpenKey);
   transaction.reads.push_back(only(kOpenKey));
+  const Duration sending = time_to_send(transaction);
   Duration patience = std::clamp(2 * last_wait_, kLeastPatience, kMostPatience);
   std::array<std::string, kStores> troubles;
-  for (std::size_t attempt = 1; BootClock::now() < deadline; ++attempt) {
+  for (std::size_t attempt = 1; BootClock::now() < deadline && !cancelled_; ++attempt) {
     EtcdGateway& member = members_[current_];
     const Instant start = BootClock::now();
-    member.set_patience(std::clamp<Duration>(deadline - start, 1ms, patience));
+    member.set_patience(std::clamp<Duration>(deadline - start, 1ms, patience + sending));
     try {
       EtcdGateway::Answer answer = member.transact(transaction);
       last_wait_ = BootClock::now() - start;

@@ -1,16 +1,22 @@
-// The store as towers and the operator use it. Calls block, so keep them off a loop's thread.
-// Each tries the members in turn for up to `limit`, and throws StoreUnreachable after that, when
-// a write may or may not have happened. One thread at a time may use an object.
+// The store as towers and the operator use it. etcd decides what a key holds, and that counts once
+// two members have synced it to their ledgers.
+//
+// Calls block, so keep them off a loop's thread. Each request tries the members in turn for up to
+// `limit`, and throws StoreUnreachable after that, when a write may or may not have happened.
+// Settings take a request for each piece. One thread at a time may use an object.
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <optional>
 #include <string>
 #include <vector>
 
 #include "cluster/layout/layout.h"
-#include "cluster/store/etcd_gateway.h"
+#include "cluster/store/etcd/gateway.h"
+#include "cluster/store/ledger_quorum.h"
 #include "core/base/error.h"
+#include "core/base/ranges.h"
 #include "core/coding/plan.h"
 #include "core/scenario/run_settings.h"
 #include "os/clock.h"
@@ -20,6 +26,9 @@ namespace layercast::inline store {
 struct StoreUnreachable : MachineFailure {
   using MachineFailure::MachineFailure;
 };
+
+// The bytes that a plan takes in the store.
+std::size_t stored_size(const Plan& plan);
 
 class StoreClient {
  public:
@@ -32,25 +41,35 @@ class StoreClient {
   // The cluster's run, if its serial is above `known_serial`. The answer may be stale.
   std::optional<RunSettings> newer_run(std::uint64_t known_serial, Duration limit);
 
-  // Stores the proposal unless its segment has a plan. Returns what the log proves stored.
-  // Throws StoreUnreachable too if the run has been replaced.
-  Plan commit(const Plan& proposal, Duration limit);
+  // Stores the proposal unless its segment has a plan, and returns the plan. Throws
+  // StoreUnreachable too if a run with a higher serial has begun.
+  Plan commit(std::uint64_t serial, const Plan& proposal, Duration limit);
 
-  // The stored plans from `first_segment` on, in order. The newest may be left out.
-  std::vector<Plan> plans(RunId run, std::uint32_t first_segment, Duration limit);
+  // A page of the stored plans of these segments: the first ones, in order, and none only if there
+  // are none. The newest may be left out.
+  std::vector<Plan> plans(RunId run, Range segments, Duration limit);
+
+  // Any thread may call this. From then on, every request throws instead of trying again.
+  void cancel() { cancelled_ = true; }
 
  private:
   // Tries until a member of an open generation answers.
   EtcdGateway::Answer transact(Transaction transaction, Instant deadline);
+  // The same, until two ledgers hold all that it wrote and read, which it returns.
+  Records transact_durably(const Transaction& transaction, Duration limit);
 
-  // Whether the key now holds this value.
-  bool create(const std::string& key, std::string_view value, Instant deadline);
-  bool publish(const RunSettings& settings, Instant deadline);
-  void clear_away(const Records& earlier_runs, const RunSettings& current, Instant deadline);
+  // What the key holds, after creating it unless it exists or a later run has begun.
+  std::optional<std::string> create(std::uint64_t serial, const std::string& key, std::string value,
+                                    Duration limit);
+  bool publish(const RunSettings& settings, Duration limit);
+  void delete_other_runs(const RunSettings& current, Duration limit);
 
   std::vector<EtcdGateway> members_;
+  LedgerQuorum ledgers_;
   std::size_t current_ = 0;
   Duration last_wait_{};
+  PageSize page_size_;
+  std::atomic<bool> cancelled_ = false;
 };
 
 }  // namespace layercast::inline store

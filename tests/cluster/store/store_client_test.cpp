@@ -20,64 +20,93 @@ RunSettings settings_of(RunId id, std::size_t hint_bytes = 0) {
           .planner_hint = std::string(hint_bytes, 'h')};
 }
 
-// These faults need no recovery, so the members' loop may stand still while the client blocks.
 class StoreClientTest : public testing::Test {
  protected:
   StoreClientTest() { store.start_all(); }
+
+  RunSettings begin_run(const RunSettings& settings) {
+    return store.await([&] { return client.begin_run(settings, kPatience); });
+  }
+  Plan commit(std::uint64_t serial, const Plan& plan) {
+    return store.await([&] { return client.commit(serial, plan, kPatience); });
+  }
+  std::vector<Plan> page(Range segments) {
+    return store.await([&] { return client.plans(1, segments, kPatience); });
+  }
 
   StoreCluster store;
   StoreClient& client = store.client();
 };
 
 TEST_F(StoreClientTest, TheFirstProposalIsThePlan) {
-  EXPECT_EQ(client.commit(proposal(9, 1), kPatience), proposal(9, 1));
-  EXPECT_EQ(client.commit(proposal(9, 2), kPatience), proposal(9, 1));
-  client.commit(proposal(10, 2), kPatience);
-  client.commit(proposal(8, 2), kPatience);
-  client.commit(proposal(11, 3, /*run=*/2), kPatience);
-  EXPECT_THAT(client.plans(1, 9, kPatience), ElementsAre(proposal(9, 1), proposal(10, 2)));
+  EXPECT_EQ(commit(0, proposal(9, 1)), proposal(9, 1));
+  EXPECT_EQ(commit(0, proposal(9, 2)), proposal(9, 1));
+  commit(0, proposal(10, 2));
+  commit(0, proposal(8, 2));
+  commit(0, proposal(11, 3, /*run=*/2));
+  EXPECT_THAT(page({9, 99}), ElementsAre(proposal(9, 1), proposal(10, 2)));
+}
+
+TEST_F(StoreClientTest, PlansComeInPagesThatStepOverGaps) {
+  for (std::uint32_t segment = 0; segment < 300; segment += 2) store.commit(segment, kFirst);
+  EXPECT_LE(page({0, 300}).size(), PageSize::kMostRecords);
+  EXPECT_EQ(store.plans().size(), 150);
 }
 
 TEST_F(StoreClientTest, EveryConditionOfATransactionApplies) {
   EtcdGateway etcd = store.gateway(0);
   EXPECT_FALSE(etcd.transact({.present = {"a"}, .puts = {{"b", "1"}}}).written);
-  EXPECT_TRUE(etcd.transact({.absent = {"a"}, .puts = {{"a", {'\0', '\xff'}}}}).written);
-  EXPECT_FALSE(etcd.transact({.absent = {"b", "a"}, .puts = {{"a", "2"}}}).written);
+  EXPECT_TRUE(etcd.transact({.absent = {only("a")}, .puts = {{"a", {'\0', '\xff'}}}}).written);
+  EXPECT_FALSE(etcd.transact({.absent = {only("b"), {"0", "b"}}, .puts = {{"a", "2"}}}).written);
   EXPECT_EQ(etcd.transact({.reads = {{"a", "c"}}}).records, (Records{{"a", {'\0', '\xff'}}}));
 }
 
 TEST_F(StoreClientTest, SettingsMayExceedEtcdsLimitForATransaction) {
   EXPECT_FALSE(client.newer_run(0, kPatience));
-  const RunSettings begun = client.begin_run(settings_of(7, 4'000'000), kPatience);
+  const RunSettings begun = begin_run(settings_of(7, 4'000'000));
   EXPECT_EQ(serialize(client.newer_run(0, kPatience).value()), serialize(begun));
   EXPECT_FALSE(client.newer_run(begun.serial, kPatience));
 }
 
 TEST_F(StoreClientTest, ANewRunClearsAwayTheOldOneWhichGetsNoSecondPlan) {
-  const RunSettings first = client.begin_run(settings_of(1), kPatience);
-  client.commit(proposal(0, 1), kPatience);
-  const RunSettings second = client.begin_run(settings_of(2), kPatience);
+  const RunSettings first = begin_run(settings_of(1));
+  commit(first.serial, proposal(0, 1));
+  const RunSettings second = begin_run(settings_of(2));
 
   EXPECT_GT(second.serial, first.serial);
   EXPECT_EQ(client.newer_run(first.serial, kPatience).value().id, 2);
-  EXPECT_THAT(client.plans(1, 0, kPatience), IsEmpty());
-  EXPECT_THROW(client.commit(proposal(0, 2), kPatience), StoreUnreachable);
+  EXPECT_THAT(store.plans(), IsEmpty());
+  EXPECT_THROW(commit(first.serial, proposal(0, 2)), StoreUnreachable);
   EXPECT_EQ(store.gateway(0).transact({.reads = {with_prefix("settings/")}}).records.size(), 1);
+  // The run's key and its settings.
+  EXPECT_TRUE(store.loop().run_until([&] { return store.ledger(0).size() == 2; }, kPatience));
+}
+
+TEST_F(StoreClientTest, ARunThatARewoundDiskBringsBackStaysReplaced) {
+  const RunSettings first = begin_run(settings_of(1));
+  store.crash_all();
+  const Path during_the_first = store.copy_disk(0);
+  store.start_all();
+  commit(first.serial, proposal(0, 1));
+  begin_run(settings_of(2));
+  store.crash_all();
+  store.rewind(0, during_the_first);
+  store.start_all();
+  EXPECT_EQ(client.newer_run(0, kPatience).value().id, 2);
+  EXPECT_THROW(commit(first.serial, proposal(1, 2)), StoreUnreachable);
 }
 
 TEST_F(StoreClientTest, BeginningARunAgainKeepsItsPlans) {
-  client.begin_run(settings_of(1), kPatience);
-  client.commit(proposal(0, 1), kPatience);
-  client.begin_run(settings_of(1), kPatience);
-  EXPECT_EQ(client.commit(proposal(0, 2), kPatience).seed, 1);
+  commit(begin_run(settings_of(1)).serial, proposal(0, 1));
+  EXPECT_EQ(commit(begin_run(settings_of(1)).serial, proposal(0, 2)).seed, 1);
 }
 
 TEST_F(StoreClientTest, SerialsGrowEvenIfEveryDiskIsWiped) {
-  const RunSettings first = client.begin_run(settings_of(1), kPatience);
+  const RunSettings first = begin_run(settings_of(1));
   store.crash_all();
   for (const StoreCluster::Member member : {0, 1, 2}) store.wipe(member);
   store.start_all();
-  EXPECT_GT(client.begin_run(settings_of(2), kPatience).serial, first.serial);
+  EXPECT_GT(begin_run(settings_of(2)).serial, first.serial);
 }
 
 TEST_F(StoreClientTest, GetsPastAnyPausedMember) {
@@ -91,7 +120,7 @@ TEST_F(StoreClientTest, GetsPastAnyPausedMember) {
 TEST_F(StoreClientTest, WithoutAQuorumNothingIsPromised) {
   store.crash(1);
   store.crash(2);
-  EXPECT_THROW(client.commit(proposal(0, 1), 1s), StoreUnreachable);
+  EXPECT_THROW(store.commit(0, 1, 1s), StoreUnreachable);
 }
 
 TEST_F(StoreClientTest, AnotherClustersKeysAreRefused) {

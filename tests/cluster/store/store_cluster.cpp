@@ -6,17 +6,15 @@
 #include <csignal>
 #include <fstream>
 
-#include "cluster/store/store.h"
-#include "os/process.h"
-#include "os/programs.h"
+#include "cluster/store/member/member.h"
+#include "core/scenario/limits.h"
+#include "results/storage/database.h"
 
 namespace layercast {
 namespace {
 
-// Most of etcd's files are zeros.
-void copy_sparsely(const Path& from, const Path& to) {
-  Child copy({.program = find_program("cp"), .arguments = {"-a", "--sparse=always", from, to}});
-  if (copy.wait().exit_status != 0) throw MachineFailure("cannot copy " + from.string());
+void copy_directory(const Path& from, const Path& to) {
+  std::filesystem::copy(from, to, std::filesystem::copy_options::recursive);
 }
 
 }  // namespace
@@ -53,12 +51,8 @@ void StoreCluster::await_ready(Member member) {
 }
 
 void StoreCluster::crash(Member member) {
-  // The role tidies its disk when it is destroyed, unless the disk is out of its reach.
-  const Path hidden = cluster_.root / "crashed";
   signal_etcd(member, SIGKILL);
-  rename(disk(member), hidden);
   stop(member);
-  rename(hidden, disk(member));
 }
 
 void StoreCluster::crash_all() {
@@ -88,13 +82,13 @@ void StoreCluster::wipe(Member member) { remove_all(disk(member)); }
 
 Path StoreCluster::copy_disk(Member member) {
   Path copy = cluster_.root / fmt::format("copy-{}", ++copies_);
-  copy_sparsely(disk(member), copy);
+  copy_directory(disk(member), copy);
   return copy;
 }
 
 void StoreCluster::rewind(Member member, const Path& copy) {
   wipe(member);
-  copy_sparsely(copy, disk(member));
+  copy_directory(copy, disk(member));
 }
 
 double StoreCluster::counter(Member member, const std::string& name) const {
@@ -107,12 +101,33 @@ EtcdGateway StoreCluster::gateway(Member member, const Keys& keys) const {
   return gateway;
 }
 
+std::vector<Plan> StoreCluster::plans(RunId run) {
+  std::vector<Plan> all;
+  for (Range rest{0, kMaxSegments};; rest.begin = all.back().segment + 1) {
+    const std::vector<Plan> page = await([&] { return client_.plans(run, rest, kPatience); });
+    if (page.empty()) return all;
+    all.insert(all.end(), page.begin(), page.end());
+  }
+}
+
+Records StoreCluster::ledger(Member member) const {
+  Database file(disk(member) / "ledger.db", {1, ""}, /*writable=*/false);
+  return file.read([&] {
+    Records records;
+    for (SQLite::Statement& row = file.query("SELECT key, value FROM records");
+         row.executeStep();) {
+      records[row.getColumn(0).getString()] = row.getColumn(1).getString();
+    }
+    return records;
+  });
+}
+
 void StoreCluster::let_pass(Duration time) {
   loop().run_until([] { return false; }, time);
 }
 
 std::uint64_t StoreCluster::commit(std::uint32_t segment, std::uint64_t proposer, Duration limit) {
-  return await([&] { return client_.commit(proposal(segment, proposer), limit).seed; });
+  return await([&] { return client_.commit(0, proposal(segment, proposer), limit).seed; });
 }
 
 }  // namespace layercast

@@ -28,7 +28,6 @@ class StoreCluster {
   void start_all();
   void await_ready(Member member);
 
-  // Leaves the disk as it is at this instant.
   void crash(Member member);
   void crash_all();
   void stop(Member member) { members_[member].reset(); }
@@ -68,6 +67,10 @@ class StoreCluster {
 
   // The proposer of the plan that is then stored.
   std::uint64_t commit(std::uint32_t segment, std::uint64_t proposer, Duration limit = kPatience);
+
+  std::vector<Plan> plans(RunId run = 1);
+  // What the member's disk holds.
+  Records ledger(Member member) const;
 
  private:
   struct Running {

@@ -83,7 +83,7 @@ TEST_P(StormTest, NoSegmentEverHasTwoPlans) {
     StoreClient client(store.layout(), store.keys());
     while (!stop.stop_requested()) {
       try {
-        told->push_back(client.commit(proposal(told->size(), proposer), 1s).seed);
+        told->push_back(client.commit(0, proposal(told->size(), proposer), 1s).seed);
         std::this_thread::sleep_for(5ms);
       } catch (const StoreUnreachable&) {
       }
@@ -97,8 +97,7 @@ TEST_P(StormTest, NoSegmentEverHasTwoPlans) {
     for (int round = 0; round < 3; ++round) storm.rage();
   }
 
-  const std::vector<Plan> stored =
-      store.await([&] { return store.client().plans(1, 0, kPatience); });
+  const std::vector<Plan> stored = store.plans();
   for (const std::vector<std::uint64_t>& proposers : told) {
     ASSERT_GT(proposers.size(), 0);
     ASSERT_GE(stored.size(), proposers.size());

@@ -10,7 +10,7 @@
 
 #include "cluster/feed/clock/timekeeper.h"
 #include "cluster/feed/protocol/feed_schedule.h"
-#include "cluster/store/store.h"
+#include "cluster/store/member/member.h"
 #include "cluster/store/store_client.h"
 #include "cluster/tower/plans/plan_cache.h"
 #include "core/coding/encoder.h"
@@ -125,7 +125,9 @@ class Towers : public testing::Test {
     ASSERT_FALSE(host.heard.empty());
     const FeedSchedule schedule(settings.scenario);
     std::map<std::uint32_t, EncodedSegment> segments;
-    for (const Plan& plan : ask_store([&] { return store.plans(settings.id, 0, kPatience); })) {
+    for (const Plan& plan : ask_store([&] {
+           return store.plans(settings.id, {0, settings.scenario.segments}, kPatience);
+         })) {
       segments.try_emplace(plan.segment, plan, read_layers(settings.scenario, plan.segment));
     }
     EXPECT_EQ(host.arrivals.size(), host.heard.count());
@@ -193,7 +195,7 @@ TEST_F(Towers, SayWhenTheOperatorIsTooFarAwayForAnythingToAir) {
 TEST_F(Towers, AirAStoredPlanThatTheirOwnPlannerWouldNotChoose) {
   begin_run();
   const Plan rival = rival_plan(2);
-  ask_store([&] { return store.commit(rival, kPatience); });
+  ask_store([&] { return store.commit(settings.serial, rival, kPatience); });
   start("tower-1");
   wait_until_ready();
   go_on_air();
@@ -274,7 +276,7 @@ TEST_F(Towers, AirTimeLostInAStandstillStaysLost) {
 TEST_F(Towers, StayOffAirWhereTheirDiskAndTheStoreDisagree) {
   begin_run();
   Plan on_disk = rival_plan(2);
-  ask_store([&] { return store.commit(on_disk, kPatience); });
+  ask_store([&] { return store.commit(settings.serial, on_disk, kPatience); });
   ++on_disk.seed;
   make_directory(cluster.root / "tower-1");
   PlanCache(cluster.root / "tower-1", cluster.layout().cluster_id).keep(settings, {&on_disk, 1}, 0);
@@ -292,7 +294,7 @@ TEST_F(Towers, StayOffAirWhereTheirVideoIsNotThePlannedOne) {
   begin_run();
   Plan other_video = rival_plan(2);
   ++other_video.contents[1].checksum.low;
-  ask_store([&] { return store.commit(other_video, kPatience); });
+  ask_store([&] { return store.commit(settings.serial, other_video, kPatience); });
 
   start("tower-1");
   wait_until_ready();

@@ -4,6 +4,8 @@ import contextlib
 import ssl
 import threading
 
+import zstandard
+
 from promises.cluster import Node
 from promises.etcd import UNANSWERED, Member
 from promises.history import Committed, Log, Outage, Uncommitted, now
@@ -75,7 +77,7 @@ class StoreTap:
             return
         for segment in range(first, beyond):
             if stored := records.get(self._key(segment)):
-                self._note(Plan.parse(stored), segment)
+                self._note(Plan.parse(zstandard.decompress(stored)), segment)
             elif self._air.first_aired.get((self._run, segment), asked) < asked:
                 self._note_lack(segment, asked)
 

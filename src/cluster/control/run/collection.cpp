@@ -23,24 +23,44 @@ Collection::Collection(Loop& loop, Network& network, const ClusterDirectory& clu
       run_(run),
       mirror_(loop, network, cluster.layout(), run.settings().id, run.outcomes_file()),
       store_(cluster.layout(), cluster.keys_of(kOperator)),
+      uncopied_({0, run.settings().scenario.segments}),
       worker_(loop),
       beat_(loop.every(kPlanBeat, [this] { copy_plans(); })) {
   copy_plans();
 }
 
 void Collection::copy_plans() {
-  if (std::exchange(copying_, true)) return;
-  const auto copy = [this] {
+  if (!std::exchange(copying_, true)) copy_page(0);
+}
+
+// A segment that no tower could air has no plan, and stays a gap that each round steps over.
+void Collection::copy_page(std::uint64_t first_segment) {
+  const RangeSet rest = uncopied_.without(RangeSet({0, first_segment}));
+  if (rest.empty()) {
+    copying_ = false;
+    store_answered_ = true;
+    return;
+  }
+  const Range wanted = rest.ranges().front();
+  const auto copied = std::make_shared<std::optional<RangeSet>>();
+  const auto copy = [this, wanted, copied] {
     try {
-      const std::vector<Plan> plans = store_.plans(run_.settings().id, next_plan_, kStoreAttempt);
-      run_.add_plans(plans);
-      for (const Plan& plan : plans) next_plan_ += plan.segment == next_plan_ ? 1 : 0;
-      store_answered_ = true;
-    } catch (const StoreUnreachable&) {
-      store_answered_ = false;
+      const std::vector<Plan> page = store_.plans(run_.settings().id, wanted, kStoreAttempt);
+      run_.add_plans(page);
+      copied->emplace();
+      for (const Plan& plan : page) (*copied)->add(Range::only(plan.segment));
+    } catch (const StoreUnreachable&) {  // The next round tries again.
     }
   };
-  worker_.submit(copy, [this] { copying_ = false; });
+  worker_.submit(copy, [this, wanted, copied] {
+    if (!*copied) {
+      copying_ = store_answered_ = false;
+      return;
+    }
+    const RangeSet& segments = **copied;
+    uncopied_ = uncopied_.without(segments);
+    copy_page(segments.empty() ? wanted.end : segments.ranges().back().end);
+  });
 }
 
 void Collection::finish(Instant due, Duration limit, const StopRequest& stop,
@@ -70,11 +90,11 @@ void Collection::await_reports(Instant due, Instant end, const StopRequest& stop
   progress(kTask, hosts, hosts);
 }
 
-// A segment that no tower could air has no plan, so one fresh answer from the store is enough.
+// Some plans may never come, so one fresh round that the store answers is enough.
 void Collection::await_plans(Instant end, const StopRequest& stop) {
   const auto settle = [&] {
     while (copying_ && !stop.made()) loop_.run_until([&] { return !copying_; }, kPoll);
-    return !stop.made() && next_plan_ < run_.settings().scenario.segments;
+    return !stop.made() && !uncopied_.empty();
   };
   beat_.reset();
   if (!settle()) return;

@@ -27,7 +27,9 @@ class Collection {
               const AllWell& all_well = cannot_tell);
 
  private:
+  // Starts a round over all that is lacking, unless one is under way.
   void copy_plans();
+  void copy_page(std::uint64_t first_segment);
   void await_reports(Instant due, Instant end, const StopRequest& stop, const Progress& progress,
                      const AllWell& all_well);
   void await_plans(Instant end, const StopRequest& stop);
@@ -35,11 +37,10 @@ class Collection {
   Loop& loop_;
   RunDirectory& run_;
   Mirror mirror_;
-  StoreClient store_;
-  // While this holds, the two after it are the worker's.
+  StoreClient store_;  // The worker's alone.
+  RangeSet uncopied_;  // The segments whose plans the directory lacks.
   bool copying_ = false;
-  std::uint32_t next_plan_ = 0;  // The first segment whose plan is not copied.
-  bool store_answered_ = false;
+  bool store_answered_ = false;  // All through the last round.
   Worker worker_;
   Subscription beat_;
 };

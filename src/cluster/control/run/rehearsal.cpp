@@ -2,8 +2,6 @@
 
 #include <fmt/core.h>
 
-#include <atomic>
-
 #include "cluster/control/run/collection.h"
 #include "cluster/control/run/event_log.h"
 #include "cluster/control/run/state_writer.h"
@@ -20,7 +18,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Duration kStoreAttempt = 2s;
 // How long a run that could start waits for its spare tower, collector and store member.
 constexpr Duration kWaitForSpares = 5s;
 constexpr Duration kDiskCheckPeriod = 100ms;
@@ -47,9 +44,8 @@ class Rehearsal {
   Network& network() { return network_; }
 
   void prepare() {
-    const Instant limit = BootClock::now() + options_.patience;
-    publish_settings(limit);
-    await_nodes(limit);
+    publish_settings();
+    await_nodes(BootClock::now() + options_.patience);
   }
 
   bool all_ready() const { return nodes().ready == monitor_.nodes().size(); }
@@ -84,12 +80,12 @@ class Rehearsal {
     loop_.run_until([this] { return stop_.made(); }, time - run_time());
   }
 
-  // Asks `done` ten times a second, until `limit`.
+  // Asks `done` every 20 ms, until `limit`.
   bool await(const std::function<bool()>& done, Instant limit) {
     while (!done()) {
       if (stop_.made()) throw MachineFailure("interrupted before air time");
       if (BootClock::now() >= limit) return false;
-      loop_.run_until([this] { return stop_.made(); }, 100ms);
+      loop_.run_until([this] { return stop_.made(); }, 20ms);
     }
     return true;
   }
@@ -109,26 +105,25 @@ class Rehearsal {
     }
   }
 
-  void publish_settings(Instant limit) {
+  // The patience is for each piece, so large settings take as long as the link needs.
+  void publish_settings() {
     StoreClient store(cluster_.layout(), cluster_.keys_of(kOperator));
-    std::atomic<bool> published = false;
-    std::function<void()> attempt;
+    bool published = false;
     Worker worker(loop_);
-    attempt = [&] {
-      try {
-        store.begin_run(run_.settings(), kStoreAttempt);
-        published = true;
-      } catch (const StoreUnreachable&) {
-        worker.submit(attempt);
-      }
-    };
-    worker.submit(attempt);
+    const Subscription on_exit(nullptr, [&](void* /*nothing*/) { store.cancel(); });
+    worker.submit([&] { store.begin_run(run_.settings(), options_.patience); },
+                  [&] { published = true; });
     const auto stored = [&] {
       refuse_obstacles();
-      return published.load();
+      return published;
     };
-    if (!await(stored, limit))
-      throw MachineFailure("the store does not answer: " + nodes().missing);
+    try {
+      await(stored, Instant::max());
+    } catch (const StoreUnreachable& failure) {
+      const std::string missing = nodes().missing;
+      throw MachineFailure(missing.empty() ? failure.what()
+                                           : "the store does not answer: " + missing);
+    }
   }
 
   void await_nodes(Instant limit) {

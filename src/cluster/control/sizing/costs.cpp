@@ -7,6 +7,7 @@
 #include <map>
 #include <numbers>
 
+#include "cluster/store/store_client.h"
 #include "core/coding/encoder.h"
 #include "core/phone/phone.h"
 #include "core/scenario/source.h"
@@ -142,10 +143,21 @@ std::set<std::uint32_t> candidates_for_dearest(const Scenario& scenario) {
   return segments;
 }
 
+std::size_t largest_stored_plan(const Planner& planner) {
+  std::size_t bytes = 0;
+  for (const std::uint32_t segment : candidates_for_dearest(planner.scenario())) {
+    const Plan plan = planner.plan(1, segment, read_layers(planner.scenario(), segment));
+    bytes = std::max(bytes, stored_size(plan));
+  }
+  return bytes;
+}
+
 Costs measure_costs(const Machine& machine, const Scenario& scenario, const Planner& planner) {
   // First, because the planner remembers the sizes that it has planned.
   const Duration planning = measure_planning_cost(scenario, planner);
-  return {.phone = measure_phone_cost(machine, scenario, planner), .planning = planning};
+  return {.phone = measure_phone_cost(machine, scenario, planner),
+          .planning = planning,
+          .stored_plan = largest_stored_plan(planner)};
 }
 
 double cores_per_phone(const Scenario& scenario, Duration phone_cost) {

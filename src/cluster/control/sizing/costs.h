@@ -10,17 +10,21 @@
 
 namespace layercast::inline control {
 
-// CPU times for one segment.
+// For one segment. Times are of the CPU.
 struct Costs {
   // Of the mean phone, in the dearest segment.
   Duration phone{};
   // The mean of one tower, while it is on air. Sizes that it has planned before cost nothing.
   Duration planning{};
+  std::size_t stored_plan = 0;  // In bytes.
 };
 
 // From really playing a sample of the crowd here, on all cores if it would keep them busy, and
 // planning a few segments.
 Costs measure_costs(const Machine& machine, const Scenario& scenario, const Planner& planner);
+
+// The most bytes that the plan of a dear segment takes in the store.
+std::size_t largest_stored_plan(const Planner& planner);
 
 // The few segments among which measure_costs() looks for the dearest.
 std::set<std::uint32_t> candidates_for_dearest(const Scenario& scenario);

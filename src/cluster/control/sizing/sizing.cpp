@@ -31,6 +31,10 @@ constexpr double kSegmentsHeldByHost = 16;
 constexpr double kReceiverBytes = 0.6e6;
 constexpr double kStoreDiskBytes = 130e6;  // etcd reserves two files for its log.
 
+constexpr double kMostStoredBytes = 2e9;
+// etcd keeps 5,500 entries of its log in memory, and Go a quarter more as garbage.
+constexpr double kPlansHeldByStore = 7000;
+
 // A tower commits one plan at a time. The smallest took about 3 ms with the store on its machine.
 constexpr std::uint32_t kQuickestCommitMs = 2;
 
@@ -77,9 +81,11 @@ Sizing size_for(const Machine& machine, const Scenario& scenario, const Costs& c
   const double receivers = static_cast<double>(sizing.hosts) * sizing.receivers_per_host;
   const double segment_bytes =
       static_cast<double>(scenario.budget) * slot_stride(scenario.packet_bytes);
-  const double memory = kFixedBytes + receivers * kReceiverBytes +
-                        kTowers * plans_held_by_tower(scenario) * scenario.budget +
-                        sizing.hosts * (kHostBytes + kSegmentsHeldByHost * segment_bytes);
+  const double memory =
+      kFixedBytes + receivers * kReceiverBytes +
+      kStores * std::min(kPlansHeldByStore, 1.0 * kTowers * scenario.segments) * costs.stored_plan +
+      kTowers * plans_held_by_tower(scenario) * scenario.budget +
+      sizing.hosts * (kHostBytes + kSegmentsHeldByHost * segment_bytes);
   if (memory > static_cast<double>(machine.free_memory)) {
     sizing.limit =
         fmt::format("the processes need about {:.1f} GB of memory, and {:.1f} GB is free",
@@ -117,6 +123,18 @@ void check_disk(const Scenario& scenario, const Path& out) {
   throw MachineFailure(
       fmt::format("the disk that holds {} has {:.0f} MB free, and the run needs at least {:.0f} MB",
                   out.string(), free / 1e6, needed / 1e6));
+}
+
+void check_store(const Planner& planner) {
+  const Scenario& scenario = planner.scenario();
+  const auto segments = static_cast<double>(scenario.segments);
+  if (segments * scenario.budget < kMostStoredBytes / 2) return;  // Even without compression.
+  const double bytes = segments * largest_stored_plan(planner);
+  if (bytes <= kMostStoredBytes) return;
+  throw BadInput(fmt::format(
+      "the plans of this run would take {:.1f} GB in the store, whose limit is {:.0f} GB. Use at "
+      "most {:.0f} segments",
+      bytes / 1e9, kMostStoredBytes / 1e9, std::floor(segments * kMostStoredBytes / bytes)));
 }
 
 void check_pace(const Scenario& scenario) {

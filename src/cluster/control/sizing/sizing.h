@@ -36,6 +36,9 @@ Sizing size_for(const Machine& machine, const Scenario& scenario, const Costs& c
 // Throws MachineFailure if the disk that would hold `out` is too small for a run on this machine.
 void check_disk(const Scenario& scenario, const Path& out);
 
+// Throws BadInput if the run's plans would be more than the store is meant to hold.
+void check_store(const Planner& planner);
+
 // Throws MachineFailure if segments would go on air faster than any store can commit their plans.
 void check_pace(const Scenario& scenario);
 

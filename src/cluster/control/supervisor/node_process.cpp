@@ -10,7 +10,7 @@
 #include "cluster/host/host.h"
 #include "cluster/node/data_directory.h"
 #include "cluster/node/metrics_page.h"
-#include "cluster/store/store.h"
+#include "cluster/store/member/member.h"
 #include "core/base/error.h"
 #include "os/machine.h"
 

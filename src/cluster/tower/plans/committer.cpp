@@ -14,7 +14,7 @@ Committer::Committer(const NodeContext& context, const TowerOptions& options)
 
 Plan Committer::commit(const RunSettings& settings, std::uint32_t segment,
                        const std::optional<Plan>& known) {
-  return store_.commit(known ? *known : propose(settings, segment), kLimit);
+  return store_.commit(settings.serial, known ? *known : propose(settings, segment), kLimit);
 }
 
 const Plan& Committer::propose(const RunSettings& settings, std::uint32_t segment) {

@@ -2,7 +2,7 @@
 // conditional write into a plain one. Each name is therefore written once, here, and tested against
 // a real etcd. It leaves out fields that are zero, false or empty, and gives 64-bit numbers as
 // text.
-#include "cluster/store/etcd_gateway.h"
+#include "cluster/store/etcd/gateway.h"
 
 #include <fmt/core.h>
 #include <httplib.h>
@@ -48,28 +48,36 @@ Json to_json(const KeyRange& range) {
   return {{"key", to_base64(range.begin)}, {"range_end", to_base64(range.end)}};
 }
 
-// A key that does not exist has the creation revision 0.
-Json compare_creation(const std::string& key, const char* with_zero) {
-  return {
-      {"key", to_base64(key)}, {"target", "CREATE"}, {"result", with_zero}, {"create_revision", 0}};
+// A key that does not exist has the creation revision 0. A range must satisfy this in every key.
+Json compare_creation(const KeyRange& range, const char* with_zero) {
+  Json compare = to_json(range);
+  compare.update({{"target", "CREATE"}, {"result", with_zero}, {"create_revision", 0}});
+  return compare;
 }
 
 Json to_json(const Transaction& transaction) {
   Json compare = Json::array();
   Json success = Json::array();
   Json failure = Json::array();
-  for (const auto& key : transaction.absent) compare.push_back(compare_creation(key, "EQUAL"));
-  for (const auto& key : transaction.present) compare.push_back(compare_creation(key, "GREATER"));
+  for (const auto& range : transaction.absent) compare.push_back(compare_creation(range, "EQUAL"));
+  for (const auto& key : transaction.present)
+    compare.push_back(compare_creation(only(key), "GREATER"));
   for (const auto& [key, value] : transaction.puts) {
     success.push_back({{"request_put", {{"key", to_base64(key)}, {"value", to_base64(value)}}}});
   }
   for (const KeyRange& range : transaction.deletes) {
     success.push_back({{"request_delete_range", to_json(range)}});
   }
+  const auto read = [&](const KeyRange& range) {
+    Json request = to_json(range);
+    request["limit"] = transaction.read_limit;
+    return Json{{"request_range", request}};
+  };
   for (const KeyRange& range : transaction.reads) {
-    failure.push_back({{"request_range", to_json(range)}});
-    success.push_back(failure.back());
+    success.push_back(read(range));
+    failure.push_back(read(range));
   }
+  for (const KeyRange& range : transaction.reads_if_refused) failure.push_back(read(range));
   return {{"compare", compare}, {"success", success}, {"failure", failure}};
 }
 
@@ -85,10 +93,9 @@ std::string peer_url(const Node& node) {
 
 class EtcdGateway::Connection {
  public:
-  Connection(const Node& member, const Keys& keys)
+  Connection(const Node& member, const Keys& keys, Port port)
       : name_(member.name()),
-        client_(member.address, member.port(Port::kEtcdClient), keys.certificate,
-                keys.private_key) {
+        client_(member.address, member.port(port), keys.certificate, keys.private_key) {
     if (!client_.is_valid()) throw BadInput("cannot use the key " + keys.private_key.string());
     // OpenSSL writes to the socket without MSG_NOSIGNAL.
     static const auto previous_handler [[maybe_unused]] = std::signal(SIGPIPE, SIG_IGN);
@@ -111,7 +118,7 @@ class EtcdGateway::Connection {
     if (!reply) fail(fmt::format("no answer ({})", to_string(reply.error())));
     Json answer = Json::parse(reply->body, nullptr, /*allow_exceptions=*/false);
     if (!answer.is_object()) fail(fmt::format("HTTP status {} without JSON", reply->status));
-    if (reply->status != kHttpOk) fail(answer.value("error", "refused"));
+    if (reply->status != kHttpOk) fail(answer.value("message", "refused"));
     return answer;
   }
 
@@ -124,8 +131,8 @@ class EtcdGateway::Connection {
   httplib::SSLClient client_;
 };
 
-EtcdGateway::EtcdGateway(const Node& member, const Keys& keys)
-    : member_(member), connection_(std::make_unique<Connection>(member, keys)) {}
+EtcdGateway::EtcdGateway(const Node& member, const Keys& keys, Port port)
+    : member_(member), connection_(std::make_unique<Connection>(member, keys, port)) {}
 
 EtcdGateway::EtcdGateway(EtcdGateway&&) noexcept = default;
 
@@ -145,6 +152,12 @@ EtcdGateway::Answer EtcdGateway::transact(const Transaction& transaction) {
   return answer;
 }
 
+std::uint64_t EtcdGateway::count(const KeyRange& range) {
+  Json request = to_json(range);
+  request["count_only"] = true;
+  return number(connection_->call("kv/range", request), "count");
+}
+
 void EtcdGateway::compact(std::uint64_t revision) {
   connection_->call("kv/compaction", {{"revision", std::to_string(revision)}, {"physical", true}});
 }
@@ -153,6 +166,7 @@ EtcdGateway::Status EtcdGateway::status() {
   const Json reply = connection_->call("maintenance/status");
   return {.id = number(child(reply, "header"), "member_id"),
           .leader = number(reply, "leader"),
+          .term = number(reply, "raftTerm"),
           .learner = reply.value("isLearner", false)};
 }
 

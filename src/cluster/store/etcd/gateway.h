@@ -35,11 +35,12 @@ class EtcdGateway {
   struct Status {
     MemberId id = 0;
     MemberId leader = 0;  // 0: none.
+    std::uint64_t term = 0;
     bool learner = false;
   };
 
   // Throws BadInput if the keys are unusable.
-  EtcdGateway(const Node& member, const Keys& keys);
+  EtcdGateway(const Node& member, const Keys& keys, Port port = Port::kEtcdClient);
   EtcdGateway(EtcdGateway&& other) noexcept;
   ~EtcdGateway();
 
@@ -49,6 +50,7 @@ class EtcdGateway {
   void set_patience(Duration patience);
 
   Answer transact(const Transaction& transaction);
+  std::uint64_t count(const KeyRange& range);
   // Frees the space of what was deleted before `revision`.
   void compact(std::uint64_t revision);
 

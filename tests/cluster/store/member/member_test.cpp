@@ -1,4 +1,4 @@
-#include "cluster/store/store.h"
+#include "cluster/store/member/member.h"
 
 #include <gmock/gmock.h>
 #include <netinet/in.h>
@@ -6,6 +6,7 @@
 
 #include <csignal>
 
+#include "cluster/store/etcd/process.h"
 #include "cluster/store/store_cluster.h"
 
 namespace layercast {
@@ -57,7 +58,6 @@ TEST_F(StoreTest, ARewoundMemberAndALaggingOneCannotOutvoteTheLastCopyOfAPlan) {
   EXPECT_EQ(store.commit(0, kRival), kFirst);
 }
 
-// One of the two was the follower, which may not have heard that the plan committed.
 TEST_F(StoreTest, EitherDiskOfAQuorumIsEnough) {
   for (const Member lost : {0, 1}) {
     store.crash(2);
@@ -68,6 +68,38 @@ TEST_F(StoreTest, EitherDiskOfAQuorumIsEnough) {
     store.start_all();
     EXPECT_EQ(store.commit(lost, kRival), kFirst);
   }
+}
+
+TEST_F(StoreTest, AValueThatNobodyConfirmedLosesToOneOfALaterGeneration) {
+  store.commit(0, kRival);
+  store.crash_all();
+  const Path overruled = store.copy_disk(0);
+  for (const Member member : {0, 1, 2}) store.wipe(member);
+  store.start_all();
+  store.commit(0, kFirst);
+  store.crash_all();
+  store.rewind(0, overruled);
+  store.start_all();
+  EXPECT_EQ(store.commit(0, kRival), kFirst);
+  EXPECT_EQ(store.ledger(0), store.ledger(1));
+}
+
+TEST_F(StoreTest, EtcdsWordAloneCommitsNothing) {
+  // The members' loop stands still, so their etcds answer and their ledgers do not.
+  EXPECT_THROW(store.client().commit(0, proposal(0, kFirst), 1s), StoreUnreachable);
+  EXPECT_EQ(store.gateway(0).count(with_prefix("plans/")), 1);
+}
+
+TEST_F(StoreTest, ALedgerCatchesUpOnWhatNobodyAskedItToSync) {
+  for (const std::uint32_t segment : {0, 2}) store.commit(segment, kFirst);
+  store.gateway(0).transact({.puts = {{"plans/0000000000000001/0000000001", "between"}}});
+  EXPECT_TRUE(store.loop().run_until([&] { return store.ledger(2).size() == 3; }, kPatience));
+}
+
+TEST_F(StoreTest, EtcdsOutputIsBounded) {
+  const Path output = store.disk(0) / "etcd.log";
+  resize_file(output, 2 << 20);
+  EXPECT_TRUE(store.loop().run_until([&] { return file_size(output) < 1 << 20; }, kPatience));
 }
 
 TEST_F(StoreTest, ALoneSurvivorGivesUpItsEtcdForARebuild) {
@@ -143,7 +175,7 @@ TEST_F(StoreTest, AnEtcdThatDiesOrHangsIsReplaced) {
 TEST_F(StoreTest, AnOrderlyStopLeavesLittleOnTheDisk) {
   store.commit(0, kFirst);
   for (const Member member : {0, 1, 2}) store.stop(member);
-  EXPECT_FALSE(exists(store.disk(0) / "etcd"));
+  EXPECT_FALSE(exists(store.disk(0) / "etcd-scratch"));
   store.start_all();
   EXPECT_EQ(store.commit(0, kRival), kFirst);
 }
@@ -151,11 +183,10 @@ TEST_F(StoreTest, AnOrderlyStopLeavesLittleOnTheDisk) {
 TEST_F(StoreTest, ADamagedDiskIsSetAsideAndCountsAsEmpty) {
   store.commit(0, kFirst);
   store.crash_all();
-  write_file(store.disk(0) / "etcd/member/snap/db", "scribble");
-  write_file(store.disk(0) / "saved-log", "scribble");
+  write_file(store.disk(0) / "ledger.db", "scribble");
   store.start_all();
   EXPECT_EQ(store.commit(0, kRival), kFirst);
-  EXPECT_EQ(read_file(store.disk(0) / "etcd.damaged/member/snap/db"), "scribble");
+  EXPECT_EQ(read_file(store.disk(0) / "ledger.db.damaged"), "scribble");
 }
 
 // After 7,000 entries etcd has dropped the start of its log, and sends a learner a snapshot.
@@ -165,7 +196,7 @@ TEST_F(StoreTest, ADiskFilledFromASnapshotCanRebuildTheStore) {
   const auto write = [&](std::uint32_t writer) {
     StoreClient client(store.layout(), store.keys());
     for (std::uint32_t i = 0; i < kRecordsEach; ++i) {
-      client.commit(proposal(i % 8 * kWriters + writer, kFirst), kPatience);
+      client.commit(0, proposal(i % 8 * kWriters + writer, kFirst), kPatience);
     }
   };
   store.await([&] {
@@ -180,7 +211,7 @@ TEST_F(StoreTest, ADiskFilledFromASnapshotCanRebuildTheStore) {
   store.wipe(1);
   store.wipe(2);
   store.start_all();
-  EXPECT_EQ(store.client().plans(1, 0, kPatience).size(), 8 * kWriters);
+  EXPECT_EQ(store.plans().size(), 8 * kWriters);
 }
 
 TEST(StoreStart, NamesATakenPortAndGoesOnOnceItIsFree) {
@@ -199,6 +230,15 @@ TEST(StoreStart, NamesATakenPortAndGoesOnOnceItIsFree) {
   squatter = Descriptor();
   store.start_all();
   EXPECT_EQ(store.status(0).obstacle, "");
+}
+
+TEST(StoreStart, GivesANewEtcdNoExperimentalFlag) {
+  for (const char* version :
+       {"etcd Version: 3.6.4", "etcd Version: 3.7.0", "etcd Version: 3.40.1"}) {
+    const EtcdFlags flags = tuning_flags(version);
+    EXPECT_TRUE(flags.contains("peer-skip-client-san-verification"));
+    for (const auto& [name, value] : flags) EXPECT_FALSE(name.starts_with("experimental")) << name;
+  }
 }
 
 TEST(StoreStart, IgnoresEtcdsVariables) {

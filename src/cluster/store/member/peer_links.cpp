@@ -1,4 +1,4 @@
-#include "cluster/store/fellows.h"
+#include "cluster/store/member/peer_links.h"
 
 #include "cluster/store/messages.h"
 
@@ -9,29 +9,29 @@ constexpr const char* kService = "store";
 
 }  // namespace
 
-Fellows::Fellows(const NodeContext& context, const std::function<void()>& changed)
+PeerLinks::PeerLinks(const NodeContext& context, const std::function<void()>& changed)
     : self_(context.self.index),
-      service_(context.network.serve(kService, std::bind_front(&Fellows::admit, this))) {
-  for (const Node& fellow : context.layout.with_role(RoleKind::kStore)) {
-    if (fellow.index == self_) continue;
-    const auto hear = [this, index = fellow.index, changed](std::optional<Presence> presence) {
-      members_[index] = presence;
+      service_(context.network.serve(kService, std::bind_front(&PeerLinks::admit, this))) {
+  for (const Node& peer : context.layout.with_role(RoleKind::kStore)) {
+    if (peer.index == self_) continue;
+    const auto hear = [this, index = peer.index, changed](std::optional<MemberState> state) {
+      members_[index] = state;
       changed();
     };
     dialled_.push_back(context.network.dial(
-        fellow, kService,
-        {.received = [hear](std::string_view message) { hear(parse_presence(message)); },
+        peer, kService,
+        {.received = [hear](std::string_view message) { hear(parse_member_state(message)); },
          .closed = [hear] { hear(std::nullopt); }}));
   }
 }
 
-void Fellows::announce(const Presence& me) {
+void PeerLinks::announce(const MemberState& me) {
   if (members_[self_] == me) return;
   members_[self_] = me;
   for (const std::unique_ptr<Link>& link : listeners_) link->send(serialize(me));
 }
 
-void Fellows::admit(std::unique_ptr<Link> link) {
+void PeerLinks::admit(std::unique_ptr<Link> link) {
   if (members_[self_]) link->send(serialize(*members_[self_]));
   const auto place = listeners_.insert(listeners_.end(), std::move(link));
   (*place)->set_handlers({.closed = [this, place] { listeners_.erase(place); }});

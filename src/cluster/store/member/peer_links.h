@@ -7,18 +7,18 @@
 #include <vector>
 
 #include "cluster/node/role.h"
-#include "cluster/store/recovery.h"
+#include "cluster/store/member/recovery.h"
 
 namespace layercast::inline store {
 
-// A member's links to the other two. It hears each on the one link that it dials, so presences
+// A member's links to the other two. It hears each on the one link that it dials, so states
 // arrive in order even across restarts.
-class Fellows {
+class PeerLinks {
  public:
   // `changed` is called when what we hear has changed.
-  Fellows(const NodeContext& context, const std::function<void()>& changed);
+  PeerLinks(const NodeContext& context, const std::function<void()>& changed);
 
-  void announce(const Presence& me);
+  void announce(const MemberState& me);
 
   // Our own entry is the last one announced.
   const Members& members() const { return members_; }

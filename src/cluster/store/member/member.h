@@ -1,9 +1,8 @@
 // A store member: it runs etcd, and recovers from any fault together with the other two.
 // recovery.h has the rules. The data directory holds:
 //
-//   etcd/        the running etcd's files. No second process is ever started on them.
-//   saved-log    the most advanced log that any etcd has left on this disk.
-//   generation   the highest generation that this member has helped to found.
+//   ledger.db      the member's own copy of the records
+//   etcd-scratch/  the running etcd's files. No second process is ever started on them.
 //   etcd.log
 #pragma once
 

@@ -1,0 +1,159 @@
+#include "cluster/store/etcd/process.h"
+
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+
+#include <csignal>
+#include <fstream>
+
+#include "cluster/store/etcd/gateway.h"
+#include "os/programs.h"
+
+namespace layercast::inline store {
+namespace {
+
+constexpr const char* kOutput = "etcd.log";
+constexpr std::uintmax_t kMostOutputBytes = 1 << 20;
+
+Path earlier(const Path& output) { return output.string() + ".1"; }
+
+EtcdFlags security(const Keys& keys) {
+  EtcdFlags flags;
+  for (const std::string side : {"", "peer-"}) {
+    flags[side + "client-cert-auth"] = "true";
+    flags[side + "trusted-ca-file"] = keys.authority;
+    flags[side + "cert-file"] = keys.certificate;
+    flags[side + "key-file"] = keys.private_key;
+  }
+  return flags;
+}
+
+// Asked once, since it takes a start of etcd.
+const std::string& version_of(const Path& program, const Path& scratch) {
+  static const std::string version = [&] {
+    Child({.program = program,
+           .arguments = {"--version"},
+           .log = scratch,
+           .environment = std::vector<std::string>{}})
+        .wait();
+    const std::string text = read_file(scratch);
+    remove(scratch);
+    return text;
+  }();
+  return version;
+}
+
+Launch prepare(const NodeContext& context, EtcdFlags flags) {
+  const Path program = find_program("etcd");
+  const Path output = context.data_directory / kOutput;
+  std::error_code ignored;
+  rename(output, earlier(output), ignored);
+  flags.merge(security(context.keys));
+  flags.merge(tuning_flags(version_of(program, output)));
+  flags["data-dir"] = EtcdProcess::files_in(context.data_directory);
+
+  // None of our own variables: ETCD_* would act as flags, and HTTPS_PROXY would divert its links.
+  // One thread is ample, and wakes less than several. Go lets garbage grow to GOGC percent of the
+  // live heap, which is mostly the log.
+  Launch launch{.program = program,
+                .log = output,
+                .environment = std::vector<std::string>{"GOMAXPROCS=1", "GOGC=25"}};
+  for (const auto& [name, value] : flags) {
+    launch.arguments.push_back(fmt::format("--{}={}", name, value));
+  }
+  return launch;
+}
+
+// etcd logs a fatal error as JSON. Go's runtime says it in plain text, above a stack trace.
+std::string cause_of_death(const Path& output) {
+  std::ifstream file(output);
+  for (std::string line; std::getline(file, line);) {
+    if (line.starts_with("panic:") || line.starts_with("fatal error:")) return line;
+    if (line.starts_with(R"({"level":"fatal")") || line.starts_with(R"({"level":"panic")")) {
+      const std::size_t begin = std::min(line.find(R"("msg")"), line.size());
+      return line.substr(begin, line.find(R"(,"stacktrace")") - begin);
+    }
+  }
+  return "no cause given";
+}
+
+}  // namespace
+
+EtcdFlags tuning_flags(std::string_view version) {
+  EtcdFlags flags{
+      // A leader's death stops writes for about a second.
+      {"heartbeat-interval", "100"},
+      {"election-timeout", "500"},
+      {"pre-vote", "true"},
+      // The ledgers make records durable.
+      {"unsafe-no-fsync", "true"},
+      {"backend-batch-interval", "2s"},
+      // A full quota would refuse the next run's settings, which must be stored before the last
+      // run is deleted. `run` limits the size of a run instead.
+      {"quota-backend-bytes", "-1"},
+      // These bound the log in memory, where etcd keeps 5,000 entries more, and on disk.
+      {"snapshot-count", "500"},
+      {"max-wals", "2"},
+      // The check delays a rejoin by 5 s. Ours can only remove a member that is dead for good.
+      {"strict-reconfig-check", "false"},
+      {"logger", "zap"},
+      // It has a warning for every request through its gateway.
+      {"log-level", "error"},
+      {"log-outputs", "stderr"},
+  };
+  // A member's connections may leave from another address than the one in its certificate.
+  const bool before_3_6 =
+      version.starts_with("etcd Version: 3.4.") || version.starts_with("etcd Version: 3.5.");
+  flags[std::string(before_3_6 ? "experimental-" : "") + "peer-skip-client-san-verification"] =
+      "true";
+  return flags;
+}
+
+EtcdFlags address_flags(const Node& self, Port client, Port peer) {
+  return {
+      {"name", self.name()},
+      {"listen-client-urls", etcd_url(listen_address(self), self.port(client))},
+      {"listen-peer-urls", etcd_url(listen_address(self), self.port(peer))},
+      {"advertise-client-urls", etcd_url(self.address, self.port(client))},
+      {"initial-advertise-peer-urls", etcd_url(self.address, self.port(peer))},
+  };
+}
+
+EtcdProcess::EtcdProcess(const NodeContext& context, EtcdFlags flags)
+    : output_(context.data_directory / kOutput), child_(prepare(context, std::move(flags))) {}
+
+EtcdFlags member_flags(const NodeContext& context, const std::string& token, bool bootstrap) {
+  ensure(!exists(EtcdProcess::files_in(context.data_directory)));
+  std::vector<std::string> members;
+  for (const Node& member : context.layout.with_role(RoleKind::kStore)) {
+    members.push_back(member.name() + "=" + peer_url(member));
+  }
+  EtcdFlags flags = address_flags(context.self, Port::kEtcdClient, Port::kEtcdPeer);
+  flags["initial-cluster"] = fmt::to_string(fmt::join(members, ","));
+  flags["initial-cluster-state"] = bootstrap ? "new" : "existing";
+  // etcd derives the identities of the cluster and its first members from this.
+  flags["initial-cluster-token"] = token;
+  return flags;
+}
+
+// etcd appends, so it goes on at the new end.
+void EtcdProcess::bound_output() const {
+  std::error_code failed;
+  if (file_size(output_, failed) < kMostOutputBytes || failed) return;
+  copy_file(output_, earlier(output_), std::filesystem::copy_options::overwrite_existing, failed);
+  resize_file(output_, 0, failed);
+}
+
+void EtcdProcess::set_frozen(bool frozen) {
+  if (std::exchange(frozen_, frozen) != frozen) child_.signal(frozen ? SIGSTOP : SIGCONT);
+}
+
+std::optional<std::string> EtcdProcess::ending() {
+  const std::optional<Ending> ending = child_.poll();
+  if (!ending) return std::nullopt;
+  if (ending->signal != 0) return "etcd " + ending->describe();
+  return fmt::format("etcd {}: {} (see {})", ending->describe(), cause_of_death(output_),
+                     output_.string());
+}
+
+}  // namespace layercast::inline store

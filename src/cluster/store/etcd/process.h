@@ -1,0 +1,46 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+
+#include "cluster/node/role.h"
+#include "os/process.h"
+
+namespace layercast::inline store {
+
+using EtcdFlags = std::map<std::string, std::string>;
+
+// The flags that every etcd of this version gets. `version` is as `etcd --version` prints it.
+EtcdFlags tuning_flags(std::string_view version);
+
+EtcdFlags address_flags(const Node& self, Port client, Port peer);
+
+// For a member of the cluster that `token` names, which it bootstraps or joins.
+EtcdFlags member_flags(const NodeContext& context, const std::string& token, bool bootstrap);
+
+// One etcd, whose files are scratch: they are never synced, and no later etcd reads them. It is
+// killed with this object.
+class EtcdProcess {
+ public:
+  EtcdProcess(const NodeContext& context, EtcdFlags flags);
+
+  // Where it keeps its files.
+  static Path files_in(const Path& data_directory) { return data_directory / "etcd-scratch"; }
+
+  // A frozen etcd neither sends nor answers, like one whose network is cut.
+  void set_frozen(bool frozen);
+
+  // Moves its output aside once that has grown large. Call it every few seconds.
+  void bound_output() const;
+
+  // How it ended and why. Nothing while it lives.
+  std::optional<std::string> ending();
+
+ private:
+  Path output_;
+  Child child_;
+  bool frozen_ = false;
+};
+
+}  // namespace layercast::inline store

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <array>
+#include <memory>
+
+#include "cluster/net/network.h"
+#include "cluster/store/messages.h"
+
+namespace layercast::inline store {
+
+// A client's links to the members' ledgers. They have a loop of their own, which runs only during a
+// call. One thread at a time may use an object.
+class LedgerQuorum {
+ public:
+  LedgerQuorum(const Layout& layout, const Keys& keys);
+
+  // Whether two members say, within `limit`, that they have synced exactly these records.
+  bool confirm(const Records& records, Duration limit);
+
+ private:
+  struct Member {
+    std::unique_ptr<Link> link;
+    bool synced = false;
+    Subscription retry;
+  };
+
+  void ask(Member& member) const;
+  void hear(Member& member, std::string_view message);
+
+  Loop loop_;
+  Network network_;
+  LedgerRequest request_;
+  std::array<Member, kStores> members_;
+};
+
+}  // namespace layercast::inline store

@@ -1,0 +1,27 @@
+#include "cluster/store/member/ledger_service.h"
+
+#include "cluster/store/messages.h"
+
+namespace layercast::inline store {
+
+LedgerService::LedgerService(const NodeContext& context, Sync sync)
+    : sync_(std::move(sync)),
+      service_(context.network.serve(kLedgerService, [this, &context](std::unique_ptr<Link> link) {
+        const Node* node = context.layout.find(link->peer());
+        const bool is_tower = node != nullptr && node->role == RoleKind::kTower;
+        if (is_tower || link->peer() == kOperator) admit(std::move(link));
+      })) {}
+
+void LedgerService::admit(const std::shared_ptr<Link>& link) {
+  const auto received = [this, client = std::weak_ptr(link)](std::string_view message) {
+    const std::optional<LedgerRequest> request = parse_ledger_request(message);
+    if (!request) return;
+    sync_(request->records, [client, number = request->number](bool synced) {
+      if (const auto open = client.lock()) open->send(serialize(LedgerReply{number, synced}));
+    });
+  };
+  const auto place = clients_.insert(clients_.end(), link);
+  link->set_handlers({.received = received, .closed = [this, place] { clients_.erase(place); }});
+}
+
+}  // namespace layercast::inline store

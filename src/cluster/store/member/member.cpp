@@ -1,0 +1,267 @@
+#include "cluster/store/member/member.h"
+
+#include <fmt/core.h>
+#include <fmt/ranges.h>
+#include <spdlog/spdlog.h>
+
+#include "cluster/layout/authority.h"
+#include "cluster/net/worker.h"
+#include "cluster/store/etcd/process.h"
+#include "cluster/store/member/ledger_service.h"
+#include "cluster/store/member/peer_links.h"
+#include "cluster/store/member/replica.h"
+#include "cluster/store/member/upgrade.h"
+#include "cluster/store/serial.h"
+#include "os/programs.h"
+#include "os/random_id.h"
+
+namespace layercast::inline store {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kTick = 50ms;
+constexpr Duration kHealthCheckPeriod = 2s;
+
+// Members that start together each wait a second for the other to say that it is new.
+constexpr Duration kBootstrapStagger = 50ms;
+
+// How long etcd may fail to serve, with all members in touch, before it is replaced. It doubles
+// each time, so that a slow machine gets there in the end.
+constexpr Duration kFirstTolerance = 10s;
+
+constexpr Duration kPauseAfterFailedStart = 500ms;
+constexpr int kFailedStartsToReport = 3;
+
+class Member : public Role {
+ public:
+  explicit Member(const NodeContext& context) : context_(context) { begin_incarnation(); }
+
+  ~Member() override {
+    etcd_.reset();
+    worker_.reset();
+    try {
+      remove_all(EtcdProcess::files_in(context_.data_directory));
+    } catch (const std::exception& error) {
+      spdlog::warn("leaving etcd's files for the next start: {}", error.what());
+    }
+  }
+
+  RoleStatus status() const override { return {.ready = serving_, .obstacle = obstacle_}; }
+
+ private:
+  void begin_incarnation() {
+    etcd_.reset();
+    set_serving(false);
+    unwell_for_ = {};
+    due_ = BootClock::now() + (failed_starts_ > 0 ? kPauseAfterFailedStart : Duration{});
+    me_ = {.incarnation = random_id()};
+    busy_ = true;
+    const auto generation = std::make_shared<std::uint64_t>();
+    const auto open = [this, generation] {
+      replica_.reset();
+      remove_all(EtcdProcess::files_in(context_.data_directory));
+      replica_.emplace(context_.layout, context_.self, context_.keys,
+                       context_.data_directory / "ledger.db");
+      import_old_records(context_, replica_->ledger());
+      *generation = replica_->ledger().generation();
+    };
+    worker_->submit(open, [this, generation] {
+      busy_ = false;
+      me_.phase = Phase::kWaiting;
+      me_.ledger_generation = *generation;
+      me_.next_generation = serial_after(*generation);
+      step();
+    });
+    peers_.announce(me_);
+  }
+
+  // Runs `request` on the worker, and `then` with its result if this incarnation still lasts. A
+  // request that etcd or the disk fails makes no headway.
+  void submit(std::function<Headway()> request, std::function<void(Headway)> then) {
+    struct Result {
+      Headway headway = Headway::kNone;
+      std::string disk_failure;
+    };
+    const auto result = std::make_shared<Result>();
+    worker_->submit(
+        [result, request = std::move(request)] {
+          try {
+            result->headway = request();
+          } catch (const EtcdFailure& failure) {
+            spdlog::debug("{}", failure.what());
+          } catch (const DamagedFile&) {
+            throw;  // The next start sets it aside.
+          } catch (const MachineFailure& failure) {
+            result->disk_failure = failure.what();
+          }
+        },
+        [this, result, then = std::move(then), incarnation = me_.incarnation] {
+          if (incarnation != me_.incarnation) return;
+          if (const std::string& failure = result->disk_failure; !failure.empty()) {
+            if (std::exchange(obstacle_, failure) != failure) spdlog::error("{}", failure);
+          }
+          then(result->headway);
+        });
+  }
+
+  // The same, and until then the member takes no other step.
+  void ask(std::function<Headway()> request, std::function<void(Headway)> then) {
+    busy_ = true;
+    submit(std::move(request), [this, then = std::move(then)](Headway headway) {
+      busy_ = false;
+      if (headway == Headway::kNone) due_ = BootClock::now() + kTick / 2;
+      then(headway);
+      peers_.announce(me_);
+      step();
+    });
+  }
+
+  void sync(const Digests& records, const LedgerService::Reply& reply) {
+    if (me_.phase != Phase::kVoting) return reply(false);
+    submit([this, records] { return replica_->sync(records) ? Headway::kSome : Headway::kNone; },
+           [reply](Headway headway) { reply(headway != Headway::kNone); });
+  }
+
+  void tick() {
+    if (etcd_) etcd_->set_frozen(context_.network.is_cut());
+    // Counted in ticks, so that a pause of this process is not held against etcd.
+    const bool unwell = etcd_ && !serving_ && hears_all(peers_.members());
+    unwell_for_ = unwell ? unwell_for_ + kTick : Duration{};
+    step();
+  }
+
+  void step() {
+    if (const std::optional<std::string> reason = reason_to_start_over()) {
+      spdlog::warn("starting over: {}", *reason);
+      begin_incarnation();
+    }
+    if (busy_ || context_.network.is_cut() || BootClock::now() < due_) return;
+    if (me_.phase == Phase::kWaiting) {
+      seek_generation();
+    } else {
+      tend_etcd();
+    }
+    peers_.announce(me_);
+  }
+
+  std::optional<std::string> reason_to_start_over() {
+    if (!etcd_) return std::nullopt;
+    if (std::optional<std::string> ending = etcd_->ending()) {
+      const bool failed_start = me_.phase != Phase::kVoting;
+      if (failed_start && ++failed_starts_ >= kFailedStartsToReport) obstacle_ = *ending;
+      return ending;
+    }
+    if (is_stranded(peers_.members(), context_.self.index)) return "the quorum is lost for good";
+    if (unwell_for_ <= tolerance_) return std::nullopt;
+    tolerance_ *= 2;
+    return fmt::format("etcd has not served for {:.0f} s", to_seconds(unwell_for_));
+  }
+
+  void seek_generation() {
+    const Members& members = peers_.members();
+    me_.config = config_to_sign(members);
+    peers_.announce(me_);
+    if (const auto agreed = config_to_bootstrap(members, context_.self.index)) {
+      bootstrap(*agreed);
+    } else if (const auto running = config_to_join(members, context_.self.index)) {
+      join(*running);
+    }
+  }
+
+  void start_etcd() {
+    const std::string token = fmt::format("{:x}", fmt::join(me_.config->incarnations, "-"));
+    etcd_.emplace(context_, member_flags(context_, token, me_.phase == Phase::kBootstrapping));
+  }
+
+  void bootstrap(const ClusterConfig& config) {
+    spdlog::info("bootstrapping generation {}", config.generation);
+    bootstraps_.Increment();
+    me_.phase = Phase::kBootstrapping;
+    me_.config = config;
+    ask(
+        [this] {
+          std::this_thread::sleep_for(kBootstrapStagger * context_.self.index);
+          return Headway::kSome;
+        },
+        [this](Headway /*slept*/) { start_etcd(); });
+  }
+
+  void join(const ClusterConfig& config) {
+    ask(
+        [this] {
+          replica_->enrol();
+          return Headway::kSome;
+        },
+        [this, config](Headway headway) {
+          if (headway == Headway::kNone) return;
+          spdlog::info("joining generation {} as a learner", config.generation);
+          joins_.Increment();
+          me_.phase = Phase::kLearning;
+          me_.config = config;
+          start_etcd();
+        });
+  }
+
+  void tend_etcd() {
+    etcd_->bound_output();
+    ask([this, me = me_] { return replica_->advance(me); },
+        [this](Headway headway) {
+          if (headway == Headway::kSome) {
+            unwell_for_ = {};
+          } else {
+            set_serving(headway == Headway::kServing);
+          }
+        });
+  }
+
+  void set_serving(bool serving) {
+    serving_ = serving;
+    serving_gauge_.Set(serving ? 1 : 0);
+    if (!serving) return;
+    if (me_.phase != Phase::kVoting) spdlog::info("voting");
+    me_.phase = Phase::kVoting;
+    due_ = BootClock::now() + kHealthCheckPeriod;
+    tolerance_ = kFirstTolerance;
+    failed_starts_ = 0;
+    obstacle_.clear();
+  }
+
+  const NodeContext context_;
+  Counter& bootstraps_ = context_.metrics.counter("store_foundings_total",
+                                                  "Generations that this member bootstrapped");
+  Counter& joins_ =
+      context_.metrics.counter("store_joins_total", "Times that this member joined as a learner");
+  Gauge& serving_gauge_ =
+      context_.metrics.gauge("store_serving", "1 while this member votes and has a leader");
+
+  MemberState me_;
+  std::optional<EtcdProcess> etcd_;
+  bool serving_ = false;
+  bool busy_ = false;
+  Instant due_;
+  Duration unwell_for_{};
+  Duration tolerance_ = kFirstTolerance;
+  int failed_starts_ = 0;
+  std::string obstacle_;
+
+  std::optional<Replica> replica_;  // The worker's alone.
+  std::optional<Worker> worker_{std::in_place, context_.loop};
+  PeerLinks peers_{context_, [this] { step(); }};
+  LedgerService ledger_service_{context_, std::bind_front(&Member::sync, this)};
+  Subscription ticks_ = context_.loop.every(kTick, [this] { tick(); });
+};
+
+}  // namespace
+
+std::unique_ptr<Role> start_store(const NodeContext& context) {
+  if (!is_issued_for(context.keys.certificate, context.self.address)) {
+    throw BadInput(
+        fmt::format("the keys of {} are not for the address {}: run `layercast init` again",
+                    context.self.name(), context.self.address));
+  }
+  find_program("etcd");
+  return std::make_unique<Member>(context);
+}
+
+}  // namespace layercast::inline store

@@ -1,0 +1,77 @@
+// How the three members recover, as pure rules.
+//
+// Raft is safe only if no voter forgets, and a rewound disk looks like any other. So an etcd
+// process starts on an empty directory under a new identity, and its end is final. What lasts is
+// each member's ledger. An *incarnation* of a member runs from the end of one etcd to the end of
+// the next, and gets its etcd in either of two ways:
+//
+//   opening --> waiting --+--> learning -------+--> voting   The other two vote: join as a learner.
+//                         +--> bootstrapping --+             All three wait: start a *generation*.
+//
+// A generation is a new etcd cluster, filled from all the ledgers. The first start is a bootstrap
+// like any other. It needs all three to sign one configuration, which names their incarnations.
+// Each signed while it waited, and after the other two had begun to, so at one moment no etcd ran:
+// every older generation is over, and all that was confirmed in it is in the ledgers.
+//
+// A member confirms records only while it votes, and votes only once its ledger equals its etcd.
+// So a confirmed value is in every later generation. Two ledgers can differ only over a value that
+// was never confirmed, and the one of the later generation is right.
+//
+// This assumes that a member hears another's states in order. They may be late or missing.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "cluster/layout/layout.h"
+
+namespace layercast::inline store {
+
+enum class Phase { kOpening, kWaiting, kBootstrapping, kLearning, kVoting };
+
+struct ClusterConfig {
+  std::array<std::uint64_t, kStores> incarnations{};
+  std::uint64_t generation = 0;
+  // The members that fill the generation from their ledgers, in turn. A key keeps its first value.
+  std::vector<std::uint32_t> sources;
+
+  bool operator==(const ClusterConfig&) const = default;
+};
+
+// What a member tells the others.
+struct MemberState {
+  std::uint64_t incarnation = 0;  // A random id.
+  Phase phase = Phase::kOpening;
+  // The last in which its ledger voted, before this incarnation. 0 for none.
+  std::uint64_t ledger_generation = 0;
+  // Above that.
+  std::uint64_t next_generation = 0;
+  // While it waits, the one that it signs, if any. Later, that of its generation.
+  std::optional<ClusterConfig> config;
+
+  bool operator==(const MemberState&) const = default;
+};
+
+inline bool has_generation(const MemberState& member) { return member.phase > Phase::kWaiting; }
+
+// By index, as one member sees them, itself included. Empty for one that it cannot hear.
+using Members = std::array<std::optional<MemberState>, kStores>;
+
+bool hears_all(const Members& members);
+
+// What a waiting member signs.
+std::optional<ClusterConfig> config_to_sign(const Members& members);
+
+// The configuration under which a waiting member bootstraps etcd.
+std::optional<ClusterConfig> config_to_bootstrap(const Members& members, std::uint32_t self);
+
+// The configuration of the generation that a waiting member asks to join as a learner.
+std::optional<ClusterConfig> config_to_join(const Members& members, std::uint32_t self);
+
+// Whether a member's generation can never commit again, or never open. It then ends its etcd, so
+// that a new one can be bootstrapped. Doing so needlessly costs only time.
+bool is_stranded(const Members& members, std::uint32_t self);
+
+}  // namespace layercast::inline store

@@ -1,0 +1,85 @@
+#include "cluster/store/member/replica.h"
+
+#include <thread>
+
+namespace layercast::inline store {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Enough for a change of membership on slow disks.
+constexpr Duration kPatience = 3s;
+constexpr Duration kPollPeriod = 20ms;
+
+std::string filled_key(std::size_t sources) { return "filled/" + std::to_string(sources); }
+
+void await_listing(EtcdGateway& other, const Node& node, MemberId id) {
+  const Instant deadline = BootClock::now() + kPatience;
+  while (other.identities_of(node) != std::vector{id}) {
+    if (BootClock::now() > deadline) throw EtcdFailure(other.member().name() + " lags behind");
+    std::this_thread::sleep_for(kPollPeriod);
+  }
+}
+
+}  // namespace
+
+Replica::Replica(const Layout& layout, const Node& self, const Keys& keys, const Path& ledger_file)
+    : own_(self, keys), ledger_(ledger_file) {
+  own_.set_patience(kPatience);
+  for (const Node& other : layout.with_role(RoleKind::kStore)) {
+    if (other != self) others_.emplace_back(other, keys).set_patience(kPatience);
+  }
+}
+
+void Replica::enrol() {
+  // Either will do, since no change commits without both.
+  EtcdGateway& voter = others_.front();
+  for (const MemberId dead : voter.identities_of(own_.member())) voter.remove(dead);
+  learner_ = voter.add_learner(own_.member());
+  // A new etcd asks any member who it is. One that lagged would name the dead voter.
+  for (EtcdGateway& other : others_) await_listing(other, own_.member(), learner_);
+}
+
+Headway Replica::advance(const MemberState& me) {
+  if (!admitted_ && me.phase == Phase::kBootstrapping) {
+    if (const Headway headway = bootstrap(*me.config); headway != Headway::kServing) return headway;
+  } else if (!(admitted_ ? is_voting() : seek_promotion())) {
+    return Headway::kNone;
+  }
+  admitted_ = true;
+  if (!sync_.compare()) return Headway::kSome;
+  if (me.phase != Phase::kVoting) ledger_.set_generation(me.config->generation);
+  return Headway::kServing;
+}
+
+Headway Replica::bootstrap(const ClusterConfig& config) {
+  const EtcdGateway::Answer state =
+      own_.transact({.reads = {with_prefix("filled/"), only(kOpenKey)}});
+  if (state.records.contains(kOpenKey)) return Headway::kServing;
+  const std::size_t turn = state.records.size();
+  if (turn >= config.sources.size() || config.sources[turn] != own_.member().index) {
+    return std::exchange(revision_, state.revision) < state.revision ? Headway::kSome
+                                                                     : Headway::kNone;
+  }
+  if (upload_.upload()) {
+    const bool last = turn + 1 == config.sources.size();
+    const std::string key = last ? kOpenKey : filled_key(turn + 1);
+    own_.transact({.absent = {only(key)}, .puts = {{key, std::to_string(config.generation)}}});
+  }
+  return Headway::kSome;
+}
+
+bool Replica::seek_promotion() {
+  const EtcdGateway::Status status = own_.status();
+  if (status.id != learner_) throw EtcdFailure("etcd is not the learner that was added");
+  if (!status.learner) return true;
+  others_.front().promote(learner_);
+  return is_voting();
+}
+
+bool Replica::is_voting() {
+  const EtcdGateway::Status status = own_.status();
+  return status.leader != 0 && !status.learner;
+}
+
+}  // namespace layercast::inline store

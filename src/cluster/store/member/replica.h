@@ -1,0 +1,48 @@
+// The blocking half of one incarnation of a member: its ledger, and what it asks of etcd to get a
+// vote. Calls throw EtcdFailure, or MachineFailure if the disk fails, and may be repeated after
+// one.
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "cluster/layout/layout.h"
+#include "cluster/store/member/ledger_sync.h"
+#include "cluster/store/member/recovery.h"
+
+namespace layercast::inline store {
+
+enum class Headway { kNone, kSome, kServing };
+
+class Replica {
+ public:
+  Replica(const Layout& layout, const Node& self, const Keys& keys, const Path& ledger_file);
+
+  Ledger& ledger() { return ledger_; }
+
+  // Replaces our dead identity with a learner's, which the next etcd that we start will take.
+  void enrol();
+
+  // Takes the next short step towards serving as a voter of an open generation, with a ledger that
+  // equals it. For a member that votes, it checks that this still holds.
+  Headway advance(const MemberState& me);
+
+  // Whether the ledger now holds these records. Only for a member that votes.
+  bool sync(const Digests& records) { return sync_.sync(records); }
+
+ private:
+  Headway bootstrap(const ClusterConfig& config);
+  bool seek_promotion();
+  bool is_voting();
+
+  EtcdGateway own_;
+  std::vector<EtcdGateway> others_;
+  Ledger ledger_;
+  LedgerUpload upload_{own_, ledger_};
+  LedgerSync sync_{own_, ledger_};
+  MemberId learner_ = 0;
+  std::uint64_t revision_ = 0;  // The last seen while bootstrapping.
+  bool admitted_ = false;       // Its etcd votes in an open generation.
+};
+
+}  // namespace layercast::inline store
