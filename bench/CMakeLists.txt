@@ -14,3 +14,4 @@ layercast_bench(planner_survey layercast::os layercast::planner CLI11::CLI11 fmt
 target_sources(planner_survey PRIVATE
   ../tests/core/planner/plain_search.cpp ../tests/core/planner/untuned_scenario.cpp)
 target_include_directories(planner_survey PRIVATE ../tests)
+layercast_bench(synthetic_run layercast::results layercast::planner CLI11::CLI11)

@@ -2,9 +2,15 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+#include <array>
+#include <charconv>
+#include <utility>
+
 #include "core/scenario/wording.h"
 #include "results/export/csv.h"
-#include "results/outcomes/outcome_reader.h"
+#include "results/format/outcome_code.h"
+#include "results/outcomes/read_ahead.h"
 
 namespace layercast::inline results {
 namespace {
@@ -12,24 +18,57 @@ namespace {
 constexpr std::size_t kBlockBytes = std::size_t{1} << 16;
 
 // A long run has hundreds of millions of rows, but few different ends of rows: all from the group
-// on. Neighbours mostly have the same, so it is made anew only when the outcome changes.
-class RowEnd {
+// on. Each is made once.
+class RowEnds {
  public:
-  explicit RowEnd(const Group& group) : group_(fmt::format(",{},", csv_text(group.name))) {}
+  explicit RowEnds(const Group& group) : group_(csv_text(group.name)) {}
 
-  std::string_view of(Outcome outcome) {
-    if (text_.empty() || outcome != outcome_) {
-      outcome_ = outcome;
-      text_.assign(group_).append(std::to_string(outcome.layer)).append(",");
-      text_.append(name_of(outcome.cause)).append(",").append(name_of(outcome.absent)).append("\n");
+  const std::string& of(Outcome outcome) {
+    std::vector<std::string>& texts = texts_[static_cast<std::size_t>(outcome.absent)];
+    if (texts.empty()) texts.resize(kOutcomeCodes);
+    std::string& text = texts[code_of(outcome)];
+    if (text.empty()) {
+      text = fmt::format(",{},{},{},{}\n", group_, outcome.layer, name_of(outcome.cause),
+                         name_of(outcome.absent));
     }
-    return text_;
+    return text;
   }
 
  private:
   std::string group_;
-  Outcome outcome_;
-  std::string text_;
+  std::array<std::vector<std::string>, kAbsences> texts_;
+};
+
+// Hands on rows in blocks, the heading before the first.
+class RowWriter {
+ public:
+  explicit RowWriter(const std::function<void(std::string_view text)>& write)
+      : write_(write), block_(2 * kBlockBytes) {
+    constexpr std::string_view kHeading = "segment,phone,group,layer,cause,absent\n";
+    end_ = std::ranges::copy(kHeading, block_.data()).out;
+  }
+
+  void start_segment(std::uint32_t segment) {
+    start_size_ = fmt::format_to(start_.data(), "{},", segment) - start_.data();
+  }
+
+  // A row is far shorter than a block, since a group's name is.
+  void add(std::uint32_t phone, const std::string& row_end) {
+    char* out = end_;
+    std::ranges::copy(start_, out);  // A copy of a fixed size is much the faster.
+    out = std::to_chars(out + start_size_, &block_.back(), phone).ptr;
+    end_ = std::ranges::copy(row_end, out).out;
+    if (end_ > &block_[kBlockBytes]) flush();
+  }
+
+  void flush() { write_({block_.data(), std::exchange(end_, block_.data())}); }
+
+ private:
+  const std::function<void(std::string_view text)>& write_;
+  std::vector<char> block_;
+  char* end_;
+  std::array<char, 16> start_{};
+  std::size_t start_size_ = 0;
 };
 
 void refuse_damage(const Damage& damage, std::uint64_t unreported) {
@@ -44,34 +83,28 @@ void refuse_damage(const Damage& damage, std::uint64_t unreported) {
 std::uint64_t export_outcomes(const RunDirectory& run,
                               const std::function<void(std::string_view text)>& write) {
   const Scenario& scenario = run.settings().scenario;
-  OutcomeReader reader(run);
-  std::vector<RowEnd> row_ends(scenario.groups.begin(), scenario.groups.end());
-  std::string block = "segment,phone,group,layer,cause,absent\n";
+  ReadAhead reader(run, Extent::kWholeRun);
+  std::vector<RowEnds> row_ends(scenario.groups.begin(), scenario.groups.end());
+  RowWriter rows(write);
   std::uint64_t unreported = 0;
 
   for (std::uint32_t segment = 0; segment < scenario.segments; ++segment) {
-    const SegmentOutcomes outcomes = reader.read(segment);
-    const std::string row_start = std::to_string(segment) + ",";
+    const SegmentOutcomes outcomes = reader.next();
+    rows.start_segment(segment);
     for (std::size_t index = 0; index < scenario.groups.size(); ++index) {
       const Group& group = scenario.groups[index];
       for (std::uint32_t phone = group.first_phone; phone < group.first_phone + group.phones;
            ++phone) {
-        const std::optional<Outcome> outcome = outcomes.of_phone(phone);
-        if (!outcome) {
+        if (const std::optional<Outcome> outcome = outcomes.of_phone(phone)) {
+          rows.add(phone, row_ends[index].of(*outcome));
+        } else {
           ++unreported;
-          continue;
         }
-        const fmt::format_int number(phone);
-        block.append(row_start).append(number.data(), number.size());
-        block.append(row_ends[index].of(*outcome));
-        if (block.size() < kBlockBytes) continue;
-        write(block);
-        block.clear();
       }
     }
   }
   const bool has_rows = unreported < std::uint64_t{scenario.phones()} * scenario.segments;
-  if (has_rows) write(block);
+  if (has_rows) rows.flush();
   if (unreported > 0) refuse_damage(reader.damage(), unreported);
   if (!has_rows) throw BadInput(run.path().string() + " holds no outcomes");
   return unreported;

@@ -25,7 +25,7 @@ struct CauseCounts {
 };
 
 // By Absence. The entry for kPresent stays 0.
-using AbsenceCounts = std::array<std::uint64_t, static_cast<std::size_t>(Absence::kCutOff) + 1>;
+using AbsenceCounts = std::array<std::uint64_t, kAbsences>;
 
 // Of some phones in some segments.
 struct Counts {

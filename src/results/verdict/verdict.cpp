@@ -92,16 +92,15 @@ Verdict compute_verdict(const RunDirectory& run, Extent extent, const Progress& 
   } catch (const BadInput& damage) {
     verdict.log_damage = damage.what();
   }
-  OutcomeReader reader(run);
+  ReadAhead reader(run, extent);
   Evidence evidence(run, verdict);
   const Bands bands(settings);
   Tally tally(settings, bands, evidence.written_off());
   FaultCosts faults(settings, bands, verdict.log.events, evidence.written_off());
 
-  const std::uint32_t segments =
-      extent == Extent::kSoFar ? reader.segments_reported() : settings.scenario.segments;
+  const std::uint32_t segments = reader.segments();
   for (std::uint32_t segment = 0; segment < segments; ++segment) {
-    const SegmentOutcomes outcomes = reader.read(segment);
+    const SegmentOutcomes outcomes = reader.next();
     const std::optional<Plan> plan = run.plan(segment);
     const SentLayers sent = plan ? SentLayers(plan->allocation) : SentLayers();
     tally.add(outcomes, sent);

@@ -10,7 +10,7 @@
 
 #include "core/base/progress.h"
 #include "results/format/host_name.h"
-#include "results/outcomes/outcome_reader.h"
+#include "results/outcomes/read_ahead.h"
 #include "results/storage/run_directory.h"
 #include "results/tally/fault_costs.h"
 #include "results/tally/tally.h"
@@ -65,11 +65,6 @@ struct Verdict {
   double cpu_seconds() const;
   // The ruling, and what must not be overlooked beside it.
   std::string headline() const;
-};
-
-enum class Extent {
-  kWholeRun,
-  kSoFar,  // Up to the last segment that has a batch, for a run in progress.
 };
 
 // Reads every outcome once. The first of these that applies decides:

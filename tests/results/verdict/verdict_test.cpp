@@ -222,6 +222,17 @@ TEST_F(VerdictTest, ALongRunsTimelineHasFewStretchesAndEveryOutcome) {
   EXPECT_EQ(all.reached, 8U * 1301);
 }
 
+TEST_F(VerdictTest, ALongRunIsReadInOrderAndItsDamageIsCountedOnce) {
+  begin(two_hosts(8, 1301));
+  for (std::uint32_t segment = 200; segment < 1100; ++segment) outcome(0, segment) = kNoLayer;
+  std::vector<Report> damaged{seal(Incarnation{42, 0, 1}), seal(batch(0, 3)), seal(batch(1, 700))};
+  for (Report& report : damaged) report.bytes.back() ^= 1;
+  run->store(damaged, "collector-1");
+  const Verdict told = verdict();
+  EXPECT_EQ(told.worst.by_longest_miss.at(0).longest_miss, (Range{200, 1100}));
+  EXPECT_EQ(told.damage.refused_reports, 3U);
+}
+
 TEST_F(VerdictTest, ARunInProgressIsJudgedAsFarAsItHasCome) {
   batches.resize(4);
   run->store(batches);
