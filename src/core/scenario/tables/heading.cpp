@@ -48,7 +48,8 @@ bool means(std::string_view heading, std::string_view vocabulary, std::string_vi
 }
 
 bool is_unit(std::string_view heading) {
-  return means(heading, fmt::format("{} b byte bytes s ms us db dbm", kOtherUnits), "in");
+  return heading == "-" ||
+         means(heading, fmt::format("{} b byte bytes s ms us db dbm count", kOtherUnits), "in");
 }
 
 }  // namespace layercast::inline scenario

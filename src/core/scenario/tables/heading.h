@@ -23,7 +23,8 @@ bool mentions(std::string_view heading, std::string_view vocabulary);
 
 // Whether all of them are, but for `fillers`: "Packets lost" means lost, and "lost (%)" does not.
 bool means(std::string_view heading, std::string_view vocabulary,
-           std::string_view fillers = "packet packets pkt pkts datagrams is was flag count n num");
+           std::string_view fillers =
+               "packet packets pkt pkts datagrams frame frames crc is was flag count n num");
 
 bool is_unit(std::string_view heading);
 

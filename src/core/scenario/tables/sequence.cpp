@@ -51,18 +51,24 @@ Unwrapped unwrap(std::span<const Arrival> arrivals, SentRange sent, const Table&
   if (odd_start && !sent.count && !sent.first)
     refuse(0, count.origin, "remove a stray, or give `first`");
 
+  std::vector<std::int64_t> apart;  // Strays, or packets far out of order.
   std::uint64_t number = count.origin;
   std::int64_t place = 0;
   for (std::size_t i = 0; i < arrivals.size(); ++i) {
     const std::int64_t moved = step(number, arrivals[i].number);
     const std::int64_t next = count.places.emplace_back(place + moved);
-    if (i + 1 == arrivals.size() && moved > kMaxMisorder && !sent.count) {
+    const bool is_last = i + 1 == arrivals.size();
+    if (is_last && moved > kMaxMisorder && !sent.count) {
       refuse(i, number, "remove a stray, or give `sent`");
     }
-    const bool comes_back = i + 1 == arrivals.size() ||
-                            2 * std::abs(step(number, arrivals[i + 1].number)) < std::abs(moved);
-    if (comes_back && std::abs(moved) > (i + 1 == arrivals.size() ? kMaxMisorder : kNear)) continue;
-
+    const bool stands_apart =
+        is_last
+            ? std::abs(moved) > kMaxMisorder
+            : std::abs(moved) > std::max(kNear, 2 * std::abs(step(number, arrivals[i + 1].number)));
+    if (stands_apart) {
+      apart.push_back(next);
+      continue;
+    }
     if (moved > kMaxDropout && next - count.lowest >= sent.count.value_or(0)) {
       refuse(
           i, number,
@@ -74,6 +80,12 @@ Unwrapped unwrap(std::span<const Arrival> arrivals, SentRange sent, const Table&
     place = next;
     count.lowest = std::min(count.lowest, place);
     count.highest = std::max(count.highest, place);
+  }
+  // Those that carry the count on at either end are no strays.
+  std::ranges::sort(apart, {}, [](std::int64_t at) { return std::abs(at); });
+  for (const std::int64_t at : apart) {
+    count.highest += at == count.highest + 1;
+    count.lowest -= at == count.lowest - 1;
   }
   return count;
 }
@@ -129,6 +141,10 @@ std::vector<std::uint8_t> losses_from(std::span<const Arrival> arrivals, SentRan
     }
   }
 
+  if (table.width() > 1 && table.rows() > kMaxRepeats && 3 * repeated > arrivals.size()) {
+    table.refuse(counted(repeated, "number") +
+                 " come twice; keep the rows of one stream and one receiver");
+  }
   if (!sent.count || (!sent.first && first == count.lowest && count.origin + first != 0)) {
     notes.push_back(
         fmt::format("{}: assuming that packets {} to {} were sent. Losses before and after cannot "

@@ -24,11 +24,11 @@ bool is_bytes(std::string_view heading) {
 }
 
 // The 2 of "layer2", "Layer 2 (bytes)" or "size_l2".
-std::optional<std::size_t> layer_number(std::string_view heading) {
+std::optional<std::size_t> layer_number(std::string_view heading, std::string_view layer_words) {
   const std::vector<std::string> words = words_of(heading);
   for (std::size_t i = 1; i < words.size(); ++i) {
-    if (words[i - 1] != "layer" && words[i - 1] != "l") continue;
-    if (const auto number = to_number<std::size_t>(words[i])) return number;
+    const auto number = to_number<std::size_t>(words[i]);
+    if (number && mentions(words[i - 1], layer_words)) return number;
   }
   return std::nullopt;
 }
@@ -36,16 +36,16 @@ std::optional<std::size_t> layer_number(std::string_view heading) {
 // Empty unless headings number the layers. A column headed "base" comes below them.
 Columns numbered_layers(const Table& table) {
   const auto has_bytes = [&](std::size_t column) { return is_bytes(table.heading(column)); };
+  Columns layers = table.columns_where([&](std::size_t column) {
+    return means(table.heading(column), "base bl", "layer size b bytes");
+  });
   std::map<std::size_t, Columns> by_number;
-  for (const std::size_t column :
-       table.columns_where([&](auto c) { return layer_number(table.heading(c)).has_value(); })) {
-    by_number[layer_number(table.heading(column)).value_or(0)].push_back(column);
+  for (std::size_t column = 0; column < table.width(); ++column) {
+    const auto number =
+        layer_number(table.heading(column), layers.empty() ? "layer l" : "layer l el enh");
+    if (number) by_number[*number].push_back(column);
   }
   if (by_number.empty()) return {};
-  Columns layers = table.columns_where([&](std::size_t column) {
-    return mentions(table.heading(column), "base bl") && !layer_number(table.heading(column)) &&
-           has_bytes(column);
-  });
   std::size_t due = std::min(by_number.begin()->first, 1 + layers.size());
   for (const auto& [number, columns] : by_number) {
     const std::string layer = "layer " + std::to_string(due);

@@ -69,6 +69,11 @@ Table::Table(std::string text, std::string file) : text_(std::move(text)), file_
   }
   if (first > 0) take_headings(first);
   rows_.erase(rows_.begin(), rows_.begin() + static_cast<std::ptrdiff_t>(first));
+  constexpr std::size_t kFooterRows = 5;
+  for (std::size_t row = rows() - std::min(rows(), kFooterRows); row < rows(); ++row) {
+    if (mentions(cell(row, 0).substr(0, kMaxNameBytes), "total totals sum mean average max"))
+      refuse(row, "sums up the others; remove it");
+  }
 }
 
 // The one that sets the most values apart. Blanks also part the words of a note and a comma the
@@ -147,7 +152,8 @@ std::uint32_t Table::split() {
 bool Table::starts_the_values(std::size_t row) const {
   if (is_value(cell(row, 0))) return true;
   // As pandas heads the columns that have no names.
-  if (row == 0 && cell(row, 0).empty() && cell(row, 1) == "0") return false;
+  if (row == 0 && rows() > 1 && cell(0, 1) == "0" && cell(0, 0).empty() && cell(1, 0) == "0")
+    return false;
   const std::size_t next = std::min(row + 1, rows() - 1);
   if (separator_ == ' ' && cells_in(next) != cells_in(row)) return false;
   for (std::size_t column = 1; column < cells_in(row); ++column) {

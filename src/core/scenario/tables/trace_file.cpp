@@ -1,8 +1,10 @@
 #include "core/scenario/tables/trace_file.h"
 
 #include <algorithm>
+#include <numeric>
 #include <utility>
 
+#include "core/base/bytes.h"
 #include "core/base/error.h"
 #include "core/scenario/limits.h"
 #include "core/scenario/tables/heading.h"
@@ -12,6 +14,11 @@ namespace layercast::inline scenario {
 namespace {
 
 constexpr std::string_view kSentWords = "sent tx transmitted";
+
+void check_length(const Table& table, std::uint64_t packets) {
+  if (packets > kMaxTracePackets)
+    table.refuse("passes the limit of " + counted(kMaxTracePackets, "packet"));
+}
 
 Columns headed(const Table& table, std::string_view vocabulary) {
   return table.columns_where(
@@ -61,6 +68,13 @@ std::size_t choose(const Table& table, const TraceOptions& options, const std::s
 }
 
 Columns sequence_columns(const Table& table) {
+  // In a dissector's summary lines the numbers are inside a cell, and the first column counts
+  // frames.
+  const auto is_summary = [&](std::size_t column) {
+    return table.cell(0, column).find("Seq=") != std::string::npos;
+  };
+  if (!table.has_headings() && table.rows() > 0 && !table.columns_where(is_summary).empty())
+    return {};
   Columns found = table.columns_where([&](std::size_t column) {
     const std::string_view heading = table.heading(column);
     if (mentions(heading, kLostWords)) return false;
@@ -76,30 +90,43 @@ Columns sequence_columns(const Table& table) {
   return found;
 }
 
-// Numbers without a gap may be those of all packets sent, with their fates in another column.
-void refuse_rows_for_losses(const Table& table, std::size_t numbers, bool has_gaps) {
+// Whether the column marks some rows out: by a word, a blank, a zero or a sign. Times may start at
+// 0.
+bool marks_rows(const Table& table, std::size_t column) {
+  const auto kind = [](std::string_view cell) -> std::string_view {
+    if (cell.find_first_of("123456789") == std::string_view::npos) return cell;
+    return cell.starts_with('-') ? "-1" : "1";
+  };
+  const std::string_view last = kind(table.cell(table.rows() - 1, column));
+  const std::size_t others =
+      table.count(column, [&](std::string_view cell) { return kind(cell) != last; });
+  return others > (kind(table.cell(0, column)) == last ? 0 : 1);
+}
+
+// Numbers without a gap may count the rows, or all packets sent with their fates beside them.
+void refuse_hidden_losses(const Table& table, std::size_t numbers, bool has_gaps) {
   const Columns fates = table.columns_where([&](std::size_t column) {
-    const bool by_heading = says_fate(table.heading(column));
-    if (column == numbers || (has_gaps && !by_heading)) return false;
-    const auto holds = [&](bool flag) {
-      return table.count(column, [&](std::string_view cell) { return to_flag(cell) == flag; }) > 0;
-    };
-    if (holds_flags(table, column)) return holds(false) && holds(true);
-    const auto says_lost = [](std::string_view cell) {
-      return cell.size() > 3 && cell[0] > '9' && means(cell, kLostWords);
-    };
-    return !has_gaps && (by_heading || table.count(column, says_lost) > 0);
+    const bool suspect =
+        !has_gaps || (says_fate(table.heading(column)) && holds_flags(table, column));
+    return column != numbers && suspect && marks_rows(table, column);
   });
-  if (fates.empty()) return;
-  table.refuse(
-      "seems to list lost packets too, by " + table.describe(fates) +
-      "; use the format 1-is-lost, 0-is-lost or counts, or give `column` if every row arrived");
+  if (!fates.empty() || (!has_gaps && !headed(table, kLostWords).empty())) {
+    table.refuse(
+        "may list lost packets too, by " +
+        table.describe(fates.empty() ? headed(table, kLostWords) : fates) +
+        "; use the format 1-is-lost, 0-is-lost or counts, or give `column` if every row arrived");
+  }
+  if (!has_gaps && !table.has_headings() && table.width() > 1 && table.cell(0, numbers) == "1") {
+    table.refuse(table.describe({numbers}) +
+                 " merely counts the rows; name the sequence numbers with `column`");
+  }
 }
 
 TraceFile read_numbers(const Table& table, const TraceOptions& options,
                        std::vector<std::string>& notes) {
   std::vector<Arrival> arrivals;
   if (table.rows() <= 1 && !table.has_headings() && !options.column) {
+    check_length(table, table.width());
     for (std::size_t column = 0; column < table.width(); ++column)
       arrivals.push_back({table.whole(0, column)});
     return {losses_from(arrivals, options.sent, table, notes), 0, "its only row"};
@@ -127,7 +154,7 @@ TraceFile read_numbers(const Table& table, const TraceOptions& options,
         " does not count up by ones, as sequence numbers do; if that is all loss, give `sent`");
   }
   const auto first_gap = std::is_sorted_until(std::ranges::find(trace.lost, 0), trace.lost.end());
-  if (!options.column) refuse_rows_for_losses(table, column, first_gap != trace.lost.end());
+  if (!options.column) refuse_hidden_losses(table, column, first_gap != trace.lost.end());
   return trace;
 }
 
@@ -149,20 +176,25 @@ bool is_one_run(const Table& table) {
   return packed || table.width() >= std::min(kShortestLine, table.rows());
 }
 
-TraceFile read_flags(const Table& table, const TraceOptions& options) {
+TraceFile read_flags(const Table& table, const TraceOptions& options,
+                     std::vector<std::string>& notes) {
   if (table.rows() == 0) table.refuse("is empty");
   const bool lost_flag = options.format == TraceFormat::kOneIsLost;
   const bool one_run = is_one_run(table) && (!options.column || table.width() == 1);
+  const auto find = [&] {
+    const Columns flags =
+        table.columns_where([&](std::size_t column) { return holds_flags(table, column); });
+    const Columns named = headed(table, lost_flag ? kLostWords : kReceivedWords);
+    const bool named_otherwise = flags.size() == 1 && says_fate(table.heading(flags.front()));
+    return named.empty() || named_otherwise ? flags : named;
+  };
   const std::size_t first =
-      one_run && !options.column ? 0 : choose(table, options, "a 0 or 1 for each packet", [&] {
-        Columns found =
-            table.columns_where([&](std::size_t column) { return holds_flags(table, column); });
-        const Columns fates = table.columns_where(
-            [&](std::size_t column) { return says_fate(table.heading(column)); });
-        Columns both;
-        std::ranges::set_intersection(found, fates, std::back_inserter(both));
-        return both.empty() ? found : both;
-      });
+      one_run && !options.column ? 0 : choose(table, options, "a 0 or 1 for each packet", find);
+  if (one_run && table.width() > 1 && table.rows() > 1) {
+    notes.push_back(
+        table.file() +
+        ": reading its columns as one trace, row by row. If each is a receiver's, give `column`.");
+  }
   if (means(table.heading(first), lost_flag ? kReceivedWords : kLostWords)) {
     table.refuse(table.describe({first}) + " says the opposite of the format; use " +
                  (lost_flag ? "0-is-lost" : "1-is-lost"));
@@ -176,6 +208,7 @@ TraceFile read_flags(const Table& table, const TraceOptions& options) {
          ++column) {
       const std::string_view cell = table.cell(row, column);
       if (one_run && !cell.empty() && is_digits(cell)) {
+        check_length(table, trace.lost.size() + cell.size());
         for (const char digit : cell) trace.lost.push_back((digit == '1') == lost_flag);
       } else if (const std::optional<bool> flag = to_flag(cell)) {
         trace.lost.push_back(*flag == lost_flag);
@@ -190,7 +223,8 @@ TraceFile read_flags(const Table& table, const TraceOptions& options) {
   return trace;
 }
 
-TraceFile read_counts(const Table& table, const TraceOptions& options) {
+TraceFile read_counts(const Table& table, const TraceOptions& options,
+                      std::vector<std::string>& notes) {
   const Columns sent = headed(table, kSentWords);
   if (sent.size() != 1)
     table.refuse("counts need one column headed sent, and one headed lost or received");
@@ -202,23 +236,37 @@ TraceFile read_counts(const Table& table, const TraceOptions& options) {
   if (counts_lost == mentions(table.heading(column), kReceivedWords)) {
     table.refuse(table.describe({column}) + " must be headed lost or received");
   }
-  TraceFile trace{{}, table.rows(), table.describe({sent.front(), column})};
+  std::vector<std::uint64_t> packets;
   for (std::size_t row = 0; row < table.rows(); ++row) {
-    const std::uint64_t packets = table.whole(row, sent.front());
-    const std::uint64_t count = table.whole(row, column);
-    if (count > packets) table.refuse(row, table.describe({column}) + " is more than was sent");
-    if (packets > kMaxTracePackets - trace.lost.size())
-      table.refuse(row, "passes the limit of " + counted(kMaxTracePackets, "packet"));
-    const std::uint64_t lost = counts_lost ? count : packets - count;
-    trace.lost.insert(trace.lost.end(), lost, 1);
-    trace.lost.insert(trace.lost.end(), packets - lost, 0);
+    packets.push_back(
+        std::min<std::uint64_t>(table.whole(row, sent.front()), kMaxTracePackets + 1));
   }
-  if (trace.lost.empty()) table.refuse("has no packet sent");
-  const auto sent_in = [&](std::size_t row) { return table.whole(row, sent.front()); };
-  std::size_t rising = 1;
-  while (rising < table.rows() && sent_in(rising) > sent_in(rising - 1)) ++rising;
-  if (rising == table.rows() && rising > 2 && sent_in(rising - 1) > 2 * sent_in(0)) {
+  const std::uint64_t total = std::reduce(packets.begin(), packets.end());
+  if (total == 0) table.refuse("has no packet sent");
+  check_length(table, total);
+  if (packets.size() > 2 &&
+      std::ranges::adjacent_find(packets, std::greater_equal()) == packets.end() &&
+      packets.back() > 2 * packets.front()) {
     table.refuse(table.describe(sent) + " holds running totals; give each interval's own counts");
+  }
+
+  TraceFile trace{{}, table.rows(), table.describe({sent.front(), column})};
+  const std::uint64_t mean = total / packets.size();
+  for (std::size_t row = 0; row < table.rows(); ++row) {
+    const std::uint64_t count = table.whole(row, column);
+    if (count > packets[row])
+      table.refuse(row, table.describe({column}) + " is more than was sent");
+    const std::uint64_t lost = counts_lost ? count : packets[row] - count;
+    // The replay has one rate, at which a quiet interval's outage would be far too short.
+    const bool quiet = lost > 0 && 2 * packets[row] < mean && row + 1 < table.rows();
+    const std::uint64_t repeats = quiet ? divide_up(mean, packets[row]) : 1;
+    trace.lost.insert(trace.lost.end(), repeats * lost, 1);
+    trace.lost.insert(trace.lost.end(), repeats * (packets[row] - lost), 0);
+  }
+  if (trace.lost.size() > total) {
+    notes.push_back(table.file() +
+                    ": rows with under half the mean's packets are scaled up to it, so that their "
+                    "outages keep their length.");
   }
   return trace;
 }
@@ -235,8 +283,8 @@ TraceFile parse_trace(std::string text, const std::string& file, const TraceOpti
   const Table table(std::move(text), file);
   const bool numbered = options.format == TraceFormat::kReceivedSeq;
   TraceFile trace = numbered                                 ? read_numbers(table, options, notes)
-                    : options.format == TraceFormat::kCounts ? read_counts(table, options)
-                                                             : read_flags(table, options);
+                    : options.format == TraceFormat::kCounts ? read_counts(table, options, notes)
+                                                             : read_flags(table, options, notes);
   if (options.sent.count.value_or(trace.lost.size()) != trace.lost.size()) {
     table.refuse("has " + counted(trace.lost.size(), "packet") + ", but `sent` is " +
                  std::to_string(options.sent.count.value_or(0)));

@@ -112,8 +112,7 @@ TEST_F(Traces, ALongStreamIsReadRightlyThroughWrapsReorderingRepeatsAndStrays) {
     for (int copy = below(50) == 0 ? 2 : 1; copy > 0; --copy) {
       by_arrival.emplace(packet + (below(30) == 0 ? below(40) : 0), 60'000 + packet);
     }
-    if (packet % 10'000 == 5000)
-      by_arrival.emplace(packet, 60'000 + packet + 30'000 * (packet > 125'000 ? 1 : 0));
+    if (packet > 125'000 && packet % 10'000 == 5000) by_arrival.emplace(packet, 90'000 + packet);
   }
   std::string text;
   for (const auto& [time, number] : by_arrival) text += std::to_string(number % 65'536) + "\n";
@@ -181,6 +180,12 @@ TEST_F(Traces, WhatIsNoListOfArrivalsIsNotReadAsLossless) {
   EXPECT_THAT(read("seq,received\n" + all_sent("{0},{4}")), HasSubstr("lost packets too"));
   EXPECT_THAT(read(all_sent("{0}\t{3}\t0.031000")), HasSubstr("lost packets too"));
   EXPECT_THAT(read("seq,status\n0,ok\n1,LOST\n2,ok\n"), HasSubstr("lost packets too"));
+  EXPECT_THAT(read("seq,rtt\n0,3.1\n1,\n2,2.9\n"), HasSubstr("lost packets too"));
+  EXPECT_THAT(read("seq,rtt\n0,3.1\n1,-1\n2,2.9\n"), HasSubstr("lost packets too"));
+  EXPECT_EQ(read("seq,time,rssi\n0,0.0,-61\n1,0.1,-70\n2,0.2,-64\n"), "000");
+  EXPECT_THAT(read(arrivals("{1}\t5.{2:04}1")), HasSubstr("merely counts the rows"));
+  EXPECT_THAT(read(arrivals("{0} RTP PT=33, Seq=7,")), HasSubstr("`column`"));
+  EXPECT_THAT(read("ssrc,seq\n" + arrivals("a,{0}\nb,{1}", 0)), HasSubstr("one stream"));
   EXPECT_THAT(read("second,sent,lost\n0,250,100\n1,250,125\n"), HasSubstr("the format is counts"));
   EXPECT_THAT(read(arrivals("64 bytes from ::1: icmp_seq={0} ttl=64")), HasSubstr("log of ping"));
   EXPECT_THAT(read("No.,Info\n" + arrivals("{1},\"PT=33, Seq={0}\"")), HasSubstr("`column`"));
@@ -205,6 +210,7 @@ TEST_F(Traces, FlagsMayStandInAColumnInRowsOrInATable) {
 TEST_F(Traces, FlagsThatCouldBeMisreadAreRefused) {
   EXPECT_THAT(read("0\n1\n2\n", kOneIsLost), HasSubstr("walk.txt, line 3: expected only 0 and 1"));
   EXPECT_THAT(read("mark,lost\n0,1\n0,0\n1,\n", kOneIsLost), HasSubstr("line 4: expected only"));
+  EXPECT_THAT(read("retry,lost\n0,no\n0,yes\n", kOneIsLost), HasSubstr("line 2: expected only"));
   EXPECT_THAT(read("a,b\n0,1\n1,0\n", kOneIsLost), HasSubstr("each of columns"));
   EXPECT_THAT(read(all_sent("{3} 0"), kOneIsLost), HasSubstr("each of columns 1, 2"));
   EXPECT_THAT(read("seq,received\n" + all_sent("{0},{4}"), kOneIsLost), HasSubstr("use 0-is-lost"));
@@ -219,6 +225,8 @@ TEST_F(Traces, ARowOfCountsIsOneOutage) {
         "packetsSent,bytes_sent,loss (%),packetsLost\n4,800,25,1\n4,800,75,3\n"}) {
     EXPECT_EQ(read(text, kCounts), "10001110") << text;
   }
+  EXPECT_EQ(read("sent,lost\n4,0\n0,0\n8,4\n", kCounts), "000011110000");
+  EXPECT_EQ(read("sent,lost\n4,0\n1,1\n4,0\n", kCounts), "00001110000");
   EXPECT_THAT(read("4,1\n4,3\n", kCounts), HasSubstr("headed sent"));
   EXPECT_THAT(read("sent,lost\n4,5\n", kCounts), HasSubstr("line 2: column 2"));
   EXPECT_THAT(read("sent,lost\n4,1\n8,1\n12,2\n", kCounts), HasSubstr("running totals"));
