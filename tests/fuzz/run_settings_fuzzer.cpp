@@ -1,6 +1,6 @@
 #include "core/base/bytes.h"
 #include "core/base/error.h"
-#include "core/channel/channel.h"
+#include "core/phone/crowd_channel.h"
 #include "core/scenario/run_settings.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
@@ -8,10 +8,11 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   try {
     // Every channel that passes the checks can be drawn.
     const Scenario scenario = parse_run_settings(as_text({data, size})).scenario;
+    CrowdChannel channel(scenario);
+    channel.tune(scenario.segments - 1);
     Reception reception;
     for (const Group& group : scenario.groups) {
-      Channel(group.loss, scenario.timing(), placement(scenario.seed, group.first_phone))
-          .draw(scenario.seed, group.first_phone, scenario.segments - 1, reception);
+      if (group.phones > 0) channel.draw(group.first_phone, reception);
     }
   } catch (const BadInput&) {
   }

@@ -5,7 +5,7 @@
 #include <cstring>
 #include <utility>
 
-#include "core/channel/fade_walk.h"
+#include "core/channel/sampling/fade_walk.h"
 #include "core/channel/two_state_chain.h"
 
 namespace layercast::inline channel {

@@ -8,10 +8,10 @@
 #include <cstdint>
 
 #include "core/base/random.h"
-#include "core/channel/block_times.h"
 #include "core/channel/loss_model.h"
+#include "core/channel/sampling/block_times.h"
+#include "core/channel/sampling/word_scan.h"
 #include "core/channel/slot_bits.h"
-#include "core/channel/word_scan.h"
 #include "core/timeline/timeline.h"
 
 namespace layercast::inline channel {

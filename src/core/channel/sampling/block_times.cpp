@@ -1,4 +1,4 @@
-#include "core/channel/block_times.h"
+#include "core/channel/sampling/block_times.h"
 
 namespace layercast::inline channel {
 

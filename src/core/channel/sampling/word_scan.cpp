@@ -1,4 +1,4 @@
-#include "core/channel/word_scan.h"
+#include "core/channel/sampling/word_scan.h"
 
 #include <algorithm>
 #include <array>

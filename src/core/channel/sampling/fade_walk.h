@@ -16,7 +16,7 @@
 #include <cstdint>
 
 #include "core/base/random.h"
-#include "core/channel/block_times.h"
+#include "core/channel/sampling/block_times.h"
 #include "core/channel/slot_bits.h"
 #include "core/channel/two_state_chain.h"
 #include "core/timeline/timeline.h"

@@ -1,4 +1,4 @@
-#include "core/channel/fade_walk.h"
+#include "core/channel/sampling/fade_walk.h"
 
 #include <algorithm>
 #include <array>
