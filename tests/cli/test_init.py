@@ -1,10 +1,15 @@
 """`init`, as a user types it."""
 
+import contextlib
+import os
+import socket
+import ssl
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
 
-from program import Program
+from program import Program, write_scenario
 
 SERVERS = ("--stores", "a,b,c", "--towers", "a,b", "--collectors", "a,b,c")
 
@@ -37,3 +42,49 @@ def test_bad_input_is_named_and_writes_nothing(
 ) -> None:
     assert cause in layercast("init", tmp_path / "cluster", *SERVERS, *options, status=2).stderr
     assert not (tmp_path / "cluster").exists()
+
+
+def init_here(layercast: Program, cluster: Path) -> str:
+    """An address of its own in the loopback network keeps this test's ports free."""
+    here = f"127.79.{os.getpid() // 256 % 256}.{os.getpid() % 250 + 1}"
+    counts = {"store": 3, "tower": 2, "collector": 3, "host": 1}
+    places = [word for role, n in counts.items() for word in (f"--{role}s", ",".join(n * [here]))]
+    layercast("init", cluster, *places)
+    return here
+
+
+def serve_as(cluster: Path, name: str) -> ssl.SSLContext:
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    keys = cluster / "keys" / name
+    context.load_cert_chain(keys / "certificate.pem", keys / "private-key.pem")
+    return context
+
+
+def test_a_strict_client_accepts_the_certificates(layercast: Program, tmp_path: Path) -> None:
+    here = init_here(layercast, tmp_path / "cluster")
+    strict = ssl.create_default_context(cafile=tmp_path / "cluster/authority.pem")
+    strict.verify_flags |= ssl.VERIFY_X509_STRICT
+    near, far = socket.socketpair()
+    with ThreadPoolExecutor() as pool:
+        server = pool.submit(serve_as(tmp_path / "cluster", "store-1").wrap_socket, far, True)
+        with strict.wrap_socket(near, server_hostname=here) as client, server.result():
+            assert client.getpeercert()
+
+
+@pytest.mark.parametrize("protocols", [[], ["layercast/99.0.0"]])
+def test_a_node_of_another_version_is_named(
+    layercast: Program, tmp_path: Path, protocols: list[str]
+) -> None:
+    cluster = tmp_path / "cluster"
+    here = init_here(layercast, cluster)
+    other = serve_as(cluster, "store-1")
+    other.set_alpn_protocols(protocols)
+    words = ("run", write_scenario(tmp_path), "--cluster", cluster, "--out", tmp_path / "run")
+    with socket.create_server((here, 7400)) as listener, layercast.start(*words) as run:
+        listener.settimeout(0.1)
+        while run.poll() is None:
+            with contextlib.suppress(OSError), other.wrap_socket(listener.accept()[0], True):
+                pass
+        told = run.communicate()[1]
+    assert run.returncode == 4
+    assert "store-1 runs another version" in told.splitlines()[-1]

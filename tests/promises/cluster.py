@@ -1,13 +1,17 @@
 """The directory that `layercast init` writes."""
 
+import re
 import ssl
 import tomllib
 from dataclasses import dataclass
 from pathlib import Path
 
 from promises.faults import role_of
+from promises.schema import REPOSITORY
 
 ROLES = ("store", "tower", "host", "collector")
+# Nodes take links only from their own version.
+VERSION = re.findall(r"layercast VERSION (\S+)", (REPOSITORY / "CMakeLists.txt").read_text())[0]
 
 
 @dataclass(frozen=True)
@@ -53,4 +57,5 @@ class Cluster:
         context.check_hostname = False
         context.load_verify_locations(self.path / "authority.pem")
         context.load_cert_chain(keys / "certificate.pem", keys / "private-key.pem")
+        context.set_alpn_protocols([f"layercast/{VERSION}", "http/1.1"])
         return context

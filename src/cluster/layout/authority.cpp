@@ -63,10 +63,13 @@ struct Authority::Identity {
     check(X509_NAME_add_entry_by_NID(X509_get_subject_name(draft), NID_commonName, MBSTRING_UTF8,
                                      as_bytes(name).data(), name.size(), -1, 0) == 1);
     check(X509_set_pubkey(draft, key.get()) == 1);
+    extend(NID_subject_key_identifier, "hash");
   }
 
-  void extend(int kind, const std::string& value) const {
-    const auto extension = own(X509V3_EXT_conf_nid(nullptr, nullptr, kind, value.c_str()));
+  void extend(int kind, const std::string& value, X509* issuer = nullptr) const {
+    X509V3_CTX context;
+    X509V3_set_ctx(&context, issuer, certificate.get(), nullptr, nullptr, 0);
+    const auto extension = own(X509V3_EXT_conf_nid(nullptr, &context, kind, value.c_str()));
     check(X509_add_ext(certificate.get(), extension.get(), -1) == 1);
   }
 
@@ -105,6 +108,8 @@ Credentials Authority::issue(const std::string& name, const std::string& address
   member.extend(NID_key_usage, "critical,digitalSignature");
   member.extend(NID_ext_key_usage, "serverAuth,clientAuth");
   member.extend(NID_subject_alt_name, alternative_names(name, address));
+  // Strict clients demand both key identifiers (RFC 5280, sections 4.2.1.1 and 4.2.1.2).
+  member.extend(NID_authority_key_identifier, "keyid:always", root_->certificate.get());
   root_->sign(member);
   return member.credentials();
 }

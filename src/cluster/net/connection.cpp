@@ -23,6 +23,9 @@ constexpr std::uint32_t kKeepAlive = 0;
 constexpr std::uint32_t kEmptyMessage = 0xffffffff;
 constexpr std::size_t kLengthBytes = sizeof(std::uint32_t);
 constexpr std::size_t kTlsRecordBytes = 16384;
+// AES-GCM is safe for 2^24.5 records (RFC 8446, section 5.5), and OpenSSL does not count them. A
+// new key costs microseconds, so it comes soon enough to be in everyday use.
+constexpr std::size_t kRecordsPerKey = 4096;
 
 constexpr std::int64_t kSilentTicks = kLinkTimeout / kConnectionTick;
 // A collector that comes back shakes hands with every host at once, and needs longer.
@@ -66,6 +69,11 @@ void Connection::refuse(const std::error_code& reason) {
                stream_.next_layer().remote_endpoint(gone).address().to_string(), reason.message());
 }
 
+void Connection::refuse_version() {
+  if (traffic_.other_versions_refused++ == 0) spdlog::error("{}", conflict_);
+  close();
+}
+
 void Connection::answer() { shake_hands(asio::ssl::stream_base::server); }
 
 void Connection::call(const std::string& address, std::uint16_t port) {
@@ -92,6 +100,8 @@ void Connection::shake_hands(asio::ssl::stream_base::handshake_type side) {
   ticks_to_live_ = kHandshakeTicks;
   stream_.async_handshake(side, then([this] {
                             peer_ = peer_name(stream_.native_handle());
+                            conflict_ = version_conflict(stream_.native_handle());
+                            if (!conflict_.empty()) return refuse_version();
                             secured_ = true;
                             read();
                             if (observer_ != nullptr) observer_->secured();
@@ -164,6 +174,12 @@ void Connection::queue(std::uint32_t length, std::string_view bytes) {
 void Connection::write() {
   if (closed_ || waiting_.empty()) return;
   writing_.swap(waiting_);
+  records_under_key_ += divide_up(writing_.size(), kTlsRecordBytes);
+  if (records_under_key_ >= kRecordsPerKey &&
+      SSL_key_update(stream_.native_handle(), SSL_KEY_UPDATE_NOT_REQUESTED) == 1) {
+    records_under_key_ = 0;
+    ++traffic_.keys_updated;
+  }
   asio::async_write(stream_, asio::buffer(writing_), then([this](std::size_t count) {
                       traffic_.bytes_sent += count;
                       writing_.clear();

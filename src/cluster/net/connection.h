@@ -45,6 +45,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void observe(Observer* observer) { observer_ = observer; }
 
   const std::string& peer() const { return peer_; }
+  // Why it closed, if the other end runs another version.
+  const std::string& conflict() const { return conflict_; }
   bool is_closed() const { return closed_; }
   // The other end's kernel has answered, whether or not its process has.
   bool is_connected() const { return connected_; }
@@ -70,6 +72,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   auto then(Step step);
 
   void refuse(const std::error_code& reason);
+  void refuse_version();
   void connect(const asio::ip::tcp::resolver::results_type& endpoints);
   void shake_hands(asio::ssl::stream_base::handshake_type side);
   void read();
@@ -83,6 +86,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   std::shared_ptr<DatagramChannel> datagrams_;
   Observer* observer_ = nullptr;
   std::string peer_;
+  std::string conflict_;
   Instant heard_at_;
   bool connected_ = false;
   bool secured_ = false;
@@ -94,6 +98,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   std::string input_;
   std::size_t input_filled_ = 0;
+  std::size_t records_under_key_ = 0;
   std::string waiting_;
   std::string writing_;
 };

@@ -1,32 +1,20 @@
 #include "cluster/net/datagram_cipher.h"
 
 #include <openssl/evp.h>
+#include <openssl/hmac.h>
 
 #include <algorithm>
 #include <cstring>
+#include <utility>
 
 #include "core/base/error.h"
 
 namespace layercast::inline net {
 namespace {
 
-enum class Direction { kDecrypt = 0, kEncrypt = 1 };
-
 constexpr std::size_t kNonceBytes = 12;
 constexpr int kSameDirection = -1;
-
-EVP_CIPHER_CTX* make_context(const DatagramKeys::Key& key, Direction direction) {
-  EVP_CIPHER_CTX* context = EVP_CIPHER_CTX_new();
-  ensure(context != nullptr && EVP_CipherInit_ex(context, EVP_aes_128_gcm(), nullptr, key.data(),
-                                                 nullptr, static_cast<int>(direction)) == 1);
-  return context;
-}
-
-void begin(EVP_CIPHER_CTX* context, std::uint64_t number) {
-  std::array<std::uint8_t, kNonceBytes> nonce{};
-  std::memcpy(nonce.data(), &number, sizeof number);
-  ensure(EVP_CipherInit_ex(context, nullptr, nullptr, nullptr, nonce.data(), kSameDirection) == 1);
-}
+constexpr std::uint64_t kDatagramsPerKey = 4096;
 
 void transform(EVP_CIPHER_CTX* context, ByteView from, std::uint8_t* to) {
   int written = 0;
@@ -42,9 +30,31 @@ bool finish(EVP_CIPHER_CTX* context) {
 
 }  // namespace
 
+DatagramCipher::Context::Context(const DatagramKeys::Key& secret, bool encrypts)
+    : secret_(secret), cipher_(EVP_CIPHER_CTX_new(), EVP_CIPHER_CTX_free) {
+  ensure(cipher_ && EVP_CipherInit_ex(cipher_.get(), EVP_aes_128_gcm(), nullptr, nullptr, nullptr,
+                                      encrypts ? 1 : 0) == 1);
+}
+
+EVP_CIPHER_CTX* DatagramCipher::Context::begin(std::uint64_t number) {
+  std::array<std::uint8_t, EVP_MAX_MD_SIZE> derived{};  // The key is its first 16 bytes.
+  const std::uint8_t* new_key = nullptr;
+  if (const std::uint64_t epoch = number / kDatagramsPerKey;
+      std::exchange(epoch_, epoch) != epoch) {
+    new_key =
+        HMAC(EVP_sha256(), secret_.data(), secret_.size(),
+             reinterpret_cast<const std::uint8_t*>(&epoch), sizeof epoch, derived.data(), nullptr);
+    ensure(new_key != nullptr);
+  }
+  std::array<std::uint8_t, kNonceBytes> nonce{};
+  std::memcpy(nonce.data(), &number, sizeof number);
+  ensure(EVP_CipherInit_ex(cipher_.get(), nullptr, nullptr, new_key, nonce.data(),
+                           kSameDirection) == 1);
+  return cipher_.get();
+}
+
 DatagramCipher::DatagramCipher(const DatagramKeys& keys)
-    : sending_(make_context(keys.sending, Direction::kEncrypt), EVP_CIPHER_CTX_free),
-      receiving_(make_context(keys.receiving, Direction::kDecrypt), EVP_CIPHER_CTX_free) {}
+    : sending_(keys.sending, /*encrypts=*/true), receiving_(keys.receiving, /*encrypts=*/false) {}
 
 void DatagramCipher::seal(std::initializer_list<ByteView> parts, Bytes& out) {
   const auto append = [&out](std::size_t bytes) {
@@ -53,10 +63,10 @@ void DatagramCipher::seal(std::initializer_list<ByteView> parts, Bytes& out) {
   };
   ++sealed_;
   std::memcpy(append(kNumberBytes), &sealed_, kNumberBytes);
-  begin(sending_.get(), sealed_);
-  for (const ByteView part : parts) transform(sending_.get(), part, append(part.size()));
-  ensure(finish(sending_.get()));
-  EVP_CIPHER_CTX_ctrl(sending_.get(), EVP_CTRL_AEAD_GET_TAG, kTagBytes, append(kTagBytes));
+  EVP_CIPHER_CTX* cipher = sending_.begin(sealed_);
+  for (const ByteView part : parts) transform(cipher, part, append(part.size()));
+  ensure(finish(cipher));
+  EVP_CIPHER_CTX_ctrl(cipher, EVP_CTRL_AEAD_GET_TAG, kTagBytes, append(kTagBytes));
 }
 
 std::optional<DatagramCipher::Opened> DatagramCipher::open(ByteSpan datagram) {
@@ -66,11 +76,10 @@ std::optional<DatagramCipher::Opened> DatagramCipher::open(ByteSpan datagram) {
   if (!is_new(number)) return std::nullopt;
 
   const ByteSpan bytes = datagram.subspan(kNumberBytes, datagram.size() - kOverhead);
-  begin(receiving_.get(), number);
-  transform(receiving_.get(), bytes, bytes.data());
-  EVP_CIPHER_CTX_ctrl(receiving_.get(), EVP_CTRL_AEAD_SET_TAG, kTagBytes,
-                      datagram.last(kTagBytes).data());
-  if (!finish(receiving_.get())) return std::nullopt;
+  EVP_CIPHER_CTX* cipher = receiving_.begin(number);
+  transform(cipher, bytes, bytes.data());
+  EVP_CIPHER_CTX_ctrl(cipher, EVP_CTRL_AEAD_SET_TAG, kTagBytes, datagram.last(kTagBytes).data());
+  if (!finish(cipher)) return std::nullopt;
   note(number);
   return Opened{number, bytes};
 }

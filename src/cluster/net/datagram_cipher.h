@@ -1,7 +1,8 @@
 // Seals datagrams with AES-128-GCM, under a key for each direction of one connection.
 //
 // A sealed datagram is its number (8 bytes, little-endian), the encrypted bytes, and a 16-byte tag.
-// The number is the nonce, and each is accepted once.
+// The number is the nonce, and each is accepted once. Every 4,096 numbers have a key of their own,
+// derived from the direction's, so no key comes near the usage limit of AES-GCM.
 #pragma once
 
 #include <openssl/types.h>
@@ -50,7 +51,18 @@ class DatagramCipher {
   DatagramReceipt receipt() const { return receipt_; }
 
  private:
-  using Context = std::unique_ptr<EVP_CIPHER_CTX, void (*)(EVP_CIPHER_CTX*)>;
+  // One direction.
+  class Context {
+   public:
+    Context(const DatagramKeys::Key& secret, bool encrypts);
+    // Ready for the datagram of that number.
+    EVP_CIPHER_CTX* begin(std::uint64_t number);
+
+   private:
+    DatagramKeys::Key secret_;
+    std::optional<std::uint64_t> epoch_;
+    std::unique_ptr<EVP_CIPHER_CTX, void (*)(EVP_CIPHER_CTX*)> cipher_;
+  };
 
   bool is_new(std::uint64_t number) const;
   void note(std::uint64_t number);

@@ -32,6 +32,7 @@ class Connections {
   Connections(Loop& loop, const Keys& keys)
       : ticker_(loop.every(kConnectionTick, [this] { for_each(&Connection::tick); })) {
     use_cluster_keys(tls_.native_handle(), keys);
+    offer_version(tls_.native_handle());
   }
 
   std::shared_ptr<Connection> make(tcp::socket socket) {
@@ -108,7 +109,10 @@ class ConnectedLink : public Link, protected Connection::Observer {
 
   void received(std::string_view message) override { notify(&LinkHandlers::received, message); }
   void ended() override {
-    if (std::exchange(open_, false)) notify(&LinkHandlers::closed);
+    if (std::exchange(open_, false)) return notify(&LinkHandlers::closed);
+    if (const std::string conflict = connection_->conflict(); !conflict.empty()) {
+      notify(&LinkHandlers::refused, std::string_view(conflict));
+    }
   }
 
  private:

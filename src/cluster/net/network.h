@@ -1,5 +1,6 @@
 // Links between nodes: ordered messages over mutual TLS. Only the holders of the cluster's keys
-// get a link, and each end knows the other's name. All of it runs on the loop's thread.
+// get a link, if they run the same version, and each end knows the other's name. All of it runs on
+// the loop's thread.
 #pragma once
 
 #include <cstddef>
@@ -26,6 +27,8 @@ struct LinkHandlers {
   std::function<void()> opened;  // Dialled links only: an accepted one starts open.
   std::function<void(std::string_view message)> received;
   std::function<void()> closed;
+  // Dialled links only: the node runs another version, so this attempt failed.
+  std::function<void(std::string_view reason)> refused;
 };
 
 // Destroying a link closes it, and drops what is unsent.

@@ -11,6 +11,21 @@
 namespace layercast::inline net {
 namespace {
 
+// A list of one name, which follows its length.
+const std::string& own_protocols() {
+  constexpr std::string_view kName = "layercast/" LAYERCAST_VERSION;
+  static const std::string list = static_cast<char>(kName.size()) + std::string(kName);
+  return list;
+}
+
+int choose_protocol(SSL* /*session*/, const unsigned char** chosen, unsigned char* chosen_size,
+                    const unsigned char* offer, unsigned offer_size, void* /*context*/) {
+  const ByteView own = as_bytes(own_protocols());
+  const int found = SSL_select_next_proto(const_cast<unsigned char**>(chosen), chosen_size,
+                                          own.data(), own.size(), offer, offer_size);
+  return found == OPENSSL_NPN_NEGOTIATED ? SSL_TLSEXT_ERR_OK : SSL_TLSEXT_ERR_NOACK;
+}
+
 void check(int result, const Path& file) {
   if (result == 1) return;
   const char* reason = ERR_reason_error_string(ERR_peek_error());
@@ -39,6 +54,21 @@ void use_cluster_keys(SSL_CTX* context, const Keys& keys) {
   // Every connection shows its certificate anew, and the other end has the authority's already.
   SSL_CTX_set_num_tickets(context, 0);
   SSL_CTX_set_mode(context, SSL_MODE_NO_AUTO_CHAIN);
+}
+
+void offer_version(SSL_CTX* context) {
+  const ByteView own = as_bytes(own_protocols());
+  ensure(SSL_CTX_set_alpn_protos(context, own.data(), own.size()) == 0);
+  SSL_CTX_set_alpn_select_cb(context, choose_protocol, nullptr);
+}
+
+std::string version_conflict(const SSL* session) {
+  const unsigned char* chosen = nullptr;
+  unsigned size = 0;
+  SSL_get0_alpn_selected(session, &chosen, &size);
+  if (size > 0) return {};
+  return peer_name(session) + " runs another version of Layercast than this one, " LAYERCAST_VERSION
+                              ". Install the same version on every machine";
 }
 
 std::string peer_name(const SSL* session) {

@@ -14,6 +14,14 @@ namespace layercast::inline net {
 // Throws BadInput if the keys are unusable.
 void use_cluster_keys(SSL_CTX* context, const Keys& keys);
 
+// Makes `context` name this program's version in its handshakes, as the application protocol
+// "layercast/VERSION" (RFC 7301). Handshakes with other versions succeed, so both ends learn who
+// it was.
+void offer_version(SSL_CTX* context);
+
+// After such a handshake: why the two ends must not talk, or nothing if they may.
+std::string version_conflict(const SSL* session);
+
 // The common name in the other end's certificate, after a handshake.
 std::string peer_name(const SSL* session);
 

@@ -9,6 +9,8 @@ struct Traffic {
   std::uint64_t bytes_sent = 0;
   std::uint64_t bytes_received = 0;
   std::uint64_t strangers_refused = 0;
+  std::uint64_t other_versions_refused = 0;
+  std::uint64_t keys_updated = 0;
   std::uint64_t datagrams_sent = 0;
   std::uint64_t datagrams_received = 0;
   std::uint64_t datagrams_refused = 0;

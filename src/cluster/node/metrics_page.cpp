@@ -27,6 +27,9 @@ void refresh_common_metrics(const NodeContext& context) {
   raise("sent_bytes_total", "Bytes sent on links.", traffic.bytes_sent);
   raise("received_bytes_total", "Bytes received on links.", traffic.bytes_received);
   raise("strangers_refused_total", "Handshakes that failed.", traffic.strangers_refused);
+  raise("other_versions_refused_total", "Handshakes with nodes of another version.",
+        traffic.other_versions_refused);
+  raise("keys_updated_total", "Times that a link took a new sending key.", traffic.keys_updated);
   raise("datagrams_sent_total", "Datagrams sent beside links.", traffic.datagrams_sent);
   raise("datagrams_received_total", "Datagrams received beside links.", traffic.datagrams_received);
   raise("datagrams_refused_total", "Datagrams that were forged, damaged or repeated.",

@@ -50,6 +50,32 @@ class Links : public testing::Test {
   std::vector<std::string> heard;
 };
 
+TEST_F(Links, TakeNewKeysWhileBothEndsSend) {
+  const Echo echo(cluster);
+  const auto link = dial(host.network, tower);
+  ASSERT_TRUE(eventually([&] { return link->is_open(); }));
+  const std::string message(40'000, 'x');
+  for (int round = 0; round < 60; ++round) {
+    for (int i = 0; i < 100; ++i) link->send(message);
+    ASSERT_TRUE(eventually([&] { return heard.size() == 100; }));
+    ASSERT_TRUE(std::exchange(heard, {}) == std::vector(100, message));
+  }
+  EXPECT_GE(host.network.traffic().keys_updated, 3);
+  EXPECT_GE(echo.node.network.traffic().keys_updated, 3);
+  EXPECT_EQ(closed, 0);
+}
+
+TEST(DatagramCipher, OpensDatagramsThatCrossAChangeOfKey) {
+  DatagramCipher sender({.sending = {1}});
+  DatagramCipher receiver({.receiving = {1}});
+  std::vector<Bytes> sealed(10'000);
+  for (Bytes& datagram : sealed) sender.seal({as_bytes(std::string_view("text"))}, datagram);
+  for (std::size_t i = 0; i < sealed.size(); ++i) {
+    const auto opened = receiver.open(sealed[i ^ 1]);  // Each pair in the wrong order.
+    ASSERT_TRUE(opened && as_text(opened->bytes) == "text") << i;
+  }
+}
+
 TEST_F(Links, CarryMessagesOfAnySizeInOrderBetweenNamedEnds) {
   const Echo echo(cluster);
   const auto link = dial(host.network, tower);

@@ -35,6 +35,7 @@ Readiness readiness(std::span<const NodeState> nodes, RunId run) {
     if (concerns(state, run) && !state.status.obstacle.empty()) {
       result.obstacle = state.node.name() + ": " + state.status.obstacle;
     }
+    if (!state.conflict.empty()) result.obstacle = state.conflict;
   }
   if (const std::size_t unnamed = nodes.size() - result.ready - missing.size(); unnamed > 0) {
     missing.push_back(fmt::format("and {} more", unnamed));

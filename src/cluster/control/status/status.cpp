@@ -49,7 +49,9 @@ StatusMonitor::StatusMonitor(Network& network, const Layout& layout, Changed cha
       now.reachable = false;
       update(state, now);
     };
-    links_.push_back(network.dial(state.node, kService, {.received = received, .closed = closed}));
+    const auto refused = [&state](std::string_view reason) { state.conflict = reason; };
+    links_.push_back(network.dial(state.node, kService,
+                                  {.received = received, .closed = closed, .refused = refused}));
   }
 }
 

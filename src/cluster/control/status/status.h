@@ -36,6 +36,8 @@ struct NodeState {
   std::uint32_t pid = 0;
   Path data_directory;
   RoleStatus status;
+  // Why it was refused, if it runs another version.
+  std::string conflict;
 };
 
 // The operator's end.
