@@ -46,12 +46,12 @@ function marker({ colour, symbol }, place, measured) {
 
 /** @param {SeriesStyle} style @param {string} d @param {number} width */
 function seriesLine({ colour, dashes }, d, width = 2) {
-  return shape("path.line",
-    { d, fill: "none", stroke: colour, "stroke-width": width, "stroke-dasharray": dashes });
+  return shape("path", { d, fill: "none", stroke: colour, "stroke-dasharray": dashes,
+    "stroke-width": width, opacity: width > 2 ? 0.5 : 1 });
 }
 
 /**
- * A line that later ones would hide is drawn wider, so that it shows on both sides of them.
+ * A line that later ones would hide is drawn wider and paler, so that it shows around them.
  * @param {PlotArea} area @param {Series[]} series @param {number} index
  */
 function lineWidth(area, series, index) {

@@ -82,6 +82,7 @@ function keyed(name, colour) {
  */
 function show(...contents) {
   const scrolled = scrollY;
+  hideTooltip();
   document.querySelector("main")?.replaceChildren(...contents);
   drawCharts();
   scrollTo(scrollX, scrolled);

@@ -1,19 +1,22 @@
 // One note that follows the pointer or a finger.
 "use strict";
 
+function hideTooltip() {
+  document.querySelector(".tooltip")?.remove();
+}
+
 /**
  * @param {Element} target
  * @param {(x: number, y: number) => Content[] | null} linesAt From the target's top left corner.
  */
 function withTooltip(target, linesAt) {
-  const hide = () => document.querySelector(".tooltip")?.remove();
   /** @param {Event} event */
   const follow = (event) => {
     const box = target.getBoundingClientRect();
     const [x, y] = event instanceof MouseEvent
       ? [event.clientX, event.clientY]
       : [box.left, box.bottom];
-    hide();
+    hideTooltip();
     const lines = linesAt(x - box.left, y - box.top);
     if (!lines) return;
     const tip = element("div.tooltip", ...lines.map((line) => element("div", line)));
@@ -24,7 +27,7 @@ function withTooltip(target, linesAt) {
     tip.style.top = `${Math.max(4, top)}px`;
   };
   for (const kind of ["pointermove", "click", "focus"]) target.addEventListener(kind, follow);
-  for (const kind of ["pointerleave", "blur"]) target.addEventListener(kind, hide);
+  for (const kind of ["pointerleave", "blur"]) target.addEventListener(kind, hideTooltip);
 }
 
-addEventListener("scroll", () => document.querySelector(".tooltip")?.remove());
+addEventListener("scroll", hideTooltip);

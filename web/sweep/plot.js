@@ -145,6 +145,8 @@ function plotCard(sweep, view, quantity, look) {
   const about = [
     quantity.about,
     [...view.held].map(([key, value]) => `With ${key} = ${value}.`),
+    new Set(readings.map(({ entry, setting }) => entry + setting)).size > MOST_IN_LEGEND &&
+      "There are too many series for a legend: point at one, or hold a key at one value.",
     gaps && "Where a line has no point, no budget is enough.",
     quantity.predicted && readings.some(({ measured }) => measured !== null) &&
       "Lines are predicted, and hollow markers measured.",
