@@ -75,8 +75,13 @@ Json ReportData::of(const Verdict& verdict) {
     data["timeline"].push_back(bucket_json(scenario, bucket));
   }
   for (std::size_t index = 0; index < scenario.groups.size(); ++index) {
+    const Group& group = scenario.groups[index];
     data["groups"][index]["bands"] = bands_json(scenario, verdict.totals.groups[index]);
+    data["groups"][index]["worst_loss"] = mean_loss(group.loss, group.coverage);
     if (plan) data["groups"][index].update(predictions_[index]);
+  }
+  for (std::size_t index = 0; index < scenario.events.size(); ++index) {
+    data["channel_events"][index]["worst_loss"] = mean_loss(scenario.events[index].loss, 1);
   }
   return data;
 }

@@ -93,12 +93,13 @@ def test_an_event_is_blamed_and_each_share_is_split_by_it(reader: Reader, browse
         for at, group, loss in ((1, "near", 0.0001), (5, "far", 0.9))
     )
     verdict = reader.simulated(SMALL_CELL + events, "--segments", "40", status=1)
-    who, why, _ = browser.texts(".finding dd")
+    who, why, fix = browser.texts(".finding dd")
+    assert "up to 94% for far" in fix
     assert who.endswith(" for far")
     assert "event 2 (at 5 s for 2 s)" in why and "event 1" not in why
 
     _, cost, near, far = browser.rows("What each event cost")
-    assert f"struck far. {verdict['channel_events'][1]['phones_missed']} phones in" in cost[1]
+    assert f"more loss. {verdict['channel_events'][1]['phones_missed']} phones in" in cost[1]
     whole, outside, during = (float(far[at].rstrip("%")) for at in (1, 2, 4))
     assert during < 50 < whole < 99 <= outside
     assert near[4].startswith("(")

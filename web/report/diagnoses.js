@@ -30,7 +30,9 @@ function layerNotSent(report) {
 /** @type {Diagnosis} */
 function tooMuchLoss(report, groups) {
   const advice = budgetAdvice(report);
-  if (report.misinformed) {
+  const lowest = d3.min(groups.map(({ predicted }) => predicted ?? 1)) ?? 1;
+  const expected = percent(lowest);
+  if (report.misinformed && lowest < report.promise) {
     return {
       why: ["They lost more packets, or in longer ", term("fade", "fades"),
         ", than the planner was told."],
@@ -38,7 +40,6 @@ function tooMuchLoss(report, groups) {
         code("--assume-independent"), ". ", ...advice],
     };
   }
-  const expected = percent(d3.min(groups.map(({ predicted }) => predicted ?? 1)) ?? 1);
   if (advice.length > 0) {
     return {
       why: ["They lost more packets over the air than the ", term("plan"),
@@ -57,14 +58,20 @@ function tooMuchLoss(report, groups) {
 function struckByEvents(report, groups) {
   const events = eventsOn(report, groups).sort((one, other) => other.missed - one.missed);
   const outside = d3.min(groups.flatMap((group) => group.outside_events?.share ?? []));
+  const [first] = groups;
+  const added = d3.max(eventsOn(report, [first]).map((event) => event.worst_loss)) ?? 0;
+  const during = Math.ceil(100 * (1 - (1 - first.worst_loss) * (1 - added)) - 1e-9) / 100;
   return {
     why: ["Extra loss that the planner was not told of: ",
       ...listed(events.map((event) => link("events", `${eventName(report, event).toLowerCase()} ` +
         `(${span(event)})`)), MOST_NAMED),
       outside === undefined ? "." : `. At other times they reached ${percent(outside)}` +
         `${groups.length > 1 ? " or more" : ""}.`],
-    fix: ["Plan for the event: raise these groups' ", code("loss"), " to what they meet during " +
-      "it, and ", code("layercast plan"), " gives the ", term("budget"), " that this takes."],
+    fix: during < 1
+      ? ["Plan for the ", term("loss"), " during the event: up to " +
+        `${exactPercent(during)} for `, named(first.name), ", in fades as long as the event's. ",
+      code("layercast plan"), " gives the ", term("budget"), " that this takes."]
+      : ["Almost nothing gets through during the event. Only a better signal would help."],
   };
 }
 

@@ -55,7 +55,8 @@ function eventsCard(report) {
     ["An ", term("event"), " adds loss for a while, and the planner is not told of it."],
     table(["Event", "Cost"], events.map((event) => [
       element("span.fault", eventName(report, event), " ", element("span.quiet", span(event))),
-      element("span", "It struck ", ...struckGroups(event), ". ", eventCost(event)),
+      element("span", "It struck ", ...struckGroups(event),
+        ` with up to ${figure(100 * event.worst_loss)}% more loss. `, eventCost(event)),
     ]), 2),
     element("h3", "Each group's share on target"),
     element("p.quiet", "In brackets: the event did not strike that group."),

@@ -22,8 +22,9 @@ function headline(report) {
   const all = report.groups.length;
   const short = report.groups.filter((group) => isShort(report, group)).length;
   const promise = exactPercent(report.promise);
-  const who = short < all ? `${short} of ${all} groups of phones` : "Every group of phones";
-  const shortfall = `${who} got the promised video quality less than ${promise} of the time.`;
+  const who = all === 1 ? "The phones" : `${short} of ${all} groups of phones`;
+  const shortfall =
+    `${who} fell short, with the promised video quality less than ${promise} of the time.`;
   if (report.live) {
     return `No verdict yet: ${commas(report.segments_judged)} of ` +
       `${counted(report.segments, "segment")} are in.${short > 0 ? ` So far: ${shortfall}` : ""}`;

@@ -3,8 +3,9 @@
 
 /** @param {RunReport} report @param {{share: number | null}} counts */
 function shareCell(report, counts) {
-  // Nothing is green before the verdict.
-  const good = !report.live && counts.share !== null ? ".good" : "";
+  // Nothing is green without a verdict.
+  const judged = !report.live && report.verdict !== "incomplete";
+  const good = judged && counts.share !== null ? ".good" : "";
   return element(`strong${isShort(report, counts) ? ".bad" : good}`, percent(counts.share));
 }
 

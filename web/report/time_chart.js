@@ -4,7 +4,7 @@
 // Faults and events that do not fit in these rows above a chart are only marks along its top.
 const LABEL_ROWS = 4;
 // Charts above one another line up.
-const TIME_CHART_LEFT = 66;
+const TIME_CHART_LEFT = 76;
 
 /** @param {RunReport} report @param {number} segment */
 function secondsAt(report, segment) {

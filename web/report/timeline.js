@@ -24,9 +24,10 @@ function layerBand(fill, sign, boxes) {
   const thickness = (/** @type {typeof boxes[0]} */ { top, bottom }) => bottom - top;
   const best = boxes.reduce((one, other) => (thickness(other) > thickness(one) ? other : one));
   const [x, y] = [(best.left + best.right) / 2, (best.top + best.bottom) / 2 + 4];
+  const fits = thickness(best) >= 11 && best.right - best.left >= textWidth(sign);
   return {
     band: shape("path.area", { d, fill }),
-    label: thickness(best) >= 11 ? shape("text.centred", { x, y, fill: "black" }, sign) : "",
+    label: fits ? shape("text.centred", { x, y, fill: "black" }, sign) : "",
   };
 }
 

@@ -53,6 +53,8 @@ interface GroupResult extends Counts {
   phones: number;
   predicted: number | null;
   confidence_interval: [number, number] | null;
+  // The mean loss of its worst judged phone.
+  worst_loss: number;
   worst_seats: Band;
   outside_coverage?: Band & { viewer: Viewer | null };
   outside_events?: Counts;
@@ -124,6 +126,8 @@ interface Cost {
 interface ChannelEvent {
   at_s: number;
   for_s: number;
+  // What it adds for the worst phone.
+  worst_loss: number;
   phones_missed: number;
   missed: number;
   usual_missed: number | null;

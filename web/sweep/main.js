@@ -1,6 +1,7 @@
 // The page of a sweep: a plot of the reader's choice, the usual ones, and a table of the points.
 "use strict";
 
+const MOST_SETTINGS_AT_FIRST = 16;
 const LIST_TITLES = {
   "": "The whole cell", groups: "Each group", layers: "Each layer", compare: "Each rival",
 };
@@ -52,7 +53,7 @@ function sweepHeader(sweep, menus) {
   const feasible = sweep.points.filter((point) => point.feasible).length;
   return element("header",
     element(sweep.name.length > 50 ? "h1.long" : "h1", sweep.name),
-    element("p", "A sweep of ", ...listed(sweep.keys), ". The budget is enough for the promises " +
+    element("p", "A sweep of ", ...listed(sweep.keys), ". The planner finds the budget enough " +
       `at ${commas(feasible)} of ${counted(sweep.points.length, "point")}.`),
     element("p.options", "Options: ", code(sweep.options.join(" "))),
     ...sweep.notes.map((note) => element("p.quiet", note)),
@@ -77,14 +78,27 @@ function pointsCard(sweep) {
     table(headings, rows, sweep.keys.length + 3));
 }
 
+/**
+ * The last keys are held at their first values, until few enough settings are left to tell apart.
+ * @param {SweepFindings} sweep
+ * @returns {SweepView}
+ */
+function firstView({ keys: [against, ...free], points }) {
+  const held = new Map();
+  while (new Set(points.map((point) => settingOf(point, free))).size > MOST_SETTINGS_AT_FIRST) {
+    const key = free.pop() ?? "";
+    held.set(key, `${points[0].values[key]}`);
+  }
+  return { against, held };
+}
+
 /** @param {SweepFindings} sweep */
 function sweepMain(sweep) {
   const quantities = quantitiesOf(sweep);
   const choices = quantities.map(({ title, list }) =>
     ({ text: title, heading: LIST_TITLES[list ?? ""] }));
   const points = pointsCard(sweep);
-  /** @type {SweepView} */
-  const view = { against: sweep.keys[0], held: new Map() };
+  const view = firstView(sweep);
   // Rivals come first, and the smallest budget does not change with the budget.
   const telling = quantities.filter(({ featured, predicted }) =>
     featured && (view.against !== "budget" || predicted !== "min_budget"));
