@@ -56,6 +56,9 @@ Json group_json(const Scenario& scenario, const Verdict& verdict, std::size_t in
   json["phones_below_promise"] = phones.below_promise;
   json["miss_causes"] = named_json(miss_causes(tally.judged));
   json["viewer"] = viewer_json(tally.viewer);
+  if (const auto* replay = std::get_if<TraceReplay>(&group.loss.process)) {
+    for (const auto& spot : replay->spots) json["traces"].push_back(spot->source());
+  }
   if (!scenario.events.empty()) {
     json["outside_events"] = counts_json(scenario, tally.outside_events);
   }

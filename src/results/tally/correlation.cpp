@@ -3,37 +3,70 @@
 #include <algorithm>
 #include <cmath>
 
+#include "core/channel/two_state_chain.h"
+
 namespace layercast::inline results {
 namespace {
 
-// A batch is this many times as long as the harm of a mean fade.
-constexpr double kFadesPerBatch = 5;
-// Fewer batches give a variance too uncertain to use.
-constexpr std::uint32_t kFewestBatches = 8;
+// journal/intervals.md has the trials behind these.
+// A batch is this many times as long as a mean fade, plus so many spreads...
+constexpr double kFadesPerBatch = 10;
+constexpr double kSpreadsPerBatch = 4;
+// ...unless that leaves fewer batches than this.
+constexpr std::uint32_t kFewestBatches = 4;
+// Lengths are exponential, so time that is lost is lost to fades of twice the mean length.
+constexpr double kLengthBias = 2;
+// Fewer phones than this cannot show by their differences how much their own fades matter.
+constexpr double kManyPhones = 30;
 
-double longest_shared_burst_ms(const LossModel& model) {
+double shared_fade_ms(const LossModel& model) {
   return std::max(model.group_fades.value_or(SharedFades{}).burst_ms,
                   model.cell_fades.value_or(SharedFades{}).burst_ms);
 }
 
+// About the mean length of one, for a phone in the middle of the group.
+double own_fade_ms(const Scenario& scenario, const LossProcess& process) {
+  constexpr double kMiddle = 0.5;
+  const std::optional<TwoStateChain> chain = chain_of(process, kMiddle);
+  if (!chain) {
+    const auto& replay = std::get<TraceReplay>(process);
+    const auto longest = static_cast<double>(replay.spot_at(kMiddle).longest_outage());
+    return longest * replay.interval_ms / kLengthBias;
+  }
+  const double slot_ms = static_cast<double>(scenario.segment_ms) / scenario.budget;
+  const double unit_ms = chain->clock == TwoStateChain::Clock::kSlots   ? slot_ms
+                         : chain->clock == TwoStateChain::Clock::kSteps ? chain->step_ms
+                                                                        : 1;
+  const double run_ms = static_cast<double>(scenario.segments) * scenario.segment_ms;
+  return chain->is_memoryless() ? 0 : std::min(unit_ms / chain->forget_rate, run_ms);
+}
+
 }  // namespace
 
-Correlation correlation_of(const Scenario& scenario, std::size_t group) {
+Correlation correlation_of(const Scenario& scenario, std::size_t index) {
   if (scenario.channel_restarts) return {};
-  double burst_ms = longest_shared_burst_ms(scenario.groups[group].loss);
+  const Group& group = scenario.groups[index];
+  double shared_ms = shared_fade_ms(group.loss);
+  double own_ms = own_fade_ms(scenario, group.loss.process);
   for (const ChannelEvent& event : scenario.events) {
-    if (std::ranges::count(event.groups, group) == 0) continue;
-    burst_ms = std::max(burst_ms, longest_shared_burst_ms(event.loss));
+    if (std::ranges::count(event.groups, index) == 0) continue;
+    shared_ms = std::max(shared_ms, shared_fade_ms(event.loss));
+    own_ms = std::max(own_ms, own_fade_ms(scenario, event.loss.process));
   }
-  if (burst_ms == 0) return {.within_phones = true};
 
-  const double fade = burst_ms / scenario.segment_ms;
-  const double harm = (burst_ms + scenario.spread().ms) / scenario.segment_ms;
-  const double longest_batch = std::max(scenario.segments / kFewestBatches, 1U);
-  return {.batch_segments =
-              static_cast<std::uint32_t>(std::min(std::ceil(kFadesPerBatch * harm), longest_batch)),
-          .within_phones = true,
-          .unseen_segments = 2 * fade};
+  const double phones = std::max(group.phones * group.coverage, 1.0);
+  const bool few = phones < kManyPhones && kFadesPerBatch * own_ms > scenario.segment_ms;
+  const double fade_ms = few ? std::max(shared_ms, own_ms) : shared_ms;
+  Correlation correlation{.within_phones = true, .batches_hold_own_fades = few};
+  if (fade_ms == 0) return correlation;
+
+  const double wanted =
+      (kFadesPerBatch * fade_ms + kSpreadsPerBatch * scenario.spread().ms) / scenario.segment_ms;
+  const double longest = std::max(scenario.segments / kFewestBatches, 1U);
+  correlation.batch_segments = static_cast<std::uint32_t>(std::min(std::ceil(wanted), longest));
+  correlation.unseen_segments =
+      kLengthBias * std::max(shared_ms, own_ms / phones) / scenario.segment_ms;
+  return correlation;
 }
 
 }  // namespace layercast::inline results

@@ -92,10 +92,11 @@ std::optional<ShareInterval> ShareSample::interval() const {
 ShareInterval ShareSample::interval_of_closed() const {
   const double outcomes = segments_.present;
   const double p = (outcomes - segments_.missed) / outcomes;
-  // Variances are of the number of misses. Both ways of clustering hold the binomial one.
+  // Variances are of the number of misses. What both ways of clustering hold counts once.
   const double binomial = p * segments_.missed;
   const double in_time = std::max(variance_in_time_, binomial);
-  const double in_phones = std::max(phones_.variance() - binomial, 0.0);
+  const double in_both = correlation_.batches_hold_own_fades ? in_time : binomial;
+  const double in_phones = std::max(phones_.variance() - in_both, 0.0);
   const double design_effect = binomial > 0 ? (in_time + in_phones) / binomial : 1;
 
   // Each part is scaled by the t of its own clusters (Cochran and Cox).

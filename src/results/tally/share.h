@@ -20,7 +20,9 @@ struct Correlation {
   std::uint32_t batch_segments = 1;
   // Whether one phone's segments depend on each other.
   bool within_phones = false;
-  // For how many segments a fade may strike all phones, although the run has shown none as long.
+  // Whether a batch is long enough to show that too.
+  bool batches_hold_own_fades = false;
+  // What one fade may cost that the run happened not to meet, in segments of the whole group.
   double unseen_segments = 0;
 };
 
@@ -30,8 +32,8 @@ struct Correlation {
 //
 // The variance is that of a ratio estimator with clusters in two ways (Cameron, Gelbach and Miller,
 // 2011): by batches of segments, whose phones share a plan, its coefficients, fades and faults; and
-// by phones, whose segments share a seat and long fades. Where fades are shared, the lower limit
-// also allows that further misses come a whole group at a time.
+// by phones, whose segments share a seat and long fades. The lower limit also allows that
+// further misses come a whole fade at a time.
 class ShareSample {
  public:
   explicit ShareSample(Correlation correlation = {}) : correlation_(correlation) {}

@@ -84,7 +84,14 @@ void note_on_group(const Scenario& scenario, const Group& group, const GroupTall
     notes.push_back(group.name + " has no phone to judge within its coverage.");
   }
   const auto* replay = std::get_if<TraceReplay>(&group.loss.process);
-  if (replay == nullptr || group.target_layer == 0) return;
+  if (replay == nullptr) return;
+  // Runs of 0.2.0 did not store it.
+  if (const std::string& source = replay->spots.back()->source(); !source.empty()) {
+    const std::size_t others = replay->spots.size() - 1;
+    notes.push_back(fmt::format("{} replays {}{}.", group.name, source,
+                                others > 0 ? ", and " + counted(others, "better spot") : ""));
+  }
+  if (group.target_layer == 0) return;
   if (const auto too_short = shortfall(*replay, scenario.segment_ms, scenario.promise)) {
     notes.push_back(fmt::format("{}: {}", group.name, *too_short));
   }
