@@ -18,9 +18,6 @@
 namespace layercast {
 namespace {
 
-// Work is counted apart from the timing, on one phone in this many.
-constexpr std::uint32_t kExplainEvery = 4;
-
 // Each list has an entry for each layer, or one for all.
 struct Wishes {
   std::vector<std::uint32_t> packets;
@@ -28,6 +25,8 @@ struct Wishes {
   std::vector<std::uint32_t> groups{1};
   std::vector<std::uint32_t> globals{0};
   std::vector<double> density{1};
+  // Work is counted apart from the timing, on one phone in this many.
+  std::uint32_t explain_every = 4;
 };
 
 template <typename T>
@@ -111,7 +110,7 @@ nlohmann::json measure(const Scenario& scenario, const Wishes& wishes) {
     for (std::uint32_t phone = 0; phone < outcomes.size(); ++phone) {
       ++layer_counts[scenario.group_of(phone)][outcomes[phone].layer];
       for (std::size_t i = 0; i < outcomes[phone].layer; ++i) bits += 8.0 * layers[i].size();
-      if (phone % kExplainEvery == 0) work.add(plan, phones.explain(phone));
+      if (phone % wishes.explain_every == 0) work.add(plan, phones.explain(phone));
     }
   }
   const double plays = static_cast<double>(scenario.segments) * outcomes.size();
@@ -136,6 +135,7 @@ int run(int argc, char** argv) {
   app.add_option("--groups", wishes.groups)->delimiter(',');
   app.add_option("--globals", wishes.globals)->delimiter(',');
   app.add_option("--density", wishes.density)->delimiter(',')->check(CLI::Range(1e-5, 1.0));
+  app.add_option("--explain-every", wishes.explain_every)->check(CLI::PositiveNumber);
   CLI11_PARSE(app, argc, argv);
   std::cout << measure(load_scenario(request).scenario, wishes) << '\n';
   return 0;

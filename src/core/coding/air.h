@@ -30,6 +30,10 @@ struct SegmentAir {
   std::span<const SlotState> slots;
   // Starts on a cache line. Slot i's packet is at i * slot_stride(packet_bytes).
   ByteView packets;
+
+  const std::uint8_t* payload(std::uint32_t slot) const {
+    return packets.data() + slot * slot_stride(packet_bytes) + kHeaderBytes;
+  }
 };
 
 }  // namespace layercast::inline coding

@@ -20,7 +20,8 @@ std::vector<const Kernel*> find_usable_kernels() {
   std::vector<const Kernel*> kernels;
 #ifdef __x86_64__
   if (__builtin_cpu_supports("gfni") && __builtin_cpu_supports("avx512bw") &&
-      __builtin_cpu_supports("avx512dq") && __builtin_cpu_supports("avx512vbmi2")) {
+      __builtin_cpu_supports("avx512dq") && __builtin_cpu_supports("avx512vbmi") &&
+      __builtin_cpu_supports("avx512vbmi2")) {
     kernels.push_back(&kGfniKernel);
   }
   if (__builtin_cpu_supports("avx2")) kernels.push_back(&kAvx2Kernel);

@@ -40,6 +40,13 @@ struct Product {
                      void (*multiply)(const Product& part)) const;
 };
 
+// One more output of a Product, which takes no multiplication: the sum of its inputs, its outputs
+// and `addends`. It is none of those itself.
+struct Parity {
+  PacketOut output = nullptr;
+  std::span<const PacketIn> addends;
+};
+
 // XXH3 takes its input in stripes, and scrambles its sums after each block of them.
 inline constexpr std::size_t kStripeBytes = 64;
 inline constexpr std::size_t kBlockStripes = 16;
@@ -59,7 +66,9 @@ struct Kernel {
   std::string_view name;
   // Many combinations of the same packets, which share their loads.
   void (*multiply)(const Product& product);
-  // The same, where every factor is 0 or 1.
+  // The same, for a few outputs and their parity.
+  void (*multiply_with_parity)(const Product& product, const Parity& parity);
+  // The same as multiply, where every factor is 0 or 1.
   void (*multiply_binary)(const Product& product);
   // `scale` times the sum of the terms. The output may be one of them.
   void (*combine)(PacketOut output, std::span<const Term> terms, std::uint8_t scale,
@@ -72,9 +81,10 @@ struct Kernel {
   // Copies the bytes of `row` whose bits are set in `columns`, bit i % 64 of word i / 64. It may
   // write a cache line of anything after them.
   void (*pick)(const std::uint8_t* row, std::span<const std::uint64_t> columns, std::uint8_t* out);
+  // Replaces the first `count` bytes of each row, and maybe the rest of their last cache line, by
+  // those powers of x.
+  void (*exponentiate)(std::span<const PacketOut> rows, std::size_t count);
   void (*hash)(const HashJob& job, HashLanes& lanes);
-  // Whether the CPUs that choose it tend to have too little cache for one phone's packets.
-  bool has_small_cache = true;
 };
 
 // Those that this CPU can run, the fastest first: "gfni", "avx2", "portable".

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <span>
+#include <utility>
 #include <vector>
 
 #include "core/base/bytes.h"
@@ -13,6 +14,10 @@ constexpr std::size_t lines_of(std::size_t bytes) { return divide_up(bytes, kCac
 // Scratch packets for a kernel. The memory is kept from one use to the next.
 class PacketBuffer {
  public:
+  PacketBuffer() = default;
+  PacketBuffer(PacketBuffer&&) = default;
+  PacketBuffer& operator=(PacketBuffer&&) = default;
+
   // The packets of the last call become invalid. New ones hold anything, or zeros the first time.
   std::span<const PacketOut> take(std::size_t count, std::size_t lines) {
     // An odd number of lines apart, so that they spread over the cache's sets.
@@ -20,18 +25,22 @@ class PacketBuffer {
     if (bytes_.size() < count * stride) {
       bytes_ = AlignedBytes();
       bytes_.resize(count * stride);
+      packets_.clear();
     }
-    packets_.resize(count);
-    for (std::size_t i = 0; i < count; ++i) packets_[i] = &bytes_[i * stride];
-    return packets_;
+    if (std::exchange(stride_, stride) != stride) packets_.clear();
+    while (packets_.size() < count) packets_.push_back(&bytes_[packets_.size() * stride]);
+    count_ = count;
+    return packets();
   }
 
   PacketOut operator[](std::size_t i) const { return packets_[i]; }
-  std::span<const PacketOut> packets() const { return packets_; }
+  std::span<const PacketOut> packets() const { return {packets_.data(), count_}; }
 
  private:
   AlignedBytes bytes_;
-  std::vector<PacketOut> packets_;
+  std::size_t stride_ = 0;
+  std::size_t count_ = 0;
+  std::vector<PacketOut> packets_;  // At least that many.
 };
 
 }  // namespace layercast::inline field

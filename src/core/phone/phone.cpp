@@ -33,17 +33,17 @@ LayerAccount describe(const Radio& radio, const LayerIndex& layer, const HeardLa
   };
 }
 
-// Whether the packets that a phone took stay its choice, whatever it hears after them. A local or
-// dense row comes after the source packets that it could replace, and rows are taken in order.
-bool is_settled(const RepairParameters& code, const HeardLayer& heard) {
-  if (heard.shortfall() == 0) return true;
+// Whether the global rows that a phone takes stay its choice, whatever it hears after them. Local
+// rows always do: they come after the source packets that they replace, and are taken in order.
+bool takes_first_global_rows(const LayerIndex& layer) {
+  const RepairParameters& code = layer.rows.parameters();
   return code.groups == 1 && code.density == RepairParameters::kDense && !code.repeated;
 }
 
 std::uint32_t needed_slot(const Radio& radio, const LayerIndex& layer, const HeardLayer& heard,
                           const DecodeWork& work) {
-  if (!is_settled(layer.rows.parameters(), heard)) return layer.last_slot;
   if (heard.repair_rows.empty()) return radio.last_taken();
+  if (!takes_first_global_rows(layer)) return layer.last_slot;
   return layer.repairs[heard.repair_rows[heard.lost.size() + work.dependent - 1]];
 }
 
@@ -55,10 +55,7 @@ Cause cause_of_shortage(const Radio& radio, const LayerIndex& layer) {
 }  // namespace
 
 Phones::Phones(const Scenario& scenario, const Kernel& kernel, Scratch scratch)
-    : scenario_(scenario),
-      kernel_(kernel),
-      scratch_(scratch),
-      decoder_(kernel, scratch) {}
+    : scenario_(scenario), kernel_(kernel), scratch_(scratch), decoder_(kernel, scratch) {}
 
 void Phones::tune(const SegmentAir& air) {
   ensure(air.slots.size() == scenario_.budget &&
@@ -85,7 +82,6 @@ std::span<const Outcome> Phones::play(std::span<const std::uint32_t> phones,
 }
 
 std::uint32_t Phones::batch_size(std::uint32_t crowd) const {
-  if (!kernel_.has_small_cache) return 1;
   const std::size_t segment_bytes = std::size_t{scenario_.budget} * scenario_.packet_bytes;
   return std::clamp<std::size_t>(
       std::min(crowd / kCrowdPerPhoneInBatch, kMostBatchBytes / segment_bytes), 1, kMostInBatch);
@@ -155,7 +151,7 @@ void Phones::switch_on(std::span<Attempt> attempts) {
     if (patience_ == Patience::kWait) radio.stop_at_first_lacking();
     // Any one header tells how many layers there are, and which of them are empty.
     const bool knows_layers =
-        attempts[i].outcome.layer > 0 || radio.count_heard(index_.indexed_slots()) > 0;
+        attempts[i].outcome.layer > 0 || radio.hears_any(index_.indexed_slots());
     attempts[i].outcome.cause =
         knows_layers && index_.layering().layers > 0 ? Cause::kNone : Cause::kLoss;
     handsets_[i].attempt = &attempts[i];
@@ -201,9 +197,10 @@ Cause Phones::decode(Handset& handset, LayerIndex& layer, LayerAccount* account)
   if (layer.sources.empty()) return Cause::kLoss;
   if (account == nullptr && radio.count_heard(layer.slots) < layer.sources.size())
     return Cause::kLoss;
-  const HeardLayer heard = radio.collect(layer);
   const bool waits = patience_ == Patience::kWait && radio.lacks_a_slot();
-  if (waits && !is_settled(layer.rows.parameters(), heard)) return Cause::kFeed;
+  if (waits && !takes_first_global_rows(layer) && !radio.has_no_shortfall(layer))
+    return Cause::kFeed;
+  const HeardLayer heard = radio.collect(layer);
   if (account == nullptr && heard.repair_rows.size() < heard.shortfall()) {
     return cause_of_shortage(radio, layer);
   }

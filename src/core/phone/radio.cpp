@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <utility>
 
 namespace layercast::inline phone {
 namespace {
@@ -15,20 +16,32 @@ std::span<T> room_in(std::vector<T>& memory, std::size_t count) {
   return {memory.data(), count};
 }
 
+// std::popcount is a call unless the whole program may use the instruction. This is vectorised.
+std::uint64_t ones_in(std::uint64_t bits) {
+  bits -= bits >> 1 & 0x5555555555555555;
+  bits = (bits & 0x3333333333333333) + (bits >> 2 & 0x3333333333333333);
+  bits = (bits + (bits >> 4)) & 0x0f0f0f0f0f0f0f0f;
+  bits += bits >> 8;
+  bits += bits >> 16;
+  return (bits + (bits >> 32)) & 0x7f;
+}
+
 // What the inner loops need, small enough to stay in registers.
 class HeardSlots {
  public:
-  HeardSlots(const SegmentAir& air, const SegmentIndex& index, std::span<const std::uint64_t> heard)
+  HeardSlots(const SegmentAir& air, const SegmentIndex& index, std::span<const std::uint64_t> heard,
+             const LayerIndex& layer)
       : index_(index),
+        has_copies_(layer.has_copies),
         heard_(heard.data()),
-        payloads_(reinterpret_cast<std::uintptr_t>(air.packets.data()) + kHeaderBytes),
+        payloads_(reinterpret_cast<std::uintptr_t>(air.payload(0))),
         stride_(slot_stride(air.packet_bytes)) {}
 
   bool hears(std::uint32_t slot) const { return (heard_[slot / 64] >> (slot % 64) & 1) != 0; }
 
   // The first copy heard of the packet in this slot, or else its last copy.
   std::uint32_t best_copy(std::uint32_t slot) const {
-    while (index_.next_copy(slot) != index_.no_slot() && !hears(slot))
+    while (has_copies_ && index_.next_copy(slot) != index_.no_slot() && !hears(slot))
       slot = index_.next_copy(slot);
     return slot;
   }
@@ -41,6 +54,7 @@ class HeardSlots {
 
  private:
   const SegmentIndex& index_;
+  bool has_copies_;
   const std::uint64_t* heard_;
   std::uintptr_t payloads_;
   std::size_t stride_;
@@ -67,23 +81,47 @@ void Radio::stop_at_first_lacking() {
   std::fill(heard_.begin() + first_lacking_ / 64 + 1, heard_.end(), 0);
 }
 
-std::uint32_t Radio::count_heard(std::span<const std::uint64_t> slots) const {
-  std::uint32_t count = 0;
+bool Radio::hears_any(std::span<const std::uint64_t> slots) const {
   for (std::size_t word = 0; word < slots.size(); ++word) {
-    count += std::popcount(slots[word] & heard_[word]);
+    if ((slots[word] & heard_[word]) != 0) return true;
   }
+  return false;
+}
+
+std::uint32_t Radio::count_heard(std::span<const std::uint64_t> slots) const {
+  std::uint64_t count = 0;
+  for (std::size_t word = 0; word < slots.size(); ++word)
+    count += ones_in(slots[word] & heard_[word]);
   return count;
+}
+
+bool Radio::has_no_shortfall(const LayerIndex& layer) const {
+  const HeardSlots slots(air_, index_, heard_, layer);
+  const Grouping grouping = layer.grouping();
+  for (std::uint32_t group = 0; group < grouping.groups(); ++group) {
+    std::uint32_t lacking = grouping.size(group);
+    for (const std::uint32_t slot :
+         std::span(layer.sources).subspan(grouping.first(group), lacking)) {
+      lacking -= slots.hears(slots.best_copy(slot));
+    }
+    for (const LayerIndex::Local local : layer.locals_of(group)) {
+      if (lacking == 0) break;
+      lacking -= slots.hears(slots.best_copy(local.slot));
+    }
+    if (lacking > 0) return false;
+  }
+  return true;
 }
 
 HeardLayer Radio::collect(const LayerIndex& layer) {
   HeardLayer heard{.lost = collect_sources(layer), .lines = lines_of(layer.packet_bytes)};
-  heard.sources = std::span(sources_).first(layer.sources.size());
+  heard.sources = sources_;
   const RepairParameters& code = layer.rows.parameters();
-  if (code.groups > 1) heard.locals = collect_locals(layer, heard);
+  if (code.groups > 1) heard.locals = collect_locals(layer, heard.lost);
   if (const std::size_t shortfall = heard.shortfall(); shortfall > 0) {
     const bool is_dense = code.density == RepairParameters::kDense;
-    heard.repair_rows = collect_globals(
-        layer.repairs, is_dense ? shortfall + kSpareDenseRows : layer.repairs.size());
+    heard.repair_rows =
+        collect_globals(layer, is_dense ? shortfall + kSpareDenseRows : layer.repairs.size());
     heard.repairs = repairs_;
   }
   if (!flips_.empty()) {
@@ -98,51 +136,60 @@ HeardLayer Radio::collect(const LayerIndex& layer) {
 
 // No branch depends on one slot, since none could be predicted.
 std::span<const std::uint32_t> Radio::collect_sources(const LayerIndex& layer) {
-  const auto sources = room_in(sources_, layer.sources.size());
-  const auto lost = room_in(lost_, sources.size());
-  const HeardSlots slots(air_, index_, heard_);
-  const bool has_copies = layer.has_copies;
+  sources_ = layer.source_payloads;
+  const auto lost = room_in(lost_, sources_.size());
+  const HeardSlots slots(air_, index_, heard_, layer);
   std::size_t count = 0;
-  std::uint32_t last = 0;
-  for (std::uint32_t packet = 0; packet < sources.size(); ++packet) {
-    const std::uint32_t first = layer.sources[packet];
-    const std::uint32_t slot = has_copies ? slots.best_copy(first) : first;
-    sources[packet] = slots.payload(slot);
+  for (std::uint32_t packet = 0; const std::uint32_t slot : layer.sources) {
+    lost[count] = packet++;
+    count += !slots.hears(slot);
+  }
+  last_taken_ = layer.last_source_slot;
+  if (!layer.has_copies) {
+    for (const std::uint32_t packet : lost.first(count)) sources_[packet] = nullptr;
+    return lost.first(count);
+  }
+  for (const std::uint32_t packet : lost.first(std::exchange(count, 0))) {
+    const std::uint32_t slot = slots.best_copy(layer.sources[packet]);
+    sources_[packet] = slots.payload(slot);
     lost[count] = packet;
     count += !slots.hears(slot);
-    last = std::max(last, slot * slots.hears(slot));
+    if (slots.hears(slot)) last_taken_ = std::max(last_taken_, slot);
   }
-  last_taken_ = last;
   return lost.first(count);
 }
 
-std::span<const LocalRow> Radio::collect_locals(const LayerIndex& layer, HeardLayer& heard) {
-  const auto locals = room_in(locals_, heard.lost.size());
-  const Grouping grouping(layer.sources.size(), layer.rows.parameters().groups);
-  const HeardSlots slots(air_, index_, heard_);
-  for (std::size_t i = 0; i < locals.size();) {
-    const std::uint32_t group = grouping.group_of(heard.lost[i]);
-    std::size_t end = i + 1;
-    while (end < locals.size() && heard.lost[end] < grouping.first(group + 1)) ++end;
-    for (auto at = layer.local_starts[group]; at < layer.local_starts[group + 1] && i < end; ++at) {
-      const std::uint32_t slot = slots.best_copy(layer.locals[at].slot);
-      locals[i] = {slots.payload(slot), static_cast<std::uint8_t>(layer.locals[at].row)};
+std::span<const LocalRow> Radio::collect_locals(const LayerIndex& layer,
+                                                std::span<const std::uint32_t> lost) {
+  const auto locals = room_in(locals_, lost.size());
+  const Grouping grouping = layer.grouping();
+  const HeardSlots slots(air_, index_, heard_, layer);
+  std::uint32_t last = last_taken_;
+  for (std::size_t i = 0; i < lost.size();) {
+    const std::uint32_t group = grouping.group_of(lost[i]);
+    const auto wants_more = [&, end = grouping.first(group + 1)] {
+      return i < lost.size() && lost[i] < end;
+    };
+    for (const LayerIndex::Local local : layer.locals_of(group)) {
+      const std::uint32_t slot = slots.best_copy(local.slot);
+      locals[i] = {slots.payload(slot), static_cast<std::uint8_t>(local.row)};
       i += slots.hears(slot);
-      last_taken_ = std::max(last_taken_, slot);
+      last = std::max(last, slot);
+      if (!wants_more()) break;
     }
-    for (; i < end; ++i) locals[i] = {};
+    while (wants_more()) locals[i++] = {};
   }
+  last_taken_ = last;
   return locals;
 }
 
-std::span<const std::uint32_t> Radio::collect_globals(std::span<const std::uint32_t> first_slots,
-                                                      std::size_t enough) {
-  const auto repairs = room_in(repairs_, first_slots.size());
-  const auto rows = room_in(repair_rows_, first_slots.size());
-  const HeardSlots slots(air_, index_, heard_);
+std::span<const std::uint32_t> Radio::collect_globals(const LayerIndex& layer, std::size_t enough) {
+  const auto repairs = room_in(repairs_, layer.repairs.size());
+  const auto rows = room_in(repair_rows_, layer.repairs.size());
+  const HeardSlots slots(air_, index_, heard_, layer);
   std::size_t count = 0;
-  for (std::uint32_t row = 0; row < first_slots.size() && count < enough; ++row) {
-    const std::uint32_t slot = slots.best_copy(first_slots[row]);
+  for (std::uint32_t row = 0; row < layer.repairs.size() && count < enough; ++row) {
+    const std::uint32_t slot = slots.best_copy(layer.repairs[row]);
     repairs[row] = slots.payload(slot);
     rows[count] = row;
     count += slots.hears(slot);
@@ -151,7 +198,7 @@ std::span<const std::uint32_t> Radio::collect_globals(std::span<const std::uint3
 }
 
 Radio::Tally Radio::tally(const LayerIndex& layer) const {
-  const HeardSlots slots(air_, index_, heard_);
+  const HeardSlots slots(air_, index_, heard_, layer);
   Tally tally;
   const auto count_copies = [&](std::uint32_t slot) {
     std::uint32_t copies = 0;

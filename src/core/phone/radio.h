@@ -33,8 +33,10 @@ class Radio {
   // From now on, hears nothing after the first such slot.
   void stop_at_first_lacking();
 
-  // How many of these slots it hears.
+  bool hears_any(std::span<const std::uint64_t> slots) const;
   std::uint32_t count_heard(std::span<const std::uint64_t> slots) const;
+  // Whether it needs no global row. That is quicker to tell than to collect the packets.
+  bool has_no_shortfall(const LayerIndex& layer) const;
 
   // Takes the first copy heard of each source packet, the first local rows heard of each group that
   // lost some, and global rows if those are too few. Valid until the next call.
@@ -47,9 +49,9 @@ class Radio {
 
  private:
   std::span<const std::uint32_t> collect_sources(const LayerIndex& layer);
-  std::span<const LocalRow> collect_locals(const LayerIndex& layer, HeardLayer& heard);
-  std::span<const std::uint32_t> collect_globals(std::span<const std::uint32_t> first_slots,
-                                                 std::size_t enough);
+  std::span<const LocalRow> collect_locals(const LayerIndex& layer,
+                                           std::span<const std::uint32_t> lost);
+  std::span<const std::uint32_t> collect_globals(const LayerIndex& layer, std::size_t enough);
   const BitFlip* flip_in(std::uint32_t slot) const;
   void corrupt(PacketIn& payload, std::uint32_t bytes);
 

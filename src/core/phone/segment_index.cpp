@@ -43,7 +43,7 @@ void SegmentIndex::read(const SegmentAir& air) {
   for (std::uint32_t i = 0; i < descriptions_.size(); ++i) {
     const Description& description = descriptions_[i];
     if (description.shares_plan_with(chosen) && layer(description.layer).sources.empty()) {
-      index_layer(i);
+      index_layer(i, air);
     } else {
       dropped_.other_plan += votes_[i];
     }
@@ -93,7 +93,7 @@ const SegmentIndex::Description& SegmentIndex::most_named_plan() const {
   });
 }
 
-void SegmentIndex::index_layer(std::uint32_t description) {
+void SegmentIndex::index_layer(std::uint32_t description, const SegmentAir& air) {
   const Description& shared = descriptions_[description];
   LayerIndex& index = layer(shared.layer);
   index.content = shared.content;
@@ -118,6 +118,12 @@ void SegmentIndex::index_layer(std::uint32_t description) {
     } else {
       repairs_.push_back(entry);
     }
+  }
+  index.source_payloads.clear();
+  index.last_source_slot = 0;
+  for (const std::uint32_t slot : index.sources) {
+    index.source_payloads.push_back(slot == no_slot_ ? nullptr : air.payload(slot));
+    if (slot != no_slot_) index.last_source_slot = std::max(index.last_source_slot, slot);
   }
   index_repairs(index);
 }

@@ -37,11 +37,20 @@ struct LayerIndex {
   // Both are empty if no packet of the layer is there.
   std::vector<std::uint32_t> sources;
   std::vector<std::uint32_t> repairs;
+  std::vector<PacketIn> source_payloads;  // Of those slots.
+  std::uint32_t last_source_slot = 0;
   RepairRows rows;
   // The local rows, by group and then by row. Group g's start at local_starts[g].
   std::vector<Local> locals;
   std::vector<std::uint32_t> local_starts;
   bool has_copies = false;  // Whether any packet is in several slots.
+
+  Grouping grouping() const {
+    return {static_cast<std::uint32_t>(sources.size()), rows.parameters().groups};
+  }
+  std::span<const Local> locals_of(std::uint32_t group) const {
+    return {locals.data() + local_starts[group], locals.data() + local_starts[group + 1]};
+  }
 };
 
 class SegmentIndex {
@@ -92,7 +101,7 @@ class SegmentIndex {
   void read_header(const SegmentAir& air, std::uint32_t slot);
   std::uint32_t find_or_add(const Description& description);
   const Description& most_named_plan() const;
-  void index_layer(std::uint32_t description);
+  void index_layer(std::uint32_t description, const SegmentAir& air);
   void index_repairs(LayerIndex& index);
 
   Layering layering_;

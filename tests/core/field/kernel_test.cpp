@@ -82,13 +82,52 @@ TEST_P(Kernels, MultiplyEveryByteByEveryFactor) {
 }
 
 TEST_P(Kernels, MultiplyMatricesOfEveryShape) {
-  for (std::size_t rows = 0; rows <= 13; ++rows) {
+  for (std::size_t rows = 0; rows <= 17; ++rows) {
     for (const std::size_t inputs : {0, 1, 2, 3, 11, 12}) {
       for (const std::size_t lines : {1, 2, 3, 4, 7, 16, 22}) {
         check_product(rows, inputs, lines, 0xff, kernel().multiply);
       }
     }
   }
+}
+
+TEST_P(Kernels, AddUpTheParityOfAProduct) {
+  Random random(Stream::kCoefficients, {});
+  for (std::size_t rows = 0; rows <= 17; ++rows) {
+    for (const std::size_t lines : {1, 2, 7, 16}) {
+      const Packets in(5 + rows % 2, lines, random);
+      const Packets addends(rows + 1, lines, random);
+      const Packets factors(rows, 1, random);
+      const Packets out(rows + 1, lines, random);
+      std::vector<std::uint32_t> columns(in.bytes.size());
+      std::iota(columns.begin(), columns.end(), 0);
+      const Product product{std::span(out.pointers).first(rows),
+                            addends.pointers.data(),
+                            factors.pointers.data(),
+                            columns,
+                            in.pointers.data(),
+                            lines};
+      kernel().multiply(product);
+      std::vector<AlignedBytes> expected = out.bytes;
+      expected.back() = addends.bytes.back();
+      for (const PacketIn packet : in.pointers) add_multiple(expected.back(), 1, packet);
+      for (const PacketIn packet : product.outputs) add_multiple(expected.back(), 1, packet);
+
+      for (const PacketOut packet : out.pointers) std::fill_n(packet, lines * kCacheLine, 0xee);
+      const PacketIn addend = addends.pointers.back();
+      kernel().multiply_with_parity(product, {out.pointers.back(), {&addend, 1}});
+      ASSERT_TRUE(out.bytes == expected) << rows << " rows, " << lines << " lines";
+    }
+  }
+}
+
+TEST_P(Kernels, ExponentiateEveryByte) {
+  AlignedBytes row(256);
+  std::iota(row.begin(), row.end(), 0);
+  const PacketOut bytes = row.data();
+  kernel().exponentiate({&bytes, 1}, row.size());
+  EXPECT_EQ(row[0], 1);
+  for (std::size_t i = 1; i < row.size(); ++i) ASSERT_EQ(row[i], gf_mul(row[i - 1], 2)) << i;
 }
 
 TEST_P(Kernels, MultiplyMatricesLargeEnoughForPlanesOrTables) {

@@ -12,6 +12,7 @@ namespace {
 // Logarithms, modulo 255, of 16 points at a time. 0 and 255 are the same.
 using Logs [[gnu::vector_size(16)]] = std::uint8_t;
 constexpr std::size_t kLanes = sizeof(Logs);
+constexpr Logs kLanesInOrder{0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15};
 
 // log(a + z), with 0 for z = a. The 16 points of a vector share their high bits, so a's high bits
 // only choose among the vectors.
@@ -31,7 +32,7 @@ class LogsOfSums {
     return logs;
   }
 
-  int of(std::size_t sum) const { return table_[0][sum]; }
+  std::uint8_t of(std::size_t sum) const { return table_[0][sum]; }
 
  private:
   alignas(kCacheLine) std::array<std::array<std::uint8_t, kMaxGroupPackets>, kLanes> table_{};
@@ -57,42 +58,34 @@ void local_row(std::uint32_t row, ByteSpan factors) {
   }
 }
 
-void invert_local_rows(std::uint32_t size, std::span<const Substitution> substitutions,
-                       const PacketOut* factors) {
+void invert_local_rows(const Kernel& kernel, std::uint32_t size,
+                       std::span<const Substitution> substitutions,
+                       std::span<const PacketOut> factors) {
   const std::size_t points = size + substitutions.back().row + 1;
-  alignas(kLanes) std::uint8_t weights[kMaxGroupPackets];
+  Logs weights[kMaxGroupPackets / kLanes];
   for (std::size_t z = 0; z < points; z += kLanes) {
-    Logs weight = kLogs(size, z);
+    const Logs is_row =
+        Logs(kLanesInOrder + static_cast<std::uint8_t>(z) >= static_cast<std::uint8_t>(size));
+    Logs above = (kLogs(size, z) & ~is_row) | (kLogs.of(size) & is_row);
+    Logs below = kLogs(0, z) & is_row;
     for (const auto [place, row] : substitutions) {
-      weight = times(weight, over(kLogs(place, z), kLogs(size + row, z)));
+      above = times(above, kLogs(place, z));
+      below = times(below, kLogs(size + row, z));
     }
-    std::memcpy(&weights[z], &weight, kLanes);
+    weights[z / kLanes] = over(above, below);
   }
-  // A row's point was scaled as a source's above.
-  std::uint8_t row_weights[kMaxGroupPackets];
-  for (std::size_t i = 0; i < substitutions.size(); ++i) {
-    const std::size_t x = size + substitutions[i].row;
-    row_weights[i] =
-        (weights[x] + kLogs.of(size) + 2 * gf256::kUnits - kLogs.of(x) - kLogs.of(size ^ x)) %
-        gf256::kUnits;
-  }
-
-  for (const Substitution lost : substitutions) {
-    const PacketOut out = *factors++;
-    const std::uint8_t own = weights[lost.place];
-    for (std::size_t z = 0; z < size; z += kLanes) {
-      Logs weight;
-      std::memcpy(&weight, &weights[z], kLanes);
-      const Logs logs = over(weight, times(kLogs(lost.place, z), Logs{} + own));
-      std::memcpy(out + z, &logs, kLanes);
-    }
-    for (std::size_t z = 0; z < size; ++z) out[z] = gf256::kLog.power[out[z]];
-    for (std::size_t i = 0; i < substitutions.size(); ++i) {
-      const auto [place, row] = substitutions[i];
-      const unsigned below = own + kLogs.of(lost.place ^ (size + row));
-      out[place] = gf256::kLog.power[(row_weights[i] + 2 * gf256::kUnits - below) % gf256::kUnits];
+  for (std::size_t i = 0; i < factors.size(); ++i) {
+    const std::size_t lost = substitutions[i].place;
+    const Logs own = Logs{} + reinterpret_cast<const std::uint8_t*>(weights)[lost];
+    for (std::size_t z = 0; z < points; z += kLanes) {
+      const Logs logs = over(weights[z / kLanes], times(kLogs(lost, z), own));
+      std::memcpy(factors[i] + z, &logs, kLanes);
     }
   }
+  for (const auto [place, row] : substitutions) {
+    for (const PacketOut logs : factors) logs[place] = logs[size + row];
+  }
+  kernel.exponentiate(factors, size);
 }
 
 }  // namespace layercast::inline coding

@@ -32,10 +32,11 @@ struct Substitution {
   std::uint8_t row;
 };
 
-// Writes for each substitution the `size` factors that give its lost packet from the group's
-// packets, where each lost one is replaced by its row's packet. The rows must be in rising order.
-// Each of `factors` is a whole number of cache lines.
-void invert_local_rows(std::uint32_t size, std::span<const Substitution> substitutions,
-                       const PacketOut* factors);
+// Writes for each of the first few substitutions the `size` factors that give its lost packet from
+// the group's packets, where each lost one is replaced by its row's packet. The rows must be in
+// rising order. Each of `factors` starts on a cache line, and has room for kMaxGroupPackets.
+void invert_local_rows(const Kernel& kernel, std::uint32_t size,
+                       std::span<const Substitution> substitutions,
+                       std::span<const PacketOut> factors);
 
 }  // namespace layercast::inline coding

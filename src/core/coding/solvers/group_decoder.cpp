@@ -2,85 +2,94 @@
 
 #include <algorithm>
 #include <array>
-#include <numeric>
 
 namespace layercast::inline coding {
+namespace {
+
+// A group has at least as many source packets as it has rows that stand in for them.
+constexpr std::size_t kMostCovered = kMaxGroupPackets / 2;
+
+}  // namespace
 
 void GroupDecoder::decode(RepairRows& rows) {
   const HeardLayer& heard = context_.heard;
-  const Grouping grouping(heard.sources.size(), rows.parameters().groups);
-  find_damage(grouping);
+  grouping_ = Grouping(heard.sources.size(), rows.parameters().groups);
+  find_short_groups();
   context_.work.rank += heard.lost.size() - uncovered_.size();
-  const PacketOut* factors = factors_.take(heard.lost.size(), lines_of(grouping.size(0))).data();
-  for (const Damage& group : damage_) find_factors(group, factors + group.first_lost);
   if (!uncovered_.empty()) invert_globals(rows);
   if (!context_.has_full_rank()) return;
 
-  if (zeros_.size() < heard.lines * kCacheLine) {
-    zeros_.resize(heard.lines * kCacheLine);
-    zero_packets_.assign(kMaxGroupPackets, zeros_.data());
+  make_room();
+  for (std::uint32_t i = 0; i < heard.lost.size();) {
+    const Damage group = damage_from(i);
+    recover_covered(group);
+    i += group.lost;
   }
-  if (every_column_.size() < heard.sources.size()) {
-    every_column_.resize(heard.sources.size());
-    std::iota(every_column_.begin(), every_column_.end(), 0);
-  }
-  recovered_ = context_.recovered->take(heard.lost.size(), heard.lines);
-  for (const Damage& group : damage_) recover_covered(group);
   if (uncovered_.empty()) return;
   recover_uncovered(rows);
-  for (const Damage& group : damage_) add_shares(group);
+  for (const Damage& group : short_groups_) add_shares(group);
 }
 
-void GroupDecoder::find_damage(const Grouping& grouping) {
+GroupDecoder::Damage GroupDecoder::damage_from(std::uint32_t first_lost) const {
   const HeardLayer& heard = context_.heard;
-  damage_.clear();
-  uncovered_.clear();
-  for (std::uint32_t i = 0; i < heard.lost.size();) {
-    const std::uint32_t number = grouping.group_of(heard.lost[i]);
-    Damage group{grouping.first(number), grouping.size(number), i, 0, 0};
-    for (; i < heard.lost.size() && heard.lost[i] < group.first + group.size; ++i) {
-      ++group.lost;
-      if (heard.locals[i].payload != nullptr) {
-        ++group.covered;
-      } else {
-        uncovered_.push_back(heard.lost[i]);
-      }
-    }
-    damage_.push_back(group);
+  const std::uint32_t number = grouping_.group_of(heard.lost[first_lost]);
+  Damage group{grouping_.first(number), grouping_.size(number), first_lost, 0, 0};
+  const std::uint32_t end = group.first + group.size;
+  for (std::uint32_t i = first_lost; i < heard.lost.size() && heard.lost[i] < end; ++i) {
+    ++group.lost;
+    group.covered += heard.locals[i].payload != nullptr;
   }
+  return group;
 }
 
-void GroupDecoder::find_factors(const Damage& group, const PacketOut* factors) {
-  if (group.covered == 0 || group.size == 1) return;
+const PacketOut* GroupDecoder::factors_of(const Damage& group, std::uint32_t count) {
+  if (count == 0) return nullptr;
+  if (factors_.packets().size() < count) factors_.take(count, lines_of(kMaxGroupPackets));
   const HeardLayer& heard = context_.heard;
-  std::array<Substitution, kMaxGroupPackets / 2> substitutions;
+  std::array<Substitution, kMostCovered> substitutions;
   for (std::uint32_t i = 0; i < group.covered; ++i) {
     substitutions[i] = {static_cast<std::uint8_t>(heard.lost[group.first_lost + i] - group.first),
                         heard.locals[group.first_lost + i].row};
   }
-  invert_local_rows(group.size, std::span(substitutions).first(group.covered), factors);
+  invert_local_rows(context_.kernel, group.size, std::span(substitutions).first(group.covered),
+                    factors_.packets().first(count));
+  return factors_.packets().data();
+}
+
+void GroupDecoder::find_short_groups() {
+  const HeardLayer& heard = context_.heard;
+  short_groups_.clear();
+  uncovered_.clear();
+  for (std::uint32_t i = 0; i < heard.lost.size(); ++i) {
+    if (heard.locals[i].payload != nullptr) continue;
+    const std::uint32_t first = grouping_.first(grouping_.group_of(heard.lost[i]));
+    uncovered_.push_back(heard.lost[i]);
+    if (!short_groups_.empty() && short_groups_.back().first == first) continue;
+    short_groups_.push_back(
+        damage_from(std::ranges::lower_bound(heard.lost, first) - heard.lost.begin()));
+  }
 }
 
 // Takes each uncovered packet to be a unit vector, so that every share is a row of factors.
 void GroupDecoder::invert_globals(RepairRows& rows) {
   const HeardLayer& heard = context_.heard;
   const std::size_t lines = lines_of(uncovered_.size());
-  const std::span<const PacketOut> shares = shares_.take(heard.lost.size(), lines);
+  // The room for the recovered packets is not in use yet.
+  const std::span<const PacketOut> shares = context_.recovered->take(heard.lost.size(), lines);
   columns_.clear();
   inputs_.resize(heard.sources.size());
   std::size_t earlier = 0;
-  for (const Damage& group : damage_) {
-    const std::uint32_t shortfall = group.lost - group.covered;
-    for (std::uint32_t i = 0; i < group.covered && shortfall > 0; ++i) {
-      const std::uint32_t lost = group.first_lost + i;
-      std::fill_n(shares[lost], lines * kCacheLine, 0);
-      for (std::size_t u = earlier; u < earlier + shortfall; ++u) {
-        shares[lost][u] = factors_[lost][uncovered_[u] - group.first];
-      }
-      columns_.push_back(heard.lost[lost]);
-      inputs_[heard.lost[lost]] = shares[lost];
+  for (const Damage& group : short_groups_) {
+    const std::size_t end = earlier + group.lost - group.covered;
+    const PacketOut* factors = factors_of(group, group.covered);
+    for (std::uint32_t i = 0; i < group.covered; ++i) {
+      const PacketOut share = shares[group.first_lost + i];
+      std::fill_n(share, lines * kCacheLine, 0);
+      for (std::size_t u = earlier; u < end; ++u)
+        share[u] = factors[i][uncovered_[u] - group.first];
+      inputs_[columns_.emplace_back(heard.lost[group.first_lost + i])] = share;
     }
-    earlier += shortfall;
+    earlier = end;
   }
   context_.invert(uncovered_.size(), [&](std::uint32_t row, PacketOut equation) {
     const std::uint8_t* factors = rows.dense(row);
@@ -91,23 +100,44 @@ void GroupDecoder::invert_globals(RepairRows& rows) {
   });
 }
 
+void GroupDecoder::make_room() {
+  const HeardLayer& heard = context_.heard;
+  if (zeros_.size() < heard.lines * kCacheLine) {
+    zeros_.resize(heard.lines * kCacheLine);
+    zero_packets_.assign(kMostCovered, zeros_.data());
+  }
+  while (every_column_.size() < heard.sources.size()) every_column_.push_back(every_column_.size());
+  recovered_ = context_.recovered->take(heard.lost.size(), heard.lines);
+}
+
 void GroupDecoder::recover_covered(const Damage& group) {
   const HeardLayer& heard = context_.heard;
-  const std::uint32_t first = group.first_lost;
-  for (std::uint32_t i = first; i < first + group.lost; ++i) {
-    heard.sources[heard.lost[i]] =
-        i < first + group.covered ? heard.locals[i].payload : zeros_.data();
-  }
+  const std::uint32_t* lost = &heard.lost[group.first_lost];
+  const LocalRow* locals = &heard.locals[group.first_lost];
+  std::array<PacketIn, kMostCovered> rows;
+  for (std::uint32_t i = 0; i < group.covered; ++i)
+    heard.sources[lost[i]] = rows[i] = locals[i].payload;
+  for (std::uint32_t i = group.covered; i < group.lost; ++i) heard.sources[lost[i]] = zeros_.data();
   if (group.covered == 0 || group.size == 1) return;  // A lone packet's local rows are copies.
-  context_.multiply({.outputs = recovered_.subspan(first, group.covered),
-                     .addends = zero_packets_.data(),
-                     .rows = &factors_.packets()[first],
-                     .columns = std::span(every_column_).first(group.size),
-                     .inputs = &heard.sources[group.first],
-                     .lines = heard.lines});
-  for (std::uint32_t i = first; i < first + group.covered; ++i) {
-    heard.sources[heard.lost[i]] = recovered_[i];
+
+  // Row 0 is the sum of the group, so it gives the last packet by additions alone.
+  const bool has_parity = locals[0].row == 0;
+  const std::span<const PacketOut> outputs = recovered_.subspan(group.first_lost, group.covered);
+  const Product product{.outputs = outputs.first(group.covered - has_parity),
+                        .addends = zero_packets_.data(),
+                        .rows = factors_of(group, group.covered - has_parity),
+                        .columns = std::span(every_column_).first(group.size),
+                        .inputs = &heard.sources[group.first],
+                        .lines = heard.lines};
+  if (has_parity) {
+    // The other rows are inputs but no part of that sum. Adding them once more cancels them.
+    context_.kernel.multiply_with_parity(
+        product, {outputs.back(), std::span(rows).subspan(1, group.covered - 1)});
+    context_.work.multiply_adds += group.covered * group.size;
+  } else {
+    context_.multiply(product);
   }
+  for (std::uint32_t i = 0; i < group.covered; ++i) heard.sources[lost[i]] = outputs[i];
 }
 
 void GroupDecoder::recover_uncovered(RepairRows& rows) {
@@ -136,7 +166,7 @@ void GroupDecoder::recover_uncovered(RepairRows& rows) {
 }
 
 void GroupDecoder::add_shares(const Damage& group) {
-  if (group.covered == 0 || group.covered == group.lost) return;
+  if (group.covered == 0) return;
   const HeardLayer& heard = context_.heard;
   columns_.clear();
   for (std::uint32_t i = group.covered; i < group.lost; ++i) {
@@ -144,7 +174,7 @@ void GroupDecoder::add_shares(const Damage& group) {
   }
   context_.multiply({.outputs = recovered_.subspan(group.first_lost, group.covered),
                      .addends = &recovered_[group.first_lost],
-                     .rows = &factors_.packets()[group.first_lost],
+                     .rows = factors_of(group, group.covered),
                      .columns = columns_,
                      .inputs = &heard.sources[group.first],
                      .lines = heard.lines});

@@ -36,19 +36,22 @@ class GroupDecoder {
     std::uint32_t covered;  // Local rows stand in for this many, the first of those lost.
   };
 
-  void find_damage(const Grouping& grouping);
-  void find_factors(const Damage& group, const PacketOut* factors);
+  Damage damage_from(std::uint32_t first_lost) const;
+  // For the first `count` of the covered packets. Valid until the next call.
+  const PacketOut* factors_of(const Damage& group, std::uint32_t count);
+  void find_short_groups();
   void invert_globals(RepairRows& rows);
+  void make_room();
   void recover_covered(const Damage& group);
   void recover_uncovered(RepairRows& rows);
   void add_shares(const Damage& group);
 
   DecodeContext& context_;
-  std::vector<Damage> damage_;
+  Grouping grouping_{0, 1};
+  std::vector<Damage> short_groups_;
   std::vector<std::uint32_t> uncovered_;  // Their columns.
   std::span<const PacketOut> recovered_;  // For each lost packet.
-  PacketBuffer factors_;                  // The same.
-  PacketBuffer shares_;
+  PacketBuffer factors_;
   AlignedBytes zeros_;
   std::vector<PacketIn> zero_packets_;
   std::vector<std::uint32_t> every_column_;

@@ -12,11 +12,13 @@ constexpr Kernel make_kernel(std::string_view name, decltype(Kernel::multiply) m
   return {
       .name = name,
       .multiply = multiply,
+      .multiply_with_parity = Loops::multiply_with_parity,
       .multiply_binary = [](const Product& product) { multiply_by_patterns(product, Loops::add); },
       .combine = Loops::combine,
       .add = Loops::add,
       .eliminate = Loops::eliminate,
       .pick = Loops::pick,
+      .exponentiate = Loops::exponentiate,
       .hash = HashLoop<Isa>::hash,
   };
 }

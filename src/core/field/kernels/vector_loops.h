@@ -9,15 +9,18 @@
 //   Factor, factor(byte)        a factor made ready to multiply many vectors
 //   times(operand, factor)
 //   add(a, b, c)                a ^ b ^ c
-//   kTileRows, kTileVectors     the block of outputs that multiply() keeps in registers
-//   kRowVectors                 the same for one output alone
+//   kTileRows                   the most outputs that multiply() keeps in registers at a time
+//   tile_vectors(rows)          how many vectors of each, given their number with any parity
+//   kRowVectors                 the same for the one output of combine()
 //   kPairsInputs                whether add() is one instruction, so that inputs go two at a time
 #pragma once
 
 #include <bit>
 #include <cstring>
+#include <utility>
 
 #include "core/base/bytes.h"
+#include "core/field/gf256.h"
 #include "core/field/kernel.h"
 
 #define LAYERCAST_INLINE LAYERCAST_TARGET [[gnu::always_inline]] inline
@@ -40,7 +43,11 @@ class VectorLoops {
   LAYERCAST_INLINE static void store(void* to, Vector vector) { std::memcpy(to, &vector, kWidth); }
 
   LAYERCAST_TARGET static void multiply(const Product& product) {
-    multiply_rows<Isa::kTileRows>(product, 0);
+    multiply_in_tiles(product, nullptr);
+  }
+
+  LAYERCAST_TARGET static void multiply_with_parity(const Product& product, const Parity& parity) {
+    multiply_in_tiles(product, &parity);
   }
 
   LAYERCAST_TARGET static void combine(PacketOut output, std::span<const Term> terms,
@@ -72,60 +79,98 @@ class VectorLoops {
     }
   }
 
+  static void exponentiate(std::span<const PacketOut> rows, std::size_t count) {
+    for (const PacketOut row : rows) {
+      for (std::size_t i = 0; i < count; ++i) row[i] = gf256::kLog.power[row[i]];
+    }
+  }
+
  private:
   // The next width of strip to try: whole lines, in steps that leave few strips.
   static constexpr std::size_t narrower(std::size_t vectors) {
     return vectors > 4 ? vectors / 2 : vectors - kCacheLine / kWidth;
   }
 
-  // Covers the outputs from `row` on with tiles of this many rows, then a lower one.
-  template <std::size_t kRows>
-  LAYERCAST_INLINE static void multiply_rows(const Product& product, std::size_t row) {
-    constexpr std::size_t kVectors = kRows == 1 ? Isa::kRowVectors / 2 : Isa::kTileVectors;
-    for (; row + kRows <= product.outputs.size(); row += kRows) {
-      multiply_strips<kRows, kVectors>(product, row, 0);
+  // Some outputs of a product. With a parity they are its last.
+  struct Tile {
+    const Product& product;
+    std::size_t first_row;
+    const Parity* parity;
+  };
+
+  // The tiles are of nearly equal height, since a low one waits for its loads.
+  LAYERCAST_INLINE static void multiply_in_tiles(const Product& product, const Parity* parity) {
+    static constexpr auto kByHeight = []<std::size_t... kLess>(std::index_sequence<kLess...>) {
+      return std::array{std::array{&multiply_tile<kLess + 1, false>...},
+                        std::array{&multiply_tile<kLess, true>...}};
     }
-    if constexpr (kRows > 1) multiply_rows<kRows - 1>(product, row);
+    (std::make_index_sequence<Isa::kTileRows>());
+    const std::size_t rows = product.outputs.size() + (parity != nullptr);
+    for (std::size_t row = 0; row < rows;) {
+      const std::size_t left = rows - row;
+      const std::size_t height = left <= Isa::kTileRows      ? left
+                                 : left < 2 * Isa::kTileRows ? left / 2
+                                                             : Isa::kTileRows;
+      kByHeight[parity != nullptr && height == left][height - 1]({product, row, parity});
+      row += height;
+    }
+  }
+
+  template <std::size_t kRows, bool kParity>
+  LAYERCAST_TARGET static void multiply_tile(const Tile& tile) {
+    multiply_strips<kRows, kParity, Isa::tile_vectors(kRows + kParity)>(tile, 0);
   }
 
   // Covers the packets from byte `at` on with strips of this many vectors, then narrower ones.
-  template <std::size_t kRows, std::size_t kVectors>
-  LAYERCAST_TARGET static void multiply_strips(const Product& product, std::size_t row,
-                                               std::size_t at) {
-    for (; at + kVectors * kWidth <= product.lines * kCacheLine; at += kVectors * kWidth) {
-      multiply_tile<kRows, kVectors>(product, row, at);
+  template <std::size_t kRows, bool kParity, std::size_t kVectors>
+  LAYERCAST_INLINE static void multiply_strips(const Tile& tile, std::size_t at) {
+    for (; at + kVectors * kWidth <= tile.product.lines * kCacheLine; at += kVectors * kWidth) {
+      multiply_strip<kRows, kParity, kVectors>(tile, at);
     }
     if constexpr (kVectors * kWidth > kCacheLine) {
-      if (at < product.lines * kCacheLine) {
-        multiply_strips<kRows, narrower(kVectors)>(product, row, at);
-      }
+      multiply_strips<kRows, kParity, narrower(kVectors)>(tile, at);
     }
   }
 
-  template <std::size_t kRows, std::size_t kVectors>
-  LAYERCAST_INLINE static void multiply_tile(const Product& product, std::size_t first_row,
-                                             std::size_t at) {
-    Vector sums[kRows][kVectors];
-    LAYERCAST_UNROLL for (std::size_t r = 0; r < kRows; ++r) {
-      LAYERCAST_UNROLL for (std::size_t v = 0; v < kVectors; ++v) {
-        sums[r][v] = load(product.addends[first_row + r] + at + v * kWidth);
-      }
+  // The parity is the last of the sums.
+  template <std::size_t kRows, bool kParity, std::size_t kVectors>
+  LAYERCAST_INLINE static void multiply_strip(const Tile& tile, std::size_t at) {
+    const Product& product = tile.product;
+    Vector sums[kRows + kParity][kVectors] = {};
+    LAYERCAST_UNROLL for (std::size_t r = 0; r != kRows; ++r) {
+      add_strip(sums[r], product.addends[tile.first_row + r] + at);
     }
-    const std::uint8_t* const* rows = product.rows + first_row;
+    const std::uint8_t* const* rows = product.rows + tile.first_row;
     const std::uint32_t* next = product.columns.data();
     const std::uint32_t* const end = next + product.columns.size();
     if constexpr (Isa::kPairsInputs) {
-      if (product.columns.size() % 2 != 0) add_columns<1>(sums, rows, next++, product.inputs, at);
-      for (; next != end; next += 2) add_columns<2>(sums, rows, next, product.inputs, at);
+      if ((end - next) % 2 != 0) add_columns<1, kRows>(sums, rows, next++, product.inputs, at);
+      for (; next != end; next += 2) add_columns<2, kRows>(sums, rows, next, product.inputs, at);
     } else {
-      for (; next != end; ++next) add_columns<1>(sums, rows, next, product.inputs, at);
+      for (; next != end; ++next) add_columns<1, kRows>(sums, rows, next, product.inputs, at);
     }
-    LAYERCAST_UNROLL for (std::size_t r = 0; r < kRows; ++r) {
-      const PacketOut output = product.outputs[first_row + r] + at;
-      LAYERCAST_UNROLL for (std::size_t v = 0; v < kVectors; ++v) {
-        store(output + v * kWidth, sums[r][v]);
+    LAYERCAST_UNROLL for (std::size_t r = 0; r != kRows; ++r) {
+      store_strip(product.outputs[tile.first_row + r] + at, sums[r]);
+      if constexpr (kParity) {
+        LAYERCAST_UNROLL for (std::size_t v = 0; v < kVectors; ++v) sums[kRows][v] ^= sums[r][v];
       }
     }
+    if constexpr (kParity) {
+      for (const PacketIn packet : product.outputs.first(tile.first_row))
+        add_strip(sums[kRows], packet + at);
+      for (const PacketIn packet : tile.parity->addends) add_strip(sums[kRows], packet + at);
+      store_strip(tile.parity->output + at, sums[kRows]);
+    }
+  }
+
+  template <std::size_t kVectors>
+  LAYERCAST_INLINE static void add_strip(Vector (&sums)[kVectors], PacketIn from) {
+    LAYERCAST_UNROLL for (std::size_t v = 0; v < kVectors; ++v) sums[v] ^= load(from + v * kWidth);
+  }
+
+  template <std::size_t kVectors>
+  LAYERCAST_INLINE static void store_strip(PacketOut to, const Vector (&sums)[kVectors]) {
+    LAYERCAST_UNROLL for (std::size_t v = 0; v < kVectors; ++v) store(to + v * kWidth, sums[v]);
   }
 
   // Hides the sum from the compiler, which would otherwise keep `at` plus each vector's offset in
@@ -136,9 +181,9 @@ class VectorLoops {
     return packet;
   }
 
-  // Adds one or two inputs to every row of a tile.
-  template <std::size_t kCount, std::size_t kRows, std::size_t kVectors>
-  LAYERCAST_INLINE static void add_columns(Vector (&sums)[kRows][kVectors],
+  // Adds one or two inputs to every row of a tile, and to the parity after them if there is one.
+  template <std::size_t kCount, std::size_t kRows, std::size_t kSums, std::size_t kVectors>
+  LAYERCAST_INLINE static void add_columns(Vector (&sums)[kSums][kVectors],
                                            const std::uint8_t* const* rows,
                                            const std::uint32_t* columns, const PacketIn* inputs,
                                            std::size_t at) {
@@ -149,10 +194,13 @@ class VectorLoops {
     typename Isa::Operand of_first[kVectors];
     typename Isa::Operand of_last[kVectors];
     LAYERCAST_UNROLL for (std::size_t v = 0; v < kVectors; ++v) {
-      of_first[v] = Isa::operand(load(from_first + v * kWidth));
-      of_last[v] = Isa::operand(load(from_last + v * kWidth));
+      const Vector in_first = load(from_first + v * kWidth);
+      const Vector in_last = load(from_last + v * kWidth);
+      if constexpr (kSums > kRows) accumulate<kCount>(sums[kRows][v], in_first, in_last);
+      of_first[v] = Isa::operand(in_first);
+      of_last[v] = Isa::operand(in_last);
     }
-    LAYERCAST_UNROLL for (std::size_t r = 0; r < kRows; ++r) {
+    LAYERCAST_UNROLL for (std::size_t r = 0; r != kRows; ++r) {
       const auto for_first = Isa::factor(rows[r][first]);
       const auto for_last = Isa::factor(rows[r][last]);
       LAYERCAST_UNROLL for (std::size_t v = 0; v < kVectors; ++v) {

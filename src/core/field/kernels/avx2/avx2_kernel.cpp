@@ -43,9 +43,12 @@ struct Avx2 {
   using Operand = Nibbles;
   using Factor = Nibbles;
   static constexpr std::size_t kTileRows = 4;
-  static constexpr std::size_t kTileVectors = 2;
   static constexpr std::size_t kRowVectors = 8;
   static constexpr bool kPairsInputs = false;
+
+  static constexpr std::size_t tile_vectors(std::size_t rows) {
+    return rows == 1 ? 8 : rows == 2 ? 4 : 2;
+  }
 
   LAYERCAST_INLINE static Operand operand(Vector vector) {
     constexpr std::uint64_t kLowNibbles = 0x0f0f0f0f0f0f0f0f;

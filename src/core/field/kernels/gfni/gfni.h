@@ -4,7 +4,8 @@
 
 #include <immintrin.h>
 
-#define LAYERCAST_TARGET [[gnu::target("gfni,avx512f,avx512bw,avx512dq,avx512vbmi2,popcnt")]]
+#define LAYERCAST_TARGET \
+  [[gnu::target("gfni,avx512f,avx512bw,avx512dq,avx512vbmi,avx512vbmi2,popcnt")]]
 #include "core/field/gf256.h"
 #include "core/field/kernels/vector_loops.h"
 
@@ -28,10 +29,13 @@ struct Gfni {
   using Vector [[gnu::vector_size(64)]] = std::uint64_t;
   using Operand = __m512i;
   using Factor = __m512i;
-  static constexpr std::size_t kTileRows = 4;
-  static constexpr std::size_t kTileVectors = 4;
+  static constexpr std::size_t kTileRows = 8;
   static constexpr std::size_t kRowVectors = 16;
   static constexpr bool kPairsInputs = true;
+
+  static constexpr std::size_t tile_vectors(std::size_t rows) {
+    return rows == 1 ? 8 : rows <= 5 ? 4 : 2;
+  }
 
   LAYERCAST_INLINE static Operand operand(Vector vector) { return Operand(vector); }
 
