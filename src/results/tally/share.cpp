@@ -10,6 +10,9 @@ namespace {
 // The normal distribution's 97.5% point.
 constexpr double kZ = 1.959964;
 
+// How many times larger than the clumps of misses that a run has met the next may be.
+constexpr double kUnseenClump = 2;
+
 // The same point of Student's t. Past the table, Abramowitz and Stegun's series 26.7.5.
 double student_t(std::uint64_t degrees) {
   constexpr std::array kFirst{12.706, 4.303, 3.182, 2.776};
@@ -110,7 +113,10 @@ ShareInterval ShareSample::interval_of_closed() const {
 
   ShareInterval interval = wilson(p, weight);
   if (correlation_.unseen_segments > 0 && p > 0) {
-    const double clump = correlation_.unseen_segments / static_cast<double>(segments_.count);
+    // A brief fade can cost far more outcomes than it takes air time. The clumps seen show that.
+    const double seen = binomial > 0 ? in_time / binomial / outcomes : 0;
+    const double clump = std::max(
+        correlation_.unseen_segments / static_cast<double>(segments_.count), kUnseenClump * seen);
     const double reach = clumped_reach(p, weight * p * (1 - p), kZ * kZ * clump);
     interval.low = std::clamp(p - reach, 0.0, interval.low);
   }
