@@ -64,8 +64,8 @@ TEST(RunSettings, KeepModesEventsSharedFadesAndWhatThePlannerAssumed) {
                         "shared_fades={loss=0.01,burst_ms=400}",
                         "group.concourse.shared_fades={loss=0.05,burst_ms=300}",
                         "group.concourse.mode_loss.fast=[0.3,0.9]",
-                        "event={at_s=1,for_s=2,group='concourse',gilbert_elliott={p=0.1,r=0.2,step_"
-                        "ms=10}}"},
+                        "event={at_s=1,for_s=2,group='concourse'}",
+                        "event.gilbert_elliott={p=0.1,r=0.2,step_ms=10}"},
            .freeze = true})
           .scenario;
   settings.scenario.spread_edge = 12;

@@ -37,9 +37,8 @@ Group read_group(const Setting& document, const Setting& table, const Scenario& 
 
 // In order, and each once.
 std::vector<std::size_t> read_group_list(const Setting& list, const std::vector<Group>& groups) {
-  std::vector<std::string_view> names;
-  for (const Group& group : groups) names.emplace_back(group.name);
-  names.emplace_back("*");
+  std::vector<std::string_view> names(groups.size() + 1, "*");
+  std::ranges::transform(groups, names.begin(), &Group::name);
   std::vector<bool> named(names.size());
   for (const Setting& name : list.list(kMaxGroups)) named[name.choice(names)] = true;
   std::vector<std::size_t> indices;

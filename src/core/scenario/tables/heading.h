@@ -8,9 +8,6 @@
 
 namespace layercast::inline scenario {
 
-inline constexpr std::string_view kLostWords =
-    "lost loss dropped drop drops missing missed timeout";
-inline constexpr std::string_view kReceivedWords = "received recv rcvd rx ok success delivered";
 // Of sizes and rates that are not bytes.
 inline constexpr std::string_view kOtherUnits =
     "kb kib kbyte kbytes kilobytes mb mib mbyte mbytes megabytes gb bit bits kbit kbits kilobits "

@@ -112,8 +112,7 @@ std::vector<std::uint8_t> losses_from(std::span<const Arrival> arrivals, SentRan
       (!sent.count && count.lowest - first > kMaxDropout)) {
     table.refuse(fmt::format("its numbers start at {}, which is far from `first`", count.origin));
   }
-  if (end - first > kMaxTracePackets)
-    table.refuse("passes the limit of " + counted(kMaxTracePackets, "packet"));
+  table.check_limit(end - first, kMaxTracePackets, "packet");
 
   std::vector<std::uint8_t> lost(end - first, 1);
   std::size_t reordered = 0;
@@ -128,7 +127,10 @@ std::vector<std::uint8_t> losses_from(std::span<const Arrival> arrivals, SentRan
       ++outside;
       continue;
     }
-    if (place < before) stepped_back = i, repeats_in_a_row = 0;
+    if (place < before) {
+      stepped_back = i;
+      repeats_in_a_row = 0;
+    }
     if (std::exchange(lost[place - first], 0) == 1) {
       reordered += place < before && before < end;
       continue;

@@ -115,15 +115,11 @@ Columns unnumbered_layers(const Table& table, const Columns& segments) {
 
 std::vector<LayerSizes> read_sizes_table(const Table& table, std::vector<std::string>& notes) {
   if (table.rows() == 0) table.refuse("is empty");
-  if (table.rows() > kMaxSizeRows)
-    table.refuse("passes the limit of " + counted(kMaxSizeRows, "row"));
+  table.check_limit(table.rows(), kMaxSizeRows, "row");
   Columns layers = numbered_layers(table);
   const Columns segments = segment_column(table, layers);
   if (layers.empty()) layers = unnumbered_layers(table, segments);
-  if (layers.size() > kMaxLayers) {
-    table.refuse("has " + counted(layers.size(), "layer") + ", and the limit is " +
-                 std::to_string(kMaxLayers));
-  }
+  table.check_limit(layers.size(), kMaxLayers, "layer");
 
   std::vector<LayerSizes> sizes(table.rows());
   for (std::size_t row = 0; row < table.rows(); ++row) {

@@ -94,7 +94,7 @@ char Table::separator_of(std::string_view text) {
     }
     return sum;
   };
-  return std::ranges::max({';', '\t', '|', ',', ' '}, {}, score);
+  return std::ranges::max(std::string_view(";\t|, "), {}, score);
 }
 
 std::uint32_t Table::split() {
@@ -138,10 +138,8 @@ std::uint32_t Table::split() {
       if (csv_parse(&parser, part.data(), part.size(), on_cell, on_row, this) < part.size())
         throw std::bad_alloc();
     }
-    if (cell_starts_.size() > kMaxTableCells || rows() > kMaxTableRows) {
-      refuse("passes the limit of " + counted(kMaxTableRows, "row") + " or " +
-             counted(kMaxTableCells, "cell"));
-    }
+    check_limit(rows(), kMaxTableRows, "row");
+    check_limit(cell_starts_.size(), kMaxTableCells, "cell");
   }
   if (!in_row()) return 0;
   rows_.back().end = static_cast<std::uint32_t>(cell_starts_.size() - 1);
@@ -203,8 +201,7 @@ std::string_view Table::heading(std::size_t column) const {
 }
 
 Columns Table::columns_where(const std::function<bool(std::size_t)>& test) const {
-  if (width_ > kMaxTableColumns)
-    refuse("passes the limit of " + counted(kMaxTableColumns, "column"));
+  check_limit(width_, kMaxTableColumns, "column");
   Columns columns;
   for (std::size_t column = 0; column < width_; ++column) {
     if (test(column)) columns.push_back(column);
@@ -226,6 +223,10 @@ std::string Table::describe(const Columns& columns) const {
     if (!heading(column).empty()) text += " (" + in_quotes(heading(column)) + ")";
   }
   return text;
+}
+
+void Table::check_limit(std::uint64_t count, std::uint64_t limit, std::string_view noun) const {
+  if (count > limit) refuse("passes the limit of " + counted(limit, noun));
 }
 
 void Table::refuse(const std::string& cause) const { throw BadInput(file_ + ": " + cause); }

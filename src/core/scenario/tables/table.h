@@ -43,7 +43,11 @@ class Table {
   std::size_t count(std::size_t column, const std::function<bool(std::string_view)>& test) const;
   // Such as `column 2` or `columns 1 ("seq"), 2 ("rssi")`.
   std::string describe(const Columns& columns) const;
+  std::string describe() const {
+    return describe(columns_where([](auto) { return true; }));
+  }
 
+  void check_limit(std::uint64_t count, std::uint64_t limit, std::string_view noun) const;
   [[noreturn]] void refuse(const std::string& cause) const;
   [[noreturn]] void refuse(std::size_t row, const std::string& cause) const;
 

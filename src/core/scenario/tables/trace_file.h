@@ -25,9 +25,9 @@ struct TraceOptions {
 };
 
 struct TraceFile {
-  std::vector<std::uint8_t> lost;  // 1 for each packet lost. Never empty.
-  std::size_t intervals = 0;       // One for each packet, or for each row of counts.
-  std::string column;              // What was read, in words.
+  std::vector<std::uint8_t> lost;       // 1 for each packet lost. Never empty.
+  std::string column;                   // What was read, in words.
+  std::size_t intervals = lost.size();  // Or the rows of counts.
 };
 
 // Reads the column that the options name, or the only one that can be meant, and adds to `notes`

@@ -144,6 +144,7 @@ TEST_F(Traces, ASenderThatStartsAgainIsRefusedWithItsLine) {
 TEST_F(Traces, NumbersAreFoundInTablesAsToolsWriteThem) {
   const std::vector<std::pair<std::string, std::string>> tables{
       {"\ufeff" + arrivals("{0}\r"), "column 1"},
+      {"Packet loss at half time\n" + arrivals(), "column 1"},
       {arrivals("{0} -61"), "column 1"},
       {arrivals("5.{2:04}      id {0}       udp 1460"), "column 3"},
       {"Tribüne süd\n\nseq;rssi\n" + arrivals("{0};-61,5"), "column 1"},
