@@ -19,15 +19,16 @@ void act_on(const FeedMessage& message) {
   } else if (const auto* heartbeat = std::get_if<Heartbeat>(&message.body)) {
     Uplink uplink(0, 1, now);
     uplink.heard(uplink.links().front(), *heartbeat, now);
-    uplink.steer({0, schedule.end()}, {}, now);
-    uplink.review({}, now + std::chrono::seconds(1));
-    uplink.steer({0, schedule.end()}, {}, now + std::chrono::seconds(1));
+    const Needs needs{RangeSet({0, schedule.end()}), 50, 10};
+    uplink.steer(needs, now);
+    uplink.review(now + kSilence);
+    uplink.steer(needs, now + kSilence);
   } else if (const auto* answer = std::get_if<TimeAnswer>(&message.body)) {
     if (answer->asked > now) return;
     ClockEstimate estimate;
     estimate.learn(*answer, now);
     estimate.hold_over(now);
-    ensure(schedule.next_slot(estimate.clock()->at_most(now)) <= schedule.end());
+    ensure(schedule.next_to_send(estimate.clock()->at_most(now)) <= schedule.end());
   }
 }
 

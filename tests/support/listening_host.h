@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "cluster/feed/host_feed.h"
+#include "cluster/feed/uplink/tree.h"
 #include "support/test_cluster.h"
 
 namespace layercast {
@@ -22,18 +23,20 @@ struct ListeningHost {
 
   ListeningHost(TestCluster& cluster, std::uint32_t index)
       : node(cluster, name_of(NodeId{RoleKind::kHost, index})),
-        feed(node.context,
-             {.run_began =
-                  [this](const RunSettings& settings) {
-                    runs.push_back(settings.id);
-                    arrivals.clear();
-                    heard = {};
-                  },
-              .slot_arrived =
-                  [this](SlotNumber slot, ByteView packet) {
-                    arrivals.emplace(slot, Arrival{std::string(as_text(packet)), BootClock::now()});
-                    heard.add(Range{slot, slot + 1});
-                  }}) {}
+        feed(node.context, {.run_began =
+                                [this](const RunSettings& settings) {
+                                  runs.push_back(settings.id);
+                                  arrivals.clear();
+                                  heard = {};
+                                },
+                            .bundle_arrived =
+                                [this](Bundle bundle) {
+                                  heard.add(bundle.slots());
+                                  for (std::string& packet : bundle.packets) {
+                                    arrivals.emplace(bundle.first_slot++,
+                                                     Arrival{std::move(packet), BootClock::now()});
+                                  }
+                                }}) {}
 
   bool has(Range slots) const { return RangeSet(slots).without(heard).empty(); }
 

@@ -5,6 +5,7 @@
 #include <thread>
 #include <vector>
 
+#include "cluster/feed/protocol/message.h"
 #include "core/phone/phone.h"
 #include "core/scenario/run_settings.h"
 #include "support/made_up_segment.h"
@@ -32,6 +33,15 @@ struct SmallRun {
                  .receivers_per_host = receivers} {}
 
   // Its last slots are idle. Another seed makes another plan.
+  // Some of a segment's slots, as the feed brings them.
+  Bundle bundle(std::uint32_t segment, Range slots, std::uint64_t seed = 1) const {
+    const EncodedSegment encoded = encode(segment, seed);
+    Bundle bundle{SlotNumber{segment} * kBudget + slots.begin};
+    for (auto slot = slots.begin; slot < slots.end; ++slot)
+      bundle.packets.emplace_back(as_text(encoded.packet(slot)));
+    return bundle;
+  }
+
   EncodedSegment encode(std::uint32_t segment, std::uint64_t seed = 1) const {
     MadeUpSegment made({{640, 22}, {1280, 30}}, scenario.packet_bytes, seed);
     made.plan.run = settings.id;

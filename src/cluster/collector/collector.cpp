@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "cluster/collector/exchange.h"
+#include "cluster/collector/reporter.h"
 #include "results/storage/run_directory.h"
 
 namespace layercast::inline collector {
@@ -62,14 +63,15 @@ class Collector final : public Role {
   }
 
   void accept_giver(std::unique_ptr<Link> link) {
-    const Node* host = caller(*link, RoleKind::kHost);
-    if (host == nullptr) return turn_away(*link);
+    const Node* node = context_.layout.find(link->peer());
+    const auto writer = node != nullptr ? writer_number(*node) : std::nullopt;
+    if (!writer) return turn_away(*link);
     const auto answered = [this](const ReportMessage& answer) {
       count(answer);
       show_witnesses(answer);
     };
     callers_.push_back(std::make_unique<Taker>(
-        archive_, std::move(link), Taker::Options{.host = host->index, .answered = answered}));
+        archive_, std::move(link), Taker::Options{.host = writer, .answered = answered}));
   }
 
   void accept_taker(std::unique_ptr<Link> link) {

@@ -18,7 +18,6 @@ constexpr Duration kOfferPeriod = 2s;
 constexpr Duration kSaveRetry = 1s;
 // Small, because a collector may have to hold one delivery from every host at once.
 constexpr std::size_t kReportsPerDelivery = 256;
-constexpr int kCopiesToAcknowledge = 2;
 
 // The incarnation that no other follows. Only a damaged spool has several, and then the latest.
 std::optional<Incarnation::Previous> last_of(const std::vector<Report>& records,
@@ -42,8 +41,14 @@ std::optional<Incarnation::Previous> last_of(const std::vector<Report>& records,
 
 }  // namespace
 
+std::optional<std::uint32_t> writer_number(const Node& node) {
+  if (node.role == RoleKind::kTower) return kFirstTowerWriter + node.index;
+  return node.role == RoleKind::kHost ? std::optional(node.index) : std::nullopt;
+}
+
 Reporter::Reporter(const NodeContext& context)
     : context_(context),
+      writer_(*writer_number(context.self)),
       unacknowledged_(context.metrics.gauge("host_reports_unacknowledged",
                                             "Reports that two collectors do not hold yet")),
       failed_before_(context.failed_before),
@@ -53,22 +58,39 @@ Reporter::Reporter(const NodeContext& context)
 void Reporter::begin(RunId run, std::uint32_t first_segment) {
   run_ = run;
   incarnation_ = random_id();
-  reported_a_batch_ = false;
-  unchained_.push_back({run, context_.self.index, incarnation_, first_segment});
-  sealed_at_[{run, context_.self.index, incarnation_, kIncarnationRecord}] = BootClock::now();
+  reported_ = false;
+  unchained_.push_back({run, writer_, incarnation_, first_segment});
+  sealed_at_[{run, writer_, incarnation_, kIncarnationRecord}] = BootClock::now();
   save();
 }
 
 void Reporter::report(Batch batch) {
-  ensure(incarnation_ != 0);
   batch.run = run_;
-  batch.host = context_.self.index;
+  batch.host = writer_;
   batch.incarnation = incarnation_;
   batch.acknowledgement_times = std::exchange(acknowledgement_times_, {});
-  Report report = seal(batch);
+  submit(seal(batch));
+}
+
+void Reporter::report(SendRecord record) {
+  record.run = run_;
+  record.writer = writer_;
+  record.incarnation = incarnation_;
+  submit(seal(record));
+}
+
+Instant Reporter::heard_at(std::size_t collectors) const {
+  std::vector<Instant> instants(collectors);
+  for (const std::unique_ptr<Giver>& one : collectors_) instants.push_back(one->heard_at());
+  std::ranges::sort(instants, std::greater());
+  return instants[collectors - 1];
+}
+
+void Reporter::submit(Report report) {
+  ensure(incarnation_ != 0);
   sealed_at_[report.key] = BootClock::now();
   unsaved_[report.key] = std::move(report.bytes);
-  reported_a_batch_ = true;
+  reported_ = true;
   unacknowledged_.Set(static_cast<double>(sealed_at_.size()));
   if (spool_.trouble().empty()) save();
 }
@@ -99,7 +121,7 @@ void Reporter::save() {
 
 void Reporter::chain_next_incarnation() {
   const RunId run = unchained_.front().run;
-  const Holdings held = spool_.held().of_run(run, context_.self.index);
+  const Holdings held = spool_.held().of_run(run, writer_);
   std::vector<ReportKey> keys;
   for (const auto& [writer, segments] : held) {
     if (segments.contains(kIncarnationRecord)) {
@@ -142,7 +164,8 @@ void Reporter::save_reports() {
 void Reporter::note_acknowledgements() {
   std::erase_if(sealed_at_, [this](const auto& sealed) {
     const auto holds = [&](const auto& one) { return one->peer_holds().contains(sealed.first); };
-    if (std::ranges::count_if(collectors_, holds) < kCopiesToAcknowledge) return false;
+    if (std::cmp_less(std::ranges::count_if(collectors_, holds), kCopiesToAcknowledge))
+      return false;
     if (sealed.first.run == run_ && sealed.first.segment != kIncarnationRecord) {
       acknowledgement_times_.add(BootClock::now() - sealed.second);
     }
@@ -153,7 +176,7 @@ void Reporter::note_acknowledgements() {
 
 // Only a run that is on air yields a batch, so a stale word of an old run erases nothing.
 void Reporter::erase_old_runs() {
-  if (!reported_a_batch_) return;
+  if (!reported_) return;
   std::vector<RunId> safe;
   for (const auto& [run, holdings] : spool_.held().runs) {
     if (run == run_) continue;

@@ -1,1 +1,1 @@
-layercast_part(feed USES layercast::node layercast::results)
+layercast_part(feed USES layercast::node)

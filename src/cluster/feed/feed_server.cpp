@@ -3,29 +3,23 @@
 #include <algorithm>
 #include <set>
 
+#include "cluster/feed/timing.h"
 #include "cluster/feed/uplink/tree.h"
 #include "core/base/error.h"
 
 namespace layercast::inline feed {
 namespace {
 
-// Bundles show that a parent lives, but only a heartbeat shows a child what was skipped.
-constexpr Duration kLongestWithoutHeartbeat = std::chrono::milliseconds(200);
 constexpr std::size_t kLeastBacklogLimit = 1 << 20;
-// A fetch gets about this much at a time. Nothing paces datagrams, so they must fit a usual socket
-// buffer, and a TCP link that has been idle would hold up everything behind more.
-constexpr std::size_t kFetchBytes = 200'000;
 
 }  // namespace
 
 struct FeedServer::Child {
   std::optional<FeedLink> link;
-  bool seated = true;
+  bool seated = false;
   bool streaming = false;
   std::uint64_t answered = 0;
-  Duration promised_period{};
   Instant last_heartbeat;
-  Instant last_bundle;
   std::set<SlotNumber> sent_as_datagrams;
 
   // A bundle that is wanted a second time takes the sure way.
@@ -69,6 +63,7 @@ void FeedServer::accept(std::unique_ptr<Link> link) {
       return refused_feed_links(context_.metrics).Increment();
     }
     index = node->index;
+    children_.erase(index);  // A host that dials again has given its old link up.
   }
   Child& child = *children_.emplace(index, std::make_unique<Child>())->second;
   const auto received = [this, &child](const FeedMessage& message, std::string_view /*bytes*/) {
@@ -84,8 +79,9 @@ void FeedServer::assign_seats() {
   const bool seats_are_few = context_.self.role == RoleKind::kTower;
   std::uint32_t taken = 0;
   for (const auto& [index, child] : children_) {
-    child->seated = !index || !seats_are_few || taken++ < kTowerSeats;
-    if (index && child->seated) child->link->link().allow_datagrams();
+    const bool seated = !index || !seats_are_few || taken++ < kTowerSeats;
+    if (index && seated && !child->seated) child->link->link().allow_datagrams();
+    child->seated = seated;
   }
 }
 
@@ -100,19 +96,16 @@ void FeedServer::handle(Child& child, const FeedMessage& message) {
 
 // Half of the backlog stays free for the stream. The child asks again for the rest.
 void FeedServer::send_fetched(Child& child, const RangeSet& slots) {
-  std::size_t bytes = 0;
   for (const SlotNumber first_slot : window_.starts_among(slots)) {
-    if (bytes >= kFetchBytes || child.link->link().backlog() > backlog_limit() / 2) break;
+    if (child.link->link().backlog() > backlog_limit() / 2) break;
     ShardedMessage bundle(*window_.find(first_slot));
     child.send(first_slot, bundle);
-    bytes += bundle.message().size();
     fetched_.Increment();
   }
 }
 
 void FeedServer::publish(Range slots, std::string bytes) {
   ShardedMessage bundle(window_.add(slots, std::move(bytes)));
-  const Instant now = BootClock::now();
   for (const auto& [index, child] : children_) {
     if (!child->streaming || !child->seated) continue;
     if (child->link->link().backlog() > backlog_limit()) {
@@ -120,7 +113,6 @@ void FeedServer::publish(Range slots, std::string bytes) {
       continue;
     }
     child->send(slots.begin, bundle);
-    child->last_bundle = now;
     sent_.Increment();
   }
 }
@@ -135,17 +127,10 @@ void FeedServer::beat(Instant now) {
     child->link->tend(now);
     child->forget_before(oldest);
     streams += child->streaming && child->seated ? 1 : 0;
-    if (heartbeat_due(*child, now)) send_heartbeat(*child, now);
+    // A beat that comes a little early must not put the heartbeat off by a whole one.
+    if (now - child->last_heartbeat >= kBeat * 3 / 4) send_heartbeat(*child, now);
   }
   streams_.Set(static_cast<double>(streams));
-}
-
-bool FeedServer::heartbeat_due(const Child& child, Instant now) const {
-  const Duration period = period_for(child, now);
-  const Duration quiet = now - std::max(child.last_heartbeat, child.last_bundle);
-  // A beat that comes a little early must not put the heartbeat off by a whole period.
-  return quiet >= period * 3 / 4 || period != child.promised_period ||
-         now - child.last_heartbeat >= kLongestWithoutHeartbeat;
 }
 
 void FeedServer::set_supply(Supply supply, bool detour) {
@@ -157,19 +142,14 @@ void FeedServer::set_supply(Supply supply, bool detour) {
 }
 
 void FeedServer::send_heartbeat(Child& child, Instant now) {
-  Heartbeat heartbeat{.period = period_for(child, now), .answered = child.answered};
+  Heartbeat heartbeat{.answered = child.answered};
   if (child.seated) {
     heartbeat.supply = supply_;
     heartbeat.detour = detour_;
     heartbeat.held = window_.held();
   }
-  child.promised_period = heartbeat.period;
   child.link->send(std::move(heartbeat));
   child.last_heartbeat = now;
-}
-
-Duration FeedServer::period_for(const Child& child, Instant now) const {
-  return child.seated ? run_.beat(now) : kIdleBeat;
 }
 
 std::size_t FeedServer::backlog_limit() const {

@@ -1,6 +1,6 @@
-// The parent's end of the feed, in a tower or a host. It holds each bundle until its deadline,
-// passes new ones to the children that stream, and sends old ones to those that fetch. It never
-// waits for a child: one that falls too far behind is skipped, and fetches its holes later.
+// The parent's end of the feed, in a tower or a host. It holds each bundle while its block is on
+// air, passes new ones to the children that stream, and sends old ones to those that fetch. It
+// never waits for a child: one that falls too far behind is skipped, and fetches its holes later.
 #pragma once
 
 #include <cstddef>
@@ -31,7 +31,7 @@ class FeedServer {
   // `bytes` is a serialized bundle that is not held yet.
   void publish(Range slots, std::string bytes);
 
-  // Call it at least as often as KnownRun::beat() says.
+  // Call it at least every kBeat.
   void beat(Instant now);
 
   // Children hear of a change at once.
@@ -44,9 +44,7 @@ class FeedServer {
   void assign_seats();
   void handle(Child& child, const FeedMessage& message);
   void send_fetched(Child& child, const RangeSet& slots);
-  bool heartbeat_due(const Child& child, Instant now) const;
   void send_heartbeat(Child& child, Instant now);
-  Duration period_for(const Child& child, Instant now) const;
   std::size_t backlog_limit() const;
 
   NodeContext context_;

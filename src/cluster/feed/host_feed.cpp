@@ -9,16 +9,15 @@
 #include "cluster/feed/protocol/feed_link.h"
 #include "cluster/feed/protocol/known_run.h"
 #include "cluster/feed/uplink/awake_clock.h"
+#include "cluster/feed/uplink/uplink.h"
 #include "core/base/error.h"
 
 namespace layercast::inline feed {
 namespace {
 
-using namespace std::chrono_literals;
-
-// Longer than it takes to notice that the way to the towers is lost.
-constexpr Duration kRecent = 1s;
-constexpr Duration kEvidenceLife = 1min;
+// Nothing paces datagrams, so one fetch must fit a usual socket buffer. And on a TCP link that has
+// been idle, more would hold up everything behind it.
+constexpr std::size_t kFetchBytes = 200'000;
 
 struct RelayCounters {
   Metrics& metrics;
@@ -27,7 +26,7 @@ struct RelayCounters {
   Counter& differing =
       metrics.counter("feed_bundles_differing_total", "Bundles held already, with other bytes");
   Counter& expired =
-      metrics.counter("feed_bundles_expired_total", "Bundles dropped after their deadline");
+      metrics.counter("feed_bundles_expired_total", "Bundles dropped after their air time");
   Counter& foreign = metrics.counter("feed_bundles_foreign_total", "Bundles of another run");
   Counter& switches = metrics.counter("feed_switches_total", "Changes of the node read from");
   Counter& dials = metrics.counter("feed_candidates_total", "Nodes taken on as candidates");
@@ -43,7 +42,7 @@ class HostFeed::Relay {
         handlers_(std::move(handlers)),
         counters_{context.metrics},
         run_(context.metrics,
-             {.run_began = [this] { begin_run(); }, .time_learnt = [this] { beat_after(0s); }}),
+             {.run_began = [this] { begin_run(); }, .time_learnt = [this] { note_time_learnt(); }}),
         server_(context, run_),
         awake_(BootClock::now()),
         uplink_(context.self.index, context.layout.with_role(RoleKind::kHost).size(), awake()) {
@@ -52,6 +51,7 @@ class HostFeed::Relay {
 
   const KnownRun& run() const { return run_; }
   const Uplink& uplink() const { return uplink_; }
+  Instant heard_at() const { return heard_at_; }
 
  private:
   Instant awake() const { return awake_.read(BootClock::now()); }
@@ -59,7 +59,7 @@ class HostFeed::Relay {
   void begin_run() {
     server_.begin_run();
     uplink_.begin_run();
-    beat_after(0s);
+    beat_after({});
     handlers_.run_began(run_.fixed()->settings);
   }
 
@@ -69,22 +69,31 @@ class HostFeed::Relay {
 
   void beat() {
     const Instant now = BootClock::now();
-    awake_.mark(now, run_.beat(now));
-    uplink_.review(position(now), awake());
+    awake_.mark(now);
+    uplink_.review(awake());
     relink();
     for (auto& [id, parent] : parents_) parent.tend(now);
     steer();
     server_.beat(now);
-    beat_after(run_.beat(now));
+    beat_after(kBeat);
   }
 
-  AirPosition position(Instant now) const {
+  // A host that joins in mid-run has no use for the segments that have begun.
+  void note_time_learnt() {
+    const FeedSchedule& schedule = run_.fixed()->schedule;
+    const Duration time = run_.clock()->at_most(BootClock::now());
+    first_wanted_ =
+        schedule.first_slot_of(schedule.frame_at(time + schedule.timeline().frame_length()));
+    beat_after({});
+  }
+
+  Needs needs(Instant now) const {
     if (!run_.clock()) return {};
     const FeedSchedule& schedule = run_.fixed()->schedule;
-    const Duration time = run_.clock()->at_least(now);
-    return {.time = time,
-            .recent = {schedule.next_slot(time - kRecent), schedule.next_slot(time)},
-            .forgotten = schedule.oldest_useful(time - kEvidenceLife)};
+    const RangeSet wanted({std::max(first_wanted_, run_.oldest_useful(now)), schedule.end()});
+    return {.missing = wanted.without(server_.window().held()),
+            .long_due = schedule.next_to_send(run_.clock()->at_least(now) - kSilence),
+            .portion = schedule.slots_in(kFetchBytes)};
   }
 
   void relink() {
@@ -94,12 +103,13 @@ class HostFeed::Relay {
     for (const NodeId id : wanted) {
       if (!parents_.contains(id)) dial(id);
     }
+    for (const NodeId id : uplink_.stale_links(awake())) parents_.at(id).link().drop();
   }
 
   void dial(NodeId id) {
     FeedLink::Handlers handlers{
-        .received = [this, id](const FeedMessage& message,
-                               std::string_view bytes) { receive(id, message, bytes); },
+        .received = [this, id](FeedMessage message,
+                               std::string_view bytes) { receive(id, std::move(message), bytes); },
         .closed =
             [this, id] {
               uplink_.closed(id);
@@ -114,12 +124,12 @@ class HostFeed::Relay {
   }
 
   void steer() {
-    const Range wanted{run_.oldest_useful(BootClock::now()),
-                       run_.fixed() ? run_.fixed()->schedule.end() : 0};
     const std::optional<NodeId> before = uplink_.source();
-    for (Order& order : uplink_.steer(wanted, server_.window().held(), awake())) {
+    const SlotNumber furthest = uplink_.furthest();
+    for (Order& order : uplink_.steer(needs(BootClock::now()), awake())) {
       parents_.at(order.to).send(std::move(order.request));
     }
+    if (uplink_.furthest() > furthest) heard_at_ = BootClock::now();
     if (uplink_.source() != before) {
       spdlog::info("reading from {}", name_of(*uplink_.source()));
       counters_.switches.Increment();
@@ -127,24 +137,24 @@ class HostFeed::Relay {
     server_.set_supply(uplink_.supply(), uplink_.on_detour());
   }
 
-  void receive(NodeId from, const FeedMessage& message, std::string_view bytes) {
+  void receive(NodeId from, FeedMessage message, std::string_view bytes) {
+    if (from.is_tower()) heard_at_ = BootClock::now();
     const bool same_run = run_.fixed() && message.run == run_.id();
-    if (const auto* heartbeat = std::get_if<Heartbeat>(&message.body)) {
-      Heartbeat news = *heartbeat;
-      if (!same_run) news.held = {};
-      uplink_.heard(from, std::move(news), awake());
+    if (auto* heartbeat = std::get_if<Heartbeat>(&message.body)) {
+      if (!same_run) heartbeat->held = {};
+      uplink_.heard(from, std::move(*heartbeat), awake());
       steer();
-    } else if (const auto* bundle = std::get_if<Bundle>(&message.body)) {
+    } else if (auto* bundle = std::get_if<Bundle>(&message.body)) {
       if (!same_run) return counters_.foreign.Increment();
       if (!run_.fixed()->schedule.fits(*bundle)) throw BadInput("a bundle does not fit the run");
       uplink_.delivered(from, bundle->slots(), awake());
-      take(*bundle, bytes);
+      take(std::move(*bundle), bytes);
     } else {
       throw BadInput("a parent sent what only a child may");
     }
   }
 
-  void take(const Bundle& bundle, std::string_view bytes) {
+  void take(Bundle bundle, std::string_view bytes) {
     if (bundle.first_slot < run_.oldest_useful(BootClock::now())) {
       return counters_.expired.Increment();
     }
@@ -152,21 +162,12 @@ class HostFeed::Relay {
     if (held == nullptr) {
       counters_.received.Increment();
       server_.publish(bundle.slots(), std::string(bytes));
-      deliver(bundle, nullptr);
     } else if (*held == bytes) {
-      counters_.repeated.Increment();
+      return counters_.repeated.Increment();
     } else {
       counters_.differing.Increment();
-      const FeedMessage earlier = parse_feed_message(*held);
-      deliver(bundle, &std::get<Bundle>(earlier.body));
     }
-  }
-
-  void deliver(const Bundle& bundle, const Bundle* earlier) const {
-    for (std::size_t i = 0; i < bundle.packets.size(); ++i) {
-      if (earlier != nullptr && earlier->packets[i] == bundle.packets[i]) continue;
-      handlers_.slot_arrived(bundle.first_slot + i, as_bytes(bundle.packets[i]));
-    }
+    handlers_.bundle_arrived(std::move(bundle));
   }
 
   NodeContext context_;
@@ -177,6 +178,8 @@ class HostFeed::Relay {
   AwakeClock awake_;
   Uplink uplink_;
   std::map<NodeId, FeedLink> parents_;
+  SlotNumber first_wanted_ = 0;
+  Instant heard_at_;
   Subscription timer_;
 };
 
@@ -191,10 +194,6 @@ bool HostFeed::ready() const {
 
 std::optional<RunClock> HostFeed::clock() const { return relay_->run().clock(); }
 
-FeedEvidence HostFeed::evidence(const RangeSet& missing) const {
-  return relay_->uplink().evidence(missing);
-}
-
-std::vector<Outage> HostFeed::outages() const { return relay_->uplink().outages(); }
+Instant HostFeed::heard_at() const { return relay_->heard_at(); }
 
 }  // namespace layercast::inline feed

@@ -4,14 +4,10 @@
 #include <functional>
 #include <memory>
 #include <optional>
-#include <vector>
 
 #include "cluster/feed/clock/run_clock.h"
 #include "cluster/feed/protocol/message.h"
-#include "cluster/feed/uplink/uplink.h"
 #include "cluster/node/role.h"
-#include "core/base/bytes.h"
-#include "core/base/ranges.h"
 #include "core/scenario/run_settings.h"
 
 namespace layercast::inline feed {
@@ -20,9 +16,9 @@ namespace layercast::inline feed {
 struct FeedHandlers {
   // The cluster has a run, or a newer one. All that follows belongs to it.
   std::function<void(const RunSettings& settings)> run_began;
-  // Once for each slot, in any order, and once more for each copy with other bytes. An idle
-  // slot's packet is empty, and any other has the run's length.
-  std::function<void(SlotNumber slot, ByteView packet)> slot_arrived;
+  // Once for each bundle, in any order and mostly well before its air time, and once more for each
+  // copy with other bytes. It fits the run's schedule.
+  std::function<void(Bundle bundle)> bundle_arrived;
 };
 
 class HostFeed {
@@ -36,9 +32,8 @@ class HostFeed {
   // Nothing until the run time is learnt. After that it lasts, with or without links.
   std::optional<RunClock> clock() const;
 
-  // As Uplink's, for slots whose deadline passed less than a minute ago.
-  FeedEvidence evidence(const RangeSet& missing) const;
-  std::vector<Outage> outages() const;
+  // When it last heard from a tower, or of newer slots from a relay.
+  Instant heard_at() const;
 
  private:
   class Relay;

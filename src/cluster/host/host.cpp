@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <array>
 #include <cerrno>
 #include <optional>
@@ -40,9 +41,9 @@ class Host final : public Role {
       : context_(context),
         reporter_(context),
         feed_(context, {.run_began = [this](const RunSettings& settings) { set_up(settings); },
-                        .slot_arrived =
-                            [this](SlotNumber slot, ByteView packet) {
-                              if (run_) run_->slot_arrived(slot, packet);
+                        .bundle_arrived =
+                            [this](Bundle bundle) {
+                              if (run_) run_->bundle_arrived(std::move(bundle));
                             }}) {}
 
   RoleStatus status() const override {
@@ -72,8 +73,9 @@ class Host final : public Role {
   HostRunHandlers handlers() {
     return {
         .clock = [this] { return feed_.clock(); },
-        .feed = {.evidence = [this](const RangeSet& missing) { return feed_.evidence(missing); },
-                 .outages = [this] { return feed_.outages(); }},
+        // With the collectors in reach it is the feed that has failed, and not this host's link.
+        .heard_at =
+            [this] { return std::max(feed_.heard_at(), reporter_.heard_at(kCopiesToAcknowledge)); },
         .began = [this](std::uint32_t first_segment) { reporter_.begin(run_id_, first_segment); },
         .sealed = [this](Batch batch) { reporter_.report(std::move(batch)); }};
   }

@@ -1,13 +1,14 @@
 #include "cluster/host/host_run.h"
 
+#include <fmt/core.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <csignal>
 #include <utility>
 
+#include "cluster/feed/timing.h"
 #include "cluster/receiver/timetable.h"
-#include "core/coding/packet.h"
 
 namespace layercast::inline host {
 namespace {
@@ -17,8 +18,11 @@ using namespace std::chrono_literals;
 // It bounds how well a pause is timed.
 constexpr Duration kTickPeriod = 50ms;
 
-// After a pause, the feed needs about this long to find its relays again.
-constexpr Duration kFeedRecovery = 500ms;
+void mark_paused(Batch& batch) {
+  for (Outcome& outcome : batch.outcomes) {
+    if (outcome.absent == Absence::kPresent) outcome.absent = Absence::kPaused;
+  }
+}
 
 }  // namespace
 
@@ -27,12 +31,10 @@ HostRun::HostRun(Loop& loop, Metrics& metrics, RunSettings settings, std::uint32
     : loop_(loop),
       settings_(std::move(settings)),
       handlers_(std::move(handlers)),
-      foreign_packets_(metrics.counter("host_foreign_packets_total",
-                                       "Packets that were malformed or not those of their slot")),
-      late_slots_(metrics.counter("host_late_slots_total", "Slots that came past their deadline")),
       restarts_(metrics.counter("host_receiver_restarts_total", "Receivers started again")),
       batches_(metrics.counter("host_batches_total", "Batches sealed")),
       pool_(std::make_unique<ReceiverPool>(settings_, host)),
+      gate_(settings_, schedule_, pool_->ring(), metrics),
       gaps_(scenario_),
       children_(loop.on_signal(SIGCHLD, [this] {
         child_news_ = true;
@@ -41,29 +43,37 @@ HostRun::HostRun(Loop& loop, Metrics& metrics, RunSettings settings, std::uint32
   tick_after({});
 }
 
-void HostRun::slot_arrived(SlotNumber number, ByteView packet) {
-  if (!origin_) read_clock();
-  if (number / scenario_.budget >= scenario_.segments) return foreign_packets_.Increment();
-  const auto segment = static_cast<std::uint32_t>(number / scenario_.budget);
-  const auto slot = static_cast<std::uint32_t>(number % scenario_.budget);
-  if (!origin_ || segment < unsealed_) return;
+void HostRun::bundle_arrived(Bundle bundle) {
+  if (is_over()) return;
+  gate_.hold(std::move(bundle),
+             origin_ ? std::optional(BootClock::now() - *origin_) : std::nullopt);
+}
 
-  Arrivals& arrivals = arrivals_[segment];
-  if (!packet.empty()) {
-    const std::optional<PacketHeader> header = parse_header(packet);
-    if (!header || header->run != settings_.id || header->segment != segment ||
-        header->slot != slot) {
-      return foreign_packets_.Increment();
-    }
-    arrivals.hear_plan(header->plan);
-  }
-  const Duration now = BootClock::now() - *origin_;
-  if (now > scenario_.deadline_of(segment)) return late_slots_.Increment();
-  if (!pool_->ring().write(segment, slot, packet)) return;
-  arrivals.slots.push_back(slot);
-  if (now <= overdue_at(scenario_, segment)) ++arrivals.punctual;
-  const Duration aired = from_seconds(scenario_.timing().start_ms(slot) / 1000);
-  arrivals.delays.add(now - scenario_.start_of(segment) - aired);
+std::string HostRun::obstacle() const {
+  if (is_over()) return {};
+  const std::string obstacle = pool_->obstacle();
+  return obstacle.empty() ? doubt_obstacle() : obstacle;
+}
+
+// A block's last slot is released by the lower bound and its deadline is judged by the upper, so
+// the doubt comes out of the time to decode. A deadline too short for any clock is no obstacle.
+std::string HostRun::doubt_obstacle() const {
+  const std::optional<RunClock> clock = handlers_.clock();
+  const Instant now = BootClock::now();
+  if (!clock || clock->at_least(now) > Duration::zero()) return {};
+  const SegmentTimes times = scenario_.times();
+  const Duration doubt = clock->doubt(now);
+  const bool spreads = times.margin() < times.time_allowed();
+  if (doubt < times.margin() || (!spreads && doubt < kBeat)) return {};
+
+  const auto needed = 2 * std::chrono::ceil<std::chrono::milliseconds>(doubt).count();
+  const std::string cure = needed <= scenario_.deadline_ms
+                               ? fmt::format("spread_ms = {}", scenario_.deadline_ms - needed)
+                               : fmt::format("spread_ms = 0 and deadline_ms = {}", needed);
+  return fmt::format(
+      "its clock is in doubt by {} ms, and only {} ms are left between a segment's last packet and "
+      "its deadline. Set {}, or start `run` nearer the cluster",
+      needed / 2, times.margin() / 1ms, cure);
 }
 
 void HostRun::tick() {
@@ -73,20 +83,29 @@ void HostRun::tick() {
   gaps_.excuse(std::min(now - asleep_since_, asleep_for_));
   if (const std::optional<Instant> since = gaps_.find_gap()) note_pause(*since, BootClock::now());
   read_clock();
+  if (origin_) contact_.note(now, gaps_.idle(), handlers_.heard_at());
   if (!is_over()) {
     if (std::exchange(child_news_, false)) pool_->check_signals(now);
     pool_->check_ready(now);
     if (origin_) seal_due_segments(now);
   }
-  while (std::optional<Batch> batch = inquiry_.close_next()) handlers_.sealed(std::move(*batch));
   if (is_over()) {
-    if (pool_->dismiss() && inquiry_.is_idle()) return pool_.reset();
+    if (pool_->dismiss()) return pool_.reset();
     return tick_after(kTickPeriod);
   }
 
   const bool more_to_start = pool_->start_some(gaps_);
   const Duration until_seal = origin_ ? seal_time(unsealed_) - BootClock::now() : kTickPeriod;
   tick_after(more_to_start ? 0ms : std::clamp<Duration>(until_seal, 0ms, kTickPeriod));
+}
+
+void HostRun::release() {
+  if (is_over()) return;
+  const RunClock clock = *handlers_.clock();
+  const std::optional<Duration> next = gate_.release(clock.at_least(BootClock::now()));
+  if (next)
+    next_release_ = loop_.after(std::min(*next - clock.at_least(BootClock::now()), kTickPeriod),
+                                [this] { release(); });
 }
 
 void HostRun::note_pause(Instant from, Instant to) {
@@ -113,7 +132,9 @@ void HostRun::read_clock() {
   if (!before) {
     unsealed_ = first_segment_after(scenario_, now - *origin_);
     pool_->ring().announce({*origin_, unsealed_});
+    gate_.begin_with(unsealed_);
     handlers_.began(unsealed_);
+    release();
   } else if (const Duration leap = *before - *origin_; leap > gaps_.shortest_gap()) {
     // The whole machine stood still, and its clock with it.
     note_pause(now - leap, now);
@@ -130,42 +151,39 @@ void HostRun::seal_due_segments(Instant now) {
 }
 
 void HostRun::seal(std::uint32_t segment, Instant now) {
-  Arrivals arrivals = std::move(arrivals_[segment]);
-  arrivals_.erase(segment);
   const Interval times = turn_of(scenario_, segment);
   const Turn turn{segment, *origin_ + times.from, *origin_ + times.to};
 
   Batch batch{.segment = segment};
-  const std::uint32_t slots_played = pool_->add_to(batch, turn, now);
-  batch.missing_slots = arrivals.missing_after(slots_played, scenario_.budget);
-  batch.plans_heard = std::move(arrivals.plans);
-  batch.feed_delays = std::move(arrivals.delays);
+  pool_->add_to(batch, turn, now);
+  gate_.add_to(batch);
   const Duration cpu_time = process_cpu_time();
   batch.cpu_time += cpu_time - std::exchange(cpu_reported_, cpu_time);
+  if (paused_.touch(turn.begins, turn.ends)) mark_paused(batch);
+  if (!batch.missing_slots.empty()) explain_missing_slots(batch);
 
-  // A slot that came in time, but too late for a receiver to use, was aired.
-  batch.known_aired =
-      batch.missing_slots.without(arrivals.missing_after(scenario_.budget, scenario_.budget));
-
-  // Absence goes by the slots that were overdue, whether or not the phones got to use them.
-  RangeSet overdue = arrivals.missing_after(arrivals.punctual, scenario_.budget);
-  if (was_paused(turn, !overdue.empty())) {
-    for (Outcome& outcome : batch.outcomes) {
-      if (outcome.absent == Absence::kPresent) outcome.absent = Absence::kPaused;
-    }
-  }
-  paused_.forget_before(*origin_ + scenario_.start_of(segment) - kFeedRecovery);
+  const Instant next_sent = *origin_ + schedule_.send_time(schedule_.first_slot_of(segment + 1));
+  paused_.forget_before(next_sent);
+  contact_.forget_before(next_sent);
   restarts_.Increment(batch.receiver_restarts);
   batches_.Increment();
-  inquiry_.open(std::move(batch), std::move(overdue));
+  handlers_.sealed(std::move(batch));
 }
 
-// Slots that were due while the host stood still are the pause's loss, and not the feed's.
-bool HostRun::was_paused(const Turn& turn, bool slots_overdue) const {
-  const Instant began = *origin_ + scenario_.start_of(turn.segment);
-  const Instant deadline = *origin_ + scenario_.deadline_of(turn.segment);
-  return paused_.touch(turn.begins, turn.ends) ||
-         (slots_overdue && paused_.touch(began - kFeedRecovery, deadline));
+// It goes by how the host fared while those slots could have come, and never by the decode.
+void HostRun::explain_missing_slots(Batch& batch) const {
+  const SlotNumber first =
+      schedule_.first_slot_of(batch.segment) + batch.missing_slots.ranges().front().begin;
+  const Instant from = *origin_ + schedule_.send_time(first);
+  const Instant to = *origin_ + schedule_.timeline().block_end(batch.segment);
+  if (paused_.touch(from, to)) return mark_paused(batch);
+
+  const Contact contact = contact_.between(from, to);
+  batch.cut_off = contact == Contact::kCutOff;
+  for (Outcome& outcome : batch.outcomes) {
+    if (contact == Contact::kStarved && outcome.cause == Cause::kFeed)
+      outcome.cause = Cause::kMissed;
+  }
 }
 
 }  // namespace layercast::inline host

@@ -1,16 +1,15 @@
-// A host's part in one run: it puts the feed's slots in the ring, keeps its receivers running, and
-// seals one batch for each segment. It waits for nobody.
+// A host's part in one run: it puts the feed's slots in the ring at their air time, keeps its
+// receivers running, and seals one batch for each segment. It waits for nobody.
 #pragma once
 
 #include <cstdint>
 #include <functional>
-#include <map>
 #include <memory>
 #include <optional>
 
-#include "cluster/feed/host_feed.h"
-#include "cluster/host/arrivals.h"
-#include "cluster/host/inquiry.h"
+#include "cluster/feed/clock/run_clock.h"
+#include "cluster/host/air_gate.h"
+#include "cluster/host/contact_log.h"
 #include "cluster/host/receivers/receiver_pool.h"
 #include "cluster/host/time_spans.h"
 #include "cluster/node/role.h"
@@ -22,7 +21,8 @@ namespace layercast::inline host {
 // What a run needs of the feed, and what it gives the reporter.
 struct HostRunHandlers {
   std::function<std::optional<RunClock>()> clock;
-  FeedWitness feed;
+  // When the host last heard the rest of the cluster.
+  std::function<Instant()> heard_at;
   // Once, when the run time is learnt. Every segment from this one on is then sealed, in order.
   std::function<void(std::uint32_t first_segment)> began;
   std::function<void(Batch batch)> sealed;
@@ -34,47 +34,49 @@ class HostRun {
   HostRun(Loop& loop, Metrics& metrics, RunSettings settings, std::uint32_t host,
           HostRunHandlers handlers);
 
-  // As FeedHandlers::slot_arrived.
-  void slot_arrived(SlotNumber number, ByteView packet);
+  // As FeedHandlers::bundle_arrived.
+  void bundle_arrived(Bundle bundle);
 
   bool is_ready() const { return is_over() || pool_->is_ready(); }
-  std::string obstacle() const { return is_over() ? std::string() : pool_->obstacle(); }
+  std::string obstacle() const;
 
  private:
   bool is_over() const { return origin_ && unsealed_ == scenario_.segments; }
+  std::string doubt_obstacle() const;
   void tick();
+  void release();
   void note_pause(Instant from, Instant to);
   void read_clock();
   void seal_due_segments(Instant now);
   void seal(std::uint32_t segment, Instant now);
-  bool was_paused(const Turn& turn, bool slots_overdue) const;
+  void explain_missing_slots(Batch& batch) const;
   Instant seal_time(std::uint32_t segment) const;
   void tick_after(Duration delay);
 
   Loop& loop_;
   const RunSettings settings_;
   const Scenario& scenario_ = settings_.scenario;
+  const FeedSchedule schedule_{scenario_};
   HostRunHandlers handlers_;
-  Counter& foreign_packets_;
-  Counter& late_slots_;
   Counter& restarts_;
   Counter& batches_;
 
   std::unique_ptr<ReceiverPool> pool_;  // Null once the last receiver has ended.
+  AirGate gate_;                        // Not to be used once the run is over.
   bool child_news_ = false;
   GapWatch gaps_;
   TimeSpans paused_;
+  ContactLog contact_;
 
   // See Schedule. The two are set together.
   std::optional<Instant> origin_;
   std::uint32_t unsealed_ = 0;
-  std::map<std::uint32_t, Arrivals> arrivals_;
-  Inquiry inquiry_{scenario_, handlers_.feed};
   Duration cpu_reported_ = process_cpu_time();
 
   Instant asleep_since_ = BootClock::now();
   Duration asleep_for_{};
   Subscription next_tick_;
+  Subscription next_release_;
   Subscription children_;
 };
 

@@ -29,11 +29,13 @@ GapWatch::GapWatch(const Scenario& scenario)
 std::optional<Instant> GapWatch::find_gap() {
   const Reading before = std::exchange(last_, take_reading());
   const Instant due = before.at + std::exchange(excused_, {});
+  idle_ = due - before.at;
   if (!before.busy || !last_.busy) return std::nullopt;
 
   // A hypervisor that is short of CPU steals time that neither count shows, in proportion to the
   // time that the thread is busy. So a gap must also outweigh that.
   const Duration busy = *last_.busy - *before.busy;
+  idle_ = std::min(idle_, std::max(last_.at - before.at - busy, Duration::zero()));
   if (last_.at - due - busy < std::max(shortest_gap_, busy)) return std::nullopt;
   return due;
 }

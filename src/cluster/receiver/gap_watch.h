@@ -26,6 +26,9 @@ class GapWatch {
   // waiting: the gap lies between then and now. One system call.
   std::optional<Instant> find_gap();
 
+  // How much of the time between the last two calls the thread really spent in its chosen waiting.
+  Duration idle() const { return idle_; }
+
  private:
   struct Reading {
     Instant at;
@@ -39,6 +42,7 @@ class GapWatch {
   Duration shortest_gap_;
   Reading last_;
   Duration excused_{};
+  Duration idle_{};
 };
 
 }  // namespace layercast::inline receiver

@@ -1,12 +1,14 @@
 #include "cluster/tower/run_watcher.h"
 
+#include <utility>
+
+#include "cluster/feed/timing.h"
+
 namespace layercast::inline tower {
 namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Duration kGapBetweenRuns = 100ms;
-constexpr Duration kGapDuringRun = 2s;
 constexpr Duration kLimit = 1s;
 
 }  // namespace
@@ -24,6 +26,7 @@ void RunWatcher::ask() {
   const auto query = [this, known = run_.serial()] {
     try {
       answer_ = store_.newer_run(known, kLimit);
+      answered_ = true;
     } catch (const MachineFailure&) {
       failures_.Increment();
     }
@@ -32,8 +35,9 @@ void RunWatcher::ask() {
 }
 
 void RunWatcher::take_answer() {
+  if (std::exchange(answered_, false)) heard_at_ = BootClock::now();
   if (auto settings = std::exchange(answer_, std::nullopt)) run_.offer(std::move(*settings));
-  const Duration gap = run_.under_way(BootClock::now()) ? kGapDuringRun : kGapBetweenRuns;
+  const Duration gap = run_.under_way(BootClock::now()) ? kSilence : kBeat;
   timer_ = loop_.after(gap, [this] { ask(); });
 }
 

@@ -9,10 +9,14 @@
 
 namespace layercast::inline tower {
 
-// Asks the store whether a newer run has begun: often between runs, and seldom during one.
+// Asks the store whether a newer run has begun: often between runs, and during one often enough to
+// show that the store is within reach.
 class RunWatcher {
  public:
   RunWatcher(const NodeContext& context, KnownRun& run);
+
+  // When a member last answered.
+  Instant heard_at() const { return heard_at_; }
 
  private:
   void ask();
@@ -21,9 +25,11 @@ class RunWatcher {
   Loop& loop_;
   KnownRun& run_;
   Counter& failures_;
-  // These two are the worker's while it runs.
+  Instant heard_at_;
+  // These three are the worker's while it runs.
   StoreClient store_;
   std::optional<RunSettings> answer_;
+  bool answered_ = false;
   Subscription timer_;
   Worker worker_;
 };

@@ -1,11 +1,15 @@
 #include "cluster/tower/tower.h"
 
 #include <algorithm>
+#include <optional>
 
+#include "cluster/collector/reporter.h"
 #include "cluster/feed/feed_server.h"
 #include "cluster/feed/protocol/known_run.h"
+#include "cluster/feed/timing.h"
 #include "cluster/tower/plans/plan_supply.h"
 #include "cluster/tower/run_watcher.h"
+#include "cluster/tower/send_log.h"
 #include "cluster/tower/time_links.h"
 #include "cluster/tower/transmitter.h"
 
@@ -13,18 +17,24 @@ namespace layercast::inline tower {
 namespace {
 
 // store -> PlanSupply -> Transmitter -> FeedServer -> hosts
+//                              -> SendLog -> Reporter -> collectors
 class Tower : public Role {
  public:
   Tower(const NodeContext& context, const TowerOptions& options)
       : loop_(context.loop),
         run_(context.metrics,
-             {.run_began = [this] { begin_run(); }, .time_learnt = [this] { wake(); }}),
+             {.run_began = [this] { begin_run(); }, .time_learnt = [this] { begin_sending(); }}),
         server_(context, run_),
         time_links_(context, run_),
         plans_(context, options, run_, [this] { wake(); }),
-        transmitter_(
-            context, run_, server_, [this](std::uint32_t segment) { return plans_.find(segment); },
-            [this] { wake(); }),
+        transmitter_(context, run_, server_,
+                     {.find_plan = [this](std::uint32_t segment) { return plans_.find(segment); },
+                      .encoded = [this] { wake(); },
+                      .sent =
+                          [this](Range slots, Duration to_spare) {
+                            send_log_->sent(slots, to_spare, BootClock::now());
+                          }}),
+        reporter_(context),
         watcher_(context, run_) {
     server_.set_supply(Supply::kDirect);
     plans_.restore();
@@ -43,7 +53,22 @@ class Tower : public Role {
     server_.begin_run();
     plans_.begin_run();
     transmitter_.begin_run();
+    send_log_.reset();
     wake();
+  }
+
+  void begin_sending() {
+    const FeedSchedule& schedule = run_.fixed()->schedule;
+    send_log_.emplace(schedule);
+    reporter_.begin(run_.id(), schedule.segment_of(run_.oldest_useful(BootClock::now())));
+    report_sent(BootClock::now());
+    wake();
+  }
+
+  void report_sent(Instant now) {
+    send_log_->note_contact(std::max(watcher_.heard_at(), reporter_.heard_at(1)), now);
+    while (auto record = send_log_->take_record(transmitter_.next_slot()))
+      reporter_.report(std::move(*record));
   }
 
   void wake() { step_after(Duration::zero()); }
@@ -59,7 +84,8 @@ class Tower : public Role {
     const Instant now = BootClock::now();
     time_links_.tend(now);
     server_.beat(now);
-    step_after(std::min(run_.beat(now), next_bundle.value_or(Duration::max())));
+    if (send_log_) report_sent(now);
+    step_after(std::min(kBeat, next_bundle.value_or(Duration::max())));
   }
 
   Loop& loop_;
@@ -68,6 +94,8 @@ class Tower : public Role {
   TimeLinks time_links_;
   PlanSupply plans_;
   Transmitter transmitter_;
+  std::optional<SendLog> send_log_;  // Once the time is known.
+  Reporter reporter_;
   RunWatcher watcher_;
   Subscription timer_;
 };

@@ -1,10 +1,10 @@
 #include "cluster/tower/transmitter.h"
 
-#include <fmt/core.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
 
+#include "cluster/feed/timing.h"
 #include "core/base/error.h"
 #include "core/coding/encoder.h"
 #include "core/scenario/source.h"
@@ -12,12 +12,9 @@
 namespace layercast::inline tower {
 namespace {
 
-using namespace std::chrono_literals;
-
-// Between the decision to air a bundle and its leaving the process.
-constexpr Duration kSendingTime = 10ms;
-// A segment is encoded this long, and one segment, before it starts.
-constexpr Duration kEncodingLead = 100ms;
+// A tower that is behind sends this many times as fast as the air, so that its backlog does not
+// flood the relays.
+constexpr int kCatchUpSpeed = 2;
 
 // Throws an Error unless this tower can make the very packets that the plan stands for.
 std::map<SlotNumber, std::string> encode_bundles(const FixedRun& run, const Plan& plan) {
@@ -49,12 +46,12 @@ std::map<SlotNumber, std::string> encode_bundles(const FixedRun& run, const Plan
 }  // namespace
 
 Transmitter::Transmitter(const NodeContext& context, const KnownRun& run, FeedServer& server,
-                         PlanFinder find_plan, std::function<void()> encoded)
+                         Handlers handlers)
     : run_(run),
       server_(server),
-      find_plan_(std::move(find_plan)),
-      encoded_(std::move(encoded)),
-      aired_(context.metrics.counter("tower_slots_aired_total", "Slots put on air")),
+      handlers_(std::move(handlers)),
+      aired_(
+          context.metrics.counter("tower_slots_aired_total", "Slots sent before their air time")),
       late_(context.metrics.counter("tower_slots_late_total",
                                     "Slots kept off air because their time had passed")),
       unplanned_(context.metrics.counter("tower_slots_unplanned_total",
@@ -65,7 +62,7 @@ Transmitter::Transmitter(const NodeContext& context, const KnownRun& run, FeedSe
 
 std::optional<Duration> Transmitter::advance() {
   if (!run_.fixed()) return std::nullopt;
-  const std::optional<Duration> wait = run_.clock() ? air_due_bundles() : std::nullopt;
+  const std::optional<Duration> wait = run_.clock() ? send_due_bundles() : std::nullopt;
   encode_ahead();
   return wait;
 }
@@ -75,44 +72,45 @@ bool Transmitter::primed() const {
          (run_.fixed() && progress_.next_slot == run_.fixed()->schedule.end());
 }
 
-std::string Transmitter::obstacle() const {
-  // A bundle waits for its last slot by the lower bound, and is late with its first by the upper.
-  constexpr Duration kMostDoubt = kLatestAiring - kSendingTime - kBundlePeriod;
-  if (!run_.clock() || run_.clock()->doubt(BootClock::now()) < kMostDoubt) return progress_.trouble;
-  return fmt::format(
-      "slots stay off air, because the round trip to the operator takes {:.0f} ms or more and "
-      "leaves run time in doubt. Start `run` nearer the towers",
-      to_seconds(kMostDoubt) * 1000);
-}
-
-std::optional<Duration> Transmitter::air_due_bundles() {
+std::optional<Duration> Transmitter::send_due_bundles() {
   const FeedSchedule& schedule = run_.fixed()->schedule;
   const RunClock& clock = *run_.clock();
   SlotNumber& next = progress_.next_slot;
-  if (!std::exchange(progress_.started, true)) {
-    next = schedule.next_slot(clock.at_least(BootClock::now()) - kLatestAiring);
-    if (next < schedule.end()) next = schedule.bundle_of(next).begin;
-  }
+  if (!std::exchange(progress_.started, true)) next = run_.oldest_useful(BootClock::now());
 
   while (next < schedule.end()) {
     const Range slots = schedule.bundle_of(next);
     const Instant now = BootClock::now();
-    const Duration wait = schedule.start_of(slots.end - 1) - clock.at_least(now);
+    const Duration wait = schedule.send_time(next) - clock.at_least(now);
     if (wait > Duration::zero()) return wait;
 
-    const bool planned = find_plan_(schedule.segment_of(next)) != nullptr;
-    const auto bundle = progress_.waiting.find(next);
-    if (clock.at_most(now) - schedule.start_of(next) > kLatestAiring - kSendingTime) {
+    const Duration to_spare = schedule.air_time(next) - clock.at_most(now);
+    const bool planned = handlers_.find_plan(schedule.segment_of(next)) != nullptr;
+    const auto encoded = progress_.waiting.lower_bound(next);
+    if (to_spare <= Duration::zero()) {
       (planned ? late_ : unplanned_).Increment(static_cast<double>(slots.size()));
-    } else if (planned && bundle != progress_.waiting.end()) {
-      server_.publish(slots, std::move(bundle->second));
-      aired_.Increment(static_cast<double>(slots.size()));
-    } else {
+    } else if (encoded == progress_.waiting.end()) {
       break;
+    } else if (encoded->first != next || !planned) {
+      // Segments are encoded in order, so this one never will be.
+      unplanned_.Increment(static_cast<double>(slots.size()));
+    } else if (now < progress_.paced_until) {
+      return progress_.paced_until - now;
+    } else {
+      send(slots, to_spare, now);
     }
     next = slots.end;
   }
   return std::nullopt;
+}
+
+void Transmitter::send(Range slots, Duration to_spare, Instant now) {
+  const FeedSchedule& schedule = run_.fixed()->schedule;
+  const Duration length = schedule.send_time(slots.end) - schedule.send_time(slots.begin);
+  progress_.paced_until = std::max(progress_.paced_until, now - kBeat) + length / kCatchUpSpeed;
+  server_.publish(slots, std::move(progress_.waiting.at(slots.begin)));
+  aired_.Increment(static_cast<double>(slots.size()));
+  handlers_.sent(slots, to_spare);
 }
 
 void Transmitter::encode_ahead() {
@@ -121,15 +119,14 @@ void Transmitter::encode_ahead() {
   if (encoding_) return;
 
   const FeedSchedule& schedule = run_.fixed()->schedule;
+  const Duration horizon = schedule.lead() + schedule.timeline().frame_length() + kBeat;
   const std::uint32_t last =
-      run_.clock()
-          ? schedule.segment_at(run_.clock()->at_least(BootClock::now()) + kEncodingLead) + 1
-          : 0;
+      run_.clock() ? schedule.frame_at(run_.clock()->at_least(BootClock::now()) + horizon) : 0;
   const std::uint32_t first =
       std::max(progress_.next_to_encode, schedule.segment_of(progress_.next_slot));
   // Plans arrive in order, so a segment without one before a segment with one will get none.
   for (std::uint32_t segment = first; segment <= last; ++segment) {
-    if (const Plan* plan = find_plan_(segment)) return encode(*plan);
+    if (const Plan* plan = handlers_.find_plan(segment)) return encode(*plan);
   }
 }
 
@@ -156,7 +153,7 @@ void Transmitter::encode(const Plan& plan) {
       progress_.waiting.merge(result->bundles);
       progress_.trouble = result->trouble;
     }
-    encoded_();
+    handlers_.encoded();
   });
 }
 

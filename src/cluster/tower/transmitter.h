@@ -1,5 +1,6 @@
-// Puts segments on air. It encodes each once, a little ahead and off the loop, and releases each
-// bundle when the clock's bounds prove that it is neither early nor too late.
+// Sends segments to the hosts ahead of the air. It encodes each once, off the loop, and sends each
+// bundle the lead before its air time, or as soon after that as it has a plan. A bundle whose air
+// time may have come is dropped: lost air time stays lost.
 #pragma once
 
 #include <cstdint>
@@ -15,28 +16,32 @@
 
 namespace layercast::inline tower {
 
-// No slot is aired later than this after its time. Lost air time stays lost.
-inline constexpr Duration kLatestAiring = std::chrono::milliseconds(250);
-
 class Transmitter {
  public:
-  // The plan that a segment may be aired under, or null.
-  using PlanFinder = std::function<const Plan*(std::uint32_t segment)>;
+  struct Handlers {
+    // The committed plan that a segment may be sent under, or null.
+    std::function<const Plan*(std::uint32_t segment)> find_plan;
+    // Another segment is ready to be sent.
+    std::function<void()> encoded;
+    // A bundle has left, at least this long before its air time.
+    std::function<void(Range slots, Duration to_spare)> sent;
+  };
 
-  // `encoded` is called when another segment is ready for the air.
   Transmitter(const NodeContext& context, const KnownRun& run, FeedServer& server,
-              PlanFinder find_plan, std::function<void()> encoded);
+              Handlers handlers);
 
   void begin_run() { progress_ = {}; }
 
-  // Airs what is due, and starts encoding what soon will be. Returns how long it is until the
+  // Sends what is due, and starts encoding what soon will be. Returns how long it is until the
   // next bundle is due, if that is known.
   std::optional<Duration> advance();
 
-  // The first segment that is still to be aired is encoded, or none is left.
+  // Every slot below it has been sent or given up.
+  SlotNumber next_slot() const { return progress_.next_slot; }
+  // The first segment that is still to be sent is encoded, or none is left.
   bool primed() const;
-  // Why a segment could not be encoded, or nothing can be aired. Empty if nothing is wrong.
-  std::string obstacle() const;
+  // Why a segment could not be encoded. Empty if nothing is wrong.
+  const std::string& obstacle() const { return progress_.trouble; }
 
  private:
   // Serialized bundles, by their first slot.
@@ -47,17 +52,19 @@ class Transmitter {
     SlotNumber next_slot = 0;
     std::uint32_t next_to_encode = 0;
     Bundles waiting;
+    // A tower that is behind sends no bundle before this.
+    Instant paced_until;
     std::string trouble;
   };
 
-  std::optional<Duration> air_due_bundles();
+  std::optional<Duration> send_due_bundles();
+  void send(Range slots, Duration to_spare, Instant now);
   void encode_ahead();
   void encode(const Plan& plan);
 
   const KnownRun& run_;
   FeedServer& server_;
-  PlanFinder find_plan_;
-  std::function<void()> encoded_;
+  Handlers handlers_;
   Counter& aired_;
   Counter& late_;
   Counter& unplanned_;

@@ -1,4 +1,4 @@
-// What hosts report. Nothing here ever changes once it is written.
+// What hosts and towers report. Nothing here ever changes once it is written.
 #pragma once
 
 #include <cstdint>
@@ -10,13 +10,16 @@
 #include "core/phone/outcome.h"
 #include "os/clock.h"
 #include "results/format/histogram.h"
-#include "results/format/outage.h"
+#include "results/format/witness_evidence.h"
 
 namespace layercast::inline results {
 
 using IncarnationId = std::uint64_t;
 
-// One start of a host, in one run.
+// Stands for the first tower where a report names its host.
+inline constexpr std::uint32_t kFirstTowerWriter = 0xffff0000;
+
+// One start of a host or a tower, in one run.
 struct Incarnation {
   RunId run = 0;
   std::uint32_t host = 0;  // From 0.
@@ -46,22 +49,17 @@ struct Batch {
   IncarnationId incarnation = 0;
   std::uint32_t segment = 0;
 
-  // By seat: see Deal. A host never writes kOffAir or kCutOff, since only the verdict can
-  // compare hosts. It writes kFeed, and the evidence below.
+  // By seat: see Deal. A host never writes kOffAir or kCutOff, since it cannot know what the towers
+  // sent. It writes kFeed, and the evidence below.
   std::vector<Outcome> outcomes;
   std::vector<PlanDigest> plans_heard;
 
-  // The slots of this segment, from 0, that the host's phones went without.
+  // The slots of the segment's block that had not come by its end.
   RangeSet missing_slots;
-  // Those of them that a tower or relay within reach said it held.
-  RangeSet known_aired;
-  // Slots were overdue, and for some of them the host could reach neither a tower nor a relay that
-  // held them.
-  bool isolated = false;
-  // If so, all that were overdue, whether or not they came in time for the phones to use them.
-  RangeSet overdue_slots;
-  // The host's outages that began before the segment's end, as far back as kLongestRecovery.
-  std::vector<Outage> outages;
+  // While they were on their way, the host listened and heard nobody.
+  bool cut_off = false;
+  // What format 1 had in place of `cut_off`. It is read, and never written.
+  std::optional<WitnessEvidence> witness_evidence;
 
   // Receivers started again since the last batch.
   std::uint32_t receiver_restarts = 0;
@@ -72,12 +70,23 @@ struct Batch {
   Duration cpu_time{};
   // From the end of the segment's air time to each phone's verified decode.
   Histogram decode_times;
-  // From each slot's air time to its arrival at the host.
+  // From when each slot was due to leave the towers to its arrival at the host.
   Histogram feed_delays;
   // From sealing to acknowledgement, for earlier batches acknowledged since the last one.
   Histogram acknowledgement_times;
 
   bool operator==(const Batch&) const = default;
+};
+
+// The slots of one segment's block that a tower sent in good time, while it was within reach.
+struct SendRecord {
+  RunId run = 0;
+  std::uint32_t writer = kFirstTowerWriter;
+  IncarnationId incarnation = 0;
+  std::uint32_t segment = 0;
+  RangeSet slots;
+
+  bool operator==(const SendRecord&) const = default;
 };
 
 }  // namespace layercast::inline results

@@ -13,7 +13,7 @@ namespace {
 
 static_assert(std::endian::native == std::endian::little);
 
-constexpr char kFormat = 1;
+constexpr char kFormat = 2;
 constexpr char kPlain = 0;
 constexpr char kZstd = 1;
 constexpr std::size_t kChecksumBytes = sizeof(XXH64_hash_t);
@@ -37,13 +37,17 @@ Report wrap(const ReportKey& key, std::string_view message) {
   return {key, checksum_of(key, content) + content};
 }
 
+int format_of(const Report& report) {
+  return static_cast<std::uint8_t>(report.bytes.at(kChecksumBytes));
+}
+
 std::string unwrap(const Report& report) {
   const std::string_view bytes = report.bytes;
   if (bytes.size() < kEnvelopeBytes ||
       !bytes.starts_with(checksum_of(report.key, bytes.substr(kChecksumBytes)))) {
     throw BadInput("a report fails its checksum");
   }
-  refuse_newer_format("a report", static_cast<std::uint8_t>(bytes[kChecksumBytes]), kFormat);
+  refuse_newer_format("a report", format_of(report), kFormat);
   const std::string_view message = bytes.substr(kEnvelopeBytes);
   return bytes[kChecksumBytes + 1] == kZstd ? decompress(message, "a report")
                                             : std::string(message);

@@ -17,4 +17,7 @@ Report wrap(const ReportKey& key, std::string_view message);
 // Throws BadInput unless the bytes are whole, in a known format, and those of the key.
 std::string unwrap(const Report& report);
 
+// Of a report that unwrap() accepts.
+int format_of(const Report& report);
+
 }  // namespace layercast::inline results

@@ -81,13 +81,7 @@ std::vector<Outcome> unpack_outcomes(const wire::SealedBatch& sealed) {
   return outcomes;
 }
 
-void pack(const Outage& outage, wire::SealedOutage& sealed) {
-  sealed.set_from_ms(outage.from / 1ms);
-  sealed.set_to_ms(outage.to / 1ms);
-  sealed.set_trying_for_ms(outage.trying_for / 1ms);
-}
-
-std::vector<Outage> unpack_outages(const wire::SealedBatch& sealed) {
+WitnessEvidence unpack_witness_evidence(const wire::SealedBatch& sealed) {
   const auto time = [](std::int64_t ms) {
     require(std::chrono::abs(std::chrono::duration<double, std::milli>(ms)) <= kFurthestTime);
     return Duration(ms * 1ms);
@@ -96,7 +90,8 @@ std::vector<Outage> unpack_outages(const wire::SealedBatch& sealed) {
   for (const wire::SealedOutage& one : sealed.outages()) {
     outages.push_back({time(one.from_ms()), time(one.to_ms()), time(one.trying_for_ms())});
   }
-  return outages;
+  return {from_stored(sealed.known_aired()), sealed.isolated(), from_stored(sealed.overdue_slots()),
+          std::move(outages)};
 }
 
 template <typename Message>
@@ -115,16 +110,22 @@ Batch unseal_batch(const Report& report) {
           .outcomes = unpack_outcomes(sealed),
           .plans_heard = {sealed.plans_heard().begin(), sealed.plans_heard().end()},
           .missing_slots = from_stored(sealed.missing_slots()),
-          .known_aired = from_stored(sealed.known_aired()),
-          .isolated = sealed.isolated(),
-          .overdue_slots = from_stored(sealed.overdue_slots()),
-          .outages = unpack_outages(sealed),
+          .cut_off = sealed.cut_off(),
+          .witness_evidence = format_of(report) == 1
+                                  ? std::optional(unpack_witness_evidence(sealed))
+                                  : std::nullopt,
           .receiver_restarts = sealed.receiver_restarts(),
           .slowest_resume = sealed.slowest_resume(),
           .cpu_time = Duration(sealed.cpu_ns()),
           .decode_times = unpack(sealed.decode_times()),
           .feed_delays = unpack(sealed.feed_delays()),
           .acknowledgement_times = unpack(sealed.acknowledgement_times())};
+}
+
+SendRecord unseal_send_record(const Report& report) {
+  const ReportKey& key = report.key;
+  return {key.run, key.host, key.incarnation, key.segment,
+          from_stored(open<wire::SealedSendRecord>(report).slots())};
 }
 
 Incarnation unseal_incarnation(const Report& report) {
@@ -146,12 +147,7 @@ Report seal(const Batch& batch) {
   sealed.mutable_plans_heard()->Add(batch.plans_heard.begin(), batch.plans_heard.end());
   if (!batch.missing_slots.empty())
     *sealed.mutable_missing_slots() = to_stored(batch.missing_slots);
-  if (!batch.known_aired.empty()) *sealed.mutable_known_aired() = to_stored(batch.known_aired);
-  sealed.set_isolated(batch.isolated);
-  if (!batch.overdue_slots.empty()) {
-    *sealed.mutable_overdue_slots() = to_stored(batch.overdue_slots);
-  }
-  for (const Outage& outage : batch.outages) pack(outage, *sealed.add_outages());
+  sealed.set_cut_off(batch.cut_off);
   sealed.set_receiver_restarts(batch.receiver_restarts);
   sealed.set_slowest_resume(batch.slowest_resume);
   sealed.set_cpu_ns(batch.cpu_time.count());
@@ -159,6 +155,13 @@ Report seal(const Batch& batch) {
   pack(batch.feed_delays, *sealed.mutable_feed_delays());
   pack(batch.acknowledgement_times, *sealed.mutable_acknowledgement_times());
   return wrap({batch.run, batch.host, batch.incarnation, batch.segment},
+              sealed.SerializeAsString());
+}
+
+Report seal(const SendRecord& record) {
+  wire::SealedSendRecord sealed;
+  *sealed.mutable_slots() = to_stored(record.slots);
+  return wrap({record.run, record.writer, record.incarnation, record.segment},
               sealed.SerializeAsString());
 }
 
@@ -174,8 +177,9 @@ Report seal(const Incarnation& incarnation) {
               sealed.SerializeAsString());
 }
 
-std::variant<Batch, Incarnation> unseal(const Report& report) {
+std::variant<Batch, SendRecord, Incarnation> unseal(const Report& report) {
   if (report.key.segment == kIncarnationRecord) return unseal_incarnation(report);
+  if (report.key.host >= kFirstTowerWriter) return unseal_send_record(report);
   return unseal_batch(report);
 }
 

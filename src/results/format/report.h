@@ -1,4 +1,4 @@
-// A batch or an incarnation in the form in which it is stored and sent.
+// A batch, a tower's record or an incarnation in the form in which it is stored and sent.
 #pragma once
 
 #include <compare>
@@ -32,9 +32,10 @@ struct Report {
 };
 
 Report seal(const Batch& batch);
+Report seal(const SendRecord& record);
 Report seal(const Incarnation& incarnation);
 
 // Throws BadInput unless the bytes are whole, in a known format, and those of the key.
-std::variant<Batch, Incarnation> unseal(const Report& report);
+std::variant<Batch, SendRecord, Incarnation> unseal(const Report& report);
 
 }  // namespace layercast::inline results

@@ -56,20 +56,12 @@ struct SegmentOutcomes {
 // Whether the batch has a host of the run, that host's seats, and only the run's layers and slots.
 bool fits(const Batch& batch, const RunSettings& settings);
 
-// Whether a later segment's batches might show that one of these hosts was cut off.
-bool needs_later_batches(std::span<const Batch> batches);
-
 // Every batch must fit. Their order changes no phone's layer or presence.
 //
-// 1. Hosts are compared. A kFeed becomes kOffAir if nobody knows that any of the host's missing
-//    slots was aired. An isolated host's phones are kCutOff if another host heard all of its
-//    overdue slots, and had not itself just been without the towers. `later` is batches from up
-//    to kLongestRecovery on, oldest first, which tell how the outages went on.
-// 2. Where a host's incarnations overlap, each phone counts once: present over absent, and then
+// 1. Where a host's incarnations overlap, each phone counts once: present over absent, and then
 //    the lower layer.
-// 3. A host with no batch gets what its gap says.
+// 2. A host with no batch gets what its gap says.
 SegmentOutcomes merge(const RunSettings& settings, std::uint32_t segment,
-                      std::vector<Batch> batches, std::span<const Gaps> gaps,
-                      std::span<const Batch> later = {});
+                      std::vector<Batch> batches, std::span<const Gaps> gaps);
 
 }  // namespace layercast::inline results

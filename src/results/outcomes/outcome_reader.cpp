@@ -2,10 +2,11 @@
 
 #include <algorithm>
 #include <iterator>
-#include <set>
 #include <tuple>
 
 #include "core/base/error.h"
+#include "results/outcomes/format_1/witness_rule.h"
+#include "results/outcomes/missing_slots.h"
 
 namespace layercast::inline results {
 
@@ -18,15 +19,18 @@ void OutcomeReader::attempt(const Read& read) {
   }
 }
 
-// In the order of their keys.
-template <typename Content>
-std::vector<Content> OutcomeReader::contents_of(std::uint32_t segment) {
-  const std::vector<Report> reports = distinct_reports(segment);
-  std::vector<Content> contents;
-  contents.reserve(reports.size());
-  for (const Report& report : reports) {
+OutcomeReader::Contents OutcomeReader::contents_of(std::uint32_t segment) {
+  Contents contents;
+  for (const Report& report : distinct_reports(segment)) {
     try {
-      contents.push_back(std::get<Content>(unseal(report)));
+      auto content = unseal(report);
+      if (auto* batch = std::get_if<Batch>(&content)) {
+        contents.batches.push_back(std::move(*batch));
+      } else if (const auto* record = std::get_if<SendRecord>(&content)) {
+        contents.sent.add(record->slots);
+      } else {
+        contents.incarnations.push_back(std::get<Incarnation>(content));
+      }
     } catch (const BadInput& refusal) {
       refuse(refusal.what());
     }
@@ -42,16 +46,19 @@ OutcomeReader::OutcomeReader(const RunDirectory& run) : settings_(run.settings()
       for (const auto& [writer, held] : store.holdings(settings_.id)) holdings[writer].add(held);
     });
   }
-  gaps_ = find_gaps(settings_, holdings, contents_of<Incarnation>(kIncarnationRecord));
+  gaps_ = find_gaps(settings_, holdings, contents_of(kIncarnationRecord).incarnations);
 
   RangeSet reported;
-  for (const auto& [writer, held] : holdings) reported.add(held);
+  for (const auto& [writer, held] : holdings) {
+    if (writer.first < kFirstTowerWriter) reported.add(held);
+  }
   reported = reported.shared_with(RangeSet({0, settings_.scenario.segments}));
   if (!reported.empty()) segments_reported_ = reported.ranges().back().end;
 }
 
 SegmentOutcomes OutcomeReader::read(std::uint32_t segment) {
-  std::vector<Batch> batches = contents_of<Batch>(segment);
+  Contents contents = contents_of(segment);
+  std::vector<Batch>& batches = contents.batches;
   std::erase_if(batches, [&](const Batch& batch) {
     if (fits(batch, settings_)) return false;
     refuse("a batch does not fit the run's hosts, phones, layers or slots");
@@ -61,27 +68,22 @@ SegmentOutcomes OutcomeReader::read(std::uint32_t segment) {
   if (std::ranges::adjacent_find(batches, {}, writer) != batches.end()) {
     damage_.conflicting_segments.add(Range::only(segment));
   }
-  const std::vector<Batch> later =
-      needs_later_batches(batches) ? batches_well_after(segment) : std::vector<Batch>();
-  return merge(settings_, segment, std::move(batches), gaps_, later);
+  if (std::ranges::all_of(batches,
+                          [](const Batch& batch) { return batch.witness_evidence.has_value(); })) {
+    apply_witness_rule(settings_.scenario, batches,
+                       [this](std::uint32_t later) { return peek(later); });
+  } else {
+    attribute_missing_slots(batches, contents.sent);
+  }
+  return merge(settings_, segment, std::move(batches), gaps_);
 }
 
-// Those of a few segments, up to the last that still lists this one's outages: an incarnation may
-// end before that one. Their damage is counted when each is read for its own sake.
-std::vector<Batch> OutcomeReader::batches_well_after(std::uint32_t segment) {
-  constexpr std::uint32_t kLooks = 10;
-  const auto reach = static_cast<std::uint32_t>(kLongestRecovery / settings_.scenario.start_of(1));
-  std::set<std::uint32_t> looks;
-  for (std::uint32_t look = 1; look <= kLooks; ++look) {
-    looks.insert(std::min(segment + std::max(reach * look / kLooks, 1U), segments_reported_ - 1));
-  }
+// The segment's damage is counted when it is read for its own sake.
+std::vector<Batch> OutcomeReader::peek(std::uint32_t segment) {
   const Damage before = damage_;
-  std::vector<Batch> batches;
-  for (const std::uint32_t later : looks) {
-    std::ranges::move(contents_of<Batch>(later), std::back_inserter(batches));
-  }
+  Contents contents = contents_of(std::min(segment, segments_reported_ - 1));
   damage_ = before;
-  return batches;
+  return std::move(contents.batches);
 }
 
 std::vector<Report> OutcomeReader::distinct_reports(std::uint32_t segment) {

@@ -39,12 +39,18 @@ class OutcomeReader {
   const Damage& damage() const { return damage_; }
 
  private:
+  // What the stores hold under one segment's number, in the order of the keys.
+  struct Contents {
+    std::vector<Batch> batches;
+    RangeSet sent;
+    std::vector<Incarnation> incarnations;
+  };
+
   template <typename Read>
   void attempt(const Read& read);
-  template <typename Content>
-  std::vector<Content> contents_of(std::uint32_t segment);
 
-  std::vector<Batch> batches_well_after(std::uint32_t segment);
+  Contents contents_of(std::uint32_t segment);
+  std::vector<Batch> peek(std::uint32_t segment);
   std::vector<Report> distinct_reports(std::uint32_t segment);
   void refuse(const std::string& why);
 

@@ -206,7 +206,7 @@ TEST_F(Collectors, EachServiceIsForItsOwnRoles) {
   ASSERT_TRUE(eventually([&] { return collectors[0]->role->status().ready; }));
   const Counter& turned_away =
       collectors[0]->metrics.counter("collector_links_turned_away_total", "");
-  for (const auto& [name, service] : {std::pair{"tower-1", kGiveService},
+  for (const auto& [name, service] : {std::pair{"store-1", kGiveService},
                                       {"host-1", kTakeService},
                                       {"host-1", kWitnessService}}) {
     const double before = turned_away.Value();

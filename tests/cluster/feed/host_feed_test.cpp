@@ -5,9 +5,9 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
-#include <thread>
 
 #include "cluster/feed/feed_server.h"
+#include "cluster/feed/timing.h"
 #include "core/coding/air.h"
 #include "core/scenario/load.h"
 #include "support/listening_host.h"
@@ -17,12 +17,11 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// Each bundle has two slots, and no deadline passes unless a test moves the clock.
+// Each bundle has two slots, and none is due on air unless a test moves the clock.
 RunSettings settings_of(RunId id, std::uint64_t serial) {
-  const ScenarioRequest request{
-      .file = LAYERCAST_EXAMPLES "/kestrel-arena.toml",
-      .segments = 1000,
-      .settings = {"budget=100", "deadline_ms=60000", "packet_bytes=16000"}};
+  const ScenarioRequest request{.file = LAYERCAST_EXAMPLES "/kestrel-arena.toml",
+                                .segments = 1000,
+                                .settings = {"budget=100", "packet_bytes=16000"}};
   return {.id = id, .serial = serial, .scenario = load_scenario(request).scenario};
 }
 
@@ -35,7 +34,7 @@ struct ScriptedTower {
       : node(cluster, name),
         run(node.metrics, {.run_began = [this] { server.begin_run(); }, .time_learnt = [] {}}),
         server(node.context, run),
-        beats(cluster.loop.every(kBriskBeat, [this] { server.beat(BootClock::now()); })) {
+        beats(cluster.loop.every(kBeat, [this] { server.beat(BootClock::now()); })) {
     server.set_supply(Supply::kDirect);
   }
 
@@ -99,15 +98,8 @@ class Feed : public testing::Test {
     }
   }
 
-  // The slots of a tenth of a second, a little from now.
-  RangeSet slots_soon() const {
-    const SlotNumber next =
-        towers[0]->run.fixed()->schedule.next_slot(BootClock::now() - run_start + 100ms);
-    return RangeSet({next, next + 10});
-  }
-
   RunSettings settings = settings_of(11, 5);
-  Instant run_start = BootClock::now();
+  Instant run_start = BootClock::now() + 1h;
   std::optional<TestCluster> cluster;
   std::vector<std::unique_ptr<ScriptedTower>> towers;
   std::vector<std::unique_ptr<ListeningHost>> hosts;
@@ -149,42 +141,37 @@ TEST_F(Feed, AHostTurnsToTheTowersWhenEveryRelayIsDead) {
   expect_each_once({0, 10});
 }
 
-TEST_F(Feed, ARestartedHostFetchesWhatIsStillOfUse) {
+TEST_F(Feed, ARestartedHostFetchesTheSegmentsThatHaveNotBegun) {
+  run_start = BootClock::now() - 1s;
   start(2);
   hosts[1].reset();
-  air({0, 200});
+  air({198, 200});
+  air({5000, 5200});
   hosts[1] = std::make_unique<ListeningHost>(*cluster, 1);
-  expect_each_once({0, 200});
+  ASSERT_TRUE(wait([&] { return hosts[1]->has({5000, 5200}); }));
+  EXPECT_FALSE(hosts[1]->heard.contains(198));
 }
 
-TEST_F(Feed, ACutHostIsIsolatedKeepsItsTimeAndCatchesUp) {
+TEST_F(Feed, ACutHostHearsNothingKeepsItsTimeAndCatchesUp) {
   start(2);
   hosts[1]->node.network.set_cut(true);
-  const RangeSet lost = slots_soon();
+  const Instant cut_at = BootClock::now();
   air({0, 10});
-  EXPECT_TRUE(wait([&] { return hosts[1]->feed.evidence(lost).isolated; }));
+  EXPECT_TRUE(wait([&] { return hosts[0]->feed.heard_at() > cut_at + kSilence; }));
+  EXPECT_LE(hosts[1]->feed.heard_at(), cut_at);
   EXPECT_FALSE(hosts[1]->feed.ready());
   EXPECT_TRUE(hosts[1]->feed.clock());
-  EXPECT_FALSE(hosts[0]->feed.evidence(lost).isolated);
 
   hosts[1]->node.network.set_cut(false);
   expect_each_once({0, 10});
 }
 
-TEST_F(Feed, SilentTowersAreNoIsolation) {
-  start(1);
-  const RangeSet lost = slots_soon();
-  pass(1200ms);
-  EXPECT_FALSE(hosts[0]->feed.evidence(lost).isolated);
-  EXPECT_TRUE(hosts[0]->feed.evidence(lost).known_aired.empty());
-}
-
-TEST_F(Feed, AStandstillOfTheHostItselfIsNoIsolation) {
-  start(1);
-  const RangeSet lost = slots_soon();
-  std::this_thread::sleep_for(1200ms);
-  pass(200ms);
-  EXPECT_FALSE(hosts[0]->feed.evidence(lost).isolated);
+TEST_F(Feed, ARelayCountsAsHeardOnlyWithNewSlotsToOffer) {
+  start(kTowerSeats + 1);
+  ASSERT_TRUE(wait([&] { return BootClock::now() - hosts.back()->feed.heard_at() > kSilence; }));
+  const Instant aired_at = BootClock::now();
+  air({0, 2});
+  EXPECT_TRUE(wait([&] { return hosts.back()->feed.heard_at() > aired_at; }));
 }
 
 TEST_F(Feed, ACopyWithOtherBytesIsHeardToo) {
@@ -194,7 +181,7 @@ TEST_F(Feed, ACopyWithOtherBytesIsHeardToo) {
   // Until the second tower has had its request, it would send only what the host lacks.
   ASSERT_TRUE(wait([&] { return towers[1]->node.metrics.gauge("feed_streams", "").Value() == 1; }));
   towers[1]->air({0, 2}, 'x');
-  ASSERT_TRUE(wait([&] { return hosts[0]->arrivals.size() == 3; }));
+  ASSERT_TRUE(wait([&] { return hosts[0]->arrivals.size() == 4; }));
   EXPECT_EQ(hosts[0]->arrivals.count(0), 2);
   EXPECT_EQ(count_of(hosts[0]->node, "feed_bundles_differing_total"), 1);
 }
@@ -203,7 +190,7 @@ TEST_F(Feed, BundlesOfAnotherRunOrLengthAreCountedAndDropped) {
   start(1);
   FeedServer& server = towers[0]->server;
   server.publish({0, 2}, serialize(FeedMessage{99, Bundle{0, {packet_of(0), packet_of(1)}}}));
-  server.publish({2, 4}, serialize(FeedMessage{settings.id, Bundle{2, {"short", "ones"}}}));
+  server.publish({2, 4}, serialize(FeedMessage{settings.id, Bundle{2, {"one packet short"}}}));
   server.publish({4, 6}, "no message at all");
   EXPECT_TRUE(wait([&] {
     return count_of(hosts[0]->node, "feed_bundles_foreign_total") >= 1 &&
@@ -219,7 +206,7 @@ TEST_F(Feed, ANewerRunReplacesTheOldEverywhereAndAnOlderOneNowhere) {
   air({0, 20});
   expect_each_once({0, 20});
 
-  towers[0]->begin(settings_of(12, 6), BootClock::now());
+  towers[0]->begin(settings_of(12, 6), run_start);
   towers[0]->run.offer(settings_of(13, 4));
   ASSERT_TRUE(all_hosts([](ListeningHost& host) { return host.runs.size() == 2; }));
   EXPECT_TRUE(wait([&] { return towers[1]->run.id() == 12; }));
@@ -229,13 +216,13 @@ TEST_F(Feed, ANewerRunReplacesTheOldEverywhereAndAnOlderOneNowhere) {
 }
 
 TEST_F(Feed, AHostThatReturnsAfterTheRunStillLearnsItsSettingsAndTime) {
-  run_start -= 10h;
+  run_start = BootClock::now() - 10h;
   start(9);
   EXPECT_GE(hosts[8]->feed.clock()->at_most(BootClock::now()), 10h);
 }
 
-TEST_F(Feed, BundlesAreForgottenAfterTheirDeadline) {
-  run_start -= 62s;
+TEST_F(Feed, BundlesAreForgottenAfterTheirAirTime) {
+  run_start = BootClock::now() - 2s;
   start(1);
   air({0, 2});
   air({6000, 6002});
@@ -293,33 +280,13 @@ TEST_F(Feed, AFetchedBundleGoesAsDatagramsOnceInEachRun) {
   ASSERT_TRUE(wait([&] { return tower.node.network.traffic().datagrams_received >= 9; }));
 
   for (const RunSettings& run : {settings, settings_of(12, 6)}) {
-    tower.begin(run, BootClock::now());
+    tower.begin(run, run_start);
     tower.air({0, 4});
     EXPECT_TRUE(comes_as_datagrams({0, 2}));
-    pass(2 * kBriskBeat);
+    pass(2 * kBeat);
     EXPECT_FALSE(comes_as_datagrams({0, 2}));
     EXPECT_TRUE(comes_as_datagrams({2, 4}));
   }
-}
-
-TEST_F(Feed, AFetchIsAnsweredWithItsOldest200Kilobytes) {
-  cluster.emplace(1);
-  ScriptedTower tower(*cluster, "tower-1");
-  tower.begin(settings, run_start);
-  tower.air({0, 40});
-  TestNode child(*cluster, "host-1");
-  RangeSet fetched;
-  bool answered = false;
-  const auto note = [&](std::string_view bytes) {
-    const FeedMessage message = parse_feed_message(bytes);
-    if (const auto* bundle = std::get_if<Bundle>(&message.body)) fetched.add(bundle->slots());
-    if (const auto* beat = std::get_if<Heartbeat>(&message.body)) answered = beat->answered == 1;
-  };
-  const auto link = child.network.dial(cluster->node("tower-1"), kFeedService, {.received = note});
-  ASSERT_TRUE(wait([&] { return link->is_open(); }));
-  link->send(serialize(FeedMessage{settings.id, FeedRequest{1, false, RangeSet({0, 40})}}));
-  ASSERT_TRUE(wait([&] { return answered; }));
-  EXPECT_EQ(fetched, RangeSet({0, 14}));  // 13 packets of 16 kB, and an idle slot.
 }
 
 TEST_F(Feed, OnlyHostsAndTheOperatorMayListen) {
@@ -332,23 +299,16 @@ TEST_F(Feed, OnlyHostsAndTheOperatorMayListen) {
   EXPECT_FALSE(heard);
 }
 
-TEST_F(Feed, AParentAnnouncesItsSlowerBeatBeforeKeepingIt) {
+TEST_F(Feed, AHostThatDialsAgainLosesItsOldLink) {
   cluster.emplace(1);
-  ScriptedTower tower(*cluster, "tower-1");
-  tower.begin(settings, run_start);
+  const ScriptedTower tower(*cluster, "tower-1");
   TestNode child(*cluster, "host-1");
-  Duration period{};
-  const auto note = [&period](std::string_view bytes) {
-    const FeedMessage message = parse_feed_message(bytes);
-    if (const auto* beat = std::get_if<Heartbeat>(&message.body)) period = beat->period;
-  };
-  const auto link = child.network.dial(cluster->node("tower-1"), kFeedService, {.received = note});
-  ASSERT_TRUE(wait([&] { return period == kBriskBeat; }));
-
-  tower.beats.reset();
-  tower.run.offer(settings_of(12, 6));
-  tower.server.beat(BootClock::now());
-  EXPECT_TRUE(wait([&] { return period == kIdleBeat; }));
+  bool closed = false;
+  const auto first = child.network.dial(cluster->node("tower-1"), kFeedService,
+                                        {.closed = [&] { closed = true; }});
+  ASSERT_TRUE(wait([&] { return first->is_open(); }));
+  const auto second = child.network.dial(cluster->node("tower-1"), kFeedService, {});
+  EXPECT_TRUE(wait([&] { return closed; }));
 }
 
 TEST_F(Feed, ATowerSeatsOnlyTheLowestHosts) {

@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <csignal>
 
+#include "cluster/feed/timing.h"
 #include "cluster/host/processes.h"
 #include "cluster/receiver/timetable.h"
 #include "support/small_run.h"
@@ -46,11 +47,7 @@ class HostRunTest : public testing::Test {
     host.emplace(
         loop, metrics, run.settings, 0,
         HostRunHandlers{.clock = [this] { return read_clock(); },
-                        .feed = {.evidence =
-                                     [this](const RangeSet& slots) {
-                                       return slots.empty() ? FeedEvidence{} : evidence;
-                                     },
-                                 .outages = [this] { return outages; }},
+                        .heard_at = [this] { return hears ? BootClock::now() : Instant(); },
                         .began = [this](std::uint32_t first) { first_segment = first; },
                         .sealed = [this](Batch batch) { batches.push_back(std::move(batch)); }});
     ASSERT_TRUE(loop.run_until([&] { return host->is_ready(); }, kPatience));
@@ -65,16 +62,13 @@ class HostRunTest : public testing::Test {
   std::optional<RunClock> read_clock() {
     if (const std::optional<Duration> run_time = std::exchange(next_reading, std::nullopt)) {
       const Instant origin = BootClock::now() - *run_time;
-      clock = {origin, origin};
+      clock = {origin, origin + doubt};
     }
     return clock;
   }
 
-  void air(std::uint32_t segment, Range slots = {0, SmallRun::kBudget}, std::uint64_t seed = 1) {
-    const EncodedSegment encoded = run.encode(segment, seed);
-    for (auto slot = slots.begin; slot < slots.end; ++slot) {
-      host->slot_arrived(SlotNumber{segment} * SmallRun::kBudget + slot, encoded.packet(slot));
-    }
+  void air(std::uint32_t segment, Range slots = {0, SmallRun::kBudget}) {
+    host->bundle_arrived(run.bundle(segment, slots));
   }
 
   // Every segment from the first is sealed once, in order, and then no receiver is left.
@@ -99,8 +93,8 @@ class HostRunTest : public testing::Test {
   Metrics metrics;
   std::optional<Duration> next_reading;
   std::optional<RunClock> clock;
-  FeedEvidence evidence;
-  std::vector<Outage> outages;
+  Duration doubt{};
+  bool hears = true;
   std::optional<std::uint32_t> first_segment;
   std::vector<Batch> batches;
   std::optional<HostRun> host;
@@ -108,112 +102,75 @@ class HostRunTest : public testing::Test {
 
 auto absent(Absence absence) { return Field(&Outcome::absent, absence); }
 
-TEST_F(HostRunTest, StrayPacketsChangeNoOutcomeAndTheLastSegmentClosesOnItsDeadline) {
+TEST_F(HostRunTest, SlotsThatComeEarlyAreDecodedAndTheLastSegmentClosesOnItsDeadline) {
   start(2, 100, 3000);
-  set_time(-100ms);
-  const EncodedSegment other_segment = run.encode(1);
-  host->slot_arrived(0, other_segment.packet(0));
-  host->slot_arrived(1, run.encode(0).packet(2));
-  host->slot_arrived(2, run.encode(0).packet(2).first(100));
-  host->slot_arrived(SlotNumber{1} << 40, {});
-  SmallRun other_run(1);
-  other_run.settings.id = 78;
-  host->slot_arrived(3, other_run.encode(0).packet(3));
   air(0);
+  set_time(-100ms);
   air(1);
-  air(1, {5, 6}, 2);
   finish();
 
   EXPECT_GE(clock->at_most(BootClock::now()), run.scenario.deadline_of(1) + kSealDelay);
-  EXPECT_EQ(metrics.counter("host_foreign_packets_total", "").Value(), 5);
   for (const Batch& batch : batches) {
     EXPECT_EQ(batch.outcomes, run.simulate(batch.segment));
     EXPECT_TRUE(batch.missing_slots.empty());
-    EXPECT_EQ(batch.feed_delays.count(), SmallRun::kBudget);
-    EXPECT_EQ(batch.plans_heard.size(), 1 + batch.segment);
+    EXPECT_EQ(batch.plans_heard.size(), 1);
   }
 }
 
-TEST_F(HostRunTest, MissingSlotsAreReportedWithTheFeedsEvidenceAndAreNoAbsence) {
+TEST_F(HostRunTest, SlotsAreReleasedByTheLowerBoundAndTheDeadlineIsJudgedByTheUpper) {
+  start(1, 50, 300);
+  doubt = 400ms;
+  air(0);
+  set_time(-100ms);
+  finish();
+  EXPECT_THAT(batches.at(0).outcomes, Each(Field(&Outcome::layer, 0)));
+}
+
+TEST_F(HostRunTest, ASpreadThatLeavesLessThanTheClocksDoubtIsAnObstacleThatNamesOneThatFits) {
+  run.scenario.spread_ms = 750;
+  start(1, 1000, 1000);
+  doubt = 240ms;
+  set_time(-1h);
+  EXPECT_EQ(host->obstacle(), "");
+  doubt = 260ms;
+  set_time(-1h);
+  EXPECT_THAT(host->obstacle(), testing::HasSubstr("spread_ms = 480"));
+}
+
+TEST_F(HostRunTest, MissingSlotsAreReportedAndAreNoAbsence) {
   run.scenario.groups[0].loss = {};
   start(2, 50, 1000);
-  set_time(-100ms);
+  set_time(-500ms);
   air(1, {0, 25});
-  evidence = {.known_aired = RangeSet({0, SmallRun::kBudget + 40}), .isolated = true};
   finish();
 
   EXPECT_EQ(batches.at(0).missing_slots, RangeSet({0, SmallRun::kBudget}));
   EXPECT_EQ(batches.at(1).missing_slots, RangeSet({25, SmallRun::kBudget}));
-  EXPECT_EQ(batches[1].known_aired, RangeSet({25, 40}));
-  EXPECT_TRUE(batches[1].isolated);
+  EXPECT_FALSE(batches[1].cut_off);
   EXPECT_THAT(batches[1].outcomes, Each(absent(Absence::kPresent)));
   EXPECT_THAT(batches[1].outcomes,
               Each(Field(&Outcome::cause, AnyOf(Cause::kFeed, Cause::kMissed))));
 }
 
-TEST_F(HostRunTest, ACutThatMadeSlotsOverdueIsReportedThoughEveryPhoneGotToUseThem) {
-  start(1, 50, 4000);
-  set_time(-100ms);
-  evidence.isolated = true;
-  air(0, {0, 25});
-  run_until_time(2300ms);
-  air(0, {25, SmallRun::kBudget});
-  finish();
-
-  EXPECT_EQ(batches.at(0).outcomes, run.simulate(0));
-  EXPECT_TRUE(batches[0].missing_slots.empty());
-  EXPECT_TRUE(batches[0].isolated);
-  EXPECT_EQ(batches[0].overdue_slots, RangeSet({25, SmallRun::kBudget}));
-}
-
-TEST_F(HostRunTest, ACutThatHealsBeforeAnySlotIsOverdueIsNot) {
-  start(1, 50, 4000);
-  set_time(-100ms);
-  evidence.isolated = true;
-  run_until_time(100ms);
+TEST_F(HostRunTest, AHostThatHearsNobodySaysSoWhereItLackedSlots) {
+  start(2, 50, 1000);
+  hears = false;
+  set_time(-kLead);
   air(0);
   finish();
-  EXPECT_FALSE(batches.at(0).isolated);
+  EXPECT_FALSE(batches.at(0).cut_off);
+  EXPECT_TRUE(batches.at(1).cut_off);
 }
 
-TEST_F(HostRunTest, BatchesWaitInOrderForTheProofOfACutEvenPastTheEndOfTheRun) {
-  start(3, 50, 100);
-  set_time(-100ms);
-  evidence.undecided = true;
-  air(1);
-  run_until_time(run.scenario.deadline_of(2) + kSealDelay + 200ms);
-  EXPECT_TRUE(batches.empty());
-  evidence = {.isolated = true};
+TEST_F(HostRunTest, OneThatWasTooBusyToHearMissedThoseSegments) {
+  start(1, 50, 1000);
+  hears = false;
+  set_time(-kLead);
+  while (clock->at_most(BootClock::now()) < 0s) {
+  }
   finish();
-  EXPECT_TRUE(batches.at(0).isolated);
-  EXPECT_TRUE(batches.at(2).isolated);
-}
-
-TEST_F(HostRunTest, ABatchListsOnlyTheOutagesThatCouldExplainAnothers) {
-  start(301, 50, 50);
-  outages = {{.from = 1s, .to = 2s}, {.from = 4s, .to = 6s}};
-  set_time(run.scenario.start_of(299));
-  finish();
-  EXPECT_THAT(batches.at(0).outages, testing::ElementsAre(outages[1]));
-}
-
-TEST_F(HostRunTest, ThatIncludesOneThatBeganJustAfterItsLastSlotCame) {
-  start(1, 50, 300);
-  outages = {{.from = 290ms, .to = 550ms}};
-  set_time(-100ms);
-  air(0);
-  finish();
-  EXPECT_EQ(batches.at(0).outages, outages);
-}
-
-TEST_F(HostRunTest, SlotsPastTheDeadlineCountAsMissing) {
-  start(1, 50, 50);
-  set_time(-100ms);
-  run_until_time(run.scenario.deadline_of(0) + 1ms);
-  air(0);
-  finish();
-  EXPECT_EQ(batches.at(0).missing_slots.count(), SmallRun::kBudget);
-  EXPECT_THAT(batches[0].outcomes, Each(Field(&Outcome::layer, 0)));
+  EXPECT_FALSE(batches.at(0).cut_off);
+  EXPECT_THAT(batches[0].outcomes, Each(Outcome{0, Cause::kMissed}));
 }
 
 TEST_F(HostRunTest, OverloadIsMissedAndNeverLossOrAbsence) {
@@ -277,8 +234,8 @@ TEST_F(HostRunTest, OneThatWaitsForTheReceiverToGetACpuIsNot) {
 TEST_F(HostRunTest, AMachineFrozenWithItsClockFor500SegmentsSealsThemAllAndResumes) {
   start(502, 200, 3000);
   set_time(-100ms);
-  set_time(run.scenario.start_of(501));
   air(501);
+  set_time(run.scenario.start_of(501));
   finish();
 
   for (std::uint32_t segment = 0; segment < 500; ++segment) {

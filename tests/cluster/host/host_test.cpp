@@ -5,6 +5,7 @@
 
 #include "cluster/collector/reporter.h"
 #include "cluster/feed/feed_server.h"
+#include "cluster/feed/timing.h"
 #include "cluster/host/processes.h"
 #include "support/lower_limit.h"
 #include "support/small_run.h"
@@ -45,7 +46,7 @@ class HostTest : public testing::Test {
   KnownRun known{tower.metrics,
                  {.run_began = [this] { server.begin_run(); }, .time_learnt = [] {}}};
   FeedServer server{tower.context, known};
-  Subscription beats = cluster.loop.every(kBriskBeat, [this] { server.beat(BootClock::now()); });
+  Subscription beats = cluster.loop.every(kBeat, [this] { server.beat(BootClock::now()); });
   TestNode node{cluster, "host-1"};
   std::unique_ptr<Role> host = start_host(node.context);
 };

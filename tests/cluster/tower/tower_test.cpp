@@ -8,8 +8,10 @@
 #include <future>
 #include <thread>
 
+#include "cluster/collector/collector.h"
 #include "cluster/feed/clock/timekeeper.h"
 #include "cluster/feed/protocol/feed_schedule.h"
+#include "cluster/feed/timing.h"
 #include "cluster/store/member/member.h"
 #include "cluster/store/store_client.h"
 #include "cluster/tower/plans/plan_cache.h"
@@ -18,6 +20,7 @@
 #include "core/scenario/load.h"
 #include "core/scenario/source.h"
 #include "os/random_id.h"
+#include "results/storage/run_directory.h"
 #include "support/listening_host.h"
 
 namespace layercast {
@@ -47,11 +50,14 @@ Range slots_of(std::uint32_t first_segment, std::uint32_t end_segment) {
   return {SlotNumber{first_segment} * kBudget, SlotNumber{end_segment} * kBudget};
 }
 
+std::unique_ptr<Role> start_role(const NodeContext& context) {
+  if (context.self.role == RoleKind::kTower) return start_tower(context, {});
+  return context.self.role == RoleKind::kStore ? start_store(context) : start_collector(context);
+}
+
 struct Running {
   Running(TestCluster& cluster, const std::string& name)
-      : node(cluster, name),
-        role(node.context.self.role == RoleKind::kStore ? start_store(node.context)
-                                                        : start_tower(node.context, {})) {}
+      : node(cluster, name), role(start_role(node.context)) {}
   TestNode node;
   std::unique_ptr<Role> role;
 };
@@ -105,7 +111,7 @@ class Towers : public testing::Test {
   }
 
   void go_on_air() {
-    run_start = BootClock::now() + 100ms;
+    run_start = BootClock::now() + kLead;
     timekeeper.emplace(cluster.loop, operator_network, cluster.layout(), settings.id, run_start);
   }
 
@@ -134,7 +140,7 @@ class Towers : public testing::Test {
     for (const auto& [slot, arrival] : host.arrivals) {
       const EncodedSegment& segment = segments.at(schedule.segment_of(slot));
       ASSERT_EQ(arrival.packet, as_text(segment.packet(slot % kBudget))) << slot;
-      ASSERT_GE(arrival.at - run_start, schedule.start_of(slot)) << slot;
+      ASSERT_GE(arrival.at - run_start, schedule.send_time(schedule.bundle_of(slot).begin)) << slot;
     }
   }
 
@@ -165,31 +171,23 @@ TEST_F(Towers, WaitForTheTimeAndThenAirTheStoredPlansWithIdleSlotsEmpty) {
   EXPECT_TRUE(std::ranges::any_of(host.arrivals, [](auto& a) { return a.second.packet.empty(); }));
 }
 
-TEST_F(Towers, SayWhenTheOperatorIsTooFarAwayForAnythingToAir) {
+TEST_F(Towers, SendEverySlotBeforeItsAirTimeAndTellTheCollectors) {
+  start("collector-1");
   start("tower-1");
-  begin_run();
+  begin_run({"spread_ms=300", "plan_ahead=1"});
   wait_until_ready();
-  const std::unique_ptr<Link> link =
-      operator_network.dial(cluster.node("tower-1"), kTimeService, {});
-  const auto send = [&](FeedMessage::Body body) {
-    link->send(serialize(FeedMessage{settings.id, std::move(body)}));
-  };
-  std::vector<Subscription> on_their_way;
-  const auto answer_late = [&](std::string_view bytes) {
-    const FeedMessage message = parse_feed_message(bytes);
-    const auto* question = std::get_if<TimeQuestion>(&message.body);
-    if (question == nullptr) return;
-    const Duration time = BootClock::now() - run_start;
-    const TimeAnswer answer{question->asked, time, time};
-    on_their_way.push_back(cluster.loop.after(250ms, [&send, answer] { send(answer); }));
-  };
-  run_start = BootClock::now() + 500ms;
-  link->set_handlers({.opened = [&] { send(Hello{.knows_time = true}); }, .received = answer_late});
+  go_on_air();
+  wait_for_the_end();
+  const FeedSchedule schedule(settings.scenario);
+  EXPECT_EQ(host.heard, RangeSet(slots_of(0, 5)));
+  for (const auto& [slot, arrival] : host.arrivals)
+    ASSERT_LT(arrival.at - run_start, schedule.air_time(slot));
 
-  ASSERT_TRUE(wait([&] { return !status().obstacle.empty(); }));
-  EXPECT_THAT(status().obstacle, testing::HasSubstr("220 ms"));
-  wait_until(settings.scenario.start_of(settings.scenario.segments));
-  EXPECT_EQ(count("tower_slots_aired_total"), 0);
+  const ReportStore collected(cluster.root / "collector-1" / kReportsFile,
+                              ReportStore::Access::kReadOnly);
+  ASSERT_TRUE(wait([&] { return !collected.of_segment(settings.id, 4).empty(); }));
+  EXPECT_EQ(std::get<SendRecord>(unseal(collected.of_segment(settings.id, 4)[0])).slots,
+            RangeSet({0, kBudget}));
 }
 
 TEST_F(Towers, AirAStoredPlanThatTheirOwnPlannerWouldNotChoose) {
@@ -211,7 +209,7 @@ TEST_F(Towers, OneCarriesOnWhenTheOtherDiesInMidSegment) {
   wait_until_ready("tower-1");
   wait_until_ready("tower-2");
   go_on_air();
-  wait_until(300ms);
+  wait_until(300ms - kLead);
   nodes.erase("tower-2");
   wait_for_the_end();
   expect_the_stored_plans_on_air();
@@ -227,7 +225,8 @@ TEST_F(Towers, ARestartWithNoStoreOrOperatorAirsFromDiskByTheHostsTime) {
   timekeeper.reset();
   nodes.erase("tower-1");
 
-  const SlotNumber later = FeedSchedule(settings.scenario).next_slot(BootClock::now() - run_start);
+  const SlotNumber later =
+      FeedSchedule(settings.scenario).next_to_send(BootClock::now() - run_start);
   start("tower-1");
   EXPECT_TRUE(wait([&] { return front_of(host.heard) > later + kBudget; }));
   EXPECT_EQ(count("tower_plans_committed_total"), 0);
@@ -257,19 +256,20 @@ TEST_F(Towers, AnEmptyDiskMeansNoPacketsUntilTheStoreIsBack) {
   expect_the_stored_plans_on_air();
 }
 
-TEST_F(Towers, AirTimeLostInAStandstillStaysLost) {
+TEST_F(Towers, AirTimeLostInAStandstillStaysLostAndTheRestIsMadeUp) {
   begin_run({"segments=8"});
   start("tower-1");
   wait_until_ready();
   go_on_air();
-  ASSERT_TRUE(wait([&] { return count("tower_slots_aired_total") > 0; }));
-  const Duration stopped = BootClock::now() - run_start;
-  std::this_thread::sleep_for(700ms);
-  const Duration resumed = BootClock::now() - run_start;
+  ASSERT_TRUE(wait([&] {
+    return !host.heard.empty() && host.heard.count() == count("tower_slots_aired_total");
+  }));
+  const SlotNumber sent = front_of(host.heard);
+  std::this_thread::sleep_for(run_start + settings.scenario.start_of(3) - BootClock::now());
   wait_for_the_end();
 
-  const FeedSchedule schedule(settings.scenario);
-  EXPECT_FALSE(heard_any({schedule.next_slot(stopped), schedule.next_slot(resumed - 250ms)}));
+  EXPECT_FALSE(heard_any({sent, slots_of(0, 3).end}));
+  EXPECT_TRUE(host.has(slots_of(7, 8)));
   expect_the_stored_plans_on_air();
 }
 

@@ -22,10 +22,7 @@ Batch eventful_batch() {
   batch.plans_heard = {1, ~PlanDigest{0}};
   batch.missing_slots.add({0, 3});
   batch.missing_slots.add({100, 2500});
-  batch.known_aired.add({200, 300});
-  batch.isolated = true;
-  batch.overdue_slots.add({0, 2500});
-  batch.outages = {{.from = -20ms, .to = 3s}, {.from = 9s, .to = 14s, .trying_for = 4s}};
+  batch.cut_off = true;
   batch.receiver_restarts = 2;
   batch.slowest_resume = 1;
   batch.cpu_time = 1234567ns;
@@ -40,6 +37,11 @@ TEST(Report, ABatchComesBackAsItWasSealed) {
   for (const Batch& batch : {eventful_batch(), Batch{}}) {
     EXPECT_EQ(std::get<Batch>(unseal(seal(batch))), batch);
   }
+}
+
+TEST(Report, SoDoesATowersRecord) {
+  const SendRecord record{5, kFirstTowerWriter + 1, 9, 40, RangeSet({3, 2500})};
+  EXPECT_EQ(std::get<SendRecord>(unseal(seal(record))), record);
 }
 
 TEST(Report, AnIncarnationComesBackWithOrWithoutItsPredecessor) {

@@ -239,40 +239,25 @@ TEST_F(VerdictTest, ARunInProgressIsJudgedAsFarAsItHasCome) {
   EXPECT_EQ(compute_verdict(run->directory(), Extent::kSoFar).totals.all.scheduled(), 16U);
 }
 
-// The towers are silent until 5 s, and host 0 is still isolated in the segment from 6 to 7 s.
-class VerdictAfterSilentTowers : public VerdictTest {
- protected:
-  void SetUp() override {
-    begin(two_hosts(8, 20));
-    batch(0, 6).isolated = true;
-    batch(0, 6).missing_slots = RangeSet({0, 10});
-    batch(0, 6).outages = {{.from = 2s, .to = 8s}};
-    batch(1, 6).outages = {{.from = 2s, .to = 5s}};
+TEST_F(VerdictTest, ATowersRecordTurnsSlotsThatNoHostHadFromOffAirIntoACut) {
+  for (const std::uint32_t host : {0, 1}) {
+    batch(host, 1).outcomes.assign(4, {0, Cause::kFeed});
+    batch(host, 1).missing_slots = RangeSet({0, 10});
+    batch(host, 1).cut_off = true;
   }
-
-  int absent() { return json()["absent"]; }
-};
-
-TEST_F(VerdictAfterSilentTowers, AHostThatSoonFindsThemTooWasNotCutOff) {
-  batch(0, 16).outages = {{.from = 2s, .to = 9s}};
-  EXPECT_EQ(absent(), 0);
+  EXPECT_EQ(json()["causes"]["off_air"], 8);
+  const RunId id = run->directory().settings().id;
+  run->store({seal(SendRecord{id, kFirstTowerWriter, 5, 1, RangeSet({0, 4})}),
+              seal(SendRecord{id, kFirstTowerWriter + 1, 6, 1, RangeSet({4, 10})})});
+  EXPECT_EQ(json()["absences"]["cut_off"], 8);
 }
 
-TEST_F(VerdictAfterSilentTowers, OneThatStaysOutOfTouchWasCutOffFromTheStart) {
-  batch(0, 16).outages = {{.from = 2s, .to = 18s}};
-  EXPECT_EQ(absent(), 4);
-}
-
-TEST_F(VerdictAfterSilentTowers, EvenIfItIsKilledSoonAfterThatShows) {
-  batch(0, 9).outages = {{.from = 2s, .to = 11s, .trying_for = 9s}};
-  for (std::uint32_t segment = 10; segment < 20; ++segment) ++batch(0, segment).incarnation;
-  EXPECT_EQ(absent(), 4);
-}
-
-TEST_F(VerdictAfterSilentTowers, UnlessTheyFellSilentAgainBeforeItFoundThem) {
-  batch(0, 16).outages = {{.from = 2s, .to = 18s}};
-  batch(1, 16).outages = {{.from = 8s, .to = 18s}};
-  EXPECT_EQ(absent(), 0);
+TEST_F(VerdictTest, ARunInProgressHasNotComeAsFarAsTheTowersHaveSent) {
+  batches.resize(4);
+  run->store(batches);
+  run->store({seal(
+      SendRecord{run->directory().settings().id, kFirstTowerWriter, 5, 3, RangeSet({0, 10})})});
+  EXPECT_EQ(compute_verdict(run->directory(), Extent::kSoFar).totals.all.scheduled(), 16U);
 }
 
 }  // namespace

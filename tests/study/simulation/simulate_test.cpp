@@ -67,8 +67,8 @@ TEST_F(SimulateTest, AReplayGoesWithoutTheSlotsThatThePhoneLacked) {
       .add(std::vector{seal(Batch{.run = settings.id,
                                   .host = 1,
                                   .outcomes = {starved, starved, kBothLayers, starved},
-                                  .missing_slots = RangeSet({0, 10}),
-                                  .known_aired = RangeSet({0, 10})})});
+                                  .missing_slots = RangeSet({0, 10})}),
+                       seal(SendRecord{.run = settings.id, .slots = RangeSet({0, 10})})});
 
   EXPECT_EQ(replay(run, 3, 0).account.outcome, starved);
   EXPECT_EQ(replay(run, 3, 0).recorded, starved);

@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
+
 #include "cluster/control/run/collection.h"
 #include "cluster/control/run/event_log.h"
 #include "cluster/control/run/state_writer.h"
@@ -10,6 +12,7 @@
 #include "cluster/control/supervisor/local_nodes.h"
 #include "cluster/control/supervisor/supervisor.h"
 #include "cluster/feed/clock/timekeeper.h"
+#include "cluster/feed/timing.h"
 #include "core/field/kernel.h"
 #include "os/machine.h"
 
@@ -23,8 +26,10 @@ constexpr Duration kWaitForSpares = 5s;
 constexpr Duration kDiskCheckPeriod = 100ms;
 constexpr std::uint64_t kLeastFreeBytes = 1 << 20;
 
-// The time that every host needs to learn the run time, before segment 0.
-Duration lead_time(std::uint32_t hosts) { return 700ms + hosts * 4ms; }
+// Before segment 0, the towers need the feed's lead, and every host must learn the run time.
+Duration lead_time(std::uint32_t hosts) {
+  return std::max<Duration>(kLead + 2 * kBeat, 700ms + hosts * 4ms);
+}
 
 class Rehearsal {
  public:
@@ -56,6 +61,8 @@ class Rehearsal {
     Collection collection(loop_, network_, cluster_, run_);
     const std::vector<Subscription> faults = schedule_faults(strike);
 
+    run_to(-kBeat);
+    refuse_obstacles_of_hosts();
     run_to(0s);
     writer_.emplace(loop_, run_, [this] { return StateWriter::State{monitor_.nodes(), log()}; });
     writer_->save_now();
@@ -102,6 +109,16 @@ class Rehearsal {
   void refuse_obstacles() const {
     if (const std::string obstacle = nodes().obstacle; !obstacle.empty()) {
       throw MachineFailure(obstacle);
+    }
+  }
+
+  // Only once a host has the time can it tell whether it knows it well enough.
+  void refuse_obstacles_of_hosts() const {
+    for (const NodeState& state : monitor_.nodes()) {
+      if (state.node.role == RoleKind::kHost && state.status.run == run_.settings().id &&
+          !state.status.obstacle.empty()) {
+        throw MachineFailure(state.node.name() + ": " + state.status.obstacle);
+      }
     }
   }
 

@@ -4,20 +4,10 @@
 
 #include <algorithm>
 
+#include "cluster/feed/timing.h"
 #include "core/base/error.h"
 
 namespace layercast::inline feed {
-namespace {
-
-using namespace std::chrono_literals;
-
-// The first questions come quickly, since a busy start makes for slow round trips.
-constexpr Duration kFirstQuestionGap = 40ms;
-constexpr Duration kLongestQuestionGap = 1s;
-constexpr Duration kGoodDoubt = 20ms;
-
-}  // namespace
-
 Counter& refused_feed_links(Metrics& metrics) {
   return metrics.counter("feed_links_refused_total", "Links from roles that may not use them");
 }
@@ -52,7 +42,8 @@ void FeedLink::tend(Instant now) {
   }
   if (talk.theirs.knows_time && talk.their_run == run_.id() && now >= talk.next_question &&
       needs_time(now)) {
-    talk.question_gap = std::clamp(2 * talk.question_gap, kFirstQuestionGap, kLongestQuestionGap);
+    // The first questions come quickly, since a busy start makes for slow round trips.
+    talk.question_gap = std::clamp(2 * talk.question_gap, kBeat / 2, kTimeQuestionGap);
     talk.next_question = now + talk.question_gap;
     send(TimeQuestion{now});
   }
@@ -63,7 +54,7 @@ void FeedLink::send(FeedMessage::Body body) {
 }
 
 bool FeedLink::needs_time(Instant now) const {
-  return peer_ == Peer::kParent || !run_.clock() || run_.clock()->doubt(now) > kGoodDoubt;
+  return peer_ == Peer::kParent || !run_.clock() || run_.clock()->doubt(now) > kBundlePeriod;
 }
 
 void FeedLink::receive(std::string_view bytes) {
@@ -75,7 +66,7 @@ void FeedLink::receive(std::string_view bytes) {
   }
 }
 
-void FeedLink::dispatch(const FeedMessage& message, std::string_view bytes) {
+void FeedLink::dispatch(FeedMessage message, std::string_view bytes) {
   const Instant now = BootClock::now();
   if (const auto* hello = std::get_if<Hello>(&message.body)) {
     conversation_.their_run = message.run;
@@ -95,7 +86,7 @@ void FeedLink::dispatch(const FeedMessage& message, std::string_view bytes) {
     if (answer->asked > now) throw BadInput("an answer came before its question");
     if (run_.fixed() && message.run == run_.id()) run_.learn(*answer, now);
   } else if (handlers_.received) {
-    handlers_.received(message, bytes);
+    handlers_.received(std::move(message), bytes);
   } else {
     throw BadInput("a feed message came on a link for the time");
   }

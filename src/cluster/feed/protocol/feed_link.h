@@ -29,7 +29,7 @@ class FeedLink {
   // Neither may destroy the link, and either may be empty.
   struct Handlers {
     // Heartbeats, requests and bundles, with the bytes that they came as. It may throw BadInput.
-    std::function<void(const FeedMessage& message, std::string_view bytes)> received;
+    std::function<void(FeedMessage message, std::string_view bytes)> received;
     std::function<void()> closed;
   };
 
@@ -56,7 +56,7 @@ class FeedLink {
   };
 
   void receive(std::string_view bytes);
-  void dispatch(const FeedMessage& message, std::string_view bytes);
+  void dispatch(FeedMessage message, std::string_view bytes);
   bool needs_time(Instant now) const;
 
   KnownRun& run_;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cluster/feed/timing.h"
 #include "core/coding/air.h"
 
 namespace layercast::inline feed {
@@ -9,41 +10,46 @@ namespace {
 
 // A dense schedule gets smaller bundles, so that a relay can pass one on while the next arrives.
 constexpr std::size_t kMostBundleBytes = 256 << 10;
+// Every tower and host holds the lead's worth of the stream.
+constexpr double kMostLeadBytes = 256 << 20;
 
 }  // namespace
 
 FeedSchedule::FeedSchedule(const Scenario& scenario)
-    : segments_(scenario.segments),
-      segment_length_(scenario.start_of(1)),
-      deadline_(std::chrono::milliseconds(scenario.deadline_ms)),
-      packet_size_(kHeaderBytes + scenario.packet_bytes) {
-  const FrameTiming timing = scenario.timing();
-  for (std::uint32_t slot = 0; slot < timing.slots; ++slot) {
-    starts_.push_back(from_seconds(timing.start_ms(slot) / std::milli::den));
-    if (slot == 0 || starts_[slot] / kBundlePeriod != starts_[slot - 1] / kBundlePeriod ||
-        (slot - cuts_.back()) * packet_size_ >= kMostBundleBytes) {
+    : timeline_(scenario.timeline()),
+      segments_(scenario.segments),
+      slot_bytes_(kHeaderBytes + scenario.packet_bytes) {
+  const double frames_held = kMostLeadBytes / static_cast<double>(timeline_.slots() * slot_bytes_);
+  lead_ =
+      from_seconds(std::min(to_seconds(kLead), frames_held * to_seconds(timeline_.frame_length())));
+
+  const auto period_of = [this](std::uint32_t slot) {
+    return timeline_.start_of_slot(slot) / kBundlePeriod;
+  };
+  for (std::uint32_t slot = 0; slot < timeline_.slots(); ++slot) {
+    if (slot == 0 || period_of(slot) != period_of(cuts_.back()) ||
+        (slot - cuts_.back()) * slot_bytes_ >= kMostBundleBytes) {
       cuts_.push_back(slot);
     }
   }
-  cuts_.push_back(timing.slots);
+  cuts_.push_back(timeline_.slots());
 }
 
-Duration FeedSchedule::start_of(SlotNumber slot) const {
-  return segment_of(slot) * segment_length_ + starts_[slot % starts_.size()];
+SlotNumber FeedSchedule::next_to_send(Duration time) const {
+  const std::uint32_t frame = frame_at(time + lead_);
+  if (frame == segments_) return end();
+  const Duration within = time + lead_ - timeline_.frame_start(frame);
+  const auto is_due = [&](std::uint32_t slot) { return timeline_.start_of_slot(slot) <= within; };
+  const auto next = std::partition_point(cuts_.begin(), cuts_.end() - 1, is_due);
+  return first_slot_of(frame) + *next;
 }
 
-std::uint32_t FeedSchedule::segment_at(Duration time) const {
-  return std::clamp<std::int64_t>(time / segment_length_, 0, segments_);
+std::uint32_t FeedSchedule::oldest_on_air(Duration time) const {
+  return frame_at(time - timeline_.block_end(0) + timeline_.frame_length());
 }
 
-SlotNumber FeedSchedule::next_slot(Duration time) const {
-  const std::uint32_t segment = segment_at(time);
-  const auto next = std::ranges::upper_bound(starts_, time - segment * segment_length_);
-  return std::min(end(), first_slot_of(segment) + (next - starts_.begin()));
-}
-
-SlotNumber FeedSchedule::oldest_useful(Duration time) const {
-  return first_slot_of(segment_at(time - deadline_));
+std::uint32_t FeedSchedule::frame_at(Duration time) const {
+  return std::clamp<std::int64_t>(time / timeline_.frame_length(), 0, segments_);
 }
 
 Range FeedSchedule::bundle_of(SlotNumber slot) const {
@@ -55,13 +61,18 @@ Range FeedSchedule::bundle_of(SlotNumber slot) const {
 bool FeedSchedule::fits(const Bundle& bundle) const {
   return bundle.first_slot < end() && bundle.slots() == bundle_of(bundle.first_slot) &&
          std::ranges::all_of(bundle.packets, [this](const std::string& packet) {
-           return packet.empty() || packet.size() == packet_size_;
+           return packet.size() <= slot_bytes_;
          });
 }
 
+std::uint64_t FeedSchedule::slots_in(std::size_t bytes) const {
+  return std::max<std::uint64_t>(1, bytes / slot_bytes_);
+}
+
 std::size_t FeedSchedule::burst_bytes() const {
-  const std::size_t segments = std::max<std::size_t>(1, std::chrono::seconds(1) / segment_length_);
-  return segments * starts_.size() * packet_size_;
+  const std::size_t frames =
+      std::max<std::size_t>(1, std::chrono::seconds(1) / timeline_.frame_length());
+  return frames * timeline_.slots() * slot_bytes_;
 }
 
 }  // namespace layercast::inline feed

@@ -1,5 +1,11 @@
-// When each slot of a run is on air, and which slots travel together. It depends on the scenario
-// alone, so both towers cut the same bundles and a copy is known by its first slot.
+// When each slot of a run leaves the towers, when it is on air, and which slots travel together.
+//
+// The feed carries one segment's block after another, as if there were no spread. A spread only
+// delays a block's slots, so each still leaves at least the lead before its air time, and a segment
+// without a plan leaves a gap that holds up no other.
+//
+// It depends on the scenario alone, so both towers cut the same bundles and a copy is known by its
+// first slot.
 #pragma once
 
 #include <cstddef>
@@ -9,46 +15,55 @@
 #include "cluster/feed/protocol/message.h"
 #include "core/base/ranges.h"
 #include "core/scenario/scenario.h"
-#include "os/clock.h"
 
 namespace layercast::inline feed {
-
-// A bundle holds the slots that start within one such period of one segment.
-inline constexpr Duration kBundlePeriod = std::chrono::milliseconds(20);
 
 // All times are run times.
 class FeedSchedule {
  public:
   explicit FeedSchedule(const Scenario& scenario);
 
+  const Timeline& timeline() const { return timeline_; }
+  Duration lead() const { return lead_; }
+
   // One past the run's last slot.
   SlotNumber end() const { return first_slot_of(segments_); }
-  SlotNumber first_slot_of(std::uint32_t segment) const { return segment * starts_.size(); }
-  std::uint32_t segment_of(SlotNumber slot) const { return slot / starts_.size(); }
-  Duration start_of(SlotNumber slot) const;
+  SlotNumber first_slot_of(std::uint32_t segment) const {
+    return SlotNumber{segment} * timeline_.slots();
+  }
+  std::uint32_t segment_of(SlotNumber slot) const { return slot / timeline_.slots(); }
+  BlockSlot in_block(SlotNumber slot) const {
+    return {segment_of(slot), static_cast<std::uint32_t>(slot % timeline_.slots())};
+  }
 
-  // The first slot that has not started by then.
-  SlotNumber next_slot(Duration time) const;
-  // The first slot whose deadline has not passed by then.
-  SlotNumber oldest_useful(Duration time) const;
-  // The segment whose air time it is: 0 before the run, and one past the last after it.
-  std::uint32_t segment_at(Duration time) const;
+  Duration send_time(SlotNumber slot) const { return timeline_.start_of_slot(slot) - lead_; }
+  Duration air_time(SlotNumber slot) const {
+    return timeline_.start_of_slot(timeline_.run_slot(in_block(slot)));
+  }
+
+  // The first slot of the first bundle that is not due to be sent by then.
+  SlotNumber next_to_send(Duration time) const;
+  // The first segment whose block has not ended by then, or one past the last.
+  std::uint32_t oldest_on_air(Duration time) const;
+  // The segment whose frame it is: 0 before the run, and one past the last after it.
+  std::uint32_t frame_at(Duration time) const;
 
   // The slots that travel with this one.
   Range bundle_of(SlotNumber slot) const;
-  // Whether it is one of this run's bundles, with packets of the right length.
+  // Whether it is one of this run's bundles, and no packet is too long.
   bool fits(const Bundle& bundle) const;
 
+  // How many slots surely fit in so many bytes. At least one.
+  std::uint64_t slots_in(std::size_t bytes) const;
   // The most that a segment, or a second of air time if that is longer, can carry.
   std::size_t burst_bytes() const;
 
  private:
+  Timeline timeline_;
   std::uint32_t segments_;
-  Duration segment_length_;
-  Duration deadline_;
-  std::size_t packet_size_;
-  // Within a segment: each slot's start, and each bundle's first slot followed by the budget.
-  std::vector<Duration> starts_;
+  std::size_t slot_bytes_;
+  Duration lead_;
+  // Each bundle's first slot within a block, followed by the budget.
   std::vector<std::uint32_t> cuts_;
 };
 

@@ -14,7 +14,9 @@ KnownRun::KnownRun(Metrics& metrics, Handlers handlers)
       doubt_(metrics.gauge("clock_doubt_seconds", "Between the bounds on the run time")) {}
 
 SlotNumber KnownRun::oldest_useful(Instant now) const {
-  return clock() ? fixed_->schedule.oldest_useful(clock()->at_least(now)) : 0;
+  if (!clock()) return 0;
+  const FeedSchedule& schedule = fixed_->schedule;
+  return schedule.first_slot_of(schedule.oldest_on_air(clock()->at_least(now)));
 }
 
 bool KnownRun::under_way(Instant now) const {

@@ -14,10 +14,6 @@
 
 namespace layercast::inline feed {
 
-// How often a parent shows that it lives, while slots matter and at other times.
-inline constexpr Duration kBriskBeat = std::chrono::milliseconds(40);
-inline constexpr Duration kIdleBeat = std::chrono::milliseconds(250);
-
 // A run's fixed facts. Any thread may read them.
 struct FixedRun {
   explicit FixedRun(RunSettings given);
@@ -42,11 +38,10 @@ class KnownRun {
   std::uint64_t serial() const { return fixed_ ? fixed_->settings.serial : 0; }
   const std::optional<RunClock>& clock() const { return estimate_.clock(); }
 
-  // The first slot whose deadline may not have passed. 0 while the time is unknown.
+  // The first slot of the oldest block that may still be on air. 0 while the time is unknown.
   SlotNumber oldest_useful(Instant now) const;
-  // The time is known, and the last deadline lies ahead.
+  // The time is known, and the last block has not ended.
   bool under_way(Instant now) const;
-  Duration beat(Instant now) const { return under_way(now) ? kBriskBeat : kIdleBeat; }
 
   // Takes the settings if their serial is higher, and forgets the old run's time.
   void offer(RunSettings settings);

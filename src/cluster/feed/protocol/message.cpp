@@ -8,12 +8,10 @@
 namespace layercast::inline feed {
 namespace {
 
-using std::chrono::milliseconds;
 using WireRanges = google::protobuf::RepeatedPtrField<wire::FeedRange>;
 
 // Far beyond any real value, and far below any overflow.
 constexpr Duration kLongestTime = std::chrono::years(30);
-constexpr milliseconds kLongestPeriod = std::chrono::seconds(10);
 constexpr SlotNumber kHighestSlot = std::numeric_limits<SlotNumber>::max() / 2;
 
 void require(bool condition, const char* fault) {
@@ -65,7 +63,6 @@ struct Writer {
   void operator()(const Heartbeat& heartbeat) const {
     wire::FeedHeartbeat& body = *out.mutable_heartbeat();
     body.set_supply(static_cast<std::uint32_t>(heartbeat.supply));
-    body.set_period_ms(std::chrono::ceil<milliseconds>(heartbeat.period).count());
     write(heartbeat.held, *body.mutable_held());
     body.set_answered(heartbeat.answered);
     body.set_detour(heartbeat.detour);
@@ -90,11 +87,8 @@ TimeAnswer read(const wire::FeedTimeAnswer& body) {
 }
 
 Heartbeat read(const wire::FeedHeartbeat& body) {
-  const milliseconds period(body.period_ms());
   require(body.supply() <= static_cast<std::uint32_t>(Supply::kDirect), "has an unknown supply");
-  require(period <= kLongestPeriod, "has an impossible period");
-  return {static_cast<Supply>(body.supply()), period, read(body.held()), body.answered(),
-          body.detour()};
+  return {static_cast<Supply>(body.supply()), read(body.held()), body.answered(), body.detour()};
 }
 
 Bundle take(wire::FeedBundle& body) {

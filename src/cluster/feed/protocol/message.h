@@ -16,7 +16,7 @@ namespace layercast::inline feed {
 inline constexpr const char* kFeedService = "feed";
 inline constexpr const char* kTimeService = "time";
 
-// Slots are numbered through the whole run here: segment * budget + slot.
+// The feed numbers slots block after block: segment * budget + the slot's place in its block.
 using SlotNumber = std::uint64_t;
 
 // One past the highest slot of the set.
@@ -56,7 +56,6 @@ struct TimeAnswer {
 
 struct Heartbeat {
   Supply supply = Supply::kNone;
-  Duration period{};
   RangeSet held;
   std::uint64_t answered = 0;
   // Every way that it has leaves the towers through a host that is not of the first tier.

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "os/clock.h"
+#include "cluster/feed/timing.h"
 
 namespace layercast::inline feed {
 
@@ -13,19 +13,17 @@ class AwakeClock {
   explicit AwakeClock(Instant now) : last_(now), awake_(now) {}
 
   // Never goes back.
-  Instant read(Instant now) const { return awake_ + std::min(now - last_, longest_step_); }
+  Instant read(Instant now) const { return awake_ + std::min(now - last_, kBeat * 3 / 2); }
 
-  // The node runs at `now`, and means to again within `period`.
-  void mark(Instant now, Duration period) {
+  // Call it at every beat.
+  void mark(Instant now) {
     awake_ = read(now);
     last_ = now;
-    longest_step_ = period * 3 / 2;
   }
 
  private:
   Instant last_;
   Instant awake_;
-  Duration longest_step_{};
 };
 
 }  // namespace layercast::inline feed

@@ -5,18 +5,13 @@
 #include <optional>
 
 #include "cluster/feed/protocol/message.h"
+#include "cluster/feed/timing.h"
 #include "cluster/feed/uplink/tree.h"
 #include "core/base/ranges.h"
-#include "os/clock.h"
 
 namespace layercast::inline feed {
 
 struct Candidate {
-  // Counted in the periods of its own heartbeat.
-  static constexpr int kBeatsUntilQuiet = 2;
-  static constexpr int kBeatsUntilLost = 6;
-  static constexpr int kBeatsUntilDeaf = 8;
-
   // All of it is forgotten when the link closes.
   struct Session {
     std::optional<Instant> heard_at;
@@ -28,8 +23,6 @@ struct Candidate {
     // What the last request fetched, and when.
     RangeSet fetching;
     Instant asked_at;
-    // While it owes an answer: since when it has sent neither one nor a bundle.
-    Instant unheeded_since;
   };
 
   NodeId id;
@@ -43,17 +36,7 @@ struct Candidate {
   // When it was last seen to be of no use, or behind the others.
   Instant faltered_at;
 
-  bool heard_within(int beats, Instant now) const {
-    return session.heard_at && now - *session.heard_at <= beats * session.heartbeat.period;
-  }
-  // Heartbeats alone do not put a node within reach: the link may be cut on the way there.
-  bool deaf(Instant now) const {
-    return owes_answer() &&
-           now - session.unheeded_since > kBeatsUntilDeaf * session.heartbeat.period;
-  }
-  bool alive(Instant now) const { return heard_within(kBeatsUntilLost, now) && !deaf(now); }
-  bool prompt(Instant now) const { return heard_within(kBeatsUntilQuiet, now); }
-  SlotNumber front() const { return session.front; }
+  bool alive(Instant now) const { return session.heard_at && now - *session.heard_at <= kSilence; }
   bool owes_answer() const { return session.heartbeat.answered < session.requests; }
 };
 

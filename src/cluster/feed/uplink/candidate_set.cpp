@@ -1,30 +1,18 @@
 #include "cluster/feed/uplink/candidate_set.h"
 
 #include <algorithm>
+#include <utility>
+
+#include "core/base/bytes.h"
 
 namespace layercast::inline feed {
 namespace {
 
-using namespace std::chrono_literals;
-
-// How long a node gets to answer. It grows as a search drags on, for slow links and long outages.
-constexpr Duration kShortestTrial = 250ms;
-constexpr Duration kLongestTrial = 2s;
-// A relay that answers but has no supply is searching too, and gets this many trials.
-constexpr int kTrialsWhileAlive = 3;
 // With no candidate of use, this many are tried at once.
 constexpr std::size_t kSparesWhenAdrift = 6;
-// A spare is let go once better candidates have been of use for this long.
-constexpr Duration kSteady = 1s;
-// In a long outage a host that hears other relays tries the towers for one second in this many,
-// so that a returning tower is not met by every host at once.
-constexpr std::uint32_t kTowerRotaSeconds = 8;
-// Open links that bring nothing may only be slow, so they get longer than refused ones.
-constexpr Duration kCutOffAfterRefusals = kShortestTrial;
-constexpr Duration kCutOffAfterSilence = 2 * kShortestTrial + 100ms;
 
 bool is_steady(const Candidate& candidate, Instant now) {
-  return candidate.useful && now - candidate.since >= kSteady;
+  return candidate.useful && now - candidate.since >= kSpareTrial;
 }
 
 bool is_spare_tower(const Candidate& candidate) {
@@ -35,7 +23,7 @@ bool is_spare_tower(const Candidate& candidate) {
 
 CandidateSet::CandidateSet(std::uint32_t host, std::uint32_t hosts, Instant now)
     : host_(host),
-      pool_(std::max(host, std::min(hosts, kTowerSeats))),
+      hosts_(hosts),
       random_(Stream::kSpareRelays, {host}),
       born_(now),
       last_loss_(now) {
@@ -73,21 +61,29 @@ void CandidateSet::assess(Instant now) {
 }
 
 void CandidateSet::revise(Instant now) {
-  if (now - born_ < kShortestTrial) return;
+  if (now - born_ < kSilence) return;
   revise_relays(now);
   revise_towers(now);
 }
 
+// The trial grows as a search drags on, for slow links and long outages.
 bool CandidateSet::has_failed(const Candidate& spare, Instant now) const {
-  const Duration trial = std::clamp(spare.since - last_loss_, kShortestTrial, kLongestTrial);
-  return !spare.useful && now - spare.since >= trial * (spare.alive(now) ? kTrialsWhileAlive : 1);
+  const Duration trial = std::clamp(spare.since - last_loss_, kSpareTrial, kProbation);
+  return !spare.useful && now - spare.since >= trial;
+}
+
+bool CandidateSet::leads_the_search(Instant now) const {
+  return host_ < kFanOut || std::ranges::none_of(candidates_, [&](const Candidate& candidate) {
+           return !candidate.id.is_tower() && candidate.id.index < host_ && candidate.alive(now);
+         });
 }
 
 // While any candidate serves there is no hurry. A starved one may return, and on a starved machine
 // handshakes would only make matters worse.
 std::size_t CandidateSet::wanted(Instant now) const {
-  if (useful_ == 0) return kSparesWhenAdrift;
-  return now - last_loss_ >= kSteady ? regulars_ : 0;
+  const bool waited = now - last_loss_ >= kSpareTrial;
+  if (is_adrift()) return waited || leads_the_search(now) ? kSparesWhenAdrift : 0;
+  return waited ? regulars_ : 0;
 }
 
 void CandidateSet::revise_relays(Instant now) {
@@ -125,32 +121,27 @@ void CandidateSet::revise_towers(Instant now) {
   });
   std::erase_if(candidates_, [&](const Candidate& candidate) {
     // A tower that many hosts dial at once is slow to answer, and hanging up would start that anew.
-    const bool silent = !candidate.alive(now) && now - candidate.since >= kSteady;
+    const bool silent = !candidate.alive(now) && now - candidate.since >= kSpareTrial;
     return is_spare_tower(candidate) && (relieved || silent);
   });
 }
 
+// The relays above may be cut off from the towers alone. So all hosts take turns, as many at a time
+// as a tower has seats.
 bool CandidateSet::should_try_towers(Instant now) const {
-  if (useful_ > 0) return false;
-  if (keeps_trying_towers(now)) return true;
-  // The relays that it hears get one trial to find a way themselves.
-  const Duration adrift = now - last_loss_;
-  if (adrift < kSteady) return adrift >= kShortestTrial;
-  return (adrift / 1s + host_) % kTowerRotaSeconds == 0;
-}
-
-bool CandidateSet::keeps_trying_towers(Instant now) const {
-  return host_ < kFanOut ||
-         std::ranges::none_of(candidates_, [now](const Candidate& c) { return c.alive(now); });
+  const auto turn = static_cast<std::size_t>((now - last_loss_) / kSpareTrial);
+  return is_adrift() &&
+         (leads_the_search(now) || turn % divide_up(hosts_, kTowerSeats) == host_ / kTowerSeats);
 }
 
 // Every other pick is from just below this host. Those are the ones left when the top of the tree
 // is gone, and picks from the whole pool would mostly be dead.
 std::optional<NodeId> CandidateSet::pick_spare() {
-  const std::uint32_t reach = picks_++ % 2 == 0 ? pool_ : std::min(pool_, kTowerSeats);
-  const std::uint32_t start = pool_ - 1 - random_.below(reach);
-  for (std::uint32_t step = 0; step < pool_; ++step) {
-    const NodeId id{RoleKind::kHost, (start + pool_ - step) % pool_};
+  const std::uint32_t pool = std::max(host_, std::min(hosts_, kTowerSeats));
+  const std::uint32_t reach = picks_++ % 2 == 0 ? pool : std::min(pool, kTowerSeats);
+  const std::uint32_t start = pool - 1 - random_.below(reach);
+  for (std::uint32_t step = 0; step < pool; ++step) {
+    const NodeId id{RoleKind::kHost, (start + pool - step) % pool};
     if (id.index != host_ && find(id) == nullptr) return id;
   }
   return std::nullopt;
@@ -176,18 +167,6 @@ bool CandidateSet::on_detour() const {
            return !candidate.useful || is_spare_tower(candidate) ||
                   candidate.session.heartbeat.detour;
          });
-}
-
-Contact CandidateSet::contact(Instant now) const {
-  bool any_open = false;
-  for (const Candidate& candidate : candidates_) {
-    const bool supplied = candidate.session.heartbeat.supply != Supply::kNone;
-    if (candidate.alive(now) && (supplied || candidate.id.is_tower())) return Contact::kInTouch;
-    any_open = any_open || candidate.session.heard_at;
-  }
-  const Duration needed = any_open ? kCutOffAfterSilence : kCutOffAfterRefusals;
-  return now - std::max(last_loss_, born_ + kShortestTrial) >= needed ? Contact::kCutOff
-                                                                      : Contact::kSearching;
 }
 
 }  // namespace layercast::inline feed

@@ -1,6 +1,9 @@
 // Decides which nodes a host is linked to. Its regular candidates always are, so that they are
 // noticed when they return. For each that is of no use it tries spare relays until one is, and it
 // turns to the towers only when no relay at all is of use. It touches no socket or clock.
+//
+// A host with no useful candidate is adrift. If it still hears a relay nearer the towers, it leaves
+// the search to that one at first. So when the towers stall, a thousand hosts do not all dial.
 #pragma once
 
 #include <cstdint>
@@ -12,20 +15,14 @@
 
 namespace layercast::inline feed {
 
-enum class Contact {
-  kInTouch,    // With a tower, or a relay that has a way to one.
-  kSearching,  // With neither, but it is too soon to say that none can be reached.
-  kCutOff,     // Relays and towers were tried, and none answered.
-};
-
 class CandidateSet {
  public:
   CandidateSet(std::uint32_t host, std::uint32_t hosts, Instant now);
 
   // In order of preference. Only revise() adds and removes them.
-  std::vector<Candidate>& candidates() { return candidates_; }
-  const std::vector<Candidate>& candidates() const { return candidates_; }
-  // Null if it is not on the roster.
+  std::vector<Candidate>& all() { return candidates_; }
+  const std::vector<Candidate>& all() const { return candidates_; }
+  // Null if it is not one of them.
   Candidate* find(NodeId id);
 
   // Works out who is of use, from what was heard.
@@ -33,17 +30,16 @@ class CandidateSet {
   // Then drops the spares that have failed or are no longer needed, and picks new ones.
   void revise(Instant now);
 
+  bool is_adrift() const { return useful_ == 0; }
   // What this host can offer its own children.
   Supply supply() const;
   // Whether all of that comes from a spare tower, its own or another host's.
   bool on_detour() const;
-  Contact contact(Instant now) const;
-  // While it is out of touch. Other hosts take turns, so as not to swamp a returning tower.
-  bool keeps_trying_towers(Instant now) const;
 
  private:
   bool is_useful(const Candidate& candidate, Instant now) const;
   bool has_failed(const Candidate& spare, Instant now) const;
+  bool leads_the_search(Instant now) const;
   std::size_t wanted(Instant now) const;
   void revise_relays(Instant now);
   void revise_towers(Instant now);
@@ -52,8 +48,7 @@ class CandidateSet {
   void add(NodeId id, Instant now);
 
   std::uint32_t host_;
-  // Spares are the hosts below this index.
-  std::uint32_t pool_;
+  std::uint32_t hosts_;
   Random random_;
   std::uint32_t picks_ = 0;
   Instant born_;

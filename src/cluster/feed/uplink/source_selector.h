@@ -1,10 +1,8 @@
 // Decides which candidate a host reads from, and whom it asks for its holes. It touches no socket
 // or clock.
 //
-// Silence alone moves nobody: the host leaves its source only for one that is further on. It
-// leaves a quiet source sooner than one that lives but lags, so when a relay dies, its children
-// have moved before their own children lose patience. When every path is slow, moving only adds
-// load, so each move makes the host slower to make the next.
+// A host leaves a source that is of no use at once. It leaves one that lags only for another that
+// keeps up, and only after kSilence: by then a relay that lost its own source has found the next.
 #pragma once
 
 #include <cstdint>
@@ -17,6 +15,16 @@
 
 namespace layercast::inline feed {
 
+// What a host lacks.
+struct Needs {
+  // Every slot that it still has a use for, those yet to be sent included.
+  RangeSet missing;
+  // The slots below this one were due to leave the towers kSilence ago.
+  SlotNumber long_due = 0;
+  // The most slots to ask of one node at a time.
+  std::uint64_t portion = 1;
+};
+
 struct Order {
   NodeId to;
   FeedRequest request;
@@ -24,13 +32,13 @@ struct Order {
 
 class SourceSelector {
  public:
-  // `missing` is every slot that the host still wants, those yet to be aired included.
-  std::vector<Order> steer(std::span<Candidate> candidates, const RangeSet& missing, Instant now);
+  std::vector<Order> steer(std::span<Candidate> candidates, const Needs& needs, Instant now);
 
   // Slot numbers start again.
   void begin_run();
 
   const std::optional<NodeId>& source() const { return source_; }
+  SlotNumber furthest() const { return furthest_; }
 
  private:
   struct Sighting {
@@ -38,22 +46,20 @@ class SourceSelector {
     SlotNumber front;
   };
 
+  bool is_sound(const Candidate& candidate) const {
+    return candidate.useful && candidate.session.front >= long_offered_;
+  }
   void track_progress(std::span<Candidate> candidates, Instant now);
   void reconsider(std::span<const Candidate> candidates, Instant now);
-  const Candidate* find_best(std::span<const Candidate> candidates, Instant now) const;
-  bool has_fallen_behind(const Candidate& source, const Candidate& best, Instant now) const;
-  void set_caution(int caution, Instant now);
-  RangeSet holes(std::span<const Candidate> candidates, RangeSet missing, Instant now) const;
+  RangeSet holes(std::span<const Candidate> candidates, const Needs& needs, Instant now) const;
 
   std::optional<NodeId> source_;
-  Instant switched_at_;
-  int caution_ = 1;
-  Instant caution_changed_at_;
-  // When some candidate first offered each front, for those that are not yet overdue.
+  Instant source_sound_at_;
+  // When some candidate first offered each front, for those of the last kSilence.
   std::deque<Sighting> sightings_;
   SlotNumber furthest_ = 0;
-  // Every slot below this was offered long enough ago to have arrived.
-  SlotNumber overdue_ = 0;
+  // The furthest front of kSilence ago.
+  SlotNumber long_offered_ = 0;
 };
 
 }  // namespace layercast::inline feed

@@ -101,15 +101,10 @@ std::string ReceiverPool::obstacle() const {
   return {};
 }
 
-std::uint32_t ReceiverPool::add_to(Batch& batch, const Turn& turn, Instant now) {
+void ReceiverPool::add_to(Batch& batch, const Turn& turn, Instant now) {
   memory_watch_.struck_lately();
   batch.outcomes.resize(settings_.deal().seats(host_));
-  std::uint32_t fewest = settings_.scenario.budget;
-  for (ReceiverProcess& receiver : receivers_) {
-    receiver.add_to(batch, turn, now);
-    fewest = std::min(fewest, receiver.slots_played(turn.segment).value_or(fewest));
-  }
-  return fewest;
+  for (ReceiverProcess& receiver : receivers_) receiver.add_to(batch, turn, now);
 }
 
 bool ReceiverPool::dismiss() {

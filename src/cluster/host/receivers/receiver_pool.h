@@ -35,8 +35,8 @@ class ReceiverPool {
   // Why a receiver cannot start. Empty if nothing stands in the way.
   std::string obstacle() const;
 
-  // Enters all that comes from the receivers. Returns the fewest slots that any played with.
-  std::uint32_t add_to(Batch& batch, const Turn& turn, Instant now);
+  // Enters all that comes from the receivers.
+  void add_to(Batch& batch, const Turn& turn, Instant now);
 
   // Kills them without waiting, and tells whether all have ended.
   bool dismiss();

@@ -42,9 +42,6 @@ class ReceiverProcess {
 
   // Enters its phones' outcomes and its own figures. Segments come in order.
   void add_to(Batch& batch, const Turn& turn, Instant now);
-  std::optional<std::uint32_t> slots_played(std::uint32_t segment) const {
-    return table_.slots_played(segment);
-  }
 
   void kill() const;
   bool has_ended();

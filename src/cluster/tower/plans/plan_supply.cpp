@@ -4,14 +4,9 @@
 
 #include <algorithm>
 
-#include "cluster/tower/transmitter.h"
+#include "cluster/feed/timing.h"
 
 namespace layercast::inline tower {
-namespace {
-
-constexpr Duration kRetryGap = std::chrono::milliseconds(50);
-
-}  // namespace
 
 // With neither a plan nor a refusal, the store was out of reach.
 struct PlanSupply::Commit {
@@ -61,15 +56,18 @@ void PlanSupply::advance() {
   const FeedSchedule& schedule = run_.fixed()->schedule;
   const Scenario& scenario = run_.fixed()->settings.scenario;
   const Instant now = BootClock::now();
-  const Duration time = run_.clock() ? run_.clock()->at_least(now) : Duration::zero();
+  const Duration time =
+      std::max(run_.clock() ? run_.clock()->at_least(now) : Duration::zero(), Duration::zero());
 
-  const std::uint32_t oldest = schedule.segment_at(time - kLatestAiring);
+  const std::uint32_t oldest = schedule.oldest_on_air(time);
   progress_.synced.erase(progress_.synced.begin(), progress_.synced.lower_bound(oldest));
   std::erase_if(progress_.unsynced, [oldest](const Plan& plan) { return plan.segment < oldest; });
 
-  const std::uint32_t current = schedule.segment_at(time);
-  const std::uint32_t horizon = std::min(scenario.segments, current + 1 + scenario.plan_ahead);
-  progress_.next_to_commit = std::max(progress_.next_to_commit, current);
+  // However small `plan_ahead` is, a plan is due a while before its first bundle.
+  const std::uint32_t last = std::max(schedule.frame_at(time) + scenario.plan_ahead,
+                                      schedule.frame_at(time + schedule.lead() + kSilence));
+  const std::uint32_t horizon = std::min(scenario.segments, last + 1);
+  progress_.next_to_commit = std::max(progress_.next_to_commit, oldest);
   if (!committing_ && now >= next_commit_ && progress_.next_to_commit < horizon) {
     commit(progress_.next_to_commit);
   }
@@ -99,7 +97,7 @@ void PlanSupply::commit(std::uint32_t segment) {
 
 void PlanSupply::take(const Commit& commit) {
   if (!commit.stored && commit.refusal.empty()) {
-    next_commit_ = BootClock::now() + kRetryGap;
+    next_commit_ = BootClock::now() + kBeat;
     return;
   }
   progress_.next_to_commit = std::max(progress_.next_to_commit, commit.segment + 1);
@@ -145,7 +143,7 @@ void PlanSupply::take(const std::vector<Plan>& written, const std::string& troub
   }
   if (!trouble.empty()) {
     sync_failures_.Increment();
-    next_sync_ = BootClock::now() + kRetryGap;
+    next_sync_ = BootClock::now() + kBeat;
     return;
   }
   for (const Plan& plan : written) progress_.synced.emplace(plan.segment, plan);

@@ -22,8 +22,8 @@ TEST(FeedMessage, SurvivesTheRoundTrip) {
   EXPECT_EQ(round_trip(Hello{4, true}), (Hello{4, true}));
   EXPECT_EQ(round_trip(SettingsAnswer{"{}"}).text, "{}");
   EXPECT_EQ(round_trip(TimeAnswer{Instant(5s), -3s, -2s}).at_least, -3s);
-  EXPECT_EQ(round_trip(Heartbeat{Supply::kRelayed, 40ms, slots, 2}).held, slots);
-  EXPECT_TRUE(round_trip(Heartbeat{.period = 40ms, .detour = true}).detour);
+  EXPECT_EQ(round_trip(Heartbeat{Supply::kRelayed, slots, 2}).held, slots);
+  EXPECT_TRUE(round_trip(Heartbeat{.detour = true}).detour);
   EXPECT_EQ(round_trip(FeedRequest{1, true, slots}).fetch, slots);
   const Bundle bundle{12, {"a", "", std::string("\0b", 2)}};
   EXPECT_EQ(round_trip(bundle).packets, bundle.packets);
@@ -37,7 +37,7 @@ TEST(FeedMessage, RefusesDamageAndImpossibleNumbers) {
   }
   EXPECT_THROW(round_trip(TimeAnswer{Instant(5s), 2s, 1s}), BadInput);
   EXPECT_THROW(round_trip(TimeAnswer{Instant(5s), 0s, Duration::max()}), BadInput);
-  EXPECT_THROW(round_trip(Heartbeat{.period = 1h}), BadInput);
+  EXPECT_THROW(round_trip(Heartbeat{.supply = Supply{3}}), BadInput);
   EXPECT_THROW(round_trip(Bundle{~SlotNumber{0}, {"a", "b"}}), BadInput);
 }
 

@@ -3,8 +3,7 @@
 #include <algorithm>
 #include <limits>
 
-#include "cluster/feed/protocol/feed_schedule.h"
-#include "cluster/feed/protocol/known_run.h"
+#include "cluster/feed/timing.h"
 #include "cluster/net/network.h"
 
 namespace layercast {
@@ -12,11 +11,11 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Instant kRunStart(400ms);
-constexpr Duration kDelay = 1ms;
-constexpr Duration kHandshake = 10ms;
-constexpr Duration kRedial = 100ms;
-constexpr Duration kDeadline = 1500ms;
+constexpr Instant kRunStart(3s);
+constexpr Duration kDelay = 20ms;
+constexpr Duration kHandshake = 5 * kDelay;
+constexpr Duration kRedial = 150ms;
+constexpr std::uint64_t kPortion = 4;
 
 }  // namespace
 
@@ -30,7 +29,7 @@ TreeModel::TreeModel(std::uint32_t hosts) : machines_(kTowers + hosts) {
       machine.id = {RoleKind::kHost, i - kTowers};
       machine.uplink.emplace(machine.id.index, hosts, now_);
     }
-    after(Duration(random_.below(kBriskBeat.count())), [this, &machine] { beat(machine); });
+    after(Duration(random_.below(kBeat.count())), [this, &machine] { beat(machine); });
   }
   after(kRunStart - now_, [this] { air(0); });
 }
@@ -96,12 +95,12 @@ void TreeModel::air(SlotNumber slot) {
 void TreeModel::beat(Machine& machine) {
   if (machine.crashed) return;
   if (machine.uplink) {
-    machine.uplink->review({.time = now_ - kRunStart, .recent = {slot_at(1s), slot_at(0s)}}, now_);
+    machine.uplink->review(now_);
     relink(machine);
     steer(machine);
   }
   send_heartbeats(machine);
-  after(kBriskBeat, [this, &machine] { beat(machine); });
+  after(kBeat, [this, &machine] { beat(machine); });
 }
 
 void TreeModel::relink(Machine& host) {
@@ -111,6 +110,7 @@ void TreeModel::relink(Machine& host) {
     at(entry.first).children.erase(host.id.index);
     return true;
   });
+  for (const NodeId id : host.uplink->stale_links(now_)) hang_up(host, id);
   for (const NodeId id : wanted) {
     const auto [link, added] = host.parents.try_emplace(id);
     const Duration silence = now_ - link->second.last_sign;
@@ -121,9 +121,10 @@ void TreeModel::relink(Machine& host) {
 
 void TreeModel::dial(Machine& host, Machine& parent) {
   const std::uint64_t number = ++connections_;
+  if (now_ > kRunStart) ++parent.record.dialled;
   host.parents[parent.id] = {.number = number, .last_sign = now_};
-  after(kHandshake, [this, &host, &parent, number] {
-    send(host, parent, [this, &host, &parent, number] {
+  send(host, parent, [this, &host, &parent, number] {
+    after(kHandshake, [this, &host, &parent, number] {
       const auto link = host.parents.find(parent.id);
       if (link == host.parents.end() || link->second.number != number) return;
       link->second.open = true;
@@ -141,8 +142,9 @@ void TreeModel::hang_up(Machine& host, NodeId parent) {
 
 void TreeModel::steer(Machine& host) {
   const std::optional<NodeId> before = host.uplink->source();
-  const Range wanted{slot_at(kDeadline), std::numeric_limits<std::uint32_t>::max()};
-  for (const Order& order : host.uplink->steer(wanted, host.record.received, now_)) {
+  const Range wanted{slot_at(kLead), std::numeric_limits<std::uint32_t>::max()};
+  const Needs needs{RangeSet(wanted).without(host.record.received), slot_at(kSilence), kPortion};
+  for (const Order& order : host.uplink->steer(needs, now_)) {
     Machine& parent = at(order.to);
     send(host, parent, [this, &parent, index = host.id.index, request = order.request] {
       if (parent.children.contains(index)) answer(parent, index, request);
@@ -171,7 +173,7 @@ void TreeModel::send_heartbeats(Machine& parent) {
 }
 
 void TreeModel::send_heartbeat(Machine& parent, std::uint32_t host) {
-  Heartbeat heartbeat{.period = kBriskBeat, .answered = parent.children.at(host).answered};
+  Heartbeat heartbeat{.answered = parent.children.at(host).answered};
   if (seated(parent, host)) {
     heartbeat.supply = parent.supply;
     heartbeat.detour = parent.detour;
@@ -213,7 +215,7 @@ SlotNumber TreeModel::slot_at(Duration ago) const {
 
 RangeSet TreeModel::held(const Machine& machine) const {
   RangeSet slots = machine.record.received;
-  slots.remove({0, slot_at(kDeadline)});
+  slots.remove({0, slot_at(kLead)});
   return slots;
 }
 

@@ -1,5 +1,5 @@
 // A whole feed on a scripted network. Each host is the real Uplink; links and parents are modelled.
-// One slot stands for one bundle.
+// One slot stands for one bundle, every message takes 20 ms, and times are those of sending.
 #pragma once
 
 #include <functional>
@@ -23,6 +23,7 @@ class TreeModel {
     RangeSet received;
     Duration longest_delay{};
     int switches = 0;
+    int dialled = 0;
   };
 
   explicit TreeModel(std::uint32_t hosts);
@@ -41,6 +42,7 @@ class TreeModel {
   static RangeSet slots_between(Duration from, Duration to);
 
   const Record& record(std::uint32_t host) { return at({RoleKind::kHost, host}).record; }
+  const Record& record(NodeId id) { return at(id).record; }
   const Uplink& uplink(std::uint32_t host) { return *at({RoleKind::kHost, host}).uplink; }
   std::uint64_t bundles_sent(NodeId id) { return at(id).bundles_sent; }
 

@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <set>
 
-#include "cluster/feed/protocol/feed_schedule.h"
+#include "cluster/feed/timing.h"
 
 namespace layercast {
 namespace {
@@ -18,6 +18,8 @@ constexpr std::uint32_t kHosts = 1000;
 constexpr NodeId kFirstTower{RoleKind::kTower, 0};
 constexpr NodeId kSecondTower{RoleKind::kTower, 1};
 constexpr Duration kFaultTime = 210ms;
+// It leaves room for a few lost packets.
+constexpr Duration kInGoodTime = kLead * 3 / 4;
 
 NodeId host(std::uint32_t index) { return {RoleKind::kHost, index}; }
 
@@ -51,20 +53,20 @@ TEST(TreeModel, ATowerSendsTheSameToAHundredHostsAndAThousand) {
   TreeModel large(kHosts);
   small.run_until(510ms);
   large.run_until(510ms);
-  EXPECT_EQ(small.bundles_sent(kFirstTower), kFanOut * small.record(0).received.count());
+  EXPECT_EQ(small.bundles_sent(kFirstTower), kFanOut * small.record(kFirstTower).received.count());
   EXPECT_EQ(large.bundles_sent(kFirstTower), small.bundles_sent(kFirstTower));
   for (std::uint32_t index = 0; index < kHosts; ++index) {
     EXPECT_LE(large.bundles_sent(host(index)), large.bundles_sent(kFirstTower)) << index;
   }
-  expect_untouched(large, kHosts, {}, {}, 500ms);
+  expect_untouched(large, kHosts, {}, {}, 400ms);
 }
 
 TEST(TreeModel, OnlyItsOwnChildrenLeaveARelayThatFallsSilent) {
   TreeModel model(kHosts);
   model.run_until(kFaultTime);
   model.strike(host(0), Fault::kCut);
-  model.run_until(1s);
-  EXPECT_LE(expect_untouched(model, kHosts, {0}, {}, 900ms), 130ms);
+  model.run_until(2s);
+  EXPECT_LE(expect_untouched(model, kHosts, {0}, {}, 1900ms), kLead / 2);
   for (std::uint32_t index = 1; index < kHosts; ++index) {
     EXPECT_EQ(model.record(index).switches, index / kFanOut == 1 ? 1 : 0) << index;
   }
@@ -79,8 +81,8 @@ TEST(TreeModel, ScatteredCrashesCutsAndADeadTowerCostNobodyElseASlot) {
   strike(model, crashed, Fault::kCrash);
   strike(model, cut, Fault::kCut);
   model.strike(kSecondTower, Fault::kCrash);
-  model.run_until(1500ms);
-  EXPECT_LE(expect_untouched(model, kHosts, crashed, cut, 1400ms), 400ms);
+  model.run_until(3s);
+  EXPECT_LE(expect_untouched(model, kHosts, crashed, cut, 2s), kInGoodTime);
 }
 
 TEST(TreeModel, TheTreeGrowsBackWhenItsWholeTopIsLost) {
@@ -91,11 +93,8 @@ TEST(TreeModel, TheTreeGrowsBackWhenItsWholeTopIsLost) {
   strike(model, crashed, Fault::kCrash);
   strike(model, cut, Fault::kCut);
   model.strike(kSecondTower, Fault::kCut);
-  model.run_until(2s);
-  EXPECT_LE(expect_untouched(model, kHosts, crashed, cut, 1900ms), 500ms);
-  for (std::uint32_t index = 100; index < kHosts; ++index) {
-    EXPECT_FALSE(model.uplink(index).evidence(TreeModel::slots_between(0s, 2s)).isolated) << index;
-  }
+  model.run_until(3s);
+  EXPECT_LE(expect_untouched(model, kHosts, crashed, cut, 2s), kInGoodTime);
   EXPECT_LE(model.bundles_sent(kFirstTower), model.record(999).received.count() * 2 * kTowerSeats);
 }
 
@@ -104,124 +103,71 @@ TEST(TreeModel, AnyFifthOfTheHostsMayFailAtOnce) {
     SCOPED_TRACE(seed);
     Random random(Stream::kLosses, {seed});
     TreeModel model(100);
-    model.run_until(kFaultTime + random.below(40) * 1ms);
+    model.run_until(kFaultTime + random.below(100) * 1ms);
     Hosts victims;
     while (victims.size() < 20) {
       const std::uint32_t index = random.below(random.below(2) == 0 ? 2 * kFanOut : 100);
       if (!victims.insert(index).second) continue;
       model.strike(host(index), random.below(2) == 0 ? Fault::kCrash : Fault::kCut);
     }
-    model.run_until(1500ms);
-    EXPECT_LE(expect_untouched(model, 100, victims, {}, 1400ms), 1s);
+    model.run_until(3s);
+    EXPECT_LE(expect_untouched(model, 100, victims, {}, 2s), kInGoodTime);
   }
 }
 
-TEST(TreeModel, HostsThatReachOnlyEachOtherAreIsolatedAndNobodyElseIs) {
+TEST(TreeModel, APartitionThatHealsWithinTheLeadCostsNobodyASlot) {
   TreeModel model(200);
   const Hosts apart = fifty(1, 3);
   model.run_until(kFaultTime);
   for (const std::uint32_t index : apart) model.set_apart(host(index));
-  model.run_until(kFaultTime + 1250ms);
-  const RangeSet first_lost = TreeModel::slots_between(kFaultTime + 20ms, kFaultTime + 100ms);
-  for (std::uint32_t index = 0; index < 200; ++index) {
-    EXPECT_EQ(model.uplink(index).evidence(first_lost).isolated, apart.contains(index)) << index;
-  }
-
+  model.run_until(kFaultTime + 1200ms);
   for (const std::uint32_t index : apart) model.heal(host(index));
-  model.run_until(3s);
-  expect_untouched(model, 200, apart, {}, 2900ms);
-  for (const std::uint32_t index : apart) {
-    const RangeSet missing =
-        TreeModel::slots_between(0s, 2900ms).without(model.record(index).received);
-    EXPECT_TRUE(missing.empty() || model.uplink(index).evidence(missing).isolated) << index;
-  }
+  model.run_until(4s);
+  EXPECT_LT(expect_untouched(model, 200, {}, {}, 3s), kLead);
 }
 
-TEST(TreeModel, SilentTowersMoveNobodyAndIsolateNobody) {
+TEST(TreeModel, TowersWithNothingToSendMoveNobody) {
   TreeModel model(200);
   model.run_until(kFaultTime);
   model.set_on_air(false);
   model.run_until(2s);
   model.set_on_air(true);
-  model.run_until(2500ms);
-  for (std::uint32_t index = 0; index < 200; ++index) {
-    const FeedEvidence evidence = model.uplink(index).evidence(TreeModel::slots_between(1s, 2s));
-    EXPECT_FALSE(evidence.isolated) << index;
-    EXPECT_TRUE(evidence.known_aired.empty()) << index;
+  model.run_until(3s);
+  for (std::uint32_t index = 0; index < 200; ++index)
     EXPECT_EQ(model.record(index).switches, 0) << index;
-  }
+}
+
+TEST(TreeModel, TowersThatWereAwayForAMomentAreNotMetByEveryHost) {
+  TreeModel model(kHosts);
+  model.run_until(kFaultTime);
+  for (const NodeId tower : {kFirstTower, kSecondTower}) model.strike(tower, Fault::kCut);
+  model.run_until(kFaultTime + 1200ms);
+  for (const NodeId tower : {kFirstTower, kSecondTower}) model.heal(tower);
+  model.run_until(4s);
+  EXPECT_LT(expect_untouched(model, kHosts, {}, {}, 3s), kLead);
+  EXPECT_LT(model.record(kFirstTower).dialled, kHosts / 5);
 }
 
 TEST(TreeModel, HostsThatReadATowerDoNotAllLeaveItForEachOther) {
   constexpr std::uint32_t kFew = kFanOut + 4;
   TreeModel model(kFew);
+  const Hosts first_tier{0, 1, 2, 3, 4, 5, 6, 7};
   model.run_until(kFaultTime);
-  for (std::uint32_t index = 0; index < kFanOut; ++index) model.strike(host(index), Fault::kCut);
+  strike(model, first_tier, Fault::kCut);
   model.run_until(10s);
+  EXPECT_LE(expect_untouched(model, kFew, first_tier, {}, 9s), kLead / 2);
   for (std::uint32_t index = kFanOut; index < kFew; ++index) {
-    EXPECT_LT(model.uplink(index).outages().back().to, 1s) << index;
+    EXPECT_LE(model.record(index).switches, 3) << index;
   }
 }
 
-TEST(TreeModel, AFirstTierThatIsCutOffTogetherKeepsTryingTheTowers) {
-  TreeModel model(2 * kFanOut);
-  model.run_until(kFaultTime);
-  for (std::uint32_t index = 0; index < kFanOut; ++index) model.set_apart(host(index));
-  model.run_until(5s);
-  const Outage ours = model.uplink(0).outages().back();
-  EXPECT_FALSE(explains({.from = kFaultTime, .to = kFaultTime + 900ms}, ours));
-}
-
-// With the first tier and most other relays gone, a host may have to wait for its turn to try the
-// towers. Returns each survivor's outage.
-std::vector<Outage> outages_of_a_thin_tree(std::uint64_t seed, Duration towers_back) {
-  constexpr std::uint32_t kFew = 30;
-  Random random(Stream::kLosses, {seed});
-  TreeModel model(kFew);
-  model.run_until(kFaultTime);
-  Hosts survivors;
-  for (std::uint32_t index = 0; index < kFew; ++index) {
-    if (index >= kFanOut && random.below(3) == 0) {
-      survivors.insert(index);
-    } else {
-      model.strike(host(index), Fault::kCrash);
-    }
-  }
-  model.run_until(2s);
-  for (const NodeId tower : {kFirstTower, kSecondTower}) model.strike(tower, Fault::kCut);
-  model.run_until(towers_back);
-  for (const NodeId tower : {kFirstTower, kSecondTower}) model.heal(tower);
-  model.run_until(towers_back + kLongestRecovery);
-
-  std::vector<Outage> outages;
-  for (const std::uint32_t index : survivors) {
-    outages.push_back(model.uplink(index).outages().back());
-  }
-  return outages;
-}
-
-TEST(TreeModel, HoweverLateAHostFindsTheReturningTowersTheOthersOutagesExplainIt) {
-  Duration longest_lag{};
-  for (int seed = 0; seed < 60; ++seed) {
-    const std::vector<Outage> outages = outages_of_a_thin_tree(seed, 3s + seed * 70ms);
-    const auto [first, last] = std::ranges::minmax(outages, {}, &Outage::to);
-    EXPECT_TRUE(explains(first, last)) << seed;
-    longest_lag = std::max(longest_lag, last.to - first.to);
-  }
-  EXPECT_GT(longest_lag, 1s) << "no host was late enough to pass for cut off";
-}
-
-TEST(TreeModel, NoHostLeavesATowerForTheRelaysThatItFeeds) {
+TEST(TreeModel, TheFeedRunsUpTheTreeToAFirstTierThatHasLostTheTowers) {
   for (const std::uint32_t hosts : {9, 15, 40, 200}) {
     TreeModel model(hosts);
     model.run_until(kFaultTime);
     for (std::uint32_t index = 0; index < kFanOut; ++index) model.hide_towers_from(host(index));
     model.run_until(20s);
-    for (std::uint32_t index = 0; index < hosts; ++index) {
-      const std::vector<Outage> outages = model.uplink(index).outages();
-      for (const Outage& outage : outages) EXPECT_LT(outage.from, 3s) << index << " of " << hosts;
-      EXPECT_TRUE(TreeModel::slots_between(4s, 19s).without(model.record(index).received).empty());
-    }
+    EXPECT_LT(expect_untouched(model, hosts, {}, {}, 19s), kLead) << hosts;
   }
 }
 
@@ -231,7 +177,7 @@ TEST(TreeModel, TheTreeTakesItsShapeAgainAfterBothTowersWereAway) {
   for (const NodeId tower : {kFirstTower, kSecondTower}) model.strike(tower, Fault::kCut);
   model.run_until(4s);
   for (const NodeId tower : {kFirstTower, kSecondTower}) model.heal(tower);
-  model.run_until(10s);
+  model.run_until(12s);
   for (std::uint32_t index = 0; index < 200; ++index) {
     const std::vector<NodeId> regulars = regular_candidates(index, 200);
     EXPECT_EQ(model.uplink(index).links(), regulars) << index;

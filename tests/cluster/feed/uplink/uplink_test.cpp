@@ -6,7 +6,6 @@
 #include <map>
 #include <set>
 
-#include "cluster/feed/protocol/known_run.h"
 #include "cluster/feed/uplink/awake_clock.h"
 
 namespace layercast {
@@ -17,6 +16,7 @@ using testing::Contains;
 using testing::Not;
 
 constexpr std::uint32_t kHosts = 1000;
+constexpr std::uint64_t kPortion = 2;
 constexpr NodeId kTower{RoleKind::kTower, 0};
 
 TEST(Tree, EveryHostHasThreeCandidatesInDifferentBranches) {
@@ -43,11 +43,10 @@ TEST(Tree, ALoneHostHasTheTowersAlone) {
 
 TEST(AwakeClock, BarelyCountsAPause) {
   AwakeClock clock(Instant(0s));
-  clock.mark(Instant(0s), 40ms);
-  clock.mark(Instant(40ms), 40ms);
-  EXPECT_EQ(clock.read(Instant(50ms)), Instant(50ms));
-  clock.mark(Instant(500s), 40ms);
-  EXPECT_EQ(clock.read(Instant(500s)), Instant(100ms));
+  clock.mark(Instant(kBeat));
+  EXPECT_EQ(clock.read(Instant(kBeat + 10ms)), Instant(kBeat + 10ms));
+  clock.mark(Instant(500s));
+  EXPECT_LT(clock.read(Instant(500s)), Instant(kSilence));
 }
 
 // Host 100 of 1,000. One slot is aired at every beat, and the test says who gets it.
@@ -56,8 +55,6 @@ class UplinkStory : public testing::Test {
   struct Parent {
     bool speaks = true;
     bool keeps_up = true;
-    bool delivers = true;
-    bool hears = true;
     Supply supply = Supply::kRelayed;
     RangeSet held;
     FeedRequest request;
@@ -69,39 +66,29 @@ class UplinkStory : public testing::Test {
   }
 
   void pass(Duration time) {
-    for (const Instant end = now + time; now < end; now += kBriskBeat) {
+    for (const Instant end = now + time; now < end; now += kBeat) {
       const Range slot{aired, aired + 1};
       aired = slot.end;
       for (const NodeId id : uplink.links()) {
         if (parents.contains(id) && parents[id].speaks) speak(id, parents[id], slot);
       }
-      uplink.review(position(), now);
-      for (const Order& order : uplink.steer({0, 100'000}, held, now)) {
-        if (parents[order.to].hears) parents[order.to].request = order.request;
+      uplink.review(now);
+      const Needs needs{RangeSet({0, 100'000}).without(held),
+                        aired - std::min<SlotNumber>(aired, kSilence / kBeat), kPortion};
+      for (const Order& order : uplink.steer(needs, now)) {
+        parents[order.to].request = order.request;
       }
     }
-  }
-
-  AirPosition position() const {
-    return {.time = now - Instant(), .recent = {aired - std::min<SlotNumber>(aired, 25), aired}};
-  }
-
-  // The stream loses one bundle.
-  RangeSet lose_a_slot() {
-    parents[regulars[0]].delivers = false;
-    pass(kBriskBeat);
-    parents[regulars[0]].delivers = true;
-    return missing();
   }
 
   void speak(NodeId id, Parent& parent, Range slot) {
     if (parent.keeps_up) parent.held.add(slot);
     RangeSet sent = std::exchange(parent.request.fetch, {});
     if (parent.request.stream) sent.add(slot);
-    sent = parent.delivers ? sent.shared_with(parent.held) : RangeSet();
+    sent = sent.shared_with(parent.held);
     for (const Range range : sent.ranges()) uplink.delivered(id, range, now);
     held.add(sent);
-    uplink.heard(id, {parent.supply, kBriskBeat, parent.held, parent.request.number}, now);
+    uplink.heard(id, {parent.supply, parent.held, parent.request.number}, now);
   }
 
   void close(NodeId id) {
@@ -128,28 +115,28 @@ TEST_F(UplinkStory, ReadsFromItsParentAlone) {
 
 TEST_F(UplinkStory, LeavesAClosedLinkAtOnce) {
   close(regulars[0]);
-  pass(kBriskBeat);
+  pass(kBeat);
   EXPECT_EQ(uplink.source(), regulars[1]);
-  pass(kBriskBeat);
+  pass(kSilence + kBeat);
   EXPECT_TRUE(missing().empty());
 }
 
 TEST_F(UplinkStory, LeavesASilentParentSoonerThanALaggingOne) {
   parents[regulars[0]].speaks = false;
-  pass(120ms);
+  pass(kSilence + kBeat);
   EXPECT_EQ(uplink.source(), regulars[1]);
   pass(3s);
 
   parents[regulars[1]].keeps_up = false;
-  pass(120ms);
+  pass(kSilence + 2 * kBeat);
   EXPECT_EQ(uplink.source(), regulars[1]);
-  pass(80ms);
+  pass(2 * kSilence);
   EXPECT_EQ(uplink.source(), regulars[2]);
   EXPECT_FALSE(parents[regulars[1]].request.stream);
   EXPECT_TRUE(missing().empty());
 }
 
-TEST_F(UplinkStory, MovesEverLessOftenWhenEverySourceTurnsOutSlow) {
+TEST_F(UplinkStory, MovesSeldomAndKeepsUpWhenEverySourceTurnsOutSlow) {
   int moves = 0;
   for (const Instant end = now + 10s; now < end;) {
     const NodeId source = *uplink.source();
@@ -157,28 +144,50 @@ TEST_F(UplinkStory, MovesEverLessOftenWhenEverySourceTurnsOutSlow) {
       parents[id].keeps_up = id != source;
       if (id != source) parents[id].held.add(Range{0, aired});
     }
-    pass(kBriskBeat);
+    pass(kBeat);
     moves += uplink.source() != source ? 1 : 0;
   }
-  EXPECT_THAT(moves, testing::AllOf(testing::Ge(5), testing::Le(10)));
-  EXPECT_GE(held.ranges().front().size(), aired - 10);
+  EXPECT_THAT(moves, testing::AllOf(testing::Ge(5), testing::Le(10s / (2 * kSilence))));
+  EXPECT_GE(held.ranges().front().size(), aired - kLead / 2 / kBeat);
 }
 
 TEST_F(UplinkStory, StaysWhenNobodyIsFurtherOn) {
   for (auto& entry : parents) entry.second.keeps_up = false;
   pass(3s);
   EXPECT_EQ(uplink.source(), regulars[0]);
-  EXPECT_FALSE(uplink.evidence(missing()).isolated);
+  EXPECT_EQ(uplink.links(), regulars);
 }
 
 TEST_F(UplinkStory, FetchesAHoleFromWhoeverHoldsIt) {
   parents[regulars[0]].keeps_up = parents[regulars[1]].keeps_up = false;
-  pass(kBriskBeat);
+  pass(kBeat);
   parents[regulars[0]].keeps_up = parents[regulars[1]].keeps_up = true;
   EXPECT_EQ(missing().count(), 1);
-  pass(160ms);
+  pass(kSilence + kBeat);
   EXPECT_TRUE(missing().empty());
   EXPECT_EQ(uplink.source(), regulars[0]);
+}
+
+TEST_F(UplinkStory, AfterACutAsksEveryCandidateForAPortionAtOnceOldestFirst) {
+  const SlotNumber first = aired;
+  for (auto& entry : parents) entry.second.speaks = false;
+  pass(1200ms);
+  for (const NodeId id : regulars)
+    parents[id] = {.held = RangeSet({0, aired}), .request = parents[id].request};
+  pass(kBeat);
+  for (std::uint64_t turn = 0; turn < regulars.size(); ++turn) {
+    EXPECT_EQ(parents[regulars[turn]].request.fetch,
+              RangeSet({first + turn * kPortion, first + (turn + 1) * kPortion}));
+  }
+}
+
+TEST_F(UplinkStory, GivesUpSilentLinksOnlyWhenNoOtherServes) {
+  parents[regulars[0]].speaks = parents[regulars[1]].speaks = false;
+  pass(kSilence + kBeat);
+  EXPECT_THAT(uplink.stale_links(now), testing::IsEmpty());
+  parents[regulars[2]].supply = Supply::kNone;
+  pass(kBeat);
+  EXPECT_THAT(uplink.stale_links(now), testing::ElementsAre(regulars[0], regulars[1]));
 }
 
 TEST_F(UplinkStory, GoesBackToItsParentOnlyAfterProbation) {
@@ -227,127 +236,23 @@ TEST_F(UplinkStory, ReadsFromATowerOnlyWhileNoRelayServes) {
 
 TEST_F(UplinkStory, GoesOnDiallingTheTowersWhenARelayAsLostAsItselfAnswersFirst) {
   for (const NodeId id : regulars) close(id);
-  pass(kBriskBeat);
+  pass(kBeat);
   parents[uplink.links().at(regulars.size())] = {.keeps_up = false, .supply = Supply::kNone};
-  for (Duration waited{}; waited < 800ms; waited += kBriskBeat) {
+  for (Duration waited{}; waited < 800ms; waited += kBeat) {
     ASSERT_THAT(uplink.links(), Contains(kTower)) << waited / 1ms;
-    pass(kBriskBeat);
+    pass(kBeat);
   }
 }
 
-TEST_F(UplinkStory, IsIsolatedOnlyAfterTryingTheTowers) {
-  for (auto& entry : parents) entry.second.speaks = false;
-  pass(400ms);
+TEST_F(UplinkStory, LeavesTheSearchToTheRelaysAboveAtFirstAndThenTakesItsTurn) {
+  for (auto& entry : parents) entry.second.supply = Supply::kNone;
+  pass(kSpareTrial);
+  EXPECT_EQ(uplink.links(), regulars);
+  pass(kSpareTrial);
+  EXPECT_GT(uplink.links().size(), regulars.size());
+  EXPECT_THAT(uplink.links(), Not(Contains(kTower)));
+  pass((100 / kTowerSeats - 1) * kSpareTrial);
   EXPECT_THAT(uplink.links(), Contains(kTower));
-  EXPECT_FALSE(uplink.evidence(missing()).isolated);
-  pass(600ms);
-  EXPECT_TRUE(uplink.evidence(missing()).isolated);
-  EXPECT_FALSE(uplink.evidence(held).isolated);
-}
-
-TEST_F(UplinkStory, CannotTellFromTheFirstSlotOfACutUntilItsProof) {
-  for (auto& entry : parents) entry.second.speaks = false;
-  pass(kBriskBeat);
-  const RangeSet lost = missing();
-  for (int beats = 0; !uplink.evidence(lost).isolated; ++beats) {
-    ASSERT_TRUE(uplink.evidence(lost).undecided);
-    ASSERT_LT(beats, 1s / kBriskBeat);
-    pass(kBriskBeat);
-  }
-  EXPECT_FALSE(uplink.evidence(lost).undecided);
-}
-
-TEST_F(UplinkStory, CanTellWithinASecondThatSilentAirIsNoCut) {
-  for (auto& entry : parents) entry.second.keeps_up = false;
-  pass(kBriskBeat);
-  const RangeSet lost = missing();
-  pass(1s);
-  EXPECT_FALSE(uplink.evidence(lost).undecided);
-  EXPECT_TRUE(uplink.outages().empty());
-}
-
-TEST_F(UplinkStory, AHoleThatNobodyHearsItAskForBelongsToTheCutThoughTheStreamGoesOnAWhile) {
-  for (auto& entry : parents) entry.second.hears = false;
-  const RangeSet hole = lose_a_slot();
-  pass(1500ms);
-  EXPECT_TRUE(uplink.evidence(hole).undecided);
-  for (auto& entry : parents) entry.second.delivers = false;
-  pass(1400ms);
-  EXPECT_TRUE(uplink.evidence(hole).isolated);
-}
-
-TEST_F(UplinkStory, AHoleThatWasFetchedBeforeACutIsNoPartOfIt) {
-  const RangeSet hole = lose_a_slot();
-  pass(200ms);
-  for (auto& entry : parents) entry.second.speaks = false;
-  pass(1s);
-  EXPECT_TRUE(uplink.evidence(missing()).isolated);
-  EXPECT_FALSE(uplink.evidence(hole).isolated);
-  EXPECT_FALSE(uplink.evidence(hole).undecided);
-}
-
-TEST_F(UplinkStory, RemembersAnOutageAndWhetherItHeardAnybody) {
-  for (const NodeId id : regulars) parents[id].keeps_up = false;
-  for (const NodeId id : regulars) parents[id].supply = Supply::kNone;
-  pass(2s);
-  for (const NodeId id : regulars) close(id);
-  pass(1s);
-  parents[regulars[0]] = {};
-  pass(1s);
-  EXPECT_THAT(uplink.outages(), testing::ElementsAre(Outage{1s, 4s, 1s}));
-}
-
-TEST_F(UplinkStory, CannotVouchForTheTimeThatItSleptThrough) {
-  const Duration asleep = position().time - kBriskBeat;
-  uplink.review({.time = 9s, .recent = {200, 225}}, now);
-  EXPECT_THAT(uplink.outages(), testing::ElementsAre(Outage{asleep, 9s}));
-}
-
-TEST_F(UplinkStory, IsIsolatedWhenItHearsHeartbeatsButNobodyHearsIt) {
-  for (auto& entry : parents) entry.second.hears = false;
-  parents[regulars[0]].speaks = false;
-  pass(1200ms);
-  EXPECT_THAT(uplink.links(), Contains(kTower));
-  EXPECT_TRUE(uplink.evidence(missing()).isolated);
-}
-
-TEST_F(UplinkStory, IsNotIsolatedWhileBundlesArriveThoughItsAnswersAreStuck) {
-  for (auto& entry : parents) entry.second.hears = false;
-  parents[regulars[0]].keeps_up = false;
-  pass(kBriskBeat);
-  parents[regulars[0]].keeps_up = true;
-  pass(3s);
-  EXPECT_EQ(missing().count(), 1);
-  EXPECT_EQ(uplink.source(), regulars[0]);
-  EXPECT_FALSE(uplink.evidence(missing()).isolated);
-  pass(1s);
-  EXPECT_FALSE(uplink.evidence(missing()).undecided);
-}
-
-TEST_F(UplinkStory, AFailedRelayUpstreamIsNoIsolationWhileATowerAnswers) {
-  parents[kTower] = {.keeps_up = false, .supply = Supply::kNone};
-  for (const NodeId id : regulars) parents[id].keeps_up = false;
-  for (const NodeId id : regulars) parents[id].supply = Supply::kNone;
-  pass(3s);
-  EXPECT_FALSE(missing().empty());
-  EXPECT_FALSE(uplink.evidence(missing()).isolated);
-}
-
-TEST_F(UplinkStory, AFeedThatOffersButDoesNotDeliverIsNoIsolation) {
-  for (auto& entry : parents) entry.second.delivers = false;
-  pass(3s);
-  const FeedEvidence evidence = uplink.evidence(missing());
-  EXPECT_FALSE(evidence.isolated);
-  EXPECT_EQ(evidence.known_aired, missing());
-}
-
-TEST_F(UplinkStory, ANewRunInheritsNoEvidence) {
-  for (const NodeId id : regulars) close(id);
-  pass(1s);
-  ASSERT_TRUE(uplink.evidence(missing()).isolated);
-  uplink.begin_run();
-  EXPECT_FALSE(uplink.evidence(missing()).isolated);
-  EXPECT_TRUE(uplink.evidence(held).known_aired.empty());
 }
 
 }  // namespace

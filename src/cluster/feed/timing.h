@@ -1,0 +1,35 @@
+// Every time that the feed goes by. The lead pays for all the others: a fault is noticed after
+// kSilence, and the rest of the lead is for finding another way and fetching what was missed.
+#pragma once
+
+#include "os/clock.h"
+
+namespace layercast::inline feed {
+
+// How long before its air time a tower sends a slot. FeedSchedule shortens it for a huge stream.
+inline constexpr Duration kLead = std::chrono::seconds(2);
+
+// A bundle holds the slots of this much air time.
+inline constexpr Duration kBundlePeriod = std::chrono::milliseconds(20);
+
+// From one heartbeat to the next.
+inline constexpr Duration kBeat = std::chrono::milliseconds(100);
+
+// A node that is silent for this long is lost, and a slot that was offered this long ago is late.
+// It outlasts one retransmission by TCP.
+inline constexpr Duration kSilence = 4 * kBeat;
+
+// How long a spare relay gets to prove of use.
+inline constexpr Duration kSpareTrial = std::chrono::seconds(1);
+
+// A host goes back to a preferred relay that has been sound for this long.
+inline constexpr Duration kProbation = std::chrono::seconds(5);
+
+// A node that hears nobody for this long is cut off. Even an idle link is never so quiet, and the
+// lead covers a shorter cut.
+inline constexpr Duration kShortestCut = std::chrono::milliseconds(1500);
+
+// From one question about the run time to the next, once the time is known well.
+inline constexpr Duration kTimeQuestionGap = std::chrono::seconds(1);
+
+}  // namespace layercast::inline feed

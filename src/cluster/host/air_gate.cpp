@@ -1,0 +1,109 @@
+#include "cluster/host/air_gate.h"
+
+#include <algorithm>
+
+#include "cluster/feed/timing.h"
+#include "core/base/error.h"
+#include "core/coding/packet.h"
+
+namespace layercast::inline host {
+
+AirGate::AirGate(const RunSettings& settings, const FeedSchedule& schedule, RingWriter& ring,
+                 Metrics& metrics)
+    : settings_(settings),
+      schedule_(schedule),
+      ring_(ring),
+      foreign_packets_(metrics.counter("host_foreign_packets_total",
+                                       "Packets that were malformed or not those of their slot")),
+      late_slots_(metrics.counter("host_late_slots_total", "Slots that came after their block")) {}
+
+void AirGate::begin_with(std::uint32_t segment) {
+  blocks_.erase(blocks_.begin(), blocks_.lower_bound(segment));
+  unsealed_ = segment;
+  unreleased_ = std::max(unreleased_, segment);
+}
+
+AirGate::Block& AirGate::block_of(std::uint32_t segment) {
+  const auto [entry, added] = blocks_.try_emplace(segment);
+  if (added) entry->second.packets.resize(settings_.scenario.budget);
+  return entry->second;
+}
+
+void AirGate::hold(Bundle bundle, std::optional<Duration> at_most) {
+  BlockSlot slot = schedule_.in_block(bundle.first_slot);
+  if (slot.segment < unsealed_) return;
+  Block& block = block_of(slot.segment);
+  for (std::string& packet : bundle.packets) {
+    if (!admit(packet, slot, block)) {
+      foreign_packets_.Increment();
+    } else if (block.missing.contains(slot.slot)) {
+      late_slots_.Increment();
+    } else if (slot.slot >= block.released && !block.packets[slot.slot]) {
+      block.packets[slot.slot] = std::move(packet);
+      if (at_most) block.delays.add(*at_most - schedule_.send_time(bundle.first_slot));
+    }
+    ++slot.slot;
+  }
+}
+
+// A packet's plan is noted even if it is a second copy, so that two plans cannot go unseen.
+bool AirGate::admit(const std::string& packet, BlockSlot slot, Block& block) {
+  if (packet.empty()) return true;
+  const auto header = parse_header(as_bytes(packet));
+  if (!header || header->run != settings_.id || BlockSlot{header->segment, header->slot} != slot) {
+    return false;
+  }
+  if (std::ranges::count(block.plans, header->plan) == 0) block.plans.push_back(header->plan);
+  return true;
+}
+
+Duration AirGate::air_time(BlockSlot slot) const {
+  return schedule_.air_time(schedule_.first_slot_of(slot.segment) + slot.slot);
+}
+
+Duration AirGate::last_air_time(std::uint32_t segment) const {
+  return air_time({segment, settings_.scenario.budget - 1});
+}
+
+std::optional<Duration> AirGate::release(Duration at_least) {
+  const std::uint32_t segments = settings_.scenario.segments;
+  for (std::uint32_t segment = unreleased_;
+       segment < segments && air_time({segment, 0}) <= at_least; ++segment) {
+    release(segment, at_least);
+  }
+  if (unreleased_ == segments) return std::nullopt;
+  // Receivers wait for a block's last slot. The others can go in steps.
+  const Duration step = std::max(at_least + kBundlePeriod / 2, air_time({unreleased_, 0}));
+  return std::min(step, last_air_time(unreleased_));
+}
+
+void AirGate::release(std::uint32_t segment, Duration at_least) {
+  Block& block = block_of(segment);
+  const bool over = last_air_time(segment) <= at_least;
+  for (std::uint32_t& slot = block.released; slot < block.packets.size(); ++slot) {
+    std::optional<std::string>& packet = block.packets[slot];
+    if (!over && (!packet || air_time({segment, slot}) > at_least)) return;
+    if (packet) {
+      ring_.write(segment, slot, as_bytes(*packet));
+    } else {
+      block.missing.add(Range::only(slot));
+    }
+    packet.reset();
+  }
+  ring_.close(segment);
+  unreleased_ = segment + 1;
+}
+
+void AirGate::add_to(Batch& batch) {
+  ensure(batch.segment == unsealed_);
+  Block& block = block_of(batch.segment);
+  batch.missing_slots = std::move(block.missing);
+  for (std::uint32_t slot = block.released; slot < block.packets.size(); ++slot) {
+    if (!block.packets[slot]) batch.missing_slots.add(Range::only(slot));
+  }
+  batch.plans_heard = std::move(block.plans);
+  batch.feed_delays = std::move(block.delays);
+  begin_with(batch.segment + 1);
+}
+
+}  // namespace layercast::inline host

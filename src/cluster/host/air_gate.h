@@ -1,0 +1,68 @@
+// Holds the slots that the feed brings ahead of the air, and lets each into the ring only when its
+// air time has surely come. It touches no socket or clock.
+//
+// A block is released in order, and what is released is final. A slot that is not there holds back
+// the rest of its own block until the last is due, and is then missing for good.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "cluster/feed/protocol/feed_schedule.h"
+#include "cluster/node/metrics.h"
+#include "cluster/receiver/ring.h"
+#include "core/scenario/run_settings.h"
+#include "results/format/batch.h"
+
+namespace layercast::inline host {
+
+// All times are run times.
+class AirGate {
+ public:
+  // Keeps references to all.
+  AirGate(const RunSettings& settings, const FeedSchedule& schedule, RingWriter& ring,
+          Metrics& metrics);
+
+  // Forgets the earlier segments, which the host does not play.
+  void begin_with(std::uint32_t segment);
+
+  // `at_most` is the upper bound on the time, if it is known.
+  void hold(Bundle bundle, std::optional<Duration> at_most);
+
+  // Returns when to call it again, unless the run's last slot is released.
+  std::optional<Duration> release(Duration at_least);
+
+  // Ends the oldest segment, and gives its batch what the feed brought.
+  void add_to(Batch& batch);
+
+ private:
+  struct Block {
+    // By slot, until it is released. An idle slot's is empty.
+    std::vector<std::optional<std::string>> packets;
+    std::uint32_t released = 0;
+    RangeSet missing;
+    std::vector<PlanDigest> plans;
+    Histogram delays;
+  };
+
+  Block& block_of(std::uint32_t segment);
+  bool admit(const std::string& packet, BlockSlot slot, Block& block);
+  Duration air_time(BlockSlot slot) const;
+  Duration last_air_time(std::uint32_t segment) const;
+  void release(std::uint32_t segment, Duration at_least);
+
+  const RunSettings& settings_;
+  const FeedSchedule& schedule_;
+  RingWriter& ring_;
+  Counter& foreign_packets_;
+  Counter& late_slots_;
+  std::map<std::uint32_t, Block> blocks_;
+  // The first segment that has no batch yet, and the first that is not wholly released.
+  std::uint32_t unsealed_ = 0;
+  std::uint32_t unreleased_ = 0;
+};
+
+}  // namespace layercast::inline host

@@ -1,0 +1,31 @@
+#include "results/outcomes/missing_slots.h"
+
+namespace layercast::inline results {
+
+void attribute_missing_slots(std::span<Batch> batches, const RangeSet& sent) {
+  if (batches.empty()) return;
+  RangeSet unvouched = batches.front().missing_slots.without(sent);
+  for (const Batch& batch : batches) unvouched = unvouched.shared_with(batch.missing_slots);
+
+  for (Batch& batch : batches) {
+    if (!unvouched.empty()) {
+      mark_off_air(batch);
+    } else if (batch.cut_off && !batch.missing_slots.empty()) {
+      mark_cut_off(batch);
+    }
+  }
+}
+
+void mark_off_air(Batch& batch) {
+  for (Outcome& outcome : batch.outcomes) {
+    if (outcome.cause == Cause::kFeed) outcome.cause = Cause::kOffAir;
+  }
+}
+
+void mark_cut_off(Batch& batch) {
+  for (Outcome& outcome : batch.outcomes) {
+    if (outcome.absent == Absence::kPresent) outcome.absent = Absence::kCutOff;
+  }
+}
+
+}  // namespace layercast::inline results

@@ -1,0 +1,121 @@
+#include "cluster/host/air_gate.h"
+
+#include <gmock/gmock.h>
+
+#include "cluster/feed/timing.h"
+#include "cluster/receiver/shared_memory.h"
+#include "support/small_run.h"
+
+namespace layercast {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::uint32_t kBudget = SmallRun::kBudget;
+
+struct SpreadRun : SmallRun {
+  SpreadRun() : SmallRun(1) {
+    scenario.segments = 3;
+    scenario.segment_ms = scenario.deadline_ms = 1000;
+    scenario.spread_ms = 750;
+  }
+};
+
+class AirGateTest : public testing::Test {
+ protected:
+  void send(std::uint32_t segment, Range slots = {0, kBudget}, std::uint64_t seed = 1) {
+    gate.hold(run.bundle(segment, slots, seed), -kLead);
+  }
+
+  // The slots that a receiver can see.
+  RangeSet visible(std::uint32_t segment) {
+    const SegmentAir air = reader.air(run.settings.id, segment);
+    RangeSet slots;
+    for (std::uint32_t slot = 0; slot < kBudget; ++slot) {
+      if (air.slots[slot] != SlotState::kMissing) slots.add(Range::only(slot));
+    }
+    return slots;
+  }
+
+  Duration air_time(std::uint32_t segment, std::uint32_t slot) const {
+    return schedule.air_time(schedule.first_slot_of(segment) + slot);
+  }
+
+  Batch seal(std::uint32_t segment) {
+    Batch batch{.segment = segment};
+    gate.add_to(batch);
+    return batch;
+  }
+
+  const SpreadRun run;
+  const FeedSchedule schedule{run.scenario};
+  const RingShape shape = RingShape::of(run.scenario, "");
+  const Mapping memory{make_shared_memory("ring", shape.bytes()), Mapping::Access::kReadWrite};
+  RingWriter writer{memory.bytes(), shape, ""};
+  RingReader reader{memory.bytes()};
+  Metrics metrics;
+  AirGate gate{run.settings, schedule, writer, metrics};
+};
+
+TEST_F(AirGateTest, EachSlotOfInterleavedBlocksAppearsAtItsAirTimeAndNoSooner) {
+  for (const std::uint32_t segment : {2, 0, 1}) send(segment);
+  const Timeline& timeline = schedule.timeline();
+  for (std::uint64_t run_slot = 0; run_slot < 4 * kBudget; ++run_slot) {
+    const std::optional<BlockSlot> owner = timeline.owner(run_slot);
+    if (!owner || owner->segment == 3) continue;
+    gate.release(timeline.start_of_slot(run_slot) - 1ns);
+    ASSERT_EQ(visible(owner->segment), RangeSet({0, owner->slot}));
+    gate.release(timeline.start_of_slot(run_slot));
+    ASSERT_EQ(visible(owner->segment), RangeSet({0, owner->slot + 1}));
+  }
+}
+
+TEST_F(AirGateTest, ItAsksToBeCalledAtTheVeryEndOfEachBlock) {
+  std::vector<Duration> calls;
+  for (std::optional<Duration> next = -kLead; next; next = gate.release(*next))
+    calls.push_back(*next);
+  EXPECT_THAT(calls, testing::IsSupersetOf({air_time(0, kBudget - 1), air_time(1, kBudget - 1),
+                                            air_time(2, kBudget - 1)}));
+}
+
+TEST_F(AirGateTest, AnUnplannedSegmentsSlotsAreMissingAndDelayNoOthers) {
+  send(1);
+  gate.release(air_time(1, 5));
+  EXPECT_EQ(visible(1), RangeSet({0, 6}));
+  gate.release(air_time(0, kBudget - 1));
+  EXPECT_TRUE(visible(0).empty());
+  EXPECT_EQ(seal(0).missing_slots, RangeSet({0, kBudget}));
+}
+
+TEST_F(AirGateTest, AHoleCanBeFilledUntilItsBlockEndsAndNoLater) {
+  send(0, {4, kBudget});
+  gate.release(air_time(0, kBudget - 2));
+  send(0, {0, 2});
+  gate.release(air_time(0, kBudget - 1));
+  send(0, {2, 4});
+  gate.release(air_time(0, kBudget - 1) + 1ms);
+  EXPECT_EQ(visible(0), RangeSet({0, kBudget}).without(RangeSet({2, 4})));
+  EXPECT_EQ(seal(0).missing_slots, RangeSet({2, 4}));
+  EXPECT_EQ(metrics.counter("host_late_slots_total", "").Value(), 2);
+}
+
+TEST_F(AirGateTest, StrayPacketsAreMissingAndASecondPlanIsNoted) {
+  SpreadRun other_run;
+  ++other_run.settings.id;
+  gate.hold(
+      {0,
+       {run.bundle(1, {0, 1}).packets[0], run.bundle(0, {2, 3}).packets[0],
+        run.bundle(0, {2, 3}).packets[0].substr(0, 100), other_run.bundle(0, {3, 4}).packets[0]}},
+      std::nullopt);
+  send(0, {4, kBudget});
+  send(0, {5, 6}, 2);
+  gate.release(air_time(0, kBudget - 1));
+
+  const Batch batch = seal(0);
+  EXPECT_EQ(batch.missing_slots, RangeSet({0, 4}));
+  EXPECT_EQ(batch.plans_heard.size(), 2);
+  EXPECT_EQ(batch.feed_delays.count(), kBudget - 4);
+}
+
+}  // namespace
+}  // namespace layercast
