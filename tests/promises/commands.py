@@ -67,6 +67,7 @@ def _random(arguments: argparse.Namespace) -> int:
 def _rehearse(arguments: argparse.Namespace, faults: list[Fault]) -> int:
     enter_namespaces()
     options = [f"--segments={arguments.segments}"]
+    options += (f"--set={setting}" for setting in arguments.set)
     if arguments.phones:
         options.append(f"--phones={arguments.phones}")
     trial = Trial(
@@ -83,7 +84,7 @@ def _rehearse(arguments: argparse.Namespace, faults: list[Fault]) -> int:
 
 def _planted(arguments: argparse.Namespace) -> int:
     bugs = [BUGS[name] for name in arguments.only or BUGS]
-    return int(not show_caught(bugs, arguments.out))
+    return int(not show_caught(bugs, arguments.program, arguments.out))
 
 
 def _path(text: str) -> Path:
@@ -101,6 +102,7 @@ def _rehearsal_options() -> argparse.ArgumentParser:
     options.add_argument("scenario", type=_path)
     options.add_argument("--segments", type=int, required=True)
     options.add_argument("--phones", type=int)
+    options.add_argument("--set", action="append", default=[], metavar="KEY=VALUE")
     options.add_argument("--hosts", type=int, default=12)
     options.add_argument("--receivers-per-host", type=int, default=2)
     options.add_argument("--rival-towers", action="store_true", help="they propose other plans")
@@ -150,7 +152,9 @@ def main() -> int:
     command.add_argument("--reckless", action="store_true", help="go past promise 3's limits")
     command.set_defaults(action=_random)
 
-    command = commands.add_parser("planted", parents=[working], help="show planted bugs caught")
+    command = commands.add_parser(
+        "planted", parents=[judging, working], help="show planted bugs caught"
+    )
     command.add_argument("--only", nargs="+", choices=BUGS, metavar="BUG")
     command.set_defaults(action=_planted)
 

@@ -18,7 +18,7 @@ class Kind(enum.StrEnum):
     DEAF = "deaf"  # A one-way cut: what is sent to the node is lost.
     FULL = "full"  # The disk has no room.
     STALL = "stall"  # The disk is slow, or its syncs hang.
-    STARVE = "starve"  # The receivers get next to no CPU.
+    STARVE = "starve"  # The host or its receivers get next to no CPU.
     CLOCK = "clock"  # The wall clock is stepped.
     STRANGER = "stranger"  # Somebody with another cluster's keys knocks, and forges datagrams.
     NO_UDP = "no_udp"  # No datagram passes to or from the node.

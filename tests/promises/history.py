@@ -12,6 +12,8 @@ from pathlib import Path
 from typing import TypeVar
 
 _EPOCH = time.time() - time.monotonic()
+# Towers stand among the writers of reports from this number on.
+FIRST_TOWER_WRITER = 0xFFFF0000
 # Stands in a report's segment for the record of the incarnation itself.
 INCARNATION_RECORD = 0xFFFFFFFF
 
@@ -34,8 +36,17 @@ class SegmentEvent(Event):
 
 
 @dataclass(frozen=True, slots=True)
+class Started(Event):
+    """By a tower's answer about the time, the run's time 0 lies between these two."""
+
+    run: int
+    earliest: float
+    latest: float
+
+
+@dataclass(frozen=True, slots=True)
 class Aired(SegmentEvent):
-    """A tower's first packet of this segment under this plan."""
+    """A tower sent its first packet of this segment under this plan, ahead of the air."""
 
     digest: int
 
@@ -52,6 +63,13 @@ class Heard(SegmentEvent):
 
 
 @dataclass(frozen=True, slots=True)
+class Released(SegmentEvent):
+    """A host's receivers could see this slot of the segment's block."""
+
+    slot: int
+
+
+@dataclass(frozen=True, slots=True)
 class Committed(SegmentEvent):
     """The first time that a store member showed this plan."""
 
@@ -61,7 +79,7 @@ class Committed(SegmentEvent):
 
 @dataclass(frozen=True, slots=True)
 class Uncommitted(SegmentEvent):
-    """A linearizable read, begun after the segment went on air, found no plan."""
+    """A linearizable read, begun after the segment's first packet was sent, found no plan."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -106,7 +124,19 @@ class Admitted(Event):
 
 _KINDS = {
     kind.__name__: kind
-    for kind in (Aired, Heard, Committed, Uncommitted, Outage, Acknowledged, Held, Died, Admitted)
+    for kind in (
+        Started,
+        Aired,
+        Heard,
+        Released,
+        Committed,
+        Uncommitted,
+        Outage,
+        Acknowledged,
+        Held,
+        Died,
+        Admitted,
+    )
 }
 SomeEvent = TypeVar("SomeEvent", bound=Event)
 

@@ -12,6 +12,7 @@ import numpy as np
 import zstandard
 from numpy.typing import NDArray
 
+from promises.history import FIRST_TOWER_WRITER
 from promises.plans import Plan
 from promises.schema import message
 
@@ -39,6 +40,9 @@ class Settings:
         self.segments: int = scenario["segments"]
         self.segment_s: float = scenario["segment_ms"] / 1000
         self.deadline_s: float = scenario["deadline_ms"] / 1000
+        self.spread_s: float = scenario.get("spread_ms", 0) / 1000
+        self.budget: int = scenario["budget"]
+        self.has_air_windows = "air" in scenario
         self.promise: float = scenario["promise"]
         self.plan_ahead: int = scenario["plan_ahead"]
         self._files = scenario["video"].get("files")
@@ -107,8 +111,8 @@ class RunDirectory:
         rows = self._outcomes.execute(
             "SELECT host, incarnation, bytes FROM runs CROSS JOIN reports "
             "ON reports.run = runs.number CROSS JOIN writers ON writers.number = writer "
-            "WHERE segment = ?",
-            [segment],
+            "WHERE segment = ? AND host < ?",
+            [segment, FIRST_TOWER_WRITER],
         )
         return [Batch.unseal(host, _unsigned(start), report) for host, start, report in rows]
 

@@ -34,6 +34,9 @@ class Result:
     findings: dict[str, Any] | None
 
 
+Trials = dict[str, tuple[Job, Result]]
+
+
 def run_all(jobs: list[Job]) -> dict[Job, Result]:
     longest_first = sorted(jobs, key=lambda job: -SCHEDULES[job.schedule].segments)
     sociable = [job for job in longest_first if not SCHEDULES[job.schedule].alone]

@@ -11,8 +11,11 @@ from promises.lab.lab import FORGED, STORE_LEADER
 from promises.lab.network import BLOCKED, LOST
 from promises.lab.trial import Trial
 from promises.random_faults import Dice
+from promises.schema import REPOSITORY
 
 CROWD = Path(__file__).with_name("crowd.toml")
+MODES = CROWD.with_name("modes.toml")
+KESTREL = REPOSITORY / "examples" / "kestrel-arena.toml"
 # Enough for a second tier of relays.
 HOSTS = 12
 RECEIVERS = 2
@@ -26,6 +29,11 @@ REFUSED = "layercast_datagrams_refused_total"
 WIDE_STREAM = ["--set=packet_bytes=1400", "--set=budget=600"]
 # The feed then streams over TCP, as it does in a local run.
 WITHOUT_UDP = Conditions(longest_datagram=0)
+DISTANT = Conditions(loss=0.02, delay_ms=10)
+# Nothing but the lead is left to absorb a fault.
+NO_SLACK = ["--set=deadline_ms=200", "--set=spread_ms=0"]
+CHANGES = [f"outcomes changed: {cause}" for cause in ("missed", "feed", "off_air")]
+ABSENCES = [f"outcomes absent: {why}" for why in ("down", "paused", "cut_off")]
 
 
 @dataclass(frozen=True)
@@ -34,11 +42,13 @@ class Schedule:
     faults: list[Fault]
     # Figures that must be above zero, lest the test pass because its faults did not bite.
     must_see: list[str] = field(default_factory=list)
+    must_not_see: list[str] = field(default_factory=list)
     # The product's verdict, where the schedule settles it.
     verdict: str | None = "kept"
     options: list[str] = field(default_factory=list)
     hosts: int = HOSTS
-    rival_towers: bool = True
+    rival_towers: bool = False
+    scenario: Path = CROWD
     real_bytes: bool = False
     # It takes whole cores, so nothing else may run beside it.
     alone: bool = False
@@ -47,7 +57,7 @@ class Schedule:
     by_datagrams: bool = False
 
     def trial(self, scratch: Path) -> Trial:
-        scenario = _with_real_bytes(scratch, self.segments) if self.real_bytes else CROWD
+        scenario = _with_real_bytes(scratch, self.segments) if self.real_bytes else self.scenario
         options = [f"--segments={self.segments}", *self.options]
         return Trial(
             scenario,
@@ -82,15 +92,15 @@ def _drawn(seed: int) -> Schedule:
     segments = 40
     kinds = set(Kind.__members__.values()) - HARMLESS
     faults = Dice(seed, HOSTS, RECEIVERS, kinds).draw(seconds=segments, mean_gap_s=1.2)
-    return Schedule(segments, faults, verdict=None)
+    return Schedule(segments, faults, verdict=None, rival_towers=seed % 2 == 1)
 
 
-def _cuts_in_turn(start: float, ends: list[float]) -> list[Fault]:
-    """Each strikes the next host a second later, and the times count from that second."""
+def _cuts_in_turn(spans: list[tuple[float, float]]) -> list[Fault]:
+    """Each strikes the next host a second later, and its times count from that second."""
     kinds = itertools.cycle((Kind.CUT, Kind.DEAF, Kind.MUTE))
     return [
         Fault(f"host-{turn + 1}", kind, turn + start, turn + end)
-        for turn, (kind, end) in enumerate(zip(kinds, ends))
+        for turn, (kind, (start, end)) in enumerate(zip(kinds, spans))
     ]
 
 
@@ -103,7 +113,6 @@ SCHEDULES = {
         verdict="broken",
         options=["--set=group.*.corrupt=0.004", "--best-effort"],
         hosts=3,
-        rival_towers=False,
         real_bytes=True,
     ),
     # Each tower in turn commits alone, and the other must air those plans.
@@ -118,6 +127,7 @@ SCHEDULES = {
         + on("tower-1", Kind.MUTE, 24.7, 26.1)
         + on("tower-2", Kind.FULL, 28.2, 31.5),
         must_see=["plans as in simulation 1", "plans as in simulation 2"],
+        rival_towers=True,
     ),
     "both_towers_down": Schedule(
         18,
@@ -136,6 +146,7 @@ SCHEDULES = {
         + on("store-3", Kind.REWIND, 23.5, 24.2)
         + on(STORE_LEADER, Kind.CUT, 29.1, 31.3)
         + on("store-1", Kind.FULL, 33.0, 36.0),
+        rival_towers=True,
         hosts=3,
     ),
     # Store 3 misses plans that 1 and 2 commit for tower 1. Then 2 forgets them, and 2 and 3 are a
@@ -147,12 +158,14 @@ SCHEDULES = {
         + on("store-2", Kind.REWIND, 6.4, 7.0)
         + on("store-1", Kind.KILL, 6.4, 13.0),
         must_see=["store outages", "segments with differing proposals"],
+        rival_towers=True,
         verdict=None,
         hosts=3,
     ),
     "long_store_outage": Schedule(
         30,
         on(STORES, Kind.KILL, 2.3, 16.3),
+        rival_towers=True,
         must_see=["store outages", "outcomes changed: off_air"],
         verdict="broken",
         hosts=3,
@@ -165,16 +178,77 @@ SCHEDULES = {
         verdict="broken",
         hosts=3,
     ),
-    # The air comes back at different times before a deadline, and to some hosts before others.
-    # A silent tower is nobody's absence.
+    # The air comes back at different times before a block's end, and to some hosts before others.
+    # These towers still reach the collectors, so it is the feed that fails. Nobody is absent.
     "towers_cut_from_hosts": Schedule(
         30,
-        on(TOWERS, Kind.CUT, 2.3, 5.1, "host")
-        + on(TOWERS, Kind.MUTE, 8.9, 11.3, "host")
-        + on(TOWERS, Kind.CUT, 14.6, 18.5, "host")
-        + on(TOWERS, Kind.DEAF, 21.8, 25.7, "host"),
-        must_see=["outcomes changed: off_air"],
+        on(TOWERS, Kind.CUT, 1.3, 5.1, "host")
+        + on(TOWERS, Kind.MUTE, 7.9, 11.3, "host")
+        + on(TOWERS, Kind.CUT, 13.6, 18.5, "host")
+        + on(TOWERS, Kind.DEAF, 20.8, 25.7, "host"),
+        must_see=["outcomes changed: feed"],
         verdict="broken",
+    ),
+    # The lead covers these, at whatever point of a segment they begin.
+    "brief_cuts_and_pauses": Schedule(
+        22,
+        _cuts_in_turn([(0.55 + turn * 0.09, 1.7 + turn * 0.09) for turn in range(12)])
+        + on(TOWERS, Kind.PAUSE, 14.9, 16.05)
+        + on(TOWERS, Kind.CUT, 18.8, 19.95),
+        must_not_see=CHANGES + ABSENCES,
+        options=NO_SLACK,
+        conditions=DISTANT,
+    ),
+    "silent_towers": Schedule(
+        19,
+        on(TOWERS, Kind.PAUSE, 0.7, 4.3)
+        + on(TOWERS, Kind.CUT, 6.4, 10.1)
+        + on(TOWERS, Kind.KILL, 12.6, 15.8),
+        must_see=["outcomes changed: off_air"],
+        must_not_see=["outcomes changed: feed", *ABSENCES],
+        verdict="broken",
+        options=NO_SLACK,
+        conditions=DISTANT,
+    ),
+    "relays_without_slack": Schedule(
+        18,
+        on("host-1", Kind.PAUSE, 0.9, 3.2)
+        + on("host-2", Kind.KILL, 1.8, 2.6)
+        + on(FIRST_TIER, Kind.PAUSE, 5.8, 8.9)
+        + on(FIRST_TIER, Kind.KILL, 12.8, 14.3),
+        must_see=["outcomes absent: down", "outcomes absent: paused"],
+        options=NO_SLACK,
+        conditions=DISTANT,
+    ),
+    "kestrel_arena": Schedule(
+        10,
+        on("tower-1", Kind.KILL, 1.4, 20) + on("host-1", Kind.KILL, 3.6, 5.1),
+        must_see=["outcomes absent: down"],
+        options=["--phones=1000", "--set=budget=1050"],
+        hosts=10,
+        scenario=KESTREL,
+    ),
+    "modes": Schedule(
+        8,
+        on(("tower-1", "host-1"), Kind.KILL, 1.4, 3.6),
+        must_see=["outcomes absent: down"],
+        hosts=10,
+        scenario=MODES,
+    ),
+    # No other host can tell that the slots were on air.
+    "lone_host": Schedule(
+        9,
+        on("host-1", Kind.CUT, 0.6, 6.2),
+        must_see=["outcomes absent: cut_off"],
+        hosts=1,
+    ),
+    "cut_while_the_other_host_is_away": Schedule(
+        12,
+        on("host-2", Kind.CUT, 0.7, 9.2)
+        + on("host-1", Kind.PAUSE, 0.6, 4.4)
+        + on("host-1", Kind.KILL, 6.5, 7.2),
+        must_see=ABSENCES,
+        hosts=2,
     ),
     "hosts": Schedule(
         26,
@@ -188,19 +262,20 @@ SCHEDULES = {
         + on("host-6", Kind.CUT, 4.0, 20.0, "tower-1")
         + on("host-7", Kind.FULL, 10.2, 16.2)
         + on("host-12", Kind.STALL, 14.0, 19.0),
-        must_see=[f"outcomes absent: {why}" for why in ("down", "paused", "cut_off")],
+        must_see=ABSENCES,
     ),
-    # So near a deadline, some hosts fetch the slots in time and others do not. Datagrams would go
-    # on from a deaf tower for most of its fault.
-    "towers_back_at_the_deadline": Schedule(
+    # So near a block's end, some hosts fetch the slots in time and others do not. Datagrams would
+    # go on from a deaf tower for much of its fault.
+    "towers_back_at_the_last_moment": Schedule(
         34,
         [
             fault
             for turn in range(8)
             for fault in on(TOWERS, Kind.DEAF, 1.2 + 4 * turn, 3.65 + 4.04 * turn, "host")
         ],
-        must_see=["outcomes changed: off_air"],
+        must_see=["outcomes changed: feed"],
         verdict="broken",
+        options=["--set=spread_ms=0"],
         conditions=WITHOUT_UDP,
     ),
     # More hosts lose every relay at once than the towers will feed.
@@ -209,23 +284,21 @@ SCHEDULES = {
         on(FIRST_TIER, Kind.KILL, 2.3, 4.4)
         + on(FIRST_TIER, Kind.PAUSE, 11.8, 14.3)
         + on(FIRST_TIER, Kind.CUT, 22.6, 25.5),
-        must_see=[f"outcomes absent: {why}" for why in ("down", "paused", "cut_off")],
+        must_see=ABSENCES,
         hosts=28,
     ),
-    # The only witnesses of the cut are slow themselves, because they have to find the towers.
     "first_tier_cut_from_afar": Schedule(
         9,
         on(FIRST_TIER, Kind.CUT, 2.7, 6.2),
         must_see=["outcomes absent: cut_off"],
+        options=["--set=spread_ms=0"],
         conditions=Conditions(loss=0.01, delay_ms=40),
     ),
-    # The others' outage comes after the segment that the cut cost, and must not explain that cut.
     "first_tier_cut_after_a_host": Schedule(
-        16,
-        on("host-10", Kind.CUT, 2.1, 4.3) + on(FIRST_TIER, Kind.CUT, 3.15, 7),
+        12,
+        on("host-10", Kind.CUT, 1.1, 4.3) + on(FIRST_TIER, Kind.CUT, 3.15, 7),
         must_see=["outcomes absent: cut_off"],
-        verdict=None,
-        options=WIDE_STREAM,
+        options=[*WIDE_STREAM, "--set=spread_ms=0"],
         conditions=Conditions(loss=0.01, delay_ms=20),
     ),
     # The feed has to run up the tree, and no host is cut off. A long segment leaves time to fail
@@ -233,27 +306,30 @@ SCHEDULES = {
     "first_tier_cut_from_towers": Schedule(
         8,
         on(FIRST_TIER, Kind.CUT, 2.3, 17.8, "tower"),
-        options=["--set=segment_ms=2200", "--set=deadline_ms=400"],
+        options=["--set=segment_ms=2200", "--set=deadline_ms=400", "--set=spread_ms=0"],
         hosts=15,
         conditions=Conditions(loss=0.01, delay_ms=20),
     ),
-    # The slots come back with ever less time to fetch and decode them. Later cuts outlast a link.
-    "cuts_heal_at_the_deadline": Schedule(
-        17,
-        _cuts_in_turn(0.8, [2.6, 2.7, 2.8, 2.9, 2.95, 3.6, 3.7, 3.6, 3.95, 4.6, 4.8, 4.97]),
+    # The slots come back with ever less time to fetch them. Later cuts outlast a link.
+    "cuts_heal_at_the_last_moment": Schedule(
+        18,
+        _cuts_in_turn(
+            [(0.8, end) for end in (2.6, 2.7, 2.8, 2.9, 2.95, 3.6, 3.7, 3.6, 3.95, 4.6, 4.8, 4.97)]
+        ),
         must_see=["outcomes absent: cut_off"],
-        options=WIDE_STREAM,
+        must_not_see=CHANGES,
+        options=[*WIDE_STREAM, "--set=spread_ms=0"],
     ),
-    # A batch is due 650 ms after the last slot, too soon for proof of a cut that has just begun.
     "cuts_with_a_short_deadline": Schedule(
         12,
-        _cuts_in_turn(1.85, [3.0, 3.3, 4.6, 3.35, 4.25, 5.3]),
+        _cuts_in_turn([(1.85, end) for end in (3.0, 3.3, 4.6, 3.35, 4.25, 5.3)]),
         must_see=["outcomes absent: cut_off"],
-        options=["--set=deadline_ms=400", *WIDE_STREAM],
+        must_not_see=CHANGES,
+        options=[*NO_SLACK, *WIDE_STREAM],
         hosts=6,
     ),
     # Hosts 1 and 3 get the towers back long after the rest, and their relays stand still. No fault
-    # struck them, so they are present. So is host 5, although it is cut off from the silence.
+    # struck them, so they are present. Host 5 is not: the towers were sending.
     "late_after_silent_towers": Schedule(
         18,
         [
@@ -264,13 +340,13 @@ SCHEDULES = {
             + on(("host-2", "host-4"), Kind.PAUSE, back - 0.3, back + 1.5)
         ]
         + on("host-5", Kind.CUT, 1.2, 4.3),
-        must_see=["outcomes changed: off_air"],
+        must_see=["outcomes changed: feed"],
         verdict="broken",
     ),
-    # At first these hosts only seem slow to find the towers again.
+    # These hosts are present until the towers are back.
     "cut_while_towers_are_silent": Schedule(
         20,
-        on(TOWERS, Kind.CUT, 1.4, 4.9, "host")
+        on(TOWERS, Kind.CUT, 1.4, 5.9)
         + on("host-2", Kind.CUT, 2.5, 17.5)
         + on("host-3", Kind.MUTE, 3.5, 17.5)
         + on("host-10", Kind.DEAF, 4.7, 17.5),
@@ -345,7 +421,15 @@ SCHEDULES = {
         verdict="broken",
         options=["--phones=12000"],
         hosts=2,
-        rival_towers=False,
+        alone=True,
+    ),
+    "starved_host": Schedule(
+        12,
+        on("host-1", Kind.STARVE, 0.5, 8.5),
+        must_see=["outcomes changed: missed"],
+        verdict="broken",
+        options=["--set=packet_bytes=1400", "--set=budget=2400"],
+        hosts=2,
         alone=True,
     ),
     "distant_and_lossy": Schedule(
@@ -359,7 +443,7 @@ SCHEDULES = {
     # The cut shows that no datagram slips through one.
     "very_lossy": Schedule(
         12,
-        on("host-1", Kind.KILL, 2.4, 4.6) + on("host-2", Kind.DEAF, 6.7, 9.2),
+        on("host-1", Kind.KILL, 2.4, 4.6) + on("host-2", Kind.DEAF, 5.7, 10.2),
         must_see=[LOST, REPAIRED, "outcomes absent: cut_off"],
         conditions=Conditions(loss=0.05, duplication=0.02, reordering=0.05),
         by_datagrams=True,
@@ -400,9 +484,5 @@ SCHEDULES = {
 }
 SCHEDULES |= {
     f"{name}_over_tcp": replace(SCHEDULES[name], conditions=WITHOUT_UDP)
-    for name in ("hosts", "hosts_cut_one_way", "towers")
+    for name in ("hosts", "hosts_cut_one_way", "towers", "first_tier", "brief_cuts_and_pauses")
 }
-# Beside its twin, 56 hosts would shake hands at once, which two cores cannot do in time.
-SCHEDULES["first_tier_over_tcp"] = replace(
-    SCHEDULES["first_tier"], conditions=WITHOUT_UDP, alone=True
-)

@@ -1,14 +1,15 @@
-"""`check planted` takes a build for each bug, so the tests only keep its patches fresh."""
+"""The judge catches each bug that is planted in the product."""
 
-import subprocess
+import shutil
 
 import pytest
 
-from promises.planted.bugs import BUGS, patch_command
-from promises.schema import REPOSITORY
+from promises.planted.bugs import BUGS
+from promises.runner import Trials
 
 
 @pytest.mark.parametrize("name", BUGS)
-def test_a_planted_bug_still_fits_the_source(name: str) -> None:
-    command = [*patch_command(BUGS[name], REPOSITORY), "--dry-run"]
-    assert subprocess.run(command).returncode == 0, f"mend {BUGS[name].patch}"
+def test_it_is_caught(name: str, trials: Trials) -> None:
+    job, result = trials[name]
+    assert BUGS[name].caught_in(result), result.output
+    shutil.rmtree(job.home.parent)

@@ -9,7 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from promises.faults import CUTS, DISK_LOSSES, HARMLESS, KILLS, Fault, Kind, index_of, role_of
-from promises.judge.timeline import Timeline
+from promises.judge.timeline import LEAD_S, Timeline
 
 TOWERS = ("tower-1", "tower-2")
 # A host seals a batch 250 ms after the deadline, and then has to sync it.
@@ -21,6 +21,8 @@ CONVALESCENCE_SEGMENTS = 8
 # TCP doubles its wait after each loss, so a link stays silent after a cut for as long again as the
 # cut lasted, and for its first wait.
 FIRST_RETRY_S = 0.3
+# The lead covers a cut of a host, or a cut or pause of the towers, that lasts no longer.
+COVERED_S = 1.2
 
 Span = tuple[float, float]
 
@@ -36,6 +38,7 @@ class Excuse(enum.IntFlag):
     FROZEN = enum.auto()  # The phone cannot have verified any layer in time.
     AWAY = enum.auto()  # What the phone lost must not count against the promised share.
     UNFED = enum.auto()  # The phone must be absent, even if it went on to decode everything.
+    NOT_THE_FEED = enum.auto()  # Its host was starved, or no tower sent some of the slots.
     CONVALESCENT = enum.auto()  # A fault ended lately.
 
 
@@ -66,7 +69,7 @@ def _excuse_of(fault: Fault) -> Excuse:
         return Excuse.LOWER
     return {
         Kind.PAUSE: Excuse.LOWER | Excuse.PAUSED,
-        Kind.STARVE: Excuse.LOWER | Excuse.UNPROMISED,
+        Kind.STARVE: Excuse.LOWER | Excuse.UNPROMISED | Excuse.NOT_THE_FEED,
     }.get(fault.kind, Excuse(0))
 
 
@@ -80,6 +83,8 @@ class Allowances:
         # The segments in which no tower need have been on air.
         self.off_air = first & second
         for fault in timeline.faults_of("host"):
+            if fault.kind in CUTS and self._is_covered(fault):
+                continue
             self._grant_for(fault)
             if _isolates(fault):
                 self._grant_cut_off(fault)
@@ -88,10 +93,19 @@ class Allowances:
         """Each phone's Excuse."""
         settings = self._timeline.settings
         everyone = Excuse.LOWER | Excuse.UNPROMISED if segment in self.off_air else 0
+        if all(self._surely_unsent(tower, segment) for tower in TOWERS):
+            everyone |= Excuse.NOT_THE_FEED
         excuses = np.full(settings.phones, everyone, np.uint16)
         for grant in self._grants.get(segment, []):
             excuses[settings.phones_of(grant.host, grant.receiver)] |= np.uint16(grant.excuse)
         return excuses
+
+    def _is_covered(self, fault: Fault) -> bool:
+        return fault.end - fault.start <= COVERED_S
+
+    def _first_unsent(self, fault: Fault) -> int:
+        """The first segment that had not wholly come when the fault stopped the feed."""
+        return self._timeline.segment_at(fault.start + COVERED_S - self._timeline.slack_s)
 
     def _resumed(self, seconds: float) -> int:
         """The first segment that must be right after a fault that ended then."""
@@ -104,13 +118,14 @@ class Allowances:
         for fault in timeline.faults:
             if fault.node != tower or fault.kind in HARMLESS:
                 continue
+            if fault.kind in CUTS | {Kind.PAUSE} and self._is_covered(fault):
+                continue
             if fault.kind in CUTS and fault.cuts_from("store"):
                 planless.append((fault.start, fault.end))
             if fault.kind not in CUTS or fault.cuts_from("host"):
                 # It cannot make up for the plans that it missed until the store is back.
                 end = max([fault.end, *(b for a, b in self._outages if a - 1 < fault.end < b)])
-                first = timeline.segment_at(fault.start - timeline.slack_s)
-                silent.update(range(first, self._resumed(end)))
+                silent.update(range(self._first_unsent(fault), self._resumed(end)))
         # The newest plan may still have been in the making.
         planned_s = timeline.air_time(timeline.settings.plan_ahead - 1)
         for start, end in planless:
@@ -128,6 +143,8 @@ class Allowances:
         sealing_s = 0 if fault.spares_the_node else SEALING_S
         open_s = timeline.settings.deadline_s + sealing_s + timeline.slack_s
         first = timeline.segment_at(self._first_effect(fault) - open_s)
+        if fault.kind in CUTS:
+            first = self._first_unsent(fault)
         beyond = self._resumed(fault.end)
         if fault.kind in KILLS | CUTS and not fault.spares_the_node:
             # With no tower on air, it may find nobody to learn the run from.
@@ -141,7 +158,7 @@ class Allowances:
     def _grant_cut_off(self, cut: Fault) -> None:
         """Where the cut itself can have kept slots from the host that others heard."""
         timeline = self._timeline
-        first = timeline.segment_at(cut.start - timeline.settings.deadline_s - timeline.slack_s)
+        first = self._first_unsent(cut)
         mended = cut.end + (cut.end - cut.start) + FIRST_RETRY_S + timeline.slack_s
         for segment in range(first, min(timeline.segment_at(mended), self._resumed(cut.end))):
             if not all(self._surely_unheard(tower, segment) for tower in TOWERS):
@@ -149,25 +166,36 @@ class Allowances:
 
     def _surely_unheard(self, tower: str, segment: int) -> bool:
         timeline = self._timeline
-        span = timeline.air_time(segment), timeline.deadline(segment)
+        span = timeline.air_time(segment) - LEAD_S, timeline.block_end(segment)
         faults = (fault for fault in timeline.faults if fault.node == tower)
         return any(_silences_wholly(fault) and timeline.lasted(fault, *span) for fault in faults)
+
+    def _surely_unsent(self, tower: str, segment: int) -> bool:
+        """Whether the tower was dead, stopped or cut off from all for some slot's whole lead."""
+        timeline = self._timeline
+        first = timeline.air_time(segment) - LEAD_S, timeline.air_time(segment)
+        last = timeline.air_time(segment + 1) - LEAD_S, timeline.block_end(segment)
+        return any(
+            timeline.lasted(fault, *span)
+            for fault in timeline.faults
+            if fault.node == tower and _silences_wholly(fault) and not fault.peers
+            for span in (first, last)
+        )
 
     def _certainty_of(self, fault: Fault, segment: int) -> Excuse:
         """What must hold for the segment."""
         timeline = self._timeline
-        start, end = timeline.air_time(segment), timeline.air_time(segment + 1)
-        deadline = timeline.deadline(segment)
+        start, deadline = timeline.air_time(segment), timeline.deadline(segment)
         if fault.kind is Kind.PAUSE and timeline.lasted(fault, start, deadline):
             return Excuse.AWAY if fault.part == "host" else Excuse.AWAY | Excuse.FROZEN
-        halfway = (end + deadline) / 2
-        if fault.kind not in CUTS or fault.peers or not timeline.lasted(fault, end, halfway):
+        proven = timeline.lasted(fault, fault.end - LEAD_S, fault.end - timeline.slack_s)
+        if fault.kind not in CUTS or fault.peers or not proven or segment in self.off_air:
             return Excuse(0)
-        # The cut took half of the time that there is to decode, so whatever is lost is its doing.
-        # Absence may not depend on the decode, so it holds too if nothing is lost. But a stream can
-        # go on to a host that is only mute.
-        unfed = fault.kind is not Kind.MUTE and timeline.lasted(fault, start, halfway)
-        return Excuse.AWAY | Excuse.UNFED if unfed else Excuse.AWAY
+        # Absence may not depend on the decode, so it holds wherever the block's last slot cannot
+        # have come. But a stream can go on to a host that is only mute.
+        last_sent = timeline.air_time(segment + 1) - LEAD_S
+        unfed = timeline.lasted(fault, last_sent, timeline.block_end(segment))
+        return Excuse.AWAY | Excuse.UNFED if unfed and fault.kind is not Kind.MUTE else Excuse.AWAY
 
     def _first_effect(self, fault: Fault) -> float:
         """A kill also takes the batches that an earlier fault had kept from being saved."""

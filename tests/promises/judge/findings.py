@@ -10,7 +10,8 @@ EXAMPLES_PER_RULE = 8
 class Rule(enum.StrEnum):
     TRUE_LAYERS = "true layers"
     ONE_PLAN = "one plan"
-    COMMIT_FIRST = "commit before air"
+    COMMIT_FIRST = "commit before sending"
+    EARLY = "no slot before its air time"
     LOST_AIR = "lost air time stays lost"
     SHARE = "promised share"
     ISOLATION = "isolation"

@@ -6,7 +6,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from promises.faults import Fault, Kind
-from promises.history import Acknowledged, Admitted, Aired, Committed, Died, History
+from promises.history import Acknowledged, Admitted, Aired, Committed, Died, History, Started
 from promises.judge.allowances import Allowances
 from promises.judge.export import export
 from promises.judge.findings import Findings, Rule
@@ -35,10 +35,10 @@ class Case:
 def judge(case: Case) -> Findings:
     findings = Findings()
     findings.figures["faults"] = len(case.faults)
-    for kind in (Aired, Committed, Acknowledged):
+    for kind in (Started, Aired, Committed, Acknowledged):
         if not case.history.of(kind):
             findings.violate(Rule.EVIDENCE, f"the recorder saw nothing {kind.__name__.lower()}")
-    if not case.history.of(Aired):
+    if not case.history.of(Started):
         return findings
     timeline = Timeline.of(case.run.settings, case.history, case.faults, case.slack_s)
     allowances = Allowances(timeline, explain_outages(case.history, timeline, findings))

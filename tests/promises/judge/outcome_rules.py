@@ -95,13 +95,13 @@ class SegmentCheck:
         spared = self._has(Excuse.LOWER) & (simulated.cause == Cause.FAILED)
         self._forbid(Rule.TRUE_LAYERS, (run.layer > simulated.layer) & ~spared)
         self._forbid(Rule.CAUSE, changed & (run.cause < Cause.MISSED) & ~spared)
+        blames_the_feed = changed & (run.cause == Cause.FEED)
+        self._forbid(Rule.CAUSE, blames_the_feed & self._has(Excuse.NOT_THE_FEED))
         self._forbid_unless(Excuse.LOWER, Rule.ISOLATION, changed)
 
     def _check_plain_absences(self) -> None:
-        # Nobody is cut off unless some other host heard the slots.
-        if not self._has(Excuse.LOWER).all():
-            away = self._has(Excuse.UNFED) | self._has(Excuse.AWAY) & ~self.unchanged
-            self._forbid(Rule.OWN_FAULT, self._present & away)
+        away = self._has(Excuse.UNFED) | self._has(Excuse.AWAY) & ~self.unchanged
+        self._forbid(Rule.OWN_FAULT, self._present & away)
 
     def _has(self, excuse: Excuse) -> Mask:
         has: Mask = self._excuses & np.uint16(excuse) != 0

@@ -1,19 +1,17 @@
-"""Promise 2: each segment has one plan, committed before its first packet."""
+"""Promise 2: each segment has one plan, committed before its first packet, and keeps its time."""
 
 from collections import defaultdict
 
 from promises.faults import HARMLESS, Fault, Kind
-from promises.history import Aired, Committed, Heard, History, Outage, Uncommitted
+from promises.history import Aired, Committed, Heard, History, Outage, Released, Uncommitted
 from promises.judge.allowances import Span
 from promises.judge.findings import Findings, Rule
-from promises.judge.timeline import Timeline
+from promises.judge.timeline import LEAD_S, Timeline
 
 # The longest that the store may be silent when it has lost a single member.
 ELECTION_S = 4.0
 # From the end of a fault until the member votes again, or the store is rebuilt.
 STORE_RECOVERY_S = 15.0
-# How late a tower may air a slot.
-LATEST_S = 0.25
 
 
 def explain_outages(history: History, timeline: Timeline, findings: Findings) -> list[Span]:
@@ -41,6 +39,7 @@ def check_plans(history: History, timeline: Timeline, findings: Findings) -> Non
     _check_one_plan(history, timeline, findings)
     _check_commit_first(history, timeline, findings)
     _check_lost_air(history, timeline, findings)
+    _check_releases(history, timeline, findings)
 
 
 def _check_one_plan(history: History, timeline: Timeline, findings: Findings) -> None:
@@ -73,9 +72,13 @@ def _check_commit_first(history: History, timeline: Timeline, findings: Findings
         elif segment not in stored:
             complaint = "no member ever showed the aired plan"
         elif seen > at and _deep_in_outage(at, outages, timeline):
-            complaint = "a plan went on air that the store was in no state to take"
+            complaint = "a plan was sent that the store was in no state to take"
         else:
-            order = "seen stored before air" if seen <= at else "stored too near air to tell"
+            order = (
+                "seen stored before they were sent"
+                if seen <= at
+                else "stored too near sending to tell"
+            )
             findings.figures[f"plans {order}"] += 1
             continue
         findings.violate(Rule.COMMIT_FIRST, f"{complaint}: {timeline.describe(segment)}")
@@ -85,9 +88,20 @@ def _check_lost_air(history: History, timeline: Timeline, findings: Findings) ->
     """A tower that stood still through a segment must not make up for it."""
     pauses = [fault for fault in timeline.faults_of("tower") if fault.kind is Kind.PAUSE]
     for aired in history.of(Aired):
-        span = timeline.air_time(aired.segment), timeline.air_time(aired.segment + 1) + LATEST_S
+        span = timeline.air_time(aired.segment) - LEAD_S, timeline.block_end(aired.segment)
         if any(p.node == aired.node and timeline.lasted(p, *span) for p in pauses):
             findings.violate(Rule.LOST_AIR, f"{aired.node}: {timeline.describe(aired.segment)}")
+
+
+def _check_releases(history: History, timeline: Timeline, findings: Findings) -> None:
+    """What the towers send ahead must be of no use to a phone."""
+    for released in history.of(Released):
+        findings.figures["releases checked"] += 1
+        seen = released.at - timeline.start + timeline.doubt_s
+        early = timeline.earliest_air_time(released.segment, released.slot) - seen
+        if early > 0:
+            what = f"{released.node} showed slot {released.slot} {early:.3f} s early"
+            findings.violate(Rule.EARLY, f"{what} in {timeline.describe(released.segment)}")
 
 
 def _deep_in_outage(at: float, outages: list[Outage], timeline: Timeline) -> bool:

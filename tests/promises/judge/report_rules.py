@@ -6,7 +6,7 @@ from collections import defaultdict
 from collections.abc import Iterable
 
 from promises.faults import DISK_LOSSES, index_of
-from promises.history import INCARNATION_RECORD, Acknowledged, Held, History
+from promises.history import FIRST_TOWER_WRITER, INCARNATION_RECORD, Acknowledged, Held, History
 from promises.judge.findings import Findings, Rule
 from promises.judge.timeline import Timeline
 
@@ -19,12 +19,14 @@ Writer = tuple[int, int]
 
 
 class Reports:
-    """A set of reports: for each writer a bit a segment, and the next bit for its record."""
+    """A set of hosts' reports: for each writer a bit a segment, and the next bit for its record."""
 
     def __init__(self, segments: int, spans: Iterable[tuple[int, ...]] = ()) -> None:
         """A span is a host, an incarnation, a first segment and the one beyond the last."""
         self.bits: dict[Writer, int] = defaultdict(int)
         for host, incarnation, first, beyond in spans:
+            if host >= FIRST_TOWER_WRITER:
+                continue
             if first == INCARNATION_RECORD:
                 first, beyond = segments, segments + 1
             self.bits[host, incarnation] |= (1 << beyond) - (1 << first)

@@ -4,25 +4,30 @@ import math
 from dataclasses import dataclass
 
 from promises.faults import KILLS, Fault
-from promises.history import Aired, History
+from promises.history import History, Started
 from promises.run_directory import Settings
 
 NEARBY_S = 6.0
+# How long before its air time a tower sends a slot, leaving the spread aside.
+LEAD_S = 2.0
 
 
 @dataclass(frozen=True)
 class Timeline:
     settings: Settings
-    # On the recorder's clock. No packet arrives before it is sent, so this is never too early.
+    # On the recorder's clock. It is never too early.
     start: float
     faults: list[Fault]
     # How far the logged times of the faults may be off.
     slack_s: float
+    # By how much `start` may be late.
+    doubt_s: float = 0.0
 
     @staticmethod
     def of(settings: Settings, history: History, faults: list[Fault], slack_s: float) -> "Timeline":
-        start = min(aired.at - aired.segment * settings.segment_s for aired in history.of(Aired))
-        return Timeline(settings, start, [fault.shifted(-start) for fault in faults], slack_s)
+        best = min(history.of(Started), key=lambda started: started.latest - started.earliest)
+        shifted = [fault.shifted(-best.latest) for fault in faults]
+        return Timeline(settings, best.latest, shifted, slack_s, best.latest - best.earliest)
 
     def segment_at(self, seconds: float) -> int:
         """Times beyond the run's end, however far, give the first segment beyond it."""
@@ -30,6 +35,19 @@ class Timeline:
 
     def air_time(self, segment: int) -> float:
         return segment * self.settings.segment_s
+
+    def block_end(self, segment: int) -> float:
+        return self.air_time(segment + 1) + self.settings.spread_s
+
+    def earliest_air_time(self, segment: int, slot: int) -> float:
+        """Of a slot of the segment's block, however the segments take turns."""
+        settings = self.settings
+        if settings.has_air_windows:
+            return self.air_time(segment)
+        slot_s = settings.segment_s / settings.budget
+        turns = 1 + math.ceil(settings.spread_s / settings.segment_s)
+        from_the_end = self.block_end(segment) - (settings.budget - slot + 1) * turns * slot_s
+        return max(self.air_time(segment) + slot * slot_s, from_the_end)
 
     def deadline(self, segment: int) -> float:
         return self.air_time(segment + 1) + self.settings.deadline_s

@@ -1,6 +1,7 @@
 """The nodes of one cluster, and how each kind of fault strikes them."""
 
 import contextlib
+import itertools
 import os
 import signal
 import subprocess
@@ -19,6 +20,7 @@ from promises.lab.disk import Disk
 from promises.lab.forger import forge_datagrams
 from promises.lab.network import Network, address
 from promises.lab.node import LabNode, send, stopped
+from promises.lab.ring_tap import look_into_ring
 from promises.lab.strangers import doors_open_to_strangers
 from promises.lab.tools import compile_c
 from promises.metrics import read_counters
@@ -27,7 +29,8 @@ from promises.run_directory import reports_on_disk
 # As a fault's target: whichever member leads when the fault strikes.
 STORE_LEADER = "store-leader"
 KILL_AGAIN_S = 0.05
-HOGS = 4
+# A host has a higher priority than its receivers, and needs little.
+HOGS_FOR_RECEIVERS, HOGS_FOR_A_HOST = 4, 150
 FORGED = "datagrams forged"
 DATAGRAM_COUNTERS = "layercast_datagram"
 # No node sends such things, so they were garbled or forged, and then let in.
@@ -61,6 +64,7 @@ class Lab:
         self._log = Log(home / "history" / "lab.jsonl")
         self.cluster = init_cluster(program, home / "cluster", hosts)
         self._network = Network(self.cluster.nodes, conditions, home)
+        self._hosts_in_turn = itertools.cycle(self.cluster.with_role("host"))
         self._forged: list[int] = []
         self.nodes: dict[str, LabNode] = {}
         shim = compile_c("disk_shim", home, "-shared", "-fPIC")
@@ -94,6 +98,12 @@ class Lab:
                     self._log.add(Admitted(now(), node.name, f"{count} of {name}"))
         return +figures
 
+    def look_into_a_ring(self, run: int) -> None:
+        """Of each host in turn."""
+        host = next(self._hosts_in_turn)
+        for pid in self.nodes[host.name].pids("host"):
+            look_into_ring(host.name, pid, run, self._log)
+
     def keep_old_copies(self) -> None:
         """What a rewind goes back to, until a later kill leaves a newer copy."""
         for node in self.nodes.values():
@@ -121,7 +131,7 @@ class Lab:
             Kind.PAUSE: lambda: stopped(node.pids(fault.part)),
             Kind.FULL: node.disk.full,
             Kind.STALL: node.disk.stalled,
-            Kind.STARVE: lambda: self._starve(node.pids(fault.part)),
+            Kind.STARVE: lambda: self._starve(node.pids(fault.part), fault),
             Kind.STRANGER: lambda: self._intrude(node.node, fault.end),
             Kind.NO_UDP: lambda: self._network.blocking_udp(node.node),
         }
@@ -159,15 +169,21 @@ class Lab:
         return self._network.dropping(outward + inward)
 
     @contextlib.contextmanager
-    def _starve(self, pids: list[int]) -> Iterator[None]:
+    def _starve(self, pids: list[int], fault: Fault) -> Iterator[None]:
         """Makes them share one core with busy loops of ordinary priority."""
         cores = os.sched_getaffinity(0)
-        hogs = [subprocess.Popen(["sh", "-c", "while :; do :; done"]) for _ in range(HOGS)]
+        loop = ["sh", "-c", "read -r start; while :; do :; done"]
+        count = HOGS_FOR_RECEIVERS if fault.spares_the_node else HOGS_FOR_A_HOST
+        gate, opener = os.pipe()
+        hogs = [subprocess.Popen(loop, stdin=gate) for _ in range(count)]
         for pid in [*(hog.pid for hog in hogs), *pids]:
             os.sched_setaffinity(pid, {max(cores)})
+        os.close(gate)
+        os.close(opener)
         yield
         for hog in hogs:
             hog.kill()
+        for hog in hogs:
             hog.wait()
         for pid in pids:
             os.sched_setaffinity(pid, cores)

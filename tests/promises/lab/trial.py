@@ -13,22 +13,25 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from promises.faults import Fault, write_faults
-from promises.history import Aired, History, now, parse_event
+from promises.history import History, Started, now, parse_event
 from promises.judge.findings import Findings
 from promises.judge.judgement import Case, judge
 from promises.lab.conditions import PERFECT, Conditions
 from promises.lab.lab import Lab
 from promises.record.recorder import RECORD_FILE
-from promises.run_directory import RunDirectory, Settings
+from promises.run_directory import RunDirectory
 
 CHECK = Path(__file__).resolve().parents[1] / "check"
 INSIDE = "LAYERCAST_LAB"
 TEND_S = 0.02
 START_LIMIT_S = 60.0
+# Until this long before the air, the recorder may still learn the time better.
+LAST_ANSWER_S = 1.0
 WAIT_S = 20
 # The operator waits longer for a great crowd of them to start.
 RECEIVERS_STARTED_PER_S = 300
 USAGE_EVERY_S = 30.0
+LOOK_EVERY_S = 0.23
 
 
 @dataclass(frozen=True)
@@ -40,9 +43,14 @@ class Trial:
     faults: list[Fault]
     hosts: int
     receivers_per_host: int
-    # The second tower proposes other plans than the first.
+    # The second tower proposes other plans than the first. Its simulation would deal a spread's
+    # slots in another way, so there is none.
     rival_towers: bool = False
     conditions: Conditions = PERFECT
+
+    @property
+    def all_options(self) -> list[str]:
+        return [*self.options, "--set=spread_ms=0"] if self.rival_towers else self.options
 
     @property
     def wait_s(self) -> int:
@@ -74,7 +82,7 @@ def conduct(trial: Trial, program: Path, home: Path) -> Findings:
     for out, way in zip(simulations, ways):
         command = [str(program), "simulate", str(trial.scenario), f"--out={out}"]
         with (home / "simulate.log").open("ab") as log:
-            subprocess.run([*command, *trial.options, *way], stdout=log, stderr=log)
+            subprocess.run([*command, *trial.all_options, *way], stdout=log, stderr=log)
     run = RunDirectory(home / "run")
     history = History.read(home / "history", run.settings.run)
     findings = judge(Case(program, run, [*map(RunDirectory, simulations)], history, faults))
@@ -93,7 +101,8 @@ class _Rehearsal:
         )
         self._usage = (home / "usage.csv").open("w", buffering=1)
         self._usage.write("time,node,memory_bytes,disk_bytes,receiver_bytes\n")
-        self._usage_noted = now()
+        self._usage_noted = self._looked = now()
+        self._run: int | None = None
 
     def hold(self) -> tuple[list[Fault], Counter[str]]:
         """Returns the faults as they struck, and the lab's meters."""
@@ -130,24 +139,28 @@ class _Rehearsal:
             f"--receivers-per-host={trial.receivers_per_host}",
             f"--wait={trial.wait_s}",
         ]
-        command = [str(self._program), "run", str(trial.scenario), *options, *trial.options]
+        command = [str(self._program), "run", str(trial.scenario), *options, *trial.all_options]
         with (self._home / "run.log").open("wb") as log:
             return subprocess.Popen(command, stdout=log, stderr=log)
 
     def _await_air(self, operator: "subprocess.Popen[bytes]") -> float:
-        """When segment 0 began."""
+        """When segment 0 begins."""
         record = self._home / "history" / RECORD_FILE
 
-        def aired() -> list[Aired]:
+        def answers() -> list[Started]:
             lines = record.read_text().split("\n")[:-1] if record.exists() else []
-            return [event for event in map(parse_event, lines) if isinstance(event, Aired)]
+            return [event for event in map(parse_event, lines) if isinstance(event, Started)]
+
+        def is_near() -> bool:
+            return any(now() > started.latest - LAST_ANSWER_S for started in answers())
 
         limit_s = START_LIMIT_S + self._trial.wait_s
-        self._tend_until(lambda: bool(aired()) or operator.poll() is not None, limit_s)
-        if not aired():
+        self._tend_until(lambda: is_near() or operator.poll() is not None, limit_s)
+        if not is_near():
             raise RuntimeError(f"nothing went on air: {(self._home / 'run.log').read_text()}")
-        settings = Settings((self._home / "run" / "run.json").read_text())
-        return min(event.at - event.segment * settings.segment_s for event in aired())
+        best = answers()[-1]
+        self._run = best.run
+        return best.latest
 
     def _tend_until(self, done: Callable[[], bool], limit_s: float = float("inf")) -> None:
         limit = now() + limit_s
@@ -155,6 +168,9 @@ class _Rehearsal:
             self._lab.tend()
             if now() > self._usage_noted + USAGE_EVERY_S:
                 self._note_usage()
+            if self._run is not None and now() > self._looked + LOOK_EVERY_S:
+                self._looked = now()
+                self._lab.look_into_a_ring(self._run)
             time.sleep(TEND_S)
 
     def _note_usage(self) -> None:

@@ -1,5 +1,6 @@
 """Builds the product with each planted bug, and runs a schedule that must expose it."""
 
+import concurrent.futures
 import os
 import shutil
 import subprocess
@@ -7,8 +8,10 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from promises.judge.findings import Rule
-from promises.runner import Job, run_all
+from promises.runner import Job, Result, run_all
 from promises.schema import REPOSITORY
+
+PROGRAMS = ("layercast", "layercast-receiver")
 
 
 @dataclass(frozen=True)
@@ -21,12 +24,22 @@ class Bug:
     def patch(self) -> Path:
         return Path(__file__).with_name(f"{self.name}.patch")
 
+    @property
+    def source(self) -> str:
+        """The one file that the patch changes."""
+        return self.patch.read_text().partition("+++ b/")[2].split()[0]
+
+    def caught_in(self, result: Result) -> bool:
+        return result.findings is not None and self.rule in result.findings["violations"]
+
 
 BUGS = {
     bug.name: bug
     for bug in (
         Bug("skipped-verification", "corruption", Rule.TRUE_LAYERS),
         Bug("air-before-commit", "towers_cut_from_store", Rule.COMMIT_FIRST),
+        Bug("sent-before-commit", "partial_coverage", Rule.COMMIT_FIRST),
+        Bug("released-early", "partial_coverage", Rule.EARLY),
         Bug("overwritten-plan", "towers", Rule.ONE_PLAN),
         Bug("forgotten-plan", "etcd_trap", Rule.COMMIT_FIRST),
         Bug("late-called-on-time", "receivers", Rule.DEADLINE),
@@ -38,47 +51,51 @@ BUGS = {
 }
 
 
-def patch_command(bug: Bug, tree: Path) -> list[str]:
-    """A patch has no context, so it applies for as long as the line that it changes stands."""
-    options = ["-p1", "--force", "--ignore-whitespace", "--no-backup-if-mismatch"]
-    return ["patch", *options, "--quiet", f"--directory={tree}", f"--input={bug.patch}"]
-
-
-def show_caught(bugs: list[Bug], home: Path) -> bool:
+def show_caught(bugs: list[Bug], program: Path, home: Path) -> bool:
     home.mkdir(parents=True)
-    programs = _build_each(bugs, home)
-    jobs = {bug: Job(bug.schedule, programs[bug], home / bug.name / "trial") for bug in bugs}
+    jobs = plant_all(bugs, program, home)
     results = run_all(list(jobs.values()))
-    all_caught = True
-    for bug, job in jobs.items():
-        findings = results[job].findings
-        if findings and bug.rule in findings["violations"]:
-            count, example = findings["violations"][bug.rule], findings["examples"][bug.rule][0]
-            print(f"caught {bug.name}: {count} violations of '{bug.rule}', first {example}")
-        else:
-            print(f"MISSED {bug.name}:\n{results[job].output}")
-            all_caught = False
-    return all_caught
-
-
-def _build_each(bugs: list[Bug], home: Path) -> dict[Bug, Path]:
-    """One copy of the source takes the patches in turn, so each build is a small one."""
-    tree, build = home / "source", home / "build"
-    shutil.copytree(
-        REPOSITORY, tree, ignore=shutil.ignore_patterns(".git", "build", "build-*", "out")
-    )
-    # A planted bug may leave a variable unused.
-    options = ["-DLAYERCAST_TESTS=OFF", "-DCMAKE_CXX_FLAGS=-w"]
-    subprocess.run(["cmake", "-S", tree, "-B", build, *options], check=True, capture_output=True)
-    programs = {}
     for bug in bugs:
-        print(f"building with {bug.name}", flush=True)
-        subprocess.run(patch_command(bug, tree), check=True)
-        jobs = f"--parallel={len(os.sched_getaffinity(0))}"
-        subprocess.run(["cmake", "--build", build, jobs], check=True, stdout=subprocess.DEVNULL)
-        subprocess.run([*patch_command(bug, tree), "--reverse"], check=True)
-        (home / bug.name).mkdir()
-        for program in build.glob("layercast*"):
-            shutil.copy(program, home / bug.name)
-        programs[bug] = home / bug.name / "layercast"
-    return programs
+        result = results[jobs[bug.name]]
+        if result.findings and bug.caught_in(result):
+            print(f"caught {bug.name} by '{bug.rule}': {result.findings['examples'][bug.rule][0]}")
+        else:
+            print(f"MISSED {bug.name}:\n{result.output}")
+    return all(bug.caught_in(results[jobs[bug.name]]) for bug in bugs)
+
+
+def plant_all(bugs: list[Bug], program: Path, home: Path) -> dict[str, Job]:
+    """`program` must lie in its build directory."""
+    with concurrent.futures.ThreadPoolExecutor(len(os.sched_getaffinity(0))) as threads:
+        jobs = threads.map(lambda bug: _plant(bug, program.parent, home / bug.name), bugs)
+        return {bug.name: job for bug, job in zip(bugs, jobs)}
+
+
+def _plant(bug: Bug, build: Path, home: Path) -> Job:
+    """Compiles the one patched file, and links it in ahead of the build's own libraries."""
+    home.mkdir()
+    patched, planted = home / "patched.cpp", home / "patched.o"
+    # A patch has no context, so it applies for as long as the line that it changes stands.
+    options = ["--force", "--ignore-whitespace", "--quiet", f"--output={patched}"]
+    subprocess.run(["patch", *options, REPOSITORY / bug.source, bug.patch], check=True)
+
+    steps = {name: _commands(build, name) for name in PROGRAMS}
+    compiling = next(c for each in steps.values() for c in each if c.endswith(f"/{bug.source}"))
+    # A planted bug may leave a variable unused.
+    _run(f"{compiling.partition(' -MD ')[0]} -w -o {planted} -c {patched}", build)
+    for helper in build.glob("layercast*"):
+        shutil.copy(helper, home)
+    for name, (*before, linking) in steps.items():
+        if compiling in before:
+            _run(linking.replace(f" -o {name} ", f" {planted} -o {home / name} "), build)
+    return Job(bug.schedule, home / PROGRAMS[0], home / "trial")
+
+
+def _commands(build: Path, target: str) -> list[str]:
+    """All that make the target. The last links it."""
+    command = ["ninja", "-C", str(build), "-t", "commands", target]
+    return subprocess.check_output(command, text=True).splitlines()
+
+
+def _run(command: str, build: Path) -> None:
+    subprocess.run(command, shell=True, cwd=build, check=True)

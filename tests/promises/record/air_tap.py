@@ -1,18 +1,20 @@
 """Listens to the towers' feed, as a host of the first tier does."""
 
+import math
 import ssl
-import struct
+import time
 from dataclasses import dataclass, field
+from typing import Any
 
 import xxhash
 
 from promises.cluster import Node
-from promises.history import Aired, Heard, Log, now
+from promises.history import Aired, Heard, Log, Started, now
 from promises.link import Link, stay_linked
+from promises.packets import Header
 from promises.schema import message
 
-# Of a packet's header: layer, run, segment, slot, the plan's digest and the layer's checksum.
-HEADER = struct.Struct("<2xB5xQIIQ16s")
+ASK_TIME_S = 0.1
 # A segment is summed up once the air is this many segments further on.
 OPEN_SEGMENTS = 8
 
@@ -37,7 +39,8 @@ class AirTap:
         self._tls = tls
         self._log = log
         self._open: dict[tuple[int, int], _Segment] = {}
-        # For other threads to read: when each run's segment first went on air, and the newest.
+        self._doubts: dict[int, float] = {}
+        # For other threads to read: when each run's segment was first sent, and the newest.
         self.first_aired: dict[tuple[int, int], float] = {}
         self.newest: dict[int, int] = {}
 
@@ -45,10 +48,17 @@ class AirTap:
         async def tap(link: Link) -> None:
             feed_message = message("FeedMessage")
             link.send(feed_message(request={"number": 1, "stream": True}).SerializeToString())
+            asked = 0.0
             while True:
-                bundle = feed_message.FromString(await link.receive()).bundle
+                if now() > asked + ASK_TIME_S:
+                    asked = now()
+                    question = feed_message(time_question={"asked_ns": time.monotonic_ns()})
+                    link.send(question.SerializeToString())
+                heard = feed_message.FromString(await link.receive())
                 arrived = now()
-                for packet in bundle.packets:
+                if heard.HasField("time_answer"):
+                    self._learn(tower.name, heard.run, heard.time_answer)
+                for packet in heard.bundle.packets:
                     if packet:
                         self._hear(tower.name, packet, arrived)
 
@@ -58,8 +68,18 @@ class AirTap:
         for run, segment in list(self._open):
             self._sum_up(run, segment)
 
+    def _learn(self, tower: str, run: int, answer: Any) -> None:
+        """Notes each answer that narrows the run's start."""
+        round_trip, arrived = (time.monotonic_ns() - answer.asked_ns) / 1e9, now()
+        latest = arrived - answer.at_least_ns / 1e9
+        earliest = arrived - round_trip - answer.at_most_ns / 1e9
+        if latest - earliest < self._doubts.get(run, math.inf):
+            self._doubts[run] = latest - earliest
+            self._log.add(Started(arrived, tower, run, earliest, latest))
+
     def _hear(self, tower: str, packet: bytes, arrived: float) -> None:
-        layer, run, number, slot, digest, checksum = HEADER.unpack_from(packet)
+        header = Header.parse(packet)
+        run, number, digest = header.run, header.segment, header.digest
         segment = self._open.get((run, number)) or self._begin(run, number, arrived)
         if tower not in segment.towers:
             segment.towers[tower] = _TowerSegment()
@@ -69,8 +89,8 @@ class AirTap:
             self._log.add(Aired(arrived, tower, run, number, digest))
         content = xxhash.xxh3_64_intdigest(packet)
         heard.slots += 1
-        heard.differing += segment.packets.setdefault(slot, content) != content
-        heard.checksums[layer] = checksum
+        heard.differing += segment.packets.setdefault(header.slot, content) != content
+        heard.checksums[header.layer] = header.checksum
 
     def _begin(self, run: int, number: int, arrived: float) -> _Segment:
         self.first_aired.setdefault((run, number), arrived)
