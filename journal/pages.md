@@ -1,30 +1,80 @@
-# The report page
+# The pages
 
 ## One file
 
-A report gets mailed around, so it must open with no network. Chart.js 3.9 is a Debian package of
-200 kB with no dependencies. CMake puts it and `web/` into the program, and a report is 260 kB for
-30 segments and 470 kB for 5,400. There is no bundler: the scripts are plain files, typed in JSDoc.
-The live view serves the same page, and then only its data.
+A report gets mailed around, so it must open with no network. CMake puts the charting library and
+`web/` into the program. There is no bundler: the scripts are plain files, typed in JSDoc. Names reach
+the page as JSON and become text nodes. No script sets HTML.
 
-Names reach the page as JSON and become text nodes or canvas text. No script sets HTML.
+## From canvases to SVG
+
+0.2.0 drew with Chart.js 3.9. Readers found long names cut off, 20 groups and 16 layers unreadable,
+and charts broken by dark mode and by printing, and they wanted a sweep's plot as SVG. Most of that
+has one cause: a canvas holds pixels, in the colours and at the size of the moment when it was drawn.
+
+| Option | For | Against |
+|---|---|---|
+| Keep Chart.js, and redraw on each change | No rewrite | No SVG, so export needs a second renderer. Its legends do not wrap |
+| Vega 5, in Debian | Axes, legends and SVG export come with it | 5.4 MB installed, and a language of its own for half a dozen kinds of chart |
+| **D3 5, in Debian** | SVG whose colours are CSS variables | Axes and legends are ours: `web/chart/` is about 400 lines |
+
+Only the last was built. D3 gives scales, ticks, symbols, line paths and colour spaces. Its file has
+258 kB against Chart.js's 200 kB, and a small report grew from 260 kB to 360 kB.
+
+A change of theme now needs no script. A chart is drawn at the width that it has, so that its text
+keeps its size. Browsers lay out for paper after the last script has run, so at `beforeprint` the page
+takes a width of 700 px and draws again. A saved SVG has each computed colour written into it, from
+the light theme, because other programs cannot be trusted with CSS variables. `rsvg-convert` draws it
+as Chromium does.
 
 ## What looking at it changed
 
-- **Shares on an axis of nines.** All that matters lies between 99% and 100%. Each further nine is
-  now one step.
+- **Shares on an axis of nines.** All that matters lies between 99% and 100%.
 - **Layers over time was a blue rectangle**, since 99.5% of Kestrel Arena has every layer. The top
-  layer now lies at the bottom, and the axis begins just below the worst segment.
-- **Chart.js's own stacking drew slopes** at every fault, because a step has two points at one time.
-  The page adds up the layers itself.
-- **A hundred faults in 5,400 segments hid the chart** behind their lines. Past twelve they are only
-  marks along the top, and the tooltip names them.
-- **Measured quality against loss is nearly flat** when the plan is good. The predicted curves beside
-  it show where the cliff is.
+  layer lies at the bottom, and the axis begins just below the worst segment.
+- **Twenty lines of misses cannot be told apart.** Each group has a strip with its whole name above it.
+- **Sixteen layers on one ramp of hues were nine shades of green.** Past six layers the lightness
+  alternates, and a band carries its number where there is room.
+- **The schedule as one stack of layers was noise** with more than four of them. It is now one band
+  that says whose the slots are, which shows a block's head, middle and tail, and a named row for each
+  layer. A last part of two slots had made a spike that flattened two rows, so leftovers join the part
+  before them.
+- **Two rivals with equal figures showed as one line.** The lower is now drawn wider. That alone hid a
+  dashed line of the same colour on top of it, so it is paler too.
+- **A grid of 100 by 100 points drew 200 lines.** The page now opens with keys held until at most 16
+  settings are left.
+- **"Every group got the promised quality less than 99% of the time"** was one word from the headline
+  of a kept run. It now says "fell short".
+- **A hundred faults hid the chart** behind their labels. If they do not fit in four rows they are only
+  marks, and the tooltip names them.
+- **A table that scrolls sideways hides its main number** on a phone. Each row becomes a block of
+  labelled values instead.
 
-## The cost of predictions
+## Who is to blame
 
-The curves and the headroom take 0.25 s of CPU for Kestrel Arena, about 1% of a simulation, and 1.6 s
-for a segment of 16,000 slots, whose planning takes as long. `run` and `simulate` pay it alike, after
-the verdict. The live view keeps them while the plan stays the same, and serves each judgement for
-twenty times as long as it took, so watching a long run takes about a twentieth of a core.
+0.2.0 listed causes for the whole crowd, and drew the faults beside the misses, which invited the
+reader to blame whichever was nearest. The first screen now starts from each short group's misses by
+cause, and names a fault only if the verdict charged it with misses of that group.
+
+An event is charged only with the radio misses beyond the usual. The share outside events alone would
+not do as the usual: silent towers at another time inflate it, and an event that covers the run leaves
+none. So it is the larger of the planner's prediction and that share without the machines' misses.
+
+The fix for a small budget is a planned number, and a test runs the advised budget and expects `kept`.
+For an event the page gives only the mean loss to plan for. A group's channel and an event's together
+are in general no channel that a scenario can state, so a budget planned for them could not be had from
+`plan`.
+
+## The end of a live page
+
+0.2.0 polled every 2 s, and its server closed as soon as the verdict was out. When both towers died
+4 s before the end, the page's last figures were all green, and a refresh gave the browser's error page.
+
+| Problem | Chosen | Not chosen |
+|---|---|---|
+| The last poll comes before the verdict | The server holds each poll for 1 s, and answers at once when the verdict is there. If anybody asked in the last 10 s, it stays for 3 s | Always staying, which costs every script 3 s |
+| Browsers slow the timers of a hidden tab to one a minute | The held poll paces the page, which uses a timer only after a failure | |
+| A refresh after `run` has exited | A service worker serves a kept copy when the network fails, and removes itself if another program answers on the port | A server process left behind. Going to `report.html`, which browsers forbid a page from HTTP |
+
+Tried in Chromium on that case: in a tab behind another the page ended on `broken`, after SIGINT on
+`incomplete`, and after SIGKILL on `no contact`. Each stayed so through a refresh.

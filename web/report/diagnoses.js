@@ -81,7 +81,7 @@ const MACHINE_TROUBLES = {
     "Keep one tower running, and the stores within reach. More budget would not help."],
   feed: ["The rehearsal's own network did not bring the packets in time",
     "Check the links between the machines. More budget would not help."],
-  missed: ["The machines that play the phones did not decode them by the deadline",
+  missed: ["The machines that play the phones were too slow for the deadline",
     "Use more machines or fewer phones, or a longer deadline_ms."],
   failed: ["Decodes failed their check, or the processes that play the phones did",
     "Unless the scenario corrupts packets on purpose, look at the hosts' logs and memory."],

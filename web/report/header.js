@@ -72,8 +72,9 @@ function closestCall(report) {
       : [report.groups.length > 1 ? "The lowest was " : "That is ", named(lowest.name), ", at ",
         element("strong", percent(lowest.share)), "."]),
     ...deepestDip(report),
-    ...(report.events.length === 0 ? [] : [" ", link("faults", counted(report.events.length,
-      "fault")), ` struck, and ${costly === 0 ? "none" : commas(costly)} touched any phone.`]));
+    ...(report.events.length === 0 ? [] : [" ",
+      link("faults", counted(report.events.length, "fault")),
+      costly === 0 ? " struck, and no phone noticed." : ` struck, of which ${costly} hit phones.`]));
 }
 
 /** @param {[name: Content, value: string][]} figures */
