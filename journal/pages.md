@@ -8,8 +8,8 @@ the page as JSON and become text nodes. No script sets HTML.
 
 ## From canvases to SVG
 
-0.2.0 drew with Chart.js 3.9. Readers found long names cut off, 20 groups and 16 layers unreadable,
-and charts broken by dark mode and by printing, and they wanted a sweep's plot as SVG. Most of that
+0.2.0 drew with Chart.js 3.9. Long names were cut off, 20 groups or 16 layers were unreadable, dark
+mode and printing broke the charts, and a sweep's plot could not be saved as SVG. Most of that
 has one cause: a canvas holds pixels, in the colours and at the size of the moment when it was drawn.
 
 | Option | For | Against |

@@ -74,7 +74,7 @@ function closestCall(report) {
     ...deepestDip(report),
     ...(report.events.length === 0 ? [] : [" ",
       link("faults", counted(report.events.length, "fault")),
-      costly === 0 ? " struck, and no phone noticed." : ` struck, of which ${costly} hit phones.`]));
+      costly === 0 ? " struck, and no phone noticed." : ` struck, and ${costly} hit phones.`]));
 }
 
 /** @param {[name: Content, value: string][]} figures */
