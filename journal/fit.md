@@ -63,3 +63,15 @@ That agrees with the rule of three, which is what the warning uses.
    all 12 plans with segments of 250 ms to 1 s. It also took two scales at 400 s from 3 broken plans
    to none. With segments of 100 ms the model now loses whole segments too often for any budget,
    which `fit` reports as a disagreement.
+
+## Computing instead of sampling
+
+Release 0.2.0 sampled 40,000 segments for each model that it tried. A misread trace of 7,000
+rows needed many tries, and took 4.2 s. The count of a two-state chain's losses has an exact recurrence, quadratic
+in the packets, and its variance a closed form that rules most models out first. The replay's counts
+come from a window that slides along the trace. A trace of 7,000 rows with fades fell from 0.46 s to
+0.02 s.
+
+On eight traces of 60 ms fades, the two ways gave the same burst five times, and the exact one was
+one step of 8% shorter three times. They ranged from 64 to 81 ms, so a test that wanted at most 75
+from one trace had passed by its seed. It now judges seven.

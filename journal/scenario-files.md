@@ -11,6 +11,10 @@ changes that tree and records itself as the value's origin. One reader checks bo
 traces, sizes and video files differ, behind a three-method interface. The fuzzer asserts that
 whatever the file reader accepts, the stored reader gives back unchanged.
 
+`--freeze` reads the file's tree a second time, without the command line's changes, and takes only
+each group's channel from it. So no list of "channel keys" exists beside the reader that could fall
+out of step with it.
+
 ## Files as people save them
 
 The readers were run on 119 rewritten copies of a real table of sizes, a real trace and a scenario.
@@ -21,8 +25,7 @@ Byte-order marks, line endings, semicolons and titles passed at once. Two things
   as data if any cell is a number, and a spreadsheet's error is no comment.
 - **Exponents were refused**, though NumPy writes them by default.
 
-Where a reading would be a guess, it is refused: `1.200`, a sequence counter that wraps, or one that
-starts far above 0 without `first`. Each would otherwise have given a plausible, wrong loss rate.
+That reader still guessed too much; [tables.md](tables.md) has what replaced it.
 
 toml++ 3.3 asserts on a table header such as `[,` when it is compiled into the program with
 assertions on. The fuzzer found that in under a minute. Debian's shared library, which we link,
@@ -40,4 +43,4 @@ One run each on 8 cores of a heavily loaded machine.
 | `sweep`, 10 budgets of long-fades | 0.73 s | 4.7 s | 43 s |
 
 The worst gap was not in size. `fit` sampled in proportion to 1 / (1 - promise): 0.8 s at 99%, 5.2 s
-at 99.9% and 46 s at 99.99%. The samples are now capped at those of 99.9%.
+at 99.9% and 46 s at 99.99%. The samples were then capped, and later [replaced](fit.md#computing-instead-of-sampling).
