@@ -22,6 +22,23 @@ flat profile of `malloc` and Protocol Buffers. Only a whole match on 1,000 hosts
 threads. Counting the commonest cause in a register saved 12% on the match (1.56 s against 1.78 s,
 three alternating runs), and we took it out again for the plainer loop.
 
+Viewers' figures and the costs of faults later raised the tally to 59 bytes a phone. Of those, an
+outcome that is no miss or stall touches 7. On `bench/synthetic_run`'s outcomes the match on 1,000
+hosts then took 14 s, and the profile was still flat, so the threads came after all. Four readers
+each take the next half million outcomes, and the tally stays one plain loop. The live page keeps
+to one thread, since the run needs the cores. Two alternating runs each, on four cores, with equal
+output:
+
+| Phones | Segments | Hosts | One thread | Reading ahead |
+|---|---|---|---|---|
+| 40,000 | 5,400 | 1,000 | 14.4 s, 13.9 s | 5.9 s, 5.0 s |
+| 40,000 | 5,400 | 2 | 2.6 s, 2.5 s | 1.6 s, 1.6 s |
+| 1,000,000 | 200 | 4 | 3.5 s, 3.6 s | 2.4 s, 2.5 s |
+| 20 | 100,000 | 1 | 2.6 s, 2.6 s | 2.1 s, 2.2 s |
+
+`export` had made the end of a row anew whenever the outcome differed from the last. With a table of
+ends and the same readers, the match fell from 18.0 s to 5.4 s, and on two hosts from 6.7 s to 3.7 s.
+
 Since a batch is so cheap, the reader reads every copy in every store instead of one of each. That is
 how it gets past a damaged copy, and notices two different batches under one key.
 
@@ -60,7 +77,4 @@ once, since no later report can mend it.
 
 ## The interval
 
-Phones of one segment share coefficients and faults, so a binomial interval over outcomes claims too
-much. A t interval over the segments' shares has the opposite fault for the best groups: with no miss it
-is 100% to 100%. Wilson's interval on the effective number of outcomes has neither. The tests check
-that it holds the truth about 95% of the time, with and without phones that miss together.
+`intervals.md` tells how it is made, and how the first one failed once fades ran on.

@@ -1,0 +1,47 @@
+# A stored run that cannot be changed unnoticed
+
+Batches and plans had checksums in 0.2.0, but `run.json` had none. Changing `"promise":0.99` to `0.09`
+turned `broken` into `kept`.
+
+## Where the proof lives
+
+A checksum in the file is easy. But runs of 0.2.0 must still open, so a file without one must be
+accepted, and then dropping the checksum undoes it. Something outside the file must say that one is due.
+
+| Option | Why not, or why |
+|---|---|
+| The format number of `run.json` | It can be lowered in the same edit |
+| The format of the batches | Upgraded hosts could write new batches into an old run |
+| A mark on every new database | `report --cluster` can make a new `outcomes.db` for an old run, which would then be refused |
+| A mark on `outcomes.db` and `plans.db`, set only when the run is created | Chosen. It is SQLite's `application_id`, so no table or format changes |
+
+Either mark is enough. Someone who rewrites the checksum, or removes both marks, still succeeds: this
+is against damage and careless edits.
+
+The checksum is over the file's bytes and the run's id. One over the parsed JSON would survive
+reformatting, but would rest on a library printing every double the same way for ever.
+
+A damaged `log.json` is passed over, because no ruling rests on it. A damaged plan is refused instead.
+Passing over it could hide that the hosts heard another.
+
+## Read-only copies
+
+SQLite's readers need a database's `-wal` and `-shm` files, and make them if they are gone. In a
+read-only copy without them, 0.2.0 passed over the store, and `export` printed a heading and exited 0.
+Where they can be neither found nor made, nobody can be writing either. So the file is opened as
+immutable if there is no log, and without locks if there is one. Immutable alone would ignore what
+is still in the log.
+
+## Room for new causes
+
+A stored byte was `layer * 7 + cause`, so an eighth cause would have changed the meaning of nearly all
+of them. A new radix would have needed a format and two readers. But only codes 0 to 118 were in use,
+so later causes get 17 codes each from 119 on. That is room for eight.
+
+`not_sent` is not one of them. A phone cannot know it, the plan says it for old runs too, and a stored
+cause would have changed what `export` prints.
+
+## The fixtures
+
+`tests/compat` keeps ten runs that 0.2.0 stored, with all that it says of them. They were recorded
+before any format, channel or rule changed, and are never recorded again.
