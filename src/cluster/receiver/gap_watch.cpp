@@ -13,10 +13,11 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// A quarter of the time allowed for decoding, but well above the kernel's tick, by which the counts
-// may lag.
+// A quarter of the time allowed, or half of what a spread leaves of it, but well above the kernel's
+// tick, by which the counts may lag.
 Duration shortest_gap_in(const Scenario& scenario) {
-  return std::clamp<Duration>(std::chrono::milliseconds(scenario.deadline_ms) / 4, 50ms, 250ms);
+  const SegmentTimes times = scenario.times();
+  return std::clamp<Duration>(std::min(times.time_allowed() / 4, times.margin() / 2), 50ms, 250ms);
 }
 
 }  // namespace

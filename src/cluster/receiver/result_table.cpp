@@ -6,28 +6,43 @@
 
 #include "cluster/receiver/shared_memory.h"
 #include "cluster/receiver/timetable.h"
+#include "core/scenario/limits.h"
 
 namespace layercast::inline receiver {
 namespace {
 
 enum StatusWord : std::size_t { kReadyAt, kReached, kStatusWords };
-enum Column : std::size_t { kSlotsPlayed, kPaused, kFirstResult };
+enum Column : std::size_t { kPaused, kFirstResult };
 
 // How late a busy host may be with its sealing before it holds up its receivers.
 constexpr Duration kSealSlack = std::chrono::seconds(1);
 
 constexpr std::int64_t kTimeUnits = std::numeric_limits<std::uint16_t>::max();
 
-struct Entry {
-  std::uint32_t segment_from_1;
-  std::uint32_t value;
-};
+// An entry has its segment, counted from 1, above this many bits of value.
+constexpr int kValueBits = 44;
+static_assert(kMaxSegments < std::uint64_t{1} << (64 - kValueBits));
 
-struct PackedResult {
-  std::uint8_t layer;
-  Cause cause;
-  std::uint16_t decode_time;
+// The fields of a result's value.
+struct Field {
+  int first_bit;
+  int bits;
+
+  std::uint64_t put(std::uint64_t number) const { return number << first_bit; }
+  std::int64_t get(std::uint64_t value) const {
+    return static_cast<std::int64_t>(value >> first_bit) & ((std::int64_t{1} << bits) - 1);
+  }
 };
+constexpr Field kDecodeTime{0, 16};
+constexpr Field kLatency{16, 16};
+constexpr Field kLayer{32, 6};
+constexpr Field kCause{38, 6};
+
+Duration unit_for(Duration longest) { return longest / kTimeUnits + Duration(1); }
+
+std::int64_t in_units(Duration time, Duration unit) {
+  return std::clamp<std::int64_t>((time + unit - Duration(1)) / unit, 0, kTimeUnits);
+}
 
 std::size_t columns_for(const RunSettings& settings) {
   return kFirstResult + settings.deal().most_phones_per_process();
@@ -50,8 +65,8 @@ ResultTable::ResultTable(ByteSpan memory, const RunSettings& settings)
       rows_(rows_for(settings.scenario)),
       columns_(columns_for(settings)),
       layers_(settings.scenario.video.layers()),
-      time_unit_(Duration(std::chrono::milliseconds(settings.scenario.deadline_ms)) / kTimeUnits +
-                 Duration(1)) {}
+      decode_unit_(unit_for(settings.scenario.times().time_allowed())),
+      latency_unit_(unit_for(settings.scenario.deadline_of(0))) {}
 
 // Each word stands alone and publishes no other memory, so relaxed order serves throughout.
 
@@ -74,45 +89,38 @@ void ResultTable::set_reached(std::uint32_t segment) {
 }
 
 std::optional<PhoneResult> ResultTable::result(std::uint32_t segment, std::uint32_t place) const {
-  const std::optional<std::uint32_t> value = read(segment, kFirstResult + place);
+  const std::optional<std::uint64_t> value = read(segment, kFirstResult + place);
   if (!value) return std::nullopt;
-  const auto packed = std::bit_cast<PackedResult>(*value);
-  if (packed.layer > layers_ || packed.cause > Cause::kFeed ||
-      (packed.layer == layers_) != (packed.cause == Cause::kNone)) {
+  const Outcome outcome{static_cast<std::uint8_t>(kLayer.get(*value)),
+                        static_cast<Cause>(kCause.get(*value))};
+  if (outcome.layer > layers_ || outcome.cause > Cause::kFeed ||
+      (outcome.layer == layers_) != (outcome.cause == Cause::kNone)) {
     return PhoneResult{{.cause = Cause::kFailed}};
   }
-  return PhoneResult{{packed.layer, packed.cause}, packed.decode_time * time_unit_};
+  return PhoneResult{outcome, kDecodeTime.get(*value) * decode_unit_,
+                     kLatency.get(*value) * latency_unit_};
 }
 
 void ResultTable::set_result(std::uint32_t segment, std::uint32_t place,
                              const PhoneResult& result) {
-  const std::int64_t units = (result.decode_time + time_unit_ - Duration(1)) / time_unit_;
-  const PackedResult packed{
-      result.outcome.layer, result.outcome.cause,
-      static_cast<std::uint16_t>(std::clamp<std::int64_t>(units, 0, kTimeUnits))};
-  write(segment, kFirstResult + place, std::bit_cast<std::uint32_t>(packed));
-}
-
-std::optional<std::uint32_t> ResultTable::slots_played(std::uint32_t segment) const {
-  return read(segment, kSlotsPlayed);
-}
-
-void ResultTable::set_slots_played(std::uint32_t segment, std::uint32_t count) {
-  write(segment, kSlotsPlayed, count);
+  write(segment, kFirstResult + place,
+        kLayer.put(result.outcome.layer) |
+            kCause.put(static_cast<std::uint8_t>(result.outcome.cause)) |
+            kDecodeTime.put(in_units(result.decode_time, decode_unit_)) |
+            kLatency.put(in_units(result.latency, latency_unit_)));
 }
 
 bool ResultTable::paused(std::uint32_t segment) const { return read(segment, kPaused).has_value(); }
 
 void ResultTable::set_paused(std::uint32_t segment) { write(segment, kPaused, 0); }
 
-std::optional<std::uint32_t> ResultTable::read(std::uint32_t segment, std::size_t column) const {
-  const auto entry =
-      std::bit_cast<Entry>(words_[word_of(segment, column)].load(std::memory_order_relaxed));
-  return entry.segment_from_1 == segment + 1 ? std::optional(entry.value) : std::nullopt;
+std::optional<std::uint64_t> ResultTable::read(std::uint32_t segment, std::size_t column) const {
+  const std::uint64_t entry = words_[word_of(segment, column)].load(std::memory_order_relaxed);
+  return entry >> kValueBits == segment + 1 ? std::optional(entry) : std::nullopt;
 }
 
-void ResultTable::write(std::uint32_t segment, std::size_t column, std::uint32_t value) {
-  words_[word_of(segment, column)].store(std::bit_cast<std::uint64_t>(Entry{segment + 1, value}),
+void ResultTable::write(std::uint32_t segment, std::size_t column, std::uint64_t value) {
+  words_[word_of(segment, column)].store(std::uint64_t{segment + 1} << kValueBits | value,
                                          std::memory_order_relaxed);
 }
 

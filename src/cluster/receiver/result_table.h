@@ -21,9 +21,11 @@ namespace layercast::inline receiver {
 
 struct PhoneResult {
   Outcome outcome;
-  // From the end of the air time to the verifying of its highest layer. It is kept rounded up to a
-  // 65,535th of the time allowed.
+  // Until its highest layer was verified: from the end of the segment's frame, and from the start
+  // of the last slot that it needed. Each is kept rounded up to a 65,535th of the time to the
+  // deadline.
   Duration decode_time{};
+  Duration latency{};
 };
 
 class ResultTable {
@@ -48,24 +50,21 @@ class ResultTable {
   std::optional<PhoneResult> result(std::uint32_t segment, std::uint32_t place) const;
   void set_result(std::uint32_t segment, std::uint32_t place, const PhoneResult& result);
 
-  // The outcomes are those that the first so many slots to arrive would give.
-  std::optional<std::uint32_t> slots_played(std::uint32_t segment) const;
-  void set_slots_played(std::uint32_t segment, std::uint32_t count);
-
   // The receiver found that it had stood still in the segment's turn.
   bool paused(std::uint32_t segment) const;
   void set_paused(std::uint32_t segment);
 
  private:
-  std::optional<std::uint32_t> read(std::uint32_t segment, std::size_t column) const;
-  void write(std::uint32_t segment, std::size_t column, std::uint32_t value);
+  std::optional<std::uint64_t> read(std::uint32_t segment, std::size_t column) const;
+  void write(std::uint32_t segment, std::size_t column, std::uint64_t value);
   std::size_t word_of(std::uint32_t segment, std::size_t column) const;
 
   std::span<std::atomic<std::uint64_t>> words_;
   std::uint32_t rows_;
   std::size_t columns_;
   std::uint32_t layers_;
-  Duration time_unit_;
+  Duration decode_unit_;
+  Duration latency_unit_;
 };
 
 }  // namespace layercast::inline receiver

@@ -8,6 +8,7 @@
 #include <climits>
 #include <cstring>
 
+#include "cluster/receiver/timetable.h"
 #include "core/base/error.h"
 
 namespace layercast::inline receiver {
@@ -27,7 +28,7 @@ struct RingNotices {
 namespace {
 
 // It covers the result tables too.
-constexpr std::uint32_t kFormat = 1;
+constexpr std::uint32_t kFormat = 2;
 
 // When run time leaps by more than this, sleeping readers are woken to set their alarms anew.
 constexpr Duration kOversleep = std::chrono::milliseconds(5);
@@ -69,8 +70,8 @@ const RingNotices& notices_in(ByteView memory) {
 }  // namespace
 
 RingShape RingShape::of(const Scenario& scenario, std::string_view settings) {
-  const std::size_t live = 1 + divide_up(scenario.deadline_ms, scenario.segment_ms);
-  return {.frames = static_cast<std::uint32_t>(std::min<std::size_t>(live + 1, scenario.segments)),
+  const std::uint32_t live = first_segment_after(scenario, scenario.deadline_of(0) - Duration(1));
+  return {.frames = std::min(live + 1, scenario.segments),
           .slots = scenario.budget,
           .packet_bytes = scenario.packet_bytes,
           .settings_bytes = static_cast<std::uint32_t>(settings.size())};
@@ -161,6 +162,10 @@ std::optional<Schedule> RingReader::schedule() const {
   if (!notices_.announced.load(std::memory_order_acquire)) return std::nullopt;
   return Schedule{notices_.origin.load(std::memory_order_relaxed),
                   notices_.unsealed.load(std::memory_order_acquire)};
+}
+
+Duration RingReader::run_time() const {
+  return BootClock::now() - notices_.origin.load(std::memory_order_relaxed);
 }
 
 std::uint32_t RingReader::arrived(std::uint32_t segment) const {

@@ -81,6 +81,8 @@ class RingReader {
 
   std::string_view settings() const;
   std::optional<Schedule> schedule() const;
+  // An upper bound. Only once there is a schedule.
+  Duration run_time() const;
 
   // How many of the segment's slots the ring holds.
   std::uint32_t arrived(std::uint32_t segment) const;

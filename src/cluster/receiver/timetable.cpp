@@ -1,6 +1,7 @@
 #include "cluster/receiver/timetable.h"
 
 #include <algorithm>
+#include <cmath>
 
 namespace layercast::inline receiver {
 
@@ -15,8 +16,25 @@ Interval turn_of(const Scenario& scenario, std::uint32_t segment) {
   return {to - std::min(times.time_allowed(), times.frame_length()), to};
 }
 
-Duration overdue_at(const Scenario& scenario, std::uint32_t segment) {
-  return scenario.times().block_end(segment) + scenario.times().margin() / 4;
+std::uint32_t looks_per_block(std::uint32_t phones) {
+  constexpr std::uint32_t kMostLooks = 12;
+  return std::clamp<std::uint32_t>(static_cast<std::uint32_t>(std::sqrt(phones) / 2), 1,
+                                   kMostLooks);
+}
+
+Duration next_look(const Scenario& scenario, std::uint32_t phones, std::uint32_t segment,
+                   Duration now) {
+  const SegmentTimes times = scenario.times();
+  const std::uint32_t looks = looks_per_block(phones);
+  for (std::uint32_t look = 1; look < looks; ++look) {
+    const double left = 1 - static_cast<double>(look) / looks;
+    const Duration time = times.block_end(segment) -
+                          std::chrono::round<Duration>(times.block_end(0) * left * std::sqrt(left));
+    if (time > now) return time;
+  }
+  // The host rings when the block is complete, so this look is only for a host that is late.
+  const Duration late = times.deadline(segment) - times.margin() / 2;
+  return late > now ? late : times.deadline(segment);
 }
 
 Range turns_in(const Scenario& scenario, Interval interval) {

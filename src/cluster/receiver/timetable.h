@@ -30,9 +30,14 @@ std::uint32_t first_segment_after(const Scenario& scenario, Duration time);
 
 Interval turn_of(const Scenario& scenario, std::uint32_t segment);
 
-// A receiver waits for missing slots until then at least. It covers the feed's ordinary delay, so
-// that overload is never blamed on the feed.
-Duration overdue_at(const Scenario& scenario, std::uint32_t segment);
+// How often a receiver of so many phones plays a block, the last time when it is complete. Each
+// look has a price of its own, which must stay small beside the phones' work.
+std::uint32_t looks_per_block(std::uint32_t phones);
+
+// When that receiver next looks at a block that is not complete, and at the latest its deadline.
+// Looks come closer together towards the block's end, where the time to catch up runs out.
+Duration next_look(const Scenario& scenario, std::uint32_t phones, std::uint32_t segment,
+                   Duration now);
 
 // The segments whose turn the interval touches.
 Range turns_in(const Scenario& scenario, Interval interval);

@@ -217,6 +217,7 @@ Json verdict_json(const RunSettings& settings, const Verdict& verdict) {
             {"slowest_resume", verdict.slowest_resume},
             {"segments_with_two_plans", verdict.two_plans.count()},
             {"decode_ms", quantiles_json(measured.decode_times)},
+            {"latency_ms", quantiles_json(measured.latencies)},
             {"feed_delay_ms", quantiles_json(measured.feed_delays)},
             {"acknowledgement_ms", quantiles_json(measured.acknowledgement_times)},
             {"groups", groups},

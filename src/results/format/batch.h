@@ -68,8 +68,10 @@ struct Batch {
   std::uint32_t slowest_resume = 0;
   // The host's and its receivers', since the last batch.
   Duration cpu_time{};
-  // From the end of the segment's air time to each phone's verified decode.
+  // To each phone's last verified decode: from the end of the segment's frame, and from the start
+  // of the last slot that the decode needed.
   Histogram decode_times;
+  Histogram latencies;
   // From when each slot was due to leave the towers to its arrival at the host.
   Histogram feed_delays;
   // From sealing to acknowledgement, for earlier batches acknowledged since the last one.

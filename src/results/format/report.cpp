@@ -118,6 +118,7 @@ Batch unseal_batch(const Report& report) {
           .slowest_resume = sealed.slowest_resume(),
           .cpu_time = Duration(sealed.cpu_ns()),
           .decode_times = unpack(sealed.decode_times()),
+          .latencies = unpack(sealed.latencies()),
           .feed_delays = unpack(sealed.feed_delays()),
           .acknowledgement_times = unpack(sealed.acknowledgement_times())};
 }
@@ -152,6 +153,7 @@ Report seal(const Batch& batch) {
   sealed.set_slowest_resume(batch.slowest_resume);
   sealed.set_cpu_ns(batch.cpu_time.count());
   pack(batch.decode_times, *sealed.mutable_decode_times());
+  pack(batch.latencies, *sealed.mutable_latencies());
   pack(batch.feed_delays, *sealed.mutable_feed_delays());
   pack(batch.acknowledgement_times, *sealed.mutable_acknowledgement_times());
   return wrap({batch.run, batch.host, batch.incarnation, batch.segment},

@@ -26,6 +26,7 @@ struct Measurements {
   std::uint64_t receiver_restarts = 0;
   Duration cpu_time{};
   Histogram decode_times;
+  Histogram latencies;
   Histogram feed_delays;
   Histogram acknowledgement_times;
 
@@ -35,6 +36,7 @@ struct Measurements {
     receiver_restarts += part.receiver_restarts;
     cpu_time += part.cpu_time;
     decode_times.add(part.decode_times);
+    latencies.add(part.latencies);
     feed_delays.add(part.feed_delays);
     acknowledgement_times.add(part.acknowledgement_times);
   }

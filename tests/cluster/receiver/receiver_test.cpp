@@ -4,6 +4,7 @@
 #include <gmock/gmock.h>
 
 #include <algorithm>
+#include <functional>
 
 #include "cluster/receiver/timetable.h"
 #include "support/small_run.h"
@@ -47,6 +48,8 @@ class Bench {
     }
   }
 
+  void close(std::uint32_t segment) { writer_.close(segment); }
+
   std::vector<Outcome> outcomes(std::uint32_t segment) const {
     std::vector<Outcome> found;
     for (std::uint32_t place = 0; place < run_.scenario.phones(); ++place) {
@@ -57,6 +60,16 @@ class Bench {
 
   [[nodiscard]] bool plays(std::uint32_t segment) const {
     return soon([&] { return outcomes(segment).size() == run_.scenario.phones(); });
+  }
+
+  // Moves run time on through the first frame, so that the receiver's next look comes due.
+  [[nodiscard]] bool looks_until(const std::function<bool()>& holds) {
+    Duration time{};
+    return soon([&] {
+             set_time(time = std::min<Duration>(time + 100ms, run_.scenario.start_of(1)));
+             return holds() || time == run_.scenario.start_of(1);
+           }) &&
+           soon(holds);
   }
 
   [[nodiscard]] bool gives_up(std::uint32_t segment) const {
@@ -81,81 +94,62 @@ TEST(Receiver, PlaysACompleteSegmentAtOnceAsASimulationWould) {
 
   ASSERT_TRUE(bench.gives_up(0));
   EXPECT_EQ(bench.outcomes(0), run.simulate(0));
-  EXPECT_EQ(bench.table().slots_played(0), SmallRun::kBudget);
   const std::vector<Outcome> outcomes = bench.outcomes(0);
   const auto best = std::ranges::max_element(outcomes, {}, &Outcome::layer) - outcomes.begin();
   EXPECT_GE(bench.table().result(0, best)->decode_time, 3s);
 }
 
-TEST(Receiver, ASlowFeedIsNeverRadioLoss) {
+TEST(Receiver, SlotsThatNeverCameAreNeverRadioLoss) {
   const SmallRun run(20, 1, {0, 0});
   Bench bench(run);
   bench.air(0, {0, 25});
-  bench.set_time(run.scenario.deadline_of(0) - 25s);
+  bench.close(0);
+  bench.close(1);
+  bench.set_time(run.scenario.start_of(2) - 1s);
   bench.start_receiver();
 
-  ASSERT_TRUE(bench.plays(0));
+  ASSERT_TRUE(bench.gives_up(1));
   EXPECT_THAT(bench.outcomes(0), Each(Outcome{1, Cause::kFeed}));
-
-  bench.set_time(run.scenario.deadline_of(1) - 25s);
-  ASSERT_TRUE(bench.plays(1));
   EXPECT_THAT(bench.outcomes(1), Each(Outcome{0, Cause::kFeed}));
 }
 
-TEST(Receiver, SlotsThatComeLateAreStillUsed) {
-  const SmallRun run(200);
+TEST(Receiver, DecodesWhatItCanWhileTheBlockIsOnAir) {
+  const SmallRun run(200, 1, {0, 0});
   Bench bench(run);
-  bench.air(0, {0, 8});
-  bench.set_time(run.scenario.deadline_of(0) - 29s);
+  bench.air(0, {0, 25});
+  bench.set_time(0s);
   bench.start_receiver();
-  ASSERT_TRUE(bench.plays(0));
-  EXPECT_THAT(bench.outcomes(0), Each(Outcome{0, Cause::kFeed}));
-  EXPECT_EQ(bench.table().slots_played(0), 8);
+  ASSERT_TRUE(bench.looks_until([&] { return bench.outcomes(0).size() == 200; }));
+  EXPECT_THAT(bench.outcomes(0), Each(Outcome{1, Cause::kMissed}));
 
-  bench.air(0, {8, SmallRun::kBudget});
-  ASSERT_TRUE(bench.gives_up(0));
-  EXPECT_EQ(bench.outcomes(0), run.simulate(0));
-  EXPECT_EQ(bench.table().slots_played(0), SmallRun::kBudget);
-}
-
-TEST(Receiver, LateSlotsThatAreCorruptedCountAsTheyWouldHaveOnTime) {
-  SmallRun run(200, 1, {0, 0});
-  run.scenario.groups[0].loss.corrupt = 0.02;
-  Bench bench(run);
-  bench.air(0, {8, SmallRun::kBudget});
-  bench.set_time(run.scenario.deadline_of(0) - 29s);
-  bench.start_receiver();
-  ASSERT_TRUE(bench.plays(0));
-  EXPECT_NE(bench.outcomes(0), run.simulate(0));
-
-  bench.air(0, {0, 8});
+  bench.air(0, {25, SmallRun::kBudget});
   ASSERT_TRUE(bench.gives_up(0));
   EXPECT_EQ(bench.outcomes(0), run.simulate(0));
 }
 
-TEST(Receiver, SomeOfTheMissingSlotsAreWorthAnotherTry) {
-  SmallRun run(5, 1, {0, 0});
+TEST(Receiver, LatencyCountsFromTheLastSlotThatAPhoneNeeded) {
+  const SmallRun run(1, 1, {0, 0});
   Bench bench(run);
-  bench.set_time(run.scenario.deadline_of(0) - 30s);
+  bench.air(0);
+  bench.set_time(run.scenario.start_of(1) + 3s);
   bench.start_receiver();
-  ASSERT_TRUE(bench.plays(0));
 
-  bench.air(0, {0, 45});
-  bench.set_time(run.scenario.deadline_of(0) - 14s);
+  // The top layer's last source packet is in slot 41, which starts 19 s before the frame's end.
   ASSERT_TRUE(bench.gives_up(0));
-  EXPECT_EQ(bench.outcomes(0), run.simulate(0));
+  const PhoneResult result = *bench.table().result(0, 0);
+  EXPECT_LT(std::chrono::abs(result.latency - result.decode_time - 19s), 3ms);
 }
 
 TEST(Receiver, AnIncompleteSegmentDoesNotHoldUpTheNext) {
   SmallRun run(20);
   run.scenario.segment_ms = 100;
   Bench bench(run);
-  bench.air(0, {1, SmallRun::kBudget});
+  bench.air(0, {0, 30});
   bench.air(1);
   bench.set_time(run.scenario.start_of(2));
   bench.start_receiver();
 
-  ASSERT_TRUE(bench.plays(1));
+  ASSERT_TRUE(soon([&] { return bench.outcomes(1) == run.simulate(1); }));
   EXPECT_EQ(bench.table().reached(), 0);
 }
 
@@ -187,15 +181,34 @@ TEST(Receiver, AbandonsASegmentAtItsDeadlineAndCallsThatNoLoss) {
 TEST(Receiver, GoesOnWhereItsLastProcessStopped) {
   const SmallRun run(3, 1, {0, 0});
   Bench bench(run);
+  // The base layer is not in the ring, so only a phone that has it already can get further.
   bench.table().set_result(0, 1, {{1, Cause::kMissed}});
-  bench.air(0);
+  bench.table().set_result(0, 2, {{1, Cause::kFailed}});
+  bench.air(0, {22, SmallRun::kBudget});
+  bench.close(0);
   bench.set_time(run.scenario.start_of(1));
   bench.start_receiver();
 
   ASSERT_TRUE(bench.gives_up(0));
   EXPECT_THAT(bench.outcomes(0),
-              testing::ElementsAre(Outcome{2, Cause::kNone}, Outcome{1, Cause::kMissed},
-                                   Outcome{2, Cause::kNone}));
+              testing::ElementsAre(Outcome{0, Cause::kFeed}, Outcome{2, Cause::kNone},
+                                   Outcome{1, Cause::kFailed}));
+}
+
+TEST(Receiver, ARestartedOneReplaysEveryBlockThatIsStillInTheRing) {
+  SmallRun run(50);
+  run.scenario.segment_ms = 10'000;
+  run.scenario.deadline_ms = 400'000;
+  run.scenario.spread_ms = 200'000;
+  Bench bench(run);
+  for (std::uint32_t segment = 0; segment < 10; ++segment) bench.air(segment);
+  bench.set_time(run.scenario.times().block_end(9));
+  bench.start_receiver();
+
+  ASSERT_TRUE(bench.gives_up(9));
+  for (std::uint32_t segment = 0; segment < 10; ++segment) {
+    EXPECT_EQ(bench.outcomes(segment), run.simulate(segment));
+  }
 }
 
 TEST(Receiver, KeepsResultsForAHostThatHasYetToSealThem) {

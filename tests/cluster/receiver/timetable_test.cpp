@@ -35,6 +35,22 @@ TEST(Timetable, ASpreadMovesATurnButNeverWidensIt) {
   }
 }
 
+TEST(Timetable, OnlyAReceiverOfManyPhonesLooksAtABlockThatIsOnAir) {
+  const Scenario scenario{.spread_ms = 750};
+  const auto early_looks = [&](std::uint32_t phones) {
+    int looks = 0;
+    for (Duration now = next_look(scenario, phones, 3, {}); now <= scenario.times().block_end(3);
+         now = next_look(scenario, phones, 3, now)) {
+      EXPECT_GT(now, scenario.start_of(3));
+      ++looks;
+    }
+    return looks;
+  };
+  EXPECT_EQ(early_looks(1), 0);
+  EXPECT_EQ(early_looks(30'000), looks_per_block(30'000) - 1);
+  EXPECT_GT(early_looks(30'000), 3);
+}
+
 TEST(Timetable, BetweenADeadlineAndTheNextTurnNobodyIsNeeded) {
   const Scenario scenario{.segment_ms = 1000, .deadline_ms = 200};
   EXPECT_TRUE(turns_in(scenario, {1200ms, 1999ms}).empty());

@@ -28,6 +28,7 @@ Batch eventful_batch() {
   batch.cpu_time = 1234567ns;
   batch.decode_times.add(0ms, 3);
   batch.decode_times.add(900ms);
+  batch.latencies.add(35ms, 4);
   batch.feed_delays.add(7ms, 2500);
   batch.acknowledgement_times.add(1min);
   return batch;

@@ -208,6 +208,8 @@ TEST_F(VerdictTest, NamesTheWorstPhonesAndTheLongestRunsOfMisses) {
 TEST_F(VerdictTest, TakesQuantilesOverAllHostsAndSegments) {
   for (Batch& each : batches) each.decode_times.add(10ms, 100);
   batch(1, 2).decode_times.add(120ms, 2);
+  batch(1, 2).latencies.add(7ms);
+  EXPECT_EQ(json()["latency_ms"]["p999"], 7);
   EXPECT_EQ(json()["decode_ms"], (Json{{"median", 10}, {"p99", 10}, {"p999", 120}, {"max", 120}}));
   EXPECT_TRUE(json()["feed_delay_ms"].is_null());
 }

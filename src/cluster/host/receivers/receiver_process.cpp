@@ -93,7 +93,9 @@ void ReceiverProcess::add_to(Batch& batch, const Turn& turn, Instant now) {
                                 : table_.result(turn.segment, place).value_or(PhoneResult{});
     result.outcome.absent = absence;
     batch.outcomes[share_.seat_at(place)] = result.outcome;
-    if (result.outcome.layer > 0) batch.decode_times.add(result.decode_time);
+    if (result.outcome.layer == 0) continue;
+    batch.decode_times.add(result.decode_time);
+    batch.latencies.add(result.latency);
   }
   for (TimeSpans* spans : {&paused_, &down_, &failed_}) spans->forget_before(turn.ends);
 
