@@ -145,8 +145,10 @@ Instant HostRun::seal_time(std::uint32_t segment) const {
   return *origin_ + scenario_.deadline_of(segment) + kSealDelay;
 }
 
+// Once every phone has its last outcome, no deadline is worth waiting for.
 void HostRun::seal_due_segments(Instant now) {
-  for (; !is_over() && seal_time(unsealed_) <= now; ++unsealed_) seal(unsealed_, now);
+  const bool all_in = pool_->is_done();
+  for (; !is_over() && (all_in || seal_time(unsealed_) <= now); ++unsealed_) seal(unsealed_, now);
   pool_->ring().announce({*origin_, unsealed_});
 }
 

@@ -102,14 +102,13 @@ class HostRunTest : public testing::Test {
 
 auto absent(Absence absence) { return Field(&Outcome::absent, absence); }
 
-TEST_F(HostRunTest, SlotsThatComeEarlyAreDecodedAndTheLastSegmentClosesOnItsDeadline) {
-  start(2, 100, 3000);
+TEST_F(HostRunTest, SlotsThatComeEarlyAreDecodedAndTheRunEndsWhenAllIsIn) {
+  start(2, 100, 600'000);
   air(0);
   set_time(-100ms);
   air(1);
   finish();
 
-  EXPECT_GE(clock->at_most(BootClock::now()), run.scenario.deadline_of(1) + kSealDelay);
   for (const Batch& batch : batches) {
     EXPECT_EQ(batch.outcomes, run.simulate(batch.segment));
     EXPECT_TRUE(batch.missing_slots.empty());

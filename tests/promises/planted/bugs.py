@@ -83,8 +83,9 @@ def _plant(bug: Bug, build: Path, home: Path) -> Job:
     compiling = next(c for each in steps.values() for c in each if c.endswith(f"/{bug.source}"))
     # A planted bug may leave a variable unused.
     _run(f"{compiling.partition(' -MD ')[0]} -w -o {planted} -c {patched}", build)
-    for helper in build.glob("layercast*"):
-        shutil.copy(helper, home)
+    for helper in (*PROGRAMS, "etcd"):
+        if (build / helper).exists():
+            shutil.copy(build / helper, home)
     for name, (*before, linking) in steps.items():
         if compiling in before:
             _run(linking.replace(f" -o {name} ", f" {planted} -o {home / name} "), build)

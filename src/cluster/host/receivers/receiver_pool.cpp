@@ -93,6 +93,10 @@ bool ReceiverPool::is_ready() const {
   return std::ranges::all_of(receivers_, &ReceiverProcess::is_ready);
 }
 
+bool ReceiverPool::is_done() const {
+  return std::ranges::all_of(receivers_, &ReceiverProcess::is_done);
+}
+
 std::string ReceiverPool::obstacle() const {
   if (!refusal_.empty()) return refusal_;
   for (const ReceiverProcess& receiver : receivers_) {

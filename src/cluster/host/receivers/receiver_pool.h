@@ -32,6 +32,7 @@ class ReceiverPool {
   void restart_resume_clocks(Instant now);
 
   bool is_ready() const;
+  bool is_done() const;
   // Why a receiver cannot start. Empty if nothing stands in the way.
   std::string obstacle() const;
 

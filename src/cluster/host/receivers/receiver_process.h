@@ -37,6 +37,8 @@ class ReceiverProcess {
   void restart_resume_clock(Instant now);
 
   bool is_ready() const { return ready_; }
+  // It has finished with, or given up, the run's last segment.
+  bool is_done() const { return ready_ && table_.reached() == scenario_.segments; }
   // How it last ended, if that was by its own fault and it has not been ready since.
   const std::string& failure() const { return failure_; }
 
