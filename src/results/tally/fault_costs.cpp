@@ -157,13 +157,13 @@ FaultNumbers FaultCosts::of_any_two(std::span<const std::string> nodes, Duration
 }
 
 FaultNumbers FaultCosts::of_the_air() const {
-  static const std::array<std::string, 2> kTowers{"tower-1", "tower-2"};
-  static const std::array<std::string, 3> kStores{"store-1", "store-2", "store-3"};
+  static const std::array<std::string, 2> tower_names{"tower-1", "tower-2"};
+  static const std::array<std::string, 3> store_names{"store-1", "store-2", "store-3"};
   const Duration start = scenario_.start_of(segment_);
-  const FaultNumbers towers = of_any_two(kTowers, start, scenario_.times().block_end(segment_));
+  const FaultNumbers towers = of_any_two(tower_names, start, scenario_.times().block_end(segment_));
   // To cost a plan, the store must be out for about all the time in which that could be committed.
   const Duration midway = start - scenario_.start_of(scenario_.plan_ahead) / 2;
-  return towers.empty() ? of_any_two(kStores, midway, midway) : towers;
+  return towers.empty() ? of_any_two(store_names, midway, midway) : towers;
 }
 
 std::optional<FaultCost> FaultCosts::sum(std::span<const Account* const> accounts) {
