@@ -31,7 +31,7 @@ Player::Player(const RunSettings& settings, const PhoneShare& share, RingReader&
       table_(table),
       kept_(blocks_to_keep(scenario_, share.phones())) {
   free_scratch();
-  drawn_.resize(phones_->batch_size(share.phones()));
+  drawn_.resize(Phones::batch_size(share.phones()));
 }
 
 // With a process for each phone, memory runs out long before time does.

@@ -6,7 +6,7 @@
 
 #include "core/base/error.h"
 #include "core/coding/packet.h"
-#include "core/coding/rows/cauchy.h"
+#include "core/field/cauchy.h"
 #include "core/field/packet_buffer.h"
 
 namespace layercast::inline coding {

@@ -1,5 +1,7 @@
 #include "core/field/kernel.h"
 
+#include <unistd.h>
+
 #include <algorithm>
 #include <cstdlib>
 #include <string>
@@ -20,8 +22,7 @@ std::vector<const Kernel*> find_usable_kernels() {
   std::vector<const Kernel*> kernels;
 #ifdef __x86_64__
   if (__builtin_cpu_supports("gfni") && __builtin_cpu_supports("avx512bw") &&
-      __builtin_cpu_supports("avx512dq") && __builtin_cpu_supports("avx512vbmi") &&
-      __builtin_cpu_supports("avx512vbmi2")) {
+      __builtin_cpu_supports("avx512dq") && __builtin_cpu_supports("avx512vbmi2")) {
     kernels.push_back(&kGfniKernel);
   }
   if (__builtin_cpu_supports("avx2")) kernels.push_back(&kAvx2Kernel);
@@ -64,6 +65,15 @@ const Kernel& kernel_named(std::string_view name) {
   }
   throw BadInput("LAYERCAST_KERNEL: this CPU has no kernel \"" + std::string(name) + "\"; it has " +
                  usable);
+}
+
+std::size_t level_2_cache_bytes() {
+#ifdef _SC_LEVEL2_CACHE_SIZE
+  static const std::size_t bytes = std::max(sysconf(_SC_LEVEL2_CACHE_SIZE), 0L);
+  return bytes;
+#else
+  return 0;
+#endif
 }
 
 const Kernel& chosen_kernel() {

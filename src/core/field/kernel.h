@@ -47,6 +47,12 @@ struct Parity {
   std::span<const PacketIn> addends;
 };
 
+// A lost source packet, by its place in its group, and the local row that stands in for it.
+struct Substitution {
+  std::uint8_t place;
+  std::uint8_t row;
+};
+
 // XXH3 takes its input in stripes, and scrambles its sums after each block of them.
 inline constexpr std::size_t kStripeBytes = 64;
 inline constexpr std::size_t kBlockStripes = 16;
@@ -81,9 +87,11 @@ struct Kernel {
   // Copies the bytes of `row` whose bits are set in `columns`, bit i % 64 of word i / 64. It may
   // write a cache line of anything after them.
   void (*pick)(const std::uint8_t* row, std::span<const std::uint64_t> columns, std::uint8_t* out);
-  // Replaces the first `count` bytes of each row, and maybe the rest of their last cache line, by
-  // those powers of x.
-  void (*exponentiate)(std::span<const PacketOut> rows, std::size_t count);
+  // For each of the first few substitutions, writes the `size` factors that give its lost packet
+  // from the group's packets, where each lost one is replaced by its row's (cauchy.h). The rows
+  // must be in rising order. Each of `factors` is a packet of 256 bytes.
+  void (*invert_cauchy)(std::uint32_t size, std::span<const Substitution> substitutions,
+                        std::span<const PacketOut> factors);
   void (*hash)(const HashJob& job, HashLanes& lanes);
 };
 
@@ -95,6 +103,9 @@ const Kernel& kernel_named(std::string_view name);
 
 // The fastest, or the one that LAYERCAST_KERNEL names.
 const Kernel& chosen_kernel();
+
+// Of one core, or 0 if the system does not tell.
+std::size_t level_2_cache_bytes();
 
 inline std::string_view kernel_name() { return chosen_kernel().name; }
 

@@ -8,14 +8,21 @@
 namespace layercast::inline phone {
 namespace {
 
-constexpr std::size_t kMostInBatch = 8;
+constexpr std::size_t kMostInBatch = 32;
 // A batch's phones miss a deadline together, so they must be a small share of their crowd.
 constexpr std::size_t kCrowdPerPhoneInBatch = 100;
-// Each may have to recover a whole segment.
-constexpr std::size_t kMostBatchBytes = std::size_t{32} << 20;
 
-// A phone hashes this many kB in its turn.
+// Where a layer is too large for the cache, a few phones take turns to hash this many kB of it.
 constexpr std::size_t kBlocksPerTurn = 32;
+constexpr std::size_t kMostTakingTurns = 8;
+// Each of them may have to recover the whole layer.
+constexpr std::size_t kMostBytesTakingTurns = std::size_t{32} << 20;
+
+std::size_t phones_taking_turns(std::size_t layer_bytes) {
+  // The repair packets need room too, and two threads may share a cache.
+  if (layer_bytes <= level_2_cache_bytes() / 3) return 1;
+  return std::clamp<std::size_t>(kMostBytesTakingTurns / layer_bytes, 1, kMostTakingTurns);
+}
 
 LayerAccount describe(const Radio& radio, const LayerIndex& layer, const HeardLayer& heard,
                       const DecodeWork& work) {
@@ -81,10 +88,8 @@ std::span<const Outcome> Phones::play(std::span<const std::uint32_t> phones,
   return outcomes_;
 }
 
-std::uint32_t Phones::batch_size(std::uint32_t crowd) const {
-  const std::size_t segment_bytes = std::size_t{scenario_.budget} * scenario_.packet_bytes;
-  return std::clamp<std::size_t>(
-      std::min(crowd / kCrowdPerPhoneInBatch, kMostBatchBytes / segment_bytes), 1, kMostInBatch);
+std::uint32_t Phones::batch_size(std::uint32_t crowd) {
+  return std::clamp<std::size_t>(crowd / kCrowdPerPhoneInBatch, 1, kMostInBatch);
 }
 
 void Phones::play_all(Range phones, std::span<Outcome> outcomes) {
@@ -160,7 +165,15 @@ void Phones::switch_on(std::span<Attempt> attempts) {
 }
 
 void Phones::climb_to(std::uint32_t layer, const InTime& in_time, LayerAccount* account) {
-  if (!index_.layering().is_empty(layer)) receive(index_.layer(layer), account);
+  if (!index_.layering().is_empty(layer)) {
+    const std::size_t most = phones_taking_turns(index_.layer(layer).content.bytes);
+    for (std::span<Handset*> rest = climbing_; !rest.empty();) {
+      const std::size_t count = std::min(most, rest.size());
+      receive(rest.first(count), index_.layer(layer), account);
+      rest = rest.subspan(count);
+    }
+    drop_stopped();
+  }
   if (!climbing_.empty() && in_time && !in_time(layer)) {
     for (Handset* handset : climbing_) handset->attempt->outcome.cause = Cause::kMissed;
     drop_stopped();
@@ -172,27 +185,28 @@ void Phones::climb_to(std::uint32_t layer, const InTime& in_time, LayerAccount* 
   if (account != nullptr) account->verified = !climbing_.empty();
 }
 
-void Phones::receive(LayerIndex& layer, LayerAccount* account) {
-  for (Handset* handset : climbing_) {
-    handset->attempt->outcome.cause = decode(*handset, layer, account);
+void Phones::receive(std::span<Handset*> handsets, LayerIndex& layer, LayerAccount* account) {
+  recovered_.resize(std::max(recovered_.size(), handsets.size()));
+  hashing_.clear();
+  for (Handset* handset : handsets) {
+    Cause& cause = handset->attempt->outcome.cause;
+    cause = decode(*handset, layer, recovered_[hashing_.size()], account);
+    if (cause == Cause::kNone) hashing_.push_back(handset);
   }
-  drop_stopped();
-
-  for (bool has_more = climbing_.size() > 1; has_more;) {
-    for (Handset* handset : climbing_) has_more = handset->hash->advance(kBlocksPerTurn);
+  for (bool has_more = hashing_.size() > 1; has_more;) {
+    for (Handset* handset : hashing_) has_more = handset->hash->advance(kBlocksPerTurn);
   }
-  for (Handset* handset : climbing_) {
+  for (Handset* handset : hashing_) {
     if (handset->hash->finish() != layer.content.checksum) {
       handset->attempt->outcome.cause = Cause::kFailed;
+    } else if (account != nullptr) {
+      account->bytes = handset->hash->bytes().joined();
     }
-  }
-  drop_stopped();
-  if (account != nullptr && !climbing_.empty()) {
-    account->bytes = climbing_.front()->hash->bytes().joined();
   }
 }
 
-Cause Phones::decode(Handset& handset, LayerIndex& layer, LayerAccount* account) {
+Cause Phones::decode(Handset& handset, LayerIndex& layer, PacketBuffer& recovered,
+                     LayerAccount* account) {
   Radio& radio = handset.radio;
   if (layer.sources.empty()) return Cause::kLoss;
   if (account == nullptr && radio.count_heard(layer.slots) < layer.sources.size())
@@ -205,7 +219,7 @@ Cause Phones::decode(Handset& handset, LayerIndex& layer, LayerAccount* account)
     return cause_of_shortage(radio, layer);
   }
 
-  const DecodeWork work = decoder_.decode(rows_of(layer), heard, handset.recovered);
+  const DecodeWork work = decoder_.decode(rows_of(layer), heard, recovered);
   if (account != nullptr) *account = describe(radio, layer, heard, work);
   if (work.rank < heard.sources.size()) return cause_of_shortage(radio, layer);
 

@@ -89,7 +89,7 @@ class Phones {
   void play(std::span<Attempt> attempts, Patience patience, const InTime& in_time = {});
 
   // How many of a crowd of this size are best played in one batch.
-  std::uint32_t batch_size(std::uint32_t crowd) const;
+  static std::uint32_t batch_size(std::uint32_t crowd);
 
   // These draw each phone's channel, and play it from the base with Patience::kLastChance.
   Outcome play(std::uint32_t phone, const InTime& in_time = {});
@@ -106,7 +106,6 @@ class Phones {
   struct Handset {
     Radio radio;
     Attempt* attempt = nullptr;
-    PacketBuffer recovered;
     std::optional<ScatteredChecksum> hash;  // Of the layer that it decoded last.
     std::uint32_t needed_slot = 0;          // For that layer.
   };
@@ -117,9 +116,9 @@ class Phones {
   std::span<Attempt> draw_receptions(std::span<const std::uint32_t> phones);
   void switch_on(std::span<Attempt> attempts);
   void climb_to(std::uint32_t layer, const InTime& in_time, LayerAccount* account);
-  void receive(LayerIndex& layer, LayerAccount* account);
+  void receive(std::span<Handset*> handsets, LayerIndex& layer, LayerAccount* account);
   // kNone if the handset has all the layer's bytes, and is ready to hash them.
-  Cause decode(Handset& handset, LayerIndex& layer, LayerAccount* account);
+  Cause decode(Handset& handset, LayerIndex& layer, PacketBuffer& recovered, LayerAccount* account);
   // Takes the phones that have a cause to stop out of `climbing_`.
   void drop_stopped();
   RepairRows& rows_of(LayerIndex& layer);
@@ -134,6 +133,8 @@ class Phones {
   Patience patience_ = Patience::kLastChance;
   std::vector<Handset> handsets_;
   std::vector<Handset*> climbing_;  // Those that are trying for the next layer.
+  std::vector<Handset*> hashing_;
+  std::vector<PacketBuffer> recovered_;  // For each of those.
   std::optional<CrowdChannel> channel_;  // Only once a channel is drawn here.
   std::vector<Reception> receptions_;
   std::vector<Attempt> attempts_;

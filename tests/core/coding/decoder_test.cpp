@@ -2,7 +2,7 @@
 
 #include "core/coding/cost.h"
 #include "core/coding/packet.h"
-#include "core/coding/rows/cauchy.h"
+#include "core/field/cauchy.h"
 #include "support/each_kernel.h"
 #include "support/made_up_segment.h"
 #include "support/textbook_rank.h"

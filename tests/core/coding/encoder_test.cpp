@@ -6,7 +6,7 @@
 #include <numeric>
 
 #include "core/coding/packet.h"
-#include "core/coding/rows/cauchy.h"
+#include "core/field/cauchy.h"
 #include "support/made_up_segment.h"
 
 namespace layercast {

@@ -9,6 +9,7 @@
 
 #include "core/base/error.h"
 #include "core/base/random.h"
+#include "core/field/cauchy.h"
 #include "core/field/gf256.h"
 #include "core/field/packet_buffer.h"
 #include "support/each_kernel.h"
@@ -121,13 +122,33 @@ TEST_P(Kernels, AddUpTheParityOfAProduct) {
   }
 }
 
-TEST_P(Kernels, ExponentiateEveryByte) {
-  AlignedBytes row(256);
-  std::iota(row.begin(), row.end(), 0);
-  const PacketOut bytes = row.data();
-  kernel().exponentiate({&bytes, 1}, row.size());
-  EXPECT_EQ(row[0], 1);
-  for (std::size_t i = 1; i < row.size(); ++i) ASSERT_EQ(row[i], gf_mul(row[i - 1], 2)) << i;
+TEST_P(Kernels, InvertAnyChoiceOfCauchyRows) {
+  Random random(Stream::kCoefficients, {});
+  for (std::uint32_t size = 1; size < 256; ++size) {
+    // What each packet at hand is, in terms of the source packets.
+    std::vector<AlignedBytes> at_hand(size, AlignedBytes(size));
+    std::vector<Substitution> substitutions;
+    const std::uint32_t first_lost = random.below(size);
+    std::uint32_t row = random.below(std::min(3U, 256 - size));
+    for (std::uint32_t place = 0; place < size; ++place) {
+      if (place < first_lost || size + row > 255 || (place > first_lost && random.below(4) > 0)) {
+        at_hand[place][place] = 1;
+        continue;
+      }
+      local_row(row, at_hand[place]);
+      substitutions.push_back({static_cast<std::uint8_t>(place), static_cast<std::uint8_t>(row)});
+      row += 1 + random.below(size % 7 * 4 + 1);
+    }
+    const Packets factors(substitutions.size(), 4, random);
+    kernel().invert_cauchy(size, substitutions, factors.pointers);
+    for (std::size_t i = 0; i < substitutions.size(); ++i) {
+      AlignedBytes sum(size);
+      for (std::size_t z = 0; z < size; ++z)
+        add_multiple(sum, factors.bytes[i][z], at_hand[z].data());
+      sum[substitutions[i].place] ^= 1;
+      ASSERT_EQ(sum, AlignedBytes(size)) << size;
+    }
+  }
 }
 
 TEST_P(Kernels, MultiplyMatricesLargeEnoughForPlanesOrTables) {

@@ -268,11 +268,12 @@ TEST(Phone, ThoseOfABatchKeepWhatTheyVerifiedInTime) {
 
 TEST(Phone, ThoseOfABatchEachHashAllOfALongLayer) {
   for (const std::uint32_t spoiled : {0, 40, 99}) {
-    Stage stage({{100'000, 104}}, 1000);
+    // Too large for any cache, so that the phones take turns.
+    Stage stage({{1'600'000, 130}}, 16'000);
     stage.flip(spoiled);
-    stage.channel = losing(0.02);
-    std::vector<Outcome> together(200);
-    stage.tune(kernel_named("portable")).play_all({0, together.size()}, together);
+    stage.channel = losing(0.1);
+    std::vector<Outcome> together(40);
+    stage.tune().play_all({0, together.size()}, together);
     for (std::uint32_t phone = 0; phone < together.size(); ++phone) {
       ASSERT_EQ(stage.tune().play(phone), together[phone]) << phone;
     }
@@ -281,13 +282,9 @@ TEST(Phone, ThoseOfABatchEachHashAllOfALongLayer) {
   }
 }
 
-TEST(Phone, OnlyALargeCrowdWithModestSegmentsPlaysInBatches) {
-  const auto batch_size = [](std::uint32_t budget, std::uint32_t crowd) {
-    return Phones({.budget = budget}, kernel_named("portable")).batch_size(crowd);
-  };
-  EXPECT_GT(batch_size(2500, 10'000), 1);
-  EXPECT_EQ(batch_size(2500, 40), 1);
-  EXPECT_EQ(batch_size(60'000, 10'000), 1);
+TEST(Phone, OnlyALargeCrowdPlaysInBatches) {
+  EXPECT_GT(Phones::batch_size(10'000), 1);
+  EXPECT_EQ(Phones::batch_size(40), 1);
 }
 
 TEST(Phone, NeverReportsALayerFromMemoryThatWasOverwritten) {

@@ -29,7 +29,7 @@ constexpr double kBusyShare = 0.4;
 // Plays about this many phones, or fewer if that takes long. Returns how many.
 std::uint32_t play_sample(const Scenario& scenario, Phones& phones, std::uint32_t wanted) {
   const Instant end = BootClock::now() + kLongestSampling;
-  std::vector<std::uint32_t> some(phones.batch_size(scenario.phones()));
+  std::vector<std::uint32_t> some(Phones::batch_size(scenario.phones()));
   std::uint32_t count = 0;
   do {
     // Steps of the golden ratio cover the groups evenly, wherever the sampling stops.

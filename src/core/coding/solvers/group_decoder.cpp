@@ -51,8 +51,8 @@ const PacketOut* GroupDecoder::factors_of(const Damage& group, std::uint32_t cou
     substitutions[i] = {static_cast<std::uint8_t>(heard.lost[group.first_lost + i] - group.first),
                         heard.locals[group.first_lost + i].row};
   }
-  invert_local_rows(context_.kernel, group.size, std::span(substitutions).first(group.covered),
-                    factors_.packets().first(count));
+  context_.kernel.invert_cauchy(group.size, std::span(substitutions).first(group.covered),
+                                factors_.packets().first(count));
   return factors_.packets().data();
 }
 

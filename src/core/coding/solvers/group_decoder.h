@@ -14,7 +14,6 @@
 
 #include <vector>
 
-#include "core/coding/rows/cauchy.h"
 #include "core/coding/rows/repair_rows.h"
 #include "core/coding/solvers/decode_context.h"
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "core/field/cauchy.h"
 #include "core/field/kernels/binary_product.h"
 #include "core/field/kernels/hash_loop.h"
 #include "core/field/kernels/vector_loops.h"
@@ -18,7 +19,7 @@ constexpr Kernel make_kernel(std::string_view name, decltype(Kernel::multiply) m
       .add = Loops::add,
       .eliminate = Loops::eliminate,
       .pick = Loops::pick,
-      .exponentiate = Loops::exponentiate,
+      .invert_cauchy = invert_cauchy_by_logarithms,
       .hash = HashLoop<Isa>::hash,
   };
 }

@@ -20,7 +20,6 @@
 #include <utility>
 
 #include "core/base/bytes.h"
-#include "core/field/gf256.h"
 #include "core/field/kernel.h"
 
 #define LAYERCAST_INLINE LAYERCAST_TARGET [[gnu::always_inline]] inline
@@ -76,12 +75,6 @@ class VectorLoops {
       for (std::uint64_t bits = columns[word]; bits != 0; bits &= bits - 1) {
         *out++ = row[word * 64 + std::countr_zero(bits)];
       }
-    }
-  }
-
-  static void exponentiate(std::span<const PacketOut> rows, std::size_t count) {
-    for (const PacketOut row : rows) {
-      for (std::size_t i = 0; i < count; ++i) row[i] = gf256::kLog.power[row[i]];
     }
   }
 

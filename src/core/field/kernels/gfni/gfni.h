@@ -4,23 +4,27 @@
 
 #include <immintrin.h>
 
-#define LAYERCAST_TARGET \
-  [[gnu::target("gfni,avx512f,avx512bw,avx512dq,avx512vbmi,avx512vbmi2,popcnt")]]
+#define LAYERCAST_TARGET [[gnu::target("gfni,avx512f,avx512bw,avx512dq,avx512vbmi2,popcnt")]]
 #include "core/field/gf256.h"
 #include "core/field/kernels/vector_loops.h"
 
 namespace layercast::inline field {
 
-// Byte 7 - i of a matrix selects the input bits whose sum is output bit i.
+// The matrix of a linear map of bytes. Its byte 7 - i selects the input bits whose sum is output
+// bit i.
+constexpr std::uint64_t matrix_of(const auto& map) {
+  std::uint64_t matrix = 0;
+  for (unsigned in = 0; in < 8; ++in) {
+    const std::uint64_t image = map(1 << in);
+    for (unsigned out = 0; out < 8; ++out) matrix |= (image >> out & 1) << (8 * (7 - out) + in);
+  }
+  return matrix;
+}
+
 inline constexpr std::array<std::uint64_t, 256> kFactorMatrices = [] {
   std::array<std::uint64_t, 256> matrices{};
   for (unsigned factor = 0; factor < matrices.size(); ++factor) {
-    for (unsigned in = 0; in < 8; ++in) {
-      const std::uint64_t image = gf256::product(factor, 1 << in);
-      for (unsigned out = 0; out < 8; ++out) {
-        matrices[factor] |= (image >> out & 1) << (8 * (7 - out) + in);
-      }
-    }
+    matrices[factor] = matrix_of([=](std::uint8_t byte) { return gf256::product(factor, byte); });
   }
   return matrices;
 }();

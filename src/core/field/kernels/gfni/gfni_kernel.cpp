@@ -1,5 +1,6 @@
 #ifdef __x86_64__
 
+#include "core/field/kernels/gfni/cauchy_inverse.h"
 #include "core/field/kernels/gfni/gfni.h"
 #include "core/field/kernels/gfni/sliced_product.h"
 #include "core/field/kernels/make_kernel.h"
@@ -22,26 +23,13 @@ LAYERCAST_TARGET void pick(const std::uint8_t* row, std::span<const std::uint64_
   }
 }
 
-LAYERCAST_TARGET void exponentiate(std::span<const PacketOut> rows, std::size_t count) {
-  __m512i powers[4];
-  std::memcpy(powers, gf256::kLog.power.data(), sizeof powers);
-  for (std::size_t at = 0; at < count; at += kCacheLine) {
-    for (const PacketOut row : rows) {
-      const __m512i logs = _mm512_load_si512(row + at);
-      const __m512i low = _mm512_permutex2var_epi8(powers[0], logs, powers[1]);
-      const __m512i high = _mm512_permutex2var_epi8(powers[2], logs, powers[3]);
-      _mm512_store_si512(row + at, _mm512_mask_blend_epi8(_mm512_movepi8_mask(logs), low, high));
-    }
-  }
-}
-
 }  // namespace
 
 extern constexpr Kernel kGfniKernel = [] {
   Kernel kernel = make_kernel<Gfni>("gfni", multiply<Karatsuba>);
   kernel.multiply_binary = multiply<PlaneByPlane>;
   kernel.pick = pick;
-  kernel.exponentiate = exponentiate;
+  kernel.invert_cauchy = invert_cauchy_with_gfni;
   return kernel;
 }();
 

@@ -21,22 +21,13 @@
 #include "core/base/bytes.h"
 #include "core/field/kernel.h"
 
-namespace layercast::inline coding {
+namespace layercast::inline field {
 
 // Fills `factors`, one for each source packet of the group. row + factors.size() < 256.
 void local_row(std::uint32_t row, ByteSpan factors);
 
-// A lost source packet, by its place in its group, and the local row that stands in for it.
-struct Substitution {
-  std::uint8_t place;
-  std::uint8_t row;
-};
+// Kernel::invert_cauchy on any CPU.
+void invert_cauchy_by_logarithms(std::uint32_t size, std::span<const Substitution> substitutions,
+                                 std::span<const PacketOut> factors);
 
-// Writes for each of the first few substitutions the `size` factors that give its lost packet from
-// the group's packets, where each lost one is replaced by its row's packet. The rows must be in
-// rising order. Each of `factors` starts on a cache line, and has room for kMaxGroupPackets.
-void invert_local_rows(const Kernel& kernel, std::uint32_t size,
-                       std::span<const Substitution> substitutions,
-                       std::span<const PacketOut> factors);
-
-}  // namespace layercast::inline coding
+}  // namespace layercast::inline field

@@ -1,13 +1,14 @@
-#include "core/coding/rows/cauchy.h"
+#include "core/field/cauchy.h"
 
 #include <array>
 #include <cstring>
 
-#include "core/coding/code.h"
 #include "core/field/gf256.h"
 
-namespace layercast::inline coding {
+namespace layercast::inline field {
 namespace {
+
+constexpr std::size_t kPoints = 256;
 
 // Logarithms, modulo 255, of 16 points at a time. 0 and 255 are the same.
 using Logs [[gnu::vector_size(16)]] = std::uint8_t;
@@ -20,7 +21,7 @@ class LogsOfSums {
  public:
   constexpr LogsOfSums() {
     for (std::size_t low = 0; low < kLanes; ++low) {
-      for (std::size_t z = 0; z < kMaxGroupPackets; ++z) {
+      for (std::size_t z = 0; z < kPoints; ++z) {
         table_[low][z] = z == low ? 0 : gf256::kLog.of[z ^ low];
       }
     }
@@ -35,7 +36,7 @@ class LogsOfSums {
   std::uint8_t of(std::size_t sum) const { return table_[0][sum]; }
 
  private:
-  alignas(kCacheLine) std::array<std::array<std::uint8_t, kMaxGroupPackets>, kLanes> table_{};
+  alignas(kCacheLine) std::array<std::array<std::uint8_t, kPoints>, kLanes> table_{};
 };
 
 constexpr LogsOfSums kLogs;
@@ -58,11 +59,10 @@ void local_row(std::uint32_t row, ByteSpan factors) {
   }
 }
 
-void invert_local_rows(const Kernel& kernel, std::uint32_t size,
-                       std::span<const Substitution> substitutions,
-                       std::span<const PacketOut> factors) {
+void invert_cauchy_by_logarithms(std::uint32_t size, std::span<const Substitution> substitutions,
+                                 std::span<const PacketOut> factors) {
   const std::size_t points = size + substitutions.back().row + 1;
-  Logs weights[kMaxGroupPackets / kLanes];
+  Logs weights[kPoints / kLanes];
   for (std::size_t z = 0; z < points; z += kLanes) {
     const Logs is_row =
         Logs(kLanesInOrder + static_cast<std::uint8_t>(z) >= static_cast<std::uint8_t>(size));
@@ -82,10 +82,10 @@ void invert_local_rows(const Kernel& kernel, std::uint32_t size,
       std::memcpy(factors[i] + z, &logs, kLanes);
     }
   }
-  for (const auto [place, row] : substitutions) {
-    for (const PacketOut logs : factors) logs[place] = logs[size + row];
+  for (const PacketOut out : factors) {
+    for (const auto [place, row] : substitutions) out[place] = out[size + row];
+    for (std::size_t z = 0; z < size; ++z) out[z] = gf256::kLog.power[out[z]];
   }
-  kernel.exponentiate(factors, size);
 }
 
-}  // namespace layercast::inline coding
+}  // namespace layercast::inline field
