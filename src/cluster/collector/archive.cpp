@@ -11,6 +11,8 @@ namespace layercast::inline collector {
 namespace {
 
 constexpr Duration kOpeningRetry = std::chrono::milliseconds(500);
+// A fast disk would otherwise be synced for nearly every report of a thousand hosts.
+constexpr Duration kCommitPeriod = std::chrono::milliseconds(20);
 constexpr std::size_t kFetchBytes = std::size_t{1} << 20;
 
 }  // namespace
@@ -51,6 +53,16 @@ void Archive::add(std::vector<Report> reports, std::function<void(Receipt)> done
 
 void Archive::commit() {
   if (committing_ || waiting_.empty()) return;
+  const Instant now = BootClock::now();
+  if (now < next_commit_) {
+    committing_ = true;
+    pause_ = loop_.after(next_commit_ - now, [this] {
+      committing_ = false;
+      commit();
+    });
+    return;
+  }
+  next_commit_ = now + kCommitPeriod;
   committing_ = true;
   const auto requests = std::make_shared<std::vector<Request>>(std::exchange(waiting_, {}));
   on_disk([this, requests] { store_all(store(), *requests); },

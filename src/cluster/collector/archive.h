@@ -28,7 +28,7 @@ class Archive {
   // Only what is synced.
   const Inventory& held() const { return held_; }
 
-  // Answers after the sync. Calls that come during one commit share the next.
+  // Answers after the sync. Calls that come during one commit, or just after, share the next.
   void add(std::vector<Report> reports, std::function<void(Receipt)> done);
 
   // Reads reports that it holds, as many from the front of `keys` as fit one message. Answers with
@@ -60,6 +60,8 @@ class Archive {
   Inventory held_;
   std::vector<Request> waiting_;
   Subscription next_opening_;
+  Instant next_commit_;
+  Subscription pause_;
 
   // These two belong to the worker's thread.
   std::unique_ptr<ReportStore> store_;

@@ -7,6 +7,7 @@
 
 #include "cluster/collector/exchange.h"
 #include "cluster/collector/reporter.h"
+#include "cluster/collector/retention.h"
 #include "results/storage/run_directory.h"
 
 namespace layercast::inline collector {
@@ -48,7 +49,8 @@ class Collector final : public Role {
       if (node.index == context_.self.index) continue;
       peers_.push_back(std::make_unique<Taker>(
           archive_, context_.network.dial(node, kTakeService, {}),
-          Taker::Options{.answered = [this](const ReportMessage& answer) { count(answer); }}));
+          Taker::Options{.answered = [this](const ReportMessage& answer) { count(answer); },
+                         .has_expired = has_expired_}));
     }
   }
 
@@ -71,7 +73,8 @@ class Collector final : public Role {
       show_witnesses(answer);
     };
     callers_.push_back(std::make_unique<Taker>(
-        archive_, std::move(link), Taker::Options{.host = writer, .answered = answered}));
+        archive_, std::move(link),
+        Taker::Options{.host = writer, .answered = answered, .has_expired = has_expired_}));
   }
 
   void accept_taker(std::unique_ptr<Link> link) {
@@ -111,6 +114,12 @@ class Collector final : public Role {
     const auto closed = [](const auto& link) { return !link->is_open(); };
     std::erase_if(callers_, closed);
     std::erase_if(witnesses_, closed);
+    const auto& runs = archive_.held().runs;
+    if (const auto old =
+            std::ranges::find_if(runs, has_expired_, [](const auto& run) { return run.first; });
+        old != runs.end()) {
+      archive_.erase(old->first);
+    }
     disk_failing_.Set(archive_.trouble().empty() ? 0 : 1);
     if (!caught_up_ && archive_.is_open() && has_all_within_reach()) {
       spdlog::info("caught up with the collectors within reach");
@@ -138,6 +147,9 @@ class Collector final : public Role {
   Gauge& disk_failing_ =
       context_.metrics.gauge("collector_disk_failing", "1 while reports cannot be stored");
 
+  Retention retention_{context_};
+  const std::function<bool(RunId)> has_expired_ =
+      std::bind_front(&Retention::has_expired, &retention_);
   Archive archive_;
   Instant started_;
   bool caught_up_ = false;

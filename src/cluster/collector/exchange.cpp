@@ -41,9 +41,15 @@ void Giver::start_over() {
 }
 
 void Giver::offer() {
-  if (!is_open() || std::exchange(offering_, true)) return;
+  if (!is_open() || offering_) return;
+  const Inventory& held = archive().held();
+  const auto erased = [&](const auto& run) { return !held.runs.contains(run.first); };
+  std::erase_if(offered_.runs, erased);
+  std::erase_if(learnt().runs, erased);
+  if (options_.only_when_owing && held.without(peer_holds()).empty()) return;
+  offering_ = true;
   Offer changed;
-  for (const auto& [run, holdings] : archive().held().runs) {
+  for (const auto& [run, holdings] : held.runs) {
     const auto before = offered_.runs.find(run);
     if (before == offered_.runs.end() || before->second != holdings) {
       changed.held.runs[run] = holdings;
@@ -126,8 +132,12 @@ void Taker::take_stock(const Offer& offer) {
   for (const auto& [run, holdings] : offer.held.runs) {
     if (options_.run.value_or(run) != run) continue;
     learnt().runs[run] = holdings;
-    inventory.runs[run] = archive().held().of_run(run, options_.host);
+    inventory.runs[run] =
+        options_.has_expired(run) ? holdings : archive().held().of_run(run, options_.host);
   }
+  const auto expired = [this](const auto& run) { return options_.has_expired(run.first); };
+  std::erase_if(learnt().runs, expired);
+  if (awaited_) std::erase_if(awaited_->runs, expired);
   if (!awaited_) awaited_ = peer_holds();
   answer(std::move(inventory));
 }

@@ -64,6 +64,8 @@ class Giver final : public Exchange {
     std::size_t reports_per_delivery = 0;
     // The taker has said more of what it holds.
     Loop::Callback heard = [] {};
+    // It makes no offer while the taker is known to hold everything.
+    bool only_when_owing = false;
   };
 
   Giver(Loop& loop, Archive& archive, std::unique_ptr<Link> link, Options options);
@@ -95,6 +97,8 @@ class Taker final : public Exchange {
     std::optional<std::uint32_t> host;
     // Shown each inventory and receipt as it is sent.
     std::function<void(const ReportMessage&)> answered = [](const ReportMessage&) {};
+    // It claims to hold all that is offered of such a run, so the giver may forget it too.
+    std::function<bool(RunId)> has_expired = [](RunId) { return false; };
   };
 
   Taker(Archive& archive, std::unique_ptr<Link> link, Options options);

@@ -102,9 +102,12 @@ void Reporter::start_over() {
   };
   collectors_.clear();
   for (const Node& node : context_.layout.with_role(RoleKind::kCollector)) {
+    // A collector's cost goes with its packets, and a batch a second then keeps the link alive.
+    std::unique_ptr<Link> link = context_.network.dial(node, kGiveService, {});
+    link->keep_alive_sparingly();
     collectors_.push_back(std::make_unique<Giver>(
-        context_.loop, spool_, context_.network.dial(node, kGiveService, {}),
-        Giver::Options{kOfferPeriod, kReportsPerDelivery, heard}));
+        context_.loop, spool_, std::move(link),
+        Giver::Options{kOfferPeriod, kReportsPerDelivery, heard, /*only_when_owing=*/true}));
   }
   if (latest_record_) unsaved_[latest_record_->key] = latest_record_->bytes;
   save();

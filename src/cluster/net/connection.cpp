@@ -30,7 +30,6 @@ constexpr std::size_t kRecordsPerKey = 4096;
 constexpr std::int64_t kSilentTicks = kLinkTimeout / kConnectionTick;
 // A collector that comes back shakes hands with every host at once, and needs longer.
 constexpr std::int64_t kHandshakeTicks = 4 * kSilentTicks;
-constexpr int kIdleTicks = 2;
 
 // A link works without either setting, so failures are ignored.
 void tune(tcp::socket& socket) {
@@ -189,7 +188,7 @@ void Connection::write() {
 
 void Connection::tick() {
   if (--ticks_to_live_ < 0) return close();
-  if (greeted_ && ++ticks_since_send_ >= kIdleTicks) keep_alive();
+  if (greeted_ && ++ticks_since_send_ >= idle_ticks_) keep_alive();
   if (datagrams_) datagrams_->tick();
 }
 

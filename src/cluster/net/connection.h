@@ -55,6 +55,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   void send(std::string_view message);
   void keep_alive();
+  void keep_alive_sparingly() { idle_ticks_ = 3; }
 
   // See Link. The connection must be secured.
   bool send_datagrams(ShardedMessage& message);
@@ -94,6 +95,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   bool closed_ = false;
 
   std::int64_t ticks_to_live_;
+  int idle_ticks_ = 2;  // Before a keep-alive.
   int ticks_since_send_ = 0;
 
   std::string input_;

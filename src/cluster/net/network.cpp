@@ -86,6 +86,10 @@ class ConnectedLink : public Link, protected Connection::Observer {
     allows_datagrams_ = true;
     if (open_) connection_->allow_datagrams();
   }
+  void keep_alive_sparingly() final {
+    sparing_ = true;
+    connection_->keep_alive_sparingly();
+  }
   void drop() final { connection_->close(); }
 
   // Closes the connection in use, without a word, and takes this one.
@@ -95,7 +99,9 @@ class ConnectedLink : public Link, protected Connection::Observer {
       connection_->close();
     }
     connection_ = std::move(connection);
-    if (connection_) connection_->observe(this);
+    if (!connection_) return;
+    connection_->observe(this);
+    if (sparing_) connection_->keep_alive_sparingly();
   }
 
   void open() {
@@ -128,6 +134,7 @@ class ConnectedLink : public Link, protected Connection::Observer {
   std::shared_ptr<LinkHandlers> handlers_ = std::make_shared<LinkHandlers>();
   bool open_ = false;
   bool allows_datagrams_ = false;
+  bool sparing_ = false;
 };
 
 class DialledLink final : public ConnectedLink {

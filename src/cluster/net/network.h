@@ -44,6 +44,9 @@ class Link {
   // When anything last came. Even an idle link brings something once a second. Long ago if closed.
   virtual Instant heard_at() const = 0;
 
+  // From now on this end may be silent for a second and a half.
+  virtual void keep_alive_sparingly() = 0;
+
   // Never waits. A closed link drops the message. Messages sent in one turn of the loop share
   // their system calls.
   virtual void send(std::string_view message) = 0;

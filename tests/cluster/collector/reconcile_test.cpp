@@ -1,6 +1,9 @@
 #include <gmock/gmock.h>
 
+#include <set>
+
 #include "cluster/collector/fixtures.h"
+#include "cluster/collector/retention.h"
 
 namespace layercast {
 namespace {
@@ -36,6 +39,34 @@ TEST_F(Collectors, ReportsReachEveryCollectorAndTheOperatorOnce) {
   for (std::size_t i = 0; i < kCollectors; ++i) {
     EXPECT_TRUE(eventually([&] { return on_disk(file_of(i)) == 1202; }));
   }
+}
+
+TEST_F(Collectors, ForgetOnlyRunsThatWereCollectedLongAgo) {
+  constexpr RunId kNeverCollected = 1;
+  constexpr RunId kLast = 3 + kCollectedRunsKept;
+  const auto runs_in = [](const Path& file) {
+    const std::vector<RunId> runs = ReportStore(file, ReportStore::Access::kReadOnly).runs();
+    return std::set(runs.begin(), runs.end());
+  };
+  start_all();
+  RunningReporter host(cluster, "host-1");
+  Network operators(cluster.loop, cluster.directory.keys_of(kOperator));
+  for (RunId run = kNeverCollected; run <= kLast; ++run) {
+    // It misses the news, and comes back with runs that the others have forgotten.
+    if (run == kLast - 1) collectors[2].reset();
+    host.reporter->begin(run, 0);
+    host.report({0, 2});
+    ASSERT_TRUE(acknowledged(host));
+    if (run == kNeverCollected) continue;
+    announce_collected(cluster.loop, operators, cluster.layout(), run, kPatience);
+  }
+  start(2);
+
+  const std::set<RunId> kept{kNeverCollected, 4, 5, 6, 7};
+  for (std::size_t i = 0; i < kCollectors; ++i) {
+    EXPECT_TRUE(eventually([&] { return runs_in(file_of(i)) == kept; })) << i;
+  }
+  EXPECT_TRUE(eventually([&] { return runs_in(spool_file()) == std::set{kLast}; }));
 }
 
 TEST_F(Collectors, OneDiskIsNoAcknowledgementButTheOperatorStillGetsItsReports) {

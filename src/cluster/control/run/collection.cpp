@@ -1,5 +1,6 @@
 #include "cluster/control/run/collection.h"
 
+#include "cluster/collector/retention.h"
 #include "os/machine.h"
 #include "results/outcomes/gaps.h"
 
@@ -20,6 +21,8 @@ constexpr Duration kWaitInVain = 15s;
 Collection::Collection(Loop& loop, Network& network, const ClusterDirectory& cluster,
                        RunDirectory& run)
     : loop_(loop),
+      network_(network),
+      layout_(cluster.layout()),
       run_(run),
       mirror_(loop, network, cluster.layout(), run.settings().id, run.outcomes_file()),
       store_(cluster.layout(), cluster.keys_of(kOperator)),
@@ -66,28 +69,32 @@ void Collection::copy_page(std::uint64_t first_segment) {
 void Collection::finish(Instant due, Duration limit, const StopRequest& stop,
                         const Progress& progress, const AllWell& all_well) {
   const Instant end = due + limit;
-  await_reports(due, end, stop, progress, all_well);
+  const bool whole = await_reports(due, end, stop, progress, all_well);
   if (!mirror_.trouble().empty()) throw MachineFailure(mirror_.trouble());
+  if (whole) announce_collected(loop_, network_, layout_, run_.settings().id, kUsualWait);
   await_plans(end, stop);
 }
 
-void Collection::await_reports(Instant due, Instant end, const StopRequest& stop,
+bool Collection::await_reports(Instant due, Instant end, const StopRequest& stop,
                                const Progress& progress, const AllWell& all_well) {
   constexpr std::string_view kTask = "Hosts that have reported";
   const std::uint32_t hosts = run_.settings().hosts;
   Instant last_hope = due;
   std::optional<ReportStore> reports;  // The mirror may have yet to make the file.
   std::map<std::uint32_t, RangeSet> owed;
+  bool whole = false;
   while (!loop_.run_until([&] { return stop.made(); }, kPoll) && BootClock::now() < end) {
     if (!reports) reports.emplace(run_.outcomes_file(), ReportStore::Access::kReadOnly);
     const auto before = std::exchange(owed, unreported_segments(*reports, run_.settings()));
     const bool acknowledged = mirror_.all_acknowledged();
     const Instant now = BootClock::now();
     if (owed != before || !all_well()) last_hope = std::max(due, now);
-    if (acknowledged && (owed.empty() || now - last_hope > kWaitInVain)) break;
+    whole = acknowledged && owed.empty();
+    if (whole || (acknowledged && now - last_hope > kWaitInVain)) break;
     if (now - due > kUsualWait) progress(kTask, hosts - owed.size(), hosts);
   }
   progress(kTask, hosts, hosts);
+  return whole;
 }
 
 // Some plans may never come, so one fresh round that the store answers is enough.

@@ -30,11 +30,14 @@ class Collection {
   // Starts a round over all that is lacking, unless one is under way.
   void copy_plans();
   void copy_page(std::uint64_t first_segment);
-  void await_reports(Instant due, Instant end, const StopRequest& stop, const Progress& progress,
+  // Returns whether all are in.
+  bool await_reports(Instant due, Instant end, const StopRequest& stop, const Progress& progress,
                      const AllWell& all_well);
   void await_plans(Instant end, const StopRequest& stop);
 
   Loop& loop_;
+  Network& network_;
+  const Layout& layout_;
   RunDirectory& run_;
   Mirror mirror_;
   StoreClient store_;  // The worker's alone.
