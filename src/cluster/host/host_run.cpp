@@ -127,7 +127,7 @@ void HostRun::read_clock() {
   const std::optional<RunClock> clock = handlers_.clock();
   if (!clock) return;
   const Instant now = BootClock::now();
-  const Instant horizon = now + scenario_.deadline_of(1);
+  const Instant horizon = now + schedule_.timeline().deadline(1);
   const std::optional<Instant> before = std::exchange(origin_, horizon - clock->at_most(horizon));
   if (!before) {
     unsealed_ = first_segment_after(scenario_, now - *origin_);
@@ -142,7 +142,7 @@ void HostRun::read_clock() {
 }
 
 Instant HostRun::seal_time(std::uint32_t segment) const {
-  return *origin_ + scenario_.deadline_of(segment) + kSealDelay;
+  return *origin_ + schedule_.timeline().deadline(segment) + kSealDelay;
 }
 
 // Once every phone has its last outcome, no deadline is worth waiting for.

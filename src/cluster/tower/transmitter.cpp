@@ -19,11 +19,7 @@ constexpr int kCatchUpSpeed = 2;
 // Throws an Error unless this tower can make the very packets that the plan stands for.
 std::map<SlotNumber, std::string> encode_bundles(const FixedRun& run, const Plan& plan) {
   const Scenario& scenario = run.settings.scenario;
-  if (plan.run != run.settings.id || plan.coding_version != kCodingVersion ||
-      plan.packet_bytes != scenario.packet_bytes ||
-      plan.allocation.schedule.size() != scenario.budget) {
-    throw BadInput("the stored plan does not fit the run");
-  }
+  if (!run.settings.fits(plan)) throw BadInput("the stored plan does not fit the run");
   const std::vector<Bytes> layers = read_layers(scenario, plan.segment);
   if (contents_of(layers) != plan.contents) {
     throw BadInput("this tower's video differs from the one that was planned");

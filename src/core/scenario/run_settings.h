@@ -40,6 +40,13 @@ struct RunSettings {
   std::string planner_hint;
 
   Deal deal() const { return {scenario.phones(), hosts, receivers_per_host}; }
+
+  // Whether the plan is one of this run's, with its layers, slots and room for packets.
+  bool fits(const Plan& plan) const {
+    return plan.run == id && plan.packet_bytes == scenario.packet_bytes &&
+           plan.allocation.layers.size() == scenario.video.layers() &&
+           plan.allocation.schedule.size() == scenario.budget;
+  }
 };
 
 // JSON with a format version. Every number survives the round trip exactly.

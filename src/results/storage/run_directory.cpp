@@ -35,13 +35,6 @@ BadInput taken(const Path& path) {
   return BadInput(path.string() + " already holds a run; choose another --out, or remove it");
 }
 
-bool belongs(const Plan& plan, const RunSettings& settings) {
-  const Scenario& scenario = settings.scenario;
-  return plan.run == settings.id && plan.packet_bytes == scenario.packet_bytes &&
-         plan.allocation.layers.size() == scenario.video.layers() &&
-         plan.allocation.schedule.size() == scenario.budget;
-}
-
 BadInput changed(const Path& file) {
   return BadInput(file.string() + " fails its checksum: it was damaged or edited after the run");
 }
@@ -160,7 +153,7 @@ void RunDirectory::add_plans(std::span<const Plan> plans) { plans_->add(plans); 
 std::optional<Plan> RunDirectory::plan(std::uint32_t segment) const {
   try {
     std::optional<Plan> plan = plans_->find(segment);
-    if (plan && (plan->segment != segment || !belongs(*plan, settings_))) {
+    if (plan && (plan->segment != segment || !settings_.fits(*plan))) {
       throw BadInput("it holds the plan of another run or segment");
     }
     return plan;

@@ -279,7 +279,7 @@ TEST_F(Towers, StayOffAirWhereTheirDiskAndTheStoreDisagree) {
   ask_store([&] { return store.commit(settings.serial, on_disk, kPatience); });
   ++on_disk.seed;
   make_directory(cluster.root / "tower-1");
-  PlanCache(cluster.root / "tower-1", cluster.layout().cluster_id).keep(settings, {&on_disk, 1}, 0);
+  PlanCache(cluster.root / "tower-1").keep(settings, {&on_disk, 1}, 0);
 
   start("tower-1");
   wait_until_ready();

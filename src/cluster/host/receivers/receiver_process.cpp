@@ -81,7 +81,7 @@ void ReceiverProcess::restart_resume_clock(Instant now) {
 
 std::uint32_t ReceiverProcess::segments_to_resume(Instant at) const {
   if (!resuming_since_) return 0;
-  return 1 + std::max(at - *resuming_since_, Duration::zero()) / scenario_.start_of(1);
+  return 1 + std::max(at - *resuming_since_, Duration::zero()) / scenario_.times().frame_length();
 }
 
 void ReceiverProcess::add_to(Batch& batch, const Turn& turn, Instant now) {

@@ -2,92 +2,49 @@
 
 #include <spdlog/spdlog.h>
 
-#include "results/storage/database.h"
-
 namespace layercast::inline tower {
-namespace {
 
-constexpr Database::Schema kSchema{1, R"(
-  CREATE TABLE IF NOT EXISTS run (id INTEGER PRIMARY KEY, cluster INTEGER, settings BLOB);
-  CREATE TABLE IF NOT EXISTS plans (segment INTEGER PRIMARY KEY, digest INTEGER, bytes BLOB))"};
-
-}  // namespace
-
-PlanCache::PlanCache(const Path& directory, std::uint64_t cluster_id)
-    : file_(directory / "plans.db"), cluster_id_(cluster_id) {}
-
-PlanCache::~PlanCache() = default;
-
-Database& PlanCache::database() {
-  if (!database_) database_ = std::make_unique<Database>(file_, kSchema, true);
-  return *database_;
-}
+PlanCache::PlanCache(const Path& directory)
+    : settings_file_(directory / "run.json"), plans_file_(directory / "plans.db") {}
 
 std::optional<PlanCache::Contents> PlanCache::load() {
+  Contents contents;
   try {
-    return database().read([this] { return read(); });
-  } catch (const DamagedFile& error) {
-    discard(error);
+    contents.settings = parse_run_settings(read_file(settings_file_));
+  } catch (const BadInput&) {
+    return std::nullopt;
+  }
+  try {
+    contents.plans = plans_.emplace(plans_file_).all();
+    run_ = contents.settings.id;
+    return contents;
   } catch (const MachineFailure& error) {
     spdlog::warn("starting without the plans on disk: {}", error.what());
-  }
-  return std::nullopt;
-}
-
-std::optional<PlanCache::Contents> PlanCache::read() {
-  SQLite::Statement& run =
-      database_->query("SELECT settings FROM run WHERE cluster = ?", cluster_id_);
-  if (!run.executeStep()) return std::nullopt;
-  try {
-    Contents contents{parse_run_settings(run.getColumn(0).getString())};
-    SQLite::Statement& row = database_->query("SELECT digest, bytes FROM plans");
-    while (row.executeStep()) {
-      const Plan& plan = contents.plans.emplace_back(parse_plan(row.getColumn(1).getString()));
-      if (digest(plan) != static_cast<PlanDigest>(row.getColumn(0).getInt64())) {
-        throw BadInput("a plan differs from its digest");
-      }
-    }
-    return contents;
-  } catch (const BadInput& error) {
-    throw DamagedFile(file_.string() + " is damaged: " + error.what());
-  }
-}
-
-void PlanCache::discard(const DamagedFile& cause) {
-  spdlog::warn("throwing away the plans on disk: {}", cause.what());
-  database_.reset();
-  for (const char* suffix : {"-wal", "-shm", ""}) {
-    std::error_code ignored;
-    std::filesystem::remove(file_.string() + suffix, ignored);
+    return std::nullopt;
   }
 }
 
 void PlanCache::keep(const RunSettings& settings, std::span<const Plan> plans,
                      std::uint32_t oldest) {
+  if (run_ != settings.id) begin_run(settings);
   try {
-    database().write([&] { write(settings, plans, oldest); });
-  } catch (const DamagedFile& error) {
-    discard(error);
+    plans_->add(plans, oldest);
+  } catch (const DamagedFile&) {
+    run_.reset();
     throw;
   }
 }
 
-void PlanCache::write(const RunSettings& settings, std::span<const Plan> plans,
-                      std::uint32_t oldest) {
-  Database& db = *database_;
-  if (!db.query("SELECT 1 FROM run WHERE id = ? AND cluster = ?", settings.id, cluster_id_)
-           .executeStep()) {
-    db.query("DELETE FROM run").exec();
-    db.query("DELETE FROM plans").exec();
-    db.query("INSERT INTO run VALUES (?, ?, ?)", settings.id, cluster_id_, serialize(settings))
-        .exec();
+// The old plans go first, so that a crash cannot leave them beside the new settings.
+void PlanCache::begin_run(const RunSettings& settings) {
+  run_.reset();
+  plans_.emplace(plans_file_);
+  for (const char* suffix : {"-wal", "-shm", ""}) {
+    std::error_code ignored;
+    std::filesystem::remove(plans_file_.string() + suffix, ignored);
   }
-  db.query("DELETE FROM plans WHERE segment < ?", oldest).exec();
-  for (const Plan& plan : plans) {
-    db.query("INSERT OR IGNORE INTO plans VALUES (?, ?, ?)", plan.segment, digest(plan),
-             serialize(plan))
-        .exec();
-  }
+  write_file(settings_file_, serialize(settings));
+  run_ = settings.id;
 }
 
 }  // namespace layercast::inline tower

@@ -4,7 +4,6 @@
 #pragma once
 
 #include <cstdint>
-#include <memory>
 #include <optional>
 #include <span>
 #include <vector>
@@ -13,7 +12,7 @@
 #include "core/base/files.h"
 #include "core/coding/plan.h"
 #include "core/scenario/run_settings.h"
-#include "results/storage/database.h"
+#include "results/storage/plan_store.h"
 
 namespace layercast::inline tower {
 
@@ -25,11 +24,9 @@ class PlanCache {
     std::vector<Plan> plans;
   };
 
-  PlanCache(const Path& directory, std::uint64_t cluster_id);
-  ~PlanCache();
+  explicit PlanCache(const Path& directory);
 
-  // Nothing if the cache is empty or another cluster's. A damaged one is thrown away. Throws
-  // BadInput for a newer format.
+  // Nothing if the cache is empty or damaged. Throws BadInput for plans in a newer format.
   std::optional<Contents> load();
 
   // Adds the plans, and drops other runs and the segments before `oldest`. Returns after the sync,
@@ -37,14 +34,13 @@ class PlanCache {
   void keep(const RunSettings& settings, std::span<const Plan> plans, std::uint32_t oldest);
 
  private:
-  Database& database();
-  std::optional<Contents> read();
-  void write(const RunSettings& settings, std::span<const Plan> plans, std::uint32_t oldest);
-  void discard(const DamagedFile& cause);
+  void begin_run(const RunSettings& settings);
 
-  Path file_;
-  std::uint64_t cluster_id_;
-  std::unique_ptr<Database> database_;
+  Path settings_file_;
+  Path plans_file_;
+  // Whose settings and plans the two files are known to hold.
+  std::optional<RunId> run_;
+  std::optional<PlanStore> plans_;
 };
 
 }  // namespace layercast::inline tower

@@ -32,7 +32,7 @@ PlanSupply::PlanSupply(const NodeContext& context, const TowerOptions& options, 
           context.metrics.counter("tower_syncs_failed_total", "Failed writes of plans to disk")),
       committer_(context, options),
       store_worker_(context.loop),
-      cache_(context.data_directory, context.layout.cluster_id),
+      cache_(context.data_directory),
       disk_worker_(context.loop) {}
 
 void PlanSupply::restore() {

@@ -92,7 +92,7 @@ class AirEvidence {
   bool shared_an_outage(const Batch& batch, const Batch& witness) const {
     const Outage ours = outage_of(batch);
     const Duration latest_onset =
-        std::max(scenario_.start_of(batch.segment + 1), ours.from + kSameOnset);
+        std::max(scenario_.times().frame_start(batch.segment + 1), ours.from + kSameOnset);
     if (std::ranges::none_of(evidence_of(witness).outages, [&](const Outage& theirs) {
           return theirs.from <= latest_onset && explains(theirs, ours);
         })) {
@@ -117,7 +117,7 @@ class AirEvidence {
   Outage outage_of(const Batch& batch) const {
     Outage longest;
     for (const Outage& outage : evidence_of(batch).outages) {
-      if (outage.to < scenario_.start_of(batch.segment)) continue;
+      if (outage.to < scenario_.times().frame_start(batch.segment)) continue;
       longest = std::ranges::max(longest, outage, {}, &Outage::length);
     }
     return longest;
@@ -146,7 +146,7 @@ bool needs_hindsight(std::span<const Batch> batches) {
 std::vector<Batch> batches_well_after(const Scenario& scenario, std::uint32_t segment,
                                       const LaterBatches& later) {
   constexpr std::uint32_t kLooks = 10;
-  const auto reach = static_cast<std::uint32_t>(kLongestRecovery / scenario.start_of(1));
+  const auto reach = static_cast<std::uint32_t>(kLongestRecovery / scenario.times().frame_length());
   std::set<std::uint32_t> looks;
   for (std::uint32_t look = 1; look <= kLooks; ++look) {
     looks.insert(segment + std::max(reach * look / kLooks, 1U));

@@ -13,8 +13,6 @@ namespace {
 
 using testing::ElementsAre;
 
-constexpr std::uint64_t kCluster = 0xfedcba9876543210;
-
 RunSettings settings_of(RunId id) {
   return {.id = id,
           .serial = 3,
@@ -27,15 +25,13 @@ Plan plan_of(std::uint32_t segment, std::uint64_t seed = 1) {
   return plan;
 }
 
-class Shelf : public testing::Test {
+class PlanCacheTest : public testing::Test {
  protected:
   void keep(const Plan& plan, std::uint32_t oldest = 0) {
     cache->keep(settings, {&plan, 1}, oldest);
   }
 
-  std::optional<PlanCache::Contents> restart(std::uint64_t cluster = kCluster) {
-    return cache.emplace(disk.path(), cluster).load();
-  }
+  std::optional<PlanCache::Contents> restart() { return cache.emplace(disk.path()).load(); }
 
   void tamper(const char* statement) {
     cache.reset();
@@ -44,10 +40,10 @@ class Shelf : public testing::Test {
 
   TemporaryDirectory disk;
   RunSettings settings = settings_of(0x8000000000000077);
-  std::optional<PlanCache> cache{std::in_place, disk.path(), kCluster};
+  std::optional<PlanCache> cache{std::in_place, disk.path()};
 };
 
-TEST_F(Shelf, KeepsTheFirstPlanOfEachSegmentThatIsStillToCome) {
+TEST_F(PlanCacheTest, KeepsTheFirstPlanOfEachSegmentThatIsStillToCome) {
   EXPECT_FALSE(cache->load());
   keep(plan_of(0));
   keep(plan_of(1));
@@ -58,21 +54,24 @@ TEST_F(Shelf, KeepsTheFirstPlanOfEachSegmentThatIsStillToCome) {
   EXPECT_THAT(contents->plans, ElementsAre(plan_of(1), plan_of(2)));
 }
 
-TEST_F(Shelf, ANewRunTakesNothingFromTheLast) {
+TEST_F(PlanCacheTest, ANewRunTakesNothingFromTheLast) {
   keep(plan_of(0));
   settings = settings_of(78);
   keep(plan_of(1));
   EXPECT_THAT(restart()->plans, ElementsAre(plan_of(1)));
 }
 
-TEST_F(Shelf, AnotherClustersDiskCountsAsEmpty) {
+TEST_F(PlanCacheTest, PlansWithoutTheirSettingsCountForNothing) {
   keep(plan_of(0));
-  EXPECT_FALSE(restart(kCluster + 1));
+  std::filesystem::remove(disk / "run.json");
+  EXPECT_FALSE(restart());
+  keep(plan_of(1));
+  EXPECT_THAT(restart()->plans, ElementsAre(plan_of(1)));
 }
 
-TEST_F(Shelf, ADamagedDiskCountsAsEmptyAndWorksAgain) {
+TEST_F(PlanCacheTest, ADamagedDiskCountsAsEmptyAndWorksAgain) {
   keep(plan_of(0));
-  tamper("UPDATE plans SET digest = 1");
+  tamper("UPDATE plans SET bytes = substr(bytes, 2)");
   EXPECT_FALSE(restart());
 
   cache.reset();
@@ -82,13 +81,13 @@ TEST_F(Shelf, ADamagedDiskCountsAsEmptyAndWorksAgain) {
   EXPECT_THAT(restart()->plans, ElementsAre(plan_of(4)));
 }
 
-TEST_F(Shelf, ANewerFormatIsRefused) {
+TEST_F(PlanCacheTest, ANewerFormatIsRefused) {
   keep(plan_of(0));
   tamper("PRAGMA user_version = 2");
   EXPECT_THROW(restart(), BadInput);
 }
 
-TEST_F(Shelf, DoesNotGrowWithTheRun) {
+TEST_F(PlanCacheTest, DoesNotGrowWithTheRun) {
   const auto size_after = [this](std::uint32_t first, std::uint32_t end) {
     for (std::uint32_t segment = first; segment < end; ++segment) keep(plan_of(segment), segment);
     restart();
