@@ -271,7 +271,7 @@ SCHEDULES = {
         [
             fault
             for turn in range(8)
-            for fault in on(TOWERS, Kind.DEAF, 1.2 + 4 * turn, 3.65 + 4.04 * turn, "host")
+            for fault in on(TOWERS, Kind.DEAF, 1.2 + 4 * turn, 3.8 + 4.04 * turn, "host")
         ],
         must_see=["outcomes changed: feed"],
         verdict="broken",
@@ -283,7 +283,7 @@ SCHEDULES = {
         30,
         on(FIRST_TIER, Kind.KILL, 2.3, 4.4)
         + on(FIRST_TIER, Kind.PAUSE, 11.8, 14.3)
-        + on(FIRST_TIER, Kind.CUT, 22.6, 25.5),
+        + on(FIRST_TIER, Kind.CUT, 21.6, 26.5),
         must_see=ABSENCES,
         hosts=28,
     ),

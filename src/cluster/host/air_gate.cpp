@@ -41,6 +41,7 @@ void AirGate::hold(Bundle bundle, std::optional<Duration> at_most) {
     } else if (slot.slot >= block.released && !block.packets[slot.slot]) {
       block.packets[slot.slot] = std::move(packet);
       if (at_most) block.delays.add(*at_most - schedule_.send_time(bundle.first_slot));
+      block.lagged |= !at_most || !schedule_.is_in_good_time(bundle.first_slot, *at_most);
     }
     ++slot.slot;
   }
@@ -101,6 +102,7 @@ void AirGate::add_to(Batch& batch) {
   for (std::uint32_t slot = block.released; slot < block.packets.size(); ++slot) {
     if (!block.packets[slot]) batch.missing_slots.add(Range::only(slot));
   }
+  batch.lagged = block.lagged;
   batch.plans_heard = std::move(block.plans);
   batch.feed_delays = std::move(block.delays);
   begin_with(batch.segment + 1);

@@ -46,6 +46,7 @@ class AirGate {
     RangeSet missing;
     std::vector<PlanDigest> plans;
     Histogram delays;
+    bool lagged = false;
   };
 
   Block& block_of(std::uint32_t segment);

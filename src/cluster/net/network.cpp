@@ -6,6 +6,7 @@
 
 #include <list>
 #include <map>
+#include <optional>
 
 #include "cluster/net/connection.h"
 #include "cluster/net/tls.h"
@@ -22,8 +23,9 @@ namespace {
 constexpr Duration kFirstRedial = 10ms;
 constexpr Duration kSlowestRedial = 400ms;
 // The kernel repeats an unanswered dial only after a second, which would nearly double a short cut.
-// So for kLinkTimeout after a link has closed, a dial is given up after this long.
+// So a link that has closed gives a dial this long, and more as its outage drags on.
 constexpr Duration kQuickDial = 150ms;
+constexpr int kOutagePerPatience = 32;
 constexpr Duration kAcceptRetry = 100ms;
 
 // Makes connections, and reaches all that live.
@@ -155,10 +157,11 @@ class DialledLink final : public ConnectedLink {
     attach(connections_.make(tcp::socket(loop_.context())));
     if (connection().is_closed()) return;
     connection().call(address_, port_);
-    if (BootClock::now() - closed_at_ > kLinkTimeout) return;
-    redial_ = loop_.after(kQuickDial, [this] {
-      if (!connection().is_connected()) dial();
-    });
+    if (!closed_at_) return;
+    redial_ =
+        loop_.after(kQuickDial + (BootClock::now() - *closed_at_) / kOutagePerPatience, [this] {
+          if (!connection().is_connected()) dial();
+        });
   }
 
   void secured() override {
@@ -193,7 +196,7 @@ class DialledLink final : public ConnectedLink {
   std::uint16_t port_;
   std::string service_;
   Instant opened_at_;
-  Instant closed_at_;
+  std::optional<Instant> closed_at_;
   Duration patience_ = kFirstRedial;
   Subscription redial_;
 };

@@ -6,8 +6,8 @@
 
 namespace layercast::inline tower {
 
-void SendLog::sent(Range slots, Duration to_spare, Instant now) {
-  if (to_spare >= schedule_.lead() / 2) unconfirmed_.push_back({slots, now});
+void SendLog::sent(Range slots, Duration at_most, Instant now) {
+  if (schedule_.is_in_good_time(slots.begin, at_most)) unconfirmed_.push_back({slots, now});
 }
 
 void SendLog::note_contact(Instant heard_at, Instant now) {

@@ -17,9 +17,8 @@ class SendLog {
   // Keeps a reference to the schedule.
   explicit SendLog(const FeedSchedule& schedule) : schedule_(schedule) {}
 
-  // Bundles come in order. One with less than half the lead to spare is not vouched for: after a
-  // silence the hosts need that long to link up again.
-  void sent(Range slots, Duration to_spare, Instant now);
+  // Bundles come in order. `at_most` is the upper bound on the run time.
+  void sent(Range slots, Duration at_most, Instant now);
 
   // `heard_at` is when a store member or a collector was last heard. Call it at every beat.
   void note_contact(Instant heard_at, Instant now);

@@ -31,8 +31,8 @@ class Tower : public Role {
                      {.find_plan = [this](std::uint32_t segment) { return plans_.find(segment); },
                       .encoded = [this] { wake(); },
                       .sent =
-                          [this](Range slots, Duration to_spare) {
-                            send_log_->sent(slots, to_spare, BootClock::now());
+                          [this](Range slots, Instant now) {
+                            send_log_->sent(slots, run_.clock()->at_most(now), now);
                           }}),
         reporter_(context),
         watcher_(context, run_) {

@@ -80,10 +80,9 @@ std::optional<Duration> Transmitter::send_due_bundles() {
     const Duration wait = schedule.send_time(next) - clock.at_least(now);
     if (wait > Duration::zero()) return wait;
 
-    const Duration to_spare = schedule.air_time(next) - clock.at_most(now);
     const bool planned = handlers_.find_plan(schedule.segment_of(next)) != nullptr;
     const auto encoded = progress_.waiting.lower_bound(next);
-    if (to_spare <= Duration::zero()) {
+    if (schedule.air_time(next) <= clock.at_most(now)) {
       (planned ? late_ : unplanned_).Increment(static_cast<double>(slots.size()));
     } else if (encoded == progress_.waiting.end()) {
       break;
@@ -93,20 +92,20 @@ std::optional<Duration> Transmitter::send_due_bundles() {
     } else if (now < progress_.paced_until) {
       return progress_.paced_until - now;
     } else {
-      send(slots, to_spare, now);
+      send(slots, now);
     }
     next = slots.end;
   }
   return std::nullopt;
 }
 
-void Transmitter::send(Range slots, Duration to_spare, Instant now) {
+void Transmitter::send(Range slots, Instant now) {
   const FeedSchedule& schedule = run_.fixed()->schedule;
   const Duration length = schedule.send_time(slots.end) - schedule.send_time(slots.begin);
   progress_.paced_until = std::max(progress_.paced_until, now - kBeat) + length / kCatchUpSpeed;
   server_.publish(slots, std::move(progress_.waiting.at(slots.begin)));
   aired_.Increment(static_cast<double>(slots.size()));
-  handlers_.sent(slots, to_spare);
+  handlers_.sent(slots, now);
 }
 
 void Transmitter::encode_ahead() {

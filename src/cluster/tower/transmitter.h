@@ -23,8 +23,7 @@ class Transmitter {
     std::function<const Plan*(std::uint32_t segment)> find_plan;
     // Another segment is ready to be sent.
     std::function<void()> encoded;
-    // A bundle has left, at least this long before its air time.
-    std::function<void(Range slots, Duration to_spare)> sent;
+    std::function<void(Range slots, Instant now)> sent;
   };
 
   Transmitter(const NodeContext& context, const KnownRun& run, FeedServer& server,
@@ -58,7 +57,7 @@ class Transmitter {
   };
 
   std::optional<Duration> send_due_bundles();
-  void send(Range slots, Duration to_spare, Instant now);
+  void send(Range slots, Instant now);
   void encode_ahead();
   void encode(const Plan& plan);
 

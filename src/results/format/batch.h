@@ -58,7 +58,9 @@ struct Batch {
   RangeSet missing_slots;
   // While they were on their way, the host listened and heard nobody.
   bool cut_off = false;
-  // What format 1 had in place of `cut_off`. It is read, and never written.
+  // Some slots came with less than half the lead to spare, too late to be sure of reaching others.
+  bool lagged = false;
+  // What format 1 had in place of those two. It is read, and never written.
   std::optional<WitnessEvidence> witness_evidence;
 
   // Receivers started again since the last batch.

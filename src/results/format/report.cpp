@@ -111,6 +111,7 @@ Batch unseal_batch(const Report& report) {
           .plans_heard = {sealed.plans_heard().begin(), sealed.plans_heard().end()},
           .missing_slots = from_stored(sealed.missing_slots()),
           .cut_off = sealed.cut_off(),
+          .lagged = sealed.lagged(),
           .witness_evidence = format_of(report) == 1
                                   ? std::optional(unpack_witness_evidence(sealed))
                                   : std::nullopt,
@@ -149,6 +150,7 @@ Report seal(const Batch& batch) {
   if (!batch.missing_slots.empty())
     *sealed.mutable_missing_slots() = to_stored(batch.missing_slots);
   sealed.set_cut_off(batch.cut_off);
+  sealed.set_lagged(batch.lagged);
   sealed.set_receiver_restarts(batch.receiver_restarts);
   sealed.set_slowest_resume(batch.slowest_resume);
   sealed.set_cpu_ns(batch.cpu_time.count());

@@ -3,12 +3,14 @@
 namespace layercast::inline results {
 
 void attribute_missing_slots(std::span<Batch> batches, const RangeSet& sent) {
-  if (batches.empty()) return;
-  RangeSet unvouched = batches.front().missing_slots.without(sent);
-  for (const Batch& batch : batches) unvouched = unvouched.shared_with(batch.missing_slots);
+  RangeSet unvouched;
+  for (const Batch& batch : batches) unvouched.add(batch.missing_slots.without(sent));
+  for (const Batch& batch : batches) {
+    if (!batch.lagged) unvouched = unvouched.shared_with(batch.missing_slots);
+  }
 
   for (Batch& batch : batches) {
-    if (!unvouched.empty()) {
+    if (!batch.missing_slots.shared_with(unvouched).empty()) {
       mark_off_air(batch);
     } else if (batch.cut_off && !batch.missing_slots.empty()) {
       mark_cut_off(batch);

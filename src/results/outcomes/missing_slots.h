@@ -9,7 +9,7 @@
 namespace layercast::inline results {
 
 // The batches are one segment's, and `sent` is its slots that a tower's record lists. A slot is
-// vouched for if it is among those, or if any host had it.
+// vouched for if it is among those, or if a host that did not lag had it.
 //
 //   a host's missing slots    the host says      its outcomes
 //   not all vouched for       anything           kFeed becomes kOffAir

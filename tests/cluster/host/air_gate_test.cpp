@@ -99,6 +99,13 @@ TEST_F(AirGateTest, AHoleCanBeFilledUntilItsBlockEndsAndNoLater) {
   EXPECT_EQ(metrics.counter("host_late_slots_total", "").Value(), 2);
 }
 
+TEST_F(AirGateTest, ABlockHasLaggedIfASlotCameWithUnderHalfTheLeadToSpare) {
+  gate.hold(run.bundle(0, {7, 9}), air_time(0, 7) - kLead / 2);
+  gate.hold(run.bundle(1, {7, 9}), air_time(1, 7) - kLead / 2 + 1ms);
+  EXPECT_FALSE(seal(0).lagged);
+  EXPECT_TRUE(seal(1).lagged);
+}
+
 TEST_F(AirGateTest, StrayPacketsAreMissingAndASecondPlanIsNoted) {
   SpreadRun other_run;
   ++other_run.settings.id;

@@ -18,7 +18,7 @@ class SendLogTest : public testing::Test {
 
   void pass(Duration time, bool in_reach = true, Duration to_spare = kLead) {
     for (const Instant end = now + time; now < end; ++next) {
-      log.sent(Range::only(next), to_spare, now);
+      log.sent(Range::only(next), schedule.air_time(next) - to_spare, now);
       now += kBeat;
       if (in_reach) heard_at = now;
       log.note_contact(heard_at, now);

@@ -41,6 +41,11 @@ TEST_F(MissingSlots, WereOffAirAndNoAbsenceIfNobodyVouchesForOne) {
               ElementsAre(kBaseOnly, kOffAir, kOffAir, kOffAir));
 }
 
+TEST_F(MissingSlots, WereOffAirIfTheTowersCameBackJustInTimeForAnotherHost) {
+  theirs.lagged = true;
+  EXPECT_THAT(attributed({ours, theirs}, {}), Each(kOffAir));
+}
+
 TEST_F(MissingSlots, MakeEveryPhoneOfACutHostAbsentWithNoOtherHostToTell) {
   ours.cut_off = true;
   ours.outcomes = {kBothLayers, kUnfed, kNoLayer, kPaused};

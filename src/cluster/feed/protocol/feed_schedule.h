@@ -41,6 +41,12 @@ class FeedSchedule {
     return timeline_.start_of_slot(timeline_.run_slot(in_block(slot)));
   }
 
+  // A node that has the slot by then can vouch for it: half the lead is left for the others to link
+  // up again and fetch it.
+  bool is_in_good_time(SlotNumber slot, Duration time) const {
+    return time + lead_ / 2 <= air_time(slot);
+  }
+
   // The first slot of the first bundle that is not due to be sent by then.
   SlotNumber next_to_send(Duration time) const;
   // The first segment whose block has not ended by then, or one past the last.
