@@ -1,7 +1,7 @@
 // Plays a scenario's phones on one thread, under an allocation that the command line dictates, and
 // prints their CPU time and what they reached as JSON. Encoding is not timed.
 //
-//   phone_bench examples/tight-cell.toml --packets 96,160,190,354 --density 0.3,0.2,0.2,0.13
+//   phone_bench examples/tight-cell.toml --packets 96,160,190,354 --groups 3,5 --globals 27,20
 #include <CLI/CLI.hpp>
 #include <algorithm>
 #include <iostream>
@@ -68,24 +68,46 @@ Plan plan_for(const Scenario& scenario, const Wishes& wishes, std::uint32_t segm
   return plan;
 }
 
-// The work that phones did, beside what the cost model makes of their losses.
+// What the cost model makes of a phone's losses in a layer that it decoded.
+DecodeCost modelled_cost(const Plan& plan, std::size_t index, const Reception& reception,
+                         const LayerAccount& account) {
+  const LayerAllocation& layer = plan.allocation.layers[index];
+  const std::uint32_t sources = layer.source_packets;
+  if (layer.code.groups == 1) {
+    const double lost = sources - account.source_heard;
+    const double repairs = account.heard - account.duplicates - account.source_heard;
+    return {multiply_adds(layer.code, sources, lost, repairs),
+            decode_ns(layer.code, sources, lost, repairs, plan.packet_bytes)};
+  }
+  std::vector<std::uint32_t> lost(layer.code.groups);
+  std::vector<std::uint32_t> rows(layer.code.groups);
+  for (std::uint32_t slot = 0, number = 0; number < layer.packets; ++slot) {
+    if (plan.allocation.schedule[slot] != index + 1) continue;
+    const PacketRole role = layer.role_of(number++);
+    lost[role.group] += role.kind == PacketKind::kSource && !reception.hears(slot);
+    rows[role.group] += role.kind == PacketKind::kLocal && reception.hears(slot);
+  }
+  DecodeCost cost;
+  std::uint32_t shortfalls = 0;
+  for (std::uint32_t group = 0; group < layer.code.groups; ++group) {
+    const std::uint32_t shortfall = lost[group] - std::min(lost[group], rows[group]);
+    cost += group_cost(layer.grouping().size(group), lost[group], shortfall, plan.packet_bytes);
+    shortfalls += shortfall;
+  }
+  return cost += layer_cost(sources, shortfalls, plan.packet_bytes);
+}
+
+// The work that phones did, beside the model's.
 struct WorkTally {
   double phones = 0;
   double multiply_adds = 0;
-  double modelled_multiply_adds = 0;
-  double modelled_ns = 0;
+  DecodeCost modelled;
 
-  void add(const Plan& plan, const PhoneAccount& account) {
+  void add(const Plan& plan, const Reception& reception, const PhoneAccount& account) {
     ++phones;
-    for (std::size_t i = 0; i < account.layers.size(); ++i) {
-      const LayerAccount& layer = account.layers[i];
-      const LayerAllocation& sent = plan.allocation.layers[i];
-      const double lost = sent.source_packets - layer.source_heard;
-      const double repairs = layer.heard - layer.duplicates - layer.source_heard;
-      multiply_adds += layer.multiply_adds;
-      modelled_multiply_adds +=
-          layercast::multiply_adds(sent.code, sent.source_packets, lost, repairs);
-      modelled_ns += decode_ns(sent.code, sent.source_packets, lost, repairs, plan.packet_bytes);
+    for (std::size_t i = 0; i < account.outcome.layer; ++i) {
+      multiply_adds += account.layers[i].multiply_adds;
+      modelled += modelled_cost(plan, i, reception, account.layers[i]);
     }
   }
 };
@@ -98,6 +120,8 @@ nlohmann::json measure(const Scenario& scenario, const Wishes& wishes) {
   Duration cpu{};
   double bits = 0;
   WorkTally work;
+  CrowdChannel channel(scenario);
+  Reception reception;
   for (std::uint32_t segment = 0; segment < scenario.segments; ++segment) {
     const std::vector<Bytes> layers = read_layers(scenario, segment);
     const Plan plan = plan_for(scenario, wishes, segment, layers);
@@ -107,17 +131,20 @@ nlohmann::json measure(const Scenario& scenario, const Wishes& wishes) {
     phones.play_all({0, outcomes.size()}, outcomes);
     cpu += process_cpu_time() - start;
 
+    channel.tune(segment);
     for (std::uint32_t phone = 0; phone < outcomes.size(); ++phone) {
       ++layer_counts[scenario.group_of(phone)][outcomes[phone].layer];
       for (std::size_t i = 0; i < outcomes[phone].layer; ++i) bits += 8.0 * layers[i].size();
-      if (phone % wishes.explain_every == 0) work.add(plan, phones.explain(phone));
+      if (phone % wishes.explain_every != 0) continue;
+      channel.draw(phone, reception);
+      work.add(plan, reception, phones.explain(reception));
     }
   }
   const double plays = static_cast<double>(scenario.segments) * outcomes.size();
   return {{"microseconds", to_seconds(cpu) * 1e6 / plays},
-          {"modelled_microseconds", work.modelled_ns / 1e3 / work.phones},
+          {"modelled_microseconds", work.modelled.ns / 1e3 / work.phones},
           {"multiply_adds", work.multiply_adds / work.phones},
-          {"modelled_multiply_adds", work.modelled_multiply_adds / work.phones},
+          {"modelled_multiply_adds", work.modelled.multiply_adds / work.phones},
           {"mean_kbps", bits / plays / scenario.segment_ms},
           {"layer_counts", layer_counts}};
 }

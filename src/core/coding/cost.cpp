@@ -18,20 +18,28 @@ struct Price {
   double at(double lines) const { return fixed + per_line * lines; }
 };
 
-// Fitted by least squares to measured layers.
-constexpr Price kSourcePacket{2.9, 1.06};  // Found and hashed.
-constexpr Price kSparseTerm{2.1, 0.65};
-constexpr Price kDenseTerm{0.06, 0.185};
-constexpr Price kBinaryTerm{0.06, 0.066};
-constexpr Price kUnslicedExtra{0, 0.25};     // For each term of about the first kUnslicedRows.
-constexpr Price kInverseElement{0.3, 0.62};  // The lines are those of the matrix's rows.
-constexpr Price kLocalTerm{0.6, 0.32};
-constexpr double kLostPacket = 12;
-constexpr double kDamagedGroup = 40;
+// Fitted by least squares to measured layers, with the GFNI kernel on a 3.7 GHz core.
+constexpr double kLayer = 79;
+constexpr Price kSourcePacket{0.36, 0.93};  // Found and hashed.
+constexpr double kLostPacket = 29;
+constexpr double kDamagedGroup = 36;
+constexpr Price kRecoveredPacket{0, 1.2};
+constexpr Price kLocalTerm{0, 0.29};
+constexpr double kGlobalSystem = 43;
+constexpr double kInvertedPacket = 75;
+constexpr Price kGlobalTerm{0.28, 0.176};
+constexpr Price kUnslicedExtra{0, 0.15};  // For each term of about the first kUnslicedRows.
 constexpr double kUnslicedRows = 12;
+// A product of fewer rows takes no less time, since it waits for its inputs.
+constexpr double kFewestRows = 1.5;
+// How often a group's first local row is heard, which spares one row its multiplications.
+constexpr double kParityShare = 0.75;
+
+// From an earlier fit, on a 3 GHz core. Only codes that the user chooses have them.
+constexpr Price kSparseTerm{2.1, 0.65};
+constexpr Price kBinaryTerm{0.06, 0.066};
 constexpr double kSparseRow = 2;  // Heard, whether it is used or not.
 constexpr double kPeeledPacket = 140;
-constexpr double kInvertedPacket = 100;
 
 bool is_peeled(const LayerCode& code) { return code.density < kMaxPeeledDensity; }
 
@@ -69,12 +77,18 @@ Work work_for(const LayerCode& code, double source_packets, double lost, double 
           .inverted = inactive};
 }
 
-double dense_ns(const Work& work, Field field, double lines) {
-  const double side = work.inverted;
-  const double unsliced = kUnslicedRows / std::max(side, kUnslicedRows);
-  const Price term = field == Field::kBinary ? kBinaryTerm : kDenseTerm;
-  return work.dense_terms * (term.at(lines) + unsliced * kUnslicedExtra.at(lines)) +
-         side * (kInvertedPacket + side * kInverseElement.at(side / kCacheLine));
+double verifying_ns(double source_packets, double lines) {
+  return kLayer + source_packets * kSourcePacket.at(lines);
+}
+
+// Inverting `rows` rows, and a product of those with `columns` packets.
+double dense_ns(double rows, double columns, Field field, double lines) {
+  if (rows <= 0) return 0;
+  const double unsliced = kUnslicedRows / std::max(rows, kUnslicedRows);
+  const Price term = field == Field::kBinary ? kBinaryTerm : kGlobalTerm;
+  return kGlobalSystem + rows * kInvertedPacket +
+         std::max(rows, kFewestRows) * columns *
+             (term.at(lines) + unsliced * kUnslicedExtra.at(lines));
 }
 
 }  // namespace
@@ -83,15 +97,19 @@ DecodeCost group_cost(std::uint32_t size, std::uint32_t lost, std::uint32_t shor
                       std::uint32_t packet_bytes) {
   const double covered = lost - shortfall;
   if (size == 1 || covered == 0) return {0, lost * kLostPacket};
-  const double terms = covered * (size + shortfall);
-  return {terms,
-          kDamagedGroup + lost * kLostPacket + terms * kLocalTerm.at(lines_of(packet_bytes))};
+  const double lines = lines_of(packet_bytes);
+  const double terms = size * std::max(covered - kParityShare, kFewestRows) + covered * shortfall;
+  return {covered * (size + shortfall), kDamagedGroup + lost * kLostPacket +
+                                            covered * kRecoveredPacket.at(lines) +
+                                            terms * kLocalTerm.at(lines)};
 }
 
 DecodeCost layer_cost(std::uint32_t source_packets, std::uint32_t shortfall,
                       std::uint32_t packet_bytes) {
-  const double terms = static_cast<double>(shortfall) * source_packets;
-  return {terms, decode_ns({}, source_packets, shortfall, shortfall, packet_bytes)};
+  const double lines = lines_of(packet_bytes);
+  return {static_cast<double>(shortfall) * source_packets,
+          verifying_ns(source_packets, lines) +
+              dense_ns(shortfall, source_packets, Field::kBytes, lines)};
 }
 
 double multiply_adds(const LayerCode& code, std::uint32_t source_packets, double lost,
@@ -105,13 +123,14 @@ double decode_ns(const LayerCode& code, std::uint32_t source_packets, double los
                  std::uint32_t packet_bytes) {
   if (repairs < lost) return 0;
   const double lines = lines_of(packet_bytes);
-  const double verifying = source_packets * kSourcePacket.at(lines);
+  const double verifying = verifying_ns(source_packets, lines);
   if (lost <= 0) return verifying;
 
   const Work work = work_for(code, source_packets, lost, repairs);
   const double peeling = is_peeled(code) ? repairs * kSparseRow + lost * kPeeledPacket : 0;
   return verifying + peeling + work.sparse_terms * kSparseTerm.at(lines) +
-         dense_ns(work, code.field, lines);
+         dense_ns(work.inverted, is_peeled(code) ? work.inverted : source_packets, code.field,
+                  lines);
 }
 
 }  // namespace layercast::inline coding

@@ -1,4 +1,5 @@
-// What one layer costs a phone, for choosing among codes. The same on every CPU.
+// What one layer costs a phone, for choosing among codes. The same on every CPU. bench/run compares
+// it with measurements.
 #pragma once
 
 #include <cstdint>
@@ -21,8 +22,7 @@ struct DecodeCost {
 // With several groups, a layer that a phone decodes costs it layer_cost() once, and group_cost()
 // for each group. One that it cannot decode costs next to nothing.
 
-// A group of `size` source packets, `lost` of them lost, and `shortfall` of those with no local
-// row.
+// A group of `size` source packets that lost some, with no local row for `shortfall` of those.
 DecodeCost group_cost(std::uint32_t size, std::uint32_t lost, std::uint32_t shortfall,
                       std::uint32_t packet_bytes);
 
@@ -31,13 +31,13 @@ DecodeCost group_cost(std::uint32_t size, std::uint32_t lost, std::uint32_t shor
 DecodeCost layer_cost(std::uint32_t source_packets, std::uint32_t shortfall,
                       std::uint32_t packet_bytes);
 
-// The mean number of packets that a phone scales and adds to recover `lost` of the source packets,
-// having heard `repairs` repair packets. None if those are too few, since it does not try.
+// For any code of one group: the mean number of packets that a phone scales and adds to recover
+// `lost` of the source packets, having heard `repairs` repair packets. None if those are too few,
+// since it does not try.
 double multiply_adds(const LayerCode& code, std::uint32_t source_packets, double lost,
                      double repairs);
 
-// The mean time for that, with finding the packets and hashing them. Its constants are those of
-// the GFNI kernel on a 3 GHz core; bench/run compares it with measurements.
+// The mean time for that, with finding the packets and hashing them.
 double decode_ns(const LayerCode& code, std::uint32_t source_packets, double lost, double repairs,
                  std::uint32_t packet_bytes);
 

@@ -214,6 +214,24 @@ TEST(CostModel, ForeseesTheDecodersMultiplyAdds) {
   }
 }
 
+TEST(CostModel, CountsTheMultiplyAddsOfGroupsExactly) {
+  Decoder decoder(chosen_kernel());
+  for (const std::uint32_t groups : {2, 9, 100}) {
+    Trial trial({100, 200, {.groups = groups, .globals = 70}}, 0.25, groups);
+    std::vector<std::uint32_t> lost(groups);
+    std::vector<std::uint32_t> shortfall(groups);
+    for (std::size_t i = 0; i < trial.lost.size(); ++i) {
+      ++lost[trial.grouping.group_of(trial.lost[i])];
+      shortfall[trial.grouping.group_of(trial.lost[i])] += trial.locals[i].payload == nullptr;
+    }
+    DecodeCost cost = layer_cost(100, trial.heard().shortfall(), kPacketBytes);
+    for (std::uint32_t group = 0; group < groups; ++group) {
+      cost += group_cost(trial.grouping.size(group), lost[group], shortfall[group], kPacketBytes);
+    }
+    EXPECT_EQ(trial.decode(decoder).multiply_adds, cost.multiply_adds);
+  }
+}
+
 TEST(CostModel, ChargesOnlyVerifyingWithoutLossAndNothingWithTooFewPackets) {
   EXPECT_GT(decode_ns({}, 250, 0, 100, 1000), 0);
   EXPECT_EQ(decode_ns({}, 250, 0, 100, 1000), decode_ns({.density = 0.1}, 250, 0, 9, 1000));
