@@ -57,6 +57,24 @@ def test_measured_stands_beside_predicted_and_each_run_is_kept(
         assert measured == far["reached"] / far["present"]
 
 
+def test_a_points_run_is_the_one_that_simulate_stores(layercast: Program, tmp_path: Path) -> None:
+    scenario = write_scenario(tmp_path)
+    fades = "group.*.burst_ms=20"
+    size = ("--set", "budget=110", "--best-effort")
+    found = layercast.json(
+        "sweep", scenario, *size, "--vary", fades, "--simulate", "--out", tmp_path / "out"
+    )
+    kept = found["points"][0]["verdict"] == "kept"
+    layercast(
+        "simulate", scenario, *size, "--set", fades, "--out", tmp_path / "run", status=int(not kept)
+    )
+
+    point = tmp_path / "out/points/1"
+    stored = json.loads((point / "run.json").read_text())["scenario"]
+    assert stored["spread_ms"] == found["points"][0]["spread_ms"]
+    assert layercast.export(point) == layercast.export(tmp_path / "run")
+
+
 def test_it_records_its_options_and_the_rates_that_result(
     layercast: Program, tmp_path: Path
 ) -> None:

@@ -43,7 +43,7 @@ void in_parallel(std::size_t count, std::uint32_t threads, const auto& job) {
 }  // namespace
 
 Sweep::Sweep(ScenarioRequest base, Grid grid, const std::vector<std::string>& options)
-    : base_(std::move(base)), grid_(std::move(grid)), planner_hints_(grid_.points()) {
+    : base_(std::move(base)), grid_(std::move(grid)), settled_(grid_.points()) {
   base_.best_effort = true;
   findings_ = {{"name", load(0).scenario.name}, {"options", options}, {"notes", Json::array()}};
   for (const Axis& axis : grid_.axes()) findings_["keys"].push_back(axis.key);
@@ -72,7 +72,7 @@ void Sweep::plan(bool with_rivals, std::uint32_t threads, const Progress& progre
     const Assessment assessment = assess(planner);
     Json found = predictions_json(planner.scenario(), assessment);
     if (with_rivals) found["compare"] = rivals_json(planner, assessment);
-    planner_hints_[point] = planner.hint();
+    settled_[point] = {planner.scenario().spread(), planner.hint()};
     const std::lock_guard lock(mutex);
     findings_["points"][point].update(found);
     progress("Planning points", ++done, grid_.points());
@@ -81,7 +81,10 @@ void Sweep::plan(bool with_rivals, std::uint32_t threads, const Progress& progre
 
 void Sweep::simulate(const Path& directory, std::uint32_t threads, const Progress& progress) {
   for (std::size_t point = 0; point < grid_.points(); ++point) {
-    const Planner planner(load(point).scenario, planner_hints_[point]);
+    Scenario scenario = load(point).scenario;
+    scenario.spread_ms = settled_[point].spread.ms;
+    scenario.spread_edge = settled_[point].spread.edge_percent;
+    const Planner planner(scenario, settled_[point].hint);
     RunDirectory run = RunDirectory::create(
         directory / std::to_string(point + 1),
         {.id = random_id(), .scenario = planner.scenario(), .simulated = true});

@@ -34,11 +34,17 @@ class Sweep {
   const nlohmann::ordered_json& findings() const { return findings_; }
 
  private:
+  // What a point's planner chose once for its run.
+  struct Settled {
+    Spread spread;
+    std::string hint;
+  };
+
   LoadedScenario load(std::size_t point) const;
 
   ScenarioRequest base_;
   Grid grid_;
-  std::vector<std::string> planner_hints_;
+  std::vector<Settled> settled_;
   nlohmann::ordered_json findings_;
 };
 
