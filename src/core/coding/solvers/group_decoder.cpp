@@ -148,12 +148,19 @@ void GroupDecoder::recover_uncovered(RepairRows& rows) {
     chosen_rows_.push_back(rows.dense(row));
     inputs_.push_back(heard.repairs[row]);
   }
+  columns_.clear();
+  auto from = every_column_.begin();
+  for (const std::uint32_t column : uncovered_) {
+    columns_.insert(columns_.end(), from, every_column_.begin() + column);
+    from = every_column_.begin() + column + 1;
+  }
+  columns_.insert(columns_.end(), from, every_column_.begin() + heard.sources.size());
   const std::span<const PacketOut> remainders =
       context_.scratch.take(uncovered_.size(), heard.lines);
   context_.multiply({.outputs = remainders,
                      .addends = inputs_.data(),
                      .rows = chosen_rows_.data(),
-                     .columns = std::span(every_column_).first(heard.sources.size()),
+                     .columns = columns_,
                      .inputs = heard.sources.data(),
                      .lines = heard.lines});
   outputs_.clear();
