@@ -68,9 +68,7 @@ class RunCommand : public Command {
     const Planner planner(scenario);
     if (refuse_small_budget(planner, json_)) return ExitStatus::kBudgetTooSmall;
 
-    const Machine machine = this_machine();
-    const Sizing sizing =
-        size_for(machine, scenario, measure_costs(machine, scenario, planner), choice_);
+    const Sizing sizing = size_for(this_machine(), planner, choice_);
     if (sizing.phones_that_fit < scenario.phones() && !force_) {
       return run_smaller(scenario, sizing);
     }
@@ -78,7 +76,7 @@ class RunCommand : public Command {
     find_program("etcd");  // Its absence is told before anything is written.
     allow_links_to(kStores + kTowers + kCollectors + sizing.hosts);
     const LoopbackLayout ports(sizing.hosts);
-    RunDirectory run = begin(scenario, planner, ports.layout(), sizing.receivers_per_host);
+    RunDirectory run = begin(planner, ports.layout(), sizing.receivers_per_host);
     return show(run, [&] { rehearse_on_this_machine(run, ports.layout(), rehearsal_options()); });
   }
 
@@ -107,13 +105,14 @@ class RunCommand : public Command {
     const Planner planner(scenario);
     if (refuse_small_budget(planner, json_)) return ExitStatus::kBudgetTooSmall;
 
-    RunDirectory run = begin(scenario, planner, cluster.layout(),
+    RunDirectory run = begin(planner, cluster.layout(),
                              choice_.receivers_per_host.value_or(kClusterReceiversPerHost));
     return show(run, [&] { rehearse_on_cluster(run, cluster, rehearsal_options()); });
   }
 
-  RunDirectory begin(const Scenario& scenario, const Planner& planner, const Layout& layout,
+  RunDirectory begin(const Planner& planner, const Layout& layout,
                      std::uint32_t receivers_per_host) {
+    const Scenario& scenario = planner.scenario();  // With the spread settled.
     check_fault_targets(scenario, layout);
     check_store(planner);
     RunSettings settings{

@@ -26,10 +26,8 @@ constexpr Duration kWaitForSpares = 5s;
 constexpr Duration kDiskCheckPeriod = 100ms;
 constexpr std::uint64_t kLeastFreeBytes = 1 << 20;
 
-// Before segment 0, the towers need the feed's lead, and every host must learn the run time.
-Duration lead_time(std::uint32_t hosts) {
-  return std::max<Duration>(kLead + 2 * kBeat, 700ms + hosts * 4ms);
-}
+// The time that every host needs to learn the run time, before segment 0.
+Duration time_to_synchronise(const RunDirectory& run) { return 700ms + run.settings().hosts * 4ms; }
 
 class Rehearsal {
  public:
@@ -55,8 +53,8 @@ class Rehearsal {
 
   bool all_ready() const { return nodes().ready == monitor_.nodes().size(); }
 
-  RunLog broadcast(const Strike& strike, const Collection::AllWell& all_well) {
-    start_ = BootClock::now() + lead_time(run_.settings().hosts);
+  RunLog broadcast(Duration countdown, const Strike& strike, const Collection::AllWell& all_well) {
+    start_ = BootClock::now() + countdown;
     const Timekeeper timekeeper(loop_, network_, cluster_.layout(), run_.settings().id, *start_);
     Collection collection(loop_, network_, cluster_, run_);
     const std::vector<Subscription> faults = schedule_faults(strike);
@@ -220,7 +218,9 @@ void rehearse_on_this_machine(RunDirectory& run, const Layout& layout,
       nodes.strike(fault);
       return true;
     };
-    log = rehearsal.broadcast(strike, [&] { return rehearsal.all_ready(); });
+    // Within one machine, towers can send the whole of the feed's lead at once.
+    log = rehearsal.broadcast(time_to_synchronise(run), strike,
+                              [&] { return rehearsal.all_ready(); });
   }
   log.cpu_seconds = to_seconds(family_cpu_time());
   run.write_log(log);
@@ -233,7 +233,8 @@ void rehearse_on_cluster(RunDirectory& run, const ClusterDirectory& cluster,
                               run.settings().scenario.faults);
   rehearsal.prepare();
   const auto strike = [&](const Fault& fault) { return supervisors.strike(fault); };
-  run.write_log(rehearsal.broadcast(strike, Collection::cannot_tell));
+  const Duration countdown = std::max<Duration>(kLead + 2 * kBeat, time_to_synchronise(run));
+  run.write_log(rehearsal.broadcast(countdown, strike, Collection::cannot_tell));
 }
 
 void check_fault_targets(const Scenario& scenario, const Layout& layout) {

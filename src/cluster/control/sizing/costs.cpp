@@ -2,14 +2,11 @@
 
 #include <algorithm>
 #include <cmath>
-#include <deque>
-#include <future>
 #include <map>
-#include <numbers>
+#include <tuple>
 
 #include "cluster/store/store_client.h"
 #include "core/coding/encoder.h"
-#include "core/phone/phone.h"
 #include "core/scenario/source.h"
 #include "os/clock.h"
 
@@ -18,64 +15,39 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr std::uint32_t kSampledPhones = 500;
+constexpr std::uint32_t kFewestSampledPhones = 64;
 // On each core, and enough for all to be at work together.
-constexpr std::uint32_t kSampledPhonesWhenBusy = 4000;
+constexpr std::uint32_t kMostSampledPhones = 4000;
 constexpr std::size_t kSampledPlans = 4;
 constexpr Duration kLongestSampling = 200ms;
 
 constexpr double kBusyShare = 0.4;
 
-// Plays about this many phones, or fewer if that takes long. Returns how many.
-std::uint32_t play_sample(const Scenario& scenario, Phones& phones, std::uint32_t wanted) {
-  const Instant end = BootClock::now() + kLongestSampling;
-  std::vector<std::uint32_t> some(Phones::batch_size(scenario.phones()));
-  std::uint32_t count = 0;
-  do {
-    // Steps of the golden ratio cover the groups evenly, wherever the sampling stops.
-    for (std::uint32_t& phone : some) {
-      phone = std::fmod(count++ * std::numbers::phi, 1.0) * scenario.phones();
-    }
-    phones.play(some);
-  } while (count < wanted && BootClock::now() < end);
-  return count;
-}
-
-Duration time_phones(const Scenario& scenario, const SegmentAir& air, std::uint32_t threads,
-                     std::uint32_t sample) {
-  std::deque<Phones> players;
-  while (players.size() < threads) players.emplace_back(scenario).tune(air);
-  const auto time_samples = [&](std::uint32_t wanted) {
-    const Duration before = process_cpu_time();
-    std::vector<std::future<std::uint32_t>> others;
-    for (std::size_t i = 1; i < threads; ++i) {
-      others.push_back(std::async([&, i] { return play_sample(scenario, players[i], wanted); }));
-    }
-    std::uint32_t count = play_sample(scenario, players[0], wanted);
-    for (std::future<std::uint32_t>& other : others) count += other.get();
-    return (process_cpu_time() - before) / count;
-  };
-  time_samples(sample / 5);  // Warms the caches.
-  return time_samples(sample);
-}
-
-EncodedSegment encode(const Scenario& scenario, const Planner& planner, std::uint32_t segment) {
+// A pilot warms the caches, and tells how many phones there is time for.
+PhoneCost time_phones(const Planner& planner, std::uint32_t segment, TrialSize size) {
+  const Scenario& scenario = planner.scenario();
   const std::vector<Bytes> layers = read_layers(scenario, segment);
-  return {planner.plan(1, segment, layers), layers};
+  const EncodedSegment encoded(planner.plan(1, segment, layers), layers);
+  const Duration pilot =
+      time_segment(scenario, encoded, {kFewestSampledPhones, 1, size.phones_per_receiver}).cpu;
+  size.phones = std::clamp<std::int64_t>(kLongestSampling / std::max(pilot, Duration(1)),
+                                         kFewestSampledPhones, kMostSampledPhones);
+  return time_segment(scenario, encoded, size);
 }
 
 // Cores share caches, and two may be threads of one, so a phone costs more on a busy machine.
-Duration measure_phone_cost(const Machine& machine, const Scenario& scenario,
-                            const Planner& planner) {
-  std::pair<Duration, std::uint32_t> dearest;
-  for (const std::uint32_t segment : candidates_for_dearest(scenario)) {
-    const EncodedSegment encoded = encode(scenario, planner, segment);
-    dearest = std::max(dearest, {time_phones(scenario, encoded.air(), 1, kSampledPhones), segment});
+PhoneCost measure_phone_cost(const Machine& machine, const Planner& planner,
+                             std::uint32_t receivers) {
+  const std::uint32_t phones = planner.scenario().phones();
+  TrialSize size{.phones_per_receiver = std::max(1U, phones / receivers)};
+  PhoneCost alone;
+  std::uint32_t dearest = 0;
+  for (const std::uint32_t segment : candidates_for_dearest(planner.scenario())) {
+    const PhoneCost cost = time_phones(planner, segment, size);
+    if (cost.cores > alone.cores) std::tie(alone, dearest) = std::pair(cost, segment);
   }
-  const auto [alone, segment] = dearest;
-  if (!is_busy(machine, scenario.phones() * cores_per_phone(scenario, alone))) return alone;
-  return time_phones(scenario, encode(scenario, planner, segment).air(), std::ceil(machine.cores),
-                     kSampledPhonesWhenBusy);
+  size.threads = std::ceil(machine.cores);
+  return is_busy(machine, phones * alone.cores) ? time_phones(planner, dearest, size) : alone;
 }
 
 // Those of a size that is new, and too late to be planned before air time.
@@ -152,16 +124,12 @@ std::size_t largest_stored_plan(const Planner& planner) {
   return bytes;
 }
 
-Costs measure_costs(const Machine& machine, const Scenario& scenario, const Planner& planner) {
+Costs measure_costs(const Machine& machine, const Planner& planner, std::uint32_t receivers) {
   // First, because the planner remembers the sizes that it has planned.
-  const Duration planning = measure_planning_cost(scenario, planner);
-  return {.phone = measure_phone_cost(machine, scenario, planner),
+  const Duration planning = measure_planning_cost(planner.scenario(), planner);
+  return {.phone = measure_phone_cost(machine, planner, receivers),
           .planning = planning,
           .stored_plan = largest_stored_plan(planner)};
-}
-
-double cores_per_phone(const Scenario& scenario, Duration phone_cost) {
-  return to_seconds(phone_cost) * 1000 / std::min(scenario.segment_ms, scenario.deadline_ms);
 }
 
 bool is_busy(const Machine& machine, double cores) { return cores > machine.cores * kBusyShare; }

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <set>
 
+#include "cluster/control/sizing/trial_segment.h"
 #include "core/planner/planner.h"
 #include "core/scenario/scenario.h"
 #include "os/machine.h"
@@ -13,24 +14,21 @@ namespace layercast::inline control {
 // For one segment. Times are of the CPU.
 struct Costs {
   // Of the mean phone, in the dearest segment.
-  Duration phone{};
+  PhoneCost phone;
   // The mean of one tower, while it is on air. Sizes that it has planned before cost nothing.
   Duration planning{};
   std::size_t stored_plan = 0;  // In bytes.
 };
 
 // From really playing a sample of the crowd here, on all cores if it would keep them busy, and
-// planning a few segments.
-Costs measure_costs(const Machine& machine, const Scenario& scenario, const Planner& planner);
+// planning a few segments. The crowd will have at most so many `receivers`.
+Costs measure_costs(const Machine& machine, const Planner& planner, std::uint32_t receivers);
 
 // The most bytes that the plan of a dear segment takes in the store.
 std::size_t largest_stored_plan(const Planner& planner);
 
 // The few segments among which measure_costs() looks for the dearest.
 std::set<std::uint32_t> candidates_for_dearest(const Scenario& scenario);
-
-// The share of a core that one phone needs to meet its deadlines.
-double cores_per_phone(const Scenario& scenario, Duration phone_cost);
 
 // Whether work for so many cores leaves the machine so little slack that one slow core could make
 // its receiver late.

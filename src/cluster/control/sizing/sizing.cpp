@@ -21,6 +21,9 @@ constexpr double kComfortableShare = 0.2;
 // With several receivers for each core, the kernel moves work to those that have finished.
 constexpr double kReceiversPerBusyCore = 4;
 
+// The spread is named once it makes the phones need this many times their mean.
+constexpr double kLateWorkToMention = 1.2;
+
 // What the processes cost beside the phones, with room to spare: see docs/scale.md.
 constexpr double kFixedCores = 0.1;
 constexpr double kHostSecondsPerByte = 6e-9;
@@ -68,10 +71,18 @@ std::uint32_t default_receivers_per_host(const Machine& machine, double cores,
 
 }  // namespace
 
+Sizing size_for(const Machine& machine, const Planner& planner, const ProcessChoice& choice) {
+  const std::uint32_t hosts = choice.hosts.value_or(default_hosts(planner.scenario()));
+  const std::uint32_t most_per_host =
+      choice.receivers_per_host.value_or(default_receivers_per_host(machine, machine.cores, hosts));
+  return size_for(machine, planner.scenario(),
+                  measure_costs(machine, planner, hosts * most_per_host), choice);
+}
+
 Sizing size_for(const Machine& machine, const Scenario& scenario, const Costs& costs,
                 const ProcessChoice& choice) {
   const double segment_s = scenario.segment_ms / 1000.0;
-  const double per_phone = cores_per_phone(scenario, costs.phone);
+  const double per_phone = costs.phone.cores;
   const double needed = scenario.phones() * per_phone;
 
   Sizing sizing{.hosts = choice.hosts.value_or(default_hosts(scenario))};
@@ -111,7 +122,13 @@ Sizing size_for(const Machine& machine, const Scenario& scenario, const Costs& c
   sizing.limit = fmt::format(
       "the phones need {:.2f} cores at {:.0f} µs a segment each, and {:.0f} receivers on this "
       "machine have {:.2f} to give",
-      needed, to_seconds(costs.phone) * 1e6, receivers, cores);
+      needed, to_seconds(costs.phone.cpu) * 1e6, receivers, cores);
+  if (scenario.spread().ms > 0 &&
+      per_phone > kLateWorkToMention * to_seconds(costs.phone.cpu) / segment_s) {
+    sizing.limit += fmt::format(
+        " (much of their work falls in the {} ms that spread_ms = {} leaves of the deadline)",
+        scenario.deadline_ms - scenario.spread().ms, scenario.spread().ms);
+  }
   return sizing;
 }
 

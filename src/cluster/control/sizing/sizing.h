@@ -29,7 +29,8 @@ struct Sizing {
   std::string remedy = "fewer hosts and receivers";
 };
 
-// Keeps what the user chose, and fills in the rest.
+// Keeps what the user chose, and fills in the rest. The first measures the costs here.
+Sizing size_for(const Machine& machine, const Planner& planner, const ProcessChoice& choice);
 Sizing size_for(const Machine& machine, const Scenario& scenario, const Costs& costs,
                 const ProcessChoice& choice);
 

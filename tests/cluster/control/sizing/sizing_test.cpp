@@ -19,43 +19,60 @@ Scenario crowd_of(std::uint32_t phones) {
   return {.budget = 2500, .groups = {{.name = "all", .phones = phones}}};
 }
 
+// In a segment of a second, with all of it to work in.
+PhoneCost phone_of(Duration cpu) { return {cpu, to_seconds(cpu)}; }
+
 TEST(Sizing, UsesFewProcessesForALightLoadAndSeveralACoreForAHeavyOne) {
   const Machine machine{32, kPlentyOfMemory};
-  const Sizing light = size_for(machine, crowd_of(1000), {20us}, {});
+  const Sizing light = size_for(machine, crowd_of(1000), {phone_of(20us)}, {});
   EXPECT_EQ(light.hosts * light.receivers_per_host, 2);
   EXPECT_GE(light.phones_that_fit, 1000);
 
-  const Sizing heavy = size_for(machine, crowd_of(1'000'000), {20us}, {});
+  const Sizing heavy = size_for(machine, crowd_of(1'000'000), {phone_of(20us)}, {});
   EXPECT_EQ(heavy.hosts * heavy.receivers_per_host, 4 * 32);
   EXPECT_GE(heavy.phones_that_fit, 1'000'000);
 }
 
 TEST(Sizing, StartsNoMoreReceiversThanThereAreCoresForAMiddlingLoad) {
-  const Sizing sizing = size_for({27, kPlentyOfMemory}, crowd_of(500'000), {20us}, {});
+  const Sizing sizing = size_for({27, kPlentyOfMemory}, crowd_of(500'000), {phone_of(20us)}, {});
   EXPECT_EQ(sizing.hosts * sizing.receivers_per_host, 26);
 }
 
 TEST(Sizing, NamesACrowdThatFitsASmallMachine) {
   const Machine machine{2, kPlentyOfMemory};
-  const std::uint32_t fit = size_for(machine, crowd_of(40000), {100us}, {}).phones_that_fit;
+  const std::uint32_t fit =
+      size_for(machine, crowd_of(40000), {phone_of(100us)}, {}).phones_that_fit;
   EXPECT_GT(fit, 10000);
   EXPECT_LT(fit, 20000);
-  EXPECT_GE(size_for(machine, crowd_of(fit), {100us}, {}).phones_that_fit, fit);
+  EXPECT_GE(size_for(machine, crowd_of(fit), {phone_of(100us)}, {}).phones_that_fit, fit);
 }
 
 TEST(Sizing, CountsOnlyTheCoresThatTheChosenReceiversCanUse) {
-  const Sizing sizing = size_for({32, kPlentyOfMemory}, crowd_of(100000), {20us}, {1, 1});
+  const Sizing sizing = size_for({32, kPlentyOfMemory}, crowd_of(100000), {phone_of(20us)}, {1, 1});
   EXPECT_LT(sizing.phones_that_fit, 50000);
 }
 
-TEST(Sizing, LeavesLessRoomUnderAShortDeadline) {
-  Scenario hurried = crowd_of(1'000'000);
-  hurried.deadline_ms = 100;
-  EXPECT_LT(size_for({32, kPlentyOfMemory}, hurried, {20us}, {}).phones_that_fit, 160000);
+TEST(Sizing, WorkMustFitBetweenItsReleaseAndTheDeadline) {
+  const auto cores = [](Duration spread, Duration deadline, const std::vector<Release>& work) {
+    return cores_needed({1s, spread, deadline}, work);
+  };
+  EXPECT_DOUBLE_EQ(cores(0ms, 100ms, {{1s, 20ms}}), 0.2);
+  EXPECT_DOUBLE_EQ(cores(0ms, 9s, {{1s, 20ms}}), 0.02);
+  EXPECT_DOUBLE_EQ(cores(750ms, 1s, {{1750ms, 20ms}}), 0.08);
+  EXPECT_DOUBLE_EQ(cores(750ms, 1s, {{1s, 10ms}, {1750ms, 10ms}}), 0.04);
+  EXPECT_DOUBLE_EQ(cores(750ms, 1s, {{1s, 16ms}, {1750ms, 4ms}}), 0.02);
+}
+
+TEST(Sizing, LeavesLessRoomWhenWorkComesLateAndBlamesTheSpread) {
+  Scenario spread = crowd_of(1'000'000);
+  spread.spread_ms = 750;
+  const Sizing sizing = size_for({32, kPlentyOfMemory}, spread, {{20us, 80e-6}}, {});
+  EXPECT_LT(sizing.phones_that_fit, 400'000);
+  EXPECT_THAT(sizing.limit, HasSubstr("250 ms"));
 }
 
 TEST(Sizing, FitsNothingWhenTheProcessesAloneFillTheMemory) {
-  const Sizing sizing = size_for({32, 1 << 30}, crowd_of(4000), {20us}, {100, 40});
+  const Sizing sizing = size_for({32, 1 << 30}, crowd_of(4000), {phone_of(20us)}, {100, 40});
   EXPECT_EQ(sizing.phones_that_fit, 0);
   EXPECT_THAT(sizing.limit, HasSubstr("memory"));
 }
@@ -63,13 +80,13 @@ TEST(Sizing, FitsNothingWhenTheProcessesAloneFillTheMemory) {
 TEST(Sizing, TakesTheTowersPlanningFromThePhonesCores) {
   const Machine machine{2, kPlentyOfMemory};
   const auto fit = [&](Duration planning) {
-    return size_for(machine, crowd_of(40000), {100us, planning}, {}).phones_that_fit;
+    return size_for(machine, crowd_of(40000), {phone_of(100us), planning}, {}).phones_that_fit;
   };
   EXPECT_NEAR(fit(500ms), fit(0ms) / 2.0, 1000);
 }
 
 TEST(Sizing, FitsNothingWhenATowerPlansSlowerThanItAirs) {
-  const Sizing sizing = size_for({32, kPlentyOfMemory}, crowd_of(10), {20us, 1100ms}, {});
+  const Sizing sizing = size_for({32, kPlentyOfMemory}, crowd_of(10), {phone_of(20us), 1100ms}, {});
   EXPECT_EQ(sizing.phones_that_fit, 0);
   EXPECT_THAT(sizing.remedy, HasSubstr("plan_ahead"));
 }
@@ -80,7 +97,7 @@ TEST(Sizing, OnlyNewSizesCostPlanningOnAir) {
         load_scenario({.file = LAYERCAST_EXAMPLES "/kestrel-arena.toml",
                        .settings = {"video.layer_packets=[2,2,2,2]", "budget=200", setting}})
             .scenario;
-    return measure_costs({2, kPlentyOfMemory}, scenario, Planner(scenario)).planning;
+    return measure_costs({2, kPlentyOfMemory}, Planner(scenario), 2).planning;
   };
   EXPECT_EQ(planning_with("video.variation=0"), 0s);
   EXPECT_GT(planning_with("video.variation=0.3"), 0s);
@@ -107,7 +124,7 @@ TEST(Sizing, MeasuresACrowdThatKeepsEveryCoreBusy) {
       load_scenario({.file = LAYERCAST_EXAMPLES "/kestrel-arena.toml",
                      .settings = {"video.layer_packets=[2,2,2,2]", "budget=200", "deadline_ms=10"}})
           .scenario;
-  EXPECT_GT(measure_costs({2.5, kPlentyOfMemory}, scenario, Planner(scenario)).phone, 0s);
+  EXPECT_GT(measure_costs({2.5, kPlentyOfMemory}, Planner(scenario), 8).phone.cpu, 0s);
 }
 
 TEST(Sizing, RefusesOnlySegmentsThatOutrunTheStore) {
@@ -120,7 +137,7 @@ TEST(Sizing, RefusesOnlySegmentsThatOutrunTheStore) {
 TEST(Sizing, StartsEveryHostThatAFaultNames) {
   Scenario scenario = crowd_of(1000);
   scenario.faults = {{.node = "host-12"}, {.node = "tower-2"}};
-  EXPECT_EQ(size_for({32, kPlentyOfMemory}, scenario, {20us}, {}).hosts, 12);
+  EXPECT_EQ(size_for({32, kPlentyOfMemory}, scenario, {phone_of(20us)}, {}).hosts, 12);
 }
 
 }  // namespace
