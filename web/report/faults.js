@@ -75,7 +75,8 @@ function faultsCard(report) {
   }
   const section = card("What each fault cost",
     ["A ", term("fault"), " strikes a machine of the rehearsal. Ordinary losses over the air are " +
-      "not charged to it."],
+      "not charged to it. It can cost an earlier segment whose ", term("deadline"),
+    " was still to come."],
     table(["Fault", "Cost"], rows, 2));
   section.id = "faults";
   return section;
