@@ -16,7 +16,7 @@ Batch make_batch(const RunSettings& settings, std::uint32_t host, const Plan& pl
   const auto top = static_cast<std::uint8_t>(settings.scenario.video.layers());
   Random random(Stream::kLosses, {host, plan.segment});
   Batch batch{.run = settings.id, .host = host, .incarnation = 1, .segment = plan.segment};
-  batch.outcomes.assign(settings.deal().seats(host), {top, Cause::kNone});
+  batch.outcomes.assign(settings.assignment().seats(host), {top, Cause::kNone});
   for (Outcome& outcome : batch.outcomes) {
     if (random.uniform() >= lower) continue;
     outcome = {static_cast<std::uint8_t>(random.uniform() * top), Cause::kLoss};

@@ -120,7 +120,7 @@ class RunCommand : public Command {
         .scenario = scenario,
         .hosts = static_cast<std::uint32_t>(layout.with_role(RoleKind::kHost).size()),
         .planner_hint = planner.hint()};
-    settings.receivers_per_host = std::min(receivers_per_host, settings.deal().seats(0));
+    settings.receivers_per_host = std::min(receivers_per_host, settings.assignment().seats(0));
     RunDirectory run = RunDirectory::create(out_, settings);
     announce(fmt::format("Rehearsing {} for {}, on {} of {}.",
                          counted(scenario.segments, "segment"), counted(scenario.phones(), "phone"),

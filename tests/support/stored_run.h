@@ -55,7 +55,7 @@ class StoredRun {
             .host = host,
             .incarnation = 1,
             .segment = segment,
-            .outcomes = std::vector(run_.settings().deal().seats(host), outcome),
+            .outcomes = std::vector(run_.settings().assignment().seats(host), outcome),
             .plans_heard = {digest(plan(segment))}};
   }
 

@@ -6,20 +6,23 @@
 
 namespace layercast::inline receiver {
 
-// Which of a run's phones a receiver holds: see Deal.
+// Which of a run's phones a receiver holds: see PhoneAssignment.
 struct PhoneShare {
-  Deal deal;
+  PhoneAssignment assignment;
   std::uint32_t host = 0;
   std::uint32_t receiver = 0;
 
   std::uint32_t phones() const {
-    return (deal.seats(host) + deal.receivers_per_host - 1 - receiver) / deal.receivers_per_host;
+    return (assignment.seats(host) + assignment.receivers_per_host - 1 - receiver) /
+           assignment.receivers_per_host;
   }
   // `place` counts the receiver's own phones from 0.
   std::uint32_t seat_at(std::uint32_t place) const {
-    return place * deal.receivers_per_host + receiver;
+    return place * assignment.receivers_per_host + receiver;
   }
-  std::uint32_t phone_at(std::uint32_t place) const { return deal.phone_at(host, seat_at(place)); }
+  std::uint32_t phone_at(std::uint32_t place) const {
+    return assignment.phone_at(host, seat_at(place));
+  }
 };
 
 }  // namespace layercast::inline receiver

@@ -45,7 +45,7 @@ std::int64_t in_units(Duration time, Duration unit) {
 }
 
 std::size_t columns_for(const RunSettings& settings) {
-  return kFirstResult + settings.deal().most_phones_per_process();
+  return kFirstResult + settings.assignment().most_phones_per_process();
 }
 
 }  // namespace

@@ -12,7 +12,7 @@ namespace layercast::inline scenario {
 
 // How phones are dealt over hosts and receivers, like cards: every host and receiver gets an even
 // share of every group. Hosts and receivers are counted from 0 here.
-struct Deal {
+struct PhoneAssignment {
   std::uint32_t phones = 0;
   std::uint32_t hosts = 1;
   std::uint32_t receivers_per_host = 1;
@@ -39,7 +39,7 @@ struct RunSettings {
   // From Planner::hint(), as text. It saves the towers work, and changes no plan.
   std::string planner_hint;
 
-  Deal deal() const { return {scenario.phones(), hosts, receivers_per_host}; }
+  PhoneAssignment assignment() const { return {scenario.phones(), hosts, receivers_per_host}; }
 
   // Whether the plan is one of this run's, with its layers, slots and room for packets.
   bool fits(const Plan& plan) const {

@@ -199,7 +199,7 @@ Json verdict_json(const RunSettings& settings, const Verdict& verdict) {
             {"phones", scenario.phones()},
             {"segments", scenario.segments},
             {"hosts", settings.hosts},
-            {"phones_per_process", settings.deal().most_phones_per_process()},
+            {"phones_per_process", settings.assignment().most_phones_per_process()},
             {"kernel", verdict.log.kernel},
             {"mean_kbps", totals.all.mean_kbps()},
             {"cpu_seconds", verdict.cpu_seconds()},

@@ -49,8 +49,8 @@ struct Batch {
   IncarnationId incarnation = 0;
   std::uint32_t segment = 0;
 
-  // By seat: see Deal. A host never writes kOffAir or kCutOff, since it cannot know what the towers
-  // sent. It writes kFeed, and the evidence below.
+  // By seat: see PhoneAssignment. A host never writes kOffAir or kCutOff, since it cannot know what
+  // the towers sent. It writes kFeed, and the evidence below.
   std::vector<Outcome> outcomes;
   std::vector<PlanDigest> plans_heard;
 

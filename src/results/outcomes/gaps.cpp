@@ -71,7 +71,7 @@ std::vector<Gaps> find_gaps(const RunSettings& settings, const Holdings& holding
   gaps.reserve(settings.hosts);
   for (std::uint32_t host = 0; host < settings.hosts; ++host) {
     // A host with no phones has nothing to report.
-    const bool seated = settings.deal().seats(host) > 0;
+    const bool seated = settings.assignment().seats(host) > 0;
     gaps.push_back(gaps_in(histories[host], seated ? settings.scenario.segments : 0));
   }
   return gaps;

@@ -34,7 +34,7 @@ bool fits(const Batch& batch, const RunSettings& settings) {
   if (batch.witness_evidence) lacked.add(batch.witness_evidence->overdue_slots);
   return (lacked.empty() || lacked.ranges().back().end <= settings.scenario.budget) &&
          batch.host < settings.hosts &&
-         batch.outcomes.size() == settings.deal().seats(batch.host) &&
+         batch.outcomes.size() == settings.assignment().seats(batch.host) &&
          highest <= settings.scenario.video.layers();
 }
 
@@ -51,9 +51,10 @@ SegmentOutcomes merge(const RunSettings& settings, std::uint32_t segment,
   for (std::uint32_t host = 0; host < settings.hosts; ++host) {
     std::vector<Outcome>& seats = merged.hosts[host].seats;
     if (!seats.empty()) continue;
-    if (gaps[host].down.contains(segment)) seats.assign(settings.deal().seats(host), kWhileDown);
+    if (gaps[host].down.contains(segment))
+      seats.assign(settings.assignment().seats(host), kWhileDown);
     if (gaps[host].failed.contains(segment))
-      seats.assign(settings.deal().seats(host), kWhileFailed);
+      seats.assign(settings.assignment().seats(host), kWhileFailed);
   }
   return merged;
 }

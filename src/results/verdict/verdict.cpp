@@ -28,10 +28,10 @@ class Evidence {
     }
     if (plans.size() > 1) verdict_.two_plans.add(segment);
 
-    const Deal deal = run_.settings().deal();
-    for (std::uint32_t index = 0; index < deal.hosts; ++index) {
+    const PhoneAssignment assignment = run_.settings().assignment();
+    for (std::uint32_t index = 0; index < assignment.hosts; ++index) {
       const HostOutcomes& host = outcomes.hosts[index];
-      if (host.seats.size() < deal.seats(index) && !written_off_.contains(index)) {
+      if (host.seats.size() < assignment.seats(index) && !written_off_.contains(index)) {
         verdict_.unreported[index].add(segment);
       }
       if (host.slowest_resume > verdict_.slowest_resume) {

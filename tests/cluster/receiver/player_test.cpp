@@ -40,7 +40,8 @@ void expect_the_outcomes_of_a_simulation(const SmallRun& run) {
   Random random(Stream::kPlayingOrder, {1});
   std::optional<Player> player;
   for (std::uint32_t slot = 0; slot < SmallRun::kBudget; ++slot) {
-    if (slot % 25 == 0) player.emplace(run.settings, PhoneShare{run.settings.deal()}, ring, table);
+    if (slot % 25 == 0)
+      player.emplace(run.settings, PhoneShare{run.settings.assignment()}, ring, table);
     for (const std::uint32_t segment : {0, 1}) {
       player->tune(segment, Patience::kWait);
       player->play(random.below(kPhones), random.below(kPhones));

@@ -31,7 +31,7 @@ class Bench {
   void start_receiver() {
     receiving_ = std::jthread([this] {
       RingReader ring(ring_memory_);
-      for (Receiver receiver(run_.settings, {run_.settings.deal()}, ring, table_);
+      for (Receiver receiver(run_.settings, {run_.settings.assignment()}, ring, table_);
            receiver.step();) {
       }
     });
@@ -226,11 +226,11 @@ TEST(Receiver, KeepsResultsForAHostThatHasYetToSealThem) {
 }
 
 TEST(PhoneShare, EveryPhoneHasOnePlace) {
-  const Deal deal{.phones = 103, .hosts = 4, .receivers_per_host = 30};
-  std::vector<int> places(deal.phones);
-  for (std::uint32_t host = 0; host < deal.hosts; ++host) {
-    for (std::uint32_t receiver = 0; receiver < deal.receivers_per_host; ++receiver) {
-      const PhoneShare share{deal, host, receiver};
+  const PhoneAssignment assignment{.phones = 103, .hosts = 4, .receivers_per_host = 30};
+  std::vector<int> places(assignment.phones);
+  for (std::uint32_t host = 0; host < assignment.hosts; ++host) {
+    for (std::uint32_t receiver = 0; receiver < assignment.receivers_per_host; ++receiver) {
+      const PhoneShare share{assignment, host, receiver};
       for (std::uint32_t place = 0; place < share.phones(); ++place) {
         ++places.at(share.phone_at(place));
       }

@@ -12,7 +12,7 @@ namespace {
 
 struct TrialReceiver {
   TrialReceiver(const RunSettings& settings, std::uint32_t host, ByteView ring_memory)
-      : share{settings.deal(), host % settings.hosts},
+      : share{settings.assignment(), host % settings.hosts},
         ring(ring_memory),
         results(ResultTable::bytes_for(settings)),
         table(results, settings),

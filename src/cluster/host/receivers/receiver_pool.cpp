@@ -42,10 +42,11 @@ ReceiverPool::ReceiverPool(const RunSettings& settings, std::uint32_t host,
           "layercast-tables", ResultTable::bytes_for(settings) * settings.receivers_per_host)),
       table_mapping_(table_memory_, Mapping::Access::kReadWrite) {
   forbid_new_writers(ring_memory_);
-  const Deal deal = settings.deal();
+  const PhoneAssignment assignment = settings.assignment();
   const std::size_t size = ResultTable::bytes_for(settings);
-  for (std::uint32_t i = 0; i < std::min(deal.receivers_per_host, deal.seats(host)); ++i) {
-    receivers_.emplace_back(settings, PhoneShare{deal, host, i},
+  for (std::uint32_t i = 0; i < std::min(assignment.receivers_per_host, assignment.seats(host));
+       ++i) {
+    receivers_.emplace_back(settings, PhoneShare{assignment, host, i},
                             table_mapping_.bytes().subspan(i * size, size));
   }
 }
@@ -107,7 +108,7 @@ std::string ReceiverPool::obstacle() const {
 
 void ReceiverPool::add_to(Batch& batch, const Turn& turn, Instant now) {
   memory_watch_.struck_lately();
-  batch.outcomes.resize(settings_.deal().seats(host_));
+  batch.outcomes.resize(settings_.assignment().seats(host_));
   for (ReceiverProcess& receiver : receivers_) receiver.add_to(batch, turn, now);
 }
 

@@ -30,7 +30,7 @@ Mapping map_own_table(const Invocation& invocation, const RunSettings& settings)
   const RunSettings settings = parse_run_settings(ring.settings());
   const Mapping table_memory = map_own_table(invocation, settings);
   ResultTable table(table_memory.bytes(), settings);
-  const PhoneShare share{settings.deal(), invocation.host, invocation.receiver};
+  const PhoneShare share{settings.assignment(), invocation.host, invocation.receiver};
   const LeanHeap heap(settings.scenario, share.phones());
   Receiver receiver(settings, share, ring, table);
 

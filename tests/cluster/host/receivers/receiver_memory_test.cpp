@@ -36,9 +36,9 @@ class ReceiverOfOnePhone : public testing::TestWithParam<Settings> {
   std::vector<Outcome> simulate(const EncodedSegment& encoded) const {
     Phones phones(scenario);
     phones.tune(encoded.air());
-    std::vector<Outcome> outcomes(settings.deal().seats(0));
+    std::vector<Outcome> outcomes(settings.assignment().seats(0));
     for (std::uint32_t seat = 0; seat < outcomes.size(); ++seat) {
-      outcomes[seat] = phones.play(settings.deal().phone_at(0, seat));
+      outcomes[seat] = phones.play(settings.assignment().phone_at(0, seat));
     }
     return outcomes;
   }
