@@ -181,6 +181,7 @@ interface RunReport {
   not_sent: number;
   absences: Record<string, number>;
   decode_ms: Quantiles | null;
+  latency_ms: Quantiles | null;
   feed_delay_ms: Quantiles | null;
   acknowledgement_ms: Quantiles | null;
   groups: GroupResult[];
