@@ -4,10 +4,12 @@ import re
 import shutil
 import subprocess
 import sys
+import threading
 from dataclasses import dataclass
 from pathlib import Path
 
 SOURCE = Path(__file__).parent / "peer" / "isal_peer.cpp"
+COMPILING = threading.Lock()
 
 
 @dataclass(frozen=True)
@@ -18,10 +20,11 @@ class Peer:
 
     def program(self, packet_bytes: int) -> Path:
         path = self.directory / f"peer-{re.sub(r'[^A-Za-z0-9]+', '-', self.name)}-{packet_bytes}"
-        if not path.exists():
-            compiler = ["g++", "-O3", "-march=native", "-std=c++17", "-o", str(path), str(SOURCE)]
-            flags = [f"-DPACKET_BYTES={packet_bytes}", *self.flags, "-lisal"]
-            subprocess.run(compiler + flags, check=True)
+        compiler = ["g++", "-O3", "-march=native", "-std=c++17", "-o", str(path), str(SOURCE)]
+        flags = [f"-DPACKET_BYTES={packet_bytes}", *self.flags, "-lisal"]
+        with COMPILING:
+            if not path.exists():
+                subprocess.run(compiler + flags, check=True)
         return path
 
     def microseconds(

@@ -3,9 +3,11 @@
 import json
 import os
 import subprocess
+import sys
 import tempfile
 from contextlib import contextmanager
 from pathlib import Path
+from queue import Queue
 from statistics import median
 from typing import Any, Iterator
 
@@ -37,14 +39,45 @@ def verdict_of(*command: object, kernel: str | None = None) -> Any:
     return verdict | {"microseconds": verdict["cpu_seconds"] * 1e6 / plays}
 
 
-@contextmanager
-def on_one_core() -> Iterator[None]:
-    allowed = os.sched_getaffinity(0)
-    os.sched_setaffinity(0, {max(allowed)})
-    try:
-        yield
-    finally:
-        os.sched_setaffinity(0, allowed)
+class Cores:
+    """Hands out every fourth core, so that timings disturb each other little."""
+
+    def __init__(self) -> None:
+        self.free: Queue[int] = Queue()
+        for core in sorted(os.sched_getaffinity(0), reverse=True)[::4]:
+            self.free.put(core)
+        self.count = self.free.qsize()
+
+    @contextmanager
+    def one(self) -> Iterator[None]:
+        """Holds this thread, and the programs that it starts, to a core of its own."""
+        allowed, core = os.sched_getaffinity(0), self.free.get()
+        os.sched_setaffinity(0, {core})
+        try:
+            yield
+        finally:
+            os.sched_setaffinity(0, allowed)
+            self.free.put(core)
+
+
+def build(source: Path, directory: Path, *targets: str) -> None:
+    jobs = ["--parallel", str(len(os.sched_getaffinity(0)))]
+    configure = ["cmake", "-S", str(source), "-B", str(directory)]
+    for command in (configure, ["cmake", "--build", str(directory), "--target", *targets, *jobs]):
+        subprocess.run(command, check=True, stdout=sys.stderr)
+
+
+def program_of(version: str, directory: Path) -> Path:
+    """The program at this path, or else that of this commit, built in `directory`."""
+    if Path(version).is_file():
+        return Path(version).resolve()
+    source = directory / f"commit-{version}"
+    if not source.exists():
+        archive = subprocess.check_output(["git", "-C", str(ROOT), "archive", version])
+        source.mkdir(parents=True)
+        subprocess.run(["tar", "-x", "-C", str(source)], input=archive, check=True)
+    build(source, source / "build", "layercast")
+    return source / "build" / "layercast"
 
 
 def spread(values: list[float]) -> str:

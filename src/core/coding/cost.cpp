@@ -27,6 +27,7 @@ constexpr Price kRecoveredPacket{0, 1.2};
 constexpr Price kLocalTerm{0, 0.29};
 constexpr double kGlobalSystem = 43;
 constexpr double kInvertedPacket = 75;
+constexpr Price kInverseElement{0, 0.37};  // The lines are those of the matrix's rows.
 constexpr Price kGlobalTerm{0.28, 0.176};
 constexpr Price kUnslicedExtra{0, 0.15};  // For each term of about the first kUnslicedRows.
 constexpr double kUnslicedRows = 12;
@@ -86,7 +87,7 @@ double dense_ns(double rows, double columns, Field field, double lines) {
   if (rows <= 0) return 0;
   const double unsliced = kUnslicedRows / std::max(rows, kUnslicedRows);
   const Price term = field == Field::kBinary ? kBinaryTerm : kGlobalTerm;
-  return kGlobalSystem + rows * kInvertedPacket +
+  return kGlobalSystem + rows * (kInvertedPacket + rows * kInverseElement.at(rows / kCacheLine)) +
          std::max(rows, kFewestRows) * columns *
              (term.at(lines) + unsliced * kUnslicedExtra.at(lines));
 }
