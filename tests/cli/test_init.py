@@ -1,7 +1,6 @@
 """`init`, as a user types it."""
 
 import contextlib
-import os
 import socket
 import ssl
 from concurrent.futures import ThreadPoolExecutor
@@ -9,6 +8,7 @@ from pathlib import Path
 
 import pytest
 
+from local_cluster import init_on_loopback
 from program import Program, write_scenario
 
 SERVERS = ("--stores", "a,b,c", "--towers", "a,b", "--collectors", "a,b,c")
@@ -44,15 +44,6 @@ def test_bad_input_is_named_and_writes_nothing(
     assert not (tmp_path / "cluster").exists()
 
 
-def init_here(layercast: Program, cluster: Path) -> str:
-    """An address of its own in the loopback network keeps this test's ports free."""
-    here = f"127.79.{os.getpid() // 256 % 256}.{os.getpid() % 250 + 1}"
-    counts = {"store": 3, "tower": 2, "collector": 3, "host": 1}
-    places = [word for role, n in counts.items() for word in (f"--{role}s", ",".join(n * [here]))]
-    layercast("init", cluster, *places)
-    return here
-
-
 def serve_as(cluster: Path, name: str) -> ssl.SSLContext:
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
     keys = cluster / "keys" / name
@@ -61,7 +52,7 @@ def serve_as(cluster: Path, name: str) -> ssl.SSLContext:
 
 
 def test_a_strict_client_accepts_the_certificates(layercast: Program, tmp_path: Path) -> None:
-    here = init_here(layercast, tmp_path / "cluster")
+    here = init_on_loopback(layercast, tmp_path / "cluster")
     strict = ssl.create_default_context(cafile=tmp_path / "cluster/authority.pem")
     strict.verify_flags |= ssl.VERIFY_X509_STRICT
     near, far = socket.socketpair()
@@ -76,7 +67,7 @@ def test_a_node_of_another_version_is_named(
     layercast: Program, tmp_path: Path, protocols: list[str]
 ) -> None:
     cluster = tmp_path / "cluster"
-    here = init_here(layercast, cluster)
+    here = init_on_loopback(layercast, cluster)
     other = serve_as(cluster, "store-1")
     other.set_alpn_protocols(protocols)
     words = ("run", write_scenario(tmp_path), "--cluster", cluster, "--out", tmp_path / "run")

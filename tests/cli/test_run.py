@@ -3,6 +3,7 @@
 import contextlib
 import json
 import os
+import random
 import re
 import resource
 import shutil
@@ -17,6 +18,7 @@ from typing import Any, NamedTuple
 
 import pytest
 
+from local_cluster import init_on_loopback, running_nodes, slow_ports
 from program import Program, write_scenario
 
 PATIENCE_S = 120
@@ -216,7 +218,7 @@ def test_a_disk_that_is_too_small_or_fills_on_air_is_named(
 def test_a_run_ends_before_its_last_deadline_if_all_is_in(
     layercast: Program, stand: Path, tmp_path: Path
 ) -> None:
-    distant = ("--set", "deadline_ms=600000", "--segments", 1)
+    distant = ("--set", "deadline_ms=600000", "--set", "spread_ms=0", "--segments", 1)
     with started(layercast, "run", stand, "--out", tmp_path / "run", *distant) as run:
         assert run.wait(PATIENCE_S) == 0
 
@@ -341,12 +343,8 @@ def test_reports_that_went_with_a_disk_are_given_up_and_can_be_written_off(
 def test_a_cluster_serves_one_run_after_another(
     layercast: Program, stand: Path, tmp_path: Path
 ) -> None:
-    # An address of its own in the loopback network keeps this test's ports free.
-    here = f"127.77.{os.getpid() // 256 % 256}.{os.getpid() % 250 + 1}"
     cluster = tmp_path / "cluster"
-    counts = {"store": 3, "tower": 2, "collector": 3, "host": 2}
-    places = [word for role, n in counts.items() for word in (f"--{role}s", ",".join(n * [here]))]
-    layercast("init", cluster, *places)
+    init_on_loopback(layercast, cluster)
 
     def rehearse(out: str, *options: object, status: int = 0) -> CompletedProcess[str]:
         words = ("--cluster", cluster, "--out", tmp_path / out, "--receivers-per-host", 2)
@@ -354,11 +352,7 @@ def test_a_cluster_serves_one_run_after_another(
 
     assert "out of reach" in rehearse("early", "--wait", 1, status=4).stderr
 
-    with contextlib.ExitStack() as supervisors:
-        for name in (f"{role}-{i + 1}" for role, n in counts.items() for i in range(n)):
-            supervisors.enter_context(
-                started(layercast, "node", cluster, name, "--data", tmp_path / name)
-            )
+    with running_nodes(layercast, cluster):
         rehearse("first")
         assert layercast.export(tmp_path / "first") == simulated(layercast, stand)
 
@@ -369,3 +363,25 @@ def test_a_cluster_serves_one_run_after_another(
         assert layercast.export(tmp_path / "second") == simulated(layercast, stand, "--seed", 9)
 
     layercast("node", cluster, "host-9", "--data", tmp_path / "none", status=2)
+
+
+def test_large_settings_are_published_over_a_slow_link(
+    layercast: Program, stand: Path, tmp_path: Path
+) -> None:
+    # The settings hold this trace, which no compression brings under 190 kB: 4 s of the link.
+    flags = random.Random(1).choices("01", k=1_500_000)
+    (tmp_path / "noise.txt").write_text("\n".join(flags))
+    stand.write_text(
+        SMALL_STAND
+        + '[[event]]\nat_s = 0\nfor_s = 0.01\ngroup = "back"\n'
+        + 'trace = { file = "noise.txt", format = "1-is-lost", interval_ms = 1 }\n'
+    )
+    cluster, afar = tmp_path / "cluster", tmp_path / "afar"
+    here = init_on_loopback(layercast, cluster)
+    shutil.copytree(cluster, afar)
+    layout = (afar / "cluster.toml").read_text()
+    (afar / "cluster.toml").write_text(re.sub(r"port = 74(00|05|10)", r"port = 75\1", layout))
+
+    with running_nodes(layercast, cluster), slow_ports(here, range(7400, 7415), 100, 64_000):
+        words = ("--cluster", afar, "--out", tmp_path / "run", "--receivers-per-host", 2)
+        assert layercast.json("run", stand, *words, "--segments", 1)["verdict"] == "kept"

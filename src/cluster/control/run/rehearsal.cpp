@@ -149,7 +149,9 @@ class Rehearsal {
       options_.progress("Nodes ready", state.ready, all);
       return state.enough;
     };
-    if (!await(enough, limit)) throw MachineFailure("the cluster is not ready: " + nodes().missing);
+    if (!await(enough, limit))
+      throw MachineFailure("the cluster is not ready: " + nodes().missing +
+                           "; --wait gives it longer");
     if (!await([this] { return all_ready(); }, BootClock::now() + kWaitForSpares)) {
       options_.announce("Starting although " + nodes().missing + ".");
     }

@@ -34,7 +34,6 @@ constexpr double kSegmentsHeldByHost = 16;
 constexpr double kReceiverBytes = 0.6e6;
 constexpr double kStoreDiskBytes = 130e6;  // etcd reserves two files for its log.
 
-constexpr double kMostStoredBytes = 2e9;
 // etcd keeps 5,500 entries of its log in memory, and Go a quarter more as garbage.
 constexpr double kPlansHeldByStore = 7000;
 
@@ -142,16 +141,16 @@ void check_disk(const Scenario& scenario, const Path& out) {
                   out.string(), free / 1e6, needed / 1e6));
 }
 
-void check_store(const Planner& planner) {
+void check_store(const Planner& planner, double most_bytes) {
   const Scenario& scenario = planner.scenario();
   const auto segments = static_cast<double>(scenario.segments);
-  if (segments * scenario.budget < kMostStoredBytes / 2) return;  // Even without compression.
+  if (segments * scenario.budget < most_bytes / 2) return;  // Even without compression.
   const double bytes = segments * largest_stored_plan(planner);
-  if (bytes <= kMostStoredBytes) return;
+  if (bytes <= most_bytes) return;
   throw BadInput(fmt::format(
       "the plans of this run would take {:.1f} GB in the store, whose limit is {:.0f} GB. Use at "
       "most {:.0f} segments",
-      bytes / 1e9, kMostStoredBytes / 1e9, std::floor(segments * kMostStoredBytes / bytes)));
+      bytes / 1e9, most_bytes / 1e9, std::floor(segments * most_bytes / bytes)));
 }
 
 void check_pace(const Scenario& scenario) {

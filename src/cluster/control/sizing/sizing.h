@@ -12,6 +12,7 @@ namespace layercast::inline control {
 
 inline constexpr std::uint32_t kClusterReceiversPerHost = 40;
 inline constexpr std::uint32_t kMaxReceiversPerHost = 100'000;
+inline constexpr double kMostStoredBytes = 2e9;
 
 struct ProcessChoice {
   std::optional<std::uint32_t> hosts;
@@ -38,7 +39,7 @@ Sizing size_for(const Machine& machine, const Scenario& scenario, const Costs& c
 void check_disk(const Scenario& scenario, const Path& out);
 
 // Throws BadInput if the run's plans would be more than the store is meant to hold.
-void check_store(const Planner& planner);
+void check_store(const Planner& planner, double most_bytes = kMostStoredBytes);
 
 // Throws MachineFailure if segments would go on air faster than any store can commit their plans.
 void check_pace(const Scenario& scenario);

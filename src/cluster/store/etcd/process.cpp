@@ -36,7 +36,7 @@ const std::string& version_of(const Path& program, const Path& scratch) {
            .log = scratch,
            .environment = std::vector<std::string>{}})
         .wait();
-    const std::string text = read_file(scratch);
+    std::string text = read_file(scratch);
     remove(scratch);
     return text;
   }();

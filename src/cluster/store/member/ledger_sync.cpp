@@ -42,22 +42,25 @@ bool LedgerSync::compare() {
 }
 
 bool LedgerUpload::upload() {
-  Transaction lookup;
+  const std::size_t limit = page_size_.records();
+  const Records ours = ledger_.read(rest_, limit);
+  if (ours.empty()) return true;
+  page_size_.learn(ours);
+  KeyRange done{ours.begin()->first, key_after(ours.rbegin()->first)};
+  const Records theirs = etcd_.transact({.reads = {done}, .read_limit = limit}).records;
+  if (theirs.size() == limit) done.end = key_after(theirs.rbegin()->first);
+
   Transaction batch{.absent = {only(kOpenKey)}};
-  for (std::size_t bytes = 0;
-       bytes < PageSize::kBytes && batch.puts.size() < PageSize::kMostRecords;) {
-    const Records next = ledger_.read(
-        {batch.puts.empty() ? rest_.begin : key_after(batch.puts.rbegin()->first), rest_.end}, 1);
-    if (next.empty()) break;
-    const auto& [key, value] = *batch.puts.insert(*next.begin()).first;
-    lookup.reads.push_back(only(key));
+  std::size_t bytes = 0;
+  for (const auto& [key, value] : ours) {
+    if (bytes >= PageSize::kBytes) done.end = std::min(done.end, key);  // etcd takes 1.5 MiB.
+    if (key >= done.end) break;
+    if (theirs.contains(key)) continue;
+    batch.puts[key] = value;
     bytes += value.size();
   }
-  if (batch.puts.empty()) return true;
-  const std::string last = batch.puts.rbegin()->first;
-  for (const auto& [key, value] : etcd_.transact(lookup).records) batch.puts.erase(key);
   if (!batch.puts.empty()) etcd_.transact(batch);
-  rest_.begin = key_after(last);
+  rest_.begin = done.end;
   return false;
 }
 

@@ -43,6 +43,7 @@ class LedgerUpload {
   EtcdGateway& etcd_;
   Ledger& ledger_;
   KeyRange rest_ = client_keys();
+  PageSize page_size_;
 };
 
 }  // namespace layercast::inline store

@@ -127,6 +127,18 @@ TEST(Sizing, MeasuresACrowdThatKeepsEveryCoreBusy) {
   EXPECT_GT(measure_costs({2.5, kPlentyOfMemory}, Planner(scenario), 8).phone.cpu, 0s);
 }
 
+TEST(Sizing, RefusesOnlyRunsWhosePlansWouldOverfillTheStore) {
+  const auto check = [](const std::string& segments) {
+    const Scenario scenario =
+        load_scenario({.file = LAYERCAST_EXAMPLES "/kestrel-arena.toml",
+                       .settings = {"video.layer_packets=[2,2,2,2]", "budget=2000", segments}})
+            .scenario;
+    check_store(Planner(scenario), 1e6);
+  };
+  EXPECT_NO_THROW(check("segments=600"));  // 1.2 MB before compression.
+  EXPECT_THROW(check("segments=100000"), BadInput);
+}
+
 TEST(Sizing, RefusesOnlySegmentsThatOutrunTheStore) {
   EXPECT_THROW(check_pace({.segments = 3000, .segment_ms = 1}), MachineFailure);
   EXPECT_NO_THROW(check_pace({.segments = 3000, .segment_ms = 2}));
