@@ -133,7 +133,7 @@ void GroupDecoder::recover_covered(const Damage& group) {
     // The other rows are inputs but no part of that sum. Adding them once more cancels them.
     context_.kernel.multiply_with_parity(
         product, {outputs.back(), std::span(rows).subspan(1, group.covered - 1)});
-    context_.work.multiply_adds += group.covered * group.size;
+    context_.work.multiply_adds += outputs.size() * group.size;
   } else {
     context_.multiply(product);
   }
