@@ -21,8 +21,9 @@ struct Price {
 // Fitted by least squares to measured layers, with the GFNI kernel on a 3.7 GHz core.
 constexpr double kLayer = 79;
 constexpr Price kSourcePacket{0.36, 0.93};  // Found and hashed.
-constexpr double kLostPacket = 29;
-constexpr double kDamagedGroup = 36;
+constexpr double kLostPacket = 20;
+constexpr double kCopiedPacket = 7;
+constexpr double kDamagedGroup = 30;
 constexpr Price kRecoveredPacket{0, 1.2};
 constexpr Price kLocalTerm{0, 0.29};
 constexpr double kGlobalSystem = 43;
@@ -97,7 +98,8 @@ double dense_ns(double rows, double columns, Field field, double lines) {
 DecodeCost group_cost(std::uint32_t size, std::uint32_t lost, std::uint32_t shortfall,
                       std::uint32_t packet_bytes) {
   const double covered = lost - shortfall;
-  if (size == 1 || covered == 0) return {0, lost * kLostPacket};
+  if (size == 1) return {0, lost * kCopiedPacket};
+  if (covered == 0) return {0, lost * kLostPacket};
   const double lines = lines_of(packet_bytes);
   const double terms = size * std::max(covered - kParityShare, kFewestRows) + covered * shortfall;
   return {covered * (size + shortfall), kDamagedGroup + lost * kLostPacket +

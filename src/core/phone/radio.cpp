@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <bit>
-#include <utility>
 
 namespace layercast::inline phone {
 namespace {
@@ -145,18 +144,35 @@ std::span<const std::uint32_t> Radio::collect_sources(const LayerIndex& layer) {
     count += !slots.hears(slot);
   }
   last_taken_ = layer.last_source_slot;
-  if (!layer.has_copies) {
-    for (const std::uint32_t packet : lost.first(count)) sources_[packet] = nullptr;
-    return lost.first(count);
+  for (const std::uint32_t packet : lost.first(count)) sources_[packet] = nullptr;
+  return layer.has_copies ? collect_copies(layer, lost.first(count)) : lost.first(count);
+}
+
+// Tries the second copy of each lost packet, then the third of those still lost, and so on.
+std::span<const std::uint32_t> Radio::collect_copies(const LayerIndex& layer,
+                                                     std::span<std::uint32_t> lost) {
+  const auto tried = room_in(tried_slots_, lost.size());
+  std::ranges::transform(lost, tried.begin(),
+                         [&](std::uint32_t packet) { return layer.sources[packet]; });
+  const HeardSlots slots(air_, index_, heard_, layer);
+  std::uint32_t last = last_taken_;
+  for (bool copies_left = true; copies_left;) {
+    copies_left = false;
+    std::size_t count = 0;
+    for (std::size_t i = 0; i < lost.size(); ++i) {
+      const std::uint32_t slot = index_.next_copy(tried[i]);
+      const bool is_heard = slots.hears(slot);
+      copies_left |= slot != index_.no_slot();
+      sources_[lost[i]] = slots.payload(slot);
+      last = std::max(last, slot * is_heard);
+      lost[count] = lost[i];
+      tried[count] = slot;
+      count += !is_heard;
+    }
+    lost = lost.first(count);
   }
-  for (const std::uint32_t packet : lost.first(std::exchange(count, 0))) {
-    const std::uint32_t slot = slots.best_copy(layer.sources[packet]);
-    sources_[packet] = slots.payload(slot);
-    lost[count] = packet;
-    count += !slots.hears(slot);
-    if (slots.hears(slot)) last_taken_ = std::max(last_taken_, slot);
-  }
-  return lost.first(count);
+  last_taken_ = last;
+  return lost;
 }
 
 std::span<const LocalRow> Radio::collect_locals(const LayerIndex& layer,

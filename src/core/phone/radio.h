@@ -49,6 +49,8 @@ class Radio {
 
  private:
   std::span<const std::uint32_t> collect_sources(const LayerIndex& layer);
+  std::span<const std::uint32_t> collect_copies(const LayerIndex& layer,
+                                                std::span<std::uint32_t> lost);
   std::span<const LocalRow> collect_locals(const LayerIndex& layer,
                                            std::span<const std::uint32_t> lost);
   std::span<const std::uint32_t> collect_globals(const LayerIndex& layer, std::size_t enough);
@@ -63,6 +65,7 @@ class Radio {
   std::uint32_t last_taken_ = 0;
   std::vector<PacketIn> sources_;
   std::vector<std::uint32_t> lost_;
+  std::vector<std::uint32_t> tried_slots_;  // For each packet that is lost so far.
   std::vector<LocalRow> locals_;
   std::vector<PacketIn> repairs_;
   std::vector<std::uint32_t> repair_rows_;

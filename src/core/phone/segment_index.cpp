@@ -106,14 +106,19 @@ void SegmentIndex::index_layer(std::uint32_t description, const SegmentAir& air)
   while (slots_by_mode_.size() <= shared.mode) slots_by_mode_.emplace_back(indexed_.size());
 
   repairs_.clear();
+  const Grouping grouping = index.grouping();
   for (const Entry& entry : entries_) {
     if (entry.description != description) continue;
     insert(indexed_, entry.slot);
     insert(index.slots, entry.slot);
     index.last_slot = std::max(index.last_slot, entry.slot);
     insert(slots_by_mode_[shared.mode], entry.slot);
-    if (entry.role.kind == PacketKind::kSource) {
-      next_copy_[entry.slot] = std::exchange(index.sources[entry.role.index], entry.slot);
+    const PacketRole& role = entry.role;
+    // The local rows of a lone packet are copies of it.
+    const bool is_copy = role.kind == PacketKind::kLocal && grouping.size(role.group) == 1;
+    if (role.kind == PacketKind::kSource || is_copy) {
+      const std::uint32_t packet = is_copy ? grouping.first(role.group) : role.index;
+      next_copy_[entry.slot] = std::exchange(index.sources[packet], entry.slot);
       index.has_copies |= next_copy_[entry.slot] != no_slot_;
     } else {
       repairs_.push_back(entry);
