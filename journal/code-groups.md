@@ -1,0 +1,114 @@
+# Cheap rows at the smallest budget
+
+This follows [codes](codes.md), whose copies and sparse rows it replaces in the planner's search.
+Unless said otherwise, times are from one core of an AMD EPYC (Zen 4, 3.7 GHz, 1 MB of L2, GFNI) in a
+virtual machine that was busy with other work. Each is the sum, over batches of phones, of the least
+of seven plays, which repeated within 2%. AVX2 is the same core with `LAYERCAST_KERNEL=avx2`.
+
+## The problem
+
+Copies and sparse rows are cheap only where there are slots to spare. Users size a cell first, and at
+that size `0131134` fell back on dense rows. Microseconds of `simulate` for a phone and segment of
+Kestrel Arena, one run each with 8,000 phones:
+
+| Slots | 2,500 | 1,417 | 1,410, the smallest |
+|---|---|---|---|
+| GFNI | 13.2 | 44.8 | 51.6 |
+| AVX2 | 16.9 | 109 | 161 |
+
+## Two codes
+
+Both were built with real bytes, the real channel and the same hash, and ran on the same even
+schedule, spread over 750 ms. Kestrel Arena had 191, 264, 248 and 347 packets, and the tight cell 88,
+155, 187 and 300.
+
+- **Groups and global rows** ([docs/coding.md](../docs/coding.md)). g:G by layer was 6:70, 10:72,
+  9:35 and 9:17 for Kestrel, and 3:27, 5:32, 5:21 and 5:16 for the tight cell.
+- **Graded XOR** (`code-groups-graded-xor.patch`). With q the share of repair packets, row weights
+  rise geometrically from 2.5/q to 8/q, and 8N/K rows are dense. The decoder peels the lightest row
+  first, inactivates when stuck, and takes dense rows last.
+
+| Crowd | Code | GFNI, µs | AVX2, µs | Packet terms | Bitrate against dense |
+|---|---|---|---|---|---|
+| Kestrel Arena | Dense | 53.3 | | 9,846 | |
+| | **Groups** | 16.4 | 32.0 | 1,265 | -0.05% |
+| | Graded XOR | 19.4 | 22.3 | 604 XOR, 112 multiplied | -0.17% |
+| Tight cell | Dense | 42.9 | | 6,986 | |
+| | **Groups** | 19.2 | 46.5 | 2,057 | -0.44% |
+| | Graded XOR | 18.9 | 23.4 | 737 XOR, 237 multiplied | -0.43% |
+| Kestrel, four times the bitrate | **Groups** | 79.5 | 182 | 7,020 | |
+| | Graded XOR | 94.7 | 115 | 2,334 XOR, 636 multiplied | |
+| Kestrel, 2,500 slots | **Groups** of one | 9.5 | 13.3 | 162 | |
+| | Graded XOR | 22.4 | 25.2 | | |
+
+The dense times and both counts of terms are from single plays. Lighter XOR rows (2/q to 6/q) took
+17.7 and 17.1 µs, but lost a further 0.25% and 0.74% of the bitrate. Heavier ones (3/q to 10/q) took
+21.5 and 21.2. With half as many dense rows the tight cell gained 1 µs and lost 0.3%.
+
+UNTUNED
+
+XOR does half the terms and is no faster with GFNI. Each of its terms reads a packet from L2, at
+9.7 ns, where a group's rows share their reads and a term costs 4.3 ns. Peeling is serial work besides.
+
+We ship the groups. With GFNI they are as fast or faster, they become plain copies where slots abound,
+and the planner can certify them from counts under any channel. Graded XOR has no such rule, so each
+of the planner's paths would need a decode. The price is paid without GFNI, where the rival is 1.4 to
+2 times as fast at the smallest budget. Its decoder also had far less tuning than the winner's.
+
+## Cauchy rows within a group
+
+Random local rows would be singular for one group in 255 that has no row to spare, and a phone has 30
+groups. Cauchy rows never are, so the counting rule has no error term for them. They also invert in
+closed form, with no elimination, and scaling makes the first row a plain XOR. The price is a limit
+of 256 packets to a group.
+
+## The order of dealing
+
+Dealing in strict turn can fall in step with periodic loss. Starting each pass at a random group
+(`code-groups-rotated-dealing.patch`) cannot, but a fade then takes less evenly from the groups. Over
+120,000 outcomes that cost 0.11% of Kestrel's bitrate and 0.14% of the tight cell's, about half of all
+that cheap decoding may cost. So the turn is strict, and the planner judges a periodic trace on the
+slots that are really sent. A periodic loss that the planner was not told of can still meet the period.
+
+## Making it fast
+
+| Step | Kestrel | Tight cell | Four times | 2,500 slots |
+|---|---|---|---|---|
+| First correct version | 20.1 | 22.7 | 97.7 | 12.3 |
+| The last lost packet by XOR, tiles of up to 8 rows, factors in vectors of logarithms | 18.6 | 21.0 | 89.0 | 12.7 |
+| Eight phones in a batch, with GFNI too | 18.5 | 20.9 | 85.6 | 12.6 |
+| Less work to collect packets, and one buffer of factors | 17.7 | 20.6 | 84.4 | 11.4 |
+| 32 in a batch that share one buffer, with no turns | 17.2 | 20.1 | 85.1 | 10.9 |
+| Factors in GFNI's own field, and turns only for large layers | 16.5 | 19.3 | 80.0 | 10.8 |
+| A lone packet's rows indexed as its copies | 16.4 | 19.2 | 79.4 | 9.5 |
+
+What did not pay:
+
+- Hashing without the prefetch, with half the distance, or in turns of 16 kB changed nothing or lost up to 7%.
+- We guessed that the hash waited for L2 or for unaligned loads. It takes 13.1 ns a packet from L2,
+  12.8 from L1, and 12.9 with aligned packets of 1,024 bytes. So neither a padded layout nor hashing
+  each group as it is recovered has anything to gain. Huge pages changed nothing either.
+- The AVX2 tile spills one register. Ending that gained nothing.
+
+## The limits
+
+Bare loops of instructions on the same core, in nanoseconds for a packet of 1,000 bytes:
+
+| Work | Bare loop | Our kernel | Limited by |
+|---|---|---|---|
+| XXH3, without its scrambling | 10.6 | 13.1 | Five instructions a line, on four 256-bit pipes |
+| A multiply-add with GFNI | 4.3 | 4.3 to 5 | One 512-bit multiply a cycle |
+| A multiply-add with AVX2 | 10.7, and 2.4 to split nibbles | 13.5 to 15 | Shuffles and XORs on four pipes |
+| Reading from L2 | 9.0 | 9.7 | 32 bytes a cycle. It bounds a group that lost one or two |
+
+Fusing the hash into the products could fill the quarter of the pipes that GFNI leaves idle. By
+counting we put that at a tenth of the whole, for a second copy of every tile, and did not build it.
+An AES-based hash would save about as much, and we would not trade XXH3 for one of our own making.
+
+## The cost model
+
+We fitted `cost.h` by least squares on relative error to 153 random layers: 200 to 1,400 bytes, 40 to
+600 packets, 1% to 45% loss, and groups from one packet to the whole layer. Nine in ten came out
+between 0.88 and 1.10 of the measurement. The fit dropped the cubic term for inverting, and a layer of
+2,000 packets then showed it missing by up to seven times, so that price comes from that layer. The
+prices of a lost packet and a damaged group were lowered by estimate after the last step above.
