@@ -100,7 +100,7 @@ class RunCommand : public Command {
 
   ExitStatus run_on_cluster(const Scenario& scenario) {
     const ClusterDirectory cluster = ClusterDirectory::open(*cluster_);
-    allow_links_to(cluster.layout().nodes.size());
+    allow_links_to(2 * cluster.layout().nodes.size());  // For their status, and for the time.
     cluster.keys_of(kOperator);  // Their absence is told before anything is written.
     const Planner planner(scenario);
     if (refuse_small_budget(planner, json_)) return ExitStatus::kBudgetTooSmall;

@@ -220,6 +220,10 @@ SCHEDULES = {
         options=NO_SLACK,
         conditions=DISTANT,
     ),
+    # With the time from its relay alone, a host would be in doubt by more than the deadline.
+    "far_from_the_towers": Schedule(
+        5, [], must_not_see=CHANGES, options=NO_SLACK, conditions=Conditions(delay_ms=55)
+    ),
     "kestrel_arena": Schedule(
         10,
         on("tower-1", Kind.KILL, 1.4, 20) + on("host-1", Kind.KILL, 3.6, 5.1),
@@ -271,7 +275,7 @@ SCHEDULES = {
         [
             fault
             for turn in range(8)
-            for fault in on(TOWERS, Kind.DEAF, 1.2 + 4 * turn, 3.8 + 4.04 * turn, "host")
+            for fault in on(TOWERS, Kind.DEAF, 1.2 + 4 * turn, 3.8 + 4.07 * turn, "host")
         ],
         must_see=["outcomes changed: feed"],
         verdict="broken",

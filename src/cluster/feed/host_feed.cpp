@@ -8,6 +8,7 @@
 #include "cluster/feed/feed_server.h"
 #include "cluster/feed/protocol/feed_link.h"
 #include "cluster/feed/protocol/known_run.h"
+#include "cluster/feed/time_links.h"
 #include "cluster/feed/uplink/awake_clock.h"
 #include "cluster/feed/uplink/uplink.h"
 #include "core/base/error.h"
@@ -44,6 +45,7 @@ class HostFeed::Relay {
         run_(context.metrics,
              {.run_began = [this] { begin_run(); }, .time_learnt = [this] { note_time_learnt(); }}),
         server_(context, run_),
+        time_links_(context, run_),
         awake_(BootClock::now()),
         uplink_(context.self.index, context.layout.with_role(RoleKind::kHost).size(), awake()) {
     beat();
@@ -73,6 +75,7 @@ class HostFeed::Relay {
     uplink_.review(awake());
     relink();
     for (auto& [id, parent] : parents_) parent.tend(now);
+    time_links_.tend(now);
     steer();
     server_.beat(now);
     beat_after(kBeat);
@@ -175,6 +178,7 @@ class HostFeed::Relay {
   RelayCounters counters_;
   KnownRun run_;
   FeedServer server_;
+  TimeLinks time_links_;
   AwakeClock awake_;
   Uplink uplink_;
   std::map<NodeId, FeedLink> parents_;

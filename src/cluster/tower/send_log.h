@@ -1,6 +1,6 @@
 // Which slots a tower can vouch for. It may go on sending into a dead network, so a slot counts
-// only if the tower heard a store member or a collector shortly before and after it. A tower that
-// is cut off thus excuses nobody. It touches no socket or clock.
+// only if it left in good time, and the tower heard a store member or a collector shortly before
+// and after it. A tower that is cut off thus excuses nobody. It touches no socket or clock.
 #pragma once
 
 #include <cstdint>

@@ -60,7 +60,7 @@ class AirGateTest : public testing::Test {
 TEST_F(AirGateTest, EachSlotOfInterleavedBlocksAppearsAtItsAirTimeAndNoSooner) {
   for (const std::uint32_t segment : {2, 0, 1}) send(segment);
   const Timeline& timeline = schedule.timeline();
-  for (std::uint64_t run_slot = 0; run_slot < 4 * kBudget; ++run_slot) {
+  for (std::uint64_t run_slot = 0; run_slot < schedule.first_slot_of(4); ++run_slot) {
     const std::optional<BlockSlot> owner = timeline.owner(run_slot);
     if (!owner || owner->segment == 3) continue;
     gate.release(timeline.start_of_slot(run_slot) - 1ns);

@@ -112,7 +112,7 @@ class Towers : public testing::Test {
 
   void go_on_air() {
     run_start = BootClock::now() + kLead;
-    timekeeper.emplace(cluster.loop, operator_network, cluster.layout(), settings.id, run_start);
+    timekeeper.emplace(operator_network, cluster.layout(), settings.id).start_at(run_start);
   }
 
   // A plan that the towers would never propose.
@@ -342,9 +342,10 @@ TEST_F(Towers, TakeTheTimeOfTheirOwnRunAloneAndFromNoCollector) {
   start("tower-1");
   wait_until_ready();
   TestNode collector(cluster, "collector-1");
-  const Instant now = BootClock::now();
-  const Timekeeper wrong_role(cluster.loop, collector.network, cluster.layout(), settings.id, now);
-  const Timekeeper wrong_run(cluster.loop, operator_network, cluster.layout(), 1, now);
+  Timekeeper wrong_role(collector.network, cluster.layout(), settings.id);
+  Timekeeper wrong_run(operator_network, cluster.layout(), 1);
+  wrong_role.start_at(BootClock::now());
+  wrong_run.start_at(BootClock::now());
   ASSERT_TRUE(wait([&] { return count("feed_links_refused_total") >= 3; }));
   EXPECT_FALSE(host.feed.clock());
   EXPECT_EQ(count("tower_slots_aired_total"), 0);

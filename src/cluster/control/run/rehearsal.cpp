@@ -55,7 +55,7 @@ class Rehearsal {
 
   RunLog broadcast(Duration countdown, const Strike& strike, const Collection::AllWell& all_well) {
     start_ = BootClock::now() + countdown;
-    const Timekeeper timekeeper(loop_, network_, cluster_.layout(), run_.settings().id, *start_);
+    timekeeper_.start_at(*start_);
     Collection collection(loop_, network_, cluster_, run_);
     const std::vector<Subscription> faults = schedule_faults(strike);
 
@@ -199,6 +199,7 @@ class Rehearsal {
   const StopRequest stop_{loop_};
   const Subscription disk_checks_ = loop_.every(kDiskCheckPeriod, [this] { refuse_full_disk(); });
   Network network_;
+  Timekeeper timekeeper_{network_, cluster_.layout(), run_.settings().id};
   StatusMonitor monitor_;
   EventLog events_;
   std::optional<Instant> start_;

@@ -1,6 +1,6 @@
-#include "cluster/tower/time_links.h"
+#include "cluster/feed/time_links.h"
 
-namespace layercast::inline tower {
+namespace layercast::inline feed {
 
 TimeLinks::TimeLinks(const NodeContext& context, KnownRun& run)
     : context_(context),
@@ -8,7 +8,7 @@ TimeLinks::TimeLinks(const NodeContext& context, KnownRun& run)
       service_(context.network.serve(
           kTimeService, [this](std::unique_ptr<Link> link) { accept(std::move(link)); })) {
   for (const Node& tower : context.layout.with_role(RoleKind::kTower)) {
-    if (tower.index == context.self.index) continue;
+    if (context.self.role != RoleKind::kTower || tower.index == context.self.index) continue;
     dialled_.emplace_back(run, context.metrics, context.network.dial(tower, kTimeService, {}),
                           FeedLink::Peer::kParent);
   }
@@ -31,4 +31,4 @@ void TimeLinks::tend(Instant now) {
   for (FeedLink& link : accepted_) link.tend(now);
 }
 
-}  // namespace layercast::inline tower
+}  // namespace layercast::inline feed

@@ -7,9 +7,9 @@
 #include "cluster/feed/protocol/known_run.h"
 #include "cluster/node/role.h"
 
-namespace layercast::inline tower {
+namespace layercast::inline feed {
 
-// A tower's links to the other tower and from the operator, which carry settings and time.
+// The links that carry settings and time alone: from the operator, and between the towers.
 class TimeLinks {
  public:
   TimeLinks(const NodeContext& context, KnownRun& run);
@@ -27,4 +27,4 @@ class TimeLinks {
   Subscription service_;
 };
 
-}  // namespace layercast::inline tower
+}  // namespace layercast::inline feed
