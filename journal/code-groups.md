@@ -45,8 +45,6 @@ The dense times and both counts of terms are from single plays. Lighter XOR rows
 17.7 and 17.1 µs, but lost a further 0.25% and 0.74% of the bitrate. Heavier ones (3/q to 10/q) took
 21.5 and 21.2. With half as many dense rows the tight cell gained 1 µs and lost 0.3%.
 
-UNTUNED
-
 XOR does half the terms and is no faster with GFNI. Each of its terms reads a packet from L2, at
 9.7 ns, where a group's rows share their reads and a term costs 4.3 ns. Peeling is serial work besides.
 
