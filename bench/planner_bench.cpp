@@ -6,7 +6,7 @@
 
 #include <algorithm>
 
-#include "core/planner/assessment.h"
+#include "core/planner/report/assessment.h"
 #include "core/scenario/load.h"
 #include "core/scenario/source.h"
 #include "os/clock.h"
@@ -30,7 +30,7 @@ void time_planner(Scenario scenario, double variation) {
   fmt::print("{}\n  first plan            {:6.0f} ms\n", scenario.name,
              milliseconds_to_plan(first, 0));
   fmt::print("  first plan with hint  {:6.0f} ms\n",
-             milliseconds_to_plan(Planner(scenario, first.hint()), 0));
+             milliseconds_to_plan(Planner(first.scenario(), first.hint()), 0));
   fmt::print("  assessment            {:6.0f} ms\n",
              milliseconds_for([&] { assess(Planner(scenario)); }));
 

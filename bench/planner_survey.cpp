@@ -3,9 +3,9 @@
 
 #include <CLI/CLI.hpp>
 
-#include "core/planner/assessment.h"
-#include "core/planner/bisection.h"
 #include "core/planner/plain_search.h"
+#include "core/planner/report/assessment.h"
+#include "core/planner/search/bisection.h"
 #include "core/planner/untuned_scenario.h"
 #include "core/scenario/limits.h"
 #include "os/clock.h"
@@ -18,19 +18,19 @@ void survey(std::uint64_t seed, std::uint32_t most_packets) {
   Scenario scenario = untuned_scenario(seed, most_packets);
   scenario.budget = 1;
   const Duration start = process_cpu_time();
-  const std::optional<std::uint32_t> planned = assess(Planner(scenario)).min_budget;
+  const std::optional<std::uint32_t> planned = min_budget(scenario);
   const double seconds = to_seconds(process_cpu_time() - start);
   if (!planned) return;
   const std::uint32_t plain = *first_enough(*planned, 1, kMaxBudget, [&](std::uint32_t budget) {
     scenario.budget = budget;
-    return plainly_keep_promises(scenario).has_value();
+    return plainly_keep_promises(scenario);
   });
 
   scenario.budget = std::max(plain, *planned) * (101 + seed % 20) / 100 + 1;
-  const std::optional<Allocation> richest = plainly_raise_bitrate(scenario);
+  const std::optional<double> richest = plainly_raise_bitrate(scenario);
   fmt::print("{},{},{},{:.2f},{},{},{:.2f},{:.2f}\n", seed, scenario.video.layers(),
              scenario.groups.size(), seconds, *planned, plain, assess(Planner(scenario)).mean_kbps,
-             richest ? predict(scenario, scenario.video.sizes[0], *richest).mean_kbps : 0);
+             richest.value_or(0));
   std::fflush(stdout);
 }
 

@@ -10,8 +10,8 @@ class PlanCommand : public Command {
   void declare(Options& options) override {
     scenario_.declare(options);
     options.flag("--compare", compare_,
-                 "Add what one stream, equal overhead, simulcast and a plan for independent loss "
-                 "need and deliver");
+                 "Add what one stream, equal overhead, simulcast, a plan for independent loss and "
+                 "one with no spread need and deliver");
     options.flag("--json", json_, "Print one JSON object");
   }
 

@@ -1,6 +1,7 @@
 #include <fmt/core.h>
 
 #include "cli/plan_output.h"
+#include "core/scenario/source.h"
 #include "results/export/json.h"
 
 namespace layercast::inline cli {
@@ -8,7 +9,11 @@ namespace {
 
 using Json = nlohmann::ordered_json;
 
-Json layers_json(const Assessment& assessment) {
+Json mode_json(const Scenario& scenario, std::size_t mode) {
+  return scenario.modes.empty() ? Json() : Json(scenario.modes[mode].name);
+}
+
+Json layers_json(const Scenario& scenario, const Assessment& assessment) {
   Json layers = Json::array();
   for (const LayerAllocation& layer : assessment.allocation.layers) {
     layers.push_back({{"source_packets", layer.source_packets},
@@ -16,6 +21,10 @@ Json layers_json(const Assessment& assessment) {
                       {"field", layer.code.field},
                       {"copies", layer.code.copies},
                       {"density", layer.code.density},
+                      {"groups", layer.code.groups},
+                      {"globals", layer.code.globals},
+                      {"mode", mode_json(scenario, layer.mode)},
+                      {"packet_bytes", scenario.packet_bytes_in(layer.mode)},
                       {"mean_multiply_adds", assessment.mean_multiply_adds[layers.size()]}});
   }
   return layers;
@@ -33,9 +42,34 @@ Json groups_json(const Scenario& scenario, const std::vector<GroupPrediction>& p
                       {"mean_success", prediction.mean_success},
                       {"mean_success_is", name_of(prediction.mean_certainty)},
                       {"mean_kbps", prediction.mean_kbps},
-                      {"mean_kbps_is", name_of(prediction.kbps_certainty)}});
+                      {"mean_kbps_is", name_of(prediction.kbps_certainty)},
+                      {"risk", prediction.risk}});
   }
   return groups;
+}
+
+// The file and column of each trace that the group's channel replays.
+Json traces_json(const LossModel& loss) {
+  Json sources = Json::array();
+  const auto add = [&](const TraceReplay& replay) {
+    for (const auto& spot : replay.spots) sources.push_back(spot->source());
+  };
+  if (const auto* replay = std::get_if<TraceReplay>(&loss.process)) add(*replay);
+  for (const ModeLoss& mode : loss.modes) {
+    if (mode.trace) add(*mode.trace);
+  }
+  return sources;
+}
+
+// The layer of each slot from the segment's start, with 0 for one that is idle or another
+// segment's.
+std::vector<std::uint8_t> schedule_over_span(const Timeline& timeline,
+                                             const Allocation& allocation) {
+  std::vector<std::uint8_t> schedule(timeline.span_slots());
+  for (std::uint32_t slot = 0; slot < timeline.slots(); ++slot) {
+    schedule[timeline.offsets()[slot]] = allocation.schedule[slot];
+  }
+  return schedule;
 }
 
 Json alternatives_json(const Alternatives& alternatives) {
@@ -54,16 +88,34 @@ void print_plan_json(const PlanReport& report) {
   Json json{{"name", scenario.name},
             {"feasible", assessment.feasible},
             {"budget", scenario.budget},
+            {"spread_ms", scenario.spread().ms},
+            {"protect", scenario.protect == Protect::kGroup ? "group" : "worst-phone"},
+            {"air_share", scenario.timing().air_share()},
+            {"layer_kbps", scenario.layer_kbps()},
             {"min_budget", or_null(min_budget)},
-            {"min_budget_kbps", min_budget ? Json(report.air_kbps(*min_budget)) : Json()},
+            {"min_budget_kbps", min_budget ? Json(air_kbps(scenario, *min_budget)) : Json()},
             {"min_budget_at_promise", or_null(assessment.min_budget_at_promise)},
             {"limiting_group",
              assessment.limiting_group.empty() ? Json() : Json(assessment.limiting_group)},
             {"limiting_segment", assessment.limiting_segment},
             {"risk", assessment.risk},
             {"mean_kbps", assessment.mean_kbps},
-            {"layers", layers_json(assessment)},
+            {"layers", layers_json(scenario, assessment)},
             {"groups", groups_json(scenario, assessment.groups)}};
+  for (std::size_t index = 0; index < scenario.groups.size(); ++index) {
+    const Headroom& room = report.headrooms[index];
+    json["groups"][index].update(
+        {{"headroom", {{"loss", or_null(room.loss)}, {"burst_ms", or_null(room.burst_ms)}}},
+         {"traces", traces_json(scenario.groups[index].loss)}});
+  }
+  if (report.cheaper) {
+    json["cheaper_decoding"] = {{"budget", report.cheaper->budget},
+                                {"times_faster", report.cheaper->times_faster}};
+  }
+  if (const std::optional<SingleMode>& single = report.single_mode; !scenario.modes.empty()) {
+    json["best_single_mode"] = {{"mode", single ? mode_json(scenario, single->mode) : Json()},
+                                {"min_budget", single ? Json(single->min_budget) : Json()}};
+  }
   if (const std::optional<Prediction>& truth = assessment.with_bursts) {
     json["with_bursts"] = {{"risk", truth->risk},
                            {"mean_kbps", truth->mean_kbps},
@@ -75,8 +127,9 @@ void print_plan_json(const PlanReport& report) {
                                {"min_budget", or_null(row.min_budget)},
                                {"mean_kbps", row.mean_kbps},
                                {"worst_success", row.worst_success}});
+    if (row.name == "simulcast") json["simulcast_wins_at_overhead"] = or_null(row.wins_at_overhead);
   }
-  json["schedule"] = assessment.allocation.schedule;
+  json["schedule"] = schedule_over_span(scenario.timeline(), assessment.allocation);
   fmt::print("{}\n", json_text(json));
 }
 

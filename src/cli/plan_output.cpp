@@ -3,18 +3,17 @@
 #include <fmt/core.h>
 
 #include "cli/progress_line.h"
-#include "core/coding/air.h"
 
 namespace layercast::inline cli {
 
 PlanReport::PlanReport(const Planner& planner, bool with_comparison)
-    : scenario(planner.scenario()), assessment(assess(planner, progress_line())) {
+    : assessment(assess(planner, progress_line())),
+      scenario(planner.scenario()),
+      headrooms(headroom(scenario, assessment.allocation)),
+      cheaper(cheaper_decoding(planner, assessment)),
+      single_mode(best_single_mode(planner)) {
   if (budget_too_small()) alternatives = what_would_fit(planner, assessment);
   if (with_comparison) comparison = compare(planner, assessment, progress_line());
-}
-
-double PlanReport::air_kbps(std::uint32_t slots) const {
-  return 8.0 * slots * (scenario.packet_bytes + kHeaderBytes) / scenario.segment_ms;
 }
 
 void PlanReport::print(bool json) const {

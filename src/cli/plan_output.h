@@ -6,9 +6,11 @@
 #include <string>
 #include <vector>
 
-#include "core/planner/alternatives.h"
-#include "core/planner/assessment.h"
-#include "core/planner/comparison.h"
+#include "core/planner/report/advice.h"
+#include "core/planner/report/alternatives.h"
+#include "core/planner/report/assessment.h"
+#include "core/planner/report/comparison.h"
+#include "core/planner/report/headroom.h"
 
 namespace layercast::inline cli {
 
@@ -18,14 +20,16 @@ struct PlanReport {
 
   bool budget_too_small() const { return assessment.min_budget.value_or(~0U) > scenario.budget; }
   bool refused() const { return is_refused(scenario, assessment); }
-  // The bitrate of so many slots a segment, headers included.
-  double air_kbps(std::uint32_t slots) const;
 
   // On standard output. With `json`, a refusal is also put into words on standard error.
   void print(bool json) const;
 
-  const Scenario& scenario;
   Assessment assessment;
+  const Scenario& scenario;
+  // On the channels that the phones see.
+  std::vector<Headroom> headrooms;
+  std::optional<CheaperDecoding> cheaper;
+  std::optional<SingleMode> single_mode;
   // Only if the budget is too small.
   std::optional<Alternatives> alternatives;
   std::vector<Comparison> comparison;

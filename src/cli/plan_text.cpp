@@ -1,12 +1,14 @@
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 
+#include <algorithm>
 #include <cmath>
 
 #include "cli/plan_output.h"
 #include "cli/table.h"
-#include "core/planner/demand.h"
-#include "core/planner/risk.h"
+#include "core/planner/probability/chance.h"
+#include "core/planner/probability/run_risk.h"
+#include "core/planner/run/size_classes.h"
 #include "core/scenario/source.h"
 #include "results/verdict/words.h"
 
@@ -18,7 +20,7 @@ std::string rounded(double number) { return with_commas(std::llround(number)); }
 std::string slots_text(const PlanReport& report, std::optional<std::uint32_t> slots) {
   if (!slots) return "more than any budget";
   return fmt::format("{} ({} kbit/s with headers)", counted(*slots, "slot"),
-                     rounded(report.air_kbps(*slots)));
+                     rounded(air_kbps(report.scenario, *slots)));
 }
 
 std::string chance_text(double chance, Certainty certainty) {
@@ -26,12 +28,15 @@ std::string chance_text(double chance, Certainty certainty) {
 }
 
 std::string code_text(const LayerCode& code) {
-  const std::string source = code.copies == 0   ? "plain"
-                             : code.copies == 1 ? "systematic"
-                                                : fmt::format("source x{}", code.copies);
-  return fmt::format("{}, {}, GF({})", source,
+  if (code.groups > 1) return fmt::format("{} groups, {} global rows", code.groups, code.globals);
+  return fmt::format("{}, {}, GF({})", code.copies == 0 ? "plain" : "systematic",
                      code.density == 1 ? "dense" : fmt::format("density {}", code.density),
                      static_cast<int>(code.field));
+}
+
+std::string aim_text(const Scenario& scenario) {
+  if (scenario.protect == Protect::kWorstPhone) return exact_percent(scenario.plan_for);
+  return fmt::format("{} of each group's outcomes", exact_percent(scenario.promise));
 }
 
 std::string needs_text(const PlanReport& report) {
@@ -39,27 +44,35 @@ std::string needs_text(const PlanReport& report) {
   const Assessment& assessment = report.assessment;
   if (assessment.limiting_group.empty()) return "No group is promised anything.\n";
   const bool sizes_vary = different_segments(scenario) > 1;
-  return fmt::format("Smallest budget: {} for {}, set by {}{}.\nWithout the margin: {} for {}.\n",
-                     slots_text(report, assessment.min_budget), exact_percent(scenario.plan_for),
-                     assessment.limiting_group,
-                     sizes_vary ? fmt::format(" in segment {}", assessment.limiting_segment) : "",
-                     slots_text(report, assessment.min_budget_at_promise),
-                     exact_percent(scenario.promise));
+  return fmt::format(
+      "Smallest budget: {} for {}, set by {}{}.\nWithout the margin: {} for {}.\n",
+      slots_text(report, assessment.min_budget), aim_text(scenario), assessment.limiting_group,
+      sizes_vary ? fmt::format(" in segment {}", assessment.limiting_segment) : "",
+      slots_text(report, assessment.min_budget_at_promise), exact_percent(scenario.promise));
 }
 
 // Why no budget is enough.
 std::string obstacle_text(const PlanReport& report) {
   const Scenario& scenario = report.scenario;
-  const Demand demand(scenario, layer_sizes(scenario, report.assessment.limiting_segment),
-                      scenario.plan_for);
-  for (const Promise& promise : demand.promises) {
-    if (promise.allowed > 0) continue;
+  const Assessment& assessment = report.assessment;
+  for (const Group& group : scenario.groups) {
+    const auto wanted = std::span(assessment.allocation.layers).first(group.target_layer);
+    const double spoiled = any_of(group.loss.corrupt, source_packets_in(wanted));
+    if (spoiled < 1 - scenario.plan_for || spoiled == 0) continue;
     return fmt::format("Corrupted packets alone spoil {} of the segments of {}.\n",
-                       percent(promise.spoiled), scenario.groups[promise.group].name);
+                       percent(spoiled), group.name);
   }
-  return fmt::format(
-      "Even {} are too few. Where one fade can outlast a segment, only longer segments help.\n",
-      counted(demand.largest_budget, "slot"));
+  for (std::size_t index = 0; index < scenario.groups.size(); ++index) {
+    if (!assessment.groups[index].trace_limits_risk ||
+        scenario.groups[index].name != assessment.limiting_group)
+      continue;
+    return fmt::format(
+        "The trace of {} is too short, or its outages too long, to show such a promise kept.\n",
+        assessment.limiting_group);
+  }
+  return "No budget is enough. Where one fade can outlast a segment and its spread, only longer "
+         "segments or a "
+         "longer deadline help.\n";
 }
 
 std::vector<std::string> remedies(const PlanReport& report, const Alternatives& alternatives) {
@@ -88,14 +101,86 @@ std::vector<std::string> remedies(const PlanReport& report, const Alternatives& 
   return lines;
 }
 
-void print_layers(const Assessment& assessment) {
+// The video, and how it goes on air.
+void print_broadcast(const PlanReport& report) {
+  const Scenario& scenario = report.scenario;
+  std::vector<std::string> rates;
+  for (const double kbps : scenario.layer_kbps()) rates.push_back(rounded(kbps));
+  fmt::print("Video: {} kbit/s, each layer with those below it.\n", fmt::join(rates, " / "));
+  fmt::print(
+      "spread_ms = {}: {}\n", scenario.spread().ms,
+      scenario.spread().ms == 0
+          ? "each segment stays in its own frame."
+          : fmt::format(
+                "a segment's packets run on so long after its frame, of a deadline of {} ms.",
+                with_commas(scenario.deadline_ms)));
+  if (scenario.air)
+    fmt::print("On air: {} of the time.\n",
+               exact_percent(std::round(scenario.timing().air_share() * 1e4) / 1e4));
+  if (const std::optional<SingleMode>& single = report.single_mode) {
+    fmt::print("The best single mode for all layers is {}, which needs {}.\n",
+               scenario.modes[single->mode].name, counted(single->min_budget, "slot"));
+  } else if (!scenario.modes.empty()) {
+    fmt::print("No single mode for all layers keeps the promises.\n");
+  }
+}
+
+void print_layers(const PlanReport& report) {
+  const Assessment& assessment = report.assessment;
+  const std::vector<Mode>& modes = report.scenario.modes;
   std::vector<Row> rows{{"Layer", "Code", "Source packets", "Packets", "Mean multiply-adds"}};
+  if (!modes.empty()) rows.back().insert(rows.back().begin() + 1, "Mode");
   for (const LayerAllocation& layer : assessment.allocation.layers) {
-    rows.push_back({std::to_string(rows.size()), code_text(layer.code),
+    rows.push_back({std::to_string(rows.size()),
+                    layer.packets == 0 ? "not sent" : code_text(layer.code),
                     with_commas(layer.source_packets), with_commas(layer.packets),
                     rounded(assessment.mean_multiply_adds[rows.size() - 1])});
+    if (!modes.empty()) rows.back().insert(rows.back().begin() + 1, modes[layer.mode].name);
   }
-  print_table(rows, 2);
+  print_table(rows, modes.empty() ? 2 : 3);
+  if (report.cheaper) {
+    fmt::print("With budget = {}, phones would decode about {:.1f} times as fast.\n",
+               report.cheaper->budget, report.cheaper->times_faster);
+  }
+}
+
+// Why the risk is not down to what the planner aims at.
+void print_risk_notes(const Scenario& scenario, const Prediction& prediction) {
+  std::vector<std::string> short_traces;
+  bool has_shared_fades = false;
+  for (std::size_t index = 0; index < scenario.groups.size(); ++index) {
+    const Group& group = scenario.groups[index];
+    if (prediction.groups[index].trace_limits_risk) {
+      short_traces.push_back(group.name);
+    } else if (prediction.groups[index].risk > kAcceptedRisk) {
+      has_shared_fades |= group.loss.group_fades || group.loss.cell_fades;
+    }
+  }
+  if (!short_traces.empty()) {
+    fmt::print("The trace of {} is too short to show a lower risk.\n",
+               fmt::join(short_traces, ", "));
+  }
+  if (has_shared_fades) {
+    fmt::print(
+        "A shared fade fails many phones at once, so a run this short does not reach a risk of {} "
+        "at this budget.\n",
+        kAcceptedRisk);
+  }
+}
+
+void print_headroom(const PlanReport& report) {
+  std::vector<Row> rows{{"Group", "loss", "burst_ms"}};
+  for (std::size_t index = 0; index < report.headrooms.size(); ++index) {
+    const Headroom& room = report.headrooms[index];
+    if (!room.loss && !room.burst_ms) continue;
+    rows.push_back({report.scenario.groups[index].name,
+                    room.loss ? fmt::format("{:.3f}", *room.loss) : kNothing,
+                    room.burst_ms ? fmt::format("{:.1f}", *room.burst_ms) : kNothing});
+  }
+  if (rows.size() == 1) return;
+  fmt::print("\nThis plan keeps a group at {} up to either of these:\n",
+             exact_percent(report.scenario.promise));
+  print_table(rows);
 }
 
 void print_prediction(const Scenario& scenario, const Prediction& prediction) {
@@ -116,6 +201,14 @@ void print_prediction(const Scenario& scenario, const Prediction& prediction) {
              rounded(prediction.mean_kbps), counted(scenario.segments, "segment"),
              prediction.risk < kLeastRiskShown ? fmt::format("below {:.0g}", kLeastRiskShown)
                                                : fmt::format("{:.2g}", prediction.risk));
+  print_risk_notes(scenario, prediction);
+  if (scenario.protect == Protect::kGroup) {
+    fmt::print(
+        "Only each group's share is promised. The worst phone of all misses its target in {} of "
+        "the segments.\n",
+        percent(1 - std::ranges::min(prediction.groups, {}, &GroupPrediction::worst_success)
+                        .worst_success));
+  }
 }
 
 void print_comparison(const PlanReport& report) {
@@ -130,6 +223,13 @@ void print_comparison(const PlanReport& report) {
       "\nThe last two columns are for {} on the true channels. One stream is cut to what fits.\n"
       "The independent-loss plan only believes that its budget is enough.\n",
       counted(report.scenario.budget, "slot"));
+  for (const Comparison& row : report.comparison) {
+    if (!row.wins_at_overhead) continue;
+    fmt::print(
+        "Simulcast needs no more slots than the layers from a layering_overhead of {:.2f}. It is "
+        "now {}.\n",
+        *row.wins_at_overhead, report.scenario.video.layering_overhead);
+  }
 }
 
 std::string headline(const PlanReport& report) {
@@ -140,8 +240,7 @@ std::string headline(const PlanReport& report) {
                        report.assessment.feasible ? "enough" : "too small");
   }
   return fmt::format("{}: your own packets in {} {} {} for every group.\n", scenario.name, budget,
-                     report.assessment.feasible ? "reach" : "do not reach",
-                     exact_percent(scenario.plan_for));
+                     report.assessment.feasible ? "reach" : "do not reach", aim_text(scenario));
 }
 
 }  // namespace
@@ -161,13 +260,21 @@ std::string budget_text(const PlanReport& report) {
 void print_plan_text(const PlanReport& report) {
   const Assessment& assessment = report.assessment;
   fmt::print("{}\n", budget_text(report));
-  print_layers(assessment);
-  fmt::print("\n{}", assessment.with_bursts ? "If losses were independent:\n" : "");
-  print_prediction(report.scenario, {assessment.groups, assessment.mean_kbps, assessment.risk});
+  const bool is_frozen = report.scenario.assumption == Assumption::kFrozen;
+  print_broadcast(report);
+  fmt::print("\n");
+  print_layers(report);
+  fmt::print("\n");
+  if (assessment.with_bursts)
+    fmt::print("{}:\n", is_frozen ? "On the file's channels" : "If losses were independent");
+  print_prediction(as_assumed(report.scenario),
+                   {assessment.groups, assessment.mean_kbps, assessment.risk});
   if (assessment.with_bursts) {
-    fmt::print("\nWith the bursts that the phones will see:\n");
+    fmt::print("\n{} that the phones will see:\n",
+               is_frozen ? "On the channels" : "With the bursts");
     print_prediction(report.scenario, *assessment.with_bursts);
   }
+  print_headroom(report);
   if (!report.comparison.empty()) print_comparison(report);
 }
 

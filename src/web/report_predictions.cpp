@@ -2,8 +2,8 @@
 
 #include <future>
 
-#include "core/planner/assessment.h"
-#include "core/planner/headroom.h"
+#include "core/planner/report/assessment.h"
+#include "core/planner/report/headroom.h"
 #include "core/scenario/source.h"
 #include "results/export/json.h"
 
@@ -46,8 +46,10 @@ std::vector<Json> predictions_json(const Scenario& scenario, const Plan& plan) {
   std::vector<Json> groups(scenario.groups.size());
   for (std::size_t index = 0; index < groups.size(); ++index) {
     const Group& group = scenario.groups[index];
-    groups[index]["headroom"] = {{"worst_loss", loss_range(group.loss).at(group.coverage)},
-                                 {"loss", or_null(headrooms[index].loss)},
+    const double worst = mean_loss({group.loss.process}, group.coverage);
+    const std::optional<double>& loss = headrooms[index].loss;
+    groups[index]["headroom"] = {{"worst_loss", worst},
+                                 {"loss", loss ? Json(std::max(*loss - worst, 0.0)) : Json()},
                                  {"fades", or_null(headrooms[index].fades)},
                                  {"longest_fades_tried", kLongestFadesTried}};
     if (!curves.empty()) groups[index]["curve"] = curves[index].get();
@@ -58,8 +60,7 @@ std::vector<Json> predictions_json(const Scenario& scenario, const Plan& plan) {
 Json true_min_budget(Scenario scenario) {
   for (Group& group : scenario.groups) group.assumed.reset();
   scenario.assumption = Assumption::kNone;
-  scenario.coding.packets.clear();
-  return or_null(assess(Planner(scenario)).min_budget);
+  return or_null(min_budget(scenario));
 }
 
 }  // namespace layercast::inline web

@@ -4,7 +4,7 @@
 
 #include "core/coding/encoder.h"
 #include "core/phone/phone.h"
-#include "core/planner/assessment.h"
+#include "core/planner/report/assessment.h"
 #include "core/scenario/load.h"
 #include "core/scenario/source.h"
 #include "layercast/encoder.h"

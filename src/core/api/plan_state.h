@@ -1,6 +1,6 @@
 #pragma once
 
-#include "core/planner/assessment.h"
+#include "core/planner/report/assessment.h"
 #include "core/scenario/load.h"
 #include "layercast/plan.h"
 

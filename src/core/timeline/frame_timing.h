@@ -18,6 +18,9 @@ struct FrameTiming {
   double segment_ms = 0;
   std::optional<AirWindows> air;
 
+  // The share of the time that is on air. A period that the frame cuts short changes it.
+  double air_share() const { return slot_ms() * slots / segment_ms; }
+
   // From one slot to the next, within a window.
   double slot_ms() const;
 

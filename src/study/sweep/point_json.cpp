@@ -2,7 +2,7 @@
 
 #include <numeric>
 
-#include "core/planner/comparison.h"
+#include "core/planner/report/comparison.h"
 #include "core/scenario/source.h"
 #include "results/export/json.h"
 #include "results/export/verdict_json.h"

@@ -3,7 +3,7 @@
 
 #include <nlohmann/json_fwd.hpp>
 
-#include "core/planner/assessment.h"
+#include "core/planner/report/assessment.h"
 #include "results/verdict/verdict.h"
 
 namespace layercast::inline sweep {

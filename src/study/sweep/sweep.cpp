@@ -1,11 +1,10 @@
 #include "study/sweep/sweep.h"
 
-#include <atomic>
-#include <future>
 #include <mutex>
 #include <set>
 
-#include "core/planner/assessment.h"
+#include "core/base/parallel.h"
+#include "core/planner/report/assessment.h"
 #include "core/scenario/wording.h"
 #include "os/random_id.h"
 #include "results/verdict/verdict.h"
@@ -22,22 +21,6 @@ Json typed(const std::string& value) {
   if (const auto whole = to_number<std::uint64_t>(value)) return *whole;
   if (const auto number = to_number<double>(value)) return *number;
   return value;
-}
-
-// Calls `job` with each number below `count`. The first exception ends the work, and is thrown.
-void in_parallel(std::size_t count, std::uint32_t threads, const auto& job) {
-  std::atomic<std::size_t> next = 0;
-  const auto work = [&] {
-    try {
-      for (std::size_t number = next++; number < count; number = next++) job(number);
-    } catch (...) {
-      next = count;
-      throw;
-    }
-  };
-  std::vector<std::future<void>> workers(std::min<std::size_t>(threads, count));
-  for (std::future<void>& worker : workers) worker = std::async(std::launch::async, work);
-  for (std::future<void>& worker : workers) worker.get();
 }
 
 }  // namespace

@@ -1,0 +1,166 @@
+#include "core/planner/evaluation/certifier.h"
+
+#include <algorithm>
+#include <cmath>
+#include <deque>
+#include <limits>
+
+#include "core/base/random.h"
+#include "core/planner/evaluation/trace_cover.h"
+
+namespace layercast::inline planner {
+namespace {
+
+// A chance of 1e-4 at one look, which leaves room for the looks and attempts that a plan takes.
+constexpr double kStandardErrors = 3.7;
+// With no failure seen, e^-9 is about as unlikely.
+constexpr double kUnseenFailures = 9;
+// Enough to trust the batches' variance.
+constexpr std::size_t kLeastBatches = 32;
+
+std::uint64_t key_of(std::span<const PlacedLayer> layers) {
+  std::uint64_t key = 0;
+  const auto take = [&](std::uint64_t value) {
+    key = Random(Stream::kPlanCertificate, {key, value}).next();
+  };
+  for (const PlacedLayer& layer : layers) {
+    take(layer.allocation.source_packets);
+    take(layer.allocation.mode);
+    std::uint64_t slots = 0;
+    for (const std::uint32_t slot : layer.piece_slots) slots = slots * 0x9e3779b97f4a7c15 + slot;
+    take(slots);
+    take(layer.global_slots.size());
+  }
+  return key;
+}
+
+// Rare failures of a trace, whose paths cannot lean, take many more of them. They also cost less.
+std::size_t most_batches(const UsedSlots& slots, const PhoneModel& phone, double limit,
+                         Effort effort) {
+  constexpr double kUsual = 256;
+  constexpr double kMost = 16'384;
+  constexpr std::size_t kThoroughFactor = 8;
+  const double failures_wanted = PhoneChannel(phone, 0).trace ? 4000 : 300;
+  const auto wanted =
+      static_cast<std::size_t>(std::clamp(failures_wanted / limit / kLanes, kUsual, kMost));
+  return batches_for(slots, wanted, kLeastBatches) *
+         (effort == Effort::kThorough ? kThoroughFactor : 1);
+}
+
+// What is known of one phone's failure so far.
+class Evidence {
+ public:
+  Evidence(const UsedSlots& slots, const WeightedPhone& phone, std::span<const PlacedLayer> layers,
+           const Sampling& sampling, std::size_t most_batches)
+      : weight_(phone.weight),
+        most_batches_(most_batches),
+        cover_(TraceCover::of(slots, phone.phone, layers)),
+        evaluator_(slots, phone.phone, sampling),
+        results_(evaluator_.exact_results(layers)),
+        proven_(union_bound(results_)) {}
+
+  bool is_exact() const { return (joint_ && joint_->is_exact()) || is_covered(); }
+  bool is_sampled() const { return joint_.has_value(); }
+  bool can_refine() const { return !is_exact() && (batches() < most_batches_ || can_cover()); }
+  // How many times as many paths it may yet take. A finer cover may leave no doubt at all.
+  double growth_left() const {
+    return can_cover() ? std::numeric_limits<double>::infinity()
+                       : std::max(1.0, 1.0 * most_batches_ / std::max<std::size_t>(batches(), 1));
+  }
+
+  // Doubles the paths, of which the first are the pilot, or covers the trace once that costs as
+  // little.
+  void refine() {
+    if (!joint_) {
+      evaluator_.sample(results_);
+      joint_.emplace(results_);
+    } else if (can_cover() &&
+               (cover_paths() <= kCoverAhead * batches() * kLanes || batches() >= most_batches_)) {
+      stretches_ = next_stretches();
+      proven_ = cover_->failure_bound(stretches_);
+      return;
+    }
+    const std::size_t wanted = std::max(2 * batches(), kLeastBatches);
+    while (!is_exact() && batches() < wanted) {
+      evaluator_.paths().renew();
+      evaluator_.sample(results_);
+      joint_->add(results_);
+    }
+  }
+
+  double estimate() const {
+    return weight_ * (joint_ && !is_covered() ? std::min(joint_->mean(), proven_) : proven_);
+  }
+  double error() const { return joint_ && !is_covered() ? weight_ * joint_->error() : 0; }
+
+  // If there were `growth` times the paths, and the estimate stayed.
+  double bound(double growth = 1) const {
+    if (!joint_ || is_covered()) return weight_ * proven_;
+    return weight_ * std::min(proven_, joint_->mean() +
+                                           kStandardErrors * joint_->error() / std::sqrt(growth) +
+                                           kUnseenFailures * joint_->one_failure() / growth);
+  }
+
+  // How much more paths could take off the bound.
+  double doubt() const { return joint_ ? bound() - estimate() : bound(); }
+
+ private:
+  // A cover settles what sampling only narrows, so it may cost this many times the paths so far.
+  static constexpr std::size_t kCoverAhead = 4;
+
+  std::size_t batches() const { return joint_ ? joint_->batches() : 0; }
+  bool is_covered() const { return cover_ && stretches_ >= cover_->fractions(); }
+  std::size_t next_stretches() const {
+    return std::min(std::max<std::size_t>(4 * stretches_, 4), cover_->fractions());
+  }
+  std::size_t cover_paths() const { return next_stretches() * cover_->packets(); }
+  bool can_cover() const {
+    return cover_ && !is_covered() && cover_paths() <= most_batches_ * kLanes;
+  }
+
+  double weight_;
+  std::size_t most_batches_;
+  std::optional<TraceCover> cover_;
+  std::size_t stretches_ = 0;
+  Evaluator evaluator_;
+  std::vector<LayerResult> results_;
+  double proven_;
+  std::optional<JointFailure> joint_;
+};
+
+}  // namespace
+
+Finding certify(const UsedSlots& slots, std::span<const WeightedPhone> phones,
+                std::span<const PlacedLayer> layers, double limit, Effort effort, bool tight) {
+  constexpr double kRarest = 1e-9;
+  Sampling sampling{.rarity = std::clamp(limit, kRarest, 0.5),
+                    .batches = batches_for(slots, 4, 1),
+                    .key = key_of(layers)};
+  const std::size_t most = most_batches(slots, phones.front().phone, sampling.rarity, effort);
+  std::deque<Evidence> evidence;
+  for (const WeightedPhone& phone : phones) {
+    ++sampling.key;
+    evidence.emplace_back(slots, phone, layers, sampling, most);
+    if (tight) evidence.back().refine();
+  }
+
+  while (true) {
+    Finding finding;
+    double at_best = 0;
+    Evidence* most_doubtful = nullptr;
+    for (Evidence& phone : evidence) {
+      finding.estimate += phone.estimate();
+      finding.bound += phone.bound();
+      if (!phone.is_exact()) finding.certainty = Certainty::kBound;
+      if (phone.is_sampled()) at_best += phone.bound(phone.growth_left()) - 2 * phone.error();
+      if (phone.can_refine() &&
+          (most_doubtful == nullptr || phone.doubt() > most_doubtful->doubt())) {
+        most_doubtful = &phone;
+      }
+    }
+    if (finding.bound <= limit || at_best > limit || most_doubtful == nullptr) return finding;
+    most_doubtful->refine();
+  }
+}
+
+}  // namespace layercast::inline planner

@@ -1,0 +1,169 @@
+#include "core/planner/evaluation/group_failure.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "core/planner/evaluation/phone_sets.h"
+#include "core/planner/probability/bad_draw.h"
+#include "core/planner/probability/chance.h"
+
+namespace layercast::inline planner {
+namespace {
+
+// The correlation of a phone's failures in two segments in a row, from the chance that either
+// fails.
+double repeat_of(const Timeline& timeline, const Broadcast& broadcast,
+                 std::span<const PlacedLayer> layers, const PhoneModel& phone, Sampling sampling) {
+  const std::vector<std::uint32_t>& block = broadcast.slots.block_slots;
+  UsedSlots both;
+  std::array<std::vector<std::uint32_t>, 2> places;  // Of each segment's slots among `both`.
+  while (places[1].size() < block.size()) {
+    const bool first_is_next =
+        places[0].size() < block.size() && timeline.run_slot({0, block[places[0].size()]}) <
+                                               timeline.run_slot({1, block[places[1].size()]});
+    const std::uint32_t segment = first_is_next ? 0 : 1;
+    places[segment].push_back(both.size());
+    both.add(timeline, block[places[segment].size() - 1], segment);
+  }
+  std::vector<PlacedLayer> twice;
+  for (const std::vector<std::uint32_t>& place : places) {
+    for (const PlacedLayer& layer : layers) {
+      std::vector<std::uint32_t> slots;
+      for (const std::uint32_t slot : layer.slots) slots.push_back(place[slot]);
+      twice.emplace_back(layer.allocation, std::move(slots));
+    }
+  }
+
+  sampling.batches = batches_for(both, sampling.batches, 2);
+  Evaluator evaluator(both, phone, sampling);
+  const std::vector<LayerResult> results = evaluator.results(twice);
+  const double one = (Evaluator::odds_of(std::span(results).first(layers.size())).failure +
+                      Evaluator::odds_of(std::span(results).last(layers.size())).failure) /
+                     2;
+  if (one <= kLeastChance || one >= 1) return 0;
+  const double both_fail = 2 * one - Evaluator::odds_of(results).failure;
+  return std::clamp((both_fail / one - one) / (1 - one), 0.0, 1.0);
+}
+
+// The share of the lanes that fail when the slots are lost that one lane of `shared` loses.
+double share_failing(std::span<const PlacedLayer> layers, PathSet& own, const PathBatch& shared,
+                     std::size_t lane, PathBatch& both) {
+  PerLane<float> fails{};
+  for (const PlacedLayer& layer : layers) {
+    const std::vector<Lanes>& heard = own.in_mode(layer.allocation.mode).front().heard;
+    for (const std::uint32_t slot : layer.slots) {
+      const bool passes =
+          (shared.heard[slot].words[lane / kWordLanes] >> lane % kWordLanes & 1) != 0;
+      both.heard[slot] = passes ? heard[slot] : Lanes();
+    }
+    const PathOutcomes outcomes({&both, 1}, layer);
+    for (std::size_t path = 0; path < kLanes; ++path) {
+      fails[path] += outcomes.failure[path] * (1 - fails[path]);
+    }
+  }
+  double sum = 0;
+  for (const float failure : fails) sum += failure;
+  return sum / kLanes;
+}
+
+// Lays each of many paths of the shared fades over the own losses of hundreds of phones.
+std::vector<Clump> shared_fade_clumps(const UsedSlots& slots, std::span<const PlacedLayer> layers,
+                                      const Group& group, const Sampling& sampling) {
+  // Fewer lanes than this may fail together by chance alone.
+  constexpr double kLeastShare = 4.0 / kLanes;
+  constexpr std::size_t kSizes = 32;
+  LossModel own = group.loss;
+  LossModel shared{.process = IndependentLoss{}};
+  std::swap(own.group_fades, shared.group_fades);
+  std::swap(own.cell_fades, shared.cell_fades);
+  PathMix phones;
+  for (std::size_t word = 0; word < kLaneWords; ++word) {
+    const double along = (word + 0.5) / kLaneWords;
+    phones.phones[word] = {&own, along * group.coverage, along};
+  }
+  PathSet own_paths(slots, {phones}, 1, sampling.key);
+  PathSet shared_paths(slots, {PathMix::leaning({&shared}, sampling.rarity)},
+                       std::max<std::size_t>(batches_for(slots, sampling.batches, 1) / 8, 1),
+                       sampling.key + 1);
+
+  std::array<Clump, kSizes + 1> sums{};
+  double all = 0;
+  PathBatch both{.heard = std::vector<Lanes>(slots.size())};
+  for (const PathBatch& batch : shared_paths.in_mode(0)) {
+    own_paths.renew();
+    for (std::size_t lane = 0; lane < kLanes; ++lane) {
+      const double share = share_failing(layers, own_paths, batch, lane, both);
+      const double failures = batch.weight[lane] * share;
+      all += failures;
+      if (share < kLeastShare) continue;
+      Clump& sum = sums[static_cast<std::size_t>(std::sqrt(share) * kSizes)];
+      sum.fraction += failures;
+      sum.share += failures * share;
+    }
+  }
+  std::vector<Clump> clumps;
+  for (const Clump& sum : sums) {
+    if (sum.fraction > 0) clumps.push_back({sum.fraction / all, sum.share / sum.fraction});
+  }
+  return clumps;
+}
+
+std::optional<double> shortest_trace_ms(const Broadcast& broadcast, const Group& group) {
+  std::optional<double> shortest;
+  for (const PhoneModel& phone : worst_phones(group).phones) {
+    for (const PlacedLayer& layer : broadcast.needed_for(group.target_layer)) {
+      const PhoneChannel channel(phone, layer.allocation.mode);
+      if (!channel.trace) continue;
+      const double ms = static_cast<double>(channel.trace->packets()) * channel.trace_interval_ms;
+      shortest = std::min(ms, shortest.value_or(ms));
+    }
+  }
+  return shortest;
+}
+
+}  // namespace
+
+GroupFailure measure_group_failure(const Scenario& scenario, const Timeline& timeline,
+                                   const Broadcast& broadcast, const Group& group, double mean,
+                                   double worst) {
+  GroupFailure failure{mean, std::max(worst, mean)};
+  const std::span<const PlacedLayer> layers = broadcast.needed_for(group.target_layer);
+  if (mean <= kLeastChance || broadcast.slots.size() == 0) return failure;
+  Sampling sampling = Precision::for_groups_of(scenario, 32).sampling;
+  sampling.rarity = std::clamp(worst, kSmallChance, 0.5);
+  sampling.sparse = SparseOdds::kBound;
+
+  // Corruption strikes each phone and segment by itself.
+  const double unspoiled = std::max(1 - chance_spoiled(group.loss, layers) / mean, 0.0);
+  if (scenario.segments > 1) {
+    failure.repeat =
+        unspoiled * repeat_of(timeline, broadcast, layers, {&group.loss, group.coverage}, sampling);
+  }
+  if (const std::optional<double> loop_ms = shortest_trace_ms(broadcast, group)) {
+    const double loop = std::max<double>(*loop_ms, scenario.segment_ms);
+    failure.replays = std::max(1.0 * scenario.segments * scenario.segment_ms / loop, 1.0);
+  }
+  if (group.loss.group_fades || group.loss.cell_fades) {
+    failure.clumps = shared_fade_clumps(broadcast.slots, layers, group, sampling);
+    for (Clump& clump : failure.clumps) clump.fraction *= unspoiled;
+  }
+
+  std::vector<LayerAllocation> allocations;
+  for (const PlacedLayer& layer : layers) {
+    if (layer.allocation.code.groups == 1) allocations.push_back(layer.allocation);
+  }
+  const BadDraw draw = bad_draw(allocations, mean_loss(group.loss, group.coverage / 2));
+  if (draw.share > 0) {
+    failure.clumps.push_back({std::min(draw.chance * draw.share / mean, 1.0), draw.share});
+  }
+  return failure;
+}
+
+std::optional<double> blocks_in_trace(const Broadcast& broadcast, const Group& group,
+                                      double segment_ms) {
+  const std::optional<double> loop_ms = shortest_trace_ms(broadcast, group);
+  if (!loop_ms || broadcast.slots.size() == 0) return std::nullopt;
+  return *loop_ms / std::max(segment_ms, broadcast.slots.ms.back());
+}
+
+}  // namespace layercast::inline planner

@@ -1,0 +1,37 @@
+// Which of a group's phones the planner looks at. The phones refer to the group's model.
+#pragma once
+
+#include <vector>
+
+#include "core/planner/probability/phone_channel.h"
+#include "core/scenario/scenario.h"
+
+namespace layercast::inline planner {
+
+struct WeightedPhone {
+  PhoneModel phone;
+  double weight = 1;
+};
+
+struct WorstPhones {
+  std::vector<PhoneModel> phones;
+  // Where they are points of a grid, a phone between two may fail this many times as often.
+  double between = 1;
+};
+
+// The judged phones among which the worst must be, whatever the plan.
+//
+// More loss in fades of one length is a worse channel: the two can be coupled so that one's losses
+// hold the other's. So the highest placement is enough, but for spots, which may differ in any way,
+// for bursts so short that the chain alternates, and for the phase of steps.
+WorstPhones worst_phones(const Group& group);
+
+// The phones between two placements where they are of a few kinds: spots, phases of steps, or all
+// alike. Empty where their losses range.
+std::vector<WeightedPhone> kinds_of_phone(const LossModel& loss, double from, double to);
+
+// Phones whose weighted failures add up to the mean over the judged ones, or a little more. They
+// lie closer together towards the worst, where the failures are.
+std::vector<WeightedPhone> judged_phones(const Group& group, int steps = 11);
+
+}  // namespace layercast::inline planner

@@ -1,0 +1,172 @@
+#include "core/planner/evaluation/reach.h"
+
+#include <algorithm>
+#include <cmath>
+#include <numeric>
+
+#include "core/planner/evaluation/phone_sets.h"
+#include "core/planner/probability/chance.h"
+
+namespace layercast::inline planner {
+namespace {
+
+bool is_empty(const PlacedLayer& layer) { return layer.allocation.source_packets == 0; }
+
+// The packets in the mode of the lowest layer that has any.
+PlacedLayer header_layer(std::span<const PlacedLayer> layers) {
+  std::vector<std::uint32_t> slots;
+  std::uint8_t mode = 0;
+  for (const PlacedLayer& layer : layers) {
+    if (slots.empty()) mode = layer.allocation.mode;
+    if (layer.allocation.mode == mode)
+      slots.insert(slots.end(), layer.slots.begin(), layer.slots.end());
+  }
+  std::ranges::sort(slots);
+  const auto packets = static_cast<std::uint32_t>(slots.size());
+  return {{.source_packets = 1, .packets = packets, .mode = mode}, std::move(slots)};
+}
+
+void add_to(Reach& sum, const Reach& part, double weight) {
+  sum.chance.resize(part.chance.size());
+  sum.certainty.resize(part.chance.size(), Certainty::kExact);
+  for (std::size_t layer = 0; layer < part.chance.size(); ++layer) {
+    sum.chance[layer] = std::min(sum.chance[layer] + weight * part.chance[layer], 1.0);
+    sum.certainty[layer] = std::max(sum.certainty[layer], part.certainty[layer]);
+  }
+}
+
+// The mean chance between two phones, where the logarithm of the hazard runs straight.
+Reach between(const Reach& one, const Reach& other) {
+  constexpr int kSteps = 16;
+  Reach mean = one;
+  for (std::size_t layer = 0; layer < one.chance.size(); ++layer) {
+    mean.certainty[layer] = std::max(one.certainty[layer], other.certainty[layer]);
+    if (one.chance[layer] == other.chance[layer]) continue;
+    const double from = log_hazard(1 - one.chance[layer]);
+    const double to = log_hazard(1 - other.chance[layer]);
+    mean.chance[layer] = 1;
+    for (int step = 0; step < kSteps; ++step) {
+      mean.chance[layer] -= failure_for(from + (to - from) * (step + 0.5) / kSteps) / kSteps;
+    }
+  }
+  return mean;
+}
+
+struct Point {
+  double placement;
+  Reach reach;
+};
+
+// How much of some layer's mean failure may lie hidden between a point and the next.
+double doubt_after(std::span<const Point> points, std::size_t index, const Reach& mean) {
+  constexpr double kSmallFailure = 1e-5;
+  double doubt = 0;
+  for (std::size_t layer = 0; layer < mean.chance.size(); ++layer) {
+    const double step = points[index].reach.chance[layer] - points[index + 1].reach.chance[layer];
+    doubt = std::max(doubt, std::abs(step) / (1 - mean.chance[layer] + kSmallFailure));
+  }
+  return doubt * (points[index + 1].placement - points[index].placement);
+}
+
+}  // namespace
+
+Broadcast::Broadcast(const Timeline& timeline, const Allocation& allocation)
+    : layers(place(allocation)), any_header{header_layer(layers)} {
+  for (std::uint32_t slot = 0; slot < allocation.schedule.size(); ++slot) {
+    if (allocation.schedule[slot] > 0) slots.add(timeline, slot);
+  }
+}
+
+std::span<const PlacedLayer> Broadcast::needed_for(std::uint32_t target) const {
+  const auto wanted = std::span(layers).first(target);
+  return target > 0 && std::ranges::all_of(wanted, is_empty) ? any_header : wanted;
+}
+
+double Reach::mean_kbps(const Scenario& scenario, const LayerSizes& sizes) const {
+  return std::inner_product(sizes.begin(), sizes.end(), chance.begin() + 1, 0.0) * 8 /
+         scenario.segment_ms;
+}
+
+Precision Precision::for_groups_of(const Scenario& scenario, std::size_t batches) {
+  constexpr std::size_t kFewGroups = 8;
+  constexpr std::size_t kLeastPoints = 4;
+  constexpr std::size_t kMostPoints = 24;
+  batches =
+      std::max<std::size_t>(batches * kFewGroups / std::max(scenario.groups.size(), kFewGroups), 2);
+  return {{.rarity = std::min(1 - scenario.plan_for, 0.01),
+           .batches = batches,
+           .sparse = SparseOdds::kLikely},
+          std::min(kLeastPoints + batches / 2, kMostPoints)};
+}
+
+Reach reach_at(const Broadcast& broadcast, const PhoneModel& phone, std::uint32_t top,
+               const Sampling& sampling) {
+  constexpr std::size_t kForTraces = 8;
+  Sampling scaled = sampling;
+  if (PhoneChannel(phone, 0).trace) scaled.batches *= kForTraces;
+  scaled.batches = batches_for(broadcast.slots, scaled.batches, 2);
+  scaled.rarity = std::max(scaled.rarity, kSmallChance);
+  Evaluator evaluator(broadcast.slots, phone, scaled);
+  const std::vector<LayerResult> results =
+      evaluator.results(std::span(broadcast.layers).first(top));
+
+  Reach reach{{1}, {Certainty::kExact}};
+  for (std::uint32_t layer = 1; layer <= top; ++layer) {
+    const std::span<const PlacedLayer> needed = broadcast.needed_for(layer);
+    const Odds odds = needed.data() == broadcast.layers.data()
+                          ? Evaluator::odds_of(std::span(results).first(layer))
+                          : evaluator.odds(needed);
+    const double spoiled = chance_spoiled(*phone.loss, std::span(broadcast.layers).first(layer));
+    reach.chance.push_back(std::min(1 - either(odds.failure, spoiled), reach.chance.back()));
+    reach.certainty.push_back(odds.certainty);
+  }
+  return reach;
+}
+
+Reach reach_over(const Broadcast& broadcast, const LossModel& loss, double from, double to,
+                 std::uint32_t top, const Precision& precision) {
+  constexpr double kEnoughDoubt = 0.08;
+  Sampling sampling = precision.sampling;
+  Reach mean;
+  if (const std::vector<WeightedPhone> kinds = kinds_of_phone(loss, from, to); !kinds.empty()) {
+    sampling.batches =
+        std::max<std::size_t>(sampling.batches * precision.points / 2 / kinds.size(), 1);
+    for (const WeightedPhone& kind : kinds) {
+      ++sampling.key;
+      add_to(mean, reach_at(broadcast, kind.phone, top, sampling), kind.weight);
+    }
+    return mean;
+  }
+
+  // Halves the stretch that is most in doubt.
+  const auto point_at = [&](double along) {
+    ++sampling.key;
+    return Point{along, reach_at(broadcast, {&loss, from + along * (to - from)}, top, sampling)};
+  };
+  std::vector<Point> points;
+  for (const double along : {0.0, 0.5, 1.0}) points.push_back(point_at(along));
+  while (true) {
+    mean = {};
+    for (std::size_t index = 0; index + 1 < points.size(); ++index) {
+      add_to(mean, between(points[index].reach, points[index + 1].reach),
+             points[index + 1].placement - points[index].placement);
+    }
+    std::size_t widest = 0;
+    for (std::size_t index = 1; index + 1 < points.size(); ++index) {
+      if (doubt_after(points, index, mean) > doubt_after(points, widest, mean)) widest = index;
+    }
+    if (points.size() >= precision.points || doubt_after(points, widest, mean) < kEnoughDoubt)
+      break;
+    points.insert(points.begin() + widest + 1,
+                  point_at((points[widest].placement + points[widest + 1].placement) / 2));
+  }
+  return mean;
+}
+
+double chance_spoiled(const LossModel& loss, std::span<const PlacedLayer> layers) {
+  std::uint64_t sources = 0;
+  for (const PlacedLayer& layer : layers) sources += layer.allocation.source_packets;
+  return any_of(loss.corrupt, sources);
+}
+
+}  // namespace layercast::inline planner

@@ -1,0 +1,55 @@
+// What an allocation delivers to a phone or a range of them, corruption included.
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "core/planner/evaluation/evaluator.h"
+#include "core/scenario/scenario.h"
+
+namespace layercast::inline planner {
+
+// An allocation as phones meet it.
+struct Broadcast {
+  Broadcast(const Timeline& timeline, const Allocation& allocation);
+
+  // The layers that a phone must decode to report `target`. If they are all empty, it must still
+  // hear a header to know that, which is like a layer of one packet that any packet gives.
+  std::span<const PlacedLayer> needed_for(std::uint32_t target) const;
+
+  UsedSlots slots;
+  std::vector<PlacedLayer> layers;
+  std::vector<PlacedLayer> any_header;
+};
+
+// The chance of getting each layer and all below it. Entry 0, for no layer, is 1.
+struct Reach {
+  std::vector<double> chance;
+  std::vector<Certainty> certainty;
+
+  double mean_kbps(const Scenario& scenario, const LayerSizes& sizes) const;
+};
+
+// How much work goes into a prediction.
+struct Precision {
+  // For one group of the scenario. The more groups, the less for each.
+  static Precision for_groups_of(const Scenario& scenario, std::size_t batches);
+
+  Sampling sampling;
+  // The most phones that stand for a range.
+  std::size_t points = 0;
+};
+
+// Up to layer `top`.
+Reach reach_at(const Broadcast& broadcast, const PhoneModel& phone, std::uint32_t top,
+               const Sampling& sampling);
+
+// The mean over the phones between two placements.
+Reach reach_over(const Broadcast& broadcast, const LossModel& loss, double from, double to,
+                 std::uint32_t top, const Precision& precision);
+
+// The chance that a phone which decodes these layers has used a corrupted packet. It uses as many
+// packets as there are source packets.
+double chance_spoiled(const LossModel& loss, std::span<const PlacedLayer> layers);
+
+}  // namespace layercast::inline planner

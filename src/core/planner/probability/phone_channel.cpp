@@ -1,0 +1,65 @@
+#include "core/planner/probability/phone_channel.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace layercast::inline planner {
+namespace {
+
+std::optional<TwoStateChain> shared_chain(const std::optional<SharedFades>& fades) {
+  if (!fades) return std::nullopt;
+  return chain_of(TimedBursts{{fades->loss, fades->loss}, fades->burst_ms}, 0);
+}
+
+}  // namespace
+
+UsedSlots UsedSlots::evenly(const Timeline& timeline, std::uint32_t count) {
+  UsedSlots used;
+  for (std::uint64_t slot = 0; slot < count; ++slot) {
+    used.add(timeline, (2 * slot + 1) * timeline.slots() / (2 * std::uint64_t{count}));
+  }
+  return used;
+}
+
+void UsedSlots::add(const Timeline& timeline, std::uint32_t block_slot, std::uint32_t segment) {
+  block_slots.push_back(block_slot);
+  offsets.push_back(timeline.run_slot({segment, block_slot}));
+  ms.push_back(timeline.offset_ms(offsets.back()));
+}
+
+PhoneChannel::PhoneChannel(const PhoneModel& phone, std::uint8_t mode) : phase(phone.phase) {
+  const LossModel model = in_mode(*phone.loss, mode);
+  chains = {chain_of(model.process, phone.placement), shared_chain(model.group_fades),
+            shared_chain(model.cell_fades)};
+  independent_loss = model.extra.at(phone.placement);
+  if (const auto* replay = std::get_if<TraceReplay>(&model.process)) {
+    const LossTrace* spot = &replay->spot_at(phone.placement);
+    trace = *std::ranges::find(replay->spots, spot, &std::shared_ptr<const LossTrace>::get);
+    trace_interval_ms = replay->interval_ms;
+  }
+}
+
+bool PhoneChannel::is_memoryless() const {
+  return !trace && std::ranges::all_of(chains, [](const std::optional<TwoStateChain>& chain) {
+    return !chain || chain->is_memoryless();
+  });
+}
+
+double ChainMemory::between(std::uint32_t from, std::uint32_t to) {
+  constexpr double kRounding = 1e-9;
+  using Clock = TwoStateChain::Clock;
+  double gap = slots_->ms[to] - slots_->ms[from];
+  if (chain_.clock == Clock::kSlots) {
+    gap = static_cast<double>(slots_->offsets[to] - slots_->offsets[from]);
+  } else if (chain_.clock == Clock::kSteps) {
+    gap = std::floor(slots_->ms[to] / chain_.step_ms + phase_) -
+          std::floor(slots_->ms[from] / chain_.step_ms + phase_);
+  }
+  if (std::abs(gap - last_gap_) > kRounding * gap) {
+    last_gap_ = gap;
+    last_memory_ = chain_.memory(gap);
+  }
+  return last_memory_;
+}
+
+}  // namespace layercast::inline planner

@@ -1,0 +1,71 @@
+// One phone's channel over one block, in the form that the recursion and the sampler share.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "core/channel/two_state_chain.h"
+#include "core/timeline/timeline.h"
+
+namespace layercast::inline planner {
+
+// The slots of a block that carry packets, in the order of time. The planner counts slots in here.
+struct UsedSlots {
+  // `count` of the block's slots, at even steps.
+  static UsedSlots evenly(const Timeline& timeline, std::uint32_t count);
+
+  void add(const Timeline& timeline, std::uint32_t block_slot, std::uint32_t segment = 0);
+  std::uint32_t size() const { return static_cast<std::uint32_t>(offsets.size()); }
+
+  std::vector<std::uint32_t> block_slots;
+  // From the start of the segment's frame.
+  std::vector<std::uint64_t> offsets;
+  std::vector<double> ms;
+};
+
+// All that the planner knows of one phone.
+struct PhoneModel {
+  const LossModel* loss = nullptr;
+  double placement = 1;
+  // How far into a step of `step_ms` the frame begins.
+  double phase = 0.5;
+};
+
+// A packet is lost if any of the parts loses it.
+struct PhoneChannel {
+  static constexpr std::size_t kChains = 3;
+
+  PhoneChannel(const PhoneModel& phone, std::uint8_t mode);
+
+  // Whether the slots' fates are independent of each other.
+  bool is_memoryless() const;
+
+  // The phone's own, its group's and the cell's.
+  std::array<std::optional<TwoStateChain>, kChains> chains;
+  std::shared_ptr<const LossTrace> trace;
+  double trace_interval_ms = 0;
+  double independent_loss = 0;
+  double phase = 0;
+};
+
+// A chain's memory from one slot to another. Most gaps are like the last, and cost nothing.
+class ChainMemory {
+ public:
+  ChainMemory(const TwoStateChain& chain, double phase, const UsedSlots& slots)
+      : chain_(chain), phase_(phase), slots_(&slots) {}
+
+  double between(std::uint32_t from, std::uint32_t to);
+
+ private:
+  TwoStateChain chain_;
+  double phase_;
+  const UsedSlots* slots_;
+  double last_gap_ = 0;
+  double last_memory_ = 1;
+};
+
+}  // namespace layercast::inline planner

@@ -1,0 +1,23 @@
+// One layer's exact chance of failure, by recursion over the chains' states and the rank.
+#pragma once
+
+#include <optional>
+
+#include "core/planner/probability/phone_channel.h"
+#include "core/planner/probability/placed_layer.h"
+
+namespace layercast::inline planner {
+
+struct ExactOdds {
+  double failure = 0;
+  // The chance that the last packet heard was the one that completed the rank.
+  double just_enough = 0;
+};
+
+// For a dense layer's own code. For any other it is that of an ideal code, which any K packets
+// decode. Nothing for a trace. Nor for a large layer whose neighbouring slots share their fades:
+// the recursion is slow there, and sampling does well.
+std::optional<ExactOdds> exact_odds(const PhoneChannel& channel, const UsedSlots& slots,
+                                    const PlacedLayer& layer);
+
+}  // namespace layercast::inline planner

@@ -1,0 +1,40 @@
+// The chance that a group misses its promise over a whole run by bad luck alone.
+#pragma once
+
+#include <vector>
+
+#include "core/scenario/scenario.h"
+
+namespace layercast::inline planner {
+
+// What a plan aims to bring the risk down to, over all groups together.
+inline constexpr double kAcceptedRisk = 1e-4;
+
+// Failures that strike many phones in one segment, by a shared fade or by singular coefficients.
+struct Clump {
+  double fraction = 0;  // Of all the group's failures.
+  double share = 0;     // Of its phones.
+};
+
+// How a group's judged phones miss their target.
+struct GroupFailure {
+  // The same pattern, `factor` times as often.
+  GroupFailure scaled(double factor) const;
+
+  // In one segment.
+  double mean = 0;
+  double worst = 0;
+  // The correlation between a phone's failures in one segment and the next.
+  double repeat = 0;
+  // How many times a phone goes round the loop of a trace, if more than once.
+  double replays = 1;
+  std::vector<Clump> clumps;
+};
+
+double run_risk(const Scenario& scenario, const Group& group, const GroupFailure& failure);
+
+// The chance that a venue which just misses the promise would leave a trace of so many segments
+// with no more than this share of failures. No risk below it can be claimed from that trace.
+double risk_of_short_trace(double promise, double failure, double segments_seen);
+
+}  // namespace layercast::inline planner

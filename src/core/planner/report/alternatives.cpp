@@ -1,0 +1,96 @@
+#include "core/planner/report/alternatives.h"
+
+#include <algorithm>
+#include <array>
+#include <functional>
+
+#include "core/base/parallel.h"
+#include "core/planner/run/planner_memory.h"
+#include "core/planner/run/size_classes.h"
+#include "core/planner/search/bisection.h"
+
+namespace layercast::inline planner {
+namespace {
+
+constexpr std::int64_t kPercent = 100;
+constexpr std::int64_t kCoverageSteps = 20;
+
+// A change by degrees, from `least` up to, but not including, `end`.
+struct Remedy {
+  std::int64_t least;
+  std::int64_t end;
+  std::function<void(Scenario&, std::int64_t)> apply;
+};
+
+// Without a certificate, and in the order of slots that the scenario as it is has.
+bool seems_to_fit(const Scenario& scenario, const RunBudget& needed) {
+  const Problem reference(scenario, reference_sizes(scenario), needed.allowed());
+  FirstGuess guess = first_guess(reference, needed.lean().design.spread);
+  if (guess.hopeless) return false;
+  for (std::size_t layer = 0; layer < reference.layers(); ++layer) {
+    guess.design.layers[layer].order = needed.lean().design.layers[layer].order;
+  }
+  const Problem dearest = reference.with_sizes(size_classes(scenario, guess.design).front().sizes);
+  return fewest_slots(dearest, guess.design, guess.watched).slots <= scenario.budget;
+}
+
+// The highest degree that fits. The estimates find where to look, and only the planner decides.
+std::optional<std::int64_t> highest_that_fits(const Scenario& scenario, const RunBudget& needed,
+                                              const Remedy& remedy) {
+  const auto changed = [&](std::int64_t degree) {
+    Scenario result = scenario;
+    remedy.apply(result, degree);
+    return result;
+  };
+  std::int64_t degree = last_for_which(remedy.least - 1, remedy.end, [&](std::int64_t tried) {
+    return seems_to_fit(changed(tried), needed);
+  });
+  for (std::int64_t tries = 0; degree >= remedy.least;
+       degree -= std::max<std::int64_t>(tries++, 1)) {
+    const Scenario tried = changed(degree);
+    if (const RunBudget its(tried, {tried.spread_ms}); its.accepts(scenario.budget)) return degree;
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+Alternatives what_would_fit(const Planner& planner, const Assessment& assessment) {
+  Scenario scenario = planner.memory().assumed();
+  scenario.coding.packets.clear();
+  const auto limiting = std::ranges::find(scenario.groups, assessment.limiting_group, &Group::name);
+  if (limiting == scenario.groups.end()) return {};
+  const std::array remedies{
+      Remedy{1, kPercent,
+             [](Scenario& changed, std::int64_t percent) {
+               for (LayerSizes& sizes : changed.video.sizes) {
+                 for (std::uint32_t& bytes : sizes) bytes = divide_up(bytes * percent, kPercent);
+               }
+             }},
+      Remedy{0, limiting->target_layer,
+             [index = limiting - scenario.groups.begin()](Scenario& changed, std::int64_t layer) {
+               changed.groups[index].target_layer = layer;
+             }},
+      Remedy{1, std::ranges::max(scenario.groups, {}, &Group::target_layer).target_layer,
+             [](Scenario& changed, std::int64_t layer) {
+               for (Group& group : changed.groups)
+                 group.target_layer = std::min<std::uint32_t>(group.target_layer, layer);
+             }},
+      Remedy{1, kCoverageSteps, [](Scenario& changed, std::int64_t steps) {
+               for (Group& group : changed.groups)
+                 group.coverage = std::min(group.coverage, 1.0 * steps / kCoverageSteps);
+             }}};
+
+  std::array<std::optional<std::int64_t>, remedies.size()> degrees;
+  const RunBudget& needed = planner.memory().needed();
+  in_parallel(remedies.size(), kFewThreads, [&](std::size_t index) {
+    degrees[index] = highest_that_fits(scenario, needed, remedies[index]);
+  });
+  const auto& [percent, target, top, steps] = degrees;
+  Alternatives alternatives{.limiting_target = target, .top_target = top};
+  if (percent) alternatives.video_share = 1.0 * *percent / kPercent;
+  if (steps) alternatives.coverage = 1.0 * *steps / kCoverageSteps;
+  return alternatives;
+}
+
+}  // namespace layercast::inline planner

@@ -1,0 +1,27 @@
+// What would fit a budget that is too small.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "core/planner/report/assessment.h"
+
+namespace layercast::inline planner {
+
+// Each is one change that is enough by itself, and is nothing if no such change is.
+struct Alternatives {
+  // The largest share of every layer's bitrate, in whole percent.
+  std::optional<double> video_share;
+  // The highest target for the limiting group.
+  std::optional<std::uint32_t> limiting_target;
+  // The highest layer, from 1, that any group may be promised.
+  std::optional<std::uint32_t> top_target;
+  // The largest coverage for every group, in steps of 5%.
+  std::optional<double> coverage;
+};
+
+// The scenario has been planned with each change, over all its segments, and was accepted.
+// `assessment` is assess(planner).
+Alternatives what_would_fit(const Planner& planner, const Assessment& assessment);
+
+}  // namespace layercast::inline planner

@@ -1,0 +1,39 @@
+// What other ways of using the same air time would need and deliver. Each may spread and choose its
+// modes as the plan does, and a stream of its own is spared the video's `layering_overhead`.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "core/planner/report/assessment.h"
+
+namespace layercast::inline planner {
+
+// One way to send the limiting segment.
+struct Comparison {
+  std::string name;
+  // To keep the promises. Nothing when no budget within the limits is enough.
+  std::optional<std::uint32_t> min_budget;
+  // The rest is at the scenario's budget, on the true channels. A stream's bitrate is counted as
+  // that of the layers which look as good.
+  double mean_kbps = 0;
+  // The least, over the groups, of the worst phone's chance of its target's quality.
+  double worst_success = 0;
+  // Only for simulcast: the layering overhead from which it needs no more slots than the layers.
+  std::optional<double> wins_at_overhead;
+};
+
+// In this order:
+//   layered           the assessment's own plan
+//   one-stream        the best promised quality for everyone, or as much of it as the budget allows
+//   equal-overhead    the layers, with packets in proportion to their sizes
+//   simulcast         a stream of its own for each promised quality; a phone takes the best it gets
+//   independent-loss  the plan for independent loss, with the budget that it claims to need
+//   no-spread         the plan with each segment in its own frame
+// `assessment` is assess(planner).
+std::vector<Comparison> compare(const Planner& planner, const Assessment& assessment,
+                                const Progress& progress = no_progress);
+
+}  // namespace layercast::inline planner

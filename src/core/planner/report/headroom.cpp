@@ -1,0 +1,191 @@
+#include "core/planner/report/headroom.h"
+
+#include <algorithm>
+#include <numeric>
+
+#include "core/base/parallel.h"
+#include "core/planner/evaluation/phone_sets.h"
+#include "core/planner/probability/chance.h"
+#include "core/planner/search/bisection.h"
+
+namespace layercast::inline planner {
+namespace {
+
+template <typename... Cases>
+struct OneOf : Cases... {
+  using Cases::operator()...;
+};
+template <typename... Cases>
+OneOf(Cases...) -> OneOf<Cases...>;
+
+// The same kind of channel, with fades as long, at this mean loss of its own. Nothing for a trace,
+// or where the model cannot have that mean.
+std::optional<LossModel> with_mean_loss(const LossModel& model, double loss) {
+  LossModel changed = model;
+  const auto set_range = [&](auto& process) {
+    process.loss = {loss, loss};
+    return loss <= 1;
+  };
+  const bool possible = std::visit(
+      OneOf{[&](IndependentLoss& process) { return set_range(process); },
+            [&](TimedBursts& process) { return set_range(process); },
+            [&](SlotBursts& process) {
+              return set_range(process) && loss <= process.burst_packets * (1 - loss);
+            },
+            [&](GilbertElliott& process) {
+              process.p = process.r * (loss - process.loss_good) / (process.loss_bad - loss);
+              return process.r > 0 && process.p >= 0 && process.p <= 1;
+            },
+            [](TraceReplay& /*process*/) { return false; }},
+      changed.process);
+  return possible ? std::optional(changed) : std::nullopt;
+}
+
+// The same mean loss, in fades that last `factor` times as long, or as short as its steps allow.
+LossModel with_longer_fades(LossModel model, double factor) {
+  std::visit(OneOf{[](IndependentLoss& /*process*/) {},
+                   [&](TimedBursts& process) { process.burst_ms *= factor; },
+                   [&](SlotBursts& process) {
+                     process.burst_packets =
+                         std::max(process.burst_packets * factor,
+                                  std::min(process.burst_packets, 1 / (1 - process.loss.worst)));
+                   },
+                   [&](GilbertElliott& process) {
+                     const double slower = std::max(factor, std::min(process.p + process.r, 1.0));
+                     process.p /= slower;
+                     process.r /= slower;
+                   },
+                   [&](TraceReplay& process) { process.interval_ms *= factor; }},
+             model.process);
+  return model;
+}
+
+std::optional<double> mean_fade_ms(const LossProcess& process, double slot_ms) {
+  using Length = std::optional<double>;
+  return std::visit(
+      OneOf{[](const TimedBursts& bursts) { return Length(bursts.burst_ms); },
+            [&](const SlotBursts& bursts) { return Length(bursts.burst_packets * slot_ms); },
+            [&](const GilbertElliott& chain) {
+              return chain.r > 0 ? Length((chain.step_ms > 0 ? chain.step_ms : slot_ms) / chain.r)
+                                 : Length();
+            },
+            [](const auto& /*other*/) { return Length(); }},
+      process);
+}
+
+class HeadroomSearch {
+ public:
+  HeadroomSearch(const Scenario& scenario, const Broadcast& broadcast, const Group& group)
+      : scenario_(scenario),
+        broadcast_(broadcast),
+        group_(group),
+        precision_(Precision::for_groups_of(scenario, 8)) {}
+
+  std::optional<double> loss() const {
+    constexpr double kLeastLoss = 0.001;
+    if (std::holds_alternative<TraceReplay>(group_.loss.process)) return std::nullopt;
+    const auto* chain = std::get_if<GilbertElliott>(&group_.loss.process);
+    const double least = std::max(kLeastLoss, chain != nullptr ? chain->loss_good : 0);
+    const double found = largest_for_which(least, 1, halvings(), [&](double loss) {
+      const std::optional<LossModel> changed = with_mean_loss(group_.loss, loss);
+      return changed && keeps_promise(*changed);
+    });
+    return found > least ? found : 0;
+  }
+
+  void find_fades(Headroom& room) const {
+    constexpr double kShortest = 1.0 / 16;
+    constexpr double kShareOfSegment = 0.01;
+    LossModel model = group_.loss;
+    const auto* independent = std::get_if<IndependentLoss>(&group_.loss.process);
+    if (independent != nullptr)
+      model.process = TimedBursts{independent->loss, kShareOfSegment * scenario_.segment_ms};
+    double factor = largest_for_which(kShortest, kLongestFadesTried, halvings(), [&](double tried) {
+      return keeps_promise(with_longer_fades(model, tried));
+    });
+    if (factor == kShortest) factor = 0;
+    if (independent == nullptr) room.fades = factor;
+    const std::optional<double> now = mean_fade_ms(model.process, scenario_.timing().slot_ms());
+    if (now && factor < kLongestFadesTried) room.burst_ms = *now * factor;
+  }
+
+ private:
+  bool is_one_of_many() const { return precision_.sampling.batches < 4; }
+  int halvings() const { return is_one_of_many() ? 7 : 10; }
+
+  // The layers' exact failures mostly decide it without any path.
+  bool keeps_promise(const LossModel& model) const {
+    constexpr int kFewSteps = 3;
+    Group group = group_;
+    group.loss = model;
+    const std::span<const PlacedLayer> needed = broadcast_.needed_for(group.target_layer);
+    const double spoiled = chance_spoiled(model, needed);
+    const auto is_rare = [&](double failure) {
+      return either(failure, spoiled) <= 1 - scenario_.promise;
+    };
+    const std::vector<WeightedPhone> phones =
+        is_one_of_many() ? judged_phones(group, kFewSteps) : judged_phones(group);
+    Sampling sampling = precision_.sampling;
+    sampling.batches =
+        batches_for(broadcast_.slots, sampling.batches / (phones.size() > 1 ? 2 : 1), 1);
+
+    std::vector<std::vector<LayerResult>> results;
+    std::vector<double> least;
+    std::vector<double> most;
+    for (const WeightedPhone& phone : phones) {
+      results.push_back(Evaluator(broadcast_.slots, phone.phone, sampling).exact_results(needed));
+      most.push_back(phone.weight * union_bound(results.back()));
+      least.push_back(0);
+      for (const LayerResult& layer : results.back()) {
+        if (layer.exact) least.back() = std::max(least.back(), phone.weight * layer.exact->failure);
+      }
+    }
+    const auto sum = [](const std::vector<double>& values) {
+      return std::accumulate(values.begin(), values.end(), 0.0);
+    };
+    for (std::size_t index = 0; index < phones.size() && is_rare(sum(least)) && !is_rare(sum(most));
+         ++index) {
+      Evaluator evaluator(broadcast_.slots, phones[index].phone, sampling);
+      evaluator.sample(results[index]);
+      least[index] = most[index] =
+          phones[index].weight * Evaluator::odds_of(results[index]).failure;
+    }
+    return is_rare(sum(most));
+  }
+
+  const Scenario& scenario_;
+  const Broadcast& broadcast_;
+  const Group& group_;
+  Precision precision_;
+};
+
+}  // namespace
+
+std::vector<Headroom> headroom(const Scenario& scenario, const Allocation& allocation) {
+  const Broadcast broadcast(scenario.timeline(), allocation);
+  std::vector<Headroom> headrooms(scenario.groups.size());
+  in_parallel(headrooms.size(), kFewThreads, [&](std::size_t index) {
+    if (scenario.groups[index].target_layer == 0) return;
+    const HeadroomSearch search(scenario, broadcast, scenario.groups[index]);
+    headrooms[index].loss = search.loss();
+    search.find_fades(headrooms[index]);
+  });
+  return headrooms;
+}
+
+std::vector<QualityAtLoss> quality_by_loss(const Scenario& scenario, const LossModel& model,
+                                           const Allocation& allocation,
+                                           std::span<const double> losses) {
+  const Broadcast broadcast(scenario.timeline(), allocation);
+  const Sampling sampling{.rarity = 0.1, .batches = 4, .sparse = SparseOdds::kLikely};
+  std::vector<QualityAtLoss> curve;
+  for (const double loss : losses) {
+    if (const std::optional<LossModel> changed = with_mean_loss(model, loss)) {
+      curve.push_back(
+          {loss, reach_at(broadcast, {&*changed, 0.5}, broadcast.layers.size(), sampling)});
+    }
+  }
+  return curve;
+}
+
+}  // namespace layercast::inline planner

@@ -1,0 +1,42 @@
+// How a given allocation fares when the channels are not what it was made for. No search is run.
+// The scenario's spread must be settled.
+#pragma once
+
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "core/planner/evaluation/reach.h"
+
+namespace layercast::inline planner {
+
+inline constexpr double kLongestFadesTried = 256;
+
+// Where the group's share of outcomes on target falls to `promise`, if one of its own channel's
+// keys is changed. Shared fades and modes stay on top. Each is good to a few percent, may lie below
+// the present value, and is nothing if the group is promised nothing or its channel has no such
+// key.
+struct Headroom {
+  // The mean loss of all its phones.
+  std::optional<double> loss;
+  // The factor on the length of its fades. At kLongestFadesTried it means: at least that.
+  std::optional<double> fades;
+  // The length itself, also for loss that is independent now. Nothing if no fade that was tried is
+  // too long.
+  std::optional<double> burst_ms;
+};
+
+// For each group.
+std::vector<Headroom> headroom(const Scenario& scenario, const Allocation& allocation);
+
+struct QualityAtLoss {
+  double loss = 0;
+  Reach reach;  // Its mean_kbps() gives the bitrate.
+};
+
+// For a phone with this kind of channel, at each of `losses` that its own process can have.
+std::vector<QualityAtLoss> quality_by_loss(const Scenario& scenario, const LossModel& model,
+                                           const Allocation& allocation,
+                                           std::span<const double> losses);
+
+}  // namespace layercast::inline planner

@@ -1,0 +1,135 @@
+#include "core/planner/sampling/path_sampler.h"
+
+#include <algorithm>
+#include <numeric>
+
+#include "core/base/portable_math.h"
+
+namespace layercast::inline planner {
+namespace {
+
+// How far each tilt goes, as a share of ln(1 / rarity), and the word at which its lanes end. The
+// first is the truth itself, which keeps every weight below 8.
+constexpr std::array kReaches{0.0, 0.25, 0.55, 0.9};
+constexpr std::array<std::size_t, 4> kLastWords{1, 3, 6, kLaneWords};
+
+// Where modes have traces of their own, they have no chain in common to lean.
+bool has_mode_traces(const LossModel& model) {
+  return std::ranges::any_of(model.modes,
+                             [](const ModeLoss& mode) { return mode.trace.has_value(); });
+}
+
+void draw_chain(const ChainTable& table, std::uint64_t seed, std::span<Lanes> lost,
+                std::span<Lanes> heard) {
+  for_each_lane_part([&]<typename Part>(Part part) {
+    Coins coins(part, seed);
+    typename Part::Vector bad{};
+    for (std::size_t slot = 0; slot < lost.size(); ++slot) {
+      coins.toss(table.turns[slot], bad);
+      typename Part::Vector losses = bad;
+      if (!table.is_on_off) coins.toss(table.losses, losses);
+      part.of(lost[slot]) = losses;
+      part.of(heard[slot]) &= ~losses;
+    }
+  });
+}
+
+}  // namespace
+
+PathMix PathMix::leaning(const PhoneModel& phone, double rarity) {
+  PathMix mix{.rarity = has_mode_traces(*phone.loss) ? 1 : rarity};
+  mix.phones.fill(phone);
+  return mix;
+}
+
+PathSampler::PathSampler(const UsedSlots& slots, const PathMix& mix, std::uint8_t mode)
+    : all_slots_(slots.size()), lost_(slots.size()) {
+  std::iota(all_slots_.begin(), all_slots_.end(), 0);
+  const bool leans = mix.rarity < 1 && slots.size() > 0;
+  const std::size_t words_alike = leans ? kLaneWords : 1;
+  for (std::size_t word = 0; word < kLaneWords; word += words_alike) {
+    const PhoneChannel channel(mix.phones[word], mode);
+    const auto fill = [&](const TwoStateChain& chain, ChainTable& table) {
+      TiltedChain(chain, channel.phase, slots).fill(0, table, word, word + words_alike);
+    };
+    if (leans) lean(channel, slots, mix.rarity);
+    for (std::size_t part = 0; part < PhoneChannel::kChains && !leans; ++part) {
+      if (channel.chains[part]) fill(*channel.chains[part], tables_[part]);
+    }
+    if (channel.independent_loss > 0) fill({.bad_share = channel.independent_loss}, tables_.back());
+    if (channel.trace) {
+      std::fill_n(&traces_[word], words_alike,
+                  std::make_shared<TraceLanes>(channel.trace, channel.trace_interval_ms, slots));
+    }
+  }
+}
+
+void PathSampler::lean(const PhoneChannel& channel, const UsedSlots& slots, double rarity) {
+  std::vector<TiltedChain> chains;
+  std::vector<ChainTable*> tables;
+  for (std::size_t part = 0; part < PhoneChannel::kChains; ++part) {
+    if (!channel.chains[part]) continue;
+    chains.emplace_back(*channel.chains[part], channel.phase, slots);
+    tables.push_back(&tables_[part]);
+  }
+  if (chains.empty()) return;
+
+  std::array entropies = kReaches;
+  for (double& entropy : entropies) entropy *= -portable_log(rarity);
+  std::size_t word = 0;
+  for (const double tilt : tilts_for(chains, slots.size(), entropies)) {
+    const std::size_t end = kLastWords[tilts_.size()];
+    Tilt& leaning = tilts_.emplace_back(Tilt{1.0 * (end - word) / kLaneWords, tilt, 0});
+    for (std::size_t part = 0; part < chains.size(); ++part) {
+      leaning.log_moment += chains[part].fill(tilt, *tables[part], word, end);
+    }
+    word = end;
+  }
+  weights_.assign(chains.size() * slots.size() + 1, -1);
+}
+
+// The truth's chance of the path over the mixture's (Veach's balance heuristic).
+float PathSampler::weight_for(std::int32_t lost) {
+  float& weight = weights_[lost];
+  if (weight < 0) {
+    double likelihood = 0;
+    for (const Tilt& leaning : tilts_) {
+      likelihood += leaning.share * portable_exp(leaning.tilt * lost - leaning.log_moment);
+    }
+    weight = static_cast<float>(1 / likelihood);
+  }
+  return weight;
+}
+
+void PathSampler::draw(std::uint64_t key, PathBatch& batch) {
+  Lanes all;
+  all.words.fill(~std::uint64_t{0});
+  batch.heard.assign(lost_.size(), all);
+  Random random(Stream::kPlanSearch, {key});
+
+  PerLane<std::int32_t> lost_to_chains{};
+  for (const ChainTable& table : tables_) {
+    const std::uint64_t seed = random.next();
+    if (table.turns.empty()) continue;
+    draw_chain(table, seed, lost_, batch.heard);
+    if (tilts_.empty() || &table == &tables_.back()) continue;
+    std::ranges::transform(lost_to_chains, count_set(lost_, all_slots_), lost_to_chains.begin(),
+                           std::plus());
+  }
+  for (std::size_t lane = 0; lane < kLanes; ++lane) {
+    batch.weight[lane] = tilts_.empty() ? 1 : weight_for(lost_to_chains[lane]);
+  }
+
+  // The words fill the gaps between one word's lanes, and go round the loop from different places.
+  const double start = random.uniform();
+  for (std::size_t word = 0; word < kLaneWords; ++word) {
+    const double lanes =
+        static_cast<double>(word * kLaneWords) + (word + random.uniform()) / kLaneWords;
+    if (const auto& trace = traces_[word]) {
+      trace->replay(trace->place_at(start + lanes * trace->stride() / trace->packets()),
+                    batch.heard, word);
+    }
+  }
+}
+
+}  // namespace layercast::inline planner

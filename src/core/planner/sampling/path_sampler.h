@@ -1,0 +1,56 @@
+// Draws paths: which slots of a block a phone hears.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "core/planner/sampling/tilted_chain.h"
+#include "core/planner/sampling/trace_lanes.h"
+
+namespace layercast::inline planner {
+
+// Each batch is independent of the others, and its weighted mean of anything is unbiased.
+struct PathBatch {
+  std::vector<Lanes> heard;  // For each slot.
+  PerLane<float> weight;
+};
+
+// Whose paths a batch holds.
+struct PathMix {
+  // One phone in all lanes. Its paths lean towards losses so heavy that they have about the chance
+  // `rarity`, and are weighted back (importance sampling by a mixture of exponential tilts).
+  static PathMix leaning(const PhoneModel& phone, double rarity);
+
+  std::array<PhoneModel, kLaneWords> phones;  // For each word.
+  double rarity = 1;
+};
+
+// Samplers of one mix draw the same fades and weights from one key, whatever their modes.
+class PathSampler {
+ public:
+  PathSampler(const UsedSlots& slots, const PathMix& mix, std::uint8_t mode);
+
+  void draw(std::uint64_t key, PathBatch& batch);
+
+ private:
+  struct Tilt {
+    double share;  // Of the lanes.
+    double tilt;
+    double log_moment;
+  };
+
+  void lean(const PhoneChannel& channel, const UsedSlots& slots, double rarity);
+  float weight_for(std::int32_t lost);
+
+  // The chains, and then the independent loss.
+  std::array<ChainTable, PhoneChannel::kChains + 1> tables_;
+  std::array<std::shared_ptr<const TraceLanes>, kLaneWords> traces_;
+  std::vector<Tilt> tilts_;
+  std::vector<float> weights_;  // By the slots that the chains lost. Negative: not yet known.
+  std::vector<std::uint32_t> all_slots_;
+  std::vector<Lanes> lost_;
+};
+
+}  // namespace layercast::inline planner

@@ -1,0 +1,45 @@
+// A chain whose paths are made exp(tilt) times likelier for each slot that they lose. That is again
+// a chain (Doob's transform), whose chances follow from one pass backwards over the slots.
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "core/planner/probability/phone_channel.h"
+#include "core/planner/sampling/coins.h"
+
+namespace layercast::inline planner {
+
+// What draws one chain in each word of the lanes. A word that was never set loses nothing.
+struct ChainTable {
+  // For each slot, the chance of the bad state, after a good and after a bad one.
+  std::vector<Chances> turns;
+  // The chance of loss, in the good and in the bad state.
+  Chances losses;
+  // Whether every bad slot is lost and no other, so that `losses` need no coins.
+  bool is_on_off = true;
+};
+
+class TiltedChain {
+ public:
+  TiltedChain(const TwoStateChain& chain, double phase, const UsedSlots& slots);
+
+  // ln E[exp(tilt * slots lost)].
+  double log_moment(double tilt) const { return pass(tilt, nullptr, {}); }
+
+  // Sets the words from `begin` up to `end`, and returns log_moment(tilt).
+  double fill(double tilt, ChainTable& table, std::size_t begin, std::size_t end) const;
+
+ private:
+  double pass(double tilt, ChainTable* table, std::pair<std::size_t, std::size_t> words) const;
+
+  TwoStateChain chain_;
+  std::vector<double> memory_;  // From the slot before.
+};
+
+// For each of the rising `entropies`, the tilt at which the chains together are that many nats from
+// the truth (Kullback-Leibler). An event of chance e^-n is typical at about n nats.
+std::vector<double> tilts_for(std::span<const TiltedChain> chains, std::uint32_t slots,
+                              std::span<const double> entropies);
+
+}  // namespace layercast::inline planner

@@ -1,0 +1,102 @@
+#include "core/planner/evaluation/evaluator.h"
+
+#include <gtest/gtest.h>
+
+#include <numeric>
+
+#include "core/phone/crowd_channel.h"
+#include "core/planner/evaluation/certifier.h"
+#include "core/planner/scenarios.h"
+#include "core/planner/search/schedule.h"
+
+namespace layercast {
+namespace {
+
+// Own packets, spread evenly over a block that runs on into the next frame.
+struct EvenBlock {
+  EvenBlock(const std::vector<std::uint32_t>& sources, const Packets& packets,
+            const LossModel& loss)
+      : scenario(one_group(sources, loss, std::accumulate(packets.begin(), packets.end(), 0U))) {
+    scenario.coding.packets = packets;
+    scenario.spread_ms = 400;
+    slots = UsedSlots::evenly(scenario.timeline(), scenario.budget);
+    const Problem problem(scenario, scenario.video.sizes[0], std::array{0.01});
+    layers = place(allocate(problem, {std::vector<LayerDesign>(sources.size())}, slots));
+  }
+
+  PhoneModel phone() const { return {&scenario.groups[0].loss}; }
+
+  // The share of outcomes in which the phones' own channel leaves some layer short of packets.
+  double measured_failure(std::uint32_t tries) const {
+    constexpr std::uint32_t kPhonesPerSegment = 4;
+    CrowdChannel channel(scenario);
+    Reception reception;
+    std::uint32_t failures = 0;
+    for (std::uint32_t outcome = 0; outcome < tries; ++outcome) {
+      if (outcome % kPhonesPerSegment == 0) channel.tune(outcome, {});
+      channel.draw(outcome % scenario.phones(), reception);
+      failures += std::ranges::any_of(layers, [&](const PlacedLayer& layer) {
+        return std::ranges::count_if(layer.slots, [&](std::uint32_t slot) {
+                 return reception.hears(slot);
+               }) < layer.allocation.source_packets;
+      });
+    }
+    return 1.0 * failures / tries;
+  }
+
+  Scenario scenario;
+  UsedSlots slots;
+  std::vector<PlacedLayer> layers;
+};
+
+LossModel with_shared_fades(LossModel own) {
+  own.group_fades = {0.05, 80};
+  own.cell_fades = {0.02, 30};
+  return own;
+}
+
+TEST(Evaluator, WeightedPathsFindARareFailureThatIsKnownExactly) {
+  for (const LossModel& loss : {fades(0.2, 80),
+                                independent(0.45),
+                                {GilbertElliott{0.01, 0.04, 0.05, 0.8}},
+                                {GilbertElliott{.p = 0.02, .r = 0.1, .step_ms = 10}},
+                                with_shared_fades(fades(0.2, 30)),
+                                {.process = TimedBursts{{0.1, 0.1}, 60}, .extra{0.25, 0.25}}}) {
+    const EvenBlock block({100}, {220}, loss);
+    PathSet paths(block.slots, {PathMix::leaning(block.phone(), 0.005)}, 64, 1);
+    const LayerResult sampled{.batches = paths.in_mode(0),
+                              .paths{paths.in_mode(0), block.layers[0]}};
+    const double exact = exact_odds({block.phone(), 0}, block.slots, block.layers[0])->failure;
+    EXPECT_LT(exact, 0.03);
+    EXPECT_NEAR(sampled.mean_of(sampled.paths.failure) / exact, 1, 0.08) << exact;
+  }
+}
+
+TEST(Evaluator, LayersThatFailTogetherCountOnceAsForThePhonesOwnChannel) {
+  for (const LossModel& loss :
+       {fades(0.25, 150), with_shared_fades(fades(0.2, 120)), trace_with_outage(90)}) {
+    const EvenBlock block({10, 20, 30}, {27, 53, 80}, loss);
+    Evaluator evaluator(block.slots, block.phone(), {.rarity = 0.03, .batches = 32});
+    const double measured = block.measured_failure(100'000);
+    EXPECT_NEAR(evaluator.odds(block.layers).failure / measured, 1, 0.08);
+    EXPECT_GT(union_bound(evaluator.exact_results(block.layers)), 1.8 * measured);
+  }
+}
+
+TEST(Certifier, NeverPassesAnAllocationThatJustFails) {
+  for (std::uint32_t attempt = 0; attempt < 10; ++attempt) {
+    const EvenBlock block({10, 20, 30}, {27, 53, 80 + attempt}, fades(0.25, 130));
+    const Odds truth =
+        Evaluator(block.slots, block.phone(), {.rarity = 0.02, .batches = 500}).odds(block.layers);
+    const auto passes = [&](double limit) {
+      return certify(block.slots, std::array{WeightedPhone{block.phone()}}, block.layers, limit,
+                     Effort::kUsual)
+                 .bound <= limit;
+    };
+    EXPECT_FALSE(passes(truth.failure - 3 * truth.error));
+    EXPECT_TRUE(passes(1.03 * (truth.failure + 3 * truth.error)));
+  }
+}
+
+}  // namespace
+}  // namespace layercast

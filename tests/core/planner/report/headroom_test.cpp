@@ -1,0 +1,47 @@
+#include "core/planner/report/headroom.h"
+
+#include <gtest/gtest.h>
+
+#include "core/planner/report/assessment.h"
+#include "core/planner/scenarios.h"
+
+namespace layercast {
+namespace {
+
+TEST(Headroom, IsWhereTheGroupFallsToThePromise) {
+  const Planner planner(one_group({40, 80}, {TimedBursts{{0.1, 0.15}, 20}}, 200));
+  const Allocation allocation = assess(planner).allocation;
+  const Headroom room = headroom(planner.scenario(), allocation).front();
+  const auto success_in = [&](const LossModel& loss) {
+    Scenario changed = planner.scenario();
+    changed.groups[0].loss = loss;
+    return mean_successes(changed, allocation).front();
+  };
+  EXPECT_NEAR(success_in(fades(*room.loss, 20)), 0.99, 0.002);
+  EXPECT_NEAR(success_in({TimedBursts{{0.1, 0.15}, *room.burst_ms}}), 0.99, 0.002);
+  EXPECT_DOUBLE_EQ(*room.burst_ms, 20 * *room.fades);
+}
+
+TEST(Headroom, IsOnlyGivenForKeysThatTheChannelCanHave) {
+  const Scenario steady = one_group({40}, independent(0.1), 80);
+  const Allocation allocation = assess(Planner(steady)).allocation;
+  const Headroom room = headroom(steady, allocation).front();
+  EXPECT_FALSE(room.fades);
+  EXPECT_GT(room.burst_ms, 20);
+  EXPECT_FALSE(headroom(one_group({40}, trace_with_outage(10), 80), allocation).front().loss);
+  EXPECT_EQ(headroom(one_group({40}, independent(0.6), 80), allocation).front().loss, room.loss);
+}
+
+TEST(Headroom, QualityFallsAsLossGrows) {
+  const Planner planner(one_group({40, 80}, fades(0.15, 20), 220));
+  const Scenario& scenario = planner.scenario();
+  const std::vector<QualityAtLoss> curve = quality_by_loss(
+      scenario, scenario.groups[0].loss, assess(planner).allocation, std::array{0.0, 0.45, 1.0});
+  EXPECT_NEAR(curve[0].reach.mean_kbps(scenario, scenario.video.sizes[0]), 120 * 16 * 8 / 1000.0,
+              1e-3);
+  EXPECT_NEAR(curve[1].reach.chance.back(), 0.5, 0.15);
+  EXPECT_EQ(curve[2].reach.chance.back(), 0);
+}
+
+}  // namespace
+}  // namespace layercast

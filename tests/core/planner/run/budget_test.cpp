@@ -1,0 +1,187 @@
+#include <gtest/gtest.h>
+
+#include <cmath>
+
+#include "core/planner/plain_search.h"
+#include "core/planner/report/alternatives.h"
+#include "core/planner/report/assessment.h"
+#include "core/planner/scenarios.h"
+#include "core/planner/untuned_scenario.h"
+#include "core/scenario/source.h"
+
+namespace layercast {
+namespace {
+
+// The smallest budgets for an ideal code, from a separate search.
+struct Reference {
+  const char* name;
+  std::uint32_t spread;
+  std::uint32_t in_own_frame;
+  std::uint32_t for_the_group;
+};
+
+void PrintTo(const Reference& reference, std::ostream* out) { *out << reference.name; }
+
+class Example : public ::testing::TestWithParam<Reference> {};
+
+TEST_P(Example, NeedsAboutTheReferenceAndKeepsItsPromises) {
+  const Reference& reference = GetParam();
+  const Assessment assessment = assess(Planner(example(reference.name)));
+  EXPECT_TRUE(assessment.feasible);
+  EXPECT_LE(*assessment.min_budget, 1.005 * reference.spread);
+  EXPECT_GE(*assessment.min_budget, 0.98 * reference.spread);
+  EXPECT_LT(assessment.min_budget_at_promise, assessment.min_budget);
+  EXPECT_LT(assessment.risk, 1e-4);
+  for (const GroupPrediction& group : assessment.groups) EXPECT_GE(group.worst_success, 0.995);
+}
+
+TEST_P(Example, NeedsAboutTheReferenceInItsOwnFrameAndForTheGroupAlone) {
+  const Reference& reference = GetParam();
+  EXPECT_NEAR(*min_budget(example(reference.name, {"spread_ms=0"})), reference.in_own_frame,
+              0.005 * reference.in_own_frame);
+  EXPECT_NEAR(*min_budget(example(reference.name, {"protect=group"})), reference.for_the_group,
+              0.006 * reference.for_the_group);
+}
+
+INSTANTIATE_TEST_SUITE_P(Budget, Example,
+                         ::testing::Values(Reference{"kestrel-arena", 1022, 1410, 876},
+                                           Reference{"tight-cell", 723, 752, 681},
+                                           Reference{"same-average", 800, 907, 780},
+                                           Reference{"long-fades", 1176, 1648, 1086}));
+
+TEST(Budget, AirTimeInWindowsCostsMore) {
+  Scenario scenario = one_group({500}, fades(0.2, 20), 2000);
+  scenario.spread_ms = 0;
+  EXPECT_NEAR(*min_budget(scenario), 842, 2);
+  scenario.air = {80, 20};
+  EXPECT_NEAR(*min_budget(scenario), 949, 10);
+  scenario.air = {250, 62.5};
+  EXPECT_NEAR(*min_budget(scenario), 1187, 10);
+}
+
+TEST(Budget, ATraceNeedsWhatOutlastsItsOutage) {
+  // A third of a second is lost, and one more packet in each second.
+  Scenario scenario = one_group({200}, trace_with_outage(33), 400);
+  scenario.spread_ms = 0;
+  EXPECT_NEAR(*min_budget(scenario), 200 / 0.66, 3);
+}
+
+TEST(Budget, ATraceThatNeverFailsKeepsEvenTheStrictestPromise) {
+  Scenario scenario = one_group({200}, trace_with_outage(33), 400);
+  scenario.plan_for = 0.999999;
+  EXPECT_TRUE(assess(Planner(scenario)).feasible);
+}
+
+TEST(Budget, CoverageLeavesOutTheWorstSeats) {
+  Scenario covered = one_group({100}, {IndependentLoss{{0.1, 0.5}}}, 200);
+  covered.groups[0].coverage = 0.5;
+  EXPECT_EQ(assess(Planner(covered)).min_budget,
+            assess(Planner(one_group({100}, independent(0.3), 200))).min_budget);
+}
+
+TEST(Budget, EveryBudgetFromTheSmallestOnIsEnoughAndNoneBelow) {
+  Scenario scenario = one_group({12, 30, 45}, fades(0.2, 40), 1);
+  const std::uint32_t smallest = *min_budget(scenario);
+  for (scenario.budget = smallest - 2; scenario.budget < smallest + 5; ++scenario.budget) {
+    const Assessment assessment = assess(Planner(scenario));
+    EXPECT_EQ(assessment.min_budget, smallest);
+    EXPECT_EQ(assessment.feasible, scenario.budget >= smallest);
+    EXPECT_TRUE(!assessment.feasible || assessment.groups[0].worst_success >= scenario.plan_for);
+  }
+}
+
+TEST(Budget, NoneHelpsAgainstCorruptionSilenceOrEndlessFades) {
+  LossModel corrupting = independent(0.1);
+  corrupting.corrupt = 1e-3;
+  for (const LossModel& loss : {corrupting, independent(1), fades(0.3, 5000)}) {
+    const Planner planner(one_group({20}, loss, 100));
+    const Assessment assessment = assess(planner);
+    EXPECT_FALSE(assessment.min_budget);
+    EXPECT_EQ(assessment.limiting_group, "all");
+    EXPECT_TRUE(must_refuse(planner));
+  }
+}
+
+TEST(Budget, BurstsCountedInSlotsAreOutlastedByEnoughSlots) {
+  Scenario scenario = one_group({3}, {SlotBursts{{0.2, 0.2}, 2000}}, 100);
+  scenario.spread_ms = 0;
+  const Assessment assessment = assess(Planner(scenario));
+  // A fifth of the phones start in a burst, which must have ended for all but 1 in 40 of them.
+  EXPECT_NEAR(*assessment.min_budget, 2000 * std::log(40), 20);
+}
+
+TEST(Budget, TheLimitingSegmentIsNotAlwaysTheLargest) {
+  Scenario scenario = one_group({10, 100}, independent(0.02), 500);
+  scenario.groups.push_back({.name = "far",
+                             .first_phone = 10'000,
+                             .phones = 5000,
+                             .target_layer = 1,
+                             .loss = fades(0.4, 80)});
+  scenario.spread_ms = 0;
+  scenario.video.sizes = {{160, 1600}, {160, 2400}, {640, 800}};
+  const Assessment assessment = assess(Planner(scenario));
+  EXPECT_EQ(assessment.limiting_segment, 2);
+  EXPECT_EQ(assessment.allocation.layers[0].source_packets, 40);
+}
+
+TEST(Budget, TheSmallestForARunIsEnoughForEachOfItsSegments) {
+  Scenario scenario = one_group({20, 10, 40}, fades(0.2, 30), 1);
+  scenario.video.variation = 0.55;
+  const Planner first(scenario);
+  scenario.budget = *assess(first).min_budget;
+  const Planner planner(scenario);
+  for (std::uint32_t segment = 0; segment < scenario.segments; ++segment) {
+    const Plan plan = planner.plan(1, segment, read_layers(scenario, segment));
+    EXPECT_GT(plan.predicted[0], 0.9949) << segment;
+  }
+}
+
+TEST(Budget, EveryRemedyForARefusalIsEnough) {
+  const Scenario scenario = example("tight-cell", {"budget=700"});
+  const Planner planner(scenario);
+  const Assessment assessment = assess(planner);
+  const Alternatives alternatives = what_would_fit(planner, assessment);
+  ASSERT_TRUE(is_refused(scenario, assessment));
+
+  Scenario smaller = scenario;
+  for (std::uint32_t& bytes : smaller.video.sizes[0]) bytes *= *alternatives.video_share;
+  EXPECT_GE(*alternatives.video_share, 0.9);
+  EXPECT_FALSE(must_refuse(Planner(smaller)));
+  Scenario covered = scenario;
+  for (Group& group : covered.groups) group.coverage = *alternatives.coverage;
+  EXPECT_FALSE(must_refuse(Planner(covered)));
+  EXPECT_EQ(alternatives.top_target, 3);
+}
+
+struct Untuned {
+  std::uint64_t seed;
+  std::uint32_t most_packets;
+};
+
+void PrintTo(const Untuned& untuned, std::ostream* out) {
+  *out << "seed " << untuned.seed << " up to " << untuned.most_packets;
+}
+
+class AgainstPlainSearch : public ::testing::TestWithParam<Untuned> {};
+
+TEST_P(AgainstPlainSearch, TheBudgetIsWithinTwoPercentAndTheBitrateWithinAHalf) {
+  Scenario scenario = untuned_scenario(GetParam().seed, GetParam().most_packets);
+  scenario.budget = 1;
+  const std::uint32_t smallest = *min_budget(scenario);
+  scenario.budget = std::max(1.0, (smallest - scenario.video.layers() - 1) / 1.02);
+  EXPECT_FALSE(plainly_keep_promises(scenario));
+
+  scenario.budget = 1.1 * smallest + 2;
+  const std::optional<double> richest = plainly_raise_bitrate(scenario);
+  ASSERT_TRUE(richest);
+  EXPECT_GE(assess(Planner(scenario)).mean_kbps, 0.995 * *richest);
+}
+
+// bench/planner_survey takes many more.
+INSTANTIATE_TEST_SUITE_P(Budget, AgainstPlainSearch,
+                         ::testing::Values(Untuned{0, 8}, Untuned{2, 8}, Untuned{3, 8},
+                                           Untuned{2, 100}, Untuned{3, 100}, Untuned{0, 1000},
+                                           Untuned{1, 1000}));
+
+}  // namespace
+}  // namespace layercast
