@@ -3,8 +3,6 @@
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 
-#include <algorithm>
-
 #include "core/api/plan_state.h"
 #include "core/api/signature.h"
 #include "core/coding/encoder.h"
@@ -26,16 +24,28 @@ void check_layers(const Planner& planner, std::uint32_t segment, std::span<const
     throw std::invalid_argument(fmt::format("segment {} has {} layers, but the scenario has {}",
                                             segment, layers.size(), scenario.video.layers()));
   }
-  std::vector<std::size_t> sizes;
-  for (const Bytes& layer : layers) sizes.push_back(layer.size());
-  if (divide_up(std::ranges::max(sizes), scenario.packet_bytes) > kMaxLayerPackets) {
-    throw std::invalid_argument(
-        fmt::format("segment {} has a layer of more than {} packets", segment, kMaxLayerPackets));
+  LayerSizes sizes;
+  for (const Bytes& layer : layers) {
+    if (divide_up(layer.size(), scenario.packet_bytes) > kMaxLayerPackets) {
+      throw std::invalid_argument(
+          fmt::format("segment {} has a layer of more than {} packets", segment, kMaxLayerPackets));
+    }
+    sizes.push_back(layer.size());
   }
-  if (must_refuse(planner)) {
+  if (must_refuse(planner, sizes)) {
     throw BudgetTooSmall(
         fmt::format("{} slots cannot keep the promises for segment {}, whose layers have {} bytes",
                     scenario.budget, segment, fmt::join(sizes, ", ")));
+  }
+}
+
+// The planner takes fixed packets as they are, however large the layer has grown.
+void check_fixed_packets(const Plan& plan) {
+  for (const LayerAllocation& layer : plan.allocation.layers) {
+    if (layer.packets > 0 && layer.packets < layer.source_packets) {
+      throw BudgetTooSmall(fmt::format("segment {} has a layer of {} packets, but only {} are sent",
+                                       plan.segment, layer.source_packets, layer.packets));
+    }
   }
 }
 
@@ -54,6 +64,7 @@ std::vector<TimedPacket> PacketEncoder::encode(std::uint32_t segment,
   const Timeline& timeline = plan_.state_->timeline;
   check_layers(planner, segment, layers);
   const Plan plan = planner.plan(run_of(announcement_.public_key), segment, layers);
+  check_fixed_packets(plan);
   const EncodedSegment encoded(plan, layers);
 
   const PacketSigner signer(key_);

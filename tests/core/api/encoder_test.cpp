@@ -15,6 +15,16 @@ using testing::ElementsAre;
 using testing::HasSubstr;
 using testing::ThrowsMessage;
 
+constexpr const char* kTwoModes = R"(
+  mode_loss = { fast = 0.05 }
+  [[mode]]
+  name = "robust"
+  packet_bytes = 40
+  [[mode]]
+  name = "fast"
+  packet_bytes = 100
+)";
+
 std::vector<Bytes> zeros_for(const BroadcastPlan& plan, std::uint32_t segment) {
   std::vector<Bytes> layers;
   for (const std::uint32_t size : plan.layer_bytes(segment)) layers.emplace_back(size);
@@ -71,6 +81,43 @@ TEST(PacketEncoder, RefusesWhatItCannotPromiseUnlessThePacketsAreFixed) {
   EXPECT_THROW(PacketEncoder(plan, {1}).encode(0, zeros_for(plan, 0)), BudgetTooSmall);
   const BroadcastPlan fixed = small_plan({"budget=40", "coding.packets=[8,13,19]"});
   EXPECT_EQ(PacketEncoder(fixed, {1}).encode(0, zeros_for(fixed, 0)).size(), 40);
+}
+
+TEST(PacketEncoder, RefusesASegmentThatOutgrewTheBudget) {
+  const PacketEncoder encoder(small_plan(), {1});
+  EXPECT_NO_THROW(encoder.encode(0, std::vector<Bytes>{Bytes(700), Bytes(1400), Bytes(2000)}));
+  EXPECT_THROW(encoder.encode(1, std::vector<Bytes>(3, Bytes(2900))), BudgetTooSmall);
+}
+
+TEST(PacketEncoder, SendsLayersOfAnySizeWholeOrRefusesThem) {
+  Random random(Stream::kLayerSizes, {1});
+  for (const BroadcastPlan& plan :
+       {small_plan(), small_plan({"coding.packets=[12,20,30]"}), small_plan({}, kTwoModes),
+        small_plan({"coding.mode=['robust','fast','fast']"}, kTwoModes)}) {
+    SmallBroadcast broadcast(plan, 0);
+    for (std::uint32_t segment = 0; segment < 12; ++segment) {
+      std::vector<Bytes> layers;
+      for (const std::uint32_t most : {300, 1200, 8000}) {
+        layers.push_back(random_bytes(random.below(4) == 0 ? 0 : random.below(most), segment));
+      }
+      layers[0].push_back(1);
+      try {
+        broadcast.add(segment, layers);
+      } catch (const BudgetTooSmall&) {
+        EXPECT_GT(layers[2].size(), plan.layer_bytes(0)[2]);
+      }
+    }
+    PacketDecoder decoder(broadcast.encoder.announcement());
+    EXPECT_EQ(receive_all(decoder, broadcast.datagrams), broadcast.sent);
+  }
+}
+
+TEST(PacketEncoder, SaysWhichModeEachPacketTakes) {
+  const BroadcastPlan plan = small_plan({"coding.mode=['robust','fast','fast']"}, kTwoModes);
+  for (const TimedPacket& packet : PacketEncoder(plan, {1}).encode(0, zeros_for(plan, 0))) {
+    EXPECT_EQ(packet.mode, packet.layer == 1 ? 0 : 1);
+    EXPECT_EQ(packet.bytes.size(), 128 + (packet.layer == 1 ? 40 : 100));
+  }
 }
 
 TEST(PacketEncoder, RefusesMistakes) {

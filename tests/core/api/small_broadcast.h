@@ -11,13 +11,13 @@
 
 namespace layercast {
 
-// `more` is TOML for the end of the scenario.
+// `modes` is TOML for the end of the scenario. Without it, a packet has 100 bytes.
 inline BroadcastPlan small_plan(const std::vector<std::string>& settings = {},
-                                const std::string& more = "") {
+                                const std::string& modes = "") {
   const TemporaryDirectory directory;
-  write_file(directory / "small.toml", R"(
+  const std::string packet_bytes = modes.empty() ? "packet_bytes = 100" : "";
+  write_file(directory / "small.toml", packet_bytes + R"(
     budget = 90
-    packet_bytes = 100
     spread_ms = 0
     [video]
     layer_kbps = [5, 15, 30]
@@ -26,7 +26,7 @@ inline BroadcastPlan small_plan(const std::vector<std::string>& settings = {},
     phones = 10
     target_layer = 3
     loss = 0.1
-  )" + more);
+  )" + modes);
   return BroadcastPlan(directory / "small.toml", settings);
 }
 
