@@ -57,3 +57,30 @@ would need the two links to know of each other, and we left it.
 
 Deliveries take the earliest segments of every host together. That is the order of the table, so a
 refill appends as a run does.
+
+## A thousand hosts
+
+A collector's machine used 85% of a core under 991 hosts, tunnel included. `collector_bench` puts 1,000
+reporters in one process against three real collectors. Its first profile was three quarters handshakes,
+which I nearly took for the answer. They were the benchmark's fault: its one thread could not shake 3,000
+hands before they timed out, so links closed and opened all the time. With hosts joining one by one, over half
+the time was the kernel's, in sending, polling and syncing, and SQLite had 7%.
+
+| Reports arrive within | Before: CPU, packets and syncs a second | After |
+|---|---|---|
+| 200 ms | 13 to 18%, 7,500, 122 | 7 to 9%, 4,950, 11 |
+| 900 ms | 20 to 29%, 8,100, 502 | 8 to 11%, 5,100, 47 |
+
+The busiest of the three is the one that was being profiled. Three changes made the difference. Commits are at least 20 ms
+apart. A host makes no offer while the collector is known to hold everything. And a host's keep-alive
+waits 1.5 s, so a batch a second makes it needless.
+
+The collector's own keep-alive is 2 of the 5 packets left. It stays, because a host that hears nobody for
+1.5 s calls itself cut off. This was not run again on separate machines.
+
+## Forgetting runs
+
+Collectors kept every run for ever. Keeping only the last few would lose acknowledged outcomes of a run
+whose operator had died. So the operator says when it has a run whole, and only such runs expire, four
+runs later. Collectors share that list, or one that was down would keep giving the run back. To an offer of
+an expired run a collector answers that it holds it all, so a host that was long away can clear its spool.

@@ -43,3 +43,15 @@ are still Protocol Buffers, and etcd is reached through its JSON gateway.
   It has its own length code, so that no role has to remember this.
 - TLS is always on, on loopback too. One code path is tested everywhere, and another user of the
   machine cannot join a run.
+
+## Versions, and keys that wear out
+
+A version in the first message would have told a 0.2.0 node nothing: it closes a link for an unknown
+service in silence, just as one that is not serving yet. As the TLS application protocol it is checked
+for every service at once, and an old node gives itself away by choosing none. The handshake is allowed to
+finish, so that the message can name the node.
+
+AES-GCM is good for 2^24.5 records, which a feed link reached in about 41 hours. Closing links before that
+would have been simplest, but a reconnection every day or two is a path that no test or match ever takes.
+Keys change every 4,096 records instead: by TLS's own update, and for datagrams by deriving the key from
+the datagram's number, which needs no message and survives reordering.

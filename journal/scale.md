@@ -4,7 +4,7 @@
 
 The product has to run as 40,000 processes on 1,000 machines, for a 90-minute match, and with a million
 phones on one machine. Machines are dear, so we climbed: 24, then 100, then 1,000 once. The figures
-of the second round are in `docs/scale.md`; the sections before it tell of the first.
+of the second round are in [scale-0.2.0.md](scale-0.2.0.md); the sections before it tell of the first.
 
 ## Guesses and findings
 
@@ -50,7 +50,7 @@ run had 43 `feed` outcomes. The same faults were run again after the one-way fix
 ## The second round
 
 The lossy network was cured by [datagrams](datagrams.md), and so everything was run again, this time
-with the recorder on every run. `docs/scale.md` has these figures, and the first round's were:
+with the recorder on every run. [scale-0.2.0.md](scale-0.2.0.md) has these figures, and the first round's were:
 
 | Run | First round | Second |
 |---|---|---|

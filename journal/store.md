@@ -1,5 +1,8 @@
 # Recovering the store without trusting a disk
 
+This is the design of release 0.2.0. [store-ledgers.md](store-ledgers.md) tells what replaced its readers of
+etcd's files. The rules for learners and rebuilds still hold.
+
 ## The problem
 
 Stop member C. Commit plan A on L and F. Kill both, put an old copy of F's disk back, and start F

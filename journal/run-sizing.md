@@ -1,0 +1,39 @@
+# Sizing a machine for a run
+
+## The problem
+
+0.2.0 played segment 0 with a sample of phones, and divided by the shorter of a segment and its deadline.
+A stream with a quiet start then missed 38 to 62% of its outcomes. A spread breaks the other half of the
+rule: some of the work cannot begin until a quarter of the deadline is left.
+
+## Which segment
+
+Planning and playing every size is too slow for a variable stream, and a cost model would have to follow
+every change to the codes. So sizes only nominate: the most bytes and the greatest sum of squares, up to
+each target layer, and the median. Those few are played. On one core the quiet start is now refused at
+42 µs a phone, and `--fit` kept its promises with 12,000 phones and none missed.
+
+## How much is late
+
+| Option | Kestrel Arena at a spread of 750 ms |
+|---|---|
+| All the work must fit after the last slot | Four times the mean. It would refuse a million phones on any machine that we have. |
+| A constant share is late | It is a third with groups, a seventh with dense rows, and all for a receiver of few phones. No constant fits. |
+| **Play the segment look by look** | Chosen. At 2,500 slots, 15.7 cores for a million phones against 13.7 without a spread. |
+
+The trial uses the receivers' own `Player` on a private ring, so it also pays for the extra looks, and for
+drawing a channel again where a receiver would. Each look's work is released at its time and due at the
+deadline, and the cores needed are the processor demand of that task set.
+
+## The start and the end
+
+For two segments of 200 phones, from the command:
+
+| | On air | From the last packet to the verdict |
+|---|---|---|
+| With the feed's whole lead as the countdown | 2.89 s | 0.26 s |
+| With 0.7 s for a local run | 1.38 s | 0.17 s |
+
+0.7 s of the start is the store's bootstrap and the nodes getting ready. Over loopback the towers can send
+their whole lead at once, so it is complete at air time all the same. Between machines that burst would
+compete with itself, and the countdown stays. Before, the end waited for the last deadline and 250 ms more.
