@@ -3,11 +3,11 @@
 #include <fmt/core.h>
 
 #include "core/base/error.h"
-#include "core/channel/channel.h"
 #include "core/coding/encoder.h"
 #include "core/phone/crowd_channel.h"
 #include "core/scenario/source.h"
 #include "results/outcomes/outcome_reader.h"
+#include "study/simulation/restarting_channel.h"
 
 namespace layercast::inline simulation {
 namespace {
@@ -29,16 +29,13 @@ RangeSet slots_where(const Scenario& scenario, const auto& holds) {
 Reception receive(const Scenario& scenario, std::uint32_t phone, const Phones& phones,
                   Replay& replay) {
   const std::size_t group = scenario.group_of(phone);
-  const LossModel& model = scenario.groups[group].loss;
-  const double place = placement(scenario.seed, phone);
-  replay.mean_loss = mean_loss(model, place);
+  replay.mean_loss = mean_loss(scenario.groups[group].loss, placement(scenario.seed, phone));
 
   CrowdChannel channel(scenario);
   channel.tune(replay.plan.segment, phones.slots_by_mode());
   Reception reception;
   if (scenario.channel_restarts) {
-    Channel(model, scenario.timing(), place)
-        .draw(scenario.seed, phone, replay.plan.segment, reception);
+    reception = draw_restarting_channel(scenario, phone, replay.plan.segment);
   } else {
     channel.draw(phone, reception);
   }

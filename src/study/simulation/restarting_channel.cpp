@@ -1,19 +1,17 @@
-#include "core/channel/channel.h"
+#include "study/simulation/restarting_channel.h"
 
 #include <algorithm>
 #include <array>
 #include <cmath>
 
-#include "core/base/bytes.h"
 #include "core/channel/slot_bits.h"
+#include "core/channel/two_state_chain.h"
 
-namespace layercast::inline channel {
+namespace layercast::inline simulation {
 namespace {
 
 // Drawing a stay in one state costs as much as drawing this many slots a word at a time.
 constexpr double kSlotsPerStay = 48;
-
-using Words = std::span<std::uint64_t>;
 
 double power(double base, std::uint32_t exponent) {
   double result = 1;
@@ -23,10 +21,29 @@ double power(double base, std::uint32_t exponent) {
   return result;
 }
 
+// One phone's chain over one segment.
+struct Chain {
+  const LossProcess& process;
+  FrameTiming timing;
+  double bad_share;
+
+  double memory(std::uint32_t from, std::uint32_t to) const {
+    if (const auto* bursts = std::get_if<TimedBursts>(&process)) {
+      const double gap_ms = timing.start_ms(to) - timing.start_ms(from);
+      return portable_exp(-gap_ms / (bursts->burst_ms * (1 - bad_share)));
+    }
+    if (const auto* bursts = std::get_if<SlotBursts>(&process)) {
+      return power(1 - 1 / (bursts->burst_packets * (1 - bad_share)), to - from);
+    }
+    const auto& chain = std::get<GilbertElliott>(process);
+    return power(1 - chain.p - chain.r, to - from);
+  }
+};
+
 // Draws the chain one whole stay at a time. `stay(bad)` draws how long a state lasts, and
 // `slot_from(time)` is the first slot at or after a time in the same unit.
 void draw_stays(bool starts_bad, std::uint32_t slots, const auto& stay, const auto& slot_from,
-                Words bad) {
+                SlotWords bad) {
   double time = 0;
   bool is_bad = starts_bad;
   for (std::uint32_t slot = 0; slot < slots; is_bad = !is_bad) {
@@ -38,14 +55,15 @@ void draw_stays(bool starts_bad, std::uint32_t slots, const auto& stay, const au
 }
 
 // Draws the chain 64 slots at a time, which is quicker when it changes state often.
-void draw_words(const Channel& channel, const FrameTiming& timing, Random& random, Words bad) {
-  const double share = channel.chain()->bad_share;
+void draw_words(const Chain& chain, Random& random, SlotWords bad) {
+  const FrameTiming& timing = chain.timing;
+  const double share = chain.bad_share;
   const auto after_good = [&](double memory) { return share * (1 - memory); };
   const auto after_bad = [&](double memory) { return share + (1 - share) * memory; };
   // Any window with a second slot gives the memory between neighbours.
   std::uint32_t first = 0;
   while (first + 2 < timing.slots && timing.next_window(first) == first + 1) ++first;
-  const double step = channel.memory(first, first + 1);
+  const double step = chain.memory(first, first + 1);
 
   bool bad_before = false;
   std::uint32_t window = 0;
@@ -55,7 +73,7 @@ void draw_words(const Channel& channel, const FrameTiming& timing, Random& rando
     // A window's first slot remembers less, and the segment's first slot nothing.
     for (; window < timing.slots && window / kWordSlots == word;
          window = timing.next_window(window)) {
-      const double memory = window == 0 ? 0 : channel.memory(window - 1, window);
+      const double memory = window == 0 ? 0 : chain.memory(window - 1, window);
       const std::uint64_t slot = std::uint64_t{1} << (window % kWordSlots);
       if_good = (if_good & ~slot) | pick_slots(random, slot, after_good(memory));
       if_bad = (if_bad & ~slot) | pick_slots(random, slot, after_bad(memory));
@@ -67,7 +85,8 @@ void draw_words(const Channel& channel, const FrameTiming& timing, Random& rando
 
 // Walks the loop from `start`, a share of its length. Places in it are counted in packets, as
 // fixed-point numbers, so that a slot costs an addition.
-void replay_trace(const TraceReplay& replay, const FrameTiming& timing, double start, Words lost) {
+void replay_trace(const TraceReplay& replay, const FrameTiming& timing, double start,
+                  SlotWords lost) {
   constexpr int kFractionBits = 32;
   const std::span<const std::uint8_t> trace = replay.spots.front()->lost();
   const std::uint64_t loop = std::uint64_t{trace.size()} << kFractionBits;
@@ -93,94 +112,67 @@ void replay_trace(const TraceReplay& replay, const FrameTiming& timing, double s
   }
 }
 
-}  // namespace
-
-Channel::Channel(const LossModel& model, const FrameTiming& timing, double placement)
-    : model_(&model), timing_(timing), loss_(channel::mean_loss({model.process}, placement)) {}
-
-std::optional<Chain> Channel::chain() const {
-  if (std::holds_alternative<TraceReplay>(model_->process)) return std::nullopt;
-  if (const auto* chain = std::get_if<GilbertElliott>(&model_->process)) {
-    return Chain{chain->p / (chain->p + chain->r), chain->loss_good, chain->loss_bad};
-  }
-  return Chain{.bad_share = loss_};
-}
-
-double Channel::memory(std::uint32_t from, std::uint32_t to) const {
-  if (from == to) return 1;
-  if (const auto* bursts = std::get_if<TimedBursts>(&model_->process)) {
-    const double gap_ms = timing_.start_ms(to) - timing_.start_ms(from);
-    return portable_exp(-gap_ms / (bursts->burst_ms * (1 - loss_)));
-  }
-  // With r = 1 / burst_packets and p = r * loss / (1 - loss), L = 1 - p - r.
-  if (const auto* bursts = std::get_if<SlotBursts>(&model_->process)) {
-    return power(1 - 1 / (bursts->burst_packets * (1 - loss_)), to - from);
-  }
-  if (const auto* chain = std::get_if<GilbertElliott>(&model_->process)) {
-    return power(1 - chain->p - chain->r, to - from);
-  }
-  return 0;
-}
-
-void Channel::draw_bad_slots(Random& random, Words bad) const {
-  const double share = chain()->bad_share;
-  const std::uint32_t slots = timing_.slots;
-  if (share == 0 || share == 1 || std::holds_alternative<IndependentLoss>(model_->process)) {
+void draw_bad_slots(const Chain& chain, Random& random, SlotWords bad) {
+  const FrameTiming& timing = chain.timing;
+  const double share = chain.bad_share;
+  const std::uint32_t slots = timing.slots;
+  if (share == 0 || share == 1 || std::holds_alternative<IndependentLoss>(chain.process)) {
     for (std::uint64_t& word : bad) word = pick_slots(random, kAllSlots, share);
     return;
   }
   const double most_stays = slots / kSlotsPerStay;
-  if (const auto* bursts = std::get_if<TimedBursts>(&model_->process)) {
-    if (2 * share * timing_.segment_ms / bursts->burst_ms > most_stays) {
-      return draw_words(*this, timing_, random, bad);
+  if (const auto* bursts = std::get_if<TimedBursts>(&chain.process)) {
+    if (2 * share * timing.segment_ms / bursts->burst_ms > most_stays) {
+      return draw_words(chain, random, bad);
     }
     const std::array mean_ms{bursts->burst_ms * (1 - share) / share, bursts->burst_ms};
     return draw_stays(
         random.uniform() < share, slots,
         [&](bool is_bad) { return exponential(random) * mean_ms[is_bad]; },
-        [&](double ms) { return timing_.first_slot_from(ms); }, bad);
+        [&](double ms) { return timing.first_slot_from(ms); }, bad);
   }
-  const double p = share * (1 - memory(0, 1));
-  const double r = (1 - share) * (1 - memory(0, 1));
-  if (2 * share * r * slots > most_stays) return draw_words(*this, timing_, random, bad);
+  const double p = share * (1 - chain.memory(0, 1));
+  const double r = (1 - share) * (1 - chain.memory(0, 1));
+  if (2 * share * r * slots > most_stays) return draw_words(chain, random, bad);
   const std::array stay{Geometric(p), Geometric(r)};
   draw_stays(
       random.uniform() < share, slots, [&](bool is_bad) { return stay[is_bad].draw(random); },
       [&](double slot) { return static_cast<std::uint32_t>(std::min<double>(slot, slots)); }, bad);
 }
 
-void Channel::draw_lost_slots(Random random, Words lost) const {
-  draw_bad_slots(random, lost);
-  if (const auto* chain = std::get_if<GilbertElliott>(&model_->process)) {
-    for (std::uint64_t& word : lost) {
-      const std::uint64_t in_fades = pick_slots(random, word, chain->loss_bad);
-      word = in_fades | pick_slots(random, ~word, chain->loss_good);
-    }
-  }
-}
-
-void Channel::replay(double start, Reception& reception) const {
-  reception.receive(timing_.slots, [&](Words lost) {
-    replay_trace(std::get<TraceReplay>(model_->process), timing_, start, lost);
-  });
-}
-
-void Channel::draw(std::uint64_t seed, std::uint32_t phone, std::uint32_t segment,
-                   Reception& reception) const {
-  if (const auto* trace = std::get_if<TraceReplay>(&model_->process)) {
+void draw_losses(const Scenario& scenario, const LossProcess& process, std::uint32_t phone,
+                 std::uint32_t segment, SlotWords lost) {
+  const std::optional<TwoStateChain> states = chain_of(process, placement(scenario.seed, phone));
+  if (!states) {
     // The phone's place in the loop is drawn once, and moves on with run time.
-    const double loops = segment * timing_.segment_ms / trace->duration_ms(*trace->spots.front());
-    replay(Random(Stream::kLosses, {seed, phone}).uniform() + (loops - std::floor(loops)),
-           reception);
-  } else {
-    reception.receive(timing_.slots, [&](Words lost) {
-      draw_lost_slots(Random(Stream::kLosses, {seed, phone, segment}), lost);
-    });
+    const auto& trace = std::get<TraceReplay>(process);
+    const double loops =
+        segment * scenario.timing().segment_ms / trace.duration_ms(*trace.spots.front());
+    const double start = Random(Stream::kLosses, {scenario.seed, phone}).uniform();
+    return replay_trace(trace, scenario.timing(), start + (loops - std::floor(loops)), lost);
   }
-  if (model_->corrupt > 0) {
-    reception.corrupt(Random(Stream::kCorruption, {seed, phone, segment}), model_->corrupt, 0,
-                      timing_.slots);
+  Random random(Stream::kLosses, {scenario.seed, phone, segment});
+  draw_bad_slots({process, scenario.timing(), states->bad_share}, random, lost);
+  for (std::uint64_t& word : lost) {
+    const std::uint64_t in_fades = pick_slots(random, word, states->loss_bad);
+    word = in_fades | pick_slots(random, ~word, states->loss_good);
   }
 }
 
-}  // namespace layercast::inline channel
+}  // namespace
+
+Reception draw_restarting_channel(const Scenario& scenario, std::uint32_t phone,
+                                  std::uint32_t segment) {
+  const LossModel& model = scenario.groups[scenario.group_of(phone)].loss;
+  Reception reception;
+  reception.receive(scenario.budget, [&](SlotWords lost) {
+    draw_losses(scenario, model.process, phone, segment, lost);
+  });
+  if (model.corrupt > 0) {
+    reception.corrupt(Random(Stream::kCorruption, {scenario.seed, phone, segment}), model.corrupt,
+                      0, scenario.budget);
+  }
+  return reception;
+}
+
+}  // namespace layercast::inline simulation
