@@ -34,10 +34,10 @@ class BlockTimes {
   std::size_t bucket_of(double ms) const { return static_cast<std::int64_t>(ms * buckets_per_ms_); }
 
   std::vector<double> starts_;
-  // The span is cut into equal buckets, so short that without air windows each holds one slot at
-  // most. This is the first slot in each or after it.
+  // The span is cut into equal buckets, so short that they seldom hold more than one slot.
+  // This is the first slot in each or after it.
   std::vector<std::uint32_t> firsts_;
-  double buckets_per_ms_;
+  double buckets_per_ms_ = 0;
 };
 
 }  // namespace layercast::inline channel
