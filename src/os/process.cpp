@@ -1,7 +1,6 @@
 #include "os/process.h"
 
 #include <fcntl.h>
-#include <poll.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
 #include <sys/wait.h>
@@ -40,19 +39,6 @@ void prepare_child(const Launch& launch, const Descriptor& log, pid_t parent) {
   }
   close_range(STDERR_FILENO + 1, ~0U, CLOSE_RANGE_CLOEXEC);
   for (const int fd : launch.shared) fcntl(fd, F_SETFD, 0);
-}
-
-// Returns how long it chose to sleep. It does so in short naps, since whatever one overruns by was
-// not its choice.
-Duration sleep_until_readable(const Descriptor& pipe) {
-  constexpr std::chrono::milliseconds kNap(10);
-  Duration slept{};
-  for (pollfd watched{.fd = pipe.get(), .events = POLLIN}; watched.revents == 0;) {
-    const Instant began = BootClock::now();
-    ::poll(&watched, 1, kNap.count());
-    slept += std::min<Duration>(BootClock::now() - began, kNap);
-  }
-  return slept;
 }
 
 Duration to_duration(timeval time) {
@@ -97,7 +83,6 @@ Child::Child(const Launch& launch) {
   }
 
   failure_out = Descriptor();
-  time_waited_ = sleep_until_readable(failure_in);
   int cause = 0;
   if (TEMP_FAILURE_RETRY(read(failure_in.get(), &cause, sizeof cause)) > 0) {
     wait();

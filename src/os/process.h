@@ -43,9 +43,6 @@ class Child {
   ~Child();
 
   pid_t pid() const { return pid_; }
-  // How long the constructor chose to sleep until the program had started. A pause of this process
-  // adds a few milliseconds at most.
-  Duration time_waited() const { return time_waited_; }
 
   // Does nothing once the ending has been collected.
   void signal(int number) const;
@@ -60,7 +57,6 @@ class Child {
   std::optional<Ending> collect(int options);
 
   pid_t pid_ = 0;
-  Duration time_waited_{};
   std::optional<Ending> ending_;
 };
 

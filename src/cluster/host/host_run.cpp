@@ -81,7 +81,7 @@ void HostRun::tick() {
   // Only what was due before the search for a gap is sealed, so no pause can slip in unseen.
   const Instant now = BootClock::now();
   gaps_.excuse(std::min(now - asleep_since_, asleep_for_));
-  if (const std::optional<Instant> since = gaps_.find_gap()) note_pause(*since, BootClock::now());
+  look_for_pause();
   read_clock();
   if (origin_) contact_.note(now, gaps_.idle(), handlers_.heard_at());
   if (!is_over()) {
@@ -90,11 +90,12 @@ void HostRun::tick() {
     if (origin_) seal_due_segments(now);
   }
   if (is_over()) {
+    pause_watch_.reset();
     if (pool_->dismiss()) return pool_.reset();
     return tick_after(kTickPeriod);
   }
 
-  const bool more_to_start = pool_->start_some(gaps_);
+  const bool more_to_start = pool_->start_some();
   const Duration until_seal = origin_ ? seal_time(unsealed_) - BootClock::now() : kTickPeriod;
   tick_after(more_to_start ? 0ms : std::clamp<Duration>(until_seal, 0ms, kTickPeriod));
 }
@@ -106,6 +107,13 @@ void HostRun::release() {
   if (next)
     next_release_ = loop_.after(std::min(*next - clock.at_least(BootClock::now()), kTickPeriod),
                                 [this] { release(); });
+}
+
+void HostRun::look_for_pause() {
+  const std::optional<Instant> since = gaps_.find_gap();
+  if (!since || is_over()) return;
+  const std::optional<PauseWatch::Pause> pause = pause_watch_->take_pause();
+  if (pause && pause->to > *since) note_pause(std::max(pause->from, *since), pause->to);
 }
 
 void HostRun::note_pause(Instant from, Instant to) {

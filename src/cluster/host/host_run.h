@@ -10,6 +10,7 @@
 #include "cluster/feed/clock/run_clock.h"
 #include "cluster/host/air_gate.h"
 #include "cluster/host/contact_log.h"
+#include "cluster/host/pause_watch.h"
 #include "cluster/host/receivers/receiver_pool.h"
 #include "cluster/host/time_spans.h"
 #include "cluster/node/role.h"
@@ -45,6 +46,7 @@ class HostRun {
   std::string doubt_obstacle() const;
   void tick();
   void release();
+  void look_for_pause();
   void note_pause(Instant from, Instant to);
   void read_clock();
   void seal_due_segments(Instant now);
@@ -64,7 +66,8 @@ class HostRun {
   std::unique_ptr<ReceiverPool> pool_;  // Null once the last receiver has ended.
   AirGate gate_;                        // Not to be used once the run is over.
   bool child_news_ = false;
-  GapWatch gaps_;
+  GapWatch gaps_;  // Of the loop's own thread.
+  std::optional<PauseWatch> pause_watch_{scenario_};
   TimeSpans paused_;
   ContactLog contact_;
 

@@ -38,6 +38,12 @@ void hold_up_next_fork(Duration& holdup, Duration time) {
   holdup = time;
 }
 
+// The times are in seconds.
+Child pause_this_process(const std::string& after, const std::string& length) {
+  const std::string script = "sleep $0; kill -STOP $PPID; sleep $1; kill -CONT $PPID";
+  return Child({.program = "/bin/sh", .arguments = {"-c", script, after, length}});
+}
+
 class HostRunTest : public testing::Test {
  protected:
   void start(std::uint32_t segments, std::uint32_t segment_ms, std::uint32_t deadline_ms) {
@@ -203,7 +209,7 @@ TEST_F(HostRunTest, SegmentsLostToTheHostsPauseArePausedAndNotTheFeeds) {
   set_time(-100ms);
   air(0);
   run_until_time(450ms);
-  std::this_thread::sleep_for(700ms);
+  pause_this_process("0", "0.7").wait();
   finish();
 
   for (const std::uint32_t segment : {1, 2, 3, 4, 5, 6}) {
@@ -215,8 +221,11 @@ TEST_F(HostRunTest, SegmentsLostToTheHostsPauseArePausedAndNotTheFeeds) {
 TEST_F(HostRunTest, AHostThatIsPausedWhileItStartsAReceiverIsPaused) {
   start(5, 200, 200);
   set_time(-100ms);
-  hold_up_next_fork(host_holdup, 1200ms);
-  kill(receivers().at(0), SIGKILL);
+  const pid_t victim = receivers().at(0);
+  Child pause = pause_this_process("0.2", "1.1");
+  hold_up_next_fork(child_holdup, 1200ms);
+  kill(victim, SIGKILL);
+  ASSERT_TRUE(loop.run_until([&] { return pause.poll().has_value(); }, kPatience));
   finish();
   EXPECT_THAT(batches.at(3).outcomes, Each(Not(absent(Absence::kPresent))));
 }
@@ -225,6 +234,15 @@ TEST_F(HostRunTest, OneThatWaitsForTheReceiverToGetACpuIsNot) {
   start(5, 200, 200);
   set_time(-100ms);
   hold_up_next_fork(child_holdup, 1200ms);
+  kill(receivers().at(0), SIGKILL);
+  finish();
+  EXPECT_THAT(batches.at(3).outcomes, Each(Not(absent(Absence::kPaused))));
+}
+
+TEST_F(HostRunTest, NorIsOneThatWaitsInTheKernel) {
+  start(5, 200, 200);
+  set_time(-100ms);
+  hold_up_next_fork(host_holdup, 1200ms);
   kill(receivers().at(0), SIGKILL);
   finish();
   EXPECT_THAT(batches.at(3).outcomes, Each(Not(absent(Absence::kPaused))));

@@ -54,7 +54,7 @@ ReceiverPool::ReceiverPool(const RunSettings& settings, std::uint32_t host,
 // Killed together they die together, rather than each while the one before is waited for.
 ReceiverPool::~ReceiverPool() { dismiss(); }
 
-bool ReceiverPool::start_some(GapWatch& gaps) {
+bool ReceiverPool::start_some() {
   const Instant began = BootClock::now();
   if (began < next_start_) return false;
   for (std::uint32_t i = 0; i < receivers_.size(); ++i) {
@@ -62,15 +62,14 @@ bool ReceiverPool::start_some(GapWatch& gaps) {
     if (BootClock::now() - began > kLongestStarting) return true;
     const Invocation invocation{host_, i, ring_memory_.get(), table_memory_.get()};
     try {
-      gaps.excuse(receivers_[i].start({.program = program_,
-                                       .arguments = invocation.arguments(),
-                                       .shared = {invocation.ring, invocation.tables}}));
+      receivers_[i].start({.program = program_,
+                           .arguments = invocation.arguments(),
+                           .shared = {invocation.ring, invocation.tables}});
       refusal_.clear();
     } catch (const MachineFailure& error) {
       const std::string refusal =
           fmt::format("receiver {} of {}: {}", i + 1, receivers_.size(), error.what());
       if (std::exchange(refusal_, refusal) != refusal) spdlog::error("{}", refusal);
-      gaps.excuse(BootClock::now() - began);
       next_start_ = began + kRetryAfterRefusal;
       break;
     }

@@ -7,7 +7,6 @@
 #include <vector>
 
 #include "cluster/host/receivers/receiver_process.h"
-#include "cluster/receiver/gap_watch.h"
 #include "cluster/receiver/ring.h"
 #include "cluster/receiver/shared_memory.h"
 
@@ -23,9 +22,8 @@ class ReceiverPool {
   RingWriter& ring() { return ring_; }
 
   // Starts receivers that are not running, for a few milliseconds at most, so that the host keeps
-  // relaying. Returns whether more are waiting. The wait for a new process to get a CPU is
-  // overload, so it is excused to `gaps`.
-  bool start_some(GapWatch& gaps);
+  // relaying. Returns whether more are waiting.
+  bool start_some();
 
   void check_signals(Instant now);
   void check_ready(Instant now);

@@ -20,13 +20,12 @@ ReceiverProcess::ReceiverProcess(const RunSettings& settings, const PhoneShare& 
                                  ByteSpan table)
     : scenario_(settings.scenario), share_(share), table_(table, settings) {}
 
-Duration ReceiverProcess::start(const Launch& launch) {
+void ReceiverProcess::start(const Launch& launch) {
   started_ = BootClock::now();
   next_start_ = started_ + kCrashLoopPeriod;
   table_.set_ready_at(std::nullopt);
   child_ = std::make_unique<Child>(launch);
   if (resuming_since_) ++restarts_;
-  return child_->time_waited();
 }
 
 void ReceiverProcess::check_signals(Instant now, OutOfMemoryWatch& memory) {

@@ -27,8 +27,8 @@ class ReceiverProcess {
   ReceiverProcess(const RunSettings& settings, const PhoneShare& share, ByteSpan table);
 
   bool wants_start(Instant now) const { return !child_ && now >= next_start_; }
-  // Returns Child::time_waited(). Throws MachineFailure if the machine refuses.
-  Duration start(const Launch& launch);
+  // Throws MachineFailure if the machine refuses.
+  void start(const Launch& launch);
 
   // Looks whether the process has been stopped, continued or ended.
   void check_signals(Instant now, OutOfMemoryWatch& memory);

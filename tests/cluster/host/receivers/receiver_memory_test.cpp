@@ -71,9 +71,8 @@ TEST_P(ReceiverOfOnePhone, NeverHoldsAMegabyteOfItsOwn) {
   constexpr std::uint32_t kSegments = 5;
   const Planner planner(scenario);
   ReceiverPool pool(settings, 0);
-  GapWatch gaps(scenario);
   ASSERT_TRUE(soon([&] {
-    pool.start_some(gaps);
+    pool.start_some();
     pool.check_ready(BootClock::now());
     return pool.is_ready();
   }));

@@ -30,7 +30,7 @@ class ReceiverPoolTest : public testing::Test {
       if (hears_signals) pool->check_signals(BootClock::now());
       pool->check_ready(BootClock::now());
       if (holds()) return true;
-      pool->start_some(gaps);
+      pool->start_some();
       return false;
     });
   }
@@ -81,7 +81,6 @@ class ReceiverPoolTest : public testing::Test {
 
   const LowerLimit no_core_files{RLIMIT_CORE, 0};
   SmallRun run{30, 3};
-  GapWatch gaps{run.scenario};
   std::optional<ReceiverPool> pool;
   bool hears_signals = true;
   Turn turn;
@@ -206,7 +205,7 @@ TEST_F(ReceiverPoolTest, AReceiverThatTheMachineRefusesIsAnObstacleUntilItStarts
   pool.emplace(run.settings, 0);
   {
     const LowerLimit no_descriptors(RLIMIT_NOFILE, 0);
-    pool->start_some(gaps);
+    pool->start_some();
   }
   EXPECT_THAT(pool->obstacle(), HasSubstr("receiver 1 of 3"));
   await_ready();
