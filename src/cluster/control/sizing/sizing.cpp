@@ -137,8 +137,8 @@ void check_disk(const Scenario& scenario, const Path& out) {
   const auto free = static_cast<double>(free_disk_space(out));
   if (needed <= free) return;
   throw MachineFailure(
-      fmt::format("the disk that holds {} has {:.0f} MB free, and the run needs at least {:.0f} MB",
-                  out.string(), free / 1e6, needed / 1e6));
+      fmt::format("{}. It has {:.0f} MB free, and the run needs at least {:.0f} MB",
+                  full_disk(out).what(), free / 1e6, needed / 1e6));
 }
 
 void check_store(const Planner& planner, double most_bytes) {
