@@ -66,14 +66,15 @@ def test_a_few_misses_in_a_hundred_thousand_are_counted_and_not_rounded_away(
     layercast: Program, tmp_path: Path
 ) -> None:
     run = tmp_path / "run"
-    nearly_lossless = ("--set", "group.*.loss=1e-6", "--set", "coding.packets=[40,10]")
-    scenario = write_scenario(tmp_path, ONE_STAND)
-    told = layercast("simulate", scenario, *nearly_lossless, "--phones", 25_000, "--out", run)
+    one_dark_segment = '[[event]]\nat_s = 7\nfor_s = 1\ngroup = "stand"\nloss = 1\n'
+    scenario = write_scenario(tmp_path, ONE_STAND + one_dark_segment)
+    lossless = ("--set", "group.*.loss=0", "--set", "spread_ms=0")
+    size = ("--phones", 4, "--segments", 25_000)
+    told = layercast("simulate", scenario, *lossless, *size, "--out", run)
 
-    misses = sum(row["layer"] != "2" for row in layercast.export(run))
-    assert 0 < misses < 10
+    assert sum(row["layer"] != "2" for row in layercast.export(run)) == 4
     row = next(line for line in told.stdout.splitlines() if line.startswith("stand"))
-    assert row.split()[:5] == ["stand", "2", "100,000", str(misses), "99.99%"]
+    assert row.split()[:5] == ["stand", "2", "100,000", "4", "99.99%"]
 
 
 # An emulated CPU traps on every instruction that it lacks, in whatever function.
