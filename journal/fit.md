@@ -75,3 +75,8 @@ come from a window that slides along the trace. A trace of 7,000 rows with fades
 On eight traces of 60 ms fades, the two ways gave the same burst five times, and the exact one was
 one step of 8% shorter three times. They ranged from 64 to 81 ms, so a test that wanted at most 75
 from one trace had passed by its seed. It now judges seven.
+
+The fit still looks at one `segment_ms`, though a block may now spread over several. Twelve traces of
+600 s, from three channels with fades on one or two scales, were planned with no spread, the default,
+and a deadline of 4 s. The model asked for more slots than the replay in all 36 plans, by 1% to 24% at
+the longest deadline.

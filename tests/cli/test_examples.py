@@ -34,6 +34,29 @@ def test_longer_fades_need_more_budget(layercast: Program, tmp_path: Path) -> No
     assert budgets == sorted(budgets) and budgets[-1] > 2 * budgets[0]
 
 
+def test_a_longer_deadline_needs_less_budget(layercast: Program, tmp_path: Path) -> None:
+    run_example(layercast, "sweeps/budget-against-deadline.sh", tmp_path, *SMALLER)
+    budgets = column(tmp_path, "min_budget")
+    assert budgets == sorted(budgets, reverse=True) and budgets[-1] < 0.7 * budgets[0]
+
+
+def test_three_modes_fit_where_no_single_one_does(layercast: Program) -> None:
+    plan = layercast.json("plan", EXAMPLES / "lte-modes.toml")
+    assert [layer["mode"] for layer in plan["layers"]] == ["qpsk", "16qam", "64qam"]
+    for mode in ("qpsk", "16qam", "64qam"):
+        layercast("plan", EXAMPLES / "lte-modes.toml", "--set", f"coding.mode={mode}", status=3)
+
+
+def test_half_time_breaks_a_promise_that_the_match_keeps(
+    layercast: Program, tmp_path: Path
+) -> None:
+    command = ("simulate", EXAMPLES / "half-time.toml", "--phones", 200, *SMALLER)
+    command += ("--set", "budget=115", "--out")
+    verdict = layercast.json(*command, tmp_path / "break", status=1)
+    assert "concourse" in verdict["reasons"][0]
+    assert layercast.json(*command, tmp_path / "match", "--set", "event=")["verdict"] == "kept"
+
+
 def test_sparse_codes_trade_slots_for_work(layercast: Program, tmp_path: Path) -> None:
     run_example(layercast, "sweeps/work-against-density.sh", tmp_path, *SMALLER)
     work, budgets = column(tmp_path, "mean_multiply_adds"), column(tmp_path, "min_budget")
