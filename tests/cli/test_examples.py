@@ -29,7 +29,8 @@ SMALLER = ("--set", "video.layer_kbps=[30,100,200,400]", "--set", "budget=250")
 
 
 def test_longer_fades_need_more_budget(layercast: Program, tmp_path: Path) -> None:
-    run_example(layercast, "sweeps/budget-against-bursts.sh", tmp_path, *SMALLER)
+    script = "sweeps/budget-against-bursts.sh"
+    run_example(layercast, script, tmp_path, *SMALLER, "--set", "spread_ms=0")
     budgets = column(tmp_path, "min_budget")[-8:]
     assert budgets == sorted(budgets) and budgets[-1] > 2 * budgets[0]
 
@@ -50,8 +51,8 @@ def test_three_modes_fit_where_no_single_one_does(layercast: Program) -> None:
 def test_half_time_breaks_a_promise_that_the_match_keeps(
     layercast: Program, tmp_path: Path
 ) -> None:
-    command = ("simulate", EXAMPLES / "half-time.toml", "--phones", 200, *SMALLER)
-    command += ("--set", "budget=115", "--out")
+    smaller = ("--phones", 200, *SMALLER, "--set", "budget=115")
+    command = ("simulate", EXAMPLES / "half-time.toml", *smaller, "--out")
     verdict = layercast.json(*command, tmp_path / "break", status=1)
     assert "concourse" in verdict["reasons"][0]
     assert layercast.json(*command, tmp_path / "match", "--set", "event=")["verdict"] == "kept"

@@ -44,7 +44,8 @@ def test_the_hardest_spot_sets_the_budget_and_gets_its_promise(
     scenario = write_scenario(tmp_path, CELL + "trace = " + TRACE.format("seat-*.txt"))
     run = ("simulate", scenario, "--set", f"budget={budget}", "--out", tmp_path / "run")
     (group,) = layercast.json(*run)["groups"]
-    assert group["missed"] <= 0.005 * group["present"] / 3 * 1.5
+    # Only the third of the phones that sit by the pillar miss any, and at most 0.5% plus chance.
+    assert group["reached"] / group["present"] >= 1 - 1.5 * 0.005 / 3
 
 
 def test_a_trace_for_each_mode_decides_which_is_worth_sending(
