@@ -64,6 +64,7 @@ Json ReportData::of(const Verdict& verdict) {
   data["video_kbps"] = video_kbps(scenario);
   data["budget"] = scenario.budget;
   data["own_packets"] = !scenario.coding.packets.empty();
+  data["short_spread"] = scenario.spread().ms < longest_spread_ms(scenario.deadline_ms);
   data["misinformed"] = scenario.assumption != Assumption::kNone;
   if (extent_ == Extent::kWholeRun && budget_may_be_short(scenario) &&
       any_group_is_short(scenario, verdict)) {

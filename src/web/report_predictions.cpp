@@ -29,6 +29,15 @@ Json curve_json(const Scenario& scenario, const Group& group, const Plan& plan) 
   return curve;
 }
 
+Json headroom_json(const Group& group, const Headroom& room) {
+  const LossModel own{group.loss.process};
+  return {{"loss_now", {mean_loss(own, 0), mean_loss(own, group.coverage)}},
+          {"loss", or_null(room.loss)},
+          {"fades", or_null(room.fades)},
+          {"burst_ms", or_null(room.burst_ms)},
+          {"longest_fades_tried", kLongestFadesTried}};
+}
+
 }  // namespace
 
 // A simulation's other cores are idle by now, so each curve gets a thread.
@@ -45,13 +54,7 @@ std::vector<Json> predictions_json(const Scenario& scenario, const Plan& plan) {
   const std::vector<Headroom> headrooms = headroom(scenario, plan.allocation);
   std::vector<Json> groups(scenario.groups.size());
   for (std::size_t index = 0; index < groups.size(); ++index) {
-    const Group& group = scenario.groups[index];
-    const double worst = mean_loss({group.loss.process}, group.coverage);
-    const std::optional<double>& loss = headrooms[index].loss;
-    groups[index]["headroom"] = {{"worst_loss", worst},
-                                 {"loss", loss ? Json(std::max(*loss - worst, 0.0)) : Json()},
-                                 {"fades", or_null(headrooms[index].fades)},
-                                 {"longest_fades_tried", kLongestFadesTried}};
+    groups[index]["headroom"] = headroom_json(scenario.groups[index], headrooms[index]);
     if (!curves.empty()) groups[index]["curve"] = curves[index].get();
   }
   return groups;
@@ -60,6 +63,8 @@ std::vector<Json> predictions_json(const Scenario& scenario, const Plan& plan) {
 Json true_min_budget(Scenario scenario) {
   for (Group& group : scenario.groups) group.assumed.reset();
   scenario.assumption = Assumption::kNone;
+  scenario.spread_ms.reset();  // It may have been chosen for other channels.
+  scenario.spread_edge = 0;
   return or_null(min_budget(scenario));
 }
 

@@ -9,7 +9,7 @@ from typing import Any
 import pytest
 
 from browser import DESKTOP, MARKUP, PHONE, Browser, await_that
-from program import ROOT, SMALL_CELL, Program, write_scenario
+from program import EXAMPLES, ROOT, SMALL_CELL, Program, write_scenario
 
 STORED = ROOT / "tests/compat/0.2.0"
 LONG_NAME = "Block {}: upper tier of the north-east stand, behind the big screen, " + "x" * 60
@@ -81,10 +81,14 @@ def test_loss_is_not_blamed_for_a_layer_that_was_never_sent(
     assert "not sent" in browser.rows("The plan")[1]
 
 
-def test_a_plan_for_another_channel_is_blamed(reader: Reader, browser: Browser) -> None:
+def test_a_plan_for_another_channel_is_blamed(
+    layercast: Program, reader: Reader, browser: Browser
+) -> None:
     bursty = SMALL_CELL + "burst_ms = 150\n"
     reader.simulated(bursty, "--assume-independent", status=1)
     assert "than the planner was told" in browser.text(".finding")
+    needed = layercast.json("plan", reader.directory / "scenario.toml", status=3)["min_budget"]
+    assert f"from 90 to {needed} slots" in browser.text(".finding")
 
 
 def test_an_event_is_blamed_and_each_share_is_split_by_it(reader: Reader, browser: Browser) -> None:
@@ -150,6 +154,32 @@ def test_the_schedule_shows_a_block_among_its_neighbours(reader: Reader, browser
     assert sum(slots[:3]) == 90 and min(slots[3:]) > 0
     labels = browser.texts("svg text")
     assert {"its own frame", "the next frame", "Earlier segments", "Later segments"} <= set(labels)
+
+
+def test_each_layer_has_its_mode(reader: Reader, browser: Browser) -> None:
+    scenario = SMALL_CELL.replace("packet_bytes = 100\n", "").replace(
+        "layer_packets = [10, 30]", "layer_kbps = [16, 128]"
+    )
+    for name, size in (("robust", 50), (MARKUP, 200)):
+        scenario += f'[[mode]]\nname = "{name}"\npacket_bytes = {size}\n'
+    reader.simulated(scenario + f'[coding]\nmode = ["robust", "{MARKUP}"]\n')
+    modes = [row[1] for row in browser.rows("The plan")]
+    assert modes == ["robust, 50 bytes", f"{MARKUP}, 200 bytes"]
+
+
+def test_the_plan_and_its_headroom_are_those_of_the_plan_command(
+    layercast: Program, reader: Reader, browser: Browser
+) -> None:
+    scenario, options = EXAMPLES / "tight-cell.toml", ("--segments=2",)
+    reader.simulated(scenario.read_text(encoding="utf-8"), *options)
+    plan = layercast.json("plan", scenario, *options)
+    assert max(layer["groups"] for layer in plan["layers"]) > 1
+    for layer, row in zip(plan["layers"], browser.rows("The plan"), strict=True):
+        grouped = f"{layer['groups']} groups and {layer['globals']} global row"
+        assert row[1].startswith(grouped) == (layer["groups"] > 1)
+    for group, row in zip(plan["groups"], browser.rows("What the plan would survive"), strict=True):
+        assert 0 <= 100 * group["headroom"]["loss"] - float(row[2].rstrip("%")) < 0.1
+        assert 0 <= group["headroom"]["burst_ms"] - float(row[3].split(" ms")[0]) < 1
 
 
 def test_twenty_long_names_and_sixteen_layers_fit_any_screen(

@@ -4,16 +4,17 @@
 /** @typedef {(report: RunReport, groups: GroupResult[]) => Omit<Finding, "who">} Diagnosis */
 
 /** @param {RunReport} report @returns {Content[]} */
-function budgetAdvice({ min_budget: needed, budget, own_packets: ownPackets }) {
+function budgetAdvice({ min_budget: needed, budget, own_packets, short_spread }) {
   const others = [code("layercast plan"), " says what less would fit."];
+  if (needed === undefined) return [];
   if (needed === null) {
     return ["No budget is enough: lower the bitrate, a target or the coverage. ", ...others];
   }
-  if (needed === undefined || needed <= budget) {
-    return ownPackets ? ["Leave out ", code("coding.packets"), ": let the planner choose."] : [];
-  }
+  const keys = listed([own_packets && "coding.packets", short_spread && "spread_ms"]
+    .flatMap((key) => (key ? [code(key)] : [])));
+  if (needed <= budget) return keys.length > 0 ? ["Leave ", ...keys, " to the planner."] : [];
   return ["Raise the ", term("budget"), ` from ${commas(budget)} to ${commas(needed)} slots`,
-    ...(ownPackets ? [", and leave out ", code("coding.packets")] : []),
+    ...(keys.length > 0 ? [", with ", ...keys, " left to the planner"] : []),
     ". Or send less video: ", ...others];
 }
 

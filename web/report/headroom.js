@@ -1,27 +1,35 @@
-// How much worse the channels could be.
+// How much worse the channels could be. Limits are rounded down.
 "use strict";
 
 /** @param {Headroom} headroom */
-function headroomCells({ worst_loss, loss, fades, longest_fades_tried }) {
-  const none = () => element("span.bad", "no more");
-  const tenths = (/** @type {number} */ value) => (Math.floor(value * 10) / 10).toFixed(1);
-  const longer = (/** @type {number} */ factor) =>
-    factor >= longest_fades_tried ? `${longest_fades_tried}× or more` : `${tenths(factor)}×`;
-  return [
-    `${(worst_loss * 100).toFixed(1)}%`,
-    loss === null ? NOTHING : loss > 0 ? `${tenths((worst_loss + loss) * 100)}%` : none(),
-    fades === null ? NOTHING : fades > 1 ? longer(fades) : none(),
-  ];
+function lossLimit({ loss, loss_now: [best] }) {
+  if (loss === null) return NOTHING;
+  return element(loss <= best ? "span.bad" : "span", loss > 0 ? percent(loss, 1) : "none");
+}
+
+/** @param {Headroom} headroom */
+function fadeLimit({ loss, fades, burst_ms: length, longest_fades_tried: longest }) {
+  if (fades === 0 || length === 0) return element("span.bad", "none");
+  if (fades === null && length === null) return loss === null ? NOTHING : "all that were tried";
+  if (fades !== null && fades >= longest) return `${longest}× or more`;
+  const tenths = (/** @type {number} */ value) => Math.floor(value * 10) / 10;
+  const time = length === null ? [] : [milliseconds((length < 100 ? tenths : Math.floor)(length))];
+  const factor = fades === null ? [] : [`${tenths(fades).toFixed(1)}×`];
+  return element((fades ?? 1) < 1 ? "span.bad" : "span", [...time, ...factor].join(", "));
 }
 
 /** @param {RunReport} report */
 function headroomCard(report) {
   if (!report.plan) return "";
   return half(card("What the plan would survive",
-    ["How much ", term("loss"), ", or how long ", term("fade", "fades"), ", each group's worst " +
-      `phone could meet and still keep ${exactPercent(report.promise)}. Predicted for segment ` +
-      `${report.plan.segment}.`],
-    table(["Group", "Worst loss", "Loss up to", "Or fades up to"],
-      report.groups.flatMap(({ name, headroom }) =>
-        (headroom ? [[named(name), ...headroomCells(headroom)]] : [])))));
+    [`A group keeps ${exactPercent(report.promise)} up to this `, term("loss"), " for all its " +
+      "phones, or up to ", term("fade", "fades"), " this long: so many times their own. " +
+      `Predicted for segment ${report.plan.segment}.`],
+    table(["Group", "Loss now", "Loss up to", "Or fades up to"],
+      report.groups.flatMap(({ name, headroom }) => (headroom ? [[
+        named(name),
+        [...new Set(headroom.loss_now.map((loss) => `${figure(100 * loss)}%`))].join(" – "),
+        lossLimit(headroom),
+        fadeLimit(headroom),
+      ]] : [])))));
 }

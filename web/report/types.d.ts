@@ -40,10 +40,13 @@ interface JudgedPhone {
   longest_miss: { first_segment: number; segments: number };
 }
 
+// As in src/core/planner/report/headroom.h.
 interface Headroom {
-  worst_loss: number;
+  // Of the group's own channel, for its best and its worst judged phone.
+  loss_now: [number, number];
   loss: number | null;
   fades: number | null;
+  burst_ms: number | null;
   longest_fades_tried: number;
 }
 
@@ -166,6 +169,8 @@ interface RunReport {
   min_budget?: number | null;
   // Whether the user, and not the planner, chose each layer's packets.
   own_packets: boolean;
+  // Whether the deadline allows a longer spread, which min_budget may count on.
+  short_spread: boolean;
   // Whether the planner was told of other channels than the phones had.
   misinformed: boolean;
   hosts: number;
