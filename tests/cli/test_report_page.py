@@ -98,7 +98,7 @@ def test_an_event_is_blamed_and_each_share_is_split_by_it(reader: Reader, browse
     )
     verdict = reader.simulated(SMALL_CELL + events, "--segments", "40", status=1)
     who, why, fix = browser.texts(".finding dd")
-    assert "up to 94% for far" in fix
+    assert "give far the loss that it meets then, up to 94%" in fix
     assert who.endswith(" for far")
     assert "event 2 (at 5 s for 2 s)" in why and "event 1" not in why
 

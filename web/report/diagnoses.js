@@ -69,9 +69,9 @@ function struckByEvents(report, groups) {
       outside === undefined ? "." : `. At other times they reached ${percent(outside)}` +
         `${groups.length > 1 ? " or more" : ""}.`],
     fix: during < 1
-      ? ["Plan for the ", term("loss"), " during the event: up to " +
-        `${exactPercent(during)} for `, named(first.name), ", in fades as long as the event's. ",
-      code("layercast plan"), " gives the ", term("budget"), " that this takes."]
+      ? ["Plan for it: in place of the event, give ", named(first.name), " the ", term("loss"),
+        ` that it meets then, up to ${exactPercent(during)}, and the event's fades if they are ` +
+        "longer. ", code("layercast plan"), " gives the ", term("budget"), " for that."]
       : ["Almost nothing gets through during the event. Only a better signal would help."],
   };
 }

@@ -23,7 +23,7 @@ function headroomCard(report) {
   if (!report.plan) return "";
   return half(card("What the plan would survive",
     [`A group keeps ${exactPercent(report.promise)} up to this `, term("loss"), " for all its " +
-      "phones, or up to ", term("fade", "fades"), " this long: so many times their own. " +
+      "phones, or up to ", term("fade", "fades"), " this long. × compares them with its own. " +
       `Predicted for segment ${report.plan.segment}.`],
     table(["Group", "Loss now", "Loss up to", "Or fades up to"],
       report.groups.flatMap(({ name, headroom }) => (headroom ? [[
