@@ -56,13 +56,15 @@ void measure(std::uint32_t host_count, std::uint32_t seconds, Duration scatter) 
   const Mirror mirror(cluster.loop, network, cluster.layout(), kRun, cluster.root / "outcomes.db");
   const auto settle = [&] {
     const auto acknowledged = [](const Host& host) { return host.reporter.unacknowledged() == 0; };
-    while (!std::ranges::all_of(hosts, acknowledged)) cluster.loop.run_until([] { return false; }, 20ms);
+    while (!std::ranges::all_of(hosts, acknowledged))
+      cluster.loop.run_until([] { return false; }, 20ms);
   };
   settle();
   cluster.loop.run_until([] { return false; }, 3s);
 
   fmt::print(stderr, "All hosts are linked.\n");
   std::vector<double> before;
+  before.reserve(collectors.size());
   for (const Child& collector : collectors) before.push_back(cpu_seconds_of(collector));
   const Instant start = BootClock::now();
   for (std::uint32_t segment = 0; segment < seconds; ++segment) {
@@ -84,7 +86,7 @@ void measure(std::uint32_t host_count, std::uint32_t seconds, Duration scatter) 
 }  // namespace
 }  // namespace layercast
 
-int main(int argc, char** argv) {
+int main(int argc, char** argv) try {
   std::uint32_t hosts = 1000;
   std::uint32_t seconds = 20;
   std::uint32_t scatter_ms = 200;
@@ -95,4 +97,7 @@ int main(int argc, char** argv) {
       ->check(CLI::Range(0, 900));
   CLI11_PARSE(app, argc, argv);
   layercast::measure(hosts, seconds, std::chrono::milliseconds(scatter_ms));
+} catch (const std::exception& error) {
+  std::fprintf(stderr, "%s\n", error.what());
+  return 1;
 }

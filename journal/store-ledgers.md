@@ -56,6 +56,9 @@ with no peak, where saving a log took 89. With 10,000 plans of 200,000 slots, et
 The growing log was one warning, "ignoring common name in gRPC-gateway proxy request", for each of the
 towers' 20 polls a second. etcd now logs errors alone, and the member rotates the file.
 
+The rules held in 64 seeds of `storm_test.cpp`, with kills, pauses, cuts, wipes and rewinds under two rival
+towers: no segment had two plans, and none was lost.
+
 ## Directories of 0.2.0
 
 An orderly stop left `saved-log`, in a format of our own. After a crash there are only etcd's files.
@@ -68,3 +71,9 @@ be the last write before the crash, within the 2 s in which etcd writes its data
 Only 3.4 could be run here. Of our flags, the source of etcd's main branch lacks just
 `--experimental-peer-skip-client-san-verification`, and has it without the prefix. A configuration file
 would ignore unknown keys, but silently, so the member asks `etcd --version` instead.
+
+## An old operator
+
+Trying the upgrade by hand, I pointed 0.2.0's `run` at new nodes. They refused its links, but it reaches
+etcd directly. It stored its settings uncompressed, and both towers exited on reading them. Every client
+of 0.2.0 demands the key `open`, so that key now carries the version, and other versions find the store closed.

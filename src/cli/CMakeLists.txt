@@ -1,5 +1,4 @@
 file(GLOB sources CONFIGURE_DEPENDS *.cpp)
 add_executable(layercast ${sources})
-target_compile_definitions(layercast PRIVATE LAYERCAST_VERSION="${PROJECT_VERSION}")
 target_link_libraries(layercast PRIVATE
   layercast::control layercast::sweep layercast::web CLI11::CLI11)

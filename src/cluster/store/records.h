@@ -19,8 +19,8 @@ using Digests = std::map<std::string, std::uint64_t>;
 inline std::uint64_t digest_of(std::string_view value) { return checksum(as_bytes(value)).low; }
 
 // Written last when a generation is bootstrapped. Until then the generation may lack records, so it
-// answers nobody.
-inline constexpr const char* kOpenKey = "open";
+// answers nobody. Every request demands it, so clients of another version can change nothing.
+inline constexpr const char* kOpenKey = "open/" LAYERCAST_VERSION;
 
 // The keys from `begin` up to, but not including, `end`.
 struct KeyRange {

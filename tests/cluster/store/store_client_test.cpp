@@ -123,6 +123,11 @@ TEST_F(StoreClientTest, WithoutAQuorumNothingIsPromised) {
   EXPECT_THROW(store.commit(0, 1, 1s), StoreUnreachable);
 }
 
+// Release 0.2.0 talks to etcd alone, so no handshake would stop it.
+TEST_F(StoreClientTest, AnOlderClientFindsTheStoreClosed) {
+  EXPECT_FALSE(store.gateway(0).transact({.present = {"open"}, .puts = {{"runs/1", ""}}}).written);
+}
+
 TEST_F(StoreClientTest, AnotherClustersKeysAreRefused) {
   const TestCluster other;
   Keys stranger = other.directory.keys_of(kOperator);

@@ -6,7 +6,7 @@ import threading
 
 import zstandard
 
-from promises.cluster import Node
+from promises.cluster import VERSION, Node
 from promises.etcd import UNANSWERED, Member
 from promises.history import Committed, Log, Outage, Uncommitted, now
 from promises.plans import Plan
@@ -18,7 +18,7 @@ PATIENCE_S = 1.0
 SHORTEST_OUTAGE_S = 1.5
 PLANS_PER_READ = 64
 # A store that is being rebuilt lacks this key until it is whole.
-OPEN = ("open", "open\0")
+OPEN = (f"open/{VERSION}", f"open/{VERSION}\0")
 RUNS = ("runs/", "runs0")
 
 

@@ -14,7 +14,7 @@ PeerLinks::PeerLinks(const NodeContext& context, const std::function<void()>& ch
       service_(context.network.serve(kService, std::bind_front(&PeerLinks::admit, this))) {
   for (const Node& peer : context.layout.with_role(RoleKind::kStore)) {
     if (peer.index == self_) continue;
-    const auto hear = [this, index = peer.index, changed](std::optional<MemberState> state) {
+    const auto hear = [this, index = peer.index, changed](const std::optional<MemberState>& state) {
       members_[index] = state;
       changed();
     };

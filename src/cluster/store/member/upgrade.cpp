@@ -53,7 +53,7 @@ void import_saved_log(const Path& path, Ledger& ledger) {
 }
 
 void import_from(EtcdGateway& etcd, Ledger& ledger) {
-  const Records open = etcd.transact({.reads = {only(kOpenKey)}}).records;
+  const Records open = etcd.transact({.reads = {only("open")}}).records;
   if (open.empty()) return;
   PageSize size;
   for (KeyRange rest = client_keys();;) {
