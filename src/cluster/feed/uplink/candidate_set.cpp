@@ -8,8 +8,11 @@
 namespace layercast::inline feed {
 namespace {
 
-// With no candidate of use, this many are tried at once.
-constexpr std::size_t kSparesWhenAdrift = 6;
+// How many spares a host tries at once.
+constexpr std::size_t kSparesOfTheReserve = 2;
+constexpr std::size_t kSparesOfAWideSearch = 6;
+
+bool is_in_reserve(std::uint32_t host) { return kFanOut <= host && host < kTowerSeats; }
 
 bool is_steady(const Candidate& candidate, Instant now) {
   return candidate.useful && now - candidate.since >= kSpareTrial;
@@ -72,18 +75,30 @@ bool CandidateSet::has_failed(const Candidate& spare, Instant now) const {
   return !spare.useful && now - spare.since >= trial;
 }
 
+CandidateSet::Search CandidateSet::search(Instant now) const {
+  if (!is_adrift()) return Search::kNone;
+  const Duration adrift = now - last_loss_;
+  if (leads_the_search(now)) return adrift < kSilence ? Search::kReserve : Search::kWide;
+  return adrift < kSpareTrial ? Search::kNone : Search::kWide;
+}
+
 bool CandidateSet::leads_the_search(Instant now) const {
   return host_ < kFanOut || std::ranges::none_of(candidates_, [&](const Candidate& candidate) {
            return !candidate.id.is_tower() && candidate.id.index < host_ && candidate.alive(now);
          });
 }
 
-// While any candidate serves there is no hurry. A starved one may return, and on a starved machine
-// handshakes would only make matters worse.
+// While any candidate serves there is no hurry: a lost one may well return.
 std::size_t CandidateSet::wanted(Instant now) const {
-  const bool waited = now - last_loss_ >= kSpareTrial;
-  if (is_adrift()) return waited || leads_the_search(now) ? kSparesWhenAdrift : 0;
-  return waited ? regulars_ : 0;
+  switch (search(now)) {
+    case Search::kNone:
+      break;
+    case Search::kReserve:
+      return is_in_reserve(host_) ? 0 : kSparesOfTheReserve;
+    case Search::kWide:
+      return kSparesOfAWideSearch;
+  }
+  return now - last_loss_ >= kProbation ? regulars_ : 0;
 }
 
 void CandidateSet::revise_relays(Instant now) {
@@ -101,7 +116,7 @@ void CandidateSet::revise_relays(Instant now) {
   }
   // Picking comes first, so that no spare is picked again as it leaves.
   for (; hopeful < wanted(now); ++hopeful) {
-    if (const auto spare = pick_spare()) add(*spare, now);
+    if (const auto spare = pick_spare(now)) add(*spare, now);
   }
   for (const NodeId id : leaving) {
     candidates_.erase(std::ranges::find(candidates_, id, &Candidate::id));
@@ -127,21 +142,30 @@ void CandidateSet::revise_towers(Instant now) {
 }
 
 // The relays above may be cut off from the towers alone. So all hosts take turns, as many at a time
-// as a tower has seats.
+// as a tower has seats, beginning with the reserve.
 bool CandidateSet::should_try_towers(Instant now) const {
+  if (search(now) == Search::kWide && leads_the_search(now)) return true;
   const auto turn = static_cast<std::size_t>((now - last_loss_) / kSpareTrial);
-  return is_adrift() &&
-         (leads_the_search(now) || turn % divide_up(hosts_, kTowerSeats) == host_ / kTowerSeats);
+  return is_adrift() && turn % divide_up(hosts_, kTowerSeats) == host_ / kTowerSeats;
 }
 
-// Every other pick is from just below this host. Those are the ones left when the top of the tree
-// is gone, and picks from the whole pool would mostly be dead.
-std::optional<NodeId> CandidateSet::pick_spare() {
-  const std::uint32_t pool = std::max(host_, std::min(hosts_, kTowerSeats));
-  const std::uint32_t reach = picks_++ % 2 == 0 ? pool : std::min(pool, kTowerSeats);
-  const std::uint32_t start = pool - 1 - random_.below(reach);
-  for (std::uint32_t step = 0; step < pool; ++step) {
-    const NodeId id{RoleKind::kHost, (start + pool - step) % pool};
+// In a wide search every other pick is from just below this host. Those are the ones left when the
+// top of the tree is gone, and picks from all would mostly be dead.
+std::optional<NodeId> CandidateSet::pick_spare(Instant now) {
+  const std::uint32_t reserve_end = std::min(hosts_, kTowerSeats);
+  const std::uint32_t end = std::max(host_, reserve_end);
+  if (search(now) == Search::kReserve) return pick_among({kFanOut, reserve_end});
+  const Range all{0, end};
+  const Range just_below{end - std::min(end, kTowerSeats), end};
+  return pick_among(picks_++ % 2 == 0 ? all : just_below);
+}
+
+std::optional<NodeId> CandidateSet::pick_among(Range hosts) {
+  if (hosts.empty()) return std::nullopt;
+  const std::uint64_t start = random_.below(hosts.size());
+  for (std::uint64_t step = 0; step < hosts.size(); ++step) {
+    const NodeId id{RoleKind::kHost,
+                    static_cast<std::uint32_t>(hosts.begin + (start + step) % hosts.size())};
     if (id.index != host_ && find(id) == nullptr) return id;
   }
   return std::nullopt;

@@ -2,8 +2,12 @@
 // noticed when they return. For each that is of no use it tries spare relays until one is, and it
 // turns to the towers only when no relay at all is of use. It touches no socket or clock.
 //
-// A host with no useful candidate is adrift. If it still hears a relay nearer the towers, it leaves
-// the search to that one at first. So when the towers stall, a thousand hosts do not all dial.
+// A host with no useful candidate is adrift. Handshakes are dear, so it searches in steps:
+//
+// 1. While it hears a relay nearer the towers, it leaves the search to that one, for kSpareTrial.
+// 2. The reserve, the eight hosts after the first tier, dial the towers. The others dial two of
+// them.
+// 3. After kSilence more, it dials six relays at a time, and the towers.
 #pragma once
 
 #include <cstdint>
@@ -37,6 +41,9 @@ class CandidateSet {
   bool on_detour() const;
 
  private:
+  enum class Search { kNone, kReserve, kWide };
+
+  Search search(Instant now) const;
   bool is_useful(const Candidate& candidate, Instant now) const;
   bool has_failed(const Candidate& spare, Instant now) const;
   bool leads_the_search(Instant now) const;
@@ -44,7 +51,8 @@ class CandidateSet {
   void revise_relays(Instant now);
   void revise_towers(Instant now);
   bool should_try_towers(Instant now) const;
-  std::optional<NodeId> pick_spare();
+  std::optional<NodeId> pick_spare(Instant now);
+  std::optional<NodeId> pick_among(Range hosts);
   void add(NodeId id, Instant now);
 
   std::uint32_t host_;

@@ -204,15 +204,15 @@ TEST_F(UplinkStory, GoesBackToItsParentOnlyAfterProbation) {
 
 TEST_F(UplinkStory, ReplacesADeadCandidateWithARelayNearerTheTowers) {
   close(regulars[2]);
-  pass(800ms);
+  pass(kProbation - 2 * kBeat);
   EXPECT_EQ(uplink.links(), regulars);
-  pass(400ms);
+  pass(4 * kBeat);
   ASSERT_EQ(uplink.links().size(), 4);
   const NodeId first_try = uplink.links().back();
   EXPECT_FALSE(first_try.is_tower());
   EXPECT_LT(first_try.index, 100);
 
-  pass(1s);
+  pass(kProbation);
   const NodeId second_try = uplink.links().back();
   EXPECT_NE(second_try, first_try);
   parents[second_try] = {};
@@ -220,11 +220,19 @@ TEST_F(UplinkStory, ReplacesADeadCandidateWithARelayNearerTheTowers) {
   EXPECT_EQ(uplink.links().back(), second_try);
 }
 
+TEST_F(UplinkStory, TriesTwoHostsOfTheReserveBeforeAnyOtherNode) {
+  for (const NodeId id : regulars) close(id);
+  pass(kSilence);
+  const std::vector<NodeId> links = uplink.links();
+  ASSERT_EQ(links.size(), regulars.size() + 2);
+  for (const NodeId id : std::span(links).last(2)) EXPECT_EQ(id.index / kFanOut, 1);
+}
+
 TEST_F(UplinkStory, ReadsFromATowerOnlyWhileNoRelayServes) {
   parents[kTower].supply = Supply::kDirect;
   parents[kTower].held = held;
   for (const NodeId id : regulars) close(id);
-  pass(200ms);
+  pass(kSilence + 2 * kBeat);
   EXPECT_EQ(uplink.source(), kTower);
   EXPECT_EQ(uplink.supply(), Supply::kDirect);
 
@@ -236,7 +244,7 @@ TEST_F(UplinkStory, ReadsFromATowerOnlyWhileNoRelayServes) {
 
 TEST_F(UplinkStory, GoesOnDiallingTheTowersWhenARelayAsLostAsItselfAnswersFirst) {
   for (const NodeId id : regulars) close(id);
-  pass(kBeat);
+  pass(kSilence + kBeat);
   parents[uplink.links().at(regulars.size())] = {.keeps_up = false, .supply = Supply::kNone};
   for (Duration waited{}; waited < 800ms; waited += kBeat) {
     ASSERT_THAT(uplink.links(), Contains(kTower)) << waited / 1ms;
