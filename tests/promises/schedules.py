@@ -275,7 +275,7 @@ SCHEDULES = {
         [
             fault
             for turn in range(8)
-            for fault in on(TOWERS, Kind.DEAF, 1.2 + 4 * turn, 3.8 + 4.07 * turn, "host")
+            for fault in on(TOWERS, Kind.DEAF, 1.2 + 4 * turn, 3.9 + 4.1 * turn, "host")
         ],
         must_see=["outcomes changed: feed"],
         verdict="broken",

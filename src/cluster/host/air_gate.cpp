@@ -17,7 +17,12 @@ AirGate::AirGate(const RunSettings& settings, const FeedSchedule& schedule, Ring
                                        "Packets that were malformed or not those of their slot")),
       late_slots_(metrics.counter("host_late_slots_total", "Slots that came after their block")) {}
 
-void AirGate::begin_with(std::uint32_t segment) {
+void AirGate::begin_with(std::uint32_t segment, Duration time) {
+  began_at_ = time;
+  forget_before(segment);
+}
+
+void AirGate::forget_before(std::uint32_t segment) {
   blocks_.erase(blocks_.begin(), blocks_.lower_bound(segment));
   unsealed_ = segment;
   unreleased_ = std::max(unreleased_, segment);
@@ -33,6 +38,8 @@ void AirGate::hold(Bundle bundle, std::optional<Duration> at_most) {
   BlockSlot slot = schedule_.in_block(bundle.first_slot);
   if (slot.segment < unsealed_) return;
   Block& block = block_of(slot.segment);
+  const Duration due = schedule_.send_time(bundle.first_slot);
+  const bool lagged = !at_most || !schedule_.is_in_good_time(bundle.first_slot, *at_most);
   for (std::string& packet : bundle.packets) {
     if (!admit(packet, slot, block)) {
       foreign_packets_.Increment();
@@ -40,8 +47,8 @@ void AirGate::hold(Bundle bundle, std::optional<Duration> at_most) {
       late_slots_.Increment();
     } else if (slot.slot >= block.released && !block.packets[slot.slot]) {
       block.packets[slot.slot] = std::move(packet);
-      if (at_most) block.delays.add(*at_most - schedule_.send_time(bundle.first_slot));
-      block.lagged |= !at_most || !schedule_.is_in_good_time(bundle.first_slot, *at_most);
+      if (at_most && due >= began_at_) block.delays.add(*at_most - due);
+      block.lagged |= lagged;
     }
     ++slot.slot;
   }
@@ -105,7 +112,7 @@ void AirGate::add_to(Batch& batch) {
   batch.lagged = block.lagged;
   batch.plans_heard = std::move(block.plans);
   batch.feed_delays = std::move(block.delays);
-  begin_with(batch.segment + 1);
+  forget_before(batch.segment + 1);
 }
 
 }  // namespace layercast::inline host

@@ -26,8 +26,9 @@ class AirGate {
   AirGate(const RunSettings& settings, const FeedSchedule& schedule, RingWriter& ring,
           Metrics& metrics);
 
-  // Forgets the earlier segments, which the host does not play.
-  void begin_with(std::uint32_t segment);
+  // Forgets the earlier segments, which the host does not play. The delay of slots that were due to
+  // be sent before `time` is not the feed's, and is not measured.
+  void begin_with(std::uint32_t segment, Duration time);
 
   // `at_most` is the upper bound on the time, if it is known.
   void hold(Bundle bundle, std::optional<Duration> at_most);
@@ -49,6 +50,7 @@ class AirGate {
     bool lagged = false;
   };
 
+  void forget_before(std::uint32_t segment);
   Block& block_of(std::uint32_t segment);
   bool admit(const std::string& packet, BlockSlot slot, Block& block);
   Duration air_time(BlockSlot slot) const;
@@ -61,6 +63,7 @@ class AirGate {
   Counter& foreign_packets_;
   Counter& late_slots_;
   std::map<std::uint32_t, Block> blocks_;
+  Duration began_at_ = Duration::min();
   // The first segment that has no batch yet, and the first that is not wholly released.
   std::uint32_t unsealed_ = 0;
   std::uint32_t unreleased_ = 0;

@@ -140,7 +140,7 @@ void HostRun::read_clock() {
   if (!before) {
     unsealed_ = first_segment_after(scenario_, now - *origin_);
     pool_->ring().announce({*origin_, unsealed_});
-    gate_.begin_with(unsealed_);
+    gate_.begin_with(unsealed_, now - *origin_);
     handlers_.began(unsealed_);
     release();
   } else if (const Duration leap = *before - *origin_; leap > gaps_.shortest_gap()) {

@@ -12,8 +12,8 @@
 namespace layercast::inline tower {
 namespace {
 
-// A tower that is behind sends this many times as fast as the air, so that its backlog does not
-// flood the relays.
+// Once the air has begun, a tower that is behind sends this many times as fast as the air, so that
+// its backlog does not flood the relays.
 constexpr int kCatchUpSpeed = 2;
 
 // Throws an Error unless this tower can make the very packets that the plan stands for.
@@ -89,7 +89,7 @@ std::optional<Duration> Transmitter::send_due_bundles() {
     } else if (encoded->first != next || !planned) {
       // Segments are encoded in order, so this one never will be.
       unplanned_.Increment(static_cast<double>(slots.size()));
-    } else if (now < progress_.paced_until) {
+    } else if (now < progress_.paced_until && clock.at_least(now) > Duration::zero()) {
       return progress_.paced_until - now;
     } else {
       send(slots, now);
@@ -102,7 +102,8 @@ std::optional<Duration> Transmitter::send_due_bundles() {
 void Transmitter::send(Range slots, Instant now) {
   const FeedSchedule& schedule = run_.fixed()->schedule;
   const Duration length = schedule.send_time(slots.end) - schedule.send_time(slots.begin);
-  progress_.paced_until = std::max(progress_.paced_until, now - kBeat) + length / kCatchUpSpeed;
+  progress_.paced_until =
+      std::clamp(progress_.paced_until, now - kBeat, now) + length / kCatchUpSpeed;
   server_.publish(slots, std::move(progress_.waiting.at(slots.begin)));
   aired_.Increment(static_cast<double>(slots.size()));
   handlers_.sent(slots, now);

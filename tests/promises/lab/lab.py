@@ -29,8 +29,7 @@ from promises.run_directory import reports_on_disk
 # As a fault's target: whichever member leads when the fault strikes.
 STORE_LEADER = "store-leader"
 KILL_AGAIN_S = 0.05
-# A host has a higher priority than its receivers, and needs little.
-HOGS_FOR_RECEIVERS, HOGS_FOR_A_HOST = 4, 150
+HOGS = 150
 FORGED = "datagrams forged"
 DATAGRAM_COUNTERS = "layercast_datagram"
 # No node sends such things, so they were garbled or forged, and then let in.
@@ -131,7 +130,7 @@ class Lab:
             Kind.PAUSE: lambda: stopped(node.pids(fault.part)),
             Kind.FULL: node.disk.full,
             Kind.STALL: node.disk.stalled,
-            Kind.STARVE: lambda: self._starve(node.pids(fault.part), fault),
+            Kind.STARVE: lambda: self._starve(node.pids(fault.part)),
             Kind.STRANGER: lambda: self._intrude(node.node, fault.end),
             Kind.NO_UDP: lambda: self._network.blocking_udp(node.node),
         }
@@ -169,13 +168,12 @@ class Lab:
         return self._network.dropping(outward + inward)
 
     @contextlib.contextmanager
-    def _starve(self, pids: list[int], fault: Fault) -> Iterator[None]:
+    def _starve(self, pids: list[int]) -> Iterator[None]:
         """Makes them share one core with busy loops of ordinary priority."""
         cores = os.sched_getaffinity(0)
         loop = ["sh", "-c", "read -r start; while :; do :; done"]
-        count = HOGS_FOR_RECEIVERS if fault.spares_the_node else HOGS_FOR_A_HOST
         gate, opener = os.pipe()
-        hogs = [subprocess.Popen(loop, stdin=gate) for _ in range(count)]
+        hogs = [subprocess.Popen(loop, stdin=gate) for _ in range(HOGS)]
         for pid in [*(hog.pid for hog in hogs), *pids]:
             os.sched_setaffinity(pid, {max(cores)})
         os.close(gate)

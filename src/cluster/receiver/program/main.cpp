@@ -15,7 +15,16 @@
 namespace layercast::inline receiver {
 namespace {
 
-constexpr int kLowestPriority = 19;
+// A host's receivers together weigh no more with the scheduler than the host does, as far as the
+// lowest priority allows. Each step of niceness divides a weight by 1.25: see sched(7).
+int niceness_among(std::uint32_t receivers) {
+  constexpr int kLowestPriority = 19;
+  constexpr double kStep = 1.25;
+  int niceness = getpriority(PRIO_PROCESS, 0);
+  for (double weight = receivers; weight > 1 && niceness < kLowestPriority; ++niceness)
+    weight /= kStep;
+  return niceness;
+}
 
 // The descriptor is closed after this, so no other receiver's result table is within reach.
 Mapping map_own_table(const Invocation& invocation, const RunSettings& settings) {
@@ -36,7 +45,9 @@ Mapping map_own_table(const Invocation& invocation, const RunSettings& settings)
 
   // Starting at the host's priority lets a receiver resume promptly on a busy machine.
   table.set_ready_at(BootClock::now());
-  if (setpriority(PRIO_PROCESS, 0, kLowestPriority) != 0) throw_errno("cannot lower the priority");
+  if (setpriority(PRIO_PROCESS, 0, niceness_among(settings.receivers_per_host)) != 0) {
+    throw_errno("cannot lower the priority");
+  }
   while (receiver.step()) {
     if (!heap.is_overgrown()) continue;
     receiver.free_scratch();

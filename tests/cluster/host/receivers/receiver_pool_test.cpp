@@ -186,7 +186,9 @@ TEST_F(ReceiverPoolTest, AReceiverCanWriteItsOwnSlateAndNoOtherSharedMemory) {
   for (const auto& descriptor : std::filesystem::directory_iterator(proc(pid, "fd"))) {
     EXPECT_THAT(read_symlink(descriptor).string(), testing::Not(HasSubstr("memfd:")));
   }
-  EXPECT_TRUE(soon([&] { return getpriority(PRIO_PROCESS, pid) == 19; }));
+  // Five steps is the fewest that leave three receivers lighter than their host.
+  const int lowered = std::min(getpriority(PRIO_PROCESS, 0) + 5, 19);
+  EXPECT_TRUE(soon([&] { return getpriority(PRIO_PROCESS, pid) == lowered; }));
 }
 
 TEST_F(ReceiverPoolTest, TwoHundredReceiversNeedNoMoreThanSixtyFourDescriptors) {
