@@ -25,7 +25,7 @@ A change of theme now needs no script. A chart is drawn at the width that it has
 keeps its size. Browsers lay out for paper after the last script has run, so at `beforeprint` the page
 takes a width of 700 px and draws again. A saved SVG has each computed colour written into it, from
 the light theme, because other programs cannot be trusted with CSS variables. `rsvg-convert` draws it
-as Chromium does.
+as Chromium does, and Firefox draws the report as Chromium does.
 
 ## What looking at it changed
 
@@ -61,6 +61,8 @@ not do as the usual: silent towers at another time inflate it, and an event that
 none. So it is the larger of the planner's prediction and that share without the machines' misses.
 
 The fix for a small budget is a planned number, and a test runs the advised budget and expects `kept`.
+At first it was planned at the run's stored spread. Under `--assume-independent` the planner had chosen
+none, so the page advised 1,645 slots for long-fades where `plan` gives 1,177. The spread is now free.
 For an event the page gives only the mean loss to plan for. A group's channel and an event's together
 are in general no channel that a scenario can state, so a budget planned for them could not be had from
 `plan`.
@@ -78,3 +80,21 @@ are in general no channel that a scenario can state, so a budget planned for the
 
 Tried in Chromium on that case: in a tab behind another the page ended on `broken`, after SIGINT on
 `incomplete`, and after SIGKILL on `no contact`. Each stayed so through a refresh.
+
+## What a page costs
+
+The whole `report` command at commit cf3acf0, in CPU seconds, on four cores of a busy machine:
+
+| Run | CPU | Page |
+|---|---|---|
+| Kestrel Arena at 1,030 slots | 0.17 | 390 kB |
+| 256 groups, 5,400 segments and 40 events | 0.57 | 4.2 MB, which Chromium opens in 0.4 s |
+| 20 groups and 16 layers in too small a budget | 5.7 | |
+| Kestrel Arena as 0.2.0 stored it, with sparse codes | 7.3, where 0.2.0 took 0.19 | |
+
+The third plans the smallest budget. Only a broken run that skipped the budget's check pays that. The
+fourth is the headroom and the curves: sparse rows have no formula for their rank, so each thread tries
+random matrices. Taking the bound instead cost 0.5 s and moved that run's curves by at most 22 kbit/s,
+but it lowered those of sparse binary codes by up to 8% of the bitrate, so it was not kept.
+
+A sweep of 10,000 points makes a page of 7 MB, which opened in 0.9 s with all its lines drawn.
