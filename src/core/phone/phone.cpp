@@ -69,6 +69,7 @@ void Phones::tune(const SegmentAir& air) {
          air.packets.size() >= air.slots.size() * slot_stride(air.packet_bytes));
   air_ = air;
   index_.read(air);
+  if (scratch_ == Scratch::kLean) index_.free_scratch();
 }
 
 void Phones::play(std::span<Attempt> attempts, Patience patience, const InTime& in_time) {

@@ -50,6 +50,11 @@ void SegmentIndex::read(const SegmentAir& air) {
   }
 }
 
+void SegmentIndex::free_scratch() {
+  entries_ = std::vector<Entry>();
+  repairs_ = std::vector<Entry>();
+}
+
 void SegmentIndex::read_header(const SegmentAir& air, std::uint32_t slot) {
   const SlotState state = air.slots[slot];
   if (state == SlotState::kMissing) insert(missing_, slot);

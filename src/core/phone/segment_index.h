@@ -57,6 +57,8 @@ class SegmentIndex {
  public:
   // Reads each header once. Where plans differ, the segment's is the one that most packets name.
   void read(const SegmentAir& air);
+  // Gives back the memory that only read() uses.
+  void free_scratch();
 
   // No layers if there is no packet.
   const Layering& layering() const { return layering_; }

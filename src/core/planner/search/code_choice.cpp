@@ -1,31 +1,15 @@
 #include "core/planner/search/code_choice.h"
 
 #include <algorithm>
-#include <array>
 #include <cmath>
-#include <numbers>
 #include <numeric>
+#include <tuple>
 
-#include "core/planner/evaluation/decode_cost.h"
 #include "core/planner/probability/chance.h"
+#include "core/planner/search/layer_codes.h"
 
 namespace layercast::inline planner {
 namespace {
-
-// The codes that are tried. The last size leaves a layer whole.
-constexpr std::array kGroupSizes{1.0,  2.0,  3.0,  4.0,  6.0,  9.0,   13.0,
-                                 18.0, 25.0, 35.0, 50.0, 70.0, 100.0, 0.0};
-constexpr std::array kGlobalShares{0.0, 0.04, 0.09, 0.15, 0.22, 0.3, 0.39, 0.49, 0.6, 0.72};
-
-// Multiples of the tolerance. The layers' harms overlap, so their sum overstates the whole.
-constexpr std::array kAllowances{2.0, 1.4, 1.0, 0.6, 0.3, 0.1};
-
-using CodeIndex = std::pair<std::size_t, std::size_t>;  // Of the size and the share.
-
-struct CodeOdds {
-  double ns = 0;
-  double harm = 0;
-};
 
 // What one more slot is worth in bitrate. Using up all that the promises leave over counts as the
 // whole tolerance, on top of what the crowd would have made of it.
@@ -51,205 +35,186 @@ double slot_price(Search& search, const Evaluation& plain) {
   return best_gain + kBitrateTolerance / spare;
 }
 
-// One layer's codes, each measured when it is first asked for.
-class LayerCodes {
- public:
-  LayerCodes(Search& search, const Evaluation& plain, std::size_t layer, double slot_price,
-             std::span<const PathOutcomes> crowd)
-      : search_(search),
-        plain_(plain),
-        layer_(layer),
-        slot_price_(slot_price),
-        at_stake_(crowd.front().failure.size()) {
-    const Worth worth = search.crowd().bitrate(search.problem().sizes(), plain.layers);
-    for (std::size_t path = 0; path < at_stake_.size(); ++path) {
-      float& stake = at_stake_[path];
-      for (std::size_t other = crowd.size(); other-- > 0;) {
-        if (other >= layer) stake += worth[other][path / kWordLanes];
-        if (other != layer) stake *= 1 - crowd[other].failure[path];
+// Adds to each of the promise's layers what the promise has at stake in it.
+void add_stakes(Search& search, const Evaluation& plain, const PromiseModel& model,
+                std::vector<std::vector<Stake>>& stakes) {
+  // With less slack, the search's own paths are too few to show what a code may add.
+  constexpr double kAmpleSlack = 0.05;
+  constexpr std::size_t kBatches = 32;
+  const Promise& promise = search.problem().promises()[model.promise];
+  const std::span<const PlacedLayer> layers = promise.wanted(plain.layers);
+  // Of a whole group, one that is among the worst stands for the others.
+  Evaluator& evaluator = search.evaluator(model.promise, promise.phones.size() / 3);
+  const std::vector<LayerResult> results = evaluator.results(layers);
+  const std::vector<Sensitivity> sensitive = sensitivities(results);
+  const double joint = std::max(Evaluator::odds_of(results).failure, kLeastChance);
+  const double slack = std::max(model.room / std::max(model.estimate, kLeastChance) - 1, 0.0);
+  const double bearable = std::min(joint * slack, model.room) / static_cast<double>(layers.size());
+
+  PathSet more(search.slots(), {evaluator.paths().mix_of(0)},
+               batches_for(search.slots(), kBatches, 2), ~model.promise);
+  PathSet& paths = slack < kAmpleSlack && more.batches() > evaluator.paths().batches()
+                       ? more
+                       : evaluator.paths();
+  std::vector<PathOutcomes> outcomes;
+  for (const PlacedLayer& layer : layers)
+    outcomes.emplace_back(paths.in_mode(layer.allocation.mode), layer);
+  for (std::size_t layer = 0; layer < layers.size(); ++layer) {
+    const std::span<const PathBatch> batches = paths.in_mode(layers[layer].allocation.mode);
+    std::vector<float> weights;
+    for (const PathBatch& batch : batches)
+      weights.insert(weights.end(), batch.weight.begin(), batch.weight.end());
+    for (std::size_t other = 0; other < layers.size(); ++other) {
+      for (std::size_t path = 0; path < weights.size() && other != layer; ++path) {
+        weights[path] *= 1 - outcomes[other].failure[path];
       }
     }
-    plain_loss_ = dot(at_stake_, crowd[layer].failure);
-    for (const PromiseModel& promise : plain.promises) add_stakes(promise);
+    stakes[promise.first + layer].push_back({model.promise,
+                                             {batches, layers[layer], outcomes[layer], weights},
+                                             sensitive[layer],
+                                             bearable});
   }
-
-  // From the last one found, by steps to any neighbour that is better.
-  CodeOdds climb(double price, LayerDesign& design) {
-    const auto cost = [&](CodeIndex code) { return odds(code).ns + price * odds(code).harm; };
-    for (std::optional<CodeIndex> from; from != at_;) {
-      from = at_;
-      for (std::size_t size = std::max<std::size_t>(from->first, 1) - 1;
-           size <= from->first + 1 && size < kGroupSizes.size(); ++size) {
-        for (std::size_t share = std::max<std::size_t>(from->second, 1) - 1;
-             share <= from->second + 1 && share < kGlobalShares.size(); ++share) {
-          if (cost({size, share}) < cost(at_)) at_ = {size, share};
-        }
-      }
-    }
-    const CodeIndex best = cost(kWhole) <= cost(at_) ? kWhole : at_;
-    design.group_size = kGroupSizes[best.first];
-    design.global_share = kGlobalShares[best.second];
-    return odds(best);
-  }
-
-  double plain_ns() { return odds(kWhole).ns; }
-
- private:
-  static constexpr CodeIndex kWhole{kGroupSizes.size() - 1, 0};
-
-  // One phone of a promise, and what its promise can bear of this layer's failures.
-  struct Stake {
-    std::span<const PathBatch> paths;
-    Sensitivity plain;
-    double sampled = 0;
-    double bearable = 0;
-  };
-
-  void add_stakes(const PromiseModel& model) {
-    const Promise& promise = search_.problem().promises()[model.promise];
-    if (layer_ < promise.first || layer_ >= promise.end) return;
-    // Of a whole group, one that is among the worst stands for the others.
-    Evaluator& evaluator = search_.evaluator(model.promise, promise.phones.size() / 3);
-    const std::vector<LayerResult> results = evaluator.results(promise.wanted(plain_.layers));
-    const double joint = std::max(Evaluator::odds_of(results).failure, kLeastChance);
-    const double slack = std::max(model.room / std::max(model.estimate, kLeastChance) - 1, 0.0);
-    Stake stake{evaluator.paths().in_mode(plain_.layers[layer_].allocation.mode),
-                sensitivities(results)[layer_ - promise.first]};
-    stake.sampled = failure_on(stake.paths, plain_.layers[layer_]);
-    stake.bearable = stake.plain.failure + std::min(joint * slack, model.room) /
-                                               static_cast<double>(promise.end - promise.first);
-    stakes_.push_back(stake);
-  }
-
-  static double failure_on(std::span<const PathBatch> paths, const PlacedLayer& layer) {
-    const LayerResult result{.batches = paths, .paths{paths, layer}};
-    return result.mean_of(result.paths.failure);
-  }
-
-  const CodeOdds& odds(CodeIndex code) {
-    Design design = plain_.design;
-    design.layers[layer_].group_size = kGroupSizes[code.first];
-    design.layers[layer_].global_share = kGlobalShares[code.second];
-    const LayerAllocation allocation =
-        allocate_layer(search_.problem(), design, layer_, plain_.layers[layer_].allocation.packets);
-    const auto [known, is_new] =
-        known_.try_emplace({allocation.code.groups, allocation.code.globals});
-    if (is_new) known->second = measure({allocation, plain_.layers[layer_].slots});
-    return known->second;
-  }
-
-  CodeOdds measure(const PlacedLayer& layer) {
-    const std::uint8_t mode = layer.allocation.mode;
-    const std::span<const PathBatch> crowd = search_.crowd().paths(mode);
-    double more_slots = 0;
-    for (const Stake& stake : stakes_) {
-      const double failure = stake.plain.failure + failure_on(stake.paths, layer) - stake.sampled;
-      if (failure <= stake.bearable) continue;
-      more_slots = std::max(more_slots,
-                            (log_hazard(failure) - log_hazard(stake.bearable)) / stake.plain.decay);
-    }
-    const double loss = dot(at_stake_, PathOutcomes(crowd, layer).failure) - plain_loss_;
-    return {mean_decode_cost(crowd.subspan(crowd.size() / 2 - 1, 2), layer,
-                             search_.problem().scenario().packet_bytes_in(mode))
-                .ns,
-            std::max(loss, 0.0) / static_cast<double>(at_stake_.size()) + slot_price_ * more_slots};
-  }
-
-  // About five groups, with half the repair packets global, is safe on most channels.
-  CodeIndex first_code() const {
-    const double size = plain_.layers[layer_].allocation.source_packets / 5.0;
-    const auto sizes = std::span(kGroupSizes).first(kGroupSizes.size() - 2);
-    return {std::ranges::lower_bound(sizes, size) - sizes.begin(), kGlobalShares.size() - 3};
-  }
-
-  Search& search_;
-  const Evaluation& plain_;
-  std::size_t layer_;
-  double slot_price_;
-  std::vector<float>
-      at_stake_;  // For each of the crowd's paths, the bitrate that hangs on the layer.
-  double plain_loss_ = 0;
-  std::vector<Stake> stakes_;
-  std::map<std::pair<std::uint32_t, std::uint32_t>, CodeOdds> known_;  // By groups and global rows.
-  CodeIndex at_ = first_code();
-};
+}
 
 struct Offer {
   Design design;
+  double ns = 0;
   double harm = 0;
+  double slots = 0;
 };
 
-// By falling price, so by rising harm. The last ones save next to nothing, and are left out.
-std::vector<Offer> offers_for(Search& search, const Evaluation& plain) {
-  constexpr double kHighestPrice = 64;  // The tolerance for so many times the plain decoding time.
-  constexpr double kLowestPrice = 1.0 / 256;
-  const double price_of_slot = slot_price(search, plain);
-  const std::vector<PathOutcomes> crowd = search.crowd().outcomes(plain.layers);
-  std::map<std::size_t, LayerCodes> layers;
-  double plain_ns = 0;
-  for (std::size_t layer = 0; layer < plain.layers.size(); ++layer) {
-    const LayerAllocation& allocation = plain.layers[layer].allocation;
-    if (allocation.source_packets < 2 || allocation.packets <= allocation.source_packets ||
-        allocation.code != LayerCode{})
-      continue;
-    plain_ns += layers.try_emplace(layer, search, plain, layer, price_of_slot, crowd)
-                    .first->second.plain_ns();
+// The codes of all the layers that can have groups.
+class Codes {
+ public:
+  Codes(Search& search, const Evaluation& plain) : plain_(plain.design) {
+    const double price_of_slot = slot_price(search, plain);
+    std::vector<std::vector<Stake>> stakes(plain.layers.size());
+    for (const PromiseModel& model : plain.promises) add_stakes(search, plain, model, stakes);
+    const std::vector<PathOutcomes> crowd = search.crowd().outcomes(plain.layers);
+    for (std::size_t layer = 0; layer < plain.layers.size(); ++layer) {
+      if (!can_have_groups(plain.layers[layer].allocation)) continue;
+      plain_ns_ += layers_
+                       .try_emplace(layer, search, plain, layer, crowd, std::move(stakes[layer]),
+                                    price_of_slot)
+                       .first->second.plain_ns();
+    }
   }
 
-  std::vector<Offer> offers;
-  for (double price = kHighestPrice; price >= kLowestPrice; price /= std::numbers::sqrt2) {
-    Offer offer{plain.design};
-    for (auto& [layer, codes] : layers) {
-      offer.harm +=
-          codes.climb(price * plain_ns / kBitrateTolerance, offer.design.layers[layer]).harm;
-    }
-    if (offer.harm > kAllowances.front() * kBitrateTolerance) break;
-    offers.push_back(std::move(offer));
+  static bool can_have_groups(const LayerAllocation& layer) {
+    return layer.source_packets > 1 && layer.packets > layer.source_packets &&
+           layer.code == LayerCode{};
   }
-  return offers;
-}
+
+  // The fastest combination whose harms add up to no more than the allowance.
+  Offer best_within(double allowance) {
+    explore(allowance);
+    // By rising harm and falling time.
+    std::vector<Offer> front{{plain_}};
+    for (auto& [layer, codes] : layers_) {
+      const std::vector<CodeChoice> choices = codes.choices();
+      std::vector<std::tuple<double, double, std::size_t, std::size_t>> sums;
+      for (std::size_t offer = 0; offer < front.size(); ++offer) {
+        for (std::size_t code = 0; code < choices.size(); ++code) {
+          sums.emplace_back(front[offer].harm + choices[code].harm,
+                            front[offer].ns + choices[code].ns, offer, code);
+        }
+      }
+      std::ranges::sort(sums);
+      std::vector<Offer> next;
+      for (const auto& [harm, ns, offer, code] : sums) {
+        if (!next.empty() && (harm > allowance || ns >= next.back().ns)) continue;
+        next.push_back({front[offer].design, ns, harm, front[offer].slots + choices[code].slots});
+        next.back().design.layers[layer].group_size = choices[code].group_size;
+        next.back().design.layers[layer].global_share = choices[code].global_share;
+      }
+      front = std::move(next);
+    }
+    return front.back();
+  }
+
+  void scale_slot_price(double factor) {
+    for (auto& [layer, codes] : layers_) codes.scale_slot_price(factor);
+  }
+
+  void learn_refusal(std::size_t promise, const Design& design) {
+    for (auto& [layer, codes] : layers_) codes.learn_refusal(promise, design.layers[layer]);
+  }
+
+ private:
+  // Lowers the price of harm until the layers climb past the allowance, or have next to nothing
+  // left to save.
+  void explore(double allowance) {
+    constexpr int kPrices = 12;
+    double price = 8 * plain_ns_ / kBitrateTolerance;
+    double harm = 0;
+    for (int step = 0; step < kPrices && harm <= allowance; ++step, price /= 2) {
+      harm = 0;
+      for (auto& [layer, codes] : layers_) harm += codes.climb(price);
+    }
+  }
+
+  Design plain_;
+  double plain_ns_ = 0;
+  std::map<std::size_t, LayerCodes> layers_;
+};
 
 }  // namespace
 
 Evaluation with_cheaper_codes(Search& search, const Evaluation& plain) {
   constexpr std::size_t kJudgeDraws = 4;
+  constexpr int kMostOffers = 10;
+  constexpr double kRetreat = 0.9;
   // Where the risk cannot be brought down to what is accepted, this much more of it goes unnoticed.
   constexpr double kRiskTolerance = 0.1;
   const Problem& problem = search.problem();
-  if (problem.scenario().coding.scheme != Scheme::kAuto) return plain;
-  std::vector<Offer> offers = offers_for(search, plain);
+  if (problem.scenario().coding.scheme != Scheme::kAuto ||
+      std::ranges::none_of(plain.allocation.layers, Codes::can_have_groups))
+    return plain;
+  Codes codes(search, plain);
 
-  // The codes were fitted to the search's crowd, so another judges them.
+  // The codes are fitted to the search's crowd, so another judges them.
   Crowd judge(problem.scenario(), search.slots(), kJudgeDraws, 1);
   const auto bitrate = [&](const Evaluation& evaluation) {
     return Crowd::delivered(judge.bitrate(problem.sizes(), evaluation.layers),
                             judge.outcomes(evaluation.layers));
   };
-  const double least_bitrate = (1 - kMeasuredTolerance) * bitrate(plain);
+  const double plain_bitrate = std::max(bitrate(plain), kLeastChance);
   const double most_log_risk =
       std::max(portable_log(kAcceptedRisk), plain.log_risk() + kRiskTolerance);
-  const auto will_do = [&](const Evaluation& evaluation) {
-    return evaluation.log_risk() <= most_log_risk && bitrate(evaluation) >= least_bitrate;
+  // Over 1 if it gives up too much. Too much risk counts as twice the tolerance.
+  const auto excess = [&](const Evaluation& evaluation) {
+    const double lost = (1 - bitrate(evaluation) / plain_bitrate) / kMeasuredTolerance;
+    return evaluation.log_risk() > most_log_risk ? std::max(lost, 2.0) : lost;
   };
 
-  Design tried = plain.design;
-  for (const double allowance : kAllowances) {
-    std::erase_if(offers, [&](const Offer& offer) {
-      return offer.harm > allowance * kBitrateTolerance || offer.design == tried;
-    });
-    if (offers.empty()) break;
-    tried = offers.back().design;
+  double allowance = kMeasuredTolerance;
+  for (int offers = 0; offers < kMostOffers; ++offers) {
+    const Offer offer = codes.best_within(allowance);
+    if (offer.design == plain.design) break;
     // Near the smallest budget one slot can be worth the whole tolerance, so the packets stay if
     // they can.
-    Evaluation coded = search.evaluate(tried, Goal::kMostBitrate);
-    if (coded.least_ratio() <= 1 && will_do(coded) && search.certify(coded, Effort::kUsual).kept)
-      return coded;
-    coded = search.balance(tried, Goal::kMostBitrate, Search::kNarrowTrust / 2);
-    if (!will_do(coded)) continue;
+    Evaluation coded;
+    if (offer.slots == 0) coded = search.evaluate(offer.design, Goal::kMostBitrate);
+    const bool moves_packets = offer.slots > 0 || coded.log_risk() > most_log_risk;
+    if (moves_packets)
+      coded = search.balance(offer.design, Goal::kMostBitrate, Search::kNarrowTrust);
 
-    const std::optional<Evaluation> certified =
-        search.solve(std::move(coded), Goal::kMostBitrate, Effort::kUsual);
-    if (certified && will_do(*certified)) return *certified;
+    if (const double over = excess(coded); over > 1) {
+      if (offer.slots > 0) codes.scale_slot_price(over / kRetreat);
+      allowance = kRetreat * (offer.slots > 0 ? allowance : offer.harm / over);
+      continue;
+    }
+    // Packets that stay have the little slack that the plain design left, which takes more paths to
+    // show.
+    const Certificate certificate =
+        search.certify(coded, moves_packets ? Effort::kUsual : Effort::kThorough);
+    if (certificate.kept) return coded;
+    search.learn(certificate, coded, Goal::kMostBitrate);
+    for (const auto& [promise, finding] : certificate.findings) {
+      if (finding.bound > problem.room(problem.promises()[promise], coded.layers)) {
+        codes.learn_refusal(promise, offer.design);
+      }
+    }
   }
   return plain;
 }

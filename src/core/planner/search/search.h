@@ -83,6 +83,8 @@ class Search {
   Evaluation balance(const Design& design, Goal goal, double trust = kWideTrust);
 
   Certificate certify(const Evaluation& evaluation, Effort effort) const;
+  // Corrects the models by what it found. Returns whether it now watches more promises.
+  bool learn(const Certificate& certificate, const Evaluation& evaluation, Goal goal);
 
   // From a balanced design to a certified one, if it finds one.
   std::optional<Evaluation> solve(Evaluation balanced, Goal goal, Effort effort);
@@ -95,8 +97,6 @@ class Search {
 
  private:
   PromiseModel model_promise(std::uint32_t index, std::span<const PlacedLayer> layers, Goal goal);
-  // Returns whether it now watches more promises.
-  bool learn(const Certificate& certificate, const Evaluation& evaluation, Goal goal);
 
   const Problem* problem_;
   Watched* watched_;
