@@ -1,4 +1,8 @@
+#include <fcntl.h>
 #include <fmt/core.h>
+#include <unistd.h>
+
+#include <cerrno>
 
 #include "cli/command.h"
 #include "cli/progress_line.h"
@@ -22,6 +26,13 @@ constexpr double kLongestWaitSeconds = 86400;
 // Two significant digits, rounded down.
 std::uint32_t round_number(std::uint32_t count) {
   return count < 100 ? count : 10 * round_number(count / 10);
+}
+
+// Printing to a terminal that has hung up fails, which would cost the run its page.
+void forget_lost_terminal() {
+  if (isatty(STDOUT_FILENO) != 0 || errno != EIO) return;
+  const Descriptor nowhere(open("/dev/null", O_WRONLY | O_CLOEXEC));
+  dup2(nowhere.get(), STDOUT_FILENO);
 }
 
 class RunCommand : public Command {
@@ -138,6 +149,7 @@ class RunCommand : public Command {
       refuse_full_disk(out_);
       throw;
     }
+    forget_lost_terminal();
     return present_verdict(run, json_, &view);
   }
 

@@ -139,6 +139,22 @@ def test_a_run_that_is_ended_early_leaves_no_process(
     assert layercast.json("report", out, status=1)["verdict"] == "incomplete"
 
 
+def test_a_run_whose_terminal_hangs_up_still_writes_its_page(
+    layercast: Program, stand: Path, tmp_path: Path
+) -> None:
+    out = tmp_path / "run"
+    window, terminal = os.openpty()
+    words = [str(word) for word in (layercast.path, "run", stand, "--out", out, "--segments", 1000)]
+    with Popen(
+        ["setsid", "--ctty", *words], stdin=terminal, stdout=terminal, stderr=terminal
+    ) as run:
+        os.close(terminal)
+        nodes_on_air(out)
+        os.close(window)
+        assert run.wait(PATIENCE_S) == 1
+    assert (out / "report.html").exists()
+
+
 def test_a_run_shows_itself_live_and_every_node_offers_metrics(
     layercast: Program, stand: Path, tmp_path: Path
 ) -> None:
