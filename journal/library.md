@@ -61,3 +61,9 @@ which does not show beside the signatures.
 A static library would make every user find fmt, toml++, libsodium and whatever the core links next. The
 shared one hides them, and a version script exports three classes. The core's parts are compiled once,
 as position-independent code without interposition, and go into both the library and the program.
+
+## Sizes that nobody planned for
+
+A real encoder's layers are never quite the scenario's. A test that sends layers of random sizes and expects
+them whole or refused found one hole: with `coding.packets` fixed, the planner takes the counts as given, so a
+layer that had outgrown them went on air and could never be decoded. The encoder now refuses it.

@@ -113,7 +113,7 @@ def test_the_verdict_says_when_a_trace_is_too_short(layercast: Program, tmp_path
 def test_fades_of_five_seconds_stall_a_phone_for_many_segments(
     layercast: Program, tmp_path: Path
 ) -> None:
-    """1,000 phones meet about 600 fades in 600 s, and the longest is near 5 s * ln(600), or 32 s."""
+    """1,000 phones meet about 600 fades in 600 s, and the longest is near 5 s * ln(600) = 32 s."""
     text = """
         budget = 40
         segments = 600
