@@ -25,6 +25,20 @@ The trial uses the receivers' own `Player` on a private ring, so it also pays fo
 drawing a channel again where a receiver would. Each look's work is released at its time and due at the
 deadline, and the cores needed are the processor demand of that task set.
 
+## Is it right?
+
+Kestrel Arena at 1,029 slots, spread over 750 ms, on four cores of a shared machine. The trial asked for 23.2
+cores for each million phones, so 32 cores, of which `run` counts 25.5, take a million.
+
+| Phones, forced | Share of the four cores, by the trial | Missed in 8 segments | 99.9% decoded by |
+|---|---|---|---|
+| 125,000 | 73% | None | 960 ms of 1,000 |
+| 145,000 | 84% | 0.6% | |
+| 165,000 | 96% | 3.3% | |
+
+So the fifth that is kept as slack is needed, and no more than is needed. A first try, while other work had
+those cores too, missed 4 to 25% at all of these sizes. Sizing does not see other load.
+
 ## The start and the end
 
 For two segments of 200 phones, from the command:

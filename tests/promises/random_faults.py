@@ -7,7 +7,7 @@ from promises.faults import CUTS, DISK_LOSSES, KILLS, Fault, Kind
 from promises.lab.lab import STORE_LEADER
 
 COMMON = [Kind.KILL, Kind.WIPE, Kind.REWIND, Kind.PAUSE, *sorted(CUTS), Kind.FULL]
-# etcd makes its system calls itself, so the disk shim cannot reach it.
+# These need the disk shim. Store members meet them in the schedule `stores_lose_power`.
 SHIMMED = [Kind.POWER, Kind.STALL]
 KINDS = {
     "store": COMMON,

@@ -149,6 +149,19 @@ SCHEDULES = {
         rival_towers=True,
         hosts=3,
     ),
+    # Two ledgers cannot sync for a while, so what etcd decides then must not go on air. The power
+    # then fails for all three, and a tower that has seen none of those plans proposes its own.
+    "stores_lose_power": Schedule(
+        20,
+        on("store-1", Kind.STALL, 3.2, 5.0)
+        + on("store-2", Kind.STALL, 3.2, 5.0)
+        + on(STORES, Kind.POWER, 4.8, 5.5)
+        + on("tower-2", Kind.WIPE, 0.5, 5.2)
+        + on("store-3", Kind.WIPE, 10.0, 10.5),
+        must_see=["segments with differing proposals"],
+        rival_towers=True,
+        hosts=3,
+    ),
     # Store 3 misses plans that 1 and 2 commit for tower 1. Then 2 forgets them, and 2 and 3 are a
     # quorum. Tower 2 has never seen those plans, and proposes its own.
     "etcd_trap": Schedule(

@@ -1,4 +1,4 @@
-"""One node's process, with no keeper: the lab alone decides when it runs."""
+"""One node's process, with no supervisor: the lab alone decides when it runs."""
 
 import contextlib
 import os
