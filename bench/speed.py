@@ -21,6 +21,8 @@ class Work:
     margin: float | None = 0.005
     kernel: str | None = None
     packet_bytes: int = 1000
+    # Whether other versions run it too.
+    compared: bool = True
 
     def options(self) -> list[object]:
         return [
@@ -43,7 +45,8 @@ FOUR_TIMES = ("video.layer_kbps=[1200,4000,8000,16000]", "budget=6000")
 GOALS = [
     KESTREL,
     TIGHT,
-    Work("kestrel-arena, four times the bitrate", "kestrel-arena", FOUR_TIMES),
+    # With dense rows, each run of this would take seven minutes or more.
+    Work("kestrel-arena, four times the bitrate", "kestrel-arena", FOUR_TIMES, compared=False),
     Work("kestrel-arena, 2,500 slots", "kestrel-arena", margin=None),
 ]
 WITHOUT_GFNI = [
@@ -100,7 +103,9 @@ def compare(works: list[Work], programs: dict[str, Path], peer: Peer, repeats: i
 
     def row(work: Work) -> list[str]:
         with cores.one():
-            return time_alternately(work, list(programs.values()), peer, repeats)
+            paths = list(programs.values())
+            cells = time_alternately(work, paths if work.compared else paths[:1], peer, repeats)
+            return cells + ([] if work.compared else [""] * len(others))
 
     with ThreadPoolExecutor(cores.count) as pool:
         for cells in pool.map(row, works):
