@@ -171,7 +171,7 @@ TEST_F(ReceiverPoolTest, AFrozenReceiverIsPausedBothBeforeAndAfterItThaws) {
   expect_outcomes(but_for_receiver_1([](Outcome& one) { one.absent = Absence::kPaused; }));
 }
 
-TEST_F(ReceiverPoolTest, AReceiverCanWriteItsOwnSlateAndNoOtherSharedMemory) {
+TEST_F(ReceiverPoolTest, AReceiverCanWriteItsOwnResultTableAndNoOtherSharedMemory) {
   start();
   const pid_t pid = receivers().at(1);
   std::vector<std::string> shared;
