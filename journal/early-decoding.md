@@ -80,3 +80,11 @@ second row other jobs took a fifth as much CPU again from the same cores, so we 
 of its misses were the restart's. Nearly all latency is the wait for the next look, and then for the
 phones ahead in the pass. `simulate` took 18.1 µs an outcome at 1,030 slots, of which the channel
 was 2%.
+
+## A receiver of one phone
+
+The timeline and the channel's tables added about 75 kB to each receiver, and with the plain codes the
+peak passed 1 MB by a few pages. Freeing the index's own lists after use did not cure it, because the
+peak comes while they are in use: the last segment's decoding scratch is still held then. Giving that
+back from 560 kB on, and not from 700, brought the worst peak to 889 kB. With the planner's code it
+is 582 kB.

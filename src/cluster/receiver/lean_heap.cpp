@@ -9,8 +9,9 @@
 namespace layercast::inline receiver {
 namespace {
 
-// With the stack and the program's own data, a receiver of one phone stays well under 1 MB.
-constexpr std::size_t kBytesPerPhone = std::size_t{700} << 10;
+// What is kept is still there while the next segment's headers are sorted. With that, the stack and
+// the program's own data, a receiver of one phone stays under 1 MB.
+constexpr std::size_t kBytesPerPhone = std::size_t{560} << 10;
 
 // A buffer that grows would leave holes in the heap, so from this size on it gets its own pages.
 constexpr int kLargeBlock = 32 << 10;
