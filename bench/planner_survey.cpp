@@ -3,6 +3,7 @@
 
 #include <CLI/CLI.hpp>
 
+#include "core/planner/audit.h"
 #include "core/planner/plain_search.h"
 #include "core/planner/report/assessment.h"
 #include "core/planner/search/bisection.h"
@@ -14,8 +15,13 @@ namespace layercast {
 namespace {
 
 // One line of CSV. The bitrates are at a budget 1% to 20% above the plain search's smallest.
-void survey(std::uint64_t seed, std::uint32_t most_packets) {
+void survey(std::uint64_t seed, std::uint32_t most_packets, std::size_t modes) {
   Scenario scenario = untuned_scenario(seed, most_packets);
+  if (modes > 1) {
+    // The plain search tries every choice of modes.
+    if (scenario.video.layers() > 4) return;
+    add_modes(scenario, seed, modes);
+  }
   scenario.budget = 1;
   const Duration start = process_cpu_time();
   const std::optional<std::uint32_t> planned = min_budget(scenario);
@@ -34,6 +40,15 @@ void survey(std::uint64_t seed, std::uint32_t most_packets) {
   std::fflush(stdout);
 }
 
+// A line for each claim that does not hold.
+void report_audit(std::uint64_t seed) {
+  const Duration start = process_cpu_time();
+  for (const std::string& fault : audit(motley_scenario(seed)))
+    fmt::print("seed {}: {}\n", seed, fault);
+  fmt::print("seed {} audited in {:.1f} s\n", seed, to_seconds(process_cpu_time() - start));
+  std::fflush(stdout);
+}
+
 }  // namespace
 }  // namespace layercast
 
@@ -41,15 +56,22 @@ int main(int argc, char** argv) try {
   std::uint64_t first = 0;
   std::uint64_t count = 20;
   std::uint32_t most_packets = 1000;
+  std::size_t modes = 1;
+  bool audit = false;
   CLI::App app("Sets the planner against a plain search");
   app.add_option("--first", first, "The first scenario's seed");
   app.add_option("--count", count);
   app.add_option("--most-packets", most_packets, "In a layer");
+  app.add_option("--modes", modes, "How many transmission modes");
+  app.add_flag("--audit", audit,
+               "Check its claims with real decoders instead, on every kind of channel");
   CLI11_PARSE(app, argc, argv);
 
-  fmt::print("seed,layers,groups,seconds,min_budget,plain_min_budget,mean_kbps,plain_mean_kbps\n");
+  if (!audit)
+    fmt::print(
+        "seed,layers,groups,seconds,min_budget,plain_min_budget,mean_kbps,plain_mean_kbps\n");
   for (std::uint64_t seed = first; seed < first + count; ++seed) {
-    layercast::survey(seed, most_packets);
+    audit ? layercast::report_audit(seed) : layercast::survey(seed, most_packets, modes);
   }
 } catch (const std::exception& error) {
   fmt::print(stderr, "{}\n", error.what());

@@ -1,5 +1,7 @@
 #include "core/planner/untuned_scenario.h"
 
+#include <algorithm>
+#include <array>
 #include <cmath>
 #include <string>
 
@@ -33,6 +35,49 @@ LossModel some_channel(Random& random, double segment_ms, double worst_loss) {
   }
 }
 
+// Outages at random, or at a period that slots can fall in step with.
+std::shared_ptr<const LossTrace> some_trace(Random& random, double loss) {
+  std::vector<std::uint8_t> lost(static_cast<std::size_t>(between(random, 500, 40'000)));
+  const std::uint32_t outage = 1 + random.below(6);
+  const auto period = static_cast<std::size_t>(outage / loss) + 1;
+  const bool is_periodic = random.below(2) == 0;
+  for (std::size_t start = 0; start + outage < lost.size();) {
+    std::fill_n(&lost[start], is_periodic ? outage : 1 + random.below(outage), 1);
+    start += is_periodic ? period : 1 + random.below(period + 1);
+  }
+  return std::make_shared<const LossTrace>(std::move(lost));
+}
+
+LossModel any_channel(Random& random, double segment_ms, double worst_loss) {
+  LossModel model = some_channel(random, segment_ms, worst_loss);
+  switch (random.below(8)) {
+    case 0:
+      model.process = SlotBursts{{worst_loss / 2, worst_loss}, between(random, 1, 1.3)};
+      break;
+    case 1:
+      model.process = GilbertElliott{.p = between(random, 0.005, 0.05),
+                                     .r = between(random, 0.1, 0.9),
+                                     .loss_good = 0.02,
+                                     .step_ms = segment_ms * between(random, 0.002, 0.03)};
+      break;
+    case 2:
+    case 3: {
+      TraceReplay replay{.interval_ms = std::ceil(segment_ms * between(random, 0.002, 0.02))};
+      for (std::uint32_t spot = random.below(3); spot < 3; ++spot)
+        replay.spots.push_back(some_trace(random, worst_loss * (spot + 1) / 3));
+      std::ranges::sort(replay.spots, {}, &LossTrace::mean_loss);
+      model.process = replay;
+      break;
+    }
+    default:
+      break;
+  }
+  if (random.below(5) == 0)
+    model.group_fades = {between(random, 0.01, 0.08), segment_ms * between(random, 0.01, 0.1)};
+  if (random.below(8) == 0) model.corrupt = between(random, 1e-6, 3e-5);
+  return model;
+}
+
 }  // namespace
 
 Scenario untuned_scenario(std::uint64_t seed, std::uint32_t most_packets) {
@@ -64,6 +109,48 @@ Scenario untuned_scenario(std::uint64_t seed, std::uint32_t most_packets) {
     phones = scenario.phones();
   }
   return scenario;
+}
+
+Scenario motley_scenario(std::uint64_t seed) {
+  Random random(Stream::kLayerSizes, {seed});
+  Scenario scenario = untuned_scenario(seed, 1 + random.below(40));
+  scenario.seed = seed;
+  scenario.segments = 1 + random.below(300);
+  scenario.deadline_ms = static_cast<std::uint32_t>(scenario.segment_ms * between(random, 0.2, 4));
+  scenario.promise = std::array{0.9, 0.95, 0.98}[random.below(3)];
+  scenario.plan_for = default_plan_for(scenario.promise);
+  if (random.below(5) == 0)
+    scenario.air = {scenario.segment_ms / between(random, 2, 12), scenario.segment_ms / 13.0};
+  if (random.below(4) == 0) scenario.video.variation = 0.4 * random.uniform();
+  scenario.coding.scheme = std::array{Scheme::kAuto, Scheme::kAuto, Scheme::kSystematic,
+                                      Scheme::kPlain}[random.below(4)];
+  if (random.below(8) == 0) scenario.coding.field = Field::kBinary;
+  scenario.groups.resize(std::min<std::size_t>(scenario.groups.size(), 4));
+  const bool has_cell_fades = random.below(8) == 0;
+  for (Group& group : scenario.groups) {
+    group.loss =
+        any_channel(random, scenario.segment_ms, std::min(loss_range(group.loss).worst, 0.45));
+    if (has_cell_fades) group.loss.cell_fades = {0.02, 0.05 * scenario.segment_ms};
+    if (random.below(6) == 0) group.coverage = 0.6;
+  }
+  if (random.below(4) == 0) add_modes(scenario, seed, 2 + random.below(2));
+  return scenario;
+}
+
+void add_modes(Scenario& scenario, std::uint64_t seed, std::size_t modes) {
+  Random random(Stream::kLayerSizes, {seed, modes});
+  for (std::size_t mode = 1; mode <= modes; ++mode) {
+    scenario.modes.push_back(
+        {"mode-" + std::to_string(mode),
+         static_cast<std::uint32_t>(scenario.packet_bytes * (mode + 1) / (modes + 1))});
+  }
+  for (Group& group : scenario.groups) {
+    const double fastest = between(random, 0.1, 0.9);
+    for (std::size_t mode = 0; mode < modes; ++mode) {
+      const double along = static_cast<double>(mode) / static_cast<double>(modes - 1);
+      group.loss.modes.push_back({{fastest * along * along / 2, fastest * along * along}});
+    }
+  }
 }
 
 }  // namespace layercast

@@ -11,4 +11,11 @@ namespace layercast {
 // No layer has more than `most_packets` source packets. The budget is left for the caller to set.
 Scenario untuned_scenario(std::uint64_t seed, std::uint32_t most_packets);
 
+// The same with every kind of channel and option, small layers and a modest promise, so that real
+// decoders can soon tell whether it is kept.
+Scenario motley_scenario(std::uint64_t seed);
+
+// Gives it a few modes, in each of which a group loses the more the worse it sits.
+void add_modes(Scenario& scenario, std::uint64_t seed, std::size_t modes);
+
 }  // namespace layercast

@@ -177,7 +177,8 @@ std::vector<QualityAtLoss> quality_by_loss(const Scenario& scenario, const LossM
                                            const Allocation& allocation,
                                            std::span<const double> losses) {
   const Broadcast broadcast(scenario.timeline(), allocation);
-  const Sampling sampling{.rarity = 0.1, .batches = 4, .sparse = SparseOdds::kLikely};
+  Sampling sampling = Precision::for_groups_of(scenario, 4).sampling;
+  sampling.rarity = 0.1;
   std::vector<QualityAtLoss> curve;
   for (const double loss : losses) {
     if (const std::optional<LossModel> changed = with_mean_loss(model, loss)) {

@@ -170,17 +170,19 @@ class OrderSearch {
         };
       });
     }
-    if (step < 1) try_runs();
+    if (step < 1 && tiers_ > 1) try_runs();
   }
 
   // A layer with far more packets than it needs can be had whole from one end, or from a few runs.
+  // Another may gain by short runs, which leave longer stretches to the layers that fade most.
   void try_runs() {
-    constexpr double kLeastRate = 4;
+    constexpr double kAmpleRate = 4;
     for (std::size_t layer = 0; layer < problem_.layers(); ++layer) {
-      if (lean_.design.layers[layer].rate < kLeastRate) continue;
-      attempt([=](Design& design) { design.layers[layer].order.ends = 1; });
-      for (const double run : {0.0, 1.0 / 3, 0.5, 1.0}) {
-        attempt([=](Design& design) { design.layers[layer].order.run = run; });
+      const bool is_ample = lean_.design.layers[layer].rate >= kAmpleRate;
+      if (is_ample) attempt([=](Design& design) { design.layers[layer].order.ends = 1; });
+      for (const double run : {0.0, 0.25, 1.0 / 3, 0.5, 1.0}) {
+        if (is_ample || run <= 0.25)
+          attempt([=](Design& design) { design.layers[layer].order.run = run; });
       }
     }
   }
@@ -263,8 +265,12 @@ LeanDesign fewest_slots(const Problem& problem, Design design, Watched watched, 
 }
 
 Spread widest_spread(const Problem& problem, const FixedSpread& fixed) {
-  const std::uint32_t longest =
-      problem.is_memoryless() ? 0 : longest_spread_ms(problem.scenario().deadline_ms);
+  // A group that is promised nothing may gain bitrate by it too.
+  const bool any_fades = !problem.is_memoryless() ||
+                         std::ranges::any_of(problem.scenario().groups, [](const Group& group) {
+                           return !PhoneChannel({&group.loss}, 0).is_memoryless();
+                         });
+  const std::uint32_t longest = any_fades ? longest_spread_ms(problem.scenario().deadline_ms) : 0;
   return {fixed.ms.value_or(longest), fixed.edge_percent.value_or(0)};
 }
 

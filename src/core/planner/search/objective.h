@@ -55,6 +55,8 @@ class Objective {
             std::optional<CrowdModel> crowd = std::nullopt);
 
   double cost(std::span<const double> packets) { return cost(packets, kSharpest); }
+  // The share of the crowd's worth that it does not get. 0 where the goal is not about the crowd.
+  double missed(std::span<const double> packets) { return crowd_ ? crowd_->missed(packets) : 0; }
   // The logarithm of the worst failure of a promise over what it allows.
   double log_ratio(std::span<const double> packets);
   // The logarithm of the sum of the groups' risks.

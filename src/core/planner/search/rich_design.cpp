@@ -102,7 +102,8 @@ Evaluation with_richest_modes(Search& search, Goal goal, const FirstGuess& guess
           continue;
         Evaluation tried =
             search.balance(with_mode(problem, guess, best.design, layer, *mode), goal);
-        if (tried.cost >= best.cost - kLeastGain) continue;
+        // A mode that only lowered the risk would make the bitrate fall as the budget grows.
+        if (tried.cost >= best.cost - kLeastGain || tried.missed > best.missed) continue;
         best = std::move(tried);
         improved = true;
       }

@@ -169,6 +169,7 @@ Evaluation Search::balance(const Design& design, Goal goal, double trust) {
     const std::vector<double> proposal = is_fixed ? packets : model.descend(bounds);
     const double hoped_for = model.cost(proposal);
     evaluation.cost = model.cost(packets);
+    evaluation.missed = model.missed(packets);
     region.note_move(packets, proposal);
     next = with_packets(*problem_, evaluation.design, proposal);
 

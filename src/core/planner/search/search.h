@@ -34,6 +34,7 @@ struct Evaluation {
   std::vector<PromiseModel> promises;
   // Of Objective, where balance() made this.
   double cost = 0;
+  double missed = 0;
 };
 
 struct Certificate {
