@@ -20,26 +20,28 @@ double milliseconds_for(const auto& work) {
   return 1000 * to_seconds(process_cpu_time() - start);
 }
 
-double milliseconds_to_plan(const Planner& planner, std::uint32_t segment) {
-  const std::vector<Bytes> layers = read_layers(planner.scenario(), segment);
+// The first plan takes the first search with it.
+double milliseconds_to_plan(const Scenario& scenario, const Planner& planner,
+                            std::uint32_t segment) {
+  const std::vector<Bytes> layers = read_layers(scenario, segment);
   return milliseconds_for([&] { planner.plan(1, segment, layers); });
 }
 
 void time_planner(Scenario scenario, double variation) {
   const Planner first(scenario);
   fmt::print("{}\n  first plan            {:6.0f} ms\n", scenario.name,
-             milliseconds_to_plan(first, 0));
+             milliseconds_to_plan(scenario, first, 0));
   fmt::print("  first plan with hint  {:6.0f} ms\n",
-             milliseconds_to_plan(Planner(first.scenario(), first.hint()), 0));
+             milliseconds_to_plan(scenario, Planner(first.scenario(), first.hint()), 0));
   fmt::print("  assessment            {:6.0f} ms\n",
              milliseconds_for([&] { assess(Planner(scenario)); }));
 
   scenario.video.variation = variation;
   const Planner varying(scenario);
-  milliseconds_to_plan(varying, 0);
+  milliseconds_to_plan(scenario, varying, 0);
   std::vector<double> times;
   for (std::uint32_t segment = 1; segment < scenario.segments; ++segment) {
-    times.push_back(milliseconds_to_plan(varying, segment));
+    times.push_back(milliseconds_to_plan(scenario, varying, segment));
   }
   if (times.empty()) return;
   std::ranges::sort(times);

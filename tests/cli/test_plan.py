@@ -50,7 +50,14 @@ def test_best_effort_and_own_packets_are_not_refused(layercast: Program, tmp_pat
 
 def test_compare_adds_five_other_ways(layercast: Program) -> None:
     rows = layercast.json("plan", TIGHT_CELL, "--compare")["compare"]
-    names = ["layered", "one-stream", "equal-overhead", "simulcast", "independent-loss", "no-spread"]
+    names = [
+        "layered",
+        "one-stream",
+        "equal-overhead",
+        "simulcast",
+        "independent-loss",
+        "no-spread",
+    ]
     assert [row["name"] for row in rows] == names
     assert all(row["min_budget"] > rows[0]["min_budget"] for row in rows[1:4] + rows[5:])
     assert all(name in layercast("plan", TIGHT_CELL, "--compare").stdout for name in names)

@@ -1,6 +1,8 @@
 #include "core/base/portable_math.h"
 
+#include <bit>
 #include <cmath>
+#include <cstdint>
 #include <limits>
 #include <numbers>
 
@@ -23,7 +25,9 @@ double portable_exp(double x) {
   double sum = 1;
 #pragma GCC unroll 13
   for (int term = 13; term >= 1; --term) sum = 1 + sum * (r * (1.0 / term));
-  return std::ldexp(sum, static_cast<int>(n));
+  // Multiplying by a power of two is exact while the result is normal, and much quicker than ldexp.
+  if (std::abs(n) > 1000) return std::ldexp(sum, static_cast<int>(n));
+  return sum * std::bit_cast<double>(static_cast<std::uint64_t>(n + 1023) << 52);
 }
 
 // log(x) = n ln(2) + 2 atanh(s) with s = (m - 1) / (m + 1) and m near 1, and the series for atanh.

@@ -110,7 +110,7 @@ std::vector<Clump> shared_fade_clumps(const UsedSlots& slots, std::span<const Pl
 
 std::optional<double> shortest_trace_ms(const Broadcast& broadcast, const Group& group) {
   std::optional<double> shortest;
-  for (const PhoneModel& phone : worst_phones(group).phones) {
+  for (const PhoneModel& phone : worst_candidates(group).phones) {
     for (const PlacedLayer& layer : broadcast.needed_for(group.target_layer)) {
       const PhoneChannel channel(phone, layer.allocation.mode);
       if (!channel.trace) continue;

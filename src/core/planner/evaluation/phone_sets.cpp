@@ -38,9 +38,9 @@ double phase_at(std::size_t index) { return (index + 0.5) / kPhases; }
 
 }  // namespace
 
-WorstPhones worst_phones(const Group& group) {
+WorstCandidates worst_candidates(const Group& group) {
   const LossModel& loss = group.loss;
-  WorstPhones worst;
+  WorstCandidates worst;
   if (const std::size_t spots = spots_in(loss); spots > 1) {
     constexpr double kJustBelow = 1 - 1e-9;
     for (auto spot = static_cast<std::size_t>(std::ceil(group.coverage * spots * kJustBelow));

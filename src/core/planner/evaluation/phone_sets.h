@@ -13,7 +13,7 @@ struct WeightedPhone {
   double weight = 1;
 };
 
-struct WorstPhones {
+struct WorstCandidates {
   std::vector<PhoneModel> phones;
   // Where they are points of a grid, a phone between two may fail this many times as often.
   double between = 1;
@@ -24,7 +24,7 @@ struct WorstPhones {
 // More loss in fades of one length is a worse channel: the two can be coupled so that one's losses
 // hold the other's. So the highest placement is enough, but for spots, which may differ in any way,
 // for bursts so short that the chain alternates, and for the phase of steps.
-WorstPhones worst_phones(const Group& group);
+WorstCandidates worst_candidates(const Group& group);
 
 // The phones between two placements where they are of a few kinds: spots, phases of steps, or all
 // alike. Empty where their losses range.

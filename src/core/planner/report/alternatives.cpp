@@ -83,9 +83,11 @@ Alternatives what_would_fit(const Planner& planner, const Assessment& assessment
 
   std::array<std::optional<std::int64_t>, remedies.size()> degrees;
   const RunBudget& needed = planner.memory().needed();
-  in_parallel(remedies.size(), kFewThreads, [&](std::size_t index) {
-    degrees[index] = highest_that_fits(scenario, needed, remedies[index]);
-  });
+  in_parallel(remedies.size(),
+              threads_for(needed.slots().value_or(needed.problem().largest_budget())),
+              [&](std::size_t index) {
+                degrees[index] = highest_that_fits(scenario, needed, remedies[index]);
+              });
   const auto& [percent, target, top, steps] = degrees;
   Alternatives alternatives{.limiting_target = target, .top_target = top};
   if (percent) alternatives.video_share = 1.0 * *percent / kPercent;

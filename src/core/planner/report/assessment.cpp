@@ -13,8 +13,11 @@ Assessment assess(const Planner& planner, const Progress& progress) {
   Scenario without_margin = memory.given();
   without_margin.plan_for = std::min(without_margin.promise, without_margin.plan_for);
   std::future<std::optional<std::uint32_t>> at_promise;
-  if (without_margin.plan_for < memory.given().plan_for)
-    at_promise = std::async(min_budget, without_margin);
+  if (without_margin.plan_for < memory.given().plan_for) {
+    const bool has_room = threads_for(without_margin.budget) > 1;
+    at_promise = std::async(has_room ? std::launch::async : std::launch::deferred, min_budget,
+                            without_margin);
+  }
 
   const RunBudget& needed = memory.needed(progress);
   const Scenario scenario = as_assumed(planner.scenario());

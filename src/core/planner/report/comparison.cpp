@@ -214,7 +214,8 @@ std::vector<Comparison> compare(const Planner& planner, const Assessment& assess
   rows.front() = {"layered", assessment.min_budget, truth ? truth->mean_kbps : assessment.mean_kbps,
                   least_success(truth ? truth->groups : assessment.groups)};
   progress(kTask, 0, 1);
-  in_parallel(kRivals.size(), kFewThreads,
+  in_parallel(kRivals.size(),
+              threads_for(std::max(contest.scenario.budget, 2 * assessment.min_budget.value_or(0))),
               [&](std::size_t rival) { rows[rival + 1] = kRivals[rival](contest); });
   progress(kTask, 1, 1);
   return rows;

@@ -164,7 +164,7 @@ class HeadroomSearch {
 std::vector<Headroom> headroom(const Scenario& scenario, const Allocation& allocation) {
   const Broadcast broadcast(scenario.timeline(), allocation);
   std::vector<Headroom> headrooms(scenario.groups.size());
-  in_parallel(headrooms.size(), kFewThreads, [&](std::size_t index) {
+  in_parallel(headrooms.size(), threads_for(broadcast.slots.size()), [&](std::size_t index) {
     if (scenario.groups[index].target_layer == 0) return;
     const HeadroomSearch search(scenario, broadcast, scenario.groups[index]);
     headrooms[index].loss = search.loss();

@@ -58,12 +58,13 @@ std::vector<double> mean_successes(const Scenario& scenario, const Allocation& a
     if (!is_steady) precision.sampling.key = precision.sampling.key * 1009 + layer.packets;
   }
   std::vector<double> successes(scenario.groups.size());
-  in_parallel(successes.size(), is_steady ? kFewThreads : 1, [&](std::size_t index) {
-    const Group& group = scenario.groups[index];
-    successes[index] =
-        reach_over(broadcast, group.loss, 0, group.coverage, group.target_layer, precision)
-            .chance.back();
-  });
+  in_parallel(successes.size(), is_steady ? threads_for(broadcast.slots.size()) : 1,
+              [&](std::size_t index) {
+                const Group& group = scenario.groups[index];
+                successes[index] = reach_over(broadcast, group.loss, 0, group.coverage,
+                                              group.target_layer, precision)
+                                       .chance.back();
+              });
   return successes;
 }
 
@@ -71,7 +72,7 @@ void predict_worst_phone(const Scenario& scenario, const Group& group, const Use
                          std::span<const PlacedLayer> needed, GroupPrediction& prediction) {
   // Among many phones, a proof that is within the limit will do.
   constexpr std::size_t kFewPhones = 16;
-  const WorstPhones worst = worst_phones(group);
+  const WorstCandidates worst = worst_candidates(group);
   const double spoiled = chance_spoiled(group.loss, needed);
   const double room = (1 - scenario.plan_for - spoiled) / worst.between;
   const bool tight = worst.phones.size() * scenario.groups.size() <= kFewPhones;
@@ -90,7 +91,7 @@ Prediction predict(const Scenario& scenario, const LayerSizes& sizes,
   const Timeline timeline = scenario.timeline();
   const Broadcast broadcast(timeline, allocation);
   Prediction prediction{std::vector<GroupPrediction>(scenario.groups.size())};
-  in_parallel(scenario.groups.size(), kFewThreads, [&](std::size_t index) {
+  in_parallel(scenario.groups.size(), threads_for(broadcast.slots.size()), [&](std::size_t index) {
     prediction.groups[index] =
         predict_group(scenario, timeline, broadcast, sizes, scenario.groups[index]);
   });

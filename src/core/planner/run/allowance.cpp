@@ -23,7 +23,7 @@ std::vector<GroupFailure> failures_under(const Problem& problem, const LeanDesig
                             search.whole_allocation(search.evaluate(lean.design, Goal::kSafest)));
   const Precision precision = Precision::for_groups_of(scenario, 4);
   std::vector<GroupFailure> failures(scenario.groups.size());
-  in_parallel(failures.size(), kFewThreads, [&](std::size_t index) {
+  in_parallel(failures.size(), threads_for(broadcast.slots.size()), [&](std::size_t index) {
     const Group& group = scenario.groups[index];
     if (group.target_layer == 0) return;
     const Reach mean =

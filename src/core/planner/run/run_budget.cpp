@@ -15,7 +15,7 @@ const SizeClass* first_that_does_not_fit(const Problem& problem, const LeanDesig
                                          std::span<const SizeClass> classes, std::uint32_t budget,
                                          std::uint32_t most_slots = ~0U) {
   std::vector<std::uint8_t> fits(classes.size());
-  in_parallel(classes.size(), kFewThreads, [&](std::size_t index) {
+  in_parallel(classes.size(), threads_for(std::min(budget, most_slots)), [&](std::size_t index) {
     fits[index] =
         fit(problem.with_sizes(classes[index].sizes), lean, budget, most_slots).has_value();
   });

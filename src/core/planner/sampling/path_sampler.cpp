@@ -8,10 +8,9 @@
 namespace layercast::inline planner {
 namespace {
 
-// How far each tilt goes, as a share of ln(1 / rarity), and the word at which its lanes end. The
-// first is the truth itself, which keeps every weight below 8.
-constexpr std::array kReaches{0.0, 0.25, 0.55, 0.9};
-constexpr std::array<std::size_t, 4> kLastWords{1, 3, 6, kLaneWords};
+// How far each word's tilt goes, as a share of ln(1 / rarity). The first is the truth itself, which
+// keeps every weight below 8.
+constexpr Tilts kReaches{0, 0.2, 0.3, 0.45, 0.55, 0.65, 0.8, 1};
 
 // Where modes have traces of their own, they have no chain in common to lean.
 bool has_mode_traces(const LossModel& model) {
@@ -46,21 +45,21 @@ PathSampler::PathSampler(const UsedSlots& slots, const PathMix& mix, std::uint8_
     : all_slots_(slots.size()), lost_(slots.size()) {
   std::iota(all_slots_.begin(), all_slots_.end(), 0);
   const bool leans = mix.rarity < 1 && slots.size() > 0;
-  const std::size_t words_alike = leans ? kLaneWords : 1;
-  for (std::size_t word = 0; word < kLaneWords; word += words_alike) {
+  if (leans) lean({mix.phones.front(), mode}, slots, mix.rarity);
+  for (std::size_t word = 0; word < kLaneWords; ++word) {
     const PhoneChannel channel(mix.phones[word], mode);
-    const auto fill = [&](const TwoStateChain& chain, ChainTable& table) {
-      TiltedChain(chain, channel.phase, slots).fill(0, table, word, word + words_alike);
-    };
-    if (leans) lean(channel, slots, mix.rarity);
     for (std::size_t part = 0; part < PhoneChannel::kChains && !leans; ++part) {
-      if (channel.chains[part]) fill(*channel.chains[part], tables_[part]);
+      if (const auto& chain = channel.chains[part])
+        TiltedChain(*chain, channel.phase, slots).fill_plainly(word, tables_[part]);
     }
-    if (channel.independent_loss > 0) fill({.bad_share = channel.independent_loss}, tables_.back());
-    if (channel.trace) {
-      std::fill_n(&traces_[word], words_alike,
-                  std::make_shared<TraceLanes>(channel.trace, channel.trace_interval_ms, slots));
+    if (channel.independent_loss > 0) {
+      TiltedChain({.bad_share = channel.independent_loss}, 0, slots)
+          .fill_plainly(word, tables_.back());
     }
+    if (!channel.trace) continue;
+    traces_[word] = leans && word > 0 ? traces_.front()
+                                      : std::make_shared<TraceLanes>(
+                                            channel.trace, channel.trace_interval_ms, slots);
   }
 }
 
@@ -74,16 +73,12 @@ void PathSampler::lean(const PhoneChannel& channel, const UsedSlots& slots, doub
   }
   if (chains.empty()) return;
 
-  std::array entropies = kReaches;
+  Tilts entropies = kReaches;
   for (double& entropy : entropies) entropy *= -portable_log(rarity);
-  std::size_t word = 0;
-  for (const double tilt : tilts_for(chains, slots.size(), entropies)) {
-    const std::size_t end = kLastWords[tilts_.size()];
-    Tilt& leaning = tilts_.emplace_back(Tilt{1.0 * (end - word) / kLaneWords, tilt, 0});
-    for (std::size_t part = 0; part < chains.size(); ++part) {
-      leaning.log_moment += chains[part].fill(tilt, *tables[part], word, end);
-    }
-    word = end;
+  tilts_ = tilts_for(chains, slots.size(), entropies);
+  for (std::size_t part = 0; part < chains.size(); ++part) {
+    std::ranges::transform(log_moments_, chains[part].fill(tilts_, *tables[part]),
+                           log_moments_.begin(), std::plus());
   }
   weights_.assign(chains.size() * slots.size() + 1, -1);
 }
@@ -93,8 +88,8 @@ float PathSampler::weight_for(std::int32_t lost) {
   float& weight = weights_[lost];
   if (weight < 0) {
     double likelihood = 0;
-    for (const Tilt& leaning : tilts_) {
-      likelihood += leaning.share * portable_exp(leaning.tilt * lost - leaning.log_moment);
+    for (std::size_t word = 0; word < kLaneWords; ++word) {
+      likelihood += portable_exp(tilts_[word] * lost - log_moments_[word]) / kLaneWords;
     }
     weight = static_cast<float>(1 / likelihood);
   }
@@ -112,12 +107,12 @@ void PathSampler::draw(std::uint64_t key, PathBatch& batch) {
     const std::uint64_t seed = random.next();
     if (table.turns.empty()) continue;
     draw_chain(table, seed, lost_, batch.heard);
-    if (tilts_.empty() || &table == &tables_.back()) continue;
+    if (weights_.empty() || &table == &tables_.back()) continue;
     std::ranges::transform(lost_to_chains, count_set(lost_, all_slots_), lost_to_chains.begin(),
                            std::plus());
   }
   for (std::size_t lane = 0; lane < kLanes; ++lane) {
-    batch.weight[lane] = tilts_.empty() ? 1 : weight_for(lost_to_chains[lane]);
+    batch.weight[lane] = weights_.empty() ? 1 : weight_for(lost_to_chains[lane]);
   }
 
   // The words fill the gaps between one word's lanes, and go round the loop from different places.

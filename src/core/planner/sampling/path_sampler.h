@@ -35,20 +35,16 @@ class PathSampler {
   void draw(std::uint64_t key, PathBatch& batch);
 
  private:
-  struct Tilt {
-    double share;  // Of the lanes.
-    double tilt;
-    double log_moment;
-  };
-
   void lean(const PhoneChannel& channel, const UsedSlots& slots, double rarity);
   float weight_for(std::int32_t lost);
 
   // The chains, and then the independent loss.
   std::array<ChainTable, PhoneChannel::kChains + 1> tables_;
   std::array<std::shared_ptr<const TraceLanes>, kLaneWords> traces_;
-  std::vector<Tilt> tilts_;
-  std::vector<float> weights_;  // By the slots that the chains lost. Negative: not yet known.
+  Tilts tilts_{};
+  Tilts log_moments_{};
+  // By the slots that the chains lost, and negative until known. Empty if the paths do not lean.
+  std::vector<float> weights_;
   std::vector<std::uint32_t> all_slots_;
   std::vector<Lanes> lost_;
 };

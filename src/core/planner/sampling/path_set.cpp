@@ -5,7 +5,7 @@
 namespace layercast::inline planner {
 
 std::size_t batches_for(const UsedSlots& slots, std::size_t wanted, std::size_t least) {
-  constexpr std::size_t kUsualSlots = 4096;
+  constexpr std::size_t kUsualSlots = 2048;
   return std::max(wanted * kUsualSlots / std::max<std::size_t>(slots.size(), kUsualSlots), least);
 }
 

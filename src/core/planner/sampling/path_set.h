@@ -1,11 +1,13 @@
 // Batches of paths that are kept, so that allocations are compared on the same losses.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <map>
 #include <span>
 #include <vector>
 
+#include "core/base/parallel.h"
 #include "core/planner/sampling/path_sampler.h"
 
 namespace layercast::inline planner {
@@ -13,6 +15,12 @@ namespace layercast::inline planner {
 // `wanted` batches for a block of a few thousand slots. A larger one, whose batches cost more,
 // gets fewer, down to `least`.
 std::size_t batches_for(const UsedSlots& slots, std::size_t wanted, std::size_t least);
+
+// How many threads may hold paths of a block of so many slots at once.
+inline std::size_t threads_for(std::size_t slots) {
+  constexpr std::size_t kSlotsInAll = 150'000;
+  return std::clamp<std::size_t>(kSlotsInAll / (slots + 1), 1, kFewThreads);
+}
 
 // The paths of a mode are drawn when they are first asked for. It refers to the slots.
 class PathSet {

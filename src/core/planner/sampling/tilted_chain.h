@@ -2,6 +2,7 @@
 // a chain (Doob's transform), whose chances follow from one pass backwards over the slots.
 #pragma once
 
+#include <array>
 #include <span>
 #include <vector>
 
@@ -20,18 +21,23 @@ struct ChainTable {
   bool is_on_off = true;
 };
 
+using Tilts = std::array<double, kLaneWords>;
+
 class TiltedChain {
  public:
   TiltedChain(const TwoStateChain& chain, double phase, const UsedSlots& slots);
 
-  // ln E[exp(tilt * slots lost)].
-  double log_moment(double tilt) const { return pass(tilt, nullptr, {}); }
+  // ln E[exp(tilt * slots lost)], for several tilts in one pass.
+  Tilts log_moments(const Tilts& tilts) const;
 
-  // Sets the words from `begin` up to `end`, and returns log_moment(tilt).
-  double fill(double tilt, ChainTable& table, std::size_t begin, std::size_t end) const;
+  // Sets each word for its tilt, and returns their log moments.
+  Tilts fill(const Tilts& tilts, ChainTable& table) const;
+  // Sets one word for the chain as it is.
+  void fill_plainly(std::size_t word, ChainTable& table) const;
 
  private:
-  double pass(double tilt, ChainTable* table, std::pair<std::size_t, std::size_t> words) const;
+  Tilts pass(const Tilts& tilts, const auto& note_turns) const;
+  void prepare(ChainTable& table) const;
 
   TwoStateChain chain_;
   std::vector<double> memory_;  // From the slot before.
@@ -39,7 +45,6 @@ class TiltedChain {
 
 // For each of the rising `entropies`, the tilt at which the chains together are that many nats from
 // the truth (Kullback-Leibler). An event of chance e^-n is typical at about n nats.
-std::vector<double> tilts_for(std::span<const TiltedChain> chains, std::uint32_t slots,
-                              std::span<const double> entropies);
+Tilts tilts_for(std::span<const TiltedChain> chains, std::uint32_t slots, const Tilts& entropies);
 
 }  // namespace layercast::inline planner

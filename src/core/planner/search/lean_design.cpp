@@ -108,7 +108,7 @@ class OrderSearch {
   LeanDesign run() {
     // Large blocks take long to evaluate, and get fewer tries.
     constexpr double kSlotsInAll = 1.5e6;
-    constexpr double kFewestTries = 24;
+    constexpr double kFewestTries = 12;
     const LeanDesign start = lean_;
     tries_left_ = std::max(kSlotsInAll / lean_.slots, kFewestTries);
     for (const double step : {1.0, 0.5, 0.25}) {
@@ -241,6 +241,7 @@ LeanDesign fewest_slots(const Problem& problem, Design design, Watched watched, 
   constexpr int kMostSteps = 16;
   constexpr double kSettledShare = 0.005;
   constexpr double kSettledPackets = 0.75;
+  constexpr std::uint32_t kLargeBlock = 8192;
   TrustRegion region(problem, trust);
   LeanDesign lean{std::move(design), std::move(watched)};
   std::vector<std::vector<double>> seen;
@@ -259,7 +260,10 @@ LeanDesign fewest_slots(const Problem& problem, Design design, Watched watched, 
     });
     const bool is_past_limit =
         budget == problem.largest_budget() && lean.slots > budget && step >= kMostSteps / 4;
-    if (has_settled || is_past_limit) break;
+    // In a large block the paths are too few to settle the layers, but their sum stops changing.
+    const bool is_as_before =
+        budget > kLargeBlock && std::abs(lean.slots - budget) < kSettledShare / 4 * budget;
+    if (has_settled || is_past_limit || is_as_before) break;
   }
   return lean;
 }

@@ -133,21 +133,28 @@ bool Objective::move_packets(std::vector<double>& packets, double step, double s
 
 std::vector<double> Objective::descend(const PacketBounds& bounds) {
   constexpr int kMostRounds = 24;
-  constexpr double kFinestShare = 1.0 / 8192;
+  constexpr double kFinestShare = 1.0 / 16384;
   double widest = 1;
   for (std::size_t layer = 0; layer < evaluated_.size(); ++layer) {
     widest = std::max(widest, (bounds.most[layer] - bounds.least[layer]) / 2);
   }
+  // Steps are powers of two, so whole ones keep the packets whole.
+  const double finest_allowed = std::bit_ceil(static_cast<std::uint32_t>(slots_)) * kFinestShare;
   const double finest =
-      goal_ == Goal::kFewestSlots ? kFinestShare * slots_ : std::max(kFinestShare * slots_, 1.0);
+      goal_ == Goal::kFewestSlots ? finest_allowed : std::max(finest_allowed, 1.0);
   std::vector<double> packets = evaluated_;
-  for (double sharpness = 4; sharpness <= kSharpest; sharpness *= 4) {
-    for (double step = std::bit_floor(static_cast<std::uint32_t>(widest)); step >= finest;
-         step /= 2) {
-      int rounds = 0;
-      while (move_packets(packets, step, sharpness, bounds) && ++rounds < kMostRounds) {
-      }
+  // Each sharper cost has its least nearer to the last one's, and only the sharpest needs fine
+  // steps.
+  double longest = std::bit_floor(static_cast<std::uint32_t>(widest));
+  for (int sharpness = 4; sharpness <= kSharpest; sharpness *= 4) {
+    const double shortest = sharpness < kSharpest ? std::max(longest / 8, finest) : finest;
+    double step = std::max(longest, 2 * finest);
+    for (int rounds = 0; step >= shortest;) {
+      if (move_packets(packets, step, sharpness, bounds) && ++rounds < kMostRounds) continue;
+      step /= 2;
+      rounds = 0;
     }
+    longest /= 2;
   }
   return cost(packets) < cost(evaluated_) ? packets : evaluated_;
 }

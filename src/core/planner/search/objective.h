@@ -66,7 +66,7 @@ class Objective {
   std::vector<double> descend(const PacketBounds& bounds);
 
  private:
-  static constexpr double kSharpest = 1024;
+  static constexpr int kSharpest = 1024;
 
   double cost(std::span<const double> packets, double sharpness);
   void model_promises(std::span<const double> packets);

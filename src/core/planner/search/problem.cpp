@@ -37,7 +37,7 @@ Problem::Problem(const Scenario& scenario, LayerSizes sizes, std::span<const dou
       promises_.push_back(promise);
       continue;
     }
-    const WorstPhones worst = worst_phones(group);
+    const WorstCandidates worst = worst_candidates(group);
     promise.between = worst.between;
     for (const PhoneModel& phone : worst.phones) {
       promise.phones = {{phone}};

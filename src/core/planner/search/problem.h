@@ -24,7 +24,7 @@ struct Promise {
   std::size_t end = 0;
   // How often they may fail, corruption included.
   double allowed = 0;
-  // As in WorstPhones.
+  // As in WorstCandidates.
   double between = 1;
 };
 

@@ -58,15 +58,15 @@ class Ruler {
 
 std::vector<std::uint8_t> order_slots(const Design& design, std::span<const LayerAllocation> layers,
                                       const UsedSlots& slots) {
-  constexpr std::uint32_t kMostAtOneEnd = 3;  // A third.
+  constexpr double kMostAtOneEnd = 0.35;
   std::vector<Wish> end;
   Packets inner;
   double mean_by_time = 0;
   for (std::size_t layer = 0; layer < layers.size(); ++layer) {
     const LayerOrder& order = design.layers[layer].order;
-    const auto at_end = static_cast<std::uint32_t>(
-        std::min<double>(std::round(order.ends * layers[layer].source_packets),
-                         layers[layer].packets / kMostAtOneEnd));
+    const auto at_end =
+        static_cast<std::uint32_t>(std::min(std::round(order.ends * layers[layer].source_packets),
+                                            layers[layer].packets * kMostAtOneEnd));
     add_wishes(end, layer, at_end,
                [&](std::uint32_t packet) { return order.tier + (packet + 0.5) / at_end; });
     inner.push_back(layers[layer].packets - 2 * at_end);

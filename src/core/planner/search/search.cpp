@@ -186,8 +186,9 @@ Certificate Search::certify(const Evaluation& evaluation, Effort effort) const {
   constexpr std::size_t kMostBroken = 4;
   std::vector<std::uint32_t> order(problem_->promises().size());
   std::iota(order.begin(), order.end(), 0);
-  std::ranges::stable_partition(
-      order, [&](std::uint32_t promise) { return std::ranges::binary_search(*watched_, promise); });
+  std::stable_partition(order.begin(), order.end(), [&](std::uint32_t promise) {
+    return std::ranges::binary_search(*watched_, promise);
+  });
 
   Certificate certificate;
   std::size_t broken = 0;

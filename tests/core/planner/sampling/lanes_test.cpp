@@ -41,7 +41,8 @@ TEST(Lanes, CountAsAPlainLoopDoesInEveryCode) {
         }
         if (role.kind == PacketKind::kSource) has_source[role.index] = true;
       }
-      ASSERT_EQ(unknowns[path], 101 - std::accumulate(rank.begin(), rank.end(), 0));
+      ASSERT_EQ(static_cast<std::uint32_t>(unknowns[path]),
+                101 - std::accumulate(rank.begin(), rank.end(), 0U));
       ASSERT_EQ(rows[path], globals);
     }
   }
