@@ -97,11 +97,12 @@ FirstGuess first_guess(const Problem& problem, Spread spread) {
     for (const std::uint8_t mode : problem.modes(layer)) {
       const Need need = need_of(problem, spread, layer, mode);
       packets[mode] = need.packets;
+      if (need.promise) guess.watched.push_back(*need.promise);
       if (best && need.packets >= best->packets) continue;
       best = need;
       design.mode = mode;
     }
-    if (best->promise) guess.watched.push_back(*best->promise);
+
     if (best->packets == kNever && !guess.hopeless) guess.hopeless = best->promise;
     if (!problem.is_promised(layer)) continue;
     const std::uint32_t sources = problem.source_packets(layer, design.mode);

@@ -12,7 +12,7 @@ namespace layercast::inline planner {
 struct FirstGuess {
   // A layer that nobody is promised has the rate 0.
   Design design;
-  // Those that set some layer's packets, or all if they are few.
+  // Those that set some layer's packets in some mode, or all if they are few.
   Watched watched;
   // For each layer and mode, about the packets that the layer needs. Infinite where none will do.
   std::vector<std::vector<double>> packets;

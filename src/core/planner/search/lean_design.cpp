@@ -65,6 +65,7 @@ LeanDesign with_best_modes(const Problem& problem, const FirstGuess& guess, Lean
           continue;
         LeanDesign other = fewest_slots(
             problem, with_mode(problem, guess, lean.design, layer, mode), lean.watched);
+        if (other.slots < lean.slots) other = with_all_that_bind(problem, std::move(other));
         if (other.slots >= lean.slots * (1 - kLeastSaving)) continue;
         lean = std::move(other);
         improved = true;
