@@ -6,7 +6,8 @@ send=$1 receive=$2
 scenario=$(dirname "$(readlink -f "$0")")/room.toml
 
 # Where the machine allows it, the test has a network of its own, with nothing but loopback.
-own_network=(unshare --map-root-user --net)
+own_network=(unshare --net)
+((EUID == 0)) || own_network+=(--map-root-user)
 if [[ ! -v OWN_NETWORK ]] && "${own_network[@]}" ip link set lo up 2>/dev/null; then
   OWN_NETWORK=1 exec "${own_network[@]}" sh -c 'ip link set lo up && exec bash "$@"' sh "$0" "$@"
 fi
