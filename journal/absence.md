@@ -1,5 +1,7 @@
 # Absence: evidence in a segment's turn
 
+What this page says of cuts and witnesses is 0.2.0's rule. [lead.md](lead.md) tells what replaced it.
+
 ## The problem
 
 An absent phone does not count against the 99%, so absence is the easiest way to fake a kept promise.

@@ -172,3 +172,4 @@ The whole suite on two cores, while the other cores were busy for its first minu
 `first_tier` again, and `random_2`, where a host that nobody had paused was `paused` for a segment just
 as it restarted a killed receiver. We suspect the new wait for a starting receiver, and have not traced
 it. Both passed in one later run on an idle machine, which does not clear them.
+[lead.md](lead.md#the-two-failures-on-two-cores) tells how they were followed up.

@@ -281,14 +281,13 @@ SCHEDULES = {
         + on("host-12", Kind.STALL, 14.0, 19.0),
         must_see=ABSENCES,
     ),
-    # So near a block's end, some hosts fetch the slots in time and others do not. Datagrams would
-    # go on from a deaf tower for much of its fault.
+    # So near a block's end, some hosts fetch the slots in time and others do not.
     "towers_back_at_the_last_moment": Schedule(
         34,
         [
             fault
             for turn in range(8)
-            for fault in on(TOWERS, Kind.DEAF, 1.2 + 4 * turn, 3.9 + 4.1 * turn, "host")
+            for fault in on(TOWERS, Kind.CUT, 1.2 + 4 * turn, 3.65 + 4.08 * turn, "host")
         ],
         must_see=["outcomes changed: feed"],
         verdict="broken",

@@ -1,5 +1,6 @@
 """The judge's own parts, on histories and exports that are made up."""
 
+import copy
 import io
 import json
 from pathlib import Path
@@ -16,6 +17,7 @@ from promises.history import (
     Held,
     History,
     Outage,
+    Released,
     Uncommitted,
 )
 from promises.judge import export
@@ -42,6 +44,7 @@ SETTINGS = Settings(
                 "segments": 40,
                 "segment_ms": 1000,
                 "deadline_ms": 1000,
+                "budget": 100,
                 "promise": 0.99,
                 "plan_ahead": 6,
                 "video": {},
@@ -58,6 +61,7 @@ RECEIVER = "host-1/1"
 SEATS = SETTINGS.phones_of(0)
 UNFED = 0, Cause.FEED, Absence.PRESENT
 CUT_OFF = 0, Cause.FEED, Absence.CUT_OFF
+OFF_AIR = 0, Cause.OFF_AIR, Absence.PRESENT
 
 
 def timeline(*faults: Fault) -> Timeline:
@@ -92,6 +96,7 @@ def test_overload_excuses_a_miss_but_no_absence_and_no_radio_loss() -> None:
     assert not broken_by(10, outcomes(2, *MISSED), starve)
     assert broken_by(10, outcomes(2, *DOWN), starve) == {Rule.ABSENCE}
     assert broken_by(10, outcomes(2, 1, Cause.LOSS, Absence.PRESENT), starve) == {Rule.CAUSE}
+    assert broken_by(10, outcomes(2, *UNFED), starve) == {Rule.CAUSE}
 
 
 def test_no_fault_excuses_a_higher_layer() -> None:
@@ -106,25 +111,39 @@ def test_a_receiver_stopped_until_after_the_deadline_can_have_no_layer() -> None
     assert not broken_by(10, outcomes(2, 2, Cause.LOSS, Absence.DOWN), pause, kill)
 
 
-def test_a_cut_that_heals_shortly_before_the_deadline_is_still_an_absence() -> None:
-    cut = Fault("host-1", Kind.MUTE, 10.8, 12.7)
+def test_what_a_long_cut_costs_is_an_absence() -> None:
+    cut = Fault("host-1", Kind.MUTE, 8.8, 11.7)
     for segment in (10, 11):
         assert broken_by(segment, outcomes(SEATS, *UNFED), cut) == {Rule.OWN_FAULT}
         assert not broken_by(segment, outcomes(SEATS, *CUT_OFF), cut)
-    assert not broken_by(12, outcomes(SEATS, *UNFED), cut)
 
 
 def test_a_host_left_unfed_is_absent_even_if_its_phones_then_decode() -> None:
     decoded = outcomes(SEATS, 2, Cause.LOSS, Absence.PRESENT)
-    assert broken_by(10, decoded, Fault("host-1", Kind.CUT, 9.5, 11.7)) == {Rule.OWN_FAULT}
-    assert not broken_by(10, decoded, Fault("host-1", Kind.CUT, 9.5, 11.2))
-    assert not broken_by(10, decoded, Fault("host-1", Kind.MUTE, 9.5, 11.7))
+    assert broken_by(10, decoded, Fault("host-1", Kind.CUT, 8.5, 11.2)) == {Rule.OWN_FAULT}
+    assert not broken_by(10, decoded, Fault("host-1", Kind.CUT, 8.5, 10.7))
+    assert not broken_by(10, decoded, Fault("host-1", Kind.MUTE, 8.5, 11.2))
 
 
-def test_a_cut_is_no_absence_from_a_segment_that_it_cannot_have_touched() -> None:
-    brief = Fault("host-1", Kind.CUT, 10.1, 10.3)
-    for segment in (8, 10, 11):
+def test_a_cut_that_the_lead_covers_excuses_nothing() -> None:
+    brief = Fault("host-1", Kind.CUT, 9.7, 10.8)
+    for segment in range(8, 14):
         assert broken_by(segment, outcomes(SEATS, *CUT_OFF), brief) == {Rule.ABSENCE}
+        assert broken_by(segment, outcomes(SEATS, *UNFED), brief) == {Rule.ISOLATION}
+
+
+def test_nor_does_a_longer_one_excuse_the_segments_that_had_come() -> None:
+    cut = Fault("host-1", Kind.CUT, 10.1, 20)
+    assert broken_by(10, outcomes(SEATS, *CUT_OFF), cut) == {Rule.ABSENCE}
+
+
+def test_a_pause_of_both_towers_is_covered_by_the_lead_or_else_off_air() -> None:
+    def pause(end: float) -> list[Fault]:
+        return [Fault(tower, Kind.PAUSE, 7.5, end) for tower in ("tower-1", "tower-2")]
+
+    assert broken_by(9, outcomes(3, *OFF_AIR), *pause(8.6)) == {Rule.ISOLATION}
+    assert not broken_by(10, outcomes(3, *OFF_AIR), *pause(10.5))
+    assert broken_by(10, outcomes(3, *UNFED), *pause(10.5)) == {Rule.CAUSE}
 
 
 def test_a_host_that_can_reach_a_tower_or_the_relays_is_not_cut_off() -> None:
@@ -134,8 +153,8 @@ def test_a_host_that_can_reach_a_tower_or_the_relays_is_not_cut_off() -> None:
 
 
 def test_nobody_is_cut_off_from_silent_towers() -> None:
-    cut, first = Fault("host-1", Kind.CUT, 5, 15), Fault("tower-1", Kind.KILL, 9, 13)
-    second = Fault("tower-2", Kind.MUTE, 9, 13, ("host",))
+    cut, first = Fault("host-1", Kind.CUT, 5, 15), Fault("tower-1", Kind.KILL, 7, 13)
+    second = Fault("tower-2", Kind.MUTE, 7, 13, ("host",))
     assert not broken_by(10, outcomes(SEATS, *CUT_OFF), cut, first)
     assert broken_by(10, outcomes(SEATS, *CUT_OFF), cut, first, second) == {Rule.ABSENCE}
 
@@ -146,10 +165,10 @@ def test_the_phones_of_a_host_are_cut_off_all_together() -> None:
 
 
 def test_only_the_loss_of_both_towers_excuses_silence() -> None:
-    first, second = Fault("tower-1", Kind.KILL, 5, 12), Fault("tower-2", Kind.PAUSE, 10.2, 20)
+    first, second = Fault("tower-1", Kind.KILL, 5, 12), Fault("tower-2", Kind.PAUSE, 9.2, 20)
     silent = outcomes(3, 0, Cause.OFF_AIR, Absence.PRESENT)
     assert not broken_by(10, silent, first, second)
-    assert broken_by(7, silent, first, second) == {Rule.ISOLATION}
+    assert broken_by(9, silent, first, second) == {Rule.ISOLATION}
 
 
 def test_a_silence_lifts_the_promised_share_from_its_own_segments_alone() -> None:
@@ -201,8 +220,22 @@ def test_an_aired_plan_is_the_one_that_was_and_stays_stored(
 
 def test_a_paused_tower_may_not_make_up_for_a_segment() -> None:
     findings = Findings()
-    check_plans(History([STORED, AIRED]), timeline(Fault("tower-1", Kind.PAUSE, 4, 7)), findings)
+    check_plans(History([STORED, AIRED]), timeline(Fault("tower-1", Kind.PAUSE, 2, 7)), findings)
     assert set(findings.violations) == {Rule.LOST_AIR}
+
+
+@pytest.mark.parametrize(
+    "spread_s, slot, at, early",
+    [(0, 50, 5.49, True), (0, 50, 5.51, False), (0.75, 99, 6.7, True), (0.75, 99, 6.75, False)],
+)
+def test_no_slot_may_be_seen_before_its_air_time(
+    spread_s: float, slot: int, at: float, early: bool
+) -> None:
+    settings, findings = copy.copy(SETTINGS), Findings()
+    settings.spread_s = spread_s
+    history = History([Released(at, "host-1", RUN, 5, slot)])
+    check_plans(history, Timeline(settings, 0.0, [], slack_s=0.05), findings)
+    assert set(findings.violations) == ({Rule.EARLY} if early else set())
 
 
 def test_a_collector_owes_what_it_acknowledged_unless_its_disk_was_lost() -> None:

@@ -6,6 +6,7 @@
 #include <charconv>
 #include <cmath>
 
+#include "cluster/feed/protocol/feed_schedule.h"
 #include "cluster/layout/layout.h"
 #include "core/base/error.h"
 #include "core/coding/air.h"
@@ -91,11 +92,14 @@ Sizing size_for(const Machine& machine, const Scenario& scenario, const Costs& c
   const double receivers = static_cast<double>(sizing.hosts) * sizing.receivers_per_host;
   const double segment_bytes =
       static_cast<double>(scenario.budget) * slot_stride(scenario.packet_bytes);
+  // A host holds the feed's lead twice: to relay it, and to release it.
+  const double segments_ahead =
+      2 * to_seconds(FeedSchedule(scenario).lead()) / to_seconds(scenario.times().frame_length());
   const double memory =
       kFixedBytes + receivers * kReceiverBytes +
       kStores * std::min(kPlansHeldByStore, 1.0 * kTowers * scenario.segments) * costs.stored_plan +
       kTowers * plans_held_by_tower(scenario) * scenario.budget +
-      sizing.hosts * (kHostBytes + kSegmentsHeldByHost * segment_bytes);
+      sizing.hosts * (kHostBytes + (kSegmentsHeldByHost + segments_ahead) * segment_bytes);
   if (memory > static_cast<double>(machine.free_memory)) {
     sizing.limit =
         fmt::format("the processes need about {:.1f} GB of memory, and {:.1f} GB is free",

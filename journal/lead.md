@@ -1,0 +1,120 @@
+# Sending the feed ahead of the air
+
+## The problem
+
+In 0.2.0 a slot left the tower at its air time, so the simulator's own network raced the phones'
+deadline. [feed.md](feed.md) and [absence.md](absence.md) tell what that race cost: 23 timings, a rule of
+witnesses, and still a failover that took about as long as the default deadline. Spreading was about to
+leave a quarter of that deadline. So towers now send 2 s early, and hosts release each slot at its air time.
+
+## Choices
+
+Unless figures are given, these were compared on paper.
+
+**What a bundle holds.** A frame's slots belong to two or more segments. Bundles in the order of the air
+would mix segments, and one without a plan would leave holes inside bundles, which the two towers might
+fill differently. We send block after block instead, at the pace of a run with no spread. A spread only
+delays a slot, so each still leaves at least 2 s early. The feed then needs to know of the spread in two
+places alone: when a slot is too late to send, and when to release it.
+
+**When a slot is missing.** Receivers used to wait for late slots, play, and play again. We could have
+made a slot final at its own air time, or at the deadline. The first wastes up to a segment of slack, which
+a restarted host needs. The second keeps the replays. A slot is final at the end of its block, and a block
+is released in order, so what a receiver sees is always a final prefix. Early decoding needs just that.
+
+**A short `plan_ahead`.** The plan was to shrink the lead with it. But a lead under 1.5 s loses slots to
+cuts too short to prove, which brings back the batches that wait for evidence. Towers commit at least 2.4 s
+ahead instead. The lead shrinks only for memory.
+
+**Catching up.** A tower that was paused has a backlog, and datagrams have no congestion control. It sends
+at twice the air's speed. Any speed above 1 loses nothing more.
+
+**A cut of 1.2 s.** TCP's retransmissions come at about 0.3, 0.8 and 1.8 s, and a lost SYN waits 1 s, so
+waiting for the old link leaves next to nothing of the lead. A host with no useful candidate drops its
+silent links, and a link that has closed dials every 150 ms. On real machines the latest slot after such
+a cut came 1,776 ms after it was due with 24 hosts, and 1,872 ms with 80. That is little slack: a cut of
+1.4 s would sometimes cost slots.
+
+## Telling a cut from silent towers
+
+A tower's record says what was sent, and a host's own says whether it heard anybody. Three things were
+not in the first sketch.
+
+- **Towers cut off from the hosts alone** still reach the collectors, and vouch for every slot. Every host
+  would have been `cut_off`. So a host that hears two collectors is never cut off, and the cause is `feed`.
+  One collector would not do: it may share the host's machine.
+- **A tower learns late that it is cut off.** So it vouches for a slot only once it has heard somebody
+  after sending it.
+- **A host as a voucher.** At first any host that had a slot vouched for it. The schedule `silent_towers`
+  then blamed 660 outcomes on the feed: the towers came back from a cut just before a block's end, and one
+  host got the slots in time. Hosts and towers now vouch only with half the lead to spare.
+
+Starvation and a cut both sound like silence. They differ in whether the host sat idle, which
+`schedstat` tells. A host beside 150 busy loops on one core had 2,216 outcomes `missed`, and none `feed`
+or absent.
+
+## The clock's doubt now costs twice
+
+A slot is released by the lower bound and the deadline judged by the upper, so the whole doubt comes out
+of the time to decode. Each relay added a round trip to it. We had not seen that coming, and the first run
+on real machines showed it. With a round trip of 40 ms and `deadline_ms = 200`:
+
+| Hosts learn the time from | Tiers | Verified decode after the segment's end: median, 99% |
+|---|---|---|
+| Their parents | 2 | 96, 132 ms |
+| The operator too (`14e0e17`) | 3 | 51, 69 ms |
+
+A fourth tier would have had no time at all. The price is one more link from the operator to each host.
+
+## Datagrams still pay
+
+With seconds to spare we hoped to delete them. The rival is the same build with `allow_datagrams` doing
+nothing: `lead-tcp.patch`. Kestrel Arena at 2,500 slots, 24 hosts, `deadline_ms = 200`, one run each.
+
+| Where | Round trip, loss | Stream | Outcomes lost | Delay in ms: median, 99% | A relay's core |
+|---|---|---|---|---|---|
+| The lab, 40,000 outcomes | 20 ms, 2% | TCP | 30,526 | 2,112, 2,976 | |
+| | | Datagrams | 0 | 70, 128 | |
+| | 40 ms, 2% | TCP | 27,109 | 1,680, 2,976 | |
+| | | Datagrams | 0 | 121, 192 | |
+| One-core machines, calm | 40 ms, 2% | TCP | 456 of 120,000, `missed` | 206, 680 | 78% |
+| | | Datagrams | 0 of 80,000 | 128, 132 | 10 and 20% |
+| The same, with relays struck | | TCP | 62 `missed`, 15 `feed` | 200, 2,080 | |
+| | | Datagrams | 0 | 110, 2,000 | |
+
+On these machines the lead did stop the collapse that [datagrams.md](datagrams.md) describes. But TCP
+still filled the relays, whose receivers then missed the short deadline. In the lab it carried about a third of
+the stream; we did not find out why it fares so much worse there. Datagrams stay.
+
+## The two failures on two cores
+
+**`first_tier`.** We sampled every process's CPU five times a second. When the first tier died, 20 hosts
+each dialled six relays and both towers, and those handshakes filled both cores for 0.6 s. When it
+returned, they were busy for over a second. `libcrypto` had 29% of all the trial's samples. Receivers at
+nice 19 got next to nothing meanwhile, and 78 outcomes were `missed` even with the trial alone.
+
+- Hosts now search in steps (`8da7733`): hosts 9 to 16 dial the towers, and the others two of those. The
+  first burst fell to one sample of 0.2 s. In the model of 1,000 hosts, losing the lowest 100 delays a slot
+  by 1.2 s at most.
+- Nice 19 suits 40 receivers to a host, and is needless for two. Receivers now weigh, together, as much as
+  their host (`e0ecffd`).
+
+Two trials at a time on a pair of cores, 3 of 47 schedules had `missed` outcomes before these changes, and
+none after. That is one pass each, on a busy machine.
+
+**The false `paused` in `random_2`.** We could not make it happen again: the release restarted about 1,000
+receivers on two cores, half of them beside twelve busy loops, and no host stood still. So the very wait
+is unknown. But reading showed a whole kind of them. The host's loop took any time off the CPU and out of a
+run queue for a pause, and a restart is when it forks and writes to its log, both of which can wait in the
+kernel. A test that holds the loop up in `fork()` had even required `paused`. A pause stops every thread, so
+a thread that only sleeps now has to confirm it (`6894e89`). That also did away with the naps in which the
+host waited for a new receiver.
+
+## The checker
+
+It used to take run time 0 from the first packet, and now asks the towers for the time. A slot that is
+released early changes no outcome, so the lab looks for packet headers in the hosts' shared memory.
+
+Planted bugs took a build of the whole tree, so the tests only checked that the patches applied. Each now
+compiles its one file with the build's own command, and is linked in ahead of the libraries. All eleven
+are built and caught in a minute on 16 cores.
