@@ -53,6 +53,10 @@ Plans are now zstd frames. 0.2.0 had left that out so that older nodes could rea
 other versions are now refused. After 5,400 plans etcd holds 27 MB instead of 42 to 47, and the member 5 MB
 with no peak, where saving a log took 89. With 10,000 plans of 200,000 slots, etcd held 32 MB.
 
+The three cases that failed now end `kept`, with every plan copied: 2,000, 11,200, and 897 around a gap of three.
+The largest takes 80 s to commit its 10,001 plans before air time, which is close to `--wait`'s 90 s, and each
+tower holds those plans uncompressed, in 2.4 GB. Seven small runs on a cluster that had just aired it were all kept.
+
 The growing log was one warning, "ignoring common name in gRPC-gateway proxy request", for each of the
 towers' 20 polls a second. etcd now logs errors alone, and the member rotates the file.
 
