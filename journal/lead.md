@@ -95,7 +95,7 @@ nice 19 got next to nothing meanwhile, and 78 outcomes were `missed` even with t
 
 - Hosts now search in steps (`8da7733`): hosts 9 to 16 dial the towers, and the others two of those. The
   first burst fell to one sample of 0.2 s. In the model of 1,000 hosts, losing the lowest 100 delays a slot
-  by 1.2 s at most.
+  by 1.2 s.
 - Nice 19 suits 40 receivers to a host, and is needless for two. Receivers now weigh, together, as much as
   their host (`e0ecffd`).
 
