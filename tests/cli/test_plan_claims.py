@@ -105,6 +105,13 @@ def test_best_effort_degrades_smoothly(layercast: Program, tmp_path: Path) -> No
     assert all(0 <= before - after + 0.003 < 0.03 for before, after in zip(shares, shares[1:]))
 
 
+def test_best_effort_gains_bitrate_with_the_budget(layercast: Program, tmp_path: Path) -> None:
+    sweep = ("--vary", "budget=300:900:50", "--out", tmp_path / "study")
+    points = layercast.json("sweep", EXAMPLES / "long-fades.toml", *sweep)["points"]
+    rates = [point["mean_kbps"] for point in points]
+    assert all(after >= 0.99 * before for before, after in zip(rates, rates[1:]))
+
+
 def test_the_spread_is_the_least_that_serves(layercast: Program) -> None:
     def plan(*settings: str) -> Any:
         options = [word for setting in settings for word in ("--set", setting)]

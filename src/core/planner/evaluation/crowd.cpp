@@ -94,9 +94,11 @@ Worth Crowd::bitrate(const LayerSizes& sizes, std::span<const PlacedLayer> layer
 Worth Crowd::targets(const LayerSizes& sizes, std::span<const PlacedLayer> layers) const {
   constexpr double kForBitrate = 0.05;
   return worth(layers, [&](const Place& place, std::size_t layer) {
-    const bool is_target =
-        layer + 1 == place.group->target_layer && place.placement < place.group->coverage;
-    return kForBitrate * share_of_bytes(sizes, layer) + (is_target ? 1 - kForBitrate : 0);
+    const std::uint32_t target =
+        place.placement < place.group->coverage ? place.group->target_layer : 0;
+    const double promised = std::accumulate(sizes.begin(), sizes.begin() + target, 0.0);
+    const double towards_target = layer < target && promised > 0 ? sizes[layer] / promised : 0;
+    return kForBitrate * share_of_bytes(sizes, layer) + (1 - kForBitrate) * towards_target;
   });
 }
 

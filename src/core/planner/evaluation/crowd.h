@@ -12,7 +12,7 @@
 namespace layercast::inline planner {
 
 // For each layer and each word of the paths, what it is worth to get that layer and all below it.
-// All of them together are worth 1 to the mean phone.
+// All of them together are worth at most 1 to the mean phone.
 using Worth = std::vector<std::vector<float>>;
 
 // Each word of its paths is one place in the crowd, at even steps through it. So the number of
@@ -30,7 +30,7 @@ class Crowd {
 
   // Each layer's share of the bytes.
   Worth bitrate(const LayerSizes& sizes, std::span<const PlacedLayer> layers) const;
-  // Mostly whether a phone reaches its target, and a little its bitrate.
+  // Mostly each layer's share of the bytes up to the phone's target, and a little its share of all.
   Worth targets(const LayerSizes& sizes, std::span<const PlacedLayer> layers) const;
 
   // The worth of what the mean phone gets.

@@ -128,7 +128,14 @@ GroupFailure measure_group_failure(const Scenario& scenario, const Timeline& tim
                                    double worst) {
   GroupFailure failure{mean, std::max(worst, mean)};
   const std::span<const PlacedLayer> layers = broadcast.needed_for(group.target_layer);
-  if (mean <= kLeastChance || broadcast.slots.size() == 0) return failure;
+  if (broadcast.slots.size() == 0) return failure;
+  if (const std::optional<double> loop_ms = shortest_trace_ms(broadcast, group)) {
+    const double segment_ms = scenario.segment_ms;
+    failure.replays =
+        std::max(scenario.segments * segment_ms / std::max(*loop_ms, segment_ms), 1.0);
+    failure.blocks_in_trace = *loop_ms / std::max(segment_ms, broadcast.slots.ms.back());
+  }
+  if (mean <= kLeastChance) return failure;
   Sampling sampling = Precision::for_groups_of(scenario, 32).sampling;
   sampling.rarity = std::clamp(worst, kSmallChance, 0.5);
   sampling.sparse = SparseOdds::kBound;
@@ -138,10 +145,6 @@ GroupFailure measure_group_failure(const Scenario& scenario, const Timeline& tim
   if (scenario.segments > 1) {
     failure.repeat =
         unspoiled * repeat_of(timeline, broadcast, layers, {&group.loss, group.coverage}, sampling);
-  }
-  if (const std::optional<double> loop_ms = shortest_trace_ms(broadcast, group)) {
-    const double loop = std::max<double>(*loop_ms, scenario.segment_ms);
-    failure.replays = std::max(1.0 * scenario.segments * scenario.segment_ms / loop, 1.0);
   }
   if (group.loss.group_fades || group.loss.cell_fades) {
     failure.clumps = shared_fade_clumps(broadcast.slots, layers, group, sampling);
@@ -157,13 +160,6 @@ GroupFailure measure_group_failure(const Scenario& scenario, const Timeline& tim
     failure.clumps.push_back({std::min(draw.chance * draw.share / mean, 1.0), draw.share});
   }
   return failure;
-}
-
-std::optional<double> blocks_in_trace(const Broadcast& broadcast, const Group& group,
-                                      double segment_ms) {
-  const std::optional<double> loop_ms = shortest_trace_ms(broadcast, group);
-  if (!loop_ms || broadcast.slots.size() == 0) return std::nullopt;
-  return *loop_ms / std::max(segment_ms, broadcast.slots.ms.back());
 }
 
 }  // namespace layercast::inline planner

@@ -12,9 +12,4 @@ GroupFailure measure_group_failure(const Scenario& scenario, const Timeline& tim
                                    const Broadcast& broadcast, const Group& group, double mean,
                                    double worst);
 
-// How many blocks that do not overlap the shortest of the group's judged traces holds. Nothing if
-// the broadcast meets no trace of the group's.
-std::optional<double> blocks_in_trace(const Broadcast& broadcast, const Group& group,
-                                      double segment_ms);
-
 }  // namespace layercast::inline planner

@@ -1,5 +1,6 @@
 #include "core/planner/probability/placed_layer.h"
 
+#include <algorithm>
 #include <utility>
 
 namespace layercast::inline planner {
@@ -26,6 +27,7 @@ PlacedLayer::PlacedLayer(const LayerAllocation& layer, std::vector<std::uint32_t
   std::uint32_t begin = 0;
   for (std::uint32_t piece = 0; piece < pieces.size(); ++piece) {
     pieces[piece].size = grouping.size(piece);
+    largest_piece = std::max({largest_piece, pieces[piece].size, pieces[piece].end});
     begin += std::exchange(pieces[piece].end, begin);
   }
   piece_slots.resize(members.size());

@@ -32,6 +32,8 @@ struct PlacedLayer {
   std::vector<std::uint32_t> slots;
   std::vector<Piece> pieces;
   std::vector<std::uint32_t> piece_slots;
+  // The most slots or source packets that a piece has.
+  std::uint32_t largest_piece = 0;
   std::vector<std::uint32_t> global_slots;
 };
 

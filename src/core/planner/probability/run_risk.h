@@ -1,6 +1,7 @@
 // The chance that a group misses its promise over a whole run by bad luck alone.
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "core/scenario/scenario.h"
@@ -29,6 +30,8 @@ struct GroupFailure {
   // How many times a phone goes round the loop of a trace, if more than once.
   double replays = 1;
   std::vector<Clump> clumps;
+  // How many blocks that do not overlap the shortest of its traces holds, if it has one.
+  std::optional<double> blocks_in_trace;
 };
 
 double run_risk(const Scenario& scenario, const Group& group, const GroupFailure& failure);

@@ -60,19 +60,6 @@ LossModel with_longer_fades(LossModel model, double factor) {
   return model;
 }
 
-std::optional<double> mean_fade_ms(const LossProcess& process, double slot_ms) {
-  using Length = std::optional<double>;
-  return std::visit(
-      OneOf{[](const TimedBursts& bursts) { return Length(bursts.burst_ms); },
-            [&](const SlotBursts& bursts) { return Length(bursts.burst_packets * slot_ms); },
-            [&](const GilbertElliott& chain) {
-              return chain.r > 0 ? Length((chain.step_ms > 0 ? chain.step_ms : slot_ms) / chain.r)
-                                 : Length();
-            },
-            [](const auto& /*other*/) { return Length(); }},
-      process);
-}
-
 class HeadroomSearch {
  public:
   HeadroomSearch(const Scenario& scenario, const Broadcast& broadcast, const Group& group)
@@ -94,22 +81,39 @@ class HeadroomSearch {
   }
 
   void find_fades(Headroom& room) const {
-    constexpr double kShortest = 1.0 / 16;
     constexpr double kShareOfSegment = 0.01;
-    LossModel model = group_.loss;
-    const auto* independent = std::get_if<IndependentLoss>(&group_.loss.process);
-    if (independent != nullptr)
-      model.process = TimedBursts{independent->loss, kShareOfSegment * scenario_.segment_ms};
-    double factor = largest_for_which(kShortest, kLongestFadesTried, halvings(), [&](double tried) {
-      return keeps_promise(with_longer_fades(model, tried));
-    });
-    if (factor == kShortest) factor = 0;
-    if (independent == nullptr) room.fades = factor;
-    const std::optional<double> now = mean_fade_ms(model.process, scenario_.timing().slot_ms());
-    if (now && factor < kLongestFadesTried) room.burst_ms = *now * factor;
+    const LossProcess& process = group_.loss.process;
+    if (!std::holds_alternative<IndependentLoss>(process)) room.fades = longest_fades(group_.loss);
+    std::optional<double> factor = room.fades;
+    double now_ms = 0;
+    const auto as_timed = [&](const auto& counted) {
+      LossModel timed = group_.loss;
+      now_ms = kShareOfSegment * scenario_.segment_ms;
+      timed.process = TimedBursts{counted.loss, now_ms};
+      factor = longest_fades(timed);
+    };
+    std::visit(OneOf{[&](const TimedBursts& bursts) { now_ms = bursts.burst_ms; },
+                     [&](const GilbertElliott& chain) {
+                       if (chain.r > 0)
+                         now_ms =
+                             (chain.step_ms > 0 ? chain.step_ms : scenario_.timing().slot_ms()) /
+                             chain.r;
+                     },
+                     [](const TraceReplay& /*replay*/) {}, as_timed},
+               process);
+    if (now_ms > 0 && *factor < kLongestFadesTried) room.burst_ms = now_ms * *factor;
   }
 
  private:
+  // As a factor on the model's.
+  double longest_fades(const LossModel& model) const {
+    constexpr double kShortest = 1.0 / 16;
+    const double factor = largest_for_which(
+        kShortest, kLongestFadesTried, halvings(),
+        [&](double tried) { return keeps_promise(with_longer_fades(model, tried)); });
+    return factor > kShortest ? factor : 0;
+  }
+
   bool is_one_of_many() const { return precision_.sampling.batches < 4; }
   int halvings() const { return is_one_of_many() ? 7 : 10; }
 

@@ -21,8 +21,8 @@ struct Headroom {
   std::optional<double> loss;
   // The factor on the length of its fades. At kLongestFadesTried it means: at least that.
   std::optional<double> fades;
-  // The length itself, also for loss that is independent now. Nothing if no fade that was tried is
-  // too long.
+  // The length itself, in place of `burst_packets` or of none. For `gilbert_elliott` it is the mean
+  // stay in the bad state. Nothing if no fade that was tried is too long.
   std::optional<double> burst_ms;
 };
 

@@ -35,11 +35,14 @@ GroupPrediction predict_group(const Scenario& scenario, const Timeline& timeline
 
   const double mean = 1 - prediction.mean_success;
   const bool all_alike = kinds_of_phone(group.loss, 0, 1).size() == 1;
-  prediction.risk =
-      run_risk(scenario, group,
-               measure_group_failure(scenario, timeline, broadcast, group, mean,
-                                     all_alike ? mean : 1 - prediction.worst_success));
-  if (const std::optional<double> blocks = blocks_in_trace(broadcast, group, scenario.segment_ms)) {
+  GroupFailure failure = measure_group_failure(scenario, timeline, broadcast, group, mean,
+                                               all_alike ? mean : 1 - prediction.worst_success);
+  prediction.risk = run_risk(scenario, group, failure);
+  if (group.loss.cell_fades && !group.loss.group_fades) {
+    failure.clumps.clear();
+    prediction.cell_risk = std::max(prediction.risk - run_risk(scenario, group, failure), 0.0);
+  }
+  if (const std::optional<double> blocks = failure.blocks_in_trace) {
     const double unseen = risk_of_short_trace(scenario.promise, mean, *blocks);
     prediction.trace_limits_risk = unseen > std::max(prediction.risk, kAcceptedRisk);
     prediction.risk = std::max(prediction.risk, unseen);
@@ -98,8 +101,13 @@ Prediction predict(const Scenario& scenario, const LayerSizes& sizes,
   for (std::size_t index = 0; index < scenario.groups.size(); ++index) {
     prediction.mean_kbps +=
         prediction.groups[index].mean_kbps * scenario.groups[index].phones / scenario.phones();
-    prediction.risk = either(prediction.risk, prediction.groups[index].risk);
+    prediction.risk =
+        either(prediction.risk, prediction.groups[index].risk - prediction.groups[index].cell_risk);
   }
+  prediction.risk =
+      std::min(prediction.risk +
+                   std::ranges::max(prediction.groups, {}, &GroupPrediction::cell_risk).cell_risk,
+               1.0);
   return prediction;
 }
 

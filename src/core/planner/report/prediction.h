@@ -23,14 +23,16 @@ struct GroupPrediction {
   Certainty kbps_certainty = Certainty::kExact;
   // The chance that a run of such segments misses its promise by bad luck.
   double risk = 0;
-  // Whether that is as low as its trace is long enough to show, and would else be lower.
+  // The part of it that is due to the cell's fades, which strike the other groups at the same time.
+  double cell_risk = 0;
+  // Whether the risk is as low as its trace is long enough to show, and would else be lower.
   bool trace_limits_risk = false;
 };
 
 struct Prediction {
   std::vector<GroupPrediction> groups;
   double mean_kbps = 0;
-  // That any group misses its promise, were their luck independent.
+  // That any group misses its promise.
   double risk = 0;
 };
 

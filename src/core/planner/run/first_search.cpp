@@ -29,6 +29,13 @@ std::vector<std::uint32_t> shorter_spreads(std::uint32_t longest, std::uint32_t 
 
 // How well a spread serves the first three priorities.
 struct Merit {
+  bool is_as_good_as(const Merit& best) const {
+    constexpr double kRiskTolerance = 0.02;
+    return is_certified >= best.is_certified &&
+           log_risk <= std::max(portable_log(kRiskAimedAt), best.log_risk) + kRiskTolerance &&
+           delivered >= (1 - kMeasuredTolerance) * best.delivered;
+  }
+
   bool is_certified = false;
   double log_risk = 0;
   double delivered = 0;
@@ -57,7 +64,7 @@ WarmStart first_search(const Scenario& scenario, RunBudget& needed, const FixedS
   constexpr std::string_view kTask = "choosing the spread";
   // A shorter spread must leave this share of the budget to cheaper codes.
   constexpr double kRoomForCodes = 0.015;
-  constexpr double kRiskTolerance = 0.02;
+
   const Problem& problem = needed.problem();
   WarmStart widest{needed.lean(), needed.lean().design, needed.allowed(),
                    risk_curves(problem, needed.lean()), needed.most_slots()};
@@ -65,33 +72,45 @@ WarmStart first_search(const Scenario& scenario, RunBudget& needed, const FixedS
   if (is_enough() && !needed.accepts(scenario.budget)) needed.raise_above(scenario.budget);
 
   const LayerSizes sizes = layer_sizes(scenario, needed.limiting_segment());
-  const Merit best = explore(scenario, sizes, widest, &needed.guess());
+  Merit best = explore(scenario, sizes, widest, &needed.guess());
   const bool has_own_packets = !scenario.coding.packets.empty();
   if (fixed.ms || (!is_enough() && !has_own_packets)) return widest;
 
-  const std::vector<std::uint32_t> spreads =
-      shorter_spreads(widest.rich.spread.ms, scenario.segment_ms);
-  WarmStart chosen = widest;
-  const auto serves = [&](std::int64_t index) {
-    progress(kTask, spreads.size() - index, spreads.size());
+  // The start at another spread, if that does as well as the best.
+  const auto start_at = [&](std::uint32_t ms, Merit& merit) -> std::optional<WarmStart> {
     WarmStart start = widest;
-    start.rich.spread = {spreads[index], spreads[index] > 0 ? widest.rich.spread.edge_percent : 0};
+    start.rich.spread = {ms, ms > 0 ? widest.rich.spread.edge_percent : 0};
     start.lean.design.spread = start.rich.spread;
     if (!has_own_packets) {
       start.lean = fewest_slots(problem, start.lean.design, start.lean.watched);
       const double room = scenario.coding.scheme == Scheme::kAuto ? kRoomForCodes : 0;
       if (start.lean.slots > std::max((1 - room) * scenario.budget, widest.lean.slots))
-        return false;
+        return std::nullopt;
     }
-    const Merit merit = explore(scenario, sizes, start, nullptr);
-    if (merit.is_certified < best.is_certified ||
-        merit.log_risk > std::max(portable_log(kRiskAimedAt), best.log_risk) + kRiskTolerance ||
-        merit.delivered < (1 - kMeasuredTolerance) * best.delivered ||
+    merit = explore(scenario, sizes, start, nullptr);
+    if (!merit.is_as_good_as(best) ||
         (!has_own_packets && !fits_run(problem, start.lean, scenario.budget, start.most_slots))) {
-      return false;
+      return std::nullopt;
     }
-    chosen = std::move(start);
-    return true;
+    return start;
+  };
+
+  Merit merit;
+  if (const std::uint32_t longest = widest_spread(problem, fixed).ms;
+      longest > widest.rich.spread.ms) {
+    if (std::optional<WarmStart> start = start_at(longest, merit)) {
+      widest = *std::move(start);
+      best = merit;
+    }
+  }
+  const std::vector<std::uint32_t> spreads =
+      shorter_spreads(widest.rich.spread.ms, scenario.segment_ms);
+  WarmStart chosen = widest;
+  const auto serves = [&](std::int64_t index) {
+    progress(kTask, spreads.size() - index, spreads.size());
+    const std::optional<WarmStart> start = start_at(spreads[index], merit);
+    if (start) chosen = *start;
+    return start.has_value();
   };
   if (!spreads.empty() && !serves(0))
     last_for_which(static_cast<std::int64_t>(spreads.size()), 0, serves);

@@ -33,6 +33,11 @@ RunBudget::RunBudget(const Scenario& scenario, const FixedSpread& fixed, const P
   find_design(fixed);
   progress(kTask, 1, 2);
   find_slots(1);
+  // The longest spread needs least, but where its slots fall in step with the losses.
+  if (!fixed.ms && lean_.design.spread.ms > 0 && problem_.is_rough()) {
+    RunBudget in_own_frame(scenario, {.ms = 0});
+    if (in_own_frame.slots_.value_or(~0U) < slots_.value_or(~0U)) *this = std::move(in_own_frame);
+  }
   progress(kTask, 2, 2);
 }
 

@@ -49,7 +49,7 @@ std::optional<Evaluation> SegmentSearch::design_of_size_class() {
   return std::nullopt;
 }
 
-// The promises without their margin, or else as many phones on target as there can be.
+// The promises without their margin, or else the mean phone as near to its target as it can be.
 Evaluation SegmentSearch::best_effort(const FirstGuess* guess) {
   const Scenario& scenario = problem_.scenario();
   if (!scenario.coding.packets.empty()) return richest(Goal::kMostOnTarget, guess);

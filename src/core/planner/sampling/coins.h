@@ -1,6 +1,7 @@
 // Biased coins for hundreds of paths at once.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
 
@@ -19,6 +20,14 @@ struct Chances {
   static std::uint64_t binary_fraction(double chance) {
     if (chance >= 1) return ~std::uint64_t{0};
     return chance > 0 ? static_cast<std::uint64_t>(chance * 0x1p64) : 0;
+  }
+
+  // The largest chance that a lane changes its value.
+  std::uint64_t most_change() const {
+    std::uint64_t most = 0;
+    for (std::size_t word = 0; word < kLaneWords; ++word)
+      most = std::max({most, if_clear.words[word], ~if_set.words[word]});
+    return most;
   }
 
   Lanes if_clear;
@@ -50,10 +59,8 @@ class Coins {
     Vector open = ~Vector{};
     Vector picked{};
     for (int digit = 0; digit < kDigits; ++digit, if_clear += if_clear, if_set += if_set) {
-      const Vector coins = a_ + b_ + (count_ += 1);
-      a_ = b_ ^ (b_ >> 11);
-      b_ = c_ + (c_ << 3);
-      c_ = (c_ << 24 | c_ >> 40) + coins;
+      Vector coins;
+      draw(coins);
       picked |= open & coins & ((bits & -(if_set >> 63)) | (~bits & -(if_clear >> 63)));
       open &= ~coins;
     }
@@ -65,7 +72,33 @@ class Coins {
     bits = picked;
   }
 
+  // The same chances for each lane at a tenth of the work, if none changes with a chance above
+  // 2^scale / 64. Only 2^scale lanes of each word, at a random place, get a chance to, which is
+  // that much higher. So each lane's own path is as it should be, but a word's lanes are not
+  // independent.
+  void toss_few(const Chances& chances, int scale, Vector& bits) {
+    constexpr int kPlaceBits = 6;
+    const Vector if_clear = part_.of(chances.if_clear);
+    const Vector if_set = ~part_.of(chances.if_set);
+    Vector place{};
+    for (int turn = 0; turn < 1 << scale; ++turn) {
+      Vector coins;
+      draw(coins);
+      place = (turn == 0 ? coins : place + 1) % kWordLanes;
+      const Vector is_set = -(bits >> place & 1);
+      const Vector chance = (is_set & if_set) | (~is_set & if_clear);
+      bits ^= ((coins >> kPlaceBits << scale) - chance) >> 63 << place;
+    }
+  }
+
  private:
+  void draw(Vector& coins) {
+    coins = a_ + b_ + (count_ += 1);
+    a_ = b_ ^ (b_ >> 11);
+    b_ = c_ + (c_ << 3);
+    c_ = (c_ << 24 | c_ >> 40) + coins;
+  }
+
   void toss_late(const Vector& open, const Vector& bits, const Vector& if_clear,
                  const Vector& if_set, Vector& picked) {
 #pragma GCC unroll 8

@@ -3,103 +3,103 @@
 #include <algorithm>
 #include <bit>
 #include <cstring>
+#include <type_traits>
 
 namespace layercast::inline planner {
 namespace {
 
-// A number for each path of a part: plane i holds bit i of them all.
-template <typename Part>
-class Counters {
- public:
+// A number of `Depth` bits for each path of a part: plane i holds bit i of them all. The depth is a
+// constant so that the planes stay in registers.
+template <typename Part, int Depth>
+struct Counters {
   using Vector = typename Part::Vector;
-
-  // They start at 0, and can reach `most`.
-  Counters(Part part, std::size_t most) : part_(part), depth_(std::bit_width(most)) {
-    for (int plane = 0; plane < std::max(depth_, kTreeDepth); ++plane) planes_[plane] = Vector{};
-  }
-
-  void count(std::span<const Lanes> rows, std::span<const std::uint32_t> slots) {
-    for (; slots.size() >= kLeaves; slots = slots.subspan(kLeaves)) count_eight(rows, slots);
-    for (const std::uint32_t slot : slots) {
-      Vector carry = part_.of(rows[slot]);
-      add(carry, 0);
-    }
-  }
-
-  // Adds what `heard`, which can reach `size`, falls short of it.
-  void add_shortfall(const Counters& heard, std::uint32_t size) {
-    Vector difference[kMostPlanes];
-    Vector borrow{};
-    for (int plane = 0; plane < heard.depth_; ++plane) {
-      const Vector& taken = heard.planes_[plane];
-      const bool has_bit = (size >> plane & 1) != 0;
-      difference[plane] = has_bit ? ~(taken ^ borrow) : taken ^ borrow;
-      borrow = has_bit ? taken & borrow : taken | borrow;
-    }
-    Vector carry{};
-    const int width = std::bit_width(size);
-    for (int plane = 0; plane < width; ++plane) {
-      const Vector bit = difference[plane] & ~borrow;
-      const Vector odd = planes_[plane] ^ bit;
-      const Vector next = (planes_[plane] & bit) | (odd & carry);
-      planes_[plane] = odd ^ carry;
-      carry = next;
-    }
-    add(carry, width);
-  }
-
-  // Onto zeros.
-  void unpack(PerLane<std::int32_t>& all_counts) const {
-    constexpr std::uint32_t kHalfWord = 32;
-    std::int32_t* const counts = &all_counts[part_.first_word * kWordLanes];
-    for (int plane = 0; plane < depth_; ++plane) {
-      std::array<std::uint32_t, 2 * Part::kWords> halves;
-      std::memcpy(halves.data(), &planes_[plane], sizeof halves);
-      for (std::size_t half = 0; half < halves.size(); ++half) {
-#pragma GCC unroll 2
-        for (std::uint32_t lane = 0; lane < kHalfWord; ++lane) {
-          counts[half * kHalfWord + lane] |= (halves[half] >> lane & 1) << plane;
-        }
-      }
-    }
-  }
-
- private:
-  static constexpr int kMostPlanes = 32;
   static constexpr int kTreeDepth = 3;
   static constexpr std::size_t kLeaves = 1 << kTreeDepth;
 
-  // Adds 2^from to the paths in `carry`.
-  void add(Vector& carry, int from) {
-    for (int plane = from; plane < depth_; ++plane) {
-      const Vector next = planes_[plane] & carry;
-      planes_[plane] ^= carry;
+  // Adds 2^From to the paths in `carry`.
+  template <int From>
+  void add(Vector& carry) {
+#pragma GCC unroll 32
+    for (int plane = From; plane < Depth; ++plane) {
+      const Vector next = planes[plane] & carry;
+      planes[plane] ^= carry;
       carry = next;
     }
   }
 
-  // Harley and Seal's count: a tree of full adders takes all the leaves for one ripple of carries.
-  void count_eight(std::span<const Lanes> rows, std::span<const std::uint32_t> slots) {
-    Vector leaves[kLeaves];
+  // Harley and Seal's count: a tree of full adders takes eight slots for one ripple of carries.
+  void count(Part part, std::span<const Lanes> rows, std::span<const std::uint32_t> slots) {
+    for (; slots.size() >= kLeaves; slots = slots.subspan(kLeaves)) {
+      Vector leaves[kLeaves];
 #pragma GCC unroll 8
-    for (std::size_t leaf = 0; leaf < kLeaves; ++leaf) leaves[leaf] = part_.of(rows[slots[leaf]]);
+      for (std::size_t leaf = 0; leaf < kLeaves; ++leaf) leaves[leaf] = part.of(rows[slots[leaf]]);
 #pragma GCC unroll 3
-    for (int plane = 0; plane < kTreeDepth; ++plane) {
+      for (int plane = 0; plane < kTreeDepth; ++plane) {
 #pragma GCC unroll 4
-      for (std::size_t leaf = 0; leaf < kLeaves; leaf += std::size_t{2} << plane) {
-        const Vector& other = leaves[leaf + (std::size_t{1} << plane)];
-        const Vector odd = planes_[plane] ^ leaves[leaf];
-        leaves[leaf] = (planes_[plane] & leaves[leaf]) | (odd & other);
-        planes_[plane] = odd ^ other;
+        for (std::size_t leaf = 0; leaf < kLeaves; leaf += std::size_t{2} << plane) {
+          add_two(planes[plane], leaves[leaf], leaves[leaf + (std::size_t{1} << plane)]);
+        }
       }
+      add<kTreeDepth>(leaves[0]);
     }
-    add(leaves[0], kTreeDepth);
+    for (const std::uint32_t slot : slots) {
+      Vector carry = part.of(rows[slot]);
+      add<0>(carry);
+    }
   }
 
-  Vector planes_[kMostPlanes];
-  Part part_;
-  int depth_;
+  // Adds what `heard` falls short of `size`.
+  template <int HeardDepth>
+  void add_shortfall(const Counters<Part, HeardDepth>& heard, std::uint32_t size) {
+    constexpr int kShared = std::min(HeardDepth, Depth);
+    Vector difference[HeardDepth];
+    Vector borrow{};
+#pragma GCC unroll 32
+    for (int plane = 0; plane < HeardDepth; ++plane) {
+      const Vector bit = Vector{} - (size >> plane & 1);
+      difference[plane] = bit ^ heard.planes[plane] ^ borrow;
+      borrow = (~bit & (heard.planes[plane] | borrow)) | (heard.planes[plane] & borrow);
+    }
+    Vector carry{};
+#pragma GCC unroll 32
+    for (int plane = 0; plane < kShared; ++plane)
+      add_two(planes[plane], carry, difference[plane] & ~borrow);
+    add<HeardDepth>(carry);
+  }
+
+  // No count exceeds `most`.
+  void unpack(Part part, std::size_t most, PerLane<std::int32_t>& all_counts) const {
+    constexpr std::uint32_t kHalfWord = 32;
+    std::array<std::array<std::uint32_t, 2 * Part::kWords>, Depth> halves;
+    std::memcpy(halves.data(), planes, sizeof halves);
+    for (std::size_t half = 0; half < 2 * Part::kWords; ++half) {
+      std::array<std::uint32_t, kHalfWord> counts{};
+      for (int plane = std::bit_width(most); plane-- > 0;) {
+#pragma GCC unroll 2
+        for (std::uint32_t lane = 0; lane < kHalfWord; ++lane)
+          counts[lane] = 2 * counts[lane] + (halves[plane][half] >> lane & 1);
+      }
+      std::memcpy(&all_counts[part.first_word * kWordLanes + half * kHalfWord], counts.data(),
+                  sizeof counts);
+    }
+  }
+
+  // A full adder, which leaves the carry in `one`.
+  static void add_two(Vector& plane, Vector& one, const Vector& other) {
+    const Vector odd = plane ^ one;
+    one = (plane & one) | (odd & other);
+    plane = odd ^ other;
+  }
+
+  Vector planes[Depth]{};
 };
+
+// Calls work(depth) with a constant depth that holds `most`.
+void with_depth_for(std::size_t most, const auto& work) {
+  if (most < 1 << 4) return work(std::integral_constant<int, 4>());
+  if (most < 1 << 9) return work(std::integral_constant<int, 9>());
+  work(std::integral_constant<int, 21>());
+}
 
 }  // namespace
 
@@ -117,27 +117,35 @@ double dot(std::span<const float> one, std::span<const float> other) {
 }
 
 PerLane<std::int32_t> count_set(std::span<const Lanes> rows, std::span<const std::uint32_t> slots) {
-  PerLane<std::int32_t> counts{};
-  for_each_lane_part([&](auto part) {
-    Counters counters(part, slots.size());
-    counters.count(rows, slots);
-    counters.unpack(counts);
+  PerLane<std::int32_t> counts;
+  with_depth_for(slots.size(), [&]<typename Depth>(Depth /*depth*/) {
+    for_each_lane_part([&]<typename Part>(Part part) {
+      Counters<Part, Depth::value> counters;
+      counters.count(part, rows, slots);
+      counters.unpack(part, slots.size(), counts);
+    });
   });
   return counts;
 }
 
 PerLane<std::int32_t> count_unknowns(std::span<const Lanes> heard, const PlacedLayer& layer) {
-  PerLane<std::int32_t> counts{};
-  for_each_lane_part([&](auto part) {
-    Counters unknowns(part, layer.allocation.source_packets);
-    std::uint32_t begin = 0;
-    for (const PlacedLayer::Piece& piece : layer.pieces) {
-      Counters in_piece(part, std::max(piece.size, piece.end - begin));
-      in_piece.count(heard, std::span(layer.piece_slots).subspan(begin, piece.end - begin));
-      unknowns.add_shortfall(in_piece, piece.size);
-      begin = piece.end;
-    }
-    unknowns.unpack(counts);
+  const std::uint32_t sources = layer.allocation.source_packets;
+  PerLane<std::int32_t> counts;
+  with_depth_for(sources, [&]<typename Depth>(Depth /*depth*/) {
+    with_depth_for(layer.largest_piece, [&]<typename PieceDepth>(PieceDepth /*depth*/) {
+      for_each_lane_part([&]<typename Part>(Part part) {
+        Counters<Part, Depth::value> unknowns;
+        std::uint32_t begin = 0;
+        for (const PlacedLayer::Piece& piece : layer.pieces) {
+          Counters<Part, PieceDepth::value> in_piece;
+          in_piece.count(part, heard,
+                         std::span(layer.piece_slots).subspan(begin, piece.end - begin));
+          unknowns.add_shortfall(in_piece, piece.size);
+          begin = piece.end;
+        }
+        unknowns.unpack(part, sources, counts);
+      });
+    });
   });
   return counts;
 }

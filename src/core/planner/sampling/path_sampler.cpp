@@ -1,6 +1,7 @@
 #include "core/planner/sampling/path_sampler.h"
 
 #include <algorithm>
+#include <bit>
 #include <numeric>
 
 #include "core/base/portable_math.h"
@@ -20,11 +21,17 @@ bool has_mode_traces(const LossModel& model) {
 
 void draw_chain(const ChainTable& table, std::uint64_t seed, std::span<Lanes> lost,
                 std::span<Lanes> heard) {
+  // Beyond this, a coin for every lane is as quick.
+  constexpr int kMostScale = 3;
   for_each_lane_part([&]<typename Part>(Part part) {
     Coins coins(part, seed);
     typename Part::Vector bad{};
     for (std::size_t slot = 0; slot < lost.size(); ++slot) {
-      coins.toss(table.turns[slot], bad);
+      if (table.scales[slot] <= kMostScale) {
+        coins.toss_few(table.turns[slot], table.scales[slot], bad);
+      } else {
+        coins.toss(table.turns[slot], bad);
+      }
       typename Part::Vector losses = bad;
       if (!table.is_on_off) coins.toss(table.losses, losses);
       part.of(lost[slot]) = losses;
@@ -60,6 +67,11 @@ PathSampler::PathSampler(const UsedSlots& slots, const PathMix& mix, std::uint8_
     traces_[word] = leans && word > 0 ? traces_.front()
                                       : std::make_shared<TraceLanes>(
                                             channel.trace, channel.trace_interval_ms, slots);
+  }
+  for (ChainTable& table : tables_) {
+    for (const Chances& turn : table.turns)
+      table.scales.push_back(
+          std::bit_width(turn.most_change() / (~std::uint64_t{0} / kWordLanes + 1)));
   }
 }
 

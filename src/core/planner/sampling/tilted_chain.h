@@ -15,6 +15,8 @@ namespace layercast::inline planner {
 struct ChainTable {
   // For each slot, the chance of the bad state, after a good and after a bad one.
   std::vector<Chances> turns;
+  // For each slot, the least scale at which Coins::toss_few() can draw its turn.
+  std::vector<std::uint8_t> scales;
   // The chance of loss, in the good and in the bad state.
   Chances losses;
   // Whether every bad slot is lost and no other, so that `losses` need no coins.

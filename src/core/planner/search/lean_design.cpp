@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "core/base/portable_math.h"
+#include "core/scenario/limits.h"
 
 namespace layercast::inline planner {
 namespace {
@@ -75,28 +76,14 @@ LeanDesign with_best_modes(const Problem& problem, const FirstGuess& guess, Lean
   return lean;
 }
 
-// The longest spread and single packets are best, but where they fall in step with a period of the
-// losses or of the air time.
-LeanDesign out_of_step(const Problem& problem, const FirstGuess& guess, const FixedSpread& fixed,
-                       LeanDesign lean) {
-  const LeanDesign longest = lean;
-  for (const std::uint32_t thirds : {3, 2, 1, 0}) {
-    for (const bool in_pairs : {false, true}) {
-      if ((thirds < 3 && fixed.ms) || (in_pairs ? !problem.alternates() : thirds == 3)) continue;
-      Design design = longest.design;
-      design.spread.ms = design.spread.ms * thirds / 3;
-      for (std::size_t index = 0; index < design.layers.size() && problem.alternates(); ++index) {
-        LayerDesign& layer = design.layers[index];
-        layer = guess.design.layers[index];
-        if (in_pairs)
-          layer.order.run = 1.5 / std::max(problem.source_packets(index, layer.mode), 1U);
-      }
-      LeanDesign other = fewest_slots(problem, design, longest.watched);
-      if (other.slots < lean.slots) other = with_all_that_bind(problem, std::move(other));
-      if (other.slots < lean.slots) lean = std::move(other);
-    }
+// Losses that alternate can take every packet of a layer, but never both of a pair.
+LeanDesign in_pairs(const Problem& problem, const FirstGuess& guess, const Watched& watched) {
+  Design design = guess.design;
+  for (std::size_t index = 0; index < design.layers.size(); ++index) {
+    LayerDesign& layer = design.layers[index];
+    layer.order.run = 1.5 / std::max(problem.source_packets(index, layer.mode), 1U);
   }
-  return lean;
+  return with_all_that_bind(problem, fewest_slots(problem, design, watched));
 }
 
 // A pattern search over the order of the slots, with steps that halve. It stays at one budget for
@@ -112,7 +99,7 @@ class OrderSearch {
     constexpr double kFewestTries = 12;
     const LeanDesign start = lean_;
     tries_left_ = std::max(kSlotsInAll / lean_.slots, kFewestTries);
-    for (const double step : {1.0, 0.5, 0.25}) {
+    for (const double step : {1.0, 0.5, 0.25, 0.125}) {
       if (tries_left_ <= 0) break;
       search_.emplace(problem_, budget_for(problem_, lean_.design), lean_.design.spread,
                       lean_.watched);
@@ -275,7 +262,10 @@ Spread widest_spread(const Problem& problem, const FixedSpread& fixed) {
                          std::ranges::any_of(problem.scenario().groups, [](const Group& group) {
                            return !PhoneChannel({&group.loss}, 0).is_memoryless();
                          });
-  const std::uint32_t longest = any_fades ? longest_spread_ms(problem.scenario().deadline_ms) : 0;
+  const Scenario& scenario = problem.scenario();
+  const std::uint32_t longest = any_fades ? std::min(longest_spread_ms(scenario.deadline_ms),
+                                                     kMaxSpreadSegments * scenario.segment_ms)
+                                          : 0;
   return {fixed.ms.value_or(longest), fixed.edge_percent.value_or(0)};
 }
 
@@ -284,8 +274,8 @@ LeanDesign leanest_design(const Problem& problem, const FirstGuess& guess,
   LeanDesign lean = with_all_that_bind(problem, fewest_slots(problem, guess.design, guess.watched));
   lean = with_all_that_bind(problem, with_best_modes(problem, guess, std::move(lean)));
   if (problem.is_memoryless()) return lean;
-  if (problem.is_rough() || problem.scenario().air)
-    lean = out_of_step(problem, guess, fixed, std::move(lean));
+  if (problem.alternates())
+    lean = std::ranges::min(lean, in_pairs(problem, guess, lean.watched), {}, &LeanDesign::slots);
   if (lean.slots > 2.0 * problem.largest_budget()) return lean;
   return with_all_that_bind(problem,
                             OrderSearch(problem, std::move(lean), !fixed.edge_percent).run());

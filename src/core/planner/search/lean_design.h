@@ -26,7 +26,7 @@ struct LeanDesign {
 LeanDesign fewest_slots(const Problem& problem, Design design, Watched watched,
                         double trust = Search::kWideTrust);
 
-// Tries every other choice in turn too: modes, the spread, its edge and the order of the slots.
+// Tries every other choice in turn too: modes, the edge of the spread and the order of the slots.
 // It keeps a change that saves slots once the packets are balanced again.
 LeanDesign leanest_design(const Problem& problem, const FirstGuess& guess,
                           const FixedSpread& fixed);

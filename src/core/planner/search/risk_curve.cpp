@@ -16,10 +16,18 @@ RiskCurve RiskCurve::measure(const Scenario& scenario, const Group& group,
   const GroupFailure pattern =
       failure.worst > kLeastChance ? failure : GroupFailure{allowed, allowed};
 
+  // A short trace leaves a risk that no plan can lower. Far below that, no bitrate is spent on it.
+  constexpr double kShareOfUnseen = 0.25;
+  const double unseen = failure.blocks_in_trace
+                            ? risk_of_short_trace(scenario.promise, 0, *failure.blocks_in_trace)
+                            : 0;
+  const double discount = kRiskAimedAt / std::max(kShareOfUnseen * unseen, kRiskAimedAt);
+
   RiskCurve curve;
   double log_failure = portable_log(allowed);
   for (double step = kFirstStep; curve.log_risks.size() < kMostPoints; step *= kStepGrowth) {
     const double risk =
+        discount *
         run_risk(scenario, group, pattern.scaled(portable_exp(log_failure) / pattern.worst));
     if (risk < negligible && curve.empty()) break;
     curve.log_failures.push_back(log_failure);

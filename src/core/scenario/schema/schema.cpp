@@ -50,6 +50,9 @@ void read_spread(const Setting& document, Scenario& scenario) {
     spread.refuse("may be at most " + std::to_string(longest) +
                   ", three quarters of deadline_ms; the rest is for decoding");
   }
+  if (scenario.spread_ms > kMaxSpreadSegments * scenario.segment_ms) {
+    spread.refuse("may be at most " + std::to_string(kMaxSpreadSegments) + " times segment_ms");
+  }
 }
 
 void read_air_time(const Setting& document, Scenario& scenario) {

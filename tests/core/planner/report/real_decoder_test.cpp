@@ -82,6 +82,17 @@ TEST_P(RealDecoders, ReachThePredictedShare) {
   EXPECT_NEAR(measured_success(planner), predicted, four_errors_at(predicted));
 }
 
+TEST_P(RealDecoders, ReachItUnderASpreadToo) {
+  Scenario scenario = one_group({12, 30}, std::get<1>(GetParam()).value, 60);
+  scenario.coding = std::get<0>(GetParam()).value;
+  scenario.coding.packets = {19, 41};
+  scenario.spread_ms = 400;
+  const Planner planner(scenario);
+  const double predicted = assess(planner).groups[0].mean_success;
+  EXPECT_LT(predicted, 0.98);
+  EXPECT_NEAR(measured_success(planner), predicted, four_errors_at(predicted));
+}
+
 INSTANTIATE_TEST_SUITE_P(Predictions, RealDecoders,
                          ::testing::Combine(::testing::ValuesIn(codings()),
                                             ::testing::ValuesIn(channels())));

@@ -18,6 +18,9 @@ struct Reference {
   std::uint32_t spread;
   std::uint32_t in_own_frame;
   std::uint32_t for_the_group;
+  // In its own frame, evenly interleaved, good to 1%.
+  std::uint32_t at_promise;
+  double best_kbps;
 };
 
 void PrintTo(const Reference& reference, std::ostream* out) { *out << reference.name; }
@@ -37,17 +40,20 @@ TEST_P(Example, NeedsAboutTheReferenceAndKeepsItsPromises) {
 
 TEST_P(Example, NeedsAboutTheReferenceInItsOwnFrameAndForTheGroupAlone) {
   const Reference& reference = GetParam();
-  EXPECT_NEAR(*min_budget(example(reference.name, {"spread_ms=0"})), reference.in_own_frame,
-              0.005 * reference.in_own_frame);
+  const Assessment in_own_frame = assess(Planner(example(reference.name, {"spread_ms=0"})));
+  EXPECT_NEAR(*in_own_frame.min_budget, reference.in_own_frame, 0.005 * reference.in_own_frame);
+  EXPECT_NEAR(*in_own_frame.min_budget_at_promise, reference.at_promise,
+              0.02 * reference.at_promise);
+  EXPECT_GE(in_own_frame.mean_kbps, 0.995 * reference.best_kbps);
   EXPECT_NEAR(*min_budget(example(reference.name, {"protect=group"})), reference.for_the_group,
               0.006 * reference.for_the_group);
 }
 
 INSTANTIATE_TEST_SUITE_P(Budget, Example,
-                         ::testing::Values(Reference{"kestrel-arena", 1022, 1410, 876},
-                                           Reference{"tight-cell", 723, 752, 681},
-                                           Reference{"same-average", 800, 907, 780},
-                                           Reference{"long-fades", 1176, 1648, 1086}));
+                         ::testing::Values(Reference{"kestrel-arena", 1022, 1410, 876, 1223, 3991},
+                                           Reference{"tight-cell", 723, 752, 681, 736, 3719},
+                                           Reference{"same-average", 800, 907, 780, 859, 0},
+                                           Reference{"long-fades", 1176, 1648, 1086, 1398, 0}));
 
 TEST(Budget, AirTimeInWindowsCostsMore) {
   Scenario scenario = one_group({500}, fades(0.2, 20), 2000);
