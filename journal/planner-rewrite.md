@@ -27,6 +27,10 @@ One counting rule serves every code. A layer is some pieces, each of which any `
 give back, and global rows for what the pieces lack. Systematic, plain, repeated and grouped codes
 are all of that form, so the stored plans of 0.2.0 are evaluated by the same lines.
 
+It did not come out smaller: 8,800 lines against 6,200, or about 5,900 against 4,150 without comments
+and includes. It now also plans spreads, modes, shared fades, spots and a group's share. What shrank is
+the number of mechanisms.
+
 We kept what had held: exact recursion for a layer, tilted paths side by side for the overlap
 ([odds](planner-odds.md)), and the bound for sparse rows.
 
@@ -39,8 +43,15 @@ We kept what had held: exact recursion for a layer, tilted paths side by side fo
 - **Sampling conditional on a layer's failure** (Karp and Luby). It has bounded error at any rarity,
   but its paths depend on the allocation, so the search could not compare two on the same losses.
 - **Drawing whole fades for the planner's paths.** We estimated 0.7 to 2 µs a path at a thousand slots,
-  against 0.07 for a coin in every slot and lane. It would win above about 20,000 slots, where drawing
-  is now half of the time.
+  against 0.07 for a coin in every slot and lane.
+
+## Coins for a few lanes
+
+Those coins were still a third of a plan's time, and half at 25,000 slots, although few lanes turn in
+any slot. The lanes of a batch need not be independent, since the error is measured across batches. So
+one lane of each word, at a random place, gets 64 times the chance to turn. Each lane's own path has
+the same law, for one random word instead of twelve. Kestrel Arena's first plan fell from 760 to 390 ms.
+Counters of a constant depth, which stay in registers, then took a further segment from 80 to 60 ms.
 
 ## What went wrong on the way
 
@@ -84,8 +95,8 @@ half a segment to three. Each row is the rise in the smallest budget without tha
 We had expected the edge to matter least, as it does for Kestrel Arena.
 
 By the mean, going by time and runs should go. We kept both. Kestrel Arena needs 1,044 slots in an
-even order, and the first is most of its way down to 1,023. Without runs its own frame would rise by
-over 1% against 0.2.0, and alternating losses would have no cure. Each is about ten lines. What did go
+even order, and 1,027 without going by time, against 1,023. Without runs its own frame needs 1,422,
+which is 0.85% above 0.2.0, and alternating losses would have no cure. What did go
 is the eight hand-tuned attempts, the searches for copies and density, and stretching a schedule to a
 larger budget.
 
@@ -105,9 +116,11 @@ the boxes run out: 16 layers that vary by 30% ask for 2,019 slots over 30 segmen
 
 0.2.0 kept the promises of as many layers as it could, whatever that cost the next layer. On
 long-fades, fades of 150, 200 and 400 ms gave 91%, 0% and 93%. Any rule that keeps some promises whole
-has such a step where it gives one up. Counting the phones on target has none. But by itself it let
-three groups of tight-cell fall to 98.7% beside a fourth that hears nothing, so groups that get under a
-tenth anyway are set aside first.
+has such a step where it gives one up. We first counted the phones on target, which has none. But it
+chased a top layer that a tenth of the phones got, and starved the base: 765 kbit/s at 550 slots, and
+1,967 at 500. Each layer up to a phone's target now counts by its bytes. One sum also let three groups
+of tight-cell fall to 98.7% beside a fourth that hears nothing, so groups that get under a tenth anyway
+are set aside.
 
 ## The audit
 
@@ -121,3 +134,25 @@ The bitrate fell with a larger budget in four:
   That is the order of the priorities.
 - In one, 9 slots fell worse than 8 on the periodic trace of a group that is promised nothing, by 1.6%.
   We left that.
+
+## Risk against many seeds
+
+A second check, from outside the code, set `risk` against the share of seeds whose verdict was `broken`.
+It agreed for chains and for a group's fades. Two kinds were wrong:
+
+| Scenario | We said | Broken | We now say |
+|---|---|---|---|
+| Three groups under the cell's fades | 38% | 18.7% of 300 | 16% |
+| A trace with a bad stretch of 120 s, 20 phones | 2.6% | 29 of 150 | 20% |
+| The same, 200 phones | 6e-6 | 3 of 200 | 1.0% |
+| A trace with one outage of 20 s, 30 phones | 9.3% | 34 of 150 | 22% |
+
+The first counted one fade once for each group. For the others we had taken a phone's failures as a
+Markov chain over the segments, fitted to one pair. A walk through a dead spot is not that. The planner
+now follows hundreds of phones through the run's replay, and takes the law of their misses from there.
+
+With variable sizes the risk is still that of a run of the dearest segment: 6.6% where 300 seeds gave 0.
+
+The same check found that the spread with the lowest estimate is not always the one with the smallest
+budget on a rough channel. A chain that alternates in every slot asked for 236 slots where 62 do in
+their own frame. Both are now searched to the end.

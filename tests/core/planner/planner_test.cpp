@@ -54,7 +54,7 @@ TEST(Planner, ItsArithmeticIsPinned) {
   scenario.coding.scheme = Scheme::kSystematic;
   const Plan plan = plan_of(Planner(scenario));
   EXPECT_EQ(plan.allocation.layers[0].packets, 61);
-  EXPECT_EQ(plan.predicted[0], 0x1.ff2b5a73ba06ep-1) << std::hexfloat << plan.predicted[0];
+  EXPECT_EQ(plan.predicted[0], 0x1.ff2b55efc8403p-1) << std::hexfloat << plan.predicted[0];
 }
 
 TEST(Planner, FasterCodesCostNoBudgetAndAQuarterPercentOfBitrateAtMost) {

@@ -45,6 +45,49 @@ double repeat_of(const Timeline& timeline, const Broadcast& broadcast,
   return std::clamp((both_fail / one - one) / (1 - one), 0.0, 1.0);
 }
 
+// Phones at even steps through the judged ones, `shift` of a step from the best.
+PathMix across(const LossModel& loss, double coverage, double shift) {
+  PathMix phones;
+  for (std::size_t word = 0; word < kLaneWords; ++word) {
+    const double along = (word + shift) / kLaneWords;
+    phones.phones[word] = {&loss, along * coverage, along};
+  }
+  return phones;
+}
+
+// Follows hundreds of phones through the run. Of a long run it looks at every few segments.
+std::vector<float> misses_in_run(const Scenario& scenario, const UsedSlots& slots,
+                                 std::span<const PlacedLayer> layers, const Group& group,
+                                 const Sampling& sampling) {
+  constexpr std::size_t kMostRounds = 8;
+  const std::size_t batches = batches_for(slots, 64 * sampling.batches, 64);
+  const std::size_t looked_at = std::min<std::size_t>(scenario.segments, batches);
+  const std::size_t rounds = std::min(batches / looked_at, kMostRounds);
+  std::vector<float> misses(rounds * kLanes);
+  PathBatch batch;
+  for (std::size_t round = 0; round < rounds; ++round) {
+    std::map<std::uint8_t, PathSampler> samplers;
+    for (const PlacedLayer& layer : layers) {
+      samplers.try_emplace(layer.allocation.mode, slots,
+                           across(group.loss, group.coverage, (round + 0.5) / rounds),
+                           layer.allocation.mode);
+    }
+    for (std::size_t look = 0; look < looked_at; ++look) {
+      const std::size_t segment = look * scenario.segments / looked_at;
+      PerLane<float> fails{};
+      for (auto& [mode, sampler] : samplers) {
+        sampler.draw(round * looked_at + look, round, 1.0 * segment * scenario.segment_ms, batch);
+        for (const PlacedLayer& layer : layers) {
+          if (layer.allocation.mode == mode) add_failures(batch, layer, fails);
+        }
+      }
+      for (std::size_t lane = 0; lane < kLanes; ++lane)
+        misses[round * kLanes + lane] += fails[lane] * scenario.segments / looked_at;
+    }
+  }
+  return misses;
+}
+
 // The share of the lanes that fail when the slots are lost that one lane of `shared` loses.
 double share_failing(std::span<const PlacedLayer> layers, PathSet& own, const PathBatch& shared,
                      std::size_t lane, PathBatch& both) {
@@ -56,10 +99,7 @@ double share_failing(std::span<const PlacedLayer> layers, PathSet& own, const Pa
           (shared.heard[slot].words[lane / kWordLanes] >> lane % kWordLanes & 1) != 0;
       both.heard[slot] = passes ? heard[slot] : Lanes();
     }
-    const PathOutcomes outcomes({&both, 1}, layer);
-    for (std::size_t path = 0; path < kLanes; ++path) {
-      fails[path] += outcomes.failure[path] * (1 - fails[path]);
-    }
+    add_failures(both, layer, fails);
   }
   double sum = 0;
   for (const float failure : fails) sum += failure;
@@ -76,12 +116,7 @@ std::vector<Clump> shared_fade_clumps(const UsedSlots& slots, std::span<const Pl
   LossModel shared{.process = IndependentLoss{}};
   std::swap(own.group_fades, shared.group_fades);
   std::swap(own.cell_fades, shared.cell_fades);
-  PathMix phones;
-  for (std::size_t word = 0; word < kLaneWords; ++word) {
-    const double along = (word + 0.5) / kLaneWords;
-    phones.phones[word] = {&own, along * group.coverage, along};
-  }
-  PathSet own_paths(slots, {phones}, 1, sampling.key);
+  PathSet own_paths(slots, {across(own, group.coverage, 0.5)}, 1, sampling.key);
   PathSet shared_paths(slots, {PathMix::leaning({&shared}, sampling.rarity)},
                        std::max<std::size_t>(batches_for(slots, sampling.batches, 1) / 8, 1),
                        sampling.key + 1);
@@ -130,10 +165,8 @@ GroupFailure measure_group_failure(const Scenario& scenario, const Timeline& tim
   const std::span<const PlacedLayer> layers = broadcast.needed_for(group.target_layer);
   if (broadcast.slots.size() == 0) return failure;
   if (const std::optional<double> loop_ms = shortest_trace_ms(broadcast, group)) {
-    const double segment_ms = scenario.segment_ms;
-    failure.replays =
-        std::max(scenario.segments * segment_ms / std::max(*loop_ms, segment_ms), 1.0);
-    failure.blocks_in_trace = *loop_ms / std::max(segment_ms, broadcast.slots.ms.back());
+    failure.blocks_in_trace =
+        *loop_ms / std::max<double>(scenario.segment_ms, broadcast.slots.ms.back());
   }
   if (mean <= kLeastChance) return failure;
   Sampling sampling = Precision::for_groups_of(scenario, 32).sampling;
@@ -145,6 +178,9 @@ GroupFailure measure_group_failure(const Scenario& scenario, const Timeline& tim
   if (scenario.segments > 1) {
     failure.repeat =
         unspoiled * repeat_of(timeline, broadcast, layers, {&group.loss, group.coverage}, sampling);
+  }
+  if (failure.blocks_in_trace && scenario.segments > 1) {
+    failure.misses = misses_in_run(scenario, broadcast.slots, layers, group, sampling);
   }
   if (group.loss.group_fades || group.loss.cell_fades) {
     failure.clumps = shared_fade_clumps(broadcast.slots, layers, group, sampling);

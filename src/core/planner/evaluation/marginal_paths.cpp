@@ -25,6 +25,12 @@ PerLane<float> near_misses(const PathBatch& batch, const PlacedLayer& layer) {
   return misses;
 }
 
+PlacedLayer by_packet(const LayerAllocation& layer) {
+  std::vector<std::uint32_t> numbers(layer.packets);
+  std::iota(numbers.begin(), numbers.end(), 0);
+  return {layer, std::move(numbers)};
+}
+
 MarginalPaths::MarginalPaths(std::span<const PathBatch> batches, const PlacedLayer& dense,
                              const PathOutcomes& outcomes, std::span<const float> stakes) {
   std::vector<double> scores(stakes.size());
@@ -39,19 +45,19 @@ MarginalPaths::MarginalPaths(std::span<const PathBatch> batches, const PlacedLay
     until_next -= std::min(scores[path], step);
     if (until_next > 0) continue;
     until_next += step;
-    if (kept % kLanes == 0) kept_.push_back({std::vector<Lanes>(batches.front().heard.size()), {}});
+    if (kept % kLanes == 0) kept_.push_back({std::vector<Lanes>(dense.slots.size()), {}});
     const std::size_t lane = kept++ % kLanes;
     kept_.back().weight[lane] = static_cast<float>(
         stakes[path] * std::max(step / scores[path], 1.0) / static_cast<double>(scores.size()));
     const std::span<const Lanes> from = batches[path / kLanes].heard;
     const std::span<Lanes> to = kept_.back().heard;
-    for (const std::uint32_t slot : dense.slots) {
+    for (std::size_t packet = 0; packet < to.size(); ++packet) {
       const std::uint64_t heard =
-          from[slot].words[path % kLanes / kWordLanes] >> path % kWordLanes & 1;
-      to[slot].words[lane / kWordLanes] |= heard << lane % kWordLanes;
+          from[dense.slots[packet]].words[path % kLanes / kWordLanes] >> path % kWordLanes & 1;
+      to[packet].words[lane / kWordLanes] |= heard << lane % kWordLanes;
     }
   }
-  dense_harm_ = harm(dense);
+  dense_harm_ = harm(by_packet(dense.allocation));
 }
 
 double MarginalPaths::harm(const PlacedLayer& coded) const {

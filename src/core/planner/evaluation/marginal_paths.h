@@ -16,13 +16,17 @@ namespace layercast::inline planner {
 // lose no path can still be told apart.
 PerLane<float> near_misses(const PathBatch& batch, const PlacedLayer& layer);
 
+// With its packets' numbers for slots.
+PlacedLayer by_packet(const LayerAllocation& layer);
+
+// It keeps the layer's own slots alone.
 class MarginalPaths {
  public:
   // `outcomes` are those of `dense` on `batches`, and `stakes` what each path loses with the layer.
   MarginalPaths(std::span<const PathBatch> batches, const PlacedLayer& dense,
                 const PathOutcomes& outcomes, std::span<const float> stakes);
 
-  // The mean stake that is lost if the same slots carry this code.
+  // The mean stake that is lost if the same slots carry this code, placed by_packet().
   double harm(const PlacedLayer& coded) const;
 
  private:

@@ -28,4 +28,7 @@ struct PathOutcomes {
   std::span<const float> control() const { return ideal_failure.empty() ? failure : ideal_failure; }
 };
 
+// Raises each path's chance of failure by that of one more layer.
+void add_failures(const PathBatch& batch, const PlacedLayer& layer, PerLane<float>& fails);
+
 }  // namespace layercast::inline planner

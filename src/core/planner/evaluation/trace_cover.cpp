@@ -68,11 +68,7 @@ double TraceCover::failing_offsets(TraceLanes::Place first, TraceLanes::Place la
       std::fill_n(&batch.weight[word * kWordLanes], std::min(new_offsets, kWordLanes), 1);
     }
     PerLane<float> fails{};
-    for (const PlacedLayer& layer : layers_) {
-      const PathOutcomes outcomes({&batch, 1}, layer);
-      for (std::size_t lane = 0; lane < kLanes; ++lane)
-        fails[lane] += outcomes.failure[lane] * (1 - fails[lane]);
-    }
+    for (const PlacedLayer& layer : layers_) add_failures(batch, layer, fails);
     failing += dot(batch.weight, fails);
   }
   return failing;

@@ -4,6 +4,8 @@
 #include <array>
 #include <cmath>
 #include <numbers>
+#include <numeric>
+#include <span>
 
 #include "core/base/portable_math.h"
 #include "core/planner/probability/chance.h"
@@ -141,6 +143,27 @@ double variance_factor(double repeat, double segments) {
   return (1 + repeat - lost) / (1 - repeat);
 }
 
+// Shares `failures` among the phones as the sample does. The few phones that miss far more than the
+// mean become lumps, and add to `in_lumps`. Returns the others' variance over their mean, or 1.
+double add_unlucky_phones(std::span<const float> sample, double failures, Lumps& lumps,
+                          double& in_lumps) {
+  constexpr double kFarMore = 4;
+  const auto phones = static_cast<double>(sample.size());
+  const double all = std::accumulate(sample.begin(), sample.end(), 0.0);
+  double sum = 0;
+  double squares = 0;
+  for (const double misses : sample) {
+    if (misses > kFarMore * all / phones && lumps.takes(misses)) {
+      lumps.add(failures / all, misses);
+      in_lumps += failures / all * misses;
+    } else {
+      sum += misses;
+      squares += misses * misses;
+    }
+  }
+  return sum > 0 ? std::max(squares / sum - sum / phones, 1.0) : 1;
+}
+
 }  // namespace
 
 GroupFailure GroupFailure::scaled(double factor) const {
@@ -181,9 +204,14 @@ double run_risk(const Scenario& scenario, const Group& group, const GroupFailure
     }
   }
 
+  double factor = variance_factor(repeat, segments);
+  const bool knows_misses =
+      std::ranges::any_of(failure.misses, [](float misses) { return misses >= 1; });
+  if (knows_misses)
+    factor = add_unlucky_phones(failure.misses, failure.mean * tries - in_lumps, lumps, in_lumps);
+
   const double mean = std::max(failure.mean - in_lumps / tries, 0.0);
   const double worst = std::max(failure.worst - failure.mean, 0.0) + mean;
-  const double factor = variance_factor(repeat, segments) * failure.replays;
   // As the variance of a chance of failure that all tries share.
   const auto spread_at = [&](double chance) {
     const double extra = tries * chance * (1 - chance) * (factor - 1) + clump_variance;
@@ -191,7 +219,7 @@ double run_risk(const Scenario& scenario, const Group& group, const GroupFailure
   };
   // A few phones may all have drawn bad seats. Failure that grows exponentially over the seats
   // has about this variance, of which one segment's tries already hold their share.
-  const double seats = mean * (worst - mean) / 2 / phones * (1 - 1 / segments);
+  const double seats = knows_misses ? 0 : mean * (worst - mean) / 2 / phones * (1 - 1 / segments);
   const Failures in_any_seats(tries, mean, spread_at(mean) + seats);
   const Failures in_worst_seats(tries, worst, spread_at(worst));
   return lumps.more_than(most, [&](double left) {

@@ -27,8 +27,9 @@ struct GroupFailure {
   double worst = 0;
   // The correlation between a phone's failures in one segment and the next.
   double repeat = 0;
-  // How many times a phone goes round the loop of a trace, if more than once.
-  double replays = 1;
+  // With a trace, whose bad stretches may last any time: how many segments of the run each of a
+  // sample of phones misses. It counts only for how the failures are shared among the phones.
+  std::vector<float> misses;
   std::vector<Clump> clumps;
   // How many blocks that do not overlap the shortest of its traces holds, if it has one.
   std::optional<double> blocks_in_trace;

@@ -108,7 +108,8 @@ float PathSampler::weight_for(std::int32_t lost) {
   return weight;
 }
 
-void PathSampler::draw(std::uint64_t key, PathBatch& batch) {
+void PathSampler::draw(std::uint64_t key, std::uint64_t trace_key, double later_ms,
+                       PathBatch& batch) {
   Lanes all;
   all.words.fill(~std::uint64_t{0});
   batch.heard.assign(lost_.size(), all);
@@ -128,13 +129,14 @@ void PathSampler::draw(std::uint64_t key, PathBatch& batch) {
   }
 
   // The words fill the gaps between one word's lanes, and go round the loop from different places.
-  const double start = random.uniform();
+  Random offsets(Stream::kPlanSearch, {trace_key, trace_key});
+  const double start = offsets.uniform();
   for (std::size_t word = 0; word < kLaneWords; ++word) {
     const double lanes =
-        static_cast<double>(word * kLaneWords) + (word + random.uniform()) / kLaneWords;
+        static_cast<double>(word * kLaneWords) + (word + offsets.uniform()) / kLaneWords;
     if (const auto& trace = traces_[word]) {
-      trace->replay(trace->place_at(start + lanes * trace->stride() / trace->packets()),
-                    batch.heard, word);
+      const double ahead = lanes * trace->stride() + later_ms / trace->interval_ms();
+      trace->replay(trace->place_at(start + ahead / trace->packets()), batch.heard, word);
     }
   }
 }

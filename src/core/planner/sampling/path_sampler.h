@@ -32,7 +32,9 @@ class PathSampler {
  public:
   PathSampler(const UsedSlots& slots, const PathMix& mix, std::uint8_t mode);
 
-  void draw(std::uint64_t key, PathBatch& batch);
+  void draw(std::uint64_t key, PathBatch& batch) { draw(key, key, 0, batch); }
+  // The same `trace_key` gives the same phones' replays, so much later in the run.
+  void draw(std::uint64_t key, std::uint64_t trace_key, double later_ms, PathBatch& batch);
 
  private:
   void lean(const PhoneChannel& channel, const UsedSlots& slots, double rarity);

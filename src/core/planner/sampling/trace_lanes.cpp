@@ -53,7 +53,7 @@ std::shared_ptr<const Table> table_of(const std::shared_ptr<const LossTrace>& tr
 
 TraceLanes::TraceLanes(const std::shared_ptr<const LossTrace>& trace, double interval_ms,
                        const UsedSlots& slots)
-    : stride_(stride_for(trace->packets())), lost_(table_of(trace)) {
+    : interval_ms_(interval_ms), stride_(stride_for(trace->packets())), lost_(table_of(trace)) {
   places_.reserve(slots.size());
   for (const double ms : slots.ms) {
     places_.push_back(static_cast<Place>(std::fmod(ms / interval_ms, packets()) * kOnePacket));

@@ -22,6 +22,7 @@ class TraceLanes {
              const UsedSlots& slots);
 
   std::size_t packets() const { return lost_->size(); }
+  double interval_ms() const { return interval_ms_; }
   // Each lane is so many packets ahead of the one before.
   std::size_t stride() const { return stride_; }
   Place place_at(double share) const;
@@ -32,6 +33,7 @@ class TraceLanes {
   void replay(Place start, std::span<Lanes> heard, std::size_t word) const;
 
  private:
+  double interval_ms_;
   std::size_t stride_;
   // For each packet of the trace, its fate and those of 63 others around the loop.
   std::shared_ptr<const std::vector<std::uint64_t>> lost_;

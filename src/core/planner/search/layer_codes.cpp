@@ -139,7 +139,8 @@ const LayerCodes::Measurement& LayerCodes::measure(double group_size, double glo
                                  search_.problem().scenario().packet_bytes_in(allocation.mode))
                     .ns;
   measured.bitrate_lost = std::max(bitrate_lost(layer) - plain_loss_, 0.0);
-  for (const Stake& stake : stakes_) measured.failures.push_back(stake.paths.harm(layer));
+  const PlacedLayer numbered = by_packet(allocation);
+  for (const Stake& stake : stakes_) measured.failures.push_back(stake.paths.harm(numbered));
   return measured;
 }
 

@@ -83,7 +83,20 @@ Evaluation richest_design(Search& search, Goal goal, const Design& lean, const D
     }
     if (goal == Goal::kMostBitrate && problem.is_promised(top - 1)) break;
   }
-  return best ? *std::move(best) : search.balance(lean, goal);
+  if (!best) return search.balance(lean, goal);
+
+  // Few packets can fall well or badly on a trace, by more than one slot is worth.
+  constexpr std::uint32_t kFewSlots = 300;
+  constexpr int kDithers = 3;
+  Design shifted = best->design;
+  for (int tries = 0; tries < kDithers && problem.is_rough() && search.slots().size() < kFewSlots &&
+                      best->cost > kLeastGain;
+       ++tries) {
+    ++shifted.dither;
+    Evaluation tried = search.balance(shifted, goal, Search::kNarrowTrust);
+    if (tried.cost < best->cost) best = std::move(tried);
+  }
+  return *std::move(best);
 }
 
 Evaluation with_richest_modes(Search& search, Goal goal, const FirstGuess& guess, Evaluation best) {

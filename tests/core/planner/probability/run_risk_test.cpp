@@ -18,9 +18,35 @@ TEST(Risk, IsABinomialTailForEqualSeats) {
 
 TEST(Risk, OneSegmentThatFailsEveryoneBreaksAShortRun) {
   const Scenario scenario = one_group({1}, independent(0), 1);
-  EXPECT_NEAR(
-      run_risk(scenario, scenario.groups[0], {0.004, 0.004, 0, 1, {{.fraction = 1, .share = 1}}}),
-      0.113, 0.002);
+  EXPECT_NEAR(run_risk(scenario, scenario.groups[0],
+                       {.mean = 0.004, .worst = 0.004, .clumps{{.fraction = 1, .share = 1}}}),
+              0.113, 0.002);
+}
+
+TEST(Risk, OnePhoneInALongBadStretchOfATraceBreaksASmallGroup) {
+  // 30 s of 6,000 are lost. A run of 60 s overlaps them by the 12 s that 20 phones can bear from 66
+  // of the offsets, so some phone does with chance 1 - (1 - 66 / 6000)^20.
+  std::vector<std::uint8_t> lost(60'000);
+  std::fill_n(lost.begin(), 300, 1);
+  Scenario scenario =
+      one_group({10}, {TraceReplay{{std::make_shared<const LossTrace>(lost)}, 100}}, 20);
+  scenario.segments = 60;
+  scenario.spread_ms = 0;
+  scenario.groups[0].phones = 20;
+  scenario.coding.packets = {20};
+  EXPECT_NEAR(assess(Planner(scenario)).risk, 0.198, 0.025);
+}
+
+TEST(Risk, TheCellsFadesCountOnceForAllGroups) {
+  LossModel loss = independent(0);
+  loss.cell_fades = {0.1, 100};
+  Scenario scenario = one_group({10}, loss, 20);
+  scenario.coding.packets = {20};
+  const double alone = assess(Planner(scenario)).risk;
+  scenario.groups.push_back(scenario.groups[0]);
+  scenario.groups[1].first_phone = scenario.groups[0].phones;
+  EXPECT_GT(alone, 0.01);
+  EXPECT_NEAR(assess(Planner(scenario)).risk, alone, 0.1 * alone);
 }
 
 TEST(Risk, ASmallGroupGetsMorePacketsAtTheCostOfBitrate) {
