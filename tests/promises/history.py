@@ -11,7 +11,8 @@ from dataclasses import asdict, dataclass
 from pathlib import Path
 from typing import TypeVar
 
-_EPOCH = time.time() - time.monotonic()
+# A delay between the two readings can only lower it, and the lab's must agree with the recorder's.
+_EPOCH = max(time.time() - time.monotonic() for _ in range(100))
 # Towers stand among the writers of reports from this number on.
 FIRST_TOWER_WRITER = 0xFFFF0000
 # Stands in a report's segment for the record of the incarnation itself.

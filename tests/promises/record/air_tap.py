@@ -70,7 +70,8 @@ class AirTap:
 
     def _learn(self, tower: str, run: int, answer: Any) -> None:
         """Notes each answer that narrows the run's start."""
-        round_trip, arrived = (time.monotonic_ns() - answer.asked_ns) / 1e9, now()
+        arrived = now()
+        round_trip = (time.monotonic_ns() - answer.asked_ns) / 1e9
         latest = arrived - answer.at_least_ns / 1e9
         earliest = arrived - round_trip - answer.at_most_ns / 1e9
         if latest - earliest < self._doubts.get(run, math.inf):
