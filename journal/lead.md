@@ -47,7 +47,9 @@ not in the first sketch.
   after sending it.
 - **A host as a voucher.** At first any host that had a slot vouched for it. The schedule `silent_towers`
   then blamed 660 outcomes on the feed: the towers came back from a cut just before a block's end, and one
-  host got the slots in time. Hosts and towers now vouch only with half the lead to spare.
+  host got the slots in time. Hosts and towers now vouch only with half the lead to spare. That went too
+  far for hosts that were cut off anyway, 180 of whose outcomes then counted as `off_air` in
+  `cut_while_towers_are_silent`. For them it is enough that some host had the slots.
 
 Starvation and a cut both sound like silence. They differ in whether the host sat idle, which
 `schedstat` tells. A host beside 150 busy loops on one core had 2,216 outcomes `missed`, and none `feed`
@@ -99,8 +101,9 @@ nice 19 got next to nothing meanwhile, and 78 outcomes were `missed` even with t
 - Nice 19 suits 40 receivers to a host, and is needless for two. Receivers now weigh, together, as much as
   their host (`e0ecffd`).
 
-Two trials at a time on a pair of cores, 3 of 47 schedules had `missed` outcomes before these changes, and
-none after. That is one pass each, on a busy machine.
+Two trials at a time on a pair of cores, 3 of 47 schedules had `missed` outcomes before these changes. None
+had in two passes after them, on a busy machine. We discarded a pass between those two: the virtual machine
+was frozen for seconds in the middle of it, and hosts rightly said that they had stood still.
 
 **The false `paused` in `random_2`.** We could not make it happen again: the release restarted about 1,000
 receivers on two cores, half of them beside twelve busy loops, and no host stood still. So the very wait
@@ -113,7 +116,10 @@ host waited for a new receiver.
 ## The checker
 
 It used to take run time 0 from the first packet, and now asks the towers for the time. A slot that is
-released early changes no outcome, so the lab looks for packet headers in the hosts' shared memory.
+released early changes no outcome, so the lab looks for packet headers in the hosts' shared memory. In
+the discarded pass that rule also fired, by up to 8 ms and, in the trial that we looked into, by the same
+amount on every host. The hosts' logs agreed with the recorder, so we suspect the lab's single reading of the
+wall clock at its start. It now takes the best of a hundred. We could not make it happen again.
 
 Planted bugs took a build of the whole tree, so the tests only checked that the patches applied. Each now
 compiles its one file with the build's own command, and is linked in ahead of the libraries. All eleven

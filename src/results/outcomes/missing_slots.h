@@ -8,13 +8,12 @@
 
 namespace layercast::inline results {
 
-// The batches are one segment's, and `sent` is its slots that a tower's record lists. A slot is
-// vouched for if it is among those, or if a host that did not lag had it.
+// The batches are one segment's, and `sent` is its slots that a tower's record lists.
 //
-//   a host's missing slots    the host says      its outcomes
-//   not all vouched for       anything           kFeed becomes kOffAir
-//   all vouched for           it was cut off     all are absent, as kCutOff
-//   all vouched for           nothing            stay as they are
+// 1. A host that says it was cut off is absent, if every slot was sent or reached some host.
+// 2. Otherwise kFeed becomes kOffAir unless each of the host's missing slots is vouched for: it was
+//    sent, or reached a host that did not lag. The feed cannot spread what comes at the last
+//    moment.
 void attribute_missing_slots(std::span<Batch> batches, const RangeSet& sent);
 
 // The two steps that any such rule ends in.

@@ -46,6 +46,11 @@ TEST_F(MissingSlots, WereOffAirIfTheTowersCameBackJustInTimeForAnotherHost) {
   EXPECT_THAT(attributed({ours, theirs}, {}), Each(kOffAir));
 }
 
+TEST_F(MissingSlots, ButAHostThatWasCutOffAnywayIsAbsent) {
+  theirs.lagged = ours.cut_off = true;
+  EXPECT_THAT(attributed({ours, theirs}, {}), Each(Outcome{1, Cause::kFeed, Absence::kCutOff}));
+}
+
 TEST_F(MissingSlots, MakeEveryPhoneOfACutHostAbsentWithNoOtherHostToTell) {
   ours.cut_off = true;
   ours.outcomes = {kBothLayers, kUnfed, kNoLayer, kPaused};
