@@ -60,3 +60,19 @@ call `ldconfig` whenever a package has a shared library, and 3.25 has no switch 
 repacked with the trigger alone. Four warnings are overridden, each with its reason in
 `packaging/debian/lintian-overrides`. Two of those would go if the library and its headers were packages
 of their own, at the price of three files to install.
+
+## What CI costs with all that
+
+CPU time on 20 cores that were shared and overloaded, which inflates it.
+
+| Stage | Commit | CPU minutes |
+|---|---|---|
+| Lint | `e64dc01` | 31 |
+| ASan and UBSan, build and tests | `e64dc01` | 33 |
+| Fuzzers | `33c6a61` | 3 |
+| TSan, build and tests | `33c6a61` | 11 |
+| aarch64, build, tests and comparison | `16e5154` | 24 |
+
+The planner's tests were 18 of the 24 minutes under QEMU, and that was before its audit on random scenarios,
+of which one case takes 230 s under ASan. So the audit is never emulated, and a machine with fewer than 8 cores
+emulates none of the planner's tests. The whole was not timed again on two cores.
