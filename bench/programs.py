@@ -35,6 +35,8 @@ def verdict_of(*command: object, kernel: str | None = None) -> Any:
     """Runs `simulate` or `run`, and adds its CPU time for each phone and segment."""
     with tempfile.TemporaryDirectory() as directory:
         verdict = json_from(*command, "--out", Path(directory) / "out", "--json", kernel=kernel)
+    if "verdict" not in verdict:
+        raise SystemExit(f"{command[1]} refused: {json.dumps(verdict)[:600]}")
     plays = verdict["phones"] * verdict["segments"]
     return verdict | {"microseconds": verdict["cpu_seconds"] * 1e6 / plays}
 

@@ -45,13 +45,26 @@ The dense times and both counts of terms are from single plays. Lighter XOR rows
 17.7 and 17.1 µs, but lost a further 0.25% and 0.74% of the bitrate. Heavier ones (3/q to 10/q) took
 21.5 and 21.2. With half as many dense rows the tight cell gained 1 µs and lost 0.3%.
 
-XOR does half the terms and is no faster with GFNI. Each of its terms reads a packet from L2, at
+Two crowds that neither decoder was tuned to followed later, with the packets and the g:G that the
+planner chose at 0.5% above the smallest budget, on an even schedule:
+
+| Crowd | Code | GFNI, µs | AVX2, µs | kbit/s |
+|---|---|---|---|---|
+| long-fades | Groups | 17.7 | 29.5 | 3,977.5 |
+| | Graded XOR | 23.1 | 25.7 | 3,976.5 |
+| same-average | Groups | 34.8 | 98.5 | 3,804.2 |
+| | Graded XOR | 28.9 | 33.0 | 3,800.7 |
+
+In same-average the mean phone is also the worst, under independent loss, so groups must be large. The
+rival wins there even with GFNI. We did not check that it keeps the promise with those packets.
+
+On the first two crowds XOR does half the terms and is no faster with GFNI. Each of its terms reads a packet from L2, at
 9.7 ns, where a group's rows share their reads and a term costs 4.3 ns. Peeling is serial work besides.
 
-We ship the groups. With GFNI they are as fast or faster, they become plain copies where slots abound,
+We ship the groups. With GFNI they are as fast or faster on all crowds but one, they become plain copies where slots abound,
 and the planner can certify them from counts under any channel. Graded XOR has no such rule, so each
-of the planner's paths would need a decode. The price is paid without GFNI, where the rival is 1.4 to
-2 times as fast at the smallest budget. Its decoder also had far less tuning than the winner's.
+of the planner's paths would need a decode. The price is paid without GFNI, where the rival is 1.1 to
+3 times as fast at the smallest budget. Its decoder also had far less tuning than the winner's.
 
 ## Cauchy rows within a group
 
@@ -102,6 +115,31 @@ Bare loops of instructions on the same core, in nanoseconds for a packet of 1,00
 Fusing the hash into the products could fill the quarter of the pipes that GFNI leaves idle. By
 counting we put that at a tenth of the whole, for a second copy of every tile, and did not build it.
 An AES-based hash would save about as much, and we would not trade XXH3 for one of our own making.
+
+## Choosing g and G
+
+Near the smallest budget the dense design leaves a binding promise about 1% of slack in its failure,
+and one slot can be worth the whole 0.25% of bitrate. The first search (`16e5154`) judged a code on the
+4,096 paths of each promise, which showed it 0 to 2 more failures. So bold codes looked free. When the
+certifier refused them, one allowance shrank for all layers, until none was left.
+
+We planned the four examples at the smallest budget and 1 to 11, 20, 40 and 100 slots above it:
+
+| Search | Budgets of 60 that fell back on dense rows | A further segment of Kestrel, median |
+|---|---|---|
+| The first | 8 | 91 ms |
+| Marginal paths, whole slots, and refusals that teach only their own layers | 0 | 137 ms |
+| More paths only where slack is under 5%, and the layers' codes combined exactly | 1 | 104 ms |
+| **A thorough certificate where packets stay, and a dearer slot after an overshoot** | 0 | 100 ms |
+
+- Marginal paths are the 1,024 of 16,384 on which a code is likeliest to matter, with weights. A path
+  that only just decodes counts a sixteenth, so codes that lose no path can still be ranked.
+- A fraction of a slot had been priced as a fraction, but the search can only move whole ones.
+- The one fallback of the third row was not the code's fault. Its failure was estimated at 0.996 of the
+  limit and bounded at 1.002, so it needed more paths and no safer code.
+- Where the first search did succeed it was sometimes bolder, by up to 14% of the multiply-adds.
+- Groups of one have a climb of their own. At 2,500 slots they took 9.5 µs and groups of two 13.4, so
+  a climb from larger groups stopped at three or four.
 
 ## The cost model
 

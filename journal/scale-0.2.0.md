@@ -88,4 +88,4 @@ run was judged and `kept`, with every outcome equal to `simulate` and none misse
 
 30,000 processes are near that machine's limit of 32,768 process ids. In the first run, the largest
 receiver held 651 kB of its own. Without GFNI, 32 cores carry
-[about 800,000 phones](../docs/performance.md).
+[about 800,000 phones](performance-0.2.0.md#the-largest-crowd).
