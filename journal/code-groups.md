@@ -137,7 +137,7 @@ We planned the four examples at the smallest budget and 1 to 11, 20, 40 and 100 
 - A fraction of a slot had been priced as a fraction, but the search can only move whole ones.
 - The one fallback of the third row was not the code's fault. Its failure was estimated at 0.996 of the
   limit and bounded at 1.002, so it needed more paths and no safer code.
-- Where the first search did succeed it was sometimes bolder, by up to 14% of the multiply-adds.
+- Where the first search did succeed it was sometimes bolder, by up to 17% of the multiply-adds.
 - Groups of one have a climb of their own. At 2,500 slots they took 9.5 µs and groups of two 13.4, so
   a climb from larger groups stopped at three or four.
 
