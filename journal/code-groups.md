@@ -148,3 +148,36 @@ We fitted `cost.h` by least squares on relative error to 153 random layers: 200 
 between 0.88 and 1.10 of the measurement. The fit dropped the cubic term for inverting, and a layer of
 2,000 packets then showed it missing by up to seven times, so that price comes from that layer. The
 prices of a lost packet and a damaged group were lowered by estimate after the last step above.
+
+## Against earlier versions
+
+Microseconds of `simulate --threads 1` for each of 1,200,000 outcomes, as the median and the range of
+three alternating runs on one core, with the routine of `bench/run goals`. Each version ran at 0.5%
+above its own smallest budget, 1,418 and 756 slots for both old ones, but for the row at 2,500. The
+machine's load was between 20 and 75.
+
+| Work | `487de11` | ISA-L 2.32 | `0131134` |
+|---|---|---|---|
+| kestrel-arena | 16.9 (16.9 to 16.9) | 89.6 (89.4 to 89.7) | 44.2 (43.7 to 44.3) |
+| tight-cell | 23.9 (23.6 to 23.9) | 64.0 (63.6 to 64.1) | 38.8 (38.7 to 38.8) |
+| 2,500 slots | 11.8 (11.8 to 11.9) | 113.2 (112.9 to 114.8) | 11.1 (11.1 to 11.4) |
+| kestrel-arena, AVX2 | 32.8 (32.6 to 33.8) | | 108.1 (107.8 to 109.0) |
+| Four times the bitrate | 79.2 (79.0 to 79.2) | 1,601 (1,601 to 1,605) | |
+
+| Work | `0bdb1da` | ISA-L 2.32 | `88d8a97` |
+|---|---|---|---|
+| kestrel-arena | 17.3 (17.2 to 17.5) | 89.3 (89.1 to 90.0) | 67.7 (67.7 to 67.7) |
+| tight-cell | 23.4 (23.3 to 23.5) | 63.7 (63.5 to 63.8) | 56.8 (56.7 to 57.1) |
+| 2,500 slots | 11.9 (11.9 to 12.0) | 114.2 (113.4 to 114.3) | 108.3 (107.7 to 108.5) |
+| kestrel-arena, AVX2 | 34.5 (34.2 to 34.7) | | 183.8 (183.5 to 187.3) |
+
+The other crowds of `487de11`, with smaller crowds in the first two, ranged over 18.9 to 19.3
+(long-fades), 36.8 to 38.5 (same-average), 17.0 to 17.3 (five layers) and 21.0 to 21.2 (1,400 bytes).
+
+Two goals are missed. The tight cell's plan has 2,750 multiply-adds where our hand-set one had 2,057,
+which gave up 0.44% of the bitrate. Graded XOR took 18.9 µs at that same loss, so it would miss too.
+At 2,500 slots the old planner's sparse rows were cheaper than dense global rows for the rare phone
+that loses every copy, and planning took less time.
+
+The next thing to build is graded XOR as a second family for CPUs without GFNI and for crowds like
+same-average, with a certificate from real decodes of the marginal paths.
