@@ -8,10 +8,14 @@ choice. Its figures are those of the code at the time; the current ones are in `
 | [Baseline](baseline.md) | The version that later ones are measured against |
 | [Kernels](kernels.md) | How packets are multiplied and hashed on each instruction set |
 | [Codes](codes.md) | Which code makes decoding cheap |
+| [Groups](code-groups.md) | Cheap rows at the smallest budget: groups or graded XOR, and how the planner picks them |
 | [Decoder](decoder.md) | Peeling, inactivation or elimination, and the model of their cost |
 | [Channel](channel.md) | How a phone's losses are drawn |
+| [A channel that runs on](channel-over-time.md) | Finding any moment of a phone's fades without its past |
 | [Fit](fit.md) | What a channel model should match in a trace |
 | [Scenario files](scenario-files.md) | How scenarios, traces and sizes are read |
+| [Tables](tables.md) | Reading traces and sizes without guessing |
+| [Planner](planner-rewrite.md) | One evaluator, one certifier and one search, for spreads and modes too |
 | [Planner: odds](planner-odds.md) | How likely a plan is to fail under long fades |
 | [Planner: search](planner-search.md) | How packets, slot order, risk and codes are chosen |
 | [Planner: crowd size](planner-crowd-size.md) | Why the cost of decoding jumped with the number of phones |
@@ -20,17 +24,26 @@ choice. Its figures are those of the code at the time; the current ones are in `
 | [Run time](run-time.md) | How nodes agree on the time without a wall clock |
 | [Feed](feed.md) | One tree of relays, or stripes |
 | [Datagrams](datagrams.md) | Whether the stream travels by TCP, SRT or our own datagrams |
+| [The lead](lead.md) | Sending the feed ahead of the air, towers' reports, and why datagrams stay |
 | [Store](store.md) | How etcd recovers without trusting a disk |
+| [Ledgers](store-ledgers.md) | Recovering the store from our own records, and not from etcd's files |
 | [Receivers](receivers.md) | Shared memory, priority and the cost of a process |
+| [Early decoding](early-decoding.md) | When a receiver looks at a block that is still on air |
+| [Sizing](run-sizing.md) | How many phones a machine can carry |
 | [Absence](absence.md) | What evidence excuses a phone |
 | [Batches](batches.md) | How an outcome fits in under four bytes |
 | [Collectors](collectors.md) | One protocol for all links that carry reports |
 | [Verdict](verdict.md) | How reports become a verdict |
+| [Intervals](intervals.md) | An interval that holds under long and shared fades |
+| [Fault costs](fault-costs.md) | Charging harm to a fault by its kind |
+| [Stored runs](stored-runs.md) | Checksums, read-only copies, and room for new causes |
 | [Pages](pages.md) | What the report page is made of |
+| [Library](library.md) | Why each datagram is signed, and how memory is bounded |
 | [Scale](scale.md) | What broke on the way to 1,000 machines, a whole match and a million phones |
 | [A million phones](million.md) | What a phone must cost without GFNI, and how near it has come |
 | [Checker](checker.md) | How the promises are checked from outside, and what that found |
 | [Build](build.md) | How the build and the CI fit two cores |
+| [Speed](performance-0.2.0.md) and [scale](scale-0.2.0.md) as of 0.2.0 | Nothing: the logs of that release |
 
 A `.patch` file holds a rival that lost, or the program that measured it. Its first lines name the
 commit that it applies to:

@@ -75,3 +75,15 @@ probes and the machines' CPU, after seeing that complaint. The seconds at the cu
 The match ran `fd50ba4`. The machines ran `1864fee`, which adds the later fixes for a lost first tier and
 the planner's new sample. The million phones and the 30,000 processes ran `d13784b`, which differs from
 that only in refusing two kinds of damaged number.
+
+## The third round
+
+`487de11` ran on 1,000 machines at 1,040 slots, 1.7% above the smallest budget, with the feed ahead of
+the air and the default spread. [docs/scale.md](../docs/scale.md#1000-machines) has the figures. We had
+feared the operator's new time link to every host, which had never been tried with over 80. It cost
+nothing that we could see.
+
+The fault log holds the outer times of each step: the partition was asked for at 104 s and complete at
+120 s, and the heal took from 136 to 151 s. We chose a slack of 16 s from that before judging. With
+0.5 s the judge wants absence in segments 107 to 109 and 147 to 149, within those steps, where the
+phones still had, or again had, every slot and equalled `simulate`. It finds nothing else.
