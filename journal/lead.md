@@ -55,6 +55,27 @@ Starvation and a cut both sound like silence. They differ in whether the host sa
 `schedstat` tells. A host beside 150 busy loops on one core had 2,216 outcomes `missed`, and none `feed`
 or absent.
 
+### The back end loses its uplink
+
+The first of those three fixes cured one case and not its kind. An independent check cut the towers, the
+store and the collectors together from the hosts for 10 s. No fault touched a host and none got a slot,
+yet all 12 were `cut_off` for 7 segments, and the verdict was `kept` with 43.75% absent. 0.2.0 had said
+`broken`. The towers vouched because they heard the store, and a relay with no new slots counted as
+silence, so that a rack cut off together would be absent. Our judge saw it at once, with 5,040 violations,
+but no schedule had cut the collectors off along with the towers.
+
+| Option, compared on paper | Why not |
+|---|---|
+| Any relay breaks the silence | A rack that is cut off would count against the share. |
+| A tower vouches only while a host hears it | The only host of a run could never be cut off. |
+| Nobody is absent if all hosts say they were cut off | The same, and one dead or paused host would defeat it. |
+| **The towers' record excuses only a host that heard no relay. One that heard some needs a witness.** | Chosen. |
+
+From inside, a cut rack and a lost uplink are the same. They differ only in whether somebody else had the
+slots. That witness must not have lagged, or the first host to catch up after the uplink's return would
+excuse the rest. The price is that a rack counts as `feed` where no host outside had the slots in good time.
+A host with no live relay to hear still cannot tell the back end's cut from its own.
+
 ## The clock's doubt now costs twice
 
 A slot is released by the lower bound and the deadline judged by the upper, so the whole doubt comes out

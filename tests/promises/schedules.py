@@ -22,7 +22,9 @@ RECEIVERS = 2
 STORES = ("store-1", "store-2", "store-3")
 TOWERS = ("tower-1", "tower-2")
 FIRST_TIER = tuple(f"host-{number}" for number in range(1, 9))
+SECOND_TIER = tuple(f"host-{number}" for number in range(9, HOSTS + 1))
 COLLECTORS = ("collector-1", "collector-2", "collector-3")
+TOWERS_RACK = (*TOWERS, "store-1", "collector-1", "collector-2")
 REPAIRED = "layercast_datagram_messages_repaired_total"
 REFUSED = "layercast_datagrams_refused_total"
 # A bundle then takes many packets, and TCP's window matters.
@@ -201,6 +203,30 @@ SCHEDULES = {
         + on(TOWERS, Kind.DEAF, 20.8, 25.7, "host"),
         must_see=["outcomes changed: feed"],
         verdict="broken",
+    ),
+    # The towers still reach the store, and vouch for slots that no host gets. The hosts hear
+    # nobody but each other, and no fault struck them.
+    "back_end_loses_its_uplink": Schedule(
+        16,
+        on(TOWERS + STORES + COLLECTORS, Kind.CUT, 2.3, 12.3, "host"),
+        must_see=["outcomes changed: feed"],
+        must_not_see=ABSENCES,
+        verdict="broken",
+    ),
+    "towers_rack_cut_off": Schedule(
+        16,
+        on(TOWERS_RACK, Kind.CUT, 2.3, 12.3, "host", "store-2", "store-3", "collector-3"),
+        must_see=["outcomes changed: feed"],
+        must_not_see=ABSENCES,
+        verdict="broken",
+    ),
+    # These hosts also hear only each other, but the rest get the slots.
+    "rack_of_hosts_cut_off": Schedule(
+        12,
+        on(FIRST_TIER, Kind.CUT, 2.3, 8.3, "tower", "store", "collector", *SECOND_TIER),
+        must_see=["outcomes absent: cut_off"],
+        must_not_see=CHANGES,
+        conditions=DISTANT,
     ),
     # The lead covers these, at whatever point of a segment they begin.
     "brief_cuts_and_pauses": Schedule(

@@ -54,6 +54,7 @@ class HostFeed::Relay {
   const KnownRun& run() const { return run_; }
   const Uplink& uplink() const { return uplink_; }
   Instant heard_at() const { return heard_at_; }
+  Instant heard_anybody_at() const { return heard_anybody_at_; }
 
  private:
   Instant awake() const { return awake_.read(BootClock::now()); }
@@ -141,7 +142,8 @@ class HostFeed::Relay {
   }
 
   void receive(NodeId from, FeedMessage message, std::string_view bytes) {
-    if (from.is_tower()) heard_at_ = BootClock::now();
+    heard_anybody_at_ = BootClock::now();
+    if (from.is_tower()) heard_at_ = heard_anybody_at_;
     const bool same_run = run_.fixed() && message.run == run_.id();
     if (auto* heartbeat = std::get_if<Heartbeat>(&message.body)) {
       if (!same_run) heartbeat->held = {};
@@ -184,6 +186,7 @@ class HostFeed::Relay {
   std::map<NodeId, FeedLink> parents_;
   SlotNumber first_wanted_ = 0;
   Instant heard_at_;
+  Instant heard_anybody_at_;
   Subscription timer_;
 };
 
@@ -199,5 +202,7 @@ bool HostFeed::ready() const {
 std::optional<RunClock> HostFeed::clock() const { return relay_->run().clock(); }
 
 Instant HostFeed::heard_at() const { return relay_->heard_at(); }
+
+Instant HostFeed::heard_anybody_at() const { return relay_->heard_anybody_at(); }
 
 }  // namespace layercast::inline feed

@@ -34,6 +34,8 @@ class HostFeed {
 
   // When it last heard from a tower, or of newer slots from a relay.
   Instant heard_at() const;
+  // When it last heard from a tower or a relay, even one with nothing to offer.
+  Instant heard_anybody_at() const;
 
  private:
   class Relay;

@@ -76,6 +76,7 @@ class Host final : public Role {
         // With the collectors in reach it is the feed that has failed, and not this host's link.
         .heard_at =
             [this] { return std::max(feed_.heard_at(), reporter_.heard_at(kCopiesToAcknowledge)); },
+        .heard_relay_at = [this] { return feed_.heard_anybody_at(); },
         .began = [this](std::uint32_t first_segment) { reporter_.begin(run_id_, first_segment); },
         .sealed = [this](Batch batch) { reporter_.report(std::move(batch)); }};
   }

@@ -83,7 +83,7 @@ void HostRun::tick() {
   gaps_.excuse(std::min(now - asleep_since_, asleep_for_));
   look_for_pause();
   read_clock();
-  if (origin_) contact_.note(now, gaps_.idle(), handlers_.heard_at());
+  if (origin_) note_contact(now);
   if (!is_over()) {
     if (std::exchange(child_news_, false)) pool_->check_signals(now);
     pool_->check_ready(now);
@@ -149,6 +149,13 @@ void HostRun::read_clock() {
   }
 }
 
+void HostRun::note_contact(Instant now) {
+  const Duration idle = gaps_.idle();
+  const Instant heard_at = handlers_.heard_at();
+  contact_.note(now, idle, heard_at);
+  any_contact_.note(now, idle, std::max(heard_at, handlers_.heard_relay_at()));
+}
+
 Instant HostRun::seal_time(std::uint32_t segment) const {
   return *origin_ + schedule_.timeline().deadline(segment) + kSealDelay;
 }
@@ -175,6 +182,7 @@ void HostRun::seal(std::uint32_t segment, Instant now) {
   const Instant next_sent = *origin_ + schedule_.send_time(schedule_.first_slot_of(segment + 1));
   paused_.forget_before(next_sent);
   contact_.forget_before(next_sent);
+  any_contact_.forget_before(next_sent);
   restarts_.Increment(batch.receiver_restarts);
   batches_.Increment();
   handlers_.sealed(std::move(batch));
@@ -190,6 +198,7 @@ void HostRun::explain_missing_slots(Batch& batch) const {
 
   const Contact contact = contact_.between(from, to);
   batch.cut_off = contact == Contact::kCutOff;
+  batch.alone = any_contact_.between(from, to) == Contact::kCutOff;
   for (Outcome& outcome : batch.outcomes) {
     if (contact == Contact::kStarved && outcome.cause == Cause::kFeed)
       outcome.cause = Cause::kMissed;

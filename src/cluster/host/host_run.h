@@ -22,8 +22,10 @@ namespace layercast::inline host {
 // What a run needs of the feed, and what it gives the reporter.
 struct HostRunHandlers {
   std::function<std::optional<RunClock>()> clock;
-  // When the host last heard the rest of the cluster.
+  // When the host last heard the collectors or the towers, itself or through a relay.
   std::function<Instant()> heard_at;
+  // When it last heard any relay, even one as cut off as itself.
+  std::function<Instant()> heard_relay_at;
   // Once, when the run time is learnt. Every segment from this one on is then sealed, in order.
   std::function<void(std::uint32_t first_segment)> began;
   std::function<void(Batch batch)> sealed;
@@ -49,6 +51,7 @@ class HostRun {
   void look_for_pause();
   void note_pause(Instant from, Instant to);
   void read_clock();
+  void note_contact(Instant now);
   void seal_due_segments(Instant now);
   void seal(std::uint32_t segment, Instant now);
   void explain_missing_slots(Batch& batch) const;
@@ -70,6 +73,7 @@ class HostRun {
   std::optional<PauseWatch> pause_watch_{scenario_};
   TimeSpans paused_;
   ContactLog contact_;
+  ContactLog any_contact_;  // It also counts relays that have nothing to offer.
 
   // See Schedule. The two are set together.
   std::optional<Instant> origin_;

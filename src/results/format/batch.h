@@ -56,11 +56,14 @@ struct Batch {
 
   // The slots of the segment's block that had not come by its end.
   RangeSet missing_slots;
-  // While they were on their way, the host listened and heard nobody.
+  // While they were on their way, the host listened and heard nothing of the towers, even through a
+  // relay, or of the collectors.
   bool cut_off = false;
+  // Nor did it hear any relay at all.
+  bool alone = false;
   // Some slots came with less than half the lead to spare, too late to be sure of reaching others.
   bool lagged = false;
-  // What format 1 had in place of those two. It is read, and never written.
+  // What format 1 had in place of those three. It is read, and never written.
   std::optional<WitnessEvidence> witness_evidence;
 
   // Receivers started again since the last batch.

@@ -111,6 +111,7 @@ Batch unseal_batch(const Report& report) {
           .plans_heard = {sealed.plans_heard().begin(), sealed.plans_heard().end()},
           .missing_slots = from_stored(sealed.missing_slots()),
           .cut_off = sealed.cut_off(),
+          .alone = sealed.alone(),
           .lagged = sealed.lagged(),
           .witness_evidence = format_of(report) == 1
                                   ? std::optional(unpack_witness_evidence(sealed))
@@ -150,6 +151,7 @@ Report seal(const Batch& batch) {
   if (!batch.missing_slots.empty())
     *sealed.mutable_missing_slots() = to_stored(batch.missing_slots);
   sealed.set_cut_off(batch.cut_off);
+  sealed.set_alone(batch.alone);
   sealed.set_lagged(batch.lagged);
   sealed.set_receiver_restarts(batch.receiver_restarts);
   sealed.set_slowest_resume(batch.slowest_resume);

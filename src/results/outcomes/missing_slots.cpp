@@ -3,18 +3,20 @@
 namespace layercast::inline results {
 
 void attribute_missing_slots(std::span<Batch> batches, const RangeSet& sent) {
-  RangeSet unvouched;
-  for (const Batch& batch : batches) unvouched.add(batch.missing_slots.without(sent));
-  RangeSet unheard = unvouched;
+  RangeSet unwitnessed;
+  for (const Batch& batch : batches) unwitnessed.add(batch.missing_slots);
+  RangeSet unheard = unwitnessed.without(sent);
   for (const Batch& batch : batches) {
     unheard = unheard.shared_with(batch.missing_slots);
-    if (!batch.lagged) unvouched = unvouched.shared_with(batch.missing_slots);
+    if (!batch.lagged) unwitnessed = unwitnessed.shared_with(batch.missing_slots);
   }
 
   for (Batch& batch : batches) {
-    if (batch.cut_off && !batch.missing_slots.empty() && unheard.empty()) {
+    if (batch.missing_slots.empty()) continue;
+    const RangeSet in_doubt = batch.missing_slots.shared_with(unwitnessed);
+    if (batch.cut_off && (batch.alone ? unheard : in_doubt).empty()) {
       mark_cut_off(batch);
-    } else if (!batch.missing_slots.shared_with(unvouched).empty()) {
+    } else if (!in_doubt.without(sent).empty()) {
       mark_off_air(batch);
     }
   }

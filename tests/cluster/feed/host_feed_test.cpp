@@ -158,6 +158,7 @@ TEST_F(Feed, ACutHostHearsNothingKeepsItsTimeAndCatchesUp) {
   const Instant cut_at = BootClock::now();
   air({0, 10});
   EXPECT_TRUE(wait([&] { return hosts[0]->feed.heard_at() > cut_at + kSilence; }));
+  EXPECT_LE(hosts[1]->feed.heard_anybody_at(), cut_at);
   EXPECT_LE(hosts[1]->feed.heard_at(), cut_at);
   EXPECT_FALSE(hosts[1]->feed.ready());
   EXPECT_TRUE(hosts[1]->feed.clock());
@@ -169,6 +170,7 @@ TEST_F(Feed, ACutHostHearsNothingKeepsItsTimeAndCatchesUp) {
 TEST_F(Feed, ARelayCountsAsHeardOnlyWithNewSlotsToOffer) {
   start(kTowerSeats + 1);
   ASSERT_TRUE(wait([&] { return BootClock::now() - hosts.back()->feed.heard_at() > kSilence; }));
+  EXPECT_GT(hosts.back()->feed.heard_anybody_at(), hosts.back()->feed.heard_at());
   const Instant aired_at = BootClock::now();
   air({0, 2});
   EXPECT_TRUE(wait([&] { return hosts.back()->feed.heard_at() > aired_at; }));

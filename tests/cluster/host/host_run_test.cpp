@@ -52,10 +52,12 @@ class HostRunTest : public testing::Test {
     run.scenario.deadline_ms = deadline_ms;
     host.emplace(
         loop, metrics, run.settings, 0,
-        HostRunHandlers{.clock = [this] { return read_clock(); },
-                        .heard_at = [this] { return hears ? BootClock::now() : Instant(); },
-                        .began = [this](std::uint32_t first) { first_segment = first; },
-                        .sealed = [this](Batch batch) { batches.push_back(std::move(batch)); }});
+        HostRunHandlers{
+            .clock = [this] { return read_clock(); },
+            .heard_at = [this] { return hears ? BootClock::now() : Instant(); },
+            .heard_relay_at = [this] { return hears_relays ? BootClock::now() : Instant(); },
+            .began = [this](std::uint32_t first) { first_segment = first; },
+            .sealed = [this](Batch batch) { batches.push_back(std::move(batch)); }});
     ASSERT_TRUE(loop.run_until([&] { return host->is_ready(); }, kPatience));
   }
 
@@ -101,6 +103,7 @@ class HostRunTest : public testing::Test {
   std::optional<RunClock> clock;
   Duration doubt{};
   bool hears = true;
+  bool hears_relays = false;
   std::optional<std::uint32_t> first_segment;
   std::vector<Batch> batches;
   std::optional<HostRun> host;
@@ -165,6 +168,18 @@ TEST_F(HostRunTest, AHostThatHearsNobodySaysSoWhereItLackedSlots) {
   finish();
   EXPECT_FALSE(batches.at(0).cut_off);
   EXPECT_TRUE(batches.at(1).cut_off);
+  EXPECT_TRUE(batches.at(1).alone);
+}
+
+TEST_F(HostRunTest, OneThatStillHearsRelaysIsNotAlone) {
+  start(2, 50, 1000);
+  hears = false;
+  hears_relays = true;
+  set_time(-kLead);
+  air(0);
+  finish();
+  EXPECT_TRUE(batches.at(1).cut_off);
+  EXPECT_FALSE(batches.at(1).alone);
 }
 
 TEST_F(HostRunTest, OneThatWasTooBusyToHearMissedThoseSegments) {

@@ -22,7 +22,7 @@ Batch eventful_batch() {
   batch.plans_heard = {1, ~PlanDigest{0}};
   batch.missing_slots.add({0, 3});
   batch.missing_slots.add({100, 2500});
-  batch.cut_off = batch.lagged = true;
+  batch.cut_off = batch.alone = batch.lagged = true;
   batch.receiver_restarts = 2;
   batch.slowest_resume = 1;
   batch.cpu_time = 1234567ns;

@@ -34,7 +34,7 @@ TEST_F(MissingSlots, WereLostByTheFeedIfATowerOrAHostVouchesForEach) {
 }
 
 TEST_F(MissingSlots, WereOffAirAndNoAbsenceIfNobodyVouchesForOne) {
-  ours.cut_off = true;
+  ours.cut_off = ours.alone = true;
   ours.outcomes[0] = kBaseOnly;
   theirs.missing_slots = RangeSet({9, 10});
   EXPECT_THAT(attributed({ours, theirs}, {0, 9}),
@@ -47,12 +47,12 @@ TEST_F(MissingSlots, WereOffAirIfTheTowersCameBackJustInTimeForAnotherHost) {
 }
 
 TEST_F(MissingSlots, ButAHostThatWasCutOffAnywayIsAbsent) {
-  theirs.lagged = ours.cut_off = true;
+  theirs.lagged = ours.cut_off = ours.alone = true;
   EXPECT_THAT(attributed({ours, theirs}, {}), Each(Outcome{1, Cause::kFeed, Absence::kCutOff}));
 }
 
 TEST_F(MissingSlots, MakeEveryPhoneOfACutHostAbsentWithNoOtherHostToTell) {
-  ours.cut_off = true;
+  ours.cut_off = ours.alone = true;
   ours.outcomes = {kBothLayers, kUnfed, kNoLayer, kPaused};
   EXPECT_THAT(attributed({ours}, {0, 10}),
               ElementsAre(Outcome{2, Cause::kNone, Absence::kCutOff},
@@ -60,8 +60,29 @@ TEST_F(MissingSlots, MakeEveryPhoneOfACutHostAbsentWithNoOtherHostToTell) {
                           Outcome{0, Cause::kLoss, Absence::kCutOff}, kPaused));
 }
 
+TEST_F(MissingSlots, AreNoAbsenceIfTheHostsHeardEachOtherAndNoneHadThem) {
+  ours.cut_off = theirs.cut_off = true;
+  theirs.missing_slots = RangeSet({9, 10});
+  EXPECT_THAT(attributed({ours}, {0, 10}), Each(kUnfed));
+  EXPECT_THAT(attributed({ours, theirs}, {0, 10}), Each(kUnfed));
+  EXPECT_THAT(attributed({ours, theirs}, {}), Each(kOffAir));
+}
+
+TEST_F(MissingSlots, NorIfTheTowersLinkCameBackJustInTimeForAnotherHost) {
+  ours.cut_off = theirs.lagged = true;
+  EXPECT_THAT(attributed({ours, theirs}, {0, 10}), Each(kUnfed));
+}
+
+TEST_F(MissingSlots, MakeARackAbsentIfAHostOutsideItHadThem) {
+  ours.cut_off = true;
+  Batch neighbour = ours;
+  neighbour.host = 2;
+  EXPECT_THAT(attributed({ours, theirs, neighbour}, {}),
+              Each(Outcome{1, Cause::kFeed, Absence::kCutOff}));
+}
+
 TEST_F(MissingSlots, AreNeededForACutToCount) {
-  theirs.cut_off = true;
+  theirs.cut_off = theirs.alone = true;
   EXPECT_THAT(attributed({theirs, ours}, {0, 10}), Each(kBothLayers));
 }
 

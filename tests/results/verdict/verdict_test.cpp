@@ -245,7 +245,7 @@ TEST_F(VerdictTest, ATowersRecordTurnsSlotsThatNoHostHadFromOffAirIntoACut) {
   for (const std::uint32_t host : {0, 1}) {
     batch(host, 1).outcomes.assign(4, {0, Cause::kFeed});
     batch(host, 1).missing_slots = RangeSet({0, 10});
-    batch(host, 1).cut_off = true;
+    batch(host, 1).cut_off = batch(host, 1).alone = true;
   }
   EXPECT_EQ(json()["causes"]["off_air"], 8);
   const RunId id = run->directory().settings().id;
