@@ -13,7 +13,8 @@ started afresh with each. Runs of that release still get exactly that interval.
 `tests/results/tally/correlation_test.cpp` plays the real channel and tally under many seeds, with a
 count of slots heard in place of a decoder. The truth is the mean share over the seeds. Each cell is
 the percentage of 2,000 seeds whose interval lay wholly above / below the truth, which should be 2.5
-each. In brackets is its mean width over 3.92 true deviations.
+each. In brackets is its mean width over 3.92 true deviations. These figures are from before the
+changes under [Rare misses](#rare-misses).
 
 | Channel, phones × segments | Segments as clusters | Phones too | And batches | And clumps (chosen) |
 |---|---|---|---|---|
@@ -75,3 +76,56 @@ between them is the same under every seed.
 | 80 phones, shared fades of 2 s | 0 / 3.3 | 1.26 |
 
 So it errs on the wide side where a run holds few fades or few phones.
+
+## Rare misses
+
+An audit then found scenarios with no shared fades in which the interval held the truth in only 30% to
+82% of seeds. Clustering was not at fault. As with rare shared fades, most runs meet none of the thing
+that causes most misses, so no scatter shows it. But only shared fades and very small groups had an
+allowance for that. Three more causes needed one, and the upper limit had a fault of its own.
+
+**Coefficients.** All phones hear the same rows. The planner's `bad_draw` gives the chance that one
+draw fails two given phones, which is about the variance of a segment's share.
+
+**Traces.** The old measure of a trace's fades was its longest run of lost packets, which is blind to
+two minutes at 45% loss. Now the stored plan is replayed once round each spot's loop, with a count of
+packets in place of a decoder. A sliding window as long as the run gives a phone's misses from every
+start, and so their variance.
+
+Both are averaged over four of the run's plans, and the lower limit allows for at least that variance.
+The planner's predicted share plays no part, so the interval is still a check on it.
+
+**Own fades.** The allowance for an unseen fade now holds for groups of any size. Giving traces the
+same allowance, from their longest outage, also covered the truth, but the outage case below was 2.22
+times as wide as needed, against 1.25 with the replay alone (200 and 120 seeds).
+
+**The upper limit.** After one bad draw, Wilson's limit rules out a mean of under 0.18 such draws a
+run, where Poisson's says 0.05. With only the lower limit mended, it was too low in 6.0% of 200 seeds
+for the first case below. It now counts half a miss less where the effective misses are three or
+fewer, and that fades out by six.
+
+300 other seeds of `simulate`, with layers of 10 and 20 packets. Cells are as in the first table.
+
+| Case, phones × segments | Before | After |
+|---|---|---|
+| Plain GF(2), 0.1% loss, 100 × 110 | 64 / 4 (0.92) | 0 / 0 (1.31) |
+| Density 0.3, 5% loss, 200 × 30 | 15 / 4 (1.03) | 0 / 4 (1.11) |
+| Plain GF(256) with no loss or repair, 300 × 30 | 81 / 3 (0.55) | 0 / 3 (0.95) |
+| A trace of 100 minutes with a 20 s outage, 30 × 60 | 43 / 4 (0.81) | 0 / 1 (1.09) |
+| The same length with 2 minutes at 45% loss, 20 × 60 | 59 / 6 (0.86) | 0 / 1 (1.13) |
+| Own fades of 8 s, 0.4% loss, 60 × 30 | 35 / 5 (0.90) | 0 / 2 (1.79) |
+| Loss from 10% to 25% in 20 ms fades, 2,000 × 30 | 1 / 0 (1.17) | 1 / 0 (1.25) |
+
+Over 2,000 seeds, no case of the first table errs on one side in over 4.3% of them, and none is wider
+than before by more than 0.04. The limits of `examples/kestrel-arena.toml` moved by about 0.002
+points at most.
+
+What is left:
+
+- The replay leaves out events and shared fades. A bad stretch that costs nothing without them gets
+  no allowance of its own. It stops at 131,072 segments a group.
+- A trace that repeats exactly once a segment fails a phone always or never, by its phase, and one
+  replay has one phase. Such a case with 30 phones had 5 / 3 over 120 seeds, before and after the
+  change to the lower limit.
+- `bad_draw` rests on a bound for sparse rows. With a code so thin that half of the outcomes fail,
+  the width was 1.56.

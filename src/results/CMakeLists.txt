@@ -1,1 +1,1 @@
-layercast_part(results USES layercast::os layercast::phone SQLiteCpp PkgConfig::xxhash PkgConfig::zstd)
+layercast_part(results USES layercast::os layercast::phone layercast::planner SQLiteCpp PkgConfig::xxhash PkgConfig::zstd)

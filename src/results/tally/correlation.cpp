@@ -27,17 +27,17 @@ double shared_fade_ms(const LossModel& model) {
 // About the mean length of one, for a phone in the middle of the group.
 double own_fade_ms(const Scenario& scenario, const LossProcess& process) {
   constexpr double kMiddle = 0.5;
+  const double run_ms = static_cast<double>(scenario.segments) * scenario.segment_ms;
   const std::optional<TwoStateChain> chain = chain_of(process, kMiddle);
   if (!chain) {
     const auto& replay = std::get<TraceReplay>(process);
     const auto longest = static_cast<double>(replay.spot_at(kMiddle).longest_outage());
-    return longest * replay.interval_ms / kLengthBias;
+    return std::min(longest * replay.interval_ms, run_ms) / kLengthBias;
   }
   const double slot_ms = static_cast<double>(scenario.segment_ms) / scenario.budget;
   const double unit_ms = chain->clock == TwoStateChain::Clock::kSlots   ? slot_ms
                          : chain->clock == TwoStateChain::Clock::kSteps ? chain->step_ms
                                                                         : 1;
-  const double run_ms = static_cast<double>(scenario.segments) * scenario.segment_ms;
   return chain->is_memoryless() ? 0 : std::min(unit_ms / chain->forget_rate, run_ms);
 }
 
@@ -48,24 +48,27 @@ Correlation correlation_of(const Scenario& scenario, std::size_t index) {
   const Group& group = scenario.groups[index];
   double shared_ms = shared_fade_ms(group.loss);
   double own_ms = own_fade_ms(scenario, group.loss.process);
+  // RareMisses has better knowledge of what the group's trace may cost.
+  double unseen_own_ms = std::holds_alternative<TraceReplay>(group.loss.process) ? 0 : own_ms;
   for (const ChannelEvent& event : scenario.events) {
     if (std::ranges::count(event.groups, index) == 0) continue;
     shared_ms = std::max(shared_ms, shared_fade_ms(event.loss));
-    own_ms = std::max(own_ms, own_fade_ms(scenario, event.loss.process));
+    unseen_own_ms = std::max(unseen_own_ms, own_fade_ms(scenario, event.loss.process));
   }
+  own_ms = std::max(own_ms, unseen_own_ms);
 
   const double phones = std::max(group.phones * group.coverage, 1.0);
   const bool few = phones < kManyPhones && kFadesPerBatch * own_ms > scenario.segment_ms;
   const double fade_ms = few ? std::max(shared_ms, own_ms) : shared_ms;
   Correlation correlation{.within_phones = true, .batches_hold_own_fades = few};
+  correlation.unseen_segments =
+      kLengthBias * std::max(shared_ms, unseen_own_ms / phones) / scenario.segment_ms;
   if (fade_ms == 0) return correlation;
 
   const double wanted =
       (kFadesPerBatch * fade_ms + kSpreadsPerBatch * scenario.spread().ms) / scenario.segment_ms;
   const double longest = std::max(scenario.segments / kFewestBatches, 1U);
   correlation.batch_segments = static_cast<std::uint32_t>(std::min(std::ceil(wanted), longest));
-  correlation.unseen_segments =
-      kLengthBias * std::max(shared_ms, own_ms / phones) / scenario.segment_ms;
   return correlation;
 }
 

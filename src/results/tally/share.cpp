@@ -28,6 +28,15 @@ ShareInterval wilson(double p, double weight) {
   return {std::clamp(centre - reach, 0.0, p), p == 1 ? 1 : std::clamp(centre + reach, p, 1.0)};
 }
 
+// Wilson's upper limit is too low after one, two or three independent misses (Brown, Cai and
+// DasGupta, 2001). Half a miss less gives about the Poisson limit there, and is phased out by six.
+double upper_limit_for_few_misses(double p, double weight) {
+  constexpr double kFew = 3;
+  const double one_miss = weight / (kZ * kZ);
+  const double correction = std::clamp(2 - (1 - p) / one_miss / kFew, 0.0, 1.0) / 2;
+  return wilson(std::min(p + correction * one_miss, 1.0), weight).high;
+}
+
 // How far the true share may lie below p if the misses beyond those seen come in clumps: the d for
 // which d^2 = t^2 variance + weight d (p - d) / p, where `weight` is z^2 times a clump's share of
 // the outcomes. With no miss seen, that is Wilson's limit for whole clumps.
@@ -85,14 +94,14 @@ void ShareSample::begin_period() {
   period_ = {};
 }
 
-std::optional<ShareInterval> ShareSample::interval() const {
+std::optional<ShareInterval> ShareSample::interval(double known_variance) const {
   if (segments_.count < 2) return std::nullopt;
   ShareSample closed = *this;
   closed.begin_period();
-  return closed.interval_of_closed();
+  return closed.interval_of_closed(known_variance);
 }
 
-ShareInterval ShareSample::interval_of_closed() const {
+ShareInterval ShareSample::interval_of_closed(double known_variance) const {
   const double outcomes = segments_.present;
   const double p = (outcomes - segments_.missed) / outcomes;
   // Variances are of the number of misses. What both ways of clustering hold counts once.
@@ -112,12 +121,19 @@ ShareInterval ShareSample::interval_of_closed() const {
   const double weight = scale * design_effect / outcomes;
 
   ShareInterval interval = wilson(p, weight);
+  if (correlation_.within_phones) interval.high = upper_limit_for_few_misses(p, weight);
   if (correlation_.unseen_segments > 0 && p > 0) {
     // A brief fade can cost far more outcomes than it takes air time. The clumps seen show that.
     const double seen = binomial > 0 ? in_time / binomial / outcomes : 0;
     const double clump = std::max(
         correlation_.unseen_segments / static_cast<double>(segments_.count), kUnseenClump * seen);
     const double reach = clumped_reach(p, weight * p * (1 - p), kZ * kZ * clump);
+    interval.low = std::clamp(p - reach, 0.0, interval.low);
+  }
+  if (known_variance > 0 && p > 0) {
+    const double one_outcome = kZ * kZ / outcomes;
+    const double reach =
+        clumped_reach(p, one_outcome * (p * (1 - p) + known_variance), one_outcome);
     interval.low = std::clamp(p - reach, 0.0, interval.low);
   }
   return interval;

@@ -18,7 +18,8 @@ struct ShareInterval {
 struct Correlation {
   // Stretches of this many segments are as good as independent, but for each phone's own history.
   std::uint32_t batch_segments = 1;
-  // Whether one phone's segments depend on each other.
+  // Whether one phone's segments depend on each other. Runs in which they do not, those of 0.2.0,
+  // get Wilson's limits as they are.
   bool within_phones = false;
   // Whether a batch is long enough to show that too.
   bool batches_hold_own_fades = false;
@@ -33,7 +34,7 @@ struct Correlation {
 // The variance is that of a ratio estimator with clusters in two ways (Cameron, Gelbach and Miller,
 // 2011): by batches of segments, whose phones share a plan, its coefficients, fades and faults; and
 // by phones, whose segments share a seat and long fades. The lower limit also allows that
-// further misses come a whole fade at a time.
+// further misses come a whole fade at a time, and for any variance that is known beforehand.
 class ShareSample {
  public:
   explicit ShareSample(Correlation correlation = {}) : correlation_(correlation) {}
@@ -45,8 +46,9 @@ class ShareSample {
   // The channel changes here by design, so the difference to what came before is no chance.
   void begin_period();
 
-  // Nothing until two segments have had a phone present.
-  std::optional<ShareInterval> interval() const;
+  // Nothing until two segments have had a phone present. `known_variance` is what rare misses add
+  // to the variance of the number of misses, for each outcome, whether or not the run met any.
+  std::optional<ShareInterval> interval(double known_variance = 0) const;
 
  private:
   // Sums over clusters. Misses are few, so their squares lose no digits.
@@ -64,7 +66,7 @@ class ShareSample {
   };
 
   void close_batch();
-  ShareInterval interval_of_closed() const;
+  ShareInterval interval_of_closed(double known_variance) const;
 
   Correlation correlation_;
   Clusters segments_;

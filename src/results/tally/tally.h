@@ -13,6 +13,7 @@
 #include "results/tally/counts.h"
 #include "results/tally/event_costs.h"
 #include "results/tally/phone_histories.h"
+#include "results/tally/rare_misses.h"
 #include "results/tally/sent_layers.h"
 #include "results/tally/viewer.h"
 
@@ -71,6 +72,8 @@ class Tally {
 
   // Takes the segments in order, from 0.
   void add(const SegmentOutcomes& outcomes, const SentLayers& sent);
+  // In order too. The intervals allow for the rare misses that the plans leave open.
+  void add_plan(const Plan& plan) { rare_misses_.add(plan); }
 
   Totals totals() const;
   const PhoneHistories& histories() const { return histories_; }
@@ -97,6 +100,7 @@ class Tally {
   std::vector<Counts> band_counts_;
   // By group.
   std::vector<ShareSample> samples_;
+  RareMisses rare_misses_{scenario_};
   PhoneHistories histories_;
   EventCosts events_;
   Totals totals_;

@@ -104,6 +104,7 @@ Verdict compute_verdict(const RunDirectory& run, Extent extent, const Progress& 
     const std::optional<Plan> plan = run.plan(segment);
     const SentLayers sent = plan ? SentLayers(plan->allocation) : SentLayers();
     tally.add(outcomes, sent);
+    if (plan) tally.add_plan(*plan);
     if (!settings.simulated) faults.add(outcomes, sent);
     evidence.add(outcomes, plan);
     progress("Judging segments", segment + 1, segments);

@@ -33,6 +33,8 @@ GroupTally play(const Case& one, std::uint64_t seed) {
                                           .video = {.sizes = {{40'000}}},
                                           .groups = {{"all", 0, one.phones, 1, 1, one.loss}},
                                           .events = one.events}};
+  Plan plan{
+      .allocation = {{{.source_packets = 40, .packets = 64}}, std::vector<std::uint8_t>(64, 1)}};
   CrowdChannel channel(settings.scenario);
   const Bands bands(settings);
   Tally tally(settings, bands, {});
@@ -47,6 +49,8 @@ GroupTally play(const Case& one, std::uint64_t seed) {
                                            : Outcome{0, Cause::kLoss};
     }
     tally.add(outcomes, {});
+    plan.segment = outcomes.segment;
+    tally.add_plan(plan);
   }
   return tally.totals().groups[0];
 }
@@ -82,6 +86,25 @@ LossModel with_shared(LossProcess own, SharedFades fades) {
   return {.process = std::move(own), .group_fades = fades};
 }
 
+// 20 minutes with 5% loss, but for one stretch.
+LossTrace stretch_of(double loss, std::size_t seconds) {
+  constexpr std::size_t kPacketsPerSecond = 50;
+  Random random(Stream::kLosses, {1});
+  std::vector<std::uint8_t> lost(1200 * kPacketsPerSecond);
+  for (std::size_t packet = 0; packet < lost.size(); ++packet) {
+    lost[packet] = random.uniform() < (packet < seconds * kPacketsPerSecond ? loss : 0.05);
+  }
+  return LossTrace(std::move(lost));
+}
+
+// So many spots have no bad stretch, and the last has this one.
+LossModel trace_with(double loss, std::size_t seconds, std::size_t good_spots = 0) {
+  TraceReplay trace{.interval_ms = 20};
+  trace.spots.assign(good_spots, std::make_shared<const LossTrace>(stretch_of(0, 0)));
+  trace.spots.push_back(std::make_shared<const LossTrace>(stretch_of(loss, seconds)));
+  return {std::move(trace)};
+}
+
 // A run that meets a fade or two, or none, has no narrow interval that is honest.
 constexpr double kFewFades = 2;
 const IndependentLoss kLight{{0.1, 0.1}};
@@ -94,6 +117,11 @@ INSTANTIATE_TEST_SUITE_P(
         Case{"ShortFadesSpread", {TimedBursts{{0.15, 0.15}, 100}}, 50, 30, 1.3, 750},
         Case{"LongFades", {TimedBursts{{0.05, 0.05}, 5000}}, 100, 30},
         Case{"LongFadesFewPhones", {TimedBursts{{0.05, 0.05}, 5000}}, 4, 60, kFewFades},
+        Case{"LongRareFades", {TimedBursts{{0.005, 0.005}, 8000}}, 60, 30, kFewFades},
+        Case{"TraceOutage", trace_with(1, 8), 30, 30, 1.4},
+        Case{"TraceBadStretch", trace_with(0.35, 30), 10, 30},
+        Case{"TraceBadSpot", trace_with(1, 60, 3), 30, 30, 1.3, 750},
+        Case{"TraceEven", trace_with(0.28, 1200), 50, 30},
         Case{"OnePhone", {TimedBursts{{0.1, 0.1}, 3000}}, 1, 600},
         Case{"Shared", with_shared(kLight, {0.05, 300}), 10, 300},
         Case{"SharedSpread", with_shared(kLight, {0.05, 600}), 10, 300, 1.3, 750},

@@ -1,0 +1,52 @@
+#include "results/tally/rare_misses.h"
+
+#include <algorithm>
+#include <span>
+
+#include "core/base/bytes.h"
+#include "core/planner/probability/bad_draw.h"
+#include "results/tally/trace_variance.h"
+
+namespace layercast::inline results {
+namespace {
+
+constexpr std::uint32_t kPlansExamined = 4;
+
+// A stored plan is consistent in itself, but may be another run's.
+bool fits(const Scenario& scenario, const Allocation& allocation) {
+  const std::size_t modes = std::max<std::size_t>(scenario.modes.size(), 1);
+  return allocation.schedule.size() == scenario.budget &&
+         allocation.layers.size() == scenario.video.layers() &&
+         std::ranges::all_of(allocation.layers, [&](const auto& one) { return one.mode < modes; });
+}
+
+// The chance that one draw fails two given phones, times the other phones that each is paired with.
+double coefficient_variance(const Group& group, const Allocation& allocation) {
+  double both_fail = 0;
+  for (const LayerAllocation& layer : std::span(allocation.layers).first(group.target_layer)) {
+    // Local rows are fixed, and never dependent.
+    if (layer.code.groups > 1) continue;
+    const double loss = mean_loss(in_mode(group.loss, layer.mode), group.coverage / 2);
+    const BadDraw draw = bad_draw({&layer, 1}, loss);
+    both_fail += draw.chance * draw.share * draw.share;
+  }
+  both_fail = std::min(both_fail, 1.0);
+  return both_fail * (1 - both_fail) * std::max(group.phones * group.coverage - 1, 0.0);
+}
+
+}  // namespace
+
+void RareMisses::add(const Plan& plan) {
+  if (scenario_.channel_restarts || plan.segment < next_segment_) return;
+  if (!fits(scenario_, plan.allocation)) return;
+  next_segment_ = plan.segment + divide_up(scenario_.segments, kPlansExamined);
+  ++plans_;
+  const BlockSampler sampler(scenario_.timeline());
+  for (std::size_t index = 0; index < sums_.size(); ++index) {
+    const Group& group = scenario_.groups[index];
+    sums_[index] += coefficient_variance(group, plan.allocation) +
+                    trace_variance(scenario_, group, plan, sampler);
+  }
+}
+
+}  // namespace layercast::inline results
