@@ -80,3 +80,13 @@ The fit still looks at one `segment_ms`, though a block may now spread over seve
 600 s, from three channels with fades on one or two scales, were planned with no spread, the default,
 and a deadline of 4 s. The model asked for more slots than the replay in all 36 plans, by 1% to 24% at
 the longest deadline.
+
+## Blocks longer than a segment
+
+Once spreading was the default, an old test failed: with segments of 250 ms the model needed 56 slots,
+and the replay 57. The fit had matched the trace only over 250 ms, while the plan spread over 1,000 ms,
+where the walk's slower fades show. The model must now pass at lengths 1.4 times apart, up to the
+longest spread; with only three lengths, a longer deadline could give a milder model. The example's `burst_ms` went from 61.3 to 83.7 at 250 ms, and from 77.5 to 90.4 at 1,000 ms.
+
+A block near the trace's own length only measures its loop, and gave bursts of 3.5 s. So a block is at
+most an eighth of the trace.

@@ -9,6 +9,7 @@
 #include "core/scenario/limits.h"
 #include "core/scenario/schema/setting.h"
 #include "core/scenario/wording.h"
+#include "core/timeline/timeline.h"
 #include "results/export/json.h"
 
 namespace layercast::inline cli {
@@ -39,6 +40,8 @@ class FitCommand : public Command {
     options.optional("--first", trace.sent.first, "The first sequence number sent");
     options.flag("--joined", request_.joined, "The files are pieces of one walk");
     options.optional("--segment-ms", goal_.segment_ms, "The segments to fit for (default 1000)");
+    options.optional("--deadline-ms", deadline_ms_,
+                     "The deadline that they may spread into (default 1000)");
     options.optional("--promise", promise_, "The promise to fit for (default 0.99)");
     options.flag("--json", json_, "Print one JSON object");
   }
@@ -50,6 +53,7 @@ class FitCommand : public Command {
     print_notes(notes);
 
     goal_.plan_for = default_plan_for(promise_);
+    goal_.spread_ms = longest_spread_ms(deadline_ms_);
     const TraceFit fit = fit_trace(replay_, goal_);
     if (json_) {
       print_json(fit, notes);
@@ -65,12 +69,14 @@ class FitCommand : public Command {
                                 {"--interval-ms", request_.interval_ms},
                                 {"--sent", request_.options.sent.count.value_or(1)},
                                 {"--segment-ms", goal_.segment_ms},
+                                {"--deadline-ms", deadline_ms_},
                                 {"--promise", promise_}};
     const Setting given(values);
     request_.options.format = static_cast<TraceFormat>(given["--format"].choice(kTraceFormatNames));
     given["--interval-ms"].number({kMinIntervalMs, kMaxIntervalMs});
     given["--sent"].whole(1, kMaxTracePackets);
     given["--segment-ms"].whole(1, kMaxSegmentMs);
+    given["--deadline-ms"].whole(0, kMaxDeadlineMs);
     given["--promise"].number(kPromises);
   }
 
@@ -165,6 +171,7 @@ class FitCommand : public Command {
   std::string format_;
   TraceReplay replay_;
   FitGoal goal_;
+  std::uint32_t deadline_ms_ = Scenario().deadline_ms;
   double promise_ = Scenario().promise;
   bool json_ = false;
 };

@@ -4,6 +4,7 @@
 #include <array>
 #include <cmath>
 #include <map>
+#include <utility>
 
 #include "core/channel/fit/loss_counts.h"
 
@@ -17,8 +18,11 @@ constexpr std::array<std::uint32_t, 3> kLayerPackets{50, 250, 2000};
 // That pays for the trace's few bad segments being a sample, and for layers not spread evenly.
 constexpr double kRarer = 0.5;
 
-// The variance is taken over windows so short that the trace holds this many.
+// Variances and spreads are taken over windows so short that the trace holds this many.
 constexpr double kFewestWindows = 8;
+
+// The lengths of block that are tested lie this far apart.
+constexpr double kBlockStep = 1.4;
 
 // Each try makes the bursts this much longer, up to several segments, and then the loss higher.
 constexpr double kBurstStep = 1.08;
@@ -33,7 +37,17 @@ class Severity {
     for (const std::uint32_t packets : kLayerPackets) {
       for (const double share : {0.5, 0.9, goal.plan_for}) comparisons_.push_back({packets, share});
     }
-    for (const auto& spot : replay.spots) add(*spot, replay);
+    // A longer block meets slower fades, which a shorter one cannot tell from bad luck.
+    for (const auto& spot : replay.spots) {
+      const double longest_ms = std::clamp(replay.duration_ms(*spot) / kFewestWindows,
+                                           goal.segment_ms, goal.segment_ms + goal.spread_ms);
+      double block_ms = goal.segment_ms;
+      while (block_ms < longest_ms) {
+        add(*spot, replay, block_ms);
+        block_ms *= kBlockStep;
+      }
+      add(*spot, replay, longest_ms);
+    }
   }
 
   // Phases alone can move the replay's quantile by one packet, which must not pass for a burst.
@@ -42,8 +56,8 @@ class Severity {
       if (variance_of_losses(model, {kLayerPackets.back(), ms}) < variance) return false;
     }
     return std::ranges::all_of(worst_, [&](const auto& worst) {
-      const LossCounts counts(model, {worst.first, goal_.segment_ms});
-      return counts.quantile(goal_.plan_for) + 1 >= worst.second;
+      const auto& [packets, ms] = worst.first;
+      return LossCounts(model, {packets, ms}).quantile(goal_.plan_for) + 1 >= worst.second;
     });
   }
 
@@ -60,16 +74,16 @@ class Severity {
   // its one-sided 95% interval, so a shorter trace gets a more cautious model.
   static double allowance(double windows) { return 1 + 1.645 * std::sqrt(2 / windows); }
 
-  void add(const LossTrace& spot, const TraceReplay& replay) {
+  void add(const LossTrace& spot, const TraceReplay& replay, double block_ms) {
     const auto raise = [](double& most, double value) { most = std::max(most, value); };
     const double duration_ms = replay.duration_ms(spot);
-    const Window window{kLayerPackets.back(),
-                        std::min(goal_.segment_ms, duration_ms / kFewestWindows)};
+    const Window window{kLayerPackets.back(), std::min(block_ms, duration_ms / kFewestWindows)};
     raise(variances_[window.ms], LossCounts(spot, replay.interval_ms, window).variance() *
                                      allowance(duration_ms / window.ms));
     for (const std::uint32_t packets : kLayerPackets) {
-      const LossCounts counts(spot, replay.interval_ms, {packets, goal_.segment_ms});
-      raise(worst_[packets], counts.quantile(1 - kRarer * (1 - goal_.plan_for)));
+      const LossCounts counts(spot, replay.interval_ms, {packets, block_ms});
+      raise(worst_[{packets, block_ms}], counts.quantile(1 - kRarer * (1 - goal_.plan_for)));
+      if (block_ms > goal_.segment_ms) continue;
       for (LossComparison& row : comparisons_) {
         if (row.packets == packets) raise(row.replay, counts.quantile(row.share));
       }
@@ -77,8 +91,8 @@ class Severity {
   }
 
   FitGoal goal_;
-  std::map<double, double> variances_;     // By the window's length.
-  std::map<std::uint32_t, double> worst_;  // By its packets.
+  std::map<double, double> variances_;                        // By the window's length.
+  std::map<std::pair<std::uint32_t, double>, double> worst_;  // By its packets and length.
   std::vector<LossComparison> comparisons_;
 };
 

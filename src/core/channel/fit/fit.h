@@ -17,6 +17,8 @@ namespace layercast::inline channel {
 struct FitGoal {
   double segment_ms = 1000;
   double plan_for = 0.995;
+  // The longest that they may have.
+  double spread_ms = 0;
 };
 
 // Of `packets` spread evenly over a segment, the most that `share` of all segments lose.
