@@ -91,5 +91,5 @@ def test_no_two_series_look_alike_and_no_tooltip_rounds_a_share_up(
     assert len(set(looks)) == len(looks) == 24
 
     browser.choose("budget", "90")
-    assert 0.9999 < found["points"][0]["groups"][1]["predicted"] < 1
-    assert "Predicted: 99.99" in browser.tooltip_at(f"{SERIES} .predicted", 2)
+    assert 0.99995 < found["points"][0]["groups"][0]["predicted"] < 1
+    assert "Predicted: 99.99" in browser.tooltip_at(f"{SERIES} .predicted", 0)
