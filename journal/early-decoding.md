@@ -81,6 +81,22 @@ of its misses were the restart's. Nearly all latency is the wait for the next lo
 phones ahead in the pass. `simulate` took 18.1 µs an outcome at 1,030 slots, of which the channel
 was 2%.
 
+## A million phones at the smallest budget
+
+With the planner's groups at 1,029 slots, on Zen 4 cores that other work touched now and then:
+
+| Phones | Cores | Looks | Segments | Missed | µs an outcome | Median latency, ms |
+|---|---|---|---|---|---|---|
+| 187,500 | 6 | 12 | 15 | 0 | 21.0 | 90 |
+| 875,000 | 28 | 12 | 30 | 1,001 | 20.1 | 90 |
+| 940,000 | 28 | 12 | 12 | 0, then 3,621 | 19.9, 21.3 | 93, 101 |
+| 940,000 | 28 | 20 | 12 | 2,389, then 70 | 22.9, 22.1 | 65, 64 |
+| 1,000,000 | 30, shared with fuzzers and builds | 12 | 30 | 7%: `broken` | 18.1 | 108 |
+
+We hoped that more looks would buy slack. They shorten the latency and cost a tenth more CPU, but the
+last percent of decodes still ends about 920 ms into the deadline: that work needs the last slots,
+however often one looks. So 12 stays.
+
 ## A receiver of one phone
 
 The timeline and the channel's tables added about 75 kB to each receiver, and with the plain codes the
