@@ -71,6 +71,21 @@ TEST(Sizing, LeavesLessRoomWhenWorkComesLateAndBlamesTheSpread) {
   EXPECT_THAT(sizing.limit, HasSubstr("250 ms"));
 }
 
+TEST(Sizing, LeavesLessRoomUnderAShortDeadline) {
+  const Scenario hurried =
+      load_scenario({.file = LAYERCAST_EXAMPLES "/kestrel-arena.toml",
+                     .settings = {"video.layer_packets=[2,2,2,2]", "budget=200", "deadline_ms=100",
+                                  "spread_ms=0"}})
+          .scenario;
+  // Receivers of one phone do all their work in the last 100 ms, however fast this machine is.
+  const PhoneCost cost = measure_costs({2, kPlentyOfMemory}, Planner(hurried), 40000).phone;
+  const double times_the_mean = cost.cores / to_seconds(cost.cpu);
+  EXPECT_NEAR(times_the_mean, 10, 0.5);
+  EXPECT_LT(size_for({32, kPlentyOfMemory}, hurried, {{20us, 20e-6 * times_the_mean}}, {2, 16})
+                .phones_that_fit,
+            160000);
+}
+
 TEST(Sizing, FitsNothingWhenTheProcessesAloneFillTheMemory) {
   const Sizing sizing = size_for({32, 1 << 30}, crowd_of(4000), {phone_of(20us)}, {100, 40});
   EXPECT_EQ(sizing.phones_that_fit, 0);

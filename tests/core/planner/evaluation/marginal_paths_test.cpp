@@ -10,12 +10,12 @@ namespace layercast {
 namespace {
 
 // One sample is off by a tenth or so, which is why it takes the mean of several.
-TEST(MarginalPaths, TellTheHarmThatAllThePathsWould) {
+double kept_over_all_harm(const LayerCode& code) {
   constexpr std::uint32_t kSlots = 90;
   std::vector<std::uint32_t> slots(kSlots);
   std::iota(slots.begin(), slots.end(), 0);
   const PlacedLayer dense({56, kSlots}, slots);
-  const PlacedLayer coded({56, kSlots, {.groups = 4, .globals = 12}}, slots);
+  const PlacedLayer coded({56, kSlots, code}, slots);
   Random random(Stream::kPlanSearch, {});
   std::vector<PathBatch> batches(64, {std::vector<Lanes>(kSlots), {}});
   const std::vector<float> stakes(batches.size() * kLanes, 1);
@@ -31,10 +31,15 @@ TEST(MarginalPaths, TellTheHarmThatAllThePathsWould) {
       of_all += dot(ones, near_misses(batch, coded)) - dot(ones, near_misses(batch, dense));
     }
     const MarginalPaths kept(batches, dense, PathOutcomes(batches, dense), stakes);
-    ASSERT_EQ(kept.harm(dense), 0);
+    EXPECT_EQ(kept.harm(dense), 0);
     of_kept += kept.harm(coded) * static_cast<double>(stakes.size());
   }
-  EXPECT_NEAR(of_kept / of_all, 1, 0.1);
+  return of_kept / of_all;
+}
+
+TEST(MarginalPaths, TellTheHarmThatAllThePathsWould) {
+  EXPECT_NEAR(kept_over_all_harm({.groups = 4, .globals = 12}), 1, 0.1);
+  EXPECT_NEAR(kept_over_all_harm({.groups = 14, .globals = 8}), 1, 0.1);
 }
 
 }  // namespace
