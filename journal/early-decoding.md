@@ -91,11 +91,13 @@ With the planner's groups at 1,029 slots, on Zen 4 cores that other work touched
 | 875,000 | 28 | 12 | 30 | 1,001 | 20.1 | 90 |
 | 940,000 | 28 | 12 | 12 | 0, then 3,621 | 19.9, 21.3 | 93, 101 |
 | 940,000 | 28 | 20 | 12 | 2,389, then 70 | 22.9, 22.1 | 65, 64 |
+| 1,000,000 | 30 | 12 | 30 | 1.5%, 0.9%, 0.8% | 23.0, 22.6, 22.6 | 112, 110, 110 |
 | 1,000,000 | 30, shared with fuzzers and builds | 12 | 30 | 7%: `broken` | 18.1 | 108 |
 
 We hoped that more looks would buy slack. They shorten the latency and cost a tenth more CPU, but the
 last percent of decodes still ends about 920 ms into the deadline: that work needs the last slots,
-however often one looks. So 12 stays.
+however often one looks. So 12 stays. We have not tried ending the top layers a little before the block
+does, which would cost some budget.
 
 ## A receiver of one phone
 
