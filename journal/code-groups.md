@@ -174,6 +174,9 @@ machine's load was between 20 and 75.
 The other crowds of `487de11`, with smaller crowds in the first two, ranged over 18.9 to 19.3
 (long-fades), 36.8 to 38.5 (same-average), 17.0 to 17.3 (five layers) and 21.0 to 21.2 (1,400 bytes).
 
+On an idle machine without GFNI, over 8 segments of Kestrel Arena, `1ad54d5` took 47.1, 52.8 and 49.6,
+in turn with 158.1, 174.4 and 157.5 for `0131134`.
+
 Two goals are missed. The tight cell's plan has 2,750 multiply-adds where our hand-set one had 2,057,
 which gave up 0.44% of the bitrate. Graded XOR took 18.9 µs at that same loss, so it would miss too.
 At 2,500 slots the old planner's sparse rows were cheaper than dense global rows for the rare phone
