@@ -87,3 +87,9 @@ The fault log holds the outer times of each step: the partition was asked for at
 120 s, and the heal took from 136 to 151 s. We chose a slack of 16 s from that before judging. With
 0.5 s the judge wants absence in segments 107 to 109 and 147 to 149, within those steps, where the
 phones still had, or again had, every slot and equalled `simulate`. It finds nothing else.
+
+The 90-minute match ran `0622363` on two cores of a busy machine: 8,000 phones on 4 hosts, 1,040 slots
+and 214 faults. It was `kept`, with nothing unreported, no `feed`, and 1,431 of 43 million outcomes
+`missed`. It was not recorded or judged. In segments 525 and 526, 8,000 outcomes on all four hosts were
+`paused` with no fault to explain it; we did not find out whether the machine had stalled. Hosts stayed
+at 12 MB, collectors at 4 to 6 and towers at 30 to 37. Store members crept from about 34 to about 40.
