@@ -12,7 +12,6 @@ inline constexpr std::uint32_t kMaxGroups = 256;
 inline constexpr std::uint32_t kMaxSegments = 1'000'000;
 inline constexpr std::uint32_t kMaxSegmentMs = 60'000;
 inline constexpr std::uint32_t kMaxDeadlineMs = 600'000;
-inline constexpr std::uint32_t kMaxSpreadSegments = 100;
 inline constexpr std::uint32_t kMaxPlanAhead = 10'000;
 inline constexpr std::uint32_t kMaxFaults = 10'000;
 inline constexpr std::uint32_t kMaxEvents = 1'000;

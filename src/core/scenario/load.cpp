@@ -69,6 +69,11 @@ void add_notes(const Scenario& scenario, std::vector<std::string>& notes) {
         fmt::format("the run has {} segments, so the {} rows of sizes repeat from the top.",
                     scenario.segments, rows));
   }
+  if (rows > scenario.segments) {
+    notes.push_back(
+        fmt::format("the run has {}, so only that many of the {} rows of sizes are planned.",
+                    counted(scenario.segments, "segment"), rows));
+  }
   note_traces(scenario, notes);
   const double end_s = to_seconds(scenario.deadline_of(scenario.segments - 1));
   const auto note_late = [&](const auto& items, std::string_view noun) {

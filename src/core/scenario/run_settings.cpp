@@ -107,7 +107,8 @@ Json document_of(const Video& video) {
   if (video.files.empty()) {
     table["sizes"] = video.sizes;
   } else {
-    table["files"] = {{"pattern", video.files}, {"sizes", video.sizes}};
+    table["files"] = {
+        {"pattern", video.files}, {"first_layer", video.first_layer}, {"sizes", video.sizes}};
   }
   return table;
 }
@@ -164,20 +165,14 @@ Json document_of(const Scenario& scenario) {
 
 class StoredAttachments : public Attachments {
  public:
-  std::vector<LayerSizes> read_sizes(const Setting& sizes) override {
-    std::vector<LayerSizes> rows;
-    for (const Setting& row : sizes.list(kMaxSizeRows)) {
-      rows.emplace_back();
-      for (const Setting& size : row.list(kMaxLayers)) {
-        rows.back().push_back(size.whole(0, std::numeric_limits<std::uint32_t>::max()));
-      }
-      if (rows.back().size() != rows.front().size()) row.refuse("has another number of layers");
-    }
-    return rows;
+  std::vector<LayerSizes> read_sizes(const Setting& sizes, const Setting& /*columns*/) override {
+    return read_rows(sizes);
   }
 
-  Video read_files(const Setting& files, std::uint32_t /*segments*/) override {
-    return {.sizes = read_sizes(files["sizes"]), .files = files["pattern"].text()};
+  Video read_files(const Setting& files, std::optional<std::uint32_t> /*segments*/) override {
+    return {.sizes = read_rows(files["sizes"]),
+            .files = files["pattern"].text(),
+            .first_layer = files["first_layer"] ? files["first_layer"].whole(0, 1) : 1};
   }
 
   TraceReplay read_trace(const Setting& trace) override {
@@ -192,6 +187,18 @@ class StoredAttachments : public Attachments {
   bool are_stored() const override { return true; }
 
  private:
+  static std::vector<LayerSizes> read_rows(const Setting& sizes) {
+    std::vector<LayerSizes> rows;
+    for (const Setting& row : sizes.list(kMaxSizeRows)) {
+      rows.emplace_back();
+      for (const Setting& size : row.list(kMaxLayers)) {
+        rows.back().push_back(size.whole(0, std::numeric_limits<std::uint32_t>::max()));
+      }
+      if (rows.back().size() != rows.front().size()) row.refuse("has another number of layers");
+    }
+    return rows;
+  }
+
   static LossTrace read_spot(const Setting& trace) {
     std::vector<std::uint8_t> lost(trace["packets"].whole(1, kMaxTracePackets));
     const std::string digits = trace["lost"].text();

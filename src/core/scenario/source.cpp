@@ -40,9 +40,10 @@ Bytes file_bytes(const Path& file, std::size_t size) {
 
 }  // namespace
 
-Path layer_file(std::string pattern, std::uint32_t segment, std::uint32_t layer) {
+Path layer_file(const Video& video, std::uint32_t segment, std::uint32_t layer) {
+  std::string pattern = video.files;
   fill_in(pattern, "{segment}", segment);
-  fill_in(pattern, "{layer}", layer);
+  fill_in(pattern, "{layer}", video.first_layer + layer);
   return pattern;
 }
 
@@ -73,7 +74,7 @@ std::vector<Bytes> read_layers(const Scenario& scenario, std::uint32_t segment) 
     layers.push_back(
         video.files.empty()
             ? synthetic_bytes(Random(Stream::kLayerBytes, {scenario.seed, segment, layer}), size)
-            : file_bytes(layer_file(video.files, row, layer), size));
+            : file_bytes(layer_file(video, row, layer - 1), size));
   }
   return layers;
 }

@@ -11,8 +11,8 @@
 
 namespace layercast::inline scenario {
 
-// Fills in the {segment} and {layer} of Video::files. Layers count from 1 here.
-Path layer_file(std::string pattern, std::uint32_t segment, std::uint32_t layer);
+// Fills in the {segment} and {layer} of Video::files. The base is layer 0 here.
+Path layer_file(const Video& video, std::uint32_t segment, std::uint32_t layer);
 
 LayerSizes layer_sizes(const Scenario& scenario, std::uint32_t segment);
 

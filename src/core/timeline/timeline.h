@@ -11,6 +11,7 @@
 // frame is dealt alike, so each block has exactly B slots and no slot has two owners.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <optional>
 #include <span>
@@ -33,8 +34,13 @@ struct Spread {
 
 inline constexpr std::uint32_t kMaxEdgePercent = 50;
 
+inline constexpr std::uint32_t kMaxSpreadSegments = 100;
+
 // The last quarter of a deadline is for decoding, and for the doubt in the hosts' clocks.
-constexpr std::uint32_t longest_spread_ms(std::uint32_t deadline_ms) { return deadline_ms * 3 / 4; }
+constexpr std::uint32_t longest_spread_ms(std::uint32_t deadline_ms,
+                                          std::uint32_t segment_ms = 60'000) {
+  return std::min(deadline_ms * 3 / 4, kMaxSpreadSegments * segment_ms);
+}
 
 // A slot by its owner. A block's slots are numbered from 0, in the order of time.
 struct BlockSlot {

@@ -6,6 +6,7 @@
 
 #include "core/base/error.h"
 #include "core/scenario/load_fixture.h"
+#include "core/scenario/run_settings.h"
 #include "core/scenario/source.h"
 
 namespace layercast {
@@ -166,9 +167,37 @@ TEST_F(Load, AListOfTracesMayBeJoined) {
 
 TEST_F(Load, SizesRepeatFromTheTopInALongerRun) {
   save("sizes.csv", "segment,layer1,layer2\n0,900,40\n1,1100,0\n");
-  const auto [scenario, notes] = load(kStart + "loss = 0", {"video.sizes=sizes.csv"});
+  const auto [scenario, notes] = load(kStart + "loss = 0", {"video.sizes=sizes.csv", "segments=4"});
   EXPECT_THAT(layer_sizes(scenario, 3), ElementsAre(1100, 0));
   EXPECT_THAT(notes, Contains(HasSubstr("repeat from the top")));
+}
+
+TEST_F(Load, ARunIsAsLongAsItsSizesUnlessItSaysOtherwise) {
+  std::string table = "top,fps,base\n";
+  for (int row = 0; row < 120; ++row) table += row == 90 ? "40,30,9000\n" : "40,30,900\n";
+  save("sizes.csv", table);
+  std::vector<std::string> settings{"video.sizes=sizes.csv", "video.columns=['base', 1]"};
+  EXPECT_EQ(with(settings).segments, 120);
+  EXPECT_THAT(layer_sizes(with(settings), 90), ElementsAre(9000, 40));
+  settings.emplace_back("segments=30");
+  EXPECT_THAT(load(kStart + "loss = 0", settings).notes, Contains(HasSubstr("of the 120 rows")));
+  EXPECT_EQ(with({}).segments, 30);
+  EXPECT_THAT(refusal_of({"video.columns=[1]"}), HasSubstr("applies only to sizes"));
+}
+
+TEST_F(Load, FilesFromLayerZeroLoseNoLayerAndNoSegment) {
+  for (const std::string segment : {"0", "1"}) {
+    for (const std::string layer : {"0", "1", "2"}) save(segment + "-L" + layer, segment + layer);
+  }
+  const std::string files = "video.files={segment}-L{layer}";
+  const Scenario stored = parse_run_settings(serialize({.scenario = with({files})})).scenario;
+  EXPECT_EQ(stored.segments, 2);
+  EXPECT_EQ(stored.video.layers(), 3);
+  EXPECT_EQ(as_text(read_layers(stored, 1)[0]), "10");
+  save("3-L0", "after a gap");
+  EXPECT_THAT(refusal_of({files}), HasSubstr("2-L0; to end there, set segments = 2"));
+  save("1-L4", "above a gap");
+  EXPECT_THAT(refusal_of({files, "segments=2"}), HasSubstr("0-L3"));
 }
 
 TEST_F(Load, FilesGiveTheirOwnBytesAndMustAllBeThere) {
@@ -178,7 +207,7 @@ TEST_F(Load, FilesGiveTheirOwnBytesAndMustAllBeThere) {
   const std::string files = "video.files={segment}-{layer}.bin";
   EXPECT_THAT(refusal_of({files}), AllOf(HasSubstr("there is no file"), HasSubstr("1-2.bin")));
   save("1-2.bin", "top");
-  EXPECT_THAT(refusal_of({files}), HasSubstr("set segments = 2"));
+  EXPECT_THAT(refusal_of({files, "segments=3"}), HasSubstr("set segments = 2"));
   EXPECT_THAT(refusal_of({files, "segments=2", "video.variation=0.1"}), HasSubstr("cannot vary"));
 
   const Scenario scenario = with({files, "segments=2"});

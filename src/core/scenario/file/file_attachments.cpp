@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <limits>
 
 #include "core/coding/plan.h"
@@ -23,55 +24,80 @@ auto read_for(const Setting& setting, const auto& read) {
   }
 }
 
-// The sizes of a segment's files, from layer 1 up to the first that is missing.
-LayerSizes sizes_on_disk(const Setting& files, const std::string& pattern, std::uint32_t segment) {
-  LayerSizes sizes;
-  for (std::uint32_t layer = 1;; ++layer) {
-    const Path file = layer_file(pattern, segment, layer);
-    std::error_code missing;
-    const std::uintmax_t bytes = std::filesystem::file_size(file, missing);
-    if (missing) return sizes;
-    if (layer > kMaxLayers) files.refuse("passes the limit of " + counted(kMaxLayers, "layer"));
-    if (bytes > std::numeric_limits<std::uint32_t>::max()) {
-      files.refuse(file.string() + " is too large for one layer");
-    }
-    sizes.push_back(static_cast<std::uint32_t>(bytes));
+bool has_file(const Video& video, std::uint32_t segment, std::uint32_t layer) {
+  std::error_code unreadable;
+  return std::filesystem::exists(layer_file(video, segment, layer), unreadable);
+}
+
+// Up to the highest that has a file, so that a missing one below it is noticed.
+std::uint32_t layers_on_disk(const Video& video, std::uint32_t segment) {
+  std::uint32_t layers = kMaxLayers + 1;
+  while (layers > 1 && !has_file(video, segment, layers - 1)) --layers;
+  return layers;
+}
+
+// Likewise.
+std::uint32_t segments_on_disk(const Video& video) {
+  std::uint32_t segments = kMaxSizeRows + 1;
+  while (segments > 1 && !has_file(video, segments - 1, 0) && !has_file(video, segments - 1, 1))
+    --segments;
+  return segments;
+}
+
+std::uint32_t size_on_disk(const Video& video, std::uint32_t segment, std::uint32_t layer) {
+  const Path file = layer_file(video, segment, layer);
+  std::error_code missing;
+  const std::uintmax_t bytes = std::filesystem::file_size(file, missing);
+  if (missing) {
+    throw BadInput("there is no file " + file.string() +
+                   (segment == 0 ? "; segments count from 0, and layers from 0 or 1"
+                                 : fmt::format("; to end there, set segments = {}", segment)));
   }
+  if (bytes > std::numeric_limits<std::uint32_t>::max())
+    throw BadInput(file.string() + " is too large for one layer");
+  return static_cast<std::uint32_t>(bytes);
+}
+
+// A heading, or a number from 1.
+std::string column_name(const Setting& column) {
+  return column.is_text() ? column.text() : std::to_string(column.whole(1, kMaxTableColumns));
 }
 
 }  // namespace
 
-std::vector<LayerSizes> FileAttachments::read_sizes(const Setting& sizes) {
+std::vector<LayerSizes> FileAttachments::read_sizes(const Setting& sizes, const Setting& columns) {
   const Path file = directory_ / sizes.text();
+  std::vector<std::string> names;
+  if (columns)
+    std::ranges::transform(columns.list(kMaxLayers), std::back_inserter(names), column_name);
   return read_for(sizes, [&] {
-    return read_sizes_table({read_file(file, kMaxTableFileBytes), file}, notes_);
+    return read_sizes_table({read_file(file, kMaxTableFileBytes), file}, names, notes_);
   });
 }
 
-Video FileAttachments::read_files(const Setting& files, std::uint32_t segments) {
+Video FileAttachments::read_files(const Setting& files, std::optional<std::uint32_t> segments) {
   const std::string pattern = files.text();
   if (pattern.find("{segment}") == std::string::npos ||
       pattern.find("{layer}") == std::string::npos) {
     files.refuse("must have both {segment} and {layer} in it");
   }
-  if (segments > kMaxSizeRows) files.refuse("can fill at most " + counted(kMaxSizeRows, "segment"));
-  Video video{.files = std::filesystem::absolute(directory_ / pattern)};
+  Video video{.files = std::filesystem::absolute(directory_ / pattern), .first_layer = 0};
   if (!is_storable(video.files)) files.refuse("lies in a directory whose name is not UTF-8");
+  if (!segments) segments = segments_on_disk(video);
+  if (segments > kMaxSizeRows) files.refuse("can fill at most " + counted(kMaxSizeRows, "segment"));
 
+  // Every segment must have each layer that any has.
+  std::uint32_t without_zero = 0;
+  while (without_zero < segments && !has_file(video, without_zero, 0)) ++without_zero;
+  if (without_zero == segments) video.first_layer = 1;
+  std::uint32_t layers = 0;
+  for (std::uint32_t segment = 0; segment < segments; ++segment)
+    layers = std::max(layers, layers_on_disk(video, segment));
+  if (layers > kMaxLayers) files.refuse("passes the limit of " + counted(kMaxLayers, "layer"));
   for (std::uint32_t segment = 0; segment < segments; ++segment) {
-    video.sizes.push_back(sizes_on_disk(files, video.files, segment));
-    const auto layers = static_cast<std::uint32_t>(video.sizes.back().size());
-    const auto no_file = [&](std::uint32_t at, std::uint32_t layer) {
-      return "there is no file " + layer_file(video.files, at, layer).string();
-    };
-    if (layers == 0) {
-      files.refuse(no_file(segment, 1) +
-                   (segment == 0
-                        ? "; segments count from 0, and layers from 1"
-                        : fmt::format("; if the video ends there, set segments = {}", segment)));
-    }
-    if (layers < video.layers()) files.refuse(no_file(segment, layers + 1));
-    if (layers > video.layers()) files.refuse(no_file(0, video.layers() + 1));
+    LayerSizes& sizes = video.sizes.emplace_back();
+    for (std::uint32_t layer = 0; layer < layers; ++layer)
+      sizes.push_back(read_for(files, [&] { return size_on_disk(video, segment, layer); }));
   }
   return video;
 }

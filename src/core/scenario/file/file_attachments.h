@@ -15,8 +15,8 @@ class FileAttachments : public Attachments {
   FileAttachments(Path directory, std::vector<std::string>& notes)
       : directory_(std::move(directory)), notes_(notes) {}
 
-  std::vector<LayerSizes> read_sizes(const Setting& sizes) override;
-  Video read_files(const Setting& files, std::uint32_t segments) override;
+  std::vector<LayerSizes> read_sizes(const Setting& sizes, const Setting& columns) override;
+  Video read_files(const Setting& files, std::optional<std::uint32_t> segments) override;
   TraceReplay read_trace(const Setting& trace) override;
 
  private:

@@ -45,13 +45,11 @@ void read_spread(const Setting& document, Scenario& scenario) {
   const Setting spread = document["spread_ms"];
   if (!spread) return;
   scenario.spread_ms = spread.whole(0, kMaxDeadlineMs);
-  const std::uint32_t longest = longest_spread_ms(scenario.deadline_ms);
+  const std::uint32_t longest = longest_spread_ms(scenario.deadline_ms, scenario.segment_ms);
   if (scenario.spread_ms > longest) {
     spread.refuse("may be at most " + std::to_string(longest) +
-                  ", three quarters of deadline_ms; the rest is for decoding");
-  }
-  if (scenario.spread_ms > kMaxSpreadSegments * scenario.segment_ms) {
-    spread.refuse("may be at most " + std::to_string(kMaxSpreadSegments) + " times segment_ms");
+                  ", three quarters of deadline_ms or " + std::to_string(kMaxSpreadSegments) +
+                  " times segment_ms, whichever is less");
   }
 }
 
@@ -151,7 +149,7 @@ Scenario read_scenario(const Setting& document, Attachments& attachments) {
   read_air_time(document, scenario);
   read_spread(document, scenario);
   read_promise(document, scenario);
-  scenario.video = read_video(document["video"], scenario, attachments);
+  read_video(document, scenario, attachments);
   scenario.coding = read_coding(document["coding"], scenario);
   scenario.groups = read_groups(document, scenario, attachments);
   if (const Setting events = document["event"]) {

@@ -32,8 +32,9 @@ inline constexpr std::array<std::string_view, 4> kBurstSources{"burst_ms", "burs
 class Attachments {
  public:
   virtual ~Attachments() = default;
-  virtual std::vector<LayerSizes> read_sizes(const Setting& sizes) = 0;
-  virtual Video read_files(const Setting& files, std::uint32_t segments) = 0;
+  virtual std::vector<LayerSizes> read_sizes(const Setting& sizes, const Setting& columns) = 0;
+  // Without `segments`, all that there are.
+  virtual Video read_files(const Setting& files, std::optional<std::uint32_t> segments) = 0;
   virtual TraceReplay read_trace(const Setting& trace) = 0;
   // Stored settings also have keys that only Layercast writes.
   virtual bool are_stored() const { return false; }
@@ -46,7 +47,8 @@ Scenario read_scenario(const Setting& document, Attachments& attachments);
 void assume_channels_of(const Setting& document, Scenario& scenario, Attachments& attachments);
 
 // The parts of read_scenario. Each relies on the fields that come before its own in Scenario.
-Video read_video(const Setting& table, const Scenario& scenario, Attachments& attachments);
+// The video also settles `segments`, if the document does not.
+void read_video(const Setting& document, Scenario& scenario, Attachments& attachments);
 Coding read_coding(const Setting& table, const Scenario& scenario);
 std::vector<Group> read_groups(const Setting& document, const Scenario& scenario,
                                Attachments& attachments);

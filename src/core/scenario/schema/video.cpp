@@ -77,18 +77,22 @@ Field read_field(const Setting& field) {
 
 }  // namespace
 
-Video read_video(const Setting& table, const Scenario& scenario, Attachments& attachments) {
-  table.allow_only(
-      {"layer_kbps", "layer_packets", "sizes", "files", "variation", "layering_overhead"});
+void read_video(const Setting& document, Scenario& scenario, Attachments& attachments) {
+  const Setting table = document["video"];
+  table.allow_only({"layer_kbps", "layer_packets", "sizes", "columns", "files", "variation",
+                    "layering_overhead"});
   const std::optional<std::string_view> key = table.at_most_one_of(kVideoSources);
   if (!key) table.refuse("needs " + one_of(kVideoSources));
   const Setting source = table[*key];
+  if (table["columns"] && key != "sizes") table["columns"].refuse("applies only to sizes");
 
-  Video video;
+  Video& video = scenario.video;
+  const auto segments = document["segments"] ? std::optional(scenario.segments) : std::nullopt;
   if (key == "layer_kbps") video.sizes = {sizes_from_rates(source, scenario)};
   if (key == "layer_packets") video.sizes = {sizes_from_packets(source, scenario)};
-  if (key == "sizes") video.sizes = attachments.read_sizes(source);
-  if (key == "files") video = attachments.read_files(source, scenario.segments);
+  if (key == "sizes") video.sizes = attachments.read_sizes(source, table["columns"]);
+  if (key == "files") video = attachments.read_files(source, segments);
+  if (key == "sizes" || key == "files") scenario.segments = segments.value_or(video.sizes.size());
 
   if (const Setting variation = table["variation"]) {
     video.variation = variation.number({0, 1});
@@ -100,7 +104,6 @@ Video read_video(const Setting& table, const Scenario& scenario, Attachments& at
   for (const LayerSizes& row : video.sizes) {
     check_layer_bytes(source, std::ranges::max(row) * (1 + video.variation), scenario);
   }
-  return video;
 }
 
 Coding read_coding(const Setting& table, const Scenario& scenario) {

@@ -9,6 +9,7 @@
 #include "core/coding/plan.h"
 #include "core/scenario/limits.h"
 #include "core/scenario/tables/heading.h"
+#include "core/scenario/tables/trace_columns.h"
 #include "core/scenario/wording.h"
 
 namespace layercast::inline scenario {
@@ -113,10 +114,12 @@ Columns unnumbered_layers(const Table& table, const Columns& segments) {
 
 }  // namespace
 
-std::vector<LayerSizes> read_sizes_table(const Table& table, std::vector<std::string>& notes) {
+std::vector<LayerSizes> read_sizes_table(const Table& table, const std::vector<std::string>& names,
+                                         std::vector<std::string>& notes) {
   if (table.rows() == 0) table.refuse("is empty");
   table.check_limit(table.rows(), kMaxSizeRows, "row");
-  Columns layers = numbered_layers(table);
+  Columns layers = names.empty() ? numbered_layers(table) : Columns{};
+  for (const std::string& name : names) layers.push_back(sequence_column(table, name));
   const Columns segments = segment_column(table, layers);
   if (layers.empty()) layers = unnumbered_layers(table, segments);
   table.check_limit(layers.size(), kMaxLayers, "layer");

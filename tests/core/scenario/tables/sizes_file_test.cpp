@@ -11,7 +11,7 @@ using namespace std::string_literals;
 
 std::vector<LayerSizes> read(const std::string& text) {
   std::vector<std::string> notes;
-  return read_sizes_table({text, "sizes.csv"}, notes);
+  return read_sizes_table({text, "sizes.csv"}, {}, notes);
 }
 
 TEST(SizesFile, ReadsTheSameHoweverItWasSaved) {
@@ -54,7 +54,7 @@ TEST(SizesFile, FramesWithTheirTimestampsAreNoTwoLayers) {
 
 TEST(SizesFile, ANoteNamesTheColumnsReadAndThoseLeftOut) {
   std::vector<std::string> notes;
-  read_sizes_table({"segment,audio,layer1\n0,7,900\n", "sizes.csv"}, notes);
+  read_sizes_table({"segment,audio,layer1\n0,7,900\n", "sizes.csv"}, {}, notes);
   EXPECT_THAT(notes, testing::ElementsAre(testing::HasSubstr(
                          R"(from column 3 ("layer1"), and not column 2 ("audio"))")));
 }
