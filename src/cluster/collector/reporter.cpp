@@ -56,7 +56,7 @@ Reporter::Reporter(const NodeContext& context)
       retries_(context.loop.every(kSaveRetry, [this] { save(); })) {}
 
 void Reporter::begin(RunId run, std::uint32_t first_segment) {
-  run_ = run;
+  if (std::exchange(run_, run) != run) acknowledgement_times_ = {};
   incarnation_ = random_id();
   reported_ = false;
   unchained_.push_back({run, writer_, incarnation_, first_segment});

@@ -16,6 +16,13 @@ namespace {
 // its backlog does not flood the relays.
 constexpr int kCatchUpSpeed = 2;
 
+// The upper bound, which the hosts' blocks follow too. Hosts begin no block in more doubt than a
+// quarter of the lead, so one slow answer about the time cannot make a tower send far too early.
+Duration sending_time(const KnownRun& run, Instant now) {
+  const RunClock& clock = *run.clock();
+  return std::min(clock.at_most(now), clock.at_least(now) + run.fixed()->schedule.lead() / 4);
+}
+
 // Throws an Error unless this tower can make the very packets that the plan stands for.
 std::map<SlotNumber, std::string> encode_bundles(const FixedRun& run, const Plan& plan) {
   const Scenario& scenario = run.settings.scenario;
@@ -77,7 +84,7 @@ std::optional<Duration> Transmitter::send_due_bundles() {
   while (next < schedule.end()) {
     const Range slots = schedule.bundle_of(next);
     const Instant now = BootClock::now();
-    const Duration wait = schedule.send_time(next) - clock.at_least(now);
+    const Duration wait = schedule.send_time(next) - sending_time(run_, now);
     if (wait > Duration::zero()) return wait;
 
     const bool planned = handlers_.find_plan(schedule.segment_of(next)) != nullptr;
@@ -117,7 +124,7 @@ void Transmitter::encode_ahead() {
   const FeedSchedule& schedule = run_.fixed()->schedule;
   const Duration horizon = schedule.lead() + schedule.timeline().frame_length() + kBeat;
   const std::uint32_t last =
-      run_.clock() ? schedule.frame_at(run_.clock()->at_least(BootClock::now()) + horizon) : 0;
+      run_.clock() ? schedule.frame_at(sending_time(run_, BootClock::now()) + horizon) : 0;
   const std::uint32_t first =
       std::max(progress_.next_to_encode, schedule.segment_of(progress_.next_slot));
   // Plans arrive in order, so a segment without one before a segment with one will get none.

@@ -100,6 +100,19 @@ TEST_F(Collectors, ABatchTellsHowLongEarlierOnesWaited) {
             3);
 }
 
+TEST_F(Collectors, TheWaitsOfOneRunAreNotToldInTheNext) {
+  start_all();
+  RunningReporter host(cluster, "host-1");
+  for (const RunId run : {kRun - 1, kRun}) {
+    host.reporter->begin(run, 0);
+    host.report({0, 1});
+    ASSERT_TRUE(acknowledged(host));
+  }
+  const ReportStore spool(spool_file(), ReportStore::Access::kReadOnly);
+  EXPECT_EQ(std::get<Batch>(unseal(spool.of_segment(kRun, 0).at(0))).acknowledgement_times.count(),
+            0);
+}
+
 TEST_F(Collectors, ARestartedHostSendsWhatItsLastIncarnationCouldNot) {
   {
     RunningReporter host(cluster, "host-1");

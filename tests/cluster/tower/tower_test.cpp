@@ -79,9 +79,18 @@ class Towers : public testing::Test {
   RoleStatus status(const std::string& name = "tower-1") { return nodes.at(name)->role->status(); }
   double count(const std::string& counter) { return count_of(nodes.at("tower-1")->node, counter); }
 
-  bool wait(const std::function<bool()>& done) { return cluster.loop.run_until(done, kPatience); }
+  bool wait(const std::function<bool()>& done, Duration limit = kPatience) {
+    const auto noting_doubt = [&] {
+      for (const auto& [name, running] : nodes) {
+        const double doubt = running->node.metrics.gauge("clock_doubt_seconds", "").Value();
+        most_doubt = std::max(most_doubt, from_seconds(doubt));
+      }
+      return done();
+    };
+    return cluster.loop.run_until(noting_doubt, limit);
+  }
   void wait_until(Duration run_time) {
-    cluster.loop.run_until([] { return false; }, run_start + run_time - BootClock::now());
+    wait([] { return false; }, run_start + run_time - BootClock::now());
   }
   void wait_until_ready(const std::string& name = "tower-1") {
     ASSERT_TRUE(wait([&] { return status(name).ready && status(name).run == settings.id; }));
@@ -126,7 +135,8 @@ class Towers : public testing::Test {
 
   bool heard_any(Range slots) const { return !host.heard.shared_with(RangeSet(slots)).empty(); }
 
-  // Each slot that was heard came once, not early, and with the bytes of the stored plan.
+  // Each slot that was heard came once, not early by the tower's clock, and with the bytes of the
+  // stored plan.
   void expect_the_stored_plans_on_air() {
     ASSERT_FALSE(host.heard.empty());
     const FeedSchedule schedule(settings.scenario);
@@ -140,7 +150,8 @@ class Towers : public testing::Test {
     for (const auto& [slot, arrival] : host.arrivals) {
       const EncodedSegment& segment = segments.at(schedule.segment_of(slot));
       ASSERT_EQ(arrival.packet, as_text(segment.packet(slot % kBudget))) << slot;
-      ASSERT_GE(arrival.at - run_start, schedule.send_time(schedule.bundle_of(slot).begin)) << slot;
+      const Duration due = schedule.send_time(schedule.bundle_of(slot).begin);
+      ASSERT_GE(arrival.at - run_start, due - most_doubt) << slot;
     }
   }
 
@@ -153,6 +164,7 @@ class Towers : public testing::Test {
   RunSettings settings;
   Instant run_start;
   std::optional<Timekeeper> timekeeper;
+  Duration most_doubt{};
 };
 
 TEST_F(Towers, WaitForTheTimeAndThenAirTheStoredPlansWithIdleSlotsEmpty) {

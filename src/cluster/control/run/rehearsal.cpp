@@ -59,8 +59,6 @@ class Rehearsal {
     Collection collection(loop_, network_, cluster_, run_);
     const std::vector<Subscription> faults = schedule_faults(strike);
 
-    run_to(-kBeat);
-    refuse_obstacles_of_hosts();
     run_to(0s);
     writer_.emplace(loop_, run_, [this] { return StateWriter::State{monitor_.nodes(), log()}; });
     writer_->save_now();
@@ -107,16 +105,6 @@ class Rehearsal {
   void refuse_obstacles() const {
     if (const std::string obstacle = nodes().obstacle; !obstacle.empty()) {
       throw MachineFailure(obstacle);
-    }
-  }
-
-  // Only once a host has the time can it tell whether it knows it well enough.
-  void refuse_obstacles_of_hosts() const {
-    for (const NodeState& state : monitor_.nodes()) {
-      if (state.node.role == RoleKind::kHost && state.status.run == run_.settings().id &&
-          !state.status.obstacle.empty()) {
-        throw MachineFailure(state.node.name() + ": " + state.status.obstacle);
-      }
     }
   }
 
