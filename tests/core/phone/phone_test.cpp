@@ -1,8 +1,10 @@
 #include "core/phone/phone.h"
 
 #include <gmock/gmock.h>
+#include <malloc.h>
 
 #include <cmath>
+#include <numeric>
 #include <optional>
 
 #include "support/each_kernel.h"
@@ -285,6 +287,22 @@ TEST(Phone, ThoseOfABatchEachHashAllOfALongLayer) {
 TEST(Phone, OnlyALargeCrowdPlaysInBatches) {
   EXPECT_GT(Phones::batch_size(10'000), 1);
   EXPECT_EQ(Phones::batch_size(40), 1);
+}
+
+TEST(Phone, ABatchHoldsOnlyAFewCopiesOfAHugeLayer) {
+  const auto heap_bytes = [] { return mallinfo2().uordblks + mallinfo2().hblkhd; };
+  constexpr std::uint32_t kSources = 512;
+  constexpr std::uint32_t kPacketBytes = 16'000;
+  constexpr std::size_t kLayerBytes = std::size_t{kSources} * kPacketBytes;
+  Stage stage({{kLayerBytes, 2 * kSources, {.groups = kSources / 2}}}, kPacketBytes);
+  stage.lose(0, kSources);  // So each phone has to recover all of it.
+  Phones& phones = stage.tune();
+  std::vector<std::uint32_t> batch(Phones::batch_size(10'000));
+  std::iota(batch.begin(), batch.end(), 0);
+
+  const std::size_t before = heap_bytes();
+  EXPECT_THAT(phones.play(batch), testing::Each(Outcome{1, Cause::kNone}));
+  EXPECT_LT(heap_bytes(), before + 5 * kLayerBytes);
 }
 
 TEST(Phone, NeverReportsALayerFromMemoryThatWasOverwritten) {
