@@ -24,6 +24,9 @@ set_tests_properties(receiver-abreast PROPERTIES
 # The checker fills the machine by itself.
 if(EXISTS ${CMAKE_CURRENT_SOURCE_DIR}/promises)
   layercast_pytest(promises promises tests/promises RUN_SERIAL ON TIMEOUT 3000)
+  add_executable(rival_simulation promises/rival_simulation.cpp)
+  set_target_properties(rival_simulation PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
+  target_link_libraries(rival_simulation PRIVATE layercast::simulation fmt::fmt)
 endif()
 
 # tests/install builds this example as users do. Here it is declared for clang-tidy.

@@ -49,7 +49,6 @@ class Schedule:
     verdict: str | None = "kept"
     options: list[str] = field(default_factory=list)
     hosts: int = HOSTS
-    rival_towers: bool = False
     scenario: Path = CROWD
     real_bytes: bool = False
     # It takes whole cores, so nothing else may run beside it.
@@ -57,6 +56,14 @@ class Schedule:
     conditions: Conditions = PERFECT
     # Datagrams must carry more of the feed than TCP does.
     by_datagrams: bool = False
+    # The budget is so tight that a rival's plans break the promise.
+    equal_towers: bool = False
+
+    @property
+    def rival_towers(self) -> bool:
+        """Equal proposals would hide a broken commit."""
+        struck = {fault.role for fault in self.faults if fault.kind not in HARMLESS}
+        return not self.equal_towers and not struck.isdisjoint({"tower", "store"})
 
     def trial(self, scratch: Path) -> Trial:
         scenario = _with_real_bytes(scratch, self.segments) if self.real_bytes else self.scenario
@@ -94,7 +101,7 @@ def _drawn(seed: int) -> Schedule:
     segments = 40
     kinds = set(Kind.__members__.values()) - HARMLESS
     faults = Dice(seed, HOSTS, RECEIVERS, kinds).draw(seconds=segments, mean_gap_s=1.2)
-    return Schedule(segments, faults, verdict=None, rival_towers=seed % 2 == 1)
+    return Schedule(segments, faults, verdict=None)
 
 
 def _cuts_in_turn(spans: list[tuple[float, float]]) -> list[Fault]:
@@ -129,7 +136,6 @@ SCHEDULES = {
         + on("tower-1", Kind.MUTE, 24.7, 26.1)
         + on("tower-2", Kind.FULL, 28.2, 31.5),
         must_see=["plans as in simulation 1", "plans as in simulation 2"],
-        rival_towers=True,
     ),
     "both_towers_down": Schedule(
         18,
@@ -148,7 +154,6 @@ SCHEDULES = {
         + on("store-3", Kind.REWIND, 23.5, 24.2)
         + on(STORE_LEADER, Kind.CUT, 29.1, 31.3)
         + on("store-1", Kind.FULL, 33.0, 36.0),
-        rival_towers=True,
         hosts=3,
     ),
     # Two ledgers cannot sync for a while, so what etcd decides then must not go on air. The power
@@ -160,8 +165,6 @@ SCHEDULES = {
         + on(STORES, Kind.POWER, 4.8, 5.5)
         + on("tower-2", Kind.WIPE, 0.5, 5.2)
         + on("store-3", Kind.WIPE, 10.0, 10.5),
-        must_see=["segments with differing proposals"],
-        rival_towers=True,
         hosts=3,
     ),
     # Store 3 misses plans that 1 and 2 commit for tower 1. Then 2 forgets them, and 2 and 3 are a
@@ -172,15 +175,13 @@ SCHEDULES = {
         + on("tower-2", Kind.WIPE, 0.5, 7.0)
         + on("store-2", Kind.REWIND, 6.4, 7.0)
         + on("store-1", Kind.KILL, 6.4, 13.0),
-        must_see=["store outages", "segments with differing proposals"],
-        rival_towers=True,
+        must_see=["store outages"],
         verdict=None,
         hosts=3,
     ),
     "long_store_outage": Schedule(
         30,
         on(STORES, Kind.KILL, 2.3, 16.3),
-        rival_towers=True,
         must_see=["store outages", "outcomes changed: off_air"],
         verdict="broken",
         hosts=3,
@@ -270,6 +271,7 @@ SCHEDULES = {
         options=["--phones=1000", "--set=budget=1050"],
         hosts=10,
         scenario=KESTREL,
+        equal_towers=True,
     ),
     "modes": Schedule(
         8,
@@ -528,3 +530,6 @@ SCHEDULES |= {
     f"{name}_over_tcp": replace(SCHEDULES[name], conditions=WITHOUT_UDP)
     for name in ("hosts", "hosts_cut_one_way", "towers", "first_tier", "brief_cuts_and_pauses")
 }
+SCHEDULES["kestrel_arena_with_rivals"] = replace(
+    SCHEDULES["kestrel_arena"], equal_towers=False, verdict=None
+)

@@ -17,7 +17,8 @@ def test_promises_hold(name: str, trials: Trials) -> None:
     if result.findings["violations"]:
         pytest.fail(result.output, pytrace=False)
     figures = Counter(result.findings["figures"])
-    for figure in ("releases checked", *schedule.must_see):
+    rivalry = ["segments with differing proposals"] if schedule.rival_towers else []
+    for figure in ("releases checked", *rivalry, *schedule.must_see):
         assert figures[figure], f"no {figure}:\n{result.output}"
     for figure in schedule.must_not_see:
         assert not figures[figure], f"{figure}:\n{result.output}"

@@ -22,6 +22,8 @@ from promises.record.recorder import RECORD_FILE
 from promises.run_directory import RunDirectory
 
 CHECK = Path(__file__).resolve().parents[1] / "check"
+# A program that is built beside `layercast`.
+RIVAL_SIMULATION = "rival_simulation"
 INSIDE = "LAYERCAST_LAB"
 TEND_S = 0.02
 START_LIMIT_S = 60.0
@@ -43,14 +45,9 @@ class Trial:
     faults: list[Fault]
     hosts: int
     receivers_per_host: int
-    # The second tower proposes other plans than the first. Its simulation would deal a spread's
-    # slots in another way, so there is none.
+    # The second tower proposes other plans than the first.
     rival_towers: bool = False
     conditions: Conditions = PERFECT
-
-    @property
-    def all_options(self) -> list[str]:
-        return [*self.options, "--set=spread_ms=0"] if self.rival_towers else self.options
 
     @property
     def wait_s(self) -> int:
@@ -77,18 +74,24 @@ def conduct(trial: Trial, program: Path, home: Path) -> Findings:
     home.mkdir(parents=True)
     faults, meters = _Rehearsal(trial, program, home).hold()
     write_faults(home / "faults.csv", faults)
-    ways: list[list[str]] = [[], ["--assume-independent"]] if trial.rival_towers else [[]]
-    simulations = [home / f"simulation-{number + 1}" for number in range(len(ways))]
-    for out, way in zip(simulations, ways):
-        command = [str(program), "simulate", str(trial.scenario), f"--out={out}"]
-        with (home / "simulate.log").open("ab") as log:
-            subprocess.run([*command, *trial.all_options, *way], stdout=log, stderr=log)
+    simulations = _simulate(trial, program, home)
     run = RunDirectory(home / "run")
     history = History.read(home / "history", run.settings.run)
-    findings = judge(Case(program, run, [*map(RunDirectory, simulations)], history, faults))
+    findings = judge(Case(program, run, simulations, history, faults))
     findings.figures.update(meters)
     (home / "findings.json").write_text(json.dumps(findings.as_json(), indent=1))
     return findings
+
+
+def _simulate(trial: Trial, program: Path, home: Path) -> list[RunDirectory]:
+    """Under each tower's proposals."""
+    commands = {"simulation": [program, "simulate", trial.scenario, *trial.options, "--out"]}
+    if trial.rival_towers:
+        commands["rival"] = [program.with_name(RIVAL_SIMULATION), home / "run"]
+    with (home / "simulate.log").open("wb") as log:
+        for out, command in commands.items():
+            subprocess.run([*map(str, command), home / out], stdout=log, stderr=log)
+    return [RunDirectory(home / out) for out in commands]
 
 
 class _Rehearsal:
@@ -139,7 +142,7 @@ class _Rehearsal:
             f"--receivers-per-host={trial.receivers_per_host}",
             f"--wait={trial.wait_s}",
         ]
-        command = [str(self._program), "run", str(trial.scenario), *options, *trial.all_options]
+        command = [str(self._program), "run", str(trial.scenario), *options, *trial.options]
         with (self._home / "run.log").open("wb") as log:
             return subprocess.Popen(command, stdout=log, stderr=log)
 

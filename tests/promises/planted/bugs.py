@@ -8,6 +8,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from promises.judge.findings import Rule
+from promises.lab.trial import RIVAL_SIMULATION
 from promises.runner import Job, Result, run_all
 from promises.schema import REPOSITORY
 
@@ -83,7 +84,7 @@ def _plant(bug: Bug, build: Path, home: Path) -> Job:
     compiling = next(c for each in steps.values() for c in each if c.endswith(f"/{bug.source}"))
     # A planted bug may leave a variable unused.
     _run(f"{compiling.partition(' -MD ')[0]} -w -o {planted} -c {patched}", build)
-    for helper in (*PROGRAMS, "etcd"):
+    for helper in (*PROGRAMS, RIVAL_SIMULATION, "etcd"):
         if (build / helper).exists():
             shutil.copy(build / helper, home)
     for name, (*before, linking) in steps.items():
