@@ -74,5 +74,8 @@ CPU time on 20 cores that were shared and overloaded, which inflates it.
 | aarch64, build, tests and comparison | `16e5154` | 24 |
 
 The planner's tests were 18 of the 24 minutes under QEMU, and that was before its audit on random scenarios,
-of which one case takes over 20 CPU minutes under ASan. So the audit runs only in the release build, and a
+of which one case takes over 20 CPU minutes under ASan. So the audit is never emulated, and a
 machine with fewer than 8 cores emulates none of the planner's tests. The whole was not timed again on two cores.
+
+Under ASan at `a291424`, six of the audit's twelve cases take 157 CPU seconds together, and each of the others 160 or
+more. The sanitizers run those six.
