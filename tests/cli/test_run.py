@@ -191,6 +191,19 @@ def test_a_scenarios_faults_strike_and_stand_in_the_verdict(
     assert not (tmp_path / "other").exists()
 
 
+def test_a_run_says_at_once_that_it_is_off_air_and_why(
+    layercast: Program, stand: Path, tmp_path: Path
+) -> None:
+    outage = '[[fault]]\nat_s = 0.1\naction = "pause"\nnode = "store-{}"\nfor_s = 6\n'
+    stand.write_text(SMALL_STAND + outage.format(1) + outage.format(2))
+    words = ("--out", tmp_path / "run", "--segments", 1000, "--set", "plan_ahead=1")
+    with started(layercast, "run", stand, *words) as run:
+        assert run.stderr
+        news = (line for line in run.stderr if " air " in line and "from segment" in line)
+        assert re.match(r"Off air from segment 3: tower-1 waits for the store", next(news))
+        assert next(news).startswith("On air again from segment")
+
+
 def test_a_load_past_the_machine_is_refused_with_a_crowd_that_fits(
     layercast: Program, stand: Path, tmp_path: Path
 ) -> None:

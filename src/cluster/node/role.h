@@ -10,6 +10,7 @@
 #include "cluster/net/network.h"
 #include "cluster/node/metrics.h"
 #include "core/base/files.h"
+#include "core/base/ranges.h"
 #include "core/coding/plan.h"
 
 namespace layercast::inline node {
@@ -28,6 +29,15 @@ struct NodeContext {
   bool failed_before = false;
 };
 
+// What a tower has done with a run's slots, as the feed numbers them.
+struct Airing {
+  RangeSet sent;  // The oldest may be left out.
+  // Every slot below it has been sent or given up.
+  std::uint64_t next_slot = 0;
+  // Why it last gave slots up, in words that follow its name.
+  std::string hindrance;
+};
+
 struct RoleStatus {
   // The run that a tower or host is set up for.
   RunId run = 0;
@@ -35,6 +45,7 @@ struct RoleStatus {
   bool ready = false;
   // Why it cannot get ready, such as a limit of the machine. It ends a run before air time.
   std::string obstacle;
+  Airing airing;
 };
 
 class Role {

@@ -29,6 +29,7 @@ class Tower : public Role {
         plans_(context, options, run_, [this] { wake(); }),
         transmitter_(context, run_, server_,
                      {.find_plan = [this](std::uint32_t segment) { return plans_.find(segment); },
+                      .why_no_plan = std::bind_front(&PlanSupply::why_missing, &plans_),
                       .encoded = [this] { wake(); },
                       .sent =
                           [this](Range slots, Instant now) {
@@ -45,7 +46,8 @@ class Tower : public Role {
     const std::string obstacle = plans_.obstacle();
     return {.run = run_.id(),
             .ready = plans_.stocked() && transmitter_.primed(),
-            .obstacle = obstacle.empty() ? transmitter_.obstacle() : obstacle};
+            .obstacle = obstacle.empty() ? transmitter_.obstacle() : obstacle,
+            .airing = transmitter_.airing()};
   }
 
  private:

@@ -12,9 +12,8 @@
 namespace layercast::inline tower {
 namespace {
 
-// Once the air has begun, a tower that is behind sends this many times as fast as the air, so that
-// its backlog does not flood the relays.
-constexpr int kCatchUpSpeed = 2;
+// Of the slots that were sent, the operator is told of so many ranges.
+constexpr std::size_t kRangesTold = 64;
 
 // The upper bound, which the hosts' blocks follow too. Hosts begin no block in more doubt than a
 // quarter of the lead, so one slow answer about the time cannot make a tower send far too early.
@@ -70,6 +69,11 @@ std::optional<Duration> Transmitter::advance() {
   return wait;
 }
 
+Airing Transmitter::airing() const {
+  const std::string& why = progress_.hindrance;
+  return {progress_.sent, progress_.next_slot, why.empty() ? "was down or held up" : why};
+}
+
 bool Transmitter::primed() const {
   return !progress_.waiting.empty() ||
          (run_.fixed() && progress_.next_slot == run_.fixed()->schedule.end());
@@ -90,12 +94,12 @@ std::optional<Duration> Transmitter::send_due_bundles() {
     const bool planned = handlers_.find_plan(schedule.segment_of(next)) != nullptr;
     const auto encoded = progress_.waiting.lower_bound(next);
     if (schedule.air_time(next) <= clock.at_most(now)) {
-      (planned ? late_ : unplanned_).Increment(static_cast<double>(slots.size()));
+      give_up(slots, planned ? late_ : unplanned_);
     } else if (encoded == progress_.waiting.end()) {
       break;
     } else if (encoded->first != next || !planned) {
       // Segments are encoded in order, so this one never will be.
-      unplanned_.Increment(static_cast<double>(slots.size()));
+      give_up(slots, unplanned_);
     } else if (now < progress_.paced_until && clock.at_least(now) > Duration::zero()) {
       return progress_.paced_until - now;
     } else {
@@ -106,6 +110,7 @@ std::optional<Duration> Transmitter::send_due_bundles() {
   return std::nullopt;
 }
 
+// Once the air has begun, a backlog is paced so that it does not flood the relays.
 void Transmitter::send(Range slots, Instant now) {
   const FeedSchedule& schedule = run_.fixed()->schedule;
   const Duration length = schedule.send_time(slots.end) - schedule.send_time(slots.begin);
@@ -113,7 +118,25 @@ void Transmitter::send(Range slots, Instant now) {
       std::clamp(progress_.paced_until, now - kBeat, now) + length / kCatchUpSpeed;
   server_.publish(slots, std::move(progress_.waiting.at(slots.begin)));
   aired_.Increment(static_cast<double>(slots.size()));
+  RangeSet& sent = progress_.sent;
+  sent.add(slots);
+  if (sent.ranges().size() > kRangesTold) sent.remove(sent.ranges().front());
   handlers_.sent(slots, now);
+}
+
+void Transmitter::give_up(Range slots, Counter& counter) {
+  counter.Increment(static_cast<double>(slots.size()));
+  const std::uint32_t segment = run_.fixed()->schedule.segment_of(slots.begin);
+  std::string& why = progress_.hindrance;
+  if (progress_.sent.contains(slots.begin - 1)) why.clear();
+  if (!why.empty()) return;  // What began a gap is its cause.
+  if (handlers_.find_plan(segment) == nullptr) {
+    why = handlers_.why_no_plan(segment);
+  } else if (!progress_.trouble.empty()) {
+    why = "cannot encode: " + progress_.trouble;
+  } else if (progress_.pace.is_slow(run_.fixed()->schedule)) {
+    why = "cannot encode as fast as segments go on air";
+  }
 }
 
 void Transmitter::encode_ahead() {
@@ -122,15 +145,20 @@ void Transmitter::encode_ahead() {
   if (encoding_) return;
 
   const FeedSchedule& schedule = run_.fixed()->schedule;
+  const Instant now = BootClock::now();
   const Duration horizon = schedule.lead() + schedule.timeline().frame_length() + kBeat;
   const std::uint32_t last =
-      run_.clock() ? schedule.frame_at(sending_time(run_, BootClock::now()) + horizon) : 0;
+      run_.clock() ? schedule.frame_at(sending_time(run_, now) + horizon) : 0;
+  const std::uint32_t in_reach =
+      run_.clock() ? progress_.pace.first_in_reach(schedule, sending_time(run_, now)) : 0;
   const std::uint32_t first =
-      std::max(progress_.next_to_encode, schedule.segment_of(progress_.next_slot));
+      std::max({progress_.next_to_encode, schedule.segment_of(progress_.next_slot),
+                std::min(in_reach, last)});
   // Plans arrive in order, so a segment without one before a segment with one will get none.
   for (std::uint32_t segment = first; segment <= last; ++segment) {
     if (const Plan* plan = handlers_.find_plan(segment)) return encode(*plan);
   }
+  progress_.pace.caught_up();
 }
 
 void Transmitter::encode(const Plan& plan) {
@@ -150,9 +178,10 @@ void Transmitter::encode(const Plan& plan) {
   };
   encoding_ = true;
   progress_.next_to_encode = plan.segment + 1;
-  worker_.submit(job, [this, fixed = run_.fixed(), result] {
+  worker_.submit(job, [this, fixed = run_.fixed(), result, began = BootClock::now()] {
     encoding_ = false;
     if (fixed == run_.fixed()) {
+      progress_.pace.took(BootClock::now() - began);
       progress_.waiting.merge(result->bundles);
       progress_.trouble = result->trouble;
     }

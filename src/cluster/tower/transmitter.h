@@ -13,6 +13,7 @@
 #include "cluster/feed/protocol/known_run.h"
 #include "cluster/net/worker.h"
 #include "cluster/node/role.h"
+#include "cluster/tower/pace.h"
 
 namespace layercast::inline tower {
 
@@ -21,6 +22,8 @@ class Transmitter {
   struct Handlers {
     // The committed plan that a segment may be sent under, or null.
     std::function<const Plan*(std::uint32_t segment)> find_plan;
+    // Why there is none, if that is known.
+    std::function<std::string(std::uint32_t segment)> why_no_plan;
     // Another segment is ready to be sent.
     std::function<void()> encoded;
     std::function<void(Range slots, Instant now)> sent;
@@ -37,6 +40,7 @@ class Transmitter {
 
   // Every slot below it has been sent or given up.
   SlotNumber next_slot() const { return progress_.next_slot; }
+  Airing airing() const;
   // The first segment that is still to be sent is encoded, or none is left.
   bool primed() const;
   // Why a segment could not be encoded. Empty if nothing is wrong.
@@ -50,7 +54,10 @@ class Transmitter {
     bool started = false;
     SlotNumber next_slot = 0;
     std::uint32_t next_to_encode = 0;
+    Pace pace;  // Of encoding.
     Bundles waiting;
+    RangeSet sent;
+    std::string hindrance;
     // A tower that is behind sends no bundle before this.
     Instant paced_until;
     std::string trouble;
@@ -58,6 +65,7 @@ class Transmitter {
 
   std::optional<Duration> send_due_bundles();
   void send(Range slots, Instant now);
+  void give_up(Range slots, Counter& counter);
   void encode_ahead();
   void encode(const Plan& plan);
 

@@ -1,8 +1,11 @@
 // Real towers, between a real store and a host that listens.
 #include "cluster/tower/tower.h"
 
+#include <fcntl.h>
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
+#include <sys/stat.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <future>
@@ -60,6 +63,37 @@ struct Running {
       : node(cluster, name), role(start_role(node.context)) {}
   TestNode node;
   std::unique_ptr<Role> role;
+};
+
+// Slows a planner down: the first read of each of these files takes so long.
+class SlowFiles {
+ public:
+  SlowFiles(const std::vector<Path>& files, Duration delay) {
+    for (const Path& file : files) {
+      contents_[file] = read_file(file);
+      remove(file);
+      EXPECT_EQ(mkfifo(file.c_str(), S_IRWXU), 0);
+    }
+    server_ = std::jthread([this, delay](const std::stop_token& stop) {
+      for (; !stop.stop_requested(); std::this_thread::sleep_for(1ms)) {
+        std::erase_if(contents_,
+                      [&](const auto& one) { return serve(one.first, one.second, delay); });
+      }
+    });
+  }
+
+ private:
+  static bool serve(const Path& file, const std::string& content, Duration delay) {
+    const Descriptor reader(open(file.c_str(), O_WRONLY | O_NONBLOCK | O_CLOEXEC));
+    if (!reader) return false;
+    write_file(file, content);
+    std::this_thread::sleep_for(delay);
+    EXPECT_EQ(write(reader.get(), content.data(), content.size()), std::ssize(content));
+    return true;
+  }
+
+  std::map<Path, std::string> contents_;
+  std::jthread server_;
 };
 
 class Towers : public testing::Test {
@@ -260,6 +294,7 @@ TEST_F(Towers, AnEmptyDiskMeansNoPacketsUntilTheStoreIsBack) {
   start("tower-1");
   ASSERT_TRUE(wait([&] { return count("tower_slots_unplanned_total") > kBudget; }));
   EXPECT_EQ(status().run, settings.id);
+  EXPECT_TRUE(wait([&] { return status().airing.hindrance.starts_with("waits for the store"); }));
   EXPECT_EQ(count("tower_slots_aired_total"), 0);
 
   start_stores();
@@ -283,6 +318,37 @@ TEST_F(Towers, AirTimeLostInAStandstillStaysLostAndTheRestIsMadeUp) {
   EXPECT_FALSE(heard_any({sent, slots_of(0, 3).end}));
   EXPECT_TRUE(host.has(slots_of(7, 8)));
   expect_the_stored_plans_on_air();
+}
+
+TEST_F(Towers, OneThatPlansTooSlowlySkipsToWhatItCanStillAirAndSaysWhy) {
+  constexpr std::uint32_t kSegments = 50;
+  std::vector<Path> files;
+  for (std::uint32_t segment = 0; segment < kSegments; ++segment) {
+    for (const char* layer : {"-1", "-0"}) {
+      write_file(cluster.root / (std::to_string(segment) + layer), std::string(400, 'v'));
+    }
+    if (segment > 1) files.push_back(cluster.root / (std::to_string(segment) + "-0"));
+  }
+  std::string scenario = kScenario;
+  const std::string_view sizes = "layer_packets = [4, 6]";
+  scenario.replace(scenario.find(sizes), sizes.size(), "files = '{segment}-{layer}'");
+  write_file(cluster.root / "scenario.toml", scenario);
+  begin_run({"segments=" + std::to_string(kSegments), "plan_ahead=1", "spread_ms=0"});
+  const SlowFiles slow(files, 600ms);
+  start("tower-1");
+  ASSERT_TRUE(wait([&] { return status().run == settings.id && host.feed.ready(); }));
+  go_on_air();
+  wait_for_the_end();
+
+  // It has time for a third of them. Taking the oldest each time, it would air none of these.
+  int whole = 0;
+  for (std::uint32_t segment = 20; segment < kSegments; ++segment) {
+    whole += host.has(slots_of(segment, segment + 1)) ? 1 : 0;
+  }
+  EXPECT_GE(whole, 5);
+  EXPECT_EQ(status().airing.sent, host.heard);
+  EXPECT_THAT(status().airing.hindrance, testing::HasSubstr("cannot plan as fast"));
+  nodes.erase("tower-1");
 }
 
 TEST_F(Towers, StayOffAirWhereTheirDiskAndTheStoreDisagree) {

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "cluster/control/run/air_watch.h"
 #include "cluster/control/run/collection.h"
 #include "cluster/control/run/event_log.h"
 #include "cluster/control/run/state_writer.h"
@@ -63,6 +64,12 @@ class Rehearsal {
     writer_.emplace(loop_, run_, [this] { return StateWriter::State{monitor_.nodes(), log()}; });
     writer_->save_now();
     options_.announce("On air.");
+    AirWatch air(run_.settings());
+    const Subscription looks = loop_.every(kBeat, [&] {
+      for (const std::string& news : air.look(monitor_.nodes(), run_time())) {
+        options_.announce(news);
+      }
+    });
     for (std::uint32_t segment = 0; segment < scenario_.segments && !stop_.made(); ++segment) {
       options_.progress("Segments on air", segment, scenario_.segments);
       run_to(times_.frame_start(segment + 1));
@@ -167,7 +174,7 @@ class Rehearsal {
     if (start_ && is_tower_newly_hindered(before, after, run_.settings().id)) {
       options_.announce(fmt::format("{}: {}.", after.node.name(), after.status.obstacle));
     }
-    if (!writer_) return;
+    if (!writer_ || (before.reachable == after.reachable && before.start == after.start)) return;
     events_.changed(before, after, run_time());
     writer_->save_soon();
   }

@@ -66,7 +66,8 @@ Duration measure_planning_cost(const Scenario& scenario, const Planner& planner)
   if (segments.empty()) return {};
   const std::size_t samples = std::min(segments.size(), kSampledPlans);
   const Duration before = process_cpu_time();
-  for (const std::uint32_t segment : std::span(segments).first(samples)) {
+  for (std::size_t sample = 0; sample < samples; ++sample) {
+    const std::uint32_t segment = segments[(2 * sample + 1) * segments.size() / (2 * samples)];
     planner.plan(1, segment, read_layers(scenario, segment));
   }
   // A tower has until the last of them goes on air.

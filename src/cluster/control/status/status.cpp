@@ -33,6 +33,13 @@ void StatusService::publish() {
   message.set_run(status.run);
   message.set_ready(status.ready);
   message.set_obstacle(status.obstacle);
+  for (const Range range : status.airing.sent.ranges()) {
+    wire::NodeStatus::Slots& slots = *message.add_sent();
+    slots.set_begin(range.begin);
+    slots.set_end(range.end);
+  }
+  message.set_next_slot(status.airing.next_slot);
+  message.set_hindrance(status.airing.hindrance);
 
   links_.remove_if([](const auto& link) { return !link->is_open(); });
   if (std::exchange(published_, message.SerializeAsString()) == published_) return;
@@ -58,12 +65,14 @@ StatusMonitor::StatusMonitor(Network& network, const Layout& layout, Changed cha
 void StatusMonitor::hear(NodeState& state, std::string_view message) {
   wire::NodeStatus heard;
   if (!heard.ParseFromArray(message.data(), message.size())) return;
+  Airing airing{.next_slot = heard.next_slot(), .hindrance = heard.hindrance()};
+  for (const auto& slots : heard.sent()) airing.sent.add({slots.begin(), slots.end()});
   update(state, {.node = state.node,
                  .reachable = true,
                  .start = heard.start(),
                  .pid = heard.pid(),
                  .data_directory = heard.data_directory(),
-                 .status = {heard.run(), heard.ready(), heard.obstacle()}});
+                 .status = {heard.run(), heard.ready(), heard.obstacle(), airing}});
 }
 
 void StatusMonitor::update(NodeState& state, NodeState now) {

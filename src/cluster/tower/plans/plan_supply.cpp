@@ -7,13 +7,20 @@
 #include "cluster/feed/timing.h"
 
 namespace layercast::inline tower {
+namespace {
+
+constexpr Duration kStoreLimit = std::chrono::seconds(1);
+
+}  // namespace
 
 // With neither a plan nor a refusal, the store was out of reach.
 struct PlanSupply::Commit {
   std::uint32_t segment = 0;
   std::optional<Plan> on_disk;
+  std::optional<Plan> proposal;
   std::optional<Plan> stored;
   std::string refusal;
+  Instant began = BootClock::now();
 };
 
 PlanSupply::PlanSupply(const NodeContext& context, const TowerOptions& options, KnownRun& run,
@@ -30,7 +37,8 @@ PlanSupply::PlanSupply(const NodeContext& context, const TowerOptions& options, 
                                          "Segments for which the store and the disk disagreed")),
       sync_failures_(
           context.metrics.counter("tower_syncs_failed_total", "Failed writes of plans to disk")),
-      committer_(context, options),
+      proposer_(options),
+      store_(context.layout, context.keys),
       store_worker_(context.loop),
       cache_(context.data_directory),
       disk_worker_(context.loop) {}
@@ -51,46 +59,86 @@ std::string PlanSupply::obstacle() const {
   return progress_.plan_trouble.empty() ? progress_.disk_trouble : progress_.plan_trouble;
 }
 
-void PlanSupply::advance() {
-  if (!run_.fixed()) return;
-  const FeedSchedule& schedule = run_.fixed()->schedule;
-  const Scenario& scenario = run_.fixed()->settings.scenario;
-  const Instant now = BootClock::now();
-  const Duration time =
-      std::max(run_.clock() ? run_.clock()->at_least(now) : Duration::zero(), Duration::zero());
-
-  const std::uint32_t oldest = schedule.oldest_on_air(time);
-  progress_.synced.erase(progress_.synced.begin(), progress_.synced.lower_bound(oldest));
-  std::erase_if(progress_.unsynced, [oldest](const Plan& plan) { return plan.segment < oldest; });
-
-  // However small `plan_ahead` is, a plan is due a while before its first bundle.
-  const std::uint32_t last = std::max(schedule.frame_at(time) + scenario.plan_ahead,
-                                      schedule.frame_at(time + schedule.lead() + kSilence));
-  const std::uint32_t horizon = std::min(scenario.segments, last + 1);
-  progress_.next_to_commit = std::max(progress_.next_to_commit, oldest);
-  if (!committing_ && now >= next_commit_ && progress_.next_to_commit < horizon) {
-    commit(progress_.next_to_commit);
+std::string PlanSupply::why_missing(std::uint32_t segment) const {
+  if (!progress_.disk_trouble.empty()) return "cannot keep its plans: " + progress_.disk_trouble;
+  if (progress_.refused.contains(segment)) return "has no plan: " + progress_.plan_trouble;
+  if (std::ranges::count(progress_.unsynced, segment, &Plan::segment) > 0) {
+    return "waits for its disk";
   }
-  if (!syncing_ && now >= next_sync_ && !progress_.unsynced.empty()) sync(oldest);
-  if (progress_.next_to_commit >= horizon && progress_.unsynced.empty()) progress_.stocked = true;
+  std::array spent = progress_.spent;
+  if (stage_) spent[*stage_] += BootClock::now() - stage_began_;
+  if (std::ranges::max(spent) < kBeat) return {};
+  return spent[kPlanning] > spent[kStoring] ? "cannot plan as fast as segments go on air"
+                                            : "waits for the store to commit its plans";
 }
 
+void PlanSupply::advance() {
+  if (!run_.fixed()) return;
+  const Instant now = BootClock::now();
+  const Duration time = run_.clock() ? run_.clock()->at_least(now) : Duration::zero();
+
+  const std::uint32_t oldest = run_.fixed()->schedule.oldest_on_air(time);
+  progress_.synced.erase(progress_.synced.begin(), progress_.synced.lower_bound(oldest));
+  std::erase_if(progress_.unsynced, [oldest](const Plan& plan) { return plan.segment < oldest; });
+  progress_.settled.remove({0, oldest});
+
+  if (!syncing_ && now >= next_sync_ && !progress_.unsynced.empty()) sync(oldest);
+  if (stage_ || now < next_commit_) return;
+  if (const RangeSet segments = due(time); !segments.empty()) {
+    return commit(segments.ranges().front().begin);
+  }
+  progress_.pace.caught_up();
+  progress_.spent = {};
+  if (progress_.unsynced.empty()) progress_.stocked = true;
+}
+
+RangeSet PlanSupply::due(Duration time) const {
+  const FeedSchedule& schedule = run_.fixed()->schedule;
+  const Scenario& scenario = run_.fixed()->settings.scenario;
+  const std::uint32_t first = run_.clock() ? progress_.pace.first_in_reach(schedule, time) : 0;
+  // However small `plan_ahead` is, a plan is due a while before its first bundle.
+  const std::uint32_t last =
+      std::max({first, schedule.frame_at(time) + scenario.plan_ahead,
+                schedule.frame_at(std::max(time, Duration::zero()) + schedule.lead() + kSilence)});
+  return RangeSet({first, std::min(scenario.segments, last + 1)}).without(progress_.settled);
+}
+
+// A plan on disk is proposed again, so that a store that has lost it gets the same one back.
 void PlanSupply::commit(std::uint32_t segment) {
   const auto commit = std::make_shared<Commit>(Commit{segment});
   if (const Plan* plan = find(segment)) commit->on_disk = *plan;
-  const auto job = [this, fixed = run_.fixed(), commit] {
+  const auto plan = [this, fixed = run_.fixed(), commit] {
+    commit->proposal =
+        commit->on_disk ? *commit->on_disk : proposer_.propose(fixed->settings, commit->segment);
+  };
+  const auto store = [this, serial = run_.serial(), commit] {
+    if (commit->proposal) commit->stored = store_.commit(serial, *commit->proposal, kStoreLimit);
+  };
+  start(kPlanning, commit, plan, [this, commit, store] {
+    start(kStoring, commit, store, [this, commit] { take(*commit); });
+  });
+}
+
+// `then` is dropped if another run begins meanwhile.
+void PlanSupply::start(Stage stage, const std::shared_ptr<Commit>& commit,
+                       std::function<void()> job, std::function<void()> then) {
+  const auto attempt = [this, commit, job = std::move(job)] {
     try {
-      commit->stored = committer_.commit(fixed->settings, commit->segment, commit->on_disk);
+      job();
     } catch (const StoreUnreachable&) {
       unreachable_.Increment();
     } catch (const Error& error) {
       commit->refusal = error.what();
     }
   };
-  committing_ = true;
-  store_worker_.submit(job, [this, fixed = run_.fixed(), commit] {
-    committing_ = false;
-    if (fixed == run_.fixed()) take(*commit);
+  stage_ = stage;
+  stage_began_ = BootClock::now();
+  store_worker_.submit(attempt, [this, stage, fixed = run_.fixed(), then = std::move(then)] {
+    stage_.reset();
+    if (fixed == run_.fixed()) {
+      progress_.spent[stage] += BootClock::now() - stage_began_;
+      then();
+    }
     advance();
   });
 }
@@ -100,10 +148,12 @@ void PlanSupply::take(const Commit& commit) {
     next_commit_ = BootClock::now() + kBeat;
     return;
   }
-  progress_.next_to_commit = std::max(progress_.next_to_commit, commit.segment + 1);
+  progress_.settled.add(Range::only(commit.segment));
+  progress_.pace.took(BootClock::now() - commit.began);
   if (!commit.stored) {
     spdlog::error("segment {} has no plan: {}", commit.segment, commit.refusal);
     unplanned_.Increment();
+    progress_.refused.add(Range::only(commit.segment));
     progress_.plan_trouble = commit.refusal;
     return;
   }
@@ -114,6 +164,8 @@ void PlanSupply::take(const Commit& commit) {
     spdlog::error("segment {} stays off air: the store holds a second plan", commit.segment);
     conflicts_.Increment();
     progress_.synced.erase(commit.segment);
+    progress_.refused.add(Range::only(commit.segment));
+    progress_.plan_trouble = "the store holds a second plan";
   }
 }
 

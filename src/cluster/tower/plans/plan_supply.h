@@ -1,8 +1,10 @@
 // Keeps a tower `plan_ahead` segments ahead of the air. A plan can be found here only after the
 // store has confirmed it and the tower's own disk holds it. The store and the disk each have a
-// thread, so that neither holds up the other or the air.
+// thread, so that neither holds up the other or the air. A tower that has fallen behind skips to
+// the first segment that it can still air.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <functional>
 #include <map>
@@ -14,8 +16,10 @@
 #include "cluster/feed/protocol/known_run.h"
 #include "cluster/net/worker.h"
 #include "cluster/node/role.h"
-#include "cluster/tower/plans/committer.h"
+#include "cluster/store/store_client.h"
+#include "cluster/tower/pace.h"
 #include "cluster/tower/plans/plan_cache.h"
+#include "cluster/tower/plans/proposer.h"
 
 namespace layercast::inline tower {
 
@@ -40,19 +44,32 @@ class PlanSupply {
   bool stocked() const { return progress_.stocked; }
   // Why a plan could not be made or kept. Empty if nothing is wrong.
   std::string obstacle() const;
+  // Why a segment's plan cannot be found, in words that follow the tower's name. Empty if the
+  // cause is not here.
+  std::string why_missing(std::uint32_t segment) const;
 
  private:
+  enum Stage { kPlanning, kStoring };
+
   struct Progress {
     std::map<std::uint32_t, Plan> synced;
     std::vector<Plan> unsynced;
-    std::uint32_t next_to_commit = 0;
+    RangeSet settled;  // The segments that the store has confirmed, or that can have no plan.
+    RangeSet refused;  // The latter.
+    Pace pace;
+    // On each stage, since it last caught up.
+    std::array<Duration, 2> spent{};
     bool stocked = false;
     std::string plan_trouble;
     std::string disk_trouble;
   };
   struct Commit;
 
+  // The segments to settle, in order. `time` is the run time, or 0 while that is unknown.
+  RangeSet due(Duration time) const;
   void commit(std::uint32_t segment);
+  void start(Stage stage, const std::shared_ptr<Commit>& commit, std::function<void()> job,
+             std::function<void()> then);
   void take(const Commit& commit);
   void sync(std::uint32_t oldest);
   void take(const std::vector<Plan>& written, const std::string& trouble);
@@ -66,14 +83,16 @@ class PlanSupply {
   Counter& sync_failures_;
   Progress progress_;
 
-  bool committing_ = false;
+  std::optional<Stage> stage_;  // Of the commit that is under way.
+  Instant stage_began_;
   bool syncing_ = false;
   // After a failure, neither is tried again before its instant.
   Instant next_commit_;
   Instant next_sync_;
 
-  // Each belongs to the worker after it.
-  Committer committer_;
+  // These belong to the worker after them.
+  Proposer proposer_;
+  StoreClient store_;
   Worker store_worker_;
   PlanCache cache_;
   Worker disk_worker_;

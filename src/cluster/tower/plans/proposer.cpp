@@ -1,23 +1,10 @@
-#include "cluster/tower/plans/committer.h"
+#include "cluster/tower/plans/proposer.h"
 
 #include "core/scenario/source.h"
 
 namespace layercast::inline tower {
-namespace {
 
-constexpr Duration kLimit = std::chrono::seconds(1);
-
-}  // namespace
-
-Committer::Committer(const NodeContext& context, const TowerOptions& options)
-    : options_(options), store_(context.layout, context.keys) {}
-
-Plan Committer::commit(const RunSettings& settings, std::uint32_t segment,
-                       const std::optional<Plan>& known) {
-  return store_.commit(settings.serial, known ? *known : propose(settings, segment), kLimit);
-}
-
-const Plan& Committer::propose(const RunSettings& settings, std::uint32_t segment) {
+const Plan& Proposer::propose(const RunSettings& settings, std::uint32_t segment) {
   if (!planner_ || run_ != settings.id) {
     planner_.reset();
     proposal_.reset();
