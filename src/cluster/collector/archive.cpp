@@ -6,6 +6,7 @@
 
 #include "cluster/collector/salvage.h"
 #include "core/base/error.h"
+#include "results/storage/damaged_files.h"
 
 namespace layercast::inline collector {
 namespace {

@@ -1,39 +1,16 @@
 #include "cluster/collector/salvage.h"
 
-#include <fmt/core.h>
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
-#include <cerrno>
-#include <cstdio>
-
 #include "cluster/collector/messages.h"
 #include "core/base/error.h"
-#include "os/random_id.h"
+#include "results/storage/damaged_files.h"
 
 namespace layercast::inline collector {
 namespace {
 
 constexpr std::size_t kReportsPerCommit = 1024;
-
-Path waiting_place(const Path& file) { return file.string() + ".damaged"; }
-
-// The main file goes last, so that no new store ever meets an old one's log.
-void move_store(const Path& from, const Path& to) {
-  for (const char* suffix : {"-shm", "-wal", ""}) {
-    const std::string source = from.string() + suffix;
-    if (std::rename(source.c_str(), (to.string() + suffix).c_str()) != 0 && errno != ENOENT) {
-      throw_errno("cannot move " + source);
-    }
-  }
-  sync_directory(std::filesystem::absolute(from).parent_path());
-}
-
-Path retire(const Path& damaged) {
-  Path kept = fmt::format("{}-{:016x}", damaged.string(), random_id());
-  move_store(damaged, kept);
-  return kept;
-}
 
 std::size_t copy_whole_reports(const Path& damaged, ReportStore& fresh) {
   std::optional<ReportStore> old;
@@ -83,18 +60,12 @@ Report read_whole(const ReportStore& store, const ReportKey& key) {
   return std::move(*report);
 }
 
-void set_aside(const Path& file) {
-  // With an older one still waiting, this is the store that was being filled from it.
-  if (access(waiting_place(file).c_str(), F_OK) == 0) retire(waiting_place(file));
-  move_store(file, waiting_place(file));
-}
-
 void salvage(const Path& file, ReportStore& fresh) {
-  const Path damaged = waiting_place(file);
+  const Path damaged = set_aside_place(file);
   if (access(damaged.c_str(), F_OK) != 0) return;
   const std::size_t copied = copy_whole_reports(damaged, fresh);
   spdlog::error("{} was damaged; it is kept as {}, and {} reports were saved from it",
-                file.string(), retire(damaged).string(), copied);
+                file.string(), retire_set_aside(file).string(), copied);
 }
 
 }  // namespace layercast::inline collector

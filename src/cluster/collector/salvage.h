@@ -16,9 +16,6 @@ Inventory inventory_of(const ReportStore& store);
 // A report that the store claims to hold. Throws DamagedFile if it is missing or flawed.
 Report read_whole(const ReportStore& store, const ReportKey& key);
 
-// Moves a closed store out of the way, to await salvage().
-void set_aside(const Path& file);
-
 // If a damaged store was set aside from `file`, copies every whole report from it to `fresh`, and
 // then keeps it as FILE.damaged-ID. After a crash or a MachineFailure it can be called again.
 void salvage(const Path& file, ReportStore& fresh);

@@ -10,7 +10,7 @@
 namespace layercast::inline node {
 namespace {
 
-constexpr unsigned kFormat = 2;
+constexpr unsigned kFormat = 3;
 
 // Returns whether the label is in today's format.
 bool check_owner(const Path& label_file, const nlohmann::json& own) {

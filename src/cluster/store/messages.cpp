@@ -56,11 +56,32 @@ std::optional<MemberState> parse_member_state(std::string_view bytes) {
                     .next_generation = message.next_generation()};
   if (!message.has_config()) return has_generation(state) ? std::nullopt : std::optional(state);
   const wire::StoreMemberState::ClusterConfig& config = message.config();
-  if (config.incarnations_size() != kStores) return std::nullopt;
+  if (config.incarnations_size() != kStores || config.sources().empty()) return std::nullopt;
   state.config = {.generation = config.generation(),
                   .sources = {config.sources().begin(), config.sources().end()}};
   std::ranges::copy(config.incarnations(), state.config->incarnations.begin());
   return state;
+}
+
+std::string serialize(const Claims& claims) {
+  wire::StoreClaims message;
+  for (const auto& [member, claim] : claims) {
+    wire::StoreClaims::Claim& stored = *message.add_claims();
+    stored.set_member(member);
+    stored.set_generation(claim.generation);
+    stored.set_digest(claim.digest);
+  }
+  return message.SerializeAsString();
+}
+
+Claims parse_claims(std::string_view bytes) {
+  wire::StoreClaims message;
+  if (!message.ParseFromArray(bytes.data(), bytes.size())) {
+    throw DamagedFile("the claims to a key of the store are damaged");
+  }
+  Claims claims;
+  for (const auto& one : message.claims()) claims[one.member()] = {one.generation(), one.digest()};
+  return claims;
 }
 
 std::string serialize(const LedgerRequest& request) {

@@ -6,6 +6,7 @@
 #include <string>
 #include <string_view>
 
+#include "cluster/store/member/dispute.h"
 #include "cluster/store/member/recovery.h"
 #include "cluster/store/records.h"
 #include "core/coding/plan.h"
@@ -31,11 +32,15 @@ struct LedgerReply {
 
 std::string serialize(const RunHeader& run);
 std::string serialize(const MemberState& state);
+std::string serialize(const Claims& claims);
 std::string serialize(const LedgerRequest& request);
 std::string serialize(const LedgerReply& reply);
 
 // Throws BadInput for a newer format, and DamagedFile for anything else that is wrong.
 RunHeader parse_stored_run(std::string_view bytes);
+
+// Throws DamagedFile.
+Claims parse_claims(std::string_view bytes);
 
 // Nothing unless the bytes are such a message.
 std::optional<MemberState> parse_member_state(std::string_view bytes);

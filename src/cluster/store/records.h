@@ -37,6 +37,12 @@ inline KeyRange with_prefix(const std::string& prefix) { return {prefix, prefix 
 
 inline KeyRange run_keys() { return with_prefix("runs/"); }
 
+// While a generation is filled, one for each key about which the ledgers disagree.
+inline KeyRange dispute_keys() { return with_prefix("disputed/"); }
+
+// Stands in for a value that the ledgers could not settle, so that the key takes no other.
+inline constexpr const char* kUndecided = "undecided";
+
 // All that clients write. The keys before it are the members' own, and last for one generation.
 inline KeyRange client_keys() { return {"plans/", "\x7f"}; }
 

@@ -2,11 +2,17 @@
 
 #include <fmt/core.h>
 #include <sqlite3.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <bit>
+#include <set>
 
 namespace layercast::inline results {
 namespace {
 
 constexpr int kBusyTimeoutMs = 30'000;
+constexpr unsigned kLastFormat = 255;
 constexpr int kStamp = 0x4c637374;  // "Lcst", as SQLite's application_id.
 
 std::string uri_of(const Path& file) {
@@ -36,13 +42,34 @@ SQLite::Database connect_to_read(const Path& file) {
   return alone;
 }
 
+DamagedFile damaged(const Path& file, std::string_view sign) {
+  return DamagedFile(fmt::format("cannot use {}: {}", file.string(), sign));
+}
+
+// Our statements are sound, so one that does not fit the file shows damage too.
 [[noreturn]] void throw_failure(const Path& file, const SQLite::Exception& error) {
-  const std::string message = fmt::format("cannot use {}: {}", file.string(), error.what());
   const int code = error.getErrorCode();
-  if (code == SQLITE_CORRUPT || code == SQLITE_NOTADB) throw DamagedFile(message);
+  for (const int damage : {SQLITE_CORRUPT, SQLITE_NOTADB, SQLITE_ERROR, SQLITE_CONSTRAINT}) {
+    if (code == damage) throw damaged(file, error.what());
+  }
   if (code == SQLITE_FULL) throw full_disk(file);
   if (code == SQLITE_IOERR) refuse_full_disk(file);
-  throw MachineFailure(message);
+  throw MachineFailure(fmt::format("cannot use {}: {}", file.string(), error.what()));
+}
+
+std::set<std::string> definitions_in(const SQLite::Database& database) {
+  std::set<std::string> definitions;
+  SQLite::Statement row(database,
+                        "SELECT printf('%s %s %s %s', type, name, tbl_name, sql) "
+                        "FROM sqlite_schema");
+  while (row.executeStep()) definitions.insert(row.getColumn(0).getString());
+  return definitions;
+}
+
+bool has_tables(const SQLite::Database& database, const char* tables) {
+  SQLite::Database model(":memory:", SQLite::OPEN_READWRITE);
+  model.exec(tables);
+  return std::ranges::includes(definitions_in(database), definitions_in(model));
 }
 
 }  // namespace
@@ -77,10 +104,21 @@ Database::Database(Path file, const Schema& schema, bool writable) : file_(std::
 void Database::open(const Schema& schema, bool writable) {
   connection_ = writable ? connect(uri_of(file_), SQLite::OPEN_READWRITE | SQLite::OPEN_CREATE)
                          : connect_to_read(file_);
-  refuse_newer_format(file_.string(), connection_->execAndGet("PRAGMA user_version").getUInt(),
-                      schema.format);
+  const unsigned format = connection_->execAndGet("PRAGMA user_version").getUInt();
+  const bool rotten = format > kLastFormat || std::has_single_bit(format ^ schema.format);
+  if (format > schema.format && rotten && has_tables(*connection_, schema.tables)) {
+    throw damaged(file_, "its format number is damaged");
+  }
+  refuse_newer_format(file_.string(), format, schema.format);
   if (!writable) return;
 
+  if (!definitions_in(*connection_).empty() && !has_tables(*connection_, schema.tables)) {
+    throw damaged(file_, "its list of tables is damaged");
+  }
+  if (sqlite3_db_readonly(connection_->getHandle(), "main") == 1 &&
+      access(file_.c_str(), W_OK) == 0) {
+    throw damaged(file_, "its header forbids writing");
+  }
   connection_->exec(
       "PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; PRAGMA journal_size_limit = 8000000");
   // The log's files stay, emptied, because a reader that may not write cannot make them.
@@ -92,6 +130,16 @@ void Database::open(const Schema& schema, bool writable) {
     connection_->exec(fmt::format("{}; PRAGMA user_version = {}", schema.tables, schema.format));
   });
   sync_directory(std::filesystem::absolute(file_).parent_path());
+}
+
+void Database::check_structure() {
+  read([this] {
+    SQLite::Statement& finding = query("PRAGMA integrity_check(1)");
+    finding.executeStep();
+    if (const std::string text = finding.getColumn(0).getString(); text != "ok") {
+      throw damaged(file_, text);
+    }
+  });
 }
 
 void Database::bind(SQLite::Statement& statement, int index, std::uint64_t number) {

@@ -23,12 +23,18 @@ bool is_stamped_database(const Path& file);
 class Database {
  public:
   struct Schema {
+    // At most 255. Formats with the same tables must differ in two bits or more, so that a flipped
+    // bit cannot pass for a newer format.
     unsigned format;
     const char* tables;  // CREATE TABLE IF NOT EXISTS statements.
   };
 
-  // Throws BadInput for a newer format, and MachineFailure if the file cannot be used.
+  // Throws BadInput for a newer format, DamagedFile if the file is at fault, and MachineFailure
+  // if the machine is.
   Database(Path file, const Schema& schema, bool writable);
+
+  // Reads the whole file, and throws DamagedFile unless its pages and indexes fit together.
+  void check_structure();
 
   // Runs `work` on one snapshot. Throws MachineFailure when SQLite fails.
   template <typename Work>

@@ -38,7 +38,7 @@ TEST_F(DataDirectory, IsRefusedToAnotherNodeOrCluster) {
 
 TEST_F(DataDirectory, IsRefusedInANewerFormat) {
   make_directory(path);
-  write_file(path / "node.json", R"({"format": 3})");
+  write_file(path / "node.json", R"({"format": 4})");
   EXPECT_THAT([&] { claim(cluster, "host-1"); }, ThrowsMessage<BadInput>(HasSubstr("newer")));
 }
 

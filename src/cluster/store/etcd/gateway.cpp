@@ -145,7 +145,10 @@ EtcdGateway::Answer EtcdGateway::transact(const Transaction& transaction) {
   Answer answer{.written = reply.value("succeeded", false),
                 .revision = number(child(reply, "header"), "revision")};
   for (const Json& response : child(reply, "responses")) {
-    for (const Json& record : child(child(response, "response_range"), "kvs")) {
+    if (!response.contains("response_range")) continue;
+    const Json& range = response["response_range"];
+    answer.counts.push_back(number(range, "count"));
+    for (const Json& record : child(range, "kvs")) {
       answer.records[from_base64(record.value("key", ""))] = from_base64(record.value("value", ""));
     }
   }
@@ -166,7 +169,6 @@ EtcdGateway::Status EtcdGateway::status() {
   const Json reply = connection_->call("maintenance/status");
   return {.id = number(child(reply, "header"), "member_id"),
           .leader = number(reply, "leader"),
-          .term = number(reply, "raftTerm"),
           .learner = reply.value("isLearner", false)};
 }
 

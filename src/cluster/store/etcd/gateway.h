@@ -30,12 +30,13 @@ class EtcdGateway {
     bool written = false;
     std::uint64_t revision = 0;
     Records records;  // Of all the reads.
+    // For each read, the keys in its range, whatever the limit.
+    std::vector<std::uint64_t> counts;
   };
 
   struct Status {
     MemberId id = 0;
     MemberId leader = 0;  // 0: none.
-    std::uint64_t term = 0;
     bool learner = false;
   };
 

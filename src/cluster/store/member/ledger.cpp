@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "results/storage/damaged_files.h"
+
 namespace layercast::inline store {
 namespace {
 
@@ -24,21 +26,20 @@ Ledger::Ledger(const Path& file) {
   try {
     open(file);
   } catch (const DamagedFile& damage) {
-    const std::string aside = file.string() + ".damaged";
-    spdlog::error("{}: going on without it, and keeping it as {}", damage.what(), aside);
+    spdlog::error("{}: going on without it, and keeping it as {}", damage.what(),
+                  set_aside_place(file).string());
     database_.reset();
-    for (const char* suffix : {"-shm", "-wal", ""}) {
-      std::error_code absent;
-      std::filesystem::rename(file.string() + suffix, aside + suffix, absent);
-    }
+    set_aside(file);
     open(file);
   }
 }
 
 void Ledger::open(const Path& file) {
   database_ = std::make_unique<Database>(file, kSchema, true);
+  database_->check_structure();
+  generation();
   PageSize size;
-  for (KeyRange rest = client_keys();;) {
+  for (KeyRange rest{"", "\xff"};;) {
     const Records page = read(rest, size.records());
     if (page.empty()) return;
     size.learn(page);
@@ -46,14 +47,21 @@ void Ledger::open(const Path& file) {
   }
 }
 
+// A second row repeats it, except in the ledgers of release 0.3.0.
 std::uint64_t Ledger::generation() {
-  return database_->read(
-      [&] { return number_in(database_->query("SELECT number FROM generation")); });
+  return database_->read([&] {
+    SQLite::Statement& rows = database_->query("SELECT number FROM generation ORDER BY rowid");
+    const std::uint64_t generation = number_in(rows);
+    const std::uint64_t copy = rows.isDone() ? 0 : number_in(rows);
+    if (copy != 0 && copy != generation) throw DamagedFile("the ledger's generation is damaged");
+    return generation;
+  });
 }
 
 void Ledger::set_generation(std::uint64_t generation) {
   database_->write([&] {
-    database_->query("REPLACE INTO generation (rowid, number) VALUES (1, ?)", generation).exec();
+    database_->query("REPLACE INTO generation (rowid, number) VALUES (1, ?1), (2, ?1)", generation)
+        .exec();
   });
 }
 

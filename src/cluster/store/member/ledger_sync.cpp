@@ -41,27 +41,4 @@ bool LedgerSync::compare() {
   return true;
 }
 
-bool LedgerUpload::upload() {
-  const std::size_t limit = page_size_.records();
-  const Records ours = ledger_.read(rest_, limit);
-  if (ours.empty()) return true;
-  page_size_.learn(ours);
-  KeyRange done{ours.begin()->first, key_after(ours.rbegin()->first)};
-  const Records theirs = etcd_.transact({.reads = {done}, .read_limit = limit}).records;
-  if (theirs.size() == limit) done.end = key_after(theirs.rbegin()->first);
-
-  Transaction batch{.absent = {only(kOpenKey)}};
-  std::size_t bytes = 0;
-  for (const auto& [key, value] : ours) {
-    if (bytes >= PageSize::kBytes) done.end = std::min(done.end, key);  // etcd takes 1.5 MiB.
-    if (key >= done.end) break;
-    if (theirs.contains(key)) continue;
-    batch.puts[key] = value;
-    bytes += value.size();
-  }
-  if (!batch.puts.empty()) etcd_.transact(batch);
-  rest_.begin = done.end;
-  return false;
-}
-
 }  // namespace layercast::inline store

@@ -31,19 +31,4 @@ class LedgerSync {
   PageSize page_size_;
 };
 
-// Fills a new etcd from a ledger, under the same rules.
-class LedgerUpload {
- public:
-  LedgerUpload(EtcdGateway& etcd, Ledger& ledger) : etcd_(etcd), ledger_(ledger) {}
-
-  // Creates one page of the keys that etcd lacks, and returns whether all are there.
-  bool upload();
-
- private:
-  EtcdGateway& etcd_;
-  Ledger& ledger_;
-  KeyRange rest_ = client_keys();
-  PageSize page_size_;
-};
-
 }  // namespace layercast::inline store

@@ -14,8 +14,7 @@
 // every older generation is over, and all that was confirmed in it is in the ledgers.
 //
 // A member confirms records only while it votes, and votes only once its ledger equals its etcd.
-// So a confirmed value is in every later generation. Two ledgers can differ only over a value that
-// was never confirmed, and the one of the later generation is right.
+// So a confirmed value is in every later generation. dispute.h rules where two ledgers differ.
 //
 // This assumes that a member hears another's states in order. They may be late or missing.
 #pragma once
@@ -34,7 +33,7 @@ enum class Phase { kOpening, kWaiting, kBootstrapping, kLearning, kVoting };
 struct ClusterConfig {
   std::array<std::uint64_t, kStores> incarnations{};
   std::uint64_t generation = 0;
-  // The members that fill the generation from their ledgers, in turn. A key keeps its first value.
+  // The members that fill the generation from their ledgers, in turn.
   std::vector<std::uint32_t> sources;
 
   bool operator==(const ClusterConfig&) const = default;

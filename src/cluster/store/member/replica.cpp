@@ -11,8 +11,6 @@ using namespace std::chrono_literals;
 constexpr Duration kPatience = 3s;
 constexpr Duration kPollPeriod = 20ms;
 
-std::string filled_key(std::size_t sources) { return "filled/" + std::to_string(sources); }
-
 void await_listing(EtcdGateway& other, const Node& node, MemberId id) {
   const Instant deadline = BootClock::now() + kPatience;
   while (other.identities_of(node) != std::vector{id}) {
@@ -53,19 +51,14 @@ Headway Replica::advance(const MemberState& me) {
 }
 
 Headway Replica::bootstrap(const ClusterConfig& config) {
-  const EtcdGateway::Answer state =
-      own_.transact({.reads = {with_prefix("filled/"), only(kOpenKey)}});
+  const EtcdGateway::Answer state = own_.transact({.reads = {turn_keys(), only(kOpenKey)}});
   if (state.records.contains(kOpenKey)) return Headway::kServing;
   const std::size_t turn = state.records.size();
-  if (turn >= config.sources.size() || config.sources[turn] != own_.member().index) {
+  if (config.sources[turn % config.sources.size()] != own_.member().index) {
     return std::exchange(revision_, state.revision) < state.revision ? Headway::kSome
                                                                      : Headway::kNone;
   }
-  if (upload_.upload()) {
-    const bool last = turn + 1 == config.sources.size();
-    const std::string key = last ? kOpenKey : filled_key(turn + 1);
-    own_.transact({.absent = {only(key)}, .puts = {{key, std::to_string(config.generation)}}});
-  }
+  upload_.advance(config, turn);
   return Headway::kSome;
 }
 

@@ -8,6 +8,7 @@
 
 #include "cluster/layout/layout.h"
 #include "cluster/store/member/ledger_sync.h"
+#include "cluster/store/member/ledger_upload.h"
 #include "cluster/store/member/recovery.h"
 
 namespace layercast::inline store {

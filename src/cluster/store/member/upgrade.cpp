@@ -10,6 +10,7 @@
 
 #include "cluster/store/etcd/gateway.h"
 #include "cluster/store/etcd/process.h"
+#include "cluster/store/member/etcd_log.h"
 #include "cluster/store/store.pb.h"
 #include "results/format/compression.h"
 
@@ -52,7 +53,7 @@ void import_saved_log(const Path& path, Ledger& ledger) {
   raise_rank(log.position().generation(), log.position().term(), ledger);
 }
 
-void import_from(EtcdGateway& etcd, Ledger& ledger) {
+void import_from(EtcdGateway& etcd, std::uint64_t term, Ledger& ledger) {
   const Records open = etcd.transact({.reads = {only("open")}}).records;
   if (open.empty()) return;
   PageSize size;
@@ -63,7 +64,7 @@ void import_from(EtcdGateway& etcd, Ledger& ledger) {
     size.learn(page);
     rest.begin = key_after(page.rbegin()->first);
   }
-  raise_rank(std::stoull(open.begin()->second), etcd.status().term, ledger);
+  raise_rank(std::stoull(open.begin()->second), term, ledger);
 }
 
 // etcd reads a copy of them, as a cluster of one. Its two ports are swapped, so that no client or
@@ -71,6 +72,7 @@ void import_from(EtcdGateway& etcd, Ledger& ledger) {
 void import_etcd_files(const NodeContext& context, const Path& files, Ledger& ledger) {
   const Path scratch = EtcdProcess::files_in(context.data_directory);
   copy(files, scratch, std::filesystem::copy_options::recursive);
+  const std::uint64_t term = commit_whole_log(scratch);
   EtcdFlags flags = address_flags(context.self, Port::kEtcdPeer, Port::kEtcdClient);
   flags["force-new-cluster"] = "true";
   EtcdProcess process(context, flags);
@@ -79,13 +81,13 @@ void import_etcd_files(const NodeContext& context, const Path& files, Ledger& le
   const Instant limit = BootClock::now() + kTimeToStart;
   for (;; std::this_thread::sleep_for(kPollPeriod)) {
     try {
-      return import_from(etcd, ledger);
+      return import_from(etcd, term, ledger);
     } catch (const EtcdFailure& failure) {
       const std::optional<std::string> ending = process.ending();
       if (!ending && BootClock::now() < limit) continue;
       throw MachineFailure(fmt::format(
-          "cannot read what a crash of release 0.2.0 left in {}: {}. Start that release on it and "
-          "stop it with SIGTERM, or remove it and let the other members fill this one",
+          "cannot read what a crash of release 0.2.0 left in {}: {}. Move it away, and the other "
+          "members will fill this one",
           files.string(), ending.value_or(failure.what())));
     }
   }

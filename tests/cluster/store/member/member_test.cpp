@@ -7,7 +7,9 @@
 #include <csignal>
 
 #include "cluster/store/etcd/process.h"
+#include "cluster/store/member/ledger.h"
 #include "cluster/store/store_cluster.h"
+#include "results/format/compression.h"
 
 namespace layercast {
 namespace {
@@ -26,6 +28,22 @@ class StoreTest : public testing::Test {
     Path copy = store.copy_disk(member);
     store.start_all();
     return copy;
+  }
+
+  // Stops all, with ledgers of one generation that hold these proposers' plans for two segments.
+  void plant(const std::array<std::optional<std::uint64_t>, kStores>& proposers) {
+    store.crash_all();
+    for (const Member member : {0, 1, 2}) {
+      store.wipe(member);
+      make_directory(store.disk(member));
+      Ledger ledger(store.disk(member) / "ledger.db");
+      ledger.set_generation(5);
+      for (const std::uint32_t segment : {0, 1}) {
+        if (!proposers[member]) continue;
+        ledger.write({{"plans/0000000000000001/000000000" + std::to_string(segment),
+                       compress(serialize(proposal(segment, *proposers[member])))}});
+      }
+    }
   }
 
   StoreCluster store;
@@ -82,6 +100,28 @@ TEST_F(StoreTest, AValueThatNobodyConfirmedLosesToOneOfALaterGeneration) {
   store.start_all();
   EXPECT_EQ(store.commit(0, kRival), kFirst);
   EXPECT_EQ(store.ledger(0), store.ledger(1));
+}
+
+TEST_F(StoreTest, WithinAGenerationTheValueOfTwoLedgersStandsWhicheverTheyAre) {
+  for (const Member odd : {0, 1, 2}) {
+    std::array<std::optional<std::uint64_t>, kStores> proposers{kFirst, kFirst, kFirst};
+    proposers[odd] = kRival;
+    plant(proposers);
+    store.start_all();
+    for (const std::uint32_t segment : {0, 1}) EXPECT_EQ(store.commit(segment, kRival), kFirst);
+  }
+}
+
+TEST_F(StoreTest, ASegmentThatTheLedgersCannotSettleGetsNoPlanAndLosesNeither) {
+  plant({kRival, std::nullopt, kFirst});
+  for (int rebuild = 0; rebuild < 2; ++rebuild) {
+    store.start_all();
+    EXPECT_THROW(store.commit(0, kRival), DamagedFile);
+    EXPECT_EQ(store.commit(2, kFirst), kFirst);
+    EXPECT_THAT(store.plans(), testing::ElementsAre(proposal(2, kFirst)));
+    EXPECT_EQ(store.gateway(0).count(with_prefix("unsettled/")), 4);
+    store.crash_all();
+  }
 }
 
 TEST_F(StoreTest, EtcdsWordAloneCommitsNothing) {
