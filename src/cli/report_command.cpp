@@ -1,9 +1,16 @@
+#include <fmt/chrono.h>
 #include <fmt/core.h>
+
+#include <algorithm>
 
 #include "cli/command.h"
 #include "cli/progress_line.h"
+#include "cli/table.h"
 #include "cli/verdict.h"
 #include "cluster/control/run/collection.h"
+#include "cluster/control/run/stored_runs.h"
+#include "cluster/store/serial.h"
+#include "results/export/json.h"
 #include "results/verdict/verdict.h"
 
 namespace layercast::inline cli {
@@ -17,19 +24,37 @@ std::uint32_t host_called(const std::string& name, std::uint32_t hosts) {
                              host_name(hosts - 1)));
 }
 
+// Commands print an id in hexadecimal, and run.json has it in decimal.
+bool names_run(const std::string& name, RunId id) {
+  return name == fmt::format("{:016x}", id) || name == std::to_string(id);
+}
+
 class ReportCommand : public Command {
  public:
   void declare(Options& options) override {
-    options.required("DIR", directory_, "The --out of a simulate or a run");
+    options.optional("DIR", directory_,
+                     "The --out of a simulate or a run. With --cluster, it may be a new directory");
     options.optional("--write-off", write_offs_,
                      "From now on, count this host's unreported outcomes as not reached");
-    options.optional("--cluster", cluster_, "First fetch late reports from this running cluster");
-    options.optional("--wait", wait_seconds_, "Seconds to wait for those reports; 30");
-    options.flag("--json", json_, "Print the verdict as one JSON object");
+    options.optional("--cluster", cluster_, "First fetch what DIR lacks from this running cluster");
+    options.optional("--run", run_, "The cluster's run to fetch into a new DIR; the latest");
+    options.flag("--list", list_, "Only list the cluster's runs");
+    options.optional("--wait", wait_seconds_, "Seconds to wait for the cluster's reports; 30");
+    options.flag("--json", json_, "Print the verdict, or the list, as one JSON object");
   }
 
   ExitStatus run() override {
-    RunDirectory run = RunDirectory::open(directory_);
+    if ((run_ || list_) && !cluster_) throw BadInput("--run and --list need --cluster");
+    if (list_) return list(ClusterDirectory::open(*cluster_));
+    if (!directory_) throw BadInput("DIR is required");
+
+    RunDirectory run = cluster_ && !RunDirectory::holds_run(*directory_)
+                           ? begin_copy(ClusterDirectory::open(*cluster_))
+                           : RunDirectory::open(*directory_);
+    if (run_ && !names_run(*run_, run.settings().id)) {
+      throw BadInput(fmt::format("--run {}: {} holds the run {:016x}; name a new directory", *run_,
+                                 directory_->string(), run.settings().id));
+    }
     std::set<std::uint32_t> hosts;
     for (const std::string& name : write_offs_) {
       hosts.insert(host_called(name, run.settings().hosts));
@@ -40,15 +65,65 @@ class ReportCommand : public Command {
   }
 
  private:
-  void collect(RunDirectory& run) const {
-    if (run.settings().simulated) throw BadInput("--cluster: a simulation has no cluster");
-    collect_late_reports(run, ClusterDirectory::open(*cluster_),
-                         std::chrono::seconds(wait_seconds_), progress_line());
+  Duration patience() const { return std::chrono::seconds(std::max(wait_seconds_, 1U)); }
+
+  ExitStatus list(const ClusterDirectory& cluster) const {
+    StoreClient store(cluster.layout(), cluster.keys_of(kOperator));
+    nlohmann::ordered_json runs = nlohmann::ordered_json::array();
+    std::vector<Row> rows{{"Run", "Started", "Name", "Collected", "Segments", "Plans", "Phones"}};
+    for (const StoredRun& run : fetchable(store.runs(patience()))) {
+      const std::optional<RunSettings> settings = store.settings_of(run, patience());
+      if (!settings) continue;
+      const Scenario& scenario = settings->scenario;
+      const std::string id = fmt::format("{:016x}", run.id);
+      const std::string started = fmt::format("{:%FT%TZ}", fmt::gmtime(time_of(run.serial)));
+      runs.push_back({{"id", id},
+                      {"started", started},
+                      {"name", scenario.name},
+                      {"collected", run.collected_at.has_value()},
+                      {"segments", scenario.segments},
+                      {"plans", run.plans},
+                      {"phones", scenario.phones()}});
+      rows.push_back({id, started, scenario.name, run.collected_at ? "yes" : "no",
+                      std::to_string(scenario.segments), std::to_string(run.plans),
+                      std::to_string(scenario.phones())});
+    }
+    if (json_) {
+      fmt::print("{}\n", json_text({{"runs", runs}}));
+    } else {
+      print_table(rows, 4);
+    }
+    return ExitStatus::kSuccess;
   }
 
-  Path directory_;
+  RunDirectory begin_copy(const ClusterDirectory& cluster) const {
+    StoreClient store(cluster.layout(), cluster.keys_of(kOperator));
+    std::vector<StoredRun> runs = fetchable(store.runs(patience()));
+    if (run_) {
+      std::erase_if(runs, [this](const StoredRun& run) { return !names_run(*run_, run.id); });
+    }
+    const std::optional<RunSettings> settings =
+        runs.empty() ? std::nullopt : store.settings_of(runs.back(), patience());
+    if (!settings) {
+      throw BadInput(run_ ? fmt::format("the cluster holds no run {}; --list shows its runs", *run_)
+                          : directory_->string() + " holds no run, and nor does the cluster");
+    }
+    announce(fmt::format("Fetching run {:016x} into {}.", settings->id, directory_->string()));
+    return RunDirectory::create(*directory_, *settings);
+  }
+
+  void collect(RunDirectory& run) const {
+    if (run.settings().simulated) throw BadInput("--cluster: a simulation has no cluster");
+    const ClusterDirectory cluster = ClusterDirectory::open(*cluster_);
+    const Copy copy = fetch(run, cluster, std::chrono::seconds(wait_seconds_), progress_line());
+    declare_collected(run, copy, cluster, announce);
+  }
+
+  std::optional<Path> directory_;
   std::vector<std::string> write_offs_;
   std::optional<Path> cluster_;
+  std::optional<std::string> run_;
+  bool list_ = false;
   std::uint32_t wait_seconds_ = 30;
   bool json_ = false;
 };

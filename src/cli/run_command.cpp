@@ -10,6 +10,7 @@
 #include "cli/scenario_options.h"
 #include "cli/verdict.h"
 #include "cluster/control/run/rehearsal.h"
+#include "cluster/control/run/stored_runs.h"
 #include "cluster/control/sizing/sizing.h"
 #include "cluster/layout/loopback.h"
 #include "core/field/kernel.h"
@@ -33,6 +34,15 @@ void forget_lost_terminal() {
   if (isatty(STDOUT_FILENO) != 0 || errno != EIO) return;
   const Descriptor nowhere(open("/dev/null", O_WRONLY | O_CLOEXEC));
   dup2(nowhere.get(), STDOUT_FILENO);
+}
+
+// Before anything is written. A store that is slow to answer is asked again when the run begins.
+void refuse_crowded_store(const ClusterDirectory& cluster) {
+  try {
+    StoreClient store(cluster.layout(), cluster.keys_of(kOperator));
+    refuse_if_crowded(store.runs(std::chrono::seconds(1)));
+  } catch (const StoreUnreachable&) {
+  }
 }
 
 class RunCommand : public Command {
@@ -112,12 +122,13 @@ class RunCommand : public Command {
   ExitStatus run_on_cluster(const Scenario& scenario) {
     const ClusterDirectory cluster = ClusterDirectory::open(*cluster_);
     allow_links_to(2 * cluster.layout().nodes.size());  // For their status, and for the time.
-    cluster.keys_of(kOperator);  // Their absence is told before anything is written.
+    refuse_crowded_store(cluster);
     const Planner planner(scenario);
     if (refuse_small_budget(planner, json_)) return ExitStatus::kBudgetTooSmall;
 
     RunDirectory run = begin(planner, cluster.layout(),
                              choice_.receivers_per_host.value_or(kClusterReceiversPerHost));
+    announce(fmt::format("It is run {:016x} of this cluster.", run.settings().id));
     return show(run, [&] { rehearse_on_cluster(run, cluster, rehearsal_options()); });
   }
 

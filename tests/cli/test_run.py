@@ -394,6 +394,47 @@ def test_a_cluster_serves_one_run_after_another(
     layercast("node", cluster, "host-9", "--data", tmp_path / "none", status=2)
 
 
+def test_runs_whose_operator_is_lost_with_its_disk_are_fetched_from_the_cluster(
+    layercast: Program, stand: Path, tmp_path: Path
+) -> None:
+    cluster, lost = tmp_path / "cluster", tmp_path / "lost"
+    init_on_loopback(layercast, cluster)
+
+    def lose_operator(*options: object) -> int:
+        words = ("--cluster", cluster, "--out", lost, "--receivers-per-host", 2, *options)
+        with started(layercast, "run", stand, *words):
+            nodes_on_air(lost)
+        run = int(json.loads((lost / "run.json").read_text())["id"])
+        shutil.rmtree(lost)
+        return run
+
+    def fetch(out: str, *options: object, status: int = 0) -> Any:
+        words = (tmp_path / out, "--cluster", cluster, *options)
+        return layercast.json("report", *words, status=status)
+
+    def listed() -> list[tuple[int, bool]]:
+        runs = layercast.json("report", "--cluster", cluster, "--list")["runs"]
+        return [(int(run["id"], 16), run["collected"]) for run in runs]
+
+    with running_nodes(layercast, cluster):
+        assert "nor does the cluster" in fetch("none", status=2)["error"]
+        first = lose_operator("--segments", 1000, "--seed", 9)
+        time.sleep(2.5)
+        second = lose_operator()
+        assert listed() == [(first, False), (second, False)]
+
+        assert fetch("second")["verdict"] == "kept"
+        assert layercast.export(tmp_path / "second") == simulated(layercast, stand)
+        assert fetch("first", "--run", first, "--wait", 2, status=1)["verdict"] == "incomplete"
+        layercast("explain", tmp_path / "first", "--phone", 0, "--segment", 0)
+        assert listed() == [(first, True), (second, True)]
+
+        assert fetch("again", "--run", f"{second:016x}")["verdict"] == "kept"
+        assert "name a new directory" in fetch("again", "--run", first, status=2)["error"]
+        assert "--list" in fetch("none", "--run", 1, status=2)["error"]
+        assert not (tmp_path / "none").exists()
+
+
 def test_large_settings_are_published_over_a_slow_link(
     layercast: Program, stand: Path, tmp_path: Path
 ) -> None:

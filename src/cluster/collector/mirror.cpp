@@ -1,5 +1,9 @@
 #include "cluster/collector/mirror.h"
 
+#include <algorithm>
+
+#include "cluster/collector/reporter.h"
+
 namespace layercast::inline collector {
 
 Mirror::Mirror(Loop& loop, Network& network, const Layout& layout, RunId run, const Path& file)
@@ -20,6 +24,22 @@ const Holdings& Mirror::holdings() const {
   static const Holdings nothing;
   const auto found = archive_.held().runs.find(run_);
   return found == archive_.held().runs.end() ? nothing : found->second;
+}
+
+bool Mirror::has_all() const {
+  std::size_t heard = 0;
+  for (const std::unique_ptr<Taker>& collector : collectors_) {
+    if (!collector->is_open()) continue;
+    if (!collector->peer_holds().without(archive_.held()).empty()) return false;
+    heard += collector->has_caught_up() ? 1 : 0;
+  }
+  return heard >= kCopiesToAcknowledge;
+}
+
+bool Mirror::is_catching_up() const {
+  return std::ranges::any_of(collectors_, [](const std::unique_ptr<Taker>& collector) {
+    return collector->is_open() && !collector->has_caught_up();
+  });
 }
 
 bool Mirror::all_acknowledged() const {

@@ -24,6 +24,11 @@ class Mirror {
   // Whether at least two collectors are known to hold each of those reports.
   bool all_acknowledged() const;
 
+  // Whether two collectors have said what they hold, and it has all that those within reach do.
+  bool has_all() const;
+  // Whether it is still copying what a collector held when it was reached.
+  bool is_catching_up() const;
+
   // Why the file cannot be written just now. Empty while it can.
   const std::string& trouble() const { return archive_.trouble(); }
 

@@ -1,5 +1,6 @@
-// Which runs a collector may forget. A run is *collected* once an operator has all its reports in
-// its own directory. Collectors keep the last few of those, and every run that is not collected.
+// Which runs a collector may forget. Here a run is *collected* once an operator has every one of
+// its reports, and its plans, synced to its own directory. Collectors keep the last few of those,
+// and every run that is not collected.
 #pragma once
 
 #include <cstdint>

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <chrono>
 #include <cstdint>
+#include <ctime>
 
 namespace layercast::inline store {
 
@@ -13,5 +14,8 @@ inline std::uint64_t serial_after(std::uint64_t known) {
   const std::int64_t milliseconds = since_1970 / std::chrono::milliseconds(1);
   return std::max<std::uint64_t>(known + 1, std::max<std::int64_t>(milliseconds, 0));
 }
+
+// When a serial was given out, if that clock was sane.
+inline std::time_t time_of(std::uint64_t serial) { return serial / std::milli::den; }
 
 }  // namespace layercast::inline store

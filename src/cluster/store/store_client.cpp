@@ -45,8 +45,30 @@ std::string plan_key(RunId run, std::uint64_t segment) {
 
 KeyRange runs_after(std::uint64_t serial) { return {key_after(run_key(serial)), run_keys().end}; }
 
-std::uint64_t newest_serial(const Records& runs) {
-  return runs.empty() ? 0 : std::stoull(runs.rbegin()->first.substr(run_keys().begin.size()));
+std::string saved_prefix(std::uint64_t serial) { return fmt::format("saved/{:020}/", serial); }
+
+std::string saved_key(const StoredRun& run) {
+  return fmt::format("{}{:010}", saved_prefix(run.serial), run.plans);
+}
+
+// A run's serial, or a plan's segment.
+std::uint64_t last_number_in(const std::string& key) {
+  return std::stoull(key.substr(key.rfind('/') + 1));
+}
+
+// Deleting nothing makes it a write, so the answer is not stale.
+Transaction fresh_read(KeyRange range) {
+  return {.deletes = {only(run_key(0))}, .reads = {std::move(range)}};
+}
+
+std::vector<StoredRun> runs_in(const Records& records) {
+  std::vector<StoredRun> runs;
+  for (const auto& [key, value] : records) {
+    if (value == kUndecided) continue;
+    const RunHeader header = parse_stored_run(value);
+    runs.push_back({header.id, last_number_in(key), header.pieces});
+  }
+  return runs;
 }
 
 Duration time_to_send(const Transaction& transaction) {
@@ -64,21 +86,15 @@ StoreClient::StoreClient(const Layout& layout, const Keys& keys) : ledgers_(layo
 }
 
 RunSettings StoreClient::begin_run(RunSettings settings, Duration limit) {
-  bool replaces = false;
   do {
-    // Deleting nothing makes it a write, so the answer is not stale.
-    const Records runs =
-        transact_durably({.deletes = {only(run_key(0))}, .reads = {run_keys()}}, limit);
-    replaces = !runs.empty();
-    const bool begun = replaces && parse_stored_run(runs.rbegin()->second).id == settings.id;
-    settings.serial = begun ? newest_serial(runs) : serial_after(newest_serial(runs));
-    if (begun) break;
+    const Records records = transact_durably(fresh_read(run_keys()), limit);
+    const std::vector<StoredRun> runs = runs_in(records);
+    if (!runs.empty() && runs.back().id == settings.id) {
+      settings.serial = runs.back().serial;
+      break;
+    }
+    settings.serial = serial_after(records.empty() ? 0 : last_number_in(records.rbegin()->first));
   } while (!publish(settings, limit));
-  try {
-    if (replaces) delete_other_runs(settings, limit);
-  } catch (const MachineFailure&) {
-    // The run has begun all the same, and the next one deletes what is left.
-  }
   return settings;
 }
 
@@ -95,30 +111,53 @@ bool StoreClient::publish(const RunSettings& settings, Duration limit) {
   return stored(run_key(settings.serial), serialize(run));
 }
 
-// Compaction is left to this moment, when nothing is on air: etcd 3.4 can crash in it.
-void StoreClient::delete_other_runs(const RunSettings& current, Duration limit) {
-  const KeyRange all_plans = with_prefix("plans/");
-  const KeyRange own_plans = with_prefix(plans_prefix(current.id));
-  const Transaction deletion{.absent = {runs_after(current.serial)},
-                             .deletes = {{all_plans.begin, own_plans.begin},
-                                         {own_plans.end, all_plans.end},
-                                         {run_key(0), run_key(current.serial)},
-                                         {settings_prefix(0), settings_prefix(current.serial)}}};
-  const std::uint64_t revision = transact(deletion, BootClock::now() + limit).revision;
-  members_[current_].compact(revision);
+std::vector<StoredRun> StoreClient::runs(Duration limit) {
+  std::vector<StoredRun> runs = runs_in(transact_durably(fresh_read(run_keys()), limit));
+  for (StoredRun& run : runs) {
+    Transaction count = fresh_read(with_prefix(plans_prefix(run.id)));
+    count.read_limit = 1;
+    run.plans = transact(count, BootClock::now() + limit).counts.front();
+    const KeyRange enough{saved_key(run), with_prefix(saved_prefix(run.serial)).end};
+    for (const auto& [key, time] :
+         transact({.reads = {enough}}, BootClock::now() + limit).records) {
+      if (time != kUndecided) run.collected_at = std::stoull(time);
+    }
+  }
+  return runs;
+}
+
+void StoreClient::note_collected(const StoredRun& run, Duration limit) {
+  transact_durably({.absent = {only(saved_key(run))},
+                    .present = {run_key(run.serial)},
+                    .puts = {{saved_key(run), std::to_string(serial_after(0))}},
+                    .reads_if_refused = {only(saved_key(run))}},
+                   limit);
+}
+
+void StoreClient::erase(std::span<const StoredRun> runs, Duration limit) {
+  std::uint64_t revision = 0;
+  for (const StoredRun& run : runs) {
+    const Transaction deletion{.deletes = {with_prefix(plans_prefix(run.id)),
+                                           only(run_key(run.serial)),
+                                           with_prefix(saved_prefix(run.serial)),
+                                           with_prefix(settings_prefix(run.serial))}};
+    revision = transact(deletion, BootClock::now() + limit).revision;
+  }
+  if (revision > 0) members_[current_].compact(revision);
 }
 
 std::optional<RunSettings> StoreClient::newer_run(std::uint64_t known_serial, Duration limit) {
-  const auto read = [&](const KeyRange& range) {
-    return transact({.reads = {range}}, BootClock::now() + limit).records;
-  };
-  const Records runs = read(runs_after(known_serial));
-  if (runs.empty()) return std::nullopt;
+  const std::vector<StoredRun> runs =
+      runs_in(transact({.reads = {runs_after(known_serial)}}, BootClock::now() + limit).records);
+  return runs.empty() ? std::nullopt : settings_of(runs.back(), limit);
+}
+
+std::optional<RunSettings> StoreClient::settings_of(const StoredRun& run, Duration limit) {
   std::string text;
-  const std::uint32_t pieces = parse_stored_run(runs.rbegin()->second).pieces;
-  for (std::uint32_t piece = 0; piece < pieces; ++piece) {
-    const Records found = read(only(piece_key(newest_serial(runs), piece)));
-    if (found.empty()) return std::nullopt;  // The run has just been replaced.
+  for (std::uint32_t piece = 0; piece < run.pieces; ++piece) {
+    const Records found =
+        transact({.reads = {only(piece_key(run.serial, piece))}}, BootClock::now() + limit).records;
+    if (found.empty() || found.begin()->second == kUndecided) return std::nullopt;
     text += decompress(found.begin()->second, "the stored run");
   }
   return parse_run_settings(text);
@@ -128,20 +167,23 @@ Plan StoreClient::commit(std::uint64_t serial, const Plan& proposal, Duration li
   const std::optional<std::string> stored = create(serial, plan_key(proposal.run, proposal.segment),
                                                    compress(serialize(proposal)), limit);
   if (!stored) throw StoreUnreachable("the store has moved on to a later run");
+  if (stored == kUndecided) throw DamagedFile("the store's ledgers disagree about the plan");
   return parse_plan(decompress(*stored, "the stored plan"));
 }
 
-std::vector<Plan> StoreClient::plans(RunId run, Range segments, Duration limit) {
+PlanPage StoreClient::plans(RunId run, Range segments, Duration limit) {
   // A plan is larger once it is decompressed, and the caller holds a whole page of them.
   const KeyRange range{plan_key(run, segments.begin), plan_key(run, segments.end)};
-  Records page = transact_durably({.reads = {range}, .read_limit = page_size_.records()}, limit);
-  std::vector<Plan> plans;
-  for (auto& [key, value] : page) {
+  Records records = transact_durably({.reads = {range}, .read_limit = page_size_.records()}, limit);
+  PlanPage page;
+  for (auto& [key, value] : records) {
+    page.segments.add(Range::only(last_number_in(key)));
+    if (value == kUndecided) continue;
     value = decompress(value, "the stored plan");
-    plans.push_back(parse_plan(value));
+    page.plans.push_back(parse_plan(value));
   }
-  page_size_.learn(page);
-  return plans;
+  page_size_.learn(records);
+  return page;
 }
 
 std::optional<std::string> StoreClient::create(std::uint64_t serial, const std::string& key,

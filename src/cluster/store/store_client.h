@@ -9,6 +9,7 @@
 #include <atomic>
 #include <cstdint>
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -27,6 +28,23 @@ struct StoreUnreachable : MachineFailure {
   using MachineFailure::MachineFailure;
 };
 
+struct StoredRun {
+  RunId id = 0;
+  std::uint64_t serial = 0;
+  std::uint32_t pieces = 0;  // Of its settings.
+  std::uint64_t plans = 0;
+  // When an operator had it on disk with all these plans. It grows with the wall clock.
+  std::optional<std::uint64_t> collected_at;
+
+  bool operator==(const StoredRun&) const = default;
+};
+
+struct PlanPage {
+  // The segments that have a key. One that the ledgers left undecided has no plan.
+  RangeSet segments;
+  std::vector<Plan> plans;
+};
+
 // The bytes that a plan takes in the store.
 std::size_t stored_size(const Plan& plan);
 
@@ -35,19 +53,29 @@ class StoreClient {
   StoreClient(const Layout& layout, const Keys& keys);
 
   // Makes this the cluster's run, in place of any earlier one. Returns it with its serial, which
-  // is higher than any before it, but not by a fixed step. Earlier runs are deleted.
+  // is higher than any before it, but not by a fixed step. Earlier runs get no more plans.
   RunSettings begin_run(RunSettings settings, Duration limit);
 
   // The cluster's run, if its serial is above `known_serial`. The answer may be stale.
   std::optional<RunSettings> newer_run(std::uint64_t known_serial, Duration limit);
 
+  // Oldest first, and never stale.
+  std::vector<StoredRun> runs(Duration limit);
+  // Nothing if the run has been erased, or lacks a piece.
+  std::optional<RunSettings> settings_of(const StoredRun& run, Duration limit);
+  // It holds only for as long as the run has no more than `run.plans`.
+  void note_collected(const StoredRun& run, Duration limit);
+  // Call it only while nothing is on air: etcd 3.4 can crash in the compaction that follows.
+  void erase(std::span<const StoredRun> runs, Duration limit);
+
   // Stores the proposal unless its segment has a plan, and returns the plan. Throws
-  // StoreUnreachable too if a run with a higher serial has begun.
+  // StoreUnreachable too if a run with a higher serial has begun, and DamagedFile if the ledgers
+  // left the plan undecided.
   Plan commit(std::uint64_t serial, const Plan& proposal, Duration limit);
 
   // A page of the stored plans of these segments: the first ones, in order, and none only if there
   // are none. The newest may be left out.
-  std::vector<Plan> plans(RunId run, Range segments, Duration limit);
+  PlanPage plans(RunId run, Range segments, Duration limit);
 
   // Any thread may call this. From then on, every request throws instead of trying again.
   void cancel() { cancelled_ = true; }
@@ -62,7 +90,6 @@ class StoreClient {
   std::optional<std::string> create(std::uint64_t serial, const std::string& key, std::string value,
                                     Duration limit);
   bool publish(const RunSettings& settings, Duration limit);
-  void delete_other_runs(const RunSettings& current, Duration limit);
 
   std::vector<EtcdGateway> members_;
   LedgerQuorum ledgers_;

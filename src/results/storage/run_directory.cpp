@@ -76,6 +76,11 @@ auto RunDirectory::read_json(const char* name, const Convert& convert) const {
   }
 }
 
+bool RunDirectory::holds_run(const Path& path) {
+  std::error_code error;
+  return fs::exists(path / kSettingsFile, error) || error;
+}
+
 void RunDirectory::refuse_if_taken(const Path& path) {
   if (path.empty()) throw BadInput("--out names no directory");
   std::error_code ignored;
@@ -110,8 +115,7 @@ RunDirectory RunDirectory::create(const Path& path, const RunSettings& settings)
 
 RunDirectory RunDirectory::open(const Path& path) {
   const Path file = path / kSettingsFile;
-  std::error_code error;
-  if (!fs::exists(file, error) && !error) {
+  if (!holds_run(path)) {
     throw BadInput(path.string() + " holds no run; name the --out of a simulate or a run");
   }
   const std::string text = read_file(file);

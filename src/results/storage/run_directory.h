@@ -46,6 +46,8 @@ class PlanStore;
 // Other processes may read the directory while one writes to it.
 class RunDirectory {
  public:
+  // Also if its settings cannot be read, which open() then explains.
+  static bool holds_run(const Path& path);
   // Throws BadInput if `path` already holds a run. It changes nothing.
   static void refuse_if_taken(const Path& path);
   // Of two that race for one path, one throws BadInput.

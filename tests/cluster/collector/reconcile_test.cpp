@@ -86,6 +86,23 @@ TEST_F(Collectors, OneDiskIsNoAcknowledgementButTheOperatorStillGetsItsReports) 
   EXPECT_TRUE(eventually([&] { return operators.mirror.all_acknowledged(); }));
 }
 
+TEST_F(Collectors, TheOperatorHasAllOnlyOnceTwoHaveSpokenAndItsDiskHasWhatTheyHold) {
+  start(0);
+  RunningReporter host(cluster, "host-1");
+  host.reporter->begin(kRun, 0);
+  host.report({0, 3});
+  const RunningMirror operators(cluster);
+  ASSERT_TRUE(eventually([&] { return count(operators.mirror.holdings()) == 4; }));
+  EXPECT_FALSE(operators.mirror.has_all());
+
+  start(1);
+  host.report({3, 2000});
+  ASSERT_TRUE(acknowledged(host));
+  const RunningMirror late(cluster);
+  ASSERT_TRUE(eventually([&] { return late.mirror.has_all(); }));
+  EXPECT_EQ(on_disk(late.folder / "outcomes.db"), 2001);
+}
+
 TEST_F(Collectors, ABatchTellsHowLongEarlierOnesWaited) {
   start_all();
   RunningReporter host(cluster, "host-1");

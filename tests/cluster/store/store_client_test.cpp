@@ -31,7 +31,13 @@ class StoreClientTest : public testing::Test {
     return store.await([&] { return client.commit(serial, plan, kPatience); });
   }
   std::vector<Plan> page(Range segments) {
-    return store.await([&] { return client.plans(1, segments, kPatience); });
+    return store.await([&] { return client.plans(1, segments, kPatience).plans; });
+  }
+  std::vector<StoredRun> runs() {
+    return store.await([&] { return client.runs(kPatience); });
+  }
+  void note_collected(const StoredRun& run) {
+    store.await([&] { client.note_collected(run, kPatience); });
   }
 
   StoreCluster store;
@@ -68,13 +74,36 @@ TEST_F(StoreClientTest, SettingsMayExceedEtcdsLimitForATransaction) {
   EXPECT_FALSE(client.newer_run(begun.serial, kPatience));
 }
 
-TEST_F(StoreClientTest, ANewRunClearsAwayTheOldOneWhichGetsNoSecondPlan) {
+TEST_F(StoreClientTest, AReplacedRunStaysWholeAndGetsNoMorePlans) {
   const RunSettings first = begin_run(settings_of(1));
-  commit(first.serial, proposal(0, 1));
+  for (const std::uint32_t segment : {0, 1}) commit(first.serial, proposal(segment, 1));
   const RunSettings second = begin_run(settings_of(2));
 
   EXPECT_GT(second.serial, first.serial);
   EXPECT_EQ(client.newer_run(first.serial, kPatience).value().id, 2);
+  EXPECT_THAT(runs(),
+              ElementsAre(StoredRun{1, first.serial, 1, 2}, StoredRun{2, second.serial, 1}));
+  EXPECT_EQ(serialize(client.settings_of(runs()[0], kPatience).value()), serialize(first));
+  EXPECT_EQ(commit(first.serial, proposal(0, 2)), proposal(0, 1));
+  EXPECT_THROW(commit(first.serial, proposal(2, 2)), StoreUnreachable);
+}
+
+TEST_F(StoreClientTest, ARunIsCollectedOnlyUntilItGainsAPlan) {
+  const RunSettings run = begin_run(settings_of(1));
+  commit(run.serial, proposal(0, 1));
+  note_collected(runs()[0]);
+  EXPECT_TRUE(runs()[0].collected_at);
+  commit(run.serial, proposal(1, 1));
+  EXPECT_FALSE(runs()[0].collected_at);
+}
+
+TEST_F(StoreClientTest, AnErasedRunLeavesNothingAndGetsNoSecondPlan) {
+  const RunSettings first = begin_run(settings_of(1));
+  commit(first.serial, proposal(0, 1));
+  note_collected(runs()[0]);
+  begin_run(settings_of(2));
+  client.erase(std::vector{runs()[0]}, kPatience);
+
   EXPECT_THAT(store.plans(), IsEmpty());
   EXPECT_THROW(commit(first.serial, proposal(0, 2)), StoreUnreachable);
   EXPECT_EQ(store.gateway(0).transact({.reads = {with_prefix("settings/")}}).records.size(), 1);

@@ -104,7 +104,7 @@ EtcdGateway StoreCluster::gateway(Member member, const Keys& keys) const {
 std::vector<Plan> StoreCluster::plans(RunId run) {
   std::vector<Plan> all;
   for (Range rest{0, kMaxSegments};; rest.begin = all.back().segment + 1) {
-    const std::vector<Plan> page = await([&] { return client_.plans(run, rest, kPatience); });
+    const std::vector<Plan> page = await([&] { return client_.plans(run, rest, kPatience).plans; });
     if (page.empty()) return all;
     all.insert(all.end(), page.begin(), page.end());
   }

@@ -176,7 +176,7 @@ class Towers : public testing::Test {
     const FeedSchedule schedule(settings.scenario);
     std::map<std::uint32_t, EncodedSegment> segments;
     for (const Plan& plan : ask_store([&] {
-           return store.plans(settings.id, {0, settings.scenario.segments}, kPatience);
+           return store.plans(settings.id, {0, settings.scenario.segments}, kPatience).plans;
          })) {
       segments.try_emplace(plan.segment, plan, read_layers(settings.scenario, plan.segment));
     }

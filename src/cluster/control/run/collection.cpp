@@ -1,5 +1,9 @@
 #include "cluster/control/run/collection.h"
 
+#include <fmt/core.h>
+
+#include <set>
+
 #include "cluster/collector/retention.h"
 #include "os/machine.h"
 #include "results/outcomes/gaps.h"
@@ -11,6 +15,7 @@ using namespace std::chrono_literals;
 
 constexpr Duration kPlanBeat = 5s;
 constexpr Duration kStoreAttempt = 1s;
+constexpr Duration kDeclaring = 3s;
 constexpr Duration kPoll = 20ms;
 constexpr Duration kUsualWait = 1s;
 // Several rounds of the collectors' reconciling.
@@ -21,8 +26,6 @@ constexpr Duration kWaitInVain = 15s;
 Collection::Collection(Loop& loop, Network& network, const ClusterDirectory& cluster,
                        RunDirectory& run)
     : loop_(loop),
-      network_(network),
-      layout_(cluster.layout()),
       run_(run),
       mirror_(loop, network, cluster.layout(), run.settings().id, run.outcomes_file()),
       store_(cluster.layout(), cluster.keys_of(kOperator)),
@@ -48,10 +51,9 @@ void Collection::copy_page(std::uint64_t first_segment) {
   const auto copied = std::make_shared<std::optional<RangeSet>>();
   const auto copy = [this, wanted, copied] {
     try {
-      const std::vector<Plan> page = store_.plans(run_.settings().id, wanted, kStoreAttempt);
-      run_.add_plans(page);
-      copied->emplace();
-      for (const Plan& plan : page) (*copied)->add(Range::only(plan.segment));
+      const PlanPage page = store_.plans(run_.settings().id, wanted, kStoreAttempt);
+      run_.add_plans(page.plans);
+      *copied = page.segments;
     } catch (const StoreUnreachable&) {  // The next round tries again.
     }
   };
@@ -66,13 +68,14 @@ void Collection::copy_page(std::uint64_t first_segment) {
   });
 }
 
-void Collection::finish(Instant due, Duration limit, const StopRequest& stop,
+Copy Collection::finish(Instant due, Duration limit, const StopRequest& stop,
                         const Progress& progress, const AllWell& all_well) {
   const Instant end = due + limit;
   const bool whole = await_reports(due, end, stop, progress, all_well);
   if (!mirror_.trouble().empty()) throw MachineFailure(mirror_.trouble());
-  if (whole) announce_collected(loop_, network_, layout_, run_.settings().id, kUsualWait);
+  const bool all_reports = !stop.made() && (whole || mirror_.has_all());
   await_plans(end, stop);
+  return {all_reports, whole, run_.settings().scenario.segments - uncopied_.count()};
 }
 
 bool Collection::await_reports(Instant due, Instant end, const StopRequest& stop,
@@ -80,21 +83,37 @@ bool Collection::await_reports(Instant due, Instant end, const StopRequest& stop
   constexpr std::string_view kTask = "Hosts that have reported";
   const std::uint32_t hosts = run_.settings().hosts;
   Instant last_hope = due;
+  Instant last_news = BootClock::now();
   std::optional<ReportStore> reports;  // The mirror may have yet to make the file.
   std::map<std::uint32_t, RangeSet> owed;
   bool whole = false;
   while (!loop_.run_until([&] { return stop.made(); }, kPoll) && BootClock::now() < end) {
     if (!reports) reports.emplace(run_.outcomes_file(), ReportStore::Access::kReadOnly);
     const auto before = std::exchange(owed, unreported_segments(*reports, run_.settings()));
-    const bool acknowledged = mirror_.all_acknowledged();
+    const bool acknowledged = mirror_.all_acknowledged() && mirror_.has_all();
     const Instant now = BootClock::now();
     if (owed != before || !all_well()) last_hope = std::max(due, now);
+    if (owed != before) last_news = now;
+    if (mirror_.is_catching_up()) end = std::max(end, last_news + kLinkTimeout);
     whole = acknowledged && owed.empty();
-    if (whole || (acknowledged && now - last_hope > kWaitInVain)) break;
+    if (whole && (has_last_records_of_towers() || now - last_news > kLinkTimeout)) break;
+    if (!whole && (acknowledged && now - last_hope > kWaitInVain)) break;
     if (now - due > kUsualWait) progress(kTask, hosts - owed.size(), hosts);
   }
   progress(kTask, hosts, hosts);
   return whole;
+}
+
+// Towers' records are evidence for absences. A tower that lives sends them as soon as a host would.
+bool Collection::has_last_records_of_towers() const {
+  std::set<std::uint32_t> towers;
+  for (const auto& [writer, segments] : mirror_.holdings()) {
+    if (writer.first >= kFirstTowerWriter &&
+        segments.contains(run_.settings().scenario.segments - 1)) {
+      towers.insert(writer.first);
+    }
+  }
+  return towers.size() == kTowers;
 }
 
 // Some plans may never come, so one fresh round that the store answers is enough.
@@ -110,13 +129,38 @@ void Collection::await_plans(Instant end, const StopRequest& stop) {
   } while (settle() && !store_answered_ && BootClock::now() < end);
 }
 
-void collect_late_reports(RunDirectory& run, const ClusterDirectory& cluster, Duration limit,
-                          const Progress& progress) {
+Copy fetch(RunDirectory& run, const ClusterDirectory& cluster, Duration limit,
+           const Progress& progress) {
   allow_links_to(cluster.layout().nodes.size());
   Loop loop;
   const StopRequest stop(loop);
   Network network(loop, cluster.keys_of(kOperator));
-  Collection(loop, network, cluster, run).finish(BootClock::now(), limit, stop, progress);
+  return Collection(loop, network, cluster, run).finish(BootClock::now(), limit, stop, progress);
+}
+
+void declare_collected(const RunDirectory& run, const Copy& copy, const ClusterDirectory& cluster,
+                       const std::function<void(const std::string& news)>& announce) {
+  const RunId id = run.settings().id;
+  const auto leave = [&](const char* because) {
+    announce(fmt::format("The cluster keeps run {:016x} for `report --cluster`, since {}.", id,
+                         because));
+  };
+  if (!copy.all_reports) return leave("the collectors may hold more of it");
+  sync_file_system(run.path());
+  try {
+    StoreClient store(cluster.layout(), cluster.keys_of(kOperator));
+    for (const StoredRun& stored : store.runs(kDeclaring)) {
+      if (stored.id != id) continue;
+      if (stored.plans > copy.plans) return leave("the store holds more of its plans");
+      store.note_collected(stored, kDeclaring);
+    }
+  } catch (const StoreUnreachable&) {
+    return leave("the store does not answer");
+  }
+  if (!copy.whole) return;
+  Loop loop;
+  Network network(loop, cluster.keys_of(kOperator));
+  announce_collected(loop, network, cluster.layout(), id, kUsualWait);
 }
 
 }  // namespace layercast::inline control

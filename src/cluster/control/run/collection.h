@@ -11,6 +11,15 @@
 
 namespace layercast::inline control {
 
+// How much of a run its directory has.
+struct Copy {
+  // All that the collectors held.
+  bool all_reports = false;
+  // And no host owes one.
+  bool whole = false;
+  std::uint64_t plans = 0;
+};
+
 // Copies a run's reports from the collectors, and its plans from the store, into its directory.
 class Collection {
  public:
@@ -21,9 +30,10 @@ class Collection {
   Collection(Loop& loop, Network& network, const ClusterDirectory& cluster, RunDirectory& run);
 
   // Runs the loop until every report is in and acknowledged, or until `limit` after they are `due`.
-  // Reports that stay away although all is well went with a disk, and are given up sooner. Throws
-  // MachineFailure if the directory cannot take them.
-  void finish(Instant due, Duration limit, const StopRequest& stop, const Progress& progress,
+  // It goes on for as long as it is copying what the collectors have held all along. Reports that
+  // stay away although all is well went with a disk, and are given up sooner. Throws MachineFailure
+  // if the directory cannot take them.
+  Copy finish(Instant due, Duration limit, const StopRequest& stop, const Progress& progress,
               const AllWell& all_well = cannot_tell);
 
  private:
@@ -33,11 +43,10 @@ class Collection {
   // Returns whether all are in.
   bool await_reports(Instant due, Instant end, const StopRequest& stop, const Progress& progress,
                      const AllWell& all_well);
+  bool has_last_records_of_towers() const;
   void await_plans(Instant end, const StopRequest& stop);
 
   Loop& loop_;
-  Network& network_;
-  const Layout& layout_;
   RunDirectory& run_;
   Mirror mirror_;
   StoreClient store_;  // The worker's alone.
@@ -48,8 +57,13 @@ class Collection {
   Subscription beat_;
 };
 
-// Brings a finished run's directory up to date with the cluster, for reports that came late.
-void collect_late_reports(RunDirectory& run, const ClusterDirectory& cluster, Duration limit,
-                          const Progress& progress);
+// Brings a run's directory up to date with the cluster.
+Copy fetch(RunDirectory& run, const ClusterDirectory& cluster, Duration limit,
+           const Progress& progress);
+
+// If the directory has all that the cluster holds of the run, syncs it and then tells the cluster,
+// which may delete the run from then on. Otherwise it tells the user.
+void declare_collected(const RunDirectory& run, const Copy& copy, const ClusterDirectory& cluster,
+                       const std::function<void(const std::string& news)>& announce);
 
 }  // namespace layercast::inline control

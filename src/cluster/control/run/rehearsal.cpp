@@ -8,6 +8,7 @@
 #include "cluster/control/run/collection.h"
 #include "cluster/control/run/event_log.h"
 #include "cluster/control/run/state_writer.h"
+#include "cluster/control/run/stored_runs.h"
 #include "cluster/control/status/readiness.h"
 #include "cluster/control/stop_request.h"
 #include "cluster/control/supervisor/local_nodes.h"
@@ -54,6 +55,9 @@ class Rehearsal {
 
   bool all_ready() const { return nodes().ready == monitor_.nodes().size(); }
 
+  // Once the broadcast is over.
+  const Copy& copy() const { return copy_; }
+
   RunLog broadcast(Duration countdown, const Strike& strike, const Collection::AllWell& all_well) {
     start_ = BootClock::now() + countdown;
     timekeeper_.start_at(*start_);
@@ -77,7 +81,7 @@ class Rehearsal {
     options_.progress("Segments on air", scenario_.segments, scenario_.segments);
     run_to(times_.block_end(scenario_.segments - 1));
     const Instant due = *start_ + times_.deadline(scenario_.segments - 1);
-    collection.finish(due, options_.patience, stop_, options_.progress, all_well);
+    copy_ = collection.finish(due, options_.patience, stop_, options_.progress, all_well);
     writer_->save_now();
     writer_.reset();
     return log();
@@ -121,7 +125,7 @@ class Rehearsal {
     bool published = false;
     Worker worker(loop_);
     const Subscription on_exit(nullptr, [&](void* /*nothing*/) { store.cancel(); });
-    worker.submit([&] { store.begin_run(run_.settings(), options_.patience); },
+    worker.submit([&] { begin_run(store, run_.settings(), options_.patience); },
                   [&] { published = true; });
     const auto stored = [&] {
       refuse_obstacles();
@@ -197,6 +201,7 @@ class Rehearsal {
   Timekeeper timekeeper_{network_, cluster_.layout(), run_.settings().id};
   StatusMonitor monitor_;
   EventLog events_;
+  Copy copy_;
   std::optional<Instant> start_;
   std::optional<StateWriter> writer_;  // While on air.
 };
@@ -233,6 +238,7 @@ void rehearse_on_cluster(RunDirectory& run, const ClusterDirectory& cluster,
   const auto strike = [&](const Fault& fault) { return supervisors.strike(fault); };
   const Duration countdown = std::max<Duration>(kLead + 2 * kBeat, time_to_synchronise(run));
   run.write_log(rehearsal.broadcast(countdown, strike, Collection::cannot_tell));
+  declare_collected(run, rehearsal.copy(), cluster, options.announce);
 }
 
 void check_fault_targets(const Scenario& scenario, const Layout& layout) {

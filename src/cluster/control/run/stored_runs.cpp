@@ -1,0 +1,71 @@
+#include "cluster/control/run/stored_runs.h"
+
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+
+#include <algorithm>
+
+#include "cluster/collector/retention.h"
+#include "core/scenario/wording.h"
+
+namespace layercast::inline control {
+namespace {
+
+// Leaves the collected runs alone, in the order of their collection.
+void keep_collected(std::vector<StoredRun>& runs) {
+  std::erase_if(runs, [](const StoredRun& run) { return !run.collected_at; });
+  std::ranges::stable_sort(runs, {}, &StoredRun::collected_at);
+}
+
+}  // namespace
+
+std::vector<StoredRun> fetchable(std::vector<StoredRun> runs) {
+  std::vector<StoredRun> expired = runs;
+  keep_collected(expired);
+  expired.resize(expired.size() - std::min(expired.size(), kCollectedRunsKept));
+  std::erase_if(runs, [&](const StoredRun& run) { return std::ranges::count(expired, run) > 0; });
+  return runs;
+}
+
+std::vector<StoredRun> spent(std::vector<StoredRun> runs) {
+  std::uint64_t plans = 0;
+  for (const StoredRun& run : runs) plans += run.plans;
+  keep_collected(runs);
+  std::size_t count = 0;
+  while (count < runs.size() &&
+         (plans > kMostEarlierPlans || runs.size() - count > kCollectedRunsKept)) {
+    plans -= runs[count++].plans;
+  }
+  runs.resize(count);
+  return runs;
+}
+
+void refuse_if_crowded(std::span<const StoredRun> runs) {
+  std::uint64_t plans = 0;
+  std::vector<std::string> names;
+  for (const StoredRun& run : runs) {
+    if (run.collected_at || run.plans == 0) continue;
+    plans += run.plans;
+    names.push_back(fmt::format("{:016x} ({})", run.id, counted(run.plans, "plan")));
+  }
+  if (plans <= kMostEarlierPlans) return;
+  throw MachineFailure(fmt::format(
+      "the cluster keeps at most {} of runs that nobody has collected, and has {}. Fetch them "
+      "first, with `layercast report DIR --cluster CLUSTER --run ID`",
+      counted(kMostEarlierPlans, "plan"), fmt::join(names, ", ")));
+}
+
+void begin_run(StoreClient& store, const RunSettings& settings, Duration limit) {
+  refuse_if_crowded(store.runs(limit));
+  store.begin_run(settings, limit);
+  try {
+    // Only now can the earlier runs gain no more plans.
+    std::vector<StoredRun> earlier = store.runs(limit);
+    std::erase_if(earlier, [&](const StoredRun& run) { return run.id == settings.id; });
+    store.erase(spent(std::move(earlier)), limit);
+  } catch (const MachineFailure&) {
+    // The run has begun all the same, and the next one deletes what is left.
+  }
+}
+
+}  // namespace layercast::inline control
