@@ -1,4 +1,4 @@
-"""Nodes that start on the data directories of 0.2.0 still hold all of its last run."""
+"""Nodes that start on the data directories of an earlier release still hold all of its last run."""
 
 import contextlib
 import json
@@ -26,13 +26,27 @@ def plans_in(run: Path) -> list[tuple[int, bytes]]:
         return plans.execute("SELECT segment, bytes FROM plans").fetchall()
 
 
-@pytest.mark.parametrize("ending", ["stopped", "crashed"])
-def test_a_run_is_fetched_whole_from_upgraded_nodes(tmp_path: Path, ending: str) -> None:
-    with tarfile.open(HERE / "0.2.0-nodes.tar.xz") as archive:
+@pytest.mark.parametrize(
+    ("release", "ending", "lost"),
+    [
+        ("0.2.0", "stopped", None),
+        ("0.2.0", "crashed", None),
+        # As before etcd has written its database. Its log has the last plan, but not its commit.
+        ("0.2.0", "crashed", "*/etcd/member/snap/db"),
+        ("0.3.0", "stopped", None),
+        ("0.3.0", "crashed", None),
+    ],
+)
+def test_a_run_is_fetched_whole_from_upgraded_nodes(
+    tmp_path: Path, release: str, ending: str, lost: str | None
+) -> None:
+    with tarfile.open(HERE / f"{release}-nodes.tar.xz") as archive:
         archive.extractall(tmp_path)
     run, disks, cluster = tmp_path / "run", tmp_path / ending, tmp_path / "cluster"
     plans = plans_in(run)
     for file in run.glob("*.db*"):
+        file.unlink()
+    for file in disks.glob(lost) if lost else ():
         file.unlink()
 
     # New keys, under the old cluster's name. An address of its own keeps the ports free.
@@ -48,8 +62,11 @@ def test_a_run_is_fetched_whole_from_upgraded_nodes(tmp_path: Path, ending: str)
             node = subprocess.Popen([PROGRAM, "node", cluster, disk.name, "--data", disk])
             nodes.enter_context(node)
             nodes.callback(node.terminate)
-        layercast("report", run, "--cluster", cluster, "--wait", 120)
+        copies = run, tmp_path / "new"
+        for copy in copies:
+            layercast("report", copy, "--cluster", cluster, "--wait", 120)
 
-    assert len(plans) == 8 and plans_in(run) == plans
-    assert layercast("export", run) == (tmp_path / "export.csv").read_text()
-    assert not [*disks.glob("*/etcd"), *disks.glob("*/saved-log"), *disks.glob("*/*.damaged")]
+    for copy in copies:
+        assert len(plans) == 8 and plans_in(copy) == plans
+        assert layercast("export", copy) == (tmp_path / "export.csv").read_text()
+    assert not [*disks.glob("*/etcd"), *disks.glob("*/saved-log"), *disks.glob("*/*.damaged*")]

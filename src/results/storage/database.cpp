@@ -12,7 +12,7 @@ namespace layercast::inline results {
 namespace {
 
 constexpr int kBusyTimeoutMs = 30'000;
-constexpr unsigned kLastFormat = 255;
+constexpr unsigned kLastFormat = 9999;
 constexpr int kStamp = 0x4c637374;  // "Lcst", as SQLite's application_id.
 
 std::string uri_of(const Path& file) {

@@ -23,7 +23,7 @@ bool is_stamped_database(const Path& file);
 class Database {
  public:
   struct Schema {
-    // At most 255. Formats with the same tables must differ in two bits or more, so that a flipped
+    // At most 9999. Formats with the same tables must differ in two bits or more, so that a flipped
     // bit cannot pass for a newer format.
     unsigned format;
     const char* tables;  // CREATE TABLE IF NOT EXISTS statements.
