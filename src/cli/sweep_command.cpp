@@ -51,8 +51,14 @@ void print_rows(const Sweep& sweep, const Row& headings, const auto& cells) {
 }
 
 void print_points(const Sweep& sweep, bool simulated) {
-  Row headings{"Feasible",    "Smallest budget", "Air kbit/s",  "Video kbit/s",
-               "Mean kbit/s", "Multiply-adds",   "Lowest group"};
+  const Json& belief = sweep.findings()["belief"];
+  Row headings{belief.is_null() ? "Feasible" : "Believed feasible",
+               "Smallest budget",
+               "Air kbit/s",
+               "Video kbit/s",
+               "Mean kbit/s",
+               "Multiply-adds",
+               "Lowest group"};
   if (simulated) headings.insert(headings.end(), {"Measured", "Verdict"});
   print_rows(sweep, headings, [&](const Json& point) {
     Row row{point["feasible"].get<bool>() ? "yes" : "no",
@@ -66,6 +72,7 @@ void print_points(const Sweep& sweep, bool simulated) {
       row.insert(row.end(), {lowest(point, "measured"), point["verdict"].get<std::string>()});
     return row;
   });
+  if (!belief.is_null()) fmt::print("{}\n", belief.get<std::string>());
 }
 
 void print_rivals(const Sweep& sweep) {

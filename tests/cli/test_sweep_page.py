@@ -93,3 +93,48 @@ def test_no_two_series_look_alike_and_no_tooltip_rounds_a_share_up(
     browser.choose("budget", "90")
     assert 0.99995 < found["points"][0]["groups"][0]["predicted"] < 1
     assert "Predicted: 99.99" in browser.tooltip_at(f"{SERIES} .predicted", 0)
+
+
+@pytest.mark.parametrize(
+    "extra, options, belief",
+    [
+        ("", ["--assume-independent"], "there are no bursts"),
+        ("", ["--freeze"], "the channels are those of the file"),
+        ('[[event]]\nat_s = 0\nfor_s = 9\ngroup = "*"\nloss = 0.7\n', [], "no event strikes"),
+    ],
+)
+def test_a_budget_that_rests_on_a_belief_says_so(
+    layercast: Program,
+    browser: Browser,
+    tmp_path: Path,
+    extra: str,
+    options: list[str],
+    belief: str,
+) -> None:
+    varied = ("--vary", f"group.far.burst_ms={0 if extra else 400}", "--simulate", *options)
+    scenario = write_scenario(tmp_path, SMALL_CELL + extra)
+    sentence = f"only the planner's belief: it was told that {belief}."
+    assert sentence in layercast("sweep", scenario, *varied, "--out", tmp_path).stdout
+    browser.open(tmp_path / "sweep.html")
+    point = dict(zip(browser.texts("th"), browser.rows("Points")[0]))
+    assert (point["Believed enough"], point["Verdict"]) == ("yes", "broken")
+    for part in ("header", "section:first-of-type", "section:last-of-type"):
+        assert sentence in browser.text(part)
+
+
+def test_zeros_have_a_line_below_a_logarithmic_scale(
+    layercast: Program, browser: Browser, tmp_path: Path
+) -> None:
+    varied = ("--vary", "spread_ms=0,10,100")
+    layercast("sweep", write_scenario(tmp_path), *varied, "--out", tmp_path)
+    browser.open(tmp_path / "sweep.html")
+    assert "belie" not in browser.text("main")
+    browser.choose("Plot", "Spread")
+    browser.choose("Scale", "logarithmic")
+    assert browser.run("return document.activeElement.name") == "Scale"
+    assert "Zeros lie on a line of their own" in browser.text("section:first-of-type")
+    assert browser.texts("section:first-of-type svg text")[:2] == ["0", "10"]
+    assert browser.bottom_of(f"{SERIES} .predicted") > 30 + browser.bottom_of(
+        f"{SERIES} .predicted ~ .predicted"
+    )
+    assert "Predicted: 0 ms" in browser.tooltip_at(f"{SERIES} .predicted", 0)

@@ -13,22 +13,42 @@
 /**
  * @param {string} title
  * @param {number[]} values That it must hold.
- * @param {{format?: (value: number) => string, log?: boolean, exact?: boolean}} settings
+ * @param {{format?: (value: number) => string, exact?: boolean}} settings
  *   An exact axis ends at the values, and not at round numbers.
  * @returns {Axis}
  */
-function numberAxis(title, values, { format = markLabel, log = false, exact = false } = {}) {
-  const usable = log ? values.filter((value) => value > 0) : values;
-  const [low, high] = [d3.min(usable) ?? 1, d3.max(usable) ?? 1];
-  const ends = low < high ? [low, high] : log ? [low / 10, high * 10] : [low, high + 1];
-  const scale = (log ? d3.scaleLog() : d3.scaleLinear()).domain(ends);
+function numberAxis(title, values, { format = markLabel, exact = false } = {}) {
+  const [low, high] = [d3.min(values) ?? 1, d3.max(values) ?? 1];
+  const scale = d3.scaleLinear().domain([low, low < high ? high : high + 1]);
   if (!exact) scale.nice(6);
   return {
     title,
-    place: (value) => (log && value <= 0 ? NaN : scale(value)),
+    place: (value) => scale(value),
+    marks: (count) => scale.ticks(count).map((value) => [value, format(value)]),
+  };
+}
+
+// The part of a logarithmic axis that lies between a zero and the lowest power of ten.
+const ZERO_GAP = 0.14;
+
+/**
+ * If any value is zero, that has a mark of its own below the scale.
+ * @param {string} title
+ * @param {number[]} values That it must hold.
+ * @returns {Axis}
+ */
+function logAxis(title, values) {
+  const positive = values.filter((value) => value > 0);
+  const [low, high] = [d3.min(positive) ?? 1, d3.max(positive) ?? 1];
+  const scale = d3.scaleLog().domain(low < high ? [low, high] : [low / 10, high * 10]).nice(6);
+  const gap = positive.length < values.length ? ZERO_GAP : 0;
+  return {
+    title,
+    place: (value) => (value > 0 ? gap + (1 - gap) * scale(value) : 0),
     marks(count) {
-      const label = log ? scale.tickFormat(count, format) : format;
-      return scale.ticks(count).filter(label).map((value) => [value, label(value)]);
+      const label = scale.tickFormat(count, markLabel);
+      return [...(gap > 0 ? [0] : []), ...scale.ticks(count).filter(label)]
+        .map((value) => [value, markLabel(value)]);
     },
   };
 }

@@ -71,7 +71,7 @@ function drawSeries(area, { style, line, measured }, width) {
     seriesLine(style, d3.line().defined(drawn)(line.map(place)) ?? "", width));
   line.forEach((dot, index) => {
     const alone = [index - 1, index + 1].every((at) => !line[at] || !drawn(place(line[at])));
-    if (dot.note && drawn(place(dot)) && (alone || index % stride === 0)) {
+    if (dot.note && drawn(place(dot)) && (alone || dot.y === 0 || index % stride === 0)) {
       group.append(marker(style, place(dot), false));
     }
   });

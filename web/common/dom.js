@@ -77,13 +77,44 @@ function keyed(name, colour) {
 }
 
 /**
- * Makes these the whole page, in place of what it showed.
+ * What an element is known by when the page is made anew: its card, its kind, and its words
+ * without their figures.
+ * @param {Element} part
+ */
+function identity(part) {
+  const words = part.closest(".chart")?.getAttribute("aria-label") ?? part.textContent ?? "";
+  const title = part.closest("section")?.firstElementChild?.textContent;
+  return JSON.stringify([title, words.replace(/[\d,.]+|s\b/g, "")]);
+}
+
+/**
+ * @param {Element | null | undefined} part Of the page as it is.
+ * @returns {() => Element | undefined} Finds what has taken its place, after a change of the page.
+ */
+function successorOf(part) {
+  if (!part?.closest("main")) return () => undefined;
+  const known = identity(part);
+  const selector = ["main " + part.localName, ...part.classList].join(".");
+  const alike = () => [...document.querySelectorAll(selector)]
+    .filter((other) => identity(other) === known);
+  const place = alike().indexOf(part);
+  return () => alike()[place];
+}
+
+/**
+ * Makes these the whole page, in place of what it showed. The reader keeps the scroll position,
+ * the focus and the tooltip.
  * @param {...Content} contents
  */
 function show(...contents) {
   const scrolled = scrollY;
-  hideTooltip();
+  const tip = shownTooltip;
+  const [focused, pointed] = [document.activeElement, tip?.target].map(successorOf);
   document.querySelector("main")?.replaceChildren(...contents);
   drawCharts();
   scrollTo(scrollX, scrolled);
+  const [toFocus, toExplain] = [focused(), pointed()];
+  if (toFocus instanceof HTMLElement) toFocus.focus({ preventScroll: true });
+  hideTooltip();
+  if (tip && toExplain) showTooltip(toExplain, tip.x, tip.y);
 }

@@ -21,10 +21,7 @@ function menu(label, choices, chosen, choose) {
     parent.append(...items.map(({ text }) => element("option", text)));
   }
   select.selectedIndex = chosen;
-  select.addEventListener("change", () => {
-    choose(select.selectedIndex);
-    document.getElementsByName(label)[0]?.focus();
-  });
+  select.addEventListener("change", () => choose(select.selectedIndex));
   return element("label", element("span.quiet", label), select);
 }
 
@@ -51,10 +48,14 @@ function keyMenus(sweep, view, redraw) {
 /** @param {SweepFindings} sweep @param {HTMLElement[]} menus */
 function sweepHeader(sweep, menus) {
   const feasible = sweep.points.filter((point) => point.feasible).length;
+  const kept = sweep.points.filter((point) => point.verdict === "kept").length;
   return element("header",
     element(sweep.name.length > 50 ? "h1.long" : "h1", sweep.name),
-    element("p", "A sweep of ", ...listed(sweep.keys), ". The planner finds the budget enough " +
-      `at ${commas(feasible)} of ${counted(sweep.points.length, "point")}.`),
+    element("p", "A sweep of ", ...listed(sweep.keys), ". The planner " +
+      `${sweep.belief ? "believes" : "finds"} the budget enough at ${commas(feasible)} of ` +
+      `${counted(sweep.points.length, "point")}.`,
+    sweep.points[0].verdict ? ` The simulation kept the promises at ${commas(kept)}.` : ""),
+    sweep.belief ? element("p.belief", element("strong", sweep.belief)) : "",
     element("p.options", "Options: ", code(sweep.options.join(" "))),
     ...sweep.notes.map((note) => element("p.quiet", note)),
     element("div.menus", ...menus));
@@ -70,11 +71,15 @@ function pointsCard(sweep) {
     point.min_budget === null ? "none" : commas(point.min_budget),
     kbps(point.video_kbps),
     kbps(point.mean_kbps),
-    ...(point.verdict ? [point.verdict] : []),
+    ...(point.verdict
+      ? [element(point.verdict === "kept" ? "span" : "span.bad", point.verdict)] : []),
   ]);
-  const headings = [...sweep.keys, "Budget is enough", "Hardest group", "Packets by layer",
-    "Smallest budget", "Video", "Mean received", ...(sweep.points[0].verdict ? ["Verdict"] : [])];
-  return card("Points", "sweep.csv, beside this page, has these and all other figures.",
+  const [enough, smallest] = sweep.belief
+    ? ["Believed enough", "Believed smallest budget"] : ["Budget is enough", "Smallest budget"];
+  const headings = [...sweep.keys, enough, "Hardest group", "Packets by layer", smallest, "Video",
+    "Mean received", ...(sweep.points[0].verdict ? ["Verdict"] : [])];
+  return card("Points",
+    `${sweep.belief ?? ""} sweep.csv, beside this page, has these and all other figures.`.trim(),
     table(headings, rows, sweep.keys.length + 3));
 }
 

@@ -109,7 +109,8 @@ function sweepDrawing(readings, quantity, against, { log, height }) {
     : numberAxis("Share of segments", [...heights, 1], { format: exactPercent }));
   return lineDrawing({
     x: numeric ? numberAxis(against, values.map(Number)) : nameAxis(against, values.map(String)),
-    y: unit === SHARE ? shareAxis() : numberAxis(unit, [0, ...heights], { log }),
+    y: unit === SHARE ? shareAxis()
+      : log ? logAxis(unit, heights) : numberAxis(unit, [0, ...heights]),
     series: seriesOf(readings, quantity, against, place),
     limit,
     height,
@@ -140,14 +141,18 @@ function plotCard(sweep, view, quantity, look) {
   const readings = readingsOf(sweep, view, quantity);
   const draw = sweepDrawing(readings, quantity, view.against, look);
   const title = `${quantity.title} against ${view.against}`;
-  const gaps = quantity.predicted?.startsWith("min_budget") &&
-    readings.some(({ predicted }) => predicted === null);
+  const ofBudgets = quantity.predicted?.startsWith("min_budget");
+  const gaps = ofBudgets && readings.some(({ predicted }) => predicted === null);
+  const zeros = look.log && quantity.unit !== SHARE &&
+    readings.some(({ predicted, measured }) => predicted === 0 || measured === 0);
   const about = [
     quantity.about,
+    ofBudgets && sweep.belief,
     [...view.held].map(([key, value]) => `With ${key} = ${value}.`),
     new Set(readings.map(({ entry, setting }) => entry + setting)).size > MOST_IN_LEGEND &&
       "There are too many series for a legend: point at one, or hold a key at one value.",
     gaps && "Where a line has no point, no budget is enough.",
+    zeros && "Zeros lie on a line of their own, below the logarithmic scale.",
     quantity.predicted && readings.some(({ measured }) => measured !== null) &&
       "Lines are predicted, and hollow markers measured.",
   ].flat().filter(Boolean).join(" ");

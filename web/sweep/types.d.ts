@@ -23,6 +23,8 @@ interface SweepFindings {
   keys: string[];
   options: string[];
   notes: string[];
+  // What the planner was not told, as a sentence. Null if it knew all that the phones meet.
+  belief: string | null;
   points: SweepPoint[];
 }
 

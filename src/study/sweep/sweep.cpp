@@ -1,5 +1,8 @@
 #include "study/sweep/sweep.h"
 
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+
 #include <mutex>
 #include <set>
 
@@ -23,12 +26,29 @@ Json typed(const std::string& value) {
   return value;
 }
 
+// Null if the planner is told of all that the phones meet.
+Json belief_in(const Scenario& scenario) {
+  std::vector<std::string_view> beliefs;
+  if (scenario.assumption == Assumption::kIndependent) beliefs.emplace_back("there are no bursts");
+  if (scenario.assumption == Assumption::kFrozen) {
+    beliefs.emplace_back("the channels are those of the file");
+  }
+  if (!scenario.events.empty()) beliefs.emplace_back("no event strikes");
+  if (beliefs.empty()) return nullptr;
+  return fmt::format(
+      "Each smallest budget, and whether a budget is enough, is only the planner's belief: it was "
+      "told that {}. The phones may need more.",
+      fmt::join(beliefs, ", and that "));
+}
+
 }  // namespace
 
 Sweep::Sweep(ScenarioRequest base, Grid grid, const std::vector<std::string>& options)
     : base_(std::move(base)), grid_(std::move(grid)), settled_(grid_.points()) {
   base_.best_effort = true;
-  findings_ = {{"name", load(0).scenario.name}, {"options", options}, {"notes", Json::array()}};
+  const Scenario first = load(0).scenario;
+  findings_ = {{"name", first.name}, {"options", options}, {"notes", Json::array()}};
+  findings_["belief"] = belief_in(first);
   for (const Axis& axis : grid_.axes()) findings_["keys"].push_back(axis.key);
 
   std::set<std::string> noted;
