@@ -60,12 +60,44 @@ An event is charged only with the radio misses beyond the usual. The share outsi
 not do as the usual: silent towers at another time inflate it, and an event that covers the run leaves
 none. So it is the larger of the planner's prediction and that share without the machines' misses.
 
-The fix for a small budget is a planned number, and a test runs the advised budget and expects `kept`.
-At first it was planned at the run's stored spread. Under `--assume-independent` the planner had chosen
-none, so the page advised 1,645 slots for long-fades where `plan` gives 1,177. The spread is now free.
-For an event the page gives only the mean loss to plan for. A group's channel and an event's together
-are in general no channel that a scenario can state, so a budget planned for them could not be had from
-`plan`.
+0.3.0 still had one finding for all troubles of the machines. It took its heading from the largest, and
+listed every fault that had cost the group anything, so a dead host stood under "No tower was sending". A
+fault's cost now keeps each group's misses by cause, and each cause is a finding with its own faults.
+
+The advice has [its own page](advice.md).
+
+## A live page that is silent about silence
+
+In 0.3.0 a host that was dead for 14 s had cost "Nothing so far" all that time. Its outcomes are `down`
+only once its next incarnation says so. Until then they are unreported, which was charged only to a fault
+that outlasts the run. While a run lasts, any fault of the host may now be charged with them.
+
+That shows nothing when the only host is dead, since no segment comes in. We thought of giving the page the
+run's clock, but the log is enough: a host that has reported nothing since a fault struck it is not
+reporting, and the operator logs every node that it loses. A fault later than the last segment reads "not
+known yet". The log is read at each poll, apart from the judgement, which on a long run is reused for minutes.
+
+Each update replaced the page, and so the focus and the tooltip. Patching the old nodes would keep them,
+but a chart's listeners hold the old figures, so it was not built. The page finds an element's successor
+by its card, kind and words. Two things also hid the tooltip or kept it too long: redrawing scrolls the page
+there and back, and a new element under a still pointer may never hear it leave.
+
+## Many faults
+
+Each of n faults in one outage listed the other n - 1. Now each names 20, and says whether there are more.
+An exact count would need each fault's union of partners, which is the square again. `report` on a stored
+run of 24 phones, with cuts of one host that begin within 4 s and last up to 5 s:
+
+| Faults | 0.3.0 | Now |
+|---|---|---|
+| 1,000 | 0.20 s, 70 MB, a page of 4.1 MB | 0.05 s, 23 MB, 0.7 MB |
+| 10,000 | 21 s, 4.9 GB, 439 MB | 0.35 s, 78 MB, 3.6 MB |
+
+## Sweeps
+
+`feasible` is the planner's belief under `--assume-independent`, and as much under `--freeze` or with events.
+Its meaning stays, for scripts, and the sweep says in one sentence what the planner was not told. A zero on a
+logarithmic axis has its own line below the scale. Moving it to the lowest power of ten would make it a figure.
 
 ## The end of a live page
 
@@ -92,7 +124,7 @@ The whole `report` command at commit cf3acf0, in CPU seconds, on four cores of a
 | 20 groups and 16 layers in too small a budget | 5.7 | |
 | Kestrel Arena as 0.2.0 stored it, with sparse codes | 7.3, where 0.2.0 took 0.19 | |
 
-The third plans the smallest budget. Only a broken run that skipped the budget's check pays that. The
+The third plans the smallest budget, as [the advice](advice.md) now does several times over. The
 fourth is the headroom and the curves: sparse rows have no formula for their rank, so each thread tries
 random matrices. Taking the bound instead cost 0.5 s and moved that run's curves by at most 22 kbit/s,
 but it lowered those of sparse binary codes by up to 8% of the bitrate, so it was not kept.

@@ -32,11 +32,13 @@ std::string told(const std::optional<FaultCost>& cost) {
   if (cost->unreported > 0) harm.emplace_back("unreported", cost->unreported);
   std::string text = fmt::format("{} in {}: {}", counted(cost->phones, "phone"),
                                  describe(cost->segments, "segment"), listed(harm));
-  if (const std::uint64_t missed = sum_of(cost->missed); missed > 0) {
+  if (const std::uint64_t missed = cost->all_missed(); missed > 0) {
     text += fmt::format(", of which {} missed the target", with_commas(missed));
   }
   if (cost->faults.size() > 1) {
-    text += fmt::format(", shared with {}", counted(cost->faults.size() - 1, "other fault"));
+    const std::size_t others = cost->faults.size() - 1;
+    text += fmt::format(", shared with {}{}", others > kPartnersNamed ? "over " : "",
+                        counted(std::min(others, kPartnersNamed), "other fault"));
   }
   return text;
 }

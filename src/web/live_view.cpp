@@ -106,20 +106,35 @@ class LiveView::Server {
     asked_at_ = BootClock::now();
     finishing_.wait_for(lock, wait, [this] { return finished_; });
     const Instant start = BootClock::now();
-    if (finished_ || start < stale_at_) return data_;
+    if (finished_) return data_;
 
-    const Verdict verdict = compute_verdict(run_, Extent::kSoFar);
-    const Duration cost = BootClock::now() - start;
-    data_ = report_.of(verdict);
-    stale_at_ = start + std::max(kShortestReuse, kReuseFactor * cost);
+    if (start >= stale_at_) {
+      verdict_ = compute_verdict(run_, Extent::kSoFar);
+      stale_at_ = start + std::max(kShortestReuse, kReuseFactor * (BootClock::now() - start));
+    } else if (!add_new_faults()) {
+      return data_;
+    }
+    data_ = report_.of(verdict_);
     asked_at_ = BootClock::now();
     return data_;
+  }
+
+  // A fault does not wait for the next judgement. The log only grows, so the costs keep their
+  // places.
+  bool add_new_faults() {
+    if (!verdict_.log_damage.empty()) return false;
+    RunLog log = run_.log();
+    if (log == verdict_.log) return false;
+    verdict_.fault_costs.resize(log.events.size());
+    verdict_.log = std::move(log);
+    return true;
   }
 
   RunDirectory run_;
   std::mutex mutex_;
   std::condition_variable finishing_;
   ReportData report_{run_.settings(), Extent::kSoFar};
+  Verdict verdict_;
   Json data_;
   bool finished_ = false;
   Instant stale_at_;

@@ -1,10 +1,12 @@
 #include "web/report_page.h"
 
 #include <algorithm>
+#include <map>
 
 #include "core/scenario/source.h"
 #include "results/export/verdict_json.h"
 #include "web/page.h"
+#include "web/report_advice.h"
 #include "web/report_plan.h"
 #include "web/report_predictions.h"
 
@@ -32,16 +34,42 @@ Json bands_json(const Scenario& scenario, const GroupTally& group) {
   return list;
 }
 
-// Any other run was accepted because its budget is enough.
-bool budget_may_be_short(const Scenario& scenario) {
-  return scenario.best_effort || scenario.assumption != Assumption::kNone ||
-         !scenario.coding.packets.empty();
+// Whether the air alone would have broken a group's promise, or was its largest cause.
+bool fell_short_over_the_air(const Scenario& scenario, const Verdict& verdict) {
+  return std::ranges::any_of(verdict.totals.groups, [&](const GroupTally& group) {
+    const Counts& counts = group.judged;
+    if (counts.share().value_or(1) >= scenario.promise) return false;
+    const std::uint64_t air = counts.misses.by_channel() + counts.misses.not_sent;
+    return share_of(air, counts.present()) > 1 - scenario.promise ||
+           air >= std::max(std::ranges::max(counts.misses.by_cause), counts.written_off);
+  });
 }
 
-bool any_group_is_short(const Scenario& scenario, const Verdict& verdict) {
-  return std::ranges::any_of(verdict.totals.groups, [&](const GroupTally& group) {
-    return group.judged.share().value_or(1) < scenario.promise;
-  });
+// Of a run in progress: the hosts whose reports lag the others' by more than a deadline and a
+// segment, or have stopped at a fault. With no other host, only the second can show.
+Json silent_hosts_json(const RunSettings& settings, const Verdict& verdict) {
+  const Scenario& scenario = settings.scenario;
+  const std::uint32_t judged = verdict.totals.segments;
+  std::map<std::string, double> last_fault_s;
+  for (const NodeEvent& fault : verdict.log.events) last_fault_s[fault.node] = fault.at_s;
+
+  Json hosts = Json::array();
+  for (std::uint32_t host = 0; host < settings.hosts; ++host) {
+    std::uint32_t since = judged;
+    if (const auto owed = verdict.unreported.find(host); owed != verdict.unreported.end()) {
+      const Range last = owed->second.ranges().back();
+      if (last.end == judged) since = last.begin;
+    }
+    const auto fault = last_fault_s.find(host_name(host));
+    const bool struck =
+        fault != last_fault_s.end() && from_seconds(fault->second) >= scenario.start_of(since);
+    const bool lags = scenario.deadline_of(since) < scenario.start_of(judged);
+    if (since == scenario.segments || !(struck || lags)) continue;
+    hosts.push_back({{"name", host_name(host)},
+                     {"phones", settings.assignment().seats(host)},
+                     {"since_segment", since}});
+  }
+  return hosts;
 }
 
 }  // namespace
@@ -64,11 +92,11 @@ Json ReportData::of(const Verdict& verdict) {
   data["video_kbps"] = video_kbps(scenario);
   data["budget"] = scenario.budget;
   data["own_packets"] = !scenario.coding.packets.empty();
-  data["short_spread"] = scenario.spread().ms < longest_spread_ms(scenario.deadline_ms);
   data["misinformed"] = scenario.assumption != Assumption::kNone;
-  if (extent_ == Extent::kWholeRun && budget_may_be_short(scenario) &&
-      any_group_is_short(scenario, verdict)) {
-    data["min_budget"] = true_min_budget(scenario);
+  if (extent_ == Extent::kSoFar) {
+    data["silent_hosts"] = silent_hosts_json(settings_, verdict);
+  } else if (fell_short_over_the_air(scenario, verdict)) {
+    data["advice"] = advice_json(scenario);
   }
   data["plan"] = plan ? plan_json(scenario, *plan) : Json();
   data["timeline"] = Json::array();
@@ -76,9 +104,7 @@ Json ReportData::of(const Verdict& verdict) {
     data["timeline"].push_back(bucket_json(scenario, bucket));
   }
   for (std::size_t index = 0; index < scenario.groups.size(); ++index) {
-    const Group& group = scenario.groups[index];
     data["groups"][index]["bands"] = bands_json(scenario, verdict.totals.groups[index]);
-    data["groups"][index]["worst_loss"] = mean_loss(group.loss, group.coverage);
     if (plan) data["groups"][index].update(predictions_[index]);
   }
   for (std::size_t index = 0; index < scenario.events.size(); ++index) {

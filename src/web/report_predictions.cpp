@@ -2,7 +2,6 @@
 
 #include <future>
 
-#include "core/planner/report/assessment.h"
 #include "core/planner/report/headroom.h"
 #include "core/scenario/source.h"
 #include "results/export/json.h"
@@ -58,14 +57,6 @@ std::vector<Json> predictions_json(const Scenario& scenario, const Plan& plan) {
     if (!curves.empty()) groups[index]["curve"] = curves[index].get();
   }
   return groups;
-}
-
-Json true_min_budget(Scenario scenario) {
-  for (Group& group : scenario.groups) group.assumed.reset();
-  scenario.assumption = Assumption::kNone;
-  scenario.spread_ms.reset();  // It may have been chosen for other channels.
-  scenario.spread_edge = 0;
-  return or_null(min_budget(scenario));
 }
 
 }  // namespace layercast::inline web

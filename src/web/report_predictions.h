@@ -13,8 +13,4 @@ namespace layercast::inline web {
 // web/report/types.d.ts.
 std::vector<nlohmann::ordered_json> predictions_json(const Scenario& scenario, const Plan& plan);
 
-// The smallest budget for the channels that the phones really have, outside events, with the
-// planner's own choice of packets and spread. Null if none is enough. It costs as much as `plan`.
-nlohmann::ordered_json true_min_budget(Scenario scenario);
-
 }  // namespace layercast::inline web

@@ -35,6 +35,15 @@ target.dispatchEvent(new PointerEvent("pointermove",
 return document.querySelector(".tooltip").innerText;
 """
 
+SCROLL_TO = """
+const [selector, done] = arguments;
+document.querySelector(selector).scrollIntoView({ block: "center" });
+requestAnimationFrame(() => {
+  const { x, y, width, height } = document.querySelector(selector).getClientRects()[0];
+  done([x + width / 2, y + height / 2]);
+});
+"""
+
 
 def await_that(condition: Callable[[], object]) -> None:
     end = time.monotonic() + 120
@@ -106,6 +115,11 @@ class Browser:
 
     def tooltip_at(self, selector: str, index: int = 0) -> str:
         return str(self.run(POINT_AT, selector, index))
+
+    def point_at(self, selector: str) -> None:
+        """Scrolls to it, and moves the browser's own pointer there."""
+        x, y = self.driver.execute_async_script(SCROLL_TO, selector)
+        self.command("Input.dispatchMouseEvent", type="mouseMoved", x=x, y=y)
 
     def choose(self, menu: str, choice: str) -> None:
         path = f'//select[@name="{menu}"]//option[.="{choice}"]'

@@ -3,7 +3,11 @@
 import re
 import signal
 import subprocess
+from contextlib import contextmanager
 from pathlib import Path
+from typing import Iterator
+
+import pytest
 
 from browser import Browser, await_that
 from program import SMALL_CELL, Program, write_scenario
@@ -18,6 +22,21 @@ def address_of(process: "subprocess.Popen[str]") -> str:
     assert process.stderr
     addresses = (re.search(r"http://\S+/", line) for line in process.stderr)
     return next(filter(None, addresses))[0]
+
+
+@contextmanager
+def watched(
+    layercast: Program, browser: Browser, directory: Path, scenario: str, *options: object
+) -> Iterator[None]:
+    """A long run in the browser, which is interrupted afterwards."""
+    options += ("--segments", 2400, "--force", "--out", directory / "run")
+    with layercast.start("run", write_scenario(directory, scenario), *options) as process:
+        try:
+            browser.open(address_of(process))
+            yield
+        finally:
+            process.send_signal(signal.SIGINT)
+            process.communicate()
 
 
 def test_it_ends_on_the_verdict_and_keeps_it_through_a_refresh(
@@ -39,21 +58,57 @@ def test_it_ends_on_the_verdict_and_keeps_it_through_a_refresh(
 def test_it_follows_the_run_through_a_refresh_and_failed_polls(
     layercast: Program, browser: Browser, tmp_path: Path
 ) -> None:
-    options = ("--segments", 2400, "--force", "--out", tmp_path / "run")
-    with layercast.start("run", write_scenario(tmp_path), *options) as process:
-        try:
-            browser.open(address_of(process))
-            browser.driver.refresh()
-            assert browser.texts(".badge") == ["on air"]
+    with watched(layercast, browser, tmp_path, SMALL_CELL):
+        browser.driver.refresh()
+        assert browser.texts(".badge") == ["on air"]
 
-            browser.run("window.real = fetch; fetch = () => Promise.reject(new TypeError())")
-            await_that(lambda: browser.texts(".badge") == ["no contact"])
-            browser.run("fetch = real")
-            await_that(lambda: browser.texts(".badge") == ["on air"])
-            first = browser.text(".headline")
-            await_that(lambda: browser.text(".headline") != first)
-            assert browser.texts(".share strong") and not browser.texts(".good")
-        finally:
-            process.send_signal(signal.SIGINT)
-            process.communicate()
+        browser.run("window.real = fetch; fetch = () => Promise.reject(new TypeError())")
+        await_that(lambda: browser.texts(".badge") == ["no contact"])
+        browser.run("fetch = real")
+        await_that(lambda: browser.texts(".badge") == ["on air"])
+        first = browser.text(".headline")
+        await_that(lambda: browser.text(".headline") != first)
+        assert browser.texts(".share strong") and not browser.texts(".good")
     await_that(lambda: browser.texts(".badge") == ["incomplete"])
+
+
+@pytest.mark.parametrize("hosts", [1, 2])
+def test_a_dead_hosts_phones_are_not_reporting_even_before_any_segment_is_in(
+    layercast: Program, browser: Browser, tmp_path: Path, hosts: int
+) -> None:
+    death = '[[fault]]\naction = "kill"\nnode = "host-1"\nat_s = 0\nfor_s = 500\n'
+    with watched(layercast, browser, tmp_path, SMALL_CELL + death, "--hosts", hosts):
+        cost = "its phones are not reporting" if hosts == 1 else "outcomes not reported yet"
+        await_that(lambda: cost in browser.text("#faults"))
+        header = browser.text("header")
+        assert f"{100 // hosts} phones not reporting, on host-1, from segment 0 on" in header
+        assert "1 fault so far: host-1 killed" in header
+
+
+def test_the_tooltip_and_the_focus_outlast_updates(
+    layercast: Program, browser: Browser, tmp_path: Path
+) -> None:
+    def update_twice() -> None:
+        for _ in range(2):
+            before = browser.text(".headline")
+            await_that(lambda: browser.text(".headline") != before)
+
+    def focus() -> str:
+        return str(browser.run("return document.activeElement.textContent"))
+
+    with watched(layercast, browser, tmp_path, SMALL_CELL):
+        await_that(lambda: browser.texts(".share"))
+        browser.run("document.querySelector('section .term').focus({ preventScroll: true })")
+        update_twice()
+        assert focus() == "layers"
+        assert browser.text(".tooltip").startswith("The video is sent in layers.")
+
+        browser.point_at("section:nth-of-type(3) .term")
+        tooltip = browser.text(".tooltip")
+        assert tooltip and not tooltip.startswith("The video is sent in layers.")
+        update_twice()
+        assert (browser.text(".tooltip"), focus()) == (tooltip, "layers")
+
+        browser.point_at("h1")
+        update_twice()
+        assert browser.texts(".tooltip") == []

@@ -1,8 +1,11 @@
 """The report, in a real browser."""
 
 import base64
+import json
 import re
 import shutil
+import sqlite3
+from contextlib import closing
 from pathlib import Path
 from typing import Any
 
@@ -65,7 +68,9 @@ def test_the_budget_that_the_first_screen_advises_keeps_the_promise(
         assert browser.bottom_of(".finding") < screen[1]
 
     shutil.rmtree(reader.run)
-    assert reader.simulated(SMALL_CELL, "--set", f"budget={advice[1]}")["verdict"] == "kept"
+    words = browser.text(".finding pre").replace("\\", "").split()
+    assert f"budget={advice[1]}" in words
+    assert reader.simulated(SMALL_CELL, "--set", "budget=50", *words)["verdict"] == "kept"
 
 
 def test_loss_is_not_blamed_for_a_layer_that_was_never_sent(
@@ -98,7 +103,7 @@ def test_an_event_is_blamed_and_each_share_is_split_by_it(reader: Reader, browse
     )
     verdict = reader.simulated(SMALL_CELL + events, "--segments", "40", status=1)
     who, why, fix = browser.texts(".finding dd")
-    assert "give far the loss that it meets then, up to 94%" in fix
+    assert "with packets that are planned for the events" in fix
     assert who.endswith(" for far")
     assert "event 2 (at 5 s for 2 s)" in why and "event 1" not in why
 
@@ -129,6 +134,45 @@ def test_silent_towers_are_blamed_and_a_later_cut_is_not(reader: Reader, browser
     _, why, fix = browser.texts(".finding dd")
     assert why == "No tower was sending: tower-1 paused at 2.2 s and tower-2 paused at 2.2 s."
     assert "Keep one tower running" in fix
+
+
+def add_faults(run: Path, faults: list[dict[str, object]]) -> None:
+    log = json.loads((run / "log.json").read_text())
+    log["events"] += faults
+    (run / "log.json").write_text(json.dumps(log))
+
+
+def test_each_trouble_of_the_machines_is_a_finding_with_its_own_faults(
+    layercast: Program, reader: Reader, browser: Browser
+) -> None:
+    shutil.copytree(STORED / "silence", reader.run)
+    add_faults(reader.run, [{"at_s": 23, "node": "host-2", "what": "kill", "for_s": 60}])
+    with closing(sqlite3.connect(reader.run / "outcomes.db")) as store, store:
+        of_the_host = "writer IN (SELECT number FROM writers WHERE host = 1)"
+        store.execute(f"DELETE FROM reports WHERE segment BETWEEN 45 AND 49 AND {of_the_host}")
+    layercast("report", reader.run, "--write-off", "host-2", status=1)
+    browser.open(reader.page)
+    assert browser.texts(".finding dd")[1::3] == [
+        "No tower was sending: tower-1 paused at 2.2 s and tower-2 paused at 2.2 s.",
+        "Their results never arrived, and were written off: host-2 killed at 23 s.",
+    ]
+
+
+def test_ten_times_the_faults_make_at_most_ten_times_the_page(
+    layercast: Program, browser: Browser, tmp_path: Path
+) -> None:
+    def page_of(count: int) -> Path:
+        run = shutil.copytree(STORED / "silence", tmp_path / str(count))
+        pause = {"what": "pause", "for_s": 0.1}
+        times = enumerate(2.2 + 4 * at / count for at in range(count - 3))
+        add_faults(run, [{"at_s": s, "node": f"tower-{1 + at % 2}", **pause} for at, s in times])
+        assert "shared with over 20 other faults" in layercast("report", run, status=1).stdout
+        return Path(run / "report.html")
+
+    few, many = page_of(1000), page_of(10_000)
+    assert many.stat().st_size < 10 * few.stat().st_size
+    browser.open(many)
+    assert "Together with over 20 other faults: " in browser.text("#faults tbody tr:first-child")
 
 
 def test_missing_results_are_named(reader: Reader, browser: Browser) -> None:

@@ -47,6 +47,22 @@ TEST_F(LiveViewTest, FollowsTheRunAsReportsArrive) {
   EXPECT_EQ(now["timeline"][1]["unreported"], 4);
 }
 
+TEST_F(LiveViewTest, NamesAHostThatLagsButNotOneThatIsJustBehind) {
+  run.store({run.batch(0, 0), run.batch(1, 0), run.batch(0, 1)});
+  EXPECT_EQ(data()["silent_hosts"].size(), 0U);
+  run.store({run.batch(0, 2), run.batch(0, 3)});
+  while (data()["segments_judged"] < 4) std::this_thread::sleep_for(50ms);
+  EXPECT_EQ(data()["silent_hosts"].dump(), R"([{"name":"host-2","phones":4,"since_segment":1}])");
+}
+
+TEST_F(LiveViewTest, ShowsAFaultWithoutWaitingForTheNextJudgement) {
+  EXPECT_EQ(data()["events"].size(), 0U);
+  run.directory().write_log({.events = {{0.5, "host-1", "kill", 1}}});
+  const nlohmann::json now = data();
+  EXPECT_EQ(now["events"].size(), 1U);
+  EXPECT_EQ(now["silent_hosts"].size(), 1U);
+}
+
 TEST_F(LiveViewTest, EndsOnTheReportThatItIsGiven) {
   view.finish({{"name", "Two hosts"}, {"live", false}, {"verdict", "broken"}});
   EXPECT_THAT(get("/").body, HasSubstr("<title>Two hosts: broken</title>"));

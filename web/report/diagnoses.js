@@ -1,22 +1,10 @@
 // What is said of each cause of a broken promise: why, and what would fix it.
 "use strict";
 
-/** @typedef {(report: RunReport, groups: GroupResult[]) => Omit<Finding, "who">} Diagnosis */
-
-/** @param {RunReport} report @returns {Content[]} */
-function budgetAdvice({ min_budget: needed, budget, own_packets, short_spread }) {
-  const others = [code("layercast plan"), " says what less would fit."];
-  if (needed === undefined) return [];
-  if (needed === null) {
-    return ["No budget is enough: lower the bitrate, a target or the coverage. ", ...others];
-  }
-  const keys = listed([own_packets && "coding.packets", short_spread && "spread_ms"]
-    .flatMap((key) => (key ? [code(key)] : [])));
-  if (needed <= budget) return keys.length > 0 ? ["Leave ", ...keys, " to the planner."] : [];
-  return ["Raise the ", term("budget"), ` from ${commas(budget)} to ${commas(needed)} slots`,
-    ...(keys.length > 0 ? [", with ", ...keys, " left to the planner"] : []),
-    ". Or send less video: ", ...others];
-}
+/**
+ * The causes over the air have no fix of their own: one plan must answer them all.
+ * @typedef {(report: RunReport, groups: GroupResult[]) => Omit<Finding, "who">} Diagnosis
+ */
 
 /** @type {Diagnosis} */
 function layerNotSent(report) {
@@ -24,34 +12,23 @@ function layerNotSent(report) {
     why: ["The ", term("plan"), " did not send the ", term("layer"), " that they were promised" +
       (report.own_packets ? "." : `, because ${counted(report.budget, "slot")} are too few.`) +
       " No signal would have been good enough."],
-    fix: budgetAdvice(report),
   };
 }
 
 /** @type {Diagnosis} */
 function tooMuchLoss(report, groups) {
-  const advice = budgetAdvice(report);
   const lowest = d3.min(groups.map(({ predicted }) => predicted ?? 1)) ?? 1;
   const expected = percent(lowest);
-  if (report.misinformed && lowest < report.promise) {
-    return {
-      why: ["They lost more packets, or in longer ", term("fade", "fades"),
-        ", than the planner was told."],
-      fix: ["Plan for the real losses, without ", code("--freeze"), " or ",
-        code("--assume-independent"), ". ", ...advice],
-    };
-  }
-  if (advice.length > 0) {
-    return {
-      why: ["They lost more packets over the air than the ", term("plan"),
-        ` had room to repair. The planner expected as little as ${expected}.`],
-      fix: advice,
-    };
+  if (lowest >= report.promise) {
+    return { why: ["They lost too many packets over the air, although the planner expected " +
+      `${expected}. A short run can fall short by bad luck.`] };
   }
   return {
-    why: [`They lost too many packets over the air, although the planner expected ${expected}. ` +
-      "A short run can fall short by bad luck."],
-    fix: ["Run more segments, or raise ", code("plan_for"), " for a wider margin."],
+    why: report.misinformed
+      ? ["They lost more packets, or in longer ", term("fade", "fades"),
+        ", than the planner was told."]
+      : ["They lost more packets over the air than the ", term("plan"),
+        ` had room to repair. The planner expected as little as ${expected}.`],
   };
 }
 
@@ -59,20 +36,12 @@ function tooMuchLoss(report, groups) {
 function struckByEvents(report, groups) {
   const events = eventsOn(report, groups).sort((one, other) => other.missed - one.missed);
   const outside = d3.min(groups.flatMap((group) => group.outside_events?.share ?? []));
-  const [first] = groups;
-  const added = d3.max(eventsOn(report, [first]).map((event) => event.worst_loss)) ?? 0;
-  const during = Math.ceil(100 * (1 - (1 - first.worst_loss) * (1 - added)) - 1e-9) / 100;
   return {
-    why: ["Extra loss that the planner was not told of: ",
+    why: ["Extra ", term("loss"), " that the planner was not told of: ",
       ...listed(events.map((event) => link("events", `${eventName(report, event).toLowerCase()} ` +
         `(${span(event)})`)), MOST_NAMED),
       outside === undefined ? "." : `. At other times they reached ${percent(outside)}` +
         `${groups.length > 1 ? " or more" : ""}.`],
-    fix: during < 1
-      ? ["Plan for it: in place of the event, give ", named(first.name), " the ", term("loss"),
-        ` that it meets then, up to ${exactPercent(during)}, and the event's fades if they are ` +
-        "longer. ", code("layercast plan"), " gives the ", term("budget"), " for that."]
-      : ["Almost nothing gets through during the event. Only a better signal would help."],
   };
 }
 
@@ -90,13 +59,15 @@ const MACHINE_TROUBLES = {
     "Fetch the reports if the hosts come back, or rehearse again."],
 };
 
-/** @type {Diagnosis} */
-function machinesFailed(report, groups) {
-  const [cause] = Object.keys(MACHINE_TROUBLES)
-    .sort((one, other) => missesBy(groups, other) - missesBy(groups, one));
+/**
+ * With the faults that cost these groups misses of this cause, and no others.
+ * @param {string} cause @param {RunReport} report @param {GroupResult[]} groups
+ */
+function machinesFailed(cause, report, groups) {
   const [why, fix] = MACHINE_TROUBLES[cause];
-  const harm = (/** @type {Cost | null} */ cost) => d3.sum((cost?.groups ?? [])
-    .filter(({ name }) => groups.some((group) => group.name === name)).map(({ missed }) => missed));
+  const blamed = new Set(groups.map(({ name }) => name));
+  const harm = (/** @type {Cost | null} */ cost) =>
+    missesBy((cost?.groups ?? []).filter(({ name }) => blamed.has(name)), cause);
   const faults = report.events.filter(({ cost }) => harm(cost) > 0)
     .sort((one, other) => harm(other.cost) - harm(one.cost) || one.node.localeCompare(other.node));
   const names = faults.map((fault) =>
@@ -108,6 +79,10 @@ function machinesFailed(report, groups) {
     fix: [fix],
   };
 }
+
+/** @type {Map<string, Diagnosis>} */
+const MACHINE_DIAGNOSES = new Map(Object.keys(MACHINE_TROUBLES).map((cause) =>
+  [cause, (report, groups) => machinesFailed(cause, report, groups)]));
 
 /** @type {Record<string, Omit<Finding, "who">>} */
 const OTHER_REASONS = {

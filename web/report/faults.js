@@ -28,8 +28,8 @@ function segmentsText(ranges) {
   return `${several ? "segments" : "segment"} ${listed(runs, MOST_NAMED).join("")}`;
 }
 
-/** @param {Cost} cost @returns {Content[]} */
-function costSentences(cost) {
+/** @param {RunReport} report @param {Cost} cost @returns {Content[]} */
+function costSentences(report, cost) {
   const hosts = listed(cost.hosts, MOST_NAMED).join("");
   const causes = Object.keys(cost.causes).map((cause) => causeLabel(cause).toLowerCase());
   const groups = cost.groups.map(({ name, missed }) =>
@@ -40,19 +40,35 @@ function costSentences(cost) {
     cost.absent > 0 ? ` ${counted(cost.absent, "outcome")} absent, and not judged.` : "",
     cost.degraded > 0
       ? ` ${counted(cost.degraded, "outcome")} cut short: ${causes.join("; ")}.` : "",
-    cost.unreported > 0 ? ` ${counted(cost.unreported, "outcome")} never reported.` : "",
+    cost.unreported > 0 ? ` ${counted(cost.unreported, "outcome")} ` +
+      `${report.live ? "not reported yet" : "never reported"}.` : "",
     ...(cost.missed > 0
       ? [" ", element("span.bad", "Missed targets:"), " ", ...listed(groups, MOST_NAMED), "."]
       : []),
   ];
 }
 
-/** @param {RunReport} report @param {Cost | null} cost */
+/**
+ * While a run lasts, the results of a fault's time may have yet to come.
+ * @param {RunReport} report @param {Fault} fault
+ */
+function noCost(report, fault) {
+  if (!report.live) return "Nothing.";
+  const host = report.silent_hosts?.find(({ name }) => name === fault.node);
+  if (host && fault.at_s >= secondsAt(report, host.since_segment)) {
+    return "Not known yet: its phones are not reporting.";
+  }
+  return fault.at_s < secondsAt(report, report.segments_judged)
+    ? "Nothing so far." : "Not known yet: no results of that time are in.";
+}
+
+/** @param {RunReport} report @param {Cost} cost */
 function costCell(report, cost) {
-  if (!cost) return element("span.quiet", report.live ? "Nothing so far." : "Nothing.");
-  const partners = listed(cost.shared_with.map((at) => faultName(report.events[at])), MOST_NAMED);
-  return element("span", partners.length > 0 ? `Together with ${partners.join("")}: ` : "",
-    ...costSentences(cost));
+  const names = cost.shared_with.map((at) => faultName(report.events[at]));
+  const partners = cost.shared_with_more
+    ? `over ${names.length} other faults` : listed(names, MOST_NAMED).join("");
+  return element("span", partners ? `Together with ${partners}: ` : "",
+    ...costSentences(report, cost));
 }
 
 /**
@@ -68,7 +84,7 @@ function faultsCard(report) {
     .sort((one, other) => Number(!one.cost) - Number(!other.cost) || one.at_s - other.at_s)
     .map((fault) => [
       element("span.fault", faultName(fault), " ", element("span.quiet", span(fault))),
-      costCell(report, fault.cost),
+      fault.cost ? costCell(report, fault.cost) : element("span.quiet", noCost(report, fault)),
     ]);
   if (unexplained) {
     rows.unshift([element("span.fault", "No known fault"), costCell(report, unexplained)]);

@@ -1,9 +1,9 @@
 // Which causes a run that was not kept is charged to.
 "use strict";
 
-/** @typedef {{who: Content[], why: Content[], fix: Content[]}} Finding */
+/** @typedef {{who: Content[], why: Content[], fix?: Content[]}} Finding */
 
-/** @param {GroupResult[]} groups @param {...string} causes */
+/** @param {{miss_causes: Record<string, number>}[]} groups @param {...string} causes */
 function missesBy(groups, ...causes) {
   return d3.sum(groups.flatMap((group) => causes.map((cause) => group.miss_causes[cause] ?? 0)));
 }
@@ -22,8 +22,12 @@ function blameFor(report, group) {
   const measured = present > 0 ? Math.max(present - reached - machines - unsent, 0) / present : 0;
   const usual = Math.max(measured, 1 - (group.predicted ?? 1)) * group.present;
   const added = eventsOn(report, [group]).length > 0 ? Math.max(radio - usual, 0) : 0;
-  return [[layerNotSent, unsent], [tooMuchLoss, radio - added], [struckByEvents, added],
-    [machinesFailed, machines]];
+  /** @type {[Diagnosis, number][]} */
+  const blames = [[layerNotSent, unsent], [tooMuchLoss, radio - added], [struckByEvents, added]];
+  for (const [cause, diagnose] of MACHINE_DIAGNOSES) {
+    blames.push([diagnose, missesBy([group], cause)]);
+  }
+  return blames;
 }
 
 /**
@@ -52,6 +56,9 @@ function findingsOf(report) {
     const groups = blamed.map(({ group }) => group);
     return { who: shortGroupLines(groups), ...diagnose(report, groups) };
   });
+  shortfalls.filter(({ fix }) => !fix).forEach((finding, index) => {
+    finding.fix = index === 0 ? plannedFix(report) : ["The advice above allows for this too."];
+  });
 
   const byKind = d3.group([...report.reasons.entries()], ([index]) => report.reason_kinds[index]);
   const others = [...byKind].filter(([kind]) => kind !== "short_group").map(([kind, reasons]) =>
@@ -60,7 +67,7 @@ function findingsOf(report) {
 }
 
 /** @param {Finding} finding */
-function findingBlock({ who, why, fix }) {
+function findingBlock({ who, why, fix = [] }) {
   return element("dl.finding", ...Object.entries({ "Who fell short": who, Why: why,
     "What would fix it": fix }).map(([name, contents]) =>
     element("div", element("dt", name), element("dd", ...contents))));

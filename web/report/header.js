@@ -77,6 +77,25 @@ function closestCall(report) {
       costly === 0 ? " struck, and no phone noticed." : ` struck, and ${costly} hit phones.`]));
 }
 
+/**
+ * Of a run in progress: the phones that the figures leave out, and the faults that have struck.
+ * @param {RunReport} report
+ */
+function liveTroubles({ live, silent_hosts: hosts = [], events: faults }) {
+  if (!live) return [];
+  const since = d3.min(hosts.map((host) => host.since_segment));
+  const latest = faults.slice(-MOST_NAMED);
+  return [
+    hosts.length === 0 ? "" : element("p.warning",
+      element("strong", `${counted(d3.sum(hosts.map(({ phones }) => phones)), "phone")} not ` +
+        "reporting"), ", on ", ...listed(hosts.map(({ name }) => name), MOST_NAMED),
+      `, from segment ${since} on. The figures leave them out.`),
+    faults.length === 0 ? "" : element("p", link("faults", counted(faults.length, "fault")),
+      faults.length > latest.length ? " so far, of which the latest: " : " so far: ",
+      ...listed(latest.map((fault) => `${faultName(fault)} at ${duration(fault.at_s)}`)), "."),
+  ];
+}
+
 /** @param {[name: Content, value: string][]} figures */
 function figureList(figures) {
   return element("dl.figures", ...figures.map(([name, value]) =>
@@ -91,13 +110,14 @@ function reportHeader(report) {
       element("span.badge", report.live ? "on air" : report.verdict), named(report.name)),
     element("p.headline", headline(report), absenceWarning(report)),
     closestCall(report),
+    ...liveTroubles(report),
     ...(report.live ? [] : findingsOf(report).map(findingBlock)),
     figureList([
       ["Phones", commas(report.phones)],
       ["Length", duration((report.segments * report.segment_ms) / 1000)],
       [term("budget", "Budget"), counted(report.budget, "slot")],
       ["Video", kbps(report.video_kbps)],
-      ["Mean received", kbps(report.mean_kbps)],
+      ["Mean received", report.segments_judged > 0 ? kbps(report.mean_kbps) : NOTHING],
     ]),
     ...(report.live ? [] : report.notes.map((note) => element("p.quiet", note))));
 }

@@ -4,7 +4,9 @@
 /** @param {RunReport} report */
 function showReport(report) {
   document.title = `${report.name}: ${report.live ? "on air" : report.verdict}`;
-  if (report.segments_judged === 0) return show(reportHeader(report), termsCard());
+  if (report.segments_judged === 0) {
+    return show(reportHeader(report), faultsCard(report), termsCard());
+  }
   show(
     reportHeader(report),
     promiseCard(report),

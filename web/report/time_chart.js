@@ -46,7 +46,7 @@ function incidentMarks(report, width) {
     const [from, to] = [x(at_s), Math.max(x(at_s + for_s), x(at_s) + 2)];
     const start = Math.min(from, right - textWidth(label));
     const free = rowEnds.findIndex((end) => end < start);
-    const row = free < 0 ? rowEnds.length : free;
+    const row = free < 0 ? Math.min(rowEnds.length, LABEL_ROWS) : free;
     rowEnds[row] = Math.max(to, start + textWidth(label)) + 8;
     return { from, to, start, row, label, fill };
   });

@@ -131,7 +131,8 @@ function timelineCard(report) {
     "The phones by the highest layer that they got. The axis may start high, to show the few " +
       "that got less than the best." +
       (stride > 1 ? ` Each step is ${stride} segments.` : "") +
-      (report.events.length > 0 ? " A fault's bar is grey if it touched no phone." : ""),
+      (report.events.length === 0 ? "" : " A fault's bar is grey if it touched no phone" +
+        `${report.live ? " in the results so far" : ""}.`),
     chart("The share of phones at each layer, over time", layersDrawing(report)),
     element("h3", "How many phones missed their target" +
       (groups.length < report.groups.length ? `, in the ${groups.length} lowest groups` : "")),

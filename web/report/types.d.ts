@@ -56,8 +56,6 @@ interface GroupResult extends Counts {
   phones: number;
   predicted: number | null;
   confidence_interval: [number, number] | null;
-  // The mean loss of its worst judged phone.
-  worst_loss: number;
   worst_seats: Band;
   outside_coverage?: Band & { viewer: Viewer | null };
   outside_events?: Counts;
@@ -122,8 +120,9 @@ interface Cost {
   causes: Record<string, number>;
   unreported: number;
   missed: number;
-  groups: { name: string; missed: number }[];
+  groups: { name: string; miss_causes: Record<string, number>; missed: number }[];
   shared_with: number[];
+  shared_with_more: boolean;
 }
 
 interface ChannelEvent {
@@ -146,6 +145,20 @@ interface Fault {
   cost: Cost | null;
 }
 
+// As in src/web/report_advice.h.
+interface Advice {
+  // Null if none is enough.
+  budget: number | null;
+  // Each is a KEY=VALUE for --set.
+  settings: string[];
+  // Whether they fix the packets, so as to carry the groups through events.
+  through_events?: boolean;
+  // That the run breaks by bad luck all the same. Null if it is small.
+  risk?: number | null;
+  // The groups, and their events, for which no budget is enough. Both are numbered from 0.
+  left_out: { group: number; events: number[] }[];
+}
+
 interface RunReport {
   verdict: "kept" | "broken" | "incomplete";
   live: boolean;
@@ -165,12 +178,12 @@ interface RunReport {
   layers: number;
   video_kbps: number;
   budget: number;
-  // For the true channels. Null if no budget is enough, and left out unless the air is to blame.
-  min_budget?: number | null;
+  // Only if a group fell short over the air.
+  advice?: Advice;
+  // Only while the run lasts.
+  silent_hosts?: { name: string; phones: number; since_segment: number }[];
   // Whether the user, and not the planner, chose each layer's packets.
   own_packets: boolean;
-  // Whether the deadline allows a longer spread, which min_budget may count on.
-  short_spread: boolean;
   // Whether the planner was told of other channels than the phones had.
   misinformed: boolean;
   hosts: number;

@@ -98,12 +98,17 @@ Json cost_json(const Scenario& scenario, const std::optional<FaultCost>& cost,
     }
   }
   Json groups = Json::array();
-  for (std::size_t index = 0; index < scenario.groups.size(); ++index) {
-    if (cost->missed[index] == 0) continue;
-    groups.push_back({{"name", scenario.groups[index].name}, {"missed", cost->missed[index]}});
+  for (const auto& [index, misses] : cost->missed) {
+    NamedCounts causes = named_counts<Cause>(misses.causes);
+    if (misses.written_off > 0) causes.emplace_back("written_off", misses.written_off);
+    groups.push_back({{"name", scenario.groups[index].name},
+                      {"missed", misses.all()},
+                      {"miss_causes", named_json(causes)}});
   }
-  FaultNumbers others = cost->faults;
-  std::erase(others, fault);
+  FaultNumbers partners = cost->faults;
+  std::erase(partners, fault);
+  const bool has_more = partners.size() > kPartnersNamed;
+  if (has_more) partners.resize(kPartnersNamed);
   return {{"phones", cost->phones},
           {"hosts", hosts},
           {"segments", ranges_json(cost->segments)},
@@ -112,9 +117,10 @@ Json cost_json(const Scenario& scenario, const std::optional<FaultCost>& cost,
           {"degraded", sum_of(cost->causes)},
           {"causes", named_json(named_counts<Cause>(cost->causes))},
           {"unreported", cost->unreported},
-          {"missed", sum_of(cost->missed)},
+          {"missed", cost->all_missed()},
           {"groups", groups},
-          {"shared_with", others}};
+          {"shared_with", partners},
+          {"shared_with_more", has_more}};
 }
 
 // What befell the groups' channels and the nodes, and what each cost.

@@ -4,6 +4,13 @@
 
 namespace layercast::inline results {
 
+Range segments_during(const Scenario& scenario, const ChannelEvent& event) {
+  const Range during = scenario.times().segments_on_air(from_seconds(event.at_s),
+                                                        from_seconds(event.at_s + event.for_s));
+  const std::uint64_t end = std::min<std::uint64_t>(during.end, scenario.segments);
+  return {std::min(during.begin, end), end};
+}
+
 EventCosts::EventCosts(const RunSettings& settings, const Bands& bands)
     : events_(settings.scenario.events),
       bands_(bands),
@@ -12,10 +19,7 @@ EventCosts::EventCosts(const RunSettings& settings, const Bands& bands)
       miss_ends_(settings.hosts) {
   const Scenario& scenario = settings.scenario;
   for (const ChannelEvent& event : events_) {
-    const Range during = scenario.times().segments_on_air(from_seconds(event.at_s),
-                                                          from_seconds(event.at_s + event.for_s));
-    const std::uint64_t end = std::min<std::uint64_t>(during.end, scenario.segments);
-    costs_.push_back({.segments = {std::min(during.begin, end), end},
+    costs_.push_back({.segments = segments_during(scenario, event),
                       .groups = std::vector<Counts>(scenario.groups.size())});
   }
 }

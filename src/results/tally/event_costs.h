@@ -28,6 +28,9 @@ struct EventCost {
   std::optional<double> usual_missed;
 };
 
+// The run's segments that may have a packet on air during the event.
+Range segments_during(const Scenario& scenario, const ChannelEvent& event);
+
 class EventCosts {
  public:
   // Keeps references to both.

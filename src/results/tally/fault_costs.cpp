@@ -9,6 +9,8 @@ namespace {
 
 // A batch is sealed after its deadline, and a death is logged only once it has been noticed.
 constexpr Duration kSealingAndNotice = std::chrono::seconds(2);
+// A fault itself, its partners that are named, and one to show that there are more.
+constexpr std::size_t kFaultsKept = kPartnersNamed + 2;
 
 Duration end_of(const NodeEvent& fault) {
   const bool never_came_back = fault.what == "unreachable" && fault.for_s == 0;
@@ -22,12 +24,20 @@ void add_each(Numbers& sums, const Numbers& more) {
 
 }  // namespace
 
+std::uint64_t FaultCost::all_missed() const {
+  std::uint64_t all = 0;
+  for (const auto& [group, misses] : missed) all += misses.all();
+  return all;
+}
+
 FaultCosts::FaultCosts(const RunSettings& settings, const Bands& bands,
-                       std::span<const NodeEvent> log, const std::set<std::uint32_t>& written_off)
+                       std::span<const NodeEvent> log, const std::set<std::uint32_t>& written_off,
+                       Extent extent)
     : scenario_(settings.scenario),
       bands_(bands),
       log_(log),
       written_off_(written_off),
+      extent_(extent),
       episodes_(settings.hosts) {
   for (std::size_t number = 0; number < log.size(); ++number) {
     by_node_[log[number].node].push_back(number);
@@ -36,6 +46,7 @@ FaultCosts::FaultCosts(const RunSettings& settings, const Bands& bands,
 
 void FaultCosts::add(const SegmentOutcomes& outcomes, const SentLayers& sent) {
   segment_ = outcomes.segment;
+  of_the_air_.reset();
   for (std::uint32_t host = 0; host < outcomes.hosts.size(); ++host) {
     const std::vector<Outcome>& seats = outcomes.hosts[host].seats;
     for (std::size_t seat = 0; seat < seats.size(); ++seat) {
@@ -49,15 +60,16 @@ void FaultCosts::add(const SegmentOutcomes& outcomes, const SentLayers& sent) {
         ++cost.absences[static_cast<std::size_t>(outcome.absent)];
         continue;
       }
-      ++cost.causes[static_cast<std::size_t>(outcome.cause)];
-      if (outcome.layer < band.needs) ++cost.missed[band.group];
+      const auto cause = static_cast<std::size_t>(outcome.cause);
+      ++cost.causes[cause];
+      if (outcome.layer < band.needs) ++cost.missed[band.group].causes[cause];
     }
     if (!seats.empty()) continue;
     for (std::size_t seat = 0; seat < bands_.of_host(host).size(); ++seat) {
       FaultCost& cost = charge(kUnreported, host, seat);
       const Band& band = bands_.of_seat(host, seat);
       ++cost.unreported;
-      if (band.needs > 0 && written_off_.contains(host)) ++cost.missed[band.group];
+      if (band.needs > 0 && written_off_.contains(host)) ++cost.missed[band.group].written_off;
     }
   }
 }
@@ -83,20 +95,19 @@ std::optional<FaultCosts::Harm> FaultCosts::harm_in(Outcome outcome, const Band&
 FaultCost& FaultCosts::charge(Harm harm, std::uint32_t host, std::size_t seat) {
   Episode& episode = episodes_[host][harm];
   if (episode.end <= segment_) {
-    const FaultNumbers faults = blame(harm, host);
-    Account& account = accounts_[faults];
-    account.cost.faults = faults;
-    account.cost.missed.resize(scenario_.groups.size());
+    auto& [faults, account] = *accounts_.try_emplace(blame(harm, host)).first;
+    account.cost.faults.assign(
+        faults.begin(), faults.begin() + std::min(std::ssize(faults), std::ptrdiff_t{kFaultsKept}));
     account.cost.hosts.add(Range::only(host));
     account.cost.segments.add(Range::only(segment_));
     account.harmed[host].resize(bands_.of_host(host).size());
-    episode = {segment_ + 1, &account, &account.harmed[host]};
+    episode = {segment_ + 1, &faults, &account, &account.harmed[host]};
   }
   (*episode.harmed)[seat] = true;
   return episode.account->cost;
 }
 
-FaultNumbers FaultCosts::blame(Harm harm, std::uint32_t host) const {
+FaultNumbers FaultCosts::blame(Harm harm, std::uint32_t host) {
   const auto going_on = [&](const Episode& episode) {
     return episode.account != nullptr && episode.end >= segment_;
   };
@@ -109,24 +120,27 @@ FaultNumbers FaultCosts::blame(Harm harm, std::uint32_t host) const {
   };
 
   // A host that was late already needs no fault to be late.
-  if (harm == kLate && going_on(before) && before.account->cost.faults.empty()) return {};
+  if (harm == kLate && going_on(before) && before.faults->empty()) return {};
   FaultNumbers faults = of_the_host({});
-  if (faults.empty() && (harm == kOffAir || harm == kLate)) faults = of_the_air();
+  if (faults.empty() && (harm == kOffAir || harm == kLate)) {
+    if (!of_the_air_) of_the_air_ = of_the_air();
+    faults = *of_the_air_;
+  }
   if (!faults.empty()) return faults;
-  if (going_on(before) && !before.account->cost.faults.empty()) return before.account->cost.faults;
+  if (going_on(before) && !before.faults->empty()) return *before.faults;
   if (harm != kLate) return of_the_host(kSealingAndNotice);
 
   // A host that recovers from any harm may lack slots a little longer.
   const auto other = std::ranges::find_if(episodes_[host], going_on);
-  return other != episodes_[host].end() ? other->account->cost.faults : FaultNumbers{};
+  return other != episodes_[host].end() ? *other->faults : FaultNumbers{};
 }
 
 bool FaultCosts::can_do(const NodeEvent& fault, Harm harm) const {
   if (harm == kOffAir) return false;
   if (harm == kLate || fault.what == "unreachable") return true;
-  if (harm == kUnreported && end_of(fault) > scenario_.deadline_of(scenario_.segments - 1)) {
-    return true;
-  }
+  const bool holds_up_reports =
+      extent_ == Extent::kSoFar || end_of(fault) > scenario_.deadline_of(scenario_.segments - 1);
+  if (harm == kUnreported && holds_up_reports) return true;
   if (fault.what == "pause") return harm == kPaused;
   if (fault.what == "cut") return harm == kCutOff;
   if (fault.what == "died") return harm == kDown || harm == kFailed || harm == kUnreported;
@@ -168,7 +182,7 @@ FaultNumbers FaultCosts::of_the_air() const {
 
 std::optional<FaultCost> FaultCosts::sum(std::span<const Account* const> accounts) {
   if (accounts.empty()) return std::nullopt;
-  FaultCost sum{.missed = std::vector<std::uint64_t>(accounts.front()->cost.missed.size())};
+  FaultCost sum;
   std::set<std::size_t> faults;
   std::map<std::uint32_t, std::vector<bool>> harmed;
   for (const Account* account : accounts) {
@@ -178,7 +192,10 @@ std::optional<FaultCost> FaultCosts::sum(std::span<const Account* const> account
     sum.segments.add(cost.segments);
     add_each(sum.absences, cost.absences);
     add_each(sum.causes, cost.causes);
-    add_each(sum.missed, cost.missed);
+    for (const auto& [group, misses] : cost.missed) {
+      add_each(sum.missed[group].causes, misses.causes);
+      sum.missed[group].written_off += misses.written_off;
+    }
     sum.unreported += cost.unreported;
     for (const auto& [host, seats] : account->harmed) {
       harmed[host].resize(seats.size());
@@ -187,6 +204,7 @@ std::optional<FaultCost> FaultCosts::sum(std::span<const Account* const> account
     }
   }
   sum.faults.assign(faults.begin(), faults.end());
+  sum.faults.resize(std::min(faults.size(), kFaultsKept));
   for (const auto& [host, seats] : harmed) sum.phones += std::ranges::count(seats, true);
   return sum;
 }
@@ -196,8 +214,13 @@ std::vector<std::optional<FaultCost>> FaultCosts::costs() const {
   for (const auto& [faults, account] : accounts_) {
     for (const std::size_t fault : faults) accounts[fault].push_back(&account);
   }
+  // Faults of one node and time have the same accounts.
+  std::map<std::vector<const Account*>, std::size_t> first_with;
   std::vector<std::optional<FaultCost>> costs(log_.size());
-  std::ranges::transform(accounts, costs.begin(), sum);
+  for (std::size_t fault = 0; fault < costs.size(); ++fault) {
+    const auto [first, is_new] = first_with.try_emplace(std::move(accounts[fault]), fault);
+    costs[fault] = is_new ? sum(first->first) : costs[first->second];
+  }
   return costs;
 }
 

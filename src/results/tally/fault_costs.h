@@ -7,7 +7,7 @@
 //   paused         its host was paused
 //   cut_off        its host was cut
 //   failed         its host died
-//   unreported     its host died, or had a fault that outlasted the run
+//   unreported     its host died, or had a fault that outlasted the run; while it lasts, any fault
 //   off_air        both towers had a fault; or else two store members had, while its plan was due
 //   missed, feed   any fault of its host; or else as for off_air
 //
@@ -26,6 +26,7 @@
 #include <vector>
 
 #include "results/outcomes/merge.h"
+#include "results/outcomes/read_ahead.h"
 #include "results/storage/run_directory.h"
 #include "results/tally/bands.h"
 #include "results/tally/counts.h"
@@ -36,8 +37,19 @@ namespace layercast::inline results {
 // Places in the run's log, in rising order.
 using FaultNumbers = std::vector<std::size_t>;
 
+// A cost names so many of the faults that it is shared with. All would take the square of the log.
+inline constexpr std::size_t kPartnersNamed = 20;
+
+struct GroupMisses {
+  std::array<std::uint64_t, kCauses> causes{};
+  std::uint64_t written_off = 0;
+
+  std::uint64_t all() const { return sum_of(causes) + written_off; }
+};
+
 struct FaultCost {
   // Several if some of the harm took more than one, or fits more than one. None if unexplained.
+  // Only the first, but enough to tell whether any fault has more than kPartnersNamed partners.
   FaultNumbers faults;
   std::uint32_t phones = 0;
   RangeSet hosts;
@@ -47,15 +59,17 @@ struct FaultCost {
   std::array<std::uint64_t, kCauses> causes{};
   // Written off or not.
   std::uint64_t unreported = 0;
-  // For each group, the judged outcomes among these that count against its promise.
-  std::vector<std::uint64_t> missed;
+  // The judged outcomes among these that count against a promise, by the number of their group.
+  std::map<std::size_t, GroupMisses> missed;
+
+  std::uint64_t all_missed() const;
 };
 
 class FaultCosts {
  public:
   // Keeps references to all.
   FaultCosts(const RunSettings& settings, const Bands& bands, std::span<const NodeEvent> log,
-             const std::set<std::uint32_t>& written_off);
+             const std::set<std::uint32_t>& written_off, Extent extent);
 
   // Takes the segments in order, from 0.
   void add(const SegmentOutcomes& outcomes, const SentLayers& sent);
@@ -84,13 +98,14 @@ class FaultCosts {
   // One kind of harm on one host, as far as it has gone on.
   struct Episode {
     std::uint32_t end = 0;
+    const FaultNumbers* faults = nullptr;
     Account* account = nullptr;
     std::vector<bool>* harmed = nullptr;
   };
 
   std::optional<Harm> harm_in(Outcome outcome, const Band& band, const SentLayers& sent) const;
   FaultCost& charge(Harm harm, std::uint32_t host, std::size_t seat);
-  FaultNumbers blame(Harm harm, std::uint32_t host) const;
+  FaultNumbers blame(Harm harm, std::uint32_t host);
   bool can_do(const NodeEvent& fault, Harm harm) const;
   FaultNumbers faults_of(const std::string& node, Duration from, Duration to) const;
   FaultNumbers of_any_two(std::span<const std::string> nodes, Duration from, Duration to) const;
@@ -101,8 +116,10 @@ class FaultCosts {
   const Bands& bands_;
   std::span<const NodeEvent> log_;
   const std::set<std::uint32_t>& written_off_;
+  Extent extent_;
   std::map<std::string, FaultNumbers> by_node_;
   std::uint32_t segment_ = 0;
+  std::optional<FaultNumbers> of_the_air_;  // In that segment, once a host has asked.
   std::map<FaultNumbers, Account> accounts_;
   // By host.
   std::vector<std::array<Episode, kHarms>> episodes_;

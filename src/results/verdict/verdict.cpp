@@ -96,7 +96,7 @@ Verdict compute_verdict(const RunDirectory& run, Extent extent, const Progress& 
   Evidence evidence(run, verdict);
   const Bands bands(settings);
   Tally tally(settings, bands, evidence.written_off());
-  FaultCosts faults(settings, bands, verdict.log.events, evidence.written_off());
+  FaultCosts faults(settings, bands, verdict.log.events, evidence.written_off(), extent);
 
   const std::uint32_t segments = reader.segments();
   for (std::uint32_t segment = 0; segment < segments; ++segment) {

@@ -44,7 +44,8 @@ TEST_F(FaultCostsTest, EachKindOfHarmGoesToItsOwnFaultOnItsOwnHost) {
   EXPECT_EQ(told["events"][0]["cost"], Json::parse(R"({"phones": 4, "hosts": ["host-1"],
       "segments": [[3, 10]], "absent": 24, "absences": {"down": 24}, "degraded": 4,
       "causes": {"missed": 4}, "unreported": 0, "missed": 2,
-      "groups": [{"name": "near", "missed": 2}], "shared_with": []})"));
+      "groups": [{"name": "near", "missed": 2, "miss_causes": {"missed": 2}}],
+      "shared_with": [], "shared_with_more": false})"));
 }
 
 TEST_F(FaultCostsTest, AHostThatIsKilledAgainBeforeItIsBackSplitsItsGap) {
@@ -78,6 +79,21 @@ TEST_F(FaultCostsTest, SilenceTakesBothTowersOrMostOfTheStore) {
             "[[[3,6]],[[3,6]],null,null,[[20,23]],[[20,23]],[[28,29]]]");
   EXPECT_EQ(told["events"][0]["cost"]["shared_with"], Json{1});
   EXPECT_EQ(told["events"][0]["cost"]["phones"], 8);
+}
+
+TEST_F(FaultCostsTest, ACostNamesOnlyItsFirstPartners) {
+  harm(0, {3, 4}, kPaused);
+  harm(1, {3, 4}, kPaused);
+  std::vector<NodeEvent> faults(kPartnersNamed + 1, {3.5, "host-1", "pause", 1});
+  faults.resize(2 * kPartnersNamed + 3, {3.5, "host-2", "pause", 1});
+  segments_of(faults);
+  for (std::size_t fault = 0; fault < faults.size(); ++fault) {
+    const Json& cost = told["events"][fault]["cost"];
+    EXPECT_EQ(cost["shared_with"].size(), kPartnersNamed);
+    EXPECT_EQ(std::ranges::count(cost["shared_with"], Json(fault)), 0);
+    EXPECT_EQ(cost["shared_with_more"], faults[fault].node == "host-2");
+    EXPECT_EQ(cost["absent"], 4);
+  }
 }
 
 TEST_F(FaultCostsTest, UnreportedOutcomesGoToTheFaultThatTheHostNeverCameBackFrom) {

@@ -1,0 +1,101 @@
+"""The report's advice, pasted as its reader would, and replayed under the same events."""
+
+import shlex
+from pathlib import Path
+from typing import Any
+
+import pytest
+
+from browser import MARKUP, PHONE, Browser
+from program import SMALL_CELL, Program, write_scenario
+
+# Enough outcomes that a plan for 99.5% does not miss 99% by chance.
+CROWD = ("--phones", "1000", "--segments", "24")
+
+RAIN = """
+segments = 60
+budget = 1100
+video.layer_kbps = [300, 1000, 2000, 4000]
+group = [
+  { name = "near", phones = 1000, target_layer = 4, loss = 0.05, burst_ms = 20 },
+  { name = "far", phones = 1000, target_layer = 2, loss = 0.3, burst_ms = 100 },
+]
+event = [{ at_s = 20, for_s = 30, group = "*", loss = 0.3, burst_ms = 100 }]
+"""
+TRACE = 'trace = { file = "trace.txt", format = "1-is-lost", interval_ms = 3 }'
+MODES = SMALL_CELL.replace("packet_bytes = 100\n", "").replace(
+    "layer_packets = [10, 30]", "layer_kbps = [32, 128]"
+) + "".join(
+    f'[[mode]]\nname = "{name}"\npacket_bytes = {size}\n'
+    for name, size in (("robust", 50), (f"it's {MARKUP}", 100))
+)
+
+
+def event(channel: str, group: str = "*", at_s: float = 1, for_s: float = 3) -> str:
+    return f'[[event]]\nat_s = {at_s}\nfor_s = {for_s}\ngroup = "{group}"\n{channel}\n'
+
+
+class Follower:
+    def __init__(self, layercast: Program, browser: Browser, directory: Path) -> None:
+        self.layercast, self.browser, self.directory = layercast, browser, directory
+
+    def advised(self, scenario: str, *options: str) -> list[str]:
+        """The words to paste, from the page of a run that broke."""
+        self.command = ("simulate", write_scenario(self.directory, scenario), *options)
+        self.broken = self.layercast.json(*self.command, "--out", self.directory / "a", status=1)
+        self.browser.open(self.directory / "a/report.html", PHONE)
+        assert self.browser.clipped() == []
+        return shlex.split(self.browser.text(".finding pre").replace("\\\n", ""))
+
+    def replayed(self, words: list[str], status: int = 0) -> Any:
+        out = self.directory / "b"
+        return self.layercast.json(*self.command, *words, "--out", out, status=status)
+
+
+@pytest.fixture
+def follower(layercast: Program, browser: Browser, tmp_path: Path) -> Follower:
+    return Follower(layercast, browser, tmp_path)
+
+
+def test_it_mends_both_groups_that_an_event_struck(follower: Follower) -> None:
+    words = follower.advised(RAIN, "--phones", "400")
+    assert all(group["share"] < 0.95 for group in follower.broken["groups"])
+    (during,) = follower.replayed(words)["channel_events"]
+    assert all(0.99 < group["share"] < 1 for group in during["groups"])
+
+
+@pytest.mark.parametrize(
+    "scenario",
+    [
+        SMALL_CELL + event("loss = [0.4, 0.6]"),
+        SMALL_CELL + event("loss = 0.5\nburst_packets = 8"),
+        SMALL_CELL + "burst_ms = 5\n" + event(TRACE),
+        SMALL_CELL + event("shared_fades = { loss = 0.5, burst_ms = 20 }"),
+        SMALL_CELL + event("loss = 0.3", at_s=0) + event("loss = 0.4\nburst_ms = 10", "far", 2),
+        SMALL_CELL.replace("[video]", "[video]\nvariation = 0.2") + event("loss = 0.5"),
+        MODES + event("loss = 0.5"),
+    ],
+    ids=["range", "slots", "trace", "shared", "overlap", "sizes", "modes"],
+)
+def test_it_holds_through_any_kind_of_event(follower: Follower, scenario: str) -> None:
+    (follower.directory / "trace.txt").write_text("1\n1\n1\n0\n0\n1\n0\n1\n0\n0\n0\n" * 3000)
+    assert follower.replayed(follower.advised(scenario, *CROWD))["verdict"] == "kept"
+
+
+def test_one_advice_answers_a_small_budget_and_an_event(
+    follower: Follower, browser: Browser
+) -> None:
+    scenario = SMALL_CELL + event("loss = 0.6", "far")
+    words = follower.advised(scenario, *CROWD, "--set", "budget=36", "--best-effort")
+    assert len(browser.texts(".finding")) > len(browser.texts(".finding pre")) == 1
+    assert follower.replayed(words)["verdict"] == "kept"
+
+
+def test_it_names_what_no_budget_mends_and_mends_the_rest(
+    follower: Follower, browser: Browser
+) -> None:
+    scenario = SMALL_CELL + event("loss = 1", "near") + event("loss = 0.6", "far")
+    words = follower.advised(scenario, *CROWD)
+    assert "No budget is enough for near during event 1," in browser.text(".finding")
+    near, far = follower.replayed(words, status=1)["groups"]
+    assert near["share"] < 0.99 < far["share"]
