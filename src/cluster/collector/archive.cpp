@@ -42,6 +42,7 @@ void Archive::open() {
         }
         open_ = true;
         held_ = std::move(*found);
+        for (const auto& [key, bytes] : in_memory_) held_.add(key);
         note_trouble({});
         opened_();
       });
@@ -69,7 +70,10 @@ void Archive::commit() {
   on_disk([this, requests] { store_all(store(), *requests); },
           [this, requests](bool succeeded) {
             for (Request& request : *requests) {
-              for (const ReportKey& key : request.receipt.stored) held_.add(key);
+              for (const ReportKey& key : request.receipt.stored) {
+                held_.add(key);
+                in_memory_.erase(key);
+              }
               request.done(std::move(request.receipt));
             }
             if (succeeded) note_trouble({});
@@ -102,9 +106,21 @@ void Archive::store_all(ReportStore& store, std::vector<Request>& requests) {
   }
 }
 
+void Archive::hold_in_memory(Report report) {
+  held_.add(report.key);
+  in_memory_[report.key] = std::move(report.bytes);
+}
+
 void Archive::fetch(std::vector<ReportKey> keys, std::function<void(std::vector<Report>)> done) {
   const auto reports = std::make_shared<std::vector<Report>>();
   std::erase_if(keys, [this](const ReportKey& key) { return !held_.contains(key); });
+  // These must not wait behind a disk that hangs.
+  std::size_t size = 0;
+  for (auto key = keys.begin(); key != keys.end() && size < kFetchBytes; ++key) {
+    if (!in_memory_.contains(*key)) continue;
+    size += reports->emplace_back(Report{*key, in_memory_.at(*key)}).bytes.size();
+  }
+  if (!reports->empty()) return done(std::move(*reports));
   on_disk(
       [this, reports, keys = std::move(keys)] {
         std::size_t bytes = 0;

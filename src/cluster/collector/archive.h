@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -25,11 +26,14 @@ class Archive {
   bool is_open() const { return open_; }
   // Why the disk last failed. Empty if it has been written since.
   const std::string& trouble() const { return trouble_; }
-  // Only what is synced.
+  // Only what is synced, or held in memory.
   const Inventory& held() const { return held_; }
 
   // Answers after the sync. Calls that come during one commit, or just after, share the next.
   void add(std::vector<Report> reports, std::function<void(Receipt)> done);
+
+  // For a report's own writer, whose disk will not take it. It lasts until add() stores it.
+  void hold_in_memory(Report report);
 
   // Reads reports that it holds, as many from the front of `keys` as fit one message. Answers with
   // none if the disk fails.
@@ -58,6 +62,7 @@ class Archive {
   bool committing_ = false;
   std::string trouble_;
   Inventory held_;
+  std::map<ReportKey, std::string> in_memory_;
   std::vector<Request> waiting_;
   Subscription next_opening_;
   Instant next_commit_;

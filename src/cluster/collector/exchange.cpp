@@ -41,12 +41,15 @@ void Giver::start_over() {
 }
 
 void Giver::offer() {
+  if (!options_.only_when_owing || !archive().held().without(peer_holds()).empty()) ask();
+}
+
+void Giver::ask() {
   if (!is_open() || offering_) return;
   const Inventory& held = archive().held();
   const auto erased = [&](const auto& run) { return !held.runs.contains(run.first); };
   std::erase_if(offered_.runs, erased);
   std::erase_if(learnt().runs, erased);
-  if (options_.only_when_owing && held.without(peer_holds()).empty()) return;
   offering_ = true;
   Offer changed;
   for (const auto& [run, holdings] : held.runs) {

@@ -23,7 +23,6 @@ class Exchange {
   virtual ~Exchange() = default;
 
   bool is_open() const { return link_->is_open(); }
-  Instant heard_at() const { return link_->heard_at(); }
   const std::string& peer() const { return link_->peer(); }
 
   // What the other end has said that it holds, since the link last opened.
@@ -72,6 +71,8 @@ class Giver final : public Exchange {
 
   // Delivers what the taker lacks, without waiting for the next offer.
   void give();
+  // Makes an offer even if nothing is owed, so that the taker answers.
+  void ask();
 
  private:
   void start_over() override;

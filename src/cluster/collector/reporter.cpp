@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <set>
 #include <utility>
 
 #include "core/base/error.h"
@@ -15,29 +14,12 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kOfferPeriod = 2s;
+constexpr Duration kAskPeriod = 250ms;
 constexpr Duration kSaveRetry = 1s;
+// A disk that takes longer over a report is taken to hang.
+constexpr Duration kSpoolPatience = 500ms;
 // Small, because a collector may have to hold one delivery from every host at once.
 constexpr std::size_t kReportsPerDelivery = 256;
-
-// The incarnation that no other follows. Only a damaged spool has several, and then the latest.
-std::optional<Incarnation::Previous> last_of(const std::vector<Report>& records,
-                                             const Holdings& held) {
-  std::vector<Incarnation> incarnations;
-  std::set<IncarnationId> followed;
-  for (const Report& record : records) {
-    const Incarnation& one = incarnations.emplace_back(std::get<Incarnation>(unseal(record)));
-    if (one.previous) followed.insert(one.previous->id);
-  }
-  std::erase_if(incarnations, [&](const Incarnation& one) { return followed.contains(one.id); });
-  if (incarnations.empty()) return std::nullopt;
-
-  const Incarnation& last =
-      *std::ranges::max_element(incarnations, {}, &Incarnation::first_segment);
-  const RangeSet batches =
-      held.at({last.host, last.id}).shared_with(RangeSet({0, kIncarnationRecord}));
-  const std::uint64_t next = batches.empty() ? last.first_segment : batches.ranges().back().end;
-  return Incarnation::Previous{last.id, static_cast<std::uint32_t>(next)};
-}
 
 }  // namespace
 
@@ -46,12 +28,22 @@ std::optional<std::uint32_t> writer_number(const Node& node) {
   return node.role == RoleKind::kHost ? std::optional(node.index) : std::nullopt;
 }
 
+CollectorSet collectors_apart_from(const Node& node, const Layout& layout) {
+  CollectorSet apart = 0;
+  for (const Node& collector : layout.with_role(RoleKind::kCollector)) {
+    if (collector.address != node.address) apart |= 1U << collector.index;
+  }
+  return apart != 0 ? apart : (1U << kCollectors) - 1;
+}
+
 Reporter::Reporter(const NodeContext& context)
     : context_(context),
       writer_(*writer_number(context.self)),
+      apart_(collectors_apart_from(context.self, context.layout)),
       unacknowledged_(context.metrics.gauge("host_reports_unacknowledged",
                                             "Reports that two collectors do not hold yet")),
       failed_before_(context.failed_before),
+      progress_(context.loop, context.data_directory / kProgressFile),
       spool_(context.loop, context.data_directory / kSpoolFile, [this] { start_over(); }),
       retries_(context.loop.every(kSaveRetry, [this] { save(); })) {}
 
@@ -59,15 +51,28 @@ void Reporter::begin(RunId run, std::uint32_t first_segment) {
   if (std::exchange(run_, run) != run) acknowledgement_times_ = {};
   incarnation_ = random_id();
   reported_ = false;
-  unchained_.push_back({run, writer_, incarnation_, first_segment});
-  sealed_at_[{run, writer_, incarnation_, kIncarnationRecord}] = BootClock::now();
-  save();
+  Incarnation incarnation{run, writer_, incarnation_, first_segment};
+  const bool failed = std::exchange(failed_before_, false);
+  if (const std::optional<IncarnationProgress>& last = progress_.latest();
+      last && last->incarnation.run == run) {
+    // The spool is written first, so it may be a little further.
+    ReportKey next{run, writer_, last->incarnation.id, last->next_segment};
+    while (spool_.held().contains(next)) ++next.segment;
+    incarnation.previous = {next.incarnation, next.segment, failed};
+    // Its record may have got no further than this file.
+    submit(seal(last->incarnation));
+  }
+  progress_.write({incarnation, first_segment});
+  submit(seal(incarnation));
 }
 
 void Reporter::report(Batch batch) {
   batch.run = run_;
   batch.host = writer_;
   batch.incarnation = incarnation_;
+  if (batch.excuse == Excuse::kCut || batch.excuse == Excuse::kCutWithRelays) {
+    batch.collectors = apart_;
+  }
   batch.acknowledgement_times = std::exchange(acknowledgement_times_, {});
   submit(seal(batch));
 }
@@ -79,29 +84,34 @@ void Reporter::report(SendRecord record) {
   submit(seal(record));
 }
 
-Instant Reporter::heard_at(std::size_t collectors) const {
-  std::vector<Instant> instants(collectors);
-  for (const std::unique_ptr<Giver>& one : collectors_) instants.push_back(one->heard_at());
-  std::ranges::sort(instants, std::greater());
-  return instants[collectors - 1];
+void Reporter::ask() {
+  const Instant now = BootClock::now();
+  if (now < asked_at_ + kAskPeriod) return;
+  asked_at_ = now;
+  for (const std::unique_ptr<Giver>& collector : collectors_) collector->ask();
 }
+
+bool Reporter::is_linked() const { return std::ranges::any_of(collectors_, &Giver::is_open); }
 
 void Reporter::submit(Report report) {
   ensure(incarnation_ != 0);
+  if (unsaved_.empty()) await_spool();
   sealed_at_[report.key] = BootClock::now();
   unsaved_[report.key] = std::move(report.bytes);
-  reported_ = true;
+  reported_ = reported_ || report.key.segment != kIncarnationRecord;
   unacknowledged_.Set(static_cast<double>(sealed_at_.size()));
-  if (spool_.trouble().empty()) save();
+  if (bypassing_ || !spool_.trouble().empty()) return bypass_spool();
+  save();
 }
 
 void Reporter::start_over() {
-  const auto heard = [this] {
-    note_acknowledgements();
-    erase_old_runs();
-  };
   collectors_.clear();
   for (const Node& node : context_.layout.with_role(RoleKind::kCollector)) {
+    const auto heard = [this, index = node.index] {
+      if ((apart_ & 1U << index) != 0) answered_at_.at(index) = BootClock::now();
+      note_acknowledgements();
+      erase_old_runs();
+    };
     // A collector's cost goes with its packets, and a batch a second then keeps the link alive.
     std::unique_ptr<Link> link = context_.network.dial(node, kGiveService, {});
     link->keep_alive_sparingly();
@@ -109,59 +119,63 @@ void Reporter::start_over() {
         context_.loop, spool_, std::move(link),
         Giver::Options{kOfferPeriod, kReportsPerDelivery, heard, /*only_when_owing=*/true}));
   }
-  if (latest_record_) unsaved_[latest_record_->key] = latest_record_->bytes;
-  save();
+  // A damaged spool may have lost it.
+  if (incarnation_ != 0) submit(seal(progress_.latest()->incarnation));
 }
 
 void Reporter::save() {
-  if (saving_ || !spool_.is_open()) return;
-  if (!unchained_.empty()) {
-    chain_next_incarnation();
-  } else if (!unsaved_.empty()) {
-    save_reports();
-  }
-}
-
-void Reporter::chain_next_incarnation() {
-  const RunId run = unchained_.front().run;
-  const Holdings held = spool_.held().of_run(run, writer_);
-  std::vector<ReportKey> keys;
-  for (const auto& [writer, segments] : held) {
-    if (segments.contains(kIncarnationRecord)) {
-      keys.push_back({run, writer.first, writer.second, kIncarnationRecord});
-    }
-  }
-  saving_ = true;
-  spool_.fetch(keys, [this, held, wanted = keys.size()](const std::vector<Report>& records) {
-    saving_ = false;
-    if (records.size() < wanted) return;
-    Incarnation incarnation = unchained_.front();
-    unchained_.pop_front();
-    incarnation.previous = last_of(records, held);
-    if (incarnation.previous) incarnation.previous->failed = failed_before_;
-    failed_before_ = false;
-    latest_record_ = seal(incarnation);
-    unsaved_[latest_record_->key] = latest_record_->bytes;
-    save();
-  });
-}
-
-void Reporter::save_reports() {
+  if (saving_ || !spool_.is_open() || unsaved_.empty()) return;
   std::vector<Report> reports;
   reports.reserve(unsaved_.size());
   for (const auto& [key, bytes] : unsaved_) reports.push_back({key, bytes});
   saving_ = true;
-  spool_.add(std::move(reports), [this](const Receipt& receipt) {
-    saving_ = false;
-    for (const Refusal& refusal : receipt.refused) {
-      spdlog::critical("the spool refused {}", describe(refusal));
-      unsaved_.erase(refusal.key);
-    }
-    if (receipt.stored.empty()) return;
-    for (const ReportKey& key : receipt.stored) unsaved_.erase(key);
-    for (const std::unique_ptr<Giver>& collector : collectors_) collector->give();
-    save();
-  });
+  spool_.add(std::move(reports), [this](const Receipt& receipt) { note_receipt(receipt); });
+}
+
+void Reporter::note_receipt(const Receipt& receipt) {
+  saving_ = false;
+  for (const Refusal& refusal : receipt.refused) {
+    spdlog::critical("the spool refused {}", describe(refusal));
+    unsaved_.erase(refusal.key);
+  }
+  if (receipt.stored.empty()) return bypass_spool();
+  for (const ReportKey& key : receipt.stored) {
+    unsaved_.erase(key);
+    note_progress(key);
+  }
+  await_spool();
+  give();
+  save();
+}
+
+void Reporter::await_spool() {
+  bypassing_ = false;
+  patience_ = context_.loop.after(kSpoolPatience, [this] { bypass_spool(); });
+}
+
+void Reporter::bypass_spool() {
+  bypassing_ = !unsaved_.empty();
+  if (!bypassing_) return;
+  for (const auto& [key, bytes] : unsaved_) {
+    if (spool_.held().contains(key)) continue;
+    spool_.hold_in_memory({key, bytes});
+    note_progress(key);
+  }
+  if (collectors_.empty()) start_over();
+  give();
+}
+
+// Only once the spool has the report, or has failed it. One that a crash takes on its way to a
+// sound disk was never made.
+void Reporter::note_progress(const ReportKey& key) {
+  IncarnationProgress progress = *progress_.latest();
+  if (key.incarnation != incarnation_ || key.segment == kIncarnationRecord) return;
+  progress.next_segment = std::max(progress.next_segment, key.segment + 1);
+  progress_.write(progress);
+}
+
+void Reporter::give() {
+  for (const std::unique_ptr<Giver>& collector : collectors_) collector->give();
 }
 
 void Reporter::note_acknowledgements() {

@@ -85,7 +85,7 @@ class HostFeed::Relay {
   // A host that joins in mid-run has no use for the segments that have begun.
   void note_time_learnt() {
     const FeedSchedule& schedule = run_.fixed()->schedule;
-    const Duration time = run_.clock()->at_most(BootClock::now());
+    const Duration time = run_.clock()->at_least(BootClock::now());
     first_wanted_ =
         schedule.first_slot_of(schedule.frame_at(time + schedule.timeline().frame_length()));
     beat_after({});

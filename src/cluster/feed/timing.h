@@ -25,8 +25,8 @@ inline constexpr Duration kSpareTrial = std::chrono::seconds(1);
 // A host goes back to a preferred relay that has been sound for this long.
 inline constexpr Duration kProbation = std::chrono::seconds(5);
 
-// A node that hears nobody for this long is cut off. Even an idle link is never so quiet, and the
-// lead covers a shorter cut.
+// The lead absorbs a shorter cut or pause, so none excuses a missing slot. Even an idle link is
+// never quiet for so long.
 inline constexpr Duration kShortestCut = std::chrono::milliseconds(1500);
 
 // From one question about the run time to the next, once the time is known well.

@@ -73,24 +73,38 @@ Duration AirGate::last_air_time(std::uint32_t segment) const {
   return air_time({segment, settings_.scenario.budget - 1});
 }
 
-std::optional<Duration> AirGate::release(Duration at_least) {
+std::optional<Duration> AirGate::release(const RunClock& clock, Instant now) {
+  // While it is in doubt, the host gives up only the blocks that are surely over.
+  const bool may_begin = clock.doubt(now) <= schedule_.lead() / 4;
+  origin_ = now - (may_begin ? clock.at_most(now) : clock.at_least(now));
   const std::uint32_t segments = settings_.scenario.segments;
-  for (std::uint32_t segment = unreleased_;
-       segment < segments && air_time({segment, 0}) <= at_least; ++segment) {
-    release(segment, at_least);
+  for (std::uint32_t segment = unsealed_; segment < segments; ++segment) {
+    std::optional<Instant>& origin = block_of(segment).origin;
+    if (!origin && (!may_begin || now - origin_ < air_time({segment, 0}))) break;
+    origin = std::min(origin.value_or(origin_), origin_);
+    ring_.advance_clock(segment, *origin);
+    if (segment >= unreleased_) release(segment, now - *origin);
   }
+  ring_.announce({origin_, unsealed_});
   if (unreleased_ == segments) return std::nullopt;
+
   // Receivers wait for a block's last slot. The others can go in steps.
-  const Duration step = std::max(at_least + kBundlePeriod / 2, air_time({unreleased_, 0}));
-  return std::min(step, last_air_time(unreleased_));
+  const Duration time = now - origin_of(unreleased_);
+  const Duration step = std::max(kBundlePeriod / 2, air_time({unreleased_, 0}) - time);
+  return block_of(unreleased_).origin ? std::min(step, last_air_time(unreleased_) - time) : step;
 }
 
-void AirGate::release(std::uint32_t segment, Duration at_least) {
+Instant AirGate::origin_of(std::uint32_t segment) const {
+  const auto block = blocks_.find(segment);
+  return block == blocks_.end() ? origin_ : block->second.origin.value_or(origin_);
+}
+
+void AirGate::release(std::uint32_t segment, Duration time) {
   Block& block = block_of(segment);
-  const bool over = last_air_time(segment) <= at_least;
+  const bool over = last_air_time(segment) <= time;
   for (std::uint32_t& slot = block.released; slot < block.packets.size(); ++slot) {
     std::optional<std::string>& packet = block.packets[slot];
-    if (!over && (!packet || air_time({segment, slot}) > at_least)) return;
+    if (!over && (!packet || air_time({segment, slot}) > time)) return;
     if (packet) {
       ring_.write(segment, slot, as_bytes(*packet));
     } else {
@@ -113,6 +127,7 @@ void AirGate::add_to(Batch& batch) {
   batch.plans_heard = std::move(block.plans);
   batch.feed_delays = std::move(block.delays);
   forget_before(batch.segment + 1);
+  ring_.announce({origin_, unsealed_});
 }
 
 }  // namespace layercast::inline host

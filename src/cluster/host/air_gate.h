@@ -1,5 +1,8 @@
-// Holds the slots that the feed brings ahead of the air, and lets each into the ring only when its
-// air time has surely come. It touches no socket or clock.
+// Holds the slots that the feed brings ahead of the air, and lets each into the ring at its air
+// time. It touches no socket or clock.
+//
+// Each block has its own clock, which follows the upper bound on run time, forwards only. So the
+// doubt comes out of the lead, and no block begins while it is over a quarter of that.
 //
 // A block is released in order, and what is released is final. A slot that is not there holds back
 // the rest of its own block until the last is due, and is then missing for good.
@@ -11,6 +14,7 @@
 #include <string>
 #include <vector>
 
+#include "cluster/feed/clock/run_clock.h"
 #include "cluster/feed/protocol/feed_schedule.h"
 #include "cluster/node/metrics.h"
 #include "cluster/receiver/ring.h"
@@ -19,7 +23,6 @@
 
 namespace layercast::inline host {
 
-// All times are run times.
 class AirGate {
  public:
   // Keeps references to all.
@@ -33,8 +36,11 @@ class AirGate {
   // `at_most` is the upper bound on the time, if it is known.
   void hold(Bundle bundle, std::optional<Duration> at_most);
 
-  // Returns when to call it again, unless the run's last slot is released.
-  std::optional<Duration> release(Duration at_least);
+  // Returns how soon to call it again, unless the run's last slot is released.
+  std::optional<Duration> release(const RunClock& clock, Instant now);
+
+  // When run time was 0 by the block's clock, or by the host's if the block has not begun.
+  Instant origin_of(std::uint32_t segment) const;
 
   // Ends the oldest segment, and gives its batch what the feed brought.
   void add_to(Batch& batch);
@@ -43,6 +49,7 @@ class AirGate {
   struct Block {
     // By slot, until it is released. An idle slot's is empty.
     std::vector<std::optional<std::string>> packets;
+    std::optional<Instant> origin;  // Once it has begun.
     std::uint32_t released = 0;
     RangeSet missing;
     std::vector<PlanDigest> plans;
@@ -55,7 +62,7 @@ class AirGate {
   bool admit(const std::string& packet, BlockSlot slot, Block& block);
   Duration air_time(BlockSlot slot) const;
   Duration last_air_time(std::uint32_t segment) const;
-  void release(std::uint32_t segment, Duration at_least);
+  void release(std::uint32_t segment, Duration time);
 
   const RunSettings& settings_;
   const FeedSchedule& schedule_;
@@ -63,6 +70,7 @@ class AirGate {
   Counter& foreign_packets_;
   Counter& late_slots_;
   std::map<std::uint32_t, Block> blocks_;
+  Instant origin_;
   Duration began_at_ = Duration::min();
   // The first segment that has no batch yet, and the first that is not wholly released.
   std::uint32_t unsealed_ = 0;

@@ -11,6 +11,7 @@
 
 #include "cluster/collector/reporter.h"
 #include "cluster/feed/host_feed.h"
+#include "cluster/feed/timing.h"
 #include "cluster/host/host_run.h"
 #include "core/base/error.h"
 
@@ -44,7 +45,8 @@ class Host final : public Role {
                         .bundle_arrived =
                             [this](Bundle bundle) {
                               if (run_) run_->bundle_arrived(std::move(bundle));
-                            }}) {}
+                            }}),
+        joining_(context.loop.every(kBeat, [this] { look_for_company(); })) {}
 
   RoleStatus status() const override {
     std::string obstacle = run_ ? run_->obstacle() : set_up_failure_;
@@ -70,13 +72,21 @@ class Host final : public Role {
     }
   }
 
+  void look_for_company() {
+    const bool in_company = reporter_.is_linked() || feed_.heard_anybody_at() != Instant();
+    if (in_company) joined_at_ = std::min(joined_at_, BootClock::now());
+  }
+
   HostRunHandlers handlers() {
     return {
         .clock = [this] { return feed_.clock(); },
-        // With the collectors in reach it is the feed that has failed, and not this host's link.
-        .heard_at =
-            [this] { return std::max(feed_.heard_at(), reporter_.heard_at(kCopiesToAcknowledge)); },
+        .heard_back_end_at =
+            [this] {
+              return std::max(feed_.heard_at(), std::ranges::max(reporter_.answered_at()));
+            },
         .heard_relay_at = [this] { return feed_.heard_anybody_at(); },
+        .ask_collectors = [this] { reporter_.ask(); },
+        .joined_at = [this] { return std::min(joined_at_, BootClock::now()); },
         .began = [this](std::uint32_t first_segment) { reporter_.begin(run_id_, first_segment); },
         .sealed = [this](Batch batch) { reporter_.report(std::move(batch)); }};
   }
@@ -88,6 +98,8 @@ class Host final : public Role {
   Reporter reporter_;
   std::optional<HostRun> run_;
   HostFeed feed_;
+  Instant joined_at_ = Instant::max();
+  Subscription joining_;
 };
 
 }  // namespace

@@ -1,6 +1,5 @@
 #include "cluster/host/host_run.h"
 
-#include <fmt/core.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -17,12 +16,6 @@ using namespace std::chrono_literals;
 
 // It bounds how well a pause is timed.
 constexpr Duration kTickPeriod = 50ms;
-
-void mark_paused(Batch& batch) {
-  for (Outcome& outcome : batch.outcomes) {
-    if (outcome.absent == Absence::kPresent) outcome.absent = Absence::kPaused;
-  }
-}
 
 }  // namespace
 
@@ -45,35 +38,8 @@ HostRun::HostRun(Loop& loop, Metrics& metrics, RunSettings settings, std::uint32
 
 void HostRun::bundle_arrived(Bundle bundle) {
   if (is_over()) return;
-  gate_.hold(std::move(bundle),
-             origin_ ? std::optional(BootClock::now() - *origin_) : std::nullopt);
-}
-
-std::string HostRun::obstacle() const {
-  if (is_over()) return {};
-  const std::string obstacle = pool_->obstacle();
-  return obstacle.empty() ? doubt_obstacle() : obstacle;
-}
-
-// A block's last slot is released by the lower bound and its deadline is judged by the upper, so
-// the doubt comes out of the time to decode. A deadline too short for any clock is no obstacle.
-std::string HostRun::doubt_obstacle() const {
-  const std::optional<RunClock> clock = handlers_.clock();
-  const Instant now = BootClock::now();
-  if (!clock || clock->at_least(now) > Duration::zero()) return {};
-  const SegmentTimes times = scenario_.times();
-  const Duration doubt = clock->doubt(now);
-  const bool spreads = times.margin() < times.time_allowed();
-  if (doubt < times.margin() || (!spreads && doubt < kBeat)) return {};
-
-  const auto needed = 2 * std::chrono::ceil<std::chrono::milliseconds>(doubt).count();
-  const std::string cure = needed <= scenario_.deadline_ms
-                               ? fmt::format("spread_ms = {}", scenario_.deadline_ms - needed)
-                               : fmt::format("spread_ms = 0 and deadline_ms = {}", needed);
-  return fmt::format(
-      "its clock is in doubt by {} ms, and only {} ms are left between a segment's last packet and "
-      "its deadline. Set {}, or start `run` nearer the cluster",
-      needed / 2, times.margin() / 1ms, cure);
+  fed_at_ = BootClock::now();
+  gate_.hold(std::move(bundle), clock_ ? std::optional(clock_->at_most(fed_at_)) : std::nullopt);
 }
 
 void HostRun::tick() {
@@ -82,12 +48,15 @@ void HostRun::tick() {
   const Instant now = BootClock::now();
   gaps_.excuse(std::min(now - asleep_since_, asleep_for_));
   look_for_pause();
-  read_clock();
-  if (origin_) note_contact(now);
+  read_clock(now);
   if (!is_over()) {
     if (std::exchange(child_news_, false)) pool_->check_signals(now);
     pool_->check_ready(now);
-    if (origin_) seal_due_segments(now);
+    if (clock_) {
+      note_contact(now);
+      release();
+      seal_due_segments(now);
+    }
   }
   if (is_over()) {
     pause_watch_.reset();
@@ -96,17 +65,14 @@ void HostRun::tick() {
   }
 
   const bool more_to_start = pool_->start_some();
-  const Duration until_seal = origin_ ? seal_time(unsealed_) - BootClock::now() : kTickPeriod;
+  const Duration until_seal = clock_ ? seal_time(unsealed_) - BootClock::now() : kTickPeriod;
   tick_after(more_to_start ? 0ms : std::clamp<Duration>(until_seal, 0ms, kTickPeriod));
 }
 
 void HostRun::release() {
   if (is_over()) return;
-  const RunClock clock = *handlers_.clock();
-  const std::optional<Duration> next = gate_.release(clock.at_least(BootClock::now()));
-  if (next)
-    next_release_ = loop_.after(std::min(*next - clock.at_least(BootClock::now()), kTickPeriod),
-                                [this] { release(); });
+  const std::optional<Duration> next = gate_.release(*clock_, BootClock::now());
+  if (next) next_release_ = loop_.after(*next, [this] { release(); });
 }
 
 void HostRun::look_for_pause() {
@@ -118,8 +84,7 @@ void HostRun::look_for_pause() {
 
 void HostRun::note_pause(Instant from, Instant to) {
   spdlog::warn("this host stood still for {:.2f} s", to_seconds(to - from));
-  paused_.begin(from);
-  paused_.end(to);
+  contact_.note_pause(from, to);
   pool_->restart_resume_clocks(to);
 }
 
@@ -129,80 +94,59 @@ void HostRun::tick_after(Duration delay) {
   next_tick_ = loop_.after(delay, [this] { tick(); });
 }
 
-// The clock's bounds widen with time. The origin is taken from the upper bound at a horizon past
-// the deadline of every slot in the ring, so it holds for them even if the host then stands still.
-void HostRun::read_clock() {
+void HostRun::read_clock(Instant now) {
   const std::optional<RunClock> clock = handlers_.clock();
   if (!clock) return;
-  const Instant now = BootClock::now();
-  const Instant horizon = now + schedule_.timeline().deadline(1);
-  const std::optional<Instant> before = std::exchange(origin_, horizon - clock->at_most(horizon));
-  if (!before) {
-    unsealed_ = first_segment_after(scenario_, now - *origin_);
-    pool_->ring().announce({*origin_, unsealed_});
-    gate_.begin_with(unsealed_, now - *origin_);
-    handlers_.began(unsealed_);
-    release();
-  } else if (const Duration leap = *before - *origin_; leap > gaps_.shortest_gap()) {
-    // The whole machine stood still, and its clock with it.
-    note_pause(now - leap, now);
-  }
+  const std::optional<RunClock> before = std::exchange(clock_, clock);
+  if (!before) return begin(now);
+  // The whole machine stood still, and its clock with it.
+  const Duration leap = clock->at_least(now) - before->at_most(now);
+  if (leap > gaps_.shortest_gap()) note_pause(now - leap, now);
+}
+
+// A host that starts in mid-run has the lead's time to find the feed. After that it is no longer
+// down, and answers for the segments that it never got.
+void HostRun::begin(Instant now) {
+  const Duration time = clock_->at_most(now);
+  const Duration due = clock_->at_least(handlers_.joined_at()) + schedule_.lead();
+  unsealed_ = first_segment_after(scenario_, std::min(time, due));
+  gate_.begin_with(unsealed_, time);
+  handlers_.began(unsealed_);
 }
 
 void HostRun::note_contact(Instant now) {
-  const Duration idle = gaps_.idle();
-  const Instant heard_at = handlers_.heard_at();
-  contact_.note(now, idle, heard_at);
-  any_contact_.note(now, idle, std::max(heard_at, handlers_.heard_relay_at()));
+  if (now - fed_at_ > kSilence) handlers_.ask_collectors();
+  contact_.note(now, gaps_.idle(),
+                {fed_at_, handlers_.heard_back_end_at(), handlers_.heard_relay_at()});
 }
 
 Instant HostRun::seal_time(std::uint32_t segment) const {
-  return *origin_ + schedule_.timeline().deadline(segment) + kSealDelay;
+  return gate_.origin_of(segment) + schedule_.timeline().deadline(segment) + kSealDelay;
 }
 
 // Once every phone has its last outcome, no deadline is worth waiting for.
 void HostRun::seal_due_segments(Instant now) {
   const bool all_in = pool_->is_done();
   for (; !is_over() && (all_in || seal_time(unsealed_) <= now); ++unsealed_) seal(unsealed_, now);
-  pool_->ring().announce({*origin_, unsealed_});
 }
 
 void HostRun::seal(std::uint32_t segment, Instant now) {
+  const Instant origin = gate_.origin_of(segment);
   const Interval times = turn_of(scenario_, segment);
-  const Turn turn{segment, *origin_ + times.from, *origin_ + times.to};
+  const Turn turn{segment, origin + times.from, origin + times.to};
 
   Batch batch{.segment = segment};
   pool_->add_to(batch, turn, now);
   gate_.add_to(batch);
   const Duration cpu_time = process_cpu_time();
   batch.cpu_time += cpu_time - std::exchange(cpu_reported_, cpu_time);
-  if (paused_.touch(turn.begins, turn.ends)) mark_paused(batch);
-  if (!batch.missing_slots.empty()) explain_missing_slots(batch);
+  if (contact_.was_paused(turn.begins, turn.ends)) batch.mark_absent(Absence::kPaused);
+  contact_.explain(batch, origin);
+  contact_.forget_before(origin + schedule_.send_time(schedule_.first_slot_of(segment + 1)));
 
-  const Instant next_sent = *origin_ + schedule_.send_time(schedule_.first_slot_of(segment + 1));
-  paused_.forget_before(next_sent);
-  contact_.forget_before(next_sent);
-  any_contact_.forget_before(next_sent);
   restarts_.Increment(batch.receiver_restarts);
   batches_.Increment();
   handlers_.sealed(std::move(batch));
-}
-
-// It goes by how the host fared while those slots could have come, and never by the decode.
-void HostRun::explain_missing_slots(Batch& batch) const {
-  const SlotNumber first =
-      schedule_.first_slot_of(batch.segment) + batch.missing_slots.ranges().front().begin;
-  const Instant from = *origin_ + schedule_.send_time(first);
-  const Instant to = *origin_ + schedule_.timeline().block_end(batch.segment);
-  if (paused_.touch(from, to)) return mark_paused(batch);
-
-  const Contact contact = contact_.between(from, to);
-  batch.cut_off = contact == Contact::kCutOff;
-  batch.alone = any_contact_.between(from, to) == Contact::kCutOff;
-  for (Outcome& outcome : batch.outcomes) {
-    if (contact == Contact::kStarved && outcome.cause == Cause::kFeed)
-      outcome.cause = Cause::kMissed;
-  }
 }
 
 }  // namespace layercast::inline host

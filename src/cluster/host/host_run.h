@@ -10,11 +10,10 @@
 #include "cluster/feed/clock/run_clock.h"
 #include "cluster/host/air_gate.h"
 #include "cluster/host/contact_log.h"
+#include "cluster/host/gap_watch.h"
 #include "cluster/host/pause_watch.h"
 #include "cluster/host/receivers/receiver_pool.h"
-#include "cluster/host/time_spans.h"
 #include "cluster/node/role.h"
-#include "cluster/receiver/gap_watch.h"
 #include "results/format/batch.h"
 
 namespace layercast::inline host {
@@ -22,10 +21,13 @@ namespace layercast::inline host {
 // What a run needs of the feed, and what it gives the reporter.
 struct HostRunHandlers {
   std::function<std::optional<RunClock>()> clock;
-  // When the host last heard the collectors or the towers, itself or through a relay.
-  std::function<Instant()> heard_at;
-  // When it last heard any relay, even one as cut off as itself.
+  // See SignsOfLife.
+  std::function<Instant()> heard_back_end_at;
   std::function<Instant()> heard_relay_at;
+  // The feed is dry, so the collectors should be asked for a sign of life.
+  std::function<void()> ask_collectors;
+  // When this process first heard any other node.
+  std::function<Instant()> joined_at;
   // Once, when the run time is learnt. Every segment from this one on is then sealed, in order.
   std::function<void(std::uint32_t first_segment)> began;
   std::function<void(Batch batch)> sealed;
@@ -41,20 +43,19 @@ class HostRun {
   void bundle_arrived(Bundle bundle);
 
   bool is_ready() const { return is_over() || pool_->is_ready(); }
-  std::string obstacle() const;
+  std::string obstacle() const { return is_over() ? "" : pool_->obstacle(); }
 
  private:
-  bool is_over() const { return origin_ && unsealed_ == scenario_.segments; }
-  std::string doubt_obstacle() const;
+  bool is_over() const { return clock_ && unsealed_ == scenario_.segments; }
   void tick();
   void release();
   void look_for_pause();
   void note_pause(Instant from, Instant to);
-  void read_clock();
+  void read_clock(Instant now);
+  void begin(Instant now);
   void note_contact(Instant now);
   void seal_due_segments(Instant now);
   void seal(std::uint32_t segment, Instant now);
-  void explain_missing_slots(Batch& batch) const;
   Instant seal_time(std::uint32_t segment) const;
   void tick_after(Duration delay);
 
@@ -71,12 +72,10 @@ class HostRun {
   bool child_news_ = false;
   GapWatch gaps_;  // Of the loop's own thread.
   std::optional<PauseWatch> pause_watch_{scenario_};
-  TimeSpans paused_;
-  ContactLog contact_;
-  ContactLog any_contact_;  // It also counts relays that have nothing to offer.
+  ContactLog contact_{schedule_};
+  Instant fed_at_;
 
-  // See Schedule. The two are set together.
-  std::optional<Instant> origin_;
+  std::optional<RunClock> clock_;  // As of the last tick.
   std::uint32_t unsealed_ = 0;
   Duration cpu_reported_ = process_cpu_time();
 

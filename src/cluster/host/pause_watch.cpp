@@ -4,7 +4,7 @@
 #include <system_error>
 #include <utility>
 
-#include "cluster/receiver/gap_watch.h"
+#include "cluster/host/gap_watch.h"
 #include "core/base/error.h"
 
 namespace layercast::inline host {

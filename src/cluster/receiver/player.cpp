@@ -78,7 +78,7 @@ void Player::play_batch() {
   const Timeline& timeline = channel_.timeline();
   std::array<Duration, kMaxLayers + 1> verified_at{};  // By layer.
   phones_->play(attempts_, patience_, [this, &verified_at](std::uint32_t layer) {
-    verified_at[layer] = ring_.run_time();
+    verified_at[layer] = ring_.time_of(segment_);
     return verified_at[layer] <= channel_.timeline().deadline(segment_);
   });
 

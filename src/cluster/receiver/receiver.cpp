@@ -23,25 +23,23 @@ Receiver::Receiver(const RunSettings& settings, const PhoneShare& share, RingRea
       share_(share),
       ring_(ring),
       table_(table),
-      player_(settings, share, ring, table),
-      gaps_(scenario_) {}
+      player_(settings, share, ring, table) {}
 
 bool Receiver::step() {
   const std::uint32_t bell = ring_.bell();
   const std::optional<Schedule> schedule = ring_.schedule();
   if (!schedule) {
-    sleep(bell, kWaitForSchedule);
+    ring_.sleep(bell, kWaitForSchedule);
     return true;
   }
-  const Duration now = ring_.run_time();
-  update_tasks(*schedule, now);
+  update_tasks(*schedule);
   if (tasks_.empty()) return false;
 
-  const auto due =
-      std::ranges::find_if(tasks_, [&](const Task& task) { return is_due(task, now); });
+  const auto due = std::ranges::find_if(tasks_, [&](const Task& task) { return is_due(task); });
   if (due == tasks_.end()) {
-    note_gap();
-    sleep(bell, std::ranges::min(tasks_, {}, &Task::next_look).next_look - ring_.run_time());
+    Duration longest = Duration::max();
+    for (const Task& task : tasks_) longest = std::min(longest, until_look(task));
+    ring_.sleep(bell, longest);
   } else if (work_on(*due)) {
     tasks_.erase(due);
   }
@@ -49,11 +47,10 @@ bool Receiver::step() {
 }
 
 // Keeps a task for every segment that has begun and can still be played, and for the next.
-void Receiver::update_tasks(const Schedule& schedule, Duration now) {
-  const std::uint32_t first_open =
-      std::max(schedule.unsealed, first_segment_after(scenario_, now - scenario_.deadline_of(0)));
-  // A gap must be in the result table before the host can see that the segment was given up.
-  if (!tasks_.empty() && tasks_.front().segment < first_open) note_gap();
+void Receiver::update_tasks(const Schedule& schedule) {
+  const Duration now = BootClock::now() - schedule.origin;
+  std::uint32_t first_open = schedule.unsealed;
+  while (first_open < scenario_.segments && is_past_deadline(first_open)) ++first_open;
   std::erase_if(tasks_, [&](const Task& task) { return task.segment < first_open; });
 
   next_segment_ = std::max(next_segment_, first_open);
@@ -78,15 +75,23 @@ bool Receiver::is_complete(std::uint32_t segment) const {
   return ring_.arrived(segment) == scenario_.budget;
 }
 
-bool Receiver::is_due(const Task& task, Duration now) const {
-  return now >= task.next_look ||
+bool Receiver::is_past_deadline(std::uint32_t segment) const {
+  return ring_.time_of(segment) >= scenario_.deadline_of(segment);
+}
+
+Duration Receiver::until_look(const Task& task) const {
+  return task.next_look - ring_.time_of(task.segment);
+}
+
+bool Receiver::is_due(const Task& task) const {
+  return until_look(task) <= Duration::zero() ||
          ((task.phones_left > 0 || is_complete(task.segment)) && may_write(task.segment));
 }
 
 // Returns whether the segment is finished with.
 bool Receiver::work_on(Task& task) {
   const std::uint32_t phones = share_.phones();
-  task.next_look = next_look(scenario_, phones, task.segment, ring_.run_time());
+  task.next_look = next_look(scenario_, phones, task.segment, ring_.time_of(task.segment));
   if (!may_write(task.segment)) return false;
 
   // The pass that begins with a complete block is the last, and every phone must have it.
@@ -109,26 +114,9 @@ bool Receiver::work_on(Task& task) {
 }
 
 bool Receiver::must_break_off(const Task& task) const {
-  const Duration now = ring_.run_time();
-  return now >= scenario_.deadline_of(task.segment) ||
+  return is_past_deadline(task.segment) ||
          (task.slots_seen < scenario_.budget && is_complete(task.segment)) ||
-         (&task != &tasks_.front() && is_due(tasks_.front(), now));
-}
-
-void Receiver::sleep(std::uint32_t bell, Duration longest) {
-  const Instant start = BootClock::now();
-  gaps_.excuse(ring_.sleep(bell, start + longest) - start);
-}
-
-void Receiver::note_gap() {
-  const std::optional<Instant> since = gaps_.find_gap();
-  if (!since) return;
-  const Schedule schedule = *ring_.schedule();
-  const Range turns = turns_in(scenario_, {*since - schedule.origin, ring_.run_time()});
-  for (std::uint32_t segment = std::max<std::uint32_t>(turns.begin, schedule.unsealed);
-       segment < turns.end && may_write(segment); ++segment) {
-    table_.set_paused(segment);
-  }
+         (&task != &tasks_.front() && is_due(tasks_.front()));
 }
 
 }  // namespace layercast::inline receiver

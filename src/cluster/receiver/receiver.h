@@ -9,7 +9,6 @@
 #include <cstdint>
 #include <deque>
 
-#include "cluster/receiver/gap_watch.h"
 #include "cluster/receiver/phone_share.h"
 #include "cluster/receiver/player.h"
 #include "cluster/receiver/result_table.h"
@@ -33,7 +32,7 @@ class Receiver {
   // A segment that is not finished with. A pass over it plays each phone once.
   struct Task {
     std::uint32_t segment = 0;
-    Duration next_look{};
+    Duration next_look{};  // By the block's clock.
     // How many slots had arrived when the last pass began.
     std::uint32_t slots_seen = 0;
     // The phones that the pass has yet to play, and the first of them.
@@ -41,21 +40,20 @@ class Receiver {
     std::uint32_t place = 0;
   };
 
-  void update_tasks(const Schedule& schedule, Duration now);
+  void update_tasks(const Schedule& schedule);
   bool may_write(std::uint32_t segment) const;
   bool is_complete(std::uint32_t segment) const;
-  bool is_due(const Task& task, Duration now) const;
+  bool is_past_deadline(std::uint32_t segment) const;
+  Duration until_look(const Task& task) const;
+  bool is_due(const Task& task) const;
   bool work_on(Task& task);
   bool must_break_off(const Task& task) const;
-  void sleep(std::uint32_t bell, Duration longest);
-  void note_gap();
 
   const Scenario& scenario_;
   const PhoneShare share_;
   RingReader& ring_;
   ResultTable& table_;
   Player player_;
-  GapWatch gaps_;
   std::deque<Task> tasks_;  // In the order of their deadlines.
   std::uint32_t next_segment_ = 0;
 };

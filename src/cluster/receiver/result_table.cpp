@@ -12,7 +12,6 @@ namespace layercast::inline receiver {
 namespace {
 
 enum StatusWord : std::size_t { kReadyAt, kReached, kStatusWords };
-enum Column : std::size_t { kPaused, kFirstResult };
 
 // How late a busy host may be with its sealing before it holds up its receivers.
 constexpr Duration kSealSlack = std::chrono::seconds(1);
@@ -45,7 +44,7 @@ std::int64_t in_units(Duration time, Duration unit) {
 }
 
 std::size_t columns_for(const RunSettings& settings) {
-  return kFirstResult + settings.assignment().most_phones_per_process();
+  return settings.assignment().most_phones_per_process();
 }
 
 }  // namespace
@@ -89,43 +88,30 @@ void ResultTable::set_reached(std::uint32_t segment) {
 }
 
 std::optional<PhoneResult> ResultTable::result(std::uint32_t segment, std::uint32_t place) const {
-  const std::optional<std::uint64_t> value = read(segment, kFirstResult + place);
-  if (!value) return std::nullopt;
-  const Outcome outcome{static_cast<std::uint8_t>(kLayer.get(*value)),
-                        static_cast<Cause>(kCause.get(*value))};
+  const std::uint64_t entry = words_[word_of(segment, place)].load(std::memory_order_relaxed);
+  if (entry >> kValueBits != segment + 1) return std::nullopt;
+  const Outcome outcome{static_cast<std::uint8_t>(kLayer.get(entry)),
+                        static_cast<Cause>(kCause.get(entry))};
   if (outcome.layer > layers_ || outcome.cause > Cause::kFeed ||
       (outcome.layer == layers_) != (outcome.cause == Cause::kNone)) {
     return PhoneResult{{.cause = Cause::kFailed}};
   }
-  return PhoneResult{outcome, kDecodeTime.get(*value) * decode_unit_,
-                     kLatency.get(*value) * latency_unit_};
+  return PhoneResult{outcome, kDecodeTime.get(entry) * decode_unit_,
+                     kLatency.get(entry) * latency_unit_};
 }
 
 void ResultTable::set_result(std::uint32_t segment, std::uint32_t place,
                              const PhoneResult& result) {
-  write(segment, kFirstResult + place,
-        kLayer.put(result.outcome.layer) |
-            kCause.put(static_cast<std::uint8_t>(result.outcome.cause)) |
-            kDecodeTime.put(in_units(result.decode_time, decode_unit_)) |
-            kLatency.put(in_units(result.latency, latency_unit_)));
+  const std::uint64_t value = kLayer.put(result.outcome.layer) |
+                              kCause.put(static_cast<std::uint8_t>(result.outcome.cause)) |
+                              kDecodeTime.put(in_units(result.decode_time, decode_unit_)) |
+                              kLatency.put(in_units(result.latency, latency_unit_));
+  words_[word_of(segment, place)].store(std::uint64_t{segment + 1} << kValueBits | value,
+                                        std::memory_order_relaxed);
 }
 
-bool ResultTable::paused(std::uint32_t segment) const { return read(segment, kPaused).has_value(); }
-
-void ResultTable::set_paused(std::uint32_t segment) { write(segment, kPaused, 0); }
-
-std::optional<std::uint64_t> ResultTable::read(std::uint32_t segment, std::size_t column) const {
-  const std::uint64_t entry = words_[word_of(segment, column)].load(std::memory_order_relaxed);
-  return entry >> kValueBits == segment + 1 ? std::optional(entry) : std::nullopt;
-}
-
-void ResultTable::write(std::uint32_t segment, std::size_t column, std::uint64_t value) {
-  words_[word_of(segment, column)].store(std::uint64_t{segment + 1} << kValueBits | value,
-                                         std::memory_order_relaxed);
-}
-
-std::size_t ResultTable::word_of(std::uint32_t segment, std::size_t column) const {
-  return kStatusWords + segment % rows_ * columns_ + column;
+std::size_t ResultTable::word_of(std::uint32_t segment, std::uint32_t place) const {
+  return kStatusWords + segment % rows_ * columns_ + place;
 }
 
 }  // namespace layercast::inline receiver

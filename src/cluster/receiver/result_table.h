@@ -50,14 +50,8 @@ class ResultTable {
   std::optional<PhoneResult> result(std::uint32_t segment, std::uint32_t place) const;
   void set_result(std::uint32_t segment, std::uint32_t place, const PhoneResult& result);
 
-  // The receiver found that it had stood still in the segment's turn.
-  bool paused(std::uint32_t segment) const;
-  void set_paused(std::uint32_t segment);
-
  private:
-  std::optional<std::uint64_t> read(std::uint32_t segment, std::size_t column) const;
-  void write(std::uint32_t segment, std::size_t column, std::uint64_t value);
-  std::size_t word_of(std::uint32_t segment, std::size_t column) const;
+  std::size_t word_of(std::uint32_t segment, std::uint32_t place) const;
 
   std::span<std::atomic<std::uint64_t>> words_;
   std::uint32_t rows_;

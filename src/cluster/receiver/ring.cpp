@@ -18,7 +18,6 @@ struct RingNotices {
   RingShape shape;
   // A futex. It counts the times that there was news: of run time, or of a complete segment.
   std::atomic<std::uint32_t> bell;
-  std::atomic<Instant> rung_at;
   // Once true, the two below are valid.
   std::atomic<bool> announced;
   std::atomic<Instant> origin;
@@ -28,7 +27,7 @@ struct RingNotices {
 namespace {
 
 // It covers the result tables too.
-constexpr std::uint32_t kFormat = 2;
+constexpr std::uint32_t kFormat = 3;
 
 // When run time leaps by more than this, sleeping readers are woken to set their alarms anew.
 constexpr Duration kOversleep = std::chrono::milliseconds(5);
@@ -50,10 +49,13 @@ struct Frame {
 
   Frame(std::uint8_t* start, const RingShape& shape)
       : progress(*reinterpret_cast<std::atomic<FrameProgress>*>(start)),
+        origin(*reinterpret_cast<std::atomic<Instant>*>(start + sizeof(FrameProgress))),
         states(reinterpret_cast<std::atomic<SlotState>*>(start + kCacheLine), shape.slots),
         packets(start + shape.packets_offset(), shape.slots * slot_stride(shape.packet_bytes)) {}
 
   std::atomic<FrameProgress>& progress;
+  std::atomic<Instant>&
+      origin;  // Of the block's clock. Zero until the frame's first block has one.
   std::span<std::atomic<SlotState>> states;
   ByteSpan packets;
 };
@@ -104,13 +106,23 @@ void RingWriter::announce(const Schedule& schedule) {
   if (first || before - schedule.origin > kOversleep) ring_bell();
 }
 
+void RingWriter::advance_clock(std::uint32_t segment, Instant origin) {
+  const Frame frame(memory_, shape_, segment);
+  const std::uint32_t holder = frame.progress.load(std::memory_order_relaxed).segment;
+  const Instant before = frame.origin.load(std::memory_order_relaxed);
+  if (holder > segment || (holder == segment && before != Instant() && before <= origin)) return;
+  // The frame's last block is past its deadline by this clock too, so its readers may see it.
+  frame.origin.store(origin, std::memory_order_relaxed);
+  take_frame(segment);
+}
+
 bool RingWriter::take_frame(std::uint32_t segment) {
   const Frame frame(memory_, shape_, segment);
   const std::uint32_t holder = frame.progress.load(std::memory_order_relaxed).segment;
   if (holder < segment) {
     // As in a sequence lock: whoever reads any of the new bytes will see in lapped() that the frame
     // has changed hands. With none arrived, the new segment's readers do not look at the states.
-    frame.progress.store({segment, 0}, std::memory_order_relaxed);
+    frame.progress.store({segment, 0}, std::memory_order_release);
     std::atomic_thread_fence(std::memory_order_release);
     for (auto& state : frame.states) state.store(SlotState::kMissing, std::memory_order_relaxed);
   }
@@ -142,7 +154,6 @@ bool RingWriter::write(std::uint32_t segment, std::uint32_t slot, ByteView packe
 }
 
 void RingWriter::ring_bell() {
-  notices_.rung_at.store(BootClock::now(), std::memory_order_relaxed);
   // Release: whoever sees the new count sees the news.
   notices_.bell.fetch_add(1, std::memory_order_release);
   syscall(SYS_futex, &notices_.bell, FUTEX_WAKE, INT_MAX);
@@ -164,8 +175,12 @@ std::optional<Schedule> RingReader::schedule() const {
                   notices_.unsealed.load(std::memory_order_acquire)};
 }
 
-Duration RingReader::run_time() const {
-  return BootClock::now() - notices_.origin.load(std::memory_order_relaxed);
+Duration RingReader::time_of(std::uint32_t segment) const {
+  const Frame frame(memory_, shape_, segment);
+  const bool held = frame.progress.load(std::memory_order_acquire).segment == segment;
+  const Instant own = held ? frame.origin.load(std::memory_order_relaxed) : Instant();
+  const Instant origin = own != Instant() ? own : notices_.origin.load(std::memory_order_relaxed);
+  return BootClock::now() - origin;
 }
 
 std::uint32_t RingReader::arrived(std::uint32_t segment) const {
@@ -193,14 +208,11 @@ bool RingReader::lapped(std::uint32_t segment) const {
 
 std::uint32_t RingReader::bell() const { return notices_.bell.load(std::memory_order_acquire); }
 
-Instant RingReader::sleep(std::uint32_t bell, Instant until) const {
-  const Instant start = BootClock::now();
-  if (until <= start) return start;
-  const auto seconds = std::chrono::floor<std::chrono::seconds>(until - start);
-  const timespec limit{seconds.count(), (until - start - seconds).count()};
+void RingReader::sleep(std::uint32_t bell, Duration longest) const {
+  if (longest <= Duration::zero()) return;
+  const auto seconds = std::chrono::floor<std::chrono::seconds>(longest);
+  const timespec limit{seconds.count(), (longest - seconds).count()};
   syscall(SYS_futex, &notices_.bell, FUTEX_WAIT, bell, &limit);
-  if (this->bell() == bell) return std::min(until, BootClock::now());
-  return std::clamp(notices_.rung_at.load(std::memory_order_relaxed), start, until);
 }
 
 }  // namespace layercast::inline receiver

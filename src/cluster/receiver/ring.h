@@ -3,10 +3,14 @@
 //
 //   | notices | settings | frame 0 | frame 1 | ...          segment s lies in frame s % frames
 //
-//   a frame:  | progress | a state for each slot | a packet for each slot |
+//   a frame:  | progress, clock | a state for each slot | a packet for each slot |
 //
 // A frame's packets lie as SegmentAir wants them, so phones decode straight from the ring. A slot
 // is written once, and stays until a later segment takes the frame, which is past its deadline.
+//
+// A block has one clock, by which its slots are written and its deadline is judged. It never goes
+// back. So however wrong it is, no phone has longer from a slot to the deadline than the timeline
+// gives.
 #pragma once
 
 #include <atomic>
@@ -40,7 +44,7 @@ struct RingShape {
 
 // What the host knows of the run's course.
 struct Schedule {
-  // Run time is at most the boot clock's time since this instant.
+  // Until a block has a clock of its own, run time is the boot clock's time since this instant.
   Instant origin;
   // The first segment that the host has yet to seal.
   std::uint32_t unsealed = 0;
@@ -55,6 +59,10 @@ class RingWriter {
 
   // Readers sleep until the first call.
   void announce(const Schedule& schedule);
+
+  // The block's time is at least the boot clock's since `origin`. Call it before writing the slots
+  // that are due by that, and first when the block's first slot is.
+  void advance_clock(std::uint32_t segment, Instant origin);
 
   // An idle slot's packet is empty, and any other has a header and at most packet_bytes. Returns
   // false, and changes nothing, if the slot is there already or a later segment has its frame. The
@@ -81,8 +89,8 @@ class RingReader {
 
   std::string_view settings() const;
   std::optional<Schedule> schedule() const;
-  // An upper bound. Only once there is a schedule.
-  Duration run_time() const;
+  // By the block's clock, or by the schedule if the ring lacks that. Only once there is a schedule.
+  Duration time_of(std::uint32_t segment) const;
 
   // How many of the segment's slots the ring holds.
   std::uint32_t arrived(std::uint32_t segment) const;
@@ -95,9 +103,9 @@ class RingReader {
   bool lapped(std::uint32_t segment) const;
 
   // Take the bell's count before looking at the ring, and then sleep with it: any news since then
-  // ends the sleep at once. Returns the instant from which the reader was due to be awake.
+  // ends the sleep at once.
   std::uint32_t bell() const;
-  Instant sleep(std::uint32_t bell, Instant until) const;
+  void sleep(std::uint32_t bell, Duration longest) const;
 
  private:
   ByteView memory_;

@@ -37,10 +37,4 @@ Duration next_look(const Scenario& scenario, std::uint32_t phones, std::uint32_t
   return late > now ? late : times.deadline(segment);
 }
 
-Range turns_in(const Scenario& scenario, Interval interval) {
-  const Interval first = turn_of(scenario, 0);
-  return {first_segment_after(scenario, interval.from - first.to),
-          first_segment_after(scenario, interval.to - first.from)};
-}
-
 }  // namespace layercast::inline receiver

@@ -12,7 +12,6 @@
 
 #include <cstdint>
 
-#include "core/base/ranges.h"
 #include "core/scenario/scenario.h"
 #include "os/clock.h"
 
@@ -38,8 +37,5 @@ std::uint32_t looks_per_block(std::uint32_t phones);
 // Looks come closer together towards the block's end, where the time to catch up runs out.
 Duration next_look(const Scenario& scenario, std::uint32_t phones, std::uint32_t segment,
                    Duration now);
-
-// The segments whose turn the interval touches.
-Range turns_in(const Scenario& scenario, Interval interval);
 
 }  // namespace layercast::inline receiver

@@ -1,13 +1,20 @@
 // Which slots a tower can vouch for. It may go on sending into a dead network, so a slot counts
 // only if it left in good time, and the tower heard a store member or a collector shortly before
-// and after it. A tower that is cut off thus excuses nobody. It touches no socket or clock.
+// and after it. A tower that is cut off thus excuses nobody.
+//
+// A record also names the collectors that kept answering for kShortestCut after its last slot
+// left. A host that got no answer from one of those was cut off. It touches no socket or clock.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <deque>
+#include <map>
 #include <optional>
 
+#include "cluster/collector/reporter.h"
 #include "cluster/feed/protocol/feed_schedule.h"
+#include "cluster/feed/uplink/awake_clock.h"
 #include "results/format/batch.h"
 
 namespace layercast::inline tower {
@@ -15,16 +22,16 @@ namespace layercast::inline tower {
 class SendLog {
  public:
   // Keeps a reference to the schedule.
-  explicit SendLog(const FeedSchedule& schedule) : schedule_(schedule) {}
+  SendLog(const FeedSchedule& schedule, Instant now);
 
   // Bundles come in order. `at_most` is the upper bound on the run time.
   void sent(Range slots, Duration at_most, Instant now);
 
-  // `heard_at` is when a store member or a collector was last heard. Call it at every beat.
-  void note_contact(Instant heard_at, Instant now);
+  // Call it at every beat, and keep asking the collectors.
+  void note_contact(Instant store_heard_at, const AnswerTimes& answers, Instant now);
 
   // The record of the oldest segment that is settled, given that no slot below `next_slot` is still
-  // to be sent. A segment with nothing to vouch for has none.
+  // to be sent. A segment of which nothing was sent has none.
   std::optional<SendRecord> take_record(SlotNumber next_slot);
 
  private:
@@ -33,7 +40,20 @@ class SendLog {
     Instant at;
   };
 
+  // A collector's answers.
+  struct Answers {
+    // They have come without a break since then. Nothing during a break.
+    std::optional<Instant> since;
+    Instant last;
+    Instant last_while_awake;
+  };
+
+  void note_answers(const AnswerTimes& answers, Instant now);
+
   const FeedSchedule& schedule_;
+  std::map<std::uint32_t, Instant> last_sent_at_;  // By segment.
+  AwakeClock awake_;
+  std::array<Answers, kCollectors> answers_;
   Instant heard_at_;
   std::deque<Sending> unconfirmed_;
   RangeSet vouched_;

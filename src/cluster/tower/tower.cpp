@@ -61,14 +61,15 @@ class Tower : public Role {
 
   void begin_sending() {
     const FeedSchedule& schedule = run_.fixed()->schedule;
-    send_log_.emplace(schedule);
+    send_log_.emplace(schedule, BootClock::now());
     reporter_.begin(run_.id(), schedule.segment_of(run_.oldest_useful(BootClock::now())));
     report_sent(BootClock::now());
     wake();
   }
 
   void report_sent(Instant now) {
-    send_log_->note_contact(std::max(watcher_.heard_at(), reporter_.heard_at(1)), now);
+    if (run_.under_way(now)) reporter_.ask();
+    send_log_->note_contact(watcher_.heard_at(), reporter_.answered_at(), now);
     while (auto record = send_log_->take_record(transmitter_.next_slot()))
       reporter_.report(std::move(*record));
   }

@@ -42,6 +42,20 @@ struct Incarnation {
   bool operator==(const Incarnation&) const = default;
 };
 
+// A bit for each collector, from the lowest.
+using CollectorSet = std::uint32_t;
+
+// What a host says kept all the missing slots of a segment from it.
+enum class Excuse : std::uint8_t {
+  kNone,
+  // It stood still.
+  kPause,
+  // It listened, and heard nobody.
+  kCut,
+  // It listened, and heard only relays that had no new slots.
+  kCutWithRelays,
+};
+
 // One host's outcomes for one segment.
 struct Batch {
   RunId run = 0;
@@ -50,17 +64,16 @@ struct Batch {
   std::uint32_t segment = 0;
 
   // By seat: see PhoneAssignment. A host never writes kOffAir or kCutOff, since it cannot know what
-  // the towers sent. It writes kFeed, and the evidence below.
+  // the towers sent. It writes kFeed, and the evidence below. Where slots are missing, its
+  // absences are only claims.
   std::vector<Outcome> outcomes;
   std::vector<PlanDigest> plans_heard;
 
   // The slots of the segment's block that had not come by its end.
   RangeSet missing_slots;
-  // While they were on their way, the host listened and heard nothing of the towers, even through a
-  // relay, or of the collectors.
-  bool cut_off = false;
-  // Nor did it hear any relay at all.
-  bool alone = false;
+  Excuse excuse = Excuse::kNone;
+  // With a cut, the collectors that it asked in vain.
+  CollectorSet collectors = 0;
   // Some slots came with less than half the lead to spare, too late to be sure of reaching others.
   bool lagged = false;
   // What format 1 had in place of those three. It is read, and never written.
@@ -82,6 +95,13 @@ struct Batch {
   // From sealing to acknowledgement, for earlier batches acknowledged since the last one.
   Histogram acknowledgement_times;
 
+  // Those phones that are not absent already.
+  void mark_absent(Absence absence) {
+    for (Outcome& outcome : outcomes) {
+      if (outcome.absent == Absence::kPresent) outcome.absent = absence;
+    }
+  }
+
   bool operator==(const Batch&) const = default;
 };
 
@@ -92,6 +112,8 @@ struct SendRecord {
   IncarnationId incarnation = 0;
   std::uint32_t segment = 0;
   RangeSet slots;
+  // Those that kept answering it while the block's last slot was on its way.
+  CollectorSet collectors = 0;
 
   bool operator==(const SendRecord&) const = default;
 };

@@ -13,7 +13,7 @@ namespace {
 
 static_assert(std::endian::native == std::endian::little);
 
-constexpr char kFormat = 2;
+constexpr char kFormat = 3;
 constexpr char kPlain = 0;
 constexpr char kZstd = 1;
 constexpr std::size_t kChecksumBytes = sizeof(XXH64_hash_t);

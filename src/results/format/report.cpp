@@ -94,6 +94,12 @@ WitnessEvidence unpack_witness_evidence(const wire::SealedBatch& sealed) {
           std::move(outages)};
 }
 
+Excuse unpack_excuse(const wire::SealedBatch& sealed) {
+  if (sealed.cut_off()) return sealed.alone() ? Excuse::kCut : Excuse::kCutWithRelays;
+  require(sealed.excuse() <= static_cast<std::uint32_t>(Excuse::kCutWithRelays));
+  return static_cast<Excuse>(sealed.excuse());
+}
+
 template <typename Message>
 Message open(const Report& report) {
   Message message;
@@ -110,8 +116,8 @@ Batch unseal_batch(const Report& report) {
           .outcomes = unpack_outcomes(sealed),
           .plans_heard = {sealed.plans_heard().begin(), sealed.plans_heard().end()},
           .missing_slots = from_stored(sealed.missing_slots()),
-          .cut_off = sealed.cut_off(),
-          .alone = sealed.alone(),
+          .excuse = unpack_excuse(sealed),
+          .collectors = sealed.collectors(),
           .lagged = sealed.lagged(),
           .witness_evidence = format_of(report) == 1
                                   ? std::optional(unpack_witness_evidence(sealed))
@@ -127,8 +133,13 @@ Batch unseal_batch(const Report& report) {
 
 SendRecord unseal_send_record(const Report& report) {
   const ReportKey& key = report.key;
-  return {key.run, key.host, key.incarnation, key.segment,
-          from_stored(open<wire::SealedSendRecord>(report).slots())};
+  const auto sealed = open<wire::SealedSendRecord>(report);
+  return {key.run,
+          key.host,
+          key.incarnation,
+          key.segment,
+          from_stored(sealed.slots()),
+          sealed.collectors()};
 }
 
 Incarnation unseal_incarnation(const Report& report) {
@@ -150,8 +161,8 @@ Report seal(const Batch& batch) {
   sealed.mutable_plans_heard()->Add(batch.plans_heard.begin(), batch.plans_heard.end());
   if (!batch.missing_slots.empty())
     *sealed.mutable_missing_slots() = to_stored(batch.missing_slots);
-  sealed.set_cut_off(batch.cut_off);
-  sealed.set_alone(batch.alone);
+  sealed.set_excuse(static_cast<std::uint32_t>(batch.excuse));
+  sealed.set_collectors(batch.collectors);
   sealed.set_lagged(batch.lagged);
   sealed.set_receiver_restarts(batch.receiver_restarts);
   sealed.set_slowest_resume(batch.slowest_resume);
@@ -167,6 +178,7 @@ Report seal(const Batch& batch) {
 Report seal(const SendRecord& record) {
   wire::SealedSendRecord sealed;
   *sealed.mutable_slots() = to_stored(record.slots);
+  sealed.set_collectors(record.collectors);
   return wrap({record.run, record.writer, record.incarnation, record.segment},
               sealed.SerializeAsString());
 }

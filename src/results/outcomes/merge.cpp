@@ -6,7 +6,6 @@
 namespace layercast::inline results {
 namespace {
 
-constexpr Outcome kWhileDown{0, Cause::kMissed, Absence::kDown};
 constexpr Outcome kWhileFailed{0, Cause::kFailed, Absence::kPresent};
 
 Outcome stricter(Outcome first, Outcome second) {
@@ -39,7 +38,7 @@ bool fits(const Batch& batch, const RunSettings& settings) {
 }
 
 SegmentOutcomes merge(const RunSettings& settings, std::uint32_t segment,
-                      std::vector<Batch> batches, std::span<const Gaps> gaps) {
+                      std::vector<Batch> batches, std::span<const Gaps> gaps, Outcome while_down) {
   SegmentOutcomes merged{.segment = segment, .hosts = std::vector<HostOutcomes>(settings.hosts)};
   for (Batch& batch : batches) {
     merged.plans_heard.insert(batch.plans_heard.begin(), batch.plans_heard.end());
@@ -52,7 +51,7 @@ SegmentOutcomes merge(const RunSettings& settings, std::uint32_t segment,
     std::vector<Outcome>& seats = merged.hosts[host].seats;
     if (!seats.empty()) continue;
     if (gaps[host].down.contains(segment))
-      seats.assign(settings.assignment().seats(host), kWhileDown);
+      seats.assign(settings.assignment().seats(host), while_down);
     if (gaps[host].failed.contains(segment))
       seats.assign(settings.assignment().seats(host), kWhileFailed);
   }

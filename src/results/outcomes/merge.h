@@ -62,8 +62,8 @@ bool fits(const Batch& batch, const RunSettings& settings);
 //
 // 1. Where a host's incarnations overlap, each phone counts once: present over absent, and then
 //    the lower layer.
-// 2. A host with no batch gets what its gap says.
+// 2. A host with no batch gets what its gap says: `while_down`, if it was down.
 SegmentOutcomes merge(const RunSettings& settings, std::uint32_t segment,
-                      std::vector<Batch> batches, std::span<const Gaps> gaps);
+                      std::vector<Batch> batches, std::span<const Gaps> gaps, Outcome while_down);
 
 }  // namespace layercast::inline results

@@ -1,4 +1,5 @@
-// Whose doing it was that a host lacked slots.
+// Whose doing it was that a host lacked slots. An excuse covers only what its fault cost, and in
+// doubt a phone is present.
 #pragma once
 
 #include <span>
@@ -8,19 +9,36 @@
 
 namespace layercast::inline results {
 
-// The batches are one segment's, and `sent` is its slots that a tower's record lists.
-//
-// A slot is witnessed if it reached a host that did not lag. The feed cannot spread what comes at
-// the last moment.
-//
-// 1. A host that was cut off and alone is absent, if every slot was sent or reached some host.
-// 2. One that was cut off along with other relays is absent, if its missing slots are witnessed.
-//    That they were sent is not enough: the towers may have lost their link to every host.
-// 3. Otherwise kFeed becomes kOffAir unless each of its missing slots was sent or is witnessed.
-void attribute_missing_slots(std::span<Batch> batches, const RangeSet& sent);
+// What the towers' records say of one segment, together.
+struct TowersWord {
+  RangeSet sent;
+  CollectorSet collectors = 0;
 
-// The two steps that any such rule ends in.
+  void add(const SendRecord& record) {
+    sent.add(record.slots);
+    collectors |= record.collectors;
+  }
+};
+
+inline constexpr Outcome kWhileDown{0, Cause::kMissed, Absence::kDown};
+
+// Weighs the excuses of one segment's batches. Returns the outcome on a host that was down.
+//
+// 1. A cut is proven by a collector that answered a tower, and not the host.
+// 2. A host was away if it was down, paused, or provenly cut from everybody. It is absent if it
+//    would otherwise have had the block: each slot reached some host, or else all hosts were away
+//    and a tower sent it.
+// 3. A host that was provenly cut off along with relays is absent if its slots are witnessed: each
+//    reached a host that did not lag. The towers may have lost their link to every host.
+// 4. On any other host that lacked slots, every phone is present, whatever else befell it. kFeed
+//    becomes kOffAir unless each of those slots was sent or is witnessed.
+Outcome attribute_missing_slots(std::span<Batch> batches, const TowersWord& towers,
+                                std::uint32_t budget);
+
+// The slots that every batch lacks, of all or only of those that did not lag.
+RangeSet unheard_slots(std::span<const Batch> batches, std::uint32_t budget);
+RangeSet unwitnessed_slots(std::span<const Batch> batches, std::uint32_t budget);
+
 void mark_off_air(Batch& batch);
-void mark_cut_off(Batch& batch);
 
 }  // namespace layercast::inline results

@@ -5,8 +5,9 @@
 #include <tuple>
 
 #include "core/base/error.h"
+#include "results/format/envelope.h"
 #include "results/outcomes/format_1/witness_rule.h"
-#include "results/outcomes/missing_slots.h"
+#include "results/outcomes/format_2/cut_rule.h"
 
 namespace layercast::inline results {
 
@@ -24,10 +25,11 @@ OutcomeReader::Contents OutcomeReader::contents_of(std::uint32_t segment) {
   for (const Report& report : distinct_reports(segment)) {
     try {
       auto content = unseal(report);
+      if (report.key.host < kFirstTowerWriter) contents.formats.insert(format_of(report));
       if (auto* batch = std::get_if<Batch>(&content)) {
         contents.batches.push_back(std::move(*batch));
       } else if (const auto* record = std::get_if<SendRecord>(&content)) {
-        contents.sent.add(record->slots);
+        contents.towers.add(*record);
       } else {
         contents.incarnations.push_back(std::get<Incarnation>(content));
       }
@@ -46,7 +48,9 @@ OutcomeReader::OutcomeReader(const RunDirectory& run) : settings_(run.settings()
       for (const auto& [writer, held] : store.holdings(settings_.id)) holdings[writer].add(held);
     });
   }
-  gaps_ = find_gaps(settings_, holdings, contents_of(kIncarnationRecord).incarnations);
+  const Contents records = contents_of(kIncarnationRecord);
+  gaps_ = find_gaps(settings_, holdings, records.incarnations);
+  incarnations_formats_ = records.formats;
 
   RangeSet reported;
   for (const auto& [writer, held] : holdings) {
@@ -68,14 +72,20 @@ SegmentOutcomes OutcomeReader::read(std::uint32_t segment) {
   if (std::ranges::adjacent_find(batches, {}, writer) != batches.end()) {
     damage_.conflicting_segments.add(Range::only(segment));
   }
-  if (std::ranges::all_of(batches,
-                          [](const Batch& batch) { return batch.witness_evidence.has_value(); })) {
+
+  // A stored run is judged by the rule of the release that made it.
+  Outcome while_down = kWhileDown;
+  const std::set<int>& formats =
+      contents.formats.empty() ? incarnations_formats_ : contents.formats;
+  if (formats == std::set{1}) {
     apply_witness_rule(settings_.scenario, batches,
                        [this](std::uint32_t later) { return peek(later); });
+  } else if (formats.contains(1) || formats.contains(2)) {
+    apply_cut_rule(batches, contents.towers.sent, settings_.scenario.budget);
   } else {
-    attribute_missing_slots(batches, contents.sent);
+    while_down = attribute_missing_slots(batches, contents.towers, settings_.scenario.budget);
   }
-  return merge(settings_, segment, std::move(batches), gaps_);
+  return merge(settings_, segment, std::move(batches), gaps_, while_down);
 }
 
 // The segment's damage is counted when it is read for its own sake.

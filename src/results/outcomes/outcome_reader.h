@@ -11,6 +11,7 @@
 #include "core/base/ranges.h"
 #include "results/outcomes/gaps.h"
 #include "results/outcomes/merge.h"
+#include "results/outcomes/missing_slots.h"
 #include "results/storage/run_directory.h"
 
 namespace layercast::inline results {
@@ -42,8 +43,9 @@ class OutcomeReader {
   // What the stores hold under one segment's number, in the order of the keys.
   struct Contents {
     std::vector<Batch> batches;
-    RangeSet sent;
+    TowersWord towers;
     std::vector<Incarnation> incarnations;
+    std::set<int> formats;  // Of all but the towers' records.
   };
 
   template <typename Read>
@@ -57,6 +59,7 @@ class OutcomeReader {
   const RunSettings& settings_;
   std::deque<ReportStore> stores_;
   std::vector<Gaps> gaps_;
+  std::set<int> incarnations_formats_;
   std::uint32_t segments_reported_ = 0;
   Damage damage_;
 };

@@ -11,14 +11,15 @@ namespace {
 using testing::ElementsAre;
 using testing::IsEmpty;
 
-// While it lives, this process can write to no file.
+// While it lives, this process can write to no file past so many bytes.
 class FullDisk {
  public:
+  explicit FullDisk(rlim_t bytes = 0) : file_size_(RLIMIT_FSIZE, bytes) {}
   ~FullDisk() { std::signal(SIGXFSZ, handler_); }
 
  private:
   void (*handler_)(int) = std::signal(SIGXFSZ, SIG_IGN);
-  LowerLimit file_size_{RLIMIT_FSIZE, 0};
+  LowerLimit file_size_;
 };
 
 std::size_t damaged_files_beside(const Path& file) {
@@ -61,8 +62,8 @@ TEST_F(Collectors, NodesThatStartOnFullDisksCarryOnWhenThereIsRoom) {
 
   EXPECT_TRUE(troubled);
   ASSERT_TRUE(acknowledged(host));
-  EXPECT_EQ(host.reporter->trouble(), "");
-  EXPECT_EQ(on_disk(spool_file()), 4);
+  ASSERT_TRUE(eventually([&] { return host.reporter->trouble().empty(); }));
+  EXPECT_TRUE(eventually([&] { return on_disk(spool_file()) == 4; }));
 }
 
 TEST_F(Collectors, ReportsWaitOutAFullSpool) {
@@ -77,7 +78,70 @@ TEST_F(Collectors, ReportsWaitOutAFullSpool) {
     host.report({2, 5});
   }
   ASSERT_TRUE(acknowledged(host));
-  EXPECT_EQ(on_disk(spool_file()), 6);
+  EXPECT_TRUE(eventually([&] { return on_disk(spool_file()) == 6; }));
+}
+
+// The spool's file and its journal cannot grow, and the progress record can be overwritten.
+TEST_F(Collectors, AHostThatDiesOnAFullDiskStillSaysHowFarItGot) {
+  const Path progress = spool_file().replace_filename(kProgressFile);
+  const auto recorded = [&](std::uint32_t next) {
+    const std::optional<IncarnationProgress> found =
+        ProgressRecord(cluster.loop, progress).latest();
+    return found && found->next_segment == next;
+  };
+  {
+    RunningReporter host(cluster, "host-1");
+    host.reporter->begin(kRun, 0);
+    host.report({0, 2});
+    ASSERT_TRUE(eventually([&] { return on_disk(spool_file()) == 3; }));
+    const FullDisk full(1024);
+    host.report({2, 9});
+    ASSERT_TRUE(eventually([&] { return recorded(9); }));
+    host.reporter.reset();
+  }
+  start_all();
+  RunningReporter host(cluster, "host-1");
+  host.reporter->begin(kRun, 12);
+  ASSERT_TRUE(eventually([&] { return on_disk(file_of(0)) == 4; }));
+  EXPECT_EQ(records_in(file_of(0)).at(1).previous->next_segment, 9);
+}
+
+TEST_F(Collectors, OneThatCouldNotEvenWriteThatNamesNoPredecessor) {
+  {
+    RunningReporter host(cluster, "host-1");
+    host.reporter->begin(kRun, 0);
+    ASSERT_TRUE(eventually([&] { return on_disk(spool_file()) == 1; }));
+    const FullDisk full;
+    host.report({0, 9});
+    ASSERT_TRUE(eventually([&] { return !exists(spool_file().replace_filename(kProgressFile)); }));
+    host.reporter.reset();
+  }
+  start_all();
+  RunningReporter host(cluster, "host-1");
+  host.reporter->begin(kRun, 12);
+  ASSERT_TRUE(eventually([&] { return on_disk(file_of(0)) == 2; }));
+  EXPECT_EQ(records_in(file_of(0)).at(1).previous, std::nullopt);
+}
+
+TEST_F(Collectors, ReportsThatNoSpoolTakesStillReachTheCollectors) {
+  make_directory(spool_file());
+  start_all();
+  RunningReporter host(cluster, "host-1");
+  host.reporter->begin(kRun, 0);
+  host.report({0, 5});
+  EXPECT_TRUE(acknowledged(host));
+  EXPECT_NE(host.reporter->trouble(), "");
+}
+
+TEST(CollectorsApart, AreThoseOnOtherMachinesOrElseAll) {
+  Layout layout;
+  for (const char* address : {"a", "b", "a"}) {
+    layout.nodes.push_back(
+        {RoleKind::kCollector, static_cast<std::uint32_t>(layout.nodes.size()), address});
+  }
+  EXPECT_EQ(collectors_apart_from({.address = "a"}, layout), 0b010);
+  layout.nodes[1].address = "a";
+  EXPECT_EQ(collectors_apart_from({.address = "a"}, layout), 0b111);
 }
 
 TEST_F(Collectors, AFileThatIsNoDatabaseIsSetAsideAndFilledAgain) {

@@ -3,6 +3,7 @@
 
 #include <gtest/gtest.h>
 
+#include <algorithm>
 #include <array>
 #include <memory>
 #include <optional>
@@ -36,6 +37,16 @@ inline std::uint64_t count(const Holdings& holdings) {
   std::uint64_t total = 0;
   for (const auto& [writer, segments] : holdings) total += segments.count();
   return total;
+}
+
+inline std::vector<Incarnation> records_in(const Path& file) {
+  std::vector<Incarnation> records;
+  const ReportStore store(file, ReportStore::Access::kReadOnly);
+  for (const Report& report : store.of_segment(kRun, kIncarnationRecord)) {
+    records.push_back(std::get<Incarnation>(unseal(report)));
+  }
+  std::ranges::sort(records, {}, &Incarnation::first_segment);
+  return records;
 }
 
 struct RunningCollector : TestNode {

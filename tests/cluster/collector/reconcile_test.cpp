@@ -13,16 +13,6 @@ using testing::ElementsAre;
 using testing::HasSubstr;
 using testing::IsEmpty;
 
-std::vector<Incarnation> records_in(const Path& file) {
-  std::vector<Incarnation> records;
-  const ReportStore store(file, ReportStore::Access::kReadOnly);
-  for (const Report& report : store.of_segment(kRun, kIncarnationRecord)) {
-    records.push_back(std::get<Incarnation>(unseal(report)));
-  }
-  std::ranges::sort(records, {}, &Incarnation::first_segment);
-  return records;
-}
-
 TEST_F(Collectors, ReportsReachEveryCollectorAndTheOperatorOnce) {
   start_all();
   RunningReporter first(cluster, "host-1");

@@ -4,6 +4,7 @@
 
 #include "cluster/feed/timing.h"
 #include "cluster/receiver/shared_memory.h"
+#include "core/base/random.h"
 #include "support/small_run.h"
 
 namespace layercast {
@@ -41,12 +42,20 @@ class AirGateTest : public testing::Test {
     return schedule.air_time(schedule.first_slot_of(segment) + slot);
   }
 
+  // Returns the run time of the next call. The bounds lie so far before and after the truth.
+  std::optional<Duration> release(Duration time, Duration behind = {}, Duration ahead = {}) {
+    const std::optional<Duration> wait =
+        gate.release({start - ahead, start + behind}, start + time);
+    return wait ? std::optional(time + *wait) : std::nullopt;
+  }
+
   Batch seal(std::uint32_t segment) {
     Batch batch{.segment = segment};
     gate.add_to(batch);
     return batch;
   }
 
+  const Instant start{1h};
   const SpreadRun run;
   const FeedSchedule schedule{run.scenario};
   const RingShape shape = RingShape::of(run.scenario, "");
@@ -63,37 +72,68 @@ TEST_F(AirGateTest, EachSlotOfInterleavedBlocksAppearsAtItsAirTimeAndNoSooner) {
   for (std::uint64_t run_slot = 0; run_slot < schedule.first_slot_of(4); ++run_slot) {
     const std::optional<BlockSlot> owner = timeline.owner(run_slot);
     if (!owner || owner->segment == 3) continue;
-    gate.release(timeline.start_of_slot(run_slot) - 1ns);
+    release(timeline.start_of_slot(run_slot) - 1ns);
     ASSERT_EQ(visible(owner->segment), RangeSet({0, owner->slot}));
-    gate.release(timeline.start_of_slot(run_slot));
+    release(timeline.start_of_slot(run_slot));
     ASSERT_EQ(visible(owner->segment), RangeSet({0, owner->slot + 1}));
   }
 }
 
 TEST_F(AirGateTest, ItAsksToBeCalledAtTheVeryEndOfEachBlock) {
   std::vector<Duration> calls;
-  for (std::optional<Duration> next = -kLead; next; next = gate.release(*next))
-    calls.push_back(*next);
+  for (std::optional<Duration> next = -kLead; next; next = release(*next)) calls.push_back(*next);
   EXPECT_THAT(calls, testing::IsSupersetOf({air_time(0, kBudget - 1), air_time(1, kBudget - 1),
                                             air_time(2, kBudget - 1)}));
 }
 
+TEST_F(AirGateTest, NoBlockBeginsWhileTheDoubtIsOverAQuarterOfTheLead) {
+  send(0);
+  release(100ms, 1ms, kLead / 4);
+  EXPECT_TRUE(visible(0).empty());
+  EXPECT_EQ(gate.origin_of(0), start + 1ms);
+  release(air_time(0, 20) - kLead / 4, 0ms, kLead / 4);
+  EXPECT_EQ(visible(0), RangeSet({0, 21}));
+}
+
+TEST_F(AirGateTest, HoweverTheBoundsMoveAPhoneHasNoLongerThanTheTimelineGivesIt) {
+  for (std::uint32_t segment = 0; segment < 3; ++segment) send(segment);
+  Random random(Stream::kSpareRelays, {2});
+  std::map<std::uint32_t, std::vector<Duration>> seen_at;
+  for (Duration time = -1s; time < 4s; time += 5ms) {
+    release(time, 1ms * random.below(400), 1ms * random.below(time < 500ms ? 400 : 40));
+    for (std::uint32_t segment = 0; segment < 3; ++segment) {
+      seen_at[segment].resize(visible(segment).count(), time);
+    }
+  }
+  for (const auto& [segment, times] : seen_at) {
+    ASSERT_EQ(times.size(), kBudget);
+    const Duration early = start - gate.origin_of(segment);
+    const Instant before = BootClock::now();
+    EXPECT_GE(reader.time_of(segment), before - gate.origin_of(segment));
+    for (std::uint32_t slot = 0; slot < kBudget; ++slot) {
+      EXPECT_GE(times[slot] + early, air_time(segment, slot));
+    }
+    // Nor any less after the last slot, whatever the doubt.
+    EXPECT_LT(times.back() + early, air_time(segment, kBudget - 1) + 10ms);
+  }
+}
+
 TEST_F(AirGateTest, AnUnplannedSegmentsSlotsAreMissingAndDelayNoOthers) {
   send(1);
-  gate.release(air_time(1, 5));
+  release(air_time(1, 5));
   EXPECT_EQ(visible(1), RangeSet({0, 6}));
-  gate.release(air_time(0, kBudget - 1));
+  release(air_time(0, kBudget - 1));
   EXPECT_TRUE(visible(0).empty());
   EXPECT_EQ(seal(0).missing_slots, RangeSet({0, kBudget}));
 }
 
 TEST_F(AirGateTest, AHoleCanBeFilledUntilItsBlockEndsAndNoLater) {
   send(0, {4, kBudget});
-  gate.release(air_time(0, kBudget - 2));
+  release(air_time(0, kBudget - 2));
   send(0, {0, 2});
-  gate.release(air_time(0, kBudget - 1));
+  release(air_time(0, kBudget - 1));
   send(0, {2, 4});
-  gate.release(air_time(0, kBudget - 1) + 1ms);
+  release(air_time(0, kBudget - 1) + 1ms);
   EXPECT_EQ(visible(0), RangeSet({0, kBudget}).without(RangeSet({2, 4})));
   EXPECT_EQ(seal(0).missing_slots, RangeSet({2, 4}));
   EXPECT_EQ(metrics.counter("host_late_slots_total", "").Value(), 2);
@@ -116,7 +156,7 @@ TEST_F(AirGateTest, StrayPacketsAreMissingAndASecondPlanIsNoted) {
       std::nullopt);
   send(0, {4, kBudget});
   send(0, {5, 6}, 2);
-  gate.release(air_time(0, kBudget - 1));
+  release(air_time(0, kBudget - 1));
 
   const Batch batch = seal(0);
   EXPECT_EQ(batch.missing_slots, RangeSet({0, 4}));

@@ -2,71 +2,103 @@
 
 #include <gtest/gtest.h>
 
+#include "cluster/feed/timing.h"
+
 namespace layercast {
 namespace {
 
 using namespace std::chrono_literals;
 
+enum class Hears { kBundles, kBackEnd, kRelays, kNobody };
+
+// The log begins 4 s before the run. A segment's slots are sent from 2 s before its second.
 class ContactLogTest : public testing::Test {
  protected:
-  ContactLogTest() { pass(2s, true, 90); }
+  ContactLogTest() { pass(4s, Hears::kBundles); }
 
-  void pass(Duration time, bool hears, int idle_percent) {
+  void pass(Duration time, Hears hears, int idle_percent = 90) {
     constexpr Duration kStep = 50ms;
     for (const Instant end = now + time; now < end;) {
       now += kStep;
-      if (hears) heard_at = now;
-      log.note(now, kStep * idle_percent / 100, heard_at);
+      if (hears <= Hears::kBundles) heard.bundle = now;
+      if (hears <= Hears::kBackEnd) heard.back_end = now;
+      if (hears <= Hears::kRelays) heard.relay = now;
+      log.note(now, kStep * idle_percent / 100, heard);
     }
   }
 
-  Contact between(Duration from, Duration to) const {
-    return log.between(start + from, start + to);
+  void pause(Duration time) {
+    log.note_pause(now, now + time);
+    log.note(now += time, {}, heard);
   }
 
-  ContactLog log;
-  const Instant start{1h};
-  Instant now = start;
-  Instant heard_at;
+  Batch lacking(std::uint32_t segment, Range slots = {0, 10}) const {
+    Batch batch{
+        .segment = segment, .outcomes = {{0, Cause::kFeed}}, .missing_slots = RangeSet(slots)};
+    log.explain(batch, origin);
+    return batch;
+  }
+
+  const FeedSchedule schedule{Scenario{.segments = 100, .budget = 10, .spread_ms = 0}};
+  ContactLog log{schedule};
+  const Instant origin{1s};
+  Instant now = origin - 4s;
+  SignsOfLife heard{now, now, now};
 };
 
-TEST_F(ContactLogTest, ALongSilenceIsACutFromItsStartToItsEndAndNoFurther) {
-  pass(3s, false, 90);
-  pass(2s, true, 90);
-  EXPECT_EQ(between(0s, 1900ms), Contact::kInTouch);
-  EXPECT_EQ(between(0s, 2100ms), Contact::kCutOff);
-  EXPECT_EQ(between(4900ms, 7s), Contact::kCutOff);
-  EXPECT_EQ(between(5100ms, 7s), Contact::kInTouch);
+TEST_F(ContactLogTest, ALongSilenceExcusesTheSlotsOnWhoseWayItLayAndNoOthers) {
+  pass(3s, Hears::kNobody);
+  pass(5s, Hears::kBundles);
+  EXPECT_EQ(lacking(2).excuse, Excuse::kCut);
+  EXPECT_EQ(lacking(5).excuse, Excuse::kNone);
 }
 
-TEST_F(ContactLogTest, ShortSilencesDoNotAddUp) {
-  for (int turn = 0; turn < 3; ++turn) {
-    pass(1200ms, false, 90);
-    pass(50ms, true, 90);
+TEST_F(ContactLogTest, ItSaysWhetherRelaysWereHeard) {
+  pass(3s, Hears::kRelays);
+  EXPECT_EQ(lacking(2).excuse, Excuse::kCutWithRelays);
+}
+
+TEST_F(ContactLogTest, ShortSilencesAndPausesDoNotAddUp) {
+  for (int turn = 0; turn < 2; ++turn) {
+    pass(1200ms, Hears::kNobody);
+    pause(1200ms);
+    pass(50ms, Hears::kBackEnd);
   }
-  EXPECT_EQ(between(2s, 5s), Contact::kInTouch);
+  EXPECT_EQ(lacking(2).excuse, Excuse::kNone);
+  EXPECT_EQ(lacking(3).excuse, Excuse::kNone);
 }
 
-TEST_F(ContactLogTest, AHostThatIsShortOfCpuIsStarvedWhetherOrNotItHearsAnybody) {
-  pass(3s, false, 10);
-  pass(3s, true, 10);
-  EXPECT_EQ(between(2s, 5s), Contact::kStarved);
-  EXPECT_EQ(between(5s, 8s), Contact::kStarved);
+TEST_F(ContactLogTest, APauseDoesNotExcuseAFeedThatWasDryBesideIt) {
+  pass(1100ms, Hears::kBackEnd);
+  pause(1900ms);
+  pass(2s, Hears::kBundles);
+  EXPECT_EQ(lacking(2).excuse, Excuse::kNone);
+  EXPECT_EQ(lacking(3).excuse, Excuse::kPause);
+}
+
+TEST_F(ContactLogTest, AHostThatIsShortOfCpuMissesItsSlotsWhetherOrNotItHearsAnybody) {
+  pass(3s, Hears::kNobody, 10);
+  pass(3s, Hears::kBackEnd, 10);
+  for (const std::uint32_t segment : {2, 5}) {
+    EXPECT_EQ(lacking(segment).excuse, Excuse::kNone);
+    EXPECT_EQ(lacking(segment).outcomes[0].cause, Cause::kMissed);
+  }
 }
 
 TEST_F(ContactLogTest, NorIsItCutOffWhileItLinksUpAgain) {
-  pass(4s, false, 0);
-  pass(1s, false, 90);
-  pass(1s, true, 90);
-  EXPECT_EQ(between(4s, 7s), Contact::kStarved);
+  pass(4s, Hears::kNobody, 0);
+  pass(1s, Hears::kNobody);
+  pass(1s, Hears::kBundles);
+  EXPECT_EQ(lacking(5).excuse, Excuse::kNone);
 }
 
-TEST(ContactLog, SilenceCountsOnlyFromTheHostsStart) {
-  ContactLog log;
-  const Instant start(1h);
-  log.note(start, 0s, Instant());
-  log.note(start + 1s, 1s, Instant());
-  EXPECT_EQ(log.between(start - 2s, start + 1s), Contact::kInTouch);
+TEST_F(ContactLogTest, SilenceCountsOnlyFromTheHostsStart) {
+  ContactLog fresh(schedule);
+  fresh.note(origin + 2s, 0s, {});
+  fresh.note(origin + 3s, 1s, {});
+  Batch batch{.segment = 2, .missing_slots = RangeSet({9, 10})};
+  fresh.explain(batch, origin);
+  EXPECT_EQ(batch.excuse, Excuse::kNone);
 }
 
 }  // namespace

@@ -54,8 +54,10 @@ class HostRunTest : public testing::Test {
         loop, metrics, run.settings, 0,
         HostRunHandlers{
             .clock = [this] { return read_clock(); },
-            .heard_at = [this] { return hears ? BootClock::now() : Instant(); },
+            .heard_back_end_at = [this] { return hears ? BootClock::now() : Instant(); },
             .heard_relay_at = [this] { return hears_relays ? BootClock::now() : Instant(); },
+            .ask_collectors = [this] { ++asks; },
+            .joined_at = [this] { return BootClock::now() - joined_ago; },
             .began = [this](std::uint32_t first) { first_segment = first; },
             .sealed = [this](Batch batch) { batches.push_back(std::move(batch)); }});
     ASSERT_TRUE(loop.run_until([&] { return host->is_ready(); }, kPatience));
@@ -102,6 +104,8 @@ class HostRunTest : public testing::Test {
   std::optional<Duration> next_reading;
   std::optional<RunClock> clock;
   Duration doubt{};
+  Duration joined_ago{};
+  int asks = 0;
   bool hears = true;
   bool hears_relays = false;
   std::optional<std::uint32_t> first_segment;
@@ -125,24 +129,35 @@ TEST_F(HostRunTest, SlotsThatComeEarlyAreDecodedAndTheRunEndsWhenAllIsIn) {
   }
 }
 
-TEST_F(HostRunTest, SlotsAreReleasedByTheLowerBoundAndTheDeadlineIsJudgedByTheUpper) {
-  start(1, 50, 300);
-  doubt = 400ms;
+TEST_F(HostRunTest, ADoubtLongerThanTheDeadlineCostsNothing) {
+  start(1, 50, 450);
+  doubt = 490ms;
+  air(0);
+  set_time(-100ms);
+  EXPECT_EQ(host->obstacle(), "");
+  finish();
+  EXPECT_EQ(batches.at(0).outcomes, run.simulate(0));
+}
+
+TEST_F(HostRunTest, ASlowFirstAnswerOnlyDelaysABlock) {
+  start(1, 50, 60'000);
+  joined_ago = 1h;
+  doubt = 100s;
+  air(0);
+  set_time(100s);
+  doubt = {};
+  set_time(100ms);
+  finish();
+  EXPECT_EQ(batches.at(0).outcomes, run.simulate(0));
+}
+
+TEST_F(HostRunTest, AHostThatStaysInDoubtMissesItsBlocks) {
+  start(1, 50, 100);
+  doubt = kLead / 4 + 10ms;
   air(0);
   set_time(-100ms);
   finish();
-  EXPECT_THAT(batches.at(0).outcomes, Each(Field(&Outcome::layer, 0)));
-}
-
-TEST_F(HostRunTest, ASpreadThatLeavesLessThanTheClocksDoubtIsAnObstacleThatNamesOneThatFits) {
-  run.scenario.spread_ms = 750;
-  start(1, 1000, 1000);
-  doubt = 240ms;
-  set_time(-1h);
-  EXPECT_EQ(host->obstacle(), "");
-  doubt = 260ms;
-  set_time(-1h);
-  EXPECT_THAT(host->obstacle(), testing::HasSubstr("spread_ms = 480"));
+  EXPECT_THAT(batches.at(0).outcomes, Each(Outcome{0, Cause::kMissed}));
 }
 
 TEST_F(HostRunTest, MissingSlotsAreReportedAndAreNoAbsence) {
@@ -154,7 +169,7 @@ TEST_F(HostRunTest, MissingSlotsAreReportedAndAreNoAbsence) {
 
   EXPECT_EQ(batches.at(0).missing_slots, RangeSet({0, SmallRun::kBudget}));
   EXPECT_EQ(batches.at(1).missing_slots, RangeSet({25, SmallRun::kBudget}));
-  EXPECT_FALSE(batches[1].cut_off);
+  EXPECT_EQ(batches[1].excuse, Excuse::kNone);
   EXPECT_THAT(batches[1].outcomes, Each(absent(Absence::kPresent)));
   EXPECT_THAT(batches[1].outcomes,
               Each(Field(&Outcome::cause, AnyOf(Cause::kFeed, Cause::kMissed))));
@@ -166,9 +181,9 @@ TEST_F(HostRunTest, AHostThatHearsNobodySaysSoWhereItLackedSlots) {
   set_time(-kLead);
   air(0);
   finish();
-  EXPECT_FALSE(batches.at(0).cut_off);
-  EXPECT_TRUE(batches.at(1).cut_off);
-  EXPECT_TRUE(batches.at(1).alone);
+  EXPECT_EQ(batches.at(0).excuse, Excuse::kNone);
+  EXPECT_EQ(batches.at(1).excuse, Excuse::kCut);
+  EXPECT_GT(asks, 0);
 }
 
 TEST_F(HostRunTest, OneThatStillHearsRelaysIsNotAlone) {
@@ -178,8 +193,7 @@ TEST_F(HostRunTest, OneThatStillHearsRelaysIsNotAlone) {
   set_time(-kLead);
   air(0);
   finish();
-  EXPECT_TRUE(batches.at(1).cut_off);
-  EXPECT_FALSE(batches.at(1).alone);
+  EXPECT_EQ(batches.at(1).excuse, Excuse::kCutWithRelays);
 }
 
 TEST_F(HostRunTest, OneThatWasTooBusyToHearMissedThoseSegments) {
@@ -189,7 +203,7 @@ TEST_F(HostRunTest, OneThatWasTooBusyToHearMissedThoseSegments) {
   while (clock->at_most(BootClock::now()) < 0s) {
   }
   finish();
-  EXPECT_FALSE(batches.at(0).cut_off);
+  EXPECT_EQ(batches.at(0).excuse, Excuse::kNone);
   EXPECT_THAT(batches[0].outcomes, Each(Outcome{0, Cause::kMissed}));
 }
 
@@ -219,7 +233,7 @@ TEST_F(HostRunTest, OverloadIsMissedAndNeverLossOrAbsence) {
   }
 }
 
-TEST_F(HostRunTest, SegmentsLostToTheHostsPauseArePausedAndNotTheFeeds) {
+TEST_F(HostRunTest, APauseThatTheLeadAbsorbsClaimsItsTurnsAndNoMissingSlot) {
   start(9, 200, 1000);
   set_time(-100ms);
   air(0);
@@ -227,10 +241,19 @@ TEST_F(HostRunTest, SegmentsLostToTheHostsPauseArePausedAndNotTheFeeds) {
   pause_this_process("0", "0.7").wait();
   finish();
 
-  for (const std::uint32_t segment : {1, 2, 3, 4, 5, 6}) {
+  for (const std::uint32_t segment : {2, 3, 4}) {
     EXPECT_THAT(batches.at(segment).outcomes, Each(absent(Absence::kPaused))) << segment;
   }
   EXPECT_THAT(batches.at(0).outcomes, Each(absent(Absence::kPresent)));
+  EXPECT_THAT(batches, Each(Field(&Batch::excuse, Excuse::kNone)));
+}
+
+TEST_F(HostRunTest, ALongerOneClaimsTheSlotsThatWereOnTheirWay) {
+  start(1, 200, 200);
+  set_time(-kLead);
+  pause_this_process("0", "1.9").wait();
+  finish();
+  EXPECT_EQ(batches.at(0).excuse, Excuse::kPause);
 }
 
 TEST_F(HostRunTest, AHostThatIsPausedWhileItStartsAReceiverIsPaused) {
@@ -296,6 +319,15 @@ TEST_F(HostRunTest, AHostThatJoinsLateBeginsWithTheNextSegment) {
   air(10);
   finish();
   EXPECT_GE(first_segment, 11);
+}
+
+TEST_F(HostRunTest, OneThatWasLongInCompanyAnswersForTheSegmentsThatItNeverGot) {
+  start(12, 1000, 50);
+  joined_ago = 12s - 3500ms;
+  set_time(12s);
+  finish();
+  EXPECT_EQ(first_segment, 6);
+  EXPECT_THAT(batches.at(0).outcomes, Each(Outcome{0, Cause::kFeed}));
 }
 
 TEST_F(HostRunTest, AHostThatJoinsAfterTheLastSegmentStillBeginsAnIncarnation) {

@@ -48,6 +48,10 @@ class Bench {
     }
   }
 
+  void set_time_of(std::uint32_t segment, Duration time) {
+    writer_.advance_clock(segment, BootClock::now() - time);
+  }
+
   void close(std::uint32_t segment) { writer_.close(segment); }
 
   std::vector<Outcome> outcomes(std::uint32_t segment) const {
@@ -158,6 +162,18 @@ TEST(Receiver, PlaysNothingPastItsDeadline) {
   Bench bench(run);
   bench.air(0);
   bench.set_time(run.scenario.deadline_of(0) + 1ns);
+  bench.start_receiver();
+
+  ASSERT_TRUE(bench.gives_up(0));
+  EXPECT_THAT(bench.outcomes(0), testing::IsEmpty());
+}
+
+TEST(Receiver, JudgesABlockByItsOwnClockWhenTheHostsHasGoneBack) {
+  const SmallRun run(20);
+  Bench bench(run);
+  bench.set_time_of(0, run.scenario.deadline_of(0) + 1ns);
+  bench.air(0);
+  bench.set_time(run.scenario.start_of(1));
   bench.start_receiver();
 
   ASSERT_TRUE(bench.gives_up(0));

@@ -20,12 +20,9 @@ TEST_F(ResultTableTest, AnEntryBelongsToItsOwnSegmentAlone) {
   const std::uint32_t same_row = ResultTable::rows_for(run.scenario);
   EXPECT_FALSE(table.result(0, 99));
   table.set_result(0, 99, {{1, Cause::kLoss}, 1500ms});
-  table.set_paused(0);
 
   EXPECT_EQ(table.result(0, 99)->outcome, (Outcome{1, Cause::kLoss}));
-  EXPECT_TRUE(table.paused(0));
   EXPECT_FALSE(table.result(same_row, 99));
-  EXPECT_FALSE(table.paused(same_row));
 }
 
 TEST_F(ResultTableTest, ADecodeNeverLooksEarlierThanItWas) {

@@ -86,7 +86,25 @@ TEST_F(Ring, TheBellRingsOnceASegmentAndIsNeverSleptThrough) {
   fill(0);
   EXPECT_EQ(reader.bell(), bell + 1);
   const Instant limit = BootClock::now() + 1h;
-  EXPECT_LT(reader.sleep(bell, limit), limit);
+  reader.sleep(bell, 1h);
+  EXPECT_LT(BootClock::now(), limit);
+}
+
+TEST_F(Ring, ABlocksClockNeverGoesBackAndIsThereForAReaderThatComesLater) {
+  const auto hours_of = [&](std::uint32_t segment) {
+    return RingReader(readable.bytes()).time_of(segment) / 1h;
+  };
+  const Instant now = BootClock::now();
+  writer.advance_clock(0, now - 5h);
+  writer.advance_clock(0, now - 2h);
+  writer.announce({now - 2h});
+  EXPECT_EQ(hours_of(0), 5);
+  EXPECT_EQ(hours_of(1), 2);
+  EXPECT_EQ(hours_of(kShape.frames), 2);
+  writer.advance_clock(0, now - 6h);
+  EXPECT_EQ(hours_of(0), 6);
+  writer.advance_clock(kShape.frames, now - 3h);
+  EXPECT_EQ(hours_of(kShape.frames), 3);
 }
 
 TEST_F(Ring, NobodyElseCanWriteOrShrinkIt) {
@@ -125,7 +143,7 @@ TEST_F(Ring, ASlotThatIsSeenIsWhole) {
       EXPECT_EQ(packet_in(air, slot), packet_of(segment, slot));
     }
     if (arrived < kShape.slots) {
-      close_reader.sleep(bell, BootClock::now() + 1h);
+      close_reader.sleep(bell, 1h);
     } else {
       finished = ++segment;
       finished.notify_one();

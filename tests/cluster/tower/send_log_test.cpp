@@ -14,23 +14,29 @@ using namespace std::chrono_literals;
 // A tower that sends one slot at every beat, and ten to a segment.
 class SendLogTest : public testing::Test {
  protected:
-  SendLogTest() { log.note_contact(now, now); }
+  SendLogTest() { log.note_contact(now, answers, now); }
 
   void pass(Duration time, bool in_reach = true, Duration to_spare = kLead) {
     for (const Instant end = now + time; now < end; ++next) {
       log.sent(Range::only(next), schedule.air_time(next) - to_spare, now);
       now += kBeat;
       if (in_reach) heard_at = now;
-      log.note_contact(heard_at, now);
+      for (std::size_t i = 0; i < answering; ++i) answers.at(i) = now;
+      log.note_contact(heard_at, answers, now);
       while (const auto record = log.take_record(next + 1)) {
+        collectors[record->segment] = record->collectors;
+        if (record->slots.empty()) continue;
         ASSERT_TRUE(records.emplace(record->segment, record->slots).second);
       }
     }
   }
 
   const FeedSchedule schedule{Scenario{.segments = 100, .budget = 10}};
-  SendLog log{schedule};
   Instant now{1h};
+  SendLog log{schedule, now};
+  AnswerTimes answers{};
+  std::size_t answering = 0;  // So many collectors, from the first.
+  std::map<std::uint32_t, CollectorSet> collectors;
   Instant heard_at = now;
   SlotNumber next = 0;
   std::map<std::uint32_t, RangeSet> records;
@@ -61,6 +67,27 @@ TEST_F(SendLogTest, NorForSlotsThatLeftWithLittleTimeToSpare) {
   pass(1300ms, true, kLead / 4);
   pass(700ms);
   EXPECT_THAT(records, testing::ElementsAre(record(1, {3, 10})));
+}
+
+TEST_F(SendLogTest, ARecordNamesTheCollectorsThatKeptAnsweringAfterItsLastSlot) {
+  answering = 3;
+  pass(3s);
+  answering = 1;
+  pass(1500ms);
+  answering = 2;
+  pass(3s);
+  using testing::Pair;
+  EXPECT_THAT(collectors, testing::ElementsAre(Pair(0, 0b111), Pair(1, 0b001), Pair(2, 0b001),
+                                               Pair(3, 0b001), Pair(4, 0b011), Pair(5, 0b011)));
+}
+
+TEST_F(SendLogTest, ATowersOwnPauseIsNoBreakInTheirAnswers) {
+  answering = 1;
+  pass(500ms);
+  now += 1200ms;
+  log.note_contact(heard_at, answers, now);
+  pass(3s);
+  EXPECT_EQ(collectors.at(0), 1);
 }
 
 }  // namespace

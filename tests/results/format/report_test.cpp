@@ -22,7 +22,9 @@ Batch eventful_batch() {
   batch.plans_heard = {1, ~PlanDigest{0}};
   batch.missing_slots.add({0, 3});
   batch.missing_slots.add({100, 2500});
-  batch.cut_off = batch.alone = batch.lagged = true;
+  batch.excuse = Excuse::kCutWithRelays;
+  batch.collectors = 0b110;
+  batch.lagged = true;
   batch.receiver_restarts = 2;
   batch.slowest_resume = 1;
   batch.cpu_time = 1234567ns;
@@ -41,7 +43,7 @@ TEST(Report, ABatchComesBackAsItWasSealed) {
 }
 
 TEST(Report, SoDoesATowersRecord) {
-  const SendRecord record{5, kFirstTowerWriter + 1, 9, 40, RangeSet({3, 2500})};
+  const SendRecord record{5, kFirstTowerWriter + 1, 9, 40, RangeSet({3, 2500}), 0b101};
   EXPECT_EQ(std::get<SendRecord>(unseal(seal(record))), record);
 }
 

@@ -17,12 +17,16 @@ constexpr Outcome kPaused{0, Cause::kMissed, Absence::kPaused};
 // Each test looks at what becomes of the first batch's phones.
 class MissingSlots : public testing::Test {
  protected:
-  static std::vector<Outcome> attributed(std::vector<Batch> batches, Range sent) {
-    attribute_missing_slots(batches, RangeSet(sent));
+  static std::vector<Outcome> attributed(std::vector<Batch> batches, Range sent,
+                                         CollectorSet heard = 0b111) {
+    attribute_missing_slots(batches, {RangeSet(sent), heard}, 10);
     return batches.front().outcomes;
   }
 
-  Batch ours{.host = 0, .outcomes = std::vector(4, kUnfed), .missing_slots = RangeSet({4, 10})};
+  Batch ours{.host = 0,
+             .outcomes = std::vector(4, kUnfed),
+             .missing_slots = RangeSet({4, 10}),
+             .collectors = 0b011};
   Batch theirs{.host = 1, .outcomes = std::vector(4, kBothLayers)};
 };
 
@@ -34,7 +38,7 @@ TEST_F(MissingSlots, WereLostByTheFeedIfATowerOrAHostVouchesForEach) {
 }
 
 TEST_F(MissingSlots, WereOffAirAndNoAbsenceIfNobodyVouchesForOne) {
-  ours.cut_off = ours.alone = true;
+  ours.excuse = Excuse::kCut;
   ours.outcomes[0] = kBaseOnly;
   theirs.missing_slots = RangeSet({9, 10});
   EXPECT_THAT(attributed({ours, theirs}, {0, 9}),
@@ -47,12 +51,13 @@ TEST_F(MissingSlots, WereOffAirIfTheTowersCameBackJustInTimeForAnotherHost) {
 }
 
 TEST_F(MissingSlots, ButAHostThatWasCutOffAnywayIsAbsent) {
-  theirs.lagged = ours.cut_off = ours.alone = true;
+  theirs.lagged = true;
+  ours.excuse = Excuse::kCut;
   EXPECT_THAT(attributed({ours, theirs}, {}), Each(Outcome{1, Cause::kFeed, Absence::kCutOff}));
 }
 
 TEST_F(MissingSlots, MakeEveryPhoneOfACutHostAbsentWithNoOtherHostToTell) {
-  ours.cut_off = ours.alone = true;
+  ours.excuse = Excuse::kCut;
   ours.outcomes = {kBothLayers, kUnfed, kNoLayer, kPaused};
   EXPECT_THAT(attributed({ours}, {0, 10}),
               ElementsAre(Outcome{2, Cause::kNone, Absence::kCutOff},
@@ -61,7 +66,7 @@ TEST_F(MissingSlots, MakeEveryPhoneOfACutHostAbsentWithNoOtherHostToTell) {
 }
 
 TEST_F(MissingSlots, AreNoAbsenceIfTheHostsHeardEachOtherAndNoneHadThem) {
-  ours.cut_off = theirs.cut_off = true;
+  ours.excuse = theirs.excuse = Excuse::kCutWithRelays;
   theirs.missing_slots = RangeSet({9, 10});
   EXPECT_THAT(attributed({ours}, {0, 10}), Each(kUnfed));
   EXPECT_THAT(attributed({ours, theirs}, {0, 10}), Each(kUnfed));
@@ -69,20 +74,55 @@ TEST_F(MissingSlots, AreNoAbsenceIfTheHostsHeardEachOtherAndNoneHadThem) {
 }
 
 TEST_F(MissingSlots, NorIfTheTowersLinkCameBackJustInTimeForAnotherHost) {
-  ours.cut_off = theirs.lagged = true;
+  ours.excuse = Excuse::kCutWithRelays;
+  theirs.lagged = true;
   EXPECT_THAT(attributed({ours, theirs}, {0, 10}), Each(kUnfed));
 }
 
 TEST_F(MissingSlots, MakeARackAbsentIfAHostOutsideItHadThem) {
-  ours.cut_off = true;
+  ours.excuse = Excuse::kCutWithRelays;
   Batch neighbour = ours;
   neighbour.host = 2;
   EXPECT_THAT(attributed({ours, theirs, neighbour}, {}),
               Each(Outcome{1, Cause::kFeed, Absence::kCutOff}));
 }
 
+TEST_F(MissingSlots, AreNoAbsenceUnlessATowerHeardACollectorThatTheHostAskedInVain) {
+  for (const Excuse cut : {Excuse::kCut, Excuse::kCutWithRelays}) {
+    ours.excuse = cut;
+    EXPECT_THAT(attributed({ours, theirs}, {0, 10}, 0b100), Each(kUnfed));
+    EXPECT_THAT(attributed({ours, theirs}, {0, 10}, 0b110),
+                Each(Outcome{1, Cause::kFeed, Absence::kCutOff}));
+  }
+}
+
+TEST_F(MissingSlots, VoidAnAbsenceThatDoesNotExplainThem) {
+  ours.outcomes = {kPaused, {1, Cause::kFeed, Absence::kDown}};
+  EXPECT_THAT(attributed({ours, theirs}, {0, 10}), ElementsAre(Outcome{0, Cause::kMissed}, kUnfed));
+}
+
+TEST_F(MissingSlots, AreExcusedByALongPauseOnlyIfTheHostWouldHaveHadThem) {
+  constexpr Outcome kExcused{1, Cause::kFeed, Absence::kPaused};
+  ours.excuse = Excuse::kPause;
+  EXPECT_THAT(attributed({ours, theirs}, {}), Each(kExcused));
+  EXPECT_THAT(attributed({ours}, {0, 10}), Each(kExcused));
+  EXPECT_THAT(attributed({ours}, {0, 9}), Each(kOffAir));
+  theirs.missing_slots = RangeSet({9, 10});
+  EXPECT_THAT(attributed({ours, theirs}, {0, 10}), Each(kUnfed));
+}
+
+TEST_F(MissingSlots, AndSoIsAHostThatWasDown) {
+  const auto while_down = [](std::vector<Batch> others, Range sent) {
+    return attribute_missing_slots(others, {RangeSet(sent)}, 10);
+  };
+  EXPECT_EQ(while_down({theirs}, {}), kWhileDown);
+  EXPECT_EQ(while_down({}, {0, 10}), kWhileDown);
+  EXPECT_EQ(while_down({}, {0, 9}), (Outcome{0, Cause::kOffAir}));
+  EXPECT_EQ(while_down({ours}, {0, 10}), (Outcome{0, Cause::kFeed}));
+}
+
 TEST_F(MissingSlots, AreNeededForACutToCount) {
-  theirs.cut_off = theirs.alone = true;
+  theirs.excuse = Excuse::kCut;
   EXPECT_THAT(attributed({theirs, ours}, {0, 10}), Each(kBothLayers));
 }
 

@@ -245,12 +245,13 @@ TEST_F(VerdictTest, ATowersRecordTurnsSlotsThatNoHostHadFromOffAirIntoACut) {
   for (const std::uint32_t host : {0, 1}) {
     batch(host, 1).outcomes.assign(4, {0, Cause::kFeed});
     batch(host, 1).missing_slots = RangeSet({0, 10});
-    batch(host, 1).cut_off = batch(host, 1).alone = true;
+    batch(host, 1).excuse = Excuse::kCut;
+    batch(host, 1).collectors = 1;
   }
   EXPECT_EQ(json()["causes"]["off_air"], 8);
   const RunId id = run->directory().settings().id;
   run->store({seal(SendRecord{id, kFirstTowerWriter, 5, 1, RangeSet({0, 4})}),
-              seal(SendRecord{id, kFirstTowerWriter + 1, 6, 1, RangeSet({4, 10})})});
+              seal(SendRecord{id, kFirstTowerWriter + 1, 6, 1, RangeSet({4, 10}), 1})});
   EXPECT_EQ(json()["absences"]["cut_off"], 8);
 }
 

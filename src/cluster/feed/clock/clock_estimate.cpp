@@ -1,12 +1,18 @@
 #include "cluster/feed/clock/clock_estimate.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace layercast::inline feed {
 namespace {
 
-// Reached 250 s after the operator's last answer.
-constexpr Duration kMostDoubtFromDrift = std::chrono::milliseconds(100);
+// A tower's doubt settles here, 250 s after the operator's last answer. It shrinks towards it by
+// one part in so many of the time, which outruns drift and spares a slow round trip's doubt.
+constexpr Duration kHeldOverDoubt = std::chrono::milliseconds(100);
+constexpr int kShrinkDivisor = kDriftDivisor / 20;
+
+// Between two questions, no clock that kept running falls further behind another.
+constexpr Duration kMostSlip = std::chrono::milliseconds(50);
 
 }  // namespace
 
@@ -20,17 +26,17 @@ bool ClockEstimate::learn(const TimeAnswer& answer, Instant now) {
   const bool agrees = low <= known_high && known_low <= high;
   if (agrees) {
     set(std::max(low, known_low), std::min(high, known_high), now);
-    least_doubt_ = std::min(least_doubt_, clock_->doubt(now));
-  } else {
-    set(std::min(low, known_low), std::max(high, known_high), now);
-    least_doubt_ = clock_->doubt(now);
+  } else if (known_low - high <= kMostSlip) {
+    set(low, high, now);
   }
   return agrees;
 }
 
 void ClockEstimate::hold_over(Instant now) {
-  if (!clock_) return;
-  const Duration excess = clock_->doubt(now) - least_doubt_ - kMostDoubtFromDrift;
+  const Instant before = std::exchange(held_over_at_, now);
+  if (!clock_ || before > now) return;
+  const Duration excess = std::min(clock_->doubt(now) - kHeldOverDoubt,
+                                   (now - std::max(before, clock_->known_at)) / kShrinkDivisor);
   if (excess > Duration::zero()) {
     set(clock_->at_least(now) + excess / 2, clock_->at_most(now) - excess / 2, now);
   }

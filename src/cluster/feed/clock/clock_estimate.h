@@ -15,20 +15,19 @@ class ClockEstimate {
  public:
   const std::optional<RunClock>& clock() const { return clock_; }
 
-  // Returns false if the answer contradicts what was known: some clock drifts more than assumed.
-  // The bounds then cover both, until the next answer narrows them.
+  // Returns false if the answer contradicts what was known. It then takes its place, unless it lags
+  // by more than drift explains: that peer was frozen with its clock.
   bool learn(const TimeAnswer& answer, Instant now);
 
-  // For towers. With the operator out of reach for minutes, drift would widen the bounds until no
-  // slot could be aired. This stops their growth, so the towers' clocks keep the time from then on.
+  // For towers, at every beat. Without the operator, drift would widen the bounds until no block
+  // could begin. This slowly draws wide bounds together, so the towers' clocks keep the time.
   void hold_over(Instant now);
 
  private:
   void set(Duration at_least, Duration at_most, Instant now);
 
   std::optional<RunClock> clock_;
-  // Since the last contradiction.
-  Duration least_doubt_ = Duration::max();
+  Instant held_over_at_ = Instant::max();
 };
 
 }  // namespace layercast::inline feed

@@ -18,7 +18,7 @@ struct RunClock {
   Instant known_at = Instant::max();
 
   Duration at_least(Instant now) const { return now - latest_start - drift(now); }
-  // Deadlines are judged by this one.
+  // Slots are sent and blocks are timed by this one.
   Duration at_most(Instant now) const { return now - earliest_start + drift(now); }
   Duration doubt(Instant now) const { return at_most(now) - at_least(now); }
 

@@ -4,10 +4,6 @@
 
 #include <csignal>
 #include <ctime>
-#include <string>
-
-#include "core/base/error.h"
-#include "core/base/files.h"
 
 namespace layercast::inline host {
 
@@ -17,18 +13,6 @@ std::optional<bool> stop_news(pid_t child) {
     return std::nullopt;
   }
   return news.si_code != CLD_CONTINUED;
-}
-
-bool stands_still(pid_t process) {
-  try {
-    // The state is the letter after the name, which is in parentheses: see proc(5).
-    const std::string status = read_file("/proc/" + std::to_string(process) + "/stat");
-    const std::size_t state = status.rfind(") ") + 2;
-    return state < status.size() &&
-           std::string_view("SDTt").find(status[state]) != std::string::npos;
-  } catch (const BadInput&) {
-    return false;
-  }
 }
 
 Duration cpu_time_of(pid_t process) {

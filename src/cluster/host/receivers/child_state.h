@@ -12,9 +12,6 @@ namespace layercast::inline host {
 // Whether the child is now stopped, if a signal has stopped or continued it since the last call.
 std::optional<bool> stop_news(pid_t child);
 
-// It is alive, but neither running nor waiting for a CPU.
-bool stands_still(pid_t process);
-
 Duration cpu_time_of(pid_t process);
 
 }  // namespace layercast::inline host

@@ -104,19 +104,11 @@ void ReceiverProcess::add_to(Batch& batch, const Turn& turn, Instant now) {
   batch.cpu_time += take_cpu_time();
 }
 
+// Only a signal is evidence. A receiver that merely stands still may be waiting for its memory or
+// its disk, which is overload.
 Absence ReceiverProcess::absence_in(const Turn& turn) const {
   if (down_.touch(turn.begins, turn.ends)) return Absence::kDown;
-  const bool paused = paused_.touch(turn.begins, turn.ends) || is_stuck_before(turn.segment + 1) ||
-                      table_.paused(turn.segment);
-  return paused ? Absence::kPaused : Absence::kPresent;
-}
-
-// A receiver that is frozen cannot report its gap. Well past a deadline, one that has yet to give
-// the segment up is either short of CPU, and then in a run queue, or standing still.
-bool ReceiverProcess::is_stuck_before(std::uint32_t segment) const {
-  const auto behind = [&] { return table_.reached() < segment; };
-  // Asked twice, since it may have caught up and gone to sleep in between.
-  return ready_ && behind() && stands_still(child_->pid()) && behind();
+  return paused_.touch(turn.begins, turn.ends) ? Absence::kPaused : Absence::kPresent;
 }
 
 Duration ReceiverProcess::take_cpu_time() {

@@ -51,7 +51,6 @@ class ReceiverProcess {
  private:
   void note_ending(const Ending& ending, bool own_fault, Instant now);
   Absence absence_in(const Turn& turn) const;
-  bool is_stuck_before(std::uint32_t segment) const;
   std::uint32_t segments_to_resume(Instant at) const;
   Duration take_cpu_time();
 

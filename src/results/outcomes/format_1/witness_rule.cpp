@@ -168,7 +168,7 @@ void apply_witness_rule(const Scenario& scenario, std::span<Batch> batches,
   const AirEvidence air(scenario, batches, hindsight);
   for (Batch& batch : batches) {
     if (!batch.missing_slots.empty() && air.shows_off_air(batch)) mark_off_air(batch);
-    if (air.shows_cut_off(batch)) mark_cut_off(batch);
+    if (air.shows_cut_off(batch)) batch.mark_absent(Absence::kCutOff);
   }
 }
 

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <array>
+
 #include "core/base/random.h"
 
 namespace layercast {
@@ -62,14 +64,38 @@ TEST(ClockEstimate, IsAsTightAsItsQuickestRoundTrip) {
   EXPECT_LT(estimate.clock()->doubt(Instant(6s)), 2ms);
 }
 
-TEST(ClockEstimate, CoversBothSidesOfAContradictionAndThenFollowsThePeer) {
+TEST(ClockEstimate, FollowsAPeerThatContradictsItUnlessThatOneWasFrozen) {
   ClockEstimate estimate;
+  const auto after_answer = [&](Duration now, Duration time) {
+    EXPECT_FALSE(estimate.learn(exact_answer(Instant(now), time), Instant(now)));
+    EXPECT_LT(estimate.clock()->doubt(Instant(now)), 1ms);
+    return std::chrono::round<std::chrono::milliseconds>(estimate.clock()->at_most(Instant(now)));
+  };
   estimate.learn(exact_answer(Instant(0s), 0s), Instant(0s));
-  EXPECT_FALSE(estimate.learn(exact_answer(Instant(1s), 1500ms), Instant(1s)));
-  EXPECT_LE(estimate.clock()->at_least(Instant(1s)), 1s);
-  EXPECT_GE(estimate.clock()->at_most(Instant(1s)), 1500ms);
-  EXPECT_TRUE(estimate.learn(exact_answer(Instant(2s), 2500ms), Instant(2s)));
-  EXPECT_EQ(estimate.clock()->at_least(Instant(2s)), 2500ms);
+  EXPECT_EQ(after_answer(1s, 6s), 6s);
+  EXPECT_EQ(after_answer(2s, 6990ms), 6990ms);
+  EXPECT_EQ(after_answer(3s, 3s), 7990ms);
+}
+
+TEST(ClockEstimate, TowersThatRestartInTurnWithoutTheOperatorGatherNoDoubtOverAMatch) {
+  constexpr Duration kDelay = 40ms;
+  std::array towers{Machine{.parts_per_million = 95}, Machine{.parts_per_million = -95}};
+  towers[1].estimate.learn(exact_answer(Instant(0s), 0s), Instant(0s));
+  for (Duration time = 1s; time <= 90min; time += 1s) {
+    if (time % 2min == 0s) towers.at(time / 2min % 2).estimate = {};
+    for (const std::size_t asker : {0, 1}) {
+      Machine& tower = towers.at(asker);
+      const Machine& other = towers.at(1 - asker);
+      const Instant answered = other.clock_at(time + kDelay);
+      const Instant now = tower.clock_at(time + 2 * kDelay);
+      tower.estimate.hold_over(now);
+      if (const std::optional<RunClock>& clock = other.estimate.clock()) {
+        tower.estimate.learn(
+            {tower.clock_at(time), clock->at_least(answered), clock->at_most(answered)}, now);
+      }
+      ASSERT_LT(tower.estimate.clock()->doubt(now), 110ms + 2 * kDelay);
+    }
+  }
 }
 
 TEST(ClockEstimate, ATowerWithoutTheOperatorKeepsBoundsThatLetItAir) {
@@ -80,11 +106,11 @@ TEST(ClockEstimate, ATowerWithoutTheOperatorKeepsBoundsThatLetItAir) {
   EXPECT_LT(tower.estimate.clock()->doubt(Instant(90min)), 110ms);
 }
 
-TEST(ClockEstimate, HoldingOverNeverTrimsTheDoubtOfASlowRoundTrip) {
+TEST(ClockEstimate, HoldingOverHardlyTrimsASlowRoundTripsDoubtBeforeTheNextAnswer) {
   ClockEstimate estimate;
   estimate.learn(exact_answer(Instant(0s), 0s), Instant(5s));
-  estimate.hold_over(Instant(6s));
-  EXPECT_GE(estimate.clock()->doubt(Instant(6s)), 5s);
+  for (const Duration time : {5s, 6s}) estimate.hold_over(Instant(time));
+  EXPECT_GE(estimate.clock()->doubt(Instant(6s)), 5s - 5ms);
 }
 
 }  // namespace

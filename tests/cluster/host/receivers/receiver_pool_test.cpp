@@ -156,19 +156,18 @@ TEST_F(ReceiverPoolTest, AStoppedReceiverIsPausedIsLeftAloneAndResumes) {
   EXPECT_TRUE(kSanitized || own_kilobytes.back() < own_kilobytes.front() + 100);
 }
 
-// A freezer sends the parent no signal.
-TEST_F(ReceiverPoolTest, AFrozenReceiverIsPausedBothBeforeAndAfterItThaws) {
+// As when it waits for its memory. The stop stands in for that, and the host is not told of it.
+TEST_F(ReceiverPoolTest, AReceiverThatStandsStillWithoutASignalIsPresentBeforeAndAfter) {
   hears_signals = false;
   start();
   air(0);
   expect_outcomes(run.simulate(0));
   stop_receiver_1();
   air(1);
-  expect_outcomes(but_for_receiver_1([](Outcome& one) { one = {.absent = Absence::kPaused}; }));
+  expect_outcomes(but_for_receiver_1([](Outcome& one) { one = {0, Cause::kMissed}; }));
 
-  std::this_thread::sleep_for(1s);
   kill(receivers().at(1), SIGCONT);
-  expect_outcomes(but_for_receiver_1([](Outcome& one) { one.absent = Absence::kPaused; }));
+  expect_outcomes(run.simulate(1));
 }
 
 TEST_F(ReceiverPoolTest, AReceiverCanWriteItsOwnResultTableAndNoOtherSharedMemory) {

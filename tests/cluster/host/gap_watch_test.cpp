@@ -1,4 +1,4 @@
-#include "cluster/receiver/gap_watch.h"
+#include "cluster/host/gap_watch.h"
 
 #include <gtest/gtest.h>
 #include <sched.h>

@@ -1,4 +1,4 @@
-#include "cluster/receiver/gap_watch.h"
+#include "cluster/host/gap_watch.h"
 
 #include <fcntl.h>
 #include <unistd.h>
@@ -8,7 +8,7 @@
 #include <cstdlib>
 #include <utility>
 
-namespace layercast::inline receiver {
+namespace layercast::inline host {
 namespace {
 
 using namespace std::chrono_literals;
@@ -62,4 +62,4 @@ std::optional<Duration> GapWatch::time_running_or_queued() const {
   return running + queued;
 }
 
-}  // namespace layercast::inline receiver
+}  // namespace layercast::inline host

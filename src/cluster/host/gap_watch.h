@@ -6,7 +6,7 @@
 #include "core/scenario/scenario.h"
 #include "os/clock.h"
 
-namespace layercast::inline receiver {
+namespace layercast::inline host {
 
 // Tells a pause from overload. A thread that is short of CPU is always either running or in a run
 // queue, and the kernel counts both. Time spent in neither, and not asleep by choice, is a gap: a
@@ -45,4 +45,4 @@ class GapWatch {
   Duration idle_{};
 };
 
-}  // namespace layercast::inline receiver
+}  // namespace layercast::inline host
