@@ -8,6 +8,7 @@
 #include <iostream>
 #include <map>
 #include <numeric>
+#include <string_view>
 #include <thread>
 
 #include "arguments.h"
@@ -20,7 +21,8 @@ namespace {
 using Clock = std::chrono::steady_clock;
 using Bytes = std::vector<std::uint8_t>;
 
-// Deals a file to the layers of segment after segment, and starts again at its end.
+// Deals a file to the layers of segment after segment, and starts again at its end. It throws
+// rather than give a piece that has changed, which receivers would mix with the others.
 class Carousel {
  public:
   Carousel(const std::filesystem::path& path, std::vector<std::uint32_t> layer_bytes)
@@ -31,6 +33,8 @@ class Carousel {
     for (std::uint32_t& bytes : piece_bytes_) bytes -= std::min<std::uint32_t>(bytes, kOffsetBytes);
     segment_bytes_ = std::accumulate(piece_bytes_.begin(), piece_bytes_.end(), std::uint64_t{0});
     if (segment_bytes_ == 0) throw std::invalid_argument("the scenario's layers are too small");
+    for (std::uint32_t segment = 0; segment < segments_per_round(); ++segment) layers(segment);
+    if (std::filesystem::file_size(path) != file_bytes_) throw std::runtime_error(kChanged);
   }
 
   std::uint64_t file_bytes() const { return file_bytes_; }
@@ -50,11 +54,17 @@ class Carousel {
   }
 
  private:
+  static constexpr const char* kChanged =
+      "the file has changed or cannot be read, so sending stops";
+
   Bytes piece(std::uint64_t offset, std::uint64_t size) {
     Bytes bytes(kOffsetBytes + size);
     for (std::size_t i = 0; i < kOffsetBytes; ++i) bytes[i] = offset >> 8 * i;
-    if (!file_.seekg(offset).read(reinterpret_cast<char*>(&bytes[kOffsetBytes]), size)) {
-      throw std::runtime_error("cannot read the file to its end");
+    char* const data = reinterpret_cast<char*>(&bytes[kOffsetBytes]);
+    file_.seekg(offset).read(data, size);
+    const std::size_t hash = std::hash<std::string_view>()({data, size});
+    if (!file_ || hashes_.try_emplace(offset, hash).first->second != hash) {
+      throw std::runtime_error(kChanged);
     }
     return bytes;
   }
@@ -63,6 +73,7 @@ class Carousel {
   std::uint64_t file_bytes_;
   std::vector<std::uint32_t> piece_bytes_;
   std::uint64_t segment_bytes_;
+  std::map<std::uint64_t, std::size_t> hashes_;  // By offset, of each piece as it was first read.
 };
 
 layercast::SecretKey draw_key() {

@@ -37,3 +37,12 @@ until [[ -f once.session ]]; do kill -0 $! && sleep 0.05 || exit; done
 status=0
 "$receive" once.session none.bin --loss 0.7 --timeout 1 || status=$?
 [[ $status == 1 && -z $(compgen -G 'none.bin*') ]]
+
+echo "A file that is overwritten while it is sent is not mixed with the new one."
+cp sender.bin changing.bin
+"$send" "$scenario" changing.bin changing.session --wait 1 2>changing.log &
+until [[ -f changing.session ]]; do kill -0 $! && sleep 0.05 || exit; done
+dd if=stranger.bin of=changing.bin conv=notrunc status=none
+"$receive" changing.session mixed.bin --timeout 2 || true
+[[ ! -e mixed.bin ]] || cmp sender.bin mixed.bin
+wait $! || grep -q 'has changed' changing.log

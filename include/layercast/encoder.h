@@ -46,7 +46,8 @@ class PacketEncoder {
   //
   // The segment is planned for the sizes that its layers really have, and any may be empty. Throws
   // BudgetTooSmall if they are too large to keep the promises, and std::invalid_argument if there
-  // are more or fewer layers than the scenario has.
+  // are more or fewer layers than the scenario has. Throws std::out_of_range for a segment
+  // that is past the plan's times.
   std::vector<TimedPacket> encode(std::uint32_t segment,
                                   std::span<const std::vector<std::uint8_t>> layers) const;
 

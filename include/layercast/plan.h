@@ -12,7 +12,8 @@
 namespace layercast::inline api {
 
 // The same scenario gives the same plans on every CPU. Copies are cheap and share their work, and
-// several threads may use one at once. Times count from the start of segment 0.
+// several threads may use one at once. Times count from the start of segment 0. They end after
+// 292 years or just short of segment 2^32, and asking for a later one throws std::out_of_range.
 class BroadcastPlan {
  public:
   // Each setting is KEY=VALUE, as `--set` takes it. Throws std::runtime_error for a bad scenario,
@@ -29,7 +30,8 @@ class BroadcastPlan {
   std::optional<std::uint32_t> min_budget() const;
   bool keeps_promises() const;
 
-  // The bytes that the scenario gives each layer of a segment, from the base up.
+  // The bytes that the scenario gives each layer of a segment, from the base up. Past the
+  // scenario's `segments` they repeat, so `keeps_promises()` holds for all of them.
   std::vector<std::uint32_t> layer_bytes(std::uint32_t segment) const;
 
   // No packet of this segment or a later one is on air before this.

@@ -62,6 +62,7 @@ std::vector<TimedPacket> PacketEncoder::encode(std::uint32_t segment,
                                                std::span<const Bytes> layers) const {
   const Planner& planner = plan_.state_->planner;
   const Timeline& timeline = plan_.state_->timeline;
+  plan_.state_->check_number(segment);
   check_layers(planner, segment, layers);
   const Plan plan = planner.plan(run_of(announcement_.public_key), segment, layers);
   check_fixed_packets(plan);

@@ -1,9 +1,27 @@
 #include "layercast/plan.h"
 
+#include <fmt/core.h>
+
+#include <limits>
+#include <stdexcept>
+
 #include "core/api/plan_state.h"
+#include "core/planner/run/size_classes.h"
 #include "core/scenario/source.h"
 
 namespace layercast::inline api {
+
+void BroadcastPlan::State::check_number(std::uint32_t segment) const {
+  // The frames up to its deadline must have numbers too.
+  const std::int64_t frames = std::min<std::int64_t>(std::numeric_limits<std::uint32_t>::max(),
+                                                     Duration::max() / timeline.frame_length());
+  const std::int64_t last = frames - timeline.deadline(0) / timeline.frame_length() - 1;
+  if (segment <= last) return;
+  throw std::out_of_range(fmt::format(
+      "segment {} is past {}, the last whose times can be given: number a broadcast's segments "
+      "from 0, and start another with a new key before that",
+      segment, last));
+}
 
 BroadcastPlan::BroadcastPlan(const std::filesystem::path& scenario,
                              const std::vector<std::string>& settings)
@@ -20,14 +38,18 @@ std::optional<std::uint32_t> BroadcastPlan::min_budget() const {
 bool BroadcastPlan::keeps_promises() const { return state_->assessment.feasible; }
 
 std::vector<std::uint32_t> BroadcastPlan::layer_bytes(std::uint32_t segment) const {
-  return layer_sizes(state_->planner.scenario(), segment);
+  const Scenario& scenario = state_->planner.scenario();
+  return layer_sizes(scenario, segment % different_segments(scenario));
 }
 
 std::chrono::nanoseconds BroadcastPlan::start(std::uint32_t segment) const {
+  // A sender asks when the frame of the last segment ends.
+  if (segment > 0) state_->check_number(segment - 1);
   return state_->timeline.frame_start(segment);
 }
 
 std::chrono::nanoseconds BroadcastPlan::deadline(std::uint32_t segment) const {
+  state_->check_number(segment);
   return state_->timeline.deadline(segment);
 }
 

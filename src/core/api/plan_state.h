@@ -9,6 +9,9 @@ namespace layercast::inline api {
 struct BroadcastPlan::State {
   explicit State(const LoadedScenario& loaded) : notes(loaded.notes), planner(loaded.scenario) {}
 
+  // Throws std::out_of_range if the segment's times would overflow.
+  void check_number(std::uint32_t segment) const;
+
   std::vector<std::string> notes;
   Planner planner;
   Assessment assessment = assess(planner);

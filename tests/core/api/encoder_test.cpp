@@ -120,6 +120,58 @@ TEST(PacketEncoder, SaysWhichModeEachPacketTakes) {
   }
 }
 
+TEST(PacketEncoder, GivesNoSlotsToAnOptionalLayerThatDoesNotFit) {
+  const BroadcastPlan plan(Path(LAYERCAST_EXAMPLES) / "measured-venue/venue.toml", {"budget=500"});
+  SmallBroadcast broadcast(plan, 12);
+  PacketDecoder decoder(broadcast.encoder.announcement());
+  std::set<std::pair<std::uint32_t, std::uint32_t>> decoded;
+  for (const DecodedLayer& layer : receive_all(decoder, broadcast.datagrams))
+    decoded.emplace(layer.segment, layer.layer);
+  EXPECT_LT(decoded.size(), broadcast.sent.size());
+  for (std::uint32_t segment = 0; segment < 12; ++segment) {
+    for (const TimedPacket& packet : broadcast.encoder.encode(segment, zeros_for(plan, segment)))
+      ASSERT_TRUE(decoded.contains({segment, packet.layer})) << segment;
+  }
+}
+
+TEST(PacketEncoder, EncodesEverySegmentOfAPlanThatKeepsItsPromises) {
+  for (const std::string segments : {"segments=5", "segments=150"}) {
+    std::vector<std::string> settings{"video.variation=0.2", segments};
+    settings.push_back("budget=" + std::to_string(small_plan(settings).min_budget().value()));
+    const BroadcastPlan plan = small_plan(settings);
+    ASSERT_TRUE(plan.keeps_promises());
+    const PacketEncoder encoder(plan, {1});
+    for (std::uint32_t segment = 0; segment < 150; ++segment)
+      EXPECT_NO_THROW(encoder.encode(segment, zeros_for(plan, segment))) << segment;
+  }
+}
+
+TEST(PacketEncoder, GivesRightTimesOrThrowsUpToTheLastNumber) {
+  // Nanoseconds run out first with long segments, and numbers with short ones.
+  for (const auto& [seconds, fits, too_late] : {std::tuple{6, 1'537'228'600U, 1'800'000'000U},
+                                                std::tuple{1, 4'294'967'200U, 4'294'967'295U}}) {
+    const BroadcastPlan plan =
+        small_plan({"segment_ms=" + std::to_string(1000 * seconds), "budget=600", "spread_ms=750"});
+    const PacketEncoder encoder(plan, {1});
+    const std::vector<Bytes> layers = zeros_for(plan, 0);
+    std::uint32_t segment = fits;
+    try {
+      for (; segment < fits + 95; ++segment) {
+        const std::vector<TimedPacket> packets = encoder.encode(segment, layers);
+        ASSERT_EQ(plan.start(segment), 1s * seconds * segment);
+        ASSERT_GE(packets.front().air_time, plan.start(segment));
+        ASSERT_GT(packets.back().air_time, plan.start(segment + 1));
+        ASSERT_LT(packets.back().air_time, plan.deadline(segment));
+      }
+    } catch (const std::out_of_range&) {
+      EXPECT_GT(segment, fits + 50);
+    }
+    EXPECT_THROW(encoder.encode(too_late, layers), std::out_of_range);
+    EXPECT_THROW(plan.deadline(too_late), std::out_of_range);
+    EXPECT_THROW(plan.start(too_late), std::out_of_range);
+  }
+}
+
 TEST(PacketEncoder, RefusesMistakes) {
   const BroadcastPlan plan = small_plan();
   EXPECT_THROW(PacketEncoder(plan, {}), std::invalid_argument);

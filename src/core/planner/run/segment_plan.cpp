@@ -1,5 +1,7 @@
 #include "core/planner/run/segment_plan.h"
 
+#include <algorithm>
+
 #include "core/planner/evaluation/reach.h"
 #include "core/planner/run/size_classes.h"
 #include "core/planner/search/code_choice.h"
@@ -7,6 +9,23 @@
 #include "core/planner/search/smallest_budget.h"
 
 namespace layercast::inline planner {
+namespace {
+
+// Nobody can decode a layer with fewer packets than it has source packets, or use one above it.
+void drop_layers_that_do_not_fit(const Problem& problem, Allocation& allocation) {
+  if (!problem.scenario().coding.packets.empty()) return;
+  bool fits = true;
+  for (std::size_t index = 0; index < problem.layers(); ++index) {
+    LayerAllocation& layer = allocation.layers[index];
+    fits = fits && layer.packets >= layer.source_packets;
+    if (fits || problem.is_promised(index)) continue;
+    layer.packets = 0;
+    layer.code = problem.plain_code(index);
+    std::ranges::replace(allocation.schedule, static_cast<std::uint8_t>(index + 1), 0);
+  }
+}
+
+}  // namespace
 
 SegmentSearch::SegmentSearch(const Scenario& scenario, const LayerSizes& sizes,
                              const WarmStart& start, std::uint32_t budget)
@@ -24,7 +43,7 @@ std::optional<Evaluation> SegmentSearch::certified_design(const FirstGuess* gues
   const bool has_own_packets = !problem_.scenario().coding.packets.empty();
   std::optional<Evaluation> found =
       search_.solve(richest(Goal::kMostBitrate, guess), Goal::kMostBitrate,
-                    has_own_packets ? Effort::kThorough : Effort::kUsual);
+                    has_own_packets || problem_.is_rough() ? Effort::kThorough : Effort::kUsual);
   if (found || has_own_packets) return found;
   found = fit(problem_, start_.lean, search_.timeline().slots(), start_.most_slots);
   if (found) return search_.evaluate(found->design, Goal::kMostBitrate);
@@ -99,9 +118,10 @@ const Evaluation& SegmentSearch::plain_design(const FirstGuess* guess) {
 
 SegmentPlan SegmentSearch::plan() {
   const Evaluation& plain = plain_design();
-  return {search_.whole_allocation(
-              is_certified_ && !is_borrowed_ ? with_cheaper_codes(search_, plain) : plain),
-          is_certified_};
+  Allocation allocation = search_.whole_allocation(
+      is_certified_ && !is_borrowed_ ? with_cheaper_codes(search_, plain) : plain);
+  drop_layers_that_do_not_fit(problem_, allocation);
+  return {std::move(allocation), is_certified_};
 }
 
 }  // namespace layercast::inline planner
