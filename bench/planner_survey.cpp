@@ -43,8 +43,10 @@ void survey(std::uint64_t seed, std::uint32_t most_packets, std::size_t modes) {
 // A line for each claim that does not hold.
 void report_audit(std::uint64_t seed) {
   const Duration start = process_cpu_time();
-  for (const std::string& fault : audit(motley_scenario(seed)))
-    fmt::print("seed {}: {}\n", seed, fault);
+  for (const auto& faults : {audit(motley_scenario(seed)), audit_bounds(in_step_scenario(seed)),
+                             audit_risk(risky_scenario(seed))}) {
+    for (const std::string& fault : faults) fmt::print("seed {}: {}\n", seed, fault);
+  }
   fmt::print("seed {} audited in {:.1f} s\n", seed, to_seconds(process_cpu_time() - start));
   std::fflush(stdout);
 }

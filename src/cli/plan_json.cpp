@@ -1,7 +1,6 @@
 #include <fmt/core.h>
 
 #include "cli/plan_output.h"
-#include "core/scenario/source.h"
 #include "results/export/json.h"
 
 namespace layercast::inline cli {
@@ -84,21 +83,22 @@ Json alternatives_json(const Alternatives& alternatives) {
 void print_plan_json(const PlanReport& report) {
   const Scenario& scenario = report.scenario;
   const Assessment& assessment = report.assessment;
-  const std::optional<std::uint32_t>& min_budget = assessment.min_budget;
   Json json{{"name", scenario.name},
             {"feasible", assessment.feasible},
             {"budget", scenario.budget},
+            {"air_kbps", assessment.air_kbps},
             {"spread_ms", scenario.spread().ms},
             {"protect", scenario.protect == Protect::kGroup ? "group" : "worst-phone"},
             {"air_share", scenario.timing().air_share()},
             {"layer_kbps", scenario.layer_kbps()},
-            {"min_budget", or_null(min_budget)},
-            {"min_budget_kbps", min_budget ? Json(air_kbps(scenario, *min_budget)) : Json()},
+            {"min_budget", or_null(assessment.min_budget)},
+            {"min_budget_kbps", or_null(assessment.min_budget_kbps)},
             {"min_budget_at_promise", or_null(assessment.min_budget_at_promise)},
             {"limiting_group",
              assessment.limiting_group.empty() ? Json() : Json(assessment.limiting_group)},
             {"limiting_segment", assessment.limiting_segment},
             {"risk", assessment.risk},
+            {"events_left_out", scenario.events.size()},
             {"mean_kbps", assessment.mean_kbps},
             {"layers", layers_json(scenario, assessment)},
             {"groups", groups_json(scenario, assessment.groups)}};

@@ -12,7 +12,7 @@ PlanReport::PlanReport(const Planner& planner, bool with_comparison)
       headrooms(headroom(scenario, assessment.allocation)),
       cheaper(cheaper_decoding(planner, assessment)),
       single_mode(best_single_mode(planner)) {
-  if (budget_too_small()) alternatives = what_would_fit(planner, assessment);
+  if (!assessment.feasible) alternatives = what_would_fit(planner, assessment);
   if (with_comparison) comparison = compare(planner, assessment, progress_line());
 }
 

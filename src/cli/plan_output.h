@@ -18,7 +18,6 @@ struct PlanReport {
   // Shows progress on standard error.
   PlanReport(const Planner& planner, bool with_comparison);
 
-  bool budget_too_small() const { return assessment.min_budget.value_or(~0U) > scenario.budget; }
   bool refused() const { return is_refused(scenario, assessment); }
 
   // On standard output. With `json`, a refusal is also put into words on standard error.
@@ -30,7 +29,7 @@ struct PlanReport {
   std::vector<Headroom> headrooms;
   std::optional<CheaperDecoding> cheaper;
   std::optional<SingleMode> single_mode;
-  // Only if the budget is too small.
+  // Only if the budget, or the user's own packets, are too few.
   std::optional<Alternatives> alternatives;
   std::vector<Comparison> comparison;
 };

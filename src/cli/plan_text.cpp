@@ -9,7 +9,6 @@
 #include "core/planner/probability/chance.h"
 #include "core/planner/probability/run_risk.h"
 #include "core/planner/run/size_classes.h"
-#include "core/scenario/source.h"
 #include "results/verdict/words.h"
 
 namespace layercast::inline cli {
@@ -17,10 +16,10 @@ namespace {
 
 std::string rounded(double number) { return with_commas(std::llround(number)); }
 
-std::string slots_text(const PlanReport& report, std::optional<std::uint32_t> slots) {
+std::string slots_text(std::optional<std::uint32_t> slots, std::optional<double> kbps = {}) {
   if (!slots) return "more than any budget";
-  return fmt::format("{} ({} kbit/s with headers)", counted(*slots, "slot"),
-                     rounded(air_kbps(report.scenario, *slots)));
+  if (!kbps) return counted(*slots, "slot");
+  return fmt::format("{} ({} kbit/s with headers)", counted(*slots, "slot"), rounded(*kbps));
 }
 
 std::string chance_text(double chance, Certainty certainty) {
@@ -44,11 +43,11 @@ std::string needs_text(const PlanReport& report) {
   const Assessment& assessment = report.assessment;
   if (assessment.limiting_group.empty()) return "No group is promised anything.\n";
   const bool sizes_vary = different_segments(scenario) > 1;
-  return fmt::format(
-      "Smallest budget: {} for {}, set by {}{}.\nWithout the margin: {} for {}.\n",
-      slots_text(report, assessment.min_budget), aim_text(scenario), assessment.limiting_group,
-      sizes_vary ? fmt::format(" in segment {}", assessment.limiting_segment) : "",
-      slots_text(report, assessment.min_budget_at_promise), exact_percent(scenario.promise));
+  return fmt::format("Smallest budget: {} for {}, set by {}{}.\nWithout the margin: {} for {}.\n",
+                     slots_text(assessment.min_budget, assessment.min_budget_kbps),
+                     aim_text(scenario), assessment.limiting_group,
+                     sizes_vary ? fmt::format(" in segment {}", assessment.limiting_segment) : "",
+                     slots_text(assessment.min_budget_at_promise), exact_percent(scenario.promise));
 }
 
 // Why no budget is enough.
@@ -79,8 +78,11 @@ std::vector<std::string> remedies(const PlanReport& report, const Alternatives& 
   const Scenario& scenario = report.scenario;
   const Assessment& assessment = report.assessment;
   std::vector<std::string> lines;
-  if (assessment.min_budget) lines.push_back(fmt::format("budget = {}", *assessment.min_budget));
-  if (assessment.min_budget_at_promise.value_or(~0U) <= scenario.budget) {
+  if (assessment.min_budget) {
+    lines.push_back(fmt::format("budget = {}{}", *assessment.min_budget,
+                                scenario.coding.packets.empty() ? "" : ", without coding.packets"));
+  }
+  if (alternatives.no_margin) {
     lines.push_back(
         fmt::format("plan_for = {}, which leaves no margin for bad luck", scenario.promise));
   }
@@ -96,7 +98,11 @@ std::vector<std::string> remedies(const PlanReport& report, const Alternatives& 
     lines.push_back(fmt::format("no target_layer above {}", *alternatives.top_target));
   }
   if (alternatives.coverage) {
-    lines.push_back(fmt::format("coverage = {} for every group", *alternatives.coverage));
+    lines.push_back(fmt::format(
+        "coverage = {} for every group{}", *alternatives.coverage,
+        std::ranges::min(scenario.groups, {}, &Group::coverage).coverage < *alternatives.coverage
+            ? " that has more"
+            : ""));
   }
   return lines;
 }
@@ -184,6 +190,7 @@ void print_headroom(const PlanReport& report) {
 }
 
 void print_prediction(const Scenario& scenario, const Prediction& prediction) {
+  const bool has_events = !scenario.events.empty();
   constexpr double kLeastRiskShown = kAcceptedRisk / 1e5;
   std::vector<Row> rows{
       {"Group", "Phones", "Target", "Worst phone        ", "Mean phone        ", "Mean kbit/s"}};
@@ -197,8 +204,9 @@ void print_prediction(const Scenario& scenario, const Prediction& prediction) {
                     chance_text(odds.mean_success, odds.mean_certainty), rounded(odds.mean_kbps)});
   }
   print_table(rows);
-  fmt::print("\nMean bitrate: {} kbit/s. Risk that a run of {} misses a promise: {}.\n",
+  fmt::print("\nMean bitrate: {} kbit/s. Risk that a run of {}{} misses a promise: {}.\n",
              rounded(prediction.mean_kbps), counted(scenario.segments, "segment"),
+             has_events ? " without events" : "",
              prediction.risk < kLeastRiskShown ? fmt::format("below {:.0g}", kLeastRiskShown)
                                                : fmt::format("{:.2g}", prediction.risk));
   print_risk_notes(scenario, prediction);
@@ -234,7 +242,7 @@ void print_comparison(const PlanReport& report) {
 
 std::string headline(const PlanReport& report) {
   const Scenario& scenario = report.scenario;
-  const std::string budget = slots_text(report, scenario.budget);
+  const std::string budget = slots_text(scenario.budget, report.assessment.air_kbps);
   if (scenario.coding.packets.empty()) {
     return fmt::format("{}: a budget of {} is {}.\n", scenario.name, budget,
                        report.assessment.feasible ? "enough" : "too small");
@@ -267,12 +275,19 @@ void print_plan_text(const PlanReport& report) {
   fmt::print("\n");
   if (assessment.with_bursts)
     fmt::print("{}:\n", is_frozen ? "On the file's channels" : "If losses were independent");
-  print_prediction(as_assumed(report.scenario),
-                   {assessment.groups, assessment.mean_kbps, assessment.risk});
+  Scenario assumed = as_assumed(report.scenario);
+  assumed.events = report.scenario.events;
+  print_prediction(assumed, {assessment.groups, assessment.mean_kbps, assessment.risk});
   if (assessment.with_bursts) {
     fmt::print("\n{} that the phones will see:\n",
                is_frozen ? "On the channels" : "With the bursts");
     print_prediction(report.scenario, *assessment.with_bursts);
+  }
+  if (!report.scenario.events.empty()) {
+    fmt::print(
+        "All of this leaves out the scenario's {}, which may break a promise. `simulate` plays "
+        "the run with events.\n",
+        counted(report.scenario.events.size(), "event"));
   }
   print_headroom(report);
   if (!report.comparison.empty()) print_comparison(report);

@@ -1,6 +1,8 @@
 """Scenarios on which a planner can be confidently wrong, each with the right result."""
 
+import math
 import random
+from collections import Counter
 from pathlib import Path
 from typing import Any
 
@@ -8,6 +10,7 @@ import pytest
 
 from program import EXAMPLES, Program, write_scenario
 
+HALF_TIME = EXAMPLES / "half-time.toml"
 OWN_FRAME = ("--set", "spread_ms=0")
 BOTH_WAYS = pytest.mark.parametrize("spread", [(), OWN_FRAME], ids=["spread", "own-frame"])
 
@@ -146,3 +149,135 @@ def test_simulcast_wins_from_the_overhead_that_is_named(layercast: Program) -> N
 
     assert simulcast_over_layers(0) > 1.3
     assert abs(simulcast_over_layers(plan(0)["simulcast_wins_at_overhead"]) - 1) < 0.015
+
+
+def test_no_budget_is_enough_if_a_step_can_hold_the_block(
+    layercast: Program, tmp_path: Path
+) -> None:
+    top = "budget = 240\nspread_ms = 0\nvideo.layer_packets = [20]"
+    scenario = one_group(tmp_path, top, "gilbert_elliott = {p = 0.3, r = 1, step_ms = 1000}", 1)
+    plan = layercast.json("plan", scenario, status=3)
+    claim = plan["groups"][0]
+    assert plan["min_budget"] is None and 0.65 < claim["worst_success"] <= 1 - 0.3 / 1.3
+    run = layercast.json("simulate", scenario, "--best-effort", "--out", tmp_path / "run", status=1)
+    assert abs(run["groups"][0]["share"] - claim["mean_success"]) < 0.006
+
+
+def test_the_bound_holds_at_every_phase_of_a_step(layercast: Program, tmp_path: Path) -> None:
+    top = (
+        "budget = 23\npacket_bytes = 16\nsegment_ms = 200\ndeadline_ms = 200\nspread_ms = 0\n"
+        "air = {period_ms = 40, on_ms = 20}\nvideo.layer_packets = [1, 4, 4]"
+    )
+    steps = "gilbert_elliott = {p = 0.95, r = 1, step_ms = 103.46514621997834}"
+    scenario = one_group(tmp_path, top, steps, 3)
+    assert not layercast.json("plan", scenario, status=3)["feasible"]
+    options = (scenario, *at_smallest_budget(layercast, scenario))
+    bound = layercast.json("plan", *options)["groups"][0]["worst_success"]
+    share = layercast.json("simulate", *options, "--out", tmp_path / "run")["groups"][0]["share"]
+    assert share >= bound - 0.001 >= 0.994
+
+
+@pytest.mark.parametrize(
+    "packets, stray", [(20_000, -1), (20_001, -1), (20_000, 9001)], ids=["whole", "seam", "noise"]
+)
+def test_no_phone_keeps_an_offset_that_fails(
+    layercast: Program, tmp_path: Path, packets: int, stray: int
+) -> None:
+    period = (
+        "01100100000110000000100100011110010010010110000100"
+        "00100100001000000000100100101101010001000000000100"
+    )
+    lost = [period[packet % 100] == "1" or packet == stray for packet in range(packets)]
+    top = (
+        "budget = 67\npacket_bytes = 16\nsegment_ms = 200\ndeadline_ms = 200\nspread_ms = 0\n"
+        "video.layer_packets = [25, 10]"
+    )
+    scenario = one_group(tmp_path, top, traced(tmp_path, lost, 2), 2)
+    options = (scenario, *at_smallest_budget(layercast, scenario))
+    assert layercast.json("plan", *options)["groups"][0]["worst_success"] >= 0.995
+    layercast("simulate", *options, "--out", tmp_path / "run")
+    misses = Counter(
+        row["phone"] for row in layercast.export(tmp_path / "run") if row["layer"] != "2"
+    )
+    assert max(misses.values(), default=0) <= 2
+
+
+def test_the_risk_allows_for_a_bad_state_that_lasts(layercast: Program, tmp_path: Path) -> None:
+    top = (
+        "budget = 2\nsegment_ms = 2000\npromise = 0.95\nair = {period_ms = 40, on_ms = 14}\n"
+        "spread_ms = 750\npacket_bytes = 16\nvideo.layer_packets = [1]\ncoding.packets = 2"
+    )
+    chain = "gilbert_elliott = {p = 0.0031, r = 0.1, loss_good = 0.02, loss_bad = 0.7}"
+    plan = layercast.json("plan", one_group(tmp_path, top, chain, 1), "--phones", 10)
+    # Of 1,200 seeds, 17 break.
+    assert 0.01 < plan["risk"] < 0.03
+
+
+TWO_MODES = """
+[[mode]]
+name = "slow"
+packet_bytes = 32
+[[mode]]
+name = "fast"
+packet_bytes = 48
+"""
+
+
+def test_a_header_in_any_mode_shows_that_a_target_is_empty(
+    layercast: Program, tmp_path: Path
+) -> None:
+    (tmp_path / "sizes.csv").write_text("layer1,layer2\n0,2529\n")
+    top = (
+        'budget = 100\nsegments = 30\nsegment_ms = 200\nvideo.sizes = "sizes.csv"\n'
+        f'coding = {{ mode = ["slow", "fast"], packets = [3, 97] }}\n{TWO_MODES}'
+    )
+    scenario = one_group(tmp_path, top, "loss = 0.3", 1)
+    claim = layercast.json("plan", scenario)["groups"][0]
+    run = layercast.json("simulate", scenario, "--out", tmp_path / "run")
+    assert run["groups"][0]["share"] == 1
+    assert claim["mean_success"] >= claim["worst_success"] > 0.9999
+
+
+def test_protecting_a_tiny_group_takes_no_more_than_its_worst_phone(
+    layercast: Program, tmp_path: Path
+) -> None:
+    top = "budget = 200\nvideo.layer_kbps = [300]"
+    tiny = (one_group(tmp_path, top, "loss = [0.3, 0.4]\nburst_ms = 150", 1), "--phones", 1)
+    worst = layercast.json("plan", *tiny)
+    group = layercast.json("plan", *tiny, "--set", "protect=group")
+    assert group["min_budget"] <= worst["min_budget"] and group["risk"] < 1.2 * worst["risk"]
+
+
+def test_the_air_rate_is_that_of_the_packets_sent(layercast: Program, tmp_path: Path) -> None:
+    lte = EXAMPLES / "lte-modes.toml"
+    options = at_smallest_budget(layercast, lte)
+    plan = layercast.json("plan", lte, *options)
+    sent = sum(layer["packets"] * (layer["packet_bytes"] + 64) for layer in plan["layers"])
+    assert plan["air_kbps"] == plan["min_budget_kbps"] == pytest.approx(sent * 8 / 1000)
+    unused = lte.read_text().replace("mode_loss = {", "mode_loss = { huge = 1,")
+    scenario = write_scenario(tmp_path, f'{unused}[[mode]]\nname = "huge"\npacket_bytes = 8000\n')
+    assert layercast.json("plan", scenario, *options)["air_kbps"] == pytest.approx(
+        plan["air_kbps"], rel=0.01
+    )
+
+
+def test_a_plan_says_when_it_leaves_events_out(layercast: Program) -> None:
+    assert "leaves out the scenario's 2 events" in layercast("plan", HALF_TIME).stdout
+    assert layercast.json("plan", HALF_TIME)["events_left_out"] == 2
+    assert "event" not in layercast("plan", EXAMPLES / "long-fades.toml").stdout
+
+
+@pytest.mark.parametrize("budget", [50, 90])
+def test_offers_fit_with_your_own_packets(layercast: Program, tmp_path: Path, budget: int) -> None:
+    own = (write_scenario(tmp_path), "--set", f"budget={budget}", "--set", "coding.packets=[30,20]")
+    plan = layercast.json("plan", *own)
+    offers, text = plan["would_fit"], layercast("plan", *own).stdout
+    assert not plan["feasible"] and "plan_for" not in text
+    assert f"budget = {plan['min_budget']}, without coding.packets" in text
+    share = offers["video_share"]
+    for change in (
+        f"video.layer_packets=[{math.ceil(10 * share)},{math.ceil(30 * share)}]",
+        f"group.near.target_layer={offers['top_target']}",
+    ):
+        assert layercast.json("plan", *own, "--set", change)["feasible"], change
+    assert offers["coverage"] is None

@@ -58,6 +58,11 @@ double TwoStateChain::memory(double units) const {
   return alternates && std::fmod(units, 2) == 1 ? -size : size;
 }
 
+double TwoStateChain::units_in(double slots, double ms) const {
+  if (clock == Clock::kSlots) return slots;
+  return clock == Clock::kSteps ? ms / step_ms : ms;
+}
+
 bool TwoStateChain::is_memoryless() const {
   return bad_share <= 0 || bad_share >= 1 ||
          (clock == Clock::kSlots && forget_rate >= kForgetsAtOnce);

@@ -35,6 +35,9 @@ struct TwoStateChain {
   // bad_share * (1 - L), and back with chance (1 - bad_share) * (1 - L).
   double memory(double units) const;
 
+  // Its units in a time of so many slots and milliseconds.
+  double units_in(double slots, double ms) const;
+
   // Whether the state in one slot says nothing of any other.
   bool is_memoryless() const;
 };

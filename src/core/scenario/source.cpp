@@ -58,10 +58,6 @@ LayerSizes layer_sizes(const Scenario& scenario, std::uint32_t segment) {
   return sizes;
 }
 
-double air_kbps(const Scenario& scenario, std::uint32_t slots) {
-  return 8.0 * slots * (scenario.packet_bytes + kHeaderBytes) / scenario.segment_ms;
-}
-
 double video_kbps(const Scenario& scenario) { return scenario.layer_kbps().back(); }
 
 std::vector<Bytes> read_layers(const Scenario& scenario, std::uint32_t segment) {

@@ -19,9 +19,6 @@ LayerSizes layer_sizes(const Scenario& scenario, std::uint32_t segment);
 // The bitrate of all layers together, as a mean over the run's segments.
 double video_kbps(const Scenario& scenario);
 
-// What so many slots a segment carry at the largest payload, headers included.
-double air_kbps(const Scenario& scenario, std::uint32_t slots);
-
 // Each layer's bytes. Throws BadInput if a file of the video is unreadable or has changed size.
 std::vector<Bytes> read_layers(const Scenario& scenario, std::uint32_t segment);
 

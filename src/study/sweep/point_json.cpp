@@ -37,21 +37,20 @@ Json flat_viewer_json(const Viewer& viewer) {
 }  // namespace
 
 Json predictions_json(const Scenario& scenario, const Assessment& found) {
-  Json point{
-      {"feasible", found.feasible},
-      {"budget", scenario.budget},
-      {"promise", scenario.promise},
-      {"min_budget", or_null(found.min_budget)},
-      {"min_budget_at_promise", or_null(found.min_budget_at_promise)},
-      {"limiting_group", found.limiting_group},
-      {"risk", found.risk},
-      {"mean_kbps", found.mean_kbps},
-      {"mean_multiply_adds",
-       std::accumulate(found.mean_multiply_adds.begin(), found.mean_multiply_adds.end(), 0.0)},
-      {"air_kbps", air_kbps(scenario, scenario.budget)},
-      {"min_budget_kbps", found.min_budget ? Json(air_kbps(scenario, *found.min_budget)) : Json()},
-      {"video_kbps", video_kbps(scenario)},
-      {"spread_ms", scenario.spread().ms}};
+  Json point{{"feasible", found.feasible},
+             {"budget", scenario.budget},
+             {"promise", scenario.promise},
+             {"min_budget", or_null(found.min_budget)},
+             {"min_budget_at_promise", or_null(found.min_budget_at_promise)},
+             {"limiting_group", found.limiting_group},
+             {"risk", found.risk},
+             {"mean_kbps", found.mean_kbps},
+             {"mean_multiply_adds", std::accumulate(found.mean_multiply_adds.begin(),
+                                                    found.mean_multiply_adds.end(), 0.0)},
+             {"air_kbps", found.air_kbps},
+             {"min_budget_kbps", or_null(found.min_budget_kbps)},
+             {"video_kbps", video_kbps(scenario)},
+             {"spread_ms", scenario.spread().ms}};
   for (const LayerAllocation& layer : found.allocation.layers) {
     point["layers"].push_back(layer_json(scenario, layer));
   }

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <cmath>
+#include <numeric>
 
 #include "core/coding/encoder.h"
 #include "core/phone/phone.h"
@@ -25,33 +26,42 @@ struct Share {
   double error = 0;
 };
 
+// Of independent shares, each of so many outcomes.
+Share mean_of(std::span<const double> shares, std::uint32_t outcomes_each) {
+  const auto count = static_cast<double>(shares.size());
+  const double mean = std::accumulate(shares.begin(), shares.end(), 0.0) / count;
+  const double squares = std::inner_product(shares.begin(), shares.end(), shares.begin(), 0.0);
+  return {mean, std::sqrt(std::max(squares / count - mean * mean, 0.0) / count) +
+                    1 / (count * outcomes_each)};
+}
+
+// As many phones like the group's as a check may need.
+Scenario crowd_of(Scenario scenario, Group group) {
+  group.first_phone = 0;
+  group.phones = 1'000'000;
+  scenario.groups = {group};
+  return scenario;
+}
+
 // The plan is sent again and again, each time to other phones, and so far apart that no fade lasts.
 Share decoded_share(const Scenario& scenario, Plan plan, const Group& group) {
   constexpr std::uint32_t kApart = 23;
   const std::vector<Bytes> layers = read_layers(scenario, plan.segment);
-  Scenario crowd = scenario;
-  crowd.groups = {group};
-  crowd.groups.front().first_phone = 0;
-  crowd.groups.front().phones = 1'000'000;
+  const Scenario crowd = crowd_of(scenario, group);
   Phones phones(crowd);
   std::uint32_t phone = 0;
-  double sum = 0;
-  double squares = 0;
+  std::vector<double> shares;
   for (std::uint32_t round = 0; round < kSegments; ++round) {
     plan.segment = round * kApart;
     const EncodedSegment encoded(plan, layers);
     phones.tune(encoded.air());
-    double share = 0;
+    double& share = shares.emplace_back();
     for (std::uint32_t played = 0; played < kPhonesPerSegment; ++played, ++phone) {
       while (placement(crowd.seed, phone) >= group.coverage) ++phone;
       share += phones.play(phone).layer >= group.target_layer ? 1.0 / kPhonesPerSegment : 0;
     }
-    sum += share;
-    squares += share * share;
   }
-  const double mean = sum / kSegments;
-  return {mean, std::sqrt(std::max(squares / kSegments - mean * mean, 0.0) / kSegments) +
-                    1.0 / (kSegments * kPhonesPerSegment)};
+  return mean_of(shares, kPhonesPerSegment);
 }
 
 // A group whose phones all sit where one of this group's does.
@@ -68,6 +78,49 @@ Group all_at(Group group, double place) {
       group.loss.process);
   for (ModeLoss& mode : group.loss.modes) pin(mode.extra);
   return group;
+}
+
+// Follows the phones from segment `first` on. For each segment, whether each is on target.
+std::vector<std::vector<bool>> follow(Phones& phones, Plan plan, std::span<const Bytes> layers,
+                                      std::span<const std::uint32_t> followed, std::uint32_t target,
+                                      std::uint32_t first, std::uint32_t segments) {
+  std::vector<std::vector<bool>> on_target(segments);
+  for (std::uint32_t segment = 0; segment < segments; ++segment) {
+    plan.segment = first + segment;
+    const EncodedSegment encoded(plan, layers);
+    phones.tune(encoded.air());
+    for (const std::uint32_t phone : followed)
+      on_target[segment].push_back(phones.play(phone).layer >= target);
+  }
+  return on_target;
+}
+
+// A phone keeps its phase and its offset. So the one that does worst in some segments is followed
+// through later ones, in which its bad luck no longer counts.
+Share share_of_worst_phone(const Scenario& scenario, const Plan& plan, const Group& group) {
+  constexpr std::uint32_t kPhones = 400;
+  constexpr std::uint32_t kStretch = 40;
+  constexpr std::uint32_t kStretches = 40;
+  const std::vector<Bytes> layers = read_layers(scenario, plan.segment);
+  const Scenario crowd = crowd_of(scenario, group);
+  Phones phones(crowd);
+  std::vector<std::uint32_t> judged;
+  for (std::uint32_t phone = 0; judged.size() < kPhones; ++phone) {
+    if (placement(crowd.seed, phone) < group.coverage) judged.push_back(phone);
+  }
+  std::vector<std::uint32_t> hits(kPhones);
+  for (const auto& segment : follow(phones, plan, layers, judged, group.target_layer, 0, kStretch))
+    std::ranges::transform(hits, segment, hits.begin(), std::plus());
+  const std::array worst{judged[std::ranges::min_element(hits) - hits.begin()]};
+
+  std::vector<double> shares(kStretches);
+  for (std::uint32_t stretch = 0; stretch < kStretches; ++stretch) {
+    for (const auto& segment : follow(phones, plan, layers, worst, group.target_layer,
+                                      (stretch + 1) * kStretch, kStretch)) {
+      shares[stretch] += segment.front() ? 1.0 / kStretch : 0;
+    }
+  }
+  return mean_of(shares, kStretch);
 }
 
 void check_decoders(const Planner& planner, const Assessment& assessment, Faults& faults) {
@@ -88,6 +141,11 @@ void check_decoders(const Planner& planner, const Assessment& assessment, Faults
     }
     if (claim.worst_success < scenario.plan_for)
       faults.push_back(fmt::format("{} is only promised {}", group.name, claim.worst_success));
+    if (const Share worst = share_of_worst_phone(scenario, plan, group);
+        worst.mean + kErrors * worst.error < claim.worst_success) {
+      faults.push_back(fmt::format("{} has the bound {}, and one phone gets {}", group.name,
+                                   claim.worst_success, worst.mean));
+    }
     for (const double along : {0.3, 0.8, 0.999}) {
       const Share seat = decoded_share(scenario, plan, all_at(group, along * group.coverage));
       if (seat.mean + kErrors * seat.error >= claim.worst_success) continue;
@@ -174,6 +232,47 @@ std::vector<std::string> audit(Scenario scenario) {
   scenario.budget = std::min<std::uint32_t>(*smallest - 1, 0.9 * *smallest);
   if (scenario.budget > 0) check_remedies(scenario, faults);
   return faults;
+}
+
+std::vector<std::string> audit_bounds(Scenario scenario) {
+  const std::optional<std::uint32_t> smallest = min_budget(scenario);
+  if (!smallest) return {};
+  scenario.budget = *smallest;
+  const Planner planner(scenario);
+  Faults faults;
+  check_decoders(planner, assess(planner), faults);
+  return faults;
+}
+
+std::vector<std::string> audit_risk(const Scenario& given) {
+  constexpr std::uint32_t kRuns = 1500;
+  // The risk is an estimate, which may err upwards more than downwards.
+  constexpr double kMostTooLow = 1.5;
+  constexpr double kMostTooHigh = 4;
+  constexpr double kErrors = 3.5;
+  const Planner planner(given);
+  const Scenario& scenario = planner.scenario();
+  const Group& group = scenario.groups.front();
+  const std::vector<Bytes> layers = read_layers(scenario, 0);
+  const Plan plan = planner.plan(1, 0, layers);
+  const Scenario crowd = crowd_of(scenario, group);
+  Phones phones(crowd);
+  double broken = 0;
+  for (std::uint32_t run = 0; run < kRuns; ++run) {
+    std::vector<std::uint32_t> followed(group.phones);
+    std::iota(followed.begin(), followed.end(), run * group.phones);
+    double hits = 0;
+    for (const auto& segment : follow(phones, plan, layers, followed, group.target_layer,
+                                      2 * run * scenario.segments, scenario.segments)) {
+      hits += std::ranges::count(segment, true);
+    }
+    broken += hits + 1e-6 < scenario.promise * group.phones * scenario.segments ? 1 : 0;
+  }
+  const double expected = kRuns * assess(planner).risk;
+  const double chance = kErrors * std::sqrt(std::max(expected, 1.0));
+  if (broken <= kMostTooLow * expected + chance && broken >= (expected - chance) / kMostTooHigh)
+    return {};
+  return {fmt::format("the risk is {:.1f} in {} runs, and {} break", expected, kRuns, broken)};
 }
 
 }  // namespace layercast

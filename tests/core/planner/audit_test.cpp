@@ -17,5 +17,21 @@ TEST_P(Motley, ScenarioKeepsAllThatThePlannerClaims) {
 // `planner_survey --audit` takes many more.
 INSTANTIATE_TEST_SUITE_P(Audit, Motley, ::testing::Range<std::uint64_t>(0, 12));
 
+class InStep : public ::testing::TestWithParam<std::uint64_t> {};
+
+TEST_P(InStep, TheBoundHoldsAtEveryPhaseAndOffset) {
+  EXPECT_THAT(audit_bounds(in_step_scenario(GetParam())), ::testing::IsEmpty());
+}
+
+INSTANTIATE_TEST_SUITE_P(Audit, InStep, ::testing::Range<std::uint64_t>(0, 24));
+
+class Risky : public ::testing::TestWithParam<std::uint64_t> {};
+
+TEST_P(Risky, AboutAsManyRunsBreakAsTheRiskSays) {
+  EXPECT_THAT(audit_risk(risky_scenario(GetParam())), ::testing::IsEmpty());
+}
+
+INSTANTIATE_TEST_SUITE_P(Audit, Risky, ::testing::Range<std::uint64_t>(0, 16));
+
 }  // namespace
 }  // namespace layercast

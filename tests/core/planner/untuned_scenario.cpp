@@ -78,6 +78,18 @@ LossModel any_channel(Random& random, double segment_ms, double worst_loss) {
   return model;
 }
 
+// One group, which is promised one or two layers.
+Scenario small_scenario(Random& random, std::uint32_t most_packets) {
+  Scenario scenario{.name = "small", .segment_ms = 200, .packet_bytes = 16};
+  scenario.seed = random.below(1000);
+  scenario.deadline_ms = scenario.segment_ms;
+  LayerSizes& sizes = scenario.video.sizes.emplace_back(1 + random.below(2));
+  for (std::uint32_t& bytes : sizes)
+    bytes = scenario.packet_bytes * (1 + random.below(most_packets));
+  scenario.groups = {{.name = "all", .phones = 2000, .target_layer = scenario.video.layers()}};
+  return scenario;
+}
+
 }  // namespace
 
 Scenario untuned_scenario(std::uint64_t seed, std::uint32_t most_packets) {
@@ -134,6 +146,54 @@ Scenario motley_scenario(std::uint64_t seed) {
     if (random.below(6) == 0) group.coverage = 0.6;
   }
   if (random.below(4) == 0) add_modes(scenario, seed, 2 + random.below(2));
+  return scenario;
+}
+
+Scenario in_step_scenario(std::uint64_t seed) {
+  Random random(Stream::kLayerSizes, {seed, 0});
+  Scenario scenario = small_scenario(random, 25);
+  scenario.segments = 2000;
+  scenario.spread_ms = std::array{0U, 0U, 150U}[random.below(3)];
+  LossModel& loss = scenario.groups.front().loss;
+  if (seed % 2 == 0) {
+    loss.process =
+        GilbertElliott{.p = between(random, 0.05, 0.95),
+                       .r = std::array{1.0, 1.0, 0.95}[random.below(3)],
+                       .step_ms = std::array{10, 25, 40, 50, 100}[random.below(5)] * 1.0};
+    return scenario;
+  }
+  // The trace may end in the middle of a period, and may have a few stray losses.
+  std::vector<std::uint8_t> lost(std::array{6000, 6001}[random.below(2)]);
+  const std::size_t period = std::array{25, 50, 100, 200}[random.below(4)];
+  for (std::size_t packet = 0; packet < lost.size(); ++packet)
+    lost[packet] = packet < period ? random.below(4) == 0 : lost[packet - period];
+  for (std::uint32_t strays = 5 * random.below(2); strays > 0; --strays)
+    lost[random.below(lost.size())] = 1;
+  loss.process = TraceReplay{{std::make_shared<const LossTrace>(std::move(lost))},
+                             std::array{2.0, 4.0, 3.2}[random.below(3)]};
+  if (random.below(3) == 0) loss.group_fades = {0.01, 3};
+  return scenario;
+}
+
+Scenario risky_scenario(std::uint64_t seed) {
+  Random random(Stream::kLayerSizes, {seed, 0, 0});
+  Scenario scenario = small_scenario(random, 3);
+  scenario.segments = 10 + random.below(30);
+  scenario.promise = 0.95;
+  scenario.plan_for = 0.97;
+  scenario.best_effort = true;
+  Group& group = scenario.groups.front();
+  group.phones = 1 + random.below(12);
+  // The bad state lasts some segments, and fails only a part of them.
+  const double r = between(random, 0.01, 0.1);
+  group.loss.process = GilbertElliott{.p = r * between(random, 0.01, 0.04),
+                                      .r = r,
+                                      .loss_good = 0.02,
+                                      .loss_bad = between(random, 0.4, 0.8),
+                                      .step_ms = random.below(3) == 0 ? 50.0 : 0};
+  if (random.below(4) == 0) group.loss.group_fades = {0.01, between(random, 50, 1000)};
+  scenario.budget =
+      2 * scenario.video.sizes[0][0] / scenario.packet_bytes * scenario.video.layers();
   return scenario;
 }
 

@@ -18,11 +18,6 @@ constexpr std::array kSlotsPerStay{16.0, 32.0, 8.0};
 // Longer than any run, in any unit, and far from overflow.
 constexpr double kForever = 1e30;
 
-double units_per_frame(const TwoStateChain& chain, const FrameTiming& frame) {
-  if (chain.clock == Clock::kSlots) return frame.slots;
-  return chain.clock == Clock::kSteps ? frame.segment_ms / chain.step_ms : frame.segment_ms;
-}
-
 bool is_odd(double step) { return (static_cast<std::int64_t>(step) & 1) != 0; }
 
 // The state of an alternating chain is inverted at odd steps, so that it too stays as it is until
@@ -33,7 +28,8 @@ class FadeWalk {
       : chain_(chain),
         random_(random),
         remembers_(std::min(1 / chain.forget_rate, kForever)),
-        stretch_(std::max(units_per_frame(chain, frame), kFewestForgettings * remembers_)),
+        stretch_(std::max(chain.units_in(frame.slots, frame.segment_ms),
+                          kFewestForgettings * remembers_)),
         mean_stay_{remembers_ / chain.bad_share, remembers_ / (1 - chain.bad_share)} {}
 
   // Calls `fade(begin, end)` for the chain's bad times, in order, until it has covered those from
@@ -101,7 +97,7 @@ class FadeWalk {
 
 bool has_long_stays(const TwoStateChain& chain, const FrameTiming& frame) {
   const double changes = chain.alternates ? 1 : 2 * chain.bad_share * (1 - chain.bad_share);
-  const double stays = changes * chain.forget_rate * units_per_frame(chain, frame);
+  const double stays = changes * chain.forget_rate * chain.units_in(frame.slots, frame.segment_ms);
   return stays * kSlotsPerStay[static_cast<std::size_t>(chain.clock)] <= frame.slots;
 }
 

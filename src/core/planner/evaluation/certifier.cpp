@@ -3,18 +3,14 @@
 #include <algorithm>
 #include <cmath>
 #include <deque>
-#include <limits>
 
 #include "core/base/random.h"
+#include "core/planner/evaluation/fresh_phones.h"
 #include "core/planner/evaluation/trace_cover.h"
 
 namespace layercast::inline planner {
 namespace {
 
-// A chance of 1e-4 at one look, which leaves room for the looks and attempts that a plan takes.
-constexpr double kStandardErrors = 3.7;
-// With no failure seen, e^-9 is about as unlikely.
-constexpr double kUnseenFailures = 9;
 // Enough to trust the batches' variance.
 constexpr std::size_t kLeastBatches = 32;
 
@@ -37,10 +33,10 @@ std::uint64_t key_of(std::span<const PlacedLayer> layers) {
 // Rare failures of a trace, whose paths cannot lean, take many more of them. They also cost less.
 std::size_t most_batches(const UsedSlots& slots, const PhoneModel& phone, double limit,
                          Effort effort) {
-  constexpr double kUsual = 256;
-  constexpr double kMost = 16'384;
+  constexpr double kUsual = 512;
+  constexpr double kMost = 32'768;
   constexpr std::size_t kThoroughFactor = 8;
-  const double failures_wanted = PhoneChannel(phone, 0).trace ? 4000 : 300;
+  const double failures_wanted = PhoneChannel(phone, 0).trace ? 8000 : 600;
   const auto wanted =
       static_cast<std::size_t>(std::clamp(failures_wanted / limit / kLanes, kUsual, kMost));
   return batches_for(slots, wanted, kLeastBatches) *
@@ -54,31 +50,23 @@ class Evidence {
            const Sampling& sampling, std::size_t most_batches)
       : weight_(phone.weight),
         most_batches_(most_batches),
-        cover_(TraceCover::of(slots, phone.phone, layers)),
         evaluator_(slots, phone.phone, sampling),
         results_(evaluator_.exact_results(layers)),
         proven_(union_bound(results_)) {}
 
-  bool is_exact() const { return (joint_ && joint_->is_exact()) || is_covered(); }
+  bool is_exact() const { return joint_ && joint_->is_exact(); }
   bool is_sampled() const { return joint_.has_value(); }
-  bool can_refine() const { return !is_exact() && (batches() < most_batches_ || can_cover()); }
-  // How many times as many paths it may yet take. A finer cover may leave no doubt at all.
+  bool can_refine() const { return !is_exact() && batches() < most_batches_; }
+  // How many times as many paths it may yet take.
   double growth_left() const {
-    return can_cover() ? std::numeric_limits<double>::infinity()
-                       : std::max(1.0, 1.0 * most_batches_ / std::max<std::size_t>(batches(), 1));
+    return std::max(1.0, 1.0 * most_batches_ / std::max<std::size_t>(batches(), 1));
   }
 
-  // Doubles the paths, of which the first are the pilot, or covers the trace once that costs as
-  // little.
+  // Doubles the paths, of which the first are the pilot.
   void refine() {
     if (!joint_) {
       evaluator_.sample(results_);
       joint_.emplace(results_);
-    } else if (can_cover() &&
-               (cover_paths() <= kCoverAhead * batches() * kLanes || batches() >= most_batches_)) {
-      stretches_ = next_stretches();
-      proven_ = cover_->failure_bound(stretches_);
-      return;
     }
     const std::size_t wanted = std::max(2 * batches(), kLeastBatches);
     while (!is_exact() && batches() < wanted) {
@@ -89,47 +77,33 @@ class Evidence {
   }
 
   double estimate() const {
-    return weight_ * (joint_ && !is_covered() ? std::min(joint_->mean(), proven_) : proven_);
+    return weight_ * (joint_ ? std::min(joint_->mean(), proven_) : proven_);
   }
-  double error() const { return joint_ && !is_covered() ? weight_ * joint_->error() : 0; }
+  double error() const { return joint_ ? weight_ * joint_->error() : 0; }
 
   // If there were `growth` times the paths, and the estimate stayed.
   double bound(double growth = 1) const {
-    if (!joint_ || is_covered()) return weight_ * proven_;
-    return weight_ * std::min(proven_, joint_->mean() +
-                                           kStandardErrors * joint_->error() / std::sqrt(growth) +
-                                           kUnseenFailures * joint_->one_failure() / growth);
+    if (!joint_) return weight_ * proven_;
+    const double margin =
+        confidence_margin(joint_->error() / std::sqrt(growth), joint_->one_failure() / growth);
+    return weight_ * std::min(proven_, joint_->mean() + margin);
   }
 
   // How much more paths could take off the bound.
   double doubt() const { return joint_ ? bound() - estimate() : bound(); }
 
  private:
-  // A cover settles what sampling only narrows, so it may cost this many times the paths so far.
-  static constexpr std::size_t kCoverAhead = 4;
-
   std::size_t batches() const { return joint_ ? joint_->batches() : 0; }
-  bool is_covered() const { return cover_ && stretches_ >= cover_->fractions(); }
-  std::size_t next_stretches() const {
-    return std::min(std::max<std::size_t>(4 * stretches_, 4), cover_->fractions());
-  }
-  std::size_t cover_paths() const { return next_stretches() * cover_->packets(); }
-  bool can_cover() const {
-    return cover_ && !is_covered() && cover_paths() <= most_batches_ * kLanes;
-  }
 
   double weight_;
   std::size_t most_batches_;
-  std::optional<TraceCover> cover_;
-  std::size_t stretches_ = 0;
   Evaluator evaluator_;
   std::vector<LayerResult> results_;
   double proven_;
   std::optional<JointFailure> joint_;
 };
 
-}  // namespace
-
+// For the weighted sum of just these phones' failures.
 Finding certify(const UsedSlots& slots, std::span<const WeightedPhone> phones,
                 std::span<const PlacedLayer> layers, double limit, Effort effort, bool tight) {
   constexpr double kRarest = 1e-9;
@@ -161,6 +135,40 @@ Finding certify(const UsedSlots& slots, std::span<const WeightedPhone> phones,
     if (finding.bound <= limit || at_best > limit || most_doubtful == nullptr) return finding;
     most_doubtful->refine();
   }
+}
+
+}  // namespace
+
+Finding certify_worst(const UsedSlots& slots, const PhoneModel& phone,
+                      std::span<const PlacedLayer> layers, double limit, Effort effort,
+                      bool tight) {
+  if (const std::optional<Finding> proof = prove_on_trace(slots, phone, layers, limit, tight))
+    return *proof;
+  const FreshPhones fresh = worst_phones(slots, phone, layers, limit, key_of(layers));
+  Finding worst{.certainty = fresh.margin > 1 ? Certainty::kBound : Certainty::kExact};
+  for (const PhoneModel& candidate : fresh.phones) {
+    const Finding finding = certify(slots, std::array{WeightedPhone{candidate, fresh.margin}},
+                                    layers, limit, effort, tight);
+    worst = {std::max(worst.estimate, std::min(finding.estimate, 1.0)),
+             std::max(worst.bound, std::min(finding.bound, 1.0)),
+             std::max(worst.certainty, finding.certainty)};
+    if (worst.bound > limit && !tight) break;
+  }
+  return worst;
+}
+
+Finding certify_mean(const UsedSlots& slots, std::span<const WeightedPhone> phones,
+                     std::span<const PlacedLayer> layers, double limit, Effort effort) {
+  // A proof for each phone's worst offset also reaches limits too small for any sample.
+  Finding proven{.certainty = Certainty::kBound};
+  for (const WeightedPhone& phone : phones) {
+    const std::optional<Finding> proof = prove_on_trace(slots, phone.phone, layers, limit, false);
+    proven.estimate += phone.weight * (proof ? proof->estimate : 1);
+    proven.bound += phone.weight * (proof ? proof->bound : 1);
+  }
+  if (proven.bound <= limit) return proven;
+  return certify(slots, phones_above_mean(slots, phones, layers, key_of(layers)), layers, limit,
+                 effort, false);
 }
 
 }  // namespace layercast::inline planner

@@ -1,7 +1,7 @@
 // The certifier: whether some layers fail rarely enough, by proof or with 99.9% confidence.
 //
-// Its paths follow from the layers and their slots. So they are never the search's, each attempt
-// has its own, and one allocation always gets the same answer.
+// Its phones and paths follow from the layers and their slots. So they are never the search's, each
+// attempt has its own, and one allocation always gets the same answer.
 #pragma once
 
 #include <span>
@@ -11,19 +11,17 @@
 
 namespace layercast::inline planner {
 
-struct Finding {
-  double estimate = 0;
-  double bound = 0;
-  Certainty certainty = Certainty::kExact;
-};
-
 // How many paths may go into telling a failure from a limit that it is near.
 enum class Effort { kUsual, kThorough };
 
-// For the weighted sum of the phones' failures. It stops as soon as the bound is within `limit`, or
-// plainly never will be. With `tight` it samples at least once where a proof would have done.
-Finding certify(const UsedSlots& slots, std::span<const WeightedPhone> phones,
-                std::span<const PlacedLayer> layers, double limit, Effort effort,
-                bool tight = false);
+// For the worst of the phones that this one stands for. It stops as soon as the bound is within
+// `limit`, or plainly never will be. With `tight` it goes on where a loose proof would have done.
+Finding certify_worst(const UsedSlots& slots, const PhoneModel& phone,
+                      std::span<const PlacedLayer> layers, double limit, Effort effort,
+                      bool tight = false);
+
+// The same for the weighted sum of the means over the phones that these stand for.
+Finding certify_mean(const UsedSlots& slots, std::span<const WeightedPhone> phones,
+                     std::span<const PlacedLayer> layers, double limit, Effort effort);
 
 }  // namespace layercast::inline planner

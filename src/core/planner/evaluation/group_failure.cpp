@@ -45,6 +45,16 @@ double repeat_of(const Timeline& timeline, const Broadcast& broadcast,
   return std::clamp((both_fail / one - one) / (1 - one), 0.0, 1.0);
 }
 
+// The most that one of the phone's chains remembers of the segment before.
+double memory_over_frame(const FrameTiming& frame, const PhoneModel& phone) {
+  double most = 0;
+  for (const std::optional<TwoStateChain>& chain : PhoneChannel(phone, 0).chains) {
+    if (!chain || chain->is_memoryless()) continue;
+    most = std::max(most, std::abs(chain->memory(chain->units_in(frame.slots, frame.segment_ms))));
+  }
+  return most;
+}
+
 // Phones at even steps through the judged ones, `shift` of a step from the best.
 PathMix across(const LossModel& loss, double coverage, double shift) {
   PathMix phones;
@@ -144,9 +154,16 @@ std::vector<Clump> shared_fade_clumps(const UsedSlots& slots, std::span<const Pl
 }
 
 std::optional<double> shortest_trace_ms(const Broadcast& broadcast, const Group& group) {
+  // A header in a mode without a trace shows that a target is empty, however short the others are.
+  const auto has_no_trace = [&](const PlacedLayer& layer) {
+    return !PhoneChannel({&group.loss}, layer.allocation.mode).trace;
+  };
+  const std::span<const PlacedLayer> needed = broadcast.needed_for(group.target_layer, group.loss);
   std::optional<double> shortest;
-  for (const PhoneModel& phone : worst_candidates(group).phones) {
-    for (const PlacedLayer& layer : broadcast.needed_for(group.target_layer)) {
+  if (broadcast.has_other_headers(needed) && std::ranges::any_of(broadcast.headers, has_no_trace))
+    return shortest;
+  for (const PhoneModel& phone : worst_candidates(group, 0)) {
+    for (const PlacedLayer& layer : needed) {
       const PhoneChannel channel(phone, layer.allocation.mode);
       if (!channel.trace) continue;
       const double ms = static_cast<double>(channel.trace->packets()) * channel.trace_interval_ms;
@@ -162,7 +179,7 @@ GroupFailure measure_group_failure(const Scenario& scenario, const Timeline& tim
                                    const Broadcast& broadcast, const Group& group, double mean,
                                    double worst) {
   GroupFailure failure{mean, std::max(worst, mean)};
-  const std::span<const PlacedLayer> layers = broadcast.needed_for(group.target_layer);
+  const std::span<const PlacedLayer> layers = broadcast.needed_for(group.target_layer, group.loss);
   if (broadcast.slots.size() == 0) return failure;
   if (const std::optional<double> loop_ms = shortest_trace_ms(broadcast, group)) {
     failure.blocks_in_trace =
@@ -175,16 +192,27 @@ GroupFailure measure_group_failure(const Scenario& scenario, const Timeline& tim
 
   // Corruption strikes each phone and segment by itself.
   const double unspoiled = std::max(1 - chance_spoiled(group.loss, layers) / mean, 0.0);
-  if (scenario.segments > 1) {
-    failure.repeat =
-        unspoiled * repeat_of(timeline, broadcast, layers, {&group.loss, group.coverage}, sampling);
-  }
+  const auto repeat_under = [&](const LossModel& loss) {
+    if (scenario.segments == 1) return Repeat{};
+    const PhoneModel phone{&loss, group.coverage};
+    return Repeat{unspoiled * repeat_of(timeline, broadcast, layers, phone, sampling),
+                  memory_over_frame(timeline.frame(), phone)};
+  };
+  failure.repeat = repeat_under(group.loss);
   if (failure.blocks_in_trace && scenario.segments > 1) {
     failure.misses = misses_in_run(scenario, broadcast.slots, layers, group, sampling);
   }
   if (group.loss.group_fades || group.loss.cell_fades) {
     failure.clumps = shared_fade_clumps(broadcast.slots, layers, group, sampling);
-    for (Clump& clump : failure.clumps) clump.fraction *= unspoiled;
+    // Shared fades and a phone's own each last as long as they do without the other.
+    LossModel own = group.loss;
+    own.group_fades = own.cell_fades = std::nullopt;
+    failure.repeat.next = std::max(failure.repeat.next, repeat_under(own).next);
+    LossModel shared = without_bursts(own);
+    shared.group_fades = group.loss.group_fades;
+    shared.cell_fades = group.loss.cell_fades;
+    const Repeat repeat = repeat_under(shared);
+    for (Clump& clump : failure.clumps) clump = {clump.fraction * unspoiled, clump.share, repeat};
   }
 
   std::vector<LayerAllocation> allocations;

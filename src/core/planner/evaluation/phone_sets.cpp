@@ -7,7 +7,6 @@ namespace layercast::inline planner {
 namespace {
 
 constexpr std::size_t kPhases = 6;
-constexpr double kBetweenGridPoints = 1.1;
 
 std::size_t spots_in(const LossModel& loss) {
   const auto* replay = std::get_if<TraceReplay>(&loss.process);
@@ -34,38 +33,47 @@ bool ranges(const LossModel& loss) {
          std::ranges::any_of(loss.modes, differs, &ModeLoss::extra);
 }
 
-double phase_at(std::size_t index) { return (index + 0.5) / kPhases; }
+// The block lies evenly about a step's edge and about its middle, where the extremes mostly are.
+double phase_at(std::size_t index) { return 1.0 * index / kPhases; }
+
+std::vector<PhoneModel> at_each_phase(const LossModel& loss, double placement) {
+  if (!has_steps(loss)) return {{&loss, placement}};
+  std::vector<PhoneModel> phones;
+  for (std::size_t index = 0; index < kPhases; ++index) {
+    phones.push_back(
+        {.loss = &loss, .placement = placement, .phase = phase_at(index), .phases = 1.0 / kPhases});
+  }
+  return phones;
+}
 
 }  // namespace
 
-WorstCandidates worst_candidates(const Group& group) {
+std::vector<PhoneModel> worst_candidates(const Group& group, std::uint32_t segments) {
   const LossModel& loss = group.loss;
-  WorstCandidates worst;
+  std::vector<PhoneModel> worst;
   if (const std::size_t spots = spots_in(loss); spots > 1) {
     constexpr double kJustBelow = 1 - 1e-9;
     for (auto spot = static_cast<std::size_t>(std::ceil(group.coverage * spots * kJustBelow));
          spot > 0; --spot) {
-      worst.phones.push_back({&loss, std::min(1.0 * spot / spots, group.coverage) * kJustBelow});
-    }
-  } else if (has_steps(loss)) {
-    worst.between = kBetweenGridPoints;
-    for (std::size_t index = 0; index < kPhases; ++index) {
-      worst.phones.push_back({&loss, group.coverage, phase_at(index)});
+      worst.push_back({&loss, std::min(1.0 * spot / spots, group.coverage) * kJustBelow});
     }
   } else {
-    worst.phones.push_back({&loss, group.coverage});
+    worst = at_each_phase(loss, group.coverage);
   }
 
   if (own_loss_ranges(loss) && chain_of(loss.process, group.coverage)->alternates) {
     // A chain that nearly always alternates changes fastest, so the grid is finest at that end.
     constexpr double kFinest = 1.0 / 4096;
     constexpr double kCoarsest = 1.0 / 16;
-    worst.between = kBetweenGridPoints;
     for (double back = kFinest; back < 1 + kCoarsest;) {
-      worst.phones.push_back({&loss, group.coverage * std::max(1 - back, 0.0)});
-      back += std::min(back / 2, kCoarsest);
+      const double step = std::min(back / 2, kCoarsest);
+      worst.push_back({.loss = &loss,
+                       .placement = group.coverage * std::max(1 - back, 0.0),
+                       .placements = group.coverage * step});
+      back += step;
     }
   }
+  for (PhoneModel& phone : worst) phone.segments = segments;
   return worst;
 }
 
@@ -79,10 +87,7 @@ std::vector<WeightedPhone> kinds_of_phone(const LossModel& loss, double from, do
       if (begin < end) phones.push_back({{&loss, (begin + end) / 2}, (end - begin) / (to - from)});
     }
   } else if (!ranges(loss)) {
-    const std::size_t phases = has_steps(loss) ? kPhases : 1;
-    for (std::size_t index = 0; index < phases; ++index) {
-      phones.push_back({{&loss, to, phase_at(index)}, 1.0 / phases});
-    }
+    for (const PhoneModel& phone : at_each_phase(loss, to)) phones.push_back({phone, phone.phases});
   }
   return phones;
 }

@@ -1,4 +1,5 @@
-// Which of a group's phones the planner looks at. The phones refer to the group's model.
+// Which of a group's phones a search steers by. They do not depend on the plan, so a search can fit
+// them, and no claim rests on them alone: see fresh_phones.h. They refer to the group's model.
 #pragma once
 
 #include <vector>
@@ -13,18 +14,12 @@ struct WeightedPhone {
   double weight = 1;
 };
 
-struct WorstCandidates {
-  std::vector<PhoneModel> phones;
-  // Where they are points of a grid, a phone between two may fail this many times as often.
-  double between = 1;
-};
-
-// The judged phones among which the worst must be, whatever the plan.
+// The judged phones that stand for all among which the worst must be, whatever the plan.
 //
 // More loss in fades of one length is a worse channel: the two can be coupled so that one's losses
 // hold the other's. So the highest placement is enough, but for spots, which may differ in any way,
 // for bursts so short that the chain alternates, and for the phase of steps.
-WorstCandidates worst_candidates(const Group& group);
+std::vector<PhoneModel> worst_candidates(const Group& group, std::uint32_t segments);
 
 // The phones between two placements where they are of a few kinds: spots, phases of steps, or all
 // alike. Empty where their losses range.

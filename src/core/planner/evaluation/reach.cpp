@@ -2,9 +2,11 @@
 
 #include <algorithm>
 #include <cmath>
+#include <map>
 #include <numeric>
 
-#include "core/planner/evaluation/phone_sets.h"
+#include "core/base/random.h"
+#include "core/planner/evaluation/fresh_phones.h"
 #include "core/planner/probability/chance.h"
 
 namespace layercast::inline planner {
@@ -12,18 +14,52 @@ namespace {
 
 bool is_empty(const PlacedLayer& layer) { return layer.allocation.source_packets == 0; }
 
-// The packets in the mode of the lowest layer that has any.
-PlacedLayer header_layer(std::span<const PlacedLayer> layers) {
-  std::vector<std::uint32_t> slots;
-  std::uint8_t mode = 0;
+std::vector<PlacedLayer> header_layers(std::span<const PlacedLayer> layers) {
+  std::map<std::uint8_t, std::vector<std::uint32_t>> by_mode;
   for (const PlacedLayer& layer : layers) {
-    if (slots.empty()) mode = layer.allocation.mode;
-    if (layer.allocation.mode == mode)
-      slots.insert(slots.end(), layer.slots.begin(), layer.slots.end());
+    for (const std::uint32_t slot : layer.slots) by_mode[layer.allocation.mode].push_back(slot);
   }
-  std::ranges::sort(slots);
-  const auto packets = static_cast<std::uint32_t>(slots.size());
-  return {{.source_packets = 1, .packets = packets, .mode = mode}, std::move(slots)};
+  if (by_mode.empty()) by_mode.try_emplace(0);
+  std::vector<PlacedLayer> headers;
+  for (auto& [mode, slots] : by_mode) {
+    std::ranges::sort(slots);
+    const auto packets = static_cast<std::uint32_t>(slots.size());
+    headers.emplace_back(LayerAllocation{.source_packets = 1, .packets = packets, .mode = mode},
+                         std::move(slots));
+  }
+  return headers;
+}
+
+// That the phone hears no packet in any mode.
+Odds odds_of_no_header(Evaluator& evaluator, std::span<const PlacedLayer> headers) {
+  if (headers.size() == 1) return evaluator.odds(headers);
+  LayerResult silent;
+  for (const PlacedLayer& layer : headers) {
+    silent.batches = evaluator.paths().in_mode(layer.allocation.mode);
+    const PathOutcomes paths(silent.batches, layer);
+    silent.paths.failure.resize(paths.failure.size(), 1);
+    for (std::size_t path = 0; path < paths.failure.size(); ++path)
+      silent.paths.failure[path] *= paths.failure[path];
+  }
+  return {.failure = std::min(silent.mean_of(silent.paths.failure), 1.0),
+          .certainty = Certainty::kSampled};
+}
+
+Reach reach_of_one(const Broadcast& broadcast, const PhoneModel& phone, std::uint32_t top,
+                   const Sampling& sampling) {
+  Evaluator evaluator(broadcast.slots, phone, sampling);
+  const std::span<const PlacedLayer> layers = broadcast.layers;
+  const std::vector<LayerResult> results = evaluator.results(layers.first(top));
+  Reach reach{{1}, {Certainty::kExact}};
+  for (std::uint32_t layer = 1; layer <= top; ++layer) {
+    const Odds odds = std::ranges::all_of(layers.first(layer), is_empty)
+                          ? odds_of_no_header(evaluator, broadcast.headers)
+                          : Evaluator::odds_of(std::span(results).first(layer));
+    const double spoiled = chance_spoiled(*phone.loss, layers.first(layer));
+    reach.chance.push_back(std::min(1 - either(odds.failure, spoiled), reach.chance.back()));
+    reach.certainty.push_back(odds.certainty);
+  }
+  return reach;
 }
 
 void add_to(Reach& sum, const Reach& part, double weight) {
@@ -71,15 +107,24 @@ double doubt_after(std::span<const Point> points, std::size_t index, const Reach
 }  // namespace
 
 Broadcast::Broadcast(const Timeline& timeline, const Allocation& allocation)
-    : layers(place(allocation)), any_header{header_layer(layers)} {
+    : layers(place(allocation)), headers(header_layers(layers)) {
   for (std::uint32_t slot = 0; slot < allocation.schedule.size(); ++slot) {
     if (allocation.schedule[slot] > 0) slots.add(timeline, slot);
   }
 }
 
-std::span<const PlacedLayer> Broadcast::needed_for(std::uint32_t target) const {
+std::span<const PlacedLayer> Broadcast::needed_for(std::uint32_t target,
+                                                   const LossModel& loss) const {
   const auto wanted = std::span(layers).first(target);
-  return target > 0 && std::ranges::all_of(wanted, is_empty) ? any_header : wanted;
+  if (target == 0 || !std::ranges::all_of(wanted, is_empty)) return wanted;
+  const auto all_lost = [&](const PlacedLayer& layer) {
+    return whole_power(mean_loss(in_mode(loss, layer.allocation.mode), 1), layer.slots.size());
+  };
+  return {std::ranges::min_element(headers, {}, all_lost), 1};
+}
+
+bool Broadcast::has_other_headers(std::span<const PlacedLayer> needed) const {
+  return headers.size() > 1 && needed.data() != layers.data();
 }
 
 double Reach::mean_kbps(const Scenario& scenario, const LayerSizes& sizes) const {
@@ -102,25 +147,21 @@ Precision Precision::for_groups_of(const Scenario& scenario, std::size_t batches
 Reach reach_at(const Broadcast& broadcast, const PhoneModel& phone, std::uint32_t top,
                const Sampling& sampling) {
   constexpr std::size_t kForTraces = 8;
+  constexpr double kPhasesInAll = 48;
+  const Phases phases =
+      phases_of(broadcast.slots, phone,
+                static_cast<std::size_t>(std::ceil(kPhasesInAll * phone.phases)), sampling.key);
   Sampling scaled = sampling;
   if (PhoneChannel(phone, 0).trace) scaled.batches *= kForTraces;
-  scaled.batches = batches_for(broadcast.slots, scaled.batches, 2);
+  scaled.batches = batches_for(broadcast.slots, scaled.batches / phases.phones.size(), 2);
   scaled.rarity = std::max(scaled.rarity, kSmallChance);
-  Evaluator evaluator(broadcast.slots, phone, scaled);
-  const std::vector<LayerResult> results =
-      evaluator.results(std::span(broadcast.layers).first(top));
-
-  Reach reach{{1}, {Certainty::kExact}};
-  for (std::uint32_t layer = 1; layer <= top; ++layer) {
-    const std::span<const PlacedLayer> needed = broadcast.needed_for(layer);
-    const Odds odds = needed.data() == broadcast.layers.data()
-                          ? Evaluator::odds_of(std::span(results).first(layer))
-                          : evaluator.odds(needed);
-    const double spoiled = chance_spoiled(*phone.loss, std::span(broadcast.layers).first(layer));
-    reach.chance.push_back(std::min(1 - either(odds.failure, spoiled), reach.chance.back()));
-    reach.certainty.push_back(odds.certainty);
+  Reach mean;
+  for (const WeightedPhone& one : phases.phones) {
+    add_to(mean, reach_of_one(broadcast, one.phone, top, scaled), one.weight);
+    scaled.key = Random(Stream::kPlanSearch, {scaled.key}).next();
   }
-  return reach;
+  if (!phases.are_all) std::ranges::fill(mean.certainty, Certainty::kSampled);
+  return mean;
 }
 
 Reach reach_over(const Broadcast& broadcast, const LossModel& loss, double from, double to,

@@ -14,12 +14,15 @@ struct Broadcast {
   Broadcast(const Timeline& timeline, const Allocation& allocation);
 
   // The layers that a phone must decode to report `target`. If they are all empty, it must still
-  // hear a header to know that, which is like a layer of one packet that any packet gives.
-  std::span<const PlacedLayer> needed_for(std::uint32_t target) const;
+  // hear a header to know that, which is like a layer of one packet that any packet gives. Of
+  // several modes, this takes the one in which it is likeliest to hear one.
+  std::span<const PlacedLayer> needed_for(std::uint32_t target, const LossModel& loss) const;
+  // Whether `needed` is headers, and a phone may also hear one in another mode.
+  bool has_other_headers(std::span<const PlacedLayer> needed) const;
 
   UsedSlots slots;
   std::vector<PlacedLayer> layers;
-  std::vector<PlacedLayer> any_header;
+  std::vector<PlacedLayer> headers;  // For each mode that is sent.
 };
 
 // The chance of getting each layer and all below it. Entry 0, for no layer, is 1.
@@ -40,7 +43,7 @@ struct Precision {
   std::size_t points = 0;
 };
 
-// Up to layer `top`.
+// Up to layer `top`, and over the phases that the phone stands for.
 Reach reach_at(const Broadcast& broadcast, const PhoneModel& phone, std::uint32_t top,
                const Sampling& sampling);
 

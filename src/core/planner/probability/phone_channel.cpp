@@ -25,6 +25,7 @@ void UsedSlots::add(const Timeline& timeline, std::uint32_t block_slot, std::uin
   block_slots.push_back(block_slot);
   offsets.push_back(timeline.run_slot({segment, block_slot}));
   ms.push_back(timeline.offset_ms(offsets.back()));
+  frame_ms = timeline.frame().segment_ms;
 }
 
 PhoneChannel::PhoneChannel(const PhoneModel& phone, std::uint8_t mode) : phase(phone.phase) {
@@ -36,6 +37,8 @@ PhoneChannel::PhoneChannel(const PhoneModel& phone, std::uint8_t mode) : phase(p
     const LossTrace* spot = &replay->spot_at(phone.placement);
     trace = *std::ranges::find(replay->spots, spot, &std::shared_ptr<const LossTrace>::get);
     trace_interval_ms = replay->interval_ms;
+    const auto kept = std::ranges::find(phone.offsets, spot, &KeptOffset::trace);
+    if (kept != phone.offsets.end()) offset = *kept;
   }
 }
 
@@ -52,8 +55,11 @@ double ChainMemory::between(std::uint32_t from, std::uint32_t to) {
   if (chain_.clock == Clock::kSlots) {
     gap = static_cast<double>(slots_->offsets[to] - slots_->offsets[from]);
   } else if (chain_.clock == Clock::kSteps) {
-    gap = std::floor(slots_->ms[to] / chain_.step_ms + phase_) -
-          std::floor(slots_->ms[from] / chain_.step_ms + phase_);
+    // Slots that lie just on a step's edge all fall after it, however their times were rounded.
+    const auto step_of = [&](std::uint32_t slot) {
+      return std::floor(steps_from_middle(*slots_, slot, chain_.step_ms) + phase_ + kRounding);
+    };
+    gap = step_of(to) - step_of(from);
   }
   if (std::abs(gap - last_gap_) > kRounding * gap) {
     last_gap_ = gap;

@@ -25,14 +25,32 @@ struct UsedSlots {
   // From the start of the segment's frame.
   std::vector<std::uint64_t> offsets;
   std::vector<double> ms;
+  double frame_ms = 0;
 };
 
-// All that the planner knows of one phone.
+// Where a phone's frames begin in one pass through a trace, counted in its packets.
+struct KeptOffset {
+  const LossTrace* trace = nullptr;
+  double first = 0;
+  double step = 0;
+  std::size_t frames = 1;
+};
+
+// All that the planner knows of one phone, which the phone keeps for the whole run.
 struct PhoneModel {
   const LossModel* loss = nullptr;
   double placement = 1;
-  // How far into a step of `step_ms` the frame begins.
+  // How far into a step of `step_ms` the middle of the block lies.
   double phase = 0.5;
+  // In a trace that is not listed, a frame begins anywhere.
+  std::vector<KeptOffset> offsets;
+
+  // It also stands for the phones up to this much lower in placement, and for those in a range of
+  // phases this wide around its own. Only evaluation/fresh_phones.h looks at those.
+  double placements = 0;
+  double phases = 1;
+  // Of the run, which may or may not take it round a trace.
+  std::uint32_t segments = 0;
 };
 
 // A packet is lost if any of the parts loses it.
@@ -48,9 +66,15 @@ struct PhoneChannel {
   std::array<std::optional<TwoStateChain>, kChains> chains;
   std::shared_ptr<const LossTrace> trace;
   double trace_interval_ms = 0;
+  std::optional<KeptOffset> offset;
   double independent_loss = 0;
   double phase = 0;
 };
+
+// When a slot starts, in steps from the middle of the block.
+inline double steps_from_middle(const UsedSlots& slots, std::uint32_t slot, double step_ms) {
+  return (slots.ms[slot] - (slots.ms.front() + slots.ms.back()) / 2) / step_ms;
+}
 
 // A chain's memory from one slot to another. Most gaps are like the last, and cost nothing.
 class ChainMemory {

@@ -136,11 +136,18 @@ class Lumps {
   std::array<double, kBins + 2> rates_{};
 };
 
-// How many times the variance of a sum over the segments exceeds that of independent ones, where
-// the correlation falls by `repeat` with each segment.
-double variance_factor(double repeat, double segments) {
-  const double lost = 2 * repeat * (1 - whole_power(repeat, segments)) / (1 - repeat) / segments;
-  return (1 + repeat - lost) / (1 - repeat);
+// Failures that overlap in time repeat even where the channel remembers nothing.
+Repeat bounded(Repeat repeat) {
+  constexpr double kMost = 0.999;
+  const double next = std::clamp(repeat.next, 0.0, kMost);
+  return {next, std::clamp(repeat.memory, next, kMost)};
+}
+
+// How many times the variance of a sum over the segments exceeds that of independent ones.
+double variance_factor(Repeat repeat, double segments) {
+  const auto [next, memory] = bounded(repeat);
+  const double cut_off = (1 - whole_power(memory, segments)) / (1 - memory) / segments;
+  return 1 + 2 * next * (1 - cut_off) / (1 - memory);
 }
 
 // Shares `failures` among the phones as the sample does. The few phones that miss far more than the
@@ -175,20 +182,21 @@ GroupFailure GroupFailure::scaled(double factor) const {
 
 double run_risk(const Scenario& scenario, const Group& group, const GroupFailure& failure) {
   constexpr double kRounding = 1e-6;
-  constexpr double kMostRepeat = 0.999;
   constexpr double kRareLength = 1e-6;
   if (group.target_layer == 0 || group.phones == 0) return 0;
   const double segments = scenario.segments;
   const double phones = std::max(1.0, std::round(group.phones * group.coverage));
   const double tries = phones * segments;
   const double most = std::min(std::floor(tries * (1 - scenario.promise) + kRounding), tries - 1);
-  const double repeat = std::clamp(failure.repeat, 0.0, kMostRepeat);
 
-  // A clump lasts a geometric number of segments. Large ones are lumps, and the rest add variance.
+  // A clump lasts a geometric number of segments, with the same sum of correlations. Large ones are
+  // lumps, and the rest add variance.
   Lumps lumps(most);
   double in_lumps = 0;
   double clump_variance = 0;
   for (const Clump& clump : failure.clumps) {
+    const auto [next, memory] = bounded(clump.repeat);
+    const double repeat = next / (1 - memory + next);
     const double starts = segments * failure.mean * clump.fraction / clump.share * (1 - repeat);
     double lasts_as_long = 1;
     for (double length = 1; length <= segments && lasts_as_long > kRareLength; ++length) {
@@ -204,7 +212,7 @@ double run_risk(const Scenario& scenario, const Group& group, const GroupFailure
     }
   }
 
-  double factor = variance_factor(repeat, segments);
+  double factor = variance_factor(failure.repeat, segments);
   const bool knows_misses =
       std::ranges::any_of(failure.misses, [](float misses) { return misses >= 1; });
   if (knows_misses)

@@ -11,10 +11,19 @@ namespace layercast::inline planner {
 // What a plan aims to bring the risk down to, over all groups together.
 inline constexpr double kAcceptedRisk = 1e-4;
 
+// The correlation between a phone's failures in two segments that are k apart is
+// next * memory^(k - 1), as for any function of a two-state chain. A long bad state in which only
+// some segments fail has a low `next` and a high `memory`.
+struct Repeat {
+  double next = 0;
+  double memory = 0;
+};
+
 // Failures that strike many phones in one segment, by a shared fade or by singular coefficients.
 struct Clump {
   double fraction = 0;  // Of all the group's failures.
   double share = 0;     // Of its phones.
+  Repeat repeat;
 };
 
 // How a group's judged phones miss their target.
@@ -25,8 +34,8 @@ struct GroupFailure {
   // In one segment.
   double mean = 0;
   double worst = 0;
-  // The correlation between a phone's failures in one segment and the next.
-  double repeat = 0;
+  // Of those that are in no large clump.
+  Repeat repeat;
   // With a trace, whose bad stretches may last any time: how many segments of the run each of a
   // sample of phones misses. It counts only for how the failures are shared among the phones.
   std::vector<float> misses;

@@ -34,6 +34,12 @@ bool seems_to_fit(const Scenario& scenario, const RunBudget& needed) {
   return fewest_slots(dearest, guess.design, guess.watched).slots <= scenario.budget;
 }
 
+bool fits(const Scenario& scenario) {
+  if (scenario.coding.packets.empty())
+    return RunBudget(scenario, {scenario.spread_ms}).accepts(scenario.budget);
+  return Planner(scenario).memory().keeps_promises();
+}
+
 // The highest degree that fits. The estimates find where to look, and only the planner decides.
 std::optional<std::int64_t> highest_that_fits(const Scenario& scenario, const RunBudget& needed,
                                               const Remedy& remedy) {
@@ -43,12 +49,12 @@ std::optional<std::int64_t> highest_that_fits(const Scenario& scenario, const Ru
     return result;
   };
   std::int64_t degree = last_for_which(remedy.least - 1, remedy.end, [&](std::int64_t tried) {
-    return seems_to_fit(changed(tried), needed);
+    return scenario.coding.packets.empty() ? seems_to_fit(changed(tried), needed)
+                                           : fits(changed(tried));
   });
   for (std::int64_t tries = 0; degree >= remedy.least;
        degree -= std::max<std::int64_t>(tries++, 1)) {
-    const Scenario tried = changed(degree);
-    if (const RunBudget its(tried, {tried.spread_ms}); its.accepts(scenario.budget)) return degree;
+    if (fits(changed(degree))) return degree;
   }
   return std::nullopt;
 }
@@ -57,7 +63,6 @@ std::optional<std::int64_t> highest_that_fits(const Scenario& scenario, const Ru
 
 Alternatives what_would_fit(const Planner& planner, const Assessment& assessment) {
   Scenario scenario = planner.memory().assumed();
-  scenario.coding.packets.clear();
   const auto limiting = std::ranges::find(scenario.groups, assessment.limiting_group, &Group::name);
   if (limiting == scenario.groups.end()) return {};
   const std::array remedies{
@@ -90,6 +95,9 @@ Alternatives what_would_fit(const Planner& planner, const Assessment& assessment
               });
   const auto& [percent, target, top, steps] = degrees;
   Alternatives alternatives{.limiting_target = target, .top_target = top};
+  scenario.plan_for = scenario.promise;
+  alternatives.no_margin =
+      assessment.min_budget_at_promise.value_or(~0U) <= scenario.budget && fits(scenario);
   if (percent) alternatives.video_share = 1.0 * *percent / kPercent;
   if (steps) alternatives.coverage = 1.0 * *steps / kCoverageSteps;
   return alternatives;

@@ -10,6 +10,8 @@ namespace layercast::inline planner {
 
 // Each is one change that is enough by itself, and is nothing if no such change is.
 struct Alternatives {
+  // Whether `plan_for` may fall to `promise`.
+  bool no_margin = false;
   // The largest share of every layer's bitrate, in whole percent.
   std::optional<double> video_share;
   // The highest target for the limiting group.
@@ -20,7 +22,8 @@ struct Alternatives {
   std::optional<double> coverage;
 };
 
-// The scenario has been planned with each change, over all its segments, and was accepted.
+// The scenario has been planned with each change and no other, so with the user's own packets if it
+// has any, and kept its promises.
 // `assessment` is assess(planner).
 Alternatives what_would_fit(const Planner& planner, const Assessment& assessment);
 

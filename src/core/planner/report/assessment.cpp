@@ -3,10 +3,29 @@
 #include <algorithm>
 #include <future>
 
+#include "core/coding/air.h"
 #include "core/planner/run/planner_memory.h"
 #include "core/scenario/source.h"
 
 namespace layercast::inline planner {
+namespace {
+
+double air_kbps(const Scenario& scenario, const Allocation& allocation) {
+  double bytes = 0;
+  for (const LayerAllocation& layer : allocation.layers)
+    bytes += 1.0 * layer.packets * (scenario.packet_bytes_in(layer.mode) + kHeaderBytes);
+  return 8 * bytes / scenario.segment_ms;
+}
+
+// With a choice of modes, only the plan at that budget tells how large its packets are.
+double air_kbps_at(Scenario scenario, std::uint32_t budget, const LayerSizes& sizes) {
+  if (scenario.modes.size() < 2) return air_kbps(scenario, {.layers{{.packets = budget}}});
+  scenario.budget = budget;
+  scenario.coding.packets.clear();
+  return air_kbps(scenario, Planner(scenario).memory().plan(sizes).allocation);
+}
+
+}  // namespace
 
 Assessment assess(const Planner& planner, const Progress& progress) {
   Planner::Memory& memory = planner.memory();
@@ -33,16 +52,18 @@ Assessment assess(const Planner& planner, const Progress& progress) {
 
   const std::optional<std::size_t> limiting = needed.limiting_group();
   Assessment assessment{
-      .feasible = scenario.coding.packets.empty() ? memory.is_enough() : plan.is_certified,
+      .feasible = memory.keeps_promises(),
       .min_budget = needed.slots(),
       .min_budget_at_promise = at_promise.valid() ? at_promise.get() : needed.slots(),
       .limiting_group = limiting ? scenario.groups[*limiting].name : "",
       .limiting_segment = needed.limiting_segment(),
       .risk = prediction.risk,
       .allocation = plan.allocation,
+      .air_kbps = air_kbps(scenario, plan.allocation),
       .groups = std::move(prediction.groups),
       .mean_kbps = prediction.mean_kbps};
   if (needed.slots()) {
+    assessment.min_budget_kbps = air_kbps_at(memory.given(), *needed.slots(), sizes);
     assessment.min_budget_at_promise =
         std::min(assessment.min_budget_at_promise.value_or(~0U), *needed.slots());
   }

@@ -17,6 +17,8 @@ struct Assessment {
   // Nothing when no budget within the limits is enough.
   std::optional<std::uint32_t> min_budget;
   std::optional<std::uint32_t> min_budget_at_promise;
+  // What the limiting segment's packets take on air at `min_budget`.
+  std::optional<double> min_budget_kbps;
   // Empty if no group is promised anything.
   std::string limiting_group;
   std::uint32_t limiting_segment = 0;
@@ -25,6 +27,8 @@ struct Assessment {
 
   // The rest describes the limiting segment, at the scenario's budget.
   Allocation allocation;
+  // Of its packets, each with its header and in its own mode. Idle slots take nothing.
+  double air_kbps = 0;
   std::vector<double> mean_multiply_adds;  // For each layer.
   std::vector<GroupPrediction> groups;
   double mean_kbps = 0;

@@ -122,7 +122,7 @@ class HeadroomSearch {
     constexpr int kFewSteps = 3;
     Group group = group_;
     group.loss = model;
-    const std::span<const PlacedLayer> needed = broadcast_.needed_for(group.target_layer);
+    const std::span<const PlacedLayer> needed = broadcast_.needed_for(group.target_layer, model);
     const double spoiled = chance_spoiled(model, needed);
     const auto is_rare = [&](double failure) {
       return either(failure, spoiled) <= 1 - scenario_.promise;

@@ -29,7 +29,9 @@ GroupPrediction predict_group(const Scenario& scenario, const Timeline& timeline
   const Reach judged = group.coverage < 1
                            ? reach_over(broadcast, group.loss, 0, group.coverage, target, precision)
                            : all;
-  predict_worst_phone(scenario, group, broadcast.slots, broadcast.needed_for(target), prediction);
+  const std::span<const PlacedLayer> needed = broadcast.needed_for(target, group.loss);
+  predict_worst_phone(scenario, group, broadcast.slots, needed, prediction);
+  if (broadcast.has_other_headers(needed)) prediction.worst_certainty = Certainty::kBound;
   prediction.mean_success = std::max(judged.chance[target], prediction.worst_success);
   prediction.mean_certainty = judged.certainty[target];
 
@@ -75,17 +77,16 @@ void predict_worst_phone(const Scenario& scenario, const Group& group, const Use
                          std::span<const PlacedLayer> needed, GroupPrediction& prediction) {
   // Among many phones, a proof that is within the limit will do.
   constexpr std::size_t kFewPhones = 16;
-  const WorstCandidates worst = worst_candidates(group);
+  const std::vector<PhoneModel> candidates = worst_candidates(group, scenario.segments);
   const double spoiled = chance_spoiled(group.loss, needed);
-  const double room = (1 - scenario.plan_for - spoiled) / worst.between;
-  const bool tight = worst.phones.size() * scenario.groups.size() <= kFewPhones;
-  for (const PhoneModel& phone : worst.phones) {
-    const Finding finding =
-        certify(slots, std::array{WeightedPhone{phone}}, needed, room, Effort::kUsual, tight);
-    const double success = 1 - either(std::min(finding.bound * worst.between, 1.0), spoiled);
+  const double room = 1 - scenario.plan_for - spoiled;
+  const bool tight = candidates.size() * scenario.groups.size() <= kFewPhones;
+  for (const PhoneModel& phone : candidates) {
+    const Finding finding = certify_worst(slots, phone, needed, room, Effort::kUsual, tight);
+    const double success = 1 - either(finding.bound, spoiled);
     if (success > prediction.worst_success) continue;
     prediction.worst_success = success;
-    prediction.worst_certainty = worst.between > 1 ? Certainty::kBound : finding.certainty;
+    prediction.worst_certainty = finding.certainty;
   }
 }
 

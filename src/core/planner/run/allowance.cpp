@@ -39,7 +39,6 @@ std::vector<GroupFailure> failures_under(const Problem& problem, const LeanDesig
 }  // namespace
 
 std::vector<double> allowed_failures(const Scenario& scenario, const FixedSpread& fixed) {
-  constexpr double kLeastAllowed = 1e-9;
   constexpr int kHalvings = 12;
   std::vector<double> allowed(scenario.groups.size(), 1 - scenario.plan_for);
   if (scenario.protect == Protect::kWorstPhone || scenario.plan_for <= scenario.promise)
@@ -56,8 +55,8 @@ std::vector<double> allowed_failures(const Scenario& scenario, const FixedSpread
   for (std::size_t index = 0; index < allowed.size(); ++index) {
     const GroupFailure pattern =
         failures[index].mean > kLeastChance ? failures[index] : GroupFailure{1, 1};
-    allowed[index] = largest_for_which(
-        kLeastAllowed, std::max(1 - scenario.promise, kLeastAllowed), kHalvings, [&](double mean) {
+    allowed[index] =
+        largest_for_which(allowed[index], 1 - scenario.promise, kHalvings, [&](double mean) {
           return run_risk(scenario, scenario.groups[index], pattern.scaled(mean / pattern.mean)) <=
                  accepted;
         });
@@ -65,13 +64,16 @@ std::vector<double> allowed_failures(const Scenario& scenario, const FixedSpread
   return allowed;
 }
 
-std::vector<RiskCurve> risk_curves(const Problem& problem, const LeanDesign& lean) {
+std::vector<RiskCurve> risk_curves(const Problem& problem, const LeanDesign& lean,
+                                   std::span<const double> allowed) {
   const Scenario& scenario = problem.scenario();
-  if (scenario.protect == Protect::kGroup) return {};
   std::vector<RiskCurve> curves;
   for (const GroupFailure& failure : failures_under(problem, lean)) {
-    curves.push_back(RiskCurve::measure(scenario, scenario.groups[curves.size()], failure,
-                                        std::max(1 - scenario.plan_for, kLeastChance)));
+    const std::size_t index = curves.size();
+    const bool is_low_already = allowed[index] > 1 - scenario.plan_for;
+    curves.push_back(is_low_already ? RiskCurve()
+                                    : RiskCurve::measure(scenario, scenario.groups[index], failure,
+                                                         std::max(allowed[index], kLeastChance)));
   }
   return curves;
 }

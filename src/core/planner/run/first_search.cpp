@@ -18,7 +18,7 @@ namespace {
 std::vector<std::uint32_t> shorter_spreads(std::uint32_t longest, std::uint32_t segment_ms) {
   constexpr std::uint32_t kSteps = 15;
   const std::uint32_t step =
-      std::max(std::min(longest, longest_spread_ms(segment_ms)) / kSteps, 1U);
+      std::max(std::min(longest, longest_spread_ms(segment_ms, segment_ms)) / kSteps, 1U);
   std::vector<std::uint32_t> spreads;
   for (std::uint32_t ms = 0; ms + step / 2 < longest;
        ms += step * std::max(ms / step / kSteps * 2, 1U)) {
@@ -67,7 +67,7 @@ WarmStart first_search(const Scenario& scenario, RunBudget& needed, const FixedS
 
   const Problem& problem = needed.problem();
   WarmStart widest{needed.lean(), needed.lean().design, needed.allowed(),
-                   risk_curves(problem, needed.lean()), needed.most_slots()};
+                   risk_curves(problem, needed.lean(), needed.allowed()), needed.most_slots()};
   const auto is_enough = [&] { return needed.slots().value_or(~0U) <= scenario.budget; };
   if (is_enough() && !needed.accepts(scenario.budget)) needed.raise_above(scenario.budget);
 

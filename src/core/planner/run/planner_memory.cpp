@@ -1,7 +1,10 @@
 #include "core/planner/run/planner_memory.h"
 
+#include <algorithm>
+
 #include "core/planner/report/prediction.h"
 #include "core/planner/run/first_search.h"
+#include "core/planner/run/size_classes.h"
 
 namespace layercast::inline planner {
 
@@ -30,6 +33,12 @@ const RunBudget& Planner::Memory::needed(const Progress& progress) {
 
 bool Planner::Memory::is_enough(const Progress& progress) {
   return needed(progress).slots().value_or(~0U) <= given_.budget;
+}
+
+bool Planner::Memory::keeps_promises() {
+  if (given_.coding.packets.empty()) return is_enough();
+  return std::ranges::all_of(size_classes(assumed_, needed().lean().design),
+                             [&](const SizeClass& each) { return plan(each.sizes).is_certified; });
 }
 
 const Scenario& Planner::Memory::settled() {

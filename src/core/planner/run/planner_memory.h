@@ -41,6 +41,8 @@ class Planner::Memory {
   const WarmStart& warm_start(const Progress& progress = no_progress);
   const RunBudget& needed(const Progress& progress = no_progress);
   bool is_enough(const Progress& progress = no_progress);
+  // As is_enough(), but with the user's own packets if there are any.
+  bool keeps_promises();
 
   SegmentPlan plan(const LayerSizes& sizes);
   // For each group, the share of its judged phones that reach the target on the true channels.

@@ -72,8 +72,8 @@ WarmStart read_warm_start(const Setting& document, const Scenario& scenario) {
   const Problem problem(scenario, scenario.video.sizes.front(), start.allowed);
 
   const Spread spread{
-      static_cast<std::uint32_t>(
-          document["spread_ms"].whole(0, longest_spread_ms(scenario.deadline_ms))),
+      static_cast<std::uint32_t>(document["spread_ms"].whole(
+          0, longest_spread_ms(scenario.deadline_ms, scenario.segment_ms))),
       static_cast<std::uint32_t>(document["spread_edge"].whole(0, kMaxEdgePercent))};
   if (scenario.spread_ms.value_or(spread.ms) != spread.ms)
     document["spread_ms"].refuse("is not the scenario's");

@@ -43,7 +43,7 @@ void draw_chain(const ChainTable& table, std::uint64_t seed, std::span<Lanes> lo
 }  // namespace
 
 PathMix PathMix::leaning(const PhoneModel& phone, double rarity) {
-  PathMix mix{.rarity = has_mode_traces(*phone.loss) ? 1 : rarity};
+  PathMix mix{.rarity = has_mode_traces(*phone.loss) ? 1 : rarity, .is_one_phone = true};
   mix.phones.fill(phone);
   return mix;
 }
@@ -64,9 +64,14 @@ PathSampler::PathSampler(const UsedSlots& slots, const PathMix& mix, std::uint8_
           .fill_plainly(word, tables_.back());
     }
     if (!channel.trace) continue;
-    traces_[word] = leans && word > 0 ? traces_.front()
-                                      : std::make_shared<TraceLanes>(
-                                            channel.trace, channel.trace_interval_ms, slots);
+    if (word > 0 && mix.is_one_phone) {
+      traces_[word] = traces_.front();
+      kept_[word] = kept_.front();
+    } else if (channel.offset) {
+      kept_[word] = std::make_shared<KeptReplay>(*channel.offset, channel.trace_interval_ms, slots);
+    } else {
+      traces_[word] = std::make_shared<TraceLanes>(channel.trace, channel.trace_interval_ms, slots);
+    }
   }
   for (ChainTable& table : tables_) {
     for (const Chances& turn : table.turns)
@@ -132,8 +137,9 @@ void PathSampler::draw(std::uint64_t key, std::uint64_t trace_key, double later_
   Random offsets(Stream::kPlanSearch, {trace_key, trace_key});
   const double start = offsets.uniform();
   for (std::size_t word = 0; word < kLaneWords; ++word) {
-    const double lanes =
-        static_cast<double>(word * kLaneWords) + (word + offsets.uniform()) / kLaneWords;
+    const double share = offsets.uniform();
+    const double lanes = static_cast<double>(word * kLaneWords) + (word + share) / kLaneWords;
+    if (kept_[word]) kept_[word]->replay(share, batch.heard, word);
     if (const auto& trace = traces_[word]) {
       const double ahead = lanes * trace->stride() + later_ms / trace->interval_ms();
       trace->replay(trace->place_at(start + ahead / trace->packets()), batch.heard, word);

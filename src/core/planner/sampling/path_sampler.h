@@ -25,6 +25,7 @@ struct PathMix {
 
   std::array<PhoneModel, kLaneWords> phones;  // For each word.
   double rarity = 1;
+  bool is_one_phone = false;
 };
 
 // Samplers of one mix draw the same fades and weights from one key, whatever their modes.
@@ -43,6 +44,7 @@ class PathSampler {
   // The chains, and then the independent loss.
   std::array<ChainTable, PhoneChannel::kChains + 1> tables_;
   std::array<std::shared_ptr<const TraceLanes>, kLaneWords> traces_;
+  std::array<std::shared_ptr<const KeptReplay>, kLaneWords> kept_;
   Tilts tilts_{};
   Tilts log_moments_{};
   // By the slots that the chains lost, and negative until known. Empty if the paths do not lean.

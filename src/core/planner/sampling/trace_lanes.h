@@ -40,4 +40,19 @@ class TraceLanes {
   std::vector<Place> places_;
 };
 
+// A trace as one phone replays it, with a lane for each of its frames.
+class KeptReplay {
+ public:
+  KeptReplay(const KeptOffset& offset, double interval_ms, const UsedSlots& slots);
+
+  // Clears the slots that are lost in one word of `heard`, whose lanes are frames in a row from
+  // this share of them on.
+  void replay(double share, std::span<Lanes> heard, std::size_t word) const;
+
+ private:
+  std::size_t frames_;
+  // For every 64 frames, a word for each slot. The first frames follow the last again.
+  std::vector<std::uint64_t> lost_;
+};
+
 }  // namespace layercast::inline planner

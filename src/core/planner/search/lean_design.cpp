@@ -263,9 +263,8 @@ Spread widest_spread(const Problem& problem, const FixedSpread& fixed) {
                            return !PhoneChannel({&group.loss}, 0).is_memoryless();
                          });
   const Scenario& scenario = problem.scenario();
-  const std::uint32_t longest = any_fades ? std::min(longest_spread_ms(scenario.deadline_ms),
-                                                     kMaxSpreadSegments * scenario.segment_ms)
-                                          : 0;
+  const std::uint32_t longest =
+      any_fades ? longest_spread_ms(scenario.deadline_ms, scenario.segment_ms) : 0;
   return {fixed.ms.value_or(longest), fixed.edge_percent.value_or(0)};
 }
 

@@ -37,9 +37,7 @@ Problem::Problem(const Scenario& scenario, LayerSizes sizes, std::span<const dou
       promises_.push_back(promise);
       continue;
     }
-    const WorstCandidates worst = worst_candidates(group);
-    promise.between = worst.between;
-    for (const PhoneModel& phone : worst.phones) {
+    for (const PhoneModel& phone : worst_candidates(group, scenario.segments)) {
       promise.phones = {{phone}};
       promises_.push_back(promise);
     }
@@ -96,7 +94,7 @@ bool Problem::is_promised(std::size_t layer) const {
 double Problem::room(const Promise& promise, std::span<const PlacedLayer> layers) const {
   const double spoiled =
       chance_spoiled(scenario_->groups[promise.group].loss, promise.wanted(layers));
-  return spoiled < 1 ? (promise.allowed - spoiled) / (1 - spoiled) / promise.between : -1;
+  return spoiled < 1 ? (promise.allowed - spoiled) / (1 - spoiled) : -1;
 }
 
 bool Problem::is_rough() const {

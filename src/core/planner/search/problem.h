@@ -24,8 +24,6 @@ struct Promise {
   std::size_t end = 0;
   // How often they may fail, corruption included.
   double allowed = 0;
-  // As in WorstCandidates.
-  double between = 1;
 };
 
 // Refers to the scenario that it was made from. Its promises are the same for any sizes.

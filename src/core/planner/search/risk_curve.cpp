@@ -15,6 +15,8 @@ RiskCurve RiskCurve::measure(const Scenario& scenario, const Group& group,
   const double negligible = kAcceptedRisk / 100 / static_cast<double>(scenario.groups.size());
   const GroupFailure pattern =
       failure.worst > kLeastChance ? failure : GroupFailure{allowed, allowed};
+  const double promised =
+      scenario.protect == Protect::kGroup ? std::max(pattern.mean, kLeastChance) : pattern.worst;
 
   // A short trace leaves a risk that no plan can lower. Far below that, no bitrate is spent on it.
   constexpr double kShareOfUnseen = 0.25;
@@ -27,8 +29,7 @@ RiskCurve RiskCurve::measure(const Scenario& scenario, const Group& group,
   double log_failure = portable_log(allowed);
   for (double step = kFirstStep; curve.log_risks.size() < kMostPoints; step *= kStepGrowth) {
     const double risk =
-        discount *
-        run_risk(scenario, group, pattern.scaled(portable_exp(log_failure) / pattern.worst));
+        discount * run_risk(scenario, group, pattern.scaled(portable_exp(log_failure) / promised));
     if (risk < negligible && curve.empty()) break;
     curve.log_failures.push_back(log_failure);
     curve.log_risks.push_back(portable_log(std::max(risk, kLeastChance)));

@@ -195,8 +195,11 @@ Certificate Search::certify(const Evaluation& evaluation, Effort effort) const {
   for (const std::uint32_t index : order) {
     const Promise& promise = problem_->promises()[index];
     const double room = problem_->room(promise, evaluation.layers);
+    const std::span<const PlacedLayer> wanted = promise.wanted(evaluation.layers);
     const Finding finding =
-        planner::certify(slots_, promise.phones, promise.wanted(evaluation.layers), room, effort);
+        problem_->scenario().protect == Protect::kGroup
+            ? certify_mean(slots_, promise.phones, wanted, room, effort)
+            : certify_worst(slots_, promise.phones.front().phone, wanted, room, effort);
     certificate.findings[index] = finding;
     if (finding.bound > room && ++broken == kMostBroken) break;
   }
@@ -241,7 +244,7 @@ std::optional<Evaluation> Search::solve(Evaluation balanced, Goal goal, Effort e
   // On rough channels a dither can change the failure by about this factor.
   constexpr double kWithinLuck = 2;
   const bool is_fixed = !problem_->scenario().coding.packets.empty();
-  int attempts = effort == Effort::kThorough ? 8 : 3;
+  int attempts = effort == Effort::kThorough ? (problem_->is_rough() ? 16 : 8) : 3;
   std::optional<Evaluation> certified;
   while (true) {
     const double ratio = balanced.least_ratio();

@@ -89,9 +89,8 @@ TEST(Certifier, NeverPassesAnAllocationThatJustFails) {
     const Odds truth =
         Evaluator(block.slots, block.phone(), {.rarity = 0.02, .batches = 500}).odds(block.layers);
     const auto passes = [&](double limit) {
-      return certify(block.slots, std::array{WeightedPhone{block.phone()}}, block.layers, limit,
-                     Effort::kUsual)
-                 .bound <= limit;
+      return certify_worst(block.slots, block.phone(), block.layers, limit, Effort::kUsual).bound <=
+             limit;
     };
     EXPECT_FALSE(passes(truth.failure - 3 * truth.error));
     EXPECT_TRUE(passes(1.03 * (truth.failure + 3 * truth.error)));
