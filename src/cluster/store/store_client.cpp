@@ -117,10 +117,10 @@ std::vector<StoredRun> StoreClient::runs(Duration limit) {
     Transaction count = fresh_read(with_prefix(plans_prefix(run.id)));
     count.read_limit = 1;
     run.plans = transact(count, BootClock::now() + limit).counts.front();
-    const KeyRange enough{saved_key(run), with_prefix(saved_prefix(run.serial)).end};
-    for (const auto& [key, time] :
-         transact({.reads = {enough}}, BootClock::now() + limit).records) {
-      if (time != kUndecided) run.collected_at = std::stoull(time);
+    const Transaction notes{.reads = {with_prefix(saved_prefix(run.serial))}};
+    for (const auto& [key, time] : transact(notes, BootClock::now() + limit).records) {
+      run.copied_plans = last_number_in(key);
+      if (run.copied_plans >= run.plans && time != kUndecided) run.collected_at = std::stoull(time);
     }
   }
   return runs;

@@ -33,6 +33,7 @@ struct StoredRun {
   std::uint64_t serial = 0;
   std::uint32_t pieces = 0;  // Of its settings.
   std::uint64_t plans = 0;
+  std::uint64_t copied_plans = 0;  // The most that an operator has had on disk.
   // When an operator had it on disk with all these plans. It grows with the wall clock.
   std::optional<std::uint64_t> collected_at;
 

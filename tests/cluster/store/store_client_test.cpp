@@ -95,6 +95,7 @@ TEST_F(StoreClientTest, ARunIsCollectedOnlyUntilItGainsAPlan) {
   EXPECT_TRUE(runs()[0].collected_at);
   commit(run.serial, proposal(1, 1));
   EXPECT_FALSE(runs()[0].collected_at);
+  EXPECT_EQ(runs()[0].copied_plans, 1);
 }
 
 TEST_F(StoreClientTest, AnErasedRunLeavesNothingAndGetsNoSecondPlan) {

@@ -45,7 +45,8 @@ void refuse_if_crowded(std::span<const StoredRun> runs) {
   std::vector<std::string> names;
   for (const StoredRun& run : runs) {
     if (run.collected_at || run.plans == 0) continue;
-    plans += run.plans;
+    // The latest may still be on air, and would outgrow every copy.
+    plans += run.plans - (&run == &runs.back() ? run.copied_plans : 0);
     names.push_back(fmt::format("{:016x} ({})", run.id, counted(run.plans, "plan")));
   }
   if (plans <= kMostEarlierPlans) return;

@@ -21,7 +21,8 @@ std::vector<StoredRun> fetchable(std::vector<StoredRun> runs);
 // of the collected as the limit demands, in the order of their collection.
 std::vector<StoredRun> spent(std::vector<StoredRun> runs);
 
-// Throws MachineFailure, naming the runs to fetch, if the others are over the limit.
+// Throws MachineFailure, naming the runs to fetch, if those that are not collected are over the
+// limit. They are given oldest first.
 void refuse_if_crowded(std::span<const StoredRun> runs);
 
 // Makes this the cluster's run, unless that is refused, and deletes what is spent. It blocks.

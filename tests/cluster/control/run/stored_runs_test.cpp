@@ -39,5 +39,13 @@ TEST(StoredRuns, PastTheLimitTheRunsToFetchAreNamed) {
                   HasSubstr("000000000000000a (5,000 plans), 000000000000000c (1 plan). Fetch")));
 }
 
+TEST(StoredRuns, ALongRunThatIsStillOnAirCanBeReplacedOnceItIsFetched) {
+  std::vector runs{run(1, kMostEarlierPlans + 3)};
+  runs[0].copied_plans = kMostEarlierPlans + 1;
+  EXPECT_NO_THROW(refuse_if_crowded(runs));
+  runs.push_back(run(2, 1));
+  EXPECT_THROW(refuse_if_crowded(runs), MachineFailure);
+}
+
 }  // namespace
 }  // namespace layercast
