@@ -8,7 +8,7 @@
 #include "cli/table.h"
 #include "cli/verdict.h"
 #include "cluster/control/run/collection.h"
-#include "cluster/control/run/stored_runs.h"
+#include "cluster/control/run/kept_runs.h"
 #include "cluster/store/serial.h"
 #include "results/export/json.h"
 #include "results/verdict/verdict.h"
@@ -71,7 +71,7 @@ class ReportCommand : public Command {
     StoreClient store(cluster.layout(), cluster.keys_of(kOperator));
     nlohmann::ordered_json runs = nlohmann::ordered_json::array();
     std::vector<Row> rows{{"Run", "Started", "Name", "Collected", "Segments", "Plans", "Phones"}};
-    for (const StoredRun& run : fetchable(store.runs(patience()))) {
+    for (const KeptRun& run : fetchable(store.runs(patience()))) {
       const std::optional<RunSettings> settings = store.settings_of(run, patience());
       if (!settings) continue;
       const Scenario& scenario = settings->scenario;
@@ -98,9 +98,9 @@ class ReportCommand : public Command {
 
   RunDirectory begin_copy(const ClusterDirectory& cluster) const {
     StoreClient store(cluster.layout(), cluster.keys_of(kOperator));
-    std::vector<StoredRun> runs = fetchable(store.runs(patience()));
+    std::vector<KeptRun> runs = fetchable(store.runs(patience()));
     if (run_) {
-      std::erase_if(runs, [this](const StoredRun& run) { return !names_run(*run_, run.id); });
+      std::erase_if(runs, [this](const KeptRun& run) { return !names_run(*run_, run.id); });
     }
     const std::optional<RunSettings> settings =
         runs.empty() ? std::nullopt : store.settings_of(runs.back(), patience());

@@ -18,6 +18,9 @@ class Mirror {
  public:
   Mirror(Loop& loop, Network& network, const Layout& layout, RunId run, const Path& file);
 
+  // The file exists, with its tables.
+  bool is_open() const { return archive_.is_open(); }
+
   // What is synced to the file.
   const Holdings& holdings() const;
 

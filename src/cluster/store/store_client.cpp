@@ -47,7 +47,7 @@ KeyRange runs_after(std::uint64_t serial) { return {key_after(run_key(serial)), 
 
 std::string saved_prefix(std::uint64_t serial) { return fmt::format("saved/{:020}/", serial); }
 
-std::string saved_key(const StoredRun& run) {
+std::string saved_key(const KeptRun& run) {
   return fmt::format("{}{:010}", saved_prefix(run.serial), run.plans);
 }
 
@@ -61,8 +61,8 @@ Transaction fresh_read(KeyRange range) {
   return {.deletes = {only(run_key(0))}, .reads = {std::move(range)}};
 }
 
-std::vector<StoredRun> runs_in(const Records& records) {
-  std::vector<StoredRun> runs;
+std::vector<KeptRun> runs_in(const Records& records) {
+  std::vector<KeptRun> runs;
   for (const auto& [key, value] : records) {
     if (value == kUndecided) continue;
     const RunHeader header = parse_stored_run(value);
@@ -88,7 +88,7 @@ StoreClient::StoreClient(const Layout& layout, const Keys& keys) : ledgers_(layo
 RunSettings StoreClient::begin_run(RunSettings settings, Duration limit) {
   do {
     const Records records = transact_durably(fresh_read(run_keys()), limit);
-    const std::vector<StoredRun> runs = runs_in(records);
+    const std::vector<KeptRun> runs = runs_in(records);
     if (!runs.empty() && runs.back().id == settings.id) {
       settings.serial = runs.back().serial;
       break;
@@ -111,9 +111,9 @@ bool StoreClient::publish(const RunSettings& settings, Duration limit) {
   return stored(run_key(settings.serial), serialize(run));
 }
 
-std::vector<StoredRun> StoreClient::runs(Duration limit) {
-  std::vector<StoredRun> runs = runs_in(transact_durably(fresh_read(run_keys()), limit));
-  for (StoredRun& run : runs) {
+std::vector<KeptRun> StoreClient::runs(Duration limit) {
+  std::vector<KeptRun> runs = runs_in(transact_durably(fresh_read(run_keys()), limit));
+  for (KeptRun& run : runs) {
     Transaction count = fresh_read(with_prefix(plans_prefix(run.id)));
     count.read_limit = 1;
     run.plans = transact(count, BootClock::now() + limit).counts.front();
@@ -126,7 +126,7 @@ std::vector<StoredRun> StoreClient::runs(Duration limit) {
   return runs;
 }
 
-void StoreClient::note_collected(const StoredRun& run, Duration limit) {
+void StoreClient::note_collected(const KeptRun& run, Duration limit) {
   transact_durably({.absent = {only(saved_key(run))},
                     .present = {run_key(run.serial)},
                     .puts = {{saved_key(run), std::to_string(serial_after(0))}},
@@ -134,9 +134,9 @@ void StoreClient::note_collected(const StoredRun& run, Duration limit) {
                    limit);
 }
 
-void StoreClient::erase(std::span<const StoredRun> runs, Duration limit) {
+void StoreClient::erase(std::span<const KeptRun> runs, Duration limit) {
   std::uint64_t revision = 0;
-  for (const StoredRun& run : runs) {
+  for (const KeptRun& run : runs) {
     const Transaction deletion{.deletes = {with_prefix(plans_prefix(run.id)),
                                            only(run_key(run.serial)),
                                            with_prefix(saved_prefix(run.serial)),
@@ -147,12 +147,12 @@ void StoreClient::erase(std::span<const StoredRun> runs, Duration limit) {
 }
 
 std::optional<RunSettings> StoreClient::newer_run(std::uint64_t known_serial, Duration limit) {
-  const std::vector<StoredRun> runs =
+  const std::vector<KeptRun> runs =
       runs_in(transact({.reads = {runs_after(known_serial)}}, BootClock::now() + limit).records);
   return runs.empty() ? std::nullopt : settings_of(runs.back(), limit);
 }
 
-std::optional<RunSettings> StoreClient::settings_of(const StoredRun& run, Duration limit) {
+std::optional<RunSettings> StoreClient::settings_of(const KeptRun& run, Duration limit) {
   std::string text;
   for (std::uint32_t piece = 0; piece < run.pieces; ++piece) {
     const Records found =

@@ -28,7 +28,7 @@ struct StoreUnreachable : MachineFailure {
   using MachineFailure::MachineFailure;
 };
 
-struct StoredRun {
+struct KeptRun {
   RunId id = 0;
   std::uint64_t serial = 0;
   std::uint32_t pieces = 0;  // Of its settings.
@@ -37,7 +37,7 @@ struct StoredRun {
   // When an operator had it on disk with all these plans. It grows with the wall clock.
   std::optional<std::uint64_t> collected_at;
 
-  bool operator==(const StoredRun&) const = default;
+  bool operator==(const KeptRun&) const = default;
 };
 
 struct PlanPage {
@@ -61,13 +61,13 @@ class StoreClient {
   std::optional<RunSettings> newer_run(std::uint64_t known_serial, Duration limit);
 
   // Oldest first, and never stale.
-  std::vector<StoredRun> runs(Duration limit);
+  std::vector<KeptRun> runs(Duration limit);
   // Nothing if the run has been erased, or lacks a piece.
-  std::optional<RunSettings> settings_of(const StoredRun& run, Duration limit);
+  std::optional<RunSettings> settings_of(const KeptRun& run, Duration limit);
   // It holds only for as long as the run has no more than `run.plans`.
-  void note_collected(const StoredRun& run, Duration limit);
+  void note_collected(const KeptRun& run, Duration limit);
   // Call it only while nothing is on air: etcd 3.4 can crash in the compaction that follows.
-  void erase(std::span<const StoredRun> runs, Duration limit);
+  void erase(std::span<const KeptRun> runs, Duration limit);
 
   // Stores the proposal unless its segment has a plan, and returns the plan. Throws
   // StoreUnreachable too if a run with a higher serial has begun, and DamagedFile if the ledgers

@@ -33,10 +33,10 @@ class StoreClientTest : public testing::Test {
   std::vector<Plan> page(Range segments) {
     return store.await([&] { return client.plans(1, segments, kPatience).plans; });
   }
-  std::vector<StoredRun> runs() {
+  std::vector<KeptRun> runs() {
     return store.await([&] { return client.runs(kPatience); });
   }
-  void note_collected(const StoredRun& run) {
+  void note_collected(const KeptRun& run) {
     store.await([&] { client.note_collected(run, kPatience); });
   }
 
@@ -81,8 +81,7 @@ TEST_F(StoreClientTest, AReplacedRunStaysWholeAndGetsNoMorePlans) {
 
   EXPECT_GT(second.serial, first.serial);
   EXPECT_EQ(client.newer_run(first.serial, kPatience).value().id, 2);
-  EXPECT_THAT(runs(),
-              ElementsAre(StoredRun{1, first.serial, 1, 2}, StoredRun{2, second.serial, 1}));
+  EXPECT_THAT(runs(), ElementsAre(KeptRun{1, first.serial, 1, 2}, KeptRun{2, second.serial, 1}));
   EXPECT_EQ(serialize(client.settings_of(runs()[0], kPatience).value()), serialize(first));
   EXPECT_EQ(commit(first.serial, proposal(0, 2)), proposal(0, 1));
   EXPECT_THROW(commit(first.serial, proposal(2, 2)), StoreUnreachable);

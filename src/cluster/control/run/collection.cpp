@@ -71,37 +71,39 @@ void Collection::copy_page(std::uint64_t first_segment) {
 Copy Collection::finish(Instant due, Duration limit, const StopRequest& stop,
                         const Progress& progress, const AllWell& all_well) {
   const Instant end = due + limit;
-  const bool whole = await_reports(due, end, stop, progress, all_well);
+  Copy copy = await_reports(due, end, stop, progress, all_well);
   if (!mirror_.trouble().empty()) throw MachineFailure(mirror_.trouble());
-  const bool all_reports = !stop.made() && (whole || mirror_.has_all());
   await_plans(end, stop);
-  return {all_reports, whole, run_.settings().scenario.segments - uncopied_.count()};
+  copy.plans = run_.settings().scenario.segments - uncopied_.count();
+  return stop.made() ? Copy() : copy;
 }
 
-bool Collection::await_reports(Instant due, Instant end, const StopRequest& stop,
+Copy Collection::await_reports(Instant due, Instant end, const StopRequest& stop,
                                const Progress& progress, const AllWell& all_well) {
   constexpr std::string_view kTask = "Hosts that have reported";
   const std::uint32_t hosts = run_.settings().hosts;
   Instant last_hope = due;
   Instant last_news = BootClock::now();
-  std::optional<ReportStore> reports;  // The mirror may have yet to make the file.
+  std::optional<ReportStore> reports;
   std::map<std::uint32_t, RangeSet> owed;
-  bool whole = false;
+  Copy copy;
   while (!loop_.run_until([&] { return stop.made(); }, kPoll) && BootClock::now() < end) {
+    if (!mirror_.is_open()) continue;
     if (!reports) reports.emplace(run_.outcomes_file(), ReportStore::Access::kReadOnly);
     const auto before = std::exchange(owed, unreported_segments(*reports, run_.settings()));
-    const bool acknowledged = mirror_.all_acknowledged() && mirror_.has_all();
+    const bool has_all = mirror_.has_all();
+    const bool acknowledged = has_all && mirror_.all_acknowledged();
     const Instant now = BootClock::now();
     if (owed != before || !all_well()) last_hope = std::max(due, now);
     if (owed != before) last_news = now;
     if (mirror_.is_catching_up()) end = std::max(end, last_news + kLinkTimeout);
-    whole = acknowledged && owed.empty();
-    if (whole && (has_last_records_of_towers() || now - last_news > kLinkTimeout)) break;
-    if (!whole && (acknowledged && now - last_hope > kWaitInVain)) break;
+    copy = {.all_reports = copy.all_reports || has_all, .whole = acknowledged && owed.empty()};
+    if (copy.whole && (has_last_records_of_towers() || now - last_news > kLinkTimeout)) break;
+    if (acknowledged && now - last_hope > kWaitInVain) break;
     if (now - due > kUsualWait) progress(kTask, hosts - owed.size(), hosts);
   }
   progress(kTask, hosts, hosts);
-  return whole;
+  return copy;
 }
 
 // Towers' records are evidence for absences. A tower that lives sends them as soon as a host would.
@@ -149,7 +151,7 @@ void declare_collected(const RunDirectory& run, const Copy& copy, const ClusterD
   sync_file_system(run.path());
   try {
     StoreClient store(cluster.layout(), cluster.keys_of(kOperator));
-    for (const StoredRun& stored : store.runs(kDeclaring)) {
+    for (const KeptRun& stored : store.runs(kDeclaring)) {
       if (stored.id != id) continue;
       if (stored.plans > copy.plans) return leave("the store holds more of its plans");
       store.note_collected(stored, kDeclaring);

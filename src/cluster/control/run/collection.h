@@ -13,7 +13,7 @@ namespace layercast::inline control {
 
 // How much of a run its directory has.
 struct Copy {
-  // All that the collectors held.
+  // All that the collectors held, at some moment of the copying.
   bool all_reports = false;
   // And no host owes one.
   bool whole = false;
@@ -40,8 +40,7 @@ class Collection {
   // Starts a round over all that is lacking, unless one is under way.
   void copy_plans();
   void copy_page(std::uint64_t first_segment);
-  // Returns whether all are in.
-  bool await_reports(Instant due, Instant end, const StopRequest& stop, const Progress& progress,
+  Copy await_reports(Instant due, Instant end, const StopRequest& stop, const Progress& progress,
                      const AllWell& all_well);
   bool has_last_records_of_towers() const;
   void await_plans(Instant end, const StopRequest& stop);

@@ -65,11 +65,21 @@ std::string PlanSupply::why_missing(std::uint32_t segment) const {
   if (std::ranges::count(progress_.unsynced, segment, &Plan::segment) > 0) {
     return "waits for its disk";
   }
+  const std::optional<Stage> stage =
+      segment < progress_.skipped_below ? progress_.skipped_for : slower_stage();
+  if (!stage) return {};
+  return stage == kPlanning ? "cannot plan as fast as segments go on air"
+                            : "waits for the store to commit its plans";
+}
+
+std::optional<PlanSupply::Stage> PlanSupply::slower_stage() const {
   std::array spent = progress_.spent;
   if (stage_) spent[*stage_] += BootClock::now() - stage_began_;
-  if (std::ranges::max(spent) < kBeat) return {};
-  return spent[kPlanning] > spent[kStoring] ? "cannot plan as fast as segments go on air"
-                                            : "waits for the store to commit its plans";
+  if (spent[kPlanning] + spent[kStoring] < kBeat &&
+      !progress_.pace.is_slow(run_.fixed()->schedule)) {
+    return std::nullopt;
+  }
+  return spent[kPlanning] > spent[kStoring] ? kPlanning : kStoring;
 }
 
 void PlanSupply::advance() {
@@ -77,14 +87,20 @@ void PlanSupply::advance() {
   const Instant now = BootClock::now();
   const Duration time = run_.clock() ? run_.clock()->at_least(now) : Duration::zero();
 
-  const std::uint32_t oldest = run_.fixed()->schedule.oldest_on_air(time);
+  const FeedSchedule& schedule = run_.fixed()->schedule;
+  const std::uint32_t oldest = schedule.oldest_on_air(time);
   progress_.synced.erase(progress_.synced.begin(), progress_.synced.lower_bound(oldest));
   std::erase_if(progress_.unsynced, [oldest](const Plan& plan) { return plan.segment < oldest; });
   progress_.settled.remove({0, oldest});
 
   if (!syncing_ && now >= next_sync_ && !progress_.unsynced.empty()) sync(oldest);
   if (stage_ || now < next_commit_) return;
-  if (const RangeSet segments = due(time); !segments.empty()) {
+  const std::uint32_t first = run_.clock() ? progress_.pace.first_in_reach(schedule, time) : 0;
+  if (first > oldest) {
+    progress_.skipped_below = first;
+    progress_.skipped_for = slower_stage();
+  }
+  if (const RangeSet segments = due(first, time); !segments.empty()) {
     return commit(segments.ranges().front().begin);
   }
   progress_.pace.caught_up();
@@ -92,10 +108,9 @@ void PlanSupply::advance() {
   if (progress_.unsynced.empty()) progress_.stocked = true;
 }
 
-RangeSet PlanSupply::due(Duration time) const {
+RangeSet PlanSupply::due(std::uint32_t first, Duration time) const {
   const FeedSchedule& schedule = run_.fixed()->schedule;
   const Scenario& scenario = run_.fixed()->settings.scenario;
-  const std::uint32_t first = run_.clock() ? progress_.pace.first_in_reach(schedule, time) : 0;
   // However small `plan_ahead` is, a plan is due a while before its first bundle.
   const std::uint32_t last =
       std::max({first, schedule.frame_at(time) + scenario.plan_ahead,

@@ -59,6 +59,9 @@ class PlanSupply {
     Pace pace;
     // On each stage, since it last caught up.
     std::array<Duration, 2> spent{};
+    // Where it last skipped to, and because of which stage.
+    std::uint32_t skipped_below = 0;
+    std::optional<Stage> skipped_for;
     bool stocked = false;
     std::string plan_trouble;
     std::string disk_trouble;
@@ -66,7 +69,9 @@ class PlanSupply {
   struct Commit;
 
   // The segments to settle, in order. `time` is the run time, or 0 while that is unknown.
-  RangeSet due(Duration time) const;
+  RangeSet due(std::uint32_t first, Duration time) const;
+  // Which holds it up more. Nothing if it is not held up.
+  std::optional<Stage> slower_stage() const;
   void commit(std::uint32_t segment);
   void start(Stage stage, const std::shared_ptr<Commit>& commit, std::function<void()> job,
              std::function<void()> then);

@@ -38,8 +38,8 @@ TEST_F(LedgerTest, OneChangedByteSetsItAside) {
 
 // Every bit of the file's header and of the generation, and a sample of the first page's schema.
 TEST_F(LedgerTest, AfterAnyFlippedBitItIsWholeOrSetAsideAndWorks) {
-  constexpr std::size_t kHeaderBits = 8 * 112;
-  constexpr std::size_t kPageBits = 8 * 4096;
+  constexpr std::size_t kHeaderBits = std::size_t{8} * 112;
+  constexpr std::size_t kPageBits = std::size_t{8} * 4096;
   constexpr std::uint64_t kGeneration = 0x616263646566;  // "abcdef"
   const Records records{{"q", "a"}, {"r", "b"}};
   Ledger(file).write(records);

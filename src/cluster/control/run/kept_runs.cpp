@@ -1,4 +1,4 @@
-#include "cluster/control/run/stored_runs.h"
+#include "cluster/control/run/kept_runs.h"
 
 #include <fmt/format.h>
 #include <fmt/ranges.h>
@@ -12,24 +12,24 @@ namespace layercast::inline control {
 namespace {
 
 // Leaves the collected runs alone, in the order of their collection.
-void keep_collected(std::vector<StoredRun>& runs) {
-  std::erase_if(runs, [](const StoredRun& run) { return !run.collected_at; });
-  std::ranges::stable_sort(runs, {}, &StoredRun::collected_at);
+void keep_collected(std::vector<KeptRun>& runs) {
+  std::erase_if(runs, [](const KeptRun& run) { return !run.collected_at; });
+  std::ranges::stable_sort(runs, {}, &KeptRun::collected_at);
 }
 
 }  // namespace
 
-std::vector<StoredRun> fetchable(std::vector<StoredRun> runs) {
-  std::vector<StoredRun> expired = runs;
+std::vector<KeptRun> fetchable(std::vector<KeptRun> runs) {
+  std::vector<KeptRun> expired = runs;
   keep_collected(expired);
   expired.resize(expired.size() - std::min(expired.size(), kCollectedRunsKept));
-  std::erase_if(runs, [&](const StoredRun& run) { return std::ranges::count(expired, run) > 0; });
+  std::erase_if(runs, [&](const KeptRun& run) { return std::ranges::count(expired, run) > 0; });
   return runs;
 }
 
-std::vector<StoredRun> spent(std::vector<StoredRun> runs) {
+std::vector<KeptRun> spent(std::vector<KeptRun> runs) {
   std::uint64_t plans = 0;
-  for (const StoredRun& run : runs) plans += run.plans;
+  for (const KeptRun& run : runs) plans += run.plans;
   keep_collected(runs);
   std::size_t count = 0;
   while (count < runs.size() &&
@@ -40,10 +40,10 @@ std::vector<StoredRun> spent(std::vector<StoredRun> runs) {
   return runs;
 }
 
-void refuse_if_crowded(std::span<const StoredRun> runs) {
+void refuse_if_crowded(std::span<const KeptRun> runs) {
   std::uint64_t plans = 0;
   std::vector<std::string> names;
-  for (const StoredRun& run : runs) {
+  for (const KeptRun& run : runs) {
     if (run.collected_at || run.plans == 0) continue;
     // The latest may still be on air, and would outgrow every copy.
     plans += run.plans - (&run == &runs.back() ? run.copied_plans : 0);
@@ -61,8 +61,8 @@ void begin_run(StoreClient& store, const RunSettings& settings, Duration limit) 
   store.begin_run(settings, limit);
   try {
     // Only now can the earlier runs gain no more plans.
-    std::vector<StoredRun> earlier = store.runs(limit);
-    std::erase_if(earlier, [&](const StoredRun& run) { return run.id == settings.id; });
+    std::vector<KeptRun> earlier = store.runs(limit);
+    std::erase_if(earlier, [&](const KeptRun& run) { return run.id == settings.id; });
     store.erase(spent(std::move(earlier)), limit);
   } catch (const MachineFailure&) {
     // The run has begun all the same, and the next one deletes what is left.

@@ -15,15 +15,15 @@ namespace layercast::inline control {
 inline constexpr std::uint64_t kMostEarlierPlans = 5000;
 
 // Without the collected runs whose reports the collectors may have erased.
-std::vector<StoredRun> fetchable(std::vector<StoredRun> runs);
+std::vector<KeptRun> fetchable(std::vector<KeptRun> runs);
 
 // Those that are to go when another run starts: the ones that are not fetchable, and as many more
 // of the collected as the limit demands, in the order of their collection.
-std::vector<StoredRun> spent(std::vector<StoredRun> runs);
+std::vector<KeptRun> spent(std::vector<KeptRun> runs);
 
 // Throws MachineFailure, naming the runs to fetch, if those that are not collected are over the
 // limit. They are given oldest first.
-void refuse_if_crowded(std::span<const StoredRun> runs);
+void refuse_if_crowded(std::span<const KeptRun> runs);
 
 // Makes this the cluster's run, unless that is refused, and deletes what is spent. It blocks.
 void begin_run(StoreClient& store, const RunSettings& settings, Duration limit);

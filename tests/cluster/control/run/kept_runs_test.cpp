@@ -1,4 +1,4 @@
-#include "cluster/control/run/stored_runs.h"
+#include "cluster/control/run/kept_runs.h"
 
 #include <gmock/gmock.h>
 
@@ -9,37 +9,37 @@ using testing::ElementsAre;
 using testing::HasSubstr;
 using testing::IsEmpty;
 
-StoredRun run(RunId id, std::uint64_t plans, std::optional<std::uint64_t> collected_at = {}) {
+KeptRun run(RunId id, std::uint64_t plans, std::optional<std::uint64_t> collected_at = {}) {
   return {.id = id, .serial = id, .plans = plans, .collected_at = collected_at};
 }
 
-TEST(StoredRuns, ARunThatIsNotCollectedIsNeverSpent) {
+TEST(KeptRuns, ARunThatIsNotCollectedIsNeverSpent) {
   const std::vector runs(20, run(1, kMostEarlierPlans));
   EXPECT_THAT(spent(runs), IsEmpty());
   EXPECT_EQ(fetchable(runs), runs);
 }
 
-TEST(StoredRuns, TheLastFourToBeCollectedStay) {
+TEST(KeptRuns, TheLastFourToBeCollectedStay) {
   const std::vector runs{run(1, 9, 60), run(2, 9, 10), run(3, 9),
                          run(4, 9, 20), run(5, 9, 30), run(6, 9, 40)};
   EXPECT_THAT(spent(runs), ElementsAre(runs[1]));
   EXPECT_THAT(fetchable(runs), ElementsAre(runs[0], runs[2], runs[3], runs[4], runs[5]));
 }
 
-TEST(StoredRuns, CollectedRunsMakeRoom) {
+TEST(KeptRuns, CollectedRunsMakeRoom) {
   const std::vector runs{run(1, 10, 1), run(2, kMostEarlierPlans - 10), run(3, 10, 2)};
   EXPECT_THAT(spent(runs), ElementsAre(runs[0]));
   EXPECT_NO_THROW(refuse_if_crowded(runs));
 }
 
-TEST(StoredRuns, PastTheLimitTheRunsToFetchAreNamed) {
+TEST(KeptRuns, PastTheLimitTheRunsToFetchAreNamed) {
   const std::vector runs{run(0xa, kMostEarlierPlans), run(0xb, 7, 1), run(0xc, 1)};
   EXPECT_THAT([&] { refuse_if_crowded(runs); },
               testing::ThrowsMessage<MachineFailure>(
                   HasSubstr("000000000000000a (5,000 plans), 000000000000000c (1 plan). Fetch")));
 }
 
-TEST(StoredRuns, ALongRunThatIsStillOnAirCanBeReplacedOnceItIsFetched) {
+TEST(KeptRuns, ALongRunThatIsStillOnAirCanBeReplacedOnceItIsFetched) {
   std::vector runs{run(1, kMostEarlierPlans + 3)};
   runs[0].copied_plans = kMostEarlierPlans + 1;
   EXPECT_NO_THROW(refuse_if_crowded(runs));
