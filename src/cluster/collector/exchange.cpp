@@ -41,16 +41,23 @@ void Giver::start_over() {
 }
 
 void Giver::offer() {
-  if (!options_.only_when_owing || !archive().held().without(peer_holds()).empty()) ask();
+  if (!options_.only_when_owing || !archive().held().without(peer_holds()).empty()) send_offer();
 }
 
-void Giver::ask() {
+void Giver::ask(Duration patience) {
+  const Duration silence = BootClock::now() - std::max(offered_at_, link().heard_at());
+  if (is_open() && offering_ && silence > patience) return link().drop();
+  send_offer();
+}
+
+void Giver::send_offer() {
   if (!is_open() || offering_) return;
   const Inventory& held = archive().held();
   const auto erased = [&](const auto& run) { return !held.runs.contains(run.first); };
   std::erase_if(offered_.runs, erased);
   std::erase_if(learnt().runs, erased);
   offering_ = true;
+  offered_at_ = BootClock::now();
   Offer changed;
   for (const auto& [run, holdings] : held.runs) {
     const auto before = offered_.runs.find(run);

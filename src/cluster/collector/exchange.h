@@ -46,6 +46,7 @@ class Exchange {
     };
   }
 
+  Link& link() const { return *link_; }
   Archive& archive() const { return archive_; }
   Inventory& learnt() { return peer_holds_; }
 
@@ -71,13 +72,15 @@ class Giver final : public Exchange {
 
   // Delivers what the taker lacks, without waiting for the next offer.
   void give();
-  // Makes an offer even if nothing is owed, so that the taker answers.
-  void ask();
+  // Makes an offer even if nothing is owed, so that the taker answers. After a cut, TCP leaves a
+  // link silent for as long again, so one that stays silent for `patience` is made anew.
+  void ask(Duration patience);
 
  private:
   void start_over() override;
   void receive(ReportMessage message) override;
   void offer();
+  void send_offer();
   void deliver();
   void settle(const Receipt& receipt);
 
@@ -85,6 +88,7 @@ class Giver final : public Exchange {
   Inventory offered_;
   Inventory owed_;
   Inventory refused_;
+  Instant offered_at_;
   bool offering_ = false;
   bool delivering_ = false;
   Subscription offers_;

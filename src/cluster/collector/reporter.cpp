@@ -88,7 +88,7 @@ void Reporter::ask() {
   const Instant now = BootClock::now();
   if (now < asked_at_ + kAskPeriod) return;
   asked_at_ = now;
-  for (const std::unique_ptr<Giver>& collector : collectors_) collector->ask();
+  for (const std::unique_ptr<Giver>& collector : collectors_) collector->ask(4 * kAskPeriod);
 }
 
 bool Reporter::is_linked() const { return std::ranges::any_of(collectors_, &Giver::is_open); }

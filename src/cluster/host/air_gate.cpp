@@ -75,7 +75,7 @@ Duration AirGate::last_air_time(std::uint32_t segment) const {
 
 std::optional<Duration> AirGate::release(const RunClock& clock, Instant now) {
   // While it is in doubt, the host gives up only the blocks that are surely over.
-  const bool may_begin = clock.doubt(now) <= schedule_.lead() / 4;
+  const bool may_begin = may_begin_block(clock, now);
   origin_ = now - (may_begin ? clock.at_most(now) : clock.at_least(now));
   const std::uint32_t segments = settings_.scenario.segments;
   for (std::uint32_t segment = unsealed_; segment < segments; ++segment) {

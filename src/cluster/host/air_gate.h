@@ -36,6 +36,10 @@ class AirGate {
   // `at_most` is the upper bound on the time, if it is known.
   void hold(Bundle bundle, std::optional<Duration> at_most);
 
+  bool may_begin_block(const RunClock& clock, Instant now) const {
+    return clock.doubt(now) <= schedule_.lead() / 4;
+  }
+
   // Returns how soon to call it again, unless the run's last slot is released.
   std::optional<Duration> release(const RunClock& clock, Instant now);
 

@@ -98,6 +98,11 @@ void HostRun::read_clock(Instant now) {
   const std::optional<RunClock> clock = handlers_.clock();
   if (!clock) return;
   const std::optional<RunClock> before = std::exchange(clock_, clock);
+  const bool in_doubt = !is_over() && !gate_.may_begin_block(*clock, now);
+  if (!std::exchange(in_doubt_, in_doubt) && in_doubt) {
+    spdlog::warn("no block can begin while the run time is in doubt by {:.2f} s",
+                 to_seconds(clock->doubt(now)));
+  }
   if (!before) return begin(now);
   // The whole machine stood still, and its clock with it.
   const Duration leap = clock->at_least(now) - before->at_most(now);

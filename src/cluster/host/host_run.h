@@ -76,6 +76,7 @@ class HostRun {
   Instant fed_at_;
 
   std::optional<RunClock> clock_;  // As of the last tick.
+  bool in_doubt_ = false;
   std::uint32_t unsealed_ = 0;
   Duration cpu_reported_ = process_cpu_time();
 

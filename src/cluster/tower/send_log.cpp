@@ -16,6 +16,7 @@ void SendLog::sent(Range slots, Duration at_most, Instant now) {
 }
 
 void SendLog::note_answers(const AnswerTimes& answers, Instant now) {
+  noted_at_ = now;
   awake_.mark(now);
   for (std::size_t i = 0; i < answers.size(); ++i) {
     Answers& known = answers_[i];
@@ -41,11 +42,11 @@ std::optional<SendRecord> SendLog::take_record(SlotNumber next_slot) {
   const auto [segment, sent_at] = *last_sent_at_.begin();
   const Range block{schedule_.first_slot_of(segment), schedule_.first_slot_of(segment + 1)};
   const SlotNumber unsettled = unconfirmed_.empty() ? next_slot : unconfirmed_.front().slots.begin;
-  if (unsettled < block.end) return std::nullopt;
+  if (unsettled < block.end || noted_at_ < sent_at + kSilence) return std::nullopt;
 
   SendRecord record{.segment = segment};
   for (std::size_t i = 0; i < answers_.size(); ++i) {
-    if (!answers_[i].since || *answers_[i].since > sent_at) continue;
+    if (!answers_[i].since || *answers_[i].since > sent_at + kSilence) continue;
     if (answers_[i].last < sent_at + kShortestCut) return std::nullopt;
     record.collectors |= 1U << i;
   }

@@ -2,8 +2,9 @@
 // only if it left in good time, and the tower heard a store member or a collector shortly before
 // and after it. A tower that is cut off thus excuses nobody.
 //
-// A record also names the collectors that kept answering for kShortestCut after its last slot
-// left. A host that got no answer from one of those was cut off. It touches no socket or clock.
+// A record also names the collectors that kept answering while its last slot was on its way:
+// from kSilence after it left, until kShortestCut after. A host that got no answer from one of
+// those was cut off. It touches no socket or clock.
 #pragma once
 
 #include <array>
@@ -54,6 +55,7 @@ class SendLog {
   std::map<std::uint32_t, Instant> last_sent_at_;  // By segment.
   AwakeClock awake_;
   std::array<Answers, kCollectors> answers_;
+  Instant noted_at_;
   Instant heard_at_;
   std::deque<Sending> unconfirmed_;
   RangeSet vouched_;

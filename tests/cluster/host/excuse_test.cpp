@@ -21,6 +21,8 @@ using namespace std::chrono_literals;
 
 constexpr Duration kStep = 50ms;
 constexpr Duration kAbsorbed = 1200ms;
+// A host finds a collector again so much later than the tower does.
+constexpr Duration kRedial = 300ms;
 constexpr Instant kOrigin{1h};
 constexpr std::uint32_t kAll = 0xff;
 
@@ -74,6 +76,7 @@ class History {
     RangeSet held;
     std::set<std::uint32_t> lagged;
     std::optional<Instant> paused_since;
+    Instant linked_at;  // To a collector.
   };
 
   Instant now() const { return kOrigin + time_; }
@@ -120,6 +123,7 @@ class History {
 
     const bool hears_tower = works(kTowerRuns) && works(kHostToTower, index);
     const bool hears_collector = works(kHostToCollectors, index) && any_collector_runs();
+    if (!hears_collector) host.linked_at = now() + kRedial;
     RangeSet offered = hears_tower ? sent_ : RangeSet();
     bool hears_relay = false;
     for (std::uint32_t other = 0; other < hosts_.size(); ++other) {
@@ -132,7 +136,7 @@ class History {
     offered.remove({0, schedule_.first_slot_of(schedule_.oldest_on_air(time_))});
     take(host, offered.without(host.held));
     const Instant soon = now() + 1ms;
-    if (hears_tower || (hears_collector && asks())) host.heard.back_end = soon;
+    if (hears_tower || (now() >= host.linked_at && asks())) host.heard.back_end = soon;
     if (hears_relay) host.heard.relay = soon;
     if (!works(kHostToTower, index) && !hears_collector && !hears_relay &&
         works(kTowerRuns | kTowerToCollectors) && any_collector_runs()) {

@@ -59,13 +59,13 @@ TEST_F(SendLogTest, TheQuietBetweenTwoSignsOfLifeIsNoCut) {
 TEST_F(SendLogTest, ATowerThatIsCutOffVouchesForNothingFromTheLastSignOfLife) {
   pass(500ms);
   pass(3s, false);
-  pass(500ms);
+  pass(800ms);
   EXPECT_THAT(records, testing::ElementsAre(record(0, {0, 6}), record(3, {6, 10})));
 }
 
 TEST_F(SendLogTest, NorForSlotsThatLeftWithLittleTimeToSpare) {
   pass(1300ms, true, kLead / 4);
-  pass(700ms);
+  pass(1s);
   EXPECT_THAT(records, testing::ElementsAre(record(1, {3, 10})));
 }
 
