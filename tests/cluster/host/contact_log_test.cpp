@@ -68,6 +68,20 @@ TEST_F(ContactLogTest, ShortSilencesAndPausesDoNotAddUp) {
   EXPECT_EQ(lacking(3).excuse, Excuse::kNone);
 }
 
+TEST_F(ContactLogTest, APauseThatTheLeadAbsorbsExcusesNoSlot) {
+  pause(1200ms);
+  pass(3s, Hears::kBundles);
+  EXPECT_EQ(lacking(2).excuse, Excuse::kNone);
+}
+
+TEST_F(ContactLogTest, NorDoesItLengthenASilenceIntoACut) {
+  pass(700ms, Hears::kNobody);
+  pause(700ms);
+  pass(700ms, Hears::kNobody);
+  pass(2s, Hears::kBundles);
+  EXPECT_EQ(lacking(2).excuse, Excuse::kNone);
+}
+
 TEST_F(ContactLogTest, APauseDoesNotExcuseAFeedThatWasDryBesideIt) {
   pass(1100ms, Hears::kBackEnd);
   pause(1900ms);
