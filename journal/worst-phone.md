@@ -45,11 +45,17 @@ Both rules for when it counts were built:
 We first took the worst always. On a random trace that the run does not go through, that is the
 maximum of fifty noisy samples of one venue. It cost up to 14%, and made the budget and the bitrate
 jump by luck: the bitrate fell by a quarter at one slot more. Neither gentler corrections of the
-search's model nor 32 shifts of the layers cured that, and 96 only just did. The third rule is the
-first line of `trace_cover.cpp`'s `counts`, and the loser is that line returning true.
+search's model nor 32 shifts of the layers cured that, and 96 only just did. To rebuild the loser,
+make `repeats_` in `trace_cover.cpp` always true.
+
+Two more costs showed only on long traces. Ranking offsets by the sum of the layers' failures counted
+a frame once for each layer, so chance looked like a period, and an hour's trace needed 687 slots for
+653. And proving the mean over 100,000 packets of independent loss took 9.6 s, against 0.4 s for
+sampling it. Where the mean counts, it is sampled again.
 
 Where a run does loop a short trace, the worst offset is what one phone really gets, and costs up to
-25% on the audit's traces of under 100 segments. The rule is too careful where the loop is no whole
+a quarter on the audit's traces of under 100 segments, and 6% on an hour's trace in a 90-minute run.
+The rule is too careful where the loop is no whole
 number of segments and a long run moves each phone through many offsets. With a period and noise, in
 a run shorter than the trace, an offset that fails a few frames in a hundred passes as chance.
 

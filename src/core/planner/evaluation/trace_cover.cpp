@@ -83,6 +83,11 @@ class TraceCover {
     return stretches;
   }
 
+  // Whether it is most likely the mean that counts, at a limit that a sample soon tells apart.
+  bool is_better_sampled() const {
+    return !repeats_ && limit_ * static_cast<double>(pass_) >= static_cast<double>(frame_);
+  }
+
   // In both, `failures(batch)` gives each path's. With `share`, a stretch is judged by the one
   // fraction that lies so far through it, which proves nothing.
   Worst worst(std::span<const Stretch> stretches, std::optional<double> share,
@@ -239,8 +244,10 @@ class OtherLosses {
 
   void add_failures(const PathBatch& batch, PerLane<float>& fails) {
     const PathOutcomes outcomes({&batch, 1}, *layer_);
-    for (std::size_t lane = 0; lane < kLanes; ++lane)
-      fails[lane] += std::max(outcomes.failure[lane], failure_with(outcomes.spare[lane]));
+    for (std::size_t lane = 0; lane < kLanes; ++lane) {
+      const float failure = std::max(outcomes.failure[lane], failure_with(outcomes.spare[lane]));
+      fails[lane] += failure * (1 - fails[lane]);
+    }
   }
 
  private:
@@ -280,7 +287,8 @@ std::optional<Finding> prove_on_trace(const UsedSlots& slots, const PhoneModel& 
   const TraceCover cover(slots, first, layers, phone.segments, limit);
   const std::size_t most_stretches = batches_for(slots, 4096, 64) * kLaneWords;
   std::vector<Stretch> stretches = cover.all_offsets();
-  if (stretches.size() * kParts * kParts > most_stretches) return std::nullopt;
+  if (cover.is_better_sampled() || stretches.size() * kParts * kParts > most_stretches)
+    return std::nullopt;
 
   const auto failures = [&](const PathBatch& batch) {
     PerLane<float> fails{};

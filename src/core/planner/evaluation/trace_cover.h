@@ -27,7 +27,7 @@ namespace layercast::inline planner {
 
 // A proven bound on the failure at every offset. It is refined until it is within `limit` or
 // plainly never will be, and with `tight` until it is near the truth. Nothing unless one trace is
-// all that these layers lose packets to, or if that is too long.
+// all that these layers lose packets to, or if that is too long or better sampled.
 std::optional<Finding> prove_on_trace(const UsedSlots& slots, const PhoneModel& phone,
                                       std::span<const PlacedLayer> layers, double limit,
                                       bool tight);
