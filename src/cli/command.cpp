@@ -50,6 +50,14 @@ void Options::flag(const std::string& name, bool& value, const std::string& help
   app_.add_flag(name, value, help);
 }
 
+void Options::flag(const std::string& name, std::optional<bool>& value, const std::string& help) {
+  const auto set = [&value](const std::string& word) { value = word != "false"; };
+  app_.add_option_function<std::string>(name, set, help)
+      ->expected(0, 1)
+      ->default_str("true")
+      ->check(CLI::IsMember({"true", "false"}));
+}
+
 #define LAYERCAST_OPTION_TYPE(...)                                                       \
   template void Options::required(const std::string&, __VA_ARGS__&, const std::string&); \
   template void Options::optional(const std::string&, __VA_ARGS__&, const std::string&)

@@ -30,6 +30,8 @@ class Options {
   void optional(const std::string& name, T& value, const std::string& help);
 
   void flag(const std::string& name, bool& value, const std::string& help);
+  // True if given alone. It may be followed by true or false.
+  void flag(const std::string& name, std::optional<bool>& value, const std::string& help);
 
  private:
   CLI::App& app_;

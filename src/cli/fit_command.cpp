@@ -1,6 +1,9 @@
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <nlohmann/json.hpp>
+
+#include <algorithm>
+#include <regex>
 
 #include "cli/command.h"
 #include "cli/scenario_options.h"
@@ -26,19 +29,52 @@ std::string model_lines(const TraceFit& fit) {
   return lines;
 }
 
+// Each word is KEY=VALUE, or several with commas between. A value may have commas too.
+Json pairs_in(const std::string& option, const std::vector<std::string>& words) {
+  const std::regex comma_before_key(",(?=[^,]+=)");
+  Json pairs = Json::object();
+  for (const std::string& word : words) {
+    for (std::sregex_token_iterator at(word.begin(), word.end(), comma_before_key, -1), end;
+         at != end; ++at) {
+      const std::string pair = *at;
+      const std::size_t equals = pair.find('=');
+      if (equals == std::string::npos)
+        throw BadInput(option + ": expected KEY=VALUE, not " + in_quotes(pair));
+      pairs[std::string(trimmed(pair.substr(0, equals)))] = trimmed(pair.substr(equals + 1));
+    }
+  }
+  return pairs;
+}
+
+// JSON's strings, whole numbers and lists are TOML's too.
+std::string toml_text(const Json& value) {
+  if (value.is_number_float()) return to_text(value.get<double>());
+  if (!value.is_structured()) return json_text(value);
+  std::vector<std::string> items;
+  for (const auto& [key, item] : value.items()) {
+    const std::string name = mentions(key, "^\\w+$") ? key : json_text(key);
+    items.push_back((value.is_object() ? name + " = " : "") + toml_text(item));
+  }
+  const std::string list = fmt::to_string(fmt::join(items, ", "));
+  return value.is_object() ? "{ " + list + " }" : "[" + list + "]";
+}
+
 class FitCommand : public Command {
  public:
   void declare(Options& options) override {
-    TraceOptions& trace = request_.options;
-    options.required("TRACE", request_.files, "The loss trace; several are spots of one venue");
+    options.required("TRACE", files_, "The loss trace; several are spots of one venue");
     options.required("--format", format_, one_of(kTraceFormatNames));
-    options.required("--interval-ms", request_.interval_ms,
+    options.required("--interval-ms", interval_ms_,
                      "The time between the trace's packets, or its rows of counts");
-    options.optional("--column", trace.column,
-                     "The column to read, by heading or by number from 1");
-    options.optional("--sent", trace.sent.count, "How many packets each file covers");
-    options.optional("--first", trace.sent.first, "The first sequence number sent");
-    options.flag("--joined", request_.joined, "The files are pieces of one walk");
+    options.optional("--column", column_,
+                     "By heading or number from 1; for counts, as in sent=tx,received=rx");
+    options.optional("--where", where_, "Read only the rows with this value, as in status=ok");
+    options.optional("--sent", sent_, "How many packets each file covers");
+    options.optional("--first", first_, "The first sequence number sent");
+    options.optional("--wrap-bits", wrap_bits_, "The sequence numbers' width, unless 16 or 32");
+    options.flag("--replies", replies_, "Whether a number has a row for request and for reply");
+    options.flag("--totals", totals_, "Whether the counts are running totals");
+    options.flag("--joined", joined_, "The files are pieces of one walk");
     options.optional("--segment-ms", goal_.segment_ms, "The segments to fit for (default 1000)");
     options.optional("--deadline-ms", deadline_ms_,
                      "The deadline that they may spread into (default 1000)");
@@ -49,7 +85,7 @@ class FitCommand : public Command {
   ExitStatus run() override {
     check_options();
     std::vector<std::string> notes;
-    replay_ = load_spots(request_, notes);
+    replay_ = load_spots(request(), notes);
     print_notes(notes);
 
     goal_.plan_for = default_plan_for(promise_);
@@ -64,36 +100,49 @@ class FitCommand : public Command {
   }
 
  private:
-  void check_options() {
-    const nlohmann::json values{{"--format", format_},
-                                {"--interval-ms", request_.interval_ms},
-                                {"--sent", request_.options.sent.count.value_or(1)},
-                                {"--segment-ms", goal_.segment_ms},
+  void check_options() const {
+    const nlohmann::json values{{"--segment-ms", goal_.segment_ms},
                                 {"--deadline-ms", deadline_ms_},
                                 {"--promise", promise_}};
     const Setting given(values);
-    request_.options.format = static_cast<TraceFormat>(given["--format"].choice(kTraceFormatNames));
-    given["--interval-ms"].number({kMinIntervalMs, kMaxIntervalMs});
-    given["--sent"].whole(1, kMaxTracePackets);
     given["--segment-ms"].whole(1, kMaxSegmentMs);
     given["--deadline-ms"].whole(0, kMaxDeadlineMs);
     given["--promise"].number(kPromises);
   }
 
-  std::string replay_line() const {
-    std::string files;
-    // JSON's strings are TOML's too.
-    for (const std::string& file : request_.files)
-      files += (files.empty() ? "" : ", ") + json_text(file);
-    std::string keys = fmt::format("file = {}, format = \"{}\"",
-                                   request_.files.size() == 1 ? files : "[" + files + "]", format_);
-    const auto& [format, sent, column] = request_.options;
-    if (column) keys += ", column = " + json_text(*column);
-    if (sent.count) keys += fmt::format(", sent = {}", *sent.count);
-    if (sent.first) keys += fmt::format(", first = {}", *sent.first);
-    if (request_.joined) keys += ", joined = true";
-    return fmt::format("trace = {{ {}, interval_ms = {} }}", keys, to_text(request_.interval_ms));
+  // As a group would have them.
+  Json trace_keys() const {
+    Json keys{{"file", files_.size() == 1 ? Json(files_.front()) : Json(files_)},
+              {"format", format_}};
+    if (column_) keys["column"] = *column_;
+    if (format_ == "counts" && column_ && column_->find('=') != std::string::npos)
+      keys["column"] = pairs_in("--column", {*column_});
+    if (!where_.empty()) keys["where"] = pairs_in("--where", where_);
+    if (sent_) keys["sent"] = *sent_;
+    if (first_) keys["first"] = *first_;
+    if (wrap_bits_) keys["wrap_bits"] = *wrap_bits_;
+    if (replies_) keys["replies"] = *replies_;
+    if (totals_) keys["totals"] = *totals_;
+    if (joined_) keys["joined"] = true;
+    keys["interval_ms"] = interval_ms_;
+    return keys;
   }
+
+  TraceRequest request() const {
+    nlohmann::json keys = trace_keys();
+    keys["file"] = "";  // A file's name need not be UTF-8 here.
+    try {
+      TraceRequest request = read_trace_request(Setting(keys), {});
+      request.files = files_;
+      return request;
+    } catch (const BadSetting& error) {
+      std::string message = error.what();
+      std::replace(message.begin(), std::ranges::find(message, ':'), '_', '-');
+      throw BadInput("--" + message);
+    }
+  }
+
+  std::string replay_line() const { return "trace = " + toml_text(trace_keys()); }
 
   std::optional<std::string> too_short() const {
     return shortfall(replay_, goal_.segment_ms, promise_);
@@ -167,8 +216,13 @@ class FitCommand : public Command {
     fmt::print("{}\n", json_text(object));
   }
 
-  TraceRequest request_;
+  std::vector<std::string> files_, where_;
   std::string format_;
+  double interval_ms_ = 0;
+  std::optional<std::string> column_;
+  std::optional<std::uint32_t> sent_, first_, wrap_bits_;
+  std::optional<bool> replies_, totals_;
+  bool joined_ = false;
   TraceReplay replay_;
   FitGoal goal_;
   std::uint32_t deadline_ms_ = Scenario().deadline_ms;

@@ -52,13 +52,48 @@ def test_several_files_are_spots_and_the_model_is_for_the_worst(
 ) -> None:
     (tmp_path / "box.csv").write_text("second,sent,lost\n0,250,0\n1,250,5\n")
     (tmp_path / "stairs.csv").write_text("second,sent,lost\n0,250,100\n1,250,125\n2,250,90\n")
-    command = ("fit", tmp_path / "*.csv", "--format", "counts", "--interval-ms", 1000)
+    command: tuple[object, ...] = (
+        "fit",
+        tmp_path / "*.csv",
+        "--format",
+        "counts",
+        "--interval-ms",
+        1000,
+    )
+    assert "--column" in layercast(*command, status=2).stderr
+    command += ("--column", "sent=sent,lost=3")
     fit = layercast.json(*command)
     assert [(spot["lost"], spot["packets"]) for spot in fit["spots"]] == [(5, 500), (315, 750)]
     assert fit["trace"]["seconds"] == 3
-    assert fit["trace"]["source"].endswith('stairs.csv, columns 2 ("sent"), 3 ("lost")')
+    assert fit["trace"]["source"].endswith('stairs.csv, column 2 ("sent"), column 3 ("lost")')
     assert fit["loss"] >= 0.42
     assert layercast.json(*command, "--joined")["trace"]["lost"] == 320
+
+
+@pytest.mark.parametrize(
+    ("table", "options", "losses"),
+    [
+        (
+            "a b,tx,rx\nx,9,9\ny,4,3\ny,8,6\n",
+            "counts --column sent=tx,received=rx --totals",
+            (2, 8),
+        ),
+        ("a b,sent,lost\nx,9,9\ny,4,1\ny,8,2\n", "counts --totals false", (3, 12)),
+        ("a b,n\nx,9\ny,254\ny,1\ny,2\n", "received-seq --column n --wrap-bits 8", (2, 5)),
+        ("a b,n\nx,9\ny,1\ny,1\ny,2\n", "received-seq --replies --first 1 --sent 3", (2, 3)),
+    ],
+)
+def test_each_option_reads_the_table_and_so_does_the_replay_line(
+    layercast: Program, tmp_path: Path, table: str, options: str, losses: tuple[int, int]
+) -> None:
+    trace = tmp_path / "trace.csv"
+    trace.write_text(table)
+    command = ("fit", trace, "--interval-ms", 20, "--where", "a b=y", "--format")
+    fit = layercast.json(*command, *options.split())
+    assert (fit["trace"]["lost"], fit["trace"]["packets"]) == losses
+    scenario = write_scenario(tmp_path, WITHOUT_LAST_LOSS + fit["replay_line"])
+    notes = layercast("plan", scenario, "--set", "budget=2000").stderr
+    assert "loses {} of its {} packets".format(*losses) in notes
 
 
 @pytest.mark.parametrize(
@@ -69,6 +104,8 @@ def test_several_files_are_spots_and_the_model_is_for_the_worst(
         ("--format 1-is-lost --interval-ms nan", "--interval-ms: must be a number from"),
         ("--format one-is-lost --interval-ms 20", "did you mean 1-is-lost?"),
         ("--format 1-is-lost --interval-ms 20 --sent 5", "`sent` is 5"),
+        ("--format 1-is-lost --interval-ms 20 --totals", "--totals: applies only to"),
+        ("--format 1-is-lost --interval-ms 20 --where ok", "--where: expected KEY=VALUE"),
         ("--format received-seq --interval-ms 20", "walk.txt, line 2"),
     ],
 )

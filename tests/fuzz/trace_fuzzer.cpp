@@ -1,16 +1,16 @@
 #include "core/base/bytes.h"
 #include "core/base/error.h"
-#include "core/scenario/tables/trace_file.h"
+#include "core/scenario/tables/readers.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   using namespace layercast;
   for (const TraceOptions& options :
-       {TraceOptions{}, TraceOptions{.sent = {20, 5}}, TraceOptions{.column = "2"},
-        TraceOptions{TraceFormat::kCounts}, TraceOptions{TraceFormat::kOneIsLost}}) {
+       {TraceOptions{}, TraceOptions{.sent = 20, .first = 5, .wrap_bits = 8},
+        TraceOptions{.column = "2", .where = {{"1", "!0"}}}, TraceOptions{TraceFormat::kCounts},
+        TraceOptions{TraceFormat::kOneIsLost}}) {
     try {
       std::vector<std::string> notes;
-      ensure(!parse_trace(std::string(as_text({data, size})), "fuzz.txt", options, notes)
-                  .lost.empty());
+      ensure(!read_trace_table({as_text({data, size}), "fuzz.txt", notes}, options).lost.empty());
     } catch (const BadInput&) {
     }
   }

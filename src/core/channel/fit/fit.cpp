@@ -77,12 +77,17 @@ class Severity {
   void add(const LossTrace& spot, const TraceReplay& replay, double block_ms) {
     const auto raise = [](double& most, double value) { most = std::max(most, value); };
     const double duration_ms = replay.duration_ms(spot);
-    const Window window{kLayerPackets.back(), std::min(block_ms, duration_ms / kFewestWindows)};
-    raise(variances_[window.ms], LossCounts(spot, replay.interval_ms, window).variance() *
-                                     allowance(duration_ms / window.ms));
     for (const std::uint32_t packets : kLayerPackets) {
       const LossCounts counts(spot, replay.interval_ms, {packets, block_ms});
       raise(worst_[{packets, block_ms}], counts.quantile(1 - kRarer * (1 - goal_.plan_for)));
+      if (packets == kLayerPackets.back()) {
+        // Only a short trace needs a shorter window for its variance.
+        const double ms = std::min(block_ms, duration_ms / kFewestWindows);
+        const double variance =
+            ms == block_ms ? counts.variance()
+                           : LossCounts(spot, replay.interval_ms, {packets, ms}).variance();
+        raise(variances_[ms], variance * allowance(duration_ms / ms));
+      }
       if (block_ms > goal_.segment_ms) continue;
       for (LossComparison& row : comparisons_) {
         if (row.packets == packets) raise(row.replay, counts.quantile(row.share));

@@ -9,7 +9,7 @@
 #include "core/scenario/file/trace_spots.h"
 #include "core/scenario/limits.h"
 #include "core/scenario/source.h"
-#include "core/scenario/tables/sizes_file.h"
+#include "core/scenario/tables/readers.h"
 #include "core/scenario/wording.h"
 
 namespace layercast::inline scenario {
@@ -58,20 +58,16 @@ std::uint32_t size_on_disk(const Video& video, std::uint32_t segment, std::uint3
   return static_cast<std::uint32_t>(bytes);
 }
 
-// A heading, or a number from 1.
-std::string column_name(const Setting& column) {
-  return column.is_text() ? column.text() : std::to_string(column.whole(1, kMaxTableColumns));
-}
-
 }  // namespace
 
 std::vector<LayerSizes> FileAttachments::read_sizes(const Setting& sizes, const Setting& columns) {
   const Path file = directory_ / sizes.text();
   std::vector<std::string> names;
-  if (columns)
-    std::ranges::transform(columns.list(kMaxLayers), std::back_inserter(names), column_name);
+  if (columns) {
+    for (const Setting& column : columns.list(kMaxLayers)) names.push_back(column.word());
+  }
   return read_for(sizes, [&] {
-    return read_sizes_table({read_file(file, kMaxTableFileBytes), file}, names, notes_);
+    return read_sizes_table({read_file(file, kMaxTableFileBytes), file, notes_}, names);
   });
 }
 
@@ -103,24 +99,7 @@ Video FileAttachments::read_files(const Setting& files, std::optional<std::uint3
 }
 
 TraceReplay FileAttachments::read_trace(const Setting& trace) {
-  trace.allow_only({"file", "format", "column", "sent", "first", "joined", "interval_ms"});
-  TraceRequest request{.directory = directory_};
-  for (const Setting& file : trace["file"].list(kMaxTraceFiles))
-    request.files.push_back(file.text());
-  TraceOptions& options = request.options;
-  options.format = static_cast<TraceFormat>(trace["format"].choice(kTraceFormatNames));
-  if (const Setting column = trace["column"]) {
-    options.column =
-        column.is_text() ? column.text() : std::to_string(column.whole(1, kMaxTableColumns));
-  }
-  if (trace["sent"]) options.sent.count = trace["sent"].whole(1, kMaxTracePackets);
-  if (trace["first"]) options.sent.first = trace["first"].whole();
-  request.joined = trace["joined"] && trace["joined"].flag();
-  const Setting interval = trace["interval_ms"];
-  if (!interval)
-    interval.refuse("is missing; give the time between the trace's packets, or its rows of counts");
-  request.interval_ms = interval.number(kIntervalsMs);
-
+  const TraceRequest request = read_trace_request(trace, directory_);
   TraceReplay replay = read_for(trace, [&] { return load_spots(request, notes_); });
   for (const auto& spot : replay.spots) trace_packets_ += spot->packets();
   if (trace_packets_ > kMaxTracePackets) {

@@ -54,7 +54,56 @@ std::vector<std::uint8_t> at_rate(const TraceFile& file, double rate) {
   return lost;
 }
 
+TraceOptions read_options(const Setting& trace) {
+  const auto format = static_cast<TraceFormat>(trace["format"].choice(kTraceFormatNames));
+  const auto for_format = [&](std::string_view key, TraceFormat only) {
+    const std::string name(kTraceFormatNames[static_cast<std::size_t>(only)]);
+    if (trace[key] && format != only) trace[key].refuse("applies only to the format " + name);
+    return trace[key];
+  };
+  TraceOptions options{format};
+  if (const Setting column = trace["column"]; column.is_table() && format == TraceFormat::kCounts) {
+    column.allow_only({"sent", "lost", "received"});
+    options.counts = column.words();
+  } else if (column) {
+    options.column = column.word();
+  }
+  options.where = trace["where"].words();
+  if (trace["sent"]) options.sent = trace["sent"].whole(1, kMaxTracePackets);
+  constexpr TraceFormat kNumbered = TraceFormat::kReceivedSeq;
+  if (const Setting key = for_format("first", kNumbered)) options.first = key.whole(0, UINT32_MAX);
+  if (const Setting key = for_format("wrap_bits", kNumbered)) options.wrap_bits = key.whole(2, 53);
+  if (const Setting key = for_format("replies", kNumbered)) options.replies = key.flag();
+  if (const Setting key = for_format("totals", TraceFormat::kCounts)) options.totals = key.flag();
+  return options;
+}
+
+TraceFile read_trace_file(const std::string& path, const TraceOptions& options,
+                          std::vector<std::string>& notes) {
+  const std::string text = read_file(path, kMaxTableFileBytes);
+  if (text.find("icmp_seq=") != std::string::npos) {
+    throw BadInput(path +
+                   ": is a log of ping; cut the numbers out with "
+                   R"(grep -oP 'bytes from.*icmp_seq=\K\d+')");
+  }
+  return read_trace_table({text, path, notes}, options);
+}
+
 }  // namespace
+
+TraceRequest read_trace_request(const Setting& trace, const Path& directory) {
+  trace.allow_only({"file", "format", "interval_ms", "column", "where", "sent", "first",
+                    "wrap_bits", "replies", "totals", "joined"});
+  TraceRequest request{.directory = directory, .options = read_options(trace)};
+  for (const Setting& file : trace["file"].list(kMaxTraceFiles))
+    request.files.push_back(file.text());
+  request.joined = trace["joined"] && trace["joined"].flag();
+  const Setting interval = trace["interval_ms"];
+  if (!interval)
+    interval.refuse("is missing; give the time between the trace's packets, or its rows of counts");
+  request.interval_ms = interval.number({kMinIntervalMs, kMaxIntervalMs});
+  return request;
+}
 
 TraceReplay load_spots(const TraceRequest& request, std::vector<std::string>& notes) {
   std::vector<std::string> paths;
@@ -68,9 +117,10 @@ TraceReplay load_spots(const TraceRequest& request, std::vector<std::string>& no
   std::vector<std::string> sources;
   double rate = 0;
   double intervals = 0;
+  TraceOptions options = request.options;
   for (const std::string& path : paths) {
-    const TraceFile& file = files.emplace_back(
-        parse_trace(read_file(path, kMaxTableFileBytes), path, request.options, notes));
+    const TraceFile& file = files.emplace_back(read_trace_file(path, options, notes));
+    if (request.joined) options.after = file.last;
     sources.push_back(path + ", " + file.column);
     rate = std::max(rate, packets_per_interval(file));
     intervals += static_cast<double>(file.intervals);

@@ -1,15 +1,21 @@
 // A group's trace files, as the spots of a venue.
 #pragma once
 
+#include <array>
 #include <optional>
 #include <string>
 #include <vector>
 
 #include "core/base/files.h"
 #include "core/channel/loss_model.h"
-#include "core/scenario/tables/trace_file.h"
+#include "core/scenario/schema/setting.h"
+#include "core/scenario/tables/readers.h"
 
 namespace layercast::inline scenario {
+
+// In the order of their enum.
+inline constexpr std::array<std::string_view, 4> kTraceFormatNames{"received-seq", "1-is-lost",
+                                                                   "0-is-lost", "counts"};
 
 struct TraceRequest {
   // Paths or globs, relative to `directory`.
@@ -21,6 +27,9 @@ struct TraceRequest {
   // The files are pieces of one walk, and make one spot.
   bool joined = false;
 };
+
+// Reads a `trace` table, which `fit` makes of its options too. Throws BadSetting.
+TraceRequest read_trace_request(const Setting& trace, const Path& directory);
 
 // A spot for each file, from the lowest mean loss to the highest. Throws BadInput.
 TraceReplay load_spots(const TraceRequest& request, std::vector<std::string>& notes);

@@ -131,6 +131,23 @@ std::string Setting::text() const {
   return text;
 }
 
+std::string Setting::word() const {
+  return value().is_number() || value_->is_boolean() ? value_->dump() : text();
+}
+
+std::map<std::string, std::string> Setting::words() const {
+  std::map<std::string, std::string> words;
+  for (const auto& entry : table().items()) {
+    const Setting item = (*this)[entry.key()];
+    if (!item.is_table()) {
+      words[entry.key()] = item.word();
+      continue;
+    }
+    for (const auto& [rest, word] : item.words()) words[entry.key() + "." + rest] = word;
+  }
+  return words;
+}
+
 std::size_t Setting::choice(std::span<const std::string_view> words) const {
   const std::string word = text();
   const auto found = std::ranges::find(words, word);

@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <span>
 #include <string>
@@ -53,6 +54,7 @@ class Setting {
 
   bool is_text() const { return value_ != nullptr && value_->is_string(); }
   bool is_list() const { return value_ != nullptr && value_->is_array(); }
+  bool is_table() const { return value_ != nullptr && value_->is_object(); }
   // One to `most` items. A single value counts as a list of one.
   std::vector<Setting> list(std::size_t most) const;
 
@@ -61,6 +63,10 @@ class Setting {
   std::uint64_t whole() const;
   bool flag() const;
   std::string text() const;
+  // Text, or a number or flag as it is written.
+  std::string word() const;
+  // A table's words by their keys. The dots of a key such as rtp.ssrc need no quotes.
+  std::map<std::string, std::string> words() const;
   // The index of the text among the words.
   std::size_t choice(std::span<const std::string_view> words) const;
 

@@ -1,166 +1,127 @@
-#include "core/scenario/tables/sequence.h"
+// Finds the lost packets from the sequence numbers of those that arrived (RFC 3550, appendix A.1).
+#include <bit>
 
-#include <fmt/core.h>
-
-#include <algorithm>
-#include <utility>
-
-#include "core/scenario/limits.h"
-#include "core/scenario/wording.h"
+#include "core/scenario/tables/readers.h"
 
 namespace layercast::inline scenario {
-namespace {
 
-// RFC 3550's MAX_DROPOUT and MAX_MISORDER: a longer step may be a sender that has started again.
-constexpr std::int64_t kMaxDropout = 3000;
-constexpr std::int64_t kMaxMisorder = 100;
-// The same is true of a number this late, and of so many repeats in a row.
-constexpr std::int64_t kMaxLateness = 1000;
-constexpr std::size_t kMaxRepeats = 8;
-// A number this near to the one before is never a stray.
-constexpr std::int64_t kNear = 10;
+// The RFC's MAX_DROPOUT and MAX_MISORDER, the lateness of a retransmission, and what chance may do.
+constexpr std::int64_t kMaxDropout = 3000, kNear = 100, kMaxLateness = 1000, kFew = 8;
 
-// How far the counter moved. A short step may cross a wrap, and a long one does not.
-std::int64_t step(std::uint64_t from, std::uint64_t to) {
-  const auto plain = static_cast<std::int64_t>(to - from);
-  const std::int64_t wrapped =
-      (from | to) >> 16 == 0 ? static_cast<std::int16_t>(plain) : static_cast<std::int32_t>(plain);
-  if ((from | to) >> 32 == 0 && std::abs(wrapped) <= kMaxDropout) return wrapped;
-  return std::clamp<std::int64_t>(plain, -(1LL << 36), 1LL << 36);
-}
+struct Sequence {
+  const Table& table;
+  const TraceOptions& options;
+  std::vector<std::int64_t> numbers, places;  // A row's place is on a count that never wraps.
+  std::int64_t lowest = 0, highest = 0,
+               latest = 0;  // Places but for strays, and the last's number.
 
-// The arrivals on a count that never wraps, from the first that is no stray.
-struct Unwrapped {
-  std::uint64_t origin = 0;  // The number at place 0.
-  std::vector<std::int64_t> places;
-  // Without the strays.
-  std::int64_t lowest = 0;
-  std::int64_t highest = 0;
+  std::int64_t modulus(std::int64_t number) const {
+    return 1LL << options.wrap_bits.value_or(number >> 16 == 0 ? 16 : 32);
+  }
+
+  std::int64_t step(std::int64_t from, std::int64_t to) const {
+    const std::int64_t wrap = modulus(from | to);
+    return ((to - from + wrap / 2) & (wrap - 1)) - wrap / 2;
+  }
+
+  void refuse_narrow_wrap(std::int64_t from, std::size_t row) const {
+    const std::int64_t bits = std::bit_width<std::uint64_t>(from), wrap = 1LL << bits;
+    const std::int64_t most = numbers[row] < kFew ? 2 * kFew : wrap / 4;  // Restarts are from 0.
+    if (options.wrap_bits || step(from, numbers[row]) > -kFew) return;
+    if (numbers[row] + wrap - from > most || std::ranges::max(numbers) >= wrap) return;
+    const std::string key = fmt::format("wrap_bits = {0} (--wrap-bits {0})", bits);
+    table.refuse("the numbers wrap; add " + key + ", or 16 if the sender started again", row);
+  }
+
+  // A second stream hands back to the first, and a sender that starts again does not.
+  [[noreturn]] void refuse_jump(std::int64_t from, std::size_t row) const {
+    for (std::size_t i = row + 1; i < std::min(row + 4 * kFew, numbers.size()); ++i) {
+      if (const std::int64_t moved = step(from, numbers[i]); moved > 0 && moved < kFew)
+        table.ask("holds two streams", "Record one alone, or pick it by a column with `where`.");
+    }
+    const char* remedies =
+        "Remove a stray. For an outage, give a `sent` that covers it, and `wrap_bits` unless 16 "
+        "or 32. If the sender started again, split the file here and give `joined`";
+    table.refuse(fmt::format("{} is far from {}. {}", numbers[row], from, remedies), row);
+  }
+
+  void unwrap() {
+    std::optional<std::pair<std::int64_t, std::size_t>> jump;
+    for (std::int64_t row = 0, strays = 0; row < std::ssize(numbers); ++row) {
+      const std::int64_t moved = step(latest, numbers[row]), wrap = modulus(latest | numbers[row]);
+      std::int64_t& place = places.emplace_back(highest + moved);
+      const bool is_last = row + 1 == std::ssize(numbers);
+      const std::int64_t next = is_last ? 0 : step(latest, numbers[row + 1]);
+      if (std::abs(moved) > std::max(kNear, 2 * std::abs(next))) {
+        strays += std::abs(moved) > kMaxLateness;
+        const bool may_be_outage = is_last && moved > 0 && !options.sent;
+        if (may_be_outage || strays > kFew + row / kNear) refuse_jump(latest, row);
+        continue;
+      }
+      if (row > 0) refuse_narrow_wrap(std::min(latest, numbers[row - 1]), row);
+      const bool goes_back = moved < -std::min(kMaxLateness, wrap / 16) || place < lowest - kNear;
+      if (goes_back) place += wrap;
+      if (!jump && (goes_back || moved > kMaxDropout)) jump = {latest, row};
+      if (place > highest) latest = numbers[row];
+      std::tie(lowest, highest) = std::minmax({lowest, highest, place});
+      if (jump && options.sent <= highest - lowest) refuse_jump(jump->first, jump->second);
+    }
+  }
+
+  std::vector<std::uint8_t> losses(std::int64_t first, std::int64_t end) const {
+    std::vector<std::uint8_t> rows_due(end - first, options.replies == true ? 2 : 1);
+    std::int64_t outside = 0, repeats = 0;
+    for (std::size_t row = 0, went_back = 0, run = 0; row < places.size(); ++row) {
+      const std::int64_t place = places[row], before = places[row - (row > 0)];
+      const bool is_inside = place >= first && place < end;
+      const bool is_repeat = is_inside && rows_due[place - first] == 0;
+      if (is_inside && !is_repeat) --rows_due[place - first];
+      outside += !is_inside;
+      repeats += is_repeat;
+      if (place < before) went_back = row;
+      run = place < before ? 0 : run + (is_repeat && place > before);
+      if (run == 4 * kFew && went_back > 0) refuse_jump(numbers[went_back - 1], went_back);
+    }
+    const bool skips = !options.sent && std::ranges::search_n(rows_due, 2, 0).empty();
+    if (numbers.size() > 2 * kFew && (skips || highest - lowest < 2))
+      table.refuse("does not count up by ones; check `format`, or if that is loss, give `sent`");
+    const bool too_many = 5 * repeats > std::ssize(places) || std::ranges::max(rows_due) == 0;
+    if (repeats > kFew && too_many && !options.replies) {
+      table.ask(counted(repeats, "number") + " come twice, as those of two streams do",
+                "Pick one with `where`. For requests and their replies, add replies = true\n"
+                "(--replies), and for mere duplicates, replies = false (--replies=false).");
+    }
+    if (repeats + outside > 0)
+      table.note(fmt::format("leaving out {} repeated and {} out of range", repeats, outside));
+    std::ranges::replace(rows_due, 2, 1);
+    return rows_due;
+  }
 };
 
-Unwrapped unwrap(std::span<const Arrival> arrivals, SentRange sent, const Table& table) {
-  const auto refuse = [&](std::size_t i, std::uint64_t other, std::string_view remedy) {
-    table.refuse(arrivals[i].row,
-                 fmt::format("number {} is far from {}; {}", arrivals[i].number, other, remedy));
-  };
-  const std::string_view split =
-      "if the sender started again, split the file here and give `joined`";
-  const bool odd_start =
-      arrivals.size() > 1 && std::abs(step(arrivals[0].number, arrivals[1].number)) > kMaxMisorder;
-  Unwrapped count{arrivals[odd_start ? 1 : 0].number};
-  if (odd_start && !sent.count && !sent.first)
-    refuse(0, count.origin, "remove a stray, or give `first`");
-
-  std::vector<std::int64_t> apart;  // Strays, or packets far out of order.
-  std::uint64_t number = count.origin;
-  std::int64_t place = 0;
-  for (std::size_t i = 0; i < arrivals.size(); ++i) {
-    const std::int64_t moved = step(number, arrivals[i].number);
-    const std::int64_t next = count.places.emplace_back(place + moved);
-    const bool is_last = i + 1 == arrivals.size();
-    if (is_last && moved > kMaxMisorder && !sent.count) {
-      refuse(i, number, "remove a stray, or give `sent`");
-    }
-    const bool stands_apart =
-        is_last
-            ? std::abs(moved) > kMaxMisorder
-            : std::abs(moved) > std::max(kNear, 2 * std::abs(step(number, arrivals[i + 1].number)));
-    if (stands_apart) {
-      apart.push_back(next);
-      continue;
-    }
-    if (moved > kMaxDropout && next - count.lowest >= sent.count.value_or(0)) {
-      refuse(
-          i, number,
-          fmt::format("if all between were lost, give a `sent` that covers them, and {}", split));
-    }
-    if (next < count.highest - kMaxLateness || next < count.lowest - kMaxMisorder)
-      refuse(i, number, split);
-    number = arrivals[i].number;
-    place = next;
-    count.lowest = std::min(count.lowest, place);
-    count.highest = std::max(count.highest, place);
+TraceFile read_sequence(const Table& table, std::size_t column, const TraceOptions& options) {
+  Sequence count{table, options};
+  for (std::size_t row = 0; row < table.rows.size(); ++row)
+    count.numbers.push_back(table.whole(row, column));
+  const std::int64_t front = count.numbers.front(), second = count.numbers[1 % table.rows.size()];
+  const bool is_stray = options.sent && std::abs(count.step(front, second)) > kNear;
+  std::int64_t origin = options.first ? *options.first : is_stray ? second : front;
+  if (options.after && !options.first && !options.sent) {
+    count.refuse_narrow_wrap(*options.after, 0);
+    const std::int64_t gap = count.step(*options.after, origin);
+    if (gap > 0 && gap <= kMaxDropout) origin = *options.after + 1;
   }
-  // Those that carry the count on at either end are no strays.
-  std::ranges::sort(apart, {}, [](std::int64_t at) { return std::abs(at); });
-  for (const std::int64_t at : apart) {
-    count.highest += at == count.highest + 1;
-    count.lowest -= at == count.lowest - 1;
-  }
-  return count;
-}
-
-// The place of the first packet sent. A count from 0 is believed where `sent` bears it out.
-std::int64_t first_place(const Unwrapped& count, SentRange sent) {
-  const std::int64_t zero = -static_cast<std::int64_t>(count.origin % (1ULL << 62));
-  if (sent.first) return -step(*sent.first, count.origin);
-  return sent.count && count.lowest >= zero && count.highest - zero < *sent.count ? zero
-                                                                                  : count.lowest;
-}
-
-}  // namespace
-
-std::vector<std::uint8_t> losses_from(std::span<const Arrival> arrivals, SentRange sent,
-                                      const Table& table, std::vector<std::string>& notes) {
-  if (arrivals.empty() && !sent.count)
-    table.refuse("lists no packet; if all were lost, say how many with `sent`");
-  if (arrivals.empty()) return std::vector<std::uint8_t>(*sent.count, 1);
-  const Unwrapped count = unwrap(arrivals, sent, table);
-  const std::int64_t first = first_place(count, sent);
-  const std::int64_t end = sent.count ? first + *sent.count : count.highest + 1;
-  if (first > count.highest || end <= count.lowest ||
-      (!sent.count && count.lowest - first > kMaxDropout)) {
-    table.refuse(fmt::format("its numbers start at {}, which is far from `first`", count.origin));
-  }
+  count.latest = origin;
+  count.unwrap();
+  // A count from 0 is believed where `sent` bears it out.
+  const bool from_zero = origin + count.lowest >= 0 && origin + count.highest < options.sent;
+  const std::int64_t first = options.first ? 0 : from_zero ? -origin : count.lowest;
+  const std::int64_t end = options.sent ? first + *options.sent : count.highest + 1;
   table.check_limit(end - first, kMaxTracePackets, "packet");
-
-  std::vector<std::uint8_t> lost(end - first, 1);
-  std::size_t reordered = 0;
-  std::size_t repeated = 0;
-  std::size_t outside = 0;
-  std::size_t repeats_in_a_row = 0;
-  std::size_t stepped_back = 0;
-  for (std::size_t i = 0; i < arrivals.size(); ++i) {
-    const std::int64_t place = count.places[i];
-    const std::int64_t before = count.places[std::max<std::size_t>(i, 1) - 1];
-    if (place < first || place >= end) {
-      ++outside;
-      continue;
-    }
-    if (place < before) {
-      stepped_back = i;
-      repeats_in_a_row = 0;
-    }
-    if (std::exchange(lost[place - first], 0) == 1) {
-      reordered += place < before && before < end;
-      continue;
-    }
-    ++repeated;
-    if (place > before && ++repeats_in_a_row == kMaxRepeats) {
-      table.refuse(arrivals[stepped_back].row,
-                   "the numbers from here have come before; if the sender started again, split the "
-                   "file here and give `joined`");
-    }
-  }
-
-  if (table.width() > 1 && table.rows() > kMaxRepeats && 3 * repeated > arrivals.size()) {
-    table.refuse(counted(repeated, "number") +
-                 " come twice; keep the rows of one stream and one receiver");
-  }
-  if (!sent.count || (!sent.first && first == count.lowest && count.origin + first != 0)) {
-    notes.push_back(
-        fmt::format("{}: assuming that packets {} to {} were sent. Losses before and after cannot "
-                    "be seen; give `first` and `sent` to count them.",
-                    table.file(), static_cast<std::int64_t>(count.origin + first),
-                    static_cast<std::int64_t>(count.origin + end - 1)));
-  }
-  if (reordered + repeated + outside > 0) {
-    notes.push_back(
-        fmt::format("{}: {} reordered, {} repeated and {} out of range. A reordered packet counts "
-                    "as received, and the others are left out.",
-                    table.file(), reordered, repeated, outside));
-  }
-  return lost;
+  const std::vector<std::uint8_t> lost = count.losses(first, end);
+  const std::string range = fmt::format("packets {} to {}", origin + first, origin + end - 1);
+  if (!options.sent || !(options.first || from_zero))
+    table.note("assuming that " + range + " were sent; `first` and `sent` count losses beyond");
+  return {.lost = lost, .column = table.describe(column), .last = count.latest};
 }
 
 }  // namespace layercast::inline scenario

@@ -53,6 +53,34 @@ TEST_F(Spots, JoinedFilesMakeOneWalkInTheOrderOfTheirNumbers) {
               ElementsAre("0111000001"));
 }
 
+TEST_F(Spots, JoinedNumbersThatRunOnCountTheLossesBetweenTheFiles) {
+  save("w0.txt", "3998\n3999\n");
+  save("w1.txt", "100\n101\n");
+  const std::string keys = "format = 'received-seq', file = 'w*.txt', joined = true";
+  EXPECT_THAT(refusal(with_trace(keys)), HasSubstr("wrap_bits = 12"));
+  EXPECT_THAT(digits(replay(keys + ", wrap_bits = 12")),
+              ElementsAre("00" + std::string(196, '1') + "00"));
+  EXPECT_THAT(digits(replay(keys + ", wrap_bits = 16")), ElementsAre("0000"));
+}
+
+TEST_F(Spots, ColumnsAndRowsMayBeNamedOnTheCommandLine) {
+  save("two.csv", "rtp.ssrc,tx,rx\n1,2,1\n2,2,2\n1,4,3\n");
+  const std::string text = with_trace("format = 'counts', file = 'two.csv'");
+  const std::string key = "group.*.trace.";
+  EXPECT_THAT(load(text, {key + "column={sent='tx',received=3}", key + "where.rtp.ssrc=1",
+                          key + "totals=true"})
+                  .notes,
+              Contains(HasSubstr("loses 1 of its 4 packets")));
+  EXPECT_THAT(refusal(text, {key + "column.send=tx"}), HasSubstr("did you mean sent?"));
+  EXPECT_THAT(refusal(text, {key + "wrap_bits=8"}), HasSubstr("only to the format received-seq"));
+}
+
+TEST_F(Spots, ALogOfPingGetsTheLineThatCutsItsNumbersOut) {
+  save("ping.log", "64 bytes from ::1: icmp_seq=1 ttl=64\n");
+  EXPECT_THAT(refusal(with_trace("format = 'received-seq', file = 'ping.log'")),
+              HasSubstr("grep -oP"));
+}
+
 TEST_F(Spots, ARowOfCountsLastsTheIntervalAtAnyRate) {
   save("slow.csv", "sent,lost\n2,1\n2,0\n");
   save("fast.csv", "sent,lost\n4,0\n4,1\n");

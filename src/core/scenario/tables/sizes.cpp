@@ -1,0 +1,66 @@
+#include "core/coding/plan.h"
+#include "core/scenario/tables/readers.h"
+
+namespace layercast::inline scenario {
+
+// In a title, a unit after a number is some other quantity's.
+constexpr auto kTitleUnit = R"((^|[^\w -]|[a-z:|] +)((ki?|kilo|mi?|mega)b(ytes?|its?|ps)?|bits)\b)";
+constexpr auto kHeadingUnit = R"(ki?b|kilo|mega|bps|(\b|_)(mi?b|m?bit|rate|packets|cumul))";
+
+static std::vector<std::string> names_of_layers(const Table& table) {
+  constexpr std::size_t kMostFrames = 60, kFewRows = 8, kReordering = 4;
+  std::vector<std::string> names;
+  for (const std::size_t column : table.unread) {
+    double peak = 0;
+    for (std::size_t row = 0; row < table.rows.size(); ++row)
+      peak = std::max(peak, value_of(table.cell(row, column)));
+    // Flags and frame rates stay small, and times rise.
+    const bool is_other = (peak > 0 && peak <= kMostFrames) || table.rises(column, kReordering);
+    const bool is_bare =
+        table.headings[column].empty() && (table.rows.size() < kFewRows || !is_other);
+    names.push_back(is_bare ? to_text(column + 1) : "layer" + to_text(names.size() + 1));
+  }
+  if (!names.empty() && std::ranges::all_of(names, [&](auto& name) { return !!table.find(name); }))
+    return names;
+  table.ask("has columns that may be no layers",
+            "Sizes need one row a segment, not one a frame or a file. Then name the layers' bytes\n"
+            "in [video], base first, by heading or number: columns = [\"HEADING\", \"HEADING\"].");
+}
+
+std::vector<LayerSizes> read_sizes_table(Table table, std::vector<std::string> names) {
+  const std::size_t rows = table.rows.size();
+  if (rows == 0) table.refuse("has no row of numbers");
+  table.check_limit(rows, kMaxSizeRows, "row");
+  // The segments' numbers are under that heading, or under none if they count from 0 or 1.
+  const std::size_t index = table.find("segment").value_or(0);
+  const double first = value_of(table.cell(0, index));
+  const bool counts = first <= 1 && value_of(table.cell(1 % rows, 0)) == first + 1;
+  const bool numbered = table.find("segment") ? first >= 0 : counts && table.headings[0].empty();
+  if (numbered) std::erase(table.unread, index);
+  for (std::size_t row = 1; numbered && row < rows; ++row) {
+    if (table.whole(row, index) != table.whole(row - 1, index) + 1)
+      table.refuse("is not the next segment; give one row a segment, in order", row);
+  }
+  if (names.empty()) names = names_of_layers(table);
+  table.check_limit(names.size(), kMaxLayers, "layer");
+
+  std::vector<LayerSizes> sizes(rows);
+  bool sums_up = rows > 3 && !numbered;
+  for (const std::string& name : names) {
+    const std::size_t column = table.read(name);
+    if (mentions(table.headings[column], kHeadingUnit) || mentions(table.remarks, kTitleUnit))
+      table.refuse("a title or heading gives kB or another unit; sizes are each layer's own bytes");
+    std::int64_t sum = 0;
+    for (std::size_t row = 0; row < rows; ++row) {
+      table.check_limit(table.whole(row, column), UINT32_MAX, "byte");
+      sum += sizes[row].emplace_back(table.whole(row, column));
+    }
+    sums_up &= sum == 2LL * sizes.back().back();
+  }
+  if (sums_up) table.refuse("sums up the others; remove it", rows - 1);
+  table.note(counted(rows, "segment") + " of " + counted(names.size(), "layer"));
+  if (!table.unread.empty()) table.note("not reading" + table.survey());
+  return sizes;
+}
+
+}  // namespace layercast::inline scenario

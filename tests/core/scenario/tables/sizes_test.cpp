@@ -1,0 +1,114 @@
+#include <gmock/gmock.h>
+
+#include "core/base/error.h"
+#include "core/scenario/tables/readers.h"
+
+namespace layercast {
+namespace {
+
+using namespace std::string_literals;
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+std::vector<LayerSizes> read(const std::string& text, const std::vector<std::string>& names = {}) {
+  std::vector<std::string> notes;
+  return read_sizes_table({text, "sizes.csv", notes}, names);
+}
+
+const std::vector<LayerSizes> kSizes{{900, 40}, {1100, 0}};
+
+TEST(SizesTable, ReadsTheSameHoweverItWasSaved) {
+  for (const char* text : {
+           "segment,layer1,layer2\n0,900,40\n1,1100,0\n",
+           "900,40\n1100,0",
+           "0,900,40\n1,1100,0",
+           "9.00e+02 4.0e+01\n1.1e+03 0.000000",
+           "1 900  40\r2 1100 0\r",
+           "\ufeff900,40\r\n1100,0\r\n",
+           "Größen, Spieltag 3;;\n;;\nSegment;Layer 1;Layer 2\n1;900;40\n\n2;1100,00;0\n;;\n",
+           "# encoded at 2000 kbps\n\"layer1\",\"layer2\"\n\"900\",\" 40 \"\n\"1100.0\",\"0\"\n",
+           "Layer 2\tSegment\tlayer_1\n40\t7\t900\n0\t8\t1100\n",
+           ",layer1,layer2\n0,900,40\n1,1100,0\n",
+           "segment,layer1,layer2\n-,bytes,bytes\n0,900,40\n1,1100,0\n",
+       }) {
+    EXPECT_EQ(read(text), kSizes) << text;
+  }
+}
+
+TEST(SizesTable, OtherHeadingsAreRefusedUntilTheLayersAreNamed) {
+  const std::vector<std::pair<std::string, std::vector<std::string>>> tables{
+      {"segment,base_360p,layer1_720p\n0,900,40\n1,1100,0\n", {"base_360p", "layer1_720p"}},
+      {"segment,base,layer1\n0,900,40\n1,1100,0\n", {"base", "layer1"}},
+      {"layer0,layer1\n900,40\n1100,0\n", {"layer0", "layer1"}},
+      {"layer1,layer3\n900,40\n1100,0\n", {"1", "2"}},
+      {"segment,fps,EL1,BL\n0,30,40,900\n1,30,0,1100\n", {"BL", "EL1"}},
+      {",0,1\n0,900,40\n1,1100,0\n", {"2", "3"}},
+      {"segment,layer1,layer2,note\n0,900,40,\"cut,\nthen a goal\"\n1,1100,0,\n", {"2", "3"}},
+      {"file,base,top,PSNR\nintro,900,40,38.5\ngoal,1100,0,39.1\n", {"base", "top"}},
+      {"l1_bytes,l1_kbps,l2_bytes\n900,7.2,40\n1100,8.8,0\n", {"l1_bytes", "l2_bytes"}},
+  };
+  for (const auto& table : tables) {
+    EXPECT_THAT([&] { read(table.first); }, ThrowsMessage<BadInput>(HasSubstr("columns = [")));
+    EXPECT_EQ(read(table.first, table.second), kSizes) << table.first;
+  }
+}
+
+TEST(SizesTable, RowsOfFramesOrFilesAreRefusedWithOrWithoutHeadings) {
+  // {0} is a frame's time in decoding order, {1} its size, and {2} whether it is a key frame.
+  for (const auto& [heading, pattern] : {std::pair("pts,size,flags", "{0},{1},K__"),
+                                         {"", "{0},{1}"},
+                                         {"key_frame,pkt_size", "{2},{1}"},
+                                         {"", "{2},{1}"},
+                                         {"", "30,{1}"},
+                                         {"file,size", "clip{0}-L{2}.svc,{1}"}}) {
+    std::string text = heading + "\n"s;
+    for (int frame = 0; frame < 100; ++frame) {
+      text += fmt::format(fmt::runtime(pattern + "\n"s), 512 * (frame ^ frame % 4 / 2),
+                          frame * 37 % 11 + 4000, int{frame % 30 == 0});
+    }
+    EXPECT_THAT([&] { read(text); }, ThrowsMessage<BadInput>(HasSubstr("one row a segment")));
+  }
+}
+
+TEST(SizesTable, ANoteNamesTheColumnsLeftOut) {
+  std::vector<std::string> notes;
+  read_sizes_table({"segment,audio,layer1\n0,7,900\n", "sizes.csv", notes}, {"layer1"});
+  EXPECT_THAT(notes, testing::Contains(HasSubstr(R"(column 2 ("audio"), "7" in 1 row)")));
+}
+
+TEST(SizesTable, OtherUnitsAreRefusedEvenInNamedColumns) {
+  for (const std::string top :
+       {"Layer sizes in kB\nlayer1", "# unit: KiB\nlayer1", "Sizes (bits)\nlayer1", "Layer 1 (kB)",
+        "layer1\nkbit", "base_bits", "layer2 cumulative"}) {
+    EXPECT_THAT([&] { read(top + "\n40\n", {"1"}); },
+                ThrowsMessage<BadInput>(HasSubstr("another unit")))
+        << top;
+  }
+}
+
+TEST(SizesTable, WhatCouldBeMisreadIsRefusedWithItsLine) {
+  const std::vector<std::pair<std::string, std::string>> mistakes{
+      {"", "sizes.csv: has no row of numbers"},
+      {"layer1,layer2\n", "no row of numbers"},
+      {"900,40\n1100\n", "line 2: column 2"},
+      {"900;40\n\n1.100;0\n", "line 3: column 1 must have no thousands separator: \"1.100\""},
+      {"900;88.000\n", "line 1: column 2"},
+      {"900,\"1,100\"\n", "line 1: column 2"},
+      {"900,4O,7\n", "line 1: column 2 is no whole number"},
+      {"layer1,layer2\n#REF!,900\n1,900\n", "line 2: column 1"},
+      {"900,-4\n", "line 1: column 2"},
+      {"900,40\nn/a,40\n", "line 2: column 1"},
+      {"segment,layer1\n0,900\nTotal,900\n", "line 3: column 1"},
+      {"900,40\n800,50\n700,60\n2400,150\n", "line 4: sums up"},
+      {"segment,layer1\n0,900\n2,900\n", "line 3: is not the next segment"},
+      {"layer1,layer2\n40,225,77,396\n", "line 2: has 4 cells for 2 columns"},
+      {"a,b\n900,\"40\n1100,0\n", "line 2: has a stray quote"},
+      {"\377\3769\0"s, "UTF-16"},
+  };
+  for (const auto& mistake : mistakes) {
+    EXPECT_THAT([&] { read(mistake.first); }, ThrowsMessage<BadInput>(HasSubstr(mistake.second)));
+  }
+}
+
+}  // namespace
+}  // namespace layercast

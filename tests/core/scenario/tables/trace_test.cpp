@@ -1,0 +1,366 @@
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+
+#include "core/base/error.h"
+#include "core/base/random.h"
+#include "core/scenario/tables/readers.h"
+
+namespace layercast {
+namespace {
+
+using testing::AllOf;
+using testing::Contains;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::Not;
+
+// A hundred packets, of which ten are lost.
+const std::string kWalk =
+    "00000000001110000000000000000000000000001000000000"
+    "00000000001111110000000000000000000000000000000000";
+
+// In a row's pattern, {0} is the packet's number, {1} counts the rows, {2} is its time in ms,
+// {3} is 1 if it was lost, and {4} whether it arrived.
+std::string rows(const std::string& pattern, bool lost_too, std::uint64_t first,
+                 std::uint64_t wrap) {
+  std::string text;
+  for (std::uint64_t packet = 0, row = 1; packet < kWalk.size(); ++packet) {
+    if (kWalk[packet] == '1' && !lost_too) continue;
+    text += fmt::format(fmt::runtime(pattern + "\n"), (first + packet) % wrap, row++, 20 * packet,
+                        kWalk[packet], kWalk[packet] == '0' ? "True" : "False");
+  }
+  return text;
+}
+
+std::string arrivals(const std::string& pattern = "{0}", std::uint64_t first = 21'000,
+                     std::uint64_t wrap = 1ULL << 40) {
+  return rows(pattern, false, first, wrap);
+}
+
+std::string all_sent(const std::string& pattern) { return rows(pattern, true, 0, 1000); }
+
+// The numbers of so many packets from `first` on, less those at the indices that are lost.
+std::string numbers(std::int64_t first, std::int64_t count, std::int64_t wrap,
+                    const auto& is_lost) {
+  std::string text;
+  for (std::int64_t i = 0; i < count; ++i) {
+    if (!is_lost(i)) text += std::to_string((first + i) % wrap) + "\n";
+  }
+  return text;
+}
+
+bool every_tenth(std::int64_t packet) { return packet % 10 == 3; }
+
+// {0} counts the rows from 1, {1} is a hundred times that, and {2} three times.
+std::string repeated(const std::string& pattern, int count) {
+  std::string text;
+  for (int row = 1; row <= count; ++row)
+    text += fmt::format(fmt::runtime(pattern + "\n"), row, 100 * row, 3 * row);
+  return text;
+}
+
+class Traces : public testing::Test {
+ protected:
+  // A 1 for each packet lost, or else the refusal.
+  std::string read(const std::string& text, const TraceOptions& options = {}) {
+    notes_.clear();
+    try {
+      const TraceFile trace = read_trace_table({text, "walk.txt", notes_}, options);
+      column_ = trace.column;
+      std::string digits;
+      for (const std::uint8_t lost : trace.lost) digits += lost != 0 ? '1' : '0';
+      return digits;
+    } catch (const BadInput& error) {
+      return error.what();
+    }
+  }
+
+  // Such as "3 of 100", or else the refusal.
+  std::string loss(const std::string& text, const TraceOptions& options = {}) {
+    const std::string digits = read(text, options);
+    if (digits.starts_with("walk.txt")) return digits;
+    return fmt::format("{} of {}", std::ranges::count(digits, '1'), digits.size());
+  }
+
+  std::vector<std::string> notes_;
+  std::string column_;
+};
+
+const TraceOptions kOneIsLost{TraceFormat::kOneIsLost};
+const TraceOptions kZeroIsLost{TraceFormat::kZeroIsLost};
+const TraceOptions kCounts{TraceFormat::kCounts};
+
+TEST_F(Traces, ReorderedRepeatedAndStrayNumbersAreReportedAndLoseNothing) {
+  for (const char* text : {"0\n2\n1\n1\n3\n300\n", "0, 2, 1, 1, 3, 300"}) {
+    EXPECT_EQ(read(text, {.sent = 4}), "0000");
+    EXPECT_THAT(notes_, Contains(HasSubstr("1 repeated and 1 out of range")));
+  }
+}
+
+TEST_F(Traces, SentAndFirstDecideTheLossesAtTheEndsAndWithoutThemTheAssumptionIsPrinted) {
+  EXPECT_EQ(read("1\n2\n", {.sent = 5}), "10011");
+  EXPECT_THAT(notes_, IsEmpty());
+  EXPECT_EQ(read("4000\n4002\n", {.first = 3999}), "1010");
+  EXPECT_EQ(read("4000\n4002\n"), "010");
+  EXPECT_THAT(notes_, ElementsAre(HasSubstr("assuming that packets 4000 to 4002 were sent")));
+  EXPECT_EQ(read(arrivals("{0}", 1), {.sent = 100}), kWalk);
+  EXPECT_EQ(read(arrivals(), {.sent = 50, .first = 21'050}), kWalk.substr(50));
+  EXPECT_THAT(read(arrivals(), {.first = 1}), HasSubstr("21000 is far from 1"));
+}
+
+TEST_F(Traces, AnEmptyListLostAllThatWasSent) {
+  EXPECT_EQ(read("", {.sent = 3}), "111");
+  EXPECT_EQ(read("", {.column = "1", .sent = 3}), "111");
+  EXPECT_EQ(read("frame.number,rtp.seq\n", {.column = "rtp.seq", .sent = 3}), "111");
+  EXPECT_THAT(read(""), HasSubstr("give `sent`"));
+}
+
+TEST_F(Traces, NumbersStartAnywhereAndWrapAt16Or32Bits) {
+  for (const std::uint64_t wrap : {1ULL << 16, 1ULL << 32}) {
+    for (const std::uint64_t first : {std::uint64_t{3000}, wrap - 50, wrap - 11}) {
+      EXPECT_EQ(read(arrivals("{0}", first, wrap)), kWalk);
+      EXPECT_EQ(read(arrivals("{0}", first, wrap), {.sent = 100, .first = first}), kWalk);
+    }
+  }
+  EXPECT_EQ(read("1\n2\n", {.first = 65'535}), "1100");
+  EXPECT_EQ(read(arrivals("{0}", 65'500)), kWalk);
+}
+
+TEST_F(Traces, ALongStreamIsReadRightlyThroughWrapsReorderingRepeatsAndStrays) {
+  Random random(Stream::kLosses, {7});
+  const auto below = [&](double limit) {
+    return static_cast<std::uint64_t>(random.uniform() * limit);
+  };
+  std::string truth(150'000, '0');
+  std::multimap<std::uint64_t, std::uint64_t> by_arrival;
+  for (std::uint64_t packet = 0; packet < truth.size(); ++packet) {
+    if (packet > 0 && packet < 149'000 && (below(10) == 0 || packet / 500 % 40 == 9))
+      truth[packet] = '1';
+    if (truth[packet] == '1') continue;
+    for (int copy = below(50) == 0 ? 2 : 1; copy > 0; --copy) {
+      by_arrival.emplace(packet + (below(30) == 0 ? below(40) : 0), 60'000 + packet);
+    }
+    if (packet > 125'000 && packet % 10'000 == 5000) by_arrival.emplace(packet, 90'000 + packet);
+  }
+  std::string text;
+  for (const auto& [time, number] : by_arrival) text += std::to_string(number % 65'536) + "\n";
+  EXPECT_TRUE(read(text) == truth) << read(text).substr(0, 200);
+}
+
+TEST_F(Traces, AStrayIsLeftOutWhereItsNeighboursAgreeAndElseRefusedWithItsLine) {
+  for (const std::string stray : {"21130", "21900", "60000", "3", "99999999999"}) {
+    std::string text = arrivals();
+    EXPECT_EQ(read(text.insert(text.find("21030"), stray + "\n")), kWalk) << stray;
+  }
+  EXPECT_THAT(read("7\n" + arrivals()), HasSubstr("line 2: 21000 is far from 7. Remove a stray"));
+  EXPECT_THAT(read(arrivals() + "22000\n"), HasSubstr("line 91: 22000 is far"));
+  EXPECT_EQ(read("7\n" + arrivals() + "22000\n", {.sent = 100}), kWalk);
+}
+
+TEST_F(Traces, ASenderThatStartsAgainIsRefusedWithItsLine) {
+  for (const std::uint64_t again : {21'000, 21'050, 20'500, 0, 30'000, 60'000}) {
+    EXPECT_THAT(read(arrivals() + arrivals("{0}", again)),
+                AllOf(HasSubstr("line 91:"), HasSubstr("started again")))
+        << again;
+  }
+  const std::string thousand = numbers(0, 1000, 1 << 16, every_tenth);
+  EXPECT_THAT(read(thousand + thousand), AllOf(HasSubstr("line 901:"), HasSubstr("`joined`")));
+  EXPECT_THAT(read(arrivals("{0}", 0) + arrivals("{0}", 0), {.sent = 200}), HasSubstr("line 91:"));
+  EXPECT_EQ(read(arrivals() + arrivals("{0}", 30'000), {.sent = 9100}),
+            kWalk + std::string(8900, '1') + kWalk);
+}
+
+TEST_F(Traces, AnOutageMayCrossTheWrapOrLastOverHalfOfIt) {
+  for (const int outage : {4000, 40'000}) {
+    const std::string text = numbers(1, 66'000 + outage, 1 << 16, [&](std::int64_t i) {
+      return i >= 62'999 && i < 62'999 + outage;
+    });
+    EXPECT_EQ(loss(text, {.sent = 66'000 + outage, .first = 1}),
+              fmt::format("{} of {}", outage, 66'000 + outage));
+    EXPECT_THAT(read(text), HasSubstr("give a `sent` that covers it"));
+  }
+}
+
+TEST_F(Traces, ANarrowCounterIsAskedForItsWidthAndNeverToBeSplit) {
+  for (const int bits : {4, 8, 12, 24}) {
+    const std::string text = numbers((1 << 24) - 1096, 12'000, 1 << bits, every_tenth);
+    EXPECT_THAT(read(text),
+                AllOf(HasSubstr(fmt::format("wrap_bits = {}", bits)), Not(HasSubstr("joined"))));
+    EXPECT_EQ(loss(text, {.wrap_bits = bits}), "1200 of 12000");
+  }
+}
+
+TEST_F(Traces, ANarrowCounterMayLoseMostOfATurn) {
+  const auto outage = [](int length) {
+    return [=](std::int64_t i) { return i >= 800 && i < 800 + length; };
+  };
+  EXPECT_THAT(read(numbers(3000, 3000, 4096, outage(1000))), HasSubstr("wrap_bits = 12"));
+  const std::string text = numbers(0, 3000, 256, outage(220));
+  EXPECT_THAT(read(text, {.wrap_bits = 8}), HasSubstr("`sent` that covers it"));
+  EXPECT_EQ(loss(text, {.sent = 3000, .wrap_bits = 8}), "220 of 3000");
+}
+
+TEST_F(Traces, TwoStreamsAreRefusedAsSuchAndWherePicksOne) {
+  for (const std::string pattern :
+       {"{0},a\n4{1:04},b", "{0},a\n4{1:04},b\n5{1:04},c", "{0},a\n210{1:02},b"}) {
+    const std::string text = "seq,ssrc\n" + arrivals(pattern);
+    EXPECT_THAT(read(text, {.column = "seq"}),
+                AllOf(HasSubstr("two streams"), HasSubstr(R"("a" in 90 rows)")));
+    EXPECT_EQ(read(text, {.column = "seq", .where = {{"ssrc", "a"}}}), kWalk);
+  }
+  EXPECT_THAT(read("1\n2\n3\n40000\n40001\n40002\n4\n5\n"), HasSubstr("two streams"));
+}
+
+TEST_F(Traces, RequestsAndRepliesAreNoLosslessStream) {
+  std::string text;
+  for (int i = 0; i < 3000; ++i)
+    text += fmt::format(fmt::runtime(every_tenth(i) ? "{0}\n" : "{0}\n{0}\n"), i + 1);
+  EXPECT_THAT(read(text), AllOf(HasSubstr("two streams"), HasSubstr("replies = true")));
+  EXPECT_EQ(loss(text, {.replies = true}), "300 of 3000");
+  EXPECT_EQ(loss(text, {.replies = false}), "0 of 3000");
+}
+
+TEST_F(Traces, ATableIsRefusedUntilItsColumnIsNamed) {
+  const std::vector<std::pair<std::string, std::string>> tables{
+      {arrivals("{0} -61"), "1"},
+      {arrivals("{1}\t{0}"), "2"},
+      {arrivals("5.{2:04}      id {0}       udp 1460"), "3"},
+      {"Tribüne süd\n\nseq;rssi\n" + arrivals("{0};-61,5"), "seq"},
+      {"frame.number,rtp.seq,_ws.expert\n" + arrivals("{1},{0},"), "rtp.seq"},
+      {"frame,seq,info\n" + arrivals("{1},{0},ok; mark"), "SEQ"},
+      {"No.;frame.time;srt.seqno;srt.ack_seqno\n1;Jan  5, 2021;;7\n" +
+           arrivals("{1};Jan  5, 2021;{0};"),
+       "srt.seqno"},
+      {"time\trssi\tSeq no\nms\tdBm\t\n" + arrivals("{2}\t\t{0}"), "seq_no"},
+  };
+  for (const auto& [text, column] : tables) {
+    EXPECT_THAT(read(text), HasSubstr("Add column = ")) << text.substr(0, 100);
+    EXPECT_EQ(read(text, {.column = column}), kWalk) << text.substr(0, 100);
+    EXPECT_THAT(notes_, Contains(HasSubstr("not reading")));
+  }
+  const std::string headed = "No.,Time,Id\n" + arrivals("{1},{2},{0}");
+  EXPECT_THAT(read(headed, {.column = "4"}), HasSubstr("must name one column"));
+  EXPECT_THAT(read(headed, {.column = "Time"}), HasSubstr("does not count up by ones"));
+  EXPECT_THAT(read(all_sent("{3}")), HasSubstr("check `format`"));
+}
+
+TEST_F(Traces, OneColumnIsReadHoweverItWasSaved) {
+  for (const std::string& text :
+       {"\ufeff" + arrivals("{0}\r"), "Packet loss at half time\n" + arrivals(),
+        "Walk, north\nseq\n" + arrivals("{0}.0"), ",seq,\n" + arrivals(",\"{0}\",")}) {
+    EXPECT_EQ(read(text), kWalk) << text.substr(0, 100);
+  }
+}
+
+TEST_F(Traces, WhereLeavesOutTheRowsOfLostPackets) {
+  const std::string text = "seq,received\n" + all_sent("{0},{4}");
+  EXPECT_THAT(read(text), AllOf(HasSubstr(R"(line 2: "0|True")"),
+                                HasSubstr(R"("False" in 10 rows, "True" in 90 rows)"),
+                                HasSubstr("add where = ")));
+  EXPECT_EQ(read(text, {.column = "seq", .where = {{"received", "true"}}}), kWalk);
+  EXPECT_EQ(read(text, {.where = {{"2", "!False"}}}), kWalk);
+  EXPECT_EQ(read("seq,rtt\n0,3.1\n1,\n2,2.9\n", {.where = {{"rtt", "!"}}}), "010");
+  EXPECT_THAT(read(text, {.where = {{"received", "ok"}}}),
+              AllOf(HasSubstr("no row is left"), HasSubstr("in 90 rows")));
+}
+
+TEST_F(Traces, AStrayQuoteSwallowsNoRows) {
+  const TraceOptions options{.column = "seq", .sent = 4};
+  EXPECT_THAT(read("seq,note\n0,\n1,\"North\" gate\n2,\n3,row \"F\"\n", options),
+              HasSubstr("line 3: has a stray quote"));
+  EXPECT_THAT(read("seq,note\n0,\n1,\"North\n2,\n3,gate\"\n", options),
+              HasSubstr("line 3: has a stray quote"));
+  EXPECT_EQ(read("seq,note\n0,\n1,\"\"\"North\"\",\ngate\"\n3,\n", options), "0010");
+}
+
+TEST_F(Traces, FlagsMayStandInAColumnInRowsOrInATable) {
+  for (const char* text :
+       {"0\n1\n1\n0\n0\n", "011\r\n00\r\n", "0, 1, 1, 0, 0", "[0, 1, 1, 0, 0]\n",
+        "[0. 1. 1. 0. 0.]", "[False, True, True, False, False]", "fate\nno\nyes\nYes\nno\nno\n"}) {
+    EXPECT_EQ(read(text, kOneIsLost), "01100") << text;
+    EXPECT_EQ(read(text, kZeroIsLost), "10011") << text;
+  }
+  EXPECT_EQ(read("0110 0000\n0001", kOneIsLost), "011000000001");
+  EXPECT_EQ(read("0 1 1\n0 0", {TraceFormat::kOneIsLost, "*"}), "01100");
+  EXPECT_EQ(read("time_ms,marker,lost,comment\n" + all_sent("{2},0,{3},"),
+                 {TraceFormat::kOneIsLost, "lost"}),
+            kWalk);
+  EXPECT_EQ(read("seq,src,received\n" + all_sent("{0},nodeA,{4}"), {TraceFormat::kZeroIsLost, "3"}),
+            kWalk);
+  EXPECT_EQ(read(all_sent("0 {3}"), {TraceFormat::kOneIsLost, "2"}), kWalk);
+}
+
+TEST_F(Traces, FlagsThatCouldBeMisreadAreRefused) {
+  EXPECT_THAT(read("0\n1\n2\n", kOneIsLost), HasSubstr("walk.txt, line 3: expected only 0 and 1"));
+  EXPECT_THAT(read("mark,lost\n0,1\n0,0\n1,\n", {TraceFormat::kOneIsLost, "lost"}),
+              HasSubstr("line 4: expected only"));
+  EXPECT_THAT(read("icmp_seq,time,duplicate\n" + arrivals("{0},1.5,False"), kOneIsLost),
+              HasSubstr(R"(("duplicate"), "False" in 90 rows)"));
+  EXPECT_THAT(read(all_sent("{3} 0 0 0 0 0 0 0 0 0"), kOneIsLost), HasSubstr("Add column = "));
+  EXPECT_THAT(read("received\n" + all_sent("{4}"), kOneIsLost), HasSubstr("says the opposite"));
+  EXPECT_THAT(read("\n", kOneIsLost), HasSubstr("is empty"));
+  EXPECT_THAT(read("0110", {.format = TraceFormat::kOneIsLost, .sent = 5}),
+              HasSubstr("has 4 packets, but `sent` is 5"));
+}
+
+TraceOptions counts(const char* one, const char* its, const char* other, const char* others) {
+  return {.format = TraceFormat::kCounts, .counts = {{one, its}, {other, others}}};
+}
+
+TEST_F(Traces, ARowOfCountsIsOneOutage) {
+  for (const char* text : {"sent,lost\n4,1\n4,3\n", "Received;Sent\n3;4\n1;4\n",
+                           "lost,received\n1,3\n3,1\n", "sent,lost,received\n4,1,3\n4,3,1\n"}) {
+    EXPECT_EQ(read(text, kCounts), "10001110") << text;
+  }
+  EXPECT_EQ(read("4,1\n4,3\n", counts("sent", "1", "lost", "2")), "10001110");
+  EXPECT_EQ(read("sent,lost\n4,0\n0,0\n8,4\n", kCounts), "000011110000");
+  EXPECT_EQ(read("sent,lost\n4,0\n1,1\n4,0\n", kCounts), "000011110000");
+  EXPECT_THAT(read("sent,lost\n4,5\n", kCounts), HasSubstr("line 2: has more lost"));
+  EXPECT_THAT(read("sent,lost\n99999999999,1\n", kCounts), HasSubstr("passes the limit"));
+}
+
+TEST_F(Traces, CountsBesideOtherColumnsMustBeNamedAndAddUp) {
+  const std::string link = "time,tx_packets,rx_packets,dropped\n" + repeated("{0},100,80,0", 300);
+  const std::string srt = "Time,pktSent,pktRecv,pktRcvLoss\n" + repeated("{0},0,95,5", 60);
+  for (const std::string& text : {link, srt, std::string("time,sent,lost\n0,100,1\n31,100,1\n")})
+    EXPECT_THAT(read(text, kCounts), HasSubstr("column = { sent = "));
+  EXPECT_EQ(loss(link, counts("sent", "tx_packets", "received", "rx_packets")), "6000 of 30000");
+  EXPECT_EQ(loss(srt, counts("received", "pktRecv", "lost", "pktRcvLoss")), "300 of 6000");
+  EXPECT_THAT(read("sent,received,lost\n100,80,0\n", kCounts),
+              HasSubstr("line 2: sent is not lost plus received"));
+  for (const TraceOptions& options :
+       {{TraceFormat::kCounts, "Loss%"}, counts("sent", "2", "lost", "3")})
+    EXPECT_THAT(read("Hop,Sent,Loss%\n1,1000,20.00\n", options), HasSubstr("is a percentage"));
+}
+
+TEST_F(Traces, CountsAreReadAsIperfWritesThem) {
+  const std::string start = "sent,lost\n" + repeated("170,2", 270);
+  EXPECT_EQ(loss(start + repeated("0,0", 30), kCounts), "5640 of 51000");
+  EXPECT_THAT(notes_, ElementsAre(HasSubstr("last 30 rows sent nothing")));
+  EXPECT_EQ(loss(start + "70,1\n0,0\n", kCounts), "811 of 46240");
+  EXPECT_EQ(loss(start + "45900,540\n", kCounts), "540 of 45900");
+  EXPECT_EQ(loss(start + "45903,0\n45900,540\n", kCounts), "540 of 45900");
+  EXPECT_EQ(loss(start + repeated("0,0", 269) + "45900,45730\n", kCounts), "46270 of 91800");
+  EXPECT_EQ(loss("sent,lost\n170,6\n170,-4\n170,2\n", kCounts), "4 of 510");
+  EXPECT_THAT(read("sent,lost\n170,null\n", kCounts), HasSubstr("line 2: is null"));
+  EXPECT_EQ(loss("sent,lost\n0,0\n0,0\n", {.format = TraceFormat::kCounts, .sent = 340}),
+            "340 of 340");
+}
+
+TEST_F(Traces, WhatLooksLikeRunningTotalsNeedsTheKey) {
+  const TraceOptions totals{.format = TraceFormat::kCounts, .totals = true};
+  const std::string rising = repeated("{1},{2}", 100);
+  for (const std::string& text : {rising, "0,0\n0,0\n" + rising, "100,3\n" + rising}) {
+    EXPECT_THAT(read("sent,lost\n" + text, kCounts), HasSubstr("totals = true"));
+    EXPECT_EQ(loss("sent,lost\n" + text, totals), "300 of 10000");
+  }
+  EXPECT_EQ(loss("sent,lost\n" + repeated("7{1:06},7{2:04}", 101), totals), "300 of 10000");
+  EXPECT_EQ(loss("sent,lost\n" + rising, {.format = TraceFormat::kCounts, .totals = false}),
+            "15150 of 505000");
+  EXPECT_THAT(read("sent,lost\n" + rising + rising, totals),
+              HasSubstr("line 102: the count restarts"));
+}
+
+}  // namespace
+}  // namespace layercast
