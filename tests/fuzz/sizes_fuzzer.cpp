@@ -1,12 +1,12 @@
 #include "core/base/bytes.h"
 #include "core/base/error.h"
-#include "core/scenario/tables/sizes_file.h"
+#include "core/scenario/tables/readers.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   using namespace layercast;
   try {
     std::vector<std::string> notes;
-    const auto rows = read_sizes_table({std::string(as_text({data, size})), "fuzz.csv"}, notes);
+    const auto rows = read_sizes_table({as_text({data, size}), "fuzz.csv", notes}, {});
     ensure(!rows.empty() && !rows.front().empty());
   } catch (const BadInput&) {
   }

@@ -187,13 +187,13 @@ TEST_F(Load, ARunIsAsLongAsItsSizesUnlessItSaysOtherwise) {
 
 TEST_F(Load, FilesFromLayerZeroLoseNoLayerAndNoSegment) {
   for (const std::string segment : {"0", "1"}) {
-    for (const std::string layer : {"0", "1", "2"}) save(segment + "-L" + layer, segment + layer);
+    for (const std::string layer : {"-L0", "-L1", "-L2"}) save(segment + layer, segment + layer);
   }
   const std::string files = "video.files={segment}-L{layer}";
   const Scenario stored = parse_run_settings(serialize({.scenario = with({files})})).scenario;
   EXPECT_EQ(stored.segments, 2);
   EXPECT_EQ(stored.video.layers(), 3);
-  EXPECT_EQ(as_text(read_layers(stored, 1)[0]), "10");
+  EXPECT_EQ(as_text(read_layers(stored, 1)[0]), "1-L0");
   save("3-L0", "after a gap");
   EXPECT_THAT(refusal_of({files}), HasSubstr("2-L0; to end there, set segments = 2"));
   save("1-L4", "above a gap");

@@ -82,8 +82,8 @@ struct Sequence {
       run = place < before ? 0 : run + (is_repeat && place > before);
       if (run == 4 * kFew && went_back > 0) refuse_jump(numbers[went_back - 1], went_back);
     }
-    const bool skips = !options.sent && std::ranges::search_n(rows_due, 2, 0).empty();
-    if (numbers.size() > 2 * kFew && (skips || highest - lowest < 2))
+    const bool skips = std::search_n(rows_due.begin(), rows_due.end(), 2, 0) == rows_due.end();
+    if (numbers.size() > 2 * kFew && ((skips && !options.sent) || highest - lowest < 2))
       table.refuse("does not count up by ones; check `format`, or if that is loss, give `sent`");
     const bool too_many = 5 * repeats > std::ssize(places) || std::ranges::max(rows_due) == 0;
     if (repeats > kFew && too_many && !options.replies) {

@@ -153,8 +153,7 @@ std::optional<std::size_t> Table::find(std::string_view name) const {
   static const std::regex spacing("[ _]");
   const auto fold = [](auto text) { return std::regex_replace(lower_case(text), spacing, ""); };
   const auto is_named = [&](std::string_view heading) { return fold(heading) == fold(name); };
-  if (const auto number = to_number<std::size_t>(name); number > 0 && number <= headings.size())
-    return *number - 1;
+  if (auto n = to_number<std::size_t>(name); n > 0 && n <= headings.size()) return *n - 1;
   if (std::ranges::count_if(headings, is_named) != 1) return std::nullopt;
   return std::ranges::find_if(headings, is_named) - headings.begin();
 }

@@ -78,7 +78,7 @@ class Traces : public testing::Test {
 
   // Such as "3 of 100", or else the refusal.
   std::string loss(const std::string& text, const TraceOptions& options = {}) {
-    const std::string digits = read(text, options);
+    std::string digits = read(text, options);
     if (digits.starts_with("walk.txt")) return digits;
     return fmt::format("{} of {}", std::ranges::count(digits, '1'), digits.size());
   }
