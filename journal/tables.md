@@ -26,12 +26,9 @@ percentage, and the row of units. The first two can only refuse.
 ## Offering the very line
 
 The first version filled the refusal's line in, from words in the headings and the commonest value:
-`column = "seq"`, `where = { "lost" = "no" }`. It is `tables-offers.patch`.
-
-| | Lines | The first line offered for `seq,lost` | For `Hop,Sent,Loss%` |
-|---|---|---|---|
-| Filled in | 781 | Reads 1 lost of 3,000, for 301 | Half filled |
-| A template, below the first rows and the columns' values | 649 | | |
+`column = "seq"`, `where = { "lost" = "no" }`. `tables-offers.patch`
+has that reader, for BASE. It had 781 lines, against 649 with a template below the first rows and
+the columns' values. The first line that it offered for `seq,lost` read 1 packet lost, for 301.
 
 About 45 of the 132 lines were the offers. The rest went with a second pass over counts and longer
 messages. The filled line was right for the other traces tried, and is more convenient. But people

@@ -82,7 +82,7 @@ cut_into_layers
 segments=$(find "$out/layers" -name 'seg*-L1.h264' | wc -l)
 cp "$examples/real-video/stadium.toml" "$out"
 # A promise broken by bad luck (status 1) still leaves something to watch.
-layercast simulate "$out/stadium.toml" --segments "$segments" --out "$out/run" || (($? == 1))
+layercast simulate "$out/stadium.toml" --out "$out/run" || (($? == 1))
 
 # The phones in order of the layers that they got, summed over the run.
 layercast export "$out/run" |

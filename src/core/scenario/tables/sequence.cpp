@@ -103,8 +103,9 @@ TraceFile read_sequence(const Table& table, std::size_t column, const TraceOptio
   for (std::size_t row = 0; row < table.rows.size(); ++row)
     count.numbers.push_back(table.whole(row, column));
   const std::int64_t front = count.numbers.front(), second = count.numbers[1 % table.rows.size()];
-  const bool is_stray = options.sent && std::abs(count.step(front, second)) > kNear;
-  std::int64_t origin = options.first ? *options.first : is_stray ? second : front;
+  auto origin = options.sent && std::abs(count.step(front, second)) > kNear ? second : front;
+  const bool is_later = options.first > origin && options.first <= origin + kMaxDropout;
+  if (options.first && !is_later) origin = *options.first;
   if (options.after && !options.first && !options.sent) {
     count.refuse_narrow_wrap(*options.after, 0);
     const std::int64_t gap = count.step(*options.after, origin);
@@ -114,14 +115,16 @@ TraceFile read_sequence(const Table& table, std::size_t column, const TraceOptio
   count.unwrap();
   // A count from 0 is believed where `sent` bears it out.
   const bool from_zero = origin + count.lowest >= 0 && origin + count.highest < options.sent;
-  const std::int64_t first = options.first ? 0 : from_zero ? -origin : count.lowest;
-  const std::int64_t end = options.sent ? first + *options.sent : count.highest + 1;
+  const std::int64_t first = options.first ? *options.first - origin
+                             : from_zero   ? -origin
+                                           : count.lowest;
+  const std::int64_t end =
+      options.sent ? first + *options.sent : std::max(first, count.highest) + 1;
   table.check_limit(end - first, kMaxTracePackets, "packet");
-  const std::vector<std::uint8_t> lost = count.losses(first, end);
   const std::string range = fmt::format("packets {} to {}", origin + first, origin + end - 1);
   if (!options.sent || !(options.first || from_zero))
     table.note("assuming that " + range + " were sent; `first` and `sent` count losses beyond");
-  return {.lost = lost, .column = table.describe(column), .last = count.latest};
+  return {.lost = count.losses(first, end), .column = table.describe(column), .last = count.latest};
 }
 
 }  // namespace layercast::inline scenario

@@ -106,6 +106,8 @@ TEST_F(Traces, SentAndFirstDecideTheLossesAtTheEndsAndWithoutThemTheAssumptionIs
   EXPECT_THAT(notes_, ElementsAre(HasSubstr("assuming that packets 4000 to 4002 were sent")));
   EXPECT_EQ(read(arrivals("{0}", 1), {.sent = 100}), kWalk);
   EXPECT_EQ(read(arrivals(), {.sent = 50, .first = 21'050}), kWalk.substr(50));
+  EXPECT_EQ(loss(numbers(0, 3000, 1 << 16, every_tenth), {.sent = 1000, .first = 500}),
+            "100 of 1000");
   EXPECT_THAT(read(arrivals(), {.first = 1}), HasSubstr("21000 is far from 1"));
 }
 
