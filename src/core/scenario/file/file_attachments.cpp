@@ -36,11 +36,14 @@ std::uint32_t layers_on_disk(const Video& video, std::uint32_t segment) {
   return layers;
 }
 
-// Likewise.
+// Likewise, across gaps of up to kLongestGap.
 std::uint32_t segments_on_disk(const Video& video) {
-  std::uint32_t segments = kMaxSizeRows + 1;
-  while (segments > 1 && !has_file(video, segments - 1, 0) && !has_file(video, segments - 1, 1))
-    --segments;
+  constexpr std::uint32_t kLongestGap = 1000;
+  std::uint32_t segments = 1;
+  for (std::uint32_t next = 1; next <= std::min<std::size_t>(segments + kLongestGap, kMaxSizeRows);
+       ++next) {
+    if (has_file(video, next, 0) || has_file(video, next, 1)) segments = next + 1;
+  }
   return segments;
 }
 

@@ -115,11 +115,8 @@ TraceFile read_sequence(const Table& table, std::size_t column, const TraceOptio
   count.unwrap();
   // A count from 0 is believed where `sent` bears it out.
   const bool from_zero = origin + count.lowest >= 0 && origin + count.highest < options.sent;
-  const std::int64_t first = options.first ? *options.first - origin
-                             : from_zero   ? -origin
-                                           : count.lowest;
-  const std::int64_t end =
-      options.sent ? first + *options.sent : std::max(first, count.highest) + 1;
+  const auto first = options.first ? *options.first - origin : from_zero ? -origin : count.lowest;
+  const auto end = options.sent ? first + *options.sent : std::max(first, count.highest) + 1;
   table.check_limit(end - first, kMaxTracePackets, "packet");
   const std::string range = fmt::format("packets {} to {}", origin + first, origin + end - 1);
   if (!options.sent || !(options.first || from_zero))
