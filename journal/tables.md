@@ -26,11 +26,11 @@ percentage, and the row of units. The first two can only refuse.
 ## Offering the very line
 
 The first version filled the refusal's line in, from words in the headings and the commonest value:
-`column = "seq"`, `where = { "lost" = "no" }`. `tables-offers.patch`
-has that reader, for BASE. It had 781 lines, against 649 with a template below the first rows and
-the columns' values. The first line that it offered for `seq,lost` read 1 packet lost, for 301.
+`column = "seq"`, `where = { "lost" = "no" }`. `tables-offers.patch` has that reader, for bd24fed,
+without its tests. It had 785 lines, against 649 with a template below the first rows and the
+columns' values. The first line that it offered for `seq,lost` read 1 packet lost, for 301.
 
-About 45 of the 132 lines were the offers. The rest went with a second pass over counts and longer
+About 45 of the 136 lines were the offers. The rest went with a second pass over counts and longer
 messages. The filled line was right for the other traces tried, and is more convenient. But people
 paste it, so it is the old guess again, with the same vocabulary to maintain. The commonest value
 is also the wrong one once half the packets are lost. Where arithmetic gives the value, as for
