@@ -9,6 +9,7 @@ from pathlib import Path
 
 class Kind(enum.StrEnum):
     KILL = "kill"  # SIGKILL. The node starts again at the end.
+    FLIP = "flip"  # A kill, and one wrong bit in the header or the schema of each database.
     POWER = "power"  # A kill that also loses unsynced writes.
     WIPE = "wipe"  # A kill, and an empty disk.
     REWIND = "rewind"  # A kill, and an old copy of the disk.
@@ -17,17 +18,23 @@ class Kind(enum.StrEnum):
     MUTE = "mute"  # A one-way cut: what the node sends is lost.
     DEAF = "deaf"  # A one-way cut: what is sent to the node is lost.
     FULL = "full"  # The disk has no room.
-    STALL = "stall"  # The disk is slow, or its syncs hang.
+    STALL = "stall"  # The disk's syncs hang.
+    SLOW = "slow"  # Each of them takes a good part of a second.
     STARVE = "starve"  # The host or its receivers get next to no CPU.
     CLOCK = "clock"  # The wall clock is stepped.
     STRANGER = "stranger"  # Somebody with another cluster's keys knocks, and forges datagrams.
     NO_UDP = "no_udp"  # No datagram passes to or from the node.
 
 
-KILLS = frozenset({Kind.KILL, Kind.POWER, Kind.WIPE, Kind.REWIND})
-DISK_LOSSES = frozenset({Kind.WIPE, Kind.REWIND})
+DISK_LOSSES = frozenset({Kind.WIPE, Kind.REWIND, Kind.FLIP})
+KILLS = DISK_LOSSES | {Kind.KILL, Kind.POWER}
 CUTS = frozenset({Kind.CUT, Kind.MUTE, Kind.DEAF})
+HELD_UP = frozenset({Kind.STALL, Kind.SLOW})
 HARMLESS = frozenset({Kind.CLOCK, Kind.STRANGER, Kind.NO_UDP})
+# As a fault's target. No promise depends on it, so nothing that befalls it excuses anything.
+OPERATOR = "operator"
+
+Span = tuple[float, float]
 
 
 @dataclass(frozen=True)
@@ -40,6 +47,10 @@ class Fault:
     end: float
     # For a cut: the nodes or roles on the other side. Empty for all.
     peers: tuple[str, ...] = ()
+
+    @property
+    def span(self) -> Span:
+        return self.start, self.end
 
     @property
     def node(self) -> str:

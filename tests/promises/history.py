@@ -13,6 +13,7 @@ from typing import TypeVar
 
 # A delay between the two readings can only lower it, and the lab's must agree with the recorder's.
 _EPOCH = max(time.time() - time.monotonic() for _ in range(100))
+_BOOT_EPOCH = max(time.time() - time.clock_gettime(time.CLOCK_BOOTTIME) for _ in range(100))
 # Towers stand among the writers of reports from this number on.
 FIRST_TOWER_WRITER = 0xFFFF0000
 # Stands in a report's segment for the record of the incarnation itself.
@@ -22,6 +23,10 @@ INCARNATION_RECORD = 0xFFFFFFFF
 def now() -> float:
     """The wall clock as it stood at this process's start, advanced without steps."""
     return _EPOCH + time.monotonic()
+
+
+def from_boot_clock(nanoseconds: int) -> float:
+    return _BOOT_EPOCH + nanoseconds / 1e9
 
 
 @dataclass(frozen=True, slots=True)
@@ -34,6 +39,11 @@ class Event:
 class SegmentEvent(Event):
     run: int
     segment: int
+
+
+@dataclass(frozen=True, slots=True)
+class Placed(Event):
+    address: str
 
 
 @dataclass(frozen=True, slots=True)
@@ -68,6 +78,10 @@ class Released(SegmentEvent):
     """A host's receivers could see this slot of the segment's block."""
 
     slot: int
+    # When the block's clock on that host read 0.
+    origin: float
+    # The host's. A restarted one has clocks of its own.
+    pid: int
 
 
 @dataclass(frozen=True, slots=True)
@@ -126,6 +140,7 @@ class Admitted(Event):
 _KINDS = {
     kind.__name__: kind
     for kind in (
+        Placed,
         Started,
         Aired,
         Heard,

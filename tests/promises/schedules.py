@@ -2,14 +2,17 @@
 
 import itertools
 import random
+from collections import Counter
 from dataclasses import dataclass, field, replace
 from pathlib import Path
+from typing import Any
 
-from promises.faults import HARMLESS, Fault, Kind
+from promises.faults import HARMLESS, OPERATOR, Fault, Kind
+from promises.judge.judgement import RETURNS
 from promises.lab.conditions import PERFECT, Conditions
 from promises.lab.lab import FORGED, STORE_LEADER
-from promises.lab.network import BLOCKED, LOST
-from promises.lab.trial import Trial
+from promises.lab.network import BLOCKED, BY_TCP, BY_UDP, LOST
+from promises.lab.trial import OFF_AIR_NOTICES, STALE_TIMES, Trial
 from promises.random_faults import Dice
 from promises.schema import REPOSITORY
 
@@ -23,6 +26,7 @@ STORES = ("store-1", "store-2", "store-3")
 TOWERS = ("tower-1", "tower-2")
 FIRST_TIER = tuple(f"host-{number}" for number in range(1, 9))
 SECOND_TIER = tuple(f"host-{number}" for number in range(9, HOSTS + 1))
+THREE_HOSTS = FIRST_TIER[:3]
 COLLECTORS = ("collector-1", "collector-2", "collector-3")
 TOWERS_RACK = (*TOWERS, "store-1", "collector-1", "collector-2")
 REPAIRED = "layercast_datagram_messages_repaired_total"
@@ -58,12 +62,28 @@ class Schedule:
     by_datagrams: bool = False
     # The budget is so tight that a rival's plans break the promise.
     equal_towers: bool = False
+    # As in a Trial.
+    lodgers: dict[str, str] = field(default_factory=dict)
+    followed: bool = False
 
     @property
     def rival_towers(self) -> bool:
         """Equal proposals would hide a broken commit."""
         struck = {fault.role for fault in self.faults if fault.kind not in HARMLESS}
         return not self.equal_towers and not struck.isdisjoint({"tower", "store"})
+
+    def objections(self, findings: dict[str, Any]) -> list[str]:
+        """To a trial's findings.json: the rules violated, and what else is not as it must be."""
+        figures = Counter(findings["figures"])
+        rivalry = ["segments with differing proposals"] if self.rival_towers else []
+        wanted = ["releases checked", *rivalry, *self.must_see]
+        found = [*findings["violations"], *filter(figures.get, self.must_not_see)]
+        found += (f"no {figure}" for figure in wanted if not figures[figure])
+        if self.by_datagrams and figures[BY_UDP] <= figures[BY_TCP]:
+            found.append("TCP carried the feed")
+        if self.verdict not in (None, findings["verdict"]):
+            found.append(f"the verdict is not {self.verdict}")
+        return found
 
     def trial(self, scratch: Path) -> Trial:
         scenario = _with_real_bytes(scratch, self.segments) if self.real_bytes else self.scenario
@@ -76,6 +96,8 @@ class Schedule:
             RECEIVERS,
             self.rival_towers,
             self.conditions,
+            self.lodgers,
+            self.followed,
         )
 
 
@@ -111,6 +133,11 @@ def _cuts_in_turn(spans: list[tuple[float, float]]) -> list[Fault]:
         Fault(f"host-{turn + 1}", kind, turn + start, turn + end)
         for turn, (kind, (start, end)) in enumerate(zip(kinds, spans))
     ]
+
+
+def _unexcused(segments: int, faults: list[Fault], cause: str, hosts: int = 3) -> Schedule:
+    must_see = [f"outcomes changed: {cause}"]
+    return Schedule(segments, faults, must_see, ["outcomes absent: cut_off"], "broken", hosts=hosts)
 
 
 SCHEDULES = {
@@ -182,7 +209,7 @@ SCHEDULES = {
     "long_store_outage": Schedule(
         30,
         on(STORES, Kind.KILL, 2.3, 16.3),
-        must_see=["store outages", "outcomes changed: off_air"],
+        must_see=["store outages", "outcomes changed: off_air", OFF_AIR_NOTICES],
         verdict="broken",
         hosts=3,
     ),
@@ -309,14 +336,18 @@ SCHEDULES = {
         + on("host-12", Kind.STALL, 14.0, 19.0),
         must_see=ABSENCES,
     ),
-    # So near a block's end, some hosts fetch the slots in time and others do not.
+    # So near a block's end, some hosts fetch the slots in time and others do not. Nobody may be
+    # absent, whoever wins those races. Only the last cut is sure to lose slots, and the collectors
+    # then come back with the towers.
     "towers_back_at_the_last_moment": Schedule(
-        34,
+        39,
         [
             fault
-            for turn in range(8)
-            for fault in on(TOWERS, Kind.CUT, 1.2 + 4 * turn, 3.65 + 4.08 * turn, "host")
-        ],
+            for turn, kind in enumerate(4 * [Kind.CUT, Kind.DEAF])
+            for fault in on(TOWERS, kind, 1.2 + 4 * turn, 3.65 + 4.04 * turn, "host")
+        ]
+        + on(TOWERS + COLLECTORS, Kind.CUT, 33.2, 37.75, "host"),
+        must_not_see=ABSENCES,
         must_see=["outcomes changed: feed"],
         verdict="broken",
         options=["--set=spread_ms=0"],
@@ -522,6 +553,154 @@ SCHEDULES = {
         must_see=[FORGED, REFUSED],
         conditions=Conditions(reordering=0.2),
         by_datagrams=True,
+    ),
+    # In each of these a fault of the back end breaks the promise, and small faults join it.
+    "brief_pause_while_towers_stand_still": _unexcused(
+        9, on(TOWERS, Kind.PAUSE, 1.3, 5.3) + on(THREE_HOSTS, Kind.PAUSE, 3.7, 3.95), "off_air"
+    ),
+    "small_faults_while_towers_are_dead": _unexcused(
+        12,
+        on(TOWERS, Kind.KILL, 0.6, 8.6)
+        + on(THREE_HOSTS, Kind.CUT, 2.2, 3.3)
+        + on(THREE_HOSTS, Kind.PAUSE, 4.3, 6.3)
+        + on(("host-1/*", "host-2"), Kind.KILL, 6.9, 7.0),
+        "off_air",
+    ),
+    "small_faults_while_the_feed_fails": _unexcused(
+        13,
+        on(TOWERS, Kind.CUT, 0.6, 9.6, "host")
+        + on(THREE_HOSTS, Kind.PAUSE, 3.4, 3.65)
+        + on(THREE_HOSTS, Kind.CUT, 4.5, 5.5)
+        + on(THREE_HOSTS, Kind.PAUSE, 6.6, 7.7)
+        + on(COLLECTORS, Kind.KILL, 7.2, 10.2),
+        "feed",
+    ),
+    "hosts_stand_still_while_the_store_is_out": _unexcused(
+        16, on(STORES, Kind.KILL, 0.3, 12.3) + on(THREE_HOSTS, Kind.PAUSE, 8.2, 10.4), "off_air"
+    ),
+    # These hosts can still reach any collector that runs.
+    "feed_cut_with_two_collectors_down": _unexcused(
+        12,
+        on(("host-1", "host-4"), Kind.CUT, 1.3, 9.3, "tower", "host")
+        + on(COLLECTORS[:2], Kind.KILL, 0.5, 10.5),
+        "feed",
+        hosts=4,
+    ),
+    "feed_cut_with_all_collectors_out": _unexcused(
+        14,
+        on(("host-1", "host-4"), Kind.CUT, 1.3, 11.3, "tower", "host")
+        + on(COLLECTORS, Kind.KILL, 0.5, 4.4)
+        + on(COLLECTORS, Kind.PAUSE, 7.2, 9.7),
+        "feed",
+        hosts=4,
+    ),
+    # The only collector that runs is on a tower's machine.
+    "feed_cut_with_a_collector_beside_a_tower": replace(
+        _unexcused(
+            10,
+            on("host-1", Kind.CUT, 1.3, 7.3, "tower", "host", "collector-1")
+            + on("tower-2", Kind.KILL, 0.2, 9.5)
+            + on(COLLECTORS[1:], Kind.KILL, 0.2, 9.5),
+            "feed",
+        ),
+        lodgers={"collector-1": "tower-1"},
+    ),
+    # And these are true cuts, whatever became of some collectors.
+    "cut_with_a_collector_beside_the_host": Schedule(
+        10,
+        on(("host-1", "collector-1"), Kind.CUT, 1.3, 7.3) + on("collector-2", Kind.KILL, 0.5, 8.5),
+        must_see=["outcomes absent: cut_off"],
+        must_not_see=CHANGES,
+        hosts=3,
+        lodgers={"collector-1": "host-1"},
+    ),
+    # The cut is logged at the other end.
+    "two_hosts_cut_off_together": Schedule(
+        10,
+        on(TOWERS + STORES + COLLECTORS + THREE_HOSTS[:2], Kind.CUT, 1.3, 7.3, "host-3", "host-4"),
+        must_see=["outcomes absent: cut_off"],
+        must_not_see=CHANGES,
+        hosts=4,
+    ),
+    # The lead would cover the towers' cuts, but has not grown back when a host's begins.
+    "cuts_just_after_the_towers": Schedule(
+        16,
+        on(TOWERS, Kind.CUT, 0.7, 1.85)
+        + on("host-1", Kind.CUT, 1.8, 2.95)
+        + on(TOWERS, Kind.CUT, 6.6, 7.75)
+        + on("host-2", Kind.CUT, 7.7, 12.7),
+        must_see=["outcomes absent: cut_off"],
+        verdict=None,
+        options=NO_SLACK,
+        hosts=3,
+    ),
+    # Each host dies with reports that its disk has not taken.
+    "hosts_die_with_failing_disks": Schedule(
+        18,
+        on("host-1", Kind.FULL, -0.5, 13.6)
+        + on("host-1", Kind.KILL, 13.5, 14.5)
+        + on("host-2", Kind.STALL, 2.2, 9.6)
+        + on("host-2", Kind.POWER, 9.5, 10.5)
+        + on("host-3", Kind.FULL, 2.4, 12.4)
+        + on("host-3", Kind.POWER, 9.5, 12.6),
+        must_see=["outcomes absent: down"],
+        verdict=None,
+        hosts=3,
+    ),
+    # Nor can those reports go anywhere else.
+    "full_disk_and_no_collectors": Schedule(
+        14,
+        on("host-1", Kind.FULL, -0.5, 9.6)
+        + on("host-1", Kind.POWER, 9.5, 10.5)
+        + on(COLLECTORS, Kind.KILL, 0.3, 10.3),
+        must_see=["outcomes unreported"],
+        verdict="incomplete",
+        hosts=3,
+    ),
+    # The restarted host gets the time from afar, and is in doubt by more than the deadline.
+    # Its receivers then die, and stand still until just after a deadline.
+    "operator_dies": Schedule(
+        12,
+        on(OPERATOR, Kind.KILL, 0.5, 0.5)
+        + on("host-1", Kind.KILL, 0.9, 1.2)
+        + on("host-1/1", Kind.KILL, 7.0, 7.0)
+        + on("host-1/0", Kind.PAUSE, 8.5, 10.27),
+        must_see=["outcomes absent: down", "outcomes absent: paused"],
+        must_not_see=CHANGES,
+        options=NO_SLACK,
+        hosts=3,
+        conditions=Conditions(delay_ms=105, only_for_hosts=True),
+    ),
+    "operator_loses_its_disk": Schedule(
+        8,
+        on(OPERATOR, Kind.WIPE, 3.6, 3.6) + on(("tower-1", "collector-1"), Kind.WIPE, 4.4, 5.4),
+        hosts=3,
+    ),
+    "two_runs": Schedule(
+        4,
+        on(OPERATOR, Kind.WIPE, 0.5, 0.5) + on(COLLECTORS, Kind.KILL, 1.5, 13.5),
+        must_not_see=[STALE_TIMES],
+        hosts=3,
+        followed=True,
+    ),
+    # To the very end a commit takes longer than a segment, so a tower must skip some to air any.
+    "towers_fall_behind": Schedule(
+        44,
+        on(STORES, Kind.SLOW, 0, 22.5),
+        must_see=[OFF_AIR_NOTICES, RETURNS],
+        verdict="broken",
+        options=[*NO_SLACK, "--set=segment_ms=500", "--set=budget=400"],
+        hosts=3,
+    ),
+    # All members start again each time, so the store has to be rebuilt without that ledger.
+    "ledger_bits_flip": Schedule(
+        36,
+        [
+            Fault(store, Kind.FLIP if place == turn % 3 else Kind.KILL, 9 * turn, 9 * turn + 0.5)
+            for turn in range(4)
+            for place, store in enumerate(STORES)
+        ],
+        hosts=3,
     ),
     "random_1": _drawn(1),
     "random_2": _drawn(2),

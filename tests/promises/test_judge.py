@@ -2,13 +2,14 @@
 
 import copy
 import io
+import itertools
 import json
 from pathlib import Path
 
 import numpy as np
 import pytest
 
-from promises.faults import Fault, Kind, read_faults, write_faults
+from promises.faults import Fault, Kind, Span, read_faults, write_faults
 from promises.history import (
     Acknowledged,
     Aired,
@@ -21,15 +22,17 @@ from promises.history import (
     Uncommitted,
 )
 from promises.judge import export
-from promises.judge.allowances import Allowances
+from promises.judge.allowances import ABSENT, Allowances, Excuse
 from promises.judge.export import Absence, Cause, Outcomes
 from promises.judge.findings import Findings, Rule
+from promises.judge.links import COLLECTORS, TOWERS, Links
 from promises.judge.outcome_rules import SegmentCheck
 from promises.judge.plan_rules import check_plans, explain_outages
 from promises.judge.report_rules import check_reports
 from promises.judge.timeline import Timeline
 from promises.judge.verdict_rules import Tally
 from promises.run_directory import Settings
+from promises.schedules import on
 
 RUN = 7
 PHONES = 8
@@ -61,11 +64,17 @@ RECEIVER = "host-1/1"
 SEATS = SETTINGS.phones_of(0)
 UNFED = 0, Cause.FEED, Absence.PRESENT
 CUT_OFF = 0, Cause.FEED, Absence.CUT_OFF
+PAUSED = 0, Cause.MISSED, Absence.PAUSED
 OFF_AIR = 0, Cause.OFF_AIR, Absence.PRESENT
 
 
 def timeline(*faults: Fault) -> Timeline:
     return Timeline(SETTINGS, 0.0, list(faults), slack_s=0.05)
+
+
+def allowances(times: Timeline, *outages: Span, **addresses: str) -> Allowances:
+    machines = {node.replace("_", "-"): address for node, address in addresses.items()}
+    return Allowances(times, Links(times, machines), list(outages))
 
 
 def outcomes(phone: int | slice, *outcome: int) -> Outcomes:
@@ -75,10 +84,11 @@ def outcomes(phone: int | slice, *outcome: int) -> Outcomes:
     return Outcomes(*table)
 
 
-def broken_by(segment: int, run: Outcomes, *faults: Fault) -> set[Rule]:
+def broken_by(segment: int, run: Outcomes, *faults: Fault, **addresses: str) -> set[Rule]:
     findings, times = Findings(), timeline(*faults)
     simulated = outcomes(0, 2, Cause.LOSS, Absence.PRESENT)
-    SegmentCheck(segment, run, simulated, times, Allowances(times, []), findings).check_outcomes()
+    excuses = allowances(times, **addresses)
+    SegmentCheck(segment, run, simulated, times, excuses, findings).check_outcomes()
     return set(findings.violations)
 
 
@@ -100,7 +110,7 @@ def test_overload_excuses_a_miss_but_no_absence_and_no_radio_loss() -> None:
 
 
 def test_no_fault_excuses_a_higher_layer() -> None:
-    pause = Fault(RECEIVER, Kind.PAUSE, 10.2, 10.4)
+    pause = Fault(RECEIVER, Kind.PAUSE, 11.2, 11.4)
     assert broken_by(10, outcomes(2, 3, Cause.NONE, Absence.PAUSED), pause) == {Rule.TRUE_LAYERS}
 
 
@@ -159,6 +169,81 @@ def test_nobody_is_cut_off_from_silent_towers() -> None:
     assert broken_by(10, outcomes(SEATS, *CUT_OFF), cut, first, second) == {Rule.ABSENCE}
 
 
+def test_dead_collectors_prove_no_cut() -> None:
+    cut = Fault("host-1", Kind.CUT, 5, 15, ("tower", "host"))
+    for dead in (2, 3):
+        faults = [cut, *on(COLLECTORS[:dead], Kind.KILL, 4, 16)]
+        assert broken_by(10, outcomes(SEATS, *CUT_OFF), *faults) == {Rule.ABSENCE}
+        assert not broken_by(10, outcomes(SEATS, *UNFED), *faults)
+
+
+def test_a_collector_beside_the_tower_proves_none_either() -> None:
+    faults = on("host-1", Kind.CUT, 5, 15) + on(("tower-2", *COLLECTORS[1:]), Kind.KILL, 4, 16)
+    cut_off, unfed = outcomes(SEATS, *CUT_OFF), outcomes(SEATS, *UNFED)
+    assert broken_by(10, unfed, *faults) == {Rule.OWN_FAULT}
+    beside = {"tower_1": "a", "collector_1": "a", "host_1": "b"}
+    assert broken_by(10, cut_off, *faults, **beside) == {Rule.ABSENCE}
+    assert not broken_by(10, unfed, *faults, **beside)
+
+
+@pytest.mark.parametrize("logged_at_the_hosts", [True, False])
+def test_hosts_cut_off_together_are_absent_only_beside_one_that_is_fed(
+    logged_at_the_hosts: bool,
+) -> None:
+    def cut(*hosts: str) -> list[Fault]:
+        rest = (*TOWERS, *COLLECTORS, *{"host-1", "host-2", "host-3"}.difference(hosts))
+        near, far = (hosts, rest) if logged_at_the_hosts else (rest, hosts)
+        return on(near, Kind.CUT, 5, 15, *far)
+
+    def excuses(*faults: Fault) -> Excuse:
+        settings = copy.copy(SETTINGS)
+        settings.hosts = 3
+        return Excuse(int(allowances(Timeline(settings, 0, [*faults], 0.05)).excuses(10)[0]))
+
+    assert Excuse.CUT_OFF | Excuse.AWAY in excuses(*cut("host-1", "host-2"))
+    assert excuses(*cut("host-1", "host-2", "host-3")) == Excuse.LOWER | Excuse.UNPROMISED
+
+
+def test_a_cut_just_after_the_towers_finds_the_lead_used_up() -> None:
+    towers, unfed = on(TOWERS, Kind.CUT, 8.7, 9.85), outcomes(SEATS, *UNFED)
+    assert not broken_by(10, unfed, *towers, Fault("host-1", Kind.CUT, 9.9, 11.05))
+    assert broken_by(16, unfed, *towers, Fault("host-1", Kind.CUT, 15.9, 17.05)) == {Rule.ISOLATION}
+    # Nobody need have vouched for the slots that were sent late, so either word is right at first.
+    cut = Fault("host-1", Kind.CUT, 9.9, 25)
+    for outcome in (OFF_AIR, CUT_OFF):
+        assert not broken_by(10, outcomes(SEATS, *outcome), *towers, cut)
+    assert broken_by(20, outcomes(SEATS, *OFF_AIR), *towers, cut) == {Rule.OWN_FAULT}
+
+
+def test_a_pause_that_the_lead_absorbs_excuses_only_its_turn() -> None:
+    pause = Fault("host-1", Kind.PAUSE, 10.2, 10.4)
+    assert not broken_by(9, outcomes(SEATS, *PAUSED), pause)
+    for segment in (8, 10, 11):
+        assert broken_by(segment, outcomes(SEATS, *PAUSED), pause) == {Rule.ABSENCE}
+
+
+def test_no_small_fault_excuses_what_the_back_end_lost() -> None:
+    back_ends = [on(TOWERS, kind, 5, 15) for kind in (Kind.KILL, Kind.PAUSE, Kind.CUT)]
+    back_ends += [on(nodes, Kind.CUT, 5, 15, "host") for nodes in (TOWERS, TOWERS + COLLECTORS)]
+    victims = [("host-1",), ("host-1", "host-2"), COLLECTORS[:2], COLLECTORS]
+    for back_end, nodes, kind, tenths, length in itertools.product(
+        back_ends, victims, (Kind.PAUSE, Kind.CUT), range(75, 125, 7), (0.25, 1.1)
+    ):
+        faults = back_end + on(nodes, kind, tenths / 10, tenths / 10 + length)
+        excuse = Excuse(int(allowances(timeline(*faults)).excuses(10)[0]))
+        assert not excuse & ABSENT, [*map(str, faults)]
+
+
+def test_a_host_was_not_down_while_only_its_disk_failed() -> None:
+    faults = Fault("host-1", Kind.FULL, 2, 16), Fault("host-1", Kind.KILL, 15.5, 17)
+    lost = outcomes(SEATS, 0, Cause.NONE, Absence.PRESENT)
+    lost.rows[SEATS] = 0
+    assert broken_by(10, outcomes(SEATS, *DOWN), *faults) == {Rule.ABSENCE}
+    assert not broken_by(10, lost, *faults)
+    assert not broken_by(15, outcomes(SEATS, *DOWN), *faults)
+    assert broken_by(10, lost, faults[1]) == {Rule.DURABLE}
+
+
 def test_the_phones_of_a_host_are_cut_off_all_together() -> None:
     cut = Fault("host-1", Kind.MUTE, 5, 15)
     assert broken_by(10, outcomes(2, *CUT_OFF), cut) == {Rule.ABSENCE}
@@ -176,15 +261,15 @@ def test_a_silence_lifts_the_promised_share_from_its_own_segments_alone() -> Non
     simulated, missed = outcomes(0, 2, Cause.LOSS, Absence.PRESENT), outcomes(2, *MISSED)
     for segment, rules in ((6, set()), (20, {Rule.SHARE})):
         findings, tally = Findings(), Tally(SETTINGS)
-        check = SegmentCheck(segment, missed, simulated, times, Allowances(times, []), findings)
+        check = SegmentCheck(segment, missed, simulated, times, allowances(times), findings)
         tally.add(missed, simulated, check.promised)
         tally.check_share(findings)
         assert set(findings.violations) == rules
 
 
 def test_a_store_outage_excuses_silence_only_beyond_the_plans_made_ahead() -> None:
-    assert not Allowances(timeline(), [(10.5, 15.0)]).off_air
-    assert Allowances(timeline(), [(10.5, 20.5)]).off_air == set(range(15, 22))
+    assert not allowances(timeline(), (10.5, 15.0)).off_air
+    assert allowances(timeline(), (10.5, 20.5)).off_air == set(range(15, 22))
 
 
 def test_the_loss_of_one_member_explains_no_long_outage() -> None:
@@ -233,9 +318,30 @@ def test_no_slot_may_be_seen_before_its_air_time(
 ) -> None:
     settings, findings = copy.copy(SETTINGS), Findings()
     settings.spread_s = spread_s
-    history = History([Released(at, "host-1", RUN, 5, slot)])
+    history = History([Released(at, "host-1", RUN, 5, slot, origin=0, pid=1)])
     check_plans(history, Timeline(settings, 0.0, [], slack_s=0.05), findings)
     assert set(findings.violations) == ({Rule.EARLY} if early else set())
+
+
+@pytest.mark.parametrize(
+    "origins, rules",
+    [
+        ([-0.1, -0.2], set()),
+        ([-0.2, -0.1], {Rule.EARLY}),
+        ([-0.6], {Rule.EARLY}),
+        ([0.02], {Rule.DEADLINE}),
+    ],
+)
+def test_a_blocks_clock_may_be_ahead_and_step_forwards(
+    origins: list[float], rules: set[Rule]
+) -> None:
+    looks: list[Event] = [
+        Released(5.55 + look / 10, "host-1", RUN, 5, 50, origin, pid=1)
+        for look, origin in enumerate(origins)
+    ]
+    findings = Findings()
+    check_plans(History(looks), timeline(), findings)
+    assert set(findings.violations) == rules
 
 
 def test_a_collector_owes_what_it_acknowledged_unless_its_disk_was_lost() -> None:

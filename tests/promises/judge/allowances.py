@@ -1,17 +1,19 @@
 """What the logged faults excuse. Whatever they do not excuse must equal the simulation."""
 
 import enum
+import itertools
 import math
 from collections import defaultdict
+from collections.abc import Set
 from dataclasses import dataclass
 
 import numpy as np
 from numpy.typing import NDArray
 
-from promises.faults import CUTS, DISK_LOSSES, HARMLESS, KILLS, Fault, Kind, index_of, role_of
-from promises.judge.timeline import LEAD_S, Timeline
+from promises.faults import CUTS, DISK_LOSSES, HARMLESS, HELD_UP, KILLS, Fault, Kind, Span, index_of
+from promises.judge.links import MENDING_S, TOWERS, Links
+from promises.judge.timeline import LEAD_S, MOST_DOUBT_S, Timeline, overlap, widened
 
-TOWERS = ("tower-1", "tower-2")
 # A host seals a batch 250 ms after the deadline, and then has to sync it.
 SEALING_S = 0.5
 # The segment in which a fault ends, and the next. The one after those must be right.
@@ -23,8 +25,10 @@ CONVALESCENCE_SEGMENTS = 8
 FIRST_RETRY_S = 0.3
 # The lead covers a cut of a host, or a cut or pause of the towers, that lasts no longer.
 COVERED_S = 1.2
-
-Span = tuple[float, float]
+# A host looks at its clock this often, so a pause may seem to begin that much sooner.
+WATCH_S = 0.1
+# The rows of one partition may begin and end this far apart, besides the log's slack.
+STAGGER_S = 0.2
 
 
 class Excuse(enum.IntFlag):
@@ -49,83 +53,121 @@ class Grant:
     excuse: Excuse
 
 
-def _isolates(fault: Fault) -> bool:
-    """Whether it may have left a host with neither a tower nor a relay."""
-    from_relays = not fault.peers or any(role_of(peer) == "host" for peer in fault.peers)
-    return fault.kind in CUTS and from_relays and any(map(fault.cuts_from, TOWERS))
+ABSENT = Excuse.DOWN | Excuse.PAUSED | Excuse.CUT_OFF
 
 
-def _silences_wholly(fault: Fault) -> bool:
-    """Whether no host can hear a tower that it strikes."""
-    gagged = fault.kind in (Kind.CUT, Kind.MUTE) and fault.cuts_from("host")
-    return gagged or fault.kind in KILLS or fault.kind is Kind.PAUSE
+def _mended(span: Span) -> float:
+    """By then the links are back, and the feed has caught up at twice the air's speed."""
+    return span[1] + (span[1] - span[0]) + FIRST_RETRY_S
 
 
-def _excuse_of(fault: Fault) -> Excuse:
-    """For a fault on a host. CUT_OFF is granted apart, and for fewer segments."""
-    if fault.kind in KILLS:
-        return Excuse.LOWER | Excuse.DOWN
-    if _isolates(fault) or (fault.kind in CUTS and all(map(fault.cuts_from, TOWERS))):
-        return Excuse.LOWER
-    return {
-        Kind.PAUSE: Excuse.LOWER | Excuse.PAUSED,
-        Kind.STARVE: Excuse.LOWER | Excuse.UNPROMISED | Excuse.NOT_THE_FEED,
-    }.get(fault.kind, Excuse(0))
+def _is_covered(span: Span) -> bool:
+    return span[1] - span[0] <= COVERED_S
+
+
+def _beyond_the_lead(spans: list[Span]) -> list[Span]:
+    """One that begins before the last is mended finds less than the whole lead, so they are one."""
+    joined: list[Span] = []
+    mended = -math.inf
+    for start, end in spans:
+        joined.append((joined.pop()[0] if start < mended else start, end))
+        mended = max(mended, min(_mended((start, end)), end + MENDING_S))
+    return [span for span in joined if not _is_covered(span)]
 
 
 class Allowances:
-    def __init__(self, timeline: Timeline, outages: list[Span]) -> None:
-        """`outages` are those of the store that faults explain."""
+    def __init__(
+        self,
+        timeline: Timeline,
+        links: Links,
+        outages: list[Span],
+        unplanned: frozenset[int] = frozenset(),
+    ) -> None:
+        """`outages` are those of the store that faults explain. `unplanned` never had a plan."""
         self._timeline = timeline
+        self._links = links
         self._outages = outages
+        self._unplanned = unplanned
         self._grants: dict[int, list[Grant]] = defaultdict(list)
         first, second = (self._silences(tower) for tower in TOWERS)
         # The segments in which no tower need have been on air.
         self.off_air = first & second
         for fault in timeline.faults_of("host"):
-            if fault.kind in CUTS and self._is_covered(fault):
-                continue
             self._grant_for(fault)
-            if _isolates(fault):
-                self._grant_cut_off(fault)
+        for host in range(timeline.settings.hosts):
+            for span in _beyond_the_lead(links.unfed[host]):
+                self._grant_unfed(host, span)
+                self._grant_cut_off(host, span)
 
     def excuses(self, segment: int) -> NDArray[np.uint16]:
         """Each phone's Excuse."""
         settings = self._timeline.settings
         everyone = Excuse.LOWER | Excuse.UNPROMISED if segment in self.off_air else 0
-        if all(self._surely_unsent(tower, segment) for tower in TOWERS):
+        if self._outlasts_a_slot(self._links.towers_silent, segment):
             everyone |= Excuse.NOT_THE_FEED
         excuses = np.full(settings.phones, everyone, np.uint16)
         for grant in self._grants.get(segment, []):
             excuses[settings.phones_of(grant.host, grant.receiver)] |= np.uint16(grant.excuse)
+        if self._surely_never_aired(segment):
+            excuses &= ~np.uint16(ABSENT)
         return excuses
 
-    def _is_covered(self, fault: Fault) -> bool:
-        return fault.end - fault.start <= COVERED_S
+    def _outlasts_a_slot(self, spans: list[Span], segment: int, until: float = -math.inf) -> bool:
+        """From when some slot of it was due to be sent, past its air time and `until`."""
+        timeline, settings = self._timeline, self._timeline.settings
+        first_due, last_due = timeline.passage(segment)[0], timeline.last_passage(segment)[0]
+        for span in spans:
+            due = max(first_due, span[0] + 2 * timeline.slack_s)
+            on_air = due + LEAD_S + (settings.spread_s if due > first_due else 0)
+            if due < last_due and timeline.surely_covers(span, (due, max(on_air, until))):
+                return True
+        return False
 
-    def _first_unsent(self, fault: Fault) -> int:
-        """The first segment that had not wholly come when the fault stopped the feed."""
-        return self._timeline.segment_at(fault.start + COVERED_S - self._timeline.slack_s)
+    def _surely_never_aired(self, segment: int) -> bool:
+        """Some slot of it. One that a tower sent into a cut can be fetched until the block ends."""
+        links, block_end = self._links, self._timeline.block_end(segment)
+        return (
+            segment in self._unplanned
+            or self._outlasts_a_slot(links.towers_stopped, segment)
+            or self._outlasts_a_slot(links.towers_silent, segment, block_end)
+        )
+
+    def _first_unsent(self, start: float) -> int:
+        """The first segment that had not wholly come when the feed stopped."""
+        return self._timeline.segment_at(start + COVERED_S - self._timeline.slack_s)
+
+    def _first_unsealed(self, fault: Fault, start: float) -> int:
+        timeline = self._timeline
+        sealing_s = 0 if fault.spares_the_node else SEALING_S
+        open_s = timeline.settings.deadline_s + sealing_s + timeline.slack_s
+        return timeline.segment_at(start - open_s)
 
     def _resumed(self, seconds: float) -> int:
         """The first segment that must be right after a fault that ended then."""
         return self._timeline.segment_at(seconds + self._timeline.slack_s) + RESUME_SEGMENTS
 
+    def _rejoined(self, seconds: float) -> int:
+        """The same for a host, which may find nobody to learn the run from while all is off air."""
+        beyond = self._resumed(seconds)
+        while not self.off_air.isdisjoint(range(beyond - RESUME_SEGMENTS, beyond)):
+            beyond += 1
+        return beyond
+
     def _silences(self, tower: str) -> set[int]:
         timeline = self._timeline
         silent: set[int] = set()
-        planless = list(self._outages)
+        planless = self._outages + self._slow_commits()
         for fault in timeline.faults:
             if fault.node != tower or fault.kind in HARMLESS:
                 continue
-            if fault.kind in CUTS | {Kind.PAUSE} and self._is_covered(fault):
+            if fault.kind in CUTS | {Kind.PAUSE} and _is_covered(fault.span):
                 continue
             if fault.kind in CUTS and fault.cuts_from("store"):
                 planless.append((fault.start, fault.end))
             if fault.kind not in CUTS or fault.cuts_from("host"):
                 # It cannot make up for the plans that it missed until the store is back.
                 end = max([fault.end, *(b for a, b in self._outages if a - 1 < fault.end < b)])
-                silent.update(range(self._first_unsent(fault), self._resumed(end)))
+                silent.update(range(self._first_unsent(fault.start), self._resumed(end)))
         # The newest plan may still have been in the making.
         planned_s = timeline.air_time(timeline.settings.plan_ahead - 1)
         for start, end in planless:
@@ -133,84 +175,151 @@ class Allowances:
                 silent.update(range(timeline.segment_at(start + planned_s), self._resumed(end)))
         return silent
 
+    def _slow_commits(self) -> list[Span]:
+        """While two ledgers are slow to sync. The recorder's reads need no sync, and go on."""
+        held_up = (f for f in self._timeline.faults_of("store") if f.kind in HELD_UP)
+        pairs = itertools.combinations(held_up, 2)
+        return [(max(a.start, b.start), min(a.end, b.end)) for a, b in pairs if a.node != b.node]
+
     def _grant_for(self, fault: Fault) -> None:
-        excuse = _excuse_of(fault)
-        if not excuse:
-            return
-        if fault.kind in DISK_LOSSES or math.isinf(fault.end):
-            excuse |= Excuse.UNREPORTED
-        timeline = self._timeline
-        sealing_s = 0 if fault.spares_the_node else SEALING_S
-        open_s = timeline.settings.deadline_s + sealing_s + timeline.slack_s
-        first = timeline.segment_at(self._first_effect(fault) - open_s)
-        if fault.kind in CUTS:
-            first = self._first_unsent(fault)
-        beyond = self._resumed(fault.end)
-        if fault.kind in KILLS | CUTS and not fault.spares_the_node:
-            # With no tower on air, it may find nobody to learn the run from.
-            while not self.off_air.isdisjoint(range(beyond - RESUME_SEGMENTS, beyond)):
-                beyond += 1
-        self._grant(fault, range(first, beyond), excuse)
-        self._grant(fault, range(beyond, beyond + CONVALESCENCE_SEGMENTS), Excuse.CONVALESCENT)
+        """For a fault on a host. What a cut does to the feed is judged by the links."""
+        first, beyond = self._first_unsealed(fault, fault.start), self._resumed(fault.end)
+        if fault.kind in KILLS:
+            self._grant_kill(fault)
+        elif fault.kind is Kind.PAUSE:
+            self._grant_lower(fault, range(first, beyond))
+            for segment in range(first, beyond):
+                self._grant(fault, range(segment, segment + 1), self._of_pause(fault, segment))
+        elif fault.kind is Kind.STARVE:
+            self._grant_lower(fault, range(first, beyond))
+            self._grant(fault, range(first, beyond), Excuse.UNPROMISED | Excuse.NOT_THE_FEED)
+        elif fault.kind in CUTS and all(map(fault.cuts_from, TOWERS)):
+            if not _is_covered(fault.span):
+                self._grant_lower(fault, range(self._first_unsent(fault.start), beyond))
+        if math.isinf(fault.end) and fault.kind not in HARMLESS and fault.cuts_from("collector"):
+            self._grant(fault, range(first, beyond), Excuse.UNREPORTED)
+
+    def _grant_kill(self, kill: Fault) -> None:
+        """The reports that it takes with it are lost, and the host was not down in those."""
+        beyond = self._resumed(kill.end) if kill.spares_the_node else self._rejoined(kill.end)
+        # A pause that ends in the kill leaves nothing by which to tell the two apart.
+        first = self._first_unsealed(kill, self._hindered_since(kill, {Kind.PAUSE}))
+        self._grant_lower(kill, range(first, beyond))
         for segment in range(first, beyond):
-            self._grant(fault, range(segment, segment + 1), self._certainty_of(fault, segment))
+            doubt = Excuse(0) if self._surely_on_offer(kill, segment) else Excuse.UNPROMISED
+            self._grant(kill, range(segment, segment + 1), Excuse.DOWN | doubt)
+        lost_disk = kill.kind in DISK_LOSSES
+        since = self._hindered_since(kill, HELD_UP | {Kind.FULL} | (CUTS if lost_disk else set()))
+        if lost_disk or since < kill.start:
+            first = min(first, self._first_unsealed(kill, since))
+            self._grant(kill, range(first, beyond), Excuse.UNREPORTED)
 
-    def _grant_cut_off(self, cut: Fault) -> None:
-        """Where the cut itself can have kept slots from the host that others heard."""
-        timeline = self._timeline
-        first = self._first_unsent(cut)
-        mended = cut.end + (cut.end - cut.start) + FIRST_RETRY_S + timeline.slack_s
-        for segment in range(first, min(timeline.segment_at(mended), self._resumed(cut.end))):
-            if not all(self._surely_unheard(tower, segment) for tower in TOWERS):
-                self._grant(cut, range(segment, segment + 1), Excuse.CUT_OFF)
-
-    def _surely_unheard(self, tower: str, segment: int) -> bool:
-        timeline = self._timeline
-        span = timeline.air_time(segment) - LEAD_S, timeline.block_end(segment)
-        faults = (fault for fault in timeline.faults if fault.node == tower)
-        return any(_silences_wholly(fault) and timeline.lasted(fault, *span) for fault in faults)
-
-    def _surely_unsent(self, tower: str, segment: int) -> bool:
-        """Whether the tower was dead, stopped or cut off from all for some slot's whole lead."""
-        timeline = self._timeline
-        first = timeline.air_time(segment) - LEAD_S, timeline.air_time(segment)
-        last = timeline.air_time(segment + 1) - LEAD_S, timeline.block_end(segment)
-        return any(
-            timeline.lasted(fault, *span)
-            for fault in timeline.faults
-            if fault.node == tower and _silences_wholly(fault) and not fault.peers
-            for span in (first, last)
-        )
-
-    def _certainty_of(self, fault: Fault, segment: int) -> Excuse:
-        """What must hold for the segment."""
-        timeline = self._timeline
-        start, deadline = timeline.air_time(segment), timeline.deadline(segment)
-        if fault.kind is Kind.PAUSE and timeline.lasted(fault, start, deadline):
-            return Excuse.AWAY if fault.part == "host" else Excuse.AWAY | Excuse.FROZEN
-        proven = timeline.lasted(fault, fault.end - LEAD_S, fault.end - timeline.slack_s)
-        if fault.kind not in CUTS or fault.peers or not proven or segment in self.off_air:
-            return Excuse(0)
-        # Absence may not depend on the decode, so it holds wherever the block's last slot cannot
-        # have come. But a stream can go on to a host that is only mute.
-        last_sent = timeline.air_time(segment + 1) - LEAD_S
-        unfed = timeline.lasted(fault, last_sent, timeline.block_end(segment))
-        return Excuse.AWAY | Excuse.UNFED if unfed and fault.kind is not Kind.MUTE else Excuse.AWAY
-
-    def _first_effect(self, fault: Fault) -> float:
-        """A kill also takes the batches that an earlier fault had kept from being saved."""
-        if fault.kind not in KILLS or fault.spares_the_node:
-            return fault.start
-        delays = {Kind.FULL, Kind.STALL, Kind.PAUSE}
-        if fault.kind in DISK_LOSSES:
-            delays |= CUTS
+    def _hindered_since(self, kill: Fault, kinds: Set[Kind]) -> float:
+        """Since when faults of these kinds can have kept the host's batches from being saved."""
+        if kill.spares_the_node:
+            return kill.start
         hindrances = [
             other
             for other in self._timeline.faults
-            if (other.node == fault.node and other.kind in delays)
-            or (other.role == "collector" and fault.kind in DISK_LOSSES and other.kind in KILLS)
+            if (other.node == kill.node and other.kind in kinds)
+            or (other.role == "collector" and Kind.CUT in kinds and other.kind not in HARMLESS)
         ]
-        return min([fault.start, *(f.start for f in hindrances if f.end + 1 > fault.start)])
+        return min([kill.start, *(f.start for f in hindrances if f.end + 1 > kill.start)])
+
+    def _of_pause(self, pause: Fault, segment: int) -> Excuse:
+        timeline, excuse = self._timeline, Excuse(0)
+        seeming = widened((pause.start - WATCH_S, pause.end + MOST_DOUBT_S), timeline.slack_s)
+        begins, ends = timeline.turn(segment)
+        if not pause.spares_the_node and not _is_covered(pause.span):
+            excuse |= Excuse.PAUSED if seeming[0] <= ends else Excuse(0)
+        elif overlap(seeming, (begins, ends)):
+            # It cost no slot, so it excuses none.
+            unfed = self._surely_unfed(index_of(pause.node), segment)
+            excuse |= Excuse(0) if unfed else Excuse.PAUSED
+        throughout = timeline.lasted(
+            pause, (timeline.air_time(segment), timeline.deadline(segment))
+        )
+        if throughout and pause.part != "host":
+            excuse |= Excuse.FROZEN
+        if not self._surely_on_offer(pause, segment):
+            return excuse | Excuse.UNPROMISED
+        return excuse | Excuse.AWAY if throughout else excuse
+
+    def _surely_on_offer(self, fault: Fault, segment: int) -> bool:
+        """Whether the host had all the slots but for this fault, and the verdict can know it."""
+        links, passage = self._links, self._timeline.passage(segment)
+        unfed = links.unfed[index_of(fault.node)]
+        if segment in self.off_air or any(overlap(widened(s, MENDING_S), passage) for s in unfed):
+            return False
+        if fault.spares_the_node:
+            return True
+        return links.surely_vouched(passage) or links.surely_witnessed(passage)
+
+    def _surely_unfed(self, host: int, segment: int) -> bool:
+        last = self._timeline.last_passage(segment)
+        return any(self._timeline.surely_covers(s, last) for s in self._links.unreachable[host])
+
+    def _grant_unfed(self, host: int, span: Span) -> None:
+        first, beyond = self._first_unsent(span[0]), self._rejoined(span[1])
+        for segment in range(first, beyond + CONVALESCENCE_SEGMENTS):
+            excuse = Excuse.CONVALESCENT
+            if segment < beyond:
+                excuse = Excuse.LOWER | self._certainty_of(host, span, segment)
+            self._grants[segment].append(Grant(host, None, excuse))
+
+    def _certainty_of(self, host: int, unfed: Span, segment: int) -> Excuse:
+        """In doubt a phone is present, and what it then loses is past the limits of promise 3."""
+        cut = self._plain_cut(host, unfed, segment)
+        if cut is None:
+            return Excuse.UNPROMISED
+        if cut[1] - cut[0] < LEAD_S + 2 * self._timeline.slack_s:
+            return Excuse(0)
+        # Absence may not depend on the decode, so it holds wherever the block's last slot cannot
+        # have come.
+        return Excuse.AWAY | Excuse.UNFED if self._surely_unfed(host, segment) else Excuse.AWAY
+
+    def _plain_cut(self, host: int, unfed: Span, segment: int) -> Span | None:
+        """The host's isolation, if nothing else kept the segment from it, and all can see that."""
+        timeline, links = self._timeline, self._links
+        passage = timeline.passage(segment)
+        own = (f for f in timeline.faults if f.node == f"host-{host + 1}" and not f.spares_the_node)
+        stops = KILLS | {Kind.PAUSE, Kind.STARVE}
+        if (
+            segment in self.off_air
+            or any(f.kind in stops and overlap(widened(f.span, MENDING_S), unfed) for f in own)
+            or any(overlap(widened(span, MENDING_S), passage) for span in self._feed_failures())
+            or not links.surely_vouched(passage)
+        ):
+            return None
+        since, until = max(unfed[0], passage[0]), min(unfed[1], passage[1])
+        for cut in (links.isolated if links.surely_witnessed(passage) else links.alone)[host]:
+            start, end = widened(cut, STAGGER_S + timeline.slack_s)
+            if start <= since and until <= end:
+                return cut
+        return None
+
+    def _feed_failures(self) -> list[Span]:
+        stagger_s = STAGGER_S + self._timeline.slack_s
+        return [(start, end) for start, end in self._links.feed_failed if end - start > stagger_s]
+
+    def _grant_cut_off(self, host: int, unfed: Span) -> None:
+        """Where the host was cut off while slots that it lacks were on their way."""
+        timeline, links = self._timeline, self._links
+        mended = min(
+            timeline.segment_at(_mended(unfed) + timeline.slack_s), self._resumed(unfed[1])
+        )
+        isolations = _beyond_the_lead(links.isolated[host])
+        cuts = [cut for cut in links.passed_by[host] if any(overlap(cut, i) for i in isolations)]
+        cuts += _beyond_the_lead(links.alone[host])
+        for segment in range(self._first_unsent(unfed[0]), mended):
+            passage = widened(timeline.passage(segment), timeline.slack_s)
+            if any(overlap(cut, passage) for cut in cuts):
+                self._grants[segment].append(Grant(host, None, Excuse.CUT_OFF))
+
+    def _grant_lower(self, fault: Fault, segments: range) -> None:
+        self._grant(fault, segments, Excuse.LOWER)
+        after = range(segments.stop, segments.stop + CONVALESCENCE_SEGMENTS)
+        self._grant(fault, after, Excuse.CONVALESCENT)
 
     def _grant(self, fault: Fault, segments: range, excuse: Excuse) -> None:
         for segment in segments:

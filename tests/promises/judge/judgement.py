@@ -6,11 +6,21 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from promises.faults import Fault, Kind
-from promises.history import Acknowledged, Admitted, Aired, Committed, Died, History, Started
+from promises.history import (
+    Acknowledged,
+    Admitted,
+    Aired,
+    Committed,
+    Died,
+    History,
+    Placed,
+    Started,
+)
 from promises.judge.allowances import Allowances
-from promises.judge.export import export
+from promises.judge.export import Cause, export
 from promises.judge.findings import Findings, Rule
 from promises.judge.layer_rules import LayerSample
+from promises.judge.links import Links
 from promises.judge.outcome_rules import SegmentCheck
 from promises.judge.plan_rules import check_plans, explain_outages
 from promises.judge.report_rules import Reports, check_reports
@@ -19,6 +29,7 @@ from promises.judge.verdict_rules import Tally
 from promises.run_directory import RunDirectory
 
 DEFAULT_SLACK_S = 0.05
+RETURNS = "whole segments that followed one off air"
 
 
 @dataclass(frozen=True)
@@ -41,7 +52,11 @@ def judge(case: Case) -> Findings:
     if not case.history.of(Started):
         return findings
     timeline = Timeline.of(case.run.settings, case.history, case.faults, case.slack_s)
-    allowances = Allowances(timeline, explain_outages(case.history, timeline, findings))
+    links = Links(timeline, {placed.node: placed.address for placed in case.history.of(Placed)})
+    planned = {seen.segment for seen in (*case.history.of(Committed), *case.history.of(Aired))}
+    unplanned = frozenset(range(case.run.settings.segments)) - planned
+    outages = explain_outages(case.history, timeline, findings)
+    allowances = Allowances(timeline, links, outages, unplanned)
     check_plans(case.history, timeline, findings)
     _check_nodes(case.history, timeline, findings)
     acknowledged = check_reports(case.history, timeline, findings)
@@ -71,12 +86,16 @@ def _check_outcomes(
     tally, sample = Tally(settings), LayerSample(case.run)
     shapes = {plan.segment: plan.shape for plan in case.history.of(Committed)}
     exports = [export(case.program, each.path, settings) for each in (case.run, *case.simulations)]
+    was_off_air = False
     for segment, (outcomes, *simulated) in enumerate(zip(*exports, strict=True)):
         reference = simulated[_proposer(case, segment, shapes.get(segment), findings)]
         check = SegmentCheck(segment, outcomes, reference, timeline, allowances, findings)
         check.check_outcomes()
         batches = case.run.batches(segment)
         check.check_batches(batches, acknowledged)
+        if was_off_air and check.unchanged.all():
+            findings.figures[RETURNS] += 1
+        was_off_air = bool((outcomes.cause == Cause.OFF_AIR).all())
         tally.add(outcomes, reference, check.promised)
         sample.draw(segment, outcomes, check.unchanged, batches)
     sample.check(case.program, case.history, findings)

@@ -2,16 +2,17 @@
 
 from collections import defaultdict
 
-from promises.faults import HARMLESS, Fault, Kind
+from promises.faults import HARMLESS, Fault, Kind, Span
 from promises.history import Aired, Committed, Heard, History, Outage, Released, Uncommitted
-from promises.judge.allowances import Span
 from promises.judge.findings import Findings, Rule
-from promises.judge.timeline import LEAD_S, Timeline
+from promises.judge.timeline import MOST_DOUBT_S, Timeline
 
 # The longest that the store may be silent when it has lost a single member.
 ELECTION_S = 4.0
 # From the end of a fault until the member votes again, or the store is rebuilt.
 STORE_RECOVERY_S = 15.0
+# By how much the lab's and the recorder's readings of one clock may differ.
+CLOCK_READING_S = 0.001
 
 
 def explain_outages(history: History, timeline: Timeline, findings: Findings) -> list[Span]:
@@ -88,20 +89,34 @@ def _check_lost_air(history: History, timeline: Timeline, findings: Findings) ->
     """A tower that stood still through a segment must not make up for it."""
     pauses = [fault for fault in timeline.faults_of("tower") if fault.kind is Kind.PAUSE]
     for aired in history.of(Aired):
-        span = timeline.air_time(aired.segment) - LEAD_S, timeline.block_end(aired.segment)
-        if any(p.node == aired.node and timeline.lasted(p, *span) for p in pauses):
+        span = timeline.passage(aired.segment)
+        if any(p.node == aired.node and timeline.lasted(p, span) for p in pauses):
             findings.violate(Rule.LOST_AIR, f"{aired.node}: {timeline.describe(aired.segment)}")
 
 
 def _check_releases(history: History, timeline: Timeline, findings: Findings) -> None:
-    """What the towers send ahead must be of no use to a phone."""
+    """What the towers send ahead must be of no use to a phone, and no deadline may come late.
+
+    A block has one clock for its slots and its deadline. If that only ever steps forwards, a slot
+    that it shows on time leaves no more time to the deadline than the timeline gives.
+    """
+    origins: dict[tuple[int, int], float] = {}
     for released in history.of(Released):
         findings.figures["releases checked"] += 1
-        seen = released.at - timeline.start + timeline.doubt_s
-        early = timeline.earliest_air_time(released.segment, released.slot) - seen
-        if early > 0:
-            what = f"{released.node} showed slot {released.slot} {early:.3f} s early"
-            findings.violate(Rule.EARLY, f"{what} in {timeline.describe(released.segment)}")
+        node, segment, origin = released.node, released.segment, released.origin
+        early = timeline.earliest_air_time(segment, released.slot) - (released.at - origin)
+        ahead = timeline.start - origin
+        set_back = origin - origins.get((released.pid, segment), origin)
+        origins[released.pid, segment] = origin
+        for rule, seconds, what in (
+            (Rule.EARLY, early, f"showed slot {released.slot} early"),
+            (Rule.EARLY, set_back, "set a block's clock back"),
+            (Rule.EARLY, ahead - timeline.doubt_s - MOST_DOUBT_S, "was in too much doubt"),
+            (Rule.DEADLINE, -ahead, "had a block's clock behind run time"),
+        ):
+            if seconds > CLOCK_READING_S:
+                where = timeline.describe(segment)
+                findings.violate(rule, f"{node} {what}, by {seconds:.3f} s, in {where}")
 
 
 def _deep_in_outage(at: float, outages: list[Outage], timeline: Timeline) -> bool:

@@ -3,13 +3,23 @@
 import math
 from dataclasses import dataclass
 
-from promises.faults import KILLS, Fault
+from promises.faults import KILLS, Fault, Span
 from promises.history import History, Started
 from promises.run_directory import Settings
 
 NEARBY_S = 6.0
 # How long before its air time a tower sends a slot, leaving the spread aside.
 LEAD_S = 2.0
+# The most by which a host's clock may be ahead when a block begins on it.
+MOST_DOUBT_S = LEAD_S / 4
+
+
+def overlap(one: Span, other: Span) -> bool:
+    return one[0] <= other[1] and other[0] <= one[1]
+
+
+def widened(span: Span, seconds: float) -> Span:
+    return span[0] - seconds, span[1] + seconds
 
 
 @dataclass(frozen=True)
@@ -52,14 +62,30 @@ class Timeline:
     def deadline(self, segment: int) -> float:
         return self.air_time(segment + 1) + self.settings.deadline_s
 
+    def turn(self, segment: int) -> Span:
+        """When a pause makes phones absent from the segment, although its slots all come."""
+        end = min(self.deadline(segment), self.block_end(segment + 1))
+        return end - min(self.settings.deadline_s, self.settings.segment_s), end
+
+    def passage(self, segment: int) -> Span:
+        """From when its first slot is due to be sent until a slot that has not come is missing."""
+        return self.air_time(segment) - LEAD_S, self.block_end(segment)
+
+    def last_passage(self, segment: int) -> Span:
+        """The same for its last slot."""
+        return self.air_time(segment + 1) - LEAD_S, self.block_end(segment)
+
     def faults_of(self, role: str) -> list[Fault]:
         return [fault for fault in self.faults if fault.role == role]
 
-    def lasted(self, fault: Fault, since: float, until: float) -> bool:
+    def surely_covers(self, logged: Span, span: Span) -> bool:
+        return logged[0] + 2 * self.slack_s <= span[0] and span[1] <= logged[1] - self.slack_s
+
+    def lasted(self, fault: Fault, span: Span) -> bool:
         """Whether a fault surely held all that time, with no other kill in between."""
         kills = (f for f in self.faults if f.node == fault.node and f.kind in KILLS and f != fault)
         end = min([fault.end, *(kill.start for kill in kills if kill.end + 1 > fault.start)])
-        return fault.start + 2 * self.slack_s <= since and until <= end - self.slack_s
+        return self.surely_covers((fault.start, end), span)
 
     def describe(self, segment: int) -> str:
         """The segment, with the faults around it."""

@@ -25,10 +25,13 @@ class Conditions:
     delay_ms: float = 0.0
     # With its headers. A longer one vanishes and nobody is told, so 0 blocks UDP.
     longest_datagram: int | None = None
+    # They spare what passes between towers, store members and collectors.
+    only_for_hosts: bool = False
 
-    def impose(self, scratch: Path) -> None:
+    def impose(self, scratch: Path, hosts: str) -> None:
         """On all that this network namespace forwards, for as long as it exists."""
-        rules = [f"{_by_chance(self.loss)} counter name lost drop"]
+        rules = [f"ip saddr != {hosts} ip daddr != {hosts} accept"] if self.only_for_hosts else []
+        rules.append(f"{_by_chance(self.loss)} counter name lost drop")
         if self.longest_datagram is not None:
             too_long = f"meta l4proto udp meta length > {self.longest_datagram}"
             rules.append(f"{too_long} counter name blocked drop")

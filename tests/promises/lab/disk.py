@@ -4,22 +4,41 @@ import contextlib
 import errno
 import os
 import shutil
+import sqlite3
 import subprocess
 from collections.abc import Iterator
+from dataclasses import dataclass
 from pathlib import Path
 
 from promises.faults import Kind
 
 # These need a file system of the node's own: one whose size can change, and that never uses an
 # inode number twice.
-NEED_OWN_FILE_SYSTEM = frozenset({Kind.FULL, Kind.POWER, Kind.STALL})
-NEED_SHIM = frozenset({Kind.POWER, Kind.STALL})
+NEED_OWN_FILE_SYSTEM = frozenset({Kind.FULL, Kind.POWER, Kind.STALL, Kind.SLOW})
+NEED_SHIM = NEED_OWN_FILE_SYSTEM - {Kind.FULL}
 ROOMY = "16g"
 PAGE = bytes(4096)
 
 
+@dataclass(frozen=True)
+class Flip:
+    """A bit of an SQLite file, so many bytes past the first `mark`."""
+
+    mark: bytes
+    offset: int
+    mask: int
+
+
+FLIPS = (
+    Flip(b"SQLite", 63, 0x04),  # The product's own format number, which then looks newer.
+    Flip(b"CREATE TABLE ", 13, 0x01),  # A table's name.
+    Flip(b"SQLite", 18, 0x04),  # SQLite takes it for a file that it may only read.
+    Flip(b" BLOB", -1, 0x01),  # A column's name.
+)
+
+
 class Disk:
-    """All but `full` and `stalled` need the node to be dead or stopped."""
+    """All but `full` and `held_up` need the node to be dead or stopped."""
 
     def __init__(self, home: Path, kinds: set[Kind], shim: Path) -> None:
         """`kinds` are the faults that the node will meet."""
@@ -62,6 +81,15 @@ class Disk:
         shutil.rmtree(self.data)
         self.data.mkdir(mode=0o700)
 
+    def flip(self, flip: Flip) -> None:
+        for file in self.data.glob("*.db"):
+            # The log would otherwise hide the page behind a newer copy.
+            with contextlib.closing(sqlite3.connect(file)) as database:
+                database.execute("PRAGMA wal_checkpoint(TRUNCATE)")
+            content = bytearray(file.read_bytes())
+            content[content.index(flip.mark) + flip.offset] ^= flip.mask
+            file.write_bytes(content)
+
     def lose_unsynced_writes(self) -> None:
         for file in self._files():
             synced = self._synced_copy(file)
@@ -83,8 +111,9 @@ class Disk:
         ballast.unlink()
 
     @contextlib.contextmanager
-    def stalled(self) -> Iterator[None]:
-        flag = self._home / "stall"
+    def held_up(self, kind: Kind) -> Iterator[None]:
+        """Stalled or slow."""
+        flag = self._home / kind
         flag.touch()
         yield
         flag.unlink()

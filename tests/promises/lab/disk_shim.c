@@ -1,7 +1,8 @@
 // Preloaded into a node, so that its disk can hang and lose power.
 //
-// Each sync first waits for the file $DISK_SHIM/stall to go. It then copies the synced file to
-// $DISK_SHIM/synced/INODE. A power loss puts those copies in the place of the files.
+// Each sync first waits for the file $DISK_SHIM/stall to go, and takes its time if there is a file
+// $DISK_SHIM/slow. It then copies the synced file to $DISK_SHIM/synced/INODE. A power loss puts
+// those copies in the place of the files.
 #define _GNU_SOURCE
 #include <fcntl.h>
 #include <limits.h>
@@ -11,12 +12,12 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
-enum { kStallPollMicroseconds = 5000 };
+enum { kStallPollMicroseconds = 5000, kSlowSyncMicroseconds = 650000 };
 
-static void wait_out_stall(const char* home) {
+static int is_flagged(const char* home, const char* name) {
   char flag[PATH_MAX];
-  snprintf(flag, sizeof flag, "%s/stall", home);
-  while (access(flag, F_OK) == 0) usleep(kStallPollMicroseconds);
+  snprintf(flag, sizeof flag, "%s/%s", home, name);
+  return access(flag, F_OK) == 0;
 }
 
 // Closing a second descriptor of a file would drop SQLite's locks on it, so only a file that is
@@ -46,7 +47,8 @@ int fsync(int fd) {
   const char* home = getenv("DISK_SHIM");
   struct stat file;
   if (fstat(fd, &file) != 0) return -1;
-  wait_out_stall(home);
+  while (is_flagged(home, "stall")) usleep(kStallPollMicroseconds);
+  if (is_flagged(home, "slow")) usleep(kSlowSyncMicroseconds);
   if (S_ISREG(file.st_mode)) keep_copy(home, fd, &file);
   return 0;
 }

@@ -100,7 +100,7 @@ def _with_a_bit_flipped(content: bytes, dice: random.Random) -> bytes:
 def _overhear(node: Node, until: float) -> Iterator[Datagram]:
     """Some of those that the node sends, and of those that other nodes send to it."""
     with socket.socket(socket.AF_PACKET, socket.SOCK_DGRAM) as ear:
-        ear.bind((node.name, EVERY_PROTOCOL))
+        ear.bind((node.address, EVERY_PROTOCOL))
         ear.settimeout(PATIENCE_S)
         due = now()
         while now() < until:

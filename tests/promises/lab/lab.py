@@ -14,9 +14,9 @@ from pathlib import Path
 from promises.cluster import Cluster, Node
 from promises.etcd import UNANSWERED, Member
 from promises.faults import CUTS, KILLS, Fault, Kind
-from promises.history import Admitted, Held, Log, now
+from promises.history import Admitted, Held, Log, Started, now
 from promises.lab.conditions import Conditions
-from promises.lab.disk import Disk
+from promises.lab.disk import FLIPS, Disk
 from promises.lab.forger import forge_datagrams
 from promises.lab.network import Network, address
 from promises.lab.node import LabNode, send, stopped
@@ -36,12 +36,14 @@ DATAGRAM_COUNTERS = "layercast_datagram"
 GARBAGE_COUNTERS = ("layercast_feed_bad_messages_total", "layercast_feed_bundles_differing_total")
 
 
-def init_cluster(program: Path, path: Path, hosts: int) -> Cluster:
-    addresses = (address(number) for number in range(2**16))
-    counts = {"stores": 3, "towers": 2, "collectors": 3, "hosts": hosts}
+def init_cluster(program: Path, path: Path, hosts: int, lodgers: dict[str, str]) -> Cluster:
+    """Each node has a machine of its own, but for `lodgers`, which share another node's."""
+    counts = {"store": 3, "tower": 2, "collector": 3, "host": hosts}
+    names = {role: [f"{role}-{n + 1}" for n in range(count)] for role, count in counts.items()}
+    addresses = {name: address(n) for n, name in enumerate(itertools.chain(*names.values()))}
     options = [
-        f"--{role}={','.join(next(addresses) for _ in range(count))}"
-        for role, count in counts.items()
+        f"--{role}s={','.join(addresses[lodgers.get(name, name)] for name in own)}"
+        for role, own in names.items()
     ]
     subprocess.run([str(program), "init", path, *options], check=True, stdout=subprocess.DEVNULL)
     return Cluster(path)
@@ -56,14 +58,16 @@ class Lab:
         faults: list[Fault],
         conditions: Conditions,
         rival_towers: bool,
+        lodgers: dict[str, str],
     ) -> None:
         """`faults` are those that will strike."""
         self._program = program
         self._home = home
         self._log = Log(home / "history" / "lab.jsonl")
-        self.cluster = init_cluster(program, home / "cluster", hosts)
+        self.cluster = init_cluster(program, home / "cluster", hosts, lodgers)
         self._network = Network(self.cluster.nodes, conditions, home)
         self._hosts_in_turn = itertools.cycle(self.cluster.with_role("host"))
+        self._flips = itertools.cycle(FLIPS)
         self._forged: list[int] = []
         self.nodes: dict[str, LabNode] = {}
         shim = compile_c("disk_shim", home, "-shared", "-fPIC")
@@ -97,11 +101,11 @@ class Lab:
                     self._log.add(Admitted(now(), node.name, f"{count} of {name}"))
         return +figures
 
-    def look_into_a_ring(self, run: int) -> None:
+    def look_into_a_ring(self, started: Started) -> None:
         """Of each host in turn."""
         host = next(self._hosts_in_turn)
         for pid in self.nodes[host.name].pids("host"):
-            look_into_ring(host.name, pid, run, self._log)
+            look_into_ring(host.name, pid, started, self._log)
 
     def keep_old_copies(self) -> None:
         """What a rewind goes back to, until a later kill leaves a newer copy."""
@@ -129,7 +133,8 @@ class Lab:
         effects: dict[Kind, Callable[[], contextlib.AbstractContextManager[None]]] = {
             Kind.PAUSE: lambda: stopped(node.pids(fault.part)),
             Kind.FULL: node.disk.full,
-            Kind.STALL: node.disk.stalled,
+            Kind.STALL: lambda: node.disk.held_up(Kind.STALL),
+            Kind.SLOW: lambda: node.disk.held_up(Kind.SLOW),
             Kind.STARVE: lambda: self._starve(node.pids(fault.part)),
             Kind.STRANGER: lambda: self._intrude(node.node, fault.end),
             Kind.NO_UDP: lambda: self._network.blocking_udp(node.node),
@@ -147,6 +152,8 @@ class Lab:
                 node.disk.wipe()
             elif kind is Kind.REWIND:
                 node.disk.rewind()
+            elif kind is Kind.FLIP:
+                node.disk.flip(next(self._flips))
             else:
                 node.disk.keep_old_copy()
             yield
@@ -188,7 +195,7 @@ class Lab:
 
     @contextlib.contextmanager
     def _intrude(self, node: Node, until: float) -> Iterator[None]:
-        other = init_cluster(self._program, self._home / f"strangers-at-{node.name}", 1)
+        other = init_cluster(self._program, self._home / f"strangers-at-{node.name}", 1, {})
         for door in doors_open_to_strangers(node, self.cluster, other):
             self._log.add(Admitted(now(), node.name, door))
         self._forged.append(forge_datagrams(node, until))

@@ -1,4 +1,4 @@
-"""A network namespace for each node, all routed through this process's own.
+"""A network namespace for each machine, all routed through this process's own.
 
 The operator and the recorder stay in the middle, where no cut and no bad condition reaches them.
 """
@@ -41,13 +41,17 @@ def _addresses(nodes: list[Node], *roles: str) -> str:
     return f"{{ {', '.join(node.address for node in nodes if node.role in roles)} }}"
 
 
+def _inside(machine: str) -> tuple[str, ...]:
+    return "nsenter", f"--net=/run/netns/{machine}"
+
+
 class Network:
     def __init__(self, nodes: list[Node], conditions: Conditions, scratch: Path) -> None:
         self._chain_numbers = itertools.count()
         Path("/proc/sys/net/ipv4/ip_forward").write_text("1")
         ip(f"link set lo up\naddress add {HUB}/32 dev lo")
-        for node in nodes:
-            self._attach(node, JUMBO_FRAMES if conditions == PERFECT else SINGLE_FRAMES)
+        for machine in dict.fromkeys(node.address for node in nodes):
+            self._attach(machine, JUMBO_FRAMES if conditions == PERFECT else SINGLE_FRAMES)
         counters = "\n".join(f"add counter ip lab {name}" for name, _ in COUNTERS.values())
         parents, hosts = _addresses(nodes, "tower", "host"), _addresses(nodes, "host")
         feed = f'oifname != "detour*" ip saddr {parents} ip daddr {hosts}'
@@ -60,16 +64,16 @@ class Network:
                 add rule ip lab leaving {feed} meta l4proto tcp counter name by_tcp"""
         )
         if conditions != PERFECT:
-            conditions.impose(scratch)
+            conditions.impose(scratch, hosts)
 
     @staticmethod
     def inside(node: Node) -> tuple[str, ...]:
         """The prefix of a command that is to run on the node's network."""
-        return "nsenter", f"--net=/run/netns/{node.name}"
+        return _inside(node.address)
 
     def dropping(self, routes: list[tuple[Node, Node]]) -> contextlib.AbstractContextManager[None]:
         """Silently drops every packet, of any protocol, from the first of a pair to the second."""
-        pairs = ", ".join(f"{sender.address} . {other.address}" for sender, other in routes)
+        pairs = ", ".join({f"{sender.address} . {other.address}" for sender, other in routes})
         return self._filtering([f"ip saddr . ip daddr {{ {pairs} }} drop"])
 
     def blocking_udp(self, node: Node) -> contextlib.AbstractContextManager[None]:
@@ -92,18 +96,18 @@ class Network:
         yield
         nft(f"flush chain {chain}\ndelete chain {chain}")
 
-    def _attach(self, node: Node, frames: str) -> None:
-        name = node.name
+    def _attach(self, machine: str, frames: str) -> None:
+        """Its address also names its namespace and its link."""
         ip(
-            f"""netns add {name}
-                link add name {name} {frames} type veth peer name hub {frames} netns {name}
-                link set dev {name} up
-                route add {node.address}/32 dev {name}"""
+            f"""netns add {machine}
+                link add name {machine} {frames} type veth peer name hub {frames} netns {machine}
+                link set dev {machine} up
+                route add {machine}/32 dev {machine}"""
         )
         ip(
             f"""link set lo up
-                address add {node.address}/32 dev hub
+                address add {machine}/32 dev hub
                 link set dev hub up
                 route add default via {HUB} dev hub onlink""",
-            self.inside(node),
+            _inside(machine),
         )

@@ -9,17 +9,18 @@ import sys
 import time
 from collections import Counter
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 
-from promises.faults import Fault, write_faults
+from promises.faults import OPERATOR, Fault, Kind, write_faults
 from promises.history import History, Started, now, parse_event
 from promises.judge.findings import Findings
 from promises.judge.judgement import Case, judge
 from promises.lab.conditions import PERFECT, Conditions
 from promises.lab.lab import Lab
+from promises.lab.operator import Operator
 from promises.record.recorder import RECORD_FILE
-from promises.run_directory import RunDirectory
+from promises.run_directory import RunDirectory, Settings
 
 CHECK = Path(__file__).resolve().parents[1] / "check"
 # A program that is built beside `layercast`.
@@ -34,6 +35,8 @@ WAIT_S = 20
 RECEIVERS_STARTED_PER_S = 300
 USAGE_EVERY_S = 30.0
 LOOK_EVERY_S = 0.23
+OFF_AIR_NOTICES = "times that run said that segments were off air"
+STALE_TIMES = "acknowledgements in the next run that took longer than all of it"
 
 
 @dataclass(frozen=True)
@@ -48,6 +51,10 @@ class Trial:
     # The second tower proposes other plans than the first.
     rival_towers: bool = False
     conditions: Conditions = PERFECT
+    # Nodes that share the machine of another. A cut of one must be a cut of both.
+    lodgers: dict[str, str] = field(default_factory=dict)
+    # Another run follows. If the operator was struck, the first is fetched only after that.
+    followed: bool = False
 
     @property
     def wait_s(self) -> int:
@@ -100,12 +107,18 @@ class _Rehearsal:
         self._program = program
         self._home = home
         self._lab = Lab(
-            program, home, trial.hosts, trial.faults, trial.conditions, trial.rival_towers
+            program,
+            home,
+            trial.hosts,
+            trial.faults,
+            trial.conditions,
+            trial.rival_towers,
+            trial.lodgers,
         )
         self._usage = (home / "usage.csv").open("w", buffering=1)
         self._usage.write("time,node,memory_bytes,disk_bytes,receiver_bytes\n")
         self._usage_noted = self._looked = now()
-        self._run: int | None = None
+        self._started: Started | None = None
 
     def hold(self) -> tuple[list[Fault], Counter[str]]:
         """Returns the faults as they struck, and the lab's meters."""
@@ -115,39 +128,53 @@ class _Rehearsal:
         )
         self._tend_until(lambda: self._lab.store_leader() is not None, START_LIMIT_S)
         self._lab.keep_old_copies()
-        operator = self._start_operator()
-        start = self._await_air(operator)
+        operator = self._start_run("run", self._trial.options)
+        started = self._started = self._await_air(operator)
+        settings = Settings((self._home / "run" / "run.json").read_text())
+        faults = self._strike_all(operator, started.latest)
+        end = started.latest + settings.segments * settings.segment_s + settings.deadline_s
+        self._tend_until(lambda: operator.has_ended() and now() > end)
+        meters = self._hold_another() if self._trial.followed else Counter()
+        if struck := {fault.kind for fault in faults if fault.target == OPERATOR}:
+            operator.fetch(started.run if self._trial.followed and Kind.WIPE in struck else None)
+            self._tend_until(operator.has_ended)
+        recorder.terminate()
+        if recorder.wait() != 0:
+            raise RuntimeError(f"the recorder failed: see {self._home}")
+        operator.expect_a_verdict()
+        meters[OFF_AIR_NOTICES] = operator.output().lower().count("off air from segment")
+        meters += self._lab.read_meters()
+        with contextlib.ExitStack() as stack:
+            for node in self._lab.nodes.values():
+                stack.enter_context(node.killed())
+        return faults, meters
+
+    def _strike_all(self, operator: Operator, start: float) -> list[Fault]:
         with concurrent.futures.ThreadPoolExecutor(1 + len(self._trial.faults)) as threads:
             strikes = []
             for fault in sorted(self._trial.faults, key=lambda fault: fault.start):
                 # Its thread starts a second early, and waits for the moment itself.
                 self._tend_until(lambda: now() > start + fault.start - 1)
-                strikes.append(threads.submit(self._lab.strike, fault.shifted(start)))
+                strike = operator.strike if fault.target == OPERATOR else self._lab.strike
+                strikes.append(threads.submit(strike, fault.shifted(start)))
             self._tend_until(lambda: all(strike.done() for strike in strikes))
-        self._tend_until(lambda: operator.poll() is not None)
-        recorder.terminate()
-        if recorder.wait() != 0 or operator.returncode not in (0, 1):
-            raise RuntimeError(f"the recorder or the operator failed: see {self._home}")
-        meters = self._lab.read_meters()
-        with contextlib.ExitStack() as stack:
-            for node in self._lab.nodes.values():
-                stack.enter_context(node.killed())
-        return [strike.result() for strike in strikes], meters
+        return [strike.result() for strike in strikes]
 
-    def _start_operator(self) -> "subprocess.Popen[bytes]":
+    def _start_run(self, name: str, options: list[str]) -> Operator:
         trial = self._trial
-        options = [
-            f"--cluster={self._lab.cluster.path}",
-            f"--out={self._home / 'run'}",
-            f"--receivers-per-host={trial.receivers_per_host}",
-            f"--wait={trial.wait_s}",
-        ]
-        command = [str(self._program), "run", str(trial.scenario), *options, *trial.options]
-        with (self._home / "run.log").open("wb") as log:
-            return subprocess.Popen(command, stdout=log, stderr=log)
+        operator = Operator(self._program, self._lab.cluster.path, self._home / name, trial.wait_s)
+        operator.run(trial.scenario, f"--receivers-per-host={trial.receivers_per_host}", *options)
+        return operator
 
-    def _await_air(self, operator: "subprocess.Popen[bytes]") -> float:
-        """When segment 0 begins."""
+    def _hold_another(self) -> Counter[str]:
+        began = now()
+        operator = self._start_run("next-run", ["--segments=3"])
+        self._tend_until(operator.has_ended)
+        operator.expect_a_verdict()
+        return Counter({STALE_TIMES: int(operator.slowest_acknowledgement_s() > now() - began)})
+
+    def _await_air(self, operator: Operator) -> Started:
+        """Returns the best answer about the time."""
         record = self._home / "history" / RECORD_FILE
 
         def answers() -> list[Started]:
@@ -158,12 +185,10 @@ class _Rehearsal:
             return any(now() > started.latest - LAST_ANSWER_S for started in answers())
 
         limit_s = START_LIMIT_S + self._trial.wait_s
-        self._tend_until(lambda: is_near() or operator.poll() is not None, limit_s)
+        self._tend_until(lambda: is_near() or operator.has_ended(), limit_s)
         if not is_near():
-            raise RuntimeError(f"nothing went on air: {(self._home / 'run.log').read_text()}")
-        best = answers()[-1]
-        self._run = best.run
-        return best.latest
+            raise RuntimeError(f"nothing went on air: {operator.output()}")
+        return answers()[-1]
 
     def _tend_until(self, done: Callable[[], bool], limit_s: float = float("inf")) -> None:
         limit = now() + limit_s
@@ -171,9 +196,9 @@ class _Rehearsal:
             self._lab.tend()
             if now() > self._usage_noted + USAGE_EVERY_S:
                 self._note_usage()
-            if self._run is not None and now() > self._looked + LOOK_EVERY_S:
+            if self._started is not None and now() > self._looked + LOOK_EVERY_S:
                 self._looked = now()
-                self._lab.look_into_a_ring(self._run)
+                self._lab.look_into_a_ring(self._started)
             time.sleep(TEND_S)
 
     def _note_usage(self) -> None:

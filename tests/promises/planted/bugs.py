@@ -8,8 +8,10 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from promises.judge.findings import Rule
+from promises.judge.judgement import RETURNS
 from promises.lab.trial import RIVAL_SIMULATION
 from promises.runner import Job, Result, run_all
+from promises.schedules import SCHEDULES
 from promises.schema import REPOSITORY
 
 PROGRAMS = ("layercast", "layercast-receiver")
@@ -19,7 +21,8 @@ PROGRAMS = ("layercast", "layercast-receiver")
 class Bug:
     name: str
     schedule: str
-    rule: Rule
+    # A rule, or another of the schedule's objections.
+    objection: str
 
     @property
     def patch(self) -> Path:
@@ -31,7 +34,10 @@ class Bug:
         return self.patch.read_text().partition("+++ b/")[2].split()[0]
 
     def caught_in(self, result: Result) -> bool:
-        return result.findings is not None and self.rule in result.findings["violations"]
+        findings = result.findings
+        return findings is not None and self.objection in SCHEDULES[self.schedule].objections(
+            findings
+        )
 
 
 BUGS = {
@@ -48,6 +54,16 @@ BUGS = {
         Bug("report-counted-twice", "corruption", Rule.COUNTED_ONCE),
         Bug("overload-called-absence", "overload", Rule.ABSENCE),
         Bug("unchecked-datagram", "forged_datagrams", Rule.STRANGERS),
+        Bug("clock-by-lower-bound", "operator_dies", Rule.DEADLINE),
+        Bug("doubt-costs-decoding", "operator_dies", Rule.SHARE),
+        Bug("brief-pause-excuses-slots", "small_faults_while_the_feed_fails", Rule.ABSENCE),
+        Bug("absent-from-silence", "small_faults_while_towers_are_dead", Rule.ABSENCE),
+        Bug("dead-collectors-prove-a-cut", "feed_cut_with_all_collectors_out", Rule.ABSENCE),
+        Bug("neighbour-proves-a-cut", "feed_cut_with_a_collector_beside_a_tower", Rule.ABSENCE),
+        Bug("lost-reports-called-down", "full_disk_and_no_collectors", Rule.ABSENCE),
+        Bug("late-tower-never-skips", "towers_fall_behind", f"no {RETURNS}"),
+        Bug("damaged-ledger-kept", "ledger_bits_flip", Rule.RECOVERY),
+        Bug("next-run-deletes-plans", "two_runs", Rule.TRUE_LAYERS),
     )
 }
 
@@ -59,7 +75,8 @@ def show_caught(bugs: list[Bug], program: Path, home: Path) -> bool:
     for bug in bugs:
         result = results[jobs[bug.name]]
         if result.findings and bug.caught_in(result):
-            print(f"caught {bug.name} by '{bug.rule}': {result.findings['examples'][bug.rule][0]}")
+            example = result.findings["examples"].get(bug.objection, [""])[0]
+            print(f"caught {bug.name} by '{bug.objection}'. {example}")
         else:
             print(f"MISSED {bug.name}:\n{result.output}")
     return all(bug.caught_in(results[jobs[bug.name]]) for bug in bugs)

@@ -6,7 +6,7 @@ import threading
 from pathlib import Path
 
 from promises.cluster import Cluster
-from promises.history import Log
+from promises.history import Log, Placed, now
 from promises.record.air_tap import AirTap
 from promises.record.collector_tap import CollectorTap
 from promises.record.store_tap import Quorum, StoreTap
@@ -19,6 +19,8 @@ async def record(cluster: Cluster, history: Path) -> None:
     """Until SIGTERM or SIGINT, when it takes stock of the store and the collectors."""
     message("FeedMessage")  # Fails now, not in mid-run, if the .proto files cannot be compiled.
     log, tls = Log(history / RECORD_FILE), cluster.tls()
+    for node in cluster.nodes:
+        log.add(Placed(now(), node.name, node.address))
     air, quorum, stop = AirTap(tls, log), Quorum(log), threading.Event()
     stores = [StoreTap(node, tls, air, quorum, log) for node in cluster.with_role("store")]
     collectors = [CollectorTap(node, tls, log) for node in cluster.with_role("collector")]

@@ -1,0 +1,147 @@
+"""Who could hear whom, and when, by the log of faults alone.
+
+A cut may be logged at either of its ends, and for each node of a rack or only for those outside.
+So the rules ask what the faults did together, and never which node a row names.
+"""
+
+import itertools
+from collections import defaultdict
+
+import numpy as np
+from numpy.typing import NDArray
+
+from promises.faults import CUTS, HARMLESS, KILLS, Fault, Kind, Span, role_of
+from promises.judge.export import Mask
+from promises.judge.timeline import Timeline, overlap, widened
+
+TOWERS = ("tower-1", "tower-2")
+STORES = ("store-1", "store-2", "store-3")
+COLLECTORS = ("collector-1", "collector-2", "collector-3")
+# The hosts that read from the towers themselves, and so need no relay.
+FIRST_TIER = 8
+# Nodes and links that a fault struck this recently may still be mending.
+MENDING_S = 3.0
+
+# For each pair of nodes, whether something holds from the first to the second.
+Pairs = NDArray[np.bool_]
+Spans = dict[int, list[Span]]
+
+
+class Links:
+    """Spans are in order, and those of hosts are by their number from 0."""
+
+    def __init__(self, timeline: Timeline, addresses: dict[str, str]) -> None:
+        """Nodes at one address share a machine, unless the whole cluster does."""
+        self._timeline = timeline
+        hosts = [f"host-{number + 1}" for number in range(timeline.settings.hosts)]
+        self._first_tier = hosts[:FIRST_TIER]
+        self._names = np.array([*hosts, *TOWERS, *COLLECTORS, *STORES])
+        self._roles = np.array([role_of(name) for name in self._names])
+        self._hosts, self._towers, self._collectors = map(
+            self._named, ("host", "tower", "collector")
+        )
+        places = addresses if len(set(addresses.values())) > 1 else {}
+        machines = np.array([places.get(name, name) for name in self._names])
+        self._apart: Pairs = machines[:, None] != machines
+
+        # No chain of two-way links joins the host to a running tower.
+        self.unfed: Spans = defaultdict(list)
+        # Not even a datagram can come that way.
+        self.unreachable: Spans = defaultdict(list)
+        # It is unfed, and has no link to a collector while a tower has one.
+        self.isolated: Spans = defaultdict(list)
+        # It is isolated, and another host is fed.
+        self.passed_by: Spans = defaultdict(list)
+        # It is isolated and has no link to another host, and the feed has not failed.
+        self.alone: Spans = defaultdict(list)
+        # No host is fed, although some run and are not alone.
+        self.feed_failed: list[Span] = []
+        self.towers_stopped: list[Span] = []
+        # Nothing that a tower sends reaches any other node.
+        self.towers_silent: list[Span] = []
+        faults = [fault for fault in timeline.faults if fault.kind in CUTS or _stops(fault)]
+        edges = sorted({edge for fault in faults for edge in (fault.start, fault.end)})
+        for start, end in itertools.pairwise(edges):
+            self._note((start, end), [f for f in faults if f.start <= start < f.end])
+
+    def surely_vouched(self, span: Span) -> bool:
+        """Whether no fault came near some tower, a collector, or the link between them."""
+        return any(self._undisturbed(*ends, span) for ends in itertools.product(TOWERS, COLLECTORS))
+
+    def surely_witnessed(self, span: Span) -> bool:
+        """The same for a tower and some host that reads from it."""
+        pairs = itertools.product(TOWERS, self._first_tier)
+        return any(self._undisturbed(*ends, span) for ends in pairs)
+
+    def _undisturbed(self, one: str, other: str, span: Span) -> bool:
+        def disturbs(fault: Fault) -> bool:
+            if fault.node not in (one, other) or fault.kind in HARMLESS or fault.spares_the_node:
+                return False
+            return fault.kind not in CUTS or fault.cuts_from(other if fault.node == one else one)
+
+        near = (f for f in self._timeline.faults if overlap(widened(span, MENDING_S), f.span))
+        apart = self._apart[self._named(one), self._named(other)].all()
+        return bool(apart) and not any(map(disturbs, near))
+
+    def _named(self, *nodes_or_roles: str) -> Mask:
+        named: Mask = np.isin(self._names, nodes_or_roles) | np.isin(self._roles, nodes_or_roles)
+        return named
+
+    def _passes(self, faults: list[Fault]) -> Pairs:
+        """No cut comes between the nodes of one machine."""
+        passes = np.ones_like(self._apart)
+        for cut in (fault for fault in faults if fault.kind in CUTS):
+            near, far = self._named(cut.node), self._named(*cut.peers or self._roles)
+            if cut.kind is not Kind.DEAF:
+                passes[np.ix_(near, far)] = False
+            if cut.kind is not Kind.MUTE:
+                passes[np.ix_(far, near)] = False
+        return passes | ~self._apart
+
+    def _reached(self, links: Pairs) -> Mask:
+        """The hosts that they lead to from the towers, through other hosts."""
+        reached, newest = np.zeros_like(self._hosts), self._towers
+        while newest.any():
+            newest = links[newest].any(axis=0) & self._hosts & ~reached
+            reached |= newest
+        return reached
+
+    def _note(self, span: Span, faults: list[Fault]) -> None:
+        """`faults` hold all that time."""
+        running = ~self._named(*(fault.node for fault in faults if _stops(fault)))
+        passes = self._passes(faults)
+        # A host's own pause or death is judged apart, so only the sender has to run.
+        sends = passes & running[:, None]
+        links = sends & passes.T & ~np.eye(len(running), dtype=bool)
+        fed = self._reached(links)
+        hears_a_collector = (links & self._apart)[self._collectors].any(axis=0)
+        isolated = ~fed & ~hears_a_collector & (hears_a_collector & running)[self._towers].any()
+        alone = isolated & ~links[self._hosts].any(axis=0)
+        some_fed = (fed & running).any()
+        feed_failed = not some_fed and (self._hosts & running & ~alone).any()
+        for of_hosts, hosts in (
+            (self.unfed, ~fed),
+            (self.unreachable, ~self._reached(sends)),
+            (self.isolated, isolated),
+            (self.passed_by, isolated & some_fed),
+            (self.alone, alone & (not feed_failed)),
+        ):
+            for host in np.flatnonzero(hosts[self._hosts]).tolist():
+                _extend(of_hosts[host], span)
+        for spans, holds in (
+            (self.feed_failed, feed_failed),
+            (self.towers_stopped, not running[self._towers].any()),
+            (self.towers_silent, not sends[self._towers][:, ~self._towers].any()),
+        ):
+            if holds:
+                _extend(spans, span)
+
+
+def _stops(fault: Fault) -> bool:
+    return fault.kind in KILLS | {Kind.PAUSE} and not fault.spares_the_node
+
+
+def _extend(spans: list[Span], span: Span) -> None:
+    if spans and spans[-1][1] == span[0]:
+        span = spans.pop()[0], span[1]
+    spans.append(span)
