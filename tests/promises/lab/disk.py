@@ -90,6 +90,11 @@ class Disk:
             content[content.index(flip.mark) + flip.offset] ^= flip.mask
             file.write_bytes(content)
 
+    def discard_scratch(self) -> None:
+        """etcd's files take 120 MB on each member, and the ledger holds all that they do."""
+        for scratch in list(self._home.rglob("etcd-scratch")):
+            shutil.rmtree(scratch)
+
     def lose_unsynced_writes(self) -> None:
         for file in self._files():
             synced = self._synced_copy(file)

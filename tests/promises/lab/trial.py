@@ -147,6 +147,7 @@ class _Rehearsal:
         with contextlib.ExitStack() as stack:
             for node in self._lab.nodes.values():
                 stack.enter_context(node.killed())
+                node.disk.discard_scratch()
         return faults, meters
 
     def _strike_all(self, operator: Operator, start: float) -> list[Fault]:
