@@ -248,8 +248,8 @@ class Allowances:
     def _surely_on_offer(self, fault: Fault, segment: int) -> bool:
         """Whether the host had all the slots but for this fault, and the verdict can know it."""
         links, passage = self._links, self._timeline.passage(segment)
-        unfed = links.unfed[index_of(fault.node)]
-        if segment in self.off_air or any(overlap(widened(s, MENDING_S), passage) for s in unfed):
+        dry = links.unfed[index_of(fault.node)] + links.feed_failed
+        if segment in self.off_air or any(overlap(widened(s, MENDING_S), passage) for s in dry):
             return False
         if fault.spares_the_node:
             return True
