@@ -81,7 +81,8 @@ Duration time_to_send(const Transaction& transaction) {
 
 std::size_t stored_size(const Plan& plan) { return compress(serialize(plan)).size(); }
 
-StoreClient::StoreClient(const Layout& layout, const Keys& keys) : ledgers_(layout, keys) {
+StoreClient::StoreClient(const Layout& layout, const Keys& keys)
+    : ledgers_(layout, keys), patience_(kLeastPatience) {
   for (const Node& member : layout.with_role(RoleKind::kStore)) members_.emplace_back(member, keys);
 }
 
@@ -212,21 +213,22 @@ EtcdGateway::Answer StoreClient::transact(Transaction transaction, Instant deadl
   transaction.present.emplace_back(kOpenKey);
   transaction.reads.push_back(only(kOpenKey));
   const Duration sending = time_to_send(transaction);
-  Duration patience = std::clamp(2 * last_wait_, kLeastPatience, kMostPatience);
   std::array<std::string, kStores> troubles;
   for (std::size_t attempt = 1; BootClock::now() < deadline && !cancelled_; ++attempt) {
     EtcdGateway& member = members_[current_];
     const Instant start = BootClock::now();
-    member.set_patience(std::clamp<Duration>(deadline - start, 1ms, patience + sending));
+    member.set_patience(std::clamp<Duration>(deadline - start, 1ms, patience_ + sending));
     try {
       EtcdGateway::Answer answer = member.transact(transaction);
-      last_wait_ = BootClock::now() - start;
+      patience_ =
+          std::clamp<Duration>(2 * (BootClock::now() - start), kLeastPatience, kMostPatience);
       if (answer.records.erase(kOpenKey) > 0) return answer;
       troubles[current_] = "; " + member.member().name() + ": being rebuilt";
     } catch (const EtcdFailure& failure) {
       troubles[current_] = std::string("; ") + failure.what();
     }
-    if (BootClock::now() - start >= patience) patience = std::min(patience * 5 / 4, kMostPatience);
+    if (BootClock::now() - start >= patience_)
+      patience_ = std::min(patience_ * 5 / 4, kMostPatience);
     current_ = (current_ + 1) % members_.size();
     if (attempt % members_.size() == 0) std::this_thread::sleep_for(kPauseBetweenRounds);
   }

@@ -95,7 +95,8 @@ class StoreClient {
   std::vector<EtcdGateway> members_;
   LedgerQuorum ledgers_;
   std::size_t current_ = 0;
-  Duration last_wait_{};
+  // For one attempt. It outlasts a call, or short calls could never wait for a slow store.
+  Duration patience_;
   PageSize page_size_;
   std::atomic<bool> cancelled_ = false;
 };
