@@ -1,6 +1,7 @@
 # Absence: evidence in a segment's turn
 
-What this page says of cuts and witnesses is 0.2.0's rule. [lead.md](lead.md) tells what replaced it.
+What this page says of cuts and witnesses is 0.2.0's rule. [lead.md](lead.md) and then [excuses.md](excuses.md)
+tell what replaced it, and why receivers no longer watch for gaps.
 
 ## The problem
 

@@ -16,8 +16,6 @@ using namespace std::chrono_literals;
 constexpr Duration kOfferPeriod = 2s;
 constexpr Duration kAskPeriod = 250ms;
 constexpr Duration kSaveRetry = 1s;
-// A disk that takes longer over a report is taken to hang.
-constexpr Duration kSpoolPatience = 500ms;
 // Small, because a collector may have to hold one delivery from every host at once.
 constexpr std::size_t kReportsPerDelivery = 256;
 
@@ -47,7 +45,7 @@ Reporter::Reporter(const NodeContext& context)
       spool_(context.loop, context.data_directory / kSpoolFile, [this] { start_over(); }),
       retries_(context.loop.every(kSaveRetry, [this] { save(); })) {}
 
-void Reporter::begin(RunId run, std::uint32_t first_segment) {
+void Reporter::begin(RunId run, std::uint32_t first_segment, std::uint32_t sealed) {
   if (std::exchange(run_, run) != run) acknowledgement_times_ = {};
   incarnation_ = random_id();
   reported_ = false;
@@ -58,7 +56,7 @@ void Reporter::begin(RunId run, std::uint32_t first_segment) {
     // The spool is written first, so it may be a little further.
     ReportKey next{run, writer_, last->incarnation.id, last->next_segment};
     while (spool_.held().contains(next)) ++next.segment;
-    incarnation.previous = {next.incarnation, next.segment, failed};
+    incarnation.previous = {next.incarnation, std::max(next.segment, sealed), failed};
     // Its record may have got no further than this file.
     submit(seal(last->incarnation));
   }

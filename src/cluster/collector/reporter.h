@@ -26,6 +26,9 @@ inline constexpr const char* kSpoolFile = "spool.db";
 // A report is acknowledged once so many collectors hold it.
 inline constexpr std::size_t kCopiesToAcknowledge = 2;
 
+// A disk that takes longer over a report is taken to hang.
+inline constexpr Duration kSpoolPatience = std::chrono::milliseconds(500);
+
 // What stands for the node in the keys of its reports. Nothing if it makes none.
 std::optional<std::uint32_t> writer_number(const Node& node);
 
@@ -40,8 +43,9 @@ class Reporter {
  public:
   explicit Reporter(const NodeContext& context);
 
-  // Starts an incarnation, chained to the disk's last one if that was in this run.
-  void begin(RunId run, std::uint32_t first_segment);
+  // Starts an incarnation, chained to the disk's last one if that was in this run. Others may
+  // know that one to have sealed the segments before `sealed`, whatever the disk says.
+  void begin(RunId run, std::uint32_t first_segment, std::uint32_t sealed = 0);
 
   // Takes the batches of that incarnation, in order and without gaps. It fills in the run, the
   // host, the incarnation, the acknowledgement times and the collectors of a cut.

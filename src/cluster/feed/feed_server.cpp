@@ -20,6 +20,7 @@ struct FeedServer::Child {
   bool streaming = false;
   std::uint64_t answered = 0;
   Instant last_heartbeat;
+  Duration last_heard{};  // Before this link.
   std::set<SlotNumber> sent_as_datagrams;
 
   // A bundle that is wanted a second time takes the sure way.
@@ -52,7 +53,11 @@ FeedServer::~FeedServer() = default;
 
 void FeedServer::begin_run() {
   window_ = {};
-  for (const auto& [index, child] : children_) child->sent_as_datagrams.clear();
+  last_heard_.clear();
+  for (const auto& [index, child] : children_) {
+    child->sent_as_datagrams.clear();
+    child->last_heard = {};
+  }
 }
 
 void FeedServer::accept(std::unique_ptr<Link> link) {
@@ -66,6 +71,7 @@ void FeedServer::accept(std::unique_ptr<Link> link) {
     children_.erase(index);  // A host that dials again has given its old link up.
   }
   Child& child = *children_.emplace(index, std::make_unique<Child>())->second;
+  child.last_heard = last_heard_[index];
   const auto received = [this, &child](const FeedMessage& message, std::string_view /*bytes*/) {
     handle(child, message);
   };
@@ -125,6 +131,9 @@ void FeedServer::beat(Instant now) {
   std::size_t streams = 0;
   for (const auto& [index, child] : children_) {
     child->link->tend(now);
+    if (run_.clock() && child->link->is_in_step()) {
+      last_heard_[index] = run_.clock()->at_least(child->link->link().heard_at());
+    }
     child->forget_before(oldest);
     streams += child->streaming && child->seated ? 1 : 0;
     // A beat that comes a little early must not put the heartbeat off by a whole one.
@@ -142,7 +151,7 @@ void FeedServer::set_supply(Supply supply, bool detour) {
 }
 
 void FeedServer::send_heartbeat(Child& child, Instant now) {
-  Heartbeat heartbeat{.answered = child.answered};
+  Heartbeat heartbeat{.answered = child.answered, .last_heard = child.last_heard};
   if (child.seated) {
     heartbeat.supply = supply_;
     heartbeat.detour = detour_;

@@ -58,6 +58,8 @@ class FeedServer {
   BundleWindow window_;
   // By the host's index. The operator has none, and comes first.
   std::multimap<std::optional<std::uint32_t>, std::unique_ptr<Child>> children_;
+  // The run time at which each was last heard while in step.
+  std::map<std::optional<std::uint32_t>, Duration> last_heard_;
   Subscription service_;
 };
 

@@ -55,6 +55,7 @@ class HostFeed::Relay {
   const Uplink& uplink() const { return uplink_; }
   Instant heard_at() const { return heard_at_; }
   Instant heard_anybody_at() const { return heard_anybody_at_; }
+  Duration predecessor_heard_at() { return predecessor_heard_at_[run_.id()]; }
 
  private:
   Instant awake() const { return awake_.read(BootClock::now()); }
@@ -147,6 +148,11 @@ class HostFeed::Relay {
     const bool same_run = run_.fixed() && message.run == run_.id();
     if (auto* heartbeat = std::get_if<Heartbeat>(&message.body)) {
       if (!same_run) heartbeat->held = {};
+      // Until this process knows the time, no parent counts it as heard.
+      if (!run_.clock()) {
+        Duration& known = predecessor_heard_at_[message.run];
+        known = std::max(known, heartbeat->last_heard);
+      }
       uplink_.heard(from, std::move(*heartbeat), awake());
       steer();
     } else if (auto* bundle = std::get_if<Bundle>(&message.body)) {
@@ -187,6 +193,7 @@ class HostFeed::Relay {
   SlotNumber first_wanted_ = 0;
   Instant heard_at_;
   Instant heard_anybody_at_;
+  std::map<RunId, Duration> predecessor_heard_at_;
   Subscription timer_;
 };
 
@@ -200,6 +207,8 @@ bool HostFeed::ready() const {
 }
 
 std::optional<RunClock> HostFeed::clock() const { return relay_->run().clock(); }
+
+Duration HostFeed::predecessor_heard_at() const { return relay_->predecessor_heard_at(); }
 
 Instant HostFeed::heard_at() const { return relay_->heard_at(); }
 

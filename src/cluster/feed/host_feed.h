@@ -36,6 +36,8 @@ class HostFeed {
   Instant heard_at() const;
   // When it last heard from a tower or a relay, even one with nothing to offer.
   Instant heard_anybody_at() const;
+  // The latest run time at which a parent heard an earlier process of this host, or 0.
+  Duration predecessor_heard_at() const;
 
  private:
   class Relay;

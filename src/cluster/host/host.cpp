@@ -13,6 +13,7 @@
 #include "cluster/feed/host_feed.h"
 #include "cluster/feed/timing.h"
 #include "cluster/host/host_run.h"
+#include "cluster/receiver/timetable.h"
 #include "core/base/error.h"
 
 namespace layercast::inline host {
@@ -63,7 +64,8 @@ class Host final : public Role {
     const std::string earlier_failure = std::exchange(set_up_failure_, {});
     if (context_.self.index >= settings.hosts) return;  // It only relays.
     try {
-      run_.emplace(context_.loop, context_.metrics, settings, context_.self.index, handlers());
+      run_.emplace(context_.loop, context_.metrics, settings, context_.self.index,
+                   handlers(settings.scenario.times()));
     } catch (const MachineFailure& error) {
       set_up_failure_ = error.what();
       if (set_up_failure_ != earlier_failure) spdlog::error("{}", with_limit(set_up_failure_));
@@ -77,18 +79,26 @@ class Host final : public Role {
     if (in_company) joined_at_ = std::min(joined_at_, BootClock::now());
   }
 
-  HostRunHandlers handlers() {
-    return {
-        .clock = [this] { return feed_.clock(); },
-        .heard_back_end_at =
-            [this] {
-              return std::max(feed_.heard_at(), std::ranges::max(reporter_.answered_at()));
-            },
-        .heard_relay_at = [this] { return feed_.heard_anybody_at(); },
-        .ask_collectors = [this] { reporter_.ask(); },
-        .joined_at = [this] { return std::min(joined_at_, BootClock::now()); },
-        .began = [this](std::uint32_t first_segment) { reporter_.begin(run_id_, first_segment); },
-        .sealed = [this](Batch batch) { reporter_.report(std::move(batch)); }};
+  // A disk that hung and then lost power does not know. A sound one has them all.
+  std::uint32_t sealed_by_predecessor(SegmentTimes times) const {
+    const Duration saved = feed_.predecessor_heard_at() - kSealDelay - 2 * kSpoolPatience;
+    return std::max(saved - times.time_allowed(), Duration::zero()) / times.frame_length();
+  }
+
+  HostRunHandlers handlers(SegmentTimes times) {
+    return {.clock = [this] { return feed_.clock(); },
+            .heard_back_end_at =
+                [this] {
+                  return std::max(feed_.heard_at(), std::ranges::max(reporter_.answered_at()));
+                },
+            .heard_relay_at = [this] { return feed_.heard_anybody_at(); },
+            .ask_collectors = [this] { reporter_.ask(); },
+            .joined_at = [this] { return std::min(joined_at_, BootClock::now()); },
+            .began =
+                [this, times](std::uint32_t first_segment) {
+                  reporter_.begin(run_id_, first_segment, sealed_by_predecessor(times));
+                },
+            .sealed = [this](Batch batch) { reporter_.report(std::move(batch)); }};
   }
 
   const NodeContext context_;

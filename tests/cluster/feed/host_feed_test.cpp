@@ -105,6 +105,21 @@ class Feed : public testing::Test {
   std::vector<std::unique_ptr<ListeningHost>> hosts;
 };
 
+TEST_F(Feed, ARestartedHostLearnsWhenItsParentsLastHeardIt) {
+  run_start = BootClock::now() - 100s;
+  start(1);
+  EXPECT_EQ(hosts[0]->feed.predecessor_heard_at(), 0s);
+  pass(4 * kBeat);
+  hosts[0].reset();
+  const Duration died_at = BootClock::now() - run_start;
+  pass(2 * kBeat);
+  hosts[0] = std::make_unique<ListeningHost>(*cluster, 0);
+  ASSERT_TRUE(wait([&] { return hosts[0]->feed.clock().has_value(); }));
+  pass(2 * kBeat);
+  EXPECT_GT(hosts[0]->feed.predecessor_heard_at(), 100s);
+  EXPECT_LT(hosts[0]->feed.predecessor_heard_at(), died_at + kBeat);
+}
+
 TEST_F(Feed, EveryHostHearsTheRunItsTimeAndEachSlotOnce) {
   start(12);
   air({0, 20});

@@ -40,8 +40,7 @@ void FeedLink::tend(Instant now) {
     talk.serial_asked = talk.theirs.serial;
     send(SettingsQuestion{});
   }
-  if (talk.theirs.knows_time && talk.their_run == run_.id() && now >= talk.next_question &&
-      needs_time(now)) {
+  if (is_in_step() && now >= talk.next_question && needs_time(now)) {
     // The first questions come quickly, since a busy start makes for slow round trips.
     talk.question_gap = std::clamp(2 * talk.question_gap, kBeat / 2, kTimeQuestionGap);
     talk.next_question = now + talk.question_gap;

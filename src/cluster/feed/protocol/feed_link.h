@@ -41,6 +41,11 @@ class FeedLink {
   // Announces what is new, and asks what is due. Call it at every beat.
   void tend(Instant now);
 
+  // The peer is in this node's run, and knows its time.
+  bool is_in_step() const {
+    return conversation_.theirs.knows_time && conversation_.their_run == run_.id();
+  }
+
   void send(FeedMessage::Body body);
   Link& link() const { return *link_; }
 

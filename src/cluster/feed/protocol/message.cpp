@@ -66,6 +66,7 @@ struct Writer {
     write(heartbeat.held, *body.mutable_held());
     body.set_answered(heartbeat.answered);
     body.set_detour(heartbeat.detour);
+    body.set_last_heard_ns(heartbeat.last_heard.count());
   }
   void operator()(const FeedRequest& request) const {
     wire::FeedRequest& body = *out.mutable_request();
@@ -88,7 +89,8 @@ TimeAnswer read(const wire::FeedTimeAnswer& body) {
 
 Heartbeat read(const wire::FeedHeartbeat& body) {
   require(body.supply() <= static_cast<std::uint32_t>(Supply::kDirect), "has an unknown supply");
-  return {static_cast<Supply>(body.supply()), read(body.held()), body.answered(), body.detour()};
+  return {static_cast<Supply>(body.supply()), read(body.held()), body.answered(), body.detour(),
+          read_time(body.last_heard_ns())};
 }
 
 Bundle take(wire::FeedBundle& body) {

@@ -60,6 +60,9 @@ struct Heartbeat {
   std::uint64_t answered = 0;
   // Every way that it has leaves the towers through a host that is not of the first tier.
   bool detour = false;
+  // The run time at which it last heard this child on an earlier link, in the run and knowing its
+  // time. 0 for never.
+  Duration last_heard{};
 };
 
 struct FeedRequest {
