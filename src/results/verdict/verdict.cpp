@@ -1,7 +1,8 @@
 #include "results/verdict/verdict.h"
 
-#include <fmt/core.h>
+#include <fmt/ranges.h>
 
+#include <algorithm>
 #include <array>
 #include <set>
 
@@ -29,8 +30,12 @@ class Evidence {
     if (plans.size() > 1) verdict_.two_plans.add(segment);
 
     const PhoneAssignment assignment = run_.settings().assignment();
+    bool all_absent = true;
     for (std::uint32_t index = 0; index < assignment.hosts; ++index) {
       const HostOutcomes& host = outcomes.hosts[index];
+      all_absent =
+          all_absent && host.seats.size() == assignment.seats(index) &&
+          std::ranges::find(host.seats, Absence::kPresent, &Outcome::absent) == host.seats.end();
       if (host.seats.size() < assignment.seats(index) && !written_off_.contains(index)) {
         verdict_.unreported[index].add(segment);
       }
@@ -39,6 +44,7 @@ class Evidence {
         verdict_.slowest_host = index;
       }
     }
+    if (all_absent) verdict_.nobody_present.add(segment);
   }
 
   const std::set<std::uint32_t>& written_off() const { return written_off_; }
@@ -75,9 +81,17 @@ std::string_view name_of(Ruling ruling) {
 
 std::string Verdict::headline() const {
   constexpr double kMuchAbsence = 0.1;
-  if (totals.absent_share() <= kMuchAbsence) return std::string(name_of(ruling));
-  return fmt::format("{}, {} {} of the outcomes were absent", name_of(ruling),
-                     ruling == Ruling::kKept ? "but" : "and", percent(totals.absent_share()));
+  std::vector<std::string> warnings;
+  if (totals.absent_share() > kMuchAbsence) {
+    warnings.push_back(percent(totals.absent_share()) + " of the outcomes were absent");
+  }
+  // Nothing then tells the hosts' faults from the back end's.
+  if (ruling == Ruling::kKept && !nobody_present.empty()) {
+    warnings.push_back("nobody was present for " + describe(nobody_present, "segment"));
+  }
+  if (warnings.empty()) return std::string(name_of(ruling));
+  return fmt::format("{}, {} {}", name_of(ruling), ruling == Ruling::kKept ? "but" : "and",
+                     fmt::join(warnings, ", and "));
 }
 
 double Verdict::cpu_seconds() const {

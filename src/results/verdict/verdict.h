@@ -51,6 +51,8 @@ struct Verdict {
   RangeSet two_plans;
   // Those that were heard, but whose plan is not in the directory.
   RangeSet no_stored_plan;
+  // Those from which every phone was absent.
+  RangeSet nobody_present;
   std::uint32_t slowest_resume = 0;
   std::uint32_t slowest_host = 0;
   Damage damage;

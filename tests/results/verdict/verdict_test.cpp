@@ -63,6 +63,12 @@ TEST_F(VerdictTest, TheHeadlineSaysWhenOverATenthWereAbsent) {
   }
 }
 
+TEST_F(VerdictTest, TheHeadlineSaysWhenNobodyWasPresent) {
+  begin(two_hosts(8, 20));
+  for (std::uint32_t phone = 0; phone < 8; ++phone) outcome(phone, 3).absent = Absence::kPaused;
+  EXPECT_EQ(json()["headline"], "kept, but nobody was present for segment 3");
+}
+
 TEST_F(VerdictTest, ALayerThatWasNeverSentIsNotBlamedOnLoss) {
   begin(two_hosts(8, 5));
   std::filesystem::remove(run->directory().path() / "plans.db");
