@@ -33,7 +33,8 @@ from the hosts vouch for everything. So their word now counts only if no host wa
 
 **A dead host is no exception.** A host that is killed while the towers are out cannot learn the run until they are
 back. In 0.3.0 all that time was `down`, so a restart of 0.1 s hid an outage of any length. The check had not found this
-one. A gap now obeys the same rule as a pause, and a host is `down` for at most the lead after it first hears anybody.
+one. A gap now obeys the same rule as a pause, and a host is `down` for at most half the lead after it first hears anybody.
+We first allowed the whole lead, and a random trial had a restart of 0.14 s hide two more segments of a failed feed.
 
 ## Proving a cut
 

@@ -109,11 +109,11 @@ void HostRun::read_clock(Instant now) {
   if (leap > gaps_.shortest_gap()) note_pause(now - leap, now);
 }
 
-// A host that starts in mid-run has the lead's time to find the feed. After that it is no longer
+// A host that starts in mid-run has half the lead to find the feed. After that it is no longer
 // down, and answers for the segments that it never got.
 void HostRun::begin(Instant now) {
   const Duration time = clock_->at_most(now);
-  const Duration due = clock_->at_least(handlers_.joined_at()) + schedule_.lead();
+  const Duration due = clock_->at_least(handlers_.joined_at()) + schedule_.lead() / 2;
   unsealed_ = first_segment_after(scenario_, std::min(time, due));
   gate_.begin_with(unsealed_, time);
   handlers_.began(unsealed_);

@@ -326,7 +326,7 @@ TEST_F(HostRunTest, OneThatWasLongInCompanyAnswersForTheSegmentsThatItNeverGot) 
   joined_ago = 12s - 3500ms;
   set_time(12s);
   finish();
-  EXPECT_EQ(first_segment, 6);
+  EXPECT_EQ(first_segment, 5);
   EXPECT_THAT(batches.at(0).outcomes, Each(Outcome{0, Cause::kFeed}));
 }
 
