@@ -9,6 +9,7 @@ from typing import Any
 
 from promises.faults import HARMLESS, OPERATOR, Fault, Kind
 from promises.judge.judgement import RETURNS
+from promises.judge.links import COLLECTORS, STORES, TOWERS
 from promises.lab.conditions import PERFECT, Conditions
 from promises.lab.lab import FORGED, STORE_LEADER
 from promises.lab.network import BLOCKED, BY_TCP, BY_UDP, LOST
@@ -22,12 +23,9 @@ KESTREL = REPOSITORY / "examples" / "kestrel-arena.toml"
 # Enough for a second tier of relays.
 HOSTS = 12
 RECEIVERS = 2
-STORES = ("store-1", "store-2", "store-3")
-TOWERS = ("tower-1", "tower-2")
 FIRST_TIER = tuple(f"host-{number}" for number in range(1, 9))
 SECOND_TIER = tuple(f"host-{number}" for number in range(9, HOSTS + 1))
 THREE_HOSTS = FIRST_TIER[:3]
-COLLECTORS = ("collector-1", "collector-2", "collector-3")
 TOWERS_RACK = (*TOWERS, "store-1", "collector-1", "collector-2")
 REPAIRED = "layercast_datagram_messages_repaired_total"
 REFUSED = "layercast_datagrams_refused_total"
@@ -575,6 +573,10 @@ SCHEDULES = {
         + on(COLLECTORS, Kind.KILL, 7.2, 10.2),
         "feed",
     ),
+    # A restart excuses its own two segments, and not the search for a feed that has failed.
+    "hosts_restart_while_the_feed_fails": _unexcused(
+        9, on(TOWERS, Kind.CUT, 1.3, 6.9, "host") + on(THREE_HOSTS, Kind.KILL, 1.35, 1.45), "feed"
+    ),
     "hosts_stand_still_while_the_store_is_out": _unexcused(
         16, on(STORES, Kind.KILL, 0.3, 12.3) + on(THREE_HOSTS, Kind.PAUSE, 8.2, 10.4), "off_air"
     ),
@@ -647,10 +649,21 @@ SCHEDULES = {
         verdict=None,
         hosts=3,
     ),
-    # Nor can those reports go anywhere else.
+    # Nor can those reports go anywhere else. And only its own disk knows that host 2 ran.
     "full_disk_and_no_collectors": Schedule(
         14,
-        on("host-1", Kind.FULL, -0.5, 9.6)
+        on(("host-1", "host-2"), Kind.FULL, -0.5, 9.6)
+        + on(("host-1", "host-2"), Kind.POWER, 9.5, 10.5)
+        + on("host-2", Kind.CUT, 0.3, 10.3)
+        + on(COLLECTORS, Kind.KILL, 0.3, 10.3),
+        must_see=["outcomes unreported"],
+        verdict="incomplete",
+        hosts=3,
+    ),
+    # Its own disk cannot even tell how long it ran.
+    "hanging_disk_and_no_collectors": Schedule(
+        14,
+        on("host-1", Kind.STALL, 1.5, 9.6)
         + on("host-1", Kind.POWER, 9.5, 10.5)
         + on(COLLECTORS, Kind.KILL, 0.3, 10.3),
         must_see=["outcomes unreported"],

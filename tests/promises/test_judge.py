@@ -25,7 +25,7 @@ from promises.judge import export
 from promises.judge.allowances import ABSENT, Allowances, Excuse
 from promises.judge.export import Absence, Cause, Outcomes
 from promises.judge.findings import Findings, Rule
-from promises.judge.links import COLLECTORS, TOWERS, Links
+from promises.judge.links import COLLECTORS, STORES, TOWERS, Links
 from promises.judge.outcome_rules import SegmentCheck
 from promises.judge.plan_rules import check_plans, explain_outages
 from promises.judge.report_rules import check_reports
@@ -234,6 +234,12 @@ def test_no_small_fault_excuses_what_the_back_end_lost() -> None:
         assert not excuse & ABSENT, [*map(str, faults)]
 
 
+def test_a_restarted_host_is_down_only_until_it_hears_somebody() -> None:
+    kill, down = Fault("host-1", Kind.KILL, 5.2, 5.3), outcomes(SEATS, *DOWN)
+    assert broken_by(10, down, kill, *on(TOWERS, Kind.CUT, 5, 15, "host")) == {Rule.ABSENCE}
+    assert not broken_by(10, down, kill, Fault("host-1", Kind.CUT, 5, 15))
+
+
 def test_a_host_was_not_down_while_only_its_disk_failed() -> None:
     faults = Fault("host-1", Kind.FULL, 2, 16), Fault("host-1", Kind.KILL, 15.5, 17)
     lost = outcomes(SEATS, 0, Cause.NONE, Absence.PRESENT)
@@ -301,6 +307,15 @@ def test_an_aired_plan_is_the_one_that_was_and_stays_stored(
     findings = Findings()
     check_plans(History(events), timeline(), findings)
     assert set(findings.violations) == rules
+
+
+def test_a_plan_that_two_ledgers_could_not_take_may_lapse_unless_it_was_aired() -> None:
+    events = [STORED, Outage(1.5, "store", 4), Committed(4, "store-2", RUN, 5, 12, 0)]
+    for struck, aired, violations in ((2, 12, 0), (1, 12, 1), (2, 11, 1)):
+        findings, faults = Findings(), on(STORES[:struck], Kind.FULL, 0, 3)
+        history = History([*events, Aired(5, "tower-1", RUN, 5, aired)])
+        check_plans(history, timeline(*faults), findings)
+        assert findings.violations[Rule.ONE_PLAN] == violations
 
 
 def test_a_paused_tower_may_not_make_up_for_a_segment() -> None:

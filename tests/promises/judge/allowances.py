@@ -27,6 +27,8 @@ FIRST_RETRY_S = 0.3
 COVERED_S = 1.2
 # A host looks at its clock this often, so a pause may seem to begin that much sooner.
 WATCH_S = 0.1
+# From a host's start, or the end of a cut, until it has a link.
+JOINING_S = 0.5
 # The rows of one partition may begin and end this far apart, besides the log's slack.
 STAGGER_S = 0.2
 
@@ -205,14 +207,26 @@ class Allowances:
         # A pause that ends in the kill leaves nothing by which to tell the two apart.
         first = self._first_unsealed(kill, self._hindered_since(kill, {Kind.PAUSE}))
         self._grant_lower(kill, range(first, beyond))
+        self._grant(kill, range(first, self._up_again(kill)), Excuse.DOWN)
         for segment in range(first, beyond):
-            doubt = Excuse(0) if self._surely_on_offer(kill, segment) else Excuse.UNPROMISED
-            self._grant(kill, range(segment, segment + 1), Excuse.DOWN | doubt)
+            if not self._surely_on_offer(kill, segment):
+                self._grant(kill, range(segment, segment + 1), Excuse.UNPROMISED)
         lost_disk = kill.kind in DISK_LOSSES
         since = self._hindered_since(kill, HELD_UP | {Kind.FULL} | (CUTS if lost_disk else set()))
         if lost_disk or since < kill.start:
             first = min(first, self._first_unsealed(kill, since))
             self._grant(kill, range(first, beyond), Excuse.UNREPORTED)
+
+    def _up_again(self, kill: Fault) -> int:
+        """A host that cannot find the feed is no longer down soon after it first hears anybody."""
+        resumed = self._resumed(kill.end)
+        if kill.spares_the_node or self._surely_on_offer(kill, resumed - 1):
+            return resumed
+        starting = kill.end, kill.end + JOINING_S
+        deserted = self._links.deserted[index_of(kill.node)]
+        joined = max([kill.end, *(span[1] for span in deserted if overlap(span, starting))])
+        due = joined + JOINING_S + LEAD_S / 2 + self._timeline.slack_s
+        return max(resumed, self._timeline.segment_at(due) + 1)
 
     def _hindered_since(self, kill: Fault, kinds: Set[Kind]) -> float:
         """Since when faults of these kinds can have kept the host's batches from being saved."""

@@ -54,6 +54,8 @@ class Links:
         self.passed_by: Spans = defaultdict(list)
         # It is isolated and has no link to another host, and the feed has not failed.
         self.alone: Spans = defaultdict(list)
+        # It has a link to no tower, host or collector.
+        self.deserted: Spans = defaultdict(list)
         # No host is fed, although some run and are not alone.
         self.feed_failed: list[Span] = []
         self.towers_stopped: list[Span] = []
@@ -123,6 +125,7 @@ class Links:
             (self.unfed, ~fed),
             (self.unreachable, ~self._reached(sends)),
             (self.isolated, isolated),
+            (self.deserted, ~links[self._roles != "store"].any(axis=0)),
             (self.passed_by, isolated & some_fed),
             (self.alone, alone & (not feed_failed)),
         ):

@@ -5,7 +5,7 @@ from collections import defaultdict
 from promises.faults import HARMLESS, Fault, Kind, Span
 from promises.history import Aired, Committed, Heard, History, Outage, Released, Uncommitted
 from promises.judge.findings import Findings, Rule
-from promises.judge.timeline import MOST_DOUBT_S, Timeline
+from promises.judge.timeline import MOST_DOUBT_S, Timeline, overlap, widened
 
 # The longest that the store may be silent when it has lost a single member.
 ELECTION_S = 4.0
@@ -46,8 +46,10 @@ def check_plans(history: History, timeline: Timeline, findings: Findings) -> Non
 def _check_one_plan(history: History, timeline: Timeline, findings: Findings) -> None:
     witnesses: dict[int, dict[int, set[str]]] = defaultdict(lambda: defaultdict(set))
     sightings: list[Aired | Committed] = [*history.of(Aired), *history.of(Committed)]
+    lapsed = _unconfirmed(history, timeline)
     for seen in sightings:
-        witnesses[seen.segment][seen.digest].add(seen.node)
+        if seen.digest not in lapsed:
+            witnesses[seen.segment][seen.digest].add(seen.node)
     for segment, plans in sorted(witnesses.items()):
         if len(plans) > 1:
             sides = " against ".join(", ".join(sorted(nodes)) for nodes in plans.values())
@@ -57,6 +59,21 @@ def _check_one_plan(history: History, timeline: Timeline, findings: Findings) ->
         if heard.differing:
             where = timeline.describe(heard.segment)
             findings.violate(Rule.ONE_PLAN, f"{heard.node} aired other bytes in {where}")
+
+
+def _unconfirmed(history: History, timeline: Timeline) -> set[int]:
+    """Plans that etcd took while two ledgers could not, and that lapsed unaired in an outage."""
+    first_seen = {seen.digest: seen.at for seen in reversed(history.of(Committed))}
+    last_seen = {seen.digest: seen.at for seen in history.of(Committed)}
+    faults = [fault for fault in timeline.faults_of("store") if fault.kind not in HARMLESS]
+
+    def has_lapsed(digest: int) -> bool:
+        at = first_seen[digest] - timeline.start
+        struck = {f.node for f in faults if overlap(f.span, widened((at, at), timeline.slack_s))}
+        later = (outage.at - last_seen[digest] for outage in history.of(Outage))
+        return len(struck) >= 2 and any(0 <= wait + timeline.slack_s < ELECTION_S for wait in later)
+
+    return set(filter(has_lapsed, first_seen.keys() - {a.digest for a in history.of(Aired)}))
 
 
 def _check_commit_first(history: History, timeline: Timeline, findings: Findings) -> None:

@@ -61,6 +61,7 @@ BUGS = {
         Bug("dead-collectors-prove-a-cut", "feed_cut_with_all_collectors_out", Rule.ABSENCE),
         Bug("neighbour-proves-a-cut", "feed_cut_with_a_collector_beside_a_tower", Rule.ABSENCE),
         Bug("lost-reports-called-down", "full_disk_and_no_collectors", Rule.ABSENCE),
+        Bug("hanging-disk-believed", "hanging_disk_and_no_collectors", Rule.ABSENCE),
         Bug("late-tower-never-skips", "towers_fall_behind", f"no {RETURNS}"),
         Bug("damaged-ledger-kept", "ledger_bits_flip", Rule.RECOVERY),
         Bug("next-run-deletes-plans", "two_runs", Rule.TRUE_LAYERS),
