@@ -9,7 +9,7 @@ layercast_bench(phone_bench layercast::os layercast::phone CLI11::CLI11 nlohmann
 
 layercast_bench(library_bench Layercast::core layercast::base CLI11::CLI11)
 
-layercast_bench(planner_bench layercast::os layercast::planner CLI11::CLI11 fmt::fmt)
+layercast_bench(planner_bench layercast::os layercast::planner CLI11::CLI11 fmt::fmt nlohmann_json::nlohmann_json)
 layercast_bench(planner_survey layercast::os layercast::phone layercast::planner CLI11::CLI11 fmt::fmt)
 target_sources(planner_survey PRIVATE
   ../tests/core/planner/audit.cpp ../tests/core/planner/plain_search.cpp ../tests/core/planner/untuned_scenario.cpp)

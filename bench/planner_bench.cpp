@@ -1,12 +1,12 @@
-// Times the planner on one core: a whole assessment, a tower's first plan, and further segments
-// whose sizes all differ.
+// Prints the planner's CPU times for one scenario, as JSON.
 #include <fmt/core.h>
 
 #include <CLI/CLI.hpp>
 
 #include <algorithm>
+#include <nlohmann/json.hpp>
 
-#include "core/planner/report/assessment.h"
+#include "core/planner/planner.h"
 #include "core/scenario/load.h"
 #include "core/scenario/source.h"
 #include "os/clock.h"
@@ -20,33 +20,32 @@ double milliseconds_for(const auto& work) {
   return 1000 * to_seconds(process_cpu_time() - start);
 }
 
-// The first plan takes the first search with it.
+// With its code, schedule and checksums, but not the making of its layers.
 double milliseconds_to_plan(const Scenario& scenario, const Planner& planner,
                             std::uint32_t segment) {
   const std::vector<Bytes> layers = read_layers(scenario, segment);
   return milliseconds_for([&] { planner.plan(1, segment, layers); });
 }
 
-void time_planner(Scenario scenario, double variation) {
+void time_planner(const Scenario& scenario) {
   const Planner first(scenario);
-  fmt::print("{}\n  first plan            {:6.0f} ms\n", scenario.name,
-             milliseconds_to_plan(scenario, first, 0));
-  fmt::print("  first plan with hint  {:6.0f} ms\n",
-             milliseconds_to_plan(scenario, Planner(first.scenario(), first.hint()), 0));
-  fmt::print("  assessment            {:6.0f} ms\n",
-             milliseconds_for([&] { assess(Planner(scenario)); }));
+  const double search = milliseconds_to_plan(scenario, first, 0);
+  const std::string hint = first.hint();
 
-  scenario.video.variation = variation;
-  const Planner varying(scenario);
-  milliseconds_to_plan(scenario, varying, 0);
+  std::optional<Planner> tower;
+  double start = milliseconds_for([&] { tower.emplace(first.scenario(), hint); });
+  start += milliseconds_to_plan(scenario, *tower, 0);
   std::vector<double> times;
-  for (std::uint32_t segment = 1; segment < scenario.segments; ++segment) {
-    times.push_back(milliseconds_to_plan(scenario, varying, segment));
-  }
-  if (times.empty()) return;
+  for (std::uint32_t segment = 1; segment <= scenario.segments; ++segment)
+    times.push_back(milliseconds_to_plan(scenario, *tower, segment % scenario.segments));
   std::ranges::sort(times);
-  fmt::print("  further segment       {:6.0f} ms median, {:.0f} ms at most, of {}\n",
-             times[times.size() / 2], times.back(), times.size());
+
+  const nlohmann::ordered_json found{{"first_plan_ms", search},
+                                     {"start_from_hint_ms", start},
+                                     {"segment_median_ms", times[times.size() / 2]},
+                                     {"segment_p99_ms", times[times.size() * 99 / 100]},
+                                     {"segment_max_ms", times.back()}};
+  fmt::print("{}\n", found.dump());
 }
 
 }  // namespace
@@ -54,14 +53,12 @@ void time_planner(Scenario scenario, double variation) {
 
 int main(int argc, char** argv) try {
   layercast::ScenarioRequest request;
-  double variation = 0.2;
   CLI::App app("Times the planner");
   app.add_option("scenario", request.file)->required();
   app.add_option("--segments", request.segments);
   app.add_option("--set", request.settings);
-  app.add_option("--variation", variation, "Of the further segments' sizes");
   CLI11_PARSE(app, argc, argv);
-  layercast::time_planner(layercast::load_scenario(request).scenario, variation);
+  layercast::time_planner(layercast::load_scenario(request).scenario);
 } catch (const std::exception& error) {
   fmt::print(stderr, "{}\n", error.what());
   return 1;

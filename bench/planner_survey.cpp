@@ -6,7 +6,7 @@
 #include "core/planner/audit.h"
 #include "core/planner/plain_search.h"
 #include "core/planner/report/assessment.h"
-#include "core/planner/search/bisection.h"
+#include "core/planner/run/bisection.h"
 #include "core/planner/untuned_scenario.h"
 #include "core/scenario/limits.h"
 #include "os/clock.h"
@@ -43,10 +43,14 @@ void survey(std::uint64_t seed, std::uint32_t most_packets, std::size_t modes) {
 // A line for each claim that does not hold.
 void report_audit(std::uint64_t seed) {
   const Duration start = process_cpu_time();
-  for (const auto& faults : {audit(motley_scenario(seed)), audit_bounds(in_step_scenario(seed)),
-                             audit_risk(risky_scenario(seed))}) {
-    for (const std::string& fault : faults) fmt::print("seed {}: {}\n", seed, fault);
-  }
+  const auto report = [&](const char* kind, const std::vector<std::string>& faults) {
+    for (const std::string& fault : faults) fmt::print("seed {}, {}: {}\n", seed, kind, fault);
+    std::fflush(stdout);
+  };
+  report("peaky", audit(peaky_scenario(seed)));
+  report("motley", audit(motley_scenario(seed)));
+  report("in step", audit_bounds(in_step_scenario(seed)));
+  report("risky", audit_risk(risky_scenario(seed)));
   fmt::print("seed {} audited in {:.1f} s\n", seed, to_seconds(process_cpu_time() - start));
   std::fflush(stdout);
 }

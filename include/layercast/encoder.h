@@ -32,29 +32,48 @@ struct BudgetTooSmall : std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
+// What to do with sizes that the scenario did not foresee, if they are too large for the promises.
+enum class Oversize {
+  kThrow,
+  // Send as many layers, from the base up, as the run's prices find worth their slots. No segment
+  // is checked against the promises, so each is planned in about a millisecond.
+  kShed,
+};
+
+struct SentSegment {
+  std::vector<TimedPacket> packets;
+  // How many layers, from the base up, a phone can get. The others are shed.
+  std::uint32_t layers_sent = 0;
+};
+
 // Its packets are a pure function of the scenario, the key, the segment and the layers, so a second
 // sender can take over at any time. Several threads may use one at once.
 class PacketEncoder {
  public:
   // Throws std::invalid_argument for a key of zeros, which nobody drew.
-  PacketEncoder(BroadcastPlan plan, const SecretKey& key);
+  PacketEncoder(BroadcastPlan plan, const SecretKey& key, Oversize oversize = Oversize::kThrow);
 
   const Announcement& announcement() const { return announcement_; }
 
   // In the order of their air times. Where the plan spreads a segment into its deadline, they
   // interleave with those of later segments.
   //
-  // The segment is planned for the sizes that its layers really have, and any may be empty. Throws
-  // BudgetTooSmall if they are too large to keep the promises, and std::invalid_argument if there
-  // are more or fewer layers than the scenario has. Throws std::out_of_range for a segment
-  // that is past the plan's times.
+  // The segment is planned for the sizes that its layers really have, and any may be empty. Sizes
+  // that the scenario foresaw are sent as a tower would send them, so a rare peak may shed layers.
+  // Others must keep the promises by themselves, or it throws BudgetTooSmall, unless the encoder
+  // was made with Oversize::kShed. Throws std::invalid_argument if there are more or fewer layers
+  // than the scenario has, and std::out_of_range for a segment that is past the plan's times.
   std::vector<TimedPacket> encode(std::uint32_t segment,
                                   std::span<const std::vector<std::uint8_t>> layers) const;
+  // The same packets, and which layers they carry.
+  SentSegment encode_segment(std::uint32_t segment,
+                             std::span<const std::vector<std::uint8_t>> layers) const;
 
  private:
   BroadcastPlan plan_;
   SecretKey key_;
   Announcement announcement_;
+  Oversize oversize_;
 };
 
 }  // namespace layercast::inline api

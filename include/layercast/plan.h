@@ -26,12 +26,14 @@ class BroadcastPlan {
 
   // Slots for each segment.
   std::uint32_t budget() const;
-  // The least that keeps the promises. Nothing if no budget within the limits does.
+  // The least that keeps the promises over the run. Nothing if no budget within the limits does.
   std::optional<std::uint32_t> min_budget() const;
+  // The least with which every segment keeps them by itself, so that no target is shed.
+  std::optional<std::uint32_t> peak_budget() const;
   bool keeps_promises() const;
 
   // The bytes that the scenario gives each layer of a segment, from the base up. Past the
-  // scenario's `segments` they repeat, so `keeps_promises()` holds for all of them.
+  // scenario's `segments` they repeat, so `keeps_promises()` holds for each whole round.
   std::vector<std::uint32_t> layer_bytes(std::uint32_t segment) const;
 
   // No packet of this segment or a later one is on air before this.

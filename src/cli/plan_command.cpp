@@ -1,3 +1,5 @@
+#include <fmt/core.h>
+
 #include "cli/command.h"
 #include "cli/plan_output.h"
 #include "cli/scenario_options.h"
@@ -9,6 +11,8 @@ class PlanCommand : public Command {
  public:
   void declare(Options& options) override {
     scenario_.declare(options);
+    options.optional("--segment", segment_,
+                     "Show this segment's plan, and not that of the one that needs most");
     options.flag("--compare", compare_,
                  "Add what one stream, equal overhead, simulcast, a plan for independent loss and "
                  "one with no spread need and deliver");
@@ -16,14 +20,20 @@ class PlanCommand : public Command {
   }
 
   ExitStatus run() override {
-    const Planner planner(scenario_.load());
-    const PlanReport report(planner, compare_);
+    const Scenario scenario = scenario_.load();
+    if (segment_ >= scenario.segments) {
+      throw BadInput(fmt::format("--segment must be from 0 to {}, the run's last, not {}",
+                                 scenario.segments - 1, *segment_));
+    }
+    const Planner planner(scenario);
+    const PlanReport report(planner, compare_, segment_);
     report.print(json_);
     return report.refused() ? ExitStatus::kBudgetTooSmall : ExitStatus::kSuccess;
   }
 
  private:
   ScenarioOptions scenario_;
+  std::optional<std::uint32_t> segment_;
   bool compare_ = false;
   bool json_ = false;
 };

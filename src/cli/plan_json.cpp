@@ -2,6 +2,7 @@
 
 #include "cli/plan_output.h"
 #include "results/export/json.h"
+#include "results/verdict/shedding.h"
 
 namespace layercast::inline cli {
 namespace {
@@ -12,9 +13,9 @@ Json mode_json(const Scenario& scenario, std::size_t mode) {
   return scenario.modes.empty() ? Json() : Json(scenario.modes[mode].name);
 }
 
-Json layers_json(const Scenario& scenario, const Assessment& assessment) {
+Json layers_json(const Scenario& scenario, const SegmentView& view) {
   Json layers = Json::array();
-  for (const LayerAllocation& layer : assessment.allocation.layers) {
+  for (const LayerAllocation& layer : view.allocation.layers) {
     layers.push_back({{"source_packets", layer.source_packets},
                       {"packets", layer.packets},
                       {"field", layer.code.field},
@@ -24,7 +25,7 @@ Json layers_json(const Scenario& scenario, const Assessment& assessment) {
                       {"globals", layer.code.globals},
                       {"mode", mode_json(scenario, layer.mode)},
                       {"packet_bytes", scenario.packet_bytes_in(layer.mode)},
-                      {"mean_multiply_adds", assessment.mean_multiply_adds[layers.size()]}});
+                      {"mean_multiply_adds", view.mean_multiply_adds[layers.size()]}});
   }
   return layers;
 }
@@ -94,18 +95,23 @@ void print_plan_json(const PlanReport& report) {
             {"min_budget", or_null(assessment.min_budget)},
             {"min_budget_kbps", or_null(assessment.min_budget_kbps)},
             {"min_budget_at_promise", or_null(assessment.min_budget_at_promise)},
+            {"peak_budget", or_null(assessment.peak_budget)},
+            {"guard", or_null(report.peaks.guard)},
+            {"video_headroom", or_null(report.video_headroom)},
             {"limiting_group",
              assessment.limiting_group.empty() ? Json() : Json(assessment.limiting_group)},
-            {"limiting_segment", assessment.limiting_segment},
+            {"limiting_segment", assessment.limiting.segment},
             {"risk", assessment.risk},
             {"events_left_out", scenario.events.size()},
             {"mean_kbps", assessment.mean_kbps},
-            {"layers", layers_json(scenario, assessment)},
+            {"segment", report.shown.segment},
+            {"layers", layers_json(scenario, report.shown)},
             {"groups", groups_json(scenario, assessment.groups)}};
   for (std::size_t index = 0; index < scenario.groups.size(); ++index) {
     const Headroom& room = report.headrooms[index];
     json["groups"][index].update(
         {{"headroom", {{"loss", or_null(room.loss)}, {"burst_ms", or_null(room.burst_ms)}}},
+         {"shed", shedding_json(report.peaks.shed[index])},
          {"traces", traces_json(scenario.groups[index].loss)}});
   }
   if (report.cheaper) {
@@ -129,7 +135,7 @@ void print_plan_json(const PlanReport& report) {
                                {"worst_success", row.worst_success}});
     if (row.name == "simulcast") json["simulcast_wins_at_overhead"] = or_null(row.wins_at_overhead);
   }
-  json["schedule"] = schedule_over_span(scenario.timeline(), assessment.allocation);
+  json["schedule"] = schedule_over_span(scenario.timeline(), report.shown.allocation);
   fmt::print("{}\n", json_text(json));
 }
 

@@ -3,13 +3,21 @@
 #include <fmt/core.h>
 
 #include "cli/progress_line.h"
+#include "cli/scenario_options.h"
+#include "core/planner/problem.h"
+#include "results/verdict/shedding.h"
 
 namespace layercast::inline cli {
 
-PlanReport::PlanReport(const Planner& planner, bool with_comparison)
+PlanReport::PlanReport(const Planner& planner, bool with_comparison,
+                       std::optional<std::uint32_t> segment)
     : assessment(assess(planner, progress_line())),
       scenario(planner.scenario()),
-      headrooms(headroom(scenario, assessment.allocation)),
+      sizes_vary(size_classes(scenario).size() > 1),
+      shown(segment ? view_of(planner, *segment) : assessment.limiting),
+      peaks(peaks_of(planner)),
+      video_headroom(layercast::video_headroom(planner)),
+      headrooms(headroom(planner)),
       cheaper(cheaper_decoding(planner, assessment)),
       single_mode(best_single_mode(planner)) {
   if (!assessment.feasible) alternatives = what_would_fit(planner, assessment);
@@ -17,6 +25,8 @@ PlanReport::PlanReport(const Planner& planner, bool with_comparison)
 }
 
 void PlanReport::print(bool json) const {
+  if (const auto note = shedding_note(scenario, peaks.shed); note && !refused())
+    print_notes({*note});
   if (!json) return print_plan_text(*this);
   if (refused()) fmt::print(stderr, "{}", budget_text(*this));
   print_plan_json(*this);

@@ -11,12 +11,14 @@
 #include "core/planner/report/assessment.h"
 #include "core/planner/report/comparison.h"
 #include "core/planner/report/headroom.h"
+#include "core/planner/report/peaks.h"
 
 namespace layercast::inline cli {
 
 struct PlanReport {
-  // Shows progress on standard error.
-  PlanReport(const Planner& planner, bool with_comparison);
+  // Shows progress on standard error. Without a `segment`, it shows the one that needs most.
+  explicit PlanReport(const Planner& planner, bool with_comparison = false,
+                      std::optional<std::uint32_t> segment = std::nullopt);
 
   bool refused() const { return is_refused(scenario, assessment); }
 
@@ -25,7 +27,11 @@ struct PlanReport {
 
   Assessment assessment;
   const Scenario& scenario;
-  // On the channels that the phones see.
+  bool sizes_vary;
+  SegmentView shown;
+  Peaks peaks;
+  // These two are on the channels that the phones see.
+  std::optional<double> video_headroom;
   std::vector<Headroom> headrooms;
   std::optional<CheaperDecoding> cheaper;
   std::optional<SingleMode> single_mode;
@@ -35,6 +41,8 @@ struct PlanReport {
 };
 
 void print_plan_text(const PlanReport& report);
+// What the largest segments need, and which targets they shed.
+void print_peaks(const PlanReport& report);
 void print_plan_json(const PlanReport& report);
 
 // Whether the budget is enough, which one would be, and what else would fit.

@@ -8,7 +8,6 @@
 #include "cli/table.h"
 #include "core/planner/probability/chance.h"
 #include "core/planner/probability/run_risk.h"
-#include "core/planner/run/size_classes.h"
 #include "results/verdict/words.h"
 
 namespace layercast::inline cli {
@@ -42,12 +41,17 @@ std::string needs_text(const PlanReport& report) {
   const Scenario& scenario = report.scenario;
   const Assessment& assessment = report.assessment;
   if (assessment.limiting_group.empty()) return "No group is promised anything.\n";
-  const bool sizes_vary = different_segments(scenario) > 1;
-  return fmt::format("Smallest budget: {} for {}, set by {}{}.\nWithout the margin: {} for {}.\n",
+  const std::string peak =
+      report.sizes_vary ? fmt::format("Peak budget: {}, for segment {} to keep {} by itself.\n",
+                                      slots_text(assessment.peak_budget),
+                                      assessment.limiting.segment, aim_text(scenario))
+                        : "";
+  return fmt::format("Smallest budget: {} for {}, set by {}.\nWithout the margin: {} for {}.\n",
                      slots_text(assessment.min_budget, assessment.min_budget_kbps),
                      aim_text(scenario), assessment.limiting_group,
-                     sizes_vary ? fmt::format(" in segment {}", assessment.limiting_segment) : "",
-                     slots_text(assessment.min_budget_at_promise), exact_percent(scenario.promise));
+                     slots_text(assessment.min_budget_at_promise),
+                     exact_percent(scenario.promise)) +
+         peak;
 }
 
 // Why no budget is enough.
@@ -55,7 +59,7 @@ std::string obstacle_text(const PlanReport& report) {
   const Scenario& scenario = report.scenario;
   const Assessment& assessment = report.assessment;
   for (const Group& group : scenario.groups) {
-    const auto wanted = std::span(assessment.allocation.layers).first(group.target_layer);
+    const auto wanted = std::span(assessment.limiting.allocation.layers).first(group.target_layer);
     const double spoiled = any_of(group.loss.corrupt, source_packets_in(wanted));
     if (spoiled < 1 - scenario.plan_for || spoiled == 0) continue;
     return fmt::format("Corrupted packets alone spoil {} of the segments of {}.\n",
@@ -132,15 +136,21 @@ void print_broadcast(const PlanReport& report) {
 }
 
 void print_layers(const PlanReport& report) {
-  const Assessment& assessment = report.assessment;
+  const SegmentView& shown = report.shown;
+  if (report.sizes_vary) {
+    fmt::print("The plan of segment {}{}:\n", shown.segment,
+               shown.segment == report.assessment.limiting.segment
+                   ? ", which needs most (--segment N shows another)"
+                   : "");
+  }
   const std::vector<Mode>& modes = report.scenario.modes;
   std::vector<Row> rows{{"Layer", "Code", "Source packets", "Packets", "Mean multiply-adds"}};
   if (!modes.empty()) rows.back().insert(rows.back().begin() + 1, "Mode");
-  for (const LayerAllocation& layer : assessment.allocation.layers) {
+  for (const LayerAllocation& layer : shown.allocation.layers) {
     rows.push_back({std::to_string(rows.size()),
                     layer.packets == 0 ? "not sent" : code_text(layer.code),
                     with_commas(layer.source_packets), with_commas(layer.packets),
-                    rounded(assessment.mean_multiply_adds[rows.size() - 1])});
+                    rounded(shown.mean_multiply_adds[rows.size() - 1])});
     if (!modes.empty()) rows.back().insert(rows.back().begin() + 1, modes[layer.mode].name);
   }
   print_table(rows, modes.empty() ? 2 : 3);
@@ -187,6 +197,15 @@ void print_headroom(const PlanReport& report) {
   fmt::print("\nThis plan keeps a group at {} up to either of these:\n",
              exact_percent(report.scenario.promise));
   print_table(rows);
+}
+
+void print_video_headroom(const PlanReport& report) {
+  if (!report.video_headroom) return;
+  fmt::print(
+      "\nVideo headroom: every group keeps {} with all layers at up to {:.2f} times their "
+      "size{}.\n",
+      exact_percent(report.scenario.promise), std::floor(100 * *report.video_headroom) / 100,
+      *report.video_headroom >= kMostVideoHeadroom ? ", the most that was tried" : "");
 }
 
 void print_prediction(const Scenario& scenario, const Prediction& prediction) {
@@ -271,8 +290,10 @@ void print_plan_text(const PlanReport& report) {
   const bool is_frozen = report.scenario.assumption == Assumption::kFrozen;
   print_broadcast(report);
   fmt::print("\n");
+  if (report.sizes_vary && !assessment.limiting_group.empty()) print_peaks(report);
   print_layers(report);
   fmt::print("\n");
+  if (report.sizes_vary) fmt::print("Over the whole run:\n");
   if (assessment.with_bursts)
     fmt::print("{}:\n", is_frozen ? "On the file's channels" : "If losses were independent");
   Scenario assumed = as_assumed(report.scenario);
@@ -290,6 +311,7 @@ void print_plan_text(const PlanReport& report) {
         counted(report.scenario.events.size(), "event"));
   }
   print_headroom(report);
+  print_video_headroom(report);
   if (!report.comparison.empty()) print_comparison(report);
 }
 

@@ -2,13 +2,19 @@
 
 #include "cli/plan_output.h"
 #include "cli/progress_line.h"
+#include "cli/scenario_options.h"
+#include "results/verdict/shedding.h"
 
 namespace layercast::inline cli {
 
 bool refuse_small_budget(const Planner& planner, bool json) {
-  if (!must_refuse(planner, progress_line())) return false;
-  PlanReport(planner, false).print(json);
-  return true;
+  if (must_refuse(planner, progress_line())) {
+    PlanReport(planner).print(json);
+    return true;
+  }
+  if (const auto note = shedding_note(planner.scenario(), peaks_of(planner).shed))
+    print_notes({*note});
+  return false;
 }
 
 }  // namespace layercast::inline cli

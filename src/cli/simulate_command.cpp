@@ -28,8 +28,10 @@ class SimulateCommand : public Command {
     const Planner planner(scenario_.load());
     if (refuse_small_budget(planner, json_)) return ExitStatus::kBudgetTooSmall;
 
-    RunDirectory run = RunDirectory::create(
-        out_, {.id = random_id(), .scenario = planner.scenario(), .simulated = true});
+    RunDirectory run = RunDirectory::create(out_, {.id = random_id(),
+                                                   .scenario = planner.scenario(),
+                                                   .simulated = true,
+                                                   .planner_hint = planner.hint()});
     simulate(run, planner, threads, progress_line());
     return present_verdict(run, json_);
   }

@@ -38,6 +38,13 @@ std::string lowest(const Json& point, const char* field) {
   return percent(share);
 }
 
+// The segments of the group whose target is shed most often.
+std::string most_shed(const Json& point) {
+  Json most = 0;
+  for (const Json& group : point["groups"]) most = std::max(most, group["shed_segments"]);
+  return rounded(most);
+}
+
 // A row for each point: its values, and then its `cells`.
 void print_rows(const Sweep& sweep, const Row& headings, const auto& cells) {
   std::vector<Row> rows(1);
@@ -54,6 +61,8 @@ void print_points(const Sweep& sweep, bool simulated) {
   const Json& belief = sweep.findings()["belief"];
   Row headings{belief.is_null() ? "Feasible" : "Believed feasible",
                "Smallest budget",
+               "Peak budget",
+               "Most shed",
                "Air kbit/s",
                "Video kbit/s",
                "Mean kbit/s",
@@ -63,6 +72,8 @@ void print_points(const Sweep& sweep, bool simulated) {
   print_rows(sweep, headings, [&](const Json& point) {
     Row row{point["feasible"].get<bool>() ? "yes" : "no",
             rounded(point["min_budget"]),
+            rounded(point["peak_budget"]),
+            most_shed(point),
             rounded(point["air_kbps"]),
             rounded(point["video_kbps"]),
             rounded(point["mean_kbps"]),

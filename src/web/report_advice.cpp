@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "core/planner/report/assessment.h"
+#include "core/planner/run/planner_memory.h"
 #include "core/scenario/limits.h"
 #include "core/scenario/source.h"
 #include "results/export/json.h"
@@ -118,7 +119,7 @@ class Adviser {
     scenario.spread_ms = planner.scenario().spread_ms;
     scenario.coding.modes.clear();
     const Assessment assessment = assess(planner);
-    for (const LayerAllocation& layer : assessment.allocation.layers) {
+    for (const LayerAllocation& layer : assessment.limiting.allocation.layers) {
       scenario.coding.packets.push_back(layer.packets);
       if (!scenario.modes.empty()) scenario.coding.modes.push_back(layer.mode);
     }
@@ -164,8 +165,8 @@ class Adviser {
     if (channels_.empty()) return advice;
 
     const Channels channels = hardest(channels_);
-    const Prediction prediction = predict(with_channels(planner.scenario(), channels),
-                                          layer_sizes(scenario, 0), assessment.allocation);
+    const Prediction prediction =
+        predict(with_channels(planner.scenario(), channels), planner.memory().run());
     for (std::size_t index = 0; index < channels.size(); ++index) {
       const GroupPrediction& group = prediction.groups[scenario.groups.size() + index];
       if (group.worst_success < scenario.plan_for) return std::nullopt;

@@ -8,7 +8,6 @@
 #include "web/page.h"
 #include "web/report_advice.h"
 #include "web/report_plan.h"
-#include "web/report_predictions.h"
 
 namespace layercast::inline web {
 namespace {
@@ -77,7 +76,10 @@ Json silent_hosts_json(const RunSettings& settings, const Verdict& verdict) {
 Json ReportData::of(const Verdict& verdict) {
   const Scenario& scenario = settings_.scenario;
   const std::optional<Plan>& plan = verdict.fullest_plan;
-  if (plan && plan->allocation != predicted_for_) {
+  const std::optional<RunPredictions>& of_run = of_run_.get([&] { return predict_run(settings_); });
+  if (of_run && !of_run->groups.empty()) {
+    predictions_ = of_run->groups;
+  } else if (plan && plan->allocation != predicted_for_) {
     predictions_ = predictions_json(scenario, *plan);
     predicted_for_ = plan->allocation;
   }
@@ -99,6 +101,7 @@ Json ReportData::of(const Verdict& verdict) {
     data["advice"] = advice_json(scenario);
   }
   data["plan"] = plan ? plan_json(scenario, *plan) : Json();
+  data["peaks"] = of_run ? of_run->peaks : Json();
   data["timeline"] = Json::array();
   for (const TimeBucket& bucket : verdict.totals.timeline) {
     data["timeline"].push_back(bucket_json(scenario, bucket));

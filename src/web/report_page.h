@@ -6,7 +6,9 @@
 #include <string>
 #include <vector>
 
+#include "core/planner/made_once.h"
 #include "results/verdict/verdict.h"
+#include "web/report_predictions.h"
 
 namespace layercast::inline web {
 
@@ -22,7 +24,8 @@ class ReportData {
  private:
   const RunSettings& settings_;
   Extent extent_;
-  // What a plan would do under other channels costs more than the verdict, so it is kept.
+  // What the plans would do under other channels costs more than the verdict, so it is kept.
+  MadeOnce<std::optional<RunPredictions>> of_run_;
   std::optional<Allocation> predicted_for_;
   std::vector<nlohmann::ordered_json> predictions_;
 };

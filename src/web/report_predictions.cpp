@@ -1,10 +1,17 @@
 #include "web/report_predictions.h"
 
+#include <algorithm>
+#include <cmath>
 #include <future>
+#include <numeric>
 
+#include "core/base/error.h"
 #include "core/planner/report/headroom.h"
+#include "core/planner/report/peaks.h"
+#include "core/planner/run/decision.h"
 #include "core/scenario/source.h"
 #include "results/export/json.h"
+#include "results/tally/tally.h"
 
 namespace layercast::inline web {
 namespace {
@@ -37,7 +44,49 @@ Json headroom_json(const Group& group, const Headroom& room) {
           {"longest_fades_tried", kLongestFadesTried}};
 }
 
+// A page must open whatever has become of the hint.
+bool has_decision(const RunSettings& settings) {
+  const Scenario assumed = as_assumed(settings.scenario);
+  try {
+    return parse_decision(settings.planner_hint, Problem(assumed)).has_value();
+  } catch (const Error&) {
+    return false;
+  }
+}
+
+// In the steps of the page's other charts over time.
+Json needs_json(std::span<const std::uint32_t> needs) {
+  const std::size_t stride = divide_up(needs.size(), kMaxTimeBuckets);
+  Json steps = Json::array();
+  for (std::size_t first = 0; first < needs.size(); first += stride) {
+    const auto step = needs.subspan(first, std::min(stride, needs.size() - first));
+    steps.push_back(
+        {{"first_segment", first},
+         {"segments", step.size()},
+         {"mean", std::lround(std::accumulate(step.begin(), step.end(), 0.0) / step.size())},
+         {"most", std::ranges::max(step)}});
+  }
+  return steps;
+}
+
 }  // namespace
+
+std::optional<RunPredictions> predict_run(const RunSettings& settings) {
+  if (!has_decision(settings)) return std::nullopt;
+  const Scenario& scenario = settings.scenario;
+  const Planner planner(scenario, settings.planner_hint);
+  const Peaks peaks = peaks_of(planner);
+  RunPredictions found{.peaks = {{"min_budget", or_null(peaks.min_budget)},
+                                 {"peak_budget", or_null(peaks.peak_budget)},
+                                 {"video_headroom", or_null(video_headroom(planner))},
+                                 {"most_video_headroom", kMostVideoHeadroom}}};
+  if (size_classes(scenario).size() == 1) return found;
+  if (std::ranges::max(peaks.needs) > 0) found.peaks["needs"] = needs_json(peaks.needs);
+  for (const Headroom& room : headroom(planner))
+    found.groups.push_back(
+        {{"headroom", headroom_json(scenario.groups[found.groups.size()], room)}});
+  return found;
+}
 
 // A simulation's other cores are idle by now, so each curve gets a thread.
 std::vector<Json> predictions_json(const Scenario& scenario, const Plan& plan) {

@@ -48,6 +48,21 @@ def test_three_modes_fit_where_no_single_one_does(layercast: Program) -> None:
         layercast("plan", EXAMPLES / "lte-modes.toml", "--set", f"coding.mode={mode}", status=3)
 
 
+def test_the_full_match_needs_less_than_half_of_what_its_highest_peak_does(
+    layercast: Program, tmp_path: Path
+) -> None:
+    match = EXAMPLES / "full-match.toml"
+    table = subprocess.check_output(EXAMPLES / "full-match/make_sizes.py", text=True)
+    assert table == (EXAMPLES / "full-match/sizes.csv").read_text()
+    plan = layercast.json("plan", match)
+    assert plan["min_budget"] <= plan["budget"] <= 1.02 * plan["min_budget"]
+    assert plan["budget"] < plan["peak_budget"] / 2
+    assert 0 < plan["groups"][0]["shed"]["segments"] <= 0.005 * 5400
+
+    start = ("--segments", 20, "--phones", 200, "--out", tmp_path)
+    assert layercast.json("simulate", match, *start)["verdict"] == "kept"
+
+
 def test_half_time_breaks_a_promise_that_the_match_keeps(
     layercast: Program, tmp_path: Path
 ) -> None:

@@ -4,7 +4,7 @@
 /** @type {Record<string, [label: string, meaning: string]>} */
 const CAUSES = {
   none: ["Got everything", "Every layer was decoded and checked."],
-  not_sent: ["Not sent", "The phone got all that the plan sent. The next layer had no room."],
+  not_sent: ["Not sent", "The phone got all that the plan sent. The next layer was shed."],
   loss: ["Lost over the air", "Too few packets of the next layer got through."],
   rank: ["Unlucky packets", "Enough got through, but some told the phone nothing new."],
   failed: ["Failed", "The bytes failed their check, or the phone's process did."],

@@ -7,21 +7,27 @@
  */
 
 /** @type {Diagnosis} */
-function layerNotSent(report) {
+function layerNotSent(report, groups) {
+  const most = d3.max(groups.map(({ shed }) => shed.segments)) ?? 0;
+  const when = most >= report.segments_judged ? []
+    : [", in ", groups.length > 1 ? "up to " : "", link("peaks", counted(most, "segment"))];
   return {
-    why: ["The ", term("plan"), " did not send the ", term("layer"), " that they were promised" +
-      (report.own_packets ? "." : `, because ${counted(report.budget, "slot")} are too few.`) +
+    why: ["The ", term("plan"), " did not send the ", term("layer"), " that they were promised",
+      ...when,
+      report.own_packets ? "." : `, because ${counted(report.budget, "slot")} are too few.`,
       " No signal would have been good enough."],
   };
 }
 
 /** @type {Diagnosis} */
 function tooMuchLoss(report, groups) {
-  const lowest = d3.min(groups.map(({ predicted }) => predicted ?? 1)) ?? 1;
-  const expected = percent(lowest);
+  const lowest = d3.min(groups.map((group) => predictedWhenSent(report, group))) ?? 1;
+  const isShed = groups.some(({ shed }) => shed.segments > 0);
+  const expected = percent(lowest) + (isShed ? " where their target was sent" : "");
   if (lowest >= report.promise) {
     return { why: ["They lost too many packets over the air, although the planner expected " +
-      `${expected}. A short run can fall short by bad luck.`] };
+      `${expected}. `, isShed ? "Shed segments leave less room for bad luck."
+      : "A short run can fall short by bad luck."] };
   }
   return {
     why: report.misinformed

@@ -9,18 +9,28 @@ function missesBy(groups, ...causes) {
 }
 
 /**
+ * The planner's prediction for the segments in which the group's target was sent.
+ * @param {RunReport} report @param {GroupResult} group
+ */
+function predictedWhenSent(report, { predicted, shed }) {
+  const sent = 1 - shed.segments / report.segments_judged;
+  return predicted !== null && sent > 0 ? Math.min(predicted / sent, 1) : 1;
+}
+
+/**
  * How many of a group's misses each diagnosis accounts for.
  * @param {RunReport} report @param {GroupResult} group
  * @returns {[Diagnosis, number][]}
  */
 function blameFor(report, group) {
-  const radio = missesBy([group], "loss", "rank");
-  const unsent = missesBy([group], "not_sent");
+  // Where the target was shed, a perfect signal would have missed it too.
+  const radio = missesBy([group], "loss", "rank") - group.shed.also_lost;
+  const unsent = missesBy([group], "not_sent") + group.shed.also_lost;
   const machines = group.present - group.reached - radio - unsent;
   // An event is blamed only for what it added to the misses of an ordinary day.
   const { present, reached } = group.outside_events ?? group;
   const measured = present > 0 ? Math.max(present - reached - machines - unsent, 0) / present : 0;
-  const usual = Math.max(measured, 1 - (group.predicted ?? 1)) * group.present;
+  const usual = Math.max(measured, 1 - predictedWhenSent(report, group)) * group.present;
   const added = eventsOn(report, [group]).length > 0 ? Math.max(radio - usual, 0) : 0;
   /** @type {[Diagnosis, number][]} */
   const blames = [[layerNotSent, unsent], [tooMuchLoss, radio - added], [struckByEvents, added]];
@@ -44,13 +54,18 @@ function shortGroupLines(groups) {
 
 /**
  * A group is listed under its largest cause, and any other that alone would break the promise.
+ * So is shedding, if the group would have kept its promise without.
  * @param {RunReport} report
  * @returns {Finding[]}
  */
 function findingsOf(report) {
   const blames = groupsByShare(report).filter((group) => isShort(report, group)).flatMap((group) =>
     blameFor(report, group).sort(([, one], [, other]) => other - one)
-      .filter(([, misses], rank) => rank === 0 || misses > (1 - report.promise) * group.present)
+      .filter(([diagnose, misses], rank) => {
+        const allowed = (1 - report.promise) * group.present;
+        const rest = group.present - group.reached - misses;
+        return rank === 0 || misses > allowed || (diagnose === layerNotSent && rest <= allowed);
+      })
       .map(([diagnose]) => ({ diagnose, group })));
   const shortfalls = [...d3.group(blames, ({ diagnose }) => diagnose)].map(([diagnose, blamed]) => {
     const groups = blamed.map(({ group }) => group);

@@ -19,17 +19,28 @@ function fadeLimit({ loss, fades, burst_ms: length, longest_fades_tried: longest
 }
 
 /** @param {RunReport} report */
+function videoHeadroomLine({ peaks, promise }) {
+  if (!peaks?.video_headroom) return "";
+  const { video_headroom: factor, most_video_headroom: most } = peaks;
+  return element("p", `Every group keeps ${exactPercent(promise)} with the video at up to `,
+    element(factor < 1 ? "strong.bad" : "strong",
+      factor < most ? `${(Math.floor(factor * 100) / 100).toFixed(2)}×` : `${most}× or more`),
+    " its size.");
+}
+
+/** @param {RunReport} report */
 function headroomCard(report) {
   if (!report.plan) return "";
   return half(card("What the plan would survive",
     [`A group keeps ${exactPercent(report.promise)} up to this `, term("loss"), " for all its " +
       "phones, or up to ", term("fade", "fades"), " this long. × compares them with its own. " +
-      `Predicted for segment ${report.plan.segment}.`],
+      `Predicted for ${report.peaks ? "the whole run" : `segment ${report.plan.segment}`}.`],
     table(["Group", "Loss now", "Loss up to", "Or fades up to"],
       report.groups.flatMap(({ name, headroom }) => (headroom ? [[
         named(name),
         [...new Set(headroom.loss_now.map((loss) => `${figure(100 * loss)}%`))].join(" – "),
         lossLimit(headroom),
         fadeLimit(headroom),
-      ]] : [])))));
+      ]] : []))),
+    videoHeadroomLine(report)));
 }

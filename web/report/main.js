@@ -14,6 +14,7 @@ function showReport(report) {
     faultsCard(report),
     eventsCard(report),
     viewerCard(report),
+    peaksCard(report),
     planCard(report),
     qualityCard(report),
     headroomCard(report),

@@ -15,6 +15,8 @@ const TERMS = {
   fade: "A moment of bad signal, in which a phone loses many packets in a row.",
   slot: "The air time of one packet.",
   budget: "The slots that each segment has. It is what a broadcaster pays for.",
+  shed: "A segment that is too large for the budget is sent without its top layers. Every phone " +
+    "that was promised one of them misses its target in that segment.",
   plan: "How a segment's slots are shared among its layers. The planner makes it beforehand, " +
     "from the losses that the scenario describes. No phone ever talks back.",
   "repair packet": "A mix of a layer's own packets, which can stand in for one that was lost.",

@@ -60,7 +60,7 @@ function incidentMarks(report, width) {
   };
 }
 
-/** @param {RunReport} report @param {PlotArea} area @param {TimeBucket} bucket */
+/** @param {RunReport} report @param {PlotArea} area @param {TimeBucket | Need} bucket */
 function edgesOf(report, area, { first_segment: first, segments }) {
   return [first, first + segments].map((segment) => area.x(secondsAt(report, segment)));
 }

@@ -61,6 +61,7 @@ interface GroupResult extends Counts {
   outside_events?: Counts;
   viewer: Viewer | null;
   miss_causes: Record<string, number>;
+  shed: { segments: number; longest: number; ranges: SegmentRanges; also_lost: number };
   bands: Band[];
   curve?: { mean_loss: number; mean_kbps: number }[];
   headroom?: Headroom;
@@ -71,6 +72,24 @@ interface TimeBucket extends Counts {
   segments: number;
   groups: [reached: number, present: number][];
   slowest_decode_ms: number;
+}
+
+// The slots that some segments would need, each to keep the promises by itself.
+interface Need {
+  first_segment: number;
+  segments: number;
+  mean: number;
+  most: number;
+}
+
+// As in src/core/planner/report/peaks.h.
+interface Peaks {
+  min_budget: number | null;
+  peak_budget: number | null;
+  video_headroom: number | null;
+  most_video_headroom: number;
+  // Only if sizes vary, and some group is promised anything.
+  needs?: Need[];
 }
 
 interface LayerPlan {
@@ -210,4 +229,6 @@ interface RunReport {
   channel_events: ChannelEvent[];
   timeline: TimeBucket[];
   plan: SegmentPlan | null;
+  // Null for a run that an older release stored.
+  peaks: Peaks | null;
 }

@@ -141,7 +141,7 @@ function plotCard(sweep, view, quantity, look) {
   const readings = readingsOf(sweep, view, quantity);
   const draw = sweepDrawing(readings, quantity, view.against, look);
   const title = `${quantity.title} against ${view.against}`;
-  const ofBudgets = quantity.predicted?.startsWith("min_budget");
+  const ofBudgets = /^(min|peak)_budget/.test(quantity.predicted ?? "");
   const gaps = ofBudgets && readings.some(({ predicted }) => predicted === null);
   const zeros = look.log && quantity.unit !== SHARE &&
     readings.some(({ predicted, measured }) => predicted === 0 || measured === 0);

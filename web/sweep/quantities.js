@@ -6,7 +6,9 @@ const SHARE = "share";
 /** @type {Quantity[]} */
 const KNOWN_QUANTITIES = [
   { title: "Smallest budget", unit: "slots", predicted: "min_budget", limit: "budget",
-    featured: true, about: "The packet slots that a segment needs to keep every promise." },
+    featured: true, about: "The packet slots for each segment that keep every promise." },
+  { title: "Peak budget", unit: "slots", predicted: "peak_budget", limit: "budget",
+    about: "With so many, every segment keeps the promises by itself, and no target is shed." },
   { title: "Smallest budget with no margin", unit: "slots", predicted: "min_budget_at_promise",
     limit: "budget", about: "Planned for the promise itself, which luck would often break." },
   { title: "Smallest air rate", unit: "kbit/s", predicted: "min_budget_kbps",
@@ -23,7 +25,7 @@ const KNOWN_QUANTITIES = [
   { title: "Risk", unit: "chance", predicted: "risk",
     about: "The chance that a run breaks a promise by bad luck." },
   { title: "Decoding work", unit: "multiply-adds", predicted: "mean_multiply_adds", featured: true,
-    about: "Packets multiplied and added, by one phone in one segment." },
+    about: "Packets multiplied and added, by one phone in the segment that needs most." },
   { title: "CPU", unit: "microseconds", measured: "measured_cpu_us",
     about: "All of the simulation's time, for each phone and segment." },
 
@@ -32,6 +34,9 @@ const KNOWN_QUANTITIES = [
     about: "How often each group's phones get the video layer that they were promised." },
   { list: "groups", title: "Worst phone on target", unit: SHARE, predicted: "worst_success",
     limit: "promise", about: "The same chance for the phone of each group that loses most." },
+  { list: "groups", title: "Target shed", unit: "segments", predicted: "shed_segments",
+    about: "The segments in which a group's target is not sent, at the point's budget." },
+  { list: "groups", title: "Target shed in a row", unit: "segments", predicted: "shed_longest" },
   { list: "groups", title: "Longest stall", unit: "seconds", measured: "longest_stall_s",
     about: "The longest time for which any phone had no picture." },
   { list: "groups", title: "Stalls", unit: "per hour", measured: "stalls_per_hour",

@@ -24,48 +24,58 @@ void check_layers(const Planner& planner, std::uint32_t segment, std::span<const
     throw std::invalid_argument(fmt::format("segment {} has {} layers, but the scenario has {}",
                                             segment, layers.size(), scenario.video.layers()));
   }
-  LayerSizes sizes;
   for (const Bytes& layer : layers) {
     if (divide_up(layer.size(), scenario.packet_bytes) > kMaxLayerPackets) {
       throw std::invalid_argument(
           fmt::format("segment {} has a layer of more than {} packets", segment, kMaxLayerPackets));
     }
-    sizes.push_back(layer.size());
-  }
-  if (must_refuse(planner, sizes)) {
-    throw BudgetTooSmall(
-        fmt::format("{} slots cannot keep the promises for segment {}, whose layers have {} bytes",
-                    scenario.budget, segment, fmt::join(sizes, ", ")));
   }
 }
 
-// The planner takes fixed packets as they are, however large the layer has grown.
-void check_fixed_packets(const Plan& plan) {
-  for (const LayerAllocation& layer : plan.allocation.layers) {
+Plan plan_or_throw(const Planner& planner, RunId run, std::uint32_t segment,
+                   std::span<const Bytes> layers) {
+  std::optional<Plan> plan = planner.promised_plan(run, segment, layers);
+  if (!plan) {
+    LayerSizes sizes;
+    for (const Bytes& layer : layers) sizes.push_back(layer.size());
+    throw BudgetTooSmall(
+        fmt::format("{} slots cannot keep the promises for segment {}, whose layers have {} bytes",
+                    planner.scenario().budget, segment, fmt::join(sizes, ", ")));
+  }
+  // The planner takes fixed packets as they are, however large the layer has grown.
+  for (const LayerAllocation& layer : plan->allocation.layers) {
     if (layer.packets > 0 && layer.packets < layer.source_packets) {
       throw BudgetTooSmall(fmt::format("segment {} has a layer of {} packets, but only {} are sent",
-                                       plan.segment, layer.source_packets, layer.packets));
+                                       segment, layer.source_packets, layer.packets));
     }
   }
+  return *std::move(plan);
 }
 
 }  // namespace
 
-PacketEncoder::PacketEncoder(BroadcastPlan plan, const SecretKey& key)
+PacketEncoder::PacketEncoder(BroadcastPlan plan, const SecretKey& key, Oversize oversize)
     : plan_(std::move(plan)),
       key_(key),
-      announcement_{PacketSigner(key).public_key(), window_for(plan_.state_->timeline)} {
+      announcement_{PacketSigner(key).public_key(), window_for(plan_.state_->timeline)},
+      oversize_(oversize) {
   if (key == SecretKey{}) throw std::invalid_argument("the secret key is all zeros");
 }
 
 std::vector<TimedPacket> PacketEncoder::encode(std::uint32_t segment,
                                                std::span<const Bytes> layers) const {
+  return encode_segment(segment, layers).packets;
+}
+
+SentSegment PacketEncoder::encode_segment(std::uint32_t segment,
+                                          std::span<const Bytes> layers) const {
   const Planner& planner = plan_.state_->planner;
   const Timeline& timeline = plan_.state_->timeline;
   plan_.state_->check_number(segment);
   check_layers(planner, segment, layers);
-  const Plan plan = planner.plan(run_of(announcement_.public_key), segment, layers);
-  check_fixed_packets(plan);
+  const RunId run = run_of(announcement_.public_key);
+  const Plan plan = oversize_ == Oversize::kShed ? planner.plan(run, segment, layers)
+                                                 : plan_or_throw(planner, run, segment, layers);
   const EncodedSegment encoded(plan, layers);
 
   const PacketSigner signer(key_);
@@ -78,7 +88,7 @@ std::vector<TimedPacket> PacketEncoder::encode(std::uint32_t segment,
                        .mode = plan.allocation.layers[layer - 1].mode,
                        .bytes = signer.datagram_of(encoded.packet(slot))});
   }
-  return packets;
+  return {std::move(packets), layers_sent(plan.allocation)};
 }
 
 }  // namespace layercast::inline api

@@ -6,7 +6,6 @@
 #include <stdexcept>
 
 #include "core/api/plan_state.h"
-#include "core/planner/run/size_classes.h"
 #include "core/scenario/source.h"
 
 namespace layercast::inline api {
@@ -35,11 +34,15 @@ std::optional<std::uint32_t> BroadcastPlan::min_budget() const {
   return state_->assessment.min_budget;
 }
 
+std::optional<std::uint32_t> BroadcastPlan::peak_budget() const {
+  return state_->assessment.peak_budget;
+}
+
 bool BroadcastPlan::keeps_promises() const { return state_->assessment.feasible; }
 
 std::vector<std::uint32_t> BroadcastPlan::layer_bytes(std::uint32_t segment) const {
   const Scenario& scenario = state_->planner.scenario();
-  return layer_sizes(scenario, segment % different_segments(scenario));
+  return layer_sizes(scenario, segment % scenario.segments);
 }
 
 std::chrono::nanoseconds BroadcastPlan::start(std::uint32_t segment) const {

@@ -22,9 +22,9 @@ double either(double one, double other) { return one + other * (1 - one); }
 
 }  // namespace
 
-const LossTrace& TraceReplay::spot_at(double placement) const {
+std::size_t TraceReplay::index_at(double placement) const {
   const auto spot = static_cast<std::size_t>(placement * static_cast<double>(spots.size()));
-  return *spots[std::min(spot, spots.size() - 1)];
+  return std::min(spot, spots.size() - 1);
 }
 
 LossModel in_mode(const LossModel& model, std::size_t mode) {

@@ -51,7 +51,8 @@ struct TraceReplay {
   std::vector<std::shared_ptr<const LossTrace>> spots;
   double interval_ms = 0;
 
-  const LossTrace& spot_at(double placement) const;
+  std::size_t index_at(double placement) const;
+  const LossTrace& spot_at(double placement) const { return *spots[index_at(placement)]; }
   double duration_ms(const LossTrace& spot) const {
     return static_cast<double>(spot.packets()) * interval_ms;
   }

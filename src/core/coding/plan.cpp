@@ -91,6 +91,13 @@ std::uint64_t source_packets_in(std::span<const LayerAllocation> layers) {
   return packets;
 }
 
+std::uint32_t layers_sent(const Allocation& allocation) {
+  const auto is_short = [](const LayerAllocation& layer) {
+    return layer.packets < layer.source_packets;
+  };
+  return std::ranges::find_if(allocation.layers, is_short) - allocation.layers.begin();
+}
+
 bool is_consistent(const Plan& plan) {
   const std::vector<LayerAllocation>& layers = plan.allocation.layers;
   if (plan.coding_version == 0 || plan.coding_version > kCodingVersion) return false;

@@ -59,6 +59,10 @@ struct Plan {
 
 std::uint64_t source_packets_in(std::span<const LayerAllocation> layers);
 
+// How many layers, from the base up, have at least as many packets as source packets. The others
+// are shed: no phone can get them.
+std::uint32_t layers_sent(const Allocation& allocation);
+
 // Whether the parts agree: a content for each layer, as many source packets as its bytes need, as
 // many slots as it has packets, and a code and a mode that exist.
 bool is_consistent(const Plan& plan);

@@ -1,9 +1,38 @@
 #include "core/planner/planner.h"
 
+#include <algorithm>
+
 #include "core/coding/encoder.h"
 #include "core/planner/run/planner_memory.h"
 
 namespace layercast::inline planner {
+namespace {
+
+LayerSizes sizes_of(std::span<const Bytes> layers) {
+  LayerSizes sizes;
+  for (const Bytes& layer : layers) sizes.push_back(layer.size());
+  return sizes;
+}
+
+Plan plan_with(const Planner& planner, RunId run, std::uint32_t segment,
+               std::span<const Bytes> layers, Allocation allocation) {
+  const Scenario& scenario = planner.scenario();
+  Plan plan{.run = run,
+            .segment = segment,
+            .packet_bytes = scenario.packet_bytes,
+            .seed = scenario.seed,
+            .allocation = std::move(allocation),
+            .contents = contents_of(layers),
+            .predicted = planner.memory().decision().successes_when_sent};
+  for (std::size_t group = 0; group < scenario.groups.size(); ++group) {
+    if (layers_sent(plan.allocation) < scenario.groups[group].target_layer)
+      plan.predicted[group] = 0;
+  }
+  for (const Mode& mode : scenario.modes) plan.mode_bytes.push_back(mode.packet_bytes);
+  return plan;
+}
+
+}  // namespace
 
 Planner::Planner(const Scenario& scenario)
     : memory_(std::make_unique<Memory>(scenario, FixedSpread{scenario.spread_ms}, "")) {}
@@ -20,29 +49,26 @@ Planner::~Planner() = default;
 const Scenario& Planner::scenario() const { return memory_->settled(); }
 
 Plan Planner::plan(RunId run, std::uint32_t segment, std::span<const Bytes> layers) const {
-  LayerSizes sizes;
-  for (const Bytes& layer : layers) sizes.push_back(layer.size());
-  Plan plan{.run = run,
-            .segment = segment,
-            .packet_bytes = scenario().packet_bytes,
-            .seed = scenario().seed,
-            .allocation = memory_->plan(sizes).allocation,
-            .contents = contents_of(layers),
-            .predicted = memory_->mean_successes(sizes)};
-  for (const Mode& mode : scenario().modes) plan.mode_bytes.push_back(mode.packet_bytes);
-  return plan;
+  return plan_with(*this, run, segment, layers, memory_->allocation(sizes_of(layers)));
 }
 
-std::string Planner::hint() const { return serialize(memory_->warm_start()); }
+std::optional<Plan> Planner::promised_plan(RunId run, std::uint32_t segment,
+                                           std::span<const Bytes> layers) const {
+  const LayerSizes sizes = sizes_of(layers);
+  const bool is_foreseen =
+      std::ranges::count(memory_->problem().classes(), sizes, &SizeClass::sizes) > 0;
+  if (is_insisted_on(memory_->given()) || (is_foreseen && memory_->keeps_promises()))
+    return plan(run, segment, layers);
+  std::optional<Allocation> alone = memory_->certified_alone(sizes);
+  if (!alone) return std::nullopt;
+  return plan_with(*this, run, segment, layers, *std::move(alone));
+}
+
+std::string Planner::hint() const { return serialize(memory_->decision()); }
 
 bool must_refuse(const Planner& planner, const Progress& progress) {
   Planner::Memory& memory = planner.memory();
-  return !memory.is_enough(progress) && !is_insisted_on(memory.given());
-}
-
-bool must_refuse(const Planner& planner, const LayerSizes& sizes) {
-  Planner::Memory& memory = planner.memory();
-  return !is_insisted_on(memory.given()) && !memory.plan(sizes).is_certified;
+  return !memory.keeps_promises(progress) && !is_insisted_on(memory.given());
 }
 
 }  // namespace layercast::inline planner

@@ -2,39 +2,37 @@
 // gives the same plans on any CPU and with any number of threads, in whatever order they are asked
 // for.
 //
-// Three parts do all the work:
+// The promises are over the run, so a rare peak may shed its top layers. Each promise has one price
+// for a failure, and a segment's plan is the least of one cost:
 //
-//   evaluator   a plan and one phone's channel give odds: each layer's by exact recursion, and how
-//               the layers fail together from sampled paths                  evaluation/evaluator.h
-//   certifier   the same on fresh paths, until a bound decides               evaluation/certifier.h
-//   search      lowers one cost, in which the priorities have their order    search/search.h
+//     sum of price x the worst phone's failure   +   the share of the bitrate that is missed
 //
-//                  +--------------------------------------------------------+
-//                  v                                                        |
-//     design --> schedule --> evaluate --> fit models --> descend on them --+  until it stays put,
-//                                 ^                                         |
-//                                 +-- learn what was missed <-- certify <---+  then
+// A segment, from its own sizes and the run's policy:                        segment/policy.h
 //
-// The search moves the packets. Every other choice (a mode, a spread, an order of slots, a code) is
-// a field of the design, and is tried by changing it and letting the search balance the packets
-// again.
+//     sizes --> split the slots --> deal them by the profile --> apply the code rule
+//               segment/split.h     segment/profile.h
+//                  ^
+//               tables of odds, which only steer                             tables/tables.h
 //
-// Once for a run:
-//   1. Guess each layer's packets and mode from the layer alone.             search/first_guess.h
-//   2. Find the lean design, which needs the fewest slots.                   search/lean_design.h
-//   3. Certify it at budgets around that, for the largest sizes of each
-//      class of segments. The smallest that passes is `min_budget`.          run/run_budget.h
-//   4. At the scenario's budget, choose the modes, and the least spread
-//      that does about as well as the longest.                               run/first_search.h
+// Once for a run, to find that policy:
 //
-// For each segment, from that warm start:
-//   5. Balance the packets for the promises, the risk and the bitrate.       search/rich_design.h
-//   6. Spend a little bitrate on codes that decode faster.                   search/code_choice.h
-//   7. Certify. Failing that, fall back on what step 3 certified.            run/segment_plan.h
+//        +------------- correct the tables, and add promises that bind -------------+
+//        v                                                                          |
+//     settle the prices on strata of the run --> plan every segment --> certify ----+
+//     run/prices.h evaluation/run_certificate.h
+//
+//   1. With no weight on the bitrate, find the least budget at which prices settle. Improve the
+//      profile there, and find it again. The least that is certified is `min_budget`.
+//                                                             run/smallest_budget.h, profile_fit.h
+//   2. Do the same for the neediest segment alone: `peak_budget`.
+//   3. At the scenario's budget, lower the aims until the risk is low, tighten the guard, and take
+//      the least spread that serves. Then settle and certify.               run/best_bitrate.h
+//   4. Give up a little bitrate for codes that decode faster, and certify again.  run/code_choice.h
 #pragma once
 
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -46,8 +44,7 @@
 
 namespace layercast::inline planner {
 
-// Several threads may use one planner at once. It searches when it is first asked, and plans equal
-// sizes once.
+// Several threads may use one planner at once. It searches when it is first asked.
 class Planner {
  public:
   explicit Planner(const Scenario& scenario);
@@ -59,10 +56,16 @@ class Planner {
   // With the spread settled. This is what a run stores.
   const Scenario& scenario() const;
 
-  // The best plan that the budget allows, even where that keeps no promise.
+  // What a tower sends, for any sizes. It sheds layers from the top where they are too large.
   Plan plan(RunId run, std::uint32_t segment, std::span<const Bytes> layers) const;
 
-  // Text that spares another planner of this run the slow first search.
+  // The same for sizes that the scenario foresaw, if the run keeps its promises or the user has
+  // insisted on it. Other sizes must keep them by themselves, which takes a certificate of their
+  // own. Nothing if they cannot.
+  std::optional<Plan> promised_plan(RunId run, std::uint32_t segment,
+                                    std::span<const Bytes> layers) const;
+
+  // The run's policy as text, which spares another planner of this run the search.
   std::string hint() const;
 
   // Its work so far, for the rest of this folder.
@@ -73,11 +76,7 @@ class Planner {
   std::unique_ptr<Memory> memory_;
 };
 
-// Whether a run must not start: the budget is too small, and the user has not insisted on it. If it
-// may, every one of its segments gets a certified plan.
+// Whether a run must not start: the budget is too small, and the user has not insisted on it.
 bool must_refuse(const Planner& planner, const Progress& progress = no_progress);
-
-// The same for one segment of sizes that the scenario may not have foreseen.
-bool must_refuse(const Planner& planner, const LayerSizes& sizes);
 
 }  // namespace layercast::inline planner

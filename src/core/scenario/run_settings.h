@@ -36,7 +36,8 @@ struct RunSettings {
   bool simulated = false;
   std::uint32_t hosts = 1;
   std::uint32_t receivers_per_host = 1;
-  // From Planner::hint(), as text. It saves the towers work, and changes no plan.
+  // From Planner::hint(), as text. It spares the towers and the report a search, and changes no
+  // plan.
   std::string planner_hint;
 
   PhoneAssignment assignment() const { return {scenario.phones(), hosts, receivers_per_host}; }

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "results/export/json.h"
+#include "results/verdict/shedding.h"
 
 namespace layercast::inline results {
 namespace {
@@ -55,6 +56,8 @@ Json group_json(const Scenario& scenario, const Verdict& verdict, std::size_t in
   json["worst_phone"] = phones.worst ? phone_json(scenario, *phones.worst) : Json();
   json["phones_below_promise"] = phones.below_promise;
   json["miss_causes"] = named_json(miss_causes(tally.judged));
+  json["shed"] = shedding_json(verdict.shed[index]);
+  json["shed"]["also_lost"] = tally.judged.lost_while_shed;
   json["viewer"] = viewer_json(tally.viewer);
   if (const auto* replay = std::get_if<TraceReplay>(&group.loss.process)) {
     for (const auto& spot : replay->spots) json["traces"].push_back(spot->source());

@@ -32,6 +32,7 @@ void Counts::add(const Counts& other) {
   unreported += other.unreported;
   kbps += other.kbps;
   misses.add(other.misses);
+  lost_while_shed += other.lost_while_shed;
 }
 
 std::uint64_t Counts::present() const { return sum_of(layers); }

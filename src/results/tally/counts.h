@@ -40,6 +40,8 @@ struct Counts {
   double kbps = 0;
   // Of the present ones below their target, but those written off.
   CauseCounts misses;
+  // Those of misses.by_channel() whose target was shed, so that they would have missed it anyway.
+  std::uint64_t lost_while_shed = 0;
 
   void add(const Counts& other);
   std::uint64_t present() const;

@@ -14,12 +14,16 @@ class SentLayers {
     for (std::size_t index = 0; index < allocation.layers.size(); ++index) {
       unsent_[index] = allocation.layers[index].packets < allocation.layers[index].source_packets;
     }
+    sent_ = layers_sent(allocation);
   }
+
+  bool is_shed(std::uint32_t target) const { return target > sent_; }
 
   // Whether no phone could have got any higher.
   bool is_ceiling(std::size_t layer) const { return unsent_[layer]; }
 
  private:
+  std::uint32_t sent_ = kMaxLayers;
   std::bitset<kMaxLayers + 1> unsent_;
 };
 

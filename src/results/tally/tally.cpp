@@ -11,8 +11,6 @@
 namespace layercast::inline results {
 namespace {
 
-constexpr std::uint32_t kMaxTimeBuckets = 600;
-
 // For each layer from 0, the bitrate of it and all below it.
 std::vector<double> kbps_by_layer(const Scenario& scenario, std::uint32_t segment) {
   std::vector<double> kbps{0};
@@ -122,6 +120,7 @@ Counts Tally::empty_cell(std::size_t band, const SentLayers& sent) {
       counts.reached += counts.layers[layer];
     }
   }
+  if (sent.is_shed(target)) counts.lost_while_shed = counts.misses.by_channel();
   return counts;
 }
 

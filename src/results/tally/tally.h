@@ -41,6 +41,8 @@ struct GroupTally {
   const BandTally& worst_band() const;
 };
 
+inline constexpr std::uint32_t kMaxTimeBuckets = 600;
+
 // A part of the run: one segment, or several of a long run.
 struct TimeBucket {
   Range segments;

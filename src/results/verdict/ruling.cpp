@@ -5,6 +5,7 @@
 #include <array>
 
 #include "core/scenario/file/trace_spots.h"
+#include "results/verdict/shedding.h"
 #include "results/verdict/words.h"
 
 namespace layercast::inline results {
@@ -106,6 +107,7 @@ Sentences notes_on(const RunSettings& settings, const Verdict& verdict) {
   } else if (scenario.assumption == Assumption::kFrozen) {
     notes.emplace_back("The plans were frozen: they are for the channels in the scenario's file.");
   }
+  if (const auto note = shedding_note(scenario, verdict.shed)) notes.push_back(*note);
   for (std::size_t index = 0; index < scenario.groups.size(); ++index) {
     note_on_group(scenario, scenario.groups[index], verdict.totals.groups[index], notes);
   }

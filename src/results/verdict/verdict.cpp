@@ -16,7 +16,10 @@ namespace {
 class Evidence {
  public:
   Evidence(const RunDirectory& run, Verdict& verdict)
-      : run_(run), written_off_(run.written_off()), verdict_(verdict) {}
+      : run_(run),
+        written_off_(run.written_off()),
+        verdict_(verdict),
+        shed_(run.settings().scenario.groups.size()) {}
 
   void add(const SegmentOutcomes& outcomes, const std::optional<Plan>& plan) {
     const Range segment = Range::only(outcomes.segment);
@@ -49,8 +52,20 @@ class Evidence {
 
   const std::set<std::uint32_t>& written_off() const { return written_off_; }
 
+  std::vector<Shedding> shed() const {
+    std::vector<Shedding> groups;
+    for (const RangeSet& segments : shed_)
+      groups.push_back({{segments.ranges().begin(), segments.ranges().end()}});
+    return groups;
+  }
+
  private:
   void add_plan(const Plan& plan) {
+    for (std::size_t group = 0; group < shed_.size(); ++group) {
+      if (layers_sent(plan.allocation) < run_.settings().scenario.groups[group].target_layer)
+        shed_[group].add(Range::only(plan.segment));
+    }
+
     std::optional<Plan>& fullest = verdict_.fullest_plan;
     if (!fullest ||
         source_packets_in(plan.allocation.layers) > source_packets_in(fullest->allocation.layers)) {
@@ -69,6 +84,7 @@ class Evidence {
   const RunDirectory& run_;
   std::set<std::uint32_t> written_off_;
   Verdict& verdict_;
+  std::vector<RangeSet> shed_;
   std::uint32_t predictions_ = 0;
 };
 
@@ -125,6 +141,7 @@ Verdict compute_verdict(const RunDirectory& run, Extent extent, const Progress& 
   }
 
   verdict.totals = tally.totals();
+  verdict.shed = evidence.shed();
   verdict.worst = find_worst_phones(settings.scenario, tally.histories());
   verdict.fault_costs = faults.costs();
   verdict.unexplained = faults.unexplained();

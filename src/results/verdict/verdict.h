@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "core/base/progress.h"
+#include "core/planner/report/peaks.h"
 #include "results/format/host_name.h"
 #include "results/outcomes/read_ahead.h"
 #include "results/storage/run_directory.h"
@@ -42,6 +43,8 @@ struct Verdict {
   WorstPhones worst;
   // For each group, the mean over the stored plans. Empty if there are none.
   std::vector<double> predicted;
+  // For each group, the segments whose stored plans do not send its target.
+  std::vector<Shedding> shed;
   // The stored plan with the most source packets.
   std::optional<Plan> fullest_plan;
 

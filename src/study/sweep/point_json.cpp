@@ -3,6 +3,7 @@
 #include <numeric>
 
 #include "core/planner/report/comparison.h"
+#include "core/planner/report/peaks.h"
 #include "core/scenario/source.h"
 #include "results/export/json.h"
 #include "results/export/verdict_json.h"
@@ -36,22 +37,24 @@ Json flat_viewer_json(const Viewer& viewer) {
 
 }  // namespace
 
-Json predictions_json(const Scenario& scenario, const Assessment& found) {
+Json predictions_json(const Planner& planner, const Assessment& found) {
+  const Scenario& scenario = planner.scenario();
+  const std::vector<double>& work = found.limiting.mean_multiply_adds;
   Json point{{"feasible", found.feasible},
              {"budget", scenario.budget},
              {"promise", scenario.promise},
              {"min_budget", or_null(found.min_budget)},
              {"min_budget_at_promise", or_null(found.min_budget_at_promise)},
+             {"peak_budget", or_null(found.peak_budget)},
              {"limiting_group", found.limiting_group},
              {"risk", found.risk},
              {"mean_kbps", found.mean_kbps},
-             {"mean_multiply_adds", std::accumulate(found.mean_multiply_adds.begin(),
-                                                    found.mean_multiply_adds.end(), 0.0)},
+             {"mean_multiply_adds", std::accumulate(work.begin(), work.end(), 0.0)},
              {"air_kbps", found.air_kbps},
              {"min_budget_kbps", or_null(found.min_budget_kbps)},
              {"video_kbps", video_kbps(scenario)},
              {"spread_ms", scenario.spread().ms}};
-  for (const LayerAllocation& layer : found.allocation.layers) {
+  for (const LayerAllocation& layer : found.limiting.allocation.layers) {
     point["layers"].push_back(layer_json(scenario, layer));
   }
   // What phones will see, which need not be what the planner was told.
@@ -59,10 +62,13 @@ Json predictions_json(const Scenario& scenario, const Assessment& found) {
   if (found.with_bursts) {
     point.update({{"risk", found.with_bursts->risk}, {"mean_kbps", found.with_bursts->mean_kbps}});
   }
+  const std::vector<Shedding> shed = peaks_of(planner).shed;
   for (std::size_t i = 0; i < groups.size(); ++i) {
     point["groups"].push_back({{"name", scenario.groups[i].name},
                                {"worst_success", groups[i].worst_success},
-                               {"predicted", groups[i].mean_success}});
+                               {"predicted", groups[i].mean_success},
+                               {"shed_segments", shed[i].segments()},
+                               {"shed_longest", shed[i].longest()}});
   }
   return point;
 }

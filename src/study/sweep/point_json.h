@@ -8,8 +8,7 @@
 
 namespace layercast::inline sweep {
 
-// `scenario` is the planner's, with its spread settled.
-nlohmann::ordered_json predictions_json(const Scenario& scenario, const Assessment& found);
+nlohmann::ordered_json predictions_json(const Planner& planner, const Assessment& found);
 
 nlohmann::ordered_json rivals_json(const Planner& planner, const Assessment& assessment);
 

@@ -73,7 +73,7 @@ void Sweep::plan(bool with_rivals, std::uint32_t threads, const Progress& progre
   in_parallel(grid_.points(), threads, [&](std::size_t point) {
     const Planner planner(load(point).scenario);
     const Assessment assessment = assess(planner);
-    Json found = predictions_json(planner.scenario(), assessment);
+    Json found = predictions_json(planner, assessment);
     if (with_rivals) found["compare"] = rivals_json(planner, assessment);
     settled_[point] = {planner.scenario().spread(), planner.hint()};
     const std::lock_guard lock(mutex);
@@ -88,9 +88,11 @@ void Sweep::simulate(const Path& directory, std::uint32_t threads, const Progres
     scenario.spread_ms = settled_[point].spread.ms;
     scenario.spread_edge = settled_[point].spread.edge_percent;
     const Planner planner(scenario, settled_[point].hint);
-    RunDirectory run = RunDirectory::create(
-        directory / std::to_string(point + 1),
-        {.id = random_id(), .scenario = planner.scenario(), .simulated = true});
+    RunDirectory run = RunDirectory::create(directory / std::to_string(point + 1),
+                                            {.id = random_id(),
+                                             .scenario = planner.scenario(),
+                                             .simulated = true,
+                                             .planner_hint = planner.hint()});
     const Duration cpu_before = process_cpu_time();
     layercast::simulate(run, planner, threads,
                         [&](auto&&...) { progress("Simulating points", point, grid_.points()); });

@@ -89,6 +89,53 @@ TEST(PacketEncoder, RefusesASegmentThatOutgrewTheBudget) {
   EXPECT_THROW(encoder.encode(1, std::vector<Bytes>(3, Bytes(2900))), BudgetTooSmall);
 }
 
+// The layers that a phone with no loss gets.
+std::size_t layers_decoded(const PacketEncoder& encoder, const SentSegment& sent) {
+  PacketDecoder decoder(encoder.announcement());
+  std::size_t layers = 0;
+  for (const TimedPacket& packet : sent.packets) layers += decoder.receive(packet.bytes).size();
+  return layers;
+}
+
+TEST(PacketEncoder, ShedsWhatOutgrewTheBudgetFromTheTopIfAllowedTo) {
+  for (const BroadcastPlan& plan : {small_plan(), small_plan({"coding.packets=[12,20,30]"})}) {
+    const PacketEncoder encoder(plan, {1}, Oversize::kShed);
+    for (std::uint32_t too_large = 0; too_large < 3; ++too_large) {
+      std::vector<Bytes> layers = zeros_for(plan, 0);
+      layers[too_large].resize(10'000);
+      EXPECT_THROW(PacketEncoder(plan, {1}).encode(0, layers), BudgetTooSmall);
+      const SentSegment sent = encoder.encode_segment(0, layers);
+      EXPECT_EQ(sent.layers_sent, too_large);
+      EXPECT_EQ(layers_decoded(encoder, sent), too_large);
+      EXPECT_EQ(encoder.encode(0, layers), sent.packets);
+    }
+  }
+}
+
+TEST(PacketEncoder, ShedsAForeseenPeakUnasked) {
+  const TemporaryDirectory directory;
+  std::string table = "layer1,layer2,layer3\n";
+  for (int segment = 0; segment < 1000; ++segment)
+    table += segment == 7 ? "600,1200,9000\n" : "600,1200,1800\n";
+  write_file(directory / "sizes.csv", table);
+  const BroadcastPlan plan =
+      small_plan({"video.layer_kbps=", "video.sizes=" + (directory / "sizes.csv").string()});
+  ASSERT_TRUE(plan.keeps_promises());
+  EXPECT_GT(plan.peak_budget(), plan.budget());
+
+  const PacketEncoder encoder(plan, {1});
+  for (const std::uint32_t segment : {6, 7, 1007}) {
+    const SentSegment sent = encoder.encode_segment(segment, zeros_for(plan, segment));
+    EXPECT_EQ(sent.layers_sent, segment == 6 ? 3 : 2);
+    EXPECT_EQ(layers_decoded(encoder, sent), sent.layers_sent);
+    EXPECT_EQ(sent.packets,
+              PacketEncoder(plan, {1}, Oversize::kShed).encode(segment, zeros_for(plan, segment)));
+  }
+  std::vector<Bytes> unforeseen = zeros_for(plan, 7);
+  unforeseen[2].push_back(0);
+  EXPECT_THROW(encoder.encode(7, unforeseen), BudgetTooSmall);
+}
+
 TEST(PacketEncoder, SendsLayersOfAnySizeWholeOrRefusesThem) {
   Random random(Stream::kLayerSizes, {1});
   for (const BroadcastPlan& plan :
@@ -121,7 +168,7 @@ TEST(PacketEncoder, SaysWhichModeEachPacketTakes) {
 }
 
 TEST(PacketEncoder, GivesNoSlotsToAnOptionalLayerThatDoesNotFit) {
-  const BroadcastPlan plan(Path(LAYERCAST_EXAMPLES) / "measured-venue/venue.toml", {"budget=500"});
+  const BroadcastPlan plan(Path(LAYERCAST_EXAMPLES) / "measured-venue/venue.toml", {"budget=350"});
   SmallBroadcast broadcast(plan, 12);
   PacketDecoder decoder(broadcast.encoder.announcement());
   std::set<std::pair<std::uint32_t, std::uint32_t>> decoded;

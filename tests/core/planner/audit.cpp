@@ -7,10 +7,10 @@
 
 #include "core/coding/encoder.h"
 #include "core/phone/phone.h"
-#include "core/planner/evaluation/phone_sets.h"
+#include "core/planner/measures.h"
 #include "core/planner/probability/run_risk.h"
 #include "core/planner/report/alternatives.h"
-#include "core/planner/run/size_classes.h"
+#include "core/planner/report/peaks.h"
 #include "core/scenario/source.h"
 
 namespace layercast {
@@ -20,6 +20,8 @@ using Faults = std::vector<std::string>;
 
 constexpr std::uint32_t kSegments = 600;
 constexpr std::uint32_t kPhonesPerSegment = 8;
+constexpr std::uint32_t kApart = 23;
+constexpr double kErrors = 4.5;
 
 struct Share {
   double mean = 0;
@@ -43,17 +45,51 @@ Scenario crowd_of(Scenario scenario, Group group) {
   return scenario;
 }
 
-// The plan is sent again and again, each time to other phones, and so far apart that no fade lasts.
-Share decoded_share(const Scenario& scenario, Plan plan, const Group& group) {
-  constexpr std::uint32_t kApart = 23;
-  const std::vector<Bytes> layers = read_layers(scenario, plan.segment);
+// The segments of a run in which a target is sent, as a tower plans them.
+class SentSegments {
+ public:
+  SentSegments(const Planner& planner, std::uint32_t target) {
+    const Scenario& scenario = planner.scenario();
+    const std::uint32_t different = size_classes(scenario).size() == 1 ? 1 : scenario.segments;
+    for (std::uint32_t segment = 0; segment < different; ++segment) {
+      std::vector<Bytes> layers = read_layers(scenario, segment);
+      Plan plan = planner.plan(1, segment, layers);
+      if (layers_sent(plan.allocation) >= target)
+        segments_.emplace_back(std::move(plan), std::move(layers));
+    }
+    share_ = 1.0 * size() / different;
+  }
+
+  std::uint32_t size() const { return segments_.size(); }
+  std::uint32_t layers_in(std::uint32_t turn) const {
+    return layers_sent(segments_[turn % size()].first.allocation);
+  }
+  Share of_the_run(Share when_sent) const {
+    return {share_ * when_sent.mean, share_ * when_sent.error};
+  }
+
+  // The one whose turn it is, under another number.
+  EncodedSegment encoded(std::uint32_t turn, std::uint32_t number) const {
+    const auto& [planned, layers] = segments_[turn % size()];
+    Plan plan = planned;
+    plan.segment = number;
+    return {plan, layers};
+  }
+
+ private:
+  std::vector<std::pair<Plan, std::vector<Bytes>>> segments_;
+  double share_ = 0;
+};
+
+// The run is sent again and again, each segment to other phones, and so far apart that no fade
+// lasts.
+Share decoded_share(const Scenario& scenario, const SentSegments& sent, const Group& group) {
   const Scenario crowd = crowd_of(scenario, group);
   Phones phones(crowd);
   std::uint32_t phone = 0;
   std::vector<double> shares;
-  for (std::uint32_t round = 0; round < kSegments; ++round) {
-    plan.segment = round * kApart;
-    const EncodedSegment encoded(plan, layers);
+  for (std::uint32_t round = 0; round < kSegments || round % sent.size() > 0; ++round) {
+    const EncodedSegment encoded = sent.encoded(round, round * kApart);
     phones.tune(encoded.air());
     double& share = shares.emplace_back();
     for (std::uint32_t played = 0; played < kPhonesPerSegment; ++played, ++phone) {
@@ -61,7 +97,7 @@ Share decoded_share(const Scenario& scenario, Plan plan, const Group& group) {
       share += phones.play(phone).layer >= group.target_layer ? 1.0 / kPhonesPerSegment : 0;
     }
   }
-  return mean_of(shares, kPhonesPerSegment);
+  return sent.of_the_run(mean_of(shares, kPhonesPerSegment));
 }
 
 // A group whose phones all sit where one of this group's does.
@@ -81,13 +117,12 @@ Group all_at(Group group, double place) {
 }
 
 // Follows the phones from segment `first` on. For each segment, whether each is on target.
-std::vector<std::vector<bool>> follow(Phones& phones, Plan plan, std::span<const Bytes> layers,
+std::vector<std::vector<bool>> follow(Phones& phones, const SentSegments& sent,
                                       std::span<const std::uint32_t> followed, std::uint32_t target,
                                       std::uint32_t first, std::uint32_t segments) {
   std::vector<std::vector<bool>> on_target(segments);
   for (std::uint32_t segment = 0; segment < segments; ++segment) {
-    plan.segment = first + segment;
-    const EncodedSegment encoded(plan, layers);
+    const EncodedSegment encoded = sent.encoded(first + segment, first + segment);
     phones.tune(encoded.air());
     for (const std::uint32_t phone : followed)
       on_target[segment].push_back(phones.play(phone).layer >= target);
@@ -97,11 +132,10 @@ std::vector<std::vector<bool>> follow(Phones& phones, Plan plan, std::span<const
 
 // A phone keeps its phase and its offset. So the one that does worst in some segments is followed
 // through later ones, in which its bad luck no longer counts.
-Share share_of_worst_phone(const Scenario& scenario, const Plan& plan, const Group& group) {
+Share share_of_worst_phone(const Scenario& scenario, const SentSegments& sent, const Group& group) {
   constexpr std::uint32_t kPhones = 400;
   constexpr std::uint32_t kStretch = 40;
   constexpr std::uint32_t kStretches = 40;
-  const std::vector<Bytes> layers = read_layers(scenario, plan.segment);
   const Scenario crowd = crowd_of(scenario, group);
   Phones phones(crowd);
   std::vector<std::uint32_t> judged;
@@ -109,45 +143,75 @@ Share share_of_worst_phone(const Scenario& scenario, const Plan& plan, const Gro
     if (placement(crowd.seed, phone) < group.coverage) judged.push_back(phone);
   }
   std::vector<std::uint32_t> hits(kPhones);
-  for (const auto& segment : follow(phones, plan, layers, judged, group.target_layer, 0, kStretch))
+  for (const auto& segment : follow(phones, sent, judged, group.target_layer, 0, kStretch))
     std::ranges::transform(hits, segment, hits.begin(), std::plus());
   const std::array worst{judged[std::ranges::min_element(hits) - hits.begin()]};
 
   std::vector<double> shares(kStretches);
   for (std::uint32_t stretch = 0; stretch < kStretches; ++stretch) {
-    for (const auto& segment : follow(phones, plan, layers, worst, group.target_layer,
-                                      (stretch + 1) * kStretch, kStretch)) {
+    for (const auto& segment :
+         follow(phones, sent, worst, group.target_layer, (stretch + 1) * kStretch, kStretch)) {
       shares[stretch] += segment.front() ? 1.0 / kStretch : 0;
     }
   }
-  return mean_of(shares, kStretch);
+  return sent.of_the_run(mean_of(shares, kStretch));
+}
+
+// Over the whole crowd and the whole run, shed segments too.
+void check_bitrate(const Planner& planner, const Assessment& assessment, Faults& faults) {
+  const Scenario& scenario = planner.scenario();
+  const SentSegments all(planner, 0);
+  for (std::size_t index = 0; index < scenario.groups.size(); ++index) {
+    const Scenario crowd = crowd_of(scenario, scenario.groups[index]);
+    Phones phones(crowd);
+    // What is lost of what is sent, which varies less than either.
+    std::vector<double> lost;
+    double sent_kbps = 0;
+    for (std::uint32_t round = 0; round < kSegments || round % all.size() > 0; ++round) {
+      const EncodedSegment encoded = all.encoded(round, round * kApart);
+      phones.tune(encoded.air());
+      const LayerSizes sizes = layer_sizes(scenario, round % all.size());
+      const auto kbps_up_to = [&](std::uint32_t top) {
+        return 8 * std::accumulate(sizes.begin(), sizes.begin() + top, 0.0) / scenario.segment_ms;
+      };
+      sent_kbps += kbps_up_to(all.layers_in(round));
+      double& its = lost.emplace_back(kbps_up_to(all.layers_in(round)));
+      for (std::uint32_t phone = 0; phone < kPhonesPerSegment; ++phone)
+        its -= kbps_up_to(phones.play(round * kPhonesPerSegment + phone).layer) / kPhonesPerSegment;
+    }
+    sent_kbps /= lost.size();
+    const Share loss = mean_of(lost, kPhonesPerSegment);
+    const double claimed = assessment.groups[index].mean_kbps;
+    if (std::abs(sent_kbps - loss.mean - claimed) <= kErrors * loss.error + 0.003 * sent_kbps)
+      continue;
+    faults.push_back(fmt::format("{} is predicted {} kbit/s and gets {}",
+                                 scenario.groups[index].name, claimed, sent_kbps - loss.mean));
+  }
 }
 
 void check_decoders(const Planner& planner, const Assessment& assessment, Faults& faults) {
-  constexpr double kErrors = 4.5;
   const Scenario& scenario = planner.scenario();
-  const Plan plan = planner.plan(1, assessment.limiting_segment,
-                                 read_layers(scenario, assessment.limiting_segment));
   for (std::size_t index = 0; index < scenario.groups.size(); ++index) {
     const Group& group = scenario.groups[index];
     if (group.target_layer == 0) continue;
     const GroupPrediction& claim = assessment.groups[index];
-    const Share mean = decoded_share(scenario, plan, group);
+    const SentSegments sent(planner, group.target_layer);
+    const Share mean = decoded_share(scenario, sent, group);
     const double expected_error =
         std::sqrt((1 - claim.mean_success) / (kSegments * kPhonesPerSegment));
     if (std::abs(mean.mean - claim.mean_success) > kErrors * std::max(mean.error, expected_error)) {
       faults.push_back(
           fmt::format("{} is predicted {} and gets {}", group.name, claim.mean_success, mean.mean));
     }
-    if (claim.worst_success < scenario.plan_for)
+    if (scenario.protect == Protect::kWorstPhone && claim.worst_success < scenario.plan_for)
       faults.push_back(fmt::format("{} is only promised {}", group.name, claim.worst_success));
-    if (const Share worst = share_of_worst_phone(scenario, plan, group);
+    if (const Share worst = share_of_worst_phone(scenario, sent, group);
         worst.mean + kErrors * worst.error < claim.worst_success) {
       faults.push_back(fmt::format("{} has the bound {}, and one phone gets {}", group.name,
                                    claim.worst_success, worst.mean));
     }
     for (const double along : {0.3, 0.8, 0.999}) {
-      const Share seat = decoded_share(scenario, plan, all_at(group, along * group.coverage));
+      const Share seat = decoded_share(scenario, sent, all_at(group, along * group.coverage));
       if (seat.mean + kErrors * seat.error >= claim.worst_success) continue;
       faults.push_back(fmt::format("{} has the bound {}, and gets {} at {}", group.name,
                                    claim.worst_success, seat.mean, along));
@@ -155,12 +219,28 @@ void check_decoders(const Planner& planner, const Assessment& assessment, Faults
   }
 }
 
-void check_every_segment(const Planner& planner, Faults& faults) {
+// There, each segment keeps the promises by itself. The neediest are the ones to look at.
+void check_peak_budget(Scenario scenario, const Assessment& assessment, Faults& faults) {
   constexpr std::uint32_t kMostChecked = 6;
-  for (std::uint32_t segment = 0;
-       segment < std::min(different_segments(planner.scenario()), kMostChecked); ++segment) {
-    if (must_refuse(planner, layer_sizes(planner.scenario(), segment)))
-      faults.push_back(fmt::format("segment {} has no certificate", segment));
+  if (assessment.peak_budget < assessment.min_budget)
+    return faults.push_back("the peak budget is missing, or below the smallest");
+  if (size_classes(scenario).size() == 1 || scenario.protect == Protect::kGroup) return;
+  scenario.budget = *assessment.peak_budget;
+  const Planner planner(scenario);
+  const std::vector<std::uint32_t> needs = peaks_of(planner).needs;
+  std::vector<std::uint32_t> neediest(needs.size());
+  std::iota(neediest.begin(), neediest.end(), 0);
+  std::ranges::stable_sort(neediest, std::greater(), [&](std::uint32_t at) { return needs[at]; });
+  neediest.resize(std::min(scenario.segments, kMostChecked));
+  for (const std::uint32_t segment : neediest) {
+    const Allocation allocation = plan_of(planner, segment).allocation;
+    for (const Group& group : scenario.groups) {
+      const double failure = least_worst_failure(planner.scenario(), allocation, group);
+      if (failure <= 1 - scenario.plan_for) continue;
+      faults.push_back(fmt::format("at the peak budget {}, {} fails {} in segment {}, not {}",
+                                   scenario.budget, group.name, failure, segment,
+                                   1 - scenario.plan_for));
+    }
   }
 }
 
@@ -170,13 +250,16 @@ void check_larger_budgets(Scenario scenario, Assessment before, Faults& faults) 
   constexpr double kTolerance = 0.005;
   const std::uint32_t smallest = scenario.budget;
   for (const double times : {1.0, 1.03, 1.15, 1.6}) {
+    const std::uint32_t budget_before = scenario.budget;
     scenario.budget = std::max<std::uint32_t>(times * smallest, scenario.budget + 1);
     const Assessment assessment = assess(Planner(scenario));
     if (!assessment.feasible) {
       faults.push_back(fmt::format("{} slots are refused, above {}", scenario.budget, smallest));
       continue;
     }
-    const bool is_safer = before.risk > kAcceptedRisk && assessment.risk < 0.9 * before.risk;
+    // So do shedding less and guarding more strictly, up to the peak budget.
+    const bool is_safer = (before.risk > kAcceptedRisk && assessment.risk < 0.9 * before.risk) ||
+                          budget_before < before.peak_budget.value_or(~0U);
     if (assessment.mean_kbps < (1 - kTolerance) * before.mean_kbps && !is_safer) {
       faults.push_back(fmt::format("the bitrate falls from {} to {} at {} slots, above {}",
                                    before.mean_kbps, assessment.mean_kbps, scenario.budget,
@@ -200,8 +283,10 @@ void check_remedies(const Scenario& scenario, Faults& faults) {
   };
   check("video_share", remedies.video_share, [&](Scenario& changed, Group& /*group*/) {
     changed.video = scenario.video;
-    for (std::uint32_t& bytes : changed.video.sizes[0])
-      bytes = divide_up(bytes * std::lround(100 * *remedies.video_share), 100);
+    for (LayerSizes& sizes : changed.video.sizes) {
+      for (std::uint32_t& bytes : sizes)
+        bytes = divide_up(bytes * std::lround(100 * *remedies.video_share), 100);
+    }
   });
   check("limiting_target", remedies.limiting_target, [&](Scenario& /*changed*/, Group& group) {
     if (group.name == assessment.limiting_group) group.target_layer = *remedies.limiting_target;
@@ -227,7 +312,8 @@ std::vector<std::string> audit(Scenario scenario) {
 
   Faults faults;
   check_decoders(planner, assessment, faults);
-  check_every_segment(planner, faults);
+  check_bitrate(planner, assessment, faults);
+  check_peak_budget(scenario, assessment, faults);
   check_larger_budgets(scenario, assessment, faults);
   scenario.budget = std::min<std::uint32_t>(*smallest - 1, 0.9 * *smallest);
   if (scenario.budget > 0) check_remedies(scenario, faults);
@@ -249,12 +335,11 @@ std::vector<std::string> audit_risk(const Scenario& given) {
   // The risk is an estimate, which may err upwards more than downwards.
   constexpr double kMostTooLow = 1.5;
   constexpr double kMostTooHigh = 4;
-  constexpr double kErrors = 3.5;
+  constexpr double kRiskErrors = 3.5;
   const Planner planner(given);
   const Scenario& scenario = planner.scenario();
   const Group& group = scenario.groups.front();
-  const std::vector<Bytes> layers = read_layers(scenario, 0);
-  const Plan plan = planner.plan(1, 0, layers);
+  const SentSegments sent(planner, 0);
   const Scenario crowd = crowd_of(scenario, group);
   Phones phones(crowd);
   double broken = 0;
@@ -262,14 +347,14 @@ std::vector<std::string> audit_risk(const Scenario& given) {
     std::vector<std::uint32_t> followed(group.phones);
     std::iota(followed.begin(), followed.end(), run * group.phones);
     double hits = 0;
-    for (const auto& segment : follow(phones, plan, layers, followed, group.target_layer,
+    for (const auto& segment : follow(phones, sent, followed, group.target_layer,
                                       2 * run * scenario.segments, scenario.segments)) {
       hits += std::ranges::count(segment, true);
     }
     broken += hits + 1e-6 < scenario.promise * group.phones * scenario.segments ? 1 : 0;
   }
   const double expected = kRuns * assess(planner).risk;
-  const double chance = kErrors * std::sqrt(std::max(expected, 1.0));
+  const double chance = kRiskErrors * std::sqrt(std::max(expected, 1.0));
   if (broken <= kMostTooLow * expected + chance && broken >= (expected - chance) / kMostTooHigh)
     return {};
   return {fmt::format("the risk is {:.1f} in {} runs, and {} break", expected, kRuns, broken)};

@@ -15,7 +15,7 @@ std::vector<std::string> audit(Scenario scenario);
 // Only its predictions and bounds at the smallest budget, if any is enough.
 std::vector<std::string> audit_bounds(Scenario scenario);
 
-// Whether about as many runs break as its risk says. It has one group, and segments of one size.
+// Whether about as many runs break as its risk says. It has one group.
 std::vector<std::string> audit_risk(const Scenario& given);
 
 }  // namespace layercast

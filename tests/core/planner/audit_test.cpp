@@ -17,6 +17,14 @@ TEST_P(Motley, ScenarioKeepsAllThatThePlannerClaims) {
 // `planner_survey --audit` takes many more.
 INSTANTIATE_TEST_SUITE_P(Audit, Motley, ::testing::Range<std::uint64_t>(0, 12));
 
+class Peaky : public ::testing::TestWithParam<std::uint64_t> {};
+
+TEST_P(Peaky, MatchKeepsAllThatThePlannerClaims) {
+  EXPECT_THAT(audit(peaky_scenario(GetParam())), ::testing::IsEmpty());
+}
+
+INSTANTIATE_TEST_SUITE_P(Audit, Peaky, ::testing::Range<std::uint64_t>(0, 6));
+
 class InStep : public ::testing::TestWithParam<std::uint64_t> {};
 
 TEST_P(InStep, TheBoundHoldsAtEveryPhaseAndOffset) {
@@ -29,6 +37,13 @@ class Risky : public ::testing::TestWithParam<std::uint64_t> {};
 
 TEST_P(Risky, AboutAsManyRunsBreakAsTheRiskSays) {
   EXPECT_THAT(audit_risk(risky_scenario(GetParam())), ::testing::IsEmpty());
+}
+
+TEST_P(Risky, AndSoWithSizesThatVary) {
+  Scenario scenario = risky_scenario(GetParam());
+  add_peaks(scenario, GetParam());
+  scenario.budget += scenario.budget / 2;
+  EXPECT_THAT(audit_risk(scenario), ::testing::IsEmpty());
 }
 
 INSTANTIATE_TEST_SUITE_P(Audit, Risky, ::testing::Range<std::uint64_t>(0, 16));

@@ -1,13 +1,15 @@
 #include "core/planner/plain_search.h"
 
 #include <algorithm>
+#include <deque>
 #include <functional>
-#include <numeric>
 
+#include "core/planner/evaluation/crowd.h"
+#include "core/planner/evaluation/path_outcomes.h"
+#include "core/planner/evaluation/reach.h"
 #include "core/planner/probability/chance.h"
-#include "core/planner/report/prediction.h"
-#include "core/planner/search/search.h"
-#include "core/scenario/source.h"
+#include "core/planner/problem.h"
+#include "core/planner/segment/profile.h"
 
 namespace layercast {
 namespace {
@@ -24,19 +26,19 @@ class PlainSearch {
  public:
   explicit PlainSearch(const Scenario& scenario)
       : scenario_(with_longest_spread(scenario)),
-        problem_(scenario_, layer_sizes(scenario, 0),
-                 std::vector(scenario.groups.size(), 1 - scenario.plan_for)),
-        watched_(problem_.promises().size()),
-        search_(problem_, scenario.budget, scenario_.spread(), watched_),
-        design_{std::vector<LayerDesign>(problem_.layers()), scenario_.spread()} {
-    std::iota(watched_.begin(), watched_.end(), 0);
+        problem_(scenario_),
+        block_(scenario_.timeline(), scenario.budget),
+        crowd_(crowd_paths(scenario_, block_.slots)),
+        modes_(problem_.layers()) {
+    for (const Promise& promise : problem_.promises())
+      evaluators_.emplace_back(block_.slots, promise.phones.front().phone, Sampling{.batches = 16});
   }
 
   // Counts through all choices of modes. False after the last.
   bool next_modes() {
-    for (LayerDesign& layer : design_.layers) {
-      if (++layer.mode < scenario_.modes.size()) return true;
-      layer.mode = 0;
+    for (std::uint8_t& mode : modes_) {
+      if (++mode < scenario_.modes.size()) return true;
+      mode = 0;
     }
     return false;
   }
@@ -44,8 +46,8 @@ class PlainSearch {
   // From equal overhead, towards the least of ever higher norms of the promises' failures.
   std::optional<Counts> safest() {
     Counts sources;
-    for (const LayerDesign& layer : design_.layers)
-      sources.push_back(problem_.source_packets(sources.size(), layer.mode));
+    for (const std::uint8_t mode : modes_)
+      sources.push_back(problem_.source_packets(sizes(), sources.size(), mode));
     const Packets equal = apportion(sources, scenario_.budget);
     Counts packets(equal.begin(), equal.end());
     for (const int power : {2, 8, 32}) {
@@ -59,19 +61,55 @@ class PlainSearch {
   double richest_kbps(const Counts& start) {
     double best = 0;
     const Counts richest = climb(start, [&](const Counts& trial) {
-      const Evaluation evaluation = evaluate(trial, Goal::kMostOnTarget);
-      const double share = Crowd::delivered(search_.worth(evaluation, Goal::kMostBitrate),
-                                            search_.crowd().outcomes(evaluation.layers));
-      if (share <= best || !keeps_promises(trial)) return 0.0;
-      return best = share;
+      const double bytes = crowd_bytes(trial);
+      if (bytes <= best || !keeps_promises(trial)) return 0.0;
+      return best = bytes;
     });
-    return predict(scenario_, problem_.sizes(), search_.whole_allocation(evaluate(richest)))
-        .mean_kbps;
+    const Broadcast broadcast(block_.slots, allocation_of(richest));
+    double kbps = 0;
+    for (const Group& group : scenario_.groups) {
+      const Reach reach = reach_over(broadcast, group.loss, 0, 1, problem_.layers(),
+                                     Precision::for_groups_of(scenario_, 24));
+      kbps += reach.mean_kbps(scenario_, sizes()) * group.phones / scenario_.phones();
+    }
+    return kbps;
   }
 
  private:
-  Evaluation evaluate(const Counts& packets, Goal goal = Goal::kSafest) {
-    return search_.evaluate(with_packets(problem_, design_, packets), goal);
+  const LayerSizes& sizes() const { return problem_.classes().front().sizes; }
+
+  Allocation allocation_of(const Counts& counts) const {
+    const Packets packets(counts.begin(), counts.end());
+    Allocation allocation{.schedule = Profile::even(packets.size()).deal(block_, packets)};
+    for (std::size_t layer = 0; layer < packets.size(); ++layer) {
+      allocation.layers.push_back({problem_.source_packets(sizes(), layer, modes_[layer]),
+                                   packets[layer], problem_.plain_code(layer), modes_[layer]});
+    }
+    return allocation;
+  }
+
+  // Summed over the crowd's paths.
+  double crowd_bytes(const Counts& packets) {
+    const std::vector<PlacedLayer> layers = place(allocation_of(packets));
+    std::vector<float> gets_there;
+    for (const PathBatch& batch : crowd_.in_mode(0))
+      gets_there.insert(gets_there.end(), batch.weight.begin(), batch.weight.end());
+    double bytes = 0;
+    for (std::size_t layer = 0; layer < layers.size(); ++layer) {
+      const PathOutcomes outcomes(crowd_.in_mode(modes_[layer]), layers[layer]);
+      for (std::size_t path = 0; path < gets_there.size(); ++path)
+        bytes += 1.0 * sizes()[layer] * (gets_there[path] *= 1 - outcomes.failure[path]);
+    }
+    return bytes;
+  }
+
+  // For each promise.
+  std::vector<double> failures(const Counts& packets) {
+    const std::vector<PlacedLayer> layers = place(allocation_of(packets));
+    std::vector<double> found;
+    for (const Promise& promise : problem_.promises())
+      found.push_back(evaluators_[found.size()].odds(std::span(layers).first(promise.end)).failure);
+    return found;
   }
 
   Counts climb(Counts best, const std::function<double(const Counts&)>& score) const {
@@ -97,22 +135,20 @@ class PlainSearch {
 
   double norm_of_failures(const Counts& packets, int power) {
     double sum = 0;
-    for (const PromiseModel& promise : evaluate(packets).promises)
-      sum += portable_exp(power * log_hazard(promise.estimate));
+    for (const double failure : failures(packets)) sum += portable_exp(power * log_hazard(failure));
     return sum;
   }
 
   bool keeps_promises(const Counts& packets) {
-    return std::ranges::all_of(evaluate(packets).promises, [](const PromiseModel& promise) {
-      return promise.estimate <= promise.room;
-    });
+    return std::ranges::max(failures(packets)) <= 1 - scenario_.plan_for;
   }
 
   Scenario scenario_;
   Problem problem_;
-  Watched watched_;
-  Search search_;
-  Design design_;
+  Block block_;
+  PathSet crowd_;
+  std::deque<Evaluator> evaluators_;
+  std::vector<std::uint8_t> modes_;
 };
 
 }  // namespace

@@ -3,30 +3,21 @@
 #include <gtest/gtest.h>
 
 #include <cmath>
-#include <numeric>
 #include <thread>
 
+#include "core/planner/measures.h"
 #include "core/planner/report/assessment.h"
 #include "core/planner/scenarios.h"
-#include "core/planner/search/schedule.h"
+#include "core/planner/segment/profile.h"
 #include "core/scenario/source.h"
 
 namespace layercast {
 namespace {
 
-Plan plan_of(const Planner& planner, std::uint32_t segment = 0) {
-  return planner.plan(1, segment, read_layers(planner.scenario(), segment));
-}
-
 Packets packets_of(std::span<const LayerAllocation> layers) {
   Packets packets;
   for (const LayerAllocation& layer : layers) packets.push_back(layer.packets);
   return packets;
-}
-
-double work_of(const Assessment& assessment) {
-  return std::accumulate(assessment.mean_multiply_adds.begin(), assessment.mean_multiply_adds.end(),
-                         0.0);
 }
 
 TEST(Planner, GivesTheSamePlansInAnyOrderOnAnyThreadWithOrWithoutAHint) {
@@ -48,13 +39,33 @@ TEST(Planner, GivesTheSamePlansInAnyOrderOnAnyThreadWithOrWithoutAHint) {
   EXPECT_NE(plans[0].allocation, plans[1].allocation);
 }
 
+TEST(Planner, PromisesAPlanForSizesThatItForesawOrThatKeepThePromisesAlone) {
+  Scenario scenario = one_group({10, 20}, fades(0.1, 20), 70);
+  scenario.segments = 1000;
+  scenario.video.sizes.resize(scenario.segments, scenario.video.sizes[0]);
+  scenario.video.sizes[7][1] = 1600;
+  const Planner planner(scenario);
+  const Plan peak = planner.promised_plan(1, 7, read_layers(scenario, 7)).value();
+  EXPECT_EQ(peak, plan_of(planner, 7));
+  EXPECT_EQ(layers_sent(peak.allocation), 1);
+
+  const Plan other = planner.promised_plan(1, 0, std::vector{Bytes(100), Bytes(500)}).value();
+  EXPECT_LE(least_worst_failure(planner.scenario(), other.allocation, scenario.groups[0]),
+            1 - scenario.plan_for);
+  // It would fit, but fail too often.
+  const std::vector too_large{Bytes(160), Bytes(800)};
+  EXPECT_FALSE(planner.promised_plan(1, 0, too_large));
+  scenario.best_effort = true;
+  EXPECT_TRUE(Planner(scenario).promised_plan(1, 0, too_large));
+}
+
 // A compiler, a library or an instruction set that changed one bit of the arithmetic would show.
 TEST(Planner, ItsArithmeticIsPinned) {
   Scenario scenario = one_group({20, 40}, {TimedBursts{{0.1, 0.2}, 80}}, 180);
   scenario.coding.scheme = Scheme::kSystematic;
   const Plan plan = plan_of(Planner(scenario));
-  EXPECT_EQ(plan.allocation.layers[0].packets, 61);
-  EXPECT_EQ(plan.predicted[0], 0x1.ff2b55efc8403p-1) << std::hexfloat << plan.predicted[0];
+  EXPECT_EQ(plan.allocation.layers[0].packets, 62);
+  EXPECT_EQ(plan.predicted[0], 0x1.ff240041ea1c3p-1) << std::hexfloat << plan.predicted[0];
 }
 
 TEST(Planner, FasterCodesCostNoBudgetAndAQuarterPercentOfBitrateAtMost) {
@@ -94,7 +105,7 @@ TEST(Planner, EvaluatesOwnPacketsThatBreakAPromiseAndDoesNotRefuseThem) {
   const Assessment assessment = assess(planner);
   EXPECT_FALSE(assessment.feasible);
   EXPECT_FALSE(must_refuse(planner));
-  EXPECT_EQ(assessment.allocation.layers[0].packets, 334);
+  EXPECT_EQ(assessment.limiting.allocation.layers[0].packets, 334);
   EXPECT_NEAR(assessment.groups[0].worst_success, 1 - 0.009085, 1e-6);
   EXPECT_EQ(assessment.groups[0].worst_certainty, Certainty::kExact);
 }

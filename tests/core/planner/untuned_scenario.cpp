@@ -149,6 +149,16 @@ Scenario motley_scenario(std::uint64_t seed) {
   return scenario;
 }
 
+Scenario peaky_scenario(std::uint64_t seed) {
+  Random random(Stream::kLayerSizes, {seed, 0, 0, 0});
+  Scenario scenario = motley_scenario(random.next() % 100'000);
+  scenario.segments = 100 + random.below(200);
+  scenario.video.variation = 0;
+  if (random.below(5) == 0) scenario.protect = Protect::kGroup;
+  add_peaks(scenario, seed);
+  return scenario;
+}
+
 Scenario in_step_scenario(std::uint64_t seed) {
   Random random(Stream::kLayerSizes, {seed, 0});
   Scenario scenario = small_scenario(random, 25);
@@ -195,6 +205,21 @@ Scenario risky_scenario(std::uint64_t seed) {
   scenario.budget =
       2 * scenario.video.sizes[0][0] / scenario.packet_bytes * scenario.video.layers();
   return scenario;
+}
+
+void add_peaks(Scenario& scenario, std::uint64_t seed) {
+  Random random(Stream::kLayerSizes, {seed, 0, 0, 0, 0});
+  const LayerSizes usual = scenario.video.sizes.front();
+  scenario.video.sizes.clear();
+  double scene = 1;
+  for (std::uint32_t segment = 0; segment < scenario.segments; ++segment) {
+    if (random.below(12) == 0) scene = between(random, 0.6, 1.3);
+    const double peak = random.below(60) == 0 ? between(random, 2, 4) : 1;
+    for (std::uint32_t& bytes : scenario.video.sizes.emplace_back(usual)) {
+      const double factor = scene * peak * (segment % 2 == 0 ? 1.2 : 0.8);
+      bytes = std::lround(bytes * factor * between(random, 0.85, 1.15));
+    }
+  }
 }
 
 void add_modes(Scenario& scenario, std::uint64_t seed, std::size_t modes) {

@@ -15,12 +15,19 @@ Scenario untuned_scenario(std::uint64_t seed, std::uint32_t most_packets);
 // decoders can soon tell whether it is kept.
 Scenario motley_scenario(std::uint64_t seed);
 
+// A motley one whose sizes come from add_peaks(), and which may protect only its groups.
+Scenario peaky_scenario(std::uint64_t seed);
+
 // Steps of `step_ms` or a periodic trace that go into a segment evenly, so that each phone meets
 // every segment in the same way.
 Scenario in_step_scenario(std::uint64_t seed);
 
 // A few phones, a short run and a channel with a long memory, at a budget that leaves a high risk.
 Scenario risky_scenario(std::uint64_t seed);
+
+// Varies its sizes as a real ladder does: slow scenes, a key frame in every second segment, layers
+// that move together, and rare peaks of two to four times the rest.
+void add_peaks(Scenario& scenario, std::uint64_t seed);
 
 // Gives it a few modes, in each of which a group loses the more the worse it sits.
 void add_modes(Scenario& scenario, std::uint64_t seed, std::size_t modes);

@@ -7,6 +7,7 @@
 
 #include "cluster/store/store_client.h"
 #include "core/coding/encoder.h"
+#include "core/planner/run/planner_memory.h"
 #include "core/scenario/source.h"
 #include "os/clock.h"
 
@@ -18,7 +19,7 @@ using namespace std::chrono_literals;
 constexpr std::uint32_t kFewestSampledPhones = 64;
 // On each core, and enough for all to be at work together.
 constexpr std::uint32_t kMostSampledPhones = 4000;
-constexpr std::size_t kSampledPlans = 4;
+constexpr std::uint32_t kSampledPlans = 4;
 constexpr Duration kLongestSampling = 200ms;
 
 constexpr double kBusyShare = 0.4;
@@ -42,7 +43,7 @@ PhoneCost measure_phone_cost(const Machine& machine, const Planner& planner,
   TrialSize size{.phones_per_receiver = std::max(1U, phones / receivers)};
   PhoneCost alone;
   std::uint32_t dearest = 0;
-  for (const std::uint32_t segment : candidates_for_dearest(planner.scenario())) {
+  for (const std::uint32_t segment : candidates_for_dearest(planner)) {
     const PhoneCost cost = time_phones(planner, segment, size);
     if (cost.cores > alone.cores) std::tie(alone, dearest) = std::pair(cost, segment);
   }
@@ -50,75 +51,57 @@ PhoneCost measure_phone_cost(const Machine& machine, const Planner& planner,
   return is_busy(machine, phones * alone.cores) ? time_phones(planner, dearest, size) : alone;
 }
 
-// Those of a size that is new, and too late to be planned before air time.
-std::vector<std::uint32_t> segments_planned_on_air(const Scenario& scenario) {
-  std::vector<std::uint32_t> segments;
-  std::set<LayerSizes> seen;
-  for (std::uint32_t segment = 0; segment < scenario.segments; ++segment) {
-    const bool is_new = seen.insert(layer_sizes(scenario, segment)).second;
-    if (is_new && segment > scenario.plan_ahead) segments.push_back(segment);
-  }
-  return segments;
-}
-
-Duration measure_planning_cost(const Scenario& scenario, const Planner& planner) {
-  const std::vector<std::uint32_t> segments = segments_planned_on_air(scenario);
-  if (segments.empty()) return {};
-  const std::size_t samples = std::min(segments.size(), kSampledPlans);
+// A tower plans the first few segments before air time, and each of the others anew.
+Duration measure_planning_cost(const Planner& planner) {
+  const Scenario& scenario = planner.scenario();
+  if (scenario.segments <= scenario.plan_ahead + 1) return {};
+  planner.plan(1, 0, read_layers(scenario, 0));
   const Duration before = process_cpu_time();
-  for (std::size_t sample = 0; sample < samples; ++sample) {
-    const std::uint32_t segment = segments[(2 * sample + 1) * segments.size() / (2 * samples)];
+  for (std::uint64_t sample = 0; sample < kSampledPlans; ++sample) {
+    const std::uint32_t segment = (2 * sample + 1) * scenario.segments / (2 * kSampledPlans);
     planner.plan(1, segment, read_layers(scenario, segment));
   }
-  // A tower has until the last of them goes on air.
-  return (process_cpu_time() - before) / samples * segments.size() / segments.back();
+  return (process_cpu_time() - before) / kSampledPlans;
 }
 
 }  // namespace
 
-// Hashing goes with a layer's size, and solving with up to
-// its square, over the layers up to some group's target or over all. A segment can also be so large
-// that its upper layers are not sent, so one of the median size stands in for the rest.
-std::set<std::uint32_t> candidates_for_dearest(const Scenario& scenario) {
+// Hashing goes with a layer's size, and solving with up to its square, over the layers up to some
+// group's target or over all. A layer that is shed costs nothing, so the largest segment need not
+// be the dearest.
+std::set<std::uint32_t> candidates_for_dearest(const Planner& planner) {
   struct Largest {
     double load = -1;
     std::uint32_t segment = 0;
   };
-  std::set<std::size_t> tops{layer_sizes(scenario, 0).size()};
+  const Scenario& scenario = planner.scenario();
+  const PlannedRun& run = planner.memory().run();
+  std::set<std::size_t> tops{scenario.video.layers()};
   for (const Group& group : scenario.groups) tops.insert(group.target_layer);
   std::map<std::pair<std::size_t, int>, Largest> largest;
-  std::vector<std::pair<double, std::uint32_t>> totals;
-  for (std::uint32_t segment = 0; segment < scenario.segments; ++segment) {
+  for (std::size_t index = 0; index < run.classes().size(); ++index) {
+    const SizeClass& alike = run.classes()[index];
     double bytes = 0;
     double squares = 0;
-    std::size_t layer = 0;
-    for (const double size : layer_sizes(scenario, segment)) {
+    for (std::size_t layer = 0; layer < alike.sizes.size(); ++layer) {
+      const double size = layer < run.split(index).top ? alike.sizes[layer] : 0;
       bytes += size;
       squares += size * size;
-      if (!tops.contains(++layer)) continue;
+      if (!tops.contains(layer + 1)) continue;
       for (const auto& [power, load] : {std::pair(1, bytes), std::pair(2, squares)}) {
         Largest& so_far = largest[{layer, power}];
-        if (load > so_far.load) so_far = {load, segment};
+        if (load > so_far.load) so_far = {load, alike.segment};
       }
     }
-    totals.emplace_back(bytes, segment);
-  }
-  const auto median = totals.begin() + std::ssize(totals) / 2;
-  std::ranges::nth_element(totals, median);
-
-  std::map<LayerSizes, std::uint32_t> by_sizes{
-      {layer_sizes(scenario, median->second), median->second}};
-  for (const auto& [measure, one] : largest) {
-    by_sizes.emplace(layer_sizes(scenario, one.segment), one.segment);
   }
   std::set<std::uint32_t> segments;
-  for (const auto& [sizes, segment] : by_sizes) segments.insert(segment);
+  for (const auto& [measure, one] : largest) segments.insert(one.segment);
   return segments;
 }
 
 std::size_t largest_stored_plan(const Planner& planner) {
   std::size_t bytes = 0;
-  for (const std::uint32_t segment : candidates_for_dearest(planner.scenario())) {
+  for (const std::uint32_t segment : candidates_for_dearest(planner)) {
     const Plan plan = planner.plan(1, segment, read_layers(planner.scenario(), segment));
     bytes = std::max(bytes, stored_size(plan));
   }
@@ -126,10 +109,8 @@ std::size_t largest_stored_plan(const Planner& planner) {
 }
 
 Costs measure_costs(const Machine& machine, const Planner& planner, std::uint32_t receivers) {
-  // First, because the planner remembers the sizes that it has planned.
-  const Duration planning = measure_planning_cost(planner.scenario(), planner);
   return {.phone = measure_phone_cost(machine, planner, receivers),
-          .planning = planning,
+          .planning = measure_planning_cost(planner),
           .stored_plan = largest_stored_plan(planner)};
 }
 

@@ -15,7 +15,7 @@ namespace layercast::inline control {
 struct Costs {
   // Of the mean phone, in the dearest segment.
   PhoneCost phone;
-  // The mean of one tower, while it is on air. Sizes that it has planned before cost nothing.
+  // The mean of one tower, while it is on air.
   Duration planning{};
   std::size_t stored_plan = 0;  // In bytes.
 };
@@ -28,7 +28,7 @@ Costs measure_costs(const Machine& machine, const Planner& planner, std::uint32_
 std::size_t largest_stored_plan(const Planner& planner);
 
 // The few segments among which measure_costs() looks for the dearest.
-std::set<std::uint32_t> candidates_for_dearest(const Scenario& scenario);
+std::set<std::uint32_t> candidates_for_dearest(const Planner& planner);
 
 // Whether work for so many cores leaves the machine so little slack that one slow core could make
 // its receiver late.

@@ -95,7 +95,8 @@ Phases phases_of(const UsedSlots& slots, const PhoneModel& phone, std::size_t mo
 }
 
 FreshPhones worst_phones(const UsedSlots& slots, const PhoneModel& phone,
-                         std::span<const PlacedLayer> layers, double limit, std::uint64_t key) {
+                         std::span<const PlacedLayer> layers, double limit, std::uint64_t key,
+                         bool sizes_vary) {
   // Down to half of the worst sum, since layers overlap more at one phase than at another.
   constexpr std::size_t kMostBands = 8;
   Phases phases = bands_of_phases(slots, phone, layers, key);
@@ -111,7 +112,7 @@ FreshPhones worst_phones(const UsedSlots& slots, const PhoneModel& phone,
   }
 
   const std::vector<KeptOffset> offsets =
-      worst_offsets(slots, phone, layers, limit, fresh_share(key));
+      worst_offsets(slots, phone, layers, limit, fresh_share(key), sizes_vary);
   FreshPhones fresh{.margin = phases.are_all && offsets.empty() ? 1 : kBand};
   for (const WeightedPhone& each : phases.phones) {
     fresh.phones.push_back(each.phone);

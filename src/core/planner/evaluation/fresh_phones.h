@@ -35,7 +35,8 @@ struct FreshPhones {
 
 // Among the phones that this one stands for, those that may lose these layers most often.
 FreshPhones worst_phones(const UsedSlots& slots, const PhoneModel& phone,
-                         std::span<const PlacedLayer> layers, double limit, std::uint64_t key);
+                         std::span<const PlacedLayer> layers, double limit, std::uint64_t key,
+                         bool sizes_vary = false);
 
 // Phones whose weighted failures add up to the mean over all that these stand for, or a little
 // more.

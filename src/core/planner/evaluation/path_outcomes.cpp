@@ -51,8 +51,9 @@ PathOutcomes::PathOutcomes(std::span<const PathBatch> batches, const PlacedLayer
   }
 }
 
-void add_failures(const PathBatch& batch, const PlacedLayer& layer, PerLane<float>& fails) {
-  const PathOutcomes outcomes({&batch, 1}, layer);
+void add_failures(const PathBatch& batch, const PlacedLayer& layer, PerLane<float>& fails,
+                  SparseOdds sparse) {
+  const PathOutcomes outcomes({&batch, 1}, layer, sparse);
   for (std::size_t lane = 0; lane < kLanes; ++lane)
     fails[lane] += outcomes.failure[lane] * (1 - fails[lane]);
 }

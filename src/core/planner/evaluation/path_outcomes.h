@@ -29,6 +29,7 @@ struct PathOutcomes {
 };
 
 // Raises each path's chance of failure by that of one more layer.
-void add_failures(const PathBatch& batch, const PlacedLayer& layer, PerLane<float>& fails);
+void add_failures(const PathBatch& batch, const PlacedLayer& layer, PerLane<float>& fails,
+                  SparseOdds sparse = SparseOdds::kBound);
 
 }  // namespace layercast::inline planner

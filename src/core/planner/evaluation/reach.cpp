@@ -106,15 +106,19 @@ double doubt_after(std::span<const Point> points, std::size_t index, const Reach
 
 }  // namespace
 
+PlacedSegment::PlacedSegment(const Allocation& allocation) : layers(place(allocation)) {
+  if (is_empty(layers.front())) headers = header_layers(layers);
+}
+
 Broadcast::Broadcast(const Timeline& timeline, const Allocation& allocation)
-    : layers(place(allocation)), headers(header_layers(layers)) {
+    : PlacedSegment(allocation) {
   for (std::uint32_t slot = 0; slot < allocation.schedule.size(); ++slot) {
     if (allocation.schedule[slot] > 0) slots.add(timeline, slot);
   }
 }
 
-std::span<const PlacedLayer> Broadcast::needed_for(std::uint32_t target,
-                                                   const LossModel& loss) const {
+std::span<const PlacedLayer> PlacedSegment::needed_for(std::uint32_t target,
+                                                       const LossModel& loss) const {
   const auto wanted = std::span(layers).first(target);
   if (target == 0 || !std::ranges::all_of(wanted, is_empty)) return wanted;
   const auto all_lost = [&](const PlacedLayer& layer) {
@@ -123,7 +127,7 @@ std::span<const PlacedLayer> Broadcast::needed_for(std::uint32_t target,
   return {std::ranges::min_element(headers, {}, all_lost), 1};
 }
 
-bool Broadcast::has_other_headers(std::span<const PlacedLayer> needed) const {
+bool PlacedSegment::has_other_headers(std::span<const PlacedLayer> needed) const {
   return headers.size() > 1 && needed.data() != layers.data();
 }
 

@@ -10,8 +10,8 @@
 namespace layercast::inline planner {
 
 // An allocation as phones meet it.
-struct Broadcast {
-  Broadcast(const Timeline& timeline, const Allocation& allocation);
+struct PlacedSegment {
+  explicit PlacedSegment(const Allocation& allocation);
 
   // The layers that a phone must decode to report `target`. If they are all empty, it must still
   // hear a header to know that, which is like a layer of one packet that any packet gives. Of
@@ -20,9 +20,18 @@ struct Broadcast {
   // Whether `needed` is headers, and a phone may also hear one in another mode.
   bool has_other_headers(std::span<const PlacedLayer> needed) const;
 
-  UsedSlots slots;
   std::vector<PlacedLayer> layers;
-  std::vector<PlacedLayer> headers;  // For each mode that is sent.
+  std::vector<PlacedLayer> headers;  // For each mode that is sent, if the base is empty.
+};
+
+// The same, with the times of its slots.
+struct Broadcast : PlacedSegment {
+  Broadcast(const Timeline& timeline, const Allocation& allocation);
+  // The schedule counts those slots.
+  Broadcast(UsedSlots used, const Allocation& allocation)
+      : PlacedSegment(allocation), slots(std::move(used)) {}
+
+  UsedSlots slots;
 };
 
 // The chance of getting each layer and all below it. Entry 0, for no layer, is 1.

@@ -74,7 +74,8 @@ class TraceCover {
   };
 
   TraceCover(const UsedSlots& slots, const PhoneChannel& channel,
-             std::span<const PlacedLayer> layers, std::uint32_t segments, double limit);
+             std::span<const PlacedLayer> layers, std::uint32_t segments, double limit,
+             bool sizes_vary = false);
 
   std::vector<Stretch> all_offsets() const {
     std::vector<Stretch> stretches;
@@ -128,7 +129,8 @@ class TraceCover {
 };
 
 TraceCover::TraceCover(const UsedSlots& slots, const PhoneChannel& channel,
-                       std::span<const PlacedLayer> layers, std::uint32_t segments, double limit)
+                       std::span<const PlacedLayer> layers, std::uint32_t segments, double limit,
+                       bool sizes_vary)
     : limit_(limit),
       trace_(channel.trace.get()),
       pass_(period_of(trace_->lost()) * kOnePacket),
@@ -136,6 +138,7 @@ TraceCover::TraceCover(const UsedSlots& slots, const PhoneChannel& channel,
                                    static_cast<double>(pass_)))),
       lanes_(shortest_loop(channel.trace, pass_ / kOnePacket), channel.trace_interval_ms, slots),
       repeats_(pass_ < trace_->packets() * kOnePacket || segments >= pass_ / frame_) {
+  if (sizes_vary && pass_ < trace_->packets() * kOnePacket) frame_ = pass_;
   for (const PlacedLayer& layer : layers) {
     for (const std::uint32_t slot : layer.slots)
       fractions_.push_back(kOnePacket - lanes_.places()[slot] % kOnePacket);
@@ -315,7 +318,7 @@ std::optional<Finding> prove_on_trace(const UsedSlots& slots, const PhoneModel& 
 
 std::vector<KeptOffset> worst_offsets(const UsedSlots& slots, const PhoneModel& phone,
                                       std::span<const PlacedLayer> layers, double limit,
-                                      double share) {
+                                      double share, bool sizes_vary) {
   std::vector<KeptOffset> offsets;
   std::vector<const LossTrace*> done{nullptr};
   for (const PlacedLayer& first : layers) {
@@ -332,7 +335,7 @@ std::vector<KeptOffset> worst_offsets(const UsedSlots& slots, const PhoneModel& 
       for (OtherLosses& layer : on_trace) layer.add_failures(batch, fails);
       return fails;
     };
-    const TraceCover cover(slots, channel, layers, phone.segments, limit);
+    const TraceCover cover(slots, channel, layers, phone.segments, limit, sizes_vary);
     if (const std::optional<KeptOffset> worst = cover.likely_worst(share, failures))
       offsets.push_back(*worst);
   }

@@ -34,9 +34,10 @@ std::optional<Finding> prove_on_trace(const UsedSlots& slots, const PhoneModel& 
 
 // Where there is no such proof: the offset that does worst in each trace that these layers meet,
 // if it counts. It looks at every whole packet, with the fractions that lie `share` through some
-// stretches.
+// stretches. Where sizes vary, the largest may keep in step with a trace's period, so its worst
+// frame stands for all.
 std::vector<KeptOffset> worst_offsets(const UsedSlots& slots, const PhoneModel& phone,
                                       std::span<const PlacedLayer> layers, double limit,
-                                      double share);
+                                      double share, bool sizes_vary);
 
 }  // namespace layercast::inline planner

@@ -21,23 +21,37 @@ UsedSlots UsedSlots::evenly(const Timeline& timeline, std::uint32_t count) {
   return used;
 }
 
+UsedSlots UsedSlots::only(std::span<const std::uint32_t> slots) const {
+  UsedSlots some{.frame_ms = frame_ms, .middle_ms = middle_ms};
+  for (const std::uint32_t slot : slots) {
+    some.block_slots.push_back(block_slots[slot]);
+    some.offsets.push_back(offsets[slot]);
+    some.ms.push_back(ms[slot]);
+  }
+  return some;
+}
+
 void UsedSlots::add(const Timeline& timeline, std::uint32_t block_slot, std::uint32_t segment) {
   block_slots.push_back(block_slot);
   offsets.push_back(timeline.run_slot({segment, block_slot}));
   ms.push_back(timeline.offset_ms(offsets.back()));
+  middle_ms = (ms.front() + ms.back()) / 2;
   frame_ms = timeline.frame().segment_ms;
 }
 
 PhoneChannel::PhoneChannel(const PhoneModel& phone, std::uint8_t mode) : phase(phone.phase) {
-  const LossModel model = in_mode(*phone.loss, mode);
-  chains = {chain_of(model.process, phone.placement), shared_chain(model.group_fades),
-            shared_chain(model.cell_fades)};
-  independent_loss = model.extra.at(phone.placement);
-  if (const auto* replay = std::get_if<TraceReplay>(&model.process)) {
-    const LossTrace* spot = &replay->spot_at(phone.placement);
-    trace = *std::ranges::find(replay->spots, spot, &std::shared_ptr<const LossTrace>::get);
+  // Not by in_mode(), which would copy each of thousands of spots.
+  const LossModel& model = *phone.loss;
+  const ModeLoss* its = mode < model.modes.size() ? &model.modes[mode] : nullptr;
+  const TraceReplay* replay =
+      its != nullptr && its->trace ? &*its->trace : std::get_if<TraceReplay>(&model.process);
+  chains = {replay != nullptr ? std::nullopt : chain_of(model.process, phone.placement),
+            shared_chain(model.group_fades), shared_chain(model.cell_fades)};
+  independent_loss = (its != nullptr ? its->extra : model.extra).at(phone.placement);
+  if (replay != nullptr) {
+    trace = replay->spots[replay->index_at(phone.placement)];
     trace_interval_ms = replay->interval_ms;
-    const auto kept = std::ranges::find(phone.offsets, spot, &KeptOffset::trace);
+    const auto kept = std::ranges::find(phone.offsets, trace.get(), &KeptOffset::trace);
     if (kept != phone.offsets.end()) offset = *kept;
   }
 }

@@ -18,6 +18,9 @@ struct UsedSlots {
   // `count` of the block's slots, at even steps.
   static UsedSlots evenly(const Timeline& timeline, std::uint32_t count);
 
+  // Those of these slots, which must rise.
+  UsedSlots only(std::span<const std::uint32_t> slots) const;
+
   void add(const Timeline& timeline, std::uint32_t block_slot, std::uint32_t segment = 0);
   std::uint32_t size() const { return static_cast<std::uint32_t>(offsets.size()); }
 
@@ -26,6 +29,8 @@ struct UsedSlots {
   std::vector<std::uint64_t> offsets;
   std::vector<double> ms;
   double frame_ms = 0;
+  // Halfway from the first slot of the block to its last.
+  double middle_ms = 0;
 };
 
 // Where a phone's frames begin in one pass through a trace, counted in its packets.
@@ -73,7 +78,7 @@ struct PhoneChannel {
 
 // When a slot starts, in steps from the middle of the block.
 inline double steps_from_middle(const UsedSlots& slots, std::uint32_t slot, double step_ms) {
-  return (slots.ms[slot] - (slots.ms.front() + slots.ms.back()) / 2) / step_ms;
+  return (slots.ms[slot] - slots.middle_ms) / step_ms;
 }
 
 // A chain's memory from one slot to another. Most gaps are like the last, and cost nothing.

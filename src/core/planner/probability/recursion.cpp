@@ -1,6 +1,7 @@
 #include "core/planner/probability/recursion.h"
 
 #include <algorithm>
+#include <numeric>
 #include <utility>
 
 #include "core/base/bytes.h"
@@ -13,11 +14,12 @@ constexpr double kMostCells = 4e6;
 constexpr double kSharedFadeMemory = 0.2;
 // A chance that is dropped from the ends of the distribution.
 constexpr double kNegligible = 1e-18;
-// The loops run over whole vectors of this many, with zeros around the distribution.
-constexpr std::size_t kChunk = 8;
+// The loops run over whole vectors of this size, with zeros around the distribution.
+constexpr std::size_t kVectorBytes = 64;
 
 // The joint distribution of the chains' states and the rank that is still lacking. It is held
 // between `low_` and `high_`, and what has passed through a lack of 0 is gone.
+template <typename Real>
 class Distribution {
  public:
   Distribution(const PhoneChannel& channel, const UsedSlots& slots, std::uint32_t lacking)
@@ -60,16 +62,16 @@ class Distribution {
   void send(std::span<const double> useless) {
     if (low_ > 0) --low_;
     for (std::size_t state = 0; state < states(); ++state) {
-      const double pass = passes_[state];
+      const auto pass = static_cast<Real>(passes_[state]);
       if (pass == 0) continue;
-      double* const cells = row(state);
+      Real* const cells = row(state);
       std::size_t lack = low_ / kChunk * kChunk;
       for (; lack + 1 < useless.size() && lack <= high_; ++lack) {
         cells[lack] = cells[lack] * (1 - pass + pass * useless[lack]) +
                       cells[lack + 1] * pass * (1 - useless[lack + 1]);
       }
       for (; lack <= high_; lack += kChunk) {
-        std::array<double, kChunk> next;
+        std::array<Real, kChunk> next;
         for (std::size_t i = 0; i < kChunk; ++i) {
           next[i] = cells[lack + i] * (1 - pass) + cells[lack + i + 1] * pass;
         }
@@ -93,6 +95,8 @@ class Distribution {
   }
 
  private:
+  static constexpr std::size_t kChunk = kVectorBytes / sizeof(Real);
+
   struct Chain {
     double bad_share;
     ChainMemory memory;
@@ -115,11 +119,10 @@ class Distribution {
     if (!chain.is_memoryless()) chains_.push_back({chain.bad_share, memory});
   }
 
-  void mix(double* __restrict good, double* __restrict bad, double turns_bad,
-           double turns_good) const {
+  void mix(Real* __restrict good, Real* __restrict bad, Real turns_bad, Real turns_good) const {
     for (std::size_t lack = low_ / kChunk * kChunk; lack <= high_; lack += kChunk) {
       for (std::size_t i = lack; i < lack + kChunk; ++i) {
-        const double was_good = good[i];
+        const Real was_good = good[i];
         good[i] = was_good * (1 - turns_bad) + bad[i] * turns_good;
         bad[i] = was_good * turns_bad + bad[i] * (1 - turns_good);
       }
@@ -134,14 +137,14 @@ class Distribution {
     return chance;
   }
 
-  double* row(std::size_t state) { return &cells_[state * stride_]; }
+  Real* row(std::size_t state) { return &cells_[state * stride_]; }
 
   std::size_t stride_;
   std::size_t low_;
   std::size_t high_;
   std::vector<double> passes_;  // For each state, the chance that a packet gets through.
   std::vector<Chain> chains_;
-  std::vector<double> cells_;
+  std::vector<Real> cells_;
   double failure_ = 0;
 };
 
@@ -150,7 +153,7 @@ class Distribution {
 std::vector<double> useless_rows(Field field) {
   const double order = static_cast<double>(field);
   std::vector<double> useless{0, 1 / order};
-  while (useless.back() > kNegligible || useless.size() % kChunk != 1) {
+  while (useless.back() > kNegligible || useless.size() % (kVectorBytes / sizeof(double)) != 1) {
     useless.push_back(useless.back() / order);
   }
   return useless;
@@ -166,7 +169,7 @@ std::optional<ExactOdds> exact_odds(const PhoneChannel& channel, const UsedSlots
   if (packets < sources) return ExactOdds{.failure = 1};
   if (channel.trace) return std::nullopt;
 
-  Distribution distribution(channel, slots, sources);
+  Distribution<double> distribution(channel, slots, sources);
   const std::size_t widest = std::min<std::size_t>(sources, packets - sources + 1);
   if (static_cast<double>(packets * widest * distribution.states()) > kMostCells &&
       distribution.memory(layer.slots[packets / 3], layer.slots[packets / 3 + 1]) >
@@ -185,6 +188,31 @@ std::optional<ExactOdds> exact_odds(const PhoneChannel& channel, const UsedSlots
     }
   });
   return ExactOdds{std::min(distribution.failure(), 1.0), distribution.at(0)};
+}
+
+std::vector<double> exact_counts(const PhoneChannel& channel, const UsedSlots& slots) {
+  constexpr std::uint32_t kMostInFades = 4096;
+  constexpr std::uint32_t kMost = 20'000;
+  const std::uint32_t packets = slots.size();
+  if (channel.trace || packets > kMost) return {};
+  Distribution<float> distribution(channel, slots, packets + 1);
+  if (packets > kMostInFades &&
+      distribution.memory(packets / 3, packets / 3 + 1) > kSharedFadeMemory)
+    return {};
+  in_widest_vectors([&](auto /*width*/) {
+    for (std::uint32_t packet = 0; packet < packets; ++packet) {
+      if (packet > 0) distribution.wait(packet - 1, packet);
+      distribution.send({});
+      distribution.trim(packets + 1);
+    }
+  });
+  std::vector<double> counts;
+  for (std::uint32_t heard = 0; heard <= packets; ++heard)
+    counts.push_back(distribution.at(packets + 1 - heard));
+  // Rounding lets the sum drift.
+  const double all = std::accumulate(counts.begin(), counts.end(), 0.0);
+  for (double& chance : counts) chance /= all;
+  return counts;
 }
 
 }  // namespace layercast::inline planner

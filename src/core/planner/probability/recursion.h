@@ -2,6 +2,7 @@
 #pragma once
 
 #include <optional>
+#include <vector>
 
 #include "core/planner/probability/phone_channel.h"
 #include "core/planner/probability/placed_layer.h"
@@ -19,5 +20,9 @@ struct ExactOdds {
 // the recursion is slow there, and sampling does well.
 std::optional<ExactOdds> exact_odds(const PhoneChannel& channel, const UsedSlots& slots,
                                     const PlacedLayer& layer);
+
+// For each count, the chance of hearing just so many of the slots, to four digits. Empty in the
+// same cases.
+std::vector<double> exact_counts(const PhoneChannel& channel, const UsedSlots& slots);
 
 }  // namespace layercast::inline planner

@@ -184,10 +184,14 @@ double run_risk(const Scenario& scenario, const Group& group, const GroupFailure
   constexpr double kRounding = 1e-6;
   constexpr double kRareLength = 1e-6;
   if (group.target_layer == 0 || group.phones == 0) return 0;
-  const double segments = scenario.segments;
+  // Segments that are shed come off what the run allows.
+  const double shed = std::round(failure.shed * scenario.segments);
+  const double segments = scenario.segments - shed;
   const double phones = std::max(1.0, std::round(group.phones * group.coverage));
   const double tries = phones * segments;
-  const double most = std::min(std::floor(tries * (1 - scenario.promise) + kRounding), tries - 1);
+  const double allowed = phones * (scenario.segments * (1 - scenario.promise) - shed);
+  const double most = std::min(std::floor(allowed + kRounding), tries - 1);
+  if (most < 0) return 1;
 
   // A clump lasts a geometric number of segments, with the same sum of correlations. Large ones are
   // lumps, and the rest add variance.

@@ -31,7 +31,7 @@ struct GroupFailure {
   // The same pattern, `factor` times as often.
   GroupFailure scaled(double factor) const;
 
-  // In one segment.
+  // In one segment in which its target is sent.
   double mean = 0;
   double worst = 0;
   // Of those that are in no large clump.
@@ -42,6 +42,8 @@ struct GroupFailure {
   std::vector<Clump> clumps;
   // How many blocks that do not overlap the shortest of its traces holds, if it has one.
   std::optional<double> blocks_in_trace;
+  // The share of the segments in which its target is not sent.
+  double shed = 0;
 };
 
 double run_risk(const Scenario& scenario, const Group& group, const GroupFailure& failure);

@@ -5,9 +5,9 @@
 #include <functional>
 
 #include "core/base/parallel.h"
+#include "core/planner/run/bisection.h"
 #include "core/planner/run/planner_memory.h"
-#include "core/planner/run/size_classes.h"
-#include "core/planner/search/bisection.h"
+#include "core/planner/run/prices.h"
 
 namespace layercast::inline planner {
 namespace {
@@ -22,27 +22,22 @@ struct Remedy {
   std::function<void(Scenario&, std::int64_t)> apply;
 };
 
-// Without a certificate, and in the order of slots that the scenario as it is has.
-bool seems_to_fit(const Scenario& scenario, const RunBudget& needed) {
-  const Problem reference(scenario, reference_sizes(scenario), needed.allowed());
-  FirstGuess guess = first_guess(reference, needed.lean().design.spread);
-  if (guess.hopeless) return false;
-  for (std::size_t layer = 0; layer < reference.layers(); ++layer) {
-    guess.design.layers[layer].order = needed.lean().design.layers[layer].order;
-  }
-  const Problem dearest = reference.with_sizes(size_classes(scenario, guess.design).front().sizes);
-  return fewest_slots(dearest, guess.design, guess.watched).slots <= scenario.budget;
+// By the tables, in the order of slots that the scenario as it is has.
+bool seems_to_fit(const Scenario& scenario, const SmallestBudget& needed) {
+  const Problem problem(scenario);
+  const Tables& tables = *needed.policy.tables;
+  Policy policy = first_policy(problem, tables.order())
+                      .with_allowed(tables.allowed())
+                      .at_budget(scenario.budget);
+  if (settle_prices(policy).ratio > 2) return false;
+  return seems_enough(calibrated(policy, true));
 }
 
-bool fits(const Scenario& scenario) {
-  if (scenario.coding.packets.empty())
-    return RunBudget(scenario, {scenario.spread_ms}).accepts(scenario.budget);
-  return Planner(scenario).memory().keeps_promises();
-}
+bool fits(const Scenario& scenario) { return Planner(scenario).memory().keeps_promises(); }
 
 // The highest degree that fits. The estimates find where to look, and only the planner decides.
-std::optional<std::int64_t> highest_that_fits(const Scenario& scenario, const RunBudget& needed,
-                                              const Remedy& remedy) {
+std::optional<std::int64_t> highest_that_fits(const Scenario& scenario,
+                                              const SmallestBudget& needed, const Remedy& remedy) {
   const auto changed = [&](std::int64_t degree) {
     Scenario result = scenario;
     remedy.apply(result, degree);
@@ -87,9 +82,9 @@ Alternatives what_would_fit(const Planner& planner, const Assessment& assessment
              }}};
 
   std::array<std::optional<std::int64_t>, remedies.size()> degrees;
-  const RunBudget& needed = planner.memory().needed();
+  const SmallestBudget& needed = planner.memory().search().smallest;
   in_parallel(remedies.size(),
-              threads_for(needed.slots().value_or(needed.problem().largest_budget())),
+              threads_for(needed.slots().value_or(needed.policy.problem().largest_budget())),
               [&](std::size_t index) {
                 degrees[index] = highest_that_fits(scenario, needed, remedies[index]);
               });

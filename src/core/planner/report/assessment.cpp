@@ -4,28 +4,44 @@
 #include <future>
 
 #include "core/coding/air.h"
+#include "core/planner/run/best_bitrate.h"
 #include "core/planner/run/planner_memory.h"
 #include "core/scenario/source.h"
 
 namespace layercast::inline planner {
 namespace {
 
-double air_kbps(const Scenario& scenario, const Allocation& allocation) {
+double air_kbps(const PlannedRun& run) {
+  const Scenario& scenario = run.policy().problem().scenario();
   double bytes = 0;
-  for (const LayerAllocation& layer : allocation.layers)
-    bytes += 1.0 * layer.packets * (scenario.packet_bytes_in(layer.mode) + kHeaderBytes);
+  for (std::size_t index = 0; index < run.classes().size(); ++index) {
+    const Split& split = run.split(index);
+    for (std::size_t layer = 0; layer < split.packets.size(); ++layer) {
+      bytes += run.classes()[index].share * split.packets[layer] *
+               (scenario.packet_bytes_in(split.modes[layer]) + kHeaderBytes);
+    }
+  }
   return 8 * bytes / scenario.segment_ms;
 }
 
-// With a choice of modes, only the plan at that budget tells how large its packets are.
-double air_kbps_at(Scenario scenario, std::uint32_t budget, const LayerSizes& sizes) {
-  if (scenario.modes.size() < 2) return air_kbps(scenario, {.layers{{.packets = budget}}});
-  scenario.budget = budget;
-  scenario.coding.packets.clear();
-  return air_kbps(scenario, Planner(scenario).memory().plan(sizes).allocation);
+// With a choice of modes, only the plans at that budget tell how large its packets are.
+double min_budget_kbps(Planner::Memory& memory) {
+  const Planner::Memory::Search& found = memory.search();
+  if (memory.given().modes.size() < 2) return air_kbps(*found.smallest.certified->run);
+  return air_kbps(
+      *best_bitrate(found.smallest, found.peak, memory.fixed_spread(), found.smallest.policy.budget)
+           ->run);
 }
 
 }  // namespace
+
+SegmentView view_of(const Planner& planner, std::uint32_t segment) {
+  const Scenario scenario = as_assumed(planner.scenario());
+  SegmentView view{segment, planner.memory().allocation(layer_sizes(scenario, segment))};
+  for (const DecodeCost& cost : decode_costs(scenario, view.allocation))
+    view.mean_multiply_adds.push_back(cost.multiply_adds);
+  return view;
+}
 
 Assessment assess(const Planner& planner, const Progress& progress) {
   Planner::Memory& memory = planner.memory();
@@ -38,41 +54,29 @@ Assessment assess(const Planner& planner, const Progress& progress) {
                             without_margin);
   }
 
-  const RunBudget& needed = memory.needed(progress);
-  const Scenario scenario = as_assumed(planner.scenario());
-  const LayerSizes sizes = layer_sizes(scenario, needed.limiting_segment());
-  const SegmentPlan plan = memory.plan(sizes);
-  Prediction prediction = predict(scenario, sizes, plan.allocation);
-  for (GroupPrediction& group : prediction.groups) {
-    // The plan's own certificate may have had more paths than the prediction's.
-    if (!plan.is_certified || scenario.protect == Protect::kGroup) break;
-    group.worst_success = std::max(group.worst_success, scenario.plan_for);
-    group.mean_success = std::max(group.mean_success, group.worst_success);
-  }
-
-  const std::optional<std::size_t> limiting = needed.limiting_group();
-  Assessment assessment{
-      .feasible = memory.keeps_promises(),
-      .min_budget = needed.slots(),
-      .min_budget_at_promise = at_promise.valid() ? at_promise.get() : needed.slots(),
-      .limiting_group = limiting ? scenario.groups[*limiting].name : "",
-      .limiting_segment = needed.limiting_segment(),
-      .risk = prediction.risk,
-      .allocation = plan.allocation,
-      .air_kbps = air_kbps(scenario, plan.allocation),
-      .groups = std::move(prediction.groups),
-      .mean_kbps = prediction.mean_kbps};
-  if (needed.slots()) {
-    assessment.min_budget_kbps = air_kbps_at(memory.given(), *needed.slots(), sizes);
+  const Planner::Memory::Search& found = memory.search(progress);
+  const Scenario& scenario = memory.assumed();
+  Prediction prediction = predict(
+      scenario, memory.run(), found.certified ? found.certified->findings : std::vector<Finding>());
+  const std::optional<std::size_t> limiting = found.smallest.limiting_group();
+  const std::optional<std::uint32_t> slots = found.smallest.slots();
+  Assessment assessment{.feasible = memory.keeps_promises(),
+                        .min_budget = slots,
+                        .min_budget_at_promise = at_promise.valid() ? at_promise.get() : slots,
+                        .peak_budget = found.peak.slots,
+                        .limiting_group = limiting ? scenario.groups[*limiting].name : "",
+                        .limiting = view_of(planner, found.peak.segment),
+                        .risk = prediction.risk,
+                        .air_kbps = air_kbps(memory.run()),
+                        .groups = std::move(prediction.groups),
+                        .mean_kbps = prediction.mean_kbps};
+  if (slots) {
+    assessment.min_budget_kbps = min_budget_kbps(memory);
     assessment.min_budget_at_promise =
-        std::min(assessment.min_budget_at_promise.value_or(~0U), *needed.slots());
+        std::min(assessment.min_budget_at_promise.value_or(~0U), *slots);
   }
-  for (const DecodeCost& cost : decode_costs(scenario, plan.allocation)) {
-    assessment.mean_multiply_adds.push_back(cost.multiply_adds);
-  }
-  if (planner.scenario().assumption != Assumption::kNone) {
-    assessment.with_bursts = predict(planner.scenario(), sizes, plan.allocation);
-  }
+  if (planner.scenario().assumption != Assumption::kNone)
+    assessment.with_bursts = predict(planner.scenario(), memory.run());
   return assessment;
 }
 
@@ -81,9 +85,8 @@ bool is_refused(const Scenario& scenario, const Assessment& assessment) {
 }
 
 std::optional<std::uint32_t> min_budget(const Scenario& scenario) {
-  Scenario assumed = as_assumed(scenario);
-  assumed.coding.packets.clear();
-  return RunBudget(assumed, {scenario.spread_ms}).slots();
+  const Scenario assumed = as_assumed(scenario);
+  return smallest_budget(Problem(assumed), {scenario.spread_ms}).slots();
 }
 
 }  // namespace layercast::inline planner

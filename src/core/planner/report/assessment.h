@@ -11,25 +11,33 @@
 
 namespace layercast::inline planner {
 
+// One segment's plan, at the scenario's budget.
+struct SegmentView {
+  std::uint32_t segment = 0;
+  Allocation allocation;
+  std::vector<double> mean_multiply_adds;  // For each layer.
+};
+
+SegmentView view_of(const Planner& planner, std::uint32_t segment);
+
+// All of it describes the run, but for `limiting`.
 struct Assessment {
-  // Whether every segment's plan keeps the promises.
+  // Whether the run keeps the promises.
   bool feasible = false;
   // Nothing when no budget within the limits is enough.
   std::optional<std::uint32_t> min_budget;
   std::optional<std::uint32_t> min_budget_at_promise;
-  // What the limiting segment's packets take on air at `min_budget`.
+  std::optional<std::uint32_t> peak_budget;
+  // What the packets take on air at `min_budget`.
   std::optional<double> min_budget_kbps;
   // Empty if no group is promised anything.
   std::string limiting_group;
-  std::uint32_t limiting_segment = 0;
-  // The chance that the run misses a promise by bad luck, were every segment the limiting one.
+  // The segment that needs the most slots.
+  SegmentView limiting;
+  // The chance that the run misses a promise by bad luck.
   double risk = 0;
-
-  // The rest describes the limiting segment, at the scenario's budget.
-  Allocation allocation;
-  // Of its packets, each with its header and in its own mode. Idle slots take nothing.
+  // Of the packets, each with its header and in its own mode. Idle slots take nothing.
   double air_kbps = 0;
-  std::vector<double> mean_multiply_adds;  // For each layer.
   std::vector<GroupPrediction> groups;
   double mean_kbps = 0;
   // All of the above is for the channels that the planner was told of. Where the phones see others,

@@ -11,7 +11,7 @@
 
 namespace layercast::inline planner {
 
-// One way to send the limiting segment.
+// One way to send the run.
 struct Comparison {
   std::string name;
   // To keep the promises. Nothing when no budget within the limits is enough.

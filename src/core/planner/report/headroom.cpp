@@ -1,12 +1,15 @@
 #include "core/planner/report/headroom.h"
 
 #include <algorithm>
+#include <functional>
 #include <numeric>
 
 #include "core/base/parallel.h"
 #include "core/planner/evaluation/phone_sets.h"
+#include "core/planner/evaluation/run_reach.h"
 #include "core/planner/probability/chance.h"
-#include "core/planner/search/bisection.h"
+#include "core/planner/run/bisection.h"
+#include "core/planner/run/planner_memory.h"
 
 namespace layercast::inline planner {
 namespace {
@@ -60,13 +63,54 @@ LossModel with_longer_fades(LossModel model, double factor) {
   return model;
 }
 
+bool is_one_of_many(const Scenario& scenario) {
+  return Precision::for_groups_of(scenario, 8).sampling.batches < 4;
+}
+
+// The layers' exact failures mostly decide it without any path.
+bool keeps_promise(const Scenario& scenario, const Broadcast& broadcast, const Group& group) {
+  constexpr int kFewSteps = 3;
+  const LossModel& model = group.loss;
+  Sampling sampling = Precision::for_groups_of(scenario, 8).sampling;
+  const std::span<const PlacedLayer> needed = broadcast.needed_for(group.target_layer, model);
+  const double spoiled = chance_spoiled(model, needed);
+  const auto is_rare = [&](double failure) {
+    return either(failure, spoiled) <= 1 - scenario.promise;
+  };
+  const std::vector<WeightedPhone> phones =
+      is_one_of_many(scenario) ? judged_phones(group, kFewSteps) : judged_phones(group);
+  sampling.batches =
+      batches_for(broadcast.slots, sampling.batches / (phones.size() > 1 ? 2 : 1), 1);
+
+  std::vector<std::vector<LayerResult>> results;
+  std::vector<double> least;
+  std::vector<double> most;
+  for (const WeightedPhone& phone : phones) {
+    results.push_back(Evaluator(broadcast.slots, phone.phone, sampling).exact_results(needed));
+    most.push_back(phone.weight * union_bound(results.back()));
+    least.push_back(0);
+    for (const LayerResult& layer : results.back()) {
+      if (layer.exact) least.back() = std::max(least.back(), phone.weight * layer.exact->failure);
+    }
+  }
+  const auto sum = [](const std::vector<double>& values) {
+    return std::accumulate(values.begin(), values.end(), 0.0);
+  };
+  for (std::size_t index = 0; index < phones.size() && is_rare(sum(least)) && !is_rare(sum(most));
+       ++index) {
+    Evaluator evaluator(broadcast.slots, phones[index].phone, sampling);
+    evaluator.sample(results[index]);
+    least[index] = most[index] = phones[index].weight * Evaluator::odds_of(results[index]).failure;
+  }
+  return is_rare(sum(most));
+}
+
+using Keeps = std::function<bool(const Group&)>;
+
 class HeadroomSearch {
  public:
-  HeadroomSearch(const Scenario& scenario, const Broadcast& broadcast, const Group& group)
-      : scenario_(scenario),
-        broadcast_(broadcast),
-        group_(group),
-        precision_(Precision::for_groups_of(scenario, 8)) {}
+  HeadroomSearch(const Scenario& scenario, const Group& group, const Keeps& keeps)
+      : scenario_(scenario), group_(group), keeps_(keeps) {}
 
   std::optional<double> loss() const {
     constexpr double kLeastLoss = 0.001;
@@ -114,67 +158,51 @@ class HeadroomSearch {
     return factor > kShortest ? factor : 0;
   }
 
-  bool is_one_of_many() const { return precision_.sampling.batches < 4; }
-  int halvings() const { return is_one_of_many() ? 7 : 10; }
+  int halvings() const { return is_one_of_many(scenario_) ? 7 : 10; }
 
-  // The layers' exact failures mostly decide it without any path.
   bool keeps_promise(const LossModel& model) const {
-    constexpr int kFewSteps = 3;
-    Group group = group_;
-    group.loss = model;
-    const std::span<const PlacedLayer> needed = broadcast_.needed_for(group.target_layer, model);
-    const double spoiled = chance_spoiled(model, needed);
-    const auto is_rare = [&](double failure) {
-      return either(failure, spoiled) <= 1 - scenario_.promise;
-    };
-    const std::vector<WeightedPhone> phones =
-        is_one_of_many() ? judged_phones(group, kFewSteps) : judged_phones(group);
-    Sampling sampling = precision_.sampling;
-    sampling.batches =
-        batches_for(broadcast_.slots, sampling.batches / (phones.size() > 1 ? 2 : 1), 1);
-
-    std::vector<std::vector<LayerResult>> results;
-    std::vector<double> least;
-    std::vector<double> most;
-    for (const WeightedPhone& phone : phones) {
-      results.push_back(Evaluator(broadcast_.slots, phone.phone, sampling).exact_results(needed));
-      most.push_back(phone.weight * union_bound(results.back()));
-      least.push_back(0);
-      for (const LayerResult& layer : results.back()) {
-        if (layer.exact) least.back() = std::max(least.back(), phone.weight * layer.exact->failure);
-      }
-    }
-    const auto sum = [](const std::vector<double>& values) {
-      return std::accumulate(values.begin(), values.end(), 0.0);
-    };
-    for (std::size_t index = 0; index < phones.size() && is_rare(sum(least)) && !is_rare(sum(most));
-         ++index) {
-      Evaluator evaluator(broadcast_.slots, phones[index].phone, sampling);
-      evaluator.sample(results[index]);
-      least[index] = most[index] =
-          phones[index].weight * Evaluator::odds_of(results[index]).failure;
-    }
-    return is_rare(sum(most));
+    Group changed = group_;
+    changed.loss = model;
+    return keeps_(changed);
   }
 
   const Scenario& scenario_;
-  const Broadcast& broadcast_;
   const Group& group_;
-  Precision precision_;
+  const Keeps& keeps_;
 };
+
+std::vector<Headroom> headroom_by(const Scenario& scenario, std::size_t slots, const Keeps& keeps) {
+  std::vector<Headroom> headrooms(scenario.groups.size());
+  in_parallel(headrooms.size(), threads_for(slots), [&](std::size_t index) {
+    if (scenario.groups[index].target_layer == 0) return;
+    const HeadroomSearch search(scenario, scenario.groups[index], keeps);
+    headrooms[index].loss = search.loss();
+    search.find_fades(headrooms[index]);
+  });
+  return headrooms;
+}
 
 }  // namespace
 
 std::vector<Headroom> headroom(const Scenario& scenario, const Allocation& allocation) {
   const Broadcast broadcast(scenario.timeline(), allocation);
-  std::vector<Headroom> headrooms(scenario.groups.size());
-  in_parallel(headrooms.size(), threads_for(broadcast.slots.size()), [&](std::size_t index) {
-    if (scenario.groups[index].target_layer == 0) return;
-    const HeadroomSearch search(scenario, broadcast, scenario.groups[index]);
-    headrooms[index].loss = search.loss();
-    search.find_fades(headrooms[index]);
+  return headroom_by(scenario, broadcast.slots.size(),
+                     [&](const Group& group) { return keeps_promise(scenario, broadcast, group); });
+}
+
+std::vector<Headroom> headroom(const Planner& planner) {
+  constexpr std::size_t kPicks = 64;
+  const Scenario& scenario = planner.scenario();
+  const PlannedRun& run = planner.memory().run();
+  if (run.is_steady())
+    return headroom(scenario, planner.memory().allocation(run.classes().front().sizes));
+  const PlannedRun strata(run.policy(), run.policy().tables->strata());
+  const std::vector<PlacedPick> picks =
+      strata.placed_picks(picks_for_each_group(scenario, run, kPicks));
+  return headroom_by(scenario, run.block().size(), [&](const Group& group) {
+    return sample_reach(strata, picks, group.loss, group.coverage, group.target_layer).on_target >=
+           scenario.promise;
   });
-  return headrooms;
 }
 
 std::vector<QualityAtLoss> quality_by_loss(const Scenario& scenario, const LossModel& model,

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "core/planner/evaluation/reach.h"
+#include "core/planner/planner.h"
 
 namespace layercast::inline planner {
 
@@ -26,7 +27,9 @@ struct Headroom {
   std::optional<double> burst_ms;
 };
 
-// For each group.
+// For each group, over the whole run.
+std::vector<Headroom> headroom(const Planner& planner);
+// For a run in which every segment is sent like this.
 std::vector<Headroom> headroom(const Scenario& scenario, const Allocation& allocation);
 
 struct QualityAtLoss {

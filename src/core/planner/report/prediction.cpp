@@ -3,101 +3,136 @@
 #include <algorithm>
 
 #include "core/base/parallel.h"
-#include "core/planner/evaluation/certifier.h"
 #include "core/planner/evaluation/crowd.h"
 #include "core/planner/evaluation/decode_cost.h"
 #include "core/planner/evaluation/group_failure.h"
+#include "core/planner/evaluation/run_reach.h"
 #include "core/planner/probability/chance.h"
-#include "core/planner/run/size_classes.h"
 
 namespace layercast::inline planner {
 namespace {
 
-// For a whole run's one plan, and for one of many, whose errors average out.
-constexpr std::size_t kBatchesOnce = 24;
-constexpr std::size_t kBatchesEachSegment = 4;
+// Means over a group's phones: by recursion where all segments are alike, and else by a sample.
+class Means {
+ public:
+  Means(const Scenario& scenario, const PlannedRun& run) : scenario_(scenario), run_(run) {
+    constexpr std::size_t kPicks = 512;
+    if (run.is_steady()) {
+      broadcast_.emplace(run.broadcast(0));
+    } else {
+      picks_ = run.placed_picks(picks_for_each_group(scenario, run, kPicks));
+    }
+  }
 
-GroupPrediction predict_group(const Scenario& scenario, const Timeline& timeline,
-                              const Broadcast& broadcast, const LayerSizes& sizes,
-                              const Group& group) {
-  const Precision precision = Precision::for_groups_of(scenario, kBatchesOnce);
-  const std::uint32_t target = group.target_layer;
-  const Reach all = reach_over(broadcast, group.loss, 0, 1, sizes.size(), precision);
-  GroupPrediction prediction{.mean_kbps = all.mean_kbps(scenario, sizes),
-                             .kbps_certainty = std::ranges::max(all.certainty)};
-  if (target == 0) return prediction;
-  const Reach judged = group.coverage < 1
-                           ? reach_over(broadcast, group.loss, 0, group.coverage, target, precision)
-                           : all;
-  const std::span<const PlacedLayer> needed = broadcast.needed_for(target, group.loss);
-  predict_worst_phone(scenario, group, broadcast.slots, needed, prediction);
-  if (broadcast.has_other_headers(needed)) prediction.worst_certainty = Certainty::kBound;
-  prediction.mean_success = std::max(judged.chance[target], prediction.worst_success);
-  prediction.mean_certainty = judged.certainty[target];
+  // Up to layer `top`, over the phones up to that placement. It leaves the worst phone's figures.
+  GroupPrediction of(const Group& group, double coverage, std::uint32_t top) const {
+    constexpr std::size_t kBatches = 24;
+    const std::uint32_t target = group.target_layer;
+    if (!broadcast_) {
+      const RunReach reach = sample_reach(run_, picks_, group.loss, coverage, target);
+      return {.mean_success = reach.on_target,
+              .mean_certainty = target > 0 ? Certainty::kSampled : Certainty::kExact,
+              .mean_kbps = reach.bytes * 8 / scenario_.segment_ms,
+              .kbps_certainty = Certainty::kSampled};
+    }
+    Reach reach = reach_over(*broadcast_, group.loss, 0, coverage, top,
+                             Precision::for_groups_of(scenario_, kBatches));
+    reach.chance.resize(scenario_.video.layers() + 1);
+    return {.mean_success = reach.chance[target],
+            .mean_certainty = reach.certainty[target],
+            .mean_kbps = reach.mean_kbps(scenario_, run_.classes().front().sizes),
+            .kbps_certainty = std::ranges::max(reach.certainty)};
+  }
 
-  const double mean = 1 - prediction.mean_success;
+ private:
+  const Scenario& scenario_;
+  const PlannedRun& run_;
+  std::optional<Broadcast> broadcast_;
+  std::vector<PlacedPick> picks_;
+};
+
+// Of the segments that are not shed.
+double failure_when_sent(double success, double shed) {
+  return shed < 1 ? std::clamp(1 - success / (1 - shed), 0.0, 1.0) : 1;
+}
+
+// The failures hang together as they do in a segment that is typical of them.
+void add_risk(const Scenario& scenario, const PlannedRun& run, const Group& group,
+              GroupPrediction& prediction) {
+  const double shed = run.shed_share(group.target_layer);
+  const double mean = failure_when_sent(prediction.mean_success, shed);
   const bool all_alike = kinds_of_phone(group.loss, 0, 1).size() == 1;
-  GroupFailure failure = measure_group_failure(scenario, timeline, broadcast, group, mean,
-                                               all_alike ? mean : 1 - prediction.worst_success);
+  GroupFailure failure = measure_group_failure(
+      scenario, run.policy().timeline(), run.broadcast(run.typical(group.target_layer, 0.25)),
+      group, mean, all_alike ? mean : failure_when_sent(prediction.worst_success, shed));
+  failure.shed = shed;
   prediction.risk = run_risk(scenario, group, failure);
   if (group.loss.cell_fades && !group.loss.group_fades) {
     failure.clumps.clear();
     prediction.cell_risk = std::max(prediction.risk - run_risk(scenario, group, failure), 0.0);
   }
   if (const std::optional<double> blocks = failure.blocks_in_trace) {
-    const double unseen = risk_of_short_trace(scenario.promise, mean, *blocks);
+    const double unseen =
+        risk_of_short_trace(scenario.promise, 1 - prediction.mean_success, *blocks);
     prediction.trace_limits_risk = unseen > std::max(prediction.risk, kAcceptedRisk);
     prediction.risk = std::max(prediction.risk, unseen);
   }
-  return prediction;
 }
 
 }  // namespace
 
-std::vector<double> mean_successes(const Scenario& scenario, const Allocation& allocation) {
-  const Broadcast broadcast(scenario.timeline(), allocation);
-  const bool is_steady = different_segments(scenario) == 1;
-  Precision precision =
-      Precision::for_groups_of(scenario, is_steady ? kBatchesOnce : kBatchesEachSegment);
-  for (const LayerAllocation& layer : allocation.layers) {
-    if (!is_steady) precision.sampling.key = precision.sampling.key * 1009 + layer.packets;
-  }
+std::vector<double> successes_when_sent(const Scenario& scenario, const PlannedRun& run) {
+  const Means means(scenario, run);
   std::vector<double> successes(scenario.groups.size());
-  in_parallel(successes.size(), is_steady ? threads_for(broadcast.slots.size()) : 1,
-              [&](std::size_t index) {
-                const Group& group = scenario.groups[index];
-                successes[index] = reach_over(broadcast, group.loss, 0, group.coverage,
-                                              group.target_layer, precision)
-                                       .chance.back();
-              });
+  in_parallel(successes.size(), threads_for(run.block().size()), [&](std::size_t index) {
+    const Group& group = scenario.groups[index];
+    const double success = means.of(group, group.coverage, group.target_layer).mean_success;
+    successes[index] = run.is_steady()
+                           ? success
+                           : 1 - failure_when_sent(success, run.shed_share(group.target_layer));
+  });
   return successes;
 }
 
-void predict_worst_phone(const Scenario& scenario, const Group& group, const UsedSlots& slots,
-                         std::span<const PlacedLayer> needed, GroupPrediction& prediction) {
+std::vector<GroupPrediction> predict_worst_phones(const Scenario& scenario, const PlannedRun& run,
+                                                  std::span<const Finding> findings) {
   // Among many phones, a proof that is within the limit will do.
   constexpr std::size_t kFewPhones = 16;
-  const std::vector<PhoneModel> candidates = worst_candidates(group, scenario.segments);
-  const double spoiled = chance_spoiled(group.loss, needed);
-  const double room = 1 - scenario.plan_for - spoiled;
-  const bool tight = candidates.size() * scenario.groups.size() <= kFewPhones;
-  for (const PhoneModel& phone : candidates) {
-    const Finding finding = certify_worst(slots, phone, needed, room, Effort::kUsual, tight);
-    const double success = 1 - either(finding.bound, spoiled);
-    if (success > prediction.worst_success) continue;
-    prediction.worst_success = success;
-    prediction.worst_certainty = finding.certainty;
+  const std::vector<Promise> promises =
+      promises_of(scenario, run.policy().problem().streams(), Protect::kWorstPhone);
+  std::vector<Finding> fresh;
+  if (findings.empty() || scenario.protect == Protect::kGroup) {
+    std::vector<Claim> claims;
+    for (const Promise& promise : promises)
+      claims.push_back({&promise, 1 - scenario.plan_for, promises.size() <= kFewPhones});
+    findings = fresh = certify(run, claims, Effort::kUsual);
   }
+  std::vector<GroupPrediction> groups(scenario.groups.size());
+  for (std::size_t index = 0; index < promises.size(); ++index) {
+    GroupPrediction& group = groups[promises[index].group];
+    if (1 - findings[index].bound > group.worst_success) continue;
+    group.worst_success = 1 - findings[index].bound;
+    group.worst_certainty = findings[index].certainty;
+  }
+  return groups;
 }
 
-Prediction predict(const Scenario& scenario, const LayerSizes& sizes,
-                   const Allocation& allocation) {
-  const Timeline timeline = scenario.timeline();
-  const Broadcast broadcast(timeline, allocation);
-  Prediction prediction{std::vector<GroupPrediction>(scenario.groups.size())};
-  in_parallel(scenario.groups.size(), threads_for(broadcast.slots.size()), [&](std::size_t index) {
-    prediction.groups[index] =
-        predict_group(scenario, timeline, broadcast, sizes, scenario.groups[index]);
+Prediction predict(const Scenario& scenario, const PlannedRun& run,
+                   std::span<const Finding> findings) {
+  Prediction prediction{predict_worst_phones(scenario, run, findings)};
+  const Means means(scenario, run);
+  in_parallel(scenario.groups.size(), threads_for(run.block().size()), [&](std::size_t index) {
+    const Group& group = scenario.groups[index];
+    GroupPrediction& its = prediction.groups[index];
+    const GroupPrediction all = means.of(group, 1, scenario.video.layers());
+    const GroupPrediction judged =
+        group.coverage < 1 ? means.of(group, group.coverage, group.target_layer) : all;
+    its.mean_kbps = all.mean_kbps;
+    its.kbps_certainty = all.kbps_certainty;
+    if (group.target_layer == 0) return;
+    its.mean_success = std::max(judged.mean_success, its.worst_success);
+    its.mean_certainty = judged.mean_certainty;
+    add_risk(scenario, run, group, its);
   });
   for (std::size_t index = 0; index < scenario.groups.size(); ++index) {
     prediction.mean_kbps +=
@@ -114,11 +149,11 @@ Prediction predict(const Scenario& scenario, const LayerSizes& sizes,
 
 std::vector<DecodeCost> decode_costs(const Scenario& scenario, const Allocation& allocation) {
   const Broadcast broadcast(scenario.timeline(), allocation);
-  Crowd crowd(scenario, broadcast.slots);
+  PathSet crowd = crowd_paths(scenario, broadcast.slots);
   std::vector<DecodeCost> costs;
   std::vector<float> gets_there;
   for (const PlacedLayer& layer : broadcast.layers) {
-    const std::span<const PathBatch> paths = crowd.paths(layer.allocation.mode);
+    const std::span<const PathBatch> paths = crowd.in_mode(layer.allocation.mode);
     gets_there.resize(paths.size() * kLanes, 1);
     costs.push_back(mean_decode_cost(paths, layer, scenario.packet_bytes_in(layer.allocation.mode),
                                      gets_there));

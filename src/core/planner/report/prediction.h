@@ -1,16 +1,16 @@
-// What an allocation will deliver, corruption included. The scenario's spread must be settled. Its
-// channels need not be those that the allocation was made for, and its events are left out.
+// What a run will deliver over all its segments, with corruption and shed targets. The scenario's
+// channels need not be those that it was planned for, and its events are left out.
 #pragma once
 
 #include <vector>
 
 #include "core/coding/cost.h"
-#include "core/planner/evaluation/reach.h"
+#include "core/planner/run/attempts.h"
 
 namespace layercast::inline planner {
 
-// For each group, the share of its judged phones that reach the target.
-std::vector<double> mean_successes(const Scenario& scenario, const Allocation& allocation);
+// For each group, the share of its judged phones that reach the target where it is sent.
+std::vector<double> successes_when_sent(const Scenario& scenario, const PlannedRun& run);
 
 struct GroupPrediction {
   // Of the target layer, among the judged phones.
@@ -21,7 +21,7 @@ struct GroupPrediction {
   // Over all of the group's phones.
   double mean_kbps = 0;
   Certainty kbps_certainty = Certainty::kExact;
-  // The chance that a run of such segments misses its promise by bad luck.
+  // The chance that the run misses its promise by bad luck.
   double risk = 0;
   // The part of it that is due to the cell's fades, which strike the other groups at the same time.
   double cell_risk = 0;
@@ -36,14 +36,15 @@ struct Prediction {
   double risk = 0;
 };
 
-Prediction predict(const Scenario& scenario, const LayerSizes& sizes, const Allocation& allocation);
+// `findings` are those of the run's certificate, if it has one for these channels.
+Prediction predict(const Scenario& scenario, const PlannedRun& run,
+                   std::span<const Finding> findings = {});
 
-// Bounds the failure of the worst of the group's judged phones, at least as far as `plan_for`
-// needs.
-void predict_worst_phone(const Scenario& scenario, const Group& group, const UsedSlots& slots,
-                         std::span<const PlacedLayer> needed, GroupPrediction& prediction);
+// With only the worst phones' figures, which are bounded at least as far as `plan_for` needs.
+std::vector<GroupPrediction> predict_worst_phones(const Scenario& scenario, const PlannedRun& run,
+                                                  std::span<const Finding> findings = {});
 
-// For each layer, to the mean phone.
+// For each layer of one segment, to the mean phone. The scenario's spread must be settled.
 std::vector<DecodeCost> decode_costs(const Scenario& scenario, const Allocation& allocation);
 
 }  // namespace layercast::inline planner

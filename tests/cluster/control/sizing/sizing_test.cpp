@@ -5,6 +5,7 @@
 
 #include "core/base/error.h"
 #include "core/scenario/load.h"
+#include "core/scenario/source.h"
 #include "support/temporary_directory.h"
 
 namespace layercast {
@@ -106,7 +107,7 @@ TEST(Sizing, FitsNothingWhenATowerPlansSlowerThanItAirs) {
   EXPECT_THAT(sizing.remedy, HasSubstr("plan_ahead"));
 }
 
-TEST(Sizing, OnlyNewSizesCostPlanningOnAir) {
+TEST(Sizing, OnlySegmentsPastPlanAheadCostPlanningOnAir) {
   const auto planning_with = [](const std::string& setting) {
     const Scenario scenario =
         load_scenario({.file = LAYERCAST_EXAMPLES "/kestrel-arena.toml",
@@ -114,7 +115,8 @@ TEST(Sizing, OnlyNewSizesCostPlanningOnAir) {
             .scenario;
     return measure_costs({2, kPlentyOfMemory}, Planner(scenario), 2).planning;
   };
-  EXPECT_EQ(planning_with("video.variation=0"), 0s);
+  EXPECT_EQ(planning_with("segments=2"), 0s);
+  EXPECT_GT(planning_with("video.variation=0"), 0s);
   EXPECT_GT(planning_with("video.variation=0.3"), 0s);
 }
 
@@ -130,8 +132,22 @@ name = "all"
 phones = 1
 target_layer = 1
 loss = 0.1)");
-  EXPECT_THAT(candidates_for_dearest(load_scenario({.file = folder / "cell.toml"}).scenario),
-              testing::IsSupersetOf({2, 4}));
+  EXPECT_THAT(
+      candidates_for_dearest(Planner(load_scenario({.file = folder / "cell.toml"}).scenario)),
+      testing::IsSupersetOf({2, 4}));
+}
+
+TEST(Sizing, SamplesTheLargestSegmentThatIsSentWholeThoughALargerOneSheds) {
+  Scenario scenario{.segments = 1000,
+                    .packet_bytes = 100,
+                    .budget = 100,
+                    .groups = {{.name = "all", .phones = 1, .target_layer = 2}}};
+  scenario.video.sizes.assign(scenario.segments, {500, 1000});
+  scenario.video.sizes[30] = {500, 8000};
+  scenario.video.sizes[700] = {600, 50'000};
+  const Planner planner(scenario);
+  ASSERT_EQ(layers_sent(planner.plan(1, 700, read_layers(scenario, 700)).allocation), 1);
+  EXPECT_THAT(candidates_for_dearest(planner), testing::Contains(30));
 }
 
 TEST(Sizing, MeasuresACrowdThatKeepsEveryCoreBusy) {

@@ -7,7 +7,7 @@
 #include "core/phone/crowd_channel.h"
 #include "core/planner/evaluation/certifier.h"
 #include "core/planner/scenarios.h"
-#include "core/planner/search/schedule.h"
+#include "core/planner/segment/profile.h"
 
 namespace layercast {
 namespace {
@@ -20,8 +20,11 @@ struct EvenBlock {
     scenario.coding.packets = packets;
     scenario.spread_ms = 400;
     slots = UsedSlots::evenly(scenario.timeline(), scenario.budget);
-    const Problem problem(scenario, scenario.video.sizes[0], std::array{0.01});
-    layers = place(allocate(problem, {std::vector<LayerDesign>(sources.size())}, slots));
+    const Block block(scenario.timeline(), scenario.budget);
+    Allocation allocation{.schedule = Profile::even(sources.size()).deal(block, packets)};
+    for (std::size_t layer = 0; layer < sources.size(); ++layer)
+      allocation.layers.push_back({sources[layer], packets[layer]});
+    layers = place(allocation);
   }
 
   PhoneModel phone() const { return {&scenario.groups[0].loss}; }

@@ -54,7 +54,8 @@ TEST(Risk, ASmallGroupGetsMorePacketsAtTheCostOfBitrate) {
   const Assessment large = assess(Planner(scenario));
   scenario.groups.back().phones = 8;
   const Assessment small = assess(Planner(scenario));
-  EXPECT_GT(small.allocation.layers[0].packets, large.allocation.layers[0].packets);
+  EXPECT_GT(small.limiting.allocation.layers[0].packets,
+            large.limiting.allocation.layers[0].packets);
   EXPECT_LE(small.risk, kAcceptedRisk);
   EXPECT_GT(small.risk, kAcceptedRisk / 30);
 }

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "core/planner/report/assessment.h"
+#include "core/planner/run/planner_memory.h"
 #include "core/planner/scenarios.h"
 
 namespace layercast {
@@ -10,12 +11,12 @@ namespace {
 
 TEST(Headroom, IsWhereTheGroupFallsToThePromise) {
   const Planner planner(one_group({40, 80}, {TimedBursts{{0.1, 0.15}, 20}}, 200));
-  const Allocation allocation = assess(planner).allocation;
+  const Allocation allocation = assess(planner).limiting.allocation;
   const Headroom room = headroom(planner.scenario(), allocation).front();
   const auto success_in = [&](const LossModel& loss) {
     Scenario changed = planner.scenario();
     changed.groups[0].loss = loss;
-    return mean_successes(changed, allocation).front();
+    return successes_when_sent(changed, planner.memory().run()).front();
   };
   EXPECT_NEAR(success_in(fades(*room.loss, 20)), 0.99, 0.002);
   EXPECT_NEAR(success_in({TimedBursts{{0.1, 0.15}, *room.burst_ms}}), 0.99, 0.002);
@@ -24,7 +25,7 @@ TEST(Headroom, IsWhereTheGroupFallsToThePromise) {
 
 TEST(Headroom, IsOnlyGivenForKeysThatTheChannelCanHave) {
   const Scenario steady = one_group({40}, independent(0.1), 80);
-  const Allocation allocation = assess(Planner(steady)).allocation;
+  const Allocation allocation = assess(Planner(steady)).limiting.allocation;
   const Headroom room = headroom(steady, allocation).front();
   EXPECT_FALSE(room.fades);
   EXPECT_GT(room.burst_ms, 20);
@@ -33,10 +34,14 @@ TEST(Headroom, IsOnlyGivenForKeysThatTheChannelCanHave) {
 }
 
 TEST(Headroom, QualityFallsAsLossGrows) {
-  const Planner planner(one_group({40, 80}, fades(0.15, 20), 220));
+  Scenario given = one_group({40, 80}, fades(0.15, 20), 246);
+  // At 45% loss the top layer hears its 80 packets on average, and the base has plenty.
+  given.coding.packets = {100, 146};
+  const Planner planner(given);
   const Scenario& scenario = planner.scenario();
-  const std::vector<QualityAtLoss> curve = quality_by_loss(
-      scenario, scenario.groups[0].loss, assess(planner).allocation, std::array{0.0, 0.45, 1.0});
+  const std::vector<QualityAtLoss> curve =
+      quality_by_loss(scenario, scenario.groups[0].loss, assess(planner).limiting.allocation,
+                      std::array{0.0, 0.45, 1.0});
   EXPECT_NEAR(curve[0].reach.mean_kbps(scenario, scenario.video.sizes[0]), 120 * 16 * 8 / 1000.0,
               1e-3);
   EXPECT_NEAR(curve[1].reach.chance.back(), 0.5, 0.15);

@@ -68,30 +68,24 @@ std::vector<Named<Coding>> codings() {
 }
 
 class RealDecoders : public ::testing::TestWithParam<std::tuple<Named<Coding>, Named<LossModel>>> {
+ protected:
+  // The packets are too few on purpose: common failures show an error in either direction.
+  static void expect_predicted_share(std::uint32_t base, std::uint32_t top,
+                                     std::uint32_t spread_ms) {
+    Scenario scenario = one_group({12, 30}, std::get<1>(GetParam()).value, base + top);
+    scenario.coding = std::get<0>(GetParam()).value;
+    scenario.coding.packets = {base, top};
+    scenario.spread_ms = spread_ms;
+    const Planner planner(scenario);
+    const double predicted = assess(planner).groups[0].mean_success;
+    EXPECT_LT(predicted, 0.98);
+    EXPECT_NEAR(measured_success(planner), predicted, four_errors_at(predicted));
+  }
 };
 
-// The budget is too small on purpose: common failures show an error in either direction.
-TEST_P(RealDecoders, ReachThePredictedShare) {
-  Scenario scenario = one_group({12, 30}, std::get<1>(GetParam()).value, 66);
-  scenario.coding = std::get<0>(GetParam()).value;
-  scenario.coding.packets = {21, 45};
-  scenario.spread_ms = 0;
-  const Planner planner(scenario);
-  const double predicted = assess(planner).groups[0].mean_success;
-  EXPECT_LT(predicted, 0.98);
-  EXPECT_NEAR(measured_success(planner), predicted, four_errors_at(predicted));
-}
+TEST_P(RealDecoders, ReachThePredictedShare) { expect_predicted_share(21, 45, 0); }
 
-TEST_P(RealDecoders, ReachItUnderASpreadToo) {
-  Scenario scenario = one_group({12, 30}, std::get<1>(GetParam()).value, 60);
-  scenario.coding = std::get<0>(GetParam()).value;
-  scenario.coding.packets = {19, 41};
-  scenario.spread_ms = 400;
-  const Planner planner(scenario);
-  const double predicted = assess(planner).groups[0].mean_success;
-  EXPECT_LT(predicted, 0.98);
-  EXPECT_NEAR(measured_success(planner), predicted, four_errors_at(predicted));
-}
+TEST_P(RealDecoders, ReachItUnderASpreadToo) { expect_predicted_share(19, 41, 400); }
 
 INSTANTIATE_TEST_SUITE_P(Predictions, RealDecoders,
                          ::testing::Combine(::testing::ValuesIn(codings()),
@@ -106,7 +100,7 @@ TEST(Predictions, HoldForGroupsAndShapedSlotsInAirWindows) {
   scenario.budget = 700;
   const Planner planner(scenario);
   const Assessment assessment = assess(planner);
-  EXPECT_GT(assessment.allocation.layers[1].code.groups, 1);
+  EXPECT_GT(assessment.limiting.allocation.layers[1].code.groups, 1);
   const double predicted = assessment.groups[0].mean_success;
   EXPECT_NEAR(measured_success(planner), predicted, four_errors_at(predicted));
 }

@@ -1,0 +1,33 @@
+// The one certificate: how often promises fail over a whole run, by proof or with 99.9% confidence.
+//
+// Where all segments are alike, that is the certifier's answer for one. Otherwise a shed target
+// counts as a failure, and every other segment meets fresh paths, the tight ones more of them. What
+// a phone keeps for the whole run is held fixed, and the worst is certified.
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "core/planner/evaluation/certifier.h"
+#include "core/planner/segment/planned_run.h"
+
+namespace layercast::inline planner {
+
+// A promise, and how often it may fail. It may be for other channels than the run was planned for.
+struct Claim {
+  const Promise* promise = nullptr;
+  double allowed = 0;
+  // Whether to find its failure closely, even where a loose bound would keep it.
+  bool tight = false;
+  // Whether the phone that steers will do, in place of the worst that it stands for.
+  bool is_only_screened = false;
+};
+
+// For each claim, with corruption and shed targets.
+std::vector<Finding> certify(const PlannedRun& run, std::span<const Claim> claims, Effort effort);
+
+// The same from just so many picks, whatever comes of it.
+std::vector<Finding> sample_failures(const PlannedRun& run, std::span<const Claim> claims,
+                                     std::size_t picks);
+
+}  // namespace layercast::inline planner

@@ -1,0 +1,30 @@
+// What a run delivers to a range of phones on the whole, from one batch of paths for each pick.
+#pragma once
+
+#include <span>
+
+#include "core/planner/segment/planned_run.h"
+
+namespace layercast::inline planner {
+
+struct RunReach {
+  // The share of the outcomes that reach the target.
+  double on_target = 0;
+  // The bytes that a phone plays of a segment. Of streams that are apart, it plays the best it
+  // gets.
+  double bytes = 0;
+};
+
+// Over the phones of that channel up to the placement `coverage`. Two runs with as many picks meet
+// the same paths, so their difference is known more closely than either.
+RunReach sample_reach(const PlannedRun& run, std::span<const PlacedPick> picks,
+                      const LossModel& loss, double coverage, std::uint32_t target);
+
+// The mean bitrate of all the scenario's phones.
+double sample_kbps(const Scenario& scenario, const PlannedRun& run, std::size_t picks);
+
+// `wanted` for a few groups and a few thousand slots, and fewer beyond.
+std::size_t picks_for_each_group(const Scenario& scenario, const PlannedRun& run,
+                                 std::size_t wanted);
+
+}  // namespace layercast::inline planner

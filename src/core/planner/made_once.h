@@ -1,0 +1,23 @@
+#pragma once
+
+#include <mutex>
+#include <optional>
+
+namespace layercast::inline planner {
+
+// A value that the first thread to ask makes, while the others wait.
+template <typename T>
+class MadeOnce {
+ public:
+  T& get(const auto& make) {
+    const std::lock_guard lock(mutex_);
+    if (!value_) value_.emplace(make());
+    return *value_;
+  }
+
+ private:
+  std::mutex mutex_;
+  std::optional<T> value_;
+};
+
+}  // namespace layercast::inline planner

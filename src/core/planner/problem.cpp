@@ -1,0 +1,132 @@
+#include "core/planner/problem.h"
+
+#include <algorithm>
+#include <cmath>
+#include <map>
+#include <numeric>
+
+#include "core/base/bytes.h"
+#include "core/scenario/limits.h"
+#include "core/scenario/source.h"
+
+namespace layercast::inline planner {
+namespace {
+
+bool any_channel(const Scenario& scenario, const auto& is_so) {
+  for (const Group& group : scenario.groups) {
+    for (std::size_t mode = 0; mode < std::max<std::size_t>(scenario.modes.size(), 1); ++mode) {
+      if (is_so(PhoneChannel({&group.loss, group.coverage}, mode))) return true;
+    }
+  }
+  return false;
+}
+
+bool any_own_chain(const Scenario& scenario, const auto& is_so) {
+  return any_channel(scenario, [&](const PhoneChannel& channel) {
+    const std::optional<TwoStateChain>& own = channel.chains.front();
+    return own && !own->is_memoryless() && is_so(*own);
+  });
+}
+
+std::vector<std::uint8_t> modes_of(const Scenario& scenario, std::size_t layer) {
+  if (!scenario.coding.modes.empty()) return {scenario.coding.modes[layer]};
+  std::vector<std::uint8_t> modes(std::max<std::size_t>(scenario.modes.size(), 1));
+  std::iota(modes.begin(), modes.end(), 0);
+  std::ranges::stable_sort(modes, {},
+                           [&](std::uint8_t mode) { return scenario.packet_bytes_in(mode); });
+  return modes;
+}
+
+}  // namespace
+
+std::vector<Promise> promises_of(const Scenario& scenario, Streams streams, Protect protect) {
+  std::vector<Promise> promises;
+  for (std::size_t index = 0; index < scenario.groups.size(); ++index) {
+    const Group& group = scenario.groups[index];
+    if (group.target_layer == 0) continue;
+    const std::size_t first = streams == Streams::kApart ? group.target_layer - 1 : 0;
+    if (protect == Protect::kGroup) {
+      promises.push_back({index, judged_phones(group), first, group.target_layer, true});
+      continue;
+    }
+    for (const PhoneModel& phone : worst_candidates(group, scenario.segments))
+      promises.push_back({index, {{phone}}, first, group.target_layer});
+  }
+  return promises;
+}
+
+std::vector<SizeClass> size_classes(const Scenario& scenario) {
+  std::vector<SizeClass> classes;
+  std::map<LayerSizes, std::size_t> known;
+  for (std::uint32_t segment = 0; segment < scenario.segments; ++segment) {
+    const auto [place, is_new] = known.try_emplace(layer_sizes(scenario, segment), classes.size());
+    if (is_new) classes.push_back({place->first, 0, segment});
+    ++classes[place->second].share;
+  }
+  for (SizeClass& each : classes) each.share /= scenario.segments;
+  return classes;
+}
+
+Problem::Problem(const Scenario& scenario, Streams streams)
+    : scenario_(&scenario),
+      streams_(streams),
+      promises_(promises_of(scenario, streams, scenario.protect)),
+      classes_(size_classes(scenario)),
+      lowest_target_(scenario.video.layers()) {
+  for (std::size_t layer = 0; layer < scenario.video.layers(); ++layer) {
+    double bytes = 0;
+    for (const SizeClass& each : classes_) bytes += each.share * each.sizes[layer];
+    mean_sizes_.push_back(static_cast<std::uint32_t>(std::ceil(bytes)));
+    modes_.push_back(modes_of(scenario, layer));
+    is_promised_.push_back(std::ranges::any_of(
+        promises_, [&](const Promise& promise) { return promise.needs(layer); }));
+  }
+  for (const Promise& promise : promises_) lowest_target_ = std::min(lowest_target_, promise.end);
+}
+
+Problem Problem::with_only(LayerSizes sizes) const {
+  Problem only = *this;
+  only.classes_ = {{std::move(sizes)}};
+  return only;
+}
+
+std::uint32_t Problem::largest_budget() const {
+  return std::min<std::uint64_t>(kMaxBudget, kMaxAirBytes / scenario_->packet_bytes);
+}
+
+std::uint32_t Problem::source_packets(const LayerSizes& sizes, std::size_t layer,
+                                      std::uint8_t mode) const {
+  const bool is_only_headers =
+      layer == 0 && std::all_of(sizes.begin(), sizes.begin() + lowest_target_, std::logical_not());
+  return is_only_headers ? 1 : divide_up(sizes[layer], scenario_->packet_bytes_in(mode));
+}
+
+LayerCode Problem::plain_code(std::size_t layer) const {
+  const Coding& coding = scenario_->coding;
+  return {.field = coding.field,
+          .copies = static_cast<std::uint8_t>(coding.scheme == Scheme::kPlain ? 0 : 1),
+          .density = coding.density.empty() ? 1 : coding.density[layer]};
+}
+
+bool Problem::is_rough() const {
+  return alternates() || any_channel(*scenario_, [](const PhoneChannel& channel) {
+           return channel.trace != nullptr;
+         });
+}
+
+bool Problem::alternates() const {
+  return any_own_chain(*scenario_, [](const TwoStateChain& chain) { return chain.alternates; });
+}
+
+bool Problem::counts_slots() const {
+  return any_own_chain(*scenario_, [](const TwoStateChain& chain) {
+    return chain.clock == TwoStateChain::Clock::kSlots;
+  });
+}
+
+bool Problem::has_fades() const {
+  return any_channel(*scenario_,
+                     [](const PhoneChannel& channel) { return !channel.is_memoryless(); });
+}
+
+}  // namespace layercast::inline planner

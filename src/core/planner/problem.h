@@ -1,0 +1,89 @@
+// What a run asks of its plans: the promises, and the sizes of its segments.
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "core/planner/evaluation/phone_sets.h"
+#include "core/scenario/scenario.h"
+
+namespace layercast::inline planner {
+
+// Some phones of a group must get the layers from `first` up to, but not including, `end`.
+struct Promise {
+  bool needs(std::size_t layer) const { return first <= layer && layer < end; }
+
+  std::size_t group = 0;
+  // One phone that may be the worst, or all that are judged if only their mean is promised.
+  std::vector<WeightedPhone> phones;
+  std::size_t first = 0;
+  std::size_t end = 0;
+  bool is_mean = false;
+};
+
+// Segments of the same sizes, or a stratum of the run and the one segment that stands for it.
+struct SizeClass {
+  LayerSizes sizes;
+  double share = 1;  // Of the run's segments.
+  std::uint32_t segment = 0;
+};
+
+// Each different size that the run has, in the order in which they first come.
+std::vector<SizeClass> size_classes(const Scenario& scenario);
+
+// Whether a layer is decoded on top of those below it, or is a stream of its own.
+enum class Streams { kLayered, kApart };
+
+// By rising group.
+std::vector<Promise> promises_of(const Scenario& scenario, Streams streams, Protect protect);
+
+// Refers to the scenario that it was made from.
+class Problem {
+ public:
+  explicit Problem(const Scenario& scenario, Streams streams = Streams::kLayered);
+
+  // A run of nothing but these sizes. Its mean sizes stay, so that it has the same tables.
+  Problem with_only(LayerSizes sizes) const;
+
+  const Scenario& scenario() const { return *scenario_; }
+  Streams streams() const { return streams_; }
+  std::span<const Promise> promises() const { return promises_; }
+  std::span<const SizeClass> classes() const { return classes_; }
+  bool is_steady() const { return classes_.size() == 1; }
+  // Rounded up, so that no layer is empty that some segment has.
+  const LayerSizes& mean_sizes() const { return mean_sizes_; }
+  std::size_t layers() const { return mean_sizes_.size(); }
+  std::uint32_t largest_budget() const;
+
+  // If some phone wants only empty layers, the base counts as one packet, since it takes a header
+  // to learn that they are empty.
+  std::uint32_t source_packets(const LayerSizes& sizes, std::size_t layer, std::uint8_t mode) const;
+  // The code that the scenario asks for, before the planner makes it cheaper.
+  LayerCode plain_code(std::size_t layer) const;
+  // The modes that the layer may be sent in, by rising payload.
+  std::span<const std::uint8_t> modes(std::size_t layer) const { return modes_[layer]; }
+  bool is_promised(std::size_t layer) const { return is_promised_[layer]; }
+
+  // Whether one slot more can fall much worse than one fewer, as on a trace or a chain with a
+  // period.
+  bool is_rough() const;
+  // Whether some chain is likelier to change its state in a step than independent losses are.
+  bool alternates() const;
+  // Whether some fades are counted in slots, and so last less time in a larger budget.
+  bool counts_slots() const;
+  // Whether any phone's losses come in bursts, be it promised anything or not.
+  bool has_fades() const;
+
+ private:
+  const Scenario* scenario_;
+  Streams streams_;
+  std::vector<Promise> promises_;
+  std::vector<SizeClass> classes_;
+  LayerSizes mean_sizes_;
+  std::vector<std::vector<std::uint8_t>> modes_;
+  std::vector<bool> is_promised_;
+  std::size_t lowest_target_ = 0;
+};
+
+}  // namespace layercast::inline planner

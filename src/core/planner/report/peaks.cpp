@@ -1,0 +1,96 @@
+#include "core/planner/report/peaks.h"
+
+#include <algorithm>
+#include <cmath>
+#include <map>
+
+#include "core/planner/evaluation/run_reach.h"
+#include "core/planner/run/bisection.h"
+#include "core/planner/run/planner_memory.h"
+#include "core/scenario/source.h"
+
+namespace layercast::inline planner {
+
+std::uint64_t Shedding::segments() const {
+  std::uint64_t sum = 0;
+  for (const Range& stretch : stretches) sum += stretch.size();
+  return sum;
+}
+
+std::uint64_t Shedding::longest() const {
+  return stretches.empty() ? 0 : std::ranges::max(stretches, {}, &Range::size).size();
+}
+
+Peaks peaks_of(const Planner& planner) {
+  const Scenario& scenario = planner.scenario();
+  const Decision& decision = planner.memory().decision();
+  const PlannedRun& run = planner.memory().run();
+  const Tables& tables = *decision.policy.tables;
+  Peaks peaks{
+      decision.min_budget, decision.peak_budget, {}, std::vector<Shedding>(scenario.groups.size())};
+  if (decision.policy.guard < 1 && !decision.policy.terms.empty())
+    peaks.guard =
+        decision.policy.each_segment ? std::ranges::max(tables.allowed()) : decision.policy.guard;
+
+  std::map<LayerSizes, std::size_t> tops;
+  for (std::size_t index = 0; index < run.classes().size(); ++index)
+    tops[run.classes()[index].sizes] = run.split(index).top;
+  const double most = std::max(tables.need(tables.strata().front().sizes), 1.0);
+  const double scale = decision.peak_budget ? *decision.peak_budget / most : 1;
+  for (std::uint32_t segment = 0; segment < scenario.segments; ++segment) {
+    const LayerSizes sizes = layer_sizes(scenario, segment);
+    peaks.needs.push_back(std::lround(scale * tables.need(sizes)));
+    const std::size_t top = tops.at(sizes);
+    for (std::size_t group = 0; group < peaks.shed.size(); ++group) {
+      std::vector<Range>& stretches = peaks.shed[group].stretches;
+      if (top >= scenario.groups[group].target_layer) continue;
+      if (stretches.empty() || stretches.back().end != segment)
+        stretches.push_back({segment, segment});
+      ++stretches.back().end;
+    }
+  }
+  return peaks;
+}
+
+std::optional<double> video_headroom(const Planner& planner) {
+  constexpr int kHalvings = 6;
+  constexpr std::size_t kPicks = 64;
+  const Scenario& scenario = planner.scenario();
+  const Policy& policy = planner.memory().decision().policy;
+  if (policy.problem().promises().empty()) return std::nullopt;
+  // The group that fell last is tried first.
+  std::vector<const Group*> groups;
+  for (const Group& group : scenario.groups) groups.push_back(&group);
+  const auto keeps_promises = [&](double factor) {
+    std::vector<SizeClass> strata(policy.tables->strata().begin(), policy.tables->strata().end());
+    for (SizeClass& stratum : strata) {
+      for (std::uint32_t& bytes : stratum.sizes)
+        bytes = static_cast<std::uint32_t>(std::ceil(bytes * factor));
+    }
+    const PlannedRun run(policy, strata);
+    const auto is_shed = [&](const Group* group) {
+      return run.shed_share(group->target_layer) > 1 - scenario.promise;
+    };
+    if (std::ranges::any_of(groups, is_shed)) return false;
+    const std::vector<PlacedPick> picks =
+        run.placed_picks(picks_for_each_group(scenario, run, kPicks));
+    const auto fallen = std::ranges::find_if(groups, [&](const Group* group) {
+      return group->target_layer > 0 &&
+             sample_reach(run, picks, group->loss, group->coverage, group->target_layer).on_target <
+                 scenario.promise;
+    });
+    if (fallen != groups.end()) std::iter_swap(groups.begin(), fallen);
+    return fallen == groups.end();
+  };
+  // Steps from 1 keep to sizes whose odds are mostly in the tables already.
+  constexpr double kStep = 1.41;
+  double kept = 1;
+  for (; !keeps_promises(kept); kept /= kStep) {
+    if (kept < 1 / kMostVideoHeadroom) return std::nullopt;
+  }
+  while (kept >= 1 && kept < kMostVideoHeadroom && keeps_promises(kept * kStep)) kept *= kStep;
+  return std::min(largest_for_which(kept, kept * kStep, kHalvings, keeps_promises),
+                  kMostVideoHeadroom);
+}
+
+}  // namespace layercast::inline planner

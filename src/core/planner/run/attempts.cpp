@@ -1,0 +1,208 @@
+#include "core/planner/run/attempts.h"
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+#include "core/planner/probability/chance.h"
+#include "core/planner/run/prices.h"
+
+namespace layercast::inline planner {
+namespace {
+
+// About how far a certificate's bound lies above its estimate, once it has had all its paths. Where
+// segments differ, one that fails takes long, and only the smallest budget is worth a close shave.
+double usual_doubt(const Policy& policy) {
+  return policy.problem().is_steady() ? 1.01 : policy.goal == Goal::kPromises ? 1.035 : 1.06;
+}
+
+constexpr double kMostCorrection = 8;
+
+struct Claims {
+  std::vector<std::uint32_t> promises;
+  std::vector<Claim> claims;
+};
+
+Claims claims_of(const Tables& tables, bool binding) {
+  Claims found;
+  found.promises = tables.binding_promises();
+  if (!binding) {
+    std::vector<bool> binds(tables.problem().promises().size());
+    for (const std::uint32_t promise : std::exchange(found.promises, {})) binds[promise] = true;
+    for (std::uint32_t promise = 0; promise < binds.size(); ++promise) {
+      const bool may_always_fail =
+          tables.allowed()[tables.problem().promises()[promise].group] >= 1;
+      if (!binds[promise] && !may_always_fail) found.promises.push_back(promise);
+    }
+  }
+  for (const std::uint32_t index : found.promises) {
+    const Promise& promise = tables.problem().promises()[index];
+    found.claims.push_back({&promise, tables.allowed()[promise.group], binding});
+  }
+  return found;
+}
+
+// What a certificate of a plan much like this one would bound the failures by.
+std::vector<double> likely_bounds(const PlannedRun& run, const Claims& some,
+                                  std::span<const Finding> findings) {
+  constexpr double kPastTheLimit = 1.004;
+  constexpr double kNoise = 1.015;
+  std::vector<double> bounds;
+  for (const Finding& finding : findings) {
+    const Claim& claim = some.claims[bounds.size()];
+    const double shed = run.shed_share(claim.promise->end);
+    double likely = shed + (finding.estimate - shed) * usual_doubt(run.policy());
+    likely = run.is_steady() ? std::min(likely, finding.bound)
+                             : std::max(likely, shed + (finding.bound - shed) * kNoise);
+
+    bounds.push_back(finding.bound > claim.allowed ? std::max(likely, kPastTheLimit * claim.allowed)
+                                                   : likely);
+  }
+  return bounds;
+}
+
+// How many times less often a run may fail if its packets fall on other slots.
+double luck_of_slots(const Policy& policy) {
+  constexpr std::uint32_t kFewSlots = 300;
+  const Problem& problem = policy.problem();
+  if (problem.is_rough()) return 10;
+  return problem.is_steady() && problem.has_fades() && policy.budget < kFewSlots ? 1.06 : 1;
+}
+
+// So that the tables would have expected these failures. Returns the most that one was lowered by.
+// None changes by more than the factor `most`.
+double correct(Policy& policy, std::span<const double> failures, double most) {
+  const PlannedRun strata(policy, policy.tables->strata());
+  const std::vector<double> expected = strata.failures();
+  // Where each segment of many is held to its limit, the corrections are those of the neediest.
+  const bool only_rises = policy.each_segment && !policy.problem().is_steady();
+  double lowered = 1;
+  for (std::size_t binding = 0; binding < failures.size(); ++binding) {
+    Terms& terms = policy.terms[binding];
+    // Far below its aim, a failure is neither well measured nor of any account.
+    const double floor = terms.aim / 100;
+    const double shed = strata.shed_share(policy.tables->promise(binding).end);
+    const double factor = std::clamp((std::max(failures[binding] - shed, 0.0) + floor) /
+                                         (std::max(expected[binding] - shed, 0.0) + floor),
+                                     only_rises ? 1 : 1 / most, most);
+    terms.correction *= factor;
+    if (expected[binding] > terms.aim / 2) lowered = std::max(lowered, 1 / factor);
+  }
+  return lowered;
+}
+
+// With the few promises that are furthest past this share of what they allow. Nothing if none is.
+std::optional<Policy> with_more_binding(const Policy& policy, const Claims& others,
+                                        std::span<const Finding> findings, double Finding::*failure,
+                                        double share) {
+  constexpr std::size_t kMostAtOnce = 4;
+  std::vector<std::tuple<double, std::uint32_t>> ranked;
+  for (std::size_t index = 0; index < findings.size(); ++index) {
+    const double allowed = others.claims[index].allowed;
+    if (findings[index].*failure > share * allowed)
+      ranked.emplace_back(-findings[index].estimate / allowed, others.promises[index]);
+  }
+  if (ranked.empty()) return std::nullopt;
+  std::ranges::sort(ranked);
+  std::vector<std::uint32_t> binding = policy.tables->binding_promises();
+  for (const auto& [ratio, promise] : std::span(ranked).first(std::min(ranked.size(), kMostAtOnce)))
+    binding.push_back(promise);
+  return policy.with_tables(policy.tables->order(), std::move(binding));
+}
+
+}  // namespace
+
+bool keeps_each_segment(Policy& policy) {
+  constexpr std::size_t kNeediest = 6;
+  constexpr std::size_t kOthers = 8;
+  constexpr double kLeastRise = 1.02;
+  const std::span<const SizeClass> strata = policy.tables->strata();
+  Claims binding = claims_of(*policy.tables, true);
+  for (Claim& claim : binding.claims) claim.tight = false;
+  std::vector<double> rises(policy.terms.size(), 1);
+  for (std::size_t index = 0; index < strata.size();
+       index += index < kNeediest ? 1 : divide_up(strata.size(), kOthers)) {
+    const SizeClass alone{strata[index].sizes};
+    const PlannedRun run(policy, {&alone, 1});
+    const std::vector<Finding> findings = certify(run, binding.claims, Effort::kUsual);
+    for (std::size_t its = 0; its < rises.size(); ++its) {
+      if (findings[its].bound <= binding.claims[its].allowed) continue;
+      const double rise =
+          findings[its].estimate / std::max(run.split(0).failures[its], kLeastChance);
+      rises[its] = std::max(rises[its], std::clamp(rise, kLeastRise, kMostCorrection));
+    }
+  }
+  for (std::size_t its = 0; its < rises.size(); ++its) policy.terms[its].correction *= rises[its];
+  return std::ranges::count(rises, 1) == std::ssize(rises);
+}
+
+Policy calibrated(const Policy& policy, bool screen) {
+  constexpr std::size_t kScreeningPicks = 32;
+  constexpr double kNearlyBinds = 0.9;
+  const std::size_t picks = policy.problem().is_steady() ? 160 : 384;
+  const PlannedRun run(policy, policy.tables->strata());
+  if (screen) {
+    Claims others = claims_of(*policy.tables, false);
+    for (Claim& claim : others.claims) claim.is_only_screened = true;
+    if (const std::optional<Policy> more =
+            with_more_binding(policy, others, sample_failures(run, others.claims, kScreeningPicks),
+                              &Finding::estimate, kNearlyBinds)) {
+      return calibrated(*more);
+    }
+  }
+  const Claims binding = claims_of(*policy.tables, true);
+  std::vector<double> failures;
+  for (const Finding& finding :
+       sample_failures(run, binding.claims, batches_for(run.block().slots, picks, 32))) {
+    const double shed = run.shed_share(binding.claims[failures.size()].promise->end);
+    failures.push_back(shed + (finding.estimate - shed) * usual_doubt(policy));
+  }
+  Policy corrected = policy;
+  correct(corrected, failures, kMostCorrection);
+  return corrected;
+}
+
+std::optional<CertifiedRun> certified(Policy policy, Effort effort, bool as_it_is) {
+  // Slack that a certificate finds is worth one more attempt, if it can buy bitrate.
+  constexpr double kWorthAnAttempt = 1.02;
+  const Problem& problem = policy.problem();
+  std::optional<CertifiedRun> kept;
+  int attempts = (problem.is_steady() ? 5 : 4) * (effort == Effort::kThorough ? 2 : 1);
+  for (bool is_first = true; attempts-- > 0; is_first = false) {
+    const double ratio = is_first && as_it_is ? 0 : settle_prices(policy).ratio;
+    // On a steady run's few packets the tables can be far off, and a certificate takes little.
+    if (ratio > 1 && (kept || !problem.is_steady() || (!is_first && ratio > luck_of_slots(policy))))
+      break;
+    if (!is_first && !kept && luck_of_slots(policy) > 1) ++policy.dither;
+    if (policy.each_segment && !problem.is_steady() && !keeps_each_segment(policy)) continue;
+    CertifiedRun tried{std::make_shared<PlannedRun>(policy, problem.classes()),
+                       std::vector<Finding>(problem.promises().size())};
+
+    std::vector<Finding> findings;
+    const auto keeps = [&](const Claims& some) {
+      findings = certify(*tried.run, some.claims, effort);
+      for (std::size_t index = 0; index < findings.size(); ++index)
+        tried.findings[some.promises[index]] = findings[index];
+      return std::ranges::equal(findings, some.claims, std::less_equal(), &Finding::bound,
+                                &Claim::allowed);
+    };
+    const Claims binding = claims_of(*policy.tables, true);
+    const bool keeps_binding = keeps(binding);
+    // On a rough channel a finding may be the luck of one schedule.
+    const double lowered = correct(policy, likely_bounds(*tried.run, binding, findings),
+                                   problem.is_rough() ? 2 : kMostCorrection);
+    if (!keeps_binding) continue;
+    if (const Claims others = claims_of(*policy.tables, false); !keeps(others)) {
+      policy = calibrated(*with_more_binding(policy, others, findings, &Finding::bound, 1));
+      ++attempts;
+      continue;
+    }
+    const bool tries_again = !kept && !as_it_is && problem.is_steady() &&
+                             policy.goal == Goal::kBitrate && lowered > kWorthAnAttempt;
+    kept = std::move(tried);
+    if (!tries_again) break;
+  }
+  return kept;
+}
+
+}  // namespace layercast::inline planner

@@ -1,0 +1,173 @@
+#include "core/planner/run/best_bitrate.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "core/base/portable_math.h"
+#include "core/planner/evaluation/run_reach.h"
+#include "core/planner/probability/chance.h"
+#include "core/planner/run/code_choice.h"
+#include "core/planner/run/prices.h"
+#include "core/planner/run/risk_aims.h"
+#include "core/planner/run/spread_choice.h"
+
+namespace layercast::inline planner {
+namespace {
+
+Policy at_budget(const SmallestBudget& smallest, std::uint32_t budget) {
+  constexpr double kTimesNeeded = 8;
+  constexpr double kAlways = 4096;
+  const Tables& tables = *smallest.policy.tables;
+  const LayerSizes& sizes = tables.strata().front().sizes;
+  double slots = 0;
+  for (std::size_t layer = 0; layer < sizes.size(); ++layer)
+    slots += tables.ample_packets(sizes, layer, tables.leanest_mode(sizes, layer));
+  Policy policy = smallest.policy;
+  policy.most_slots = static_cast<std::uint32_t>(
+      std::clamp<double>(kTimesNeeded * std::max<double>(slots, smallest.slots().value_or(0)),
+                         kAlways, std::max<double>(kAlways, budget)));
+  return policy.at_budget(budget);
+}
+
+// Slots beyond the smallest budget go first to shedding less, and ever more to a stricter guard. It
+// reaches what `plan_for` leaves at the peak budget, from where each segment keeps that by itself.
+Policy with_guard(Policy policy, std::uint32_t smallest, const PeakBudget& peak) {
+  if (policy.problem().is_steady() || policy.terms.empty()) return policy;
+  if (policy.budget >= peak.slots.value_or(~0U)) {
+    policy.each_segment = true;
+    for (std::size_t binding = 0; binding < policy.terms.size(); ++binding)
+      policy.terms[binding].correction = peak.policy.terms[binding].correction;
+    return policy;
+  }
+  const double along =
+      portable_log(1.0 * policy.budget / smallest) /
+      portable_log(peak.slots.value_or(policy.problem().largest_budget() + 1) * 1.0 / smallest);
+  const double strictest = std::min(std::ranges::max(policy.tables->allowed()), kLoosestGuard);
+  policy.guard =
+      kLoosestGuard * portable_exp(along * along * portable_log(strictest / kLoosestGuard));
+  return policy;
+}
+
+CertifiedRun with_best_codes(const CertifiedRun& plain) {
+  return with_cheaper_codes(plain.policy()).value_or(plain);
+}
+
+// Many segments take long to certify, so their plain codes are certified only if no others will do.
+std::optional<CertifiedRun> certified_with_codes(Policy policy) {
+  if (!policy.problem().is_steady()) {
+    if (settle_prices(policy).ratio > 1.1) return std::nullopt;
+    if (std::optional<CertifiedRun> coded = with_cheaper_codes(policy)) return coded;
+    return certified(calibrated(policy), Effort::kUsual);
+  }
+  const std::optional<CertifiedRun> plain = certified(policy, Effort::kUsual);
+  return plain ? std::optional(with_best_codes(*plain)) : std::nullopt;
+}
+
+Policy for_targets(Policy policy) {
+  policy.goal = Goal::kTargets;
+  policy.guard = 1;
+  policy.each_segment = false;
+  for (Terms& terms : policy.terms) terms.price = 0;
+  return policy;
+}
+
+// With each group allowed so much, and not steered by at all if that is 1. Nothing if that does not
+// seem to fit.
+std::optional<Policy> keeping(const Policy& start, const std::vector<double>& allowed) {
+  std::vector<bool> stays;
+  while (stays.size() < start.terms.size())
+    stays.push_back(allowed[start.tables->promise(stays.size()).group] < 1);
+  Policy policy = start.with_only(stays).with_allowed(allowed);
+  for (Terms& terms : policy.terms) terms.price = 1 / terms.aim;
+  policy = for_bitrate(policy);
+  for (std::size_t binding = ~0U;
+       std::exchange(binding, policy.terms.size()) != policy.terms.size();) {
+    if (settle_prices(policy).ratio > 1.1) return std::nullopt;
+    policy = calibrated(policy, true);
+  }
+  return !policy.terms.empty() && settle_prices(policy).ratio <= 1 ? std::optional(policy)
+                                                                   : std::nullopt;
+}
+
+}  // namespace
+
+std::optional<CertifiedRun> best_bitrate(const SmallestBudget& smallest, const PeakBudget& peak,
+                                         const FixedSpread& fixed, std::uint32_t budget) {
+  const Policy lean = at_budget(smallest, budget);
+  const Policy guarded = with_guard(lean, smallest.policy.budget, peak);
+  const Policy widest = for_bitrate(with_low_risk(guarded, smallest.policy));
+  const Policy shortest = with_least_spread(widest, fixed);
+
+  // Each gives up more, down to what the smallest budget was certified with.
+  std::optional<CertifiedRun> found = certified_with_codes(shortest);
+  if (!found && shortest.tables != widest.tables) found = certified_with_codes(widest);
+  const bool aims_higher =
+      guarded.guard < lean.guard ||
+      !std::ranges::equal(widest.terms, lean.terms, {}, &Terms::aim, &Terms::aim);
+  if (!found && guarded.each_segment && !lean.each_segment)
+    found = certified(peak.policy.at_budget(budget), Effort::kThorough, true);
+  if (!found && aims_higher) found = certified_with_codes(for_bitrate(lean));
+  if (found) return found;
+  found = budget == smallest.policy.budget
+              ? smallest.certified
+              : certified(smallest.policy.at_budget(budget), Effort::kThorough);
+  return found ? std::optional(with_best_codes(*found)) : std::nullopt;
+}
+
+std::pair<Policy, std::optional<CertifiedRun>> with_own_packets(const SmallestBudget& smallest,
+                                                                const FixedSpread& fixed) {
+  const Problem& problem = smallest.policy.problem();
+  SlotOrder order = smallest.policy.tables->order();
+  order.profile = Profile::even(problem.layers());
+  order.budget = problem.scenario().budget;
+  Policy policy = smallest.policy.with_order(order);
+  policy.budget = order.budget;
+  policy.has_own_packets = true;
+  policy.each_segment = true;
+  policy = for_bitrate(calibrated(policy));
+  if (settle_prices(policy).ratio > 1) {
+    policy = for_targets(policy);
+    policy.each_segment = true;
+  }
+  const Policy shortest = with_least_spread(policy, fixed);
+  std::optional<CertifiedRun> found = certified(shortest, Effort::kThorough, true);
+  if (!found && shortest.tables != policy.tables)
+    found = certified(policy, Effort::kThorough, true);
+  if (!found) return {shortest, std::nullopt};
+  found = with_best_codes(*found);
+  return {found->policy(), found};
+}
+
+std::optional<CertifiedRun> certified_for(const Problem& segment, const Policy& policy) {
+  Policy alone = policy.for_only(segment);
+  for (Terms& terms : alone.terms) terms.price = std::max(terms.price, kLeastChance);
+  alone.guard = kLoosestGuard;
+  std::optional<CertifiedRun> found = certified(for_bitrate(alone), Effort::kUsual);
+  alone.goal = Goal::kPromises;
+  alone.codes.clear();
+  return found ? found : certified(alone, Effort::kThorough);
+}
+
+Policy best_effort(const SmallestBudget& smallest) {
+  constexpr double kLostCause = 0.1;
+  constexpr std::size_t kPicks = 16;
+  const Scenario& scenario = smallest.policy.problem().scenario();
+  const Policy policy = at_budget(smallest, scenario.budget);
+  std::vector<double> allowed = policy.tables->allowed();
+  for (double& failure : allowed) failure = std::max(failure, 1 - scenario.promise);
+  if (std::optional<Policy> eased = keeping(policy, allowed)) return *eased;
+
+  const PlannedRun on_target(for_targets(policy), policy.tables->strata());
+  const std::vector<PlacedPick> picks = on_target.placed_picks(kPicks);
+  allowed = policy.tables->allowed();
+  for (std::size_t index = 0; index < allowed.size(); ++index) {
+    const Group& group = scenario.groups[index];
+    if (sample_reach(on_target, picks, group.loss, group.coverage, group.target_layer).on_target <
+        kLostCause)
+      allowed[index] = 1;
+  }
+  if (allowed == policy.tables->allowed()) return on_target.policy();
+  return keeping(policy, allowed).value_or(on_target.policy());
+}
+
+}  // namespace layercast::inline planner

@@ -1,0 +1,231 @@
+#include "core/planner/run/code_choice.h"
+
+#include <algorithm>
+#include <array>
+#include <cmath>
+#include <deque>
+#include <map>
+#include <numeric>
+#include <utility>
+
+#include "core/planner/evaluation/crowd.h"
+#include "core/planner/evaluation/decode_cost.h"
+#include "core/planner/evaluation/run_reach.h"
+#include "core/planner/run/bisection.h"
+
+namespace layercast::inline planner {
+namespace {
+
+// The rules that are tried. The first leaves a group for each source packet, which makes copies.
+constexpr std::array kRepairsPerGroup{0.01, 3.0,  4.5,  6.5,  9.0,  12.0,
+                                      16.0, 21.0, 28.0, 40.0, 60.0, 100.0};
+constexpr std::array kGlobalShares{0.0, 0.04, 0.08, 0.12, 0.16, 0.2, 0.25,
+                                   0.3, 0.36, 0.43, 0.5,  0.6,  0.72};
+
+// One batch of paths of one segment, and what each path loses with one layer.
+struct Exposure {
+  const PathBatch* paths = nullptr;
+  std::size_t pick = 0;
+  bool is_promise = false;
+  PerLane<float> stakes{};
+};
+
+struct Harm {
+  double bitrate = 0;
+  double promises = 0;
+};
+
+class CodeChoice {
+ public:
+  explicit CodeChoice(const PlannedRun& run)
+      : run_(run),
+        scenario_(run.policy().problem().scenario()),
+        picks_(run.placed_picks(kPicks)),
+        crowd_(crowd_paths(scenario_, run.block().slots, 3)),
+        exposures_(scenario_.video.layers()) {
+    expose(crowd_, false, 0, exposures_.size(), 1);
+    const Policy& policy = run.policy();
+    const std::vector<double> failures = run.failures();
+    const JointTable& table = policy.tables->promises();
+    for (std::size_t lane = 0; lane < table.owners.size(); ++lane) {
+      const Terms& terms = policy.terms[table.owners[lane]];
+      const Lane& its = table.odds.lanes()[lane];
+      // A promise with slack has no price, but only so much slack.
+      const double slack = std::max(terms.aim - failures[table.owners[lane]], 0.0) + terms.aim / 2;
+      const double weight = table.weights[lane / kQuad][lane % kQuad];
+      promised_.emplace_back(
+          run.block().slots, std::vector{PathMix::leaning(its.phone, its.rarity)},
+          batches_for(run.block().slots,
+                      kPicks * 8 / std::clamp<std::size_t>(table.owners.size(), 4, 32), 2),
+          ~lane);
+      expose(promised_.back(), true, its.first, its.end,
+             weight * std::min(terms.price + kBitrateTolerance / 4 / slack, kMostCost / terms.aim));
+    }
+  }
+
+  // A promise's harm counts `caution` times.
+  std::vector<CodeRule> fastest_within(double tolerance, double caution) {
+    std::vector<double> parts;
+    while (parts.size() < exposures_.size()) parts.push_back(std::sqrt(ns_of(parts.size(), {})));
+    const double all = std::accumulate(parts.begin(), parts.end(), 0.0);
+    std::vector<CodeRule> rules(parts.size());
+    for (std::size_t layer = 0; layer < rules.size(); ++layer) {
+      if (run_.policy().problem().plain_code(layer) != LayerCode{} || parts[layer] == 0) continue;
+      const Harm plain = harm_of(layer, {});
+      for (const double repairs : kRepairsPerGroup) {
+        const std::size_t fewest = last_for_which(kGlobalShares.size(), -1, [&](std::size_t share) {
+          const Harm harm = harm_of(layer, {repairs, kGlobalShares[share]});
+          return harm.bitrate - plain.bitrate + caution * (harm.promises - plain.promises) <=
+                 tolerance * parts[layer] / all;
+        });
+        if (fewest == kGlobalShares.size()) continue;
+        const CodeRule rule{repairs, kGlobalShares[fewest]};
+        if (ns_of(layer, rule) < ns_of(layer, rules[layer])) rules[layer] = rule;
+      }
+    }
+    return rules;
+  }
+
+ private:
+  static constexpr std::size_t kPicks = 16;
+  // At the very smallest budget a price has no bound, but a certificate has some room.
+  static constexpr double kMostCost = 0.1;
+  using Key = std::tuple<std::size_t, double, double>;
+
+  // The batches take the picks in turn.
+  void expose(PathSet& paths, bool is_promise, std::size_t first, std::size_t end, double price) {
+    const LayerSizes& mean = run_.policy().problem().mean_sizes();
+    const double mean_bytes = std::max(std::accumulate(mean.begin(), mean.end(), 0.0), 1.0);
+    for (std::size_t batch = 0; batch < paths.batches(); ++batch) {
+      const std::size_t pick = batch * 7 % picks_.size();
+      const std::vector<PlacedLayer>& layers = picks_[pick].segment->layers;
+      const std::size_t top = std::min(end, run_.split(picks_[pick].index).top);
+      if (is_promise && top < end) continue;
+      std::vector<PerLane<float>> fails(top);
+      for (std::size_t layer = first; layer < top; ++layer)
+        add_failures(paths.in_mode(layers[layer].allocation.mode)[batch], layers[layer],
+                     fails[layer]);
+      const auto scale = static_cast<float>(price * picks_[pick].weight * picks_.size() /
+                                            (paths.batches() * kLanes));
+      for (std::size_t layer = first; layer < top; ++layer) {
+        Exposure exposure{&paths.in_mode(layers[layer].allocation.mode)[batch], pick, is_promise};
+        for (std::size_t other = top; other-- > first;) {
+          const auto worth = static_cast<float>(
+              is_promise ? other + 1 == top
+                         : run_.classes()[picks_[pick].index].sizes[other] / mean_bytes);
+          for (std::size_t path = 0; path < kLanes; ++path) {
+            float& stake = exposure.stakes[path];
+            if (other >= layer) stake += scale * worth * exposure.paths->weight[path];
+            if (other != layer) stake *= 1 - fails[other][path];
+          }
+        }
+        exposures_[layer].push_back(exposure);
+      }
+    }
+  }
+
+  // For each pick.
+  std::vector<std::shared_ptr<const PlacedLayer>> placed(std::size_t layer,
+                                                         const CodeRule& rule) const {
+    std::vector<std::shared_ptr<const PlacedLayer>> layers;
+    for (std::size_t pick = 0; pick < picks_.size(); ++pick) {
+      const PlacedLayer& whole = picks_[pick].segment->layers[layer];
+      layers.push_back(
+          pick > 0 && picks_[pick].index == picks_[pick - 1].index
+              ? layers.back()
+              : std::make_shared<PlacedLayer>(rule.applied_to(whole.allocation), whole.slots));
+    }
+    return layers;
+  }
+
+  Harm harm_of(std::size_t layer, const CodeRule& rule) {
+    const auto [known, is_new] =
+        harms_.try_emplace({layer, rule.repairs_per_group, rule.global_share});
+    if (!is_new) return known->second;
+    const auto coded = placed(layer, rule);
+    for (const Exposure& exposure : exposures_[layer]) {
+      PerLane<float> fails{};
+      add_failures(*exposure.paths, *coded[exposure.pick], fails);
+      (exposure.is_promise ? known->second.promises : known->second.bitrate) +=
+          dot(exposure.stakes, fails);
+    }
+    return known->second;
+  }
+
+  double ns_of(std::size_t layer, const CodeRule& rule) {
+    constexpr std::size_t kEvery = 5;
+    const auto [known, is_new] =
+        times_.try_emplace({layer, rule.repairs_per_group, rule.global_share});
+    if (!is_new) return known->second;
+    const auto coded = placed(layer, rule);
+    for (std::size_t index = 0; index < exposures_[layer].size(); index += kEvery) {
+      const Exposure& exposure = exposures_[layer][index];
+      if (exposure.is_promise) break;
+      const PlacedLayer& its = *coded[exposure.pick];
+      known->second +=
+          picks_[exposure.pick].weight *
+          mean_decode_cost({exposure.paths, 1}, its, scenario_.packet_bytes_in(its.allocation.mode))
+              .ns;
+    }
+    return known->second;
+  }
+
+  const PlannedRun& run_;
+  const Scenario& scenario_;
+  std::vector<PlacedPick> picks_;
+  PathSet crowd_;
+  std::deque<PathSet> promised_;
+  std::vector<std::vector<Exposure>> exposures_;  // For each layer. The crowd's come first.
+  std::map<Key, Harm> harms_;
+  std::map<Key, double> times_;
+};
+
+}  // namespace
+
+std::optional<CertifiedRun> with_cheaper_codes(const Policy& plain) {
+  constexpr std::size_t kJudgedOn = 96;
+  constexpr double kMoreCaution = 3;
+  constexpr double kAimedAt = 0.9;
+  constexpr double kMostOverlap = 2.5;
+  const Problem& problem = plain.problem();
+  const Scenario& scenario = problem.scenario();
+  if (scenario.coding.scheme != Scheme::kAuto || scenario.coding.field != Field::kBytes)
+    return std::nullopt;
+  const auto kbps_of = [&](const Policy& policy) {
+    return sample_kbps(scenario, PlannedRun(policy, plain.tables->strata()), kJudgedOn);
+  };
+  const PlannedRun strata(plain, plain.tables->strata());
+  CodeChoice choice(strata);
+  const double plain_kbps = kbps_of(plain);
+
+  double tolerance = kMeasuredTolerance;
+  double caution = 1;
+  Policy policy = plain;
+  // Layers fail together, so their harms add up to more than they do at once.
+  policy.codes = choice.fastest_within(tolerance, caution);
+  const double at_once = 1 - kbps_of(policy) / plain_kbps;
+  tolerance *=
+      at_once > 0 ? std::clamp(kAimedAt * kMeasuredTolerance / at_once, 1.0, kMostOverlap) : 1;
+  policy.codes.clear();
+  for (int offers = problem.is_steady() ? 6 : 3; offers > 0; --offers) {
+    const std::vector<CodeRule> before =
+        std::exchange(policy.codes, choice.fastest_within(tolerance, caution));
+    if (policy.codes == std::vector<CodeRule>(problem.layers())) break;
+    std::optional<CertifiedRun> coded;
+    // Near a steady run's smallest budget one slot can be worth the whole tolerance, so its packets
+    // stay if they can.
+    if (policy.codes != before)
+      coded = certified(problem.is_steady() ? policy : calibrated(policy), Effort::kUsual,
+                        problem.is_steady());
+    const double lost = coded ? 1 - kbps_of(coded->policy()) / plain_kbps : 0;
+    if (coded && !(lost > kMeasuredTolerance)) return coded;
+    if (coded) tolerance *= std::max(kAimedAt * kMeasuredTolerance / lost, 0.5);
+    // Bitrate that went in packets moved was lost to a promise too.
+    if (!coded ||
+        coded->run->split(0).packets != split_slots(plain, problem.classes().front().sizes).packets)
+      caution *= kMoreCaution;
+  }
+  return std::nullopt;
+}
+
+}  // namespace layercast::inline planner

@@ -1,0 +1,139 @@
+#include "core/planner/run/decision.h"
+
+#include <nlohmann/json.hpp>
+
+#include <algorithm>
+
+#include "core/base/error.h"
+#include "core/scenario/limits.h"
+#include "core/scenario/schema/setting.h"
+
+namespace layercast::inline planner {
+namespace {
+
+using Json = nlohmann::json;
+
+constexpr unsigned kFormat = 3;
+// Far beyond any that the search gives.
+constexpr Bounds kPositive{1e-20, 1e20};
+constexpr Bounds kNotNegative{0, 1e30};
+
+// An empty list is left out.
+std::vector<Setting> items_of(const Setting& list, std::size_t most) {
+  return list ? list.list(most) : std::vector<Setting>();
+}
+
+std::vector<Setting> exactly(std::size_t count, const Setting& list) {
+  std::vector<Setting> items = list.list(count);
+  if (items.size() != count) list.refuse("are too few");
+  return items;
+}
+
+std::vector<double> read_numbers(std::size_t count, const Setting& list, Bounds bounds) {
+  std::vector<double> numbers;
+  for (const Setting& number : exactly(count, list)) numbers.push_back(number.number(bounds));
+  return numbers;
+}
+
+std::optional<std::uint32_t> read_budget(const Setting& slots) {
+  return slots ? std::optional(slots.whole(1, kMaxBudget)) : std::nullopt;
+}
+
+SlotOrder read_order(const Setting& document, const Problem& problem) {
+  const Scenario& scenario = problem.scenario();
+  SlotOrder order{.spread{document["spread_ms"].whole(
+                              0, longest_spread_ms(scenario.deadline_ms, scenario.segment_ms)),
+                          document["spread_edge"].whole(0, kMaxEdgePercent)},
+                  .profile{.run = document["run"].whole(1, 2)},
+                  .budget = document["table_budget"].whole(1, kMaxBudget)};
+  if (scenario.spread_ms.value_or(order.spread.ms) != order.spread.ms)
+    document["spread_ms"].refuse("is not the scenario's");
+  for (const Setting& row : exactly(problem.layers(), document["profile"]))
+    std::ranges::copy(read_numbers(kCells, row, kPositive),
+                      order.profile.densities.emplace_back().begin());
+  return order;
+}
+
+Decision read_decision(const Setting& document, const Problem& problem) {
+  const Scenario& scenario = problem.scenario();
+  const std::size_t groups = scenario.groups.size();
+  Policy policy{
+      .budget = scenario.budget,
+      .most_slots = document["most_slots"].whole(1, ~0U),
+      .goal = static_cast<Goal>(document["goal"].whole(0, static_cast<int>(Goal::kTargets))),
+      .guard = document["guard"].number(kChance),
+      .each_segment = document["each_segment"].flag(),
+      .dither = document["dither"].whole(0, kMaxBudget),
+      .has_own_packets = !scenario.coding.packets.empty()};
+  std::vector<std::uint32_t> binding;
+  for (const Setting& terms : items_of(document["binding"], problem.promises().size())) {
+    binding.push_back(terms["promise"].whole(0, problem.promises().size() - 1));
+    policy.terms.push_back({terms["price"].number(kNotNegative), terms["aim"].number(kPositive),
+                            terms["correction"].number(kPositive)});
+  }
+  if (binding.empty() && !problem.promises().empty()) document["binding"].refuse("is missing");
+  if (document["codes"]) {
+    for (const Setting& rule : exactly(problem.layers(), document["codes"])) {
+      const double repairs = rule["repairs_per_group"].number({0, kMaxBudget});
+      if (repairs > 0 && repairs < 1e-3) rule.refuse("has too many groups");
+      policy.codes.push_back({repairs, rule["global_share"].number(kChance)});
+    }
+  }
+  Decision decision{.min_budget = read_budget(document["min_budget"]),
+                    .peak_budget = read_budget(document["peak_budget"]),
+                    .successes_when_sent = read_numbers(groups, document["successes"], kChance)};
+  policy.tables =
+      std::make_shared<Tables>(problem, read_order(document, problem),
+                               read_numbers(groups, document["allowed"], kPositive), binding);
+  decision.policy = std::move(policy);
+  return decision;
+}
+
+}  // namespace
+
+std::string serialize(const Decision& decision) {
+  const Policy& policy = decision.policy;
+  const SlotOrder& order = policy.tables->order();
+  Json document{{"format", kFormat},
+                {"spread_ms", order.spread.ms},
+                {"spread_edge", order.spread.edge_percent},
+                {"profile", order.profile.densities},
+                {"run", order.profile.run},
+                {"dither", policy.dither},
+                {"table_budget", order.budget},
+                {"allowed", policy.tables->allowed()},
+                {"most_slots", policy.most_slots},
+                {"goal", policy.goal},
+                {"guard", policy.guard},
+                {"each_segment", policy.each_segment},
+                {"successes", decision.successes_when_sent}};
+  if (decision.min_budget) document["min_budget"] = *decision.min_budget;
+  if (decision.peak_budget) document["peak_budget"] = *decision.peak_budget;
+  for (std::size_t binding = 0; binding < policy.terms.size(); ++binding) {
+    const Terms& terms = policy.terms[binding];
+    document["binding"].push_back({{"promise", policy.tables->binding_promises()[binding]},
+                                   {"price", terms.price},
+                                   {"aim", terms.aim},
+                                   {"correction", terms.correction}});
+  }
+  for (const CodeRule& rule : policy.codes) {
+    document["codes"].push_back(
+        {{"repairs_per_group", rule.repairs_per_group}, {"global_share", rule.global_share}});
+  }
+  return document.dump();
+}
+
+std::optional<Decision> parse_decision(std::string_view text, const Problem& problem) {
+  const Json json = Json::parse(text, nullptr, /*allow_exceptions=*/false);
+  try {
+    const Setting document(json);
+    const std::uint64_t format = document["format"].whole();
+    refuse_newer_format("the planner's hint", static_cast<double>(format), kFormat);
+    if (format < kFormat) return std::nullopt;
+    return read_decision(document, problem);
+  } catch (const BadSetting& error) {
+    throw BadInput(std::string("the planner's hint is damaged: ") + error.what());
+  }
+}
+
+}  // namespace layercast::inline planner

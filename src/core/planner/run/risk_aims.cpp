@@ -1,0 +1,121 @@
+#include "core/planner/run/risk_aims.h"
+
+#include <algorithm>
+#include <numeric>
+#include <utility>
+
+#include "core/base/parallel.h"
+#include "core/planner/evaluation/group_failure.h"
+#include "core/planner/probability/chance.h"
+#include "core/planner/run/bisection.h"
+#include "core/planner/run/prices.h"
+#include "core/planner/segment/planned_run.h"
+
+namespace layercast::inline planner {
+namespace {
+
+// The pattern of the failures is known only from another plan, so the aim is a little lower.
+constexpr double kRiskAimedAt = 0.6 * kAcceptedRisk;
+constexpr int kHalvings = 12;
+
+// For each group, scaled so that the failure which it is promised is 1.
+std::vector<GroupFailure> patterns_under(const Policy& policy) {
+  const Scenario& scenario = policy.problem().scenario();
+  const PlannedRun run(policy, policy.tables->strata());
+  const Timeline timeline = policy.timeline();
+  const Precision precision = Precision::for_groups_of(scenario, 4);
+  std::vector<GroupFailure> patterns(scenario.groups.size());
+  in_parallel(patterns.size(), threads_for(run.block().size()), [&](std::size_t index) {
+    const Group& group = scenario.groups[index];
+    const std::uint32_t target = group.target_layer;
+    if (target == 0) return;
+    const Broadcast broadcast = run.broadcast(run.typical(target, 0.25));
+    const Reach mean = reach_over(broadcast, group.loss, 0, group.coverage, target, precision);
+    const Reach worst =
+        reach_at(broadcast, {&group.loss, group.coverage}, target, precision.sampling);
+    GroupFailure& pattern = patterns[index] = measure_group_failure(
+        scenario, timeline, broadcast, group, 1 - mean.chance.back(), 1 - worst.chance.back());
+    if (pattern.mean <= kLeastChance) pattern.mean = pattern.worst = 1;
+    const double promised = scenario.protect == Protect::kGroup ? pattern.mean : pattern.worst;
+    pattern.mean /= promised;
+    pattern.worst /= promised;
+  });
+  return patterns;
+}
+
+double failure_at_risk(const Scenario& scenario, std::size_t group, const GroupFailure& pattern,
+                       double risk, double least, double most) {
+  return largest_for_which(least, most, kHalvings, [&](double failure) {
+    return run_risk(scenario, scenario.groups[group], pattern.scaled(failure)) <= risk;
+  });
+}
+
+// The dearer a group's failures are, the more of the risk it bears, unless it has none to speak of.
+std::vector<double> shares_of_risk(const Policy& policy, std::span<const GroupFailure> patterns) {
+  const Scenario& scenario = policy.problem().scenario();
+  const double least = 0.05 / static_cast<double>(patterns.size());
+  std::vector<double> shares(patterns.size(), least);
+  for (std::size_t binding = 0; binding < policy.terms.size(); ++binding) {
+    const std::size_t group = policy.tables->promise(binding).group;
+    const Terms& terms = policy.terms[binding];
+    if (run_risk(scenario, scenario.groups[group], patterns[group].scaled(terms.aim)) >
+        least * kRiskAimedAt)
+      shares[group] += terms.price * terms.aim;
+  }
+  const double all = std::accumulate(shares.begin(), shares.end(), 0.0);
+  for (double& share : shares) share /= all;
+  return shares;
+}
+
+}  // namespace
+
+std::vector<double> allowed_by_risk(const Policy& policy) {
+  const Scenario& scenario = policy.problem().scenario();
+  std::vector<double> allowed = policy.tables->allowed();
+  const std::vector<GroupFailure> patterns = patterns_under(policy);
+  const double risk = kRiskAimedAt / static_cast<double>(policy.problem().promises().size());
+  for (const Promise& promise : policy.problem().promises()) {
+    allowed[promise.group] = failure_at_risk(scenario, promise.group, patterns[promise.group], risk,
+                                             allowed[promise.group], 1 - scenario.promise);
+  }
+  return allowed;
+}
+
+Policy with_low_risk(Policy policy, const Policy& smallest) {
+  constexpr double kLeastAim = 1e-9;
+  // A short trace leaves a risk that no plan can lower. Far below that, no bitrate is spent on it.
+  constexpr double kShareOfUnseen = 0.25;
+  const Scenario& scenario = policy.problem().scenario();
+  const Tables& tables = *policy.tables;
+  const std::vector<GroupFailure> patterns = patterns_under(smallest);
+  const std::vector<double> shares = shares_of_risk(policy, patterns);
+  const auto aiming_at = [&](double risk) {
+    std::vector<double> aims = tables.allowed();
+    for (std::size_t group = 0; group < aims.size(); ++group) {
+      const bool is_low_already = aims[group] > 1 - scenario.plan_for;
+      if (scenario.groups[group].target_layer == 0 || is_low_already) continue;
+      const std::optional<double> blocks = patterns[group].blocks_in_trace;
+      const double unseen = blocks ? risk_of_short_trace(scenario.promise, 0, *blocks) : 0;
+      aims[group] = failure_at_risk(scenario, group, patterns[group],
+                                    std::max(risk * shares[group], kShareOfUnseen * unseen),
+                                    std::min(kLeastAim, aims[group]), aims[group]);
+    }
+    Policy aiming = policy;
+    for (std::size_t binding = 0; binding < aiming.terms.size(); ++binding) {
+      Terms& terms = aiming.terms[binding];
+      const double aim = aims[tables.promise(binding).group];
+      terms.price *= std::exchange(terms.aim, aim) / aim;
+    }
+    return aiming;
+  };
+  const Policy safe = aiming_at(kRiskAimedAt);
+  if (std::ranges::equal(safe.terms, policy.terms, {}, &Terms::aim, &Terms::aim)) return policy;
+  // The inverse of the risk. At its least, no aim is lowered.
+  const double least = 1e-4;
+  const double safety =
+      largest_for_which(least, 1 / kRiskAimedAt, kHalvings - 3,
+                        [&](double tried) { return seems_enough(aiming_at(1 / tried)); });
+  return safety > least ? aiming_at(1 / safety) : policy;
+}
+
+}  // namespace layercast::inline planner

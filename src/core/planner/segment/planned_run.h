@@ -1,0 +1,64 @@
+// A run's segments as one policy splits them, and samples of them that stand for the whole.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "core/planner/evaluation/reach.h"
+#include "core/planner/segment/split.h"
+
+namespace layercast::inline planner {
+
+// The weighted sum of anything over a sample's picks is an unbiased estimate of the run's mean.
+struct Pick {
+  std::size_t index = 0;  // Among the classes.
+  double weight = 0;
+};
+
+struct PlacedPick : Pick {
+  std::shared_ptr<const PlacedSegment> segment;
+};
+
+// It refers to the classes: all of a problem's, or strata of them.
+class PlannedRun {
+ public:
+  PlannedRun(Policy policy, std::span<const SizeClass> classes);
+
+  const Policy& policy() const { return policy_; }
+  const Block& block() const { return block_; }
+  std::span<const SizeClass> classes() const { return classes_; }
+  const Split& split(std::size_t index) const { return splits_[index]; }
+  bool is_steady() const { return classes_.size() == 1; }
+
+  Allocation allocation(std::size_t index) const;
+  Broadcast broadcast(std::size_t index) const { return {block_.slots, allocation(index)}; }
+  // It differs between any two runs that are sent differently.
+  std::uint64_t key() const;
+
+  // The share of the segments in which not all layers below `end` are sent.
+  double shed_share(std::size_t end) const;
+  // By the tables, as means over the run: for each binding promise, and for the bitrate.
+  std::vector<double> failures() const;
+  double missed() const;
+
+  // About `count` picks, by rising need. Half of them go where the tables expect the failures.
+  std::vector<Pick> picks(std::size_t count, std::uint64_t key) const;
+  std::vector<PlacedPick> placed_picks(std::size_t count, std::uint64_t key = 0) const;
+  // So many picks take in every class, and `more` times some of them again.
+  std::size_t picks_for_all(std::size_t more) const;
+  // Among the segments that are sent up to `end`: one where the tables expect the failures.
+  std::size_t typical(std::size_t end, double quantile = 0.5) const;
+
+ private:
+  Policy policy_;
+  Block block_;
+  std::span<const SizeClass> classes_;
+  std::vector<Split> splits_;
+  // For each class, its share of the failures but for shed targets. They add up to 1.
+  std::vector<double> importance_;
+  std::vector<std::size_t> by_need_;
+};
+
+}  // namespace layercast::inline planner

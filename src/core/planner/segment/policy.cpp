@@ -1,0 +1,96 @@
+#include "core/planner/segment/policy.h"
+
+#include <algorithm>
+#include <cmath>
+#include <numeric>
+#include <utility>
+
+namespace layercast::inline planner {
+
+LayerAllocation CodeRule::applied_to(const LayerAllocation& whole) const {
+  if (repairs_per_group == 0 || whole.packets <= whole.source_packets) return whole;
+  const std::uint32_t repairs = whole.packets - whole.source_packets;
+  LayerAllocation grouped = whole;
+  grouped.code.groups =
+      std::min<long>(std::lround(repairs / repairs_per_group), whole.source_packets);
+  grouped.code.globals = std::lround(global_share * repairs);
+  // Groups that would outgrow the field are made smaller.
+  for (; grouped.code.groups > 1 && grouped.code.groups <= whole.source_packets;
+       ++grouped.code.groups) {
+    if (grouped.is_valid()) return grouped;
+  }
+  return whole;
+}
+
+std::uint32_t Policy::used_slots() const {
+  const Packets& own = problem().scenario().coding.packets;
+  return has_own_packets ? std::accumulate(own.begin(), own.end(), 0U)
+                         : std::min(budget, most_slots);
+}
+
+Policy Policy::with_tables(SlotOrder order, std::vector<std::uint32_t> binding_promises) const {
+  Policy changed = *this;
+  changed.tables = std::make_shared<Tables>(problem(), std::move(order), tables->allowed(),
+                                            std::move(binding_promises));
+  const double low_price =
+      terms.empty() ? 1 : std::ranges::max(terms, {}, &Terms::price).price / 100;
+  for (std::size_t binding = terms.size(); binding < changed.tables->binding_promises().size();
+       ++binding)
+    changed.terms.push_back({low_price, tables->allowed()[changed.tables->promise(binding).group]});
+  return changed;
+}
+
+Policy Policy::with_only(const std::vector<bool>& stays) const {
+  if (std::ranges::count(stays, false) == 0) return *this;
+  Policy fewer = *this;
+  fewer.terms.clear();
+  std::vector<std::uint32_t> binding_promises;
+  for (std::size_t binding = 0; binding < terms.size(); ++binding) {
+    if (!stays[binding]) continue;
+    fewer.terms.push_back(terms[binding]);
+    binding_promises.push_back(tables->binding_promises()[binding]);
+  }
+  return fewer.with_tables(tables->order(), std::move(binding_promises));
+}
+
+Policy Policy::at_budget(std::uint32_t slots) const {
+  const double tolerance = problem().counts_slots() ? 1.04 : 1.5;
+  SlotOrder order = tables->order();
+  const std::uint32_t made_for =
+      std::exchange(order.budget, problem().counts_slots() ? slots : std::min(slots, most_slots));
+  const bool will_do = order.budget <= tolerance * made_for && made_for <= tolerance * order.budget;
+  Policy changed = will_do ? *this : with_order(std::move(order));
+  changed.budget = slots;
+  return changed;
+}
+
+Policy Policy::with_allowed(std::vector<double> allowed) const {
+  Policy changed = *this;
+  for (std::size_t binding = 0; binding < terms.size(); ++binding)
+    changed.terms[binding].aim = allowed[tables->promise(binding).group];
+  if (allowed != tables->allowed())
+    changed.tables = std::make_shared<Tables>(problem(), tables->order(), std::move(allowed),
+                                              tables->binding_promises());
+  return changed;
+}
+
+Policy Policy::for_problem(const Problem& other) const {
+  Policy changed = *this;
+  changed.tables = std::make_shared<Tables>(other, tables->order(), tables->allowed(),
+                                            tables->binding_promises());
+  return changed;
+}
+
+Policy Policy::for_only(const Problem& segment) const {
+  Policy alone = for_problem(segment).with_allowed(tables->allowed());
+  alone.each_segment = true;
+  return alone;
+}
+
+Timeline Policy::timeline() const {
+  const Scenario& scenario = problem().scenario();
+  const FrameTiming frame{budget, 1.0 * scenario.segment_ms, scenario.air};
+  return {frame, tables->order().spread, scenario.deadline_ms};
+}
+
+}  // namespace layercast::inline planner

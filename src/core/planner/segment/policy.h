@@ -1,0 +1,85 @@
+// The numbers that are fixed for a run. With them, a segment's plan depends on its own sizes alone.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <vector>
+
+#include "core/planner/tables/tables.h"
+
+namespace layercast::inline planner {
+
+// What a segment's cost counts, besides the prices of its failures.
+enum class Goal {
+  kPromises,       // Nothing. Layers that nobody is promised are not sent.
+  kBitrate,        // The share of the crowd's bitrate that is missed.
+  kTargets,        // Mostly the share of each phone's bytes up to its target that is missed.
+  kEqualOverhead,  // Nothing, and packets go in proportion to the layers' sizes.
+};
+
+// At the smallest budget.
+inline constexpr double kLoosestGuard = 0.25;
+
+// What the policy holds for one binding promise.
+struct Terms {
+  // Of a failure in one segment.
+  double price = 1;
+  // The mean failure over the run that the price is to bring about.
+  double aim = 0;
+  // What the tables' hazard is multiplied by, to agree with the certificate.
+  double correction = 1;
+};
+
+// A layer of N packets has (N - K) / repairs_per_group groups, and this share of its repair packets
+// are global rows. So the tighter a segment is, the larger and safer are its groups.
+struct CodeRule {
+  // 0 leaves the layer whole.
+  double repairs_per_group = 0;
+  double global_share = 0;
+
+  LayerAllocation applied_to(const LayerAllocation& whole) const;
+  bool operator==(const CodeRule&) const = default;
+};
+
+struct Policy {
+  const Problem& problem() const { return tables->problem(); }
+  std::uint32_t used_slots() const;
+  // The same with tables of its own. Promises that are new to it get prices that are too low.
+  Policy with_tables(SlotOrder order, std::vector<std::uint32_t> binding_promises) const;
+  Policy with_order(SlotOrder order) const {
+    return with_tables(std::move(order), tables->binding_promises());
+  }
+  // For each group, how often it may fail. The aims are that too.
+  Policy with_allowed(std::vector<double> allowed) const;
+  // For a problem with the same promises and other sizes.
+  Policy for_problem(const Problem& other) const;
+  // For a problem from with_only(), whose one segment is to keep all that the run is allowed.
+  Policy for_only(const Problem& segment) const;
+  // With only the binding promises for which `stays` is set.
+  Policy with_only(const std::vector<bool>& stays) const;
+  // With new tables only if the old ones were made for too different a budget.
+  Policy at_budget(std::uint32_t slots) const;
+  Timeline timeline() const;
+  // The slots that carry packets.
+  Block block() const { return {timeline(), used_slots()}; }
+
+  std::shared_ptr<const Tables> tables;
+  std::uint32_t budget = 0;
+  // Many times what the promises need. Slots beyond these would add nothing, and stay idle.
+  std::uint32_t most_slots = ~0U;
+  Goal goal = Goal::kPromises;
+  // For each of the tables' binding promises.
+  std::vector<Terms> terms;
+  // A layer is sent only while every lower target fails at most so often in that segment.
+  double guard = kLoosestGuard;
+  // Whether each segment is to keep the promises by itself.
+  bool each_segment = false;
+  // As in Profile::deal().
+  std::uint32_t dither = 0;
+  // For each layer, or empty.
+  std::vector<CodeRule> codes;
+  // Whether the scenario's own packets are sent, whatever they cost.
+  bool has_own_packets = false;
+};
+
+}  // namespace layercast::inline planner

@@ -1,0 +1,336 @@
+#include "core/planner/segment/split.h"
+
+#include <algorithm>
+#include <bit>
+#include <map>
+#include <numeric>
+#include <optional>
+#include <utility>
+
+#include "core/base/bytes.h"
+#include "core/planner/segment/cost.h"
+
+namespace layercast::inline planner {
+namespace {
+
+constexpr double kUnlimited = 2;
+// Tables err, so one of many segments that has room stays this far below what it is allowed.
+constexpr double kMargin = 0.85;
+
+// A smaller gain may be the tables' rounding.
+bool is_lower(double cost, double than) { return cost < than * (1 - 2e-6); }
+
+struct Trial {
+  Split split;
+  double cost = 0;
+};
+
+class SplitSearch {
+ public:
+  SplitSearch(const Policy& policy, const LayerSizes& sizes)
+      : policy_(policy),
+        problem_(policy.problem()),
+        tables_(*policy.tables),
+        sizes_(sizes),
+        slots_(policy.used_slots()),
+        cost_(policy, sizes),
+        is_guarded_(policy.terms.size(), true) {}
+
+  Split run() {
+    const bool is_fixed = policy_.has_own_packets || policy_.goal == Goal::kEqualOverhead;
+    if (is_fixed) return with_best_modes(sizes_.size(), leanest_modes(), {})->split;
+
+    std::optional<Trial> best;
+    for (std::size_t top = sizes_.size(); top > 0; --top) {
+      if (best && cost_.floor_without(top) > best->cost) break;
+      if (!wants(top - 1)) continue;
+      std::optional<Trial> tried = guarded_trial(top);
+      if (tried && (!best || !is_lower(best->cost, tried->cost))) best = std::move(tried);
+    }
+    if (best) return best->split;
+    // Not even one layer fits, or none is wanted. The slots go to the lowest that has anything.
+    Trial all{{Packets(sizes_.size()), leanest_modes()}};
+    std::size_t lowest = 0;
+    while (lowest + 1 < sizes_.size() && sources(all.split, lowest) == 0) ++lowest;
+    all.split.packets[lowest] = slots_;
+    return finished(all).split;
+  }
+
+ private:
+  std::uint32_t sources(const Split& split, std::size_t layer) const {
+    return problem_.source_packets(sizes_, layer, split.modes[layer]);
+  }
+
+  bool wants(std::size_t layer) const {
+    return problem_.source_packets(sizes_, layer, 0) > 0 &&
+           (policy_.goal != Goal::kPromises || problem_.is_promised(layer));
+  }
+
+  std::vector<std::uint8_t> leanest_modes() const {
+    std::vector<std::uint8_t> modes;
+    while (modes.size() < sizes_.size())
+      modes.push_back(tables_.leanest_mode(sizes_, modes.size()));
+    return modes;
+  }
+
+  // Nothing if the layers do not fit, or if the guard forbids them.
+  std::optional<Trial> guarded_trial(std::size_t top) {
+    std::optional<Trial> tried = trial(top);
+    for (std::size_t binding = 0; tried && binding < is_guarded_.size(); ++binding) {
+      const std::size_t target = tables_.promise(binding).end;
+      if (target >= top || !is_guarded_[binding] || tried->split.failures[binding] <= policy_.guard)
+        continue;
+      const std::optional<Trial> shed = trial(target);
+      if (shed && shed->split.failures[binding] <= policy_.guard) return std::nullopt;
+      is_guarded_[binding] = false;
+      return guarded_trial(top);
+    }
+    return tried;
+  }
+
+  // First by the prices alone, whose cost is smooth. Then within each set of limits that is broken.
+  std::optional<Trial> trial(std::size_t top) {
+    std::optional<Trial> best = with_best_modes(top, leanest_modes(), {});
+    for (const double margin : {problem_.is_steady() ? 1 : kMargin, 1.0}) {
+      const std::vector<double> limits = limits_for(top, margin);
+      if (!best || std::ranges::equal(best->split.failures, limits, std::less_equal())) break;
+      best = with_best_modes(top, best->split.modes, limits, best->split.packets);
+      if (problem_.is_steady() || !policy_.each_segment) break;
+    }
+    if (!best) return std::nullopt;
+    cost_.set_limits({});
+    best = finished(*best);
+    best->cost += cost_.for_shedding(best->split.top);
+    return best;
+  }
+
+  std::vector<double> limits_for(std::size_t top, double margin) const {
+    std::vector<double> limits(policy_.terms.size(), kUnlimited);
+    for (std::size_t binding = 0; binding < limits.size(); ++binding) {
+      const Promise& promise = tables_.promise(binding);
+      if (promise.end < top && is_guarded_[binding]) limits[binding] = policy_.guard;
+      if (!policy_.each_segment || !is_guarded_[binding] || is_shed(promise, top)) continue;
+      limits[binding] = problem_.is_steady() ? policy_.terms[binding].aim
+                                             : margin * tables_.allowed()[promise.group];
+    }
+    return limits;
+  }
+
+  bool is_shed(const Promise& promise, std::size_t top) const {
+    return std::any_of(sizes_.begin() + std::min(top, promise.end), sizes_.begin() + promise.end,
+                       std::identity());
+  }
+
+  // `packets` is where to begin in these modes, if anywhere.
+  std::optional<Trial> with_best_modes(std::size_t top, std::vector<std::uint8_t> modes,
+                                       std::vector<double> limits, Packets packets = {}) {
+    cost_.set_limits(std::move(limits));
+    std::optional<Trial> best = balanced(top, {std::move(packets), modes});
+    for (std::size_t layer = 0, unchanged = 0; unchanged < top; layer = (layer + 1) % top) {
+      ++unchanged;
+      const std::span<const std::uint8_t> known = problem_.modes(layer);
+      const std::size_t present = std::ranges::find(known, modes[layer]) - known.begin();
+      for (const std::size_t other : {present + 1, present - 1}) {
+        if (other >= known.size() || !wants(layer)) continue;
+        std::vector<std::uint8_t> changed = modes;
+        changed[layer] = known[other];
+        if (best && !looks_better(*best, changed, layer)) continue;
+        std::optional<Trial> tried = balanced(top, {{}, changed});
+        // Until the layers fit at all, a faster mode is a step towards that.
+        if (best ? !tried || !is_lower(tried->cost, best->cost) : other < present) continue;
+        best = std::move(tried);
+        modes = std::move(changed);
+        unchanged = 0;
+        break;
+      }
+    }
+    return best;
+  }
+
+  // Of many segments, one moves its packets only for a mode that does about as well in the same
+  // slots.
+  bool looks_better(const Trial& best, const std::vector<std::uint8_t>& modes, std::size_t layer) {
+    constexpr double kAboutAsWell = 1.05;
+    const Split same{best.split.packets, modes};
+    if (problem_.is_steady() || same.packets[layer] < sources(same, layer))
+      return problem_.is_steady();
+    return finished({same}).cost < kAboutAsWell * best.cost;
+  }
+
+  std::optional<Trial> balanced(std::size_t top, Split split) {
+    if (policy_.has_own_packets) {
+      split.packets = problem_.scenario().coding.packets;
+      return finished({split});
+    }
+    const bool is_fresh = split.packets.empty();
+    if (is_fresh && !begin_at_rates(top, split)) return std::nullopt;
+    Trial trial = finished({split});
+    if (policy_.goal == Goal::kEqualOverhead) return trial;
+    constexpr std::uint32_t kStepsInBudget = 32;
+    for (std::uint32_t step = std::bit_floor(std::max(slots_ / kStepsInBudget, 1U)); step > 0;)
+      step = move_packets(trial, step);
+    return finished(std::move(trial));
+  }
+
+  // Every layer equally far from its source packets to its bare rate, or on to its ample one.
+  bool begin_at_rates(std::size_t top, Split& split) const {
+    std::vector<double> from(sizes_.size());
+    std::vector<double> to(sizes_.size());
+    const auto sum = [](const auto& packets) {
+      return std::accumulate(packets.begin(), packets.end(), 0.0);
+    };
+    for (std::size_t layer = 0; layer < top; ++layer)
+      to[layer] = wants(layer) ? sources(split, layer) : 0;
+    const std::vector<double> least = to;
+    if (policy_.goal == Goal::kEqualOverhead) {
+      split.packets = apportion(least, slots_);
+      return true;
+    }
+    if (sum(least) > slots_) return false;
+    for (const double Rates::*rate : {&Rates::bare, &Rates::ample}) {
+      if (sum(to) >= slots_) break;
+      from = to;
+      for (std::size_t layer = 0; layer < top; ++layer)
+        to[layer] = least[layer] * (tables_.rates(layer, split.modes[layer]).*rate);
+    }
+    const double along = sum(to) > slots_ ? (slots_ - sum(from)) / (sum(to) - sum(from)) : 1;
+    const double scale = std::max(slots_ / std::max(sum(to), 1.0), 1.0);
+    for (std::size_t layer = 0; layer < top; ++layer)
+      to[layer] =
+          std::max(scale * (from[layer] + along * (to[layer] - from[layer])) - least[layer], 0.0) +
+          (least[layer] > 0 ? 1e-9 : 0);
+    split.packets = apportion(to, slots_ - sum(least));
+    std::ranges::transform(split.packets, least, split.packets.begin(), std::plus());
+    return true;
+  }
+
+  // Makes the moves of `step` packets from one layer to another that lower the cost. It tries only
+  // those that look best from what each layer's change does by itself. Returns the next step, or 0
+  // if finer ones are not worth trying.
+  std::uint32_t move_packets(Trial& trial, std::uint32_t step) {
+    constexpr std::size_t kMostTried = 4;
+    Packets& packets = trial.split.packets;
+    const auto set = [&](std::size_t layer, std::uint32_t count) {
+      cost_.set(layer, trial.split.modes[layer], count);
+    };
+    const auto can_give = [&](std::size_t layer) {
+      return packets[layer] >= sources(trial.split, layer) + step;
+    };
+    std::array<double, kMaxLayers> with_more{};
+    std::array<double, kMaxLayers> with_fewer{};
+    for (std::size_t layer = 0; layer < packets.size(); ++layer) {
+      if (packets[layer] == 0) continue;
+      set(layer, packets[layer] + step);
+      with_more[layer] = cost_.total() - trial.cost;
+      if (can_give(layer)) {
+        set(layer, packets[layer] - step);
+        with_fewer[layer] = cost_.total() - trial.cost;
+      }
+      set(layer, packets[layer]);
+    }
+    moves_.clear();
+    for (std::size_t giver = 0; giver < packets.size(); ++giver) {
+      for (std::size_t taker = 0; taker < packets.size() && can_give(giver); ++taker) {
+        const double change = with_fewer[giver] + with_more[taker];
+        if (taker != giver && packets[taker] > 0 && change < 0)
+          moves_.emplace_back(change, giver, taker);
+      }
+    }
+    std::ranges::sort(moves_);
+    moves_.resize(std::min(moves_.size(), kMostTried));
+
+    std::size_t moved = 0;
+    for (const auto& [change, giver, taker] : moves_) {
+      while (can_give(giver)) {
+        set(giver, packets[giver] - step);
+        set(taker, packets[taker] + step);
+        const double cost = cost_.total();
+        if (!is_lower(cost, trial.cost)) break;
+        trial.cost = cost;
+        packets[giver] -= step;
+        packets[taker] += step;
+        ++moved;
+      }
+      set(giver, packets[giver]);
+      set(taker, packets[taker]);
+    }
+    // One plan for a whole run must be right to the packet. Of many, the errors average out.
+    if (problem_.is_steady()) return moved > 0 ? step : step / 2;
+    constexpr double kOfBitrate = 2e-5;
+    constexpr double kOfFailures = 0.005;
+    double bend = 0;
+    for (std::size_t layer = 0; layer < packets.size(); ++layer)
+      bend = std::max(bend, std::abs(with_more[layer] + with_fewer[layer]));
+    const double negligible =
+        policy_.goal == Goal::kPromises ? kOfFailures * trial.cost : kOfBitrate;
+    return moved > 2 ? step : bend / 4 > negligible ? step / 2 : 0;
+  }
+
+  // With the cost and all else that follows from its packets and modes.
+  Trial finished(Trial trial) {
+    Split& split = trial.split;
+    split.top = sizes_.size();
+    for (std::size_t layer = sizes_.size(); layer-- > 0;) {
+      cost_.set(layer, split.modes[layer], split.packets[layer]);
+      const bool counts = problem_.streams() == Streams::kLayered || problem_.is_promised(layer);
+      if (counts && split.packets[layer] < sources(split, layer)) split.top = layer;
+    }
+    trial.cost = cost_.total();
+    split.failures = cost_.failures();
+    split.missed = cost_.missed();
+    return trial;
+  }
+
+  const Policy& policy_;
+  const Problem& problem_;
+  const Tables& tables_;
+  const LayerSizes& sizes_;
+  std::uint32_t slots_;
+  SegmentCost cost_;
+  // For each binding promise. One that shedding cannot save is not.
+  std::vector<bool> is_guarded_;
+  std::vector<std::tuple<double, std::size_t, std::size_t>> moves_;
+};
+
+// Whether a segment that must keep the promises by itself has nothing to spare for a faster code.
+bool has_no_room(const Policy& policy, const Split& split) {
+  if (!policy.each_segment || policy.problem().is_steady()) return false;
+  for (std::size_t binding = 0; binding < split.failures.size(); ++binding) {
+    if (split.failures[binding] >
+        kMargin * policy.tables->allowed()[policy.tables->promise(binding).group])
+      return true;
+  }
+  return false;
+}
+
+}  // namespace
+
+Split split_slots(const Policy& policy, const LayerSizes& sizes) {
+  return SplitSearch(policy, sizes).run();
+}
+
+Allocation allocate(const Policy& policy, const Block& block, const LayerSizes& sizes,
+                    const Split& split) {
+  const Problem& problem = policy.problem();
+  const bool is_plain = policy.codes.empty() || has_no_room(policy, split);
+  Allocation allocation{
+      .schedule = policy.tables->order().profile.deal(block, split.packets, policy.dither)};
+  for (std::size_t layer = 0; layer < sizes.size(); ++layer) {
+    const std::uint8_t mode = split.modes[layer];
+    const LayerAllocation whole{static_cast<std::uint32_t>(divide_up(
+                                    sizes[layer], problem.scenario().packet_bytes_in(mode))),
+                                split.packets[layer], problem.plain_code(layer), mode};
+    allocation.layers.push_back(is_plain ? whole : policy.codes[layer].applied_to(whole));
+  }
+  return allocation;
+}
+
+Allocation over_whole_budget(Allocation allocation, const Block& block, std::uint32_t budget) {
+  const std::vector<std::uint8_t> used =
+      std::exchange(allocation.schedule, std::vector<std::uint8_t>(budget));
+  for (std::size_t slot = 0; slot < used.size(); ++slot)
+    allocation.schedule[block.slots.block_slots[slot]] = used[slot];
+  return allocation;
+}
+
+}  // namespace layercast::inline planner

@@ -1,0 +1,36 @@
+// One segment's plan: the split of its slots among the layers that has the least cost.
+//
+// For each top layer, from the highest that fits, it moves packets between layers in steps that
+// halve, and tries each layer's neighbouring modes in the same way. A top layer is passed over if a
+// lower target would fail more often than the guard allows, and shedding would save it.
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "core/coding/plan.h"
+#include "core/planner/segment/policy.h"
+
+namespace layercast::inline planner {
+
+struct Split {
+  Packets packets;
+  std::vector<std::uint8_t> modes;
+  // The layers from this one on are not sent, or get fewer packets than they have.
+  std::size_t top = 0;
+  // By the tables: each binding promise's failure, and the share of the bitrate that is missed.
+  std::vector<double> failures;
+  double missed = 0;
+};
+
+// A pure function of its arguments.
+Split split_slots(const Policy& policy, const LayerSizes& sizes);
+
+// With codes, and a schedule over the slots of policy.block().
+Allocation allocate(const Policy& policy, const Block& block, const LayerSizes& sizes,
+                    const Split& split);
+
+// The same with its schedule over all of the budget's slots, as a plan has it.
+Allocation over_whole_budget(Allocation allocation, const Block& block, std::uint32_t budget);
+
+}  // namespace layercast::inline planner

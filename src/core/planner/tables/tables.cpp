@@ -1,0 +1,255 @@
+#include "core/planner/tables/tables.h"
+
+#include <algorithm>
+#include <cmath>
+#include <numeric>
+#include <utility>
+
+#include "core/planner/probability/chance.h"
+#include "core/planner/run/bisection.h"
+
+namespace layercast::inline planner {
+namespace {
+
+constexpr double kLeastHeard = 0.05;
+
+// A few phones that stand for the many of a group's share. They lie closer towards the worst.
+std::vector<WeightedPhone> few_of(std::span<const WeightedPhone> phones) {
+  constexpr std::size_t kFew = 4;
+  if (phones.size() <= kFew) return {phones.begin(), phones.end()};
+  std::vector<WeightedPhone> sorted(phones.begin(), phones.end());
+  std::ranges::stable_sort(sorted, std::greater(),
+                           [](const WeightedPhone& each) { return each.phone.placement; });
+  std::vector<WeightedPhone> few;
+  for (std::size_t begin = 0, part = 1; part <= kFew && begin < sorted.size(); ++part) {
+    const std::size_t end = std::max(begin + 1, sorted.size() * part * part / (kFew * kFew));
+    few.push_back({sorted[(begin + end - 1) / 2].phone, 0});
+    for (; begin < end; ++begin) few.back().weight += sorted[begin].weight;
+  }
+  return few;
+}
+
+void add_lane(JointTable& table, const PhoneModel& phone, double weight, std::size_t owner) {
+  const std::size_t lane = table.owners.size();
+  table.owners.push_back(owner);
+  table.weights.resize(lane / kQuad + 1);
+  table.corruption.resize(lane / kQuad + 1);
+  table.weights.back()[lane % kQuad] = static_cast<float>(weight);
+  if (phone.loss->corrupt > 0) {
+    table.corruption.back()[lane % kQuad] =
+        static_cast<float>(portable_exp(log_hazard(phone.loss->corrupt)));
+  }
+}
+
+// Each group gets lanes by the root of its share of the phones, closer together towards its worst
+// seats, where the bitrate is lost. Shares are rounded, so that the number of phones leaves a large
+// crowd's plans alone.
+std::vector<std::pair<std::size_t, WeightedPhone>> crowd_phones(const Scenario& scenario) {
+  constexpr double kLanesInAll = 24;
+  const auto share_of = [&](const Group& group) {
+    return std::max(std::round(1000.0 * group.phones / scenario.phones()), 0.1) / 1000;
+  };
+  double roots = 0;
+  for (const Group& group : scenario.groups) roots += std::sqrt(share_of(group));
+  std::vector<std::pair<std::size_t, WeightedPhone>> phones;
+  for (std::size_t index = 0; index < scenario.groups.size(); ++index) {
+    const Group& group = scenario.groups[index];
+    const bool all_alike = kinds_of_phone(group.loss, 0, 1).size() == 1;
+    const int lanes =
+        all_alike ? 1
+                  : std::max<int>(std::lround(kLanesInAll * std::sqrt(share_of(group)) / roots), 2);
+    const auto seat = [&](double lane) { return 1 - lane / lanes * std::sqrt(lane / lanes); };
+    for (int lane = 0; lane < lanes; ++lane) {
+      const PhoneModel phone{&group.loss, (seat(lane) + seat(lane + 1)) / 2};
+      phones.push_back({index, {phone, share_of(group) * (seat(lane) - seat(lane + 1))}});
+    }
+  }
+  return phones;
+}
+
+}  // namespace
+
+double usual_rate(const Scenario& scenario, std::uint8_t mode) {
+  constexpr double kMargin = 1.1;
+  double heard = 0;
+  for (const Group& group : scenario.groups) {
+    heard += group.phones * (1 - mean_loss(in_mode(group.loss, mode), 0.5));
+  }
+  // Rounded, so that the number of phones leaves a large crowd's plan alone.
+  return std::round(100 * kMargin / std::max(heard / scenario.phones(), kLeastHeard)) / 100;
+}
+
+Tables::Tables(const Problem& problem, SlotOrder order, std::vector<double> allowed,
+               std::vector<std::uint32_t> binding_promises)
+    : problem_(problem),
+      order_(std::move(order)),
+      allowed_(std::move(allowed)),
+      binding_(std::move(binding_promises)),
+      promises_{{problem, order_, promised_lanes()}} {
+  for (std::size_t binding = 0; binding < binding_.size(); ++binding) {
+    for (const auto& [phone, weight] : few_of(promise(binding).phones))
+      add_lane(promises_, phone, weight, binding);
+  }
+  for (std::size_t layer = 0; layer < problem.layers(); ++layer) {
+    std::vector<Rates>& rates =
+        rates_.emplace_back(std::max<std::size_t>(problem.scenario().modes.size(), 1));
+    // A mode that takes far more slots than another is not worth an exact figure.
+    double most_packets = problem.largest_budget();
+    for (const std::uint8_t mode : problem.modes(layer)) {
+      rates[mode] = find_rates(layer, mode, most_packets);
+      most_packets = std::min(most_packets, 2 * ample_packets(problem.mean_sizes(), layer, mode));
+    }
+  }
+  join_layers(promises_, false);
+}
+
+std::vector<Lane> Tables::promised_lanes() const {
+  std::vector<Lane> lanes;
+  for (std::size_t binding = 0; binding < binding_.size(); ++binding) {
+    const Promise& its = promise(binding);
+    for (const WeightedPhone& each : few_of(its.phones)) {
+      lanes.push_back(
+          {each.phone, its.first, its.end, std::clamp(allowed_[its.group], kSmallChance, 0.5)});
+    }
+  }
+  return lanes;
+}
+
+const JointTable& Tables::crowd() const {
+  constexpr double kRarity = 0.1;
+  return *crowd_.get([&] {
+    const auto phones = crowd_phones(problem_.scenario());
+    std::vector<Lane> lanes;
+    for (const auto& [group, each] : phones)
+      lanes.push_back({each.phone, 0, problem_.layers(), kRarity});
+    std::unique_ptr<JointTable> table(new JointTable{{problem_, order_, std::move(lanes)}});
+    for (const auto& [group, each] : phones) add_lane(*table, each.phone, each.weight, group);
+    join_layers(*table, true);
+    return table;
+  });
+}
+
+Rates Tables::find_rates(std::size_t layer, std::uint8_t mode, double most_packets) const {
+  // The layers of a promise have to share what it allows.
+  constexpr double kShare = 0.5;
+  constexpr int kHalvings = 6;
+  const Scenario& scenario = problem_.scenario();
+  const double sources = problem_.source_packets(problem_.mean_sizes(), layer, mode);
+  if (!problem_.is_promised(layer) || sources == 0) return {.ample = usual_rate(scenario, mode)};
+
+  Rates rates;
+  for (std::size_t index = 0; index < promises_.owners.size(); ++index) {
+    const Lane& lane = promises_.odds.lanes()[index];
+    if (layer < lane.first || layer >= lane.end) continue;
+    const double heard = 1 - mean_loss(in_mode(*lane.phone.loss, mode), lane.phone.placement);
+    if (heard <= 0 && promises_.weights[index / kQuad][index % kQuad] > lane.rarity) {
+      return {1 / kLeastHeard, std::max(most_packets / sources, 1 / kLeastHeard), true,
+              promises_.owners[index]};
+    }
+    rates.bare = std::max(rates.bare, 1 / std::max(heard, kLeastHeard));
+  }
+  std::vector<Quad> log_hazards(promises_.odds.quads());
+  const auto excess_with = [&](double packets) {
+    promises_.odds.look_up(layer, mode, sources, std::ceil(packets), log_hazards.data());
+    std::vector<double> ratios(binding_.size());
+    for (std::size_t lane = 0; lane < promises_.owners.size(); ++lane) {
+      const std::size_t binding = promises_.owners[lane];
+      if (!promise(binding).needs(layer)) continue;
+      const Quad failure = failure_at(quick_exp(log_hazards[lane / kQuad]));
+      ratios[binding] += (promises_.weights[lane / kQuad] * failure)[lane % kQuad] /
+                         std::max(allowed_[promise(binding).group], kLeastChance);
+    }
+    const auto worst = std::ranges::max_element(ratios);
+    if (worst == ratios.end()) return 0.0;
+    rates.limiting = worst - ratios.begin();
+    return *worst;
+  };
+
+  double too_few = std::min(sources, most_packets);
+  double enough = std::min(sources * rates.bare, most_packets);
+  while (excess_with(enough) > kShare && enough < most_packets)
+    too_few = std::exchange(
+        enough, std::min(enough * (enough < 3 * sources * rates.bare ? 1.4 : 4), most_packets));
+  // Where all that there is only just does, the failure has all but stopped falling.
+  const double least = excess_with(enough);
+  const double aim = least > kShare ? 1.05 * least : kShare;
+  rates.is_hopeless = least > 1;
+  if (!rates.is_hopeless) {
+    enough = 1 / largest_for_which(1 / enough, 1 / (least > kShare ? sources : too_few), kHalvings,
+                                   [&](double inverse) { return excess_with(1 / inverse) <= aim; });
+  }
+  rates.ample = enough / sources;
+  rates.bare = std::min(rates.bare, std::max(0.98 * rates.ample, 1.0));
+  return rates;
+}
+
+void Tables::join_layers(JointTable& table, bool with_unpromised) const {
+  const LayerSizes& sizes = problem_.mean_sizes();
+  TypicalSegment typical{order_.block(problem_.scenario(), order_.budget)};
+  std::vector<double> shares;
+  for (std::size_t layer = 0; layer < problem_.layers(); ++layer) {
+    typical.modes.push_back(leanest_mode(sizes, layer));
+    const bool is_sent = with_unpromised || problem_.is_promised(layer);
+    shares.push_back(is_sent ? ample_packets(sizes, layer, typical.modes.back()) : 0);
+  }
+  typical.slots.resize(problem_.layers());
+  std::uint32_t slot = 0;
+  for (const std::uint8_t layer :
+       order_.profile.deal(typical.block, apportion(shares, order_.budget)))
+    typical.slots[layer - 1].push_back(slot++);
+
+  // The crowd's bitrate needs each layer with those below it. A promise needs only the whole, which
+  // comes out better if the large layers, which fail most alike, are joined first.
+  table.order.resize(problem_.layers());
+  std::iota(table.order.begin(), table.order.end(), 0);
+  if (!with_unpromised)
+    std::ranges::stable_sort(table.order, std::greater(),
+                             [&](auto layer) { return shares[layer]; });
+  const std::size_t quads = table.odds.quads();
+  table.overlaps.assign(problem_.layers() * quads, Quad{} + 1);
+  for (std::size_t lane = 0; lane < table.owners.size(); ++lane) {
+    const std::vector<float> found = overlaps(typical, table.odds.lanes()[lane], table.order);
+    for (std::size_t layer = 0; layer < found.size(); ++layer)
+      table.overlaps[layer * quads + lane / kQuad][lane % kQuad] = found[layer];
+  }
+}
+
+double Tables::ample_packets(const LayerSizes& sizes, std::size_t layer, std::uint8_t mode) const {
+  return problem_.source_packets(sizes, layer, mode) * rates(layer, mode).ample;
+}
+
+std::uint8_t Tables::leanest_mode(const LayerSizes& sizes, std::size_t layer) const {
+  return std::ranges::min(problem_.modes(layer), {}, [&](std::uint8_t mode) {
+    return std::pair(rates(layer, mode).is_hopeless, ample_packets(sizes, layer, mode));
+  });
+}
+
+double Tables::need(const LayerSizes& sizes) const {
+  double slots = 0;
+  for (std::size_t layer = 0; layer < sizes.size(); ++layer) {
+    if (problem_.is_promised(layer))
+      slots += ample_packets(sizes, layer, leanest_mode(sizes, layer));
+  }
+  return slots;
+}
+
+std::span<const SizeClass> Tables::strata() const {
+  constexpr std::size_t kGrowsEvery = 24;
+  return strata_.get([&] {
+    std::vector<std::pair<double, std::size_t>> ranked;
+    for (const SizeClass& each : problem_.classes())
+      ranked.emplace_back(-need(each.sizes), ranked.size());
+    std::ranges::sort(ranked);
+    std::vector<SizeClass> strata;
+    for (std::size_t begin = 0; begin < ranked.size();) {
+      const std::size_t end =
+          std::min(begin + std::max<std::size_t>(begin / kGrowsEvery, 1), ranked.size());
+      strata.push_back(problem_.classes()[ranked[(begin + end) / 2].second]);
+      for (strata.back().share = 0; begin < end; ++begin)
+        strata.back().share += problem_.classes()[ranked[begin].second].share;
+    }
+    return strata;
+  });
+}
+
+}  // namespace layercast::inline planner

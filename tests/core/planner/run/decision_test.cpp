@@ -1,0 +1,62 @@
+#include "core/planner/run/decision.h"
+
+#include <gtest/gtest.h>
+
+#include <nlohmann/json.hpp>
+
+#include "core/base/error.h"
+#include "core/planner/measures.h"
+#include "core/planner/scenarios.h"
+
+namespace layercast {
+namespace {
+
+Scenario small_crowd() {
+  Scenario scenario = one_group({20, 40}, fades(0.2, 80), 200);
+  scenario.groups[0].phones = 20;
+  scenario.video.variation = 0.2;
+  return scenario;
+}
+
+TEST(Hint, SurvivesAsTextExactly) {
+  const Planner planner(small_crowd());
+  EXPECT_EQ(Planner(planner.scenario(), planner.hint()).hint(), planner.hint());
+}
+
+TEST(Hint, OfAnOlderPlannerIsPassedOver) {
+  const Scenario scenario = small_crowd();
+  for (const char* text :
+       {R"({"format":1,"layers":[],"shared_ends":true,"rates":[]})", R"({"format":2})"}) {
+    EXPECT_FALSE(parse_decision(text, Problem(scenario))) << text;
+  }
+}
+
+TEST(Hint, ThatIsDamagedNewerOrForAnotherScenarioIsRefused) {
+  for (const char* text : {"{", R"({"format":3})", R"({"format":4})", R"({"format":4294967299})"})
+    EXPECT_THROW(Planner(small_crowd(), text), BadInput) << text;
+  EXPECT_THROW(Planner(one_group({20}, fades(0.2, 80), 200), Planner(small_crowd()).hint()),
+               BadInput);
+}
+
+TEST(Hint, WithAnyValueChangedIsRefusedOrStillGivesWholePlans) {
+  using Json = nlohmann::json;
+  const Planner planner(small_crowd());
+  const Json values = Json::parse(planner.hint()).flatten();
+  for (const auto& [path, value] : values.items()) {
+    if (path.starts_with("/profile") && !path.ends_with("/0")) continue;
+    for (const Json& other : Json::parse(R"([null, "a", -1, 0, 1, 1e-19, 1e19, 60000])")) {
+      Json changed = values;
+      changed[path] = other;
+      std::optional<Planner> joined;
+      try {
+        joined.emplace(planner.scenario(), changed.unflatten().dump());
+      } catch (const BadInput&) {
+        continue;
+      }
+      EXPECT_TRUE(is_consistent(plan_of(*joined))) << path << " = " << other;
+    }
+  }
+}
+
+}  // namespace
+}  // namespace layercast
