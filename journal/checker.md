@@ -163,7 +163,7 @@ pinned it to two cores beside one other trial, while the machine's other cores r
 | Its twin over TCP, in lockstep | 6 of 6 | 6 of 6 |
 | `first_tier_cut_from_towers` | 6 of 7 | 5 of 7 |
 
-The twin now runs alone, and the schedule itself is unchanged. With only the five schedules of the first
+The twin then ran alone, and the schedule itself is unchanged. With only the five schedules of the first
 tier on a pair of cores, it then passed twice and failed once, by three outcomes. In 4 of the 30 lockstep
 trials, over five builds of which one was 0.1.0, a starved host also passed for `cut_off`: no tower had
 answered it within the 250 ms that prove a cut when every link is closed. Neither is mended.
@@ -173,3 +173,94 @@ The whole suite on two cores, while the other cores were busy for its first minu
 as it restarted a killed receiver. We suspect the new wait for a starting receiver, and have not traced
 it. Both passed in one later run on an idle machine, which does not clear them.
 [lead.md](lead.md#the-two-failures-on-two-cores) tells how they were followed up.
+
+## The judge asks who could hear whom
+
+On 30 machines, 0.3.0 gave a false `kept` in three ways, and the judge had a share in that. It read each row of the log
+by itself: a host's pause excused `paused`, whatever the towers did meanwhile, and a cut from the towers and the relays
+excused `cut_off`, whoever else the host could hear. It also erred the other way. A rack's cut had to be logged at the
+rack, and two cuts that the lead covers one at a time were held to cost nothing in a row.
+
+| Option, compared on paper | Why not |
+|---|---|
+| A clause for each pair of faults | That is how the product came by its three flags. |
+| Take the batches' own excuses, and check the verdict's use of them | It would pass a host that claims a cut wrongly. |
+| **Between any two edges of the log, work out the graph of links, and state the rules on that** | Chosen: `judge/links.py`. |
+
+The judge keeps three answers apart: absence is forbidden, allowed, or demanded. It demands absence only where no other
+fault came within 3 s of a tower, a collector and the link between them. Elsewhere a present phone is right too, and its
+losses are past the limits of promise 3.
+
+The judge's own property test found a hole in its first version. With the back end cut from both of two hosts, a pause
+of 1.1 s left the other host alone, and so allowed it to be `cut_off`. Being alone must now outlast the lead as well.
+
+| New schedules | 0.3.0 | Now |
+|---|---|---|
+| 5 with small faults of hosts while the back end fails | `kept` | `broken` |
+| 3 with hosts cut from the feed while collectors are down, or beside a tower | `kept` | `broken` |
+| A full or a hanging disk, no collectors, and a power cut | `kept` | `incomplete` |
+| Three hosts that die with failing disks | `down` where they ran | `down` only after they died |
+| The operator dies, and a host restarts 210 ms away | `broken`, 566 `missed` | `kept`, none |
+| The operator's disk is lost; another run follows | Cannot be fetched | `kept` |
+| A ledger's bit flips | The member exits for ever | `kept` |
+| A commit takes longer than a segment | Never on air again | It skips, and airs some |
+
+Each figure is from one trial. Three more schedules, of true cuts, pass on both.
+
+Kestrel Arena at 1,050 slots, with 30,000 phones on two hosts, kept two cores 40% busy. In 300 segments it missed none of
+9 million outcomes, both with the operator and with the operator killed after 31 s. That is one run of each.
+
+### What random pairs found
+
+We drew a fault of 4 to 7 s, mostly of the back end, and added one to three small ones. That generator was not kept:
+the product's own property test covers the rules in far less time. In 147 trials and six reckless runs of 100 segments:
+
+- **A restarted host was `down` for 2 s while it searched for a feed that had failed.** That could hide a short failure,
+  and once did. It is now 1 s, and `hosts_restart_while_the_feed_fails` holds it.
+- The judge demanded that dead hosts be absent where no listening host had been fed. It was wrong.
+- It called a plan that had lapsed in etcd a second plan. One ledger was full and one deaf, so no tower had been told
+  that it was stored, and the third was then rewound. The recorder reads etcd and not the ledgers. It now forgives that
+  only for a plan that never aired, was first seen while two members were struck, and was followed by an outage.
+
+Reading the fix found one more: a disk that hangs and then loses power also forgets the record of how far its host had
+got (`hanging_disk_and_no_collectors`). Its cure, asking the feed's parents, then masked the planted bug in that record,
+so `full_disk_and_no_collectors` has a host that no parent hears.
+
+## Rivals with a spread
+
+Rival towers had shrunk to 7 schedules, all without a spread, because `simulate --assume-independent` settles a spread of
+its own. A rival that differed only in a plan's predictions would need no second simulation, but could not show a tower
+that airs its own packets under the stored digest. Replaying the stored plans would not show a plan that nobody had
+proposed. So `rival_simulation` builds the rival's planner from the run's stored settings, as the tower does.
+Every schedule that strikes a tower or the store now has a rival, and must see differing proposals. None of them found
+a fault in the commit.
+
+## Why `towers_back_at_the_last_moment` was unsteady
+
+It was retimed in `7519577`, `14e0e17`, `e0ecffd` and `4764321`. We ran each of those timings again on 0.3.0, seven
+trials at a time on five cores.
+
+| The towers are | Back at, in the first turn and the last | Trials that passed | `feed` outcomes |
+|---|---|---|---|
+| Deaf | 0.35 and 0.07 s before a block's end | 0 of 3 | 44 to 209 |
+| Deaf | 0.2 s before, and 0.08 s after | 0 of 2 | 0 and 83 |
+| Deaf | 0.2 s before, and 0.29 s after | 0 of 2 | 0 and 141 |
+| Deaf | 0.1 s before, and 0.6 s after | 0 of 2 | 31 and 149 |
+| Cut | 0.35 s before, and 0.21 s after | 2 of 2 | 1,500 and 1,620 |
+
+No trial violated a rule. The test was wrong: it demanded `feed` outcomes and `broken` from races that the feed may win.
+A deaf tower's stream goes on until TCP's window closes, so the outage was shorter than the log said, by an amount that
+varied. The last timing passed only because its last three cuts outlast their blocks, which is no last moment at all. And it
+did not demand the one thing that it was made for, that nobody be absent.
+
+It has its first times again, with both kinds of cut, and demands no absence. One more cut loses slots for certain, and
+carries the demand for `broken`.
+
+A second cause is still there. While the towers are away, hosts hang up on live spares each second and dial others.
+Twelve hosts then take up to 1.4 cores in bursts, and beside other trials they rightly call themselves starved, so that
+`feed` becomes `missed`. Both count against the share.
+
+## The disk
+
+A trial left about 400 MB of etcd's preallocated logs, and the tests run all trials before they delete any. Two hundred
+trials filled the disk. A trial now deletes those files as it ends, and leaves 5 to 7 MB.
