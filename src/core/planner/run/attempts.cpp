@@ -11,9 +11,14 @@ namespace layercast::inline planner {
 namespace {
 
 // About how far a certificate's bound lies above its estimate, once it has had all its paths. Where
-// segments differ, one that fails takes long, and only the smallest budget is worth a close shave.
+// segments differ, one that fails takes long, so a wider margin is taken if it costs little.
 double usual_doubt(const Policy& policy) {
-  return policy.problem().is_steady() ? 1.01 : policy.goal == Goal::kPromises ? 1.035 : 1.06;
+  constexpr double kLittleCost = 0.03;
+  if (policy.problem().is_steady()) return 1.01;
+  const bool is_cheap = policy.goal == Goal::kBitrate && policy.cost_at_aims() < kLittleCost;
+  // A mean over many phones is sampled less closely than one phone.
+  const double for_means = policy.problem().scenario().protect == Protect::kGroup ? 0.055 : 0;
+  return (is_cheap ? 1.06 : 1.03) + for_means;
 }
 
 constexpr double kMostCorrection = 8;
@@ -42,23 +47,29 @@ Claims claims_of(const Tables& tables, bool binding) {
   return found;
 }
 
-// What a certificate of a plan much like this one would bound the failures by.
-std::vector<double> likely_bounds(const PlannedRun& run, const Claims& some,
+// What a certificate of a steady run much like this one would bound the failures by.
+std::vector<double> likely_bounds(const Policy& policy, const Claims& some,
                                   std::span<const Finding> findings) {
   constexpr double kPastTheLimit = 1.004;
-  constexpr double kNoise = 1.015;
   std::vector<double> bounds;
   for (const Finding& finding : findings) {
-    const Claim& claim = some.claims[bounds.size()];
-    const double shed = run.shed_share(claim.promise->end);
-    double likely = shed + (finding.estimate - shed) * usual_doubt(run.policy());
-    likely = run.is_steady() ? std::min(likely, finding.bound)
-                             : std::max(likely, shed + (finding.bound - shed) * kNoise);
-
-    bounds.push_back(finding.bound > claim.allowed ? std::max(likely, kPastTheLimit * claim.allowed)
-                                                   : likely);
+    const double allowed = some.claims[bounds.size()].allowed;
+    const double likely = std::min(finding.estimate * usual_doubt(policy), finding.bound);
+    bounds.push_back(finding.bound > allowed ? std::max(likely, kPastTheLimit * allowed) : likely);
   }
   return bounds;
+}
+
+// Many segments are not the strata that the prices were settled on, and their worst fail too often
+// for a correction to tell. So a promise that is missed gets a lower aim.
+void lower_aims(Policy& policy, const Claims& binding, std::span<const Finding> findings) {
+  constexpr double kNoise = 1.008;
+  const std::vector<double> expected = PlannedRun(policy, policy.tables->strata()).failures();
+  for (std::size_t index = 0; index < findings.size(); ++index) {
+    const double ratio = kNoise * findings[index].bound / binding.claims[index].allowed;
+    double& aim = policy.terms[index].aim;
+    if (ratio > 1) aim = std::clamp(expected[index] / ratio, aim / kMostCorrection, aim);
+  }
 }
 
 // How many times less often a run may fail if its packets fall on other slots.
@@ -153,10 +164,8 @@ Policy calibrated(const Policy& policy, bool screen) {
   const Claims binding = claims_of(*policy.tables, true);
   std::vector<double> failures;
   for (const Finding& finding :
-       sample_failures(run, binding.claims, batches_for(run.block().slots, picks, 32))) {
-    const double shed = run.shed_share(binding.claims[failures.size()].promise->end);
-    failures.push_back(shed + (finding.estimate - shed) * usual_doubt(policy));
-  }
+       sample_failures(run, binding.claims, batches_for(run.block().slots, picks, 32)))
+    failures.push_back(finding.estimate * usual_doubt(policy));
   Policy corrected = policy;
   correct(corrected, failures, kMostCorrection);
   return corrected;
@@ -165,14 +174,17 @@ Policy calibrated(const Policy& policy, bool screen) {
 std::optional<CertifiedRun> certified(Policy policy, Effort effort, bool as_it_is) {
   // Slack that a certificate finds is worth one more attempt, if it can buy bitrate.
   constexpr double kWorthAnAttempt = 1.02;
+  constexpr double kWithinDoubt = 1.008;
   const Problem& problem = policy.problem();
   std::optional<CertifiedRun> kept;
   int attempts = (problem.is_steady() ? 5 : 4) * (effort == Effort::kThorough ? 2 : 1);
   for (bool is_first = true; attempts-- > 0; is_first = false) {
     const double ratio = is_first && as_it_is ? 0 : settle_prices(policy).ratio;
     // On a steady run's few packets the tables can be far off, and a certificate takes little.
-    if (ratio > 1 && (kept || !problem.is_steady() || (!is_first && ratio > luck_of_slots(policy))))
-      break;
+    const double hopeless = !is_first             ? luck_of_slots(policy)
+                            : problem.is_steady() ? ratio
+                                                  : kWithinDoubt;
+    if (ratio > (kept ? 1 : hopeless)) break;
     if (!is_first && !kept && luck_of_slots(policy) > 1) ++policy.dither;
     if (policy.each_segment && !problem.is_steady() && !keeps_each_segment(policy)) continue;
     CertifiedRun tried{std::make_shared<PlannedRun>(policy, problem.classes()),
@@ -188,17 +200,22 @@ std::optional<CertifiedRun> certified(Policy policy, Effort effort, bool as_it_i
     };
     const Claims binding = claims_of(*policy.tables, true);
     const bool keeps_binding = keeps(binding);
-    // On a rough channel a finding may be the luck of one schedule.
-    const double lowered = correct(policy, likely_bounds(*tried.run, binding, findings),
-                                   problem.is_rough() ? 2 : kMostCorrection);
+    double lowered = 1;
+    if (problem.is_steady()) {
+      // On a rough channel a finding may be the luck of one schedule.
+      lowered = correct(policy, likely_bounds(policy, binding, findings),
+                        problem.is_rough() ? 2 : kMostCorrection);
+    } else if (!keeps_binding) {
+      lower_aims(policy, binding, findings);
+    }
     if (!keeps_binding) continue;
     if (const Claims others = claims_of(*policy.tables, false); !keeps(others)) {
       policy = calibrated(*with_more_binding(policy, others, findings, &Finding::bound, 1));
       ++attempts;
       continue;
     }
-    const bool tries_again = !kept && !as_it_is && problem.is_steady() &&
-                             policy.goal == Goal::kBitrate && lowered > kWorthAnAttempt;
+    const bool tries_again =
+        !kept && !as_it_is && policy.goal == Goal::kBitrate && lowered > kWorthAnAttempt;
     kept = std::move(tried);
     if (!tries_again) break;
   }

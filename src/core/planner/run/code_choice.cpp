@@ -185,45 +185,47 @@ class CodeChoice {
 std::optional<CertifiedRun> with_cheaper_codes(const Policy& plain) {
   constexpr std::size_t kJudgedOn = 96;
   constexpr double kMoreCaution = 3;
-  constexpr double kAimedAt = 0.9;
+  constexpr double kMostCaution = 300;
+  constexpr double kAimedAt = 0.9 * kMeasuredTolerance;
   constexpr double kMostOverlap = 2.5;
   const Problem& problem = plain.problem();
   const Scenario& scenario = problem.scenario();
   if (scenario.coding.scheme != Scheme::kAuto || scenario.coding.field != Field::kBytes)
     return std::nullopt;
-  const auto kbps_of = [&](const Policy& policy) {
-    return sample_kbps(scenario, PlannedRun(policy, plain.tables->strata()), kJudgedOn);
-  };
   const PlannedRun strata(plain, plain.tables->strata());
+  const double plain_kbps = sample_kbps(scenario, strata, kJudgedOn);
+  const auto bitrate_lost = [&](const Policy& policy) {
+    const double kbps =
+        sample_kbps(scenario, PlannedRun(policy, plain.tables->strata()), kJudgedOn);
+    return plain_kbps > 0 ? 1 - kbps / plain_kbps : 0;
+  };
   CodeChoice choice(strata);
-  const double plain_kbps = kbps_of(plain);
 
-  double tolerance = kMeasuredTolerance;
-  double caution = 1;
-  Policy policy = plain;
   // Layers fail together, so their harms add up to more than they do at once.
-  policy.codes = choice.fastest_within(tolerance, caution);
-  const double at_once = 1 - kbps_of(policy) / plain_kbps;
-  tolerance *=
-      at_once > 0 ? std::clamp(kAimedAt * kMeasuredTolerance / at_once, 1.0, kMostOverlap) : 1;
-  policy.codes.clear();
-  for (int offers = problem.is_steady() ? 6 : 3; offers > 0; --offers) {
-    const std::vector<CodeRule> before =
-        std::exchange(policy.codes, choice.fastest_within(tolerance, caution));
+  Policy policy = plain;
+  policy.codes = choice.fastest_within(kMeasuredTolerance, 1);
+  const double at_once = bitrate_lost(policy);
+  double tolerance = kMeasuredTolerance;
+  if (at_once > 0)
+    tolerance *= std::min(kAimedAt / at_once, problem.is_steady() ? kMostOverlap : 1);
+
+  std::vector<CodeRule> before;
+  for (double caution = 1; caution < kMostCaution; before = policy.codes) {
+    policy.codes = choice.fastest_within(tolerance, caution);
     if (policy.codes == std::vector<CodeRule>(problem.layers())) break;
-    std::optional<CertifiedRun> coded;
     // Near a steady run's smallest budget one slot can be worth the whole tolerance, so its packets
     // stay if they can.
+    std::optional<CertifiedRun> coded;
     if (policy.codes != before)
       coded = certified(problem.is_steady() ? policy : calibrated(policy), Effort::kUsual,
                         problem.is_steady());
-    const double lost = coded ? 1 - kbps_of(coded->policy()) / plain_kbps : 0;
-    if (coded && !(lost > kMeasuredTolerance)) return coded;
-    if (coded) tolerance *= std::max(kAimedAt * kMeasuredTolerance / lost, 0.5);
-    // Bitrate that went in packets moved was lost to a promise too.
-    if (!coded ||
-        coded->run->split(0).packets != split_slots(plain, problem.classes().front().sizes).packets)
-      caution *= kMoreCaution;
+    // Among many segments the prices move smoothly, and a harm is known better than any difference
+    // between two certificates.
+    const double lost = coded && problem.is_steady() ? bitrate_lost(coded->policy()) : 0;
+    if (coded && lost <= kMeasuredTolerance) return coded;
+    if (coded) tolerance *= std::max(kAimedAt / lost, 0.5);
+    const bool has_same_packets = coded && coded->run->split(0).packets == strata.split(0).packets;
+    caution *= has_same_packets ? std::sqrt(kMoreCaution) : kMoreCaution;
   }
   return std::nullopt;
 }

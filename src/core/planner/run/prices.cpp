@@ -33,10 +33,9 @@ class DampedStep {
 // where only the promises count, no prices reach the aims (Lagrange's bound).
 double priced_ratio(const Policy& policy, std::span<const double> failures) {
   double cost = 0;
-  double aimed = 0;
+  const double aimed = policy.cost_at_aims();
   for (std::size_t binding = 0; binding < failures.size(); ++binding) {
     cost += policy.terms[binding].price * failures[binding];
-    aimed += policy.terms[binding].price * policy.terms[binding].aim;
   }
   return std::max(cost, kLeastChance * aimed) / aimed;
 }
@@ -62,6 +61,8 @@ Forecast settle(Policy& policy, bool only_to_tell) {
   constexpr double kLeastCost = 1e-6;
   constexpr double kMostCost = 1e3;
   const bool is_steady = policy.problem().is_steady();
+  // Whole packets can keep the prices swinging for ever.
+  constexpr int kPatience = 8;
   const int rounds = is_steady ? 40 : 14;
   const double close = is_steady ? 0.002 : 0.008;
   const bool weighs_bitrate = policy.goal == Goal::kBitrate;
@@ -71,13 +72,15 @@ Forecast settle(Policy& policy, bool only_to_tell) {
   tried.each_segment &= !is_steady;
   std::vector<DampedStep> steps(policy.terms.size() + 1);
   Forecast best{std::numeric_limits<double>::infinity()};
-  for (int round = 0; round < rounds && !policy.terms.empty(); ++round) {
+  for (int round = 0, best_round = 0;
+       round < std::min(rounds, best_round + kPatience) && !policy.terms.empty(); ++round) {
     const PlannedRun run(tried, policy.tables->strata());
     const Forecast forecast = forecast_of(run);
     const std::vector<double> failures = run.failures();
     const double priced = priced_ratio(tried, failures);
     if (is_better(forecast, best, policy.goal)) {
       best = forecast;
+      best_round = round;
       policy.terms = tried.terms;
     }
     if (only_to_tell && (forecast.ratio <= 1 || priced > 1 + 2 * close)) return forecast;
@@ -134,8 +137,7 @@ Policy for_bitrate(Policy lean) {
   // the bitrate.
   constexpr double kUsualCost = 0.05;
   constexpr double kLeastShare = 0.01;
-  double cost = 0;
-  for (const Terms& terms : lean.terms) cost += terms.price * terms.aim;
+  const double cost = lean.cost_at_aims();
   for (Terms& terms : lean.terms)
     terms.price = kUsualCost * std::max(terms.price / cost, kLeastShare / terms.aim);
   lean.goal = Goal::kBitrate;

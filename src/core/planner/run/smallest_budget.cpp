@@ -173,18 +173,20 @@ SmallestBudget certified_budget(const Policy& policy, std::uint32_t least) {
   constexpr std::uint32_t kMostTimesEstimate = 16;
   const std::uint32_t most = std::min(problem.largest_budget(),
                                       kMostTimesEstimate * std::max({policy.budget, least, 16U}));
-  const std::uint32_t step = problem.is_steady() ? 1 : 1 + policy.budget / kSlotsForEachStep;
   while (least <= most) {
     SmallestBudget found{policy};
-    const std::int64_t least_steps =
-        problem.is_steady() ? least : divide_up(std::max(least, policy.budget), step);
-    first_enough(divide_up(policy.budget, step), least_steps, most / step,
-                 [&](std::uint32_t steps) {
-                   std::optional<CertifiedRun> run =
-                       certified(policy.at_budget(steps * step), Effort::kUsual);
-                   if (run) found = {run->policy(), run};
-                   return run.has_value();
-                 });
+    const auto is_enough = [&](std::uint32_t budget) {
+      std::optional<CertifiedRun> run = certified(policy.at_budget(budget), Effort::kUsual);
+      if (run) found = {run->policy(), run};
+      return run.has_value();
+    };
+    if (problem.is_steady()) {
+      first_enough(policy.budget, least, most, is_enough);
+    } else {
+      std::uint32_t budget = std::max(least, policy.budget);
+      for (std::uint32_t steps = 1; budget <= most && !is_enough(budget); steps += 1 + steps / 2)
+        budget += steps * (1 + budget / kSlotsForEachStep);
+    }
     if (!found.certified) break;
     const std::uint32_t slots = found.policy.budget;
     std::uint32_t gap = std::min(slots + budgets_to_check(problem, slots), most);

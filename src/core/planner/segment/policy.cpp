@@ -22,6 +22,12 @@ LayerAllocation CodeRule::applied_to(const LayerAllocation& whole) const {
   return whole;
 }
 
+double Policy::cost_at_aims() const {
+  double cost = 0;
+  for (const Terms& each : terms) cost += each.price * each.aim;
+  return cost;
+}
+
 std::uint32_t Policy::used_slots() const {
   const Packets& own = problem().scenario().coding.packets;
   return has_own_packets ? std::accumulate(own.begin(), own.end(), 0U)

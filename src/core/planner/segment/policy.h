@@ -44,6 +44,8 @@ struct CodeRule {
 struct Policy {
   const Problem& problem() const { return tables->problem(); }
   std::uint32_t used_slots() const;
+  // What the failures would cost if each were at its aim.
+  double cost_at_aims() const;
   // The same with tables of its own. Promises that are new to it get prices that are too low.
   Policy with_tables(SlotOrder order, std::vector<std::uint32_t> binding_promises) const;
   Policy with_order(SlotOrder order) const {

@@ -15,7 +15,7 @@ constexpr double kLeastHeard = 0.05;
 
 // A few phones that stand for the many of a group's share. They lie closer towards the worst.
 std::vector<WeightedPhone> few_of(std::span<const WeightedPhone> phones) {
-  constexpr std::size_t kFew = 4;
+  constexpr std::size_t kFew = 2;
   if (phones.size() <= kFew) return {phones.begin(), phones.end()};
   std::vector<WeightedPhone> sorted(phones.begin(), phones.end());
   std::ranges::stable_sort(sorted, std::greater(),
