@@ -117,7 +117,7 @@ class Towers : public testing::Test {
     const auto noting_doubt = [&] {
       for (const auto& [name, running] : nodes) {
         const double doubt = running->node.metrics.gauge("clock_doubt_seconds", "").Value();
-        most_doubt = std::max(most_doubt, from_seconds(doubt));
+        most_doubt = std::clamp(from_seconds(doubt), most_doubt, kLead / 4);
       }
       return done();
     };

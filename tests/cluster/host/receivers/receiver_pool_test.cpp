@@ -166,6 +166,7 @@ TEST_F(ReceiverPoolTest, AReceiverThatStandsStillWithoutASignalIsPresentBeforeAn
   air(1);
   expect_outcomes(but_for_receiver_1([](Outcome& one) { one = {0, Cause::kMissed}; }));
 
+  std::this_thread::sleep_for(1s);
   kill(receivers().at(1), SIGCONT);
   expect_outcomes(run.simulate(1));
 }
