@@ -23,6 +23,16 @@ stream hands back to the first while a restarted sender does not.
 Three lists of words survive, since no arithmetic shows a unit: kB in a title or heading, a
 percentage, and the row of units. The first two can only refuse.
 
+One guard came back. With `column = "seq"` and no `where`, `seq,lost` still read 1 packet for 301,
+and so did a blank or -1 for the round trip of a lost packet. It is arithmetic too: an unread column
+sets over 32 times as many rows apart as numbers are missing. So a real gap no longer switches it
+off, and a marker on every fifth packet trips it only below 0.6% loss. Refusing every nearly lossless
+trace with an unread column would be shorter, but would refuse `seq,rssi` at a good seat.
+
+Looking for a sum in any row of counts, and not just the last two, failed at once. After an idle
+start, every ordinary row equals the one row before it, and all were left out. So a summary further
+up is known only by its label.
+
 ## Offering the very line
 
 The first version filled the refusal's line in, from words in the headings and the commonest value:

@@ -9,7 +9,7 @@
 #include "core/scenario/file/trace_spots.h"
 #include "core/scenario/limits.h"
 #include "core/scenario/source.h"
-#include "core/scenario/tables/readers.h"
+#include "core/scenario/tables/table.h"
 #include "core/scenario/wording.h"
 
 namespace layercast::inline scenario {

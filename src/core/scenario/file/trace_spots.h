@@ -9,7 +9,7 @@
 #include "core/base/files.h"
 #include "core/channel/loss_model.h"
 #include "core/scenario/schema/setting.h"
-#include "core/scenario/tables/readers.h"
+#include "core/scenario/tables/table.h"
 
 namespace layercast::inline scenario {
 

@@ -52,7 +52,6 @@ class Setting {
   // The key, among these, that the table has. It may not have two.
   std::optional<std::string_view> at_most_one_of(std::span<const std::string_view> keys) const;
 
-  bool is_text() const { return value_ != nullptr && value_->is_string(); }
   bool is_list() const { return value_ != nullptr && value_->is_array(); }
   bool is_table() const { return value_ != nullptr && value_->is_object(); }
   // One to `most` items. A single value counts as a list of one.

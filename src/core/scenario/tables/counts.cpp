@@ -1,5 +1,5 @@
 // Turns each interval's counts into packets, with its losses as one outage.
-#include "core/scenario/tables/readers.h"
+#include "core/scenario/tables/table.h"
 
 namespace layercast::inline scenario {
 
@@ -53,6 +53,8 @@ TraceFile read_counts(Table& table, const TraceOptions& options) {
       table.note(fmt::format("leaving out line {}, a sum of the others", table.rows[row].line));
       continue;
     }
+    if (isalpha(*table.cell(row, 0).data()) && isdigit(*table.cell((row + 3) % rows, 0).data()))
+      table.refuse("has a label and no time; if it is a summary, remove it or use `where`", row);
     // A receiver takes a loss back if the packet was only late.
     for (auto at = total; lost < 0 && at > 0; --at) lost += std::exchange(trace.lost[at - 1], 0);
     if (sent < 0) table.refuse("the count restarts; split the file here and give `joined`", row);

@@ -1,7 +1,7 @@
 // Finds the lost packets from the sequence numbers of those that arrived (RFC 3550, appendix A.1).
 #include <bit>
 
-#include "core/scenario/tables/readers.h"
+#include "core/scenario/tables/table.h"
 
 namespace layercast::inline scenario {
 
@@ -12,8 +12,7 @@ struct Sequence {
   const Table& table;
   const TraceOptions& options;
   std::vector<std::int64_t> numbers, places;  // A row's place is on a count that never wraps.
-  std::int64_t lowest = 0, highest = 0,
-               latest = 0;  // Places but for strays, and the last's number.
+  std::int64_t lowest = 0, highest = 0, latest = 0;  // Places, and the highest's number.
 
   std::int64_t modulus(std::int64_t number) const {
     return 1LL << options.wrap_bits.value_or(number >> 16 == 0 ? 16 : 32);
@@ -94,6 +93,16 @@ struct Sequence {
     if (repeats + outside > 0)
       table.note(fmt::format("leaving out {} repeated and {} out of range", repeats, outside));
     std::ranges::replace(rows_due, 2, 1);
+    // If lost packets have rows, a word, a blank, 0 or 1 sets far more apart than are missing.
+    for (const std::size_t other : table.unread) {
+      const auto is_mark = [&](auto at) { return !(fabs(value_of(table.cell(at, other))) > 1); };
+      std::int64_t apart = 0, rows = std::ssize(places);
+      for (std::int64_t row = 1; row < rows; ++row)
+        apart += table.cell(row, other) != table.cell(0, other) && (is_mark(0) || is_mark(row));
+      if (std::min(apart, rows - apart) > kFew + 4 * kFew * std::ranges::count(rows_due, 1))
+        table.ask(table.describe(other) + " may mark lost packets",
+                  R"(Keep the arrivals with where = { HEADING = "VALUE" }, or all with "!none".)");
+    }
     return rows_due;
   }
 };

@@ -1,5 +1,5 @@
 #include "core/coding/plan.h"
-#include "core/scenario/tables/readers.h"
+#include "core/scenario/tables/table.h"
 
 namespace layercast::inline scenario {
 

@@ -99,6 +99,7 @@ void Table::take_headings() {
     bool alike = false;
     for (std::size_t i = 1; i < rows[row].cells; ++i)
       alike |= is_value(cell(row, i)) && is_value(cell(next, i));
+    if (lower_case(cell(row, 0)) == "no" && to_number<double>(cell(next, 0))) return false;
     return is_value(cell(row, 0)) || (alike && (row > 0 || !is_value(cell(next, 0))));
   };
   std::size_t first = 0, width = 0;
@@ -199,9 +200,8 @@ void Table::refuse(const std::string& cause, std::optional<std::size_t> row) con
 
 void Table::ask(const std::string& cause, const std::string& remedy) const {
   std::string text = cause + ".";
-  for (std::size_t row = 0; row < std::min(rows.size(), kRowsShown); ++row)
-    text +=
-        fmt::format("\n  line {}: {}", rows[row].line, in_quotes(cell(row, 0, kMaxTableColumns)));
+  for (std::size_t i = 0; i < std::min(rows.size(), kRowsShown); ++i)
+    text += fmt::format("\n  line {}: {}", rows[i].line, in_quotes(cell(i, 0, kMaxTableColumns)));
   refuse(text + survey() + "\n" + remedy);
 }
 

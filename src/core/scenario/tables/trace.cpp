@@ -1,5 +1,5 @@
 // Settles a trace's rows and columns, and reads flags.
-#include "core/scenario/tables/readers.h"
+#include "core/scenario/tables/table.h"
 
 namespace layercast::inline scenario {
 

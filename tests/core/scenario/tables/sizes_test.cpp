@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "core/base/error.h"
-#include "core/scenario/tables/readers.h"
+#include "core/scenario/tables/table.h"
 
 namespace layercast {
 namespace {

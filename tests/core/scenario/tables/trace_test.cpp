@@ -3,7 +3,7 @@
 
 #include "core/base/error.h"
 #include "core/base/random.h"
-#include "core/scenario/tables/readers.h"
+#include "core/scenario/tables/table.h"
 
 namespace layercast {
 namespace {
@@ -67,7 +67,6 @@ class Traces : public testing::Test {
     notes_.clear();
     try {
       const TraceFile trace = read_trace_table({text, "walk.txt", notes_}, options);
-      column_ = trace.column;
       std::string digits;
       for (const std::uint8_t lost : trace.lost) digits += lost != 0 ? '1' : '0';
       return digits;
@@ -84,7 +83,6 @@ class Traces : public testing::Test {
   }
 
   std::vector<std::string> notes_;
-  std::string column_;
 };
 
 const TraceOptions kOneIsLost{TraceFormat::kOneIsLost};
@@ -267,6 +265,31 @@ TEST_F(Traces, WhereLeavesOutTheRowsOfLostPackets) {
               AllOf(HasSubstr("no row is left"), HasSubstr("in 90 rows")));
 }
 
+TEST_F(Traces, NamingTheNumbersAloneDoesNotHideThem) {
+  for (const auto& [arrived, lost] :
+       {std::pair("no", "yes"), {"ok", "timeout"}, {"1", "0"}, {"2{}.5", ""}, {"2{}.5", "-1"}}) {
+    for (const int phase : {0, 3}) {
+      std::string text = "seq,fate\n";
+      for (int i = 0; i < 3000; ++i) {
+        const char* fate = every_tenth(i + phase) ? lost : arrived;
+        if (i != 1500) text += fmt::format("{},{}\n", i, fmt::format(fmt::runtime(fate), i));
+      }
+      EXPECT_THAT(read(text, {.column = "seq"}), HasSubstr("may mark lost packets")) << lost;
+      EXPECT_EQ(loss(text, {.column = "seq", .where = {{"fate", "!none"}}}), "1 of 3000");
+    }
+  }
+}
+
+TEST_F(Traces, OrdinaryColumnsAreNotTakenForMarksOfLoss) {
+  const std::string lossless = repeated("{0},12:00:{0},{0},-6{0},1200,udp", 500);
+  EXPECT_EQ(loss("No,time,seq,rssi,bytes,kind\n" + lossless, {.column = "seq"}), "0 of 500");
+  std::string text = "seq,marker\n";
+  for (int i = 0; i < 3000; ++i) {
+    if (i % 100 != 7) text += fmt::format("{},{}\n", i, i % 5 == 4);
+  }
+  EXPECT_EQ(loss(text, {.column = "seq"}), "30 of 3000");
+}
+
 TEST_F(Traces, AStrayQuoteSwallowsNoRows) {
   const TraceOptions options{.column = "seq", .sent = 4};
   EXPECT_THAT(read("seq,note\n0,\n1,\"North\" gate\n2,\n3,row \"F\"\n", options),
@@ -348,6 +371,17 @@ TEST_F(Traces, CountsAreReadAsIperfWritesThem) {
   EXPECT_THAT(read("sent,lost\n170,null\n", kCounts), HasSubstr("line 2: is null"));
   EXPECT_EQ(loss("sent,lost\n0,0\n0,0\n", {.format = TraceFormat::kCounts, .sent = 340}),
             "340 of 340");
+}
+
+TEST_F(Traces, ALabelledSummaryIsNoIntervalWhereverItStands) {
+  const std::string half = repeated("{0},170,2", 100);
+  TraceOptions named = counts("sent", "2", "lost", "3");
+  EXPECT_THAT(read(half + "Sum,17000,200\n" + half, named), HasSubstr("line 101: has a label"));
+  const std::string top = "time,sent,lost\nTotal,17000,200\n" + half;
+  EXPECT_THAT(read(top, named), HasSubstr("line 2: has a label"));
+  EXPECT_THAT(read(half + "Average,170,2\n", named), HasSubstr("line 101: has a label"));
+  named.where = {{"time", "!Total"}};
+  EXPECT_EQ(loss(top, named), "200 of 17000");
 }
 
 TEST_F(Traces, WhatLooksLikeRunningTotalsNeedsTheKey) {
