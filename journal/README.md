@@ -14,7 +14,9 @@ choice. Its figures are those of the code at the time; the current ones are in `
 | [A channel that runs on](channel-over-time.md) | Finding any moment of a phone's fades without its past |
 | [Fit](fit.md) | What a channel model should match in a trace |
 | [Scenario files](scenario-files.md) | How scenarios, traces and sizes are read |
-| [Tables](tables.md) | Reading traces and sizes without guessing |
+| [Tables](tables.md) | Reading only what the user named, and the recipes for recording a trace |
+| [Prices](planner-prices.md) | Planning a whole match with one cost, one profile and one certificate |
+| [The worst phone](worst-phone.md) | Which phases and offsets a bound holds for, and what its 99.9% covers |
 | [Planner](planner-rewrite.md) | One evaluator, one certifier and one search, for spreads and modes too |
 | [Planner: odds](planner-odds.md) | How likely a plan is to fail under long fades |
 | [Planner: search](planner-search.md) | How packets, slot order, risk and codes are chosen |
@@ -27,10 +29,15 @@ choice. Its figures are those of the code at the time; the current ones are in `
 | [The lead](lead.md) | Sending the feed ahead of the air, towers' reports, and why datagrams stay |
 | [Store](store.md) | How etcd recovers without trusting a disk |
 | [Ledgers](store-ledgers.md) | Recovering the store from our own records, and not from etcd's files |
+| [Damaged ledgers](ledger-damage.md) | Damage or a newer format, and ledgers that disagree |
+| [Falling behind](falling-behind.md) | Which segment a late tower takes next |
+| [Fetching runs](fetching-runs.md) | When the cluster may delete a run |
 | [Receivers](receivers.md) | Shared memory, priority and the cost of a process |
 | [Early decoding](early-decoding.md) | When a receiver looks at a block that is still on air |
 | [Sizing](run-sizing.md) | How many phones a machine can carry |
 | [Absence](absence.md) | What evidence excuses a phone |
+| [Excuses](excuses.md) | What a pause, a cut or a crash may excuse, and a full disk |
+| [A block's clock](block-clock.md) | One clock for a block's slots and its deadline |
 | [Batches](batches.md) | How an outcome fits in under four bytes |
 | [Collectors](collectors.md) | One protocol for all links that carry reports |
 | [Verdict](verdict.md) | How reports become a verdict |
@@ -38,6 +45,7 @@ choice. Its figures are those of the code at the time; the current ones are in `
 | [Fault costs](fault-costs.md) | Charging harm to a fault by its kind |
 | [Stored runs](stored-runs.md) | Checksums, read-only copies, and room for new causes |
 | [Pages](pages.md) | What the report page is made of |
+| [Advice](advice.md) | How the report's advice is planned |
 | [Library](library.md) | Why each datagram is signed, and how memory is bounded |
 | [Scale](scale.md) | What broke on the way to 1,000 machines, a whole match and a million phones |
 | [A million phones](million.md) | What a phone must cost without GFNI, and how near it has come |
