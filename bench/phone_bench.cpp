@@ -1,7 +1,7 @@
 // Plays a scenario's phones on one thread, under an allocation that the command line dictates, and
 // prints their CPU time and what they reached as JSON. Encoding is not timed.
 //
-//   phone_bench examples/tight-cell.toml --packets 96,160,190,354 --groups 3,5 --globals 27,20
+//   phone_bench examples/tight-cell.toml --packets 96,160,190,354 --weight 7,9 --globals 18,7
 #include <CLI/CLI.hpp>
 #include <algorithm>
 #include <iostream>
@@ -10,6 +10,7 @@
 #include "core/base/error.h"
 #include "core/coding/cost.h"
 #include "core/coding/encoder.h"
+#include "core/coding/shortfall.h"
 #include "core/phone/phone.h"
 #include "core/scenario/load.h"
 #include "core/scenario/source.h"
@@ -22,7 +23,7 @@ namespace {
 struct Wishes {
   std::vector<std::uint32_t> packets;
   std::vector<std::uint32_t> copies{1};
-  std::vector<std::uint32_t> groups{1};
+  std::vector<std::uint32_t> weight{0};
   std::vector<std::uint32_t> globals{0};
   std::vector<double> density{1};
   // Work is counted apart from the timing, on one phone in this many.
@@ -52,19 +53,18 @@ std::vector<std::uint8_t> interleave(const std::vector<LayerAllocation>& layers,
 
 Plan plan_for(const Scenario& scenario, const Wishes& wishes, std::uint32_t segment,
               std::span<const Bytes> layers) {
-  Plan plan{.segment = segment,
-            .packet_bytes = scenario.packet_bytes,
-            .seed = scenario.seed,
-            .contents = contents_of(layers)};
+  Plan plan{.segment = segment, .packet_bytes = scenario.packet_bytes, .seed = scenario.seed};
   for (std::size_t i = 0; i < layers.size(); ++i) {
     plan.allocation.layers.push_back(
         {static_cast<std::uint32_t>(divide_up(layers[i].size(), scenario.packet_bytes)),
          for_layer(wishes.packets, i),
          {scenario.coding.field, static_cast<std::uint8_t>(for_layer(wishes.copies, i)),
-          for_layer(wishes.density, i), for_layer(wishes.groups, i),
+          for_layer(wishes.density, i), 1, for_layer(wishes.weight, i),
           for_layer(wishes.globals, i)}});
   }
   plan.allocation.schedule = interleave(plan.allocation.layers, scenario.budget);
+  plan.contents = contents_of(plan, layers);
+  if (!is_consistent(plan)) throw BadInput("there is no such code");
   return plan;
 }
 
@@ -73,28 +73,23 @@ DecodeCost modelled_cost(const Plan& plan, std::size_t index, const Reception& r
                          const LayerAccount& account) {
   const LayerAllocation& layer = plan.allocation.layers[index];
   const std::uint32_t sources = layer.source_packets;
-  if (layer.code.groups == 1) {
+  if (layer.code.weight == 0) {
     const double lost = sources - account.source_heard;
     const double repairs = account.heard - account.duplicates - account.source_heard;
     return {multiply_adds(layer.code, sources, lost, repairs),
             decode_ns(layer.code, sources, lost, repairs, plan.packet_bytes)};
   }
-  std::vector<std::uint32_t> lost(layer.code.groups);
-  std::vector<std::uint32_t> rows(layer.code.groups);
+  std::vector<std::uint64_t> heard(words_for(layer.packets));
   for (std::uint32_t slot = 0, number = 0; number < layer.packets; ++slot) {
     if (plan.allocation.schedule[slot] != index + 1) continue;
-    const PacketRole role = layer.role_of(number++);
-    lost[role.group] += role.kind == PacketKind::kSource && !reception.hears(slot);
-    rows[role.group] += role.kind == PacketKind::kLocal && reception.hears(slot);
+    if (reception.hears(slot)) set_slots(heard, number, number + 1);
+    ++number;
   }
-  DecodeCost cost;
-  std::uint32_t shortfalls = 0;
-  for (std::uint32_t group = 0; group < layer.code.groups; ++group) {
-    const std::uint32_t shortfall = lost[group] - std::min(lost[group], rows[group]);
-    cost += group_cost(layer.grouping().size(group), lost[group], shortfall, plan.packet_bytes);
-    shortfalls += shortfall;
-  }
-  return cost += layer_cost(sources, shortfalls, plan.packet_bytes);
+  ShortfallFinder finder;
+  finder.reset(layer, repair_parameters(layer.code, plan.seed, plan.segment, index + 1).seed);
+  const XorOutcome found = finder.find(heard);
+  return xor_cost(sources, plan.packet_bytes, found.lost, layer.code.weight, found.shortfall,
+                  found.inactive);
 }
 
 // The work that phones did, beside the model's.
@@ -159,7 +154,7 @@ int run(int argc, char** argv) {
   app.add_option("--set", request.settings);
   app.add_option("--packets", wishes.packets)->delimiter(',')->required();
   app.add_option("--copies", wishes.copies)->delimiter(',')->check(CLI::Range(0, 255));
-  app.add_option("--groups", wishes.groups)->delimiter(',');
+  app.add_option("--weight", wishes.weight)->delimiter(',');
   app.add_option("--globals", wishes.globals)->delimiter(',');
   app.add_option("--density", wishes.density)->delimiter(',')->check(CLI::Range(1e-5, 1.0));
   app.add_option("--explain-every", wishes.explain_every)->check(CLI::PositiveNumber);

@@ -47,7 +47,7 @@ struct MadeUpSegment {
       std::vector<std::uint8_t>& schedule = plan.allocation.schedule;
       schedule.insert(schedule.end(), wish.packets, layers.size());
     }
-    plan.contents = contents_of(layers);
+    plan.contents = contents_of(plan, layers);
   }
 
   EncodedSegment encode() const { return {plan, layers}; }

@@ -35,9 +35,11 @@ std::optional<Bytes> LayerAssembler::decode(Decoder& decoder) {
   std::vector<PacketIn> globals;
   for (const auto& [key, payload] : payloads_) {
     const auto [kind, group, index] = key;
-    if (kind == PacketKind::kSource) sources[index] = payload.data();
-    if (kind != PacketKind::kGlobal) continue;
-    rows.add(index);
+    if (kind == PacketKind::kSource) {
+      sources[index] = payload.data();
+      continue;
+    }
+    rows.add({kind, group, index});
     heard_rows.push_back(globals.size());
     globals.push_back(payload.data());
   }
@@ -46,33 +48,17 @@ std::optional<Bytes> LayerAssembler::decode(Decoder& decoder) {
     if (sources[index] == nullptr) lost.push_back(index);
   }
 
-  const std::vector<LocalRow> locals = local_rows_for(lost);
-  const HeardLayer heard{sources, lost, heard_rows, globals, lines_of(first_.packet_bytes), locals};
+  const HeardLayer heard{sources, lost, heard_rows, globals, lines_of(first_.packet_bytes)};
   PacketBuffer recovered;
   shortfall_ = sources.size() - decoder.decode(rows, heard, recovered).rank;
   if (shortfall_ > 0) return std::nullopt;
 
   Bytes bytes = ScatteredBytes{sources, first_.packet_bytes, first_.content.bytes}.joined();
-  if (checksum(bytes) == first_.content.checksum) return bytes;
+  if (layer_checksum(bytes, first_.packet_bytes, first_.version) == first_.content.checksum)
+    return bytes;
   // The sender signed a wrong packet, and nothing tells which.
   shortfall_ = std::numeric_limits<std::size_t>::max();
   return std::nullopt;
-}
-
-std::vector<LocalRow> LayerAssembler::local_rows_for(std::span<const std::uint32_t> lost) const {
-  if (first_.repair.groups == 1) return {};
-  const Grouping grouping(first_.source_packets(), first_.repair.groups);
-  std::vector<LocalRow> rows(lost.size());
-  std::size_t next = 0;
-  for (const auto& [key, payload] : payloads_) {
-    const auto [kind, group, index] = key;
-    if (kind != PacketKind::kLocal) continue;
-    while (next < lost.size() && grouping.group_of(lost[next]) < group) ++next;
-    if (next < lost.size() && grouping.group_of(lost[next]) == group) {
-      rows[next++] = {payload.data(), static_cast<std::uint8_t>(index)};
-    }
-  }
-  return rows;
 }
 
 }  // namespace layercast::inline api

@@ -29,7 +29,6 @@ class LayerAssembler {
   static RowKey key_of(const PacketRole& role) { return {role.kind, role.group, role.index}; }
 
   std::optional<Bytes> decode(Decoder& decoder);
-  std::vector<LocalRow> local_rows_for(std::span<const std::uint32_t> lost) const;
 
   PacketHeader first_;
   // A packet adds at most 1 to the rank, so it is no use to try before this many more have come.

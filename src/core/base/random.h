@@ -20,6 +20,7 @@ enum class Stream : std::uint64_t {
   kPlayingOrder,
   kSharedFades,
   kModeLosses,
+  kXorRows,
 };
 
 // SplitMix64 (Steele, Lea and Flood, 2014). Its multiplications make it non-linear over GF(2),

@@ -13,6 +13,7 @@ namespace {
 // The library can only stream scattered packets through a buffer, which takes twice as long. So
 // the start and the end of its long hash are here too, as the xxHash specification gives them.
 constexpr std::size_t kLongestShortInput = 240;
+constexpr std::size_t kTrailerBytes = 256;
 constexpr std::size_t kSecretBytes = 192;
 constexpr std::size_t kLastStripeKey = kSecretBytes - kStripeBytes - 7;
 constexpr std::size_t kLowMergeKey = 11;
@@ -61,6 +62,21 @@ std::uint64_t merge(const HashLanes& lanes, const HashLanes& key, std::uint64_t 
 Checksum checksum(ByteView bytes) {
   const XXH128_hash_t hash = XXH3_128bits(bytes.data(), bytes.size());
   return {hash.low64, hash.high64};
+}
+
+Checksum layer_checksum(ByteView layer, std::uint32_t packet_bytes, std::uint32_t coding_version) {
+  if (coding_version < 3) return checksum(layer);
+  const std::size_t packets = divide_up(layer.size(), packet_bytes);
+  Bytes ordered(packets * round_up(packet_bytes, kStripeBytes) + kTrailerBytes);
+  for (std::size_t packet = 0; packet < packets; ++packet) {
+    const std::size_t size = std::min<std::size_t>(packet_bytes, layer.size());
+    for (std::size_t at = 0; at < size; at += kStripeBytes) {
+      std::copy_n(&layer[at], std::min(kStripeBytes, size - at),
+                  &ordered[at * packets + packet * kStripeBytes]);
+    }
+    layer = layer.subspan(size);
+  }
+  return checksum(ordered);
 }
 
 void ScatteredBytes::copy(std::size_t from, ByteSpan out) const {

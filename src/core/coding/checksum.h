@@ -18,6 +18,12 @@ struct Checksum {
 
 Checksum checksum(ByteView bytes);
 
+// From coding version 3, a layer is hashed in the order in which phones recover it: the first 64
+// bytes of every source packet, then the next 64 of each, and so on, with zeros where a packet has
+// ended. Then come 256 more zeros, so that XXH3 treats all of the layer alike, however short.
+// Earlier versions hash the bytes as they are.
+Checksum layer_checksum(ByteView layer, std::uint32_t packet_bytes, std::uint32_t coding_version);
+
 // A layer that lies in memory as packets, each anywhere. The last may be only partly filled.
 struct ScatteredBytes {
   std::span<const PacketIn> packets;

@@ -12,14 +12,40 @@ PacketRole role_in_one_group(const LayerAllocation& layer, std::uint64_t number)
   return place < layer.source_packets ? PacketRole{PacketKind::kSource, 0, place} : global;
 }
 
-std::uint32_t globals_before(const LayerAllocation& layer, std::uint64_t number) {
-  return static_cast<std::uint32_t>((number * layer.code.globals + layer.packets / 2) /
-                                    layer.packets);
+// Of `globals` that are spaced evenly over `packets`.
+std::uint32_t globals_before(std::uint64_t number, std::uint32_t globals, std::uint32_t packets) {
+  return static_cast<std::uint32_t>((number * globals + packets / 2) / packets);
+}
+
+PacketRole role_with_xor_rows(const LayerAllocation& layer, std::uint32_t number) {
+  const std::uint32_t sources = layer.source_packets;
+  if (number < sources) return {PacketKind::kSource, 0, number};
+  const auto dense_before = [&](std::uint32_t packet) {
+    return globals_before(packet - sources, layer.code.globals, layer.packets - sources);
+  };
+  const std::uint32_t turn = number - dense_before(number);
+  if (number - dense_before(number + 1) < turn) return {PacketKind::kGlobal, 0, number};
+  const std::uint32_t copies = layer.code.copies * sources;
+  return turn < copies ? PacketRole{PacketKind::kSource, 0, turn % sources}
+                       : PacketRole{PacketKind::kXor, 0, turn - copies};
+}
+
+bool has_valid_xor_rows(const LayerAllocation& layer) {
+  const LayerCode& code = layer.code;
+  const std::uint64_t sources = layer.source_packets;
+  if (code != LayerCode{.copies = code.copies, .weight = code.weight, .globals = code.globals})
+    return false;
+  if (code.copies == 0 || code.weight > sources || code.weight > kMaxXorWeight) return false;
+  if (code.globals > 0 && sources + code.globals > layer.packets) return false;
+  const std::uint64_t most_rows =
+      std::uint64_t{kMaxXorRounds} * xor_rows_in_round(sources, code.weight);
+  return layer.packets - code.globals <= code.copies * sources + most_rows;
 }
 
 }  // namespace
 
 bool LayerAllocation::is_valid() const {
+  if (code.weight > 0) return has_valid_xor_rows(*this);
   if (code.groups == 1) {
     return (code.field == Field::kBinary || code.field == Field::kBytes) && code.density > 0 &&
            code.density <= 1 && code.globals == 0;
@@ -34,9 +60,11 @@ bool LayerAllocation::is_valid() const {
 }
 
 PacketRole LayerAllocation::role_of(std::uint32_t number) const {
+  if (code.weight > 0) return role_with_xor_rows(*this, number);
   if (code.groups == 1) return role_in_one_group(*this, number);
-  const std::uint32_t globals = globals_before(*this, number);
-  if (globals_before(*this, number + 1) > globals) return {PacketKind::kGlobal, 0, number};
+  const std::uint32_t globals = globals_before(number, code.globals, packets);
+  if (globals_before(number + 1, code.globals, packets) > globals)
+    return {PacketKind::kGlobal, 0, number};
 
   const std::uint32_t round = (number - globals) / source_packets;
   const std::uint32_t turn = (number - globals) % source_packets;

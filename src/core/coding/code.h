@@ -1,18 +1,16 @@
 // The codes that a layer can be sent in, and the order of its packets.
 //
-// With one group, every repair packet is a random combination of the whole layer. With more, most
-// are local rows, which cover one group and are cheap to decode, and a few stay global:
+// In a random code, every repair packet is a random combination of the whole layer. In the XOR code
+// most are the sum of w source packets, which is cheap to decode, and a few stay dense:
 //
-//   source packets   [ group 0 ][ group 1 ][ group 2 ]
-//   local rows       [ Cauchy  ]
-//                               [ Cauchy  ]
-//                                          [ Cauchy  ]
-//   global rows      [            random             ]
+//   source packets   [ block 1 ][ block 2 ] ... [ block w ]
+//   XOR row              one        one             one
+//   dense row        [        random over GF(256)         ]
 //
-// A group of k source packets is an MDS code: any k of its packets give it back, and fewer have
-// full rank. Its *shortfall* is how many of k a phone lacks. The layer can be decoded only if the
-// shortfalls add up to no more than the global rows heard. It then fails exactly as often as that
-// many uniform rows are singular on that many unknowns.
+// A phone's *shortfall* is the nullity that its source packets and XOR rows leave. The layer fails
+// exactly as often as the dense rows that it heard are singular on that many unknowns.
+//
+// Stored runs may have groups instead: local rows that are a Cauchy code of one block each.
 #pragma once
 
 #include <algorithm>
@@ -27,6 +25,15 @@ enum class Field : std::uint16_t { kBinary = 2, kBytes = 256 };
 inline constexpr std::uint32_t kMaxGroupPackets = 256;
 inline constexpr std::uint32_t kMaxCodeGroups = 0xffff;
 
+inline constexpr std::uint32_t kMaxXorWeight = 0xffff;
+// It bounds the memory that one header can ask of a decoder.
+inline constexpr std::uint32_t kMaxXorRounds = 256;
+
+// A round of XOR rows has each source packet once.
+constexpr std::uint32_t xor_rows_in_round(std::uint32_t source_packets, std::uint32_t weight) {
+  return (source_packets + weight - 1) / weight;
+}
+
 struct LayerCode {
   Field field = Field::kBytes;
   // How often the source packets are sent. 0 is plain coding, and 1 is systematic.
@@ -35,7 +42,10 @@ struct LayerCode {
   double density = 1;
   // Several groups need the defaults of all three above.
   std::uint32_t groups = 1;
-  // With several groups, how many of the repair packets are global rows. With one, it is 0.
+  // The most source packets in an XOR row, or 0 in any other code. XOR rows need at least one copy,
+  // and the default field, density and groups.
+  std::uint32_t weight = 0;
+  // With XOR rows or several groups, how many of the packets are dense rows. Otherwise it is 0.
   std::uint32_t globals = 0;
 
   bool operator==(const LayerCode&) const = default;
@@ -63,14 +73,14 @@ class Grouping {
   std::uint32_t larger_;
 };
 
-enum class PacketKind : std::uint8_t { kSource, kLocal, kGlobal };
+enum class PacketKind : std::uint8_t { kSource, kLocal, kGlobal, kXor };
 
 // What one of a layer's packets carries.
 struct PacketRole {
   PacketKind kind = PacketKind::kGlobal;
-  std::uint32_t group = 0;  // 0 for a global row.
-  // Which of the layer's source packets, which of the group's local rows, or for a global row the
-  // packet's number in the layer.
+  std::uint32_t group = 0;  // 0 unless there are several.
+  // Which of the layer's source packets or XOR rows, which of the group's local rows, or for a
+  // global row the packet's number in the layer.
   std::uint32_t index = 0;
 
   bool operator==(const PacketRole&) const = default;
@@ -85,16 +95,22 @@ struct LayerAllocation {
 
   constexpr Grouping grouping() const { return {source_packets, code.groups}; }
 
-  // Whether the code exists for these counts. No group may have more than kMaxGroupPackets.
+  // Whether the code exists for these counts. No group may have more than kMaxGroupPackets. XOR
+  // rows have a weight of at most the source packets, and at most kMaxXorRounds.
   bool is_valid() const;
 
   // For number < packets, in a valid code.
   //
-  // With one group, the packets fall into `copies` equal rounds of source packets, then repair:
+  // The XOR code sends the source packets first, and spaces the dense rows evenly over the rest.
+  // Between them come the further copies, and then the XOR rows:
+  //
+  //   3 source packets, 2 copies, 2 dense rows, 11 packets:   0 1 2 0 G 1 2 x G x x
+  //
+  // In a random code, the packets fall into `copies` equal rounds of source packets, then repair:
   //
   //   3 source packets, 2 copies, 10 packets:   0 1 2 G G 0 1 2 G G
   //
-  // With several, the global rows are evenly spaced. The other packets are dealt to the groups in
+  // With groups, the global rows are evenly spaced. The other packets are dealt to the groups in
   // turn, so that a fade takes as much from each, in rounds in which a group gets as many as it has
   // source packets. The first round is those.
   //

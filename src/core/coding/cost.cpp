@@ -37,6 +37,12 @@ constexpr double kFewestRows = 1.5;
 // How often a group's first local row is heard, which spares one row its multiplications.
 constexpr double kParityShare = 0.75;
 
+// Measured with the AVX2 kernel, so that a plan is cheap on a CPU without GFNI too.
+constexpr Price kXorPacket{12, 0.5};
+constexpr Price kXorTerm{0.4, 0.3};
+constexpr Price kShortfallTerm{1, 1};
+constexpr double kLateShare = 0.7;
+
 // From an earlier fit, on a 3 GHz core. Only codes that the user chooses have them.
 constexpr Price kSparseTerm{2.1, 0.65};
 constexpr Price kBinaryTerm{0.06, 0.066};
@@ -94,6 +100,17 @@ double dense_ns(double rows, double columns, Field field, double lines) {
 }
 
 }  // namespace
+
+DecodeCost xor_cost(std::uint32_t source_packets, std::uint32_t packet_bytes, double lost,
+                    std::uint32_t weight, double shortfall, double inactive) {
+  const double lines = lines_of(packet_bytes);
+  // Most packets are recovered again after an elimination, and once more after the dense rows.
+  const double passes = 1 + kLateShare * (std::min(inactive, 1.0) + std::min(shortfall, 1.0));
+  const double terms = (passes * (lost - inactive) + inactive) * weight + inactive * inactive / 2;
+  const double products = shortfall * (source_packets + shortfall);
+  return {terms + products, verifying_ns(source_packets, lines) + lost * kXorPacket.at(lines) +
+                                terms * kXorTerm.at(lines) + products * kShortfallTerm.at(lines)};
+}
 
 DecodeCost group_cost(std::uint32_t size, std::uint32_t lost, std::uint32_t shortfall,
                       std::uint32_t packet_bytes) {

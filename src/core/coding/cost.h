@@ -19,6 +19,10 @@ struct DecodeCost {
   }
 };
 
+// A layer with XOR rows that a phone decodes, by its XorOutcome (shortfall.h).
+DecodeCost xor_cost(std::uint32_t source_packets, std::uint32_t packet_bytes, double lost,
+                    std::uint32_t weight, double shortfall, double inactive = 0);
+
 // With several groups, a layer that a phone decodes costs it layer_cost() once, and group_cost()
 // for each group. One that it cannot decode costs next to nothing.
 

@@ -4,7 +4,6 @@
 #pragma once
 
 #include "core/coding/solvers/dense_decoder.h"
-#include "core/coding/solvers/group_decoder.h"
 #include "core/coding/solvers/sparse_decoder.h"
 
 namespace layercast::inline coding {
@@ -19,9 +18,7 @@ class Decoder {
   DecodeWork decode(RepairRows& rows, const HeardLayer& heard, PacketBuffer& recovered) {
     context_.start(heard, rows.parameters().field, recovered);
     if (heard.lost.empty()) return context_.work;
-    if (rows.parameters().groups > 1) {
-      groups_.decode(rows);
-    } else if (rows.suits_peeling()) {
+    if (rows.suits_peeling()) {
       sparse_.decode(rows.sparse(context_.allowed));
     } else {
       dense_.decode(rows);
@@ -32,7 +29,6 @@ class Decoder {
  private:
   DecodeContext context_;
   DenseDecoder dense_{context_};
-  GroupDecoder groups_{context_};
   SparseDecoder sparse_{context_};
 };
 

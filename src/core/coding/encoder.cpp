@@ -1,12 +1,11 @@
 #include "core/coding/encoder.h"
 
 #include <algorithm>
-#include <array>
 #include <numeric>
 
 #include "core/base/error.h"
 #include "core/coding/packet.h"
-#include "core/field/cauchy.h"
+#include "core/coding/rows/xor_rows.h"
 #include "core/field/packet_buffer.h"
 
 namespace layercast::inline coding {
@@ -33,6 +32,8 @@ class LayerEncoder {
         lines_(lines_of(header.packet_bytes)),
         columns_(allocation.source_packets) {
     std::iota(columns_.begin(), columns_.end(), 0);
+    if (header.repair.weight > 0)
+      xor_rows_.reset(header.repair.seed, columns_.size(), header.repair.weight);
     coefficients_.take(kGlobalBatch, lines_of(columns_.size()));
     for (const PacketOut source : sources_.take(columns_.size(), lines_)) {
       const std::size_t count = std::min<std::size_t>(header.packet_bytes, bytes.size());
@@ -46,33 +47,29 @@ class LayerEncoder {
     const PacketRole role = allocation_.role_of(number_);
     header_.slot = slot;
     header_.role = role;
+    header_.ends_layer = header_.version > 2 && number_ + 1 == allocation_.packets;
     write_header(header_, packet);
 
     const PacketOut payload = &packet[kHeaderBytes];
     if (role.kind == PacketKind::kSource) {
       std::copy_n(sources_[role.index], lines_ * kCacheLine, payload);
-    } else if (role.kind == PacketKind::kLocal) {
-      compute_local(role, payload);
+    } else if (role.kind == PacketKind::kXor) {
+      compute_xor(role.index, payload);
     } else {
-      draw_coefficients(header_.repair, number_, {coefficients_[waiting_.size()], columns_.size()});
+      draw_row(header_.repair, role, {coefficients_[waiting_.size()], columns_.size()});
       waiting_.push_back(payload);
     }
     if (++number_ == allocation_.packets || waiting_.size() == kGlobalBatch) compute_globals();
   }
 
  private:
-  void compute_local(const PacketRole& role, PacketOut payload) {
-    const Grouping grouping = allocation_.grouping();
-    const std::uint32_t size = grouping.size(role.group);
-    std::array<std::uint8_t, kMaxGroupPackets> factors;
-    local_row(role.index, std::span(factors).first(size));
-    const std::uint8_t* row = factors.data();
-    chosen_kernel().multiply({.outputs = {&payload, 1},
-                              .addends = &payload,
-                              .rows = &row,
-                              .columns = std::span(columns_).first(size),
-                              .inputs = &sources_.packets()[grouping.first(role.group)],
-                              .lines = lines_});
+  void compute_xor(std::uint32_t row, PacketOut payload) {
+    xor_rows_.draw_up_to(row);
+    terms_.clear();
+    for (const std::uint32_t column : xor_rows_.columns_of(row)) {
+      if (column < columns_.size()) terms_.push_back({sources_[column], 1});
+    }
+    chosen_kernel().add(payload, terms_, lines_);
   }
 
   void compute_globals() {
@@ -90,6 +87,8 @@ class LayerEncoder {
   std::size_t lines_;
   std::vector<std::uint32_t> columns_;
   PacketBuffer sources_;
+  XorRows xor_rows_;
+  std::vector<Term> terms_;
   std::uint32_t number_ = 0;
   // Global rows that are not computed yet, and their coefficients.
   std::vector<PacketOut> waiting_;
@@ -98,10 +97,13 @@ class LayerEncoder {
 
 }  // namespace
 
-std::vector<LayerContent> contents_of(std::span<const Bytes> layers) {
+std::vector<LayerContent> contents_of(const Plan& plan, std::span<const Bytes> layers) {
+  ensure(layers.size() == plan.allocation.layers.size());
   std::vector<LayerContent> contents;
-  for (const Bytes& layer : layers) {
-    contents.push_back({static_cast<std::uint32_t>(layer.size()), checksum(layer)});
+  for (std::size_t i = 0; i < layers.size(); ++i) {
+    const std::uint32_t packet_bytes = plan.packet_bytes_of(plan.allocation.layers[i]);
+    contents.push_back({static_cast<std::uint32_t>(layers[i].size()),
+                        layer_checksum(layers[i], packet_bytes, plan.coding_version)});
   }
   return contents;
 }
@@ -113,10 +115,11 @@ EncodedSegment::EncodedSegment(const Plan& plan, std::span<const Bytes> layers)
       slots_(plan.allocation.schedule.size(), SlotState::kIdle),
       payload_bytes_(slots_.size()),
       packets_(slots_.size() * slot_stride(packet_bytes_)) {
-  ensure(is_consistent(plan) && contents_of(layers) == plan.contents);
+  ensure(is_consistent(plan) && contents_of(plan, layers) == plan.contents);
   const std::size_t stride = slot_stride(packet_bytes_);
   PacketHeader header{
       .run = run_, .segment = segment_, .plan = digest(plan), .layering = layering_of(plan)};
+  header.version = std::max(plan.coding_version, 2U);
   for (std::size_t i = 0; i < layers.size(); ++i) {
     const LayerAllocation& allocation = plan.allocation.layers[i];
     header.layer = i + 1;

@@ -10,13 +10,13 @@
 
 namespace layercast::inline coding {
 
-// Each layer's length and checksum, as a plan records them.
-std::vector<LayerContent> contents_of(std::span<const Bytes> layers);
+// Each layer's length and checksum, as this plan records them. Its own contents are not read.
+std::vector<LayerContent> contents_of(const Plan& plan, std::span<const Bytes> layers);
 
 // Every packet of one segment: a pure function of the plan and the source.
 class EncodedSegment {
  public:
-  // The layers must be those of the plan: contents_of(layers) == plan.contents.
+  // The layers must be those of the plan: contents_of(plan, layers) == plan.contents.
   EncodedSegment(const Plan& plan, std::span<const Bytes> layers);
 
   // The header, and the payload of its layer's mode. Empty for an idle slot.

@@ -17,12 +17,14 @@ struct Wire {
   std::uint8_t binary : 1;
   std::uint8_t grouped : 1;
   std::uint8_t repeated : 1;
-  std::uint8_t reserved_flags : 3;
+  std::uint8_t has_xor_rows : 1;
+  std::uint8_t ends_layer : 1;
+  std::uint8_t reserved_flag : 1;
   std::uint8_t layers_below : 4;
   std::uint8_t layers_above : 4;
   std::uint8_t mode;
   std::uint16_t empty_layers;
-  std::uint16_t density_or_groups;
+  std::uint16_t shape;  // The weight, the groups or the density.
   std::uint64_t run;
   std::uint32_t segment;
   std::uint32_t seed;
@@ -44,8 +46,9 @@ std::uint32_t check_of(const Wire& wire) {
 }
 
 bool has_known_form(const Wire& wire) {
-  return wire.version == kCodingVersion && wire.reserved_flags == 0 && wire.reserved == 0 &&
-         wire.kind <= static_cast<int>(PacketKind::kGlobal) && wire.packet_bytes != 0 &&
+  const bool has_version = wire.version == kCodingVersion ||
+                           (wire.version == 2 && !wire.has_xor_rows && !wire.ends_layer);
+  return has_version && wire.reserved_flag == 0 && wire.reserved == 0 && wire.packet_bytes != 0 &&
          wire.layers_below + wire.layers_above < static_cast<int>(kMaxLayers) &&
          wire.mode < kMaxPlanModes && wire.check == check_of(wire);
 }
@@ -61,7 +64,14 @@ bool names_a_packet(const Wire& wire, PacketHeader& header) {
   const Grouping grouping(sources, groups);
   if (wire.grouped && grouping.size(0) > kMaxGroupPackets) return false;
 
+  const std::uint32_t weight = header.repair.weight;
+  if (wire.has_xor_rows && (weight == 0 || weight > sources || wire.binary || wire.grouped))
+    return false;
+
   PacketRole& role = header.role;
+  if (role.kind == PacketKind::kXor) {
+    return wire.has_xor_rows && role.index < kMaxXorRounds * xor_rows_in_round(sources, weight);
+  }
   if (role.kind == PacketKind::kGlobal) return true;
   if (role.kind == PacketKind::kLocal) {
     return wire.grouped && role.group < groups &&
@@ -79,16 +89,20 @@ void write_header(const PacketHeader& header, ByteSpan packet) {
   const RepairParameters& repair = header.repair;
   const PacketRole& role = header.role;
   Wire wire{
-      .version = kCodingVersion,
+      .version = header.version,
       .kind = static_cast<std::uint8_t>(role.kind),
       .binary = repair.field == Field::kBinary,
       .grouped = repair.groups > 1,
       .repeated = repair.repeated,
+      .has_xor_rows = repair.weight > 0,
+      .ends_layer = header.ends_layer,
       .layers_below = static_cast<std::uint8_t>(header.layer - 1),
       .layers_above = static_cast<std::uint8_t>(header.layering.layers - header.layer),
       .mode = header.mode,
       .empty_layers = header.layering.empty,
-      .density_or_groups = repair.groups > 1 ? repair.groups : repair.density,
+      .shape = repair.weight > 0   ? repair.weight
+               : repair.groups > 1 ? repair.groups
+                                   : repair.density,
       .run = header.run,
       .segment = header.segment,
       .seed = repair.seed,
@@ -130,8 +144,11 @@ std::optional<PacketHeader> parse_header(ByteView packet) {
                  .repeated = wire.repeated != 0},
       .role = kind == PacketKind::kLocal ? PacketRole{kind, index >> 8, index & 0xff}
                                          : PacketRole{kind, 0, index},
+      .version = wire.version,
+      .ends_layer = wire.ends_layer != 0,
   };
-  (wire.grouped ? header.repair.groups : header.repair.density) = wire.density_or_groups;
+  RepairParameters& repair = header.repair;
+  (wire.has_xor_rows ? repair.weight : wire.grouped ? repair.groups : repair.density) = wire.shape;
   return names_a_packet(wire, header) ? std::optional(header) : std::nullopt;
 }
 

@@ -23,6 +23,7 @@ void visit(Archive& archive, SomePlan& plan) {
     archive.numbers(layer.source_packets, layer.packets, layer.code.field, layer.code.copies,
                     layer.code.density);
     if (plan.coding_version > 1) archive.numbers(layer.code.groups, layer.code.globals, layer.mode);
+    if (plan.coding_version > 2) archive.numbers(layer.code.weight);
   });
   archive.list(plan.allocation.schedule, [&](auto& layer) { archive.numbers(layer); });
   archive.list(plan.contents, [&](auto& content) {
@@ -116,6 +117,7 @@ bool is_consistent(const Plan& plan) {
     if (needed > kMaxSourcePackets || layers[i].source_packets != needed) return false;
     if (layers[i].packets != slots[i + 1] || !layers[i].is_valid()) return false;
     if (plan.coding_version == 1 && layers[i].code.groups != 1) return false;
+    if (plan.coding_version < 3 && layers[i].code.weight != 0) return false;
   }
   return true;
 }

@@ -15,8 +15,9 @@ namespace layercast::inline coding {
 inline constexpr std::uint32_t kMaxLayers = 16;
 inline constexpr std::uint32_t kMaxSourcePackets = 1 << 20;  // In one layer.
 inline constexpr std::uint32_t kMaxPlanModes = 16;
-// Version 1 has no groups or modes. A plan is stored in the format of the same number.
-inline constexpr std::uint32_t kCodingVersion = 2;
+// Version 1 has no groups or modes, and version 2 no XOR rows or checksum in strips. A plan is
+// stored in the format of the same number.
+inline constexpr std::uint32_t kCodingVersion = 3;
 
 using RunId = std::uint64_t;
 using PlanDigest = std::uint64_t;
@@ -32,7 +33,7 @@ struct Allocation {
 
 struct LayerContent {
   std::uint32_t bytes = 0;
-  Checksum checksum;
+  Checksum checksum;  // By layer_checksum().
 
   bool operator==(const LayerContent&) const = default;
 };

@@ -44,7 +44,8 @@ LayerAccount describe(const Radio& radio, const LayerIndex& layer, const HeardLa
 // rows always do: they come after the source packets that they replace, and are taken in order.
 bool takes_first_global_rows(const LayerIndex& layer) {
   const RepairParameters& code = layer.rows.parameters();
-  return code.groups == 1 && code.density == RepairParameters::kDense && !code.repeated;
+  return code.groups == 1 && code.weight == 0 && code.density == RepairParameters::kDense &&
+         !code.repeated;
 }
 
 std::uint32_t needed_slot(const Radio& radio, const LayerIndex& layer, const HeardLayer& heard,
@@ -198,7 +199,8 @@ void Phones::receive(std::span<Handset*> handsets, LayerIndex& layer, LayerAccou
     for (Handset* handset : hashing_) has_more = handset->hash->advance(kBlocksPerTurn);
   }
   for (Handset* handset : hashing_) {
-    if (handset->hash->finish() != layer.content.checksum) {
+    if (layer_checksum(handset->hash->bytes().joined(), layer.packet_bytes, layer.version) !=
+        layer.content.checksum) {
       handset->attempt->outcome.cause = Cause::kFailed;
     } else if (account != nullptr) {
       account->bytes = handset->hash->bytes().joined();
@@ -213,10 +215,9 @@ Cause Phones::decode(Handset& handset, LayerIndex& layer, PacketBuffer& recovere
   if (account == nullptr && radio.count_heard(layer.slots) < layer.sources.size())
     return Cause::kLoss;
   const bool waits = patience_ == Patience::kWait && radio.lacks_a_slot();
-  if (waits && !takes_first_global_rows(layer) && !radio.has_no_shortfall(layer))
-    return Cause::kFeed;
+  if (waits && !takes_first_global_rows(layer)) return Cause::kFeed;
   const HeardLayer heard = radio.collect(layer);
-  if (account == nullptr && heard.repair_rows.size() < heard.shortfall()) {
+  if (account == nullptr && heard.repair_rows.size() < heard.lost.size()) {
     return cause_of_shortage(radio, layer);
   }
 

@@ -94,31 +94,13 @@ std::uint32_t Radio::count_heard(std::span<const std::uint64_t> slots) const {
   return count;
 }
 
-bool Radio::has_no_shortfall(const LayerIndex& layer) const {
-  const HeardSlots slots(air_, index_, heard_, layer);
-  const Grouping grouping = layer.grouping();
-  for (std::uint32_t group = 0; group < grouping.groups(); ++group) {
-    std::uint32_t lacking = grouping.size(group);
-    for (const std::uint32_t slot :
-         std::span(layer.sources).subspan(grouping.first(group), lacking)) {
-      lacking -= slots.hears(slots.best_copy(slot));
-    }
-    for (const LayerIndex::Local local : layer.locals_of(group)) {
-      if (lacking == 0) break;
-      lacking -= slots.hears(slots.best_copy(local.slot));
-    }
-    if (lacking > 0) return false;
-  }
-  return true;
-}
-
 HeardLayer Radio::collect(const LayerIndex& layer) {
   HeardLayer heard{.lost = collect_sources(layer), .lines = lines_of(layer.packet_bytes)};
   heard.sources = sources_;
   const RepairParameters& code = layer.rows.parameters();
-  if (code.groups > 1) heard.locals = collect_locals(layer, heard.lost);
-  if (const std::size_t shortfall = heard.shortfall(); shortfall > 0) {
-    const bool is_dense = code.density == RepairParameters::kDense;
+  if (const std::size_t shortfall = heard.lost.size(); shortfall > 0) {
+    const bool is_dense =
+        code.density == RepairParameters::kDense && code.groups == 1 && code.weight == 0;
     heard.repair_rows =
         collect_globals(layer, is_dense ? shortfall + kSpareDenseRows : layer.repairs.size());
     heard.repairs = repairs_;
@@ -126,8 +108,6 @@ HeardLayer Radio::collect(const LayerIndex& layer) {
   if (!flips_.empty()) {
     corrupted_.take(flips_.size(), heard.lines);
     for (PacketIn& payload : heard.sources) corrupt(payload, layer.packet_bytes);
-    for (std::size_t i = 0; i < heard.locals.size(); ++i)
-      corrupt(locals_[i].payload, layer.packet_bytes);
     for (const std::uint32_t row : heard.repair_rows) corrupt(repairs_[row], layer.packet_bytes);
   }
   return heard;
@@ -175,30 +155,6 @@ std::span<const std::uint32_t> Radio::collect_copies(const LayerIndex& layer,
   return lost;
 }
 
-std::span<const LocalRow> Radio::collect_locals(const LayerIndex& layer,
-                                                std::span<const std::uint32_t> lost) {
-  const auto locals = room_in(locals_, lost.size());
-  const Grouping grouping = layer.grouping();
-  const HeardSlots slots(air_, index_, heard_, layer);
-  std::uint32_t last = last_taken_;
-  for (std::size_t i = 0; i < lost.size();) {
-    const std::uint32_t group = grouping.group_of(lost[i]);
-    const auto wants_more = [&, end = grouping.first(group + 1)] {
-      return i < lost.size() && lost[i] < end;
-    };
-    for (const LayerIndex::Local local : layer.locals_of(group)) {
-      const std::uint32_t slot = slots.best_copy(local.slot);
-      locals[i] = {slots.payload(slot), static_cast<std::uint8_t>(local.row)};
-      i += slots.hears(slot);
-      last = std::max(last, slot);
-      if (!wants_more()) break;
-    }
-    while (wants_more()) locals[i++] = {};
-  }
-  last_taken_ = last;
-  return locals;
-}
-
 std::span<const std::uint32_t> Radio::collect_globals(const LayerIndex& layer, std::size_t enough) {
   const auto repairs = room_in(repairs_, layer.repairs.size());
   const auto rows = room_in(repair_rows_, layer.repairs.size());
@@ -228,7 +184,6 @@ Radio::Tally Radio::tally(const LayerIndex& layer) const {
   };
   std::ranges::for_each(layer.sources, count_copies);
   std::ranges::for_each(layer.repairs, count_copies);
-  for (const LayerIndex::Local local : layer.locals) count_copies(local.slot);
   return tally;
 }
 

@@ -35,8 +35,6 @@ class Radio {
 
   bool hears_any(std::span<const std::uint64_t> slots) const;
   std::uint32_t count_heard(std::span<const std::uint64_t> slots) const;
-  // Whether it needs no global row. That is quicker to tell than to collect the packets.
-  bool has_no_shortfall(const LayerIndex& layer) const;
 
   // Takes the first copy heard of each source packet, the first local rows heard of each group that
   // lost some, and global rows if those are too few. Valid until the next call.
@@ -51,8 +49,6 @@ class Radio {
   std::span<const std::uint32_t> collect_sources(const LayerIndex& layer);
   std::span<const std::uint32_t> collect_copies(const LayerIndex& layer,
                                                 std::span<std::uint32_t> lost);
-  std::span<const LocalRow> collect_locals(const LayerIndex& layer,
-                                           std::span<const std::uint32_t> lost);
   std::span<const std::uint32_t> collect_globals(const LayerIndex& layer, std::size_t enough);
   const BitFlip* flip_in(std::uint32_t slot) const;
   void corrupt(PacketIn& payload, std::uint32_t bytes);
@@ -66,7 +62,6 @@ class Radio {
   std::vector<PacketIn> sources_;
   std::vector<std::uint32_t> lost_;
   std::vector<std::uint32_t> tried_slots_;  // For each packet that is lost so far.
-  std::vector<LocalRow> locals_;
   std::vector<PacketIn> repairs_;
   std::vector<std::uint32_t> repair_rows_;
   PacketBuffer corrupted_;  // For each flip.

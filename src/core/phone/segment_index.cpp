@@ -1,7 +1,6 @@
 #include "core/phone/segment_index.h"
 
 #include <algorithm>
-#include <numeric>
 #include <tuple>
 #include <utility>
 
@@ -73,7 +72,7 @@ void SegmentIndex::read_header(const SegmentAir& air, std::uint32_t slot) {
   } else {
     const std::uint32_t description =
         find_or_add({header->plan, header->layering, header->layer, header->mode,
-                     header->packet_bytes, header->content, header->repair});
+                     header->packet_bytes, header->content, header->repair, header->version});
     ++votes_[description];
     entries_.push_back({description, header->role, slot});
   }
@@ -103,6 +102,7 @@ void SegmentIndex::index_layer(std::uint32_t description, const SegmentAir& air)
   LayerIndex& index = layer(shared.layer);
   index.content = shared.content;
   index.packet_bytes = shared.packet_bytes;
+  index.version = shared.version;
   index.slots.assign(indexed_.size(), 0);
   index.sources.assign(divide_up(shared.content.bytes, shared.packet_bytes), no_slot_);
   index.rows.reset(shared.repair, index.sources.size());
@@ -142,23 +142,16 @@ void SegmentIndex::index_repairs(LayerIndex& index) {
   std::ranges::sort(repairs_, {}, [](const Entry& entry) {
     return std::tuple(entry.role.kind, entry.role.group, entry.role.index, entry.slot);
   });
-  index.locals.clear();
-  index.local_starts.assign(index.rows.parameters().groups + 1, 0);
   for (std::size_t i = 0; i < repairs_.size(); ++i) {
     const auto& [description, role, slot] = repairs_[i];
     if (i > 0 && role == repairs_[i - 1].role) {
       next_copy_[repairs_[i - 1].slot] = slot;
       index.has_copies = true;
-    } else if (role.kind == PacketKind::kLocal) {
-      index.locals.push_back({slot, role.index});
-      ++index.local_starts[role.group + 1];
     } else {
       index.repairs.push_back(slot);
-      index.rows.add(role.index);
+      index.rows.add(role);
     }
   }
-  std::partial_sum(index.local_starts.begin(), index.local_starts.end(),
-                   index.local_starts.begin());
 }
 
 }  // namespace layercast::inline phone

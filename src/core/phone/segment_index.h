@@ -23,33 +23,23 @@ struct Dropped {
 };
 
 struct LayerIndex {
-  struct Local {
-    std::uint32_t slot : 24;
-    std::uint32_t row : 8;
-  };
-
   LayerContent content;
   std::uint32_t packet_bytes = 0;
+  std::uint32_t version = 0;
   // All its slots, laid out as Reception::heard.
   std::vector<std::uint64_t> slots;
   std::uint32_t last_slot = 0;
-  // The first slot of each source packet, and of each global row in the order of `rows`.
+  // The first slot of each source packet, and of each repair packet in the order of `rows`.
   // Both are empty if no packet of the layer is there.
   std::vector<std::uint32_t> sources;
   std::vector<std::uint32_t> repairs;
   std::vector<PacketIn> source_payloads;  // Of those slots.
   std::uint32_t last_source_slot = 0;
   RepairRows rows;
-  // The local rows, by group and then by row. Group g's start at local_starts[g].
-  std::vector<Local> locals;
-  std::vector<std::uint32_t> local_starts;
   bool has_copies = false;  // Whether any packet is in several slots.
 
   Grouping grouping() const {
     return {static_cast<std::uint32_t>(sources.size()), rows.parameters().groups};
-  }
-  std::span<const Local> locals_of(std::uint32_t group) const {
-    return {locals.data() + local_starts[group], locals.data() + local_starts[group + 1]};
   }
 };
 
@@ -93,6 +83,7 @@ class SegmentIndex {
     std::uint16_t packet_bytes;
     LayerContent content;
     RepairParameters repair;
+    std::uint8_t version;
 
     bool shares_plan_with(const Description& other) const {
       return plan == other.plan && layering == other.layering;

@@ -22,13 +22,13 @@ Plan plan_with(const Planner& planner, RunId run, std::uint32_t segment,
             .packet_bytes = scenario.packet_bytes,
             .seed = scenario.seed,
             .allocation = std::move(allocation),
-            .contents = contents_of(layers),
             .predicted = planner.memory().decision().successes_when_sent};
   for (std::size_t group = 0; group < scenario.groups.size(); ++group) {
     if (layers_sent(plan.allocation) < scenario.groups[group].target_layer)
       plan.predicted[group] = 0;
   }
   for (const Mode& mode : scenario.modes) plan.mode_bytes.push_back(mode.packet_bytes);
+  plan.contents = contents_of(plan, layers);
   return plan;
 }
 

@@ -54,7 +54,7 @@ Reception receive(const Scenario& scenario, std::uint32_t phone, const Phones& p
 void play(const Scenario& scenario, std::uint32_t phone, Replay& replay) {
   const Plan& plan = replay.plan;
   const std::vector<Bytes> layers = read_layers(scenario, plan.segment);
-  if (contents_of(layers) != plan.contents) {
+  if (contents_of(plan, layers) != plan.contents) {
     throw BadInput(fmt::format("the video of segment {} has changed since the run", plan.segment));
   }
   const EncodedSegment encoded(plan, layers);

@@ -89,7 +89,7 @@ TEST(PacketDecoder, GivesALayerWithThePacketThatDeterminesIt) {
   for (const LayerCode& code : kEveryKindOfCode) {
     MadeUpSegment segment({{kSources * kSources, 4 * kSources, code}}, kSources);
     segment.layers = {identity};
-    segment.plan.contents = contents_of(segment.layers);
+    segment.plan.contents = contents_of(segment.plan, segment.layers);
     const SignedSegment sent(segment);
     for (unsigned seed = 0; seed < 5; ++seed) {
       PacketDecoder decoder(sent.announcement());

@@ -44,6 +44,7 @@ RepairParameters repair_parameters(const LayerCode& code, std::uint64_t seed, st
                                    std::uint32_t layer) {
   RepairParameters parameters{.field = code.field,
                               .groups = static_cast<std::uint16_t>(code.groups),
+                              .weight = static_cast<std::uint16_t>(code.weight),
                               .repeated = code.copies > 1};
   parameters.seed = Random(Stream::kCoefficients, {seed, segment, layer}).next();
   if (code.density < 1) {
@@ -62,6 +63,21 @@ void draw_coefficients(const RepairParameters& parameters, std::uint32_t number,
   draw_sparse_coefficients(parameters, number, row.size(), entries);
   std::ranges::fill(row, 0);
   for (const Coefficient entry : entries) row[entry.column] = entry.factor;
+}
+
+// Source packet y of a group of k has the point y of GF(256), and local row j the point x = k + j.
+// The factor x (k + y) / (k (x + y)), with + as XOR, is a scaled Cauchy matrix's.
+void draw_row(const RepairParameters& parameters, const PacketRole& role, ByteSpan row) {
+  if (role.kind == PacketKind::kGlobal) return draw_coefficients(parameters, role.index, row);
+  const Grouping grouping(row.size(), parameters.groups);
+  const auto size = static_cast<std::uint8_t>(grouping.size(role.group));
+  const auto point = static_cast<std::uint8_t>(size + role.index);
+  const std::uint8_t scale = gf256::product(point, gf256::inverse(size));
+  std::ranges::fill(row, 0);
+  for (std::uint8_t y = 0; y < size; ++y) {
+    row[grouping.first(role.group) + y] =
+        gf256::product(scale, gf256::product(size ^ y, gf256::inverse(point ^ y)));
+  }
 }
 
 void draw_sparse_coefficients(const RepairParameters& parameters, std::uint32_t number,

@@ -19,6 +19,7 @@ struct RepairParameters {
   // The chance that a coefficient is not zero, in 65,536ths, or kDense.
   std::uint16_t density = kDense;
   std::uint16_t groups = 1;
+  std::uint16_t weight = 0;
   bool repeated = false;  // Whether source packets are sent again after repair packets.
 
   bool operator==(const RepairParameters&) const = default;
@@ -31,6 +32,9 @@ RepairParameters repair_parameters(const LayerCode& code, std::uint64_t seed, st
 // Fills `row`, one coefficient for each source packet, for the layer's packet `number`. They are
 // independent: uniform over the field if dense, and otherwise zero or uniform over the rest.
 void draw_coefficients(const RepairParameters& parameters, std::uint32_t number, ByteSpan row);
+
+// The same for a global or a local row.
+void draw_row(const RepairParameters& parameters, const PacketRole& role, ByteSpan row);
 
 struct Coefficient {
   std::uint32_t column : 24;

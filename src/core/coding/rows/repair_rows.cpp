@@ -1,5 +1,6 @@
 #include "core/coding/rows/repair_rows.h"
 
+#include <algorithm>
 #include <numeric>
 
 namespace layercast::inline coding {
@@ -46,7 +47,8 @@ void SparseRows::index_columns(std::uint32_t columns) {
 void RepairRows::reset(const RepairParameters& parameters, std::uint32_t columns) {
   parameters_ = parameters;
   columns_ = columns;
-  numbers_.clear();
+  roles_.clear();
+  if (parameters.weight > 0) xor_rows_.reset(parameters.seed, columns, parameters.weight);
   dense_.clear();
   has_sparse_ = false;
 }
@@ -56,7 +58,12 @@ const std::uint8_t* RepairRows::dense(std::uint32_t row) {
   Bytes& coefficients = dense_[row];
   if (coefficients.empty()) {
     coefficients.resize(columns_);
-    draw_coefficients(parameters_, numbers_[row], coefficients);
+    if (roles_[row].kind == PacketKind::kXor) {
+      xor_rows_.draw_up_to(roles_[row].index);
+      for (auto c : xor_rows_.columns_of(roles_[row].index))
+        if (c < columns_) coefficients[c] = 1;
+    } else
+      draw_row(parameters_, roles_[row], coefficients);
   }
   return coefficients.data();
 }
@@ -65,11 +72,14 @@ bool RepairRows::suits_peeling() const {
   constexpr double kMaxEntries = 1 << 23;
   const double density = parameters_.density / RepairParameters::kDensityUnits;
   return parameters_.density != RepairParameters::kDense && density <= kMaxPeeledDensity &&
-         density * numbers_.size() * columns_ <= kMaxEntries;
+         density * roles_.size() * columns_ <= kMaxEntries;
 }
 
 const SparseRows& RepairRows::sparse(Scratch scratch) {
-  if (!has_sparse_) sparse_.draw(parameters_, numbers_, columns_, scratch);
+  if (has_sparse_) return sparse_;
+  numbers_.resize(roles_.size());
+  std::ranges::transform(roles_, numbers_.begin(), &PacketRole::index);
+  sparse_.draw(parameters_, numbers_, columns_, scratch);
   has_sparse_ = true;
   return sparse_;
 }

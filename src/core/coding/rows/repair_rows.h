@@ -1,4 +1,4 @@
-// The coefficients of one layer's global rows in one segment: a row for each packet and a
+// The coefficients of one layer's repair packets in one segment: a row for each packet and a
 // column for each source packet. They follow from the headers alone, so phones may share them.
 // Nothing is drawn until a phone needs it.
 #pragma once
@@ -10,6 +10,7 @@
 
 #include "core/coding/rows/coefficients.h"
 #include "core/coding/rows/redrawn_rows.h"
+#include "core/coding/rows/xor_rows.h"
 #include "core/coding/scratch.h"
 
 namespace layercast::inline coding {
@@ -61,8 +62,10 @@ class RepairRows {
   // Starts on another layer or segment, with no rows.
   void reset(const RepairParameters& parameters, std::uint32_t columns);
 
-  // The next row is that of the layer's packet `number`.
-  void add(std::uint32_t number) { numbers_.push_back(number); }
+  // The next row is that of this repair packet.
+  void add(const PacketRole& role) { roles_.push_back(role); }
+  const PacketRole& role(std::uint32_t row) const { return roles_[row]; }
+  XorRows& xor_rows() { return xor_rows_; }
 
   const RepairParameters& parameters() const { return parameters_; }
 
@@ -78,7 +81,9 @@ class RepairRows {
  private:
   RepairParameters parameters_;
   std::uint32_t columns_ = 0;
-  std::vector<std::uint32_t> numbers_;
+  std::vector<PacketRole> roles_;
+  std::vector<std::uint32_t> numbers_;  // Of those, for sparse rows.
+  XorRows xor_rows_;
   std::vector<Bytes> dense_;  // Empty where not drawn.
   SparseRows sparse_;
   bool has_sparse_ = false;

@@ -13,26 +13,13 @@
 
 namespace layercast::inline coding {
 
-struct LocalRow {
-  PacketIn payload = nullptr;
-  std::uint8_t row = 0;  // Within its group.
-};
-
 // What one phone has of one layer.
 struct HeardLayer {
   std::span<PacketIn> sources;                 // By column. Null where lost.
   std::span<const std::uint32_t> lost;         // Those columns, in order.
-  std::span<const std::uint32_t> repair_rows;  // The global rows that it heard.
+  std::span<const std::uint32_t> repair_rows;  // The rows that it heard.
   std::span<const PacketIn> repairs;           // By row, for those rows.
   std::size_t lines = 0;                       // Of each packet.
-  // With several groups, one for each lost column. A group's lost columns take different local rows
-  // of that group, in rising order, and null payloads only once those run out.
-  std::span<const LocalRow> locals;
-
-  // How many lost packets only global rows can give.
-  std::size_t shortfall() const {
-    return locals.empty() ? lost.size() : std::ranges::count(locals, nullptr, &LocalRow::payload);
-  }
 };
 
 struct DecodeWork {

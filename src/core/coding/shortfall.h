@@ -1,0 +1,44 @@
+// What a phone's XOR rows leave for its dense rows to do, from the packets that it heard alone.
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "core/coding/code.h"
+#include "core/coding/solvers/xor_solver.h"
+
+namespace layercast::inline coding {
+
+// The layer fails as often as `dense_heard` uniform rows are singular on `shortfall` unknowns.
+struct XorOutcome {
+  std::uint32_t lost = 0;  // Source packets with no copy heard.
+  std::uint32_t inactive = 0;
+  // If the repair packets heard are fewer than `lost`, only a lower bound, above `dense_heard`.
+  std::uint32_t shortfall = 0;
+  std::uint32_t dense_heard = 0;  // Only counted where peeling is not enough.
+};
+
+// For one thread. It stops allocating once it has met its largest system.
+class ShortfallFinder {
+ public:
+  // For a valid layer with XOR rows. The seed is that of its repair_parameters().
+  void reset(const LayerAllocation& layer, std::uint32_t seed);
+
+  // Bit i % 64 of word i / 64 is set if the layer's packet i was heard. Later bits are not read.
+  XorOutcome find(std::span<const std::uint64_t> heard);
+
+ private:
+  void find_lost(std::span<const std::uint64_t> heard);
+
+  std::uint32_t first_copies_ = 0;  // How many source packets are sent at all.
+  XorRows rows_;
+  XorSolver solver_;
+  // The numbers of the packets of each kind.
+  std::vector<std::uint32_t> further_copies_;
+  std::vector<std::uint32_t> xor_packets_;
+  std::vector<std::uint32_t> dense_packets_;
+  std::vector<std::uint32_t> lost_;
+};
+
+}  // namespace layercast::inline coding

@@ -1,0 +1,189 @@
+#include "core/coding/solvers/xor_solver.h"
+
+#include <bit>
+#include <type_traits>
+
+#include "core/base/bytes.h"
+
+namespace layercast::inline coding {
+namespace {
+
+constexpr std::uint64_t as_unknown(std::uint64_t column) { return column << 32 | 1; }
+constexpr std::uint32_t unknowns_in(std::uint64_t row) { return row; }
+
+// Adds `from` to `to` if `to` has this bit. No branch here could be predicted.
+void clear_bit(std::uint64_t* to, const std::uint64_t* from, std::uint32_t bit, std::size_t words) {
+  const std::uint64_t all = -(to[bit / 64] >> (bit % 64) & 1);
+  for (std::size_t i = 0; i < words; ++i) to[i] ^= from[i] & all;
+}
+
+}  // namespace
+
+void XorSolver::start(XorRows& rows, std::span<const std::uint32_t> lost) {
+  rows_ = &rows;
+  rounds_ = rows_taken_ = searched_row_ = 0;
+  step_count_ = early_steps_ = 0;
+  left_ = lost.size();
+  inactive_.clear();
+  pivots_.clear();
+  unknown_.assign(lost.begin(), lost.end());
+  is_unknown_.assign(rows.columns() + 1, 0);
+  for (const std::uint32_t column : lost) is_unknown_[column] = 1;
+  if (steps_.size() < left_) steps_.resize(left_);
+}
+
+std::uint32_t XorSolver::open_round() {
+  const std::uint32_t end = ++rounds_ * rows_->rows_in_round();
+  rows_->draw_up_to(end - 1);
+  if (states_.size() < end) {
+    states_.resize(end);
+    ripple_.resize(end + 1);
+  }
+  return end;
+}
+
+void XorSolver::peel_round(std::uint32_t first, std::uint32_t end) {
+  rows_taken_ = end;
+  Row* const states = states_.data();
+  std::fill(states + end, states + first + rows_->rows_in_round(), kOutOfPlay);
+
+  const std::uint32_t* row_of = rows_->rows_with(0) + std::size_t{rounds_ - 1} * rows_->columns();
+  if (unknown_.size() > left_) {
+    std::size_t kept = 0;
+    for (const std::uint32_t column : unknown_) {
+      unknown_[kept] = column;
+      kept += is_unknown_[column];
+    }
+    unknown_.resize(kept);
+  }
+  for (const std::uint32_t column : unknown_) states[row_of[column]] += as_unknown(column);
+
+  std::size_t ready = 0;
+  for (std::uint32_t row = first; row < end; ++row) {
+    ripple_[ready] = row;
+    ready += unknowns_in(states[row]) == 1;
+  }
+  ripple_end_ = ready;
+  drain_ripple();
+  early_steps_ = step_count_;
+}
+
+inline void XorSolver::resolve(std::uint32_t column) {
+  is_unknown_[column] = 0;
+  --left_;
+  Row* const states = states_.data();
+  std::uint32_t* end = &ripple_[ripple_end_];
+  const std::uint32_t* row = rows_->rows_with(column);
+  const std::size_t stride = rows_->columns();
+  for (std::size_t round = 0, rounds = rounds_; round < rounds; ++round) {
+    *end = row[round * stride];
+    end += unknowns_in(states[*end] -= as_unknown(column)) == 1;
+  }
+  ripple_end_ = end - ripple_.data();
+}
+
+void XorSolver::drain_ripple() {
+  for (std::size_t next = 0; next < ripple_end_ && left_ > 0; ++next) {
+    const std::uint32_t row = ripple_[next];
+    const Row state = states_[row];
+    if (unknowns_in(state) != 1) continue;
+    const std::uint32_t column = state >> 32;
+    steps_[step_count_++] = {row, column};
+    states_[row] = state + kOutOfPlay;
+    resolve(column);
+  }
+  ripple_end_ = 0;
+}
+
+void XorSolver::eliminate() {
+  while (left_ > 0) {
+    inactive_.push_back(column_to_inactivate());
+    if (rounds_ == 0) {
+      is_unknown_[inactive_.back()] = 0;
+      --left_;
+      continue;
+    }
+    resolve(inactive_.back());
+    drain_ripple();
+  }
+  words_ = divide_up(inactive_.size(), 64);
+  const auto solve = [&](auto words) {
+    trace_inactive(words);
+    find_pivots(words);
+  };
+  if (words_ == 1) solve(std::integral_constant<std::size_t, 1>());
+  if (words_ > 1) solve(words_);
+}
+
+// An unknown of a row that is nearest to being peeled, or else one that no row has.
+std::uint32_t XorSolver::column_to_inactivate() {
+  std::uint32_t nearest = 0;
+  std::uint32_t fewest = kOutOfPlay / 2;
+  for (std::uint32_t tried = 0; tried < rows_taken_ && fewest > 1; ++tried) {
+    if (++searched_row_ == rows_taken_) searched_row_ = 0;
+    const std::uint32_t others = unknowns_in(states_[searched_row_]) - 1;  // None wraps around.
+    nearest = others < fewest ? searched_row_ : nearest;
+    fewest = std::min(others, fewest);
+  }
+  if (fewest == kOutOfPlay / 2) {
+    while (is_unknown_[unknown_.back()] == 0) unknown_.pop_back();
+    return unknown_.back();
+  }
+  std::uint32_t last = 0;
+  for (const std::uint32_t column : rows_->columns_of(nearest)) {
+    last = std::max(last, column * is_unknown_[column]);
+  }
+  return last;
+}
+
+void XorSolver::trace_inactive(auto words) {
+  masks_.assign((std::size_t{rounds_} * rows_->rows_in_round() + 1) * words, 0);
+  std::uint64_t* const masks = masks_.data();
+  const std::size_t stride = rows_->columns();
+  const std::size_t rounds = rounds_;
+  for (std::size_t i = 0; i < inactive_.size(); ++i) {
+    for (std::size_t round = 0; round < rounds; ++round) {
+      const std::uint32_t row = rows_->rows_with(inactive_[i])[round * stride];
+      masks[row * words + i / 64] |= std::uint64_t{1} << (i % 64);
+    }
+  }
+  for (const Step& step : late_steps()) {
+    const std::uint32_t* row = rows_->rows_with(step.column);
+    for (std::size_t word = 0; word < words; ++word) {
+      const std::uint64_t mask = masks[step.row * words + word];
+      for (std::size_t round = 0; round < rounds; ++round) {
+        masks[row[round * stride] * words + word] ^= mask;
+      }
+      masks[step.row * words + word] = mask;
+    }
+  }
+}
+
+// Gauss-Jordan elimination, which passes over dependent rows.
+void XorSolver::find_pivots(auto words) {
+  equations_.resize(2 * words * inactive_.size());
+  const auto equation = [&](std::size_t pivot) { return &equations_[2 * words * pivot]; };
+  const auto first_set = [&](const std::uint64_t* bits) {
+    return std::find_if(bits, bits + words, [](std::uint64_t word) { return word != 0; });
+  };
+  for (std::uint32_t row = 0; row < rows_taken_ && shortfall() > 0; ++row) {
+    const std::uint64_t* mask = &masks_[row * words];
+    if ((unknowns_in(states_[row]) != 0) | (first_set(mask) == mask + words)) continue;
+    const std::size_t rank = pivots_.size();
+    std::uint64_t* const next = equation(rank);
+    for (std::size_t i = 0; i < words; ++i) {
+      next[i] = mask[i];
+      next[words + i] = std::uint64_t{i == rank / 64} << (rank % 64);
+    }
+    for (std::size_t p = 0; p < rank; ++p)
+      clear_bit(next, equation(p), pivots_[p].unknown, 2 * words);
+
+    const std::uint64_t* word = first_set(next);
+    if (word == next + words) continue;
+    const std::uint32_t unknown = (word - next) * 64 + std::countr_zero(*word);
+    for (std::size_t p = 0; p < rank; ++p) clear_bit(equation(p), next, unknown, 2 * words);
+    pivots_.push_back({row, unknown});
+  }
+}
+
+}  // namespace layercast::inline coding
