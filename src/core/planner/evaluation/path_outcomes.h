@@ -20,7 +20,7 @@ struct PathOutcomes {
 
   // Global rows heard, less the unknowns. Below 0 the layer fails for certain.
   std::vector<std::int32_t> spare;
-  // With the chance that the rows are singular.
+  // With the chance that the rows are singular. For XOR rows it is only right on average.
   std::vector<float> failure;
   // The failure whose mean exact_odds() gives. Empty where that is `failure` itself.
   std::vector<float> ideal_failure;

@@ -7,7 +7,7 @@ namespace layercast::inline planner {
 
 PlacedLayer::PlacedLayer(const LayerAllocation& layer, std::vector<std::uint32_t> its_slots)
     : allocation(layer), slots(std::move(its_slots)) {
-  const bool repeats = layer.code.copies > 1 && layer.source_packets > 0;
+  const bool repeats = layer.code.weight == 0 && layer.code.copies > 1 && layer.source_packets > 0;
   const Grouping grouping =
       repeats ? Grouping(layer.source_packets, layer.source_packets) : layer.grouping();
   pieces.resize(grouping.groups());
@@ -35,7 +35,7 @@ PlacedLayer::PlacedLayer(const LayerAllocation& layer, std::vector<std::uint32_t
 }
 
 bool PlacedLayer::is_dense() const {
-  return allocation.code.groups == 1 && allocation.code.copies <= 1 && allocation.code.density == 1;
+  return allocation.code.weight == 0 && allocation.code.groups == 1 && allocation.code.copies <= 1 && allocation.code.density == 1;
 }
 
 std::vector<PlacedLayer> place(const Allocation& allocation) {

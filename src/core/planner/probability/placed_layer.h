@@ -7,6 +7,8 @@
 //   plain        one piece, with no slots
 //   groups       a piece for each group, with its source packets and local rows
 //   copies       a piece for each source packet
+//   XOR rows     one piece, with all but the dense rows. That counts for an ideal code alone, and
+//                evaluation/xor_paths.h finds what the real one loses.
 #pragma once
 
 #include <cstdint>

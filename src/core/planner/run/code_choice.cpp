@@ -4,6 +4,7 @@
 #include <array>
 #include <cmath>
 #include <deque>
+#include <limits>
 #include <map>
 #include <numeric>
 #include <utility>
@@ -11,16 +12,16 @@
 #include "core/planner/evaluation/crowd.h"
 #include "core/planner/evaluation/decode_cost.h"
 #include "core/planner/evaluation/run_reach.h"
+#include "core/planner/evaluation/xor_paths.h"
 #include "core/planner/run/bisection.h"
 
 namespace layercast::inline planner {
 namespace {
 
-// The rules that are tried. The first leaves a group for each source packet, which makes copies.
-constexpr std::array kRepairsPerGroup{0.01, 3.0,  4.5,  6.5,  9.0,  12.0,
-                                      16.0, 21.0, 28.0, 40.0, 60.0, 100.0};
-constexpr std::array kGlobalShares{0.0, 0.04, 0.08, 0.12, 0.16, 0.2, 0.25,
-                                   0.3, 0.36, 0.43, 0.5,  0.6,  0.72};
+// The constants that are tried.
+constexpr std::array kCopiedShares{0.0, 0.45, 0.7};
+constexpr std::array kUnknownsInRow{2.0, 2.6, 3.2, 3.9, 4.7, 6.0};
+constexpr std::array kDenseHeard{0.0, 1.0, 2.0, 3.0, 4.5, 6.5, 9.0, 13.0, 18.0, 25.0, 35.0};
 
 // One batch of paths of one segment, and what each path loses with one layer.
 struct Exposure {
@@ -28,6 +29,8 @@ struct Exposure {
   std::size_t pick = 0;
   bool is_promise = false;
   PerLane<float> stakes{};
+// The packets heard less K.
+PerLane<std::int32_t> spare{};
 };
 
 struct Harm {
@@ -41,7 +44,7 @@ class CodeChoice {
       : run_(run),
         scenario_(run.policy().problem().scenario()),
         picks_(run.placed_picks(kPicks)),
-        crowd_(crowd_paths(scenario_, run.block().slots, 3)),
+        crowd_(crowd_paths(scenario_, run.block().slots, 2)),
         exposures_(scenario_.video.layers()) {
     expose(crowd_, false, 0, exposures_.size(), 1);
     const Policy& policy = run.policy();
@@ -56,7 +59,7 @@ class CodeChoice {
       promised_.emplace_back(
           run.block().slots, std::vector{PathMix::leaning(its.phone, its.rarity)},
           batches_for(run.block().slots,
-                      kPicks * 8 / std::clamp<std::size_t>(table.owners.size(), 4, 32), 2),
+                      kPicks * 3 / std::clamp<std::size_t>(table.owners.size(), 4, 32), 2),
           ~lane);
       expose(promised_.back(), true, its.first, its.end,
              weight * std::min(terms.price + kBitrateTolerance / 4 / slack, kMostCost / terms.aim));
@@ -71,16 +74,20 @@ class CodeChoice {
     std::vector<CodeRule> rules(parts.size());
     for (std::size_t layer = 0; layer < rules.size(); ++layer) {
       if (run_.policy().problem().plain_code(layer) != LayerCode{} || parts[layer] == 0) continue;
-      const Harm plain = harm_of(layer, {});
-      for (const double repairs : kRepairsPerGroup) {
-        const std::size_t fewest = last_for_which(kGlobalShares.size(), -1, [&](std::size_t share) {
-          const Harm harm = harm_of(layer, {repairs, kGlobalShares[share]});
-          return harm.bitrate - plain.bitrate + caution * (harm.promises - plain.promises) <=
-                 tolerance * parts[layer] / all;
-        });
-        if (fewest == kGlobalShares.size()) continue;
-        const CodeRule rule{repairs, kGlobalShares[fewest]};
-        if (ns_of(layer, rule) < ns_of(layer, rules[layer])) rules[layer] = rule;
+      for (const double copied : kCopiedShares) {
+        // Heavier rows need fewer dense ones, so the time falls and then rises.
+        std::size_t fewest = kDenseHeard.size();
+        double last_ns = std::numeric_limits<double>::infinity();
+        for (const double unknowns : kUnknownsInRow) {
+          fewest = last_for_which(fewest, -1, [&](std::size_t dense) {
+            const Harm harm = harm_of(layer, {unknowns, kDenseHeard[dense], copied});
+            return harm.bitrate + caution * harm.promises <= tolerance * parts[layer] / all;
+          });
+          if (fewest == kDenseHeard.size()) continue;
+          const CodeRule rule{unknowns, kDenseHeard[fewest], copied};
+          if (ns_of(layer, rule) < ns_of(layer, rules[layer])) rules[layer] = rule;
+          if (std::exchange(last_ns, ns_of(layer, rule)) < ns_of(layer, rule)) break;
+        }
       }
     }
     return rules;
@@ -90,7 +97,17 @@ class CodeChoice {
   static constexpr std::size_t kPicks = 16;
   // At the very smallest budget a price has no bound, but a certificate has some room.
   static constexpr double kMostCost = 0.1;
-  using Key = std::tuple<std::size_t, double, double>;
+  // Rules that give the same codes are measured once.
+  using Key = std::vector<std::uint32_t>;
+
+  Key key_of(std::size_t layer, const CodeRule& rule) const {
+    Key key{static_cast<std::uint32_t>(layer)};
+    for (const PlacedPick& pick : picks_) {
+      const LayerCode code = rule.applied_to(pick.segment->layers[layer].allocation).code;
+      key.insert(key.end(), {code.copies, code.weight, code.globals});
+    }
+    return key;
+  }
 
   // The batches take the picks in turn.
   void expose(PathSet& paths, bool is_promise, std::size_t first, std::size_t end, double price) {
@@ -119,7 +136,9 @@ class CodeChoice {
             if (other != layer) stake *= 1 - fails[other][path];
           }
         }
-        exposures_[layer].push_back(exposure);
+        exposure.spare = count_set(exposure.paths->heard, layers[layer].slots);
+for (std::int32_t& spare : exposure.spare) spare -= static_cast<std::int32_t>(layers[layer].allocation.source_packets);
+exposures_[layer].push_back(exposure);
       }
     }
   }
@@ -140,12 +159,13 @@ class CodeChoice {
 
   Harm harm_of(std::size_t layer, const CodeRule& rule) {
     const auto [known, is_new] =
-        harms_.try_emplace({layer, rule.repairs_per_group, rule.global_share});
+        harms_.try_emplace(key_of(layer, rule));
     if (!is_new) return known->second;
     const auto coded = placed(layer, rule);
     for (const Exposure& exposure : exposures_[layer]) {
+      if (coded[exposure.pick]->allocation.code.weight == 0) continue;
       PerLane<float> fails{};
-      add_failures(*exposure.paths, *coded[exposure.pick], fails);
+      XorPaths(*exposure.paths, *coded[exposure.pick]).sample_failures(exposure.spare, fails);
       (exposure.is_promise ? known->second.promises : known->second.bitrate) +=
           dot(exposure.stakes, fails);
     }
@@ -153,9 +173,9 @@ class CodeChoice {
   }
 
   double ns_of(std::size_t layer, const CodeRule& rule) {
-    constexpr std::size_t kEvery = 5;
+    constexpr std::size_t kEvery = 3;
     const auto [known, is_new] =
-        times_.try_emplace({layer, rule.repairs_per_group, rule.global_share});
+        times_.try_emplace(key_of(layer, rule));
     if (!is_new) return known->second;
     const auto coded = placed(layer, rule);
     for (std::size_t index = 0; index < exposures_[layer].size(); index += kEvery) {

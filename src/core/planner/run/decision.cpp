@@ -74,10 +74,8 @@ Decision read_decision(const Setting& document, const Problem& problem) {
   if (binding.empty() && !problem.promises().empty()) document["binding"].refuse("is missing");
   if (document["codes"]) {
     for (const Setting& rule : exactly(problem.layers(), document["codes"])) {
-      const double repairs = rule["repairs_per_group"].number({0, kMaxBudget});
-      if (repairs > 0 && repairs < 1e-3) rule.refuse("has too many groups");
-      policy.codes.push_back({repairs, rule["global_share"].number(kChance)});
-    }
+      policy.codes.push_back({rule["unknowns_in_row"].number({0, kMaxBudget}), rule["dense_heard"].number({0, kMaxBudget}), rule["copied_share"].number(kChance)});
+}
   }
   Decision decision{.min_budget = read_budget(document["min_budget"]),
                     .peak_budget = read_budget(document["peak_budget"]),
@@ -118,7 +116,7 @@ std::string serialize(const Decision& decision) {
   }
   for (const CodeRule& rule : policy.codes) {
     document["codes"].push_back(
-        {{"repairs_per_group", rule.repairs_per_group}, {"global_share", rule.global_share}});
+        {{"unknowns_in_row", rule.unknowns_in_row}, {"dense_heard", rule.dense_heard}, {"copied_share", rule.copied_share}});
   }
   return document.dump();
 }

@@ -15,6 +15,8 @@ namespace layercast::inline planner {
 struct PathBatch {
   std::vector<Lanes> heard;  // For each slot.
   PerLane<float> weight;
+  // It differs from batch to batch. One that was not drawn has 0.
+  std::uint64_t key = 0;
 };
 
 // Whose paths a batch holds.

@@ -5,21 +5,26 @@
 #include <numeric>
 #include <utility>
 
+#include "core/planner/probability/chance.h"
+
 namespace layercast::inline planner {
 
 LayerAllocation CodeRule::applied_to(const LayerAllocation& whole) const {
-  if (repairs_per_group == 0 || whole.packets <= whole.source_packets) return whole;
-  const std::uint32_t repairs = whole.packets - whole.source_packets;
-  LayerAllocation grouped = whole;
-  grouped.code.groups =
-      std::min<long>(std::lround(repairs / repairs_per_group), whole.source_packets);
-  grouped.code.globals = std::lround(global_share * repairs);
-  // Groups that would outgrow the field are made smaller.
-  for (; grouped.code.groups > 1 && grouped.code.groups <= whole.source_packets;
-       ++grouped.code.groups) {
-    if (grouped.is_valid()) return grouped;
-  }
-  return whole;
+  constexpr double kMostCopies = 255;
+  constexpr std::uint32_t kFewestSources = 4;
+  const double sources = whole.source_packets;
+  const double packets = whole.packets;
+  if (unknowns_in_row == 0 || sources < kFewestSources || packets <= sources) return whole;
+  const double dense = std::round(dense_heard * std::sqrt(sources) / 10 * packets / sources);
+  if (sources + dense >= packets) return whole;
+  const double copies = std::clamp(std::floor(copied_share * (packets - dense) / sources), 1.0, kMostCopies);
+  // Each copy is another chance to hear a source packet.
+  const double lost = whole_power(1 - sources / packets, static_cast<std::uint64_t>(copies));
+  LayerAllocation coded = whole;
+  coded.code = {.copies = static_cast<std::uint8_t>(copies),
+                .weight = static_cast<std::uint32_t>(std::clamp(std::round(unknowns_in_row / lost), 2.0, sources / 2)),
+                .globals = static_cast<std::uint32_t>(dense)};
+  return coded.is_valid() ? coded : whole;
 }
 
 double Policy::cost_at_aims() const {

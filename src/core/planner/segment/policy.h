@@ -30,15 +30,18 @@ struct Terms {
   double correction = 1;
 };
 
-// A layer of N packets has (N - K) / repairs_per_group groups, and this share of its repair packets
-// are global rows. So the tighter a segment is, the larger and safer are its groups.
+// The XOR code of a layer with K source packets in N, from constants that are settled for the run.
+// A phone that only just decodes has heard K / N of the packets.
 struct CodeRule {
-  // 0 leaves the layer whole.
-  double repairs_per_group = 0;
-  double global_share = 0;
+  // The unknowns that such a phone has in an XOR row. 0 leaves the layer's code as it is.
+  double unknowns_in_row = 0;
+  // The dense rows that it hears, for a layer of 100 source packets. They go by the root of K.
+  double dense_heard = 0;
+  // The share of the packets that may be source packets and their copies.
+  double copied_share = 0;
 
   LayerAllocation applied_to(const LayerAllocation& whole) const;
-  bool operator==(const CodeRule&) const = default;
+  auto operator<=>(const CodeRule&) const = default;
 };
 
 struct Policy {
