@@ -12,22 +12,40 @@ PacketRole role_in_one_group(const LayerAllocation& layer, std::uint64_t number)
   return place < layer.source_packets ? PacketRole{PacketKind::kSource, 0, place} : global;
 }
 
-// Of `globals` that are spaced evenly over `packets`.
-std::uint32_t globals_before(std::uint64_t number, std::uint32_t globals, std::uint32_t packets) {
-  return static_cast<std::uint32_t>((number * globals + packets / 2) / packets);
+// Of `count` that are spaced evenly over `packets`.
+std::uint32_t spaced_before(std::uint64_t number, std::uint32_t count, std::uint32_t packets) {
+  return static_cast<std::uint32_t>((number * count + packets / 2) / packets);
+}
+
+// The XOR row that is sent `turn`th of `rows`. The rounds take turns, a row at a time.
+std::uint32_t xor_row_in_turn(std::uint32_t turn, std::uint32_t rows, std::uint32_t in_round) {
+  const std::uint32_t whole = rows / in_round;
+  const std::uint32_t with_last = rows % in_round * (whole + 1);
+  if (turn < with_last) return turn % (whole + 1) * in_round + turn / (whole + 1);
+  turn -= rows % in_round;
+  return turn % whole * in_round + turn / whole;
 }
 
 PacketRole role_with_xor_rows(const LayerAllocation& layer, std::uint32_t number) {
   const std::uint32_t sources = layer.source_packets;
-  if (number < sources) return {PacketKind::kSource, 0, number};
-  const auto dense_before = [&](std::uint32_t packet) {
-    return globals_before(packet - sources, layer.code.globals, layer.packets - sources);
+  if (layer.packets <= sources) return {PacketKind::kSource, 0, number};
+  const std::uint32_t others = layer.packets - sources;
+  const std::uint32_t mixed = sources + others / 2;
+  const auto sources_before = [&](std::uint32_t packet) {
+    return spaced_before(std::min(packet, mixed), sources, mixed);
   };
-  const std::uint32_t turn = number - dense_before(number);
-  if (number - dense_before(number + 1) < turn) return {PacketKind::kGlobal, 0, number};
-  const std::uint32_t copies = layer.code.copies * sources;
-  return turn < copies ? PacketRole{PacketKind::kSource, 0, turn % sources}
-                       : PacketRole{PacketKind::kXor, 0, turn - copies};
+  const std::uint32_t source = sources_before(number);
+  if (sources_before(number + 1) > source) return {PacketKind::kSource, 0, source};
+  const std::uint32_t other = number - source;
+  const std::uint32_t dense = spaced_before(other, layer.code.globals, others);
+  if (spaced_before(other + 1, layer.code.globals, others) > dense)
+    return {PacketKind::kGlobal, 0, number};
+  const std::uint32_t turn = other - dense;
+  const std::uint32_t copies = (layer.code.copies - 1) * sources;
+  if (turn < copies) return {PacketKind::kSource, 0, turn % sources};
+  return {PacketKind::kXor, 0,
+          xor_row_in_turn(turn - copies, others - layer.code.globals - copies,
+                          xor_rows_in_round(sources, layer.code.weight))};
 }
 
 bool has_valid_xor_rows(const LayerAllocation& layer) {
@@ -62,8 +80,8 @@ bool LayerAllocation::is_valid() const {
 PacketRole LayerAllocation::role_of(std::uint32_t number) const {
   if (code.weight > 0) return role_with_xor_rows(*this, number);
   if (code.groups == 1) return role_in_one_group(*this, number);
-  const std::uint32_t globals = globals_before(number, code.globals, packets);
-  if (globals_before(number + 1, code.globals, packets) > globals)
+  const std::uint32_t globals = spaced_before(number, code.globals, packets);
+  if (spaced_before(number + 1, code.globals, packets) > globals)
     return {PacketKind::kGlobal, 0, number};
 
   const std::uint32_t round = (number - globals) / source_packets;

@@ -101,10 +101,10 @@ struct LayerAllocation {
 
   // For number < packets, in a valid code.
   //
-  // The XOR code sends the source packets first, and spaces the dense rows evenly over the rest.
-  // Between them come the further copies, and then the XOR rows:
-  //
-  //   3 source packets, 2 copies, 2 dense rows, 11 packets:   0 1 2 0 G 1 2 x G x x
+  // The XOR code spaces the source packets evenly until half of the others are sent, so that a fade
+  // takes some of each kind. Among the others the dense rows are evenly spaced. Between those come
+  // the further copies, and then the XOR rows. Their rounds take turns, because every round sums to
+  // the same packet, and each one that is heard whole after the first wastes a row.
   //
   // In a random code, the packets fall into `copies` equal rounds of source packets, then repair:
   //

@@ -19,17 +19,17 @@ std::uint32_t count_among(std::span<const std::uint64_t> heard,
 }  // namespace
 
 void ShortfallFinder::reset(const LayerAllocation& layer, std::uint32_t seed) {
-  first_copies_ = std::min(layer.source_packets, layer.packets);
   rows_.reset(seed, layer.source_packets, layer.code.weight);
-  further_copies_.clear();
+  source_packets_.clear();
   xor_packets_.clear();
   dense_packets_.clear();
-  for (std::uint32_t number = first_copies_; number < layer.packets; ++number) {
-    const PacketKind kind = layer.role_of(number).kind;
-    (kind == PacketKind::kSource ? further_copies_
-     : kind == PacketKind::kXor  ? xor_packets_
-                                 : dense_packets_)
-        .push_back(number);
+  for (std::uint32_t number = 0; number < layer.packets; ++number) {
+    const PacketRole role = layer.role_of(number);
+    if (role.kind == PacketKind::kSource) source_packets_.emplace_back(role.index, number);
+    if (role.kind == PacketKind::kGlobal) dense_packets_.push_back(number);
+    if (role.kind != PacketKind::kXor) continue;
+    xor_packets_.resize(std::max<std::size_t>(xor_packets_.size(), role.index + 1));
+    xor_packets_[role.index] = number;
   }
 }
 
@@ -52,25 +52,15 @@ XorOutcome ShortfallFinder::find(std::span<const std::uint64_t> heard) {
 }
 
 void ShortfallFinder::find_lost(std::span<const std::uint64_t> heard) {
-  lost_.clear();
-  for (std::uint32_t first = 0; first < first_copies_; first += 64) {
-    const std::uint64_t sent = ~std::uint64_t{0} >> (64 - std::min(first_copies_ - first, 64U));
-    for (std::uint64_t bits = ~heard[first / 64] & sent; bits != 0; bits &= bits - 1) {
-      lost_.push_back(first + std::countr_zero(bits));
-    }
+  is_heard_.assign(rows_.columns(), 0);
+  for (const auto& [column, number] : source_packets_) is_heard_[column] |= has_bit(heard, number);
+  lost_.resize(rows_.columns());
+  std::size_t count = 0;
+  for (std::uint32_t column = 0; column < is_heard_.size(); ++column) {
+    lost_[count] = column;
+    count += is_heard_[column] == 0;
   }
-  for (std::uint32_t column = first_copies_; column < rows_.columns(); ++column) {
-    lost_.push_back(column);
-  }
-  const std::size_t copies = further_copies_.size();
-  for (std::size_t first = 0; first < copies && !lost_.empty(); first += rows_.columns()) {
-    std::size_t kept = 0;
-    for (const std::uint32_t column : lost_) {
-      lost_[kept] = column;
-      kept += first + column >= copies || !has_bit(heard, further_copies_[first + column]);
-    }
-    lost_.resize(kept);
-  }
+  lost_.resize(count);
 }
 
 }  // namespace layercast::inline coding

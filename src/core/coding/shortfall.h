@@ -31,13 +31,13 @@ class ShortfallFinder {
  private:
   void find_lost(std::span<const std::uint64_t> heard);
 
-  std::uint32_t first_copies_ = 0;  // How many source packets are sent at all.
   XorRows rows_;
   XorSolver solver_;
   // The numbers of the packets of each kind.
-  std::vector<std::uint32_t> further_copies_;
+  std::vector<std::pair<std::uint32_t, std::uint32_t>> source_packets_;  // Column and number.
   std::vector<std::uint32_t> xor_packets_;
   std::vector<std::uint32_t> dense_packets_;
+  std::vector<std::uint8_t> is_heard_;
   std::vector<std::uint32_t> lost_;
 };
 

@@ -64,7 +64,10 @@ PerLane<std::int32_t> XorPaths::left_by_peeling() const {
   std::vector<std::uint32_t> row_slots;
   for (std::uint32_t packet = 0; packet < allocation.packets; ++packet) {
     const PacketRole role = allocation.role_of(packet);
-    if (role.kind == PacketKind::kXor) row_slots.push_back(layer_.slots[packet]);
+    if (role.kind == PacketKind::kXor) {
+      row_slots.resize(std::max<std::size_t>(row_slots.size(), role.index + 1));
+      row_slots[role.index] = layer_.slots[packet];
+    }
     for (std::size_t word = 0; word < kLaneWords && role.kind == PacketKind::kSource; ++word)
       unknown[role.index].words[word] &= ~batch_.heard[layer_.slots[packet]].words[word];
   }

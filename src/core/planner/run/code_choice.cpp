@@ -20,7 +20,7 @@ namespace {
 
 // The constants that are tried.
 constexpr std::array kCopiedShares{0.0, 0.45, 0.7};
-constexpr std::array kUnknownsInRow{2.0, 2.6, 3.2, 3.9, 4.7, 6.0};
+constexpr std::array kUnknownsInRow{2.6, 3.2, 3.9, 4.7, 5.4, 6.2};
 constexpr std::array kDenseHeard{0.0, 1.0, 2.0, 3.0, 4.5, 6.5, 9.0, 13.0, 18.0, 25.0, 35.0};
 
 // One batch of paths of one segment, and what each path loses with one layer.
