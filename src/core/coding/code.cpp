@@ -17,13 +17,19 @@ std::uint32_t spaced_before(std::uint64_t number, std::uint32_t count, std::uint
   return static_cast<std::uint32_t>((number * count + packets / 2) / packets);
 }
 
+std::uint32_t xor_rows_sent_in_round(const LayerAllocation& layer) {
+  return std::max(xor_rows_in_round(layer.source_packets, layer.code.weight), 2U) - 1;
+}
+
 // The XOR row that is sent `turn`th of `rows`. The rounds take turns, a row at a time.
-std::uint32_t xor_row_in_turn(std::uint32_t turn, std::uint32_t rows, std::uint32_t in_round) {
-  const std::uint32_t whole = rows / in_round;
-  const std::uint32_t with_last = rows % in_round * (whole + 1);
-  if (turn < with_last) return turn % (whole + 1) * in_round + turn / (whole + 1);
-  turn -= rows % in_round;
-  return turn % whole * in_round + turn / whole;
+std::uint32_t xor_row_in_turn(const LayerAllocation& layer, std::uint32_t turn,
+                              std::uint32_t rows) {
+  const std::uint32_t in_round = xor_rows_in_round(layer.source_packets, layer.code.weight);
+  const std::uint32_t sent = xor_rows_sent_in_round(layer);
+  const bool has_last = turn < rows % sent * (rows / sent + 1);
+  const std::uint32_t rounds = rows / sent + has_last;
+  if (!has_last) turn -= rows % sent;
+  return turn % rounds * in_round + in_round - sent + turn / rounds;
 }
 
 PacketRole role_with_xor_rows(const LayerAllocation& layer, std::uint32_t number) {
@@ -44,8 +50,7 @@ PacketRole role_with_xor_rows(const LayerAllocation& layer, std::uint32_t number
   const std::uint32_t copies = (layer.code.copies - 1) * sources;
   if (turn < copies) return {PacketKind::kSource, 0, turn % sources};
   return {PacketKind::kXor, 0,
-          xor_row_in_turn(turn - copies, others - layer.code.globals - copies,
-                          xor_rows_in_round(sources, layer.code.weight))};
+          xor_row_in_turn(layer, turn - copies, others - layer.code.globals - copies)};
 }
 
 bool has_valid_xor_rows(const LayerAllocation& layer) {
@@ -55,8 +60,7 @@ bool has_valid_xor_rows(const LayerAllocation& layer) {
     return false;
   if (code.copies == 0 || code.weight > sources || code.weight > kMaxXorWeight) return false;
   if (code.globals > 0 && sources + code.globals > layer.packets) return false;
-  const std::uint64_t most_rows =
-      std::uint64_t{kMaxXorRounds} * xor_rows_in_round(sources, code.weight);
+  const std::uint64_t most_rows = std::uint64_t{kMaxXorRounds} * xor_rows_sent_in_round(layer);
   return layer.packets - code.globals <= code.copies * sources + most_rows;
 }
 

@@ -103,8 +103,8 @@ struct LayerAllocation {
   //
   // The XOR code spaces the source packets evenly until half of the others are sent, so that a fade
   // takes some of each kind. Among the others the dense rows are evenly spaced. Between those come
-  // the further copies, and then the XOR rows. Their rounds take turns, because every round sums to
-  // the same packet, and each one that is heard whole after the first wastes a row.
+  // the further copies, and then the XOR rows. Their rounds take turns, and each skips its first
+  // row: whole rounds all sum to the same packet, so a second one would waste a row.
   //
   // In a random code, the packets fall into `copies` equal rounds of source packets, then repair:
   //

@@ -5,8 +5,10 @@
 namespace layercast::inline coding {
 namespace {
 
+constexpr std::uint32_t kNotSent = ~0U;
+
 bool has_bit(std::span<const std::uint64_t> bits, std::uint32_t i) {
-  return (bits[i / 64] >> (i % 64) & 1) != 0;
+  return i != kNotSent && (bits[i / 64] >> (i % 64) & 1) != 0;
 }
 
 std::uint32_t count_among(std::span<const std::uint64_t> heard,
@@ -28,7 +30,7 @@ void ShortfallFinder::reset(const LayerAllocation& layer, std::uint32_t seed) {
     if (role.kind == PacketKind::kSource) source_packets_.emplace_back(role.index, number);
     if (role.kind == PacketKind::kGlobal) dense_packets_.push_back(number);
     if (role.kind != PacketKind::kXor) continue;
-    xor_packets_.resize(std::max<std::size_t>(xor_packets_.size(), role.index + 1));
+    xor_packets_.resize(std::max<std::size_t>(xor_packets_.size(), role.index + 1), kNotSent);
     xor_packets_[role.index] = number;
   }
 }

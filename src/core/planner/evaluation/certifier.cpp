@@ -26,7 +26,8 @@ std::uint64_t key_of(std::span<const PlacedLayer> layers) {
     for (const std::uint32_t slot : layer.piece_slots) slots = slots * 0x9e3779b97f4a7c15 + slot;
     take(slots);
     take(layer.global_slots.size());
- take(layer.allocation.code.weight * 256 + layer.allocation.code.copies);
+    const LayerCode& code = layer.allocation.code;
+    if (code.weight > 0) take(code.weight * 256 + code.copies);
   }
   return key;
 }

@@ -15,8 +15,8 @@ std::uint32_t ample_spare(const LayerCode& code) {
 }
 
 // What the rows lose beyond an ideal code is a small part of the failure, and dear to find. So only
-// some batches are decoded, and count for the rest. Paths that were not drawn are only being ranked,
-// and those with few packets to spare then count a little.
+// some batches are decoded, and count for the rest. Paths that were not drawn are only being
+// ranked, and those with few packets to spare then count a little.
 void judge_xor_rows(const PathBatch& batch, const PlacedLayer& layer, std::span<std::int32_t> spare,
                     std::span<float> ideal, std::span<float> failures) {
   constexpr std::uint64_t kOneIn = 6;
@@ -26,8 +26,10 @@ void judge_xor_rows(const PathBatch& batch, const PlacedLayer& layer, std::span<
     spare[path] = heard[path] - static_cast<std::int32_t>(layer.allocation.source_packets);
     ideal[path] = spare[path] < 0 ? 1 : 0;
   }
-  if (batch.key != 0 && (batch.key / 2 + layer.slots.front()) % kOneIn == 0) XorPaths(batch, layer).sample_failures(spare, failures);
-  for (std::size_t path = 0; path < kLanes; ++path) failures[path] = ideal[path] + kOneIn * failures[path];
+  if (batch.key != 0 && (batch.key / 2 + layer.slots.front()) % kOneIn == 0)
+    XorPaths(batch, layer).sample_failures(spare, failures);
+  for (std::size_t path = 0; path < kLanes; ++path)
+    failures[path] = ideal[path] + kOneIn * failures[path];
   for (std::size_t path = 0; path < kLanes && batch.key == 0; ++path) {
     if (spare[path] >= 0) failures[path] = kNearMiss / (1.0F + spare[path]) / (1.0F + spare[path]);
   }
@@ -50,8 +52,11 @@ PathOutcomes::PathOutcomes(std::span<const PathBatch> batches, const PlacedLayer
   for (std::size_t batch = 0; batch < batches.size(); ++batch) {
     const std::span<const Lanes> heard = batches[batch].heard;
     if (code.weight > 0) {
-      const auto of_batch = [&](auto& all) { return std::span(all).subspan(batch * kLanes, kLanes); };
-      judge_xor_rows(batches[batch], layer, of_batch(spare), of_batch(ideal_failure), of_batch(failure));
+      const auto of_batch = [&](auto& all) {
+        return std::span(all).subspan(batch * kLanes, kLanes);
+      };
+      judge_xor_rows(batches[batch], layer, of_batch(spare), of_batch(ideal_failure),
+                     of_batch(failure));
       continue;
     }
     const PerLane<std::int32_t> unknowns = count_unknowns(heard, layer);
@@ -62,14 +67,12 @@ PathOutcomes::PathOutcomes(std::span<const PathBatch> batches, const PlacedLayer
       spares[lane] = rows[lane] - unknowns[lane];
       failures[lane] = spares[lane] < 0 ? 1 : 0;
     }
-    
-    for (std::size_t lane = 0; lane < kLanes ; ++lane) {
+    for (std::size_t lane = 0; lane < kLanes; ++lane) {
       if (static_cast<std::uint32_t>(spares[lane]) >= ample) continue;
       failures[lane] =
           static_cast<float>(likely != nullptr ? likely->failure(unknowns[lane], rows[lane])
                                                : bound.failure(unknowns[lane], rows[lane]));
     }
-    
     if (ideal_failure.empty()) continue;
     const PerLane<std::int32_t> in_pieces = count_set(heard, layer.piece_slots);
     for (std::size_t lane = 0; lane < kLanes; ++lane) {

@@ -12,20 +12,25 @@ namespace {
 
 thread_local ShortfallFinder finder;
 
+struct SentRow {
+  std::uint32_t row;
+  std::uint32_t slot;
+};
+
 // Takes out each unknown that is the only one in a row that was heard. Returns whether any was.
 template <typename Part>
-bool peel_once(Part part, const XorRows& rows, std::span<const std::uint32_t> slots,
+bool peel_once(Part part, const XorRows& rows, std::span<const SentRow> sent,
                std::span<const Lanes> heard, std::span<Lanes> unknown) {
   using Vector = typename Part::Vector;
   Vector peeled{};
-  for (std::uint32_t row = 0; row < slots.size(); ++row) {
+  for (const auto [row, slot] : sent) {
     Vector some{};
     Vector several{};
     for (const std::uint32_t column : rows.columns_of(row)) {
       several |= some & part.of(unknown[column]);
       some |= part.of(unknown[column]);
     }
-    const Vector alone = part.of(heard[slots[row]]) & some & ~several;
+    const Vector alone = part.of(heard[slot]) & some & ~several;
     for (const std::uint32_t column : rows.columns_of(row)) part.of(unknown[column]) &= ~alone;
     peeled |= alone;
   }
@@ -61,31 +66,29 @@ PerLane<std::int32_t> XorPaths::left_by_peeling() const {
   all.words.fill(~std::uint64_t{0});
   std::vector<Lanes> unknown(allocation.source_packets, all);
   unknown.emplace_back();  // For the rows' gaps.
-  std::vector<std::uint32_t> row_slots;
+  std::vector<SentRow> sent;
   for (std::uint32_t packet = 0; packet < allocation.packets; ++packet) {
     const PacketRole role = allocation.role_of(packet);
-    if (role.kind == PacketKind::kXor) {
-      row_slots.resize(std::max<std::size_t>(row_slots.size(), role.index + 1));
-      row_slots[role.index] = layer_.slots[packet];
-    }
+    if (role.kind == PacketKind::kXor) sent.push_back({role.index, layer_.slots[packet]});
     for (std::size_t word = 0; word < kLaneWords && role.kind == PacketKind::kSource; ++word)
       unknown[role.index].words[word] &= ~batch_.heard[layer_.slots[packet]].words[word];
   }
 
   thread_local XorRows rows;
   rows.reset(seed_, allocation.source_packets, allocation.code.weight);
-  if (!row_slots.empty()) rows.draw_up_to(row_slots.size() - 1);
+  for (const SentRow& row : sent) rows.draw_up_to(row.row);
   const XorRows& drawn = rows;
   for_each_lane_part([&](auto part) {
     int sweeps = 0;
-    while (sweeps < kMostSweeps && peel_once(part, drawn, row_slots, batch_.heard, unknown)) ++sweeps;
+    while (sweeps < kMostSweeps && peel_once(part, drawn, sent, batch_.heard, unknown)) ++sweeps;
   });
   std::vector<std::uint32_t> columns(allocation.source_packets);
   std::iota(columns.begin(), columns.end(), 0);
   return count_set(unknown, columns);
 }
 
-void XorPaths::sample_failures(std::span<const std::int32_t> spare, std::span<float> failures) const {
+void XorPaths::sample_failures(std::span<const std::int32_t> spare,
+                               std::span<float> failures) const {
   // So many spare dense rows are singular less than once in 1e12.
   constexpr std::int32_t kAmpleRows = 4;
   constexpr double kDecodes = 24;

@@ -35,7 +35,8 @@ PlacedLayer::PlacedLayer(const LayerAllocation& layer, std::vector<std::uint32_t
 }
 
 bool PlacedLayer::is_dense() const {
-  return allocation.code.weight == 0 && allocation.code.groups == 1 && allocation.code.copies <= 1 && allocation.code.density == 1;
+  return allocation.code.weight == 0 && allocation.code.groups == 1 &&
+         allocation.code.copies <= 1 && allocation.code.density == 1;
 }
 
 std::vector<PlacedLayer> place(const Allocation& allocation) {

@@ -4,7 +4,6 @@
 #include <array>
 #include <cmath>
 #include <deque>
-#include <limits>
 #include <map>
 #include <numeric>
 #include <utility>
@@ -13,6 +12,7 @@
 #include "core/planner/evaluation/decode_cost.h"
 #include "core/planner/evaluation/run_reach.h"
 #include "core/planner/evaluation/xor_paths.h"
+#include "core/planner/probability/chance.h"
 #include "core/planner/run/bisection.h"
 
 namespace layercast::inline planner {
@@ -20,8 +20,10 @@ namespace {
 
 // The constants that are tried.
 constexpr std::array kCopiedShares{0.0, 0.45, 0.7};
-constexpr std::array kUnknownsInRow{2.6, 3.2, 3.9, 4.7, 5.4, 6.2};
-constexpr std::array kDenseHeard{0.0, 1.0, 2.0, 3.0, 4.5, 6.5, 9.0, 13.0, 18.0, 25.0, 35.0};
+constexpr std::array kUnknownsInRow{3.0, 3.8, 4.7, 5.8, 7.0};
+constexpr std::array kDenseHeard{0.0, 1.5, 3.0, 4.5, 6.5, 10.0, 16.0, 28.0};
+constexpr std::array<std::size_t, 2> kUsualRule{2, 4};
+constexpr auto kDown = static_cast<std::size_t>(-1);
 
 // One batch of paths of one segment, and what each path loses with one layer.
 struct Exposure {
@@ -29,14 +31,38 @@ struct Exposure {
   std::size_t pick = 0;
   bool is_promise = false;
   PerLane<float> stakes{};
-// The packets heard less K.
-PerLane<std::int32_t> spare{};
+  // The packets heard less K.
+  PerLane<std::int32_t> spare{};
 };
 
 struct Harm {
   double bitrate = 0;
   double promises = 0;
 };
+
+// Downhill from a rule that suits most layers, with copies and without. No rule at all may win.
+template <typename Cost>
+CodeRule cheapest(const Cost& cost) {
+  using Place = std::array<std::size_t, 2>;
+  CodeRule best;
+  for (const double copied : kCopiedShares) {
+    const auto rule_at = [&](Place at) {
+      return CodeRule{kUnknownsInRow[at[0]], kDenseHeard[at[1]], copied};
+    };
+    Place at = kUsualRule;
+    for (Place from{}; std::exchange(from, at) != at;) {
+      for (const auto [heavier, denser] :
+           {Place{1, 0}, {0, 1}, {kDown, 0}, {0, kDown}, {1, kDown}}) {
+        const Place next{from[0] + heavier, from[1] + denser};
+        if (next[0] < kUnknownsInRow.size() && next[1] < kDenseHeard.size() &&
+            cost(rule_at(next)) < cost(rule_at(at)))
+          at = next;
+      }
+    }
+    if (cost(rule_at(at)) < cost(best)) best = rule_at(at);
+  }
+  return best;
+}
 
 class CodeChoice {
  public:
@@ -66,35 +92,35 @@ class CodeChoice {
     }
   }
 
-  // A promise's harm counts `caution` times.
+  // Harm has one price in time for all layers, and that is the lowest that keeps the tolerance. A
+  // promise's harm counts `caution` times.
   std::vector<CodeRule> fastest_within(double tolerance, double caution) {
-    std::vector<double> parts;
-    while (parts.size() < exposures_.size()) parts.push_back(std::sqrt(ns_of(parts.size(), {})));
-    const double all = std::accumulate(parts.begin(), parts.end(), 0.0);
-    std::vector<CodeRule> rules(parts.size());
-    for (std::size_t layer = 0; layer < rules.size(); ++layer) {
-      if (run_.policy().problem().plain_code(layer) != LayerCode{} || parts[layer] == 0) continue;
-      for (const double copied : kCopiedShares) {
-        // Heavier rows need fewer dense ones, so the time falls and then rises.
-        std::size_t fewest = kDenseHeard.size();
-        double last_ns = std::numeric_limits<double>::infinity();
-        for (const double unknowns : kUnknownsInRow) {
-          fewest = last_for_which(fewest, -1, [&](std::size_t dense) {
-            const Harm harm = harm_of(layer, {unknowns, kDenseHeard[dense], copied});
-            return harm.bitrate + caution * harm.promises <= tolerance * parts[layer] / all;
-          });
-          if (fewest == kDenseHeard.size()) continue;
-          const CodeRule rule{unknowns, kDenseHeard[fewest], copied};
-          if (ns_of(layer, rule) < ns_of(layer, rules[layer])) rules[layer] = rule;
-          if (std::exchange(last_ns, ns_of(layer, rule)) < ns_of(layer, rule)) break;
-        }
+    constexpr int kPrices = 32;
+    const auto harm = [&](std::size_t layer, const CodeRule& rule) {
+      const Harm both = harm_of(layer, rule);
+      return (both.bitrate + caution * both.promises) / tolerance;
+    };
+    const auto rules_at = [&](int price) {
+      std::vector<CodeRule> rules(exposures_.size());
+      for (std::size_t layer = 0; layer < rules.size(); ++layer) {
+        if (run_.policy().problem().plain_code(layer) != LayerCode{}) continue;
+        rules[layer] = cheapest([&](const CodeRule& rule) {
+          return ns_of(layer, rule) + kLeastPriceNs * whole_power(1.5, price) * harm(layer, rule);
+        });
       }
-    }
-    return rules;
+      return rules;
+    };
+    return rules_at(static_cast<int>(last_for_which(kPrices, -1, [&](int price) {
+      double all = 0;
+      for (std::size_t layer = 0; const CodeRule& rule : rules_at(price))
+        all += harm(layer++, rule);
+      return all <= 1;
+    })));
   }
 
  private:
   static constexpr std::size_t kPicks = 16;
+  static constexpr double kLeastPriceNs = 300;
   // At the very smallest budget a price has no bound, but a certificate has some room.
   static constexpr double kMostCost = 0.1;
   // Rules that give the same codes are measured once.
@@ -137,8 +163,9 @@ class CodeChoice {
           }
         }
         exposure.spare = count_set(exposure.paths->heard, layers[layer].slots);
-for (std::int32_t& spare : exposure.spare) spare -= static_cast<std::int32_t>(layers[layer].allocation.source_packets);
-exposures_[layer].push_back(exposure);
+        for (std::int32_t& spare : exposure.spare)
+          spare -= static_cast<std::int32_t>(layers[layer].allocation.source_packets);
+        exposures_[layer].push_back(exposure);
       }
     }
   }
@@ -158,8 +185,7 @@ exposures_[layer].push_back(exposure);
   }
 
   Harm harm_of(std::size_t layer, const CodeRule& rule) {
-    const auto [known, is_new] =
-        harms_.try_emplace(key_of(layer, rule));
+    const auto [known, is_new] = harms_.try_emplace(key_of(layer, rule));
     if (!is_new) return known->second;
     const auto coded = placed(layer, rule);
     for (const Exposure& exposure : exposures_[layer]) {
@@ -174,8 +200,7 @@ exposures_[layer].push_back(exposure);
 
   double ns_of(std::size_t layer, const CodeRule& rule) {
     constexpr std::size_t kEvery = 3;
-    const auto [known, is_new] =
-        times_.try_emplace(key_of(layer, rule));
+    const auto [known, is_new] = times_.try_emplace(key_of(layer, rule));
     if (!is_new) return known->second;
     const auto coded = placed(layer, rule);
     for (std::size_t index = 0; index < exposures_[layer].size(); index += kEvery) {

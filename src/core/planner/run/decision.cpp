@@ -74,8 +74,10 @@ Decision read_decision(const Setting& document, const Problem& problem) {
   if (binding.empty() && !problem.promises().empty()) document["binding"].refuse("is missing");
   if (document["codes"]) {
     for (const Setting& rule : exactly(problem.layers(), document["codes"])) {
-      policy.codes.push_back({rule["unknowns_in_row"].number({0, kMaxBudget}), rule["dense_heard"].number({0, kMaxBudget}), rule["copied_share"].number(kChance)});
-}
+      policy.codes.push_back({rule["unknowns_in_row"].number({0, kMaxBudget}),
+                              rule["dense_heard"].number({0, kMaxBudget}),
+                              rule["copied_share"].number(kChance)});
+    }
   }
   Decision decision{.min_budget = read_budget(document["min_budget"]),
                     .peak_budget = read_budget(document["peak_budget"]),
@@ -115,8 +117,9 @@ std::string serialize(const Decision& decision) {
                                    {"correction", terms.correction}});
   }
   for (const CodeRule& rule : policy.codes) {
-    document["codes"].push_back(
-        {{"unknowns_in_row", rule.unknowns_in_row}, {"dense_heard", rule.dense_heard}, {"copied_share", rule.copied_share}});
+    document["codes"].push_back({{"unknowns_in_row", rule.unknowns_in_row},
+                                 {"dense_heard", rule.dense_heard},
+                                 {"copied_share", rule.copied_share}});
   }
   return document.dump();
 }
