@@ -51,3 +51,7 @@ For two segments of 200 phones, from the command:
 0.7 s of the start is the store's bootstrap and the nodes getting ready. Over loopback the towers can send
 their whole lead at once, so it is complete at air time all the same. Between machines that burst would
 compete with itself, and the countdown stays. Before, the end waited for the last deadline and 250 ms more.
+
+The local countdown is now 1.4 s. A tower vouches only for slots that leave with half the lead to spare, so at 0.7 s
+nobody vouched for segment 0. That did no harm until a dead host needed the towers' word too. A lone host that was
+killed at 1 s then had segment 0 `off_air`, and the run was `broken`. The checker missed it because it runs as a cluster.

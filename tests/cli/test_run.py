@@ -191,6 +191,14 @@ def test_a_scenarios_faults_strike_and_stand_in_the_verdict(
     assert not (tmp_path / "other").exists()
 
 
+def test_the_first_segment_was_on_air_although_no_host_lived_to_report_it(
+    layercast: Program, stand: Path, tmp_path: Path
+) -> None:
+    stand.write_text(SMALL_STAND + '[[fault]]\nat_s = 0.1\naction = "restart"\nnode = "host-1"\n')
+    verdict = layercast.json("run", stand, "--out", tmp_path / "run", "--hosts", 1)
+    assert verdict["verdict"] == "kept" and set(verdict["absences"]) == {"down"}
+
+
 def test_a_run_says_at_once_that_it_is_off_air_and_why(
     layercast: Program, stand: Path, tmp_path: Path
 ) -> None:

@@ -28,8 +28,11 @@ constexpr Duration kWaitForSpares = 5s;
 constexpr Duration kDiskCheckPeriod = 100ms;
 constexpr std::uint64_t kLeastFreeBytes = 1 << 20;
 
-// The time that every host needs to learn the run time, before segment 0.
-Duration time_to_synchronise(const RunDirectory& run) { return 700ms + run.settings().hosts * 4ms; }
+// Before segment 0, every node must learn the run time. The towers then need half the lead, or they
+// would not vouch for their first slots.
+Duration time_to_synchronise(const RunDirectory& run) {
+  return kLead / 2 + kSilence + run.settings().hosts * 4ms;
+}
 
 class Rehearsal {
  public:
