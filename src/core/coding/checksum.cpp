@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <cstring>
+#include <vector>
 
 #define XXH_INLINE_ALL
 #include <xxhash.h>
@@ -10,12 +11,12 @@
 namespace layercast::inline coding {
 namespace {
 
-// The library can only stream scattered packets through a buffer, which takes twice as long. So
-// the start and the end of its long hash are here too, as the xxHash specification gives them.
-constexpr std::size_t kLongestShortInput = 240;
+// The library can only stream scattered stripes through a buffer, which takes twice as long. So the
+// start and the end of its long hash are here too, as the xxHash specification gives them.
 constexpr std::size_t kTrailerBytes = 256;
 constexpr std::size_t kSecretBytes = 192;
 constexpr std::size_t kLastStripeKey = kSecretBytes - kStripeBytes - 7;
+constexpr std::size_t kKeyStep = 8;
 constexpr std::size_t kLowMergeKey = 11;
 constexpr std::size_t kHighMergeKey = kSecretBytes - kStripeBytes - 11;
 constexpr HashLanes kFirstLanes{XXH_PRIME32_3, XXH_PRIME64_1, XXH_PRIME64_2, XXH_PRIME64_3,
@@ -36,15 +37,19 @@ HashLanes key_at(std::size_t offset) {
   return key;
 }
 
-void absorb_last_stripe(const ScatteredBytes& bytes, HashLanes& lanes) {
-  HashLanes words;
-  bytes.copy(bytes.size - kStripeBytes,
-             {reinterpret_cast<std::uint8_t*>(words.data()), kStripeBytes});
+const HashKeys& block_keys() {
+  alignas(kCacheLine) static const HashKeys keys = [] {
+    HashKeys each;
+    for (std::size_t i = 0; i < each.size(); ++i) each[i] = key_at(i * kKeyStep);
+    return each;
+  }();
+  return keys;
+}
+
+// The last stripe is zeros, and has a key of its own.
+void absorb_last_stripe(HashLanes& lanes) {
   const HashLanes key = key_at(kLastStripeKey);
-  for (std::size_t i = 0; i < lanes.size(); ++i) {
-    const std::uint64_t keyed = words[i] ^ key[i];
-    lanes[i] += words[i ^ 1] + (keyed & 0xffffffff) * (keyed >> 32);
-  }
+  for (std::size_t i = 0; i < lanes.size(); ++i) lanes[i] += (key[i] & 0xffffffff) * (key[i] >> 32);
 }
 
 std::uint64_t merge(const HashLanes& lanes, const HashLanes& key, std::uint64_t sum) {
@@ -79,54 +84,45 @@ Checksum layer_checksum(ByteView layer, std::uint32_t packet_bytes, std::uint32_
   return checksum(ordered);
 }
 
-void ScatteredBytes::copy(std::size_t from, ByteSpan out) const {
-  while (!out.empty()) {
-    const std::size_t at = from % packet_bytes;
-    const std::size_t count = std::min(packet_bytes - at, out.size());
-    std::copy_n(packets[from / packet_bytes] + at, count, out.data());
-    from += count;
-    out = out.subspan(count);
-  }
+Checksum layer_checksum(const ScatteredBytes& layer, std::uint32_t coding_version,
+                        const Kernel& kernel, Strips& strips) {
+  if (coding_version < 3) return checksum(layer.joined());
+  std::vector<Place> places(layer.packets.size());
+  for (std::size_t i = 0; i < places.size(); ++i) places[i] = Strips::of_packet(i);
+  StripChecksum hash(kernel);
+  strips.for_each(
+      layer.packets, layer.packet_bytes, 0,
+      [&](PacketIn base, std::size_t, std::size_t lines) { hash.add(base, places, lines); });
+  return hash.finish();
 }
 
 Bytes ScatteredBytes::joined() const {
   Bytes bytes(size);
-  copy(0, bytes);
+  for (std::size_t at = 0; at < size; at += packet_bytes) {
+    std::copy_n(packets[at / packet_bytes], std::min(packet_bytes, size - at), &bytes[at]);
+  }
   return bytes;
 }
 
-ScatteredChecksum::ScatteredChecksum(const ScatteredBytes& bytes, const Kernel& kernel)
-    : bytes_(bytes),
-      kernel_(&kernel),
-      stripes_(suits_kernel() ? (bytes.size - 1) / kStripeBytes : 0),
-      lanes_(kFirstLanes) {}
+StripChecksum::StripChecksum(const Kernel& kernel) : kernel_(&kernel), state_{kFirstLanes} {}
 
-bool ScatteredChecksum::suits_kernel() const {
-  return bytes_.size > kLongestShortInput && bytes_.packet_bytes >= kStripeBytes;
-}
-
-bool ScatteredChecksum::advance(std::size_t blocks) {
-  const std::size_t stripes = std::min(blocks * kBlockStripes, stripes_ - stripes_done_);
-  if (stripes > 0) {
-    const std::size_t from = stripes_done_ * kStripeBytes;
-    kernel_->hash({.packets = bytes_.packets.subspan(from / bytes_.packet_bytes),
-                   .packet_bytes = bytes_.packet_bytes,
-                   .offset = from % bytes_.packet_bytes,
-                   .stripes = stripes,
-                   .secret = secret()},
-                  lanes_);
-    stripes_done_ += stripes;
+void StripChecksum::add(PacketIn base, std::span<const Place> sources, std::size_t lines) {
+  for (std::size_t line = 0; line < lines; ++line) {
+    kernel_->hash(base + line * kStripeBytes, sources, block_keys(), state_);
   }
-  return stripes_done_ < stripes_;
+  stripes_ += lines * sources.size();
 }
 
-Checksum ScatteredChecksum::finish() {
-  if (!suits_kernel()) return checksum(bytes_.joined());
-  advance(divide_up(stripes_, kBlockStripes));
-  HashLanes lanes = lanes_;
-  absorb_last_stripe(bytes_, lanes);
-  return {merge(lanes, key_at(kLowMergeKey), bytes_.size * XXH_PRIME64_1),
-          merge(lanes, key_at(kHighMergeKey), ~(bytes_.size * XXH_PRIME64_2))};
+Checksum StripChecksum::finish() {
+  static constexpr std::array<std::uint8_t, kStripeBytes> kZeros{};
+  static constexpr std::array<Place, kTrailerBytes / kStripeBytes - 1> kAllButLast{};
+  add(kZeros.data(), kAllButLast, 1);
+  HashLanes lanes = state_.lanes;
+  absorb_last_stripe(lanes);
+  const std::size_t size = (stripes_ + 1) * kStripeBytes;
+  *this = StripChecksum(*kernel_);
+  return {merge(lanes, key_at(kLowMergeKey), size * XXH_PRIME64_1),
+          merge(lanes, key_at(kHighMergeKey), ~(size * XXH_PRIME64_2))};
 }
 
 }  // namespace layercast::inline coding

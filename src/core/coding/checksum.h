@@ -4,7 +4,7 @@
 #include <span>
 
 #include "core/base/bytes.h"
-#include "core/field/kernel.h"
+#include "core/field/strips.h"
 
 namespace layercast::inline coding {
 
@@ -30,32 +30,28 @@ struct ScatteredBytes {
   std::size_t packet_bytes = 0;
   std::size_t size = 0;
 
-  // Fills `out` with the bytes from offset `from` on.
-  void copy(std::size_t from, ByteSpan out) const;
   Bytes joined() const;
 };
 
-// The same as checksum(bytes.joined()), without the copy, and in as many steps as the caller likes.
-class ScatteredChecksum {
+// The layer_checksum() of the current version, a strip at a time.
+class StripChecksum {
  public:
-  ScatteredChecksum(const ScatteredBytes& bytes, const Kernel& kernel);
+  explicit StripChecksum(const Kernel& kernel);
 
-  const ScatteredBytes& bytes() const { return bytes_; }
-
-  // Hashes up to this many more of XXH3's blocks of 1,024 bytes. False once none is left.
-  bool advance(std::size_t blocks);
-
-  // Hashes all that is left.
+  // The next strip of each source packet.
+  void add(PacketIn base, std::span<const Place> sources, std::size_t lines);
+  // Gives the checksum, and starts afresh.
   Checksum finish();
 
  private:
-  bool suits_kernel() const;
-
-  ScatteredBytes bytes_;
   const Kernel* kernel_;
-  std::size_t stripes_;  // For the kernel to hash: all but the last.
-  std::size_t stripes_done_ = 0;
-  HashLanes lanes_;
+  HashState state_;
+  std::size_t stripes_ = 0;
 };
+
+// The same as layer_checksum(layer.joined(), ...), with no copy of the whole in the current
+// version.
+Checksum layer_checksum(const ScatteredBytes& layer, std::uint32_t coding_version,
+                        const Kernel& kernel, Strips& strips);
 
 }  // namespace layercast::inline coding

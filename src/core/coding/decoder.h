@@ -5,6 +5,7 @@
 
 #include "core/coding/solvers/dense_decoder.h"
 #include "core/coding/solvers/sparse_decoder.h"
+#include "core/coding/solvers/xor_decoder.h"
 
 namespace layercast::inline coding {
 
@@ -18,7 +19,9 @@ class Decoder {
   DecodeWork decode(RepairRows& rows, const HeardLayer& heard, PacketBuffer& recovered) {
     context_.start(heard, rows.parameters().field, recovered);
     if (heard.lost.empty()) return context_.work;
-    if (rows.suits_peeling()) {
+    if (rows.parameters().weight > 0) {
+      xor_.decode(rows);
+    } else if (rows.suits_peeling()) {
       sparse_.decode(rows.sparse(context_.allowed));
     } else {
       dense_.decode(rows);
@@ -30,6 +33,7 @@ class Decoder {
   DecodeContext context_;
   DenseDecoder dense_{context_};
   SparseDecoder sparse_{context_};
+  XorDecoder xor_{context_};
 };
 
 }  // namespace layercast::inline coding

@@ -1,7 +1,5 @@
 #include "core/field/kernel.h"
 
-#include <unistd.h>
-
 #include <algorithm>
 #include <cstdlib>
 #include <string>
@@ -65,15 +63,6 @@ const Kernel& kernel_named(std::string_view name) {
   }
   throw BadInput("LAYERCAST_KERNEL: this CPU has no kernel \"" + std::string(name) + "\"; it has " +
                  usable);
-}
-
-std::size_t level_2_cache_bytes() {
-#ifdef _SC_LEVEL2_CACHE_SIZE
-  static const std::size_t bytes = std::max(sysconf(_SC_LEVEL2_CACHE_SIZE), 0L);
-  return bytes;
-#else
-  return 0;
-#endif
 }
 
 const Kernel& chosen_kernel() {

@@ -40,41 +40,29 @@ struct Product {
                      void (*multiply)(const Product& part)) const;
 };
 
-// One more output of a Product, which takes no multiplication: the sum of its inputs, its outputs
-// and `addends`. It is none of those itself.
-struct Parity {
-  PacketOut output = nullptr;
-  std::span<const PacketIn> addends;
-};
-
-// A lost source packet, by its place in its group, and the local row that stands in for it.
-struct Substitution {
-  std::uint8_t place;
-  std::uint8_t row;
-};
+// Phones work on this many bytes of every packet at a time (strips.h).
+inline constexpr std::size_t kStripBytes = 128;
+// Where a packet's strip lies, in bytes from a base.
+using Place = std::int32_t;
 
 // XXH3 takes its input in stripes, and scrambles its sums after each block of them.
 inline constexpr std::size_t kStripeBytes = 64;
 inline constexpr std::size_t kBlockStripes = 16;
 
-// The bulk of XXH3: some stripes of packets laid end to end, from the start of a block.
-struct HashJob {
-  std::span<const PacketIn> packets;
-  std::size_t packet_bytes = 0;  // At least a stripe.
-  std::size_t offset = 0;        // Of the first stripe, in the first packet.
-  std::size_t stripes = 0;
-  const std::uint8_t* secret = nullptr;  // 192 bytes.
-};
-
 using HashLanes = std::array<std::uint64_t, 8>;
+// For each stripe of a block, and then for scrambling.
+using HashKeys = std::array<HashLanes, kBlockStripes + 1>;
+
+struct HashState {
+  HashLanes lanes{};
+  std::size_t stripes_in_block = 0;
+};
 
 struct Kernel {
   std::string_view name;
   // Many combinations of the same packets, which share their loads.
   void (*multiply)(const Product& product);
-  // The same, for a few outputs and their parity.
-  void (*multiply_with_parity)(const Product& product, const Parity& parity);
-  // The same as multiply, where every factor is 0 or 1.
+  // The same, where every factor is 0 or 1.
   void (*multiply_binary)(const Product& product);
   // `scale` times the sum of the terms. The output may be one of them.
   void (*combine)(PacketOut output, std::span<const Term> terms, std::uint8_t scale,
@@ -87,12 +75,14 @@ struct Kernel {
   // Copies the bytes of `row` whose bits are set in `columns`, bit i % 64 of word i / 64. It may
   // write a cache line of anything after them.
   void (*pick)(const std::uint8_t* row, std::span<const std::uint64_t> columns, std::uint8_t* out);
-  // For each of the first few substitutions, writes the `size` factors that give its lost packet
-  // from the group's packets, where each lost one is replaced by its row's (cauchy.h). The rows
-  // must be in rising order. Each of `factors` is a packet of 256 bytes.
-  void (*invert_cauchy)(std::uint32_t size, std::span<const Substitution> substitutions,
-                        std::span<const PacketOut> factors);
-  void (*hash)(const HashJob& job, HashLanes& lanes);
+  // Lays side by side the strips that are `count` bytes from `at` of each packet, and then zeros.
+  void (*copy_strips)(std::span<const PacketIn> packets, std::size_t at, std::size_t count,
+                      PacketOut out);
+  // Each sum of the program is the places of its terms, and then that of its output.
+  void (*add_strips)(PacketOut base, std::span<const Place> program, std::size_t terms);
+  // The bulk of XXH3, for the stripe at each place.
+  void (*hash)(PacketIn base, std::span<const Place> places, const HashKeys& keys,
+               HashState& state);
 };
 
 // Those that this CPU can run, the fastest first: "gfni", "avx2", "portable".
@@ -103,9 +93,6 @@ const Kernel& kernel_named(std::string_view name);
 
 // The fastest, or the one that LAYERCAST_KERNEL names.
 const Kernel& chosen_kernel();
-
-// Of one core, or 0 if the system does not tell.
-std::size_t level_2_cache_bytes();
 
 inline std::string_view kernel_name() { return chosen_kernel().name; }
 

@@ -12,18 +12,6 @@ constexpr std::size_t kMostInBatch = 32;
 // A batch's phones miss a deadline together, so they must be a small share of their crowd.
 constexpr std::size_t kCrowdPerPhoneInBatch = 100;
 
-// Where a layer is too large for the cache, a few phones take turns to hash this many kB of it.
-constexpr std::size_t kBlocksPerTurn = 32;
-constexpr std::size_t kMostTakingTurns = 8;
-// Each of them may have to recover the whole layer.
-constexpr std::size_t kMostBytesTakingTurns = std::size_t{32} << 20;
-
-std::size_t phones_taking_turns(std::size_t layer_bytes) {
-  // The repair packets need room too, and two threads may share a cache.
-  if (layer_bytes <= level_2_cache_bytes() / 3) return 1;
-  return std::clamp<std::size_t>(kMostBytesTakingTurns / layer_bytes, 1, kMostTakingTurns);
-}
-
 LayerAccount describe(const Radio& radio, const LayerIndex& layer, const HeardLayer& heard,
                       const DecodeWork& work) {
   const Radio::Tally tally = radio.tally(layer);
@@ -40,18 +28,16 @@ LayerAccount describe(const Radio& radio, const LayerIndex& layer, const HeardLa
   };
 }
 
-// Whether the global rows that a phone takes stay its choice, whatever it hears after them. Local
-// rows always do: they come after the source packets that they replace, and are taken in order.
-bool takes_first_global_rows(const LayerIndex& layer) {
+// Whether the repair packets that a phone takes stay its choice, whatever it hears after them.
+bool takes_first_repairs(const LayerIndex& layer) {
   const RepairParameters& code = layer.rows.parameters();
-  return code.groups == 1 && code.weight == 0 && code.density == RepairParameters::kDense &&
-         !code.repeated;
+  return code.is_dense() && !code.repeated;
 }
 
 std::uint32_t needed_slot(const Radio& radio, const LayerIndex& layer, const HeardLayer& heard,
                           const DecodeWork& work) {
-  if (heard.repair_rows.empty()) return radio.last_taken();
-  if (!takes_first_global_rows(layer)) return layer.last_slot;
+  if (heard.lost.empty()) return radio.last_taken();
+  if (!takes_first_repairs(layer)) return layer.last_slot;
   return layer.repairs[heard.repair_rows[heard.lost.size() + work.dependent - 1]];
 }
 
@@ -63,7 +49,11 @@ Cause cause_of_shortage(const Radio& radio, const LayerIndex& layer) {
 }  // namespace
 
 Phones::Phones(const Scenario& scenario, const Kernel& kernel, Scratch scratch)
-    : scenario_(scenario), kernel_(kernel), scratch_(scratch), decoder_(kernel, scratch) {}
+    : scenario_(scenario),
+      kernel_(kernel),
+      scratch_(scratch),
+      decoder_(kernel, scratch),
+      strips_(kernel) {}
 
 void Phones::tune(const SegmentAir& air) {
   ensure(air.slots.size() == scenario_.budget &&
@@ -131,7 +121,7 @@ std::span<Attempt> Phones::draw_receptions(std::span<const std::uint32_t> phones
 
 void Phones::play(std::span<Attempt> attempts, Patience patience, const InTime& in_time,
                   std::vector<LayerAccount>* accounts) {
-  patience_ = patience;
+  waits_ = patience == Patience::kWait && index_.first_missing() != index_.no_slot();
   switch_on(attempts);
   const std::span<Handset> handsets = std::span(handsets_).first(attempts.size());
   for (std::uint32_t layer = 1; layer <= index_.layering().layers; ++layer) {
@@ -146,16 +136,18 @@ void Phones::play(std::span<Attempt> attempts, Patience patience, const InTime& 
   for (const Handset& handset : handsets) {
     Cause& cause = handset.attempt->outcome.cause;
     const bool ran_short = cause == Cause::kLoss || cause == Cause::kRank;
-    if (ran_short && handset.radio.lacks_a_slot()) cause = Cause::kFeed;
+    if (ran_short && (waits_ || handset.radio.lacks_a_slot())) cause = Cause::kFeed;
   }
 }
 
 void Phones::switch_on(std::span<Attempt> attempts) {
-  while (handsets_.size() < attempts.size()) handsets_.push_back({.radio{air_, index_}});
+  while (handsets_.size() < attempts.size()) {
+    handsets_.push_back({{air_, index_}, XorProgram(kernel_), StripChecksum(kernel_)});
+  }
   for (std::size_t i = 0; i < attempts.size(); ++i) {
     Radio& radio = handsets_[i].radio;
     radio.listen(*attempts[i].reception);
-    if (patience_ == Patience::kWait) radio.stop_at_first_lacking();
+    if (waits_) radio.stop_at_first_missing();
     // Any one header tells how many layers there are, and which of them are empty.
     const bool knows_layers =
         attempts[i].outcome.layer > 0 || radio.hears_any(index_.indexed_slots());
@@ -168,12 +160,11 @@ void Phones::switch_on(std::span<Attempt> attempts) {
 
 void Phones::climb_to(std::uint32_t layer, const InTime& in_time, LayerAccount* account) {
   if (!index_.layering().is_empty(layer)) {
-    const std::size_t most = phones_taking_turns(index_.layer(layer).content.bytes);
-    for (std::span<Handset*> rest = climbing_; !rest.empty();) {
-      const std::size_t count = std::min(most, rest.size());
-      receive(rest.first(count), index_.layer(layer), account);
-      rest = rest.subspan(count);
+    running_.clear();
+    for (Handset* handset : climbing_) {
+      handset->attempt->outcome.cause = receive(*handset, index_.layer(layer), account);
     }
+    if (!running_.empty()) run_programs(index_.layer(layer));
     drop_stopped();
   }
   if (!climbing_.empty() && in_time && !in_time(layer)) {
@@ -187,47 +178,95 @@ void Phones::climb_to(std::uint32_t layer, const InTime& in_time, LayerAccount* 
   if (account != nullptr) account->verified = !climbing_.empty();
 }
 
-void Phones::receive(std::span<Handset*> handsets, LayerIndex& layer, LayerAccount* account) {
-  recovered_.resize(std::max(recovered_.size(), handsets.size()));
-  hashing_.clear();
-  for (Handset* handset : handsets) {
-    Cause& cause = handset->attempt->outcome.cause;
-    cause = decode(*handset, layer, recovered_[hashing_.size()], account);
-    if (cause == Cause::kNone) hashing_.push_back(handset);
-  }
-  for (bool has_more = hashing_.size() > 1; has_more;) {
-    for (Handset* handset : hashing_) has_more = handset->hash->advance(kBlocksPerTurn);
-  }
-  for (Handset* handset : hashing_) {
-    if (layer_checksum(handset->hash->bytes().joined(), layer.packet_bytes, layer.version) !=
-        layer.content.checksum) {
-      handset->attempt->outcome.cause = Cause::kFailed;
-    } else if (account != nullptr) {
-      account->bytes = handset->hash->bytes().joined();
-    }
-  }
-}
-
-Cause Phones::decode(Handset& handset, LayerIndex& layer, PacketBuffer& recovered,
-                     LayerAccount* account) {
+Cause Phones::receive(Handset& handset, LayerIndex& layer, LayerAccount* account) {
   Radio& radio = handset.radio;
   if (layer.sources.empty()) return Cause::kLoss;
   if (account == nullptr && radio.count_heard(layer.slots) < layer.sources.size())
     return Cause::kLoss;
-  const bool waits = patience_ == Patience::kWait && radio.lacks_a_slot();
-  if (waits && !takes_first_global_rows(layer)) return Cause::kFeed;
+  if (layer.rows.parameters().weight > 0) return receive_xor_rows(handset, layer, account);
+  const bool may_change = waits_ && !layer.is_settled && !takes_first_repairs(layer);
+  if (may_change && !radio.find_lost(layer).empty()) return Cause::kFeed;
+  return decode_alone(handset, layer, account);
+}
+
+// The end of each round of XOR rows is a checkpoint. A phone uses the packets up to the first at
+// which it can peel. Only the last, at the layer's end, also takes elimination and dense rows.
+Cause Phones::receive_xor_rows(Handset& handset, LayerIndex& layer, LayerAccount* account) {
+  Radio& radio = handset.radio;
+  XorRows& rows = layer.rows.xor_rows();
+  const bool is_early = waits_ && !layer.is_settled;
+  const bool is_peeled = solver_.peel(
+      rows, radio.find_lost(layer), is_early ? layer.settled_xor_rows : layer.xor_slots.size(),
+      [&](std::uint32_t row) { return radio.hears(layer.xor_slots[row]); });
+  if (is_early && !is_peeled) return Cause::kFeed;
+
+  const std::size_t rounds = divide_up(solver_.rows_taken(), rows.rows_in_round());
+  const std::uint32_t checkpoint =
+      is_peeled ? std::max(radio.last_taken(), rounds > 0 ? layer.round_ends[rounds - 1] : 0)
+                : layer.last_slot;
+  // A batch can share the strips only of packets that are the same for all its phones.
+  const bool is_alone = account != nullptr || radio.has_flips() || layer.has_repeated_repairs;
+  const Cause cause =
+      is_alone ? decode_alone(handset, layer, account) : write_program(handset, layer, is_peeled);
+  handset.needed_slot = checkpoint;
+  return cause;
+}
+
+Cause Phones::write_program(Handset& handset, LayerIndex& layer, bool is_peeled) {
+  Radio& radio = handset.radio;
+  XorProgram& program = handset.program;
+  if (!is_peeled) solver_.eliminate();
+  program.start(layer.source_places);
+  for (const auto [packet, slot] : radio.copies())
+    program.sources()[packet] = index_.place_of(slot);
+  program.add_xor_rows(solver_, layer.xor_places);
+  if (solver_.shortfall() > 0) {
+    const auto heard = radio.find_repairs(layer, layer.first_xor_repair, layer.first_xor_repair);
+    if (heard.size() < solver_.shortfall()) return cause_of_shortage(radio, layer);
+    program.add_dense_rows(solver_, layer.rows, heard, layer.repair_places);
+    if (program.work().rank < layer.sources.size()) return cause_of_shortage(radio, layer);
+  }
+  running_.push_back(&handset);
+  return Cause::kNone;
+}
+
+// The phones take turns at each strip while it is in the cache, and hash it at once.
+void Phones::run_programs(const LayerIndex& layer) {
+  std::size_t scratch = 0;
+  std::uint32_t last_slot = 0;
+  for (const Handset* handset : running_) {
+    scratch = std::max(scratch, handset->program.scratch());
+    last_slot = std::max(last_slot, handset->needed_slot);
+  }
+  const auto needed = std::span(layer.payloads).first(index_.place_of(last_slot) / kStripBytes);
+  strips_.for_each(needed, layer.packet_bytes, scratch,
+                   [&](PacketOut base, std::size_t /*at*/, std::size_t lines) {
+                     for (Handset* handset : running_) {
+                       handset->program.run(base);
+                       handset->hash.add(base, handset->program.sources(), lines);
+                     }
+                   });
+  for (Handset* handset : running_) {
+    if (handset->hash.finish() != layer.content.checksum)
+      handset->attempt->outcome.cause = Cause::kFailed;
+  }
+}
+
+Cause Phones::decode_alone(Handset& handset, LayerIndex& layer, LayerAccount* account) {
+  Radio& radio = handset.radio;
   const HeardLayer heard = radio.collect(layer);
   if (account == nullptr && heard.repair_rows.size() < heard.lost.size()) {
     return cause_of_shortage(radio, layer);
   }
-
-  const DecodeWork work = decoder_.decode(rows_of(layer), heard, recovered);
+  const DecodeWork work = decoder_.decode(rows_of(layer), heard, recovered_);
   if (account != nullptr) *account = describe(radio, layer, heard, work);
   if (work.rank < heard.sources.size()) return cause_of_shortage(radio, layer);
 
   handset.needed_slot = needed_slot(radio, layer, heard, work);
-  handset.hash.emplace(ScatteredBytes{heard.sources, layer.packet_bytes, layer.content.bytes},
-                       kernel_);
+  const ScatteredBytes bytes{heard.sources, layer.packet_bytes, layer.content.bytes};
+  if (layer_checksum(bytes, layer.version, kernel_, strips_) != layer.content.checksum)
+    return Cause::kFailed;
+  if (account != nullptr) account->bytes = bytes.joined();
   return Cause::kNone;
 }
 

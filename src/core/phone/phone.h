@@ -50,12 +50,14 @@ struct Attempt {
   std::uint32_t needed_slot = 0;
 };
 
-// What a phone does about missing slots that its channel would let through.
+// What a phone does about slots that are missing from the air.
 enum class Patience {
-  // It decodes a layer only if they cannot change which packets it uses. Otherwise it stops with
-  // kFeed. Any other cause, and every layer, is what it would get once all slots are there.
+  // It decodes a layer only if they cannot change which packets it uses, whether it hears them or
+  // not. Otherwise it stops with kFeed. Any other cause, and every layer, is what it would get once
+  // all slots are there.
   kWait,
-  // It decodes with what there is, and the cause is kFeed if it then runs short.
+  // It decodes with what there is, and the cause is kFeed if it then runs short, and its channel
+  // would have let one through.
   kLastChance,
 };
 
@@ -105,9 +107,11 @@ class Phones {
   // What each phone of a batch has to itself.
   struct Handset {
     Radio radio;
+    // For the layer that it is trying for.
+    XorProgram program;
+    StripChecksum hash;
+    std::uint32_t needed_slot = 0;
     Attempt* attempt = nullptr;
-    std::optional<ScatteredChecksum> hash;  // Of the layer that it decoded last.
-    std::uint32_t needed_slot = 0;          // For that layer.
   };
 
   // Accounts are for a single phone.
@@ -116,9 +120,12 @@ class Phones {
   std::span<Attempt> draw_receptions(std::span<const std::uint32_t> phones);
   void switch_on(std::span<Attempt> attempts);
   void climb_to(std::uint32_t layer, const InTime& in_time, LayerAccount* account);
-  void receive(std::span<Handset*> handsets, LayerIndex& layer, LayerAccount* account);
-  // kNone if the handset has all the layer's bytes, and is ready to hash them.
-  Cause decode(Handset& handset, LayerIndex& layer, PacketBuffer& recovered, LayerAccount* account);
+  // Each gives the cause to stop, if any. A phone that has joined `running_` may yet fail.
+  Cause receive(Handset& handset, LayerIndex& layer, LayerAccount* account);
+  Cause receive_xor_rows(Handset& handset, LayerIndex& layer, LayerAccount* account);
+  Cause write_program(Handset& handset, LayerIndex& layer, bool is_peeled);
+  Cause decode_alone(Handset& handset, LayerIndex& layer, LayerAccount* account);
+  void run_programs(const LayerIndex& layer);
   // Takes the phones that have a cause to stop out of `climbing_`.
   void drop_stopped();
   RepairRows& rows_of(LayerIndex& layer);
@@ -129,12 +136,14 @@ class Phones {
   SegmentAir air_;
   SegmentIndex index_;
   Decoder decoder_;
+  PacketBuffer recovered_;
+  XorSolver solver_;
+  Strips strips_;
   RepairRows lean_rows_;
-  Patience patience_ = Patience::kLastChance;
+  bool waits_ = false;  // For slots that are missing.
   std::vector<Handset> handsets_;
-  std::vector<Handset*> climbing_;  // Those that are trying for the next layer.
-  std::vector<Handset*> hashing_;
-  std::vector<PacketBuffer> recovered_;  // For each of those.
+  std::vector<Handset*> climbing_;       // Those that are trying for the next layer.
+  std::vector<Handset*> running_;        // Those of them that have a program for it.
   std::optional<CrowdChannel> channel_;  // Only once a channel is drawn here.
   std::vector<Reception> receptions_;
   std::vector<Attempt> attempts_;

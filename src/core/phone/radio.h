@@ -22,6 +22,11 @@ class Radio {
     std::uint32_t corrupted = 0;
   };
 
+  struct Copy {
+    std::uint32_t packet;
+    std::uint32_t slot;
+  };
+
   // Keeps references to both.
   Radio(const SegmentAir& air, const SegmentIndex& index) : air_(air), index_(index) {}
 
@@ -29,39 +34,50 @@ class Radio {
   void listen(const Reception& reception);
 
   // Whether the channel let through a slot that is missing from the air.
-  bool lacks_a_slot() const { return first_lacking_ != index_.no_slot(); }
-  // From now on, hears nothing after the first such slot.
-  void stop_at_first_lacking();
+  bool lacks_a_slot() const { return hears_any(index_.missing_slots()); }
+  // From now on, hears nothing from the first missing slot on.
+  void stop_at_first_missing();
 
+  bool hears(std::uint32_t slot) const { return has_slot(heard_, slot); }
+  bool has_flips() const { return !flips_.empty(); }
   bool hears_any(std::span<const std::uint64_t> slots) const;
   std::uint32_t count_heard(std::span<const std::uint64_t> slots) const;
 
-  // Takes the first copy heard of each source packet, the first local rows heard of each group that
-  // lost some, and global rows if those are too few. Valid until the next call.
-  HeardLayer collect(const LayerIndex& layer);
-  // The latest slot of the source packets and local rows that it took.
+  // The source packets of which it heard no copy. Valid until the next call, as are the two below.
+  std::span<const std::uint32_t> find_lost(const LayerIndex& layer);
+  // The first copy heard of each other packet whose first slot it lost.
+  std::span<const Copy> copies() const { return {copies_.data(), copy_count_}; }
+  // The latest slot of the source packets that it took.
   std::uint32_t last_taken() const { return last_taken_; }
+
+  // The rows heard among the layer's first `count` repair packets, but no more than `enough`.
+  std::span<const std::uint32_t> find_repairs(const LayerIndex& layer, std::size_t count,
+                                              std::size_t enough);
+
+  // The payloads of the source packets heard, and of repair packets if any are lost. Valid until
+  // the next call.
+  HeardLayer collect(const LayerIndex& layer);
 
   // Counts every copy of the layer's packets.
   Tally tally(const LayerIndex& layer) const;
 
  private:
-  std::span<const std::uint32_t> collect_sources(const LayerIndex& layer);
-  std::span<const std::uint32_t> collect_copies(const LayerIndex& layer,
-                                                std::span<std::uint32_t> lost);
-  std::span<const std::uint32_t> collect_globals(const LayerIndex& layer, std::size_t enough);
+  std::span<const std::uint32_t> find_copies(const LayerIndex& layer,
+                                             std::span<std::uint32_t> lost);
+  std::uint32_t best_copy(std::uint32_t slot) const;
+  PacketIn receive(std::uint32_t slot, std::uint32_t bytes);
   const BitFlip* flip_in(std::uint32_t slot) const;
-  void corrupt(PacketIn& payload, std::uint32_t bytes);
 
   const SegmentAir& air_;
   const SegmentIndex& index_;
   std::vector<std::uint64_t> heard_;  // With room for no_slot(), which is never heard.
   std::span<const BitFlip> flips_;
-  std::uint32_t first_lacking_ = 0;
   std::uint32_t last_taken_ = 0;
   std::vector<PacketIn> sources_;
   std::vector<std::uint32_t> lost_;
   std::vector<std::uint32_t> tried_slots_;  // For each packet that is lost so far.
+  std::vector<Copy> copies_;
+  std::size_t copy_count_ = 0;
   std::vector<PacketIn> repairs_;
   std::vector<std::uint32_t> repair_rows_;
   PacketBuffer corrupted_;  // For each flip.

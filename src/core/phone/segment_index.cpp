@@ -1,6 +1,7 @@
 #include "core/phone/segment_index.h"
 
 #include <algorithm>
+#include <ranges>
 #include <tuple>
 #include <utility>
 
@@ -19,6 +20,8 @@ void insert(std::vector<std::uint64_t>& slots, std::uint32_t slot) {
 void SegmentIndex::read(const SegmentAir& air) {
   no_slot_ = air.slots.size();
   next_copy_.assign(no_slot_ + 1, no_slot_);
+  places_.assign(no_slot_ + 1, Strips::kZeros);
+  first_missing_ = std::ranges::find(air.slots, SlotState::kMissing) - air.slots.begin();
   slots_by_mode_.clear();
   indexed_.assign(divide_up(no_slot_, 64), 0);
   missing_.assign(indexed_.size(), 0);
@@ -74,7 +77,7 @@ void SegmentIndex::read_header(const SegmentAir& air, std::uint32_t slot) {
         find_or_add({header->plan, header->layering, header->layer, header->mode,
                      header->packet_bytes, header->content, header->repair, header->version});
     ++votes_[description];
-    entries_.push_back({description, header->role, slot});
+    entries_.push_back({description, header->role, slot, header->ends_layer});
   }
 }
 
@@ -106,11 +109,19 @@ void SegmentIndex::index_layer(std::uint32_t description, const SegmentAir& air)
   index.slots.assign(indexed_.size(), 0);
   index.sources.assign(divide_up(shared.content.bytes, shared.packet_bytes), no_slot_);
   index.rows.reset(shared.repair, index.sources.size());
-  index.has_copies = false;
+  index.has_copies = index.has_repeated_repairs = false;
+  index.is_settled = first_missing_ == no_slot_;
   index.last_slot = 0;
   while (slots_by_mode_.size() <= shared.mode) slots_by_mode_.emplace_back(indexed_.size());
 
   repairs_.clear();
+  index.payloads.clear();
+  for (const Entry& entry : std::views::reverse(entries_)) {
+    if (entry.description != description) continue;
+    places_[entry.slot] = Strips::of_packet(index.payloads.size());
+    index.payloads.push_back(air.payload(entry.slot));
+    index.is_settled |= entry.ends_layer && entry.slot < first_missing_;
+  }
   const Grouping grouping = index.grouping();
   for (const Entry& entry : entries_) {
     if (entry.description != description) continue;
@@ -129,29 +140,54 @@ void SegmentIndex::index_layer(std::uint32_t description, const SegmentAir& air)
       repairs_.push_back(entry);
     }
   }
-  index.source_payloads.clear();
+  index.source_places.clear();
   index.last_source_slot = 0;
   for (const std::uint32_t slot : index.sources) {
-    index.source_payloads.push_back(slot == no_slot_ ? nullptr : air.payload(slot));
+    index.source_places.push_back(places_[slot]);
     if (slot != no_slot_) index.last_source_slot = std::max(index.last_source_slot, slot);
   }
   index_repairs(index);
+  if (shared.repair.weight > 0) index_xor_rows(index);
 }
 
 void SegmentIndex::index_repairs(LayerIndex& index) {
   std::ranges::sort(repairs_, {}, [](const Entry& entry) {
     return std::tuple(entry.role.kind, entry.role.group, entry.role.index, entry.slot);
   });
+  index.repair_places.clear();
+  index.first_xor_repair = 0;
   for (std::size_t i = 0; i < repairs_.size(); ++i) {
-    const auto& [description, role, slot] = repairs_[i];
+    const auto& [description, role, slot, ends_layer] = repairs_[i];
     if (i > 0 && role == repairs_[i - 1].role) {
       next_copy_[repairs_[i - 1].slot] = slot;
-      index.has_copies = true;
+      index.has_repeated_repairs = true;
     } else {
       index.repairs.push_back(slot);
+      index.repair_places.push_back(places_[slot]);
       index.rows.add(role);
+      index.first_xor_repair += role.kind != PacketKind::kXor;
     }
   }
+}
+
+void SegmentIndex::index_xor_rows(LayerIndex& index) const {
+  const std::uint32_t rows_in_round = index.rows.xor_rows().rows_in_round();
+  index.xor_slots.clear();
+  index.xor_places.clear();
+  index.round_ends.clear();
+  std::uint32_t end = 0;
+  std::uint32_t settled = 0;
+  for (std::size_t i = index.first_xor_repair; i < index.repairs.size(); ++i) {
+    const std::uint32_t row = index.rows.role(i).index;
+    index.xor_slots.resize(row + 1, no_slot_);
+    index.xor_places.resize(row + 1, Strips::kZeros);
+    index.round_ends.resize(row / rows_in_round + 1, end);
+    index.xor_slots[row] = index.repairs[i];
+    index.xor_places[row] = index.repair_places[i];
+    index.round_ends.back() = end = std::max(end, index.repairs[i]);
+    if (end < first_missing_) settled = row + 1;
+  }
+  index.settled_xor_rows = settled - settled % rows_in_round;
 }
 
 }  // namespace layercast::inline phone

@@ -33,10 +33,26 @@ struct LayerIndex {
   // Both are empty if no packet of the layer is there.
   std::vector<std::uint32_t> sources;
   std::vector<std::uint32_t> repairs;
-  std::vector<PacketIn> source_payloads;  // Of those slots.
   std::uint32_t last_source_slot = 0;
   RepairRows rows;
-  bool has_copies = false;  // Whether any packet is in several slots.
+  bool has_copies = false;            // Whether any source packet is in several slots.
+  bool has_repeated_repairs = false;  // No encoder sends those.
+  // Whether no slot that is missing can be the layer's.
+  bool is_settled = false;
+
+  // The payload of each of its slots in order, and where their strips then lie.
+  std::vector<PacketIn> payloads;
+  std::vector<Place> source_places;
+  std::vector<Place> repair_places;
+
+  // XOR rows come last among `repairs`. By row, their first slots and the places of those.
+  std::size_t first_xor_repair = 0;
+  std::vector<std::uint32_t> xor_slots;
+  std::vector<Place> xor_places;
+  // The checkpoints: for each round of XOR rows, the last slot of it or of any before it.
+  std::vector<std::uint32_t> round_ends;
+  // The rows of those rounds that no missing slot can add to.
+  std::uint32_t settled_xor_rows = 0;
 
   Grouping grouping() const {
     return {static_cast<std::uint32_t>(sources.size()), rows.parameters().groups};
@@ -60,6 +76,11 @@ class SegmentIndex {
   // The next slot with the same packet as `slot`, or no_slot(), which is its own next.
   std::uint32_t next_copy(std::uint32_t slot) const { return next_copy_[slot]; }
 
+  // Among the strips of its layer's payloads.
+  Place place_of(std::uint32_t slot) const { return places_[slot]; }
+  // The first slot that is missing from the air, or no_slot().
+  std::uint32_t first_missing() const { return first_missing_; }
+
   // Sets of slots, laid out as Reception::heard.
   std::span<const std::uint64_t> indexed_slots() const { return indexed_; }
   std::span<const std::uint64_t> missing_slots() const { return missing_; }
@@ -72,6 +93,7 @@ class SegmentIndex {
     std::uint32_t description;  // Among `descriptions_`.
     PacketRole role;
     std::uint32_t slot;
+    bool ends_layer;
   };
 
   // What the packets of one layer under one plan share.
@@ -96,12 +118,15 @@ class SegmentIndex {
   const Description& most_named_plan() const;
   void index_layer(std::uint32_t description, const SegmentAir& air);
   void index_repairs(LayerIndex& index);
+  void index_xor_rows(LayerIndex& index) const;
 
   Layering layering_;
   std::vector<LayerIndex> layers_;
   Dropped dropped_;
   std::uint32_t no_slot_ = 0;
+  std::uint32_t first_missing_ = 0;
   std::vector<std::uint32_t> next_copy_;
+  std::vector<Place> places_;
   std::vector<std::uint64_t> indexed_;
   std::vector<std::uint64_t> missing_;
   std::vector<std::vector<std::uint64_t>> slots_by_mode_;

@@ -22,6 +22,8 @@ struct RepairParameters {
   std::uint16_t weight = 0;
   bool repeated = false;  // Whether source packets are sent again after repair packets.
 
+  // Whether every repair packet is a dense row.
+  bool is_dense() const { return density == kDense && groups == 1 && weight == 0; }
   bool operator==(const RepairParameters&) const = default;
 };
 

@@ -58,12 +58,7 @@ const std::uint8_t* RepairRows::dense(std::uint32_t row) {
   Bytes& coefficients = dense_[row];
   if (coefficients.empty()) {
     coefficients.resize(columns_);
-    if (roles_[row].kind == PacketKind::kXor) {
-      xor_rows_.draw_up_to(roles_[row].index);
-      for (auto c : xor_rows_.columns_of(roles_[row].index))
-        if (c < columns_) coefficients[c] = 1;
-    } else
-      draw_row(parameters_, roles_[row], coefficients);
+    draw_row(parameters_, roles_[row], coefficients);
   }
   return coefficients.data();
 }

@@ -69,7 +69,7 @@ class RepairRows {
 
   const RepairParameters& parameters() const { return parameters_; }
 
-  // One row in full. Valid until reset().
+  // One row in full, but not an XOR row. Valid until reset().
   const std::uint8_t* dense(std::uint32_t row);
 
   // Whether skipping the zeros pays, and the other entries are few enough to hold at once.

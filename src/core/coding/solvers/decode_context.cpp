@@ -8,17 +8,19 @@ namespace {
 // A strip of all lost packets together takes about this much, and so does `scratch`.
 constexpr std::size_t kLeanStripBytes = 48 << 10;
 
-// The kernels set up to 215 kB aside for a larger product.
-constexpr std::size_t kLeanOutputs = 16;
-constexpr std::size_t kLeanColumns = 64;
-
 }  // namespace
+
+void multiply_in_small_parts(const Product& product, void (*multiply)(const Product& part)) {
+  constexpr std::size_t kMostOutputs = 16;
+  constexpr std::size_t kMostColumns = 64;
+  product.for_each_part(kMostOutputs, kMostColumns, multiply);
+}
 
 void DecodeContext::multiply(const Product& product) {
   work.multiply_adds += product.outputs.size() * product.columns.size();
   const auto in_field = field == Field::kBinary ? kernel.multiply_binary : kernel.multiply;
   if (allowed == Scratch::kLean) {
-    product.for_each_part(kLeanOutputs, kLeanColumns, in_field);
+    multiply_in_small_parts(product, in_field);
   } else {
     in_field(product);
   }

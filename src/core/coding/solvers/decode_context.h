@@ -1,7 +1,6 @@
 // What all ways of decoding have in common: the packets heard, the kernel and the count of work.
 #pragma once
 
-#include <algorithm>
 #include <cstdint>
 #include <functional>
 #include <span>
@@ -28,6 +27,9 @@ struct DecodeWork {
   std::uint32_t inverted = 0;   // Lost packets that needed elimination.
   std::uint64_t multiply_adds = 0;
 };
+
+// The kernels set up to 215 kB aside for a large product, which this avoids.
+void multiply_in_small_parts(const Product& product, void (*multiply)(const Product& part));
 
 struct DecodeContext {
   DecodeContext(const Kernel& chosen, Scratch memory)

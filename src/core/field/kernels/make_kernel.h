@@ -1,8 +1,7 @@
 #pragma once
 
-#include "core/field/cauchy.h"
 #include "core/field/kernels/binary_product.h"
-#include "core/field/kernels/hash_loop.h"
+#include "core/field/kernels/strip_loops.h"
 #include "core/field/kernels/vector_loops.h"
 
 namespace layercast::inline field {
@@ -13,14 +12,14 @@ constexpr Kernel make_kernel(std::string_view name, decltype(Kernel::multiply) m
   return {
       .name = name,
       .multiply = multiply,
-      .multiply_with_parity = Loops::multiply_with_parity,
       .multiply_binary = [](const Product& product) { multiply_by_patterns(product, Loops::add); },
       .combine = Loops::combine,
       .add = Loops::add,
       .eliminate = Loops::eliminate,
       .pick = Loops::pick,
-      .invert_cauchy = invert_cauchy_by_logarithms,
-      .hash = HashLoop<Isa>::hash,
+      .copy_strips = StripLoops<Isa>::copy,
+      .add_strips = StripLoops<Isa>::add,
+      .hash = StripLoops<Isa>::hash,
   };
 }
 

@@ -59,11 +59,6 @@ struct Portable {
   static Vector times_small(Vector vector, std::uint32_t factor) { return vector * factor; }
 
   static Vector swap_pairs(Vector vector) { return Vector{vector[1], vector[0]}; }
-
-  static void join(const std::uint8_t* end, std::size_t count, const std::uint8_t* next,
-                   Vector* stripe) {
-    join_in_memory(end, count, next, stripe);
-  }
 };
 
 // Products go by the method of the Four Russians. Each input's 16 smallest

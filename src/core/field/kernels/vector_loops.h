@@ -10,7 +10,7 @@
 //   times(operand, factor)
 //   add(a, b, c)                a ^ b ^ c
 //   kTileRows                   the most outputs that multiply() keeps in registers at a time
-//   tile_vectors(rows)          how many vectors of each, given their number with any parity
+//   tile_vectors(rows)          how many vectors of each, given their number
 //   kRowVectors                 the same for the one output of combine()
 //   kPairsInputs                whether add() is one instruction, so that inputs go two at a time
 #pragma once
@@ -41,12 +41,21 @@ class VectorLoops {
 
   LAYERCAST_INLINE static void store(void* to, Vector vector) { std::memcpy(to, &vector, kWidth); }
 
+  // The tiles are of nearly equal height, since a low one waits for its loads.
   LAYERCAST_TARGET static void multiply(const Product& product) {
-    multiply_in_tiles(product, nullptr);
-  }
-
-  LAYERCAST_TARGET static void multiply_with_parity(const Product& product, const Parity& parity) {
-    multiply_in_tiles(product, &parity);
+    static constexpr auto kByHeight = []<std::size_t... kLess>(std::index_sequence<kLess...>) {
+      return std::array{&multiply_tile<kLess + 1>...};
+    }
+    (std::make_index_sequence<Isa::kTileRows>());
+    const std::size_t rows = product.outputs.size();
+    for (std::size_t row = 0; row < rows;) {
+      const std::size_t left = rows - row;
+      const std::size_t height = left <= Isa::kTileRows      ? left
+                                 : left < 2 * Isa::kTileRows ? left / 2
+                                                             : Isa::kTileRows;
+      kByHeight[height - 1]({product, row});
+      row += height;
+    }
   }
 
   LAYERCAST_TARGET static void combine(PacketOut output, std::span<const Term> terms,
@@ -84,52 +93,32 @@ class VectorLoops {
     return vectors > 4 ? vectors / 2 : vectors - kCacheLine / kWidth;
   }
 
-  // Some outputs of a product. With a parity they are its last.
+  // Some outputs of a product.
   struct Tile {
     const Product& product;
     std::size_t first_row;
-    const Parity* parity;
   };
 
-  // The tiles are of nearly equal height, since a low one waits for its loads.
-  LAYERCAST_INLINE static void multiply_in_tiles(const Product& product, const Parity* parity) {
-    static constexpr auto kByHeight = []<std::size_t... kLess>(std::index_sequence<kLess...>) {
-      return std::array{std::array{&multiply_tile<kLess + 1, false>...},
-                        std::array{&multiply_tile<kLess, true>...}};
-    }
-    (std::make_index_sequence<Isa::kTileRows>());
-    const std::size_t rows = product.outputs.size() + (parity != nullptr);
-    for (std::size_t row = 0; row < rows;) {
-      const std::size_t left = rows - row;
-      const std::size_t height = left <= Isa::kTileRows      ? left
-                                 : left < 2 * Isa::kTileRows ? left / 2
-                                                             : Isa::kTileRows;
-      kByHeight[parity != nullptr && height == left][height - 1]({product, row, parity});
-      row += height;
-    }
-  }
-
-  template <std::size_t kRows, bool kParity>
+  template <std::size_t kRows>
   LAYERCAST_TARGET static void multiply_tile(const Tile& tile) {
-    multiply_strips<kRows, kParity, Isa::tile_vectors(kRows + kParity)>(tile, 0);
+    multiply_strips<kRows, Isa::tile_vectors(kRows)>(tile, 0);
   }
 
   // Covers the packets from byte `at` on with strips of this many vectors, then narrower ones.
-  template <std::size_t kRows, bool kParity, std::size_t kVectors>
+  template <std::size_t kRows, std::size_t kVectors>
   LAYERCAST_INLINE static void multiply_strips(const Tile& tile, std::size_t at) {
     for (; at + kVectors * kWidth <= tile.product.lines * kCacheLine; at += kVectors * kWidth) {
-      multiply_strip<kRows, kParity, kVectors>(tile, at);
+      multiply_strip<kRows, kVectors>(tile, at);
     }
     if constexpr (kVectors * kWidth > kCacheLine) {
-      multiply_strips<kRows, kParity, narrower(kVectors)>(tile, at);
+      multiply_strips<kRows, narrower(kVectors)>(tile, at);
     }
   }
 
-  // The parity is the last of the sums.
-  template <std::size_t kRows, bool kParity, std::size_t kVectors>
+  template <std::size_t kRows, std::size_t kVectors>
   LAYERCAST_INLINE static void multiply_strip(const Tile& tile, std::size_t at) {
     const Product& product = tile.product;
-    Vector sums[kRows + kParity][kVectors] = {};
+    Vector sums[kRows][kVectors] = {};
     LAYERCAST_UNROLL for (std::size_t r = 0; r != kRows; ++r) {
       add_strip(sums[r], product.addends[tile.first_row + r] + at);
     }
@@ -144,15 +133,6 @@ class VectorLoops {
     }
     LAYERCAST_UNROLL for (std::size_t r = 0; r != kRows; ++r) {
       store_strip(product.outputs[tile.first_row + r] + at, sums[r]);
-      if constexpr (kParity) {
-        LAYERCAST_UNROLL for (std::size_t v = 0; v < kVectors; ++v) sums[kRows][v] ^= sums[r][v];
-      }
-    }
-    if constexpr (kParity) {
-      for (const PacketIn packet : product.outputs.first(tile.first_row))
-        add_strip(sums[kRows], packet + at);
-      for (const PacketIn packet : tile.parity->addends) add_strip(sums[kRows], packet + at);
-      store_strip(tile.parity->output + at, sums[kRows]);
     }
   }
 
@@ -174,9 +154,9 @@ class VectorLoops {
     return packet;
   }
 
-  // Adds one or two inputs to every row of a tile, and to the parity after them if there is one.
-  template <std::size_t kCount, std::size_t kRows, std::size_t kSums, std::size_t kVectors>
-  LAYERCAST_INLINE static void add_columns(Vector (&sums)[kSums][kVectors],
+  // Adds one or two inputs to every row of a tile.
+  template <std::size_t kCount, std::size_t kRows, std::size_t kVectors>
+  LAYERCAST_INLINE static void add_columns(Vector (&sums)[kRows][kVectors],
                                            const std::uint8_t* const* rows,
                                            const std::uint32_t* columns, const PacketIn* inputs,
                                            std::size_t at) {
@@ -189,7 +169,6 @@ class VectorLoops {
     LAYERCAST_UNROLL for (std::size_t v = 0; v < kVectors; ++v) {
       const Vector in_first = load(from_first + v * kWidth);
       const Vector in_last = load(from_last + v * kWidth);
-      if constexpr (kSums > kRows) accumulate<kCount>(sums[kRows][v], in_first, in_last);
       of_first[v] = Isa::operand(in_first);
       of_last[v] = Isa::operand(in_last);
     }

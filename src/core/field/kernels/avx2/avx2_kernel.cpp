@@ -28,12 +28,6 @@ constexpr std::array<NibbleProducts, 256> kProducts = [] {
   return products;
 }();
 
-constexpr auto kOnesThenZeros = [] {
-  std::array<std::uint8_t, 2 * kCacheLine> bytes{};
-  std::fill_n(bytes.begin(), kCacheLine, 0xff);
-  return bytes;
-}();
-
 struct Avx2 {
   using Vector [[gnu::vector_size(32)]] = std::uint64_t;
   struct Nibbles {
@@ -80,21 +74,6 @@ struct Avx2 {
 
   LAYERCAST_INLINE static Vector swap_pairs(Vector vector) {
     return Vector(_mm256_shuffle_epi32(__m256i(vector), _MM_SHUFFLE(1, 0, 3, 2)));
-  }
-
-  // AVX2 masks a load by whole ints.
-  LAYERCAST_INLINE static void join(const std::uint8_t* end, std::size_t count,
-                                    const std::uint8_t* next, Vector* stripe) {
-    if (count % sizeof(int) != 0) return join_in_memory(end, count, next, stripe);
-    LAYERCAST_UNROLL for (std::size_t at = 0; at < kCacheLine; at += sizeof(Vector)) {
-      const auto part = [&](const std::uint8_t* line) {
-        return reinterpret_cast<const int*>(line - count + at);
-      };
-      const __m256i from_end = _mm256_loadu_si256(
-          reinterpret_cast<const __m256i*>(&kOnesThenZeros[kCacheLine - count + at]));
-      *stripe++ = Vector(_mm256_maskload_epi32(part(end), from_end) |
-                         _mm256_maskload_epi32(part(next), ~from_end));
-    }
   }
 };
 

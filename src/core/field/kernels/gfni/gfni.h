@@ -76,13 +76,6 @@ struct Gfni {
     _mm512_storeu_si512(to,
                         _mm512_maskz_compress_epi8(picked, _mm512_maskz_loadu_epi8(picked, from)));
   }
-
-  LAYERCAST_INLINE static void join(const std::uint8_t* end, std::size_t count,
-                                    const std::uint8_t* next, Vector* stripe) {
-    const __mmask64 from_next = ~std::uint64_t{0} << count;
-    const __m512i tail = _mm512_maskz_loadu_epi8(~from_next, end - count);
-    *stripe = Vector(_mm512_mask_loadu_epi8(tail, from_next, next - count));
-  }
 };
 
 }  // namespace layercast::inline field

@@ -1,6 +1,5 @@
 #ifdef __x86_64__
 
-#include "core/field/kernels/gfni/cauchy_inverse.h"
 #include "core/field/kernels/gfni/gfni.h"
 #include "core/field/kernels/gfni/sliced_product.h"
 #include "core/field/kernels/make_kernel.h"
@@ -29,7 +28,6 @@ extern constexpr Kernel kGfniKernel = [] {
   Kernel kernel = make_kernel<Gfni>("gfni", multiply<Karatsuba>);
   kernel.multiply_binary = multiply<PlaneByPlane>;
   kernel.pick = pick;
-  kernel.invert_cauchy = invert_cauchy_with_gfni;
   return kernel;
 }();
 

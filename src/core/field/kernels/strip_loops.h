@@ -1,0 +1,134 @@
+// The loops over strips: copying them, adding them, and XXH3's loop over long inputs (the xxHash
+// specification, "XXH3 algorithm description"). Besides what vector_loops.h needs, `Isa` gives:
+//
+//   times_halves(vector)   in each word, its low 32 bits times its high 32 bits
+//   times_small(vector, factor)   each word times a factor of 32 bits
+//   swap_pairs(vector)     words 0 and 1 swapped, 2 and 3, and so on
+#pragma once
+
+#include <algorithm>
+
+#include "core/field/kernels/vector_loops.h"
+
+namespace layercast::inline field {
+
+template <typename Isa>
+class StripLoops {
+ public:
+  LAYERCAST_TARGET static void copy(std::span<const PacketIn> packets, std::size_t at,
+                                    std::size_t count, PacketOut out) {
+    alignas(kCacheLine) std::uint8_t kept[kStripBytes] = {};
+    std::fill_n(kept, count, 0xff);
+    // A packet may end with the strip's first line.
+    const std::size_t last_line = count > kCacheLine ? kCacheLine : 0;
+    for (const PacketIn packet : packets) {
+      LAYERCAST_UNROLL for (std::size_t v = 0; v < kStripBytes; v += kWidth) {
+        const PacketIn from = packet + at + v % kCacheLine + (v < kCacheLine ? 0 : last_line);
+        Loops::store(out + v, Loops::load(from) & Loops::load(kept + v));
+      }
+      out += kStripBytes;
+    }
+  }
+
+  LAYERCAST_TARGET static void add(PacketOut base, std::span<const Place> program,
+                                   std::size_t terms) {
+    for (const Place *next = program.data(), *end = next + program.size(); next != end; ++next) {
+      const Place* const output = next + terms;
+      Vector sums[kStripVectors] = {};
+      if (terms % 2 != 0) {
+        const PacketIn input = base + *next++;
+        LAYERCAST_UNROLL for (std::size_t v = 0; v < kStripVectors; ++v) {
+          sums[v] = Loops::load(input + v * kWidth);
+        }
+      }
+      for (; next != output; next += 2) {
+        const PacketIn first = base + next[0];
+        const PacketIn second = base + next[1];
+        LAYERCAST_UNROLL for (std::size_t v = 0; v < kStripVectors; ++v) {
+          sums[v] =
+              Isa::add(sums[v], Loops::load(first + v * kWidth), Loops::load(second + v * kWidth));
+        }
+      }
+      const PacketOut to = base + *output;
+      LAYERCAST_UNROLL for (std::size_t v = 0; v < kStripVectors; ++v) {
+        Loops::store(to + v * kWidth, sums[v]);
+      }
+    }
+  }
+
+  LAYERCAST_TARGET static void hash(PacketIn base, std::span<const Place> places,
+                                    const HashKeys& keys, HashState& state) {
+    Stripe sums = load(state.lanes.data());
+    Stripe words{};
+    const Place* next = places.data();
+    std::size_t left = places.size();
+    std::size_t stripe = state.stripes_in_block;
+    if (stripe > 0 && stripe + left >= kBlockStripes) {
+      left -= kBlockStripes - stripe;
+      for (; stripe < kBlockStripes; ++stripe) absorb(base + *next++, keys[stripe], sums, words);
+      scramble(keys.back(), sums, words);
+      stripe = 0;
+    }
+    for (; left >= kBlockStripes; left -= kBlockStripes) {
+      LAYERCAST_UNROLL for (std::size_t i = 0; i < kBlockStripes; ++i) {
+        absorb(base + *next++, keys[i], sums, words);
+      }
+      scramble(keys.back(), sums, words);
+    }
+    for (; left > 0; --left) absorb(base + *next++, keys[stripe++], sums, words);
+    add_to_neighbours(words, sums);
+    state.stripes_in_block = stripe;
+    LAYERCAST_UNROLL for (std::size_t v = 0; v < kVectors; ++v) {
+      Loops::store(&state.lanes[v * state.lanes.size() / kVectors], sums.part[v]);
+    }
+  }
+
+ private:
+  using Loops = VectorLoops<Isa>;
+  using Vector = typename Isa::Vector;
+  static constexpr std::size_t kWidth = sizeof(Vector);
+  static constexpr std::size_t kVectors = kStripeBytes / kWidth;
+  static constexpr std::size_t kStripVectors = kStripBytes / kWidth;
+  static constexpr std::uint32_t kScramblePrime = 0x9e3779b1;
+
+  struct Stripe {
+    Vector part[kVectors];
+  };
+
+  LAYERCAST_INLINE static Stripe load(const void* from) {
+    Stripe stripe;
+    LAYERCAST_UNROLL for (std::size_t v = 0; v < kVectors; ++v) {
+      stripe.part[v] = Loops::load(static_cast<const std::uint8_t*>(from) + v * kWidth);
+    }
+    return stripe;
+  }
+
+  LAYERCAST_INLINE static void absorb(PacketIn bytes, const HashLanes& key, Stripe& sums,
+                                      Stripe& words) {
+    const Stripe stripe = load(bytes);
+    const Stripe keys = load(key.data());
+    LAYERCAST_UNROLL for (std::size_t v = 0; v < kVectors; ++v) {
+      sums.part[v] += Isa::times_halves(stripe.part[v] ^ keys.part[v]);
+      words.part[v] += stripe.part[v];
+    }
+  }
+
+  // XXH3 adds each word to its neighbour's lane. One swap of their sum does the same.
+  LAYERCAST_INLINE static void add_to_neighbours(Stripe& words, Stripe& sums) {
+    LAYERCAST_UNROLL for (std::size_t v = 0; v < kVectors; ++v) {
+      sums.part[v] += Isa::swap_pairs(words.part[v]);
+    }
+    words = {};
+  }
+
+  LAYERCAST_INLINE static void scramble(const HashLanes& key, Stripe& sums, Stripe& words) {
+    add_to_neighbours(words, sums);
+    const Stripe keys = load(key.data());
+    LAYERCAST_UNROLL for (std::size_t v = 0; v < kVectors; ++v) {
+      const Vector mixed = Isa::add(sums.part[v], sums.part[v] >> 47, keys.part[v]);
+      sums.part[v] = Isa::times_small(mixed, kScramblePrime);
+    }
+  }
+};
+
+}  // namespace layercast::inline field
