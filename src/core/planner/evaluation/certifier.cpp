@@ -23,7 +23,7 @@ std::uint64_t key_of(std::span<const PlacedLayer> layers) {
     take(layer.allocation.source_packets);
     take(layer.allocation.mode);
     std::uint64_t slots = 0;
-    for (const std::uint32_t slot : layer.piece_slots) slots = slots * 0x9e3779b97f4a7c15 + slot;
+    for (const std::uint32_t slot : layer.other_slots) slots = slots * 0x9e3779b97f4a7c15 + slot;
     take(slots);
     take(layer.global_slots.size());
     const LayerCode& code = layer.allocation.code;

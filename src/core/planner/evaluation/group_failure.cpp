@@ -216,9 +216,7 @@ GroupFailure measure_group_failure(const Scenario& scenario, const Timeline& tim
   }
 
   std::vector<LayerAllocation> allocations;
-  for (const PlacedLayer& layer : layers) {
-    if (layer.allocation.code.groups == 1) allocations.push_back(layer.allocation);
-  }
+  for (const PlacedLayer& layer : layers) allocations.push_back(layer.allocation);
   const BadDraw draw = bad_draw(allocations, mean_loss(group.loss, group.coverage / 2));
   if (draw.share > 0) {
     failure.clumps.push_back({std::min(draw.chance * draw.share / mean, 1.0), draw.share});

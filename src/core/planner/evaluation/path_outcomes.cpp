@@ -43,7 +43,6 @@ PathOutcomes::PathOutcomes(std::span<const PathBatch> batches, const PlacedLayer
       failure(spare.size()),
       ideal_failure(layer.is_dense() ? 0 : spare.size()) {
   const LayerCode& code = layer.allocation.code;
-  const auto sources = static_cast<std::int32_t>(layer.allocation.source_packets);
   const std::uint32_t ample = ample_spare(code);
   RankOdds& bound = RankOdds::of(code);
   LikelyRankOdds* const likely =
@@ -74,10 +73,8 @@ PathOutcomes::PathOutcomes(std::span<const PathBatch> batches, const PlacedLayer
                                                : bound.failure(unknowns[lane], rows[lane]));
     }
     if (ideal_failure.empty()) continue;
-    const PerLane<std::int32_t> in_pieces = count_set(heard, layer.piece_slots);
-    for (std::size_t lane = 0; lane < kLanes; ++lane) {
-      ideal_failure[batch * kLanes + lane] = in_pieces[lane] + rows[lane] < sources ? 1 : 0;
-    }
+    for (std::size_t lane = 0; lane < kLanes; ++lane)
+      ideal_failure[batch * kLanes + lane] = spares[lane] < 0 ? 1 : 0;
   }
 }
 

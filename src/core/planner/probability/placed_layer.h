@@ -1,14 +1,4 @@
-// A layer with the slots that carry it, sorted for the one counting rule that serves every code.
-//
-// The source packets fall into pieces, and any `size` of a piece's slots give it back. What a phone
-// lacks of that, over all pieces, are the unknowns that its global rows must solve:
-//
-//   systematic   one piece, with the slots of the source packets
-//   plain        one piece, with no slots
-//   groups       a piece for each group, with its source packets and local rows
-//   copies       a piece for each source packet
-//   XOR rows     one piece, with all but the dense rows. That counts for an ideal code alone, and
-//                evaluation/xor_paths.h finds what the real one loses.
+// A layer with the slots that carry it.
 #pragma once
 
 #include <cstdint>
@@ -20,23 +10,17 @@
 namespace layercast::inline planner {
 
 struct PlacedLayer {
-  struct Piece {
-    std::uint32_t size = 0;
-    std::uint32_t end = 0;  // Of its slots in `piece_slots`.
-  };
-
   PlacedLayer(const LayerAllocation& layer, std::vector<std::uint32_t> its_slots);
 
-  // Whether it is sent once or not at all, with dense rows, which the recursion follows exactly.
-  bool is_dense() const;
+  // Whether all its repair packets are dense rows, which the recursion follows exactly.
+  bool is_dense() const { return allocation.code.weight == 0 && allocation.code.density == 1; }
 
   LayerAllocation allocation;
   std::vector<std::uint32_t> slots;
-  std::vector<Piece> pieces;
-  std::vector<std::uint32_t> piece_slots;
-  // The most slots or source packets that a piece has.
-  std::uint32_t largest_piece = 0;
+  // The random rows, and all the others: source packets, with any copies and XOR rows. An ideal
+  // code leaves its random rows K unknowns, less one for each of the others that is heard.
   std::vector<std::uint32_t> global_slots;
+  std::vector<std::uint32_t> other_slots;
 };
 
 // Slots are counted among those of the schedule that are not idle.

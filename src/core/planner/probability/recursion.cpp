@@ -178,7 +178,7 @@ std::optional<ExactOdds> exact_odds(const PhoneChannel& channel, const UsedSlots
   }
 
   // The source packets come first, so each of them adds to the rank.
-  const std::size_t sure = layer.is_dense() ? layer.piece_slots.size() : packets;
+  const std::size_t sure = layer.is_dense() ? layer.other_slots.size() : packets;
   const std::vector<double> useless = useless_rows(layer.allocation.code.field);
   in_widest_vectors([&](auto /*width*/) {
     for (std::size_t packet = 0; packet < packets && !distribution.is_settled(); ++packet) {

@@ -1,10 +1,9 @@
 // Settles each layer's rule for XOR and dense rows, once for the run: the fastest that costs little
 // enough.
 //
-// A rule's harm is what it adds to the one cost, on sampled paths of a few segments. For each
-// weight it takes the fewest dense rows that keep the harm within the layer's part of the
-// tolerance. If the run then loses its certificate or too much bitrate, it tries again with more
-// caution.
+// A rule's harm is what it adds to the one cost, on sampled paths of a few segments. Each layer
+// takes the rule whose time and priced harm add up to the least. If the run then loses its
+// certificate or too much bitrate, it tries again with more caution.
 #pragma once
 
 #include "core/planner/run/attempts.h"

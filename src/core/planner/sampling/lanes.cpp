@@ -48,25 +48,6 @@ struct Counters {
     }
   }
 
-  // Adds what `heard` falls short of `size`.
-  template <int HeardDepth>
-  void add_shortfall(const Counters<Part, HeardDepth>& heard, std::uint32_t size) {
-    constexpr int kShared = std::min(HeardDepth, Depth);
-    Vector difference[HeardDepth];
-    Vector borrow{};
-#pragma GCC unroll 32
-    for (int plane = 0; plane < HeardDepth; ++plane) {
-      const Vector bit = Vector{} - (size >> plane & 1);
-      difference[plane] = bit ^ heard.planes[plane] ^ borrow;
-      borrow = (~bit & (heard.planes[plane] | borrow)) | (heard.planes[plane] & borrow);
-    }
-    Vector carry{};
-#pragma GCC unroll 32
-    for (int plane = 0; plane < kShared; ++plane)
-      add_two(planes[plane], carry, difference[plane] & ~borrow);
-    add<HeardDepth>(carry);
-  }
-
   // No count exceeds `most`.
   void unpack(Part part, std::size_t most, PerLane<std::int32_t>& all_counts) const {
     constexpr std::uint32_t kHalfWord = 32;
@@ -129,24 +110,9 @@ PerLane<std::int32_t> count_set(std::span<const Lanes> rows, std::span<const std
 }
 
 PerLane<std::int32_t> count_unknowns(std::span<const Lanes> heard, const PlacedLayer& layer) {
-  const std::uint32_t sources = layer.allocation.source_packets;
-  PerLane<std::int32_t> counts;
-  with_depth_for(sources, [&]<typename Depth>(Depth /*depth*/) {
-    with_depth_for(layer.largest_piece, [&]<typename PieceDepth>(PieceDepth /*depth*/) {
-      for_each_lane_part([&]<typename Part>(Part part) {
-        Counters<Part, Depth::value> unknowns;
-        std::uint32_t begin = 0;
-        for (const PlacedLayer::Piece& piece : layer.pieces) {
-          Counters<Part, PieceDepth::value> in_piece;
-          in_piece.count(part, heard,
-                         std::span(layer.piece_slots).subspan(begin, piece.end - begin));
-          unknowns.add_shortfall(in_piece, piece.size);
-          begin = piece.end;
-        }
-        unknowns.unpack(part, sources, counts);
-      });
-    });
-  });
+  const auto sources = static_cast<std::int32_t>(layer.allocation.source_packets);
+  PerLane<std::int32_t> counts = count_set(heard, layer.other_slots);
+  for (std::int32_t& count : counts) count = std::max(sources - count, 0);
   return counts;
 }
 

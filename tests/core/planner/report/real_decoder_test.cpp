@@ -91,7 +91,26 @@ INSTANTIATE_TEST_SUITE_P(Predictions, RealDecoders,
                          ::testing::Combine(::testing::ValuesIn(codings()),
                                             ::testing::ValuesIn(channels())));
 
-TEST(Predictions, HoldForGroupsAndShapedSlotsInAirWindows) {
+class XorDecoders : public ::testing::TestWithParam<Named<LossModel>> {};
+
+TEST_P(XorDecoders, ReachThePredictedShareNearTheSmallestBudget) {
+  Scenario scenario = one_group({40, 120}, GetParam().value, 400);
+  scenario.video.sizes[0] = {40 * 256, 120 * 256};
+  scenario.packet_bytes = 256;
+  scenario.promise = 0.9;
+  scenario.plan_for = 0.95;
+  scenario.budget = min_budget(scenario).value() + 4;
+  const Planner planner(scenario);
+  const Assessment assessment = assess(planner);
+  ASSERT_TRUE(assessment.feasible);
+  ASSERT_GT(assessment.limiting.allocation.layers[1].code.weight, 0);
+  const double predicted = assessment.groups[0].mean_success;
+  EXPECT_NEAR(measured_success(planner), predicted, four_errors_at(predicted));
+}
+
+INSTANTIATE_TEST_SUITE_P(Predictions, XorDecoders, ::testing::ValuesIn(channels()));
+
+TEST(Predictions, HoldForXorRowsAndShapedSlotsInAirWindows) {
   Scenario scenario = one_group({30, 60}, fades(0.3, 100), 400);
   scenario.video.sizes[0] = {30 * 256, 60 * 256};
   scenario.packet_bytes = 256;
@@ -100,7 +119,7 @@ TEST(Predictions, HoldForGroupsAndShapedSlotsInAirWindows) {
   scenario.budget = 700;
   const Planner planner(scenario);
   const Assessment assessment = assess(planner);
-  EXPECT_GT(assessment.limiting.allocation.layers[1].code.groups, 1);
+  EXPECT_GT(assessment.limiting.allocation.layers[1].code.weight, 0);
   const double predicted = assessment.groups[0].mean_success;
   EXPECT_NEAR(measured_success(planner), predicted, four_errors_at(predicted));
 }

@@ -28,7 +28,8 @@ TEST(CodeChoice, FindsCheapRowsAtEveryBudgetFromTheSmallestUp) {
 TEST(CodeChoice, SendsCopiesWhereSlotsAbound) {
   const Assessment assessment = assess(Planner(example("kestrel-arena")));
   const LayerAllocation& top = assessment.limiting.allocation.layers.back();
-  EXPECT_EQ(top.code.groups, top.source_packets);
+  EXPECT_GT(top.code.weight, 0);
+  EXPECT_GT(top.code.copies, 1);
 }
 
 }  // namespace
