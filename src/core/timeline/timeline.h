@@ -36,7 +36,7 @@ inline constexpr std::uint32_t kMaxEdgePercent = 50;
 
 inline constexpr std::uint32_t kMaxSpreadSegments = 100;
 
-// The last quarter of a deadline is for decoding, and for the doubt in the hosts' clocks.
+// The last quarter of a deadline is for decoding.
 constexpr std::uint32_t longest_spread_ms(std::uint32_t deadline_ms, std::uint32_t segment_ms) {
   return std::min(deadline_ms * 3 / 4, kMaxSpreadSegments * segment_ms);
 }

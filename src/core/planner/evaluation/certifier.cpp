@@ -139,15 +139,22 @@ Finding certify(const UsedSlots& slots, std::span<const WeightedPhone> phones,
   }
 }
 
+// For those a trace's proof is only a rule of thumb, so they are also sampled.
+bool has_xor_rows(std::span<const PlacedLayer> layers) {
+  return std::ranges::any_of(
+      layers, [](const PlacedLayer& layer) { return layer.allocation.code.weight > 0; });
+}
+
 }  // namespace
 
 Finding certify_worst(const UsedSlots& slots, const PhoneModel& phone,
                       std::span<const PlacedLayer> layers, double limit, Effort effort,
                       bool tight) {
-  if (const std::optional<Finding> proof = prove_on_trace(slots, phone, layers, limit, tight))
-    return *proof;
+  const std::optional<Finding> proof = prove_on_trace(slots, phone, layers, limit, tight);
+  if (proof && (!has_xor_rows(layers) || proof->bound > limit)) return *proof;
   const FreshPhones fresh = worst_phones(slots, phone, layers, limit, key_of(layers));
-  Finding worst{.certainty = fresh.margin > 1 ? Certainty::kBound : Certainty::kExact};
+  Finding worst{.bound = proof ? proof->bound : 0,
+                .certainty = fresh.margin > 1 ? Certainty::kBound : Certainty::kExact};
   for (const PhoneModel& candidate : fresh.phones) {
     const Finding finding = certify(slots, std::array{WeightedPhone{candidate, fresh.margin}},
                                     layers, limit, effort, tight);
@@ -168,7 +175,7 @@ Finding certify_mean(const UsedSlots& slots, std::span<const WeightedPhone> phon
     proven.estimate += phone.weight * (proof ? proof->estimate : 1);
     proven.bound += phone.weight * (proof ? proof->bound : 1);
   }
-  if (proven.bound <= limit) return proven;
+  if (proven.bound <= limit && !has_xor_rows(layers)) return proven;
   return certify(slots, phones_above_mean(slots, phones, layers, key_of(layers)), layers, limit,
                  effort, false);
 }

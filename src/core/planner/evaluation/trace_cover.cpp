@@ -283,9 +283,7 @@ std::optional<Finding> prove_on_trace(const UsedSlots& slots, const PhoneModel& 
   const PhoneChannel first(phone, layers.front().allocation.mode);
   for (const PlacedLayer& layer : layers) {
     const PhoneChannel channel(phone, layer.allocation.mode);
-    // What XOR rows lose can only be sampled.
-    if (!channel.trace || channel.trace != first.trace || has_other_losses(channel) ||
-        layer.allocation.code.weight > 0)
+    if (!channel.trace || channel.trace != first.trace || has_other_losses(channel))
       return std::nullopt;
   }
   if (slots.size() == 0) return std::nullopt;

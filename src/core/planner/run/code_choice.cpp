@@ -42,20 +42,20 @@ struct Harm {
 
 // Downhill from a rule that suits most layers, with copies and without. No rule at all may win.
 template <typename Cost>
-CodeRule cheapest(const Cost& cost) {
+CodeRule cheapest(std::size_t least_dense, const Cost& cost) {
   using Place = std::array<std::size_t, 2>;
   CodeRule best;
   for (const double copied : kCopiedShares) {
     const auto rule_at = [&](Place at) {
       return CodeRule{kUnknownsInRow[at[0]], kDenseHeard[at[1]], copied};
     };
-    Place at = kUsualRule;
+    Place at{kUsualRule[0], std::max(kUsualRule[1], least_dense)};
     for (Place from{}; std::exchange(from, at) != at;) {
       for (const auto [heavier, denser] :
            {Place{1, 0}, {0, 1}, {kDown, 0}, {0, kDown}, {1, kDown}}) {
         const Place next{from[0] + heavier, from[1] + denser};
         if (next[0] < kUnknownsInRow.size() && next[1] < kDenseHeard.size() &&
-            cost(rule_at(next)) < cost(rule_at(at)))
+            next[1] >= least_dense && cost(rule_at(next)) < cost(rule_at(at)))
           at = next;
       }
     }
@@ -96,6 +96,12 @@ class CodeChoice {
   // promise's harm counts `caution` times.
   std::vector<CodeRule> fastest_within(double tolerance, double caution) {
     constexpr int kPrices = 32;
+    // The worst offset or phase is not among the sampled paths, so caution asks for dense rows
+    // itself.
+    std::size_t least_dense = 0;
+    while (run_.policy().problem().is_rough() && least_dense + 1 < kDenseHeard.size() &&
+           kDenseHeard[least_dense] < 3 * caution)
+      ++least_dense;
     const auto harm = [&](std::size_t layer, const CodeRule& rule) {
       const Harm both = harm_of(layer, rule);
       return (both.bitrate + caution * both.promises) / tolerance;
@@ -104,7 +110,7 @@ class CodeChoice {
       std::vector<CodeRule> rules(exposures_.size());
       for (std::size_t layer = 0; layer < rules.size(); ++layer) {
         if (run_.policy().problem().plain_code(layer) != LayerCode{}) continue;
-        rules[layer] = cheapest([&](const CodeRule& rule) {
+        rules[layer] = cheapest(least_dense, [&](const CodeRule& rule) {
           return ns_of(layer, rule) + kLeastPriceNs * whole_power(1.5, price) * harm(layer, rule);
         });
       }

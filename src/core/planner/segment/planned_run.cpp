@@ -58,7 +58,7 @@ std::uint64_t PlannedRun::key() const {
   const Allocation first = allocation(by_need_.back());
   std::ranges::for_each(first.schedule, take);
   for (const LayerAllocation& layer : first.layers)
-    take((layer.code.weight * 1009 + layer.code.globals) * 256 + layer.code.copies);
+    take((layer.code.weight * layer.code.copies + 1) * 1009 + layer.code.globals);
   return key;
 }
 

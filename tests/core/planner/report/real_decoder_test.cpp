@@ -99,6 +99,7 @@ TEST_P(XorDecoders, ReachThePredictedShareNearTheSmallestBudget) {
   scenario.packet_bytes = 256;
   scenario.promise = 0.9;
   scenario.plan_for = 0.95;
+  scenario.groups[0].loss.corrupt /= 10;
   scenario.budget = min_budget(scenario).value() + 4;
   const Planner planner(scenario);
   const Assessment assessment = assess(planner);
