@@ -50,6 +50,14 @@ struct MadeUpSegment {
     plan.contents = contents_of(plan, layers);
   }
 
+  // The same segment, as an earlier version planned it.
+  MadeUpSegment in_version(std::uint32_t version) const {
+    MadeUpSegment earlier = *this;
+    earlier.plan.coding_version = version;
+    earlier.plan.contents = contents_of(earlier.plan, layers);
+    return earlier;
+  }
+
   EncodedSegment encode() const { return {plan, layers}; }
 
   Plan plan;

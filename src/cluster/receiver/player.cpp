@@ -11,13 +11,13 @@ namespace {
 // A phone's receptions are kept if they take no more than this.
 constexpr std::size_t kMostKeptBytes = 2048;
 
-std::size_t blocks_to_keep(const Scenario& scenario, std::uint32_t phones) {
+std::size_t blocks_to_keep(const Scenario& scenario) {
   const std::size_t blocks =
       first_segment_after(scenario, scenario.times().block_end(0) - Duration(1));
   const std::size_t bytes = sizeof(Reception) + words_for(scenario.budget) * sizeof(std::uint64_t);
   // With modes, what a phone hears in a slot is not known before the slot's header is.
   const bool can_keep = scenario.modes.empty() && blocks * bytes <= kMostKeptBytes;
-  return can_keep && looks_per_block(phones) > 1 ? blocks : 0;
+  return can_keep ? blocks : 0;
 }
 
 }  // namespace
@@ -29,7 +29,7 @@ Player::Player(const RunSettings& settings, const PhoneShare& share, RingReader&
       share_(share),
       ring_(ring),
       table_(table),
-      kept_(blocks_to_keep(scenario_, share.phones())) {
+      kept_(blocks_to_keep(scenario_)) {
   free_scratch();
   drawn_.resize(Phones::batch_size(share.phones()));
 }

@@ -18,7 +18,7 @@ Interval turn_of(const Scenario& scenario, std::uint32_t segment) {
 
 std::uint32_t looks_per_block(std::uint32_t phones) {
   constexpr std::uint32_t kMostLooks = 12;
-  return std::clamp<std::uint32_t>(static_cast<std::uint32_t>(std::sqrt(phones) / 2), 1,
+  return std::clamp<std::uint32_t>(static_cast<std::uint32_t>(std::sqrt(phones) / 2), 2,
                                    kMostLooks);
 }
 
@@ -28,8 +28,9 @@ Duration next_look(const Scenario& scenario, std::uint32_t phones, std::uint32_t
   const std::uint32_t looks = looks_per_block(phones);
   for (std::uint32_t look = 1; look < looks; ++look) {
     const double left = 1 - static_cast<double>(look) / looks;
-    const Duration time = times.block_end(segment) -
-                          std::chrono::round<Duration>(times.block_end(0) * left * std::sqrt(left));
+    Duration ahead = std::chrono::round<Duration>(times.block_end(0) * left * std::sqrt(left));
+    if (look + 1 == looks) ahead = std::min(ahead, kLastEarlyLook);
+    const Duration time = times.block_end(segment) - ahead;
     if (time > now) return time;
   }
   // The host rings when the block is complete, so this look is only for a host that is late.

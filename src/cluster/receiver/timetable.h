@@ -18,6 +18,9 @@
 namespace layercast::inline receiver {
 
 inline constexpr Duration kSealDelay = std::chrono::milliseconds(250);
+// Every receiver looks at a block within this time of its end, so that a stall of 50 ms there costs
+// only the phones that needed its last slots.
+inline constexpr Duration kLastEarlyLook = std::chrono::milliseconds(60);
 
 struct Interval {
   Duration from{};

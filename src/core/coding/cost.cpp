@@ -104,9 +104,13 @@ double dense_ns(double rows, double columns, Field field, double lines) {
 DecodeCost xor_cost(std::uint32_t source_packets, std::uint32_t packet_bytes, double lost,
                     std::uint32_t weight, double shortfall, double inactive) {
   const double lines = lines_of(packet_bytes);
-  // Most packets are recovered again after an elimination, and once more after the dense rows.
-  const double passes = 1 + kLateShare * (std::min(inactive, 1.0) + std::min(shortfall, 1.0));
-  const double terms = (passes * (lost - inactive) + inactive) * weight + inactive * inactive / 2;
+  // After an elimination, and again after the dense rows, most lost packets get a share of each
+  // four unknowns that were found.
+  const auto shares = [&](double found) {
+    return kLateShare * lost * (std::min(found, 1.0) + found / 4) + 4 * found;
+  };
+  const double terms =
+      (lost - shortfall) * weight + shares(inactive - shortfall) + shares(shortfall);
   const double products = shortfall * (source_packets + shortfall);
   return {terms + products, verifying_ns(source_packets, lines) + lost * kXorPacket.at(lines) +
                                 terms * kXorTerm.at(lines) + products * kShortfallTerm.at(lines)};

@@ -34,7 +34,7 @@ TEST(Timetable, ASpreadMovesATurnButNeverWidensIt) {
   }
 }
 
-TEST(Timetable, OnlyAReceiverOfManyPhonesLooksAtABlockThatIsOnAir) {
+TEST(Timetable, AReceiverOfMorePhonesLooksMoreOftenAtABlockThatIsOnAir) {
   const Scenario scenario{.spread_ms = 750};
   const auto early_looks = [&](std::uint32_t phones) {
     int looks = 0;
@@ -45,7 +45,8 @@ TEST(Timetable, OnlyAReceiverOfManyPhonesLooksAtABlockThatIsOnAir) {
     }
     return looks;
   };
-  EXPECT_EQ(early_looks(1), 0);
+  EXPECT_EQ(early_looks(1), 1);
+  EXPECT_EQ(next_look(scenario, 1, 3, {}), scenario.times().block_end(3) - kLastEarlyLook);
   EXPECT_EQ(early_looks(30'000), looks_per_block(30'000) - 1);
   EXPECT_GT(early_looks(30'000), 3);
 }

@@ -2,9 +2,10 @@
 
 #include "core/coding/cost.h"
 #include "core/coding/packet.h"
-#include "core/field/cauchy.h"
+#include "core/coding/shortfall.h"
 #include "support/each_kernel.h"
 #include "support/made_up_segment.h"
+#include "support/row_of.h"
 #include "support/textbook_rank.h"
 
 namespace layercast {
@@ -18,59 +19,47 @@ struct Trial {
       : segment({{layer.source_packets * kPacketBytes, layer.packets, layer.code}}, kPacketBytes,
                 seed),
         encoded(segment.encode()),
-        grouping(layer.grouping()),
-        heard_locals(layer.code.groups),
+        heard_bits(divide_up(layer.packets, 64)),
         sources(layer.source_packets) {
     rows.reset(repair_parameters(layer.code, seed, segment.plan.segment, 1), layer.source_packets);
     Random random(Stream::kLosses, {seed});
     for (std::uint32_t number = 0; number < layer.packets; ++number) {
-      const PacketIn payload =
-          random.uniform() < loss ? nullptr : &encoded.packet(number)[kHeaderBytes];
-      if (payload != nullptr) hear(layer.role_of(number), payload);
+      if (random.uniform() < loss) continue;
+      heard_bits[number / 64] |= std::uint64_t{1} << (number % 64);
+      hear(layer.role_of(number), &encoded.packet(number)[kHeaderBytes]);
     }
-    std::vector<std::size_t> taken(grouping.groups());
     for (std::uint32_t column = 0; column < sources.size(); ++column) {
-      if (sources[column] != nullptr) continue;
-      lost.push_back(column);
-      if (grouping.groups() == 1) continue;
-      const std::uint32_t group = grouping.group_of(column);
-      const std::size_t next = taken[group]++;
-      locals.push_back(next < heard_locals[group].size() ? heard_locals[group][next] : LocalRow{});
+      if (sources[column] == nullptr) lost.push_back(column);
     }
   }
 
   void hear(const PacketRole& role, PacketIn payload) {
     if (role.kind == PacketKind::kSource) {
       sources[role.index] = payload;
-    } else if (role.kind == PacketKind::kLocal) {
-      heard_locals[role.group].push_back({payload, static_cast<std::uint8_t>(role.index)});
     } else {
       repair_rows.push_back(repairs.size());
       repairs.push_back(payload);
-      rows.add(role.index);
+      rows.add(role);
     }
   }
 
-  std::uint32_t true_rank() {
+  std::uint32_t true_rank(bool with_global_rows = true) const {
     std::vector<Bytes> system;
-    const auto add_row = [&](const std::uint8_t* row) {
+    for (const std::uint32_t row : repair_rows) {
+      if (!with_global_rows && rows.role(row).kind == PacketKind::kGlobal) continue;
+      const Bytes whole = row_of(rows.parameters(), rows.role(row), sources.size());
       Bytes& factors = system.emplace_back();
-      for (const std::uint32_t column : lost) factors.push_back(row[column]);
-    };
-    for (const std::uint32_t row : repair_rows) add_row(rows.dense(row));
-    for (std::uint32_t group = 0; group < grouping.groups(); ++group) {
-      for (const LocalRow local : heard_locals[group]) {
-        Bytes row(sources.size());
-        local_row(local.row, ByteSpan(row).subspan(grouping.first(group), grouping.size(group)));
-        add_row(row.data());
-      }
+      for (const std::uint32_t column : lost) factors.push_back(whole[column]);
     }
     return sources.size() - lost.size() + rank_of(system, lost.size());
   }
 
-  HeardLayer heard() {
-    return {sources, lost, repair_rows, repairs, lines_of(kPacketBytes), locals};
+  XorOutcome find_shortfall(ShortfallFinder& finder) const {
+    finder.reset(segment.plan.allocation.layers[0], rows.parameters().seed);
+    return finder.find(heard_bits);
   }
+
+  HeardLayer heard() { return {sources, lost, repair_rows, repairs, lines_of(kPacketBytes)}; }
 
   DecodeWork decode(Decoder& decoder) { return decoder.decode(rows, heard(), recovered); }
 
@@ -81,9 +70,7 @@ struct Trial {
 
   MadeUpSegment segment;
   EncodedSegment encoded;
-  Grouping grouping;
-  std::vector<std::vector<LocalRow>> heard_locals;
-  std::vector<LocalRow> locals;
+  std::vector<std::uint64_t> heard_bits;
   RepairRows rows;
   std::vector<PacketIn> sources;
   std::vector<PacketIn> repairs;
@@ -118,6 +105,46 @@ TEST_P(Decoding, RecoversTheSourceExactlyWhenTheRankIsFull) {
   EXPECT_GT(singular, 100);
 }
 
+TEST_P(Decoding, RecoversXorRowsExactlyWhenTheRankIsFullAndTheShortfallIsTheirNullity) {
+  Decoder decoder(kernel());
+  ShortfallFinder finder;
+  Random random(Stream::kPlanSearch, {});
+  std::array<int, 4> ways{};  // Peeled, eliminated, by dense rows, and failed.
+  for (std::uint64_t seed = 0; seed < 4000; ++seed) {
+    const std::uint32_t k = 1 + random.below(seed % 20 == 0 ? 250 : 50);
+    const auto copies = static_cast<std::uint8_t>(1 + random.below(seed % 5 == 0 ? 3 : 1));
+    const std::uint32_t packets = k - (seed % 50 == 0) + random.below(k * copies + 8);
+    const LayerCode code{.copies = copies,
+                         .weight = 1 + random.below(std::min(k, 12U)),
+                         .globals = random.below((std::max(packets, k) - k) / 3 + 1)};
+    Trial trial({k, packets, code}, 0.45 * random.uniform(), seed);
+
+    const std::uint32_t rank = trial.true_rank();
+    const XorOutcome found = trial.find_shortfall(finder);
+    ASSERT_EQ(found.lost, trial.lost.size()) << seed;
+    if (trial.repair_rows.size() >= trial.lost.size()) {
+      ASSERT_EQ(found.shortfall, k - trial.true_rank(false)) << seed;
+    }
+    ASSERT_TRUE(rank == k || found.shortfall + 2 > found.dense_heard) << seed;
+    ASSERT_TRUE(rank < k || found.shortfall <= found.dense_heard) << seed;
+    ASSERT_EQ(trial.decode(decoder).rank, rank) << seed;
+    ASSERT_TRUE(rank < k || trial.is_exact()) << seed;
+    ++ways[rank < k ? 3 : found.shortfall > 0 ? 2 : found.inactive > 0 ? 1 : 0];
+  }
+  EXPECT_GT(std::ranges::min(ways), 50);
+}
+
+TEST_P(Decoding, RecoversXorRowsWithInactiveAndFreeUnknownsOfManyWords) {
+  Decoder decoder(kernel());
+  ShortfallFinder finder;
+  Trial trial({900, 1700, {.weight = 25, .globals = 320}}, 0.43, 1);
+  const XorOutcome found = trial.find_shortfall(finder);
+  EXPECT_GT(found.shortfall, 64);
+  EXPECT_GT(found.inactive, found.shortfall + 64);
+  ASSERT_EQ(trial.decode(decoder).rank, 900);
+  EXPECT_TRUE(trial.is_exact());
+}
+
 TEST_P(Decoding, RecoversGroupsExactlyWhenTheRankIsFull) {
   Decoder decoder(kernel());
   Random random(Stream::kPlanSearch, {});
@@ -132,12 +159,9 @@ TEST_P(Decoding, RecoversGroupsExactlyWhenTheRankIsFull) {
                 0.45 * random.uniform(), seed);
 
     const std::uint32_t rank = trial.true_rank();
-    const std::size_t shortfall = trial.heard().shortfall();
+    const std::size_t shortfall = k - trial.true_rank(false);
     ASSERT_EQ(trial.decode(decoder).rank, rank) << seed;
     ASSERT_TRUE(rank < k || trial.is_exact()) << seed;
-    // The counting rule, with two rows to spare against chance.
-    ASSERT_TRUE(rank == k || shortfall + 2 > trial.repair_rows.size()) << seed;
-    ASSERT_TRUE(rank < k || shortfall <= trial.repair_rows.size()) << seed;
     by_local_rows += shortfall == 0 && !trial.lost.empty();
     by_global_rows += shortfall > 0 && rank == k;
     short_of_rows += rank < k;
@@ -214,21 +238,22 @@ TEST(CostModel, ForeseesTheDecodersMultiplyAdds) {
   }
 }
 
-TEST(CostModel, CountsTheMultiplyAddsOfGroupsExactly) {
+TEST(CostModel, ForeseesTheTermsOfXorRows) {
   Decoder decoder(chosen_kernel());
-  for (const std::uint32_t groups : {2, 9, 100}) {
-    Trial trial({100, 200, {.groups = groups, .globals = 70}}, 0.25, groups);
-    std::vector<std::uint32_t> lost(groups);
-    std::vector<std::uint32_t> shortfall(groups);
-    for (std::size_t i = 0; i < trial.lost.size(); ++i) {
-      ++lost[trial.grouping.group_of(trial.lost[i])];
-      shortfall[trial.grouping.group_of(trial.lost[i])] += trial.locals[i].payload == nullptr;
+  ShortfallFinder finder;
+  for (const double loss : {0.03, 0.15, 0.25}) {
+    double done = 0;
+    double foreseen = 0;
+    for (std::uint64_t seed = 0; seed < 10; ++seed) {
+      Trial trial({250, 360, {.weight = 13, .globals = 8}}, loss, seed);
+      const XorOutcome found = trial.find_shortfall(finder);
+      const DecodeWork work = trial.decode(decoder);
+      if (work.rank < 250) continue;
+      done += work.multiply_adds;
+      foreseen += xor_cost(250, kPacketBytes, found.lost, 13, found.shortfall, found.inactive)
+                      .multiply_adds;
     }
-    DecodeCost cost = layer_cost(100, trial.heard().shortfall(), kPacketBytes);
-    for (std::uint32_t group = 0; group < groups; ++group) {
-      cost += group_cost(trial.grouping.size(group), lost[group], shortfall[group], kPacketBytes);
-    }
-    EXPECT_EQ(trial.decode(decoder).multiply_adds, cost.multiply_adds);
+    EXPECT_NEAR(foreseen / done, 1, 0.15) << loss;
   }
 }
 

@@ -6,8 +6,8 @@
 #include <numeric>
 
 #include "core/coding/packet.h"
-#include "core/field/cauchy.h"
 #include "support/made_up_segment.h"
+#include "support/row_of.h"
 
 namespace layercast {
 namespace {
@@ -18,6 +18,7 @@ std::string order_of(const LayerAllocation& layer) {
     const PacketRole role = layer.role_of(number);
     order += role.kind == PacketKind::kSource  ? static_cast<char>('0' + role.index)
              : role.kind == PacketKind::kLocal ? static_cast<char>('a' + role.group)
+             : role.kind == PacketKind::kXor   ? 'x'
                                                : 'R';
   }
   return order;
@@ -29,6 +30,41 @@ TEST(PacketOrder, IsEqualRoundsOfSourceThenRepair) {
   EXPECT_EQ(order_of({3, 2, {.copies = 1}}), "01");
   EXPECT_EQ(order_of({3, 10, {.copies = 2}}), "012RR012RR");
   EXPECT_EQ(order_of({3, 11, {.copies = 3}}), "012012R012R");
+}
+
+TEST(PacketOrder, IsSourcesThenCopiesThenXorRowsBetweenEvenDenseRows) {
+  EXPECT_EQ(order_of({3, 11, {.copies = 2, .weight = 2, .globals = 2}}), "0120R12xRxx");
+  EXPECT_EQ(order_of({3, 6, {.weight = 2, .globals = 3}}), "012RRR");
+  EXPECT_EQ(order_of({3, 5, {.copies = 2, .weight = 2}}), "01201");
+  EXPECT_EQ(order_of({3, 2, {.weight = 2}}), "01");
+}
+
+TEST(PacketOrder, IsValidWithXorRowsOnlyWithinTheirLimits) {
+  EXPECT_TRUE((LayerAllocation{4, 4 + 2 * kMaxXorRounds, {.weight = 2}}.is_valid()));
+  for (const LayerAllocation& layer : {LayerAllocation{4, 5 + 2 * kMaxXorRounds, {.weight = 2}},
+                                       {4, 9, {.weight = 5}},
+                                       {4, 9, {.weight = 2, .globals = 6}},
+                                       {4, 9, {.copies = 0, .weight = 2}},
+                                       {4, 9, {.density = 0.5, .weight = 2}},
+                                       {4, 9, {.groups = 2, .weight = 2}}}) {
+    EXPECT_FALSE(layer.is_valid());
+  }
+}
+
+TEST(XorRows, HaveEachSourcePacketOnceInARound) {
+  XorRows rows;
+  rows.reset(7, 23, 5);
+  rows.draw_up_to(14);
+  std::vector<int> uses(24);
+  for (std::uint32_t row = 0; row < 15; ++row) {
+    for (const std::uint32_t column : rows.columns_of(row)) {
+      if (++uses[column]; column < 23) {
+        EXPECT_EQ(rows.rows_with(column)[std::size_t{row} / 5 * 23], row);
+      }
+    }
+  }
+  uses.pop_back();  // The gaps.
+  EXPECT_THAT(uses, testing::Each(3));
 }
 
 TEST(PacketOrder, DealsToGroupsInTurnBetweenEvenGlobalRows) {
@@ -96,6 +132,7 @@ TEST(Encoder, SendsWhatEachHeaderSays) {
   const MadeUpSegment segment({{3684, 130},
                                {0, 1},
                                {4000, 60, {.groups = 4, .globals = 7}},
+                               {4000, 70, {.copies = 2, .weight = 4, .globals = 7}},
                                {1000, 20, {Field::kBinary, 2}},
                                {2000, 20, {.copies = 0, .density = 0.3}}},
                               kPacketBytes);
@@ -104,21 +141,12 @@ TEST(Encoder, SendsWhatEachHeaderSays) {
     const PacketHeader header = parse_header(encoded.packet(slot)).value();
     EXPECT_EQ(header.slot, slot);
     EXPECT_EQ(header.plan, digest(segment.plan));
-    EXPECT_EQ(header.layering, (Layering{5, 0b0010}));
+    EXPECT_EQ(header.layering, (Layering{6, 0b0010}));
     ASSERT_EQ(header.layer, segment.plan.allocation.schedule[slot]);
     EXPECT_EQ(header.content, segment.plan.contents[header.layer - 1]);
 
     const Bytes& layer = segment.layers[header.layer - 1];
-    Bytes row(divide_up(layer.size(), kPacketBytes));
-    if (header.role.kind == PacketKind::kSource) {
-      row[header.role.index] = 1;
-    } else if (header.role.kind == PacketKind::kLocal) {
-      const Grouping grouping(row.size(), header.repair.groups);
-      local_row(header.role.index, ByteSpan(row).subspan(grouping.first(header.role.group),
-                                                         grouping.size(header.role.group)));
-    } else {
-      draw_coefficients(header.repair, header.role.index, row);
-    }
+    const Bytes row = row_of(header.repair, header.role, header.source_packets());
     Bytes expected(kPacketBytes);
     for (std::size_t i = 0; i < layer.size(); ++i) {
       expected[i % kPacketBytes] ^= gf_mul(row[i / kPacketBytes], layer[i]);
@@ -132,8 +160,11 @@ TEST(Encoder, SendsTheSameBytesInEveryBuild) {
                                                 {9000, 200, {.copies = 2, .density = 0.1}},
                                                 {2000, 50, {.groups = 3, .globals = 5}}},
                                                100)
+                                     .in_version(2)
                                      .encode();
   EXPECT_EQ(checksum(encoded.air().packets).low, 9737693791113158204U);
+  const MadeUpSegment with_xor_rows({{2250, 90, {.copies = 2, .weight = 5, .globals = 6}}}, 100);
+  EXPECT_EQ(checksum(with_xor_rows.encode().air().packets).low, 8313861903852185472U);
 }
 
 TEST(Encoder, GivesEachLayerThePayloadOfItsMode) {
@@ -187,6 +218,15 @@ TEST(Header, IsRefusedIfItNamesWhatCannotExist) {
   EXPECT_FALSE(survives([](PacketHeader& h) { h.repair.groups = 1; }));
   EXPECT_FALSE(survives([](PacketHeader& h) { h.repair.groups = 6; }));
   EXPECT_FALSE(survives([](PacketHeader& h) { h.repair.field = Field::kBinary; }));
+  static constexpr auto kAsXorRow = [](PacketHeader& h) {
+    h.repair = {.weight = 2};
+    h.role = {PacketKind::kXor, 0, 3 * kMaxXorRounds - 1};
+  };
+  EXPECT_TRUE(survives(kAsXorRow));
+  EXPECT_FALSE(survives([](PacketHeader& h) { kAsXorRow(h), ++h.role.index; }));
+  EXPECT_FALSE(survives([](PacketHeader& h) { kAsXorRow(h), h.repair.weight = 0; }));
+  EXPECT_FALSE(survives([](PacketHeader& h) { kAsXorRow(h), h.repair.weight = 6; }));
+  EXPECT_FALSE(survives([](PacketHeader& h) { kAsXorRow(h), h.version = 2; }));
   EXPECT_FALSE(survives([](PacketHeader& h) { h.layer = 0; }));
   EXPECT_FALSE(survives([](PacketHeader& h) { h.layer = 2; }));
   EXPECT_FALSE(survives([](PacketHeader& h) { h.mode = 16; }));

@@ -8,8 +8,10 @@
 namespace layercast {
 namespace {
 
-Plan some_plan() {
-  Plan plan = MadeUpSegment({{250, 6}, {0, 0}, {100, 3, {Field::kBinary, 2, 0.25}}}, 100).plan;
+Plan some_plan(std::uint32_t version = kCodingVersion) {
+  Plan plan = MadeUpSegment({{250, 6}, {0, 0}, {100, 3, {Field::kBinary, 2, 0.25}}}, 100)
+                  .in_version(version)
+                  .plan;
   plan.allocation.schedule.push_back(0);
   plan.predicted = {0.995, 1};
   return plan;
@@ -22,7 +24,9 @@ auto is_refused_for(const char* cause) {
 TEST(Plan, ComesBackAsItWasStored) { EXPECT_EQ(parse_plan(serialize(some_plan())), some_plan()); }
 
 Plan plan_with_groups_and_modes() {
-  return MadeUpSegment({{250, 12, {.groups = 3, .globals = 2}, 1}, {100, 3}}, {100, 40}).plan;
+  return MadeUpSegment({{250, 12, {.groups = 3, .globals = 2}, 1}, {100, 3}}, {100, 40})
+      .in_version(2)
+      .plan;
 }
 
 TEST(Plan, KeepsItsGroupsAndModes) {
@@ -33,9 +37,15 @@ TEST(Plan, IsStoredTheSameByEveryBuild) {
   EXPECT_EQ(digest(plan_with_groups_and_modes()), 13787211320332844445U);
 }
 
+TEST(Plan, KeepsItsXorRowsFromTheThirdFormat) {
+  const MadeUpSegment segment({{950, 30, {.copies = 2, .weight = 3, .globals = 2}}}, 100);
+  EXPECT_EQ(parse_plan(serialize(segment.plan)), segment.plan);
+  EXPECT_EQ(digest(segment.plan), 4341634656979001731U);
+  EXPECT_FALSE(is_consistent(segment.in_version(2).plan));
+}
+
 TEST(Plan, OneOfTheFirstFormatKeepsItsBytesAndDigest) {
-  Plan plan = some_plan();
-  plan.coding_version = 1;
+  const Plan plan = some_plan(1);
   EXPECT_EQ(digest(plan), 2918351233967578451U);
   EXPECT_EQ(parse_plan(serialize(plan)), plan);
 }

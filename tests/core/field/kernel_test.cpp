@@ -9,9 +9,9 @@
 
 #include "core/base/error.h"
 #include "core/base/random.h"
-#include "core/field/cauchy.h"
 #include "core/field/gf256.h"
 #include "core/field/packet_buffer.h"
+#include "core/field/strips.h"
 #include "support/each_kernel.h"
 
 namespace layercast {
@@ -92,62 +92,27 @@ TEST_P(Kernels, MultiplyMatricesOfEveryShape) {
   }
 }
 
-TEST_P(Kernels, AddUpTheParityOfAProduct) {
+TEST_P(Kernels, AddStripsOfAnyLengthWithZerosAfterThem) {
   Random random(Stream::kCoefficients, {});
-  for (std::size_t rows = 0; rows <= 17; ++rows) {
-    for (const std::size_t lines : {1, 2, 7, 16}) {
-      const Packets in(5 + rows % 2, lines, random);
-      const Packets addends(rows + 1, lines, random);
-      const Packets factors(rows, 1, random);
-      const Packets out(rows + 1, lines, random);
-      std::vector<std::uint32_t> columns(in.bytes.size());
-      std::iota(columns.begin(), columns.end(), 0);
-      const Product product{std::span(out.pointers).first(rows),
-                            addends.pointers.data(),
-                            factors.pointers.data(),
-                            columns,
-                            in.pointers.data(),
-                            lines};
-      kernel().multiply(product);
-      std::vector<AlignedBytes> expected = out.bytes;
-      expected.back() = addends.bytes.back();
-      for (const PacketIn packet : in.pointers) add_multiple(expected.back(), 1, packet);
-      for (const PacketIn packet : product.outputs) add_multiple(expected.back(), 1, packet);
+  Strips strips(kernel());
+  for (const std::size_t bytes : {1, 64, 65, 128, 191, 1000}) {
+    const Packets in(1 + bytes % 6, lines_of(bytes), random);
+    AlignedBytes expected(lines_of(bytes) * kCacheLine);
+    std::vector<Place> program;
+    for (const PacketIn packet : in.pointers) {
+      add_multiple(expected, 1, packet);
+      program.push_back(Strips::of_packet(program.size()));
+    }
+    std::fill(expected.begin() + bytes, expected.end(), 0);
+    program.push_back(Strips::of_scratch(0));
 
-      for (const PacketOut packet : out.pointers) std::fill_n(packet, lines * kCacheLine, 0xee);
-      const PacketIn addend = addends.pointers.back();
-      kernel().multiply_with_parity(product, {out.pointers.back(), {&addend, 1}});
-      ASSERT_TRUE(out.bytes == expected) << rows << " rows, " << lines << " lines";
-    }
-  }
-}
-
-TEST_P(Kernels, InvertAnyChoiceOfCauchyRows) {
-  Random random(Stream::kCoefficients, {});
-  for (std::uint32_t size = 1; size < 256; ++size) {
-    // What each packet at hand is, in terms of the source packets.
-    std::vector<AlignedBytes> at_hand(size, AlignedBytes(size));
-    std::vector<Substitution> substitutions;
-    const std::uint32_t first_lost = random.below(size);
-    std::uint32_t row = random.below(std::min(3U, 256 - size));
-    for (std::uint32_t place = 0; place < size; ++place) {
-      if (place < first_lost || size + row > 255 || (place > first_lost && random.below(4) > 0)) {
-        at_hand[place][place] = 1;
-        continue;
-      }
-      local_row(row, at_hand[place]);
-      substitutions.push_back({static_cast<std::uint8_t>(place), static_cast<std::uint8_t>(row)});
-      row += 1 + random.below(size % 7 * 4 + 1);
-    }
-    const Packets factors(substitutions.size(), 4, random);
-    kernel().invert_cauchy(size, substitutions, factors.pointers);
-    for (std::size_t i = 0; i < substitutions.size(); ++i) {
-      AlignedBytes sum(size);
-      for (std::size_t z = 0; z < size; ++z)
-        add_multiple(sum, factors.bytes[i][z], at_hand[z].data());
-      sum[substitutions[i].place] ^= 1;
-      ASSERT_EQ(sum, AlignedBytes(size)) << size;
-    }
+    AlignedBytes sum(expected.size(), 0xee);
+    const std::vector<PacketIn> packets(in.pointers.begin(), in.pointers.end());
+    strips.for_each(packets, bytes, 1, [&](PacketOut base, std::size_t at, std::size_t lines) {
+      kernel().add_strips(base, program, packets.size());
+      std::copy_n(base + program.back(), lines * kCacheLine, &sum[at]);
+    });
+    EXPECT_EQ(sum, expected) << bytes;
   }
 }
 

@@ -222,7 +222,8 @@ TEST(Phone, FindsAFlippedBitInARepairPacketOnlyIfItUsesIt) {
 TEST(Phone, SuffersItsOwnCorruptionInExactlyThePacketsThatItUses) {
   for (const LayerCode code :
        {LayerCode{}, LayerCode{.density = 0.3}, LayerCode{.groups = 20, .globals = 40},
-        LayerCode{.groups = 3, .globals = 90}}) {
+        LayerCode{.groups = 3, .globals = 90}, LayerCode{.weight = 4, .globals = 20},
+        LayerCode{.copies = 2, .weight = 3, .globals = 70}}) {
     Stage stage({{2000, 120, code}});
     stage.channel = losing(0.3);
     stage.channel.corrupt = 0.02;
@@ -289,12 +290,12 @@ TEST(Phone, OnlyALargeCrowdPlaysInBatches) {
   EXPECT_EQ(Phones::batch_size(40), 1);
 }
 
-TEST(Phone, ABatchHoldsOnlyAFewCopiesOfAHugeLayer) {
+TEST(Phone, ABatchHoldsOnlyAStripOfAHugeLayer) {
   const auto heap_bytes = [] { return mallinfo2().uordblks + mallinfo2().hblkhd; };
   constexpr std::uint32_t kSources = 512;
   constexpr std::uint32_t kPacketBytes = 16'000;
   constexpr std::size_t kLayerBytes = std::size_t{kSources} * kPacketBytes;
-  Stage stage({{kLayerBytes, 2 * kSources, {.groups = kSources / 2}}}, kPacketBytes);
+  Stage stage({{kLayerBytes, 2 * kSources, {.weight = 1}}}, kPacketBytes);
   stage.lose(0, kSources);  // So each phone has to recover all of it.
   Phones& phones = stage.tune();
   std::vector<std::uint32_t> batch(Phones::batch_size(10'000));
@@ -302,7 +303,7 @@ TEST(Phone, ABatchHoldsOnlyAFewCopiesOfAHugeLayer) {
 
   const std::size_t before = heap_bytes();
   EXPECT_THAT(phones.play(batch), testing::Each(Outcome{1, Cause::kNone}));
-  EXPECT_LT(heap_bytes(), before + 5 * kLayerBytes);
+  EXPECT_LT(heap_bytes(), before + kLayerBytes / 4);
 }
 
 TEST(Phone, NeverReportsALayerFromMemoryThatWasOverwritten) {
@@ -322,6 +323,8 @@ TEST(Phone, KeepsNothingOfTheSegmentBefore) {
       {{1500, 60, sparse}, {0, 0}, {900, 60}},
       {{1000, 120, sparse}, {2000, 0}},
       {{3000, 120}},
+      {{3000, 70, {.weight = 6, .globals = 9}}, {1000, 50, {.weight = 3}}},
+      {{2000, 120, {.copies = 2, .weight = 4, .globals = 9}}},
   };
   Phones phones(scenario);
   for (std::uint32_t segment = 0; segment < segments.size(); ++segment) {
@@ -371,7 +374,8 @@ TEST(Phone, FaresTheSameWheneverItLooks) {
   for (const LayerCode code :
        {LayerCode{}, LayerCode{.copies = 0}, LayerCode{.copies = 2}, LayerCode{Field::kBinary},
         LayerCode{.density = 0.3}, LayerCode{.groups = 5, .globals = 12},
-        LayerCode{.groups = 30, .globals = 9}}) {
+        LayerCode{.groups = 30, .globals = 9}, LayerCode{.weight = 6, .globals = 7},
+        LayerCode{.copies = 2, .weight = 4, .globals = 3}}) {
     MadeUpSegment segment({{3000, 80, code}, {0, 0}, {3500, 80, code}, {4000, 80, code}}, 100);
     for (std::uint32_t slot = 0; slot < kSlots; ++slot) {
       segment.plan.allocation.schedule[slot] = std::array{1, 3, 4}[slot % 3];
@@ -401,6 +405,7 @@ TEST(Phone, FaresTheSameWheneverItLooks) {
     }
     for (std::size_t i = 0; i < at_once.size(); ++i) {
       ASSERT_EQ(in_steps[i].outcome, at_once[i].outcome) << i;
+      ASSERT_EQ(stage.tune().explain(receptions[i]).outcome, at_once[i].outcome) << i;
     }
     EXPECT_TRUE(early > 0 || code.density < 1);
   }
@@ -415,8 +420,26 @@ TEST(Phone, TellsTheLastSlotThatItNeeded) {
     return attempt.needed_slot;
   };
   EXPECT_EQ(needed_slot({}), 5);
-  EXPECT_EQ(needed_slot({.groups = 2}), 6);
-  EXPECT_EQ(needed_slot({.groups = 2, .globals = 8}), 11);
+  EXPECT_EQ(needed_slot({.groups = 2}), 11);
+  EXPECT_EQ(needed_slot({.weight = 2}), 7);  // The second round's end, as it lost the first's row.
+  EXPECT_EQ(needed_slot({.copies = 3, .weight = 2}), 8);
+  EXPECT_EQ(needed_slot({.weight = 2, .globals = 8}), 11);
+}
+
+TEST(Phone, WaitsForAMissingSlotEvenIfItWillNotHearIt) {
+  const auto outcome = [](const LayerCode& code, std::uint32_t first_missing) {
+    Stage stage({{400, 12, code}, {100, 4}});
+    stage.lose(first_missing, 16 - first_missing, SlotState::kMissing);
+    const Reception reception{{0b0111'1111'1110}};
+    Attempt attempt{&reception};
+    stage.tune().play({&attempt, 1}, Patience::kWait);
+    return attempt.outcome;
+  };
+  EXPECT_EQ(outcome({.weight = 2}, 5), (Outcome{0, Cause::kFeed}));
+  EXPECT_EQ(outcome({.weight = 2}, 6), (Outcome{1, Cause::kFeed}));
+  // Dense rows wait for the layer's end, but not for the block's.
+  EXPECT_EQ(outcome({.weight = 2, .globals = 8}, 11), (Outcome{0, Cause::kFeed}));
+  EXPECT_EQ(outcome({.weight = 2, .globals = 8}, 12), (Outcome{1, Cause::kFeed}));
 }
 
 using Crowd = KernelTest;
@@ -425,6 +448,8 @@ LAYERCAST_FOR_EACH_KERNEL(Crowd);
 TEST_P(Crowd, FaresTheSameOnAnyKernelAndWhoeverPlaysBeforeOrBeside) {
   Stage stage({{2000, 60, {.copies = 2, .density = 0.2}},
                {3000, 50, {.density = 0.25}},
+               {3000, 90, {.copies = 2, .weight = 5, .globals = 12}},
+               {6000, 104, {.weight = 9, .globals = 8}},
                {3000, 54, {.groups = 4, .globals = 8}},
                {3000, 46, {Field::kBinary}},
                {4000, 56}});

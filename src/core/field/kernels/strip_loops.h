@@ -4,6 +4,7 @@
 //   times_halves(vector)   in each word, its low 32 bits times its high 32 bits
 //   times_small(vector, factor)   each word times a factor of 32 bits
 //   swap_pairs(vector)     words 0 and 1 swapped, 2 and 3, and so on
+//   held(vector)           the same, in a register: GCC may not load it twice or reorder its sums
 #pragma once
 
 #include <algorithm>
@@ -70,8 +71,11 @@ class StripLoops {
       stripe = 0;
     }
     for (; left >= kBlockStripes; left -= kBlockStripes) {
+      // Keys that the registers cannot hold would be copied to the stack in every call.
+      const HashLanes* key = keys.data();
+      if constexpr (kVectors > 1) asm volatile("" : "+r"(key));
       LAYERCAST_UNROLL for (std::size_t i = 0; i < kBlockStripes; ++i) {
-        absorb(base + *next++, keys[i], sums, words);
+        absorb(base + *next++, key[i], sums, words);
       }
       scramble(keys.back(), sums, words);
     }
@@ -108,8 +112,9 @@ class StripLoops {
     const Stripe stripe = load(bytes);
     const Stripe keys = load(key.data());
     LAYERCAST_UNROLL for (std::size_t v = 0; v < kVectors; ++v) {
-      sums.part[v] += Isa::times_halves(stripe.part[v] ^ keys.part[v]);
-      words.part[v] += stripe.part[v];
+      const Vector part = Isa::held(stripe.part[v]);
+      sums.part[v] = Isa::held(sums.part[v] + Isa::times_halves(part ^ keys.part[v]));
+      words.part[v] = Isa::held(words.part[v] + part);
     }
   }
 

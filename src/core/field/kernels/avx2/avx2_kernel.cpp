@@ -61,6 +61,11 @@ struct Avx2 {
 
   LAYERCAST_INLINE static Vector add(Vector a, Vector b, Vector c) { return a ^ b ^ c; }
 
+  LAYERCAST_INLINE static Vector held(Vector vector) {
+    asm("" : "+v"(vector));
+    return vector;
+  }
+
   LAYERCAST_INLINE static Vector times_halves(Vector vector) {
     return Vector(_mm256_mul_epu32(__m256i(vector), _mm256_shuffle_epi32(__m256i(vector), 0xb1)));
   }

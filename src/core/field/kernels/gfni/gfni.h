@@ -56,6 +56,11 @@ struct Gfni {
     return Vector(_mm512_ternarylogic_epi64(__m512i(a), __m512i(b), __m512i(c), kOddParity));
   }
 
+  LAYERCAST_INLINE static Vector held(Vector vector) {
+    asm("" : "+v"(vector));
+    return vector;
+  }
+
   LAYERCAST_INLINE static Vector times_halves(Vector vector) {
     constexpr __mmask8 kAll = 0xff;
     const __m512i high = _mm512_maskz_shuffle_epi32(0xffff, __m512i(vector), _MM_PERM_CDAB);
