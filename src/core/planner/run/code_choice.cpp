@@ -11,16 +11,19 @@
 #include "core/planner/evaluation/crowd.h"
 #include "core/planner/evaluation/decode_cost.h"
 #include "core/planner/evaluation/run_reach.h"
+#include "core/planner/evaluation/xor_paths.h"
+#include "core/planner/probability/chance.h"
 #include "core/planner/run/bisection.h"
 
 namespace layercast::inline planner {
 namespace {
 
-// The rules that are tried. The first leaves a group for each source packet, which makes copies.
-constexpr std::array kRepairsPerGroup{0.01, 3.0,  4.5,  6.5,  9.0,  12.0,
-                                      16.0, 21.0, 28.0, 40.0, 60.0, 100.0};
-constexpr std::array kGlobalShares{0.0, 0.04, 0.08, 0.12, 0.16, 0.2, 0.25,
-                                   0.3, 0.36, 0.43, 0.5,  0.6,  0.72};
+// The constants that are tried.
+constexpr std::array kCopiedShares{0.0, 0.45, 0.7};
+constexpr std::array kUnknownsInRow{3.0, 3.8, 4.7, 5.8, 7.0};
+constexpr std::array kDenseHeard{0.0, 1.5, 3.0, 4.5, 6.5, 10.0, 16.0, 28.0};
+constexpr std::array<std::size_t, 2> kUsualRule{2, 4};
+constexpr auto kDown = static_cast<std::size_t>(-1);
 
 // One batch of paths of one segment, and what each path loses with one layer.
 struct Exposure {
@@ -28,6 +31,8 @@ struct Exposure {
   std::size_t pick = 0;
   bool is_promise = false;
   PerLane<float> stakes{};
+  // The packets heard less K.
+  PerLane<std::int32_t> spare{};
 };
 
 struct Harm {
@@ -35,13 +40,37 @@ struct Harm {
   double promises = 0;
 };
 
+// Downhill from a rule that suits most layers, with copies and without. No rule at all may win.
+template <typename Cost>
+CodeRule cheapest(const Cost& cost) {
+  using Place = std::array<std::size_t, 2>;
+  CodeRule best;
+  for (const double copied : kCopiedShares) {
+    const auto rule_at = [&](Place at) {
+      return CodeRule{kUnknownsInRow[at[0]], kDenseHeard[at[1]], copied};
+    };
+    Place at = kUsualRule;
+    for (Place from{}; std::exchange(from, at) != at;) {
+      for (const auto [heavier, denser] :
+           {Place{1, 0}, {0, 1}, {kDown, 0}, {0, kDown}, {1, kDown}}) {
+        const Place next{from[0] + heavier, from[1] + denser};
+        if (next[0] < kUnknownsInRow.size() && next[1] < kDenseHeard.size() &&
+            cost(rule_at(next)) < cost(rule_at(at)))
+          at = next;
+      }
+    }
+    if (cost(rule_at(at)) < cost(best)) best = rule_at(at);
+  }
+  return best;
+}
+
 class CodeChoice {
  public:
   explicit CodeChoice(const PlannedRun& run)
       : run_(run),
         scenario_(run.policy().problem().scenario()),
         picks_(run.placed_picks(kPicks)),
-        crowd_(crowd_paths(scenario_, run.block().slots, 3)),
+        crowd_(crowd_paths(scenario_, run.block().slots, 2)),
         exposures_(scenario_.video.layers()) {
     expose(crowd_, false, 0, exposures_.size(), 1);
     const Policy& policy = run.policy();
@@ -56,41 +85,55 @@ class CodeChoice {
       promised_.emplace_back(
           run.block().slots, std::vector{PathMix::leaning(its.phone, its.rarity)},
           batches_for(run.block().slots,
-                      kPicks * 8 / std::clamp<std::size_t>(table.owners.size(), 4, 32), 2),
+                      kPicks * 3 / std::clamp<std::size_t>(table.owners.size(), 4, 32), 2),
           ~lane);
       expose(promised_.back(), true, its.first, its.end,
              weight * std::min(terms.price + kBitrateTolerance / 4 / slack, kMostCost / terms.aim));
     }
   }
 
-  // A promise's harm counts `caution` times.
+  // Harm has one price in time for all layers, and that is the lowest that keeps the tolerance. A
+  // promise's harm counts `caution` times.
   std::vector<CodeRule> fastest_within(double tolerance, double caution) {
-    std::vector<double> parts;
-    while (parts.size() < exposures_.size()) parts.push_back(std::sqrt(ns_of(parts.size(), {})));
-    const double all = std::accumulate(parts.begin(), parts.end(), 0.0);
-    std::vector<CodeRule> rules(parts.size());
-    for (std::size_t layer = 0; layer < rules.size(); ++layer) {
-      if (run_.policy().problem().plain_code(layer) != LayerCode{} || parts[layer] == 0) continue;
-      const Harm plain = harm_of(layer, {});
-      for (const double repairs : kRepairsPerGroup) {
-        const std::size_t fewest = last_for_which(kGlobalShares.size(), -1, [&](std::size_t share) {
-          const Harm harm = harm_of(layer, {repairs, kGlobalShares[share]});
-          return harm.bitrate - plain.bitrate + caution * (harm.promises - plain.promises) <=
-                 tolerance * parts[layer] / all;
+    constexpr int kPrices = 32;
+    const auto harm = [&](std::size_t layer, const CodeRule& rule) {
+      const Harm both = harm_of(layer, rule);
+      return (both.bitrate + caution * both.promises) / tolerance;
+    };
+    const auto rules_at = [&](int price) {
+      std::vector<CodeRule> rules(exposures_.size());
+      for (std::size_t layer = 0; layer < rules.size(); ++layer) {
+        if (run_.policy().problem().plain_code(layer) != LayerCode{}) continue;
+        rules[layer] = cheapest([&](const CodeRule& rule) {
+          return ns_of(layer, rule) + kLeastPriceNs * whole_power(1.5, price) * harm(layer, rule);
         });
-        if (fewest == kGlobalShares.size()) continue;
-        const CodeRule rule{repairs, kGlobalShares[fewest]};
-        if (ns_of(layer, rule) < ns_of(layer, rules[layer])) rules[layer] = rule;
       }
-    }
-    return rules;
+      return rules;
+    };
+    return rules_at(static_cast<int>(last_for_which(kPrices, -1, [&](int price) {
+      double all = 0;
+      for (std::size_t layer = 0; const CodeRule& rule : rules_at(price))
+        all += harm(layer++, rule);
+      return all <= 1;
+    })));
   }
 
  private:
   static constexpr std::size_t kPicks = 16;
+  static constexpr double kLeastPriceNs = 300;
   // At the very smallest budget a price has no bound, but a certificate has some room.
   static constexpr double kMostCost = 0.1;
-  using Key = std::tuple<std::size_t, double, double>;
+  // Rules that give the same codes are measured once.
+  using Key = std::vector<std::uint32_t>;
+
+  Key key_of(std::size_t layer, const CodeRule& rule) const {
+    Key key{static_cast<std::uint32_t>(layer)};
+    for (const PlacedPick& pick : picks_) {
+      const LayerCode code = rule.applied_to(pick.segment->layers[layer].allocation).code;
+      key.insert(key.end(), {code.copies, code.weight, code.globals});
+    }
+    return key;
+  }
 
   // The batches take the picks in turn.
   void expose(PathSet& paths, bool is_promise, std::size_t first, std::size_t end, double price) {
@@ -119,6 +162,9 @@ class CodeChoice {
             if (other != layer) stake *= 1 - fails[other][path];
           }
         }
+        exposure.spare = count_set(exposure.paths->heard, layers[layer].slots);
+        for (std::int32_t& spare : exposure.spare)
+          spare -= static_cast<std::int32_t>(layers[layer].allocation.source_packets);
         exposures_[layer].push_back(exposure);
       }
     }
@@ -139,13 +185,13 @@ class CodeChoice {
   }
 
   Harm harm_of(std::size_t layer, const CodeRule& rule) {
-    const auto [known, is_new] =
-        harms_.try_emplace({layer, rule.repairs_per_group, rule.global_share});
+    const auto [known, is_new] = harms_.try_emplace(key_of(layer, rule));
     if (!is_new) return known->second;
     const auto coded = placed(layer, rule);
     for (const Exposure& exposure : exposures_[layer]) {
+      if (coded[exposure.pick]->allocation.code.weight == 0) continue;
       PerLane<float> fails{};
-      add_failures(*exposure.paths, *coded[exposure.pick], fails);
+      XorPaths(*exposure.paths, *coded[exposure.pick]).sample_failures(exposure.spare, fails);
       (exposure.is_promise ? known->second.promises : known->second.bitrate) +=
           dot(exposure.stakes, fails);
     }
@@ -153,9 +199,8 @@ class CodeChoice {
   }
 
   double ns_of(std::size_t layer, const CodeRule& rule) {
-    constexpr std::size_t kEvery = 5;
-    const auto [known, is_new] =
-        times_.try_emplace({layer, rule.repairs_per_group, rule.global_share});
+    constexpr std::size_t kEvery = 3;
+    const auto [known, is_new] = times_.try_emplace(key_of(layer, rule));
     if (!is_new) return known->second;
     const auto coded = placed(layer, rule);
     for (std::size_t index = 0; index < exposures_[layer].size(); index += kEvery) {
@@ -185,45 +230,47 @@ class CodeChoice {
 std::optional<CertifiedRun> with_cheaper_codes(const Policy& plain) {
   constexpr std::size_t kJudgedOn = 96;
   constexpr double kMoreCaution = 3;
-  constexpr double kAimedAt = 0.9;
+  constexpr double kMostCaution = 300;
+  constexpr double kAimedAt = 0.9 * kMeasuredTolerance;
   constexpr double kMostOverlap = 2.5;
   const Problem& problem = plain.problem();
   const Scenario& scenario = problem.scenario();
   if (scenario.coding.scheme != Scheme::kAuto || scenario.coding.field != Field::kBytes)
     return std::nullopt;
-  const auto kbps_of = [&](const Policy& policy) {
-    return sample_kbps(scenario, PlannedRun(policy, plain.tables->strata()), kJudgedOn);
-  };
   const PlannedRun strata(plain, plain.tables->strata());
+  const double plain_kbps = sample_kbps(scenario, strata, kJudgedOn);
+  const auto bitrate_lost = [&](const Policy& policy) {
+    const double kbps =
+        sample_kbps(scenario, PlannedRun(policy, plain.tables->strata()), kJudgedOn);
+    return plain_kbps > 0 ? 1 - kbps / plain_kbps : 0;
+  };
   CodeChoice choice(strata);
-  const double plain_kbps = kbps_of(plain);
 
-  double tolerance = kMeasuredTolerance;
-  double caution = 1;
-  Policy policy = plain;
   // Layers fail together, so their harms add up to more than they do at once.
-  policy.codes = choice.fastest_within(tolerance, caution);
-  const double at_once = 1 - kbps_of(policy) / plain_kbps;
-  tolerance *=
-      at_once > 0 ? std::clamp(kAimedAt * kMeasuredTolerance / at_once, 1.0, kMostOverlap) : 1;
-  policy.codes.clear();
-  for (int offers = problem.is_steady() ? 6 : 3; offers > 0; --offers) {
-    const std::vector<CodeRule> before =
-        std::exchange(policy.codes, choice.fastest_within(tolerance, caution));
+  Policy policy = plain;
+  policy.codes = choice.fastest_within(kMeasuredTolerance, 1);
+  const double at_once = bitrate_lost(policy);
+  double tolerance = kMeasuredTolerance;
+  if (at_once > 0)
+    tolerance *= std::min(kAimedAt / at_once, problem.is_steady() ? kMostOverlap : 1);
+
+  std::vector<CodeRule> before;
+  for (double caution = 1; caution < kMostCaution; before = policy.codes) {
+    policy.codes = choice.fastest_within(tolerance, caution);
     if (policy.codes == std::vector<CodeRule>(problem.layers())) break;
-    std::optional<CertifiedRun> coded;
     // Near a steady run's smallest budget one slot can be worth the whole tolerance, so its packets
     // stay if they can.
+    std::optional<CertifiedRun> coded;
     if (policy.codes != before)
       coded = certified(problem.is_steady() ? policy : calibrated(policy), Effort::kUsual,
                         problem.is_steady());
-    const double lost = coded ? 1 - kbps_of(coded->policy()) / plain_kbps : 0;
-    if (coded && !(lost > kMeasuredTolerance)) return coded;
-    if (coded) tolerance *= std::max(kAimedAt * kMeasuredTolerance / lost, 0.5);
-    // Bitrate that went in packets moved was lost to a promise too.
-    if (!coded ||
-        coded->run->split(0).packets != split_slots(plain, problem.classes().front().sizes).packets)
-      caution *= kMoreCaution;
+    // Among many segments the prices move smoothly, and a harm is known better than any difference
+    // between two certificates.
+    const double lost = coded && problem.is_steady() ? bitrate_lost(coded->policy()) : 0;
+    if (coded && lost <= kMeasuredTolerance) return coded;
+    if (coded) tolerance *= std::max(kAimedAt / lost, 0.5);
+    const bool has_same_packets = coded && coded->run->split(0).packets == strata.split(0).packets;
+    caution *= has_same_packets ? std::sqrt(kMoreCaution) : kMoreCaution;
   }
   return std::nullopt;
 }
