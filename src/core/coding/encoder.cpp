@@ -34,6 +34,7 @@ class LayerEncoder {
     std::iota(columns_.begin(), columns_.end(), 0);
     if (header.repair.weight > 0)
       xor_rows_.reset(header.repair.seed, columns_.size(), header.repair.weight);
+    while (sources_end_ > 0 && !allocation.source_sent_as(sources_end_ - 1)) --sources_end_;
     coefficients_.take(kGlobalBatch, lines_of(columns_.size()));
     for (const PacketOut source : sources_.take(columns_.size(), lines_)) {
       const std::size_t count = std::min<std::size_t>(header.packet_bytes, bytes.size());
@@ -48,6 +49,7 @@ class LayerEncoder {
     header_.slot = slot;
     header_.role = role;
     header_.ends_layer = header_.version > 2 && number_ + 1 == allocation_.packets;
+    header_.ends_sources = header_.version > 2 && number_ + 1 == sources_end_;
     write_header(header_, packet);
 
     const PacketOut payload = &packet[kHeaderBytes];
@@ -90,6 +92,7 @@ class LayerEncoder {
   XorRows xor_rows_;
   std::vector<Term> terms_;
   std::uint32_t number_ = 0;
+  std::uint32_t sources_end_ = allocation_.packets;  // No source packet has this number or more.
   // Global rows that are not computed yet, and their coefficients.
   std::vector<PacketOut> waiting_;
   PacketBuffer coefficients_;

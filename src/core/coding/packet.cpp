@@ -19,7 +19,7 @@ struct Wire {
   std::uint8_t repeated : 1;
   std::uint8_t has_xor_rows : 1;
   std::uint8_t ends_layer : 1;
-  std::uint8_t reserved_flag : 1;
+  std::uint8_t ends_sources : 1;
   std::uint8_t layers_below : 4;
   std::uint8_t layers_above : 4;
   std::uint8_t mode;
@@ -46,9 +46,10 @@ std::uint32_t check_of(const Wire& wire) {
 }
 
 bool has_known_form(const Wire& wire) {
-  const bool has_version = wire.version == kCodingVersion ||
-                           (wire.version == 2 && !wire.has_xor_rows && !wire.ends_layer);
-  return has_version && wire.reserved_flag == 0 && wire.reserved == 0 && wire.packet_bytes != 0 &&
+  const bool has_version =
+      wire.version == kCodingVersion ||
+      (wire.version == 2 && !wire.has_xor_rows && !wire.ends_layer && !wire.ends_sources);
+  return has_version && wire.reserved == 0 && wire.packet_bytes != 0 &&
          wire.layers_below + wire.layers_above < static_cast<int>(kMaxLayers) &&
          wire.mode < kMaxPlanModes && wire.check == check_of(wire);
 }
@@ -96,6 +97,7 @@ void write_header(const PacketHeader& header, ByteSpan packet) {
       .repeated = repair.repeated,
       .has_xor_rows = repair.weight > 0,
       .ends_layer = header.ends_layer,
+      .ends_sources = header.ends_sources,
       .layers_below = static_cast<std::uint8_t>(header.layer - 1),
       .layers_above = static_cast<std::uint8_t>(header.layering.layers - header.layer),
       .mode = header.mode,
@@ -146,6 +148,7 @@ std::optional<PacketHeader> parse_header(ByteView packet) {
                                          : PacketRole{kind, 0, index},
       .version = wire.version,
       .ends_layer = wire.ends_layer != 0,
+      .ends_sources = wire.ends_sources != 0,
   };
   RepairParameters& repair = header.repair;
   (wire.has_xor_rows ? repair.weight : wire.grouped ? repair.groups : repair.density) = wire.shape;

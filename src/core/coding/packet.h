@@ -32,7 +32,9 @@ struct PacketHeader {
   RepairParameters repair;
   PacketRole role;
   std::uint8_t version = kCodingVersion;  // Plans of version 1 are sent with headers of version 2.
-  bool ends_layer = false;                // Whether it is the layer's last packet, from version 3.
+  // From version 3: whether it is the layer's last packet, and the last of its source packets.
+  bool ends_layer = false;
+  bool ends_sources = false;
 
   std::uint32_t source_packets() const { return divide_up(content.bytes, packet_bytes); }
   bool operator==(const PacketHeader&) const = default;

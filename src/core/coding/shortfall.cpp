@@ -1,6 +1,7 @@
 #include "core/coding/shortfall.h"
 
-#include <bit>
+#include <algorithm>
+#include <numeric>
 
 namespace layercast::inline coding {
 namespace {
@@ -22,24 +23,32 @@ std::uint32_t count_among(std::span<const std::uint64_t> heard,
 
 void ShortfallFinder::reset(const LayerAllocation& layer, std::uint32_t seed) {
   rows_.reset(seed, layer.source_packets, layer.code.weight);
-  source_packets_.clear();
+  source_packets_.assign(std::size_t{layer.code.copies} * layer.source_packets, kNotSent);
   xor_packets_.clear();
   dense_packets_.clear();
+  xor_order_.clear();
+  xor_limit_ = 0;
   for (std::uint32_t number = 0; number < layer.packets; ++number) {
     const PacketRole role = layer.role_of(number);
-    if (role.kind == PacketKind::kSource) source_packets_.emplace_back(role.index, number);
-    if (role.kind == PacketKind::kGlobal) dense_packets_.push_back(number);
-    if (role.kind != PacketKind::kXor) continue;
-    xor_packets_.resize(std::max<std::size_t>(xor_packets_.size(), role.index + 1), kNotSent);
-    xor_packets_[role.index] = number;
+    if (role.kind == PacketKind::kSource) {
+      std::size_t copy = role.index;
+      while (source_packets_[copy] != kNotSent) copy += layer.source_packets;
+      source_packets_[copy] = number;
+    } else if (role.kind == PacketKind::kXor) {
+      xor_packets_.push_back(number);
+      xor_order_.push_back(role.index);
+      xor_limit_ = std::max(xor_limit_, role.index + 1);
+    } else {
+      dense_packets_.push_back(number);
+    }
   }
 }
 
 XorOutcome ShortfallFinder::find(std::span<const std::uint64_t> heard) {
-  find_lost(heard);
-  XorOutcome outcome{.lost = static_cast<std::uint32_t>(lost_.size())};
-  const auto hears = [&](std::uint32_t row) { return has_bit(heard, xor_packets_[row]); };
-  if (solver_.peel(rows_, lost_, xor_packets_.size(), hears)) return outcome;
+  const std::span<const std::uint32_t> lost = find_lost(heard);
+  XorOutcome outcome{.lost = static_cast<std::uint32_t>(lost.size())};
+  const auto hears = [&](std::uint32_t i) { return has_bit(heard, xor_packets_[i]); };
+  if (solver_.peel(rows_, lost, xor_order_, xor_limit_, hears)) return outcome;
 
   outcome.dense_heard = count_among(heard, dense_packets_);
   const std::uint32_t rows_heard = count_among(heard, xor_packets_);
@@ -53,16 +62,19 @@ XorOutcome ShortfallFinder::find(std::span<const std::uint64_t> heard) {
   return outcome;
 }
 
-void ShortfallFinder::find_lost(std::span<const std::uint64_t> heard) {
-  is_heard_.assign(rows_.columns(), 0);
-  for (const auto& [column, number] : source_packets_) is_heard_[column] |= has_bit(heard, number);
+std::span<const std::uint32_t> ShortfallFinder::find_lost(std::span<const std::uint64_t> heard) {
   lost_.resize(rows_.columns());
-  std::size_t count = 0;
-  for (std::uint32_t column = 0; column < is_heard_.size(); ++column) {
-    lost_[count] = column;
-    count += is_heard_[column] == 0;
+  std::iota(lost_.begin(), lost_.end(), 0);
+  std::span<std::uint32_t> lost = lost_;
+  for (std::size_t copy = 0; copy < source_packets_.size(); copy += lost_.size()) {
+    std::size_t kept = 0;
+    for (const std::uint32_t column : lost) {
+      lost[kept] = column;
+      kept += !has_bit(heard, source_packets_[copy + column]);
+    }
+    lost = lost.first(kept);
   }
-  lost_.resize(count);
+  return lost;
 }
 
 }  // namespace layercast::inline coding

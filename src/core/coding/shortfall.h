@@ -29,15 +29,16 @@ class ShortfallFinder {
   XorOutcome find(std::span<const std::uint64_t> heard);
 
  private:
-  void find_lost(std::span<const std::uint64_t> heard);
+  std::span<const std::uint32_t> find_lost(std::span<const std::uint64_t> heard);
 
   XorRows rows_;
   XorSolver solver_;
-  // The numbers of the packets of each kind.
-  std::vector<std::pair<std::uint32_t, std::uint32_t>> source_packets_;  // Column and number.
+  // The numbers of the packets of each kind. Source packets are by copy, and then by column.
+  std::vector<std::uint32_t> source_packets_;
   std::vector<std::uint32_t> xor_packets_;
   std::vector<std::uint32_t> dense_packets_;
-  std::vector<std::uint8_t> is_heard_;
+  std::vector<std::uint32_t> xor_order_;  // The row in each of `xor_packets_`.
+  std::uint32_t xor_limit_ = 0;
   std::vector<std::uint32_t> lost_;
 };
 

@@ -189,21 +189,23 @@ Cause Phones::receive(Handset& handset, LayerIndex& layer, LayerAccount* account
   return decode_alone(handset, layer, account);
 }
 
-// The end of each round of XOR rows is a checkpoint. A phone uses the packets up to the first at
-// which it can peel. Only the last, at the layer's end, also takes elimination and dense rows.
+// Once the source packets have passed, each XOR row is a checkpoint. A phone uses the rows up to
+// the first with which it can peel. Only at the layer's end does it turn to elimination and dense
+// rows.
 Cause Phones::receive_xor_rows(Handset& handset, LayerIndex& layer, LayerAccount* account) {
   Radio& radio = handset.radio;
-  XorRows& rows = layer.rows.xor_rows();
-  const bool is_early = waits_ && !layer.is_settled;
-  const bool is_peeled = solver_.peel(
-      rows, radio.find_lost(layer), is_early ? layer.settled_xor_rows : layer.xor_slots.size(),
-      [&](std::uint32_t row) { return radio.hears(layer.xor_slots[row]); });
-  if (is_early && !is_peeled) return Cause::kFeed;
+  const std::span<const std::uint32_t> lost = radio.find_lost(layer);
+  if (waits_ && !layer.has_settled_sources && !lost.empty()) return Cause::kFeed;
+  const auto slots = std::span(layer.repairs).subspan(layer.first_xor_repair);
+  const bool is_peeled =
+      solver_.peel(layer.rows.xor_rows(), lost, layer.xor_order, layer.xor_places.size(),
+                   [&](std::uint32_t i) { return radio.hears(slots[i]); });
+  if (waits_ && !layer.is_settled && !is_peeled) return Cause::kFeed;
 
-  const std::size_t rounds = divide_up(solver_.rows_taken(), rows.rows_in_round());
   const std::uint32_t checkpoint =
-      is_peeled ? std::max(radio.last_taken(), rounds > 0 ? layer.round_ends[rounds - 1] : 0)
-                : layer.last_slot;
+      lost.empty() ? radio.last_taken()
+      : is_peeled  ? std::max(layer.last_copy_slot, slots[solver_.rows_taken() - 1])
+                   : layer.last_slot;
   // A batch can share the strips only of packets that are the same for all its phones.
   const bool is_alone = account != nullptr || radio.has_flips() || layer.has_repeated_repairs;
   const Cause cause =

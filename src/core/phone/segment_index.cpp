@@ -77,7 +77,7 @@ void SegmentIndex::read_header(const SegmentAir& air, std::uint32_t slot) {
         find_or_add({header->plan, header->layering, header->layer, header->mode,
                      header->packet_bytes, header->content, header->repair, header->version});
     ++votes_[description];
-    entries_.push_back({description, header->role, slot, header->ends_layer});
+    entries_.push_back({description, header->role, slot, header->ends_layer, header->ends_sources});
   }
 }
 
@@ -109,8 +109,9 @@ void SegmentIndex::index_layer(std::uint32_t description, const SegmentAir& air)
   index.slots.assign(indexed_.size(), 0);
   index.sources.assign(divide_up(shared.content.bytes, shared.packet_bytes), no_slot_);
   index.rows.reset(shared.repair, index.sources.size());
-  index.has_copies = index.has_repeated_repairs = false;
-  index.is_settled = first_missing_ == no_slot_;
+  index.has_copies = false;
+  index.last_copy_slot = 0;
+  index.is_settled = index.has_settled_sources = first_missing_ == no_slot_;
   index.last_slot = 0;
   while (slots_by_mode_.size() <= shared.mode) slots_by_mode_.emplace_back(indexed_.size());
 
@@ -121,6 +122,8 @@ void SegmentIndex::index_layer(std::uint32_t description, const SegmentAir& air)
     places_[entry.slot] = Strips::of_packet(index.payloads.size());
     index.payloads.push_back(air.payload(entry.slot));
     index.is_settled |= entry.ends_layer && entry.slot < first_missing_;
+    index.has_settled_sources |=
+        (entry.ends_sources || entry.ends_layer) && entry.slot < first_missing_;
   }
   const Grouping grouping = index.grouping();
   for (const Entry& entry : entries_) {
@@ -135,6 +138,7 @@ void SegmentIndex::index_layer(std::uint32_t description, const SegmentAir& air)
     if (role.kind == PacketKind::kSource || is_copy) {
       const std::uint32_t packet = is_copy ? grouping.first(role.group) : role.index;
       next_copy_[entry.slot] = std::exchange(index.sources[packet], entry.slot);
+      index.last_copy_slot = std::max(index.last_copy_slot, entry.slot);
       index.has_copies |= next_copy_[entry.slot] != no_slot_;
     } else {
       repairs_.push_back(entry);
@@ -147,47 +151,41 @@ void SegmentIndex::index_layer(std::uint32_t description, const SegmentAir& air)
     if (slot != no_slot_) index.last_source_slot = std::max(index.last_source_slot, slot);
   }
   index_repairs(index);
-  if (shared.repair.weight > 0) index_xor_rows(index);
 }
 
 void SegmentIndex::index_repairs(LayerIndex& index) {
   std::ranges::sort(repairs_, {}, [](const Entry& entry) {
     return std::tuple(entry.role.kind, entry.role.group, entry.role.index, entry.slot);
   });
+  drop_repeated_repairs(index);
+  const auto first_xor = std::ranges::find(repairs_, PacketKind::kXor,
+                                           [](const Entry& entry) { return entry.role.kind; });
+  index.first_xor_repair = first_xor - repairs_.begin();
+  index.xor_places.assign(first_xor == repairs_.end() ? 0 : repairs_.back().role.index + 1,
+                          Strips::kZeros);
+  std::ranges::sort(first_xor, repairs_.end(), {}, &Entry::slot);
+
   index.repair_places.clear();
-  index.first_xor_repair = 0;
-  for (std::size_t i = 0; i < repairs_.size(); ++i) {
-    const auto& [description, role, slot, ends_layer] = repairs_[i];
-    if (i > 0 && role == repairs_[i - 1].role) {
-      next_copy_[repairs_[i - 1].slot] = slot;
-      index.has_repeated_repairs = true;
-    } else {
-      index.repairs.push_back(slot);
-      index.repair_places.push_back(places_[slot]);
-      index.rows.add(role);
-      index.first_xor_repair += role.kind != PacketKind::kXor;
-    }
+  index.xor_order.clear();
+  for (const Entry& entry : repairs_) {
+    index.repairs.push_back(entry.slot);
+    index.repair_places.push_back(places_[entry.slot]);
+    index.rows.add(entry.role);
+    if (entry.role.kind != PacketKind::kXor) continue;
+    index.xor_order.push_back(entry.role.index);
+    index.xor_places[entry.role.index] = places_[entry.slot];
   }
 }
 
-void SegmentIndex::index_xor_rows(LayerIndex& index) const {
-  const std::uint32_t rows_in_round = index.rows.xor_rows().rows_in_round();
-  index.xor_slots.clear();
-  index.xor_places.clear();
-  index.round_ends.clear();
-  std::uint32_t end = 0;
-  std::uint32_t settled = 0;
-  for (std::size_t i = index.first_xor_repair; i < index.repairs.size(); ++i) {
-    const std::uint32_t row = index.rows.role(i).index;
-    index.xor_slots.resize(row + 1, no_slot_);
-    index.xor_places.resize(row + 1, Strips::kZeros);
-    index.round_ends.resize(row / rows_in_round + 1, end);
-    index.xor_slots[row] = index.repairs[i];
-    index.xor_places[row] = index.repair_places[i];
-    index.round_ends.back() = end = std::max(end, index.repairs[i]);
-    if (end < first_missing_) settled = row + 1;
+// Chains the further slots of a repair packet to its first.
+void SegmentIndex::drop_repeated_repairs(LayerIndex& index) {
+  for (std::size_t i = 1; i < repairs_.size(); ++i) {
+    if (repairs_[i].role == repairs_[i - 1].role)
+      next_copy_[repairs_[i - 1].slot] = repairs_[i].slot;
   }
-  index.settled_xor_rows = settled - settled % rows_in_round;
+  const auto repeated = std::ranges::unique(repairs_, {}, &Entry::role);
+  index.has_repeated_repairs = !repeated.empty();
+  repairs_.erase(repeated.begin(), repeated.end());
 }
 
 }  // namespace layercast::inline phone

@@ -37,22 +37,20 @@ struct LayerIndex {
   RepairRows rows;
   bool has_copies = false;            // Whether any source packet is in several slots.
   bool has_repeated_repairs = false;  // No encoder sends those.
-  // Whether no slot that is missing can be the layer's.
+  std::uint32_t last_copy_slot = 0;   // Of any source packet.
+  // Whether no slot that is missing can be the layer's, and whether none can be a source packet.
   bool is_settled = false;
+  bool has_settled_sources = false;
 
   // The payload of each of its slots in order, and where their strips then lie.
   std::vector<PacketIn> payloads;
   std::vector<Place> source_places;
   std::vector<Place> repair_places;
 
-  // XOR rows come last among `repairs`. By row, their first slots and the places of those.
+  // XOR rows come last among `repairs`, in the order of their slots.
   std::size_t first_xor_repair = 0;
-  std::vector<std::uint32_t> xor_slots;
-  std::vector<Place> xor_places;
-  // The checkpoints: for each round of XOR rows, the last slot of it or of any before it.
-  std::vector<std::uint32_t> round_ends;
-  // The rows of those rounds that no missing slot can add to.
-  std::uint32_t settled_xor_rows = 0;
+  std::vector<std::uint32_t> xor_order;  // Which row each of those is.
+  std::vector<Place> xor_places;         // By row.
 
   Grouping grouping() const {
     return {static_cast<std::uint32_t>(sources.size()), rows.parameters().groups};
@@ -94,6 +92,7 @@ class SegmentIndex {
     PacketRole role;
     std::uint32_t slot;
     bool ends_layer;
+    bool ends_sources;
   };
 
   // What the packets of one layer under one plan share.
@@ -118,7 +117,7 @@ class SegmentIndex {
   const Description& most_named_plan() const;
   void index_layer(std::uint32_t description, const SegmentAir& air);
   void index_repairs(LayerIndex& index);
-  void index_xor_rows(LayerIndex& index) const;
+  void drop_repeated_repairs(LayerIndex& index);
 
   Layering layering_;
   std::vector<LayerIndex> layers_;

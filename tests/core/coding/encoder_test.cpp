@@ -32,16 +32,16 @@ TEST(PacketOrder, IsEqualRoundsOfSourceThenRepair) {
   EXPECT_EQ(order_of({3, 11, {.copies = 3}}), "012012R012R");
 }
 
-TEST(PacketOrder, IsSourcesThenCopiesThenXorRowsBetweenEvenDenseRows) {
-  EXPECT_EQ(order_of({3, 11, {.copies = 2, .weight = 2, .globals = 2}}), "0120R12xRxx");
-  EXPECT_EQ(order_of({3, 6, {.weight = 2, .globals = 3}}), "012RRR");
-  EXPECT_EQ(order_of({3, 5, {.copies = 2, .weight = 2}}), "01201");
+TEST(PacketOrder, MixesSourcesWithCopiesThenXorRowsBetweenEvenDenseRows) {
+  EXPECT_EQ(order_of({3, 11, {.copies = 2, .weight = 2, .globals = 2}}), "00R1122xRxx");
+  EXPECT_EQ(order_of({3, 6, {.weight = 2, .globals = 3}}), "01R2RR");
+  EXPECT_EQ(order_of({3, 5, {.copies = 2, .weight = 2}}), "01021");
   EXPECT_EQ(order_of({3, 2, {.weight = 2}}), "01");
 }
 
 TEST(PacketOrder, IsValidWithXorRowsOnlyWithinTheirLimits) {
-  EXPECT_TRUE((LayerAllocation{4, 4 + 2 * kMaxXorRounds, {.weight = 2}}.is_valid()));
-  for (const LayerAllocation& layer : {LayerAllocation{4, 5 + 2 * kMaxXorRounds, {.weight = 2}},
+  EXPECT_TRUE((LayerAllocation{4, 4 + kMaxXorRounds, {.weight = 2}}.is_valid()));
+  for (const LayerAllocation& layer : {LayerAllocation{4, 5 + kMaxXorRounds, {.weight = 2}},
                                        {4, 9, {.weight = 5}},
                                        {4, 9, {.weight = 2, .globals = 6}},
                                        {4, 9, {.copies = 0, .weight = 2}},
@@ -164,7 +164,7 @@ TEST(Encoder, SendsTheSameBytesInEveryBuild) {
                                      .encode();
   EXPECT_EQ(checksum(encoded.air().packets).low, 9737693791113158204U);
   const MadeUpSegment with_xor_rows({{2250, 90, {.copies = 2, .weight = 5, .globals = 6}}}, 100);
-  EXPECT_EQ(checksum(with_xor_rows.encode().air().packets).low, 8313861903852185472U);
+  EXPECT_EQ(checksum(with_xor_rows.encode().air().packets).low, 9558187623536990978U);
 }
 
 TEST(Encoder, GivesEachLayerThePayloadOfItsMode) {

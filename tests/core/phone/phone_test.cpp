@@ -295,8 +295,8 @@ TEST(Phone, ABatchHoldsOnlyAStripOfAHugeLayer) {
   constexpr std::uint32_t kSources = 512;
   constexpr std::uint32_t kPacketBytes = 16'000;
   constexpr std::size_t kLayerBytes = std::size_t{kSources} * kPacketBytes;
-  Stage stage({{kLayerBytes, 2 * kSources, {.weight = 1}}}, kPacketBytes);
-  stage.lose(0, kSources);  // So each phone has to recover all of it.
+  Stage stage({{kLayerBytes, 4 * kSources, {.weight = 4}}}, kPacketBytes);
+  stage.lose(0, 2 * kSources);  // So each phone has to recover most of it.
   Phones& phones = stage.tune();
   std::vector<std::uint32_t> batch(Phones::batch_size(10'000));
   std::iota(batch.begin(), batch.end(), 0);
@@ -395,7 +395,7 @@ TEST(Phone, FaresTheSameWheneverItLooks) {
     for (std::uint32_t known = 0; known <= kSlots; known += 12) {
       stage.lose(0, known, SlotState::kPacket);
       stage.lose(known, kSlots - known, SlotState::kMissing);
-      if (known < kSlots) stage.lose(random.below(kSlots), 1, SlotState::kMissing);
+      if (known % 24 != 0) stage.lose(random.below(kSlots), 1, SlotState::kMissing);
       Phones& phones = stage.tune();
       for (Attempt& attempt : in_steps) {
         if (known > 0 && attempt.outcome.cause != Cause::kFeed) continue;
@@ -421,8 +421,8 @@ TEST(Phone, TellsTheLastSlotThatItNeeded) {
   };
   EXPECT_EQ(needed_slot({}), 5);
   EXPECT_EQ(needed_slot({.groups = 2}), 11);
-  EXPECT_EQ(needed_slot({.weight = 2}), 7);  // The second round's end, as it lost the first's row.
-  EXPECT_EQ(needed_slot({.copies = 3, .weight = 2}), 8);
+  EXPECT_EQ(needed_slot({.weight = 2}), 7);
+  EXPECT_EQ(needed_slot({.copies = 3, .weight = 2}), 6);
   EXPECT_EQ(needed_slot({.weight = 2, .globals = 8}), 11);
 }
 
@@ -435,8 +435,8 @@ TEST(Phone, WaitsForAMissingSlotEvenIfItWillNotHearIt) {
     stage.tune().play({&attempt, 1}, Patience::kWait);
     return attempt.outcome;
   };
-  EXPECT_EQ(outcome({.weight = 2}, 5), (Outcome{0, Cause::kFeed}));
-  EXPECT_EQ(outcome({.weight = 2}, 6), (Outcome{1, Cause::kFeed}));
+  EXPECT_EQ(outcome({.weight = 2}, 6), (Outcome{0, Cause::kFeed}));
+  EXPECT_EQ(outcome({.weight = 2}, 11), (Outcome{1, Cause::kFeed}));
   // Dense rows wait for the layer's end, but not for the block's.
   EXPECT_EQ(outcome({.weight = 2, .globals = 8}, 11), (Outcome{0, Cause::kFeed}));
   EXPECT_EQ(outcome({.weight = 2, .globals = 8}, 12), (Outcome{1, Cause::kFeed}));

@@ -7,8 +7,9 @@ namespace layercast::inline coding {
 void XorDecoder::decode(RepairRows& rows) {
   const HeardLayer& heard = context_.heard;
   place_packets(rows);
-  const auto hears = [&](std::uint32_t row) { return xor_rows_[row] != Strips::kZeros; };
-  if (!solver_.peel(rows.xor_rows(), heard.lost, xor_rows_.size(), hears)) solver_.eliminate();
+  const auto hears_all = [](std::uint32_t /*i*/) { return true; };
+  if (!solver_.peel(rows.xor_rows(), heard.lost, xor_heard_, xor_rows_.size(), hears_all))
+    solver_.eliminate();
   program_.start(sources_);
   program_.add_xor_rows(solver_, xor_rows_);
   if (solver_.shortfall() > 0) program_.add_dense_rows(solver_, rows, dense_heard_, repairs_);
@@ -40,6 +41,7 @@ void XorDecoder::place_packets(const RepairRows& rows) {
   std::ranges::transform(heard.sources, sources_.begin(), place);
   repairs_.resize(heard.repairs.size());
   xor_rows_.clear();
+  xor_heard_.clear();
   dense_heard_.clear();
   for (const std::uint32_t row : heard.repair_rows) {
     repairs_[row] = place(heard.repairs[row]);
@@ -47,6 +49,7 @@ void XorDecoder::place_packets(const RepairRows& rows) {
     if (role.kind == PacketKind::kXor) {
       if (xor_rows_.size() <= role.index) xor_rows_.resize(role.index + 1, Strips::kZeros);
       xor_rows_[role.index] = repairs_[row];
+      xor_heard_.push_back(role.index);
     } else {
       dense_heard_.push_back(row);
     }

@@ -27,6 +27,7 @@ class XorDecoder {
   std::vector<Place> sources_;
   std::vector<Place> repairs_;
   std::vector<Place> xor_rows_;
+  std::vector<std::uint32_t> xor_heard_;
   std::vector<std::uint32_t> dense_heard_;
 };
 

@@ -1,5 +1,6 @@
 #include "core/coding/solvers/xor_solver.h"
 
+#include <algorithm>
 #include <bit>
 #include <type_traits>
 
@@ -7,9 +8,6 @@
 
 namespace layercast::inline coding {
 namespace {
-
-constexpr std::uint64_t as_unknown(std::uint64_t column) { return column << 32 | 1; }
-constexpr std::uint32_t unknowns_in(std::uint64_t row) { return row; }
 
 // Adds `from` to `to` if `to` has this bit. No branch here could be predicted.
 void clear_bit(std::uint64_t* to, const std::uint64_t* from, std::uint32_t bit, std::size_t words) {
@@ -19,9 +17,10 @@ void clear_bit(std::uint64_t* to, const std::uint64_t* from, std::uint32_t bit, 
 
 }  // namespace
 
-void XorSolver::start(XorRows& rows, std::span<const std::uint32_t> lost) {
+void XorSolver::start(XorRows& rows, std::span<const std::uint32_t> lost, std::uint32_t limit) {
   rows_ = &rows;
-  rounds_ = rows_taken_ = searched_row_ = 0;
+  rounds_ = divide_up(limit, rows.rows_in_round());
+  rows_taken_ = searched_row_ = 0;
   step_count_ = early_steps_ = 0;
   left_ = lost.size();
   inactive_.clear();
@@ -30,42 +29,16 @@ void XorSolver::start(XorRows& rows, std::span<const std::uint32_t> lost) {
   is_unknown_.assign(rows.columns() + 1, 0);
   for (const std::uint32_t column : lost) is_unknown_[column] = 1;
   if (steps_.size() < left_) steps_.resize(left_);
-}
 
-std::uint32_t XorSolver::open_round() {
-  const std::uint32_t end = ++rounds_ * rows_->rows_in_round();
-  rows_->draw_up_to(end - 1);
-  if (states_.size() < end) {
-    states_.resize(end);
-    ripple_.resize(end + 1);
-  }
-  return end;
-}
-
-void XorSolver::peel_round(std::uint32_t first, std::uint32_t end) {
-  rows_taken_ = end;
+  states_.assign(std::size_t{rounds_} * rows.rows_in_round(), kOutOfPlay);
+  if (limit == 0) return;
+  rows.draw_up_to(limit - 1);
+  if (ripple_.size() <= states_.size()) ripple_.resize(states_.size() + 1);
   Row* const states = states_.data();
-  std::fill(states + end, states + first + rows_->rows_in_round(), kOutOfPlay);
-
-  const std::uint32_t* row_of = rows_->rows_with(0) + std::size_t{rounds_ - 1} * rows_->columns();
-  if (unknown_.size() > left_) {
-    std::size_t kept = 0;
-    for (const std::uint32_t column : unknown_) {
-      unknown_[kept] = column;
-      kept += is_unknown_[column];
-    }
-    unknown_.resize(kept);
+  for (std::size_t round = 0; round < rounds_; ++round) {
+    const std::uint32_t* row_of = rows.rows_with(0) + round * rows.columns();
+    for (const std::uint32_t column : lost) states[row_of[column]] += as_unknown(column);
   }
-  for (const std::uint32_t column : unknown_) states[row_of[column]] += as_unknown(column);
-
-  std::size_t ready = 0;
-  for (std::uint32_t row = first; row < end; ++row) {
-    ripple_[ready] = row;
-    ready += unknowns_in(states[row]) == 1;
-  }
-  ripple_end_ = ready;
-  drain_ripple();
-  early_steps_ = step_count_;
 }
 
 inline void XorSolver::resolve(std::uint32_t column) {
@@ -82,7 +55,7 @@ inline void XorSolver::resolve(std::uint32_t column) {
   ripple_end_ = end - ripple_.data();
 }
 
-void XorSolver::drain_ripple() {
+inline void XorSolver::drain_ripple() {
   for (std::size_t next = 0; next < ripple_end_ && left_ > 0; ++next) {
     const std::uint32_t row = ripple_[next];
     const Row state = states_[row];
@@ -93,6 +66,12 @@ void XorSolver::drain_ripple() {
     resolve(column);
   }
   ripple_end_ = 0;
+}
+
+void XorSolver::peel_from(std::uint32_t row) {
+  ripple_[ripple_end_++] = row;
+  drain_ripple();
+  early_steps_ = step_count_;
 }
 
 void XorSolver::eliminate() {
@@ -119,8 +98,8 @@ void XorSolver::eliminate() {
 std::uint32_t XorSolver::column_to_inactivate() {
   std::uint32_t nearest = 0;
   std::uint32_t fewest = kOutOfPlay / 2;
-  for (std::uint32_t tried = 0; tried < rows_taken_ && fewest > 1; ++tried) {
-    if (++searched_row_ == rows_taken_) searched_row_ = 0;
+  for (std::uint32_t tried = 0; tried < states_.size() && fewest > 1; ++tried) {
+    if (++searched_row_ == states_.size()) searched_row_ = 0;
     const std::uint32_t others = unknowns_in(states_[searched_row_]) - 1;  // None wraps around.
     nearest = others < fewest ? searched_row_ : nearest;
     fewest = std::min(others, fewest);
@@ -137,7 +116,7 @@ std::uint32_t XorSolver::column_to_inactivate() {
 }
 
 void XorSolver::trace_inactive(auto words) {
-  masks_.assign((std::size_t{rounds_} * rows_->rows_in_round() + 1) * words, 0);
+  masks_.assign(states_.size() * words, 0);
   std::uint64_t* const masks = masks_.data();
   const std::size_t stride = rows_->columns();
   const std::size_t rounds = rounds_;
@@ -166,7 +145,7 @@ void XorSolver::find_pivots(auto words) {
   const auto first_set = [&](const std::uint64_t* bits) {
     return std::find_if(bits, bits + words, [](std::uint64_t word) { return word != 0; });
   };
-  for (std::uint32_t row = 0; row < rows_taken_ && shortfall() > 0; ++row) {
+  for (std::uint32_t row = 0; row < states_.size() && shortfall() > 0; ++row) {
     const std::uint64_t* mask = &masks_[row * words];
     if ((unknowns_in(states_[row]) != 0) | (first_set(mask) == mask + words)) continue;
     const std::size_t rank = pivots_.size();

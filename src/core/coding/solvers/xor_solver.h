@@ -1,15 +1,14 @@
 // Solves XOR rows for the lost source packets, with no payload (Shokrollahi and Luby, "Raptor
 // Codes", 2011, on inactivation decoding).
 //
-//   1. Take the rows a round at a time. A row with one unknown gives that unknown, which may leave
-//      another row with one: peeling. Stop after the first round that leaves none.
-//   2. If the rounds run out first, set an unknown aside as inactive, peel on, and so to the end.
+//   1. Take the rows as they came. A row with one unknown gives that unknown, which may leave an
+//      earlier row with one: peeling. Stop as soon as none is left, so later rows change nothing.
+//   2. If the rows run out first, set an unknown aside as inactive, peel on, and so to the end.
 //   3. Each spare row is now a sum of inactive unknowns. Eliminate over GF(2).
 //
 // The inactive unknowns that stay free are the shortfall: the nullity of the rows heard.
 #pragma once
 
-#include <algorithm>
 #include <cstdint>
 #include <span>
 #include <vector>
@@ -35,25 +34,28 @@ class XorSolver {
   // Bit i % 64 of word i / 64 stands for item i.
   using Bits = std::span<const std::uint64_t>;
 
-  // Step 1 on the first `count` rows, of which `hears(row)` tells. True if no unknown is left. It
-  // asks about no row after the round that it stops with. Keeps a reference to `rows`.
-  bool peel(XorRows& rows, std::span<const std::uint32_t> lost, std::uint32_t count,
-            const auto& hears) {
-    start(rows, lost);
-    while (left_ > 0 && rows_taken_ < count) {
-      const std::uint32_t first = rows_taken_;
-      const std::uint32_t end = std::min(open_round(), count);
-      Row* const states = states_.data();
-      for (std::uint32_t row = first; row < end; ++row) states[row] = hears(row) ? 0 : kOutOfPlay;
-      peel_round(first, end);
+  // Step 1 on the rows of `order`, which are all different and below `limit`. `hears(i)` tells
+  // of order[i]. True if no unknown is left. Keeps a reference to `rows`.
+  bool peel(XorRows& rows, std::span<const std::uint32_t> lost,
+            std::span<const std::uint32_t> order, std::uint32_t limit, const auto& hears) {
+    start(rows, lost, lost.empty() ? 0 : limit);
+    if (left_ == 0) return true;
+    Row* const states = states_.data();
+    for (std::uint32_t i = 0; i < order.size(); ++i) {
+      const std::uint32_t row = order[i];
+      if (unknowns_in(states[row] -= hears(i) * kOutOfPlay) != 1) continue;
+      peel_from(row);
+      rows_taken_ = i + 1;
+      if (left_ == 0) return true;
     }
-    return left_ == 0;
+    return false;
   }
 
   // Steps 2 and 3.
   void eliminate();
 
   const XorRows& rows() const { return *rows_; }
+  // Once peeled: how many of the order it needed.
   std::uint32_t rows_taken() const { return rows_taken_; }
 
   // Each step's row has no unknowns but its own, those of earlier steps, and inactive ones.
@@ -77,10 +79,11 @@ class XorSolver {
   // A row that is unheard or used counts so many that it never comes down to one.
   static constexpr Row kOutOfPlay = 1 << 30;
 
-  void start(XorRows& rows, std::span<const std::uint32_t> lost);
-  // Makes room for the next round, and returns where its rows end.
-  std::uint32_t open_round();
-  void peel_round(std::uint32_t first, std::uint32_t end);
+  static std::uint32_t unknowns_in(Row row) { return row; }
+  static Row as_unknown(Row column) { return column << 32 | 1; }
+
+  void start(XorRows& rows, std::span<const std::uint32_t> lost, std::uint32_t limit);
+  void peel_from(std::uint32_t row);
   void drain_ripple();
   void resolve(std::uint32_t column);
   std::uint32_t column_to_inactivate();
@@ -88,9 +91,9 @@ class XorSolver {
   void find_pivots(auto words);
 
   XorRows* rows_ = nullptr;
-  std::uint32_t rounds_ = 0;
   std::uint32_t rows_taken_ = 0;
-  std::vector<Row> states_;
+  std::uint32_t rounds_ = 0;
+  std::vector<Row> states_;                // For each row of those rounds.
   std::vector<std::uint16_t> is_unknown_;  // For each column, and for a gap.
   std::vector<std::uint32_t> unknown_;     // Some may be known by now.
   std::size_t left_ = 0;
