@@ -295,7 +295,7 @@ TEST(Phone, ABatchHoldsOnlyAStripOfAHugeLayer) {
   constexpr std::uint32_t kSources = 512;
   constexpr std::uint32_t kPacketBytes = 16'000;
   constexpr std::size_t kLayerBytes = std::size_t{kSources} * kPacketBytes;
-  Stage stage({{kLayerBytes, 4 * kSources, {.weight = 4}}}, kPacketBytes);
+  Stage stage({{kLayerBytes, 4 * kSources, {.weight = 4, .globals = 64}}}, kPacketBytes);
   stage.lose(0, 2 * kSources);  // So each phone has to recover most of it.
   Phones& phones = stage.tune();
   std::vector<std::uint32_t> batch(Phones::batch_size(10'000));
