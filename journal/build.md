@@ -78,4 +78,5 @@ of which one case takes over 20 CPU minutes under ASan. So the audit is never em
 machine with fewer than 8 cores emulates none of the planner's tests. The whole was not timed again on two cores.
 
 Under ASan at `a291424`, six of the audit's twelve cases take 157 CPU seconds together, and each of the others 160 or
-more. The sanitizers run those six.
+more. At `fb14195` the audit has 74 cases, of which at least eleven take over 100 s each on a shared machine. So the
+sanitizers run 16 quick ones, with some of each kind.

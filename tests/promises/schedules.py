@@ -58,7 +58,7 @@ class Schedule:
     conditions: Conditions = PERFECT
     # Datagrams must carry more of the feed than TCP does.
     by_datagrams: bool = False
-    # The budget is so tight that a rival's plans break the promise.
+    # The budget is so tight that a rival's plans may break the promise.
     equal_towers: bool = False
     # As in a Trial.
     lodgers: dict[str, str] = field(default_factory=dict)
