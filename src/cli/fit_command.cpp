@@ -89,7 +89,7 @@ class FitCommand : public Command {
     print_notes(notes);
 
     goal_.plan_for = default_plan_for(promise_);
-    goal_.spread_ms = longest_spread_ms(deadline_ms_, static_cast<std::uint32_t>(goal_.segment_ms));
+    goal_.spread_ms = usual_spread_ms(deadline_ms_, static_cast<std::uint32_t>(goal_.segment_ms));
     const TraceFit fit = fit_trace(replay_, goal_);
     if (json_) {
       print_json(fit, notes);

@@ -48,7 +48,8 @@ PacketRole role_with_xor_rows(const LayerAllocation& layer, std::uint32_t number
     return {PacketKind::kGlobal, 0, number};
   const std::uint32_t turn = other - dense;
   const std::uint32_t copies = (layer.code.copies - 1) * sources;
-  if (turn < copies) return {PacketKind::kSource, 0, turn % sources};
+  // A copy is kept away from the packet that it repeats.
+  if (turn < copies) return {PacketKind::kSource, 0, (turn + sources / 2) % sources};
   return {PacketKind::kXor, 0,
           xor_row_in_turn(layer, turn - copies, others - layer.code.globals - copies)};
 }

@@ -18,7 +18,7 @@ using Counts = std::vector<double>;
 
 Scenario with_longest_spread(Scenario scenario) {
   scenario.spread_ms =
-      scenario.spread_ms.value_or(longest_spread_ms(scenario.deadline_ms, scenario.segment_ms));
+      scenario.spread_ms.value_or(usual_spread_ms(scenario.deadline_ms, scenario.segment_ms));
   return scenario;
 }
 

@@ -48,8 +48,8 @@ void read_spread(const Setting& document, Scenario& scenario) {
   const std::uint32_t longest = longest_spread_ms(scenario.deadline_ms, scenario.segment_ms);
   if (scenario.spread_ms > longest) {
     spread.refuse("may be at most " + std::to_string(longest) +
-                  ", three quarters of deadline_ms or " + std::to_string(kMaxSpreadSegments) +
-                  " times segment_ms, whichever is less");
+                  ", to leave time before deadline_ms and stay within " +
+                  std::to_string(kMaxSpreadSegments) + " segments");
   }
 }
 

@@ -55,6 +55,10 @@ INSTANTIATE_TEST_SUITE_P(Budget, Example,
                                            Reference{"same-average", 800, 906, 780, 859, 0},
                                            Reference{"long-fades", 1176, 1644, 1086, 1398, 0}));
 
+TEST(Budget, TheLongestSpreadNeedsFewerSlots) {
+  EXPECT_LE(*min_budget(example("kestrel-arena", {"spread_ms=950"})), 970);
+}
+
 TEST(Budget, AirTimeInWindowsCostsMore) {
   Scenario scenario = one_group({500}, fades(0.2, 20), 2000);
   scenario.spread_ms = 0;

@@ -21,10 +21,11 @@ target_layer = 1
 loss = 0.3
 )";
 
-TEST_F(Load, TheSpreadIsThePlannersChoiceOrAtMostThreeQuartersOfTheDeadline) {
+TEST_F(Load, TheSpreadIsThePlannersChoiceOrEndsBeforeTheDeadline) {
   EXPECT_EQ(with({}).spread_ms, std::nullopt);
-  EXPECT_EQ(with({"spread_ms=750"}).spread_ms, 750);
-  EXPECT_THAT(refusal_of({"spread_ms=751"}), HasSubstr("spread_ms: may be at most 750"));
+  EXPECT_EQ(with({"spread_ms=950"}).spread_ms, 950);
+  EXPECT_THAT(refusal_of({"spread_ms=951"}), HasSubstr("spread_ms: may be at most 950"));
+  EXPECT_THAT(refusal_of({"deadline_ms=102", "spread_ms=77"}), HasSubstr("may be at most 76"));
   EXPECT_THAT(refusal_of({"spread_edge=5"}), HasSubstr("spread_edge: unknown key"));
 }
 
