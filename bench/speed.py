@@ -21,8 +21,6 @@ class Work:
     margin: float | None = 0.005
     kernel: str | None = None
     packet_bytes: int = 1000
-    # Whether other versions run it too.
-    compared: bool = True
 
     def options(self) -> list[object]:
         return [
@@ -40,25 +38,21 @@ class Work:
 
 KESTREL = Work("kestrel-arena", "kestrel-arena")
 TIGHT = Work("tight-cell", "tight-cell")
-FOUR_TIMES = ("video.layer_kbps=[1200,4000,8000,16000]", "budget=6000")
+CROWDS = [KESTREL, TIGHT, Work("same-average", "same-average")]
+FIVE_TIMES = ("video.layer_kbps=[1500,5000,10000,20000]", "budget=7500")
 
 GOALS = [
-    KESTREL,
-    TIGHT,
-    # With dense rows, each run of this would take seven minutes or more.
-    Work("kestrel-arena, four times the bitrate", "kestrel-arena", FOUR_TIMES, compared=False),
+    *CROWDS,
     Work("kestrel-arena, 2,500 slots", "kestrel-arena", margin=None),
+    Work("kestrel-arena, five times the bitrate", "kestrel-arena", FIVE_TIMES),
 ]
-WITHOUT_GFNI = [
-    replace(KESTREL, kernel="avx2"),
-    replace(KESTREL, name="kestrel-arena, at the smallest budget", margin=0, kernel="avx2"),
-    replace(TIGHT, kernel="avx2"),
-]
+WITHOUT_GFNI = [replace(work, kernel="avx2") for work in GOALS]
 OTHER_CROWDS = [
-    Work("same-average", "same-average"),
     Work("long-fades", "long-fades"),
+    Work("full-match, the first 30 segments", "full-match", ("segments=30",)),
     Work("tight-cell, five layers", "tight-cell", ("video.layer_kbps=[500,900,1800,3000,4200]",)),
     Work("tight-cell, 1,400-byte packets", "tight-cell", packet_bytes=1400),
+    Work("tight-cell, 200-byte packets", "tight-cell", packet_bytes=200),
 ]
 
 
@@ -103,9 +97,7 @@ def compare(works: list[Work], programs: dict[str, Path], peer: Peer, repeats: i
 
     def row(work: Work) -> list[str]:
         with cores.one():
-            paths = list(programs.values())
-            cells = time_alternately(work, paths if work.compared else paths[:1], peer, repeats)
-            return cells + ([] if work.compared else [""] * len(others))
+            return time_alternately(work, list(programs.values()), peer, repeats)
 
     with ThreadPoolExecutor(cores.count) as pool:
         for cells in pool.map(row, works):
