@@ -22,6 +22,7 @@ Json layers_json(const Scenario& scenario, const SegmentView& view) {
                       {"copies", layer.code.copies},
                       {"density", layer.code.density},
                       {"groups", layer.code.groups},
+                      {"weight", layer.code.weight},
                       {"globals", layer.code.globals},
                       {"mode", mode_json(scenario, layer.mode)},
                       {"packet_bytes", scenario.packet_bytes_in(layer.mode)},

@@ -26,7 +26,11 @@ std::string chance_text(double chance, Certainty certainty) {
 }
 
 std::string code_text(const LayerCode& code) {
-  if (code.groups > 1) return fmt::format("{} groups, {} global rows", code.groups, code.globals);
+  if (code.weight > 0) {
+    return fmt::format("{}XOR rows of {}, {}",
+                       code.copies > 1 ? fmt::format("{} copies, ", code.copies) : "", code.weight,
+                       counted(code.globals, "dense row"));
+  }
   return fmt::format("{}, {}, GF({})", code.copies == 0 ? "plain" : "systematic",
                      code.density == 1 ? "dense" : fmt::format("density {}", code.density),
                      static_cast<int>(code.field));

@@ -80,6 +80,7 @@ Json layer_json(const Scenario& scenario, const LayerAllocation& layer, std::uin
           {"density", layer.code.density},
           {"field", layer.code.field},
           {"groups", layer.code.groups},
+          {"weight", layer.code.weight},
           {"globals", layer.code.globals},
           {"mode", scenario.modes.empty() ? Json() : Json(scenario.modes[layer.mode].name)},
           {"packet_bytes", scenario.packet_bytes_in(layer.mode)},

@@ -217,10 +217,10 @@ def test_the_plan_and_its_headroom_are_those_of_the_plan_command(
     scenario, options = EXAMPLES / "tight-cell.toml", ("--segments=2",)
     reader.simulated(scenario.read_text(encoding="utf-8"), *options)
     plan = layercast.json("plan", scenario, *options)
-    assert max(layer["groups"] for layer in plan["layers"]) > 1
+    assert max(layer["weight"] for layer in plan["layers"]) > 0
     for layer, row in zip(plan["layers"], browser.rows("The plan"), strict=True):
-        grouped = f"{layer['groups']} groups and {layer['globals']} global row"
-        assert row[1].startswith(grouped) == (layer["groups"] > 1)
+        xor_code = f"XOR rows of {layer['weight']} and {layer['globals']} dense row"
+        assert row[1].startswith(xor_code) == (layer["weight"] > 0)
     for group, row in zip(plan["groups"], browser.rows("What the plan would survive"), strict=True):
         assert 0 <= 100 * group["headroom"]["loss"] - float(row[2].rstrip("%")) < 0.1
         assert 0 <= group["headroom"]["burst_ms"] - float(row[3].split(" ms")[0]) < 1

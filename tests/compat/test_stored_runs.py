@@ -1,8 +1,11 @@
 """A run that an earlier release stored gives the same verdict, counts, export and explain."""
 
+import contextlib
 import json
 import lzma
 import os
+import sqlite3
+import struct
 from pathlib import Path
 from typing import Any, Iterator
 
@@ -13,6 +16,8 @@ from readings import readings, recorded_file
 HERE = Path(__file__).resolve().parent
 PROGRAM = Path(os.environ.get("LAYERCAST", HERE.parents[1] / "build/layercast")).resolve()
 RUNS = sorted(settings.parent for settings in HERE.glob("*/*/run.json"))
+PLAN_HEAD = struct.Struct("<4xI28xI")  # The format, and how many layers follow.
+PLAN_LAYER = struct.Struct("<19xI5x")  # Its groups.
 
 
 def differences(then: Any, now: Any, path: str = "") -> Iterator[str]:
@@ -27,8 +32,24 @@ def differences(then: Any, now: Any, path: str = "") -> Iterator[str]:
         yield f"{path} was {str(then)[:200]}, and is {str(now)[:200]}"
 
 
+def layers_in_groups(run: Path, segment: int) -> list[int]:
+    """Their indices. Only plans of format 2 have any."""
+    with contextlib.closing(sqlite3.connect(f"file:{run}/plans.db?immutable=1", uri=True)) as plans:
+        [(plan,)] = plans.execute("SELECT bytes FROM plans WHERE segment = ?", (segment,))
+    plan_format, count = PLAN_HEAD.unpack_from(plan)
+    if plan_format != 2:
+        return []
+    layers = PLAN_LAYER.iter_unpack(plan[PLAN_HEAD.size :][: count * PLAN_LAYER.size])
+    return [index for index, (groups,) in enumerate(layers) if groups > 1]
+
+
 @pytest.mark.parametrize("run", RUNS, ids=lambda run: f"{run.parent.name}/{run.name}")
 def test_a_stored_run_reads_as_it_did(run: Path) -> None:
     then = json.loads(lzma.decompress(recorded_file(run).read_bytes()))
     del then["verdict"]["notes"]  # Advice may improve.
+    for replay in then["explain"]:
+        grouped = layers_in_groups(run, replay["segment"])
+        for layer in replay["layers"]:
+            if layer["layer"] - 1 in grouped:  # The general decoder does other work.
+                del layer["multiply_adds"], layer["dependent"]
     assert list(differences(then, readings(PROGRAM, run))) == []

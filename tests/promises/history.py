@@ -69,7 +69,7 @@ class Heard(SegmentEvent):
     slots: int
     # Slots that had other bytes than an earlier copy, from either tower.
     differing: int
-    # Pairs of a layer and the checksum that its packets carried.
+    # Triples of a layer, the checksum that its packets carried, and their bytes of payload.
     checksums: list[list[int]]
 
 

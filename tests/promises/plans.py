@@ -9,10 +9,6 @@ HEAD_BYTES = 20
 TRAILING_CHECKSUM_BYTES = 8
 
 
-def checksum(content: bytes) -> int:
-    return xxhash.xxh3_128_intdigest(content)
-
-
 @dataclass(frozen=True)
 class Plan:
     # What its packets carry.
@@ -23,4 +19,4 @@ class Plan:
     @staticmethod
     def parse(stored: bytes) -> "Plan":
         shape = xxhash.xxh3_64_intdigest(stored[HEAD_BYTES:-TRAILING_CHECKSUM_BYTES])
-        return Plan(checksum(stored) % 2**64, shape)
+        return Plan(xxhash.xxh3_128_intdigest(stored) % 2**64, shape)

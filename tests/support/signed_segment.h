@@ -10,12 +10,15 @@
 
 namespace layercast {
 
-inline constexpr std::array<LayerCode, 6> kEveryKindOfCode{{
+inline constexpr std::array<LayerCode, 9> kEveryKindOfCode{{
     {},
     {.copies = 0},
     {.copies = 2},
     {.density = 0.2},
     {.field = Field::kBinary, .density = 0.3},
+    {.weight = 3, .globals = 6},
+    {.weight = 4},
+    {.copies = 2, .weight = 3, .globals = 2},
     {.groups = 3, .globals = 6},
 }};
 

@@ -2,9 +2,10 @@
 "use strict";
 
 /** @param {LayerPlan} layer */
-function codeName({ copies, density, field, groups, globals }) {
+function codeName({ copies, density, field, groups, weight, globals }) {
   const source = ["no source packets", "", "source twice"][copies] ?? `source ${copies} times`;
-  const repair = groups > 1 ? `${groups} groups and ${counted(globals, "global row")}`
+  const repair = weight > 0 ? `XOR rows of ${weight} and ${counted(globals, "dense row")}`
+    : groups > 1 ? `${groups} groups and ${counted(globals, "global row")}`
     : density < 1 ? `sparse, density ${Number(density.toPrecision(2))}` : "dense";
   return [repair, source, field === 2 ? "XOR only" : ""].filter(Boolean).join(", ");
 }

@@ -21,8 +21,8 @@ const TERMS = {
     "from the losses that the scenario describes. No phone ever talks back.",
   "repair packet": "A mix of a layer's own packets, which can stand in for one that was lost.",
   code: "What a layer's repair packets mix. A dense one mixes all source packets, and a sparse " +
-    "one a few. With groups, most mix one group of them, which is quicker to decode, and only " +
-    "the global rows mix them all.",
+    "one a few. An XOR row is the plain sum of a few, and a group's row mixes one group: both " +
+    "are quick to decode, and leave only the rest to the dense or global rows.",
   frame: "The air time of one segment's length. A segment begins in its own frame, and may run " +
     "on into later ones.",
   deadline: "How long after its frame a phone may take to decode a segment.",

@@ -99,6 +99,7 @@ interface LayerPlan {
   density: number;
   field: number;
   groups: number;
+  weight: number;
   globals: number;
   mode: string | null;
   packet_bytes: number;

@@ -12,7 +12,7 @@ LayerAssembler::LayerAssembler(const PacketHeader& header)
 
 bool LayerAssembler::matches(const PacketHeader& header) const {
   return header.content == first_.content && header.repair == first_.repair &&
-         header.packet_bytes == first_.packet_bytes;
+         header.packet_bytes == first_.packet_bytes && header.version == first_.version;
 }
 
 bool LayerAssembler::has(const PacketHeader& header) const {
@@ -32,7 +32,7 @@ std::optional<Bytes> LayerAssembler::decode(Decoder& decoder) {
   RepairRows rows;
   rows.reset(first_.repair, sources.size());
   std::vector<std::uint32_t> heard_rows;
-  std::vector<PacketIn> globals;
+  std::vector<PacketIn> repairs;
   for (const auto& [key, payload] : payloads_) {
     const auto [kind, group, index] = key;
     if (kind == PacketKind::kSource) {
@@ -40,15 +40,15 @@ std::optional<Bytes> LayerAssembler::decode(Decoder& decoder) {
       continue;
     }
     rows.add({kind, group, index});
-    heard_rows.push_back(globals.size());
-    globals.push_back(payload.data());
+    heard_rows.push_back(repairs.size());
+    repairs.push_back(payload.data());
   }
   std::vector<std::uint32_t> lost;
   for (std::uint32_t index = 0; index < sources.size(); ++index) {
     if (sources[index] == nullptr) lost.push_back(index);
   }
 
-  const HeardLayer heard{sources, lost, heard_rows, globals, lines_of(first_.packet_bytes)};
+  const HeardLayer heard{sources, lost, heard_rows, repairs, lines_of(first_.packet_bytes)};
   PacketBuffer recovered;
   shortfall_ = sources.size() - decoder.decode(rows, heard, recovered).rank;
   if (shortfall_ > 0) return std::nullopt;

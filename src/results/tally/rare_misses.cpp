@@ -24,8 +24,8 @@ bool fits(const Scenario& scenario, const Allocation& allocation) {
 double coefficient_variance(const Group& group, const Allocation& allocation) {
   double both_fail = 0;
   for (const LayerAllocation& layer : std::span(allocation.layers).first(group.target_layer)) {
-    // Local rows are fixed, and never dependent.
-    if (layer.code.groups > 1) continue;
+    // Local rows are never dependent, and the dense rows make up for XOR rows that are.
+    if (layer.code.groups > 1 || layer.code.weight > 0) continue;
     const double loss = mean_loss(in_mode(group.loss, layer.mode), group.coverage / 2);
     const BadDraw draw = bad_draw({&layer, 1}, loss);
     both_fail += draw.chance * draw.share * draw.share;

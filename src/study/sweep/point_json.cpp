@@ -20,7 +20,8 @@ Json layer_json(const Scenario& scenario, const LayerAllocation& layer) {
             {"density", layer.code.density},
             {"field", layer.code.field},
             {"groups", layer.code.groups},
-            {"globals", layer.code.globals}};
+            {"globals", layer.code.globals},
+            {"weight", layer.code.weight}};
   if (!scenario.modes.empty()) json["mode"] = scenario.modes[layer.mode].name;
   return json;
 }

@@ -14,7 +14,7 @@ import numpy as np
 from promises.history import Heard, History
 from promises.judge.export import Mask, Outcomes
 from promises.judge.findings import Findings, Rule
-from promises.plans import checksum
+from promises.packets import layer_checksum
 from promises.run_directory import Batch, RunDirectory
 
 SAMPLES = 60
@@ -49,20 +49,22 @@ class LayerSample:
 
     def check(self, program: Path, history: History, findings: Findings) -> None:
         aired = {
-            (heard.segment, layer): stated
+            (heard.segment, layer): (stated, packet_bytes)
             for heard in history.of(Heard)
-            for layer, stated in heard.checksums
+            for layer, stated, packet_bytes in heard.checksums
         }
         for claim in self._claims:
             for layer, decoded in enumerate(self._decode(program, claim), start=1):
                 source = self._run.settings.source_file(claim.segment, layer)
-                true = (
-                    checksum(source.read_bytes()) if source else aired.get((claim.segment, layer))
-                )
-                if true is None:
+                if source:
+                    is_true = decoded == source.read_bytes()
+                elif (claim.segment, layer) in aired:
+                    stated, size = aired[claim.segment, layer]
+                    is_true = decoded is not None and layer_checksum(decoded, size) == stated
+                else:
                     continue
                 findings.figures["decoded layers compared with the source"] += 1
-                if decoded != true:
+                if not is_true:
                     what = "cannot be decoded again" if decoded is None else "is false"
                     findings.violate(Rule.TRUE_LAYERS, f"layer {layer} {what} in {claim}")
 
@@ -72,11 +74,11 @@ class LayerSample:
         self._claims += (Claim(segment, phone, int(outcomes.layer[phone])) for phone in chosen)
         return len(chosen)
 
-    def _decode(self, program: Path, claim: Claim) -> list[int | None]:
-        """The checksum of each claimed layer, or None if the phone does not have it."""
+    def _decode(self, program: Path, claim: Claim) -> list[bytes | None]:
+        """The bytes of each claimed layer, or None if the phone does not have it."""
         with tempfile.TemporaryDirectory() as dump:
             options = [f"--phone={claim.phone}", f"--segment={claim.segment}", f"--dump={dump}"]
             command = [str(program), "explain", str(self._run.path), *options]
             subprocess.run(command, stdout=subprocess.DEVNULL, check=False)
             files = (Path(dump, f"layer{layer + 1}.bin") for layer in range(claim.layer))
-            return [checksum(file.read_bytes()) if file.exists() else None for file in files]
+            return [file.read_bytes() if file.exists() else None for file in files]

@@ -24,7 +24,7 @@ class _TowerSegment:
     digests: set[int] = field(default_factory=set)
     slots: int = 0
     differing: int = 0
-    checksums: dict[int, bytes] = field(default_factory=dict)
+    checksums: dict[int, list[int]] = field(default_factory=dict)
 
 
 @dataclass
@@ -91,7 +91,7 @@ class AirTap:
         content = xxhash.xxh3_64_intdigest(packet)
         heard.slots += 1
         heard.differing += segment.packets.setdefault(header.slot, content) != content
-        heard.checksums[header.layer] = header.checksum
+        heard.checksums[header.layer] = [header.checksum, header.packet_bytes]
 
     def _begin(self, run: int, number: int, arrived: float) -> _Segment:
         self.first_aired.setdefault((run, number), arrived)
@@ -102,5 +102,5 @@ class AirTap:
 
     def _sum_up(self, run: int, number: int) -> None:
         for tower, heard in self._open.pop((run, number)).towers.items():
-            checksums = [[n, int.from_bytes(raw, "little")] for n, raw in heard.checksums.items()]
+            checksums = [[layer, *stated] for layer, stated in heard.checksums.items()]
             self._log.add(Heard(now(), tower, run, number, heard.slots, heard.differing, checksums))
