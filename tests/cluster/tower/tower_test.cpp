@@ -248,6 +248,21 @@ TEST_F(Towers, AirAStoredPlanThatTheirOwnPlannerWouldNotChoose) {
   EXPECT_EQ(count("tower_slots_unplanned_total"), 0);
 }
 
+TEST_F(Towers, AirAStoredPlanOfAnEarlierCodingVersionAmongTheirOwn) {
+  begin_run();
+  Plan earlier = rival_plan(2);
+  earlier.coding_version = 2;
+  for (LayerAllocation& layer : earlier.allocation.layers) layer.code = {.groups = 2, .globals = 3};
+  earlier.contents = contents_of(earlier, read_layers(settings.scenario, 2));
+  ask_store([&] { return store.commit(settings.serial, earlier, kPatience); });
+  start("tower-1");
+  wait_until_ready();
+  go_on_air();
+  wait_for_the_end();
+  expect_the_stored_plans_on_air();
+  EXPECT_TRUE(heard_any(slots_of(2, 3)));
+}
+
 TEST_F(Towers, OneCarriesOnWhenTheOtherDiesInMidSegment) {
   begin_run();
   start("tower-1");

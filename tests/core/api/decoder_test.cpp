@@ -106,6 +106,15 @@ TEST(PacketDecoder, GivesALayerWithThePacketThatDeterminesIt) {
   }
 }
 
+TEST(PacketDecoder, DecodesWhatASenderOfCodingVersion2Sent) {
+  MadeUpSegment segment({{2000, 40, {.groups = 3, .globals = 6}}}, 100);
+  segment.plan.coding_version = 2;
+  segment.plan.contents = {{2000, checksum(segment.layers[0])}};
+  const SignedSegment sent(segment);
+  PacketDecoder decoder(sent.announcement());
+  EXPECT_EQ(receive_all(decoder, std::span(sent.datagrams).subspan(9)), sent.decoded_layers());
+}
+
 TEST(PacketDecoder, RejectsEveryFlippedByteAndWrongLength) {
   const SignedSegment sent({{10, 1}}, 10);
   const Bytes& whole = sent.datagrams[0];
