@@ -56,6 +56,11 @@ struct Gfni {
     return Vector(_mm512_ternarylogic_epi64(__m512i(a), __m512i(b), __m512i(c), kOddParity));
   }
 
+  LAYERCAST_INLINE static Vector held(Vector vector) {
+    asm("" : "+v"(vector));
+    return vector;
+  }
+
   LAYERCAST_INLINE static Vector times_halves(Vector vector) {
     constexpr __mmask8 kAll = 0xff;
     const __m512i high = _mm512_maskz_shuffle_epi32(0xffff, __m512i(vector), _MM_PERM_CDAB);
@@ -75,13 +80,6 @@ struct Gfni {
                                     std::uint8_t* to) {
     _mm512_storeu_si512(to,
                         _mm512_maskz_compress_epi8(picked, _mm512_maskz_loadu_epi8(picked, from)));
-  }
-
-  LAYERCAST_INLINE static void join(const std::uint8_t* end, std::size_t count,
-                                    const std::uint8_t* next, Vector* stripe) {
-    const __mmask64 from_next = ~std::uint64_t{0} << count;
-    const __m512i tail = _mm512_maskz_loadu_epi8(~from_next, end - count);
-    *stripe = Vector(_mm512_mask_loadu_epi8(tail, from_next, next - count));
   }
 };
 
