@@ -1,4 +1,3 @@
-#!/usr/bin/python3
 """Prints sizes.csv: the bytes of four layers in each second of a made-up match of 90 minutes."""
 
 import argparse

@@ -4,6 +4,7 @@ import os
 import re
 import shutil
 import subprocess
+import sys
 from pathlib import Path
 
 import pytest
@@ -52,7 +53,8 @@ def test_the_full_match_needs_less_than_half_of_what_its_highest_peak_does(
     layercast: Program, tmp_path: Path
 ) -> None:
     match = EXAMPLES / "full-match.toml"
-    table = subprocess.check_output(EXAMPLES / "full-match/make_sizes.py", text=True)
+    script = EXAMPLES / "full-match/make_sizes.py"
+    table = subprocess.check_output([sys.executable, script], text=True)
     assert table == (EXAMPLES / "full-match/sizes.csv").read_text()
     plan = layercast.json("plan", match)
     assert plan["min_budget"] <= plan["budget"] <= 1.02 * plan["min_budget"]

@@ -28,7 +28,7 @@ constexpr double kLateWorkToMention = 1.2;
 // What the processes cost beside the phones, with room to spare: see docs/scale.md.
 constexpr double kFixedCores = 0.1;
 constexpr double kHostSecondsPerByte = 6e-9;
-constexpr double kReceiverSecondsPerWake = 200e-6;
+constexpr double kReceiverSeconds = 300e-6;
 constexpr double kFixedBytes = 300e6;
 constexpr double kHostBytes = 10e6;
 constexpr double kSegmentsHeldByHost = 16;
@@ -118,7 +118,7 @@ Sizing size_for(const Machine& machine, const Scenario& scenario, const Costs& c
 
   const double overhead =
       kFixedCores + kTowers * planning +
-      (sizing.hosts * segment_bytes * kHostSecondsPerByte + receivers * kReceiverSecondsPerWake) /
+      (sizing.hosts * segment_bytes * kHostSecondsPerByte + receivers * kReceiverSeconds) /
           segment_s;
   const double cores = std::clamp(machine.cores - overhead, 0.0, receivers) * kUsableShare;
   sizing.phones_that_fit = std::min(cores / per_phone, 1e9);
