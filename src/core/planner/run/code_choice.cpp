@@ -96,7 +96,7 @@ class CodeChoice {
   // promise's harm counts `caution` times.
   std::vector<CodeRule> fastest_within(double tolerance, double caution) {
     constexpr int kPrices = 32;
-    // The worst offset or phase is not among the sampled paths, so caution asks for dense rows
+    // A trace's worst offset is not among the sampled paths, so caution asks for dense rows
     // itself.
     std::size_t least_dense = 0;
     while (run_.policy().problem().is_rough() && least_dense + 1 < kDenseHeard.size() &&
@@ -243,6 +243,8 @@ std::optional<CertifiedRun> with_cheaper_codes(const Policy& plain) {
   const Scenario& scenario = problem.scenario();
   if (scenario.coding.scheme != Scheme::kAuto || scenario.coding.field != Field::kBytes)
     return std::nullopt;
+  // Such phones all lose nearly the same packets, so one bad draw of rows would fail them together.
+  if (problem.alternates()) return std::nullopt;
   const PlannedRun strata(plain, plain.tables->strata());
   const double plain_kbps = sample_kbps(scenario, strata, kJudgedOn);
   const auto bitrate_lost = [&](const Policy& policy) {
