@@ -58,3 +58,26 @@ groups.
 I first gave each layer a fixed part of the tolerance, by the square root of its dense time. The tight
 cell's top layer then stayed dense, at 3,777 multiply-adds, while other layers left their parts
 unused. One price for harm in all layers replaced that.
+
+## Where losses are not random
+
+Two tests caught the first version claiming too much.
+
+- On a periodic trace, the bound was 99.86% and one phone got 97.75%. Offsets were ranked by their
+  spare packets, but the rows' failure also depends on *which* packets an offset loses. Decoding 65,000
+  offsets with hundreds of draws each is out of reach. Dense rows on every looped trace would be safe,
+  but would make measured venues several times slower. So every offset must pass a rule of thumb that
+  errs high, and the worst by that rule is then sampled with real rows. This is no proof.
+- With losses that nearly alternate, an accepted plan gave 98.4% against a promise of 99%. Such phones
+  all lose one of two patterns, and all hear the same rows, so a bad draw takes half of them at once.
+  Those channels keep dense rows.
+
+The run's `risk` is still that of the dense code. It leaves out such shared bad draws, which matter
+the more, the more alike the phones' losses are.
+
+## The whole deadline
+
+A spread of 950 ms takes Kestrel Arena from 1,022 slots to 964, same-average from 800 to 789,
+long-fades from 1,177 to 1,098, and the football match from 1,386 to 1,373. A scenario may set it. The
+planner does not take it by itself, because it does not yet end top layers early, and without that
+the late work of a large crowd has a fifth of the time.
