@@ -61,16 +61,15 @@ unused. One price for harm in all layers replaced that.
 
 ## Where losses are not random
 
-Two tests caught the first version claiming too much.
-
-- On a periodic trace, the bound was 99.86% and one phone got 97.75%. Offsets were ranked by their
+- On a periodic trace, the audit found that the first version's bound was 99.86% and one phone got 97.75%. Offsets were ranked by their
   spare packets, but the rows' failure also depends on *which* packets an offset loses. Decoding 65,000
   offsets with hundreds of draws each is out of reach. Dense rows on every looped trace would be safe,
   but would make measured venues several times slower. So every offset must pass a rule of thumb that
   errs high, and the worst by that rule is then sampled with real rows. This is no proof.
-- With losses that nearly alternate, an accepted plan gave 98.4% against a promise of 99%. Such phones
-  all lose one of two patterns, and all hear the same rows, so a bad draw takes half of them at once.
-  Those channels keep dense rows.
+- Phones whose losses alternate all lose one of two patterns, and all hear the same rows, so a bad
+  draw takes half of them at once. Those channels keep dense rows. I first blamed XOR rows for a test
+  that gave 98.4% there, but its plan was dense with no packet to spare. It fails so for 4 seeds in 10
+  over 30 segments, and gives 99.66% over 3,000.
 
 The run's `risk` is still that of the dense code. It leaves out such shared bad draws, which matter
 the more, the more alike the phones' losses are.

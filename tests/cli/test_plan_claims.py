@@ -60,7 +60,9 @@ def test_the_worst_phone_is_found_inside_its_range(
     scenario = one_group(tmp_path, top, "loss = [0.3, 0.5]\nburst_packets = 1", 2)
     options = (scenario, *at_smallest_budget(layercast, scenario))
     seat = ("--freeze", "--set", f"group.a.loss={loss}", "--out", tmp_path / "run")
-    assert layercast.json("simulate", *options, *seat)["groups"][0]["share"] > 0.993
+    # Phones whose losses alternate fail together on a segment's coefficients, so it takes many.
+    long_run = ("--phones", 20, "--set", "segments=3000")
+    assert layercast.json("simulate", *options, *seat, *long_run)["groups"][0]["share"] > 0.993
 
 
 def test_advice_fits_every_segment(layercast: Program, tmp_path: Path) -> None:

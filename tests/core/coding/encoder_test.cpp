@@ -164,7 +164,7 @@ TEST(Encoder, SendsTheSameBytesInEveryBuild) {
                                      .encode();
   EXPECT_EQ(checksum(encoded.air().packets).low, 9737693791113158204U);
   const MadeUpSegment with_xor_rows({{2250, 90, {.copies = 2, .weight = 5, .globals = 6}}}, 100);
-  EXPECT_EQ(checksum(with_xor_rows.encode().air().packets).low, 9558187623536990978U);
+  EXPECT_EQ(checksum(with_xor_rows.encode().air().packets).low, 1841320685851965971U);
 }
 
 TEST(Encoder, GivesEachLayerThePayloadOfItsMode) {

@@ -100,7 +100,9 @@ TEST_P(XorDecoders, ReachThePredictedShareNearTheSmallestBudget) {
   scenario.promise = 0.9;
   scenario.plan_for = 0.95;
   scenario.groups[0].loss.corrupt /= 10;
-  scenario.budget = min_budget(scenario).value() + 4;
+  // On a trace the rows need packets to spare at every offset.
+  const bool is_trace = std::holds_alternative<TraceReplay>(GetParam().value.process);
+  scenario.budget = min_budget(scenario).value() + (is_trace ? 24 : 4);
   const Planner planner(scenario);
   const Assessment assessment = assess(planner);
   ASSERT_TRUE(assessment.feasible);
