@@ -78,13 +78,14 @@ TEST(Sizing, LeavesLessRoomUnderAShortDeadline) {
                      .settings = {"video.layer_packets=[2,2,2,2]", "budget=200", "deadline_ms=100",
                                   "spread_ms=0"}})
           .scenario;
-  // Receivers of one phone do all their work in the last 100 ms, however fast this machine is.
+  // Receivers of one phone first look 60 ms before the block's end. So they do all their work in
+  // the last 160 ms, however fast this machine is.
   const PhoneCost cost = measure_costs({2, kPlentyOfMemory}, Planner(hurried), 40000).phone;
   const double times_the_mean = cost.cores / to_seconds(cost.cpu);
-  EXPECT_NEAR(times_the_mean, 10, 0.5);
+  EXPECT_NEAR(times_the_mean, 1000.0 / 160, 0.3);
   EXPECT_LT(size_for({32, kPlentyOfMemory}, hurried, {{20us, 20e-6 * times_the_mean}}, {2, 16})
                 .phones_that_fit,
-            160000);
+            256000);
 }
 
 TEST(Sizing, FitsNothingWhenTheProcessesAloneFillTheMemory) {
