@@ -83,6 +83,13 @@ struct PacketRole {
   // global row the packet's number in the layer.
   std::uint32_t index = 0;
 
+  // One number for the index, with a local row's group above its low 8 bits.
+  std::uint32_t number() const { return kind == PacketKind::kLocal ? group << 8 | index : index; }
+  static PacketRole numbered(PacketKind kind, std::uint32_t number) {
+    return kind == PacketKind::kLocal ? PacketRole{kind, number >> 8, number & 0xff}
+                                      : PacketRole{kind, 0, number};
+  }
+
   bool operator==(const PacketRole&) const = default;
 };
 

@@ -32,7 +32,7 @@ struct Wire {
   std::uint64_t checksum_low;
   std::uint64_t checksum_high;
   std::uint64_t layer_bytes : 32;
-  std::uint64_t index : 24;  // A local row has its group in the upper 16 bits.
+  std::uint64_t index : 24;
   std::uint64_t reserved : 8;
   std::uint64_t slot : 24;
   std::uint64_t packet_bytes : 16;
@@ -112,7 +112,7 @@ void write_header(const PacketHeader& header, ByteSpan packet) {
       .checksum_low = header.content.checksum.low,
       .checksum_high = header.content.checksum.high,
       .layer_bytes = header.content.bytes,
-      .index = role.kind == PacketKind::kLocal ? role.group << 8 | role.index : role.index,
+      .index = role.number(),
       .slot = header.slot,
       .packet_bytes = header.packet_bytes,
   };
@@ -127,8 +127,6 @@ std::optional<PacketHeader> parse_header(ByteView packet) {
   if (!has_known_form(wire) || packet.size() < kHeaderBytes + wire.packet_bytes)
     return std::nullopt;
 
-  const auto kind = static_cast<PacketKind>(wire.kind);
-  const auto index = static_cast<std::uint32_t>(wire.index);
   PacketHeader header{
       .run = wire.run,
       .segment = wire.segment,
@@ -144,8 +142,7 @@ std::optional<PacketHeader> parse_header(ByteView packet) {
       .repair = {.seed = wire.seed,
                  .field = wire.binary ? Field::kBinary : Field::kBytes,
                  .repeated = wire.repeated != 0},
-      .role = kind == PacketKind::kLocal ? PacketRole{kind, index >> 8, index & 0xff}
-                                         : PacketRole{kind, 0, index},
+      .role = PacketRole::numbered(static_cast<PacketKind>(wire.kind), wire.index),
       .version = wire.version,
       .ends_layer = wire.ends_layer != 0,
       .ends_sources = wire.ends_sources != 0,

@@ -196,7 +196,7 @@ Cause Phones::receive_xor_rows(Handset& handset, LayerIndex& layer, LayerAccount
   Radio& radio = handset.radio;
   const std::span<const std::uint32_t> lost = radio.find_lost(layer);
   if (waits_ && !layer.has_settled_sources && !lost.empty()) return Cause::kFeed;
-  const auto slots = std::span(layer.repairs).subspan(layer.first_xor_repair);
+  const auto slots = std::span(layer.repairs).last(layer.xor_order.size());
   const bool is_peeled =
       solver_.peel(layer.rows.xor_rows(), lost, layer.xor_order, layer.xor_places.size(),
                    [&](std::uint32_t i) { return radio.hears(slots[i]); });
@@ -223,9 +223,10 @@ Cause Phones::write_program(Handset& handset, LayerIndex& layer, bool is_peeled)
     program.sources()[packet] = index_.place_of(slot);
   program.add_xor_rows(solver_, layer.xor_places);
   if (solver_.shortfall() > 0) {
-    const auto heard = radio.find_repairs(layer, layer.first_xor_repair, layer.first_xor_repair);
+    const std::size_t dense = layer.dense_places.size();
+    const auto heard = radio.find_repairs(layer, dense, dense);
     if (heard.size() < solver_.shortfall()) return cause_of_shortage(radio, layer);
-    program.add_dense_rows(solver_, layer.rows, heard, layer.repair_places);
+    program.add_dense_rows(solver_, layer.rows, heard, layer.dense_places);
     if (program.work().rank < layer.sources.size()) return cause_of_shortage(radio, layer);
   }
   running_.push_back(&handset);

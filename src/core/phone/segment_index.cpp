@@ -1,9 +1,11 @@
 #include "core/phone/segment_index.h"
 
 #include <algorithm>
-#include <ranges>
 #include <tuple>
 #include <utility>
+
+#include "core/channel/slot_bits.h"
+#include "core/field/strips.h"
 
 namespace layercast::inline phone {
 namespace {
@@ -20,7 +22,6 @@ void insert(std::vector<std::uint64_t>& slots, std::uint32_t slot) {
 void SegmentIndex::read(const SegmentAir& air) {
   no_slot_ = air.slots.size();
   next_copy_.assign(no_slot_ + 1, no_slot_);
-  places_.assign(no_slot_ + 1, Strips::kZeros);
   first_missing_ = std::ranges::find(air.slots, SlotState::kMissing) - air.slots.begin();
   slots_by_mode_.clear();
   indexed_.assign(divide_up(no_slot_, 64), 0);
@@ -77,7 +78,7 @@ void SegmentIndex::read_header(const SegmentAir& air, std::uint32_t slot) {
         find_or_add({header->plan, header->layering, header->layer, header->mode,
                      header->packet_bytes, header->content, header->repair, header->version});
     ++votes_[description];
-    entries_.push_back({description, header->role, slot, header->ends_layer, header->ends_sources});
+    entries_.push_back({description, header->ends_layer, header->ends_sources, header->role, slot});
   }
 }
 
@@ -116,21 +117,16 @@ void SegmentIndex::index_layer(std::uint32_t description, const SegmentAir& air)
   while (slots_by_mode_.size() <= shared.mode) slots_by_mode_.emplace_back(indexed_.size());
 
   repairs_.clear();
-  index.payloads.clear();
-  for (const Entry& entry : std::views::reverse(entries_)) {
-    if (entry.description != description) continue;
-    places_[entry.slot] = Strips::of_packet(index.payloads.size());
-    index.payloads.push_back(air.payload(entry.slot));
-    index.is_settled |= entry.ends_layer && entry.slot < first_missing_;
-    index.has_settled_sources |=
-        (entry.ends_sources || entry.ends_layer) && entry.slot < first_missing_;
-  }
   const Grouping grouping = index.grouping();
   for (const Entry& entry : entries_) {
     if (entry.description != description) continue;
     insert(indexed_, entry.slot);
     insert(index.slots, entry.slot);
     index.last_slot = std::max(index.last_slot, entry.slot);
+    if (entry.slot < first_missing_) {
+      index.is_settled |= entry.ends_layer;
+      index.has_settled_sources |= entry.ends_sources || entry.ends_layer;
+    }
     insert(slots_by_mode_[shared.mode], entry.slot);
     const PacketRole& role = entry.role;
     // The local rows of a lone packet are copies of it.
@@ -144,13 +140,12 @@ void SegmentIndex::index_layer(std::uint32_t description, const SegmentAir& air)
       repairs_.push_back(entry);
     }
   }
-  index.source_places.clear();
   index.last_source_slot = 0;
   for (const std::uint32_t slot : index.sources) {
-    index.source_places.push_back(places_[slot]);
     if (slot != no_slot_) index.last_source_slot = std::max(index.last_source_slot, slot);
   }
   index_repairs(index);
+  if (shared.repair.weight > 0) place_strips(index, air);
 }
 
 void SegmentIndex::index_repairs(LayerIndex& index) {
@@ -158,22 +153,37 @@ void SegmentIndex::index_repairs(LayerIndex& index) {
     return std::tuple(entry.role.kind, entry.role.group, entry.role.index, entry.slot);
   });
   drop_repeated_repairs(index);
-  const auto first_xor = std::ranges::find(repairs_, PacketKind::kXor,
-                                           [](const Entry& entry) { return entry.role.kind; });
-  index.first_xor_repair = first_xor - repairs_.begin();
-  index.xor_places.assign(first_xor == repairs_.end() ? 0 : repairs_.back().role.index + 1,
-                          Strips::kZeros);
-  std::ranges::sort(first_xor, repairs_.end(), {}, &Entry::slot);
-
-  index.repair_places.clear();
-  index.xor_order.clear();
+  const auto is_xor = [](const Entry& entry) { return entry.role.kind == PacketKind::kXor; };
+  std::ranges::sort(std::ranges::find_if(repairs_, is_xor), repairs_.end(), {}, &Entry::slot);
   for (const Entry& entry : repairs_) {
     index.repairs.push_back(entry.slot);
-    index.repair_places.push_back(places_[entry.slot]);
     index.rows.add(entry.role);
-    if (entry.role.kind != PacketKind::kXor) continue;
-    index.xor_order.push_back(entry.role.index);
-    index.xor_places[entry.role.index] = places_[entry.slot];
+  }
+}
+
+void SegmentIndex::place_strips(LayerIndex& index, const SegmentAir& air) {
+  places_.resize(no_slot_ + 1);
+  places_[no_slot_] = Strips::kZeros;
+  index.payloads.clear();
+  for (std::uint32_t slot = 0; slot <= index.last_slot; ++slot) {
+    if (!has_slot(index.slots, slot)) continue;
+    places_[slot] = Strips::of_packet(index.payloads.size());
+    index.payloads.push_back(air.payload(slot));
+  }
+  index.source_places.clear();
+  for (const std::uint32_t slot : index.sources) index.source_places.push_back(places_[slot]);
+  index.dense_places.clear();
+  index.xor_places.clear();
+  index.xor_order.clear();
+  for (const Entry& entry : repairs_) {
+    const std::uint32_t row = entry.role.index;
+    if (entry.role.kind == PacketKind::kXor) {
+      if (index.xor_places.size() <= row) index.xor_places.resize(row + 1, Strips::kZeros);
+      index.xor_places[row] = places_[entry.slot];
+      index.xor_order.push_back(row);
+    } else {
+      index.dense_places.push_back(places_[entry.slot]);
+    }
   }
 }
 

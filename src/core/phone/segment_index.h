@@ -42,15 +42,15 @@ struct LayerIndex {
   bool is_settled = false;
   bool has_settled_sources = false;
 
-  // The payload of each of its slots in order, and where their strips then lie.
+  // The rest is only for the XOR code. The payload of each of its slots in order, and where their
+  // strips then lie.
   std::vector<PacketIn> payloads;
   std::vector<Place> source_places;
-  std::vector<Place> repair_places;
-
-  // XOR rows come last among `repairs`, in the order of their slots.
-  std::size_t first_xor_repair = 0;
-  std::vector<std::uint32_t> xor_order;  // Which row each of those is.
-  std::vector<Place> xor_places;         // By row.
+  std::vector<Place> dense_places;
+  std::vector<Place> xor_places;  // By row.
+  // Among `repairs` the dense rows come first, and then these XOR rows, in the order of their
+  // slots.
+  std::vector<std::uint32_t> xor_order;
 
   Grouping grouping() const {
     return {static_cast<std::uint32_t>(sources.size()), rows.parameters().groups};
@@ -88,11 +88,11 @@ class SegmentIndex {
  private:
   // What one header says besides what its whole layer shares.
   struct Entry {
-    std::uint32_t description;  // Among `descriptions_`.
+    std::uint32_t description : 30;  // Among `descriptions_`.
+    bool ends_layer : 1;
+    bool ends_sources : 1;
     PacketRole role;
     std::uint32_t slot;
-    bool ends_layer;
-    bool ends_sources;
   };
 
   // What the packets of one layer under one plan share.
@@ -118,6 +118,7 @@ class SegmentIndex {
   void index_layer(std::uint32_t description, const SegmentAir& air);
   void index_repairs(LayerIndex& index);
   void drop_repeated_repairs(LayerIndex& index);
+  void place_strips(LayerIndex& index, const SegmentAir& air);
 
   Layering layering_;
   std::vector<LayerIndex> layers_;

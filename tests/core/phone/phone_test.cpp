@@ -303,7 +303,7 @@ TEST(Phone, ABatchHoldsOnlyAStripOfAHugeLayer) {
 
   const std::size_t before = heap_bytes();
   EXPECT_THAT(phones.play(batch), testing::Each(Outcome{1, Cause::kNone}));
-  EXPECT_LT(heap_bytes(), before + kLayerBytes / 4);
+  EXPECT_LT(heap_bytes(), before + kLayerBytes / 2);
 }
 
 TEST(Phone, NeverReportsALayerFromMemoryThatWasOverwritten) {

@@ -1,6 +1,5 @@
 #include "core/coding/rows/repair_rows.h"
 
-#include <algorithm>
 #include <numeric>
 
 namespace layercast::inline coding {
@@ -47,10 +46,20 @@ void SparseRows::index_columns(std::uint32_t columns) {
 void RepairRows::reset(const RepairParameters& parameters, std::uint32_t columns) {
   parameters_ = parameters;
   columns_ = columns;
-  roles_.clear();
+  kinds_.clear();
+  numbers_.clear();
   if (parameters.weight > 0) xor_rows_.reset(parameters.seed, columns, parameters.weight);
   dense_.clear();
   has_sparse_ = false;
+}
+
+void RepairRows::add(const PacketRole& role) {
+  kinds_.push_back(role.kind);
+  numbers_.push_back(role.number());
+}
+
+PacketRole RepairRows::role(std::uint32_t row) const {
+  return PacketRole::numbered(kinds_[row], numbers_[row]);
 }
 
 const std::uint8_t* RepairRows::dense(std::uint32_t row) {
@@ -58,7 +67,7 @@ const std::uint8_t* RepairRows::dense(std::uint32_t row) {
   Bytes& coefficients = dense_[row];
   if (coefficients.empty()) {
     coefficients.resize(columns_);
-    draw_row(parameters_, roles_[row], coefficients);
+    draw_row(parameters_, role(row), coefficients);
   }
   return coefficients.data();
 }
@@ -67,14 +76,11 @@ bool RepairRows::suits_peeling() const {
   constexpr double kMaxEntries = 1 << 23;
   const double density = parameters_.density / RepairParameters::kDensityUnits;
   return parameters_.density != RepairParameters::kDense && density <= kMaxPeeledDensity &&
-         density * roles_.size() * columns_ <= kMaxEntries;
+         density * numbers_.size() * columns_ <= kMaxEntries;
 }
 
 const SparseRows& RepairRows::sparse(Scratch scratch) {
-  if (has_sparse_) return sparse_;
-  numbers_.resize(roles_.size());
-  std::ranges::transform(roles_, numbers_.begin(), &PacketRole::index);
-  sparse_.draw(parameters_, numbers_, columns_, scratch);
+  if (!has_sparse_) sparse_.draw(parameters_, numbers_, columns_, scratch);
   has_sparse_ = true;
   return sparse_;
 }

@@ -63,8 +63,8 @@ class RepairRows {
   void reset(const RepairParameters& parameters, std::uint32_t columns);
 
   // The next row is that of this repair packet.
-  void add(const PacketRole& role) { roles_.push_back(role); }
-  const PacketRole& role(std::uint32_t row) const { return roles_[row]; }
+  void add(const PacketRole& role);
+  PacketRole role(std::uint32_t row) const;
   XorRows& xor_rows() { return xor_rows_; }
 
   const RepairParameters& parameters() const { return parameters_; }
@@ -81,8 +81,8 @@ class RepairRows {
  private:
   RepairParameters parameters_;
   std::uint32_t columns_ = 0;
-  std::vector<PacketRole> roles_;
-  std::vector<std::uint32_t> numbers_;  // Of those, for sparse rows.
+  std::vector<PacketKind> kinds_;
+  std::vector<std::uint32_t> numbers_;
   XorRows xor_rows_;
   std::vector<Bytes> dense_;  // Empty where not drawn.
   SparseRows sparse_;

@@ -45,7 +45,7 @@ void XorDecoder::place_packets(const RepairRows& rows) {
   dense_heard_.clear();
   for (const std::uint32_t row : heard.repair_rows) {
     repairs_[row] = place(heard.repairs[row]);
-    const PacketRole& role = rows.role(row);
+    const PacketRole role = rows.role(row);
     if (role.kind == PacketKind::kXor) {
       if (xor_rows_.size() <= role.index) xor_rows_.resize(role.index + 1, Strips::kZeros);
       xor_rows_[role.index] = repairs_[row];
