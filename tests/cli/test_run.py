@@ -125,6 +125,17 @@ def test_a_run_equals_the_simulation_although_a_tower_is_killed(
     assert (out / "run.json").read_bytes() == before
 
 
+def test_a_run_with_the_longest_spread_equals_the_simulation_where_it_is_in_time(
+    layercast: Program, stand: Path, tmp_path: Path
+) -> None:
+    out, spread = tmp_path / "run", ("--set", "spread_ms=1950")
+    with started(layercast, "run", stand, "--out", out, "--force", *spread) as run:
+        run.communicate(timeout=PATIENCE_S)
+    pairs = zip(layercast.export(out), simulated(layercast, stand, *spread), strict=True)
+    in_time = [(real, ideal) for real, ideal in pairs if real["cause"] != "missed"]
+    assert in_time and all(real == ideal for real, ideal in in_time)
+
+
 @pytest.mark.parametrize("ending", [signal.SIGINT, signal.SIGHUP, signal.SIGKILL])
 def test_a_run_that_is_ended_early_leaves_no_process(
     layercast: Program, stand: Path, tmp_path: Path, ending: signal.Signals
