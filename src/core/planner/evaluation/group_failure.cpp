@@ -216,6 +216,7 @@ GroupFailure measure_group_failure(const Scenario& scenario, const Timeline& tim
   }
 
   std::vector<LayerAllocation> allocations;
+  allocations.reserve(layers.size());
   for (const PlacedLayer& layer : layers) allocations.push_back(layer.allocation);
   const BadDraw draw = bad_draw(allocations, mean_loss(group.loss, group.coverage / 2));
   if (draw.share > 0) {

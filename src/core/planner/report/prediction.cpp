@@ -103,6 +103,7 @@ std::vector<GroupPrediction> predict_worst_phones(const Scenario& scenario, cons
   std::vector<Finding> fresh;
   if (findings.empty() || scenario.protect == Protect::kGroup) {
     std::vector<Claim> claims;
+    claims.reserve(promises.size());
     for (const Promise& promise : promises)
       claims.push_back({&promise, 1 - scenario.plan_for, promises.size() <= kFewPhones});
     findings = fresh = certify(run, claims, Effort::kUsual);

@@ -33,6 +33,7 @@ std::vector<std::uint32_t> likely_to_bind(const Problem& problem) {
     worst[kind] = std::max(worst[kind], {1 + mean_loss(*phone.loss, phone.placement), index});
   }
   std::vector<std::uint32_t> binding;
+  binding.reserve(worst.size());
   for (const auto& [kind, found] : worst) binding.push_back(found.second);
   return binding;
 }
@@ -93,7 +94,8 @@ Policy without_slack_promises(const Policy& policy) {
   return policy.with_only(stays);
 }
 
-SmallestBudget smallest_in(const Problem& problem, SlotOrder order, bool edge_is_free) {
+SmallestBudget smallest_in(const Problem& problem, SlotOrder order, bool edge_is_free,
+                           std::uint32_t rival) {
   const Scenario& scenario = problem.scenario();
   Policy first = first_policy(problem, std::move(order));
   if (const std::optional<std::size_t> hopeless = hopeless_promise(*first.tables)) {
@@ -106,7 +108,8 @@ SmallestBudget smallest_in(const Problem& problem, SlotOrder order, bool edge_is
     policy = estimated_budget(policy->with_allowed(allowed_by_risk(*policy)), true);
   if (!policy) return {first};
   policy = without_slack_promises(*policy);
-  return certified_budget(problem.has_fades() ? with_best_order(*policy, edge_is_free) : *policy);
+  return certified_budget(problem.has_fades() ? with_best_order(*policy, edge_is_free) : *policy, 1,
+                          rival);
 }
 
 // How many budgets after the smallest are tried too.
@@ -167,13 +170,13 @@ Policy first_policy(const Problem& problem, SlotOrder order) {
   return policy;
 }
 
-SmallestBudget certified_budget(const Policy& policy, std::uint32_t least) {
+SmallestBudget certified_budget(const Policy& policy, std::uint32_t least, std::uint32_t rival) {
   const Problem& problem = policy.problem();
   // What fails with so many times the tables' estimate fails for a reason that slots do not cure.
   constexpr std::uint32_t kMostTimesEstimate = 16;
   const std::uint32_t most = std::min(problem.largest_budget(),
                                       kMostTimesEstimate * std::max({policy.budget, least, 16U}));
-  while (least <= most) {
+  while (least <= most && least < rival) {
     SmallestBudget found{policy};
     const auto is_enough = [&](std::uint32_t budget) {
       std::optional<CertifiedRun> run = certified(policy.at_budget(budget), Effort::kUsual);
@@ -184,7 +187,8 @@ SmallestBudget certified_budget(const Policy& policy, std::uint32_t least) {
       first_enough(policy.budget, least, most, is_enough);
     } else {
       std::uint32_t budget = std::max(least, policy.budget);
-      for (std::uint32_t steps = 1; budget <= most && !is_enough(budget); steps += 1 + steps / 2)
+      for (std::uint32_t steps = 1; budget <= most && budget < rival && !is_enough(budget);
+           steps += 1 + steps / 2)
         budget += steps * (1 + budget / kSlotsForEachStep);
     }
     if (!found.certified) break;
@@ -210,8 +214,9 @@ SmallestBudget smallest_budget(const Problem& problem, const FixedSpread& fixed)
   }
   std::optional<SmallestBudget> best;
   for (const SlotOrder& order : orders) {
-    SmallestBudget tried = smallest_in(problem, order, !fixed.edge_percent);
-    if (!best || tried.slots().value_or(~0U) < best->slots().value_or(~0U)) best = std::move(tried);
+    const std::uint32_t rival = best ? best->slots().value_or(~0U) : ~0U;
+    SmallestBudget tried = smallest_in(problem, order, !fixed.edge_percent, rival);
+    if (!best || tried.slots().value_or(~0U) < rival) best = std::move(tried);
   }
   return *std::move(best);
 }

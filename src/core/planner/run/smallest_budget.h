@@ -36,7 +36,9 @@ SmallestBudget smallest_budget(const Problem& problem, const FixedSpread& fixed)
 std::optional<Policy> estimated_budget(const Policy& start, bool screen);
 
 // In the policy's own order of slots, from `least` on. The next few budgets are certified too.
-SmallestBudget certified_budget(const Policy& policy, std::uint32_t least = 1);
+// It may give up at a `rival`, which is known to be enough in another order.
+SmallestBudget certified_budget(const Policy& policy, std::uint32_t least = 1,
+                                std::uint32_t rival = ~0U);
 
 // A start for another problem with as many layers, in this order of slots.
 Policy first_policy(const Problem& problem, SlotOrder order);

@@ -98,8 +98,11 @@ std::vector<Pick> PlannedRun::picks(std::size_t count, std::uint64_t key) const 
   double until_next = Random(Stream::kPlanCertificate, {key}).uniform();
   for (const std::size_t index : by_need_) {
     const double expected = evenly / classes + (count - evenly) * importance_[index];
-    for (until_next -= expected; until_next < 0; ++until_next)
+    until_next -= expected;
+    while (until_next < 0) {
       picks.push_back({index, classes_[index].share / expected});
+      ++until_next;
+    }
   }
   return picks;
 }

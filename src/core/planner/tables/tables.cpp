@@ -120,6 +120,7 @@ const JointTable& Tables::crowd() const {
   return *crowd_.get([&] {
     const auto phones = crowd_phones(problem_.scenario());
     std::vector<Lane> lanes;
+    lanes.reserve(phones.size());
     for (const auto& [group, each] : phones)
       lanes.push_back({each.phone, 0, problem_.layers(), kRarity});
     std::unique_ptr<JointTable> table(new JointTable{{problem_, order_, std::move(lanes)}});
