@@ -21,18 +21,22 @@ void XorRows::draw_round() {
 
   Random random(Stream::kXorRows, {seed_, round});
   const Grouping blocks(columns_, weight_);
-  for (std::uint32_t block = 0; block < weight_; ++block) {
-    const auto entry = [&](std::size_t row) -> std::uint32_t& {
-      return columns_by_row_[(first_row + row) * weight_ + block];
-    };
+  const std::size_t weight = weight_;
+  const std::uint32_t rows = rows_in_round_;
+  const std::uint32_t gap = columns_;
+  std::uint32_t* const row_of = &rows_by_column_[round * columns_];
+  for (std::uint32_t block = 0; block < weight; ++block) {
+    std::uint32_t* const entries = &columns_by_row_[first_row * weight + block];
+    const std::uint32_t first = blocks.first(block);
+    const std::uint32_t size = blocks.size(block);
     // Fisher and Yates's shuffle, inside out.
-    for (std::uint32_t i = 0; i < rows_in_round_; ++i) {
+    for (std::uint32_t i = 0; i < rows; ++i) {
       const std::uint32_t other = random.below(i + 1);
-      entry(i) = entry(other);
-      entry(other) = i < blocks.size(block) ? blocks.first(block) + i : columns_;
+      entries[i * weight] = entries[other * weight];
+      entries[other * weight] = i < size ? first + i : gap;
     }
-    for (std::uint32_t i = 0; i < rows_in_round_; ++i) {
-      if (entry(i) != columns_) rows_by_column_[round * columns_ + entry(i)] = first_row + i;
+    for (std::uint32_t i = 0; i < rows; ++i) {
+      if (entries[i * weight] != gap) row_of[entries[i * weight]] = first_row + i;
     }
   }
 }

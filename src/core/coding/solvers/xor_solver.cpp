@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <bit>
+#include <functional>
+#include <numeric>
 #include <type_traits>
 
 #include "core/base/bytes.h"
@@ -25,7 +27,7 @@ void XorSolver::start(XorRows& rows, std::span<const std::uint32_t> lost, std::u
   left_ = lost.size();
   inactive_.clear();
   pivots_.clear();
-  unknown_.assign(lost.begin(), lost.end());
+  lost_ = lost;
   is_unknown_.assign(rows.columns() + 1, 0);
   for (const std::uint32_t column : lost) is_unknown_[column] = 1;
   if (steps_.size() < left_) steps_.resize(left_);
@@ -76,14 +78,16 @@ void XorSolver::peel_from(std::uint32_t row) {
 
 void XorSolver::eliminate() {
   while (left_ > 0) {
-    inactive_.push_back(column_to_inactivate());
-    if (rounds_ == 0) {
-      is_unknown_[inactive_.back()] = 0;
-      --left_;
-      continue;
-    }
-    resolve(inactive_.back());
+    const std::optional<std::uint32_t> column = column_to_inactivate();
+    if (!column) break;
+    inactive_.push_back(*column);
+    resolve(*column);
     drain_ripple();
+  }
+  for (std::size_t i = 0; left_ > 0; ++i) {  // No row has those that are left.
+    if (is_unknown_[lost_[i]] == 0) continue;
+    inactive_.push_back(lost_[i]);
+    --left_;
   }
   words_ = divide_up(inactive_.size(), 64);
   const auto solve = [&](auto words) {
@@ -94,20 +98,19 @@ void XorSolver::eliminate() {
   if (words_ > 1) solve(words_);
 }
 
-// An unknown of a row that is nearest to being peeled, or else one that no row has.
-std::uint32_t XorSolver::column_to_inactivate() {
-  std::uint32_t nearest = 0;
+// An unknown of a row that is nearest to being peeled.
+std::optional<std::uint32_t> XorSolver::column_to_inactivate() {
+  std::size_t row = searched_row_;
+  std::size_t nearest = 0;
   std::uint32_t fewest = kOutOfPlay / 2;
-  for (std::uint32_t tried = 0; tried < states_.size() && fewest > 1; ++tried) {
-    if (++searched_row_ == states_.size()) searched_row_ = 0;
-    const std::uint32_t others = unknowns_in(states_[searched_row_]) - 1;  // None wraps around.
-    nearest = others < fewest ? searched_row_ : nearest;
+  for (std::size_t tried = 0; tried < states_.size() && fewest > 1; ++tried) {
+    if (++row == states_.size()) row = 0;
+    const std::uint32_t others = unknowns_in(states_[row]) - 1;  // None wraps around.
+    nearest = others < fewest ? row : nearest;
     fewest = std::min(others, fewest);
   }
-  if (fewest == kOutOfPlay / 2) {
-    while (is_unknown_[unknown_.back()] == 0) unknown_.pop_back();
-    return unknown_.back();
-  }
+  searched_row_ = row;
+  if (fewest == kOutOfPlay / 2) return std::nullopt;
   std::uint32_t last = 0;
   for (const std::uint32_t column : rows_->columns_of(nearest)) {
     last = std::max(last, column * is_unknown_[column]);
@@ -142,12 +145,17 @@ void XorSolver::trace_inactive(auto words) {
 void XorSolver::find_pivots(auto words) {
   equations_.resize(2 * words * inactive_.size());
   const auto equation = [&](std::size_t pivot) { return &equations_[2 * words * pivot]; };
-  const auto first_set = [&](const std::uint64_t* bits) {
-    return std::find_if(bits, bits + words, [](std::uint64_t word) { return word != 0; });
-  };
-  for (std::uint32_t row = 0; row < states_.size() && shortfall() > 0; ++row) {
+  spare_rows_.resize(states_.size());
+  std::size_t spare = 0;
+  for (std::uint32_t row = 0; row < states_.size(); ++row) {
     const std::uint64_t* mask = &masks_[row * words];
-    if ((unknowns_in(states_[row]) != 0) | (first_set(mask) == mask + words)) continue;
+    const bool has_inactive = std::reduce(mask, mask + words, std::uint64_t{0}, std::bit_or()) != 0;
+    spare_rows_[spare] = row;
+    spare += unknowns_in(states_[row]) == 0 ? has_inactive : 0;
+  }
+  for (const std::uint32_t row : std::span(spare_rows_).first(spare)) {
+    if (shortfall() == 0) break;
+    const std::uint64_t* mask = &masks_[row * words];
     const std::size_t rank = pivots_.size();
     std::uint64_t* const next = equation(rank);
     for (std::size_t i = 0; i < words; ++i) {
@@ -157,7 +165,7 @@ void XorSolver::find_pivots(auto words) {
     for (std::size_t p = 0; p < rank; ++p)
       clear_bit(next, equation(p), pivots_[p].unknown, 2 * words);
 
-    const std::uint64_t* word = first_set(next);
+    const std::uint64_t* word = std::find_if(next, next + words, std::identity());
     if (word == next + words) continue;
     const std::uint32_t unknown = (word - next) * 64 + std::countr_zero(*word);
     for (std::size_t p = 0; p < rank; ++p) clear_bit(equation(p), next, unknown, 2 * words);

@@ -10,6 +10,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -35,7 +36,7 @@ class XorSolver {
   using Bits = std::span<const std::uint64_t>;
 
   // Step 1 on the rows of `order`, which are all different and below `limit`. `hears(i)` tells
-  // of order[i]. True if no unknown is left. Keeps a reference to `rows`.
+  // of order[i]. True if no unknown is left. Keeps views of `rows` and `lost`.
   bool peel(XorRows& rows, std::span<const std::uint32_t> lost,
             std::span<const std::uint32_t> order, std::uint32_t limit, const auto& hears) {
     start(rows, lost, lost.empty() ? 0 : limit);
@@ -86,7 +87,7 @@ class XorSolver {
   void peel_from(std::uint32_t row);
   void drain_ripple();
   void resolve(std::uint32_t column);
-  std::uint32_t column_to_inactivate();
+  std::optional<std::uint32_t> column_to_inactivate();
   void trace_inactive(auto words);
   void find_pivots(auto words);
 
@@ -95,7 +96,7 @@ class XorSolver {
   std::uint32_t rounds_ = 0;
   std::vector<Row> states_;                // For each row of those rounds.
   std::vector<std::uint16_t> is_unknown_;  // For each column, and for a gap.
-  std::vector<std::uint32_t> unknown_;     // Some may be known by now.
+  std::span<const std::uint32_t> lost_;
   std::size_t left_ = 0;
   // Rows in the order in which they came down to one unknown.
   std::vector<std::uint32_t> ripple_;
@@ -108,6 +109,7 @@ class XorSolver {
   std::vector<std::uint32_t> inactive_;
   std::size_t words_ = 0;             // For a bit for each of those.
   std::vector<std::uint64_t> masks_;  // By row.
+  std::vector<std::uint32_t> spare_rows_;
   std::vector<Pivot> pivots_;
   std::vector<std::uint64_t> equations_;
 };
