@@ -21,11 +21,6 @@ struct Price {
 // Fitted by least squares to measured layers, with the GFNI kernel on a 3.7 GHz core.
 constexpr double kLayer = 79;
 constexpr Price kSourcePacket{0.36, 0.93};  // Found and hashed.
-constexpr double kLostPacket = 20;
-constexpr double kCopiedPacket = 7;
-constexpr double kDamagedGroup = 30;
-constexpr Price kRecoveredPacket{0, 1.2};
-constexpr Price kLocalTerm{0, 0.29};
 constexpr double kGlobalSystem = 43;
 constexpr double kInvertedPacket = 75;
 constexpr Price kInverseElement{0, 0.37};  // The lines are those of the matrix's rows.
@@ -34,12 +29,10 @@ constexpr Price kUnslicedExtra{0, 0.15};  // For each term of about the first kU
 constexpr double kUnslicedRows = 12;
 // A product of fewer rows takes no less time, since it waits for its inputs.
 constexpr double kFewestRows = 1.5;
-// How often a group's first local row is heard, which spares one row its multiplications.
-constexpr double kParityShare = 0.75;
 
 // Measured with the AVX2 kernel, so that a plan is cheap on a CPU without GFNI too.
-constexpr Price kXorPacket{12, 0.5};
-constexpr Price kXorTerm{0.4, 0.3};
+constexpr Price kXorPacket{35, 0.3};  // For each lost one: peeling, and storing it.
+constexpr Price kXorTerm{0.8, 0.33};
 constexpr Price kShortfallTerm{1, 1};
 constexpr double kLateShare = 0.7;
 
@@ -114,26 +107,6 @@ DecodeCost xor_cost(std::uint32_t source_packets, std::uint32_t packet_bytes, do
   const double products = shortfall * (source_packets + shortfall);
   return {terms + products, verifying_ns(source_packets, lines) + lost * kXorPacket.at(lines) +
                                 terms * kXorTerm.at(lines) + products * kShortfallTerm.at(lines)};
-}
-
-DecodeCost group_cost(std::uint32_t size, std::uint32_t lost, std::uint32_t shortfall,
-                      std::uint32_t packet_bytes) {
-  const double covered = lost - shortfall;
-  if (size == 1) return {0, lost * kCopiedPacket};
-  if (covered == 0) return {0, lost * kLostPacket};
-  const double lines = lines_of(packet_bytes);
-  const double terms = size * std::max(covered - kParityShare, kFewestRows) + covered * shortfall;
-  return {covered * (size + shortfall), kDamagedGroup + lost * kLostPacket +
-                                            covered * kRecoveredPacket.at(lines) +
-                                            terms * kLocalTerm.at(lines)};
-}
-
-DecodeCost layer_cost(std::uint32_t source_packets, std::uint32_t shortfall,
-                      std::uint32_t packet_bytes) {
-  const double lines = lines_of(packet_bytes);
-  return {static_cast<double>(shortfall) * source_packets,
-          verifying_ns(source_packets, lines) +
-              dense_ns(shortfall, source_packets, Field::kBytes, lines)};
 }
 
 double multiply_adds(const LayerCode& code, std::uint32_t source_packets, double lost,

@@ -8,7 +8,7 @@
 namespace layercast::inline phone {
 namespace {
 
-constexpr std::size_t kMostInBatch = 32;
+constexpr std::size_t kMostInBatch = 64;
 // A batch's phones miss a deadline together, so they must be a small share of their crowd.
 constexpr std::size_t kCrowdPerPhoneInBatch = 100;
 

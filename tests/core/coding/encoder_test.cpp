@@ -33,9 +33,9 @@ TEST(PacketOrder, IsEqualRoundsOfSourceThenRepair) {
 }
 
 TEST(PacketOrder, MixesSourcesWithCopiesThenXorRowsBetweenEvenDenseRows) {
-  EXPECT_EQ(order_of({3, 11, {.copies = 2, .weight = 2, .globals = 2}}), "00R1122xRxx");
+  EXPECT_EQ(order_of({3, 11, {.copies = 2, .weight = 2, .globals = 2}}), "10R1220xRxx");
   EXPECT_EQ(order_of({3, 6, {.weight = 2, .globals = 3}}), "01R2RR");
-  EXPECT_EQ(order_of({3, 5, {.copies = 2, .weight = 2}}), "01021");
+  EXPECT_EQ(order_of({3, 5, {.copies = 2, .weight = 2}}), "01122");
   EXPECT_EQ(order_of({3, 2, {.weight = 2}}), "01");
 }
 

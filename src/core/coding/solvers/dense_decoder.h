@@ -1,4 +1,5 @@
-// Decodes with dense rows. With e of K packets lost, it takes e * K multiply-adds:
+// Decodes with rows in full: dense ones, and the groups of stored runs.
+// With e of K packets lost, it takes e * K multiply-adds:
 //
 //                 known   lost
 //   repair 1    [ a a a | b b ]     1. Invert the e by e matrix b, passing over dependent rows.
