@@ -77,7 +77,8 @@ Json alternatives_json(const Alternatives& alternatives) {
   return {{"video_share", or_null(alternatives.video_share)},
           {"limiting_target", or_null(alternatives.limiting_target)},
           {"top_target", or_null(alternatives.top_target)},
-          {"coverage", or_null(alternatives.coverage)}};
+          {"coverage", or_null(alternatives.coverage)},
+          {"spread_ms", or_null(alternatives.spread_ms)}};
 }
 
 }  // namespace

@@ -94,6 +94,11 @@ std::vector<std::string> remedies(const PlanReport& report, const Alternatives& 
     lines.push_back(
         fmt::format("plan_for = {}, which leaves no margin for bad luck", scenario.promise));
   }
+  if (alternatives.spread_ms) {
+    lines.push_back(fmt::format("spread_ms = {}, which leaves {} ms to decode",
+                                *alternatives.spread_ms,
+                                scenario.deadline_ms - *alternatives.spread_ms));
+  }
   if (alternatives.video_share) {
     lines.push_back(
         fmt::format("every layer at {:.0f}% of its bitrate", 100 * *alternatives.video_share));

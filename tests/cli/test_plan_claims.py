@@ -283,3 +283,11 @@ def test_offers_fit_with_your_own_packets(layercast: Program, tmp_path: Path, bu
     ):
         assert layercast.json("plan", *own, "--set", change)["feasible"], change
     assert offers["coverage"] is None
+
+
+def test_a_refusal_offers_the_longest_spread_only_if_that_fits(layercast: Program) -> None:
+    arena = (EXAMPLES / "kestrel-arena.toml", "--set", "budget=970")
+    assert "spread_ms = 950, which leaves 50 ms" in layercast("plan", *arena, status=3).stdout
+    assert layercast.json("plan", *arena, "--set", "spread_ms=950")["feasible"]
+    refusal = layercast.json("plan", *arena, "--set", "budget=950", status=3)
+    assert refusal["would_fit"]["spread_ms"] is None

@@ -54,6 +54,21 @@ std::optional<std::int64_t> highest_that_fits(const Scenario& scenario,
   return std::nullopt;
 }
 
+std::optional<std::uint32_t> longest_spread_if_it_fits(Scenario scenario, const Policy& needed) {
+  const std::uint32_t longest = longest_spread_ms(scenario.deadline_ms, scenario.segment_ms);
+  if (!needed.problem().has_fades() || scenario.spread_ms == longest) return std::nullopt;
+  SlotOrder order = needed.tables->order();
+  order.spread.ms = longest;
+  scenario.spread_ms = longest;
+  // The order was fitted to another spread, so the estimate is generous.
+  constexpr double kGenerous = 1.05;
+  const auto budget = static_cast<std::uint32_t>(
+      std::min<double>(kGenerous * scenario.budget, needed.problem().largest_budget()));
+  return seems_enough(needed.with_order(order).at_budget(budget)) && fits(scenario)
+             ? scenario.spread_ms
+             : std::nullopt;
+}
+
 }  // namespace
 
 Alternatives what_would_fit(const Planner& planner, const Assessment& assessment) {
@@ -90,6 +105,7 @@ Alternatives what_would_fit(const Planner& planner, const Assessment& assessment
               });
   const auto& [percent, target, top, steps] = degrees;
   Alternatives alternatives{.limiting_target = target, .top_target = top};
+  alternatives.spread_ms = longest_spread_if_it_fits(scenario, needed.policy);
   scenario.plan_for = scenario.promise;
   alternatives.no_margin =
       assessment.min_budget_at_promise.value_or(~0U) <= scenario.budget && fits(scenario);

@@ -20,6 +20,8 @@ struct Alternatives {
   std::optional<std::uint32_t> top_target;
   // The largest coverage for every group, in steps of 5%.
   std::optional<double> coverage;
+  // The longest that a scenario may set.
+  std::optional<std::uint32_t> spread_ms;
 };
 
 // The scenario has been planned with each change and no other, so with the user's own packets if it
