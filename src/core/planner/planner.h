@@ -19,7 +19,7 @@
 //        +------------- correct the tables, and add promises that bind -------------+
 //        v                                                                          |
 //     settle the prices on strata of the run --> plan every segment --> certify ----+
-//     run/prices.h evaluation/run_certificate.h
+//     run/prices.h                                              evaluation/run_certificate.h
 //
 //   1. With no weight on the bitrate, find the least budget at which prices settle. Improve the
 //      profile there, and find it again. The least that is certified is `min_budget`.
