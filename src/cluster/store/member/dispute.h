@@ -8,13 +8,13 @@
 namespace layercast::inline store {
 
 // What one ledger holds under the key.
-struct Claim {
+struct LedgerClaim {
   std::uint64_t generation = 0;  // The ledger's.
   std::uint64_t digest = 0;
 };
 
 // By member.
-using Claims = std::map<std::uint32_t, Claim>;
+using Claims = std::map<std::uint32_t, LedgerClaim>;
 
 // The digest of the value of the latest generation. If that has several, the one that two ledgers
 // hold, since only such a one can be known to have been confirmed. Nothing if there is none.

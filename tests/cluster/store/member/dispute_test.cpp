@@ -9,7 +9,7 @@ namespace layercast {
 namespace {
 
 // Expects the ruling whichever member makes which claim.
-void expect_ruling(const std::vector<Claim>& claims, std::optional<std::uint64_t> ruling) {
+void expect_ruling(const std::vector<LedgerClaim>& claims, std::optional<std::uint64_t> ruling) {
   std::vector<std::uint32_t> members{0, 1, 2};
   do {
     Claims by_member;

@@ -11,7 +11,7 @@ namespace layercast::inline field {
 inline constexpr std::size_t kBlock = 8;
 
 // A cache line of each of 8 packets, or their 8 planes.
-struct Block {
+struct LineBlock {
   Gfni::Vector of[kBlock];
 };
 
@@ -22,15 +22,15 @@ LAYERCAST_INLINE Gfni::Vector rotate(Gfni::Vector words, unsigned bits) {
 // In every byte, bit b of vector i changes places with bit i of vector b. So it turns packets into
 // planes, and planes back into packets. It is a skew, a barrel shift across the vectors, and a skew
 // back.
-LAYERCAST_INLINE Block slice(const Block& block) {
+LAYERCAST_INLINE LineBlock slice(const LineBlock& block) {
   constexpr std::array<char, 3> kMovingBits{'\xaa', '\xcc', '\xf0'};
   constexpr int kSecondWhereThird = 0xd8;
-  Block now;
+  LineBlock now;
   LAYERCAST_UNROLL for (unsigned i = 0; i < kBlock; ++i) {
     now.of[-i % kBlock] = rotate(block.of[i], i);
   }
   LAYERCAST_UNROLL for (unsigned stage = 0; stage < kMovingBits.size(); ++stage) {
-    const Block before = now;
+    const LineBlock before = now;
     LAYERCAST_UNROLL for (unsigned i = 0; i < kBlock; ++i) {
       const auto staying = __m512i(before.of[i]);
       const auto arriving = __m512i(before.of[(i - (1 << stage)) % kBlock]);

@@ -38,9 +38,9 @@ struct Results {
 
 // Step 1, for one line of each input. A block's inputs go in reverse, as GFNI numbers a matrix.
 LAYERCAST_INLINE void slice_inputs(const PacketIn* inputs, std::size_t at,
-                                   std::span<Block> planes) {
-  for (Block& block : planes) {
-    Block bytes;
+                                   std::span<LineBlock> planes) {
+  for (LineBlock& block : planes) {
+    LineBlock bytes;
     LAYERCAST_UNROLL for (std::size_t i = 0; i < kBlock; ++i) {
       const PacketIn line = *inputs++ + at;
       bytes.of[kBlock - 1 - i] = Loops::load(line);
@@ -83,11 +83,11 @@ class ColumnPicker {
 
 // Sliced across its rows, each word of factors is a matrix that lies on its side.
 template <typename Method, std::size_t... kSummand>
-LAYERCAST_INLINE void store_matrices(const Block& factors, std::size_t first_block,
+LAYERCAST_INLINE void store_matrices(const LineBlock& factors, std::size_t first_block,
                                      Matrices<Method>& matrices,
                                      std::index_sequence<kSummand...> /*each*/) {
   const __m512i transposing = _mm512_set1_epi64(0x0102040810204080);
-  Block planes = slice(factors);
+  LineBlock planes = slice(factors);
   LAYERCAST_UNROLL for (Vector& plane : planes.of) plane = Gfni::times(transposing, __m512i(plane));
   (Loops::store(&matrices.of[kSummand][first_block],
                 sum_of<Method::kSummands[kSummand].of_factor>(planes.of)),
@@ -104,7 +104,7 @@ LAYERCAST_TARGET void slice_factors(const Product& part, Matrices<Method>* matri
       picker.pick(part.rows[first + r], picked[r]);
     }
     for (std::size_t column = 0; column < part.columns.size(); column += kCacheLine) {
-      Block factors;
+      LineBlock factors;
       LAYERCAST_UNROLL for (std::size_t r = 0; r < kBlock; ++r) {
         factors.of[r] = Loops::load(&picked[r][column]);
       }
@@ -129,7 +129,7 @@ LAYERCAST_INLINE Vector times(Vector plane, const std::uint64_t& matrix) {
 
 // Step 3, for one summand and kRows blocks of outputs.
 template <std::size_t kSummand, std::size_t kRows, typename Method>
-LAYERCAST_INLINE void multiply_planes(std::span<const Block> inputs,
+LAYERCAST_INLINE void multiply_planes(std::span<const LineBlock> inputs,
                                       const Matrices<Method>* matrices, Results<Method>* results) {
   constexpr std::uint32_t kFrom = Method::kSummands[kSummand].of_input;
   Vector sums[kRows] = {};
@@ -153,7 +153,7 @@ LAYERCAST_INLINE void multiply_planes(std::span<const Block> inputs,
 
 // Step 3, for at most kRows blocks of outputs.
 template <std::size_t kRows, typename Method, std::size_t... kSummand>
-LAYERCAST_TARGET void multiply_tile(std::span<const Block> inputs,
+LAYERCAST_TARGET void multiply_tile(std::span<const LineBlock> inputs,
                                     std::span<const Matrices<Method>> matrices,
                                     Results<Method>* results,
                                     std::index_sequence<kSummand...> each) {
@@ -168,7 +168,7 @@ template <typename Method, std::size_t... kPlane>
 LAYERCAST_INLINE void store_outputs(const Results<Method>& results, const Product& part,
                                     std::size_t first, std::size_t at,
                                     std::index_sequence<kPlane...> /*each*/) {
-  const Block sums = slice({sum_of<summands_of<Method>(kPlane)>(results.of)...});
+  const LineBlock sums = slice({sum_of<summands_of<Method>(kPlane)>(results.of)...});
   const Product block = part.for_outputs(first, std::min(kBlock, part.outputs.size() - first));
   LAYERCAST_UNROLL for (std::size_t r = 0; r < kBlock; ++r) {
     if (r < block.outputs.size()) {
@@ -193,7 +193,7 @@ LAYERCAST_TARGET void multiply_part(const Product& part) {
   }
 
   const std::size_t tile = divide_up(row_blocks, divide_up(row_blocks, kTileBlocks));
-  Block planes[kPartBlocks];
+  LineBlock planes[kPartBlocks];
   Results<Method> results[kTileBlocks];
   for (std::size_t at = 0; at < part.lines * kCacheLine; at += kCacheLine) {
     slice_inputs(inputs, at, {planes, blocks});
