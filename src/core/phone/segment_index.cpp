@@ -193,9 +193,10 @@ void SegmentIndex::drop_repeated_repairs(LayerIndex& index) {
     if (repairs_[i].role == repairs_[i - 1].role)
       next_copy_[repairs_[i - 1].slot] = repairs_[i].slot;
   }
-  const auto repeated = std::ranges::unique(repairs_, {}, &Entry::role);
-  index.has_repeated_repairs = !repeated.empty();
-  repairs_.erase(repeated.begin(), repeated.end());
+  const auto end = std::unique(repairs_.begin(), repairs_.end(),
+                               [](const Entry& a, const Entry& b) { return a.role == b.role; });
+  index.has_repeated_repairs = end != repairs_.end();
+  repairs_.erase(end, repairs_.end());
 }
 
 }  // namespace layercast::inline phone

@@ -19,11 +19,8 @@ struct Portable {
   };
   using Operand = PerBit;
   using Factor = PerBit;
-  static constexpr std::size_t kTileRows = 3;
   static constexpr std::size_t kRowVectors = 4;
   static constexpr bool kPairsInputs = false;
-
-  static constexpr std::size_t tile_vectors(std::size_t /*rows*/) { return 4; }
 
   static Vector times_x(Vector vector) {
     const auto bytes = UnsignedBytes(vector);

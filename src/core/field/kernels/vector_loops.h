@@ -9,7 +9,7 @@
 //   Factor, factor(byte)        a factor made ready to multiply many vectors
 //   times(operand, factor)
 //   add(a, b, c)                a ^ b ^ c
-//   kTileRows                   the most outputs that multiply() keeps in registers at a time
+//   kTileRows                   only for multiply(): the most outputs that it keeps in registers
 //   tile_vectors(rows)          how many vectors of each, given their number
 //   kRowVectors                 the same for the one output of combine()
 //   kPairsInputs                whether add() is one instruction, so that inputs go two at a time
