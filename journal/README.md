@@ -9,6 +9,7 @@ choice. Its figures are those of the code at the time; the current ones are in `
 | [Kernels](kernels.md) | How packets are multiplied and hashed on each instruction set |
 | [Codes](codes.md) | Which code makes decoding cheap |
 | [Groups](code-groups.md) | Cheap rows at the smallest budget: groups or graded XOR, and how the planner picks them |
+| [XOR rows](xor-rows.md) | Decoding by short programs over strips, with every row a checkpoint |
 | [The order of XOR rows](xor-order.md) | Mixing sources with rows, rounds that take turns, and how the planner judges them |
 | [Decoder](decoder.md) | Peeling, inactivation or elimination, and the model of their cost |
 | [Channel](channel.md) | How a phone's losses are drawn |

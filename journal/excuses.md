@@ -96,3 +96,11 @@ which nobody was present, and a stall no longer excuses slots that the stalled t
 The receivers' watch went all the same. A receiver that waits for a page is neither running nor queued, and so is one whose
 host is preempted while it rings the bell. Both are overload, and would have passed for a pause. The price is that a receiver
 that is frozen by itself, with no stop signal, is `missed`.
+
+## A parent that was paused
+
+A feed parent tells a restarted host when it last heard it. It took that from when it *read* the bytes.
+The check from outside paused the towers from 8 to 12 s and cut the hosts' power at 9.5 s. The towers
+woke, read the dead hosts' old bytes and said that they had lived until 12 s. So a plain crash became
+1,400 `unreported` outcomes, and the run a false `incomplete`. A parent now credits a child with no
+later time than two beats after the beat before its last, which a pause does not move.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <set>
+#include <utility>
 
 #include "cluster/feed/timing.h"
 #include "cluster/feed/uplink/tree.h"
@@ -128,12 +129,16 @@ void FeedServer::beat(Instant now) {
   window_.forget_before(oldest);
   std::erase_if(children_, [](const auto& entry) { return !entry.second->link->link().is_open(); });
   assign_seats();
+  // A node that wakes from a pause reads what came meanwhile, before its next beat or just after.
+  // That shows only that a child lived when the pause began.
+  const Instant previous_beat = std::exchange(last_beat_, now);
+  const Instant awake_until = std::exchange(beat_before_last_, previous_beat) + 2 * kBeat;
   std::size_t streams = 0;
   for (const auto& [index, child] : children_) {
     child->link->tend(now);
-    if (run_.clock() && child->link->is_in_step()) {
-      last_heard_[index] = run_.clock()->at_least(child->link->link().heard_at());
-    }
+    const Instant read_at = child->link->link().heard_at();
+    if (run_.clock() && child->link->is_in_step() && read_at > previous_beat)
+      last_heard_[index] = run_.clock()->at_least(std::min(read_at, awake_until));
     child->forget_before(oldest);
     streams += child->streaming && child->seated ? 1 : 0;
     // A beat that comes a little early must not put the heartbeat off by a whole one.

@@ -60,6 +60,8 @@ class FeedServer {
   std::multimap<std::optional<std::uint32_t>, std::unique_ptr<Child>> children_;
   // The run time at which each was last heard while in step.
   std::map<std::optional<std::uint32_t>, Duration> last_heard_;
+  Instant last_beat_ = BootClock::now();
+  Instant beat_before_last_ = last_beat_;
   Subscription service_;
 };
 

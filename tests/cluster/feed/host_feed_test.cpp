@@ -120,6 +120,25 @@ TEST_F(Feed, ARestartedHostLearnsWhenItsParentsLastHeardIt) {
   EXPECT_LT(hosts[0]->feed.predecessor_heard_at(), died_at + kBeat);
 }
 
+TEST_F(Feed, AParentThatStoodStillDoesNotSayThatADeadHostLivedOn) {
+  run_start = BootClock::now() - 100s;
+  start(1);
+  pass(4 * kBeat);
+  // Without beats, a tower notes nothing of what it reads.
+  const Duration stood_at = BootClock::now() - run_start;
+  for (const auto& tower : towers) tower->beats.reset();
+  pass(10 * kBeat);
+  for (const auto& tower : towers) tower->server.beat(BootClock::now());
+  hosts[0].reset();
+  pass(2 * kBeat);
+  for (const auto& tower : towers)
+    tower->beats = cluster->loop.every(kBeat, [&] { tower->server.beat(BootClock::now()); });
+  hosts[0] = std::make_unique<ListeningHost>(*cluster, 0);
+  ASSERT_TRUE(wait([&] { return hosts[0]->feed.predecessor_heard_at() > 100s; }));
+  pass(2 * kBeat);
+  EXPECT_LT(hosts[0]->feed.predecessor_heard_at(), stood_at + 3 * kBeat);
+}
+
 TEST_F(Feed, EveryHostHearsTheRunItsTimeAndEachSlotOnce) {
   start(12);
   air({0, 20});
