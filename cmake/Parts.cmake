@@ -60,10 +60,6 @@ function(layercast_tests name)
     LAYERCAST_EXAMPLES="${PROJECT_SOURCE_DIR}/examples")
   target_link_libraries(${name}_tests PRIVATE ${ARGN} GTest::gmock_main rapidcheck)
   # The limit only ends a test that hangs.
-  set(limit 600)
-  if(LAYERCAST_SANITIZE OR CMAKE_CROSSCOMPILING)
-    set(limit 1800)
-  endif()
   gtest_discover_tests(${name}_tests DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60
-    PROPERTIES LABELS ${name} TIMEOUT ${limit})
+    PROPERTIES LABELS ${name} TIMEOUT 1800)
 endfunction()

@@ -80,3 +80,12 @@ A spread of 950 ms takes Kestrel Arena from 1,022 slots to 964, same-average fro
 long-fades from 1,177 to 1,098, and the football match from 1,386 to 1,373. A scenario may set it. The
 planner does not take it by itself, because it does not yet end top layers early, and without that
 the late work of a large crowd has a fifth of the time.
+
+## At the smallest budget
+
+There a bound lies within 0.5% of its limit, so almost no harm fits. At exactly 1,022 slots all of
+Kestrel Arena's layers fell back to dense rows, at 8,978 multiply-adds. The planner now gives up the
+layers one by one from the base, and keeps XOR rows in the top one: 4,410. Two slots more give all four
+layers XOR rows, at 892. I also shrank the tolerance after every attempt that lost too much bitrate. Where
+the loss came from a packet that a promise had taken, that only punished the wrong thing twice, and left
+two layers dense at 969 slots.

@@ -33,7 +33,15 @@ bool seems_to_fit(const Scenario& scenario, const SmallestBudget& needed) {
   return seems_enough(calibrated(policy, true));
 }
 
-bool fits(const Scenario& scenario) { return Planner(scenario).memory().keeps_promises(); }
+bool fits(const Scenario& scenario) {
+  const Problem problem(scenario);
+  // On a rough channel the tables are often too hopeful, and a whole search to say so takes long.
+  if (problem.is_rough() && scenario.coding.packets.empty() &&
+      smallest_budget(problem, {scenario.spread_ms}, scenario.budget + 1).slots().value_or(~0U) >
+          scenario.budget)
+    return false;
+  return Planner(scenario).memory().keeps_promises();
+}
 
 // The highest degree that fits. The estimates find where to look, and only the planner decides.
 std::optional<std::int64_t> highest_that_fits(const Scenario& scenario,

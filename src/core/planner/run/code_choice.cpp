@@ -262,23 +262,38 @@ std::optional<CertifiedRun> with_cheaper_codes(const Policy& plain) {
   if (at_once > 0)
     tolerance *= std::min(kAimedAt / at_once, problem.is_steady() ? kMostOverlap : 1);
 
+  // Near a steady run's smallest budget one slot can be worth the whole tolerance, so its packets
+  // stay if they can.
+  const auto certify_codes = [&] {
+    return certified(problem.is_steady() ? policy : calibrated(policy), Effort::kUsual,
+                     problem.is_steady());
+  };
+  // Among many segments the prices move smoothly, and a harm is known better than any difference
+  // between two certificates.
+  const auto lost_by = [&](const CertifiedRun& coded) {
+    return problem.is_steady() ? bitrate_lost(coded.policy()) : 0;
+  };
   std::vector<CodeRule> before;
   for (double caution = 1; caution < kMostCaution; before = policy.codes) {
     policy.codes = choice.fastest_within(tolerance, caution);
     if (policy.codes == std::vector<CodeRule>(problem.layers())) break;
-    // Near a steady run's smallest budget one slot can be worth the whole tolerance, so its packets
-    // stay if they can.
-    std::optional<CertifiedRun> coded;
-    if (policy.codes != before)
-      coded = certified(problem.is_steady() ? policy : calibrated(policy), Effort::kUsual,
-                        problem.is_steady());
-    // Among many segments the prices move smoothly, and a harm is known better than any difference
-    // between two certificates.
-    const double lost = coded && problem.is_steady() ? bitrate_lost(coded->policy()) : 0;
+    const std::optional<CertifiedRun> coded =
+        policy.codes != before ? certify_codes() : std::nullopt;
+    const double lost = coded ? lost_by(*coded) : 0;
     if (coded && lost <= kMeasuredTolerance) return coded;
-    if (coded) tolerance *= std::max(kAimedAt / lost, 0.5);
     const bool has_same_packets = coded && coded->run->split(0).packets == strata.split(0).packets;
+    if (has_same_packets) tolerance *= std::max(kAimedAt / lost, 0.5);
     caution *= has_same_packets ? std::sqrt(kMoreCaution) : kMoreCaution;
+  }
+
+  // At the very smallest budget some promises have no room at all. The fewest rest on the top
+  // layers, which are the dearest to decode.
+  for (CodeRule& rule : policy.codes) {
+    if (std::exchange(rule, {}) == CodeRule{}) continue;
+    if (policy.codes == std::vector<CodeRule>(problem.layers())) break;
+    if (std::optional<CertifiedRun> coded = certify_codes();
+        coded && lost_by(*coded) <= kMeasuredTolerance)
+      return coded;
   }
   return std::nullopt;
 }

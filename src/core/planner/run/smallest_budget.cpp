@@ -201,7 +201,8 @@ SmallestBudget certified_budget(const Policy& policy, std::uint32_t least, std::
   return {policy};
 }
 
-SmallestBudget smallest_budget(const Problem& problem, const FixedSpread& fixed) {
+SmallestBudget smallest_budget(const Problem& problem, const FixedSpread& fixed,
+                               std::uint32_t rival) {
   const SlotOrder widest{{widest_spread_ms(problem, fixed), fixed.edge_percent.value_or(0)},
                          Profile::even(problem.layers())};
   // The longest spread needs least, but where its slots fall in step with the losses.
@@ -214,7 +215,7 @@ SmallestBudget smallest_budget(const Problem& problem, const FixedSpread& fixed)
   }
   std::optional<SmallestBudget> best;
   for (const SlotOrder& order : orders) {
-    const std::uint32_t rival = best ? best->slots().value_or(~0U) : ~0U;
+    if (best) rival = std::min(rival, best->slots().value_or(~0U));
     SmallestBudget tried = smallest_in(problem, order, !fixed.edge_percent, rival);
     if (!best || tried.slots().value_or(~0U) < rival) best = std::move(tried);
   }

@@ -29,14 +29,15 @@ struct SmallestBudget {
 };
 
 // With the spread that needs least, if none is fixed.
-SmallestBudget smallest_budget(const Problem& problem, const FixedSpread& fixed);
+SmallestBudget smallest_budget(const Problem& problem, const FixedSpread& fixed,
+                               std::uint32_t rival = ~0U);
 
 // The fewest slots by tables that samples have corrected. With `screen`, it takes in every promise
 // that binds there.
 std::optional<Policy> estimated_budget(const Policy& start, bool screen);
 
 // In the policy's own order of slots, from `least` on. The next few budgets are certified too.
-// It may give up at a `rival`, which is known to be enough in another order.
+// It may give up at `rival`, from which on no budget is of interest.
 SmallestBudget certified_budget(const Policy& policy, std::uint32_t least = 1,
                                 std::uint32_t rival = ~0U);
 
