@@ -52,6 +52,8 @@ choice. Its figures are those of the code at the time; the current ones are in `
 | [Scale](scale.md) | What broke on the way to 1,000 machines, a whole match and a million phones |
 | [A million phones](million.md) | What a phone must cost without GFNI, and how near it has come |
 | [Checker](checker.md) | How the promises are checked from outside, and what that found |
+| [The check of 0.4](cluster-check-0.4.md) | Nothing: the fault schedules and a whole match, checked from outside on one machine |
+| [Speed of 0.4](speed-0.4.md) | Nothing: every run against 0.3.0 |
 | [Build](build.md) | How the build and the CI fit two cores |
 | [Speed](performance-0.2.0.md) and [scale](scale-0.2.0.md) as of 0.2.0 | Nothing: the logs of that release |
 

@@ -9,8 +9,10 @@ namespace {
 
 // Keeps the fuzzer from opening whatever paths it makes up.
 class NoFiles : public Attachments {
-  std::vector<LayerSizes> read_sizes(const Setting& sizes) override { sizes.refuse("no files"); }
-  Video read_files(const Setting& files, std::uint32_t /*segments*/) override {
+  std::vector<LayerSizes> read_sizes(const Setting& sizes, const Setting& /*columns*/) override {
+    sizes.refuse("no files");
+  }
+  Video read_files(const Setting& files, std::optional<std::uint32_t> /*segments*/) override {
     files.refuse("no files");
   }
   TraceReplay read_trace(const Setting& trace) override { trace.refuse("no files"); }

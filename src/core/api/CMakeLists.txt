@@ -23,5 +23,5 @@ set(config_folder ${CMAKE_INSTALL_LIBDIR}/cmake/Layercast)
 install(TARGETS layercast_core EXPORT Layercast FILE_SET HEADERS)
 install(EXPORT Layercast NAMESPACE Layercast:: FILE LayercastConfig.cmake
   DESTINATION ${config_folder})
-write_basic_package_version_file(LayercastConfigVersion.cmake COMPATIBILITY SameMinorVersion)
+write_basic_package_version_file(LayercastConfigVersion.cmake COMPATIBILITY SameMajorVersion)
 install(FILES ${CMAKE_CURRENT_BINARY_DIR}/LayercastConfigVersion.cmake DESTINATION ${config_folder})

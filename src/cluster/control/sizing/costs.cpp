@@ -58,7 +58,7 @@ Duration measure_planning_cost(const Planner& planner) {
   planner.plan(1, 0, read_layers(scenario, 0));
   const Duration before = process_cpu_time();
   for (std::uint64_t sample = 0; sample < kSampledPlans; ++sample) {
-    const std::uint32_t segment = (2 * sample + 1) * scenario.segments / (2 * kSampledPlans);
+    const std::uint32_t segment = (2 * sample + 1) * scenario.segments / 2 / kSampledPlans;
     planner.plan(1, segment, read_layers(scenario, segment));
   }
   return (process_cpu_time() - before) / kSampledPlans;
