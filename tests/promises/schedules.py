@@ -670,6 +670,13 @@ SCHEDULES = {
         verdict="incomplete",
         hosts=3,
     ),
+    # They wake to bytes that their children sent before dying, which prove no later life.
+    "children_die_while_parents_are_paused": Schedule(
+        14,
+        on(("tower-1", "host-5", "host-7"), Kind.PAUSE, 2, 8)
+        + on(THREE_HOSTS + SECOND_TIER, Kind.KILL, 3, 10),
+        must_see=["outcomes absent: down"],
+    ),
     # The restarted host gets the time from afar, and is in doubt by more than the deadline.
     # Its receivers then die, and stand still until just after a deadline.
     "operator_dies": Schedule(
