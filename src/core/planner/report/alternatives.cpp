@@ -51,13 +51,12 @@ std::optional<std::int64_t> highest_that_fits(const Scenario& scenario,
     remedy.apply(result, degree);
     return result;
   };
-  std::int64_t degree = last_for_which(remedy.least - 1, remedy.end, [&](std::int64_t tried) {
+  const std::int64_t degree = last_for_which(remedy.least - 1, remedy.end, [&](std::int64_t tried) {
     return scenario.coding.packets.empty() ? seems_to_fit(changed(tried), needed)
                                            : fits(changed(tried));
   });
-  for (std::int64_t tries = 0; degree >= remedy.least;
-       degree -= std::max<std::int64_t>(tries++, 1)) {
-    if (fits(changed(degree))) return degree;
+  for (std::int64_t less = 0; degree - less >= remedy.least; less = std::max(less + 1, 3 * less)) {
+    if (fits(changed(degree - less))) return degree - less;
   }
   return std::nullopt;
 }
