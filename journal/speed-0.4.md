@@ -15,9 +15,12 @@ second, which is the later code, though the first was better in the tight cell.
   two or three times as much. With 200-byte packets the tight cell went from 117 to 343 µs between the
   rounds. Its second layer is dense at a7aada8, with 31,049 multiply-adds; an earlier build gave it XOR
   rows, with 833. The refit of the cost model in 3fdd7f3 lies between, but was not tested as the cause.
-- So the 964 slots of `spread_ms = 950` are not had at the speed of XOR rows: 969 slots cost 73 µs, where
+- So at a7aada8 the 964 slots of `spread_ms = 950` are not had at the speed of XOR rows: 969 slots cost 73 µs, where
   1,028 cost 27, and 0.3.0 takes 43 in 1,029. The two lowest layers are dense there.
-- A further segment is well under its 1 ms, and under 2 ms with eight modes. But `plan` takes 2 to 5
+- 66505fe, made while the second round ran, gives the second layer its XOR rows back in both cases. It
+  changes Kestrel Arena's third layer too, and leaves two dense layers with 1,400-byte packets. It was
+  [timed with GFNI only](#after-66505fe).
+- A further segment is well under its 1 ms, and under 2 ms with eight modes. But `plan` takes up to 5
   times as long as in 0.3.0, and a whole match takes 10 s against a goal of 5.
 
 ## Phones without GFNI
@@ -67,6 +70,19 @@ planning weighs more.
 | kestrel-arena | a7aada8 | 18.4, 18.7, 18.3 | 89.7, 90.0, 90.1 | 20.6, 18.8, 17.4 |
 | tight-cell | a7aada8 | 20.9, 19.5, 20.4 | 63.8, 64.4, 81.7 | 23.9, 24.0, 24.9 |
 | same-average | a7aada8 | 28.1, 30.2, 27.7 | 129.0, 155.7, 129.6 | 37.1, 36.4, 37.2 |
+
+### After 66505fe
+
+Commit 0abc02f on the same machine, with a load of 30 to 37. With 3,000 phones planning is a large part, so
+that trial was repeated with more.
+
+| Work | Phones | Layercast | 0.3.0 |
+|---|---|---|---|
+| kestrel-arena | 40,000 | 17.7, 18.0, 17.7 | |
+| kestrel-arena, `spread_ms = 950` | 40,000 | 21.7, 20.9, 20.7 | |
+| tight-cell, 1,400-byte packets | 20,000 | 26.0, 25.9, 25.4 | 20.9, 22.4, 21.1 |
+| tight-cell, 200-byte packets | 10,000 | 59.7, 60.7, 56.5 | 53.9, 55.6, 54.6 |
+| tight-cell, 200-byte packets | 3,000 | 74.6, 72.3, 77.3 | 57.9, 58.2, 62.3 |
 
 ## Planning
 
@@ -121,4 +137,4 @@ Milliseconds for a further segment:
 ## Not measured
 
 A million phones, threads, a cluster and `bench/run sizes` with XOR rows; 88d8a97 as a second baseline; and
-GFNI on an idle machine, or beyond those three works.
+GFNI on an idle machine, or beyond the works above.
