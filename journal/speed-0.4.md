@@ -1,9 +1,9 @@
 # The speed of XOR rows and the priced planner
 
 Every run behind [docs/performance.md](../docs/performance.md) and
-[the planner's figures](../docs/planning.md#figures), which have the method. There were two rounds, each
-of three runs that alternate with 0.3.0 (a291424): one of c6d0868, and one of a7aada8. The docs give the
-second, which is the later code, though the first was better in the tight cell.
+[the planner's figures](../docs/planning.md#figures), which have the method. There were three rounds, each
+of three runs that alternate with 0.3.0 (a291424): of c6d0868, a7aada8 and fd1c0df. The third timed only
+phones without GFNI. The docs give the latest round of each, though the first was better in the tight cell.
 
 ## What the runs showed
 
@@ -19,7 +19,7 @@ second, which is the later code, though the first was better in the tight cell.
   1,028 cost 27, and 0.3.0 takes 43 in 1,029. The two lowest layers are dense there.
 - 66505fe, made while the second round ran, gives the second layer its XOR rows back in both cases. It
   changes Kestrel Arena's third layer too, and leaves two dense layers with 1,400-byte packets. It was
-  [timed with GFNI only](#after-66505fe).
+  timed [with GFNI](#after-66505fe), and without in [the third round](#the-third-round).
 - A further segment is well under its 1 ms, and under 2 ms with eight modes. But `plan` takes up to 5
   times as long as in 0.3.0, and a whole match takes 10 s against a goal of 5.
 
@@ -56,6 +56,32 @@ ISA-L 2.32 after each of those runs, for the layers that its phones reached:
 | kestrel-arena | 228.3, 230.7, 235.3 | 241.6, 346.7, 230.7 | 228.1, 227.1, 226.0 | 239.3, 227.6, 409.3 |
 | tight-cell | 163.0, 162.8, 160.7 | 167.5, 169.1, 164.6 | 168.0, 164.6, 163.5 | 167.9, 166.6, 173.7 |
 | same-average | 334.8, 342.4, 335.1 | 338.4, 338.8, 334.4 | 328.7, 332.5, 339.8 | 347.0, 354.7, 545.7 |
+
+### The third round
+
+Commit fd1c0df on Zen 3 (AMD EPYC, family 25, model 1), with the second round's method and run sizes. No
+planner timings or peer ran beside the works. Every verdict was `kept`, with no `failed` outcome.
+
+| Work | 0.3.0's slots | 0.3.0 | fd1c0df's slots | fd1c0df |
+|---|---|---|---|---|
+| kestrel-arena | 1,029 | 46.9, 47.4, 47.6 | 1,028 | 25.0, 26.9, 28.0 |
+| tight-cell | 727 | 87.5, 84.4, 90.0 | 729 | 29.2, 29.6, 32.0 |
+| same-average | 804 | 135.8, 134.9, 140.9 | 804 | 37.2, 38.8, 41.5 |
+| kestrel-arena, 2,500 slots | 2,500 | 22.2, 23.8, 24.7 | 2,500 | 22.2, 22.3, 24.7 |
+| kestrel-arena, five times the bitrate | 5,137 | 392.8, 367.9, 382.2 | 5,133 | 161.2, 168.7, 176.0 |
+| long-fades | 1,182 | 44.8, 43.4, 45.6 | 1,183 | 30.6, 32.1, 35.5 |
+| tight-cell, 1,400-byte packets | 525 | 70.6, 68.3, 75.7 | 526 | 54.3, 56.7, 60.2 |
+| tight-cell, 200-byte packets | 3,593 | 215.9, 221.4, 238.4 | 3,596 | 113.5, 121.2, 133.0 |
+| measured-venue, a trace | 298 | 7.3, 7.7, 6.7 | 262 | 7.8, 7.5, 7.8 |
+| kestrel-arena, `spread_ms = 950` | | | 969 | 37.7, 38.2, 41.1 |
+| full-match, the first 300 segments | | | 1,434 | 28.3, 29.7, 33.0 |
+| Football, the first 300 segments | | | 1,371 | 27.2, 28.5, 30.6 |
+
+- 200-byte packets fell from 343 to 121 µs, and `spread_ms = 950` from 73 to 38. Each has one dense layer now.
+- The other rows' ranges overlap those of the second round. 0.3.0's medians are 3 to 13% higher than they
+  were then, for no known reason, so those rows' better speed-ups are not a gain in the code.
+- The goals of 2, 3 and 4 times are still missed, at 1.76, 2.95 and 3.50.
+- The measured venue's median is above 0.3.0's in all three rounds. The cause was not looked for.
 
 ## Phones with GFNI
 
