@@ -277,8 +277,7 @@ std::optional<CertifiedRun> with_cheaper_codes(const Policy& plain) {
   for (double caution = 1; caution < kMostCaution; before = policy.codes) {
     policy.codes = choice.fastest_within(tolerance, caution);
     if (policy.codes == std::vector<CodeRule>(problem.layers())) break;
-    const std::optional<CertifiedRun> coded =
-        policy.codes != before ? certify_codes() : std::nullopt;
+    std::optional<CertifiedRun> coded = policy.codes != before ? certify_codes() : std::nullopt;
     const double lost = coded ? lost_by(*coded) : 0;
     if (coded && lost <= kMeasuredTolerance) return coded;
     const bool has_same_packets = coded && coded->run->split(0).packets == strata.split(0).packets;
