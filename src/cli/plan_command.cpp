@@ -14,8 +14,7 @@ class PlanCommand : public Command {
     options.optional("--segment", segment_,
                      "Show this segment's plan, and not that of the one that needs most");
     options.flag("--compare", compare_,
-                 "Add what one stream, equal overhead, simulcast, a plan for independent loss and "
-                 "one with no spread need and deliver");
+                 "Add what a block code, unicast, simulcast and other ways of sending would need");
     options.flag("--json", json_, "Print one JSON object");
   }
 

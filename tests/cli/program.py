@@ -66,4 +66,6 @@ class Program:
         return json.loads(self(*arguments, "--json", **options).stdout)
 
     def export(self, run: Path) -> list[dict[str, str]]:
-        return list(csv.DictReader(io.StringIO(self("export", run).stdout)))
+        """Without the hosts, so that a rehearsal's rows can equal a simulation's."""
+        rows = csv.DictReader(io.StringIO(self("export", run).stdout))
+        return [{key: row[key] for key in row if key != "host"} for row in rows]

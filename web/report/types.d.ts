@@ -23,6 +23,7 @@ interface ViewerFigures {
 
 interface Viewer extends ViewerFigures {
   mean_stall_s: number | null;
+  played_kbps: number;
   worst_1_percent: ViewerFigures;
 }
 
@@ -190,6 +191,7 @@ interface RunReport {
   seed: string;
   promise: number;
   simulated: boolean;
+  player: { key_frame_every: number; hold_s: number };
   phones: number;
   segments: number;
   segments_judged: number;
@@ -207,6 +209,7 @@ interface RunReport {
   // Whether the planner was told of other channels than the phones had.
   misinformed: boolean;
   hosts: number;
+  hosts_left_out: string[];
   phones_per_process: number;
   kernel: string;
   mean_kbps: number;

@@ -1,1 +1,1 @@
-layercast_part(control USES layercast::tower layercast::host)
+layercast_part(control USES layercast::tower layercast::host layercast::sizing)

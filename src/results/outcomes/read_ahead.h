@@ -10,20 +10,15 @@
 
 namespace layercast::inline results {
 
-enum class Extent {
-  kWholeRun,
-  // Up to the last segment that has a batch. The run is in progress and needs its cores, so this
-  // takes no other thread.
-  kSoFar,
-};
+// So many are worth starting a thread for, and take a few megabytes.
+inline constexpr std::uint32_t kOutcomesForAThread = 1 << 19;
 
 class ReadAhead {
  public:
   // Keeps a reference to the directory. Throws as OutcomeReader does.
-  ReadAhead(const RunDirectory& run, Extent extent);
+  explicit ReadAhead(const RunDirectory& run);
 
-  std::uint32_t segments() const { return segments_; }
-  // Call it once for each of them.
+  // Call it once for each segment.
   SegmentOutcomes next();
   // After the last.
   Damage damage() const;

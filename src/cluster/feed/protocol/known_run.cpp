@@ -5,7 +5,10 @@
 namespace layercast::inline feed {
 
 FixedRun::FixedRun(RunSettings given)
-    : settings(std::move(given)), settings_text(serialize(settings)), schedule(settings.scenario) {}
+    : settings(std::move(given)),
+      settings_text(serialize(settings)),
+      schedule(settings.scenario),
+      places(settings.hosts, settings.assignment().left_out()) {}
 
 KnownRun::KnownRun(Metrics& metrics, Handlers handlers)
     : handlers_(std::move(handlers)),
@@ -33,6 +36,7 @@ void KnownRun::offer(RunSettings settings) {
 
 void KnownRun::learn(const TimeAnswer& answer, Instant now) {
   const bool first = !clock();
+  if (first && !handlers_.wants_time()) return;
   if (!estimate_.learn(answer, now)) contradictions_.Increment();
   doubt_.Set(to_seconds(clock()->doubt(now)));
   if (!first) return;

@@ -19,7 +19,8 @@ constexpr Kernel make_kernel(std::string_view name, decltype(Kernel::multiply) m
       .pick = Loops::pick,
       .copy_strips = StripLoops<Isa>::copy,
       .add_strips = StripLoops<Isa>::add,
-      .hash = StripLoops<Isa>::hash,
+      .hash_strips = StripLoops<Isa>::hash,
+      .hash_packets = StripLoops<Isa>::hash_packets,
   };
 }
 

@@ -1,0 +1,1 @@
+layercast_part(sizing USES layercast::receiver layercast::feed layercast::store layercast::planner)
