@@ -24,7 +24,7 @@ endif()
 foreach(folder
     os results study/simulation study/sweep
     cluster/layout cluster/net cluster/node cluster/feed cluster/store
-    cluster/receiver cluster/sizing cluster/tower cluster/collector cluster/host cluster/control
+    cluster/receiver cluster/tower cluster/collector cluster/host cluster/control
     web cli)
   add_subdirectory(src/${folder})
 endforeach()

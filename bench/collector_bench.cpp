@@ -1,5 +1,5 @@
-// The CPU time and memory of three real collectors, while many hosts report a batch each second and
-// an operator copies them all. The hosts share this process.
+// The CPU time of three real collectors, while many hosts report a batch of 40 phones each second
+// and an operator copies them all. The hosts share this process.
 #include <fmt/core.h>
 #include <unistd.h>
 #include <CLI/CLI.hpp>
@@ -9,8 +9,6 @@
 
 #include "cluster/collector/mirror.h"
 #include "cluster/collector/reporter.h"
-#include "core/scenario/load.h"
-#include "made_up_batch.h"
 #include "os/machine.h"
 #include "os/process.h"
 #include "os/programs.h"
@@ -27,16 +25,7 @@ constexpr std::size_t kDescriptorsPerHost = 10;
 struct Host : TestNode {
   using TestNode::TestNode;
   Reporter reporter{context};
-  Batch batch;
   Subscription turn;
-};
-
-struct Load {
-  RunSettings run{.id = kRun, .hosts = 1000};
-  std::uint32_t period_ms = 1000;
-  std::uint32_t scatter_ms = 200;
-  // The share of the hosts that holds back the middle third of its batches, and then sends them.
-  double away = 0;
 };
 
 double cpu_seconds_of(const Child& process) {
@@ -46,9 +35,7 @@ double cpu_seconds_of(const Child& process) {
   return to_seconds(std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec));
 }
 
-void measure(const Load& load) {
-  const std::uint32_t host_count = load.run.hosts;
-  const std::uint32_t segments = load.run.scenario.segments;
+void measure(std::uint32_t host_count, std::uint32_t seconds, Duration scatter) {
   allow_links_to(kDescriptorsPerHost * host_count);
   TestCluster cluster(host_count);
   std::deque<Child> collectors;
@@ -62,7 +49,6 @@ void measure(const Load& load) {
   for (const Node& node : cluster.layout().with_role(RoleKind::kHost)) {
     // One at a time, since this thread cannot shake hands for all at once.
     Reporter& reporter = hosts.emplace_back(cluster, node.name()).reporter;
-    hosts.back().batch = made_up_batch(load.run, node.index, 0, {});
     reporter.begin(kRun, 0);
     cluster.loop.run_until([&] { return reporter.unacknowledged() == 0; }, kPatience);
   }
@@ -81,35 +67,19 @@ void measure(const Load& load) {
   before.reserve(collectors.size());
   for (const Child& collector : collectors) before.push_back(cpu_seconds_of(collector));
   const Instant start = BootClock::now();
-  for (std::uint32_t segment = 0; segment < segments; ++segment) {
-    cluster.loop.run_until([] { return false; },
-                           start + 1ms * load.period_ms * segment - BootClock::now());
+  for (std::uint32_t segment = 0; segment < seconds; ++segment) {
     for (Host& host : hosts) {
-      const std::uint32_t index = host.context.self.index;
-      if (index < load.away * host_count && 3 * segment / segments == 1) continue;
-      host.turn = cluster.loop.after(1ms * load.scatter_ms * index / host_count, [&, segment] {
-        for (; host.batch.segment <= segment; ++host.batch.segment) {
-          host.reporter.report(host.batch);
-        }
+      host.turn = cluster.loop.after(scatter * host.context.self.index / host_count, [&, segment] {
+        host.reporter.report(Batch{.segment = segment, .outcomes = std::vector<Outcome>(40)});
       });
     }
+    cluster.loop.run_until([] { return false; }, start + 1s * (segment + 1) - BootClock::now());
   }
-  const auto all_sent = [&](const Host& host) { return host.batch.segment == segments; };
-  cluster.loop.run_until([&] { return std::ranges::all_of(hosts, all_sent); }, kPatience);
-  const Instant last_sent = BootClock::now();
   settle();
-  const auto copied = [&](const auto& writer) { return writer.second.count() > segments; };
-  while (!std::ranges::all_of(mirror.holdings(), copied)) {
-    cluster.loop.run_until([] { return false; }, 20ms);
-  }
   const double elapsed = to_seconds(BootClock::now() - start);
-  fmt::print("The operator had all {:.2f} s after the last report, and {:.1f} s after the first.\n",
-             to_seconds(BootClock::now() - last_sent), elapsed);
   for (std::size_t i = 0; i < collectors.size(); ++i) {
-    const Path status = fmt::format("/proc/{}/status", collectors[i].pid());
-    fmt::print("collector-{}: {:.1f}% of a core, and at most {} MB\n", i + 1,
-               100 * (cpu_seconds_of(collectors[i]) - before[i]) / elapsed,
-               number_after("VmHWM:", status).value_or(0) / 1000);
+    fmt::print("collector-{}: {:.1f}% of a core\n", i + 1,
+               100 * (cpu_seconds_of(collectors[i]) - before[i]) / elapsed);
   }
 }
 
@@ -117,20 +87,16 @@ void measure(const Load& load) {
 }  // namespace layercast
 
 int main(int argc, char** argv) try {
-  layercast::ScenarioRequest request;
-  layercast::Load load;
-  CLI::App app("Measures collectors under many hosts.");
-  app.add_option("SCENARIO", request.file)->required();
-  app.add_option("--phones", request.phones);
-  app.add_option("--segments", request.segments);
-  app.add_option("--hosts", load.run.hosts);
-  app.add_option("--period-ms", load.period_ms, "From one segment's reports to the next one's");
-  app.add_option("--scatter-ms", load.scatter_ms, "From the first host's report to the last one's")
+  std::uint32_t hosts = 1000;
+  std::uint32_t seconds = 20;
+  std::uint32_t scatter_ms = 200;
+  CLI::App app("Measures the CPU time of collectors under many hosts.");
+  app.add_option("--hosts", hosts);
+  app.add_option("--seconds", seconds);
+  app.add_option("--scatter-ms", scatter_ms, "From the first host's report to the last one's")
       ->check(CLI::Range(0, 900));
-  app.add_option("--away", load.away, "Hosts that hold back a third of their reports for a time");
   CLI11_PARSE(app, argc, argv);
-  load.run.scenario = layercast::load_scenario(request).scenario;
-  layercast::measure(load);
+  layercast::measure(hosts, seconds, std::chrono::milliseconds(scatter_ms));
 } catch (const std::exception& error) {
   std::fprintf(stderr, "%s\n", error.what());
   return 1;

@@ -1,74 +1,47 @@
-// Stores a run with made-up outcomes, to time the commands that read one.
-#include <fmt/core.h>
+// Stores a run with made-up outcomes, to time the commands that read one. In each segment, each
+// phone has the top layer, or with chance --lower a random one below it.
 #include <CLI/CLI.hpp>
 
-#include <future>
-
+#include "core/base/random.h"
 #include "core/planner/planner.h"
 #include "core/scenario/load.h"
 #include "core/scenario/source.h"
-#include "made_up_batch.h"
-#include "results/format/host_name.h"
-#include "results/verdict/live_judge.h"
+#include "results/storage/run_directory.h"
 
 namespace layercast {
 namespace {
 
-constexpr std::uint32_t kThreads = 8;
-
-struct Load {
-  std::uint32_t hosts = 1;
-  Odds odds;
-  // The share of the hosts that is cut off for the middle third of the run.
-  double away = 0;
-  // After each so many segments, times what the live page would do.
-  std::uint32_t look_every = 0;
-};
-
-void store_run(const Scenario& scenario, const Load& load, const Path& out) {
-  const Planner planner(scenario);
-  RunDirectory run = RunDirectory::create(out, {.id = 1,
-                                                .scenario = planner.scenario(),
-                                                .hosts = load.hosts,
-                                                .planner_hint = planner.hint()});
-  const auto hosts_away = static_cast<std::uint32_t>(load.away * load.hosts);
-  const std::uint32_t third = scenario.segments / 3;
-  RunLog log;
-  for (std::uint32_t host = 0; host < hosts_away; ++host) {
-    const double third_s = to_seconds(scenario.start_of(third));
-    log.events.push_back({third_s, host_name(host), "cut", third_s});
+Batch make_batch(const RunSettings& settings, std::uint32_t host, const Plan& plan, double lower) {
+  using std::chrono::milliseconds;
+  const auto top = static_cast<std::uint8_t>(settings.scenario.video.layers());
+  Random random(Stream::kLosses, {host, plan.segment});
+  Batch batch{.run = settings.id, .host = host, .incarnation = 1, .segment = plan.segment};
+  batch.outcomes.assign(settings.assignment().seats(host), {top, Cause::kNone});
+  for (Outcome& outcome : batch.outcomes) {
+    if (random.uniform() >= lower) continue;
+    outcome = {static_cast<std::uint8_t>(random.uniform() * top), Cause::kLoss};
   }
-  run.write_log(log);
+  for (int time = 0; time < 10; ++time) {
+    batch.decode_times.add(milliseconds(static_cast<int>(random.uniform() * 100)));
+    batch.feed_delays.add(milliseconds(static_cast<int>(random.uniform() * 20)));
+  }
+  return batch;
+}
 
+void store_run(const Scenario& scenario, std::uint32_t hosts, double lower, const Path& out) {
+  const Planner planner(scenario);
+  RunDirectory run =
+      RunDirectory::create(out, {.id = 1, .scenario = planner.scenario(), .hosts = hosts});
   ReportStore store(run.outcomes_file(), ReportStore::Access::kReadWrite);
-  std::optional<LiveJudge> judge;
-  std::vector<Report> unsent;
   Plan plan = planner.plan(1, 0, read_layers(scenario, 0));
   for (; plan.segment < scenario.segments; ++plan.segment) {
-    const bool is_outage = plan.segment >= third && plan.segment < 2 * third;
-    std::vector<Report> reports(load.hosts);
-    const auto seal_share = [&](std::uint32_t first) {
-      for (std::uint32_t host = first; host < load.hosts; host += kThreads) {
-        Batch batch = made_up_batch(run.settings(), host, plan.segment, load.odds);
-        if (host < hosts_away && is_outage) {
-          std::ranges::fill(batch.outcomes, Outcome{0, Cause::kFeed, Absence::kCutOff});
-        }
-        reports[host] = seal(batch);
-      }
-    };
-    std::vector<std::future<void>> shares;
-    while (shares.size() < kThreads) shares.push_back(std::async(seal_share, shares.size()));
-    for (std::future<void>& share : shares) share.get();
+    std::vector<Report> reports;
+    reports.reserve(hosts);
+    for (std::uint32_t host = 0; host < hosts; ++host) {
+      reports.push_back(seal(make_batch(run.settings(), host, plan, lower)));
+    }
     run.add_plans({&plan, 1});
-    const auto sent = reports.begin() + (is_outage ? hosts_away : 0);
-    unsent.insert(unsent.end(), reports.begin(), sent);
-    store.add({sent, reports.end()});
-    if (!is_outage) store.add(std::exchange(unsent, {}));
-    if (load.look_every == 0 || (plan.segment + 1) % load.look_every != 0) continue;
-    if (!judge) judge.emplace(run);
-    const Instant start = BootClock::now();
-    const std::uint32_t judged = judge->look().totals.segments;
-    fmt::print("{} segments: {:.2f} s\n", judged, to_seconds(BootClock::now() - start));
+    store.add(reports);
   }
 }
 
@@ -78,17 +51,15 @@ void store_run(const Scenario& scenario, const Load& load, const Path& out) {
 int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape)
   layercast::ScenarioRequest request;
   layercast::Path out;
-  layercast::Load load;
+  std::uint32_t hosts = 1;
+  double lower = 0.2;
   CLI::App app("Stores a run with made-up outcomes.");
   app.add_option("SCENARIO", request.file)->required();
   app.add_option("--out", out)->required();
   app.add_option("--segments", request.segments);
   app.add_option("--phones", request.phones);
-  app.add_option("--hosts", load.hosts)->check(CLI::PositiveNumber);
-  app.add_option("--lower", load.odds.lower, "Outcomes that may be anywhere from the target up");
-  app.add_option("--missed", load.odds.missed, "Outcomes below the target");
-  app.add_option("--away", load.away, "Hosts that are cut off for a third of the run");
-  app.add_option("--look-every", load.look_every, "Segments between two timed live judgements");
+  app.add_option("--hosts", hosts)->check(CLI::PositiveNumber);
+  app.add_option("--lower", lower);
   CLI11_PARSE(app, argc, argv);
-  layercast::store_run(layercast::load_scenario(request).scenario, load, out);
+  layercast::store_run(layercast::load_scenario(request).scenario, hosts, lower, out);
 }

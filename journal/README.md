@@ -10,10 +10,7 @@ choice. Its figures are those of the code at the time; the current ones are in `
 | [Codes](codes.md) | Which code makes decoding cheap |
 | [Groups](code-groups.md) | Cheap rows at the smallest budget: groups or graded XOR, and how the planner picks them |
 | [XOR rows](xor-rows.md) | Decoding by short programs over strips, with every row a checkpoint |
-| [Hashing while adding](strips-overlap.md) | One loop for one phone's hash and the next one's sums, and the limits of speed |
 | [The order of XOR rows](xor-order.md) | Mixing sources with rows, rounds that take turns, and how the planner judges them |
-| [Room for codes](code-room.md) | Cheap rows where every promise is at its limit |
-| [The whole deadline](whole-deadline.md) | The longest spread by default, and why no layer ends early |
 | [Decoder](decoder.md) | Peeling, inactivation or elimination, and the model of their cost |
 | [Channel](channel.md) | How a phone's losses are drawn |
 | [A channel that runs on](channel-over-time.md) | Finding any moment of a phone's fades without its past |
@@ -21,8 +18,6 @@ choice. Its figures are those of the code at the time; the current ones are in `
 | [Scenario files](scenario-files.md) | How scenarios, traces and sizes are read |
 | [Tables](tables.md) | Reading only what the user named, and the recipes for recording a trace |
 | [Prices](planner-prices.md) | Planning a whole match with one cost, one profile and one certificate |
-| [Evaluators](planner-evaluators.md) | Counting most failures of XOR rows, and why two predictors stay |
-| [Traces in the planner](planner-traces.md) | One exact sweep of offsets, an estimate for XOR rows, and the risk where phones lose alike |
 | [The worst phone](worst-phone.md) | Which phases and offsets a bound holds for, and what its 99.9% covers |
 | [Planner](planner-rewrite.md) | One evaluator, one certifier and one search, for spreads and modes too |
 | [Planner: odds](planner-odds.md) | How likely a plan is to fail under long fades |
@@ -41,18 +36,13 @@ choice. Its figures are those of the code at the time; the current ones are in `
 | [Fetching runs](fetching-runs.md) | When the cluster may delete a run |
 | [Receivers](receivers.md) | Shared memory, priority and the cost of a process |
 | [Early decoding](early-decoding.md) | When a receiver looks at a block that is still on air |
-| [The last look](last-look.md) | Why a spread of 950 ms missed deadlines on two cores |
-| [Late work](late-work.md) | Why the longest spread needs twice the cores, and what `run` spends beyond `simulate` |
 | [Sizing](run-sizing.md) | How many phones a machine can carry |
-| [Dealing](dealing.md) | Phones for unequal hosts, and each bottleneck on 508 cores |
 | [Absence](absence.md) | What evidence excuses a phone |
 | [Excuses](excuses.md) | What a pause, a cut or a crash may excuse, and a full disk |
-| [Depots](depots.md) | Why bad news goes to the store's members, and why no rule can tell a hung disk from a dead host |
 | [A block's clock](block-clock.md) | One clock for a block's slots and its deadline |
 | [Batches](batches.md) | How an outcome fits in under four bytes |
 | [Collectors](collectors.md) | One protocol for all links that carry reports |
 | [Verdict](verdict.md) | How reports become a verdict |
-| [Ten million outcomes](ten-million-outcomes.md) | The live page, the verdict and the collectors at that many a second |
 | [Intervals](intervals.md) | An interval that holds under long and shared fades |
 | [Fault costs](fault-costs.md) | Charging harm to a fault by its kind |
 | [Stored runs](stored-runs.md) | Checksums, read-only copies, and room for new causes |
@@ -62,8 +52,8 @@ choice. Its figures are those of the code at the time; the current ones are in `
 | [Scale](scale.md) | What broke on the way to 1,000 machines, a whole match and a million phones |
 | [A million phones](million.md) | What a phone must cost without GFNI, and how near it has come |
 | [Checker](checker.md) | How the promises are checked from outside, and what that found |
-| [The check of 0.4](cluster-check-0.4.md) | Nothing: the fault schedules and a whole match, checked from outside on 22 machines and in the lab |
-| [Speed of 0.4](speed-0.4.md) | Nothing: every run against 0.3.0 and 88d8a97 |
+| [The check of 0.4](cluster-check-0.4.md) | Nothing: the fault schedules and a whole match, checked from outside on one machine |
+| [Speed of 0.4](speed-0.4.md) | Nothing: every run against 0.3.0 |
 | [Build](build.md) | How the build and the CI fit two cores |
 | [Speed](performance-0.2.0.md) and [scale](scale-0.2.0.md) as of 0.2.0 | Nothing: the logs of that release |
 

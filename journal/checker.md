@@ -256,10 +256,9 @@ did not demand the one thing that it was made for, that nobody be absent.
 It has its first times again, with both kinds of cut, and demands no absence. One more cut loses slots for certain, and
 carries the demand for `broken`.
 
-There was a second cause. While the towers were away, hosts hung up on live spares each second and dialled others.
-Twelve hosts then took up to 1.4 cores in bursts, and beside other trials they rightly called themselves starved, so that
-`feed` became `missed`. A spare that answers says so when it finds a way, and hosts that are adrift take turns at the towers
-anyway. So such a spare now stays for 5 s, and only silent ones are changed sooner. No bound in the tree model's tests moved.
+A second cause is still there. While the towers are away, hosts hang up on live spares each second and dial others.
+Twelve hosts then take up to 1.4 cores in bursts, and beside other trials they rightly call themselves starved, so that
+`feed` becomes `missed`. Both count against the share.
 
 ## The disk
 

@@ -106,39 +106,3 @@ peak passed 1 MB by a few pages. Freeing the index's own lists after use did not
 peak comes while they are in use: the last segment's decoding scratch is still held then. Giving that
 back from 560 kB on, and not from 700, brought the worst peak to 889 kB. With the planner's code it
 is 582 kB.
-
-## Hurrying
-
-With XOR rows a phone decoded early only if it could peel. Otherwise it waited for its layer's end, and
-its higher layers with it. Under a spread of 950 ms that left 8.3 of a Kestrel phone's 22.9 µs for the
-last 50 ms, so a million phones needed 165 cores by sizing's figure.
-
-The wait only keeps `corrupt` from making an outcome depend on the look. Where a channel flips no bits,
-any packets of full rank give the same layer, and a phone knows its channel's model without knowing any
-future loss. So it may solve at once, with unsent source packets counted as lost. The question is when.
-
-Timings on the busy machine varied by half, so the rules were compared by [a count of the
-work](early-decoding-hurry.patch), which gives about two thirds of the measured times. Each cell has µs
-a phone, then cores for a million. t is the time to the deadline, e the source packets that a phone
-lacks, and there are 12 looks. In the third column we squeezed the top two layers to end at 912 and 738 ms.
-
-| A phone hurries | Kestrel, 1,028 slots, 750 ms | 990 slots, 950 ms | The same, early ends | Tight cell, 750 ms | Long fades, 950 ms |
-|---|---|---|---|---|---|
-| Never | 12.7, 18 | 15.1, 119 | 14.7, 73 | 15.4, 33 | 16.8, 83 |
-| In the last 330 ms, with K packets | 13.3, 19 | 17.8, 44 | 16.0, 35 | 16.3, 34 | 19.7, 39 |
-| The same, with K + 4 | 13.1, 19 | 17.0, 41 | 15.5, 33 | 15.6, 32 | 19.1, 38 |
-| At any time, with K + 8 | 33.8, 34 | 28.4, 40 | 29.1, 29 | 17.8, 26 | 38.3, 41 |
-| With (t / 87 ms)² to spare | 13.9, 19 | 16.8, 36 | 15.6, 31 | 15.5, 30 | 20.3, 38 |
-| With e t / 500 ms to spare | 17.2, 18 | 18.5, 47 | 17.8, 27 | 16.0, 30 | 21.5, 29 |
-| With e (t / 550 ms)² to spare | 16.4, 19 | 18.4, 34 | 17.4, 26 | 16.1, 28 | 22.4, 32 |
-| **With e (t / 390 ms)² to spare** | 14.5, 18 | 16.8, 39 | 15.9, 29 | 15.6, 30 | 19.6, 30 |
-
-- We first meant to hurry in the last third of the deadline. But the first look of any fixed window gets
-  all the waiting phones at once, and at their dearest: 11 µs where 2.3 had been, from 600 ms on.
-- Solving first and then refusing a large shortfall or many inactive unknowns was no better in timed
-  runs, since every refused solution is paid for.
-- The last two rows are close. We took the one with less work, since CPU for an outcome counts too.
-- 24 looks take up to a fifth off the cores, for about 2 µs.
-
-Timed, Kestrel Arena at 990 slots went from 165 cores to 50. A channel with `corrupt` still waits. Fixed
-checkpoints would let it hurry too, but `simulate` would then pay for the early solutions as well.

@@ -65,8 +65,7 @@ each, since a hanging sync would otherwise hide from a successor what the page c
 That left one case, which the checker found: a disk that hangs for 8 s, no collector alive, and then a power loss. The run
 was `kept`, with seven segments `down` in which the host ran. No disk can tell that from an early death. A host that stops
 playing in that state would be absent after two faults that cost nothing. So its feed parents tell a restarted host when they
-last heard it. The same trial is now `incomplete`, with those seven segments unreported. The parents' memory is not durable,
-and [depots.md](depots.md) tells what was added for that.
+last heard it. The same trial is now `incomplete`, with those seven segments unreported. The parents' memory is not durable.
 
 ## The property
 
@@ -94,34 +93,9 @@ sleepers on two cores that were busy with builds saw none over 30 ms in 35 minut
 Those hosts did stand still, so `paused` is true. But nothing said so. The verdict's first line now names the segments for
 which nobody was present, and a stall no longer excuses slots that the stalled towers never sent.
 
-It stays unproven. So `run` now keeps the hosts' kind of watch on itself, and logs a `stall`, which is charged with the pauses
-that nothing else explains. A recurrence either names the machine, or shows that the operator ran on and we were wrong.
-
 The receivers' watch went all the same. A receiver that waits for a page is neither running nor queued, and so is one whose
 host is preempted while it rings the bell. Both are overload, and would have passed for a pause. The price is that a receiver
 that is frozen by itself, with no stop signal, is `missed`.
-
-## The only host, and a brief pause of the towers
-
-With every host away, only the towers can say that the slots were there. They vouched for slots that left with half the lead
-to spare. So a pause of 1.0 to 1.2 s, which costs nothing, made a dead host's phones present and `off_air`: a false `broken`. A
-pause could also stretch the quiet between two signs of life past 1.5 s. Towers now vouch down to a quarter of the lead, which is
-what the shortest cut leaves, and do not count their own brief pause as quiet. A third property, of 500 such histories, failed
-at its 17th before that. Hosts still witness by half the lead, since others must link up again and fetch from them.
-
-## Stragglers in a rack
-
-On real machines, a partition of four hosts took 0.2 s to come about. Two of them were left a few more bundles than the others,
-who fetched those over a second later. New slots from a relay counted as hearing the back end, so the silence fell in two, and the first part was too
-short for a cut: 28,339 outcomes were `feed`. Dating such news by when its slots were sent would make a feed that steadily lags look
-like a silence. So news counts if it is fresh, or adds up to over 0.4 s of air. `stragglers_in_a_rack_that_is_cut_off` was `broken` before, and is `kept`.
-
-## Slots that a cut only held up
-
-A cut of 5 s healed 0.5 s before a block's end. Every slot came, so there was nothing to excuse, but a host that was 40% busy had
-0.75 s for all its decoding, and 4,189 phones counted as `missed`. Excusing only those would depend on the decode. So a host now claims
-its excuse for slots that came after their air time, by the same rule as for missing ones, and it holds only if they were
-prompt elsewhere. The price is up to two more absent segments after a long cut or pause, most of whose phones will have decoded.
 
 ## A parent that was paused
 

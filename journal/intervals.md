@@ -129,23 +129,3 @@ What is left:
   change to the lower limit.
 - `bad_draw` rests on a bound for sparse rows. With a code so thin that half of the outcomes fail,
   the width was 1.56.
-
-## One equation
-
-The lower limit was the least of three: Wilson's, one for fades and one for known variance
-(`intervals-three-limits.patch`). It is now one score equation, in which the causes only compete for the size of its clump. A known variance counts as
-the clump that gives the same limit in a run with no miss. All rivals were tried on the same 2,000 seeds. Each cell is the
-percentage of them whose interval lay above the truth, and its width.
-
-| Lower limit | Brief shared fades | The same with a spread | A trace's outage | Rare own fades of 8 s |
-|---|---|---|---|---|
-| The least of three | 4.2 (1.09) | 4.2 (1.21) | 0 (1.25) | 0 (1.82) |
-| Wilson's, as if one more clump had been met | 6.5 (1.00) | 6.2 (1.08) | 0 (1.21) | 0 (1.72) |
-| The clump added to the scatter's | 2.9 (1.14) | 4.1 (1.24) | 0 (1.50) | 0 (2.29) |
-| **The clump in place of the scatter's, if larger** | 4.3 (1.09) | 4.4 (1.18) | 0 (1.22) | 0 (1.81) |
-
-The second is the easiest to say, but one more clump is lost among the many that brief fades show. Over all 20 cases the
-last errs within 0.3 points of the first, and is never wider. But it moves the lower limits of two of the seven runs of
-0.3.0 in `tests/compat`, one from 49.6% to 53.1%, and saves only 14 lines. Most of the code finds the clump, by
-replaying traces and weighing draws, and the trials above show that each of those is needed. We took it because it can be stated in a
-paragraph. No stored run's counts or ruling change.

@@ -121,25 +121,3 @@ Without GFNI, a few rows at a time sort the inputs by their pattern of factors, 
 read once for up to six rows. On AVX2 the dense tight cell takes 91 µs over GF(2) and 301 over
 GF(256). With GFNI that way was no faster than sliced GF(256), 69 µs against 71, so there binary
 products are sliced too, at 8 instructions for 64 multiply-adds: 49 µs.
-
-## What still pays, with XOR rows
-
-The planner's codes now make only small products. So we timed phones with and without the two kernels for
-large ones, in µs on a busy Zen 4, with the rivals sharing one core. The crowd is Kestrel Arena's, and in the
-last two rows the tight cell's.
-
-| Code | GFNI, sliced | Without | AVX2, tables of planes | Without |
-|---|---|---|---|---|
-| The planner's, with a dense base | 18.7 | 18.6 | 32.1 | 32.4 |
-| `scheme = "systematic"` | 55.5 | 63.2 | 153 | 168 |
-| `scheme = "plain"` | 335 | 486 | 1,423 | 1,804 |
-| `field = 2` | 50.4 | 74.6 | 92.0 | 92.3 |
-| `density = 0.1` | 55.4 | 55.7 | 103 | 105 |
-| 200-byte packets, with a dense base | 55.1 | 55.8 | 105 | 96 |
-| 1,400-byte packets, with two dense layers | 23.6 | 23.4 | 46.1 | 46.2 |
-
-The tables went in 733f4a1: their 250 lines served two choices, and harmed short packets. The sliced
-product stays, because three of a user's choices would take 14 to 48% longer without it.
-
-AVX2's tile of four rows spills one sum. Tiles of three, pinning the sums in registers and loading the
-nibble mask from memory were all level or up to 6% slower.

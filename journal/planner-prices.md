@@ -14,7 +14,7 @@ for runs that were kept.
 ## What we chose
 
 A price for each promise, fixed for the run, and in each segment the least of one cost
-([docs/internals/planning.md](../docs/internals/planning.md)). The first version that ran gave 1,388 for football and 1,022
+([docs/planning.md](../docs/planning.md)). The first version that ran gave 1,388 for football and 1,022
 for constant sizes. Nearly all the work after that went into small plans, rough channels and time.
 
 Four things differ from the design that we set out with.
@@ -110,25 +110,3 @@ about 1,000 lines, and cost constant sizes their `exact` and a slot or two.
 
 A small scenario takes 0.1 to 0.3 s where it took 0.01 to 0.1, most of it in fitting overlaps and a
 profile that make no difference there.
-
-## Later cures
-
-- **Too few paths for tiny layers on a trace.** With a promise of 99.9%, 32 batches saw three failures, so the tables
-  ranked 4 and 5 packets by chance. On twelve random traces, one more slot cost 10% of the bitrate on one and 1.2% on
-  another. With up to 2,048 batches for a single slot it costs at most 0.1%. More dithers, tried first, only moved the dips.
-- **A shorter spread that the certificate punished.** The tables chose it, the certificate raised the correction
-  fivefold, and the top layer went. The widest is now certified too when that happens.
-- **Prices that end feasible but high.** The tight cell in its own frame stopped at 3,697 kbit/s with slack in every
-  promise. A last try with a hundredth of the prices, within the limits, gives 3,726.
-
-## Real decoders in the worst seats
-
-Whole matches at their `min_budget`, with the longest spread and XOR rows, at 9692a05. `simulate --freeze` gave every
-phone its group's highest loss. The shares are in percent, from pitch-side to the concourse, where 99.5 was planned.
-
-| Match | Slots | Phones | Shares |
-|---|---|---|---|
-| Football, 2,984 segments | 1,373 | 1,500 | 99.508, 99.515, 99.507, 99.527 |
-| Sports clips, 577 segments | 999 | 6,000 | 99.505, 99.514, 99.515, 99.507 |
-| `full-match.toml` | 1,157 | 800 | 99.519, 99.505, 99.520, 99.526 |
-| `variation = 0.6`, 2,000 segments, a fresh seed | 1,095 | 2,000 | 99.523, 99.532, 99.521, 99.506 |

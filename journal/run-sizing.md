@@ -13,14 +13,6 @@ every change to the codes. So sizes only nominate: the most bytes and the greate
 each target layer, and the median. Those few are played. On one core the quiet start is now refused at
 42 µs a phone, and `--fit` kept its promises with 12,000 phones and none missed.
 
-Sizes alone missed the weather. An event that added 20% of loss made a phone five times as dear, and `run` accepted a
-crowd that it then broke. More loss is not always dearer, since a phone gives up a layer that it cannot get, so the worst
-segment is no safe choice. Each *kind* of weather now nominates its largest segment. On four cores that case's 190,000
-phones are refused, and `--fit` rehearsed 100,000 with none missed.
-
-Hosts of a cluster have neither the video nor a planner. So the operator picks the dearest segment, and sends its plan. A
-host encodes zeros under it, which take as long as any other bytes.
-
 ## How much is late
 
 | Option | Kestrel Arena at a spread of 750 ms |
@@ -34,8 +26,6 @@ drawing a channel again where a receiver would. Each look's work is released at 
 deadline, and the cores needed are the processor demand of that task set.
 
 ## Is it right?
-
-[Late work](late-work.md) has the same check with the longest spread.
 
 Kestrel Arena at 1,029 slots, spread over 750 ms, on four cores of a shared machine. The trial asked for 23.2
 cores for each million phones, so 32 cores, of which `run` counts 25.5, take a million.

@@ -79,7 +79,7 @@ that only in refusing two kinds of damaged number.
 ## The third round
 
 `487de11` ran on 1,000 machines at 1,040 slots, 1.7% above the smallest budget, with the feed ahead of
-the air and the default spread. [docs/internals/scale.md](../docs/internals/scale.md#1000-machines) has the figures. We had
+the air and the default spread. [docs/scale.md](../docs/scale.md#1000-machines) has the figures. We had
 feared the operator's new time link to every host, which had never been tried with over 80. It cost
 nothing that we could see.
 

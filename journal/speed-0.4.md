@@ -1,140 +1,11 @@
 # The speed of XOR rows and the priced planner
 
-Every run behind [the figures for speed](../docs/internals/performance.md) and
-[for the planner](../docs/internals/planning.md#figures), which have the method. The docs give the fourth round, which is
-the latest and not the best. [The first three](#the-first-three-rounds) follow it.
+Every run behind [docs/performance.md](../docs/performance.md) and
+[the planner's figures](../docs/planning.md#figures), which have the method. There were three rounds, each
+of three runs that alternate with 0.3.0 (a291424): of c6d0868, a7aada8 and fd1c0df. The third timed only
+phones without GFNI. The docs give the latest round of each, though the first was better in the tight cell.
 
-## The fourth round
-
-### What it showed
-
-- Without GFNI the speed-ups over 0.3.0 are 1.90, 2.53 and 4.00, against goals of 2, 3 and 4.
-  [Runs with fewer works at once](strips-overlap.md#against-030-and-isa-l) gave 2.07, 3.00 and 4.04. A full machine slows
-  our phones by more than it does 0.3.0's. So no goal is safely met there.
-- With GFNI, 0.3.0 is level or a little faster wherever there is little to decode: low loss, many slots or small layers.
-- A row that was meant to show the cost of hashing alone found a regression. Without loss the planner sends dense rows, and
-  there each phone copied its own strips, at twice 0.3.0's time. 3d0812e mended most of that.
-- `plan` for full-match takes 21 s at 750 ms and 8 s at 950. We did not look for the cause, nor profile `plan`.
-- The slowest further segment takes up to 49 ms, where the 99th percentile is 0.35.
-
-### Phones
-
-Microseconds for each phone and segment, in the order of the runs, which alternated between the versions.
-
-On Zen 3, one version's works ran at once, and then the others'. Layercast's ran beside six of the planner's timings, and
-0.3.0's beside 88d8a97's. Layercast had the phones of `bench/speed.py`. To save time 0.3.0 had half of them, and a quarter in the
-drawn crowds, but all in the venue and the matches. 88d8a97 had an eighth. Planning was not subtracted, so this favours Layercast.
-A first attempt, with equal crowds, ran out of time before it printed a row.
-
-On Zen 4 all versions had the same phones, and each work had a core. The rows for `"systematic"` and no loss are from
-before 3d0812e there.
-
-| Work | Slots | 0.3.0's slots | Zen 3: 1a57fbb | 0.3.0 | Zen 4: 3b63122 | 0.3.0 |
-|---|---|---|---|---|---|---|
-| kestrel-arena | 969 | 1,029 | 26.8, 28.6, 27.8 | 52.8, 51.8, 56.7 | 17.1, 14.2, 14.9 | 19.8, 17.7, 18.7 |
-| tight-cell | 720 | 727 | 32.8, 35.1, 35.7 | 88.7, 88.6, 90.1 | 18.5, 18.6, 19.2 | 25.9, 24.1, 26.7 |
-| same-average | 793 | 804 | 44.2, 48.9, 46.4 | 201.1, 164.5, 185.4 | 22.1, 22.7, 21.2 | 39.0, 41.0, 38.4 |
-| kestrel-arena, `spread_ms = 750` | 1,028 | 1,029 | 27.3, 29.3, 27.1 | 51.4, 54.6, 57.0 | 15.9, 15.4, 14.6 | 19.5, 17.9, 17.8 |
-| tight-cell, `spread_ms = 750` | 729 | 727 | 28.6, 33.3, 30.3 | 92.9, 95.1, 95.0 | 16.4, 16.6, 15.8 | 29.7, 25.8, 24.3 |
-| same-average, `spread_ms = 750` | 804 | 804 | 45.7, 46.1, 47.9 | 165.8, 169.1, 175.0 | 21.8, 21.9, 21.8 | 39.7, 39.2, 39.8 |
-| kestrel-arena, 2,500 slots | 2,500 | 2,500 | 27.1, 28.9, 26.6 | 30.0, 28.6, 32.7 | 14.6, 14.3, 14.7 | 13.5, 12.4, 13.1 |
-| kestrel-arena, five times the bitrate | 4,843 | 5,137 | 154.0, 173.4, 157.2 | 417.6, 395.3, 419.7 | 97.9, 93.1, 88.0 | 135.6, 116.2, 118.1 |
-| long-fades | 1,104 | 1,182 | 29.2, 32.6, 30.6 | 48.5, 48.5, 51.0 | 17.3, 17.9, 18.9 | 20.8, 20.3, 20.8 |
-| tight-cell, 1,400-byte packets | 522 | 525 | 29.8, 32.1, 30.8 | 89.8, 76.8, 78.3 | 15.6, 15.6, 15.0 | 22.7, 21.0, 21.1 |
-| tight-cell, 200-byte packets | 3,548 | 3,593 | 61.7, 66.4, 62.3 | 248.5, 235.2, 246.7 | 34.9, 35.4, 36.9 | 56.0, 53.4, 56.2 |
-| tight-cell, `scheme = "systematic"` | 720 | 727 | 205.5, 216.5, 209.0 | 208.0, 195.2, 222.8 | 52.8, 53.9, 52.4 | 46.1, 45.5, 46.3 |
-| kestrel-arena, no loss | 2,500 | 2,500 | 23.0, 24.4, 25.5 | 21.8, 20.2, 19.5 | 17.6, 17.9, 17.8 | 8.7, 8.2, 8.5 |
-| kestrel-arena, 0.1% loss | 2,500 | 2,500 | 16.5, 18.3, 19.8 | 20.4, 21.6, 19.0 | 9.6, 9.4, 9.5 | 8.5, 8.7, 8.6 |
-| measured-venue, a trace | 256 | 304 | 8.5, 9.1, 8.5 | 7.1, 7.3, 7.5 | 4.2, 4.1, 4.1 | 3.7, 3.7, 3.7 |
-| Drawn crowd 5, 934-byte packets | 1,939 | 2,400 | 46.5, 50.2, 48.0 | 97.5, 89.1, 94.6 | 27.6, 27.7, 27.0 | 29.4, 29.3, 29.0 |
-| Drawn crowd 6, 1,193-byte packets | 562 | 597 | 18.5, 19.6, 19.7 | 29.7, 31.5, 28.9 | 9.1, 9.0, 9.2 | 8.7, 8.7, 8.7 |
-| Drawn crowd 7, 508-byte packets | 3,413 | 4,233 | 59.1, 63.4, 60.9 | 123.9, 108.1, 121.6 | 37.2, 35.5, 34.7 | 39.0, 38.1, 38.1 |
-| Drawn crowd 8, 958-byte packets | 1,370 | 1,449 | 41.6, 47.1, 42.2 | 88.9, 90.8, 87.4 | 23.9, 22.7, 22.0 | 26.6, 25.6, 25.3 |
-| full-match, the first 300 segments | 1,386 | 2,780 | 31.9, 34.6, 34.2 | 56.0, 53.9, 55.0 | 18.3, 17.9, 17.8 | 29.3, 28.5, 28.6 |
-| Football, the first 300 segments | 1,344 | 2,058 | 29.1, 32.5, 32.0 | 60.7, 57.1, 56.6 | 17.0, 16.6, 17.2 | 32.0, 33.6, 31.0 |
-
-| Work | 88d8a97's slots | 88d8a97, Zen 3 | 88d8a97, Zen 4 | ISA-L 2.32, Zen 4 |
-|---|---|---|---|---|
-| kestrel-arena | 1,418 | 292.5, 271.4, 267.8 | 72.2, 69.1, 74.5 | 89.9, 85.1, 105.1 |
-| tight-cell | 756 | 233.7, 237.7, 235.1 | 59.9, 57.9, 62.2 | 64.7, 63.3, 65.7 |
-| same-average | 913 | 478.4, 449.4, 571.1 | 108.0, 106.7, 111.9 | 143.7, 142.3, 137.9 |
-| kestrel-arena, 2,500 slots | 2,500 | 416.4, 390.7, 403.1 | 114.0, 116.7, 113.4 | |
-| kestrel-arena, five times the bitrate | 7,086 | Not done in 85 s | 1716.8, 1642.5, 1625.3 | |
-
-88d8a97 has no `spread_ms`. It needs `libjs-chart.js` to build.
-
-One run of 2845a20 on Zen 3, before the last changes to the codes, with ten works at once at most:
-
-| Work | 2845a20 | 0.3.0 | ISA-L 2.32 |
-|---|---|---|---|
-| kestrel-arena, at 950 and 750 ms | 34.0, 29.3 | 47.0, 48.9 | 219.2 |
-| tight-cell, the same | 30.2, 26.9 | 88.4, 88.3 | 229.6 |
-| same-average, the same | 34.5, 41.4 | 145.5, 141.3 | 339.0 |
-| 2,500 slots, and five times the bitrate | 21.3, 175.8 | 25.8, 386.5 | |
-| long-fades, and the measured venue | 30.9, 7.3 | 41.6, 6.5 | |
-| tight-cell, 1,400 and 200 bytes | 27.2, 71.8 | 66.4, 205.1 | |
-| Drawn crowds 1 to 4 | 19.4, 14.9, 23.7, 19.2 | 18.6, 20.9, 25.3, 28.7 | |
-| full-match and football | 36.4, 32.1 | 50.0, 53.2 | |
-
-### Planning on one core
-
-Commit 1a57fbb on Zen 3. The last three columns are milliseconds for a further segment. A run of 30 segments has no
-99th percentile but its slowest.
-
-| Scenario | `plan`, s | At 750 ms, s | Median | 99% | Most |
-|---|---|---|---|---|---|
-| kestrel-arena | 3.9, 3.9, 4.2 | 3.3, 3.2, 3.2 | 0.44, 0.54, 0.37 | 0.55, 1.11, 0.50 | 0.55, 1.11, 0.50 |
-| tight-cell | 2.8, 2.8, 3.0 | 2.5, 2.4, 2.4 | 0.31, 0.30, 0.32 | 0.36, 0.37, 0.38 | 0.36, 0.37, 0.38 |
-| same-average | 1.2, 1.2, 1.3 | 1.1, 1.1, 1.1 | 0.21, 0.23, 0.22 | 0.28, 0.33, 0.28 | 0.28, 0.33, 0.28 |
-| long-fades | 1.1, 1.2, 1.2 | 1.1, 1.0, 1.2 | 0.17, 0.21, 0.19 | 0.27, 0.26, 0.24 | 0.27, 0.26, 0.24 |
-| full-match, 5,400 segments | 7.6, 7.7, 7.9 | 21.5, 21.6, 21.0 | 0.14, 0.17, 0.17 | 0.24, 0.32, 0.26 | 3.58, 4.47, 5.21 |
-| Football, 2,984 segments | 9.8, 10.0, 10.0 | 8.7, 8.7, 8.6 | 0.20, 0.18, 0.20 | 0.44, 0.39, 0.43 | 14.65, 12.84, 14.83 |
-| Sports clips, 577 segments | 8.5, 8.8, 8.8 | 5.8, 6.1, 6.3 | 0.20, 0.22, 0.21 | 0.33, 0.35, 0.35 | 36.91, 40.62, 49.11 |
-| kestrel-arena, 5,400 segments, `variation = 0.2` | 10.7, 10.6, 10.7 | 8.6, 8.7, 8.7 | 0.22, 0.21, 0.19 | 0.32, 0.32, 0.31 | 2.05, 1.91, 1.94 |
-| Eight modes, 5,400 segments, `variation = 0.2` | 28.8, 29.5, 29.8 | | 0.84, 1.14, 0.83 | 1.30, 1.49, 1.20 | 5.21, 3.99, 3.81 |
-| full-match, `protect = "group"` | 12.6, 12.7, 13.0 | | 0.15, 0.18, 0.17 | 0.27, 0.29, 0.28 | 1.22, 0.67, 0.48 |
-| 300 spots | 27.5, 27.8, 28.6 | | 0.09, 0.10, 0.09 | 0.14, 0.15, 0.10 | 0.14, 0.15, 0.10 |
-
-Single runs of about 5d133a7 on the busy Zen 4 took, in that order, 1.9, 1.4, 0.6, 0.6, 4.1, 4.5, 3.9, 5.0, 15.3, 6.1 and 8.4 s, and
-full-match 11.4 s at 750 ms. 3,000 spots were stopped there after 60 s. In one earlier run they took 106 s, for 1,056 slots, where 300 took 8.2.
-
-0.3.0's smallest budgets for the first eight are 1,023, 723, 800, 1,176, 3,451, 2,598, 1,213 and 1,208. Its times are in
-[the earlier rounds](#planning). With `spread_ms = 0`, kestrel-arena needed 1,424 slots at a7aada8.
-
-### In real time
-
-`bench/run cluster` at 5d133a7 on Zen 3, and one run of 0.3.0 at 1,029 slots. None missed.
-
-| Command | CPU for each outcome, µs | Median, ms | 99% | 99.9% |
-|---|---|---|---|---|
-| `run` | 49.6, 57.4, 58.7 | 16, 16, 17 | 35, 34, 43 | 46, 44, 55 |
-| With a host killed | 48.7, 55.3, 54.1 | 15, 16, 17 | 34, 35, 44 | 43, 45, 51 |
-| 0.3.0's `run` | 82.0 | 63 | 142 | 150 |
-| 0.3.0's, with a host killed | 75.2 | 63 | 142 | 150 |
-
-0.3.0's `simulate` took 51.9, 52.7, 54.0 and 72.8 s on 1, 8, 16 and 32 threads.
-
-A million phones at 990 slots on Zen 4 were refused three times, as needing 65, 53 and 60 cores of 25. `--fit` then chose 280,000,
-330,000 and 320,000, which took 28.9, 29.5 and 30.2 µs an outcome. They were also refused at 870 ms, with 38 cores, and at 1,029
-slots and 750 ms, with 32. 0.3.0's runs there, all forced:
-
-| Phones | Cores | Slots | Verdict | Missed | CPU for each outcome, µs | Median, ms | 99% | 99.9% |
-|---|---|---|---|---|---|---|---|---|
-| 1,000,000, in this round | 32 | 1,029 | broken | 3.0% | 26.0 | 117 | 316 | 420 |
-| 1,000,000, three runs | 30 | 1,029 | kept | 0.8 to 1.5% | 22.6 | 110 | 280 | 380 |
-| 875,000 | 28 | 1,029 | kept | 0.004% | 20.1 | 90 | 206 | 244 |
-| 1,000,000 | 28 | 2,500 | kept | 0 | 14.8 | 112 | 332 | 380 |
-
-### Not measured
-
-`bench/run sizes` with XOR rows; GFNI on an idle machine; 88d8a97 beyond five works; and 3,000 spots three times.
-
-## The first three rounds
-
-Each has three runs that alternate with 0.3.0 (a291424): of c6d0868, a7aada8 and fd1c0df. The third timed only phones
-without GFNI. The spread was 750 ms unless a row says otherwise.
-
-### What they showed
+## What the runs showed
 
 - No goal for a speed-up holds at a7aada8, but that for five times the bitrate. At 2,500 slots the two
   versions are level. The tight cell reached its 3 times at c6d0868 (3.03), and then gave 2.65.
@@ -152,7 +23,7 @@ without GFNI. The spread was 750 ms unless a row says otherwise.
 - A further segment is well under its 1 ms, and under 2 ms with eight modes. But `plan` takes up to 5
   times as long as in 0.3.0, and a whole match takes 10 s against a goal of 5.
 
-### Phones without GFNI
+## Phones without GFNI
 
 Microseconds for each phone and segment on Zen 3, in the order of the runs. Works ran side by side, each held
 to one of every second vCPU. Which vCPUs shared a core is not known. Every verdict was `kept`, with no `failed` outcome.
@@ -186,7 +57,7 @@ ISA-L 2.32 after each of those runs, for the layers that its phones reached:
 | tight-cell | 163.0, 162.8, 160.7 | 167.5, 169.1, 164.6 | 168.0, 164.6, 163.5 | 167.9, 166.6, 173.7 |
 | same-average | 334.8, 342.4, 335.1 | 338.4, 338.8, 334.4 | 328.7, 332.5, 339.8 | 347.0, 354.7, 545.7 |
 
-#### The third round
+### The third round
 
 Commit fd1c0df on Zen 3 (AMD EPYC, family 25, model 1), with the second round's method and run sizes. No
 planner timings or peer ran beside the works. Every verdict was `kept`, with no `failed` outcome.
@@ -212,7 +83,7 @@ planner timings or peer ran beside the works. Every verdict was `kept`, with no 
 - The goals of 2, 3 and 4 times are still missed, at 1.76, 2.95 and 3.50.
 - The measured venue's median is above 0.3.0's in all three rounds. The cause was not looked for.
 
-### Phones with GFNI
+## Phones with GFNI
 
 On Zen 4, with the examples' own crowds, and a load of 70 to 105 on 32 vCPUs. same-average has only 8,000 phones here, so
 planning weighs more.
@@ -226,7 +97,7 @@ planning weighs more.
 | tight-cell | a7aada8 | 20.9, 19.5, 20.4 | 63.8, 64.4, 81.7 | 23.9, 24.0, 24.9 |
 | same-average | a7aada8 | 28.1, 30.2, 27.7 | 129.0, 155.7, 129.6 | 37.1, 36.4, 37.2 |
 
-#### After 66505fe
+### After 66505fe
 
 Commit 0abc02f on the same machine, with a load of 30 to 37. With 3,000 phones planning is a large part, so
 that trial was repeated with more.
@@ -239,7 +110,7 @@ that trial was repeated with more.
 | tight-cell, 200-byte packets | 10,000 | 59.7, 60.7, 56.5 | 53.9, 55.6, 54.6 |
 | tight-cell, 200-byte packets | 3,000 | 74.6, 72.3, 77.3 | 57.9, 58.2, 62.3 |
 
-### Planning
+## Planning
 
 Seconds of CPU for `plan`, on Zen 3. The smallest budgets were the same in both rounds and in every run.
 3,000 spots were stopped after 100 s in all three runs of the first round, and left out of the second.
@@ -288,3 +159,8 @@ Milliseconds for a further segment:
 | kestrel-arena, 5,400 segments, `variation = 0.2` | a7aada8 | 0.22, 0.19, 0.20 | 0.33, 0.27, 0.33 | 28.73, 28.37, 25.46 |
 | Eight modes, 5,400 segments, `variation = 0.2` | c6d0868 | 0.89, 0.91, 0.90 | 1.19, 1.41, 1.25 | 4.15, 4.43, 4.15 |
 | Eight modes, 5,400 segments, `variation = 0.2` | a7aada8 | 0.90, 0.90, 0.90 | 1.28, 1.28, 1.35 | 4.13, 4.29, 5.59 |
+
+## Not measured
+
+A million phones, threads, a cluster and `bench/run sizes` with XOR rows; 88d8a97 as a second baseline; and
+GFNI on an idle machine, or beyond the works above.

@@ -44,21 +44,8 @@ Three causes showed.
 
 ## The choice
 
-Sources were first spread until half of the other packets were sent, so that a phone could finish a layer
-early. Once phones could [hurry](early-decoding.md), and count unsent sources as lost, we measured again at a spread
-of 950 ms. Each cell has a phone's µs by the cost model, and the cores that sizing asks for a million.
-
-| Until this share of the others | Kestrel, 969 slots | Kestrel, 990 | Same average, 793 |
-|---|---|---|---|
-| 1/8 | 17.2, 50 | 19.6, 62 | 21.6, 189 |
-| 1/4 | 17.2, 49 | 17.2, 50 | 22.1, 178 |
-| 1/2 | 16.2, 45 | 16.4, 46 | 21.2, 163 |
-| **3/4** | 15.4, 43 | 15.7, 46 | 20.8, 157 |
-| All | 15.3, 46 | 15.1, 48 | 21.0, 187 |
-
-We had expected early sources to lessen the late work. They need heavier rows, which cost more than the head start
-gains. In `simulate` with AVX2, two runs each, three quarters took 6 and 8% less than a half for Kestrel Arena, 12% less for the
-tight cell, and from 4% less to 4% more for same-average.
+Sources are spread until half of the other packets are sent. Spreading them to the end does less
+harm and is about 5% cheaper by the cost model, but no phone could then finish a layer early.
 
 ## Judging
 
@@ -84,8 +71,21 @@ unused. One price for harm in all layers replaced that.
   that gave 98.4% there, but its plan was dense with no packet to spare. It fails so for 4 seeds in 10
   over 30 segments, and gives 99.66% over 3,000.
 
-The rule of thumb turned out not to err high, and the `risk` left out such shared bad draws.
-[Both are mended](planner-traces.md).
+The run's `risk` is still that of the dense code. It leaves out such shared bad draws, which matter
+the more, the more alike the phones' losses are.
 
-The choice of rules near the smallest budget is in [room for codes](code-room.md), and the spread in
-[the whole deadline](whole-deadline.md).
+## The whole deadline
+
+A spread of 950 ms takes Kestrel Arena from 1,022 slots to 964, same-average from 800 to 789,
+long-fades from 1,177 to 1,098, and the football match from 1,386 to 1,373. A scenario may set it. The
+planner does not take it by itself, because it does not yet end top layers early, and without that
+the late work of a large crowd has a fifth of the time.
+
+## At the smallest budget
+
+There a bound lies within 0.5% of its limit, so almost no harm fits. At exactly 1,022 slots all of
+Kestrel Arena's layers fell back to dense rows, at 8,978 multiply-adds. The planner now gives up the
+layers one by one from the base, and keeps XOR rows in the top one: 4,410. Two slots more give all four
+layers XOR rows, at 892. I also shrank the tolerance after every attempt that lost too much bitrate. Where
+the loss came from a packet that a promise had taken, that only punished the wrong thing twice, and left
+two layers dense at 969 slots.

@@ -90,7 +90,7 @@ class FitCommand : public Command {
     print_notes(notes);
 
     goal_.plan_for = default_plan_for(promise_);
-    goal_.spread_ms = longest_spread_ms(deadline_ms_, static_cast<std::uint32_t>(goal_.segment_ms));
+    goal_.spread_ms = usual_spread_ms(deadline_ms_, static_cast<std::uint32_t>(goal_.segment_ms));
     const TraceFit fit = fit_trace(replay_, goal_);
     if (json_) {
       print_json(fit, notes);
@@ -161,7 +161,7 @@ class FitCommand : public Command {
   // All of it can be pasted into a [[group]].
   void print_text(const TraceFit& fit) const {
     fmt::print("{}\n", model_lines(fit));
-    for (const std::string& line : describe_spots(replay_)) fmt::print("# {}\n", line);
+    for (const auto& spot : replay_.spots) fmt::print("# {}\n", describe_spot(*spot, replay_));
     if (replay_.spots.size() > 1) {
       fmt::print(
           "# The model is safe for each of these spots, and the figures below are the worst of "

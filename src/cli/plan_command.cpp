@@ -14,7 +14,8 @@ class PlanCommand : public Command {
     options.optional("--segment", segment_,
                      "Show this segment's plan, and not that of the one that needs most");
     options.flag("--compare", compare_,
-                 "Add what a block code, unicast, simulcast and other ways of sending would need");
+                 "Add what one stream, equal overhead, simulcast, a plan for independent loss and "
+                 "one with no spread need and deliver");
     options.flag("--json", json_, "Print one JSON object");
   }
 

@@ -1,7 +1,6 @@
 #include <fmt/core.h>
 
 #include "cli/plan_output.h"
-#include "results/export/cost_json.h"
 #include "results/export/json.h"
 #include "results/verdict/shedding.h"
 
@@ -131,9 +130,11 @@ void print_plan_json(const PlanReport& report) {
                            {"groups", groups_json(scenario, truth->groups)}};
   }
   if (report.alternatives) json["would_fit"] = alternatives_json(*report.alternatives);
-  json.update(carrier_json(scenario, assessment.min_budget));
-  if (!report.comparison.empty()) json["compare"] = rivals_json(scenario, report.comparison);
   for (const Comparison& row : report.comparison) {
+    json["compare"].push_back({{"name", row.name},
+                               {"min_budget", or_null(row.min_budget)},
+                               {"mean_kbps", row.mean_kbps},
+                               {"worst_success", row.worst_success}});
     if (row.name == "simulcast") json["simulcast_wins_at_overhead"] = or_null(row.wins_at_overhead);
   }
   json["schedule"] = schedule_over_span(scenario.timeline(), report.shown.allocation);

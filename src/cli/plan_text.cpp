@@ -3,7 +3,6 @@
 
 #include <algorithm>
 #include <cmath>
-#include <map>
 
 #include "cli/plan_output.h"
 #include "cli/table.h"
@@ -42,14 +41,6 @@ std::string aim_text(const Scenario& scenario) {
   return fmt::format("{} of each group's outcomes", exact_percent(scenario.promise));
 }
 
-// "72.5% of the carrier, or 4.35 MHz".
-std::string carrier_text(const Scenario& scenario, std::uint32_t slots) {
-  const double share = scenario.carrier_share(slots);
-  const std::optional<double> mhz = scenario.carrier->mhz;
-  return fmt::format("{:.1f}% of the carrier{}", 100 * share,
-                     mhz ? fmt::format(", or {:.3g} MHz", share * *mhz) : "");
-}
-
 std::string needs_text(const PlanReport& report) {
   const Scenario& scenario = report.scenario;
   const Assessment& assessment = report.assessment;
@@ -59,13 +50,9 @@ std::string needs_text(const PlanReport& report) {
                                       slots_text(assessment.peak_budget),
                                       assessment.limiting.segment, aim_text(scenario))
                         : "";
-  const std::string cost =
-      scenario.carrier && assessment.min_budget
-          ? fmt::format("That is {}.\n", carrier_text(scenario, *assessment.min_budget))
-          : "";
-  return fmt::format("Smallest budget: {} for {}, set by {}.\n{}Without the margin: {} for {}.\n",
+  return fmt::format("Smallest budget: {} for {}, set by {}.\nWithout the margin: {} for {}.\n",
                      slots_text(assessment.min_budget, assessment.min_budget_kbps),
-                     aim_text(scenario), assessment.limiting_group, cost,
+                     aim_text(scenario), assessment.limiting_group,
                      slots_text(assessment.min_budget_at_promise),
                      exact_percent(scenario.promise)) +
          peak;
@@ -99,12 +86,8 @@ std::vector<std::string> remedies(const PlanReport& report, const Alternatives& 
   const Scenario& scenario = report.scenario;
   const Assessment& assessment = report.assessment;
   std::vector<std::string> lines;
-  if (const std::optional<std::uint32_t> slots = assessment.min_budget) {
-    const std::string carrier = *slots > scenario.most_slots()
-                                    ? fmt::format(" with carrier.slots_per_s = {}",
-                                                  divide_up(*slots * 1000ULL, scenario.segment_ms))
-                                    : "";
-    lines.push_back(fmt::format("budget = {}{}{}", *slots, carrier,
+  if (assessment.min_budget) {
+    lines.push_back(fmt::format("budget = {}{}", *assessment.min_budget,
                                 scenario.coding.packets.empty() ? "" : ", without coding.packets"));
   }
   if (alternatives.no_margin) {
@@ -264,58 +247,25 @@ void print_prediction(const Scenario& scenario, const Prediction& prediction) {
   }
 }
 
-// What a row of the comparison assumes, and what else it found.
-std::string about(const Scenario& scenario, const Comparison& row) {
-  static const std::map<std::string, std::string> assumptions{
-      {"layered", "This plan."},
-      {"one-stream", "The best promised quality for everyone, cut to what fits the budget."},
-      {"equal-overhead", "The layers, with packets in proportion to their sizes."},
-      {"simulcast", "A whole stream for each promised quality."},
-      {"independent-loss",
-       "Planned as if nothing faded. It only believes that its budget is enough."},
-      {"no-spread", "This plan with each segment in its own frame."},
-      {"block-fec",
-       "One stream with an ideal block code, in its own frame and one mode, as FLUTE and ROUTE "
-       "send it."},
-      {"unicast", "Each phone its target, with ideal retransmission and no deadline."}};
-  std::string text = assumptions.at(row.name);
-  if (row.wins_at_overhead) {
-    text += fmt::format(
-        "\n    It needs no more slots than the layers from a layering_overhead of {:.2f}. That is "
-        "now {}.",
-        *row.wins_at_overhead, scenario.video.layering_overhead);
-  }
-  if (row.overhead)
-    text += fmt::format("\n    It needs an overhead of {:.0f}% on the mean segment.",
-                        100 * *row.overhead);
-  if (row.slots_per_phone && row.break_even_phones) {
-    text += fmt::format("\n    The mean phone takes {} slots, so broadcast takes fewer above {}.",
-                        rounded(*row.slots_per_phone), counted(*row.break_even_phones, "phone"));
-  }
-  return text;
-}
-
 void print_comparison(const PlanReport& report) {
-  const Scenario& scenario = report.scenario;
   std::vector<Row> rows{{"Approach", "Smallest budget", "Mean kbit/s", "Worst phone on target"}};
-  if (scenario.carrier) rows.back().insert(rows.back().begin() + 2, "Of the carrier");
   for (const Comparison& row : report.comparison) {
-    const std::string beyond_limits =
-        row.slots_per_phone ? rounded(*row.slots_per_phone * scenario.phones()) : "none";
-    rows.push_back({row.name, row.min_budget ? with_commas(*row.min_budget) : beyond_limits,
+    rows.push_back({row.name, row.min_budget ? with_commas(*row.min_budget) : "none",
                     rounded(row.mean_kbps), percent(row.worst_success)});
-    if (!scenario.carrier) continue;
-    rows.back().insert(rows.back().begin() + 2,
-                       row.min_budget
-                           ? fmt::format("{:.0f}%", 100 * scenario.carrier_share(*row.min_budget))
-                           : kNothing);
   }
   fmt::print("\n");
   print_table(rows);
-  fmt::print("\nThe last two columns are for {} on the true channels.\n",
-             counted(scenario.budget, "slot"));
-  for (const Comparison& row : report.comparison)
-    fmt::print("  {}: {}\n", row.name, about(scenario, row));
+  fmt::print(
+      "\nThe last two columns are for {} on the true channels. One stream is cut to what fits.\n"
+      "The independent-loss plan only believes that its budget is enough.\n",
+      counted(report.scenario.budget, "slot"));
+  for (const Comparison& row : report.comparison) {
+    if (!row.wins_at_overhead) continue;
+    fmt::print(
+        "Simulcast needs no more slots than the layers from a layering_overhead of {:.2f}. It is "
+        "now {}.\n",
+        *row.wins_at_overhead, report.scenario.video.layering_overhead);
+  }
 }
 
 std::string headline(const PlanReport& report) {

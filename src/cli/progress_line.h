@@ -6,12 +6,9 @@
 
 namespace layercast::inline cli {
 
-// Work whose steps take alike may show the time that it has left, at its mean rate so far.
-enum class TimeLeft { kUnknown, kShown };
-
 // Shows progress on standard error: one line that rewrites itself on a terminal, and a line every
 // few seconds elsewhere. Work that ends within a second shows nothing.
-Progress progress_line(TimeLeft time_left = TimeLeft::kUnknown);
+Progress progress_line();
 
 // Prints a line on standard error, in place of any progress that is showing.
 void announce(const std::string& news);

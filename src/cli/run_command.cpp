@@ -11,8 +11,8 @@
 #include "cli/verdict.h"
 #include "cluster/control/run/kept_runs.h"
 #include "cluster/control/run/rehearsal.h"
+#include "cluster/control/sizing/sizing.h"
 #include "cluster/layout/loopback.h"
-#include "cluster/sizing/sizing.h"
 #include "core/field/kernel.h"
 #include "core/scenario/wording.h"
 #include "os/programs.h"
@@ -23,8 +23,6 @@ namespace layercast::inline cli {
 namespace {
 
 constexpr double kLongestWaitSeconds = 86400;
-// So a run starts without up to a tenth of its hosts.
-constexpr std::uint32_t kHostsForEachSpare = 10;
 
 // Two significant digits, rounded down.
 std::uint32_t round_number(std::uint32_t count) {
@@ -54,9 +52,9 @@ class RunCommand : public Command {
     options.optional("--cluster", cluster_, "Rehearse on the running cluster that init wrote here");
     options.optional("--hosts", choice_.hosts, "Hosts on this machine");
     options.optional("--receivers-per-host", choice_.receivers_per_host,
-                     "Receiver processes on each host; by its cores");
-    options.flag("--force", force_, "Run although the machines cannot carry the load");
-    options.flag("--fit", fit_, "Rehearse only as many phones as the machines can carry");
+                     "Receiver processes on each host; 40 on a cluster");
+    options.flag("--force", force_, "Run although this machine cannot carry the load");
+    options.flag("--fit", fit_, "Rehearse only as many phones as this machine can carry");
     options.optional("--wait", wait_seconds_,
                      "Seconds to wait for the nodes before air time, and for reports after it; 90");
     options.flag("--json", json_, "Print the verdict as JSON");
@@ -82,8 +80,8 @@ class RunCommand : public Command {
     if (!(wait_seconds_ > 0 && wait_seconds_ <= kLongestWaitSeconds)) {
       throw BadInput(fmt::format("--wait must be above 0 and at most {}", kLongestWaitSeconds));
     }
-    if (cluster_ && choice_.hosts) {
-      throw BadInput("--hosts is for a run on this machine, not with --cluster");
+    if (cluster_ && (choice_.hosts || fit_)) {
+      throw BadInput("--hosts and --fit are for a run on this machine, not with --cluster");
     }
   }
 
@@ -92,16 +90,33 @@ class RunCommand : public Command {
     if (refuse_small_budget(planner, json_)) return ExitStatus::kBudgetTooSmall;
 
     const Sizing sizing = size_for(this_machine(), planner, choice_);
-    if (!accepts(scenario, sizing)) return run_here(smaller(scenario, sizing, "this machine"));
-    if (!force_) check_disk(scenario, out_, /*is_local=*/true);
+    if (sizing.phones_that_fit < scenario.phones() && !force_) {
+      return run_smaller(scenario, sizing);
+    }
+    if (!force_) check_disk(scenario, out_);
     find_program("etcd");  // Its absence is told before anything is written.
     allow_links_to(kStores + kTowers + kCollectors + sizing.hosts);
     const LoopbackLayout ports(sizing.hosts);
-    RunSettings settings = settings_for(planner, ports.layout());
-    settings.receivers_per_host =
-        std::min(sizing.receivers_per_host, settings.assignment().seats(0));
-    RunDirectory run = begin(settings);
+    RunDirectory run = begin(planner, ports.layout(), sizing.receivers_per_host);
     return show(run, [&] { rehearse_on_this_machine(run, ports.layout(), rehearsal_options()); });
+  }
+
+  ExitStatus run_smaller(const Scenario& scenario, const Sizing& sizing) {
+    // With a margin, so that the advice still holds when the cost is measured again.
+    const std::uint32_t phones = round_number(sizing.phones_that_fit * 0.75);
+    if (phones < scenario.groups.size()) {
+      throw MachineFailure(fmt::format("this machine cannot carry the run: {}. Use {}, or --force",
+                                       sizing.limit, sizing.remedy));
+    }
+    const std::string problem =
+        fmt::format("this machine cannot carry {} phones: {}", scenario.phones(), sizing.limit);
+    if (!fit_)
+      throw MachineFailure(fmt::format("{}. Use --phones {}, or --force", problem, phones));
+
+    announce(fmt::format("Rehearsing {} phones, because {}.", phones, problem));
+    ScenarioRequest request = scenario_.request();
+    request.phones = phones;
+    return run_here(load_scenario(request).scenario);
   }
 
   ExitStatus run_on_cluster(const Scenario& scenario) {
@@ -110,75 +125,28 @@ class RunCommand : public Command {
     refuse_crowded_store(cluster);
     const Planner planner(scenario);
     if (refuse_small_budget(planner, json_)) return ExitStatus::kBudgetTooSmall;
-    RunSettings settings = settings_for(planner, cluster.layout());
-    const Duration planning = measure_planning_cost(planner);
 
-    std::optional<ClusterSession> session;
-    session.emplace(cluster, rehearsal_options(), settings.hosts / kHostsForEachSpare);
-    HostSpeeds speeds = session->time_hosts(planner, choice_.receivers_per_host);
-    for (bool ready = false; !ready;) {
-      const auto [hands, sizing] = deal_phones(settings.scenario, cluster.layout(), speeds,
-                                               choice_.receivers_per_host, planning);
-      if (!accepts(scenario, sizing)) {
-        session.reset();
-        return run_on_cluster(smaller(scenario, sizing, "this cluster"));
-      }
-      if (!force_) check_disk(scenario, out_, /*is_local=*/false);
-      announce(fmt::format("The hosts can carry about {} phones.",
-                           with_commas(round_number(sizing.phones_that_fit))));
-      make_directory(out_);  // A run that cannot be kept must not take the air.
-      settings.id = random_id();
-      settings.receivers_per_host = sizing.receivers_per_host;
-      settings.deal = std::make_shared<const Deal>(hands);
-      const std::vector<std::uint32_t> lost = session->prepare(settings);
-      for (const std::uint32_t host : lost) speeds[host].reset();
-      ready = lost.empty();
-    }
-    RunDirectory run = begin(settings);
-    announce(fmt::format("It is run {:016x} of this cluster.", settings.id));
-    return show(run, [&] { rehearse_on_cluster(run, *session); });
+    RunDirectory run = begin(planner, cluster.layout(),
+                             choice_.receivers_per_host.value_or(kClusterReceiversPerHost));
+    announce(fmt::format("It is run {:016x} of this cluster.", run.settings().id));
+    return show(run, [&] { rehearse_on_cluster(run, cluster, rehearsal_options()); });
   }
 
-  bool accepts(const Scenario& scenario, const Sizing& sizing) const {
-    return force_ || scenario.phones() <= sizing.phones_that_fit;
-  }
-
-  // The crowd that --fit rehearses. Without that option, it throws a refusal that names it.
-  Scenario smaller(const Scenario& scenario, const Sizing& sizing, std::string_view where) {
-    // With a margin, so that the advice still holds when the cost is measured again.
-    const std::uint32_t phones = round_number(sizing.phones_that_fit * 0.75);
-    if (phones < scenario.groups.size()) {
-      throw MachineFailure(fmt::format("{} cannot carry the run: {}. Use {}, or --force", where,
-                                       sizing.limit, sizing.remedy));
-    }
-    const std::string problem =
-        fmt::format("{} cannot carry {} phones: {}", where, scenario.phones(), sizing.limit);
-    if (!fit_)
-      throw MachineFailure(fmt::format("{}. Use --phones {}, or --force", problem, phones));
-
-    announce(fmt::format("Rehearsing {} phones, because {}.", phones, problem));
-    ScenarioRequest request = scenario_.request();
-    request.phones = phones;
-    return load_scenario(request).scenario;
-  }
-
-  static RunSettings settings_for(const Planner& planner, const Layout& layout) {
+  RunDirectory begin(const Planner& planner, const Layout& layout,
+                     std::uint32_t receivers_per_host) {
     const Scenario& scenario = planner.scenario();  // With the spread settled.
     check_fault_targets(scenario, layout);
     check_store(planner);
-    return {.id = random_id(),
-            .scenario = scenario,
-            .hosts = static_cast<std::uint32_t>(layout.with_role(RoleKind::kHost).size()),
-            .planner_hint = planner.hint()};
-  }
-
-  RunDirectory begin(const RunSettings& settings) const {
+    RunSettings settings{
+        .id = random_id(),
+        .scenario = scenario,
+        .hosts = static_cast<std::uint32_t>(layout.with_role(RoleKind::kHost).size()),
+        .planner_hint = planner.hint()};
+    settings.receivers_per_host = std::min(receivers_per_host, settings.assignment().seats(0));
     RunDirectory run = RunDirectory::create(out_, settings);
-    const Scenario& scenario = settings.scenario;
-    announce(fmt::format("Rehearsing {} for {}, on {} of {}{}.",
+    announce(fmt::format("Rehearsing {} for {}, on {} of {}.",
                          counted(scenario.segments, "segment"), counted(scenario.phones(), "phone"),
-                         counted(settings.hosts - settings.assignment().left_out().size(), "host"),
-                         settings.deal ? "up to " : "",
+                         counted(settings.hosts, "host"),
                          counted(settings.receivers_per_host, "receiver")));
     return run;
   }

@@ -1,5 +1,3 @@
-#include <fmt/core.h>
-
 #include "cli/command.h"
 #include "cli/progress_line.h"
 #include "cli/refusal.h"
@@ -7,27 +5,11 @@
 #include "cli/threads_option.h"
 #include "cli/verdict.h"
 #include "core/field/kernel.h"
-#include "core/planner/report/smaller_crowd.h"
 #include "os/random_id.h"
 #include "study/simulation/simulate.h"
 
 namespace layercast::inline cli {
 namespace {
-
-// Some minutes of a core, against a second or so for the search.
-constexpr std::uint64_t kOutcomesOfALongRun = 10'000'000;
-
-void suggest_smaller_crowd(const Planner& planner) {
-  const std::uint64_t phones = planner.scenario().phones();
-  if (phones * planner.scenario().segments < kOutcomesOfALongRun) return;
-  const std::optional<std::uint32_t> crowd = smaller_crowd(planner);
-  if (!crowd) return;
-  print_notes({fmt::format(
-      "a smaller crowd, --phones {}, would give the same verdict for 1/{} of the work, with wider "
-      "intervals: "
-      "each group's chance of missing its promise would change by less than 1 in 10,000.",
-      *crowd, phones / *crowd)});
-}
 
 class SimulateCommand : public Command {
  public:
@@ -46,12 +28,11 @@ class SimulateCommand : public Command {
     const Planner planner(scenario_.load());
     if (refuse_small_budget(planner, json_)) return ExitStatus::kBudgetTooSmall;
 
-    suggest_smaller_crowd(planner);
     RunDirectory run = RunDirectory::create(out_, {.id = random_id(),
                                                    .scenario = planner.scenario(),
                                                    .simulated = true,
                                                    .planner_hint = planner.hint()});
-    simulate(run, planner, threads, progress_line(TimeLeft::kShown));
+    simulate(run, planner, threads, progress_line());
     return present_verdict(run, json_);
   }
 

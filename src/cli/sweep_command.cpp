@@ -68,10 +68,6 @@ void print_points(const Sweep& sweep, bool simulated) {
                "Mean kbit/s",
                "Multiply-adds",
                "Lowest group"};
-  const bool has_carrier = std::ranges::any_of(sweep.findings()["points"], [](const Json& point) {
-    return !point["carrier_share"].is_null();
-  });
-  if (has_carrier) headings.insert(headings.begin() + 2, "Of the carrier");
   if (simulated) headings.insert(headings.end(), {"Measured", "Verdict"});
   print_rows(sweep, headings, [&](const Json& point) {
     Row row{point["feasible"].get<bool>() ? "yes" : "no",
@@ -83,9 +79,6 @@ void print_points(const Sweep& sweep, bool simulated) {
             rounded(point["mean_kbps"]),
             rounded(point["mean_multiply_adds"]),
             lowest(point, "predicted")};
-    if (const Json& share = point["carrier_share"]; has_carrier)
-      row.insert(row.begin() + 2,
-                 share.is_null() ? "none" : fmt::format("{:.1f}%", 100 * share.get<double>()));
     if (simulated)
       row.insert(row.end(), {lowest(point, "measured"), point["verdict"].get<std::string>()});
     return row;

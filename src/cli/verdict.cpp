@@ -11,7 +11,7 @@
 namespace layercast::inline cli {
 
 ExitStatus present_verdict(const RunDirectory& run, bool json, LiveView* view) {
-  const Verdict verdict = compute_verdict(run, progress_line(TimeLeft::kShown));
+  const Verdict verdict = compute_verdict(run, Extent::kWholeRun, progress_line());
   if (json) {
     fmt::print("{}\n", json_text(verdict_json(run.settings(), verdict)));
   } else {

@@ -17,6 +17,4 @@ Instant BootClock::now() { return Instant(read_clock(CLOCK_BOOTTIME)); }
 
 Duration process_cpu_time() { return read_clock(CLOCK_PROCESS_CPUTIME_ID); }
 
-Duration thread_cpu_time() { return read_clock(CLOCK_THREAD_CPUTIME_ID); }
-
 }  // namespace layercast::inline os

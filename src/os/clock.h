@@ -21,6 +21,5 @@ using Instant = BootClock::time_point;
 
 // The CPU time that all threads of this process have used.
 Duration process_cpu_time();
-Duration thread_cpu_time();
 
 }  // namespace layercast::inline os

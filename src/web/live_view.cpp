@@ -9,9 +9,7 @@
 
 #include "core/base/error.h"
 #include "os/clock.h"
-#include "os/machine.h"
 #include "results/export/json.h"
-#include "results/verdict/live_judge.h"
 #include "web/assets.h"
 #include "web/report_page.h"
 
@@ -26,8 +24,9 @@ constexpr int kThreads = 16;  // Each watcher holds one.
 constexpr int kForbidden = 403;
 constexpr int kUnavailable = 503;
 
-// A judgement is served for so long that watching takes about this share of the machine.
-constexpr double kShareOfMachine = 0.05;
+// A judgement is served for this many times as long as it took to make, so that watching a long
+// run takes about a twentieth of a core from it.
+constexpr int kReuseFactor = 20;
 constexpr Duration kShortestReuse = 500ms;
 
 // The server paces the page, because browsers slow the timers of a tab that is hidden.
@@ -110,11 +109,8 @@ class LiveView::Server {
     if (finished_) return data_;
 
     if (start >= stale_at_) {
-      if (!judge_) judge_.emplace(run_);
-      verdict_ = judge_->look();
-      const double took_s = to_seconds(BootClock::now() - start);
-      stale_at_ =
-          start + std::max(kShortestReuse, from_seconds(took_s / (kShareOfMachine * cores_)));
+      verdict_ = compute_verdict(run_, Extent::kSoFar);
+      stale_at_ = start + std::max(kShortestReuse, kReuseFactor * (BootClock::now() - start));
     } else if (!add_new_faults()) {
       return data_;
     }
@@ -135,11 +131,9 @@ class LiveView::Server {
   }
 
   RunDirectory run_;
-  const double cores_ = this_machine().cores;
   std::mutex mutex_;
   std::condition_variable finishing_;
   ReportData report_{run_.settings(), Extent::kSoFar};
-  std::optional<LiveJudge> judge_;  // Once somebody looks.
   Verdict verdict_;
   Json data_;
   bool finished_ = false;

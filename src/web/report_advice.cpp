@@ -156,7 +156,8 @@ class Adviser {
 
   // Nothing unless the settings are within the limits, and keep every promise on every channel.
   std::optional<Advice> planned(const Scenario& scenario) const {
-    if (scenario.budget > scenario.most_slots()) return std::nullopt;
+    if (scenario.budget > std::min<std::uint64_t>(kMaxBudget, kMaxAirBytes / scenario.packet_bytes))
+      return std::nullopt;
     const Planner planner(scenario);
     const Assessment assessment = assess(planner);
     if (!assessment.feasible) return std::nullopt;

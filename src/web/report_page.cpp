@@ -63,9 +63,10 @@ Json silent_hosts_json(const RunSettings& settings, const Verdict& verdict) {
     const bool struck =
         fault != last_fault_s.end() && from_seconds(fault->second) >= scenario.start_of(since);
     const bool lags = scenario.deadline_of(since) < scenario.start_of(judged);
-    const std::uint32_t phones = settings.assignment().seats(host);
-    if (phones == 0 || since == scenario.segments || !(struck || lags)) continue;
-    hosts.push_back({{"name", host_name(host)}, {"phones", phones}, {"since_segment", since}});
+    if (since == scenario.segments || !(struck || lags)) continue;
+    hosts.push_back({{"name", host_name(host)},
+                     {"phones", settings.assignment().seats(host)},
+                     {"since_segment", since}});
   }
   return hosts;
 }

@@ -5,39 +5,30 @@ import os
 import socket
 import threading
 import time
-from collections.abc import Collection, Iterator
+from collections.abc import Iterator
 from pathlib import Path
-from subprocess import Popen
 
 from program import Program
 
-BACK_END = {"store": 3, "tower": 2, "collector": 3}
+COUNTS = {"store": 3, "tower": 2, "collector": 3, "host": 2}
+NODES = [f"{role}-{index + 1}" for role, count in COUNTS.items() for index in range(count)]
 
 
-def init_on_loopback(layercast: Program, cluster: Path, hosts: int = 2) -> str:
+def init_on_loopback(layercast: Program, cluster: Path) -> str:
     """Returns the address of all nodes. It is this process's own, so its ports are free."""
     here = f"127.77.{os.getpid() // 256 % 256}.{os.getpid() % 250 + 1}"
-    counts = BACK_END | {"host": hosts}
-    places = [word for role, n in counts.items() for word in (f"--{role}s", ",".join(n * [here]))]
+    places = [word for role, n in COUNTS.items() for word in (f"--{role}s", ",".join(n * [here]))]
     layercast("init", cluster, *places)
     return here
 
 
 @contextlib.contextmanager
-def running_node(layercast: Program, cluster: Path, name: str) -> Iterator[Popen[str]]:
-    with layercast.start("node", cluster, name, "--data", cluster.parent / name) as supervisor:
-        try:
-            yield supervisor
-        finally:
-            supervisor.kill()
-
-
-@contextlib.contextmanager
-def running_nodes(layercast: Program, cluster: Path, but: Collection[str] = ()) -> Iterator[None]:
-    names = {keys.name for keys in (cluster / "keys").iterdir()} - {"operator", *but}
+def running_nodes(layercast: Program, cluster: Path) -> Iterator[None]:
     with contextlib.ExitStack() as supervisors:
-        for name in sorted(names):
-            supervisors.enter_context(running_node(layercast, cluster, name))
+        for name in NODES:
+            supervisor = layercast.start("node", cluster, name, "--data", cluster.parent / name)
+            supervisors.enter_context(supervisor)
+            supervisors.callback(supervisor.kill)
         yield
 
 

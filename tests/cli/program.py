@@ -66,6 +66,4 @@ class Program:
         return json.loads(self(*arguments, "--json", **options).stdout)
 
     def export(self, run: Path) -> list[dict[str, str]]:
-        """Without the hosts, so that a rehearsal's rows can equal a simulation's."""
-        rows = csv.DictReader(io.StringIO(self("export", run).stdout))
-        return [{key: row[key] for key in row if key != "host"} for row in rows]
+        return list(csv.DictReader(io.StringIO(self("export", run).stdout)))

@@ -21,7 +21,7 @@ def test_a_closed_pipe_is_quiet_and_a_full_disk_is_not(layercast: Program, tmp_p
     # Python ignores SIGPIPE, and the child inherits that.
     with layercast.start("export", run, restore_signals=False) as process:
         assert process.stdout and process.stderr
-        assert process.stdout.readline() == "segment,phone,group,layer,cause,absent,host\n"
+        assert process.stdout.readline() == "segment,phone,group,layer,cause,absent\n"
         process.stdout.close()
         assert process.stderr.read() == ""
     assert process.returncode == -signal.SIGPIPE

@@ -29,7 +29,7 @@ def test_one_slot_less_than_the_smallest_budget_is_refused(layercast: Program) -
 
 def test_a_refusal_says_who_needs_what_and_what_would_fit(layercast: Program) -> None:
     plan = layercast.json("plan", TIGHT_CELL)
-    text = layercast("plan", TIGHT_CELL, "--set", "budget=711", status=3).stdout
+    text = layercast("plan", TIGHT_CELL, "--set", "budget=718", status=3).stdout
     assert f"set by {plan['limiting_group']}" in text
     assert f"Without the margin: {plan['min_budget_at_promise']} slots" in text
     for remedy in (f"budget = {plan['min_budget']}", "plan_for = 0.99", "% of its bitrate"):
@@ -48,7 +48,7 @@ def test_best_effort_and_own_packets_are_not_refused(layercast: Program, tmp_pat
     assert not own["feasible"] and [layer["packets"] for layer in own["layers"]] == [12, 33]
 
 
-def test_compare_adds_seven_other_ways(layercast: Program) -> None:
+def test_compare_adds_five_other_ways(layercast: Program) -> None:
     rows = layercast.json("plan", TIGHT_CELL, "--compare")["compare"]
     names = [
         "layered",
@@ -57,11 +57,9 @@ def test_compare_adds_seven_other_ways(layercast: Program) -> None:
         "simulcast",
         "independent-loss",
         "no-spread",
-        "block-fec",
-        "unicast",
     ]
     assert [row["name"] for row in rows] == names
-    assert all(row["min_budget"] > rows[0]["min_budget"] for row in rows[1:4] + rows[5:7])
+    assert all(row["min_budget"] > rows[0]["min_budget"] for row in rows[1:4] + rows[5:])
     assert all(name in layercast("plan", TIGHT_CELL, "--compare").stdout for name in names)
 
 

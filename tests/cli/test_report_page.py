@@ -2,7 +2,6 @@
 
 import base64
 import json
-import math
 import re
 import shutil
 import sqlite3
@@ -93,10 +92,7 @@ def test_a_plan_for_another_channel_is_blamed(
     bursty = SMALL_CELL + "burst_ms = 150\n"
     reader.simulated(bursty, "--assume-independent", status=1)
     assert "than the planner was told" in browser.text(".finding")
-    plan = ("plan", reader.directory / "scenario.toml")
-    smallest = layercast.json(*plan, status=3)["min_budget"]
-    steps = (math.ceil(smallest * factor) for factor in (1, 1.02, 1.05, 1.1, 1.25, 1.5, 2))
-    needed = next(n for n in steps if layercast.json(*plan, "--set", f"budget={n}")["risk"] <= 0.01)
+    needed = layercast.json("plan", reader.directory / "scenario.toml", status=3)["min_budget"]
     assert f"from 90 to {needed} slots" in browser.text(".finding")
 
 

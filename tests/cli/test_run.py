@@ -1,6 +1,5 @@
 """`run`, `node` and `init`, as a user types them."""
 
-import collections
 import contextlib
 import json
 import os
@@ -19,7 +18,7 @@ from typing import Any, NamedTuple
 
 import pytest
 
-from local_cluster import init_on_loopback, running_node, running_nodes, slow_ports
+from local_cluster import init_on_loopback, running_nodes, slow_ports
 from program import Program, write_scenario
 
 PATIENCE_S = 120
@@ -201,25 +200,6 @@ def test_a_scenarios_faults_strike_and_stand_in_the_verdict(
     refusal = layercast("run", stand, "--out", tmp_path / "other", "--hosts", 2, status=2)
     assert "host-3" in refusal.stderr
     assert not (tmp_path / "other").exists()
-
-
-def test_a_stall_of_the_whole_machine_is_named_as_the_cause_of_its_pauses(
-    layercast: Program, stand: Path, tmp_path: Path
-) -> None:
-    out = tmp_path / "run"
-    with started(layercast, "run", stand, "--out", out, "--json") as run:
-        everybody = [run.pid, *families_of(nodes_on_air(out))]
-        time.sleep(2.3)
-        for order in (signal.SIGSTOP, signal.SIGCONT):
-            for pid in everybody:
-                os.kill(pid, order)
-            time.sleep(0.6)
-        printed, news = run.communicate(timeout=PATIENCE_S)
-    verdict = json.loads(printed)
-    (stall,) = (event for event in verdict["events"] if event["cost"])
-    assert (stall["node"], stall["what"]) == ("operator", "stall")
-    assert stall["cost"]["absences"] == verdict["absences"] != {}
-    assert "stood still" in news
 
 
 def test_the_first_segment_was_on_air_although_no_host_lived_to_report_it(
@@ -429,55 +409,8 @@ def test_a_cluster_serves_one_run_after_another(
         )
         assert json.loads(rehearse("second", "--seed", 9, "--json").stdout)["restarts"] == 1
         assert layercast.export(tmp_path / "second") == simulated(layercast, stand, "--seed", 9)
-        fetched = layercast.json("report", tmp_path / "fetched", "--cluster", cluster)
-        assert fetched == layercast.json("report", tmp_path / "second")
-        assert fetched["events"] and fetched["kernel"]
 
     layercast("node", cluster, "host-9", "--data", tmp_path / "none", status=2)
-
-
-def phones_by_host(layercast: Program, run: Path) -> dict[str, int]:
-    rows = layercast("export", run).stdout.splitlines()
-    return collections.Counter(row.rpartition(",")[2] for row in rows if row.startswith("0,"))
-
-
-def test_a_cluster_refuses_a_crowd_that_does_not_fit_and_stores_nothing(
-    layercast: Program, stand: Path, tmp_path: Path
-) -> None:
-    cluster, out = tmp_path / "cluster", tmp_path / "run"
-    init_on_loopback(layercast, cluster)
-    # Each host is held to one core by its one receiver.
-    words = ("run", stand, "--cluster", cluster, "--out", out, "--receivers-per-host", 1)
-    with running_nodes(layercast, cluster):
-        told = layercast(*words, "--phones", 20_000_000, status=4).stderr
-        assert re.search(r"this cluster cannot carry 20000000 phones: .* Use --phones \d+", told)
-        assert not out.exists()
-        assert layercast.json("report", "--cluster", cluster, "--list")["runs"] == []
-
-        with started(layercast, *words, "--phones", 20_000_000, "--segments", 1, "--fit"):
-            nodes_on_air(out)
-        groups = json.loads((out / "run.json").read_text())["scenario"]["group"]
-        assert 2 <= sum(group["phones"] for group in groups) < 20_000_000
-
-
-def test_a_cluster_starts_without_a_tenth_of_its_hosts_but_no_more(
-    layercast: Program, stand: Path, tmp_path: Path
-) -> None:
-    cluster, out, fetched = tmp_path / "cluster", tmp_path / "run", tmp_path / "fetched"
-    init_on_loopback(layercast, cluster, hosts=10)
-    words = ("run", stand, "--cluster", cluster, "--out", out)
-    with running_nodes(layercast, cluster, but=("host-1", "host-2")):
-        assert "host-1 is out of reach" in layercast(*words, "--wait", 2, status=4).stderr
-        with running_node(layercast, cluster, "host-2"):
-            told = layercast(*words).stdout
-            verdict = layercast.json("report", fetched, "--cluster", cluster)
-
-    assert re.search(r"Left out +host-1:", told)
-    assert (verdict["verdict"], verdict["hosts_left_out"]) == ("kept", ["host-1"])
-    assert layercast.export(fetched) == simulated(layercast, stand)
-    assert phones_by_host(layercast, fetched) == phones_by_host(layercast, out)
-    assert "host-1" not in phones_by_host(layercast, out)
-    layercast("explain", fetched, "--phone", 199, "--segment", 4)
 
 
 def test_runs_whose_operator_is_lost_with_its_disk_are_fetched_from_the_cluster(

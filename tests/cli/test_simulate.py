@@ -1,5 +1,4 @@
 import os
-import re
 import time
 from collections import Counter
 from pathlib import Path
@@ -131,21 +130,3 @@ def test_fades_of_five_seconds_stall_a_phone_for_many_segments(
         stalls[phone] = stalls[phone] + 1 if row["layer"] == "0" else 0
         longest = max(longest, stalls[phone])
     assert 22 <= longest <= 60
-
-
-def test_a_long_run_names_a_smaller_crowd_and_shows_the_time_left(
-    layercast: Program, tmp_path: Path
-) -> None:
-    options = [write_scenario(tmp_path), "--segments", 2000, "--json"]
-    crowd = ["--phones", 1_000_000, "--threads", 1, "--out", tmp_path / "large"]
-    with layercast.start("simulate", *options, *crowd) as large:
-        assert large.stdout and large.stderr
-        note = large.stderr.readline()
-        progress = next(line for line in large.stderr if re.match(r"Simulating.*: [1-9]", line))
-        large.kill()
-        assert large.stdout.read() == ""
-    assert re.search(r"\d+ of 2000000000, about [\d.]+ (s|min|h) left$", progress)
-    assert "--phones 300, would give the same verdict" in note
-
-    small = layercast("simulate", *options, "--phones", 300, "--out", tmp_path / "small")
-    assert "smaller crowd" not in small.stderr

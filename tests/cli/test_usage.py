@@ -66,7 +66,7 @@ def test_closed_standard_error_costs_nothing_and_closed_output_is_a_failure(
 
 
 def test_the_page_of_commands_has_every_option(layercast: Program) -> None:
-    page = (ROOT / "docs/reference/commands.md").read_text(encoding="utf-8")
+    page = (ROOT / "docs/commands.md").read_text(encoding="utf-8")
     listing = layercast("--help").stdout.split("Subcommands:")[1]
     for command in re.findall(r"^  (\w+)", listing, re.MULTILINE):
         assert f"\n## {command}\n" in page

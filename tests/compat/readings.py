@@ -28,17 +28,6 @@ def explain(program: Path, run: Path, phone: int, segment: int) -> Any:
     return json.loads(output(program, "explain", run, *arguments)[1])
 
 
-def without_hosts(export: str, hosts: int) -> str:
-    """As 0.2.0 and 0.3.0 wrote it. They dealt evenly, and a simulation has 0 hosts."""
-    heading, *rows = export.splitlines()
-    if not heading.endswith(",host"):
-        return export
-    for row in rows:
-        phone = int(row.split(",")[1])
-        assert row.endswith(f",host-{phone % hosts + 1}" if hosts else ",")
-    return "".join(line.rpartition(",")[0] + "\n" for line in (heading, *rows))
-
-
 def worth_explaining(export: str) -> list[tuple[int, int]]:
     """The first and the last phone and segment of each kind of outcome in each group."""
     kinds: dict[tuple[str, ...], list[tuple[int, int]]] = {}
@@ -51,12 +40,10 @@ def readings(program: Path, stored: Path) -> dict[str, Any]:
     with tempfile.TemporaryDirectory() as scratch:
         run = Path(shutil.copytree(stored, Path(scratch) / "run"))
         status, verdict = output(program, "report", run, "--json")
-        told = json.loads(verdict)
-        hosts = 0 if told["simulated"] else told["hosts"]
-        export = without_hosts(output(program, "export", run)[1], hosts)
+        export = output(program, "export", run)[1]
         return {
             "status": status,
-            "verdict": told,
+            "verdict": json.loads(verdict),
             "export": export.splitlines(),
             "explain": [explain(program, run, *place) for place in worth_explaining(export)],
         }

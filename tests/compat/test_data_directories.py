@@ -11,8 +11,6 @@ from pathlib import Path
 
 import pytest
 
-from readings import without_hosts
-
 HERE = Path(__file__).resolve().parent
 PROGRAM = Path(os.environ.get("LAYERCAST", HERE.parents[1] / "build/layercast")).resolve()
 COUNTS = {"store": 3, "tower": 2, "collector": 3, "host": 1}
@@ -70,8 +68,5 @@ def test_a_run_is_fetched_whole_from_upgraded_nodes(
 
     for copy in copies:
         assert len(plans) == 8 and plans_in(copy) == plans
-        hosts = json.loads((copy / "run.json").read_text())["hosts"]
-        assert (
-            without_hosts(layercast("export", copy), hosts) == (tmp_path / "export.csv").read_text()
-        )
+        assert layercast("export", copy) == (tmp_path / "export.csv").read_text()
     assert not [*disks.glob("*/etcd"), *disks.glob("*/saved-log"), *disks.glob("*/*.damaged*")]

@@ -16,8 +16,6 @@ from readings import readings, recorded_file
 HERE = Path(__file__).resolve().parent
 PROGRAM = Path(os.environ.get("LAYERCAST", HERE.parents[1] / "build/layercast")).resolve()
 RUNS = sorted(settings.parent for settings in HERE.glob("*/*/run.json"))
-# The two limits of an interval that its present equation moves.
-LOWER_LIMITS = {"0.3.0/excused": 0.531162936351361, "0.3.0/silence": 0.7850816610580689}
 PLAN_HEAD = struct.Struct("<4xI28xI")  # The format, and how many layers follow.
 PLAN_LAYER = struct.Struct("<19xI5x")  # Its groups.
 
@@ -49,8 +47,6 @@ def layers_in_groups(run: Path, segment: int) -> list[int]:
 def test_a_stored_run_reads_as_it_did(run: Path) -> None:
     then = json.loads(lzma.decompress(recorded_file(run).read_bytes()))
     del then["verdict"]["notes"]  # Advice may improve.
-    if low := LOWER_LIMITS.get(f"{run.parent.name}/{run.name}"):
-        then["verdict"]["groups"][1]["confidence_interval"][0] = low
     for replay in then["explain"]:
         grouped = layers_in_groups(run, replay["segment"])
         for layer in replay["layers"]:

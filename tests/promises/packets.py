@@ -13,9 +13,8 @@ HEADER = struct.Struct("<2xB5xQI4xQ16s8xQ")
 HEADER_WORDS = 8
 RUN_WORD = 1
 SLOTS = 2**24
-STRIP_BYTES = 128
-PACKETS_MULTIPLE = 8
-TRAILING_ZEROS = 64
+STRIP_BYTES = 64
+TRAILING_ZEROS = 256
 
 
 @dataclass(frozen=True)
@@ -36,9 +35,8 @@ class Header:
 
 
 def layer_checksum(layer: bytes, packet_bytes: int) -> int:
-    """What the headers of this layer must carry, by docs/internals/coding.md."""
+    """What the headers of this layer must carry, by docs/coding.md."""
     packets = [layer[at : at + packet_bytes] for at in range(0, len(layer), packet_bytes)]
-    packets += [b""] * (-len(packets) % PACKETS_MULTIPLE)
     strips = (
         packet[at : at + STRIP_BYTES].ljust(STRIP_BYTES, b"\0")
         for at in range(0, packet_bytes, STRIP_BYTES)

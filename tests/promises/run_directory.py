@@ -36,8 +36,6 @@ class Settings:
         self.run: int = settings["id"]
         self.hosts: int = settings["hosts"]
         self.receivers_per_host: int = settings["receivers_per_host"]
-        # For each host, the phones that it takes in a round of the deal, and its receivers.
-        self._deal: list[list[int]] | None = settings.get("deal")
         self.seed: int = scenario["seed"]
         self.segments: int = scenario["segments"]
         self.segment_s: float = scenario["segment_ms"] / 1000
@@ -57,26 +55,11 @@ class Settings:
             )
             self.phones = phones.stop
 
-    @property
-    def hands(self) -> list[list[int]]:
-        return self._deal or [[1, self.receivers_per_host]] * self.hosts
-
-    @property
-    def left_out(self) -> list[str]:
-        return [f"host-{host + 1}" for host, hand in enumerate(self.hands) if hand[1] == 0]
-
-    def host_of(self, phones: NDArray[np.int64]) -> NDArray[np.int64]:
-        takers = np.repeat(np.arange(self.hosts), [cards for cards, _ in self.hands])
-        hosts: NDArray[np.int64] = takers[phones % len(takers)]
-        return hosts
-
-    def phones_of(self, host: int, receiver: int | None = None) -> NDArray[np.int64]:
+    def phones_of(self, host: int, receiver: int | None = None) -> slice:
         """Phones are dealt like cards over the hosts, and a host's over its receivers."""
-        edges = np.cumsum([0] + [cards for cards, _ in self.hands])
-        rounds = np.arange(0, self.phones, edges[-1])
-        phones = np.add.outer(rounds, np.arange(edges[host], edges[host + 1])).ravel()
-        seats: NDArray[np.int64] = phones[phones < self.phones]
-        return seats if receiver is None else seats[receiver :: max(1, self.hands[host][1])]
+        if receiver is None:
+            return slice(host, None, self.hosts)
+        return slice(receiver * self.hosts + host, None, self.hosts * self.receivers_per_host)
 
     def source_file(self, segment: int, layer: int) -> Path | None:
         """None if the video is synthetic."""

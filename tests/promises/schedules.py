@@ -8,13 +8,12 @@ from pathlib import Path
 from typing import Any
 
 from promises.faults import HARMLESS, OPERATOR, Fault, Kind
-from promises.judge.judgement import LEFT_OUT, RETURNS, SMALL_HANDS
+from promises.judge.judgement import RETURNS
 from promises.judge.links import COLLECTORS, STORES, TOWERS
 from promises.lab.conditions import PERFECT, Conditions
-from promises.lab.disk import FLIPS, Damage, Fork
 from promises.lab.lab import FORGED, STORE_LEADER
 from promises.lab.network import BLOCKED, BY_TCP, BY_UDP, LOST
-from promises.lab.trial import OFF_AIR_NOTICES, STALE_TIMES, Setback, Trial
+from promises.lab.trial import OFF_AIR_NOTICES, STALE_TIMES, Trial
 from promises.random_faults import Dice
 from promises.schema import REPOSITORY
 
@@ -37,9 +36,6 @@ WITHOUT_UDP = Conditions(longest_datagram=0)
 DISTANT = Conditions(loss=0.02, delay_ms=10)
 # Nothing but the lead is left to absorb a fault.
 NO_SLACK = ["--set=deadline_ms=200", "--set=spread_ms=0"]
-# What a host logs as its trial begins, and the operator once it has dealt the phones.
-TIMING = "timing the run's work"
-DEALT = "The hosts can carry"
 CHANGES = [f"outcomes changed: {cause}" for cause in ("missed", "feed", "off_air")]
 ABSENCES = [f"outcomes absent: {why}" for why in ("down", "paused", "cut_off")]
 
@@ -67,8 +63,6 @@ class Schedule:
     # As in a Trial.
     lodgers: dict[str, str] = field(default_factory=dict)
     followed: bool = False
-    damages: tuple[Damage, ...] = FLIPS
-    setbacks: tuple[Setback, ...] = ()
 
     @property
     def rival_towers(self) -> bool:
@@ -102,8 +96,6 @@ class Schedule:
             self.conditions,
             self.lodgers,
             self.followed,
-            self.damages,
-            self.setbacks,
         )
 
 
@@ -555,8 +547,7 @@ SCHEDULES = {
     # With reordering, a forgery can arrive before the datagram that it was made from.
     "forged_datagrams": Schedule(
         10,
-        on((*TOWERS, "host-1", "host-2", "host-9"), Kind.STRANGER, 1, 9)
-        + on("host-1", Kind.KILL, 5, 5.5),
+        on(("tower-1", "host-1", "host-9"), Kind.STRANGER, 1, 9) + on("host-1", Kind.KILL, 5, 5.5),
         must_see=[FORGED, REFUSED],
         conditions=Conditions(reordering=0.2),
         by_datagrams=True,
@@ -633,26 +624,6 @@ SCHEDULES = {
         must_not_see=CHANGES,
         hosts=4,
     ),
-    # Every slot comes before its block's end, but some after their air time, and so leave less time
-    # to decode.
-    "cut_holds_slots_up": Schedule(
-        8,
-        on("host-1", Kind.CUT, 1.0, 3.4),
-        must_see=["outcomes absent: cut_off"],
-        must_not_see=CHANGES,
-        options=["--set=spread_ms=950"],
-        hosts=3,
-    ),
-    # Host 2 is cut off a little later, and has a few more slots for host 1 when the two meet.
-    "stragglers_in_a_rack_that_is_cut_off": Schedule(
-        11,
-        on("host-1", Kind.CUT, 2.1, 8.3, "tower", "store", "collector", "host-3", "host-4")
-        + on("host-2", Kind.CUT, 2.25, 8.3, "tower", "store", "collector", "host-3", "host-4")
-        + on("host-1", Kind.CUT, 2.1, 3.2, "host-2"),
-        must_see=["outcomes absent: cut_off"],
-        must_not_see=CHANGES,
-        hosts=4,
-    ),
     # The lead would cover the towers' cuts, but has not grown back when a host's begins.
     "cuts_just_after_the_towers": Schedule(
         16,
@@ -699,41 +670,6 @@ SCHEDULES = {
         verdict="incomplete",
         hosts=3,
     ),
-    # No parent hears these two either. What they lost to the feed waits with the store's members,
-    # through a power loss of those too.
-    "hanging_disks_no_feed_and_no_collectors": Schedule(
-        16,
-        on(("host-1", "host-2"), Kind.CUT, 2.3, 10.3, "tower", "host")
-        + on("host-1", Kind.STALL, 1.3, 9.7)
-        + on("host-2", Kind.STALL, 2.3, 9.7)
-        + on(("host-1", "host-2", *STORES), Kind.POWER, 9.6, 10.2)
-        + on(COLLECTORS, Kind.KILL, 0.3, 12.3),
-        must_see=["outcomes changed: feed"],
-        verdict="incomplete",
-        hosts=4,
-    ),
-    # The disk hangs over the last report alone, which is the only one to lack slots.
-    "disk_hangs_over_the_last_report": Schedule(
-        10,
-        on("host-1", Kind.CUT, 2.3, 8.3, "tower", "host")
-        + on("host-1", Kind.STALL, 6.1, 6.6)
-        + on("host-1", Kind.POWER, 6.5, 8.2)
-        + on(COLLECTORS, Kind.KILL, 0.3, 8.3),
-        must_see=["outcomes changed: feed"],
-        verdict="broken",
-        hosts=3,
-    ),
-    # Only the towers can say that the slots were there to be had.
-    "towers_pause_while_the_only_host_is_dead": Schedule(
-        14,
-        on("host-1", Kind.KILL, 1.4, 11.4)
-        + on(TOWERS, Kind.PAUSE, 2.3, 3.45)
-        + on(TOWERS, Kind.PAUSE, 6.75, 7.9),
-        must_see=["outcomes absent: down"],
-        must_not_see=CHANGES,
-        options=["--set=spread_ms=0"],
-        hosts=1,
-    ),
     # They wake to bytes that their children sent before dying, which prove no later life.
     "children_die_while_parents_are_paused": Schedule(
         14,
@@ -754,40 +690,6 @@ SCHEDULES = {
         options=NO_SLACK,
         hosts=3,
         conditions=Conditions(delay_ms=105, only_for_hosts=True),
-    ),
-    # host-12 takes its place in the first tier, and must find that place again after a restart.
-    "a_relay_is_away_at_the_start": Schedule(
-        14,
-        on("host-12", Kind.KILL, 6.4, 7.2) + on(FIRST_TIER[1:], Kind.PAUSE, 10.5, 11.4),
-        must_see=[LEFT_OUT, "outcomes absent: down"],
-        must_not_see=CHANGES,
-        setbacks=(Setback("host-1", Kind.KILL, 11),),
-    ),
-    "a_host_dies_with_its_phones_dealt": Schedule(
-        5,
-        [],
-        must_see=[LEFT_OUT],
-        must_not_see=CHANGES + ABSENCES,
-        setbacks=(Setback("host-2", Kind.KILL, 10, DEALT),),
-    ),
-    "restarts_before_air": Schedule(
-        5,
-        [],
-        must_not_see=[LEFT_OUT, *CHANGES, *ABSENCES],
-        hosts=3,
-        setbacks=(
-            Setback("host-1", Kind.KILL, 0.5, TIMING),
-            Setback(OPERATOR, Kind.KILL, 0, DEALT),
-            Setback("host-2", Kind.WIPE, 0.5, "is the cluster's run"),
-        ),
-    ),
-    # One host stands still for most of its trial, and so gets few phones.
-    "unequal_hosts": Schedule(
-        10,
-        on("host-2/1", Kind.KILL, 2.4, 2.4) + on(("host-1", "host-3"), Kind.POWER, 5.3, 5.8),
-        must_see=[SMALL_HANDS, "outcomes absent: down"],
-        hosts=3,
-        setbacks=(Setback("host-1", Kind.PAUSE, 1, TIMING),),
     ),
     "operator_loses_its_disk": Schedule(
         8,
@@ -819,13 +721,6 @@ SCHEDULES = {
             for place, store in enumerate(STORES)
         ],
         hosts=3,
-    ),
-    # The store is rebuilt, and the first member's ledger is outvoted by two of its generation.
-    "ledgers_disagree": Schedule(
-        8,
-        on("store-1", Kind.FLIP, 2, 2.5) + on(STORES[1:], Kind.KILL, 2, 2.5),
-        hosts=3,
-        damages=(Fork(),),
     ),
     "random_1": _drawn(1),
     "random_2": _drawn(2),

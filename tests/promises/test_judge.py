@@ -77,7 +77,7 @@ def allowances(times: Timeline, *outages: Span, **addresses: str) -> Allowances:
     return Allowances(times, Links(times, machines), list(outages))
 
 
-def outcomes(phone: int | slice | export.Numbers, *outcome: int) -> Outcomes:
+def outcomes(phone: int | slice, *outcome: int) -> Outcomes:
     """Every other phone has layer 2."""
     table = np.repeat([[1], [2], [Cause.LOSS], [Absence.PRESENT]], PHONES, axis=1)
     table.T[phone, 1:] = outcome

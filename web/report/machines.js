@@ -54,13 +54,11 @@ function machinesCard(report) {
     ["Restarts", commas(report.restarts)],
     [term("absent", "Absent"), percent(report.absent_share)],
   ];
-  const leftOut = report.hosts_left_out.length === 0 ? []
-    : [" Away at the start, and given no phones: ", ...listed(report.hosts_left_out), "."];
   return card("The machines",
     report.simulated
       ? ["This was a simulation, which has no clock. To measure decoding against the ",
         term("deadline"), ", rehearse with ", code("layercast run"), "."]
-      : ["Every phone really decoded its packets, in real time.", ...leftOut],
+      : "Every phone really decoded its packets, in real time.",
     figureList([
       ...(report.simulated ? [] : cluster),
       [report.kernel ? `CPU, ${report.kernel} kernel` : "CPU", duration(report.cpu_seconds)],

@@ -31,8 +31,8 @@ const TERMS = {
   "95% interval": "Where the share would probably lie in a far longer run.",
   "worst seats": "The tenth of a group's phones that lose the most packets.",
   coverage: "A group may leave its worst-placed phones out of the promise.",
-  stall: "One or more segments in a row in which a phone shows no layer, and so has no picture.",
-  switch: "A change of the layer shown from one segment to the next.",
+  stall: "One or more segments in a row in which a phone has no layer, and so no picture.",
+  switch: "A change of layer from one segment to the next.",
   event: "Extra loss for some groups for a while, such as at half-time. The planner is not told.",
   fault: "A machine of the rehearsal was killed, paused or cut off, on purpose or not. Towers " +
     "send the packets, hosts play the phones, stores hold the plans and collectors the outcomes.",

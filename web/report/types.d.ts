@@ -23,7 +23,6 @@ interface ViewerFigures {
 
 interface Viewer extends ViewerFigures {
   mean_stall_s: number | null;
-  played_kbps: number;
   worst_1_percent: ViewerFigures;
 }
 
@@ -191,7 +190,6 @@ interface RunReport {
   seed: string;
   promise: number;
   simulated: boolean;
-  player: { key_frame_every: number; hold_s: number };
   phones: number;
   segments: number;
   segments_judged: number;
@@ -209,7 +207,6 @@ interface RunReport {
   // Whether the planner was told of other channels than the phones had.
   misinformed: boolean;
   hosts: number;
-  hosts_left_out: string[];
   phones_per_process: number;
   kernel: string;
   mean_kbps: number;

@@ -108,11 +108,6 @@ function sweepMain(sweep) {
   const telling = quantities.filter(({ featured, predicted }) =>
     featured && (view.against !== "budget" || predicted !== "min_budget"));
   let chosen = telling.find(({ list }) => list === "compare") ?? telling[0];
-  // The slots of a segment cannot be compared between segments of different lengths.
-  if (view.against === "segment_ms" && chosen.predicted === "min_budget") {
-    chosen = quantities.find(({ list, predicted }) => list === chosen.list &&
-      ["carrier_share", "min_budget_kbps"].includes(predicted ?? "")) ?? chosen;
-  }
   let log = false;
 
   const redraw = () => show(

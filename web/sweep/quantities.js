@@ -5,10 +5,6 @@ const SHARE = "share";
 
 /** @type {Quantity[]} */
 const KNOWN_QUANTITIES = [
-  { title: "Share of the carrier", unit: "of the carrier", predicted: "carrier_share",
-    about: "What the smallest budget takes of it, whatever the segments' length." },
-  { title: "Bandwidth", unit: "MHz", predicted: "mhz",
-    about: "The smallest budget's share of the carrier's bandwidth." },
   { title: "Smallest budget", unit: "slots", predicted: "min_budget", limit: "budget",
     featured: true, about: "The packet slots for each segment that keep every promise." },
   { title: "Peak budget", unit: "slots", predicted: "peak_budget", limit: "budget",
@@ -49,8 +45,6 @@ const KNOWN_QUANTITIES = [
   { list: "groups", title: "Time stalled", unit: "of the run", measured: "stalled_share" },
   { list: "groups", title: "Quality switches", unit: "per minute", measured: "switches_per_minute",
     about: "How often the mean phone changes layer." },
-  { list: "groups", title: "Played bitrate", unit: "kbit/s", measured: "played_kbps",
-    about: "What the mean phone's player shows of the layers that it has." },
   { list: "groups", title: "Longest stall of the worst 1%", unit: "seconds",
     measured: "worst_1_percent_longest_stall_s" },
   { list: "groups", title: "Stalls of the worst 1%", unit: "per hour",
@@ -65,15 +59,6 @@ const KNOWN_QUANTITIES = [
 
   { list: "compare", title: "Rivals' smallest budget", unit: "slots", predicted: "min_budget",
     featured: true, about: "The slots that each way of sending says it needs." },
-  { list: "compare", title: "Rivals' share of the carrier", unit: "of the carrier",
-    predicted: "carrier_share" },
-  { list: "compare", title: "Rivals' bandwidth", unit: "MHz", predicted: "mhz" },
-  { list: "compare", title: "Block code's overhead", unit: "of the source packets",
-    predicted: "overhead" },
-  { list: "compare", title: "Unicast's slots for a phone", unit: "slots",
-    predicted: "slots_per_phone" },
-  { list: "compare", title: "Break-even audience", unit: "phones", predicted: "break_even_phones",
-    about: "Above so many phones, broadcast takes fewer slots than unicast." },
   { list: "compare", title: "Rivals' mean bitrate", unit: "kbit/s", predicted: "mean_kbps",
     featured: true, about: "What the mean phone gets, at the point's budget." },
   { list: "compare", title: "Rivals' worst phone", unit: SHARE, predicted: "worst_success",

@@ -14,6 +14,7 @@ namespace {
 constexpr Duration kOpeningRetry = std::chrono::milliseconds(500);
 // A fast disk would otherwise be synced for nearly every report of a thousand hosts.
 constexpr Duration kCommitPeriod = std::chrono::milliseconds(20);
+constexpr std::size_t kFetchBytes = std::size_t{1} << 20;
 
 }  // namespace
 
@@ -106,7 +107,6 @@ void Archive::store_all(ReportStore& store, std::vector<Request>& requests) {
 }
 
 void Archive::hold_in_memory(Report report) {
-  if (held_.contains(report.key)) return;
   held_.add(report.key);
   in_memory_[report.key] = std::move(report.bytes);
 }
@@ -136,11 +136,7 @@ void Archive::fetch(std::vector<ReportKey> keys, std::function<void(std::vector<
 
 void Archive::erase(RunId run) {
   held_.runs.erase(run);
-  const auto gone = std::make_shared<bool>();
-  on_disk([this, run, gone] { *gone = store().erase_some(run); },
-          [this, run, gone](bool succeeded) {
-            if (succeeded && !*gone && !held_.runs.contains(run)) erase(run);
-          });
+  on_disk([this, run] { store().erase(run); }, [](bool /*succeeded*/) {});
 }
 
 void Archive::on_disk(std::function<void()> job, std::function<void(bool)> then) {

@@ -13,9 +13,6 @@
 
 namespace layercast::inline collector {
 
-// A message of reports ends with the one that reaches this size.
-inline constexpr std::size_t kFetchBytes = std::size_t{1} << 20;
-
 // A ReportStore for a node's loop: a thread of its own waits for the disk, and callbacks come on
 // the loop's. A failing disk is never fatal, and the archive works again as soon as the disk does.
 // A damaged file is set aside, and a new one starts with whatever can still be read.
@@ -35,14 +32,13 @@ class Archive {
   // Answers after the sync. Calls that come during one commit, or just after, share the next.
   void add(std::vector<Report> reports, std::function<void(Receipt)> done);
 
-  // For a report's own writer, which does not wait for its disk. It lasts until add() stores it.
+  // For a report's own writer, whose disk will not take it. It lasts until add() stores it.
   void hold_in_memory(Report report);
 
   // Reads reports that it holds, as many from the front of `keys` as fit one message. Answers with
   // none if the disk fails.
   void fetch(std::vector<ReportKey> keys, std::function<void(std::vector<Report>)> done);
 
-  // Forgets the run at once. It leaves the disk in pieces, between the commits of others.
   void erase(RunId run);
 
  private:

@@ -15,10 +15,9 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// Collectors get nearly everything from the hosts. But the operator has no other source, and a
-// depot may hold the only copy.
+// Collectors get nearly everything from the hosts, while the operator has no other source.
 constexpr Duration kCollectorOfferPeriod = 2s;
-constexpr Duration kPromptOfferPeriod = 200ms;
+constexpr Duration kOperatorOfferPeriod = 200ms;
 constexpr std::size_t kReportsPerDelivery = 4096;
 
 constexpr Duration kReviewPeriod = 100ms;
@@ -36,8 +35,6 @@ class Collector final : public Role {
   RoleStatus status() const override { return {.ready = archive_.is_open() && caught_up_}; }
 
  private:
-  bool is_depot() const { return context_.self.role == RoleKind::kStore; }
-
   void start_over() {
     services_.clear();
     callers_.clear();
@@ -48,8 +45,8 @@ class Collector final : public Role {
     serve(kGiveService, &Collector::accept_giver);
     serve(kTakeService, &Collector::accept_taker);
     serve(kWitnessService, &Collector::accept_witness);
-    for (const Node& node : context_.layout.nodes) {
-      if (!keeps_reports(node) || node == context_.self || is_depot()) continue;
+    for (const Node& node : context_.layout.with_role(RoleKind::kCollector)) {
+      if (node.index == context_.self.index) continue;
       peers_.push_back(std::make_unique<Taker>(
           archive_, context_.network.dial(node, kTakeService, {}),
           Taker::Options{.answered = [this](const ReportMessage& answer) { count(answer); },
@@ -84,7 +81,7 @@ class Collector final : public Role {
     const bool is_operator = link->peer() == kOperator;
     if (!is_operator && caller(*link, RoleKind::kCollector) == nullptr) return turn_away(*link);
     if (is_operator && !caught_up_) return;  // It will dial again.
-    const Duration period = is_operator || is_depot() ? kPromptOfferPeriod : kCollectorOfferPeriod;
+    const Duration period = is_operator ? kOperatorOfferPeriod : kCollectorOfferPeriod;
     callers_.push_back(std::make_unique<Giver>(context_.loop, archive_, std::move(link),
                                                Giver::Options{period, kReportsPerDelivery}));
   }
@@ -125,7 +122,7 @@ class Collector final : public Role {
     }
     disk_failing_.Set(archive_.trouble().empty() ? 0 : 1);
     if (!caught_up_ && archive_.is_open() && has_all_within_reach()) {
-      if (!is_depot()) spdlog::info("caught up with the collectors within reach");
+      spdlog::info("caught up with the collectors within reach");
       caught_up_ = true;
     }
   }

@@ -45,8 +45,7 @@ Reporter::Reporter(const NodeContext& context)
       spool_(context.loop, context.data_directory / kSpoolFile, [this] { start_over(); }),
       retries_(context.loop.every(kSaveRetry, [this] { save(); })) {}
 
-void Reporter::begin(RunId run, std::uint32_t first_segment, std::uint32_t sealed,
-                     std::uint32_t unsynced) {
+void Reporter::begin(RunId run, std::uint32_t first_segment, std::uint32_t sealed) {
   if (std::exchange(run_, run) != run) acknowledgement_times_ = {};
   incarnation_ = random_id();
   reported_ = false;
@@ -57,7 +56,7 @@ void Reporter::begin(RunId run, std::uint32_t first_segment, std::uint32_t seale
     // The spool is written first, so it may be a little further.
     ReportKey next{run, writer_, last->incarnation.id, last->next_segment};
     while (spool_.held().contains(next)) ++next.segment;
-    incarnation.previous = {next.incarnation, std::max(next.segment, sealed), failed, unsynced};
+    incarnation.previous = {next.incarnation, std::max(next.segment, sealed), failed};
     // Its record may have got no further than this file.
     submit(seal(last->incarnation));
   }
@@ -73,11 +72,7 @@ void Reporter::report(Batch batch) {
     batch.collectors = apart_;
   }
   batch.acknowledgement_times = std::exchange(acknowledgement_times_, {});
-  Report report = seal(batch);
-  const bool in_reach = std::cmp_greater_equal(std::ranges::count_if(collectors_, &Giver::is_open),
-                                               kCopiesToAcknowledge);
-  if (is_bad_news(batch)) depositor_.deposit(report, in_reach ? kSpoolPatience : 0s);
-  submit(std::move(report));
+  submit(seal(batch));
 }
 
 void Reporter::report(SendRecord record) {
@@ -100,11 +95,9 @@ void Reporter::submit(Report report) {
   ensure(incarnation_ != 0);
   if (unsaved_.empty()) await_spool();
   sealed_at_[report.key] = BootClock::now();
-  unsaved_[report.key] = report.bytes;
+  unsaved_[report.key] = std::move(report.bytes);
   reported_ = reported_ || report.key.segment != kIncarnationRecord;
   unacknowledged_.Set(static_cast<double>(sealed_at_.size()));
-  spool_.hold_in_memory(std::move(report));
-  give();
   if (bypassing_ || !spool_.trouble().empty()) return bypass_spool();
   save();
 }
@@ -149,6 +142,7 @@ void Reporter::note_receipt(const Receipt& receipt) {
     note_progress(key);
   }
   await_spool();
+  give();
   save();
 }
 
@@ -160,12 +154,17 @@ void Reporter::await_spool() {
 void Reporter::bypass_spool() {
   bypassing_ = !unsaved_.empty();
   if (!bypassing_) return;
-  for (const auto& [key, bytes] : unsaved_) note_progress(key);
+  for (const auto& [key, bytes] : unsaved_) {
+    if (spool_.held().contains(key)) continue;
+    spool_.hold_in_memory({key, bytes});
+    note_progress(key);
+  }
   if (collectors_.empty()) start_over();
+  give();
 }
 
 // Only once the spool has the report, or has failed it. One that a crash takes on its way to a
-// sound disk was never made, unless a collector has it.
+// sound disk was never made.
 void Reporter::note_progress(const ReportKey& key) {
   IncarnationProgress progress = *progress_.latest();
   if (key.incarnation != incarnation_ || key.segment == kIncarnationRecord) return;
@@ -182,7 +181,6 @@ void Reporter::note_acknowledgements() {
     const auto holds = [&](const auto& one) { return one->peer_holds().contains(sealed.first); };
     if (std::cmp_less(std::ranges::count_if(collectors_, holds), kCopiesToAcknowledge))
       return false;
-    depositor_.withdraw(sealed.first);
     if (sealed.first.run == run_ && sealed.first.segment != kIncarnationRecord) {
       acknowledgement_times_.add(BootClock::now() - sealed.second);
     }

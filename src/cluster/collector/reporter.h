@@ -1,7 +1,7 @@
-// A host's or a tower's end of the collectors. It sends each report to every collector while it
-// syncs it to the node's spool, and sends it again to any that lacks it, also after a restart. Bad
-// news that they do not take goes to the store's members. No call waits for a disk or a link. A run
-// leaves the spool once a later one is being reported and every collector holds all of it.
+// A host's or a tower's end of the collectors. It syncs each report to the node's spool, sends it
+// to every collector, and sends it again to any that lacks it, also after a restart. What the disk
+// refuses or keeps waiting is sent all the same. No call waits for a disk or a link. A run leaves
+// the spool once a later one is being reported and every collector holds all of it.
 #pragma once
 
 #include <array>
@@ -13,7 +13,6 @@
 #include <string>
 #include <vector>
 
-#include "cluster/collector/depositor.h"
 #include "cluster/collector/exchange.h"
 #include "cluster/collector/progress_record.h"
 #include "cluster/node/role.h"
@@ -27,7 +26,7 @@ inline constexpr const char* kSpoolFile = "spool.db";
 // A report is acknowledged once so many collectors hold it.
 inline constexpr std::size_t kCopiesToAcknowledge = 2;
 
-// A disk that takes longer over a report is taken to hang, and collectors to be away.
+// A disk that takes longer over a report is taken to hang.
 inline constexpr Duration kSpoolPatience = std::chrono::milliseconds(500);
 
 // What stands for the node in the keys of its reports. Nothing if it makes none.
@@ -45,10 +44,8 @@ class Reporter {
   explicit Reporter(const NodeContext& context);
 
   // Starts an incarnation, chained to the disk's last one if that was in this run. Others may
-  // know that one to have sealed the segments before `sealed`, whatever the disk says. It seals at
-  // most `unsynced` in kSpoolPatience.
-  void begin(RunId run, std::uint32_t first_segment, std::uint32_t sealed = 0,
-             std::uint32_t unsynced = 0);
+  // know that one to have sealed the segments before `sealed`, whatever the disk says.
+  void begin(RunId run, std::uint32_t first_segment, std::uint32_t sealed = 0);
 
   // Takes the batches of that incarnation, in order and without gaps. It fills in the run, the
   // host, the incarnation, the acknowledgement times and the collectors of a cut.
@@ -102,7 +99,6 @@ class Reporter {
   AnswerTimes answered_at_{};
   Instant asked_at_;
 
-  Depositor depositor_{context_};
   Archive spool_;
   std::vector<std::unique_ptr<Giver>> collectors_;
   Subscription retries_;

@@ -29,8 +29,8 @@ Retention::Retention(const NodeContext& context)
   if (exists(file_)) merge(read_file(file_));
   service_ = context.network.serve(kService, [this, &context](std::unique_ptr<Link> link) {
     const Node* node = context.layout.find(link->peer());
-    if ((node != nullptr && keeps_reports(*node)) || link->peer() == kOperator)
-      adopt(std::move(link));
+    const bool is_collector = node != nullptr && node->role == RoleKind::kCollector;
+    if (is_collector || link->peer() == kOperator) adopt(std::move(link));
   });
   for (const Node& node : context.layout.with_role(RoleKind::kCollector)) {
     if (node == context.self) continue;

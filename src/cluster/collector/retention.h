@@ -16,12 +16,8 @@ namespace layercast::inline collector {
 
 inline constexpr std::size_t kCollectedRunsKept = 4;
 
-inline bool keeps_reports(const Node& node) {
-  return node.role == RoleKind::kCollector || node.role == RoleKind::kStore;
-}
-
-// A list of collected runs, which the collectors share with each other and with the store's
-// members. Losing it only keeps reports for longer.
+// A collector's list of collected runs, which it shares with the other two. Losing it only keeps
+// reports for longer.
 class Retention {
  public:
   explicit Retention(const NodeContext& context);

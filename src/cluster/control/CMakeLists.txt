@@ -1,1 +1,1 @@
-layercast_part(control USES layercast::tower layercast::host layercast::sizing)
+layercast_part(control USES layercast::tower layercast::host)

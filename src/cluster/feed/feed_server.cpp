@@ -83,17 +83,11 @@ void FeedServer::accept(std::unique_ptr<Link> link) {
 }
 
 void FeedServer::assign_seats() {
-  std::multimap<std::uint32_t, Child*> by_place;
-  for (const auto& [index, child] : children_) {
-    if (!index) child->seated = true;
-    if (index)
-      by_place.emplace(run_.fixed() ? run_.fixed()->places.swapped(*index) : *index, child.get());
-  }
   const bool seats_are_few = context_.self.role == RoleKind::kTower;
   std::uint32_t taken = 0;
-  for (const auto& [place, child] : by_place) {
-    const bool seated = !seats_are_few || taken++ < kTowerSeats;
-    if (seated && !child->seated) child->link->link().allow_datagrams();
+  for (const auto& [index, child] : children_) {
+    const bool seated = !index || !seats_are_few || taken++ < kTowerSeats;
+    if (index && seated && !child->seated) child->link->link().allow_datagrams();
     child->seated = seated;
   }
 }

@@ -42,18 +42,17 @@ class HostFeed::Relay {
       : context_(context),
         handlers_(std::move(handlers)),
         counters_{context.metrics},
-        run_(context.metrics, {.run_began = [this] { begin_run(); },
-                               .time_learnt = [this] { note_time_learnt(); },
-                               .wants_time = [this] { return has_met_its_parents(); }}),
+        run_(context.metrics,
+             {.run_began = [this] { begin_run(); }, .time_learnt = [this] { note_time_learnt(); }}),
         server_(context, run_),
         time_links_(context, run_),
         awake_(BootClock::now()),
-        uplink_(context.self.index, hosts_, awake()) {
+        uplink_(context.self.index, context.layout.with_role(RoleKind::kHost).size(), awake()) {
     beat();
   }
 
   const KnownRun& run() const { return run_; }
-  bool is_supplied() const { return !run_is_new_ && uplink_.supply() != Supply::kNone; }
+  const Uplink& uplink() const { return uplink_; }
   Instant heard_at() const { return heard_at_; }
   Instant heard_anybody_at() const { return heard_anybody_at_; }
   Duration predecessor_heard_at() { return predecessor_heard_at_[run_.id()]; }
@@ -64,8 +63,6 @@ class HostFeed::Relay {
   void begin_run() {
     server_.begin_run();
     uplink_.begin_run();
-    furthest_when_heard_ = 0;
-    run_is_new_ = true;
     beat_after({});
     handlers_.run_began(run_.fixed()->settings);
   }
@@ -77,7 +74,6 @@ class HostFeed::Relay {
   void beat() {
     const Instant now = BootClock::now();
     awake_.mark(now);
-    take_place();
     uplink_.review(awake());
     relink();
     for (auto& [id, parent] : parents_) parent.tend(now);
@@ -105,28 +101,6 @@ class HostFeed::Relay {
             .portion = schedule.slots_in(kFetchBytes)};
   }
 
-  // Links to hosts that have kept their places stay, with what was heard on them.
-  void take_place() {
-    if (!std::exchange(run_is_new_, false)) return;
-    const TreePlaces before = std::exchange(places_, run_.fixed()->places);
-    const std::uint32_t place = places_.swapped(context_.self.index);
-    const bool moved = place != before.swapped(context_.self.index);
-    std::erase_if(parents_, [&](const auto& entry) {
-      const bool gone = moved || places_.swapped(entry.first) != before.swapped(entry.first);
-      if (gone) uplink_.closed(entry.first);
-      return gone;
-    });
-    if (!moved) return;
-    uplink_ = Uplink(place, hosts_, awake());
-    moved_at_ = BootClock::now();
-  }
-
-  // Only the parents of its place in this run can say when they last heard its predecessor.
-  bool has_met_its_parents() const {
-    return !run_is_new_ &&
-           (heard_anybody_at_ > moved_at_ || BootClock::now() > moved_at_ + kSilence);
-  }
-
   void relink() {
     const std::vector<NodeId> wanted = uplink_.links();
     std::erase_if(parents_,
@@ -146,7 +120,7 @@ class HostFeed::Relay {
               uplink_.closed(id);
               steer();
             }};
-    const Node& node = *context_.layout.find(name_of(places_.swapped(id)));
+    const Node& node = *context_.layout.find(name_of(id));
     std::unique_ptr<Link> link = context_.network.dial(node, kFeedService, {});
     link->allow_datagrams();
     parents_.try_emplace(id, run_, context_.metrics, std::move(link), FeedLink::Peer::kParent,
@@ -154,27 +128,15 @@ class HostFeed::Relay {
     counters_.dials.Increment();
   }
 
-  // A few more slots that were long due may come from a relay that was cut off just after this
-  // host.
-  bool shows_a_way_to_a_tower(SlotNumber furthest, SlotNumber long_due) const {
-    if (furthest <= furthest_when_heard_) return false;
-    const FeedSchedule& schedule = run_.fixed()->schedule;
-    return furthest > long_due ||
-           schedule.send_time(furthest) - schedule.send_time(furthest_when_heard_) > kSilence;
-  }
-
   void steer() {
     const std::optional<NodeId> before = uplink_.source();
-    const Needs wanted = needs(BootClock::now());
-    for (Order& order : uplink_.steer(wanted, awake())) {
+    const SlotNumber furthest = uplink_.furthest();
+    for (Order& order : uplink_.steer(needs(BootClock::now()), awake())) {
       parents_.at(order.to).send(std::move(order.request));
     }
-    if (shows_a_way_to_a_tower(uplink_.furthest(), wanted.long_due)) {
-      heard_at_ = BootClock::now();
-      furthest_when_heard_ = uplink_.furthest();
-    }
+    if (uplink_.furthest() > furthest) heard_at_ = BootClock::now();
     if (uplink_.source() != before) {
-      spdlog::info("reading from {}", name_of(places_.swapped(*uplink_.source())));
+      spdlog::info("reading from {}", name_of(*uplink_.source()));
       counters_.switches.Increment();
     }
     server_.set_supply(uplink_.supply(), uplink_.on_detour());
@@ -226,15 +188,10 @@ class HostFeed::Relay {
   FeedServer server_;
   TimeLinks time_links_;
   AwakeClock awake_;
-  const std::uint32_t hosts_ = context_.layout.with_role(RoleKind::kHost).size();
-  TreePlaces places_;
-  bool run_is_new_ = false;
-  Instant moved_at_;
   Uplink uplink_;
-  std::map<NodeId, FeedLink> parents_;  // By place.
+  std::map<NodeId, FeedLink> parents_;
   SlotNumber first_wanted_ = 0;
   Instant heard_at_;
-  SlotNumber furthest_when_heard_ = 0;
   Instant heard_anybody_at_;
   std::map<RunId, Duration> predecessor_heard_at_;
   Subscription timer_;
@@ -245,7 +202,9 @@ HostFeed::HostFeed(const NodeContext& context, FeedHandlers handlers)
 
 HostFeed::~HostFeed() = default;
 
-bool HostFeed::ready() const { return relay_->run().fixed() && relay_->is_supplied(); }
+bool HostFeed::ready() const {
+  return relay_->run().fixed() && relay_->uplink().supply() != Supply::kNone;
+}
 
 std::optional<RunClock> HostFeed::clock() const { return relay_->run().clock(); }
 

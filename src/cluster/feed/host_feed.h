@@ -32,7 +32,7 @@ class HostFeed {
   // Nothing until the run time is learnt. After that it lasts, with or without links.
   std::optional<RunClock> clock() const;
 
-  // When it last heard from a tower, or of newer slots from a relay, but for a few stale ones.
+  // When it last heard from a tower, or of newer slots from a relay.
   Instant heard_at() const;
   // When it last heard from a tower or a relay, even one with nothing to offer.
   Instant heard_anybody_at() const;

@@ -51,15 +51,14 @@ bool ContactLog::was_paused(Instant from, Instant to) const {
   return !pauses_.shared_with(between(from, to)).empty();
 }
 
-void ContactLog::explain(Batch& batch, Instant origin, const RangeSet& overdue) const {
-  const RangeSet& slots = batch.missing_slots.empty() ? overdue : batch.missing_slots;
-  if (slots.empty()) return;
+void ContactLog::explain(Batch& batch, Instant origin) const {
+  if (batch.missing_slots.empty()) return;
   const auto way_of = [&](std::uint64_t slot) {
     return between(origin + schedule_.send_time(schedule_.first_slot_of(batch.segment) + slot),
                    origin + schedule_.timeline().block_end(batch.segment));
   };
-  const RangeSet longest_way = way_of(slots.ranges().front().begin);
-  const RangeSet shortest_way = way_of(slots.ranges().back().end - 1);
+  const RangeSet longest_way = way_of(batch.missing_slots.ranges().front().begin);
+  const RangeSet shortest_way = way_of(batch.missing_slots.ranges().back().end - 1);
   const RangeSet dry = longest_way.without(fed_).without(long_pauses_);
   const auto covers = [&](const RangeSet& away) {
     return !away.shared_with(shortest_way).empty() &&
@@ -69,7 +68,7 @@ void ContactLog::explain(Batch& batch, Instant origin, const RangeSet& overdue) 
                  : covers(of_everybody_.cuts) ? Excuse::kCut
                  : covers(of_back_end_.cuts)  ? Excuse::kCutWithRelays
                                               : Excuse::kNone;
-  if (batch.excuse != Excuse::kNone || batch.missing_slots.empty()) return;
+  if (batch.excuse != Excuse::kNone) return;
 
   const bool starved = length_of(busy_.shared_with(longest_way)) > length_of(longest_way) / 2;
   const bool nothing_came = batch.missing_slots.count() == schedule_.timeline().slots();

@@ -36,9 +36,7 @@ class ContactLog {
   //
   // A pause or a silence is an excuse only if it was too long for the lead to absorb, and lay on
   // the way of every missing slot. Nor may the feed have been dry for half the lead apart from it.
-  //
-  // A batch that lacks none may claim one for its overdue slots, which left less time to decode.
-  void explain(Batch& batch, Instant origin, const RangeSet& overdue = {}) const;
+  void explain(Batch& batch, Instant origin) const;
 
   void forget_before(Instant instant);
 

@@ -53,7 +53,7 @@ class Host final : public Role {
     std::string obstacle = run_ ? run_->obstacle() : set_up_failure_;
     if (obstacle.empty()) obstacle = reporter_.trouble();
     const bool ready = obstacle.empty() && feed_.ready() && (!run_ || run_->is_ready());
-    return {run_id_, ready, with_limit(obstacle), {}, run_ && run_->is_playing()};
+    return {run_id_, ready, with_limit(obstacle)};
   }
 
  private:
@@ -62,11 +62,9 @@ class Host final : public Role {
     retry_.reset();
     run_id_ = settings.id;
     const std::string earlier_failure = std::exchange(set_up_failure_, {});
-    const std::uint32_t host = context_.self.index;
-    if (host >= settings.hosts || settings.assignment().seats(host) == 0)
-      return;  // It only relays.
+    if (context_.self.index >= settings.hosts) return;  // It only relays.
     try {
-      run_.emplace(context_.loop, context_.metrics, settings, host,
+      run_.emplace(context_.loop, context_.metrics, settings, context_.self.index,
                    handlers(settings.scenario.times()));
     } catch (const MachineFailure& error) {
       set_up_failure_ = error.what();
@@ -98,8 +96,7 @@ class Host final : public Role {
             .joined_at = [this] { return std::min(joined_at_, BootClock::now()); },
             .began =
                 [this, times](std::uint32_t first_segment) {
-                  reporter_.begin(run_id_, first_segment, sealed_by_predecessor(times),
-                                  1 + kSpoolPatience / times.frame_length());
+                  reporter_.begin(run_id_, first_segment, sealed_by_predecessor(times));
                 },
             .sealed = [this](Batch batch) { reporter_.report(std::move(batch)); }};
   }

@@ -17,9 +17,6 @@ using namespace std::chrono_literals;
 // It bounds how well a pause is timed.
 constexpr Duration kTickPeriod = 50ms;
 
-// Of receivers that are done, after the last block.
-constexpr Duration kLongestLingering = 1s;
-
 }  // namespace
 
 HostRun::HostRun(Loop& loop, Metrics& metrics, RunSettings settings, std::uint32_t host,
@@ -63,11 +60,7 @@ void HostRun::tick() {
   }
   if (is_over()) {
     pause_watch_.reset();
-    // Their exits would take the CPU from the last phones of other hosts on this machine.
-    const SegmentTimes times = scenario_.times();
-    const bool may_dismiss = clock_->at_most(now) > times.block_end(scenario_.segments - 1) +
-                                                        std::min(times.margin(), kLongestLingering);
-    if (may_dismiss && pool_->dismiss()) return pool_.reset();
+    if (pool_->dismiss()) return pool_.reset();
     return tick_after(kTickPeriod);
   }
 
@@ -149,11 +142,11 @@ void HostRun::seal(std::uint32_t segment, Instant now) {
 
   Batch batch{.segment = segment};
   pool_->add_to(batch, turn, now);
-  const RangeSet overdue = gate_.add_to(batch);
+  gate_.add_to(batch);
   const Duration cpu_time = process_cpu_time();
   batch.cpu_time += cpu_time - std::exchange(cpu_reported_, cpu_time);
   if (contact_.was_paused(turn.begins, turn.ends)) batch.mark_absent(Absence::kPaused);
-  contact_.explain(batch, origin, overdue);
+  contact_.explain(batch, origin);
   contact_.forget_before(origin + schedule_.send_time(schedule_.first_slot_of(segment + 1)));
 
   restarts_.Increment(batch.receiver_restarts);

@@ -42,7 +42,6 @@ class HostRun {
   // As FeedHandlers::bundle_arrived.
   void bundle_arrived(Bundle bundle);
 
-  bool is_playing() const { return clock_ && !is_over(); }
   bool is_ready() const { return is_over() || pool_->is_ready(); }
   std::string obstacle() const { return is_over() ? "" : pool_->obstacle(); }
 

@@ -46,8 +46,6 @@ struct RoleStatus {
   // Why it cannot get ready, such as a limit of the machine. It ends a run before air time.
   std::string obstacle;
   Airing airing;
-  // A host has phones on air. It is not sent to the operator.
-  bool playing = false;
 };
 
 class Role {

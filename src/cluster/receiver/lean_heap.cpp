@@ -2,11 +2,9 @@
 
 #include <malloc.h>
 
-#include <algorithm>
 #include <vector>
 
 #include "core/base/bytes.h"
-#include "core/phone/phone.h"
 
 namespace layercast::inline receiver {
 namespace {
@@ -17,6 +15,9 @@ constexpr std::size_t kBytesPerPhone = std::size_t{560} << 10;
 
 // A buffer that grows would leave holes in the heap, so from this size on it gets its own pages.
 constexpr int kLargeBlock = 32 << 10;
+
+// About what the phones keep in smaller blocks.
+constexpr std::size_t kSmallBytesPerSlot = 48;
 
 std::size_t bytes_in_use() {
   const struct mallinfo2 heap = mallinfo2();
@@ -32,18 +33,8 @@ LeanHeap::LeanHeap(const Scenario& scenario, std::uint32_t phones)
   mallopt(M_TOP_PAD, 0);
   trim();
   const Bytes small_block(kLargeBlock / 2);
-  const std::vector<Bytes> touched(first_bytes(scenario, phones) / small_block.size(), small_block);
-}
-
-// About what the index, each phone of a batch and each phone's kept receptions take.
-std::size_t LeanHeap::first_bytes(const Scenario& scenario, std::uint32_t phones) {
-  constexpr std::size_t kIndexBytes = 96 << 10;
-  constexpr std::size_t kBatchBytesPerSlot = 48;
-  constexpr std::size_t kReceptionBytes = 400;
-  constexpr std::size_t kMostBytes = 16 << 20;
-  const std::size_t batch = std::min<std::size_t>(phones, Phones::kMostInBatch);
-  return std::min(kMostBytes, kIndexBytes + batch * scenario.budget * kBatchBytesPerSlot +
-                                  phones * kReceptionBytes);
+  const std::vector<Bytes> touched(scenario.budget * kSmallBytesPerSlot / small_block.size(),
+                                   small_block);
 }
 
 bool LeanHeap::is_overgrown() const { return bytes_in_use() > allowance_; }

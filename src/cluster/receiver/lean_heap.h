@@ -14,9 +14,6 @@ class LeanHeap {
   // Gives back all that has been freed, and touches what the first segment will surely need.
   LeanHeap(const Scenario& scenario, std::uint32_t phones);
 
-  // Touched ahead, since page faults near the first deadline would cost outcomes.
-  static std::size_t first_bytes(const Scenario& scenario, std::uint32_t phones);
-
   // More has been allocated since construction than so many phones should keep. No system call.
   bool is_overgrown() const;
 

@@ -12,12 +12,14 @@ struct PhoneShare {
   std::uint32_t host = 0;
   std::uint32_t receiver = 0;
 
-  std::uint32_t receivers() const { return assignment.receivers(host); }
   std::uint32_t phones() const {
-    return (assignment.seats(host) + receivers() - 1 - receiver) / receivers();
+    return (assignment.seats(host) + assignment.receivers_per_host - 1 - receiver) /
+           assignment.receivers_per_host;
   }
   // `place` counts the receiver's own phones from 0.
-  std::uint32_t seat_at(std::uint32_t place) const { return place * receivers() + receiver; }
+  std::uint32_t seat_at(std::uint32_t place) const {
+    return place * assignment.receivers_per_host + receiver;
+  }
   std::uint32_t phone_at(std::uint32_t place) const {
     return assignment.phone_at(host, seat_at(place));
   }

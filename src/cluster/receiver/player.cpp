@@ -31,7 +31,7 @@ Player::Player(const RunSettings& settings, const PhoneShare& share, RingReader&
       table_(table),
       kept_(blocks_to_keep(scenario_)) {
   free_scratch();
-  if (kept_.empty()) drawn_.resize(std::min(share.phones(), Phones::kAttemptsAtOnce));
+  drawn_.resize(Phones::batch_size(share.phones()));
 }
 
 // With a process for each phone, memory runs out long before time does.
@@ -43,21 +43,14 @@ void Player::free_scratch() {
 void Player::tune(std::uint32_t segment, Patience patience) {
   segment_ = segment;
   patience_ = patience;
-  is_tuned_ = false;
-}
-
-void Player::read_block() {
-  is_tuned_ = true;
-  phones_->tune(ring_.air(run_, segment_));
-  const std::uint32_t next_slot = std::min(ring_.arrived(segment_), scenario_.budget - 1);
-  phones_->hurry(spare_wanted(channel_.timeline(), next_slot));
-  channel_.tune(segment_, phones_->slots_by_mode());
+  phones_->tune(ring_.air(run_, segment));
+  channel_.tune(segment, phones_->slots_by_mode());
   if (kept_.empty()) return;
 
-  Receptions& kept = kept_[segment_ % kept_.size()];
+  Receptions& kept = kept_[segment % kept_.size()];
   kept.by_place.resize(share_.phones());
-  if (kept.segment == segment_) return;
-  kept.segment = segment_;
+  if (kept.segment == segment) return;
+  kept.segment = segment;
   for (Reception& reception : kept.by_place) reception.heard.clear();
 }
 
@@ -67,10 +60,9 @@ void Player::play(std::uint32_t first_place, std::uint32_t places) {
     const std::uint32_t place = next < phones ? next : next - phones;
     const Outcome so_far = table_.result(segment_, place).value_or(PhoneResult{}).outcome;
     if (so_far.cause != Cause::kMissed) continue;
-    if (!is_tuned_) read_block();
     attempts_.push_back({&reception_of(place), so_far});
     places_.push_back(place);
-    if (attempts_.size() == Phones::kAttemptsAtOnce) play_batch();
+    if (attempts_.size() == drawn_.size()) play_batch();
   }
   if (!attempts_.empty()) play_batch();
 }
@@ -84,12 +76,10 @@ const Reception& Player::reception_of(std::uint32_t place) {
 
 void Player::play_batch() {
   const Timeline& timeline = channel_.timeline();
-  std::array<Duration, kMaxLayers + 1> verified_at{};  // The last time, by layer.
+  std::array<Duration, kMaxLayers + 1> verified_at{};  // By layer.
   phones_->play(attempts_, patience_, [this, &verified_at](std::uint32_t layer) {
-    const Duration now = ring_.time_of(segment_);
-    if (now > channel_.timeline().deadline(segment_)) return false;
-    verified_at[layer] = now;
-    return true;
+    verified_at[layer] = ring_.time_of(segment_);
+    return verified_at[layer] <= channel_.timeline().deadline(segment_);
   });
 
   for (std::size_t i = 0; i < attempts_.size() && !ring_.lapped(segment_); ++i) {

@@ -23,7 +23,7 @@ class Player {
   Player(const RunSettings& settings, const PhoneShare& share, RingReader& ring,
          ResultTable& table);
 
-  // Turns to the segment as it will stand in the ring when an unfinished phone is next played.
+  // Turns to the segment as it now stands in the ring.
   void tune(std::uint32_t segment, Patience patience);
 
   // Plays the unfinished phones among so many places, which wrap around after the last.
@@ -39,7 +39,6 @@ class Player {
     std::vector<Reception> by_place;  // Each is empty until it is drawn.
   };
 
-  void read_block();
   const Reception& reception_of(std::uint32_t place);
   void play_batch();
 
@@ -53,7 +52,6 @@ class Player {
 
   std::uint32_t segment_ = 0;
   Patience patience_ = Patience::kWait;
-  bool is_tuned_ = false;
   // One for each block that can be on air at once, or none if they are not worth keeping.
   std::vector<Receptions> kept_;
 

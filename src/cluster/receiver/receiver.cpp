@@ -10,8 +10,8 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// A pass over a later block must soon give way to the one that is due first.
-constexpr std::uint32_t kLaterPhonesAtOnce = 128;
+// A pass can break off after every so many phones.
+constexpr std::uint32_t kPhonesAtOnce = 32;
 
 constexpr Duration kWaitForSchedule = 10s;
 
@@ -94,19 +94,17 @@ bool Receiver::work_on(Task& task) {
   task.next_look = next_look(scenario_, phones, task.segment, ring_.time_of(task.segment));
   if (!may_write(task.segment)) return false;
 
-  // Each look begins a pass where the last one got to. That with a complete block is the last.
+  // The pass that begins with a complete block is the last, and every phone must have it.
   const std::uint32_t arrived = ring_.arrived(task.segment);
   const bool complete = arrived == scenario_.budget;
-  if (arrived > task.slots_seen) {
+  if (arrived > task.slots_seen && (task.phones_left == 0 || complete)) {
     task.slots_seen = arrived;
     task.phones_left = phones;
   }
   if (task.phones_left > 0)
     player_.tune(task.segment, complete ? Patience::kLastChance : Patience::kWait);
-  const std::uint32_t most =
-      &task == &tasks_.front() ? Phones::kAttemptsAtOnce : kLaterPhonesAtOnce;
   while (task.phones_left > 0) {
-    const std::uint32_t some = std::min(task.phones_left, most);
+    const std::uint32_t some = std::min(task.phones_left, kPhonesAtOnce);
     player_.play(task.place, some);
     task.place = (task.place + some) % phones;
     task.phones_left -= some;
@@ -117,8 +115,7 @@ bool Receiver::work_on(Task& task) {
 
 bool Receiver::must_break_off(const Task& task) const {
   return is_past_deadline(task.segment) ||
-         (task.slots_seen < scenario_.budget &&
-          (is_complete(task.segment) || until_look(task) <= Duration::zero())) ||
+         (task.slots_seen < scenario_.budget && is_complete(task.segment)) ||
          (&task != &tasks_.front() && is_due(tasks_.front()));
 }
 

@@ -1,6 +1,6 @@
 // A receiver decides when its phones are played. It plays them all on a block as soon as that is
-// complete. It also looks at the block while it is on air, the more often the more phones it has,
-// and each phone then decodes the layers that it can be sure of. So little is left for the margin
+// complete. One of many phones also looks at the block several times while it is on air, and each
+// phone then decodes the layers that no later slot can change. So little is left for the margin
 // before the deadline, and no outcome depends on when the receiver looked.
 //
 // The segment with the earliest deadline comes first, and is abandoned at that deadline.

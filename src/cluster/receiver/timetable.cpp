@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cmath>
-#include <limits>
 
 namespace layercast::inline receiver {
 
@@ -17,37 +16,26 @@ Interval turn_of(const Scenario& scenario, std::uint32_t segment) {
   return {to - std::min(times.time_allowed(), times.frame_length()), to};
 }
 
+std::uint32_t looks_per_block(std::uint32_t phones) {
+  constexpr std::uint32_t kMostLooks = 12;
+  return std::clamp<std::uint32_t>(static_cast<std::uint32_t>(std::sqrt(phones) / 2), 2,
+                                   kMostLooks);
+}
+
 Duration next_look(const Scenario& scenario, std::uint32_t phones, std::uint32_t segment,
                    Duration now) {
-  // Each look has a price of its own, which must stay small beside the phones' work.
-  constexpr int kFinest = 16;
-  const int fineness = std::clamp(static_cast<int>(std::sqrt(phones) / 4), 1, kFinest);
   const SegmentTimes times = scenario.times();
-  // Backwards from the block's end, by the time that is left to the deadline.
-  const auto earlier = [&](Duration left) {
-    const Duration even = left + times.deadline(0) / fineness;
-    const Duration grown = left + 4 * left / fineness;
-    return grown <= times.frame_length() ? std::min(even, grown) : even;
-  };
-  const Duration most = times.deadline(segment) - std::max(now, times.frame_start(segment));
-  Duration left = times.margin();
-  Duration next = std::min(earlier(left), left + kLastEarlyLook);
-  while (next < most) next = earlier(left = next);
-  if (left > times.margin()) return times.deadline(segment) - left;
+  const std::uint32_t looks = looks_per_block(phones);
+  for (std::uint32_t look = 1; look < looks; ++look) {
+    const double left = 1 - static_cast<double>(look) / looks;
+    Duration ahead = std::chrono::round<Duration>(times.block_end(0) * left * std::sqrt(left));
+    if (look + 1 == looks) ahead = std::min(ahead, kLastEarlyLook);
+    const Duration time = times.block_end(segment) - ahead;
+    if (time > now) return time;
+  }
   // The host rings when the block is complete, so this look is only for a host that is late.
   const Duration late = times.deadline(segment) - times.margin() / 2;
   return late > now ? late : times.deadline(segment);
-}
-
-double spare_wanted(const Timeline& timeline, std::uint32_t slot) {
-  // With this share of a frame left, one to spare for each that is lost.
-  constexpr double kEvenAt = 0.45;
-  // With more than this, hurrying would only add work.
-  constexpr double kHurryFrom = 0.8;
-  const Duration left = timeline.deadline(0) - timeline.start_of_slot(timeline.run_slot({0, slot}));
-  const double frames = to_seconds(left) / to_seconds(timeline.frame_length());
-  if (frames > kHurryFrom) return std::numeric_limits<double>::infinity();
-  return (frames / kEvenAt) * (frames / kEvenAt);
 }
 
 }  // namespace layercast::inline receiver

@@ -32,14 +32,13 @@ std::uint32_t first_segment_after(const Scenario& scenario, Duration time);
 
 Interval turn_of(const Scenario& scenario, std::uint32_t segment);
 
-// When a receiver of so many phones next looks at a block that is not complete, and at the latest
-// its deadline. Work waits for the next look, so for thousands of phones the wait is at most a
-// sixteenth of the segment's time, and in its last frame a quarter of the time then left.
+// How often a receiver of so many phones plays a block, the last time when it is complete. Each
+// look has a price of its own, which must stay small beside the phones' work.
+std::uint32_t looks_per_block(std::uint32_t phones);
+
+// When that receiver next looks at a block that is not complete, and at the latest its deadline.
+// Looks come closer together towards the block's end, where the time to catch up runs out.
 Duration next_look(const Scenario& scenario, std::uint32_t phones, std::uint32_t segment,
                    Duration now);
-
-// For Phones::hurry(), once a block has come up to this slot. It falls as the deadline nears, since
-// work that is put off must then fit in ever less time.
-double spare_wanted(const Timeline& timeline, std::uint32_t slot);
 
 }  // namespace layercast::inline receiver

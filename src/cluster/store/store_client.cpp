@@ -34,7 +34,6 @@ std::string settings_prefix(std::uint64_t serial) {
   return fmt::format("settings/{:020}/", serial);
 }
 std::string plans_prefix(RunId run) { return fmt::format("plans/{:016x}/", run); }
-std::string logs_prefix(RunId run) { return fmt::format("told/{:016x}/", run); }
 
 std::string piece_key(std::uint64_t serial, std::uint32_t piece) {
   return fmt::format("{}{:06}", settings_prefix(serial), piece);
@@ -136,25 +135,13 @@ void StoreClient::note_collected(const KeptRun& run, Duration limit) {
                    limit);
 }
 
-void StoreClient::put_log(RunId run, std::string_view log, Duration limit) {
-  const std::string key = fmt::format("{}{:020}", logs_prefix(run), ++logs_put_);
-  transact_durably({.puts = {{key, compress(log)}}, .deletes = {{logs_prefix(run), key}}}, limit);
-}
-
-std::optional<std::string> StoreClient::log(RunId run, Duration limit) {
-  const Records logs =
-      transact(fresh_read(with_prefix(logs_prefix(run))), BootClock::now() + limit).records;
-  if (logs.empty()) return std::nullopt;
-  return decompress(logs.rbegin()->second, "the stored log");
-}
-
 void StoreClient::erase(std::span<const KeptRun> runs, Duration limit) {
   std::uint64_t revision = 0;
   for (const KeptRun& run : runs) {
-    const Transaction deletion{
-        .deletes = {with_prefix(plans_prefix(run.id)), with_prefix(logs_prefix(run.id)),
-                    only(run_key(run.serial)), with_prefix(saved_prefix(run.serial)),
-                    with_prefix(settings_prefix(run.serial))}};
+    const Transaction deletion{.deletes = {with_prefix(plans_prefix(run.id)),
+                                           only(run_key(run.serial)),
+                                           with_prefix(saved_prefix(run.serial)),
+                                           with_prefix(settings_prefix(run.serial))}};
     revision = transact(deletion, BootClock::now() + limit).revision;
   }
   if (revision > 0) members_[current_].compact(revision);

@@ -66,9 +66,6 @@ class StoreClient {
   std::optional<RunSettings> settings_of(const KeptRun& run, Duration limit);
   // It holds only for as long as the run has no more than `run.plans`.
   void note_collected(const KeptRun& run, Duration limit);
-  // The operator's log of a run. Each takes the place of this object's last.
-  void put_log(RunId run, std::string_view log, Duration limit);
-  std::optional<std::string> log(RunId run, Duration limit);
   // Call it only while nothing is on air: etcd 3.4 can crash in the compaction that follows.
   void erase(std::span<const KeptRun> runs, Duration limit);
 
@@ -101,7 +98,6 @@ class StoreClient {
   // For one attempt. It outlasts a call, or short calls could never wait for a slow store.
   Duration patience_;
   PageSize page_size_;
-  std::uint64_t logs_put_ = 0;
   std::atomic<bool> cancelled_ = false;
 };
 

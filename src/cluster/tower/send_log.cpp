@@ -12,8 +12,7 @@ SendLog::SendLog(const FeedSchedule& schedule, Instant now) : schedule_(schedule
 
 void SendLog::sent(Range slots, Duration at_most, Instant now) {
   last_sent_at_[schedule_.segment_of(slots.begin)] = now;
-  const Duration to_spare = schedule_.air_time(slots.begin) - at_most;
-  if (to_spare > schedule_.lead() / 4) unconfirmed_.push_back({slots, now});
+  if (schedule_.is_in_good_time(slots.begin, at_most)) unconfirmed_.push_back({slots, now});
 }
 
 void SendLog::note_answers(const AnswerTimes& answers, Instant now) {
@@ -27,16 +26,11 @@ void SendLog::note_answers(const AnswerTimes& answers, Instant now) {
 }
 
 void SendLog::note_contact(Instant store_heard_at, const AnswerTimes& answers, Instant now) {
-  if (const Duration pause = now - noted_at_ - kBeat; pause < kShortestCut) {
-    longest_pause_ = std::max(longest_pause_, pause);
-  }
   note_answers(answers, now);
-  const Duration patience = kShortestCut + longest_pause_;
   const Instant heard_at = std::max(store_heard_at, std::ranges::max(answers));
-  const bool unbroken = heard_at - heard_at_ < patience;
-  if (heard_at > heard_at_) longest_pause_ = {};
+  const bool unbroken = heard_at - heard_at_ < kShortestCut;
   heard_at_ = std::max(heard_at_, heard_at);
-  const Instant settled = now - heard_at_ < patience ? heard_at_ : now;
+  const Instant settled = now - heard_at_ < kShortestCut ? heard_at_ : now;
   for (; !unconfirmed_.empty() && unconfirmed_.front().at <= settled; unconfirmed_.pop_front()) {
     const Sending& sending = unconfirmed_.front();
     if (unbroken && sending.at <= heard_at_) vouched_.add(sending.slots);

@@ -1,7 +1,6 @@
 // Which slots a tower can vouch for. It may go on sending into a dead network, so a slot counts
-// only if it left no later than the lead absorbs, and the tower heard a store member or a collector
-// shortly before and after it. A tower that is cut off thus excuses nobody, and one that was
-// briefly paused vouches for everything.
+// only if it left in good time, and the tower heard a store member or a collector shortly before
+// and after it. A tower that is cut off thus excuses nobody.
 //
 // A record also names the collectors that kept answering while its last slot was on its way:
 // from kSilence after it left, until kShortestCut after. A host that got no answer from one of
@@ -58,7 +57,6 @@ class SendLog {
   std::array<Answers, kCollectors> answers_;
   Instant noted_at_;
   Instant heard_at_;
-  Duration longest_pause_{};  // Since then, of those that the lead absorbs.
   std::deque<Sending> unconfirmed_;
   RangeSet vouched_;
 };

@@ -6,7 +6,6 @@ namespace layercast::inline channel {
 
 void Reception::corrupt(Random random, double chance, std::uint32_t begin, std::uint32_t end) {
   const bool had_flips = !flips.empty();
-  may_flip = true;
   const Geometric gap(chance);
   double next = begin + gap.draw(random) - 1;
   while (next < end) {

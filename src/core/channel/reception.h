@@ -22,8 +22,6 @@ struct Reception {
   std::vector<std::uint64_t> heard;
   // Among the slots heard, in order.
   std::vector<BitFlip> flips;
-  // Whether the channel's model allows flips in this block, which gives away none of them.
-  bool may_flip = true;
 
   bool hears(std::uint32_t slot) const { return has_slot(heard, slot); }
 
@@ -34,7 +32,6 @@ struct Reception {
     for (std::uint64_t& word : heard) word = ~word;
     if (const std::uint32_t rest = slots % kWordSlots) heard.back() &= ~(kAllSlots << rest);
     flips.clear();
-    may_flip = false;
   }
 
   // Flips a bit, with this chance, in each slot heard from `begin` up to `end`. A slot that has a

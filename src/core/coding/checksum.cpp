@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <cstring>
-#include <utility>
+#include <vector>
 
 #define XXH_INLINE_ALL
 #include <xxhash.h>
@@ -13,6 +13,7 @@ namespace {
 
 // The library can only stream scattered stripes through a buffer, which takes twice as long. So the
 // start and the end of its long hash are here too, as the xxHash specification gives them.
+constexpr std::size_t kTrailerBytes = 256;
 constexpr std::size_t kSecretBytes = 192;
 constexpr std::size_t kLastStripeKey = kSecretBytes - kStripeBytes - 7;
 constexpr std::size_t kKeyStep = 8;
@@ -45,6 +46,12 @@ const HashKeys& block_keys() {
   return keys;
 }
 
+// The last stripe is zeros, and has a key of its own.
+void absorb_last_stripe(HashLanes& lanes) {
+  const HashLanes key = key_at(kLastStripeKey);
+  for (std::size_t i = 0; i < lanes.size(); ++i) lanes[i] += (key[i] & 0xffffffff) * (key[i] >> 32);
+}
+
 std::uint64_t merge(const HashLanes& lanes, const HashLanes& key, std::uint64_t sum) {
   __extension__ using Wide = unsigned __int128;
   for (std::size_t i = 0; i < lanes.size(); i += 2) {
@@ -53,15 +60,6 @@ std::uint64_t merge(const HashLanes& lanes, const HashLanes& key, std::uint64_t 
   }
   sum = (sum ^ sum >> 37) * 0x165667919e3779f9;
   return sum ^ sum >> 32;
-}
-
-// After so many bytes in whole blocks. The last stripe is zeros, and has a key of its own.
-Checksum after_blocks(HashLanes lanes, std::size_t bytes) {
-  const HashLanes key = key_at(kLastStripeKey);
-  for (std::size_t i = 0; i < lanes.size(); ++i) lanes[i] += (key[i] & 0xffffffff) * (key[i] >> 32);
-  const std::size_t size = bytes + kStripeBytes;
-  return {merge(lanes, key_at(kLowMergeKey), size * XXH_PRIME64_1),
-          merge(lanes, key_at(kHighMergeKey), ~(size * XXH_PRIME64_2))};
 }
 
 }  // namespace
@@ -73,13 +71,13 @@ Checksum checksum(ByteView bytes) {
 
 Checksum layer_checksum(ByteView layer, std::uint32_t packet_bytes, std::uint32_t coding_version) {
   if (coding_version < 3) return checksum(layer);
-  const std::size_t packets = round_up(divide_up(layer.size(), packet_bytes), kBlockStrips);
-  Bytes ordered(packets * round_up(packet_bytes, kStripBytes) + kStripeBytes);
-  for (std::size_t packet = 0; !layer.empty(); ++packet) {
+  const std::size_t packets = divide_up(layer.size(), packet_bytes);
+  Bytes ordered(packets * round_up(packet_bytes, kStripeBytes) + kTrailerBytes);
+  for (std::size_t packet = 0; packet < packets; ++packet) {
     const std::size_t size = std::min<std::size_t>(packet_bytes, layer.size());
-    for (std::size_t at = 0; at < size; at += kStripBytes) {
-      std::copy_n(&layer[at], std::min(kStripBytes, size - at),
-                  &ordered[at * packets + packet * kStripBytes]);
+    for (std::size_t at = 0; at < size; at += kStripeBytes) {
+      std::copy_n(&layer[at], std::min(kStripeBytes, size - at),
+                  &ordered[at * packets + packet * kStripeBytes]);
     }
     layer = layer.subspan(size);
   }
@@ -87,16 +85,15 @@ Checksum layer_checksum(ByteView layer, std::uint32_t packet_bytes, std::uint32_
 }
 
 Checksum layer_checksum(const ScatteredBytes& layer, std::uint32_t coding_version,
-                        const Kernel& kernel) {
-  if (coding_version < 3 || layer.size == 0)
-    return layer_checksum(layer.joined(), layer.packet_bytes, coding_version);
-  HashLanes lanes = kFirstLanes;
-  for (std::size_t at = 0; at < layer.packet_bytes; at += kStripBytes) {
-    const std::size_t count = std::min(kStripBytes, layer.packet_bytes - at);
-    kernel.hash_packets(layer.packets, at, count, block_keys(), lanes);
-  }
-  return after_blocks(lanes, round_up(layer.packets.size(), kBlockStrips) *
-                                 round_up(layer.packet_bytes, kStripBytes));
+                        const Kernel& kernel, Strips& strips) {
+  if (coding_version < 3) return checksum(layer.joined());
+  std::vector<Place> places(layer.packets.size());
+  for (std::size_t i = 0; i < places.size(); ++i) places[i] = Strips::of_packet(i);
+  StripChecksum hash(kernel);
+  strips.for_each(
+      layer.packets, layer.packet_bytes, 0,
+      [&](PacketIn base, std::size_t, std::size_t lines) { hash.add(base, places, lines); });
+  return hash.finish();
 }
 
 Bytes ScatteredBytes::joined() const {
@@ -107,15 +104,25 @@ Bytes ScatteredBytes::joined() const {
   return bytes;
 }
 
-StripChecksum::StripChecksum(const Kernel& kernel) : kernel_(&kernel), lanes_(kFirstLanes) {}
+StripChecksum::StripChecksum(const Kernel& kernel) : kernel_(&kernel), state_{kFirstLanes} {}
 
-void StripChecksum::add(PacketOut base, std::span<const Place> sources, Sums meanwhile) {
-  kernel_->hash_strips(base, sources, block_keys(), lanes_, meanwhile);
-  bytes_ += sources.size() * kStripBytes;
+void StripChecksum::add(PacketIn base, std::span<const Place> sources, std::size_t lines) {
+  for (std::size_t line = 0; line < lines; ++line) {
+    kernel_->hash(base + line * kStripeBytes, sources, block_keys(), state_);
+  }
+  stripes_ += lines * sources.size();
 }
 
 Checksum StripChecksum::finish() {
-  return after_blocks(std::exchange(lanes_, kFirstLanes), std::exchange(bytes_, 0));
+  static constexpr std::array<std::uint8_t, kStripeBytes> kZeros{};
+  static constexpr std::array<Place, kTrailerBytes / kStripeBytes - 1> kAllButLast{};
+  add(kZeros.data(), kAllButLast, 1);
+  HashLanes lanes = state_.lanes;
+  absorb_last_stripe(lanes);
+  const std::size_t size = (stripes_ + 1) * kStripeBytes;
+  *this = StripChecksum(*kernel_);
+  return {merge(lanes, key_at(kLowMergeKey), size * XXH_PRIME64_1),
+          merge(lanes, key_at(kHighMergeKey), ~(size * XXH_PRIME64_2))};
 }
 
 }  // namespace layercast::inline coding

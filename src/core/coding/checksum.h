@@ -18,10 +18,10 @@ struct Checksum {
 
 Checksum checksum(ByteView bytes);
 
-// From coding version 3, a layer is hashed in the order in which phones recover it: the first 128
-// bytes of every source packet, then the next 128 of each, and so on, with zeros where a packet has
-// ended. Packets of zeros make their number a multiple of 8, and 64 more zeros come last, so that
-// XXH3 takes the layer in whole blocks, however short. Earlier versions hash the bytes as they are.
+// From coding version 3, a layer is hashed in the order in which phones recover it: the first 64
+// bytes of every source packet, then the next 64 of each, and so on, with zeros where a packet has
+// ended. Then come 256 more zeros, so that XXH3 treats all of the layer alike, however short.
+// Earlier versions hash the bytes as they are.
 Checksum layer_checksum(ByteView layer, std::uint32_t packet_bytes, std::uint32_t coding_version);
 
 // A layer that lies in memory as packets, each anywhere. The last may be only partly filled.
@@ -33,26 +33,25 @@ struct ScatteredBytes {
   Bytes joined() const;
 };
 
-// The layer_checksum() of the current version, a strip at a time. The layer is not empty.
+// The layer_checksum() of the current version, a strip at a time.
 class StripChecksum {
  public:
   explicit StripChecksum(const Kernel& kernel);
 
-  // The next strip of each source packet, and Strips::kZeros up to a multiple of kBlockStrips.
-  // Another phone's sums can be run meanwhile, for much less than their time.
-  void add(PacketOut base, std::span<const Place> sources, Sums meanwhile = {});
+  // The next strip of each source packet.
+  void add(PacketIn base, std::span<const Place> sources, std::size_t lines);
   // Gives the checksum, and starts afresh.
   Checksum finish();
 
  private:
   const Kernel* kernel_;
-  HashLanes lanes_;
-  std::size_t bytes_ = 0;
+  HashState state_;
+  std::size_t stripes_ = 0;
 };
 
 // The same as layer_checksum(layer.joined(), ...), with no copy of the whole in the current
 // version.
 Checksum layer_checksum(const ScatteredBytes& layer, std::uint32_t coding_version,
-                        const Kernel& kernel);
+                        const Kernel& kernel, Strips& strips);
 
 }  // namespace layercast::inline coding

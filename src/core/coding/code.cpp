@@ -36,7 +36,7 @@ PacketRole role_with_xor_rows(const LayerAllocation& layer, std::uint32_t number
   const std::uint32_t sources = layer.source_packets;
   if (layer.packets <= sources) return {PacketKind::kSource, 0, number};
   const std::uint32_t others = layer.packets - sources;
-  const std::uint32_t mixed = sources + others * 3 / 4;
+  const std::uint32_t mixed = sources + others / 2;
   const auto sources_before = [&](std::uint32_t packet) {
     return spaced_before(std::min(packet, mixed), sources, mixed);
   };

@@ -108,10 +108,10 @@ struct LayerAllocation {
 
   // For number < packets, in a valid code.
   //
-  // The XOR code spaces the source packets evenly until three quarters of the others are sent, so
-  // that a fade takes some of each kind. Among the others the dense rows are evenly spaced. Between
-  // those come the further copies, and then the XOR rows. Their rounds take turns, and each skips
-  // its first row: whole rounds all sum to the same packet, so a second one would waste a row.
+  // The XOR code spaces the source packets evenly until half of the others are sent, so that a fade
+  // takes some of each kind. Among the others the dense rows are evenly spaced. Between those come
+  // the further copies, and then the XOR rows. Their rounds take turns, and each skips its first
+  // row: whole rounds all sum to the same packet, so a second one would waste a row.
   //
   // In a random code, the packets fall into `copies` equal rounds of source packets, then repair:
   //

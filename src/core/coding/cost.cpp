@@ -24,12 +24,16 @@ constexpr Price kSourcePacket{0.36, 0.93};  // Found and hashed.
 constexpr double kGlobalSystem = 43;
 constexpr double kInvertedPacket = 75;
 constexpr Price kInverseElement{0, 0.37};  // The lines are those of the matrix's rows.
+constexpr Price kGlobalTerm{0.28, 0.176};
+constexpr Price kUnslicedExtra{0, 0.15};  // For each term of about the first kUnslicedRows.
+constexpr double kUnslicedRows = 12;
+// A product of fewer rows takes no less time, since it waits for its inputs.
+constexpr double kFewestRows = 1.5;
 
 // Measured with the AVX2 kernel, so that a plan is cheap on a CPU without GFNI too.
 constexpr Price kXorPacket{35, 0.3};  // For each lost one: peeling, and storing it.
-constexpr Price kXorTerm{0.6, 0.28};
-constexpr Price kMultiplyAdd{1, 1};
-constexpr double kElimination = 900;  // If peeling alone does not do.
+constexpr Price kXorTerm{0.8, 0.33};
+constexpr Price kShortfallTerm{1, 1};
 constexpr double kLateShare = 0.7;
 
 // From an earlier fit, on a 3 GHz core. Only codes that the user chooses have them.
@@ -81,9 +85,11 @@ double verifying_ns(double source_packets, double lines) {
 // Inverting `rows` rows, and a product of those with `columns` packets.
 double dense_ns(double rows, double columns, Field field, double lines) {
   if (rows <= 0) return 0;
-  const Price term = field == Field::kBinary ? kBinaryTerm : kMultiplyAdd;
+  const double unsliced = kUnslicedRows / std::max(rows, kUnslicedRows);
+  const Price term = field == Field::kBinary ? kBinaryTerm : kGlobalTerm;
   return kGlobalSystem + rows * (kInvertedPacket + rows * kInverseElement.at(rows / kCacheLine)) +
-         rows * columns * term.at(lines);
+         std::max(rows, kFewestRows) * columns *
+             (term.at(lines) + unsliced * kUnslicedExtra.at(lines));
 }
 
 }  // namespace
@@ -100,9 +106,7 @@ DecodeCost xor_cost(std::uint32_t source_packets, std::uint32_t packet_bytes, do
       (lost - shortfall) * weight + shares(inactive - shortfall) + shares(shortfall);
   const double products = shortfall * (source_packets + shortfall);
   return {terms + products, verifying_ns(source_packets, lines) + lost * kXorPacket.at(lines) +
-                                terms * kXorTerm.at(lines) +
-                                std::min(inactive, 1.0) * kElimination +
-                                products * kMultiplyAdd.at(lines)};
+                                terms * kXorTerm.at(lines) + products * kShortfallTerm.at(lines)};
 }
 
 double multiply_adds(const LayerCode& code, std::uint32_t source_packets, double lost,

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <numeric>
-#include <utility>
 
 namespace layercast::inline coding {
 namespace {
@@ -23,23 +22,17 @@ std::uint32_t count_among(std::span<const std::uint64_t> heard,
 }  // namespace
 
 void ShortfallFinder::reset(const LayerAllocation& layer, std::uint32_t seed) {
-  if (std::exchange(layer_, layer) != layer) list_packets();
   rows_.reset(seed, layer.source_packets, layer.code.weight);
-  if (xor_limit_ > 0) rows_.draw_up_to(xor_limit_ - 1);
-}
-
-void ShortfallFinder::list_packets() {
-  source_packets_.assign(std::size_t{layer_.code.copies} * layer_.source_packets, kNotSent);
-  roles_.clear();
+  source_packets_.assign(std::size_t{layer.code.copies} * layer.source_packets, kNotSent);
   xor_packets_.clear();
   dense_packets_.clear();
   xor_order_.clear();
   xor_limit_ = 0;
-  for (std::uint32_t number = 0; number < layer_.packets; ++number) {
-    const PacketRole role = roles_.emplace_back(layer_.role_of(number));
+  for (std::uint32_t number = 0; number < layer.packets; ++number) {
+    const PacketRole role = layer.role_of(number);
     if (role.kind == PacketKind::kSource) {
       std::size_t copy = role.index;
-      while (source_packets_[copy] != kNotSent) copy += layer_.source_packets;
+      while (source_packets_[copy] != kNotSent) copy += layer.source_packets;
       source_packets_[copy] = number;
     } else if (role.kind == PacketKind::kXor) {
       xor_packets_.push_back(number);

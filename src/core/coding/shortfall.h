@@ -28,17 +28,9 @@ class ShortfallFinder {
   // Bit i % 64 of word i / 64 is set if the layer's packet i was heard. Later bits are not read.
   XorOutcome find(std::span<const std::uint64_t> heard);
 
-  // All that the layer sends are drawn.
-  const XorRows& rows() const { return rows_; }
-  // For each packet.
-  std::span<const PacketRole> roles() const { return roles_; }
-
  private:
-  void list_packets();
   std::span<const std::uint32_t> find_lost(std::span<const std::uint64_t> heard);
 
-  LayerAllocation layer_;
-  std::vector<PacketRole> roles_;
   XorRows rows_;
   XorSolver solver_;
   // The numbers of the packets of each kind. Source packets are by copy, and then by column.

@@ -45,21 +45,18 @@ inline constexpr std::size_t kStripBytes = 128;
 // Where a packet's strip lies, in bytes from a base.
 using Place = std::int32_t;
 
-// A program of sums is a list of these. Each sum is a head, and then its terms two at a time.
-struct Pair {
-  Place first;   // Of a head: how many pairs of terms follow, at least one.
-  Place second;  // Of a head: the output.
-};
-using Sums = std::span<const Pair>;
-
 // XXH3 takes its input in stripes, and scrambles its sums after each block of them.
 inline constexpr std::size_t kStripeBytes = 64;
 inline constexpr std::size_t kBlockStripes = 16;
-inline constexpr std::size_t kBlockStrips = kBlockStripes * kStripeBytes / kStripBytes;
 
 using HashLanes = std::array<std::uint64_t, 8>;
 // For each stripe of a block, and then for scrambling.
 using HashKeys = std::array<HashLanes, kBlockStripes + 1>;
+
+struct HashState {
+  HashLanes lanes{};
+  std::size_t stripes_in_block = 0;
+};
 
 struct Kernel {
   std::string_view name;
@@ -81,14 +78,11 @@ struct Kernel {
   // Lays side by side the strips that are `count` bytes from `at` of each packet, and then zeros.
   void (*copy_strips)(std::span<const PacketIn> packets, std::size_t at, std::size_t count,
                       PacketOut out);
-  void (*add_strips)(PacketOut base, Sums sums);
-  // The bulk of XXH3, for whole blocks of strips. It does add_strips() meanwhile, whose outputs
-  // must be other strips.
-  void (*hash_strips)(PacketOut base, std::span<const Place> strips, const HashKeys& keys,
-                      HashLanes& lanes, Sums meanwhile);
-  // The same for what copy_strips() would give, and zeros up to a whole block, but with no copy.
-  void (*hash_packets)(std::span<const PacketIn> packets, std::size_t at, std::size_t count,
-                       const HashKeys& keys, HashLanes& lanes);
+  // Each sum of the program is the places of its terms, and then that of its output.
+  void (*add_strips)(PacketOut base, std::span<const Place> program, std::size_t terms);
+  // The bulk of XXH3, for the stripe at each place.
+  void (*hash)(PacketIn base, std::span<const Place> places, const HashKeys& keys,
+               HashState& state);
 };
 
 // Those that this CPU can run, the fastest first: "gfni", "avx2", "portable".

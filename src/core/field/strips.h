@@ -20,7 +20,7 @@ class Strips {
 
   explicit Strips(const Kernel& kernel) : kernel_(kernel) {}
 
-  // Calls `use(base, at)` for each strip of the packets, which starts at their byte `at`.
+  // Calls `use(base, at, lines)` for each strip of the packets, which starts at their byte `at`.
   // Each has zeros after its `packet_bytes`. The base is the same every time.
   void for_each(std::span<const PacketIn> packets, std::size_t packet_bytes, std::size_t scratch,
                 const auto& use) {
@@ -34,7 +34,7 @@ class Strips {
     for (std::size_t at = 0; at < packet_bytes; at += kStripBytes) {
       const std::size_t count = std::min(kStripBytes, packet_bytes - at);
       kernel_.copy_strips(packets, at, count, base + of_packet(0));
-      use(base, at);
+      use(base, at, divide_up(count, kCacheLine));
     }
   }
 

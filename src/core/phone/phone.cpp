@@ -1,14 +1,16 @@
 #include "core/phone/phone.h"
 
 #include <algorithm>
-#include <cmath>
 #include <numeric>
-#include <utility>
 
 #include "core/base/error.h"
 
 namespace layercast::inline phone {
 namespace {
+
+constexpr std::size_t kMostInBatch = 64;
+// A batch's phones miss a deadline together, so they must be a small share of their crowd.
+constexpr std::size_t kCrowdPerPhoneInBatch = 100;
 
 LayerAccount describe(const Radio& radio, const LayerIndex& layer, const HeardLayer& heard,
                       const DecodeWork& work) {
@@ -78,10 +80,15 @@ std::span<const Outcome> Phones::play(std::span<const std::uint32_t> phones,
   return outcomes_;
 }
 
+std::uint32_t Phones::batch_size(std::uint32_t crowd) {
+  return std::clamp<std::size_t>(crowd / kCrowdPerPhoneInBatch, 1, kMostInBatch);
+}
+
 void Phones::play_all(Range phones, std::span<Outcome> outcomes) {
+  const std::size_t most = batch_size(scenario_.phones());
   std::vector<std::uint32_t> some;
-  for (std::uint64_t first = phones.begin; first < phones.end; first += kAttemptsAtOnce) {
-    some.resize(std::min<std::uint64_t>(kAttemptsAtOnce, phones.end - first));
+  for (std::uint64_t first = phones.begin; first < phones.end; first += most) {
+    some.resize(std::min(most, phones.end - first));
     std::iota(some.begin(), some.end(), first);
     std::ranges::copy(play(some), &outcomes[first]);
   }
@@ -115,106 +122,85 @@ std::span<Attempt> Phones::draw_receptions(std::span<const std::uint32_t> phones
 void Phones::play(std::span<Attempt> attempts, Patience patience, const InTime& in_time,
                   std::vector<LayerAccount>* accounts) {
   waits_ = patience == Patience::kWait && index_.first_missing() != index_.no_slot();
-  while (handsets_.size() < std::min(attempts.size(), kMostInBatch)) {
+  switch_on(attempts);
+  const std::span<Handset> handsets = std::span(handsets_).first(attempts.size());
+  for (std::uint32_t layer = 1; layer <= index_.layering().layers; ++layer) {
+    climbing_.clear();
+    for (Handset& handset : handsets) {
+      const Outcome& outcome = handset.attempt->outcome;
+      if (outcome.cause == Cause::kNone && outcome.layer < layer) climbing_.push_back(&handset);
+    }
+    if (climbing_.empty()) continue;
+    climb_to(layer, in_time, accounts != nullptr ? &accounts->emplace_back() : nullptr);
+  }
+  for (const Handset& handset : handsets) {
+    Cause& cause = handset.attempt->outcome.cause;
+    const bool ran_short = cause == Cause::kLoss || cause == Cause::kRank;
+    if (ran_short && (waits_ || handset.radio.lacks_a_slot())) cause = Cause::kFeed;
+  }
+}
+
+void Phones::switch_on(std::span<Attempt> attempts) {
+  while (handsets_.size() < attempts.size()) {
     handsets_.push_back({{air_, index_}, XorProgram(kernel_), StripChecksum(kernel_)});
   }
-  const std::uint32_t layers = index_.layering().layers;
-  for (Attempt& attempt : attempts) {
-    attempt.outcome.cause = Cause::kNone;
-    if (attempt.outcome.layer > 0 && layers > 0) continue;
+  for (std::size_t i = 0; i < attempts.size(); ++i) {
+    Radio& radio = handsets_[i].radio;
+    radio.listen(*attempts[i].reception);
+    if (waits_) radio.stop_at_first_missing();
     // Any one header tells how many layers there are, and which of them are empty.
-    const Handset& handset = switch_on(attempt);
-    if (layers == 0 || !handset.radio.hears_any(index_.indexed_slots()))
-      stop(handset, Cause::kLoss);
+    const bool knows_layers =
+        attempts[i].outcome.layer > 0 || radio.hears_any(index_.indexed_slots());
+    attempts[i].outcome.cause =
+        knows_layers && index_.layering().layers > 0 ? Cause::kNone : Cause::kLoss;
+    handsets_[i].attempt = &attempts[i];
+    handsets_[i].needed_slot = attempts[i].needed_slot;
   }
-  bool is_in_time = true;
-  for (std::uint32_t layer = 1; layer <= layers; ++layer) {
-    for (Attempt& attempt : attempts) {
-      if (attempt.outcome.cause != Cause::kNone || attempt.outcome.layer >= layer) continue;
-      if (is_in_time) {
-        try_for(layer, attempt, accounts != nullptr ? &accounts->emplace_back() : nullptr);
-      } else {
-        attempt.outcome.cause = Cause::kMissed;
-      }
-      if (batch_ == kMostInBatch) is_in_time = finish_batch(layer, in_time);
+}
+
+void Phones::climb_to(std::uint32_t layer, const InTime& in_time, LayerAccount* account) {
+  if (!index_.layering().is_empty(layer)) {
+    running_.clear();
+    for (Handset* handset : climbing_) {
+      handset->attempt->outcome.cause = receive(*handset, index_.layer(layer), account);
     }
-    if (batch_ > 0) is_in_time = finish_batch(layer, in_time);
+    if (!running_.empty()) run_programs(index_.layer(layer));
+    drop_stopped();
   }
-}
-
-Phones::Handset& Phones::switch_on(Attempt& attempt) {
-  Handset& handset = handsets_[batch_];
-  handset.radio.listen(*attempt.reception);
-  if (waits_) handset.radio.stop_at_first_missing();
-  handset.attempt = &attempt;
-  handset.needed_slot = attempt.needed_slot;
-  return handset;
-}
-
-void Phones::stop(const Handset& handset, Cause cause) const {
-  const bool ran_short = cause == Cause::kLoss || cause == Cause::kRank;
-  handset.attempt->outcome.cause =
-      ran_short && (waits_ || handset.radio.lacks_a_slot()) ? Cause::kFeed : cause;
-}
-
-void Phones::try_for(std::uint32_t layer, Attempt& attempt, LayerAccount* account) {
-  Handset& handset = switch_on(attempt);
-  const Cause cause = index_.layering().is_empty(layer)
-                          ? Cause::kNone
-                          : receive(handset, index_.layer(layer), account);
-  if (account != nullptr) account->verified = cause == Cause::kNone;
-  if (cause != Cause::kNone) return stop(handset, cause);
-  ++batch_;
-}
-
-bool Phones::finish_batch(std::uint32_t layer, const InTime& in_time) {
-  if (!running_.empty()) run_programs(index_.layer(layer));
-  running_.clear();
-  const bool is_late = in_time && !in_time(layer);
-  for (const Handset& handset : std::span(handsets_).first(std::exchange(batch_, 0))) {
-    Attempt& attempt = *handset.attempt;
-    if (attempt.outcome.cause != Cause::kNone) continue;
-    if (is_late) {
-      attempt.outcome.cause = Cause::kMissed;
-    } else {
-      attempt.outcome.layer = layer;
-      attempt.needed_slot = std::max(attempt.needed_slot, handset.needed_slot);
-    }
+  if (!climbing_.empty() && in_time && !in_time(layer)) {
+    for (Handset* handset : climbing_) handset->attempt->outcome.cause = Cause::kMissed;
+    drop_stopped();
   }
-  return !is_late;
+  for (Handset* handset : climbing_) {
+    handset->attempt->outcome.layer = layer;
+    handset->attempt->needed_slot = std::max(handset->attempt->needed_slot, handset->needed_slot);
+  }
+  if (account != nullptr) account->verified = !climbing_.empty();
 }
 
 Cause Phones::receive(Handset& handset, LayerIndex& layer, LayerAccount* account) {
   Radio& radio = handset.radio;
   if (layer.sources.empty()) return Cause::kLoss;
-  const bool is_xor = layer.rows.parameters().weight > 0;
-  const bool waits = !takes_first_repairs(layer) && is_patient(radio, layer);
-  if (waits && !(is_xor && layer.has_settled_sources)) return Cause::kFeed;
   if (account == nullptr && radio.count_heard(layer.slots) < layer.sources.size())
     return Cause::kLoss;
-  return is_xor ? receive_xor_rows(handset, layer, waits, account)
-                : decode_alone(handset, layer, account);
-}
-
-bool Phones::is_patient(const Radio& radio, const LayerIndex& layer) const {
-  if (!waits_ || layer.is_settled) return false;
-  if (radio.may_flip() || std::isinf(spare_per_lost_)) return radio.lacks_more_than(layer, 0);
-  return radio.lacks_more_than(layer,
-                               radio.count_heard(layer.repair_slots) / (1 + spare_per_lost_));
+  if (layer.rows.parameters().weight > 0) return receive_xor_rows(handset, layer, account);
+  const bool may_change = waits_ && !layer.is_settled && !takes_first_repairs(layer);
+  if (may_change && !radio.find_lost(layer).empty()) return Cause::kFeed;
+  return decode_alone(handset, layer, account);
 }
 
 // Once the source packets have passed, each XOR row is a checkpoint. A phone uses the rows up to
-// the first with which it can peel. Only at the layer's end, or in a hurry, does it turn to
-// elimination and dense rows.
-Cause Phones::receive_xor_rows(Handset& handset, LayerIndex& layer, bool waits,
-                               LayerAccount* account) {
+// the first with which it can peel. Only at the layer's end does it turn to elimination and dense
+// rows.
+Cause Phones::receive_xor_rows(Handset& handset, LayerIndex& layer, LayerAccount* account) {
   Radio& radio = handset.radio;
   const std::span<const std::uint32_t> lost = radio.find_lost(layer);
+  if (waits_ && !layer.has_settled_sources && !lost.empty()) return Cause::kFeed;
   const auto slots = std::span(layer.repairs).last(layer.xor_order.size());
   const bool is_peeled =
       solver_.peel(layer.rows.xor_rows(), lost, layer.xor_order, layer.xor_places.size(),
                    [&](std::uint32_t i) { return radio.hears(slots[i]); });
-  if (waits && !is_peeled) return Cause::kFeed;
+  if (waits_ && !layer.is_settled && !is_peeled) return Cause::kFeed;
 
   const std::uint32_t checkpoint =
       lost.empty() ? radio.last_taken()
@@ -232,7 +218,7 @@ Cause Phones::write_program(Handset& handset, LayerIndex& layer, bool is_peeled)
   Radio& radio = handset.radio;
   XorProgram& program = handset.program;
   if (!is_peeled) solver_.eliminate();
-  program.start(layer.source_places, running_.size());
+  program.start(layer.source_places);
   for (const auto [packet, slot] : radio.copies())
     program.sources()[packet] = index_.place_of(slot);
   program.add_xor_rows(solver_, layer.xor_places);
@@ -247,8 +233,7 @@ Cause Phones::write_program(Handset& handset, LayerIndex& layer, bool is_peeled)
   return Cause::kNone;
 }
 
-// The phones take turns at each strip while it is in the cache. Each hashes its own while the next
-// recovers its own.
+// The phones take turns at each strip while it is in the cache, and hash it at once.
 void Phones::run_programs(const LayerIndex& layer) {
   std::size_t scratch = 0;
   std::uint32_t last_slot = 0;
@@ -257,15 +242,13 @@ void Phones::run_programs(const LayerIndex& layer) {
     last_slot = std::max(last_slot, handset->needed_slot);
   }
   const auto needed = std::span(layer.payloads).first(index_.place_of(last_slot) / kStripBytes);
-  strips_.for_each(needed, layer.packet_bytes, scratch, [&](PacketOut base, std::size_t /*at*/) {
-    running_.front()->program.run(base);
-    for (std::size_t i = 1; i < running_.size(); ++i) {
-      XorProgram& next = running_[i]->program;
-      running_[i - 1]->hash.add(base, running_[i - 1]->program.blocks(), next.first_sums());
-      next.finish(base);
-    }
-    running_.back()->hash.add(base, running_.back()->program.blocks());
-  });
+  strips_.for_each(needed, layer.packet_bytes, scratch,
+                   [&](PacketOut base, std::size_t /*at*/, std::size_t lines) {
+                     for (Handset* handset : running_) {
+                       handset->program.run(base);
+                       handset->hash.add(base, handset->program.sources(), lines);
+                     }
+                   });
   for (Handset* handset : running_) {
     if (handset->hash.finish() != layer.content.checksum)
       handset->attempt->outcome.cause = Cause::kFailed;
@@ -284,10 +267,16 @@ Cause Phones::decode_alone(Handset& handset, LayerIndex& layer, LayerAccount* ac
 
   handset.needed_slot = needed_slot(radio, layer, heard, work);
   const ScatteredBytes bytes{heard.sources, layer.packet_bytes, layer.content.bytes};
-  if (layer_checksum(bytes, layer.version, kernel_) != layer.content.checksum)
+  if (layer_checksum(bytes, layer.version, kernel_, strips_) != layer.content.checksum)
     return Cause::kFailed;
   if (account != nullptr) account->bytes = bytes.joined();
   return Cause::kNone;
+}
+
+void Phones::drop_stopped() {
+  std::erase_if(climbing_, [](const Handset* handset) {
+    return handset->attempt->outcome.cause != Cause::kNone;
+  });
 }
 
 // What is drawn in a layer's own rows is kept for the next phone. Lean phones draw every layer's

@@ -3,7 +3,6 @@
 
 #include <cstdint>
 #include <functional>
-#include <limits>
 #include <optional>
 #include <span>
 #include <vector>
@@ -53,9 +52,9 @@ struct Attempt {
 
 // What a phone does about slots that are missing from the air.
 enum class Patience {
-  // It decodes a layer only if they cannot change the outcome, whether it hears them or not.
-  // Otherwise it stops with kFeed. Any other cause, and every layer, is what it would get once all
-  // slots are there.
+  // It decodes a layer only if they cannot change which packets it uses, whether it hears them or
+  // not. Otherwise it stops with kFeed. Any other cause, and every layer, is what it would get once
+  // all slots are there.
   kWait,
   // It decodes with what there is, and the cause is kFeed if it then runs short, and its channel
   // would have let one through.
@@ -78,13 +77,8 @@ class Phones {
   void tune(const SegmentAir& air);
   const Dropped& dropped() const { return index_.dropped(); }
 
-  // Where a channel flips no bits, any packets of full rank give the same layer. So its phones
-  // need not wait for their choice to be final, and stop waiting once they have this many packets
-  // to spare for each source packet that they lack. The fewer, the sooner and the more work.
-  void hurry(double spare_per_lost) { spare_per_lost_ = spare_per_lost; }
-
-  // Asked after a batch has verified a layer. On false, that layer does not count, and every phone
-  // that might have got further stops with kMissed.
+  // Asked after each layer is verified. On false, that layer does not count and the cause is
+  // kMissed.
   using InTime = std::function<bool(std::uint32_t layer)>;
 
   // For each transmission mode, the slots that its packets are in.
@@ -92,13 +86,12 @@ class Phones {
     return index_.slots_by_mode();
   }
 
-  // Takes the phones up the layers together. Those that can decode a layer do so in batches, so
-  // that they find the packets in the cache. The outcomes are the same as one by one.
+  // Takes a batch of phones up the layers together, so that they find the packets in the cache.
+  // The outcomes are the same as one by one.
   void play(std::span<Attempt> attempts, Patience patience, const InTime& in_time = {});
 
-  static constexpr std::size_t kMostInBatch = 64;
-  // With so many attempts at once, batches fill even if few of the phones can decode.
-  static constexpr std::uint32_t kAttemptsAtOnce = 1024;
+  // How many of a crowd of this size are best played in one batch.
+  static std::uint32_t batch_size(std::uint32_t crowd);
 
   // These draw each phone's channel, and play it from the base with Patience::kLastChance.
   Outcome play(std::uint32_t phone, const InTime& in_time = {});
@@ -125,20 +118,16 @@ class Phones {
   void play(std::span<Attempt> attempts, Patience patience, const InTime& in_time,
             std::vector<LayerAccount>* accounts);
   std::span<Attempt> draw_receptions(std::span<const std::uint32_t> phones);
-  // The first handset that is not in the batch.
-  Handset& switch_on(Attempt& attempt);
-  void stop(const Handset& handset, Cause cause) const;
-  void try_for(std::uint32_t layer, Attempt& attempt, LayerAccount* account);
-  // Returns whether it was in time.
-  bool finish_batch(std::uint32_t layer, const InTime& in_time);
+  void switch_on(std::span<Attempt> attempts);
+  void climb_to(std::uint32_t layer, const InTime& in_time, LayerAccount* account);
   // Each gives the cause to stop, if any. A phone that has joined `running_` may yet fail.
   Cause receive(Handset& handset, LayerIndex& layer, LayerAccount* account);
-  Cause receive_xor_rows(Handset& handset, LayerIndex& layer, bool waits, LayerAccount* account);
+  Cause receive_xor_rows(Handset& handset, LayerIndex& layer, LayerAccount* account);
   Cause write_program(Handset& handset, LayerIndex& layer, bool is_peeled);
   Cause decode_alone(Handset& handset, LayerIndex& layer, LayerAccount* account);
-  // Whether the phone holds out for slots that may change which packets it uses.
-  bool is_patient(const Radio& radio, const LayerIndex& layer) const;
   void run_programs(const LayerIndex& layer);
+  // Takes the phones that have a cause to stop out of `climbing_`.
+  void drop_stopped();
   RepairRows& rows_of(LayerIndex& layer);
 
   const Scenario& scenario_;
@@ -152,9 +141,8 @@ class Phones {
   Strips strips_;
   RepairRows lean_rows_;
   bool waits_ = false;  // For slots that are missing.
-  double spare_per_lost_ = std::numeric_limits<double>::infinity();
   std::vector<Handset> handsets_;
-  std::size_t batch_ = 0;                // The first so many have the packets for the next layer.
+  std::vector<Handset*> climbing_;       // Those that are trying for the next layer.
   std::vector<Handset*> running_;        // Those of them that have a program for it.
   std::optional<CrowdChannel> channel_;  // Only once a channel is drawn here.
   std::vector<Reception> receptions_;

@@ -31,7 +31,6 @@ void Radio::listen(const Reception& reception) {
   heard_ = reception.heard;
   heard_.resize(index_.no_slot() / 64 + 1);
   flips_ = reception.flips;
-  may_flip_ = reception.may_flip;
 }
 
 void Radio::stop_at_first_missing() {
@@ -54,25 +53,13 @@ std::uint32_t Radio::count_heard(std::span<const std::uint64_t> slots) const {
   return count;
 }
 
-bool Radio::lacks_more_than(const LayerIndex& layer, std::size_t packets) const {
-  const std::size_t sources = layer.sources.size();
-  if (packets > 0 && !layer.has_copies && !layer.has_repeated_repairs)
-    return sources + count_heard(layer.repair_slots) - count_heard(layer.slots) > packets;
-  std::size_t lost = 0;
-  // The last ones have had the fewest chances so far.
-  for (std::size_t i = sources; i > 0 && lost <= packets; --i)
-    lost += !hears(best_copy(layer.sources[i - 1]));
-  return lost > packets;
-}
-
 // No branch depends on one slot, since none could be predicted.
 std::span<const std::uint32_t> Radio::find_lost(const LayerIndex& layer) {
   const auto lost = room_in(lost_, layer.sources.size());
   std::size_t count = 0;
-#pragma GCC unroll 4
-  for (std::size_t packet = 0; packet < lost.size(); ++packet) {
-    lost[count] = packet;
-    count += !hears(layer.sources[packet]);
+  for (std::uint32_t packet = 0; const std::uint32_t slot : layer.sources) {
+    lost[count] = packet++;
+    count += !hears(slot);
   }
   last_taken_ = layer.last_source_slot;
   copy_count_ = 0;

@@ -40,12 +40,9 @@ class Radio {
 
   bool hears(std::uint32_t slot) const { return has_slot(heard_, slot); }
   bool has_flips() const { return !flips_.empty(); }
-  bool may_flip() const { return may_flip_; }
   bool hears_any(std::span<const std::uint64_t> slots) const;
   std::uint32_t count_heard(std::span<const std::uint64_t> slots) const;
 
-  // Whether it heard no copy of more than so many source packets. A yes comes quickly.
-  bool lacks_more_than(const LayerIndex& layer, std::size_t packets) const;
   // The source packets of which it heard no copy. Valid until the next call, as are the two below.
   std::span<const std::uint32_t> find_lost(const LayerIndex& layer);
   // The first copy heard of each other packet whose first slot it lost.
@@ -75,7 +72,6 @@ class Radio {
   const SegmentIndex& index_;
   std::vector<std::uint64_t> heard_;  // With room for no_slot(), which is never heard.
   std::span<const BitFlip> flips_;
-  bool may_flip_ = true;
   std::uint32_t last_taken_ = 0;
   std::vector<PacketIn> sources_;
   std::vector<std::uint32_t> lost_;

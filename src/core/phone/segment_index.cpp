@@ -155,9 +155,7 @@ void SegmentIndex::index_repairs(LayerIndex& index) {
   drop_repeated_repairs(index);
   const auto is_xor = [](const Entry& entry) { return entry.role.kind == PacketKind::kXor; };
   std::ranges::sort(std::ranges::find_if(repairs_, is_xor), repairs_.end(), {}, &Entry::slot);
-  index.repair_slots.assign(indexed_.size(), 0);
   for (const Entry& entry : repairs_) {
-    insert(index.repair_slots, entry.slot);
     index.repairs.push_back(entry.slot);
     index.rows.add(entry.role);
   }

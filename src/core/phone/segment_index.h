@@ -26,9 +26,8 @@ struct LayerIndex {
   LayerContent content;
   std::uint32_t packet_bytes = 0;
   std::uint32_t version = 0;
-  // All its slots, and those of its repair packets, laid out as Reception::heard.
+  // All its slots, laid out as Reception::heard.
   std::vector<std::uint64_t> slots;
-  std::vector<std::uint64_t> repair_slots;
   std::uint32_t last_slot = 0;
   // The first slot of each source packet, and of each repair packet in the order of `rows`.
   // Both are empty if no packet of the layer is there.

@@ -14,7 +14,7 @@ namespace {
 
 bool any_channel(const Scenario& scenario, const auto& is_so) {
   for (const Group& group : scenario.groups) {
-    for (std::size_t mode = 0; mode < scenario.mode_count(); ++mode) {
+    for (std::size_t mode = 0; mode < std::max<std::size_t>(scenario.modes.size(), 1); ++mode) {
       if (is_so(PhoneChannel({&group.loss, group.coverage}, mode))) return true;
     }
   }
@@ -30,7 +30,7 @@ bool any_own_chain(const Scenario& scenario, const auto& is_so) {
 
 std::vector<std::uint8_t> modes_of(const Scenario& scenario, std::size_t layer) {
   if (!scenario.coding.modes.empty()) return {scenario.coding.modes[layer]};
-  std::vector<std::uint8_t> modes(scenario.mode_count());
+  std::vector<std::uint8_t> modes(std::max<std::size_t>(scenario.modes.size(), 1));
   std::iota(modes.begin(), modes.end(), 0);
   std::ranges::stable_sort(modes, {},
                            [&](std::uint8_t mode) { return scenario.packet_bytes_in(mode); });
@@ -90,7 +90,9 @@ Problem Problem::with_only(LayerSizes sizes) const {
   return only;
 }
 
-std::uint32_t Problem::largest_budget() const { return most_slots_of(scenario_->packet_bytes); }
+std::uint32_t Problem::largest_budget() const {
+  return std::min<std::uint64_t>(kMaxBudget, kMaxAirBytes / scenario_->packet_bytes);
+}
 
 std::uint32_t Problem::source_packets(const LayerSizes& sizes, std::size_t layer,
                                       std::uint8_t mode) const {

@@ -2,7 +2,6 @@
 // work is done.
 #pragma once
 
-#include <algorithm>
 #include <cstddef>
 #include <cstdint>
 
@@ -18,18 +17,12 @@ inline constexpr std::uint32_t kMaxFaults = 10'000;
 inline constexpr std::uint32_t kMaxEvents = 1'000;
 inline constexpr std::uint32_t kMaxModes = 16;
 inline constexpr double kLongestRunS = double{kMaxSegments} * kMaxSegmentMs / 1000;
-inline constexpr double kLongestHoldS = 86'400;
 inline constexpr std::size_t kMaxNameBytes = 200;
 
 inline constexpr std::uint32_t kMaxPacketBytes = 16'384;
 inline constexpr std::uint32_t kMaxBudget = 200'000;
 // The budget times the packet's bytes.
 inline constexpr std::uint64_t kMaxAirBytes = 256 << 20;
-
-constexpr std::uint32_t most_slots_of(std::uint32_t packet_bytes) {
-  return std::min<std::uint64_t>(kMaxBudget, kMaxAirBytes / packet_bytes);
-}
-
 // The source packets of one layer in one segment.
 inline constexpr std::uint32_t kMaxLayerPackets = 10'000;
 

@@ -32,8 +32,8 @@ std::vector<std::pair<std::string, const TraceReplay*>> replays_in(const std::st
 
 void note_traces(const Scenario& scenario, std::vector<std::string>& notes) {
   const auto note_spots = [&](const std::string& owner, const TraceReplay& replay) {
-    for (const std::string& line : describe_spots(replay))
-      notes.push_back(fmt::format("{}: {}", owner, line));
+    for (const auto& spot : replay.spots)
+      notes.push_back(owner + ": " + describe_spot(*spot, replay));
   };
   for (const Group& group : scenario.groups) {
     for (const auto& [owner, replay] : replays_in("group " + group.name, group.loss, scenario)) {
@@ -87,13 +87,9 @@ void add_notes(const Scenario& scenario, std::vector<std::string>& notes) {
   note_late(scenario.faults, "fault");
 }
 
-}  // namespace
-
 // Gives each group the whole part of its exact share, and at least one phone. The rest go to the
 // groups furthest below their share, or come from those furthest above (largest remainders).
-void scale_phones(Scenario& scenario, std::uint32_t total) {
-  std::vector<Group>& groups = scenario.groups;
-  const std::uint32_t old_total = scenario.phones();
+void scale_phones(std::vector<Group>& groups, std::uint32_t old_total, std::uint32_t total) {
   if (total < groups.size() || total > kMaxPhones) {
     throw BadInput(fmt::format("--phones {}: must be from {}, one for each group, to {}", total,
                                groups.size(), kMaxPhones));
@@ -125,25 +121,7 @@ void scale_phones(Scenario& scenario, std::uint32_t total) {
   for (Group& group : groups) group.first_phone = std::exchange(first, first + group.phones);
 }
 
-VideoPlayer changed_player(const VideoPlayer& player, const std::vector<std::string>& settings) {
-  Document document(fmt::format("player = {{ key_frame_every = {}, hold_s = {} }}",
-                                player.key_frame_every, player.hold_s),
-                    "the run's player");
-  for (const std::string& setting : settings) {
-    if (!trimmed(setting).starts_with("player")) {
-      throw BadInput(fmt::format(
-          "--set {}: only player.key_frame_every and player.hold_s can change after a run",
-          setting));
-    }
-    document.set(setting, "--set " + setting);
-  }
-  try {
-    document.root().allow_only({"player"});
-    return read_player(document.root()["player"]);
-  } catch (const BadSetting& error) {
-    throw BadInput(document.locate(error));
-  }
-}
+}  // namespace
 
 LoadedScenario load_scenario(const ScenarioRequest& request) {
   const Document as_written(read_file(request.file, kMaxScenarioFileBytes), request.file);
@@ -176,7 +154,7 @@ LoadedScenario load_scenario(const ScenarioRequest& request) {
                     scenario.segment_ms, fmt::join(scenario.layer_kbps(), ", ")));
   }
   if (scenario.name.empty() && is_name(request.file.stem())) scenario.name = request.file.stem();
-  if (request.phones) scale_phones(scenario, *request.phones);
+  if (request.phones) scale_phones(scenario.groups, scenario.phones(), *request.phones);
   scenario.seed = request.seed.value_or(scenario.seed);
   if (request.assume_independent) assume_independent(scenario);
   scenario.best_effort = request.best_effort;

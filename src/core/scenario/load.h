@@ -35,10 +35,4 @@ struct LoadedScenario {
 // Throws BadInput that names the key, the line and the cause.
 LoadedScenario load_scenario(const ScenarioRequest& request);
 
-// With each KEY=VALUE applied. Throws BadInput for a key outside [player].
-VideoPlayer changed_player(const VideoPlayer& player, const std::vector<std::string>& settings);
-
-// What --phones does. Throws BadInput for a total beyond the limits.
-void scale_phones(Scenario& scenario, std::uint32_t total);
-
 }  // namespace layercast::inline scenario

@@ -11,7 +11,7 @@ namespace {
 
 using Json = nlohmann::json;
 
-constexpr std::uint32_t kFormat = 3;
+constexpr std::uint32_t kFormat = 2;
 
 constexpr std::array<std::string_view, 3> kAssumptionNames{"none", "frozen", "independent"};
 
@@ -152,15 +152,8 @@ Json document_of(const Scenario& scenario) {
   if (const auto& fades = scenario.groups.front().loss.cell_fades) {
     table["shared_fades"] = document_of(*fades);
   }
-  if (const std::optional<Carrier>& carrier = scenario.carrier) {
-    table["carrier"]["slots_per_s"] = carrier->slots_per_s;
-    if (carrier->mhz) table["carrier"]["mhz"] = *carrier->mhz;
-  }
   if (scenario.air) {
     table["air"] = {{"period_ms", scenario.air->period_ms}, {"on_ms", scenario.air->on_ms}};
-  }
-  if (const VideoPlayer& player = scenario.player; player != VideoPlayer()) {
-    table["player"] = {{"key_frame_every", player.key_frame_every}, {"hold_s", player.hold_s}};
   }
   for (const Group& group : scenario.groups)
     table["group"].push_back(document_of(group, scenario.modes));
@@ -220,28 +213,6 @@ class StoredAttachments : public Attachments {
   }
 };
 
-// Each hand is [cards, receivers].
-std::shared_ptr<const Deal> read_deal(const Setting& deal, const RunSettings& settings) {
-  std::vector<Hand> hands;
-  std::uint64_t round = 0;
-  for (const Setting& hand : deal.list(settings.hosts)) {
-    const std::vector<Setting> pair = hand.list(2);
-    const std::uint32_t receivers = pair.back().whole(0, settings.receivers_per_host);
-    hands.push_back({pair.front().whole(0, receivers > 0 ? kMaxPhones : 0), receivers});
-    round += hands.back().cards;
-  }
-  if (hands.size() != settings.hosts || round == 0 || round > kMaxPhones) {
-    deal.refuse("does not fit the hosts");
-  }
-  return std::make_shared<const Deal>(std::move(hands));
-}
-
-Json document_of(const Deal& deal) {
-  Json hands;
-  for (const auto& [cards, receivers] : deal.hands()) hands.push_back({cards, receivers});
-  return hands;
-}
-
 RunSettings read_settings(const Setting& document) {
   const std::uint32_t format = document["format"].whole(1, std::numeric_limits<unsigned>::max());
   refuse_newer_format("the run's settings", format, kFormat);
@@ -253,7 +224,6 @@ RunSettings read_settings(const Setting& document) {
                        .hosts = document["hosts"].whole(1, kMaxPhones),
                        .receivers_per_host = document["receivers_per_host"].whole(1, kMaxPhones),
                        .planner_hint = document["planner_hint"].text()};
-  if (document["deal"]) settings.deal = read_deal(document["deal"], settings);
   Scenario& scenario = settings.scenario;
   scenario.best_effort = document["best_effort"].flag();
   if (format == 1) {
@@ -270,7 +240,7 @@ RunSettings read_settings(const Setting& document) {
 }  // namespace
 
 std::string serialize(const RunSettings& settings) {
-  Json document{
+  return Json{
       {"format", kFormat},
       {"id", settings.id},
       {"serial", settings.serial},
@@ -281,10 +251,8 @@ std::string serialize(const RunSettings& settings) {
       {"simulated", settings.simulated},
       {"hosts", settings.hosts},
       {"receivers_per_host", settings.receivers_per_host},
-      {"planner_hint", settings.planner_hint}};
-  if (settings.deal) document["deal"] = document_of(*settings.deal);
-  // A file's name need not be UTF-8.
-  return document.dump(-1, ' ', false, Json::error_handler_t::replace);
+      {"planner_hint", settings.planner_hint}}
+      .dump(-1, ' ', false, Json::error_handler_t::replace);  // A file's name need not be UTF-8.
 }
 
 RunSettings parse_run_settings(std::string_view text) {

@@ -6,10 +6,26 @@
 #include <string_view>
 
 #include "core/coding/plan.h"
-#include "core/scenario/phone_assignment.h"
 #include "core/scenario/scenario.h"
 
 namespace layercast::inline scenario {
+
+// How phones are dealt over hosts and receivers, like cards: every host and receiver gets an even
+// share of every group. Hosts and receivers are counted from 0 here.
+struct PhoneAssignment {
+  std::uint32_t phones = 0;
+  std::uint32_t hosts = 1;
+  std::uint32_t receivers_per_host = 1;
+
+  // A host's phones are its seats 0, 1, 2 and on, in the order of their numbers.
+  std::uint32_t seats(std::uint32_t host) const { return (phones + hosts - 1 - host) / hosts; }
+  std::uint32_t phone_at(std::uint32_t host, std::uint32_t seat) const {
+    return seat * hosts + host;
+  }
+  std::uint32_t most_phones_per_process() const {
+    return (seats(0) + receivers_per_host - 1) / receivers_per_host;
+  }
+};
 
 struct RunSettings {
   RunId id = 0;
@@ -19,15 +35,12 @@ struct RunSettings {
   // A simulation has no cluster or clock, and judges no deadlines.
   bool simulated = false;
   std::uint32_t hosts = 1;
-  std::uint32_t receivers_per_host = 1;  // With a deal, the most that any host has.
-  std::shared_ptr<const Deal> deal;      // Null if all hosts get the same.
+  std::uint32_t receivers_per_host = 1;
   // From Planner::hint(), as text. It spares the towers and the report a search, and changes no
   // plan.
   std::string planner_hint;
 
-  PhoneAssignment assignment() const {
-    return {scenario.phones(), hosts, receivers_per_host, deal};
-  }
+  PhoneAssignment assignment() const { return {scenario.phones(), hosts, receivers_per_host}; }
 
   // Whether the plan is one of this run's, with its layers, slots and room for packets.
   bool fits(const Plan& plan) const {

@@ -4,9 +4,7 @@
 #include <numeric>
 #include <utility>
 
-#include "core/base/bytes.h"
 #include "core/base/error.h"
-#include "core/scenario/limits.h"
 
 namespace layercast::inline scenario {
 
@@ -24,19 +22,6 @@ std::vector<double> Scenario::layer_kbps() const {
   std::partial_sum(kbps.begin(), kbps.end(), kbps.begin());
   for (double& rate : kbps) rate = rate * 8 / segments / segment_ms;
   return kbps;
-}
-
-std::uint32_t Scenario::most_slots() const {
-  const double most = most_slots_of(packet_bytes);
-  constexpr double kRounding = 1e-6;
-  return static_cast<std::uint32_t>(carrier ? std::min(1 / carrier_share(1) + kRounding, most)
-                                            : most);
-}
-
-std::uint32_t VideoPlayer::hold_segments(std::uint32_t segment_ms) const {
-  using std::chrono::microseconds;
-  const auto hold = std::chrono::round<microseconds>(std::chrono::duration<double>(hold_s));
-  return std::max<std::uint32_t>(divide_up(hold.count(), std::uint64_t{1000} * segment_ms), 1);
 }
 
 void assume_independent(Scenario& scenario) {

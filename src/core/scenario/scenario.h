@@ -50,12 +50,6 @@ struct Mode {
   std::uint32_t packet_bytes = 0;
 };
 
-// All that the broadcast may use.
-struct Carrier {
-  double slots_per_s = 0;
-  std::optional<double> mhz;
-};
-
 // Who is promised the target: each judged phone, or only a group's share of outcomes.
 enum class Protect { kWorstPhone, kGroup };
 
@@ -77,17 +71,6 @@ struct ChannelEvent {
   double for_s = 0;
   std::vector<std::size_t> groups;
   LossModel loss;
-};
-
-// What a viewer sees of the layers that were decoded. No outcome or verdict depends on it.
-struct VideoPlayer {
-  std::uint32_t key_frame_every = 1;  // In segments, from segment 0.
-  double hold_s = 0;
-
-  // Rounded up, and at least the segment in hand.
-  std::uint32_t hold_segments(std::uint32_t segment_ms) const;
-
-  bool operator==(const VideoPlayer&) const = default;
 };
 
 enum class FaultKind {
@@ -127,14 +110,12 @@ struct Scenario {
   std::optional<std::uint32_t> spread_ms;
   std::uint32_t spread_edge = 0;
   std::optional<AirWindows> air;
-  std::optional<Carrier> carrier;
   std::vector<Mode> modes;
   Video video;
   Coding coding;
   std::vector<Group> groups;
   std::vector<ChannelEvent> events;
   std::vector<Fault> faults;
-  VideoPlayer player;
   Assumption assumption = Assumption::kNone;
   bool best_effort = false;
   // Only in runs stored by 0.2.0, whose chains started afresh with each segment.
@@ -144,18 +125,10 @@ struct Scenario {
   std::size_t group_of(std::uint32_t phone) const;
   // The mean bitrate of each layer with those below it, over the run.
   std::vector<double> layer_kbps() const;
-  // The most slots that a segment may have, by the carrier and by the limits.
-  std::uint32_t most_slots() const;
-  // What so many slots in each segment take of the carrier. It may be more than 1.
-  double carrier_share(double slots) const {
-    return slots * 1000 / segment_ms / carrier->slots_per_s;
-  }
   FrameTiming timing() const { return {budget, static_cast<double>(segment_ms), air}; }
   Spread spread() const { return {spread_ms.value_or(0), spread_edge}; }
   // Takes time and memory in proportion to the budget, so keep the result.
   Timeline timeline() const { return {timing(), spread(), deadline_ms}; }
-  // A scenario that names no modes has one.
-  std::size_t mode_count() const { return modes.empty() ? 1 : modes.size(); }
   std::uint32_t packet_bytes_in(std::size_t mode) const {
     return modes.empty() ? packet_bytes : modes[mode].packet_bytes;
   }

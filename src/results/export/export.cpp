@@ -9,7 +9,6 @@
 
 #include "core/scenario/wording.h"
 #include "results/export/csv.h"
-#include "results/format/host_name.h"
 #include "results/format/outcome_code.h"
 #include "results/outcomes/read_ahead.h"
 
@@ -18,18 +17,18 @@ namespace {
 
 constexpr std::size_t kBlockBytes = std::size_t{1} << 16;
 
-// A long run has hundreds of millions of rows, but few different middles of rows: all between the
-// phone and the host. Each is made once.
-class RowMiddles {
+// A long run has hundreds of millions of rows, but few different ends of rows: all from the group
+// on. Each is made once.
+class RowEnds {
  public:
-  explicit RowMiddles(const Group& group) : group_(csv_text(group.name)) {}
+  explicit RowEnds(const Group& group) : group_(csv_text(group.name)) {}
 
   const std::string& of(Outcome outcome) {
     std::vector<std::string>& texts = texts_[static_cast<std::size_t>(outcome.absent)];
     if (texts.empty()) texts.resize(kOutcomeCodes);
     std::string& text = texts[code_of(outcome)];
     if (text.empty()) {
-      text = fmt::format(",{},{},{},{},", group_, outcome.layer, name_of(outcome.cause),
+      text = fmt::format(",{},{},{},{}\n", group_, outcome.layer, name_of(outcome.cause),
                          name_of(outcome.absent));
     }
     return text;
@@ -45,7 +44,7 @@ class RowWriter {
  public:
   explicit RowWriter(const std::function<void(std::string_view text)>& write)
       : write_(write), block_(2 * kBlockBytes) {
-    constexpr std::string_view kHeading = "segment,phone,group,layer,cause,absent,host\n";
+    constexpr std::string_view kHeading = "segment,phone,group,layer,cause,absent\n";
     end_ = std::ranges::copy(kHeading, block_.data()).out;
   }
 
@@ -54,11 +53,11 @@ class RowWriter {
   }
 
   // A row is far shorter than a block, since a group's name is.
-  void add(std::uint32_t phone, const std::string& middle, const std::string& last) {
+  void add(std::uint32_t phone, const std::string& row_end) {
     char* out = end_;
     std::ranges::copy(start_, out);  // A copy of a fixed size is much the faster.
     out = std::to_chars(out + start_size_, &block_.back(), phone).ptr;
-    end_ = std::ranges::copy(last, std::ranges::copy(middle, out).out).out;
+    end_ = std::ranges::copy(row_end, out).out;
     if (end_ > &block_[kBlockBytes]) flush();
   }
 
@@ -84,13 +83,8 @@ void refuse_damage(const Damage& damage, std::uint64_t unreported) {
 std::uint64_t export_outcomes(const RunDirectory& run,
                               const std::function<void(std::string_view text)>& write) {
   const Scenario& scenario = run.settings().scenario;
-  ReadAhead reader(run);
-  std::vector<RowMiddles> middles(scenario.groups.begin(), scenario.groups.end());
-  const PhoneAssignment assignment = run.settings().assignment();
-  std::vector<std::string> ends(assignment.hosts, "\n");
-  for (std::uint32_t host = 0; host < ends.size() && !run.settings().simulated; ++host) {
-    ends[host].insert(0, host_name(host));
-  }
+  ReadAhead reader(run, Extent::kWholeRun);
+  std::vector<RowEnds> row_ends(scenario.groups.begin(), scenario.groups.end());
   RowWriter rows(write);
   std::uint64_t unreported = 0;
 
@@ -101,9 +95,8 @@ std::uint64_t export_outcomes(const RunDirectory& run,
       const Group& group = scenario.groups[index];
       for (std::uint32_t phone = group.first_phone; phone < group.first_phone + group.phones;
            ++phone) {
-        const Seat seat = assignment.seat_of(phone);
-        if (const std::optional<Outcome> outcome = outcomes.at(seat)) {
-          rows.add(phone, middles[index].of(*outcome), ends[seat.host]);
+        if (const std::optional<Outcome> outcome = outcomes.of_phone(phone)) {
+          rows.add(phone, row_ends[index].of(*outcome));
         } else {
           ++unreported;
         }

@@ -168,7 +168,6 @@ Json viewer_json(const std::optional<Viewer>& viewer) {
   if (!viewer) return nullptr;
   Json json = figures_json(viewer->all);
   json["mean_stall_s"] = viewer->mean_stall_s;
-  json["played_kbps"] = viewer->played_kbps;
   json["worst_1_percent"] = figures_json(viewer->worst);
   json["worst_1_percent"]["phones"] = viewer->worst_phones;
   return json;
@@ -197,46 +196,42 @@ Json verdict_json(const RunSettings& settings, const Verdict& verdict) {
     reason_kinds.push_back(reason.kind);
   }
 
-  Json json{
-      {"verdict", name_of(verdict.ruling)},
-      {"headline", verdict.headline()},
-      {"reasons", reasons},
-      {"reason_kinds", reason_kinds},
-      {"notes", verdict.notes},
-      {"name", scenario.name},
-      {"seed", scenario.seed},
-      {"promise", scenario.promise},
-      {"simulated", settings.simulated},
-      {"phones", scenario.phones()},
-      {"segments", scenario.segments},
-      {"player",
-       {{"key_frame_every", scenario.player.key_frame_every}, {"hold_s", scenario.player.hold_s}}},
-      {"hosts", settings.hosts},
-      {"hosts_left_out", host_names(settings.assignment().left_out())},
-      {"phones_per_process", settings.assignment().most_phones_per_process()},
-      {"kernel", verdict.log.kernel},
-      {"mean_kbps", totals.all.mean_kbps()},
-      {"cpu_seconds", verdict.cpu_seconds()},
-      {"unreported", totals.all.unreported},
-      {"unreported_hosts", silent_hosts},
-      {"written_off", totals.all.written_off},
-      {"causes", named_json(named_counts<Cause>(totals.causes.by_cause))},
-      {"not_sent", totals.causes.not_sent},
-      {"absent", totals.all.absent},
-      {"absent_share", totals.absent_share()},
-      {"absences", named_json(named_counts<Absence>(totals.absences))},
-      {"restarts", verdict.log.node_restarts + measured.receiver_restarts},
-      {"node_restarts", verdict.log.node_restarts},
-      {"receiver_restarts", measured.receiver_restarts},
-      {"slowest_resume", verdict.slowest_resume},
-      {"segments_with_two_plans", verdict.two_plans.count()},
-      {"decode_ms", quantiles_json(measured.decode_times)},
-      {"latency_ms", quantiles_json(measured.latencies)},
-      {"feed_delay_ms", quantiles_json(measured.feed_delays)},
-      {"acknowledgement_ms", quantiles_json(measured.acknowledgement_times)},
-      {"groups", groups},
-      {"worst_phones", phones_json(scenario, verdict.worst.by_share)},
-      {"longest_misses", phones_json(scenario, verdict.worst.by_longest_miss)}};
+  Json json{{"verdict", name_of(verdict.ruling)},
+            {"headline", verdict.headline()},
+            {"reasons", reasons},
+            {"reason_kinds", reason_kinds},
+            {"notes", verdict.notes},
+            {"name", scenario.name},
+            {"seed", scenario.seed},
+            {"promise", scenario.promise},
+            {"simulated", settings.simulated},
+            {"phones", scenario.phones()},
+            {"segments", scenario.segments},
+            {"hosts", settings.hosts},
+            {"phones_per_process", settings.assignment().most_phones_per_process()},
+            {"kernel", verdict.log.kernel},
+            {"mean_kbps", totals.all.mean_kbps()},
+            {"cpu_seconds", verdict.cpu_seconds()},
+            {"unreported", totals.all.unreported},
+            {"unreported_hosts", silent_hosts},
+            {"written_off", totals.all.written_off},
+            {"causes", named_json(named_counts<Cause>(totals.causes.by_cause))},
+            {"not_sent", totals.causes.not_sent},
+            {"absent", totals.all.absent},
+            {"absent_share", totals.absent_share()},
+            {"absences", named_json(named_counts<Absence>(totals.absences))},
+            {"restarts", verdict.log.node_restarts + measured.receiver_restarts},
+            {"node_restarts", verdict.log.node_restarts},
+            {"receiver_restarts", measured.receiver_restarts},
+            {"slowest_resume", verdict.slowest_resume},
+            {"segments_with_two_plans", verdict.two_plans.count()},
+            {"decode_ms", quantiles_json(measured.decode_times)},
+            {"latency_ms", quantiles_json(measured.latencies)},
+            {"feed_delay_ms", quantiles_json(measured.feed_delays)},
+            {"acknowledgement_ms", quantiles_json(measured.acknowledgement_times)},
+            {"groups", groups},
+            {"worst_phones", phones_json(scenario, verdict.worst.by_share)},
+            {"longest_misses", phones_json(scenario, verdict.worst.by_longest_miss)}};
   json.update(incidents_json(scenario, verdict));
   return json;
 }

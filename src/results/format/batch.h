@@ -3,7 +3,6 @@
 
 #include <cstdint>
 #include <optional>
-#include <span>
 #include <vector>
 
 #include "core/base/ranges.h"
@@ -34,8 +33,6 @@ struct Incarnation {
     std::uint32_t next_segment = 0;
     // It ended by its own abort or lack of memory, so the gap after it is `failed`, not `down`.
     bool failed = false;
-    // So many more may have reached the collectors while they were on their way to its disk.
-    std::uint32_t unsynced = 0;
 
     bool operator==(const Previous&) const = default;
   };
@@ -48,8 +45,7 @@ struct Incarnation {
 // A bit for each collector, from the lowest.
 using CollectorSet = std::uint32_t;
 
-// What a host says kept all the missing slots of a segment from it, or if none is missing, held
-// some up past their air time.
+// What a host says kept all the missing slots of a segment from it.
 enum class Excuse : std::uint8_t {
   kNone,
   // It stood still.
@@ -59,10 +55,6 @@ enum class Excuse : std::uint8_t {
   // It listened, and heard only relays that had no new slots.
   kCutWithRelays,
 };
-
-// The highest layer, the last cause and the last absence that any has. So one quick pass tells that
-// nothing is amiss.
-Outcome highest_of(std::span<const Outcome> outcomes);
 
 // One host's outcomes for one segment.
 struct Batch {
@@ -113,7 +105,7 @@ struct Batch {
   bool operator==(const Batch&) const = default;
 };
 
-// The slots of one segment's block that a tower sent in time, while it was within reach.
+// The slots of one segment's block that a tower sent in good time, while it was within reach.
 struct SendRecord {
   RunId run = 0;
   std::uint32_t writer = kFirstTowerWriter;

@@ -1,7 +1,6 @@
 #include "results/format/report.h"
 
 #include <algorithm>
-#include <array>
 #include <utility>
 
 #include "core/base/bytes.h"
@@ -53,7 +52,9 @@ Histogram unpack(const Numbers& packed) {
 void pack(const std::vector<Outcome>& outcomes, wire::SealedBatch& sealed) {
   sealed.mutable_outcomes()->resize(outcomes.size());
   std::ranges::transform(outcomes, sealed.mutable_outcomes()->begin(), code_of);
-  if (highest_of(outcomes).absent == Absence::kPresent) return;
+  if (std::ranges::all_of(outcomes, [](Outcome one) { return one.absent == Absence::kPresent; })) {
+    return;
+  }
   sealed.mutable_absences()->resize(outcomes.size());
   std::ranges::transform(outcomes, sealed.mutable_absences()->begin(),
                          [](Outcome outcome) { return static_cast<char>(outcome.absent); });
@@ -72,13 +73,8 @@ std::vector<Outcome> unpack_outcomes(const wire::SealedBatch& sealed) {
   require(largest_of(absences) <= static_cast<std::uint8_t>(Absence::kCutOff));
   require(absences.empty() || absences.size() == codes.size());
 
-  static constexpr auto kByCode = [] {
-    std::array<Outcome, kOutcomeCodes> table;
-    for (unsigned code = 0; code < kOutcomeCodes; ++code) table[code] = outcome_of(code);
-    return table;
-  }();
   std::vector<Outcome> outcomes(codes.size());
-  std::ranges::transform(codes, outcomes.begin(), [](std::uint8_t code) { return kByCode[code]; });
+  std::ranges::transform(codes, outcomes.begin(), outcome_of);
   for (std::size_t seat = 0; seat < absences.size(); ++seat) {
     outcomes[seat].absent = static_cast<Absence>(absences[seat]);
   }
@@ -152,8 +148,7 @@ Incarnation unseal_incarnation(const Report& report) {
                           sealed.first_segment()};
   if (sealed.has_previous()) {
     const auto& previous = sealed.previous();
-    incarnation.previous = {previous.id(), previous.next_segment(), previous.failed(),
-                            previous.unsynced()};
+    incarnation.previous = {previous.id(), previous.next_segment(), previous.failed()};
   }
   return incarnation;
 }
@@ -195,7 +190,6 @@ Report seal(const Incarnation& incarnation) {
     sealed.mutable_previous()->set_id(previous->id);
     sealed.mutable_previous()->set_next_segment(previous->next_segment);
     sealed.mutable_previous()->set_failed(previous->failed);
-    sealed.mutable_previous()->set_unsynced(previous->unsynced);
   }
   return wrap({incarnation.run, incarnation.host, incarnation.id, kIncarnationRecord},
               sealed.SerializeAsString());

@@ -25,14 +25,6 @@ struct History {
     return lineage;
   }
 
-  Range gap_before(const Incarnation& record) const {
-    const Incarnation::Previous& previous = *record.previous;
-    Range gap{previous.next_segment, record.first_segment};
-    const std::uint64_t furthest = gap.begin + previous.unsynced;
-    while (gap.begin < furthest && has_batch_in(previous.id, Range::only(gap.begin))) ++gap.begin;
-    return gap;
-  }
-
   // Whether the host's disk was right that nothing ran before `record` in this gap. A rewound
   // disk gives itself away by a later batch of the predecessor, or by an incarnation in between.
   bool bears_out(const Incarnation& record, Range gap) const {
@@ -58,7 +50,7 @@ Gaps gaps_in(const History& history, std::uint32_t segments) {
   RangeSet failed;
   for (const auto& [id, record] : history.records) {
     if (!record.previous) continue;
-    const Range gap = history.gap_before(record);
+    const Range gap{record.previous->next_segment, record.first_segment};
     if (gap.empty() || !history.bears_out(record, gap)) continue;
     (record.previous->failed ? failed : down).add(gap);
   }

@@ -27,12 +27,14 @@ void take(Batch batch, HostOutcomes& host) {
 }  // namespace
 
 bool fits(const Batch& batch, const RunSettings& settings) {
+  std::uint8_t highest = 0;
+  for (const Outcome& outcome : batch.outcomes) highest = std::max(highest, outcome.layer);
   RangeSet lacked = batch.missing_slots;
   if (batch.witness_evidence) lacked.add(batch.witness_evidence->overdue_slots);
   return (lacked.empty() || lacked.ranges().back().end <= settings.scenario.budget) &&
          batch.host < settings.hosts &&
          batch.outcomes.size() == settings.assignment().seats(batch.host) &&
-         highest_of(batch.outcomes).layer <= settings.scenario.video.layers();
+         highest <= settings.scenario.video.layers();
 }
 
 SegmentOutcomes merge(const RunSettings& settings, std::uint32_t segment,

@@ -49,9 +49,9 @@ struct SegmentOutcomes {
   Measurements measurements;
 
   // Nothing if it is unreported.
-  std::optional<Outcome> at(Seat seat) const {
-    const std::vector<Outcome>& seats = hosts[seat.host].seats;
-    return seats.empty() ? std::nullopt : std::optional(seats[seat.seat]);
+  std::optional<Outcome> of_phone(std::uint32_t phone) const {
+    const std::vector<Outcome>& seats = hosts[phone % hosts.size()].seats;
+    return seats.empty() ? std::nullopt : std::optional(seats[phone / hosts.size()]);
   }
 };
 

@@ -15,20 +15,13 @@ Outcome attribute_missing_slots(std::span<Batch> batches, const TowersWord& towe
   const RangeSet unheard = unheard_slots(batches, budget);
   const RangeSet unwitnessed = unwitnessed_slots(batches, budget);
   const bool vouched_for = unheard.without(towers.sent).empty();
-  const bool all_away = std::ranges::all_of(batches, was_away);
-  const bool aired = unheard.empty() || (vouched_for && all_away);
-  const bool prompt = (all_away ? unwitnessed.without(towers.sent) : unwitnessed).empty();
+  const bool aired = unheard.empty() || (vouched_for && std::ranges::all_of(batches, was_away));
 
   for (Batch& batch : batches) {
-    const Absence absence = batch.excuse == Excuse::kPause ? Absence::kPaused : Absence::kCutOff;
-    const bool with_relays = is_proven(batch, Excuse::kCutWithRelays);
-    if (batch.missing_slots.empty()) {
-      if (prompt && (was_away(batch) || with_relays)) batch.mark_absent(absence);
-      continue;
-    }
+    if (batch.missing_slots.empty()) continue;
     const RangeSet in_doubt = batch.missing_slots.shared_with(unwitnessed);
-    if (was_away(batch) ? aired : with_relays && in_doubt.empty()) {
-      batch.mark_absent(absence);
+    if (was_away(batch) ? aired : is_proven(batch, Excuse::kCutWithRelays) && in_doubt.empty()) {
+      batch.mark_absent(batch.excuse == Excuse::kPause ? Absence::kPaused : Absence::kCutOff);
       continue;
     }
     for (Outcome& outcome : batch.outcomes) outcome.absent = Absence::kPresent;

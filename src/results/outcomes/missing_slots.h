@@ -32,8 +32,6 @@ inline constexpr Outcome kWhileDown{0, Cause::kMissed, Absence::kDown};
 //    reached a host that did not lag. The towers may have lost their link to every host.
 // 4. On any other host that lacked slots, every phone is present, whatever else befell it. kFeed
 //    becomes kOffAir unless each of those slots was sent or is witnessed.
-// 5. A host whose slots were only held up by such a fault is absent if all are witnessed, or if all
-//    hosts were away and a tower sent them.
 Outcome attribute_missing_slots(std::span<Batch> batches, const TowersWord& towers,
                                 std::uint32_t budget);
 

@@ -9,18 +9,22 @@ namespace {
 
 // More would only wait for the thread that takes the segments.
 constexpr std::size_t kMaxReaders = 4;
+// A chunk is worth starting a thread for, and holds a few megabytes.
+constexpr std::uint32_t kChunkOutcomes = 1 << 19;
 constexpr std::uint32_t kMaxChunkSegments = 256;
 
 }  // namespace
 
-ReadAhead::ReadAhead(const RunDirectory& run) {
+ReadAhead::ReadAhead(const RunDirectory& run, Extent extent) {
   const Scenario& scenario = run.settings().scenario;
   const OutcomeReader& first = readers_.emplace_back(run);
   refused_by_each_ = first.damage().refused_reports;
-  segments_ = scenario.segments;
-  chunk_segments_ = std::clamp(kOutcomesForAThread / scenario.phones(), 1U, kMaxChunkSegments);
-  const std::size_t chunks = divide_up(segments_, chunk_segments_);
-  while (readers_.size() < std::min(chunks, kMaxReaders)) readers_.emplace_back(run);
+  segments_ = extent == Extent::kSoFar ? first.segments_reported() : scenario.segments;
+  chunk_segments_ = std::clamp(kChunkOutcomes / scenario.phones(), 1U, kMaxChunkSegments);
+  if (extent == Extent::kWholeRun) {
+    const std::size_t chunks = divide_up(segments_, chunk_segments_);
+    while (readers_.size() < std::min(chunks, kMaxReaders)) readers_.emplace_back(run);
+  }
   while (chunks_.size() < readers_.size()) start_chunk();
 }
 

@@ -10,15 +10,20 @@
 
 namespace layercast::inline results {
 
-// So many are worth starting a thread for, and take a few megabytes.
-inline constexpr std::uint32_t kOutcomesForAThread = 1 << 19;
+enum class Extent {
+  kWholeRun,
+  // Up to the last segment that has a batch. The run is in progress and needs its cores, so this
+  // takes no other thread.
+  kSoFar,
+};
 
 class ReadAhead {
  public:
   // Keeps a reference to the directory. Throws as OutcomeReader does.
-  explicit ReadAhead(const RunDirectory& run);
+  ReadAhead(const RunDirectory& run, Extent extent);
 
-  // Call it once for each segment.
+  std::uint32_t segments() const { return segments_; }
+  // Call it once for each of them.
   SegmentOutcomes next();
   // After the last.
   Damage damage() const;

@@ -121,8 +121,6 @@ void Database::open(const Schema& schema, bool writable) {
   }
   connection_->exec(
       "PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; PRAGMA journal_size_limit = 8000000");
-  // Debian's SQLite would write every page that it frees once more, with zeros.
-  connection_->exec("PRAGMA secure_delete = FAST");
   // The log's files stay, emptied, because a reader that may not write cannot make them.
   int persist = 1;
   sqlite3_file_control(connection_->getHandle(), "main", SQLITE_FCNTL_PERSIST_WAL, &persist);

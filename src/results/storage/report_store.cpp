@@ -51,13 +51,6 @@ Writer enrol(Database& database, const ReportKey& key) {
   return {row.getColumn(0).getInt64(), row.getColumn(1).getInt64(), segments_in(row.getColumn(2))};
 }
 
-void save(Database& database, const Writer& writer) {
-  database
-      .query("UPDATE writers SET segments = ?1 WHERE number = ?2 AND segments IS NOT ?1",
-             to_stored(writer.segments).SerializeAsString(), writer.number)
-      .exec();
-}
-
 std::optional<Report> look_up(Database& database, const ReportKey& key) {
   SQLite::Statement& row = database.query(
       "SELECT bytes FROM runs JOIN writers ON writers.run = runs.number "
@@ -99,7 +92,12 @@ std::vector<Stored> ReportStore::add(std::span<const Report> reports) {
       if (unseen) entry->second = enrol(*database_, key);
       answers.push_back(insert(*database_, entry->second, report));
     }
-    for (const auto& [key, writer] : writers) save(*database_, writer);
+    for (const auto& [key, writer] : writers) {
+      database_
+          ->query("UPDATE writers SET segments = ?1 WHERE number = ?2 AND segments IS NOT ?1",
+                  to_stored(writer.segments).SerializeAsString(), writer.number)
+          .exec();
+    }
     return answers;
   });
 }
@@ -148,34 +146,15 @@ Holdings ReportStore::holdings(RunId run) const {
   });
 }
 
-bool ReportStore::erase_some(RunId run) {
-  constexpr std::uint64_t kSegmentsAtOnce = 32;
-  const Holdings held = holdings(run);
-  RangeSet all;
-  for (const auto& [writer, segments] : held) all.add(segments);
-  const bool is_last = all.count() <= kSegmentsAtOnce;
-  const std::uint64_t end = is_last ? INT64_MAX : all.ranges().front().begin + kSegmentsAtOnce;
+void ReportStore::erase(RunId run) {
   database_->write([&] {
-    database_
-        ->query(
-            "DELETE FROM reports WHERE run = (SELECT number FROM runs WHERE id = ?) AND segment < "
-            "?",
-            run, end)
-        .exec();
-    if (is_last) {
-      database_
-          ->query("DELETE FROM writers WHERE run = (SELECT number FROM runs WHERE id = ?)", run)
-          .exec();
-      database_->query("DELETE FROM runs WHERE id = ?", run).exec();
-      return;
-    }
-    for (const auto& [name, segments] : held) {
-      Writer writer = enrol(*database_, {run, name.first, name.second});
-      writer.segments.remove({0, end});
-      save(*database_, writer);
+    for (const char* sql :
+         {"DELETE FROM reports WHERE run = (SELECT number FROM runs WHERE id = ?)",
+          "DELETE FROM writers WHERE run = (SELECT number FROM runs WHERE id = ?)",
+          "DELETE FROM runs WHERE id = ?"}) {
+      database_->query(sql, run).exec();
     }
   });
-  return is_last;
 }
 
 }  // namespace layercast::inline results

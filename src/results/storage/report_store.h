@@ -44,9 +44,7 @@ class ReportStore {
   std::vector<RunId> runs() const;
   // Takes time in proportion to the incarnations, not to the reports.
   Holdings holdings(RunId run) const;
-  // Erases the run's earliest few segments, since a whole match can take gigabytes. Returns whether
-  // the run is gone.
-  bool erase_some(RunId run);
+  void erase(RunId run);
 
  private:
   std::unique_ptr<Database> database_;

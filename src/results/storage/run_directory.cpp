@@ -49,18 +49,6 @@ void from_json(const Json& json, NodeEvent& event) {
   event = {json.at("at_s"), json.at("node"), json.at("what"), json.at("for_s")};
 }
 
-void to_json(Json& json, const RunLog& log) {
-  json = {{"events", log.events}, {"node_restarts", log.node_restarts}, {"kernel", log.kernel}};
-  if (log.cpu_seconds) json["cpu_seconds"] = *log.cpu_seconds;
-}
-
-void from_json(const Json& json, RunLog& log) {
-  log = {.events = json.at("events"),
-         .node_restarts = json.at("node_restarts"),
-         .kernel = json.at("kernel")};
-  if (json.contains("cpu_seconds")) log.cpu_seconds = json["cpu_seconds"].get<double>();
-}
-
 RunDirectory::RunDirectory(Path path, RunSettings settings, bool checksummed)
     : path_(std::move(path)),
       settings_(std::move(settings)),
@@ -179,10 +167,21 @@ std::optional<Plan> RunDirectory::plan(std::uint32_t segment) const {
   }
 }
 
-void RunDirectory::write_log(const RunLog& log) { write_json(kLogFile, log); }
+void RunDirectory::write_log(const RunLog& log) {
+  Json content{
+      {"events", log.events}, {"node_restarts", log.node_restarts}, {"kernel", log.kernel}};
+  if (log.cpu_seconds) content["cpu_seconds"] = *log.cpu_seconds;
+  write_json(kLogFile, std::move(content));
+}
 
 RunLog RunDirectory::log() const {
-  return read_json(kLogFile, [](const Json& content) { return content.get<RunLog>(); });
+  return read_json(kLogFile, [](const Json& content) {
+    RunLog log{.events = content.at("events"),
+               .node_restarts = content.at("node_restarts"),
+               .kernel = content.at("kernel")};
+    if (content.contains("cpu_seconds")) log.cpu_seconds = content["cpu_seconds"].get<double>();
+    return log;
+  });
 }
 
 void RunDirectory::write_off(std::set<std::uint32_t> hosts) {

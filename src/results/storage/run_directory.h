@@ -17,15 +17,11 @@
 
 namespace layercast::inline results {
 
-// The operator's process stood still, and with it any node on the same stalled machine.
-inline constexpr const char* kStall = "stall";
-
 // Something that befell a node.
 struct NodeEvent {
   double at_s = 0;  // In run time.
   std::string node;
-  // "kill", "restart", "pause" or "cut" from the scenario; "died" or "unreachable"; or kStall.
-  std::string what;
+  std::string what;  // "kill", "restart", "pause" or "cut" from the scenario; or "died".
   double for_s = 0;
 
   bool operator==(const NodeEvent&) const = default;
@@ -45,9 +41,6 @@ struct RunLog {
   bool operator==(const RunLog&) const = default;
 };
 
-void to_json(nlohmann::ordered_json& json, const RunLog& log);
-void from_json(const nlohmann::ordered_json& json, RunLog& log);
-
 class PlanStore;
 
 // Other processes may read the directory while one writes to it.
@@ -64,9 +57,6 @@ class RunDirectory {
 
   const Path& path() const { return path_; }
   const RunSettings& settings() const { return settings_; }
-
-  // Only for this object: the directory keeps its own.
-  void try_player(const VideoPlayer& player) { settings_.scenario.player = player; }
 
   // The ReportStore that simulate writes, and that run fills from the collectors.
   Path outcomes_file() const;

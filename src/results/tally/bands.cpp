@@ -15,13 +15,11 @@ static_assert(kMaxGroups * (kTenths + 1) <= UINT16_MAX);
 
 Bands::Bands(const RunSettings& settings) : hosts_(settings.hosts) {
   for (std::uint32_t group = 0; group < settings.scenario.groups.size(); ++group) {
-    add_group(settings, group);
+    add_group(settings.scenario, group);
   }
 }
 
-void Bands::add_group(const RunSettings& settings, std::uint32_t index) {
-  const Scenario& scenario = settings.scenario;
-  const PhoneAssignment assignment = settings.assignment();
+void Bands::add_group(const Scenario& scenario, std::uint32_t index) {
   const Group& group = scenario.groups[index];
   const LossRange losses = loss_range(group.loss);
   const std::uint32_t judged = losses.best < losses.worst ? kTenths : 1;
@@ -36,7 +34,7 @@ void Bands::add_group(const RunSettings& settings, std::uint32_t index) {
         first + (place < group.coverage ? std::min(tenth, judged - 1) : judged);
     Band& band = bands_[number];
     band.mean_loss += (mean_loss(group.loss, place) - band.mean_loss) / ++band.phones;
-    hosts_[assignment.seat_of(phone).host].push_back(number);
+    hosts_[phone % hosts_.size()].push_back(number);
   }
 }
 

@@ -33,7 +33,7 @@ class Bands {
   }
 
  private:
-  void add_group(const RunSettings& settings, std::uint32_t index);
+  void add_group(const Scenario& scenario, std::uint32_t index);
 
   std::vector<Band> bands_;
   std::vector<std::vector<std::uint16_t>> hosts_;

@@ -17,10 +17,6 @@ Duration end_of(const NodeEvent& fault) {
   return never_came_back ? Duration::max() : from_seconds(fault.at_s + fault.for_s);
 }
 
-bool is_unharmed(Outcome outcome) {
-  return outcome.absent == Absence::kPresent && outcome.cause <= Cause::kRank;
-}
-
 template <typename Numbers>
 void add_each(Numbers& sums, const Numbers& more) {
   std::ranges::transform(sums, more, sums.begin(), std::plus{});
@@ -35,18 +31,16 @@ std::uint64_t FaultCost::all_missed() const {
 }
 
 FaultCosts::FaultCosts(const RunSettings& settings, const Bands& bands,
-                       const std::set<std::uint32_t>& written_off, Extent extent)
+                       std::span<const NodeEvent> log, const std::set<std::uint32_t>& written_off,
+                       Extent extent)
     : scenario_(settings.scenario),
       bands_(bands),
+      log_(log),
       written_off_(written_off),
       extent_(extent),
-      episodes_(settings.hosts) {}
-
-void FaultCosts::set_log(std::vector<NodeEvent> log) {
-  log_ = std::move(log);
-  by_node_.clear();
-  for (std::size_t number = 0; number < log_.size(); ++number) {
-    by_node_[log_[number].node].push_back(number);
+      episodes_(settings.hosts) {
+  for (std::size_t number = 0; number < log.size(); ++number) {
+    by_node_[log[number].node].push_back(number);
   }
 }
 
@@ -54,45 +48,29 @@ void FaultCosts::add(const SegmentOutcomes& outcomes, const SentLayers& sent) {
   segment_ = outcomes.segment;
   of_the_air_.reset();
   for (std::uint32_t host = 0; host < outcomes.hosts.size(); ++host) {
-    if (!outcomes.hosts[host].seats.empty()) {
-      add_reported(host, outcomes.hosts[host].seats, sent);
-    } else if (!bands_.of_host(host).empty()) {
-      add_unreported(host);
+    const std::vector<Outcome>& seats = outcomes.hosts[host].seats;
+    for (std::size_t seat = 0; seat < seats.size(); ++seat) {
+      const Outcome outcome = seats[seat];
+      if (outcome.absent == Absence::kPresent && outcome.cause <= Cause::kRank) continue;
+      const Band& band = bands_.of_seat(host, seat);
+      const std::optional<Harm> harm = harm_in(outcome, band, sent);
+      if (!harm) continue;
+      FaultCost& cost = charge(*harm, host, seat);
+      if (outcome.absent != Absence::kPresent) {
+        ++cost.absences[static_cast<std::size_t>(outcome.absent)];
+        continue;
+      }
+      const auto cause = static_cast<std::size_t>(outcome.cause);
+      ++cost.causes[cause];
+      if (outcome.layer < band.needs) ++cost.missed[band.group].causes[cause];
     }
-  }
-}
-
-void FaultCosts::add_reported(std::uint32_t host, std::span<const Outcome> seats,
-                              const SentLayers& sent) {
-  if (is_unharmed(highest_of(seats))) return;
-  std::array<Charge, kHarms> charges;
-  for (std::size_t seat = 0; seat < seats.size(); ++seat) {
-    const Outcome outcome = seats[seat];
-    if (is_unharmed(outcome)) continue;
-    const Band& band = bands_.of_seat(host, seat);
-    const std::optional<Harm> harm = harm_in(outcome, band, sent);
-    if (!harm) continue;
-    if (charges[*harm].cost == nullptr) charges[*harm] = charge(*harm, host);
-    const auto [cost, harmed] = charges[*harm];
-    (*harmed)[seat] = true;
-    if (outcome.absent != Absence::kPresent) {
-      ++cost->absences[static_cast<std::size_t>(outcome.absent)];
-      continue;
+    if (!seats.empty()) continue;
+    for (std::size_t seat = 0; seat < bands_.of_host(host).size(); ++seat) {
+      FaultCost& cost = charge(kUnreported, host, seat);
+      const Band& band = bands_.of_seat(host, seat);
+      ++cost.unreported;
+      if (band.needs > 0 && written_off_.contains(host)) ++cost.missed[band.group].written_off;
     }
-    const auto cause = static_cast<std::size_t>(outcome.cause);
-    ++cost->causes[cause];
-    if (outcome.layer < band.needs) ++cost->missed[band.group].causes[cause];
-  }
-}
-
-void FaultCosts::add_unreported(std::uint32_t host) {
-  const auto [cost, harmed] = charge(kUnreported, host);
-  harmed->assign(harmed->size(), true);
-  cost->unreported += harmed->size();
-  if (!written_off_.contains(host)) return;
-  for (const std::uint16_t number : bands_.of_host(host)) {
-    const Band& band = bands_.all()[number];
-    if (band.needs > 0) ++cost->missed[band.group].written_off;
   }
 }
 
@@ -114,20 +92,24 @@ std::optional<FaultCosts::Harm> FaultCosts::harm_in(Outcome outcome, const Band&
   return scenario_.groups[band.group].loss.corrupt > 0 ? std::nullopt : std::optional(kFailed);
 }
 
-FaultCosts::Charge FaultCosts::charge(Harm harm, std::uint32_t host) {
-  auto& [faults, account] = *accounts_.try_emplace(blame(harm, host)).first;
-  account.cost.faults.assign(
-      faults.begin(), faults.begin() + std::min(std::ssize(faults), std::ptrdiff_t{kFaultsKept}));
-  account.cost.hosts.add(Range::only(host));
-  account.cost.segments.add(Range::only(segment_));
-  account.harmed[host].resize(bands_.of_host(host).size());
-  episodes_[host][harm] = {segment_ + 1, faults};
-  return {&account.cost, &account.harmed[host]};
+FaultCost& FaultCosts::charge(Harm harm, std::uint32_t host, std::size_t seat) {
+  Episode& episode = episodes_[host][harm];
+  if (episode.end <= segment_) {
+    auto& [faults, account] = *accounts_.try_emplace(blame(harm, host)).first;
+    account.cost.faults.assign(
+        faults.begin(), faults.begin() + std::min(std::ssize(faults), std::ptrdiff_t{kFaultsKept}));
+    account.cost.hosts.add(Range::only(host));
+    account.cost.segments.add(Range::only(segment_));
+    account.harmed[host].resize(bands_.of_host(host).size());
+    episode = {segment_ + 1, &faults, &account, &account.harmed[host]};
+  }
+  (*episode.harmed)[seat] = true;
+  return episode.account->cost;
 }
 
 FaultNumbers FaultCosts::blame(Harm harm, std::uint32_t host) {
   const auto going_on = [&](const Episode& episode) {
-    return episode.end > 0 && episode.end >= segment_;
+    return episode.account != nullptr && episode.end >= segment_;
   };
   const Episode& before = episodes_[host][harm];
   const Duration from = scenario_.start_of(segment_);
@@ -138,22 +120,19 @@ FaultNumbers FaultCosts::blame(Harm harm, std::uint32_t host) {
   };
 
   // A host that was late already needs no fault to be late.
-  if (harm == kLate && going_on(before) && before.faults.empty()) return {};
+  if (harm == kLate && going_on(before) && before.faults->empty()) return {};
   FaultNumbers faults = of_the_host({});
   if (faults.empty() && (harm == kOffAir || harm == kLate)) {
     if (!of_the_air_) of_the_air_ = of_the_air();
     faults = *of_the_air_;
   }
-  if (faults.empty() && (harm == kPaused || harm == kOffAir)) {
-    faults = faults_of("operator", from, scenario_.deadline_of(segment_));
-  }
   if (!faults.empty()) return faults;
-  if (going_on(before) && !before.faults.empty()) return before.faults;
+  if (going_on(before) && !before.faults->empty()) return *before.faults;
   if (harm != kLate) return of_the_host(kSealingAndNotice);
 
   // A host that recovers from any harm may lack slots a little longer.
   const auto other = std::ranges::find_if(episodes_[host], going_on);
-  return other != episodes_[host].end() ? other->faults : FaultNumbers{};
+  return other != episodes_[host].end() ? *other->faults : FaultNumbers{};
 }
 
 bool FaultCosts::can_do(const NodeEvent& fault, Harm harm) const {
@@ -233,7 +212,7 @@ std::optional<FaultCost> FaultCosts::sum(std::span<const Account* const> account
 std::vector<std::optional<FaultCost>> FaultCosts::costs() const {
   std::vector<std::vector<const Account*>> accounts(log_.size());
   for (const auto& [faults, account] : accounts_) {
-    for (const std::size_t fault : faults) accounts.at(fault).push_back(&account);
+    for (const std::size_t fault : faults) accounts[fault].push_back(&account);
   }
   // Faults of one node and time have the same accounts.
   std::map<std::vector<const Account*>, std::size_t> first_with;

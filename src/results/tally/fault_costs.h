@@ -26,6 +26,7 @@
 #include <vector>
 
 #include "results/outcomes/merge.h"
+#include "results/outcomes/read_ahead.h"
 #include "results/storage/run_directory.h"
 #include "results/tally/bands.h"
 #include "results/tally/counts.h"
@@ -64,20 +65,12 @@ struct FaultCost {
   std::uint64_t all_missed() const;
 };
 
-enum class Extent {
-  kWholeRun,
-  // The run is in progress.
-  kSoFar,
-};
-
 class FaultCosts {
  public:
   // Keeps references to all.
-  FaultCosts(const RunSettings& settings, const Bands& bands,
+  FaultCosts(const RunSettings& settings, const Bands& bands, std::span<const NodeEvent> log,
              const std::set<std::uint32_t>& written_off, Extent extent);
 
-  // For the segments to come. A later log must have the faults of the earlier in their places.
-  void set_log(std::vector<NodeEvent> log);
   // Takes the segments in order, from 0.
   void add(const SegmentOutcomes& outcomes, const SentLayers& sent);
 
@@ -105,18 +98,13 @@ class FaultCosts {
   // One kind of harm on one host, as far as it has gone on.
   struct Episode {
     std::uint32_t end = 0;
-    FaultNumbers faults;
-  };
-  // Where one kind of harm goes, for one host in the segment in hand.
-  struct Charge {
-    FaultCost* cost = nullptr;
+    const FaultNumbers* faults = nullptr;
+    Account* account = nullptr;
     std::vector<bool>* harmed = nullptr;
   };
 
-  void add_reported(std::uint32_t host, std::span<const Outcome> seats, const SentLayers& sent);
-  void add_unreported(std::uint32_t host);
   std::optional<Harm> harm_in(Outcome outcome, const Band& band, const SentLayers& sent) const;
-  Charge charge(Harm harm, std::uint32_t host);
+  FaultCost& charge(Harm harm, std::uint32_t host, std::size_t seat);
   FaultNumbers blame(Harm harm, std::uint32_t host);
   bool can_do(const NodeEvent& fault, Harm harm) const;
   FaultNumbers faults_of(const std::string& node, Duration from, Duration to) const;
@@ -126,7 +114,7 @@ class FaultCosts {
 
   const Scenario& scenario_;
   const Bands& bands_;
-  std::vector<NodeEvent> log_;
+  std::span<const NodeEvent> log_;
   const std::set<std::uint32_t>& written_off_;
   Extent extent_;
   std::map<std::string, FaultNumbers> by_node_;

@@ -2,12 +2,11 @@
 #pragma once
 
 #include <cstdint>
-#include <set>
 #include <span>
 #include <vector>
 
 #include "core/base/ranges.h"
-#include "results/outcomes/merge.h"
+#include "core/phone/outcome.h"
 #include "results/tally/bands.h"
 
 namespace layercast::inline results {
@@ -38,37 +37,22 @@ struct PhoneHistory {
   std::uint32_t present;
   // Present, and below the band's `needs`.
   const Streaks& misses;
-  // Present, with no layer shown.
+  // Present, with no layer.
   const Streaks& stalls;
-  // Segments in which the layer shown was not that of the one before.
+  // Segments in which its layer was not that of the one before.
   std::uint32_t switches;
 };
 
 class PhoneHistories {
  public:
-  // Keeps references to all. The unreported outcomes of hosts that are written off have no layer.
-  PhoneHistories(const RunSettings& settings, const Bands& bands,
-                 const std::set<std::uint32_t>& written_off);
+  // Keeps a reference to the bands.
+  PhoneHistories(const Bands& bands, std::uint32_t hosts);
 
-  // Each host's phones take a segment once, when they have had all before it. So it may be given
-  // again: with `reports_may_come`, a host that lacks its report waits for that.
-  void add(const SegmentOutcomes& outcomes, bool reports_may_come = false);
+  // Each host gets one of these two for each segment, in order from 0.
+  void add(std::uint32_t host, std::span<const Outcome> seats);
+  void add_alike(std::uint32_t host, Outcome outcome);
 
-  // For each band, the bytes that were decoded and not shown.
-  std::span<const std::uint64_t> unshown_bytes() const { return unshown_bytes_; }
-
-  // Calls visit(host, seat, history) for every phone.
-  void visit_all(const auto& visit) const {
-    for (std::uint32_t host = 0; host < hosts_.size(); ++host) {
-      const OfHost& phones = hosts_[host];
-      for (std::uint32_t seat = 0; seat < phones.troubles.size(); ++seat) {
-        const Troubles& troubles = phones.troubles[seat];
-        visit(host, seat,
-              PhoneHistory{bands_.of_seat(host, seat), phones.segments - troubles.away,
-                           troubles.misses, troubles.stalls, phones.switches[seat]});
-      }
-    }
-  }
+  PhoneHistory of(std::uint32_t phone) const;
 
  private:
   struct Troubles {
@@ -81,19 +65,11 @@ class PhoneHistories {
     std::vector<std::uint8_t> last_layers;
     std::vector<std::uint32_t> switches;
     std::vector<Troubles> troubles;
-    // For each seat and layer, as Playback needs it. Empty if the player shows all that it has.
-    std::vector<std::uint32_t> ready;
     std::uint32_t segments = 0;
   };
 
-  void add(std::uint32_t host, std::span<const Outcome> seats);
-  void add(std::uint32_t host, std::span<const Outcome> seats, const auto& show);
-
-  const Scenario& scenario_;
   const Bands& bands_;
-  const std::set<std::uint32_t>& written_off_;
   std::vector<OfHost> hosts_;
-  std::vector<std::uint64_t> unshown_bytes_;
 };
 
 }  // namespace layercast::inline results

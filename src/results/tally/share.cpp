@@ -21,25 +21,28 @@ double student_t(std::uint64_t degrees) {
   return kZ + (2.3723 + (2.8225 + 2.5559 / n) / n) / n;
 }
 
-// The distance d from the share p down to a limit of its score interval:
-//
-//   d^2 = weight (p - d) (1 - p + d) + extra d (p - d) / p
-//
-// `weight` is t^2 over the effective number of outcomes, and alone gives Wilson's limit. `extra` is
-// what the d misses that the run did not meet add to it, by coming in larger clumps.
-double reach_below(double p, double weight, double extra = 0) {
-  if (p <= 0) return 0;
-  const double a = 1 + weight + extra / p;
-  const double b = weight * (2 * p - 1) + extra;
-  return std::min((b + std::sqrt(b * b + 4 * a * weight * p * (1 - p))) / (2 * a), p);
+// Wilson's limits, where `weight` is z^2 over the number of outcomes.
+ShareInterval wilson(double p, double weight) {
+  const double centre = (p + weight / 2) / (1 + weight);
+  const double reach = std::sqrt(weight * p * (1 - p) + weight * weight / 4) / (1 + weight);
+  return {std::clamp(centre - reach, 0.0, p), p == 1 ? 1 : std::clamp(centre + reach, p, 1.0)};
 }
 
-// Wilson's upper limit is too low after up to three independent misses (Brown, Cai and DasGupta,
-// 2001). Half a miss less gives about Poisson's there. It is phased out by six.
-double half_a_miss(double p, double weight) {
+// Wilson's upper limit is too low after one, two or three independent misses (Brown, Cai and
+// DasGupta, 2001). Half a miss less gives about the Poisson limit there, and is phased out by six.
+double upper_limit_for_few_misses(double p, double weight) {
   constexpr double kFew = 3;
   const double one_miss = weight / (kZ * kZ);
-  return std::clamp(2 - (1 - p) / one_miss / kFew, 0.0, 1.0) / 2 * one_miss;
+  const double correction = std::clamp(2 - (1 - p) / one_miss / kFew, 0.0, 1.0) / 2;
+  return wilson(std::min(p + correction * one_miss, 1.0), weight).high;
+}
+
+// How far the true share may lie below p if the misses beyond those seen come in clumps: the d for
+// which d^2 = t^2 variance + weight d (p - d) / p, where `weight` is z^2 times a clump's share of
+// the outcomes. With no miss seen, that is Wilson's limit for whole clumps.
+double clumped_reach(double p, double scaled_variance, double weight) {
+  const double a = 1 + weight / p;
+  return (weight + std::sqrt(weight * weight + 4 * a * scaled_variance)) / (2 * a);
 }
 
 }  // namespace
@@ -117,15 +120,23 @@ ShareInterval ShareSample::interval_of_closed(double known_variance) const {
                                  from_phones > 0 ? t_squared(phones_.count - 1) : 0, from_phones);
   const double weight = scale * design_effect / outcomes;
 
-  // A brief fade can cost far more outcomes than it takes air time. The clumps seen show that.
-  const double fades =
-      correlation_.unseen_segments / static_cast<double>(segments_.count) * outcomes;
-  const double seen = fades > 0 && binomial > 0 ? in_time / binomial : 0;
-  const double clump =
-      std::max({fades, kUnseenClump * seen, std::sqrt(known_variance * outcomes) / kZ});
-  const double extra = std::max(kZ * kZ * clump / outcomes - weight, 0.0);
-  const double best = correlation_.within_phones ? std::min(p + half_a_miss(p, weight), 1.0) : p;
-  return {p - reach_below(p, weight, extra), best + reach_below(1 - best, weight)};
+  ShareInterval interval = wilson(p, weight);
+  if (correlation_.within_phones) interval.high = upper_limit_for_few_misses(p, weight);
+  if (correlation_.unseen_segments > 0 && p > 0) {
+    // A brief fade can cost far more outcomes than it takes air time. The clumps seen show that.
+    const double seen = binomial > 0 ? in_time / binomial / outcomes : 0;
+    const double clump = std::max(
+        correlation_.unseen_segments / static_cast<double>(segments_.count), kUnseenClump * seen);
+    const double reach = clumped_reach(p, weight * p * (1 - p), kZ * kZ * clump);
+    interval.low = std::clamp(p - reach, 0.0, interval.low);
+  }
+  if (known_variance > 0 && p > 0) {
+    const double one_outcome = kZ * kZ / outcomes;
+    const double reach =
+        clumped_reach(p, one_outcome * (p * (1 - p) + known_variance), one_outcome);
+    interval.low = std::clamp(p - reach, 0.0, interval.low);
+  }
+  return interval;
 }
 
 }  // namespace layercast::inline results

@@ -28,10 +28,13 @@ struct Correlation {
 };
 
 // A 95% confidence interval for the share reached: Wilson's score interval on the effective number
-// of outcomes (after Korn and Graubard, 1998). That number comes from the scatter between batches
-// of segments, whose phones share a plan, fades and faults, and between phones, whose segments
-// share a seat and long fades (Cameron, Gelbach and Miller, 2011). The misses that would lower the
-// share further are taken to come in the largest clump that the channel and the plans make likely.
+// of outcomes, which is p(1-p) over the variance of the share, at most the real number, and scaled
+// by (z/t)^2 for few clusters (after Korn and Graubard, 1998).
+//
+// The variance is that of a ratio estimator with clusters in two ways (Cameron, Gelbach and Miller,
+// 2011): by batches of segments, whose phones share a plan, its coefficients, fades and faults; and
+// by phones, whose segments share a seat and long fades. The lower limit also allows that
+// further misses come a whole fade at a time, and for any variance that is known beforehand.
 class ShareSample {
  public:
   explicit ShareSample(Correlation correlation = {}) : correlation_(correlation) {}

@@ -33,13 +33,13 @@ const BandTally& GroupTally::worst_band() const {
                        [](const Band& band) { return band.phones > 0; });
 }
 
-Tally::Tally(const RunSettings& settings, const Bands& bands,
-             const std::set<std::uint32_t>& written_off)
+Tally::Tally(const RunSettings& settings, const Bands& bands, std::set<std::uint32_t> written_off)
     : scenario_(settings.scenario),
       bands_(bands),
-      written_off_(written_off),
+      written_off_(std::move(written_off)),
       cells_(bands.all().size()),
       band_counts_(bands.all().size()),
+      histories_(bands, settings.hosts),
       events_(settings, bands) {
   totals_.groups.resize(scenario_.groups.size());
   for (std::size_t group = 0; group < scenario_.groups.size(); ++group) {
@@ -75,7 +75,7 @@ void Tally::add(const SegmentOutcomes& outcomes, const SentLayers& sent) {
 void Tally::count_reported(std::uint32_t host, std::span<const Outcome> seats) {
   const std::span numbers = bands_.of_host(host);
   for (std::size_t seat = 0; seat < seats.size(); ++seat) {
-    const Outcome& outcome = seats[seat];
+    const Outcome outcome = seats[seat];
     Cell& cell = cells_[numbers[seat]];
     if (outcome.absent == Absence::kPresent) {
       ++cell.present[outcome.layer][static_cast<std::size_t>(outcome.cause)];
@@ -84,6 +84,7 @@ void Tally::count_reported(std::uint32_t host, std::span<const Outcome> seats) {
       ++totals_.absences[static_cast<std::size_t>(outcome.absent)];
     }
   }
+  histories_.add(host, seats);
 }
 
 void Tally::count_unreported(std::uint32_t host) {
@@ -91,6 +92,7 @@ void Tally::count_unreported(std::uint32_t host) {
   for (const std::uint16_t band : bands_.of_host(host)) {
     ++(written_off ? cells_[band].others.written_off : cells_[band].others.unreported);
   }
+  histories_.add_alike(host, {.absent = written_off ? Absence::kPresent : Absence::kDown});
 }
 
 TimeBucket& Tally::current_bucket() {
@@ -140,45 +142,31 @@ std::vector<Counts> Tally::close_cells(const SentLayers& sent, Counts& all) {
 }
 
 // Adds what follows from the phones' histories.
-void Tally::complete(const PhoneHistories& histories, std::span<GroupTally> groups) const {
-  std::vector<ShareSample> samples = samples_;
-  std::vector<ViewerTally> judged;
-  std::vector<ViewerTally> rest;
-  for (const GroupTally& group : groups) {
-    judged.emplace_back(scenario_, group.judged_phones());
-    rest.emplace_back(scenario_, group.rest.phones);
+void Tally::complete(std::uint32_t index, GroupTally& tally) const {
+  const Group& group = scenario_.groups[index];
+  ShareSample sample = samples_[index];
+  for (std::uint32_t phone = group.first_phone; phone < group.first_phone + group.phones; ++phone) {
+    const PhoneHistory history = histories_.of(phone);
+    if (!history.band.judged) continue;
+    sample.add_phone(history.present - history.misses.segments(), history.present);
   }
-  histories.visit_all(
-      [&](std::uint32_t /*host*/, std::uint32_t /*seat*/, const PhoneHistory& phone) {
-        const std::uint32_t group = phone.band.group;
-        if (!phone.band.judged) return rest[group].add(phone);
-        judged[group].add(phone);
-        samples[group].add_phone(phone.present - phone.misses.segments(), phone.present);
-      });
-  std::vector<std::array<double, 2>> unshown_kbps(groups.size());  // Of the rest, and the judged.
-  for (std::size_t number = 0; const Band& band : bands_.all()) {
-    unshown_kbps[band.group][band.judged ? 1 : 0] +=
-        8.0 * static_cast<double>(histories.unshown_bytes()[number++]) / scenario_.segment_ms;
-  }
-  for (std::size_t index = 0; index < groups.size(); ++index) {
-    groups[index].interval = samples[index].interval(rare_misses_.variance(index));
-    groups[index].viewer = judged[index].viewer(groups[index].judged.kbps - unshown_kbps[index][1]);
-    groups[index].rest_viewer =
-        rest[index].viewer(groups[index].rest.counts.kbps - unshown_kbps[index][0]);
-  }
+  tally.interval = sample.interval(rare_misses_.variance(index));
+  tally.viewer = viewer_of(scenario_, group, true, histories_);
+  if (tally.rest.phones > 0) tally.rest_viewer = viewer_of(scenario_, group, false, histories_);
 }
 
-Totals Tally::totals(const PhoneHistories& histories) const {
+Totals Tally::totals() const {
   Totals totals = totals_;
   for (std::size_t number = 0; number < cells_.size(); ++number) {
     const BandTally band{bands_.all()[number], band_counts_[number]};
     GroupTally& group = totals.groups[band.group];
     (band.judged ? group.bands.emplace_back() : group.rest) = band;
   }
-  complete(histories, totals.groups);
   std::vector<Counts> outside_events;
-  outside_events.reserve(totals.groups.size());
-  for (const GroupTally& group : totals.groups) outside_events.push_back(group.outside_events);
+  for (std::uint32_t index = 0; index < totals.groups.size(); ++index) {
+    complete(index, totals.groups[index]);
+    outside_events.push_back(totals.groups[index].outside_events);
+  }
   totals.events = events_.costs(outside_events);
   return totals;
 }

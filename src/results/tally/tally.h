@@ -69,17 +69,16 @@ struct Totals {
 
 class Tally {
  public:
-  // Keeps references to all. These hosts' unreported outcomes count as not reached.
-  Tally(const RunSettings& settings, const Bands& bands,
-        const std::set<std::uint32_t>& written_off);
+  // Keeps references to the first two. These hosts' unreported outcomes count as not reached.
+  Tally(const RunSettings& settings, const Bands& bands, std::set<std::uint32_t> written_off);
 
   // Takes the segments in order, from 0.
   void add(const SegmentOutcomes& outcomes, const SentLayers& sent);
   // In order too. The intervals allow for the rare misses that the plans leave open.
   void add_plan(const Plan& plan) { rare_misses_.add(plan); }
 
-  std::uint32_t segments() const { return totals_.segments; }
-  Totals totals(const PhoneHistories& histories) const;
+  Totals totals() const;
+  const PhoneHistories& histories() const { return histories_; }
 
  private:
   // One band in the segment in hand.
@@ -93,17 +92,18 @@ class Tally {
   Counts empty_cell(std::size_t band, const SentLayers& sent);
   TimeBucket& current_bucket();
   std::vector<Counts> close_cells(const SentLayers& sent, Counts& all);
-  void complete(const PhoneHistories& histories, std::span<GroupTally> groups) const;
+  void complete(std::uint32_t index, GroupTally& tally) const;
 
   const Scenario& scenario_;
   const Bands& bands_;
-  const std::set<std::uint32_t>& written_off_;
+  std::set<std::uint32_t> written_off_;
   // By band.
   std::vector<Cell> cells_;
   std::vector<Counts> band_counts_;
   // By group.
   std::vector<ShareSample> samples_;
   RareMisses rare_misses_{scenario_};
+  PhoneHistories histories_;
   EventCosts events_;
   Totals totals_;
 };

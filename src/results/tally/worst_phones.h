@@ -32,6 +32,6 @@ struct WorstPhones {
   std::vector<JudgedPhone> by_longest_miss;
 };
 
-WorstPhones find_worst_phones(const RunSettings& settings, const PhoneHistories& histories);
+WorstPhones find_worst_phones(const Scenario& scenario, const PhoneHistories& histories);
 
 }  // namespace layercast::inline results

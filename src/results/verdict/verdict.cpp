@@ -2,14 +2,93 @@
 
 #include <fmt/ranges.h>
 
+#include <algorithm>
 #include <array>
-#include <future>
+#include <set>
 
-#include "results/outcomes/read_ahead.h"
-#include "results/verdict/evidence.h"
+#include "results/verdict/ruling.h"
 #include "results/verdict/words.h"
 
 namespace layercast::inline results {
+namespace {
+
+// Gathers what the verdict needs beside the counts.
+class Evidence {
+ public:
+  Evidence(const RunDirectory& run, Verdict& verdict)
+      : run_(run),
+        written_off_(run.written_off()),
+        verdict_(verdict),
+        shed_(run.settings().scenario.groups.size()) {}
+
+  void add(const SegmentOutcomes& outcomes, const std::optional<Plan>& plan) {
+    const Range segment = Range::only(outcomes.segment);
+    std::set<PlanDigest> plans = outcomes.plans_heard;
+    if (plan) {
+      plans.insert(digest(*plan));
+      add_plan(*plan);
+    } else if (!plans.empty()) {
+      verdict_.no_stored_plan.add(segment);
+    }
+    if (plans.size() > 1) verdict_.two_plans.add(segment);
+
+    const PhoneAssignment assignment = run_.settings().assignment();
+    bool all_absent = true;
+    for (std::uint32_t index = 0; index < assignment.hosts; ++index) {
+      const HostOutcomes& host = outcomes.hosts[index];
+      all_absent =
+          all_absent && host.seats.size() == assignment.seats(index) &&
+          std::ranges::find(host.seats, Absence::kPresent, &Outcome::absent) == host.seats.end();
+      if (host.seats.size() < assignment.seats(index) && !written_off_.contains(index)) {
+        verdict_.unreported[index].add(segment);
+      }
+      if (host.slowest_resume > verdict_.slowest_resume) {
+        verdict_.slowest_resume = host.slowest_resume;
+        verdict_.slowest_host = index;
+      }
+    }
+    if (all_absent) verdict_.nobody_present.add(segment);
+  }
+
+  const std::set<std::uint32_t>& written_off() const { return written_off_; }
+
+  std::vector<Shedding> shed() const {
+    std::vector<Shedding> groups;
+    for (const RangeSet& segments : shed_)
+      groups.push_back({{segments.ranges().begin(), segments.ranges().end()}});
+    return groups;
+  }
+
+ private:
+  void add_plan(const Plan& plan) {
+    for (std::size_t group = 0; group < shed_.size(); ++group) {
+      if (layers_sent(plan.allocation) < run_.settings().scenario.groups[group].target_layer)
+        shed_[group].add(Range::only(plan.segment));
+    }
+
+    std::optional<Plan>& fullest = verdict_.fullest_plan;
+    if (!fullest ||
+        source_packets_in(plan.allocation.layers) > source_packets_in(fullest->allocation.layers)) {
+      fullest = plan;
+    }
+
+    if (plan.predicted.size() != run_.settings().scenario.groups.size()) return;
+    std::vector<double>& mean = verdict_.predicted;
+    mean.resize(plan.predicted.size());
+    ++predictions_;
+    for (std::size_t group = 0; group < mean.size(); ++group) {
+      mean[group] += (plan.predicted[group] - mean[group]) / predictions_;
+    }
+  }
+
+  const RunDirectory& run_;
+  std::set<std::uint32_t> written_off_;
+  Verdict& verdict_;
+  std::vector<RangeSet> shed_;
+  std::uint32_t predictions_ = 0;
+};
+
+}  // namespace
 
 std::string_view name_of(Ruling ruling) {
   constexpr std::array kNames{"kept", "broken", "incomplete"};
@@ -35,25 +114,40 @@ double Verdict::cpu_seconds() const {
   return log.cpu_seconds.value_or(to_seconds(totals.measurements.cpu_time));
 }
 
-Verdict compute_verdict(const RunDirectory& run, const Progress& progress) {
+Verdict compute_verdict(const RunDirectory& run, Extent extent, const Progress& progress) {
   const RunSettings& settings = run.settings();
-  ReadAhead reader(run);
-  const std::set<std::uint32_t> written_off = run.written_off();
-  const Bands bands(settings);
-  PhoneHistories histories(settings, bands, written_off);
-  Evidence evidence(run, bands, written_off, Extent::kWholeRun);
-  evidence.read_log();
-  const std::launch launch = settings.scenario.phones() >= kOutcomesForAThread
-                                 ? std::launch::async
-                                 : std::launch::deferred;
-  for (std::uint32_t segment = 0; segment < settings.scenario.segments; ++segment) {
-    const SegmentOutcomes outcomes = reader.next();
-    std::future<void> added = std::async(launch, [&] { histories.add(outcomes); });
-    evidence.add(outcomes, run.plan(segment));
-    added.get();
-    progress("Judging segments", segment + 1, settings.scenario.segments);
+  Verdict verdict;
+  try {
+    verdict.log = run.log();
+  } catch (const BadInput& damage) {
+    verdict.log_damage = damage.what();
   }
-  return evidence.verdict(histories, reader.damage());
+  ReadAhead reader(run, extent);
+  Evidence evidence(run, verdict);
+  const Bands bands(settings);
+  Tally tally(settings, bands, evidence.written_off());
+  FaultCosts faults(settings, bands, verdict.log.events, evidence.written_off(), extent);
+
+  const std::uint32_t segments = reader.segments();
+  for (std::uint32_t segment = 0; segment < segments; ++segment) {
+    const SegmentOutcomes outcomes = reader.next();
+    const std::optional<Plan> plan = run.plan(segment);
+    const SentLayers sent = plan ? SentLayers(plan->allocation) : SentLayers();
+    tally.add(outcomes, sent);
+    if (plan) tally.add_plan(*plan);
+    if (!settings.simulated) faults.add(outcomes, sent);
+    evidence.add(outcomes, plan);
+    progress("Judging segments", segment + 1, segments);
+  }
+
+  verdict.totals = tally.totals();
+  verdict.shed = evidence.shed();
+  verdict.worst = find_worst_phones(settings.scenario, tally.histories());
+  verdict.fault_costs = faults.costs();
+  verdict.unexplained = faults.unexplained();
+  verdict.damage = reader.damage();
+  rule(settings, verdict);
+  return verdict;
 }
 
 }  // namespace layercast::inline results

@@ -11,7 +11,7 @@
 #include "core/base/progress.h"
 #include "core/planner/report/peaks.h"
 #include "results/format/host_name.h"
-#include "results/outcomes/outcome_reader.h"
+#include "results/outcomes/read_ahead.h"
 #include "results/storage/run_directory.h"
 #include "results/tally/fault_costs.h"
 #include "results/tally/tally.h"
@@ -79,6 +79,7 @@ struct Verdict {
 // 2. kIncomplete while any outcome is unreported.
 // 3. kBroken if a group reached its target less often than promised.
 // 4. kIncomplete if a group was never present.
-Verdict compute_verdict(const RunDirectory& run, const Progress& progress = no_progress);
+Verdict compute_verdict(const RunDirectory& run, Extent extent = Extent::kWholeRun,
+                        const Progress& progress = no_progress);
 
 }  // namespace layercast::inline results

@@ -90,10 +90,9 @@ Replay replay(const RunDirectory& run, std::uint32_t phone, std::uint32_t segmen
   }
 
   const SegmentOutcomes outcomes = OutcomeReader(run).read(segment);
-  const Seat seat = run.settings().assignment().seat_of(phone);
   Replay result{.plan = *plan,
-                .recorded = outcomes.at(seat),
-                .missing_slots = outcomes.hosts[seat.host].missing_slots};
+                .recorded = outcomes.of_phone(phone),
+                .missing_slots = outcomes.hosts[phone % outcomes.hosts.size()].missing_slots};
   play(scenario, phone, result);
   if (!result.recorded) return result;
 

@@ -2,9 +2,9 @@
 
 #include <numeric>
 
+#include "core/planner/report/comparison.h"
 #include "core/planner/report/peaks.h"
 #include "core/scenario/source.h"
-#include "results/export/cost_json.h"
 #include "results/export/json.h"
 #include "results/export/verdict_json.h"
 
@@ -55,7 +55,6 @@ Json predictions_json(const Planner& planner, const Assessment& found) {
              {"min_budget_kbps", or_null(found.min_budget_kbps)},
              {"video_kbps", video_kbps(scenario)},
              {"spread_ms", scenario.spread().ms}};
-  point.update(carrier_json(scenario, found.min_budget));
   for (const LayerAllocation& layer : found.limiting.allocation.layers) {
     point["layers"].push_back(layer_json(scenario, layer));
   }
@@ -73,6 +72,17 @@ Json predictions_json(const Planner& planner, const Assessment& found) {
                                {"shed_longest", shed[i].longest()}});
   }
   return point;
+}
+
+Json rivals_json(const Planner& planner, const Assessment& assessment) {
+  Json rows;
+  for (const Comparison& row : compare(planner, assessment)) {
+    rows.push_back({{"name", row.name},
+                    {"min_budget", or_null(row.min_budget)},
+                    {"mean_kbps", row.mean_kbps},
+                    {"worst_success", row.worst_success}});
+  }
+  return rows;
 }
 
 void add_measurements(const Verdict& verdict, Json& point) {

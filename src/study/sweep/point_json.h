@@ -1,4 +1,4 @@
-// The fields of one point of a sweep, as docs/reference/sweeps.md lists them.
+// The fields of one point of a sweep, as docs/sweeps.md lists them.
 #pragma once
 
 #include <nlohmann/json_fwd.hpp>
@@ -9,6 +9,8 @@
 namespace layercast::inline sweep {
 
 nlohmann::ordered_json predictions_json(const Planner& planner, const Assessment& found);
+
+nlohmann::ordered_json rivals_json(const Planner& planner, const Assessment& assessment);
 
 // To a point that has its predictions.
 void add_measurements(const Verdict& verdict, nlohmann::ordered_json& point);

@@ -10,7 +10,6 @@
 #include "core/planner/report/assessment.h"
 #include "core/scenario/wording.h"
 #include "os/random_id.h"
-#include "results/export/cost_json.h"
 #include "results/verdict/verdict.h"
 #include "study/simulation/simulate.h"
 #include "study/sweep/point_json.h"
@@ -54,13 +53,7 @@ Sweep::Sweep(ScenarioRequest base, Grid grid, const std::vector<std::string>& op
 
   std::set<std::string> noted;
   for (std::size_t point = 0; point < grid_.points(); ++point) {
-    LoadedScenario loaded = load(point);
-    if (loaded.scenario.segment_ms != first.segment_ms && loaded.scenario.budget == first.budget) {
-      loaded.notes.emplace_back(
-          "the budget is for each segment, so these points have different air time. Give a "
-          "`carrier` in place of the budget to keep it the same.");
-    }
-    for (const std::string& note : loaded.notes) {
+    for (const std::string& note : load(point).notes) {
       if (noted.insert(note).second) findings_["notes"].push_back(note);
     }
     const std::vector<std::string> values = grid_.values_at(point);
@@ -81,8 +74,7 @@ void Sweep::plan(bool with_rivals, std::uint32_t threads, const Progress& progre
     const Planner planner(load(point).scenario);
     const Assessment assessment = assess(planner);
     Json found = predictions_json(planner, assessment);
-    if (with_rivals)
-      found["compare"] = rivals_json(planner.scenario(), compare(planner, assessment));
+    if (with_rivals) found["compare"] = rivals_json(planner, assessment);
     settled_[point] = {planner.scenario().spread(), planner.hint()};
     const std::lock_guard lock(mutex);
     findings_["points"][point].update(found);

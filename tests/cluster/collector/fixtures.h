@@ -97,11 +97,6 @@ struct Caller {
 
 class Collectors : public testing::Test {
  protected:
-  Collectors() {
-    for (std::size_t index = 0; index < kStores; ++index) start_depot(index);
-  }
-
-  void start_depot(std::size_t index) { depots[index].emplace(cluster, depot_name(index)); }
   void start(std::size_t index) { collectors[index].emplace(cluster, name(index)); }
 
   void start_all() {
@@ -109,7 +104,6 @@ class Collectors : public testing::Test {
   }
 
   static std::string name(std::size_t index) { return "collector-" + std::to_string(index + 1); }
-  static std::string depot_name(std::size_t index) { return "store-" + std::to_string(index + 1); }
   Path file_of(std::size_t index) const { return cluster.root / name(index) / kReportsFile; }
   Path spool_file() const { return cluster.root / "host-1" / kSpoolFile; }
 
@@ -145,7 +139,6 @@ class Collectors : public testing::Test {
 
   TestCluster cluster{2};
   std::array<std::optional<RunningCollector>, kCollectors> collectors;
-  std::array<std::optional<RunningCollector>, kStores> depots;
 };
 
 }  // namespace layercast

@@ -115,7 +115,6 @@ TEST_F(Collectors, TheWaitsOfOneRunAreNotToldInTheNext) {
     host.report({0, 1});
     ASSERT_TRUE(acknowledged(host));
   }
-  ASSERT_TRUE(eventually([&] { return on_disk(spool_file()) == 2; }));
   const ReportStore spool(spool_file(), ReportStore::Access::kReadOnly);
   EXPECT_EQ(std::get<Batch>(unseal(spool.of_segment(kRun, 0).at(0))).acknowledgement_times.count(),
             0);

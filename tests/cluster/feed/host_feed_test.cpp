@@ -105,43 +105,6 @@ class Feed : public testing::Test {
   std::vector<std::unique_ptr<ListeningHost>> hosts;
 };
 
-TEST_F(Feed, TheLastHostTakesThePlaceOfARelayThatIsLeftOut) {
-  start(20);
-  hosts[0].reset();
-  std::vector<Hand> hands(20);
-  hands[0] = {0, 0};
-  settings = settings_of(12, 6);
-  settings.hosts = 20;
-  settings.deal = std::make_shared<Deal>(hands);
-  for (const auto& tower : towers) tower->begin(settings, run_start);
-  ASSERT_TRUE(wait([&] { return hosts[19]->node.metrics.gauge("feed_streams", "").Value() == 8; }));
-  air({0, 20});
-  expect_each_once({0, 20});
-}
-
-TEST_F(Feed, ARestartedStandInLearnsFromItsNewParentsWhenTheyLastHeardIt) {
-  // It swaps with host-5, and so shares no candidate with its own place.
-  std::vector<Hand> hands(17);
-  hands[4] = {0, 0};
-  settings.hosts = 17;
-  settings.deal = std::make_shared<Deal>(hands);
-  run_start = BootClock::now() - 100s;
-  start(17);
-  pass(10 * kBeat);
-  hosts[16].reset();
-  const Duration died_at = BootClock::now() - run_start;
-  pass(2 * kBeat);
-  // An operator on another machine tells the time sooner than a new link opens.
-  Network network(cluster->loop, cluster->directory.keys_of(kOperator));
-  FeedLink timekeeper(towers[0]->run, towers[0]->node.metrics,
-                      network.dial(cluster->node("host-17"), kTimeService, {}),
-                      FeedLink::Peer::kChild);
-  hosts[16] = std::make_unique<ListeningHost>(*cluster, 16);
-  ASSERT_TRUE(wait([&] { return hosts[16]->feed.clock().has_value(); }));
-  EXPECT_GT(hosts[16]->feed.predecessor_heard_at(), 100s);
-  EXPECT_LT(hosts[16]->feed.predecessor_heard_at(), died_at + kBeat);
-}
-
 TEST_F(Feed, ARestartedHostLearnsWhenItsParentsLastHeardIt) {
   run_start = BootClock::now() - 100s;
   start(1);

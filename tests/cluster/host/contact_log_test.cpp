@@ -53,19 +53,6 @@ TEST_F(ContactLogTest, ALongSilenceExcusesTheSlotsOnWhoseWayItLayAndNoOthers) {
   EXPECT_EQ(lacking(5).excuse, Excuse::kNone);
 }
 
-TEST_F(ContactLogTest, ItAlsoExcusesSlotsThatItOnlyHeldUp) {
-  pass(3500ms, Hears::kNobody);
-  pass(5s, Hears::kBundles);
-  const auto excuse = [&](std::uint32_t segment, Range overdue) {
-    Batch batch{.segment = segment};
-    log.explain(batch, origin, RangeSet(overdue));
-    return batch.excuse;
-  };
-  EXPECT_EQ(excuse(3, {0, 5}), Excuse::kCut);
-  EXPECT_EQ(excuse(4, {}), Excuse::kNone);
-  EXPECT_EQ(excuse(6, {0, 5}), Excuse::kNone);
-}
-
 TEST_F(ContactLogTest, ItSaysWhetherRelaysWereHeard) {
   pass(3s, Hears::kRelays);
   EXPECT_EQ(lacking(2).excuse, Excuse::kCutWithRelays);

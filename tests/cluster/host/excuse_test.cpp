@@ -282,19 +282,5 @@ TEST_F(Excuses, AllThatAPauseOrACutCostsByItselfIsExcused) {
   EXPECT_GT(checked, 1000);
 }
 
-// Where all hosts are away, only the towers can say that the slots were there to be had.
-TEST_F(Excuses, NorDoesABriefPauseOfTheTowersMakeAnAbsenceCount) {
-  std::size_t checked = 0;
-  for (int trial = 0; trial < 500; ++trial) {
-    draw_run();
-    const Outage away{one_of<std::uint32_t>({kHostRuns, kHostsLinks}), kAll, between(-2s, 1s), 9s};
-    const Outage pause{kTowerRuns, kAll, between(2s, 5s), between(kStep, kAbsorbed)};
-    const History history(scenario, hosts, {away, pause});
-    checked += history.lacking.size();
-    ASSERT_TRUE(history.counted.empty()) << "trial " << trial << ": parts " << away.parts;
-  }
-  EXPECT_GT(checked, 1000);
-}
-
 }  // namespace
 }  // namespace layercast

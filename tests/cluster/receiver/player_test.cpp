@@ -81,11 +81,6 @@ TEST_F(PlayerTest, OutcomesDoNotDependOnWhenItLookedEvenWithCorruption) {
   expect_the_outcomes_of_a_simulation(run);
 }
 
-TEST_F(PlayerTest, OutcomesDoNotDependOnWhenItLookedInAHurry) {
-  run.scenario.groups[0].loss.corrupt = 0;
-  expect_the_outcomes_of_a_simulation(run);
-}
-
 TEST_F(PlayerTest, OutcomesDoNotDependOnWhenItLookedWithModes) {
   run.scenario.modes = {{"robust", 32}, {"fast", 64}};
   run.scenario.groups[0].loss.modes = {{}, {.extra = {0, 0.3}}};

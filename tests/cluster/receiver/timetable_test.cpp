@@ -47,22 +47,8 @@ TEST(Timetable, AReceiverOfMorePhonesLooksMoreOftenAtABlockThatIsOnAir) {
   };
   EXPECT_EQ(early_looks(1), 1);
   EXPECT_EQ(next_look(scenario, 1, 3, {}), scenario.times().block_end(3) - kLastEarlyLook);
-  EXPECT_GT(early_looks(100), 1);
-  EXPECT_GT(early_looks(30'000), 3 * early_looks(100));
-}
-
-TEST(Timetable, WorkNeverWaitsForALookThroughMuchOfTheTimeThatItHas) {
-  for (const std::uint32_t spread_ms : {0, 750, 950}) {
-    const Scenario scenario{.spread_ms = spread_ms};
-    const Duration end = scenario.times().block_end(3);
-    for (Duration now = scenario.start_of(3); now < end;) {
-      const Duration next = std::min(end, next_look(scenario, 5000, 3, now));
-      ASSERT_GT(next, now);
-      EXPECT_LE(next - now, 125ms);
-      EXPECT_LE(next - now, (scenario.deadline_of(3) - next) / 4);
-      now = next;
-    }
-  }
+  EXPECT_EQ(early_looks(30'000), looks_per_block(30'000) - 1);
+  EXPECT_GT(early_looks(30'000), 3);
 }
 
 TEST(Timetable, BetweenADeadlineAndTheNextTurnNobodyIsNeeded) {

@@ -97,20 +97,6 @@ TEST_F(StoreClientTest, ARunIsCollectedOnlyUntilItGainsAPlan) {
   EXPECT_EQ(runs()[0].copied_plans, 1);
 }
 
-TEST_F(StoreClientTest, TheLastLogOfARunOutlastsARebuildAndGoesWithItsRun) {
-  const auto log = [&] { return store.await([&] { return client.log(1, kPatience); }); };
-  begin_run(settings_of(1));
-  EXPECT_EQ(log(), std::nullopt);
-  for (const char* text : {"first", "second"}) {
-    store.await([&] { client.put_log(1, text, kPatience); });
-  }
-  store.crash_all();
-  store.start_all();
-  EXPECT_EQ(log(), "second");
-  client.erase(runs(), kPatience);
-  EXPECT_EQ(log(), std::nullopt);
-}
-
 TEST_F(StoreClientTest, AnErasedRunLeavesNothingAndGetsNoSecondPlan) {
   const RunSettings first = begin_run(settings_of(1));
   commit(first.serial, proposal(0, 1));

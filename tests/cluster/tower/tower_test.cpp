@@ -155,7 +155,7 @@ class Towers : public testing::Test {
 
   void go_on_air() {
     run_start = BootClock::now() + kLead;
-    timekeeper.emplace(operator_network, cluster.layout()).start_at(settings.id, run_start);
+    timekeeper.emplace(operator_network, cluster.layout(), settings.id).start_at(run_start);
   }
 
   // A plan that the towers would never propose.
@@ -435,10 +435,10 @@ TEST_F(Towers, TakeTheTimeOfTheirOwnRunAloneAndFromNoCollector) {
   start("tower-1");
   wait_until_ready();
   TestNode collector(cluster, "collector-1");
-  Timekeeper wrong_role(collector.network, cluster.layout());
-  Timekeeper wrong_run(operator_network, cluster.layout());
-  wrong_role.start_at(settings.id, BootClock::now());
-  wrong_run.start_at(1, BootClock::now());
+  Timekeeper wrong_role(collector.network, cluster.layout(), settings.id);
+  Timekeeper wrong_run(operator_network, cluster.layout(), 1);
+  wrong_role.start_at(BootClock::now());
+  wrong_run.start_at(BootClock::now());
   ASSERT_TRUE(wait([&] { return count("feed_links_refused_total") >= 3; }));
   EXPECT_FALSE(host.feed.clock());
   EXPECT_EQ(count("tower_slots_aired_total"), 0);

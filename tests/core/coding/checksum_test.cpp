@@ -10,15 +10,15 @@ TEST(Checksum, IsXxh3With128Bits) {
   EXPECT_EQ(checksum(ByteView()), (Checksum{0x6001c324468d497f, 0x99aa06d3014798d8}));
 }
 
-TEST(Checksum, OfALayerTakesAStripOfEveryPacketInTurn) {
-  const Bytes layer = random_bytes(340, 1);
-  Bytes ordered(2 * 8 * 128 + 64);
-  std::copy_n(&layer[0], 128, &ordered[0]);
-  std::copy_n(&layer[200], 128, &ordered[128]);
-  std::copy_n(&layer[128], 72, &ordered[1024]);
-  std::copy_n(&layer[328], 12, &ordered[1152]);
-  EXPECT_EQ(layer_checksum(layer, 200, 3), checksum(ordered));
-  EXPECT_EQ(layer_checksum(layer, 200, 2), checksum(layer));
+TEST(Checksum, OfALayerTakesALineOfEveryPacketInTurn) {
+  const Bytes layer = random_bytes(170, 1);
+  Bytes ordered(4 * 64 + 256);
+  std::copy_n(&layer[0], 64, &ordered[0]);
+  std::copy_n(&layer[100], 64, &ordered[64]);
+  std::copy_n(&layer[64], 36, &ordered[128]);
+  std::copy_n(&layer[164], 6, &ordered[192]);
+  EXPECT_EQ(layer_checksum(layer, 100, 3), checksum(ordered));
+  EXPECT_EQ(layer_checksum(layer, 100, 2), checksum(layer));
 }
 
 using Scattered = KernelTest;
@@ -26,6 +26,7 @@ LAYERCAST_FOR_EACH_KERNEL(Scattered);
 
 TEST_P(Scattered, ChecksumEqualsTheLibrarysOnJoinedBytes) {
   const Bytes all = random_bytes(70'000, 1);
+  Strips strips(kernel());
   for (const std::size_t packet_bytes :
        {1, 63, 64, 65, 68, 100, 194, 1000, 1023, 1024, 1400, 4097}) {
     for (const std::size_t size : {0,    1,    240,  241,  256,  257,  999,  1000, 1001, 1023,
@@ -40,41 +41,10 @@ TEST_P(Scattered, ChecksumEqualsTheLibrarysOnJoinedBytes) {
       }
       SCOPED_TRACE(testing::Message() << size << " bytes in packets of " << packet_bytes);
       for (const std::uint32_t version : {2, 3}) {
-        ASSERT_EQ(layer_checksum({pointers, packet_bytes, size}, version, kernel()),
+        ASSERT_EQ(layer_checksum({pointers, packet_bytes, size}, version, kernel(), strips),
                   layer_checksum(ByteView(all).first(size), packet_bytes, version));
       }
     }
-  }
-}
-
-TEST_P(Scattered, SumsThatRunMeanwhileComeOutRightAndLeaveTheChecksumAlone) {
-  constexpr std::size_t kPackets = 3 * kBlockStrips;
-  const Bytes layer = random_bytes(kPackets * kStripBytes, 1);
-  std::vector<Place> places(kPackets);
-  for (std::size_t i = 0; i < kPackets; ++i) places[i] = i * kStripBytes;
-  Random random(Stream::kCoefficients, {});
-  // They end before the hash does, with it and after it.
-  for (std::size_t count = 0; count < 30; ++count) {
-    AlignedBytes strips(layer.begin(), layer.end());
-    AlignedBytes expected = strips;
-    std::vector<Pair> sums;
-    for (std::size_t sum = 0; sum < count; ++sum) {
-      const Pair head{static_cast<Place>(1 + random.below(3)), static_cast<Place>(expected.size())};
-      const auto term = [&] {
-        const Place place = random.below(kPackets + sum) * kStripBytes;
-        for (std::size_t i = 0; i < kStripBytes; ++i)
-          expected[head.second + i] ^= expected[place + i];
-        return place;
-      };
-      expected.resize(expected.size() + kStripBytes);
-      sums.push_back(head);
-      for (Place pair = 0; pair < head.first; ++pair) sums.push_back({term(), term()});
-    }
-    strips.resize(expected.size(), 0xee);
-    StripChecksum hash(kernel());
-    hash.add(strips.data(), places, sums);
-    ASSERT_EQ(hash.finish(), layer_checksum(layer, kStripBytes, 3)) << count;
-    ASSERT_EQ(strips, expected) << count;
   }
 }
 

@@ -33,8 +33,8 @@ TEST(PacketOrder, IsEqualRoundsOfSourceThenRepair) {
 }
 
 TEST(PacketOrder, MixesSourcesWithCopiesThenXorRowsBetweenEvenDenseRows) {
-  EXPECT_EQ(order_of({3, 11, {.copies = 2, .weight = 2, .globals = 2}}), "10R210x2Rxx");
-  EXPECT_EQ(order_of({3, 6, {.weight = 2, .globals = 3}}), "0R1R2R");
+  EXPECT_EQ(order_of({3, 11, {.copies = 2, .weight = 2, .globals = 2}}), "10R1220xRxx");
+  EXPECT_EQ(order_of({3, 6, {.weight = 2, .globals = 3}}), "01R2RR");
   EXPECT_EQ(order_of({3, 5, {.copies = 2, .weight = 2}}), "01122");
   EXPECT_EQ(order_of({3, 2, {.weight = 2}}), "01");
 }
@@ -164,7 +164,7 @@ TEST(Encoder, SendsTheSameBytesInEveryBuild) {
                                      .encode();
   EXPECT_EQ(checksum(encoded.air().packets).low, 9737693791113158204U);
   const MadeUpSegment with_xor_rows({{2250, 90, {.copies = 2, .weight = 5, .globals = 6}}}, 100);
-  EXPECT_EQ(checksum(with_xor_rows.encode().air().packets).low, 17784473327477656436U);
+  EXPECT_EQ(checksum(with_xor_rows.encode().air().packets).low, 1841320685851965971U);
 }
 
 TEST(Encoder, GivesEachLayerThePayloadOfItsMode) {

@@ -40,7 +40,7 @@ TEST(Plan, IsStoredTheSameByEveryBuild) {
 TEST(Plan, KeepsItsXorRowsFromTheThirdFormat) {
   const MadeUpSegment segment({{950, 30, {.copies = 2, .weight = 3, .globals = 2}}}, 100);
   EXPECT_EQ(parse_plan(serialize(segment.plan)), segment.plan);
-  EXPECT_EQ(digest(segment.plan), 777280791036842843U);
+  EXPECT_EQ(digest(segment.plan), 4341634656979001731U);
   EXPECT_FALSE(is_consistent(segment.in_version(2).plan));
 }
 

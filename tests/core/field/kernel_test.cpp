@@ -98,19 +98,19 @@ TEST_P(Kernels, AddStripsOfAnyLengthWithZerosAfterThem) {
   for (const std::size_t bytes : {1, 64, 65, 128, 191, 1000}) {
     const Packets in(1 + bytes % 6, lines_of(bytes), random);
     AlignedBytes expected(lines_of(bytes) * kCacheLine);
-    std::vector<Pair> sums{{static_cast<Place>(in.pointers.size()), Strips::of_scratch(0)}};
+    std::vector<Place> program;
     for (const PacketIn packet : in.pointers) {
       add_multiple(expected, 1, packet);
-      sums.push_back({Strips::of_packet(sums.size() - 1), Strips::kZeros});
+      program.push_back(Strips::of_packet(program.size()));
     }
-    expected.resize(bytes);
-    expected.resize(round_up(bytes, kStripBytes));
+    std::fill(expected.begin() + bytes, expected.end(), 0);
+    program.push_back(Strips::of_scratch(0));
 
     AlignedBytes sum(expected.size(), 0xee);
     const std::vector<PacketIn> packets(in.pointers.begin(), in.pointers.end());
-    strips.for_each(packets, bytes, 1, [&](PacketOut base, std::size_t at) {
-      kernel().add_strips(base, sums);
-      std::copy_n(base + Strips::of_scratch(0), kStripBytes, &sum[at]);
+    strips.for_each(packets, bytes, 1, [&](PacketOut base, std::size_t at, std::size_t lines) {
+      kernel().add_strips(base, program, packets.size());
+      std::copy_n(base + program.back(), lines * kCacheLine, &sum[at]);
     });
     EXPECT_EQ(sum, expected) << bytes;
   }

@@ -285,14 +285,9 @@ TEST(Phone, ThoseOfABatchEachHashAllOfALongLayer) {
   }
 }
 
-TEST(Phone, OnceABatchIsLateTheRestOfTheCrowdIsMissedUntried) {
-  Stage stage(kFourLayers);
-  std::vector<std::uint32_t> crowd(300);
-  int batches = 0;
-  const auto outcomes = stage.tune().play(crowd, [&](std::uint32_t) { return ++batches == 1; });
-  EXPECT_EQ(batches, 2);
-  EXPECT_EQ(outcomes.front(), (Outcome{1, Cause::kMissed}));
-  EXPECT_EQ(outcomes.back(), (Outcome{0, Cause::kMissed}));
+TEST(Phone, OnlyALargeCrowdPlaysInBatches) {
+  EXPECT_GT(Phones::batch_size(10'000), 1);
+  EXPECT_EQ(Phones::batch_size(40), 1);
 }
 
 TEST(Phone, ABatchHoldsOnlyAStripOfAHugeLayer) {
@@ -303,7 +298,7 @@ TEST(Phone, ABatchHoldsOnlyAStripOfAHugeLayer) {
   Stage stage({{kLayerBytes, 4 * kSources, {.weight = 4, .globals = 64}}}, kPacketBytes);
   stage.lose(0, 2 * kSources);  // So each phone has to recover most of it.
   Phones& phones = stage.tune();
-  std::vector<std::uint32_t> batch(100);
+  std::vector<std::uint32_t> batch(Phones::batch_size(10'000));
   std::iota(batch.begin(), batch.end(), 0);
 
   const std::size_t before = heap_bytes();
@@ -365,12 +360,10 @@ TEST(Phone, BlamesRankWhereOneGroupIsShortAndAnotherHasRowsToSpare) {
 
 Reception random_reception(std::uint32_t slots, double loss, Random& random) {
   Reception reception{std::vector<std::uint64_t>(divide_up(slots, 64))};
-  reception.may_flip = random.below(3) > 0;
   for (std::uint32_t slot = 0; slot < slots; ++slot) {
     if (random.uniform() < loss) continue;
     reception.heard[slot / 64] |= std::uint64_t{1} << (slot % 64);
-    if (reception.may_flip && random.uniform() < 0.004)
-      reception.flips.push_back({slot, random.below(800)});
+    if (random.uniform() < 0.004) reception.flips.push_back({slot, random.below(800)});
   }
   return reception;
 }
@@ -388,7 +381,7 @@ TEST(Phone, FaresTheSameWheneverItLooks) {
       segment.plan.allocation.schedule[slot] = std::array{1, 3, 4}[slot % 3];
     }
     std::vector<Reception> receptions;
-    std::vector<Attempt> at_once(225);
+    std::vector<Attempt> at_once(150);
     receptions.reserve(at_once.size());
     for (Attempt& attempt : at_once) {
       attempt.reception =
@@ -404,7 +397,6 @@ TEST(Phone, FaresTheSameWheneverItLooks) {
       stage.lose(known, kSlots - known, SlotState::kMissing);
       if (known % 24 != 0) stage.lose(random.below(kSlots), 1, SlotState::kMissing);
       Phones& phones = stage.tune();
-      if (known % 36 != 0) phones.hurry(random.uniform());
       for (Attempt& attempt : in_steps) {
         if (known > 0 && attempt.outcome.cause != Cause::kFeed) continue;
         phones.play({&attempt, 1}, Patience::kWait);
@@ -422,16 +414,15 @@ TEST(Phone, FaresTheSameWheneverItLooks) {
 TEST(Phone, TellsTheLastSlotThatItNeeded) {
   const auto needed_slot = [](const LayerCode& code) {
     Stage stage({{400, 12, code}});
-    // It loses the first source packet, and one other packet.
-    const Reception reception{{code.weight > 0 ? 0b1111'1110'1101U : 0b1111'1110'1110U}};
+    const Reception reception{{0b1111'1110'1110}};
     Attempt attempt{&reception};
     stage.tune().play({&attempt, 1}, Patience::kWait);
     return attempt.needed_slot;
   };
   EXPECT_EQ(needed_slot({}), 5);
   EXPECT_EQ(needed_slot({.groups = 2}), 11);
-  EXPECT_EQ(needed_slot({.weight = 2}), 8);
-  EXPECT_EQ(needed_slot({.copies = 3, .weight = 2}), 10);
+  EXPECT_EQ(needed_slot({.weight = 2}), 7);
+  EXPECT_EQ(needed_slot({.copies = 3, .weight = 2}), 5);
   EXPECT_EQ(needed_slot({.weight = 2, .globals = 8}), 11);
 }
 
@@ -439,7 +430,7 @@ TEST(Phone, WaitsForAMissingSlotEvenIfItWillNotHearIt) {
   const auto outcome = [](const LayerCode& code, std::uint32_t first_missing) {
     Stage stage({{400, 12, code}, {100, 4}});
     stage.lose(first_missing, 16 - first_missing, SlotState::kMissing);
-    const Reception reception{{0b0111'1111'1101}};
+    const Reception reception{{0b0111'1111'1110}};
     Attempt attempt{&reception};
     stage.tune().play({&attempt, 1}, Patience::kWait);
     return attempt.outcome;
@@ -449,22 +440,6 @@ TEST(Phone, WaitsForAMissingSlotEvenIfItWillNotHearIt) {
   // Dense rows wait for the layer's end, but not for the block's.
   EXPECT_EQ(outcome({.weight = 2, .globals = 8}, 11), (Outcome{0, Cause::kFeed}));
   EXPECT_EQ(outcome({.weight = 2, .globals = 8}, 12), (Outcome{1, Cause::kFeed}));
-}
-
-TEST(Phone, InAHurryNeedsOnlyEnoughPacketsUnlessItsChannelMayFlipBits) {
-  const auto layer = [](bool may_flip, double spare_per_lost) {
-    Stage stage({{400, 12, {.weight = 2, .globals = 8}}});
-    stage.lose(6, 6, SlotState::kMissing);  // With the last source packet.
-    const Reception reception{.heard = {0b11'1110}, .may_flip = may_flip};
-    Attempt attempt{&reception};
-    Phones& phones = stage.tune();
-    phones.hurry(spare_per_lost);
-    phones.play({&attempt, 1}, Patience::kWait);
-    return attempt.outcome.layer;
-  };
-  EXPECT_EQ(layer(false, 0.5), 1);
-  EXPECT_EQ(layer(false, 1), 0);
-  EXPECT_EQ(layer(true, 0), 0);
 }
 
 using Crowd = KernelTest;

@@ -27,11 +27,9 @@ inline double least_worst_failure(const Scenario& scenario, const Allocation& al
   const Broadcast broadcast(scenario.timeline(), allocation);
   double worst = 0;
   for (const PhoneModel& phone : worst_candidates(group, scenario.segments)) {
-    const Odds odds =
-        Evaluator(broadcast.slots, phone, broadcast.needed_for(group.target_layer, group.loss),
-                  {.batches = 64, .key = 1})
-            .odds();
-    worst = std::max(worst, odds.failure - kErrors * (odds.error + odds.one_failure));
+    const Odds odds = Evaluator(broadcast.slots, phone, {.batches = 64, .key = 1})
+                          .odds(broadcast.needed_for(group.target_layer, group.loss));
+    worst = std::max(worst, odds.failure - kErrors * odds.error);
   }
   return worst;
 }

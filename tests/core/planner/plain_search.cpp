@@ -1,6 +1,7 @@
 #include "core/planner/plain_search.h"
 
 #include <algorithm>
+#include <deque>
 #include <functional>
 
 #include "core/planner/evaluation/crowd.h"
@@ -17,7 +18,7 @@ using Counts = std::vector<double>;
 
 Scenario with_longest_spread(Scenario scenario) {
   scenario.spread_ms =
-      scenario.spread_ms.value_or(longest_spread_ms(scenario.deadline_ms, scenario.segment_ms));
+      scenario.spread_ms.value_or(usual_spread_ms(scenario.deadline_ms, scenario.segment_ms));
   return scenario;
 }
 
@@ -28,7 +29,10 @@ class PlainSearch {
         problem_(scenario_),
         block_(scenario_.timeline(), scenario.budget),
         crowd_(crowd_paths(scenario_, block_.slots)),
-        modes_(problem_.layers()) {}
+        modes_(problem_.layers()) {
+    for (const Promise& promise : problem_.promises())
+      evaluators_.emplace_back(block_.slots, promise.phones.front().phone, Sampling{.batches = 16});
+  }
 
   // Counts through all choices of modes. False after the last.
   bool next_modes() {
@@ -92,10 +96,9 @@ class PlainSearch {
       gets_there.insert(gets_there.end(), batch.weight.begin(), batch.weight.end());
     double bytes = 0;
     for (std::size_t layer = 0; layer < layers.size(); ++layer) {
-      for (std::size_t path = 0; const PathBatch& batch : crowd_.in_mode(modes_[layer])) {
-        for (const float failure : PathOutcomes(batch, layers[layer]).failure)
-          bytes += 1.0 * sizes()[layer] * (gets_there[path++] *= 1 - failure);
-      }
+      const PathOutcomes outcomes(crowd_.in_mode(modes_[layer]), layers[layer]);
+      for (std::size_t path = 0; path < gets_there.size(); ++path)
+        bytes += 1.0 * sizes()[layer] * (gets_there[path] *= 1 - outcomes.failure[path]);
     }
     return bytes;
   }
@@ -104,11 +107,8 @@ class PlainSearch {
   std::vector<double> failures(const Counts& packets) {
     const std::vector<PlacedLayer> layers = place(allocation_of(packets));
     std::vector<double> found;
-    for (const Promise& promise : problem_.promises()) {
-      const Evaluator evaluator(block_.slots, promise.phones.front().phone,
-                                std::span(layers).first(promise.end), {.batches = 16});
-      found.push_back(evaluator.odds().failure);
-    }
+    for (const Promise& promise : problem_.promises())
+      found.push_back(evaluators_[found.size()].odds(std::span(layers).first(promise.end)).failure);
     return found;
   }
 
@@ -147,6 +147,7 @@ class PlainSearch {
   Problem problem_;
   Block block_;
   PathSet crowd_;
+  std::deque<Evaluator> evaluators_;
   std::vector<std::uint8_t> modes_;
 };
 

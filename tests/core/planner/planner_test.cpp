@@ -65,7 +65,7 @@ TEST(Planner, ItsArithmeticIsPinned) {
   scenario.coding.scheme = Scheme::kSystematic;
   const Plan plan = plan_of(Planner(scenario));
   EXPECT_EQ(plan.allocation.layers[0].packets, 62);
-  EXPECT_EQ(plan.predicted[0], 0x1.ff23de257709fp-1) << std::hexfloat << plan.predicted[0];
+  EXPECT_EQ(plan.predicted[0], 0x1.ff240041ea1c3p-1) << std::hexfloat << plan.predicted[0];
 }
 
 TEST(Planner, FasterCodesCostNoBudgetAndAQuarterPercentOfBitrateAtMost) {

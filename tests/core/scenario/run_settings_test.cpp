@@ -17,8 +17,7 @@ RunSettings elaborate_settings() {
   settings.scenario =
       load_scenario({.file = LAYERCAST_EXAMPLES "/kestrel-arena.toml",
                      .seed = ~std::uint64_t{1},
-                     .settings = {"air={period_ms=80,on_ms=20.1}",
-                                  "carrier={slots_per_s=9000.5,mhz=1.4}", "video.variation=0.1",
+                     .settings = {"air={period_ms=80,on_ms=20.1}", "video.variation=0.1",
                                   "coding={scheme='plain',field=2,density=0.3,packets=500}",
                                   "group.pitch-side.burst_packets=3.3",
                                   "group.lower-bowl.gilbert_elliott={p=0.01,r=0.3,loss_bad=0.9}",
@@ -44,8 +43,6 @@ TEST(RunSettings, SurviveTheRoundTripExactly) {
   EXPECT_EQ(read.scenario.seed, ~std::uint64_t{1});
   EXPECT_EQ(read.scenario.assumption, Assumption::kIndependent);
   EXPECT_EQ(read.scenario.air->on_ms, 20.1);
-  EXPECT_EQ(read.scenario.carrier->slots_per_s, 9000.5);
-  EXPECT_EQ(read.scenario.carrier->mhz, 1.4);
   EXPECT_EQ(read.scenario.coding.field, Field::kBinary);
   EXPECT_EQ(read.scenario.faults.at(0).kind, FaultKind::kPause);
   EXPECT_EQ(read.scenario.groups[3].first_phone, 37000);
@@ -114,24 +111,12 @@ TEST(RunSettings, NameTheVideoFilesWithoutOpeningThem) {
   EXPECT_EQ(video.sizes, settings.scenario.video.sizes);
 }
 
-TEST(RunSettings, KeepADealOnlyIfItFitsTheHosts) {
-  RunSettings settings = elaborate_settings();
-  settings.deal = std::make_shared<Deal>(std::vector<Hand>{{5, 2}, {0, 0}, {3, 1}});
-  const std::string text = serialize(settings);
-  EXPECT_EQ(parse_run_settings(text).deal->hands(), settings.deal->hands());
-  for (const char* bad :
-       {"[5,2],[3,1]", "[0,2],[0,0],[0,1]", "[5,2],[1,0],[3,1]", "[5,3],[0,0],[3,1]"}) {
-    EXPECT_THAT([&] { parse_run_settings(changed(text, "[5,2],[0,0],[3,1]", bad)); },
-                ThrowsMessage<BadInput>(HasSubstr("deal")));
-  }
-}
-
 TEST(RunSettings, ThatAreCutShortInvalidOrNewerAreRefused) {
   const std::string text = serialize(elaborate_settings());
   EXPECT_THROW(parse_run_settings(text.substr(0, text.size() - 1)), BadInput);
   EXPECT_THAT([&] { parse_run_settings(changed(text, "\"budget\":2500", "\"budget\":0")); },
               ThrowsMessage<BadInput>(HasSubstr("scenario.budget")));
-  EXPECT_THAT([&] { parse_run_settings(changed(text, "\"format\":3", "\"format\":4")); },
+  EXPECT_THAT([&] { parse_run_settings(changed(text, "\"format\":2", "\"format\":3")); },
               ThrowsMessage<BadInput>(HasSubstr("format")));
 }
 

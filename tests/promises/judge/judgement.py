@@ -5,9 +5,7 @@ import subprocess
 from dataclasses import dataclass
 from pathlib import Path
 
-import numpy as np
-
-from promises.faults import CUTS, HARMLESS, Fault, Kind
+from promises.faults import Fault, Kind
 from promises.history import (
     Acknowledged,
     Admitted,
@@ -31,8 +29,6 @@ from promises.judge.verdict_rules import Tally
 from promises.run_directory import RunDirectory
 
 DEFAULT_SLACK_S = 0.05
-LEFT_OUT = "hosts left out"
-SMALL_HANDS = "hosts with under half the phones of another"
 RETURNS = "whole segments that followed one off air"
 
 
@@ -63,7 +59,6 @@ def judge(case: Case) -> Findings:
     allowances = Allowances(timeline, links, outages, unplanned)
     check_plans(case.history, timeline, findings)
     _check_nodes(case.history, timeline, findings)
-    _check_deal(timeline, findings)
     acknowledged = check_reports(case.history, timeline, findings)
     _check_outcomes(case, timeline, allowances, acknowledged, findings)
     return findings
@@ -78,23 +73,6 @@ def _check_nodes(history: History, timeline: Timeline, findings: Findings) -> No
         if not any(fault.start <= at <= fault.end + 1 for fault in full):
             where = timeline.describe(timeline.segment_at(at))
             findings.violate(Rule.RECOVERY, f"{died.node} ended with {died.status} in {where}")
-
-
-def _check_deal(timeline: Timeline, findings: Findings) -> None:
-    settings = timeline.settings
-    before_air = [f for f in timeline.faults if f.start < 0 and f.kind not in HARMLESS]
-    for host in settings.left_out:
-        findings.figures[LEFT_OUT] += 1
-        if not any(f.node == host or (f.kind in CUTS and f.cuts_from(host)) for f in before_air):
-            findings.violate(Rule.ABSENCE, f"{host} was left out, and nothing had struck it")
-    if len(settings.left_out) > settings.hosts // 10:
-        findings.violate(Rule.ABSENCE, "over a tenth of the hosts were left out")
-    shares = [settings.phones_of(host) for host in range(settings.hosts)]
-    if not np.array_equal(np.sort(np.concatenate(shares)), np.arange(settings.phones)):
-        findings.violate(Rule.COUNTED_ONCE, "the deal does not give each phone one host")
-    most = max(map(len, shares))
-    if small := sum(2 * len(share) < most for share in shares) - len(settings.left_out):
-        findings.figures[SMALL_HANDS] = small
 
 
 def _check_outcomes(

@@ -34,9 +34,7 @@ class Links:
         """Nodes at one address share a machine, unless the whole cluster does."""
         self._timeline = timeline
         hosts = [f"host-{number + 1}" for number in range(timeline.settings.hosts)]
-        self._first_tier = [
-            host for host in hosts[:FIRST_TIER] if host not in timeline.settings.left_out
-        ]
+        self._first_tier = hosts[:FIRST_TIER]
         self._names = np.array([*hosts, *TOWERS, *COLLECTORS, *STORES])
         self._roles = np.array([role_of(name) for name in self._names])
         self._hosts, self._towers, self._collectors = map(

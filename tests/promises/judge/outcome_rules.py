@@ -82,7 +82,7 @@ class SegmentCheck:
 
     def _check_cut_off_together(self) -> None:
         """The evidence is the host's, so it holds for all its phones, however they decoded."""
-        hosts = self._timeline.settings.host_of(np.arange(len(self._present)))
+        hosts = np.arange(len(self._present)) % self._timeline.settings.hosts
         cut_off = np.isin(hosts, hosts[self._run.absent == Absence.CUT_OFF])
         self._forbid(Rule.ABSENCE, cut_off & self._present & (self._run.cause != Cause.FAILED))
 
@@ -122,7 +122,7 @@ class SegmentCheck:
         if not phones.size:
             return
         phone = int(phones[0])
-        hosts = np.unique(self._timeline.settings.host_of(phones))[:12] + 1
+        hosts = np.unique(phones % self._timeline.settings.hosts)[:12] + 1
         self._complain(
             rule,
             f"{phones.size} phones of hosts {hosts}, such as phone {phone} "

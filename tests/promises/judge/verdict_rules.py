@@ -77,10 +77,7 @@ class Tally:
                 findings.violate(Rule.SHARE, f"{tally.group.name} reached its target in {share}")
 
     def check_verdict(self, report: dict[str, Any], findings: Findings) -> None:
-        figures: list[tuple[str, Any, Any]] = [
-            ("unreported", report["unreported"], self._unreported)
-        ]
-        figures.append(("left out", report.get("hosts_left_out", []), self._settings.left_out))
+        figures = [("unreported", report["unreported"], self._unreported)]
         for cause in Cause:
             name = cause.name.lower()
             figures.append((f"cause {name}", report["causes"].get(name, 0), self._causes[cause]))

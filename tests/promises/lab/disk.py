@@ -1,7 +1,6 @@
 """A node's data directory, and what can befall it."""
 
 import contextlib
-import ctypes
 import errno
 import os
 import shutil
@@ -11,18 +10,13 @@ from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
 
-import xxhash
-from zstandard import compress, decompress
-
 from promises.faults import Kind
-from promises.plans import HEAD_BYTES, TRAILING_CHECKSUM_BYTES
 
 # These need a file system of the node's own: one whose size can change, and that never uses an
 # inode number twice.
 NEED_OWN_FILE_SYSTEM = frozenset({Kind.FULL, Kind.POWER, Kind.STALL, Kind.SLOW})
 NEED_SHIM = NEED_OWN_FILE_SYSTEM - {Kind.FULL}
 ROOMY = "16g"
-SEGMENT_BYTES = 4
 PAGE = bytes(4096)
 
 
@@ -34,37 +28,8 @@ class Flip:
     offset: int
     mask: int
 
-    def spoil(self, file: Path) -> None:
-        content = bytearray(file.read_bytes())
-        content[content.index(self.mark) + self.offset] ^= self.mask
-        file.write_bytes(content)
 
-
-@dataclass(frozen=True)
-class Fork:
-    """A ledger gets a second plan for its first segment, sound and of the same generation."""
-
-    def spoil(self, file: Path) -> None:
-        if file.name != "ledger.db":
-            return
-        with contextlib.closing(sqlite3.connect(file)) as ledger, ledger:
-            plans = "SELECT key, value FROM records WHERE CAST(key AS TEXT) GLOB 'plans/*'"
-            (key, first), (_, second), *_ = ledger.execute(f"{plans} ORDER BY key")
-            # The next segment's plan, under this one's number.
-            split = HEAD_BYTES + SEGMENT_BYTES
-            plan = decompress(first)[:split] + decompress(second)[split:-TRAILING_CHECKSUM_BYTES]
-            value = compress(plan + _hash(plan).to_bytes(8, "little"))
-            seal = ctypes.c_int64(_hash(key) ^ _hash(value)).value
-            ledger.execute("UPDATE records SET seal=?, value=? WHERE key=?", (seal, value, key))
-
-
-def _hash(content: bytes) -> int:
-    return xxhash.xxh3_128_intdigest(content) % 2**64
-
-
-Damage = Flip | Fork
-
-FLIPS: tuple[Damage, ...] = (
+FLIPS = (
     Flip(b"SQLite", 63, 0x04),  # The product's own format number, which then looks newer.
     Flip(b"CREATE TABLE ", 13, 0x01),  # A table's name.
     Flip(b"SQLite", 18, 0x04),  # SQLite takes it for a file that it may only read.
@@ -116,12 +81,14 @@ class Disk:
         shutil.rmtree(self.data)
         self.data.mkdir(mode=0o700)
 
-    def spoil(self, damage: Damage) -> None:
+    def flip(self, flip: Flip) -> None:
         for file in self.data.glob("*.db"):
             # The log would otherwise hide the page behind a newer copy.
             with contextlib.closing(sqlite3.connect(file)) as database:
                 database.execute("PRAGMA wal_checkpoint(TRUNCATE)")
-            damage.spoil(file)
+            content = bytearray(file.read_bytes())
+            content[content.index(flip.mark) + flip.offset] ^= flip.mask
+            file.write_bytes(content)
 
     def discard_scratch(self) -> None:
         """etcd's files take 120 MB on each member, and the ledger holds all that they do."""

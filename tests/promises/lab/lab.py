@@ -16,7 +16,7 @@ from promises.etcd import UNANSWERED, Member
 from promises.faults import CUTS, KILLS, Fault, Kind
 from promises.history import Admitted, Held, Log, Started, now
 from promises.lab.conditions import Conditions
-from promises.lab.disk import Damage, Disk
+from promises.lab.disk import FLIPS, Disk
 from promises.lab.forger import forge_datagrams
 from promises.lab.network import Network, address
 from promises.lab.node import LabNode, send, stopped
@@ -33,11 +33,7 @@ HOGS = 150
 FORGED = "datagrams forged"
 DATAGRAM_COUNTERS = "layercast_datagram"
 # No node sends such things, so they were garbled or forged, and then let in.
-GARBAGE_COUNTERS = (
-    "layercast_feed_bad_messages_total",
-    "layercast_feed_bundles_differing_total",
-    "layercast_host_foreign_packets_total",
-)
+GARBAGE_COUNTERS = ("layercast_feed_bad_messages_total", "layercast_feed_bundles_differing_total")
 
 
 def init_cluster(program: Path, path: Path, hosts: int, lodgers: dict[str, str]) -> Cluster:
@@ -63,7 +59,6 @@ class Lab:
         conditions: Conditions,
         rival_towers: bool,
         lodgers: dict[str, str],
-        damages: tuple[Damage, ...],
     ) -> None:
         """`faults` are those that will strike."""
         self._program = program
@@ -72,7 +67,7 @@ class Lab:
         self.cluster = init_cluster(program, home / "cluster", hosts, lodgers)
         self._network = Network(self.cluster.nodes, conditions, home)
         self._hosts_in_turn = itertools.cycle(self.cluster.with_role("host"))
-        self._damages = itertools.cycle(damages)
+        self._flips = itertools.cycle(FLIPS)
         self._forged: list[int] = []
         self.nodes: dict[str, LabNode] = {}
         shim = compile_c("disk_shim", home, "-shared", "-fPIC")
@@ -158,7 +153,7 @@ class Lab:
             elif kind is Kind.REWIND:
                 node.disk.rewind()
             elif kind is Kind.FLIP:
-                node.disk.spoil(next(self._damages))
+                node.disk.flip(next(self._flips))
             else:
                 node.disk.keep_old_copy()
             yield

@@ -17,7 +17,6 @@ from promises.history import History, Started, now, parse_event
 from promises.judge.findings import Findings
 from promises.judge.judgement import Case, judge
 from promises.lab.conditions import PERFECT, Conditions
-from promises.lab.disk import FLIPS, Damage
 from promises.lab.lab import Lab
 from promises.lab.operator import Operator
 from promises.record.recorder import RECORD_FILE
@@ -41,17 +40,6 @@ STALE_TIMES = "acknowledgements in the next run that took longer than all of it"
 
 
 @dataclass(frozen=True)
-class Setback:
-    """A fault before air time. An operator that is killed begins again at once."""
-
-    node: str
-    kind: Kind
-    for_s: float
-    # It strikes once the node or the operator has logged this, and those before it have struck.
-    cue: str = ""
-
-
-@dataclass(frozen=True)
 class Trial:
     scenario: Path
     # For both `run` and `simulate`, such as --segments=30.
@@ -67,9 +55,6 @@ class Trial:
     lodgers: dict[str, str] = field(default_factory=dict)
     # Another run follows. If the operator was struck, the first is fetched only after that.
     followed: bool = False
-    # What each fault of the kind `flip` does, in turn.
-    damages: tuple[Damage, ...] = FLIPS
-    setbacks: tuple[Setback, ...] = ()
 
     @property
     def wait_s(self) -> int:
@@ -129,7 +114,6 @@ class _Rehearsal:
             trial.conditions,
             trial.rival_towers,
             trial.lodgers,
-            trial.damages,
         )
         self._usage = (home / "usage.csv").open("w", buffering=1)
         self._usage.write("time,node,memory_bytes,disk_bytes,receiver_bytes\n")
@@ -144,13 +128,10 @@ class _Rehearsal:
         )
         self._tend_until(lambda: self._lab.store_leader() is not None, START_LIMIT_S)
         self._lab.keep_old_copies()
-        with concurrent.futures.ThreadPoolExecutor(1 + len(self._trial.setbacks)) as threads:
-            operator, setbacks = self._start_with_setbacks(threads)
-            started = self._started = self._await_air(operator)
-            settings = Settings((self._home / "run" / "run.json").read_text())
-            faults = self._strike_all(operator, started.latest)
-            self._tend_until(lambda: all(setback.done() for setback in setbacks))
-        faults += (setback.result() for setback in setbacks)
+        operator = self._start_run("run", self._trial.options)
+        started = self._started = self._await_air(operator)
+        settings = Settings((self._home / "run" / "run.json").read_text())
+        faults = self._strike_all(operator, started.latest)
         end = started.latest + settings.segments * settings.segment_s + settings.deadline_s
         self._tend_until(lambda: operator.has_ended() and now() > end)
         meters = self._hold_another() if self._trial.followed else Counter()
@@ -168,28 +149,6 @@ class _Rehearsal:
                 stack.enter_context(node.killed())
                 node.disk.discard_scratch()
         return faults, meters
-
-    def _start_with_setbacks(
-        self, threads: concurrent.futures.Executor
-    ) -> tuple[Operator, list[concurrent.futures.Future[Fault]]]:
-        def strike(setback: Setback) -> concurrent.futures.Future[Fault]:
-            fault = Fault(setback.node, setback.kind, now(), now() + setback.for_s)
-            return threads.submit(self._lab.strike, fault)
-
-        def is_cued(setback: Setback) -> bool:
-            own = self._home / "nodes" / setback.node / "log"
-            return setback.cue in operator.output() + (own.read_text() if own.exists() else "")
-
-        strikes = [strike(setback) for setback in self._trial.setbacks if not setback.cue]
-        operator = self._start_run("run", self._trial.options)
-        for setback in (setback for setback in self._trial.setbacks if setback.cue):
-            self._tend_until(lambda: is_cued(setback) or operator.has_ended())
-            if setback.node == OPERATOR:
-                operator.strike(Fault(OPERATOR, setback.kind, now(), now()))
-                operator = self._start_run("run", self._trial.options)
-            else:
-                strikes.append(strike(setback))
-        return operator, strikes
 
     def _strike_all(self, operator: Operator, start: float) -> list[Fault]:
         with concurrent.futures.ThreadPoolExecutor(1 + len(self._trial.faults)) as threads:

@@ -9,7 +9,7 @@ from pathlib import Path
 
 from promises.judge.findings import Rule
 from promises.judge.judgement import RETURNS
-from promises.lab.trial import OFF_AIR_NOTICES, RIVAL_SIMULATION, STALE_TIMES
+from promises.lab.trial import RIVAL_SIMULATION
 from promises.runner import Job, Result, run_all
 from promises.schedules import SCHEDULES
 from promises.schema import REPOSITORY
@@ -55,27 +55,13 @@ BUGS = {
         Bug("overload-called-absence", "overload", Rule.ABSENCE),
         Bug("unchecked-datagram", "forged_datagrams", Rule.STRANGERS),
         Bug("clock-by-lower-bound", "operator_dies", Rule.DEADLINE),
-        Bug("doubt-costs-decoding", "operator_dies", Rule.RESUME),
+        Bug("doubt-costs-decoding", "operator_dies", Rule.SHARE),
         Bug("brief-pause-excuses-slots", "small_faults_while_the_feed_fails", Rule.ABSENCE),
         Bug("absent-from-silence", "small_faults_while_towers_are_dead", Rule.ABSENCE),
         Bug("dead-collectors-prove-a-cut", "feed_cut_with_all_collectors_out", Rule.ABSENCE),
         Bug("neighbour-proves-a-cut", "feed_cut_with_a_collector_beside_a_tower", Rule.ABSENCE),
-        Bug(
-            "straggler-ends-a-cut", "stragglers_in_a_rack_that_is_cut_off", "outcomes changed: feed"
-        ),
-        Bug("overdue-slots-unexcused", "cut_holds_slots_up", "no outcomes absent: cut_off"),
         Bug("lost-reports-called-down", "full_disk_and_no_collectors", Rule.ABSENCE),
         Bug("hanging-disk-believed", "hanging_disk_and_no_collectors", Rule.ABSENCE),
-        Bug("bad-news-stays-home", "hanging_disks_no_feed_and_no_collectors", Rule.ABSENCE),
-        Bug("bad-news-waits", "disk_hangs_over_the_last_report", "the verdict is not broken"),
-        Bug(
-            "paused-tower-disowns-slots",
-            "towers_pause_while_the_only_host_is_dead",
-            "outcomes changed: off_air",
-        ),
-        Bug("ledgers-settled-by-index", "ledgers_disagree", Rule.ONE_PLAN),
-        Bug("stale-acknowledgement-times", "two_runs", STALE_TIMES),
-        Bug("off-air-in-silence", "long_store_outage", f"no {OFF_AIR_NOTICES}"),
         Bug("late-tower-never-skips", "towers_fall_behind", f"no {RETURNS}"),
         Bug("damaged-ledger-kept", "ledger_bits_flip", Rule.RECOVERY),
         Bug("next-run-deletes-plans", "two_runs", Rule.TRUE_LAYERS),

@@ -47,7 +47,7 @@ class StoreTap:
         self._quorum = quorum
         self._log = log
         self._run = 0
-        self._seen: set[tuple[int, int]] = set()
+        self._seen: set[int] = set()
         self._lacking: set[int] = set()
 
     def watch(self, stop: threading.Event) -> None:
@@ -82,8 +82,8 @@ class StoreTap:
                 self._note_lack(segment, asked)
 
     def _note(self, plan: Plan, segment: int) -> None:
-        if (segment, plan.digest) not in self._seen:
-            self._seen.add((segment, plan.digest))
+        if plan.digest not in self._seen:
+            self._seen.add(plan.digest)
             self._log.add(Committed(now(), self._name, self._run, segment, plan.digest, plan.shape))
 
     def _note_lack(self, segment: int, asked: float) -> None:

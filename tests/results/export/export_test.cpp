@@ -18,13 +18,13 @@ TEST(Export, HasARowForEachOutcomeAndNoneForAnUnreportedOne) {
   std::string csv;
   EXPECT_EQ(export_outcomes(run.directory(), [&](std::string_view text) { csv += text; }), 2U);
   EXPECT_EQ(csv,
-            "segment,phone,group,layer,cause,absent,host\n"
-            "0,0,near,2,none,,host-1\n"
-            "0,1,near,1,loss,,host-2\n"
-            "0,2,\"far, far\",2,none,,host-1\n"
-            "0,3,\"far, far\",1,loss,,host-2\n"
-            "1,1,near,0,missed,paused,host-2\n"
-            "1,3,\"far, far\",0,missed,paused,host-2\n");
+            "segment,phone,group,layer,cause,absent\n"
+            "0,0,near,2,none,\n"
+            "0,1,near,1,loss,\n"
+            "0,2,\"far, far\",2,none,\n"
+            "0,3,\"far, far\",1,loss,\n"
+            "1,1,near,0,missed,paused\n"
+            "1,3,\"far, far\",0,missed,paused\n");
 }
 
 TEST(CsvText, StaysTextInASpreadsheet) {

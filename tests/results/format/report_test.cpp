@@ -66,17 +66,6 @@ TEST(Report, AnyChangedOrMissingByteIsRefused) {
   }
 }
 
-TEST(Report, TheHighestOfEachFieldIsFoundAtAnySeat) {
-  EXPECT_EQ(highest_of({}), (Outcome{0, Cause::kNone}));
-  for (std::size_t seat = 0; seat < 40; ++seat) {
-    std::vector<Outcome> seats(40, {1, Cause::kLoss});
-    seats[seat] = {3, Cause::kNone};
-    seats[(seat + 1) % 40].absent = Absence::kPaused;
-    seats[(seat + 17) % 40].cause = Cause::kMissed;
-    EXPECT_EQ(highest_of(seats), (Outcome{3, Cause::kMissed, Absence::kPaused}));
-  }
-}
-
 TEST(Report, BytesUnderAnotherKeyAreRefused) {
   Report report = seal(eventful_batch());
   ++report.key.segment;

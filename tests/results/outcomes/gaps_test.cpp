@@ -64,14 +64,6 @@ TEST_F(GapsTest, ALaterBatchOfThePredecessorExposesARewoundDisk) {
   EXPECT_TRUE(gaps().down.empty());
 }
 
-TEST_F(GapsTest, ButNotOneThatWasStillOnItsWayToTheDisk) {
-  ran(1, {0, 5});
-  ran(2, {10, 20}, {{.id = 1, .next_segment = 3, .unsynced = 2}});
-  EXPECT_EQ(gaps().down, RangeSet({5, 10}));
-  holdings[{0, 1}].add(Range::only(5));
-  EXPECT_EQ(gaps().unreported, RangeSet({6, 10}));
-}
-
 TEST_F(GapsTest, SoDoesAnIncarnationThatTheDiskForgotEvenIfItLeftNoBatch) {
   ran(1, {0, 3});
   ran(2, {5, 5}, {{1, 3}});

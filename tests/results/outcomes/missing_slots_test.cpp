@@ -50,22 +50,6 @@ TEST_F(MissingSlots, WereOffAirIfTheTowersCameBackJustInTimeForAnotherHost) {
   EXPECT_THAT(attributed({ours, theirs}, {}), Each(kOffAir));
 }
 
-TEST_F(MissingSlots, ThatCameLateAfterACutAreAnAbsenceOnlyIfTheyWerePromptElsewhere) {
-  constexpr Outcome kLate{0, Cause::kMissed};
-  constexpr Outcome kCutOff{0, Cause::kMissed, Absence::kCutOff};
-  ours.outcomes = {kLate};
-  ours.missing_slots = {};
-  ours.lagged = true;
-  EXPECT_THAT(attributed({ours, theirs}, {0, 10}), Each(kLate));
-  ours.excuse = Excuse::kCut;
-  EXPECT_THAT(attributed({ours, theirs}, {}), Each(kCutOff));
-  EXPECT_THAT(attributed({ours, theirs}, {0, 10}, 0), Each(kLate));
-  EXPECT_THAT(attributed({ours}, {0, 10}), Each(kCutOff));
-  EXPECT_THAT(attributed({ours}, {1, 10}), Each(kLate));
-  theirs.lagged = true;
-  EXPECT_THAT(attributed({ours, theirs}, {0, 10}), Each(kLate));
-}
-
 TEST_F(MissingSlots, ButAHostThatWasCutOffAnywayIsAbsent) {
   theirs.lagged = true;
   ours.excuse = Excuse::kCut;

@@ -59,29 +59,11 @@ TEST_F(ReportStoreTest, ErasingOneRunLeavesTheOther) {
   store->add(std::vector{report(0, 0), other});
   EXPECT_THAT(store->runs(), ElementsAre(kRun, 7));
 
-  EXPECT_TRUE(store->erase_some(kRun));
+  store->erase(kRun);
   store.emplace(file, ReportStore::Access::kReadWrite);
   EXPECT_THAT(store->runs(), ElementsAre(7));
   EXPECT_THAT(store->holdings(kRun), IsEmpty());
   EXPECT_THAT(store->of_segment(7, 0), ElementsAre(other));
-}
-
-TEST_F(ReportStoreTest, ALongRunIsErasedInPiecesAndAlwaysHoldsWhatItLists) {
-  std::vector<Report> reports{report(1, kIncarnationRecord)};
-  for (std::uint32_t segment = 0; segment < 200; ++segment)
-    reports.push_back(report(segment / 150, segment));
-  store->add(reports);
-  std::uint32_t pieces = 1;
-  for (; !store->erase_some(kRun); ++pieces) {
-    Holdings held = store->holdings(kRun);
-    for (const auto& [key, bytes] : reports) {
-      const RangeSet& listed = held[{key.host, key.incarnation}];
-      ASSERT_EQ(listed.contains(key.segment), store->find(key).has_value());
-    }
-  }
-  EXPECT_EQ(pieces, 7U);
-  EXPECT_THAT(store->runs(), IsEmpty());
-  EXPECT_THAT(store->add(reports), testing::Each(Stored::kNew));
 }
 
 TEST_F(ReportStoreTest, AFailedWriteStoresNothing) {

@@ -37,9 +37,7 @@ GroupTally play(const Case& one, std::uint64_t seed) {
       .allocation = {{{.source_packets = 40, .packets = 64}}, std::vector<std::uint8_t>(64, 1)}};
   CrowdChannel channel(settings.scenario);
   const Bands bands(settings);
-  const std::set<std::uint32_t> written_off;
-  Tally tally(settings, bands, written_off);
-  PhoneHistories histories(settings, bands, written_off);
+  Tally tally(settings, bands, {});
   SegmentOutcomes outcomes{.hosts = {{.seats = std::vector<Outcome>(one.phones)}}};
   Reception reception;
   for (; outcomes.segment < one.segments; ++outcomes.segment) {
@@ -51,11 +49,10 @@ GroupTally play(const Case& one, std::uint64_t seed) {
                                            : Outcome{0, Cause::kLoss};
     }
     tally.add(outcomes, {});
-    histories.add(outcomes);
     plan.segment = outcomes.segment;
     tally.add_plan(plan);
   }
-  return tally.totals(histories).groups[0];
+  return tally.totals().groups[0];
 }
 
 class IntervalOverSeeds : public testing::TestWithParam<Case> {};

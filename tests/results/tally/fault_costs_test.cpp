@@ -54,15 +54,6 @@ TEST_F(FaultCostsTest, AHostThatIsKilledAgainBeforeItIsBackSplitsItsGap) {
             "[[[3,9]],[[9,14]],null]");
 }
 
-TEST_F(FaultCostsTest, AStallOfTheMachineIsChargedWithThePausesThatNothingElseExplains) {
-  harm(0, {4, 5}, kPaused);
-  harm(1, {4, 5}, kPaused);
-  harm(1, {12, 13}, kPaused);
-  harm(0, {20, 21}, kLate);
-  EXPECT_EQ(segments_of({{5.2, "operator", kStall, 0.3}, {21.2, "operator", kStall, 0.3}}),
-            "[[[4,5]],null,[[12,13],[20,21]]]");
-}
-
 TEST_F(FaultCostsTest, OverloadIsNoFaultsDoing) {
   harm(0, {2, 20}, kLate);
   harm(1, {12, 13}, kLate);

@@ -241,6 +241,12 @@ TEST_F(VerdictTest, ALongRunIsReadInOrderAndItsDamageIsCountedOnce) {
   EXPECT_EQ(told.damage.refused_reports, 3U);
 }
 
+TEST_F(VerdictTest, ARunInProgressIsJudgedAsFarAsItHasCome) {
+  batches.resize(4);
+  run->store(batches);
+  EXPECT_EQ(compute_verdict(run->directory(), Extent::kSoFar).totals.all.scheduled(), 16U);
+}
+
 TEST_F(VerdictTest, ATowersRecordTurnsSlotsThatNoHostHadFromOffAirIntoACut) {
   for (const std::uint32_t host : {0, 1}) {
     batch(host, 1).outcomes.assign(4, {0, Cause::kFeed});
@@ -253,6 +259,14 @@ TEST_F(VerdictTest, ATowersRecordTurnsSlotsThatNoHostHadFromOffAirIntoACut) {
   run->store({seal(SendRecord{id, kFirstTowerWriter, 5, 1, RangeSet({0, 4})}),
               seal(SendRecord{id, kFirstTowerWriter + 1, 6, 1, RangeSet({4, 10}), 1})});
   EXPECT_EQ(json()["absences"]["cut_off"], 8);
+}
+
+TEST_F(VerdictTest, ARunInProgressHasNotComeAsFarAsTheTowersHaveSent) {
+  batches.resize(4);
+  run->store(batches);
+  run->store({seal(
+      SendRecord{run->directory().settings().id, kFirstTowerWriter, 5, 3, RangeSet({0, 10})})});
+  EXPECT_EQ(compute_verdict(run->directory(), Extent::kSoFar).totals.all.scheduled(), 16U);
 }
 
 }  // namespace

@@ -5,7 +5,6 @@
 #include <set>
 
 #include "cluster/collector/retention.h"
-#include "cluster/control/run/log_copy.h"
 #include "os/machine.h"
 #include "results/outcomes/gaps.h"
 
@@ -141,18 +140,17 @@ Copy fetch(RunDirectory& run, const ClusterDirectory& cluster, Duration limit,
   return Collection(loop, network, cluster, run).finish(BootClock::now(), limit, stop, progress);
 }
 
-void declare_collected(RunDirectory& run, const Copy& copy, const ClusterDirectory& cluster,
+void declare_collected(const RunDirectory& run, const Copy& copy, const ClusterDirectory& cluster,
                        const std::function<void(const std::string& news)>& announce) {
   const RunId id = run.settings().id;
   const auto leave = [&](const char* because) {
     announce(fmt::format("The cluster keeps run {:016x} for `report --cluster`, since {}.", id,
                          because));
   };
+  if (!copy.all_reports) return leave("the collectors may hold more of it");
+  sync_file_system(run.path());
   try {
     StoreClient store(cluster.layout(), cluster.keys_of(kOperator));
-    fetch_log(run, store, kDeclaring);
-    if (!copy.all_reports) return leave("the collectors may hold more of it");
-    sync_file_system(run.path());
     for (const KeptRun& stored : store.runs(kDeclaring)) {
       if (stored.id != id) continue;
       if (stored.plans > copy.plans) return leave("the store holds more of its plans");

@@ -60,9 +60,9 @@ class Collection {
 Copy fetch(RunDirectory& run, const ClusterDirectory& cluster, Duration limit,
            const Progress& progress);
 
-// Fetches the log. If the directory then has all that the cluster holds of the run, syncs it and
-// tells the cluster, which may delete the run from then on. Otherwise it tells the user.
-void declare_collected(RunDirectory& run, const Copy& copy, const ClusterDirectory& cluster,
+// If the directory has all that the cluster holds of the run, syncs it and then tells the cluster,
+// which may delete the run from then on. Otherwise it tells the user.
+void declare_collected(const RunDirectory& run, const Copy& copy, const ClusterDirectory& cluster,
                        const std::function<void(const std::string& news)>& announce);
 
 }  // namespace layercast::inline control

@@ -20,10 +20,6 @@ void EventLog::struck(const Fault& fault, Duration now) {
   until = std::max(until, now + from_seconds(fault.for_s) + kEcho);
 }
 
-void EventLog::stalled(Duration from, Duration to) {
-  log_.events.push_back({to_seconds(from), kOperator, kStall, to_seconds(to - from)});
-}
-
 bool EventLog::explained(const std::string& node, Duration now) const {
   const auto found = struck_until_.find(node);
   return found != struck_until_.end() && now <= found->second;

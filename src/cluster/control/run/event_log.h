@@ -12,7 +12,6 @@ namespace layercast::inline control {
 class EventLog {
  public:
   void struck(const Fault& fault, Duration now);
-  void stalled(Duration from, Duration to);
   void changed(const NodeState& before, const NodeState& after, Duration now);
 
   const RunLog& log() const { return log_; }

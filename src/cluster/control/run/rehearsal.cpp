@@ -7,12 +7,14 @@
 #include "cluster/control/run/air_watch.h"
 #include "cluster/control/run/collection.h"
 #include "cluster/control/run/event_log.h"
-#include "cluster/control/run/log_copy.h"
+#include "cluster/control/run/kept_runs.h"
 #include "cluster/control/run/state_writer.h"
+#include "cluster/control/status/readiness.h"
+#include "cluster/control/stop_request.h"
 #include "cluster/control/supervisor/local_nodes.h"
 #include "cluster/control/supervisor/supervisor.h"
+#include "cluster/feed/clock/timekeeper.h"
 #include "cluster/feed/timing.h"
-#include "cluster/host/pause_watch.h"
 #include "core/field/kernel.h"
 #include "os/machine.h"
 
@@ -21,6 +23,8 @@ namespace {
 
 using namespace std::chrono_literals;
 
+// How long a run that could start waits for its spare tower, collector and store member.
+constexpr Duration kWaitForSpares = 5s;
 constexpr Duration kDiskCheckPeriod = 100ms;
 constexpr std::uint64_t kLeastFreeBytes = 1 << 20;
 
@@ -35,35 +39,41 @@ class Rehearsal {
   // Whether the fault struck.
   using Strike = std::function<bool(const Fault& fault)>;
 
-  Rehearsal(RunDirectory& run, ClusterSession& session) : run_(run), session_(session) {
-    session_.tell_changes(std::bind_front(&Rehearsal::saw, this));
-  }
-  ~Rehearsal() { session_.tell_changes({}); }
+  Rehearsal(RunDirectory& run, const ClusterDirectory& cluster, const RehearsalOptions& options)
+      : run_(run),
+        scenario_(run.settings().scenario),
+        cluster_(cluster),
+        options_(options),
+        network_(loop_, cluster.keys_of(kOperator)),
+        monitor_(network_, cluster.layout(),
+                 [this](const NodeState& before, const NodeState& after) { saw(before, after); }) {}
 
-  RunLog log() const {
-    RunLog log = events_.log();
-    log.kernel = kernel_name();
-    return log;
+  Loop& loop() { return loop_; }
+  Network& network() { return network_; }
+
+  void prepare() {
+    publish_settings();
+    await_nodes(BootClock::now() + options_.patience);
   }
+
+  bool all_ready() const { return nodes().ready == monitor_.nodes().size(); }
 
   // Once the broadcast is over.
   const Copy& copy() const { return copy_; }
 
   RunLog broadcast(Duration countdown, const Strike& strike, const Collection::AllWell& all_well) {
     start_ = BootClock::now() + countdown;
-    session_.start_at(*start_);
-    Collection collection(loop_, session_.network(), session_.cluster(), run_);
+    timekeeper_.start_at(*start_);
+    Collection collection(loop_, network_, cluster_, run_);
     const std::vector<Subscription> faults = schedule_faults(strike);
 
     run_to(0s);
-    writer_.emplace(loop_, run_, [this] { return StateWriter::State{session_.nodes(), log()}; });
+    writer_.emplace(loop_, run_, [this] { return StateWriter::State{monitor_.nodes(), log()}; });
     writer_->save_now();
     options_.announce("On air.");
     AirWatch air(run_.settings());
-    PauseWatch pauses(scenario_);
     const Subscription looks = loop_.every(kBeat, [&] {
-      if (const auto pause = pauses.take_pause()) note_stall(*pause);
-      for (const std::string& news : air.look(session_.nodes(), run_time())) {
+      for (const std::string& news : air.look(monitor_.nodes(), run_time())) {
         options_.announce(news);
       }
     });
@@ -87,10 +97,67 @@ class Rehearsal {
     loop_.run_until([this] { return stop_.made(); }, time - run_time());
   }
 
+  // Asks `done` every 20 ms, until `limit`.
+  bool await(const std::function<bool()>& done, Instant limit) {
+    while (!done()) {
+      if (stop_.made()) throw MachineFailure("interrupted before air time");
+      if (BootClock::now() >= limit) return false;
+      loop_.run_until([this] { return stop_.made(); }, 20ms);
+    }
+    return true;
+  }
+
   // Nodes sit out a full disk, and the verdict would blame the cell for what that costs.
   void refuse_full_disk() const {
     if (free_disk_space(run_.path()) >= kLeastFreeBytes) return;
     throw MachineFailure(fmt::format("the disk that holds {} is full", run_.path().string()));
+  }
+
+  Readiness nodes() const { return readiness(monitor_.nodes(), run_.settings().id); }
+
+  // An obstacle will not go away by itself, so nobody is kept waiting for it.
+  void refuse_obstacles() const {
+    if (const std::string obstacle = nodes().obstacle; !obstacle.empty()) {
+      throw MachineFailure(obstacle);
+    }
+  }
+
+  // The patience is for each piece, so large settings take as long as the link needs.
+  void publish_settings() {
+    StoreClient store(cluster_.layout(), cluster_.keys_of(kOperator));
+    bool published = false;
+    Worker worker(loop_);
+    const Subscription on_exit(nullptr, [&](void* /*nothing*/) { store.cancel(); });
+    worker.submit([&] { begin_run(store, run_.settings(), options_.patience); },
+                  [&] { published = true; });
+    const auto stored = [&] {
+      refuse_obstacles();
+      return published;
+    };
+    try {
+      await(stored, Instant::max());
+    } catch (const StoreUnreachable& failure) {
+      const std::string missing = nodes().missing;
+      throw MachineFailure(missing.empty() ? failure.what()
+                                           : "the store does not answer: " + missing);
+    }
+  }
+
+  void await_nodes(Instant limit) {
+    const std::size_t all = monitor_.nodes().size();
+    const auto enough = [&] {
+      refuse_obstacles();
+      const Readiness state = nodes();
+      options_.progress("Nodes ready", state.ready, all);
+      return state.enough;
+    };
+    if (!await(enough, limit))
+      throw MachineFailure("the cluster is not ready: " + nodes().missing +
+                           "; --wait gives it longer");
+    if (!await([this] { return all_ready(); }, BootClock::now() + kWaitForSpares)) {
+      options_.announce("Starting although " + nodes().missing + ".");
+    }
+    options_.progress("Nodes ready", all, all);
   }
 
   std::vector<Subscription> schedule_faults(const Strike& strike) {
@@ -119,23 +186,23 @@ class Rehearsal {
     writer_->save_soon();
   }
 
-  void note_stall(PauseWatch::Pause pause) {
-    events_.stalled(pause.from - *start_, pause.to - *start_);
-    if (writer_) writer_->save_soon();
-    const NodeEvent& stall = events_.log().events.back();
-    options_.announce(
-        fmt::format("At {:.1f} s: this command, or its whole machine, stood still for {:.2f} s.",
-                    stall.at_s, stall.for_s));
+  RunLog log() const {
+    RunLog log = events_.log();
+    log.kernel = kernel_name();
+    return log;
   }
 
   RunDirectory& run_;
-  ClusterSession& session_;
-  const Scenario& scenario_ = run_.settings().scenario;
+  const Scenario& scenario_;
   const SegmentTimes times_ = scenario_.times();
-  const RehearsalOptions& options_ = session_.options();
-  Loop& loop_ = session_.loop();
-  const StopRequest& stop_ = session_.stop();
+  const ClusterDirectory& cluster_;
+  const RehearsalOptions& options_;
+  Loop loop_;
+  const StopRequest stop_{loop_};
   const Subscription disk_checks_ = loop_.every(kDiskCheckPeriod, [this] { refuse_full_disk(); });
+  Network network_;
+  Timekeeper timekeeper_{network_, cluster_.layout(), run_.settings().id};
+  StatusMonitor monitor_;
   EventLog events_;
   Copy copy_;
   std::optional<Instant> start_;
@@ -147,35 +214,34 @@ class Rehearsal {
 void rehearse_on_this_machine(RunDirectory& run, const Layout& layout,
                               const RehearsalOptions& options) {
   const auto cluster = ClusterDirectory::create(run.path() / "cluster", layout);
-  ClusterSession session(cluster, options, 0);
-  Rehearsal rehearsal(run, session);
+  Rehearsal rehearsal(run, cluster, options);
   RunLog log;
   {
-    LocalNodes nodes(session.loop(), cluster, run);
-    session.prepare(run.settings());
+    LocalNodes nodes(rehearsal.loop(), cluster, run);
+    rehearsal.prepare();
     nodes.tolerate_failures();
     const auto strike = [&](const Fault& fault) {
       nodes.strike(fault);
       return true;
     };
     // Within one machine, towers can send the whole of the feed's lead at once.
-    log =
-        rehearsal.broadcast(time_to_synchronise(run), strike, [&] { return session.all_ready(); });
+    log = rehearsal.broadcast(time_to_synchronise(run), strike,
+                              [&] { return rehearsal.all_ready(); });
   }
   log.cpu_seconds = to_seconds(family_cpu_time());
   run.write_log(log);
 }
 
-void rehearse_on_cluster(RunDirectory& run, ClusterSession& session) {
-  const ClusterDirectory& cluster = session.cluster();
-  Rehearsal rehearsal(run, session);
-  SupervisorLinks supervisors(session.network(), cluster.layout(), run.settings().scenario.faults);
+void rehearse_on_cluster(RunDirectory& run, const ClusterDirectory& cluster,
+                         const RehearsalOptions& options) {
+  Rehearsal rehearsal(run, cluster, options);
+  SupervisorLinks supervisors(rehearsal.network(), cluster.layout(),
+                              run.settings().scenario.faults);
+  rehearsal.prepare();
   const auto strike = [&](const Fault& fault) { return supervisors.strike(fault); };
   const Duration countdown = std::max<Duration>(kLead + 2 * kBeat, time_to_synchronise(run));
-  LogCopier copier(session.loop(), cluster, run.settings().id, [&] { return rehearsal.log(); });
   run.write_log(rehearsal.broadcast(countdown, strike, Collection::cannot_tell));
-  copier.finish();
-  declare_collected(run, rehearsal.copy(), cluster, session.options().announce);
+  declare_collected(run, rehearsal.copy(), cluster, options.announce);
 }
 
 void check_fault_targets(const Scenario& scenario, const Layout& layout) {

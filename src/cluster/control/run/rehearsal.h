@@ -1,18 +1,31 @@
 // The operator's side of a run, from the first word to the cluster to the last report.
 #pragma once
 
-#include "cluster/control/run/cluster_session.h"
+#include <functional>
+#include <string>
+
+#include "cluster/layout/layout.h"
+#include "core/base/progress.h"
+#include "os/clock.h"
 #include "results/storage/run_directory.h"
 
 namespace layercast::inline control {
+
+struct RehearsalOptions {
+  // How long to wait for the nodes before air time, and for the reports after it.
+  Duration patience{};
+  Progress progress = no_progress;
+  // Told what the user should know as it happens.
+  std::function<void(const std::string& news)> announce;
+};
 
 // Both leave the outcomes, plans and log in the run's directory. They throw MachineFailure if the
 // run never goes on air, or its disk fills. On air, SIGINT, SIGTERM or SIGHUP ends it early with
 // what has been reported.
 void rehearse_on_this_machine(RunDirectory& run, const Layout& layout,
                               const RehearsalOptions& options);
-// The session has prepared the run.
-void rehearse_on_cluster(RunDirectory& run, ClusterSession& session);
+void rehearse_on_cluster(RunDirectory& run, const ClusterDirectory& cluster,
+                         const RehearsalOptions& options);
 
 // Throws BadInput if a fault names a node that the layout lacks.
 void check_fault_targets(const Scenario& scenario, const Layout& layout);

@@ -17,18 +17,11 @@ StatusService::StatusService(const NodeContext& context, const Role& role)
     : context_(context), role_(role), start_(random_id()) {
   service_ = context.network.serve(kService, [this](std::unique_ptr<Link> link) {
     if (link->peer() != kOperator) return;
-    link->set_handlers({.received = [this](std::string_view order) { take_trial(order); }});
     publish();
     link->send(published_);
     links_.push_back(std::move(link));
   });
   beat_ = context.loop.every(kBeat, [this] { publish(); });
-}
-
-void StatusService::take_trial(std::string_view order) {
-  if (context_.self.role != RoleKind::kHost) return;
-  if (!trial_) trial_.emplace(context_.loop);
-  trial_->take(order, role_.status().playing);
 }
 
 void StatusService::publish() {
@@ -47,15 +40,6 @@ void StatusService::publish() {
   }
   message.set_next_slot(status.airing.next_slot);
   message.set_hindrance(status.airing.hindrance);
-  if (trial_) {
-    const HostSpeed& speed = trial_->speed();
-    wire::NodeStatus::Speed& told = *message.mutable_speed();
-    told.set_trial(speed.trial);
-    told.set_cores(speed.cores);
-    told.set_phone_cpu_ns(speed.phone.cpu.count());
-    told.set_phone_cores(speed.phone.cores);
-    told.set_failure(speed.failure);
-  }
 
   links_.remove_if([](const auto& link) { return !link->is_open(); });
   if (std::exchange(published_, message.SerializeAsString()) == published_) return;
@@ -66,7 +50,6 @@ StatusMonitor::StatusMonitor(Network& network, const Layout& layout, Changed cha
     : changed_(std::move(changed)) {
   for (const Node& node : layout.nodes) nodes_.push_back({.node = node});
   for (NodeState& state : nodes_) {
-    const auto opened = [this, node = links_.size()] { tell(node); };
     const auto received = [this, &state](std::string_view message) { hear(state, message); };
     const auto closed = [this, &state] {
       NodeState now = state;
@@ -74,17 +57,9 @@ StatusMonitor::StatusMonitor(Network& network, const Layout& layout, Changed cha
       update(state, now);
     };
     const auto refused = [&state](std::string_view reason) { state.conflict = reason; };
-    links_.push_back(network.dial(state.node, kService, {opened, received, closed, refused}));
+    links_.push_back(network.dial(state.node, kService,
+                                  {.received = received, .closed = closed, .refused = refused}));
   }
-}
-
-void StatusMonitor::tell_hosts(std::string order) {
-  order_ = std::move(order);
-  for (std::size_t node = 0; node < nodes_.size(); ++node) tell(node);
-}
-
-void StatusMonitor::tell(std::size_t node) const {
-  if (!order_.empty() && nodes_[node].node.role == RoleKind::kHost) links_[node]->send(order_);
 }
 
 void StatusMonitor::hear(NodeState& state, std::string_view message) {
@@ -92,15 +67,12 @@ void StatusMonitor::hear(NodeState& state, std::string_view message) {
   if (!heard.ParseFromArray(message.data(), message.size())) return;
   Airing airing{.next_slot = heard.next_slot(), .hindrance = heard.hindrance()};
   for (const auto& slots : heard.sent()) airing.sent.add({slots.begin(), slots.end()});
-  const wire::NodeStatus::Speed& speed = heard.speed();
-  const PhoneCost phone{Duration(speed.phone_cpu_ns()), speed.phone_cores()};
   update(state, {.node = state.node,
                  .reachable = true,
                  .start = heard.start(),
                  .pid = heard.pid(),
                  .data_directory = heard.data_directory(),
-                 .status = {heard.run(), heard.ready(), heard.obstacle(), airing},
-                 .speed = {speed.trial(), speed.cores(), phone, speed.failure()}});
+                 .status = {heard.run(), heard.ready(), heard.obstacle(), airing}});
 }
 
 void StatusMonitor::update(NodeState& state, NodeState now) {

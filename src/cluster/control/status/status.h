@@ -7,7 +7,6 @@
 #include <optional>
 #include <vector>
 
-#include "cluster/control/deal/host_trial.h"
 #include "cluster/node/role.h"
 
 namespace layercast::inline control {
@@ -19,12 +18,10 @@ class StatusService {
 
  private:
   void publish();
-  void take_trial(std::string_view order);
 
   const NodeContext& context_;
   const Role& role_;
   const std::uint64_t start_;
-  std::optional<HostTrial> trial_;  // A host's, from its first order on.
   std::string published_;
   std::list<std::unique_ptr<Link>> links_;
   Subscription service_;
@@ -39,7 +36,6 @@ struct NodeState {
   std::uint32_t pid = 0;
   Path data_directory;
   RoleStatus status;
-  HostSpeed speed;
   // Why it was refused, if it runs another version.
   std::string conflict;
 };
@@ -54,16 +50,11 @@ class StatusMonitor {
   // In the layout's order.
   const std::vector<NodeState>& nodes() const { return nodes_; }
 
-  // Sends the order to each host, now or when its link opens. An empty one ends that.
-  void tell_hosts(std::string order);
-
  private:
   void hear(NodeState& state, std::string_view message);
-  void tell(std::size_t node) const;
   void update(NodeState& state, NodeState now);
 
   Changed changed_;
-  std::string order_;
   std::vector<NodeState> nodes_;
   std::vector<std::unique_ptr<Link>> links_;
 };

@@ -77,7 +77,6 @@ void run_node(const NodeRequest& request) {
                             .failed_before = request.failed_before};
   const MetricsPage metrics_page(context);
   const std::unique_ptr<Role> role = start_role(context, request);
-  const auto depot = self.role == RoleKind::kStore ? start_collector(context) : nullptr;
   const StatusService status(context, *role);
   spdlog::info("started");
   loop.run();

@@ -6,7 +6,7 @@
 
 namespace layercast::inline feed {
 
-Timekeeper::Timekeeper(Network& network, const Layout& layout) {
+Timekeeper::Timekeeper(Network& network, const Layout& layout, RunId run) : run_(run) {
   for (const Node& node : layout.nodes) {
     const bool distant_host = node.role == RoleKind::kHost && !is_loopback(node.address);
     if (node.role != RoleKind::kTower && !distant_host) continue;
@@ -16,8 +16,7 @@ Timekeeper::Timekeeper(Network& network, const Layout& layout) {
   }
 }
 
-void Timekeeper::start_at(RunId run, Instant start) {
-  run_ = run;
+void Timekeeper::start_at(Instant start) {
   start_ = start;
   for (const std::unique_ptr<Link>& node : nodes_) offer_time(*node);
 }

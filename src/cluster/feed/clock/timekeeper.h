@@ -16,18 +16,18 @@ namespace layercast::inline feed {
 // hosts on other machines too, since each relay on the way would add a round trip to their doubt.
 class Timekeeper {
  public:
-  Timekeeper(Network& network, const Layout& layout);
+  Timekeeper(Network& network, const Layout& layout, RunId run);
   Timekeeper(const Timekeeper&) = delete;
   Timekeeper& operator=(const Timekeeper&) = delete;
 
-  // Time 0 of the run is this instant. Call it once.
-  void start_at(RunId run, Instant start);
+  // Run time 0 is this instant. Call it once.
+  void start_at(Instant start);
 
  private:
   void offer_time(Link& node) const;
   void answer(Link& node, std::string_view bytes) const;
 
-  RunId run_ = 0;
+  RunId run_;
   std::optional<Instant> start_;
   std::vector<std::unique_ptr<Link>> nodes_;
 };

@@ -41,7 +41,7 @@ class FeedSchedule {
     return timeline_.start_of_slot(timeline_.run_slot(in_block(slot)));
   }
 
-  // A host that has the slot by then can vouch for it: half the lead is left for the others to link
+  // A node that has the slot by then can vouch for it: half the lead is left for the others to link
   // up again and fetch it.
   bool is_in_good_time(SlotNumber slot, Duration time) const {
     return time + lead_ / 2 <= air_time(slot);

@@ -5,10 +5,7 @@
 namespace layercast::inline feed {
 
 FixedRun::FixedRun(RunSettings given)
-    : settings(std::move(given)),
-      settings_text(serialize(settings)),
-      schedule(settings.scenario),
-      places(settings.hosts, settings.assignment().left_out()) {}
+    : settings(std::move(given)), settings_text(serialize(settings)), schedule(settings.scenario) {}
 
 KnownRun::KnownRun(Metrics& metrics, Handlers handlers)
     : handlers_(std::move(handlers)),
@@ -36,7 +33,6 @@ void KnownRun::offer(RunSettings settings) {
 
 void KnownRun::learn(const TimeAnswer& answer, Instant now) {
   const bool first = !clock();
-  if (first && !handlers_.wants_time()) return;
   if (!estimate_.learn(answer, now)) contradictions_.Increment();
   doubt_.Set(to_seconds(clock()->doubt(now)));
   if (!first) return;

@@ -9,7 +9,6 @@
 
 #include "cluster/feed/clock/clock_estimate.h"
 #include "cluster/feed/protocol/feed_schedule.h"
-#include "cluster/feed/uplink/tree.h"
 #include "cluster/node/metrics.h"
 #include "core/scenario/run_settings.h"
 
@@ -22,7 +21,6 @@ struct FixedRun {
   RunSettings settings;
   std::string settings_text;
   FeedSchedule schedule;
-  TreePlaces places;
 };
 
 class KnownRun {
@@ -30,8 +28,6 @@ class KnownRun {
   struct Handlers {
     std::function<void()> run_began;
     std::function<void()> time_learnt;  // Once in a run.
-    // While this is false, the first answer about the time is let pass.
-    std::function<bool()> wants_time = [] { return true; };
   };
   KnownRun(Metrics& metrics, Handlers handlers);
 

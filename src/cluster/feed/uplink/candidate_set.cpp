@@ -69,11 +69,10 @@ void CandidateSet::revise(Instant now) {
   revise_towers(now);
 }
 
-// The trial grows as a search drags on, for slow links and long outages. A spare that answers will
-// say when it has a way, and another would most likely cost a handshake to be just as lost.
+// The trial grows as a search drags on, for slow links and long outages.
 bool CandidateSet::has_failed(const Candidate& spare, Instant now) const {
   const Duration trial = std::clamp(spare.since - last_loss_, kSpareTrial, kProbation);
-  return !spare.useful && now - spare.since >= (spare.alive(now) ? kProbation : trial);
+  return !spare.useful && now - spare.since >= trial;
 }
 
 CandidateSet::Search CandidateSet::search(Instant now) const {

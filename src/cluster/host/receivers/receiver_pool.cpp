@@ -44,7 +44,8 @@ ReceiverPool::ReceiverPool(const RunSettings& settings, std::uint32_t host,
   forbid_new_writers(ring_memory_);
   const PhoneAssignment assignment = settings.assignment();
   const std::size_t size = ResultTable::bytes_for(settings);
-  for (std::uint32_t i = 0; i < std::min(assignment.receivers(host), assignment.seats(host)); ++i) {
+  for (std::uint32_t i = 0; i < std::min(assignment.receivers_per_host, assignment.seats(host));
+       ++i) {
     receivers_.emplace_back(settings, PhoneShare{assignment, host, i},
                             table_mapping_.bytes().subspan(i * size, size));
   }

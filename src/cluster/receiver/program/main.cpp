@@ -45,7 +45,7 @@ Mapping map_own_table(const Invocation& invocation, const RunSettings& settings)
 
   // Starting at the host's priority lets a receiver resume promptly on a busy machine.
   table.set_ready_at(BootClock::now());
-  if (setpriority(PRIO_PROCESS, 0, niceness_among(share.receivers())) != 0) {
+  if (setpriority(PRIO_PROCESS, 0, niceness_among(settings.receivers_per_host)) != 0) {
     throw_errno("cannot lower the priority");
   }
   while (receiver.step()) {

@@ -28,7 +28,7 @@ struct DecodeWork {
   std::uint64_t multiply_adds = 0;
 };
 
-// The GFNI kernel sets 110 kB aside for a large product, which this avoids.
+// The kernels set up to 215 kB aside for a large product, which this avoids.
 void multiply_in_small_parts(const Product& product, void (*multiply)(const Product& part));
 
 struct DecodeContext {

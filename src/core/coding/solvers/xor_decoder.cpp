@@ -10,7 +10,7 @@ void XorDecoder::decode(RepairRows& rows) {
   const auto hears_all = [](std::uint32_t /*i*/) { return true; };
   if (!solver_.peel(rows.xor_rows(), heard.lost, xor_heard_, xor_rows_.size(), hears_all))
     solver_.eliminate();
-  program_.start(sources_, 0);
+  program_.start(sources_);
   program_.add_xor_rows(solver_, xor_rows_);
   if (solver_.shortfall() > 0) program_.add_dense_rows(solver_, rows, dense_heard_, repairs_);
   context_.work = program_.work();
@@ -18,14 +18,14 @@ void XorDecoder::decode(RepairRows& rows) {
 
   const std::span<const PacketOut> outputs =
       context_.recovered->take(heard.lost.size(), heard.lines);
-  strips_.for_each(
-      packets_, heard.lines * kCacheLine, program_.scratch(), [&](PacketOut base, std::size_t at) {
-        const std::size_t count = std::min(kStripBytes, heard.lines * kCacheLine - at);
-        program_.run(base);
-        for (std::size_t i = 0; i < outputs.size(); ++i) {
-          std::copy_n(base + program_.sources()[heard.lost[i]], count, outputs[i] + at);
-        }
-      });
+  strips_.for_each(packets_, heard.lines * kCacheLine, program_.scratch(),
+                   [&](PacketOut base, std::size_t at, std::size_t lines) {
+                     program_.run(base);
+                     for (std::size_t i = 0; i < outputs.size(); ++i) {
+                       std::copy_n(base + program_.sources()[heard.lost[i]], lines * kCacheLine,
+                                   outputs[i] + at);
+                     }
+                   });
   for (std::size_t i = 0; i < outputs.size(); ++i) heard.sources[heard.lost[i]] = outputs[i];
 }
 

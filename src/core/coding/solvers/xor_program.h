@@ -9,7 +9,6 @@
 
 #include <cstdint>
 #include <span>
-#include <utility>
 #include <vector>
 
 #include "core/coding/rows/repair_rows.h"
@@ -24,14 +23,9 @@ class XorProgram {
   explicit XorProgram(const Kernel& kernel) : kernel_(kernel), inverter_(kernel) {}
 
   // Begins a program with these places of the source packets. Those of lost ones are not read.
-  // Programs of an even and an odd `turn` use different scratch.
-  void start(std::span<const Place> sources, std::size_t turn);
+  void start(std::span<const Place> sources);
   // They may be changed until add_xor_rows(), and after the last step they are all true.
-  std::span<Place> sources() { return std::span(places_).first(columns_); }
-  // The same, as StripChecksum takes them.
-  std::span<const Place> blocks() const {
-    return {places_.data(), round_up(columns_, kBlockStrips)};
-  }
+  std::span<Place> sources() { return std::span(places_).first(places_.size() - 1); }
 
   // Steps 1 to 3, given a place for each XOR row. The solver must have no unknown left.
   void add_xor_rows(const XorSolver& solver, std::span<const Place> rows);
@@ -43,35 +37,33 @@ class XorProgram {
   // It can run only if the rank is full.
   const DecodeWork& work() const { return work_; }
   std::size_t scratch() const { return scratch_; }
-  // To run it is to add those, and then to finish.
-  Sums first_sums() const { return {code_.data(), before_dense_}; }
-  void finish(PacketOut base) {
-    if (!free_.empty()) solve_dense(base);
-  }
   void run(PacketOut base);
 
  private:
-  Place new_scratch() { return Strips::of_scratch(std::exchange(scratch_, scratch_ + 2)); }
-  // Makes room for so many sums of so many terms.
-  void reserve(std::size_t sums, std::size_t terms);
-  // Appends a sum of `term(0)` to `term(terms - 1)`.
-  void add_sum(Place output, std::size_t terms, const auto& term);
+  // Sums of the same number of terms.
+  struct Batch {
+    std::uint32_t end;  // In `code_`.
+    std::uint32_t terms;
+  };
+
+  Place new_scratch() { return Strips::of_scratch(scratch_++); }
+  Place* open_batch(std::size_t sums, std::size_t terms);
+  void close_batch(const Place* end, std::size_t terms);
   void add_pivots(const XorSolver& solver, std::span<const Place> rows);
   void make_tables(std::span<const Place> inputs);
-  void add_shares(Place addend, XorSolver::Bits inputs, Place sum);
+  Place* add_shares(Place* out, Place addend, XorSolver::Bits inputs, Place sum) const;
   std::size_t tables() const;
   void trace_free(const XorSolver& solver);
   XorSolver::Bits free_in(std::size_t touched) const;
+  void run_batches(PacketOut base, std::size_t first, std::size_t end) const;
   void solve_dense(PacketOut base);
 
   const Kernel& kernel_;
   DecodeWork work_;
   std::size_t scratch_ = 0;
-  std::size_t columns_ = 0;
-  std::vector<Place> places_;  // By column, and then zeros for a gap and a whole block.
-  std::vector<Pair> code_;
-  std::size_t code_size_ = 0;
-  std::size_t before_dense_ = 0;
+  std::vector<Place> places_;  // By column, and then zeros for a gap.
+  std::vector<Place> code_;    // Each sum's terms, and then its output.
+  std::vector<Batch> batches_;
   std::vector<Place> inputs_;
   std::vector<Place> tables_;
 
@@ -79,8 +71,8 @@ class XorProgram {
   std::vector<std::uint32_t> free_;     // Their columns.
   std::vector<std::uint32_t> touched_;  // The columns of inactive unknowns and late steps.
   std::vector<std::uint64_t> free_in_;  // For each of those, the free unknowns that are part of it.
-  std::vector<std::uint64_t> changed_;
   Inverter inverter_;
+  std::size_t batches_before_dense_ = 0;
   std::vector<const std::uint8_t*> dense_rows_;
   std::vector<std::uint32_t> every_column_;
   // The sources before step 4, and then the dense rows, what is left of them, and the free

@@ -37,11 +37,9 @@ void XorSolver::start(XorRows& rows, std::span<const std::uint32_t> lost, std::u
   rows.draw_up_to(limit - 1);
   if (ripple_.size() <= states_.size()) ripple_.resize(states_.size() + 1);
   Row* const states = states_.data();
-  const std::size_t stride = rows.columns();
-  for (const std::uint32_t column : lost) {
-    const std::uint32_t* row = rows.rows_with(column);
-    for (std::size_t round = 0, rounds = rounds_; round < rounds; ++round)
-      states[row[round * stride]] += as_unknown(column);
+  for (std::size_t round = 0; round < rounds_; ++round) {
+    const std::uint32_t* row_of = rows.rows_with(0) + round * rows.columns();
+    for (const std::uint32_t column : lost) states[row_of[column]] += as_unknown(column);
   }
 }
 

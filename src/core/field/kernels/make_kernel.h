@@ -19,8 +19,7 @@ constexpr Kernel make_kernel(std::string_view name, decltype(Kernel::multiply) m
       .pick = Loops::pick,
       .copy_strips = StripLoops<Isa>::copy,
       .add_strips = StripLoops<Isa>::add,
-      .hash_strips = StripLoops<Isa>::hash,
-      .hash_packets = StripLoops<Isa>::hash_packets,
+      .hash = StripLoops<Isa>::hash,
   };
 }
 

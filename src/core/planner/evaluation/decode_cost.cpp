@@ -1,6 +1,7 @@
 #include "core/planner/evaluation/decode_cost.h"
 
-#include <utility>
+#include <algorithm>
+#include <vector>
 
 #include "core/planner/evaluation/xor_paths.h"
 
@@ -30,17 +31,23 @@ void add_xor_rows(DecodeCost& sum, const PathBatch& batch, const PlacedLayer& la
 void add_random_rows(DecodeCost& sum, const PathBatch& batch, const PlacedLayer& layer,
                      std::uint32_t packet_bytes, std::span<const float> gets_there) {
   const std::uint32_t sources = layer.allocation.source_packets;
-  const std::span<const std::uint32_t> slots = layer.slots;
-  const PerLane<std::int32_t> known = count_set(batch.heard, slots.first(layer.sources_sent()));
-  const PerLane<std::int32_t> rows = count_set(batch.heard, slots.subspan(layer.sources_sent()));
-  const LayerCode& code = layer.allocation.code;
+  const PerLane<std::int32_t> unknowns = count_unknowns(batch.heard, layer);
+  const PerLane<std::int32_t> rows = count_set(batch.heard, layer.global_slots);
+  std::vector<double> by_unknowns(sources + 1);
+  double repairs = 0;
   for (std::size_t path = 0; path < kLanes; ++path) {
-    const std::uint32_t lost = sources - known[path];
-    if (std::cmp_less(rows[path], lost)) continue;
+    if (rows[path] >= unknowns[path])
+      by_unknowns[unknowns[path]] += gets_there.empty() ? 1 : gets_there[path];
+    repairs += rows[path];
+  }
+  const LayerCode& code = layer.allocation.code;
+  for (std::uint32_t lost = 0; lost <= sources; ++lost) {
+    if (by_unknowns[lost] == 0) continue;
+    const double heard = std::max<double>(repairs / kLanes, lost);
     add(sum,
-        {multiply_adds(code, sources, lost, rows[path]),
-         decode_ns(code, sources, lost, rows[path], packet_bytes)},
-        gets_there.empty() ? 1 : gets_there[path]);
+        {multiply_adds(code, sources, lost, heard),
+         decode_ns(code, sources, lost, heard, packet_bytes)},
+        by_unknowns[lost]);
   }
 }
 

@@ -17,11 +17,11 @@ double fresh_share(std::uint64_t key) { return Random(Stream::kPlanCertificate, 
 // It only ranks. Layers with no exact failure are sampled, on the same coins for every phone.
 double failure_to_rank_by(const UsedSlots& slots, const PhoneModel& phone,
                           std::span<const PlacedLayer> layers) {
+  Evaluator evaluator(slots, phone, {.batches = 2});
   double sum = 0;
-  for (const PlacedLayer& layer : layers) {
-    const std::optional<double> exact = exact_failure({phone, layer.allocation.mode}, slots, layer);
-    if (!exact) return Evaluator(slots, phone, layers, {.batches = 2}).odds().failure;
-    sum += *exact;
+  for (const LayerResult& result : evaluator.exact_results(layers)) {
+    if (!result.exact) return evaluator.odds(layers).failure;
+    sum += result.exact->failure;
   }
   return sum;
 }
@@ -111,7 +111,8 @@ FreshPhones worst_phones(const UsedSlots& slots, const PhoneModel& phone,
         std::max(phone.placement - fresh_share(key) * phone.placements, 0.0);
   }
 
-  const std::vector<KeptOffset> offsets = worst_offsets(slots, phone, layers, limit, sizes_vary);
+  const std::vector<KeptOffset> offsets =
+      worst_offsets(slots, phone, layers, limit, fresh_share(key), sizes_vary);
   FreshPhones fresh{.margin = phases.are_all && offsets.empty() ? 1 : kBand};
   for (const WeightedPhone& each : phases.phones) {
     fresh.phones.push_back(each.phone);

@@ -1,11 +1,11 @@
 #include "core/planner/evaluation/path_outcomes.h"
 
 #include <algorithm>
+#include <cmath>
 #include <limits>
 
 #include "core/planner/evaluation/xor_paths.h"
 #include "core/planner/probability/likely_rank.h"
-#include "core/planner/probability/rank.h"
 
 namespace layercast::inline planner {
 namespace {
@@ -16,46 +16,79 @@ std::uint32_t ample_spare(const LayerCode& code) {
   return code.field == Field::kBinary ? 40 : 5;
 }
 
-}  // namespace
-
-PathOutcomes::PathOutcomes(const PathBatch& batch, const PlacedLayer& layer, RowOdds odds) {
-  const LayerCode& code = layer.allocation.code;
-  const auto sources = static_cast<std::int32_t>(layer.allocation.source_packets);
-  const std::span<const std::uint32_t> slots = layer.slots;
-  const PerLane<std::int32_t> known = count_set(batch.heard, slots.first(layer.sources_sent()));
-  const PerLane<std::int32_t> rows = count_set(batch.heard, slots.subspan(layer.sources_sent()));
-  for (std::size_t lane = 0; lane < kLanes; ++lane) {
-    spare[lane] = known[lane] + rows[lane] - sources;
-    control[lane] = spare[lane] < 0 ? 1 : 0;
+// What the rows lose beyond an ideal code is a small part of the failure, and dear to find. So only
+// some batches are decoded, and count for the rest.
+//
+// A trace's offsets are too many to decode each with many draws of rows. They get a rule of thumb
+// that errs high: a spare packet halves the failure, as over GF(2), and a dense row quarters it.
+void judge_xor_rows(const PathBatch& batch, const PlacedLayer& layer, std::span<std::int32_t> spare,
+                    std::span<float> ideal, std::span<float> failures) {
+  constexpr std::uint64_t kOneIn = 6;
+  const PerLane<std::int32_t> heard = count_set(batch.heard, layer.slots);
+  for (std::size_t path = 0; path < kLanes; ++path) {
+    spare[path] = heard[path] - static_cast<std::int32_t>(layer.allocation.source_packets);
+    ideal[path] = spare[path] < 0 ? 1 : 0;
   }
-  if (code.weight > 0) {
-    const auto times = static_cast<float>(odds.xor_one_in);
-    if ((batch.key / 2 + layer.slots.front()) % odds.xor_one_in == 0)
-      decoded_weight = times * times * XorPaths(batch, layer).sample_failures(spare, failure);
-    for (std::size_t lane = 0; lane < kLanes; ++lane)
-      failure[lane] = control[lane] + times * failure[lane];
+  if (batch.key == 0) {
+    const PerLane<std::int32_t> dense = count_set(batch.heard, layer.global_slots);
+    for (std::size_t path = 0; path < kLanes; ++path)
+      failures[path] = std::ldexp(1.0F, -std::clamp(spare[path], 0, 2 * dense[path]));
     return;
   }
-
-  const std::uint32_t ample = ample_spare(code);
-  RankOdds& bound = RankOdds::of(code);
-  const bool is_likely = odds.sparse == SparseOdds::kLikely && code.density < 1;
-  failure = control;
-  for (std::size_t lane = 0; lane < kLanes; ++lane) {
-    if (static_cast<std::uint32_t>(spare[lane]) >= ample) continue;
-    const std::uint32_t unknowns = sources - known[lane];
-    failure[lane] = static_cast<float>(is_likely ? likely_failure(code, unknowns, rows[lane])
-                                                 : bound.failure(unknowns, rows[lane]));
-  }
-  if (layer.is_dense()) control = failure;
+  if ((batch.key / 2 + layer.slots.front()) % kOneIn == 0)
+    XorPaths(batch, layer).sample_failures(spare, failures);
+  for (std::size_t path = 0; path < kLanes; ++path)
+    failures[path] = ideal[path] + kOneIn * failures[path];
 }
 
-double add_failures(const PathBatch& batch, const PlacedLayer& layer, PerLane<float>& fails,
-                    RowOdds odds) {
-  const PathOutcomes outcomes(batch, layer, odds);
+}  // namespace
+
+PathOutcomes::PathOutcomes(std::span<const PathBatch> batches, const PlacedLayer& layer,
+                           SparseOdds sparse)
+    : spare(batches.size() * kLanes),
+      failure(spare.size()),
+      ideal_failure(layer.is_dense() ? 0 : spare.size()) {
+  const LayerCode& code = layer.allocation.code;
+  const std::uint32_t ample = ample_spare(code);
+  RankOdds& bound = RankOdds::of(code);
+  LikelyRankOdds* const likely =
+      sparse == SparseOdds::kLikely && code.density < 1 ? &LikelyRankOdds::of(code) : nullptr;
+
+  for (std::size_t batch = 0; batch < batches.size(); ++batch) {
+    const std::span<const Lanes> heard = batches[batch].heard;
+    if (code.weight > 0) {
+      const auto of_batch = [&](auto& all) {
+        return std::span(all).subspan(batch * kLanes, kLanes);
+      };
+      judge_xor_rows(batches[batch], layer, of_batch(spare), of_batch(ideal_failure),
+                     of_batch(failure));
+      continue;
+    }
+    const PerLane<std::int32_t> unknowns = count_unknowns(heard, layer);
+    const PerLane<std::int32_t> rows = count_set(heard, layer.global_slots);
+    std::int32_t* const spares = &spare[batch * kLanes];
+    float* const failures = &failure[batch * kLanes];
+    for (std::size_t lane = 0; lane < kLanes; ++lane) {
+      spares[lane] = rows[lane] - unknowns[lane];
+      failures[lane] = spares[lane] < 0 ? 1 : 0;
+    }
+    for (std::size_t lane = 0; lane < kLanes; ++lane) {
+      if (static_cast<std::uint32_t>(spares[lane]) >= ample) continue;
+      failures[lane] =
+          static_cast<float>(likely != nullptr ? likely->failure(unknowns[lane], rows[lane])
+                                               : bound.failure(unknowns[lane], rows[lane]));
+    }
+    if (ideal_failure.empty()) continue;
+    for (std::size_t lane = 0; lane < kLanes; ++lane)
+      ideal_failure[batch * kLanes + lane] = spares[lane] < 0 ? 1 : 0;
+  }
+}
+
+void add_failures(const PathBatch& batch, const PlacedLayer& layer, PerLane<float>& fails,
+                  SparseOdds sparse) {
+  const PathOutcomes outcomes({&batch, 1}, layer, sparse);
   for (std::size_t lane = 0; lane < kLanes; ++lane)
     fails[lane] += outcomes.failure[lane] * (1 - fails[lane]);
-  return outcomes.decoded_weight;
 }
 
 }  // namespace layercast::inline planner

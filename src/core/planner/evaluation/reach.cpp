@@ -30,21 +30,34 @@ std::vector<PlacedLayer> header_layers(std::span<const PlacedLayer> layers) {
   return headers;
 }
 
+// That the phone hears no packet in any mode.
+Odds odds_of_no_header(Evaluator& evaluator, std::span<const PlacedLayer> headers) {
+  if (headers.size() == 1) return evaluator.odds(headers);
+  LayerResult silent;
+  for (const PlacedLayer& layer : headers) {
+    silent.batches = evaluator.paths().in_mode(layer.allocation.mode);
+    const PathOutcomes paths(silent.batches, layer);
+    silent.paths.failure.resize(paths.failure.size(), 1);
+    for (std::size_t path = 0; path < paths.failure.size(); ++path)
+      silent.paths.failure[path] *= paths.failure[path];
+  }
+  return {.failure = std::min(silent.mean_of(silent.paths.failure), 1.0),
+          .certainty = Certainty::kSampled};
+}
+
 Reach reach_of_one(const Broadcast& broadcast, const PhoneModel& phone, std::uint32_t top,
                    const Sampling& sampling) {
+  Evaluator evaluator(broadcast.slots, phone, sampling);
   const std::span<const PlacedLayer> layers = broadcast.layers;
-  const Evaluator evaluator(broadcast.slots, phone, layers.first(top), sampling);
+  const std::vector<LayerResult> results = evaluator.results(layers.first(top));
   Reach reach{{1}, {Certainty::kExact}};
   for (std::uint32_t layer = 1; layer <= top; ++layer) {
-    const std::span<const PlacedLayer> needed = broadcast.needed_for(layer, *phone.loss);
-    const Odds odds = needed.data() == layers.data()
-                          ? evaluator.odds(layer)
-                          : Evaluator(broadcast.slots, phone, needed, sampling).odds();
+    const Odds odds = std::ranges::all_of(layers.first(layer), is_empty)
+                          ? odds_of_no_header(evaluator, broadcast.headers)
+                          : Evaluator::odds_of(std::span(results).first(layer));
     const double spoiled = chance_spoiled(*phone.loss, layers.first(layer));
     reach.chance.push_back(std::min(1 - either(odds.failure, spoiled), reach.chance.back()));
-    reach.certainty.push_back(std::max(odds.certainty, broadcast.has_other_headers(needed)
-                                                           ? Certainty::kBound
-                                                           : Certainty::kExact));
+    reach.certainty.push_back(odds.certainty);
   }
   return reach;
 }
@@ -131,7 +144,7 @@ Precision Precision::for_groups_of(const Scenario& scenario, std::size_t batches
       std::max<std::size_t>(batches * kFewGroups / std::max(scenario.groups.size(), kFewGroups), 2);
   return {{.rarity = std::min(1 - scenario.plan_for, 0.01),
            .batches = batches,
-           .rows{scenario.coding.density.empty() ? SparseOdds::kBound : SparseOdds::kLikely, 1}},
+           .sparse = scenario.coding.density.empty() ? SparseOdds::kBound : SparseOdds::kLikely},
           std::min(kLeastPoints + batches / 2, kMostPoints)};
 }
 

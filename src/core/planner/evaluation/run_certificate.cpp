@@ -9,7 +9,6 @@
 #include "core/base/parallel.h"
 #include "core/base/random.h"
 #include "core/planner/evaluation/fresh_phones.h"
-#include "core/planner/evaluation/trace_cover.h"
 #include "core/planner/probability/chance.h"
 
 namespace layercast::inline planner {
@@ -57,26 +56,25 @@ class Track {
       if (run.split(pick.index).top < promise_->end) continue;
       const std::span<const PlacedLayer> needed = needed_by(*promise_, *pick.segment);
       PerLane<float> fails{};
-      double decoded = 0;
+
       for (const PlacedLayer& layer : needed) {
         const std::uint8_t mode = layer.allocation.mode;
+
         if (!std::exchange(is_drawn[mode], true)) {
           strata_[turn_]
               .try_emplace(mode, run.block().slots, PathMix::leaning(phone, rarity_), mode)
               .first->second.draw(key, batches_[mode]);
         }
-        decoded += add_failures(batches_[mode], layer, fails);
+        add_failures(batches_[mode], layer, fails);
       }
       const PerLane<float>& weights = batches_[needed.front().allocation.mode].weight;
       const double weight = pick.weight * share * size * strata_.size();
       const double spoiled = chance_spoiled(*phone.loss, needed);
       sums_.back() += weight * (spoiled + (1 - spoiled) * dot(weights, fails) / kLanes);
-      // The last word's paths lean furthest, and so are the nearest to failing. One of them may
-      // fail all the round's picks, but each pick has XOR rows of its own.
+      // The last word's paths lean furthest, and so are the nearest to failing.
       const auto rarest = std::span(weights).last(kWordLanes);
-      one_failure_ += weight / kLanes *
-                      (std::accumulate(rarest.begin(), rarest.end(), 0.0) / kWordLanes +
-                       decoded / picks.size());
+      one_failure_ +=
+          weight * std::accumulate(rarest.begin(), rarest.end(), 0.0) / kWordLanes / kLanes;
     }
   }
 
@@ -166,15 +164,6 @@ Finding certify_one(const Broadcast& broadcast, const Claim& claim, Effort effor
   return {either(found.estimate, spoiled), either(found.bound, spoiled), found.certainty};
 }
 
-// It takes less time than the smallest sample, and finds the worst offset too.
-std::optional<Finding> screen_on_trace(const Broadcast& broadcast, const Claim& claim) {
-  const PhoneModel& phone = claim.promise->phones.front().phone;
-  if (!claim.is_only_screened || claim.promise->is_mean || phone.loss->corrupt > 0)
-    return std::nullopt;
-  return prove_on_trace(broadcast.slots, phone, needed_by(*claim.promise, broadcast), claim.allowed,
-                        true);
-}
-
 }  // namespace
 
 std::vector<Finding> sample_failures(const PlannedRun& run, std::span<const Claim> claims,
@@ -190,14 +179,9 @@ std::vector<Finding> sample_failures(const PlannedRun& run, std::span<const Clai
       kFewestRounds * kFewestRounds;
   std::vector<Finding> findings(claims.size());
   std::vector<Track> tracks;
-  const Broadcast first = run.broadcast(0);
   for (std::size_t index = 0; index < claims.size(); ++index) {
-    if (const auto proof = run.is_steady() ? screen_on_trace(first, claims[index]) : std::nullopt) {
-      findings[index] = *proof;
-    } else {
-      add_tracks(run, index, claims[index], Random(Stream::kPlanCertificate, {key, index}).next(),
-                 tracks);
-    }
+    add_tracks(run, index, claims[index], Random(Stream::kPlanCertificate, {key, index}).next(),
+               tracks);
     if (tracks.size() < tracks_at_once && index + 1 < claims.size()) continue;
     sample(run, chosen, rounds, tracks);
     for (const Track& track : tracks) {
@@ -211,8 +195,7 @@ std::vector<Finding> sample_failures(const PlannedRun& run, std::span<const Clai
   return findings;
 }
 
-std::vector<Finding> certify(const PlannedRun& run, std::span<const Claim> claims, Effort effort,
-                             bool all_or_none) {
+std::vector<Finding> certify(const PlannedRun& run, std::span<const Claim> claims, Effort effort) {
   std::vector<Finding> findings(claims.size());
   if (run.is_steady()) {
     const Broadcast broadcast = run.broadcast(0);
@@ -225,10 +208,10 @@ std::vector<Finding> certify(const PlannedRun& run, std::span<const Claim> claim
   // A loose claim first gets a small sample, which keeps it only by a wide margin.
   constexpr std::size_t kQuickPicks = 2 * kFewestRounds;
   constexpr double kWideMargin = 2;
-  constexpr std::size_t kGrowth = 4;
+  constexpr std::size_t kThoroughFactor = 4;
   std::vector<std::size_t> open(claims.size());
   std::iota(open.begin(), open.end(), 0);
-  const auto look = [&](std::size_t picks, double margin, const auto& is_looked_at) {
+  const auto look = [&](std::size_t picks, const auto& is_looked_at) {
     std::vector<Claim> some;
     for (const std::size_t index : open) {
       if (is_looked_at(claims[index])) some.push_back(claims[index]);
@@ -237,10 +220,10 @@ std::vector<Finding> certify(const PlannedRun& run, std::span<const Claim> claim
     auto next = found.begin();
     std::erase_if(open, [&](std::size_t index) {
       return is_looked_at(claims[index]) &&
-             margin * (findings[index] = *next++).bound <= claims[index].allowed;
+             kWideMargin * (findings[index] = *next++).bound <= claims[index].allowed;
     });
   };
-  look(kQuickPicks, kWideMargin, [](const Claim& claim) { return !claim.tight; });
+  look(kQuickPicks, [](const Claim& claim) { return !claim.tight; });
   // Rare failures of a trace, whose paths cannot lean, take more paths.
   constexpr double kFailuresWanted = 1000;
   double rounds = kRounds;
@@ -248,20 +231,10 @@ std::vector<Finding> certify(const PlannedRun& run, std::span<const Claim> claim
     if (PhoneChannel(claims[index].promise->phones.front().phone, 0).trace)
       rounds = std::clamp(kFailuresWanted / claims[index].allowed / kLanes, rounds, 32.0 * kRounds);
   }
-  const std::size_t usual =
-      batches_for(run.block().slots, static_cast<std::size_t>(rounds), kFewestRounds);
-  const auto plainly_fails = [&](std::size_t index) {
-    return 2 * findings[index].estimate - findings[index].bound > claims[index].allowed;
-  };
-  // On a rough channel the tables are far off either way, so a glance mostly tells.
-  const bool glances = all_or_none && run.policy().problem().is_rough();
-  const std::size_t most = effort == Effort::kThorough ? kGrowth * usual : usual;
-  for (const std::size_t picks :
-       {usual / kGrowth / kGrowth, usual / kGrowth, usual, kGrowth * usual}) {
-    if (open.empty() || picks > most || (picks < usual && !glances)) continue;
-    look(run.picks_for_all(picks), 1, [](const Claim& /*claim*/) { return true; });
-    if (all_or_none && std::ranges::any_of(open, plainly_fails)) break;
-  }
+  look(run.picks_for_all(
+           batches_for(run.block().slots, static_cast<std::size_t>(rounds), kFewestRounds) *
+           (effort == Effort::kThorough ? kThoroughFactor : 1)),
+       [](const Claim& /*claim*/) { return true; });
   return findings;
 }
 

@@ -23,10 +23,8 @@ struct Claim {
   bool is_only_screened = false;
 };
 
-// For each claim, with corruption and shed targets. With `all_or_none`, it may end with loose
-// bounds as soon as one claim plainly fails.
-std::vector<Finding> certify(const PlannedRun& run, std::span<const Claim> claims, Effort effort,
-                             bool all_or_none = false);
+// For each claim, with corruption and shed targets.
+std::vector<Finding> certify(const PlannedRun& run, std::span<const Claim> claims, Effort effort);
 
 // The same from just so many picks, whatever comes of it.
 std::vector<Finding> sample_failures(const PlannedRun& run, std::span<const Claim> claims,

@@ -61,33 +61,28 @@ double bytes_sent(const PlannedRun& run, std::size_t index) {
 }  // namespace
 
 RunReach sample_reach(const PlannedRun& run, std::span<const PlacedPick> picks,
-                      const LossModel& loss, double coverage, std::uint32_t target,
-                      std::optional<double> promise) {
+                      const LossModel& loss, double coverage, std::uint32_t target) {
   const bool are_apart = run.policy().problem().streams() == Streams::kApart;
   const SparseOdds sparse = run.policy().problem().scenario().coding.density.empty()
                                 ? SparseOdds::kBound
                                 : SparseOdds::kLikely;
-  // With no target it is the bitrate that is asked for, and what the codes cost of it.
-  const RowOdds rows{sparse, target == 0 ? 2 : RowOdds().xor_one_in};
   // What is sent is known, so only what is lost of that is sampled.
   RunReach reach{1 - run.shed_share(target)};
   for (std::size_t index = 0; index < run.classes().size(); ++index)
     reach.bytes += run.classes()[index].share * bytes_sent(run, index);
 
   Seats seats(run.block().slots, loss, coverage, picks.size());
-  for (std::size_t number = 0; number < picks.size() && reach.on_target >= promise; ++number) {
+  for (std::size_t number = 0; number < picks.size(); ++number) {
     const PlacedPick& pick = picks[number];
     const auto fail = [&](const PlacedLayer& layer, PerLane<float>& fails) {
-      add_failures(seats.paths(number, layer.allocation.mode), layer, fails, rows);
+      add_failures(seats.paths(number, layer.allocation.mode), layer, fails, sparse);
       const auto spoiled = static_cast<float>(chance_spoiled(loss, {&layer, 1}));
       for (float& failure : fails) failure += spoiled * (1 - failure);
     };
     const LayerSizes& sizes = run.classes()[pick.index].sizes;
     PerLane<float> fails{};
     PerLane<float> played{};
-    const std::size_t top =
-        std::min<std::size_t>(run.split(pick.index).top, promise ? target : kMaxLayers);
-    for (std::size_t layer = 0; layer < top; ++layer) {
+    for (std::size_t layer = 0; layer < run.split(pick.index).top; ++layer) {
       if (are_apart) fails = {};
       fail(pick.segment->layers[layer], fails);
       for (std::size_t path = 0; path < kLanes; ++path)

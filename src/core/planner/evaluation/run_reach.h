@@ -1,7 +1,6 @@
 // What a run delivers to a range of phones on the whole, from one batch of paths for each pick.
 #pragma once
 
-#include <optional>
 #include <span>
 
 #include "core/planner/segment/planned_run.h"
@@ -17,11 +16,9 @@ struct RunReach {
 };
 
 // Over the phones of that channel up to the placement `coverage`. Two runs with as many picks meet
-// the same paths, so their difference is known more closely than either. Given a `promise`, it
-// only tells whether the share on target is below that, which is quicker.
+// the same paths, so their difference is known more closely than either.
 RunReach sample_reach(const PlannedRun& run, std::span<const PlacedPick> picks,
-                      const LossModel& loss, double coverage, std::uint32_t target,
-                      std::optional<double> promise = {});
+                      const LossModel& loss, double coverage, std::uint32_t target);
 
 // The mean bitrate of all the scenario's phones.
 double sample_kbps(const Scenario& scenario, const PlannedRun& run, std::size_t picks);

@@ -1,34 +1,41 @@
 #include "core/planner/evaluation/trace_cover.h"
 
 #include <algorithm>
-#include <array>
-#include <bit>
 #include <cmath>
-#include <cstring>
-#include <numeric>
 #include <utility>
 
+#include "core/planner/evaluation/path_outcomes.h"
 #include "core/planner/probability/chance.h"
-#include "core/planner/probability/counted_odds.h"
 #include "core/planner/probability/recursion.h"
-#include "core/planner/sampling/wide.h"
+#include "core/planner/sampling/path_set.h"
 
 namespace layercast::inline planner {
 namespace {
 
-// In a trace's packets, as a fixed-point number.
-using Place = std::uint64_t;
-constexpr Place kOnePacket = Place{1} << 32;
+using Place = TraceLanes::Place;
+constexpr Place kOnePacket = TraceLanes::kOnePacket;
 // Places nearer than this differ only by rounding.
-constexpr Place kRounding = 8;
+constexpr Place kRounding = 4;
 
 // The least shift that leaves the trace as it is, if it fits twice, and else the trace's length.
-// Its first half then comes again, first at that shift (Fine and Wilf).
+// That is its length less its longest border, as in Knuth, Morris and Pratt's search.
 std::size_t period_of(std::span<const std::uint8_t> lost) {
-  const auto* again = static_cast<const std::uint8_t*>(
-      memmem(lost.data() + 1, lost.size() - 1, lost.data(), lost.size() - lost.size() / 2));
-  const std::size_t shift = again != nullptr ? again - lost.data() : lost.size();
-  return std::equal(lost.begin() + shift, lost.end(), lost.begin()) ? shift : lost.size();
+  std::vector<std::uint32_t> border(lost.size());
+  for (std::size_t end = 1; end < lost.size(); ++end) {
+    std::uint32_t length = border[end - 1];
+    while (length > 0 && lost[end] != lost[length]) length = border[length - 1];
+    border[end] = length + (lost[end] == lost[length] ? 1 : 0);
+  }
+  const std::size_t period = lost.size() - border.back();
+  return 2 * period <= lost.size() ? period : lost.size();
+}
+
+// One period of a trace that loops without a seam, and else all of it.
+std::shared_ptr<const LossTrace> shortest_loop(const std::shared_ptr<const LossTrace>& trace,
+                                               std::size_t period) {
+  if (period == trace->packets() || trace->packets() % period != 0) return trace;
+  return std::make_shared<const LossTrace>(
+      std::vector(trace->lost().begin(), trace->lost().begin() + period));
 }
 
 bool has_other_losses(const PhoneChannel& channel) {
@@ -36,354 +43,303 @@ bool has_other_losses(const PhoneChannel& channel) {
          std::ranges::any_of(channel.chains, &std::optional<TwoStateChain>::has_value);
 }
 
-// A layer's failure, by the packets that the trace leaves it.
-class LayerOdds {
+// The 64 offsets of one word of lanes, over the fractions from `begin` up to `end`.
+struct Stretch {
+  std::size_t packet = 0;
+  std::size_t begin = 0;
+  std::size_t end = 0;
+};
+
+// Each in at most so many parts.
+std::vector<Stretch> split(std::span<const Stretch> stretches, std::size_t most_parts) {
+  std::vector<Stretch> finer;
+  for (const auto& [packet, begin, end] : stretches) {
+    const std::size_t parts = std::min(most_parts, end - begin);
+    for (std::size_t part = 0; part < parts; ++part) {
+      finer.push_back({packet, begin + (end - begin) * part / parts,
+                       begin + (end - begin) * (part + 1) / parts});
+    }
+  }
+  return finer;
+}
+
+class TraceCover {
  public:
-  LayerOdds(const UsedSlots& slots, PhoneChannel channel, const PlacedLayer& layer)
+  // The failure that counts: that of the worst offset, or the mean.
+  struct Worst {
+    double failure = 0;
+    // The stretches with a failure that counts, and the highest failure that was left out.
+    std::vector<Stretch> failing;
+    double neglected = 0;
+  };
+
+  TraceCover(const UsedSlots& slots, const PhoneChannel& channel,
+             std::span<const PlacedLayer> layers, std::uint32_t segments, double limit,
+             bool sizes_vary = false);
+
+  std::vector<Stretch> all_offsets() const {
+    std::vector<Stretch> stretches;
+    for (std::size_t packet = 0; packet < lanes_.stride(); ++packet)
+      stretches.push_back({packet, 0, fractions_.size() - 1});
+    return stretches;
+  }
+
+  // Whether it is most likely the mean that counts, at a limit that a sample soon tells apart.
+  bool is_better_sampled() const {
+    return !repeats_ && limit_ * static_cast<double>(pass_) >= static_cast<double>(frame_);
+  }
+
+  // In both, `failures(batch)` gives each path's. With `share`, a stretch is judged by the one
+  // fraction that lies so far through it, which proves nothing.
+  Worst worst(std::span<const Stretch> stretches, std::optional<double> share,
+              const auto& failures) const;
+  std::optional<KeptOffset> likely_worst(double share, const auto& failures) const;
+
+ private:
+  // Calls note(stretch, packet, failure) for each whole packet of each stretch, by its index.
+  void scan(std::span<const Stretch> stretches, std::optional<double> share, const auto& failures,
+            const auto& note) const;
+
+  Place fraction_in(const Stretch& stretch, double share) const {
+    const auto along = static_cast<std::size_t>(share * (stretch.end - stretch.begin));
+    return fractions_[stretch.begin + along] + kRounding;
+  }
+  // The same offset in the first frame of its pass.
+  Place folded(Place place) const { return place - place % pass_ / frame_ * frame_; }
+
+  // Whether an offset counts by itself if so many frames of a pass fail. By Chernoff's bound,
+  // frames that fail at random at the limit do as badly at one of a hundred offsets once in a
+  // hundred times.
+  bool counts(double failures) const {
+    constexpr double kLogOdds = 9.2;
+    const std::uint64_t frames = pass_ / frame_;
+    const double expected = std::max(limit_, kLeastChance) * static_cast<double>(frames);
+    return repeats_ ||
+           (failures > expected &&
+            failures * portable_log(failures / expected) - failures + expected > kLogOdds);
+  }
+
+  double limit_;
+  const LossTrace* trace_;
+  Place pass_;
+  Place frame_;
+  TraceLanes lanes_;
+  bool repeats_;
+  std::vector<Place> fractions_{0, kOnePacket};  // Rising.
+};
+
+TraceCover::TraceCover(const UsedSlots& slots, const PhoneChannel& channel,
+                       std::span<const PlacedLayer> layers, std::uint32_t segments, double limit,
+                       bool sizes_vary)
+    : limit_(limit),
+      trace_(channel.trace.get()),
+      pass_(period_of(trace_->lost()) * kOnePacket),
+      frame_(std::llround(std::min(slots.frame_ms / channel.trace_interval_ms * kOnePacket,
+                                   static_cast<double>(pass_)))),
+      lanes_(shortest_loop(channel.trace, pass_ / kOnePacket), channel.trace_interval_ms, slots),
+      repeats_(pass_ < trace_->packets() * kOnePacket || segments >= pass_ / frame_) {
+  if (sizes_vary && pass_ < trace_->packets() * kOnePacket) frame_ = pass_;
+  for (const PlacedLayer& layer : layers) {
+    for (const std::uint32_t slot : layer.slots)
+      fractions_.push_back(kOnePacket - lanes_.places()[slot] % kOnePacket);
+  }
+  std::ranges::sort(fractions_);
+  fractions_.erase(std::unique(fractions_.begin(), fractions_.end(),
+                               [](auto kept, auto next) { return next - kept <= 2 * kRounding; }),
+                   fractions_.end());
+}
+
+void TraceCover::scan(std::span<const Stretch> stretches, std::optional<double> share,
+                      const auto& failures, const auto& note) const {
+  Lanes all;
+  all.words.fill(~std::uint64_t{0});
+  PathBatch batch;
+  for (std::size_t first = 0; first < stretches.size(); first += kLaneWords) {
+    const auto words = stretches.subspan(first, std::min(kLaneWords, stretches.size() - first));
+    batch.heard.assign(lanes_.places().size(), all);
+    for (std::size_t word = 0; word < words.size(); ++word) {
+      const Stretch& stretch = words[word];
+      const Place whole = stretch.packet * kOnePacket;
+      lanes_.replay(whole + fraction_in(stretch, share.value_or(0)), batch.heard, word);
+      if (!share && stretch.end - stretch.begin > 1)
+        lanes_.replay(whole + fractions_[stretch.end - 1] + kRounding, batch.heard, word);
+    }
+    const PerLane<float> fails = failures(batch);
+    for (std::size_t word = 0; word < words.size(); ++word) {
+      // The last lanes have gone round the loop, to offsets that the first have had.
+      std::size_t lane = word * kWordLanes;
+      for (std::size_t packet = words[word].packet; packet < lanes_.packets();
+           packet += lanes_.stride()) {
+        note(first + word, packet, fails[lane++]);
+      }
+    }
+  }
+}
+
+TraceCover::Worst TraceCover::worst(std::span<const Stretch> stretches, std::optional<double> share,
+                                    const auto& failures) const {
+  constexpr float kNegligible = 1e-6;
+  Worst worst;
+  std::vector<std::pair<Place, float>> steps;  // In the sum of a pass's failures, by offset.
+  std::optional<std::size_t> last_failing;
+  scan(stretches, share, failures, [&](std::size_t index, std::size_t packet, float failure) {
+    if (failure <= kNegligible) {
+      worst.neglected = std::max<double>(worst.neglected, failure);
+      return;
+    }
+    if (std::exchange(last_failing, index) != index) worst.failing.push_back(stretches[index]);
+    const Place end = packet * kOnePacket + fractions_[stretches[index].end];
+    for (Place begin = packet * kOnePacket + fractions_[stretches[index].begin]; begin < end;) {
+      const Place length = std::min(end - begin, frame_ - begin % pass_ % frame_);
+      steps.insert(steps.end(), {{folded(begin), failure}, {folded(begin) + length, -failure}});
+      begin += length;
+    }
+  });
+
+  std::ranges::sort(steps);
+  const Place frames = pass_ / frame_;
+  double sum = 0;
+  double highest = 0;
+  double mean = 0;
+  for (std::size_t index = 0; index + 1 < steps.size(); ++index) {
+    sum += steps[index].second;
+    const Place width = steps[index + 1].first - steps[index].first;
+    if (width > 2 * kRounding) highest = std::max(highest, sum);
+    mean += sum * static_cast<double>(width) / static_cast<double>(pass_);
+  }
+  worst.failure = std::min(counts(highest) ? highest / static_cast<double>(frames) : mean, 1.0);
+  return worst;
+}
+
+// Where a frame is no whole number of packets, this takes no account of a fraction that moves.
+std::optional<KeptOffset> TraceCover::likely_worst(double share, const auto& failures) const {
+  constexpr std::size_t kStretches = 1024;
+  const std::vector<Stretch> stretches =
+      split(all_offsets(), divide_up(kStretches, lanes_.stride()));
+  const std::size_t parts = stretches.size() / lanes_.stride();
+  std::vector<float> sums(lanes_.packets() * parts);
+  float highest = -1;
+  Place worst = 0;
+  scan(stretches, share, failures, [&](std::size_t index, std::size_t packet, float failure) {
+    const Place place = folded(packet * kOnePacket + fraction_in(stretches[index], share));
+    const float sum = sums[place / kOnePacket * parts + index % parts] += failure;
+    if (sum <= highest) return;
+    highest = sum;
+    worst = place;
+  });
+  if (!counts(highest)) return std::nullopt;
+  return KeptOffset{trace_, static_cast<double>(worst) / kOnePacket,
+                    static_cast<double>(frame_) / kOnePacket,
+                    divide_up(pass_ - worst % pass_, frame_)};
+}
+
+// A layer's failure under the other losses, by how many packets the trace leaves it to spare. It
+// only ranks offsets, so those packets are taken to lie evenly.
+class OtherLosses {
+ public:
+  OtherLosses(const UsedSlots& slots, PhoneChannel channel, const PlacedLayer& layer)
       : slots_(&slots),
         channel_(std::move(channel)),
         layer_(&layer),
-        odds_(layer),
-        by_spare_(has_other_losses(channel_) ? layer.slots.size() + 1 : 0, -1) {
+        failures_(layer.slots.size() + 1, -1) {
     channel_.trace = nullptr;
   }
 
-  const CountedOdds& odds() const { return odds_; }
-
-  double failure(const CountedOdds::Heard& heard) {
-    const double alone = odds_.failure(heard);
-    const std::int32_t spare = odds_.spare(heard);
-    return spare < 0 || by_spare_.empty() ? alone : std::max(alone, under_other_losses(spare));
+  void add_failures(const PathBatch& batch, PerLane<float>& fails) {
+    const PathOutcomes outcomes({&batch, 1}, *layer_);
+    for (std::size_t lane = 0; lane < kLanes; ++lane) {
+      const float failure = std::max(outcomes.failure[lane], failure_with(outcomes.spare[lane]));
+      fails[lane] += failure * (1 - fails[lane]);
+    }
   }
 
  private:
-  // It only ranks offsets, so the packets that are left are taken to lie evenly.
-  double under_other_losses(std::uint32_t spare) {
-    double& known = by_spare_[spare];
+  float failure_with(std::int32_t spare) {
+    if (spare < 0 || !has_other_losses(channel_)) return 0;
+    float& known = failures_[spare];
     if (known >= 0) return known;
     const std::uint32_t sources = layer_->allocation.source_packets;
     std::vector<std::uint32_t> left(sources + spare);
     for (std::size_t packet = 0; packet < left.size(); ++packet)
       left[packet] = layer_->slots[packet * layer_->slots.size() / left.size()];
     const PlacedLayer thinned({.source_packets = sources, .packets = sources + spare}, left);
-    return known = exact_failure(channel_, *slots_, thinned).value_or(1 / (2.0 + spare));
+    const std::optional<ExactOdds> odds = exact_odds(channel_, *slots_, thinned);
+    return known = odds ? static_cast<float>(odds->failure) : 1 / (2.0F + spare);
   }
 
   const UsedSlots* slots_;
   PhoneChannel channel_;
   const PlacedLayer* layer_;
-  CountedOdds odds_;
-  std::vector<double> by_spare_;  // Negative until known.
+  std::vector<float> failures_;  // Negative until known.
 };
-
-// The failure at each offset of one trace, of the layers that meet it.
-class Offsets {
- public:
-  // Failures far below `limit` are only bounded.
-  Offsets(const UsedSlots& slots, const PhoneModel& phone, std::span<const PlacedLayer> layers,
-          const PhoneChannel& channel, double limit)
-      : period_(period_of(channel.trace->lost())),
-        lost_(channel.trace->lost().first(
-            channel.trace->packets() % period_ == 0 ? period_ : channel.trace->packets())) {
-    for (const PlacedLayer& layer : layers) {
-      const PhoneChannel its(phone, layer.allocation.mode);
-      if (its.trace == channel.trace) layers_.emplace_back(slots, its, layer);
-    }
-    kinds_.resize(kKinds * layers_.size());
-    for (std::uint32_t kind = 0; kind < kinds_.size(); ++kind) {
-      for (const std::uint32_t slot : layers_[kind / kKinds].odds().slots(kind % kKinds)) {
-        const double ahead = slots.ms[slot] / channel.trace_interval_ms;
-        const Place place = static_cast<Place>(ahead * kOnePacket) % (packets() * kOnePacket);
-        slots_.push_back({kOnePacket - place % kOnePacket,
-                          static_cast<std::uint32_t>(place / kOnePacket), kind});
-      }
-    }
-    std::ranges::sort(slots_, {}, &Slot::moves_at);
-    for (const Slot& slot : slots_) kinds_[slot.kind].push_back(slot.ahead);
-    gains_.resize(2 * packets() + kAtOnce);
-    std::transform(lost_.begin(), lost_.end() - 1, lost_.begin() + 1, gains_.begin(), std::minus());
-    gains_[packets() - 1] = static_cast<std::int8_t>(lost_.back() - lost_.front());
-    std::copy_n(gains_.begin(), packets(), gains_.begin() + packets());
-    constexpr double kNegligibleShare = 1e-3;
-    find_doubts(kNegligibleShare * limit);
-  }
-
-  std::size_t period() const { return period_; }
-  // Of one period if the trace loops without a seam, and else of all of it.
-  std::size_t packets() const { return lost_.size(); }
-  // Bounds on the failure at any offset, and at those that visit() leaves out.
-  double most() const { return most_; }
-  double neglected() const { return neglected_; }
-
-  // Calls note(begin, end, failure) for rising places. It follows the most doubtful packets, for
-  // about `work` slots in all. Returns false if it judged others by their first fraction alone.
-  bool visit(std::size_t work, const auto& note) {
-    const std::size_t affordable = work / std::max<std::size_t>(slots_.size(), 1);
-    std::vector<double> bounds{0};
-    for (const Doubt& doubt : doubts_) bounds.push_back(doubt.bound);
-    const auto least = bounds.begin() + std::min(affordable, doubts_.size());
-    std::ranges::nth_element(bounds, least, std::greater());
-    std::size_t ties = 0;
-    for (const auto& [bound, first, packet] : doubts_) {
-      if (bound > *least || (bound == *least && ties++ < affordable)) {
-        follow(packet, note);
-      } else {
-        note(packet * kOnePacket, (packet + 1) * kOnePacket, first);
-      }
-    }
-    return doubts_.size() <= affordable;
-  }
-
- private:
-  static constexpr std::size_t kKinds = CountedOdds::kKinds;
-  static constexpr std::size_t kAtOnce = 64;
-  using Counts = std::array<std::int32_t, kAtOnce>;
-
-  struct Slot {
-    Place moves_at = 0;       // The fraction from which it meets the next packet.
-    std::uint32_t ahead = 0;  // Whole packets, from the start of the frame.
-    std::uint32_t kind = 0;
-  };
-
-  // A whole packet, with a bound on its failure at any fraction, and that at the first.
-  struct Doubt {
-    double bound = 0;
-    double first = 0;
-    std::size_t packet = 0;
-  };
-
-  // Of each kind, at the packet's first fraction.
-  std::vector<std::int32_t> heard_at(std::size_t packet) const {
-    std::vector<std::int32_t> heard;
-    for (const std::vector<std::uint32_t>& aheads : kinds_) {
-      heard.push_back(std::ranges::count(aheads, 0, [&](std::size_t ahead) {
-        return lost_[packet + ahead - (packet + ahead < packets() ? 0 : packets())];
-      }));
-    }
-    return heard;
-  }
-
-  double failure(std::span<const std::int32_t> heard) {
-    double any = 0;
-    for (LayerOdds& layer : layers_) {
-      any = either(any, layer.failure({heard[0], heard[1], heard[2]}));
-      heard = heard.subspan(kKinds);
-    }
-    return any;
-  }
-
-  void find_doubts(double negligible) {
-    std::vector<std::int32_t> heard = heard_at(0);
-    std::vector<Counts> first(kinds_.size());
-    std::vector<Counts> fewest(kinds_.size());
-    std::vector<std::int32_t> picked(kinds_.size());
-    const auto failure_in = [&](const std::vector<Counts>& counts, std::size_t at) {
-      std::ranges::transform(counts, picked.begin(), [&](const Counts& its) { return its[at]; });
-      return failure(picked);
-    };
-    const auto matters = [&](double bound) {
-      if (bound <= negligible) neglected_ = std::max(neglected_, bound);
-      return bound > negligible;
-    };
-    for (std::size_t begin = 0; begin < packets(); begin += kAtOnce) {
-      for (std::size_t kind = 0; kind < kinds_.size(); ++kind)
-        picked[kind] = add_up(kinds_[kind], begin, heard[kind], first[kind], fewest[kind]);
-      if (!matters(failure(picked))) continue;
-      for (std::size_t at = 0; at < std::min(kAtOnce, packets() - begin); ++at) {
-        if (const double bound = failure_in(fewest, at); matters(bound)) {
-          doubts_.push_back({bound, failure_in(first, at), begin + at});
-          most_ = std::max(most_, bound);
-        }
-      }
-    }
-    most_ = std::max(most_, neglected_);
-  }
-
-  // For the packets from `begin` on, how many of some slots are heard at the first fraction, and
-  // the fewest at any. It moves `heard` past them, and returns the fewest of all.
-  std::int32_t add_up(std::span<const std::uint32_t> aheads, std::size_t begin, std::int32_t& heard,
-                      Counts& first, Counts& fewest) const {
-    // So many slots are added up in bytes.
-    constexpr std::size_t kLongestRun = 127;
-    using Bytes [[gnu::vector_size(32), gnu::aligned(1), gnu::may_alias]] = std::int8_t;
-    if (aheads.empty()) return 0;
-    std::int32_t fewest_of_all = heard;
-    in_widest_vectors([&](auto /*width*/) {
-      Counts gained{};
-      Counts least{};
-      for (std::size_t run = 0; run < aheads.size(); run += kLongestRun) {
-        for (std::size_t part = 0; part < kAtOnce; part += sizeof(Bytes)) {
-          const std::int8_t* const gains = &gains_[begin + part];
-          Bytes sum{};
-          Bytes lowest{};
-#pragma GCC unroll 4
-          for (const auto ahead : aheads.subspan(run, std::min(kLongestRun, aheads.size() - run))) {
-            sum += *reinterpret_cast<const Bytes*>(gains + ahead);
-            lowest = sum < lowest ? sum : lowest;
-          }
-          const auto sums = std::bit_cast<std::array<std::int8_t, sizeof(Bytes)>>(sum);
-          const auto lows = std::bit_cast<std::array<std::int8_t, sizeof(Bytes)>>(lowest);
-          for (std::size_t at = 0; at < sizeof(Bytes); ++at) {
-            least[part + at] = std::min(least[part + at], gained[part + at] + lows[at]);
-            gained[part + at] += sums[at];
-          }
-        }
-      }
-      std::exclusive_scan(gained.begin(), gained.end(), first.begin(), heard);
-      heard = first.back() + gained.back();
-      std::ranges::transform(first, least, fewest.begin(), std::plus());
-      for (const std::int32_t count : fewest) fewest_of_all = std::min(fewest_of_all, count);
-    });
-    return fewest_of_all;
-  }
-
-  void follow(std::size_t packet, const auto& note) {
-    std::vector<std::int32_t> heard = heard_at(packet);
-    const Place start = packet * kOnePacket;
-    Place begin = 0;
-    const auto note_up_to = [&](Place end) {
-      if (end - begin > kRounding) note(start + begin, start + end, failure(heard));
-      begin = end;
-    };
-    for (const Slot& slot : slots_) {
-      if (gains_[packet + slot.ahead] == 0) continue;
-      note_up_to(slot.moves_at);
-      heard[slot.kind] += gains_[packet + slot.ahead];
-    }
-    note_up_to(kOnePacket);
-  }
-
-  std::size_t period_;
-  std::span<const std::uint8_t> lost_;
-  // What a slot gains by moving from each packet to the next, twice round the loop.
-  std::vector<std::int8_t> gains_;
-  std::vector<LayerOdds> layers_;
-  std::vector<Slot> slots_;                        // By rising `moves_at`.
-  std::vector<std::vector<std::uint32_t>> kinds_;  // Their `ahead`, in that order.
-  std::vector<Doubt> doubts_;
-  double most_ = 0;
-  double neglected_ = 0;
-};
-
-// Whether an offset counts by itself if so many frames of a pass fail. By Chernoff's bound, frames
-// that fail at random at the limit do as badly at one of a hundred offsets once in a hundred times.
-bool is_beyond_chance(double failures, double limit, double frames) {
-  constexpr double kLogOdds = 9.2;
-  const double expected = std::max(limit, kLeastChance) * frames;
-  return failures > expected &&
-         failures * portable_log(failures / expected) - failures + expected > kLogOdds;
-}
-
-struct Cover {
-  // The failure that counts: that of the worst offset if there is one, and else the mean.
-  double failure = 0;
-  std::optional<KeptOffset> worst;
-  bool is_bound = true;
-};
-
-// Lays the frames of each pass over each other, in cells. Each adds its highest failure in a cell.
-Cover cover(Offsets& offsets, const PhoneModel& phone, const LossTrace& trace, double frame_packets,
-            double limit, std::size_t work) {
-  constexpr std::size_t kCellsInAll = 1 << 20;
-  constexpr std::size_t kMostCells = 32;
-  const Place pass = offsets.period() * kOnePacket;
-  const Place frame = std::llround(std::min<double>(frame_packets, offsets.period()) * kOnePacket);
-  const Place width =
-      kOnePacket / std::clamp<std::size_t>(kCellsInAll / offsets.packets(), 1, kMostCells);
-  struct Cell {
-    Place frame = 0;  // Where the latest began.
-    double in_frame = 0;
-    double sum = 0;
-  };
-  std::vector<Cell> cells(frame / width + 1);
-  double mean = offsets.neglected();
-  double highest = 0;
-  Place worst = 0;
-  const bool is_bound = offsets.visit(work, [&](Place begin, Place end, double failure) {
-    mean += failure * static_cast<double>(end - begin) / static_cast<double>(pass);
-    while (begin < end) {
-      const Place along = begin % pass % frame;
-      const Place length = std::min({end - begin, width - along % width, frame - along});
-      Cell& cell = cells[along / width];
-      if (cell.frame / pass != begin / pass) cell.sum = 0;
-      if (std::exchange(cell.frame, begin - along) != begin - along) cell.in_frame = 0;
-      if (length > kRounding && failure > cell.in_frame) {
-        cell.sum += failure - std::exchange(cell.in_frame, failure);
-        if (cell.sum > highest) worst = begin / pass * pass + along + length / 2;
-        highest = std::max(highest, cell.sum);
-      }
-      begin += length;
-    }
-  });
-
-  const Place frames = pass / frame;
-  const bool repeats = offsets.period() < trace.packets() || phone.segments >= frames;
-  if (!repeats && !is_beyond_chance(highest, limit, frames))
-    return {std::min(mean, 1.0), std::nullopt, is_bound};
-  const KeptOffset kept{&trace, static_cast<double>(worst) / kOnePacket,
-                        static_cast<double>(frame) / kOnePacket,
-                        divide_up(pass - worst % pass, frame)};
-  return {std::min(highest / frames + offsets.neglected(), 1.0), kept, is_bound};
-}
-
-bool has_only_one_trace(const PhoneModel& phone, std::span<const PlacedLayer> layers) {
-  const PhoneChannel first(phone, layers.front().allocation.mode);
-  return std::ranges::all_of(layers, [&](const PlacedLayer& layer) {
-    const PhoneChannel channel(phone, layer.allocation.mode);
-    return channel.trace && channel.trace == first.trace && !has_other_losses(channel);
-  });
-}
-
-// In slots that are followed: for a bound, and where offsets are only ranked.
-constexpr std::size_t kWorkToBound = 1 << 24;
-constexpr std::size_t kWorkToRank = 1 << 16;
 
 }  // namespace
 
 std::optional<Finding> prove_on_trace(const UsedSlots& slots, const PhoneModel& phone,
                                       std::span<const PlacedLayer> layers, double limit,
                                       bool tight) {
-  if (slots.size() == 0 || !has_only_one_trace(phone, layers)) return std::nullopt;
-  const PhoneChannel channel(phone, layers.front().allocation.mode);
-  Offsets offsets(slots, phone, layers, channel, limit);
-  const Cover found = offsets.most() <= (tight ? offsets.neglected() : limit)
-                          ? Cover{offsets.most()}
-                          : cover(offsets, phone, *channel.trace,
-                                  slots.frame_ms / channel.trace_interval_ms, limit, kWorkToBound);
-  // Where the mean counts, a sample judges XOR rows more closely.
-  if (!found.is_bound || (has_xor_rows(layers) && !found.worst && found.failure > limit))
+  constexpr std::size_t kParts = 4;
+  constexpr double kNear = 1.02;
+  const PhoneChannel first(phone, layers.front().allocation.mode);
+  for (const PlacedLayer& layer : layers) {
+    const PhoneChannel channel(phone, layer.allocation.mode);
+    if (!channel.trace || channel.trace != first.trace || has_other_losses(channel))
+      return std::nullopt;
+  }
+  if (slots.size() == 0) return std::nullopt;
+  const TraceCover cover(slots, first, layers, phone.segments, limit);
+  const std::size_t most_stretches = batches_for(slots, 4096, 64) * kLaneWords;
+  std::vector<Stretch> stretches = cover.all_offsets();
+  if (cover.is_better_sampled() || stretches.size() * kParts * kParts > most_stretches)
     return std::nullopt;
-  return Finding{found.failure, found.failure,
-                 found.failure > kSmallChance ? Certainty::kBound : Certainty::kExact};
-}
 
-std::optional<double> mean_on_trace(const UsedSlots& slots, const PhoneModel& phone,
-                                    std::span<const PlacedLayer> layers, double limit) {
-  if (slots.size() == 0 || !has_only_one_trace(phone, layers)) return std::nullopt;
-  Offsets offsets(slots, phone, layers, {phone, layers.front().allocation.mode}, limit);
-  double sum = 0;
-  const auto add = [&](Place begin, Place end, double failure) { sum += failure * (end - begin); };
-  if (!offsets.visit(kWorkToBound, add)) return std::nullopt;
-  return std::min(sum / (offsets.packets() * kOnePacket) + offsets.neglected(), 1.0);
+  const auto failures = [&](const PathBatch& batch) {
+    PerLane<float> fails{};
+    for (const PlacedLayer& layer : layers) add_failures(batch, layer, fails);
+    return fails;
+  };
+  double neglected = 0;
+  while (true) {
+    const TraceCover::Worst scan = cover.worst(stretches, std::nullopt, failures);
+    neglected = std::max(neglected, scan.neglected);
+    const double bound = std::min(scan.failure + neglected, 1.0);
+    stretches = split(scan.failing, kParts);
+    if (stretches.empty()) return Finding{bound, bound, Certainty::kExact};
+    if (stretches.size() == scan.failing.size() || (bound <= limit && !tight))
+      return Finding{bound, bound, Certainty::kBound};
+    const double estimate = cover.worst(scan.failing, 0.5, failures).failure;
+    const bool is_decided = bound <= limit || estimate > limit;
+    if ((is_decided && (!tight || bound <= kNear * estimate + neglected)) ||
+        stretches.size() > most_stretches) {
+      return Finding{estimate, bound, Certainty::kBound};
+    }
+  }
 }
 
 std::vector<KeptOffset> worst_offsets(const UsedSlots& slots, const PhoneModel& phone,
                                       std::span<const PlacedLayer> layers, double limit,
-                                      bool sizes_vary) {
-  std::vector<KeptOffset> worst;
+                                      double share, bool sizes_vary) {
+  std::vector<KeptOffset> offsets;
   std::vector<const LossTrace*> done{nullptr};
-  for (const PlacedLayer& layer : layers) {
-    const PhoneChannel channel(phone, layer.allocation.mode);
+  for (const PlacedLayer& first : layers) {
+    const PhoneChannel channel(phone, first.allocation.mode);
     if (slots.size() == 0 || std::ranges::count(done, channel.trace.get()) > 0) continue;
     done.push_back(channel.trace.get());
-    Offsets offsets(slots, phone, layers, channel, limit);
-    if (offsets.most() == offsets.neglected()) continue;
-    const bool keeps_step = sizes_vary && offsets.period() < channel.trace->packets();
-    const double frame = keeps_step ? offsets.period() : slots.frame_ms / channel.trace_interval_ms;
-    if (const auto kept = cover(offsets, phone, *channel.trace, frame, limit, kWorkToRank).worst)
-      worst.push_back(*kept);
+    std::vector<OtherLosses> on_trace;
+    for (const PlacedLayer& layer : layers) {
+      const PhoneChannel its(phone, layer.allocation.mode);
+      if (its.trace == channel.trace) on_trace.emplace_back(slots, its, layer);
+    }
+    const auto failures = [&](const PathBatch& batch) {
+      PerLane<float> fails{};
+      for (OtherLosses& layer : on_trace) layer.add_failures(batch, fails);
+      return fails;
+    };
+    const TraceCover cover(slots, channel, layers, phone.segments, limit, sizes_vary);
+    if (const std::optional<KeptOffset> worst = cover.likely_worst(share, failures))
+      offsets.push_back(*worst);
   }
-  return worst;
+  return offsets;
 }
 
 }  // namespace layercast::inline planner

@@ -11,9 +11,8 @@
 // some noise.
 //
 // An offset is a whole packet and a fraction. The fraction only matters where it moves some slot on
-// to the next packet, one slot at a time. So one pass over the slots gives the fewest packets that
-// any fraction leaves a layer, for many whole packets side by side. That dismisses most, and the
-// others are followed through every fraction.
+// to the next packet, so there are no more different ones than slots. They are taken in stretches,
+// and a slot counts as lost if it is at either end of one. With a stretch for each, that is exact.
 #pragma once
 
 #include <optional>
@@ -26,22 +25,19 @@
 
 namespace layercast::inline planner {
 
-// A bound on the failure at every offset, which is a proof but for XOR rows (counted_odds.h).
-// Without `tight`, a loose one within `limit` will do. Nothing unless one trace is all that these
-// layers lose packets to, or if a sample may yet show more.
+// A proven bound on the failure at every offset. It is refined until it is within `limit` or
+// plainly never will be, and with `tight` until it is near the truth. Nothing unless one trace is
+// all that these layers lose packets to, or if that is too long or better sampled.
 std::optional<Finding> prove_on_trace(const UsedSlots& slots, const PhoneModel& phone,
                                       std::span<const PlacedLayer> layers, double limit,
                                       bool tight);
 
-// The same for the mean over all offsets.
-std::optional<double> mean_on_trace(const UsedSlots& slots, const PhoneModel& phone,
-                                    std::span<const PlacedLayer> layers, double limit);
-
 // Where there is no such proof: the offset that does worst in each trace that these layers meet,
-// if it counts. Where sizes vary, the largest may keep in step with a trace's period, so its worst
+// if it counts. It looks at every whole packet, with the fractions that lie `share` through some
+// stretches. Where sizes vary, the largest may keep in step with a trace's period, so its worst
 // frame stands for all.
 std::vector<KeptOffset> worst_offsets(const UsedSlots& slots, const PhoneModel& phone,
                                       std::span<const PlacedLayer> layers, double limit,
-                                      bool sizes_vary);
+                                      double share, bool sizes_vary);
 
 }  // namespace layercast::inline planner

@@ -12,64 +12,31 @@ namespace {
 
 thread_local ShortfallFinder finder;
 
-// What peeling leaves of a layer, on each path.
-struct Residue {
-  PerLane<std::int32_t> unknowns;
-  // Those that are in no row heard.
-  PerLane<std::int32_t> uncovered;
-  // No fewer than the rows heard that still hold an unknown.
-  PerLane<std::int32_t> rows;
-  PerLane<std::int32_t> dense_rows;
+struct SentRow {
+  std::uint32_t row;
+  std::uint32_t slot;
 };
 
-struct HeardRow {
-  std::span<const std::uint32_t> columns;
-  const Lanes* heard;
-};
-
-// Takes out each unknown that is the only one in a row heard, and marks the rows that hold more.
+// Takes out each unknown that is the only one in a row that was heard. Returns whether any was.
 template <typename Part>
-void peel_once(Part part, std::span<const HeardRow> rows, std::span<Lanes> unknown,
-               std::span<Lanes> in_play) {
+bool peel_once(Part part, const XorRows& rows, std::span<const SentRow> sent,
+               std::span<const Lanes> heard, std::span<Lanes> unknown) {
   using Vector = typename Part::Vector;
-  for (std::size_t row = 0; const auto [columns, heard] : rows) {
+  Vector peeled{};
+  for (const auto [row, slot] : sent) {
     Vector some{};
     Vector several{};
-    for (const std::uint32_t column : columns) {
+    for (const std::uint32_t column : rows.columns_of(row)) {
       several |= some & part.of(unknown[column]);
       some |= part.of(unknown[column]);
     }
-    const Vector stays = several | ~part.of(*heard);
-    for (const std::uint32_t column : columns) part.of(unknown[column]) &= stays;
-    part.of(in_play[row++]) = several & part.of(*heard);
+    const Vector alone = part.of(heard[slot]) & some & ~several;
+    for (const std::uint32_t column : rows.columns_of(row)) part.of(unknown[column]) &= ~alone;
+    peeled |= alone;
   }
-}
-
-Residue peel(const PathBatch& batch, const PlacedLayer& layer) {
-  constexpr int kSweeps = 3;
-  std::vector<Lanes> unknown(layer.allocation.source_packets, Lanes::all());
-  unknown.emplace_back();  // For the rows' gaps.
-  std::vector<HeardRow> rows;
-  std::vector<std::uint32_t> dense_slots;
-  for (std::size_t packet = 0; const PacketRole& role : finder.roles()) {
-    const std::uint32_t slot = layer.slots[packet++];
-    const Lanes& heard = batch.heard[slot];
-    if (role.kind == PacketKind::kGlobal) dense_slots.push_back(slot);
-    if (role.kind == PacketKind::kXor)
-      rows.push_back({finder.rows().columns_of(role.index), &heard});
-    for (std::size_t word = 0; word < kLaneWords && role.kind == PacketKind::kSource; ++word)
-      unknown[role.index].words[word] &= ~heard.words[word];
-  }
-  std::vector<Lanes> uncovered = unknown;
-  std::vector<Lanes> in_play(rows.size());
-  for_each_lane_part([&](auto part) {
-    for (const auto [columns, heard] : rows) {
-      for (const std::uint32_t column : columns) part.of(uncovered[column]) &= ~part.of(*heard);
-    }
-    for (int sweep = 0; sweep < kSweeps; ++sweep) peel_once(part, rows, unknown, in_play);
-  });
-  return {count_set(unknown), count_set(uncovered), count_set(in_play),
-          count_set(batch.heard, dense_slots)};
+  std::uint64_t any = 0;
+  for (std::size_t word = 0; word < Part::kWords; ++word) any |= peeled[word];
+  return any != 0;
 }
 
 }  // namespace
@@ -91,36 +58,59 @@ XorOutcome XorPaths::decode(std::size_t path) const {
   return finder.find(heard);
 }
 
-double XorPaths::sample_failures(std::span<const std::int32_t> spare,
-                                 std::span<float> failures) const {
+PerLane<std::int32_t> XorPaths::left_by_peeling() const {
+  // By then only paths that are nearly short still peel.
+  constexpr int kMostSweeps = 6;
+  const LayerAllocation& allocation = layer_.allocation;
+  Lanes all;
+  all.words.fill(~std::uint64_t{0});
+  std::vector<Lanes> unknown(allocation.source_packets, all);
+  unknown.emplace_back();  // For the rows' gaps.
+  std::vector<SentRow> sent;
+  for (std::uint32_t packet = 0; packet < allocation.packets; ++packet) {
+    const PacketRole role = allocation.role_of(packet);
+    if (role.kind == PacketKind::kXor) sent.push_back({role.index, layer_.slots[packet]});
+    for (std::size_t word = 0; word < kLaneWords && role.kind == PacketKind::kSource; ++word)
+      unknown[role.index].words[word] &= ~batch_.heard[layer_.slots[packet]].words[word];
+  }
+
+  thread_local XorRows rows;
+  rows.reset(seed_, allocation.source_packets, allocation.code.weight);
+  for (const SentRow& row : sent) rows.draw_up_to(row.row);
+  const XorRows& drawn = rows;
+  for_each_lane_part([&](auto part) {
+    int sweeps = 0;
+    while (sweeps < kMostSweeps && peel_once(part, drawn, sent, batch_.heard, unknown)) ++sweeps;
+  });
+  std::vector<std::uint32_t> columns(allocation.source_packets);
+  std::iota(columns.begin(), columns.end(), 0);
+  return count_set(unknown, columns);
+}
+
+void XorPaths::sample_failures(std::span<const std::int32_t> spare,
+                               std::span<float> failures) const {
   // So many spare dense rows are singular less than once in 1e12.
   constexpr std::int32_t kAmpleRows = 4;
-  constexpr double kDecodes = 6;
-  const Residue left = peel(batch_, layer_);
-  const PerLane<std::int32_t>& dense = left.dense_rows;
-  RankOdds& rank = RankOdds::of({});
+  constexpr double kDecodes = 24;
+  const PerLane<std::int32_t> left = left_by_peeling();
+  const PerLane<std::int32_t> dense = count_set(batch_.heard, layer_.global_slots);
   PerLane<double> scores{};
   for (std::size_t path = 0; path < kLanes; ++path) {
-    const std::int32_t unknowns = left.unknowns[path];
-    if (spare[path] < 0 || unknowns == 0 || unknowns + kAmpleRows <= dense[path]) continue;
-    const std::int32_t beyond_rows = unknowns - left.rows[path];
-    const std::int32_t least = std::max(left.uncovered[path], beyond_rows);
-    failures[path] = static_cast<float>(rank.failure(least, dense[path]));
-    if (least > dense[path]) continue;
-    const double room = 1 + dense[path] - beyond_rows;
-    scores[path] = batch_.weight[path] / (room * room * (1 + dense[path] - left.uncovered[path]));
+    if (spare[path] >= 0 && left[path] > 0 && left[path] + kAmpleRows > dense[path])
+      scores[path] = batch_.weight[path] / (1.0 + spare[path]);
   }
   const double step = std::accumulate(scores.begin(), scores.end(), 0.0) / kDecodes;
   double until_next = Random(Stream::kPlanCertificate, {seed_}).uniform();
+  RankOdds& rank = RankOdds::of({});
   for (std::size_t path = 0; path < kLanes; ++path) {
     if (scores[path] == 0) continue;
     const double chance = std::min(scores[path] / step, 1.0);
     if ((until_next -= chance) >= 0) continue;
     ++until_next;
-    const double decoded = rank.failure(decode(path).shortfall, dense[path]);
-    failures[path] += static_cast<float>((decoded - failures[path]) / chance);
+    const XorOutcome outcome = decode(path);
+    if (outcome.shortfall > 0)
+      failures[path] = static_cast<float>(rank.failure(outcome.shortfall, dense[path]) / chance);
   }
-  return step;
 }
 
 }  // namespace layercast::inline planner

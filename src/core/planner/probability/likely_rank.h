@@ -3,13 +3,30 @@
 #pragma once
 
 #include <cstdint>
+#include <vector>
 
 #include "core/coding/code.h"
+#include "core/planner/probability/rank.h"
 
 namespace layercast::inline planner {
 
-// Of `rows` in a sparse code on so many unknowns. It is the bound where that is small and so tight,
-// or where the matrix is too large to try often.
-double likely_failure(const LayerCode& code, std::uint32_t unknowns, std::uint32_t rows);
+// One object serves one thread.
+class LikelyRankOdds {
+ public:
+  explicit LikelyRankOdds(const LayerCode& code) : code_(code), bound_(RankOdds::of(code)) {}
+
+  // This thread's object for the code.
+  static LikelyRankOdds& of(const LayerCode& code);
+
+  // The bound, where that is small and so tight, or where the matrix is too large to try often.
+  double failure(std::uint32_t unknowns, std::uint32_t rows);
+
+ private:
+  std::vector<double> try_matrices(std::uint32_t unknowns) const;
+
+  LayerCode code_;
+  RankOdds& bound_;
+  std::vector<std::vector<double>> known_;  // By unknowns and spare rows. Empty: not yet tried.
+};
 
 }  // namespace layercast::inline planner

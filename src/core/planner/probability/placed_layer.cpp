@@ -1,20 +1,27 @@
 #include "core/planner/probability/placed_layer.h"
 
+#include <utility>
+
 namespace layercast::inline planner {
 
-bool has_xor_rows(std::span<const PlacedLayer> layers) {
-  return std::ranges::any_of(
-      layers, [](const PlacedLayer& layer) { return layer.allocation.code.weight > 0; });
+PlacedLayer::PlacedLayer(const LayerAllocation& layer, std::vector<std::uint32_t> its_slots)
+    : allocation(layer), slots(std::move(its_slots)) {
+  for (std::uint32_t number = 0; number < slots.size(); ++number) {
+    const bool is_global = layer.role_of(number).kind == PacketKind::kGlobal;
+    (is_global ? global_slots : other_slots).push_back(slots[number]);
+  }
 }
 
 std::vector<PlacedLayer> place(const Allocation& allocation) {
-  std::vector<PlacedLayer> layers;
-  layers.reserve(allocation.layers.size());
-  for (const LayerAllocation& layer : allocation.layers)
-    layers.emplace_back(layer, std::vector<std::uint32_t>()).slots.reserve(layer.packets);
+  std::vector<std::vector<std::uint32_t>> slots(allocation.layers.size());
   std::uint32_t used = 0;
   for (const std::uint8_t layer : allocation.schedule) {
-    if (layer > 0) layers[layer - 1].slots.push_back(used++);
+    if (layer > 0) slots[layer - 1].push_back(used++);
+  }
+  std::vector<PlacedLayer> layers;
+  layers.reserve(slots.size());
+  for (const LayerAllocation& layer : allocation.layers) {
+    layers.emplace_back(layer, std::move(slots[layers.size()]));
   }
   return layers;
 }

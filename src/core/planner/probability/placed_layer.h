@@ -1,10 +1,8 @@
 // A layer with the slots that carry it.
 #pragma once
 
-#include <algorithm>
 #include <cstdint>
 #include <span>
-#include <utility>
 #include <vector>
 
 #include "core/coding/plan.h"
@@ -12,23 +10,18 @@
 namespace layercast::inline planner {
 
 struct PlacedLayer {
-  PlacedLayer(const LayerAllocation& layer, std::vector<std::uint32_t> its_slots)
-      : allocation(layer), slots(std::move(its_slots)) {}
+  PlacedLayer(const LayerAllocation& layer, std::vector<std::uint32_t> its_slots);
 
   // Whether all its repair packets are dense rows, which the recursion follows exactly.
   bool is_dense() const { return allocation.code.weight == 0 && allocation.code.density == 1; }
-  // Without XOR rows the source packets come first, if they are sent, and the rest are random rows.
-  std::size_t sources_sent() const {
-    return allocation.code.copies == 0
-               ? 0
-               : std::min<std::size_t>(allocation.source_packets, slots.size());
-  }
 
   LayerAllocation allocation;
   std::vector<std::uint32_t> slots;
+  // The random rows, and all the others: source packets, with any copies and XOR rows. An ideal
+  // code leaves its random rows K unknowns, less one for each of the others that is heard.
+  std::vector<std::uint32_t> global_slots;
+  std::vector<std::uint32_t> other_slots;
 };
-
-bool has_xor_rows(std::span<const PlacedLayer> layers);
 
 // Slots are counted among those of the schedule that are not idle.
 std::vector<PlacedLayer> place(const Allocation& allocation);

@@ -28,8 +28,7 @@ RankOdds& RankOdds::of(const LayerCode& code) {
   return by_code.try_emplace({code.field, code.density}, code.field, code.density).first->second;
 }
 
-double RankOdds::failure(std::uint32_t unknowns, std::uint32_t rows) {
-  if (rows < unknowns) return 1;
+double RankOdds::look_up(std::uint32_t unknowns, std::uint32_t spare) {
   if (unknowns >= known_.size()) known_.resize(unknowns + 1);
   std::vector<float>& known = known_[unknowns];
   if (known.empty()) {
@@ -37,7 +36,7 @@ double RankOdds::failure(std::uint32_t unknowns, std::uint32_t rows) {
     while (enough < kMostSpare && work_out(unknowns, enough) > 0) enough += 4 + enough / 2;
     known.assign(enough + 1, -1);
   }
-  const auto spare = std::min<std::uint32_t>(rows - unknowns, known.size() - 1);
+  spare = std::min<std::size_t>(spare, known.size() - 1);
   if (known[spare] < 0) known[spare] = static_cast<float>(work_out(unknowns, spare));
   return known[spare];
 }

@@ -1,6 +1,7 @@
 // The chance that random repair rows fail to determine the packets that a phone lost.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <vector>
 
@@ -18,7 +19,18 @@ class RankOdds {
   static RankOdds& of(const LayerCode& code);
 
   // Chances below 1e-12 count as 0.
-  double failure(std::uint32_t unknowns, std::uint32_t rows);
+  double failure(std::uint32_t unknowns, std::uint32_t rows) {
+    if (rows < unknowns) return 1;
+    const std::uint32_t spare = rows - unknowns;
+    if (unknowns < known_.size() && !known_[unknowns].empty()) {
+      const std::vector<float>& known = known_[unknowns];
+      if (const float failure = known[std::min<std::size_t>(spare, known.size() - 1)];
+          failure >= 0) {
+        return failure;
+      }
+    }
+    return look_up(unknowns, spare);
+  }
 
  private:
   // What the bound needs to know of a vector with w entries that are not zero.
@@ -31,6 +43,7 @@ class RankOdds {
     double log_untouched = 0;
   };
 
+  double look_up(std::uint32_t unknowns, std::uint32_t spare);
   double work_out(std::uint32_t unknowns, std::uint32_t spare);
   double row_by_row(std::uint32_t unknowns, std::uint32_t spare) const;
   double over_circuits(std::uint32_t unknowns, std::uint32_t rows);

@@ -161,12 +161,12 @@ std::vector<double> useless_rows(Field field) {
 
 }  // namespace
 
-std::optional<double> exact_failure(const PhoneChannel& channel, const UsedSlots& slots,
+std::optional<ExactOdds> exact_odds(const PhoneChannel& channel, const UsedSlots& slots,
                                     const PlacedLayer& layer) {
   const std::uint32_t sources = layer.allocation.source_packets;
   const std::size_t packets = layer.slots.size();
-  if (sources == 0) return 0;
-  if (packets < sources) return 1;
+  if (sources == 0) return ExactOdds{};
+  if (packets < sources) return ExactOdds{.failure = 1};
   if (channel.trace) return std::nullopt;
 
   Distribution<double> distribution(channel, slots, sources);
@@ -178,7 +178,7 @@ std::optional<double> exact_failure(const PhoneChannel& channel, const UsedSlots
   }
 
   // The source packets come first, so each of them adds to the rank.
-  const std::size_t sure = layer.is_dense() ? layer.sources_sent() : packets;
+  const std::size_t sure = layer.is_dense() ? layer.other_slots.size() : packets;
   const std::vector<double> useless = useless_rows(layer.allocation.code.field);
   in_widest_vectors([&](auto /*width*/) {
     for (std::size_t packet = 0; packet < packets && !distribution.is_settled(); ++packet) {
@@ -187,7 +187,7 @@ std::optional<double> exact_failure(const PhoneChannel& channel, const UsedSlots
       distribution.trim(packets - packet - 1);
     }
   });
-  return std::min(distribution.failure(), 1.0);
+  return ExactOdds{std::min(distribution.failure(), 1.0), distribution.at(0)};
 }
 
 std::vector<double> exact_counts(const PhoneChannel& channel, const UsedSlots& slots) {

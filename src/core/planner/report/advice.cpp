@@ -36,7 +36,7 @@ std::optional<CheaperDecoding> cheaper_decoding(const Planner& planner,
   const double now = decode_time(scenario, memory.run());
   for (const double more : {1.005, 1.02}) {
     const auto budget = static_cast<std::uint32_t>(std::ceil(more * scenario.budget));
-    if (budget > scenario.most_slots()) break;
+    if (budget > memory.problem().largest_budget()) break;
     const std::optional<CertifiedRun> larger =
         best_bitrate(memory.search().smallest, memory.search().peak, {scenario.spread_ms}, budget);
     const double then = larger ? decode_time(scenario, *larger->run) : 0;

@@ -5,7 +5,6 @@
 #include <functional>
 
 #include "core/base/parallel.h"
-#include "core/planner/run/best_bitrate.h"
 #include "core/planner/run/bisection.h"
 #include "core/planner/run/planner_memory.h"
 #include "core/planner/run/prices.h"
@@ -35,14 +34,13 @@ bool seems_to_fit(const Scenario& scenario, const SmallestBudget& needed) {
 }
 
 bool fits(const Scenario& scenario) {
-  if (!scenario.coding.packets.empty()) return Planner(scenario).memory().keeps_promises();
   const Problem problem(scenario);
-  const FixedSpread fixed{scenario.spread_ms};
-  const SmallestBudget smallest = smallest_budget(problem, fixed, scenario.budget + 1);
-  if (smallest.slots().value_or(~0U) >= scenario.budget) return smallest.slots() == scenario.budget;
-  // A planner that finds nothing better falls back on this certificate, which takes least time.
-  return certified(smallest.policy.at_budget(scenario.budget), Effort::kThorough) ||
-         best_bitrate(smallest, peak_budget(smallest), fixed, scenario.budget);
+  // On a rough channel the tables are often too hopeful, and a whole search to say so takes long.
+  if (problem.is_rough() && scenario.coding.packets.empty() &&
+      smallest_budget(problem, {scenario.spread_ms}, scenario.budget + 1).slots().value_or(~0U) >
+          scenario.budget)
+    return false;
+  return Planner(scenario).memory().keeps_promises();
 }
 
 // The highest degree that fits. The estimates find where to look, and only the planner decides.
@@ -65,8 +63,7 @@ std::optional<std::int64_t> highest_that_fits(const Scenario& scenario,
 
 std::optional<std::uint32_t> longest_spread_if_it_fits(Scenario scenario, const Policy& needed) {
   const std::uint32_t longest = longest_spread_ms(scenario.deadline_ms, scenario.segment_ms);
-  if (!needed.problem().has_fades() || scenario.spread_ms.value_or(longest) == longest)
-    return std::nullopt;
+  if (!needed.problem().has_fades() || scenario.spread_ms == longest) return std::nullopt;
   SlotOrder order = needed.tables->order();
   order.spread.ms = longest;
   scenario.spread_ms = longest;

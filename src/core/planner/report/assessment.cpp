@@ -6,7 +6,6 @@
 #include "core/coding/air.h"
 #include "core/planner/run/best_bitrate.h"
 #include "core/planner/run/planner_memory.h"
-#include "core/planner/run/prices.h"
 #include "core/scenario/source.h"
 
 namespace layercast::inline planner {
@@ -25,18 +24,13 @@ double air_kbps(const PlannedRun& run) {
   return 8 * bytes / scenario.segment_ms;
 }
 
-// With a choice of modes, only the plans at that budget tell how large its packets are. Those of
-// many segments take long to certify, and their strata tell nearly the same.
+// With a choice of modes, only the plans at that budget tell how large its packets are.
 double min_budget_kbps(Planner::Memory& memory) {
   const Planner::Memory::Search& found = memory.search();
-  const std::uint32_t budget = found.smallest.policy.budget;
   if (memory.given().modes.size() < 2) return air_kbps(*found.smallest.certified->run);
-  if (budget == memory.given().budget && found.certified) return air_kbps(memory.run());
-  if (memory.problem().is_steady())
-    return air_kbps(*best_bitrate(found.smallest, found.peak, memory.fixed_spread(), budget)->run);
-  Policy policy = for_bitrate(found.smallest.policy);
-  settle_prices(policy);
-  return air_kbps({policy, policy.tables->strata()});
+  return air_kbps(
+      *best_bitrate(found.smallest, found.peak, memory.fixed_spread(), found.smallest.policy.budget)
+           ->run);
 }
 
 }  // namespace

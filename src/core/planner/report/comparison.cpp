@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cmath>
-#include <limits>
 #include <numeric>
 
 #include "core/base/parallel.h"
@@ -10,7 +9,6 @@
 #include "core/planner/run/bisection.h"
 #include "core/planner/run/planner_memory.h"
 #include "core/planner/run/prices.h"
-#include "core/scenario/limits.h"
 #include "core/scenario/source.h"
 
 namespace layercast::inline planner {
@@ -30,10 +28,6 @@ struct Contest {
         fixed(planner.memory().fixed_spread()),
         overhead(scenario.video.layering_overhead) {
     scenario.coding.packets.clear();
-  }
-
-  std::uint32_t top_target() const {
-    return std::ranges::max(scenario.groups, {}, &Group::target_layer).target_layer;
   }
 
   // For each layer, a stream that looks as good as it does with all below it, times `factor`.
@@ -75,28 +69,19 @@ double largest_factor(const Policy& policy, std::uint32_t budget, double least, 
   });
 }
 
-// The source packets in the mean segment of a stream that looks as good as so many layers.
-double stream_packets(const Contest& contest, std::size_t layers, std::size_t mode) {
-  double packets = 0;
-  for (const SizeClass& each : contest.layered.policy.problem().classes()) {
-    const double bytes = std::accumulate(each.sizes.begin(), each.sizes.begin() + layers, 0.0);
-    packets += each.share * std::ceil(std::ceil(bytes / (1 + contest.overhead)) /
-                                      contest.scenario.packet_bytes_in(mode));
-  }
-  return packets;
-}
-
-// `modes` is empty, or holds the one that it must be sent in.
-Comparison stream_in(const Contest& contest, const std::vector<std::uint8_t>& modes) {
+Comparison one_stream(const Contest& contest) {
   constexpr double kLeastShare = 1e-3;
+  const std::uint32_t top =
+      std::ranges::max(contest.scenario.groups, {}, &Group::target_layer).target_layer;
   const auto stream_of = [&](std::size_t layers, double share) {
     Scenario scenario = contest.with_streams(share / (1 + contest.overhead));
     for (LayerSizes& sizes : scenario.video.sizes) sizes = {layers == 0 ? 0 : sizes[layers - 1]};
     for (Group& group : scenario.groups) group.target_layer = std::min(group.target_layer, 1U);
-    scenario.coding.modes = modes;
+    // The user's choices for the layers say nothing of one stream.
+    scenario.coding.modes.clear();
     return scenario;
   };
-  const Scenario promised = stream_of(contest.top_target(), 1);
+  const Scenario promised = stream_of(top, 1);
   const Problem problem(promised);
   const SmallestBudget smallest = smallest_budget(problem, contest.fixed);
 
@@ -111,69 +96,6 @@ Comparison stream_in(const Contest& contest, const std::vector<std::uint8_t>& mo
   Comparison row =
       contest.row("one-stream", smallest, smallest.policy.for_problem(sent), 1 + contest.overhead);
   if (smallest.slots().value_or(~0U) > contest.scenario.budget) row.worst_success = 0;
-  return row;
-}
-
-Comparison one_stream(const Contest& contest) { return stream_in(contest, {}); }
-
-Comparison block_fec(const Contest& layered) {
-  Contest contest = layered;
-  contest.scenario.coding = {.scheme = Scheme::kSystematic};
-  contest.scenario.spread_ms = 0;
-  contest.fixed = {0};
-  std::optional<Comparison> best;
-  for (std::size_t mode = 0; mode < contest.scenario.mode_count(); ++mode) {
-    Comparison row = stream_in(contest, {static_cast<std::uint8_t>(mode)});
-    const double sources = stream_packets(contest, contest.top_target(), mode);
-    if (row.min_budget && sources > 0) row.overhead = *row.min_budget / sources - 1;
-    if (!best || row.min_budget.value_or(~0U) < best->min_budget.value_or(~0U)) best = row;
-  }
-  best->name = "block-fec";
-  return *best;
-}
-
-// A packet takes 1 / (1 - loss) slots on average, and each phone has the mode that suits it.
-double unicast_slots(const Contest& contest, const Group& group) {
-  constexpr std::size_t kSeats = 200;
-  std::vector<WeightedPhone> phones = kinds_of_phone(group.loss, 0, group.coverage);
-  if (phones.empty()) {
-    for (std::size_t seat = 0; seat < kSeats; ++seat)
-      phones.push_back({{&group.loss, group.coverage * (seat + 0.5) / kSeats}, 1.0 / kSeats});
-  }
-  std::vector<double> slots(phones.size(), std::numeric_limits<double>::infinity());
-  for (std::size_t mode = 0; mode < contest.scenario.mode_count(); ++mode) {
-    const LossModel loss = in_mode(group.loss, mode);
-    const double packets = stream_packets(contest, group.target_layer, mode);
-    if (packets == 0) return 0;
-    for (std::size_t index = 0; index < phones.size(); ++index) {
-      const double arrives =
-          (1 - mean_loss(loss, phones[index].phone.placement)) * (1 - loss.corrupt);
-      if (arrives > 0)
-        slots[index] = std::min(slots[index], phones[index].weight * packets / arrives);
-    }
-  }
-  return group.coverage * std::accumulate(slots.begin(), slots.end(), 0.0);
-}
-
-// In too few slots it serves as many phones as fit.
-Comparison unicast(const Contest& contest) {
-  const Scenario& scenario = contest.scenario;
-  const std::vector<double> kbps = scenario.layer_kbps();
-  double slots = 0;
-  double mean_kbps = 0;
-  for (const Group& group : scenario.groups) {
-    if (group.target_layer == 0) continue;
-    slots += group.phones * unicast_slots(contest, group);
-    mean_kbps += group.coverage * kbps[group.target_layer - 1] * group.phones / scenario.phones();
-  }
-  Comparison row{
-      .name = "unicast",
-      .mean_kbps = mean_kbps * scenario.budget / std::max<double>(slots, scenario.budget),
-      .worst_success = slots <= scenario.budget ? 1.0 : 0.0};
-  if (slots <= kMaxBudget) row.min_budget = std::max(std::ceil(slots), 1.0);
-  if (std::isfinite(slots)) row.slots_per_phone = slots / scenario.phones();
-  if (const std::optional<std::uint32_t> layers = contest.layered.slots(); layers && slots > 0)
-    row.break_even_phones = std::floor(1.0 * *layers * scenario.phones() / slots);
   return row;
 }
 
@@ -228,8 +150,7 @@ Comparison no_spread(const Contest& contest) {
 std::vector<Comparison> compare(const Planner& planner, const Assessment& assessment,
                                 const Progress& progress) {
   constexpr std::string_view kTask = "comparing";
-  constexpr std::array kRivals{one_stream, equal_overhead, simulcast, independent_loss,
-                               no_spread,  block_fec,      unicast};
+  constexpr std::array kRivals{one_stream, equal_overhead, simulcast, independent_loss, no_spread};
   const Contest contest(planner);
   const std::optional<Prediction>& truth = assessment.with_bursts;
   std::vector<Comparison> rows(1 + kRivals.size());

@@ -23,12 +23,6 @@ struct Comparison {
   double worst_success = 0;
   // Only for simulcast: the layering overhead from which it needs no more slots than the layers.
   std::optional<double> wins_at_overhead;
-  // Only for block-fec: the repair packets for each source packet of the mean segment.
-  std::optional<double> overhead;
-  // Only for unicast: the slots of the mean phone, and the audience above which the layers take
-  // fewer.
-  std::optional<double> slots_per_phone;
-  std::optional<std::uint64_t> break_even_phones;
 };
 
 // In this order:
@@ -38,8 +32,6 @@ struct Comparison {
 //   simulcast         a stream of its own for each promised quality; a phone takes the best it gets
 //   independent-loss  the plan for independent loss, with the budget that it claims to need
 //   no-spread         the plan with each segment in its own frame
-//   block-fec         one stream with a dense code, each segment in its own frame, in one mode
-//   unicast           each judged phone its own target, sent again until it arrives
 // `assessment` is assess(planner).
 std::vector<Comparison> compare(const Planner& planner, const Assessment& assessment,
                                 const Progress& progress = no_progress);

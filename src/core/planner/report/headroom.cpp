@@ -2,9 +2,12 @@
 
 #include <algorithm>
 #include <functional>
+#include <numeric>
 
 #include "core/base/parallel.h"
+#include "core/planner/evaluation/phone_sets.h"
 #include "core/planner/evaluation/run_reach.h"
+#include "core/planner/probability/chance.h"
 #include "core/planner/run/bisection.h"
 #include "core/planner/run/planner_memory.h"
 
@@ -60,59 +63,121 @@ LossModel with_longer_fades(LossModel model, double factor) {
   return model;
 }
 
-// `keeps(group, loss)` tells whether the group would keep its promise on that channel.
-Headroom headroom_of(const Scenario& scenario, const Group& group, const auto& keeps) {
-  constexpr std::size_t kFewGroups = 16;
-  // 0 if not even `least` will do.
-  const auto largest = [&](double least, double most, const auto& changed_by) {
-    const int halvings = scenario.groups.size() > kFewGroups ? 7 : 10;
-    const double found = largest_for_which(least, most, halvings, [&](double value) {
-      const std::optional<LossModel> changed = changed_by(value);
-      return changed && keeps(group, *changed);
-    });
-    return found > least ? found : 0;
-  };
-  const auto longest_fades = [&](const LossModel& model) {
-    constexpr double kShortest = 1.0 / 16;
-    return largest(kShortest, kLongestFadesTried, std::bind_front(with_longer_fades, model));
-  };
-
-  constexpr double kLeastLoss = 0.001;
-  const LossProcess& process = group.loss.process;
-  const auto* chain = std::get_if<GilbertElliott>(&process);
-  Headroom room;
-  if (!std::holds_alternative<TraceReplay>(process)) {
-    room.loss = largest(std::max(kLeastLoss, chain != nullptr ? chain->loss_good : 0), 1,
-                        std::bind_front(with_mean_loss, group.loss));
-  }
-  if (!std::holds_alternative<IndependentLoss>(process)) room.fades = longest_fades(group.loss);
-
-  const auto set_burst = [&](double ms, double factor) {
-    if (factor < kLongestFadesTried) room.burst_ms = ms * factor;
-  };
-  std::visit(OneOf{[&](const TimedBursts& bursts) { set_burst(bursts.burst_ms, *room.fades); },
-                   [&](const GilbertElliott& its) {
-                     const double step_ms =
-                         its.step_ms > 0 ? its.step_ms : scenario.timing().slot_ms();
-                     if (its.r > 0) set_burst(step_ms / its.r, *room.fades);
-                   },
-                   [](const TraceReplay& /*replay*/) {},
-                   [&](const auto& counted) {
-                     constexpr double kShareOfSegment = 0.01;
-                     const double ms = kShareOfSegment * scenario.segment_ms;
-                     LossModel timed = group.loss;
-                     timed.process = TimedBursts{counted.loss, ms};
-                     set_burst(ms, longest_fades(timed));
-                   }},
-             process);
-  return room;
+bool is_one_of_many(const Scenario& scenario) {
+  return Precision::for_groups_of(scenario, 8).sampling.batches < 4;
 }
 
-std::vector<Headroom> headroom_by(const Scenario& scenario, std::size_t slots, const auto& keeps) {
+// The layers' exact failures mostly decide it without any path.
+bool keeps_promise(const Scenario& scenario, const Broadcast& broadcast, const Group& group) {
+  constexpr int kFewSteps = 3;
+  const LossModel& model = group.loss;
+  Sampling sampling = Precision::for_groups_of(scenario, 8).sampling;
+  const std::span<const PlacedLayer> needed = broadcast.needed_for(group.target_layer, model);
+  const double spoiled = chance_spoiled(model, needed);
+  const auto is_rare = [&](double failure) {
+    return either(failure, spoiled) <= 1 - scenario.promise;
+  };
+  const std::vector<WeightedPhone> phones =
+      is_one_of_many(scenario) ? judged_phones(group, kFewSteps) : judged_phones(group);
+  sampling.batches =
+      batches_for(broadcast.slots, sampling.batches / (phones.size() > 1 ? 2 : 1), 1);
+
+  std::vector<std::vector<LayerResult>> results;
+  std::vector<double> least;
+  std::vector<double> most;
+  for (const WeightedPhone& phone : phones) {
+    results.push_back(Evaluator(broadcast.slots, phone.phone, sampling).exact_results(needed));
+    most.push_back(phone.weight * union_bound(results.back()));
+    least.push_back(0);
+    for (const LayerResult& layer : results.back()) {
+      if (layer.exact) least.back() = std::max(least.back(), phone.weight * layer.exact->failure);
+    }
+  }
+  const auto sum = [](const std::vector<double>& values) {
+    return std::accumulate(values.begin(), values.end(), 0.0);
+  };
+  for (std::size_t index = 0; index < phones.size() && is_rare(sum(least)) && !is_rare(sum(most));
+       ++index) {
+    Evaluator evaluator(broadcast.slots, phones[index].phone, sampling);
+    evaluator.sample(results[index]);
+    least[index] = most[index] = phones[index].weight * Evaluator::odds_of(results[index]).failure;
+  }
+  return is_rare(sum(most));
+}
+
+using Keeps = std::function<bool(const Group&)>;
+
+class HeadroomSearch {
+ public:
+  HeadroomSearch(const Scenario& scenario, const Group& group, const Keeps& keeps)
+      : scenario_(scenario), group_(group), keeps_(keeps) {}
+
+  std::optional<double> loss() const {
+    constexpr double kLeastLoss = 0.001;
+    if (std::holds_alternative<TraceReplay>(group_.loss.process)) return std::nullopt;
+    const auto* chain = std::get_if<GilbertElliott>(&group_.loss.process);
+    const double least = std::max(kLeastLoss, chain != nullptr ? chain->loss_good : 0);
+    const double found = largest_for_which(least, 1, halvings(), [&](double loss) {
+      const std::optional<LossModel> changed = with_mean_loss(group_.loss, loss);
+      return changed && keeps_promise(*changed);
+    });
+    return found > least ? found : 0;
+  }
+
+  void find_fades(Headroom& room) const {
+    constexpr double kShareOfSegment = 0.01;
+    const LossProcess& process = group_.loss.process;
+    if (!std::holds_alternative<IndependentLoss>(process)) room.fades = longest_fades(group_.loss);
+    std::optional<double> factor = room.fades;
+    double now_ms = 0;
+    const auto as_timed = [&](const auto& counted) {
+      LossModel timed = group_.loss;
+      now_ms = kShareOfSegment * scenario_.segment_ms;
+      timed.process = TimedBursts{counted.loss, now_ms};
+      factor = longest_fades(timed);
+    };
+    std::visit(OneOf{[&](const TimedBursts& bursts) { now_ms = bursts.burst_ms; },
+                     [&](const GilbertElliott& chain) {
+                       if (chain.r > 0)
+                         now_ms =
+                             (chain.step_ms > 0 ? chain.step_ms : scenario_.timing().slot_ms()) /
+                             chain.r;
+                     },
+                     [](const TraceReplay& /*replay*/) {}, as_timed},
+               process);
+    if (now_ms > 0 && *factor < kLongestFadesTried) room.burst_ms = now_ms * *factor;
+  }
+
+ private:
+  // As a factor on the model's.
+  double longest_fades(const LossModel& model) const {
+    constexpr double kShortest = 1.0 / 16;
+    const double factor = largest_for_which(
+        kShortest, kLongestFadesTried, halvings(),
+        [&](double tried) { return keeps_promise(with_longer_fades(model, tried)); });
+    return factor > kShortest ? factor : 0;
+  }
+
+  int halvings() const { return is_one_of_many(scenario_) ? 7 : 10; }
+
+  bool keeps_promise(const LossModel& model) const {
+    Group changed = group_;
+    changed.loss = model;
+    return keeps_(changed);
+  }
+
+  const Scenario& scenario_;
+  const Group& group_;
+  const Keeps& keeps_;
+};
+
+std::vector<Headroom> headroom_by(const Scenario& scenario, std::size_t slots, const Keeps& keeps) {
   std::vector<Headroom> headrooms(scenario.groups.size());
   in_parallel(headrooms.size(), threads_for(slots), [&](std::size_t index) {
-    const Group& group = scenario.groups[index];
-    if (group.target_layer > 0) headrooms[index] = headroom_of(scenario, group, keeps);
+    if (scenario.groups[index].target_layer == 0) return;
+    const HeadroomSearch search(scenario, scenario.groups[index], keeps);
+    headrooms[index].loss = search.loss();
+    search.find_fades(headrooms[index]);
   });
   return headrooms;
 }
@@ -121,12 +186,8 @@ std::vector<Headroom> headroom_by(const Scenario& scenario, std::size_t slots, c
 
 std::vector<Headroom> headroom(const Scenario& scenario, const Allocation& allocation) {
   const Broadcast broadcast(scenario.timeline(), allocation);
-  const Precision precision = Precision::for_groups_of(scenario, 4);
-  return headroom_by(
-      scenario, broadcast.slots.size(), [&](const Group& group, const LossModel& loss) {
-        return reach_over(broadcast, loss, 0, group.coverage, group.target_layer, precision)
-                   .chance.back() >= scenario.promise;
-      });
+  return headroom_by(scenario, broadcast.slots.size(),
+                     [&](const Group& group) { return keeps_promise(scenario, broadcast, group); });
 }
 
 std::vector<Headroom> headroom(const Planner& planner) {
@@ -138,9 +199,9 @@ std::vector<Headroom> headroom(const Planner& planner) {
   const PlannedRun strata(run.policy(), run.policy().tables->strata());
   const std::vector<PlacedPick> picks =
       strata.placed_picks(picks_for_each_group(scenario, run, kPicks));
-  return headroom_by(scenario, run.block().size(), [&](const Group& group, const LossModel& loss) {
-    return sample_reach(strata, picks, loss, group.coverage, group.target_layer, scenario.promise)
-               .on_target >= scenario.promise;
+  return headroom_by(scenario, run.block().size(), [&](const Group& group) {
+    return sample_reach(strata, picks, group.loss, group.coverage, group.target_layer).on_target >=
+           scenario.promise;
   });
 }
 

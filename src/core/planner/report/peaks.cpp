@@ -32,7 +32,9 @@ Peaks peaks_of(const Planner& planner) {
     peaks.guard =
         decision.policy.each_segment ? std::ranges::max(tables.allowed()) : decision.policy.guard;
 
-  const std::map<LayerSizes, std::size_t> tops = run.tops();
+  std::map<LayerSizes, std::size_t> tops;
+  for (std::size_t index = 0; index < run.classes().size(); ++index)
+    tops[run.classes()[index].sizes] = run.split(index).top;
   const double most = std::max(tables.need(tables.strata().front().sizes), 1.0);
   const double scale = decision.peak_budget ? *decision.peak_budget / most : 1;
   for (std::uint32_t segment = 0; segment < scenario.segments; ++segment) {
@@ -73,9 +75,9 @@ std::optional<double> video_headroom(const Planner& planner) {
     const std::vector<PlacedPick> picks =
         run.placed_picks(picks_for_each_group(scenario, run, kPicks));
     const auto fallen = std::ranges::find_if(groups, [&](const Group* group) {
-      return group->target_layer > 0 && sample_reach(run, picks, group->loss, group->coverage,
-                                                     group->target_layer, scenario.promise)
-                                                .on_target < scenario.promise;
+      return group->target_layer > 0 &&
+             sample_reach(run, picks, group->loss, group->coverage, group->target_layer).on_target <
+                 scenario.promise;
     });
     if (fallen != groups.end()) std::iter_swap(groups.begin(), fallen);
     return fallen == groups.end();

@@ -56,14 +56,15 @@ double failure_when_sent(double success, double shed) {
   return shed < 1 ? std::clamp(1 - success / (1 - shed), 0.0, 1.0) : 1;
 }
 
+// The failures hang together as they do in a segment that is typical of them, with plain codes.
 void add_risk(const Scenario& scenario, const PlannedRun& run, const Group& group,
               GroupPrediction& prediction) {
   const double shed = run.shed_share(group.target_layer);
   const double mean = failure_when_sent(prediction.mean_success, shed);
   const bool all_alike = kinds_of_phone(group.loss, 0, 1).size() == 1;
-  GroupFailure failure =
-      measure_group_failure(scenario, run, group, mean,
-                            all_alike ? mean : failure_when_sent(prediction.worst_success, shed));
+  GroupFailure failure = measure_group_failure(
+      scenario, run.policy().timeline(), run.plain_broadcast(run.typical(group.target_layer, 0.25)),
+      group, mean, all_alike ? mean : failure_when_sent(prediction.worst_success, shed));
   failure.shed = shed;
   prediction.risk = run_risk(scenario, group, failure);
   if (group.loss.cell_fades && !group.loss.group_fades) {
@@ -157,10 +158,9 @@ std::vector<DecodeCost> decode_costs(const Scenario& scenario, const Allocation&
     gets_there.resize(paths.size() * kLanes, 1);
     costs.push_back(mean_decode_cost(paths, layer, scenario.packet_bytes_in(layer.allocation.mode),
                                      gets_there));
-    for (std::size_t path = 0; const PathBatch& batch : paths) {
-      for (const float failure : PathOutcomes(batch, layer).failure)
-        gets_there[path++] *= 1 - failure;
-    }
+    const PathOutcomes outcomes(paths, layer);
+    for (std::size_t path = 0; path < gets_there.size(); ++path)
+      gets_there[path] *= 1 - outcomes.failure[path];
   }
   return costs;
 }

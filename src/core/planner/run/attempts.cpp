@@ -24,18 +24,6 @@ double usual_doubt(const Policy& policy) {
 constexpr double kMostCorrection = 8;
 
 struct Claims {
-  // Their own, of the findings for all promises.
-  std::vector<Finding> among(std::span<const Finding> all) const {
-    std::vector<Finding> findings;
-    findings.reserve(promises.size());
-    for (const std::uint32_t promise : promises) findings.push_back(all[promise]);
-    return findings;
-  }
-  bool are_kept(std::span<const Finding> findings) const {
-    return std::ranges::equal(findings, claims, std::less_equal(), &Finding::bound,
-                              &Claim::allowed);
-  }
-
   std::vector<std::uint32_t> promises;
   std::vector<Claim> claims;
 };
@@ -76,13 +64,11 @@ std::vector<double> likely_bounds(const Policy& policy, const Claims& some,
 // for a correction to tell. So a promise that is missed gets a lower aim.
 void lower_aims(Policy& policy, const Claims& binding, std::span<const Finding> findings) {
   constexpr double kNoise = 1.008;
-  // On a rough channel a finding is mostly the luck of one schedule, and the next has other luck.
-  const double most = policy.problem().is_rough() ? 1.15 : kMostCorrection;
   const std::vector<double> expected = PlannedRun(policy, policy.tables->strata()).failures();
   for (std::size_t index = 0; index < findings.size(); ++index) {
     const double ratio = kNoise * findings[index].bound / binding.claims[index].allowed;
     double& aim = policy.terms[index].aim;
-    if (ratio > 1) aim = std::clamp(expected[index] / ratio, aim / most, aim);
+    if (ratio > 1) aim = std::clamp(expected[index] / ratio, aim / kMostCorrection, aim);
   }
 }
 
@@ -141,7 +127,6 @@ bool keeps_each_segment(Policy& policy) {
   constexpr std::size_t kNeediest = 6;
   constexpr std::size_t kOthers = 8;
   constexpr double kLeastRise = 1.02;
-  if (!policy.each_segment || policy.problem().is_steady()) return true;
   const std::span<const SizeClass> strata = policy.tables->strata();
   Claims binding = claims_of(*policy.tables, true);
   for (Claim& claim : binding.claims) claim.tight = false;
@@ -165,22 +150,14 @@ bool keeps_each_segment(Policy& policy) {
 Policy calibrated(const Policy& policy, bool screen) {
   constexpr std::size_t kScreeningPicks = 32;
   constexpr double kNearlyBinds = 0.9;
-  constexpr std::size_t kFewOfAGroup = 4;
   const std::size_t picks = policy.problem().is_steady() ? 160 : 384;
   const PlannedRun run(policy, policy.tables->strata());
   if (screen) {
     Claims others = claims_of(*policy.tables, false);
     for (Claim& claim : others.claims) claim.is_only_screened = true;
-    std::vector<Finding> findings = sample_failures(run, others.claims, kScreeningPicks);
-    // Dozens of a group's phones may fail alike. Beyond a few, it takes a certificate to add one.
-    std::vector<std::size_t> lanes(policy.tables->allowed().size());
-    for (std::size_t binding = 0; binding < policy.terms.size(); ++binding)
-      ++lanes[policy.tables->promise(binding).group];
-    for (std::size_t index = 0; index < findings.size(); ++index) {
-      if (lanes[others.claims[index].promise->group] >= kFewOfAGroup) findings[index] = {};
-    }
     if (const std::optional<Policy> more =
-            with_more_binding(policy, others, findings, &Finding::estimate, kNearlyBinds)) {
+            with_more_binding(policy, others, sample_failures(run, others.claims, kScreeningPicks),
+                              &Finding::estimate, kNearlyBinds)) {
       return calibrated(*more);
     }
   }
@@ -192,30 +169,6 @@ Policy calibrated(const Policy& policy, bool screen) {
   Policy corrected = policy;
   correct(corrected, failures, kMostCorrection);
   return corrected;
-}
-
-CertifiedRun examined(const Policy& policy, Effort effort) {
-  const Problem& problem = policy.problem();
-  CertifiedRun tried{std::make_shared<PlannedRun>(policy, problem.classes()),
-                     std::vector<Finding>(problem.promises().size())};
-  for (const bool binding : {true, false}) {
-    const Claims some = claims_of(*policy.tables, binding);
-    const std::vector<Finding> findings = certify(*tried.run, some.claims, effort, true);
-    for (std::size_t index = 0; index < findings.size(); ++index)
-      tried.findings[some.promises[index]] = findings[index];
-    if (!some.are_kept(findings)) break;
-  }
-  return tried;
-}
-
-std::optional<std::size_t> CertifiedRun::lowest_missed_target() const {
-  std::optional<std::size_t> lowest;
-  for (std::size_t index = 0; index < findings.size(); ++index) {
-    const Promise& promise = policy().problem().promises()[index];
-    if (findings[index].bound > policy().tables->allowed()[promise.group])
-      lowest = std::min(lowest.value_or(promise.end), promise.end);
-  }
-  return lowest;
 }
 
 std::optional<CertifiedRun> certified(Policy policy, Effort effort, bool as_it_is) {
@@ -233,11 +186,20 @@ std::optional<CertifiedRun> certified(Policy policy, Effort effort, bool as_it_i
                                                   : kWithinDoubt;
     if (ratio > (kept ? 1 : hopeless)) break;
     if (!is_first && !kept && luck_of_slots(policy) > 1) ++policy.dither;
-    if (!keeps_each_segment(policy)) continue;
-    CertifiedRun tried = examined(policy, effort);
+    if (policy.each_segment && !problem.is_steady() && !keeps_each_segment(policy)) continue;
+    CertifiedRun tried{std::make_shared<PlannedRun>(policy, problem.classes()),
+                       std::vector<Finding>(problem.promises().size())};
+
+    std::vector<Finding> findings;
+    const auto keeps = [&](const Claims& some) {
+      findings = certify(*tried.run, some.claims, effort);
+      for (std::size_t index = 0; index < findings.size(); ++index)
+        tried.findings[some.promises[index]] = findings[index];
+      return std::ranges::equal(findings, some.claims, std::less_equal(), &Finding::bound,
+                                &Claim::allowed);
+    };
     const Claims binding = claims_of(*policy.tables, true);
-    const std::vector<Finding> findings = binding.among(tried.findings);
-    const bool keeps_binding = binding.are_kept(findings);
+    const bool keeps_binding = keeps(binding);
     double lowered = 1;
     if (problem.is_steady()) {
       // On a rough channel a finding may be the luck of one schedule.
@@ -247,10 +209,8 @@ std::optional<CertifiedRun> certified(Policy policy, Effort effort, bool as_it_i
       lower_aims(policy, binding, findings);
     }
     if (!keeps_binding) continue;
-    const Claims others = claims_of(*policy.tables, false);
-    if (const std::optional<Policy> more =
-            with_more_binding(policy, others, others.among(tried.findings), &Finding::bound, 1)) {
-      policy = calibrated(*more);
+    if (const Claims others = claims_of(*policy.tables, false); !keeps(others)) {
+      policy = calibrated(*with_more_binding(policy, others, findings, &Finding::bound, 1));
       ++attempts;
       continue;
     }

@@ -12,7 +12,6 @@ namespace layercast::inline planner {
 
 struct CertifiedRun {
   const Policy& policy() const { return run->policy(); }
-  std::optional<std::size_t> lowest_missed_target() const;
 
   std::shared_ptr<const PlannedRun> run;
   // For each of the problem's promises.
@@ -22,13 +21,9 @@ struct CertifiedRun {
 // Corrected by a small sample. With `screen`, it also looks at the promises that do not bind yet.
 Policy calibrated(const Policy& policy, bool screen = false);
 
-// Whether the neediest segments, and a few through the rest, each keep the promises by themselves,
-// where segments differ and the policy asks for that. If not, the corrections rise.
+// Whether the neediest segments, and a few through the rest, each keep the promises by themselves.
+// If not, the corrections rise.
 bool keeps_each_segment(Policy& policy);
-
-// One look at the policy as it is, which may miss promises. Those that do not bind are looked at
-// only if the others are kept.
-CertifiedRun examined(const Policy& policy, Effort effort);
 
 // Settles the prices, certifies and learns, a few times over. With `as_it_is`, the first attempt is
 // at the prices given. It is a pure function of its arguments.

@@ -48,23 +48,19 @@ Policy with_guard(Policy policy, std::uint32_t smallest, const PeakBudget& peak)
   return policy;
 }
 
-// Many segments take long to certify, so their plain codes are certified only if need be.
+CertifiedRun with_best_codes(const CertifiedRun& plain) {
+  return with_cheaper_codes(plain.policy()).value_or(plain);
+}
+
+// Many segments take long to certify, so their plain codes are certified only if no others will do.
 std::optional<CertifiedRun> certified_with_codes(Policy policy) {
   if (!policy.problem().is_steady()) {
     if (settle_prices(policy).ratio > 1.1) return std::nullopt;
-    // At the smallest budget, a small sample's noise must not undo what a certificate has shown.
-    if (Policy fresh = calibrated(policy); settle_prices(fresh).ratio <= 1) policy = fresh;
-    if (std::optional<CertifiedRun> coded = certified_with_fastest_codes(policy)) return coded;
+    if (std::optional<CertifiedRun> coded = with_cheaper_codes(policy)) return coded;
+    return certified(calibrated(policy), Effort::kUsual);
   }
   const std::optional<CertifiedRun> plain = certified(policy, Effort::kUsual);
-  return plain ? std::optional(with_cheaper_codes(*plain)) : std::nullopt;
-}
-
-// Whether a steady run's certificate took bitrate that the tables had expected of these prices.
-bool falls_short_of(const Policy& expected, const CertifiedRun& found) {
-  return expected.problem().is_steady() &&
-         found.run->missed() >
-             PlannedRun(expected, expected.problem().classes()).missed() + kBitrateTolerance;
+  return plain ? std::optional(with_best_codes(*plain)) : std::nullopt;
 }
 
 Policy for_targets(Policy policy) {
@@ -104,10 +100,7 @@ std::optional<CertifiedRun> best_bitrate(const SmallestBudget& smallest, const P
 
   // Each gives up more, down to what the smallest budget was certified with.
   std::optional<CertifiedRun> found = certified_with_codes(shortest);
-  if (shortest.tables != widest.tables && (!found || falls_short_of(shortest, *found))) {
-    const std::optional<CertifiedRun> wide = certified_with_codes(widest);
-    if (!found || (wide && wide->run->missed() < found->run->missed())) found = wide;
-  }
+  if (!found && shortest.tables != widest.tables) found = certified_with_codes(widest);
   const bool aims_higher =
       guarded.guard < lean.guard ||
       !std::ranges::equal(widest.terms, lean.terms, {}, &Terms::aim, &Terms::aim);
@@ -118,7 +111,7 @@ std::optional<CertifiedRun> best_bitrate(const SmallestBudget& smallest, const P
   found = budget == smallest.policy.budget
               ? smallest.certified
               : certified(smallest.policy.at_budget(budget), Effort::kThorough);
-  return found ? std::optional(with_cheaper_codes(*found)) : std::nullopt;
+  return found ? std::optional(with_best_codes(*found)) : std::nullopt;
 }
 
 std::pair<Policy, std::optional<CertifiedRun>> with_own_packets(const SmallestBudget& smallest,
@@ -141,7 +134,7 @@ std::pair<Policy, std::optional<CertifiedRun>> with_own_packets(const SmallestBu
   if (!found && shortest.tables != policy.tables)
     found = certified(policy, Effort::kThorough, true);
   if (!found) return {shortest, std::nullopt};
-  found = with_cheaper_codes(*found);
+  found = with_best_codes(*found);
   return {found->policy(), found};
 }
 

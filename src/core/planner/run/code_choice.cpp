@@ -2,242 +2,299 @@
 
 #include <algorithm>
 #include <array>
-#include <functional>
-#include <limits>
+#include <cmath>
+#include <deque>
+#include <map>
+#include <numeric>
 #include <utility>
 
-#include "core/planner/evaluation/group_failure.h"
+#include "core/planner/evaluation/crowd.h"
+#include "core/planner/evaluation/decode_cost.h"
 #include "core/planner/evaluation/run_reach.h"
-#include "core/planner/run/code_trial.h"
-#include "core/planner/run/prices.h"
+#include "core/planner/evaluation/xor_paths.h"
+#include "core/planner/probability/chance.h"
+#include "core/planner/run/bisection.h"
 
 namespace layercast::inline planner {
 namespace {
 
 // The constants that are tried.
 constexpr std::array kCopiedShares{0.0, 0.45, 0.7};
-constexpr std::array kUnknownsInRow{3.0, 3.8, 4.7, 5.8, 7.0, 8.5, 11.0};
+constexpr std::array kUnknownsInRow{3.0, 3.8, 4.7, 5.8, 7.0};
 constexpr std::array kDenseHeard{0.0, 1.5, 3.0, 4.5, 6.5, 10.0, 16.0, 28.0};
-// Of a promise's aim. A certificate's bound is about so uncertain anyway.
-constexpr double kLeastRoom = 0.01;
+constexpr std::array<std::size_t, 2> kUsualRule{2, 4};
+constexpr auto kDown = static_cast<std::size_t>(-1);
 
-// Downhill from a rule that suits most layers, with copies and without, among those that are no
-// lighter than `least`. No rule at all may win. `cost` may stop at any figure above its second
-// argument.
+// One batch of paths of one segment, and what each path loses with one layer.
+struct Exposure {
+  const PathBatch* paths = nullptr;
+  std::size_t pick = 0;
+  bool is_promise = false;
+  PerLane<float> stakes{};
+  // The packets heard less K.
+  PerLane<std::int32_t> spare{};
+};
+
+struct Harm {
+  double bitrate = 0;
+  double promises = 0;
+};
+
+// Downhill from a rule that suits most layers, with copies and without. No rule at all may win.
 template <typename Cost>
-CodeRule cheapest(std::span<const double> copied_shares, const CodeRule& least, const Cost& cost) {
-  using Place = std::array<std::ptrdiff_t, 2>;
-  constexpr Place kUsual{2, 4};
-  constexpr double kAny = std::numeric_limits<double>::infinity();
-  const std::span unknowns(std::ranges::lower_bound(kUnknownsInRow, least.unknowns_in_row),
-                           kUnknownsInRow.end());
-  const std::span dense(std::ranges::lower_bound(kDenseHeard, least.dense_heard),
-                        kDenseHeard.end());
-  std::pair best{cost(CodeRule{}, kAny), CodeRule{}};
-  for (const double copied : copied_shares) {
-    const auto rule_at = [&](Place at) { return CodeRule{unknowns[at[0]], dense[at[1]], copied}; };
-    Place at{std::max<std::ptrdiff_t>(&kUnknownsInRow[kUsual[0]] - unknowns.data(), 0),
-             std::max<std::ptrdiff_t>(&kDenseHeard[kUsual[1]] - dense.data(), 0)};
-    double lowest = cost(rule_at(at), kAny);
-    for (Place from{-1}; std::exchange(from, at) != at;) {
-      for (const auto [heavier, denser] : {Place{1, 0}, {0, 1}, {-1, 0}, {0, -1}, {1, -1}}) {
+CodeRule cheapest(std::size_t least_dense, const Cost& cost) {
+  using Place = std::array<std::size_t, 2>;
+  CodeRule best;
+  for (const double copied : kCopiedShares) {
+    const auto rule_at = [&](Place at) {
+      return CodeRule{kUnknownsInRow[at[0]], kDenseHeard[at[1]], copied};
+    };
+    Place at{kUsualRule[0], std::max(kUsualRule[1], least_dense)};
+    for (Place from{}; std::exchange(from, at) != at;) {
+      for (const auto [heavier, denser] :
+           {Place{1, 0}, {0, 1}, {kDown, 0}, {0, kDown}, {1, kDown}}) {
         const Place next{from[0] + heavier, from[1] + denser};
-        if (std::min(next[0], next[1]) < 0 || next[0] >= std::ssize(unknowns) ||
-            next[1] >= std::ssize(dense))
-          continue;
-        if (const double its = cost(rule_at(next), lowest); its < lowest)
-          std::tie(at, lowest) = std::pair(next, its);
+        if (next[0] < kUnknownsInRow.size() && next[1] < kDenseHeard.size() &&
+            next[1] >= least_dense && cost(rule_at(next)) < cost(rule_at(at)))
+          at = next;
       }
     }
-    if (lowest < best.first) best = {lowest, rule_at(at)};
+    if (cost(rule_at(at)) < cost(best)) best = rule_at(at);
   }
-  return best.second;
+  return best;
 }
 
-// A promise at its limit has no room for any harm. So a steady run's packets move to the promise
-// with the least, while a part of the tolerance pays for that. Near the smallest budget even one
-// packet may cost more. Returns the share of the bitrate that was spent.
-double make_room(Policy& policy) {
-  constexpr double kAmpleRoom = 0.25;
-  // Without the first few percent, whole layers stay dense.
-  const auto affordable = [](double room) {
-    return (room < 3 * kLeastRoom ? 0.8 : 0.3) * kBitrateTolerance;
-  };
-  // Among many segments the prices move smoothly, so they say what room costs.
-  if (!policy.problem().is_steady()) {
-    const double room = std::min(affordable(kAmpleRoom) / policy.cost_at_aims(), kAmpleRoom);
-    const double spent = room * policy.cost_at_aims();
-    for (Terms& terms : policy.terms) terms.aim *= 1 - room;
-    settle_prices(policy);
-    return spent;
-  }
-  const LayerSizes& sizes = policy.problem().classes().front().sizes;
-  const Split first = split_slots(policy, sizes);
-  const std::vector<Terms> wanted = policy.terms;
-  Split split = first;
-  std::vector<bool> is_dear(wanted.size());
-  while (true) {
-    std::pair least{kAmpleRoom, wanted.size()};
-    for (std::size_t binding = 0; binding < wanted.size(); ++binding) {
-      if (!is_dear[binding])
-        least = std::min(least, {1 - split.failures[binding] / wanted[binding].aim, binding});
-    }
-    const auto [room, binding] = least;
-    if (binding == wanted.size() || room == kAmpleRoom)
-      return std::max(split.missed - first.missed, 0.0);
-    Policy tried = policy;
-    tried.terms[binding].aim = split.failures[binding] * (1 - std::max(room, kLeastRoom) / 2);
-    const Split moved = split_slots(tried, sizes);
-    is_dear[binding] =
-        moved.missed - first.missed > affordable(room) * (1 - first.missed) ||
-        !std::ranges::equal(moved.failures, tried.terms, std::less_equal(), {}, &Terms::aim);
-    if (!is_dear[binding]) std::tie(policy, split) = std::pair(tried, moved);
-  }
-}
-
-// The fastest rules whose harms fit in the room, and then ever heavier ones.
-class RuleSearch {
+class CodeChoice {
  public:
-  explicit RuleSearch(const Policy& plain)
-      : policy_(plain),
-        tolerance_(kMeasuredTolerance * (1 - make_room(policy_) / kBitrateTolerance)),
-        strata_(policy_, plain.tables->strata()),
-        plain_kbps_(kbps_of(strata_)),
-        trial_(strata_),
-        room_{tolerance_},
-        prices_(1 + plain.terms.size(), kLeastPriceNs) {
-    for (const double failure : strata_.failures()) {
-      const double aim = plain.terms[room_.size() - 1].aim;
-      room_.push_back(std::max(aim - failure, kLeastRoom * aim));
-    }
-    // A trace's worst offset is not among the sampled paths, and needs some dense rows.
-    const CodeRule lightest{.dense_heard = plain.problem().is_rough() ? 3.0 : 0.0};
-    for (std::size_t layer = 0; layer < plain.problem().layers(); ++layer) {
-      const bool is_free = plain.problem().plain_code(layer) == LayerCode{};
-      least_.push_back(is_free ? std::optional(lightest) : std::nullopt);
+  explicit CodeChoice(const PlannedRun& run)
+      : run_(run),
+        scenario_(run.policy().problem().scenario()),
+        picks_(run.placed_picks(kPicks)),
+        crowd_(crowd_paths(scenario_, run.block().slots, 2)),
+        exposures_(scenario_.video.layers()) {
+    expose(crowd_, false, 0, exposures_.size(), 1);
+    const Policy& policy = run.policy();
+    const std::vector<double> failures = run.failures();
+    const JointTable& table = policy.tables->promises();
+    for (std::size_t lane = 0; lane < table.owners.size(); ++lane) {
+      const Terms& terms = policy.terms[table.owners[lane]];
+      const Lane& its = table.odds.lanes()[lane];
+      // A promise with slack has no price, but only so much slack.
+      const double slack = std::max(terms.aim - failures[table.owners[lane]], 0.0) + terms.aim / 2;
+      const double weight = table.weights[lane / kQuad][lane % kQuad];
+      promised_.emplace_back(
+          run.block().slots, std::vector{PathMix::leaning(its.phone, its.rarity)},
+          batches_for(run.block().slots,
+                      kPicks * 3 / std::clamp<std::size_t>(table.owners.size(), 4, 32), 2),
+          ~lane);
+      expose(promised_.back(), true, its.first, its.end,
+             weight * std::min(terms.price + kBitrateTolerance / 4 / slack, kMostCost / terms.aim));
     }
   }
 
-  // Nothing if no rules are left.
-  std::optional<Policy> next() {
-    for (std::vector<CodeRule> too_dear;; too_dear = policy_.codes) {
-      policy_.codes = fastest();
-      if (policy_.codes == std::vector<CodeRule>(least_.size())) return std::nullopt;
-      if (policy_.codes == too_dear) {
-        refuse(least_.size());
-      } else if (kbps_of({policy_, strata_.classes()}) >= (1 - tolerance_) * plain_kbps_) {
-        return policy_;
+  // Harm has one price in time for all layers, and that is the lowest that keeps the tolerance. A
+  // promise's harm counts `caution` times.
+  std::vector<CodeRule> fastest_within(double tolerance, double caution) {
+    constexpr int kPrices = 32;
+    // A trace's worst offset is not among the sampled paths, so caution asks for dense rows
+    // itself.
+    std::size_t least_dense = 0;
+    while (run_.policy().problem().is_rough() && least_dense + 1 < kDenseHeard.size() &&
+           kDenseHeard[least_dense] < 3 * caution)
+      ++least_dense;
+    const auto harm = [&](std::size_t layer, const CodeRule& rule) {
+      const Harm both = harm_of(layer, rule);
+      return (both.bitrate + caution * both.promises) / tolerance;
+    };
+    const auto rules_at = [&](int price) {
+      std::vector<CodeRule> rules(exposures_.size());
+      for (std::size_t layer = 0; layer < rules.size(); ++layer) {
+        if (run_.policy().problem().plain_code(layer) != LayerCode{}) continue;
+        rules[layer] = cheapest(least_dense, [&](const CodeRule& rule) {
+          return ns_of(layer, rule) + kLeastPriceNs * whole_power(1.5, price) * harm(layer, rule);
+        });
       }
-      // The trial chose by its own paths, so it is too hopeful of what it chose.
-      prices_[kBitrate] *= kRise * kRise;
-    }
-  }
-
-  // The last rules of the layers below `end` must be heavier. Where none can be, the highest layer
-  // keeps its own code. Returns false if all of them have it already.
-  bool refuse(std::size_t end) {
-    constexpr double kHeavier = 1.1;
-    std::optional<std::size_t> highest;
-    bool is_heavier = false;
-    for (std::size_t layer = 0; layer < end; ++layer) {
-      const CodeRule& last = policy_.codes[layer];
-      if (last == CodeRule{}) continue;
-      highest = layer;
-      is_heavier |= last.unknowns_in_row < kUnknownsInRow.back();
-      least_[layer] = {std::min(kHeavier * last.unknowns_in_row, kUnknownsInRow.back()),
-                       std::min(last.dense_heard + 1, kDenseHeard.back())};
-    }
-    if (highest && !is_heavier) least_[*highest].reset();
-    return highest.has_value();
+      return rules;
+    };
+    return rules_at(static_cast<int>(last_for_which(kPrices, -1, [&](int price) {
+      double all = 0;
+      for (std::size_t layer = 0; const CodeRule& rule : rules_at(price))
+        all += harm(layer++, rule);
+      return all <= 1;
+    })));
   }
 
  private:
+  static constexpr std::size_t kPicks = 16;
   static constexpr double kLeastPriceNs = 300;
-  static constexpr double kRise = 1.6;
+  // At the very smallest budget a price has no bound, but a certificate has some room.
+  static constexpr double kMostCost = 0.1;
+  // Rules that give the same codes are measured once.
+  using Key = std::vector<std::uint32_t>;
 
-  static double kbps_of(const PlannedRun& run) {
-    constexpr std::size_t kJudgedOn = 96;
-    return sample_kbps(run.policy().problem().scenario(), run, kJudgedOn);
+  Key key_of(std::size_t layer, const CodeRule& rule) const {
+    Key key{static_cast<std::uint32_t>(layer)};
+    for (const PlacedPick& pick : picks_) {
+      const LayerCode code = rule.applied_to(pick.segment->layers[layer].allocation).code;
+      key.insert(key.end(), {code.copies, code.weight, code.globals});
+    }
+    return key;
   }
 
-  // Each account has one price in time for all layers, which rises until their harms fit. A small
-  // harm is known too roughly for any price to put dense rows in its place. A certificate must.
-  std::vector<CodeRule> fastest() {
-    constexpr double kMostPriceNs = 3000;
-    while (true) {
-      std::vector<CodeRule> rules;
-      Harm used(room_.size());
-      for (std::size_t layer = 0; layer < least_.size(); ++layer) {
-        rules.push_back(cheapest_for(layer));
-        std::ranges::transform(used, trial_.harm_of(layer, rules.back()), used.begin(),
-                               std::plus());
+  // The batches take the picks in turn.
+  void expose(PathSet& paths, bool is_promise, std::size_t first, std::size_t end, double price) {
+    const LayerSizes& mean = run_.policy().problem().mean_sizes();
+    const double mean_bytes = std::max(std::accumulate(mean.begin(), mean.end(), 0.0), 1.0);
+    for (std::size_t batch = 0; batch < paths.batches(); ++batch) {
+      const std::size_t pick = batch * 7 % picks_.size();
+      const std::vector<PlacedLayer>& layers = picks_[pick].segment->layers;
+      const std::size_t top = std::min(end, run_.split(picks_[pick].index).top);
+      if (is_promise && top < end) continue;
+      std::vector<PerLane<float>> fails(top);
+      for (std::size_t layer = first; layer < top; ++layer)
+        add_failures(paths.in_mode(layers[layer].allocation.mode)[batch], layers[layer],
+                     fails[layer]);
+      const auto scale = static_cast<float>(price * picks_[pick].weight * picks_.size() /
+                                            (paths.batches() * kLanes));
+      for (std::size_t layer = first; layer < top; ++layer) {
+        Exposure exposure{&paths.in_mode(layers[layer].allocation.mode)[batch], pick, is_promise};
+        for (std::size_t other = top; other-- > first;) {
+          const auto worth = static_cast<float>(
+              is_promise ? other + 1 == top
+                         : run_.classes()[picks_[pick].index].sizes[other] / mean_bytes);
+          for (std::size_t path = 0; path < kLanes; ++path) {
+            float& stake = exposure.stakes[path];
+            if (other >= layer) stake += scale * worth * exposure.paths->weight[path];
+            if (other != layer) stake *= 1 - fails[other][path];
+          }
+        }
+        exposure.spare = count_set(exposure.paths->heard, layers[layer].slots);
+        for (std::int32_t& spare : exposure.spare)
+          spare -= static_cast<std::int32_t>(layers[layer].allocation.source_packets);
+        exposures_[layer].push_back(exposure);
       }
-      bool fits = true;
-      for (std::size_t account = 0; account < used.size(); ++account) {
-        if (used[account] <= room_[account] || prices_[account] >= kMostPriceNs) continue;
-        prices_[account] *= kRise;
-        fits = false;
-      }
-      if (fits) return rules;
     }
   }
 
-  CodeRule cheapest_for(std::size_t layer) {
-    const std::optional<CodeRule>& least = least_[layer];
-    if (!least) return {};
-    // Copies can fall in step with a trace, and its bound has no count for them.
-    const auto copied =
-        std::span(kCopiedShares).first(policy_.problem().is_rough() ? 1 : kCopiedShares.size());
-    return cheapest(copied, *least, [&](const CodeRule& rule, double rival) {
-      double cost = trial_.ns_of(layer, rule);
-      for (std::size_t account = 0; account < room_.size() && cost < rival; ++account)
-        cost += prices_[account] * trial_.harm_of(layer, rule)[account] / room_[account];
-      return cost;
-    });
+  // For each pick.
+  std::vector<std::shared_ptr<const PlacedLayer>> placed(std::size_t layer,
+                                                         const CodeRule& rule) const {
+    std::vector<std::shared_ptr<const PlacedLayer>> layers;
+    for (std::size_t pick = 0; pick < picks_.size(); ++pick) {
+      const PlacedLayer& whole = picks_[pick].segment->layers[layer];
+      layers.push_back(
+          pick > 0 && picks_[pick].index == picks_[pick - 1].index
+              ? layers.back()
+              : std::make_shared<PlacedLayer>(rule.applied_to(whole.allocation), whole.slots));
+    }
+    return layers;
   }
 
-  Policy policy_;
-  double tolerance_;  // What is left for the rows' own harm.
-  PlannedRun strata_;
-  double plain_kbps_;
-  CodeTrial trial_;
-  Harm room_;
-  std::vector<double> prices_;  // For each account's whole room, in ns.
-  // For each layer, the lightest rule that is left. Nothing once it keeps the scenario's own code.
-  std::vector<std::optional<CodeRule>> least_;
-};
+  Harm harm_of(std::size_t layer, const CodeRule& rule) {
+    const auto [known, is_new] = harms_.try_emplace(key_of(layer, rule));
+    if (!is_new) return known->second;
+    const auto coded = placed(layer, rule);
+    for (const Exposure& exposure : exposures_[layer]) {
+      if (coded[exposure.pick]->allocation.code.weight == 0) continue;
+      PerLane<float> fails{};
+      XorPaths(*exposure.paths, *coded[exposure.pick]).sample_failures(exposure.spare, fails);
+      (exposure.is_promise ? known->second.promises : known->second.bitrate) +=
+          dot(exposure.stakes, fails);
+    }
+    return known->second;
+  }
 
-bool may_have_xor_rows(const Problem& problem) {
-  const Coding& coding = problem.scenario().coding;
-  // Where losses alternate, phones lose nearly the same packets, and would fail together.
-  return coding.scheme == Scheme::kAuto && coding.field == Field::kBytes && !problem.alternates();
-}
+  double ns_of(std::size_t layer, const CodeRule& rule) {
+    constexpr std::size_t kEvery = 3;
+    const auto [known, is_new] = times_.try_emplace(key_of(layer, rule));
+    if (!is_new) return known->second;
+    const auto coded = placed(layer, rule);
+    for (std::size_t index = 0; index < exposures_[layer].size(); index += kEvery) {
+      const Exposure& exposure = exposures_[layer][index];
+      if (exposure.is_promise) break;
+      const PlacedLayer& its = *coded[exposure.pick];
+      known->second +=
+          picks_[exposure.pick].weight *
+          mean_decode_cost({exposure.paths, 1}, its, scenario_.packet_bytes_in(its.allocation.mode))
+              .ns;
+    }
+    return known->second;
+  }
+
+  const PlannedRun& run_;
+  const Scenario& scenario_;
+  std::vector<PlacedPick> picks_;
+  PathSet crowd_;
+  std::deque<PathSet> promised_;
+  std::vector<std::vector<Exposure>> exposures_;  // For each layer. The crowd's come first.
+  std::map<Key, Harm> harms_;
+  std::map<Key, double> times_;
+};
 
 }  // namespace
 
-std::optional<CertifiedRun> certified_with_fastest_codes(const Policy& plain) {
-  if (!may_have_xor_rows(plain.problem())) return std::nullopt;
-  const std::optional<Policy> coded = RuleSearch(plain).next();
-  std::optional<CertifiedRun> found =
-      coded ? certified(*coded, Effort::kUsual, true) : std::nullopt;
-  return found && draws_keep_risk(*found->run) ? found : std::nullopt;
-}
+std::optional<CertifiedRun> with_cheaper_codes(const Policy& plain) {
+  constexpr std::size_t kJudgedOn = 96;
+  constexpr double kMoreCaution = 3;
+  constexpr double kMostCaution = 300;
+  constexpr double kAimedAt = 0.9 * kMeasuredTolerance;
+  constexpr double kMostOverlap = 2.5;
+  const Problem& problem = plain.problem();
+  const Scenario& scenario = problem.scenario();
+  if (scenario.coding.scheme != Scheme::kAuto || scenario.coding.field != Field::kBytes)
+    return std::nullopt;
+  // Such phones all lose nearly the same packets, so one bad draw of rows would fail them together.
+  if (problem.alternates()) return std::nullopt;
+  const PlannedRun strata(plain, plain.tables->strata());
+  const double plain_kbps = sample_kbps(scenario, strata, kJudgedOn);
+  const auto bitrate_lost = [&](const Policy& policy) {
+    const double kbps =
+        sample_kbps(scenario, PlannedRun(policy, plain.tables->strata()), kJudgedOn);
+    return plain_kbps > 0 ? 1 - kbps / plain_kbps : 0;
+  };
+  CodeChoice choice(strata);
 
-CertifiedRun with_cheaper_codes(const CertifiedRun& plain) {
-  const Problem& problem = plain.policy().problem();
-  if (!may_have_xor_rows(problem)) return plain;
-  RuleSearch search(plain.policy());
-  while (std::optional<Policy> coded = search.next()) {
-    std::size_t missed = problem.layers();
-    if (keeps_each_segment(*coded)) {
-      CertifiedRun tried = examined(*coded, Effort::kThorough);
-      const std::optional<std::size_t> target = tried.lowest_missed_target();
-      if (!target && draws_keep_risk(*tried.run)) return tried;
-      missed = target.value_or(missed);
-    }
-    if (!search.refuse(missed)) break;
+  // Layers fail together, so their harms add up to more than they do at once.
+  Policy policy = plain;
+  policy.codes = choice.fastest_within(kMeasuredTolerance, 1);
+  const double at_once = bitrate_lost(policy);
+  double tolerance = kMeasuredTolerance;
+  if (at_once > 0)
+    tolerance *= std::min(kAimedAt / at_once, problem.is_steady() ? kMostOverlap : 1);
+
+  // Near a steady run's smallest budget one slot can be worth the whole tolerance, so its packets
+  // stay if they can.
+  const auto certify_codes = [&] {
+    return certified(problem.is_steady() ? policy : calibrated(policy), Effort::kUsual,
+                     problem.is_steady());
+  };
+  // Among many segments the prices move smoothly, and a harm is known better than any difference
+  // between two certificates.
+  const auto lost_by = [&](const CertifiedRun& coded) {
+    return problem.is_steady() ? bitrate_lost(coded.policy()) : 0;
+  };
+  std::vector<CodeRule> before;
+  for (double caution = 1; caution < kMostCaution; before = policy.codes) {
+    policy.codes = choice.fastest_within(tolerance, caution);
+    if (policy.codes == std::vector<CodeRule>(problem.layers())) break;
+    std::optional<CertifiedRun> coded = policy.codes != before ? certify_codes() : std::nullopt;
+    const double lost = coded ? lost_by(*coded) : 0;
+    if (coded && lost <= kMeasuredTolerance) return coded;
+    const bool has_same_packets = coded && coded->run->split(0).packets == strata.split(0).packets;
+    if (has_same_packets) tolerance *= std::max(kAimedAt / lost, 0.5);
+    caution *= has_same_packets ? std::sqrt(kMoreCaution) : kMoreCaution;
   }
-  return plain;
+
+  // At the very smallest budget some promises have no room at all. The fewest rest on the top
+  // layers, which are the dearest to decode.
+  for (CodeRule& rule : policy.codes) {
+    if (std::exchange(rule, {}) == CodeRule{}) continue;
+    if (policy.codes == std::vector<CodeRule>(problem.layers())) break;
+    if (std::optional<CertifiedRun> coded = certify_codes();
+        coded && lost_by(*coded) <= kMeasuredTolerance)
+      return coded;
+  }
+  return std::nullopt;
 }
 
 }  // namespace layercast::inline planner

@@ -106,19 +106,8 @@ Forecast settle(Policy& policy, bool only_to_tell) {
     const bool is_on_aim = forecast.ratio <= 1 && (priced > 1 - 2 * close || wanted == kLeastCost);
     if (weighs_bitrate ? is_on_aim || (is_balanced && wanted == kMostCost) : is_balanced) break;
   }
-  if (!policy.terms.empty() && !is_steady) return best;
-  // Where the limits keep the promises, lower prices may still gain the last few packets.
-  best = forecast_of(PlannedRun(policy, policy.tables->strata()));
-  tried = policy;
-  for (Terms& terms : tried.terms) terms.price /= 100;
-  if (weighs_bitrate && policy.each_segment) {
-    const Forecast cheaper = forecast_of(PlannedRun(tried, policy.tables->strata()));
-    if (cheaper.ratio <= 1 && is_better(cheaper, best, policy.goal)) {
-      policy.terms = tried.terms;
-      return cheaper;
-    }
-  }
-  return best;
+  if (!policy.terms.empty() && !(is_steady && best.ratio > 1)) return best;
+  return forecast_of(PlannedRun(policy, policy.tables->strata()));
 }
 
 }  // namespace

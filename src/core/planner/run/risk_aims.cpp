@@ -22,6 +22,7 @@ constexpr int kHalvings = 12;
 std::vector<GroupFailure> patterns_under(const Policy& policy) {
   const Scenario& scenario = policy.problem().scenario();
   const PlannedRun run(policy, policy.tables->strata());
+  const Timeline timeline = policy.timeline();
   const Precision precision = Precision::for_groups_of(scenario, 4);
   std::vector<GroupFailure> patterns(scenario.groups.size());
   in_parallel(patterns.size(), threads_for(run.block().size()), [&](std::size_t index) {
@@ -33,7 +34,7 @@ std::vector<GroupFailure> patterns_under(const Policy& policy) {
     const Reach worst =
         reach_at(broadcast, {&group.loss, group.coverage}, target, precision.sampling);
     GroupFailure& pattern = patterns[index] = measure_group_failure(
-        scenario, run, group, 1 - mean.chance.back(), 1 - worst.chance.back());
+        scenario, timeline, broadcast, group, 1 - mean.chance.back(), 1 - worst.chance.back());
     if (pattern.mean <= kLeastChance) pattern.mean = pattern.worst = 1;
     const double promised = scenario.protect == Protect::kGroup ? pattern.mean : pattern.worst;
     pattern.mean /= promised;

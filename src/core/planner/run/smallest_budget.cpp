@@ -144,7 +144,7 @@ std::optional<Policy> estimated_budget(const Policy& start, bool screen) {
 std::uint32_t widest_spread_ms(const Problem& problem, const FixedSpread& fixed) {
   const Scenario& scenario = problem.scenario();
   return fixed.ms.value_or(
-      problem.has_fades() ? longest_spread_ms(scenario.deadline_ms, scenario.segment_ms) : 0);
+      problem.has_fades() ? usual_spread_ms(scenario.deadline_ms, scenario.segment_ms) : 0);
 }
 
 Policy first_policy(const Problem& problem, SlotOrder order) {

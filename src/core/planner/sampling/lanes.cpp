@@ -4,7 +4,6 @@
 #include <bit>
 #include <cstring>
 #include <type_traits>
-#include <vector>
 
 namespace layercast::inline planner {
 namespace {
@@ -110,10 +109,11 @@ PerLane<std::int32_t> count_set(std::span<const Lanes> rows, std::span<const std
   return counts;
 }
 
-PerLane<std::int32_t> count_set(std::span<const Lanes> rows) {
-  thread_local std::vector<std::uint32_t> each;
-  while (each.size() < rows.size()) each.push_back(each.size());
-  return count_set(rows, std::span(each).first(rows.size()));
+PerLane<std::int32_t> count_unknowns(std::span<const Lanes> heard, const PlacedLayer& layer) {
+  const auto sources = static_cast<std::int32_t>(layer.allocation.source_packets);
+  PerLane<std::int32_t> counts = count_set(heard, layer.other_slots);
+  for (std::int32_t& count : counts) count = std::max(sources - count, 0);
+  return counts;
 }
 
 }  // namespace layercast::inline planner

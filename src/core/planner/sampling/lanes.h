@@ -7,6 +7,7 @@
 #include <cstdint>
 #include <span>
 
+#include "core/planner/probability/placed_layer.h"
 #include "core/planner/sampling/wide.h"
 
 namespace layercast::inline planner {
@@ -16,12 +17,6 @@ inline constexpr std::size_t kWordLanes = 64;
 inline constexpr std::size_t kLanes = kLaneWords * kWordLanes;
 
 struct alignas(kLanes / 8) Lanes {
-  static Lanes all() {
-    Lanes lanes;
-    lanes.words.fill(~std::uint64_t{0});
-    return lanes;
-  }
-
   std::array<std::uint64_t, kLaneWords> words{};
 };
 
@@ -54,7 +49,8 @@ double dot(std::span<const float> one, std::span<const float> other);
 
 // For each path, how many of `slots` are set in `rows`.
 PerLane<std::int32_t> count_set(std::span<const Lanes> rows, std::span<const std::uint32_t> slots);
-// The same for all of the rows.
-PerLane<std::int32_t> count_set(std::span<const Lanes> rows);
+
+// For each path, how many source packets are left to the layer's random rows.
+PerLane<std::int32_t> count_unknowns(std::span<const Lanes> heard, const PlacedLayer& layer);
 
 }  // namespace layercast::inline planner

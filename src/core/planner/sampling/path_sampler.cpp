@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <numeric>
 
 #include "core/base/portable_math.h"
 
@@ -48,7 +49,8 @@ PathMix PathMix::leaning(const PhoneModel& phone, double rarity) {
 }
 
 PathSampler::PathSampler(const UsedSlots& slots, const PathMix& mix, std::uint8_t mode)
-    : lost_(slots.size()) {
+    : all_slots_(slots.size()), lost_(slots.size()) {
+  std::iota(all_slots_.begin(), all_slots_.end(), 0);
   const bool leans = mix.rarity < 1 && slots.size() > 0;
   if (leans) lean({mix.phones.front(), mode}, slots, mix.rarity);
   for (std::size_t word = 0; word < kLaneWords; ++word) {
@@ -113,7 +115,9 @@ float PathSampler::weight_for(std::int32_t lost) {
 
 void PathSampler::draw(std::uint64_t key, std::uint64_t trace_key, double later_ms,
                        PathBatch& batch) {
-  batch.heard.assign(lost_.size(), Lanes::all());
+  Lanes all;
+  all.words.fill(~std::uint64_t{0});
+  batch.heard.assign(lost_.size(), all);
   Random random(Stream::kPlanSearch, {key});
   batch.key = random.fork(0).next() | 1;
 
@@ -123,7 +127,8 @@ void PathSampler::draw(std::uint64_t key, std::uint64_t trace_key, double later_
     if (table.turns.empty()) continue;
     draw_chain(table, seed, lost_, batch.heard);
     if (weights_.empty() || &table == &tables_.back()) continue;
-    std::ranges::transform(lost_to_chains, count_set(lost_), lost_to_chains.begin(), std::plus());
+    std::ranges::transform(lost_to_chains, count_set(lost_, all_slots_), lost_to_chains.begin(),
+                           std::plus());
   }
   for (std::size_t lane = 0; lane < kLanes; ++lane) {
     batch.weight[lane] = weights_.empty() ? 1 : weight_for(lost_to_chains[lane]);

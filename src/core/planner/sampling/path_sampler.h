@@ -15,7 +15,7 @@ namespace layercast::inline planner {
 struct PathBatch {
   std::vector<Lanes> heard;  // For each slot.
   PerLane<float> weight;
-  // It differs from batch to batch.
+  // It differs from batch to batch. One that was not drawn has 0.
   std::uint64_t key = 0;
 };
 
@@ -51,6 +51,7 @@ class PathSampler {
   Tilts log_moments_{};
   // By the slots that the chains lost, and negative until known. Empty if the paths do not lean.
   std::vector<float> weights_;
+  std::vector<std::uint32_t> all_slots_;
   std::vector<Lanes> lost_;
 };
 

@@ -19,7 +19,7 @@ std::span<const PathBatch> PathSet::in_mode(std::uint8_t mode) {
   paths.batches.resize(batches());
   for (std::size_t batch = 0; batch < batches(); ++batch) {
     if (!paths.sampler || (mixes_.size() > 1 && batch % batches_each_ == 0)) {
-      paths.sampler.emplace(*slots_, mixes_[batch / batches_each_], mode);
+      paths.sampler.emplace(*slots_, mix_of(batch), mode);
     }
     paths.sampler->draw(Random(Stream::kPlanSearch, {key_, round_, batch}).next(),
                         paths.batches[batch]);

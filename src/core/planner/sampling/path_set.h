@@ -8,19 +8,9 @@
 #include <vector>
 
 #include "core/base/parallel.h"
-#include "core/base/random.h"
 #include "core/planner/sampling/path_sampler.h"
 
 namespace layercast::inline planner {
-
-// Takes in what a plan sends, so that each plan is certified on paths of its own.
-struct SampleKey {
-  void operator()(std::uint64_t value) {
-    key = Random(Stream::kPlanCertificate, {key, value}).next();
-  }
-
-  std::uint64_t key = 0;
-};
 
 // `wanted` batches for a block of a few thousand slots. A larger one, whose batches cost more,
 // gets fewer, down to `least`.
@@ -39,6 +29,7 @@ class PathSet {
           std::uint64_t key);
 
   std::size_t batches() const { return mixes_.size() * batches_each_; }
+  const PathMix& mix_of(std::size_t batch) const { return mixes_[batch / batches_each_]; }
   std::span<const PathBatch> in_mode(std::uint8_t mode);
 
   // Turns to paths that no key has given before.

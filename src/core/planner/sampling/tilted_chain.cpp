@@ -68,7 +68,9 @@ Tilts TiltedChain::log_moments(const Tilts& tilts) const {
 }
 
 void TiltedChain::prepare(ChainTable& table) const {
-  table.turns.resize(memory_.size(), {.if_set = Lanes::all()});
+  Chances stays;
+  stays.if_set.words.fill(~std::uint64_t{0});
+  table.turns.resize(memory_.size(), stays);
   table.is_on_off &= chain_.loss_good == 0 && chain_.loss_bad == 1;
 }
 

@@ -26,6 +26,8 @@ class TraceLanes {
   // Each lane is so many packets ahead of the one before.
   std::size_t stride() const { return stride_; }
   Place place_at(double share) const;
+  // For each slot, from the start of the frame.
+  std::span<const Place> places() const { return places_; }
 
   // Clears the slots that are lost in one word of `heard`, whose first lane begins at `start`.
   void replay(Place start, std::span<Lanes> heard, std::size_t word) const;
@@ -35,7 +37,7 @@ class TraceLanes {
   std::size_t stride_;
   // For each packet of the trace, its fate and those of 63 others around the loop.
   std::shared_ptr<const std::vector<std::uint64_t>> lost_;
-  std::vector<Place> places_;  // For each slot, from the start of the frame.
+  std::vector<Place> places_;
 };
 
 // A trace as one phone replays it, with a lane for each of its frames.

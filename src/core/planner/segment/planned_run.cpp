@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cmath>
-#include <functional>
 #include <numeric>
 
 #include "core/base/parallel.h"
@@ -51,20 +50,16 @@ Broadcast PlannedRun::plain_broadcast(std::size_t index) const {
 }
 
 std::uint64_t PlannedRun::key() const {
-  SampleKey take;
-  for (const Split& split : splits_) std::ranges::for_each(split.packets, std::ref(take));
+  std::uint64_t key = 0;
+  const auto take = [&](std::uint64_t value) {
+    key = Random(Stream::kPlanCertificate, {key, value}).next();
+  };
+  for (const Split& split : splits_) std::ranges::for_each(split.packets, take);
   const Allocation first = allocation(by_need_.back());
-  std::ranges::for_each(first.schedule, std::ref(take));
+  std::ranges::for_each(first.schedule, take);
   for (const LayerAllocation& layer : first.layers)
     take((layer.code.weight * layer.code.copies + 1) * 1009 + layer.code.globals);
-  return take.key;
-}
-
-std::map<LayerSizes, std::size_t> PlannedRun::tops() const {
-  std::map<LayerSizes, std::size_t> tops;
-  for (std::size_t index = 0; index < classes_.size(); ++index)
-    tops[classes_[index].sizes] = splits_[index].top;
-  return tops;
+  return key;
 }
 
 double PlannedRun::shed_share(std::size_t end) const {

@@ -2,7 +2,6 @@
 #pragma once
 
 #include <cstdint>
-#include <map>
 #include <memory>
 #include <span>
 #include <vector>
@@ -40,8 +39,6 @@ class PlannedRun {
   // It differs between any two runs that are sent differently.
   std::uint64_t key() const;
 
-  // For each class's sizes, how many layers are sent.
-  std::map<LayerSizes, std::size_t> tops() const;
   // The share of the segments in which not all layers below `end` are sent.
   double shed_share(std::size_t end) const;
   // By the tables, as means over the run: for each binding promise, and for the bitrate.

@@ -33,10 +33,8 @@ constexpr std::size_t kSteps = step_below(kMaxBudget) + 2;
 std::vector<double> sampled_counts(const UsedSlots& slots, const Lane& lane, std::uint8_t mode) {
   // A trace's paths cannot lean, so it takes enough of them to see a hundred failures.
   const double wanted = PhoneChannel(lane.phone, mode).trace ? 100 / lane.rarity / kLanes : 8;
-  // A few slots take little time, and each of them counts most.
-  const double most = std::max(32.0, 2048.0 / slots.size());
   const std::size_t batches =
-      batches_for(slots, static_cast<std::size_t>(std::clamp(wanted, 4.0, most)), 2);
+      batches_for(slots, static_cast<std::size_t>(std::clamp(wanted, 4.0, 32.0)), 2);
   std::vector<std::uint32_t> all(slots.size());
   std::iota(all.begin(), all.end(), 0);
   std::vector<double> counts(slots.size() + 1);

@@ -91,7 +91,8 @@ Tables::Tables(const Problem& problem, SlotOrder order, std::vector<double> allo
       add_lane(promises_, phone, weight, binding);
   }
   for (std::size_t layer = 0; layer < problem.layers(); ++layer) {
-    std::vector<Rates>& rates = rates_.emplace_back(problem.scenario().mode_count());
+    std::vector<Rates>& rates =
+        rates_.emplace_back(std::max<std::size_t>(problem.scenario().modes.size(), 1));
     // A mode that takes far more slots than another is not worth an exact figure.
     double most_packets = problem.largest_budget();
     for (const std::uint8_t mode : problem.modes(layer)) {

@@ -3,10 +3,8 @@
 #include <glob.h>
 
 #include <algorithm>
-#include <cctype>
 #include <cmath>
 #include <cstring>
-#include <map>
 
 #include "core/base/error.h"
 #include "core/scenario/limits.h"
@@ -14,9 +12,6 @@
 
 namespace layercast::inline scenario {
 namespace {
-
-// Notes about more files than these are summed up.
-constexpr std::size_t kFewFiles = 5;
 
 // In the order of their numbers, so that walk2 comes before walk10.
 std::vector<std::string> expand(const Path& directory, const std::string& pattern) {
@@ -94,30 +89,6 @@ TraceFile read_trace_file(const std::string& path, const TraceOptions& options,
   return read_trace_table({text, path, notes}, options);
 }
 
-// The notes of several files. Many that differ only in their file and numbers are told as one.
-class FileNotes {
- public:
-  void add(const std::string& path, const std::vector<std::string>& notes) {
-    for (const std::string& note : notes) {
-      std::string kind = note.substr(path.size());
-      std::erase_if(kind, [](unsigned char letter) { return std::isalpha(letter) == 0; });
-      kinds_[kind].push_back(note);
-    }
-  }
-
-  void tell(std::vector<std::string>& notes) const {
-    for (const auto& [kind, alike] : kinds_) {
-      notes.insert(notes.end(), alike.begin(),
-                   alike.size() > kFewFiles ? alike.begin() + 1 : alike.end());
-      if (alike.size() > kFewFiles)
-        notes.back() += " Likewise in " + counted(alike.size() - 1, "more file") + ".";
-    }
-  }
-
- private:
-  std::map<std::string, std::vector<std::string>> kinds_;
-};
-
 }  // namespace
 
 TraceRequest read_trace_request(const Setting& trace, const Path& directory) {
@@ -147,11 +118,8 @@ TraceReplay load_spots(const TraceRequest& request, std::vector<std::string>& no
   double rate = 0;
   double intervals = 0;
   TraceOptions options = request.options;
-  FileNotes file_notes;
   for (const std::string& path : paths) {
-    std::vector<std::string> its_notes;
-    const TraceFile& file = files.emplace_back(read_trace_file(path, options, its_notes));
-    file_notes.add(path, its_notes);
+    const TraceFile& file = files.emplace_back(read_trace_file(path, options, notes));
     if (request.joined) options.after = file.last;
     sources.push_back(path + ", " + file.column);
     rate = std::max(rate, packets_per_interval(file));
@@ -159,7 +127,6 @@ TraceReplay load_spots(const TraceRequest& request, std::vector<std::string>& no
     check_length(std::floor(rate * intervals));
   }
 
-  file_notes.tell(notes);
   TraceReplay replay{.interval_ms = request.interval_ms / rate};
   if (replay.interval_ms < kMinIntervalMs || replay.interval_ms > kMaxIntervalMs) {
     throw BadInput("the counts have a packet every " + to_text(replay.interval_ms) +
@@ -180,21 +147,10 @@ TraceReplay load_spots(const TraceRequest& request, std::vector<std::string>& no
   return replay;
 }
 
-std::vector<std::string> describe_spots(const TraceReplay& replay) {
-  const auto describe = [&](const auto& spot) {
-    return spot->source() + ": the trace lasts " + to_text(replay.duration_ms(*spot) / 1000) +
-           " s, and loses " + with_commas(spot->losses()) + " of its " +
-           counted(spot->packets(), "packet") + ".";
-  };
-  const auto& spots = replay.spots;
-  if (spots.size() > kFewFiles) {
-    return {"the best of " + counted(spots.size(), "spot") + " is " + describe(spots.front()),
-            "the median is " + describe(spots[spots.size() / 2]),
-            "the worst is " + describe(spots.back())};
-  }
-  std::vector<std::string> lines;
-  std::ranges::transform(spots, std::back_inserter(lines), describe);
-  return lines;
+std::string describe_spot(const LossTrace& spot, const TraceReplay& replay) {
+  return spot.source() + ": the trace lasts " + to_text(replay.duration_ms(spot) / 1000) +
+         " s, and loses " + with_commas(spot.losses()) + " of its " +
+         counted(spot.packets(), "packet") + ".";
 }
 
 std::optional<std::string> shortfall(const TraceReplay& replay, double segment_ms, double promise) {

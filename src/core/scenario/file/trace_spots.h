@@ -34,9 +34,8 @@ TraceRequest read_trace_request(const Setting& trace, const Path& directory);
 // A spot for each file, from the lowest mean loss to the highest. Throws BadInput.
 TraceReplay load_spots(const TraceRequest& request, std::vector<std::string>& notes);
 
-// A sentence for each spot: what was read, how long it lasts and what it loses. Of many, only the
-// best, the median and the worst.
-std::vector<std::string> describe_spots(const TraceReplay& replay);
+// One sentence: what was read, how long it lasts and what it loses.
+std::string describe_spot(const LossTrace& spot, const TraceReplay& replay);
 
 // Why the shortest spot is too short to support the promise, if it is. To show with 95% confidence
 // that at most a share f of segments fail takes 3 / f separate segments (the rule of three).

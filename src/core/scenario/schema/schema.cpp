@@ -53,42 +53,15 @@ void read_spread(const Setting& document, Scenario& scenario) {
   }
 }
 
-void read_budget(const Setting& document, Scenario& scenario) {
-  constexpr double kMostOfCarrier = 1e9;
-  const Setting budget = document["budget"];
-  const std::uint32_t limit = most_slots_of(scenario.packet_bytes);
-  if (const Setting carrier = document["carrier"]) {
-    carrier.allow_only({"slots_per_s", "mhz"});
-    const Setting rate = carrier["slots_per_s"];
-    scenario.carrier = {rate.number(Bounds::above(0, kMostOfCarrier))};
-    if (carrier["mhz"])
-      scenario.carrier->mhz = carrier["mhz"].number(Bounds::above(0, kMostOfCarrier));
-    scenario.budget = scenario.most_slots();
-    if (scenario.budget == 0)
-      rate.refuse("leaves no slot in a segment of " + to_text(scenario.segment_ms) + " ms");
-    if (!budget && scenario.carrier_share(limit + 1) <= 1) {
-      rate.refuse("gives a segment more than the limit of " + counted(limit, "slot") +
-                  "; give a budget too");
-    }
-    if (!budget) return;
-  }
-  scenario.budget = budget.whole(1, kMaxBudget);
-  if (scenario.budget > limit) {
-    budget.refuse("times packet_bytes passes the limit of " + counted(kMaxAirBytes, "byte") +
-                  " a segment");
-  }
-  if (scenario.budget > scenario.most_slots()) {
-    budget.refuse("is more than the carrier's " + counted(scenario.most_slots(), "slot") +
-                  " in a segment of " + to_text(scenario.segment_ms) +
-                  " ms; leave it out to use them all");
-  }
-}
-
 void read_air_time(const Setting& document, Scenario& scenario) {
   read_if_given(document["segments"], 1, kMaxSegments, scenario.segments);
   read_if_given(document["segment_ms"], 1, kMaxSegmentMs, scenario.segment_ms);
   read_if_given(document["deadline_ms"], 0, kMaxDeadlineMs, scenario.deadline_ms);
-  read_budget(document, scenario);
+  scenario.budget = document["budget"].whole(1, kMaxBudget);
+  if (std::uint64_t{scenario.budget} * scenario.packet_bytes > kMaxAirBytes) {
+    document["budget"].refuse("times packet_bytes passes the limit of " +
+                              counted(kMaxAirBytes, "byte") + " a segment");
+  }
   if (const Setting air = document["air"]) {
     air.allow_only({"period_ms", "on_ms"});
     const double period_ms = air["period_ms"].number(kIntervalsMs);
@@ -162,20 +135,11 @@ std::vector<std::string_view> mode_names(const Setting& asking, const Scenario& 
   return names;
 }
 
-VideoPlayer read_player(const Setting& table) {
-  VideoPlayer player;
-  table.allow_only({"key_frame_every", "hold_s"});
-  read_if_given(table["key_frame_every"], 1, kMaxSegments, player.key_frame_every);
-  if (table["hold_s"]) player.hold_s = table["hold_s"].number({0, kLongestHoldS});
-  return player;
-}
-
 Scenario read_scenario(const Setting& document, Attachments& attachments) {
   std::vector<std::string_view> keys{
-      "name",         "seed",         "segments", "segment_ms", "deadline_ms", "spread_ms",
-      "packet_bytes", "budget",       "promise",  "plan_for",   "protect",     "plan_ahead",
-      "air",          "shared_fades", "mode",     "video",      "coding",      "group",
-      "event",        "fault",        "carrier",  "player"};
+      "name",   "seed",    "segments", "segment_ms", "deadline_ms", "spread_ms", "packet_bytes",
+      "budget", "promise", "plan_for", "protect",    "plan_ahead",  "air",       "shared_fades",
+      "mode",   "video",   "coding",   "group",      "event",       "fault"};
   if (attachments.are_stored()) keys.emplace_back("spread_edge");
   document.allow_only(keys);
   Scenario scenario;
@@ -197,7 +161,6 @@ Scenario read_scenario(const Setting& document, Attachments& attachments) {
     for (const Setting& fault : faults.list(kMaxFaults))
       scenario.faults.push_back(read_fault(fault));
   }
-  scenario.player = read_player(document["player"]);
   return scenario;
 }
 

@@ -53,7 +53,6 @@ Coding read_coding(const Setting& table, const Scenario& scenario);
 std::vector<Group> read_groups(const Setting& document, const Scenario& scenario,
                                Attachments& attachments);
 ChannelEvent read_event(const Setting& table, const Scenario& scenario, Attachments& attachments);
-VideoPlayer read_player(const Setting& table);
 // Refuses any key that is neither a channel's nor among `other_keys`.
 LossModel read_channel(const Setting& table, std::vector<std::string_view> other_keys,
                        const Scenario& scenario, Attachments& attachments);

@@ -61,7 +61,7 @@ std::vector<LayerSizes> read_sizes_table(Table table, std::vector<std::string> n
 
 enum class TraceFormat { kReceivedSeq, kOneIsLost, kZeroIsLost, kCounts };
 
-// The keys of a trace, which docs/reference/traces.md explains.
+// The keys of a trace, which docs/traces.md explains.
 struct TraceOptions {
   TraceFormat format = TraceFormat::kReceivedSeq;
   std::optional<std::string> column;

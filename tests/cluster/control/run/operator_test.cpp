@@ -40,38 +40,18 @@ class Operator : public testing::Test {
 TEST_F(Operator, CanStartWithoutItsSparesButNotWithoutAHost) {
   state("tower-2").reachable = false;
   state("collector-1").status.ready = false;
-  EXPECT_TRUE(readiness(nodes, {kRun}).enough);
+  EXPECT_TRUE(readiness(nodes, kRun).enough);
 
   state("host-2").status.run = kRun - 1;
-  EXPECT_FALSE(readiness(nodes, {kRun}).enough);
-  EXPECT_NE(readiness(nodes, {kRun}).missing.find("host-2 is not ready"), std::string::npos);
-}
-
-TEST_F(Operator, CountsAHostThatIsLeftOutAgainstItsSparesAndHeedsItNoFurther) {
-  const StartStage stage{.run = kRun, .spare_hosts = 1, .left_out = {0}};
-  state("host-1").status.obstacle = "too many processes";
-  const Readiness without_one = readiness(nodes, stage);
-  EXPECT_TRUE(without_one.enough);
-  EXPECT_EQ(without_one.expected, 0);
-  EXPECT_EQ(without_one.obstacle, "");
-
-  state("host-2").reachable = false;
-  EXPECT_FALSE(readiness(nodes, stage).enough);
-}
-
-TEST_F(Operator, TakesOnlyTheAnswersToItsOwnTrial) {
-  state("host-1").speed = {.trial = 4, .failure = "no threads"};
-  state("host-2").speed.trial = 5;
-  EXPECT_EQ(readiness(nodes, {.trial = 5}).hosts_away, std::vector<std::uint32_t>{0});
-  EXPECT_EQ(readiness(nodes, {.trial = 5}).obstacle, "");
-  EXPECT_EQ(readiness(nodes, {.trial = 4}).obstacle, "host-1: no threads");
+  EXPECT_FALSE(readiness(nodes, kRun).enough);
+  EXPECT_NE(readiness(nodes, kRun).missing.find("host-2 is not ready"), std::string::npos);
 }
 
 TEST_F(Operator, HeedsOnlyTheObstaclesOfItsOwnRun) {
   state("host-1").status = {kRun - 1, false, "too many processes"};
-  EXPECT_EQ(readiness(nodes, {kRun}).obstacle, "");
+  EXPECT_EQ(readiness(nodes, kRun).obstacle, "");
   state("host-1").status.run = kRun;
-  EXPECT_EQ(readiness(nodes, {kRun}).obstacle, "host-1: too many processes");
+  EXPECT_EQ(readiness(nodes, kRun).obstacle, "host-1: too many processes");
 }
 
 TEST_F(Operator, TellsOnceOfWhatHindersATower) {

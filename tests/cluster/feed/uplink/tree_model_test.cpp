@@ -148,23 +148,6 @@ TEST(TreeModel, TowersThatWereAwayForAMomentAreNotMetByEveryHost) {
   EXPECT_LT(model.record(kFirstTower).dialled, kHosts / 5);
 }
 
-TEST(TreeModel, HostsThatAreAllWithoutTowersKeepTheSparesThatAnswer) {
-  constexpr std::uint32_t kFew = 20;
-  TreeModel model(kFew);
-  const auto handshakes = [&] {
-    int sum = 0;
-    for (std::uint32_t index = 0; index < kFew; ++index) sum += model.record(index).dialled;
-    return sum;
-  };
-  model.run_until(kFaultTime);
-  for (const NodeId tower : {kFirstTower, kSecondTower}) model.strike(tower, Fault::kCut);
-  model.run_until(2s);
-  const int first_search = handshakes();
-  model.run_until(5s);
-  EXPECT_GT(first_search, 0);
-  EXPECT_EQ(handshakes(), first_search);
-}
-
 TEST(TreeModel, HostsThatReadATowerDoNotAllLeaveItForEachOther) {
   constexpr std::uint32_t kFew = kFanOut + 4;
   TreeModel model(kFew);

@@ -2,7 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include <cmath>
 #include <numeric>
 
 #include "core/phone/crowd_channel.h"
@@ -68,12 +67,11 @@ TEST(Evaluator, WeightedPathsFindARareFailureThatIsKnownExactly) {
                                 {.process = TimedBursts{{0.1, 0.1}, 60}, .extra{0.25, 0.25}}}) {
     const EvenBlock block({100}, {220}, loss);
     PathSet paths(block.slots, {PathMix::leaning(block.phone(), 0.005)}, 64, 1);
-    double sampled = 0;
-    for (const PathBatch& batch : paths.in_mode(0))
-      sampled += dot(batch.weight, PathOutcomes(batch, block.layers[0]).failure) / kLanes / 64;
-    const double exact = *exact_failure({block.phone(), 0}, block.slots, block.layers[0]);
+    const LayerResult sampled{.batches = paths.in_mode(0),
+                              .paths{paths.in_mode(0), block.layers[0]}};
+    const double exact = exact_odds({block.phone(), 0}, block.slots, block.layers[0])->failure;
     EXPECT_LT(exact, 0.03);
-    EXPECT_NEAR(sampled / exact, 1, 0.08) << exact;
+    EXPECT_NEAR(sampled.mean_of(sampled.paths.failure) / exact, 1, 0.08) << exact;
   }
 }
 
@@ -81,50 +79,24 @@ TEST(Evaluator, LayersThatFailTogetherCountOnceAsForThePhonesOwnChannel) {
   for (const LossModel& loss :
        {fades(0.25, 150), with_shared_fades(fades(0.2, 120)), trace_with_outage(90)}) {
     const EvenBlock block({10, 20, 30}, {27, 53, 80}, loss);
-    const Odds odds =
-        Evaluator(block.slots, block.phone(), block.layers, {.rarity = 0.03, .batches = 32}).odds();
+    Evaluator evaluator(block.slots, block.phone(), {.rarity = 0.03, .batches = 32});
     const double measured = block.measured_failure(100'000);
-    EXPECT_NEAR(odds.failure / measured, 1, 0.08);
-    EXPECT_GT(odds.most, 1.8 * measured);
+    EXPECT_NEAR(evaluator.odds(block.layers).failure / measured, 1, 0.08);
+    EXPECT_GT(union_bound(evaluator.exact_results(block.layers)), 1.8 * measured);
   }
-}
-
-// The rows are light, so that they cause a good part of the failures.
-TEST(Evaluator, BoundsHoldWithXorRowsAndErrorsAreTheRealOnes) {
-  EvenBlock block({30, 80}, {75, 190}, fades(0.25, 60));
-  block.layers[1].allocation.code = {.weight = 6, .globals = 7};
-  const auto odds_from = [&](std::size_t batches, std::uint64_t key) {
-    const Sampling sampling{.batches = batches, .key = key, .rows{.xor_one_in = 1}};
-    return Evaluator(block.slots, block.phone(), block.layers, sampling).odds();
-  };
-  constexpr int kSamples = 100;
-  const double truth = odds_from(3000, 0).failure;
-  double squares = 0;
-  double errors = 0;
-  for (int key = 1; key <= kSamples; ++key) {
-    const Odds odds = odds_from(32, key);
-    EXPECT_GT(odds.bound(), truth);
-    squares += (odds.failure - truth) * (odds.failure - truth);
-    errors += odds.error * odds.error;
-  }
-  EXPECT_NEAR(std::sqrt(squares / errors), 1, 0.25);
-  block.layers[1].allocation.code = {};
-  EXPECT_GT(truth, 1.05 * odds_from(32, 0).failure);
 }
 
 TEST(Certifier, NeverPassesAnAllocationThatJustFails) {
   for (std::uint32_t attempt = 0; attempt < 10; ++attempt) {
     const EvenBlock block({10, 20, 30}, {27, 53, 80 + attempt}, fades(0.25, 130));
     const Odds truth =
-        Evaluator(block.slots, block.phone(), block.layers, {.rarity = 0.02, .batches = 500})
-            .odds();
-    const double error = truth.error + truth.one_failure;
+        Evaluator(block.slots, block.phone(), {.rarity = 0.02, .batches = 500}).odds(block.layers);
     const auto passes = [&](double limit) {
       return certify_worst(block.slots, block.phone(), block.layers, limit, Effort::kUsual).bound <=
              limit;
     };
-    EXPECT_FALSE(passes(truth.failure - 3 * error));
-    EXPECT_TRUE(passes(1.03 * (truth.failure + 3 * error)));
+    EXPECT_FALSE(passes(truth.failure - 3 * truth.error));
+    EXPECT_TRUE(passes(1.03 * (truth.failure + 3 * truth.error)));
   }
 }
 

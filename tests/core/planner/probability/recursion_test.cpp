@@ -12,9 +12,9 @@ using Slots = std::vector<std::uint32_t>;
 
 Timeline one_frame(std::uint32_t budget) { return {{budget, 1000}, {}, 1000}; }
 
-double failure_of(const LossModel& loss, std::uint32_t budget, const LayerAllocation& layer,
+ExactOdds odds_of(const LossModel& loss, std::uint32_t budget, const LayerAllocation& layer,
                   const Slots& slots) {
-  return exact_failure({{&loss}, 0}, UsedSlots::evenly(one_frame(budget), budget), {layer, slots})
+  return exact_odds({{&loss}, 0}, UsedSlots::evenly(one_frame(budget), budget), {layer, slots})
       .value();
 }
 
@@ -48,34 +48,35 @@ double failure_by_enumeration(const GilbertElliott& chain, const LayerAllocation
   return failure;
 }
 
-TEST(ExactFailure, EqualASumOverEveryPatternOfLoss) {
+TEST(ExactOdds, EqualASumOverEveryPatternOfLoss) {
   const Slots slots{0, 1, 2, 7, 8, 15, 16, 17, 30, 31, 39};
   for (const GilbertElliott chain : {GilbertElliott{0.05, 0.2, 0.03, 0.8}, {0.7, 0.9, 0, 1}}) {
     for (const Field field : {Field::kBinary, Field::kBytes}) {
       for (const std::uint8_t copies : {0, 1}) {
         const LayerAllocation layer{5, 11, {field, copies}};
         const double failure = failure_by_enumeration(chain, layer, slots);
-        EXPECT_NEAR(failure_of({chain}, 40, layer, slots), failure, 1e-6 * failure);
+        EXPECT_NEAR(odds_of({chain}, 40, layer, slots).failure, failure, 1e-6 * failure);
       }
     }
   }
 }
 
-TEST(ExactFailure, BurstsBreakAPlanMadeForIndependentLoss) {
+TEST(ExactOdds, BurstsBreakAPlanMadeForIndependentLoss) {
   const LayerAllocation layer{250, 334};
   const Slots slots = spread_evenly(334, 2500);
   const auto in_bursts_of = [&](double length) {
-    return failure_of({SlotBursts{{0.2, 0.2}, length}}, 2500, layer, slots);
+    return odds_of({SlotBursts{{0.2, 0.2}, length}}, 2500, layer, slots).failure;
   };
-  EXPECT_NEAR(failure_of(independent(0.2), 2500, layer, slots), 0.009085, 1e-6);
+  EXPECT_NEAR(odds_of(independent(0.2), 2500, layer, slots).failure, 0.009085, 1e-6);
   EXPECT_NEAR(in_bursts_of(5), 0.018130, 2e-5);
   EXPECT_NEAR(in_bursts_of(20), 0.121815, 1e-4);
   EXPECT_NEAR(in_bursts_of(100), 0.277533, 1e-4);
 }
 
-TEST(ExactFailure, SourcePacketsAloneAreSureWithoutLoss) {
-  EXPECT_EQ(failure_of(independent(0), 10, {10, 10, {Field::kBinary}}, spread_evenly(10, 10)), 0);
-  EXPECT_EQ(failure_of(independent(0), 10, {10, 9}, spread_evenly(9, 10)), 1);
+TEST(ExactOdds, SourcePacketsAloneAreSureWithoutLoss) {
+  EXPECT_EQ(odds_of(independent(0), 10, {10, 10, {Field::kBinary}}, spread_evenly(10, 10)).failure,
+            0);
+  EXPECT_EQ(odds_of(independent(0), 10, {10, 9}, spread_evenly(9, 10)).failure, 1);
 }
 
 }  // namespace

@@ -14,11 +14,9 @@ namespace {
 // The smallest budgets that separate searches have found.
 struct Reference {
   const char* name;
-  // At the longest spread, and at one of 750 ms.
   std::uint32_t spread;
-  std::uint32_t shorter_spread;
   std::uint32_t in_own_frame;
-  std::uint32_t for_the_group;  // At 750 ms.
+  std::uint32_t for_the_group;
   // In its own frame, evenly interleaved, good to 1%.
   std::uint32_t at_promise;
   double best_kbps;
@@ -34,8 +32,6 @@ TEST_P(Example, NeedsAboutTheReferenceAndKeepsItsPromises) {
   EXPECT_TRUE(assessment.feasible);
   EXPECT_LE(*assessment.min_budget, 1.005 * reference.spread);
   EXPECT_GE(*assessment.min_budget, 0.98 * reference.spread);
-  EXPECT_NEAR(*min_budget(example(reference.name, {"spread_ms=750"})), reference.shorter_spread,
-              0.005 * reference.shorter_spread);
   EXPECT_LT(assessment.min_budget_at_promise, assessment.min_budget);
   EXPECT_LT(assessment.risk, 1e-4);
   for (const GroupPrediction& group : assessment.groups) EXPECT_GE(group.worst_success, 0.995);
@@ -49,16 +45,19 @@ TEST_P(Example, NeedsAboutTheReferenceInItsOwnFrameAndForTheGroupAlone) {
   EXPECT_NEAR(*in_own_frame.min_budget_at_promise, reference.at_promise,
               0.02 * reference.at_promise);
   EXPECT_GE(in_own_frame.mean_kbps, 0.995 * reference.best_kbps);
-  EXPECT_NEAR(*min_budget(example(reference.name, {"protect=group", "spread_ms=750"})),
-              reference.for_the_group, 0.006 * reference.for_the_group);
+  EXPECT_NEAR(*min_budget(example(reference.name, {"protect=group"})), reference.for_the_group,
+              0.006 * reference.for_the_group);
 }
 
-INSTANTIATE_TEST_SUITE_P(
-    Budget, Example,
-    ::testing::Values(Reference{"kestrel-arena", 962, 1023, 1417, 876, 1223, 3991},
-                      Reference{"tight-cell", 716, 723, 752, 681, 736, 3719},
-                      Reference{"same-average", 787, 800, 906, 780, 859, 0},
-                      Reference{"long-fades", 1094, 1176, 1644, 1086, 1398, 0}));
+INSTANTIATE_TEST_SUITE_P(Budget, Example,
+                         ::testing::Values(Reference{"kestrel-arena", 1023, 1417, 876, 1223, 3991},
+                                           Reference{"tight-cell", 723, 752, 681, 736, 3719},
+                                           Reference{"same-average", 800, 906, 780, 859, 0},
+                                           Reference{"long-fades", 1176, 1644, 1086, 1398, 0}));
+
+TEST(Budget, TheLongestSpreadNeedsFewerSlots) {
+  EXPECT_LE(*min_budget(example("kestrel-arena", {"spread_ms=950"})), 970);
+}
 
 TEST(Budget, AirTimeInWindowsCostsMore) {
   Scenario scenario = one_group({500}, fades(0.2, 20), 2000);

@@ -11,7 +11,7 @@ namespace {
 
 TEST(Lanes, CountAsAPlainLoopDoes) {
   Random random(Stream::kPlanSearch, {1});
-  std::vector<Lanes> heard(700);
+  std::vector<Lanes> heard(303);
   for (Lanes& slot : heard) {
     for (std::uint64_t& word : slot.words) word = random.next() & (random.next() | random.next());
   }
@@ -21,16 +21,22 @@ TEST(Lanes, CountAsAPlainLoopDoes) {
     return (heard[slots[number]].words[path / kWordLanes] >> path % kWordLanes & 1) != 0;
   };
 
-  // Each needs counters of another depth.
-  for (const std::size_t count : {0, 13, 303, 700}) {
-    const PerLane<std::int32_t> counts = count_set(heard, std::span(slots).first(count));
+  for (const LayerCode code : {LayerCode{}, {.copies = 0}, {.weight = 7, .globals = 140}}) {
+    const LayerAllocation layer{101, 303, code};
+    const PlacedLayer placed(layer, slots);
+    const PerLane<std::int32_t> unknowns = count_unknowns(heard, placed);
+    const PerLane<std::int32_t> rows = count_set(heard, placed.global_slots);
     for (std::size_t path = 0; path < kLanes; ++path) {
-      std::int32_t expected = 0;
-      for (std::uint32_t number = 0; number < count; ++number) expected += hears(path, number);
-      ASSERT_EQ(counts[path], expected);
+      std::int32_t globals = 0;
+      std::int32_t others = 0;
+      for (std::uint32_t number = 0; number < layer.packets; ++number) {
+        if (hears(path, number))
+          ++(layer.role_of(number).kind == PacketKind::kGlobal ? globals : others);
+      }
+      ASSERT_EQ(unknowns[path], std::max(101 - others, 0));
+      ASSERT_EQ(rows[path], globals);
     }
   }
-  EXPECT_EQ(count_set(heard), count_set(heard, slots));
 }
 
 }  // namespace

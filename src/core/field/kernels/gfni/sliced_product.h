@@ -15,7 +15,7 @@
 #pragma once
 
 #include "core/field/kernel.h"
-#include "core/field/kernels/gfni/summands.h"
+#include "core/field/kernels/summands.h"
 
 namespace layercast::inline field {
 

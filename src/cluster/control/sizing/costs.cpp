@@ -1,0 +1,119 @@
+#include "cluster/control/sizing/costs.h"
+
+#include <algorithm>
+#include <cmath>
+#include <map>
+#include <tuple>
+
+#include "cluster/store/store_client.h"
+#include "core/coding/encoder.h"
+#include "core/planner/run/planner_memory.h"
+#include "core/scenario/source.h"
+#include "os/clock.h"
+
+namespace layercast::inline control {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::uint32_t kFewestSampledPhones = 64;
+// On each core, and enough for all to be at work together.
+constexpr std::uint32_t kMostSampledPhones = 4000;
+constexpr std::uint32_t kSampledPlans = 4;
+constexpr Duration kLongestSampling = 200ms;
+
+constexpr double kBusyShare = 0.4;
+
+// A pilot warms the caches, and tells how many phones there is time for.
+PhoneCost time_phones(const Planner& planner, std::uint32_t segment, TrialSize size) {
+  const Scenario& scenario = planner.scenario();
+  const std::vector<Bytes> layers = read_layers(scenario, segment);
+  const EncodedSegment encoded(planner.plan(1, segment, layers), layers);
+  const Duration pilot =
+      time_segment(scenario, encoded, {kFewestSampledPhones, 1, size.phones_per_receiver}).cpu;
+  size.phones = std::clamp<std::int64_t>(kLongestSampling / std::max(pilot, Duration(1)),
+                                         kFewestSampledPhones, kMostSampledPhones);
+  return time_segment(scenario, encoded, size);
+}
+
+// Cores share caches, and two may be threads of one, so a phone costs more on a busy machine.
+PhoneCost measure_phone_cost(const Machine& machine, const Planner& planner,
+                             std::uint32_t receivers) {
+  const std::uint32_t phones = planner.scenario().phones();
+  TrialSize size{.phones_per_receiver = std::max(1U, phones / receivers)};
+  PhoneCost alone;
+  std::uint32_t dearest = 0;
+  for (const std::uint32_t segment : candidates_for_dearest(planner)) {
+    const PhoneCost cost = time_phones(planner, segment, size);
+    if (cost.cores > alone.cores) std::tie(alone, dearest) = std::pair(cost, segment);
+  }
+  size.threads = std::ceil(machine.cores);
+  return is_busy(machine, phones * alone.cores) ? time_phones(planner, dearest, size) : alone;
+}
+
+// A tower plans the first few segments before air time, and each of the others anew.
+Duration measure_planning_cost(const Planner& planner) {
+  const Scenario& scenario = planner.scenario();
+  if (scenario.segments <= scenario.plan_ahead + 1) return {};
+  planner.plan(1, 0, read_layers(scenario, 0));
+  const Duration before = process_cpu_time();
+  for (std::uint64_t sample = 0; sample < kSampledPlans; ++sample) {
+    const std::uint32_t segment = (2 * sample + 1) * scenario.segments / 2 / kSampledPlans;
+    planner.plan(1, segment, read_layers(scenario, segment));
+  }
+  return (process_cpu_time() - before) / kSampledPlans;
+}
+
+}  // namespace
+
+// Hashing goes with a layer's size, and solving with up to its square, over the layers up to some
+// group's target or over all. A layer that is shed costs nothing, so the largest segment need not
+// be the dearest.
+std::set<std::uint32_t> candidates_for_dearest(const Planner& planner) {
+  struct Largest {
+    double load = -1;
+    std::uint32_t segment = 0;
+  };
+  const Scenario& scenario = planner.scenario();
+  const PlannedRun& run = planner.memory().run();
+  std::set<std::size_t> tops{scenario.video.layers()};
+  for (const Group& group : scenario.groups) tops.insert(group.target_layer);
+  std::map<std::pair<std::size_t, int>, Largest> largest;
+  for (std::size_t index = 0; index < run.classes().size(); ++index) {
+    const SizeClass& alike = run.classes()[index];
+    double bytes = 0;
+    double squares = 0;
+    for (std::size_t layer = 0; layer < alike.sizes.size(); ++layer) {
+      const double size = layer < run.split(index).top ? alike.sizes[layer] : 0;
+      bytes += size;
+      squares += size * size;
+      if (!tops.contains(layer + 1)) continue;
+      for (const auto& [power, load] : {std::pair(1, bytes), std::pair(2, squares)}) {
+        Largest& so_far = largest[{layer, power}];
+        if (load > so_far.load) so_far = {load, alike.segment};
+      }
+    }
+  }
+  std::set<std::uint32_t> segments;
+  for (const auto& [measure, one] : largest) segments.insert(one.segment);
+  return segments;
+}
+
+std::size_t largest_stored_plan(const Planner& planner) {
+  std::size_t bytes = 0;
+  for (const std::uint32_t segment : candidates_for_dearest(planner)) {
+    const Plan plan = planner.plan(1, segment, read_layers(planner.scenario(), segment));
+    bytes = std::max(bytes, stored_size(plan));
+  }
+  return bytes;
+}
+
+Costs measure_costs(const Machine& machine, const Planner& planner, std::uint32_t receivers) {
+  return {.phone = measure_phone_cost(machine, planner, receivers),
+          .planning = measure_planning_cost(planner),
+          .stored_plan = largest_stored_plan(planner)};
+}
+
+bool is_busy(const Machine& machine, double cores) { return cores > machine.cores * kBusyShare; }
+
+}  // namespace layercast::inline control

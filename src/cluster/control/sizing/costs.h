@@ -1,0 +1,37 @@
+// What a scenario's phones and plans cost on this machine.
+#pragma once
+
+#include <cstdint>
+#include <set>
+
+#include "cluster/control/sizing/trial_segment.h"
+#include "core/planner/planner.h"
+#include "core/scenario/scenario.h"
+#include "os/machine.h"
+
+namespace layercast::inline control {
+
+// For one segment. Times are of the CPU.
+struct Costs {
+  // Of the mean phone, in the dearest segment.
+  PhoneCost phone;
+  // The mean of one tower, while it is on air.
+  Duration planning{};
+  std::size_t stored_plan = 0;  // In bytes.
+};
+
+// From really playing a sample of the crowd here, on all cores if it would keep them busy, and
+// planning a few segments. The crowd will have at most so many `receivers`.
+Costs measure_costs(const Machine& machine, const Planner& planner, std::uint32_t receivers);
+
+// The most bytes that the plan of a dear segment takes in the store.
+std::size_t largest_stored_plan(const Planner& planner);
+
+// The few segments among which measure_costs() looks for the dearest.
+std::set<std::uint32_t> candidates_for_dearest(const Planner& planner);
+
+// Whether work for so many cores leaves the machine so little slack that one slow core could make
+// its receiver late.
+bool is_busy(const Machine& machine, double cores);
+
+}  // namespace layercast::inline control

@@ -1,1 +1,0 @@
-layercast_part(sizing USES layercast::receiver layercast::feed layercast::store layercast::planner)

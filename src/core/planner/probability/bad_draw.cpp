@@ -1,0 +1,66 @@
+#include "core/planner/probability/bad_draw.h"
+
+#include <algorithm>
+#include <numeric>
+#include <vector>
+
+#include "core/planner/probability/chance.h"
+#include "core/planner/probability/rank.h"
+
+namespace layercast::inline planner {
+namespace {
+
+// The counts of a binomial distribution that are not negligible.
+struct Binomial {
+  Binomial(std::uint32_t tries, double chance)
+      : first(std::min(static_cast<std::uint32_t>((tries + 1) * chance), tries)), chances{1} {
+    constexpr double kNegligible = 1e-7;
+    for (std::uint32_t count = first; count < tries && chances.back() > kNegligible; ++count) {
+      chances.push_back(chances.back() * (tries - count) * chance / ((count + 1) * (1 - chance)));
+    }
+    for (; first > 0 && chances.front() > kNegligible; --first) {
+      chances.insert(chances.begin(),
+                     chances.front() * first * (1 - chance) / ((tries - first + 1) * chance));
+    }
+    const double sum = std::accumulate(chances.begin(), chances.end(), 0.0);
+    for (double& each : chances) each /= sum;
+  }
+
+  std::uint32_t last() const { return first + chances.size() - 1; }
+  double at(std::uint32_t count) const { return chances[count - first]; }
+
+  std::uint32_t first;
+  std::vector<double> chances;
+};
+
+// The chance of hearing enough packets, but dependent ones.
+double rank_failure(const LayerAllocation& layer, double loss) {
+  const std::uint32_t sources = std::min(layer.packets, layer.code.copies * layer.source_packets);
+  const Binomial missing(layer.source_packets, whole_power(loss, layer.code.copies));
+  const Binomial repair(layer.packets - sources, 1 - loss);
+  RankOdds& odds = RankOdds::of(layer.code);
+  if (odds.failure(missing.last(), repair.first) == 0) return 0;
+  double failure = 0;
+  for (std::uint32_t lost = missing.first; lost <= missing.last(); ++lost) {
+    for (std::uint32_t rows = std::max(repair.first, lost); rows <= repair.last(); ++rows) {
+      failure += missing.at(lost) * repair.at(rows) * odds.failure(lost, rows);
+    }
+  }
+  return failure;
+}
+
+}  // namespace
+
+BadDraw bad_draw(std::span<const LayerAllocation> layers, double loss) {
+  double two_fail = 0;
+  double three_fail = 0;
+  for (const LayerAllocation& layer : layers) {
+    two_fail += rank_failure(layer, loss * loss);
+    three_fail += rank_failure(layer, loss * loss * loss);
+  }
+  if (two_fail == 0 || three_fail == 0) return {};
+  const double share = std::min(three_fail / two_fail, 1.0);
+  return {.chance = two_fail / (share * share), .share = share};
+}
+
+}  // namespace layercast::inline planner

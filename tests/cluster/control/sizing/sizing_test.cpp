@@ -1,0 +1,188 @@
+#include "cluster/control/sizing/sizing.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "core/base/error.h"
+#include "core/scenario/load.h"
+#include "core/scenario/source.h"
+#include "support/temporary_directory.h"
+
+namespace layercast {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::HasSubstr;
+
+constexpr std::uint64_t kPlentyOfMemory = std::uint64_t{64} << 30;
+
+Scenario crowd_of(std::uint32_t phones) {
+  return {.budget = 2500, .groups = {{.name = "all", .phones = phones}}};
+}
+
+// In a segment of a second, with all of it to work in.
+PhoneCost phone_of(Duration cpu) { return {cpu, to_seconds(cpu)}; }
+
+TEST(Sizing, UsesFewProcessesForALightLoadAndSeveralACoreForAHeavyOne) {
+  const Machine machine{32, kPlentyOfMemory};
+  const Sizing light = size_for(machine, crowd_of(1000), {phone_of(20us)}, {});
+  EXPECT_EQ(light.hosts * light.receivers_per_host, 2);
+  EXPECT_GE(light.phones_that_fit, 1000);
+
+  const Sizing heavy = size_for(machine, crowd_of(1'000'000), {phone_of(20us)}, {});
+  EXPECT_EQ(heavy.hosts * heavy.receivers_per_host, 4 * 32);
+  EXPECT_GE(heavy.phones_that_fit, 1'000'000);
+}
+
+TEST(Sizing, StartsNoMoreReceiversThanThereAreCoresForAMiddlingLoad) {
+  const Sizing sizing = size_for({27, kPlentyOfMemory}, crowd_of(500'000), {phone_of(20us)}, {});
+  EXPECT_EQ(sizing.hosts * sizing.receivers_per_host, 26);
+}
+
+TEST(Sizing, NamesACrowdThatFitsASmallMachine) {
+  const Machine machine{2, kPlentyOfMemory};
+  const std::uint32_t fit =
+      size_for(machine, crowd_of(40000), {phone_of(100us)}, {}).phones_that_fit;
+  EXPECT_GT(fit, 10000);
+  EXPECT_LT(fit, 20000);
+  EXPECT_GE(size_for(machine, crowd_of(fit), {phone_of(100us)}, {}).phones_that_fit, fit);
+}
+
+TEST(Sizing, CountsOnlyTheCoresThatTheChosenReceiversCanUse) {
+  const Sizing sizing = size_for({32, kPlentyOfMemory}, crowd_of(100000), {phone_of(20us)}, {1, 1});
+  EXPECT_LT(sizing.phones_that_fit, 50000);
+}
+
+TEST(Sizing, WorkMustFitBetweenItsReleaseAndTheDeadline) {
+  const auto cores = [](Duration spread, Duration deadline, const std::vector<Release>& work) {
+    return cores_needed({1s, spread, deadline}, work);
+  };
+  EXPECT_DOUBLE_EQ(cores(0ms, 100ms, {{1s, 20ms}}), 0.2);
+  EXPECT_DOUBLE_EQ(cores(0ms, 9s, {{1s, 20ms}}), 0.02);
+  EXPECT_DOUBLE_EQ(cores(750ms, 1s, {{1750ms, 20ms}}), 0.08);
+  EXPECT_DOUBLE_EQ(cores(750ms, 1s, {{1s, 10ms}, {1750ms, 10ms}}), 0.04);
+  EXPECT_DOUBLE_EQ(cores(750ms, 1s, {{1s, 16ms}, {1750ms, 4ms}}), 0.02);
+}
+
+TEST(Sizing, LeavesLessRoomWhenWorkComesLateAndBlamesTheSpread) {
+  Scenario spread = crowd_of(1'000'000);
+  spread.spread_ms = 750;
+  const Sizing sizing = size_for({32, kPlentyOfMemory}, spread, {{20us, 80e-6}}, {});
+  EXPECT_LT(sizing.phones_that_fit, 400'000);
+  EXPECT_THAT(sizing.limit, HasSubstr("250 ms"));
+}
+
+TEST(Sizing, LeavesLessRoomUnderAShortDeadline) {
+  const Scenario hurried =
+      load_scenario({.file = LAYERCAST_EXAMPLES "/kestrel-arena.toml",
+                     .settings = {"video.layer_packets=[2,2,2,2]", "budget=200", "deadline_ms=100",
+                                  "spread_ms=0"}})
+          .scenario;
+  // Receivers of one phone first look 60 ms before the block's end. So they do all their work in
+  // the last 160 ms, however fast this machine is.
+  const PhoneCost cost = measure_costs({2, kPlentyOfMemory}, Planner(hurried), 40000).phone;
+  const double times_the_mean = cost.cores / to_seconds(cost.cpu);
+  EXPECT_NEAR(times_the_mean, 1000.0 / 160, 0.3);
+  EXPECT_LT(size_for({32, kPlentyOfMemory}, hurried, {{20us, 20e-6 * times_the_mean}}, {2, 16})
+                .phones_that_fit,
+            256000);
+}
+
+TEST(Sizing, FitsNothingWhenTheProcessesAloneFillTheMemory) {
+  const Sizing sizing = size_for({32, 1 << 30}, crowd_of(4000), {phone_of(20us)}, {100, 40});
+  EXPECT_EQ(sizing.phones_that_fit, 0);
+  EXPECT_THAT(sizing.limit, HasSubstr("memory"));
+}
+
+TEST(Sizing, TakesTheTowersPlanningFromThePhonesCores) {
+  const Machine machine{2, kPlentyOfMemory};
+  const auto fit = [&](Duration planning) {
+    return size_for(machine, crowd_of(40000), {phone_of(100us), planning}, {}).phones_that_fit;
+  };
+  EXPECT_NEAR(fit(500ms), fit(0ms) / 2.0, 1000);
+}
+
+TEST(Sizing, FitsNothingWhenATowerPlansSlowerThanItAirs) {
+  const Sizing sizing = size_for({32, kPlentyOfMemory}, crowd_of(10), {phone_of(20us), 1100ms}, {});
+  EXPECT_EQ(sizing.phones_that_fit, 0);
+  EXPECT_THAT(sizing.remedy, HasSubstr("plan_ahead"));
+}
+
+TEST(Sizing, OnlySegmentsPastPlanAheadCostPlanningOnAir) {
+  const auto planning_with = [](const std::string& setting) {
+    const Scenario scenario =
+        load_scenario({.file = LAYERCAST_EXAMPLES "/kestrel-arena.toml",
+                       .settings = {"video.layer_packets=[2,2,2,2]", "budget=200", setting}})
+            .scenario;
+    return measure_costs({2, kPlentyOfMemory}, Planner(scenario), 2).planning;
+  };
+  EXPECT_EQ(planning_with("segments=2"), 0s);
+  EXPECT_GT(planning_with("video.variation=0"), 0s);
+  EXPECT_GT(planning_with("video.variation=0.3"), 0s);
+}
+
+TEST(Sizing, SamplesTheDearestSegmentWhereverItLies) {
+  const TemporaryDirectory folder;
+  write_file(folder / "sizes.csv", "layer1,layer2\n100,100\n100,100\n900,100\n100,100\n100,5000\n");
+  write_file(folder / "cell.toml", R"(budget = 100
+segments = 5
+[video]
+sizes = "sizes.csv"
+[[group]]
+name = "all"
+phones = 1
+target_layer = 1
+loss = 0.1)");
+  EXPECT_THAT(
+      candidates_for_dearest(Planner(load_scenario({.file = folder / "cell.toml"}).scenario)),
+      testing::IsSupersetOf({2, 4}));
+}
+
+TEST(Sizing, SamplesTheLargestSegmentThatIsSentWholeThoughALargerOneSheds) {
+  Scenario scenario{.segments = 1000,
+                    .packet_bytes = 100,
+                    .budget = 100,
+                    .groups = {{.name = "all", .phones = 1, .target_layer = 2}}};
+  scenario.video.sizes.assign(scenario.segments, {500, 1000});
+  scenario.video.sizes[30] = {500, 8000};
+  scenario.video.sizes[700] = {600, 50'000};
+  const Planner planner(scenario);
+  ASSERT_EQ(layers_sent(planner.plan(1, 700, read_layers(scenario, 700)).allocation), 1);
+  EXPECT_THAT(candidates_for_dearest(planner), testing::Contains(30));
+}
+
+TEST(Sizing, MeasuresACrowdThatKeepsEveryCoreBusy) {
+  const Scenario scenario =
+      load_scenario({.file = LAYERCAST_EXAMPLES "/kestrel-arena.toml",
+                     .settings = {"video.layer_packets=[2,2,2,2]", "budget=200", "deadline_ms=10"}})
+          .scenario;
+  EXPECT_GT(measure_costs({2.5, kPlentyOfMemory}, Planner(scenario), 8).phone.cpu, 0s);
+}
+
+TEST(Sizing, RefusesOnlyRunsWhosePlansWouldOverfillTheStore) {
+  const auto check = [](const std::string& segments) {
+    const Scenario scenario =
+        load_scenario({.file = LAYERCAST_EXAMPLES "/kestrel-arena.toml",
+                       .settings = {"video.layer_packets=[2,2,2,2]", "budget=2000", segments}})
+            .scenario;
+    check_store(Planner(scenario), 1e6);
+  };
+  EXPECT_NO_THROW(check("segments=600"));  // 1.2 MB before compression.
+  EXPECT_THROW(check("segments=100000"), BadInput);
+}
+
+TEST(Sizing, RefusesOnlySegmentsThatOutrunTheStore) {
+  EXPECT_THROW(check_pace({.segments = 3000, .segment_ms = 1}), MachineFailure);
+  EXPECT_NO_THROW(check_pace({.segments = 3000, .segment_ms = 2}));
+  EXPECT_NO_THROW(check_pace({.segments = 10, .segment_ms = 1}));
+  EXPECT_NO_THROW(check_pace({.segments = 3000, .segment_ms = 1, .plan_ahead = 3000}));
+}
+
+TEST(Sizing, StartsEveryHostThatAFaultNames) {
+  Scenario scenario = crowd_of(1000);
+  scenario.faults = {{.node = "host-12"}, {.node = "tower-2"}};
+  EXPECT_EQ(size_for({32, kPlentyOfMemory}, scenario, {phone_of(20us)}, {}).hosts, 12);
+}
+
+}  // namespace
+}  // namespace layercast
