@@ -11,7 +11,7 @@ namespace {
 
 using Json = nlohmann::json;
 
-constexpr std::uint32_t kFormat = 2;
+constexpr std::uint32_t kFormat = 3;
 
 constexpr std::array<std::string_view, 3> kAssumptionNames{"none", "frozen", "independent"};
 
@@ -140,6 +140,7 @@ Json document_of(const Scenario& scenario) {
              {"promise", scenario.promise},
              {"plan_for", scenario.plan_for},
              {"protect", kProtectNames[static_cast<std::size_t>(scenario.protect)]},
+             {"shed_peaks", scenario.shed_peaks},
              {"spread_edge", scenario.spread_edge},
              {"plan_ahead", scenario.plan_ahead},
              {"video", document_of(scenario.video)},
@@ -226,6 +227,8 @@ RunSettings read_settings(const Setting& document) {
                        .planner_hint = document["planner_hint"].text()};
   Scenario& scenario = settings.scenario;
   scenario.best_effort = document["best_effort"].flag();
+  // Before there was a choice, runs were planned for their mean.
+  if (!document["scenario"]["shed_peaks"]) scenario.shed_peaks = true;
   if (format == 1) {
     scenario.spread_ms = 0;
     scenario.channel_restarts = true;

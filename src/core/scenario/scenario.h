@@ -106,6 +106,11 @@ struct Scenario {
   double plan_for = 0.995;
   std::uint32_t plan_ahead = 10;
   Protect protect = Protect::kWorstPhone;
+  // Plans for the run's mean, and lets rare peaks shed targets. Video with peaks then needs 1.15 to
+  // 2.9 times fewer slots. It is off, because a group that is absent for much of a run may be left
+  // with the peaks, and miss its promise. Turn it on where groups are present for most of the run.
+  // See journal/each-segment.md.
+  bool shed_peaks = false;
   // Unset until the user or the planner has chosen. The edge is always the planner's choice.
   std::optional<std::uint32_t> spread_ms;
   std::uint32_t spread_edge = 0;

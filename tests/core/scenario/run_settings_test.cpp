@@ -102,6 +102,15 @@ TEST(RunSettings, OfFormatOneHaveNoSpreadAndAChannelThatRestarts) {
   }
 }
 
+TEST(RunSettings, ShedPeaksIfTheyWereStoredBeforeThatWasAChoice) {
+  const std::string text = serialize(elaborate_settings());
+  EXPECT_FALSE(parse_run_settings(text).scenario.shed_peaks);
+  const std::string older =
+      changed(changed(text, "\"shed_peaks\":false,", ""), "\"format\":3", "\"format\":2");
+  EXPECT_TRUE(parse_run_settings(older).scenario.shed_peaks);
+  EXPECT_TRUE(parse_run_settings(serialize(parse_run_settings(older))).scenario.shed_peaks);
+}
+
 TEST(RunSettings, NameTheVideoFilesWithoutOpeningThem) {
   RunSettings settings = elaborate_settings();
   settings.scenario.video = {.sizes = {{1, 2, 3, 4}, {5, 0, 7, 8}},
@@ -116,7 +125,7 @@ TEST(RunSettings, ThatAreCutShortInvalidOrNewerAreRefused) {
   EXPECT_THROW(parse_run_settings(text.substr(0, text.size() - 1)), BadInput);
   EXPECT_THAT([&] { parse_run_settings(changed(text, "\"budget\":2500", "\"budget\":0")); },
               ThrowsMessage<BadInput>(HasSubstr("scenario.budget")));
-  EXPECT_THAT([&] { parse_run_settings(changed(text, "\"format\":2", "\"format\":3")); },
+  EXPECT_THAT([&] { parse_run_settings(changed(text, "\"format\":3", "\"format\":4")); },
               ThrowsMessage<BadInput>(HasSubstr("format")));
 }
 

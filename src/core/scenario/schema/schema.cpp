@@ -86,6 +86,7 @@ void read_promise(const Setting& document, Scenario& scenario) {
   if (const Setting protect = document["protect"]) {
     scenario.protect = static_cast<Protect>(protect.choice(kProtectNames));
   }
+  if (const Setting shed_peaks = document["shed_peaks"]) scenario.shed_peaks = shed_peaks.flag();
 }
 
 bool is_node_name(std::string_view name) {
@@ -139,7 +140,7 @@ Scenario read_scenario(const Setting& document, Attachments& attachments) {
   std::vector<std::string_view> keys{
       "name",   "seed",    "segments", "segment_ms", "deadline_ms", "spread_ms", "packet_bytes",
       "budget", "promise", "plan_for", "protect",    "plan_ahead",  "air",       "shared_fades",
-      "mode",   "video",   "coding",   "group",      "event",       "fault"};
+      "mode",   "video",   "coding",   "group",      "event",       "fault",     "shed_peaks"};
   if (attachments.are_stored()) keys.emplace_back("spread_edge");
   document.allow_only(keys);
   Scenario scenario;
