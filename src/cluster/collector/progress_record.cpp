@@ -38,20 +38,6 @@ std::string bytes_of(const std::optional<IncarnationProgress>& progress) {
   return bytes.replace(sizeof head, wrapped.size(), wrapped);
 }
 
-std::optional<IncarnationProgress> read_progress(const Path& file) {
-  try {
-    std::string bytes = read_file(file, kFileBytes);
-    bytes.resize(kFileBytes);
-    Head head;
-    std::memcpy(&head, bytes.data(), sizeof head);
-    const Report record{{head.run, head.host, head.incarnation, kIncarnationRecord},
-                        unwrap({head.key(), bytes.substr(sizeof head, head.length)})};
-    return IncarnationProgress{std::get<Incarnation>(unseal(record)), head.next_segment};
-  } catch (const BadInput&) {
-    return std::nullopt;
-  }
-}
-
 void overwrite(const Path& file, const std::string& bytes) {
   const Descriptor opened(open(file.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR));
   if (!opened ||
@@ -68,6 +54,20 @@ void sync_with_its_name(const Path& file) {
 }
 
 }  // namespace
+
+std::optional<IncarnationProgress> read_progress(const Path& file) {
+  try {
+    std::string bytes = read_file(file, kFileBytes);
+    bytes.resize(kFileBytes);
+    Head head;
+    std::memcpy(&head, bytes.data(), sizeof head);
+    const Report record{{head.run, head.host, head.incarnation, kIncarnationRecord},
+                        unwrap({head.key(), bytes.substr(sizeof head, head.length)})};
+    return IncarnationProgress{std::get<Incarnation>(unseal(record)), head.next_segment};
+  } catch (const BadInput&) {
+    return std::nullopt;
+  }
+}
 
 ProgressRecord::ProgressRecord(Loop& loop, Path file)
     : file_(std::move(file)), latest_(read_progress(file_)), writer_(loop), syncer_(loop) {

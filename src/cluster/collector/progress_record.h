@@ -23,6 +23,9 @@ struct IncarnationProgress {
   bool operator==(const IncarnationProgress&) const = default;
 };
 
+// Nothing if the file is lacking or damaged. It changes nothing.
+std::optional<IncarnationProgress> read_progress(const Path& file);
+
 class ProgressRecord {
  public:
   // Reads the file, and makes room for it if it is new.

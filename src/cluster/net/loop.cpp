@@ -58,13 +58,15 @@ void Loop::run() {
 
 bool Loop::run_until(const std::function<bool()>& done, Duration limit) {
   const auto end = std::chrono::steady_clock::now() + limit;
+  bool held = done();
   {
     const auto keep_running = asio::make_work_guard(*context_);
-    while (!done() && context_->run_one_until(end) > 0) {
+    for (bool in_time = true; in_time && !held; held = done()) {
+      in_time = context_->run_one_until(end) > 0;
     }
   }
   context_->restart();
-  return done();
+  return held;
 }
 
 void Loop::stop() { context_->stop(); }

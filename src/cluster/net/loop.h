@@ -27,7 +27,7 @@ class Loop {
   // Until stop().
   void run();
   // Until `done` holds, which is asked after every callback, or `limit` has passed. Returns
-  // whether it holds.
+  // whether it held, and does not ask again once it has.
   bool run_until(const std::function<bool()>& done, Duration limit);
 
   // Any thread may call these two.

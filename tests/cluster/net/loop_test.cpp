@@ -35,6 +35,16 @@ TEST(Loop, ACallbackMayEndItsOwnSubscription) {
   EXPECT_FALSE(loop.run_until([&] { return beats > 1; }, 20ms));
 }
 
+TEST(Loop, AWaitSucceedsOnWhatHeldOnlyForAMoment) {
+  Loop loop;
+  const Subscription beat = loop.every(1ms, [] {});
+  for (const int moment : {1, 3}) {
+    int asked = 0;
+    EXPECT_TRUE(loop.run_until([&] { return ++asked == moment; }, kPatience));
+    EXPECT_EQ(asked, moment);
+  }
+}
+
 TEST(Loop, HearsSignals) {
   Loop loop;
   bool heard = false;
