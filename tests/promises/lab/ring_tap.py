@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import struct
 from pathlib import Path
 
 import numpy as np
@@ -10,30 +11,41 @@ from promises.history import Log, Released, Started, from_boot_clock, now
 from promises.packets import HEADER_WORDS, RUN_WORD, segments_and_slots
 
 RING = "/memfd:layercast-ring"
-# A word that is a time this near the run's start is taken for a block's origin.
-PLAUSIBLE_S = 60.0
+LINE_BYTES = 8 * HEADER_WORDS
+# After its format, a ring begins with its frames, their slots and the bytes of a packet.
+SHAPE = struct.Struct("<4xIII")
+
+
+def clocks_in(ring: bytes) -> dict[int, int]:
+    """By segment, the origin of each block that has one, in nanoseconds of the boot clock.
+
+    The ring ends in its frames. A frame has a line of 32 bits for its segment, 32 others and its
+    origin, then a byte for each slot, and then the packets. Each of those starts on a line.
+    """
+
+    def lines(size: int) -> int:
+        return -(-size // LINE_BYTES)
+
+    frames, slots, packet_bytes = SHAPE.unpack_from(ring)
+    frame_bytes = LINE_BYTES * (1 + lines(slots) + slots * (1 + lines(packet_bytes)))
+    starts = (len(ring) - (1 + frame) * frame_bytes for frame in range(frames))
+    heads = (struct.unpack_from("<I4xq", ring, start) for start in starts)
+    return {segment: origin for segment, origin in heads if origin != 0}
 
 
 def look_into_ring(host: str, pid: int, started: Started, log: Log) -> None:
-    """Notes the last slot that the ring holds of each of its two newest blocks, and their clocks.
-
-    It knows no more of the ring than that each packet starts on a cache line, and that each block
-    has a line of 32 bits for its segment, 32 others, and its origin on the boot clock.
-    """
+    """Notes the last slot that the ring holds of its two newest blocks, and their clocks."""
     with contextlib.suppress(OSError):
         files = Path(f"/proc/{pid}/fd").iterdir()
         for ring in (file for file in files if os.readlink(file).startswith(RING)):
             # The clocks are read last, since one may step forwards and then release slots.
-            lines, later = (
-                np.frombuffer(ring.read_bytes(), np.uint64).reshape(-1, HEADER_WORDS)
-                for _ in range(2)
-            )
+            lines = np.frombuffer(ring.read_bytes(), np.uint64).reshape(-1, HEADER_WORDS)
+            clocks = clocks_in(ring.read_bytes())
             seen = now()
             packets = lines[lines[:, RUN_WORD] == np.uint64(started.run)]
             segments, slots = segments_and_slots(packets)
             for segment in np.unique(segments)[-2:].tolist():
                 slot = int(slots[segments == segment].max())
-                words = later[later[:, 0] % np.uint64(2**32) == segment, 1].view(np.int64)
-                for origin in map(from_boot_clock, np.unique(words).tolist()):
-                    if abs(origin - started.latest) < PLAUSIBLE_S:
-                        log.add(Released(seen, host, started.run, segment, slot, origin, pid))
+                if segment in clocks:
+                    origin = from_boot_clock(clocks[segment])
+                    log.add(Released(seen, host, started.run, segment, slot, origin, pid))
