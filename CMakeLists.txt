@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(layercast VERSION 0.4.0 LANGUAGES CXX
+project(layercast VERSION 0.5.0 LANGUAGES CXX
   DESCRIPTION "Plans and rehearses the broadcast of layered video to a crowd of phones")
 
 option(LAYERCAST_CORE_ONLY "Build only src/core and its library, without the program" OFF)
