@@ -3,6 +3,7 @@
 #include "cluster/net/network.h"
 
 #include <asio/ssl/context.hpp>
+#include <atomic>
 
 #include <list>
 #include <map>
@@ -61,7 +62,7 @@ class Connections {
   asio::ssl::context tls_{asio::ssl::context::tls};
   Traffic traffic_;
   std::vector<std::weak_ptr<Connection>> all_;
-  bool cut_ = false;
+  std::atomic<bool> cut_ = false;
   Subscription ticker_;
 };
 

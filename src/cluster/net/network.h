@@ -88,6 +88,7 @@ class Network {
 
   // While cut, every link is closed and none opens: a scenario's fault.
   void set_cut(bool cut);
+  // Any thread may ask.
   bool is_cut() const;
 
   Traffic traffic() const;

@@ -22,6 +22,9 @@ inline std::uint64_t digest_of(std::string_view value) { return checksum(as_byte
 // answers nobody. Every request demands it, so clients of another version can change nothing.
 inline constexpr const char* kOpenKey = "open/" LAYERCAST_VERSION;
 
+// Present once an operator has begun a run in this generation.
+inline constexpr const char* kBegunKey = "begun";
+
 // The keys from `begin` up to, but not including, `end`.
 struct KeyRange {
   std::string begin;
@@ -57,6 +60,8 @@ struct Transaction {
   std::vector<KeyRange> reads_if_refused;
   // The most records that each read returns, from its start. 0 for all.
   std::size_t read_limit = 0;
+  // The reads start from the ends of their ranges instead, and leave out the values.
+  bool last_keys_only = false;
 };
 
 // How many records to ask for at once, so that a page stays near half a megabyte. etcd limits a

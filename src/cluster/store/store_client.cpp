@@ -27,14 +27,6 @@ constexpr Duration kPatiencePerByte = 107us;
 
 constexpr std::size_t kPieceBytes = std::size_t{128} << 10;
 
-std::string run_key(std::uint64_t serial) {
-  return fmt::format("{}{:020}", run_keys().begin, serial);
-}
-std::string settings_prefix(std::uint64_t serial) {
-  return fmt::format("settings/{:020}/", serial);
-}
-std::string plans_prefix(RunId run) { return fmt::format("plans/{:016x}/", run); }
-
 std::string piece_key(std::uint64_t serial, std::uint32_t piece) {
   return fmt::format("{}{:06}", settings_prefix(serial), piece);
 }
@@ -44,8 +36,6 @@ std::string plan_key(RunId run, std::uint64_t segment) {
 }
 
 KeyRange runs_after(std::uint64_t serial) { return {key_after(run_key(serial)), run_keys().end}; }
-
-std::string saved_prefix(std::uint64_t serial) { return fmt::format("saved/{:020}/", serial); }
 
 std::string saved_key(const KeptRun& run) {
   return fmt::format("{}{:010}", saved_prefix(run.serial), run.plans);
@@ -81,22 +71,34 @@ Duration time_to_send(const Transaction& transaction) {
 
 std::size_t stored_size(const Plan& plan) { return compress(serialize(plan)).size(); }
 
-StoreClient::StoreClient(const Layout& layout, const Keys& keys)
-    : ledgers_(layout, keys), patience_(kLeastPatience) {
+StoreClient::StoreClient(const Layout& layout, const Keys& keys, const Network* own_network)
+    : own_network_(own_network), ledgers_(layout, keys), patience_(kLeastPatience) {
   for (const Node& member : layout.with_role(RoleKind::kStore)) members_.emplace_back(member, keys);
 }
 
 RunSettings StoreClient::begin_run(RunSettings settings, Duration limit) {
-  do {
+  std::uint64_t refused = 0;
+  for (;; refused = settings.serial) {
     const Records records = transact_durably(fresh_read(run_keys()), limit);
     const std::vector<KeptRun> runs = runs_in(records);
     if (!runs.empty() && runs.back().id == settings.id) {
       settings.serial = runs.back().serial;
-      break;
+      return settings;
     }
-    settings.serial = serial_after(records.empty() ? 0 : last_number_in(records.rbegin()->first));
-  } while (!publish(settings, limit));
-  return settings;
+    settings.serial = serial_after(std::max(refused, highest_serial(limit)));
+    if (publish(settings, limit)) return settings;
+  }
+}
+
+std::uint64_t StoreClient::highest_serial(Duration limit) {
+  const Transaction read{.reads = {run_keys(), settings_keys(), deletion_keys()},
+                         .read_limit = 1,
+                         .last_keys_only = true};
+  std::uint64_t highest = 0;
+  for (const auto& [key, nothing] : transact(read, BootClock::now() + limit).records) {
+    highest = std::max(highest, serial_in(key));
+  }
+  return highest;
 }
 
 bool StoreClient::publish(const RunSettings& settings, Duration limit) {
@@ -109,6 +111,7 @@ bool StoreClient::publish(const RunSettings& settings, Duration limit) {
     const std::string_view piece = std::string_view(text).substr(offset, kPieceBytes);
     if (!stored(piece_key(settings.serial, run.pieces++), compress(piece))) return false;
   }
+  transact({.puts = {{kBegunKey, ""}}}, BootClock::now() + limit);
   return stored(run_key(settings.serial), serialize(run));
 }
 
@@ -136,15 +139,26 @@ void StoreClient::note_collected(const KeptRun& run, Duration limit) {
 }
 
 void StoreClient::erase(std::span<const KeptRun> runs, Duration limit) {
-  std::uint64_t revision = 0;
+  if (runs.empty()) return;
   for (const KeptRun& run : runs) {
-    const Transaction deletion{.deletes = {with_prefix(plans_prefix(run.id)),
-                                           only(run_key(run.serial)),
-                                           with_prefix(saved_prefix(run.serial)),
-                                           with_prefix(settings_prefix(run.serial))}};
-    revision = transact(deletion, BootClock::now() + limit).revision;
+    Transaction deletion;
+    add_deletion({run.serial, run.id}, deletion);
+    transact_durably(deletion, limit);
   }
-  if (revision > 0) members_[current_].compact(revision);
+  const std::uint64_t revision = transact({}, BootClock::now() + limit).revision;
+  members_[current_].compact(revision);
+}
+
+std::vector<Deletion> StoreClient::deletions(Duration limit) {
+  std::vector<Deletion> deletions;
+  for (KeyRange rest = deletion_keys();;) {
+    Transaction read = fresh_read(rest);
+    read.read_limit = PageSize::kMostRecords;
+    const Records page = transact_durably(read, limit);
+    for (const auto& [key, value] : page) deletions.push_back(parse_deletion_key(key));
+    if (page.size() < read.read_limit) return deletions;
+    rest.begin = key_after(page.rbegin()->first);
+  }
 }
 
 std::optional<RunSettings> StoreClient::newer_run(std::uint64_t known_serial, Duration limit) {
@@ -203,10 +217,17 @@ Records StoreClient::transact_durably(const Transaction& transaction, Duration l
     EtcdGateway::Answer answer = transact(transaction, deadline);
     if (answer.written) answer.records.insert(transaction.puts.begin(), transaction.puts.end());
     if (answer.records.empty() || ledgers_.confirm(answer.records, kLedgerPatience)) {
+      throw_if_cut();
       return std::move(answer.records);
     }
   } while (BootClock::now() < deadline);
   throw StoreUnreachable("no two members of the store could sync a record to their disks in time");
+}
+
+void StoreClient::throw_if_cut() const {
+  if (own_network_ != nullptr && own_network_->is_cut()) {
+    throw StoreUnreachable("this node's network is cut");
+  }
 }
 
 EtcdGateway::Answer StoreClient::transact(Transaction transaction, Instant deadline) {
@@ -215,6 +236,7 @@ EtcdGateway::Answer StoreClient::transact(Transaction transaction, Instant deadl
   const Duration sending = time_to_send(transaction);
   std::array<std::string, kStores> troubles;
   for (std::size_t attempt = 1; BootClock::now() < deadline && !cancelled_; ++attempt) {
+    throw_if_cut();
     EtcdGateway& member = members_[current_];
     const Instant start = BootClock::now();
     member.set_patience(std::clamp<Duration>(deadline - start, 1ms, patience_ + sending));
@@ -222,7 +244,11 @@ EtcdGateway::Answer StoreClient::transact(Transaction transaction, Instant deadl
       EtcdGateway::Answer answer = member.transact(transaction);
       patience_ =
           std::clamp<Duration>(2 * (BootClock::now() - start), kLeastPatience, kMostPatience);
-      if (answer.records.erase(kOpenKey) > 0) return answer;
+      throw_if_cut();
+      if (const auto open = answer.records.extract(kOpenKey)) {
+        if (!transaction.last_keys_only) generation_ = std::stoull(open.mapped());
+        return answer;
+      }
       troubles[current_] = "; " + member.member().name() + ": being rebuilt";
     } catch (const EtcdFailure& failure) {
       troubles[current_] = std::string("; ") + failure.what();

@@ -15,6 +15,7 @@
 
 #include "cluster/layout/layout.h"
 #include "cluster/store/etcd/gateway.h"
+#include "cluster/store/keys.h"
 #include "cluster/store/ledger_quorum.h"
 #include "core/base/error.h"
 #include "core/base/ranges.h"
@@ -51,7 +52,8 @@ std::size_t stored_size(const Plan& plan);
 
 class StoreClient {
  public:
-  StoreClient(const Layout& layout, const Keys& keys);
+  // While `own_network` is cut, so is this client.
+  StoreClient(const Layout& layout, const Keys& keys, const Network* own_network = nullptr);
 
   // Makes this the cluster's run, in place of any earlier one. Returns it with its serial, which
   // is higher than any before it, but not by a fixed step. Earlier runs get no more plans.
@@ -66,8 +68,11 @@ class StoreClient {
   std::optional<RunSettings> settings_of(const KeptRun& run, Duration limit);
   // It holds only for as long as the run has no more than `run.plans`.
   void note_collected(const KeptRun& run, Duration limit);
+  // Deletes the runs, and records that for good.
   // Call it only while nothing is on air: etcd 3.4 can crash in the compaction that follows.
   void erase(std::span<const KeptRun> runs, Duration limit);
+  // Of every run that was ever erased, by serial. Never stale, and two ledgers hold each.
+  std::vector<Deletion> deletions(Duration limit);
 
   // Stores the proposal unless its segment has a plan, and returns the plan. Throws
   // StoreUnreachable too if a run with a higher serial has begun, and DamagedFile if the ledgers
@@ -77,6 +82,9 @@ class StoreClient {
   // A page of the stored plans of these segments: the first ones, in order, and none only if there
   // are none. The newest may be left out.
   PlanPage plans(RunId run, Range segments, Duration limit);
+
+  // That of the last answer, or 0. Only a new one can lack a record that was confirmed.
+  std::uint64_t generation() const { return generation_; }
 
   // Any thread may call this. From then on, every request throws instead of trying again.
   void cancel() { cancelled_ = true; }
@@ -90,14 +98,20 @@ class StoreClient {
   // What the key holds, after creating it unless it exists or a later run has begun.
   std::optional<std::string> create(std::uint64_t serial, const std::string& key, std::string value,
                                     Duration limit);
+  // Also of starts that failed, and of runs that were erased.
+  std::uint64_t highest_serial(Duration limit);
   bool publish(const RunSettings& settings, Duration limit);
 
+  void throw_if_cut() const;
+
+  const Network* own_network_;
   std::vector<EtcdGateway> members_;
   LedgerQuorum ledgers_;
   std::size_t current_ = 0;
   // For one attempt. It outlasts a call, or short calls could never wait for a slow store.
   Duration patience_;
   PageSize page_size_;
+  std::uint64_t generation_ = 0;
   std::atomic<bool> cancelled_ = false;
 };
 

@@ -18,7 +18,7 @@ RunWatcher::RunWatcher(const NodeContext& context, KnownRun& run)
       run_(run),
       failures_(context.metrics.counter("tower_run_queries_failed_total",
                                         "Times that the store did not say what the run is")),
-      store_(context.layout, context.keys),
+      store_(context.layout, context.keys, &context.network),
       timer_(loop_.after(0s, [this] { ask(); })),
       worker_(loop_) {}
 

@@ -102,13 +102,36 @@ TEST_F(StoreClientTest, AnErasedRunLeavesNothingAndGetsNoSecondPlan) {
   commit(first.serial, proposal(0, 1));
   note_collected(runs()[0]);
   begin_run(settings_of(2));
-  client.erase(std::vector{runs()[0]}, kPatience);
+  store.await([this, spent = std::vector{runs()[0]}] { client.erase(spent, kPatience); });
 
+  EXPECT_THAT(store.await([&] { return client.deletions(kPatience); }),
+              ElementsAre(Deletion{first.serial, 1}));
   EXPECT_THAT(store.plans(), IsEmpty());
   EXPECT_THROW(commit(first.serial, proposal(0, 2)), StoreUnreachable);
   EXPECT_EQ(store.gateway(0).transact({.reads = {with_prefix("settings/")}}).records.size(), 1);
-  // The run's key and its settings.
-  EXPECT_TRUE(store.loop().run_until([&] { return store.ledger(0).size() == 2; }, kPatience));
+  // The second run's key and its settings, and the record of deletion.
+  EXPECT_TRUE(store.loop().run_until([&] { return store.ledger(0).size() == 3; }, kPatience));
+}
+
+TEST_F(StoreClientTest, ARunBeginsAboveWhatAFailedStartLeftUnderAFastClock) {
+  constexpr std::uint64_t kFarAhead = std::uint64_t{1} << 50;
+  store.gateway(0).transact({.puts = {{run_key(kFarAhead), serialize(RunHeader{.id = 1})},
+                                      {settings_prefix(kFarAhead + 1) + "000000", "a piece"},
+                                      {settings_prefix(kFarAhead + 2) + "000000", "a piece"}}});
+  EXPECT_EQ(begin_run(settings_of(2)).serial, kFarAhead + 3);
+}
+
+TEST_F(StoreClientTest, IsCutWithItsNodesNetwork) {
+  Network network(store.loop(), store.keys());
+  StoreClient own(store.layout(), store.keys(), &network);
+  const auto commit_as_node = [&](std::uint64_t proposer) {
+    return store.await([&] { return own.commit(0, proposal(0, proposer), kPatience).seed; });
+  };
+  network.set_cut(true);
+  EXPECT_THROW(commit_as_node(kFirst), StoreUnreachable);
+  EXPECT_THROW(own.newer_run(0, kPatience), StoreUnreachable);
+  network.set_cut(false);
+  EXPECT_EQ(commit_as_node(kRival), kRival);
 }
 
 TEST_F(StoreClientTest, ARunThatARewoundDiskBringsBackStaysReplaced) {

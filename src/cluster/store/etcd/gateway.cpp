@@ -71,6 +71,9 @@ Json to_json(const Transaction& transaction) {
   const auto read = [&](const KeyRange& range) {
     Json request = to_json(range);
     request["limit"] = transaction.read_limit;
+    if (transaction.last_keys_only) {
+      request.update({{"sort_order", "DESCEND"}, {"sort_target", "KEY"}, {"keys_only", true}});
+    }
     return Json{{"request_range", request}};
   };
   for (const KeyRange& range : transaction.reads) {

@@ -38,7 +38,7 @@ PlanSupply::PlanSupply(const NodeContext& context, const TowerOptions& options, 
       sync_failures_(
           context.metrics.counter("tower_syncs_failed_total", "Failed writes of plans to disk")),
       proposer_(options),
-      store_(context.layout, context.keys),
+      store_(context.layout, context.keys, &context.network),
       store_worker_(context.loop),
       cache_(context.data_directory),
       disk_worker_(context.loop) {}

@@ -1,0 +1,44 @@
+// The keys of a run's records, and the record of its deletion. store.proto lists them.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "cluster/store/records.h"
+#include "core/coding/plan.h"
+
+namespace layercast::inline store {
+
+std::string run_key(std::uint64_t serial);
+inline KeyRange settings_keys() { return with_prefix("settings/"); }
+std::string settings_prefix(std::uint64_t serial);
+std::string saved_prefix(std::uint64_t serial);
+std::string plans_prefix(RunId run);
+// Of a key that has one.
+std::uint64_t serial_in(const std::string& key);
+
+// Where a value is kept that lost against another, or could not be told from it.
+inline std::string unsettled(const std::string& key) { return "unsettled/" + key; }
+
+// A record is deleted only if one of these covers it, and then stays away whichever disk returns.
+// There is one for each deleted run, and it is kept for good.
+struct Deletion {
+  std::uint64_t serial = 0;
+  RunId id = 0;
+
+  bool operator==(const Deletion&) const = default;
+};
+
+inline KeyRange deletion_keys() { return with_prefix("runs-deleted/"); }
+std::string deletion_key(const Deletion& deletion);
+// Throws DamagedFile unless deletion_key() made the key.
+Deletion parse_deletion_key(const std::string& key);
+
+// All that the store has of the run.
+std::vector<KeyRange> covered_by(const Deletion& deletion);
+
+// Adds the record, and the deletion of all that it covers.
+void add_deletion(const Deletion& deletion, Transaction& transaction);
+
+}  // namespace layercast::inline store
