@@ -111,16 +111,21 @@ void Archive::hold_in_memory(Report report) {
   in_memory_[report.key] = std::move(report.bytes);
 }
 
+std::vector<Report> Archive::recall(const Inventory& wanted, std::size_t count) const {
+  std::vector<Report> reports;
+  std::size_t size = 0;
+  for (const auto& [key, bytes] : in_memory_) {
+    if (reports.size() == count || size >= kFetchBytes) break;
+    if (wanted.contains(key)) size += reports.emplace_back(Report{key, bytes}).bytes.size();
+  }
+  return reports;
+}
+
 void Archive::fetch(std::vector<ReportKey> keys, std::function<void(std::vector<Report>)> done) {
   const auto reports = std::make_shared<std::vector<Report>>();
-  std::erase_if(keys, [this](const ReportKey& key) { return !held_.contains(key); });
-  // These must not wait behind a disk that hangs.
-  std::size_t size = 0;
-  for (auto key = keys.begin(); key != keys.end() && size < kFetchBytes; ++key) {
-    if (!in_memory_.contains(*key)) continue;
-    size += reports->emplace_back(Report{*key, in_memory_.at(*key)}).bytes.size();
-  }
-  if (!reports->empty()) return done(std::move(*reports));
+  std::erase_if(keys, [this](const ReportKey& key) {
+    return !held_.contains(key) || in_memory_.contains(key);
+  });
   on_disk(
       [this, reports, keys = std::move(keys)] {
         std::size_t bytes = 0;

@@ -35,8 +35,11 @@ class Archive {
   // For a report's own writer, whose disk will not take it. It lasts until add() stores it.
   void hold_in_memory(Report report);
 
-  // Reads reports that it holds, as many from the front of `keys` as fit one message. Answers with
-  // none if the disk fails.
+  // Up to `count` of the wanted reports that it holds in memory, as many as fit one message.
+  std::vector<Report> recall(const Inventory& wanted, std::size_t count) const;
+
+  // Reads reports that it holds on disk, as many from the front of `keys` as fit one message.
+  // Answers with none if the disk fails, and not at all while it hangs.
   void fetch(std::vector<ReportKey> keys, std::function<void(std::vector<Report>)> done);
 
   void erase(RunId run);

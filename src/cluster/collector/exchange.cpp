@@ -36,7 +36,8 @@ Giver::Giver(Loop& loop, Archive& archive, std::unique_ptr<Link> link, Options o
 
 void Giver::start_over() {
   offered_ = owed_ = refused_ = {};
-  offering_ = delivering_ = false;
+  read_.clear();
+  offering_ = delivering_ = reading_ = false;
   offer();
 }
 
@@ -77,12 +78,23 @@ void Giver::give() {
   if (std::ranges::any_of(held.runs, unoffered)) offer();
 }
 
+// Only a delivery holds the link, so what is in memory passes a read that waits for the disk.
 void Giver::deliver() {
-  if (!is_open() || owed_.empty() || std::exchange(delivering_, true)) return;
+  if (!is_open() || delivering_) return;
+  std::vector<Report> reports = archive().recall(owed_, options_.reports_per_delivery);
+  if (reports.empty()) reports.swap(read_);
+  if (reports.empty()) return read_owed();
+  delivering_ = true;
+  send(Delivery{std::move(reports)});
+}
+
+void Giver::read_owed() {
+  if (owed_.empty() || std::exchange(reading_, true)) return;
   archive().fetch(owed_.earliest(options_.reports_per_delivery),
                   while_open([this](std::vector<Report> reports) {
-                    delivering_ = !reports.empty();
-                    if (delivering_) send(Delivery{std::move(reports)});
+                    reading_ = false;
+                    read_ = std::move(reports);
+                    if (!read_.empty()) deliver();
                   }));
 }
 

@@ -8,6 +8,7 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "cluster/collector/archive.h"
 #include "cluster/collector/messages.h"
@@ -82,6 +83,7 @@ class Giver final : public Exchange {
   void offer();
   void send_offer();
   void deliver();
+  void read_owed();
   void settle(const Receipt& receipt);
 
   Options options_;
@@ -91,6 +93,8 @@ class Giver final : public Exchange {
   Instant offered_at_;
   bool offering_ = false;
   bool delivering_ = false;
+  bool reading_ = false;
+  std::vector<Report> read_;  // From the disk, for the next delivery.
   Subscription offers_;
 };
 
