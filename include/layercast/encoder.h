@@ -42,7 +42,7 @@ enum class Oversize {
 
 struct SentSegment {
   std::vector<TimedPacket> packets;
-  // How many layers, from the base up, a phone can get. The others are shed.
+  // How many layers, from the base up, a phone can get. The others are shed, and have no packets.
   std::uint32_t layers_sent = 0;
 };
 
@@ -59,10 +59,11 @@ class PacketEncoder {
   // interleave with those of later segments.
   //
   // The segment is planned for the sizes that its layers really have, and any may be empty. Sizes
-  // that the scenario foresaw are sent as a tower would send them, so a rare peak may shed layers.
-  // Others must keep the promises by themselves, or it throws BudgetTooSmall, unless the encoder
-  // was made with Oversize::kShed. Throws std::invalid_argument if there are more or fewer layers
-  // than the scenario has, and std::out_of_range for a segment that is past the plan's times.
+  // that the scenario foresaw are planned as a tower would, so with `shed_peaks` a rare peak may
+  // shed layers. Others must keep the promises by themselves, or it throws BudgetTooSmall, or
+  // std::invalid_argument for a layer of over 10,000 packets. With Oversize::kShed it sheds
+  // instead. Throws std::invalid_argument if there are more or fewer layers than the scenario has,
+  // and std::out_of_range for a segment that is past the plan's times.
   std::vector<TimedPacket> encode(std::uint32_t segment,
                                   std::span<const std::vector<std::uint8_t>> layers) const;
   // The same packets, and which layers they carry.

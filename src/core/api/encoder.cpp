@@ -3,7 +3,10 @@
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 
+#include <algorithm>
+
 #include "core/api/plan_state.h"
+#include "core/api/segment_assembler.h"
 #include "core/api/signature.h"
 #include "core/coding/encoder.h"
 #include "core/scenario/limits.h"
@@ -24,12 +27,43 @@ void check_layers(const Planner& planner, std::uint32_t segment, std::span<const
     throw std::invalid_argument(fmt::format("segment {} has {} layers, but the scenario has {}",
                                             segment, layers.size(), scenario.video.layers()));
   }
-  for (const Bytes& layer : layers) {
-    if (divide_up(layer.size(), scenario.packet_bytes) > kMaxLayerPackets) {
-      throw std::invalid_argument(
-          fmt::format("segment {} has a layer of more than {} packets", segment, kMaxLayerPackets));
-    }
+}
+
+// Those from the base up that are within the limit on a layer's packets.
+std::uint32_t layers_within_limit(const Scenario& scenario, std::span<const Bytes> layers) {
+  const auto is_over = [&](const Bytes& layer) {
+    return divide_up(layer.size(), scenario.packet_bytes) > kMaxLayerPackets;
+  };
+  return std::ranges::find_if(layers, is_over) - layers.begin();
+}
+
+// A plan cannot describe a larger layer, and an empty one in its place would reach the receivers.
+std::vector<Bytes> cut_to_limit(const Scenario& scenario, std::span<const Bytes> layers) {
+  const std::size_t most = std::size_t{kMaxLayerPackets} * scenario.packet_bytes;
+  std::vector<Bytes> cut;
+  for (const Bytes& layer : layers)
+    cut.emplace_back(layer.data(), layer.data() + std::min(layer.size(), most));
+  return cut;
+}
+
+// What a phone that loses nothing gets. Without the source packets, that takes more than a count.
+std::uint32_t layers_decodable(const Plan& plan, const EncodedSegment& encoded) {
+  const Allocation& allocation = plan.allocation;
+  if (std::ranges::all_of(allocation.layers,
+                          [](const LayerAllocation& layer) { return layer.code.copies > 0; }))
+    return layers_sent(allocation);
+  std::optional<SegmentAssembler> assembler;
+  Decoder decoder(chosen_kernel());
+  std::uint32_t decoded = 0;
+  for (std::uint32_t slot = 0; slot < allocation.schedule.size(); ++slot) {
+    const ByteView packet = encoded.packet(slot);
+    const std::optional<PacketHeader> header = parse_header(packet);
+    if (!header) continue;
+    if (!assembler) assembler.emplace(*header);
+    if (assembler->needs(*header))
+      decoded += assembler->add(*header, packet.subspan(kHeaderBytes), decoder).size();
   }
+  return decoded;
 }
 
 Plan plan_or_throw(const Planner& planner, RunId run, std::uint32_t segment,
@@ -42,6 +76,7 @@ Plan plan_or_throw(const Planner& planner, RunId run, std::uint32_t segment,
         fmt::format("{} slots cannot keep the promises for segment {}, whose layers have {} bytes",
                     planner.scenario().budget, segment, fmt::join(sizes, ", ")));
   }
+  if (planner.scenario().coding.packets.empty()) return *std::move(plan);
   // The planner takes fixed packets as they are, however large the layer has grown.
   for (const LayerAllocation& layer : plan->allocation.layers) {
     if (layer.packets > 0 && layer.packets < layer.source_packets) {
@@ -73,22 +108,34 @@ SentSegment PacketEncoder::encode_segment(std::uint32_t segment,
   const Timeline& timeline = plan_.state_->timeline;
   plan_.state_->check_number(segment);
   check_layers(planner, segment, layers);
+  const std::uint32_t within_limit = layers_within_limit(planner.scenario(), layers);
+  std::vector<Bytes> cut;
+  if (within_limit < layers.size()) {
+    if (oversize_ == Oversize::kThrow) {
+      throw std::invalid_argument(
+          fmt::format("segment {} has a layer of more than {} packets", segment, kMaxLayerPackets));
+    }
+    layers = cut = cut_to_limit(planner.scenario(), layers);
+  }
+  if (std::ranges::all_of(layers, &Bytes::empty)) return {};
   const RunId run = run_of(announcement_.public_key);
   const Plan plan = oversize_ == Oversize::kShed ? planner.plan(run, segment, layers)
                                                  : plan_or_throw(planner, run, segment, layers);
   const EncodedSegment encoded(plan, layers);
+  const std::uint32_t sent = std::min(layers_decodable(plan, encoded), within_limit);
 
   const PacketSigner signer(key_);
   std::vector<TimedPacket> packets;
   for (std::uint32_t slot = 0; slot < timeline.slots(); ++slot) {
     const std::uint32_t layer = plan.allocation.schedule[slot];
-    if (layer == 0) continue;
+    if (layer == 0 || layer > sent) continue;
     packets.push_back({.air_time = timeline.start_of_slot(timeline.run_slot({segment, slot})),
                        .layer = layer,
                        .mode = plan.allocation.layers[layer - 1].mode,
                        .bytes = signer.datagram_of(encoded.packet(slot))});
   }
-  return {std::move(packets), layers_sent(plan.allocation)};
+  if (packets.empty()) return {};
+  return {std::move(packets), sent};
 }
 
 }  // namespace layercast::inline api

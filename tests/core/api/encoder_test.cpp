@@ -112,21 +112,52 @@ TEST(PacketEncoder, ShedsWhatOutgrewTheBudgetFromTheTopIfAllowedTo) {
   }
 }
 
+TEST(PacketEncoder, ShedsALayerThatIsOverTheLimitEvenWhereItsSlotsAreThere) {
+  const BroadcastPlan plan = small_plan({"packet_bytes=4", "budget=12000"});
+  const PacketEncoder encoder(plan, {1}, Oversize::kShed);
+  const std::vector<Bytes> layers{Bytes(8), Bytes(40'001), Bytes(8)};
+  const SentSegment sent = encoder.encode_segment(0, layers);
+  EXPECT_EQ(sent.layers_sent, 1);
+  EXPECT_EQ(layers_decoded(encoder, sent), 1);
+  EXPECT_THROW(PacketEncoder(plan, {1}).encode(0, layers), std::invalid_argument);
+}
+
+TEST(PacketEncoder, SendsNoPacketThatGivesNobodyAnything) {
+  const PacketEncoder encoder(small_plan(), {1}, Oversize::kShed);
+  EXPECT_EQ(encoder.encode(0, std::vector{Bytes(10'000), Bytes(1), Bytes(1)}).size(), 0);
+  EXPECT_EQ(encoder.encode(0, std::vector<Bytes>(3)).size(), 0);
+}
+
+TEST(PacketEncoder, CountsNoLayerWhoseRowsAreDependent) {
+  const BroadcastPlan plan = small_plan({"coding={scheme='plain',field=2,packets=[30,30,19]}"});
+  const PacketEncoder encoder(plan, {1}, Oversize::kShed);
+  std::set<std::uint32_t> counts;
+  for (std::uint32_t segment = 0; segment < 20; ++segment) {
+    const SentSegment sent = encoder.encode_segment(segment, zeros_for(plan, segment));
+    EXPECT_EQ(layers_decoded(encoder, sent), sent.layers_sent);
+    counts.insert(sent.layers_sent);
+  }
+  EXPECT_THAT(counts, ElementsAre(2, 3));
+}
+
 TEST(PacketEncoder, ShedsAForeseenPeakUnasked) {
   const TemporaryDirectory directory;
   std::string table = "layer1,layer2,layer3\n";
   for (int segment = 0; segment < 1000; ++segment)
-    table += segment == 7 ? "600,1200,9000\n" : "600,1200,1800\n";
+    table += segment == 7   ? "600,1200,9000\n"
+             : segment == 9 ? "9100,1200,1800\n"
+                            : "600,1200,1800\n";
   write_file(directory / "sizes.csv", table);
   const BroadcastPlan plan =
-      small_plan({"video.layer_kbps=", "video.sizes=" + (directory / "sizes.csv").string()});
+      small_plan({"shed_peaks=true",
+                  "video.layer_kbps=", "video.sizes=" + (directory / "sizes.csv").string()});
   ASSERT_TRUE(plan.keeps_promises());
   EXPECT_GT(plan.peak_budget(), plan.budget());
 
   const PacketEncoder encoder(plan, {1});
-  for (const std::uint32_t segment : {6, 7, 1007}) {
+  for (const std::uint32_t segment : {6, 7, 9, 1007}) {
     const SentSegment sent = encoder.encode_segment(segment, zeros_for(plan, segment));
-    EXPECT_EQ(sent.layers_sent, segment == 6 ? 3 : 2);
+    EXPECT_EQ(sent.layers_sent, segment == 6 ? 3 : segment == 9 ? 0 : 2);
     EXPECT_EQ(layers_decoded(encoder, sent), sent.layers_sent);
     EXPECT_EQ(sent.packets,
               PacketEncoder(plan, {1}, Oversize::kShed).encode(segment, zeros_for(plan, segment)));
@@ -182,8 +213,10 @@ TEST(PacketEncoder, GivesNoSlotsToAnOptionalLayerThatDoesNotFit) {
 }
 
 TEST(PacketEncoder, EncodesEverySegmentOfAPlanThatKeepsItsPromises) {
-  for (const std::string segments : {"segments=5", "segments=150"}) {
-    std::vector<std::string> settings{"video.variation=0.2", segments};
+  for (const auto& [segments, sheds] : {std::pair("segments=5", "shed_peaks=true"),
+                                        {"segments=150", "shed_peaks=true"},
+                                        {"segments=150", "shed_peaks=false"}}) {
+    std::vector<std::string> settings{"video.variation=0.2", segments, sheds};
     settings.push_back("budget=" + std::to_string(small_plan(settings).min_budget().value()));
     const BroadcastPlan plan = small_plan(settings);
     ASSERT_TRUE(plan.keeps_promises());
