@@ -11,7 +11,7 @@ from programs import Cores, example, json_from, print_head, print_row, settings
 
 COLUMNS = ("min_budget", "peak_budget", "`plan`, s", "First plan, s", "Start from a hint, ms")
 SEGMENT_COLUMNS = ("Further segment, ms", "99%", "Most")
-VARYING = ["--segments", 5400, *settings("video.variation=0.2")]
+VARYING = ["--segments", 5400, *settings("video.variation=0.2", "shed_peaks=true")]
 # The payloads of eight LTE modes, in bytes.
 MODE_BYTES = (549, 775, 999, 1239, 1620, 1908, 2481, 3182)
 

@@ -26,7 +26,8 @@ class BroadcastPlan {
 
   // Slots for each segment.
   std::uint32_t budget() const;
-  // The least that keeps the promises over the run. Nothing if no budget within the limits does.
+  // The least that keeps the promises: peak_budget(), unless the scenario sets `shed_peaks`.
+  // Nothing if no budget within the limits does.
   std::optional<std::uint32_t> min_budget() const;
   // The least with which every segment keeps them by itself, so that no target is shed.
   std::optional<std::uint32_t> peak_budget() const;

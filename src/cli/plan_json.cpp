@@ -78,7 +78,8 @@ Json alternatives_json(const Alternatives& alternatives) {
           {"limiting_target", or_null(alternatives.limiting_target)},
           {"top_target", or_null(alternatives.top_target)},
           {"coverage", or_null(alternatives.coverage)},
-          {"spread_ms", or_null(alternatives.spread_ms)}};
+          {"spread_ms", or_null(alternatives.spread_ms)},
+          {"shed_peaks", alternatives.shed_peaks ? Json(true) : Json()}};
 }
 
 }  // namespace

@@ -90,6 +90,11 @@ std::vector<std::string> remedies(const PlanReport& report, const Alternatives& 
     lines.push_back(fmt::format("budget = {}{}", *assessment.min_budget,
                                 scenario.coding.packets.empty() ? "" : ", without coding.packets"));
   }
+  if (alternatives.shed_peaks) {
+    lines.emplace_back(
+        "shed_peaks = true, which keeps the promise only for groups that are present for most of "
+        "the run");
+  }
   if (alternatives.no_margin) {
     lines.push_back(
         fmt::format("plan_for = {}, which leaves no margin for bad luck", scenario.promise));

@@ -29,7 +29,8 @@ def test_each_segment_is_planned_for_its_own_sizes(layercast: Program, tmp_path:
     sizes = [(2000, 1600), (6400, 500), (4000, 1000), (3600, 900)]
     (tmp_path / "sizes.csv").write_text("".join(f"{base},{top}\n" for base, top in sizes))
     scenario = write_scenario(
-        tmp_path, ONE_STAND.replace("layer_packets = [40, 10]", 'sizes = "sizes.csv"')
+        tmp_path,
+        "shed_peaks = true" + ONE_STAND.replace("layer_packets = [40, 10]", 'sizes = "sizes.csv"'),
     )
     plan = layercast.json("plan", scenario)
     assert plan["limiting_segment"] == 1

@@ -27,7 +27,9 @@ def match(directory: Path) -> Path:
         rows.append(f"{1000 * scale:.0f},{(12000 if segment in PEAKS else 3000) * scale:.0f}")
     (directory / "sizes.csv").write_text("\n".join(rows))
     text = SMALL_CELL.replace("layer_packets = [10, 30]", 'sizes = "sizes.csv"')
-    return write_scenario(directory, text.replace("segments = 6", f"segments = {SEGMENTS}"))
+    return write_scenario(
+        directory, text.replace("segments = 6", f"segments = {SEGMENTS}\nshed_peaks = true")
+    )
 
 
 def shed_in(result: Any) -> list[Any]:
@@ -46,6 +48,19 @@ def test_plan_says_what_is_shed_and_counts_it_in_the_runs_figures(
     assert plan["layers"][1]["packets"] == 0
     assert 0.995 <= plan["groups"][0]["worst_success"] <= 1 - 3 / SEGMENTS + 1e-9
     assert plan["risk"] < 0.01 and 0 < plan["guard"] <= 0.25
+
+
+def test_by_default_no_peak_is_shed_and_the_refusal_says_that_one_could_be(
+    layercast: Program, tmp_path: Path
+) -> None:
+    options = (match(tmp_path), "--set", "shed_peaks=")
+    refusal = layercast.json("plan", *options, status=3)
+    assert refusal["min_budget"] == refusal["peak_budget"] > refusal["budget"]
+    assert refusal["would_fit"]["shed_peaks"] is True
+    assert "shed_peaks = true" in layercast("plan", *options, status=3).stdout
+    assert shed_in(layercast.json("plan", *options, "--best-effort")) == [SHED, NONE_SHED]
+    enough = ("--set", f"budget={refusal['min_budget']}")
+    assert shed_in(layercast.json("plan", *options, *enough)) == [NONE_SHED] * 2
 
 
 def test_nothing_is_shed_from_the_peak_budget_on(layercast: Program, tmp_path: Path) -> None:

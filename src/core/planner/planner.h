@@ -2,8 +2,9 @@
 // gives the same plans on any CPU and with any number of threads, in whatever order they are asked
 // for.
 //
-// The promises are over the run, so a rare peak may shed its top layers. Each promise has one price
-// for a failure, and a segment's plan is the least of one cost:
+// Each segment keeps the promises by itself. With `shed_peaks` they are over the run, so a rare
+// peak may shed its top layers. Each promise has one price for a failure, and a segment's plan is
+// the least of one cost:
 //
 //     sum of price x the worst phone's failure   +   the share of the bitrate that is missed
 //
@@ -22,9 +23,11 @@
 //     run/prices.h                                              evaluation/run_certificate.h
 //
 //   1. With no weight on the bitrate, find the least budget at which prices settle. Improve the
-//      profile there, and find it again. The least that is certified is `min_budget`.
+//      profile there, and find it again. The least that is certified is `min_budget`,
+//      if peaks may be shed.
 //                                                             run/smallest_budget.h, profile_fit.h
-//   2. Do the same for the neediest segment alone: `peak_budget`.
+//   2. Do the same for the neediest segment alone, and raise that until every segment has a
+//      certificate: `peak_budget`.                                          tables/covers.h
 //   3. At the scenario's budget, lower the aims until the risk is low, tighten the guard, and take
 //      the least spread that serves. Then settle and certify.               run/best_bitrate.h
 //   4. Give up a little bitrate for codes that decode faster, and certify again.  run/code_choice.h

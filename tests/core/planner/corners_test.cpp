@@ -50,10 +50,14 @@ Scenario corner(std::uint64_t seed) {
 
 bool is_chance(double value) { return value >= 0 && value <= 1; }
 
+// The first ones come again, without `shed_peaks`.
+constexpr std::uint64_t kCorners = 45;
+
 class Corner : public ::testing::TestWithParam<std::uint64_t> {};
 
 TEST_P(Corner, GetsAnswersThatMakeSense) {
-  const Scenario scenario = corner(GetParam());
+  Scenario scenario = corner(GetParam() % kCorners);
+  scenario.shed_peaks = GetParam() < kCorners;
   const Planner planner(scenario);
   const Assessment assessment = assess(planner);
   EXPECT_PRED1(is_chance, assessment.risk);
@@ -86,7 +90,7 @@ TEST_P(Corner, GetsAnswersThatMakeSense) {
   }
 }
 
-INSTANTIATE_TEST_SUITE_P(Planner, Corner, ::testing::Range<std::uint64_t>(0, 45));
+INSTANTIATE_TEST_SUITE_P(Planner, Corner, ::testing::Range<std::uint64_t>(0, kCorners + 20));
 
 }  // namespace
 }  // namespace layercast

@@ -44,6 +44,7 @@ TEST(Planner, PromisesAPlanForSizesThatItForesawOrThatKeepThePromisesAlone) {
   scenario.segments = 1000;
   scenario.video.sizes.resize(scenario.segments, scenario.video.sizes[0]);
   scenario.video.sizes[7][1] = 1600;
+  scenario.shed_peaks = true;
   const Planner planner(scenario);
   const Plan peak = planner.promised_plan(1, 7, read_layers(scenario, 7)).value();
   EXPECT_EQ(peak, plan_of(planner, 7));

@@ -133,6 +133,7 @@ Scenario motley_scenario(std::uint64_t seed) {
   scenario.plan_for = default_plan_for(scenario.promise);
   if (random.below(5) == 0)
     scenario.air = {scenario.segment_ms / between(random, 2, 12), scenario.segment_ms / 13.0};
+  scenario.shed_peaks = true;
   if (random.below(4) == 0) scenario.video.variation = 0.4 * random.uniform();
   scenario.coding.scheme = std::array{Scheme::kAuto, Scheme::kAuto, Scheme::kSystematic,
                                       Scheme::kPlain}[random.below(4)];
@@ -211,6 +212,7 @@ void add_peaks(Scenario& scenario, std::uint64_t seed) {
   Random random(Stream::kLayerSizes, {seed, 0, 0, 0, 0});
   const LayerSizes usual = scenario.video.sizes.front();
   scenario.video.sizes.clear();
+  scenario.shed_peaks = true;
   double scene = 1;
   for (std::uint32_t segment = 0; segment < scenario.segments; ++segment) {
     if (random.below(12) == 0) scene = between(random, 0.6, 1.3);

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <functional>
+#include <utility>
 
 #include "core/base/parallel.h"
 #include "core/planner/run/bisection.h"
@@ -30,7 +31,7 @@ bool seems_to_fit(const Scenario& scenario, const SmallestBudget& needed) {
                       .with_allowed(tables.allowed())
                       .at_budget(scenario.budget);
   if (settle_prices(policy).ratio > 2) return false;
-  return seems_enough(calibrated(policy, true));
+  return seems_accepted(calibrated(policy, true));
 }
 
 bool fits(const Scenario& scenario) {
@@ -71,7 +72,7 @@ std::optional<std::uint32_t> longest_spread_if_it_fits(Scenario scenario, const 
   constexpr double kGenerous = 1.05;
   const auto budget = static_cast<std::uint32_t>(
       std::min<double>(kGenerous * scenario.budget, needed.problem().largest_budget()));
-  return seems_enough(needed.with_order(order).at_budget(budget)) && fits(scenario)
+  return seems_accepted(needed.with_order(order).at_budget(budget)) && fits(scenario)
              ? scenario.spread_ms
              : std::nullopt;
 }
@@ -113,9 +114,11 @@ Alternatives what_would_fit(const Planner& planner, const Assessment& assessment
   const auto& [percent, target, top, steps] = degrees;
   Alternatives alternatives{.limiting_target = target, .top_target = top};
   alternatives.spread_ms = longest_spread_if_it_fits(scenario, needed.policy);
-  scenario.plan_for = scenario.promise;
-  alternatives.no_margin =
-      assessment.min_budget_at_promise.value_or(~0U) <= scenario.budget && fits(scenario);
+  alternatives.no_margin = assessment.min_budget_at_promise.value_or(~0U) <= scenario.budget &&
+                           planner.memory().without_margin().keeps_promises();
+  alternatives.shed_peaks = !std::exchange(scenario.shed_peaks, true) &&
+                            !needed.policy.problem().is_steady() && needed.fits(scenario.budget) &&
+                            fits(scenario);
   if (percent) alternatives.video_share = 1.0 * *percent / kPercent;
   if (steps) alternatives.coverage = 1.0 * *steps / kCoverageSteps;
   return alternatives;

@@ -12,6 +12,8 @@ namespace layercast::inline planner {
 struct Alternatives {
   // Whether `plan_for` may fall to `promise`.
   bool no_margin = false;
+  // Whether planning for the run's mean would do.
+  bool shed_peaks = false;
   // The largest share of every layer's bitrate, in whole percent.
   std::optional<double> video_share;
   // The highest target for the limiting group.

@@ -27,10 +27,10 @@ double air_kbps(const PlannedRun& run) {
 // With a choice of modes, only the plans at that budget tell how large its packets are.
 double min_budget_kbps(Planner::Memory& memory) {
   const Planner::Memory::Search& found = memory.search();
-  if (memory.given().modes.size() < 2) return air_kbps(*found.smallest.certified->run);
+  const SmallestBudget& needed = found.accepted();
+  if (memory.given().modes.size() < 2) return air_kbps(*needed.certified->run);
   return air_kbps(
-      *best_bitrate(found.smallest, found.peak, memory.fixed_spread(), found.smallest.policy.budget)
-           ->run);
+      *best_bitrate(found.smallest, found.peak, memory.fixed_spread(), needed.policy.budget)->run);
 }
 
 }  // namespace
@@ -45,25 +45,24 @@ SegmentView view_of(const Planner& planner, std::uint32_t segment) {
 
 Assessment assess(const Planner& planner, const Progress& progress) {
   Planner::Memory& memory = planner.memory();
-  Scenario without_margin = memory.given();
-  without_margin.plan_for = std::min(without_margin.promise, without_margin.plan_for);
+  Planner::Memory& without_margin = memory.without_margin();
   std::future<std::optional<std::uint32_t>> at_promise;
-  if (without_margin.plan_for < memory.given().plan_for) {
-    const bool has_room = threads_for(without_margin.budget) > 1;
-    at_promise = std::async(has_room ? std::launch::async : std::launch::deferred, min_budget,
-                            without_margin);
+  if (&without_margin != &memory) {
+    const bool has_room = threads_for(memory.given().budget) > 1;
+    at_promise = std::async(has_room ? std::launch::async : std::launch::deferred,
+                            [&] { return without_margin.budgets().accepted().slots(); });
   }
 
   const Planner::Memory::Search& found = memory.search(progress);
   const Scenario& scenario = memory.assumed();
   Prediction prediction = predict(
       scenario, memory.run(), found.certified ? found.certified->findings : std::vector<Finding>());
-  const std::optional<std::size_t> limiting = found.smallest.limiting_group();
-  const std::optional<std::uint32_t> slots = found.smallest.slots();
+  const std::optional<std::size_t> limiting = found.accepted().limiting_group();
+  const std::optional<std::uint32_t> slots = found.accepted().slots();
   Assessment assessment{.feasible = memory.keeps_promises(),
                         .min_budget = slots,
                         .min_budget_at_promise = at_promise.valid() ? at_promise.get() : slots,
-                        .peak_budget = found.peak.slots,
+                        .peak_budget = found.peak.slots(),
                         .limiting_group = limiting ? scenario.groups[*limiting].name : "",
                         .limiting = view_of(planner, found.peak.segment),
                         .risk = prediction.risk,
@@ -86,7 +85,8 @@ bool is_refused(const Scenario& scenario, const Assessment& assessment) {
 
 std::optional<std::uint32_t> min_budget(const Scenario& scenario) {
   const Scenario assumed = as_assumed(scenario);
-  return smallest_budget(Problem(assumed), {scenario.spread_ms}).slots();
+  const Problem problem(assumed);
+  return accepted_budget(smallest_budget(problem, {scenario.spread_ms})).slots();
 }
 
 }  // namespace layercast::inline planner

@@ -24,7 +24,7 @@ double least_success(std::span<const GroupPrediction> groups) {
 struct Contest {
   explicit Contest(const Planner& planner)
       : scenario(planner.memory().given()),
-        layered(planner.memory().search().smallest),
+        layered(planner.memory().search().accepted()),
         fixed(planner.memory().fixed_spread()),
         overhead(scenario.video.layering_overhead) {
     scenario.coding.packets.clear();
@@ -48,7 +48,7 @@ struct Contest {
                  double credit) const {
     const PlannedRun run(policy.at_budget(scenario.budget), policy.problem().classes());
     const Scenario& sent = policy.problem().scenario();
-    return {name, smallest.slots(), credit * sample_kbps(sent, run, kPicks),
+    return {name, accepted_budget(smallest).slots(), credit * sample_kbps(sent, run, kPicks),
             least_success(predict_worst_phones(sent, run))};
   }
 
@@ -65,7 +65,7 @@ double largest_factor(const Policy& policy, std::uint32_t budget, double least, 
   return largest_for_which(least, most, kHalvings, [&](double factor) {
     const Scenario scaled = scenario_at(factor);
     const Problem problem(scaled, policy.problem().streams());
-    return seems_enough(policy.at_budget(budget).for_problem(problem));
+    return seems_accepted(policy.at_budget(budget).for_problem(problem));
   });
 }
 
@@ -95,7 +95,7 @@ Comparison one_stream(const Contest& contest) {
   const Problem sent(largest);
   Comparison row =
       contest.row("one-stream", smallest, smallest.policy.for_problem(sent), 1 + contest.overhead);
-  if (smallest.slots().value_or(~0U) > contest.scenario.budget) row.worst_success = 0;
+  if (row.min_budget.value_or(~0U) > contest.scenario.budget) row.worst_success = 0;
   return row;
 }
 
@@ -119,7 +119,7 @@ Comparison simulcast(const Contest& contest) {
   const Problem problem(streams, Streams::kApart);
   const SmallestBudget smallest = smallest_budget(problem, contest.fixed);
   Comparison row = contest.row("simulcast", smallest, smallest.policy, 1 + contest.overhead);
-  if (!smallest.slots() || !contest.layered.slots()) return row;
+  if (!row.min_budget || !contest.layered.slots()) return row;
   const double least = 1 / (1 + kMostOverhead);
   const double factor =
       largest_factor(smallest.policy, *contest.layered.slots(), least, 1, streams_at);
@@ -129,7 +129,7 @@ Comparison simulcast(const Contest& contest) {
 
 Comparison planned(const std::string& name, const Planner& planner) {
   const Prediction truth = predict(planner.scenario(), planner.memory().run());
-  return {name, planner.memory().search().smallest.slots(), truth.mean_kbps,
+  return {name, planner.memory().search().accepted().slots(), truth.mean_kbps,
           least_success(truth.groups)};
 }
 

@@ -86,7 +86,7 @@ double correct(Policy& policy, std::span<const double> failures, double most) {
   const PlannedRun strata(policy, policy.tables->strata());
   const std::vector<double> expected = strata.failures();
   // Where each segment of many is held to its limit, the corrections are those of the neediest.
-  const bool only_rises = policy.each_segment && !policy.problem().is_steady();
+  const bool only_rises = policy.uses_covers();
   double lowered = 1;
   for (std::size_t binding = 0; binding < failures.size(); ++binding) {
     Terms& terms = policy.terms[binding];
@@ -121,30 +121,69 @@ std::optional<Policy> with_more_binding(const Policy& policy, const Claims& othe
   return policy.with_tables(policy.tables->order(), std::move(binding));
 }
 
+// Enters their findings, and tells whether the run keeps these claims.
+bool keeps(CertifiedRun& tried, const Claims& some, Effort effort, std::vector<Finding>& findings) {
+  findings = certify(*tried.run, some.claims, effort);
+  for (std::size_t index = 0; index < findings.size(); ++index)
+    tried.findings[some.promises[index]] = findings[index];
+  return std::ranges::equal(findings, some.claims, std::less_equal(), &Finding::bound,
+                            &Claim::allowed);
+}
+
+CertifiedRun every_segment_of(const Policy& policy) {
+  return {std::make_shared<PlannedRun>(policy, policy.problem().classes()),
+          std::vector<Finding>(policy.problem().promises().size())};
+}
+
 }  // namespace
 
 bool keeps_each_segment(Policy& policy) {
-  constexpr std::size_t kNeediest = 6;
-  constexpr std::size_t kOthers = 8;
   constexpr double kLeastRise = 1.02;
-  const std::span<const SizeClass> strata = policy.tables->strata();
+  // So many misses tell the corrections enough.
+  constexpr std::size_t kMostMisses = 4;
   Claims binding = claims_of(*policy.tables, true);
   for (Claim& claim : binding.claims) claim.tight = false;
+  std::vector<SizeClass> covers;
+  for (const SizeClass& cover : policy.tables->covers().all()) covers.push_back({cover.sizes});
+
   std::vector<double> rises(policy.terms.size(), 1);
-  for (std::size_t index = 0; index < strata.size();
-       index += index < kNeediest ? 1 : divide_up(strata.size(), kOthers)) {
-    const SizeClass alone{strata[index].sizes};
-    const PlannedRun run(policy, {&alone, 1});
+  std::size_t misses = 0;
+  for (const SizeClass& cover : covers) {
+    const PlannedRun run(policy, {&cover, 1});
     const std::vector<Finding> findings = certify(run, binding.claims, Effort::kUsual);
     for (std::size_t its = 0; its < rises.size(); ++its) {
       if (findings[its].bound <= binding.claims[its].allowed) continue;
       const double rise =
           findings[its].estimate / std::max(run.split(0).failures[its], kLeastChance);
       rises[its] = std::max(rises[its], std::clamp(rise, kLeastRise, kMostCorrection));
+      ++misses;
     }
+    if (misses >= kMostMisses) break;
   }
   for (std::size_t its = 0; its < rises.size(); ++its) policy.terms[its].correction *= rises[its];
-  return std::ranges::count(rises, 1) == std::ssize(rises);
+  if (misses > 0) return false;
+
+  const Claims others = claims_of(*policy.tables, false);
+  for (std::size_t index = 0; index < covers.size() && !others.claims.empty(); ++index) {
+    const std::vector<Finding> findings =
+        certify({policy, {&covers[index], 1}}, others.claims, Effort::kUsual);
+    if (std::optional<Policy> more =
+            with_more_binding(policy, others, findings, &Finding::bound, 1)) {
+      policy = *std::move(more);
+      return false;
+    }
+  }
+  return true;
+}
+
+std::optional<CertifiedRun> certified_once(const Policy& policy) {
+  CertifiedRun tried = every_segment_of(policy);
+  std::vector<Finding> findings;
+  for (const bool binding : {true, false}) {
+    if (!keeps(tried, claims_of(*policy.tables, binding), Effort::kUsual, findings))
+      return std::nullopt;
+  }
+  return tried;
 }
 
 Policy calibrated(const Policy& policy, bool screen) {
@@ -186,20 +225,11 @@ std::optional<CertifiedRun> certified(Policy policy, Effort effort, bool as_it_i
                                                   : kWithinDoubt;
     if (ratio > (kept ? 1 : hopeless)) break;
     if (!is_first && !kept && luck_of_slots(policy) > 1) ++policy.dither;
-    if (policy.each_segment && !problem.is_steady() && !keeps_each_segment(policy)) continue;
-    CertifiedRun tried{std::make_shared<PlannedRun>(policy, problem.classes()),
-                       std::vector<Finding>(problem.promises().size())};
-
+    if (policy.uses_covers() && !keeps_each_segment(policy)) continue;
+    CertifiedRun tried = every_segment_of(policy);
     std::vector<Finding> findings;
-    const auto keeps = [&](const Claims& some) {
-      findings = certify(*tried.run, some.claims, effort);
-      for (std::size_t index = 0; index < findings.size(); ++index)
-        tried.findings[some.promises[index]] = findings[index];
-      return std::ranges::equal(findings, some.claims, std::less_equal(), &Finding::bound,
-                                &Claim::allowed);
-    };
     const Claims binding = claims_of(*policy.tables, true);
-    const bool keeps_binding = keeps(binding);
+    const bool keeps_binding = keeps(tried, binding, effort, findings);
     double lowered = 1;
     if (problem.is_steady()) {
       // On a rough channel a finding may be the luck of one schedule.
@@ -209,7 +239,8 @@ std::optional<CertifiedRun> certified(Policy policy, Effort effort, bool as_it_i
       lower_aims(policy, binding, findings);
     }
     if (!keeps_binding) continue;
-    if (const Claims others = claims_of(*policy.tables, false); !keeps(others)) {
+    if (const Claims others = claims_of(*policy.tables, false);
+        !keeps(tried, others, effort, findings)) {
       policy = calibrated(*with_more_binding(policy, others, findings, &Finding::bound, 1));
       ++attempts;
       continue;

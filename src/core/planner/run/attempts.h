@@ -21,9 +21,12 @@ struct CertifiedRun {
 // Corrected by a small sample. With `screen`, it also looks at the promises that do not bind yet.
 Policy calibrated(const Policy& policy, bool screen = false);
 
-// Whether the neediest segments, and a few through the rest, each keep the promises by themselves.
-// If not, the corrections rise.
+// Whether every segment keeps every promise by itself, by a certificate for each cover. If not, the
+// corrections rise, or more promises bind.
 bool keeps_each_segment(Policy& policy);
+
+// One certificate of the whole run, just as the policy sends it.
+std::optional<CertifiedRun> certified_once(const Policy& policy);
 
 // Settles the prices, certifies and learns, a few times over. With `as_it_is`, the first attempt is
 // at the prices given. It is a pure function of its arguments.

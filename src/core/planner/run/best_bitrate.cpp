@@ -33,30 +33,41 @@ Policy at_budget(const SmallestBudget& smallest, std::uint32_t budget) {
 // reaches what `plan_for` leaves at the peak budget, from where each segment keeps that by itself.
 Policy with_guard(Policy policy, std::uint32_t smallest, const PeakBudget& peak) {
   if (policy.problem().is_steady() || policy.terms.empty()) return policy;
-  if (policy.budget >= peak.slots.value_or(~0U)) {
+  if (policy.budget >= peak.slots().value_or(~0U)) {
+    const std::vector<std::uint32_t>& binding = peak.policy.tables->binding_promises();
+    if (binding.size() > policy.terms.size())
+      policy = policy.with_tables(policy.tables->order(), binding);
     policy.each_segment = true;
-    for (std::size_t binding = 0; binding < policy.terms.size(); ++binding)
-      policy.terms[binding].correction = peak.policy.terms[binding].correction;
+    for (std::size_t index = 0; index < policy.terms.size(); ++index)
+      policy.terms[index].correction = peak.policy.terms[index].correction;
     return policy;
   }
   const double along =
       portable_log(1.0 * policy.budget / smallest) /
-      portable_log(peak.slots.value_or(policy.problem().largest_budget() + 1) * 1.0 / smallest);
+      portable_log(peak.slots().value_or(policy.problem().largest_budget() + 1) * 1.0 / smallest);
   const double strictest = std::min(std::ranges::max(policy.tables->allowed()), kLoosestGuard);
   policy.guard =
       kLoosestGuard * portable_exp(along * along * portable_log(strictest / kLoosestGuard));
   return policy;
 }
 
+// No rule is sought if no layer could follow one.
+std::optional<CertifiedRun> coded_if_any_may_be(const Policy& plain) {
+  for (std::size_t layer = 0; layer < plain.problem().layers(); ++layer) {
+    if (plain.may_have_xor_rows(layer)) return with_cheaper_codes(plain);
+  }
+  return std::nullopt;
+}
+
 CertifiedRun with_best_codes(const CertifiedRun& plain) {
-  return with_cheaper_codes(plain.policy()).value_or(plain);
+  return coded_if_any_may_be(plain.policy()).value_or(plain);
 }
 
 // Many segments take long to certify, so their plain codes are certified only if no others will do.
 std::optional<CertifiedRun> certified_with_codes(Policy policy) {
   if (!policy.problem().is_steady()) {
     if (settle_prices(policy).ratio > 1.1) return std::nullopt;
-    if (std::optional<CertifiedRun> coded = with_cheaper_codes(policy)) return coded;
+    if (std::optional<CertifiedRun> coded = coded_if_any_may_be(policy)) return coded;
     return certified(calibrated(policy), Effort::kUsual);
   }
   const std::optional<CertifiedRun> plain = certified(policy, Effort::kUsual);
@@ -104,8 +115,11 @@ std::optional<CertifiedRun> best_bitrate(const SmallestBudget& smallest, const P
   const bool aims_higher =
       guarded.guard < lean.guard ||
       !std::ranges::equal(widest.terms, lean.terms, {}, &Terms::aim, &Terms::aim);
-  if (!found && guarded.each_segment && !lean.each_segment)
-    found = certified(peak.policy.at_budget(budget), Effort::kThorough, true);
+  if (!found && guarded.uses_covers()) {
+    return budget == peak.policy.budget
+               ? peak.certified
+               : certified(at_budget(peak, budget), Effort::kThorough, true);
+  }
   if (!found && aims_higher) found = certified_with_codes(for_bitrate(lean));
   if (found) return found;
   found = budget == smallest.policy.budget

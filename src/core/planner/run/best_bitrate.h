@@ -7,8 +7,9 @@
 
 namespace layercast::inline planner {
 
-// For a budget that is no smaller than the smallest. Nothing if it has no certificate all the same,
-// as where its slots fall in step with a trace. It refers to the problem.
+// For a budget that is no smaller than the smallest. From the peak budget on, each segment keeps
+// the promises by itself. Nothing if it has no certificate all the same, as where its slots fall in
+// step with a trace. It refers to the problem.
 std::optional<CertifiedRun> best_bitrate(const SmallestBudget& smallest, const PeakBudget& peak,
                                          const FixedSpread& fixed, std::uint32_t budget);
 

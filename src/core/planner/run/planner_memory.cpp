@@ -10,38 +10,72 @@ Planner::Memory::Memory(const Scenario& scenario, const FixedSpread& fixed, std:
   if (!hint.empty()) hinted_ = parse_decision(hint, problem_);
 }
 
+Planner::Memory& Planner::Memory::without_margin() {
+  if (given_.plan_for <= given_.promise) return *this;
+  return *without_margin_.get([&] {
+    Scenario scenario = given_;
+    scenario.plan_for = scenario.promise;
+    return std::make_unique<Memory>(scenario, fixed_, "");
+  });
+}
+
+const Planner::Memory::Budgets& Planner::Memory::budgets() {
+  return budgets_.get([&] {
+    const SmallestBudget smallest = smallest_budget(problem_, fixed_);
+    return Budgets{smallest, peak_budget(smallest)};
+  });
+}
+
 const Planner::Memory::Search& Planner::Memory::search(const Progress& progress) {
   return search_.get([&] {
     constexpr std::string_view kTask = "planning";
+    const std::uint32_t budget = given_.budget;
     progress(kTask, 0, 2);
-    Search found{smallest_budget(problem_, fixed_)};
-    found.peak = peak_budget(found.smallest);
+    Search found{budgets()};
     progress(kTask, 1, 2);
     if (!given_.coding.packets.empty()) {
-      std::tie(found.policy, found.certified) = with_own_packets(found.smallest, fixed_);
-    } else if (found.smallest.slots().value_or(~0U) <= given_.budget) {
-      found.certified = best_bitrate(found.smallest, found.peak, fixed_, given_.budget);
-      if (!found.certified) {
-        found.smallest = certified_budget(found.smallest.policy, given_.budget + 1);
-        found.peak = peak_budget(found.smallest);
-      } else if (!found.certified->policy().each_segment && found.peak.slots <= given_.budget &&
-                 found.peak.slots) {
-        found.peak.slots = given_.budget + 1;
+      std::tie(found.with_own_packets, found.certified) = with_own_packets(found.smallest, fixed_);
+    } else {
+      // A budget that has no certificate all the same lies below the one that it was to be.
+      while (found.accepted().fits(budget)) {
+        found.certified = best_bitrate(found.smallest, found.peak, fixed_, budget);
+        if (found.certified) break;
+        if (problem_.is_steady() || !found.peak.fits(budget))
+          found.smallest = certified_budget(found.smallest.policy, budget + 1);
+        found.peak = peak_budget(found.smallest, budget + 1);
       }
     }
-    if (given_.coding.packets.empty())
-      found.policy = found.certified ? found.certified->policy() : best_effort(found.smallest);
     progress(kTask, 2, 2);
     return found;
   });
 }
 
-const Policy& Planner::Memory::policy() { return hinted_ ? hinted_->policy : search().policy; }
+// The promises without their margin if that fits, or else for the run's mean if that does.
+Policy Planner::Memory::short_of_promises(const Budgets& found) {
+  const std::uint32_t budget = given_.budget;
+  const Budgets& eased = &without_margin() == this ? found : without_margin().budgets();
+  for (const auto& [budgets, needed] : {std::pair(&eased, &eased.accepted()),
+                                        {&found, &found.smallest},
+                                        {&eased, &eased.smallest}}) {
+    if (!needed->fits(budget)) continue;
+    if (const auto run = best_bitrate(budgets->smallest, budgets->peak, fixed_, budget))
+      return run->policy().for_problem(problem_);
+  }
+  return best_effort(found.smallest);
+}
+
+const Policy& Planner::Memory::policy() {
+  return hinted_ ? hinted_->policy : policy_.get([&] {
+    const Search& found = search();
+    if (found.certified) return found.certified->policy();
+    return found.with_own_packets ? *found.with_own_packets : short_of_promises(found);
+  });
+}
 
 const Decision& Planner::Memory::decision() {
   return hinted_ ? *hinted_ : decision_.get([&] {
     const Search& found = search();
-    return Decision{found.policy, found.smallest.slots(), found.peak.slots,
+    return Decision{policy(), found.accepted().slots(), found.peak.slots(),
                     successes_when_sent(settled(), run())};
   });
 }

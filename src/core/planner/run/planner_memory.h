@@ -13,12 +13,21 @@ namespace layercast::inline planner {
 
 class Planner::Memory {
  public:
-  struct Search {
+  struct Budgets {
     SmallestBudget smallest;
     PeakBudget peak;
-    // At the scenario's budget. It has a certificate if it keeps the promises.
-    Policy policy;
+
+    // The one that the scenario asks for.
+    const SmallestBudget& accepted() const {
+      return smallest.policy.problem().scenario().shed_peaks ? smallest : peak;
+    }
+  };
+
+  struct Search : Budgets {
+    // At the scenario's budget, if that keeps the promises.
     std::optional<CertifiedRun> certified;
+    // For the scenario's own packets, whether or not they do.
+    std::optional<Policy> with_own_packets;
   };
 
   Memory(const Scenario& scenario, const FixedSpread& fixed, std::string_view hint);
@@ -31,7 +40,12 @@ class Planner::Memory {
   const Problem& problem() const { return problem_; }
   const Scenario& settled();
 
-  // A hint spares these two, as long as nobody asks for them.
+  // Of the same scenario with `plan_for` at `promise`. This one, if that is no change.
+  Memory& without_margin();
+
+  // A hint spares these three, as long as nobody asks for them. The budgets are those that a search
+  // starts from, whatever the scenario's own is.
+  const Budgets& budgets();
   const Search& search(const Progress& progress = no_progress);
   bool keeps_promises(const Progress& progress = no_progress) {
     return search(progress).certified.has_value();
@@ -47,13 +61,17 @@ class Planner::Memory {
 
  private:
   const Policy& policy();
+  Policy short_of_promises(const Budgets& found);
 
   Scenario given_;
   FixedSpread fixed_;
   Scenario assumed_;
   Problem problem_;
   std::optional<Decision> hinted_;
+  MadeOnce<std::unique_ptr<Memory>> without_margin_;
+  MadeOnce<Budgets> budgets_;
   MadeOnce<Search> search_;
+  MadeOnce<Policy> policy_;
   MadeOnce<Decision> decision_;
   MadeOnce<std::shared_ptr<const PlannedRun>> run_;
   MadeOnce<Scenario> settled_;

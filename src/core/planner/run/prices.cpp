@@ -116,6 +116,13 @@ Forecast settle_prices(Policy& policy) { return settle(policy, false); }
 
 bool seems_enough(Policy policy) { return settle(policy, true).ratio <= 1; }
 
+bool seems_accepted(const Policy& policy) {
+  const Problem& problem = policy.problem();
+  if (problem.is_steady() || problem.scenario().shed_peaks) return seems_enough(policy);
+  const Problem neediest = problem.with_only(policy.tables->strata().front().sizes);
+  return seems_enough(policy.for_only(neediest));
+}
+
 std::optional<Policy> fewest_slots(Policy policy) {
   const std::optional<std::uint32_t> slots =
       first_enough(policy.budget, 1, policy.problem().largest_budget(), [&](std::uint32_t budget) {

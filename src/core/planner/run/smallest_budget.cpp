@@ -112,6 +112,13 @@ SmallestBudget smallest_in(const Problem& problem, SlotOrder order, bool edge_is
                           rival);
 }
 
+// What fails with many times the tables' estimate fails for a reason that slots do not cure.
+std::uint32_t most_to_try(const Policy& policy, std::uint32_t least) {
+  constexpr std::uint32_t kMostTimesEstimate = 16;
+  return std::min(policy.problem().largest_budget(),
+                  kMostTimesEstimate * std::max({policy.budget, least, 16U}));
+}
+
 // How many budgets after the smallest are tried too.
 std::uint32_t budgets_to_check(const Problem& problem, std::uint32_t budget) {
   constexpr std::uint32_t kSmallBudget = 500;
@@ -172,10 +179,7 @@ Policy first_policy(const Problem& problem, SlotOrder order) {
 
 SmallestBudget certified_budget(const Policy& policy, std::uint32_t least, std::uint32_t rival) {
   const Problem& problem = policy.problem();
-  // What fails with so many times the tables' estimate fails for a reason that slots do not cure.
-  constexpr std::uint32_t kMostTimesEstimate = 16;
-  const std::uint32_t most = std::min(problem.largest_budget(),
-                                      kMostTimesEstimate * std::max({policy.budget, least, 16U}));
+  const std::uint32_t most = most_to_try(policy, least);
   while (least <= most && least < rival) {
     SmallestBudget found{policy};
     const auto is_enough = [&](std::uint32_t budget) {
@@ -222,12 +226,12 @@ SmallestBudget smallest_budget(const Problem& problem, const FixedSpread& fixed,
   return *std::move(best);
 }
 
-PeakBudget peak_budget(const SmallestBudget& smallest) {
+PeakBudget peak_budget(const SmallestBudget& smallest, std::uint32_t least) {
   constexpr std::size_t kCandidates = 16;
   const Tables& tables = *smallest.policy.tables;
   const std::span<const SizeClass> strata = tables.strata();
   if (tables.problem().is_steady() || !smallest.certified)
-    return {smallest.slots(), strata.front().segment, smallest.policy};
+    return {smallest, strata.front().segment};
 
   Policy policy = smallest.policy;
   policy.guard = 1;
@@ -243,16 +247,27 @@ PeakBudget peak_budget(const SmallestBudget& smallest) {
   const Problem only = tables.problem().with_only(neediest.sizes);
   const std::optional<Policy> estimated = estimated_budget(policy.for_only(only), false);
   const SmallestBudget alone =
-      estimated ? certified_budget(*estimated, smallest.policy.budget) : SmallestBudget{policy};
+      estimated ? certified_budget(*estimated, std::max(smallest.policy.budget, least))
+                : SmallestBudget{policy};
   policy = alone.policy.for_problem(tables.problem());
+  policy.guard = kLoosestGuard;
   // Many segments are split more roughly than one, and another may be needier than the tables say.
-  for (std::uint32_t tries = 0;
-       alone.certified && policy.budget <= tables.problem().largest_budget();) {
-    if (keeps_each_segment(policy)) return {policy.budget, neediest.segment, policy};
-    policy.budget += tries * (1 + policy.budget / kSlotsForEachStep);
-    ++tries;
+  const std::uint32_t most = alone.certified ? most_to_try(policy, least) : 0;
+  for (std::uint32_t budget = policy.budget, steps = 0; budget <= most; steps += 1 + steps / 4) {
+    policy = policy.at_budget(budget);
+    if (keeps_each_segment(policy)) {
+      if (std::optional<CertifiedRun> run = certified_once(policy))
+        return {{policy, std::move(run)}, neediest.segment};
+    }
+    budget += steps * (1 + budget / kSlotsForEachStep);
   }
-  return {std::nullopt, neediest.segment, policy};
+  return {{policy}, neediest.segment};
+}
+
+SmallestBudget accepted_budget(const SmallestBudget& smallest) {
+  if (smallest.policy.problem().scenario().shed_peaks) return smallest;
+  PeakBudget peak = peak_budget(smallest);
+  return {std::move(peak.policy), std::move(peak.certified)};
 }
 
 }  // namespace layercast::inline planner

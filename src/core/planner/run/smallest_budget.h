@@ -20,6 +20,7 @@ struct SmallestBudget {
   std::optional<std::uint32_t> slots() const {
     return certified ? std::optional(policy.budget) : std::nullopt;
   }
+  bool fits(std::uint32_t budget) const { return certified && policy.budget <= budget; }
   // The group whose failures cost most. Nothing if no group is promised anything.
   std::optional<std::size_t> limiting_group() const;
 
@@ -28,7 +29,7 @@ struct SmallestBudget {
   std::optional<CertifiedRun> certified;
 };
 
-// With the spread that needs least, if none is fixed.
+// For the mean over the run. With the spread that needs least, if none is fixed.
 SmallestBudget smallest_budget(const Problem& problem, const FixedSpread& fixed,
                                std::uint32_t rival = ~0U);
 
@@ -47,15 +48,16 @@ Policy first_policy(const Problem& problem, SlotOrder order);
 // The longest that may help, or the fixed one.
 std::uint32_t widest_spread_ms(const Problem& problem, const FixedSpread& fixed);
 
-struct PeakBudget {
-  std::optional<std::uint32_t> slots;
+// The smallest budget at which each segment keeps the promises by itself.
+struct PeakBudget : SmallestBudget {
   // The first segment with the sizes that set it.
   std::uint32_t segment = 0;
-  // With which each segment was found to keep the promises there.
-  Policy policy;
 };
 
-// For the segment that the tables find neediest. It is no less than the smallest budget.
-PeakBudget peak_budget(const SmallestBudget& smallest);
+// It is no less than the smallest budget, nor than `least`.
+PeakBudget peak_budget(const SmallestBudget& smallest, std::uint32_t least = 1);
+
+// The one of the two that the scenario asks for.
+SmallestBudget accepted_budget(const SmallestBudget& smallest);
 
 }  // namespace layercast::inline planner

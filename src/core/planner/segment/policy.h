@@ -47,6 +47,12 @@ struct CodeRule {
 struct Policy {
   const Problem& problem() const { return tables->problem(); }
   std::uint32_t used_slots() const;
+  // Whether segments of different sizes are each to keep the promises, in their covers' slots.
+  bool uses_covers() const { return each_segment && !problem().is_steady(); }
+  // A cover's certificate says nothing of a smaller segment's XOR rows.
+  bool may_have_xor_rows(std::size_t layer) const {
+    return !uses_covers() || !problem().is_promised(layer) || tables->covers().are_exact();
+  }
   // What the failures would cost if each were at its aim.
   double cost_at_aims() const;
   // The same with tables of its own. Promises that are new to it get prices that are too low.

@@ -56,6 +56,9 @@ class SplitSearch {
     return finished(all).split;
   }
 
+  // Another segment's packets and modes.
+  Split sent_as(Split split) { return finished({std::move(split)}).split; }
+
  private:
   std::uint32_t sources(const Split& split, std::size_t layer) const {
     return problem_.source_packets(sizes_, layer, split.modes[layer]);
@@ -95,7 +98,7 @@ class SplitSearch {
       const std::vector<double> limits = limits_for(top, margin);
       if (!best || std::ranges::equal(best->split.failures, limits, std::less_equal())) break;
       best = with_best_modes(top, best->split.modes, limits, best->split.packets);
-      if (problem_.is_steady() || !policy_.each_segment) break;
+      if (!policy_.uses_covers()) break;
     }
     if (!best) return std::nullopt;
     cost_.set_limits({});
@@ -294,7 +297,7 @@ class SplitSearch {
 
 // Whether a segment that must keep the promises by itself has nothing to spare for a faster code.
 bool has_no_room(const Policy& policy, const Split& split) {
-  if (!policy.each_segment || policy.problem().is_steady()) return false;
+  if (!policy.uses_covers()) return false;
   for (std::size_t binding = 0; binding < split.failures.size(); ++binding) {
     if (split.failures[binding] >
         kMargin * policy.tables->allowed()[policy.tables->promise(binding).group])
@@ -306,7 +309,9 @@ bool has_no_room(const Policy& policy, const Split& split) {
 }  // namespace
 
 Split split_slots(const Policy& policy, const LayerSizes& sizes) {
-  return SplitSearch(policy, sizes).run();
+  const LayerSizes& cover = policy.uses_covers() ? policy.tables->covers().of(sizes) : sizes;
+  const Split split = SplitSearch(policy, cover).run();
+  return cover == sizes ? split : SplitSearch(policy, sizes).sent_as(split);
 }
 
 Allocation allocate(const Policy& policy, const Block& block, const LayerSizes& sizes,
@@ -320,7 +325,9 @@ Allocation allocate(const Policy& policy, const Block& block, const LayerSizes& 
     const LayerAllocation whole{static_cast<std::uint32_t>(divide_up(
                                     sizes[layer], problem.scenario().packet_bytes_in(mode))),
                                 split.packets[layer], problem.plain_code(layer), mode};
-    allocation.layers.push_back(is_plain ? whole : policy.codes[layer].applied_to(whole));
+    allocation.layers.push_back(is_plain || !policy.may_have_xor_rows(layer)
+                                    ? whole
+                                    : policy.codes[layer].applied_to(whole));
   }
   return allocation;
 }

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "core/planner/made_once.h"
+#include "core/planner/tables/covers.h"
 #include "core/planner/tables/overlap.h"
 
 namespace layercast::inline planner {
@@ -67,6 +68,9 @@ class Tables {
   // A few of the problem's classes that stand for all, by falling need. Each of the neediest stands
   // for itself, and the others for strata that grow.
   std::span<const SizeClass> strata() const;
+  const Covers& covers() const {
+    return covers_.get([&] { return Covers(*this); });
+  }
 
  private:
   std::vector<Lane> promised_lanes() const;
@@ -81,6 +85,7 @@ class Tables {
   std::vector<std::vector<Rates>> rates_;
   mutable MadeOnce<std::unique_ptr<JointTable>> crowd_;
   mutable MadeOnce<std::vector<SizeClass>> strata_;
+  mutable MadeOnce<Covers> covers_;
 };
 
 // Packets for each source packet with which about half of the crowd decodes a layer in this mode.

@@ -144,6 +144,7 @@ TEST(Sizing, SamplesTheLargestSegmentThatIsSentWholeThoughALargerOneSheds) {
                     .budget = 100,
                     .groups = {{.name = "all", .phones = 1, .target_layer = 2}}};
   scenario.video.sizes.assign(scenario.segments, {500, 1000});
+  scenario.shed_peaks = true;
   scenario.video.sizes[30] = {500, 8000};
   scenario.video.sizes[700] = {600, 50'000};
   const Planner planner(scenario);

@@ -140,6 +140,7 @@ TEST(Peaks, SheddingComesOffTheAllowanceAndNotAsCertainRisk) {
   Scenario scenario = one_group({10, 20}, independent(0.1), 80);
   scenario.coding.scheme = Scheme::kSystematic;
   scenario.segments = 1000;
+  scenario.shed_peaks = true;
   scenario.video.sizes.resize(scenario.segments, scenario.video.sizes[0]);
   for (const std::uint32_t peaks : {3, 7, 11}) {
     for (std::uint32_t peak = 0; peak < peaks; ++peak) scenario.video.sizes[100 + peak][1] = 1600;
@@ -159,6 +160,7 @@ TEST(Peaks, ThatKeepInStepWithATracesOutagesStrikeSomePhonesEachTime) {
       one_group({20}, {TraceReplay{{std::make_shared<const LossTrace>(lost)}, 10}}, 1);
   scenario.spread_ms = 0;
   scenario.segments = 1000;
+  scenario.shed_peaks = true;
   scenario.video.sizes.resize(100, scenario.video.sizes[0]);
   scenario.video.sizes[0][0] *= 2;
   // A hundredth of the segments have 40 packets, and 30% of each such frame is lost.

@@ -1,0 +1,34 @@
+// A few sizes that cover all of a run's segments, so that a certificate for each is within reach.
+//
+// A segment that must keep the promises by itself is sent in the slots and modes of its cover,
+// which is at least as large in every layer. With a dense code, each source packet less is one more
+// packet to spare on every path, so the cover's certificate holds for the segment too.
+#pragma once
+
+#include <vector>
+
+#include "core/planner/problem.h"
+
+namespace layercast::inline planner {
+
+class Tables;
+
+class Covers {
+ public:
+  explicit Covers(const Tables& tables);
+
+  // By falling need.
+  std::span<const SizeClass> all() const { return covers_; }
+  // Sizes that are unlike any of the run's are their own.
+  const LayerSizes& of(const LayerSizes& sizes) const;
+  // Whether each segment has just as many source packets as its cover in every promised layer.
+  bool are_exact() const { return are_exact_; }
+
+ private:
+  std::vector<SizeClass> covers_;
+  // For each cover, the least sizes that it stands for.
+  std::vector<LayerSizes> floors_;
+  bool are_exact_ = true;
+};
+
+}  // namespace layercast::inline planner
