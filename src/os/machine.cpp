@@ -99,6 +99,12 @@ std::optional<std::uint64_t> number_after(const std::string& label, const Path& 
   return std::nullopt;
 }
 
+std::size_t open_file_limit() {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  return limit.rlim_cur;
+}
+
 void allow_links_to(std::size_t nodes) {
   constexpr std::size_t kOtherDescriptors = 256;  // etcd refuses to start with 150.
   rlimit limit{};

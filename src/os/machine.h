@@ -28,4 +28,6 @@ std::optional<std::uint64_t> number_after(const std::string& label, const Path& 
 // that is too few for a part of a cluster of so many nodes.
 void allow_links_to(std::size_t nodes);
 
+std::size_t open_file_limit();
+
 }  // namespace layercast::inline os

@@ -1,4 +1,5 @@
-layercast_part(web USES layercast::results layercast::planner PkgConfig::httplib)
+layercast_part(web USES layercast::results layercast::planner layercast::net
+               TESTS_USE PkgConfig::httplib)
 
 # Pages must open offline, so their sources and the charting library go into the program.
 find_file(D3_JS d3.min.js PATHS /usr/share/nodejs/d3/dist REQUIRED)

@@ -1,12 +1,10 @@
 #include "web/live_view.h"
 
-#include <httplib.h>
-
 #include <condition_variable>
-#include <future>
 #include <mutex>
 #include <thread>
 
+#include "cluster/net/page_server.h"
 #include "core/base/error.h"
 #include "os/clock.h"
 #include "results/export/json.h"
@@ -21,8 +19,6 @@ using Json = nlohmann::ordered_json;
 
 constexpr const char* kLoopback = "127.0.0.1";
 constexpr int kThreads = 16;  // Each watcher holds one.
-constexpr int kForbidden = 403;
-constexpr int kUnavailable = 503;
 
 // A judgement is served for this many times as long as it took to make, so that watching a long
 // run takes about a twentieth of a core from it.
@@ -36,9 +32,8 @@ constexpr Duration kLinger = 3s;
 constexpr Duration kWatchedFor = 10s;
 
 // Another site's page could reach a loopback port through a name that it points here.
-bool asks_for_loopback(const httplib::Request& request) {
-  const std::string host = request.get_header_value("Host");
-  const std::string name = host.substr(0, host.rfind(':'));
+bool asks_for_loopback(const PageRequest& request) {
+  const std::string name = request.host.substr(0, request.host.rfind(':'));
   return name == kLoopback || name == "localhost";
 }
 
@@ -46,32 +41,11 @@ bool asks_for_loopback(const httplib::Request& request) {
 
 class LiveView::Server {
  public:
-  explicit Server(const Path& run_directory) : run_(RunDirectory::open(run_directory)) {
-    http_.new_task_queue = [] { return new httplib::ThreadPool(kThreads); };
-    // An idle connection would hold up the end of the run.
-    http_.set_keep_alive_max_count(1).set_keep_alive_timeout(1);
-    // By this header web/live/worker.js tells us from a later user of the port.
-    http_.set_default_headers({{"Cache-Control", "no-store"}, {"Server", "layercast"}});
-    offer("/", "text/html; charset=utf-8", [this] { return report_page(latest(0s)); });
-    offer("/data", "application/json", [this] { return json_text(latest(0s)); });
-    offer("/next", "application/json", [this] { return json_text(latest(kPollTime)); });
-    offer("/worker.js", "text/javascript",
-          [] { return std::string(assets().at("live/worker.js")); });
-    port_ = http_.bind_to_any_port(kLoopback);
-    if (port_ < 0) throw_errno("cannot open a port for the live view");
-    listening_ = std::async(std::launch::async, [this] { http_.listen_after_bind(); });
-  }
+  explicit Server(const Path& run_directory) : run_(RunDirectory::open(run_directory)) {}
 
-  ~Server() {
-    std::this_thread::sleep_for(close_at_ - BootClock::now());
-    // A server takes no notice of stop() until its thread has begun to listen.
-    while (!http_.is_running() && listening_.wait_for(1ms) == std::future_status::timeout) {
-    }
-    http_.stop();
-    listening_.wait();
-  }
+  ~Server() { std::this_thread::sleep_for(close_at_ - BootClock::now()); }
 
-  int port() const { return port_; }
+  int port() const { return http_.port(); }
 
   void finish(const Json& data) {
     const std::lock_guard lock(mutex_);
@@ -84,20 +58,30 @@ class LiveView::Server {
   }
 
  private:
-  void offer(const char* path, const char* type, const std::function<std::string()>& content) {
-    http_.Get(path, [=](const httplib::Request& request, httplib::Response& response) {
-      if (!asks_for_loopback(request)) {
-        response.status = kForbidden;
-        return;
-      }
-      try {
-        response.set_content(content(), type);
-      } catch (const Error& error) {
-        response.status = kUnavailable;
-        response.set_header("Refresh", "2");  // A browser asks again by itself.
-        response.set_content(error.what(), "text/plain; charset=utf-8");
-      }
-    });
+  PageAnswer answer(const PageRequest& request) {
+    PageAnswer answer{.status = PageAnswer::kForbidden};
+    try {
+      if (asks_for_loopback(request)) answer = page_at(request.path);
+    } catch (const Error& error) {
+      // A browser asks again by itself.
+      answer = {
+          .status = PageAnswer::kUnavailable, .body = error.what(), .headers = {{"Refresh", "2"}}};
+    }
+    // By the second, web/live/worker.js tells us from a later user of the port.
+    answer.headers.insert({{"Cache-Control", "no-store"}, {"Server", "layercast"}});
+    return answer;
+  }
+
+  PageAnswer page_at(const std::string& path) {
+    if (path == "/") return {.type = "text/html; charset=utf-8", .body = report_page(latest(0s))};
+    if (path == "/data" || path == "/next") {
+      return {.type = "application/json",
+              .body = json_text(latest(path == "/next" ? kPollTime : 0s))};
+    }
+    if (path == "/worker.js") {
+      return {.type = "text/javascript", .body = std::string(assets().at("live/worker.js"))};
+    }
+    return {.status = PageAnswer::kNotFound};
   }
 
   // The report as it stands after `wait`, or the final one as soon as there is one.
@@ -140,9 +124,9 @@ class LiveView::Server {
   Instant stale_at_;
   std::optional<Instant> asked_at_;
   Instant close_at_;
-  httplib::Server http_;
-  int port_ = 0;
-  std::future<void> listening_;
+  // Last, so that its threads end first.
+  PageServer http_{
+      {kLoopback}, kThreads, [this](const PageRequest& request) { return answer(request); }};
 };
 
 LiveView::LiveView(const Path& run_directory) : server_(std::make_unique<Server>(run_directory)) {}

@@ -2,6 +2,7 @@
 // the listener answers with a keep-alive.
 #include "cluster/net/network.h"
 
+#include <algorithm>
 #include <asio/ssl/context.hpp>
 #include <atomic>
 
@@ -12,6 +13,7 @@
 #include "cluster/net/connection.h"
 #include "cluster/net/tls.h"
 #include "core/base/error.h"
+#include "os/machine.h"
 #include "os/random_id.h"
 
 namespace layercast::inline net {
@@ -28,6 +30,9 @@ constexpr Duration kSlowestRedial = 400ms;
 constexpr Duration kQuickDial = 150ms;
 constexpr int kOutagePerPatience = 32;
 constexpr Duration kAcceptRetry = 100ms;
+// Of connections that have not named their service. Each holds the buffers of a handshake.
+constexpr std::size_t kMostCallers = 2048;
+constexpr Duration kTimeToBeKnown = std::chrono::milliseconds(500);
 
 // Makes connections, and reaches all that live.
 class Connections {
@@ -234,16 +239,30 @@ class Listener {
 
     Listener& listener;
     std::shared_ptr<Connection> connection;
+    Instant came_at = BootClock::now();
   };
 
+  // Callers may be strangers, and must leave the node most of its files. More of them wait in the
+  // kernel's queue, or push out one that has had time enough.
+  bool make_room() {
+    if (callers_.size() < std::min(open_file_limit() / 4, kMostCallers)) return true;
+    const auto oldest = std::ranges::min_element(
+        callers_, {}, [](const auto& entry) { return entry.second->came_at; });
+    if (BootClock::now() - oldest->second->came_at < kTimeToBeKnown) return false;
+    callers_.erase(oldest);
+    return true;
+  }
+
+  void accept_later() {
+    retry_ = loop_.after(kAcceptRetry, [this] { accept(); });
+  }
+
   void accept() {
+    if (!make_room()) return accept_later();
     acceptor_->async_accept(
         [this, alive = std::weak_ptr(acceptor_)](const std::error_code& error, tcp::socket socket) {
           if (alive.expired()) return;
-          if (error) {  // Such as too many open files, which may pass.
-            retry_ = loop_.after(kAcceptRetry, [this] { accept(); });
-            return;
-          }
+          if (error) return accept_later();  // Such as too many open files, which may pass.
           auto caller = std::make_unique<Caller>(*this, connections_.make(std::move(socket)));
           caller->connection->answer();
           callers_.emplace(caller.get(), std::move(caller));

@@ -1,1 +1,2 @@
-layercast_part(node USES layercast::net layercast::scenario prometheus-cpp::core PkgConfig::httplib)
+layercast_part(node USES layercast::net layercast::scenario prometheus-cpp::core
+               TESTS_USE PkgConfig::httplib)

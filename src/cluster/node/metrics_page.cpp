@@ -1,20 +1,19 @@
 #include "cluster/node/metrics_page.h"
 
-#include <httplib.h>
-
 #include "cluster/layout/address.h"
-#include "cluster/net/tls.h"
-#include "core/base/error.h"
 
 namespace layercast::inline node {
 namespace {
 
-std::unique_ptr<httplib::Server> make_server(const NodeContext& context) {
-  if (is_loopback(context.self.address)) return std::make_unique<httplib::Server>();
-  return std::make_unique<httplib::SSLServer>([&](SSL_CTX& tls) {
-    use_cluster_keys(&tls, context.keys);
-    return true;
-  });
+PageServer::Place place_of(const NodeContext& context) {
+  PageServer::Place place{listen_address(context.self), context.self.port(Port::kMetrics)};
+  if (!is_loopback(context.self.address)) place.keys = context.keys;
+  return place;
+}
+
+PageAnswer answer(const NodeContext& context, const PageRequest& request) {
+  if (request.path != "/metrics") return {.status = PageAnswer::kNotFound};
+  return {.type = "text/plain; version=0.0.4", .body = context.metrics.text()};
 }
 
 // The numbers that every role has.
@@ -43,29 +42,12 @@ void refresh_common_metrics(const NodeContext& context) {
 
 }  // namespace
 
-MetricsPage::MetricsPage(const NodeContext& context) : server_(make_server(context)) {
-  server_->new_task_queue = [] { return new httplib::ThreadPool(1); };
-  server_->set_keep_alive_max_count(1);
-  server_->Get("/metrics", [&context](const httplib::Request&, httplib::Response& response) {
-    response.set_content(context.metrics.text(), "text/plain; version=0.0.4");
-  });
-  const std::uint16_t port = context.self.port(Port::kMetrics);
-  if (!server_->bind_to_port(listen_address(context.self), port)) {
-    throw MachineFailure(context.self.name() + " cannot offer metrics on port " +
-                         std::to_string(port));
-  }
-
+MetricsPage::MetricsPage(const NodeContext& context) {
   refresh_common_metrics(context);
   refresh_ =
       context.loop.every(std::chrono::seconds(1), [&context] { refresh_common_metrics(context); });
-  thread_ = std::thread([this] { server_->listen_after_bind(); });
-}
-
-MetricsPage::~MetricsPage() {
-  // The server ignores a stop that comes before it runs.
-  while (!server_->is_running()) std::this_thread::yield();
-  server_->stop();
-  thread_.join();
+  server_.emplace(place_of(context), 1,
+                  [&context](const PageRequest& request) { return answer(context, request); });
 }
 
 }  // namespace layercast::inline node

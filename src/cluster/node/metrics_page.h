@@ -1,13 +1,9 @@
 #pragma once
 
-#include <memory>
-#include <thread>
+#include <optional>
 
+#include "cluster/net/page_server.h"
 #include "cluster/node/role.h"
-
-namespace httplib {
-class Server;
-}
 
 namespace layercast::inline node {
 
@@ -17,11 +13,9 @@ class MetricsPage {
  public:
   // Throws MachineFailure if the port is taken.
   explicit MetricsPage(const NodeContext& context);
-  ~MetricsPage();
 
  private:
-  std::unique_ptr<httplib::Server> server_;
-  std::thread thread_;
+  std::optional<PageServer> server_;
   Subscription refresh_;
 };
 
