@@ -1,9 +1,13 @@
 #include <fcntl.h>
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
+#include <sys/prctl.h>
 #include <unistd.h>
 
 #include <CLI/CLI.hpp>
 
 #include <algorithm>
+#include <csignal>
 #include <cstdio>
 #include <cwchar>
 #include <map>
@@ -22,6 +26,14 @@ void hold_closed_streams() {
     const int access = stream == STDERR_FILENO ? O_WRONLY : O_RDONLY;
     if (fcntl(stream, F_GETFD) < 0) open("/dev/null", access);
   }
+}
+
+// Whatever started this process, and however.
+void settle_process(const Path& called) {
+  hold_closed_streams();
+  std::signal(SIGCHLD, SIG_DFL);  // If it is ignored, children leave no word of how they ended.
+  prctl(PR_SET_NAME, called.filename().c_str());  // The kernel names it after its image.
+  spdlog::set_default_logger(spdlog::stderr_logger_mt("layercast"));
 }
 
 ExitStatus dispatch(int argc, char** argv) {
@@ -72,9 +84,9 @@ int fail(const std::exception& error, ExitStatus status, std::span<char*> words)
 
 int main(int argc, char** argv) {
   using layercast::ExitStatus;
-  layercast::hold_closed_streams();
   const std::span words(argv, argc);
   try {
+    layercast::settle_process(words.empty() ? "layercast" : words.front());
     return static_cast<int>(layercast::dispatch(argc, argv));
   } catch (const layercast::Error& error) {
     return layercast::fail(error, error.status(), words);

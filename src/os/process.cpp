@@ -77,7 +77,8 @@ Child::Child(const Launch& launch) {
   if (pid_ < 0) throw_errno(attempt);
   if (pid_ == 0) {
     prepare_child(launch, log, parent);
-    execve(argv[0], argv.data(), launch.environment ? envp.data() : environ);
+    execve(launch.image.empty() ? argv[0] : launch.image.c_str(), argv.data(),
+           launch.environment ? envp.data() : environ);
     const int cause = errno;
     _exit(write(failure_out.get(), &cause, sizeof cause) < 0 ? 126 : 127);
   }

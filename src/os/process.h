@@ -13,6 +13,8 @@ namespace layercast::inline os {
 
 struct Launch {
   Path program;
+  // The file that is run under that name. Empty: the program's own.
+  Path image;
   std::vector<std::string> arguments;
   // Where standard output and error are appended. Empty: the parent's own.
   Path log;

@@ -10,7 +10,12 @@
 
 namespace layercast::inline os {
 
-Path this_program() { return std::filesystem::read_symlink("/proc/self/exe"); }
+Path this_program() {
+  constexpr std::string_view kMark = " (deleted)";  // The kernel's, for a file that has no name.
+  std::string path = std::filesystem::read_symlink(kThisImage);
+  if (path.ends_with(kMark)) path.resize(path.size() - kMark.size());
+  return path;
+}
 
 Path find_program(const std::string& name) {
   const Path here = this_program().parent_path();

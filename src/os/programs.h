@@ -10,6 +10,10 @@ namespace layercast::inline os {
 // parent directory (where a test finds them), or on PATH. Throws MachineFailure if it is missing.
 Path find_program(const std::string& name);
 
+// Where this program was started from. Another file may have taken its place since.
 Path this_program();
+
+// Runs as this very program, also once its file has been replaced or removed.
+inline constexpr const char* kThisImage = "/proc/self/exe";
 
 }  // namespace layercast::inline os

@@ -8,9 +8,11 @@
 namespace layercast::inline control {
 
 // Stops the loop when the user or the system asks this process to end, or its terminal hangs up.
+// A log that has lost its reader is no such request, and no longer ends the process.
 class StopRequest {
  public:
   explicit StopRequest(Loop& loop) {
+    std::signal(SIGPIPE, SIG_IGN);
     for (const int number : {SIGINT, SIGTERM, SIGHUP}) {
       if (number == SIGHUP && is_ignored(number)) continue;  // As under nohup.
       signals_.push_back(loop.on_signal(number, [this, &loop] {

@@ -46,6 +46,8 @@ struct RoleStatus {
   // Why it cannot get ready, such as a limit of the machine. It ends a run before air time.
   std::string obstacle;
   Airing airing;
+  // A tower's: the serial of its run.
+  std::uint64_t serial = 0;
 };
 
 class Role {

@@ -47,7 +47,8 @@ class Tower : public Role {
     return {.run = run_.id(),
             .ready = plans_.stocked() && transmitter_.primed(),
             .obstacle = obstacle.empty() ? transmitter_.obstacle() : obstacle,
-            .airing = transmitter_.airing()};
+            .airing = transmitter_.airing(),
+            .serial = run_.serial()};
   }
 
  private:

@@ -56,9 +56,9 @@ void refuse_if_crowded(std::span<const KeptRun> runs) {
       counted(kMostEarlierPlans, "plan"), fmt::join(names, ", ")));
 }
 
-void begin_run(StoreClient& store, const RunSettings& settings, Duration limit) {
+std::uint64_t begin_run(StoreClient& store, const RunSettings& settings, Duration limit) {
   refuse_if_crowded(store.runs(limit));
-  store.begin_run(settings, limit);
+  const std::uint64_t serial = store.begin_run(settings, limit).serial;
   try {
     // Only now can the earlier runs gain no more plans.
     std::vector<KeptRun> earlier = store.runs(limit);
@@ -67,6 +67,7 @@ void begin_run(StoreClient& store, const RunSettings& settings, Duration limit) 
   } catch (const MachineFailure&) {
     // The run has begun all the same, and the next one deletes what is left.
   }
+  return serial;
 }
 
 }  // namespace layercast::inline control

@@ -26,6 +26,7 @@ std::vector<KeptRun> spent(std::vector<KeptRun> runs);
 void refuse_if_crowded(std::span<const KeptRun> runs);
 
 // Makes this the cluster's run, unless that is refused, and deletes what is spent. It blocks.
-void begin_run(StoreClient& store, const RunSettings& settings, Duration limit);
+// Returns the run's serial.
+std::uint64_t begin_run(StoreClient& store, const RunSettings& settings, Duration limit);
 
 }  // namespace layercast::inline control

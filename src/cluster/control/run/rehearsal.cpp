@@ -25,6 +25,8 @@ using namespace std::chrono_literals;
 
 // How long a run that could start waits for its spare tower, collector and store member.
 constexpr Duration kWaitForSpares = 5s;
+// How long a run that was replaced waits for the reports that are on their way.
+constexpr Duration kWaitWhenReplaced = 5s;
 constexpr Duration kDiskCheckPeriod = 100ms;
 constexpr std::uint64_t kLeastFreeBytes = 1 << 20;
 
@@ -51,10 +53,48 @@ class Rehearsal {
   Loop& loop() { return loop_; }
   Network& network() { return network_; }
 
-  void prepare() {
-    publish_settings();
-    await_nodes(BootClock::now() + options_.patience);
+  // The patience is for each piece, so large settings take as long as the link needs. Returns the
+  // run's serial.
+  std::uint64_t publish_settings() {
+    StoreClient store(cluster_.layout(), cluster_.keys_of(kOperator));
+    std::uint64_t serial = 0;
+    Worker worker(loop_);
+    const Subscription on_exit(nullptr, [&](void* /*nothing*/) { store.cancel(); });
+    worker.submit([&] { serial = begin_run(store, run_.settings(), options_.patience); },
+                  [&] { serial_ = serial; });
+    const auto stored = [&] {
+      refuse_obstacles();
+      return serial_.has_value();
+    };
+    try {
+      await(stored, Instant::max());
+    } catch (const StoreUnreachable& failure) {
+      const std::string missing = nodes().missing;
+      throw MachineFailure(missing.empty() ? failure.what()
+                                           : "the store does not answer: " + missing);
+    }
+    return serial;
   }
+
+  void await_nodes() {
+    const std::size_t all = monitor_.nodes().size();
+    const auto enough = [&] {
+      refuse_obstacles();
+      const Readiness state = nodes();
+      options_.progress("Nodes ready", state.ready, all);
+      return state.enough;
+    };
+    if (!await(enough, BootClock::now() + options_.patience))
+      throw MachineFailure("the cluster is not ready: " + nodes().missing +
+                           "; --wait gives it longer");
+    if (!await([this] { return all_ready(); }, BootClock::now() + kWaitForSpares)) {
+      options_.announce("Starting although " + nodes().missing + ".");
+    }
+    options_.progress("Nodes ready", all, all);
+  }
+
+  // When the wait for reports ends. Once the start is fixed.
+  Instant latest_end() const { return due() + options_.patience; }
 
   bool all_ready() const { return nodes().ready == monitor_.nodes().size(); }
 
@@ -68,6 +108,7 @@ class Rehearsal {
     const std::vector<Subscription> faults = schedule_faults(strike);
 
     run_to(0s);
+    refuse_if_replaced();
     writer_.emplace(loop_, run_, [this] { return StateWriter::State{monitor_.nodes(), log()}; });
     writer_->save_now();
     options_.announce("On air.");
@@ -77,14 +118,16 @@ class Rehearsal {
         options_.announce(news);
       }
     });
-    for (std::uint32_t segment = 0; segment < scenario_.segments && !stop_.made(); ++segment) {
+    for (std::uint32_t segment = 0; segment < scenario_.segments && !is_cut_short(); ++segment) {
       options_.progress("Segments on air", segment, scenario_.segments);
       run_to(times_.frame_start(segment + 1));
     }
     options_.progress("Segments on air", scenario_.segments, scenario_.segments);
     run_to(times_.block_end(scenario_.segments - 1));
-    const Instant due = *start_ + times_.deadline(scenario_.segments - 1);
-    copy_ = collection.finish(due, options_.patience, stop_, options_.progress, all_well);
+    if (replaced_) options_.announce("Another run has taken the air, so this one ends here.");
+    copy_ = replaced_
+                ? collection.finish(BootClock::now(), kWaitWhenReplaced, stop_, no_progress)
+                : collection.finish(due(), options_.patience, stop_, options_.progress, all_well);
     writer_->save_now();
     writer_.reset();
     return log();
@@ -93,14 +136,19 @@ class Rehearsal {
  private:
   Duration run_time() const { return BootClock::now() - *start_; }
 
+  Instant due() const { return *start_ + times_.deadline(scenario_.segments - 1); }
+
+  bool is_cut_short() const { return stop_.made() || replaced_; }
+
   void run_to(Duration time) {
-    loop_.run_until([this] { return stop_.made(); }, time - run_time());
+    loop_.run_until([this] { return is_cut_short(); }, time - run_time());
   }
 
   // Asks `done` every 20 ms, until `limit`.
   bool await(const std::function<bool()>& done, Instant limit) {
     while (!done()) {
       if (stop_.made()) throw MachineFailure("interrupted before air time");
+      refuse_if_replaced();
       if (BootClock::now() >= limit) return false;
       loop_.run_until([this] { return stop_.made(); }, 20ms);
     }
@@ -115,6 +163,10 @@ class Rehearsal {
 
   Readiness nodes() const { return readiness(monitor_.nodes(), run_.settings().id); }
 
+  void refuse_if_replaced() const {
+    if (replaced_) throw MachineFailure("another run has taken the cluster before air time");
+  }
+
   // An obstacle will not go away by itself, so nobody is kept waiting for it.
   void refuse_obstacles() const {
     if (const std::string obstacle = nodes().obstacle; !obstacle.empty()) {
@@ -122,48 +174,11 @@ class Rehearsal {
     }
   }
 
-  // The patience is for each piece, so large settings take as long as the link needs.
-  void publish_settings() {
-    StoreClient store(cluster_.layout(), cluster_.keys_of(kOperator));
-    bool published = false;
-    Worker worker(loop_);
-    const Subscription on_exit(nullptr, [&](void* /*nothing*/) { store.cancel(); });
-    worker.submit([&] { begin_run(store, run_.settings(), options_.patience); },
-                  [&] { published = true; });
-    const auto stored = [&] {
-      refuse_obstacles();
-      return published;
-    };
-    try {
-      await(stored, Instant::max());
-    } catch (const StoreUnreachable& failure) {
-      const std::string missing = nodes().missing;
-      throw MachineFailure(missing.empty() ? failure.what()
-                                           : "the store does not answer: " + missing);
-    }
-  }
-
-  void await_nodes(Instant limit) {
-    const std::size_t all = monitor_.nodes().size();
-    const auto enough = [&] {
-      refuse_obstacles();
-      const Readiness state = nodes();
-      options_.progress("Nodes ready", state.ready, all);
-      return state.enough;
-    };
-    if (!await(enough, limit))
-      throw MachineFailure("the cluster is not ready: " + nodes().missing +
-                           "; --wait gives it longer");
-    if (!await([this] { return all_ready(); }, BootClock::now() + kWaitForSpares)) {
-      options_.announce("Starting although " + nodes().missing + ".");
-    }
-    options_.progress("Nodes ready", all, all);
-  }
-
   std::vector<Subscription> schedule_faults(const Strike& strike) {
     std::vector<Subscription> timers;
     for (const Fault& fault : scenario_.faults) {
       timers.push_back(loop_.after(from_seconds(fault.at_s) - run_time(), [this, &strike, &fault] {
+        if (replaced_) return;
         const bool struck = strike(fault);
         options_.announce(
             fmt::format("At {:g} s: {} {}{}.", fault.at_s, name_of(fault.kind), fault.node,
@@ -177,6 +192,7 @@ class Rehearsal {
   }
 
   void saw(const NodeState& before, const NodeState& after) {
+    replaced_ = replaced_ || (serial_ && after.status.serial > *serial_);
     // Until the start is fixed, an obstacle ends the run instead.
     if (start_ && is_tower_newly_hindered(before, after, run_.settings().id)) {
       options_.announce(fmt::format("{}: {}.", after.node.name(), after.status.obstacle));
@@ -205,20 +221,23 @@ class Rehearsal {
   StatusMonitor monitor_;
   EventLog events_;
   Copy copy_;
+  std::optional<std::uint64_t> serial_;  // Once the store has the run.
+  bool replaced_ = false;
   std::optional<Instant> start_;
   std::optional<StateWriter> writer_;  // While on air.
 };
 
 }  // namespace
 
-void rehearse_on_this_machine(RunDirectory& run, const Layout& layout,
-                              const RehearsalOptions& options) {
+Instant rehearse_on_this_machine(RunDirectory& run, const Layout& layout,
+                                 const RehearsalOptions& options) {
   const auto cluster = ClusterDirectory::create(run.path() / "cluster", layout);
   Rehearsal rehearsal(run, cluster, options);
   RunLog log;
   {
     LocalNodes nodes(rehearsal.loop(), cluster, run);
-    rehearsal.prepare();
+    rehearsal.publish_settings();
+    rehearsal.await_nodes();
     nodes.tolerate_failures();
     const auto strike = [&](const Fault& fault) {
       nodes.strike(fault);
@@ -230,18 +249,22 @@ void rehearse_on_this_machine(RunDirectory& run, const Layout& layout,
   }
   log.cpu_seconds = to_seconds(family_cpu_time());
   run.write_log(log);
+  return rehearsal.latest_end();
 }
 
-void rehearse_on_cluster(RunDirectory& run, const ClusterDirectory& cluster,
-                         const RehearsalOptions& options) {
+Instant rehearse_on_cluster(RunDirectory& run, const ClusterDirectory& cluster,
+                            const RehearsalOptions& options) {
   Rehearsal rehearsal(run, cluster, options);
-  SupervisorLinks supervisors(rehearsal.network(), cluster.layout(),
-                              run.settings().scenario.faults);
-  rehearsal.prepare();
-  const auto strike = [&](const Fault& fault) { return supervisors.strike(fault); };
+  SupervisorLinks supervisors(rehearsal.network(), cluster.layout(), rehearsal.publish_settings());
+  rehearsal.await_nodes();
+  const auto strike = [&](const Fault& fault) {
+    return supervisors.strike(fault,
+                              std::max<Duration>(rehearsal.latest_end() - BootClock::now(), 0s));
+  };
   const Duration countdown = std::max<Duration>(kLead + 2 * kBeat, time_to_synchronise(run));
   run.write_log(rehearsal.broadcast(countdown, strike, Collection::cannot_tell));
   declare_collected(run, rehearsal.copy(), cluster, options.announce);
+  return rehearsal.latest_end();
 }
 
 void check_fault_targets(const Scenario& scenario, const Layout& layout) {

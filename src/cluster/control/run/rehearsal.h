@@ -21,11 +21,12 @@ struct RehearsalOptions {
 
 // Both leave the outcomes, plans and log in the run's directory. They throw MachineFailure if the
 // run never goes on air, or its disk fills. On air, SIGINT, SIGTERM or SIGHUP ends it early with
-// what has been reported.
-void rehearse_on_this_machine(RunDirectory& run, const Layout& layout,
-                              const RehearsalOptions& options);
-void rehearse_on_cluster(RunDirectory& run, const ClusterDirectory& cluster,
-                         const RehearsalOptions& options);
+// what has been reported, and so does a later run of the cluster. They return the time at which
+// the patience after the last deadline ends.
+Instant rehearse_on_this_machine(RunDirectory& run, const Layout& layout,
+                                 const RehearsalOptions& options);
+Instant rehearse_on_cluster(RunDirectory& run, const ClusterDirectory& cluster,
+                            const RehearsalOptions& options);
 
 // Throws BadInput if a fault names a node that the layout lacks.
 void check_fault_targets(const Scenario& scenario, const Layout& layout);

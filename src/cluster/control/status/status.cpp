@@ -31,6 +31,7 @@ void StatusService::publish() {
   message.set_pid(getpid());
   message.set_data_directory(context_.data_directory);
   message.set_run(status.run);
+  message.set_serial(status.serial);
   message.set_ready(status.ready);
   message.set_obstacle(status.obstacle);
   for (const Range range : status.airing.sent.ranges()) {
@@ -72,7 +73,7 @@ void StatusMonitor::hear(NodeState& state, std::string_view message) {
                  .start = heard.start(),
                  .pid = heard.pid(),
                  .data_directory = heard.data_directory(),
-                 .status = {heard.run(), heard.ready(), heard.obstacle(), airing}});
+                 .status = {heard.run(), heard.ready(), heard.obstacle(), airing, heard.serial()}});
 }
 
 void StatusMonitor::update(NodeState& state, NodeState now) {

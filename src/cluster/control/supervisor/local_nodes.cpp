@@ -6,7 +6,6 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <cerrno>
 
 #include "core/base/error.h"
 
@@ -40,9 +39,6 @@ LocalNodes::LocalNodes(Loop& loop, const ClusterDirectory& cluster, const RunDir
 LocalNodes::~LocalNodes() {
   endings_.reset();
   for (const auto& entry : nodes_) entry.second->ask_to_end();
-  nodes_.clear();
-  while (wait(nullptr) > 0 || errno == EINTR) {
-  }
 }
 
 void LocalNodes::add(Loop& loop, const NodeRequest& request, const Path& log) {

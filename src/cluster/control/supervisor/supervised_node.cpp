@@ -1,5 +1,9 @@
 #include "cluster/control/supervisor/supervised_node.h"
 
+#include <spdlog/spdlog.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
 #include <algorithm>
 #include <thread>
 
@@ -41,6 +45,11 @@ SupervisedNode::~SupervisedNode() {
   ask_to_end();
   const Instant limit = BootClock::now() + kTimeToEnd;
   while (child_ && !child_->poll() && BootClock::now() < limit) std::this_thread::sleep_for(2ms);
+  child_.reset();
+  for (const pid_t group : groups_) {
+    while (TEMP_FAILURE_RETRY(waitpid(-group, nullptr, 0)) > 0) {
+    }
+  }
 }
 
 void SupervisedNode::ask_to_end() {
@@ -52,9 +61,12 @@ void SupervisedNode::start() {
   if (child_ || down_.holds()) return;
   started_ = BootClock::now();
   child_.emplace(Launch{.program = this_program(),
+                        .image = kThisImage,
                         .arguments = command_line(request_),
                         .log = log_,
                         .own_group = true});
+  std::erase_if(groups_, [](pid_t group) { return kill(-group, 0) != 0; });
+  groups_.push_back(child_->pid());
   if (paused_.holds()) signal_group(SIGSTOP);
 }
 
@@ -62,7 +74,8 @@ void SupervisedNode::start_after(Duration delay) {
   restart_ = loop_.after(delay, [this] {
     try {
       start();
-    } catch (const MachineFailure&) {  // Out of processes or memory, which may pass.
+    } catch (const MachineFailure& failure) {  // Out of processes or memory, which may pass.
+      spdlog::error("{} did not start: {}", request_.name, failure.what());
       start_after(kLongestWait);
     }
   });
@@ -100,13 +113,19 @@ void SupervisedNode::strike(FaultKind kind, Duration length) {
 // are pending together arrive in no set order.
 void SupervisedNode::tell_cut() { signal_node(cut_.holds() ? kCutSignal : kHealSignal); }
 
-void SupervisedNode::apply_for(ActiveFault& fault, Duration length, std::function<void()> lift) {
+void SupervisedNode::apply_for(ActiveFault& fault, Duration length, std::function<void()> undo) {
   const Instant now = BootClock::now();
   fault.end = std::max(fault.end, now + length);
-  fault.lift = loop_.after(fault.end - now, [&fault, lift = std::move(lift)] {
-    fault.lift.reset();
-    lift();
-  });
+  fault.undo = std::move(undo);
+  fault.timer = loop_.after(fault.end - now, [&fault] { fault.lift(); });
+}
+
+void SupervisedNode::lift_faults() {
+  for (ActiveFault* fault : {&down_, &paused_, &cut_}) fault->lift();
+}
+
+void SupervisedNode::ActiveFault::lift() {
+  if (holds()) std::exchange(*this, {}).undo();
 }
 
 void SupervisedNode::signal_group(int number) {

@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <optional>
+#include <vector>
 
 #include "cluster/control/supervisor/node_process.h"
 #include "core/scenario/scenario.h"
@@ -18,7 +19,7 @@ class SupervisedNode {
 
   // An empty `log` leaves the node this process's standard error.
   SupervisedNode(Loop& loop, NodeRequest request, Path log, Died died);
-  // Asks the node to end, and kills it if it does not.
+  // Asks the node to end, and kills it if it does not. Waits for what it left to this process.
   ~SupervisedNode();
 
   // Notices whether the process has ended. Call it on SIGCHLD.
@@ -27,6 +28,8 @@ class SupervisedNode {
   bool is(pid_t pid) const { return child_ && child_->pid() == pid; }
 
   void strike(FaultKind kind, Duration length);
+  // Ends all that have struck, ahead of their time.
+  void lift_faults();
 
   // Lets many nodes end side by side, before their destructors wait for them.
   void ask_to_end();
@@ -35,14 +38,16 @@ class SupervisedNode {
   // One kind of fault, which lasts until the latest end of those that struck.
   struct ActiveFault {
     Instant end;
-    Subscription lift;
+    std::function<void()> undo;
+    Subscription timer;
 
-    bool holds() const { return lift != nullptr; }
+    bool holds() const { return timer != nullptr; }
+    void lift();
   };
 
   void start();
   void start_after(Duration delay);
-  void apply_for(ActiveFault& fault, Duration length, std::function<void()> lift);
+  void apply_for(ActiveFault& fault, Duration length, std::function<void()> undo);
   void tell_cut();
   void signal_group(int number);
   void signal_node(int number);
@@ -52,6 +57,7 @@ class SupervisedNode {
   Path log_;
   Died died_;
   std::optional<Child> child_;
+  std::vector<pid_t> groups_;  // Of each start that may still have a process.
   Instant started_;
   Duration patience_{};
   Subscription restart_;

@@ -20,14 +20,25 @@ static_assert(static_cast<int>(FaultKind::kKill) == wire::FaultOrder::KILL &&
               static_cast<int>(FaultKind::kPause) == wire::FaultOrder::PAUSE &&
               static_cast<int>(FaultKind::kCut) == wire::FaultOrder::CUT);
 
-void obey(std::string_view message, SupervisedNode& node) {
-  wire::FaultOrder order;
-  if (order.ParseFromArray(message.data(), message.size()) &&
-      wire::FaultOrder::Kind_IsValid(order.kind()) && order.seconds() >= 0) {
-    node.strike(static_cast<FaultKind>(order.kind()),
-                from_seconds(std::min(order.seconds(), kLongestFaultSeconds)));
+// Strikes a node for the latest run that it has heard of.
+class FaultOrders {
+ public:
+  explicit FaultOrders(SupervisedNode& node) : node_(node) {}
+
+  void obey(std::string_view message) {
+    wire::FaultOrder order;
+    if (!order.ParseFromArray(message.data(), message.size()) || order.serial() < serial_) return;
+    if (std::exchange(serial_, order.serial()) < order.serial()) node_.lift_faults();
+    if (order.has_kind() && wire::FaultOrder::Kind_IsValid(order.kind()) && order.seconds() >= 0) {
+      node_.strike(static_cast<FaultKind>(order.kind()),
+                   from_seconds(std::min(order.seconds(), kLongestFaultSeconds)));
+    }
   }
-}
+
+ private:
+  SupervisedNode& node_;
+  std::uint64_t serial_ = 0;
+};
 
 }  // namespace
 
@@ -53,10 +64,11 @@ ExitStatus supervise_node(const NodeRequest& request) {
   const Subscription endings = loop.on_signal(SIGCHLD, [&] { node.check(); });
   loop.post([&] { node.check(); });
 
+  FaultOrders orders(node);
   std::list<std::unique_ptr<Link>> operators;
   const Subscription service = network.serve(kService, [&](std::unique_ptr<Link> link) {
     if (link->peer() != kOperator) return;
-    link->set_handlers({.received = [&](std::string_view message) { obey(message, node); }});
+    link->set_handlers({.received = [&](std::string_view message) { orders.obey(message); }});
     operators.remove_if([](const auto& old) { return !old->is_open(); });
     operators.push_back(std::move(link));
   });
@@ -64,18 +76,22 @@ ExitStatus supervise_node(const NodeRequest& request) {
   return status;
 }
 
-SupervisorLinks::SupervisorLinks(Network& network, const Layout& layout,
-                                 const std::vector<Fault>& faults) {
-  for (const Fault& fault : faults) {
-    std::unique_ptr<Link>& link = links_[fault.node];
-    if (!link) link = network.dial(*layout.find(fault.node), kService, {}, Port::kSupervisor);
+SupervisorLinks::SupervisorLinks(Network& network, const Layout& layout, std::uint64_t serial)
+    : serial_(serial) {
+  wire::FaultOrder begin;
+  begin.set_serial(serial);
+  for (const Node& node : layout.nodes) {
+    std::unique_ptr<Link>& link = links_[node.name()];
+    const auto opened = [&link, message = begin.SerializeAsString()] { link->send(message); };
+    link = network.dial(node, kService, {.opened = opened}, Port::kSupervisor);
   }
 }
 
-bool SupervisorLinks::strike(const Fault& fault) {
+bool SupervisorLinks::strike(const Fault& fault, Duration longest) {
   wire::FaultOrder order;
+  order.set_serial(serial_);
   order.set_kind(static_cast<wire::FaultOrder::Kind>(fault.kind));
-  order.set_seconds(fault.for_s);
+  order.set_seconds(std::min(fault.for_s, to_seconds(longest)));
   Link& link = *links_.at(fault.node);
   link.send(order.SerializeAsString());
   return link.is_open();

@@ -15,15 +15,17 @@ namespace layercast::inline control {
 // Makes this process the node's supervisor, until SIGTERM or SIGINT.
 ExitStatus supervise_node(const NodeRequest& request);
 
-// The operator's links to the supervisors of the nodes that a scenario's faults name.
+// The operator's links to all supervisors, for the run with this serial. Each that is reached lifts
+// the faults of earlier runs, and takes no more of them.
 class SupervisorLinks {
  public:
-  SupervisorLinks(Network& network, const Layout& layout, const std::vector<Fault>& faults);
+  SupervisorLinks(Network& network, const Layout& layout, std::uint64_t serial);
 
-  // Whether the order could be sent.
-  bool strike(const Fault& fault);
+  // Whether the order could be sent. The fault is lifted after `longest`, if not before.
+  bool strike(const Fault& fault, Duration longest);
 
  private:
+  std::uint64_t serial_;
   std::map<std::string, std::unique_ptr<Link>> links_;
 };
 
