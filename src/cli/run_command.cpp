@@ -98,7 +98,8 @@ class RunCommand : public Command {
     allow_links_to(kStores + kTowers + kCollectors + sizing.hosts);
     const LoopbackLayout ports(sizing.hosts);
     RunDirectory run = begin(planner, ports.layout(), sizing.receivers_per_host);
-    return show(run, [&] { rehearse_on_this_machine(run, ports.layout(), rehearsal_options()); });
+    return show(run,
+                [&] { return rehearse_on_this_machine(run, ports.layout(), rehearsal_options()); });
   }
 
   ExitStatus run_smaller(const Scenario& scenario, const Sizing& sizing) {
@@ -121,7 +122,7 @@ class RunCommand : public Command {
 
   ExitStatus run_on_cluster(const Scenario& scenario) {
     const ClusterDirectory cluster = ClusterDirectory::open(*cluster_);
-    allow_links_to(2 * cluster.layout().nodes.size());  // For their status, and for the time.
+    allow_links_to(3 * cluster.layout().nodes.size());  // For status, time and faults.
     refuse_crowded_store(cluster);
     const Planner planner(scenario);
     if (refuse_small_budget(planner, json_)) return ExitStatus::kBudgetTooSmall;
@@ -129,7 +130,7 @@ class RunCommand : public Command {
     RunDirectory run = begin(planner, cluster.layout(),
                              choice_.receivers_per_host.value_or(kClusterReceiversPerHost));
     announce(fmt::format("It is run {:016x} of this cluster.", run.settings().id));
-    return show(run, [&] { rehearse_on_cluster(run, cluster, rehearsal_options()); });
+    return show(run, [&] { return rehearse_on_cluster(run, cluster, rehearsal_options()); });
   }
 
   RunDirectory begin(const Planner& planner, const Layout& layout,
@@ -151,17 +152,18 @@ class RunCommand : public Command {
     return run;
   }
 
-  ExitStatus show(const RunDirectory& run, const std::function<void()>& rehearse) const {
+  ExitStatus show(const RunDirectory& run, const std::function<Instant()>& rehearse) const {
     LiveView view(run.path());
     announce("Watch it at " + view.url());
+    Instant latest_end;
     try {
-      rehearse();
+      latest_end = rehearse();
     } catch (const MachineFailure&) {
       refuse_full_disk(out_);
       throw;
     }
     forget_lost_terminal();
-    return present_verdict(run, json_, &view);
+    return present_verdict(run, json_, &view, latest_end);
   }
 
   RehearsalOptions rehearsal_options() const {

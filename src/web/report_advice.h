@@ -8,7 +8,8 @@
 namespace layercast::inline web {
 
 // An Advice of web/report/types.d.ts. It changes only how the video is sent, never a channel or an
-// event, and has been planned as it is given. That costs as much as a few calls of `plan`.
+// event, and has been planned as it is given. That costs as much as a few calls of `plan`, and
+// hundreds where events call for a huge budget.
 //
 // 1. Plan for the channels that the phones really had, with one more group for each that events
 //    made. Leave out those of the latter for which no budget is enough.

@@ -6,7 +6,6 @@
 #include "core/scenario/source.h"
 #include "results/export/verdict_json.h"
 #include "web/page.h"
-#include "web/report_advice.h"
 #include "web/report_plan.h"
 
 namespace layercast::inline web {
@@ -98,7 +97,7 @@ Json ReportData::of(const Verdict& verdict) {
   if (extent_ == Extent::kSoFar) {
     data["silent_hosts"] = silent_hosts_json(settings_, verdict);
   } else if (fell_short_over_the_air(scenario, verdict)) {
-    data["advice"] = advice_json(scenario);
+    data["advice"] = Json();
   }
   data["plan"] = plan ? plan_json(scenario, *plan) : Json();
   data["peaks"] = of_run ? of_run->peaks : Json();

@@ -12,7 +12,8 @@
 
 namespace layercast::inline web {
 
-// Makes all that the page draws, as web/report/types.d.ts describes it.
+// Makes all that the page draws, as web/report/types.d.ts describes it. Where the run
+// calls for advice, that is left null: see report_advice.h.
 class ReportData {
  public:
   // Keeps a reference to the settings. With Extent::kSoFar, the page shows a run in progress, and

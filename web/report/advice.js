@@ -43,6 +43,10 @@ function settingsSentences(report, advice) {
 /** @param {RunReport} report @returns {Content[]} */
 function plannedFix(report) {
   const { advice } = report;
+  if (advice === null) {
+    return ["The search for settings that would hold had not ended when this page was written. ",
+      code("layercast advise DIR"), " takes as long as it needs."];
+  }
   if (!advice || advice.budget === null) {
     return ["The planner finds no budget that is enough: lower the bitrate, a target or the " +
       "coverage, or make the deadline longer."];

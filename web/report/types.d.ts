@@ -199,7 +199,8 @@ interface RunReport {
   video_kbps: number;
   budget: number;
   // Only if a group fell short over the air.
-  advice?: Advice;
+  // Null if the search for it has not ended.
+  advice?: Advice | null;
   // Only while the run lasts.
   silent_hosts?: { name: string; phones: number; since_segment: number }[];
   // Whether the user, and not the planner, chose each layer's packets.
