@@ -10,7 +10,7 @@ function(layercast_pytest name label path)
 endfunction()
 
 file(GLOB files CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} */test_*.py)
-list(FILTER files EXCLUDE REGEX ^promises/)
+list(FILTER files EXCLUDE REGEX "^promises/|^bugs/test_cases")
 foreach(file ${files})
   cmake_path(GET file PARENT_PATH folder)
   layercast_pytest(${file} ${folder}-pytest tests/${file})
@@ -28,6 +28,9 @@ if(EXISTS ${CMAKE_CURRENT_SOURCE_DIR}/promises)
   set_target_properties(rival_simulation PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
   target_link_libraries(rival_simulation PRIVATE layercast::simulation fmt::fmt)
 endif()
+
+# So do the cases of known bugs, which share the cores out among themselves.
+layercast_pytest(bugs bugs tests/bugs/test_cases.py RUN_SERIAL ON TIMEOUT 14400)
 
 # tests/install builds this example as users do. Here it is declared for clang-tidy.
 file(GLOB example CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/examples/multicast/*.cpp)

@@ -50,9 +50,9 @@ class Cluster:
     def with_role(self, role: str) -> list[Node]:
         return [node for node in self.nodes if node.role == role]
 
-    def tls(self, keys_from: "Cluster | None" = None) -> ssl.SSLContext:
-        """Trusts this cluster, and shows the operator's keys: its own, or another cluster's."""
-        keys = (keys_from or self).path / "keys" / "operator"
+    def tls(self, keys_from: "Cluster | None" = None, owner: str = "operator") -> ssl.SSLContext:
+        """Trusts this cluster, and shows that owner's keys: its own, or another cluster's."""
+        keys = (keys_from or self).path / "keys" / owner
         context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
         context.check_hostname = False
         context.load_verify_locations(self.path / "authority.pem")

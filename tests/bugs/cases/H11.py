@@ -1,0 +1,18 @@
+"""While both towers are dead, the cause must be `off_air`, and not the hosts' own redialling."""
+
+from bugs.harness.case import BUG, RIGHT, UNSURE, few_cores, finish
+from bugs.harness.commands import fault, harm, summary
+from bugs.harness.runs import STAND, Run
+
+scenario = "segments = 16\n" + STAND
+towers = fault(3, "kill", "tower-1", 10) + fault(3, "kill", "tower-2", 10)
+hosts = 30 * few_cores()
+options = ["--hosts", hosts, "--phones", 40 * hosts, "--force"]
+control = Run("calm", scenario, *options).result()
+if harm(control):
+    finish(UNSURE, f"the machine is too busy: {summary(control)}")
+causes = harm(Run("dead", scenario + towers, *options).result())
+finish(
+    BUG if causes.get("missed", 0) > causes.get("off_air", 0) // 50 else RIGHT,
+    f"{hosts} hosts miss nothing in calm; with the towers dead: {causes}",
+)

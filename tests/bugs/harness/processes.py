@@ -1,0 +1,67 @@
+"""The processes that a case starts, and their children."""
+
+import contextlib
+import os
+import signal
+import subprocess
+import time
+from pathlib import Path
+
+_started = []
+
+
+def start(words, log=None, **options):
+    """In the background, until the case ends at the latest. Its output is added to `log`."""
+    with open(log or os.devnull, "ab") as out:
+        options = {"stdin": subprocess.DEVNULL, "stdout": out, "stderr": out} | options
+        _started.append(subprocess.Popen([str(word) for word in words], **options))
+    return _started[-1]
+
+
+def children(pid):
+    found = []
+    with contextlib.suppress(OSError):
+        for thread in Path(f"/proc/{pid}/task").iterdir():
+            found += map(int, (thread / "children").read_text().split())
+    return found
+
+
+def family(pid):
+    """It and its descendants, the eldest first."""
+    pids = [pid]
+    for one in pids:
+        pids += children(one)
+    return pids
+
+
+def words_of(pid):
+    """None once it has ended."""
+    with contextlib.suppress(OSError):
+        return Path(f"/proc/{pid}/cmdline").read_text().split("\0")[:-1]
+    return []
+
+
+def cpu_seconds(pid):
+    fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
+    return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
+
+
+def send(pids, number):
+    for pid in pids:
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(pid, number)
+
+
+def kill(*processes):
+    """With their descendants, all at once. Returns when they are gone."""
+    pids = [pid for process in processes if process.poll() is None for pid in family(process.pid)]
+    send(pids, signal.SIGKILL)
+    for process in processes:
+        process.wait()
+    end = time.monotonic() + 10
+    while any(map(words_of, pids)) and time.monotonic() < end:
+        time.sleep(0.002)
+
+
+def end_all():
+    kill(*_started)

@@ -1,0 +1,24 @@
+"""The bugs that are open. Their tests are expected to fail."""
+
+OPEN = frozenset(
+    """
+    """.split()
+)
+
+# Bugs that were found twice: the later ID, and the first.
+FOUND_AGAIN = {
+    "R9": "S6",
+    "S13": "R11",
+    "P1": "R2",
+    "P2": "R3",
+    "P3": "R4",
+    "W2": "L15",
+    "X1": "S10",
+    "A2": "O2",
+    "H15": "P6",
+    "H18": "P10",
+}
+
+
+def bug_of(case: str) -> str:
+    return FOUND_AGAIN.get(case, case)
