@@ -32,7 +32,7 @@ class Carousel {
     if (!file_) throw std::runtime_error("cannot read " + path.string());
     for (std::uint32_t& bytes : piece_bytes_) bytes -= std::min<std::uint32_t>(bytes, kOffsetBytes);
     segment_bytes_ = std::accumulate(piece_bytes_.begin(), piece_bytes_.end(), std::uint64_t{0});
-    if (segment_bytes_ == 0) throw std::invalid_argument("the scenario's layers are too small");
+    if (segment_bytes_ == 0) throw std::invalid_argument("the layers that are sent are too small");
     for (std::uint32_t segment = 0; segment < segments_per_round(); ++segment) layers(segment);
     if (std::filesystem::file_size(path) != file_bytes_) throw std::runtime_error(kChanged);
   }
@@ -82,6 +82,25 @@ layercast::SecretKey draw_key() {
   return key;
 }
 
+// How many layers it takes to hold all that are not empty.
+std::size_t layers_in_use(const std::vector<Bytes>& layers) {
+  const auto is_used = [](const Bytes& layer) { return !layer.empty(); };
+  return layers.rend() - std::find_if(layers.rbegin(), layers.rend(), is_used);
+}
+
+// A layer above every target is sent only if there is room. One that is not gets no bytes.
+std::vector<std::uint32_t> sizes_that_are_sent(const layercast::PacketEncoder& encoder,
+                                               std::vector<std::uint32_t> sizes) {
+  for (;;) {
+    std::vector<Bytes> layers;
+    layers.reserve(sizes.size());
+    for (const std::uint32_t bytes : sizes) layers.emplace_back(bytes);
+    const std::uint32_t sent = encoder.encode_segment(0, layers).layers_sent;
+    if (sent >= layers_in_use(layers)) return sizes;
+    std::fill(sizes.begin() + sent, sizes.end(), 0);
+  }
+}
+
 void run(const Arguments& arguments) {
   const auto port = static_cast<std::uint16_t>(arguments.number("--port", 1, 65535));
   const auto rounds = static_cast<std::uint32_t>(arguments.number("--rounds", 1, 10000));
@@ -94,7 +113,7 @@ void run(const Arguments& arguments) {
     throw std::runtime_error("the budget is too small; `layercast plan` says what would fit");
   }
   const layercast::PacketEncoder encoder(plan, draw_key());
-  Carousel carousel(arguments.text("FILE"), plan.layer_bytes(0));
+  Carousel carousel(arguments.text("FILE"), sizes_that_are_sent(encoder, plan.layer_bytes(0)));
   write_session({arguments.text("--group"), port, carousel.file_bytes(), encoder.announcement()},
                 arguments.text("SESSION"));
 
@@ -103,7 +122,12 @@ void run(const Arguments& arguments) {
   const auto encode = [&](std::uint32_t segment) {
     return std::async(std::launch::async, [&, segment] {
       if (segment >= segments) return std::vector<layercast::TimedPacket>();
-      return encoder.encode(segment, carousel.layers(segment));
+      const std::vector<Bytes> layers = carousel.layers(segment);
+      layercast::SentSegment sent = encoder.encode_segment(segment, layers);
+      if (sent.layers_sent < layers_in_use(layers)) {
+        throw std::runtime_error("a piece of the file does not fit the budget, so sending stops");
+      }
+      return std::move(sent.packets);
     });
   };
   auto next = encode(0);

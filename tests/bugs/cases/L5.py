@@ -6,7 +6,7 @@ import subprocess
 import time
 from pathlib import Path
 
-from bugs.harness.case import EXAMPLES, UNSURE, enter_namespaces, finish
+from bugs.harness.case import EXAMPLES, UNSURE, conclude, enter_namespaces, finish
 from bugs.harness.library import build
 
 enter_namespaces()
@@ -50,4 +50,4 @@ if trial("control", room)[:2] != (0, True):
     finish(UNSURE, "the control failed")
 # The same room, with a third layer that nobody is promised.
 status, whole, told = trial("three", room.replace("[400, 1200]", "[400, 1200, 3000]"))
-finish(int(status == 0 and not whole), told)
+conclude(status == 0 and whole, told)
