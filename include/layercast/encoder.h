@@ -35,8 +35,8 @@ struct BudgetTooSmall : std::runtime_error {
 // What to do with sizes that the scenario did not foresee, if they are too large for the promises.
 enum class Oversize {
   kThrow,
-  // Send as many layers, from the base up, as the run's prices find worth their slots. No segment
-  // is checked against the promises, so each is planned in about a millisecond.
+  // Send as many layers, from the base up, as the run's prices find worth their slots. A segment
+  // that can keep the promises is sent just as with kThrow.
   kShed,
 };
 

@@ -66,9 +66,12 @@ std::uint32_t layers_decodable(const Plan& plan, const EncodedSegment& encoded) 
   return decoded;
 }
 
-Plan plan_or_throw(const Planner& planner, RunId run, std::uint32_t segment,
-                   std::span<const Bytes> layers) {
+// A segment that can keep the promises gets the same plan either way, so senders can take turns.
+Plan plan_of(const Planner& planner, RunId run, std::uint32_t segment,
+             std::span<const Bytes> layers, Oversize oversize) {
   std::optional<Plan> plan = planner.promised_plan(run, segment, layers);
+  if (oversize == Oversize::kShed)
+    return plan ? *std::move(plan) : planner.plan(run, segment, layers);
   if (!plan) {
     LayerSizes sizes;
     for (const Bytes& layer : layers) sizes.push_back(layer.size());
@@ -119,8 +122,7 @@ SentSegment PacketEncoder::encode_segment(std::uint32_t segment,
   }
   if (std::ranges::all_of(layers, &Bytes::empty)) return {};
   const RunId run = run_of(announcement_.public_key);
-  const Plan plan = oversize_ == Oversize::kShed ? planner.plan(run, segment, layers)
-                                                 : plan_or_throw(planner, run, segment, layers);
+  const Plan plan = plan_of(planner, run, segment, layers, oversize_);
   const EncodedSegment encoded(plan, layers);
   const std::uint32_t sent = std::min(layers_decodable(plan, encoded), within_limit);
 

@@ -57,6 +57,16 @@ TEST(PacketEncoder, GivesASecondSenderTheSameBytes) {
   EXPECT_EQ(first.datagrams, second.datagrams);
 }
 
+TEST(PacketEncoder, GivesTheSameBytesWhetherOrNotItMayShed) {
+  const BroadcastPlan plan = small_plan();
+  const PacketEncoder strict(plan, {1});
+  const PacketEncoder shedding(plan, {1}, Oversize::kShed);
+  for (const std::size_t bytes : {1, 300, 700, 1100, 1500, 1900}) {
+    const std::vector layers{Bytes(bytes), Bytes(2000 - bytes), Bytes(bytes)};
+    EXPECT_EQ(strict.encode(0, layers), shedding.encode(0, layers)) << bytes;
+  }
+}
+
 TEST(PacketEncoder, SpreadSegmentsInterleaveAndShareNoAirTime) {
   const BroadcastPlan plan = small_plan({"spread_ms=750"});
   const PacketEncoder encoder(plan, {1});
