@@ -42,7 +42,7 @@ Json groups_json(const Scenario& scenario, const std::vector<GroupPrediction>& p
                       {"worst_success_is", name_of(prediction.worst_certainty)},
                       {"mean_success", prediction.mean_success},
                       {"mean_success_is", name_of(prediction.mean_certainty)},
-                      {"mean_kbps", prediction.mean_kbps},
+                      {"mean_kbps", prediction.judged_kbps},
                       {"mean_kbps_is", name_of(prediction.kbps_certainty)},
                       {"risk", prediction.risk}});
   }

@@ -216,8 +216,8 @@ void print_headroom(const PlanReport& report) {
 void print_video_headroom(const PlanReport& report) {
   if (!report.video_headroom) return;
   fmt::print(
-      "\nVideo headroom: every group keeps {} with all layers at up to {:.2f} times their "
-      "size{}.\n",
+      "\nVideo headroom: this plan keeps every group at {} if all layers turn out up to {:.2f} "
+      "times as large{}. A scenario of that size is planned anew, and may need more.\n",
       exact_percent(report.scenario.promise), std::floor(100 * *report.video_headroom) / 100,
       *report.video_headroom >= kMostVideoHeadroom ? ", the most that was tried" : "");
 }
@@ -231,10 +231,10 @@ void print_prediction(const Scenario& scenario, const Prediction& prediction) {
     const GroupPrediction& odds = prediction.groups[rows.size() - 1];
     const std::string judged =
         group.coverage < 1 ? fmt::format(" (best {})", exact_percent(group.coverage)) : "";
-    rows.push_back({group.name + judged, with_commas(group.phones),
-                    std::to_string(group.target_layer),
-                    chance_text(odds.worst_success, odds.worst_certainty),
-                    chance_text(odds.mean_success, odds.mean_certainty), rounded(odds.mean_kbps)});
+    rows.push_back(
+        {group.name + judged, with_commas(group.phones), std::to_string(group.target_layer),
+         chance_text(odds.worst_success, odds.worst_certainty),
+         chance_text(odds.mean_success, odds.mean_certainty), rounded(odds.judged_kbps)});
   }
   print_table(rows);
   fmt::print("\nMean bitrate: {} kbit/s. Risk that a run of {}{} misses a promise: {}.\n",
@@ -275,7 +275,12 @@ void print_comparison(const PlanReport& report) {
 
 std::string headline(const PlanReport& report) {
   const Scenario& scenario = report.scenario;
-  const std::string budget = slots_text(scenario.budget, report.assessment.air_kbps);
+  const Assessment& assessment = report.assessment;
+  const std::string budget =
+      assessment.used_slots < scenario.budget
+          ? fmt::format("{} ({} in use, at {} kbit/s with headers)", slots_text(scenario.budget),
+                        with_commas(assessment.used_slots), rounded(assessment.air_kbps))
+          : slots_text(scenario.budget, assessment.air_kbps);
   if (scenario.coding.packets.empty()) {
     return fmt::format("{}: a budget of {} is {}.\n", scenario.name, budget,
                        report.assessment.feasible ? "enough" : "too small");

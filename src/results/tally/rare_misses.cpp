@@ -27,8 +27,8 @@ double coefficient_variance(const Group& group, const Allocation& allocation) {
     // Local rows are never dependent, and the dense rows make up for XOR rows that are.
     if (layer.code.groups > 1 || layer.code.weight > 0) continue;
     const double loss = mean_loss(in_mode(group.loss, layer.mode), group.coverage / 2);
-    const BadDraw draw = bad_draw({&layer, 1}, loss);
-    both_fail += draw.chance * draw.share * draw.share;
+    // They fail on the same dependency when one phone that heard the packets of both would.
+    both_fail += chance_of_bad_draw(layer, loss * loss);
   }
   both_fail = std::min(both_fail, 1.0);
   return both_fail * (1 - both_fail) * std::max(group.phones * group.coverage - 1, 0.0);

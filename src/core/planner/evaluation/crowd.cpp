@@ -25,4 +25,22 @@ PathSet crowd_paths(const Scenario& scenario, const UsedSlots& slots, std::size_
   return {slots, std::move(mixes), draws, ~std::uint64_t{0}};
 }
 
+PathMix across(const LossModel& loss, double coverage, double shift) {
+  PathMix phones;
+  for (std::size_t word = 0; word < kLaneWords; ++word) {
+    const double along = (word + shift) / kLaneWords;
+    phones.phones[word] = {&loss, along * coverage, along};
+  }
+  return phones;
+}
+
+LossModel own_losses(LossModel loss) {
+  loss.group_fades = loss.cell_fades = std::nullopt;
+  return loss;
+}
+
+LossModel shared_losses(const LossModel& loss) {
+  return {.group_fades = loss.group_fades, .cell_fades = loss.cell_fades};
+}
+
 }  // namespace layercast::inline planner

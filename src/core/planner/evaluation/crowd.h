@@ -1,4 +1,4 @@
-// A plain sample of all the scenario's phones, for what a plan costs them on the whole.
+// Plain samples of the scenario's phones, for what a plan costs them on the whole.
 #pragma once
 
 #include <cstddef>
@@ -12,5 +12,12 @@ namespace layercast::inline planner {
 // phones changes nothing unless it tips a step from one group to the next. The paths refer to the
 // scenario and the slots. `draws` multiplies them.
 PathSet crowd_paths(const Scenario& scenario, const UsedSlots& slots, std::size_t draws = 1);
+
+// Phones at even steps through the judged ones, `shift` of a step from the best.
+PathMix across(const LossModel& loss, double coverage, double shift);
+
+// The part of a channel that each phone has to itself, and the fades that it shares with others.
+LossModel own_losses(LossModel loss);
+LossModel shared_losses(const LossModel& loss);
 
 }  // namespace layercast::inline planner

@@ -3,8 +3,9 @@
 #include <algorithm>
 #include <cmath>
 
+#include "core/planner/evaluation/bad_draws.h"
+#include "core/planner/evaluation/crowd.h"
 #include "core/planner/evaluation/phone_sets.h"
-#include "core/planner/probability/bad_draw.h"
 #include "core/planner/probability/chance.h"
 
 namespace layercast::inline planner {
@@ -53,16 +54,6 @@ double memory_over_frame(const FrameTiming& frame, const PhoneModel& phone) {
     most = std::max(most, std::abs(chain->memory(chain->units_in(frame.slots, frame.segment_ms))));
   }
   return most;
-}
-
-// Phones at even steps through the judged ones, `shift` of a step from the best.
-PathMix across(const LossModel& loss, double coverage, double shift) {
-  PathMix phones;
-  for (std::size_t word = 0; word < kLaneWords; ++word) {
-    const double along = (word + shift) / kLaneWords;
-    phones.phones[word] = {&loss, along * coverage, along};
-  }
-  return phones;
 }
 
 // Follows hundreds of phones through the run. Of a long run it looks at every few segments.
@@ -122,10 +113,8 @@ std::vector<Clump> shared_fade_clumps(const UsedSlots& slots, std::span<const Pl
   // Fewer lanes than this may fail together by chance alone.
   constexpr double kLeastShare = 4.0 / kLanes;
   constexpr std::size_t kSizes = 32;
-  LossModel own = group.loss;
-  LossModel shared{.process = IndependentLoss{}};
-  std::swap(own.group_fades, shared.group_fades);
-  std::swap(own.cell_fades, shared.cell_fades);
+  const LossModel own = own_losses(group.loss);
+  const LossModel shared = shared_losses(group.loss);
   PathSet own_paths(slots, {across(own, group.coverage, 0.5)}, 1, sampling.key);
   PathSet shared_paths(slots, {PathMix::leaning({&shared}, sampling.rarity)},
                        std::max<std::size_t>(batches_for(slots, sampling.batches, 1) / 8, 1),
@@ -190,6 +179,9 @@ GroupFailure measure_group_failure(const Scenario& scenario, const Timeline& tim
   sampling.rarity = std::clamp(worst, kSmallChance, 0.5);
   sampling.sparse = SparseOdds::kBound;
 
+  Clump draws = bad_draws(broadcast.slots, layers, group, sampling);
+  draws.fraction = std::min(draws.fraction / mean, 1.0);
+
   // Corruption strikes each phone and segment by itself.
   const double unspoiled = std::max(1 - chance_spoiled(group.loss, layers) / mean, 0.0);
   const auto repeat_under = [&](const LossModel& loss) {
@@ -205,23 +197,18 @@ GroupFailure measure_group_failure(const Scenario& scenario, const Timeline& tim
   if (group.loss.group_fades || group.loss.cell_fades) {
     failure.clumps = shared_fade_clumps(broadcast.slots, layers, group, sampling);
     // Shared fades and a phone's own each last as long as they do without the other.
-    LossModel own = group.loss;
-    own.group_fades = own.cell_fades = std::nullopt;
+    const LossModel own = own_losses(group.loss);
     failure.repeat.next = std::max(failure.repeat.next, repeat_under(own).next);
     LossModel shared = without_bursts(own);
     shared.group_fades = group.loss.group_fades;
     shared.cell_fades = group.loss.cell_fades;
     const Repeat repeat = repeat_under(shared);
-    for (Clump& clump : failure.clumps) clump = {clump.fraction * unspoiled, clump.share, repeat};
+    double in_fades = kLeastChance;
+    for (const Clump& clump : failure.clumps) in_fades += clump.fraction;
+    const double part = std::min(unspoiled, (1 - draws.fraction) / in_fades);
+    for (Clump& clump : failure.clumps) clump = {clump.fraction * part, clump.share, repeat};
   }
-
-  std::vector<LayerAllocation> allocations;
-  allocations.reserve(layers.size());
-  for (const PlacedLayer& layer : layers) allocations.push_back(layer.allocation);
-  const BadDraw draw = bad_draw(allocations, mean_loss(group.loss, group.coverage / 2));
-  if (draw.share > 0) {
-    failure.clumps.push_back({std::min(draw.chance * draw.share / mean, 1.0), draw.share});
-  }
+  if (draws.fraction > 0) failure.clumps.push_back(draws);
   return failure;
 }
 

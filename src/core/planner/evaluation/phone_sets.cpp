@@ -2,11 +2,16 @@
 
 #include <algorithm>
 #include <cmath>
+#include <set>
+
+#include "core/base/bytes.h"
 
 namespace layercast::inline planner {
 namespace {
 
 constexpr std::size_t kPhases = 6;
+// A spot ends where the next begins.
+constexpr double kJustBelow = 1 - 1e-9;
 
 std::size_t spots_in(const LossModel& loss) {
   const auto* replay = std::get_if<TraceReplay>(&loss.process);
@@ -52,7 +57,6 @@ std::vector<PhoneModel> worst_candidates(const Group& group, std::uint32_t segme
   const LossModel& loss = group.loss;
   std::vector<PhoneModel> worst;
   if (const std::size_t spots = spots_in(loss); spots > 1) {
-    constexpr double kJustBelow = 1 - 1e-9;
     for (auto spot = static_cast<std::size_t>(std::ceil(group.coverage * spots * kJustBelow));
          spot > 0; --spot) {
       worst.push_back({&loss, std::min(1.0 * spot / spots, group.coverage) * kJustBelow});
@@ -81,9 +85,12 @@ std::vector<WeightedPhone> kinds_of_phone(const LossModel& loss, double from, do
   std::vector<WeightedPhone> phones;
   const std::size_t spots = spots_in(loss);
   if (spots > 1) {
-    for (std::size_t spot = 0; spot < spots; ++spot) {
-      const double begin = std::max(from, 1.0 * spot / spots);
-      const double end = std::min(to, (spot + 1.0) / spots);
+    // The phones of one spot may still differ in what a mode adds.
+    constexpr std::size_t kSeatsInRange = 32;
+    const std::size_t seats = spots * (ranges(loss) ? divide_up(kSeatsInRange, spots) : 1);
+    for (std::size_t seat = 0; seat < seats; ++seat) {
+      const double begin = std::max(from, 1.0 * seat / seats);
+      const double end = std::min(to, (seat + 1.0) / seats);
       if (begin < end) phones.push_back({{&loss, (begin + end) / 2}, (end - begin) / (to - from)});
     }
   } else if (!ranges(loss)) {
@@ -92,17 +99,23 @@ std::vector<WeightedPhone> kinds_of_phone(const LossModel& loss, double from, do
   return phones;
 }
 
-// By the trapezoid rule, which errs upwards where the failure is convex.
-std::vector<WeightedPhone> judged_phones(const Group& group, int steps) {
-  std::vector<WeightedPhone> phones = kinds_of_phone(group.loss, 0, group.coverage);
-  if (!phones.empty()) return phones;
-  const auto back_at = [&](int step) {
-    const double along = std::clamp(1.0 * step / steps, 0.0, 1.0);
-    return along * along * std::sqrt(along);
-  };
-  for (int step = 0; step <= steps; ++step) {
-    phones.push_back({{&group.loss, group.coverage * (1 - back_at(step)), phase_at(step % kPhases)},
-                      (back_at(step + 1) - back_at(step - 1)) / 2});
+std::vector<WeightedPhone> judged_phones(const Group& group) {
+  constexpr double kWidth = 0.05;
+  // Nearer than this to the worst seat, the stretches get no narrower.
+  constexpr double kNear = 0.08;
+  if (!ranges(group.loss)) return kinds_of_phone(group.loss, 0, group.coverage);
+  std::set<double, std::greater<>> ends{0};
+  for (double back = 0; back < 1;) {
+    ends.insert(group.coverage * (1 - back));
+    back += kWidth * std::max(back, kNear);
+  }
+  const std::size_t spots = spots_in(group.loss);
+  for (std::size_t spot = 1; spot < group.coverage * spots; ++spot) ends.insert(1.0 * spot / spots);
+  std::vector<WeightedPhone> phones;
+  for (auto end = ends.begin(); *end > 0; ++end) {
+    phones.push_back(
+        {{&group.loss, spots > 1 ? *end * kJustBelow : *end, phase_at(phones.size() % kPhases)},
+         (*end - *std::next(end)) / group.coverage});
   }
   return phones;
 }

@@ -25,8 +25,10 @@ std::vector<PhoneModel> worst_candidates(const Group& group, std::uint32_t segme
 // alike. Empty where their losses range.
 std::vector<WeightedPhone> kinds_of_phone(const LossModel& loss, double from, double to);
 
-// Phones whose weighted failures add up to the mean over the judged ones, or a little more. They
-// lie closer together towards the worst, where the failures are.
-std::vector<WeightedPhone> judged_phones(const Group& group, int steps = 11);
+// Phones whose weighted failures add up to no less than the mean over the judged ones, whatever the
+// plan. Every spot is among them. A range is cut into stretches, and each is charged with its worse
+// end. A stretch is a twentieth as wide as it is far from the worst seat, so even a cliff in the
+// failure is overstated by little.
+std::vector<WeightedPhone> judged_phones(const Group& group);
 
 }  // namespace layercast::inline planner

@@ -171,6 +171,7 @@ Reach reach_at(const Broadcast& broadcast, const PhoneModel& phone, std::uint32_
 Reach reach_over(const Broadcast& broadcast, const LossModel& loss, double from, double to,
                  std::uint32_t top, const Precision& precision) {
   constexpr double kEnoughDoubt = 0.08;
+  constexpr std::size_t kMostPoints = 48;
   Sampling sampling = precision.sampling;
   Reach mean;
   if (const std::vector<WeightedPhone> kinds = kinds_of_phone(loss, from, to); !kinds.empty()) {
@@ -200,8 +201,11 @@ Reach reach_over(const Broadcast& broadcast, const LossModel& loss, double from,
     for (std::size_t index = 1; index + 1 < points.size(); ++index) {
       if (doubt_after(points, index, mean) > doubt_after(points, widest, mean)) widest = index;
     }
-    if (points.size() >= precision.points || doubt_after(points, widest, mean) < kEnoughDoubt)
+    if (doubt_after(points, widest, mean) < kEnoughDoubt) break;
+    if (points.size() >= kMostPoints) {
+      std::fill(mean.certainty.begin() + 1, mean.certainty.end(), Certainty::kSampled);
       break;
+    }
     points.insert(points.begin() + widest + 1,
                   point_at((points[widest].placement + points[widest + 1].placement) / 2));
   }

@@ -48,7 +48,7 @@ struct Precision {
   static Precision for_groups_of(const Scenario& scenario, std::size_t batches);
 
   Sampling sampling;
-  // The most phones that stand for a range.
+  // The kinds of phone in a group share the paths of half so many phones.
   std::size_t points = 0;
 };
 

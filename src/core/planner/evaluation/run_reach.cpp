@@ -8,44 +8,62 @@
 #include <utility>
 
 #include "core/base/parallel.h"
+#include "core/planner/evaluation/phone_sets.h"
 #include "core/planner/probability/chance.h"
 
 namespace layercast::inline planner {
 namespace {
 
-// Seats at even steps, a word of paths for each. The picks take the mixes in turn.
-class Seats {
- public:
-  Seats(const UsedSlots& slots, const LossModel& loss, double coverage, std::size_t picks)
-      : slots_(slots), loss_(loss), coverage_(coverage), mixes_(picks < 128 ? 2 : 4) {}
-
-  const PathBatch& paths(std::size_t pick, std::uint8_t mode) {
-    auto& [drawn_for, batch] = batches_.try_emplace(mode, pick + 1, PathBatch()).first->second;
-    if (std::exchange(drawn_for, pick) == pick) return batch;
-    PathMix mix;
-    for (std::size_t word = 0; word < kLaneWords; ++word) {
-      const double seat = word * mixes_ + pick % mixes_;
-      mix.phones[word] = {&loss_, coverage_ * (seat + 0.5) / (kLaneWords * mixes_),
-                          std::fmod(seat * std::numbers::phi, 1)};
+// Every spot, or else seats that lie closer together towards the worst, where the failures are.
+// Their number is a multiple of a batch's words.
+std::vector<WeightedPhone> seats_of(const LossModel& loss, double coverage, std::size_t fewest) {
+  std::vector<WeightedPhone> kinds = kinds_of_phone(loss, 0, coverage);
+  if (kinds.empty()) {
+    const auto back_at = [&](double seat) { return seat * seat / (fewest * fewest); };
+    for (std::size_t seat = 0; seat < fewest; ++seat) {
+      kinds.push_back({{&loss, coverage * (1 - (back_at(seat) + back_at(seat + 1)) / 2)},
+                       back_at(seat + 1) - back_at(seat)});
     }
-    samplers_.try_emplace({pick % mixes_, mode}, slots_, mix, mode).first->second.draw(pick, batch);
+  }
+  const std::size_t count = round_up(std::max(kinds.size(), fewest), kLaneWords);
+  std::vector<WeightedPhone> seats;
+  for (std::size_t seat = 0; seat < count; ++seat) {
+    const std::size_t kind = seat % kinds.size();
+    seats.push_back({{&loss, kinds[kind].phone.placement, std::fmod(seat * std::numbers::phi, 1)},
+                     kinds[kind].weight / divide_up(count - kind, kinds.size())});
+  }
+  return seats;
+}
+
+// A word of paths for each of a few seats, with each path's share of the phones.
+class Mix {
+ public:
+  Mix(const UsedSlots& slots, std::span<const WeightedPhone> seats, std::size_t first)
+      : slots_(slots) {
+    for (std::size_t word = 0; word < kLaneWords; ++word) {
+      const WeightedPhone& seat = seats[word * seats.size() / kLaneWords + first];
+      mix_.phones[word] = seat.phone;
+      std::fill_n(&shares_[word * kWordLanes], kWordLanes, seat.weight / kWordLanes);
+    }
+  }
+
+  const PathBatch& paths(std::size_t key, std::uint8_t mode) {
+    auto& [drawn_for, batch] = batches_.try_emplace(mode, key + 1, PathBatch()).first->second;
+    if (std::exchange(drawn_for, key) != key)
+      samplers_.try_emplace(mode, slots_, mix_, mode).first->second.draw(key, batch);
     return batch;
   }
 
+  double share() const { return std::accumulate(shares_.begin(), shares_.end(), 0.0); }
+  double sum_of(const PerLane<float>& values) const { return dot(values, shares_); }
+
  private:
   const UsedSlots& slots_;
-  const LossModel& loss_;
-  double coverage_;
-  std::size_t mixes_;
-  std::map<std::pair<std::size_t, std::uint8_t>, PathSampler> samplers_;
+  PathMix mix_;
+  PerLane<float> shares_{};
+  std::map<std::uint8_t, PathSampler> samplers_;
   std::map<std::uint8_t, std::pair<std::size_t, PathBatch>> batches_;
 };
-
-double mean_of(const PerLane<float>& values) {
-  PerLane<float> ones;
-  ones.fill(1);
-  return dot(values, ones) / kLanes;
-}
 
 // What a phone that loses nothing plays.
 double bytes_sent(const PlannedRun& run, std::size_t index) {
@@ -71,11 +89,9 @@ RunReach sample_reach(const PlannedRun& run, std::span<const PlacedPick> picks,
   for (std::size_t index = 0; index < run.classes().size(); ++index)
     reach.bytes += run.classes()[index].share * bytes_sent(run, index);
 
-  Seats seats(run.block().slots, loss, coverage, picks.size());
-  for (std::size_t number = 0; number < picks.size(); ++number) {
-    const PlacedPick& pick = picks[number];
+  const auto take = [&](Mix& mix, const PlacedPick& pick, std::size_t key, double weight) {
     const auto fail = [&](const PlacedLayer& layer, PerLane<float>& fails) {
-      add_failures(seats.paths(number, layer.allocation.mode), layer, fails, sparse);
+      add_failures(mix.paths(key, layer.allocation.mode), layer, fails, sparse);
       const auto spoiled = static_cast<float>(chance_spoiled(loss, {&layer, 1}));
       for (float& failure : fails) failure += spoiled * (1 - failure);
     };
@@ -91,9 +107,26 @@ RunReach sample_reach(const PlannedRun& run, std::span<const PlacedPick> picks,
       PerLane<float> off_target = fails;
       const std::span<const PlacedLayer> needed = pick.segment->needed_for(target, loss);
       if (needed.data() != pick.segment->layers.data()) fail(needed.front(), off_target);
-      reach.on_target -= pick.weight * mean_of(off_target);
+      reach.on_target -= weight * mix.sum_of(off_target);
     }
-    reach.bytes -= pick.weight * (bytes_sent(run, pick.index) - mean_of(played));
+    reach.bytes -= weight * (bytes_sent(run, pick.index) * mix.share() - mix.sum_of(played));
+  };
+
+  // The mixes take the picks in turn. Where there are many, several meet the same pick.
+  constexpr std::size_t kFewestPicks = 8;
+  const std::vector<WeightedPhone> seats = seats_of(loss, coverage, picks.size() < 128 ? 16 : 32);
+  const std::size_t mixes = seats.size() / kLaneWords;
+  const std::size_t stride = std::clamp<std::size_t>(picks.size() / kFewestPicks, 1, mixes);
+  double all = 0;
+  for (const PlacedPick& pick : picks) all += pick.weight;
+  for (std::size_t first = 0; first < mixes; ++first) {
+    Mix mix(run.block().slots, seats, first);
+    double met = 0;
+    for (std::size_t number = first % stride; number < picks.size(); number += stride)
+      met += picks[number].weight;
+    for (std::size_t number = first % stride; number < picks.size(); number += stride)
+      take(mix, picks[number], number + first / stride * picks.size(),
+           picks[number].weight * all / met);
   }
   return {std::clamp(reach.on_target, 0.0, 1.0), std::max(reach.bytes, 0.0)};
 }

@@ -33,8 +33,9 @@ struct Binomial {
   std::vector<double> chances;
 };
 
-// The chance of hearing enough packets, but dependent ones.
-double rank_failure(const LayerAllocation& layer, double loss) {
+}  // namespace
+
+double chance_of_bad_draw(const LayerAllocation& layer, double loss) {
   const std::uint32_t sources = std::min(layer.packets, layer.code.copies * layer.source_packets);
   const Binomial missing(layer.source_packets, whole_power(loss, layer.code.copies));
   const Binomial repair(layer.packets - sources, 1 - loss);
@@ -47,20 +48,6 @@ double rank_failure(const LayerAllocation& layer, double loss) {
     }
   }
   return failure;
-}
-
-}  // namespace
-
-BadDraw bad_draw(std::span<const LayerAllocation> layers, double loss) {
-  double two_fail = 0;
-  double three_fail = 0;
-  for (const LayerAllocation& layer : layers) {
-    two_fail += rank_failure(layer, loss * loss);
-    three_fail += rank_failure(layer, loss * loss * loss);
-  }
-  if (two_fail == 0 || three_fail == 0) return {};
-  const double share = std::min(three_fail / two_fail, 1.0);
-  return {.chance = two_fail / (share * share), .share = share};
 }
 
 }  // namespace layercast::inline planner

@@ -109,7 +109,7 @@ class Lumps {
   void add(double expected, double size) {
     const double place = std::min<double>(size / bin_, kBins);
     const auto bin = static_cast<std::size_t>(place);
-    rates_[bin] += expected * (1 - (place - bin));
+    if (bin > 0) rates_[bin] += expected * (1 - (place - bin));
     rates_[bin + 1] += expected * (place - bin);
   }
 
@@ -202,12 +202,17 @@ double run_risk(const Scenario& scenario, const Group& group, const GroupFailure
     const auto [next, memory] = bounded(clump.repeat);
     const double repeat = next / (1 - memory + next);
     const double starts = segments * failure.mean * clump.fraction / clump.share * (1 - repeat);
+    // How many phones it takes is itself a matter of chance. Two sizes match a binomial's mean,
+    // variance and skew (Gauss's rule).
+    const double skew = (1 - 2 * clump.share) / 2;
+    const double reach = std::sqrt(skew * skew + phones * clump.share * (1 - clump.share));
     double lasts_as_long = 1;
     for (double length = 1; length <= segments && lasts_as_long > kRareLength; ++length) {
       const double expected = starts * lasts_as_long * (length < segments ? 1 - repeat : 1);
       const double size = clump.share * phones * length;
       if (lumps.takes(size)) {
-        lumps.add(expected, size);
+        for (const double side : {-reach, reach})
+          lumps.add(expected * (1 - skew / side) / 2, std::max(size + (skew + side) * length, 0.0));
         in_lumps += expected * size;
       } else {
         clump_variance += expected * size * size;

@@ -67,6 +67,7 @@ Assessment assess(const Planner& planner, const Progress& progress) {
                         .limiting = view_of(planner, found.peak.segment),
                         .risk = prediction.risk,
                         .air_kbps = air_kbps(memory.run()),
+                        .used_slots = memory.run().policy().used_slots(),
                         .groups = std::move(prediction.groups),
                         .mean_kbps = prediction.mean_kbps};
   if (slots) {

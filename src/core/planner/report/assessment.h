@@ -38,6 +38,8 @@ struct Assessment {
   double risk = 0;
   // Of the packets, each with its header and in its own mode. Idle slots take nothing.
   double air_kbps = 0;
+  // Those of the budget that are not idle.
+  std::uint32_t used_slots = 0;
   std::vector<GroupPrediction> groups;
   double mean_kbps = 0;
   // All of the above is for the channels that the planner was told of. Where the phones see others,

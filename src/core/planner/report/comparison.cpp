@@ -23,10 +23,12 @@ double least_success(std::span<const GroupPrediction> groups) {
 // What the rivals share.
 struct Contest {
   explicit Contest(const Planner& planner)
-      : scenario(planner.memory().given()),
+      : given(planner.memory().given()),
+        scenario(planner.memory().assumed()),
         layered(planner.memory().search().accepted()),
         fixed(planner.memory().fixed_spread()),
         overhead(scenario.video.layering_overhead) {
+    given.coding.packets.clear();
     scenario.coding.packets.clear();
   }
 
@@ -43,16 +45,20 @@ struct Contest {
     return changed;
   }
 
-  // That policy in all of the scenario's slots.
+  // That policy in all of the scenario's slots, on the true channels.
   Comparison row(const std::string& name, const SmallestBudget& smallest, const Policy& policy,
                  double credit) const {
     const PlannedRun run(policy.at_budget(scenario.budget), policy.problem().classes());
-    const Scenario& sent = policy.problem().scenario();
+    Scenario sent = policy.problem().scenario();
+    for (std::size_t group = 0; group < sent.groups.size(); ++group)
+      sent.groups[group].loss = given.groups[group].loss;
     return {name, accepted_budget(smallest).slots(), credit * sample_kbps(sent, run, kPicks),
             least_success(predict_worst_phones(sent, run))};
   }
 
-  Scenario scenario;  // With the true channels.
+  Scenario given;
+  // With the channels that the planner was told of, for which every approach is planned.
+  Scenario scenario;
   const SmallestBudget& layered;
   FixedSpread fixed;
   double overhead;
@@ -118,7 +124,12 @@ Comparison simulcast(const Contest& contest) {
   const Scenario streams = streams_at(1 / (1 + contest.overhead));
   const Problem problem(streams, Streams::kApart);
   const SmallestBudget smallest = smallest_budget(problem, contest.fixed);
-  Comparison row = contest.row("simulcast", smallest, smallest.policy, 1 + contest.overhead);
+  Policy richest = for_bitrate(smallest.policy.at_budget(contest.scenario.budget));
+  const bool has_room = smallest.fits(contest.scenario.budget) && settle_prices(richest).ratio <= 1;
+  const std::optional<CertifiedRun> rich =
+      has_room ? certified(calibrated(richest), Effort::kUsual) : std::nullopt;
+  Comparison row = contest.row("simulcast", smallest, rich ? rich->policy() : smallest.policy,
+                               1 + contest.overhead);
   if (!row.min_budget || !contest.layered.slots()) return row;
   const double least = 1 / (1 + kMostOverhead);
   const double factor =
@@ -134,13 +145,13 @@ Comparison planned(const std::string& name, const Planner& planner) {
 }
 
 Comparison independent_loss(const Contest& contest) {
-  Scenario scenario = contest.scenario;
+  Scenario scenario = contest.given;
   assume_independent(scenario);
   return planned("independent-loss", Planner(scenario));
 }
 
 Comparison no_spread(const Contest& contest) {
-  Scenario scenario = contest.scenario;
+  Scenario scenario = contest.given;
   scenario.spread_ms = 0;
   return planned("no-spread", Planner(scenario));
 }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <numbers>
 #include <numeric>
 
 #include "core/base/parallel.h"
@@ -69,16 +70,19 @@ bool is_one_of_many(const Scenario& scenario) {
 
 // The layers' exact failures mostly decide it without any path.
 bool keeps_promise(const Scenario& scenario, const Broadcast& broadcast, const Group& group) {
-  constexpr int kFewSteps = 3;
   const LossModel& model = group.loss;
+  const std::vector<WeightedPhone> phones = kinds_of_phone(model, 0, group.coverage);
+  if (phones.empty()) {
+    return reach_over(broadcast, model, 0, group.coverage, group.target_layer,
+                      Precision::for_groups_of(scenario, 4))
+               .chance.back() >= scenario.promise;
+  }
   Sampling sampling = Precision::for_groups_of(scenario, 8).sampling;
   const std::span<const PlacedLayer> needed = broadcast.needed_for(group.target_layer, model);
   const double spoiled = chance_spoiled(model, needed);
   const auto is_rare = [&](double failure) {
     return either(failure, spoiled) <= 1 - scenario.promise;
   };
-  const std::vector<WeightedPhone> phones =
-      is_one_of_many(scenario) ? judged_phones(group, kFewSteps) : judged_phones(group);
   sampling.batches =
       batches_for(broadcast.slots, sampling.batches / (phones.size() > 1 ? 2 : 1), 1);
 
@@ -149,13 +153,26 @@ class HeadroomSearch {
   }
 
  private:
-  // As a factor on the model's.
+  // As a factor on the model's. Very long fades are rare, and may cost less than shorter ones, so
+  // it steps up to the first length that fails.
   double longest_fades(const LossModel& model) const {
     constexpr double kShortest = 1.0 / 16;
-    const double factor = largest_for_which(
-        kShortest, kLongestFadesTried, halvings(),
-        [&](double tried) { return keeps_promise(with_longer_fades(model, tried)); });
-    return factor > kShortest ? factor : 0;
+    constexpr double kStep = std::numbers::sqrt2;
+    // A step is a part of the whole range that takes about so many halvings.
+    constexpr int kHalvingsSaved = 4;
+    const auto keeps = [&](double factor) {
+      return keeps_promise(with_longer_fades(model, factor));
+    };
+    if (!keeps(1)) {
+      const double factor = largest_for_which(kShortest, 1, halvings(), keeps);
+      return factor > kShortest ? factor : 0;
+    }
+    for (double kept = 1; kept < kLongestFadesTried;) {
+      const double next = std::min(kept * kStep, kLongestFadesTried);
+      if (!keeps(next)) return largest_for_which(kept, next, halvings() - kHalvingsSaved, keeps);
+      kept = next;
+    }
+    return kLongestFadesTried;
   }
 
   int halvings() const { return is_one_of_many(scenario_) ? 7 : 10; }

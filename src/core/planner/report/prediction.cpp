@@ -127,9 +127,10 @@ Prediction predict(const Scenario& scenario, const PlannedRun& run,
     GroupPrediction& its = prediction.groups[index];
     const GroupPrediction all = means.of(group, 1, scenario.video.layers());
     const GroupPrediction judged =
-        group.coverage < 1 ? means.of(group, group.coverage, group.target_layer) : all;
+        group.coverage < 1 ? means.of(group, group.coverage, scenario.video.layers()) : all;
     its.mean_kbps = all.mean_kbps;
-    its.kbps_certainty = all.kbps_certainty;
+    its.judged_kbps = judged.mean_kbps;
+    its.kbps_certainty = std::max(all.kbps_certainty, judged.kbps_certainty);
     if (group.target_layer == 0) return;
     its.mean_success = std::max(judged.mean_success, its.worst_success);
     its.mean_certainty = judged.mean_certainty;

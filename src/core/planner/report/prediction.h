@@ -18,6 +18,7 @@ struct GroupPrediction {
   Certainty worst_certainty = Certainty::kExact;
   double mean_success = 1;
   Certainty mean_certainty = Certainty::kExact;
+  double judged_kbps = 0;
   // Over all of the group's phones.
   double mean_kbps = 0;
   Certainty kbps_certainty = Certainty::kExact;

@@ -4,8 +4,10 @@
 #include <utility>
 
 #include "core/base/portable_math.h"
+#include "core/planner/evaluation/bad_draws.h"
 #include "core/planner/evaluation/run_reach.h"
 #include "core/planner/probability/chance.h"
+#include "core/planner/run/bisection.h"
 #include "core/planner/run/code_choice.h"
 #include "core/planner/run/prices.h"
 #include "core/planner/run/risk_aims.h"
@@ -51,8 +53,56 @@ Policy with_guard(Policy policy, std::uint32_t smallest, const PeakBudget& peak)
   return policy;
 }
 
+// The guard can tighten faster than the slots grow. It is then eased, until it sheds no more than a
+// smaller budget would under its own.
+CertifiedRun without_more_shedding(const CertifiedRun& found, std::uint32_t smallest,
+                                   const PeakBudget& peak) {
+  constexpr double kStep = 0.96;
+  constexpr int kHalvings = 6;
+  const Policy& policy = found.policy();
+  if (policy.each_segment || policy.guard >= kLoosestGuard) return found;
+  const auto shed_under = [](const Policy& tried) {
+    const PlannedRun run(tried, tried.tables->strata());
+    double shed = 0;
+    for (std::size_t binding = 0; binding < tried.terms.size(); ++binding)
+      shed += run.shed_share(tried.tables->promise(binding).end);
+    return shed;
+  };
+  const double shed = shed_under(policy);
+  double least = shed;
+  for (Policy smaller = policy; least > 0;) {
+    smaller.budget = static_cast<std::uint32_t>(kStep * smaller.budget);
+    if (smaller.budget < smallest) break;
+    least = std::min(least, shed_under(with_guard(smaller, smallest, peak)));
+  }
+  if (least == shed) return found;
+  Policy eased = policy;
+  eased.guard =
+      1 / largest_for_which(1 / kLoosestGuard, 1 / policy.guard, kHalvings, [&](double inverse) {
+        eased.guard = 1 / inverse;
+        return shed_under(eased) <= least;
+      });
+  return certified(eased, Effort::kUsual, true).value_or(found);
+}
+
+// Where a trace has few patterns of loss, one bad draw of XOR rows would fail many phones together.
+// The risk knows that only of dense rows.
+bool phones_lose_alike(const Policy& policy) {
+  constexpr double kMostAlike = 1.0 / 256;
+  const Scenario& scenario = policy.problem().scenario();
+  const Block block = policy.block();
+  for (const Group& group : scenario.groups) {
+    for (std::size_t mode = 0; mode < std::max<std::size_t>(scenario.modes.size(), 1); ++mode) {
+      if (group.target_layer > 0 && chance_of_same_losses(block.slots, group, mode) > kMostAlike)
+        return true;
+    }
+  }
+  return false;
+}
+
 // No rule is sought if no layer could follow one.
 std::optional<CertifiedRun> coded_if_any_may_be(const Policy& plain) {
+  if (phones_lose_alike(plain)) return std::nullopt;
   for (std::size_t layer = 0; layer < plain.problem().layers(); ++layer) {
     if (plain.may_have_xor_rows(layer)) return with_cheaper_codes(plain);
   }
@@ -121,7 +171,7 @@ std::optional<CertifiedRun> best_bitrate(const SmallestBudget& smallest, const P
                : certified(at_budget(peak, budget), Effort::kThorough, true);
   }
   if (!found && aims_higher) found = certified_with_codes(for_bitrate(lean));
-  if (found) return found;
+  if (found) return without_more_shedding(*found, smallest.policy.budget, peak);
   found = budget == smallest.policy.budget
               ? smallest.certified
               : certified(smallest.policy.at_budget(budget), Effort::kThorough);

@@ -99,7 +99,8 @@ SmallestBudget smallest_in(const Problem& problem, SlotOrder order, bool edge_is
   const Scenario& scenario = problem.scenario();
   Policy first = first_policy(problem, std::move(order));
   if (const std::optional<std::size_t> hopeless = hopeless_promise(*first.tables)) {
-    first.terms[*hopeless].price *= 2;
+    // All cost alike so far, so this one now outweighs the others together.
+    first.terms[*hopeless].price *= 1.0 + first.terms.size();
     return {first};
   }
   std::optional<Policy> policy = estimated_budget(first, true);

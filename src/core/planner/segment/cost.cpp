@@ -41,7 +41,9 @@ void SegmentCost::set_worth() {
   missed_of_.resize(sizes_.size());
   const double mean_bytes = bytes_in(problem.mean_sizes());
   for (std::size_t layer = 0; layer < sizes_.size(); ++layer) {
-    const auto share = static_cast<float>(sizes_[layer] / mean_bytes);
+    // A stream of its own is worth what it has more than the one below.
+    const double below = problem.streams() == Streams::kApart && layer > 0 ? sizes_[layer - 1] : 0;
+    const auto share = static_cast<float>((sizes_[layer] - below) / mean_bytes);
     for (std::size_t quad = 0; quad < quads; ++quad)
       worth_[layer * quads + quad] = table.weights[quad] * share;
   }
@@ -71,7 +73,8 @@ void SegmentCost::set(std::size_t layer, std::uint8_t mode, std::uint32_t packet
 
 double SegmentCost::total() {
   find_failures();
-  if (crowd_.table != nullptr) find_missed();
+  if (crowd_.table != nullptr)
+    policy_.problem().streams() == Streams::kApart ? find_missed_apart() : find_missed();
   double cost = missed_ + penalty();
   for (std::size_t binding = 0; binding < failures_.size(); ++binding)
     cost += policy_.terms[binding].price * failures_[binding];
@@ -123,6 +126,24 @@ void SegmentCost::find_missed() {
     missed_of_[layer] = planner::total(missed);
   }
   missed_ = std::accumulate(missed_of_.begin(), missed_of_.end(), 0.0);
+}
+
+// A phone plays the best stream that it decodes. Streams are taken to fail together.
+void SegmentCost::find_missed_apart() {
+  const JointTable& table = *crowd_.table;
+  const std::size_t quads = table.odds.quads();
+  Quad missed{};
+  for (std::size_t quad = 0; quad < quads; ++quad) {
+    Quad all_fail = Quad{} + 1;
+    for (std::size_t stream = sources_.size(); stream-- > 0;) {
+      const std::size_t at = stream * quads + quad;
+      const Quad fails = failure_at(quick_exp(crowd_.by_layer[at]) +
+                                    table.corruption[quad] * static_cast<float>(sources_[stream]));
+      all_fail = fails < all_fail ? fails : all_fail;
+      missed += worth_[at] * all_fail;
+    }
+  }
+  missed_ = planner::total(missed);
 }
 
 // It grows faster than the excess, so that promises which cannot all be met share the shortfall.

@@ -42,6 +42,7 @@ class SegmentCost {
   void set_worth();
   void find_failures();
   void find_missed();
+  void find_missed_apart();
   double penalty() const;
 
   const Policy& policy_;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numbers>
 #include <numeric>
 #include <utility>
 
@@ -46,6 +47,7 @@ void add_lane(JointTable& table, const PhoneModel& phone, double weight, std::si
 // crowd's plans alone.
 std::vector<std::pair<std::size_t, WeightedPhone>> crowd_phones(const Scenario& scenario) {
   constexpr double kLanesInAll = 24;
+  constexpr std::size_t kFewGroups = 4;
   const auto share_of = [&](const Group& group) {
     return std::max(std::round(1000.0 * group.phones / scenario.phones()), 0.1) / 1000;
   };
@@ -59,8 +61,11 @@ std::vector<std::pair<std::size_t, WeightedPhone>> crowd_phones(const Scenario& 
         all_alike ? 1
                   : std::max<int>(std::lround(kLanesInAll * std::sqrt(share_of(group)) / roots), 2);
     const auto seat = [&](double lane) { return 1 - lane / lanes * std::sqrt(lane / lanes); };
+    // Many groups have few lanes each. Out of step with each other, they still span the crowd.
+    const double along =
+        scenario.groups.size() > kFewGroups ? std::fmod(0.5 + index * std::numbers::phi, 1) : 0.5;
     for (int lane = 0; lane < lanes; ++lane) {
-      const PhoneModel phone{&group.loss, (seat(lane) + seat(lane + 1)) / 2};
+      const PhoneModel phone{&group.loss, (1 - along) * seat(lane) + along * seat(lane + 1)};
       phones.push_back({index, {phone, share_of(group) * (seat(lane) - seat(lane + 1))}});
     }
   }

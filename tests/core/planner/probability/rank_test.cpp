@@ -4,8 +4,6 @@
 
 #include <cmath>
 
-#include "core/planner/probability/bad_draw.h"
-
 namespace layercast {
 namespace {
 
@@ -48,20 +46,6 @@ TEST(Rank, AnswersDoNotDependOnWhatWasAskedBefore) {
   RankOdds used(Field::kBinary, 0.2);
   for (std::uint32_t rows = 300; rows > 20; --rows) used.failure(rows / 2, rows);
   EXPECT_EQ(used.failure(30, 45), RankOdds(Field::kBinary, 0.2).failure(30, 45));
-}
-
-TEST(BadDraw, WithoutLossASingularMatrixFailsEveryone) {
-  const LayerAllocation layer{.source_packets = 20, .packets = 20, .code{.copies = 0}};
-  const BadDraw draw = bad_draw({&layer, 1}, 0);
-  EXPECT_NEAR(draw.chance, 3.92151e-3, 1e-7);
-  EXPECT_EQ(draw.share, 1);
-}
-
-TEST(BadDraw, AnUncoveredPacketFailsThoseWhoLostIt) {
-  const LayerAllocation layer{.source_packets = 20, .packets = 60, .code{.density = 0.2}};
-  const BadDraw draw = bad_draw({&layer, 1}, 0.05);
-  EXPECT_NEAR(draw.chance, 20 * std::pow(0.8, 40), 3e-4);
-  EXPECT_NEAR(draw.share, 0.05, 0.003);
 }
 
 }  // namespace

@@ -19,6 +19,34 @@ TEST(Comparison, LayersNeedLessThanSimulcastAndCarryMoreThanOneStream) {
   EXPECT_LT(rows[4].worst_success, 0.99);
 }
 
+Scenario near_and_far(std::uint32_t budget) {
+  Scenario scenario = one_group({10, 40}, {TimedBursts{{0.02, 0.1}, 20}}, budget);
+  scenario.groups.push_back({"far", 10'000, 10'000, 1, 1, fades(0.3, 60)});
+  scenario.coding.scheme = Scheme::kSystematic;
+  return scenario;
+}
+
+TEST(Comparison, SimulcastSpendsItsSpareSlotsOnTheBitrate) {
+  const Planner planner(near_and_far(160));
+  const Comparison simulcast = compare(planner, assess(planner))[3];
+  EXPECT_GE(simulcast.worst_success, 0.995);
+  EXPECT_GT(simulcast.mean_kbps, 0.98 * 50 * 16 * 8 / 1000);
+}
+
+TEST(Comparison, FindsEverySmallestBudgetOnTheChannelsThatThePlannerWasToldOf) {
+  Scenario scenario = near_and_far(160);
+  assume_independent(scenario);
+  const Planner told(scenario);
+  const Planner believed(as_assumed(scenario));
+  const std::vector<Comparison> rows = compare(told, assess(told));
+  const std::vector<Comparison> same = compare(believed, assess(believed));
+  for (std::size_t row = 0; row < rows.size(); ++row) {
+    EXPECT_EQ(rows[row].min_budget, same[row].min_budget) << rows[row].name;
+    EXPECT_EQ(rows[row].wins_at_overhead, same[row].wins_at_overhead) << rows[row].name;
+  }
+  EXPECT_LT(rows[1].worst_success, same[1].worst_success);
+}
+
 TEST(Comparison, SimulcastOfTinySparseLayersNeedsAboutWhatItsStreamsNeedAlone) {
   Scenario scenario = one_group({1, 2}, {IndependentLoss{{0.4, 0.4}}}, 6);
   scenario.coding = {.scheme = Scheme::kSystematic, .density = {0.1, 0.1}};

@@ -23,6 +23,24 @@ TEST(Headroom, IsWhereTheGroupFallsToThePromise) {
   EXPECT_DOUBLE_EQ(*room.burst_ms, 20 * *room.fades);
 }
 
+TEST(Headroom, EndsAtTheFirstFadesThatFailThoughFarLongerOnesAreTooRareTo) {
+  for (const LossModel& loss : {fades(0.006, 20), LossModel{TimedBursts{{0.002, 0.01}, 20}}}) {
+    Scenario scenario = one_group({500}, loss, 560);
+    scenario.coding.scheme = Scheme::kSystematic;
+    const Planner planner(scenario);
+    const auto success_at = [&](double burst_ms) {
+      Scenario changed = planner.scenario();
+      std::get<TimedBursts>(changed.groups[0].loss.process).burst_ms = burst_ms;
+      return successes_when_sent(changed, planner.memory().run()).front();
+    };
+    ASSERT_GT(success_at(20 * kLongestFadesTried), 0.99);
+    ASSERT_LT(success_at(250), 0.99);
+    const double longest = headroom(planner).front().burst_ms.value();
+    EXPECT_LT(longest, 250);
+    EXPECT_NEAR(success_at(longest), 0.99, 0.001);
+  }
+}
+
 TEST(Headroom, IsOnlyGivenForKeysThatTheChannelCanHave) {
   const Scenario steady = one_group({40}, independent(0.1), 80);
   const Allocation allocation = assess(Planner(steady)).limiting.allocation;

@@ -112,6 +112,16 @@ TEST(Budget, NoneHelpsAgainstCorruptionSilenceOrEndlessFades) {
   }
 }
 
+TEST(Budget, TheHopelessGroupLimitsHoweverManySpotsAnotherHas) {
+  LossModel spots = trace_with_outage(1);
+  auto& replay = std::get<TraceReplay>(spots.process);
+  replay.spots.resize(6, std::shared_ptr(replay.spots.front()));
+  Scenario scenario = one_group({20}, spots, 100);
+  scenario.groups.push_back({"hopeless", 10'000, 100, 1, 1, independent(0.1)});
+  scenario.groups.back().loss.corrupt = 0.01;
+  EXPECT_EQ(assess(Planner(scenario)).limiting_group, "hopeless");
+}
+
 TEST(Budget, BurstsCountedInSlotsAreOutlastedByEnoughSlots) {
   Scenario scenario = one_group({3}, {SlotBursts{{0.2, 0.2}, 2000}}, 100);
   scenario.spread_ms = 0;

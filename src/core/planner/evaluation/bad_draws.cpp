@@ -1,0 +1,78 @@
+#include "core/planner/evaluation/bad_draws.h"
+
+#include <algorithm>
+#include <array>
+#include <map>
+
+#include "core/base/random.h"
+#include "core/planner/evaluation/crowd.h"
+#include "core/planner/evaluation/path_outcomes.h"
+#include "core/planner/probability/chance.h"
+
+namespace layercast::inline planner {
+
+Clump bad_draws(const UsedSlots& slots, std::span<const PlacedLayer> layers, const Group& group,
+                const Sampling& sampling) {
+  const LossModel own = own_losses(group.loss);
+  const LossModel shared = shared_losses(group.loss);
+  const bool leans = shared.group_fades || shared.cell_fades;
+  const std::size_t batches = batches_for(slots, sampling.batches, 2);
+  std::array<double, 3> moments{};
+  PathSet own_paths(slots, {across(own, group.coverage, 0.5)}, batches + moments.size() - 1,
+                    sampling.key);
+  PathSet shared_paths(slots, {PathMix::leaning({&shared}, leans ? sampling.rarity : 1)}, batches,
+                       sampling.key + 1);
+  Random random(Stream::kPlanSearch, {sampling.key});
+  for (const PlacedLayer& layer : layers) {
+    for (std::size_t batch = 0; batch < batches; ++batch) {
+      const PathBatch& fades = shared_paths.in_mode(0)[batch];
+      PathBatch merged{.heard = std::vector<Lanes>(slots.size())};
+      PerLane<float> fails;
+      fails.fill(1);
+      for (std::size_t phone = 0; phone < moments.size(); ++phone) {
+        const PathBatch& its = own_paths.in_mode(layer.allocation.mode)[batch + phone];
+        // A trace's lanes are evenly spaced, so the second phone's are taken out of step.
+        const std::size_t turn = random.below(kLaneWords);
+        for (const std::uint32_t slot : layer.slots) {
+          for (std::size_t word = 0; word < kLaneWords; ++word) {
+            const std::uint64_t lanes = its.heard[slot].words[(word + turn) % kLaneWords];
+            merged.heard[slot].words[word] |=
+                fades.heard[slot].words[word] & (phone == 1 ? __builtin_bswap64(lanes) : lanes);
+          }
+        }
+        const PathOutcomes outcomes({&merged, 1}, layer);
+        for (std::size_t lane = 0; lane < kLanes; ++lane)
+          fails[lane] =
+              outcomes.spare[lane] < 0 ? 0 : std::min(fails[lane], outcomes.failure[lane]);
+        moments[phone] += dot(fades.weight, fails) / static_cast<double>(batches * kLanes);
+      }
+    }
+  }
+  if (moments[1] == 0) return {.share = 1};
+  // The first is never less, but a sample may hold no three phones that are alike.
+  const double share = std::max(moments[2] / moments[1], moments[1] / moments[0]);
+  return {moments[1] / share, share};
+}
+
+double chance_of_same_losses(const UsedSlots& slots, const Group& group, std::uint8_t mode) {
+  constexpr std::size_t kBatches = 2;
+  const LossModel own = own_losses(group.loss);
+  if (!PhoneChannel({&own}, mode).trace) return 0;
+  PathSet paths(slots, {across(own, group.coverage, 0.5)}, kBatches, 0);
+  std::map<std::vector<std::uint32_t>, std::size_t> seen;
+  std::size_t pairs = 0;
+  for (const PathBatch& batch : paths.in_mode(mode)) {
+    for (std::size_t lane = 0; lane < kLanes; ++lane) {
+      std::vector<std::uint32_t> lost;
+      for (std::uint32_t slot = 0; slot < slots.size(); ++slot) {
+        if ((batch.heard[slot].words[lane / kWordLanes] >> lane % kWordLanes & 1) == 0)
+          lost.push_back(slot);
+      }
+      if (!lost.empty() && lost.size() < slots.size()) pairs += seen[std::move(lost)]++;
+    }
+  }
+  constexpr double kPhones = kBatches * kLanes;
+  return 2 * pairs / kPhones / (kPhones - 1);
+}
+
+}  // namespace layercast::inline planner
