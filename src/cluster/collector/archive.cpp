@@ -7,6 +7,7 @@
 #include "cluster/collector/salvage.h"
 #include "core/base/error.h"
 #include "results/storage/damaged_files.h"
+#include "results/storage/raw_database.h"
 
 namespace layercast::inline collector {
 namespace {
@@ -24,28 +25,59 @@ Archive::Archive(Loop& loop, Path file, Loop::Callback opened)
 }
 
 void Archive::open() {
-  const auto found = std::make_shared<Inventory>();
-  on_disk(
-      [this, found] {
-        store_.reset();
-        if (damaged_) set_aside(file_);
-        damaged_ = false;
-        auto store = std::make_unique<ReportStore>(file_, ReportStore::Access::kReadWrite);
-        salvage(file_, *store);
-        *found = inventory_of(*store);
-        store_ = std::move(store);
-      },
-      [this, found](bool succeeded) {
-        if (!succeeded) {
-          next_opening_ = loop_.after(kOpeningRetry, [this] { open(); });
-          return;
-        }
-        open_ = true;
-        held_ = std::move(*found);
-        for (const auto& [key, bytes] : in_memory_) held_.add(key);
-        note_trouble({});
-        opened_();
-      });
+  const auto found = std::make_shared<std::optional<Inventory>>();
+  on_disk([this, found, was_open = open_] { open_store(*found, was_open); },
+          [this, found](bool succeeded) {
+            next_opening_ = succeeded ? nullptr : loop_.after(kOpeningRetry, [this] { open(); });
+            if (succeeded) note_trouble({});
+            if (!*found) return;
+            open_ = true;
+            held_ = std::move(**found);
+            for (const auto& [key, bytes] : in_memory_) held_.add(key);
+            opened_();
+          });
+}
+
+// Throws unless it can be written. What it has is then still served, if that can be read.
+void Archive::open_store(std::optional<Inventory>& found, bool was_open) {
+  try {
+    open_for_writing();
+    found = inventory_of(*store_);
+    unwritable_.reset();
+  } catch (const MachineFailure& failure) {
+    unwritable_ = failure;
+    store_.reset();
+    try {
+      if (!was_open) check_log(file_);
+      auto store = std::make_unique<ReportStore>(file_, ReportStore::Access::kReadAlone);
+      if (!was_open) {
+        store->verify();
+        found = inventory_of(*store);
+      }
+      store_ = std::move(store);
+    } catch (const MachineFailure&) {  // The first failure is the one to tell.
+    }
+    throw;
+  }
+}
+
+void Archive::open_for_writing() {
+  const auto open_verified = [this] {
+    store_.reset();
+    if (damaged_) set_aside(file_);
+    damaged_ = false;
+    check_log(file_);
+    store_ = std::make_unique<ReportStore>(file_, ReportStore::Access::kReadWrite);
+    store_->verify();
+  };
+  try {
+    open_verified();
+  } catch (const DamagedFile& damage) {
+    spdlog::error("{}", damage.what());
+    damaged_ = true;
+    open_verified();
+  }
+  salvage(file_, *store_);
 }
 
 void Archive::add(std::vector<Report> reports, std::function<void(Receipt)> done) {
@@ -67,7 +99,7 @@ void Archive::commit() {
   next_commit_ = now + kCommitPeriod;
   committing_ = true;
   const auto requests = std::make_shared<std::vector<Request>>(std::exchange(waiting_, {}));
-  on_disk([this, requests] { store_all(store(), *requests); },
+  on_disk([this, requests] { store_all(writable_store(), *requests); },
           [this, requests](bool succeeded) {
             for (Request& request : *requests) {
               for (const ReportKey& key : request.receipt.stored) {
@@ -141,7 +173,7 @@ void Archive::fetch(std::vector<ReportKey> keys, std::function<void(std::vector<
 
 void Archive::erase(RunId run) {
   held_.runs.erase(run);
-  on_disk([this, run] { store().erase(run); }, [](bool /*succeeded*/) {});
+  on_disk([this, run] { writable_store().erase(run); }, [](bool /*succeeded*/) {});
 }
 
 void Archive::on_disk(std::function<void()> job, std::function<void(bool)> then) {
@@ -166,6 +198,7 @@ void Archive::on_disk(std::function<void()> job, std::function<void(bool)> then)
         if (!result->failure.empty()) note_trouble(result->failure);
         if (result->damaged && std::exchange(open_, false)) {
           held_ = {};
+          for (const auto& [key, bytes] : in_memory_) held_.add(key);
           open();
         }
         then(result->failure.empty());
@@ -185,6 +218,11 @@ void Archive::note_trouble(const std::string& trouble) {
 ReportStore& Archive::store() {
   if (!store_) throw MachineFailure(file_.string() + " is not open");
   return *store_;
+}
+
+ReportStore& Archive::writable_store() {
+  if (unwritable_) throw MachineFailure(*unwritable_);
+  return store();
 }
 
 }  // namespace layercast::inline collector

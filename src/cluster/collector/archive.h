@@ -15,11 +15,12 @@ namespace layercast::inline collector {
 
 // A ReportStore for a node's loop: a thread of its own waits for the disk, and callbacks come on
 // the loop's. A failing disk is never fatal, and the archive works again as soon as the disk does.
-// A damaged file is set aside, and a new one starts with whatever can still be read.
+// It reads every report before it claims to hold any. A damaged file is set aside, and a new one
+// starts with every report that is still whole. A file that cannot be written is still read.
 class Archive {
  public:
-  // `opened` is called once the file is read, and again whenever a new file has replaced a damaged
-  // one. The archive may then hold less than others were told, so its owner makes its links anew.
+  // `opened` is called once the file is read, and again whenever it has been opened anew, as after
+  // damage. The archive may then hold less than others were told, so its owner makes its links anew.
   // A file in a newer format throws BadInput from the loop.
   Archive(Loop& loop, Path file, Loop::Callback opened);
 
@@ -52,10 +53,13 @@ class Archive {
   };
 
   void open();
+  void open_store(std::optional<Inventory>& found, bool was_open);
+  void open_for_writing();
   void commit();
   void on_disk(std::function<void()> job, std::function<void(bool succeeded)> then);
   void note_trouble(const std::string& trouble);
   ReportStore& store();
+  ReportStore& writable_store();
   static void store_all(ReportStore& store, std::vector<Request>& requests);
 
   Loop& loop_;
@@ -71,8 +75,9 @@ class Archive {
   Instant next_commit_;
   Subscription pause_;
 
-  // These two belong to the worker's thread.
+  // These three belong to the worker's thread.
   std::unique_ptr<ReportStore> store_;
+  std::optional<MachineFailure> unwritable_;  // Why it could not be opened for writing.
   bool damaged_ = false;
   Worker worker_;
 };

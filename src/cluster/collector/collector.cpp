@@ -80,7 +80,7 @@ class Collector final : public Role {
   void accept_taker(std::unique_ptr<Link> link) {
     const bool is_operator = link->peer() == kOperator;
     if (!is_operator && caller(*link, RoleKind::kCollector) == nullptr) return turn_away(*link);
-    if (is_operator && !caught_up_) return;  // It will dial again.
+    if (!archive_.is_open() || (is_operator && !caught_up_)) return;  // It will dial again.
     const Duration period = is_operator ? kOperatorOfferPeriod : kCollectorOfferPeriod;
     callers_.push_back(std::make_unique<Giver>(context_.loop, archive_, std::move(link),
                                                Giver::Options{period, kReportsPerDelivery}));

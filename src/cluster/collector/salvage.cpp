@@ -3,6 +3,9 @@
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
+#include <algorithm>
+#include <utility>
+
 #include "cluster/collector/messages.h"
 #include "core/base/error.h"
 #include "results/storage/damaged_files.h"
@@ -13,26 +16,16 @@ namespace {
 constexpr std::size_t kReportsPerCommit = 1024;
 
 std::size_t copy_whole_reports(const Path& damaged, ReportStore& fresh) {
-  std::optional<ReportStore> old;
-  Inventory left;
-  try {
-    left = inventory_of(old.emplace(damaged, ReportStore::Access::kReadOnly));
-  } catch (const DamagedFile&) {
-    return 0;
-  }
+  std::vector<Report> reports;
   std::size_t copied = 0;
-  while (!left.empty()) {
-    std::vector<Report> reports;
-    for (const ReportKey& key : left.earliest(kReportsPerCommit)) {
-      left.remove(key);
-      try {
-        reports.push_back(read_whole(*old, key));
-      } catch (const DamagedFile& error) {
-        spdlog::warn("{}", error.what());
-      }
-    }
-    copied += fresh.add(reports).size();
-  }
+  const auto commit = [&] {
+    copied += std::ranges::count(fresh.add(std::exchange(reports, {})), Stored::kNew);
+  };
+  scavenge_reports(damaged, [&](Report report) {
+    if (!flaw_in(report)) reports.push_back(std::move(report));
+    if (reports.size() == kReportsPerCommit) commit();
+  });
+  commit();
   return copied;
 }
 

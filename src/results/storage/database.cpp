@@ -1,11 +1,13 @@
 #include "results/storage/database.h"
 
+#include <fcntl.h>
 #include <fmt/core.h>
 #include <sqlite3.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <bit>
+#include <cerrno>
 #include <set>
 
 namespace layercast::inline results {
@@ -27,8 +29,18 @@ SQLite::Database connect(const std::string& uri, int mode) {
   return {uri, mode | SQLite::OPEN_URI | SQLite::OPEN_NOMUTEX, kBusyTimeoutMs};
 }
 
+// Without locks, and without the log's index, which would have to be written.
+SQLite::Database connect_alone(const Path& file) {
+  std::error_code ignored;
+  const bool has_log = std::filesystem::exists(file.string() + "-wal", ignored);
+  SQLite::Database alone =
+      connect(uri_of(file) + (has_log ? "?vfs=unix-none" : "?immutable=1"), SQLite::OPEN_READONLY);
+  alone.exec("PRAGMA locking_mode = EXCLUSIVE");
+  return alone;
+}
+
 // A reader needs the log's two files, and cannot make them in a read-only copy that lacks them.
-// But then no process is writing either, so it can do without locks, and without an absent log.
+// But then no process is writing either.
 SQLite::Database connect_to_read(const Path& file) {
   std::error_code ignored;
   const bool has_log = std::filesystem::exists(file.string() + "-wal", ignored);
@@ -36,10 +48,15 @@ SQLite::Database connect_to_read(const Path& file) {
   if ((has_log && has_index) || is_writable(std::filesystem::absolute(file).parent_path())) {
     return connect(uri_of(file), SQLite::OPEN_READONLY);
   }
-  SQLite::Database alone =
-      connect(uri_of(file) + (has_log ? "?vfs=unix-none" : "?immutable=1"), SQLite::OPEN_READONLY);
-  alone.exec("PRAGMA locking_mode = EXCLUSIVE");
-  return alone;
+  return connect_alone(file);
+}
+
+// A file system that has gone read-only has nothing to sync.
+void sync_database(const Path& file) {
+  for (const char* suffix : {"", "-wal"}) {
+    const Descriptor part(::open((file.string() + suffix).c_str(), O_RDONLY | O_CLOEXEC));
+    if (part && fsync(part.get()) != 0 && errno != EROFS) throw_errno("cannot sync " + file.string());
+  }
 }
 
 DamagedFile damaged(const Path& file, std::string_view sign) {
@@ -93,17 +110,23 @@ bool is_stamped_database(const Path& file) {
   }
 }
 
-Database::Database(Path file, const Schema& schema, bool writable) : file_(std::move(file)) {
+Database::Database(Path file, const Schema& schema, Access access) : file_(std::move(file)) {
   try {
-    open(schema, writable);
+    open(schema, access);
   } catch (...) {
     roll_back_and_rethrow();
   }
 }
 
-void Database::open(const Schema& schema, bool writable) {
-  connection_ = writable ? connect(uri_of(file_), SQLite::OPEN_READWRITE | SQLite::OPEN_CREATE)
-                         : connect_to_read(file_);
+void Database::open(const Schema& schema, Access access) {
+  const bool writable = access == Access::kReadWrite;
+  if (access == Access::kReadAlone) {
+    sync_database(file_);
+    connection_ = connect_alone(file_);
+  } else {
+    connection_ = writable ? connect(uri_of(file_), SQLite::OPEN_READWRITE | SQLite::OPEN_CREATE)
+                           : connect_to_read(file_);
+  }
   const unsigned format = connection_->execAndGet("PRAGMA user_version").getUInt();
   const bool rotten = format > kLastFormat || std::has_single_bit(format ^ schema.format);
   if (format > schema.format && rotten && has_tables(*connection_, schema.tables)) {
@@ -116,7 +139,7 @@ void Database::open(const Schema& schema, bool writable) {
     throw damaged(file_, "its list of tables is damaged");
   }
   if (sqlite3_db_readonly(connection_->getHandle(), "main") == 1 &&
-      access(file_.c_str(), W_OK) == 0) {
+      ::access(file_.c_str(), W_OK) == 0) {
     throw damaged(file_, "its header forbids writing");
   }
   connection_->exec(
@@ -132,9 +155,13 @@ void Database::open(const Schema& schema, bool writable) {
   sync_directory(std::filesystem::absolute(file_).parent_path());
 }
 
-void Database::check_structure() {
-  read([this] {
-    SQLite::Statement& finding = query("PRAGMA integrity_check(1)");
+void Database::check_structure() { run_check("1"); }
+
+void Database::check_structure(const char* table) { run_check(table); }
+
+void Database::run_check(const std::string& scope) {
+  read([&] {
+    SQLite::Statement finding(*connection_, "PRAGMA integrity_check(" + scope + ")");
     finding.executeStep();
     if (const std::string text = finding.getColumn(0).getString(); text != "ok") {
       throw damaged(file_, text);

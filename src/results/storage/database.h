@@ -9,9 +9,11 @@
 #include <optional>
 #include <string>
 #include <type_traits>
+#include <utility>
 
 #include "core/base/error.h"
 #include "core/base/files.h"
+#include "results/storage/database_access.h"
 
 namespace layercast::inline results {
 
@@ -29,12 +31,18 @@ class Database {
     const char* tables;  // CREATE TABLE IF NOT EXISTS statements.
   };
 
+  using Access = DatabaseAccess;
+
   // Throws BadInput for a newer format, DamagedFile if the file is at fault, and MachineFailure
   // if the machine is.
-  Database(Path file, const Schema& schema, bool writable);
+  Database(Path file, const Schema& schema, Access access);
+  Database(Path file, const Schema& schema, bool writable)
+      : Database(std::move(file), schema, writable ? Access::kReadWrite : Access::kReadOnly) {}
 
   // Reads the whole file, and throws DamagedFile unless its pages and indexes fit together.
   void check_structure();
+  // The same for one table and its indexes.
+  void check_structure(const char* table);
 
   // Runs `work` on one snapshot. Throws MachineFailure when SQLite fails.
   template <typename Work>
@@ -79,7 +87,8 @@ class Database {
   static void bind(SQLite::Statement& statement, int index, std::uint64_t number);
   static void bind(SQLite::Statement& statement, int index, const std::string& blob);
 
-  void open(const Schema& schema, bool writable);
+  void open(const Schema& schema, Access access);
+  void run_check(const std::string& scope);
   void close_queries();
   void commit();
   [[noreturn]] void roll_back_and_rethrow();

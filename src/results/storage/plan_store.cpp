@@ -1,12 +1,18 @@
 #include "results/storage/plan_store.h"
 
+#include <utility>
+
+#include "results/storage/damaged_files.h"
 #include "results/storage/database.h"
+#include "results/storage/raw_database.h"
 
 namespace layercast::inline results {
 namespace {
 
 constexpr Database::Schema kSchema{
     1, "CREATE TABLE IF NOT EXISTS plans (segment INTEGER PRIMARY KEY, bytes BLOB NOT NULL)"};
+
+constexpr std::size_t kPlansPerCommit = 100;
 
 }  // namespace
 
@@ -51,12 +57,49 @@ std::vector<Plan> PlanStore::all() {
 std::optional<Plan> PlanStore::find(std::uint32_t segment) {
   std::unique_lock lock(mutex_);
   if (!open_for_reading()) return std::nullopt;
-  const std::string bytes = database_->read([&] {
+  const auto bytes = database_->read([&]() -> std::optional<std::string> {
     SQLite::Statement& row = database_->query("SELECT bytes FROM plans WHERE segment = ?", segment);
-    return row.executeStep() ? row.getColumn(0).getString() : std::string();
+    return row.executeStep() ? std::optional(row.getColumn(0).getString()) : std::nullopt;
   });
+  if (!bytes && !checked_) {
+    database_->check_structure();
+    checked_ = true;
+  }
   lock.unlock();
-  return bytes.empty() ? std::nullopt : std::optional(parse_plan(bytes));
+  return bytes ? std::optional(parse_plan(*bytes)) : std::nullopt;
+}
+
+RangeSet PlanStore::segments() {
+  const std::lock_guard lock(mutex_);
+  if (!open_for_reading()) return {};
+  database_->check_structure();
+  return database_->read([&] {
+    RangeSet segments;
+    SQLite::Statement& row = database_->query("SELECT segment FROM plans");
+    while (row.executeStep()) segments.add(Range::only(row.getColumn(0).getUInt()));
+    return segments;
+  });
+}
+
+void PlanStore::salvage(const std::function<bool(const Plan&)>& wanted) {
+  {
+    const std::lock_guard lock(mutex_);
+    database_.reset();
+    writable_ = false;
+    set_aside(file_);
+  }
+  std::vector<Plan> plans;
+  scavenge(set_aside_place(file_), [&](const RawRecord& row) {
+    if (row.values.size() != 2 || !row.values[1].blob) return;
+    try {
+      if (Plan plan = parse_plan(*row.values[1].blob); wanted(plan)) plans.push_back(std::move(plan));
+    } catch (const BadInput&) {
+      return;
+    }
+    if (plans.size() == kPlansPerCommit) add(std::exchange(plans, {}));
+  });
+  add(plans);
+  retire_set_aside(file_);
 }
 
 }  // namespace layercast::inline results

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <mutex>
 #include <optional>
@@ -8,6 +9,7 @@
 #include <vector>
 
 #include "core/base/files.h"
+#include "core/base/ranges.h"
 #include "core/coding/plan.h"
 
 namespace layercast::inline results {
@@ -22,9 +24,15 @@ class PlanStore {
 
   // A segment keeps the first plan that it was given. Those before `oldest` are dropped.
   void add(std::span<const Plan> plans, std::uint32_t oldest = 0);
+  // Throws BadInput or DamagedFile if damage may have hidden or changed it.
   std::optional<Plan> find(std::uint32_t segment);
   // In order. Throws DamagedFile if one cannot be read.
   std::vector<Plan> all();
+
+  // The segments that have a row. Throws DamagedFile unless the file's structure is sound.
+  RangeSet segments();
+  // Keeps the file as FILE.damaged-ID, and starts a new one with its whole plans that are `wanted`.
+  void salvage(const std::function<bool(const Plan&)>& wanted);
 
  private:
   // False if there is no file yet.
@@ -34,6 +42,7 @@ class PlanStore {
   std::mutex mutex_;
   std::unique_ptr<Database> database_;
   bool writable_ = false;
+  bool checked_ = false;
 };
 
 }  // namespace layercast::inline results

@@ -1,10 +1,14 @@
 #include "results/storage/report_store.h"
 
+#include <algorithm>
+#include <set>
 #include <tuple>
 
+#include "results/format/envelope.h"
 #include "results/format/report.pb.h"
 #include "results/format/stored_ranges.h"
 #include "results/storage/database.h"
+#include "results/storage/raw_database.h"
 
 namespace layercast::inline results {
 namespace {
@@ -28,11 +32,23 @@ struct Writer {
 };
 
 RangeSet segments_in(const SQLite::Column& column) {
+  constexpr std::uint64_t kEnd = std::uint64_t{kIncarnationRecord} + 1;
   wire::StoredRanges stored;
-  if (!stored.ParseFromArray(column.getBlob(), column.getBytes())) {
-    throw DamagedFile("a stored list of segments is damaged");
+  if (stored.ParseFromArray(column.getBlob(), column.getBytes()) &&
+      std::ranges::all_of(stored.runs(), [](std::uint64_t length) { return length <= kEnd; })) {
+    RangeSet segments = from_stored(stored);
+    if (segments.empty() || segments.ranges().back().end <= kEnd) return segments;
   }
-  return from_stored(stored);
+  throw DamagedFile("a stored list of segments is damaged");
+}
+
+bool passes_checksum(const Report& report) {
+  try {
+    unwrap(report);
+    return true;
+  } catch (const BadInput&) {
+    return false;
+  }
 }
 
 Writer enrol(Database& database, const ReportKey& key) {
@@ -47,7 +63,7 @@ Writer enrol(Database& database, const ReportKey& key) {
       "SELECT run, writers.number, segments FROM runs JOIN writers ON run = runs.number "
       "WHERE id = ? AND host = ? AND incarnation = ?",
       key.run, key.host, key.incarnation);
-  row.executeStep();
+  if (!row.executeStep()) throw DamagedFile("a stored list of incarnations is damaged");
   return {row.getColumn(0).getInt64(), row.getColumn(1).getInt64(), segments_in(row.getColumn(2))};
 }
 
@@ -74,10 +90,85 @@ Stored insert(Database& database, Writer& writer, const Report& report) {
   return Stored::kNew;
 }
 
+std::vector<Report> rows_of(Database& database, RunId run, std::uint32_t segment) {
+  SQLite::Statement& rows = database.query(
+      "SELECT host, incarnation, bytes FROM runs CROSS JOIN reports ON reports.run = runs.number "
+      "CROSS JOIN writers ON writers.number = writer WHERE id = ? AND segment = ?",
+      run, segment);
+  std::vector<Report> reports;
+  while (rows.executeStep()) {
+    const IncarnationId incarnation = rows.getColumn(1).getInt64();
+    reports.push_back(
+        {{run, rows.getColumn(0).getUInt(), incarnation, segment}, rows.getColumn(2).getString()});
+  }
+  return reports;
+}
+
+Holdings lists_of(Database& database, RunId run) {
+  SQLite::Statement& rows = database.query(
+      "SELECT host, incarnation, segments FROM runs JOIN writers ON run = runs.number "
+      "WHERE id = ?",
+      run);
+  Holdings held;
+  while (rows.executeStep()) {
+    const IncarnationId incarnation = rows.getColumn(1).getInt64();
+    held[{rows.getColumn(0).getUInt(), incarnation}] = segments_in(rows.getColumn(2));
+  }
+  return held;
+}
+
+// Each row strikes its segment off its writer's list, and nothing may be left.
+void verify_rows(Database& database) {
+  std::map<std::pair<std::int64_t, std::int64_t>, std::pair<ReportKey, RangeSet>> lists;
+  SQLite::Statement& writer = database.query(
+      "SELECT run, writers.number, id, host, incarnation, segments "
+      "FROM writers JOIN runs ON run = runs.number");
+  while (writer.executeStep()) {
+    const ReportKey key{static_cast<RunId>(writer.getColumn(2).getInt64()),
+                        writer.getColumn(3).getUInt(),
+                        static_cast<IncarnationId>(writer.getColumn(4).getInt64())};
+    lists[{writer.getColumn(0).getInt64(), writer.getColumn(1).getInt64()}] = {
+        key, segments_in(writer.getColumn(5))};
+  }
+  SQLite::Statement& row = database.query("SELECT run, writer, segment, bytes FROM reports");
+  while (row.executeStep()) {
+    auto& [key, listed] = lists[{row.getColumn(0).getInt64(), row.getColumn(1).getInt64()}];
+    if (!row.getColumn(2).isInteger() || !listed.contains(row.getColumn(2).getInt64())) {
+      throw DamagedFile("a stored report is on no list");
+    }
+    key.segment = row.getColumn(2).getUInt();
+    listed.remove(Range::only(key.segment));
+    if (!passes_checksum({key, row.getColumn(3).getString()})) {
+      throw DamagedFile("a stored report fails its checksum");
+    }
+  }
+  for (const auto& [numbers, list] : lists) {
+    if (!list.second.empty()) throw DamagedFile("a listed report is gone");
+  }
+}
+
+// What a row's short numbers may stand for. Each name lies in its table and again in an index.
+struct Names {
+  std::map<std::uint64_t, std::set<RunId>> runs;
+  std::map<std::uint64_t, std::set<std::pair<std::uint32_t, IncarnationId>>> writers;
+
+  void learn(const RawRecord& record) {
+    const auto at = [&](std::size_t column) { return record.values[column].number; };
+    const std::size_t columns = record.values.size();
+    if (record.rowid) {
+      if (columns == 2) runs[*record.rowid].insert(at(1));
+      if (columns == 5) writers[*record.rowid].emplace(at(2), at(3));
+    } else {
+      if (columns == 2) runs[at(1)].insert(at(0));
+      if (columns == 4 && !record.values[3].blob) writers[at(3)].emplace(at(1), at(2));
+    }
+  }
+};
+
 }  // namespace
 
 ReportStore::ReportStore(const Path& file, Access access)
-    : database_(std::make_unique<Database>(file, kSchema, access == Access::kReadWrite)) {}
+    : database_(std::make_unique<Database>(file, kSchema, access)) {}
 
 ReportStore::~ReportStore() = default;
 
@@ -107,18 +198,23 @@ std::optional<Report> ReportStore::find(const ReportKey& key) const {
 }
 
 std::vector<Report> ReportStore::of_segment(RunId run, std::uint32_t segment) const {
+  return database_->read([&] { return rows_of(*database_, run, segment); });
+}
+
+ReportStore::Segment ReportStore::checked_segment(RunId run, std::uint32_t segment) const {
   return database_->read([&] {
-    SQLite::Statement& rows = database_->query(
-        "SELECT host, incarnation, bytes FROM runs CROSS JOIN reports ON reports.run = runs.number "
-        "CROSS JOIN writers ON writers.number = writer WHERE id = ? AND segment = ?",
-        run, segment);
-    std::vector<Report> reports;
-    while (rows.executeStep()) {
-      const IncarnationId incarnation = rows.getColumn(1).getInt64();
-      reports.push_back({{run, rows.getColumn(0).getUInt(), incarnation, segment},
-                         rows.getColumn(2).getString()});
+    Segment found{rows_of(*database_, run, segment)};
+    try {
+      Holdings listed = lists_of(*database_, run);
+      std::erase_if(listed, [&](const auto& writer) { return !writer.second.contains(segment); });
+      const auto strike_out = [&](const Report& report) {
+        return listed.erase({report.key.host, report.key.incarnation}) > 0;
+      };
+      found.as_listed = std::ranges::all_of(found.reports, strike_out) && listed.empty();
+    } catch (const DamagedFile&) {
+      found.as_listed = false;
     }
-    return reports;
+    return found;
   });
 }
 
@@ -132,18 +228,7 @@ std::vector<RunId> ReportStore::runs() const {
 }
 
 Holdings ReportStore::holdings(RunId run) const {
-  return database_->read([&] {
-    SQLite::Statement& rows = database_->query(
-        "SELECT host, incarnation, segments FROM runs JOIN writers ON run = runs.number "
-        "WHERE id = ?",
-        run);
-    Holdings held;
-    while (rows.executeStep()) {
-      const IncarnationId incarnation = rows.getColumn(1).getInt64();
-      held[{rows.getColumn(0).getUInt(), incarnation}] = segments_in(rows.getColumn(2));
-    }
-    return held;
-  });
+  return database_->read([&] { return lists_of(*database_, run); });
 }
 
 void ReportStore::erase(RunId run) {
@@ -153,6 +238,30 @@ void ReportStore::erase(RunId run) {
           "DELETE FROM writers WHERE run = (SELECT number FROM runs WHERE id = ?)",
           "DELETE FROM runs WHERE id = ?"}) {
       database_->query(sql, run).exec();
+    }
+  });
+}
+
+void ReportStore::verify() const {
+  database_->check_structure();
+  database_->read([&] { verify_rows(*database_); });
+}
+
+void ReportStore::verify_lists() const {
+  for (const char* table : {"runs", "writers"}) database_->check_structure(table);
+}
+
+void scavenge_reports(const Path& file, const std::function<void(Report)>& found) {
+  Names names;
+  scavenge(file, [&](const RawRecord& record) { names.learn(record); });
+  scavenge(file, [&](const RawRecord& row) {
+    if (row.rowid || row.values.size() != 4 || !row.values[3].blob) return;
+    const auto segment = static_cast<std::uint32_t>(row.values[1].number);
+    for (const RunId run : names.runs[row.values[0].number]) {
+      for (const auto& [host, incarnation] : names.writers[row.values[2].number]) {
+        Report report{{run, host, incarnation, segment}, std::string(*row.values[3].blob)};
+        if (passes_checksum(report)) return found(std::move(report));
+      }
     }
   });
 }

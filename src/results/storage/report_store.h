@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <memory>
 #include <optional>
@@ -12,6 +13,7 @@
 #include "core/base/files.h"
 #include "core/base/ranges.h"
 #include "results/format/report.h"
+#include "results/storage/database_access.h"
 
 namespace layercast::inline results {
 
@@ -30,7 +32,7 @@ enum class Stored {
 // throws MachineFailure when the disk fails, and opening throws BadInput for a newer format.
 class ReportStore {
  public:
-  enum class Access { kReadOnly, kReadWrite };
+  using Access = DatabaseAccess;
   // For writing, it creates the file if need be, and syncs all that an earlier process left in it.
   ReportStore(const Path& file, Access access);
   ~ReportStore();
@@ -40,14 +42,29 @@ class ReportStore {
 
   std::optional<Report> find(const ReportKey& key) const;
   std::vector<Report> of_segment(RunId run, std::uint32_t segment) const;
+  struct Segment {
+    std::vector<Report> reports;
+    bool as_listed = false;  // They are just those that holdings() names.
+  };
+  Segment checked_segment(RunId run, std::uint32_t segment) const;
   // Oldest first.
   std::vector<RunId> runs() const;
   // Takes time in proportion to the incarnations, not to the reports.
   Holdings holdings(RunId run) const;
   void erase(RunId run);
 
+  // Reads the whole file. Throws DamagedFile unless every report passes its checksum, and they are
+  // just those that holdings() names.
+  void verify() const;
+  // Throws DamagedFile unless the tables of runs and of incarnations are sound. It reads no report.
+  void verify_lists() const;
+
  private:
   std::unique_ptr<Database> database_;
 };
+
+// Shows every report that passes its checksum in what is left of a store, some more than once. This
+// process must not have the store open.
+void scavenge_reports(const Path& file, const std::function<void(Report)>& found);
 
 }  // namespace layercast::inline results

@@ -10,6 +10,7 @@
 #include "core/base/error.h"
 #include "results/export/json.h"
 #include "results/storage/checksummed_json.h"
+#include "results/storage/damaged_files.h"
 #include "results/storage/database.h"
 #include "results/storage/plan_store.h"
 
@@ -56,6 +57,7 @@ RunDirectory::RunDirectory(Path path, RunSettings settings, bool checksummed)
       plans_(std::make_shared<PlanStore>(path_ / kPlansFile)) {}
 
 void RunDirectory::write_json(const char* name, Json content) const {
+  refuse_if_gone();
   content["format"] = kFormat;
   write_file(path_ / name, with_checksum(json_text(content, 1), settings_.id) + "\n");
 }
@@ -131,6 +133,16 @@ RunDirectory RunDirectory::open(const Path& path) {
   return {path, std::move(settings), checksummed};
 }
 
+void RunDirectory::refuse_if_gone() const {
+  try {
+    if (open(path_).settings().id == settings_.id) return;
+  } catch (const BadInput& refusal) {
+    if (holds_run(path_)) throw MachineFailure(refusal.what());
+  }
+  throw MachineFailure(fmt::format("{} no longer holds run {:016x}: it was removed or replaced",
+                                   path_.string(), settings_.id));
+}
+
 Path RunDirectory::outcomes_file() const { return path_ / kOutcomesFile; }
 
 Path RunDirectory::node_directory(const std::string& node) const {
@@ -150,11 +162,29 @@ std::vector<Path> RunDirectory::report_files() const {
   return files;
 }
 
-Path RunDirectory::page_file() const { return path_ / kPageFile; }
+std::optional<Path> RunDirectory::damaged_outcomes_file() const {
+  std::error_code ignored;
+  std::set<Path> files;
+  for (const auto& entry : fs::directory_iterator(path_, ignored)) {
+    if (entry.path().filename().string().starts_with(set_aside_place(kOutcomesFile).string())) {
+      files.insert(entry.path());
+    }
+  }
+  return files.empty() ? std::nullopt : std::optional(*files.begin());
+}
+
+Path RunDirectory::page_file() const {
+  refuse_if_gone();
+  return path_ / kPageFile;
+}
 
 void RunDirectory::add_plans(std::span<const Plan> plans) { plans_->add(plans); }
 
 std::optional<Plan> RunDirectory::plan(std::uint32_t segment) const {
+  const auto refused = [&](const Error& error) {
+    return BadInput(
+        fmt::format("{}, segment {}: {}", (path_ / kPlansFile).string(), segment, error.what()));
+  };
   try {
     std::optional<Plan> plan = plans_->find(segment);
     if (plan && (plan->segment != segment || !settings_.fits(*plan))) {
@@ -162,9 +192,30 @@ std::optional<Plan> RunDirectory::plan(std::uint32_t segment) const {
     }
     return plan;
   } catch (const BadInput& refusal) {
-    throw BadInput(
-        fmt::format("{}, segment {}: {}", (path_ / kPlansFile).string(), segment, refusal.what()));
+    throw refused(refusal);
+  } catch (const DamagedFile& damage) {
+    throw refused(damage);
   }
+}
+
+std::optional<RangeSet> RunDirectory::verified_plans() const {
+  try {
+    RangeSet segments = plans_->segments();
+    for (const Range range : segments.ranges()) {
+      for (std::uint64_t segment = range.begin; segment < range.end; ++segment) {
+        if (!plan(segment)) return std::nullopt;
+      }
+    }
+    return segments;
+  } catch (const BadInput&) {
+    return std::nullopt;
+  } catch (const DamagedFile&) {
+    return std::nullopt;
+  }
+}
+
+void RunDirectory::salvage_plans() {
+  plans_->salvage([this](const Plan& plan) { return settings_.fits(plan); });
 }
 
 void RunDirectory::write_log(const RunLog& log) {

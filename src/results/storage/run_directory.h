@@ -55,6 +55,9 @@ class RunDirectory {
   // Throws BadInput if `path` holds no run, or one whose settings are damaged or in a newer format.
   static RunDirectory open(const Path& path);
 
+  // Throws MachineFailure if the directory was removed, or has since been given to another run.
+  void refuse_if_gone() const;
+
   const Path& path() const { return path_; }
   const RunSettings& settings() const { return settings_; }
 
@@ -65,12 +68,19 @@ class RunDirectory {
   Path node_directory(const std::string& node) const;
   // outcomes_file(), and the collectors' files that exist.
   std::vector<Path> report_files() const;
+  // Where outcomes_file() was kept when a fetch found it damaged, if one ever did.
+  std::optional<Path> damaged_outcomes_file() const;
+  // To write to. Like every call that writes a file, it asks refuse_if_gone() first.
   Path page_file() const;
 
   // A segment keeps the first plan that it was given. Any thread may call these two.
   void add_plans(std::span<const Plan> plans);
   // Throws BadInput if the stored plan is damaged, or is not of this run.
   std::optional<Plan> plan(std::uint32_t segment) const;
+  // Reads every plan, and returns the segments that have one. Nothing if there is any damage.
+  std::optional<RangeSet> verified_plans() const;
+  // Drops the damaged plans, so that they can be added again. Their file is kept.
+  void salvage_plans();
 
   void write_log(const RunLog& log);
   // Throws BadInput if the file is damaged, as does written_off().
