@@ -59,8 +59,11 @@ class ReportCommand : public Command {
     for (const std::string& name : write_offs_) {
       hosts.insert(host_called(name, run.settings().hosts));
     }
-    if (cluster_) collect(run);
-    if (!hosts.empty()) run.write_off(hosts);
+    if (cluster_) {
+      collect(run, hosts);
+    } else if (!hosts.empty()) {
+      run.write_off(hosts);
+    }
     return present_verdict(run, json_);
   }
 
@@ -80,11 +83,11 @@ class ReportCommand : public Command {
       runs.push_back({{"id", id},
                       {"started", started},
                       {"name", scenario.name},
-                      {"collected", run.collected_at.has_value()},
+                      {"collected", run.collected},
                       {"segments", scenario.segments},
                       {"plans", run.plans},
                       {"phones", scenario.phones()}});
-      rows.push_back({id, started, scenario.name, run.collected_at ? "yes" : "no",
+      rows.push_back({id, started, scenario.name, run.collected ? "yes" : "no",
                       std::to_string(scenario.segments), std::to_string(run.plans),
                       std::to_string(scenario.phones())});
     }
@@ -112,10 +115,11 @@ class ReportCommand : public Command {
     return RunDirectory::create(*directory_, *settings);
   }
 
-  void collect(RunDirectory& run) const {
+  void collect(RunDirectory& run, const std::set<std::uint32_t>& write_offs) const {
     if (run.settings().simulated) throw BadInput("--cluster: a simulation has no cluster");
     const ClusterDirectory cluster = ClusterDirectory::open(*cluster_);
     const Copy copy = fetch(run, cluster, std::chrono::seconds(wait_seconds_), progress_line());
+    if (!write_offs.empty()) run.write_off(write_offs);
     declare_collected(run, copy, cluster, announce);
   }
 

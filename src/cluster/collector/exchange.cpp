@@ -134,12 +134,27 @@ bool Taker::has_caught_up() const {
   return awaited_ && awaited_->without(archive().held()).empty();
 }
 
+void Taker::await_all_offered() {
+  if (awaited_) awaited_ = peer_holds();
+}
+
+// A giver with nothing to send still makes offers. So if bytes come and no message does, they are
+// those of a long one.
+bool Taker::is_receiving() const {
+  constexpr Duration kLongMessage = std::chrono::seconds(1);
+  return is_open() && (storing_ || BootClock::now() - progress_at_ < kLinkTimeout ||
+                       link().heard_at() > message_at_ + kLongMessage);
+}
+
 void Taker::start_over() {
   awaited_.reset();
+  claimed_ = {};
+  message_at_ = progress_at_ = BootClock::now();
   storing_ = false;
 }
 
 void Taker::receive(ReportMessage message) {
+  message_at_ = BootClock::now();
   if (const auto* offer = std::get_if<Offer>(&message)) {
     take_stock(*offer);
   } else if (auto* delivery = std::get_if<Delivery>(&message); delivery != nullptr && !storing_) {
@@ -150,6 +165,7 @@ void Taker::receive(ReportMessage message) {
 }
 
 void Taker::take_stock(const Offer& offer) {
+  if (options_.run && peer_holds().without(archive().held()).empty()) progress_at_ = message_at_;
   Inventory inventory;
   for (const auto& [run, holdings] : offer.held.runs) {
     if (options_.run.value_or(run) != run) continue;
@@ -161,7 +177,17 @@ void Taker::take_stock(const Offer& offer) {
   std::erase_if(learnt().runs, expired);
   if (awaited_) std::erase_if(awaited_->runs, expired);
   if (!awaited_) awaited_ = peer_holds();
+  if (options_.run) renew_claim(inventory);
   answer(std::move(inventory));
+}
+
+// Told again whenever it has changed, so that the giver skips what others have brought.
+void Taker::renew_claim(Inventory& answer) {
+  const RunId run = *options_.run;
+  Inventory claim = options_.coming();
+  claim.add(Inventory{{{run, archive().held().of_run(run)}}});
+  if (claim.of_run(run) == claimed_ && !answer.runs.contains(run)) return;
+  answer.runs[run] = claimed_ = claim.of_run(run);
 }
 
 void Taker::take(Delivery delivery) {
@@ -180,6 +206,7 @@ void Taker::take(Delivery delivery) {
   storing_ = true;
   archive().add(std::move(welcome), while_open([this, foreign](Receipt receipt) {
                   storing_ = false;
+                  if (!receipt.stored.empty()) progress_at_ = BootClock::now();
                   receipt.refused.insert(receipt.refused.end(), foreign.begin(), foreign.end());
                   for (const ReportKey& key : receipt.stored) learnt().add(key);
                   for (const Refusal& refusal : receipt.refused) {

@@ -108,23 +108,33 @@ class Taker final : public Exchange {
     std::function<void(const ReportMessage&)> answered = [](const ReportMessage&) {};
     // It claims to hold all that is offered of such a run, so the giver may forget it too.
     std::function<bool(RunId)> has_expired = [](RunId) { return false; };
+    // With `run`: what other givers are bringing. It claims to hold that too, for as long as it is.
+    std::function<Inventory()> coming = [] { return Inventory(); };
   };
 
   Taker(Archive& archive, std::unique_ptr<Link> link, Options options);
 
   // It has dealt with all that the giver held when the link opened.
   bool has_caught_up() const;
+  // From now on, that means all that the giver has offered so far.
+  void await_all_offered();
+  // The giver has lately brought reports, or bytes of them, or has only just got any to bring.
+  bool is_receiving() const;
 
  private:
   void start_over() override;
   void receive(ReportMessage message) override;
   void take_stock(const Offer& offer);
+  void renew_claim(Inventory& answer);
   void take(Delivery delivery);
   void answer(const ReportMessage& message);
 
   Options options_;
   std::optional<Inventory> awaited_;
   bool storing_ = false;
+  Holdings claimed_;  // Of `options_.run`.
+  Instant message_at_ = BootClock::now();
+  Instant progress_at_ = message_at_;
 };
 
 }  // namespace layercast::inline collector

@@ -15,9 +15,20 @@ Mirror::Mirror(Loop& loop, Network& network, const Layout& layout, RunId run, co
 void Mirror::dial_collectors() {
   collectors_.clear();
   for (const Node& node : nodes_) {
+    const auto coming = [this, earlier = collectors_.size()] { return coming_from_first(earlier); };
     collectors_.push_back(std::make_unique<Taker>(archive_, network_.dial(node, kTakeService, {}),
-                                                  Taker::Options{.run = run_}));
+                                                  Taker::Options{.run = run_, .coming = coming}));
   }
+}
+
+// Each report crosses the operator's link once: from the first collector that has it, and is
+// sending.
+Inventory Mirror::coming_from_first(std::size_t collectors) const {
+  Inventory coming;
+  for (std::size_t index = 0; index < collectors; ++index) {
+    if (collectors_[index]->is_receiving()) coming.add(collectors_[index]->peer_holds());
+  }
+  return coming;
 }
 
 const Holdings& Mirror::holdings() const {
@@ -26,20 +37,28 @@ const Holdings& Mirror::holdings() const {
   return found == archive_.held().runs.end() ? nothing : found->second;
 }
 
-bool Mirror::has_all() const {
+std::size_t Mirror::collectors_copied() const {
   std::size_t heard = 0;
   for (const std::unique_ptr<Taker>& collector : collectors_) {
     if (!collector->is_open()) continue;
-    if (!collector->peer_holds().without(archive_.held()).empty()) return false;
+    if (!collector->peer_holds().without(archive_.held()).empty()) return 0;
     heard += collector->has_caught_up() ? 1 : 0;
   }
-  return heard >= kCopiesToAcknowledge;
+  return heard;
 }
+
+bool Mirror::has_all() const { return collectors_copied() >= kCopiesToAcknowledge; }
+
+bool Mirror::has_all_of_three() const { return collectors_copied() == kCollectors; }
 
 bool Mirror::is_catching_up() const {
   return std::ranges::any_of(collectors_, [](const std::unique_ptr<Taker>& collector) {
-    return collector->is_open() && !collector->has_caught_up();
+    return collector->is_receiving() && !collector->has_caught_up();
   });
+}
+
+void Mirror::await_all_offered() {
+  for (const std::unique_ptr<Taker>& collector : collectors_) collector->await_all_offered();
 }
 
 bool Mirror::all_acknowledged() const {

@@ -29,14 +29,21 @@ class Mirror {
 
   // Whether two collectors have said what they hold, and it has all that those within reach do.
   bool has_all() const;
-  // Whether it is still copying what a collector held when it was reached.
+  // The same of all three. Any two may lack a report that was acknowledged: one may have a new disk.
+  bool has_all_of_three() const;
+  // Whether it is still receiving what a collector held when it was reached.
   bool is_catching_up() const;
+  // From now on, that means all that they have offered so far.
+  void await_all_offered();
 
   // Why the file cannot be written just now. Empty while it can.
   const std::string& trouble() const { return archive_.trouble(); }
 
  private:
   void dial_collectors();
+  Inventory coming_from_first(std::size_t collectors) const;
+  // The collectors within reach, if it has all that they hold.
+  std::size_t collectors_copied() const;
 
   Network& network_;
   const std::vector<Node> nodes_;

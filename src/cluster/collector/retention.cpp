@@ -3,8 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <chrono>
-#include <set>
 
 #include "cluster/collector/reconcile.pb.h"
 #include "core/base/error.h"
@@ -12,20 +10,27 @@
 namespace layercast::inline collector {
 namespace {
 
-constexpr const char* kService = "reports/collected";
-// A run that an old disk brings back after so many more is kept, like one never collected.
-constexpr std::size_t kRunsRemembered = 1000;
+constexpr const char* kService = "reports/expired";
 
-void add(wire::CollectedRuns& list, std::uint64_t time, RunId id) {
-  wire::CollectedRuns::Run& run = *list.add_runs();
-  run.set_time(time);
-  run.set_id(id);
+std::string message_of(const std::set<RunId>& runs) {
+  wire::ExpiredRuns message;
+  message.mutable_ids()->Add(runs.begin(), runs.end());
+  return message.SerializeAsString();
+}
+
+std::set<RunId> runs_in(std::string_view bytes) {
+  wire::ExpiredRuns message;
+  if (!message.ParseFromArray(bytes.data(), bytes.size())) return {};
+  return {message.ids().begin(), message.ids().end()};
 }
 
 }  // namespace
 
 Retention::Retention(const NodeContext& context)
-    : file_(context.data_directory / "collected-runs"), worker_(context.loop) {
+    : file_(context.data_directory / "expired-runs"), worker_(context.loop) {
+  // Releases up to 0.4.0 kept a list of their own, which the store's may contradict.
+  std::error_code ignored;
+  remove(context.data_directory / "collected-runs", ignored);
   if (exists(file_)) merge(read_file(file_));
   service_ = context.network.serve(kService, [this, &context](std::unique_ptr<Link> link) {
     const Node* node = context.layout.find(link->peer());
@@ -39,34 +44,22 @@ Retention::Retention(const NodeContext& context)
   }
 }
 
-bool Retention::has_expired(RunId run) const {
-  const auto kept = std::prev(collected_.end(), std::min(collected_.size(), kCollectedRunsKept));
-  return std::any_of(collected_.begin(), kept, [&](const auto& one) { return one.second == run; });
-}
-
 void Retention::adopt(std::unique_ptr<Link> link) {
   link->set_handlers({.received = [this](std::string_view message) { hear(message); }});
-  link->send(message());
+  link->send(message_of(expired_));
   callers_.remove_if([](const auto& caller) { return !caller->is_open(); });
   callers_.push_back(std::move(link));
 }
 
 bool Retention::merge(std::string_view message) {
-  wire::CollectedRuns list;
-  if (!list.ParseFromArray(message.data(), message.size())) return false;
-  const auto before = collected_;
-  for (const wire::CollectedRuns::Run& run : list.runs()) collected_.emplace(run.time(), run.id());
-  // Each run stands once, at its first time.
-  std::erase_if(collected_, [seen = std::set<RunId>()](const auto& one) mutable {
-    return !seen.insert(one.second).second;
-  });
-  while (collected_.size() > kRunsRemembered) collected_.erase(collected_.begin());
-  return collected_ != before;
+  const std::size_t before = expired_.size();
+  expired_.merge(runs_in(message));
+  return expired_.size() > before;
 }
 
 void Retention::hear(std::string_view message) {
   if (!merge(message)) return;
-  const std::string list = this->message();
+  const std::string list = message_of(expired_);
   for (const std::unique_ptr<Link>& caller : callers_) caller->send(list);
   worker_.submit([this, list] {
     try {
@@ -77,29 +70,19 @@ void Retention::hear(std::string_view message) {
   });
 }
 
-std::string Retention::message() const {
-  wire::CollectedRuns list;
-  for (const auto& [time, id] : collected_) add(list, time, id);
-  return list.SerializeAsString();
-}
-
-void announce_collected(Loop& loop, Network& network, const Layout& layout, RunId run,
-                        Duration limit) {
-  wire::CollectedRuns news;
-  add(news, std::chrono::system_clock::now().time_since_epoch() / std::chrono::microseconds(1),
-      run);
+void announce_expired(Loop& loop, Network& network, const Layout& layout,
+                      std::span<const RunId> runs, Duration limit) {
+  const std::set<RunId> news(runs.begin(), runs.end());
   bool noted = false;
   std::list<std::unique_ptr<Link>> links;
   for (const Node& node : layout.with_role(RoleKind::kCollector)) {
     std::unique_ptr<Link>& link = links.emplace_back();
     const auto received = [&](std::string_view message) {
-      wire::CollectedRuns list;
-      list.ParseFromArray(message.data(), message.size());
-      noted = noted || std::ranges::count(list.runs(), run, &wire::CollectedRuns::Run::id) > 0;
+      noted = noted || std::ranges::includes(runs_in(message), news);
     };
     link = network.dial(
         node, kService,
-        {.opened = [&] { link->send(news.SerializeAsString()); }, .received = received});
+        {.opened = [&] { link->send(message_of(news)); }, .received = received});
   }
   loop.run_until([&] { return noted; }, limit);
 }

@@ -1,12 +1,11 @@
-// Which runs a collector may forget. Here a run is *collected* once an operator has every one of
-// its reports, and its plans, synced to its own directory. Collectors keep the last few of those,
-// and every run that is not collected.
+// Which runs a collector may forget. It decides nothing itself: an operator reads from the store's
+// list which runs have expired, and tells the collectors.
 #pragma once
 
-#include <cstdint>
 #include <list>
-#include <map>
 #include <memory>
+#include <set>
+#include <span>
 #include <vector>
 
 #include "cluster/net/worker.h"
@@ -14,35 +13,31 @@
 
 namespace layercast::inline collector {
 
-inline constexpr std::size_t kCollectedRunsKept = 4;
-
-// A collector's list of collected runs, which it shares with the other two. Losing it only keeps
+// A collector's set of expired runs, which it shares with the other two. Losing it only keeps
 // reports for longer.
 class Retention {
  public:
   explicit Retention(const NodeContext& context);
 
-  bool has_expired(RunId run) const;
+  bool has_expired(RunId run) const { return expired_.contains(run); }
 
  private:
   void adopt(std::unique_ptr<Link> link);
   // Returns whether there was anything new in it.
   bool merge(std::string_view message);
   void hear(std::string_view message);
-  std::string message() const;
 
   const Path file_;
-  // By the operator's wall clock, which decides only the order in which they expire.
-  std::map<std::uint64_t, RunId> collected_;
+  std::set<RunId> expired_;
   std::list<std::unique_ptr<Link>> callers_;
   std::vector<std::unique_ptr<Link>> peers_;
   Worker worker_;
   Subscription service_;
 };
 
-// Tells the collectors that the run is collected. It runs the loop until one has taken note, or
-// `limit` has passed.
-void announce_collected(Loop& loop, Network& network, const Layout& layout, RunId run,
-                        Duration limit);
+// Lets the collectors erase these runs. It runs the loop until one has taken note, or `limit` has
+// passed.
+void announce_expired(Loop& loop, Network& network, const Layout& layout,
+                      std::span<const RunId> runs, Duration limit);
 
 }  // namespace layercast::inline collector

@@ -5,6 +5,8 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <map>
+#include <set>
 #include <thread>
 
 #include "cluster/store/messages.h"
@@ -37,8 +39,20 @@ std::string plan_key(RunId run, std::uint64_t segment) {
 
 KeyRange runs_after(std::uint64_t serial) { return {key_after(run_key(serial)), run_keys().end}; }
 
-std::string saved_key(const KeptRun& run) {
-  return fmt::format("{}{:010}", saved_prefix(run.serial), run.plans);
+constexpr std::string_view kCopied = "-copied";
+constexpr std::string_view kCollected = "-collected";
+
+KeyRange whole_keys() { return with_prefix("whole/"); }
+
+// Each stands once, in its first place.
+std::vector<RunId> whole_runs_in(const Records& records) {
+  std::vector<RunId> runs;
+  std::set<RunId> seen;
+  for (const auto& [key, value] : records) {
+    const RunId run = std::stoull(key.substr(key.rfind('/') + 1), nullptr, 16);
+    if (seen.insert(run).second) runs.push_back(run);
+  }
+  return runs;
 }
 
 // A run's serial, or a plan's segment.
@@ -65,6 +79,14 @@ Duration time_to_send(const Transaction& transaction) {
   Duration time{};
   for (const auto& [key, value] : transaction.puts) time += kPatiencePerByte * value.size();
   return time;
+}
+
+// Each member is sent each key, with a digest.
+Duration time_to_confirm(const Records& records) {
+  constexpr std::size_t kBesideAKey = 16;
+  std::size_t bytes = 0;
+  for (const auto& [key, value] : records) bytes += kStores * (key.size() + kBesideAKey);
+  return kLedgerPatience + kPatiencePerByte * bytes;
 }
 
 }  // namespace
@@ -117,6 +139,7 @@ bool StoreClient::publish(const RunSettings& settings, Duration limit) {
 
 std::vector<KeptRun> StoreClient::runs(Duration limit) {
   std::vector<KeptRun> runs = runs_in(transact_durably(fresh_read(run_keys()), limit));
+  std::multimap<std::uint64_t, RunId> by_old_notes;
   for (KeptRun& run : runs) {
     Transaction count = fresh_read(with_prefix(plans_prefix(run.id)));
     count.read_limit = 1;
@@ -124,18 +147,57 @@ std::vector<KeptRun> StoreClient::runs(Duration limit) {
     const Transaction notes{.reads = {with_prefix(saved_prefix(run.serial))}};
     for (const auto& [key, time] : transact(notes, BootClock::now() + limit).records) {
       run.copied_plans = last_number_in(key);
-      if (run.copied_plans >= run.plans && time != kUndecided) run.collected_at = std::stoull(time);
+      if (run.copied_plans < run.plans || key.ends_with(kCopied) || time == kUndecided) continue;
+      run.collected = true;
+      if (!key.ends_with(kCollected)) by_old_notes.emplace(std::stoull(time), run.id);
     }
+  }
+  // Release 0.4.0 had one kind of note, and let every run that had it expire.
+  std::vector<RunId> whole;
+  for (const auto& [time, id] : by_old_notes) whole.push_back(id);
+  for (const RunId id : whole_runs(limit)) {
+    if (!by_old_notes.empty()) std::erase(whole, id);
+    whole.push_back(id);
+  }
+  for (KeptRun& run : runs) {
+    const auto place = std::ranges::find(whole, run.id);
+    if (place == whole.end()) continue;
+    run.collected = true;
+    run.whole_since = whole.end() - place - 1;
   }
   return runs;
 }
 
+void StoreClient::note_copied(const KeptRun& run, Duration limit) { note(run, kCopied, limit); }
+
 void StoreClient::note_collected(const KeptRun& run, Duration limit) {
-  transact_durably({.absent = {only(saved_key(run))},
+  note(run, kCollected, limit);
+}
+
+void StoreClient::note(const KeptRun& run, std::string_view kind, Duration limit) {
+  const std::string key = fmt::format("{}{:010}{}", saved_prefix(run.serial), run.plans, kind);
+  transact_durably({.absent = {only(key)},
                     .present = {run_key(run.serial)},
-                    .puts = {{saved_key(run), std::to_string(serial_after(0))}},
-                    .reads_if_refused = {only(saved_key(run))}},
+                    .puts = {{key, "saved"}},
+                    .reads_if_refused = {only(key)}},
                    limit);
+}
+
+void StoreClient::note_whole(RunId run, Duration limit) {
+  for (;;) {
+    const Records list = read_durably(whole_keys(), limit);
+    if (std::ranges::count(whole_runs_in(list), run) > 0) return;
+    const std::string last = list.empty() ? whole_keys().begin : list.rbegin()->first;
+    const std::uint64_t number = serial_after(list.empty() ? 0 : serial_in(last));
+    const std::string key = fmt::format("{}{:020}/{:016x}", whole_keys().begin, number, run);
+    const Transaction append{.absent = {{key_after(last), whole_keys().end}},
+                             .puts = {{key, "whole"}}};
+    if (!transact_durably(append, limit).empty()) return;
+  }
+}
+
+std::vector<RunId> StoreClient::whole_runs(Duration limit) {
+  return whole_runs_in(read_durably(whole_keys(), limit));
 }
 
 void StoreClient::erase(std::span<const KeptRun> runs, Duration limit) {
@@ -151,13 +213,20 @@ void StoreClient::erase(std::span<const KeptRun> runs, Duration limit) {
 
 std::vector<Deletion> StoreClient::deletions(Duration limit) {
   std::vector<Deletion> deletions;
-  for (KeyRange rest = deletion_keys();;) {
-    Transaction read = fresh_read(rest);
+  for (const auto& [key, value] : read_durably(deletion_keys(), limit)) {
+    deletions.push_back(parse_deletion_key(key));
+  }
+  return deletions;
+}
+
+Records StoreClient::read_durably(KeyRange range, Duration limit) {
+  for (Records all;;) {
+    Transaction read = fresh_read(range);
     read.read_limit = PageSize::kMostRecords;
     const Records page = transact_durably(read, limit);
-    for (const auto& [key, value] : page) deletions.push_back(parse_deletion_key(key));
-    if (page.size() < read.read_limit) return deletions;
-    rest.begin = key_after(page.rbegin()->first);
+    all.insert(page.begin(), page.end());
+    if (page.size() < read.read_limit) return all;
+    range.begin = key_after(page.rbegin()->first);
   }
 }
 
@@ -216,7 +285,7 @@ Records StoreClient::transact_durably(const Transaction& transaction, Duration l
   do {
     EtcdGateway::Answer answer = transact(transaction, deadline);
     if (answer.written) answer.records.insert(transaction.puts.begin(), transaction.puts.end());
-    if (answer.records.empty() || ledgers_.confirm(answer.records, kLedgerPatience)) {
+    if (answer.records.empty() || ledgers_.confirm(answer.records, time_to_confirm(answer.records))) {
       throw_if_cut();
       return std::move(answer.records);
     }

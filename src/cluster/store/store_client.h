@@ -11,6 +11,7 @@
 #include <optional>
 #include <span>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "cluster/layout/layout.h"
@@ -35,8 +36,10 @@ struct KeptRun {
   std::uint32_t pieces = 0;  // Of its settings.
   std::uint64_t plans = 0;
   std::uint64_t copied_plans = 0;  // The most that an operator has had on disk.
-  // When an operator had it on disk with all these plans. It grows with the wall clock.
-  std::optional<std::uint64_t> collected_at;
+  // A directory has had all that the cluster held of it, after it left the air.
+  bool collected = false;
+  // Set once a directory has had it whole: how many other runs have been whole since.
+  std::optional<std::size_t> whole_since;
 
   bool operator==(const KeptRun&) const = default;
 };
@@ -66,9 +69,14 @@ class StoreClient {
   std::vector<KeptRun> runs(Duration limit);
   // Nothing if the run has been erased, or lacks a piece.
   std::optional<RunSettings> settings_of(const KeptRun& run, Duration limit);
+  // A directory has `run.plans` of its plans.
+  void note_copied(const KeptRun& run, Duration limit);
   // It holds only for as long as the run has no more than `run.plans`.
   void note_collected(const KeptRun& run, Duration limit);
-  // Deletes the runs, and records that for good.
+  // Puts the run at the end of whole_runs(), unless it is there already.
+  void note_whole(RunId run, Duration limit);
+  // Every run that a directory has had whole, deleted or not, in that order. Never stale.
+  std::vector<RunId> whole_runs(Duration limit);
   // Call it only while nothing is on air: etcd 3.4 can crash in the compaction that follows.
   void erase(std::span<const KeptRun> runs, Duration limit);
   // Of every run that was ever erased, by serial. Never stale, and two ledgers hold each.
@@ -94,6 +102,10 @@ class StoreClient {
   EtcdGateway::Answer transact(Transaction transaction, Instant deadline);
   // The same, until two ledgers hold all that it wrote and read, which it returns.
   Records transact_durably(const Transaction& transaction, Duration limit);
+
+  // The same for a whole range, page by page, and never stale.
+  Records read_durably(KeyRange range, Duration limit);
+  void note(const KeptRun& run, std::string_view kind, Duration limit);
 
   // What the key holds, after creating it unless it exists or a later run has begun.
   std::optional<std::string> create(std::uint64_t serial, const std::string& key, std::string value,

@@ -181,6 +181,48 @@ TEST_F(Collectors, OneRottenReportCostsNoOtherAndIsCopiedAgain) {
             reports[1]);
 }
 
+TEST_F(Collectors, OneClaimsNoReportThatItHasNotRead) {
+  const std::vector<Report> reports{report_of(0, 0), report_of(0, 1, 2)};
+  make_directory(file_of(0).parent_path());
+  ReportStore(file_of(0), ReportStore::Access::kReadWrite).add(reports);
+  std::string bytes = read_file(file_of(0));
+  bytes.at(bytes.find(reports[1].bytes) + 3) ^= 1;
+  write_file(file_of(0), bytes);
+
+  start(0);
+  Caller peer(cluster, "collector-2", kTakeService);
+  ASSERT_TRUE(eventually([&] { return !peer.heard.empty(); }));
+  EXPECT_THAT(std::get<Offer>(peer.heard[0]).held.earliest(10), ElementsAre(reports[0].key));
+}
+
+TEST_F(Collectors, OneThatStartsOnAFullDiskServesWhatItHasAndStoresWhenThereIsRoom) {
+  make_directory(file_of(0).parent_path());
+  {
+    // As a kill leaves it, with the report in the log alone.
+    ReportStore store(cluster.root / kReportsFile, ReportStore::Access::kReadWrite);
+    store.add(std::vector{report_of(0, 0)});
+    for (const std::string suffix : {"", "-wal"}) {
+      write_file(file_of(0).string() + suffix,
+                 read_file((cluster.root / kReportsFile).string() + suffix));
+    }
+  }
+  Caller peer(cluster, "collector-2", kTakeService);
+  {
+    const FullDisk full;
+    start(0);
+    ASSERT_TRUE(eventually([&] { return !peer.heard.empty(); }));
+    wait_for(std::chrono::seconds(1));
+    peer.link->send(serialize(Inventory{{{kRun, {}}}}));
+    ASSERT_TRUE(eventually([&] { return peer.heard.size() > 1; }));
+  }
+  EXPECT_THAT(std::get<Delivery>(peer.heard[1]).reports, ElementsAre(report_of(0, 0)));
+
+  RunningReporter host(cluster, "host-2");
+  host.reporter->begin(kRun, 0);
+  EXPECT_TRUE(eventually([&] { return on_disk(file_of(0)) == 2; }));
+  EXPECT_EQ(damaged_files_beside(file_of(0)), 0);
+}
+
 TEST_F(Collectors, AFileInANewerFormatIsRefusedAndLeftAlone) {
   constexpr std::size_t kUserVersionOffset = 63;  // In SQLite's file header.
   make_directory(file_of(0).parent_path());

@@ -31,9 +31,9 @@ TEST_F(Collectors, ReportsReachEveryCollectorAndTheOperatorOnce) {
   }
 }
 
-TEST_F(Collectors, ForgetOnlyRunsThatWereCollectedLongAgo) {
+TEST_F(Collectors, ForgetOnlyRunsThatHaveExpired) {
   constexpr RunId kNeverCollected = 1;
-  constexpr RunId kLast = 3 + kCollectedRunsKept;
+  constexpr RunId kLast = 7;
   const auto runs_in = [](const Path& file) {
     const std::vector<RunId> runs = ReportStore(file, ReportStore::Access::kReadOnly).runs();
     return std::set(runs.begin(), runs.end());
@@ -47,8 +47,8 @@ TEST_F(Collectors, ForgetOnlyRunsThatWereCollectedLongAgo) {
     host.reporter->begin(run, 0);
     host.report({0, 2});
     ASSERT_TRUE(acknowledged(host));
-    if (run == kNeverCollected) continue;
-    announce_collected(cluster.loop, operators, cluster.layout(), run, kPatience);
+    if (run < kLast - 1) continue;
+    announce_expired(cluster.loop, operators, cluster.layout(), std::vector{run - 4}, kPatience);
   }
   start(2);
 
@@ -91,6 +91,29 @@ TEST_F(Collectors, TheOperatorHasAllOnlyOnceTwoHaveSpokenAndItsDiskHasWhatTheyHo
   const RunningMirror late(cluster);
   ASSERT_TRUE(eventually([&] { return late.mirror.has_all(); }));
   EXPECT_EQ(on_disk(late.folder / "outcomes.db"), 2001);
+
+  EXPECT_FALSE(late.mirror.has_all_of_three());
+  start(2);
+  EXPECT_TRUE(eventually([&] { return late.mirror.has_all_of_three(); }));
+}
+
+TEST_F(Collectors, TheOperatorTurnsToAnotherWhenOneOffersAndNeverDelivers) {
+  make_directory(file_of(2).parent_path());
+  ReportStore(file_of(2), ReportStore::Access::kReadWrite).add(std::vector{report_of(0, 0)});
+  Offer offer;
+  offer.held.add(report_of(0, 0).key);
+  TestNode stuck(cluster, "collector-1");
+  std::unique_ptr<Link> link;
+  const Subscription service = stuck.context.network.serve(kTakeService, [&](auto accepted) {
+    if (accepted->peer() == kOperator) link = std::move(accepted);
+  });
+  const Subscription offers = cluster.loop.every(100ms, [&] {
+    if (link) link->send(serialize(offer));
+  });
+  const RunningMirror operators(cluster);
+  ASSERT_TRUE(eventually([&] { return link != nullptr; }));
+  start(2);
+  EXPECT_TRUE(eventually([&] { return count(operators.mirror.holdings()) == 1; }));
 }
 
 TEST_F(Collectors, ABatchTellsHowLongEarlierOnesWaited) {

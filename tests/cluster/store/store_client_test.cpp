@@ -91,10 +91,32 @@ TEST_F(StoreClientTest, ARunIsCollectedOnlyUntilItGainsAPlan) {
   const RunSettings run = begin_run(settings_of(1));
   commit(run.serial, proposal(0, 1));
   note_collected(runs()[0]);
-  EXPECT_TRUE(runs()[0].collected_at);
+  EXPECT_TRUE(runs()[0].collected);
   commit(run.serial, proposal(1, 1));
-  EXPECT_FALSE(runs()[0].collected_at);
+  EXPECT_FALSE(runs()[0].collected);
   EXPECT_EQ(runs()[0].copied_plans, 1);
+}
+
+TEST_F(StoreClientTest, ACopyOfItsPlansDoesNotMakeARunCollected) {
+  commit(begin_run(settings_of(1)).serial, proposal(0, 1));
+  const KeptRun run = runs()[0];
+  store.await([&] { client.note_copied(run, kPatience); });
+  EXPECT_FALSE(runs()[0].collected);
+  EXPECT_EQ(runs()[0].copied_plans, 1);
+}
+
+TEST_F(StoreClientTest, WholeRunsKeepTheOrderOfTheirNotesWhateverTheClocksSay) {
+  for (const RunId id : {1, 2, 3}) begin_run(settings_of(id));
+  const auto note_whole = [&](RunId id) { store.await([&] { client.note_whole(id, kPatience); }); };
+  // From an operator whose clock is centuries ahead.
+  store.gateway(0).transact({.puts = {{"whole/00000099999999999999/0000000000000002", "whole"}}});
+  for (const RunId id : {1, 2, 9}) note_whole(id);
+
+  EXPECT_THAT(store.await([&] { return client.whole_runs(kPatience); }), ElementsAre(2, 1, 9));
+  const std::vector<KeptRun> kept = runs();
+  EXPECT_EQ(kept[0].whole_since, 1);
+  EXPECT_EQ(kept[1].whole_since, 2);
+  EXPECT_EQ(kept[2].whole_since, std::nullopt);
 }
 
 TEST_F(StoreClientTest, AnErasedRunLeavesNothingAndGetsNoSecondPlan) {

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "cluster/collector/retention.h"
+#include "cluster/control/run/kept_runs.h"
 #include "os/machine.h"
 #include "results/outcomes/gaps.h"
 
@@ -16,10 +17,102 @@ using namespace std::chrono_literals;
 constexpr Duration kPlanBeat = 5s;
 constexpr Duration kStoreAttempt = 1s;
 constexpr Duration kDeclaring = 3s;
+constexpr Duration kLastRound = 2s;
 constexpr Duration kPoll = 20ms;
 constexpr Duration kUsualWait = 1s;
 // Several rounds of the collectors' reconciling.
 constexpr Duration kWaitInVain = 15s;
+
+// How long to wait for reports. Past the end it still lets the collectors answer once, also when
+// this process has stood still, and goes on while what they held by then is arriving.
+class Patience {
+ public:
+  Patience(Mirror& mirror, Instant end) : mirror_(mirror), end_(end) {}
+
+  // To be asked several times a second.
+  bool has_run_out() {
+    const Instant now = BootClock::now();
+    const bool stood_still = now - std::exchange(asked_at_, now) > kUsualWait;
+    const bool is_opening = !mirror_.is_open() && mirror_.trouble().empty();
+    if (stood_still || is_opening) listening_since_ = now;
+    if (now < end_) return false;
+    if (!std::exchange(overtime_, true)) mirror_.await_all_offered();
+    if (mirror_.is_catching_up()) listening_since_ = now;
+    const Duration listened = now - listening_since_;
+    return listened > (mirror_.has_all_of_three() ? kUsualWait : kLinkTimeout);
+  }
+
+ private:
+  Mirror& mirror_;
+  const Instant end_;
+  Instant asked_at_ = BootClock::now();
+  Instant listening_since_ = asked_at_;
+  bool overtime_ = false;
+};
+
+// What a directory's files are found to hold when every report and plan in them is read.
+struct ReadBack {
+  std::set<std::uint32_t> hosts_owing;
+  bool reaches_the_end = false;
+};
+
+std::optional<ReadBack> read_back(const RunDirectory& run) {
+  if (!run.verified_plans()) return std::nullopt;
+  try {
+    const ReportStore reports(run.outcomes_file(), ReportStore::Access::kReadOnly);
+    reports.verify();
+    ReadBack found;
+    for (const auto& [host, segments] : unreported_segments(reports, run.settings())) {
+      found.hosts_owing.insert(host);
+    }
+    for (const auto& [writer, segments] : reports.holdings(run.settings().id)) {
+      found.reaches_the_end |= writer.first < kFirstTowerWriter &&
+                               segments.contains(run.settings().scenario.segments - 1);
+    }
+    return found;
+  } catch (const DamagedFile&) {
+    return std::nullopt;
+  }
+}
+
+void let_collectors_forget(std::span<const RunId> runs, const ClusterDirectory& cluster) {
+  if (runs.empty()) return;
+  Loop loop;
+  Network network(loop, cluster.keys_of(kOperator));
+  announce_expired(loop, network, cluster.layout(), runs, kUsualWait);
+}
+
+// Returns why the run is not collected, or nothing if it is.
+std::optional<std::string> note_copy(const RunDirectory& run, const Copy& copy,
+                                     const ClusterDirectory& cluster) {
+  constexpr const char* kMoreReports = "the collectors may hold more of it";
+  if (!copy.all_reports) return kMoreReports;
+  sync_file_system(run.path());
+  const std::optional<ReadBack> found = read_back(run);
+  if (!found) return run.path().string() + " is damaged";
+
+  const RunId id = run.settings().id;
+  StoreClient store(cluster.layout(), cluster.keys_of(kOperator));
+  const std::vector<KeptRun> runs = store.runs(kDeclaring);
+  const auto stored = std::ranges::find(runs, id, &KeptRun::id);
+  const bool is_stored = stored != runs.end();
+  if (is_stored && stored->plans > copy.plans) return "the store holds more of its plans";
+
+  const bool is_over = found->reaches_the_end || !is_stored || stored->id != runs.back().id;
+  const bool has_all = is_over && copy.of_all_collectors;
+  if ((copy.whole && found->hosts_owing.empty()) ||
+      (has_all && !found->hosts_owing.empty() &&
+       std::ranges::includes(run.written_off(), found->hosts_owing))) {
+    store.note_whole(id, kDeclaring);
+    let_collectors_forget(expired(store.whole_runs(kDeclaring)), cluster);
+  } else if (is_stored && has_all) {
+    store.note_collected(*stored, kDeclaring);
+  } else if (is_stored && !stored->collected) {
+    store.note_copied(*stored, kDeclaring);
+    return is_over ? kMoreReports : "it may still be on air";
+  }
+  return std::nullopt;
+}
 
 }  // namespace
 
@@ -32,7 +125,21 @@ Collection::Collection(Loop& loop, Network& network, const ClusterDirectory& clu
       uncopied_({0, run.settings().scenario.segments}),
       worker_(loop),
       beat_(loop.every(kPlanBeat, [this] { copy_plans(); })) {
-  copy_plans();
+  verify_plans();
+}
+
+void Collection::verify_plans() {
+  copying_ = true;
+  const auto held = std::make_shared<RangeSet>();
+  const auto verify = [this, held] {
+    const std::optional<RangeSet> sound = run_.verified_plans();
+    plans_damaged_ = !sound;
+    *held = sound.value_or(RangeSet());
+  };
+  worker_.submit(verify, [this, held] {
+    uncopied_ = uncopied_.without(*held);
+    copy_page(0);
+  });
 }
 
 void Collection::copy_plans() {
@@ -52,7 +159,14 @@ void Collection::copy_page(std::uint64_t first_segment) {
   const auto copy = [this, wanted, copied] {
     try {
       const PlanPage page = store_.plans(run_.settings().id, wanted, kStoreAttempt);
-      run_.add_plans(page.plans);
+      // A damaged file stays as it is, and says so, unless the store has something better.
+      if (!page.plans.empty()) {
+        if (std::exchange(plans_damaged_, false)) {
+          run_.refuse_if_gone();
+          run_.salvage_plans();
+        }
+        run_.add_plans(page.plans);
+      }
       *copied = page.segments;
     } catch (const StoreUnreachable&) {  // The next round tries again.
     }
@@ -70,6 +184,7 @@ void Collection::copy_page(std::uint64_t first_segment) {
 
 Copy Collection::finish(Instant due, Duration limit, const StopRequest& stop,
                         const Progress& progress, const AllWell& all_well) {
+  run_.refuse_if_gone();
   const Instant end = due + limit;
   Copy copy = await_reports(due, end, stop, progress, all_well);
   if (!mirror_.trouble().empty()) throw MachineFailure(mirror_.trouble());
@@ -87,8 +202,14 @@ Copy Collection::await_reports(Instant due, Instant end, const StopRequest& stop
   std::optional<ReportStore> reports;
   std::map<std::uint32_t, RangeSet> owed;
   Copy copy;
-  while (!loop_.run_until([&] { return stop.made(); }, kPoll) && BootClock::now() < end) {
-    if (!mirror_.is_open()) continue;
+  Patience patience(mirror_, end);
+  while (!loop_.run_until([&] { return stop.made(); }, kPoll)) {
+    const bool is_last_look = patience.has_run_out();
+    if (!mirror_.is_open()) {
+      reports.reset();
+      if (is_last_look) break;
+      continue;
+    }
     if (!reports) reports.emplace(run_.outcomes_file(), ReportStore::Access::kReadOnly);
     const auto before = std::exchange(owed, unreported_segments(*reports, run_.settings()));
     const bool has_all = mirror_.has_all();
@@ -96,8 +217,10 @@ Copy Collection::await_reports(Instant due, Instant end, const StopRequest& stop
     const Instant now = BootClock::now();
     if (owed != before || !all_well()) last_hope = std::max(due, now);
     if (owed != before) last_news = now;
-    if (mirror_.is_catching_up()) end = std::max(end, last_news + kLinkTimeout);
-    copy = {.all_reports = copy.all_reports || has_all, .whole = acknowledged && owed.empty()};
+    copy = {.all_reports = copy.all_reports || has_all,
+            .of_all_collectors = acknowledged && mirror_.has_all_of_three(),
+            .whole = acknowledged && owed.empty()};
+    if (is_last_look) break;
     if (copy.whole && (has_last_records_of_towers() || now - last_news > kLinkTimeout)) break;
     if (acknowledged && now - last_hope > kWaitInVain) break;
     if (now - due > kUsualWait) progress(kTask, hosts - owed.size(), hosts);
@@ -118,17 +241,24 @@ bool Collection::has_last_records_of_towers() const {
   return towers.size() == kTowers;
 }
 
-// Some plans may never come, so one fresh round that the store answers is enough.
+// Some plans may never come, so one fresh round that the store answers is enough. A local run's
+// store ends with it, so that round is made after a stop too.
 void Collection::await_plans(Instant end, const StopRequest& stop) {
+  Instant cut_off = Instant::max();
   const auto settle = [&] {
-    while (copying_ && !stop.made()) loop_.run_until([&] { return !copying_; }, kPoll);
-    return !stop.made() && !uncopied_.empty();
+    while (copying_ && BootClock::now() < cut_off) {
+      if (stop.made()) cut_off = std::min(cut_off, BootClock::now() + kLastRound);
+      loop_.run_until([&] { return !copying_; }, kPoll);
+    }
+    return !copying_ && !uncopied_.empty();
   };
   beat_.reset();
-  if (!settle()) return;
-  do {
+  for (bool again = settle(); again;) {
+    const std::uint64_t lacking = uncopied_.count();
     copy_plans();
-  } while (settle() && !store_answered_ && BootClock::now() < end);
+    again = settle() && !store_answered_ && (BootClock::now() < end || uncopied_.count() < lacking);
+  }
+  store_.cancel();
 }
 
 Copy fetch(RunDirectory& run, const ClusterDirectory& cluster, Duration limit,
@@ -142,27 +272,16 @@ Copy fetch(RunDirectory& run, const ClusterDirectory& cluster, Duration limit,
 
 void declare_collected(const RunDirectory& run, const Copy& copy, const ClusterDirectory& cluster,
                        const std::function<void(const std::string& news)>& announce) {
-  const RunId id = run.settings().id;
-  const auto leave = [&](const char* because) {
-    announce(fmt::format("The cluster keeps run {:016x} for `report --cluster`, since {}.", id,
-                         because));
-  };
-  if (!copy.all_reports) return leave("the collectors may hold more of it");
-  sync_file_system(run.path());
+  run.refuse_if_gone();
+  std::optional<std::string> because;
   try {
-    StoreClient store(cluster.layout(), cluster.keys_of(kOperator));
-    for (const KeptRun& stored : store.runs(kDeclaring)) {
-      if (stored.id != id) continue;
-      if (stored.plans > copy.plans) return leave("the store holds more of its plans");
-      store.note_collected(stored, kDeclaring);
-    }
+    because = note_copy(run, copy, cluster);
   } catch (const StoreUnreachable&) {
-    return leave("the store does not answer");
+    because = "the store does not answer";
   }
-  if (!copy.whole) return;
-  Loop loop;
-  Network network(loop, cluster.keys_of(kOperator));
-  announce_collected(loop, network, cluster.layout(), id, kUsualWait);
+  if (!because) return;
+  announce(fmt::format("The cluster keeps run {:016x} for `report --cluster`, since {}.",
+                       run.settings().id, *because));
 }
 
 }  // namespace layercast::inline control

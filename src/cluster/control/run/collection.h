@@ -13,9 +13,11 @@ namespace layercast::inline control {
 
 // How much of a run its directory has.
 struct Copy {
-  // All that the collectors held, at some moment of the copying.
+  // All that two collectors held, at some moment of the copying.
   bool all_reports = false;
-  // And no host owes one.
+  // All that the three held at its end, and each report is on two of them.
+  bool of_all_collectors = false;
+  // No host owes a report.
   bool whole = false;
   std::uint64_t plans = 0;
 };
@@ -32,13 +34,14 @@ class Collection {
   // Runs the loop until every report is in and acknowledged, or until `limit` after they are `due`.
   // It goes on for as long as it is copying what the collectors have held all along. Reports that
   // stay away although all is well went with a disk, and are given up sooner. Throws MachineFailure
-  // if the directory cannot take them.
+  // if the directory cannot take them. After a stop it only copies plans, and briefly.
   Copy finish(Instant due, Duration limit, const StopRequest& stop, const Progress& progress,
               const AllWell& all_well = cannot_tell);
 
  private:
   // Starts a round over all that is lacking, unless one is under way.
   void copy_plans();
+  void verify_plans();
   void copy_page(std::uint64_t first_segment);
   Copy await_reports(Instant due, Instant end, const StopRequest& stop, const Progress& progress,
                      const AllWell& all_well);
@@ -49,6 +52,7 @@ class Collection {
   RunDirectory& run_;
   Mirror mirror_;
   StoreClient store_;  // The worker's alone.
+  bool plans_damaged_ = false;  // So is this.
   RangeSet uncopied_;  // The segments whose plans the directory lacks.
   bool copying_ = false;
   bool store_answered_ = false;  // All through the last round.
@@ -60,8 +64,8 @@ class Collection {
 Copy fetch(RunDirectory& run, const ClusterDirectory& cluster, Duration limit,
            const Progress& progress);
 
-// If the directory has all that the cluster holds of the run, syncs it and then tells the cluster,
-// which may delete the run from then on. Otherwise it tells the user.
+// Syncs the directory and reads it back. If it has all that the cluster holds of the run, it tells
+// the cluster, which may let the run go as kept_runs.h says. Otherwise it tells the user.
 void declare_collected(const RunDirectory& run, const Copy& copy, const ClusterDirectory& cluster,
                        const std::function<void(const std::string& news)>& announce);
 

@@ -4,36 +4,34 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <functional>
 
-#include "cluster/collector/retention.h"
 #include "core/scenario/wording.h"
 
 namespace layercast::inline control {
 namespace {
 
-// Leaves the collected runs alone, in the order of their collection.
-void keep_collected(std::vector<KeptRun>& runs) {
-  std::erase_if(runs, [](const KeptRun& run) { return !run.collected_at; });
-  std::ranges::stable_sort(runs, {}, &KeptRun::collected_at);
-}
+bool has_expired(const KeptRun& run) { return run.whole_since >= kWholeRunsKept; }
 
 }  // namespace
 
+std::vector<RunId> expired(std::vector<RunId> whole) {
+  whole.resize(whole.size() - std::min(whole.size(), kWholeRunsKept));
+  return whole;
+}
+
 std::vector<KeptRun> fetchable(std::vector<KeptRun> runs) {
-  std::vector<KeptRun> expired = runs;
-  keep_collected(expired);
-  expired.resize(expired.size() - std::min(expired.size(), kCollectedRunsKept));
-  std::erase_if(runs, [&](const KeptRun& run) { return std::ranges::count(expired, run) > 0; });
+  std::erase_if(runs, has_expired);
   return runs;
 }
 
 std::vector<KeptRun> spent(std::vector<KeptRun> runs) {
   std::uint64_t plans = 0;
   for (const KeptRun& run : runs) plans += run.plans;
-  keep_collected(runs);
+  std::erase_if(runs, [](const KeptRun& run) { return !run.collected; });
+  std::ranges::stable_sort(runs, std::greater(), &KeptRun::whole_since);
   std::size_t count = 0;
-  while (count < runs.size() &&
-         (plans > kMostEarlierPlans || runs.size() - count > kCollectedRunsKept)) {
+  while (count < runs.size() && (plans > kMostEarlierPlans || has_expired(runs[count]))) {
     plans -= runs[count++].plans;
   }
   runs.resize(count);
@@ -44,7 +42,7 @@ void refuse_if_crowded(std::span<const KeptRun> runs) {
   std::uint64_t plans = 0;
   std::vector<std::string> names;
   for (const KeptRun& run : runs) {
-    if (run.collected_at || run.plans == 0) continue;
+    if (run.collected || run.plans == 0) continue;
     // The latest may still be on air, and would outgrow every copy.
     plans += run.plans - (&run == &runs.back() ? run.copied_plans : 0);
     names.push_back(fmt::format("{:016x} ({})", run.id, counted(run.plans, "plan")));

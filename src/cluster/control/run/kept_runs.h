@@ -1,5 +1,7 @@
-// The runs that a cluster keeps for an operator to fetch. A run is *collected* once some directory
-// holds, synced, all that the cluster has of it. Only such a run is ever deleted.
+// The runs that a cluster keeps for an operator to fetch. A run is *collected* once it has left the
+// air, and some directory holds all that the cluster has of it. It is *whole* if no host owes that
+// directory a report either. The store lists the whole runs in order, and all but the last few have
+// *expired*. Only a collected run leaves the store, and only an expired one the collectors.
 #pragma once
 
 #include <cstdint>
@@ -10,15 +12,20 @@
 
 namespace layercast::inline control {
 
+inline constexpr std::size_t kWholeRunsKept = 4;
+
 // Of earlier runs together. The store commits nothing while it is rebuilt, and each 5,000 plans
 // make that about 2 s longer.
 inline constexpr std::uint64_t kMostEarlierPlans = 5000;
 
-// Without the collected runs whose reports the collectors may have erased.
+// Of the store's list of whole runs, those whose reports the collectors may erase.
+std::vector<RunId> expired(std::vector<RunId> whole);
+
+// Without those that have expired.
 std::vector<KeptRun> fetchable(std::vector<KeptRun> runs);
 
 // Those that are to go when another run starts: the ones that are not fetchable, and as many more
-// of the collected as the limit demands, in the order of their collection.
+// of the collected as the limit demands: the whole ones in their order, and then the oldest.
 std::vector<KeptRun> spent(std::vector<KeptRun> runs);
 
 // Throws MachineFailure, naming the runs to fetch, if those that are not collected are over the

@@ -9,8 +9,12 @@ using testing::ElementsAre;
 using testing::HasSubstr;
 using testing::IsEmpty;
 
-KeptRun run(RunId id, std::uint64_t plans, std::optional<std::uint64_t> collected_at = {}) {
-  return {.id = id, .serial = id, .plans = plans, .collected_at = collected_at};
+KeptRun run(RunId id, std::uint64_t plans, std::optional<std::size_t> whole_since = {}) {
+  return {.id = id,
+          .serial = id,
+          .plans = plans,
+          .collected = whole_since.has_value(),
+          .whole_since = whole_since};
 }
 
 TEST(KeptRuns, ARunThatIsNotCollectedIsNeverSpent) {
@@ -20,16 +24,31 @@ TEST(KeptRuns, ARunThatIsNotCollectedIsNeverSpent) {
 }
 
 TEST(KeptRuns, TheLastFourToBeCollectedStay) {
-  const std::vector runs{run(1, 9, 60), run(2, 9, 10), run(3, 9),
-                         run(4, 9, 20), run(5, 9, 30), run(6, 9, 40)};
+  const std::vector runs{run(1, 9, 0), run(2, 9, 4), run(3, 9),
+                         run(4, 9, 3), run(5, 9, 2), run(6, 9, 1)};
   EXPECT_THAT(spent(runs), ElementsAre(runs[1]));
   EXPECT_THAT(fetchable(runs), ElementsAre(runs[0], runs[2], runs[3], runs[4], runs[5]));
 }
 
 TEST(KeptRuns, CollectedRunsMakeRoom) {
-  const std::vector runs{run(1, 10, 1), run(2, kMostEarlierPlans - 10), run(3, 10, 2)};
+  const std::vector runs{run(1, 10, 1), run(2, kMostEarlierPlans - 10), run(3, 10, 0)};
   EXPECT_THAT(spent(runs), ElementsAre(runs[0]));
   EXPECT_NO_THROW(refuse_if_crowded(runs));
+}
+
+TEST(KeptRuns, TheCollectorsKeepTheLastFourOfTheSameList) {
+  EXPECT_THAT(expired({2, 4, 5, 6, 1}), ElementsAre(2));
+  EXPECT_THAT(expired({2, 4, 5, 6}), IsEmpty());
+}
+
+TEST(KeptRuns, ARunThatHostsStillOweNeverExpiresAndIsTheLastToMakeRoom) {
+  std::vector runs{run(1, 10), run(2, 10, 1), run(3, 10, 0)};
+  runs[0].collected = true;
+  EXPECT_THAT(spent(runs), IsEmpty());
+  runs.push_back(run(4, kMostEarlierPlans - 10));
+  EXPECT_THAT(spent(runs), ElementsAre(runs[1], runs[2]));
+  ++runs[3].plans;
+  EXPECT_THAT(spent(runs), ElementsAre(runs[1], runs[2], runs[0]));
 }
 
 TEST(KeptRuns, PastTheLimitTheRunsToFetchAreNamed) {
