@@ -7,6 +7,8 @@ import re
 import sqlite3
 import subprocess
 import tarfile
+import time
+from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
@@ -14,6 +16,13 @@ import pytest
 HERE = Path(__file__).resolve().parent
 PROGRAM = Path(os.environ.get("LAYERCAST", HERE.parents[1] / "build/layercast")).resolve()
 COUNTS = {"store": 3, "tower": 2, "collector": 3, "host": 1}
+BRIEF = """
+budget = 60
+packet_bytes = 200
+segments = 1
+video.layer_packets = [8, 12]
+group = [{ name = "all", phones = 40, target_layer = 2, loss = 0.05 }]
+"""
 
 
 def layercast(*words: object) -> str:
@@ -26,30 +35,16 @@ def plans_in(run: Path) -> list[tuple[int, bytes]]:
         return plans.execute("SELECT segment, bytes FROM plans").fetchall()
 
 
-@pytest.mark.parametrize(
-    ("release", "ending", "lost"),
-    [
-        ("0.2.0", "stopped", None),
-        ("0.2.0", "crashed", None),
-        # As before etcd has written its database. Its log has the last plan, but not its commit.
-        ("0.2.0", "crashed", "*/etcd/member/snap/db"),
-        ("0.3.0", "stopped", None),
-        ("0.3.0", "crashed", None),
-    ],
-)
-def test_a_run_is_fetched_whole_from_upgraded_nodes(
-    tmp_path: Path, release: str, ending: str, lost: str | None
-) -> None:
+def unpack(release: str, folder: Path) -> None:
     with tarfile.open(HERE / f"{release}-nodes.tar.xz") as archive:
-        archive.extractall(tmp_path)
-    run, disks, cluster = tmp_path / "run", tmp_path / ending, tmp_path / "cluster"
-    plans = plans_in(run)
-    for file in run.glob("*.db*"):
-        file.unlink()
-    for file in disks.glob(lost) if lost else ():
-        file.unlink()
+        archive.extractall(folder)
 
+
+@contextlib.contextmanager
+def upgraded(disks: Path) -> Iterator[Path]:
+    """Runs today's nodes on the disks, and gives their cluster's directory."""
     # New keys, under the old cluster's name. An address of its own keeps the ports free.
+    cluster = disks.parent / "cluster"
     here = f"127.78.{os.getpid() // 256 % 256}.{os.getpid() % 250 + 1}"
     places = [word for role, n in COUNTS.items() for word in (f"--{role}s", ",".join(n * [here]))]
     layercast("init", cluster, *places)
@@ -62,6 +57,49 @@ def test_a_run_is_fetched_whole_from_upgraded_nodes(
             node = subprocess.Popen([PROGRAM, "node", cluster, disk.name, "--data", disk])
             nodes.enter_context(node)
             nodes.callback(node.terminate)
+        yield cluster
+
+
+def rehearse(cluster: Path, *names: str) -> None:
+    scenario = cluster.parent / "brief.toml"
+    scenario.write_text(BRIEF)
+    for name in names:
+        words = ["run", scenario, "--cluster", cluster, "--out", cluster.parent / name]
+        done = subprocess.run([PROGRAM, *words, "--wait=120", "--json"], stdout=subprocess.PIPE)
+        assert json.loads(done.stdout)["unreported"] == 0
+
+
+def listed(cluster: Path) -> dict[str, bool]:
+    runs = json.loads(layercast("report", "--cluster", cluster, "--list", "--json", "--wait=120"))
+    return {run["id"]: run["collected"] for run in runs["runs"]}
+
+
+@pytest.mark.parametrize(
+    ("release", "ending", "lost"),
+    [
+        ("0.2.0", "stopped", None),
+        ("0.2.0", "crashed", None),
+        # As before etcd has written its database. Its log has the last plan, but not its commit.
+        ("0.2.0", "crashed", "*/etcd/member/snap/db"),
+        ("0.3.0", "stopped", None),
+        ("0.3.0", "crashed", None),
+        ("0.4.0", "stopped", None),
+        ("0.4.0", "crashed", None),
+    ],
+)
+def test_a_run_is_fetched_whole_from_upgraded_nodes(
+    tmp_path: Path, release: str, ending: str, lost: str | None
+) -> None:
+    unpack(release, tmp_path)
+    run, disks = tmp_path / "run", tmp_path / ending
+    plans = plans_in(run)
+    for file in run.glob("*.db*"):
+        file.unlink()
+    for file in disks.glob(lost) if lost else ():
+        file.unlink()
+
+    with upgraded(disks) as cluster:
+        assert [*listed(cluster).values()] == [release == "0.4.0"]
         copies = run, tmp_path / "new"
         for copy in copies:
             layercast("report", copy, "--cluster", cluster, "--wait", 120)
@@ -70,3 +108,31 @@ def test_a_run_is_fetched_whole_from_upgraded_nodes(
         assert len(plans) == 8 and plans_in(copy) == plans
         assert layercast("export", copy) == (tmp_path / "export.csv").read_text()
     assert not [*disks.glob("*/etcd"), *disks.glob("*/saved-log"), *disks.glob("*/*.damaged*")]
+
+
+def test_a_run_that_only_the_old_collectors_call_collected_outlasts_four_more(
+    tmp_path: Path,
+) -> None:
+    """O1. Release 0.3.0 told its collectors, and not the store."""
+    unpack("0.3.0", tmp_path)
+    with upgraded(tmp_path / "stopped") as cluster:
+        (old,) = listed(cluster)
+        rehearse(cluster, "first", "second", "third", "fourth")
+        time.sleep(1)  # For collectors that would erase it.
+        assert listed(cluster)[old] is False
+        layercast("report", tmp_path / "new", "--cluster", cluster, "--run", old)
+    assert layercast("export", tmp_path / "new") == (tmp_path / "export.csv").read_text()
+
+
+def test_the_reports_of_a_run_that_an_old_note_calls_collected_outlast_it(tmp_path: Path) -> None:
+    """Release 0.4.0 could note a run that was not whole, and its collectors then kept it."""
+    unpack("0.4.0", tmp_path)
+    run = tmp_path / "run"
+    for file in run.glob("outcomes.db*"):
+        file.unlink()
+    with upgraded(tmp_path / "stopped") as cluster:
+        (old,) = listed(cluster)
+        rehearse(cluster, "first", "second", "third", "fourth", "fifth")
+        assert old not in listed(cluster)
+        layercast("report", run, "--cluster", cluster)
+    assert layercast("export", run) == (tmp_path / "export.csv").read_text()

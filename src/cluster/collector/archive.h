@@ -20,8 +20,8 @@ namespace layercast::inline collector {
 class Archive {
  public:
   // `opened` is called once the file is read, and again whenever it has been opened anew, as after
-  // damage. The archive may then hold less than others were told, so its owner makes its links anew.
-  // A file in a newer format throws BadInput from the loop.
+  // damage. The archive may then hold less than others were told, so its owner makes its links
+  // anew. A file in a newer format throws BadInput from the loop.
   Archive(Loop& loop, Path file, Loop::Callback opened);
 
   bool is_open() const { return open_; }

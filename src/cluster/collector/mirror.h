@@ -29,7 +29,8 @@ class Mirror {
 
   // Whether two collectors have said what they hold, and it has all that those within reach do.
   bool has_all() const;
-  // The same of all three. Any two may lack a report that was acknowledged: one may have a new disk.
+  // The same of all three. Any two may lack a report that was acknowledged: one may have a new
+  // disk.
   bool has_all_of_three() const;
   // Whether it is still receiving what a collector held when it was reached.
   bool is_catching_up() const;

@@ -80,9 +80,8 @@ void announce_expired(Loop& loop, Network& network, const Layout& layout,
     const auto received = [&](std::string_view message) {
       noted = noted || std::ranges::includes(runs_in(message), news);
     };
-    link = network.dial(
-        node, kService,
-        {.opened = [&] { link->send(message_of(news)); }, .received = received});
+    link = network.dial(node, kService,
+                        {.opened = [&] { link->send(message_of(news)); }, .received = received});
   }
   loop.run_until([&] { return noted; }, limit);
 }

@@ -285,7 +285,8 @@ Records StoreClient::transact_durably(const Transaction& transaction, Duration l
   do {
     EtcdGateway::Answer answer = transact(transaction, deadline);
     if (answer.written) answer.records.insert(transaction.puts.begin(), transaction.puts.end());
-    if (answer.records.empty() || ledgers_.confirm(answer.records, time_to_confirm(answer.records))) {
+    if (answer.records.empty() ||
+        ledgers_.confirm(answer.records, time_to_confirm(answer.records))) {
       throw_if_cut();
       return std::move(answer.records);
     }

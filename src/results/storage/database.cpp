@@ -55,7 +55,8 @@ SQLite::Database connect_to_read(const Path& file) {
 void sync_database(const Path& file) {
   for (const char* suffix : {"", "-wal"}) {
     const Descriptor part(::open((file.string() + suffix).c_str(), O_RDONLY | O_CLOEXEC));
-    if (part && fsync(part.get()) != 0 && errno != EROFS) throw_errno("cannot sync " + file.string());
+    if (part && fsync(part.get()) != 0 && errno != EROFS)
+      throw_errno("cannot sync " + file.string());
   }
 }
 

@@ -92,7 +92,8 @@ void PlanStore::salvage(const std::function<bool(const Plan&)>& wanted) {
   scavenge(set_aside_place(file_), [&](const RawRecord& row) {
     if (row.values.size() != 2 || !row.values[1].blob) return;
     try {
-      if (Plan plan = parse_plan(*row.values[1].blob); wanted(plan)) plans.push_back(std::move(plan));
+      if (Plan plan = parse_plan(*row.values[1].blob); wanted(plan))
+        plans.push_back(std::move(plan));
     } catch (const BadInput&) {
       return;
     }

@@ -151,8 +151,8 @@ struct Type {
     if (is_blob()) return {.blob = bytes};
     if (bytes.empty()) return {code == 9 ? 1U : 0U};
     const std::size_t spare = 64 - 8 * bytes.size();
-    return {static_cast<std::uint64_t>(static_cast<std::int64_t>(big_endian(bytes) << spare) >>
-                                       spare)};
+    return {
+        static_cast<std::uint64_t>(static_cast<std::int64_t>(big_endian(bytes) << spare) >> spare)};
   }
 };
 

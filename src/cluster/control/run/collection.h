@@ -51,9 +51,9 @@ class Collection {
   Loop& loop_;
   RunDirectory& run_;
   Mirror mirror_;
-  StoreClient store_;  // The worker's alone.
+  StoreClient store_;           // The worker's alone.
   bool plans_damaged_ = false;  // So is this.
-  RangeSet uncopied_;  // The segments whose plans the directory lacks.
+  RangeSet uncopied_;           // The segments whose plans the directory lacks.
   bool copying_ = false;
   bool store_answered_ = false;  // All through the last round.
   Worker worker_;
