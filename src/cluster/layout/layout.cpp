@@ -1,6 +1,7 @@
 #include "cluster/layout/layout.h"
 
 #include <fmt/core.h>
+#include <sys/socket.h>
 
 #include <algorithm>
 #include <limits>
@@ -74,7 +75,11 @@ void validate(const Layout& layout) {
 std::string listen_address(const Node& node) {
   if (node.address == "localhost") return "127.0.0.1";
   if (is_loopback(node.address)) return node.address;
-  return kind_of_address(node.address) == AddressKind::kIpv6 ? "::" : "0.0.0.0";
+  const AddressKind kind = kind_of_address(node.address);
+  // A name may stand for either kind of address, and "::" takes both.
+  const bool has_ipv6 = Descriptor(socket(AF_INET6, SOCK_STREAM | SOCK_CLOEXEC, 0)).get() >= 0;
+  return kind == AddressKind::kIpv6 || (kind == AddressKind::kHostName && has_ipv6) ? "::"
+                                                                                    : "0.0.0.0";
 }
 
 }  // namespace layercast::inline layout

@@ -45,10 +45,7 @@ void tune(tcp::socket& socket) {
 }  // namespace
 
 Connection::Connection(tcp::socket socket, asio::ssl::context& tls, Traffic& traffic)
-    : stream_(std::move(socket), tls),
-      resolver_(stream_.get_executor()),
-      traffic_(traffic),
-      ticks_to_live_(kSilentTicks) {}
+    : stream_(std::move(socket), tls), traffic_(traffic), ticks_to_live_(kSilentTicks) {}
 
 template <typename Step>
 auto Connection::then(Step step) {
@@ -75,19 +72,11 @@ void Connection::refuse_version() {
 
 void Connection::answer() { shake_hands(asio::ssl::stream_base::server); }
 
-void Connection::call(const std::string& address, std::uint16_t port) {
-  // Names are resolved one at a time on another thread, where a numeric address need not queue.
-  std::error_code not_numeric;
-  const tcp::endpoint endpoint(asio::ip::make_address(address, not_numeric), port);
-  if (not_numeric) {
-    resolver_.async_resolve(address, std::to_string(port), tcp::resolver::numeric_service,
-                            then([this](const auto& endpoints) { connect(endpoints); }));
-  } else {
-    connect(tcp::resolver::results_type::create(endpoint, address, ""));
-  }
+void Connection::call(AddressBook& addresses, const std::string& address, std::uint16_t port) {
+  addresses.find(address, port, then([this](const auto& endpoints) { connect(endpoints); }));
 }
 
-void Connection::connect(const tcp::resolver::results_type& endpoints) {
+void Connection::connect(const AddressBook::Endpoints& endpoints) {
   asio::async_connect(stream_.next_layer(), endpoints, then([this](const auto& /*endpoint*/) {
                         shake_hands(asio::ssl::stream_base::client);
                       }));

@@ -12,6 +12,7 @@
 #include <string_view>
 
 #include "cluster/net/datagram_channel.h"
+#include "cluster/net/endpoints.h"
 #include "cluster/net/network.h"
 
 namespace layercast::inline net {
@@ -39,7 +40,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   // The socket was accepted.
   void answer();
   // The socket is not open yet.
-  void call(const std::string& address, std::uint16_t port);
+  void call(AddressBook& addresses, const std::string& address, std::uint16_t port);
 
   // Null: tell nobody.
   void observe(Observer* observer) { observer_ = observer; }
@@ -74,7 +75,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   void refuse(const std::error_code& reason);
   void refuse_version();
-  void connect(const asio::ip::tcp::resolver::results_type& endpoints);
+  void connect(const AddressBook::Endpoints& endpoints);
   void shake_hands(asio::ssl::stream_base::handshake_type side);
   void read();
   void deliver();
@@ -82,7 +83,6 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void write();
 
   asio::ssl::stream<asio::ip::tcp::socket> stream_;
-  asio::ip::tcp::resolver resolver_;
   Traffic& traffic_;
   std::shared_ptr<DatagramChannel> datagrams_;
   Observer* observer_ = nullptr;

@@ -2,6 +2,7 @@
 
 #include <netinet/tcp.h>
 #include <netinet/udp.h>
+#include <asio/ip/v6_only.hpp>
 
 #include <array>
 
@@ -26,6 +27,8 @@ udp::socket open_beside(tcp::socket& stream) {
     if (ours.address() == theirs.address()) return socket;  // One machine loses nothing.
     const udp::endpoint local(ours.address(), ours.port());
     socket.open(local.protocol());
+    // The link may have come over IPv4 to a listener for both.
+    if (local.address().is_v6()) socket.set_option(asio::ip::v6_only(false));
     socket.set_option(udp::socket::reuse_address(true));  // All accepted links share one port.
     socket.set_option(udp::socket::receive_buffer_size(kBufferBytes));
     socket.set_option(udp::socket::send_buffer_size(kBufferBytes));

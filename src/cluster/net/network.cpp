@@ -38,7 +38,8 @@ constexpr Duration kTimeToBeKnown = std::chrono::milliseconds(500);
 class Connections {
  public:
   Connections(Loop& loop, const Keys& keys)
-      : ticker_(loop.every(kConnectionTick, [this] { for_each(&Connection::tick); })) {
+      : ticker_(loop.every(kConnectionTick, [this] { for_each(&Connection::tick); })),
+        addresses_(loop.context()) {
     use_cluster_keys(tls_.native_handle(), keys);
     offer_version(tls_.native_handle());
   }
@@ -55,6 +56,7 @@ class Connections {
     if (cut) for_each(&Connection::close);
   }
 
+  AddressBook& addresses() { return addresses_; }
   bool is_cut() const { return cut_; }
   Traffic traffic() const { return traffic_; }
 
@@ -69,6 +71,7 @@ class Connections {
   std::vector<std::weak_ptr<Connection>> all_;
   std::atomic<bool> cut_ = false;
   Subscription ticker_;
+  AddressBook addresses_;
 };
 
 // What accepted and dialled links share.
@@ -162,7 +165,7 @@ class DialledLink final : public ConnectedLink {
   void dial() {
     attach(connections_.make(tcp::socket(loop_.context())));
     if (connection().is_closed()) return;
-    connection().call(address_, port_);
+    connection().call(connections_.addresses(), address_, port_);
     if (!closed_at_) return;
     redial_ =
         loop_.after(kQuickDial + (BootClock::now() - *closed_at_) / kOutagePerPatience, [this] {
@@ -212,12 +215,11 @@ using Services = std::map<std::string, std::weak_ptr<Network::Acceptor>, std::le
 // Accepts connections on one port, and hands each to the service that it names.
 class Listener {
  public:
-  Listener(Loop& loop, Connections& connections, const Services& services,
-           const tcp::endpoint& endpoint)
+  Listener(Loop& loop, Connections& connections, const Services& services, tcp::acceptor acceptor)
       : loop_(loop),
         connections_(connections),
         services_(services),
-        acceptor_(std::make_shared<tcp::acceptor>(loop.context(), endpoint)) {
+        acceptor_(std::make_shared<tcp::acceptor>(std::move(acceptor))) {
     accept();
   }
 
@@ -309,11 +311,8 @@ Network::~Network() = default;
 void Network::listen(const Node& self, Port port) {
   const std::string address = listen_address(self);
   try {
-    const auto endpoints =
-        tcp::resolver(state_->loop.context())
-            .resolve(address, std::to_string(self.port(port)), tcp::resolver::numeric_service);
     state_->listeners.emplace_back(state_->loop, state_->connections, state_->services,
-                                   *endpoints.begin());
+                                   listen_on(state_->loop.context(), address, self.port(port)));
   } catch (const std::system_error& error) {
     throw MachineFailure(self.name() + " cannot listen on " + address + " port " +
                          std::to_string(self.port(port)) + ": " + error.code().message());

@@ -15,6 +15,7 @@
 #include <sstream>
 #include <thread>
 
+#include "cluster/net/endpoints.h"
 #include "cluster/net/tls.h"
 #include "core/base/error.h"
 
@@ -70,9 +71,7 @@ class PageServer::State {
   State(const Place& place, std::size_t threads, Answerer answer)
       : is_secure_(place.keys.has_value()), answer_(std::move(answer)), answerers_(threads) {
     if (place.keys) use_cluster_keys(tls_.native_handle(), *place.keys);
-    const auto endpoints = tcp::resolver(context_).resolve(
-        place.address, std::to_string(place.port), tcp::resolver::numeric_service);
-    acceptor_ = tcp::acceptor(context_, *endpoints.begin());
+    acceptor_ = listen_on(context_, place.address, place.port);
     port_ = acceptor_.local_endpoint().port();
     accept();
     thread_ = std::thread([this] { context_.run(); });

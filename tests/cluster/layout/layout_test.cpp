@@ -60,7 +60,9 @@ TEST(Node, AtALoopbackAddressListensThereAlone) {
   EXPECT_EQ(listen_address({.address = "127.0.0.7"}), "127.0.0.7");
   EXPECT_EQ(listen_address({.address = "localhost"}), "127.0.0.1");
   EXPECT_EQ(listen_address({.address = "::1"}), "::1");
-  EXPECT_EQ(listen_address({.address = "127.example.org"}), "0.0.0.0");
+  EXPECT_EQ(listen_address({.address = "192.0.2.3"}), "0.0.0.0");
+  // Which of the two depends on whether the kernel has IPv6.
+  EXPECT_THAT(listen_address({.address = "127.example.org"}), testing::AnyOf("::", "0.0.0.0"));
   EXPECT_EQ(listen_address({.address = "fd00::3"}), "::");
 }
 
