@@ -32,6 +32,9 @@ void hold_closed_streams() {
 void settle_process(const Path& called) {
   hold_closed_streams();
   std::signal(SIGCHLD, SIG_DFL);  // If it is ignored, children leave no word of how they ended.
+  sigset_t none;
+  sigemptyset(&none);
+  pthread_sigmask(SIG_SETMASK, &none, nullptr);
   prctl(PR_SET_NAME, called.filename().c_str());  // The kernel names it after its image.
   spdlog::set_default_logger(spdlog::stderr_logger_mt("layercast"));
 }

@@ -122,4 +122,13 @@ std::optional<Ending> Child::collect(int options) {
   return ending_;
 }
 
+void collect_children(const std::function<bool(pid_t ended)>& claim) {
+  for (;;) {
+    siginfo_t child{};
+    waitid(P_ALL, 0, &child, WEXITED | WNOHANG | WNOWAIT);
+    if (child.si_pid == 0) return;
+    if (!claim(child.si_pid)) waitpid(child.si_pid, nullptr, 0);
+  }
+}
+
 }  // namespace layercast::inline os

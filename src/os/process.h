@@ -2,6 +2,7 @@
 
 #include <sys/types.h>
 
+#include <functional>
 #include <optional>
 #include <string>
 #include <vector>
@@ -61,5 +62,9 @@ class Child {
   pid_t pid_ = 0;
   std::optional<Ending> ending_;
 };
+
+// Collects every child that has ended. `claim` may do that itself, through its Child, and then
+// returns true. The rest are orphans, which fall to a container's first process or a subreaper.
+void collect_children(const std::function<bool(pid_t ended)>& claim);
 
 }  // namespace layercast::inline os

@@ -2,7 +2,6 @@
 
 #include <sys/prctl.h>
 #include <sys/times.h>
-#include <sys/wait.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -13,13 +12,6 @@ namespace layercast::inline control {
 namespace {
 
 constexpr int kFailuresBeforeGivingUp = 3;
-
-// A child that has ended, which is left to be collected. 0 if there is none.
-pid_t ended_child() {
-  siginfo_t child{};
-  waitid(P_ALL, 0, &child, WEXITED | WNOHANG | WNOWAIT);
-  return child.si_pid;
-}
 
 }  // namespace
 
@@ -51,15 +43,12 @@ void LocalNodes::add(Loop& loop, const NodeRequest& request, const Path& log) {
 }
 
 void LocalNodes::collect_endings() {
-  while (const pid_t pid = ended_child()) {
+  collect_children([&](pid_t pid) {
     const auto owner =
         std::ranges::find_if(nodes_, [&](const auto& entry) { return entry.second->is(pid); });
-    if (owner != nodes_.end()) {
-      owner->second->check();
-    } else {
-      waitpid(pid, nullptr, 0);
-    }
-  }
+    if (owner != nodes_.end()) owner->second->check();
+    return owner != nodes_.end();
+  });
 }
 
 void LocalNodes::strike(const Fault& fault) {

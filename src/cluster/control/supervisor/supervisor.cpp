@@ -61,8 +61,15 @@ ExitStatus supervise_node(const NodeRequest& request) {
       spdlog::warn("the node {}, and starts again", ending.describe());
     }
   });
-  const Subscription endings = loop.on_signal(SIGCHLD, [&] { node.check(); });
-  loop.post([&] { node.check(); });
+  const auto collect_endings = [&] {
+    collect_children([&](pid_t pid) {
+      const bool is_node = node.is(pid);
+      if (is_node) node.check();
+      return is_node;
+    });
+  };
+  const Subscription endings = loop.on_signal(SIGCHLD, collect_endings);
+  loop.post(collect_endings);
 
   FaultOrders orders(node);
   std::list<std::unique_ptr<Link>> operators;
