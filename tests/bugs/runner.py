@@ -12,7 +12,7 @@ from pathlib import Path
 
 TESTS = Path(__file__).resolve().parents[1]
 CASES = {file.stem: file for file in sorted((TESTS / "bugs/cases").glob("[A-Z]*.py"))}
-RIGHT, BUG = 0, 1
+RIGHT, BUG, NOT_HERE = 0, 1, 77
 # It only ends a case that hangs.
 LIMIT_S = 900
 

@@ -3,7 +3,7 @@
 import pytest
 
 from bugs.known import OPEN, bug_of
-from bugs.runner import BUG, CASES, RIGHT, Result, run_all
+from bugs.runner import BUG, CASES, NOT_HERE, RIGHT, Result, run_all
 
 IS_OPEN = pytest.mark.xfail(reason="a known issue")
 
@@ -20,6 +20,8 @@ def results(request: pytest.FixtureRequest) -> dict[str, Result]:
 )
 def test_case(name: str, results: dict[str, Result]) -> None:
     result = results[name]
+    if result.status == NOT_HERE:
+        pytest.skip(result.output)
     if result.status != RIGHT:
         what = "the bug shows" if result.status == BUG else "it could not tell"
         pytest.fail(f"{what}:\n{result.output}", pytrace=False)

@@ -12,11 +12,11 @@ clock = OwnClock()
 cluster = bare_cluster(4, prefix=lambda name: clock.prefix if name == "host-1" else ())
 run = cluster.run(
     "run",
-    scenario.replace("target_layer = 2", "target_layer = 3"),
     "--receivers-per-host",
     1,
     "--wait",
     10,
+    scenario=scenario.replace("target_layer = 2", "target_layer = 3"),
 )
 run.on_air()
 for step in range(3000):

@@ -14,11 +14,11 @@ write("walk.txt", (int(draw() < 0.05) for _ in range(4_000_000)))
 cluster = behind_link(1, "10mbit")
 run = cluster.run(
     "run",
-    "segments = 4\n" + STAND.replace("loss = [0.02, 0.10]", TRACE),
     "--receivers-per-host",
     1,
     "--wait",
     30,
+    scenario="segments = 4\n" + STAND.replace("loss = [0.02, 0.10]", TRACE),
 )
 aired = run.goes_on_air(100)
 run.wait()

@@ -15,6 +15,7 @@ from bugs.harness.processes import end_all
 from promises.lab import trial
 
 RIGHT, BUG, UNSURE = 0, 1, 2
+NOT_HERE = 77  # This machine or user cannot set it up.
 ROOT = Path(__file__).resolve().parents[3]
 DATA = ROOT / "tests/bugs/data"
 EXAMPLES = ROOT / "examples"
