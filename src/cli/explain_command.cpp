@@ -153,7 +153,7 @@ void print_layers(const Json& layers) {
 // A layer that this phone lacks must not be left over from another's dump.
 void dump_layers(const Replay& replay, const Path& directory) {
   make_directory(directory);
-  for (std::size_t index = 0; index < replay.plan.contents.size(); ++index) {
+  for (std::size_t index = 0; index < kMaxLayers; ++index) {
     const Path file = directory / fmt::format("layer{}.bin", index + 1);
     if (index < replay.account.outcome.layer) {
       write_file(file, as_text(replay.account.layers[index].bytes));

@@ -7,8 +7,6 @@
 namespace layercast::inline cli {
 namespace {
 
-constexpr std::size_t kMaxHostsFileBytes = std::size_t{8} << 20;
-
 class InitCommand : public Command {
  public:
   void declare(Options& options) override {
@@ -27,7 +25,7 @@ class InitCommand : public Command {
   ExitStatus run() override {
     const Layout layout = place_nodes({{RoleKind::kStore, split_addresses(stores_)},
                                        {RoleKind::kTower, split_addresses(towers_)},
-                                       {RoleKind::kHost, split_addresses(host_list())},
+                                       {RoleKind::kHost, host_list()},
                                        {RoleKind::kCollector, split_addresses(collectors_)}},
                                       port_);
     // One sync for all the keys, which were written without any.
@@ -42,11 +40,11 @@ class InitCommand : public Command {
   }
 
  private:
-  std::string host_list() const {
+  std::vector<std::string> host_list() const {
     if (hosts_.has_value() == hosts_file_.has_value()) {
       throw BadInput("give either --hosts or --hosts-file");
     }
-    return hosts_ ? *hosts_ : read_file(*hosts_file_, kMaxHostsFileBytes);
+    return hosts_ ? split_addresses(*hosts_) : read_addresses(*hosts_file_);
   }
 
   Path directory_;

@@ -11,6 +11,7 @@
 #include "cli/verdict.h"
 #include "cluster/control/run/kept_runs.h"
 #include "cluster/control/run/rehearsal.h"
+#include "cluster/control/run/state_writer.h"
 #include "cluster/control/sizing/sizing.h"
 #include "cluster/layout/loopback.h"
 #include "core/field/kernel.h"
@@ -64,6 +65,9 @@ class RunCommand : public Command {
     check_options();
     kernel_name();  // A kernel that cannot be had is told before any node starts.
     RunDirectory::refuse_if_taken(out_);
+    if (const Path nodes = out_ / kNodesFile; access(nodes.c_str(), F_OK) == 0) {
+      throw BadInput(nodes.string() + " would be replaced; choose another --out");
+    }
     const Scenario scenario = scenario_.load();
     if (!force_) check_pace(scenario);
     return cluster_ ? run_on_cluster(scenario) : run_here(scenario);

@@ -117,7 +117,9 @@ class SweepCommand : public Command {
     refuse_taken_directory();
     Sweep sweep(scenario_.request(), Grid(varied_), given_options());
     print_notes(sweep.notes());
-    make_directory(out_);
+    const Descriptor lock = lock_directory(out_);
+    if (!lock) throw BadInput("another command is writing to " + out_.string());
+    refuse_taken_directory();  // Somebody may have finished there meanwhile.
 
     sweep.plan(compare_, threads, progress_line());
     if (simulate_) sweep.simulate(out_ / kRunsDirectory, threads, progress_line());

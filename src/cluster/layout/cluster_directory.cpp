@@ -14,12 +14,26 @@ namespace layercast::inline layout {
 namespace {
 
 constexpr const char* kLayoutFile = "cluster.toml";
+// The layout until all keys are there. An attempt that was interrupted may be repeated.
+constexpr const char* kDraftFile = "cluster.toml.unfinished";
 constexpr const char* kKeysFolder = "keys";
 constexpr std::size_t kMaxLayoutBytes = std::size_t{8} << 20;
 
 Keys keys_in(const Path& cluster, const std::string& name) {
   const Path folder = cluster / kKeysFolder / name;
   return {cluster / "authority.pem", folder / "certificate.pem", folder / "private-key.pem"};
+}
+
+void refuse_if_taken(const Path& cluster) {
+  const auto is_there = [](const Path& path) { return access(path.c_str(), F_OK) == 0; };
+  if (is_there(cluster / kLayoutFile)) {
+    throw BadInput(cluster.string() + " already holds a cluster");
+  }
+  if (is_there(cluster / kDraftFile)) return;
+  for (const Path& path : {keys_in(cluster, kOperator).authority, cluster / kKeysFolder}) {
+    if (!is_there(path) || std::filesystem::is_empty(path)) continue;
+    throw BadInput(path.string() + " would be replaced; move it away, or choose another directory");
+  }
 }
 
 void make_private_folder(const Path& path) {
@@ -60,13 +74,13 @@ ClusterDirectory::ClusterDirectory(const Path& path, Layout layout)
 
 ClusterDirectory ClusterDirectory::create(const Path& path, const Layout& layout) {
   validate(layout);
-  if (access((path / kLayoutFile).c_str(), F_OK) == 0) {
-    throw BadInput(path.string() + " already holds a cluster");
-  }
-  make_directory(path);
+  const Descriptor lock = lock_directory(path);
+  if (!lock) throw BadInput("another command is writing to " + path.string());
+  refuse_if_taken(path);
+  write_file(path / kDraftFile, to_toml(layout));
   write_keys(path, layout);
-  // Last, so that an interrupted attempt leaves no cluster and can be repeated.
-  write_file(path / kLayoutFile, to_toml(layout));
+  std::filesystem::rename(path / kDraftFile, path / kLayoutFile);
+  sync_directory(path);
   return {path, layout};
 }
 

@@ -7,6 +7,7 @@
 #include <charconv>
 
 #include "core/base/error.h"
+#include "core/base/toml_depth.h"
 
 namespace layercast::inline layout {
 namespace {
@@ -73,6 +74,7 @@ void read_nodes(const toml::table& root, RoleKind role, std::vector<Node>& nodes
 }
 
 toml::table parse_toml(std::string_view text) {
+  refuse_deep_keys(text, "the layout");
   try {
     return toml::parse(text);
   } catch (const toml::parse_error& error) {

@@ -1,5 +1,7 @@
 #include "cluster/layout/placement.h"
 
+#include <fmt/core.h>
+
 #include <algorithm>
 #include <iterator>
 #include <limits>
@@ -9,16 +11,48 @@
 #include "os/random_id.h"
 
 namespace layercast::inline layout {
+namespace {
+
+// Each line's words, without its comment.
+std::vector<std::vector<std::string>> words_by_line(std::string_view text) {
+  std::vector<std::vector<std::string>> lines;
+  for (text = without_byte_order_mark(text); !text.empty();) {
+    std::string line(text.substr(0, text.find_first_of("\r\n")));
+    text.remove_prefix(line.size());
+    text.remove_prefix(text.starts_with("\r\n") ? 2 : !text.empty());
+    std::ranges::replace(line, ',', ' ');
+    std::istringstream words(line.substr(0, line.find('#')));
+    lines.emplace_back(std::istream_iterator<std::string>(words),
+                       std::istream_iterator<std::string>());
+  }
+  return lines;
+}
+
+}  // namespace
 
 std::vector<std::string> split_addresses(std::string_view list) {
   std::vector<std::string> addresses;
-  std::istringstream lines{std::string(without_byte_order_mark(list))};
-  for (std::string line; std::getline(lines, line);) {
-    std::ranges::replace(line, ',', ' ');
-    std::istringstream words(line.substr(0, line.find('#')));
-    addresses.insert(addresses.end(), std::istream_iterator<std::string>(words), {});
+  for (const std::vector<std::string>& words : words_by_line(list)) {
+    addresses.insert(addresses.end(), words.begin(), words.end());
   }
   return addresses;
+}
+
+std::vector<std::string> read_addresses(const Path& file) {
+  constexpr std::size_t kMostBytes = std::size_t{8} << 20;
+  const std::string text = read_file(file, kMostBytes);
+  if (text.find('\0') != std::string::npos) {
+    throw BadInput(file.string() + ": is UTF-16 or not text at all; save it as UTF-8");
+  }
+  const auto lines = words_by_line(text);
+  const auto crowded =
+      std::ranges::find_if(lines, [](const auto& words) { return words.size() > 1; });
+  if (crowded != lines.end()) {
+    throw BadInput(fmt::format(
+        "{}, line {}: has {} words; give one address a line, and put a # before any remark",
+        file.string(), crowded - lines.begin() + 1, crowded->size()));
+  }
+  return split_addresses(text);
 }
 
 Layout place_nodes(const std::map<RoleKind, std::vector<std::string>>& addresses,

@@ -15,6 +15,9 @@ inline constexpr std::uint16_t kDefaultPort = 7400;
 // The addresses in a list that commas, spaces or lines separate. A # begins a comment.
 std::vector<std::string> split_addresses(std::string_view list);
 
+// A file with one address a line. Throws BadInput for a line with more words.
+std::vector<std::string> read_addresses(const Path& file);
+
 // A new cluster with a node at each address. The nodes of one address get successive ports from
 // `first_port` on. Throws BadInput if that is not a valid layout.
 Layout place_nodes(const std::map<RoleKind, std::vector<std::string>>& addresses,

@@ -1,6 +1,7 @@
 #include "core/base/files.h"
 
 #include <fcntl.h>
+#include <sys/file.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -112,6 +113,13 @@ void make_directory(const Path& path) {
   if (error == std::errc::no_space_on_device) throw full_disk(path);
   if (error) throw MachineFailure("cannot create " + path.string() + ": " + error.message());
   sync_directory(directory_of(path));
+}
+
+Descriptor lock_directory(const Path& path) {
+  make_directory(path);
+  Descriptor lock(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!lock) throw_errno("cannot open " + path.string());
+  return flock(lock.get(), LOCK_EX | LOCK_NB) == 0 ? std::move(lock) : Descriptor();
 }
 
 MachineFailure full_disk(const Path& path) {

@@ -48,6 +48,9 @@ void write_file(const Path& path, std::string_view content, Readers readers = Re
 // BadInput.
 void make_directory(const Path& path);
 
+// Makes the directory, and has it for as long as the descriptor is open. None if somebody else has.
+Descriptor lock_directory(const Path& path);
+
 // Says that there is no room for `path`, and names its disk by the mount point.
 MachineFailure full_disk(const Path& path);
 

@@ -127,8 +127,12 @@ LoadedScenario load_scenario(const ScenarioRequest& request) {
   const Document as_written(read_file(request.file, kMaxScenarioFileBytes), request.file);
   Document document = as_written;
   for (const std::string& setting : request.settings) document.set(setting, "--set " + setting);
-  for (const std::string& setting : request.varied) document.set(setting, "--vary " + setting);
   if (request.segments) document.set(fmt::format("segments={}", *request.segments), "--segments");
+  for (const std::string& setting : request.varied)
+    document.set(setting, "--vary " + setting, true);
+  if (request.phones && document.varies(".phones")) {
+    throw BadInput("--phones would scale the phones that --vary gives a group; leave one out");
+  }
 
   LoadedScenario loaded;
   Scenario& scenario = loaded.scenario;

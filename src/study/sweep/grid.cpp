@@ -106,8 +106,9 @@ ScenarioRequest Grid::request_at(std::size_t point, ScenarioRequest base) const 
   const std::vector<std::string> values = values_at(point);
   for (std::size_t i = 0; i < axes_.size(); ++i) {
     const std::string& key = axes_[i].key;
-    if (key == "seed") base.seed.reset();
-    if (key == "segments") base.segments.reset();
+    if ((key == "seed" && base.seed) || (key == "phones" && base.phones)) {
+      throw BadInput("--" + key + " has no effect beside --vary " + key + "; leave one out");
+    }
     if (key == "phones") {
       base.phones = to_number<std::uint32_t>(values[i]);
       if (!base.phones) throw BadInput("--vary phones=" + values[i] + ": must be a whole number");

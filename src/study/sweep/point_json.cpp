@@ -1,7 +1,5 @@
 #include "study/sweep/point_json.h"
 
-#include <numeric>
-
 #include "core/planner/report/comparison.h"
 #include "core/planner/report/peaks.h"
 #include "core/scenario/source.h"
@@ -40,7 +38,11 @@ Json flat_viewer_json(const Viewer& viewer) {
 
 Json predictions_json(const Planner& planner, const Assessment& found) {
   const Scenario& scenario = planner.scenario();
-  const std::vector<double>& work = found.limiting.mean_multiply_adds;
+  // On the channels that the phones see, whatever the planner was told.
+  double multiply_adds = 0;
+  for (const DecodeCost& cost : decode_costs(scenario, found.limiting.allocation)) {
+    multiply_adds += cost.multiply_adds;
+  }
   Json point{{"feasible", found.feasible},
              {"budget", scenario.budget},
              {"promise", scenario.promise},
@@ -50,7 +52,7 @@ Json predictions_json(const Planner& planner, const Assessment& found) {
              {"limiting_group", found.limiting_group},
              {"risk", found.risk},
              {"mean_kbps", found.mean_kbps},
-             {"mean_multiply_adds", std::accumulate(work.begin(), work.end(), 0.0)},
+             {"mean_multiply_adds", multiply_adds},
              {"air_kbps", found.air_kbps},
              {"min_budget_kbps", or_null(found.min_budget_kbps)},
              {"video_kbps", video_kbps(scenario)},

@@ -134,6 +134,14 @@ TEST_F(Load, SetReplacesTheKeyThatItWouldConflictWith) {
               HasSubstr("conflicts with burst_ms"));
 }
 
+TEST_F(Load, RemovingAKeyThatIsNotThereIsRefusedOnlyIfItIsUnknown) {
+  EXPECT_EQ(with({"spread_ms=", "coding.packets=", "group.*.trace.sent="}).spread_ms, std::nullopt);
+  EXPECT_EQ(with({"spread_ms=", "spread_ms=5"}).spread_ms, 5);
+  for (const char* setting : {"spread=", "groups.*.burst_ms=", "group.*.burst=", "video.size="}) {
+    EXPECT_THAT(refusal(kStart + "loss = 0", {setting}), HasSubstr("unknown key")) << setting;
+  }
+}
+
 TEST_F(Load, FaultsAreReadAndThoseAfterTheEndAreNoted) {
   const auto [scenario, notes] = load(
       kStart + "loss = 0\n[[fault]]\nat_s = 2.5\naction = 'cut'\nnode = 'host-12'\nfor_s = 3\n" +

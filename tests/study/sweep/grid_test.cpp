@@ -28,10 +28,11 @@ TEST(Grid, ListsTablesAndQuotedTextStayWhole) {
 TEST(Grid, SeveralKeysGiveEveryCombination) {
   const Grid grid({"seed=1,2,3", "phones=10,20"});
   ASSERT_EQ(grid.points(), 6);
-  const ScenarioRequest request = grid.request_at(4, {.seed = 9});
+  const ScenarioRequest request = grid.request_at(4, {});
   EXPECT_THAT(request.varied, ElementsAre("seed=2"));
-  EXPECT_EQ(request.seed, std::nullopt);
   EXPECT_EQ(request.phones, 20);
+  EXPECT_THROW(grid.request_at(4, {.seed = 9}), BadInput);
+  EXPECT_THROW(grid.request_at(4, {.phones = 9}), BadInput);
 }
 
 TEST(Grid, NonsenseAndEndlessSweepsAreRefused) {

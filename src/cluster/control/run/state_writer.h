@@ -11,6 +11,8 @@
 
 namespace layercast::inline control {
 
+inline constexpr const char* kNodesFile = "nodes.json";
+
 // Keeps a run's nodes.json and log up to date, without holding up the loop. It writes a file only
 // if its content has changed, and changes that come during one write share the next.
 class StateWriter {

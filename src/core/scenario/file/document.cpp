@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <sstream>
 
+#include "core/base/toml_depth.h"
 #include "core/scenario/schema/schema.h"
 #include "core/scenario/wording.h"
 
@@ -14,22 +15,8 @@ namespace {
 using Json = nlohmann::json;
 using Pointer = Json::json_pointer;
 
-// Each dot of a key opens a table, and toml++ walks tables by recursion without a limit.
-constexpr std::ptrdiff_t kMostDotsInLine = 200;
-
 // Twice as deep as any setting lies.
 constexpr std::ptrdiff_t kDeepestValue = 10;
-
-void refuse_deep_keys(std::string_view text, const std::string& origin) {
-  std::ptrdiff_t dots = 0;
-  for (const char letter : text) {
-    dots = letter == '\n' ? 0 : dots + (letter == '.');
-    if (dots > kMostDotsInLine) {
-      throw BadInput(origin + ": a line has more than " + counted(kMostDotsInLine, "dot") +
-                     "; break it into several lines");
-    }
-  }
-}
 
 // Tells `seen` of every value, with its place and its line.
 Json convert(const toml::node& node, const Pointer& at, const auto& seen) {
@@ -123,23 +110,45 @@ Document::Document(std::string_view toml_text, const std::string& file) {
   }
 }
 
-void Document::set(std::string_view assignment, const std::string& origin) {
+void Document::set(std::string_view assignment, const std::string& origin, bool is_varied) {
   refuse_deep_keys(assignment, origin);
   const std::size_t equals = assignment.find('=');
   const std::string_view key = trimmed(assignment.substr(0, equals));
   if (equals == std::string_view::npos || key.empty()) {
     throw BadInput(origin + ": expected KEY=VALUE, such as coding.scheme=plain");
   }
-  apply({parse_value(trimmed(assignment.substr(equals + 1))), origin}, Pointer(), key);
+  const auto is_idle = [this](const Change& change) {
+    return std::ranges::none_of(change.places, [&](const Pointer& place) {
+      const auto from = origins_.find(place.to_string());
+      return values_.contains(place) && from != origins_.end() && from->second == change.origin;
+    });
+  };
+  std::erase_if(changes_, is_idle);
+  Change change{std::string(key), parse_value(trimmed(assignment.substr(equals + 1))), origin,
+                is_varied};
+  apply(change, Pointer(), key);
+  if (const auto idle = std::ranges::find_if(changes_, is_idle);
+      is_varied && idle != changes_.end()) {
+    throw BadInput(idle->origin + ": has no effect, since " + origin +
+                   " replaces all that it sets");
+  }
+  changes_.push_back(std::move(change));
 }
 
-void Document::apply(const Change& change, const Pointer& at, std::string_view rest) {
+bool Document::varies(std::string_view key) const {
+  return std::ranges::any_of(changes_, [&](const Change& change) {
+    return change.is_varied && change.key.ends_with(key);
+  });
+}
+
+void Document::apply(Change& change, const Pointer& at, std::string_view rest) {
   const std::string place = at.to_string();
   if (rest.empty()) {
     values_[at] = change.value;
     std::erase_if(origins_,
                   [&](const auto& entry) { return entry.first.starts_with(place + "/"); });
     origins_[place] = change.origin;
+    if (!change.value.is_null()) change.places.push_back(at);
   } else if (values_[at].is_array()) {
     apply_in_list(change, at, rest);
   } else if (values_[at].is_object()) {
@@ -150,7 +159,7 @@ void Document::apply(const Change& change, const Pointer& at, std::string_view r
   }
 }
 
-void Document::apply_in_list(const Change& change, const Pointer& list, std::string_view rest) {
+void Document::apply_in_list(Change& change, const Pointer& list, std::string_view rest) {
   const Json& items = values_[list];
   if (const auto after = path_after("*", rest)) {
     for (std::size_t i = 0; i < items.size(); ++i) apply(change, list / i, *after);
@@ -173,7 +182,7 @@ void Document::apply_in_list(const Change& change, const Pointer& list, std::str
   apply(change, list / static_cast<std::size_t>(best - names.begin()), *path_after(*best, rest));
 }
 
-void Document::apply_in_table(const Change& change, const Pointer& table, std::string_view rest) {
+void Document::apply_in_table(Change& change, const Pointer& table, std::string_view rest) {
   Json& entries = values_[table];
   // The keys of these tables are names of modes, which may have dots in them.
   const bool by_mode = !table.empty() && table.back().starts_with("mode_");
@@ -185,12 +194,19 @@ void Document::apply_in_table(const Change& change, const Pointer& table, std::s
     }
   }
   const std::string_view after = *path_after(key, rest);
-  if (change.value.is_null() && (after.empty() || !entries.contains(key))) {
+  const bool is_there = entries.contains(key) && !entries[key].is_null();
+  if (change.value.is_null() && is_there && after.empty()) {
     entries.erase(key);
     return;
   }
+  if (change.value.is_null() && !is_there) {
+    // The schema takes a null for no value, and still refuses it under a key that it does not know.
+    entries[key] = nullptr;
+    origins_[(table / key).to_string()] = change.origin;
+    return;
+  }
   remove_rivals(entries, key);
-  if (!entries.contains(key)) {
+  if (!is_there) {
     entries[key] = Json::object();
     origins_[(table / key).to_string()] = change.origin;
   }

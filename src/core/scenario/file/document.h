@@ -5,6 +5,7 @@
 #include <map>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "core/scenario/schema/setting.h"
 
@@ -21,7 +22,11 @@ class Document {
   // - KEY is a dotted path. An item of a list goes by its name, its number from 1, or * for all.
   // - VALUE is TOML, or else bare text. An empty one removes the key.
   // - A key replaces those that it would conflict with, as burst_ms does burst_packets.
-  void set(std::string_view assignment, const std::string& origin);
+  // - A sweep's value must leave something of each earlier change. Give those last.
+  void set(std::string_view assignment, const std::string& origin, bool is_varied = false);
+
+  // Whether a sweep varies a key with this last step.
+  bool varies(std::string_view key) const;
 
   Setting root() const { return Setting(values_); }
 
@@ -33,15 +38,19 @@ class Document {
   using Pointer = Json::json_pointer;
 
   struct Change {
+    std::string key;
     Json value;  // Null to remove.
     std::string origin;
+    bool is_varied = false;
+    std::vector<Pointer> places;  // Where it put its value.
   };
 
-  void apply(const Change& change, const Pointer& at, std::string_view rest);
-  void apply_in_list(const Change& change, const Pointer& list, std::string_view rest);
-  void apply_in_table(const Change& change, const Pointer& table, std::string_view rest);
+  void apply(Change& change, const Pointer& at, std::string_view rest);
+  void apply_in_list(Change& change, const Pointer& list, std::string_view rest);
+  void apply_in_table(Change& change, const Pointer& table, std::string_view rest);
 
   Json values_;
+  std::vector<Change> changes_;                 // Those that have an effect.
   std::map<std::string, std::string> origins_;  // By JSON pointer.
 };
 

@@ -42,7 +42,7 @@ std::uint32_t segments_on_disk(const Video& video) {
   std::uint32_t segments = 1;
   for (std::uint32_t next = 1; next <= std::min<std::size_t>(segments + kLongestGap, kMaxSizeRows);
        ++next) {
-    if (has_file(video, next, 0) || has_file(video, next, 1)) segments = next + 1;
+    if (has_file(video, next, 0) || layers_on_disk(video, next) > 1) segments = next + 1;
   }
   return segments;
 }

@@ -65,7 +65,7 @@ const Json& Setting::table() const {
 Setting Setting::operator[](std::string_view key) const {
   const std::string name(key);
   const auto found = table().find(name);
-  return {*this, name, name, found == table().end() ? nullptr : &*found};
+  return {*this, name, name, found == table().end() || found->is_null() ? nullptr : &*found};
 }
 
 void Setting::allow_only(const std::vector<std::string_view>& keys, const std::string& noun) const {
@@ -139,6 +139,7 @@ std::map<std::string, std::string> Setting::words() const {
   std::map<std::string, std::string> words;
   for (const auto& entry : table().items()) {
     const Setting item = (*this)[entry.key()];
+    if (!item) continue;
     if (!item.is_table()) {
       words[entry.key()] = item.word();
       continue;
