@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <array>
-#include <map>
 
 #include "core/base/random.h"
 #include "core/planner/evaluation/crowd.h"
@@ -52,27 +51,6 @@ Clump bad_draws(const UsedSlots& slots, std::span<const PlacedLayer> layers, con
   // The first is never less, but a sample may hold no three phones that are alike.
   const double share = std::max(moments[2] / moments[1], moments[1] / moments[0]);
   return {moments[1] / share, share};
-}
-
-double chance_of_same_losses(const UsedSlots& slots, const Group& group, std::uint8_t mode) {
-  constexpr std::size_t kBatches = 2;
-  const LossModel own = own_losses(group.loss);
-  if (!PhoneChannel({&own}, mode).trace) return 0;
-  PathSet paths(slots, {across(own, group.coverage, 0.5)}, kBatches, 0);
-  std::map<std::vector<std::uint32_t>, std::size_t> seen;
-  std::size_t pairs = 0;
-  for (const PathBatch& batch : paths.in_mode(mode)) {
-    for (std::size_t lane = 0; lane < kLanes; ++lane) {
-      std::vector<std::uint32_t> lost;
-      for (std::uint32_t slot = 0; slot < slots.size(); ++slot) {
-        if ((batch.heard[slot].words[lane / kWordLanes] >> lane % kWordLanes & 1) == 0)
-          lost.push_back(slot);
-      }
-      if (!lost.empty() && lost.size() < slots.size()) pairs += seen[std::move(lost)]++;
-    }
-  }
-  constexpr double kPhones = kBatches * kLanes;
-  return 2 * pairs / kPhones / (kPhones - 1);
 }
 
 }  // namespace layercast::inline planner

@@ -16,8 +16,4 @@ namespace layercast::inline planner {
 Clump bad_draws(const UsedSlots& slots, std::span<const PlacedLayer> layers, const Group& group,
                 const Sampling& sampling);
 
-// The chance that two of the group's phones lose some packets of a block to their traces, and just
-// the same ones.
-double chance_of_same_losses(const UsedSlots& slots, const Group& group, std::uint8_t mode);
-
 }  // namespace layercast::inline planner

@@ -7,12 +7,16 @@
 #include "core/base/random.h"
 #include "core/planner/evaluation/fresh_phones.h"
 #include "core/planner/evaluation/trace_cover.h"
+#include "core/planner/evaluation/xor_paths.h"
+#include "core/planner/probability/chance.h"
 
 namespace layercast::inline planner {
 namespace {
 
 // Enough to trust the batches' variance.
 constexpr std::size_t kLeastBatches = 32;
+// What XOR rows could hide in so many is a tenth of a percent.
+constexpr std::size_t kXorBatches = 256;
 
 std::uint64_t key_of(std::span<const PlacedLayer> layers) {
   std::uint64_t key = 0;
@@ -33,15 +37,18 @@ std::uint64_t key_of(std::span<const PlacedLayer> layers) {
 }
 
 // Rare failures of a trace, whose paths cannot lean, take many more of them. They also cost less.
-std::size_t most_batches(const UsedSlots& slots, const PhoneModel& phone, double limit,
-                         Effort effort) {
+// XOR rows take more too, since a failure that was not seen may count for more.
+std::size_t most_batches(const UsedSlots& slots, const PhoneModel& phone,
+                         std::span<const PlacedLayer> layers, double limit, Effort effort) {
   constexpr double kUsual = 512;
-  constexpr double kMost = 32'768;
+  // XOR rows are dear to judge, and dense ones can take their place.
+  const double most = has_xor_rows(layers) ? 4096 : 32'768;
   constexpr std::size_t kThoroughFactor = 8;
-  const double failures_wanted = PhoneChannel(phone, 0).trace ? 8000 : 600;
+  const double failures_wanted =
+      PhoneChannel(phone, 0).trace ? 8000 : (has_xor_rows(layers) ? 5000 : 600);
   const auto wanted =
-      static_cast<std::size_t>(std::clamp(failures_wanted / limit / kLanes, kUsual, kMost));
-  return batches_for(slots, wanted, kLeastBatches) *
+      static_cast<std::size_t>(std::clamp(failures_wanted / limit / kLanes, kUsual, most));
+  return batches_for(slots, wanted, has_xor_rows(layers) ? kXorBatches : kLeastBatches) *
          (effort == Effort::kThorough ? kThoroughFactor : 1);
 }
 
@@ -52,10 +59,12 @@ class Evidence {
            const Sampling& sampling, std::size_t most_batches)
       : weight_(phone.weight),
         most_batches_(most_batches),
+        heaviest_(has_xor_rows(layers) ? kHeaviestPath : 0),
         evaluator_(slots, phone.phone, sampling),
         results_(evaluator_.exact_results(layers)),
         proven_(union_bound(results_)) {}
 
+  std::size_t batches() const { return joint_ ? joint_->batches() : 0; }
   bool is_exact() const { return joint_ && joint_->is_exact(); }
   bool is_sampled() const { return joint_.has_value(); }
   bool can_refine() const { return !is_exact() && batches() < most_batches_; }
@@ -86,8 +95,9 @@ class Evidence {
   // If there were `growth` times the paths, and the estimate stayed.
   double bound(double growth = 1) const {
     if (!joint_) return weight_ * proven_;
-    const double margin =
-        confidence_margin(joint_->error() / std::sqrt(growth), joint_->one_failure() / growth);
+    const double unseen =
+        is_exact() ? 0 : std::max(joint_->one_failure(), heaviest_ / (batches() * kLanes));
+    const double margin = confidence_margin(joint_->error() / std::sqrt(growth), unseen / growth);
     return weight_ * std::min(proven_, joint_->mean() + margin);
   }
 
@@ -95,10 +105,10 @@ class Evidence {
   double doubt() const { return joint_ ? bound() - estimate() : bound(); }
 
  private:
-  std::size_t batches() const { return joint_ ? joint_->batches() : 0; }
-
   double weight_;
   std::size_t most_batches_;
+  // The least that a failure which no path has shown must be taken to count for.
+  double heaviest_;
   Evaluator evaluator_;
   std::vector<LayerResult> results_;
   double proven_;
@@ -112,12 +122,15 @@ Finding certify(const UsedSlots& slots, std::span<const WeightedPhone> phones,
   Sampling sampling{.rarity = std::clamp(limit, kRarest, 0.5),
                     .batches = batches_for(slots, 4, 1),
                     .key = key_of(layers)};
-  const std::size_t most = most_batches(slots, phones.front().phone, sampling.rarity, effort);
+  const std::size_t most =
+      most_batches(slots, phones.front().phone, layers, sampling.rarity, effort);
   std::deque<Evidence> evidence;
   for (const WeightedPhone& phone : phones) {
     ++sampling.key;
     evidence.emplace_back(slots, phone, layers, sampling, most);
-    if (tight) evidence.back().refine();
+    const std::size_t least = !tight ? 0 : has_xor_rows(layers) && limit > 0 ? kXorBatches / 2 : 1;
+    while (evidence.back().batches() < least && evidence.back().can_refine())
+      evidence.back().refine();
   }
 
   while (true) {
@@ -139,10 +152,30 @@ Finding certify(const UsedSlots& slots, std::span<const WeightedPhone> phones,
   }
 }
 
-// For those a trace's proof is only a rule of thumb, so they are also sampled.
-bool has_xor_rows(std::span<const PlacedLayer> layers) {
-  return std::ranges::any_of(
-      layers, [](const PlacedLayer& layer) { return layer.allocation.code.weight > 0; });
+// Of layers that meet no trace.
+Finding certify_each(const UsedSlots& slots, const PhoneModel& phone,
+                     std::span<const PlacedLayer> layers, double limit, Effort effort, bool tight) {
+  const FreshPhones fresh = worst_phones(slots, phone, key_of(layers));
+  Finding worst;
+  for (const PhoneModel& candidate : fresh.phones) {
+    // Once one is past the limit, the others need only be shown to be no worse than that one.
+    const Finding finding = certify(slots, std::array{WeightedPhone{candidate, fresh.margin}},
+                                    layers, std::max(limit, worst.bound), effort, tight);
+    const bool is_itself = fresh.margin == 1 && candidate.blur == 0;
+    worst = {std::max(worst.estimate, std::min(finding.estimate, 1.0)),
+             std::max(worst.bound, std::min(finding.bound, 1.0)),
+             std::max(worst.certainty, is_itself ? finding.certainty : Certainty::kBound)};
+  }
+  return worst;
+}
+
+// Those that meet a trace, and the others.
+std::array<std::vector<PlacedLayer>, 2> by_trace(const PhoneModel& phone,
+                                                 std::span<const PlacedLayer> layers) {
+  std::array<std::vector<PlacedLayer>, 2> parts;
+  for (const PlacedLayer& layer : layers)
+    parts[meets_trace(phone, layer.allocation.mode) ? 0 : 1].push_back(layer);
+  return parts;
 }
 
 }  // namespace
@@ -150,34 +183,34 @@ bool has_xor_rows(std::span<const PlacedLayer> layers) {
 Finding certify_worst(const UsedSlots& slots, const PhoneModel& phone,
                       std::span<const PlacedLayer> layers, double limit, Effort effort,
                       bool tight) {
-  const std::optional<Finding> proof = prove_on_trace(slots, phone, layers, limit, tight);
-  if (proof && (!has_xor_rows(layers) || proof->bound > limit)) return *proof;
-  const FreshPhones fresh = worst_phones(slots, phone, layers, limit, key_of(layers));
-  Finding worst{.bound = proof ? proof->bound : 0,
-                .certainty = fresh.margin > 1 ? Certainty::kBound : Certainty::kExact};
-  for (const PhoneModel& candidate : fresh.phones) {
-    const Finding finding = certify(slots, std::array{WeightedPhone{candidate, fresh.margin}},
-                                    layers, limit, effort, tight);
-    worst = {std::max(worst.estimate, std::min(finding.estimate, 1.0)),
-             std::max(worst.bound, std::min(finding.bound, 1.0)),
-             std::max(worst.certainty, finding.certainty)};
-    if (worst.bound > limit && !tight) break;
+  const auto [on_trace, others] = by_trace(phone, layers);
+  if (on_trace.empty()) return certify_each(slots, phone, layers, limit, effort, tight);
+  const double proven =
+      prove_on_traces(slots, phone, on_trace, Offsets::kWorst, limit, tight || !others.empty());
+  if (has_xor_rows(on_trace)) {
+    // Such a plan was made for other channels. Its worst offset is no better than its mean.
+    const Finding mean = certify(slots, std::array{WeightedPhone{phone}}, layers, -1, effort, true);
+    const double failure = std::max(proven, mean.estimate);
+    return {failure, failure, Certainty::kSampled};
   }
-  return worst;
+  Finding rest;
+  if (!others.empty()) rest = certify_each(slots, phone, others, limit - proven, effort, tight);
+  return {std::min(proven + rest.estimate, 1.0), std::min(proven + rest.bound, 1.0),
+          proven <= kSmallChance ? rest.certainty : Certainty::kBound};
 }
 
 Finding certify_mean(const UsedSlots& slots, std::span<const WeightedPhone> phones,
                      std::span<const PlacedLayer> layers, double limit, Effort effort) {
-  // A proof for each phone's worst offset also reaches limits too small for any sample.
-  Finding proven{.certainty = Certainty::kBound};
-  for (const WeightedPhone& phone : phones) {
-    const std::optional<Finding> proof = prove_on_trace(slots, phone.phone, layers, limit, false);
-    proven.estimate += phone.weight * (proof ? proof->estimate : 1);
-    proven.bound += phone.weight * (proof ? proof->bound : 1);
+  // A proof also reaches limits too small for any sample.
+  if (by_trace(phones.front().phone, layers).back().empty() && !has_xor_rows(layers)) {
+    double proven = 0;
+    for (std::size_t index = 0; index < phones.size() && proven <= limit; ++index) {
+      proven += phones[index].weight *
+                prove_on_traces(slots, phones[index].phone, layers, Offsets::kMean, limit, true);
+    }
+    if (proven <= limit) return {proven, proven, Certainty::kBound};
   }
-  if (proven.bound <= limit && !has_xor_rows(layers)) return proven;
-  return certify(slots, phones_above_mean(slots, phones, layers, key_of(layers)), layers, limit,
-                 effort, false);
+  return certify(slots, phones_above_mean(slots, phones), layers, limit, effort, false);
 }
 
 }  // namespace layercast::inline planner

@@ -17,6 +17,13 @@ bool matters(const LayerResult& result) {
   return !is_known(result) || result.exact->failure > kNegligible;
 }
 
+PlacedLayer without_blurred(PlacedLayer layer, const PhoneChannel& channel,
+                            const UsedSlots& slots) {
+  for (std::vector<std::uint32_t>* some : {&layer.slots, &layer.global_slots, &layer.other_slots})
+    std::erase_if(*some, [&](std::uint32_t slot) { return channel.blurs(slots, slot); });
+  return layer;
+}
+
 }  // namespace
 
 Evaluator::Evaluator(const UsedSlots& slots, const PhoneModel& phone, const Sampling& sampling)
@@ -34,7 +41,11 @@ std::vector<LayerResult> Evaluator::results(std::span<const PlacedLayer> layers)
 std::vector<LayerResult> Evaluator::exact_results(std::span<const PlacedLayer> layers) const {
   std::vector<LayerResult> results;
   for (const PlacedLayer& layer : layers) {
-    results.push_back({&layer, exact_odds({phone_, layer.allocation.mode}, *slots_, layer)});
+    const PhoneChannel channel(phone_, layer.allocation.mode);
+    results.push_back(
+        {&layer, channel.blur > 0
+                     ? exact_odds(channel, *slots_, without_blurred(layer, channel, *slots_))
+                     : exact_odds(channel, *slots_, layer)});
   }
   return results;
 }

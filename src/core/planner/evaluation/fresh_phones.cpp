@@ -4,131 +4,124 @@
 #include <cmath>
 
 #include "core/base/random.h"
-#include "core/planner/evaluation/evaluator.h"
-#include "core/planner/evaluation/trace_cover.h"
 
 namespace layercast::inline planner {
 namespace {
 
-constexpr double kBand = 1.1;
+// Of all phases together.
+constexpr double kStretches = 72;
 
 double fresh_share(std::uint64_t key) { return Random(Stream::kPlanCertificate, {key}).uniform(); }
 
-// It only ranks. Layers with no exact failure are sampled, on the same coins for every phone.
-double failure_to_rank_by(const UsedSlots& slots, const PhoneModel& phone,
-                          std::span<const PlacedLayer> layers) {
-  Evaluator evaluator(slots, phone, {.batches = 2});
-  double sum = 0;
-  for (const LayerResult& result : evaluator.exact_results(layers)) {
-    if (!result.exact) return evaluator.odds(layers).failure;
-    sum += result.exact->failure;
-  }
-  return sum;
-}
+// From `begin` to `end`, no slot moves on to the next step.
+struct Phase {
+  double begin = 0;
+  double end = 0;
+  // The slots that move at `begin`.
+  std::size_t moved = 0;
 
-// The worst first, each with the weight of its band. A few are all kept.
-Phases bands_of_phases(const UsedSlots& slots, const PhoneModel& phone,
-                       std::span<const PlacedLayer> layers, std::uint64_t key) {
-  // A recursion costs about the square of the slots. This ranks every phase of 640.
-  constexpr double kWork = 640.0 * 640 * 640;
-  constexpr double kFew = 72;
-  // What lies so far below the worst adds nothing to a mean.
-  constexpr double kNegligibleShare = 1e-3;
-  const double affordable = std::max(kWork / slots.size() / (slots.size() + 1), kFew / 3);
-  Phases phases = phases_of(
-      slots, phone, static_cast<std::size_t>(std::min(affordable, kWork) * phone.phases), key);
-  if (phases.are_all && phases.phones.size() <= kFew * phone.phases) return phases;
+  double middle() const { return (begin + end) / 2; }
+};
 
-  std::vector<std::pair<double, std::size_t>> ranked;
-  for (const WeightedPhone& each : phases.phones)
-    ranked.emplace_back(failure_to_rank_by(slots, each.phone, layers), ranked.size());
-  std::ranges::sort(ranked, std::greater());
-  Phases bands{.are_all = false};
-  double top = 0;
-  for (const auto& [failure, index] : ranked) {
-    if (bands.phones.empty() ||
-        (failure * kBand < top && top > kNegligibleShare * ranked.front().first)) {
-      bands.phones.push_back({phases.phones[index].phone, 0});
-      top = failure;
-    }
-    bands.phones.back().weight += phases.phones[index].weight;
-  }
-  return bands;
-}
-
-}  // namespace
-
-Phases phases_of(const UsedSlots& slots, const PhoneModel& phone, std::size_t most,
-                 std::uint64_t key) {
+// All that the phone stands for, rising.
+std::vector<Phase> different_phases(const UsedSlots& slots, const PhoneModel& phone) {
   // Phases nearer than this differ only by rounding.
   constexpr double kRounding = 1e-8;
-  const std::optional<TwoStateChain> chain = chain_of(phone.loss->process, phone.placement);
-  if (!chain || chain->clock != TwoStateChain::Clock::kSteps || phone.phases == 0)
-    return {{{phone}}};
-
-  // From the first phase, those at which a slot moves on to the next step.
+  const double step_ms = chain_of(phone.loss->process, phone.placement)->step_ms;
   const double first = phone.phase - phone.phases / 2;
-  std::vector<double> edges{0, phone.phases};
+  const double last = first + phone.phases;
+  std::vector<double> edges;
   for (std::uint32_t slot = 0; slot < slots.size(); ++slot) {
-    const double steps = steps_from_middle(slots, slot, chain->step_ms) + first;
-    edges.push_back(std::min(std::ceil(steps) - steps, phone.phases));
+    const double steps = steps_from_middle(slots, slot, step_ms) + first;
+    edges.push_back(first + (std::ceil(steps) - steps));
   }
   std::ranges::sort(edges);
-  edges.erase(std::unique(edges.begin(), edges.end(),
-                          [](double kept, double next) { return next - kept < kRounding; }),
-              edges.end());
-
-  Phases phases{.are_all = edges.size() - 1 <= most};
-  const auto add = [&](double phase, double weight) {
-    phases.phones.push_back({phone, weight});
-    phases.phones.back().phone.phase = first + phase;
-    phases.phones.back().phone.phases = 0;
-  };
-  for (std::size_t index = 0; index < std::min(edges.size() - 1, most); ++index) {
-    if (phases.are_all) {
-      add((edges[index] + edges[index + 1]) / 2, (edges[index + 1] - edges[index]) / edges.back());
-    } else {
-      add((index + fresh_share(key)) / most * phone.phases, 1.0 / most);
+  std::vector<Phase> phases{{first, last}};
+  for (const double edge : edges) {
+    if (edge > last - kRounding) break;
+    if (edge - phases.back().begin >= kRounding) {
+      phases.back().end = edge;
+      phases.push_back({edge, last});
     }
+    ++phases.back().moved;
   }
   return phases;
 }
 
-FreshPhones worst_phones(const UsedSlots& slots, const PhoneModel& phone,
-                         std::span<const PlacedLayer> layers, double limit, std::uint64_t key,
-                         bool sizes_vary) {
-  // Down to half of the worst sum, since layers overlap more at one phase than at another.
-  constexpr std::size_t kMostBands = 8;
-  Phases phases = bands_of_phases(slots, phone, layers, key);
-  if (!phases.are_all) {
-    phases.phones.resize(std::min(phases.phones.size(), kMostBands));
-    phases.phones.push_back({phone});
-  }
-  if (phone.placements > 0) {
-    phases.are_all = false;
-    phases.phones.push_back({phone});
-    phases.phones.back().phone.placement =
-        std::max(phone.placement - fresh_share(key) * phone.placements, 0.0);
-  }
+PhoneModel at_phase(PhoneModel phone, double phase, double blur = 0) {
+  phone.phase = phase;
+  phone.blur = blur;
+  phone.phases = 0;
+  return phone;
+}
 
-  const std::vector<KeptOffset> offsets =
-      worst_offsets(slots, phone, layers, limit, fresh_share(key), sizes_vary);
-  FreshPhones fresh{.margin = phases.are_all && offsets.empty() ? 1 : kBand};
-  for (const WeightedPhone& each : phases.phones) {
-    fresh.phones.push_back(each.phone);
-    fresh.phones.back().offsets = offsets;
+// Their weights add up to 1. Just the phone if it stands for no others.
+std::vector<WeightedPhone> stretches_of(const UsedSlots& slots, const PhoneModel& phone,
+                                        double stretches_in_all) {
+  if (!has_steps(phone) || phone.phases == 0) return {{phone}};
+  const auto most_moved = static_cast<std::size_t>(slots.size() / stretches_in_all);
+  const std::vector<Phase> phases = different_phases(slots, phone);
+  std::vector<WeightedPhone> stretches;
+  for (auto first = phases.begin(); first != phases.end();) {
+    auto last = first;
+    std::size_t moved = 0;
+    while (last + 1 != phases.end() && (moved += last[1].moved) <= most_moved) ++last;
+    const double blur = (last->middle() - first->middle()) / 2;
+    stretches.push_back(
+        {at_phase(phone, first->middle() + blur, blur), (last->end - first->begin) / phone.phases});
+    first = last + 1;
+  }
+  return stretches;
+}
+
+}  // namespace
+
+bool has_steps(const PhoneModel& phone) {
+  const std::optional<TwoStateChain> chain = chain_of(phone.loss->process, phone.placement);
+  return chain && chain->clock == TwoStateChain::Clock::kSteps;
+}
+
+Phases phases_of(const UsedSlots& slots, const PhoneModel& phone, std::size_t most,
+                 std::uint64_t key) {
+  if (!has_steps(phone) || phone.phases == 0) return {{{phone}}};
+  const std::vector<Phase> all = different_phases(slots, phone);
+  Phases phases{.are_all = all.size() <= most};
+  for (std::size_t index = 0; index < std::min(all.size(), most); ++index) {
+    const double even = all.front().begin + (index + fresh_share(key)) / most * phone.phases;
+    const double width = (all[index].end - all[index].begin) / phone.phases;
+    phases.phones.push_back(phases.are_all
+                                ? WeightedPhone{at_phase(phone, all[index].middle()), width}
+                                : WeightedPhone{at_phase(phone, even), 1.0 / most});
+  }
+  return phases;
+}
+
+FreshPhones worst_phones(const UsedSlots& slots, const PhoneModel& phone, std::uint64_t key) {
+  constexpr double kBetweenPlacements = 1.1;
+  FreshPhones fresh;
+  for (const WeightedPhone& stretch : stretches_of(slots, phone, kStretches))
+    fresh.phones.push_back(stretch.phone);
+  if (phone.placements > 0) {
+    fresh.margin = kBetweenPlacements;
+    fresh.phones.push_back(phone);
+    fresh.phones.back().placement =
+        std::max(phone.placement - fresh_share(key) * phone.placements, 0.0);
   }
   return fresh;
 }
 
 std::vector<WeightedPhone> phones_above_mean(const UsedSlots& slots,
-                                             std::span<const WeightedPhone> phones,
-                                             std::span<const PlacedLayer> layers,
-                                             std::uint64_t key) {
+                                             std::span<const WeightedPhone> phones) {
+  // Each holds paths of its own, so many placements get wider stretches.
+  constexpr double kMostPhones = 4 * kStretches;
+  double placements = 0;
+  for (const WeightedPhone& phone : phones) placements += phone.phone.phases;
+  const double stretches =
+      std::clamp(kMostPhones / std::max(placements, 1.0), kStretches / 6, kStretches);
   std::vector<WeightedPhone> fresh;
   for (const WeightedPhone& phone : phones) {
-    for (const WeightedPhone& band : bands_of_phases(slots, phone.phone, layers, key).phones)
-      fresh.push_back({band.phone, phone.weight * band.weight});
+    for (const WeightedPhone& stretch : stretches_of(slots, phone.phone, stretches))
+      fresh.push_back({stretch.phone, phone.weight * stretch.weight});
   }
   return fresh;
 }

@@ -1,10 +1,11 @@
 // The phones that a claim rests on. They are found from a plan's own slots, after the search, so no
-// search can fit them. Each holds fixed all that a real phone keeps for the whole run: its
-// placement, the phase of its steps, and its offset in each trace.
+// search can fit them. Each holds fixed its placement and the phase of its steps, which a real
+// phone keeps for the whole run. For its offset in a trace, see trace_cover.h.
 //
 // A phase matters only where it moves some slot on to the next step, so a block has no more
-// different phases than slots. They are ranked by the sum of the layers' exact failures, and cut
-// into bands a tenth wide. The worst of a band stands for it.
+// different phases than slots. They are cut into stretches, within each of which at most one slot
+// in 72 moves. One phone stands for a stretch, and loses the slots that move. So it does no better
+// than a phone at any of its phases.
 #pragma once
 
 #include <cstdint>
@@ -12,7 +13,7 @@
 #include <vector>
 
 #include "core/planner/evaluation/phone_sets.h"
-#include "core/planner/probability/placed_layer.h"
+#include "core/planner/probability/phone_channel.h"
 
 namespace layercast::inline planner {
 
@@ -27,22 +28,21 @@ struct Phases {
 Phases phases_of(const UsedSlots& slots, const PhoneModel& phone, std::size_t most,
                  std::uint64_t key);
 
+// Whether its losses depend on the phase.
+bool has_steps(const PhoneModel& phone);
+
 struct FreshPhones {
   std::vector<PhoneModel> phones;
   // One that is not listed may fail this many times as often as they do.
   double margin = 1;
 };
 
-// Among the phones that this one stands for, those that may lose these layers most often.
-FreshPhones worst_phones(const UsedSlots& slots, const PhoneModel& phone,
-                         std::span<const PlacedLayer> layers, double limit, std::uint64_t key,
-                         bool sizes_vary = false);
+// The worst of them does no better than any phone that this one stands for.
+FreshPhones worst_phones(const UsedSlots& slots, const PhoneModel& phone, std::uint64_t key);
 
 // Phones whose weighted failures add up to the mean over all that these stand for, or a little
 // more.
 std::vector<WeightedPhone> phones_above_mean(const UsedSlots& slots,
-                                             std::span<const WeightedPhone> phones,
-                                             std::span<const PlacedLayer> layers,
-                                             std::uint64_t key);
+                                             std::span<const WeightedPhone> phones);
 
 }  // namespace layercast::inline planner

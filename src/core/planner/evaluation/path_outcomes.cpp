@@ -1,7 +1,5 @@
 #include "core/planner/evaluation/path_outcomes.h"
 
-#include <algorithm>
-#include <cmath>
 #include <limits>
 
 #include "core/planner/evaluation/xor_paths.h"
@@ -16,29 +14,14 @@ std::uint32_t ample_spare(const LayerCode& code) {
   return code.field == Field::kBinary ? 40 : 5;
 }
 
-// What the rows lose beyond an ideal code is a small part of the failure, and dear to find. So only
-// some batches are decoded, and count for the rest.
-//
-// A trace's offsets are too many to decode each with many draws of rows. They get a rule of thumb
-// that errs high: a spare packet halves the failure, as over GF(2), and a dense row quarters it.
 void judge_xor_rows(const PathBatch& batch, const PlacedLayer& layer, std::span<std::int32_t> spare,
                     std::span<float> ideal, std::span<float> failures) {
-  constexpr std::uint64_t kOneIn = 6;
   const PerLane<std::int32_t> heard = count_set(batch.heard, layer.slots);
   for (std::size_t path = 0; path < kLanes; ++path) {
     spare[path] = heard[path] - static_cast<std::int32_t>(layer.allocation.source_packets);
-    ideal[path] = spare[path] < 0 ? 1 : 0;
+    failures[path] = ideal[path] = spare[path] < 0 ? 1 : 0;
   }
-  if (batch.key == 0) {
-    const PerLane<std::int32_t> dense = count_set(batch.heard, layer.global_slots);
-    for (std::size_t path = 0; path < kLanes; ++path)
-      failures[path] = std::ldexp(1.0F, -std::clamp(spare[path], 0, 2 * dense[path]));
-    return;
-  }
-  if ((batch.key / 2 + layer.slots.front()) % kOneIn == 0)
-    XorPaths(batch, layer).sample_failures(spare, failures);
-  for (std::size_t path = 0; path < kLanes; ++path)
-    failures[path] = ideal[path] + kOneIn * failures[path];
+  XorPaths(batch, layer).sample_failures(spare, failures);
 }
 
 }  // namespace

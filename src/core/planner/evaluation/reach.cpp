@@ -127,6 +127,12 @@ std::span<const PlacedLayer> PlacedSegment::needed_for(std::uint32_t target,
   return {std::ranges::min_element(headers, {}, all_lost), 1};
 }
 
+std::span<const PlacedLayer> needed_by(const Promise& promise, const PlacedSegment& segment) {
+  if (promise.first == 0)
+    return segment.needed_for(promise.end, *promise.phones.front().phone.loss);
+  return std::span(segment.layers).subspan(promise.first, promise.end - promise.first);
+}
+
 bool PlacedSegment::has_other_headers(std::span<const PlacedLayer> needed) const {
   return headers.size() > 1 && needed.data() != layers.data();
 }

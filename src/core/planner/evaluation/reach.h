@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "core/planner/evaluation/evaluator.h"
+#include "core/planner/problem.h"
 #include "core/scenario/scenario.h"
 
 namespace layercast::inline planner {
@@ -24,7 +25,10 @@ struct PlacedSegment {
   std::vector<PlacedLayer> headers;  // For each mode that is sent, if the base is empty.
 };
 
-// The same, with the times of its slots.
+// The layers that the promise rests on.
+std::span<const PlacedLayer> needed_by(const Promise& promise, const PlacedSegment& segment);
+
+// A placed segment, with the times of its slots.
 struct Broadcast : PlacedSegment {
   Broadcast(const Timeline& timeline, const Allocation& allocation);
   // The schedule counts those slots.

@@ -4,11 +4,14 @@
 #include <cmath>
 #include <map>
 #include <numeric>
+#include <ranges>
 #include <utility>
 
 #include "core/base/parallel.h"
 #include "core/base/random.h"
 #include "core/planner/evaluation/fresh_phones.h"
+#include "core/planner/evaluation/trace_cover.h"
+#include "core/planner/evaluation/xor_paths.h"
 #include "core/planner/probability/chance.h"
 
 namespace layercast::inline planner {
@@ -20,21 +23,28 @@ constexpr std::size_t kRounds = 1024;
 constexpr std::size_t kStrata = 8;
 constexpr std::size_t kFewestRounds = 4 * kStrata;
 
-std::span<const PlacedLayer> needed_by(const Promise& promise, const PlacedSegment& segment) {
-  if (promise.first == 0)
-    return segment.needed_for(promise.end, *promise.phones.front().phone.loss);
-  return std::span(segment.layers).subspan(promise.first, promise.end - promise.first);
+bool has_trace(const PhoneModel& phone) {
+  return std::ranges::any_of(
+      std::views::iota(std::size_t{0}, std::max<std::size_t>(phone.loss->modes.size(), 1)),
+      [&](std::size_t mode) { return meets_trace(phone, mode); });
 }
+
+// Which of the layers that meet a trace a sample judges. The others have a proof.
+enum class OnTraces { kAll, kXorRows };
 
 // The failure of one phone, or the weighted sum of several, in the segments that are not shed.
 class Track {
  public:
-  Track(std::size_t claim, const Claim& its, std::vector<WeightedPhone> phones, std::uint64_t key)
+  Track(std::size_t claim, const Claim& its, std::vector<WeightedPhone> phones, OnTraces on_traces,
+        std::uint64_t key)
       : claim_(claim),
         promise_(its.promise),
         rarity_(std::clamp(its.allowed, kSmallChance, 0.5)),
         phones_(std::move(phones)),
+        on_traces_(on_traces),
         strata_(std::min(phones_.size(), kStrata)),
+        waiting_(strata_.size()),
+        is_met_(phones_.size()),
         random_(Stream::kPlanCertificate, {key}) {}
 
   std::size_t claim() const { return claim_; }
@@ -47,7 +57,15 @@ class Track {
     turn_ = (turn_ + 1) % strata_.size();
     const std::size_t begin = turn_ * phones_.size() / strata_.size();
     const std::size_t size = (turn_ + 1) * phones_.size() / strata_.size() - begin;
-    const auto& [phone, share] = phones_[begin + random_.below(size)];
+    std::vector<std::size_t>& waiting = waiting_[turn_];
+    if (waiting.empty()) {
+      waiting.resize(size);
+      std::iota(waiting.begin(), waiting.end(), begin);
+    }
+    const std::size_t index = std::exchange(waiting[random_.below(waiting.size())], waiting.back());
+    waiting.pop_back();
+    const auto& [phone, share] = phones_[index];
+    is_met_[index] = true;
     if (size > 1) strata_[turn_].clear();
     const std::uint64_t key = random_.next();
 
@@ -55,39 +73,49 @@ class Track {
     for (const PlacedPick& pick : picks) {
       if (run.split(pick.index).top < promise_->end) continue;
       const std::span<const PlacedLayer> needed = needed_by(*promise_, *pick.segment);
+      const double weight = pick.weight * share * size * strata_.size();
+      const double spoiled = chance_spoiled(*phone.loss, needed);
       PerLane<float> fails{};
-
+      const PathBatch* paths = nullptr;
       for (const PlacedLayer& layer : needed) {
         const std::uint8_t mode = layer.allocation.mode;
-
+        if (on_traces_ == OnTraces::kXorRows && meets_trace(phone, mode)) {
+          if (layer.allocation.code.weight == 0) continue;
+          certainty_ = Certainty::kSampled;
+        }
         if (!std::exchange(is_drawn[mode], true)) {
           strata_[turn_]
               .try_emplace(mode, run.block().slots, PathMix::leaning(phone, rarity_), mode)
               .first->second.draw(key, batches_[mode]);
         }
-        add_failures(batches_[mode], layer, fails);
+        paths = &batches_[mode];
+        add_failures(*paths, layer, fails);
       }
-      const PerLane<float>& weights = batches_[needed.front().allocation.mode].weight;
-      const double weight = pick.weight * share * size * strata_.size();
-      const double spoiled = chance_spoiled(*phone.loss, needed);
-      sums_.back() += weight * (spoiled + (1 - spoiled) * dot(weights, fails) / kLanes);
-      // The last word's paths lean furthest, and so are the nearest to failing.
-      const auto rarest = std::span(weights).last(kWordLanes);
-      one_failure_ +=
-          weight * std::accumulate(rarest.begin(), rarest.end(), 0.0) / kWordLanes / kLanes;
+      sums_.back() += weight * spoiled;
+      if (paths == nullptr) continue;
+      sums_.back() += weight * (1 - spoiled) * dot(paths->weight, fails) / kLanes;
+      // The last word's paths lean furthest, and so are the nearest to failing a dense code.
+      const auto rarest = std::span(paths->weight).last(kWordLanes);
+      const double unseen = has_xor_rows(needed)
+                                ? kHeaviestPath
+                                : std::accumulate(rarest.begin(), rarest.end(), 0.0) / kWordLanes;
+      one_failure_ += weight * unseen / kLanes;
     }
   }
 
   // The sums are independent, and their neighbours are alike, so their differences give the error.
-  Finding finding(double shed) const {
+  // `known` is what the sample leaves out. A phone that no round has met counts as failing.
+  Finding finding(double known) const {
     double squares = 0;
     for (std::size_t unit = 1; unit < sums_.size(); ++unit)
       squares += (sums_[unit] - sums_[unit - 1]) * (sums_[unit] - sums_[unit - 1]) / 2;
-    const double mean = shed + std::accumulate(sums_.begin(), sums_.end(), 0.0);
+    const double mean = known + std::accumulate(sums_.begin(), sums_.end(), 0.0);
     const double error =
         std::sqrt(squares * sums_.size() / std::max<double>(sums_.size() - 1.0, 1));
-    const double bound = mean + confidence_margin(error, one_failure_ / rounds_);
-    return {std::min(mean, 1.0), std::min(bound, 1.0), Certainty::kBound};
+    double bound = mean + confidence_margin(error, one_failure_ / rounds_);
+    for (std::size_t index = 0; index < phones_.size(); ++index)
+      bound += is_met_[index] ? 0 : phones_[index].weight;
+    return {std::min(mean, 1.0), std::min(bound, 1.0), certainty_};
   }
 
  private:
@@ -95,38 +123,54 @@ class Track {
   const Promise* promise_;
   double rarity_;
   std::vector<WeightedPhone> phones_;
+  OnTraces on_traces_;
   std::vector<std::map<std::uint8_t, PathSampler>> strata_;
+  // For each stratum, the phones that must have a turn before any other has its next.
+  std::vector<std::vector<std::size_t>> waiting_;
+  std::vector<bool> is_met_;
   std::map<std::uint8_t, PathBatch> batches_;
   Random random_;
+  Certainty certainty_ = Certainty::kBound;
   std::size_t rounds_ = 0;
   std::size_t turn_ = 0;
   std::vector<double> sums_;
   double one_failure_ = 0;
 };
 
-// The phones that may be the worst are sought on a few of the segments where the failures are. A
-// steady run's certifier does that, so its samples need to only for a trace, whose worst offset can
-// be far from the mean.
+// Whether the layers that meet a trace have a proof. A mean has one only where it is too small for
+// a sample, which is closer.
+bool is_proven_on_traces(const Claim& claim) {
+  constexpr double kLeastSampled = 1e-4;
+  return has_trace(claim.promise->phones.front().phone) && !claim.is_only_screened &&
+         (!claim.promise->is_mean || claim.allowed < kLeastSampled);
+}
+
+// The failure that the claim's tracks leave out.
+double known_failure(const PlannedRun& run, const Claim& claim) {
+  const Promise& promise = *claim.promise;
+  double failure = run.shed_share(promise.end);
+  if (!is_proven_on_traces(claim)) return failure;
+  for (const auto& [phone, weight] : promise.phones) {
+    failure +=
+        weight * prove_on_traces(run, promise, phone,
+                                 promise.is_mean ? Offsets::kMean : Offsets::kWorst, claim.allowed);
+  }
+  return failure;
+}
+
+// A steady run has the certifier, so its samples only steer, and one of the worst phones will do.
 void add_tracks(const PlannedRun& run, std::size_t index, const Claim& claim, std::uint64_t key,
                 std::vector<Track>& tracks) {
   const Promise& promise = *claim.promise;
-  if (promise.is_mean || claim.is_only_screened ||
-      (run.is_steady() && !PhoneChannel(promise.phones.front().phone, 0).trace))
-    return void(tracks.emplace_back(index, claim, promise.phones, key));
-  std::vector<std::size_t> seen;
-  for (const double quantile : {0.5, 0.9}) {
-    const std::size_t segment = run.typical(promise.end, quantile);
-    if (std::ranges::count(seen, segment) > 0) continue;
-    seen.push_back(segment);
-    const FreshPhones fresh =
-        worst_phones(run.block().slots, promise.phones.front().phone,
-                     needed_by(promise, PlacedSegment(run.allocation(segment))), claim.allowed, key,
-                     !run.policy().problem().is_steady());
-    for (const PhoneModel& phone : fresh.phones)
-      tracks.emplace_back(index, claim, std::vector{WeightedPhone{phone, fresh.margin}},
-                          key + tracks.size());
-    if (fresh.margin == 1) return;
-  }
+  const auto add = [&](std::vector<WeightedPhone> phones) {
+    tracks.emplace_back(index, claim, std::move(phones),
+                        is_proven_on_traces(claim) ? OnTraces::kXorRows : OnTraces::kAll, key++);
+  };
+  if (claim.is_only_screened) return add(promise.phones);
+  if (promise.is_mean) return add(phones_above_mean(run.block().slots, promise.phones));
+  const FreshPhones fresh = worst_phones(run.block().slots, promise.phones.front().phone, key);
+  if (run.is_steady()) return add({{fresh.phones[(fresh.phones.size() - 1) / 2]}});
+  for (const PhoneModel& phone : fresh.phones) add({{phone, fresh.margin}});
 }
 
 void sample(const PlannedRun& run, std::span<const Pick> picks, std::size_t rounds,
@@ -178,6 +222,9 @@ std::vector<Finding> sample_failures(const PlannedRun& run, std::span<const Clai
           kFewestRounds) /
       kFewestRounds * kFewestRounds;
   std::vector<Finding> findings(claims.size());
+  std::vector<double> known(claims.size());
+  in_parallel(claims.size(), threads_for(run.block().size()),
+              [&](std::size_t index) { known[index] = known_failure(run, claims[index]); });
   std::vector<Track> tracks;
   for (std::size_t index = 0; index < claims.size(); ++index) {
     add_tracks(run, index, claims[index], Random(Stream::kPlanCertificate, {key, index}).next(),
@@ -185,7 +232,7 @@ std::vector<Finding> sample_failures(const PlannedRun& run, std::span<const Clai
     if (tracks.size() < tracks_at_once && index + 1 < claims.size()) continue;
     sample(run, chosen, rounds, tracks);
     for (const Track& track : tracks) {
-      const Finding found = track.finding(run.shed_share(claims[track.claim()].promise->end));
+      const Finding found = track.finding(known[track.claim()]);
       Finding& worst = findings[track.claim()];
       worst = {std::max(worst.estimate, found.estimate), std::max(worst.bound, found.bound),
                found.certainty};
@@ -223,17 +270,21 @@ std::vector<Finding> certify(const PlannedRun& run, std::span<const Claim> claim
              kWideMargin * (findings[index] = *next++).bound <= claims[index].allowed;
     });
   };
-  look(kQuickPicks, [](const Claim& claim) { return !claim.tight; });
+  look(kQuickPicks, [](const Claim& claim) { return !claim.tight && !is_proven_on_traces(claim); });
   // Rare failures of a trace, whose paths cannot lean, take more paths.
   constexpr double kFailuresWanted = 1000;
   double rounds = kRounds;
+  std::size_t fewest = kFewestRounds;
   for (const std::size_t index : open) {
-    if (PhoneChannel(claims[index].promise->phones.front().phone, 0).trace)
-      rounds = std::clamp(kFailuresWanted / claims[index].allowed / kLanes, rounds, 32.0 * kRounds);
+    const Claim& claim = claims[index];
+    if (has_trace(claim.promise->phones.front().phone) && !is_proven_on_traces(claim))
+      rounds = std::clamp(kFailuresWanted / claim.allowed / kLanes, rounds, 32.0 * kRounds);
+    // Each phone of a mean must have its turn.
+    const std::size_t phones = phones_above_mean(run.block().slots, claim.promise->phones).size();
+    if (claim.promise->is_mean) fewest = std::max(fewest, round_up(2 * phones, kFewestRounds));
   }
-  look(run.picks_for_all(
-           batches_for(run.block().slots, static_cast<std::size_t>(rounds), kFewestRounds) *
-           (effort == Effort::kThorough ? kThoroughFactor : 1)),
+  look(run.picks_for_all(batches_for(run.block().slots, static_cast<std::size_t>(rounds), fewest) *
+                         (effort == Effort::kThorough ? kThoroughFactor : 1)),
        [](const Claim& /*claim*/) { return true; });
   return findings;
 }

@@ -2,7 +2,8 @@
 //
 // Where all segments are alike, that is the certifier's answer for one. Otherwise a shed target
 // counts as a failure, and every other segment meets fresh paths, the tight ones more of them. What
-// a phone keeps for the whole run is held fixed, and the worst is certified.
+// a phone keeps for the whole run is held fixed, and the worst is certified. On a trace that takes
+// a proof for every segment (trace_cover.h).
 #pragma once
 
 #include <span>

@@ -1,345 +1,259 @@
 #include "core/planner/evaluation/trace_cover.h"
 
 #include <algorithm>
+#include <bit>
 #include <cmath>
+#include <map>
 #include <utility>
 
-#include "core/planner/evaluation/path_outcomes.h"
+#include "core/planner/evaluation/trace_sweep.h"
 #include "core/planner/probability/chance.h"
-#include "core/planner/probability/recursion.h"
-#include "core/planner/sampling/path_set.h"
+#include "core/scenario/source.h"
 
 namespace layercast::inline planner {
 namespace {
 
-using Place = TraceLanes::Place;
-constexpr Place kOnePacket = TraceLanes::kOnePacket;
-// Places nearer than this differ only by rounding.
-constexpr Place kRounding = 4;
+// In slots that a sweep follows: for one segment, for all classes of a run, and at least for each.
+constexpr std::size_t kWork = 1 << 23;
+constexpr std::size_t kRunWork = 1 << 21;
+constexpr std::size_t kLeastWork = 1 << 13;
 
-// The least shift that leaves the trace as it is, if it fits twice, and else the trace's length.
-// That is its length less its longest border, as in Knuth, Morris and Pratt's search.
-std::size_t period_of(std::span<const std::uint8_t> lost) {
-  std::vector<std::uint32_t> border(lost.size());
-  for (std::size_t end = 1; end < lost.size(); ++end) {
-    std::uint32_t length = border[end - 1];
-    while (length > 0 && lost[end] != lost[length]) length = border[length - 1];
-    border[end] = length + (lost[end] == lost[length] ? 1 : 0);
+std::vector<TraceLoop> loops_of(const PhoneModel& phone) {
+  std::vector<TraceLoop> loops;
+  for (std::size_t mode = 0; mode < std::max<std::size_t>(phone.loss->modes.size(), 1); ++mode) {
+    const PhoneChannel channel(phone, mode);
+    const auto is_known = [&](const TraceLoop& loop) { return loop.is_met_by(channel); };
+    if (channel.trace && std::ranges::none_of(loops, is_known))
+      loops.emplace_back(*channel.trace, channel.trace_interval_ms);
   }
-  const std::size_t period = lost.size() - border.back();
-  return 2 * period <= lost.size() ? period : lost.size();
+  return loops;
 }
 
-// One period of a trace that loops without a seam, and else all of it.
-std::shared_ptr<const LossTrace> shortest_loop(const std::shared_ptr<const LossTrace>& trace,
-                                               std::size_t period) {
-  if (period == trace->packets() || trace->packets() % period != 0) return trace;
-  return std::make_shared<const LossTrace>(
-      std::vector(trace->lost().begin(), trace->lost().begin() + period));
+// Of cells that cut a packet into a power of two, so that these packets have at most `cells`.
+TracePlace cell_width(std::size_t packets, std::size_t cells, std::size_t most_in_packet) {
+  return kTracePacket /
+         std::bit_floor(std::clamp<std::size_t>(cells / (packets + 1), 1, most_in_packet));
 }
 
-bool has_other_losses(const PhoneChannel& channel) {
-  return channel.independent_loss > 0 ||
-         std::ranges::any_of(channel.chains, &std::optional<TwoStateChain>::has_value);
+double mean_offset(const TraceLoop& loop, std::span<const FailingOffsets> failing) {
+  double sum = 0;
+  for (const auto& [begin, end, failure] : failing)
+    sum += failure * static_cast<double>(end - begin);
+  return sum / static_cast<double>(loop.lost.size() * kTracePacket);
 }
 
-// The 64 offsets of one word of lanes, over the fractions from `begin` up to `end`.
-struct Stretch {
-  std::size_t packet = 0;
-  std::size_t begin = 0;
-  std::size_t end = 0;
-};
-
-// Each in at most so many parts.
-std::vector<Stretch> split(std::span<const Stretch> stretches, std::size_t most_parts) {
-  std::vector<Stretch> finer;
-  for (const auto& [packet, begin, end] : stretches) {
-    const std::size_t parts = std::min(most_parts, end - begin);
-    for (std::size_t part = 0; part < parts; ++part) {
-      finer.push_back({packet, begin + (end - begin) * part / parts,
-                       begin + (end - begin) * (part + 1) / parts});
-    }
-  }
-  return finer;
-}
-
-class TraceCover {
- public:
-  // The failure that counts: that of the worst offset, or the mean.
-  struct Worst {
-    double failure = 0;
-    // The stretches with a failure that counts, and the highest failure that was left out.
-    std::vector<Stretch> failing;
-    double neglected = 0;
+// Lays the frames of each pass over each other, in cells. Each adds its highest failure in a cell.
+double worst_offset(const TraceLoop& loop, double frame_ms,
+                    std::span<const FailingOffsets> failing) {
+  const TracePlace pass = loop.period * kTracePacket;
+  const TracePlace frame = std::max<TracePlace>(
+      std::llround(std::min<double>(frame_ms / loop.interval_ms, loop.period) * kTracePacket), 1);
+  TracePlace covered = frame;
+  for (const FailingOffsets& some : failing) covered += some.end - some.begin;
+  const TracePlace width = cell_width(covered / kTracePacket, 1 << 16, 256);
+  struct Cell {
+    TracePlace frame = 0;  // Where the latest began.
+    double in_frame = 0;
+    double sum = 0;
   };
-
-  TraceCover(const UsedSlots& slots, const PhoneChannel& channel,
-             std::span<const PlacedLayer> layers, std::uint32_t segments, double limit,
-             bool sizes_vary = false);
-
-  std::vector<Stretch> all_offsets() const {
-    std::vector<Stretch> stretches;
-    for (std::size_t packet = 0; packet < lanes_.stride(); ++packet)
-      stretches.push_back({packet, 0, fractions_.size() - 1});
-    return stretches;
-  }
-
-  // Whether it is most likely the mean that counts, at a limit that a sample soon tells apart.
-  bool is_better_sampled() const {
-    return !repeats_ && limit_ * static_cast<double>(pass_) >= static_cast<double>(frame_);
-  }
-
-  // In both, `failures(batch)` gives each path's. With `share`, a stretch is judged by the one
-  // fraction that lies so far through it, which proves nothing.
-  Worst worst(std::span<const Stretch> stretches, std::optional<double> share,
-              const auto& failures) const;
-  std::optional<KeptOffset> likely_worst(double share, const auto& failures) const;
-
- private:
-  // Calls note(stretch, packet, failure) for each whole packet of each stretch, by its index.
-  void scan(std::span<const Stretch> stretches, std::optional<double> share, const auto& failures,
-            const auto& note) const;
-
-  Place fraction_in(const Stretch& stretch, double share) const {
-    const auto along = static_cast<std::size_t>(share * (stretch.end - stretch.begin));
-    return fractions_[stretch.begin + along] + kRounding;
-  }
-  // The same offset in the first frame of its pass.
-  Place folded(Place place) const { return place - place % pass_ / frame_ * frame_; }
-
-  // Whether an offset counts by itself if so many frames of a pass fail. By Chernoff's bound,
-  // frames that fail at random at the limit do as badly at one of a hundred offsets once in a
-  // hundred times.
-  bool counts(double failures) const {
-    constexpr double kLogOdds = 9.2;
-    const std::uint64_t frames = pass_ / frame_;
-    const double expected = std::max(limit_, kLeastChance) * static_cast<double>(frames);
-    return repeats_ ||
-           (failures > expected &&
-            failures * portable_log(failures / expected) - failures + expected > kLogOdds);
-  }
-
-  double limit_;
-  const LossTrace* trace_;
-  Place pass_;
-  Place frame_;
-  TraceLanes lanes_;
-  bool repeats_;
-  std::vector<Place> fractions_{0, kOnePacket};  // Rising.
-};
-
-TraceCover::TraceCover(const UsedSlots& slots, const PhoneChannel& channel,
-                       std::span<const PlacedLayer> layers, std::uint32_t segments, double limit,
-                       bool sizes_vary)
-    : limit_(limit),
-      trace_(channel.trace.get()),
-      pass_(period_of(trace_->lost()) * kOnePacket),
-      frame_(std::llround(std::min(slots.frame_ms / channel.trace_interval_ms * kOnePacket,
-                                   static_cast<double>(pass_)))),
-      lanes_(shortest_loop(channel.trace, pass_ / kOnePacket), channel.trace_interval_ms, slots),
-      repeats_(pass_ < trace_->packets() * kOnePacket || segments >= pass_ / frame_) {
-  if (sizes_vary && pass_ < trace_->packets() * kOnePacket) frame_ = pass_;
-  for (const PlacedLayer& layer : layers) {
-    for (const std::uint32_t slot : layer.slots)
-      fractions_.push_back(kOnePacket - lanes_.places()[slot] % kOnePacket);
-  }
-  std::ranges::sort(fractions_);
-  fractions_.erase(std::unique(fractions_.begin(), fractions_.end(),
-                               [](auto kept, auto next) { return next - kept <= 2 * kRounding; }),
-                   fractions_.end());
-}
-
-void TraceCover::scan(std::span<const Stretch> stretches, std::optional<double> share,
-                      const auto& failures, const auto& note) const {
-  Lanes all;
-  all.words.fill(~std::uint64_t{0});
-  PathBatch batch;
-  for (std::size_t first = 0; first < stretches.size(); first += kLaneWords) {
-    const auto words = stretches.subspan(first, std::min(kLaneWords, stretches.size() - first));
-    batch.heard.assign(lanes_.places().size(), all);
-    for (std::size_t word = 0; word < words.size(); ++word) {
-      const Stretch& stretch = words[word];
-      const Place whole = stretch.packet * kOnePacket;
-      lanes_.replay(whole + fraction_in(stretch, share.value_or(0)), batch.heard, word);
-      if (!share && stretch.end - stretch.begin > 1)
-        lanes_.replay(whole + fractions_[stretch.end - 1] + kRounding, batch.heard, word);
-    }
-    const PerLane<float> fails = failures(batch);
-    for (std::size_t word = 0; word < words.size(); ++word) {
-      // The last lanes have gone round the loop, to offsets that the first have had.
-      std::size_t lane = word * kWordLanes;
-      for (std::size_t packet = words[word].packet; packet < lanes_.packets();
-           packet += lanes_.stride()) {
-        note(first + word, packet, fails[lane++]);
+  std::vector<Cell> cells(frame / width + 1);
+  double highest = 0;
+  for (auto [begin, end, failure] : failing) {
+    while (begin < end) {
+      const TracePlace along = begin % pass % frame;
+      const TracePlace length =
+          std::min({end - begin, width - along % width, frame - along, pass - begin % pass});
+      Cell& cell = cells[along / width];
+      if (cell.frame / pass != begin / pass) cell.sum = 0;
+      if (std::exchange(cell.frame, begin - along) != begin - along) cell.in_frame = 0;
+      if (length > kTraceRounding && failure > cell.in_frame) {
+        cell.sum += failure - std::exchange(cell.in_frame, failure);
+        highest = std::max(highest, cell.sum);
       }
-    }
-  }
-}
-
-TraceCover::Worst TraceCover::worst(std::span<const Stretch> stretches, std::optional<double> share,
-                                    const auto& failures) const {
-  constexpr float kNegligible = 1e-6;
-  Worst worst;
-  std::vector<std::pair<Place, float>> steps;  // In the sum of a pass's failures, by offset.
-  std::optional<std::size_t> last_failing;
-  scan(stretches, share, failures, [&](std::size_t index, std::size_t packet, float failure) {
-    if (failure <= kNegligible) {
-      worst.neglected = std::max<double>(worst.neglected, failure);
-      return;
-    }
-    if (std::exchange(last_failing, index) != index) worst.failing.push_back(stretches[index]);
-    const Place end = packet * kOnePacket + fractions_[stretches[index].end];
-    for (Place begin = packet * kOnePacket + fractions_[stretches[index].begin]; begin < end;) {
-      const Place length = std::min(end - begin, frame_ - begin % pass_ % frame_);
-      steps.insert(steps.end(), {{folded(begin), failure}, {folded(begin) + length, -failure}});
       begin += length;
     }
-  });
-
-  std::ranges::sort(steps);
-  const Place frames = pass_ / frame_;
-  double sum = 0;
-  double highest = 0;
-  double mean = 0;
-  for (std::size_t index = 0; index + 1 < steps.size(); ++index) {
-    sum += steps[index].second;
-    const Place width = steps[index + 1].first - steps[index].first;
-    if (width > 2 * kRounding) highest = std::max(highest, sum);
-    mean += sum * static_cast<double>(width) / static_cast<double>(pass_);
   }
-  worst.failure = std::min(counts(highest) ? highest / static_cast<double>(frames) : mean, 1.0);
+  const TracePlace frames = pass / frame;
+  return highest / static_cast<double>(frames);
+}
+
+// By Chernoff's bound, chance gives so many failures once in ten thousand times.
+bool is_beyond_chance(double failures, double expected) {
+  constexpr double kLogOdds = 9.2;
+  expected = std::max(expected, kLeastChance);
+  return failures > expected &&
+         failures * portable_log(failures / expected) - failures + expected > kLogOdds;
+}
+
+// The failure that counts, for a run of so many segments.
+double over(Offsets offsets, const TraceLoop& loop, double frame_ms, std::uint32_t segments,
+            std::span<const FailingOffsets> failing, double limit) {
+  if (failing.empty()) return 0;
+  const double mean = mean_offset(loop, failing);
+  if (offsets == Offsets::kMean) return mean;
+  const double worst = worst_offset(loop, frame_ms, failing);
+  const double frames = loop.period * loop.interval_ms / frame_ms;
+  const bool is_luck = loop.period == loop.trace->packets() && segments < frames &&
+                       (worst - mean) * segments < 1 &&
+                       !is_beyond_chance(worst * frames, std::max(mean, limit / 2) * frames);
+  return is_luck ? mean : worst;
+}
+
+// The loop in cells, each with the highest failure of any offset in it.
+class LoopCells {
+ public:
+  // Rising, and without those that never fail.
+  using Failures = std::vector<std::pair<std::size_t, double>>;
+
+  LoopCells(const TraceLoop& loop, double frame_ms)
+      : width_(cell_width(loop.lost.size(), 1 << 16, 16)),
+        size_(loop.lost.size() * (kTracePacket / width_)),
+        in_frame_(frame_ms / loop.interval_ms * kTracePacket / static_cast<double>(width_)) {}
+
+  std::size_t size() const { return size_; }
+
+  Failures of(std::span<const FailingOffsets> failing) const {
+    Failures cells;
+    for (const auto& [begin, end, failure] : failing) {
+      for (std::size_t cell = (begin + kTraceRounding / 2) / width_;
+           cell * width_ + kTraceRounding / 2 < end; ++cell) {
+        if (cells.empty() || cells.back().first != cell) cells.emplace_back(cell, 0);
+        cells.back().second = std::max(cells.back().second, failure);
+      }
+    }
+    return cells;
+  }
+
+  std::vector<FailingOffsets> offsets_of(std::span<const double> failures) const {
+    std::vector<FailingOffsets> failing;
+    for (std::size_t cell = 0; cell < size_; ++cell) {
+      if (failures[cell] > 0)
+        failing.push_back({cell * width_, (cell + 1) * width_, failures[cell]});
+    }
+    return failing;
+  }
+
+  // The first cell in which a phone that starts in cell 0 may begin this segment, and whether it
+  // may also do so in the next.
+  std::pair<std::size_t, bool> shift_at(std::uint32_t segment) const {
+    constexpr double kRounding = 1e-6;
+    const double cells = segment * in_frame_ + kRounding;
+    return {static_cast<std::size_t>(std::fmod(cells, size_)),
+            cells - std::floor(cells) > 2 * kRounding};
+  }
+
+  // Adds to each start what a phone from there meets in this segment.
+  void walk(const Failures& failures, std::uint32_t segment, std::span<double> by_start) const {
+    const auto [shift, straddles] = shift_at(segment);
+    std::pair<std::size_t, double> before{size_, 0};
+    for (const auto& [cell, failure] : failures) {
+      const std::size_t start = cell + (cell < shift ? size_ : 0) - shift;
+      by_start[start] += failure;
+      if (straddles) {
+        const double counted = before.first + 1 == cell ? before.second : 0;
+        by_start[(start == 0 ? size_ : start) - 1] += std::max(failure - counted, 0.0);
+      }
+      before = {cell, failure};
+    }
+  }
+
+ private:
+  TracePlace width_;
+  std::size_t size_;
+  double in_frame_;
+};
+
+// For each of the run's classes. Empty if those are only strata.
+std::vector<std::vector<std::uint32_t>> segments_by_class(const PlannedRun& run) {
+  const Problem& problem = run.policy().problem();
+  if (run.classes().data() != problem.classes().data()) return {};
+  std::map<LayerSizes, std::size_t> classes;
+  for (const SizeClass& each : run.classes()) classes.emplace(each.sizes, classes.size());
+  std::vector<std::vector<std::uint32_t>> segments(classes.size());
+  for (std::uint32_t segment = 0; segment < problem.scenario().segments; ++segment)
+    segments[classes.at(layer_sizes(problem.scenario(), segment))].push_back(segment);
+  return segments;
+}
+
+// The most segments that a phone fails in, among the starts that count. `mean` is each cell's
+// failure over the run's sizes.
+double worst_start(const LoopCells& cells, std::span<const double> by_start,
+                   std::span<const double> mean, std::uint32_t segments, bool goes_through,
+                   double limit) {
+  if (goes_through) return std::ranges::max(by_start);
+  double worst = 0;
+  for (std::size_t start = 0; start < cells.size(); ++start) {
+    if (by_start[start] <= worst || !is_beyond_chance(by_start[start], limit * segments)) continue;
+    double in_any_order = 0;
+    for (std::uint32_t segment = 0; segment < segments; ++segment)
+      in_any_order += mean[(start + cells.shift_at(segment).first) % cells.size()];
+    if (is_beyond_chance(by_start[start], in_any_order)) worst = by_start[start];
+  }
   return worst;
 }
 
-// Where a frame is no whole number of packets, this takes no account of a fraction that moves.
-std::optional<KeptOffset> TraceCover::likely_worst(double share, const auto& failures) const {
-  constexpr std::size_t kStretches = 1024;
-  const std::vector<Stretch> stretches =
-      split(all_offsets(), divide_up(kStretches, lanes_.stride()));
-  const std::size_t parts = stretches.size() / lanes_.stride();
-  std::vector<float> sums(lanes_.packets() * parts);
-  float highest = -1;
-  Place worst = 0;
-  scan(stretches, share, failures, [&](std::size_t index, std::size_t packet, float failure) {
-    const Place place = folded(packet * kOnePacket + fraction_in(stretches[index], share));
-    const float sum = sums[place / kOnePacket * parts + index % parts] += failure;
-    if (sum <= highest) return;
-    highest = sum;
-    worst = place;
-  });
-  if (!counts(highest)) return std::nullopt;
-  return KeptOffset{trace_, static_cast<double>(worst) / kOnePacket,
-                    static_cast<double>(frame_) / kOnePacket,
-                    divide_up(pass_ - worst % pass_, frame_)};
+double prove_run(const PlannedRun& run, const Promise& promise, const PhoneModel& phone,
+                 const TraceLoop& loop, Offsets offsets, double limit) {
+  const UsedSlots& slots = run.block().slots;
+  const LoopCells cells(loop, slots.frame_ms);
+  const auto segments = offsets == Offsets::kWorst ? segments_by_class(run)
+                                                   : std::vector<std::vector<std::uint32_t>>();
+  std::vector<double> mean(cells.size());
+  std::vector<double> by_start(segments.empty() ? 0 : cells.size());
+  double neglected = 0;
+  for (std::size_t index = 0; index < run.classes().size(); ++index) {
+    if (run.split(index).top < promise.end) continue;
+    const double share = run.classes()[index].share;
+    const PlacedSegment segment(run.allocation(index));
+    const TraceSweep sweep(slots, phone, needed_by(promise, segment), loop, limit);
+    neglected += share * sweep.neglected();
+    const LoopCells::Failures failures =
+        cells.of(sweep.failing(std::max(kRunWork / run.classes().size(), kLeastWork)));
+    for (const auto& [cell, failure] : failures) mean[cell] += share * failure;
+    if (segments.empty()) continue;
+    for (const std::uint32_t number : segments[index]) cells.walk(failures, number, by_start);
+  }
+  const std::uint32_t length = run.policy().problem().scenario().segments;
+  const double kept = over(offsets, loop, slots.frame_ms, length, cells.offsets_of(mean), limit);
+  if (segments.empty()) return neglected + kept;
+  const bool goes_through = length * slots.frame_ms >= loop.period * loop.interval_ms;
+  return neglected +
+         std::max(kept, worst_start(cells, by_start, mean, length, goes_through, limit) / length);
 }
-
-// A layer's failure under the other losses, by how many packets the trace leaves it to spare. It
-// only ranks offsets, so those packets are taken to lie evenly.
-class OtherLosses {
- public:
-  OtherLosses(const UsedSlots& slots, PhoneChannel channel, const PlacedLayer& layer)
-      : slots_(&slots),
-        channel_(std::move(channel)),
-        layer_(&layer),
-        failures_(layer.slots.size() + 1, -1) {
-    channel_.trace = nullptr;
-  }
-
-  void add_failures(const PathBatch& batch, PerLane<float>& fails) {
-    const PathOutcomes outcomes({&batch, 1}, *layer_);
-    for (std::size_t lane = 0; lane < kLanes; ++lane) {
-      const float failure = std::max(outcomes.failure[lane], failure_with(outcomes.spare[lane]));
-      fails[lane] += failure * (1 - fails[lane]);
-    }
-  }
-
- private:
-  float failure_with(std::int32_t spare) {
-    if (spare < 0 || !has_other_losses(channel_)) return 0;
-    float& known = failures_[spare];
-    if (known >= 0) return known;
-    const std::uint32_t sources = layer_->allocation.source_packets;
-    std::vector<std::uint32_t> left(sources + spare);
-    for (std::size_t packet = 0; packet < left.size(); ++packet)
-      left[packet] = layer_->slots[packet * layer_->slots.size() / left.size()];
-    const PlacedLayer thinned({.source_packets = sources, .packets = sources + spare}, left);
-    const std::optional<ExactOdds> odds = exact_odds(channel_, *slots_, thinned);
-    return known = odds ? static_cast<float>(odds->failure) : 1 / (2.0F + spare);
-  }
-
-  const UsedSlots* slots_;
-  PhoneChannel channel_;
-  const PlacedLayer* layer_;
-  std::vector<float> failures_;  // Negative until known.
-};
 
 }  // namespace
 
-std::optional<Finding> prove_on_trace(const UsedSlots& slots, const PhoneModel& phone,
-                                      std::span<const PlacedLayer> layers, double limit,
-                                      bool tight) {
-  constexpr std::size_t kParts = 4;
-  constexpr double kNear = 1.02;
-  const PhoneChannel first(phone, layers.front().allocation.mode);
-  for (const PlacedLayer& layer : layers) {
-    const PhoneChannel channel(phone, layer.allocation.mode);
-    if (!channel.trace || channel.trace != first.trace || has_other_losses(channel))
-      return std::nullopt;
-  }
-  if (slots.size() == 0) return std::nullopt;
-  const TraceCover cover(slots, first, layers, phone.segments, limit);
-  const std::size_t most_stretches = batches_for(slots, 4096, 64) * kLaneWords;
-  std::vector<Stretch> stretches = cover.all_offsets();
-  if (cover.is_better_sampled() || stretches.size() * kParts * kParts > most_stretches)
-    return std::nullopt;
-
-  const auto failures = [&](const PathBatch& batch) {
-    PerLane<float> fails{};
-    for (const PlacedLayer& layer : layers) add_failures(batch, layer, fails);
-    return fails;
-  };
-  double neglected = 0;
-  while (true) {
-    const TraceCover::Worst scan = cover.worst(stretches, std::nullopt, failures);
-    neglected = std::max(neglected, scan.neglected);
-    const double bound = std::min(scan.failure + neglected, 1.0);
-    stretches = split(scan.failing, kParts);
-    if (stretches.empty()) return Finding{bound, bound, Certainty::kExact};
-    if (stretches.size() == scan.failing.size() || (bound <= limit && !tight))
-      return Finding{bound, bound, Certainty::kBound};
-    const double estimate = cover.worst(scan.failing, 0.5, failures).failure;
-    const bool is_decided = bound <= limit || estimate > limit;
-    if ((is_decided && (!tight || bound <= kNear * estimate + neglected)) ||
-        stretches.size() > most_stretches) {
-      return Finding{estimate, bound, Certainty::kBound};
-    }
-  }
+bool meets_trace(const PhoneModel& phone, std::uint8_t mode) {
+  return PhoneChannel(phone, mode).trace != nullptr;
 }
 
-std::vector<KeptOffset> worst_offsets(const UsedSlots& slots, const PhoneModel& phone,
-                                      std::span<const PlacedLayer> layers, double limit,
-                                      double share, bool sizes_vary) {
-  std::vector<KeptOffset> offsets;
-  std::vector<const LossTrace*> done{nullptr};
-  for (const PlacedLayer& first : layers) {
-    const PhoneChannel channel(phone, first.allocation.mode);
-    if (slots.size() == 0 || std::ranges::count(done, channel.trace.get()) > 0) continue;
-    done.push_back(channel.trace.get());
-    std::vector<OtherLosses> on_trace;
-    for (const PlacedLayer& layer : layers) {
-      const PhoneChannel its(phone, layer.allocation.mode);
-      if (its.trace == channel.trace) on_trace.emplace_back(slots, its, layer);
-    }
-    const auto failures = [&](const PathBatch& batch) {
-      PerLane<float> fails{};
-      for (OtherLosses& layer : on_trace) layer.add_failures(batch, fails);
-      return fails;
-    };
-    const TraceCover cover(slots, channel, layers, phone.segments, limit, sizes_vary);
-    if (const std::optional<KeptOffset> worst = cover.likely_worst(share, failures))
-      offsets.push_back(*worst);
+double prove_on_traces(const UsedSlots& slots, const PhoneModel& phone,
+                       std::span<const PlacedLayer> layers, Offsets offsets, double limit,
+                       bool tight) {
+  const std::vector<TraceLoop> loops = loops_of(phone);
+  double bound = 0;
+  for (const TraceLoop& loop : loops) {
+    const TraceSweep sweep(slots, phone, layers, loop, limit);
+    bound += !tight && sweep.most() <= limit / loops.size()
+                 ? sweep.most()
+                 : sweep.neglected() + over(offsets, loop, slots.frame_ms, phone.segments,
+                                            sweep.failing(kWork), limit);
   }
-  return offsets;
+  return std::min(bound, 1.0);
+}
+
+double prove_on_traces(const PlannedRun& run, const Promise& promise, const PhoneModel& phone,
+                       Offsets offsets, double limit) {
+  if (run.is_steady()) {
+    if (run.split(0).top < promise.end) return 0;
+    const PlacedSegment segment(run.allocation(0));
+    return prove_on_traces(run.block().slots, phone, needed_by(promise, segment), offsets, limit,
+                           true);
+  }
+  double bound = 0;
+  for (const TraceLoop& loop : loops_of(phone))
+    bound += prove_run(run, promise, phone, loop, offsets, limit);
+  return std::min(bound, 1.0);
 }
 
 }  // namespace layercast::inline planner

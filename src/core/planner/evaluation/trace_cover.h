@@ -1,43 +1,41 @@
-// The worst offset at which a phone can replay a trace.
+// Proofs for the worst phone that replays a trace, at whichever offset it starts.
 //
 // A phone's frames begin a segment apart, so it keeps its offset within a segment through a whole
 // pass of the trace. A pass is the trace's period, or all of it if it has none. An offset's failure
-// is the mean over the frames of a pass. A phone whose offset moves from one pass to the next does
-// no worse than at the worst.
+// is the mean over the frames of a pass, and the worst offset counts. A phone whose offset moves
+// from one pass to the next does no worse than at the worst.
 //
-// The worst offset counts if the trace has a period, or if the run goes through all of it.
-// Otherwise a phone meets only some frames, by luck, which is the risk's business. The mean over
-// all offsets then counts, unless the worst is worse than chance explains, as with a period and
-// some noise.
+// Which frames a run shorter than the trace meets is luck, and the risk's business. So the mean
+// over all offsets counts where the worst is no worse than chance explains, and would cost a phone
+// less than one more segment of the run.
 //
-// An offset is a whole packet and a fraction. The fraction only matters where it moves some slot on
-// to the next packet, so there are no more different ones than slots. They are taken in stretches,
-// and a slot counts as lost if it is at either end of one. With a stretch for each, that is exact.
+// Where sizes vary, a phone also keeps which frame meets which segment. So every start is walked
+// through the run's own sizes. The worst start counts if the run goes through a whole pass, or if
+// the sizes fall on its frames worse than chance explains.
+//
+// All are of the layers that meet a trace, and take XOR rows for an ideal code. Where those layers
+// meet several traces, the bounds for each are added up.
 #pragma once
 
-#include <optional>
 #include <span>
-#include <vector>
 
-#include "core/planner/probability/certainty.h"
-#include "core/planner/probability/phone_channel.h"
-#include "core/planner/probability/placed_layer.h"
+#include "core/planner/segment/planned_run.h"
 
 namespace layercast::inline planner {
 
-// A proven bound on the failure at every offset. It is refined until it is within `limit` or
-// plainly never will be, and with `tight` until it is near the truth. Nothing unless one trace is
-// all that these layers lose packets to, or if that is too long or better sampled.
-std::optional<Finding> prove_on_trace(const UsedSlots& slots, const PhoneModel& phone,
-                                      std::span<const PlacedLayer> layers, double limit,
-                                      bool tight);
+bool meets_trace(const PhoneModel& phone, std::uint8_t mode);
 
-// Where there is no such proof: the offset that does worst in each trace that these layers meet,
-// if it counts. It looks at every whole packet, with the fractions that lie `share` through some
-// stretches. Where sizes vary, the largest may keep in step with a trace's period, so its worst
-// frame stands for all.
-std::vector<KeptOffset> worst_offsets(const UsedSlots& slots, const PhoneModel& phone,
-                                      std::span<const PlacedLayer> layers, double limit,
-                                      double share, bool sizes_vary);
+// Over which of a trace's offsets a failure is taken.
+enum class Offsets { kWorst, kMean };
+
+// Without `tight`, a loose bound within `limit` will do.
+double prove_on_traces(const UsedSlots& slots, const PhoneModel& phone,
+                       std::span<const PlacedLayer> layers, Offsets offsets, double limit,
+                       bool tight);
+
+// The same for a promise over a run, in the segments that are not shed. Strata of a run have no
+// order, so for those no start is walked.
+double prove_on_traces(const PlannedRun& run, const Promise& promise, const PhoneModel& phone,
+                       Offsets offsets, double limit);
 
 }  // namespace layercast::inline planner

@@ -1,8 +1,10 @@
 // A layer with XOR rows on one batch of paths. No count tells whether it decodes, so paths are
 // decoded for real, with no payload. Each batch has rows of its own, as each segment has.
 //
-// All 512 paths first peel side by side, which settles most. Of the others a few are drawn, the
-// likelier the nearer they are to failing, and weighted back (Russian roulette).
+// All 512 paths first peel side by side. What is left bounds each path's shortfall: at most the
+// unknowns, and at least those in no row heard, or those beyond the rows in play. That settles most
+// paths, and finds most failures. Of the others some are drawn and decoded, and weighted back
+// (Russian roulette). None is drawn so rarely that it could count for more than kHeaviestPath.
 #pragma once
 
 #include <cstdint>
@@ -12,6 +14,12 @@
 #include "core/planner/sampling/path_sampler.h"
 
 namespace layercast::inline planner {
+
+// Rows can fail on a path with many packets to spare, so a failure that a sample has not met may
+// count for this many paths. It is also the highest weight that a path can have.
+inline constexpr double kHeaviestPath = kLaneWords;
+
+bool has_xor_rows(std::span<const PlacedLayer> layers);
 
 // It refers to the batch and the layer. A thread may hold one at a time.
 class XorPaths {
@@ -25,9 +33,6 @@ class XorPaths {
   void sample_failures(std::span<const std::int32_t> spare, std::span<float> failures) const;
 
  private:
-  // For each path, the source packets that peeling leaves unknown.
-  PerLane<std::int32_t> left_by_peeling() const;
-
   const PathBatch& batch_;
   const PlacedLayer& layer_;
   std::uint32_t seed_;

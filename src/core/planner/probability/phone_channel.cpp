@@ -39,7 +39,8 @@ void UsedSlots::add(const Timeline& timeline, std::uint32_t block_slot, std::uin
   frame_ms = timeline.frame().segment_ms;
 }
 
-PhoneChannel::PhoneChannel(const PhoneModel& phone, std::uint8_t mode) : phase(phone.phase) {
+PhoneChannel::PhoneChannel(const PhoneModel& phone, std::uint8_t mode)
+    : phase(phone.phase), blur(phone.blur) {
   // Not by in_mode(), which would copy each of thousands of spots.
   const LossModel& model = *phone.loss;
   const ModeLoss* its = mode < model.modes.size() ? &model.modes[mode] : nullptr;
@@ -51,8 +52,6 @@ PhoneChannel::PhoneChannel(const PhoneModel& phone, std::uint8_t mode) : phase(p
   if (replay != nullptr) {
     trace = replay->spots[replay->index_at(phone.placement)];
     trace_interval_ms = replay->interval_ms;
-    const auto kept = std::ranges::find(phone.offsets, trace.get(), &KeptOffset::trace);
-    if (kept != phone.offsets.end()) offset = *kept;
   }
 }
 
@@ -60,6 +59,12 @@ bool PhoneChannel::is_memoryless() const {
   return !trace && std::ranges::all_of(chains, [](const std::optional<TwoStateChain>& chain) {
     return !chain || chain->is_memoryless();
   });
+}
+
+bool PhoneChannel::blurs(const UsedSlots& slots, std::uint32_t slot) const {
+  if (blur == 0 || !chains.front()) return false;
+  const double steps = steps_from_middle(slots, slot, chains.front()->step_ms) + phase;
+  return std::floor(steps - blur) != std::floor(steps + blur);
 }
 
 double ChainMemory::between(std::uint32_t from, std::uint32_t to) {

@@ -33,28 +33,21 @@ struct UsedSlots {
   double middle_ms = 0;
 };
 
-// Where a phone's frames begin in one pass through a trace, counted in its packets.
-struct KeptOffset {
-  const LossTrace* trace = nullptr;
-  double first = 0;
-  double step = 0;
-  std::size_t frames = 1;
-};
-
 // All that the planner knows of one phone, which the phone keeps for the whole run.
 struct PhoneModel {
   const LossModel* loss = nullptr;
   double placement = 1;
   // How far into a step of `step_ms` the middle of the block lies.
   double phase = 0.5;
-  // In a trace that is not listed, a frame begins anywhere.
-  std::vector<KeptOffset> offsets;
+  // It loses every slot that a phase this much earlier or later would put in another step. So it
+  // does no better than a phone at any of those phases.
+  double blur = 0;
 
   // It also stands for the phones up to this much lower in placement, and for those in a range of
   // phases this wide around its own. Only evaluation/fresh_phones.h looks at those.
   double placements = 0;
   double phases = 1;
-  // Of the run, which may or may not take it round a trace.
+  // Of the run.
   std::uint32_t segments = 0;
 };
 
@@ -66,14 +59,16 @@ struct PhoneChannel {
 
   // Whether the slots' fates are independent of each other.
   bool is_memoryless() const;
+  // Whether the slot is lost to the blur of the phase.
+  bool blurs(const UsedSlots& slots, std::uint32_t slot) const;
 
   // The phone's own, its group's and the cell's.
   std::array<std::optional<TwoStateChain>, kChains> chains;
   std::shared_ptr<const LossTrace> trace;
   double trace_interval_ms = 0;
-  std::optional<KeptOffset> offset;
   double independent_loss = 0;
   double phase = 0;
+  double blur = 0;
 };
 
 // When a slot starts, in steps from the middle of the block.

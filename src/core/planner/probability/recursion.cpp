@@ -190,13 +190,14 @@ std::optional<ExactOdds> exact_odds(const PhoneChannel& channel, const UsedSlots
   return ExactOdds{std::min(distribution.failure(), 1.0), distribution.at(0)};
 }
 
-std::vector<double> exact_counts(const PhoneChannel& channel, const UsedSlots& slots) {
+std::vector<double> exact_counts(const PhoneChannel& channel, const UsedSlots& slots,
+                                 bool however_slow) {
   constexpr std::uint32_t kMostInFades = 4096;
   constexpr std::uint32_t kMost = 20'000;
   const std::uint32_t packets = slots.size();
-  if (channel.trace || packets > kMost) return {};
+  if (channel.trace || (packets > kMost && !however_slow)) return {};
   Distribution<float> distribution(channel, slots, packets + 1);
-  if (packets > kMostInFades &&
+  if (packets > kMostInFades && !however_slow &&
       distribution.memory(packets / 3, packets / 3 + 1) > kSharedFadeMemory)
     return {};
   in_widest_vectors([&](auto /*width*/) {

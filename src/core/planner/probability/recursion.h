@@ -22,7 +22,8 @@ std::optional<ExactOdds> exact_odds(const PhoneChannel& channel, const UsedSlots
                                     const PlacedLayer& layer);
 
 // For each count, the chance of hearing just so many of the slots, to four digits. Empty in the
-// same cases.
-std::vector<double> exact_counts(const PhoneChannel& channel, const UsedSlots& slots);
+// same cases, or with `however_slow` only for a trace.
+std::vector<double> exact_counts(const PhoneChannel& channel, const UsedSlots& slots,
+                                 bool however_slow = false);
 
 }  // namespace layercast::inline planner

@@ -4,7 +4,6 @@
 #include <utility>
 
 #include "core/base/portable_math.h"
-#include "core/planner/evaluation/bad_draws.h"
 #include "core/planner/evaluation/run_reach.h"
 #include "core/planner/probability/chance.h"
 #include "core/planner/run/bisection.h"
@@ -85,39 +84,15 @@ CertifiedRun without_more_shedding(const CertifiedRun& found, std::uint32_t smal
   return certified(eased, Effort::kUsual, true).value_or(found);
 }
 
-// Where a trace has few patterns of loss, one bad draw of XOR rows would fail many phones together.
-// The risk knows that only of dense rows.
-bool phones_lose_alike(const Policy& policy) {
-  constexpr double kMostAlike = 1.0 / 256;
-  const Scenario& scenario = policy.problem().scenario();
-  const Block block = policy.block();
-  for (const Group& group : scenario.groups) {
-    for (std::size_t mode = 0; mode < std::max<std::size_t>(scenario.modes.size(), 1); ++mode) {
-      if (group.target_layer > 0 && chance_of_same_losses(block.slots, group, mode) > kMostAlike)
-        return true;
-    }
-  }
-  return false;
-}
-
-// No rule is sought if no layer could follow one.
-std::optional<CertifiedRun> coded_if_any_may_be(const Policy& plain) {
-  if (phones_lose_alike(plain)) return std::nullopt;
-  for (std::size_t layer = 0; layer < plain.problem().layers(); ++layer) {
-    if (plain.may_have_xor_rows(layer)) return with_cheaper_codes(plain);
-  }
-  return std::nullopt;
-}
-
 CertifiedRun with_best_codes(const CertifiedRun& plain) {
-  return coded_if_any_may_be(plain.policy()).value_or(plain);
+  return with_cheaper_codes(plain.policy()).value_or(plain);
 }
 
 // Many segments take long to certify, so their plain codes are certified only if no others will do.
 std::optional<CertifiedRun> certified_with_codes(Policy policy) {
   if (!policy.problem().is_steady()) {
     if (settle_prices(policy).ratio > 1.1) return std::nullopt;
-    if (std::optional<CertifiedRun> coded = coded_if_any_may_be(policy)) return coded;
+    if (std::optional<CertifiedRun> coded = with_cheaper_codes(policy)) return coded;
     return certified(calibrated(policy), Effort::kUsual);
   }
   const std::optional<CertifiedRun> plain = certified(policy, Effort::kUsual);

@@ -6,11 +6,14 @@
 #include <deque>
 #include <map>
 #include <numeric>
+#include <ranges>
 #include <utility>
 
 #include "core/planner/evaluation/crowd.h"
 #include "core/planner/evaluation/decode_cost.h"
+#include "core/planner/evaluation/fresh_phones.h"
 #include "core/planner/evaluation/run_reach.h"
+#include "core/planner/evaluation/trace_cover.h"
 #include "core/planner/evaluation/xor_paths.h"
 #include "core/planner/probability/chance.h"
 #include "core/planner/run/bisection.h"
@@ -42,26 +45,40 @@ struct Harm {
 
 // Downhill from a rule that suits most layers, with copies and without. No rule at all may win.
 template <typename Cost>
-CodeRule cheapest(std::size_t least_dense, const Cost& cost) {
+CodeRule cheapest(const Cost& cost) {
   using Place = std::array<std::size_t, 2>;
   CodeRule best;
   for (const double copied : kCopiedShares) {
     const auto rule_at = [&](Place at) {
       return CodeRule{kUnknownsInRow[at[0]], kDenseHeard[at[1]], copied};
     };
-    Place at{kUsualRule[0], std::max(kUsualRule[1], least_dense)};
+    Place at = kUsualRule;
     for (Place from{}; std::exchange(from, at) != at;) {
       for (const auto [heavier, denser] :
            {Place{1, 0}, {0, 1}, {kDown, 0}, {0, kDown}, {1, kDown}}) {
         const Place next{from[0] + heavier, from[1] + denser};
         if (next[0] < kUnknownsInRow.size() && next[1] < kDenseHeard.size() &&
-            next[1] >= least_dense && cost(rule_at(next)) < cost(rule_at(at)))
+            cost(rule_at(next)) < cost(rule_at(at)))
           at = next;
       }
     }
     if (cost(rule_at(at)) < cost(best)) best = rule_at(at);
   }
   return best;
+}
+
+// XOR rows have no proof, and a sample of them at every offset in a trace or every phase of a step
+// would take too long. So a layer that is promised on such a channel stays dense.
+bool may_have_xor_rows(const Policy& policy, std::size_t layer) {
+  const Problem& problem = policy.problem();
+  const auto rules_them_out = [&](const Promise& promise) {
+    const PhoneModel& phone = promise.phones.front().phone;
+    const auto on_trace = [&](std::uint8_t mode) { return meets_trace(phone, mode); };
+    return promise.needs(layer) &&
+           (has_steps(phone) || std::ranges::any_of(problem.modes(layer), on_trace));
+  };
+  return policy.may_have_xor_rows(layer) && problem.plain_code(layer) == LayerCode{} &&
+         std::ranges::none_of(problem.promises(), rules_them_out);
 }
 
 class CodeChoice {
@@ -96,12 +113,6 @@ class CodeChoice {
   // promise's harm counts `caution` times.
   std::vector<CodeRule> fastest_within(double tolerance, double caution) {
     constexpr int kPrices = 32;
-    // A trace's worst offset is not among the sampled paths, so caution asks for dense rows
-    // itself.
-    std::size_t least_dense = 0;
-    while (run_.policy().problem().is_rough() && least_dense + 1 < kDenseHeard.size() &&
-           kDenseHeard[least_dense] < 3 * caution)
-      ++least_dense;
     const auto harm = [&](std::size_t layer, const CodeRule& rule) {
       const Harm both = harm_of(layer, rule);
       return (both.bitrate + caution * both.promises) / tolerance;
@@ -109,8 +120,8 @@ class CodeChoice {
     const auto rules_at = [&](int price) {
       std::vector<CodeRule> rules(exposures_.size());
       for (std::size_t layer = 0; layer < rules.size(); ++layer) {
-        if (run_.policy().problem().plain_code(layer) != LayerCode{}) continue;
-        rules[layer] = cheapest(least_dense, [&](const CodeRule& rule) {
+        if (!may_have_xor_rows(run_.policy(), layer)) continue;
+        rules[layer] = cheapest([&](const CodeRule& rule) {
           return ns_of(layer, rule) + kLeastPriceNs * whole_power(1.5, price) * harm(layer, rule);
         });
       }
@@ -245,6 +256,9 @@ std::optional<CertifiedRun> with_cheaper_codes(const Policy& plain) {
     return std::nullopt;
   // Such phones all lose nearly the same packets, so one bad draw of rows would fail them together.
   if (problem.alternates()) return std::nullopt;
+  if (std::ranges::none_of(std::views::iota(0U, scenario.video.layers()),
+                           [&](std::size_t layer) { return may_have_xor_rows(plain, layer); }))
+    return std::nullopt;
   const PlannedRun strata(plain, plain.tables->strata());
   const double plain_kbps = sample_kbps(scenario, strata, kJudgedOn);
   const auto bitrate_lost = [&](const Policy& policy) {
@@ -277,6 +291,12 @@ std::optional<CertifiedRun> with_cheaper_codes(const Policy& plain) {
   for (double caution = 1; caution < kMostCaution; before = policy.codes) {
     policy.codes = choice.fastest_within(tolerance, caution);
     if (policy.codes == std::vector<CodeRule>(problem.layers())) break;
+    if (const double lost = problem.is_steady() ? bitrate_lost(policy) : 0;
+        lost > kMeasuredTolerance) {
+      tolerance *= std::max(kAimedAt / lost, 0.5);
+      caution *= std::sqrt(kMoreCaution);
+      continue;
+    }
     std::optional<CertifiedRun> coded = policy.codes != before ? certify_codes() : std::nullopt;
     const double lost = coded ? lost_by(*coded) : 0;
     if (coded && lost <= kMeasuredTolerance) return coded;

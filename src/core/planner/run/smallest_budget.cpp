@@ -192,9 +192,15 @@ SmallestBudget certified_budget(const Policy& policy, std::uint32_t least, std::
       first_enough(policy.budget, least, most, is_enough);
     } else {
       std::uint32_t budget = std::max(least, policy.budget);
-      for (std::uint32_t steps = 1; budget <= most && budget < rival && !is_enough(budget);
+      std::uint32_t short_of = budget - 1;
+      for (std::uint32_t steps = 1; budget <= most && short_of + 1 < rival && !is_enough(budget);
            steps += 1 + steps / 2)
-        budget += steps * (1 + budget / kSlotsForEachStep);
+        short_of = std::exchange(budget, budget + steps * (1 + budget / kSlotsForEachStep));
+      // The tables know nothing of a phone's offset or phase, so the steps may have grown long.
+      while (found.certified && budget - short_of > 2 * (1 + budget / kSlotsForEachStep)) {
+        const std::uint32_t middle = std::midpoint(short_of, budget);
+        (is_enough(middle) ? budget : short_of) = middle;
+      }
     }
     if (!found.certified) break;
     const std::uint32_t slots = found.policy.budget;

@@ -63,12 +63,12 @@ PathSampler::PathSampler(const UsedSlots& slots, const PathMix& mix, std::uint8_
       TiltedChain({.bad_share = channel.independent_loss}, 0, slots)
           .fill_plainly(word, tables_.back());
     }
+    for (std::uint32_t slot = 0; slot < slots.size() && channel.blur > 0; ++slot) {
+      if (channel.blurs(slots, slot)) blurred_[word].push_back(slot);
+    }
     if (!channel.trace) continue;
     if (word > 0 && mix.is_one_phone) {
       traces_[word] = traces_.front();
-      kept_[word] = kept_.front();
-    } else if (channel.offset) {
-      kept_[word] = std::make_shared<KeptReplay>(*channel.offset, channel.trace_interval_ms, slots);
     } else {
       traces_[word] = std::make_shared<TraceLanes>(channel.trace, channel.trace_interval_ms, slots);
     }
@@ -140,7 +140,7 @@ void PathSampler::draw(std::uint64_t key, std::uint64_t trace_key, double later_
   for (std::size_t word = 0; word < kLaneWords; ++word) {
     const double share = offsets.uniform();
     const double lanes = static_cast<double>(word * kLaneWords) + (word + share) / kLaneWords;
-    if (kept_[word]) kept_[word]->replay(share, batch.heard, word);
+    for (const std::uint32_t slot : blurred_[word]) batch.heard[slot].words[word] = 0;
     if (const auto& trace = traces_[word]) {
       const double ahead = lanes * trace->stride() + later_ms / trace->interval_ms();
       trace->replay(trace->place_at(start + ahead / trace->packets()), batch.heard, word);

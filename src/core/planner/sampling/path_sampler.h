@@ -15,7 +15,7 @@ namespace layercast::inline planner {
 struct PathBatch {
   std::vector<Lanes> heard;  // For each slot.
   PerLane<float> weight;
-  // It differs from batch to batch. One that was not drawn has 0.
+  // It differs from batch to batch.
   std::uint64_t key = 0;
 };
 
@@ -46,7 +46,8 @@ class PathSampler {
   // The chains, and then the independent loss.
   std::array<ChainTable, PhoneChannel::kChains + 1> tables_;
   std::array<std::shared_ptr<const TraceLanes>, kLaneWords> traces_;
-  std::array<std::shared_ptr<const KeptReplay>, kLaneWords> kept_;
+  // For each word, the slots that it never hears.
+  std::array<std::vector<std::uint32_t>, kLaneWords> blurred_;
   Tilts tilts_{};
   Tilts log_moments_{};
   // By the slots that the chains lost, and negative until known. Empty if the paths do not lean.

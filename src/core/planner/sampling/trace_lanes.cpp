@@ -73,28 +73,4 @@ void TraceLanes::replay(Place start, std::span<Lanes> heard, std::size_t word) c
   }
 }
 
-KeptReplay::KeptReplay(const KeptOffset& offset, double interval_ms, const UsedSlots& slots)
-    : frames_(offset.frames), lost_((frames_ / kWordLanes + 2) * slots.size()) {
-  const std::span<const std::uint8_t> trace = offset.trace->lost();
-  for (std::size_t lane = 0; lane < frames_ + kWordLanes; ++lane) {
-    const double start = offset.first + static_cast<double>(lane % frames_) * offset.step;
-    for (std::size_t slot = 0; slot < slots.size(); ++slot) {
-      const auto packet = static_cast<std::size_t>(start + slots.ms[slot] / interval_ms);
-      lost_[lane / kWordLanes * slots.size() + slot] |=
-          std::uint64_t{trace[packet < trace.size() ? packet : packet % trace.size()]}
-          << lane % kWordLanes;
-    }
-  }
-}
-
-void KeptReplay::replay(double share, std::span<Lanes> heard, std::size_t word) const {
-  const auto first = static_cast<std::size_t>(share * static_cast<double>(frames_));
-  const std::uint64_t* const low = &lost_[first / kWordLanes * heard.size()];
-  const std::uint64_t* const high = low + heard.size();
-  const std::size_t shift = first % kWordLanes;
-  for (std::size_t slot = 0; slot < heard.size(); ++slot) {
-    heard[slot].words[word] &= ~(low[slot] >> shift | high[slot] << 1 << (kWordLanes - 1 - shift));
-  }
-}
-
 }  // namespace layercast::inline planner

@@ -26,8 +26,6 @@ class TraceLanes {
   // Each lane is so many packets ahead of the one before.
   std::size_t stride() const { return stride_; }
   Place place_at(double share) const;
-  // For each slot, from the start of the frame.
-  std::span<const Place> places() const { return places_; }
 
   // Clears the slots that are lost in one word of `heard`, whose first lane begins at `start`.
   void replay(Place start, std::span<Lanes> heard, std::size_t word) const;
@@ -38,21 +36,6 @@ class TraceLanes {
   // For each packet of the trace, its fate and those of 63 others around the loop.
   std::shared_ptr<const std::vector<std::uint64_t>> lost_;
   std::vector<Place> places_;
-};
-
-// A trace as one phone replays it, with a lane for each of its frames.
-class KeptReplay {
- public:
-  KeptReplay(const KeptOffset& offset, double interval_ms, const UsedSlots& slots);
-
-  // Clears the slots that are lost in one word of `heard`, whose lanes are frames in a row from
-  // this share of them on.
-  void replay(double share, std::span<Lanes> heard, std::size_t word) const;
-
- private:
-  std::size_t frames_;
-  // For every 64 frames, a word for each slot. The first frames follow the last again.
-  std::vector<std::uint64_t> lost_;
 };
 
 }  // namespace layercast::inline planner

@@ -58,9 +58,6 @@ TEST(BadDraw, KeepsXorRowsFromATraceWithFewPatterns) {
   scenario.packet_bytes = 1000;
   scenario.video.sizes = {{200'000}};
   scenario.spread_ms = 0;
-  EXPECT_NEAR(
-      chance_of_same_losses(UsedSlots::evenly(scenario.timeline(), 400), scenario.groups[0], 0),
-      0.25, 0.02);
   EXPECT_EQ(plan_of(Planner(scenario)).allocation.layers[0].code.weight, 0);
 }
 

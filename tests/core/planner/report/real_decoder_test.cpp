@@ -97,16 +97,17 @@ TEST_P(XorDecoders, ReachThePredictedShareNearTheSmallestBudget) {
   Scenario scenario = one_group({40, 120}, GetParam().value, 400);
   scenario.video.sizes[0] = {40 * 256, 120 * 256};
   scenario.packet_bytes = 256;
-  scenario.promise = 0.9;
-  scenario.plan_for = 0.95;
-  scenario.groups[0].loss.corrupt /= 10;
-  // On a trace the rows need packets to spare at every offset.
-  const bool is_trace = std::holds_alternative<TraceReplay>(GetParam().value.process);
-  scenario.budget = min_budget(scenario).value() + (is_trace ? 24 : 4);
+  // No budget saves what corruption takes, so the promise is of the rest.
+  const double intact = std::pow(1 - GetParam().value.corrupt, 40 + 120);
+  scenario.promise = 0.9 * intact;
+  scenario.plan_for = 0.95 * intact;
+  scenario.budget = min_budget(scenario).value() + 4;
   const Planner planner(scenario);
   const Assessment assessment = assess(planner);
   ASSERT_TRUE(assessment.feasible);
-  ASSERT_GT(assessment.limiting.allocation.layers[1].code.weight, 0);
+  // On a trace XOR rows have no proof, so a promised layer stays dense.
+  ASSERT_EQ(assessment.limiting.allocation.layers[1].code.weight == 0,
+            std::holds_alternative<TraceReplay>(GetParam().value.process));
   const double predicted = assessment.groups[0].mean_success;
   EXPECT_NEAR(measured_success(planner), predicted, four_errors_at(predicted));
 }

@@ -1,0 +1,190 @@
+#include "core/planner/evaluation/trace_sweep.h"
+
+#include <algorithm>
+#include <bit>
+#include <cmath>
+#include <cstring>
+#include <numeric>
+
+#include "core/planner/probability/chance.h"
+#include "core/planner/sampling/wide.h"
+
+namespace layercast::inline planner {
+namespace {
+
+// With a period, the trace's first half comes again, first at that shift (Fine and Wilf).
+std::size_t period_of(std::span<const std::uint8_t> lost) {
+  const auto* again = static_cast<const std::uint8_t*>(
+      memmem(lost.data() + 1, lost.size() - 1, lost.data(), lost.size() - lost.size() / 2));
+  const std::size_t shift = again != nullptr ? again - lost.data() : lost.size();
+  return std::ranges::equal(lost.subspan(shift), lost.first(lost.size() - shift)) ? shift
+                                                                                  : lost.size();
+}
+
+}  // namespace
+
+TraceLoop::TraceLoop(const LossTrace& its_trace, double its_interval_ms)
+    : trace(&its_trace),
+      interval_ms(its_interval_ms),
+      period(period_of(trace->lost())),
+      lost(trace->lost().first(trace->packets() % period == 0 ? period : trace->packets())),
+      gains(2 * lost.size() + TraceSweep::kAtOnce) {
+  std::transform(lost.begin(), lost.end() - 1, lost.begin() + 1, gains.begin(), std::minus());
+  gains[lost.size() - 1] = static_cast<std::int8_t>(lost.back() - lost.front());
+  std::copy_n(gains.begin(), lost.size(), std::span(gains).subspan(lost.size()).begin());
+}
+
+TraceSweep::TraceSweep(const UsedSlots& slots, const PhoneModel& phone,
+                       std::span<const PlacedLayer> layers, const TraceLoop& loop, double limit)
+    : loop_(&loop) {
+  constexpr double kNegligibleShare = 2e-4;
+  for (const PlacedLayer& layer : layers) {
+    const PhoneChannel channel(phone, layer.allocation.mode);
+    if (!loop.is_met_by(channel)) continue;
+    layers_.emplace_back(slots, channel, layer);
+    for (const std::vector<std::uint32_t>* kind : {&layer.other_slots, &layer.global_slots}) {
+      for (const std::uint32_t slot : *kind) {
+        const double packets = std::fmod(slots.ms[slot] / loop.interval_ms, loop.lost.size());
+        const auto place = static_cast<TracePlace>(packets * kTracePacket);
+        slots_.push_back({kTracePacket - place % kTracePacket,
+                          static_cast<std::uint32_t>(place / kTracePacket),
+                          static_cast<std::uint32_t>(kinds_.size())});
+      }
+      kinds_.emplace_back();
+    }
+  }
+  std::ranges::stable_sort(slots_, {}, &Slot::moves_at);
+  for (const Slot& slot : slots_) kinds_[slot.kind].push_back(slot.ahead);
+  if (!layers_.empty()) find_doubts(kNegligibleShare * std::max(limit, 0.0));
+}
+
+std::vector<FailingOffsets> TraceSweep::failing(std::size_t work) const {
+  const std::size_t affordable = work / std::max<std::size_t>(slots_.size(), 1);
+  std::vector<double> bounds{0};
+  for (const Doubt& doubt : doubts_) bounds.push_back(doubt.bound);
+  const auto least = bounds.begin() + std::min(affordable, doubts_.size());
+  std::ranges::nth_element(bounds, least, std::greater());
+  std::vector<FailingOffsets> found;
+  std::size_t ties = 0;
+  for (const auto& [packet, bound] : doubts_) {
+    if (bound > *least || (bound == *least && ties++ < affordable)) {
+      follow(packet, found);
+    } else {
+      found.push_back({packet * kTracePacket, (packet + 1) * kTracePacket, bound});
+    }
+  }
+  return found;
+}
+
+// Of each kind, at the packet's first fraction.
+std::vector<std::int32_t> TraceSweep::heard_at(std::size_t packet) const {
+  const std::span<const std::uint8_t> lost = loop_->lost;
+  std::vector<std::int32_t> heard;
+  heard.reserve(kinds_.size());
+  for (const std::vector<std::uint32_t>& aheads : kinds_) {
+    heard.push_back(std::ranges::count(aheads, 0, [&](std::size_t ahead) {
+      return lost[packet + ahead - (packet + ahead < lost.size() ? 0 : lost.size())];
+    }));
+  }
+  return heard;
+}
+
+double TraceSweep::failure(std::span<const std::int32_t> heard) const {
+  double any = 0;
+  for (const ThinnedOdds& layer : layers_) {
+    const double its = layer.failure(heard[0], heard[1]);
+    any = layer.shares_fades() ? any + its : either(any, its);
+    heard = heard.subspan(2);
+  }
+  return std::min(any, 1.0);
+}
+
+void TraceSweep::find_doubts(double negligible) {
+  const std::size_t packets = loop_->lost.size();
+  std::vector<std::int32_t> heard = heard_at(0);
+  std::vector<Counts> fewest(kinds_.size());
+  std::vector<std::int32_t> picked(kinds_.size());
+  const auto matters = [&](double bound) {
+    if (bound <= negligible) neglected_ = std::max(neglected_, bound);
+    return bound > negligible;
+  };
+  for (std::size_t begin = 0; begin < packets; begin += kAtOnce) {
+    for (std::size_t kind = 0; kind < kinds_.size(); ++kind)
+      picked[kind] = add_up(kinds_[kind], begin, heard[kind], fewest[kind]);
+    if (!matters(failure(picked))) continue;
+    for (std::size_t at = 0; at < std::min(kAtOnce, packets - begin); ++at) {
+      std::ranges::transform(fewest, picked.begin(), [&](const Counts& its) { return its[at]; });
+      if (const double bound = failure(picked); matters(bound)) {
+        doubts_.push_back({begin + at, bound});
+        most_ = std::max(most_, bound);
+      }
+    }
+  }
+  most_ = std::max(most_, neglected_);
+}
+
+// For the packets from `begin` on, the fewest of some slots that are heard at any fraction. It
+// moves `heard` past those packets, and returns the fewest of all.
+std::int32_t TraceSweep::add_up(std::span<const std::uint32_t> aheads, std::size_t begin,
+                                std::int32_t& heard, Counts& fewest) const {
+  // So many slots are added up in bytes.
+  constexpr std::size_t kLongestRun = 127;
+  using Gains [[gnu::vector_size(32), gnu::aligned(1), gnu::may_alias]] = std::int8_t;
+  if (aheads.empty()) return 0;
+  std::int32_t fewest_of_all = heard;
+  in_widest_vectors([&](auto /*width*/) {
+    Counts gained{};
+    Counts least{};
+    for (std::size_t run = 0; run < aheads.size(); run += kLongestRun) {
+      for (std::size_t part = 0; part < kAtOnce; part += sizeof(Gains)) {
+        const std::int8_t* const gains = &loop_->gains[begin + part];
+        Gains sum{};
+        Gains lowest{};
+#pragma GCC unroll 4
+        for (const auto ahead : aheads.subspan(run, std::min(kLongestRun, aheads.size() - run))) {
+          sum += *reinterpret_cast<const Gains*>(gains + ahead);
+          lowest = sum < lowest ? sum : lowest;
+        }
+        const auto sums = std::bit_cast<std::array<std::int8_t, sizeof(Gains)>>(sum);
+        const auto lows = std::bit_cast<std::array<std::int8_t, sizeof(Gains)>>(lowest);
+        for (std::size_t at = 0; at < sizeof(Gains); ++at) {
+          least[part + at] = std::min(least[part + at], gained[part + at] + lows[at]);
+          gained[part + at] += sums[at];
+        }
+      }
+    }
+    std::exclusive_scan(gained.begin(), gained.end(), fewest.begin(), heard);
+    heard = fewest.back() + gained.back();
+    std::ranges::transform(fewest, least, fewest.begin(), std::plus());
+    // Those past the end of the loop have read past the end of its gains.
+    for (const std::int32_t count :
+         std::span(fewest).first(std::min(kAtOnce, loop_->lost.size() - begin)))
+      fewest_of_all = std::min(fewest_of_all, count);
+  });
+  return fewest_of_all;
+}
+
+void TraceSweep::follow(std::size_t packet, std::vector<FailingOffsets>& found) const {
+  std::vector<std::int32_t> heard = heard_at(packet);
+  const TracePlace start = packet * kTracePacket;
+  TracePlace begin = 0;
+  const auto note_up_to = [&](TracePlace end) {
+    const double its = end - begin > kTraceRounding ? failure(heard) : 0;
+    if (its > neglected_) {
+      if (found.empty() || found.back().failure != its ||
+          found.back().end + kTraceRounding < start + begin)
+        found.push_back({start + begin, 0, its});
+      found.back().end = start + end;
+    }
+    begin = end;
+  };
+  for (const Slot& slot : slots_) {
+    const std::int8_t gain = loop_->gains[packet + slot.ahead];
+    if (gain == 0) continue;
+    note_up_to(slot.moves_at);
+    heard[slot.kind] += gain;
+  }
+  note_up_to(kTracePacket);
+}
+
+}  // namespace layercast::inline planner

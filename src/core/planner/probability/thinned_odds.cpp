@@ -1,0 +1,74 @@
+#include "core/planner/probability/thinned_odds.h"
+
+#include <algorithm>
+
+#include "core/planner/probability/chance.h"
+#include "core/planner/probability/recursion.h"
+
+namespace layercast::inline planner {
+namespace {
+
+// By the packets heard, of whichever kind, until it is 0. Dense rows fail most often when they have
+// all the unknowns to find, and sparse ones may with any number.
+std::vector<double> failures_by_heard(const LayerAllocation& layer, RankOdds& rank) {
+  const std::uint32_t sources = layer.source_packets;
+  const std::uint32_t fewest = layer.code.density < 1 && layer.code.copies > 0 ? 1 : sources;
+  std::vector<double> failures(sources, 1);
+  while (failures.size() <= layer.packets && failures.back() > 0) {
+    const auto spare = static_cast<std::uint32_t>(failures.size()) - sources;
+    double worst = 0;
+    for (std::uint32_t unknowns = fewest; unknowns <= sources; ++unknowns)
+      worst = std::max(worst, rank.failure(unknowns, unknowns + spare));
+    failures.push_back(std::min(worst, failures.back()));
+  }
+  return failures;
+}
+
+// By the packets that are exposed to that loss, from none up to `packets`.
+std::vector<double> under_independent_loss(std::vector<double> by_heard, double loss,
+                                           std::size_t packets) {
+  // Each turn exposes one packet more, beside the number that were heard for certain.
+  by_heard.push_back(0);
+  std::vector<double> failures;
+  while (failures.size() <= packets) {
+    failures.push_back(by_heard.front());
+    for (std::size_t heard = 0; heard + 1 < by_heard.size(); ++heard)
+      by_heard[heard] = loss * by_heard[heard] + (1 - loss) * by_heard[heard + 1];
+    while (by_heard.size() > 1 && by_heard.end()[-2] < kLeastChance * kLeastChance) {
+      by_heard.pop_back();
+      by_heard.back() = 0;
+    }
+  }
+  return failures;
+}
+
+// `lost` is the chance of each number of packets that the fades take from the whole layer.
+std::vector<double> under_fades(std::span<const double> failures, std::span<const double> lost) {
+  std::vector<double> faded(failures.size());
+  for (std::size_t taken = 0; taken < lost.size(); ++taken) {
+    for (std::size_t packets = 0; packets < faded.size() && lost[taken] > 0; ++packets)
+      faded[packets] += lost[taken] * failures[packets - std::min(taken, packets)];
+  }
+  return faded;
+}
+
+}  // namespace
+
+ThinnedOdds::ThinnedOdds(const UsedSlots& slots, const PhoneChannel& channel,
+                         const PlacedLayer& layer)
+    : sources_(static_cast<std::int32_t>(layer.allocation.source_packets)),
+      rank_(&RankOdds::of(layer.allocation.code)),
+      shares_fades_(std::ranges::any_of(channel.chains, &std::optional<TwoStateChain>::has_value)) {
+  if (sources_ == 0 || (channel.independent_loss == 0 && !shares_fades_)) return;
+  by_packets_ = under_independent_loss(failures_by_heard(layer.allocation, *rank_),
+                                       channel.independent_loss, layer.slots.size());
+  if (!shares_fades_ || layer.slots.empty()) return;
+  PhoneChannel fades = channel;
+  fades.trace = nullptr;
+  fades.independent_loss = 0;
+  std::vector<double> lost = exact_counts(fades, slots.only(layer.slots), true);
+  std::ranges::reverse(lost);
+  by_packets_ = under_fades(by_packets_, lost);
+}
+
+}  // namespace layercast::inline planner

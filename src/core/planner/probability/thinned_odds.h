@@ -1,0 +1,38 @@
+// One layer's chance of failure, from how many of its packets a trace lets through.
+//
+// With no other losses that is the odds of its rank. Independent losses are followed exactly.
+// Shared fades are taken to spare what the trace has already lost, which can only be too high.
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "core/planner/probability/phone_channel.h"
+#include "core/planner/probability/placed_layer.h"
+#include "core/planner/probability/rank.h"
+
+namespace layercast::inline planner {
+
+// For one thread. XOR rows count as packets of an ideal code.
+class ThinnedOdds {
+ public:
+  ThinnedOdds(const UsedSlots& slots, const PhoneChannel& channel, const PlacedLayer& layer);
+
+  // Whether other layers may fail with it, for any reason but the trace.
+  bool shares_fades() const { return shares_fades_; }
+
+  // A bound, if at least so many of its other slots and of its global ones get through.
+  double failure(std::int32_t others, std::int32_t globals) const {
+    if (!by_packets_.empty()) return by_packets_[others + globals];
+    return rank_->failure(std::max(sources_ - others, 0), globals);
+  }
+
+ private:
+  std::int32_t sources_;
+  RankOdds* rank_;
+  bool shares_fades_;
+  // Empty where the trace is the only loss.
+  std::vector<double> by_packets_;
+};
+
+}  // namespace layercast::inline planner
