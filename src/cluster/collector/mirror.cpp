@@ -1,6 +1,7 @@
 #include "cluster/collector/mirror.h"
 
 #include <algorithm>
+#include <set>
 
 #include "cluster/collector/reporter.h"
 
@@ -70,6 +71,24 @@ bool Mirror::all_acknowledged() const {
     on_none = on_none.without(collector->peer_holds());
   }
   return archive_.is_open() && on_one_at_most.empty();
+}
+
+bool is_on_a_collector(Loop& loop, Network& network, const Layout& layout, RunId run,
+                       Duration limit) {
+  bool offered = false;
+  std::set<std::uint32_t> heard;
+  std::vector<std::unique_ptr<Link>> links;
+  for (const Node& node : layout.with_role(RoleKind::kCollector)) {
+    const auto received = [&, index = node.index](std::string_view bytes) {
+      const ReportMessage message = parse_report_message(bytes);
+      const auto* offer = std::get_if<Offer>(&message);
+      offered = offered || (offer != nullptr && offer->held.runs.contains(run));
+      heard.insert(index);
+    };
+    links.push_back(network.dial(node, kTakeService, {.received = received}));
+  }
+  loop.run_until([&] { return offered || heard.size() == kCollectors; }, limit);
+  return offered;
 }
 
 }  // namespace layercast::inline collector

@@ -53,4 +53,9 @@ class Mirror {
   std::vector<std::unique_ptr<Taker>> collectors_;
 };
 
+// Runs the loop until a collector says that it holds some of the run, or all have said that they do
+// not, or `limit` has passed.
+bool is_on_a_collector(Loop& loop, Network& network, const Layout& layout, RunId run,
+                       Duration limit);
+
 }  // namespace layercast::inline collector

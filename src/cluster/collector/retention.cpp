@@ -31,7 +31,11 @@ Retention::Retention(const NodeContext& context)
   // Releases up to 0.4.0 kept a list of their own, which the store's may contradict.
   std::error_code ignored;
   remove(context.data_directory / "collected-runs", ignored);
-  if (exists(file_)) merge(read_file(file_));
+  try {
+    if (exists(file_, ignored)) merge(read_file(file_));
+  } catch (const BadInput& unreadable) {
+    spdlog::warn("{}", unreadable.what());
+  }
   service_ = context.network.serve(kService, [this, &context](std::unique_ptr<Link> link) {
     const Node* node = context.layout.find(link->peer());
     const bool is_collector = node != nullptr && node->role == RoleKind::kCollector;

@@ -14,7 +14,7 @@
 namespace layercast::inline collector {
 
 // A collector's set of expired runs, which it shares with the other two. Losing it only keeps
-// reports for longer.
+// reports for longer, and a damaged id names no run.
 class Retention {
  public:
   explicit Retention(const NodeContext& context);

@@ -2,17 +2,19 @@
 
 #include <fcntl.h>
 #include <fmt/core.h>
+#include <sys/file.h>
 
 #include <algorithm>
 #include <array>
 #include <cerrno>
+#include <cstdio>
 
 #include "core/base/error.h"
 #include "results/export/json.h"
 #include "results/storage/checksummed_json.h"
-#include "results/storage/damaged_files.h"
 #include "results/storage/database.h"
 #include "results/storage/plan_store.h"
+#include "results/storage/raw_database.h"
 
 namespace layercast::inline results {
 namespace {
@@ -21,6 +23,8 @@ namespace fs = std::filesystem;
 using Json = nlohmann::ordered_json;
 
 constexpr const char* kSettingsFile = "run.json";
+// Until the databases are made. While it is there, they hold nothing.
+constexpr const char* kDraftSettingsFile = "run.json.draft";
 constexpr const char* kOutcomesFile = "outcomes.db";
 constexpr const char* kPlansFile = "plans.db";
 constexpr const char* kLogFile = "log.json";
@@ -38,6 +42,15 @@ BadInput taken(const Path& path) {
 
 BadInput changed(const Path& file) {
   return BadInput(file.string() + " fails its checksum: it was damaged or edited after the run");
+}
+
+// Waits until no other process or thread has it, and holds it for as long as the descriptor lives.
+Descriptor lock(const Path& directory) {
+  Descriptor held(::open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  while (!held || flock(held.get(), LOCK_EX) != 0) {
+    if (!held || errno != EINTR) throw_errno("cannot lock " + directory.string());
+  }
+  return held;
 }
 
 }  // namespace
@@ -89,29 +102,35 @@ void RunDirectory::refuse_if_taken(const Path& path) {
   if (fs::exists(path, ignored) && !fs::is_directory(path, ignored)) {
     throw BadInput(path.string() + " is not a directory");
   }
-  for (const char* name : {kSettingsFile, kOutcomesFile, kPlansFile, kLogFile, kPageFile,
-                           kWriteOffsFile, kNodesDirectory}) {
-    if (fs::exists(path / name, ignored)) throw taken(path);
+  const auto has = [&](const char* name) { return fs::exists(path / name, ignored); };
+  const std::array others{kSettingsFile, kLogFile, kPageFile, kWriteOffsFile, kNodesDirectory};
+  if ((!has(kDraftSettingsFile) && std::ranges::any_of(kDatabases, has)) ||
+      std::ranges::any_of(others, has)) {
+    throw taken(path);
   }
 }
 
 RunDirectory RunDirectory::create(const Path& path, const RunSettings& settings) {
   refuse_if_taken(path);
   make_directory(path);
+  const Descriptor alone = lock(path);
+  refuse_if_taken(path);
   RunDirectory run(path, settings, true);
-  // Whoever creates the outcomes' file has the directory. The settings come last, so a reader
-  // that finds them finds the rest.
-  constexpr mode_t kAnyone = 0666;
-  if (!Descriptor(
-          ::open(run.outcomes_file().c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, kAnyone))) {
-    if (errno == EEXIST) throw taken(path);
-    if (errno == ENOSPC) throw full_disk(path);
-    throw_errno("cannot write in " + path.string());
+  // The settings get their name last, so a reader that finds them finds the rest, and a start that
+  // fails leaves the directory free.
+  for (const std::string name : kDatabases) {
+    std::error_code absent;
+    for (const char* suffix : {"-wal", "-shm", ""}) fs::remove(path / (name + suffix), absent);
   }
+  write_file(path / kDraftSettingsFile, with_checksum(serialize(settings), settings.id));
   for (const char* name : kDatabases) stamp_database(path / name);
   const ReportStore outcomes(run.outcomes_file(), ReportStore::Access::kReadWrite);
   run.add_plans({});
-  write_file(path / kSettingsFile, with_checksum(serialize(settings), settings.id));
+  if (std::rename((path / kDraftSettingsFile).c_str(), (path / kSettingsFile).c_str()) != 0) {
+    if (errno == ENOSPC) throw full_disk(path);
+    throw_errno("cannot write in " + path.string());
+  }
+  sync_directory(path);
   return run;
 }
 
@@ -162,15 +181,14 @@ std::vector<Path> RunDirectory::report_files() const {
   return files;
 }
 
-std::optional<Path> RunDirectory::damaged_outcomes_file() const {
-  std::error_code ignored;
-  std::set<Path> files;
-  for (const auto& entry : fs::directory_iterator(path_, ignored)) {
-    if (entry.path().filename().string().starts_with(set_aside_place(kOutcomesFile).string())) {
-      files.insert(entry.path());
-    }
+bool RunDirectory::has_sound_outcomes() const {
+  try {
+    check_log(outcomes_file());
+    ReportStore(outcomes_file(), ReportStore::Access::kReadOnly).verify();
+    return true;
+  } catch (const DamagedFile&) {
+    return false;
   }
-  return files.empty() ? std::nullopt : std::optional(*files.begin());
 }
 
 Path RunDirectory::page_file() const {
@@ -236,6 +254,7 @@ RunLog RunDirectory::log() const {
 }
 
 void RunDirectory::write_off(std::set<std::uint32_t> hosts) {
+  const Descriptor alone = lock(path_);
   hosts.merge(written_off());
   write_json(kWriteOffsFile, {{"hosts", hosts}});
 }

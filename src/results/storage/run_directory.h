@@ -68,9 +68,9 @@ class RunDirectory {
   Path node_directory(const std::string& node) const;
   // outcomes_file(), and the collectors' files that exist.
   std::vector<Path> report_files() const;
-  // Where outcomes_file() was kept when a fetch found it damaged, if one ever did.
-  std::optional<Path> damaged_outcomes_file() const;
-  // To write to. Like every call that writes a file, it asks refuse_if_gone() first.
+  // Reads all of outcomes_file(), which must exist.
+  bool has_sound_outcomes() const;
+  // To write to, so it asks refuse_if_gone() first, as write_log() and write_off() do.
   Path page_file() const;
 
   // A segment keeps the first plan that it was given. Any thread may call these two.
@@ -87,6 +87,7 @@ class RunDirectory {
   RunLog log() const;
 
   // Gives up on these hosts' unreported outcomes, from now on. Hosts are counted from 0 here.
+  // Several processes may do so at once.
   void write_off(std::set<std::uint32_t> hosts);
   std::set<std::uint32_t> written_off() const;
 

@@ -4,6 +4,7 @@ With --control, the second run has another --out.
 """
 
 import shutil
+import signal
 import time
 
 from bugs.harness.case import CONTROL, TMP, conclude, need
@@ -17,12 +18,15 @@ def trial(cluster):
     first = cluster.run("match", "--segments=16", "--wait=3").on_air()
     time.sleep(3)
     run = run_id("match")
+    # A run that sees another take the air ends at once, so this one must not see it yet.
+    first.process.send_signal(signal.SIGSTOP)
     shutil.rmtree(TMP / "match")
     out = "other" if CONTROL else "match"
     need(cluster.run(out, "--segments=3").finish().status in (0, 1), "the second run failed")
     need(first.status is None, "the first had ended already")
     files = [TMP / out / name for name in ("log.json", "report.html")]
     before = [file.read_bytes() for file in files]
+    first.process.send_signal(signal.SIGCONT)
     first.finish()
     replaced = [file.name for file, old in zip(files, before) if file.read_bytes() != old]
     collected = cluster.runs()[run]["collected"]

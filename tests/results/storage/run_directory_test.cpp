@@ -62,6 +62,66 @@ TEST(RunDirectory, OfManyThatRaceForOnePathExactlyOneGetsIt) {
   EXPECT_THAT(winners, testing::ElementsAre(RunDirectory::open(directory / "a/run").settings().id));
 }
 
+TEST(RunDirectory, AStartThatWasCutShortLeavesThePathFree) {
+  const TemporaryDirectory directory;
+  const Path path = RunDirectory::create(directory / "run", two_hosts()).path();
+  rename(path / "run.json", path / "run.json.draft");
+  EXPECT_FALSE(RunDirectory::holds_run(path));
+  EXPECT_NO_THROW(RunDirectory::create(path, two_hosts()));
+
+  remove(path / "run.json");
+  EXPECT_THROW(RunDirectory::create(path, two_hosts()), BadInput);
+}
+
+TEST(RunDirectory, WriteOffsThatComeAtOnceAreAllKept) {
+  StoredRun stored;
+  const Path path = stored.directory().path();
+  std::vector<std::future<void>> writers;
+  for (std::uint32_t host = 0; host < 16; ++host) {
+    writers.push_back(std::async(std::launch::async,
+                                 [&path, host] { RunDirectory::open(path).write_off({host}); }));
+  }
+  for (std::future<void>& writer : writers) writer.get();
+  EXPECT_EQ(stored.directory().written_off().size(), 16);
+}
+
+TEST(RunDirectory, WritesNothingOnceAnotherRunHasItsPath) {
+  StoredRun stored;
+  RunDirectory& first = stored.directory();
+  remove_all(first.path());
+  RunSettings settings = two_hosts();
+  ++settings.id;
+  const RunDirectory second = RunDirectory::create(first.path(), settings);
+
+  EXPECT_THROW(first.write_log({.node_restarts = 1}), MachineFailure);
+  EXPECT_THROW(first.page_file(), MachineFailure);
+  EXPECT_EQ(second.log(), RunLog());
+}
+
+TEST(RunDirectory, DamagedPlansAreBadInputUntilTheyAreSalvaged) {
+  const auto flip = [](std::string bytes) {
+    return bytes.replace(bytes.rfind("LPLN") + 30, 1, "?");
+  };
+  const auto behead = [](std::string bytes) { return bytes.replace(0, 1, "?"); };
+  const auto hide = [](std::string bytes) { return bytes.replace(4096 + 4, 1, "\1"); };
+  for (const auto& damage : {+flip, +behead, +hide}) {
+    const TemporaryDirectory directory;
+    const StoredRun model;
+    const std::vector plans{model.plan(0), model.plan(1), model.plan(2)};
+    RunDirectory::create(directory / "run", two_hosts()).add_plans(plans);
+    const Path file = directory / "run/plans.db";
+    write_file(file, damage(read_file(file)));
+
+    RunDirectory run = RunDirectory::open(directory / "run");
+    EXPECT_THROW(for (const Plan& plan : plans) run.plan(plan.segment), BadInput);
+    EXPECT_EQ(run.verified_plans(), std::nullopt);
+    run.salvage_plans();
+    EXPECT_GE(run.verified_plans().value().count(), 2);
+    run.add_plans(plans);
+    EXPECT_EQ(run.verified_plans(), RangeSet({0, 3}));
+  }
+}
+
 TEST(RunDirectory, RefusesWhatIsNoRunOrANewerOrDamagedOne) {
   StoredRun stored;
   const Path path = stored.directory().path();

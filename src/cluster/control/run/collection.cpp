@@ -57,22 +57,17 @@ struct ReadBack {
 };
 
 std::optional<ReadBack> read_back(const RunDirectory& run) {
-  if (!run.verified_plans()) return std::nullopt;
-  try {
-    const ReportStore reports(run.outcomes_file(), ReportStore::Access::kReadOnly);
-    reports.verify();
-    ReadBack found;
-    for (const auto& [host, segments] : unreported_segments(reports, run.settings())) {
-      found.hosts_owing.insert(host);
-    }
-    for (const auto& [writer, segments] : reports.holdings(run.settings().id)) {
-      found.reaches_the_end |= writer.first < kFirstTowerWriter &&
-                               segments.contains(run.settings().scenario.segments - 1);
-    }
-    return found;
-  } catch (const DamagedFile&) {
-    return std::nullopt;
+  if (!run.verified_plans() || !run.has_sound_outcomes()) return std::nullopt;
+  const ReportStore reports(run.outcomes_file(), ReportStore::Access::kReadOnly);
+  ReadBack found;
+  for (const auto& [host, segments] : unreported_segments(reports, run.settings())) {
+    found.hosts_owing.insert(host);
   }
+  for (const auto& [writer, segments] : reports.holdings(run.settings().id)) {
+    found.reaches_the_end |=
+        writer.first < kFirstTowerWriter && segments.contains(run.settings().scenario.segments - 1);
+  }
+  return found;
 }
 
 void let_collectors_forget(std::span<const RunId> runs, const ClusterDirectory& cluster) {
@@ -267,6 +262,12 @@ Copy fetch(RunDirectory& run, const ClusterDirectory& cluster, Duration limit,
   Loop loop;
   const StopRequest stop(loop);
   Network network(loop, cluster.keys_of(kOperator));
+  // Mending drops what is damaged, and with it every sign of the damage.
+  if (exists(run.outcomes_file()) && !run.has_sound_outcomes() &&
+      !is_on_a_collector(loop, network, cluster.layout(), run.settings().id,
+                         std::max(limit, kLinkTimeout))) {
+    return {};
+  }
   return Collection(loop, network, cluster, run).finish(BootClock::now(), limit, stop, progress);
 }
 

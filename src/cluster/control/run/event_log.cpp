@@ -8,6 +8,8 @@ namespace {
 
 // The time that a link takes to notice that a fault has closed it.
 constexpr Duration kEcho = std::chrono::milliseconds(500);
+// An operator that stands still for less loses no link by it.
+constexpr Duration kStandstill = std::chrono::seconds(1);
 
 }  // namespace
 
@@ -30,14 +32,41 @@ void EventLog::changed(const NodeState& before, const NodeState& after, Duration
   const bool restarted = before.start != 0 && before.start != after.start;
   if (restarted) ++log_.node_restarts;
 
+  if (awake_at_) note_time(now);
+  if (const auto doubt = doubted_.extract(node); doubt && restarted)
+    open_event(node, doubt.mapped());
+
   if (before.reachable && !after.reachable && !explained(node, now)) {
-    open_events_[node] = log_.events.size();
-    log_.events.push_back({.at_s = to_seconds(now), .node = node, .what = "unreachable"});
+    if (woke_at_ && now < *woke_at_ + kLinkTimeout) {
+      doubted_[node] = now;
+    } else {
+      open_event(node, now);
+    }
   } else if (const auto open = open_events_.extract(node)) {
     NodeEvent& event = log_.events[open.mapped()];
     event.for_s = to_seconds(now) - event.at_s;
     if (restarted) event.what = "died";
   }
+}
+
+bool EventLog::awake(Duration now) {
+  note_time(now);
+  const auto confirm = [&](const auto& doubt) {
+    const bool lasts = now > std::max(doubt.second, *woke_at_) + kLinkTimeout;
+    if (lasts) open_event(doubt.first, doubt.second);
+    return lasts;
+  };
+  return std::erase_if(doubted_, confirm) > 0;
+}
+
+void EventLog::note_time(Duration now) {
+  if (now - awake_at_.value_or(now) > kStandstill) woke_at_ = now;
+  awake_at_ = now;
+}
+
+void EventLog::open_event(const std::string& node, Duration since) {
+  open_events_[node] = log_.events.size();
+  log_.events.push_back({.at_s = to_seconds(since), .node = node, .what = "unreachable"});
 }
 
 std::string nodes_json(std::span<const NodeState> nodes) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <string>
 
 #include "cluster/control/status/status.h"
@@ -13,14 +14,23 @@ class EventLog {
  public:
   void struck(const Fault& fault, Duration now);
   void changed(const NodeState& before, const NodeState& after, Duration now);
+  // To be called several times a second. A link that timed out while the operator itself stood
+  // still says nothing of its node, unless it stays closed. Returns whether the log has changed.
+  bool awake(Duration now);
 
   const RunLog& log() const { return log_; }
 
  private:
   // A scenario's fault explains a silence that begins soon after it.
   bool explained(const std::string& node, Duration now) const;
+  void note_time(Duration now);
+  void open_event(const std::string& node, Duration since);
 
   RunLog log_;
+  std::optional<Duration> awake_at_;
+  std::optional<Duration> woke_at_;  // After it last stood still.
+  // The nodes that went out of reach just then, and when.
+  std::map<std::string, Duration> doubted_;
   std::map<std::string, Duration> struck_until_;
   // For each node out of reach without a known reason, its event in the log.
   std::map<std::string, std::size_t> open_events_;

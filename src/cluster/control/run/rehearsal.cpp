@@ -113,7 +113,9 @@ class Rehearsal {
     writer_->save_now();
     options_.announce("On air.");
     AirWatch air(run_.settings());
+    events_.awake(run_time());
     const Subscription looks = loop_.every(kBeat, [&] {
+      if (events_.awake(run_time()) && writer_) writer_->save_soon();
       for (const std::string& news : air.look(monitor_.nodes(), run_time())) {
         options_.announce(news);
       }
@@ -179,10 +181,12 @@ class Rehearsal {
     for (const Fault& fault : scenario_.faults) {
       timers.push_back(loop_.after(from_seconds(fault.at_s) - run_time(), [this, &strike, &fault] {
         if (replaced_) return;
-        const bool struck = strike(fault);
-        options_.announce(
-            fmt::format("At {:g} s: {} {}{}.", fault.at_s, name_of(fault.kind), fault.node,
-                        struck ? "" : " did not happen: no supervisor answers there"));
+        const bool missed = run_time() > from_seconds(fault.at_s) + kLinkTimeout;
+        const bool struck = !missed && strike(fault);
+        const char* excuse = missed ? " did not happen: this command stood still at that time"
+                                    : " did not happen: no supervisor answers there";
+        options_.announce(fmt::format("At {:g} s: {} {}{}.", fault.at_s, name_of(fault.kind),
+                                      fault.node, struck ? "" : excuse));
         if (!struck) return;
         events_.struck(fault, run_time());
         if (writer_) writer_->save_soon();

@@ -25,6 +25,7 @@ void StateWriter::save_now() {
 }
 
 void StateWriter::write(const State& state) {
+  run_.refuse_if_gone();
   const std::string nodes = nodes_json(state.nodes);
   if (std::exchange(saved_nodes_, nodes) != nodes) write_file(run_.path() / kNodesFile, nodes);
   if (std::exchange(saved_log_, state.log) != state.log) run_.write_log(state.log);

@@ -99,6 +99,21 @@ TEST_F(Operator, TellsADeathFromASilence) {
   EXPECT_EQ(log.node_restarts, 1);
 }
 
+TEST_F(Operator, BlamesNoNodeForItsOwnStandstill) {
+  events.awake(2s);
+  for (const char* node : {"host-1", "host-2", "tower-1"}) sees(node, false, 1, 18s);
+  sees("host-1", true, 1, 18200ms);
+  sees("host-2", true, 2, 18300ms);
+  for (Duration now = 18400ms; now < 25s; now += 200ms) events.awake(now);
+  sees("tower-2", false, 1, 25s);
+
+  std::vector<std::string> told;
+  for (const NodeEvent& event : events.log().events) told.push_back(event.node + " " + event.what);
+  EXPECT_EQ(told, (std::vector<std::string>{"host-2 died", "tower-1 unreachable",
+                                            "tower-2 unreachable"}));
+  EXPECT_EQ(events.log().events.at(1).at_s, 18);
+}
+
 TEST_F(Operator, LogsItsOwnFaultOnce) {
   events.struck({FaultKind::kKill, "tower-1", 2, 3}, 2s);
   sees("tower-1", false, 1, 2010ms);
