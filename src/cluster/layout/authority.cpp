@@ -1,6 +1,7 @@
 #include "cluster/layout/authority.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
+#include <fmt/ranges.h>
 #include <openssl/err.h>
 #include <openssl/pem.h>
 #include <openssl/x509v3.h>
@@ -51,6 +52,13 @@ std::string alternative_names(const std::string& name, const std::string& addres
   return fmt::format("DNS:{},{}:{}", name, named ? "DNS" : "IP", address);
 }
 
+Owned<X509> read_certificate(const Path& file) {
+  const Owned<BIO> stream(BIO_new_file(file.c_str(), "r"));
+  return Owned<X509>(stream ? PEM_read_bio_X509(stream.get(), nullptr, nullptr, nullptr) : nullptr);
+}
+
+Owned<EVP_PKEY> new_key() { return own(EVP_PKEY_Q_keygen(nullptr, nullptr, "EC", "P-256")); }
+
 }  // namespace
 
 struct Authority::Identity {
@@ -87,7 +95,7 @@ struct Authority::Identity {
             })};
   }
 
-  Owned<EVP_PKEY> key = own(EVP_PKEY_Q_keygen(nullptr, nullptr, "EC", "P-256"));
+  Owned<EVP_PKEY> key = new_key();
   Owned<X509> certificate = own(X509_new());
 };
 
@@ -114,9 +122,22 @@ Credentials Authority::issue(const std::string& name, const std::string& address
   return member.credentials();
 }
 
+// A trust anchor is a name and a public key. Nobody checks its own signature (RFC 5280, section
+// 6.1.1), so any key may make that, but its name constraints apply (section 4.2.1.10).
+std::string narrow_authority(const Path& authority, std::span<const std::string> names) {
+  const Owned<X509> anchor = read_certificate(authority);
+  if (!anchor) throw BadInput("cannot use the key file " + authority.string());
+  const std::string permitted =
+      fmt::format("critical,permitted;DNS:{}", fmt::join(names, ",permitted;DNS:"));
+  const auto limits =
+      own(X509V3_EXT_conf_nid(nullptr, nullptr, NID_name_constraints, permitted.c_str()));
+  check(X509_add_ext(anchor.get(), limits.get(), -1) == 1);
+  check(X509_sign(anchor.get(), new_key().get(), EVP_sha256()) > 0);
+  return to_pem([&](BIO* out) { return PEM_write_bio_X509(out, anchor.get()); });
+}
+
 bool is_issued_for(const Path& certificate, const std::string& address) {
-  const Owned<BIO> file(BIO_new_file(certificate.c_str(), "r"));
-  const Owned<X509> read(file ? PEM_read_bio_X509(file.get(), nullptr, nullptr, nullptr) : nullptr);
+  const Owned<X509> read = read_certificate(certificate);
   const bool issued =
       read && (X509_check_ip_asc(read.get(), address.c_str(), 0) == 1 ||
                X509_check_host(read.get(), address.data(), address.size(), 0, nullptr) == 1);

@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <span>
 #include <string>
 
 #include "core/base/files.h"
@@ -31,6 +32,10 @@ class Authority {
   struct Identity;
   std::unique_ptr<Identity> root_;
 };
+
+// The authority's certificate as PEM text, changed so that it vouches only for keys whose names
+// and host names are all among `names`. That takes no private key.
+std::string narrow_authority(const Path& authority, std::span<const std::string> names);
 
 // Whether the PEM file holds a certificate that was issued for the address.
 bool is_issued_for(const Path& certificate, const std::string& address);

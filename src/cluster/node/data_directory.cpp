@@ -1,33 +1,90 @@
 #include "cluster/node/data_directory.h"
 
 #include <fcntl.h>
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+#include <spdlog/spdlog.h>
 #include <sys/file.h>
 
+#include <array>
 #include <nlohmann/json.hpp>
 
 #include "core/base/error.h"
+#include "core/coding/checksum.h"
 
 namespace layercast::inline node {
 namespace {
 
-constexpr unsigned kFormat = 3;
+using Json = nlohmann::json;
 
-// Returns whether the label is in today's format.
-bool check_owner(const Path& label_file, const nlohmann::json& own) {
-  const std::string directory = label_file.parent_path();
-  try {
-    const nlohmann::json label = nlohmann::json::parse(read_file(label_file));
-    refuse_newer_format(directory, label.at("format"), kFormat);
-    if (label.at("cluster") != own.at("cluster")) {
-      throw BadInput(directory + " holds the data of another cluster");
-    }
-    if (label.at("node") != own.at("node")) {
-      throw BadInput(directory + " holds the data of " + label.at("node").get<std::string>());
-    }
-    return label.at("format") == kFormat;
-  } catch (const nlohmann::json::exception& error) {
-    throw BadInput(label_file.string() + " is damaged: " + error.what());
+constexpr unsigned kFormat = 4;
+// The first is the one that earlier releases read.
+constexpr std::array kLabelFiles{"node.json", "node-copy.json"};
+
+// What a role would replace or delete as its own, though it may be a user's or a stored run's.
+constexpr std::array kContestedNames{"etcd",      "etcd.old", "generation",
+                                     "saved-log", "run.json", "plans.db"};
+
+void refuse_foreign_files(const Path& directory) {
+  for (const char* name : kContestedNames) {
+    if (!exists(directory / name)) continue;
+    throw BadInput(
+        fmt::format("{} is no node's directory, yet holds {}: give the node an empty one",
+                    directory.string(), name));
   }
+}
+
+Json with_checksum(Json label) {
+  label.erase("checksum");
+  label["checksum"] = std::to_string(checksum(as_bytes(label.dump())).low);
+  return label;
+}
+
+// Nothing if it is damaged. Those of earlier formats have no checksum.
+std::optional<Json> read_label(const Path& file) {
+  const Json label = Json::parse(read_file(file), nullptr, /*allow_exceptions=*/false);
+  if (!label.contains("format") || !label["format"].is_number()) return std::nullopt;
+  const bool sealed = label["format"] == kFormat || label.contains("checksum");
+  if (sealed && label != with_checksum(label)) return std::nullopt;
+  return label;
+}
+
+void check_owner(const std::string& directory, const Json& label, const Json& own) {
+  refuse_newer_format(directory, label["format"], kFormat);
+  if (label.value("cluster", Json()) != own["cluster"]) {
+    throw BadInput(directory + " holds the data of another cluster");
+  }
+  if (const Json node = label.value("node", Json()); node != own["node"]) {
+    throw BadInput(directory + " holds the data of " +
+                   (node.is_string() ? node.get<std::string>() : "another node"));
+  }
+}
+
+// One sound label is enough to tell the owner. Without any, the data could be anybody's.
+void check_and_mend_labels(const Path& directory, const Json& own) {
+  std::vector<Path> outdated;
+  std::optional<Path> damaged;
+  bool checked = false;
+  for (const char* name : kLabelFiles) {
+    const Path file = directory / name;
+    const std::optional<Json> label = exists(file) ? read_label(file) : std::nullopt;
+    if (label) {
+      check_owner(directory, *label, own);
+      checked = true;
+    } else if (!damaged && exists(file)) {
+      damaged = file;
+    }
+    if (label != std::optional(own)) outdated.push_back(file);
+  }
+  if (damaged && !checked) {
+    throw BadInput(fmt::format(
+        "{} is damaged, and has no sound copy. If the directory is this node's, delete {}",
+        damaged->string(), fmt::join(kLabelFiles, " and ")));
+  }
+  if (!checked) refuse_foreign_files(directory);
+  if (damaged) spdlog::error("{} is damaged: writing it again from its copy", damaged->string());
+  // The roles upgrade what they find, after which an older release must keep out.
+  for (const Path& file : outdated) write_file(file, own.dump() + "\n");
 }
 
 }  // namespace
@@ -40,13 +97,9 @@ Descriptor claim_data_directory(const Path& path, const Layout& layout, const No
     throw MachineFailure(path.string() + " is in use by another node");
   }
 
-  const nlohmann::json own{
-      {"format", kFormat}, {"cluster", std::to_string(layout.cluster_id)}, {"node", node.name()}};
-  const Path label_file = path / "node.json";
-  // The roles upgrade what they find, after which an older release must keep out.
-  if (!std::filesystem::exists(label_file) || !check_owner(label_file, own)) {
-    write_file(label_file, own.dump() + "\n");
-  }
+  check_and_mend_labels(path, with_checksum({{"format", kFormat},
+                                             {"cluster", std::to_string(layout.cluster_id)},
+                                             {"node", node.name()}}));
   return lock;
 }
 

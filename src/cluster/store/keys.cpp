@@ -7,6 +7,11 @@
 #include "core/base/error.h"
 
 namespace layercast::inline store {
+namespace {
+
+constexpr const char* kUnsettled = "unsettled/";
+
+}  // namespace
 
 std::string run_key(std::uint64_t serial) {
   return fmt::format("{}{:020}", run_keys().begin, serial);
@@ -22,6 +27,10 @@ std::string plans_prefix(RunId run) { return fmt::format("plans/{:016x}/", run);
 
 std::uint64_t serial_in(const std::string& key) {
   return std::stoull(key.substr(key.find('/') + 1));
+}
+
+std::string unsettled_key(const std::string& key, const std::string& value) {
+  return fmt::format("{}{}/{:016x}", kUnsettled, key, digest_of(value));
 }
 
 std::string deletion_key(const Deletion& deletion) {
@@ -42,7 +51,7 @@ std::vector<KeyRange> covered_by(const Deletion& deletion) {
        {plans_prefix(deletion.id), run_key(deletion.serial), saved_prefix(deletion.serial),
         settings_prefix(deletion.serial)}) {
     ranges.push_back(with_prefix(prefix));
-    ranges.push_back(with_prefix(unsettled(prefix)));
+    ranges.push_back(with_prefix(kUnsettled + prefix));
   }
   return ranges;
 }

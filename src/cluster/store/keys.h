@@ -19,7 +19,7 @@ std::string plans_prefix(RunId run);
 std::uint64_t serial_in(const std::string& key);
 
 // Where a value is kept that lost against another, or could not be told from it.
-inline std::string unsettled(const std::string& key) { return "unsettled/" + key; }
+std::string unsettled_key(const std::string& key, const std::string& value);
 
 // A record is deleted only if one of these covers it, and then stays away whichever disk returns.
 // There is one for each deleted run, and it is kept for good.

@@ -29,6 +29,8 @@ inline constexpr const char* kBegunKey = "begun";
 struct KeyRange {
   std::string begin;
   std::string end;
+
+  bool operator==(const KeyRange&) const = default;
 };
 
 inline std::string key_after(const std::string& key) { return key + '\0'; }
@@ -49,11 +51,13 @@ inline constexpr const char* kUndecided = "undecided";
 // All that clients write. The keys before it are the members' own, and last for one generation.
 inline KeyRange client_keys() { return {"plans/", "\x7f"}; }
 
-// The writes happen if `absent` holds no key and all of `present` are present. The reads follow
-// either way. With any write in it, a transaction goes through the log and is never stale.
+// The writes happen if `absent` holds no key, all of `present` are present, and no key of
+// `unchanged` was written after its revision. The reads follow either way. With any write in it, a
+// transaction goes through the log and is never stale.
 struct Transaction {
   std::vector<KeyRange> absent;
   std::vector<std::string> present;
+  std::vector<std::pair<KeyRange, std::uint64_t>> unchanged;
   Records puts;
   std::vector<KeyRange> deletes;
   std::vector<KeyRange> reads;

@@ -2,6 +2,8 @@
 #include <gtest/gtest.h>
 #include <httplib.h>
 
+#include <fstream>
+
 #include "cluster/node/data_directory.h"
 #include "cluster/node/metrics_page.h"
 #include "support/test_cluster.h"
@@ -38,8 +40,39 @@ TEST_F(DataDirectory, IsRefusedToAnotherNodeOrCluster) {
 
 TEST_F(DataDirectory, IsRefusedInANewerFormat) {
   make_directory(path);
-  write_file(path / "node.json", R"({"format": 4})");
+  write_file(path / "node.json", R"({"format": 5})");
   EXPECT_THAT([&] { claim(cluster, "host-1"); }, ThrowsMessage<BadInput>(HasSubstr("newer")));
+}
+
+TEST_F(DataDirectory, AFlippedBitInALabelIsMendedAndLetsNoOtherNodeIn) {
+  claim(cluster, "host-1");
+  const std::string label = read_file(path / "node.json");
+  for (const char* name : {"node.json", "node-copy.json"}) {
+    for (std::size_t byte = 0; byte < label.size(); ++byte) {
+      std::string damaged = label;
+      damaged[byte] ^= static_cast<char>(1 << byte % 8);
+      std::ofstream(path / name) << damaged;
+      ASSERT_THROW(claim(cluster, "tower-1"), BadInput) << damaged;
+      ASSERT_TRUE(claim(cluster, "host-1")) << damaged;
+      ASSERT_THAT(read_file(path / name), testing::StartsWith(label.substr(0, label.size() - 1)));
+    }
+  }
+}
+
+TEST_F(DataDirectory, IsRefusedIfNoLabelCanTellItsOwner) {
+  claim(cluster, "host-1");
+  for (const char* name : {"node.json", "node-copy.json"}) write_file(path / name, "scribble");
+  EXPECT_THAT([&] { claim(cluster, "host-1"); }, ThrowsMessage<BadInput>(HasSubstr("damaged")));
+}
+
+TEST_F(DataDirectory, IsRefusedIfItHasNoLabelAndFilesThatTheNodeWouldDelete) {
+  for (const char* name : {"etcd", "run.json"}) {
+    make_directory(path / name);
+    EXPECT_THAT([&] { claim(cluster, "store-1"); }, ThrowsMessage<BadInput>(HasSubstr(name)));
+    remove(path / name);
+  }
+  make_directory(path / "lost+found");
+  EXPECT_TRUE(claim(cluster, "store-1"));
 }
 
 TEST(MetricsPage, ShowsARolesCountersBesideTheCommonOnes) {

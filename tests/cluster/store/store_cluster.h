@@ -48,7 +48,7 @@ class StoreCluster {
   Path disk(Member member) const { return cluster_.root / node(member).name(); }
   const Node& node(Member member) const { return cluster_.layout().nodes[member]; }
   const Layout& layout() const { return cluster_.layout(); }
-  Keys keys() const { return cluster_.directory.keys_of(kOperator); }
+  Keys keys(const std::string& name = kOperator) const { return cluster_.directory.keys_of(name); }
   StoreClient& client() { return client_; }
   EtcdGateway gateway(Member member) const { return gateway(member, keys()); }
   EtcdGateway gateway(Member member, const Keys& keys) const;

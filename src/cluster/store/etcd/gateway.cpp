@@ -55,13 +55,17 @@ Json compare_creation(const KeyRange& range, const char* with_zero) {
   return compare;
 }
 
-Json to_json(const Transaction& transaction) {
+Json to_json(const Transaction& transaction, bool stale) {
   Json compare = Json::array();
   Json success = Json::array();
   Json failure = Json::array();
   for (const auto& range : transaction.absent) compare.push_back(compare_creation(range, "EQUAL"));
   for (const auto& key : transaction.present)
     compare.push_back(compare_creation(only(key), "GREATER"));
+  for (const auto& [range, revision] : transaction.unchanged) {
+    compare.emplace_back(to_json(range))
+        .update({{"target", "MOD"}, {"result", "LESS"}, {"mod_revision", revision + 1}});
+  }
   for (const auto& [key, value] : transaction.puts) {
     success.push_back({{"request_put", {{"key", to_base64(key)}, {"value", to_base64(value)}}}});
   }
@@ -71,6 +75,7 @@ Json to_json(const Transaction& transaction) {
   const auto read = [&](const KeyRange& range) {
     Json request = to_json(range);
     request["limit"] = transaction.read_limit;
+    request["serializable"] = stale;
     if (transaction.last_keys_only) {
       request.update({{"sort_order", "DESCEND"}, {"sort_target", "KEY"}, {"keys_only", true}});
     }
@@ -104,11 +109,16 @@ class EtcdGateway::Connection {
     static const auto previous_handler [[maybe_unused]] = std::signal(SIGPIPE, SIG_IGN);
     client_.set_ca_cert_path(keys.authority);
     client_.enable_server_certificate_verification(true);
+    // The library checks only the address, which other nodes may share.
+    ensure(X509_VERIFY_PARAM_set1_host(SSL_CTX_get0_param(client_.ssl_context()), name_.data(),
+                                       name_.size()) == 1);
     client_.set_keep_alive(true);
     client_.set_tcp_nodelay(true);
     // A member without a leader then refuses at once, instead of holding the request.
     client_.set_default_headers({{"Grpc-Metadata-Hasleader", "true"}});
   }
+
+  void do_without_leader() { client_.set_default_headers({}); }
 
   void set_patience(Duration patience) {
     client_.set_connection_timeout(patience);
@@ -143,8 +153,13 @@ EtcdGateway::~EtcdGateway() = default;
 
 void EtcdGateway::set_patience(Duration patience) { connection_->set_patience(patience); }
 
+void EtcdGateway::accept_stale_reads() {
+  stale_ = true;
+  connection_->do_without_leader();
+}
+
 EtcdGateway::Answer EtcdGateway::transact(const Transaction& transaction) {
-  const Json reply = connection_->call("kv/txn", to_json(transaction));
+  const Json reply = connection_->call("kv/txn", to_json(transaction, stale_));
   Answer answer{.written = reply.value("succeeded", false),
                 .revision = number(child(reply, "header"), "revision")};
   for (const Json& response : child(reply, "responses")) {
@@ -161,6 +176,7 @@ EtcdGateway::Answer EtcdGateway::transact(const Transaction& transaction) {
 std::uint64_t EtcdGateway::count(const KeyRange& range) {
   Json request = to_json(range);
   request["count_only"] = true;
+  request["serializable"] = stale_;
   return number(connection_->call("kv/range", request), "count");
 }
 

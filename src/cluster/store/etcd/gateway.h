@@ -50,6 +50,9 @@ class EtcdGateway {
   // The longest silence that later calls put up with.
   void set_patience(Duration patience);
 
+  // From now on reads need no leader, and give what this member has applied.
+  void accept_stale_reads();
+
   Answer transact(const Transaction& transaction);
   std::uint64_t count(const KeyRange& range);
   // Frees the space of what was deleted before `revision`.
@@ -69,6 +72,7 @@ class EtcdGateway {
 
   Node member_;
   std::unique_ptr<Connection> connection_;
+  bool stale_ = false;
 };
 
 }  // namespace layercast::inline store

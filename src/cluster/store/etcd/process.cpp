@@ -6,6 +6,8 @@
 #include <csignal>
 #include <fstream>
 
+#include "cluster/layout/address.h"
+#include "cluster/layout/authority.h"
 #include "cluster/store/etcd/gateway.h"
 #include "os/programs.h"
 
@@ -17,39 +19,55 @@ constexpr std::uintmax_t kMostOutputBytes = 1 << 20;
 
 Path earlier(const Path& output) { return output.string() + ".1"; }
 
-EtcdFlags security(const Keys& keys) {
-  EtcdFlags flags;
+// The cluster's authority, as one that vouches for the nodes of these roles alone.
+std::string authority_for(const NodeContext& context, std::initializer_list<RoleKind> roles,
+                          std::vector<std::string> names = {}) {
+  for (const RoleKind role : roles) {
+    for (const Node& node : context.layout.with_role(role)) {
+      names.push_back(node.name());
+      if (kind_of_address(node.address) == AddressKind::kHostName) names.push_back(node.address);
+    }
+  }
+  return narrow_authority(context.keys.authority, names);
+}
+
+EtcdFlags security(const Keys& keys, const Path& clients, const Path& peers) {
+  EtcdFlags flags{{"trusted-ca-file", clients}, {"peer-trusted-ca-file", peers}};
   for (const std::string side : {"", "peer-"}) {
     flags[side + "client-cert-auth"] = "true";
-    flags[side + "trusted-ca-file"] = keys.authority;
     flags[side + "cert-file"] = keys.certificate;
     flags[side + "key-file"] = keys.private_key;
   }
   return flags;
 }
 
-// Asked once, since it takes a start of etcd.
-const std::string& version_of(const Path& program, const Path& scratch) {
+// Asked until it has answered once, since it takes a start of etcd.
+const std::string& version_of(const Path& program) {
   static const std::string version = [&] {
-    Child({.program = program,
-           .arguments = {"--version"},
-           .log = scratch,
-           .environment = std::vector<std::string>{}})
-        .wait();
-    std::string text = read_file(scratch);
-    remove(scratch);
+    const MemoryFile output;
+    const Ending ending = Child({.program = program,
+                                 .arguments = {"--version"},
+                                 .log = output.path(),
+                                 .environment = std::vector<std::string>{}})
+                              .wait();
+    std::string text = read_file(output.path());
+    if (!text.starts_with("etcd Version: ")) {
+      throw MachineFailure(
+          fmt::format("{} {} without its version", program.string(), ending.describe()));
+    }
     return text;
   }();
   return version;
 }
 
-Launch prepare(const NodeContext& context, EtcdFlags flags) {
+Launch prepare(const NodeContext& context, EtcdFlags flags, const MemoryFile& clients,
+               const MemoryFile& peers) {
   const Path program = find_program("etcd");
   const Path output = context.data_directory / kOutput;
   std::error_code ignored;
   rename(output, earlier(output), ignored);
-  flags.merge(security(context.keys));
-  flags.merge(tuning_flags(version_of(program, output)));
+  flags.merge(security(context.keys, clients.path(), peers.path()));
+  flags.merge(tuning_flags(version_of(program)));
   flags["data-dir"] = EtcdProcess::files_in(context.data_directory);
 
   // None of our own variables: ETCD_* would act as flags, and HTTPS_PROXY would divert its links.
@@ -57,7 +75,8 @@ Launch prepare(const NodeContext& context, EtcdFlags flags) {
   // live heap, which is mostly the log.
   Launch launch{.program = program,
                 .log = output,
-                .environment = std::vector<std::string>{"GOMAXPROCS=1", "GOGC=25"}};
+                .environment = std::vector<std::string>{"GOMAXPROCS=1", "GOGC=25"},
+                .shared = {clients.descriptor(), peers.descriptor()}};
   for (const auto& [name, value] : flags) {
     launch.arguments.push_back(fmt::format("--{}={}", name, value));
   }
@@ -120,7 +139,10 @@ EtcdFlags address_flags(const Node& self, Port client, Port peer) {
 }
 
 EtcdProcess::EtcdProcess(const NodeContext& context, EtcdFlags flags)
-    : output_(context.data_directory / kOutput), child_(prepare(context, std::move(flags))) {}
+    : output_(context.data_directory / kOutput),
+      clients_(authority_for(context, {RoleKind::kStore, RoleKind::kTower}, {kOperator})),
+      peers_(authority_for(context, {RoleKind::kStore})),
+      child_(prepare(context, std::move(flags), clients_, peers_)) {}
 
 EtcdFlags member_flags(const NodeContext& context, const std::string& token, bool bootstrap) {
   ensure(!exists(EtcdProcess::files_in(context.data_directory)));

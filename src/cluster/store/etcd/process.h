@@ -5,6 +5,7 @@
 #include <string>
 
 #include "cluster/node/role.h"
+#include "os/memory_file.h"
 #include "os/process.h"
 
 namespace layercast::inline store {
@@ -20,7 +21,8 @@ EtcdFlags address_flags(const Node& self, Port client, Port peer);
 EtcdFlags member_flags(const NodeContext& context, const std::string& token, bool bootstrap);
 
 // One etcd, whose files are scratch: they are never synced, and no later etcd reads them. It is
-// killed with this object.
+// killed with this object. Its client port takes the keys of members, towers and the operator, and
+// its peer port those of members.
 class EtcdProcess {
  public:
   EtcdProcess(const NodeContext& context, EtcdFlags flags);
@@ -39,6 +41,9 @@ class EtcdProcess {
 
  private:
   Path output_;
+  // Whom each of its ports trusts.
+  MemoryFile clients_;
+  MemoryFile peers_;
   Child child_;
   bool frozen_ = false;
 };

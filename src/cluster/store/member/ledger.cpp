@@ -2,40 +2,32 @@
 
 #include <spdlog/spdlog.h>
 
+#include "cluster/store/keys.h"
+#include "cluster/store/member/ledger_format.h"
+#include "cluster/store/member/ledger_salvage.h"
 #include "results/storage/damaged_files.h"
 
 namespace layercast::inline store {
-namespace {
-
-constexpr Database::Schema kSchema{1, R"(
-  CREATE TABLE IF NOT EXISTS generation (number INTEGER NOT NULL);
-  CREATE TABLE IF NOT EXISTS records (key BLOB PRIMARY KEY, seal INTEGER, value BLOB))"};
-
-// Covers the key too, so that a value cannot pass for another key's.
-std::uint64_t seal_of(const std::string& key, std::uint64_t digest) {
-  return digest_of(key) ^ digest;
-}
-
-std::uint64_t number_in(SQLite::Statement& row) {
-  return row.executeStep() ? row.getColumn(0).getInt64() : 0;
-}
-
-}  // namespace
 
 Ledger::Ledger(const Path& file) {
-  try {
-    open(file);
-  } catch (const DamagedFile& damage) {
-    spdlog::error("{}: going on without it, and keeping it as {}", damage.what(),
-                  set_aside_place(file).string());
+  const auto start_anew = [&](const Error& damage) {
+    spdlog::error("{}: keeping it as {}", damage.what(), set_aside_place(file).string());
     database_.reset();
     set_aside(file);
     open(file);
+  };
+  try {
+    open(file);
+  } catch (const DamagedFile& damage) {
+    start_anew(damage);
+  } catch (const BadInput& newer_format) {
+    start_anew(newer_format);
   }
+  if (generation() == 0 && exists(set_aside_place(file))) salvage(set_aside_place(file));
 }
 
 void Ledger::open(const Path& file) {
-  database_ = std::make_unique<Database>(file, kSchema, true);
+  database_ = std::make_unique<Database>(file, kLedgerSchema, true);
   database_->check_structure();
   generation();
   PageSize size;
@@ -47,16 +39,17 @@ void Ledger::open(const Path& file) {
   }
 }
 
-// A second row repeats it, except in the ledgers of release 0.3.0.
-std::uint64_t Ledger::generation() {
-  return database_->read([&] {
-    SQLite::Statement& rows = database_->query("SELECT number FROM generation ORDER BY rowid");
-    const std::uint64_t generation = number_in(rows);
-    const std::uint64_t copy = rows.isDone() ? 0 : number_in(rows);
-    if (copy != 0 && copy != generation) throw DamagedFile("the ledger's generation is damaged");
-    return generation;
-  });
+// The generation is set last, so a salvage that was cut short is repeated. One that is unknown
+// ranks below all others, but above that of a ledger that has nothing to give.
+void Ledger::salvage(const Path& damaged) {
+  const std::uint64_t generation =
+      salvage_ledger(damaged, [this](const Records& page) { write(page); });
+  const std::uint64_t saved = count(client_keys());
+  spdlog::warn("{} records were saved from {}", saved, damaged.string());
+  if (saved > 0) set_generation(std::max<std::uint64_t>(generation, 1));
 }
+
+std::uint64_t Ledger::generation() { return generation_in(*database_); }
 
 void Ledger::set_generation(std::uint64_t generation) {
   database_->write([&] {
@@ -72,10 +65,7 @@ Records Ledger::read(const KeyRange& range, std::size_t limit) {
         "SELECT key, seal, value FROM records WHERE key >= ? AND key < ? ORDER BY key LIMIT ?",
         range.begin, range.end, limit);
     while (row.executeStep()) {
-      const std::string key = row.getColumn(0).getString();
-      const std::string& value = records[key] = row.getColumn(2).getString();
-      if (seal_of(key, digest_of(value)) !=
-          static_cast<std::uint64_t>(row.getColumn(1).getInt64())) {
+      if (!add_if_sealed(row, records)) {
         throw DamagedFile("a record in the store's ledger fails its checksum");
       }
     }
@@ -105,22 +95,22 @@ KeyRange Ledger::front(const KeyRange& range, std::size_t records) {
 }
 
 // What stands already is left alone, since a commit that changes nothing needs no sync.
-void Ledger::write(const Records& records, const std::optional<KeyRange>& replacing) {
+void Ledger::write(const Records& records) {
   database_->write([&] {
-    const auto erase = [this](const std::string& begin, const std::string& end) {
-      database_->query("DELETE FROM records WHERE key >= ? AND key < ?", begin, end).exec();
-    };
-    std::string gap = replacing ? replacing->begin : "";
     for (const auto& [key, value] : records) {
-      if (replacing) erase(std::exchange(gap, key_after(key)), key);
       database_
           ->query(
               "INSERT INTO records VALUES (?, ?, ?) ON CONFLICT (key) DO UPDATE SET "
               "seal = excluded.seal, value = excluded.value WHERE seal != excluded.seal",
-              key, seal_of(key, digest_of(value)), value)
+              key, seal_of(key, value), value)
           .exec();
     }
-    if (replacing) erase(gap, replacing->end);
+    for (const auto& [key, value] : records) {
+      if (!key.starts_with(deletion_keys().begin)) continue;
+      for (const auto& [begin, end] : covered_by(parse_deletion_key(key))) {
+        database_->query("DELETE FROM records WHERE key >= ? AND key < ?", begin, end).exec();
+      }
+    }
   });
 }
 

@@ -2,7 +2,6 @@
 
 #include <cstdint>
 #include <memory>
-#include <optional>
 
 #include "cluster/store/records.h"
 #include "core/base/files.h"
@@ -14,8 +13,8 @@ namespace layercast::inline store {
 // and changes are synced before they return. They throw MachineFailure if the disk fails.
 class Ledger {
  public:
-  // Checks every record. A damaged file is set aside, as if the disk had been wiped. Throws
-  // BadInput for a newer format.
+  // Checks every record. A damaged file is set aside, and its sound records are kept. A newer
+  // format counts as damage, since the data directory's label keeps a newer release's files out.
   explicit Ledger(const Path& file);
 
   // The last generation that it has equalled, or 0.
@@ -29,11 +28,12 @@ class Ledger {
   // The start of the range that holds its first `records` records, or all of it.
   KeyRange front(const KeyRange& range, std::size_t records);
 
-  // Overwrites what the keys held. With a range, it also deletes all other keys in it.
-  void write(const Records& records, const std::optional<KeyRange>& replacing = {});
+  // Overwrites what the keys held. A Deletion among them takes all that it covers away.
+  void write(const Records& records);
 
  private:
   void open(const Path& file);
+  void salvage(const Path& damaged);
 
   std::unique_ptr<Database> database_;
 };

@@ -4,12 +4,19 @@
 
 namespace layercast::inline store {
 
+Counter& refused_store_links(Metrics& metrics) {
+  return metrics.counter("store_links_refused_total", "Links from roles that may not use them");
+}
+
 LedgerService::LedgerService(const NodeContext& context, Sync sync)
     : sync_(std::move(sync)),
       service_(context.network.serve(kLedgerService, [this, &context](std::unique_ptr<Link> link) {
         const Node* node = context.layout.find(link->peer());
         const bool is_tower = node != nullptr && node->role == RoleKind::kTower;
-        if (is_tower || link->peer() == kOperator) admit(std::move(link));
+        if (!is_tower && link->peer() != kOperator) {
+          return refused_store_links(context.metrics).Increment();
+        }
+        admit(std::move(link));
       })) {}
 
 void LedgerService::admit(const std::shared_ptr<Link>& link) {

@@ -9,6 +9,8 @@
 
 namespace layercast::inline store {
 
+Counter& refused_store_links(Metrics& metrics);
+
 // A member's end of LedgerQuorum's links.
 class LedgerService {
  public:

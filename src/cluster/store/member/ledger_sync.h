@@ -1,14 +1,17 @@
+// Keeps a ledger and one etcd process equal, by giving each what only the other has. etcd's answers
+// never go back in time. Nothing is deleted but by a Deletion. Where the two differ, etcd's value
+// stands, and the ledger's is kept as unsettled.
+//
+// Calls block, throw EtcdFailure, and may be repeated after one.
 #pragma once
 
-#include <optional>
+#include <deque>
 
 #include "cluster/store/etcd/gateway.h"
 #include "cluster/store/member/ledger.h"
 
 namespace layercast::inline store {
 
-// Keeps a ledger equal to one etcd process, whose answers never go back in time. Calls block, throw
-// EtcdFailure, and may be repeated after one.
 class LedgerSync {
  public:
   LedgerSync(EtcdGateway& etcd, Ledger& ledger) : etcd_(etcd), ledger_(ledger) {}
@@ -16,18 +19,33 @@ class LedgerSync {
   // Copies those of the records that the ledger lacks. Returns whether it then holds them all.
   bool sync(const Digests& records);
 
-  // Takes one short step of a pass over all keys, and returns whether the pass is over. The first
-  // pass compares every value. Later ones find what no client asked for, and what was deleted.
+  // Each of these three takes one short step of a pass, and returns whether the pass is over.
+
+  // Over all keys. The first pass compares every value, and later ones only where counts differ.
   bool compare();
+  // Over the deletions alone. A ledger may fill a generation only after this.
+  bool share_deletions();
+  // Copies what the ledger lacks from an etcd that has no quorum. Nothing else may follow it.
+  bool rescue();
 
  private:
-  bool counts_agree(const KeyRange& range) { return etcd_.count(range) == ledger_.count(range); }
+  void begin_pass(std::deque<KeyRange> ranges);
+  // Returns whether the pass is over.
+  bool step();
+  bool counts_agree(const KeyRange& range);
+  // Both return false if etcd has changed meanwhile, so that the page must be compared again.
+  bool offer(const Records& records);
+  bool offer_run(const std::string& key, const std::string& header);
+  Transaction unless_deleted() const;
 
   EtcdGateway& etcd_;
   Ledger& ledger_;
-  std::optional<KeyRange> rest_;
-  // Between deletions the ledger is a subset of etcd, and equal counts mean equal records.
-  bool is_subset_ = false;
+  std::deque<KeyRange> rest_;  // Of the pass.
+  // The ledger has all deletions up to this revision, once the pass has got past them.
+  std::uint64_t revision_ = 0;
+  // Every value has been compared, so equal counts mean equal records.
+  bool compared_ = false;
+  bool rescuing_ = false;
   PageSize page_size_;
 };
 

@@ -1,8 +1,8 @@
 #include "cluster/store/member/ledger_upload.h"
 
-#include <fmt/core.h>
 #include <spdlog/spdlog.h>
 
+#include "cluster/store/keys.h"
 #include "cluster/store/messages.h"
 
 namespace layercast::inline store {
@@ -56,7 +56,7 @@ bool LedgerUpload::claim_next(Transaction write) {
     Claims claims = parse_claims(earlier);
     claims[etcd_.member().index] = {ledger_.generation(), digest};
     write.puts[dispute] = serialize(claims);
-    const std::string copy = fmt::format("unsettled/{}/{:016x}", key, digest);
+    const std::string copy = unsettled_key(key, value);
     write.puts[copy] = value;
     if (const std::optional<std::uint64_t> ruling = settle(claims); !ruling || ruling == digest) {
       write.puts[key] = ruling ? value : kUndecided;

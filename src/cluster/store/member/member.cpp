@@ -33,6 +33,9 @@ constexpr Duration kFirstTolerance = 10s;
 constexpr Duration kPauseAfterFailedStart = 500ms;
 constexpr int kFailedStartsToReport = 3;
 
+// A stranded etcd that leaves so many requests unanswered is given up without a copy.
+constexpr int kMostFailedRescues = 3;
+
 class Member : public Role {
  public:
   explicit Member(const NodeContext& context) : context_(context) { begin_incarnation(); }
@@ -54,6 +57,8 @@ class Member : public Role {
     etcd_.reset();
     set_serving(false);
     unwell_for_ = {};
+    stranded_ = false;
+    failed_rescues_ = 0;
     due_ = BootClock::now() + (failed_starts_ > 0 ? kPauseAfterFailedStart : Duration{});
     me_ = {.incarnation = random_id()};
     busy_ = true;
@@ -131,14 +136,19 @@ class Member : public Role {
     step();
   }
 
+  void start_over(const std::string& reason) {
+    spdlog::warn("starting over: {}", reason);
+    begin_incarnation();
+  }
+
   void step() {
-    if (const std::optional<std::string> reason = reason_to_start_over()) {
-      spdlog::warn("starting over: {}", *reason);
-      begin_incarnation();
-    }
+    if (const std::optional<std::string> reason = reason_to_start_over()) start_over(*reason);
+    if (stranded_) due_ = std::min(due_, BootClock::now() + kTick / 2);
     if (busy_ || context_.network.is_cut() || BootClock::now() < due_) return;
     if (me_.phase == Phase::kWaiting) {
       seek_generation();
+    } else if (stranded_) {
+      rescue();
     } else {
       tend_etcd();
     }
@@ -152,8 +162,8 @@ class Member : public Role {
       if (failed_start && ++failed_starts_ >= kFailedStartsToReport) obstacle_ = *ending;
       return ending;
     }
-    if (is_stranded(peers_.members(), context_.self.index)) return "the quorum is lost for good";
-    if (unwell_for_ <= tolerance_) return std::nullopt;
+    stranded_ = stranded_ || is_stranded(peers_.members(), context_.self.index);
+    if (stranded_ || unwell_for_ <= tolerance_) return std::nullopt;
     tolerance_ *= 2;
     return fmt::format("etcd has not served for {:.0f} s", to_seconds(unwell_for_));
   }
@@ -215,6 +225,31 @@ class Member : public Role {
         });
   }
 
+  // Its etcd may hold the last copy of a record, so it is not ended before the ledger has that,
+  // however long the disk takes.
+  void rescue() {
+    set_serving(false);
+    struct Step {
+      bool over = false;
+      bool unanswered = false;
+    };
+    const auto last = std::make_shared<Step>();
+    const auto copy = [this, last] {
+      try {
+        last->over = replica_->rescue();
+      } catch (const EtcdFailure&) {
+        last->unanswered = true;
+      }
+      return Headway::kSome;
+    };
+    ask(copy, [this, last](Headway /*headway*/) {
+      if (last->unanswered && !context_.network.is_cut()) ++failed_rescues_;
+      if (last->over || failed_rescues_ >= kMostFailedRescues) {
+        start_over("the quorum is lost for good");
+      }
+    });
+  }
+
   void set_serving(bool serving) {
     serving_ = serving;
     serving_gauge_.Set(serving ? 1 : 0);
@@ -243,6 +278,8 @@ class Member : public Role {
   Duration unwell_for_{};
   Duration tolerance_ = kFirstTolerance;
   int failed_starts_ = 0;
+  bool stranded_ = false;
+  int failed_rescues_ = 0;
   std::string obstacle_;
 
   std::optional<Replica> replica_;  // The worker's alone.

@@ -1,5 +1,6 @@
 #include "cluster/store/member/peer_links.h"
 
+#include "cluster/store/member/ledger_service.h"
 #include "cluster/store/messages.h"
 
 namespace layercast::inline store {
@@ -11,7 +12,13 @@ constexpr const char* kService = "store";
 
 PeerLinks::PeerLinks(const NodeContext& context, const std::function<void()>& changed)
     : self_(context.self.index),
-      service_(context.network.serve(kService, std::bind_front(&PeerLinks::admit, this))) {
+      service_(context.network.serve(kService, [this, &context](std::unique_ptr<Link> link) {
+        const Node* node = context.layout.find(link->peer());
+        if (node == nullptr || node->role != RoleKind::kStore) {
+          return refused_store_links(context.metrics).Increment();
+        }
+        admit(std::move(link));
+      })) {
   for (const Node& peer : context.layout.with_role(RoleKind::kStore)) {
     if (peer.index == self_) continue;
     const auto hear = [this, index = peer.index, changed](const std::optional<MemberState>& state) {

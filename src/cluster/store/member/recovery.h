@@ -69,8 +69,8 @@ std::optional<ClusterConfig> config_to_bootstrap(const Members& members, std::ui
 // The configuration of the generation that a waiting member asks to join as a learner.
 std::optional<ClusterConfig> config_to_join(const Members& members, std::uint32_t self);
 
-// Whether a member's generation can never commit again, or never open. It then ends its etcd, so
-// that a new one can be bootstrapped. Doing so needlessly costs only time.
+// Whether a member's generation can never commit again, or never open. It then copies its etcd and
+// ends it, so that a new one can be bootstrapped. Doing so needlessly costs only time.
 bool is_stranded(const Members& members, std::uint32_t self);
 
 }  // namespace layercast::inline store

@@ -58,9 +58,15 @@ Headway Replica::bootstrap(const ClusterConfig& config) {
     return std::exchange(revision_, state.revision) < state.revision ? Headway::kSome
                                                                      : Headway::kNone;
   }
-  upload_.advance(config, turn);
+  if (deletions_shared_in_ == turn) {
+    upload_.advance(config, turn);
+  } else if (sync_.share_deletions()) {
+    deletions_shared_in_ = turn;
+  }
   return Headway::kSome;
 }
+
+bool Replica::rescue() { return !admitted_ || sync_.rescue(); }
 
 bool Replica::seek_promotion() {
   const EtcdGateway::Status status = own_.status();

@@ -31,6 +31,10 @@ class Replica {
   // Whether the ledger now holds these records. Only for a member that votes.
   bool sync(const Digests& records) { return sync_.sync(records); }
 
+  // Takes the next short step of copying an etcd that has lost its quorum, and returns whether the
+  // ledger then has all of it. Nothing else may follow it.
+  bool rescue();
+
  private:
   Headway bootstrap(const ClusterConfig& config);
   bool seek_promotion();
@@ -41,6 +45,7 @@ class Replica {
   Ledger ledger_;
   LedgerUpload upload_{own_, ledger_};
   LedgerSync sync_{own_, ledger_};
+  std::optional<std::size_t> deletions_shared_in_;  // A turn of filling the generation.
   MemberId learner_ = 0;
   std::uint64_t revision_ = 0;  // The last seen while bootstrapping.
   bool admitted_ = false;       // Its etcd votes in an open generation.

@@ -103,7 +103,7 @@ void import_old_records(const NodeContext& context, Ledger& ledger) {
     remove(log);
     sync_directory(directory);
   }
-  if (const Path files = directory / "etcd"; exists(files)) {
+  if (const Path files = directory / "etcd"; exists(files / "member")) {
     import_etcd_files(context, files, ledger);
     remove_all(EtcdProcess::files_in(directory));
     rename(files, directory / "etcd.old");

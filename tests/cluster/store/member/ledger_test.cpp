@@ -5,6 +5,7 @@
 #include <fstream>
 #include <numeric>
 
+#include "cluster/store/keys.h"
 #include "support/temporary_directory.h"
 
 namespace layercast {
@@ -18,26 +19,57 @@ class LedgerTest : public testing::Test {
   const Path file = directory / "ledger.db";
 };
 
-TEST_F(LedgerTest, AReplacementDeletesOnlyWithinItsRange) {
-  Ledger(file).write({{"q1", "a"}, {"q2", "b"}, {"q3", "c"}, {"q5", "d"}, {"q6", "e"}});
-  Ledger(file).write({{"q3", "new"}, {"q4", "f"}}, KeyRange{"q2", "q6"});
-  EXPECT_EQ(all(), (Records{{"q1", "a"}, {"q3", "new"}, {"q4", "f"}, {"q6", "e"}}));
+TEST_F(LedgerTest, ADeletionTakesAwayItsOwnRunAlone) {
+  const auto run = [](std::uint64_t serial, RunId id) {
+    return Records{{plans_prefix(id) + "0", "a"},
+                   {run_key(serial), "b"},
+                   {settings_prefix(serial) + "0", "c"},
+                   {unsettled_key(plans_prefix(id) + "0", "d"), "d"}};
+  };
+  Ledger(file).write(run(5, 50));
+  Ledger(file).write(run(6, 60));
+  Records left{{deletion_key({5, 50}), "deleted"}};
+  Ledger(file).write(left);
+  left.merge(run(6, 60));
+  EXPECT_EQ(all(), left);
 }
 
-TEST_F(LedgerTest, OneChangedByteSetsItAside) {
-  Ledger(file).write({{"q", "a precious value"}});
+TEST_F(LedgerTest, OneChangedByteSetsItAsideAndCostsOneRecord) {
+  Ledger(file).write({{"q", "before"}, {"r", "a precious value"}, {"s", "after"}});
   Ledger(file).set_generation(7);
   std::string bytes = read_file(file);
   bytes[bytes.find("precious")] ^= 1;
   write_file(file, bytes);
 
-  EXPECT_THAT(all(), testing::IsEmpty());
-  EXPECT_EQ(Ledger(file).generation(), 0);
-  EXPECT_TRUE(exists(directory / "ledger.db.damaged"));
+  EXPECT_EQ(all(), (Records{{"q", "before"}, {"s", "after"}}));
+  EXPECT_EQ(Ledger(file).generation(), 7);
+  EXPECT_THAT(read_file(directory / "ledger.db.damaged"), testing::HasSubstr("recious"));
+}
+
+TEST_F(LedgerTest, ALostPageCostsOnlyItsOwnRecords) {
+  constexpr std::size_t kPageBytes = 4096;
+  Records records;
+  for (int i = 100; i < 190; ++i) {
+    records["q" + std::to_string(i)] = "value " + std::to_string(i) + std::string(900, '.');
+  }
+  Ledger(file).write(records);
+  const std::string whole = read_file(file);
+  for (const char* victim : {"value 100", "value 150", "value 189"}) {
+    const TemporaryDirectory disk;
+    std::string bytes = whole;
+    bytes.replace(bytes.find(victim) / kPageBytes * kPageBytes, kPageBytes, kPageBytes, '\0');
+    write_file(disk / "ledger.db", bytes);
+    Records left = records;
+    std::erase_if(left, [&](const auto& one) { return bytes.find(one.second) == bytes.npos; });
+
+    Ledger ledger(disk / "ledger.db");
+    EXPECT_EQ(ledger.read(client_keys(), 100), left) << victim;
+    EXPECT_GT(ledger.generation(), 0);
+  }
 }
 
 // Every bit of the file's header and of the generation, and a sample of the first page's schema.
-TEST_F(LedgerTest, AfterAnyFlippedBitItIsWholeOrSetAsideAndWorks) {
+TEST_F(LedgerTest, AfterAnyFlippedBitOutsideItsRecordsItKeepsThemAndWorks) {
   constexpr std::size_t kHeaderBits = std::size_t{8} * 112;
   constexpr std::size_t kPageBits = std::size_t{8} * 4096;
   constexpr std::uint64_t kGeneration = 0x616263646566;  // "abcdef"
@@ -59,9 +91,8 @@ TEST_F(LedgerTest, AfterAnyFlippedBitItIsWholeOrSetAsideAndWorks) {
     std::ofstream(disk / "ledger.db") << bytes;
 
     Ledger ledger(disk / "ledger.db");
-    const bool set_aside = exists(disk / "ledger.db.damaged");
-    ASSERT_EQ(ledger.read(client_keys(), 100), set_aside ? Records() : records);
-    ASSERT_EQ(ledger.generation(), set_aside ? 0 : kGeneration);
+    ASSERT_EQ(ledger.read(client_keys(), 100), records);
+    ASSERT_THAT(ledger.generation(), testing::AnyOf(kGeneration, 1));
     ledger.write({{"s", std::string(5000, 'c')}});
   }
 }
@@ -78,11 +109,12 @@ TEST_F(LedgerTest, ASecondDamagedFileDoesNotReplaceTheFirst) {
   EXPECT_THAT(kept, testing::IsSupersetOf({"first scribble", "second scribble"}));
 }
 
-TEST_F(LedgerTest, RefusesANewerFormatAndLeavesItAlone) {
-  { const Database newer(file, {3, "CREATE TABLE other (a)"}, /*writable=*/true); }
+TEST_F(LedgerTest, ADamagedFormatNumberCostsNoRecord) {
+  Ledger(file).write({{"q", "a"}});
+  SQLite::Database(file, SQLite::OPEN_READWRITE).exec("PRAGMA user_version = 254");
   const std::string bytes = read_file(file);
-  EXPECT_THAT([&] { all(); }, testing::ThrowsMessage<BadInput>(testing::HasSubstr("newer")));
-  EXPECT_EQ(read_file(file), bytes);
+  EXPECT_EQ(all(), (Records{{"q", "a"}}));
+  EXPECT_EQ(read_file(directory / "ledger.db.damaged"), bytes);
 }
 
 }  // namespace

@@ -281,6 +281,13 @@ TEST(StoreStart, GivesANewEtcdNoExperimentalFlag) {
   }
 }
 
+TEST(StoreStart, LeavesAFolderAloneThatOnlyHasEtcdsName) {
+  StoreCluster store;
+  make_directory(store.disk(0) / "etcd" / "notes");
+  store.start_all();
+  EXPECT_TRUE(exists(store.disk(0) / "etcd" / "notes"));
+}
+
 TEST(StoreStart, IgnoresEtcdsVariables) {
   setenv("ETCD_NAME", "another", /*replace=*/1);
   StoreCluster store;
