@@ -15,6 +15,7 @@
 #include "cluster/control/sizing/sizing.h"
 #include "cluster/layout/loopback.h"
 #include "core/field/kernel.h"
+#include "core/scenario/source.h"
 #include "core/scenario/wording.h"
 #include "os/programs.h"
 #include "os/random_id.h"
@@ -144,7 +145,7 @@ class RunCommand : public Command {
     check_store(planner);
     RunSettings settings{
         .id = random_id(),
-        .scenario = scenario,
+        .scenario = with_video_pinned(scenario),
         .hosts = static_cast<std::uint32_t>(layout.with_role(RoleKind::kHost).size()),
         .planner_hint = planner.hint()};
     settings.receivers_per_host = std::min(receivers_per_host, settings.assignment().seats(0));

@@ -42,7 +42,7 @@ class HostFeed::Relay {
       : context_(context),
         handlers_(std::move(handlers)),
         counters_{context.metrics},
-        run_(context.metrics,
+        run_(context,
              {.run_began = [this] { begin_run(); }, .time_learnt = [this] { note_time_learnt(); }}),
         server_(context, run_),
         time_links_(context, run_),

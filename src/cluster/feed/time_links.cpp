@@ -1,15 +1,29 @@
 #include "cluster/feed/time_links.h"
 
+#include <spdlog/spdlog.h>
+
+#include "cluster/feed/timing.h"
+
 namespace layercast::inline feed {
+namespace {
+
+// Drift adds 12 ms of doubt to the saved time meanwhile.
+constexpr Duration kSavePeriod = std::chrono::seconds(30);
+
+}  // namespace
 
 TimeLinks::TimeLinks(const NodeContext& context, KnownRun& run)
     : context_(context),
       run_(run),
       service_(context.network.serve(
           kTimeService, [this](std::unique_ptr<Link> link) { accept(std::move(link)); })) {
-  for (const Node& tower : context.layout.with_role(RoleKind::kTower)) {
-    if (context.self.role != RoleKind::kTower || tower.index == context.self.index) continue;
-    dialled_.emplace_back(run, context.metrics, context.network.dial(tower, kTimeService, {}),
+  if (context.self.role != RoleKind::kTower) return;
+  on_disk_ = load_clock(context.data_directory);
+  disk_worker_.emplace(context.loop);
+  for (const Node& node : context.layout.nodes) {
+    const bool keeps_time = node.role == RoleKind::kTower || node.role == RoleKind::kStore;
+    if (!keeps_time || node == context.self) continue;
+    dialled_.emplace_back(run, context.metrics, context.network.dial(node, kTimeService, {}),
                           FeedLink::Peer::kParent);
   }
 }
@@ -21,14 +35,38 @@ void TimeLinks::accept(std::unique_ptr<Link> link) {
     return refused_feed_links(context_.metrics).Increment();
   }
   // The other tower is asked on the link that this one dialled.
+  const bool dialled_too = from_tower && context_.self.role == RoleKind::kTower;
   accepted_.emplace_back(run_, context_.metrics, std::move(link),
-                         from_tower ? FeedLink::Peer::kChild : FeedLink::Peer::kParent);
+                         dialled_too ? FeedLink::Peer::kChild : FeedLink::Peer::kParent);
 }
 
 void TimeLinks::tend(Instant now) {
   accepted_.remove_if([](const FeedLink& link) { return !link.link().is_open(); });
   for (FeedLink& link : dialled_) link.tend(now);
   for (FeedLink& link : accepted_) link.tend(now);
+  if (disk_worker_) tend_disk(now);
+}
+
+void TimeLinks::tend_disk(Instant now) {
+  const bool is_saved = on_disk_ && on_disk_->run == run_.id();
+  if (!run_.clock()) {
+    if (!is_saved || !run_.lacks_time_source(now, kWaitBeforeDisk)) return;
+    const RunClock& saved = on_disk_->clock;
+    return run_.learn({now, saved.at_least(now), saved.at_most(now)}, now,
+                      {.rank = TimeRank::kHearsay});
+  }
+  if (saving_ || (is_saved && (now < next_save_ || !run_.under_way(now)))) return;
+  on_disk_ = {run_.id(), *run_.clock()};
+  next_save_ = now + kSavePeriod;
+  saving_ = true;
+  const auto save = [directory = context_.data_directory, saved = *on_disk_] {
+    try {
+      save_clock(directory, saved);
+    } catch (const Error& error) {
+      spdlog::warn("the run time is not on disk: {}", error.what());
+    }
+  };
+  disk_worker_->submit(save, [this] { saving_ = false; });
 }
 
 }  // namespace layercast::inline feed

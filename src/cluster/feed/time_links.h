@@ -2,14 +2,18 @@
 
 #include <list>
 #include <memory>
+#include <optional>
 
+#include "cluster/feed/clock/clock_file.h"
 #include "cluster/feed/protocol/feed_link.h"
 #include "cluster/feed/protocol/known_run.h"
+#include "cluster/net/worker.h"
 #include "cluster/node/role.h"
 
 namespace layercast::inline feed {
 
-// The links that carry settings and time alone: from the operator, and between the towers.
+// The links that carry settings and time alone: from the operator, between the towers, and between
+// them and the store's members. A tower also keeps the time on its disk.
 class TimeLinks {
  public:
   TimeLinks(const NodeContext& context, KnownRun& run);
@@ -19,11 +23,16 @@ class TimeLinks {
 
  private:
   void accept(std::unique_ptr<Link> link);
+  void tend_disk(Instant now);
 
   NodeContext context_;
   KnownRun& run_;
   std::list<FeedLink> dialled_;
   std::list<FeedLink> accepted_;
+  std::optional<SavedClock> on_disk_;
+  Instant next_save_;
+  bool saving_ = false;
+  std::optional<Worker> disk_worker_;  // A tower's.
   Subscription service_;
 };
 

@@ -32,4 +32,9 @@ inline constexpr Duration kShortestCut = std::chrono::milliseconds(1500);
 // From one question about the run time to the next, once the time is known well.
 inline constexpr Duration kTimeQuestionGap = std::chrono::seconds(1);
 
+// How long a node waits for a peer with a vote on the time, before it takes that from its own disk,
+// and from its children.
+inline constexpr Duration kWaitBeforeDisk = kSilence;
+inline constexpr Duration kWaitBeforeChildren = kWaitBeforeDisk + 2 * kBeat;
+
 }  // namespace layercast::inline feed

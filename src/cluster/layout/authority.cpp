@@ -2,11 +2,9 @@
 
 #include <fmt/format.h>
 #include <fmt/ranges.h>
-#include <openssl/err.h>
-#include <openssl/pem.h>
-#include <openssl/x509v3.h>
 
 #include "cluster/layout/address.h"
+#include "cluster/layout/openssl_objects.h"
 #include "core/base/bytes.h"
 #include "core/base/error.h"
 #include "os/random_id.h"
@@ -14,47 +12,13 @@
 namespace layercast::inline layout {
 namespace {
 
-struct Free {
-  void operator()(BIO* stream) const { BIO_free(stream); }
-  void operator()(EVP_PKEY* key) const { EVP_PKEY_free(key); }
-  void operator()(X509* certificate) const { X509_free(certificate); }
-  void operator()(X509_EXTENSION* extension) const { X509_EXTENSION_free(extension); }
-};
-
-template <typename T>
-using Owned = std::unique_ptr<T, Free>;
-
-void check(bool succeeded) {
-  if (succeeded) return;
-  throw MachineFailure(fmt::format("cannot make the cluster's keys: {}",
-                                   ERR_error_string(ERR_get_error(), nullptr)));
-}
-
-template <typename T>
-Owned<T> own(T* made) {
-  check(made != nullptr);
-  return Owned<T>(made);
-}
-
-template <typename Write>
-std::string to_pem(const Write& write) {
-  const Owned<BIO> stream = own(BIO_new(BIO_s_mem()));
-  check(write(stream.get()) == 1);
-  char* text = nullptr;
-  const long length = BIO_get_mem_data(stream.get(), &text);
-  return {text, static_cast<std::size_t>(length)};
-}
+using namespace openssl;
 
 // etcd's members check each other's address. Layercast's own links check the common name.
 std::string alternative_names(const std::string& name, const std::string& address) {
   if (address.empty()) return "DNS:" + name;
   const bool named = kind_of_address(address) == AddressKind::kHostName;
   return fmt::format("DNS:{},{}:{}", name, named ? "DNS" : "IP", address);
-}
-
-Owned<X509> read_certificate(const Path& file) {
-  const Owned<BIO> stream(BIO_new_file(file.c_str(), "r"));
-  return Owned<X509>(stream ? PEM_read_bio_X509(stream.get(), nullptr, nullptr, nullptr) : nullptr);
 }
 
 Owned<EVP_PKEY> new_key() { return own(EVP_PKEY_Q_keygen(nullptr, nullptr, "EC", "P-256")); }

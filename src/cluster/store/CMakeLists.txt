@@ -1,2 +1,2 @@
-layercast_part(store USES layercast::node layercast::results nlohmann_json::nlohmann_json
+layercast_part(store USES layercast::feed layercast::results nlohmann_json::nlohmann_json
                PkgConfig::httplib)

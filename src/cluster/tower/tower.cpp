@@ -22,7 +22,7 @@ class Tower : public Role {
  public:
   Tower(const NodeContext& context, const TowerOptions& options)
       : loop_(context.loop),
-        run_(context.metrics,
+        run_(context,
              {.run_began = [this] { begin_run(); }, .time_learnt = [this] { begin_sending(); }}),
         server_(context, run_),
         time_links_(context, run_),

@@ -109,6 +109,7 @@ Json document_of(const Video& video) {
   } else {
     table["files"] = {
         {"pattern", video.files}, {"first_layer", video.first_layer}, {"sizes", video.sizes}};
+    if (!video.hashes.empty()) table["files"]["hashes"] = video.hashes;
   }
   return table;
 }
@@ -173,6 +174,7 @@ class StoredAttachments : public Attachments {
   Video read_files(const Setting& files, std::optional<std::uint32_t> /*segments*/) override {
     return {.sizes = read_rows(files["sizes"]),
             .files = files["pattern"].text(),
+            .hashes = read_hashes(files["hashes"]),
             .first_layer = files["first_layer"] ? files["first_layer"].whole(0, 1) : 1};
   }
 
@@ -196,6 +198,16 @@ class StoredAttachments : public Attachments {
         rows.back().push_back(size.whole(0, std::numeric_limits<std::uint32_t>::max()));
       }
       if (rows.back().size() != rows.front().size()) row.refuse("has another number of layers");
+    }
+    return rows;
+  }
+
+  static std::vector<std::vector<std::uint64_t>> read_hashes(const Setting& hashes) {
+    std::vector<std::vector<std::uint64_t>> rows;
+    if (!hashes) return rows;
+    for (const Setting& row : hashes.list(kMaxSizeRows)) {
+      rows.emplace_back();
+      for (const Setting& hash : row.list(kMaxLayers)) rows.back().push_back(hash.whole());
     }
     return rows;
   }

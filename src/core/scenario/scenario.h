@@ -25,6 +25,8 @@ struct Video {
   double variation = 0;
   // An absolute path with {segment} and {layer} in it. Empty for synthetic bytes.
   std::string files;
+  // A hash of each file, by row and layer, once a run has pinned them.
+  std::vector<std::vector<std::uint64_t>> hashes;
   // The {layer} of the base layer's files, 0 or 1.
   std::uint32_t first_layer = 1;
   // The share of bitrate that layered encoding costs over one stream.

@@ -1,5 +1,6 @@
 #include "core/scenario/source.h"
 
+#include <algorithm>
 #include <bit>
 #include <cmath>
 #include <cstring>
@@ -7,6 +8,7 @@
 #include "core/base/error.h"
 #include "core/base/random.h"
 #include "core/coding/air.h"
+#include "core/coding/checksum.h"
 
 namespace layercast::inline scenario {
 namespace {
@@ -38,6 +40,17 @@ Bytes file_bytes(const Path& file, std::size_t size) {
   return {content.begin(), content.end()};
 }
 
+Bytes pinned_bytes(const Video& video, std::uint32_t row, std::uint32_t layer, std::size_t size) {
+  const Path file = layer_file(video, row, layer);
+  Bytes bytes = file_bytes(file, size);
+  if (video.hashes.empty()) return bytes;
+  if (row >= video.hashes.size() || layer >= video.hashes[row].size() ||
+      video.hashes[row][layer] != checksum(bytes).low) {
+    throw BadInput(file.string() + " has changed since the run began, or is a bad copy");
+  }
+  return bytes;
+}
+
 }  // namespace
 
 Path layer_file(const Video& video, std::uint32_t segment, std::uint32_t layer) {
@@ -60,6 +73,18 @@ LayerSizes layer_sizes(const Scenario& scenario, std::uint32_t segment) {
 
 double video_kbps(const Scenario& scenario) { return scenario.layer_kbps().back(); }
 
+Scenario with_video_pinned(Scenario scenario) {
+  if (scenario.video.files.empty()) return scenario;
+  std::vector<std::vector<std::uint64_t>> hashes(
+      std::min<std::size_t>(scenario.video.sizes.size(), scenario.segments));
+  for (std::uint32_t row = 0; row < hashes.size(); ++row) {
+    for (const Bytes& layer : read_layers(scenario, row))
+      hashes[row].push_back(checksum(layer).low);
+  }
+  scenario.video.hashes = std::move(hashes);
+  return scenario;
+}
+
 std::vector<Bytes> read_layers(const Scenario& scenario, std::uint32_t segment) {
   const Video& video = scenario.video;
   const auto row = static_cast<std::uint32_t>(segment % video.sizes.size());
@@ -70,7 +95,7 @@ std::vector<Bytes> read_layers(const Scenario& scenario, std::uint32_t segment) 
     layers.push_back(
         video.files.empty()
             ? synthetic_bytes(Random(Stream::kLayerBytes, {scenario.seed, segment, layer}), size)
-            : file_bytes(layer_file(video, row, layer - 1), size));
+            : pinned_bytes(video, row, layer - 1, size));
   }
   return layers;
 }

@@ -19,7 +19,11 @@ LayerSizes layer_sizes(const Scenario& scenario, std::uint32_t segment);
 // The bitrate of all layers together, as a mean over the run's segments.
 double video_kbps(const Scenario& scenario);
 
-// Each layer's bytes. Throws BadInput if a file of the video is unreadable or has changed size.
+// Reads every file of the video that the run needs. From then on, only those bytes pass for it.
+Scenario with_video_pinned(Scenario scenario);
+
+// Each layer's bytes. Throws BadInput if a file of the video is unreadable, has changed size, or is
+// not the one that was pinned.
 std::vector<Bytes> read_layers(const Scenario& scenario, std::uint32_t segment);
 
 }  // namespace layercast::inline scenario

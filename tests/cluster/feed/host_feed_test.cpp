@@ -32,7 +32,7 @@ std::string packet_of(SlotNumber slot, char salt = 0) {
 struct ScriptedTower {
   ScriptedTower(TestCluster& cluster, const std::string& name)
       : node(cluster, name),
-        run(node.metrics, {.run_began = [this] { server.begin_run(); }, .time_learnt = [] {}}),
+        run(node.context, {.run_began = [this] { server.begin_run(); }, .time_learnt = [] {}}),
         server(node.context, run),
         beats(cluster.loop.every(kBeat, [this] { server.beat(BootClock::now()); })) {
     server.set_supply(Supply::kDirect);

@@ -43,7 +43,7 @@ class HostTest : public testing::Test {
   SmallRun run{6, 2};
   TestCluster cluster;
   TestNode tower{cluster, "tower-1"};
-  KnownRun known{tower.metrics,
+  KnownRun known{tower.context,
                  {.run_began = [this] { server.begin_run(); }, .time_learnt = [] {}}};
   FeedServer server{tower.context, known};
   Subscription beats = cluster.loop.every(kBeat, [this] { server.beat(BootClock::now()); });

@@ -149,8 +149,22 @@ class Towers : public testing::Test {
 
   void begin_run(const std::vector<std::string>& changes = {}) {
     const ScenarioRequest request{.file = cluster.root / "scenario.toml", .settings = changes};
-    const RunSettings wish{.id = random_id(), .scenario = load_scenario(request).scenario};
+    const RunSettings wish{.id = random_id(),
+                           .scenario = with_video_pinned(load_scenario(request).scenario)};
     settings = ask_store([&] { return store.begin_run(wish, kPatience); });
+  }
+
+  // Two layers, in files named SEGMENT-0 and SEGMENT-1.
+  void use_files(std::uint32_t segments) {
+    for (std::uint32_t segment = 0; segment < segments; ++segment) {
+      for (const char* layer : {"-1", "-0"}) {
+        write_file(cluster.root / (std::to_string(segment) + layer), std::string(400, 'v'));
+      }
+    }
+    std::string scenario = kScenario;
+    const std::string_view sizes = "layer_packets = [4, 6]";
+    scenario.replace(scenario.find(sizes), sizes.size(), "files = '{segment}-{layer}'");
+    write_file(cluster.root / "scenario.toml", scenario);
   }
 
   void go_on_air() {
@@ -337,17 +351,11 @@ TEST_F(Towers, AirTimeLostInAStandstillStaysLostAndTheRestIsMadeUp) {
 
 TEST_F(Towers, OneThatPlansTooSlowlySkipsToWhatItCanStillAirAndSaysWhy) {
   constexpr std::uint32_t kSegments = 50;
+  use_files(kSegments);
   std::vector<Path> files;
-  for (std::uint32_t segment = 0; segment < kSegments; ++segment) {
-    for (const char* layer : {"-1", "-0"}) {
-      write_file(cluster.root / (std::to_string(segment) + layer), std::string(400, 'v'));
-    }
-    if (segment > 1) files.push_back(cluster.root / (std::to_string(segment) + "-0"));
+  for (std::uint32_t segment = 2; segment < kSegments; ++segment) {
+    files.push_back(cluster.root / (std::to_string(segment) + "-0"));
   }
-  std::string scenario = kScenario;
-  const std::string_view sizes = "layer_packets = [4, 6]";
-  scenario.replace(scenario.find(sizes), sizes.size(), "files = '{segment}-{layer}'");
-  write_file(cluster.root / "scenario.toml", scenario);
   begin_run({"segments=" + std::to_string(kSegments), "plan_ahead=1", "spread_ms=0"});
   const SlowFiles slow(files, 600ms);
   start("tower-1");
@@ -395,6 +403,72 @@ TEST_F(Towers, StayOffAirWhereTheirVideoIsNotThePlannedOne) {
   wait_for_the_end();
   EXPECT_FALSE(heard_any(slots_of(2, 3)));
   EXPECT_TRUE(heard_any(slots_of(3, 5)));
+}
+
+TEST_F(Towers, ProposeNoPlanFromABadCopyOfAFileAndTakeItUpOnceItIsRight) {
+  use_files(5);
+  begin_run();
+  write_file(cluster.root / "2-1", std::string(400, '\0'));
+  start("tower-1");
+  wait_until_ready();
+  EXPECT_THAT(status().obstacle, testing::HasSubstr("2-1"));
+  EXPECT_THAT(ask_store([&] {
+                return store.plans(settings.id, {2, 3}, kPatience).plans;
+              }),
+              testing::IsEmpty());
+
+  write_file(cluster.root / "2-1", std::string(400, 'v'));
+  ASSERT_TRUE(wait([&] { return status().obstacle.empty(); }));
+  EXPECT_EQ(count("tower_plans_committed_total"), 5);
+}
+
+TEST_F(Towers, GiveTheirPlansBackToAStoreThatWasRebuiltWithoutThem) {
+  begin_run();
+  start("tower-1");
+  wait_until_ready();
+  const auto stored = [&] { return store.plans(settings.id, {0, 5}, kPatience).plans; };
+  const std::vector<Plan> before = ask_store(stored);
+  stop_stores();
+  for (const Node& node : cluster.layout().with_role(RoleKind::kStore)) {
+    remove_all(cluster.root / node.name());
+  }
+  start_stores();
+  ASSERT_TRUE(wait([&] { return count("tower_plans_committed_total") >= 10; }));
+  EXPECT_EQ(ask_store(stored), before);
+}
+
+// No host is there to keep the time for these two.
+class LoneTower : public Towers {
+ protected:
+  LoneTower() {
+    host.node.network.set_cut(true);
+    begin_run({"segments=1000"});
+    start("tower-1");
+    wait_until_ready();
+    go_on_air();
+  }
+
+  bool airs_again() {
+    timekeeper.reset();
+    start("tower-1");
+    return wait([&] { return count("tower_slots_aired_total") > 0; });
+  }
+};
+
+TEST_F(LoneTower, TakesTheTimeFromTheStoresMembersAfterARestart) {
+  ASSERT_TRUE(wait([&] {
+    return nodes.at("store-1")->node.metrics.gauge("clock_doubt_seconds", "").Value() > 0;
+  }));
+  nodes.erase("tower-1");
+  remove_all(cluster.root / "tower-1");
+  EXPECT_TRUE(airs_again());
+}
+
+TEST_F(LoneTower, TakesTheTimeFromItsDiskAfterEveryNodeHasRestarted) {
+  ASSERT_TRUE(wait([&] { return exists(cluster.root / "tower-1" / "run.clock"); }));
+  nodes.clear();
+  start_stores();
+  EXPECT_TRUE(airs_again());
 }
 
 TEST_F(Towers, AirNothingThatTheirDiskWouldNotTake) {

@@ -22,7 +22,7 @@ void Timekeeper::start_at(Instant start) {
 }
 
 void Timekeeper::offer_time(Link& node) const {
-  if (start_) node.send(serialize(FeedMessage{run_, Hello{.knows_time = true}}));
+  node.send(serialize(FeedMessage{run_, Hello{.knows_time = start_.has_value()}}));
 }
 
 void Timekeeper::answer(Link& node, std::string_view bytes) const {

@@ -8,6 +8,12 @@
 #include "core/base/error.h"
 
 namespace layercast::inline feed {
+namespace {
+
+constexpr std::size_t kMostUnanswered = 64;
+
+}  // namespace
+
 Counter& refused_feed_links(Metrics& metrics) {
   return metrics.counter("feed_links_refused_total", "Links from roles that may not use them");
 }
@@ -40,10 +46,19 @@ void FeedLink::tend(Instant now) {
     talk.serial_asked = talk.theirs.serial;
     send(SettingsQuestion{});
   }
-  if (is_in_step() && now >= talk.next_question && needs_time(now)) {
+  const bool has_time_to_give =
+      is_in_step() || (talk.their_run == run_.id() && rank() == TimeRank::kOperator);
+  if (peer_ == Peer::kParent && has_time_to_give && now - link_->heard_at() < kShortestCut) {
+    run_.note_time_source(now);
+  }
+  const bool due = now >= talk.next_question || run_.time_disputed_at() > talk.last_question;
+  if (is_in_step() && due && needs_time(now)) {
     // The first questions come quickly, since a busy start makes for slow round trips.
     talk.question_gap = std::clamp(2 * talk.question_gap, kBeat / 2, kTimeQuestionGap);
     talk.next_question = now + talk.question_gap;
+    talk.last_question = now;
+    if (talk.unanswered.size() == kMostUnanswered) talk.unanswered.pop_front();
+    talk.unanswered.push_back(now);
     send(TimeQuestion{now});
   }
 }
@@ -53,7 +68,23 @@ void FeedLink::send(FeedMessage::Body body) {
 }
 
 bool FeedLink::needs_time(Instant now) const {
-  return peer_ == Peer::kParent || !run_.clock() || run_.clock()->doubt(now) > kBundlePeriod;
+  if (peer_ == Peer::kParent) return true;
+  return run_.lacks_time_source(now, kWaitBeforeChildren) &&
+         (!run_.clock() || run_.clock()->doubt(now) > kBundlePeriod);
+}
+
+TimeRank FeedLink::rank() const {
+  if (peer_ == Peer::kChild) return TimeRank::kHearsay;
+  if (link_->peer() == kOperator) return TimeRank::kOperator;
+  return link_->peer().starts_with(name_of(RoleKind::kTower)) ? TimeRank::kTower : TimeRank::kRelay;
+}
+
+void FeedLink::take(const TimeAnswer& answer, RunId run, Instant now) {
+  std::deque<Instant>& unanswered = conversation_.unanswered;
+  const auto question = std::ranges::find(unanswered, answer.asked);
+  if (question == unanswered.end()) throw BadInput("an answer came with no question");
+  unanswered.erase(unanswered.begin(), question + 1);
+  if (run_.fixed() && run == run_.id()) run_.learn(answer, now, {link_->peer(), rank()});
 }
 
 void FeedLink::receive(std::string_view bytes) {
@@ -76,14 +107,13 @@ void FeedLink::dispatch(FeedMessage message, std::string_view bytes) {
   } else if (std::holds_alternative<SettingsQuestion>(message.body)) {
     if (run_.fixed()) send(SettingsAnswer{run_.fixed()->settings_text});
   } else if (const auto* settings = std::get_if<SettingsAnswer>(&message.body)) {
-    if (message.run != run_.id()) run_.offer(parse_run_settings(settings->text));
+    if (message.run != run_.id()) run_.offer_signed(settings->text);
   } else if (const auto* question = std::get_if<TimeQuestion>(&message.body)) {
     if (const auto& clock = run_.clock()) {
       send(TimeAnswer{question->asked, clock->at_least(now), clock->at_most(now)});
     }
   } else if (const auto* answer = std::get_if<TimeAnswer>(&message.body)) {
-    if (answer->asked > now) throw BadInput("an answer came before its question");
-    if (run_.fixed() && message.run == run_.id()) run_.learn(*answer, now);
+    take(*answer, message.run, now);
   } else if (handlers_.received) {
     handlers_.received(std::move(message), bytes);
   } else {

@@ -1,9 +1,11 @@
 // A link on which both ends share what they know of the run. Whichever has older settings, or
 // needs the time, asks the other. That is how both spread down the tree, and back up to a tower
-// that has restarted.
+// that has restarted. Settings count only if a tower has signed them, and an answer about the time
+// only if this link asked for it.
 #pragma once
 
 #include <cstdint>
+#include <deque>
 #include <functional>
 #include <memory>
 #include <optional>
@@ -22,8 +24,8 @@ Counter& refused_feed_links(Metrics& metrics);
 class FeedLink {
  public:
   enum class Peer {
-    kParent,  // Asked for the time all through the run. So are the operator and the other tower.
-    kChild,   // Asked only while this node has no good time.
+    kParent,  // Asked for the time all through the run. So are the operator, towers and members.
+    kChild,   // Asked only while this node has no good time, and no parent to ask.
   };
 
   // Neither may destroy the link, and either may be empty.
@@ -56,6 +58,8 @@ class FeedLink {
     Hello theirs;
     std::optional<Hello> ours;
     std::uint64_t serial_asked = 0;
+    std::deque<Instant> unanswered;  // Questions about the time, oldest first.
+    Instant last_question;
     Instant next_question;
     Duration question_gap{};
   };
@@ -63,6 +67,8 @@ class FeedLink {
   void receive(std::string_view bytes);
   void dispatch(FeedMessage message, std::string_view bytes);
   bool needs_time(Instant now) const;
+  void take(const TimeAnswer& answer, RunId run, Instant now);
+  TimeRank rank() const;
 
   KnownRun& run_;
   Counter& bad_messages_;

@@ -4,6 +4,7 @@
 #include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
+#include "cluster/feed/time_witness.h"
 #include "cluster/layout/authority.h"
 #include "cluster/net/worker.h"
 #include "cluster/store/etcd/process.h"
@@ -286,6 +287,7 @@ class Member : public Role {
   std::optional<Worker> worker_{std::in_place, context_.loop};
   PeerLinks peers_{context_, [this] { step(); }};
   LedgerService ledger_service_{context_, std::bind_front(&Member::sync, this)};
+  TimeWitness time_witness_{context_};
   Subscription ticks_ = context_.loop.every(kTick, [this] { tick(); });
 };
 

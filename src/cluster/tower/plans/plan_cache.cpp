@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "results/storage/checksummed_json.h"
+
 namespace layercast::inline tower {
 
 PlanCache::PlanCache(const Path& directory)
@@ -10,7 +12,9 @@ PlanCache::PlanCache(const Path& directory)
 std::optional<PlanCache::Contents> PlanCache::load() {
   Contents contents;
   try {
-    contents.settings = parse_run_settings(read_file(settings_file_));
+    const std::string text = read_file(settings_file_);
+    contents.settings = parse_run_settings(without_checksum(text));
+    if (!passes_checksum(text, contents.settings.id)) return std::nullopt;
   } catch (const BadInput&) {
     return std::nullopt;
   }
@@ -43,7 +47,7 @@ void PlanCache::begin_run(const RunSettings& settings) {
     std::error_code ignored;
     std::filesystem::remove(plans_file_.string() + suffix, ignored);
   }
-  write_file(settings_file_, serialize(settings));
+  write_file(settings_file_, with_checksum(serialize(settings), settings.id));
   run_ = settings.id;
 }
 

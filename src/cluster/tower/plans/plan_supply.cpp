@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <limits>
 
 #include "cluster/feed/timing.h"
 
@@ -10,6 +11,9 @@ namespace layercast::inline tower {
 namespace {
 
 constexpr Duration kStoreLimit = std::chrono::seconds(1);
+
+// From one look at what may have changed to the next: a file of the video, or the store.
+constexpr Duration kReviewPeriod = std::chrono::seconds(1);
 
 }  // namespace
 
@@ -20,6 +24,8 @@ struct PlanSupply::Commit {
   std::optional<Plan> proposal;
   std::optional<Plan> stored;
   std::string refusal;
+  bool bad_file = false;  // The cause of the refusal.
+  std::uint64_t generation = 0;
   Instant began = BootClock::now();
 };
 
@@ -95,6 +101,7 @@ void PlanSupply::advance() {
 
   if (!syncing_ && now >= next_sync_ && !progress_.unsynced.empty()) sync(oldest);
   if (stage_ || now < next_commit_) return;
+  if (now >= next_review_) review(oldest);
   const std::uint32_t first = run_.clock() ? progress_.pace.first_in_reach(schedule, time) : 0;
   if (first > oldest) {
     progress_.skipped_below = first;
@@ -106,6 +113,40 @@ void PlanSupply::advance() {
   progress_.pace.caught_up();
   progress_.spent = {};
   if (progress_.unsynced.empty()) progress_.stocked = true;
+}
+
+void PlanSupply::review(std::uint32_t oldest) {
+  next_review_ = BootClock::now() + kReviewPeriod;
+  progress_.bad_files.remove({0, oldest});
+  progress_.settled = progress_.settled.without(progress_.bad_files);
+  if (progress_.synced.empty() || asking_generation_) return;
+  if (BootClock::now() - generation_heard_at_ < kReviewPeriod) return;
+  asking_generation_ = true;
+  const auto generation = std::make_shared<std::uint64_t>();
+  const auto ask = [this, generation] {
+    try {
+      store_.newer_run(std::numeric_limits<std::uint64_t>::max(), kSilence);
+    } catch (const MachineFailure&) {
+      // The generation is as last heard.
+    }
+    *generation = store_.generation();
+  };
+  store_worker_.submit(ask, [this, generation] {
+    asking_generation_ = false;
+    hear_generation(*generation);
+  });
+}
+
+// A store that was rebuilt may have lost plans that it had confirmed.
+void PlanSupply::hear_generation(std::uint64_t generation) {
+  generation_heard_at_ = BootClock::now();
+  if (std::exchange(generation_, generation) == generation) return;
+  progress_.settled = progress_.settled.shared_with(progress_.refused);
+}
+
+const Plan* PlanSupply::held(std::uint32_t segment) const {
+  const auto waiting = std::ranges::find(progress_.unsynced, segment, &Plan::segment);
+  return waiting != progress_.unsynced.end() ? &*waiting : find(segment);
 }
 
 RangeSet PlanSupply::due(std::uint32_t first, Duration time) const {
@@ -121,13 +162,14 @@ RangeSet PlanSupply::due(std::uint32_t first, Duration time) const {
 // A plan on disk is proposed again, so that a store that has lost it gets the same one back.
 void PlanSupply::commit(std::uint32_t segment) {
   const auto commit = std::make_shared<Commit>(Commit{segment});
-  if (const Plan* plan = find(segment)) commit->on_disk = *plan;
+  if (const Plan* plan = held(segment)) commit->on_disk = *plan;
   const auto plan = [this, fixed = run_.fixed(), commit] {
     commit->proposal =
         commit->on_disk ? *commit->on_disk : proposer_.propose(fixed->settings, commit->segment);
   };
   const auto store = [this, serial = run_.serial(), commit] {
     if (commit->proposal) commit->stored = store_.commit(serial, *commit->proposal, kStoreLimit);
+    commit->generation = store_.generation();
   };
   start(kPlanning, commit, plan, [this, commit, store] {
     start(kStoring, commit, store, [this, commit] { take(*commit); });
@@ -142,6 +184,9 @@ void PlanSupply::start(Stage stage, const std::shared_ptr<Commit>& commit,
       job();
     } catch (const StoreUnreachable&) {
       unreachable_.Increment();
+    } catch (const BadInput& error) {
+      commit->refusal = error.what();
+      commit->bad_file = !commit->proposal;
     } catch (const Error& error) {
       commit->refusal = error.what();
     }
@@ -163,15 +208,22 @@ void PlanSupply::take(const Commit& commit) {
     next_commit_ = BootClock::now() + kBeat;
     return;
   }
-  progress_.settled.add(Range::only(commit.segment));
+  const Range segment = Range::only(commit.segment);
+  if (commit.stored) hear_generation(commit.generation);
+  progress_.settled.add(segment);
   progress_.pace.took(BootClock::now() - commit.began);
   if (!commit.stored) {
+    if (commit.bad_file) progress_.bad_files.add(segment);
+    if (progress_.refused.contains(commit.segment)) return;
     spdlog::error("segment {} has no plan: {}", commit.segment, commit.refusal);
     unplanned_.Increment();
-    progress_.refused.add(Range::only(commit.segment));
+    progress_.refused.add(segment);
     progress_.plan_trouble = commit.refusal;
     return;
   }
+  progress_.bad_files.remove(segment);
+  progress_.refused.remove(segment);
+  if (progress_.refused.empty()) progress_.plan_trouble.clear();
   committed_.Increment();
   if (!commit.on_disk) {
     progress_.unsynced.push_back(*commit.stored);
@@ -179,7 +231,8 @@ void PlanSupply::take(const Commit& commit) {
     spdlog::error("segment {} stays off air: the store holds a second plan", commit.segment);
     conflicts_.Increment();
     progress_.synced.erase(commit.segment);
-    progress_.refused.add(Range::only(commit.segment));
+    std::erase(progress_.unsynced, *commit.on_disk);
+    progress_.refused.add(segment);
     progress_.plan_trouble = "the store holds a second plan";
   }
 }
@@ -213,7 +266,9 @@ void PlanSupply::take(const std::vector<Plan>& written, const std::string& troub
     next_sync_ = BootClock::now() + kBeat;
     return;
   }
-  for (const Plan& plan : written) progress_.synced.emplace(plan.segment, plan);
+  for (const Plan& plan : written) {
+    if (held(plan.segment) != nullptr) progress_.synced.emplace(plan.segment, plan);
+  }
   std::erase_if(progress_.unsynced, [this](const Plan& plan) { return find(plan.segment); });
 }
 

@@ -54,8 +54,9 @@ class PlanSupply {
   struct Progress {
     std::map<std::uint32_t, Plan> synced;
     std::vector<Plan> unsynced;
-    RangeSet settled;  // The segments that the store has confirmed, or that can have no plan.
-    RangeSet refused;  // The latter.
+    RangeSet settled;    // The segments that the store has confirmed, or that can have no plan.
+    RangeSet refused;    // The latter.
+    RangeSet bad_files;  // Those of them that are tried again, since a file may be put right.
     Pace pace;
     // On each stage, since it last caught up.
     std::array<Duration, 2> spent{};
@@ -68,6 +69,10 @@ class PlanSupply {
   };
   struct Commit;
 
+  void review(std::uint32_t oldest);
+  void hear_generation(std::uint64_t generation);
+  // A confirmed plan, whether or not the disk has it yet.
+  const Plan* held(std::uint32_t segment) const;
   // The segments to settle, in order. `time` is the run time, or 0 while that is unknown.
   RangeSet due(std::uint32_t first, Duration time) const;
   // Which holds it up more. Nothing if it is not held up.
@@ -94,6 +99,11 @@ class PlanSupply {
   // After a failure, neither is tried again before its instant.
   Instant next_commit_;
   Instant next_sync_;
+
+  Instant next_review_;
+  std::uint64_t generation_ = 0;  // The store's, in which `settled` holds.
+  Instant generation_heard_at_;
+  bool asking_generation_ = false;
 
   // These belong to the worker after them.
   Proposer proposer_;

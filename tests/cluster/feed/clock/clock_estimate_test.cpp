@@ -77,6 +77,71 @@ TEST(ClockEstimate, FollowsAPeerThatContradictsItUnlessThatOneWasFrozen) {
   EXPECT_EQ(after_answer(3s, 3s), 7990ms);
 }
 
+// A host of the first tier, whose peers are asked once a second.
+class Vote : public testing::Test {
+ protected:
+  // Each peer's time is off by so much. Returns by how much the host's then is.
+  std::chrono::milliseconds after(int rounds, std::array<Duration, 3> errors) {
+    for (int round = 0; round < rounds; ++round) {
+      now += 1s;
+      for (std::size_t peer = 0; peer < peers.size(); ++peer) {
+        estimate.learn(exact_answer(Instant(now), now + errors.at(peer)), Instant(now),
+                       peers.at(peer));
+      }
+    }
+    return error();
+  }
+  std::chrono::milliseconds error() const {
+    return std::chrono::round<std::chrono::milliseconds>(estimate.clock()->at_most(Instant(now)) -
+                                                         now);
+  }
+
+  const std::array<TimeSource, 3> peers{TimeSource{"tower-1", TimeRank::kTower},
+                                        TimeSource{"tower-2", TimeRank::kTower},
+                                        TimeSource{"host-2", TimeRank::kRelay}};
+  const TimeSource child{"host-9", TimeRank::kHearsay};
+  ClockEstimate estimate;
+  Duration now{};
+};
+
+TEST_F(Vote, OnePeerWithAFastOrFrozenClockIsOutvoted) {
+  for (const std::size_t faulty : {0, 1, 2}) {
+    for (const Duration gain : {83ms, -83ms, 1000ms}) {
+      std::array<Duration, 3> errors{};
+      after(1, errors);
+      for (int second = 0; second < 30; ++second) {
+        errors.at(faulty) += gain;
+        ASSERT_EQ(after(1, errors), 0ms);
+      }
+    }
+  }
+}
+
+TEST_F(Vote, APeerCannotDragTheClockAwayInSmallSteps) {
+  after(1, {});
+  for (int step = 1; step < 100; ++step) {
+    estimate.learn(exact_answer(Instant(now), now + step * 40ms), Instant(now), peers[2]);
+  }
+  EXPECT_LE(error(), 50ms);
+  EXPECT_EQ(after(1, {}), 0ms);
+}
+
+TEST_F(Vote, PeersThatAgreeAreFollowedForwardsAtOnceAndBackwardsIfTheyInsist) {
+  after(1, {});
+  EXPECT_EQ(after(1, {5s, 5s, 5s}), 5s);
+  EXPECT_GE(after(3, {}), 5s);
+  EXPECT_EQ(after(3, {}), 0s);
+}
+
+TEST_F(Vote, AChildMayStartAClockAndNeverMoveOne) {
+  estimate.learn(exact_answer(Instant(now), 1000s), Instant(now), child);
+  EXPECT_EQ(error(), 1000s);
+  EXPECT_EQ(after(1, {}), 0s);
+  now += 1min;
+  EXPECT_FALSE(estimate.learn(exact_answer(Instant(now), 1000s), Instant(now), child));
+  EXPECT_LT(error(), 20ms);
+}
+
 TEST(ClockEstimate, TowersThatRestartInTurnWithoutTheOperatorGatherNoDoubtOverAMatch) {
   constexpr Duration kDelay = 40ms;
   std::array towers{Machine{.parts_per_million = 95}, Machine{.parts_per_million = -95}};

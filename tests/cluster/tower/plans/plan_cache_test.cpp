@@ -3,6 +3,8 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <fstream>
+
 #include "core/scenario/load.h"
 #include "results/storage/database.h"
 #include "support/made_up_segment.h"
@@ -79,6 +81,17 @@ TEST_F(PlanCacheTest, ADamagedDiskCountsAsEmptyAndWorksAgain) {
   EXPECT_FALSE(restart());
   keep(plan_of(4));
   EXPECT_THAT(restart()->plans, ElementsAre(plan_of(4)));
+}
+
+TEST_F(PlanCacheTest, NoFlippedBitPassesForOtherSettings) {
+  keep(plan_of(0));
+  const std::string whole = read_file(disk / "run.json");
+  for (std::size_t byte = 0; byte < whole.size(); ++byte) {
+    std::string damaged = whole;
+    damaged[byte] ^= static_cast<char>(1 << byte % 3);
+    std::ofstream(disk / "run.json") << damaged;
+    ASSERT_FALSE(restart()) << damaged;
+  }
 }
 
 TEST_F(PlanCacheTest, ANewerFormatIsRefused) {

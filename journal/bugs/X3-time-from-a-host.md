@@ -1,0 +1,31 @@
+# X3: A host sets the towers' clock, and the run goes off air
+
+Status: fixed
+Found by: an independent tester of misuse and odd input, who is a model.
+
+## How it showed
+
+One unasked answer about the time, 1,000 s ahead, put both towers past the run's end.
+
+## Cause
+
+Any answer on any link was learnt, and one that was ahead replaced the bounds.
+
+## Fix
+
+A link takes only the answer to a question of its own. A child's answer can start or narrow a clock, and never move one.
+
+That alone left a hole: a host could claim to know the time before the operator had set it, and so start the towers'
+clocks. So a child is asked only when no peer with a vote has had the time for 0.6 s, and the operator now announces
+itself before it has set the time. A clock that rests on a child gives way to the first peer with a vote. A host is
+still believed by a restarted tower that has no other source, and by a relay on the operator's own machine before air
+time.
+
+## Cost
+
+A restarted tower that has only hosts to ask gets the time 0.6 s later.
+
+## Test
+
+`tests/bugs`, case X3. `FeedLinkTest.OnlyTheAnswerToItsOwnQuestionTellsTheTime`,
+`FeedLinkTest.AChildIsAskedTheTimeOnlyOnceTheOperatorIsGone` and `Vote.AChildMayStartAClockAndNeverMoveOne`.
