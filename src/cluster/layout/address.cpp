@@ -22,7 +22,9 @@ bool is_host_name(const std::string& address) {
     return std::isalnum(c) != 0 || c == '.' || c == '-' || c == '_';
   };
   const bool numeric = address.find_first_not_of("0123456789.") == std::string::npos;
-  return !numeric && address.size() <= kLongestHostName && std::ranges::all_of(address, allowed);
+  const bool empty_label = ("." + address).find("..") != std::string::npos;
+  return !numeric && !empty_label && address.size() <= kLongestHostName &&
+         std::ranges::all_of(address, allowed);
 }
 
 }  // namespace
@@ -36,6 +38,11 @@ AddressKind kind_of_address(const std::string& address) {
 bool is_loopback(const std::string& address) {
   return address == "localhost" || address == "::1" ||
          (address.starts_with("127.") && parses_as(AF_INET, address));
+}
+
+std::string without_final_dot(std::string address) {
+  if (address.ends_with('.')) address.pop_back();
+  return address;
 }
 
 std::string with_port(const std::string& address, std::uint16_t port) {

@@ -14,4 +14,7 @@ bool is_loopback(const std::string& address);
 // "address:port", as a URL has it.
 std::string with_port(const std::string& address, std::uint16_t port);
 
+// A host name as a certificate must have it (RFC 5280, section 4.2.1.6).
+std::string without_final_dot(std::string address);
+
 }  // namespace layercast::inline layout

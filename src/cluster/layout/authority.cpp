@@ -18,7 +18,7 @@ using namespace openssl;
 std::string alternative_names(const std::string& name, const std::string& address) {
   if (address.empty()) return "DNS:" + name;
   const bool named = kind_of_address(address) == AddressKind::kHostName;
-  return fmt::format("DNS:{},{}:{}", name, named ? "DNS" : "IP", address);
+  return fmt::format("DNS:{},{}:{}", name, named ? "DNS" : "IP", without_final_dot(address));
 }
 
 Owned<EVP_PKEY> new_key() { return own(EVP_PKEY_Q_keygen(nullptr, nullptr, "EC", "P-256")); }
@@ -102,9 +102,10 @@ std::string narrow_authority(const Path& authority, std::span<const std::string>
 
 bool is_issued_for(const Path& certificate, const std::string& address) {
   const Owned<X509> read = read_certificate(certificate);
+  const std::string name = without_final_dot(address);
   const bool issued =
       read && (X509_check_ip_asc(read.get(), address.c_str(), 0) == 1 ||
-               X509_check_host(read.get(), address.data(), address.size(), 0, nullptr) == 1);
+               X509_check_host(read.get(), name.data(), name.size(), 0, nullptr) == 1);
   ERR_clear_error();
   return issued;
 }

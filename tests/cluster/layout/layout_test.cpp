@@ -33,6 +33,13 @@ Layout edited(std::string_view before, std::string_view after) {
 
 auto refusal(const std::string& words) { return ThrowsMessage<BadInput>(HasSubstr(words)); }
 
+TEST(Certificates, NameAMachineWithoutItsFinalDot) {
+  const TemporaryDirectory folder;
+  write_file(folder / "own.pem", Authority(1).issue("store-1", "box.example.").certificate);
+  EXPECT_TRUE(is_issued_for(folder / "own.pem", "box.example"));
+  EXPECT_TRUE(is_issued_for(folder / "own.pem", "box.example."));
+}
+
 TEST(Placement, NodesOfOneAddressGetSuccessivePorts) {
   const Layout layout = venue();
   EXPECT_EQ(layout.find("store-1")->first_port, 7400);

@@ -70,8 +70,10 @@ class Rehearsal {
       await(stored, Instant::max());
     } catch (const StoreUnreachable& failure) {
       const std::string missing = nodes().missing;
-      throw MachineFailure(missing.empty() ? failure.what()
-                                           : "the store does not answer: " + missing);
+      throw MachineFailure(
+          missing.empty() ? failure.what()
+                          : "the store does not answer: " + missing +
+                                ". It needs two members that have kept running, or else all three");
     }
     return serial;
   }

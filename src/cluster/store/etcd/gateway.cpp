@@ -103,7 +103,8 @@ class EtcdGateway::Connection {
  public:
   Connection(const Node& member, const Keys& keys, Port port)
       : name_(member.name()),
-        client_(member.address, member.port(port), keys.certificate, keys.private_key) {
+        client_(without_final_dot(member.address), member.port(port), keys.certificate,
+                keys.private_key) {
     if (!client_.is_valid()) throw BadInput("cannot use the key " + keys.private_key.string());
     // OpenSSL writes to the socket without MSG_NOSIGNAL.
     static const auto previous_handler [[maybe_unused]] = std::signal(SIGPIPE, SIG_IGN);

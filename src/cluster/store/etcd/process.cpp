@@ -25,7 +25,9 @@ std::string authority_for(const NodeContext& context, std::initializer_list<Role
   for (const RoleKind role : roles) {
     for (const Node& node : context.layout.with_role(role)) {
       names.push_back(node.name());
-      if (kind_of_address(node.address) == AddressKind::kHostName) names.push_back(node.address);
+      if (kind_of_address(node.address) == AddressKind::kHostName) {
+        names.push_back(without_final_dot(node.address));
+      }
     }
   }
   return narrow_authority(context.keys.authority, names);

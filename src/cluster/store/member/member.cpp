@@ -269,7 +269,7 @@ class Member : public Role {
   Counter& joins_ =
       context_.metrics.counter("store_joins_total", "Times that this member joined as a learner");
   Gauge& serving_gauge_ =
-      context_.metrics.gauge("store_serving", "1 while this member votes and has a leader");
+      context_.metrics.gauge("store_serving", "Whether this member votes and has a leader");
 
   MemberState me_;
   std::optional<EtcdProcess> etcd_;
