@@ -95,6 +95,8 @@ std::string why_it_stopped(const Outcome& outcome, const Plan& plan) {
       return fmt::format("its host lacked slots that it needed for layer {}", next);
     case Cause::kOffAir:
       return fmt::format("no tower sent slots that it needed for layer {}", next);
+    case Cause::kInDoubt:
+      return fmt::format("it missed layer {}, and nothing can tell whether it was absent", next);
   }
   return {};
 }

@@ -10,8 +10,7 @@ class NodeCommand : public Command {
     options.required("NAME", request_.name, "The node to start, such as tower-1 or host-7");
     options.required("--data", request_.data_directory, "The node's own data directory");
     options.flag("--once", once_, "Be the node itself, with no supervisor to restart it");
-    options.flag("--after-failure", request_.failed_before,
-                 "With --once: the last start ended by its own abort or lack of memory");
+    options.flag("--after-failure", after_failure_, "Has no effect: a host records how it ended");
     options.flag("--assume-independent", request_.tower.assume_independent,
                  "For a tower: propose plans as if there were no bursts");
   }
@@ -24,6 +23,7 @@ class NodeCommand : public Command {
 
   NodeRequest request_;
   bool once_ = false;
+  bool after_failure_ = false;  // Service managers may still pass it.
 };
 
 const Registration<NodeCommand> kNode("node", "Start one node of a cluster");

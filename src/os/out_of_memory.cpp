@@ -1,10 +1,10 @@
 #include "os/out_of_memory.h"
 
 #include <algorithm>
-#include <array>
 #include <csignal>
 #include <utility>
 
+#include "os/fatal_signals.h"
 #include "os/machine.h"
 
 namespace layercast::inline os {
@@ -15,23 +15,26 @@ constexpr Duration kTimeToDie = std::chrono::seconds(3);
 
 }  // namespace
 
+std::optional<std::uint64_t> out_of_memory_kills(const Path& counts) {
+  return number_after("oom_kill", counts);
+}
+
 OutOfMemoryWatch::OutOfMemoryWatch(Path counts) : counts_(std::move(counts)) { struck_lately(); }
 
 bool OutOfMemoryWatch::struck_lately() {
   const Instant now = BootClock::now();
-  if (const std::optional<std::uint64_t> kills = number_after("oom_kill", counts_)) {
+  if (const std::optional<std::uint64_t> kills = out_of_memory_kills(counts_)) {
     if (kills_ && *kills > *kills_) last_growth_ = now;
     kills_ = kills;
   }
   return last_growth_ && now - *last_growth_ < kTimeToDie;
 }
 
-bool is_own_fault(const Ending& ending, OutOfMemoryWatch& memory) {
-  constexpr std::array kOwnSignals{SIGABRT, SIGBUS,  SIGFPE,  SIGILL, SIGSEGV,
-                                   SIGSYS,  SIGTRAP, SIGXCPU, SIGXFSZ};
-  if (ending.signal == SIGKILL) return memory.struck_lately();
-  if (ending.signal == 0) return ending.exit_status != 0;
-  return std::ranges::count(kOwnSignals, ending.signal) > 0;
+Blame blame_for(const Ending& ending, OutOfMemoryWatch& memory) {
+  if (ending.signal == SIGKILL && memory.struck_lately()) return Blame::kInDoubt;
+  const bool own = ending.signal == 0 ? ending.exit_status != 0
+                                      : std::ranges::count(kFatalSignals, ending.signal) > 0;
+  return own ? Blame::kOwn : Blame::kOutside;
 }
 
 }  // namespace layercast::inline os

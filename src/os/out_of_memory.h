@@ -9,11 +9,15 @@
 
 namespace layercast::inline os {
 
+inline constexpr const char* kMemoryCounts = "/proc/vmstat";
+
 // The kernel kills for lack of memory with a plain SIGKILL, and tells only by counting such kills
-// over the whole machine. So a SIGKILL is put down to memory when that count has just grown.
+// over the whole machine. So while that count grows, nobody can tell what a SIGKILL was for.
+std::optional<std::uint64_t> out_of_memory_kills(const Path& counts = kMemoryCounts);
+
 class OutOfMemoryWatch {
  public:
-  explicit OutOfMemoryWatch(Path counts = "/proc/vmstat");
+  explicit OutOfMemoryWatch(Path counts = kMemoryCounts);
 
   // Call it every second or so as well, or an old kill will seem new.
   bool struck_lately();
@@ -24,8 +28,10 @@ class OutOfMemoryWatch {
   std::optional<Instant> last_growth_;
 };
 
-// Whether a node or a receiver failed, crashed, aborted or ran out of memory, rather than being
-// ended from outside. They exit with success only when a signal has asked them to.
-bool is_own_fault(const Ending& ending, OutOfMemoryWatch& memory);
+enum class Blame { kOutside, kOwn, kInDoubt };
+
+// Whether a process was ended from outside, or failed, crashed or aborted. It must exit with
+// success only when a signal has asked it to.
+Blame blame_for(const Ending& ending, OutOfMemoryWatch& memory);
 
 }  // namespace layercast::inline os

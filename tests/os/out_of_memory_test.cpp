@@ -9,18 +9,18 @@
 namespace layercast {
 namespace {
 
-TEST(OwnFault, AKillIsPutDownToMemoryOnlyWhenTheKernelHasJustCountedOne) {
+TEST(Blame, AKillIsInDoubtOnlyWhenTheKernelHasJustCountedOneForLackOfMemory) {
   const TemporaryDirectory folder;
   write_file(folder / "counts", "pgfault 9\noom_kill 4\n");
   OutOfMemoryWatch memory(folder / "counts");
-  EXPECT_FALSE(is_own_fault({.signal = SIGKILL}, memory));
-  EXPECT_TRUE(is_own_fault({.signal = SIGSEGV}, memory));
-  EXPECT_TRUE(is_own_fault({.exit_status = 4}, memory));
-  EXPECT_FALSE(is_own_fault({.exit_status = 0}, memory));
+  EXPECT_EQ(blame_for({.signal = SIGKILL}, memory), Blame::kOutside);
+  EXPECT_EQ(blame_for({.signal = SIGSEGV}, memory), Blame::kOwn);
+  EXPECT_EQ(blame_for({.exit_status = 4}, memory), Blame::kOwn);
+  EXPECT_EQ(blame_for({.exit_status = 0}, memory), Blame::kOutside);
 
   write_file(folder / "counts", "pgfault 9\noom_kill 5\n");
-  EXPECT_TRUE(is_own_fault({.signal = SIGKILL}, memory));
-  EXPECT_FALSE(is_own_fault({.signal = SIGTERM}, memory));
+  EXPECT_EQ(blame_for({.signal = SIGKILL}, memory), Blame::kInDoubt);
+  EXPECT_EQ(blame_for({.signal = SIGTERM}, memory), Blame::kOutside);
 }
 
 }  // namespace

@@ -17,6 +17,7 @@ from promises.plans import Plan
 from promises.schema import message
 
 CAUSES = 7
+STORED_LAYERS = 17
 # A report begins with a checksum, a format, and whether the rest is compressed.
 ENVELOPE_BYTES = 10
 
@@ -86,7 +87,8 @@ class Batch:
         if report[ENVELOPE_BYTES - 1]:
             content = zstandard.ZstdDecompressor().decompress(content)
         sealed = message("SealedBatch").FromString(content)
-        layers = np.frombuffer(sealed.outcomes, np.uint8).astype(np.int64) // CAUSES
+        codes = np.frombuffer(sealed.outcomes, np.uint8).astype(np.int64)
+        layers = np.where(codes < CAUSES * STORED_LAYERS, codes // CAUSES, codes % STORED_LAYERS)
         absent = np.frombuffer(sealed.absences or bytes(len(layers)), np.uint8) != 0
         lacked_slots = bool(sealed.missing_slots.runs)
         return Batch(host, incarnation, layers, absent, list(sealed.plans_heard), lacked_slots)

@@ -36,7 +36,8 @@ WITHOUT_UDP = Conditions(longest_datagram=0)
 DISTANT = Conditions(loss=0.02, delay_ms=10)
 # Nothing but the lead is left to absorb a fault.
 NO_SLACK = ["--set=deadline_ms=200", "--set=spread_ms=0"]
-CHANGES = [f"outcomes changed: {cause}" for cause in ("missed", "feed", "off_air")]
+CHANGES = [f"outcomes changed: {cause}" for cause in ("missed", "feed", "off_air", "in_doubt")]
+IN_DOUBT = CHANGES[-1]
 ABSENCES = [f"outcomes absent: {why}" for why in ("down", "paused", "cut_off")]
 
 
@@ -482,9 +483,13 @@ SCHEDULES = {
         + on(COLLECTORS, Kind.POWER, 22.6, 23.4),
         hosts=4,
     ),
+    # Nothing tells the host's death from a failure of its feed and its disk.
     "collectors_down_for_a_minute": Schedule(
         66,
         on(COLLECTORS, Kind.POWER, 4.5, 64.5) + on("host-2", Kind.POWER, 30.5, 32.5),
+        must_see=[IN_DOUBT],
+        must_not_see=[*CHANGES[:-1], *ABSENCES, "outcomes unreported"],
+        verdict="incomplete",
         hosts=3,
     ),
     "overload": Schedule(
@@ -596,15 +601,16 @@ SCHEDULES = {
         "feed",
         hosts=4,
     ),
-    # The only collector that runs is on a tower's machine.
-    "feed_cut_with_a_collector_beside_a_tower": replace(
-        _unexcused(
-            10,
-            on("host-1", Kind.CUT, 1.3, 7.3, "tower", "host", "collector-1")
-            + on("tower-2", Kind.KILL, 0.2, 9.5)
-            + on(COLLECTORS[1:], Kind.KILL, 0.2, 9.5),
-            "feed",
-        ),
+    # The only collector that runs is on a tower's machine, so nothing tells this from a true cut.
+    "feed_cut_with_a_collector_beside_a_tower": Schedule(
+        10,
+        on("host-1", Kind.CUT, 1.3, 7.3, "tower", "host", "collector-1")
+        + on("tower-2", Kind.KILL, 0.2, 9.5)
+        + on(COLLECTORS[1:], Kind.KILL, 0.2, 9.5),
+        must_see=[IN_DOUBT],
+        must_not_see=[*ABSENCES, "outcomes unreported"],
+        verdict="incomplete",
+        hosts=3,
         lodgers={"collector-1": "tower-1"},
     ),
     # And these are true cuts, whatever became of some collectors.
@@ -620,6 +626,16 @@ SCHEDULES = {
     "two_hosts_cut_off_together": Schedule(
         10,
         on(TOWERS + STORES + COLLECTORS + THREE_HOSTS[:2], Kind.CUT, 1.3, 7.3, "host-3", "host-4"),
+        must_see=["outcomes absent: cut_off"],
+        must_not_see=CHANGES,
+        hosts=4,
+    ),
+    # Host 2 is cut off a little later, and has a few more slots for host 1 when the two meet.
+    "stragglers_in_a_rack_that_is_cut_off": Schedule(
+        11,
+        on("host-1", Kind.CUT, 2.1, 8.3, "tower", "store", "collector", "host-3", "host-4")
+        + on("host-2", Kind.CUT, 2.25, 8.3, "tower", "store", "collector", "host-3", "host-4")
+        + on("host-1", Kind.CUT, 2.1, 3.2, "host-2"),
         must_see=["outcomes absent: cut_off"],
         must_not_see=CHANGES,
         hosts=4,
@@ -666,6 +682,17 @@ SCHEDULES = {
         on("host-1", Kind.STALL, 1.5, 9.6)
         + on("host-1", Kind.POWER, 9.5, 10.5)
         + on(COLLECTORS, Kind.KILL, 0.3, 10.3),
+        must_see=["outcomes unreported"],
+        verdict="incomplete",
+        hosts=3,
+    ),
+    # These collectors would prove a gap, so only its disk or its parents can say that a host ran.
+    "failing_disks_cut_from_the_collectors": Schedule(
+        14,
+        on("host-1", Kind.FULL, -0.5, 9.6)
+        + on("host-2", Kind.STALL, 1.5, 9.6)
+        + on(("host-1", "host-2"), Kind.POWER, 9.5, 10.5)
+        + on(("host-1", "host-2"), Kind.CUT, 0.3, 10.3, "collector"),
         must_see=["outcomes unreported"],
         verdict="incomplete",
         hosts=3,

@@ -11,6 +11,7 @@ const CAUSES = {
   missed: ["Too late", "The deadline passed."],
   feed: ["Held up in the rehearsal's network", "The packets were sent, but the host lacked them."],
   off_air: ["No tower was sending", "The packets never went on air."],
+  in_doubt: ["In doubt", "The phone missed, and nothing can tell whether it was absent."],
   down: ["Absent: down", "The phone's process or host was killed."],
   paused: ["Absent: paused", "The phone's process or host stood still."],
   cut_off: ["Absent: cut off", "The phone's host had no network."],

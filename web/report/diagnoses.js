@@ -61,6 +61,8 @@ const MACHINE_TROUBLES = {
     "Use more machines or fewer phones, or a longer deadline_ms."],
   failed: ["Decodes failed their check, or the processes that play the phones did",
     "Unless the scenario corrupts packets on purpose, look at the hosts' logs and memory."],
+  in_doubt: ["Their hosts may have been away, but no witness is left to prove it",
+    "Fetch the reports again if a tower or a collector was out of reach, or rehearse again."],
   written_off: ["Their results never arrived, and were written off",
     "Fetch the reports if the hosts come back, or rehearse again."],
 };

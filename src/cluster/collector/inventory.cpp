@@ -82,7 +82,9 @@ Holdings Inventory::of_run(RunId run, std::optional<std::uint32_t> host) const {
   if (found == runs.end()) return {};
   const Holdings& all = found->second;
   if (!host) return all;
-  return {all.lower_bound({*host, 0}), all.upper_bound({*host, ~IncarnationId{0}})};
+  Holdings some(all.lower_bound({*host, 0}), all.upper_bound({*host, ~IncarnationId{0}}));
+  some.insert(all.lower_bound({kFirstTowerWriter, 0}), all.end());
+  return some;
 }
 
 std::vector<ReportKey> Inventory::earliest(std::size_t count) const {

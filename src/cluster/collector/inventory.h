@@ -27,7 +27,8 @@ struct Inventory {
   Inventory without(const Inventory& other) const;
   // The same, but only in the runs that `other` names.
   Inventory lacked_by(const Inventory& other) const;
-  // What it holds of one run: of every host, or of one.
+  // What it holds of one run: of every host, or of one. The towers' records are always among it,
+  // since they tell a host how far the run has gone.
   Holdings of_run(RunId run, std::optional<std::uint32_t> host = {}) const;
 
   // Up to `count` keys, at least one unless it is empty. They are drawn evenly from the

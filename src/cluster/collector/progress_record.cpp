@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <unistd.h>
 
+#include <array>
 #include <cstring>
 #include <utility>
 
@@ -15,8 +16,8 @@ namespace {
 // A disk writes one sector whole or not at all.
 constexpr std::size_t kFileBytes = 512;
 
-// The file has this, then the incarnation's report wrapped again under the key, then zeros. The
-// key's segment is the next one.
+// The file has this, then the incarnation's report wrapped again under the key, then zeros, and
+// last the tail. The key's segment is the next one.
 struct Head {
   std::uint64_t run = 0;
   std::uint64_t incarnation = 0;
@@ -27,15 +28,40 @@ struct Head {
   ReportKey key() const { return {run, host, incarnation, next_segment}; }
 };
 
-std::string bytes_of(const std::optional<IncarnationProgress>& progress) {
-  std::string bytes(kFileBytes, '\0');
+struct Tail {
+  // As of the last write.
+  std::array<char, 40> boot{};
+  std::uint64_t memory_kills = 0;
+  // The last incarnation to end by its own fault. No ordinary write reaches this far.
+  IncarnationId failed = 0;
+};
+
+constexpr std::size_t kTailAt = kFileBytes - sizeof(Tail);
+constexpr std::size_t kFailedAt = kFileBytes - sizeof(IncarnationId);
+
+Tail present_tail(const Path& memory_counts) {
+  Tail tail{.memory_kills = out_of_memory_kills(memory_counts).value_or(0)};
+  static const std::string boot = read_file("/proc/sys/kernel/random/boot_id");
+  boot.copy(tail.boot.data(), tail.boot.size());
+  return tail;
+}
+
+std::string bytes_of(const std::optional<IncarnationProgress>& progress, const Tail& tail) {
+  std::string bytes(kFailedAt, '\0');
   if (!progress) return bytes;
   const Incarnation& incarnation = progress->incarnation;
   Head head{incarnation.run, incarnation.id, incarnation.host, progress->next_segment};
   const std::string wrapped = wrap(head.key(), seal(incarnation).bytes).bytes;
   head.length = wrapped.size();
   std::memcpy(bytes.data(), &head, sizeof head);
+  std::memcpy(bytes.data() + kTailAt, &tail, kFailedAt - kTailAt);
   return bytes.replace(sizeof head, wrapped.size(), wrapped);
+}
+
+Death death_of(IncarnationId id, const Tail& then, const Tail& now) {
+  if (then.failed == id) return Death::kFailed;
+  const bool memory_ran_out = then.boot == now.boot && then.memory_kills < now.memory_kills;
+  return memory_ran_out ? Death::kInDoubt : Death::kKilled;
 }
 
 void overwrite(const Path& file, const std::string& bytes) {
@@ -69,23 +95,62 @@ std::optional<IncarnationProgress> read_progress(const Path& file) {
   }
 }
 
-ProgressRecord::ProgressRecord(Loop& loop, Path file)
-    : file_(std::move(file)), latest_(read_progress(file_)), writer_(loop), syncer_(loop) {
-  if (!latest_) flush();
+std::optional<Predecessor> read_progress(const Path& file, const Path& memory_counts) {
+  const Tail now = present_tail(memory_counts);
+  try {
+    std::string bytes = read_file(file, kFileBytes);
+    bytes.resize(kFileBytes);
+    Head head;
+    std::memcpy(&head, bytes.data(), sizeof head);
+    Tail tail;
+    std::memcpy(&tail, bytes.data() + kTailAt, sizeof tail);
+    const Report record{{head.run, head.host, head.incarnation, kIncarnationRecord},
+                        unwrap({head.key(), bytes.substr(sizeof head, head.length)})};
+    return Predecessor{{std::get<Incarnation>(unseal(record)), head.next_segment},
+                       death_of(head.incarnation, tail, now),
+                       format_of(record) < kReportFormat};
+  } catch (const BadInput&) {
+    return std::nullopt;
+  }
+}
+
+ProgressRecord::ProgressRecord(Loop& loop, Path file, Path memory_counts)
+    : file_(std::move(file)),
+      memory_counts_(std::move(memory_counts)),
+      found_(read_progress(file_, memory_counts_)),
+      writer_(loop),
+      syncer_(loop) {
+  if (found_) {
+    latest_ = found_->progress;
+    latest_id_ = latest_->incarnation.id;
+  } else {
+    flush();
+  }
 }
 
 void ProgressRecord::write(const IncarnationProgress& progress) {
+  latest_id_ = progress.incarnation.id;
   if (std::exchange(latest_, progress) != progress) flush();
+}
+
+void ProgressRecord::note_failure() const {
+  const IncarnationId id = latest_id_;
+  const Descriptor opened(open(file_.c_str(), O_WRONLY | O_CLOEXEC));
+  if (std::cmp_not_equal(pwrite(opened.get(), &id, sizeof id, kFailedAt), sizeof id)) {
+    unlink(file_.c_str());
+  }
 }
 
 void ProgressRecord::flush() {
   if (std::exchange(writing_, true)) return;
-  writer_.submit([this, bytes = bytes_of(latest_)] { overwrite(file_, bytes); },
-                 [this, written = latest_] {
-                   writing_ = false;
-                   if (written != latest_) flush();
-                   sync();
-                 });
+  const auto put = [this, progress = latest_] {
+    overwrite(file_, bytes_of(progress, present_tail(memory_counts_)));
+  };
+  writer_.submit(put, [this, written = latest_] {
+    writing_ = false;
+    if (written != latest_) flush();
+    sync();
+  });
 }
 
 void ProgressRecord::sync() {

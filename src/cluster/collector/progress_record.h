@@ -1,49 +1,50 @@
-// How far a node's latest incarnation has got. It is one small file that is overwritten in place,
-// so it still works on a disk that is too full for the reports themselves. Without it, the next
-// incarnation could not tell reports that were lost from segments in which the node was down.
+// How far a node's latest incarnation has got, and how it ended. It is one small file that is
+// overwritten in place, so it still works on a disk that is too full for the reports themselves.
+// Without it, the next incarnation could not tell reports that were lost from segments in which the
+// node was down.
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <optional>
 
+#include "cluster/collector/lineage.h"
 #include "cluster/net/worker.h"
 #include "core/base/files.h"
-#include "results/format/batch.h"
+#include "os/out_of_memory.h"
 
 namespace layercast::inline collector {
 
 // Inside the node's data directory.
 inline constexpr const char* kProgressFile = "progress";
 
-struct IncarnationProgress {
-  Incarnation incarnation;
-  // It has sealed every segment before this one.
-  std::uint32_t next_segment = 0;
-
-  bool operator==(const IncarnationProgress&) const = default;
-};
-
-// Nothing if the file is lacking or damaged. It changes nothing.
-std::optional<IncarnationProgress> read_progress(const Path& file);
+// Nothing if the file is lacking or damaged.
+std::optional<Predecessor> read_progress(const Path& file,
+                                         const Path& memory_counts = kMemoryCounts);
 
 class ProgressRecord {
  public:
   // Reads the file, and makes room for it if it is new.
-  ProgressRecord(Loop& loop, Path file);
+  ProgressRecord(Loop& loop, Path file, Path memory_counts = kMemoryCounts);
 
-  // Nothing if the file was lacking or damaged.
-  const std::optional<IncarnationProgress>& latest() const { return latest_; }
+  const std::optional<Predecessor>& found() const { return found_; }
 
   // It does not wait for the disk. A file that cannot be written is removed, since it would
   // mislead.
   void write(const IncarnationProgress& progress);
+
+  // The process is ending by its own fault. Safe in a signal handler.
+  void note_failure() const;
 
  private:
   void flush();
   void sync();
 
   const Path file_;
+  const Path memory_counts_;
+  const std::optional<Predecessor> found_;
   std::optional<IncarnationProgress> latest_;
+  std::atomic<IncarnationId> latest_id_ = 0;
   bool writing_ = false;
   bool syncing_ = false;
   bool unsynced_ = false;

@@ -5,9 +5,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "core/base/error.h"
-#include "os/random_id.h"
-
 namespace layercast::inline collector {
 namespace {
 
@@ -16,6 +13,7 @@ using namespace std::chrono_literals;
 constexpr Duration kOfferPeriod = 2s;
 constexpr Duration kAskPeriod = 250ms;
 constexpr Duration kSaveRetry = 1s;
+constexpr Duration kTimeToStore = 1500ms;
 // Small, because a collector may have to hold one delivery from every host at once.
 constexpr std::size_t kReportsPerDelivery = 256;
 
@@ -40,37 +38,69 @@ Reporter::Reporter(const NodeContext& context)
       apart_(collectors_apart_from(context.self, context.layout)),
       unacknowledged_(context.metrics.gauge("host_reports_unacknowledged",
                                             "Reports that two collectors do not hold yet")),
-      failed_before_(context.failed_before),
       progress_(context.loop, context.data_directory / kProgressFile),
-      spool_(context.loop, context.data_directory / kSpoolFile, [this] { start_over(); }),
-      retries_(context.loop.every(kSaveRetry, [this] { save(); })) {}
+      lineage_(writer_, progress_.found()),
+      spool_(context.loop, context.data_directory / kSpoolFile, [this] { note_spool_opened(); }),
+      retries_(context.loop.every(kSaveRetry, [this] { save(); })) {
+  dial_collectors();
+  submit(lineage_.unfinished());
+}
+
+void Reporter::enrol(RunId run, std::uint32_t segments, std::uint32_t leeway) {
+  submit(lineage_.enrol(run, segments, leeway));
+  progress_.write(*lineage_.progress());
+}
 
 void Reporter::begin(RunId run, std::uint32_t first_segment, std::uint32_t sealed) {
   if (std::exchange(run_, run) != run) acknowledgement_times_ = {};
-  incarnation_ = random_id();
   reported_ = false;
-  Incarnation incarnation{run, writer_, incarnation_, first_segment};
-  const bool failed = std::exchange(failed_before_, false);
-  if (const std::optional<IncarnationProgress>& last = progress_.latest();
-      last && last->incarnation.run == run) {
+  recent_.clear();
+  const std::optional<IncarnationProgress> last = lineage_.progress();
+  if (last && last->incarnation.run == run) {
     // The spool is written first, so it may be a little further.
     ReportKey next{run, writer_, last->incarnation.id, last->next_segment};
     while (spool_.held().contains(next)) ++next.segment;
-    incarnation.previous = {next.incarnation, std::max(next.segment, sealed), failed};
-    // Its record may have got no further than this file.
-    submit(seal(last->incarnation));
+    sealed = std::max(sealed, next.segment);
   }
-  progress_.write({incarnation, first_segment});
-  submit(seal(incarnation));
+  const Incarnation incarnation = lineage_.begin(run, first_segment, sealed);
+  incarnation_ = incarnation.id;
+  // Its record may have got no further than the progress file.
+  if (incarnation.previous) submit(last->incarnation);
+  progress_.write(*lineage_.progress());
+  submit(incarnation);
+}
+
+void Reporter::mark() { submit(lineage_.mark()); }
+
+void Reporter::mark_frozen(Range segments) { submit(lineage_.mark_frozen(segments)); }
+
+void Reporter::close_run_if_over() {
+  const std::optional<Incarnation> last = lineage_.unfinished();
+  if (!last) return;
+  for (const std::unique_ptr<Giver>& collector : collectors_) {
+    for (const auto& [writer, held] : collector->peer_holds().of_run(last->run)) {
+      if (writer.first >= kFirstTowerWriter && held.contains(last->run_segments - 1)) {
+        return submit(lineage_.close());
+      }
+    }
+  }
+}
+
+std::uint32_t Reporter::next_segment(RunId run) const {
+  const std::optional<IncarnationProgress>& progress = lineage_.progress();
+  return progress && progress->incarnation.run == run ? progress->next_segment : 0;
+}
+
+void Reporter::owe_before(std::uint32_t segment) {
+  lineage_.advance_to(segment);
+  progress_.write(*lineage_.progress());
 }
 
 void Reporter::report(Batch batch) {
   batch.run = run_;
   batch.host = writer_;
   batch.incarnation = incarnation_;
-  if (batch.excuse == Excuse::kCut || batch.excuse == Excuse::kCutWithRelays) {
-    batch.collectors = apart_;
-  }
+  if (batch.excuse != Excuse::kNone && batch.excuse != Excuse::kPause) batch.collectors = apart_;
   batch.acknowledgement_times = std::exchange(acknowledgement_times_, {});
   submit(seal(batch));
 }
@@ -79,7 +109,23 @@ void Reporter::report(SendRecord record) {
   record.run = run_;
   record.writer = writer_;
   record.incarnation = incarnation_;
-  submit(seal(record));
+  record.storing = record.collectors & storing();
+  Report report = seal(record);
+  recent_.emplace_back(report.key, BootClock::now());
+  submit(std::move(report));
+}
+
+// A collector whose disk is full or hangs still answers.
+CollectorSet Reporter::storing() {
+  const Instant due = BootClock::now() - kTimeToStore;
+  while (recent_.size() > 1 && recent_[1].second <= due) recent_.pop_front();
+  const bool none_due = recent_.empty() || recent_.front().second > due;
+  CollectorSet storing = 0;
+  for (std::size_t i = 0; i < collectors_.size(); ++i) {
+    if (none_due || collectors_[i]->peer_holds().contains(recent_.front().first))
+      storing |= 1U << i;
+  }
+  return storing;
 }
 
 void Reporter::ask() {
@@ -89,10 +135,11 @@ void Reporter::ask() {
   for (const std::unique_ptr<Giver>& collector : collectors_) collector->ask(4 * kAskPeriod);
 }
 
-bool Reporter::is_linked() const { return std::ranges::any_of(collectors_, &Giver::is_open); }
+void Reporter::submit(const std::optional<Incarnation>& record) {
+  if (record) submit(seal(*record));
+}
 
 void Reporter::submit(Report report) {
-  ensure(incarnation_ != 0);
   if (unsaved_.empty()) await_spool();
   sealed_at_[report.key] = BootClock::now();
   unsaved_[report.key] = std::move(report.bytes);
@@ -102,7 +149,19 @@ void Reporter::submit(Report report) {
   save();
 }
 
-void Reporter::start_over() {
+// The collectors have so far been told only of what is in memory, so the first opening keeps the
+// links.
+void Reporter::note_spool_opened() {
+  if (std::exchange(spool_was_open_, true)) dial_collectors();
+  // A damaged spool may have lost it.
+  if (incarnation_ != 0 && lineage_.progress()->incarnation.id == incarnation_) {
+    submit(lineage_.progress()->incarnation);
+  }
+  give();
+  save();
+}
+
+void Reporter::dial_collectors() {
   collectors_.clear();
   for (const Node& node : context_.layout.with_role(RoleKind::kCollector)) {
     const auto heard = [this, index = node.index] {
@@ -117,8 +176,6 @@ void Reporter::start_over() {
         context_.loop, spool_, std::move(link),
         Giver::Options{kOfferPeriod, kReportsPerDelivery, heard, /*only_when_owing=*/true}));
   }
-  // A damaged spool may have lost it.
-  if (incarnation_ != 0) submit(seal(progress_.latest()->incarnation));
 }
 
 void Reporter::save() {
@@ -159,17 +216,14 @@ void Reporter::bypass_spool() {
     spool_.hold_in_memory({key, bytes});
     note_progress(key);
   }
-  if (collectors_.empty()) start_over();
   give();
 }
 
 // Only once the spool has the report, or has failed it. One that a crash takes on its way to a
 // sound disk was never made.
 void Reporter::note_progress(const ReportKey& key) {
-  IncarnationProgress progress = *progress_.latest();
-  if (key.incarnation != incarnation_ || key.segment == kIncarnationRecord) return;
-  progress.next_segment = std::max(progress.next_segment, key.segment + 1);
-  progress_.write(progress);
+  if (key.segment == kIncarnationRecord) return;
+  if (key.incarnation == lineage_.progress()->incarnation.id) owe_before(key.segment + 1);
 }
 
 void Reporter::give() {

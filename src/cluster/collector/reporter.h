@@ -7,10 +7,12 @@
 #include <array>
 #include <cstddef>
 #include <cstdint>
+#include <deque>
 #include <map>
 #include <memory>
 #include <optional>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "cluster/collector/exchange.h"
@@ -43,21 +45,31 @@ class Reporter {
  public:
   explicit Reporter(const NodeContext& context);
 
-  // Starts an incarnation, chained to the disk's last one if that was in this run. Others may
-  // know that one to have sealed the segments before `sealed`, whatever the disk says.
+  // These do as Lineage says, and report its records.
+  void enrol(RunId run, std::uint32_t segments, std::uint32_t leeway);
   void begin(RunId run, std::uint32_t first_segment, std::uint32_t sealed = 0);
+  void mark();
+  void mark_frozen(Range segments);
+  // Closes the predecessor's run, if a collector holds a tower's record of its last segment.
+  void close_run_if_over();
+
+  // The first segment of the run that this disk's processes have neither sealed nor owed.
+  std::uint32_t next_segment(RunId run) const;
+  // A crash shall leave the segments before this one unreported, and no gap.
+  void owe_before(std::uint32_t segment);
+  // As ProgressRecord's.
+  void note_failure() const { progress_.note_failure(); }
 
   // Takes the batches of that incarnation, in order and without gaps. It fills in the run, the
   // host, the incarnation, the acknowledgement times and the collectors of a cut.
   void report(Batch batch);
-  // The same for a tower, whose records may have gaps.
+  // The same for a tower, and the collectors that are storing its reports.
   void report(SendRecord record);
 
   // Has every collector answer, a few times a second at most. Otherwise they answer only reports.
   void ask();
   // Only of the collectors apart from this node.
   const AnswerTimes& answered_at() const { return answered_at_; }
-  bool is_linked() const;
 
   // Reports made since construction that two collectors do not hold yet.
   std::size_t unacknowledged() const { return sealed_at_.size(); }
@@ -67,7 +79,10 @@ class Reporter {
 
  private:
   void submit(Report report);
-  void start_over();
+  void submit(const std::optional<Incarnation>& record);
+  void note_spool_opened();
+  void dial_collectors();
+  CollectorSet storing();
   void save();
   void note_receipt(const Receipt& receipt);
   void await_spool();
@@ -81,11 +96,11 @@ class Reporter {
   const std::uint32_t writer_;
   const CollectorSet apart_;
   Gauge& unacknowledged_;
-  bool failed_before_;
   RunId run_ = 0;
   IncarnationId incarnation_ = 0;
   bool reported_ = false;
   ProgressRecord progress_;
+  Lineage lineage_;
 
   // On their way to the spool.
   std::map<ReportKey, std::string> unsaved_;
@@ -95,10 +110,13 @@ class Reporter {
 
   std::map<ReportKey, Instant> sealed_at_;
   Histogram acknowledgement_times_;
+  // A tower's latest records, from the last that a working collector must have by now.
+  std::deque<std::pair<ReportKey, Instant>> recent_;
 
   AnswerTimes answered_at_{};
   Instant asked_at_;
 
+  bool spool_was_open_ = false;
   Archive spool_;
   std::vector<std::unique_ptr<Giver>> collectors_;
   Subscription retries_;

@@ -16,12 +16,12 @@ constexpr std::size_t kLeastBacklogLimit = 1 << 20;
 }  // namespace
 
 struct FeedServer::Child {
+  std::optional<std::uint32_t> index;
   std::optional<FeedLink> link;
   bool seated = false;
   bool streaming = false;
   std::uint64_t answered = 0;
   Instant last_heartbeat;
-  Duration last_heard{};  // Before this link.
   std::set<SlotNumber> sent_as_datagrams;
 
   // A bundle that is wanted a second time takes the sure way.
@@ -54,11 +54,8 @@ FeedServer::~FeedServer() = default;
 
 void FeedServer::begin_run() {
   window_ = {};
-  last_heard_.clear();
-  for (const auto& [index, child] : children_) {
-    child->sent_as_datagrams.clear();
-    child->last_heard = {};
-  }
+  progress_.clear();
+  for (const auto& [index, child] : children_) child->sent_as_datagrams.clear();
 }
 
 void FeedServer::accept(std::unique_ptr<Link> link) {
@@ -72,7 +69,7 @@ void FeedServer::accept(std::unique_ptr<Link> link) {
     children_.erase(index);  // A host that dials again has given its old link up.
   }
   Child& child = *children_.emplace(index, std::make_unique<Child>())->second;
-  child.last_heard = last_heard_[index];
+  child.index = index;
   const auto received = [this, &child](const FeedMessage& message, std::string_view /*bytes*/) {
     handle(child, message);
   };
@@ -93,6 +90,11 @@ void FeedServer::assign_seats() {
 }
 
 void FeedServer::handle(Child& child, const FeedMessage& message) {
+  if (const auto* told = std::get_if<HostProgress>(&message.body)) {
+    std::uint32_t& known = progress_[child.index];
+    if (message.run == run_.id()) known = std::max(known, told->next_segment);
+    return;
+  }
   const auto* request = std::get_if<FeedRequest>(&message.body);
   if (request == nullptr) throw BadInput("a child sent what only a parent may");
   child.streaming = request->stream;
@@ -129,16 +131,9 @@ void FeedServer::beat(Instant now) {
   window_.forget_before(oldest);
   std::erase_if(children_, [](const auto& entry) { return !entry.second->link->link().is_open(); });
   assign_seats();
-  // A node that wakes from a pause reads what came meanwhile, before its next beat or just after.
-  // That shows only that a child lived when the pause began.
-  const Instant previous_beat = std::exchange(last_beat_, now);
-  const Instant awake_until = std::exchange(beat_before_last_, previous_beat) + 2 * kBeat;
   std::size_t streams = 0;
   for (const auto& [index, child] : children_) {
     child->link->tend(now);
-    const Instant read_at = child->link->link().heard_at();
-    if (run_.clock() && child->link->is_in_step() && read_at > previous_beat)
-      last_heard_[index] = run_.clock()->at_least(std::min(read_at, awake_until));
     child->forget_before(oldest);
     streams += child->streaming && child->seated ? 1 : 0;
     // A beat that comes a little early must not put the heartbeat off by a whole one.
@@ -156,7 +151,7 @@ void FeedServer::set_supply(Supply supply, bool detour) {
 }
 
 void FeedServer::send_heartbeat(Child& child, Instant now) {
-  Heartbeat heartbeat{.answered = child.answered, .last_heard = child.last_heard};
+  Heartbeat heartbeat{.answered = child.answered, .progress = progress_[child.index]};
   if (child.seated) {
     heartbeat.supply = supply_;
     heartbeat.detour = detour_;

@@ -58,10 +58,7 @@ class FeedServer {
   BundleWindow window_;
   // By the host's index. The operator has none, and comes first.
   std::multimap<std::optional<std::uint32_t>, std::unique_ptr<Child>> children_;
-  // The run time at which each was last heard while in step.
-  std::map<std::optional<std::uint32_t>, Duration> last_heard_;
-  Instant last_beat_ = BootClock::now();
-  Instant beat_before_last_ = last_beat_;
+  std::map<std::optional<std::uint32_t>, std::uint32_t> progress_;  // See HostProgress.
   Subscription service_;
 };
 

@@ -43,7 +43,7 @@ class HostFeed::Relay {
         handlers_(std::move(handlers)),
         counters_{context.metrics},
         run_(context,
-             {.run_began = [this] { begin_run(); }, .time_learnt = [this] { note_time_learnt(); }}),
+             {.run_began = [this] { begin_run(); }, .time_learnt = [this] { beat_after({}); }}),
         server_(context, run_),
         time_links_(context, run_),
         awake_(BootClock::now()),
@@ -53,9 +53,16 @@ class HostFeed::Relay {
 
   const KnownRun& run() const { return run_; }
   const Uplink& uplink() const { return uplink_; }
-  Instant heard_at() const { return heard_at_; }
-  Instant heard_anybody_at() const { return heard_anybody_at_; }
-  Duration predecessor_heard_at() { return predecessor_heard_at_[run_.id()]; }
+  const Heard& heard() const { return heard_; }
+  void set_progress(std::uint32_t next_segment) { progress_ = next_segment; }
+  std::uint32_t remembered_progress() { return remembered_progress_[run_.id()]; }
+
+  void ask_time() {
+    const Instant now = BootClock::now();
+    if (now < time_asked_at_ + kBeat) return;
+    time_asked_at_ = now;
+    for (auto& [id, parent] : parents_) parent.ask_time(now);
+  }
 
  private:
   Instant awake() const { return awake_.read(BootClock::now()); }
@@ -63,6 +70,8 @@ class HostFeed::Relay {
   void begin_run() {
     server_.begin_run();
     uplink_.begin_run();
+    furthest_when_heard_ = progress_ = 0;
+    told_.clear();
     beat_after({});
     handlers_.run_began(run_.fixed()->settings);
   }
@@ -76,26 +85,22 @@ class HostFeed::Relay {
     awake_.mark(now);
     uplink_.review(awake());
     relink();
-    for (auto& [id, parent] : parents_) parent.tend(now);
+    for (auto& [id, parent] : parents_) {
+      parent.tend(now);
+      if (parent.is_in_step() && std::exchange(told_[id], progress_) != progress_) {
+        parent.send(HostProgress{progress_});
+      }
+    }
     time_links_.tend(now);
     steer();
     server_.beat(now);
     beat_after(kBeat);
   }
 
-  // A host that joins in mid-run has no use for the segments that have begun.
-  void note_time_learnt() {
-    const FeedSchedule& schedule = run_.fixed()->schedule;
-    const Duration time = run_.clock()->at_least(BootClock::now());
-    first_wanted_ =
-        schedule.first_slot_of(schedule.frame_at(time + schedule.timeline().frame_length()));
-    beat_after({});
-  }
-
   Needs needs(Instant now) const {
     if (!run_.clock()) return {};
     const FeedSchedule& schedule = run_.fixed()->schedule;
-    const RangeSet wanted({std::max(first_wanted_, run_.oldest_useful(now)), schedule.end()});
+    const RangeSet wanted({run_.oldest_useful(now), schedule.end()});
     return {.missing = wanted.without(server_.window().held()),
             .long_due = schedule.next_to_send(run_.clock()->at_least(now) - kSilence),
             .portion = schedule.slots_in(kFetchBytes)};
@@ -118,6 +123,7 @@ class HostFeed::Relay {
         .closed =
             [this, id] {
               uplink_.closed(id);
+              told_.erase(id);
               steer();
             }};
     const Node& node = *context_.layout.find(name_of(id));
@@ -125,16 +131,31 @@ class HostFeed::Relay {
     link->allow_datagrams();
     parents_.try_emplace(id, run_, context_.metrics, std::move(link), FeedLink::Peer::kParent,
                          std::move(handlers));
+    told_.erase(id);
     counters_.dials.Increment();
+  }
+
+  // A few more slots that were long due may come from a relay that was cut off just after this
+  // host. A tower's mere heartbeat is no news either, since it may be cut off along with the host.
+  bool has_news(SlotNumber long_due) const {
+    if (!run_.clock()) return uplink_.supply() != Supply::kNone;
+    const SlotNumber furthest = uplink_.furthest();
+    if (furthest <= furthest_when_heard_) return false;
+    const FeedSchedule& schedule = run_.fixed()->schedule;
+    return furthest > long_due ||
+           schedule.send_time(furthest) - schedule.send_time(furthest_when_heard_) > kSilence;
   }
 
   void steer() {
     const std::optional<NodeId> before = uplink_.source();
-    const SlotNumber furthest = uplink_.furthest();
-    for (Order& order : uplink_.steer(needs(BootClock::now()), awake())) {
+    const Needs wanted = needs(BootClock::now());
+    for (Order& order : uplink_.steer(wanted, awake())) {
       parents_.at(order.to).send(std::move(order.request));
     }
-    if (uplink_.furthest() > furthest) heard_at_ = BootClock::now();
+    if (has_news(wanted.long_due)) {
+      heard_.news = BootClock::now();
+      furthest_when_heard_ = uplink_.furthest();
+    }
     if (uplink_.source() != before) {
       spdlog::info("reading from {}", name_of(*uplink_.source()));
       counters_.switches.Increment();
@@ -143,16 +164,14 @@ class HostFeed::Relay {
   }
 
   void receive(NodeId from, FeedMessage message, std::string_view bytes) {
-    heard_anybody_at_ = BootClock::now();
-    if (from.is_tower()) heard_at_ = heard_anybody_at_;
+    heard_.anybody = BootClock::now();
+    if (run_.fixed() ? parents_.at(from).is_in_step() : message.run != 0)
+      heard_.guide = heard_.anybody;
     const bool same_run = run_.fixed() && message.run == run_.id();
     if (auto* heartbeat = std::get_if<Heartbeat>(&message.body)) {
       if (!same_run) heartbeat->held = {};
-      // Until this process knows the time, no parent counts it as heard.
-      if (!run_.clock()) {
-        Duration& known = predecessor_heard_at_[message.run];
-        known = std::max(known, heartbeat->last_heard);
-      }
+      std::uint32_t& remembered = remembered_progress_[message.run];
+      remembered = std::max(remembered, heartbeat->progress);
       uplink_.heard(from, std::move(*heartbeat), awake());
       steer();
     } else if (auto* bundle = std::get_if<Bundle>(&message.body)) {
@@ -190,10 +209,12 @@ class HostFeed::Relay {
   AwakeClock awake_;
   Uplink uplink_;
   std::map<NodeId, FeedLink> parents_;
-  SlotNumber first_wanted_ = 0;
-  Instant heard_at_;
-  Instant heard_anybody_at_;
-  std::map<RunId, Duration> predecessor_heard_at_;
+  Heard heard_;
+  SlotNumber furthest_when_heard_ = 0;
+  Instant time_asked_at_;
+  std::uint32_t progress_ = 0;
+  std::map<NodeId, std::uint32_t> told_;
+  std::map<RunId, std::uint32_t> remembered_progress_;
   Subscription timer_;
 };
 
@@ -202,16 +223,18 @@ HostFeed::HostFeed(const NodeContext& context, FeedHandlers handlers)
 
 HostFeed::~HostFeed() = default;
 
-bool HostFeed::ready() const {
-  return relay_->run().fixed() && relay_->uplink().supply() != Supply::kNone;
-}
+bool HostFeed::ready() const { return relay_->run().fixed() && is_supplied(); }
 
 std::optional<RunClock> HostFeed::clock() const { return relay_->run().clock(); }
 
-Duration HostFeed::predecessor_heard_at() const { return relay_->predecessor_heard_at(); }
+bool HostFeed::is_supplied() const { return relay_->uplink().supply() != Supply::kNone; }
 
-Instant HostFeed::heard_at() const { return relay_->heard_at(); }
+const HostFeed::Heard& HostFeed::heard() const { return relay_->heard(); }
 
-Instant HostFeed::heard_anybody_at() const { return relay_->heard_anybody_at(); }
+void HostFeed::ask_time() { relay_->ask_time(); }
+
+void HostFeed::set_progress(std::uint32_t next_segment) { relay_->set_progress(next_segment); }
+
+std::uint32_t HostFeed::remembered_progress() const { return relay_->remembered_progress(); }
 
 }  // namespace layercast::inline feed

@@ -32,12 +32,27 @@ class HostFeed {
   // Nothing until the run time is learnt. After that it lasts, with or without links.
   std::optional<RunClock> clock() const;
 
-  // When it last heard from a tower, or of newer slots from a relay.
-  Instant heard_at() const;
-  // When it last heard from a tower or a relay, even one with nothing to offer.
-  Instant heard_anybody_at() const;
-  // The latest run time at which a parent heard an earlier process of this host, or 0.
-  Duration predecessor_heard_at() const;
+  // It has a link with a way to a tower.
+  bool is_supplied() const;
+
+  struct Heard {
+    // Of newer slots, or before the run of a way to a tower.
+    Instant news;
+    // From a tower or a relay, even one with nothing to offer.
+    Instant anybody;
+    // From one that knows the run.
+    Instant guide;
+  };
+  // When it last did.
+  const Heard& heard() const;
+
+  // Asks the parents for the run time now, and not only at the next second.
+  void ask_time();
+
+  // See HostProgress. The parents are told at the next beat.
+  void set_progress(std::uint32_t next_segment);
+  // The furthest that a parent has heard of from this host's processes in the run.
+  std::uint32_t remembered_progress() const;
 
  private:
   class Relay;

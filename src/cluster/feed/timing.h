@@ -25,7 +25,7 @@ inline constexpr Duration kSpareTrial = std::chrono::seconds(1);
 // A host goes back to a preferred relay that has been sound for this long.
 inline constexpr Duration kProbation = std::chrono::seconds(5);
 
-// The lead absorbs a shorter cut or pause, so none excuses a missing slot. Even an idle link is
+// The lead absorbs less time away than this, so that excuses no missing slot. Even an idle link is
 // never quiet for so long.
 inline constexpr Duration kShortestCut = std::chrono::milliseconds(1500);
 

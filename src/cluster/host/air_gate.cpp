@@ -49,6 +49,7 @@ void AirGate::hold(Bundle bundle, std::optional<Duration> at_most) {
       block.packets[slot.slot] = std::move(packet);
       if (at_most && due >= began_at_) block.delays.add(*at_most - due);
       block.lagged |= lagged;
+      if (at_most && *at_most > air_time(slot)) block.overdue.add(Range::only(slot.slot));
     }
     ++slot.slot;
   }
@@ -116,7 +117,7 @@ void AirGate::release(std::uint32_t segment, Duration time) {
   unreleased_ = segment + 1;
 }
 
-void AirGate::add_to(Batch& batch) {
+RangeSet AirGate::add_to(Batch& batch) {
   ensure(batch.segment == unsealed_);
   Block& block = block_of(batch.segment);
   batch.missing_slots = std::move(block.missing);
@@ -126,8 +127,10 @@ void AirGate::add_to(Batch& batch) {
   batch.lagged = block.lagged;
   batch.plans_heard = std::move(block.plans);
   batch.feed_delays = std::move(block.delays);
+  RangeSet overdue = std::move(block.overdue);
   forget_before(batch.segment + 1);
   ring_.announce({origin_, unsealed_});
+  return overdue;
 }
 
 }  // namespace layercast::inline host

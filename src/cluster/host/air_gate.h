@@ -46,8 +46,9 @@ class AirGate {
   // When run time was 0 by the block's clock, or by the host's if the block has not begun.
   Instant origin_of(std::uint32_t segment) const;
 
-  // Ends the oldest segment, and gives its batch what the feed brought.
-  void add_to(Batch& batch);
+  // Ends the oldest segment, and gives its batch what the feed brought. Returns the slots that came
+  // after their air time, but before the block's end.
+  RangeSet add_to(Batch& batch);
 
  private:
   struct Block {
@@ -56,6 +57,7 @@ class AirGate {
     std::optional<Instant> origin;  // Once it has begun.
     std::uint32_t released = 0;
     RangeSet missing;
+    RangeSet overdue;
     std::vector<PlanDigest> plans;
     Histogram delays;
     bool lagged = false;

@@ -8,6 +8,9 @@
 namespace layercast::inline host {
 namespace {
 
+// A host that is in reach hears somebody sooner: it asks the collectors after kSilence.
+constexpr Duration kShortestSilence = 2 * kSilence;
+
 // The run may have begun before the machine did, so it counts from long before that.
 std::uint64_t number_of(Instant instant) {
   return static_cast<std::uint64_t>(instant.time_since_epoch().count()) + (std::uint64_t{1} << 62);
@@ -19,59 +22,86 @@ Duration length_of(const RangeSet& times) { return Duration(times.count()); }
 
 }  // namespace
 
+ContactLog::ContactLog(Instant started) : started_(started) {}
+
 void ContactLog::note_pause(Instant from, Instant to) {
   pauses_.add(between(from, to));
-  if (to - from >= kShortestCut) long_pauses_.add(between(from, to));
+  woke_at_ = to;
 }
 
 void ContactLog::note(Instant now, Duration idle, const SignsOfLife& heard) {
   const Instant before = std::exchange(noted_at_, now);
-  if (before >= now) {
-    of_back_end_.since = of_everybody_.since = now;
-    return;
-  }
   if (heard.bundle > before) fed_.add(between(before, now).without(pauses_));
-  busy_.add(between(before + idle, now).without(pauses_));
+  // A host may wait for days, so the mere cost of waiting is not noted.
+  if (idle < (now - before) * 9 / 10) busy_.add(between(before + idle, now).without(pauses_));
   extend(of_back_end_, heard.back_end, now, idle);
   extend(of_everybody_, std::max(heard.back_end, heard.relay), now, idle);
+  extend(of_guides_, heard.guide, now, idle);
 }
 
 void ContactLog::extend(Silences& silences, Instant heard_at, Instant now, Duration idle) {
   if (heard_at > silences.since) {
-    silences.since = heard_at;
+    silences.since = std::min(heard_at, now);
     silences.idle = {};
   }
   silences.idle += std::min(idle, now - silences.since);
   const RangeSet silence = between(silences.since, now);
   const Duration listened = length_of(silence.without(pauses_));
-  if (listened >= kShortestCut && silences.idle >= listened / 2) silences.cuts.add(silence);
+  // With brief pauses in it, less listening may still outlast the lead.
+  const bool is_long =
+      listened >= kShortestSilence || (listened >= kSilence && length_of(silence) >= kLead);
+  if (!is_long || silences.idle < listened / 2) return;
+  silences.cuts.add(silence);
+  silences.last_end = now;
 }
 
 bool ContactLog::was_paused(Instant from, Instant to) const {
   return !pauses_.shared_with(between(from, to)).empty();
 }
 
-void ContactLog::explain(Batch& batch, Instant origin) const {
-  if (batch.missing_slots.empty()) return;
+// Between several brief stretches a working feed would have caught up, so they leave less room for
+// a dry one than a long stretch does.
+bool ContactLog::is_excuse(const RangeSet& away, const RangeSet& longest_way,
+                           const RangeSet& shortest_way, Duration lead) const {
+  Duration total{};
+  Duration longest{};
+  for (const Range stretch : away.ranges()) {
+    if (RangeSet(stretch).shared_with(longest_way).empty()) continue;
+    total += Duration(stretch.size());
+    longest = std::max(longest, Duration(stretch.size()));
+  }
+  const Duration dry = length_of(longest_way.without(fed_).without(away));
+  return total >= kShortestCut && !away.shared_with(shortest_way).empty() &&
+         dry < (longest >= kShortestCut ? lead / 2 : lead / 4);
+}
+
+void ContactLog::explain(Batch& batch, const FeedSchedule& schedule, Instant origin,
+                         const RangeSet& overdue) const {
+  const RangeSet& slots = batch.missing_slots.empty() ? overdue : batch.missing_slots;
+  if (slots.empty()) return;
   const auto way_of = [&](std::uint64_t slot) {
-    return between(origin + schedule_.send_time(schedule_.first_slot_of(batch.segment) + slot),
-                   origin + schedule_.timeline().block_end(batch.segment));
+    return between(origin + schedule.send_time(schedule.first_slot_of(batch.segment) + slot),
+                   origin + schedule.timeline().block_end(batch.segment));
   };
-  const RangeSet longest_way = way_of(batch.missing_slots.ranges().front().begin);
-  const RangeSet shortest_way = way_of(batch.missing_slots.ranges().back().end - 1);
-  const RangeSet dry = longest_way.without(fed_).without(long_pauses_);
-  const auto covers = [&](const RangeSet& away) {
-    return !away.shared_with(shortest_way).empty() &&
-           length_of(dry.without(away)) < schedule_.lead() / 2;
-  };
-  batch.excuse = covers(long_pauses_)         ? Excuse::kPause
-                 : covers(of_everybody_.cuts) ? Excuse::kCut
-                 : covers(of_back_end_.cuts)  ? Excuse::kCutWithRelays
-                                              : Excuse::kNone;
-  if (batch.excuse != Excuse::kNone) return;
+  const RangeSet longest_way = way_of(slots.ranges().front().begin);
+  const RangeSet shortest_way = way_of(slots.ranges().back().end - 1);
+  const RangeSet before_start = longest_way.shared_with(RangeSet({0, number_of(started_)}));
+
+  // Each needs more proof than the one before.
+  RangeSet away;
+  for (const auto& [excuse, times] :
+       {std::pair(Excuse::kPause, &pauses_), std::pair(Excuse::kDown, &before_start),
+        std::pair(Excuse::kCut, &of_everybody_.cuts),
+        std::pair(Excuse::kCutWithRelays, &of_back_end_.cuts)}) {
+    // Slots that came after all are excused only by time away on their own way.
+    away.add(batch.missing_slots.empty() ? times->shared_with(longest_way) : *times);
+    if (!is_excuse(away, longest_way, shortest_way, schedule.lead())) continue;
+    batch.excuse = excuse;
+    return;
+  }
 
   const bool starved = length_of(busy_.shared_with(longest_way)) > length_of(longest_way) / 2;
-  const bool nothing_came = batch.missing_slots.count() == schedule_.timeline().slots();
+  const bool nothing_came = batch.missing_slots.count() == schedule.timeline().slots();
   for (Outcome& outcome : batch.outcomes) {
     if (outcome.cause == Cause::kFeed || (outcome.cause == Cause::kMissed && nothing_came)) {
       outcome.cause = starved ? Cause::kMissed : Cause::kFeed;
@@ -80,10 +110,13 @@ void ContactLog::explain(Batch& batch, Instant origin) const {
 }
 
 void ContactLog::forget_before(Instant instant) {
+  // A stretch that reaches onto a slot's way counts with its length.
+  const Instant oldest = instant - kShortestCut;
   // A silence that goes on still needs its pauses.
-  pauses_.remove({0, number_of(std::min(instant, of_back_end_.since))});
-  for (RangeSet* times : {&long_pauses_, &fed_, &busy_, &of_back_end_.cuts, &of_everybody_.cuts}) {
-    times->remove({0, number_of(instant)});
+  pauses_.remove({0, number_of(std::min(oldest, of_back_end_.since))});
+  for (RangeSet* times :
+       {&fed_, &busy_, &of_back_end_.cuts, &of_everybody_.cuts, &of_guides_.cuts}) {
+    times->remove({0, number_of(oldest)});
   }
 }
 

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 #include <cerrno>
+#include <exception>
 #include <optional>
 #include <system_error>
 #include <utility>
@@ -13,8 +14,9 @@
 #include "cluster/feed/host_feed.h"
 #include "cluster/feed/timing.h"
 #include "cluster/host/host_run.h"
-#include "cluster/receiver/timetable.h"
+#include "cluster/host/sealing.h"
 #include "core/base/error.h"
+#include "os/fatal_signals.h"
 
 namespace layercast::inline host {
 namespace {
@@ -41,13 +43,19 @@ class Host final : public Role {
  public:
   explicit Host(const NodeContext& context)
       : context_(context),
+        watch_({.heard = [this] { return heard(); }, .ask_collectors = [this] { ask(); }}),
         reporter_(context),
+        crash_([this] { reporter_.note_failure(); }),
         feed_(context, {.run_began = [this](const RunSettings& settings) { set_up(settings); },
                         .bundle_arrived =
                             [this](Bundle bundle) {
                               if (run_) run_->bundle_arrived(std::move(bundle));
                             }}),
-        joining_(context.loop.every(kBeat, [this] { look_for_company(); })) {}
+        looks_(context.loop.every(kLookPeriod, [this] { look(); })) {}
+
+  ~Host() override {
+    if (std::uncaught_exceptions() > 0) reporter_.note_failure();
+  }
 
   RoleStatus status() const override {
     std::string obstacle = run_ ? run_->obstacle() : set_up_failure_;
@@ -60,12 +68,15 @@ class Host final : public Role {
   void set_up(const RunSettings& settings) {
     run_.reset();
     retry_.reset();
-    run_id_ = settings.id;
+    if (std::exchange(run_id_, settings.id) != settings.id) hopeful_at_ = BootClock::now();
     const std::string earlier_failure = std::exchange(set_up_failure_, {});
-    if (context_.self.index >= settings.hosts) return;  // It only relays.
+    const std::uint32_t host = context_.self.index;
+    const Scenario& scenario = settings.scenario;
+    only_relays_ = host >= settings.hosts || settings.assignment().seats(host) == 0;
+    reporter_.enrol(run_id_, only_relays_ ? 0 : scenario.segments, leeway_in(scenario));
+    if (only_relays_) return watch_.rest();
     try {
-      run_.emplace(context_.loop, context_.metrics, settings, context_.self.index,
-                   handlers(settings.scenario.times()));
+      run_.emplace(context_.loop, context_.metrics, settings, host, watch_, handlers());
     } catch (const MachineFailure& error) {
       set_up_failure_ = error.what();
       if (set_up_failure_ != earlier_failure) spdlog::error("{}", with_limit(set_up_failure_));
@@ -74,42 +85,69 @@ class Host final : public Role {
     }
   }
 
-  void look_for_company() {
-    const bool in_company = reporter_.is_linked() || feed_.heard_anybody_at() != Instant();
-    if (in_company) joined_at_ = std::min(joined_at_, BootClock::now());
+  SignsOfLife heard() const {
+    const HostFeed::Heard& feed = feed_.heard();
+    return {.back_end = std::max(feed.news, std::ranges::max(reporter_.answered_at())),
+            .relay = feed.anybody,
+            .guide = feed_.clock() ? BootClock::now() : feed.guide};
   }
 
-  // A disk that hung and then lost power does not know. A sound one has them all.
-  std::uint32_t sealed_by_predecessor(SegmentTimes times) const {
-    const Duration saved = feed_.predecessor_heard_at() - kSealDelay - 2 * kSpoolPatience;
-    return std::max(saved - times.time_allowed(), Duration::zero()) / times.frame_length();
+  // It has a tower, and no run is on air.
+  bool is_waiting() const { return feed_.is_supplied() && !feed_.clock(); }
+
+  void ask() {
+    if (!is_waiting()) reporter_.ask();
   }
 
-  HostRunHandlers handlers(SegmentTimes times) {
+  void look() {
+    if (!run_) {
+      watch_.look();
+      watch_.sleep_for(kLookPeriod);
+    }
+    if (run_ && run_->has_begun()) {
+      feed_.set_progress(reporter_.next_segment(run_id_));
+    } else if (!only_relays_) {
+      leave_a_trace();
+    }
+  }
+
+  // Without one, a successor would call this process's whole life `down`.
+  void leave_a_trace() {
+    const Instant now = BootClock::now();
+    if (is_waiting()) hopeful_at_ = now;
+    if (now < watch_.log().started() + kLead / 2) return;
+    reporter_.close_run_if_over();
+    if (std::ranges::max(reporter_.answered_at()) > hopeful_at_ + kLead / 2) reporter_.mark();
+  }
+
+  HostRunHandlers handlers() {
     return {.clock = [this] { return feed_.clock(); },
-            .heard_back_end_at =
+            .ask_time = [this] { feed_.ask_time(); },
+            .predecessors_end =
                 [this] {
-                  return std::max(feed_.heard_at(), std::ranges::max(reporter_.answered_at()));
+                  return std::max(reporter_.next_segment(run_id_), feed_.remembered_progress());
                 },
-            .heard_relay_at = [this] { return feed_.heard_anybody_at(); },
-            .ask_collectors = [this] { reporter_.ask(); },
-            .joined_at = [this] { return std::min(joined_at_, BootClock::now()); },
             .began =
-                [this, times](std::uint32_t first_segment) {
-                  reporter_.begin(run_id_, first_segment, sealed_by_predecessor(times));
+                [this](std::uint32_t first_segment) {
+                  reporter_.begin(run_id_, first_segment, feed_.remembered_progress());
                 },
-            .sealed = [this](Batch batch) { reporter_.report(std::move(batch)); }};
+            .owes_before = [this](std::uint32_t segment) { reporter_.owe_before(segment); },
+            .sealed = [this](Batch batch) { reporter_.report(std::move(batch)); },
+            .froze = [this](Range segments) { reporter_.mark_frozen(segments); }};
   }
 
   const NodeContext context_;
   RunId run_id_ = 0;
+  bool only_relays_ = false;
   std::string set_up_failure_;
   Subscription retry_;
+  ContactWatch watch_;
   Reporter reporter_;
+  OnFatalSignal crash_;
   std::optional<HostRun> run_;
   HostFeed feed_;
-  Instant joined_at_ = Instant::max();
-  Subscription joining_;
+  Instant hopeful_at_ = BootClock::now();
+  Subscription looks_;
 };
 
 }  // namespace

@@ -3,15 +3,14 @@
 #pragma once
 
 #include <cstdint>
+#include <deque>
 #include <functional>
 #include <memory>
 #include <optional>
 
 #include "cluster/feed/clock/run_clock.h"
 #include "cluster/host/air_gate.h"
-#include "cluster/host/contact_log.h"
-#include "cluster/host/gap_watch.h"
-#include "cluster/host/pause_watch.h"
+#include "cluster/host/contact_watch.h"
 #include "cluster/host/receivers/receiver_pool.h"
 #include "cluster/node/role.h"
 #include "results/format/batch.h"
@@ -21,27 +20,30 @@ namespace layercast::inline host {
 // What a run needs of the feed, and what it gives the reporter.
 struct HostRunHandlers {
   std::function<std::optional<RunClock>()> clock;
-  // See SignsOfLife.
-  std::function<Instant()> heard_back_end_at;
-  std::function<Instant()> heard_relay_at;
-  // The feed is dry, so the collectors should be asked for a sign of life.
-  std::function<void()> ask_collectors;
-  // When this process first heard any other node.
-  std::function<Instant()> joined_at;
+  // A batch is about to rest on the clock, which should be confirmed.
+  std::function<void()> ask_time = [] {};
+  // The first segment that no earlier process of this host sealed or owed.
+  std::function<std::uint32_t()> predecessors_end = [] { return 0; };
   // Once, when the run time is learnt. Every segment from this one on is then sealed, in order.
   std::function<void(std::uint32_t first_segment)> began;
+  // The turns before this segment's are over, and some of their batches are yet to come.
+  std::function<void(std::uint32_t segment)> owes_before = [](std::uint32_t) {};
   std::function<void(Batch batch)> sealed;
+  // These may have been sealed by a clock that had stood still with the whole machine.
+  std::function<void(Range segments)> froze = [](Range) {};
 };
 
 class HostRun {
  public:
-  // Throws MachineFailure if the machine cannot hold the ring.
+  // It has the watch look until the run is over. Throws MachineFailure if the machine cannot hold
+  // the ring.
   HostRun(Loop& loop, Metrics& metrics, RunSettings settings, std::uint32_t host,
-          HostRunHandlers handlers);
+          ContactWatch& watch, HostRunHandlers handlers);
 
   // As FeedHandlers::bundle_arrived.
   void bundle_arrived(Bundle bundle);
 
+  bool has_begun() const { return clock_.has_value(); }
   bool is_ready() const { return is_over() || pool_->is_ready(); }
   std::string obstacle() const { return is_over() ? "" : pool_->obstacle(); }
 
@@ -49,20 +51,20 @@ class HostRun {
   bool is_over() const { return clock_ && unsealed_ == scenario_.segments; }
   void tick();
   void release();
-  void look_for_pause();
-  void note_pause(Instant from, Instant to);
   void read_clock(Instant now);
+  void note_leap(Duration leap, Instant trusted_until, Instant now);
   void begin(Instant now);
-  void note_contact(Instant now);
-  void seal_due_segments(Instant now);
+  void note_resumption(Instant now);
+  void seal_due_segments(std::uint32_t finished, Instant now);
   void seal(std::uint32_t segment, Instant now);
-  Instant seal_time(std::uint32_t segment) const;
+  void note_absences(Batch& batch, const Turn& turn);
   void tick_after(Duration delay);
 
   Loop& loop_;
   const RunSettings settings_;
   const Scenario& scenario_ = settings_.scenario;
   const FeedSchedule schedule_{scenario_};
+  ContactWatch& watch_;
   HostRunHandlers handlers_;
   Counter& restarts_;
   Counter& batches_;
@@ -70,18 +72,21 @@ class HostRun {
   std::unique_ptr<ReceiverPool> pool_;  // Null once the last receiver has ended.
   AirGate gate_;                        // Not to be used once the run is over.
   bool child_news_ = false;
-  GapWatch gaps_;  // Of the loop's own thread.
-  std::optional<PauseWatch> pause_watch_{scenario_};
-  ContactLog contact_{schedule_};
-  Instant fed_at_;
+  Instant woke_at_ = watch_.log().woke_at();
 
   std::optional<RunClock> clock_;  // As of the last tick.
-  bool in_doubt_ = false;
+  std::optional<Instant> in_doubt_since_;
+  std::optional<Instant> receivers_started_at_;
+  // The same in run time, once the process has both its receivers and the time.
+  std::optional<Duration> down_until_;
+  std::uint32_t segments_to_resume_ = 0;  // Since the last batch.
   std::uint32_t unsealed_ = 0;
+  Instant next_seal_;
+  std::optional<Instant> all_in_since_;
+  // When each of the last segments was sealed, of those that no answer about the time bears out.
+  std::deque<Instant> unconfirmed_;
   Duration cpu_reported_ = process_cpu_time();
 
-  Instant asleep_since_ = BootClock::now();
-  Duration asleep_for_{};
   Subscription next_tick_;
   Subscription next_release_;
   Subscription children_;

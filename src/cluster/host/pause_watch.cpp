@@ -44,9 +44,7 @@ void PauseWatch::watch(const Scenario& scenario) {
     const Instant asleep = BootClock::now();
     changed_.wait_for(lock, nap, [this] { return asked_ || stopping_; });
     gaps.excuse(std::min(BootClock::now() - asleep, nap));
-    if (const std::optional<Instant> since = gaps.find_gap()) {
-      pause_ = {pause_ ? pause_->from : *since, BootClock::now()};
-    }
+    if (gaps.find_gap()) pause_ = {pause_ ? pause_->from : asleep, BootClock::now()};
     if (std::exchange(asked_, false)) changed_.notify_all();
   }
 }

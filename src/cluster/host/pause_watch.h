@@ -20,12 +20,13 @@ class PauseWatch {
     Instant to;
   };
 
-  // Keeps a reference to the scenario. Throws MachineFailure if there is no thread to be had.
+  // Throws MachineFailure if there is no thread to be had.
   explicit PauseWatch(const Scenario& scenario);
   ~PauseWatch();
 
-  // From the start of the first pause since the last call to the end of the last, if there was one.
-  // It waits for the thread to look, so no pause before the call is overlooked.
+  // From when the thread last ran before the first pause since the last call, to the end of the
+  // last pause, if there was one. It waits for the thread to look, so no pause before the call is
+  // overlooked.
   std::optional<Pause> take_pause();
 
  private:

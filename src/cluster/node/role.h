@@ -25,8 +25,6 @@ struct NodeContext {
   // Already listening.
   Network& network;
   Metrics& metrics;
-  // The node's last process on this disk ended by its own abort or lack of memory.
-  bool failed_before = false;
 };
 
 // What a tower has done with a run's slots, as the feed numbers them.

@@ -7,7 +7,8 @@
 // A segment's turn is when its phones do most of their decoding. It ends at the deadline or with
 // the next block, whichever comes first, and is as long as `deadline_ms` or a frame, whichever is
 // less. So turns never overlap, and a spread does not widen them. Absence is judged by turns, and
-// not by what was decoded.
+// not by what was decoded. A batch is sealed kSealDelay after the turn, or after the deadline if
+// some phone is still decoding.
 #pragma once
 
 #include <cstdint>

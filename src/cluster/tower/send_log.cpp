@@ -6,13 +6,16 @@
 
 namespace layercast::inline tower {
 
-SendLog::SendLog(const FeedSchedule& schedule, Instant now) : schedule_(schedule), awake_(now) {
+SendLog::SendLog(const FeedSchedule& schedule, Instant now, std::uint32_t first_segment)
+    : schedule_(schedule), unrecorded_(first_segment), unpassed_(first_segment), awake_(now) {
   answers_.fill({.since = now, .last_while_awake = now});
 }
 
 void SendLog::sent(Range slots, Duration at_most, Instant now) {
   last_sent_at_[schedule_.segment_of(slots.begin)] = now;
-  if (schedule_.is_in_good_time(slots.begin, at_most)) unconfirmed_.push_back({slots, now});
+  sent_.add(slots);
+  if (!schedule_.is_in_good_time(slots.begin, at_most)) late_.add(slots);
+  unconfirmed_.push_back({slots, now});
 }
 
 void SendLog::note_answers(const AnswerTimes& answers, Instant now) {
@@ -26,11 +29,16 @@ void SendLog::note_answers(const AnswerTimes& answers, Instant now) {
 }
 
 void SendLog::note_contact(Instant store_heard_at, const AnswerTimes& answers, Instant now) {
+  if (const Duration pause = now - noted_at_ - kBeat; pause < kShortestCut) {
+    longest_pause_ = std::max(longest_pause_, pause);
+  }
   note_answers(answers, now);
+  const Duration patience = kShortestCut + longest_pause_;
   const Instant heard_at = std::max(store_heard_at, std::ranges::max(answers));
-  const bool unbroken = heard_at - heard_at_ < kShortestCut;
+  const bool unbroken = heard_at - heard_at_ < patience;
+  if (heard_at > heard_at_) longest_pause_ = {};
   heard_at_ = std::max(heard_at_, heard_at);
-  const Instant settled = now - heard_at_ < kShortestCut ? heard_at_ : now;
+  const Instant settled = now - heard_at_ < patience ? heard_at_ : now;
   for (; !unconfirmed_.empty() && unconfirmed_.front().at <= settled; unconfirmed_.pop_front()) {
     const Sending& sending = unconfirmed_.front();
     if (unbroken && sending.at <= heard_at_) vouched_.add(sending.slots);
@@ -38,8 +46,12 @@ void SendLog::note_contact(Instant store_heard_at, const AnswerTimes& answers, I
 }
 
 std::optional<SendRecord> SendLog::take_record(SlotNumber next_slot) {
-  if (last_sent_at_.empty()) return std::nullopt;
-  const auto [segment, sent_at] = *last_sent_at_.begin();
+  for (; unpassed_ < schedule_.segment_of(next_slot); ++unpassed_) {
+    last_sent_at_.try_emplace(unpassed_, noted_at_);
+  }
+  if (unrecorded_ == unpassed_) return std::nullopt;
+  const std::uint32_t segment = unrecorded_;
+  const Instant sent_at = last_sent_at_.at(segment);
   const Range block{schedule_.first_slot_of(segment), schedule_.first_slot_of(segment + 1)};
   const SlotNumber unsettled = unconfirmed_.empty() ? next_slot : unconfirmed_.front().slots.begin;
   if (unsettled < block.end || noted_at_ < sent_at + kSilence) return std::nullopt;
@@ -50,11 +62,19 @@ std::optional<SendRecord> SendLog::take_record(SlotNumber next_slot) {
     if (answers_[i].last < sent_at + kShortestCut) return std::nullopt;
     record.collectors |= 1U << i;
   }
-  const RangeSet slots = vouched_.shared_with(RangeSet(block));
-  for (const Range range : slots.ranges()) {
-    record.slots.add({range.begin - block.begin, range.end - block.begin});
-  }
-  vouched_.remove(block);
+  const auto in_block = [&](const RangeSet& slots) {
+    RangeSet places;
+    const RangeSet own = slots.shared_with(RangeSet(block));
+    for (const Range range : own.ranges()) {
+      places.add({range.begin - block.begin, range.end - block.begin});
+    }
+    return places;
+  };
+  record.slots = in_block(vouched_.without(late_));
+  record.late_slots = in_block(vouched_.shared_with(late_));
+  record.blind_slots = in_block(sent_.without(vouched_));
+  for (RangeSet* slots : {&sent_, &late_, &vouched_}) slots->remove(block);
+  ++unrecorded_;
   last_sent_at_.erase(segment);
   return record;
 }

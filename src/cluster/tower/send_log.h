@@ -1,5 +1,5 @@
-// Which slots a tower can vouch for. It may go on sending into a dead network, so a slot counts
-// only if it left in good time, and the tower heard a store member or a collector shortly before
+// Which slots a tower sent, and which of them it can vouch for. It may go on sending into a dead
+// network, so it vouches for a slot only if it heard a store member or a collector shortly before
 // and after it. A tower that is cut off thus excuses nobody.
 //
 // A record also names the collectors that kept answering while its last slot was on its way:
@@ -22,18 +22,21 @@ namespace layercast::inline tower {
 
 class SendLog {
  public:
-  // Keeps a reference to the schedule.
-  SendLog(const FeedSchedule& schedule, Instant now);
+  // Keeps a reference to the schedule. It makes a record of each segment from the first on.
+  SendLog(const FeedSchedule& schedule, Instant now, std::uint32_t first_segment = 0);
 
   // Bundles come in order. `at_most` is the upper bound on the run time.
   void sent(Range slots, Duration at_most, Instant now);
 
-  // Call it at every beat, and keep asking the collectors.
+  // Call it at every beat, and keep asking the collectors until it is done.
   void note_contact(Instant store_heard_at, const AnswerTimes& answers, Instant now);
 
   // The record of the oldest segment that is settled, given that no slot below `next_slot` is still
-  // to be sent. A segment of which nothing was sent has none.
+  // to be sent.
   std::optional<SendRecord> take_record(SlotNumber next_slot);
+
+  // The run's last record is taken.
+  bool is_done() const { return schedule_.first_slot_of(unrecorded_) >= schedule_.end(); }
 
  private:
   struct Sending {
@@ -52,12 +55,19 @@ class SendLog {
   void note_answers(const AnswerTimes& answers, Instant now);
 
   const FeedSchedule& schedule_;
-  std::map<std::uint32_t, Instant> last_sent_at_;  // By segment.
+  // The first segment that has no record, and the first that is not wholly sent or given up.
+  std::uint32_t unrecorded_;
+  std::uint32_t unpassed_;
+  // By segment. For one of which nothing was sent, when it was given up.
+  std::map<std::uint32_t, Instant> last_sent_at_;
   AwakeClock awake_;
   std::array<Answers, kCollectors> answers_;
   Instant noted_at_;
   Instant heard_at_;
+  Duration longest_pause_{};  // Of the brief ones since then.
   std::deque<Sending> unconfirmed_;
+  RangeSet sent_;
+  RangeSet late_;
   RangeSet vouched_;
 };
 

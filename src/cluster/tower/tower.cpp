@@ -22,6 +22,7 @@ class Tower : public Role {
  public:
   Tower(const NodeContext& context, const TowerOptions& options)
       : loop_(context.loop),
+        network_(context.network),
         run_(context,
              {.run_began = [this] { begin_run(); }, .time_learnt = [this] { begin_sending(); }}),
         server_(context, run_),
@@ -31,10 +32,7 @@ class Tower : public Role {
                      {.find_plan = [this](std::uint32_t segment) { return plans_.find(segment); },
                       .why_no_plan = std::bind_front(&PlanSupply::why_missing, &plans_),
                       .encoded = [this] { wake(); },
-                      .sent =
-                          [this](Range slots, Instant now) {
-                            send_log_->sent(slots, run_.clock()->at_most(now), now);
-                          }}),
+                      .sent = std::bind_front(&Tower::note_sent, this)}),
         reporter_(context),
         watcher_(context, run_) {
     server_.set_supply(Supply::kDirect);
@@ -62,14 +60,21 @@ class Tower : public Role {
 
   void begin_sending() {
     const FeedSchedule& schedule = run_.fixed()->schedule;
-    send_log_.emplace(schedule, BootClock::now());
-    reporter_.begin(run_.id(), schedule.segment_of(run_.oldest_useful(BootClock::now())));
+    const std::uint32_t first = schedule.segment_of(run_.oldest_useful(BootClock::now()));
+    send_log_.emplace(schedule, BootClock::now(), first);
+    reporter_.begin(run_.id(), first);
     report_sent(BootClock::now());
     wake();
   }
 
+  void note_sent(Range slots, Instant now) {
+    if (network_.is_cut()) return;
+    send_log_->sent(slots, run_.clock()->at_most(now), now);
+    reporter_.owe_before(run_.fixed()->schedule.segment_of(slots.begin) + 1);
+  }
+
   void report_sent(Instant now) {
-    if (run_.under_way(now)) reporter_.ask();
+    if (!send_log_->is_done()) reporter_.ask();
     send_log_->note_contact(watcher_.heard_at(), reporter_.answered_at(), now);
     while (auto record = send_log_->take_record(transmitter_.next_slot()))
       reporter_.report(std::move(*record));
@@ -93,6 +98,7 @@ class Tower : public Role {
   }
 
   Loop& loop_;
+  const Network& network_;
   KnownRun run_;
   FeedServer server_;
   TimeLinks time_links_;

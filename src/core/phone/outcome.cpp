@@ -5,7 +5,8 @@
 namespace layercast::inline phone {
 
 std::string_view name_of(Cause cause) {
-  constexpr std::array kNames{"none", "loss", "rank", "failed", "missed", "feed", "off_air"};
+  constexpr std::array kNames{"none",   "loss", "rank",    "failed",
+                              "missed", "feed", "off_air", "in_doubt"};
   return kNames.at(static_cast<std::size_t>(cause));
 }
 

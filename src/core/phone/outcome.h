@@ -8,13 +8,14 @@ namespace layercast::inline phone {
 
 // Why the phone got no higher.
 enum class Cause : std::uint8_t {
-  kNone,    // It has every layer.
-  kLoss,    // Too few packets.
-  kRank,    // Enough packets, but dependent ones.
-  kFailed,  // Verification failed, or the receiver did.
-  kMissed,  // The deadline passed.
-  kFeed,    // The simulator dropped packets.
-  kOffAir,  // No tower sent them.
+  kNone,     // It has every layer.
+  kLoss,     // Too few packets.
+  kRank,     // Enough packets, but dependent ones.
+  kFailed,   // Verification failed, or the receiver did.
+  kMissed,   // The deadline passed.
+  kFeed,     // The simulator dropped packets.
+  kOffAir,   // No tower sent them.
+  kInDoubt,  // It may have been absent, and nothing can tell.
 };
 
 enum class Absence : std::uint8_t { kPresent, kDown, kPaused, kCutOff };

@@ -18,6 +18,17 @@ using IncarnationId = std::uint64_t;
 
 // Stands for the first tower where a report names its host.
 inline constexpr std::uint32_t kFirstTowerWriter = 0xffff0000;
+inline constexpr std::uint32_t kTowerWriters = 2;
+
+// How a host's process ended.
+enum class Death : std::uint8_t {
+  // From outside, so the gap after it claims to be `down`.
+  kKilled,
+  // By its own crash or error, so the gap is `failed`.
+  kFailed,
+  // By a kill, while the kernel killed some process of the machine for lack of memory.
+  kInDoubt,
+};
 
 // One start of a host or a tower, in one run.
 struct Incarnation {
@@ -29,15 +40,30 @@ struct Incarnation {
 
   struct Previous {
     IncarnationId id = 0;
-    // The first segment that it did not seal.
+    // The first segment that it neither sealed nor owed.
     std::uint32_t next_segment = 0;
-    // It ended by its own abort or lack of memory, so the gap after it is `failed`, not `down`.
-    bool failed = false;
+    Death death = Death::kKilled;
 
     bool operator==(const Previous&) const = default;
   };
   // What the host's disk knew of this run. Nothing on an empty disk.
   std::optional<Previous> previous;
+
+  // These two are 0 for a tower, and before format 4.
+  std::uint32_t run_segments = 0;
+  // So many of its batches may be on their way when it ends, and unknown to its successor.
+  std::uint32_t leeway = 0;
+
+  // A record with a mark is no start. It says what no batch of that incarnation can.
+  struct Mark {
+    IncarnationId of = 0;
+    // These were sealed by a clock that had stood still. If there are none, the incarnation ran
+    // after `previous`, and could not learn the run.
+    Range frozen;
+
+    bool operator==(const Mark&) const = default;
+  };
+  std::optional<Mark> mark;
 
   bool operator==(const Incarnation&) const = default;
 };
@@ -45,15 +71,30 @@ struct Incarnation {
 // A bit for each collector, from the lowest.
 using CollectorSet = std::uint32_t;
 
-// What a host says kept all the missing slots of a segment from it.
+// What a host says kept a segment's missing slots from it, or else those that came too late.
 enum class Excuse : std::uint8_t {
   kNone,
   // It stood still.
   kPause,
   // It listened, and heard nobody.
   kCut,
-  // It listened, and heard only relays that had no new slots.
+  // It listened, and heard only relays or towers that had no new slots.
   kCutWithRelays,
+  // Its process had yet to start.
+  kDown,
+};
+
+// Why nothing can tell whether phones were absent.
+enum class Doubt : std::uint8_t {
+  kNone,
+  // A receiver or a host was killed while the machine ran out of memory.
+  kMemory,
+  // Phones that were still decoding after their turn were paused.
+  kLatePause,
+  // A host stores only those above.
+  kNoCollector,
+  kNoTower,
+  kNoHost,
 };
 
 // One host's outcomes for one segment.
@@ -76,13 +117,15 @@ struct Batch {
   CollectorSet collectors = 0;
   // Some slots came with less than half the lead to spare, too late to be sure of reaching others.
   bool lagged = false;
-  // What format 1 had in place of those three. It is read, and never written.
+  // Of the outcomes that are kInDoubt.
+  Doubt doubt = Doubt::kNone;
+  // What format 1 had in place of those four. It is read, and never written.
   std::optional<WitnessEvidence> witness_evidence;
 
   // Receivers started again since the last batch.
   std::uint32_t receiver_restarts = 0;
-  // The most segments that a receiver took to resume, among those that did so in this one or
-  // have yet to.
+  // The most segments that the host or a receiver took to resume, among those that did so in this
+  // one or have yet to.
   std::uint32_t slowest_resume = 0;
   // The host's and its receivers', since the last batch.
   Duration cpu_time{};
@@ -105,15 +148,22 @@ struct Batch {
   bool operator==(const Batch&) const = default;
 };
 
-// The slots of one segment's block that a tower sent in good time, while it was within reach.
+// What a tower did with one segment's block.
 struct SendRecord {
   RunId run = 0;
   std::uint32_t writer = kFirstTowerWriter;
   IncarnationId incarnation = 0;
   std::uint32_t segment = 0;
+  // The slots that it sent in good time, while it was within reach.
   RangeSet slots;
   // Those that kept answering it while the block's last slot was on its way.
   CollectorSet collectors = 0;
+  // Those of them that were also storing its reports.
+  CollectorSet storing = 0;
+  // The slots that it sent with little time to spare, while it was within reach.
+  RangeSet late_slots;
+  // The slots that it sent while it heard nobody. It sent no others.
+  RangeSet blind_slots;
 
   bool operator==(const SendRecord&) const = default;
 };

@@ -13,7 +13,6 @@ namespace {
 
 static_assert(std::endian::native == std::endian::little);
 
-constexpr char kFormat = 3;
 constexpr char kPlain = 0;
 constexpr char kZstd = 1;
 constexpr std::size_t kChecksumBytes = sizeof(XXH64_hash_t);
@@ -32,7 +31,7 @@ std::string checksum_of(const ReportKey& key, std::string_view content) {
 Report wrap(const ReportKey& key, std::string_view message) {
   const std::string frame = compress(message);
   const bool shrank = frame.size() < message.size();
-  std::string content{kFormat, shrank ? kZstd : kPlain};
+  std::string content{kReportFormat, shrank ? kZstd : kPlain};
   content += shrank ? std::string_view(frame) : message;
   return {key, checksum_of(key, content) + content};
 }
@@ -47,7 +46,7 @@ std::string unwrap(const Report& report) {
       !bytes.starts_with(checksum_of(report.key, bytes.substr(kChecksumBytes)))) {
     throw BadInput("a report fails its checksum");
   }
-  refuse_newer_format("a report", format_of(report), kFormat);
+  refuse_newer_format("a report", format_of(report), kReportFormat);
   const std::string_view message = bytes.substr(kEnvelopeBytes);
   return bytes[kChecksumBytes + 1] == kZstd ? decompress(message, "a report")
                                             : std::string(message);

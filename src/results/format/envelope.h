@@ -12,6 +12,8 @@
 
 namespace layercast::inline results {
 
+inline constexpr char kReportFormat = 4;
+
 Report wrap(const ReportKey& key, std::string_view message);
 
 // Throws BadInput unless the bytes are whole, in a known format, and those of the key.

@@ -94,10 +94,15 @@ WitnessEvidence unpack_witness_evidence(const wire::SealedBatch& sealed) {
           std::move(outages)};
 }
 
+template <typename Enum>
+Enum up_to(Enum last, std::uint32_t number) {
+  require(number <= static_cast<std::uint32_t>(last));
+  return static_cast<Enum>(number);
+}
+
 Excuse unpack_excuse(const wire::SealedBatch& sealed) {
   if (sealed.cut_off()) return sealed.alone() ? Excuse::kCut : Excuse::kCutWithRelays;
-  require(sealed.excuse() <= static_cast<std::uint32_t>(Excuse::kCutWithRelays));
-  return static_cast<Excuse>(sealed.excuse());
+  return up_to(Excuse::kDown, sealed.excuse());
 }
 
 template <typename Message>
@@ -119,6 +124,7 @@ Batch unseal_batch(const Report& report) {
           .excuse = unpack_excuse(sealed),
           .collectors = sealed.collectors(),
           .lagged = sealed.lagged(),
+          .doubt = up_to(Doubt::kLatePause, sealed.doubt()),
           .witness_evidence = format_of(report) == 1
                                   ? std::optional(unpack_witness_evidence(sealed))
                                   : std::nullopt,
@@ -139,7 +145,10 @@ SendRecord unseal_send_record(const Report& report) {
           key.incarnation,
           key.segment,
           from_stored(sealed.slots()),
-          sealed.collectors()};
+          sealed.collectors(),
+          sealed.storing(),
+          from_stored(sealed.late_slots()),
+          from_stored(sealed.blind_slots())};
 }
 
 Incarnation unseal_incarnation(const Report& report) {
@@ -148,7 +157,15 @@ Incarnation unseal_incarnation(const Report& report) {
                           sealed.first_segment()};
   if (sealed.has_previous()) {
     const auto& previous = sealed.previous();
-    incarnation.previous = {previous.id(), previous.next_segment(), previous.failed()};
+    incarnation.previous = {previous.id(), previous.next_segment(),
+                            up_to(Death::kInDoubt, previous.death())};
+  }
+  incarnation.run_segments = sealed.run_segments();
+  incarnation.leeway = sealed.leeway();
+  if (sealed.has_mark()) {
+    const auto& mark = sealed.mark();
+    require(mark.frozen_begin() <= mark.frozen_end());
+    incarnation.mark = {mark.of(), {mark.frozen_begin(), mark.frozen_end()}};
   }
   return incarnation;
 }
@@ -164,6 +181,7 @@ Report seal(const Batch& batch) {
   sealed.set_excuse(static_cast<std::uint32_t>(batch.excuse));
   sealed.set_collectors(batch.collectors);
   sealed.set_lagged(batch.lagged);
+  sealed.set_doubt(static_cast<std::uint32_t>(batch.doubt));
   sealed.set_receiver_restarts(batch.receiver_restarts);
   sealed.set_slowest_resume(batch.slowest_resume);
   sealed.set_cpu_ns(batch.cpu_time.count());
@@ -179,6 +197,9 @@ Report seal(const SendRecord& record) {
   wire::SealedSendRecord sealed;
   *sealed.mutable_slots() = to_stored(record.slots);
   sealed.set_collectors(record.collectors);
+  sealed.set_storing(record.storing);
+  if (!record.late_slots.empty()) *sealed.mutable_late_slots() = to_stored(record.late_slots);
+  if (!record.blind_slots.empty()) *sealed.mutable_blind_slots() = to_stored(record.blind_slots);
   return wrap({record.run, record.writer, record.incarnation, record.segment},
               sealed.SerializeAsString());
 }
@@ -189,7 +210,14 @@ Report seal(const Incarnation& incarnation) {
   if (const auto& previous = incarnation.previous) {
     sealed.mutable_previous()->set_id(previous->id);
     sealed.mutable_previous()->set_next_segment(previous->next_segment);
-    sealed.mutable_previous()->set_failed(previous->failed);
+    sealed.mutable_previous()->set_death(static_cast<std::uint32_t>(previous->death));
+  }
+  sealed.set_run_segments(incarnation.run_segments);
+  sealed.set_leeway(incarnation.leeway);
+  if (const auto& mark = incarnation.mark) {
+    sealed.mutable_mark()->set_of(mark->of);
+    sealed.mutable_mark()->set_frozen_begin(mark->frozen.begin);
+    sealed.mutable_mark()->set_frozen_end(mark->frozen.end);
   }
   return wrap({incarnation.run, incarnation.host, incarnation.id, kIncarnationRecord},
               sealed.SerializeAsString());

@@ -6,14 +6,18 @@
 namespace layercast::inline results {
 namespace {
 
-// All that is known of one host's incarnations.
+// All that is known of one host's or tower's incarnations.
 struct History {
   std::map<IncarnationId, RangeSet> batches;
   std::map<IncarnationId, Incarnation> records;
+  std::vector<Incarnation> marks;
+
+  RangeSet batches_of(IncarnationId id) const {
+    return batches.contains(id) ? batches.at(id) : RangeSet();
+  }
 
   bool has_batch_in(IncarnationId id, Range segments) const {
-    const auto found = batches.find(id);
-    return found != batches.end() && !found->second.shared_with(RangeSet(segments)).empty();
+    return !batches_of(id).shared_with(RangeSet(segments)).empty();
   }
 
   // The incarnation, and those that had its disk before it.
@@ -25,11 +29,24 @@ struct History {
     return lineage;
   }
 
+  // The predecessor's last batches may have got further than its word of them.
+  Range gap_before(const Incarnation& record) const {
+    const IncarnationId predecessor = record.previous->id;
+    Range gap{record.previous->next_segment, record.first_segment};
+    const RangeSet held = batches_of(predecessor);
+    for (const Range range : held.ranges()) {
+      if (range.begin > gap.begin || range.end <= gap.begin) continue;
+      gap.begin = std::min(range.end, gap.begin + records.at(predecessor).leeway);
+      break;
+    }
+    return gap;
+  }
+
   // Whether the host's disk was right that nothing ran before `record` in this gap. A rewound
   // disk gives itself away by a later batch of the predecessor, or by an incarnation in between.
+  // One that never learnt the run has left only a mark.
   bool bears_out(const Incarnation& record, Range gap) const {
     const IncarnationId predecessor = record.previous->id;
-    if (!records.contains(predecessor)) return false;
     if (has_batch_in(predecessor, {gap.begin, kIncarnationRecord})) return false;
 
     const std::set<IncarnationId> lineage = lineage_of(record.id);
@@ -38,35 +55,64 @@ struct History {
       const std::uint32_t first = entry.second.first_segment;
       return gap.begin <= first && first < gap.end && !lineage.contains(entry.first);
     };
-    return std::ranges::none_of(batches, ran_in_gap) && std::ranges::none_of(records, began_in_gap);
+    const auto marks_gap = [&](const Incarnation& one) {
+      return one.previous && one.previous->id == predecessor && one.mark->of != record.id &&
+             !has_batch_in(one.mark->of, {0, kIncarnationRecord});
+    };
+    return std::ranges::none_of(batches, ran_in_gap) &&
+           std::ranges::none_of(records, began_in_gap) && std::ranges::none_of(marks, marks_gap);
+  }
+
+  // The segments from its first to where a successor says that it ended.
+  RangeSet term_of(const Incarnation& record) const {
+    std::optional<std::uint32_t> end;
+    for (const auto& [id, other] : records) {
+      if (!other.previous || other.previous->id != record.id) continue;
+      end = std::max(end.value_or(0), other.previous->next_segment);
+    }
+    return RangeSet({record.first_segment, end.value_or(kIncarnationRecord)});
   }
 };
+
+std::map<std::uint32_t, History> histories_in(const Holdings& holdings,
+                                              std::span<const Incarnation> records) {
+  std::map<std::uint32_t, History> histories;
+  for (const auto& [writer, held] : holdings) histories[writer.first].batches[writer.second] = held;
+  for (const Incarnation& record : records) {
+    if (record.mark) {
+      histories[record.host].marks.push_back(record);
+    } else {
+      histories[record.host].records[record.id] = record;
+    }
+  }
+  return histories;
+}
 
 Gaps gaps_in(const History& history, std::uint32_t segments) {
   RangeSet lacking({0, segments});
   for (const auto& [id, held] : history.batches) lacking = lacking.without(held);
 
-  RangeSet down;
-  RangeSet failed;
+  std::map<Death, RangeSet> after;
   for (const auto& [id, record] : history.records) {
-    if (!record.previous) continue;
-    const Range gap{record.previous->next_segment, record.first_segment};
-    if (gap.empty() || !history.bears_out(record, gap)) continue;
-    (record.previous->failed ? failed : down).add(gap);
+    if (!record.previous || !history.records.contains(record.previous->id)) continue;
+    const Range gap = history.gap_before(record);
+    if (!gap.empty() && history.bears_out(record, gap)) after[record.previous->death].add(gap);
   }
-  return {.down = lacking.shared_with(down).without(failed),
-          .failed = lacking.shared_with(failed),
-          .unreported = lacking.without(down).without(failed)};
+  Gaps gaps{.unreported = lacking};
+  for (const auto& [death, set] :
+       {std::pair(Death::kFailed, &gaps.failed), std::pair(Death::kInDoubt, &gaps.in_doubt),
+        std::pair(Death::kKilled, &gaps.down)}) {
+    *set = gaps.unreported.shared_with(after[death]);
+    gaps.unreported = gaps.unreported.without(*set);
+  }
+  return gaps;
 }
 
 }  // namespace
 
 std::vector<Gaps> find_gaps(const RunSettings& settings, const Holdings& holdings,
                             std::span<const Incarnation> records) {
-  std::map<std::uint32_t, History> histories;
-  for (const auto& [writer, held] : holdings) histories[writer.first].batches[writer.second] = held;
-  for (const Incarnation& record : records) histories[record.host].records[record.id] = record;
-
+  std::map<std::uint32_t, History> histories = histories_in(holdings, records);
   std::vector<Gaps> gaps;
   gaps.reserve(settings.hosts);
   for (std::uint32_t host = 0; host < settings.hosts; ++host) {
@@ -75,6 +121,20 @@ std::vector<Gaps> find_gaps(const RunSettings& settings, const Holdings& holding
     gaps.push_back(gaps_in(histories[host], seated ? settings.scenario.segments : 0));
   }
   return gaps;
+}
+
+RangeSet segments_accounted_for(const RunSettings& settings, const Holdings& holdings,
+                                std::span<const Incarnation> records) {
+  std::map<std::uint32_t, History> histories = histories_in(holdings, records);
+  RangeSet accounted({0, settings.scenario.segments});
+  for (std::uint32_t tower = 0; tower < kTowerWriters; ++tower) {
+    const History& history = histories[kFirstTowerWriter + tower];
+    accounted = accounted.without(gaps_in(history, settings.scenario.segments).unreported);
+    for (const auto& [id, record] : history.records) {
+      accounted = accounted.without(history.term_of(record).without(history.batches_of(id)));
+    }
+  }
+  return accounted;
 }
 
 std::map<std::uint32_t, RangeSet> unreported_segments(const ReportStore& store,

@@ -16,8 +16,10 @@ namespace layercast::inline results {
 struct Gaps {
   // Between two chained incarnations that nothing contradicts, the first of which was killed...
   RangeSet down;
-  // ...or ended by its own fault.
+  // ...or ended by its own fault...
   RangeSet failed;
+  // ...or may have done either.
+  RangeSet in_doubt;
   // All others. A batch may yet come, or may be lost with its disk.
   RangeSet unreported;
 };
@@ -25,6 +27,11 @@ struct Gaps {
 // For each host. `records` are the incarnations among the holdings.
 std::vector<Gaps> find_gaps(const RunSettings& settings, const Holdings& holdings,
                             std::span<const Incarnation> records);
+
+// The segments of which the holdings show all that either tower sent: each tower has a record of
+// it from every incarnation that can have sent any of it, or was down.
+RangeSet segments_accounted_for(const RunSettings& settings, const Holdings& holdings,
+                                std::span<const Incarnation> records);
 
 // The hosts that have unreported segments in the store, and which. It reads no batch, so it is
 // cheap enough to ask again and again.

@@ -7,6 +7,7 @@ namespace layercast::inline results {
 namespace {
 
 constexpr Outcome kWhileFailed{0, Cause::kFailed, Absence::kPresent};
+constexpr WhileDown kWhileInDoubt{{0, Cause::kInDoubt}, Doubt::kMemory};
 
 Outcome stricter(Outcome first, Outcome second) {
   return std::ranges::min(first, second, {}, [](Outcome outcome) {
@@ -22,6 +23,7 @@ void take(Batch batch, HostOutcomes& host) {
   }
   host.missing_slots.add(batch.missing_slots);
   host.slowest_resume = std::max(host.slowest_resume, batch.slowest_resume);
+  host.doubt = std::max(host.doubt, batch.doubt);
 }
 
 }  // namespace
@@ -38,7 +40,8 @@ bool fits(const Batch& batch, const RunSettings& settings) {
 }
 
 SegmentOutcomes merge(const RunSettings& settings, std::uint32_t segment,
-                      std::vector<Batch> batches, std::span<const Gaps> gaps, Outcome while_down) {
+                      std::vector<Batch> batches, std::span<const Gaps> gaps,
+                      WhileDown while_down) {
   SegmentOutcomes merged{.segment = segment, .hosts = std::vector<HostOutcomes>(settings.hosts)};
   for (Batch& batch : batches) {
     merged.plans_heard.insert(batch.plans_heard.begin(), batch.plans_heard.end());
@@ -48,12 +51,16 @@ SegmentOutcomes merge(const RunSettings& settings, std::uint32_t segment,
   }
 
   for (std::uint32_t host = 0; host < settings.hosts; ++host) {
-    std::vector<Outcome>& seats = merged.hosts[host].seats;
-    if (!seats.empty()) continue;
-    if (gaps[host].down.contains(segment))
-      seats.assign(settings.assignment().seats(host), while_down);
-    if (gaps[host].failed.contains(segment))
-      seats.assign(settings.assignment().seats(host), kWhileFailed);
+    HostOutcomes& outcomes = merged.hosts[host];
+    if (!outcomes.seats.empty()) continue;
+    const auto fill = [&](const RangeSet& gap, WhileDown with) {
+      if (!gap.contains(segment)) return;
+      outcomes.seats.assign(settings.assignment().seats(host), with.outcome);
+      outcomes.doubt = with.doubt;
+    };
+    fill(gaps[host].down, while_down);
+    fill(gaps[host].failed, {kWhileFailed});
+    fill(gaps[host].in_doubt, while_down.outcome == kWhileDown ? kWhileInDoubt : while_down);
   }
   return merged;
 }

@@ -10,6 +10,7 @@
 #include "core/scenario/run_settings.h"
 #include "results/format/batch.h"
 #include "results/outcomes/gaps.h"
+#include "results/outcomes/missing_slots.h"
 
 namespace layercast::inline results {
 
@@ -19,6 +20,8 @@ struct HostOutcomes {
   // The slots that its phones went without.
   RangeSet missing_slots;
   std::uint32_t slowest_resume = 0;
+  // Of the seats that are kInDoubt.
+  Doubt doubt = Doubt::kNone;
 };
 
 // What the hosts measured beside the outcomes.
@@ -64,6 +67,6 @@ bool fits(const Batch& batch, const RunSettings& settings);
 //    the lower layer.
 // 2. A host with no batch gets what its gap says: `while_down`, if it was down.
 SegmentOutcomes merge(const RunSettings& settings, std::uint32_t segment,
-                      std::vector<Batch> batches, std::span<const Gaps> gaps, Outcome while_down);
+                      std::vector<Batch> batches, std::span<const Gaps> gaps, WhileDown while_down);
 
 }  // namespace layercast::inline results

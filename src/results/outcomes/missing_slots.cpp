@@ -3,31 +3,123 @@
 #include <algorithm>
 
 namespace layercast::inline results {
+namespace {
 
-Outcome attribute_missing_slots(std::span<Batch> batches, const TowersWord& towers,
-                                std::uint32_t budget) {
-  const auto is_proven = [&](const Batch& batch, Excuse cut) {
-    return batch.excuse == cut && (batch.collectors & towers.collectors) != 0;
-  };
-  const auto was_away = [&](const Batch& batch) {
-    return batch.excuse == Excuse::kPause || is_proven(batch, Excuse::kCut);
-  };
-  const RangeSet unheard = unheard_slots(batches, budget);
-  const RangeSet unwitnessed = unwitnessed_slots(batches, budget);
-  const bool vouched_for = unheard.without(towers.sent).empty();
-  const bool aired = unheard.empty() || (vouched_for && std::ranges::all_of(batches, was_away));
+using namespace std::chrono_literals;
 
-  for (Batch& batch : batches) {
-    if (batch.missing_slots.empty()) continue;
-    const RangeSet in_doubt = batch.missing_slots.shared_with(unwitnessed);
-    if (was_away(batch) ? aired : is_proven(batch, Excuse::kCutWithRelays) && in_doubt.empty()) {
-      batch.mark_absent(batch.excuse == Excuse::kPause ? Absence::kPaused : Absence::kCutOff);
-      continue;
+// A batch is sealed 0.25 s after its turn, and waits 0.5 s for its disk. A tower's record tells of
+// the collectors until 0.5 s before its frame ends.
+constexpr Duration kTurnToWitness = 1250ms;
+
+bool is_alone(const Batch& batch) {
+  return batch.excuse != Excuse::kNone && batch.excuse != Excuse::kCutWithRelays;
+}
+
+Absence absence_for(Excuse excuse) {
+  if (excuse == Excuse::kPause) return Absence::kPaused;
+  return excuse == Excuse::kDown ? Absence::kDown : Absence::kCutOff;
+}
+
+// Of every phone that lacked slots or time.
+void blame(Batch& batch, Cause cause) {
+  for (Outcome& outcome : batch.outcomes) {
+    if (outcome.cause == Cause::kFeed || outcome.cause == Cause::kMissed ||
+        outcome.cause == Cause::kInDoubt) {
+      outcome.cause = cause;
     }
-    for (Outcome& outcome : batch.outcomes) outcome.absent = Absence::kPresent;
-    if (!in_doubt.without(towers.sent).empty()) mark_off_air(batch);
   }
-  return aired ? kWhileDown : Outcome{0, vouched_for ? Cause::kFeed : Cause::kOffAir};
+}
+
+// One segment's evidence.
+class Witnesses {
+ public:
+  Witnesses(std::span<const Batch> batches, const TowersWord& towers, std::uint32_t budget)
+      : towers_(towers),
+        budget_(budget),
+        unheard_(unheard_slots(batches, budget)),
+        unwitnessed_(unwitnessed_slots(batches, budget)),
+        all_away_(std::ranges::all_of(batches, is_alone)) {}
+
+  WhileDown weigh_gap() const {
+    if (is_off_air()) return {{0, Cause::kOffAir}};
+    const Doubt doubt = doubt_about(unheard_, towers_.storing != 0 && towers_.storing_when_due);
+    return doubt == Doubt::kNone ? WhileDown() : WhileDown{{0, Cause::kInDoubt}, doubt};
+  }
+
+  void weigh(Batch& batch) const {
+    const bool lacked = !batch.missing_slots.empty();
+    const bool claims = has_claim(batch);
+    const bool has_collector =
+        batch.excuse == Excuse::kPause || (batch.collectors & towers_.collectors) != 0;
+    // Slots that only came late may have been late for everybody.
+    const Doubt doubt = doubt_about(lacked ? unheard_ : unwitnessed_, has_collector);
+    if (claims && !is_off_air() && doubt == Doubt::kNone) {
+      return batch.mark_absent(absence_for(batch.excuse));
+    }
+    if (lacked) {
+      for (Outcome& outcome : batch.outcomes) outcome.absent = Absence::kPresent;
+    }
+    if (claims) {
+      blame(batch, is_off_air() ? Cause::kOffAir : Cause::kInDoubt);
+      const bool any = std::ranges::count(batch.outcomes, Cause::kInDoubt, &Outcome::cause) > 0;
+      batch.doubt = any ? doubt : Doubt::kNone;
+    } else if (unheard_.without(towers_.vouched).count() == budget_) {
+      blame(batch, Cause::kOffAir);
+    } else if (!batch.missing_slots.shared_with(unwitnessed_).without(towers_.sent).empty()) {
+      mark_off_air(batch);
+    }
+  }
+
+ private:
+  bool is_off_air() const {
+    return towers_.is_complete && !unheard_.without(towers_.maybe_sent).empty();
+  }
+
+  bool has_claim(const Batch& batch) const {
+    if (batch.excuse != Excuse::kCutWithRelays) return is_alone(batch);
+    // One that lacks no slot does not say which came late.
+    const bool lacked = !batch.missing_slots.empty();
+    return (lacked ? batch.missing_slots.shared_with(unwitnessed_) : unwitnessed_).empty();
+  }
+
+  Doubt doubt_about(const RangeSet& unheard, bool has_collector) const {
+    if (!unheard.without(towers_.vouched).empty()) return Doubt::kNoTower;
+    if (!unheard.empty() && !all_away_) return Doubt::kNoHost;
+    return has_collector ? Doubt::kNone : Doubt::kNoCollector;
+  }
+
+  const TowersWord& towers_;
+  const std::uint32_t budget_;
+  const RangeSet unheard_;
+  const RangeSet unwitnessed_;
+  const bool all_away_;
+};
+
+}  // namespace
+
+void TowersWord::add(const SendRecord& record) {
+  sent.add(record.slots);
+  collectors |= record.collectors;
+  storing |= record.storing;
+  vouched.add(record.slots);
+  vouched.add(record.late_slots);
+  maybe_sent.add(vouched);
+  maybe_sent.add(record.blind_slots);
+}
+
+std::uint32_t witness_of_batches(const Scenario& scenario, std::uint32_t segment) {
+  const SegmentTimes times = scenario.times();
+  const Duration turn_ends = std::min(times.deadline(segment), times.block_end(segment + 1));
+  return (turn_ends + kTurnToWitness - Duration(1)) / times.frame_length();
+}
+
+WhileDown attribute_missing_slots(std::span<Batch> batches, const TowersWord& towers,
+                                  std::uint32_t budget) {
+  const Witnesses witnesses(batches, towers, budget);
+  for (Batch& batch : batches) {
+    if (!batch.missing_slots.empty() || batch.excuse != Excuse::kNone) witnesses.weigh(batch);
+  }
+  return witnesses.weigh_gap();
 }
 
 RangeSet unheard_slots(std::span<const Batch> batches, std::uint32_t budget) {

@@ -1,39 +1,60 @@
-// Whose doing it was that a host lacked slots. An excuse covers only what its fault cost, and in
-// doubt a phone is present.
+// Whose doing it was that a host lacked slots. An absence needs proof, and so does a miss that a
+// host disputes. What has neither is in doubt.
 #pragma once
 
 #include <span>
 
 #include "core/base/ranges.h"
+#include "core/scenario/scenario.h"
 #include "results/format/batch.h"
 
 namespace layercast::inline results {
 
 // What the towers' records say of one segment, together.
 struct TowersWord {
+  // In good time, by a tower within reach.
   RangeSet sent;
   CollectorSet collectors = 0;
+  CollectorSet storing = 0;
+  // At any time, by a tower within reach.
+  RangeSet vouched;
+  // By any tower.
+  RangeSet maybe_sent;
+  // No record is lacking, so no other slot was sent.
+  bool is_complete = false;
+  // A collector also stored a tower's reports when the hosts' batches were due.
+  bool storing_when_due = false;
 
-  void add(const SendRecord& record) {
-    sent.add(record.slots);
-    collectors |= record.collectors;
-  }
+  void add(const SendRecord& record);
 };
+
+// The segment whose towers' records tell of the time when this one's batches were due at the
+// collectors, at the latest. It may lie beyond the run.
+std::uint32_t witness_of_batches(const Scenario& scenario, std::uint32_t segment);
 
 inline constexpr Outcome kWhileDown{0, Cause::kMissed, Absence::kDown};
 
-// Weighs the excuses of one segment's batches. Returns the outcome on a host that was down.
+// What becomes of the phones of a host that has a gap in place of a batch.
+struct WhileDown {
+  Outcome outcome = kWhileDown;
+  Doubt doubt = Doubt::kNone;
+};
+
+// Weighs the claims on one segment: the excuses of its batches, and any host's gap.
 //
-// 1. A cut is proven by a collector that answered a tower, and not the host.
-// 2. A host was away if it was down, paused, or provenly cut from everybody. It is absent if it
-//    would otherwise have had the block: each slot reached some host, or else all hosts were away
-//    and a tower sent it.
-// 3. A host that was provenly cut off along with relays is absent if its slots are witnessed: each
-//    reached a host that did not lag. The towers may have lost their link to every host.
-// 4. On any other host that lacked slots, every phone is present, whatever else befell it. kFeed
-//    becomes kOffAir unless each of those slots was sent or is witnessed.
-Outcome attribute_missing_slots(std::span<Batch> batches, const TowersWord& towers,
-                                std::uint32_t budget);
+// 1. If the towers' records show that no tower sent some slot, every claim fails. The phones are
+//    present and kOffAir.
+// 2. A claim is absence if the host would otherwise have had the block: each slot reached some
+//    host, or else all hosts were away and a tower vouches for it. A cut or a start also needs a
+//    collector that answered a tower, and not the host. A gap needs one that stored a tower's
+//    reports until the host's batch was due.
+// 3. Any other claim is present, and its misses are kInDoubt.
+// 4. A cut with relays is no claim unless its slots are witnessed: each reached a host that did not
+//    lag. The towers may have lost their link to every host.
+// 5. On a host that lacked slots and has no claim, every phone is present, whatever else befell it.
+//    kFeed becomes kOffAir unless each of those slots was sent in good time or is witnessed.
+WhileDown attribute_missing_slots(std::span<Batch> batches, const TowersWord& towers,
+                                  std::uint32_t budget);
 
 // The slots that every batch lacks, of all or only of those that did not lag.
 RangeSet unheard_slots(std::span<const Batch> batches, std::uint32_t budget);

@@ -8,6 +8,7 @@
 #include "results/format/envelope.h"
 #include "results/outcomes/format_1/witness_rule.h"
 #include "results/outcomes/format_2/cut_rule.h"
+#include "results/outcomes/format_3/excuse_rule.h"
 
 namespace layercast::inline results {
 
@@ -49,7 +50,7 @@ OutcomeReader::OutcomeReader(const RunDirectory& run) : settings_(run.settings()
     });
   }
   const Contents records = contents_of(kIncarnationRecord);
-  gaps_ = find_gaps(settings_, holdings, records.incarnations);
+  absences_.emplace(settings_, holdings, records.incarnations);
   incarnations_formats_ = records.formats;
 
   RangeSet reported;
@@ -74,26 +75,32 @@ SegmentOutcomes OutcomeReader::read(std::uint32_t segment) {
   }
 
   // A stored run is judged by the rule of the release that made it.
-  Outcome while_down = kWhileDown;
-  const std::set<int>& formats =
-      contents.formats.empty() ? incarnations_formats_ : contents.formats;
+  std::set<int> formats = contents.formats.empty() ? incarnations_formats_ : contents.formats;
+  if (formats.size() > 1) formats.erase(kReportFormat);
+  const std::uint32_t budget = settings_.scenario.budget;
+  WhileDown while_down;
   if (formats == std::set{1}) {
-    apply_witness_rule(settings_.scenario, batches,
-                       [this](std::uint32_t later) { return peek(later); });
+    apply_witness_rule(settings_.scenario, batches, [this](std::uint32_t later) {
+      return peek(std::min(later, segments_reported_ - 1)).batches;
+    });
   } else if (formats.contains(1) || formats.contains(2)) {
-    apply_cut_rule(batches, contents.towers.sent, settings_.scenario.budget);
+    apply_cut_rule(batches, contents.towers.sent, budget);
+  } else if (formats.contains(3)) {
+    while_down.outcome = apply_excuse_rule(batches, contents.towers, budget);
   } else {
-    while_down = attribute_missing_slots(batches, contents.towers, settings_.scenario.budget);
+    while_down = absences_->weigh(segment, batches, [&](std::uint32_t other) {
+      return other == segment ? contents.towers : peek(other).towers;
+    });
   }
-  return merge(settings_, segment, std::move(batches), gaps_, while_down);
+  return merge(settings_, segment, std::move(batches), absences_->gaps(), while_down);
 }
 
 // The segment's damage is counted when it is read for its own sake.
-std::vector<Batch> OutcomeReader::peek(std::uint32_t segment) {
+OutcomeReader::Contents OutcomeReader::peek(std::uint32_t segment) {
   const Damage before = damage_;
-  Contents contents = contents_of(std::min(segment, segments_reported_ - 1));
+  Contents contents = contents_of(segment);
   damage_ = before;
-  return std::move(contents.batches);
+  return contents;
 }
 
 std::vector<Report> OutcomeReader::distinct_reports(std::uint32_t segment) {

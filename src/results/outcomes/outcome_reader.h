@@ -4,14 +4,14 @@
 
 #include <cstdint>
 #include <deque>
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
 
 #include "core/base/ranges.h"
-#include "results/outcomes/gaps.h"
+#include "results/outcomes/absences.h"
 #include "results/outcomes/merge.h"
-#include "results/outcomes/missing_slots.h"
 #include "results/storage/run_directory.h"
 
 namespace layercast::inline results {
@@ -52,13 +52,13 @@ class OutcomeReader {
   void attempt(const Read& read);
 
   Contents contents_of(std::uint32_t segment);
-  std::vector<Batch> peek(std::uint32_t segment);
+  Contents peek(std::uint32_t segment);
   std::vector<Report> distinct_reports(std::uint32_t segment);
   void refuse(const std::string& why);
 
   const RunSettings& settings_;
   std::deque<ReportStore> stores_;
-  std::vector<Gaps> gaps_;
+  std::optional<Absences> absences_;
   std::set<int> incarnations_formats_;
   std::uint32_t segments_reported_ = 0;
   Damage damage_;

@@ -1,6 +1,7 @@
 #include "results/verdict/ruling.h"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <array>
 
@@ -53,17 +54,66 @@ Sentences silent_hosts(const RunSettings& settings, const Verdict& verdict) {
   return found;
 }
 
-Sentences short_groups(const RunSettings& settings, const Verdict& verdict) {
-  const Scenario& scenario = settings.scenario;
+std::uint64_t misses_in_doubt(const Counts& counts) {
+  return counts.misses.by_cause[static_cast<std::size_t>(Cause::kInDoubt)];
+}
+
+// The groups that fall short only by their misses in doubt, or else all others that fall short.
+Sentences shortfalls(const Scenario& scenario, const Verdict& verdict, bool by_doubt) {
   Sentences found;
   for (std::size_t index = 0; index < scenario.groups.size(); ++index) {
     const Group& group = scenario.groups[index];
     const Counts& counts = verdict.totals.groups[index].judged;
     if (counts.share().value_or(1) >= scenario.promise) continue;
-    found.push_back(fmt::format("{} reached layer {} in {} of {} ({}), below the promised {}.",
-                                group.name, group.target_layer, with_commas(counts.reached),
-                                counted(counts.present(), "outcome"), percent(*counts.share()),
-                                exact_percent(scenario.promise)));
+    const std::uint64_t sure = counts.present() - misses_in_doubt(counts);
+    if (by_doubt != (share_of(counts.reached, sure).value_or(1) >= scenario.promise)) continue;
+    found.push_back(fmt::format(
+        "{} reached layer {} in {} of {} ({}), below the promised {}{}.", group.name,
+        group.target_layer, with_commas(counts.reached), counted(counts.present(), "outcome"),
+        percent(*counts.share()), exact_percent(scenario.promise),
+        by_doubt ? fmt::format(", but it may have been absent from {} of them",
+                               with_commas(misses_in_doubt(counts)))
+                 : ""));
+  }
+  return found;
+}
+
+Sentences short_groups(const RunSettings& settings, const Verdict& verdict) {
+  return shortfalls(settings.scenario, verdict, false);
+}
+
+std::string_view lacking_witness(Doubt doubt) {
+  switch (doubt) {
+    case Doubt::kMemory:
+      return "the machine ran out of memory, and the kernel does not say whom it killed";
+    case Doubt::kLatePause:
+      return "the phones were paused, but only after their turn";
+    case Doubt::kNoCollector:
+      return "no tower's record names a collector that would have heard from the host";
+    case Doubt::kNoTower:
+      return "no host got the block, and no tower's record says whether it was on air";
+    case Doubt::kNoHost:
+      return "a tower sent the block, but no host got it, not even those that listened";
+    case Doubt::kNone:
+      break;
+  }
+  return {};
+}
+
+Sentences doubtful_groups(const RunSettings& settings, const Verdict& verdict) {
+  Sentences found = shortfalls(settings.scenario, verdict, true);
+  if (found.empty()) return found;
+  for (const auto& [doubt, hosts] : verdict.doubts) {
+    std::vector<std::string> places;
+    for (const auto& [host, segments] : hosts) {
+      if (places.size() == kHostsListed) {
+        places.push_back(counted(hosts.size() - kHostsListed, "more host"));
+        break;
+      }
+      places.push_back(fmt::format("{} in {}", host_name(host), describe(segments, "segment")));
+    }
+    found.push_back(
+        fmt::format("In doubt, since {}: {}.", lacking_witness(doubt), fmt::join(places, "; ")));
   }
   return found;
 }
@@ -150,6 +200,7 @@ constexpr std::array kRules{Rule{"two_plans", two_plans, Ruling::kBroken},
                             Rule{"slow_resume", slow_resume, Ruling::kBroken},
                             Rule{"unreported", silent_hosts, Ruling::kIncomplete},
                             Rule{"short_group", short_groups, Ruling::kBroken},
+                            Rule{"in_doubt", doubtful_groups, Ruling::kIncomplete},
                             Rule{"never_present", unseen_groups, Ruling::kIncomplete}};
 
 }  // namespace

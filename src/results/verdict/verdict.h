@@ -19,7 +19,7 @@
 
 namespace layercast::inline results {
 
-// A restarted receiver must decode again within this many segments.
+// A restarted host or receiver must decode again within this many segments.
 inline constexpr std::uint32_t kResumeSegments = 2;
 
 enum class Ruling { kKept, kBroken, kIncomplete };
@@ -50,6 +50,8 @@ struct Verdict {
 
   // The segments that lack a batch, for each host that is not written off.
   std::map<std::uint32_t, RangeSet> unreported;
+  // The segments that have outcomes in doubt, for each reason and host.
+  std::map<Doubt, std::map<std::uint32_t, RangeSet>> doubts;
   // The segments for which two plans were heard, or one that is not the stored one.
   RangeSet two_plans;
   // Those that were heard, but whose plan is not in the directory.
@@ -75,10 +77,11 @@ struct Verdict {
 // Reads every outcome once. The first of these that applies decides:
 //
 // 1. kBroken for what no later report could mend: two plans for a segment, two batches under one
-//    key, or a receiver that was too slow to resume.
+//    key, or a host or receiver that was too slow to resume.
 // 2. kIncomplete while any outcome is unreported.
-// 3. kBroken if a group reached its target less often than promised.
-// 4. kIncomplete if a group was never present.
+// 3. kBroken if a group reached its target less often than promised, leaving out the misses that
+//    are in doubt.
+// 4. kIncomplete if a group falls short only by those, or was never present.
 Verdict compute_verdict(const RunDirectory& run, Extent extent = Extent::kWholeRun,
                         const Progress& progress = no_progress);
 

@@ -100,8 +100,8 @@ Replay replay(const RunDirectory& run, std::uint32_t phone, std::uint32_t segmen
   if (had_more_slots(*result.recorded, outcome)) {
     std::swap(result.late_slots, result.missing_slots);
     play(scenario, phone, result);
-  } else if (outcome.cause == Cause::kFeed && result.recorded->cause == Cause::kOffAir) {
-    outcome.cause = Cause::kOffAir;  // No phone can tell the two apart.
+  } else if (outcome.cause == Cause::kFeed && result.recorded->cause > Cause::kFeed) {
+    outcome.cause = result.recorded->cause;  // No phone can tell these apart.
   }
   return result;
 }

@@ -85,8 +85,8 @@ TEST_F(Collectors, ReportsWaitOutAFullSpool) {
 TEST_F(Collectors, AHostThatDiesOnAFullDiskStillSaysHowFarItGot) {
   const Path progress = spool_file().replace_filename(kProgressFile);
   const auto recorded = [&](std::uint32_t next) {
-    const std::optional<IncarnationProgress> found = read_progress(progress);
-    return found && found->next_segment == next;
+    const std::optional<Predecessor> found = read_progress(progress);
+    return found && found->progress.next_segment == next;
   };
   {
     RunningReporter host(cluster, "host-1");

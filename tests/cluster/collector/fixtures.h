@@ -55,9 +55,7 @@ struct RunningCollector : TestNode {
 };
 
 struct RunningReporter : TestNode {
-  RunningReporter(TestCluster& cluster, const std::string& name, bool failed_before = false)
-      : TestNode(cluster, name) {
-    context.failed_before = failed_before;
+  RunningReporter(TestCluster& cluster, const std::string& name) : TestNode(cluster, name) {
     reporter.emplace(context);
   }
 

@@ -157,23 +157,24 @@ TEST_F(Collectors, ARestartedHostSendsWhatItsLastIncarnationCouldNot) {
 
 TEST_F(Collectors, EachIncarnationNamesTheLastAndHowItEnded) {
   start_all();
-  const auto live = [&](Range segments, bool failed_before) {
-    RunningReporter host(cluster, "host-1", failed_before);
+  const auto live = [&](Range segments, bool fails) {
+    RunningReporter host(cluster, "host-1");
     host.reporter->begin(kRun, segments.begin);
     host.report(segments);
     ASSERT_TRUE(acknowledged(host));
+    if (fails) host.reporter->note_failure();
   };
-  live({0, 4}, false);
-  live({6, 6}, true);
-  live({9, 12}, false);
+  live({0, 4}, true);
+  live({6, 6}, false);
+  live({9, 12}, true);
   std::filesystem::remove_all(cluster.root / "host-1");
-  live({15, 16}, true);
+  live({15, 16}, false);
 
   ASSERT_TRUE(eventually([&] { return on_disk(file_of(0)) == 12; }));
   const std::vector<Incarnation> chain = records_in(file_of(0));
   EXPECT_EQ(chain.at(0).previous, std::nullopt);
-  EXPECT_EQ(chain.at(1).previous, (Incarnation::Previous{chain[0].id, 4, true}));
-  EXPECT_EQ(chain.at(2).previous, (Incarnation::Previous{chain[1].id, 6, false}));
+  EXPECT_EQ(chain.at(1).previous, (Incarnation::Previous{chain[0].id, 4, Death::kFailed}));
+  EXPECT_EQ(chain.at(2).previous, (Incarnation::Previous{chain[1].id, 6, Death::kKilled}));
   EXPECT_EQ(chain.at(3).previous, std::nullopt);
 }
 

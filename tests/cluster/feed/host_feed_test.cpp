@@ -105,38 +105,34 @@ class Feed : public testing::Test {
   std::vector<std::unique_ptr<ListeningHost>> hosts;
 };
 
-TEST_F(Feed, ARestartedHostLearnsWhenItsParentsLastHeardIt) {
-  run_start = BootClock::now() - 100s;
+TEST_F(Feed, ARestartedHostLearnsHowFarItsParentsKnewItToHaveGot) {
   start(1);
-  EXPECT_EQ(hosts[0]->feed.predecessor_heard_at(), 0s);
-  pass(4 * kBeat);
+  EXPECT_EQ(hosts[0]->feed.remembered_progress(), 0);
+  hosts[0]->feed.set_progress(17);
+  ASSERT_TRUE(wait([&] { return hosts[0]->feed.remembered_progress() == 17; }));
   hosts[0].reset();
-  const Duration died_at = BootClock::now() - run_start;
-  pass(2 * kBeat);
   hosts[0] = std::make_unique<ListeningHost>(*cluster, 0);
-  ASSERT_TRUE(wait([&] { return hosts[0]->feed.clock().has_value(); }));
-  pass(2 * kBeat);
-  EXPECT_GT(hosts[0]->feed.predecessor_heard_at(), 100s);
-  EXPECT_LT(hosts[0]->feed.predecessor_heard_at(), died_at + kBeat);
+  EXPECT_TRUE(wait([&] { return hosts[0]->feed.remembered_progress() == 17; }));
 }
 
-TEST_F(Feed, AParentThatStoodStillDoesNotSayThatADeadHostLivedOn) {
-  run_start = BootClock::now() - 100s;
+TEST_F(Feed, ATowerWithNoNewSlotsIsNoNews) {
   start(1);
-  pass(4 * kBeat);
-  // Without beats, a tower notes nothing of what it reads.
-  const Duration stood_at = BootClock::now() - run_start;
-  for (const auto& tower : towers) tower->beats.reset();
-  pass(10 * kBeat);
-  for (const auto& tower : towers) tower->server.beat(BootClock::now());
+  air({0, 2});
+  expect_each_once({0, 2});
+  pass(2 * kBeat);
+  const Instant news = hosts[0]->feed.heard().news;
+  ASSERT_TRUE(wait([&] { return hosts[0]->feed.heard().anybody > news + kSilence; }));
+  EXPECT_EQ(hosts[0]->feed.heard().news, news);
+}
+
+TEST_F(Feed, AHostThatJoinsLateFetchesTheBlockThatIsOnAirForItsChildren) {
+  settings.scenario.segment_ms = 60'000;
+  run_start = BootClock::now() - 1s;
+  start(1);
   hosts[0].reset();
-  pass(2 * kBeat);
-  for (const auto& tower : towers)
-    tower->beats = cluster->loop.every(kBeat, [&] { tower->server.beat(BootClock::now()); });
+  towers[0]->server.publish({0, 1}, serialize(FeedMessage{settings.id, Bundle{0, {packet_of(0)}}}));
   hosts[0] = std::make_unique<ListeningHost>(*cluster, 0);
-  ASSERT_TRUE(wait([&] { return hosts[0]->feed.predecessor_heard_at() > 100s; }));
-  pass(2 * kBeat);
-  EXPECT_LT(hosts[0]->feed.predecessor_heard_at(), stood_at + 3 * kBeat);
+  EXPECT_TRUE(wait([&] { return hosts[0]->has({0, 1}); }));
 }
 
 TEST_F(Feed, EveryHostHearsTheRunItsTimeAndEachSlotOnce) {
@@ -179,11 +175,9 @@ TEST_F(Feed, ARestartedHostFetchesTheSegmentsThatHaveNotBegun) {
   run_start = BootClock::now() - 1s;
   start(2);
   hosts[1].reset();
-  air({198, 200});
   air({5000, 5200});
   hosts[1] = std::make_unique<ListeningHost>(*cluster, 1);
   ASSERT_TRUE(wait([&] { return hosts[1]->has({5000, 5200}); }));
-  EXPECT_FALSE(hosts[1]->heard.contains(198));
 }
 
 TEST_F(Feed, ACutHostHearsNothingKeepsItsTimeAndCatchesUp) {
@@ -191,9 +185,9 @@ TEST_F(Feed, ACutHostHearsNothingKeepsItsTimeAndCatchesUp) {
   hosts[1]->node.network.set_cut(true);
   const Instant cut_at = BootClock::now();
   air({0, 10});
-  EXPECT_TRUE(wait([&] { return hosts[0]->feed.heard_at() > cut_at + kSilence; }));
-  EXPECT_LE(hosts[1]->feed.heard_anybody_at(), cut_at);
-  EXPECT_LE(hosts[1]->feed.heard_at(), cut_at);
+  EXPECT_TRUE(wait([&] { return hosts[0]->feed.heard().anybody > cut_at + kSilence; }));
+  EXPECT_LE(hosts[1]->feed.heard().anybody, cut_at);
+  EXPECT_LE(hosts[1]->feed.heard().news, cut_at);
   EXPECT_FALSE(hosts[1]->feed.ready());
   EXPECT_TRUE(hosts[1]->feed.clock());
 
@@ -203,11 +197,11 @@ TEST_F(Feed, ACutHostHearsNothingKeepsItsTimeAndCatchesUp) {
 
 TEST_F(Feed, ARelayCountsAsHeardOnlyWithNewSlotsToOffer) {
   start(kTowerSeats + 1);
-  ASSERT_TRUE(wait([&] { return BootClock::now() - hosts.back()->feed.heard_at() > kSilence; }));
-  EXPECT_GT(hosts.back()->feed.heard_anybody_at(), hosts.back()->feed.heard_at());
+  ASSERT_TRUE(wait([&] { return BootClock::now() - hosts.back()->feed.heard().news > kSilence; }));
+  EXPECT_GT(hosts.back()->feed.heard().anybody, hosts.back()->feed.heard().news);
   const Instant aired_at = BootClock::now();
   air({0, 2});
-  EXPECT_TRUE(wait([&] { return hosts.back()->feed.heard_at() > aired_at; }));
+  EXPECT_TRUE(wait([&] { return hosts.back()->feed.heard().news > aired_at; }));
 }
 
 TEST_F(Feed, ACopyWithOtherBytesIsHeardToo) {

@@ -35,14 +35,14 @@ class ContactLogTest : public testing::Test {
   Batch lacking(std::uint32_t segment, Range slots = {0, 10}) const {
     Batch batch{
         .segment = segment, .outcomes = {{0, Cause::kFeed}}, .missing_slots = RangeSet(slots)};
-    log.explain(batch, origin);
+    log.explain(batch, schedule, origin);
     return batch;
   }
 
   const FeedSchedule schedule{Scenario{.segments = 100, .budget = 10, .spread_ms = 0}};
-  ContactLog log{schedule};
   const Instant origin{1s};
   Instant now = origin - 4s;
+  ContactLog log{now};
   SignsOfLife heard{now, now, now};
 };
 
@@ -58,14 +58,37 @@ TEST_F(ContactLogTest, ItSaysWhetherRelaysWereHeard) {
   EXPECT_EQ(lacking(2).excuse, Excuse::kCutWithRelays);
 }
 
-TEST_F(ContactLogTest, ShortSilencesAndPausesDoNotAddUp) {
-  for (int turn = 0; turn < 2; ++turn) {
-    pass(1200ms, Hears::kNobody);
-    pause(1200ms);
+TEST_F(ContactLogTest, AShortCutThatRunsIntoAPauseIsOneStretchAway) {
+  pass(1200ms, Hears::kNobody);
+  pause(1200ms);
+  pass(3s, Hears::kBundles);
+  EXPECT_EQ(lacking(2, {0, 3}).excuse, Excuse::kCut);
+}
+
+TEST_F(ContactLogTest, BriefPausesAddUpIfTheHostHardlyRanBetweenThem) {
+  for (int turn = 0; turn < 4; ++turn) {
+    pause(1400ms);
     pass(50ms, Hears::kBackEnd);
+  }
+  EXPECT_EQ(lacking(2).excuse, Excuse::kPause);
+  EXPECT_EQ(lacking(3).excuse, Excuse::kPause);
+}
+
+TEST_F(ContactLogTest, ButNotIfAWorkingFeedWouldHaveCaughtUp) {
+  for (int turn = 0; turn < 4; ++turn) {
+    pause(1200ms);
+    pass(600ms, Hears::kBackEnd);
   }
   EXPECT_EQ(lacking(2).excuse, Excuse::kNone);
   EXPECT_EQ(lacking(3).excuse, Excuse::kNone);
+}
+
+TEST_F(ContactLogTest, SlotsThatACutOnlyHeldUpAreClaimedToo) {
+  pass(2900ms, Hears::kNobody);
+  pass(2s, Hears::kBundles);
+  Batch batch{.segment = 2, .outcomes = {{0, Cause::kMissed}}};
+  log.explain(batch, schedule, origin, RangeSet({0, 9}));
+  EXPECT_EQ(batch.excuse, Excuse::kCut);
 }
 
 TEST_F(ContactLogTest, APauseThatTheLeadAbsorbsExcusesNoSlot) {
@@ -74,10 +97,9 @@ TEST_F(ContactLogTest, APauseThatTheLeadAbsorbsExcusesNoSlot) {
   EXPECT_EQ(lacking(2).excuse, Excuse::kNone);
 }
 
-TEST_F(ContactLogTest, NorDoesItLengthenASilenceIntoACut) {
-  pass(700ms, Hears::kNobody);
-  pause(700ms);
-  pass(700ms, Hears::kNobody);
+TEST_F(ContactLogTest, NorDoesItLengthenTheWaitForAnAnswerIntoACut) {
+  pass(450ms, Hears::kNobody);
+  pause(1200ms);
   pass(2s, Hears::kBundles);
   EXPECT_EQ(lacking(2).excuse, Excuse::kNone);
 }
@@ -106,13 +128,18 @@ TEST_F(ContactLogTest, NorIsItCutOffWhileItLinksUpAgain) {
   EXPECT_EQ(lacking(5).excuse, Excuse::kNone);
 }
 
-TEST_F(ContactLogTest, SilenceCountsOnlyFromTheHostsStart) {
-  ContactLog fresh(schedule);
-  fresh.note(origin + 2s, 0s, {});
-  fresh.note(origin + 3s, 1s, {});
-  Batch batch{.segment = 2, .missing_slots = RangeSet({9, 10})};
-  fresh.explain(batch, origin);
-  EXPECT_EQ(batch.excuse, Excuse::kNone);
+TEST_F(ContactLogTest, TheTimeBeforeItsStartExcusesAHostOnlyIfTheFeedWasNotDrySince) {
+  log = ContactLog(now += 1800ms);
+  pass(5s, Hears::kBackEnd);
+  EXPECT_EQ(lacking(1).excuse, Excuse::kDown);
+  EXPECT_EQ(lacking(2).excuse, Excuse::kNone);
+}
+
+TEST_F(ContactLogTest, AHostThatIsCutOffSoonAfterItsStartClaimsTheCut) {
+  log = ContactLog(now += 1s);
+  pass(100ms, Hears::kBackEnd);
+  pass(7s, Hears::kNobody);
+  EXPECT_EQ(lacking(2).excuse, Excuse::kCut);
 }
 
 }  // namespace

@@ -50,17 +50,25 @@ class HostRunTest : public testing::Test {
     run.scenario.segments = segments;
     run.scenario.segment_ms = segment_ms;
     run.scenario.deadline_ms = deadline_ms;
+    watch.emplace(ContactWatch::Handlers{.heard = [this] { return heard(); },
+                                         .ask_collectors = [this] { ++asks; }},
+                  BootClock::now() - started_ago);
     host.emplace(
-        loop, metrics, run.settings, 0,
-        HostRunHandlers{
-            .clock = [this] { return read_clock(); },
-            .heard_back_end_at = [this] { return hears ? BootClock::now() : Instant(); },
-            .heard_relay_at = [this] { return hears_relays ? BootClock::now() : Instant(); },
-            .ask_collectors = [this] { ++asks; },
-            .joined_at = [this] { return BootClock::now() - joined_ago; },
-            .began = [this](std::uint32_t first) { first_segment = first; },
-            .sealed = [this](Batch batch) { batches.push_back(std::move(batch)); }});
+        loop, metrics, run.settings, 0, *watch,
+        HostRunHandlers{.clock = [this] { return read_clock(); },
+                        .predecessors_end = [this] { return predecessors_end; },
+                        .began = [this](std::uint32_t first) { first_segment = first; },
+                        .owes_before = [this](std::uint32_t segment) { owed_before = segment; },
+                        .sealed = [this](Batch batch) { batches.push_back(std::move(batch)); },
+                        .froze = [this](Range some) { frozen.add(some); }});
     ASSERT_TRUE(loop.run_until([&] { return host->is_ready(); }, kPatience));
+  }
+
+  SignsOfLife heard() const {
+    const Instant now = BootClock::now();
+    return {.back_end = hears || !clock ? now : Instant(),
+            .relay = hears_relays ? now : Instant(),
+            .guide = has_guide || clock ? now : Instant()};
   }
 
   // It is this time when the host next asks.
@@ -104,12 +112,17 @@ class HostRunTest : public testing::Test {
   std::optional<Duration> next_reading;
   std::optional<RunClock> clock;
   Duration doubt{};
-  Duration joined_ago{};
+  Duration started_ago{};
+  std::uint32_t predecessors_end = 0;
+  bool has_guide = true;
   int asks = 0;
   bool hears = true;
   bool hears_relays = false;
   std::optional<std::uint32_t> first_segment;
   std::vector<Batch> batches;
+  std::uint32_t owed_before = 0;
+  RangeSet frozen;
+  std::optional<ContactWatch> watch;
   std::optional<HostRun> host;
 };
 
@@ -141,17 +154,17 @@ TEST_F(HostRunTest, ADoubtLongerThanTheDeadlineCostsNothing) {
 
 TEST_F(HostRunTest, ASlowFirstAnswerOnlyDelaysABlock) {
   start(1, 50, 60'000);
-  joined_ago = 1h;
   doubt = 100s;
   air(0);
   set_time(100s);
   doubt = {};
-  set_time(100ms);
+  set_time(-100ms);
   finish();
   EXPECT_EQ(batches.at(0).outcomes, run.simulate(0));
 }
 
 TEST_F(HostRunTest, AHostThatStaysInDoubtMissesItsBlocks) {
+  started_ago = 1h;
   start(1, 50, 100);
   doubt = kLead / 4 + 10ms;
   air(0);
@@ -234,6 +247,7 @@ TEST_F(HostRunTest, OverloadIsMissedAndNeverLossOrAbsence) {
 }
 
 TEST_F(HostRunTest, APauseThatTheLeadAbsorbsClaimsItsTurnsAndNoMissingSlot) {
+  started_ago = 1h;
   start(9, 200, 1000);
   set_time(-100ms);
   air(0);
@@ -321,13 +335,75 @@ TEST_F(HostRunTest, AHostThatJoinsLateBeginsWithTheNextSegment) {
   EXPECT_GE(first_segment, 11);
 }
 
-TEST_F(HostRunTest, OneThatWasLongInCompanyAnswersForTheSegmentsThatItNeverGot) {
-  start(12, 1000, 50);
-  joined_ago = 12s - 3500ms;
-  set_time(12s);
+TEST_F(HostRunTest, OneThatStartedLongAgoAnswersForTheSegmentsThatItNeverGot) {
+  started_ago = 1h - 3500ms;
+  start(12, 10'000, 50);
+  set_time(1h + 10s);
   finish();
-  EXPECT_EQ(first_segment, 5);
-  EXPECT_THAT(batches.at(0).outcomes, Each(Outcome{0, Cause::kFeed}));
+  EXPECT_EQ(first_segment, 2);
+  EXPECT_EQ(batches.at(0).missing_slots.count(), SmallRun::kBudget);
+  EXPECT_EQ(batches.at(0).excuse, Excuse::kNone);
+}
+
+TEST_F(HostRunTest, AnAnswerThatWasHeldUpDoesNotPutItsFirstSegmentInThePast) {
+  start(12, 60'000, 50);
+  doubt = 300s;
+  set_time(690s);
+  doubt = {};
+  set_time(690s);
+  finish();
+  EXPECT_EQ(first_segment, 12);
+}
+
+TEST_F(HostRunTest, NorDoesItEverReportWhatItsPredecessorDid) {
+  started_ago = 1h;
+  predecessors_end = 7;
+  start(12, 100, 50);
+  set_time(10s);
+  finish();
+  EXPECT_EQ(first_segment, 7);
+}
+
+TEST_F(HostRunTest, AFinishedSegmentIsSealedAfterItsTurnAndAnUnfinishedOneIsOwed) {
+  start(1000, 100, 600'000);
+  air(0);
+  set_time(-100ms);
+  ASSERT_TRUE(loop.run_until([&] { return !batches.empty(); }, kPatience));
+  EXPECT_EQ(batches[0].outcomes, run.simulate(0));
+
+  kill(receivers().at(0), SIGSTOP);
+  const std::uint32_t later = owed_before + batches.size() + 10;
+  ASSERT_TRUE(loop.run_until([&] { return owed_before > later + 5; }, kPatience));
+  EXPECT_LT(batches.size(), owed_before);
+}
+
+TEST_F(HostRunTest, WhatWasSealedBeforeALeapShowedIsMarkedAsFrozen) {
+  start(1000, 200, 100);
+  set_time(-100ms);
+  clock->known_at = BootClock::now();
+  ASSERT_TRUE(loop.run_until([&] { return !batches.empty(); }, kPatience));
+  const std::size_t sealed = batches.size();
+  set_time(1h);
+  finish();
+  EXPECT_EQ(frozen, RangeSet({0, sealed}));
+}
+
+TEST_F(HostRunTest, AHostsOwnResumptionCountsFromItsStart) {
+  started_ago = 10s;
+  start(150, 100, 50);
+  set_time(15s);
+  finish();
+  EXPECT_GT(batches.at(0).slowest_resume, 2);
+}
+
+TEST_F(HostRunTest, ButNotTheTimeInWhichNoParentKnewTheRun) {
+  has_guide = false;
+  start(3, 1000, 50);
+  ASSERT_TRUE(loop.run_until(
+      [&] { return watch->log().waited_until() > watch->log().started() + 3s; }, kPatience));
+  set_time(3500ms);
+  finish();
+  EXPECT_THAT(batches, Each(Field(&Batch::slowest_resume, testing::Le(2))));
 }
 
 TEST_F(HostRunTest, AHostThatJoinsAfterTheLastSegmentStillBeginsAnIncarnation) {

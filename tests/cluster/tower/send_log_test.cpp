@@ -25,6 +25,7 @@ class SendLogTest : public testing::Test {
       log.note_contact(heard_at, answers, now);
       while (const auto record = log.take_record(next + 1)) {
         collectors[record->segment] = record->collectors;
+        all.push_back(*record);
         if (record->slots.empty()) continue;
         ASSERT_TRUE(records.emplace(record->segment, record->slots).second);
       }
@@ -40,6 +41,7 @@ class SendLogTest : public testing::Test {
   Instant heard_at = now;
   SlotNumber next = 0;
   std::map<std::uint32_t, RangeSet> records;
+  std::vector<SendRecord> all;
 };
 
 auto record(std::uint32_t segment, Range slots) { return testing::Pair(segment, RangeSet(slots)); }
@@ -61,12 +63,20 @@ TEST_F(SendLogTest, ATowerThatIsCutOffVouchesForNothingFromTheLastSignOfLife) {
   pass(3s, false);
   pass(800ms);
   EXPECT_THAT(records, testing::ElementsAre(record(0, {0, 6}), record(3, {6, 10})));
+  EXPECT_EQ(all.at(0).blind_slots, RangeSet({6, 10}));
 }
 
-TEST_F(SendLogTest, NorForSlotsThatLeftWithLittleTimeToSpare) {
+TEST_F(SendLogTest, SlotsThatLeftWithLittleTimeToSpareAreListedApart) {
   pass(1300ms, true, kLead / 4);
   pass(1s);
   EXPECT_THAT(records, testing::ElementsAre(record(1, {3, 10})));
+  EXPECT_EQ(all.at(1).late_slots, RangeSet({0, 3}));
+}
+
+TEST_F(SendLogTest, ASegmentOfWhichNothingWasSentHasARecordThatSaysSo) {
+  next = 10;
+  pass(2s);
+  EXPECT_EQ(all.at(0), SendRecord());
 }
 
 TEST_F(SendLogTest, ARecordNamesTheCollectorsThatKeptAnsweringAfterItsLastSlot) {

@@ -40,6 +40,7 @@ class Excuse(enum.IntFlag):
     CUT_OFF = enum.auto()
     UNREPORTED = enum.auto()
     UNPROMISED = enum.auto()  # Past the limits of promise 3.
+    IN_DOUBT = enum.auto()  # It may have been away, and other faults struck the witnesses.
     # The rest excuse nothing.
     FROZEN = enum.auto()  # The phone cannot have verified any layer in time.
     AWAY = enum.auto()  # What the phone lost must not count against the promised share.
@@ -56,6 +57,7 @@ class Grant:
 
 
 ABSENT = Excuse.DOWN | Excuse.PAUSED | Excuse.CUT_OFF
+UNPROVEN = Excuse.UNPROMISED | Excuse.IN_DOUBT
 
 
 def _mended(span: Span) -> float:
@@ -210,7 +212,7 @@ class Allowances:
         self._grant(kill, range(first, self._up_again(kill)), Excuse.DOWN)
         for segment in range(first, beyond):
             if not self._surely_on_offer(kill, segment):
-                self._grant(kill, range(segment, segment + 1), Excuse.UNPROMISED)
+                self._grant(kill, range(segment, segment + 1), UNPROVEN)
         lost_disk = kill.kind in DISK_LOSSES
         since = self._hindered_since(kill, HELD_UP | {Kind.FULL} | (CUTS if lost_disk else set()))
         if lost_disk or since < kill.start:
@@ -256,7 +258,7 @@ class Allowances:
         if throughout and pause.part != "host":
             excuse |= Excuse.FROZEN
         if not self._surely_on_offer(pause, segment):
-            return excuse | Excuse.UNPROMISED
+            return excuse | UNPROVEN
         return excuse | Excuse.AWAY if throughout else excuse
 
     def _surely_on_offer(self, fault: Fault, segment: int) -> bool:
@@ -267,7 +269,9 @@ class Allowances:
             return False
         if fault.spares_the_node:
             return True
-        return links.surely_vouched(passage) or links.surely_witnessed(passage)
+        # A dead host's gap always needs a collector.
+        witnessed = fault.kind is Kind.PAUSE and links.surely_witnessed(passage)
+        return witnessed or links.surely_vouched(passage)
 
     def _surely_unfed(self, host: int, segment: int) -> bool:
         last = self._timeline.last_passage(segment)
@@ -282,10 +286,12 @@ class Allowances:
             self._grants[segment].append(Grant(host, None, excuse))
 
     def _certainty_of(self, host: int, unfed: Span, segment: int) -> Excuse:
-        """In doubt a phone is present, and what it then loses is past the limits of promise 3."""
+        """What a phone loses to a failed feed, or in doubt, is past the limits of promise 3."""
         cut = self._plain_cut(host, unfed, segment)
         if cut is None:
-            return Excuse.UNPROMISED
+            passage = widened(self._timeline.passage(segment), JOINING_S)
+            unheard = any(overlap(span, passage) for span in self._links.unheard[host])
+            return UNPROVEN if unheard else Excuse.UNPROMISED
         if cut[1] - cut[0] < LEAD_S + 2 * self._timeline.slack_s:
             return Excuse(0)
         # Absence may not depend on the decode, so it holds wherever the block's last slot cannot

@@ -28,6 +28,7 @@ class Cause(enum.IntEnum):
     MISSED = 4
     FEED = 5
     OFF_AIR = 6
+    IN_DOUBT = 7
 
 
 class Absence(enum.IntEnum):

@@ -48,6 +48,8 @@ class Links:
         self.unfed: Spans = defaultdict(list)
         # Not even a datagram can come that way.
         self.unreachable: Spans = defaultdict(list)
+        # It is unfed, and has no link to a collector.
+        self.unheard: Spans = defaultdict(list)
         # It is unfed, and has no link to a collector while a tower has one.
         self.isolated: Spans = defaultdict(list)
         # It is isolated, and another host is fed.
@@ -124,6 +126,7 @@ class Links:
         for of_hosts, hosts in (
             (self.unfed, ~fed),
             (self.unreachable, ~self._reached(sends)),
+            (self.unheard, ~fed & ~hears_a_collector),
             (self.isolated, isolated),
             (self.deserted, ~links[self._roles != "store"].any(axis=0)),
             (self.passed_by, isolated & some_fed),

@@ -98,6 +98,7 @@ class SegmentCheck:
         blames_the_feed = changed & (run.cause == Cause.FEED)
         self._forbid(Rule.CAUSE, blames_the_feed & self._has(Excuse.NOT_THE_FEED))
         self._forbid_unless(Excuse.LOWER, Rule.ISOLATION, changed)
+        self._forbid(Rule.CAUSE, (run.cause == Cause.IN_DOUBT) & ~self._has(Excuse.IN_DOUBT))
 
     def _check_plain_absences(self) -> None:
         away = self._has(Excuse.UNFED) | self._has(Excuse.AWAY) & ~self.unchanged

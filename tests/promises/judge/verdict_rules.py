@@ -19,9 +19,13 @@ class Counts:
     phones: Numbers
     target_layer: int
     layers: Counter[int] = field(default_factory=Counter)
+    misses_in_doubt: int = 0
 
     def add(self, outcomes: Outcomes, counted: Mask) -> None:
-        layers = outcomes.layer[self.phones[counted[self.phones]]]
+        phones = self.phones[counted[self.phones]]
+        layers = outcomes.layer[phones]
+        in_doubt = (outcomes.cause[phones] == Cause.IN_DOUBT) & (layers < self.target_layer)
+        self.misses_in_doubt += int(in_doubt.sum())
         self.layers.update(dict(enumerate(np.bincount(layers).tolist())))
 
     @property
@@ -34,6 +38,10 @@ class Counts:
 
     def keeps(self, promise: float) -> bool:
         return not self.present or self.reached / self.present >= promise
+
+    def surely_breaks(self, promise: float) -> bool:
+        sure = self.present - self.misses_in_doubt
+        return sure > 0 and self.reached / sure < promise
 
 
 class GroupTally:
@@ -110,8 +118,10 @@ class Tally:
     def _right_verdicts(self) -> list[str]:
         judged = [tally.judged for tally in self._groups if tally.judged.phones.size]
         right = []
-        if not all(counts.keeps(self._settings.promise) for counts in judged):
+        if any(counts.surely_breaks(self._settings.promise) for counts in judged):
             right.append("broken")
+        elif not all(counts.keeps(self._settings.promise) for counts in judged):
+            right.append("incomplete")
         if self._unreported or not all(counts.present for counts in judged):
             right.append("incomplete")
         return right or ["kept"]

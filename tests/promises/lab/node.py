@@ -74,7 +74,7 @@ class LabNode:
                 self._start([])
             elif now() > self._started + RESTART_S and (status := self._process.poll()) is not None:
                 self._log.add(Died(now(), self.node.name, status))
-                self._start(["--after-failure"])
+                self._start([])
 
     @contextlib.contextmanager
     def killed(self) -> Iterator[None]:

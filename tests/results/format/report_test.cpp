@@ -25,6 +25,7 @@ Batch eventful_batch() {
   batch.excuse = Excuse::kCutWithRelays;
   batch.collectors = 0b110;
   batch.lagged = true;
+  batch.doubt = Doubt::kLatePause;
   batch.receiver_restarts = 2;
   batch.slowest_resume = 1;
   batch.cpu_time = 1234567ns;
@@ -43,7 +44,9 @@ TEST(Report, ABatchComesBackAsItWasSealed) {
 }
 
 TEST(Report, SoDoesATowersRecord) {
-  const SendRecord record{5, kFirstTowerWriter + 1, 9, 40, RangeSet({3, 2500}), 0b101};
+  const SendRecord record{5,     kFirstTowerWriter + 1, 9,
+                          40,    RangeSet({3, 2500}),   0b101,
+                          0b100, RangeSet({1, 3}),      RangeSet({0, 1})};
   EXPECT_EQ(std::get<SendRecord>(unseal(seal(record))), record);
 }
 
@@ -52,7 +55,10 @@ TEST(Report, AnIncarnationComesBackWithOrWithoutItsPredecessor) {
   EXPECT_EQ(seal(incarnation).key, (ReportKey{5, 1, 9, kIncarnationRecord}));
   EXPECT_EQ(std::get<Incarnation>(unseal(seal(incarnation))), incarnation);
 
-  incarnation.previous = {.id = 8, .next_segment = 0, .failed = true};
+  incarnation.previous = {.id = 8, .next_segment = 0, .death = Death::kInDoubt};
+  incarnation.run_segments = 90;
+  incarnation.leeway = 2;
+  incarnation.mark = {3, {4, 6}};
   EXPECT_EQ(std::get<Incarnation>(unseal(seal(incarnation))), incarnation);
 }
 
@@ -74,7 +80,7 @@ TEST(Report, BytesUnderAnotherKeyAreRefused) {
 
 TEST(Report, AWellWrappedMessageWithAnImpossibleLayerIsRefused) {
   EXPECT_NO_THROW(unseal(wrap({}, "\x0a\x01\x70")));
-  EXPECT_THROW(unseal(wrap({}, "\x0a\x01\x77")), BadInput);
+  EXPECT_THROW(unseal(wrap({}, "\x0a\x01\x88")), BadInput);
 }
 
 }  // namespace

@@ -33,7 +33,7 @@ TEST_F(GapsTest, AHostWasDownBetweenTwoChainedIncarnations) {
 
 TEST_F(GapsTest, AfterItsOwnAbortTheGapIsFailedAndNoAbsence) {
   ran(1, {0, 5});
-  ran(2, {8, 20}, {{1, 5, true}});
+  ran(2, {8, 20}, {{1, 5, Death::kFailed}});
   EXPECT_EQ(gaps().failed, RangeSet({5, 8}));
   EXPECT_TRUE(gaps().down.empty());
 }
@@ -92,6 +92,46 @@ TEST_F(GapsTest, RecordsThatNameEachOtherEndTheSearch) {
   ran(1, {0, 5}, {{2, 20}});
   ran(2, {8, 20}, {{1, 5}});
   EXPECT_EQ(gaps().down, RangeSet({5, 8}));
+}
+
+TEST_F(GapsTest, AKillWhileMemoryRanOutLeavesTheGapInDoubt) {
+  ran(1, {0, 5});
+  ran(2, {8, 20}, {{1, 5, Death::kInDoubt}});
+  EXPECT_EQ(gaps().in_doubt, RangeSet({5, 8}));
+  EXPECT_TRUE(gaps().down.empty());
+}
+
+TEST_F(GapsTest, BatchesThatWereOnTheirWayMoveTheGapWithinTheLeeway) {
+  ran(1, {0, 7});
+  ran(2, {10, 20}, {{1, 5}});
+  records.front().leeway = 2;
+  EXPECT_EQ(gaps().down, RangeSet({7, 10}));
+  records.front().leeway = 1;
+  EXPECT_EQ(gaps().unreported, RangeSet({7, 10}));
+}
+
+TEST_F(GapsTest, AMarkVoidsTheGapUnlessItsOwnProcessEndsIt) {
+  ran(1, {0, 3});
+  ran(2, {15, 20}, {{1, 3}});
+  records.push_back({.id = 9, .previous = {{1, 3}}, .mark = {{.of = 2}}});
+  EXPECT_EQ(gaps().down, RangeSet({3, 15}));
+  records.back().mark->of = 5;
+  EXPECT_EQ(gaps().unreported, RangeSet({3, 15}));
+}
+
+TEST_F(GapsTest, TowersAccountForASegmentByARecordOrByHavingBeenDown) {
+  const auto tower_ran = [&](std::uint32_t tower, IncarnationId id, Range segments,
+                             std::optional<Incarnation::Previous> previous = {}) {
+    holdings[{kFirstTowerWriter + tower, id}].add(segments);
+    records.push_back(
+        {42, kFirstTowerWriter + tower, id, static_cast<std::uint32_t>(segments.begin), previous});
+  };
+  tower_ran(0, 1, {0, 18});
+  tower_ran(1, 2, {0, 4});
+  tower_ran(1, 3, {10, 20}, {{2, 6}});
+  RangeSet expected({0, 4});
+  expected.add({6, 18});
+  EXPECT_EQ(segments_accounted_for(two_hosts(8, 20), holdings, records), expected);
 }
 
 TEST(UnreportedSegments, NamesTheHostsThatAreStillAwaited) {

@@ -16,7 +16,7 @@ constexpr Outcome kPaused{0, Cause::kMissed, Absence::kPaused};
 class MergeTest : public testing::Test {
  protected:
   std::vector<Outcome> merged(std::vector<Batch> batches) const {
-    return merge(two_hosts(), 0, std::move(batches), gaps, kWhileDown).hosts.front().seats;
+    return merge(two_hosts(), 0, std::move(batches), gaps, {}).hosts.front().seats;
   }
 
   Batch theirs{.host = 1, .outcomes = std::vector(4, kBothLayers)};

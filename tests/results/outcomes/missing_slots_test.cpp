@@ -12,17 +12,34 @@ using testing::ElementsAre;
 
 constexpr Outcome kUnfed{1, Cause::kFeed};
 constexpr Outcome kOffAir{1, Cause::kOffAir};
+constexpr Outcome kInDoubt{1, Cause::kInDoubt};
+constexpr Outcome kCutOff{1, Cause::kFeed, Absence::kCutOff};
 constexpr Outcome kPaused{0, Cause::kMissed, Absence::kPaused};
 
 // Each test looks at what becomes of the first batch's phones.
 class MissingSlots : public testing::Test {
  protected:
-  static std::vector<Outcome> attributed(std::vector<Batch> batches, Range sent,
-                                         CollectorSet heard = 0b111) {
-    attribute_missing_slots(batches, {RangeSet(sent), heard}, 10);
-    return batches.front().outcomes;
+  MissingSlots() { record.collectors = record.storing = 0b111; }
+
+  TowersWord word() const {
+    TowersWord towers{.is_complete = complete, .storing_when_due = storing_when_due};
+    towers.add(record);
+    return towers;
+  }
+  Batch weighed(std::vector<Batch> batches) const {
+    attribute_missing_slots(batches, word(), 10);
+    return batches.front();
+  }
+  std::vector<Outcome> attributed(std::vector<Batch> batches) const {
+    return weighed(std::move(batches)).outcomes;
+  }
+  WhileDown while_down(std::vector<Batch> others) const {
+    return attribute_missing_slots(others, word(), 10);
   }
 
+  SendRecord record{.slots = RangeSet({0, 10})};
+  bool complete = true;
+  bool storing_when_due = true;
   Batch ours{.host = 0,
              .outcomes = std::vector(4, kUnfed),
              .missing_slots = RangeSet({4, 10}),
@@ -31,99 +48,99 @@ class MissingSlots : public testing::Test {
 };
 
 TEST_F(MissingSlots, WereLostByTheFeedIfATowerOrAHostVouchesForEach) {
-  EXPECT_THAT(attributed({ours}, {0, 10}), Each(kUnfed));
-  EXPECT_THAT(attributed({ours, theirs}, {}), Each(kUnfed));
-  theirs.missing_slots = RangeSet({0, 7});
-  EXPECT_THAT(attributed({ours, theirs}, {0, 7}), Each(kUnfed));
-}
-
-TEST_F(MissingSlots, WereOffAirAndNoAbsenceIfNobodyVouchesForOne) {
-  ours.excuse = Excuse::kCut;
-  ours.outcomes[0] = kBaseOnly;
-  theirs.missing_slots = RangeSet({9, 10});
-  EXPECT_THAT(attributed({ours, theirs}, {0, 9}),
-              ElementsAre(kBaseOnly, kOffAir, kOffAir, kOffAir));
-}
-
-TEST_F(MissingSlots, WereOffAirIfTheTowersCameBackJustInTimeForAnotherHost) {
+  EXPECT_THAT(attributed({ours}), Each(kUnfed));
+  record.slots = {};
+  EXPECT_THAT(attributed({ours, theirs}), Each(kUnfed));
   theirs.lagged = true;
-  EXPECT_THAT(attributed({ours, theirs}, {}), Each(kOffAir));
-}
-
-TEST_F(MissingSlots, ButAHostThatWasCutOffAnywayIsAbsent) {
-  theirs.lagged = true;
-  ours.excuse = Excuse::kCut;
-  EXPECT_THAT(attributed({ours, theirs}, {}), Each(Outcome{1, Cause::kFeed, Absence::kCutOff}));
-}
-
-TEST_F(MissingSlots, MakeEveryPhoneOfACutHostAbsentWithNoOtherHostToTell) {
-  ours.excuse = Excuse::kCut;
-  ours.outcomes = {kBothLayers, kUnfed, kNoLayer, kPaused};
-  EXPECT_THAT(attributed({ours}, {0, 10}),
-              ElementsAre(Outcome{2, Cause::kNone, Absence::kCutOff},
-                          Outcome{1, Cause::kFeed, Absence::kCutOff},
-                          Outcome{0, Cause::kLoss, Absence::kCutOff}, kPaused));
-}
-
-TEST_F(MissingSlots, AreNoAbsenceIfTheHostsHeardEachOtherAndNoneHadThem) {
-  ours.excuse = theirs.excuse = Excuse::kCutWithRelays;
-  theirs.missing_slots = RangeSet({9, 10});
-  EXPECT_THAT(attributed({ours}, {0, 10}), Each(kUnfed));
-  EXPECT_THAT(attributed({ours, theirs}, {0, 10}), Each(kUnfed));
-  EXPECT_THAT(attributed({ours, theirs}, {}), Each(kOffAir));
-}
-
-TEST_F(MissingSlots, NorIfTheTowersLinkCameBackJustInTimeForAnotherHost) {
-  ours.excuse = Excuse::kCutWithRelays;
-  theirs.lagged = true;
-  EXPECT_THAT(attributed({ours, theirs}, {0, 10}), Each(kUnfed));
-}
-
-TEST_F(MissingSlots, MakeARackAbsentIfAHostOutsideItHadThem) {
-  ours.excuse = Excuse::kCutWithRelays;
-  Batch neighbour = ours;
-  neighbour.host = 2;
-  EXPECT_THAT(attributed({ours, theirs, neighbour}, {}),
-              Each(Outcome{1, Cause::kFeed, Absence::kCutOff}));
-}
-
-TEST_F(MissingSlots, AreNoAbsenceUnlessATowerHeardACollectorThatTheHostAskedInVain) {
-  for (const Excuse cut : {Excuse::kCut, Excuse::kCutWithRelays}) {
-    ours.excuse = cut;
-    EXPECT_THAT(attributed({ours, theirs}, {0, 10}, 0b100), Each(kUnfed));
-    EXPECT_THAT(attributed({ours, theirs}, {0, 10}, 0b110),
-                Each(Outcome{1, Cause::kFeed, Absence::kCutOff}));
-  }
+  EXPECT_THAT(attributed({ours, theirs}), Each(kOffAir));
 }
 
 TEST_F(MissingSlots, VoidAnAbsenceThatDoesNotExplainThem) {
   ours.outcomes = {kPaused, {1, Cause::kFeed, Absence::kDown}};
-  EXPECT_THAT(attributed({ours, theirs}, {0, 10}), ElementsAre(Outcome{0, Cause::kMissed}, kUnfed));
+  EXPECT_THAT(attributed({ours, theirs}), ElementsAre(Outcome{0, Cause::kMissed}, kUnfed));
 }
 
-TEST_F(MissingSlots, AreExcusedByALongPauseOnlyIfTheHostWouldHaveHadThem) {
-  constexpr Outcome kExcused{1, Cause::kFeed, Absence::kPaused};
+TEST_F(MissingSlots, MakeEveryPhoneOfACutHostAbsentWithNoOtherHostToTell) {
+  ours.excuse = Excuse::kCut;
+  ours.outcomes = {kBothLayers, kUnfed, kPaused};
+  EXPECT_THAT(attributed({ours}),
+              ElementsAre(Outcome{2, Cause::kNone, Absence::kCutOff}, kCutOff, kPaused));
+}
+
+TEST_F(MissingSlots, AlsoIfTheTowerSentThemLate) {
+  ours.excuse = Excuse::kCut;
+  std::swap(record.slots, record.late_slots);
+  EXPECT_THAT(attributed({ours}), Each(kCutOff));
+  EXPECT_EQ(while_down({}).outcome, kWhileDown);
+}
+
+TEST_F(MissingSlots, AreOffAirWhateverAHostClaimsIfTheRecordsShowThatOneWasNotSent) {
+  record.slots = RangeSet({0, 9});
+  ours.outcomes = {kBaseOnly, kUnfed, kPaused};
+  for (const Excuse excuse : {Excuse::kPause, Excuse::kCut, Excuse::kDown}) {
+    ours.excuse = excuse;
+    EXPECT_THAT(attributed({ours}), ElementsAre(kBaseOnly, kOffAir, Outcome{0, Cause::kOffAir}));
+  }
+  EXPECT_EQ(while_down({}).outcome, (Outcome{0, Cause::kOffAir}));
+}
+
+TEST_F(MissingSlots, AreOffAirOnAStarvedHostIfNoneWasSent) {
+  record.slots = {};
+  ours.missing_slots = RangeSet({0, 10});
+  ours.outcomes = {{0, Cause::kMissed}};
+  EXPECT_THAT(attributed({ours}), Each(Outcome{0, Cause::kOffAir}));
+}
+
+TEST_F(MissingSlots, AreInDoubtIfARecordIsLackingOrItsTowerHeardNobody) {
   ours.excuse = Excuse::kPause;
-  EXPECT_THAT(attributed({ours, theirs}, {}), Each(kExcused));
-  EXPECT_THAT(attributed({ours}, {0, 10}), Each(kExcused));
-  EXPECT_THAT(attributed({ours}, {0, 9}), Each(kOffAir));
+  std::swap(record.slots, record.blind_slots);
+  EXPECT_THAT(attributed({ours}), Each(kInDoubt));
+  record.blind_slots = {};
+  complete = false;
+  EXPECT_EQ(weighed({ours}).doubt, Doubt::kNoTower);
+  EXPECT_EQ(while_down({}).doubt, Doubt::kNoTower);
+}
+
+TEST_F(MissingSlots, OrIfAHostThatListenedLackedThemToo) {
   theirs.missing_slots = RangeSet({9, 10});
-  EXPECT_THAT(attributed({ours, theirs}, {0, 10}), Each(kUnfed));
+  ours.excuse = Excuse::kPause;
+  EXPECT_THAT(attributed({ours, theirs}), Each(kInDoubt));
+  EXPECT_EQ(while_down({theirs}).doubt, Doubt::kNoHost);
 }
 
-TEST_F(MissingSlots, AndSoIsAHostThatWasDown) {
-  const auto while_down = [](std::vector<Batch> others, Range sent) {
-    return attribute_missing_slots(others, {RangeSet(sent)}, 10);
-  };
-  EXPECT_EQ(while_down({theirs}, {}), kWhileDown);
-  EXPECT_EQ(while_down({}, {0, 10}), kWhileDown);
-  EXPECT_EQ(while_down({}, {0, 9}), (Outcome{0, Cause::kOffAir}));
-  EXPECT_EQ(while_down({ours}, {0, 10}), (Outcome{0, Cause::kFeed}));
+TEST_F(MissingSlots, OrUnlessATowerHeardACollectorThatTheHostAskedInVain) {
+  for (const Excuse cut : {Excuse::kCut, Excuse::kCutWithRelays}) {
+    ours.excuse = cut;
+    record.collectors = 0b100;
+    EXPECT_THAT(attributed({ours, theirs}), Each(kInDoubt));
+    record.collectors = 0b110;
+    EXPECT_THAT(attributed({ours, theirs}), Each(kCutOff));
+  }
 }
 
-TEST_F(MissingSlots, AreNeededForACutToCount) {
-  theirs.excuse = Excuse::kCut;
-  EXPECT_THAT(attributed({theirs, ours}, {0, 10}), Each(kBothLayers));
+TEST_F(MissingSlots, AreNoClaimIfTheHostsHeardEachOtherAndNoneHadThemInGoodTime) {
+  ours.excuse = Excuse::kCutWithRelays;
+  EXPECT_THAT(attributed({ours}), Each(kUnfed));
+  theirs.lagged = true;
+  EXPECT_THAT(attributed({ours, theirs}), Each(kUnfed));
+}
+
+TEST_F(MissingSlots, NeedOnlyHaveComeTooLate) {
+  ours.excuse = Excuse::kCut;
+  ours.missing_slots = {};
+  ours.outcomes = {kBothLayers, {0, Cause::kMissed}};
+  EXPECT_THAT(attributed({ours, theirs}), Each(testing::Field(&Outcome::absent, Absence::kCutOff)));
+  record.collectors = 0;
+  EXPECT_THAT(attributed({ours, theirs}), ElementsAre(kBothLayers, Outcome{0, Cause::kInDoubt}));
+}
+
+TEST_F(MissingSlots, AGapNeedsACollectorThatStoredReportsUntilItsBatchWasDue) {
+  EXPECT_EQ(while_down({theirs}).outcome, kWhileDown);
+  storing_when_due = false;
+  EXPECT_EQ(while_down({theirs}).outcome, (Outcome{0, Cause::kInDoubt}));
+  storing_when_due = true;
+  record.storing = 0;
+  EXPECT_EQ(while_down({theirs}).doubt, Doubt::kNoCollector);
 }
 
 }  // namespace

@@ -254,11 +254,29 @@ TEST_F(VerdictTest, ATowersRecordTurnsSlotsThatNoHostHadFromOffAirIntoACut) {
     batch(host, 1).excuse = Excuse::kCut;
     batch(host, 1).collectors = 1;
   }
-  EXPECT_EQ(json()["causes"]["off_air"], 8);
+  EXPECT_EQ(json()["causes"]["in_doubt"], 8);
+  EXPECT_EQ(verdict().ruling, Ruling::kIncomplete);
+  EXPECT_THAT(reasons(), Contains(HasSubstr("no tower's record says whether it was on air: "
+                                            "host-1 in segment 1; host-2 in segment 1.")));
   const RunId id = run->directory().settings().id;
   run->store({seal(SendRecord{id, kFirstTowerWriter, 5, 1, RangeSet({0, 4})}),
               seal(SendRecord{id, kFirstTowerWriter + 1, 6, 1, RangeSet({4, 10}), 1})});
   EXPECT_EQ(json()["absences"]["cut_off"], 8);
+}
+
+TEST_F(VerdictTest, MissesInDoubtDecideNothingThatTheSureOnesDo) {
+  begin(two_hosts(100, 4));
+  outcome(0, 0) = {0, Cause::kInDoubt};
+  EXPECT_EQ(verdict().ruling, Ruling::kKept);
+  begin(two_hosts(100, 4));
+  for (const std::uint32_t phone : {0, 1, 2}) outcome(phone, 0) = {0, Cause::kInDoubt};
+  for (const std::uint32_t phone : {0, 1, 2}) outcome(phone, 1) = kNoLayer;
+  EXPECT_EQ(verdict().ruling, Ruling::kBroken);
+}
+
+TEST_F(VerdictTest, SegmentsThatAHostMarksAsFrozenArePaused) {
+  run->store({seal(Incarnation{.run = 42, .id = 9, .mark = {{1, {1, 3}}}})});
+  EXPECT_EQ(json()["absences"], (Json{{"paused", 8}}));
 }
 
 TEST_F(VerdictTest, ARunInProgressHasNotComeAsFarAsTheTowersHaveSent) {

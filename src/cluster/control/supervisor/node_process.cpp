@@ -73,8 +73,7 @@ void run_node(const NodeRequest& request) {
                             .data_directory = data_directory,
                             .loop = loop,
                             .network = network,
-                            .metrics = metrics,
-                            .failed_before = request.failed_before};
+                            .metrics = metrics};
   const MetricsPage metrics_page(context);
   const std::unique_ptr<Role> role = start_role(context, request);
   const StatusService status(context, *role);

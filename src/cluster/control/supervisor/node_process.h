@@ -15,7 +15,6 @@ struct NodeRequest {
   Path cluster;
   std::string name;
   Path data_directory;
-  bool failed_before = false;
   TowerOptions tower;
 };
 

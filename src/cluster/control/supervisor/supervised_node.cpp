@@ -25,7 +25,6 @@ constexpr Duration kTimeToEnd = 5s;
 std::vector<std::string> command_line(const NodeRequest& request) {
   std::vector<std::string> words{"node",   request.cluster,        request.name,
                                  "--data", request.data_directory, "--once"};
-  if (request.failed_before) words.emplace_back("--after-failure");
   if (request.tower.assume_independent) words.emplace_back("--assume-independent");
   return words;
 }
@@ -38,7 +37,6 @@ SupervisedNode::SupervisedNode(Loop& loop, NodeRequest request, Path log, Died d
   std::signal(kCutSignal, SIG_IGN);
   std::signal(kHealSignal, SIG_IGN);
   start();
-  watch_memory_ = loop.every(1s, [this] { memory_.struck_lately(); });
 }
 
 SupervisedNode::~SupervisedNode() {
@@ -85,7 +83,6 @@ void SupervisedNode::check() {
   const std::optional<Ending> ending = child_ ? child_->poll() : std::nullopt;
   if (!ending) return;
   child_.reset();
-  request_.failed_before = is_own_fault(*ending, memory_);
   const bool settled = BootClock::now() - started_ > kSettled;
   patience_ = settled ? 0ms : std::clamp(2 * patience_, kShortestWait, kLongestWait);
   start_after(patience_);
@@ -97,7 +94,6 @@ void SupervisedNode::strike(FaultKind kind, Duration length) {
     case FaultKind::kKill:
     case FaultKind::kRestart:
       child_.reset();
-      request_.failed_before = false;
       return apply_for(down_, length, [this] { start_after(0ms); });
     case FaultKind::kPause:
       signal_group(SIGSTOP);

@@ -6,7 +6,6 @@
 
 #include "cluster/control/supervisor/node_process.h"
 #include "core/scenario/scenario.h"
-#include "os/out_of_memory.h"
 #include "os/process.h"
 
 namespace layercast::inline control {
@@ -61,8 +60,6 @@ class SupervisedNode {
   Instant started_;
   Duration patience_{};
   Subscription restart_;
-  OutOfMemoryWatch memory_;
-  Subscription watch_memory_;
   ActiveFault down_;
   ActiveFault paused_;
   ActiveFault cut_;

@@ -42,6 +42,11 @@ class FeedLink {
 
   // Announces what is new, and asks what is due. Call it at every beat.
   void tend(Instant now);
+  // The same, with the next question about the time due now.
+  void ask_time(Instant now) {
+    conversation_.next_question = now;
+    tend(now);
+  }
 
   // The peer is in this node's run, and knows its time.
   bool is_in_step() const {

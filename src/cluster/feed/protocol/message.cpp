@@ -66,7 +66,10 @@ struct Writer {
     write(heartbeat.held, *body.mutable_held());
     body.set_answered(heartbeat.answered);
     body.set_detour(heartbeat.detour);
-    body.set_last_heard_ns(heartbeat.last_heard.count());
+    body.set_progress(heartbeat.progress);
+  }
+  void operator()(const HostProgress& progress) const {
+    out.mutable_progress()->set_next_segment(progress.next_segment);
   }
   void operator()(const FeedRequest& request) const {
     wire::FeedRequest& body = *out.mutable_request();
@@ -90,7 +93,7 @@ TimeAnswer read(const wire::FeedTimeAnswer& body) {
 Heartbeat read(const wire::FeedHeartbeat& body) {
   require(body.supply() <= static_cast<std::uint32_t>(Supply::kDirect), "has an unknown supply");
   return {static_cast<Supply>(body.supply()), read(body.held()), body.answered(), body.detour(),
-          read_time(body.last_heard_ns())};
+          body.progress()};
 }
 
 Bundle take(wire::FeedBundle& body) {
@@ -130,6 +133,8 @@ FeedMessage parse_feed_message(std::string_view bytes) {
                                     read(in.request().fetch())}};
     case wire::FeedMessage::kBundle:
       return {in.run(), take(*in.mutable_bundle())};
+    case wire::FeedMessage::kProgress:
+      return {in.run(), HostProgress{in.progress().next_segment()}};
     case wire::FeedMessage::BODY_NOT_SET:
       break;
   }

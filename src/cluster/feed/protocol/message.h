@@ -60,9 +60,14 @@ struct Heartbeat {
   std::uint64_t answered = 0;
   // Every way that it has leaves the towers through a host that is not of the first tier.
   bool detour = false;
-  // The run time at which it last heard this child on an earlier link, in the run and knowing its
-  // time. 0 for never.
-  Duration last_heard{};
+  // The last HostProgress of this child in the run, from whichever process. 0 for none.
+  std::uint32_t progress = 0;
+};
+
+// A disk that hangs and then loses power forgets how far its host got, so the parents remember.
+struct HostProgress {
+  // The host has sealed, or owes, every segment before this one.
+  std::uint32_t next_segment = 0;
 };
 
 struct FeedRequest {
@@ -81,7 +86,7 @@ struct Bundle {
 
 struct FeedMessage {
   using Body = std::variant<Hello, SettingsQuestion, SettingsAnswer, TimeQuestion, TimeAnswer,
-                            Heartbeat, FeedRequest, Bundle>;
+                            Heartbeat, FeedRequest, Bundle, HostProgress>;
 
   RunId run = 0;
   Body body;

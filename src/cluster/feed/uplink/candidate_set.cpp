@@ -69,10 +69,11 @@ void CandidateSet::revise(Instant now) {
   revise_towers(now);
 }
 
-// The trial grows as a search drags on, for slow links and long outages.
+// The trial grows as a search drags on, for slow links and long outages. A spare that answers will
+// say when it has a way, and another would most likely cost a handshake to be just as lost.
 bool CandidateSet::has_failed(const Candidate& spare, Instant now) const {
   const Duration trial = std::clamp(spare.since - last_loss_, kSpareTrial, kProbation);
-  return !spare.useful && now - spare.since >= trial;
+  return !spare.useful && now - spare.since >= (spare.alive(now) ? kProbation : trial);
 }
 
 CandidateSet::Search CandidateSet::search(Instant now) const {

@@ -93,8 +93,14 @@ bool ReceiverPool::is_ready() const {
   return std::ranges::all_of(receivers_, &ReceiverProcess::is_ready);
 }
 
-bool ReceiverPool::is_done() const {
-  return std::ranges::all_of(receivers_, &ReceiverProcess::is_done);
+bool ReceiverPool::has_started() const {
+  return std::ranges::all_of(receivers_, &ReceiverProcess::has_started);
+}
+
+std::uint32_t ReceiverPool::reached() const {
+  std::uint32_t least = settings_.scenario.segments;
+  for (const ReceiverProcess& receiver : receivers_) least = std::min(least, receiver.reached());
+  return least;
 }
 
 std::string ReceiverPool::obstacle() const {
@@ -109,6 +115,13 @@ void ReceiverPool::add_to(Batch& batch, const Turn& turn, Instant now) {
   memory_watch_.struck_lately();
   batch.outcomes.resize(settings_.assignment().seats(host_));
   for (ReceiverProcess& receiver : receivers_) receiver.add_to(batch, turn, now);
+}
+
+void ReceiverPool::doubt_misses_if_paused(Batch& batch, Instant from, Instant to,
+                                          bool host_paused) const {
+  for (const ReceiverProcess& receiver : receivers_) {
+    receiver.doubt_misses_if_paused(batch, from, to, host_paused);
+  }
 }
 
 bool ReceiverPool::dismiss() {

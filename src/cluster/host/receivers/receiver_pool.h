@@ -30,12 +30,15 @@ class ReceiverPool {
   void restart_resume_clocks(Instant now);
 
   bool is_ready() const;
-  bool is_done() const;
+  // Each as for a ReceiverProcess, of all of them.
+  bool has_started() const;
+  std::uint32_t reached() const;
   // Why a receiver cannot start. Empty if nothing stands in the way.
   std::string obstacle() const;
 
   // Enters all that comes from the receivers.
   void add_to(Batch& batch, const Turn& turn, Instant now);
+  void doubt_misses_if_paused(Batch& batch, Instant from, Instant to, bool host_paused) const;
 
   // Kills them without waiting, and tells whether all have ended.
   bool dismiss();

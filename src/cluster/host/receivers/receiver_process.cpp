@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <array>
 #include <csignal>
 #include <utility>
 
@@ -31,28 +32,31 @@ void ReceiverProcess::start(const Launch& launch) {
 void ReceiverProcess::check_signals(Instant now, OutOfMemoryWatch& memory) {
   if (!child_) return;
   if (const std::optional<Ending> ending = child_->poll()) {
-    return note_ending(*ending, is_own_fault(*ending, memory), now);
+    return note_ending(*ending, blame_for(*ending, memory), now);
   }
   if (const std::optional<bool> stopped = stop_news(child_->pid())) {
     // Word that it has continued may have overtaken word that it stopped.
     paused_.begin(now);
+    has_started_ = true;
     if (!*stopped) paused_.end(now);
     restart_resume_clock(now);
   }
 }
 
-void ReceiverProcess::note_ending(const Ending& ending, bool own_fault, Instant now) {
+void ReceiverProcess::note_ending(const Ending& ending, Blame blame, Instant now) {
   const std::string news = fmt::format("receiver {} {}", share_.receiver + 1, ending.describe());
-  spdlog::warn("{}; its phones count as {}", news, own_fault ? "failed" : "down");
+  constexpr std::array kWords{"down", "failed", "in doubt, since the machine ran out of memory"};
+  spdlog::warn("{}; its phones count as {}", news, kWords.at(static_cast<std::size_t>(blame)));
   check_ready(now);
   child_.reset();
   ready_ = false;
+  has_started_ = true;
   cpu_of_the_dead_ += ending.cpu_time;
   paused_.end(now);
-  if (own_fault) {
+  if (blame != Blame::kOutside) {
     failure_ = news;
     down_.end(now);
-    failed_.begin(now);
+    (blame == Blame::kOwn ? failed_ : down_or_failed_).begin(now);
     resuming_since_ = resuming_since_.value_or(now);
   } else {
     // Each kill from outside is a new fault, with its own time to resume in.
@@ -66,10 +70,9 @@ void ReceiverProcess::check_ready(Instant now) {
   const std::optional<Instant> claimed = table_.ready_at();
   if (!child_ || ready_ || !claimed) return;
   const Instant at = std::max(std::min(*claimed, now), started_);
-  ready_ = true;
+  ready_ = has_started_ = true;
   failure_.clear();
-  down_.end(at);
-  failed_.end(at);
+  for (TimeSpans* spans : {&down_, &failed_, &down_or_failed_}) spans->end(at);
   slowest_resume_ = std::max(slowest_resume_, segments_to_resume(at));
   resuming_since_.reset();
 }
@@ -96,7 +99,10 @@ void ReceiverProcess::add_to(Batch& batch, const Turn& turn, Instant now) {
     batch.decode_times.add(result.decode_time);
     batch.latencies.add(result.latency);
   }
-  for (TimeSpans* spans : {&paused_, &down_, &failed_}) spans->forget_before(turn.ends);
+  if (down_or_failed_.touch(turn.begins, turn.ends)) doubt_misses(batch, Doubt::kMemory);
+  for (TimeSpans* spans : {&paused_, &down_, &failed_, &down_or_failed_}) {
+    spans->forget_before(turn.ends);
+  }
 
   batch.receiver_restarts += std::exchange(restarts_, 0);
   batch.slowest_resume =
@@ -104,11 +110,26 @@ void ReceiverProcess::add_to(Batch& batch, const Turn& turn, Instant now) {
   batch.cpu_time += take_cpu_time();
 }
 
+void ReceiverProcess::doubt_misses_if_paused(Batch& batch, Instant from, Instant to,
+                                             bool host_paused) const {
+  if (host_paused || paused_.touch(from, to)) doubt_misses(batch, Doubt::kLatePause);
+}
+
+void ReceiverProcess::doubt_misses(Batch& batch, Doubt doubt) const {
+  for (std::uint32_t place = 0, phones = share_.phones(); place < phones; ++place) {
+    Outcome& outcome = batch.outcomes[share_.seat_at(place)];
+    if (outcome.cause != Cause::kMissed || outcome.absent != Absence::kPresent) continue;
+    outcome.cause = Cause::kInDoubt;
+    batch.doubt = doubt;
+  }
+}
+
 // Only a signal is evidence. A receiver that merely stands still may be waiting for its memory or
 // its disk, which is overload.
 Absence ReceiverProcess::absence_in(const Turn& turn) const {
   if (down_.touch(turn.begins, turn.ends)) return Absence::kDown;
-  return paused_.touch(turn.begins, turn.ends) ? Absence::kPaused : Absence::kPresent;
+  return paused_.touch(turn.pauses_count_from(scenario_), turn.ends) ? Absence::kPaused
+                                                                     : Absence::kPresent;
 }
 
 Duration ReceiverProcess::take_cpu_time() {

@@ -1,6 +1,7 @@
 // A host's watch over one receiver, through all its restarts, and the evidence of its absence.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <memory>
 #include <optional>
@@ -19,6 +20,11 @@ struct Turn {
   std::uint32_t segment = 0;
   Instant begins;
   Instant ends;
+
+  // Under a short deadline phones must decode before their turn, which a pause prevents.
+  Instant pauses_count_from(const Scenario& scenario) const {
+    return std::min(begins, ends - scenario.times().frame_length());
+  }
 };
 
 class ReceiverProcess {
@@ -37,19 +43,24 @@ class ReceiverProcess {
   void restart_resume_clock(Instant now);
 
   bool is_ready() const { return ready_; }
-  // It has finished with, or given up, the run's last segment.
-  bool is_done() const { return ready_ && table_.reached() == scenario_.segments; }
+  // It has been ready, or something has struck it.
+  bool has_started() const { return has_started_; }
+  // It has finished with, or given up, every segment before this one.
+  std::uint32_t reached() const { return ready_ ? table_.reached() : 0; }
   // How it last ended, if that was by its own fault and it has not been ready since.
   const std::string& failure() const { return failure_; }
 
   // Enters its phones' outcomes and its own figures. Segments come in order.
   void add_to(Batch& batch, const Turn& turn, Instant now);
+  // After add_to(), for a time after the turn.
+  void doubt_misses_if_paused(Batch& batch, Instant from, Instant to, bool host_paused) const;
 
   void kill() const;
   bool has_ended();
 
  private:
-  void note_ending(const Ending& ending, bool own_fault, Instant now);
+  void note_ending(const Ending& ending, Blame blame, Instant now);
+  void doubt_misses(Batch& batch, Doubt doubt) const;
   Absence absence_in(const Turn& turn) const;
   std::uint32_t segments_to_resume(Instant at) const;
   Duration take_cpu_time();
@@ -61,11 +72,13 @@ class ReceiverProcess {
   Instant started_;
   Instant next_start_;
   bool ready_ = false;
+  bool has_started_ = false;
   std::string failure_;
 
   TimeSpans paused_;
   TimeSpans down_;
   TimeSpans failed_;
+  TimeSpans down_or_failed_;
   std::optional<Instant> resuming_since_;
 
   // Since the last batch.

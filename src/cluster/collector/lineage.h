@@ -1,0 +1,69 @@
+// The records that chain a node's process to those that had its disk before. From them the verdict
+// tells a gap from lost reports: see gaps.h. It touches no disk or clock. Its owner saves
+// progress() after each change, and reports the records that it returns.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "os/random_id.h"
+#include "results/format/batch.h"
+
+namespace layercast::inline collector {
+
+struct IncarnationProgress {
+  Incarnation incarnation;
+  // It has sealed, or owes, every segment before this one.
+  std::uint32_t next_segment = 0;
+
+  bool operator==(const IncarnationProgress&) const = default;
+};
+
+// What a process finds of the last one.
+struct Predecessor {
+  IncarnationProgress progress;
+  Death death = Death::kKilled;
+  // An earlier release wrote it, and its run gets no record of this one's format.
+  bool is_outdated = false;
+};
+
+class Lineage {
+ public:
+  Lineage(std::uint32_t writer, std::optional<Predecessor> predecessor);
+
+  // The predecessor's, until this process has a run.
+  const std::optional<IncarnationProgress>& progress() const { return progress_; }
+  // The predecessor's record if it left its run unfinished. It may have got no further than the
+  // disk.
+  std::optional<Incarnation> unfinished() const;
+
+  // For a host that has a run's settings, and not yet its time: its successor then has somebody to
+  // name. Returns the record that closes the predecessor's run, if that was another.
+  std::optional<Incarnation> enrol(RunId run, std::uint32_t segments, std::uint32_t leeway);
+  // The predecessor's run is over. Once, and not after a mark, whose gap no closing can prove.
+  std::optional<Incarnation> close();
+  // This process runs, and cannot begin. Once.
+  std::optional<Incarnation> mark();
+
+  // The predecessor got as far as `sealed`, whatever its disk says.
+  Incarnation begin(RunId run, std::uint32_t first_segment, std::uint32_t sealed);
+  void advance_to(std::uint32_t next_segment);
+  Incarnation mark_frozen(Range segments) const;
+
+ private:
+  Incarnation record(RunId run, IncarnationId id, std::uint32_t first_segment) const;
+  Incarnation::Previous as_previous() const;
+
+  const std::uint32_t writer_;
+  std::optional<Predecessor> predecessor_;  // For as long as the progress is its.
+  std::optional<IncarnationProgress> progress_;
+  // Of the next or the present incarnation.
+  IncarnationId id_ = random_id();
+  std::uint32_t run_segments_ = 0;
+  std::uint32_t leeway_ = 0;
+  bool begun_ = false;
+  bool marked_ = false;
+  bool closed_ = false;
+};
+
+}  // namespace layercast::inline collector

@@ -1,0 +1,28 @@
+#include "cluster/host/sealing.h"
+
+#include <algorithm>
+
+#include "cluster/receiver/timetable.h"
+
+namespace layercast::inline host {
+
+std::uint32_t first_answered(const Scenario& scenario, const FeedSchedule& schedule,
+                             Duration started, Duration learnt) {
+  return first_segment_after(scenario, std::min(learnt, started + schedule.lead() / 2));
+}
+
+Duration seal_time(const Scenario& scenario, std::uint32_t segment, bool finished) {
+  return (finished ? turn_of(scenario, segment).to : scenario.deadline_of(segment)) + kSealDelay;
+}
+
+std::uint32_t first_not_owed(const Scenario& scenario, std::uint32_t unsealed, Duration time) {
+  while (unsealed < scenario.segments && seal_time(scenario, unsealed, true) <= time) ++unsealed;
+  return unsealed;
+}
+
+std::uint32_t leeway_in(const Scenario& scenario) {
+  constexpr Duration kLongestDelay = std::chrono::seconds(2);
+  return std::max<std::int64_t>(1, kLongestDelay / scenario.times().frame_length());
+}
+
+}  // namespace layercast::inline host

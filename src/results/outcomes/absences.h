@@ -1,0 +1,38 @@
+// A run's absences, from what its stores hold. It touches no file.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <span>
+#include <vector>
+
+#include "results/outcomes/gaps.h"
+#include "results/outcomes/missing_slots.h"
+
+namespace layercast::inline results {
+
+class Absences {
+ public:
+  // What the towers' records of a segment say.
+  using Towers = std::function<TowersWord(std::uint32_t segment)>;
+
+  // Keeps a reference to the settings. `records` are the incarnations among the holdings.
+  Absences(const RunSettings& settings, const Holdings& holdings,
+           std::span<const Incarnation> records);
+
+  // For each host.
+  const std::vector<Gaps>& gaps() const { return gaps_; }
+
+  // As attribute_missing_slots(), with all that other segments and the marks say of this one.
+  WhileDown weigh(std::uint32_t segment, std::span<Batch> batches, const Towers& towers) const;
+
+ private:
+  const RunSettings& settings_;
+  std::vector<Gaps> gaps_;
+  RangeSet down_;  // On any host.
+  RangeSet accounted_;
+  std::uint32_t last_recorded_ = 0;  // By a tower.
+  std::vector<Incarnation> frozen_;  // Marks.
+};
+
+}  // namespace layercast::inline results

@@ -1,0 +1,75 @@
+#include "cluster/collector/lineage.h"
+
+#include <gtest/gtest.h>
+
+#include "cluster/collector/progress_record.h"
+#include "support/temporary_directory.h"
+#include "support/test_cluster.h"
+
+namespace layercast {
+namespace {
+
+// It died in segment 6 of 20.
+const Predecessor kDead{{{.run = 1, .id = 5, .run_segments = 20}, 6}};
+
+TEST(Lineage, AProcessThatCannotBeginLeavesOneMarkAndStillChainsToItsPredecessor) {
+  Lineage lineage(0, kDead);
+  const std::optional<Incarnation> mark = lineage.mark();
+  ASSERT_TRUE(mark);
+  EXPECT_EQ(mark->previous->id, 5);
+  EXPECT_EQ(lineage.mark(), std::nullopt);
+  EXPECT_EQ(lineage.enrol(1, 20, 2), std::nullopt);
+  const Incarnation record = lineage.begin(1, 9, 7);
+  EXPECT_EQ(record.id, mark->mark->of);
+  EXPECT_EQ(record.previous, (Incarnation::Previous{5, 7}));
+}
+
+TEST(Lineage, ALaterRunClosesAnUnfinishedOneButNotAfterAMark) {
+  const std::optional<Incarnation> closing = Lineage(0, kDead).enrol(2, 50, 2);
+  ASSERT_TRUE(closing);
+  EXPECT_EQ(closing->run, 1);
+  EXPECT_EQ(closing->first_segment, 20);
+  EXPECT_EQ(closing->previous, (Incarnation::Previous{5, 6}));
+
+  Lineage marked(0, kDead);
+  marked.mark();
+  EXPECT_EQ(marked.enrol(2, 50, 2), std::nullopt);
+}
+
+TEST(Lineage, AHostThatDiesBeforeAirTimeCanBeNamed) {
+  Lineage first(0, std::nullopt);
+  first.enrol(1, 20, 2);
+  Lineage second(0, Predecessor{*first.progress()});
+  second.enrol(1, 20, 2);
+  EXPECT_EQ(second.unfinished(), first.progress()->incarnation);
+  EXPECT_EQ(second.begin(1, 4, 0).previous,
+            (Incarnation::Previous{first.progress()->incarnation.id, 0}));
+  EXPECT_EQ(first.begin(1, 4, 0).previous, std::nullopt) << "its disk may have been wiped";
+}
+
+TEST(Lineage, ARunOfAnEarlierReleaseIsLeftAlone) {
+  Lineage lineage(0, Predecessor{{{.run = 1, .id = 5}, 6}, Death::kKilled, true});
+  EXPECT_EQ(lineage.unfinished(), std::nullopt);
+  EXPECT_EQ(lineage.mark(), std::nullopt);
+  EXPECT_EQ(lineage.enrol(2, 50, 2), std::nullopt);
+}
+
+TEST(ProgressRecord, TellsHowItsProcessEnded) {
+  const TemporaryDirectory folder;
+  const auto death = [&] { return read_progress(folder / "progress", folder / "counts")->death; };
+  write_file(folder / "counts", "oom_kill 4\n");
+  Loop loop;
+  const Subscription look_again = loop.every(std::chrono::milliseconds(10), [] {});
+  ProgressRecord record(loop, folder / "progress", folder / "counts");
+  record.write(kDead.progress);
+  ASSERT_TRUE(
+      loop.run_until([&] { return read_progress(folder / "progress").has_value(); }, kPatience));
+  EXPECT_EQ(death(), Death::kKilled);
+  write_file(folder / "counts", "oom_kill 5\n");
+  EXPECT_EQ(death(), Death::kInDoubt);
+  record.note_failure();
+  EXPECT_EQ(death(), Death::kFailed);
+}
+
+}  // namespace
+}  // namespace layercast

@@ -1,0 +1,297 @@
+#include "cluster/host/history.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "cluster/feed/timing.h"
+#include "cluster/host/sealing.h"
+#include "cluster/receiver/timetable.h"
+#include "results/outcomes/absences.h"
+#include "results/outcomes/merge.h"
+
+namespace layercast {
+namespace {
+
+using namespace std::chrono_literals;
+
+// A host finds a collector again so much later than the tower does.
+constexpr Duration kRedial = 300ms;
+constexpr Instant kOrigin{1h};
+constexpr RunId kRun = 7;
+
+RunSettings settings_of(Scenario scenario, std::uint32_t hosts) {
+  scenario.groups = {{.phones = hosts}};
+  return {.id = kRun, .scenario = std::move(scenario), .hosts = hosts};
+}
+
+}  // namespace
+
+History::History(const Scenario& scenario, std::uint32_t hosts, std::vector<Breakdown> outages)
+    : settings_(settings_of(scenario, hosts)),
+      outages_(std::move(outages)),
+      time_(-kLead - 500ms),
+      hosts_(hosts) {
+  for (std::uint32_t tower = 0; tower < kTowerWriters; ++tower) {
+    collect(Incarnation{kRun, kFirstTowerWriter + tower, 1});
+  }
+  Duration end = scenario.deadline_of(scenario.segments);
+  for (const Breakdown& outage : outages_) end = std::max(end, outage.from + outage.length);
+  for (; time_ < end + 3s; time_ += kStep) {
+    step_tower();
+    for (std::uint32_t host = 0; host < hosts; ++host) step_host(host);
+  }
+  judge();
+}
+
+bool History::was_away(std::uint32_t host, Duration from, Duration to) const {
+  const std::vector<Duration>& times = hosts_[host].away_at;
+  const auto next = std::ranges::lower_bound(times, from);
+  return next != times.end() && *next <= to;
+}
+
+std::string History::describe() const {
+  std::string text = fmt::format(
+      "{} hosts, segments of {} ms, spread {}, deadline {}", hosts_.size(), scenario_.segment_ms,
+      scenario_.times().block_end(0) / 1ms - scenario_.segment_ms, scenario_.deadline_ms);
+  for (const Breakdown& one : outages_) {
+    text += fmt::format("; parts {:#x} of {:#x} from {} to {} ms", one.parts, one.struck,
+                        one.from / 1ms, (one.from + one.length) / 1ms);
+  }
+  return text;
+}
+
+Instant History::now() const { return kOrigin + time_; }
+
+bool History::works(std::uint32_t parts, std::uint32_t which) const {
+  return std::ranges::none_of(outages_, [&](const Breakdown& outage) {
+    return (outage.parts & parts) != 0 && (outage.struck >> which & 1) != 0 &&
+           outage.from <= time_ && time_ < outage.from + outage.length;
+  });
+}
+
+bool History::any_collector(std::uint32_t parts) const {
+  return works(parts, 0) || works(parts, 1) || works(parts, 2);
+}
+
+// Collectors are asked four times a second.
+bool History::asks() const { return time_ % 250ms == 0s; }
+
+// Both towers fare alike.
+void History::step_tower() {
+  if (!works(kTowerRuns)) return;
+  for (; next_ < schedule_.next_to_send(time_); ++next_) {
+    if (!works(kPlans) || schedule_.air_time(next_) <= time_) continue;
+    sent_.add(Range::only(next_));
+    send_log_.sent(Range::only(next_), time_, now());
+  }
+  if (works(kTowerToStore)) store_heard_at_ = now();
+  CollectorSet storing = 0;
+  for (std::uint32_t i = 0; i < kCollectors; ++i) {
+    if (asks() && works(kTowerToCollectors) && works(kCollectorRuns, i)) answers_.at(i) = now();
+    if (works(kCollectorStores, i)) storing |= 1U << i;
+  }
+  send_log_.note_contact(store_heard_at_, answers_, now());
+  while (auto record = send_log_.take_record(next_)) {
+    record->storing = record->collectors & storing;
+    record->incarnation = 1;
+    for (std::uint32_t tower = 0; tower < kTowerWriters; ++tower) {
+      record->writer = kFirstTowerWriter + tower;
+      collect(*record);
+    }
+  }
+}
+
+void History::step_host(std::uint32_t index) {
+  Host& host = hosts_[index];
+  const bool cut_off = !works(kHostToCollectors, index) && !works(kHostToTower, index);
+  const bool starved = !works(kHostToCollectors, index) && !works(kTowerRuns | kPlans);
+  if (cut_off || starved || !works(kHostRuns | kDeaths, index)) host.away_at.push_back(time_);
+
+  if (!works(kHostHasPower, index)) host.cached = host.synced;
+  if (!works(kDeaths, index)) return host.process.reset();
+  if (!host.process) start(index);
+  Process& process = *host.process;
+  if (!works(kHostRuns, index)) {
+    process.paused_since = process.paused_since.value_or(now());
+    return;
+  }
+  const std::optional<Instant> paused_since = std::exchange(process.paused_since, std::nullopt);
+  if (paused_since) process.log.note_pause(*paused_since, now());
+  // On waking, it looks at the clock before it reads.
+  process.log.note(now(), kStep, process.heard);
+  listen(index);
+  if (process.unsealed) {
+    seal_due(index);
+  } else if (process.answered_at > process.log.started() + kLead / 2) {
+    submit(process, process.lineage.mark());
+  }
+  save(index);
+}
+
+void History::start(std::uint32_t index) {
+  Host& host = hosts_[index];
+  std::optional<Predecessor> predecessor;
+  if (host.cached) predecessor = {*host.cached};
+  host.process.emplace(Process{ContactLog(now()), Lineage(index, predecessor)});
+  host.process->linked_at = now() + kStep;
+  submit(*host.process, host.process->lineage.unfinished());
+}
+
+void History::listen(std::uint32_t index) {
+  Process& process = *hosts_[index].process;
+  const bool hears_tower = works(kTowerRuns) && works(kHostToTower, index);
+  const bool hears_collector = works(kHostToCollectors, index) && any_collector(kCollectorRuns);
+  if (!hears_collector) process.linked_at = now() + kRedial;
+
+  RangeSet offered = hears_tower ? sent_ : RangeSet();
+  std::vector<std::uint32_t*> memories;
+  if (hears_tower) memories.push_back(&remembered_[index]);
+  bool hears_relay = false;
+  for (std::uint32_t other = 0; other < hosts_.size(); ++other) {
+    std::optional<Process>& relay = hosts_[other].process;
+    if (other == index || !relay || !works(kHostToRelays, index) ||
+        !works(kHostToRelays | kHostRuns, other)) {
+      continue;
+    }
+    hears_relay = true;
+    offered.add(relay->held);
+    if (relay->unsealed) memories.push_back(&relay->remembered[index]);
+  }
+
+  const Instant soon = now() + 1ms;
+  if (now() >= process.linked_at && asks()) process.heard.back_end = process.answered_at = soon;
+  if (hears_relay || hears_tower) process.heard.relay = soon;
+  if (!works(kHostToTower, index) && !hears_collector && !hears_relay &&
+      works(kTowerRuns | kTowerToCollectors) && any_collector(kCollectorRuns)) {
+    isolated.insert(index);
+  }
+  if (memories.empty()) return;
+  if (!process.unsealed) {
+    if (now() < process.log.started() + 2 * kStep) return;
+    begin(index, **std::ranges::max_element(memories, {}, [](const auto* one) { return *one; }));
+  }
+  for (std::uint32_t* memory : memories) {
+    *memory = std::max(*memory, process.lineage.progress()->next_segment);
+  }
+  offered.remove({0, schedule_.first_slot_of(schedule_.oldest_on_air(time_))});
+  take(process, offered.without(process.held));
+}
+
+void History::take(Process& process, const RangeSet& slots) const {
+  for (const Range range : slots.ranges()) {
+    for (SlotNumber slot = range.begin; slot < range.end; ++slot) {
+      if (!schedule_.is_in_good_time(slot, time_))
+        process.lagged.insert(schedule_.segment_of(slot));
+      if (time_ > schedule_.air_time(slot)) process.overdue.add(Range::only(slot));
+    }
+    process.held.add(range);
+    process.heard.bundle = process.heard.back_end = now() + 1ms;
+  }
+}
+
+void History::begin(std::uint32_t index, std::uint32_t remembered) {
+  Process& process = *hosts_[index].process;
+  Lineage& lineage = process.lineage;
+  submit(process, lineage.enrol(kRun, scenario_.segments, leeway_in(scenario_)));
+  const IncarnationProgress last = *lineage.progress();
+  const std::uint32_t first =
+      std::max({first_answered(scenario_, schedule_, process.log.started() - kOrigin, time_),
+                last.next_segment, remembered});
+  const Incarnation record = lineage.begin(kRun, first, remembered);
+  if (record.previous) submit(process, last.incarnation);
+  submit(process, record);
+  lineage.advance_to(first_not_owed(scenario_, first, time_));
+  process.unsealed = first;
+}
+
+void History::seal_due(std::uint32_t index) {
+  Process& process = *hosts_[index].process;
+  const bool finished = works(kReceiverKeepsUp, index);
+  std::uint32_t& segment = *process.unsealed;
+  for (; segment < scenario_.segments && seal_time(scenario_, segment, finished) <= time_;
+       ++segment) {
+    Batch batch{.run = kRun,
+                .host = index,
+                .incarnation = process.lineage.progress()->incarnation.id,
+                .segment = segment,
+                .collectors = kAll,
+                .lagged = process.lagged.contains(segment)};
+    RangeSet overdue;
+    for (std::uint32_t slot = 0; slot < scenario_.budget; ++slot) {
+      const SlotNumber number = schedule_.first_slot_of(segment) + slot;
+      if (!process.held.contains(number)) batch.missing_slots.add(Range::only(slot));
+      if (process.overdue.contains(number)) overdue.add(Range::only(slot));
+    }
+    batch.outcomes = {{0, batch.missing_slots.empty() ? Cause::kNone : Cause::kFeed}};
+    const Interval turn = turn_of(scenario_, segment);
+    if (process.log.was_paused(kOrigin + turn.from, kOrigin + turn.to)) {
+      batch.mark_absent(Absence::kPaused);
+    }
+    process.log.explain(batch, schedule_, kOrigin, overdue);
+    process.log.forget_before(kOrigin + schedule_.send_time(schedule_.first_slot_of(segment + 1)));
+    process.unsaved.emplace_back(std::move(batch), time_);
+  }
+  const std::uint32_t owed = first_not_owed(scenario_, segment, time_);
+  if (owed > segment) process.lineage.advance_to(owed);
+}
+
+void History::submit(Process& process, const std::optional<Incarnation>& record) const {
+  if (record) process.unsaved.emplace_back(*record, time_);
+}
+
+void History::save(std::uint32_t index) {
+  Host& host = hosts_[index];
+  Process& process = *host.process;
+  const bool syncs = works(kDiskSyncs, index);
+  const bool takes = syncs && works(kDiskHasRoom, index);
+  const bool delivers =
+      now() >= process.linked_at && any_collector(kCollectorRuns | kCollectorStores);
+  const bool bypassing = !process.unsaved.empty() &&
+                         (syncs || process.unsaved.front().second + kSpoolPatience <= time_);
+  if (bypassing) {
+    for (const auto& [item, at] : process.unsaved) {
+      const auto* batch = std::get_if<Batch>(&item);
+      if (batch != nullptr) process.lineage.advance_to(batch->segment + 1);
+      if (takes) host.spooled.push_back(item);
+      if (delivers && !takes) collect(item);
+    }
+    if (takes) process.unsaved.clear();
+  }
+  host.cached = process.lineage.progress();
+  if (syncs) host.synced = host.cached;
+  if (!delivers || !syncs) return;
+  for (const Item& item : std::exchange(host.spooled, {})) collect(item);
+}
+
+void History::collect(const Item& item) {
+  if (const auto* batch = std::get_if<Batch>(&item)) {
+    holdings_[{batch->host, batch->incarnation}].add(Range::only(batch->segment));
+    batches_[batch->segment].try_emplace(batch->incarnation, *batch);
+  } else if (const auto* record = std::get_if<SendRecord>(&item)) {
+    holdings_[{record->writer, record->incarnation}].add(Range::only(record->segment));
+    towers_[record->segment].add(*record);
+  } else if (std::ranges::count(records_, std::get<Incarnation>(item)) == 0) {
+    records_.push_back(std::get<Incarnation>(item));
+  }
+}
+
+void History::judge() {
+  const Absences absences(settings_, holdings_, records_);
+  for (std::uint32_t segment = 0; segment < scenario_.segments; ++segment) {
+    std::vector<Batch> batches;
+    for (const auto& [id, batch] : batches_[segment]) batches.push_back(batch);
+    const WhileDown while_down =
+        absences.weigh(segment, batches, [this](std::uint32_t one) { return towers_[one]; });
+    const SegmentOutcomes merged =
+        merge(settings_, segment, std::move(batches), absences.gaps(), while_down);
+    for (std::uint32_t host = 0; host < hosts_.size(); ++host) {
+      const std::optional<Outcome> outcome = outcomes[{host, segment}] = merged.of_phone(host);
+      if (merged.hosts[host].missing_slots.empty()) continue;
+      lacking.emplace(host, segment);
+      if (outcome->absent == Absence::kPresent) counted.emplace(host, segment);
+    }
+  }
+}
+
+}  // namespace layercast
