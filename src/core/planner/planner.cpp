@@ -1,7 +1,5 @@
 #include "core/planner/planner.h"
 
-#include <algorithm>
-
 #include "core/coding/encoder.h"
 #include "core/planner/run/planner_memory.h"
 
@@ -55,9 +53,7 @@ Plan Planner::plan(RunId run, std::uint32_t segment, std::span<const Bytes> laye
 std::optional<Plan> Planner::promised_plan(RunId run, std::uint32_t segment,
                                            std::span<const Bytes> layers) const {
   const LayerSizes sizes = sizes_of(layers);
-  const bool is_foreseen =
-      std::ranges::count(memory_->problem().classes(), sizes, &SizeClass::sizes) > 0;
-  if (is_insisted_on(memory_->given()) || (is_foreseen && memory_->keeps_promises()))
+  if (is_insisted_on(memory_->given()) || (memory_->foresaw(sizes) && memory_->keeps_promises()))
     return plan(run, segment, layers);
   std::optional<Allocation> alone = memory_->certified_alone(sizes);
   if (!alone) return std::nullopt;

@@ -93,6 +93,37 @@ TEST(PacketEncoder, RefusesWhatItCannotPromiseUnlessThePacketsAreFixed) {
   EXPECT_EQ(PacketEncoder(fixed, {1}).encode(0, zeros_for(fixed, 0)).size(), 40);
 }
 
+TEST(PacketEncoder, RefusesWhatKeepsOnlyPromisesThatBestEffortHasEased) {
+  const std::string far = R"(
+    [[group]]
+    name = "far"
+    phones = 10
+    target_layer = 3
+    loss = 0.5
+  )";
+  const auto plan_in = [&](std::uint32_t budget) {
+    return small_plan(
+        {"budget=" + std::to_string(budget), "packet_bytes=100", "group.all.target_layer=1"}, far);
+  };
+  const std::uint32_t least = plan_in(1).min_budget().value();
+  for (const std::uint32_t budget : {least - 1, least - 2, least / 2, least / 3}) {
+    const BroadcastPlan plan = plan_in(budget);
+    const PacketEncoder encoder(plan, {1});
+    EXPECT_THROW(encoder.encode(0, zeros_for(plan, 0)), BudgetTooSmall) << budget;
+    EXPECT_EQ(encoder.encode_segment(0, std::vector<Bytes>(3, Bytes(10))).layers_sent, 3);
+  }
+}
+
+TEST(PacketEncoder, GivesALargeSegmentTheSlotsThatTheRunLeavesIdle) {
+  const BroadcastPlan plan =
+      small_plan({"budget=7000", "packet_bytes=16", "video.layer_kbps=[1,2,3]"});
+  std::vector<Bytes> layers(3, Bytes(24'000));
+  EXPECT_EQ(PacketEncoder(plan, {1}).encode_segment(0, layers).layers_sent, 3);
+  layers[0].resize(56'000);
+  layers[2].resize(144'000);
+  EXPECT_EQ(PacketEncoder(plan, {1}, Oversize::kShed).encode_segment(0, layers).layers_sent, 2);
+}
+
 TEST(PacketEncoder, RefusesASegmentThatOutgrewTheBudget) {
   const PacketEncoder encoder(small_plan(), {1});
   EXPECT_NO_THROW(encoder.encode(0, std::vector<Bytes>{Bytes(700), Bytes(1400), Bytes(2000)}));

@@ -35,13 +35,9 @@ bool seems_to_fit(const Scenario& scenario, const SmallestBudget& needed) {
 }
 
 bool fits(const Scenario& scenario) {
-  const Problem problem(scenario);
-  // On a rough channel the tables are often too hopeful, and a whole search to say so takes long.
-  if (problem.is_rough() && scenario.coding.packets.empty() &&
-      smallest_budget(problem, {scenario.spread_ms}, scenario.budget + 1).slots().value_or(~0U) >
-          scenario.budget)
-    return false;
-  return Planner(scenario).memory().keeps_promises();
+  // The tables are often too hopeful, and a whole search to say so takes long.
+  const std::uint32_t rival = scenario.coding.packets.empty() ? scenario.budget + 1 : ~0U;
+  return Planner::Memory(scenario, {scenario.spread_ms}, "", rival).keeps_promises();
 }
 
 // The highest degree that fits. The estimates find where to look, and only the planner decides.

@@ -16,17 +16,10 @@ namespace layercast::inline planner {
 namespace {
 
 Policy at_budget(const SmallestBudget& smallest, std::uint32_t budget) {
-  constexpr double kTimesNeeded = 8;
-  constexpr double kAlways = 4096;
-  const Tables& tables = *smallest.policy.tables;
-  const LayerSizes& sizes = tables.strata().front().sizes;
-  double slots = 0;
-  for (std::size_t layer = 0; layer < sizes.size(); ++layer)
-    slots += tables.ample_packets(sizes, layer, tables.leanest_mode(sizes, layer));
   Policy policy = smallest.policy;
-  policy.most_slots = static_cast<std::uint32_t>(
-      std::clamp<double>(kTimesNeeded * std::max<double>(slots, smallest.slots().value_or(0)),
-                         kAlways, std::max<double>(kAlways, budget)));
+  policy.budget = budget;
+  policy.most_slots =
+      policy.most_slots_for(policy.tables->strata().front().sizes, smallest.slots().value_or(0));
   return policy.at_budget(budget);
 }
 

@@ -1,12 +1,35 @@
 #include "core/planner/run/planner_memory.h"
 
+#include <algorithm>
+
 #include "core/planner/report/prediction.h"
 #include "core/planner/run/best_bitrate.h"
 
 namespace layercast::inline planner {
+namespace {
 
-Planner::Memory::Memory(const Scenario& scenario, const FixedSpread& fixed, std::string_view hint)
-    : given_(scenario), fixed_(fixed), assumed_(as_assumed(scenario)), problem_(assumed_) {
+// With the slots that the run leaves idle, as far as these sizes have use for them.
+Policy with_room_for(Policy policy, const LayerSizes& sizes) {
+  const std::uint32_t wanted = policy.most_slots_for(sizes);
+  if (std::min(wanted, policy.budget) <= policy.most_slots) return policy;
+  policy.most_slots = wanted;
+  return policy.at_budget(policy.budget);
+}
+
+Allocation allocation_in(const Policy& policy, const Block& block, const LayerSizes& sizes) {
+  return over_whole_budget(allocate(policy, block, sizes, split_slots(policy, sizes)), block,
+                           policy.budget);
+}
+
+}  // namespace
+
+Planner::Memory::Memory(const Scenario& scenario, const FixedSpread& fixed, std::string_view hint,
+                        std::uint32_t rival)
+    : given_(scenario),
+      fixed_(fixed),
+      rival_(rival),
+      assumed_(as_assumed(scenario)),
+      problem_(assumed_) {
   if (!hint.empty()) hinted_ = parse_decision(hint, problem_);
 }
 
@@ -21,7 +44,7 @@ Planner::Memory& Planner::Memory::without_margin() {
 
 const Planner::Memory::Budgets& Planner::Memory::budgets() {
   return budgets_.get([&] {
-    const SmallestBudget smallest = smallest_budget(problem_, fixed_);
+    const SmallestBudget smallest = smallest_budget(problem_, fixed_, rival_);
     return Budgets{smallest, peak_budget(smallest)};
   });
 }
@@ -41,7 +64,7 @@ const Planner::Memory::Search& Planner::Memory::search(const Progress& progress)
         found.certified = best_bitrate(found.smallest, found.peak, fixed_, budget);
         if (found.certified) break;
         if (problem_.is_steady() || !found.peak.fits(budget))
-          found.smallest = certified_budget(found.smallest.policy, budget + 1);
+          found.smallest = certified_budget(found.smallest.policy, budget + 1, rival_);
         found.peak = peak_budget(found.smallest, budget + 1);
       }
     }
@@ -97,17 +120,31 @@ const Scenario& Planner::Memory::settled() {
   });
 }
 
+bool Planner::Memory::foresaw(const LayerSizes& sizes) const {
+  return std::ranges::count(problem_.classes(), sizes, &SizeClass::sizes) > 0;
+}
+
 Allocation Planner::Memory::allocation(const LayerSizes& sizes) {
+  if (policy().most_slots < given_.budget && !foresaw(sizes)) {
+    const Policy roomy = with_room_for(policy(), sizes);
+    return allocation_in(roomy, roomy.block(), sizes);
+  }
   // Planning the strata first fills nearly all of the tables that any segment will ask for.
   const Block& block =
       block_.get([&] { return PlannedRun(policy(), policy().tables->strata()).block(); });
-  return over_whole_budget(allocate(policy(), block, sizes, split_slots(policy(), sizes)), block,
-                           given_.budget);
+  return allocation_in(policy(), block, sizes);
 }
 
 std::optional<Allocation> Planner::Memory::certified_alone(const LayerSizes& sizes) {
+  Policy start = policy();
+  if (!keeps_promises()) {
+    // That policy has eased the promises, so only its slots are taken.
+    start = search().smallest.policy.with_order(policy().tables->order());
+    start.budget = policy().budget;
+    start.most_slots = policy().most_slots;
+  }
   const Problem only = problem_.with_only(sizes);
-  const std::optional<CertifiedRun> found = certified_for(only, policy());
+  const std::optional<CertifiedRun> found = certified_for(only, with_room_for(start, sizes));
   if (!found) return std::nullopt;
   return over_whole_budget(found->run->allocation(0), found->run->block(), given_.budget);
 }

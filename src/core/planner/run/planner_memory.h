@@ -30,7 +30,9 @@ class Planner::Memory {
     std::optional<Policy> with_own_packets;
   };
 
-  Memory(const Scenario& scenario, const FixedSpread& fixed, std::string_view hint);
+  // The search for the smallest budget may give up at `rival`.
+  Memory(const Scenario& scenario, const FixedSpread& fixed, std::string_view hint,
+         std::uint32_t rival = ~0U);
 
   // As the user gave it.
   const Scenario& given() const { return given_; }
@@ -55,6 +57,7 @@ class Planner::Memory {
   // Every segment, under the decision.
   const PlannedRun& run();
 
+  bool foresaw(const LayerSizes& sizes) const;
   Allocation allocation(const LayerSizes& sizes);
   // With which these sizes keep the promises by themselves.
   std::optional<Allocation> certified_alone(const LayerSizes& sizes);
@@ -65,6 +68,7 @@ class Planner::Memory {
 
   Scenario given_;
   FixedSpread fixed_;
+  std::uint32_t rival_;
   Scenario assumed_;
   Problem problem_;
   std::optional<Decision> hinted_;

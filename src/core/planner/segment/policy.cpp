@@ -77,6 +77,16 @@ Policy Policy::at_budget(std::uint32_t slots) const {
   return changed;
 }
 
+std::uint32_t Policy::most_slots_for(const LayerSizes& sizes, std::uint32_t needed) const {
+  constexpr double kTimesNeeded = 8;
+  constexpr double kAlways = 4096;
+  double slots = 0;
+  for (std::size_t layer = 0; layer < sizes.size(); ++layer)
+    slots += tables->ample_packets(sizes, layer, tables->leanest_mode(sizes, layer));
+  return static_cast<std::uint32_t>(std::clamp<double>(
+      kTimesNeeded * std::max<double>(slots, needed), kAlways, std::max<double>(kAlways, budget)));
+}
+
 Policy Policy::with_allowed(std::vector<double> allowed) const {
   Policy changed = *this;
   for (std::size_t binding = 0; binding < terms.size(); ++binding)

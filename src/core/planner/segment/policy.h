@@ -70,6 +70,8 @@ struct Policy {
   Policy with_only(const std::vector<bool>& stays) const;
   // With new tables only if the old ones were made for too different a budget.
   Policy at_budget(std::uint32_t slots) const;
+  // The `most_slots` for these sizes, or for sizes that are known to need `needed`.
+  std::uint32_t most_slots_for(const LayerSizes& sizes, std::uint32_t needed = 0) const;
   Timeline timeline() const;
   // The slots that carry packets.
   Block block() const { return {timeline(), used_slots()}; }
