@@ -41,7 +41,10 @@ Json pairs_in(const std::string& option, const std::vector<std::string>& words) 
       const std::size_t equals = pair.find('=');
       if (equals == std::string::npos)
         throw BadInput(option + ": expected KEY=VALUE, not " + in_quotes(pair));
-      pairs[std::string(trimmed(pair.substr(0, equals)))] = trimmed(pair.substr(equals + 1));
+      const std::string key(trimmed(pair.substr(0, equals)));
+      if (pairs.contains(key))
+        throw BadInput(option + ": " + in_quotes(key) + " is given twice, and takes one value");
+      pairs[key] = trimmed(pair.substr(equals + 1));
     }
   }
   return pairs;
@@ -70,6 +73,9 @@ class FitCommand : public Command {
     options.optional("--column", column_,
                      "By heading or number from 1; for counts, as in sent=tx,received=rx");
     options.optional("--where", where_, "Read only the rows with this value, as in status=ok");
+    options.optional("--skips", skips_,
+                     "A column of times or numbers; rows that it skips are lost");
+    options.optional("--empty", empty_, "What an empty row or flag is: lost, received or nothing");
     options.optional("--sent", sent_, "How many packets each file covers");
     options.optional("--first", first_, "The first sequence number sent");
     options.optional("--wrap-bits", wrap_bits_, "The sequence numbers' width, unless 16 or 32");
@@ -119,6 +125,8 @@ class FitCommand : public Command {
     if (format_ == "counts" && column_ && column_->find('=') != std::string::npos)
       keys["column"] = pairs_in("--column", {*column_});
     if (!where_.empty()) keys["where"] = pairs_in("--where", where_);
+    if (skips_) keys["skips"] = *skips_;
+    if (empty_) keys["empty"] = *empty_;
     if (sent_) keys["sent"] = *sent_;
     if (first_) keys["first"] = *first_;
     if (wrap_bits_) keys["wrap_bits"] = *wrap_bits_;
@@ -220,7 +228,7 @@ class FitCommand : public Command {
   std::vector<std::string> files_, where_;
   std::string format_;
   double interval_ms_ = 0;
-  std::optional<std::string> column_;
+  std::optional<std::string> column_, skips_, empty_;
   std::optional<std::uint32_t> sent_, first_, wrap_bits_;
   std::optional<bool> replies_, totals_;
   bool joined_ = false;

@@ -3,6 +3,7 @@
 #include <glob.h>
 
 #include <algorithm>
+#include <array>
 #include <cmath>
 #include <cstring>
 
@@ -68,6 +69,12 @@ TraceOptions read_options(const Setting& trace) {
   } else if (column) {
     options.column = column.word();
   }
+  if (const Setting skips = trace["skips"]) options.skips = skips.word();
+  if (const Setting empty = trace["empty"]) {
+    constexpr std::array<std::string_view, 3> kMeanings{"lost", "received", "nothing"};
+    if (format == TraceFormat::kReceivedSeq) empty.refuse("applies only to flags and counts");
+    options.empty = static_cast<EmptyRow>(empty.choice(kMeanings));
+  }
   options.where = trace["where"].words();
   if (trace["sent"]) options.sent = trace["sent"].whole(1, kMaxTracePackets);
   constexpr TraceFormat kNumbered = TraceFormat::kReceivedSeq;
@@ -93,7 +100,7 @@ TraceFile read_trace_file(const std::string& path, const TraceOptions& options,
 
 TraceRequest read_trace_request(const Setting& trace, const Path& directory) {
   trace.allow_only({"file", "format", "interval_ms", "column", "where", "sent", "first",
-                    "wrap_bits", "replies", "totals", "joined"});
+                    "wrap_bits", "replies", "totals", "joined", "skips", "empty"});
   TraceRequest request{.directory = directory, .options = read_options(trace)};
   for (const Setting& file : trace["file"].list(kMaxTraceFiles))
     request.files.push_back(file.text());
@@ -118,6 +125,7 @@ TraceReplay load_spots(const TraceRequest& request, std::vector<std::string>& no
   double rate = 0;
   double intervals = 0;
   TraceOptions options = request.options;
+  options.interval_ms = request.interval_ms;
   for (const std::string& path : paths) {
     const TraceFile& file = files.emplace_back(read_trace_file(path, options, notes));
     if (request.joined) options.after = file.last;

@@ -1,4 +1,8 @@
-// Turns each interval's counts into packets, with its losses as one outage.
+// Reads each interval's counts.
+#include <cmath>
+
+#include "core/scenario/tables/intervals.h"
+#include "core/scenario/tables/sums.h"
 #include "core/scenario/tables/table.h"
 
 namespace layercast::inline scenario {
@@ -19,61 +23,128 @@ static auto names_of_counts(const Table& table, const TraceOptions& options) {
             R"(Name two of them: column = { sent = "A", lost = "B" } (--column sent=A,lost=B).)");
 }
 
-TraceFile read_counts(Table& table, const TraceOptions& options) {
-  TraceFile trace;
-  std::map<std::string, std::size_t> columns;
-  for (const auto& [count, name] : names_of_counts(table, options)) {
-    const std::string column = table.describe(columns[count] = table.read(name));
-    trace.column = column + (trace.column.empty() ? "" : ", " + trace.column);
-    if (!options.totals && table.rises(columns[count]))
-      table.refuse(column + " looks like running totals; add totals = true or false (--totals)");
+// Whether it falls, over many rows, about as far as it rises. No total does.
+static bool wanders(const Table& table, std::size_t column) {
+  constexpr std::size_t kFewRises = 8;
+  double up = 0, down = 0;
+  std::size_t rises = 0;
+  for (std::size_t row = 1; row < table.rows.size(); ++row) {
+    const double step = value_of(table.cell(row, column)) - value_of(table.cell(row - 1, column));
+    (step > 0 ? up : down) += std::abs(step);
+    rises += step > 0;
   }
-  const auto counts_in = [&](std::size_t row) {
-    const auto count = [&](const char* name) { return table.whole(row, columns[name], true); };
+  return rises > kFewRises && down > 0.8 * up;
+}
+
+using CountColumns = std::map<std::string, std::size_t>;
+
+static void refuse_doubtful_totals(const Table& table, const CountColumns& columns,
+                                   std::optional<bool> totals) {
+  for (const auto& [count, column] : columns) {
+    if (totals == false || !table.rises(column)) continue;
+    for (const auto& [other_count, other] : columns) {
+      if (table.rises(other) || !wanders(table, other)) continue;
+      table.refuse(
+          table.describe(column) + " looks like running totals, but " + table.describe(other) +
+          " does not; make them alike, or add totals = false (--totals=false) if neither is");
+    }
+    if (!totals)
+      table.refuse(table.describe(column) +
+                   " looks like running totals; add totals = true or false (--totals)");
+  }
+}
+
+// Each row's own packets and losses. A loss may be negative.
+static std::vector<RowCounts> intervals_in(const Table& table, const CountColumns& columns,
+                                           bool are_totals) {
+  std::vector<RowCounts> intervals;
+  for (std::size_t row = 0; row < table.rows.size(); ++row) {
+    const auto count = [&](const char* name) { return table.whole(row, columns.at(name), true); };
     const auto sent = columns.contains("sent") ? count("sent") : count("received") + count("lost");
     const auto lost = columns.contains("lost") ? count("lost") : sent - count("received");
     if (columns.size() == 3 && sent != lost + count("received"))
       table.refuse("sent is not lost plus received; name the two to trust in `column`", row);
-    return std::pair(sent, lost);
-  };
-  const std::int64_t rows = std::ssize(table.rows);
+    intervals.push_back({sent, lost});
+  }
+  if (!are_totals) return intervals;
   // Totals that began long before the file count from its first row.
-  auto base = counts_in(0);
-  if (options.totals != true || base.first < 3 * counts_in(rows - 1).first / rows) base = {};
-  std::int64_t mean = 0, silent = 0;
-  for (std::int64_t row = 0; row < rows; ++row) {
-    auto [sent, lost] = counts_in(row);
-    sent -= base.first;
-    lost -= base.second;
-    if (options.totals == true) base = counts_in(row);
-    const std::int64_t total = std::ssize(trace.lost), slack = total / 50;
-    // A sender's and a receiver's summary differ by the packets in flight.
-    if (row > 2 && row + 2 >= rows && std::abs(sent - total) < slack &&
-        lost <= std::ranges::count(trace.lost, 1) + slack) {
+  const bool began_before =
+      intervals.front().sent >= 3 * intervals.back().sent / std::ssize(intervals);
+  RowCounts base = began_before ? intervals.front() : RowCounts();
+  for (RowCounts& interval : intervals) {
+    const RowCounts before = std::exchange(base, interval);
+    interval = {interval.sent - before.sent, interval.lost - before.lost};
+  }
+  return intervals;
+}
+
+static void leave_out_sums(Table& table, std::vector<RowCounts>& intervals) {
+  // A sender's and a receiver's summary differ by the packets in flight, and only the second knows
+  // of losses.
+  constexpr double kInFlight = 0.02;
+  std::vector<std::vector<std::int64_t>> values;
+  values.reserve(intervals.size());
+  for (const RowCounts& interval : intervals) values.push_back({interval.sent, interval.lost});
+  std::vector<std::size_t> sums = rows_of_sums(values, kInFlight);
+  for (auto& row : values) row.pop_back();
+  for (const std::size_t row : rows_of_sums(values, kInFlight)) {
+    if (intervals[row].lost == 0 && row + 2 >= intervals.size()) sums.push_back(row);
+  }
+  std::ranges::sort(sums);
+  for (std::size_t row = 0, rows = intervals.size(); row < rows; ++row) {
+    if (row + 2 >= rows && std::ranges::binary_search(sums, row)) continue;
+    if (isalpha(*table.cell(row, 0).data()) && isdigit(*table.cell((row + 3) % rows, 0).data()))
+      table.refuse("has a label and no time; if it is a summary, remove it or use `where`", row);
+  }
+  std::size_t kept = 0;
+  for (std::size_t row = 0; row < intervals.size(); ++row) {
+    if (std::ranges::binary_search(sums, row)) {
       table.note(fmt::format("leaving out line {}, a sum of the others", table.rows[row].line));
       continue;
     }
-    if (isalpha(*table.cell(row, 0).data()) && isdigit(*table.cell((row + 3) % rows, 0).data()))
-      table.refuse("has a label and no time; if it is a summary, remove it or use `where`", row);
-    // A receiver takes a loss back if the packet was only late.
-    for (auto at = total; lost < 0 && at > 0; --at) lost += std::exchange(trace.lost[at - 1], 0);
-    if (sent < 0) table.refuse("the count restarts; split the file here and give `joined`", row);
-    if (lost < 0 || lost > sent) table.refuse("has more lost or received than were sent", row);
-    if (sent > 0) mean = std::max(total / std::max(row, 1L), (total + sent) / (row + 1));
-    silent = sent > 0 ? 0 : silent + 1;
-    // At the replay's one rate, a quiet row's outage would be too short.
-    const std::int64_t scale = 2 * lost > sent ? std::max<std::int64_t>(mean / sent, 1) : 1;
-    table.check_limit(total + scale * sent, kMaxTracePackets, "packet");
-    trace.lost.resize(total + scale * lost, 1);
-    trace.lost.resize(total + scale * sent, 0);
-    ++trace.intervals;
+    intervals[kept] = intervals[row];
+    table.rows[kept++] = table.rows[row];
   }
-  if (silent == rows && !options.sent) table.refuse("has no packet; if all is lost, give `sent`");
-  if (silent == 0) return trace;
-  const std::size_t due = options.sent.value_or(mean * trace.intervals);
-  table.check_limit(due, kMaxTracePackets, "packet");
-  trace.lost.resize(std::max(trace.lost.size(), due), 1);
-  table.note("its last " + counted(silent, "row") + " sent nothing, which is read as an outage");
+  intervals.resize(kept);
+  table.rows.resize(kept);
+}
+
+// A receiver takes a loss back if the packet was only late. Beyond that it counted a duplicate.
+static void take_back_late_packets(const Table& table, std::vector<RowCounts>& intervals) {
+  constexpr std::size_t kMostRowsLate = 2;
+  std::int64_t duplicates = 0;
+  for (std::size_t row = 0; row < intervals.size(); ++row) {
+    std::int64_t& lost = intervals[row].lost;
+    for (std::size_t back = 1; lost < 0 && back <= std::min(row, kMostRowsLate); ++back) {
+      const std::int64_t late = std::min(-lost, intervals[row - back].lost);
+      intervals[row - back].lost -= late;
+      lost += late;
+    }
+    if (intervals[row].sent < 0)
+      table.refuse("the count restarts; split the file here and give `joined`", row);
+    if (lost > intervals[row].sent || -2 * lost > intervals[row].sent + 1)
+      table.refuse("has more lost or received than were sent", row);
+    duplicates -= std::min<std::int64_t>(lost, 0);
+    lost = std::max<std::int64_t>(lost, 0);
+  }
+  if (duplicates > 0)
+    table.note("leaving out " + counted(duplicates, "duplicate") +
+               ", which its counts took for late packets");
+}
+
+TraceFile read_counts(Table& table, const TraceOptions& options) {
+  CountColumns columns;
+  std::string described;
+  for (const auto& [count, name] : names_of_counts(table, options)) {
+    const std::string column = table.describe(columns[count] = table.read(name));
+    described = column + (described.empty() ? "" : ", " + described);
+  }
+  refuse_doubtful_totals(table, columns, options.totals);
+  std::vector<RowCounts> intervals = intervals_in(table, columns, options.totals == true);
+  leave_out_sums(table, intervals);
+  take_back_late_packets(table, intervals);
+  TraceFile trace = replay_of(std::move(intervals), table, options);
+  trace.column = described;
   return trace;
 }
 

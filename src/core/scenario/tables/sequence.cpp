@@ -93,17 +93,37 @@ struct Sequence {
     if (repeats + outside > 0)
       table.note(fmt::format("leaving out {} repeated and {} out of range", repeats, outside));
     std::ranges::replace(rows_due, 2, 1);
-    // If lost packets have rows, a word, a blank, 0 or 1 sets far more apart than are missing.
-    for (const std::size_t other : table.unread) {
-      const auto is_mark = [&](auto at) { return !(fabs(value_of(table.cell(at, other))) > 1); };
-      std::int64_t apart = 0, rows = std::ssize(places);
-      for (std::int64_t row = 1; row < rows; ++row)
-        apart += table.cell(row, other) != table.cell(0, other) && (is_mark(0) || is_mark(row));
-      if (std::min(apart, rows - apart) > kFew + 4 * kFew * std::ranges::count(rows_due, 1))
-        table.ask(table.describe(other) + " may mark lost packets",
-                  R"(Keep the arrivals with where = { HEADING = "VALUE" }, or all with "!none".)");
-    }
     return rows_due;
+  }
+
+  // How far the rows that `where` left out count on, from the first row back (-1) or from the last
+  // (1). If others of them fill gaps, they are lost packets, and these were sent too.
+  std::int64_t left_out_beyond(std::size_t column, int direction) const {
+    const std::uint32_t edge = (direction > 0 ? table.rows.back() : table.rows.front()).number;
+    const std::int64_t from = direction > 0 ? latest : numbers.front();
+    std::int64_t reach = 0;
+    bool fills_a_gap = false;
+    const auto look = [&](const Table::Row& row) {
+      const auto number = to_number<std::int64_t>(table.cell(row, column));
+      if (!number || *number < 0 || *number > 1LL << 53) return;
+      const auto next = std::ranges::upper_bound(table.rows, row.number, {}, &Table::Row::number) -
+                        table.rows.begin();
+      if (next > 0 && next < std::ssize(numbers)) {
+        fills_a_gap |= step(numbers[next - 1], *number) > 0 && step(*number, numbers[next]) > 0;
+      } else if ((row.number > edge) == (direction > 0)) {
+        const std::int64_t moved = direction * step(from + direction * reach, *number);
+        if (moved > 0 && moved < kFew) reach += moved;
+      }
+    };
+    std::vector<Table::Row> rows = table.left_out;
+    std::ranges::sort(rows, {},
+                      [&](const Table::Row& row) { return direction * std::int64_t{row.number}; });
+    std::ranges::for_each(rows, look);
+    if (reach == 0 || fills_a_gap) return reach;
+    table.refuse(fmt::format("`where` leaves out {} {} this line. Give `first` and `sent`, with "
+                             "them if they were lost",
+                             counted(reach, "packet"), direction > 0 ? "after" : "before"),
+                 direction > 0 ? table.rows.size() - 1 : 0);
   }
 };
 
@@ -122,6 +142,14 @@ TraceFile read_sequence(const Table& table, std::size_t column, const TraceOptio
   }
   count.latest = origin;
   count.unwrap();
+  if (!options.sent) {
+    const std::int64_t beyond = count.left_out_beyond(column, 1);
+    count.highest += beyond;
+    count.latest += beyond;
+    if (!options.first)
+      count.lowest =
+          std::min(count.lowest, count.places.front() - count.left_out_beyond(column, -1));
+  }
   // A count from 0 is believed where `sent` bears it out.
   const bool from_zero = origin + count.lowest >= 0 && origin + count.highest < options.sent;
   const auto first = options.first ? *options.first - origin : from_zero ? -origin : count.lowest;
@@ -130,7 +158,13 @@ TraceFile read_sequence(const Table& table, std::size_t column, const TraceOptio
   const std::string range = fmt::format("packets {} to {}", origin + first, origin + end - 1);
   if (!options.sent || !(options.first || from_zero))
     table.note("assuming that " + range + " were sent; `first` and `sent` count losses beyond");
-  return {.lost = count.losses(first, end), .column = table.describe(column), .last = count.latest};
+  TraceFile trace{
+      .lost = count.losses(first, end), .column = table.describe(column), .last = count.latest};
+  for (const std::int64_t place : count.places) {
+    const auto packet = static_cast<std::uint64_t>(place - first);
+    trace.packets.push_back(place >= first && place < end ? Range{packet, packet + 1} : Range{});
+  }
+  return trace;
 }
 
 }  // namespace layercast::inline scenario

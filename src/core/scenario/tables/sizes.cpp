@@ -1,4 +1,9 @@
+#include <numeric>
+
 #include "core/coding/plan.h"
+#include "core/scenario/tables/clocks.h"
+#include "core/scenario/tables/median.h"
+#include "core/scenario/tables/sums.h"
 #include "core/scenario/tables/table.h"
 
 namespace layercast::inline scenario {
@@ -27,6 +32,50 @@ static std::vector<std::string> names_of_layers(const Table& table) {
             "in [video], base first, by heading or number: columns = [\"HEADING\", \"HEADING\"].");
 }
 
+// Without the segments' numbers, the rest must show that each row is one segment.
+static void refuse_other_rows(const Table& table, const std::vector<LayerSizes>& sizes) {
+  const std::string if_sound = R"(If each row is one segment, number them in a column "segment")";
+  std::vector<std::vector<std::int64_t>> values;
+  std::vector<double> bytes;
+  for (const LayerSizes& row : sizes) {
+    values.emplace_back(row.begin(), row.end());
+    bytes.push_back(std::accumulate(row.begin(), row.end(), 0.0));
+  }
+  if (const auto sums = rows_of_sums(values, 0); !sums.empty())
+    table.refuse("sums up the others; remove it. " + if_sound, sums.front());
+
+  const double usual = std::max(median(bytes), 1.0);
+  std::vector<RowSpan> spans;
+  for (const double size : bytes) spans.push_back({1.0 * spans.size(), size / usual, size == 0});
+  table.check_limit(table.unread.size(), kMaxTableColumns, "column");
+  bool has_own_times = false;
+  std::optional<std::size_t> shared;
+  for (const std::size_t column : table.unread) {
+    for (std::size_t row = 0; row < sizes.size(); ++row) {
+      for (const std::string_view label : {"total", "sum", "average", "mean"}) {
+        if (lower_case(table.cell(row, column)) == label)
+          table.refuse("is a summary; remove it. " + if_sound, row);
+      }
+    }
+    const std::optional<Clock> clock = read_clock(table, column, spans);
+    if (!clock) continue;
+    if (clock->rows_a_tick > 1) {
+      shared = column;
+    } else if (clock->missteps.empty()) {
+      has_own_times |= !clock->counts;
+    } else {
+      refuse_misstep(table, column, clock->missteps.front(),
+                     "Give one row a segment, in order. " + if_sound);
+    }
+  }
+  if (shared && !has_own_times) {
+    table.refuse(
+        table.describe(*shared) +
+        " has several rows for each value. Give one row a segment, and a column to each layer. " +
+        if_sound);
+  }
+}
+
 std::vector<LayerSizes> read_sizes_table(Table table, std::vector<std::string> names) {
   const std::size_t rows = table.rows.size();
   if (rows == 0) table.refuse("has no row of numbers");
@@ -45,19 +94,16 @@ std::vector<LayerSizes> read_sizes_table(Table table, std::vector<std::string> n
   table.check_limit(names.size(), kMaxLayers, "layer");
 
   std::vector<LayerSizes> sizes(rows);
-  bool sums_up = rows > 3 && !numbered;
   for (const std::string& name : names) {
     const std::size_t column = table.read(name);
     if (mentions(table.headings[column], kHeadingUnit) || mentions(table.remarks, kTitleUnit))
       table.refuse("a title or heading gives kB or another unit; sizes are each layer's own bytes");
-    std::int64_t sum = 0;
     for (std::size_t row = 0; row < rows; ++row) {
       table.check_limit(table.whole(row, column), UINT32_MAX, "byte");
-      sum += sizes[row].emplace_back(table.whole(row, column));
+      sizes[row].emplace_back(table.whole(row, column));
     }
-    sums_up &= sum == 2LL * sizes.back().back();
   }
-  if (sums_up) table.refuse("sums up the others; remove it", rows - 1);
+  if (!numbered) refuse_other_rows(table, sizes);
   table.note(counted(rows, "segment") + " of " + counted(names.size(), "layer"));
   if (!table.unread.empty()) table.note("not reading" + table.survey());
   return sizes;

@@ -57,6 +57,7 @@ bool Table::split(std::string_view text, char separator) {
   cells_ = remarks = "";
   starts_ = {0};
   rows.clear();
+  empty_at_end = 0;
   const auto on_cell = [](void* bytes, std::size_t size, void* self) {
     auto& table = *static_cast<Table*>(self);
     if (table.starts_.size() > kMaxTableCells || (size == 0 && table.separator_ == ' ')) return;
@@ -75,7 +76,7 @@ bool Table::split(std::string_view text, char separator) {
     text.remove_prefix(line.size());
     text.remove_prefix(text.starts_with("\r\n") ? 2 : !text.empty());
     // A spreadsheet's #N/A or #REF! is a broken value, and no comment.
-    if (!quoted && line.starts_with('#') && !mentions(line, "^#(n/a|[a-z/0]+[!?])")) {
+    if (!quoted && line.starts_with('#') && !mentions(line, "^#(n/a|n[/.]?[vd]\\b|[a-z/0]+[!?])")) {
       remarks.append(line) += '\n';
       continue;
     }
@@ -85,7 +86,13 @@ bool Table::split(std::string_view text, char separator) {
     if (csv_parse(&csv, line.data(), line.size(), on_cell, {}, this) < line.size()) return false;
     quoted ^= std::ranges::count(line, '"') % 2;
     if (!quoted) csv_fini(&csv, on_cell, {}, this);
-    if (!quoted && rows.back().cells == 0) rows.pop_back();
+    if (!quoted && rows.back().cells == 0) {
+      rows.pop_back();
+      ++empty_at_end;
+    } else if (!quoted) {
+      rows.back().number = rows.size() - 1;
+      rows.back().empty_before = std::exchange(empty_at_end, 0);
+    }
     check_limit(rows.size(), kMaxTableRows, "row");
     check_limit(starts_.size(), kMaxTableCells, "cell");
   }
@@ -124,9 +131,13 @@ void Table::take_headings() {
 }
 
 std::string_view Table::cell(std::size_t row, std::size_t column, std::size_t most) const {
-  if (column >= rows[row].cells) return {};
-  const std::uint32_t* start = &starts_[rows[row].begin + column];
-  return {&cells_[*start], start[std::min(most, rows[row].cells - column)] - *start - 1};
+  return cell(rows[row], column, most);
+}
+
+std::string_view Table::cell(const Row& row, std::size_t column, std::size_t most) const {
+  if (column >= row.cells) return {};
+  const std::uint32_t* start = &starts_[row.begin + column];
+  return {&cells_[*start], start[std::min(most, row.cells - column)] - *start - 1};
 }
 
 std::int64_t Table::whole(std::size_t row, std::size_t column, bool may_be_negative) const {

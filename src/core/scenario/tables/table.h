@@ -6,6 +6,7 @@
 #include <map>
 #include <utility>
 
+#include "core/base/ranges.h"
 #include "core/scenario/limits.h"
 #include "core/scenario/scenario.h"
 #include "core/scenario/wording.h"
@@ -19,9 +20,16 @@ bool mentions(std::string_view text, const char* pattern);
 
 // A file's rows of values, and the headings above them. It refuses by throwing BadInput.
 struct Table {
+  struct Row {
+    std::uint32_t begin, cells, line;
+    std::uint32_t number = 0;        // Among the file's rows that hold anything.
+    std::uint32_t empty_before = 0;  // The rows with nothing in them, since the last of those.
+  };
+
   Table(std::string_view text, std::string name, std::vector<std::string>& add_notes_to);
 
   std::string_view cell(std::size_t row, std::size_t column, std::size_t most = 1) const;
+  std::string_view cell(const Row& row, std::size_t column, std::size_t most = 1) const;
   std::int64_t whole(std::size_t row, std::size_t column, bool may_be_negative = false) const;
   // Whether it rises over four times as often as it falls, from `lag` rows before.
   bool rises(std::size_t column, std::size_t lag = 1) const;
@@ -37,12 +45,11 @@ struct Table {
   // Also shows the first rows and the survey.
   [[noreturn]] void ask(const std::string& cause, const std::string& remedy) const;
 
-  struct Row {
-    std::uint32_t begin, cells, line;
-  };
   std::string file;
   std::vector<std::string>& notes;
   std::vector<Row> rows;
+  std::vector<Row> left_out;  // By `where`.
+  std::uint32_t empty_at_end = 0;
   std::vector<std::string> headings;  // Empty for a column that has none.
   std::string remarks;                // Titles, comments and units.
   std::vector<std::size_t> unread;    // At first, all columns that hold anything.
@@ -61,10 +68,15 @@ std::vector<LayerSizes> read_sizes_table(Table table, std::vector<std::string> n
 
 enum class TraceFormat { kReceivedSeq, kOneIsLost, kZeroIsLost, kCounts };
 
+// What an empty row or flag stands for.
+enum class EmptyRow { kLost, kReceived, kNothing };
+
 // The keys of a trace, which docs/traces.md explains.
 struct TraceOptions {
   TraceFormat format = TraceFormat::kReceivedSeq;
-  std::optional<std::string> column;
+  std::optional<std::string> column, skips;
+  std::optional<EmptyRow> empty;
+  double interval_ms = 0;
   std::map<std::string, std::string> counts, where;  // `counts` is a `column` that is a table.
   std::optional<std::uint32_t> sent, first, wrap_bits;
   std::optional<bool> totals, replies;
@@ -76,6 +88,8 @@ struct TraceFile {
   std::string column;                   // What was read, in words.
   std::size_t intervals = lost.size();  // Or the rows of counts.
   std::optional<std::int64_t> last;     // The latest sequence number.
+  // For each of the table's rows, its packets in `lost`. None for one that was left out.
+  std::vector<Range> packets;
 };
 
 TraceFile read_trace_table(Table table, const TraceOptions& options);

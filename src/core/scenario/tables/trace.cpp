@@ -1,4 +1,6 @@
 // Settles a trace's rows and columns, and reads flags.
+#include "core/scenario/tables/absent_rows.h"
+#include "core/scenario/tables/marks.h"
 #include "core/scenario/tables/table.h"
 
 namespace layercast::inline scenario {
@@ -9,7 +11,8 @@ static void keep_rows(Table& table, std::size_t column, const std::string& value
   const std::string word = lower_case(value.substr(wanted ? 0 : 1));
   std::vector<Table::Row> kept;
   for (std::size_t row = 0; row < table.rows.size(); ++row) {
-    if ((lower_case(table.cell(row, column)) == word) == wanted) kept.push_back(table.rows[row]);
+    const bool is_kept = (lower_case(table.cell(row, column)) == word) == wanted;
+    (is_kept ? kept : table.left_out).push_back(table.rows[row]);
   }
   if (kept.empty()) table.unread = {column};
   if (kept.empty()) table.ask("no row is left by " + table.describe(column), "Check `where`.");
@@ -22,10 +25,13 @@ static std::size_t read_column(Table& table, const TraceOptions& options, bool h
   const bool is_packed = has_flags && mentions(table.cell(0, 0, 2), R"(^[01]{4,}\|[01]{4})");
   const bool is_run = table.headings[0].empty() && (table.rows.size() == 1 || is_packed);
   if (options.column ? options.column == "*" : is_run) {
-    for (const auto [begin, cells, line] : std::exchange(table.rows, {})) {
-      table.check_limit(table.rows.size() + cells, kMaxTracePackets, "packet");
-      for (std::uint32_t i = 0; i < cells; ++i) table.rows.push_back({begin + i, 1, line});
+    for (const Table::Row& row : std::exchange(table.rows, {})) {
+      table.check_limit(table.rows.size() + row.cells, kMaxTracePackets, "packet");
+      for (std::uint32_t i = 0; i < row.cells; ++i)
+        table.rows.push_back({row.begin + i, 1, row.line});
     }
+    table.left_out.clear();
+    table.empty_at_end = 0;
     table.headings = {""};
     table.unread.clear();
     return 0;
@@ -45,26 +51,65 @@ static TraceFile read_packets(Table& table, const TraceOptions& options) {
   const bool one_is_lost = options.format == TraceFormat::kOneIsLost;
   if (table.find(one_is_lost ? "received" : "lost") == column)
     table.refuse(table.describe(column) + " says the opposite of the format; use the other");
-  std::vector<std::uint8_t> lost;
+  TraceFile trace{.column = table.describe(column)};
+  std::vector<std::uint8_t>& lost = trace.lost;
+  bool is_packed = false;
   for (std::size_t row = 0; row < table.rows.size(); ++row) {
     const std::string_view cell = table.cell(row, column);
-    if (table.headings.size() == 1 && cell.find_first_not_of("01") == cell.npos) {
+    const std::size_t begin = lost.size();
+    if (cell.empty()) {
+      if (!options.empty)
+        table.refuse(
+            R"(expected only 0 and 1; say what no flag is with empty = "lost", "received" or "nothing" (--empty))",
+            row);
+      if (options.empty != EmptyRow::kNothing) lost.push_back(options.empty == EmptyRow::kLost);
+    } else if (table.headings.size() == 1 && cell.find_first_not_of("01") == cell.npos) {
       for (const char digit : cell) lost.push_back((digit == '1') == one_is_lost);
+      is_packed |= cell.size() > 1;
     } else if (const double flag = value_of(cell); flag == 0 || flag == 1) {
       lost.push_back((flag == 1) == one_is_lost);
     } else {
       table.refuse("expected only 0 and 1, not " + in_quotes(cell), row);
     }
+    if (!is_packed) trace.packets.push_back({begin, lost.size()});
   }
-  return {lost, table.describe(column)};
+  if (lost.empty()) table.refuse("has no flag in " + trace.column);
+  if (is_packed) trace.packets.clear();  // No row is a packet.
+  trace.intervals = lost.size();
+  return trace;
+}
+
+// Applies `where`, and gives the columns that still have something to tell: those whose rows it
+// only thinned out. Leaving one mark out does not make the others arrivals.
+static std::vector<std::size_t> select_rows(Table& table, const TraceOptions& options) {
+  std::vector<std::size_t> thinned;
+  std::vector<std::size_t> vouched_for;
+  for (const auto& [name, value] : options.where) {
+    const std::size_t column = table.read(name);
+    keep_rows(table, column, value);
+    (value.starts_with('!') && lower_case(value) != "!none" ? thinned : vouched_for)
+        .push_back(column);
+  }
+  std::erase_if(thinned,
+                [&](std::size_t column) { return std::ranges::count(vouched_for, column) > 0; });
+  return thinned;
 }
 
 TraceFile read_trace_table(Table table, const TraceOptions& options) {
   if (table.rows.empty() && !options.sent) table.refuse("is empty; if all is lost, give `sent`");
   if (table.rows.empty()) return {std::vector<std::uint8_t>(*options.sent, 1), "empty"};
-  for (const auto& [name, value] : options.where) keep_rows(table, table.read(name), value);
+  std::vector<std::size_t> witnesses = select_rows(table, options);
+  if (options.skips) table.read(*options.skips);
   TraceFile trace = options.format == TraceFormat::kCounts ? read_counts(table, options)
                                                            : read_packets(table, options);
+  table.check_limit(table.unread.size(), kMaxTableColumns, "column");
+  witnesses.insert(witnesses.end(), table.unread.begin(), table.unread.end());
+  if (options.format == TraceFormat::kReceivedSeq && options.column != "*") {
+    for (const std::size_t column : witnesses)
+      refuse_marks(table, column, std::ranges::count(trace.lost, 1));
+  }
+  settle_absent_rows(table, table.unread, options, trace);
+  trace.packets = std::vector<Range>();
   if (options.sent && options.sent != trace.lost.size())
     table.refuse(fmt::format("has {} packets, but `sent` is {}", trace.lost.size(), *options.sent));
   if (!table.unread.empty()) table.note("not reading" + table.survey());

@@ -1,6 +1,8 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
+#include <functional>
+
 #include "core/base/error.h"
 #include "core/base/random.h"
 #include "core/scenario/tables/table.h"
@@ -336,9 +338,9 @@ TraceOptions counts(const char* one, const char* its, const char* other, const c
 TEST_F(Traces, ARowOfCountsIsOneOutage) {
   for (const char* text : {"sent,lost\n4,1\n4,3\n", "Received;Sent\n3;4\n1;4\n",
                            "lost,received\n1,3\n3,1\n", "sent,lost,received\n4,1,3\n4,3,1\n"}) {
-    EXPECT_EQ(read(text, kCounts), "10001110") << text;
+    EXPECT_EQ(read(text, kCounts), "00011110") << text;
   }
-  EXPECT_EQ(read("4,1\n4,3\n", counts("sent", "1", "lost", "2")), "10001110");
+  EXPECT_EQ(read("4,1\n4,3\n", counts("sent", "1", "lost", "2")), "00011110");
   EXPECT_EQ(read("sent,lost\n4,0\n0,0\n8,4\n", kCounts), "000011110000");
   EXPECT_EQ(read("sent,lost\n4,0\n1,1\n4,0\n", kCounts), "000011110000");
   EXPECT_THAT(read("sent,lost\n4,5\n", kCounts), HasSubstr("line 2: has more lost"));
@@ -382,6 +384,139 @@ TEST_F(Traces, ALabelledSummaryIsNoIntervalWhereverItStands) {
   EXPECT_THAT(read(half + "Average,170,2\n", named), HasSubstr("line 101: has a label"));
   named.where = {{"time", "!Total"}};
   EXPECT_EQ(loss(top, named), "200 of 17000");
+}
+
+TEST_F(Traces, AnOutageStaysWholeWhereverRowsOfCountsCutIt) {
+  constexpr std::size_t kRow = 10;
+  for (const std::size_t length : {2, 7, 10, 13, 25}) {
+    for (std::size_t begin = 20; begin < 30; ++begin) {
+      const std::string walk = std::string(100, '0').replace(begin, length, length, '1');
+      std::string text = "sent,lost\n";
+      for (std::size_t at = 0; at < walk.size(); at += kRow)
+        text += fmt::format("{},{}\n", kRow, std::ranges::count(walk.substr(at, kRow), '1'));
+      EXPECT_THAT(read(text, kCounts), HasSubstr(std::string(length, '1'))) << text;
+    }
+  }
+}
+
+TEST_F(Traces, QuietAndSilentRowsOfCountsLastAsLongAsOthers) {
+  const std::string calm = repeated("100,0", 20);
+  for (const char* outage : {"60,60\n60,60\n60,60\n", "0,0\n0,0\n0,0\n", "0,0\n0,0\n100,100\n",
+                             "0,0\n0,0\n300,300\n", "0,0\n0,0\n200,200\n"})
+    EXPECT_EQ(loss("sent,lost\n" + calm + outage + calm, kCounts), "300 of 4300") << outage;
+}
+
+TEST_F(Traces, EveryKindOfMarkIsSeenAndItsKeyGivesTheLoss) {
+  for (const auto& [arrived, lost] : {std::pair("0.0{}", ""),
+                                      {"0.0{}", "0"},
+                                      {"0.{}", "-1"},
+                                      {"{}ms", "n/a"},
+                                      {"{}ms", "0ms"},
+                                      {"{}", "65535"},
+                                      {"-{}", "-999"},
+                                      {"12:00:{}", "-"},
+                                      {"{} ms", "timeout after 1 s"}}) {
+    std::string text = "seq,fate\n";
+    for (int i = 0; i < 200; ++i) {
+      const bool is_lost = i < 2 || i == 50 || i > 196;
+      text += fmt::format("{},{}\n", i,
+                          fmt::format(fmt::runtime(is_lost ? lost : arrived), 20 + i * 7 % 23));
+    }
+    EXPECT_THAT(read(text, {.column = "seq"}), HasSubstr("may mark lost packets")) << lost;
+    EXPECT_EQ(loss(text, {.column = "seq", .where = {{"fate", std::string("!") + lost}}}),
+              "6 of 200")
+        << lost;
+  }
+}
+
+TEST_F(Traces, LeavingOneMarkOutDoesNotHideAnother) {
+  const std::string text = "seq,fate\n0,ok\n1,late\n2,ok\n3,gone\n4,gone\n5,ok\n6,ok\n";
+  EXPECT_THAT(read(text, {.where = {{"fate", "!late"}}}), HasSubstr("may mark lost packets"));
+  EXPECT_EQ(read(text, {.where = {{"fate", "!late"}, {"2", "!none"}}}), "0100000");
+  EXPECT_EQ(read(text, {.where = {{"fate", "ok"}}}), "0101100");
+}
+
+// A hundred rows of arrivals, 20 ms apart, of which those from 40 to 45 were not written.
+std::string with_a_hole(const std::function<std::string(int row)>& time, int hole = 6) {
+  std::string text = "time;lost\n";
+  for (int row = 0; row < 100; ++row) {
+    if (row < 40 || row >= 40 + hole) text += time(row) + ";0\n";
+  }
+  return text;
+}
+
+TEST_F(Traces, EveryKindOfClockShowsMissingRowsAndItsKeyGivesTheLoss) {
+  const std::vector<std::function<std::string(int)>> clocks{
+      [](int row) { return fmt::format("{}", (65500 + row) % 65536); },
+      [](int row) { return fmt::format("{}", 1'800'000'000'000 + 20 * row + row * 7 % 3); },
+      [](int row) { return fmt::format("{},{:03} s", row / 50, row % 50 * 20); },
+      [](int row) { return fmt::format("{0}.0-{0}.9", 2 * row); },
+      [](int row) {
+        return fmt::format("{}:{:06.3f}", row < 70 ? "23:59" : "00:00", (row + 2930) % 3000 / 50.0);
+      },
+      [](int row) { return fmt::format("2027-01-06T08:00:{:06.3f}Z", row / 50.0); }};
+  TraceOptions options{.format = TraceFormat::kOneIsLost, .column = "lost", .interval_ms = 20};
+  for (const auto& clock : clocks) {
+    options.skips.reset();
+    EXPECT_EQ(loss(with_a_hole(clock, 0), options), "0 of 100") << clock(0);
+    EXPECT_THAT(read(with_a_hole(clock, 1), options),
+                HasSubstr("line 42: column 1 (\"time\") skips 1 row"))
+        << clock(0);
+    options.skips = "time";
+    EXPECT_EQ(read(with_a_hole(clock), options), std::string(100, '0').replace(40, 6, 6, '1'))
+        << clock(0);
+  }
+}
+
+TEST_F(Traces, DelaysCoarseTimesAndTotalsAreNoMissingRows) {
+  const TraceOptions options{
+      .format = TraceFormat::kOneIsLost, .column = "lost", .interval_ms = 20};
+  const std::vector<std::function<std::string(int)>> columns{
+      [](int row) { return std::to_string(20 * (row >= 30 && row < 50 ? 50 : row)); },
+      [](int row) { return std::to_string(200 * (row / 10)); },
+      [](int row) { return std::to_string(row * row / 400); },
+      [](int row) { return std::to_string(-60 - row * 7 % 11); }};
+  for (const auto& column : columns)
+    EXPECT_EQ(loss(with_a_hole(column, 0), options), "0 of 100") << column(45);
+  EXPECT_EQ(loss("received_so_far,lost\n1,0\n2,0\n3,0\n3,1\n3,1\n4,0\n5,0\n6,0\n7,0\n", options),
+            "2 of 9");
+}
+
+TEST_F(Traces, ATotalOfLossesIsNoClock) {
+  std::string text;
+  for (int row = 0; row < 30; ++row)
+    text += fmt::format("100,{},{}\n", row == 9 ? 42 : 2, 2 * row + 40 * (row >= 9));
+  EXPECT_EQ(loss(text, counts("sent", "1", "lost", "2")), "100 of 3000");
+}
+
+TEST_F(Traces, RowsThatComeTwiceAreRefused) {
+  TraceOptions named = counts("sent", "2", "lost", "3");
+  named.interval_ms = 1000;
+  const auto rows_from = [](int first, int end) {
+    std::string text;
+    for (int row = first; row < end; ++row) text += fmt::format("{},{},0\n", row, 100 + row % 2);
+    return text;
+  };
+  EXPECT_THAT(read(rows_from(0, 30) + rows_from(29, 60), named),
+              HasSubstr("line 31: column 1 stands"));
+  EXPECT_THAT(read(rows_from(0, 30) + rows_from(20, 60), named),
+              HasSubstr("line 31: column 1 goes back"));
+  EXPECT_THAT(read(repeated("{0},100,1,a\n{0},100,9,b", 30), named), HasSubstr("take turns"));
+  named.where = {{"4", "b"}};
+  EXPECT_EQ(loss(repeated("{0},100,1,a\n{0},100,9,b", 30), named), "270 of 3000");
+}
+
+TEST_F(Traces, EmptyRowsThatMayBeLossesNeedTheKey) {
+  std::string text = "received\n";
+  for (const char flag : kWalk + "11") text += flag == '0' ? "1\n" : "\n";
+  TraceOptions options{TraceFormat::kZeroIsLost};
+  EXPECT_THAT(read(text, options), HasSubstr("line 15: has empty rows"));
+  EXPECT_EQ(loss(repeated("1\r\r", 50), options), "0 of 50");
+  EXPECT_EQ(loss("\n" + repeated("1\n0\n1\n1\n", 50) + "\n\n", options), "50 of 200");
+  options.empty = EmptyRow::kLost;
+  EXPECT_EQ(read(text, options), kWalk + "11");
+  options.empty = EmptyRow::kNothing;
+  EXPECT_EQ(loss(text, options), "0 of 90");
 }
 
 TEST_F(Traces, WhatLooksLikeRunningTotalsNeedsTheKey) {

@@ -1,0 +1,94 @@
+#include "core/scenario/tables/marks.h"
+
+#include <algorithm>
+#include <cctype>
+#include <cmath>
+
+#include "core/scenario/tables/clocks.h"
+
+namespace layercast::inline scenario {
+namespace {
+
+// Also true and false, and one with a short unit. NaN for other text.
+double number_in(std::string_view cell) {
+  constexpr std::size_t kLongestUnit = 4;
+  if (const double value = value_of(cell); std::isfinite(value)) return value;
+  const std::size_t unit = cell.find_first_not_of("0123456789.,+-");
+  const bool has_unit = unit != cell.npos && cell.size() - unit <= kLongestUnit &&
+                        cell.find_first_of("0123456789", unit) == cell.npos;
+  return has_unit ? reading_of(cell) : NAN;
+}
+
+// Of text that is no number. Each word is a kind of its own, and so is an empty cell.
+std::string kind_of(std::string_view cell) {
+  if (cell.find_first_of("0123456789") == cell.npos) return lower_case(cell);
+  const bool is_sentence =
+      std::isalpha(static_cast<unsigned char>(cell.front())) != 0 && cell.find(' ') != cell.npos;
+  return is_sentence ? "1 sentence" : "1 code";
+}
+
+// How often the first of these sorted numbers comes, if it is none of the measurements that the
+// rest are: it lies far from them, or it is a customary mark and comes too often.
+template <typename Iterator>
+std::size_t count_of_outlier(Iterator begin, Iterator end) {
+  constexpr double kFar = 3;
+  const auto after = [end](Iterator at) {
+    return std::find_if(at, end, [at](double number) { return number != *at; });
+  };
+  const Iterator second = after(begin);
+  if (second == end) return 0;
+  const Iterator third = after(second);
+  const double gap = std::abs(*second - *begin);
+  const double spread = std::abs(*(end - 1) - *second);
+  const auto count = static_cast<std::size_t>(second - begin);
+  if (*begin != 0 && *begin != -1) return spread > 0 && gap > kFar * spread ? count : 0;
+  const bool is_detached = third == end || gap > kFar * std::abs(*third - *second);
+  return is_detached || second - begin > kFar * (third - second) ? count : 0;
+}
+
+}  // namespace
+
+void refuse_marks(const Table& table, std::size_t column, std::size_t missing) {
+  std::vector<double> numbers;
+  std::map<std::string, std::size_t> kinds;
+  for (std::size_t row = 0; row < table.rows.size(); ++row) {
+    const std::string_view cell = table.cell(row, column);
+    if (const double number = number_in(cell); std::isfinite(number)) {
+      numbers.push_back(number);
+    } else {
+      ++kinds[kind_of(cell)];
+    }
+  }
+  std::ranges::sort(numbers);
+  const bool are_flags = kinds.empty() && std::ranges::all_of(numbers, [](double number) {
+                           return number == 0 || number == 1;
+                         });
+  std::size_t lowest = 0;
+  std::size_t highest = 0;
+  if (!numbers.empty()) {
+    lowest = count_of_outlier(numbers.begin(), numbers.end());
+    highest = count_of_outlier(numbers.rbegin(), numbers.rend());
+  }
+  std::size_t commonest = std::max({lowest, highest, numbers.size() - lowest - highest});
+  for (const auto& [kind, count] : kinds) commonest = std::max(commonest, count);
+  const std::size_t apart = table.rows.size() - commonest;
+
+  // A flag may say many things. Its heading may tell, or else so many numbers are missing that lost
+  // packets plainly have no rows. A first row often lacks what takes two packets to measure.
+  constexpr std::size_t kNegligible = 20;
+  const std::string& heading = table.headings[column];
+  if (are_flags && mentions(heading, "marker|retr|dup|key|^(rtp.)?m$")) return;
+  const bool is_suspect =
+      !are_flags || mentions(heading, "los[st]|rec|rx|ok|stat|crc|err|drop|fail|succ|valid");
+  if (apart > 1 && (is_suspect ? kNegligible : 1) * apart > missing) {
+    table.ask(
+        table.describe(column) + " may mark lost packets",
+        fmt::format(
+            R"(Keep the arrivals with where = {{ HEADING = "VALUE" }}, leave a mark out with "!VALUE",)"
+            "\n"
+            R"(or keep all with where = {{ {} = "!none" }} (--where).)",
+            column + 1));
+  }
+}
+
+}  // namespace layercast::inline scenario
