@@ -13,18 +13,19 @@ One bad checksum set a whole ledger aside, and nothing read it again.
 
 ## Fix
 
-Every record of the damaged file that passes its checksum goes into the new ledger. The salvage scans the table and not
-its index, and halves a range of rows that fails, so a lost page costs only its own rows. It reads a copy whose first
-page is that of a new ledger, because a damaged header or list of tables would otherwise hide everything. The generation
-is written last, so a crash repeats the salvage. A generation that is damaged counts as the oldest, and not as none: a
-ledger with none is no source of a rebuild.
+Every record of the damaged file that passes its checksum goes into the new ledger. The generation is written last, so a
+crash repeats the salvage. A generation that is damaged counts as the oldest, and not as none: a ledger with none is no
+source of a rebuild.
 
-Debian's SQLite has no recovery extension, which would have been the first choice. Rows below a destroyed inner page of
-the table stay out of reach, and a damaged `-wal` file still looks like a rewind. The other ledgers cover both.
+The first version went through SQLite. It read a copy whose first page was that of a new ledger, and halved each range
+of rows that failed. That passed the same tests, but could not get below a lost inner page or past a break in the log.
+It gave way to the collectors' search of the raw bytes, which needs no tree. That search also finds deleted rows, so the
+records of deletion are applied after it. A log that breaks off before a synced commit now counts as damage. It used to
+rewind the ledger in silence, in 41 of a tester's 49 trials.
 
 ## Cost
 
-A salvage needs room for two more copies of the ledger. Not timed.
+Each start reads the log once more. Not timed.
 
 ## Test
 

@@ -53,8 +53,9 @@ std::optional<SendRecord> SendLog::take_record(SlotNumber next_slot) {
   const std::uint32_t segment = unrecorded_;
   const Instant sent_at = last_sent_at_.at(segment);
   const Range block{schedule_.first_slot_of(segment), schedule_.first_slot_of(segment + 1)};
-  const SlotNumber unsettled = unconfirmed_.empty() ? next_slot : unconfirmed_.front().slots.begin;
-  if (unsettled < block.end || noted_at_ < sent_at + kSilence) return std::nullopt;
+  const auto is_of_block = [&](const Sending& sending) { return sending.slots.begin < block.end; };
+  if (std::ranges::any_of(unconfirmed_, is_of_block) || noted_at_ < sent_at + kSilence)
+    return std::nullopt;
 
   SendRecord record{.segment = segment};
   for (std::size_t i = 0; i < answers_.size(); ++i) {

@@ -25,7 +25,7 @@ class SendLog {
   // Keeps a reference to the schedule. It makes a record of each segment from the first on.
   SendLog(const FeedSchedule& schedule, Instant now, std::uint32_t first_segment = 0);
 
-  // Bundles come in order. `at_most` is the upper bound on the run time.
+  // A block's bundles come in order. `at_most` is the upper bound on the run time.
   void sent(Range slots, Duration at_most, Instant now);
 
   // Call it at every beat, and keep asking the collectors until it is done.

@@ -86,28 +86,67 @@ std::optional<Duration> Transmitter::send_due_bundles() {
   if (!std::exchange(progress_.started, true)) next = run_.oldest_useful(BootClock::now());
 
   while (next < schedule.end()) {
-    const Range slots = schedule.bundle_of(next);
     const Instant now = BootClock::now();
-    const Duration wait = schedule.send_time(next) - sending_time(run_, now);
-    if (wait > Duration::zero()) return wait;
+    const Duration time = sending_time(run_, now);
+    const SlotNumber due_end = std::max(next, schedule.next_to_send(time));
+    const std::optional<SlotNumber> slot = most_urgent(due_end, now);
+    if (!slot) {
+      if (due_end == schedule.end()) break;
+      return schedule.send_time(due_end) - time;
+    }
+    if (now < progress_.paced_until && clock.at_least(now) > Duration::zero()) {
+      return progress_.paced_until - now;
+    }
+    send(schedule.bundle_of(*slot), now);
+  }
+  return std::nullopt;
+}
 
-    const bool planned = handlers_.find_plan(schedule.segment_of(next)) != nullptr;
-    const auto encoded = progress_.waiting.lower_bound(next);
-    if (schedule.air_time(next) <= clock.at_most(now)) {
+std::optional<SlotNumber> Transmitter::most_urgent(SlotNumber due_end, Instant now) {
+  const FeedSchedule& schedule = run_.fixed()->schedule;
+  std::optional<SlotNumber> urgent;
+  const RangeSet due = RangeSet({progress_.next_slot, due_end}).without(progress_.settled);
+  for (Range rest : due.ranges()) {
+    while (rest.begin < rest.end) {
+      const SlotNumber end =
+          std::min(rest.end, schedule.first_slot_of(schedule.segment_of(rest.begin) + 1));
+      const std::optional<SlotNumber> slot = first_to_send({rest.begin, end}, now);
+      if (slot && (!urgent || schedule.air_time(*slot) < schedule.air_time(*urgent))) urgent = slot;
+      rest.begin = end;
+    }
+  }
+  return urgent;
+}
+
+// Within one block, slots are on air in their order. It gives up those that can never be sent.
+std::optional<SlotNumber> Transmitter::first_to_send(Range block, Instant now) {
+  const FeedSchedule& schedule = run_.fixed()->schedule;
+  const bool planned = handlers_.find_plan(schedule.segment_of(block.begin)) != nullptr;
+  for (SlotNumber slot = block.begin; slot < block.end;) {
+    const Range slots = schedule.bundle_of(slot);
+    const auto encoded = progress_.waiting.lower_bound(slot);
+    if (schedule.air_time(slot) <= run_.clock()->at_most(now)) {
       give_up(slots, planned ? late_ : unplanned_);
     } else if (encoded == progress_.waiting.end()) {
       break;
-    } else if (encoded->first != next || !planned) {
+    } else if (encoded->first != slot || !planned) {
       // Segments are encoded in order, so this one never will be.
       give_up(slots, unplanned_);
-    } else if (now < progress_.paced_until && clock.at_least(now) > Duration::zero()) {
-      return progress_.paced_until - now;
     } else {
-      send(slots, now);
+      return slot;
     }
-    next = slots.end;
+    slot = slots.end;
   }
   return std::nullopt;
+}
+
+void Transmitter::settle(Range slots) {
+  RangeSet& settled = progress_.settled;
+  settled.add(slots);
+  if (const Range first = settled.ranges().front(); first.begin == progress_.next_slot) {
+    progress_.next_slot = first.end;
+    settled.remove(first);
+  }
 }
 
 // Once the air has begun, a backlog is paced so that it does not flood the relays.
@@ -121,10 +160,12 @@ void Transmitter::send(Range slots, Instant now) {
   RangeSet& sent = progress_.sent;
   sent.add(slots);
   if (sent.ranges().size() > kRangesTold) sent.remove(sent.ranges().front());
+  settle(slots);
   handlers_.sent(slots, now);
 }
 
 void Transmitter::give_up(Range slots, Counter& counter) {
+  settle(slots);
   counter.Increment(static_cast<double>(slots.size()));
   const std::uint32_t segment = run_.fixed()->schedule.segment_of(slots.begin);
   std::string& why = progress_.hindrance;

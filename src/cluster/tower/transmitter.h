@@ -1,6 +1,7 @@
 // Sends segments to the hosts ahead of the air. It encodes each once, off the loop, and sends each
 // bundle the lead before its air time, or as soon after that as it has a plan. A bundle whose air
-// time may have come is dropped: lost air time stays lost.
+// time may have come is dropped: lost air time stays lost. Of several that are due, the first on
+// air goes first, since with a spread an old block has slots that can wait longer than a new one's.
 #pragma once
 
 #include <cstdint>
@@ -53,6 +54,7 @@ class Transmitter {
   struct Progress {
     bool started = false;
     SlotNumber next_slot = 0;
+    RangeSet settled;  // The slots above it that have been sent or given up.
     std::uint32_t next_to_encode = 0;
     Pace pace;  // Of encoding.
     Bundles waiting;
@@ -64,6 +66,9 @@ class Transmitter {
   };
 
   std::optional<Duration> send_due_bundles();
+  std::optional<SlotNumber> most_urgent(SlotNumber due_end, Instant now);
+  std::optional<SlotNumber> first_to_send(Range block, Instant now);
+  void settle(Range slots);
   void send(Range slots, Instant now);
   void give_up(Range slots, Counter& counter);
   void encode_ahead();

@@ -349,6 +349,18 @@ TEST_F(Towers, AirTimeLostInAStandstillStaysLostAndTheRestIsMadeUp) {
   expect_the_stored_plans_on_air();
 }
 
+TEST_F(Towers, OneThatIsBehindSendsNewBlocksBeforeTheSlackOfOldOnes) {
+  begin_run({"segments=400", "plan_ahead=120", "spread_ms=15000"});
+  start("tower-1");
+  wait_until_ready();
+  run_start = BootClock::now() - 16s;
+  timekeeper.emplace(operator_network, cluster.layout(), settings.id).start_at(run_start);
+  EXPECT_TRUE(wait([&] {
+    const Airing airing = status().airing;
+    return airing.next_slot + SlotNumber{10} * kBudget < front_of(airing.sent);
+  }));
+}
+
 TEST_F(Towers, OneThatPlansTooSlowlySkipsToWhatItCanStillAirAndSaysWhy) {
   constexpr std::uint32_t kSegments = 50;
   use_files(kSegments);

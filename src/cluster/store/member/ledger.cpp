@@ -3,11 +3,47 @@
 #include <spdlog/spdlog.h>
 
 #include "cluster/store/keys.h"
-#include "cluster/store/member/ledger_format.h"
-#include "cluster/store/member/ledger_salvage.h"
 #include "results/storage/damaged_files.h"
+#include "results/storage/raw_database.h"
 
 namespace layercast::inline store {
+namespace {
+
+constexpr Database::Schema kSchema{1, R"(
+  CREATE TABLE IF NOT EXISTS generation (number INTEGER NOT NULL);
+  CREATE TABLE IF NOT EXISTS records (key BLOB PRIMARY KEY, seal INTEGER, value BLOB))"};
+
+// Covers the key too, so that a value cannot pass for another key's.
+std::uint64_t seal_of(std::string_view key, std::string_view value) {
+  return digest_of(key) ^ digest_of(value);
+}
+
+std::uint64_t number_in(SQLite::Statement& row) {
+  return row.executeStep() ? row.getColumn(0).getInt64() : 0;
+}
+
+// A second row repeats it, except in the ledgers of release 0.3.0.
+std::uint64_t generation_in(Database& ledger) {
+  return ledger.read([&] {
+    SQLite::Statement& rows = ledger.query("SELECT number FROM generation ORDER BY rowid");
+    const std::uint64_t generation = number_in(rows);
+    const std::uint64_t copy = rows.isDone() ? 0 : number_in(rows);
+    if (copy != 0 && copy != generation) throw DamagedFile("the ledger's generation is damaged");
+    return generation;
+  });
+}
+
+// One that is lost ranks below all others, but above that of a ledger that has nothing to give.
+std::uint64_t generation_left_in(const Path& damaged) {
+  try {
+    Database ledger(damaged, kSchema, /*writable=*/false);
+    return std::max<std::uint64_t>(generation_in(ledger), 1);
+  } catch (const Error&) {
+    return 1;
+  }
+}
+
+}  // namespace
 
 Ledger::Ledger(const Path& file) {
   const auto start_anew = [&](const Error& damage) {
@@ -27,7 +63,8 @@ Ledger::Ledger(const Path& file) {
 }
 
 void Ledger::open(const Path& file) {
-  database_ = std::make_unique<Database>(file, kLedgerSchema, true);
+  check_log(file);
+  database_ = std::make_unique<Database>(file, kSchema, true);
   database_->check_structure();
   generation();
   PageSize size;
@@ -39,14 +76,24 @@ void Ledger::open(const Path& file) {
   }
 }
 
-// The generation is set last, so a salvage that was cut short is repeated. One that is unknown
-// ranks below all others, but above that of a ledger that has nothing to give.
+// Records that were deleted may turn up too, so the deletions are written after all else. The
+// generation is set last, so a salvage that was cut short is repeated.
 void Ledger::salvage(const Path& damaged) {
-  const std::uint64_t generation =
-      salvage_ledger(damaged, [this](const Records& page) { write(page); });
+  Records page;
+  Records deletions;
+  scavenge(damaged, [&](const RawRecord& row) {
+    if (row.values.size() != 3 || !row.values[0].blob || !row.values[2].blob) return;
+    const std::string key(*row.values[0].blob);
+    const std::string_view value = *row.values[2].blob;
+    if (key.empty() || seal_of(key, value) != row.values[1].number) return;
+    (key.starts_with(deletion_keys().begin) ? deletions : page)[key] = value;
+    if (page.size() == PageSize::kMostRecords) write(std::exchange(page, {}));
+  });
+  page.merge(deletions);
+  write(page);
   const std::uint64_t saved = count(client_keys());
   spdlog::warn("{} records were saved from {}", saved, damaged.string());
-  if (saved > 0) set_generation(std::max<std::uint64_t>(generation, 1));
+  if (saved > 0) set_generation(generation_left_in(damaged));
 }
 
 std::uint64_t Ledger::generation() { return generation_in(*database_); }
@@ -65,7 +112,9 @@ Records Ledger::read(const KeyRange& range, std::size_t limit) {
         "SELECT key, seal, value FROM records WHERE key >= ? AND key < ? ORDER BY key LIMIT ?",
         range.begin, range.end, limit);
     while (row.executeStep()) {
-      if (!add_if_sealed(row, records)) {
+      const std::string key = row.getColumn(0).getString();
+      const std::string& value = records[key] = row.getColumn(2).getString();
+      if (seal_of(key, value) != static_cast<std::uint64_t>(row.getColumn(1).getInt64())) {
         throw DamagedFile("a record in the store's ledger fails its checksum");
       }
     }

@@ -68,6 +68,24 @@ TEST_F(LedgerTest, ALostPageCostsOnlyItsOwnRecords) {
   }
 }
 
+TEST_F(LedgerTest, DamageInItsLogCostsNoLaterRecordAndRevivesNoDeletedOne) {
+  Ledger running(file);
+  running.write({{run_key(5), "deleted later"}});
+  running.write({{"q", "a precious value"}});
+  const Records later{{deletion_key({5, 50}), "deleted"}, {"s", std::string(20'000, 'v')}};
+  running.write(later);
+  running.set_generation(7);
+  const TemporaryDirectory disk;
+  copy_file(file, disk / "ledger.db");
+  std::string log = read_file(directory / "ledger.db-wal");
+  log.at(log.find("precious")) ^= 1;
+  write_file(disk / "ledger.db-wal", log);
+
+  Records saved = Ledger(disk / "ledger.db").read(client_keys(), 100);
+  saved.erase("q");  // A later copy of its page may have it whole.
+  EXPECT_EQ(saved, later);
+}
+
 // Every bit of the file's header and of the generation, and a sample of the first page's schema.
 TEST_F(LedgerTest, AfterAnyFlippedBitOutsideItsRecordsItKeepsThemAndWorks) {
   constexpr std::size_t kHeaderBits = std::size_t{8} * 112;
