@@ -2,6 +2,7 @@
 #include <layercast/decoder.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <fstream>
 #include <iostream>
 #include <random>
@@ -23,6 +24,7 @@ class Download {
       : path_(path),
         draft_path_(path.string() + "." + std::to_string(getpid()) + ".part"),
         draft_(draft_path_, std::ios::binary),
+        bytes_(bytes),
         missing_(bytes) {
     if (!draft_) throw std::runtime_error("cannot write " + path_.string());
   }
@@ -37,8 +39,9 @@ class Download {
     if (layer.size() <= kOffsetBytes) return;
     std::uint64_t offset = 0;
     for (std::size_t i = 0; i < kOffsetBytes; ++i) offset |= std::uint64_t{layer[i]} << 8 * i;
-    if (!offsets_.insert(offset).second) return;
-    const std::span piece = layer.subspan(kOffsetBytes);
+    if (offset >= bytes_ || !offsets_.insert(offset).second) return;
+    const std::span piece = layer.subspan(
+        kOffsetBytes, std::min<std::uint64_t>(layer.size() - kOffsetBytes, bytes_ - offset));
     draft_.seekp(offset).write(reinterpret_cast<const char*>(piece.data()), piece.size());
     missing_ -= piece.size();
   }
@@ -53,6 +56,7 @@ class Download {
   std::filesystem::path path_;
   std::filesystem::path draft_path_;
   std::ofstream draft_;
+  std::uint64_t bytes_;
   std::uint64_t missing_;
   std::set<std::uint64_t> offsets_;
 };

@@ -2,16 +2,13 @@
 #include <layercast/encoder.h>
 #include <unistd.h>
 
-#include <algorithm>
-#include <fstream>
 #include <future>
 #include <iostream>
 #include <map>
-#include <numeric>
-#include <string_view>
 #include <thread>
 
 #include "arguments.h"
+#include "carousel.h"
 #include "multicast_socket.h"
 #include "session.h"
 
@@ -21,84 +18,10 @@ namespace {
 using Clock = std::chrono::steady_clock;
 using Bytes = std::vector<std::uint8_t>;
 
-// Deals a file to the layers of segment after segment, and starts again at its end. It throws
-// rather than give a piece that has changed, which receivers would mix with the others.
-class Carousel {
- public:
-  Carousel(const std::filesystem::path& path, std::vector<std::uint32_t> layer_bytes)
-      : file_(path, std::ios::binary),
-        file_bytes_(std::filesystem::file_size(path)),
-        piece_bytes_(std::move(layer_bytes)) {
-    if (!file_) throw std::runtime_error("cannot read " + path.string());
-    for (std::uint32_t& bytes : piece_bytes_) bytes -= std::min<std::uint32_t>(bytes, kOffsetBytes);
-    segment_bytes_ = std::accumulate(piece_bytes_.begin(), piece_bytes_.end(), std::uint64_t{0});
-    if (segment_bytes_ == 0) throw std::invalid_argument("the layers that are sent are too small");
-    for (std::uint32_t segment = 0; segment < segments_per_round(); ++segment) layers(segment);
-    if (std::filesystem::file_size(path) != file_bytes_) throw std::runtime_error(kChanged);
-  }
-
-  std::uint64_t file_bytes() const { return file_bytes_; }
-  std::uint64_t segments_per_round() const {
-    return (file_bytes_ + segment_bytes_ - 1) / segment_bytes_;
-  }
-
-  std::vector<Bytes> layers(std::uint32_t segment) {
-    std::uint64_t offset = segment % segments_per_round() * segment_bytes_;
-    std::vector<Bytes> layers;
-    for (const std::uint64_t room : piece_bytes_) {
-      const std::uint64_t size = std::min(room, file_bytes_ - offset);
-      layers.push_back(size > 0 ? piece(offset, size) : Bytes());
-      offset += size;
-    }
-    return layers;
-  }
-
- private:
-  static constexpr const char* kChanged =
-      "the file has changed or cannot be read, so sending stops";
-
-  Bytes piece(std::uint64_t offset, std::uint64_t size) {
-    Bytes bytes(kOffsetBytes + size);
-    for (std::size_t i = 0; i < kOffsetBytes; ++i) bytes[i] = offset >> 8 * i;
-    char* const data = reinterpret_cast<char*>(&bytes[kOffsetBytes]);
-    file_.seekg(offset).read(data, size);
-    const std::size_t hash = std::hash<std::string_view>()({data, size});
-    if (!file_ || hashes_.try_emplace(offset, hash).first->second != hash) {
-      throw std::runtime_error(kChanged);
-    }
-    return bytes;
-  }
-
-  std::ifstream file_;
-  std::uint64_t file_bytes_;
-  std::vector<std::uint32_t> piece_bytes_;
-  std::uint64_t segment_bytes_;
-  std::map<std::uint64_t, std::size_t> hashes_;  // By offset, of each piece as it was first read.
-};
-
 layercast::SecretKey draw_key() {
   layercast::SecretKey key;
   if (getentropy(key.data(), key.size()) != 0) throw std::runtime_error("cannot draw a key");
   return key;
-}
-
-// How many layers it takes to hold all that are not empty.
-std::size_t layers_in_use(const std::vector<Bytes>& layers) {
-  const auto is_used = [](const Bytes& layer) { return !layer.empty(); };
-  return layers.rend() - std::find_if(layers.rbegin(), layers.rend(), is_used);
-}
-
-// A layer above every target is sent only if there is room. One that is not gets no bytes.
-std::vector<std::uint32_t> sizes_that_are_sent(const layercast::PacketEncoder& encoder,
-                                               std::vector<std::uint32_t> sizes) {
-  for (;;) {
-    std::vector<Bytes> layers;
-    layers.reserve(sizes.size());
-    for (const std::uint32_t bytes : sizes) layers.emplace_back(bytes);
-    const std::uint32_t sent = encoder.encode_segment(0, layers).layers_sent;
-    if (sent >= layers_in_use(layers)) return sizes;
-    std::fill(sizes.begin() + sent, sizes.end(), 0);
-  }
 }
 
 void run(const Arguments& arguments) {
@@ -113,7 +36,7 @@ void run(const Arguments& arguments) {
     throw std::runtime_error("the budget is too small; `layercast plan` says what would fit");
   }
   const layercast::PacketEncoder encoder(plan, draw_key());
-  Carousel carousel(arguments.text("FILE"), sizes_that_are_sent(encoder, plan.layer_bytes(0)));
+  Carousel carousel(arguments.text("FILE"), plan, encoder);
   write_session({arguments.text("--group"), port, carousel.file_bytes(), encoder.announcement()},
                 arguments.text("SESSION"));
 
@@ -122,12 +45,7 @@ void run(const Arguments& arguments) {
   const auto encode = [&](std::uint32_t segment) {
     return std::async(std::launch::async, [&, segment] {
       if (segment >= segments) return std::vector<layercast::TimedPacket>();
-      const std::vector<Bytes> layers = carousel.layers(segment);
-      layercast::SentSegment sent = encoder.encode_segment(segment, layers);
-      if (sent.layers_sent < layers_in_use(layers)) {
-        throw std::runtime_error("a piece of the file does not fit the budget, so sending stops");
-      }
-      return std::move(sent.packets);
+      return carousel.encode(segment);
     });
   };
   auto next = encode(0);
@@ -145,6 +63,7 @@ void run(const Arguments& arguments) {
       socket.send(packet.mapped());
     }
   }
+  carousel.refuse_if_changed();
   std::cout << "Sent " << carousel.file_bytes() << " bytes in " << segments << " segments\n";
 }
 

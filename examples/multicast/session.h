@@ -21,7 +21,8 @@ struct Session {
 void write_session(const Session& session, const std::filesystem::path& path);
 Session read_session(const std::filesystem::path& path);
 
-// Each layer carries one piece of the file, after its offset in this many bytes, lowest first.
+// Each layer carries one piece of the file, after its offset in this many bytes, lowest first. What
+// lies beyond the file's end is padding.
 inline constexpr std::size_t kOffsetBytes = 8;
 
 }  // namespace multicast

@@ -19,6 +19,8 @@ The sender first encodes a trial segment, and gives no bytes to the layers that 
 other sizes get another plan. A round's last segment is smaller, and is planned anew too. So each real segment is checked as well,
 and one that would drop a piece stops the sender with status 2.
 
+[L22](L22-multicast-last-segment.md) then showed that other sizes are the wrong way: shed layers now keep their size, and carry padding.
+
 A refusal of such scenarios would have been shorter, but they can carry the file.
 
 ## Cost

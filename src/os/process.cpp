@@ -29,7 +29,10 @@ std::vector<char*> pointers_to(std::vector<std::string>& strings) {
 void prepare_child(const Launch& launch, const Descriptor& log, pid_t parent) {
   prctl(PR_SET_PDEATHSIG, SIGKILL);
   if (getppid() != parent) _exit(1);
-  if (launch.own_group) setpgid(0, 0);
+  if (launch.own_group) {
+    setpgid(0, 0);
+    std::signal(SIGTTOU, SIG_IGN);  // To its terminal it is now a background job, and still logs.
+  }
   sigset_t none;
   sigemptyset(&none);
   sigprocmask(SIG_SETMASK, &none, nullptr);

@@ -7,11 +7,10 @@ import time
 from pathlib import Path
 
 from bugs.harness.case import EXAMPLES, UNSURE, conclude, enter_namespaces, finish
-from bugs.harness.library import build
+from bugs.harness.library import multicast
 
 enter_namespaces()
 EXAMPLE = EXAMPLES / "multicast"
-SHARED = [EXAMPLE / name for name in ("arguments.cpp", "multicast_socket.cpp", "session.cpp")]
 
 
 def trial(name, scenario):
@@ -42,8 +41,8 @@ def trial(name, scenario):
     )
 
 
-send = build("send", EXAMPLE / "send.cpp", *SHARED)
-receive = build("receive", EXAMPLE / "receive.cpp", *SHARED)
+send = multicast("send")
+receive = multicast("receive")
 Path("file").write_bytes(os.urandom(300000))
 room = (EXAMPLE / "room.toml").read_text()
 if trial("control", room)[:2] != (0, True):

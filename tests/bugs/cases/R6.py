@@ -3,7 +3,7 @@
 import sys
 import time
 
-from bugs.harness.case import BUG, RIGHT, Unsure
+from bugs.harness.case import BUG, RIGHT, TMP, Unsure
 from bugs.harness.lab import LabCluster, flip
 from bugs.harness.processes import cpu_seconds
 
@@ -18,7 +18,7 @@ def attempt(cluster, name):
     try:
         verdict = cluster.rehearse(name, [], "--segments=3", wait_s=8)
     except Unsure as refusal:
-        print(f"{name}: {str(refusal).splitlines()[-1].replace(str(cluster.TMP), '')}")
+        print(f"{name}: {str(refusal).splitlines()[-1].replace(str(TMP), '')}")
         return False
     print(f"{name}: {verdict['verdict']}. {' '.join(verdict['reasons'])}")
     return verdict["unreported"] == 0

@@ -2,7 +2,7 @@
 
 import subprocess
 
-from bugs.harness.case import PROGRAM, ROOT, TMP, write
+from bugs.harness.case import EXAMPLES, PROGRAM, ROOT, TMP, write
 
 LIBRARY = PROGRAM.parent / "src/core/api"
 
@@ -31,3 +31,9 @@ def build(name, *sources):
     compiler = ["c++", "-std=c++20", "-O1", f"-I{ROOT}/include"]
     subprocess.run([*compiler, *files, *linked, "-o", TMP / name], check=True)
     return TMP / name
+
+
+def multicast(program):
+    """The example's `send` or `receive`."""
+    other = "receive" if program == "send" else "send"
+    return build(program, *(f for f in (EXAMPLES / "multicast").glob("*.cpp") if f.stem != other))
