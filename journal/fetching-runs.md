@@ -8,6 +8,8 @@ run as soon as no host owed a report, which was before it had the plans or the t
 
 ## What may be deleted
 
+This rule lost data in several ways. [One list of whole runs](whole-runs.md) replaced it.
+
 | The store may drop a run once | Why not, or why |
 |---|---|
 | The collectors list it as collected | That needs every report. A run that was replaced on air, or lost a host's disk, never has them, and would hold the limit for ever. |

@@ -13,17 +13,19 @@
 namespace layercast::inline collector {
 namespace {
 
-constexpr std::size_t kReportsPerCommit = 1024;
+constexpr std::size_t kBytesPerCommit = std::size_t{4} << 20;
 
 std::size_t copy_whole_reports(const Path& damaged, ReportStore& fresh) {
   std::vector<Report> reports;
+  std::size_t bytes = 0;
   std::size_t copied = 0;
   const auto commit = [&] {
     copied += std::ranges::count(fresh.add(std::exchange(reports, {})), Stored::kNew);
+    bytes = 0;
   };
   scavenge_reports(damaged, [&](Report report) {
-    if (!flaw_in(report)) reports.push_back(std::move(report));
-    if (reports.size() == kReportsPerCommit) commit();
+    if (!flaw_in(report)) bytes += reports.emplace_back(std::move(report)).bytes.size();
+    if (bytes >= kBytesPerCommit) commit();
   });
   commit();
   return copied;

@@ -156,18 +156,19 @@ struct Type {
   }
 };
 
-// The types in a record's header, or none unless they add up to the record's size.
-std::vector<Type> types_of(std::string_view record, std::uint64_t size) {
-  if (record.empty()) return {};
+// Shows each type in a record's header. False unless they are known, and add up to its size.
+template <typename Visit>
+bool walk_header(std::string_view record, std::uint64_t size, const Visit& visit) {
+  if (record.empty()) return false;
   std::uint64_t total = static_cast<unsigned char>(record[0]);
-  if (total < 2 || total > std::min(record.size(), 2 * kMostColumns)) return {};
-  std::vector<Type> types;
+  if (total < 2 || total > std::min(record.size(), 2 * kMostColumns)) return false;
   for (std::string_view header = record.substr(1, total - 1); !header.empty();) {
     const std::optional<std::uint64_t> code = take_varint(header);
-    if (!code || !Type{*code}.is_known() || total > size) return {};
-    total += types.emplace_back(Type{*code}).size();
+    if (!code || !Type{*code}.is_known() || total > size) return false;
+    total += Type{*code}.size();
+    visit(Type{*code});
   }
-  return total == size ? types : std::vector<Type>();
+  return total == size;
 }
 
 // How much of a record lies in its cell. The rest is in a chain of overflow pages.
@@ -209,15 +210,14 @@ class Scavenger {
 
   void try_record(std::string_view rest, std::uint64_t size,
                   std::optional<std::uint64_t> rowid) const {
-    const std::vector<Type> types = types_of(rest, size);
-    if (types.empty()) return;
+    if (!walk_header(rest, size, [](Type /*type*/) {})) return;
     const std::size_t here = bytes_in_cell(size, rowid.has_value());
     if (here + (here < size ? kLinkBytes : 0) > rest.size()) return;
     // The file and the log need not be of one moment, so either may have the chain.
     const std::string logged = with_overflow(rest, here, size, /*heed_log=*/true);
-    show(logged, types, rowid);
+    show(logged, rowid);
     const std::string filed = with_overflow(rest, here, size, /*heed_log=*/false);
-    if (filed != logged) show(filed, types, rowid);
+    if (filed != logged) show(filed, rowid);
   }
 
   // Empty if the chain ends too soon.
@@ -236,15 +236,14 @@ class Scavenger {
     return record;
   }
 
-  void show(std::string_view bytes, const std::vector<Type>& types,
-            std::optional<std::uint64_t> rowid) const {
+  void show(std::string_view bytes, std::optional<std::uint64_t> rowid) const {
     if (bytes.empty()) return;
-    bytes.remove_prefix(static_cast<unsigned char>(bytes[0]));
+    std::string_view values = bytes.substr(static_cast<unsigned char>(bytes[0]));
     RawRecord record{rowid};
-    for (const Type& type : types) {
-      record.values.push_back(type.value(bytes.substr(0, type.size())));
-      bytes.remove_prefix(type.size());
-    }
+    walk_header(bytes, bytes.size(), [&](Type type) {
+      record.values.push_back(type.value(values.substr(0, type.size())));
+      values.remove_prefix(type.size());
+    });
     found_(record);
   }
 
