@@ -37,4 +37,4 @@ A store of a million reports (1,000 hosts, 1,000 segments, 112 MB), in the page 
 |---|---|
 | Verifying it | 1.2 s |
 | Salvage, with a commit for each 1,024 reports and a vector for each guess | 43 s |
-| Salvage, with a commit for each 4 MB and no vector | SALVAGE_S s |
+| Salvage, with a commit for each 4 MB and no vector | 32 s |

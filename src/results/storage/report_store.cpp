@@ -254,13 +254,23 @@ void ReportStore::verify_lists() const {
 void scavenge_reports(const Path& file, const std::function<void(Report)>& found) {
   Names names;
   scavenge(file, [&](const RawRecord& record) { names.learn(record); });
+  // Many names are chance, so the one that fitted a writer's last row is tried first.
+  std::map<std::pair<std::uint64_t, std::uint64_t>, ReportKey> fitted;
   scavenge(file, [&](const RawRecord& row) {
     if (row.rowid || row.values.size() != 4 || !row.values[3].blob) return;
-    const auto segment = static_cast<std::uint32_t>(row.values[1].number);
-    for (const RunId run : names.runs[row.values[0].number]) {
-      for (const auto& [host, incarnation] : names.writers[row.values[2].number]) {
-        Report report{{run, host, incarnation, segment}, std::string(*row.values[3].blob)};
-        if (passes_checksum(report)) return found(std::move(report));
+    const std::pair numbers(row.values[0].number, row.values[2].number);
+    const auto fits = [&](ReportKey key) {
+      key.segment = static_cast<std::uint32_t>(row.values[1].number);
+      Report report{key, std::string(*row.values[3].blob)};
+      if (!passes_checksum(report)) return false;
+      fitted[numbers] = key;
+      found(std::move(report));
+      return true;
+    };
+    if (fitted.contains(numbers) && fits(fitted.at(numbers))) return;
+    for (const RunId run : names.runs[numbers.first]) {
+      for (const auto& [host, incarnation] : names.writers[numbers.second]) {
+        if (fits({run, host, incarnation})) return;
       }
     }
   });

@@ -18,12 +18,10 @@ def trial(cluster):
     whole = call("export", "match").stdout
 
     cluster.stop("collector-1")
-    file = cluster.data("collector-1") / "collected-runs"
+    file = cluster.data("collector-1") / "expired-runs"
     if not CONTROL:
-        if not file.exists():
-            return True, "the collectors keep no list of their own"
         content = bytearray(file.read_bytes())
-        content[-10] ^= 1  # In the time of the last run's collection.
+        content[-10] ^= 1
         file.write_bytes(content)
     cluster.start("collector-1")
     time.sleep(2)
