@@ -35,6 +35,10 @@ A store of a million reports (1,000 hosts, 1,000 segments, 112 MB), in the page 
 
 | Step | Time |
 |---|---|
-| Verifying it | 1.2 s |
+| Verifying it | 0.5 s |
 | Salvage, with a commit for each 1,024 reports and a vector for each guess | 43 s |
 | Salvage, with a commit for each 4 MB and no vector | 32 s |
+| The same, trying first the name that last fitted | 35 s |
+| The same, with a checksum test that does not throw | 9 s |
+
+Both first guesses at the cause were wrong. A profile showed the time going into exceptions, one for each wrong guess at a key.

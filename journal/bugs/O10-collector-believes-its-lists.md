@@ -20,7 +20,7 @@ Checking in the background would have kept restarts short, but the node would cl
 The manual now says how to back up and restore.
 
 ## Cost
-A start takes 1.2 s for each million reports (112 MB, in the page cache), so about 7 s for each match of 1,000 hosts that a collector
+A start takes 0.5 s for each million reports (112 MB, in the page cache), so about 3 s for each match of 1,000 hosts that a collector
 keeps. The other two acknowledge meanwhile. Damage that arises while a node runs is still found only by a read or the next start.
 
 ## Test

@@ -18,7 +18,7 @@ The same kind of loss hid in the log: SQLite takes a damaged frame for the log's
 is in its log. An archive now checks the log before SQLite sees it.
 
 ## Cost
-Salvage takes 32 s for a million reports. Damage within a log's last transaction cannot be told from a torn write, so that
+Salvage takes 9 s for a million reports. Damage within a log's last transaction cannot be told from a torn write, so that
 one commit is still dropped in silence. Peers or the spool send it again, if they have it.
 
 ## Test

@@ -19,7 +19,7 @@ became a sound one that lacked reports, with no note. So outcomes are mended onl
 once the store has returned some. The damaged file is kept.
 
 ## Cost
-A fetch reads the directory three times more, and `run --cluster` once: 1.2 s for each million reports each time.
+A fetch reads the directory three times more, and `run --cluster` once: 0.5 s for each million reports each time.
 
 ## Test
 `tests/bugs`, case R5. `test_a_fetch_mends_a_directory_only_from_a_cluster_that_has_the_run`, and

@@ -40,12 +40,15 @@ int format_of(const Report& report) {
   return static_cast<std::uint8_t>(report.bytes.at(kChecksumBytes));
 }
 
-std::string unwrap(const Report& report) {
+bool is_whole(const Report& report) {
   const std::string_view bytes = report.bytes;
-  if (bytes.size() < kEnvelopeBytes ||
-      !bytes.starts_with(checksum_of(report.key, bytes.substr(kChecksumBytes)))) {
-    throw BadInput("a report fails its checksum");
-  }
+  return bytes.size() >= kEnvelopeBytes &&
+         bytes.starts_with(checksum_of(report.key, bytes.substr(kChecksumBytes)));
+}
+
+std::string unwrap(const Report& report) {
+  if (!is_whole(report)) throw BadInput("a report fails its checksum");
+  const std::string_view bytes = report.bytes;
   refuse_newer_format("a report", format_of(report), kReportFormat);
   const std::string_view message = bytes.substr(kEnvelopeBytes);
   return bytes[kChecksumBytes + 1] == kZstd ? decompress(message, "a report")

@@ -16,6 +16,9 @@ inline constexpr char kReportFormat = 4;
 
 Report wrap(const ReportKey& key, std::string_view message);
 
+// Whether the bytes are whole, and those of the key.
+bool is_whole(const Report& report);
+
 // Throws BadInput unless the bytes are whole, in a known format, and those of the key.
 std::string unwrap(const Report& report);
 

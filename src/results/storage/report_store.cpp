@@ -42,15 +42,6 @@ RangeSet segments_in(const SQLite::Column& column) {
   throw DamagedFile("a stored list of segments is damaged");
 }
 
-bool passes_checksum(const Report& report) {
-  try {
-    unwrap(report);
-    return true;
-  } catch (const BadInput&) {
-    return false;
-  }
-}
-
 Writer enrol(Database& database, const ReportKey& key) {
   database.query("INSERT OR IGNORE INTO runs (id) VALUES (?)", key.run).exec();
   database
@@ -138,7 +129,7 @@ void verify_rows(Database& database) {
     }
     key.segment = row.getColumn(2).getUInt();
     listed.remove(Range::only(key.segment));
-    if (!passes_checksum({key, row.getColumn(3).getString()})) {
+    if (!is_whole({key, row.getColumn(3).getString()})) {
       throw DamagedFile("a stored report fails its checksum");
     }
   }
@@ -262,7 +253,7 @@ void scavenge_reports(const Path& file, const std::function<void(Report)>& found
     const auto fits = [&](ReportKey key) {
       key.segment = static_cast<std::uint32_t>(row.values[1].number);
       Report report{key, std::string(*row.values[3].blob)};
-      if (!passes_checksum(report)) return false;
+      if (!is_whole(report)) return false;
       fitted[numbers] = key;
       found(std::move(report));
       return true;
