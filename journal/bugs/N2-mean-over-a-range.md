@@ -24,15 +24,19 @@ We weighed halving stretches for each plan until the sum is tight. For a failure
 needs about 40 seats for the same excess, and the certificate of a run of many sizes would need a second
 method. One fixed set serves both.
 
+At first each seat had a margin of its own, and their sum was so wide that `plan` of lte-modes with `protect =
+"group"` took 115 s of CPU for 5, and kestrel-arena with `variation = 0.2` took 106 for 12. The samples are
+independent, so they now share one margin and one limit on paths: 21 s and 84 s. A first look at 9 wide
+stretches settles most segments with room to spare: 18 s and 25 s.
+
 Where bursts are so short that the chain alternates, more loss can be better. The 72 seats are then a close
 sample and no proof.
 
 ## Cost
 
 The case needs 3,186 slots, not 2,904, and gets 88.65%. With `protect = "group"`, kestrel-arena needs 880
-slots for 879, lte-modes 501 for 499, and full-match and tight-cell as many as before. They take 2 to 6 times
-as long to plan, and more of their layers stay dense, since each seat has a margin of its own. The default
-`protect` is untouched.
+slots for 879, and lte-modes, full-match and tight-cell as many as before. They take 1.5 to 3.5 times as long
+to plan, with the dearer certificates of XOR rows. The default `protect` is untouched.
 
 ## Test
 

@@ -52,6 +52,22 @@ std::size_t most_batches(const UsedSlots& slots, const PhoneModel& phone,
          (effort == Effort::kThorough ? kThoroughFactor : 1);
 }
 
+// A bound on a sum of independent samples. Their variances add up, and not their margins.
+class PooledBound {
+ public:
+  void add(double mean, double error, double unseen) {
+    mean_ += mean;
+    variance_ += error * error;
+    unseen_ = std::max(unseen_, unseen);
+  }
+  double bound() const { return mean_ + confidence_margin(std::sqrt(variance_), unseen_); }
+
+ private:
+  double mean_ = 0;
+  double variance_ = 0;
+  double unseen_ = 0;
+};
+
 // What is known of one phone's failure so far.
 class Evidence {
  public:
@@ -95,16 +111,24 @@ class Evidence {
   // If there were `growth` times the paths, and the estimate stayed.
   double bound(double growth = 1) const {
     if (!joint_) return weight_ * proven_;
-    const double unseen =
-        is_exact() ? 0 : std::max(joint_->one_failure(), heaviest_ / (batches() * kLanes));
-    const double margin = confidence_margin(joint_->error() / std::sqrt(growth), unseen / growth);
+    const double margin = confidence_margin(joint_->error() / std::sqrt(growth), unseen() / growth);
     return weight_ * std::min(proven_, joint_->mean() + margin);
+  }
+
+  // Its part in a sum that has one margin. One whose proof is as good needs none.
+  void add_to(PooledBound& sum, double growth = 1) const {
+    if (!joint_ || joint_->mean() >= proven_) return sum.add(weight_ * proven_, 0, 0);
+    sum.add(weight_ * joint_->mean(), error() / std::sqrt(growth), weight_ * unseen() / growth);
   }
 
   // How much more paths could take off the bound.
   double doubt() const { return joint_ ? bound() - estimate() : bound(); }
 
  private:
+  double unseen() const {
+    return is_exact() ? 0 : std::max(joint_->one_failure(), heaviest_ / (batches() * kLanes));
+  }
+
   double weight_;
   std::size_t most_batches_;
   // The least that a failure which no path has shown must be taken to count for.
@@ -122,8 +146,12 @@ Finding certify(const UsedSlots& slots, std::span<const WeightedPhone> phones,
   Sampling sampling{.rarity = std::clamp(limit, kRarest, 0.5),
                     .batches = batches_for(slots, 4, 1),
                     .key = key_of(layers)};
+  // Many phones share the paths of a few.
+  constexpr std::size_t kFewPhones = 4;
   const std::size_t most =
-      most_batches(slots, phones.front().phone, layers, sampling.rarity, effort);
+      std::max(most_batches(slots, phones.front().phone, layers, sampling.rarity, effort) *
+                   kFewPhones / std::max(phones.size(), kFewPhones),
+               kLeastBatches);
   std::deque<Evidence> evidence;
   for (const WeightedPhone& phone : phones) {
     ++sampling.key;
@@ -135,18 +163,28 @@ Finding certify(const UsedSlots& slots, std::span<const WeightedPhone> phones,
 
   while (true) {
     Finding finding;
+    PooledBound pooled;
+    PooledBound with_all_paths;
     double at_best = 0;
+    double variance = 0;
     Evidence* most_doubtful = nullptr;
     for (Evidence& phone : evidence) {
       finding.estimate += phone.estimate();
       finding.bound += phone.bound();
+      phone.add_to(pooled);
       if (!phone.is_exact()) finding.certainty = Certainty::kBound;
-      if (phone.is_sampled()) at_best += phone.bound(phone.growth_left()) - 2 * phone.error();
+      if (phone.is_sampled()) {
+        at_best += phone.bound(phone.growth_left());
+        phone.add_to(with_all_paths, phone.growth_left());
+        variance += phone.error() * phone.error();
+      }
       if (phone.can_refine() &&
           (most_doubtful == nullptr || phone.doubt() > most_doubtful->doubt())) {
         most_doubtful = &phone;
       }
     }
+    finding.bound = std::min(finding.bound, pooled.bound());
+    at_best = std::min(at_best, with_all_paths.bound()) - 2 * std::sqrt(variance);
     if (finding.bound <= limit || at_best > limit || most_doubtful == nullptr) return finding;
     most_doubtful->refine();
   }
@@ -201,6 +239,11 @@ Finding certify_worst(const UsedSlots& slots, const PhoneModel& phone,
 
 Finding certify_mean(const UsedSlots& slots, std::span<const WeightedPhone> phones,
                      std::span<const PlacedLayer> layers, double limit, Effort effort) {
+  if (const std::vector<WeightedPhone> wide = in_wider_stretches(phones); wide.size() > 1) {
+    const Finding rough =
+        certify(slots, phones_above_mean(slots, wide), layers, limit, Effort::kUsual, false);
+    if (rough.bound <= limit) return {rough.estimate, rough.bound, Certainty::kBound};
+  }
   // A proof also reaches limits too small for any sample.
   if (by_trace(phones.front().phone, layers).back().empty() && !has_xor_rows(layers)) {
     double proven = 0;

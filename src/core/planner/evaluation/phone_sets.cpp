@@ -120,4 +120,17 @@ std::vector<WeightedPhone> judged_phones(const Group& group) {
   return phones;
 }
 
+std::vector<WeightedPhone> in_wider_stretches(std::span<const WeightedPhone> judged) {
+  constexpr std::size_t kTimesAsWide = 8;
+  const LossModel& loss = *judged.front().phone.loss;
+  const std::optional<TwoStateChain> chain = chain_of(loss.process, judged.front().phone.placement);
+  std::vector<WeightedPhone> wide;
+  if (!ranges(loss) || spots_in(loss) > 1 || (chain && chain->alternates)) return wide;
+  for (std::size_t index = 0; index < judged.size(); ++index) {
+    if (index % kTimesAsWide == 0) wide.push_back({judged[index].phone, 0});
+    wide.back().weight += judged[index].weight;
+  }
+  return wide;
+}
+
 }  // namespace layercast::inline planner

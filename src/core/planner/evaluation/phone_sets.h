@@ -2,6 +2,7 @@
 // them, and no claim rests on them alone: see fresh_phones.h. They refer to the group's model.
 #pragma once
 
+#include <span>
 #include <vector>
 
 #include "core/planner/probability/phone_channel.h"
@@ -30,5 +31,9 @@ std::vector<WeightedPhone> kinds_of_phone(const LossModel& loss, double from, do
 // end. A stretch is a twentieth as wide as it is far from the worst seat, so even a cliff in the
 // failure is overstated by little.
 std::vector<WeightedPhone> judged_phones(const Group& group);
+
+// The judged phones of a range in a few wide stretches, whose sum is no less. Empty unless each is
+// sure to fail no more often than the one before it.
+std::vector<WeightedPhone> in_wider_stretches(std::span<const WeightedPhone> judged);
 
 }  // namespace layercast::inline planner

@@ -37,11 +37,15 @@ TEST(GroupMean, BoundsACliffAnywhereInARangeFromAboveAndClosely) {
     const std::vector<WeightedPhone> phones = judged_phones(group);
     for (int thousandths = 1; thousandths < 1000; ++thousandths) {
       const double failing = thousandths / 1000.0;
-      double charged = 0;
-      for (const auto& [phone, weight] : phones)
-        charged += phone.placement > coverage * (1 - failing) ? weight : 0;
-      ASSERT_GE(charged, failing - 1e-9);
-      ASSERT_LE(charged, 1.05 * failing + 0.004);
+      const auto charged = [&](std::span<const WeightedPhone> some) {
+        double sum = 0;
+        for (const auto& [phone, weight] : some)
+          sum += phone.placement > coverage * (1 - failing) ? weight : 0;
+        return sum;
+      };
+      ASSERT_GE(charged(phones), failing - 1e-9);
+      ASSERT_LE(charged(phones), 1.05 * failing + 0.004);
+      ASSERT_GE(charged(in_wider_stretches(phones)), failing - 1e-9);
     }
   }
 }
