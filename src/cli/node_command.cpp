@@ -22,6 +22,9 @@ class NodeCommand : public Command {
   }
 
   NodeRequest request_;
+  // Spares the supervisor's process; that gain was not measured. It is off, because nothing then
+  // restarts the node or strikes its faults. Turn it on under a service manager that restarts it.
+  // See journal/bugs/R14-*.md.
   bool once_ = false;
   bool after_failure_ = false;  // Service managers may still pass it.
 };

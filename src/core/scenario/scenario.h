@@ -107,6 +107,9 @@ struct Scenario {
   double promise = 0.99;
   double plan_for = 0.995;
   std::uint32_t plan_ahead = 10;
+  // kGroup plans for a group's mean share, which took the example match from 1,199 slots to 1,029
+  // in 0.4.0. It is off, because the worst seats may then fall short. Turn it on where only the
+  // group's share is promised. See journal/worst-phone.md.
   Protect protect = Protect::kWorstPhone;
   // Plans for the run's mean, and lets rare peaks shed targets. Video with peaks then needs 1.15 to
   // 2.9 times fewer slots. It is off, because a group that is absent for much of a run may be left
