@@ -50,6 +50,9 @@ void report_audit(std::uint64_t seed) {
   report("peaky", audit(peaky_scenario(seed)));
   report("motley", audit(motley_scenario(seed)));
   report("in step", audit_bounds(in_step_scenario(seed)));
+  report("near step", audit_bounds(near_step_scenario(seed)));
+  report("few bad phases", audit_bounds(few_bad_phases_scenario(seed)));
+  report("XOR rows", audit_closely(xor_scenario(seed), seed % 2 == 0 ? 1.05 : 2.5));
   report("risky", audit_risk(risky_scenario(seed)));
   fmt::print("seed {} audited in {:.1f} s\n", seed, to_seconds(process_cpu_time() - start));
   std::fflush(stdout);

@@ -10,6 +10,7 @@
 #include "core/planner/measures.h"
 #include "core/planner/probability/run_risk.h"
 #include "core/planner/report/alternatives.h"
+#include "core/planner/report/headroom.h"
 #include "core/planner/report/peaks.h"
 #include "core/scenario/source.h"
 
@@ -83,7 +84,8 @@ class SentSegments {
 
 // The run is sent again and again, each segment to other phones, and so far apart that no fade
 // lasts.
-Share decoded_share(const Scenario& scenario, const SentSegments& sent, const Group& group) {
+Share decoded_share(const Scenario& scenario, const SentSegments& sent, const Group& group,
+                    std::uint32_t phones_each = kPhonesPerSegment) {
   const Scenario crowd = crowd_of(scenario, group);
   Phones phones(crowd);
   std::uint32_t phone = 0;
@@ -92,12 +94,12 @@ Share decoded_share(const Scenario& scenario, const SentSegments& sent, const Gr
     const EncodedSegment encoded = sent.encoded(round, round * kApart);
     phones.tune(encoded.air());
     double& share = shares.emplace_back();
-    for (std::uint32_t played = 0; played < kPhonesPerSegment; ++played, ++phone) {
+    for (std::uint32_t played = 0; played < phones_each; ++played, ++phone) {
       while (placement(crowd.seed, phone) >= group.coverage) ++phone;
-      share += phones.play(phone).layer >= group.target_layer ? 1.0 / kPhonesPerSegment : 0;
+      share += phones.play(phone).layer >= group.target_layer ? 1.0 / phones_each : 0;
     }
   }
-  return sent.of_the_run(mean_of(shares, kPhonesPerSegment));
+  return sent.of_the_run(mean_of(shares, phones_each));
 }
 
 // A group whose phones all sit where one of this group's does.
@@ -203,6 +205,8 @@ void check_decoders(const Planner& planner, const Assessment& assessment, Faults
       faults.push_back(
           fmt::format("{} is predicted {} and gets {}", group.name, claim.mean_success, mean.mean));
     }
+    if (mean.mean + kErrors * mean.error < scenario.promise)
+      faults.push_back(fmt::format("{} breaks its promise, with {}", group.name, mean.mean));
     if (scenario.protect == Protect::kWorstPhone && claim.worst_success < scenario.plan_for)
       faults.push_back(fmt::format("{} is only promised {}", group.name, claim.worst_success));
     if (const Share worst = share_of_worst_phone(scenario, sent, group);
@@ -327,6 +331,46 @@ std::vector<std::string> audit_bounds(Scenario scenario) {
   const Planner planner(scenario);
   Faults faults;
   check_decoders(planner, assess(planner), faults);
+  return faults;
+}
+
+std::vector<std::string> audit_closely(Scenario scenario, double times_smallest) {
+  constexpr std::uint32_t kManyPhones = 96;
+  // A figure that is sampled may err by this share of its failures.
+  constexpr double kSampled = 0.2;
+  scenario.budget = times_smallest * min_budget(scenario).value();
+  const Planner planner(scenario);
+  const Assessment assessment = assess(planner);
+  const Group& group = scenario.groups.front();
+  const SentSegments sent(planner, group.target_layer);
+  const auto share_at = [&](double loss, std::uint32_t phones_each) {
+    Group changed = group;
+    std::get<TimedBursts>(changed.loss.process).loss = {loss, loss};
+    return decoded_share(planner.scenario(), sent, changed, phones_each);
+  };
+  Faults faults;
+  const auto expect_near = [&](const char* what, double said, const Share& got, double more = 0) {
+    if (std::abs(said - got.mean) > kErrors * got.error + kSampled * (1 - said) * said + more)
+      faults.push_back(fmt::format("{} is {}, and decoders get {}", what, said, got.mean));
+  };
+  if (assessment.limiting.allocation.layers.back().code.weight == 0)
+    faults.emplace_back("it has no XOR rows to check");
+  const Share share = share_at(mean_loss(group.loss, 1), kManyPhones);
+  const GroupPrediction& claim = assessment.groups.front();
+  if (share.mean + kErrors * share.error < claim.worst_success) {
+    faults.push_back(
+        fmt::format("the bound is {}, and decoders get {}", claim.worst_success, share.mean));
+  }
+  // Rare failures of XOR rows are sampled no more closely than this.
+  constexpr double kRare = 3e-4;
+  expect_near("the prediction", claim.mean_success, share, kRare);
+  const double most_loss = headroom(planner).front().loss.value();
+  expect_near("the share at the headroom", scenario.promise, share_at(most_loss, kManyPhones / 2));
+  for (const auto& [loss, reach] :
+       quality_by_loss(planner.scenario(), group.loss, assessment.limiting.allocation,
+                       std::array{most_loss + 0.04, most_loss + 0.08})) {
+    expect_near("the line of quality", reach.chance.back(), share_at(loss, kPhonesPerSegment));
+  }
   return faults;
 }
 

@@ -15,6 +15,11 @@ std::vector<std::string> audit(Scenario scenario);
 // Only its predictions and bounds at the smallest budget, if any is enough.
 std::vector<std::string> audit_bounds(Scenario scenario);
 
+// On many more outcomes, with so many times the smallest budget: its bound, its prediction, its
+// headroom of loss and its bitrate at other losses. It has one group, of phones that are all alike
+// under `burst_ms`.
+std::vector<std::string> audit_closely(Scenario scenario, double times_smallest);
+
 // Whether about as many runs break as its risk says. It has one group.
 std::vector<std::string> audit_risk(const Scenario& given);
 

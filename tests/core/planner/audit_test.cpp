@@ -33,6 +33,31 @@ TEST_P(InStep, TheBoundHoldsAtEveryPhaseAndOffset) {
 
 INSTANTIATE_TEST_SUITE_P(Audit, InStep, ::testing::Range<std::uint64_t>(0, 24));
 
+class NearStep : public ::testing::TestWithParam<std::uint64_t> {};
+
+TEST_P(NearStep, TheBoundHoldsWherePeaksMeetOutages) {
+  EXPECT_THAT(audit_bounds(near_step_scenario(GetParam())), ::testing::IsEmpty());
+}
+
+INSTANTIATE_TEST_SUITE_P(Audit, NearStep, ::testing::Range<std::uint64_t>(0, 6));
+
+class FewBadPhases : public ::testing::TestWithParam<std::uint64_t> {};
+
+TEST_P(FewBadPhases, ThePromiseAndTheBoundHold) {
+  EXPECT_THAT(audit_bounds(few_bad_phases_scenario(GetParam())), ::testing::IsEmpty());
+}
+
+INSTANTIATE_TEST_SUITE_P(Audit, FewBadPhases, ::testing::Range<std::uint64_t>(0, 4));
+
+class WithXorRows : public ::testing::TestWithParam<std::uint64_t> {};
+
+TEST_P(WithXorRows, EveryFigureHoldsOnManyOutcomes) {
+  EXPECT_THAT(audit_closely(xor_scenario(GetParam()), GetParam() % 2 == 0 ? 1.05 : 2.5),
+              ::testing::IsEmpty());
+}
+
+INSTANTIATE_TEST_SUITE_P(Audit, WithXorRows, ::testing::Range<std::uint64_t>(0, 6));
+
 class Risky : public ::testing::TestWithParam<std::uint64_t> {};
 
 TEST_P(Risky, AboutAsManyRunsBreakAsTheRiskSays) {

@@ -186,6 +186,62 @@ Scenario in_step_scenario(std::uint64_t seed) {
   return scenario;
 }
 
+Scenario near_step_scenario(std::uint64_t seed) {
+  constexpr std::size_t kFramePackets = 40;
+  Random random(Stream::kLayerSizes, {seed, 1});
+  Scenario scenario = small_scenario(random, 25);
+  scenario.segments = 400;
+  scenario.shed_peaks = seed % 2 == 0;
+  const std::size_t frames = std::array{4, 5, 8}[random.below(3)];
+  const LayerSizes usual = scenario.video.sizes.front();
+  scenario.video.sizes.resize(frames, usual);
+  for (std::uint32_t& bytes : scenario.video.sizes.front()) bytes *= 2;
+  std::vector<std::uint8_t> lost(scenario.segments * kFramePackets);
+  const std::size_t outage = 4 + random.below(12);
+  for (std::size_t packet = 0; packet < lost.size(); ++packet)
+    lost[packet] = packet % (frames * kFramePackets) < outage;
+  for (std::uint32_t strays = 1 + random.below(5); strays > 0; --strays)
+    lost[random.below(lost.size())] ^= 1;
+  // A promise so modest that the mean phone would keep it with few packets to spare.
+  scenario.promise = 0.95;
+  scenario.plan_for = 0.97;
+  LossModel& loss = scenario.groups.front().loss;
+  loss.process = TraceReplay{{std::make_shared<const LossTrace>(std::move(lost))},
+                             1.0 * scenario.segment_ms / kFramePackets};
+  if (seed % 3 == 2) loss.group_fades = {0.01, 3};
+  return scenario;
+}
+
+Scenario few_bad_phases_scenario(std::uint64_t seed) {
+  Random random(Stream::kLayerSizes, {seed, 2});
+  Scenario scenario = small_scenario(random, 1);
+  scenario.segment_ms = scenario.deadline_ms = 1000;
+  scenario.air = {80, 20};
+  scenario.segments = 40;
+  scenario.video.sizes = {{16 * (15 + random.below(10)), 16 * (30 + random.below(20))}};
+  scenario.groups.front().target_layer = 2;
+  scenario.groups.front().loss.process =
+      GilbertElliott{.p = between(random, 0.93, 1), .r = 1, .step_ms = 100};
+  if (seed % 2 == 0) {
+    scenario.protect = Protect::kGroup;
+    scenario.shed_peaks = true;
+    scenario.video.variation = 0.02;
+  }
+  return scenario;
+}
+
+Scenario xor_scenario(std::uint64_t seed) {
+  Random random(Stream::kLayerSizes, {seed, 3});
+  Scenario scenario = small_scenario(random, 1);
+  scenario.segment_ms = scenario.deadline_ms = 1000;
+  scenario.packet_bytes = 256;
+  scenario.video.sizes = {{256 * (30 + random.below(30)), 256 * (60 + random.below(60))}};
+  const double loss = between(random, 0.2, 0.6);
+  scenario.groups.front().target_layer = 2;
+  scenario.groups.front().loss.process = TimedBursts{{loss, loss}, between(random, 3, 30)};
+  return scenario;
+}
+
 Scenario risky_scenario(std::uint64_t seed) {
   Random random(Stream::kLayerSizes, {seed, 0, 0});
   Scenario scenario = small_scenario(random, 3);

@@ -22,6 +22,17 @@ Scenario peaky_scenario(std::uint64_t seed);
 // every segment in the same way.
 Scenario in_step_scenario(std::uint64_t seed);
 
+// The same but for a few stray losses, in a trace of any length that the run goes through once.
+// Peaks in its sizes keep in step with the trace's outages, and half of the seeds may shed them.
+Scenario near_step_scenario(std::uint64_t seed);
+
+// Steps that nearly alternate, in windows of air time that make a few phases far worse than the
+// rest. Half of the seeds vary their sizes, and protect only the group.
+Scenario few_bad_phases_scenario(std::uint64_t seed);
+
+// Packets so large that XOR rows pay, and phones that all lose alike, and much.
+Scenario xor_scenario(std::uint64_t seed);
+
 // A few phones, a short run and a channel with a long memory, at a budget that leaves a high risk.
 Scenario risky_scenario(std::uint64_t seed);
 

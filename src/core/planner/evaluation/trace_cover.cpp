@@ -15,7 +15,7 @@ namespace {
 
 // In slots that a sweep follows: for one segment, for all classes of a run, and at least for each.
 constexpr std::size_t kWork = 1 << 23;
-constexpr std::size_t kRunWork = 1 << 21;
+constexpr std::size_t kRunWork = 1 << 20;
 constexpr std::size_t kLeastWork = 1 << 13;
 
 std::vector<TraceLoop> loops_of(const PhoneModel& phone) {
@@ -106,7 +106,7 @@ class LoopCells {
   using Failures = std::vector<std::pair<std::size_t, double>>;
 
   LoopCells(const TraceLoop& loop, double frame_ms)
-      : width_(cell_width(loop.lost.size(), 1 << 16, 16)),
+      : width_(cell_width(loop.lost.size(), 1 << 15, 16)),
         size_(loop.lost.size() * (kTracePacket / width_)),
         in_frame_(frame_ms / loop.interval_ms * kTracePacket / static_cast<double>(width_)) {}
 

@@ -74,6 +74,15 @@ void lower_aims(Policy& policy, const Claims& binding, std::span<const Finding> 
   }
 }
 
+// Where the promises already have every slot, no other aims make up for such a miss.
+bool is_far_off(const Policy& policy, const Claims& binding, std::span<const Finding> findings) {
+  constexpr double kMostMiss = 2.5;
+  return policy.goal == Goal::kPromises && policy.problem().is_rough() &&
+         !std::ranges::equal(findings, binding.claims, [](const Finding& found, const Claim& claim) {
+           return found.estimate <= kMostMiss * claim.allowed;
+         });
+}
+
 // How many times less often a run may fail if its packets fall on other slots.
 double luck_of_slots(const Policy& policy) {
   constexpr std::uint32_t kFewSlots = 300;
@@ -238,6 +247,7 @@ std::optional<CertifiedRun> certified(Policy policy, Effort effort, bool as_it_i
       lowered = correct(policy, likely_bounds(policy, binding, findings),
                         problem.is_rough() ? 2 : kMostCorrection);
     } else if (!keeps_binding) {
+      if (is_far_off(policy, binding, findings)) break;
       lower_aims(policy, binding, findings);
     }
     if (!keeps_binding) continue;

@@ -1,0 +1,158 @@
+// Bounds against every offset, every phase and every decode, tried one by one.
+#include "core/planner/evaluation/certifier.h"
+
+#include <gtest/gtest.h>
+
+#include <cmath>
+#include <numeric>
+
+#include "core/base/random.h"
+#include "core/planner/evaluation/xor_paths.h"
+#include "core/planner/probability/chance.h"
+#include "core/planner/probability/rank.h"
+#include "core/planner/report/assessment.h"
+#include "core/planner/scenarios.h"
+
+namespace layercast {
+namespace {
+
+// One layer in all slots of a frame.
+struct OneLayer {
+  OneLayer(const LayerAllocation& allocation, const LossModel& loss, std::optional<AirWindows> air = {})
+      : scenario(one_group({allocation.source_packets}, loss, allocation.packets)) {
+    scenario.spread_ms = 0;
+    scenario.air = air;
+    slots = UsedSlots::evenly(scenario.timeline(), allocation.packets);
+    std::vector<std::uint32_t> all(allocation.packets);
+    std::iota(all.begin(), all.end(), 0);
+    layers.emplace_back(allocation, all);
+  }
+
+  PhoneModel phone() const { return {.loss = &scenario.groups[0].loss, .segments = 100'000}; }
+  double bound(double limit) const {
+    return certify_worst(slots, phone(), layers, limit, Effort::kUsual, true).bound;
+  }
+
+  Scenario scenario;
+  UsedSlots slots;
+  std::vector<PlacedLayer> layers;
+};
+
+LossModel replay_of(std::vector<std::uint8_t> lost, double interval_ms) {
+  return {TraceReplay{{std::make_shared<const LossTrace>(std::move(lost))}, interval_ms}};
+}
+
+// Over the frames of the trace, with each frame's other losses by recursion.
+double failure_at(const OneLayer& block, double offset_ms) {
+  PhoneChannel channel(block.phone(), 0);
+  const auto trace = std::exchange(channel.trace, nullptr);
+  const auto frames = static_cast<int>(trace->packets() * channel.trace_interval_ms / 1000);
+  double sum = 0;
+  for (int frame = 0; frame < frames; ++frame) {
+    const auto is_lost = [&](std::uint32_t slot) {
+      const double ms = offset_ms + 1000 * frame + block.slots.ms[slot];
+      const auto packet = static_cast<std::size_t>(ms / channel.trace_interval_ms);
+      return trace->lost()[packet % trace->packets()] != 0;
+    };
+    PlacedLayer left = block.layers[0];
+    for (auto* some : {&left.slots, &left.other_slots, &left.global_slots})
+      std::erase_if(*some, is_lost);
+    sum += exact_odds(channel, block.slots, left)->failure;
+  }
+  return sum / frames;
+}
+
+TEST(Certifier, BoundsEveryOffsetOfATraceClosely) {
+  for (std::uint64_t seed = 0; seed < 12; ++seed) {
+    Random random(Stream::kLayerSizes, {seed});
+    std::vector<std::uint8_t> lost(400);
+    for (std::size_t packet = 0; packet < lost.size(); ++packet)
+      lost[packet] = random.below(packet % 5 == 0 ? 2 : 12) == 0;
+    LossModel loss = replay_of(lost, 25);
+    if (seed % 3 == 1) loss.extra = {0.1, 0.1};
+    if (seed % 3 == 2) loss.group_fades = {0.03, 20};
+    const OneLayer block({20, 26 + random.below(8)}, loss);
+    double worst = 0;
+    for (double offset_ms = 0.013; offset_ms < 1000; offset_ms += 0.5)
+      worst = std::max(worst, failure_at(block, offset_ms));
+    const double bound = block.bound(0.005);
+    EXPECT_GE(bound, worst * (1 - 1e-4)) << seed;
+    if (seed % 3 < 2) {
+      EXPECT_LE(bound, 1.5 * worst + 1e-4) << seed;
+    }
+  }
+}
+
+// Only within a hundredth of a packet do all four of these slots meet a loss in every frame.
+TEST(Certifier, FindsANarrowOffsetThatAStrayLossHides) {
+  for (const std::size_t packets : {12'000, 120'000, 1'200'000}) {
+    std::vector<std::uint8_t> lost(packets);
+    for (std::size_t packet = 0; packet < packets; packet += 50) lost[packet] = 1;
+    lost[1620] = 1;
+    OneLayer block({1, 4}, replay_of(lost, 5));
+    block.slots.ms = {0, 254.95, 500, 754.95};
+    PhoneModel phone = block.phone();
+    phone.segments = 30;
+    EXPECT_GT(certify_worst(block.slots, phone, block.layers, 0.005, Effort::kUsual).bound, 0.9)
+        << packets;
+  }
+}
+
+TEST(Certifier, BoundsEveryPhaseOfALargeBlock) {
+  for (const std::uint32_t packets : {60, 700, 1523}) {
+    for (const double p : {1.0, 0.6}) {
+      const LossModel loss{GilbertElliott{.p = p, .r = 1, .step_ms = 50}};
+      const OneLayer block({packets * (p == 1 ? 49 : 52) / 100, packets}, loss, AirWindows{80, 20});
+      double worst = 0;
+      double mean = 0;
+      constexpr int kPhases = 500;
+      for (int phase = 0; phase < kPhases; ++phase) {
+        const PhoneModel phone{&loss, 1, (phase + 0.37) / kPhases};
+        const double failure = exact_odds({phone, 0}, block.slots, block.layers[0])->failure;
+        worst = std::max(worst, failure);
+        mean += failure / kPhases;
+      }
+      EXPECT_GE(block.bound(0.005), worst * (1 - 1e-9)) << packets << " " << p;
+      const std::array phones{WeightedPhone{block.phone()}};
+      EXPECT_GE(certify_mean(block.slots, phones, block.layers, mean, Effort::kUsual).bound,
+                0.99 * mean);
+    }
+  }
+}
+
+// Light rows fail on paths with many packets to spare, where the ideal code next to never does.
+TEST(Certifier, NeverPassesXorRowsThatFailTooOften) {
+  for (std::uint32_t packets = 330; packets < 338; ++packets) {
+    const OneLayer block({100, packets, {.weight = 4, .globals = 4}}, fades(0.5, 5));
+    PathSet paths(block.slots, {PathMix::leaning(block.phone(), 1)}, 64, 1);
+    double failure = 0;
+    for (const PathBatch& batch : paths.in_mode(0)) {
+      const XorPaths decoder(batch, block.layers[0]);
+      for (std::size_t path = 0; path < kLanes; ++path) {
+        const XorOutcome outcome = decoder.decode(path);
+        failure += RankOdds::of({}).failure(outcome.shortfall, outcome.dense_heard);
+      }
+    }
+    failure /= paths.batches() * kLanes;
+    ASSERT_GT(failure, 1e-3);
+    EXPECT_GT(block.bound(0.7 * failure), 0.7 * failure) << packets;
+    EXPECT_LE(block.bound(2 * failure), 2 * failure) << packets;
+  }
+}
+
+TEST(Certifier, ProvesAnyPlanForOnATraceWhereSizesVary) {
+  std::vector<std::uint8_t> lost(16'000);
+  for (std::size_t packet = 0; packet < lost.size(); ++packet) lost[packet] = packet % 8 < 2;
+  for (const Protect protect : {Protect::kWorstPhone, Protect::kGroup}) {
+    Scenario scenario = one_group({20}, replay_of(lost, 12.5), 200);
+    scenario.video.variation = 0.2;
+    scenario.shed_peaks = true;
+    scenario.protect = protect;
+    scenario.promise = 0.999999;
+    scenario.plan_for = 0.9999999;
+    EXPECT_LT(min_budget(scenario).value_or(~0U), 60);
+  }
+}
+
+}  // namespace
+}  // namespace layercast
