@@ -20,7 +20,7 @@ PlanReport::PlanReport(const Planner& planner, bool with_comparison,
       headrooms(headroom(planner)),
       cheaper(cheaper_decoding(planner, assessment)),
       single_mode(best_single_mode(planner)) {
-  if (!assessment.feasible) alternatives = what_would_fit(planner, assessment);
+  if (!assessment.feasible) alternatives = what_would_fit(planner, assessment, progress_line());
   if (with_comparison) comparison = compare(planner, assessment, progress_line());
 }
 

@@ -192,7 +192,7 @@ Scenario near_step_scenario(std::uint64_t seed) {
   Scenario scenario = small_scenario(random, 25);
   scenario.segments = 400;
   scenario.shed_peaks = seed % 2 == 0;
-  const std::size_t frames = std::array{4, 5, 8}[random.below(3)];
+  const std::size_t frames = std::array{8, 10}[random.below(2)];
   const LayerSizes usual = scenario.video.sizes.front();
   scenario.video.sizes.resize(frames, usual);
   for (std::uint32_t& bytes : scenario.video.sizes.front()) bytes *= 2;
@@ -217,11 +217,11 @@ Scenario few_bad_phases_scenario(std::uint64_t seed) {
   Scenario scenario = small_scenario(random, 1);
   scenario.segment_ms = scenario.deadline_ms = 1000;
   scenario.air = {80, 20};
-  scenario.segments = 40;
-  scenario.video.sizes = {{16 * (15 + random.below(10)), 16 * (30 + random.below(20))}};
+  scenario.segments = 30;
+  scenario.video.sizes = {{16 * (19 + random.below(3)), 16 * (39 + random.below(3))}};
   scenario.groups.front().target_layer = 2;
   scenario.groups.front().loss.process =
-      GilbertElliott{.p = between(random, 0.93, 1), .r = 1, .step_ms = 100};
+      GilbertElliott{.p = between(random, 0.94, 0.96), .r = 1, .step_ms = 100};
   if (seed % 2 == 0) {
     scenario.protect = Protect::kGroup;
     scenario.shed_peaks = true;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <functional>
+#include <mutex>
 #include <utility>
 
 #include "core/base/parallel.h"
@@ -42,8 +43,10 @@ bool fits(const Scenario& scenario) {
 
 // The highest degree that fits. The estimates find where to look, and only the planner decides.
 std::optional<std::int64_t> highest_that_fits(const Scenario& scenario,
-                                              const SmallestBudget& needed, const Remedy& remedy) {
+                                              const SmallestBudget& needed, const Remedy& remedy,
+                                              const std::function<void()>& before_each_try) {
   const auto changed = [&](std::int64_t degree) {
+    before_each_try();
     Scenario result = scenario;
     remedy.apply(result, degree);
     return result;
@@ -75,7 +78,8 @@ std::optional<std::uint32_t> longest_spread_if_it_fits(Scenario scenario, const 
 
 }  // namespace
 
-Alternatives what_would_fit(const Planner& planner, const Assessment& assessment) {
+Alternatives what_would_fit(const Planner& planner, const Assessment& assessment,
+                            const Progress& progress) {
   Scenario scenario = planner.memory().assumed();
   const auto limiting = std::ranges::find(scenario.groups, assessment.limiting_group, &Group::name);
   if (limiting == scenario.groups.end()) return {};
@@ -102,10 +106,19 @@ Alternatives what_would_fit(const Planner& planner, const Assessment& assessment
 
   std::array<std::optional<std::int64_t>, remedies.size()> degrees;
   const SmallestBudget& needed = planner.memory().search().smallest;
+  constexpr std::string_view kTask = "trying what would fit";
+  std::mutex mutex;
+  std::uint64_t done = 0;
+  const auto report = [&](std::uint64_t more) {
+    const std::lock_guard lock(mutex);
+    progress(kTask, done += more, remedies.size() + 1);
+  };
   in_parallel(remedies.size(),
               threads_for(needed.slots().value_or(needed.policy.problem().largest_budget())),
               [&](std::size_t index) {
-                degrees[index] = highest_that_fits(scenario, needed, remedies[index]);
+                degrees[index] =
+                    highest_that_fits(scenario, needed, remedies[index], [&] { report(0); });
+                report(1);
               });
   const auto& [percent, target, top, steps] = degrees;
   Alternatives alternatives{.limiting_target = target, .top_target = top};
@@ -117,6 +130,7 @@ Alternatives what_would_fit(const Planner& planner, const Assessment& assessment
                             fits(scenario);
   if (percent) alternatives.video_share = 1.0 * *percent / kPercent;
   if (steps) alternatives.coverage = 1.0 * *steps / kCoverageSteps;
+  report(1);
   return alternatives;
 }
 

@@ -29,6 +29,7 @@ struct Alternatives {
 // The scenario has been planned with each change and no other, so with the user's own packets if it
 // has any, and kept its promises.
 // `assessment` is assess(planner).
-Alternatives what_would_fit(const Planner& planner, const Assessment& assessment);
+Alternatives what_would_fit(const Planner& planner, const Assessment& assessment,
+                            const Progress& progress = no_progress);
 
 }  // namespace layercast::inline planner

@@ -78,9 +78,10 @@ void lower_aims(Policy& policy, const Claims& binding, std::span<const Finding> 
 bool is_far_off(const Policy& policy, const Claims& binding, std::span<const Finding> findings) {
   constexpr double kMostMiss = 2.5;
   return policy.goal == Goal::kPromises && policy.problem().is_rough() &&
-         !std::ranges::equal(findings, binding.claims, [](const Finding& found, const Claim& claim) {
-           return found.estimate <= kMostMiss * claim.allowed;
-         });
+         !std::ranges::equal(findings, binding.claims,
+                             [](const Finding& found, const Claim& claim) {
+                               return found.estimate <= kMostMiss * claim.allowed;
+                             });
 }
 
 // How many times less often a run may fail if its packets fall on other slots.

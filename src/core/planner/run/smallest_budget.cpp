@@ -107,7 +107,9 @@ SmallestBudget smallest_in(const Problem& problem, SlotOrder order, bool edge_is
   if (policy && scenario.protect == Protect::kGroup && scenario.plan_for > scenario.promise &&
       !first.terms.empty())
     policy = estimated_budget(policy->with_allowed(allowed_by_risk(*policy)), true);
-  if (!policy) return {first};
+  // No order of the slots makes up for so many.
+  constexpr std::uint32_t kFarBehind = 4;
+  if (!policy || policy->budget / kFarBehind >= rival) return {first};
   policy = without_slack_promises(*policy);
   return certified_budget(problem.has_fades() ? with_best_order(*policy, edge_is_free) : *policy, 1,
                           rival);
@@ -189,7 +191,7 @@ SmallestBudget certified_budget(const Policy& policy, std::uint32_t least, std::
       return run.has_value();
     };
     if (problem.is_steady()) {
-      first_enough(policy.budget, least, most, is_enough);
+      first_enough(policy.budget, least, std::min(most, rival - 1), is_enough);
     } else {
       std::uint32_t budget = std::max(least, policy.budget);
       std::uint32_t short_of = budget - 1;

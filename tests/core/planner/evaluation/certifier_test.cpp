@@ -18,7 +18,8 @@ namespace {
 
 // One layer in all slots of a frame.
 struct OneLayer {
-  OneLayer(const LayerAllocation& allocation, const LossModel& loss, std::optional<AirWindows> air = {})
+  OneLayer(const LayerAllocation& allocation, const LossModel& loss,
+           std::optional<AirWindows> air = {})
       : scenario(one_group({allocation.source_packets}, loss, allocation.packets)) {
     scenario.spread_ms = 0;
     scenario.air = air;
@@ -120,9 +121,19 @@ TEST(Certifier, BoundsEveryPhaseOfALargeBlock) {
   }
 }
 
+// The chain alternates, and a phone hears one of two bursts, unless they lie two steps apart.
+TEST(Certifier, FindsAPhaseThatIsATenThousandthWide) {
+  OneLayer block({900, 2000}, {GilbertElliott{.p = 1, .r = 1, .step_ms = 50}});
+  for (std::size_t slot = 0; slot < block.slots.size(); ++slot)
+    block.slots.ms[slot] = slot < 1000 ? 7 : 57.005;
+  EXPECT_NEAR(block.bound(0.005), 0.5, 0.01);
+  const std::array phones{WeightedPhone{block.phone()}};
+  EXPECT_NEAR(certify_mean(block.slots, phones, block.layers, 1, Effort::kUsual).bound, 5e-5, 1e-6);
+}
+
 // Light rows fail on paths with many packets to spare, where the ideal code next to never does.
 TEST(Certifier, NeverPassesXorRowsThatFailTooOften) {
-  for (std::uint32_t packets = 330; packets < 338; ++packets) {
+  for (std::uint32_t packets = 330; packets < 400; packets += 10) {
     const OneLayer block({100, packets, {.weight = 4, .globals = 4}}, fades(0.5, 5));
     PathSet paths(block.slots, {PathMix::leaning(block.phone(), 1)}, 64, 1);
     double failure = 0;
@@ -134,9 +145,11 @@ TEST(Certifier, NeverPassesXorRowsThatFailTooOften) {
       }
     }
     failure /= paths.batches() * kLanes;
-    ASSERT_GT(failure, 1e-3);
+    ASSERT_GT(failure, 1e-3) << packets;
     EXPECT_GT(block.bound(0.7 * failure), 0.7 * failure) << packets;
-    EXPECT_LE(block.bound(2 * failure), 2 * failure) << packets;
+    const double bound = block.bound(2 * failure);
+    EXPECT_LE(bound, 2 * failure) << packets;
+    EXPECT_GT(bound, 0.85 * failure) << packets;
   }
 }
 

@@ -33,6 +33,7 @@ TEST(XorPaths, SampleFailuresAsDecodingEveryPathFindsThem) {
     paths.sample_failures(spare, failures);
     sampled += dot(batch.weight, failures);
     for (std::size_t path = 0; path < kLanes; ++path) {
+      ASSERT_LE(batch.weight[path] * failures[path], kHeaviestPath + 1);
       const XorOutcome outcome = paths.decode(path);
       if (spare[path] < 0 || outcome.shortfall == 0) continue;
       decoded +=

@@ -76,6 +76,24 @@ TEST(Budget, ATraceNeedsWhatOutlastsItsOutage) {
   EXPECT_NEAR(*min_budget(scenario), 200 / 0.66, 3);
 }
 
+// Without a spread this outage takes more than the promise allows at any budget.
+TEST(Budget, ARefusalOnOneLongOutageShowsItsProgress) {
+  std::vector<std::uint8_t> lost(30'000);
+  std::fill_n(&lost[10'000], 300, 1);
+  const Scenario scenario =
+      one_group({40}, {TraceReplay{{std::make_shared<const LossTrace>(std::move(lost))}, 10}}, 200);
+  const Planner planner(scenario);
+  std::vector<double> shares;
+  const Alternatives offers = what_would_fit(
+      planner, assess(planner), [&](std::string_view, std::uint64_t done, std::uint64_t total) {
+        shares.push_back(1.0 * done / total);
+      });
+  EXPECT_TRUE(offers.video_share);
+  ASSERT_GT(shares.size(), 10);
+  EXPECT_TRUE(std::ranges::is_sorted(shares));
+  EXPECT_EQ(shares.back(), 1);
+}
+
 TEST(Budget, ATraceThatNeverFailsKeepsEvenTheStrictestPromise) {
   Scenario scenario = one_group({200}, trace_with_outage(33), 400);
   scenario.plan_for = 0.999999;
