@@ -2,6 +2,9 @@
 
 #include <gtest/gtest.h>
 
+#include "core/coding/encoder.h"
+#include "core/phone/phone.h"
+#include "core/planner/measures.h"
 #include "core/planner/report/assessment.h"
 #include "core/planner/run/planner_memory.h"
 #include "core/planner/scenarios.h"
@@ -38,6 +41,33 @@ TEST(Headroom, EndsAtTheFirstFadesThatFailThoughFarLongerOnesAreTooRareTo) {
     const double longest = headroom(planner).front().burst_ms.value();
     EXPECT_LT(longest, 250);
     EXPECT_NEAR(success_at(longest), 0.99, 0.001);
+  }
+}
+
+TEST(Headroom, TheLineOfQualityFallsAsPhonesDo) {
+  constexpr std::uint32_t kSegments = 200;
+  constexpr std::uint32_t kPhones = 20;
+  const Planner planner(example("bad-day", {}, 400));
+  const std::vector<Bytes> layers = read_layers(planner.scenario(), 0);
+  const LayerSizes sizes = layer_sizes(planner.scenario(), 0);
+  Plan plan = plan_of(planner);
+  Scenario crowd = planner.scenario();
+  crowd.events.clear();
+  crowd.groups = {crowd.groups.back()};
+  crowd.groups[0].first_phone = 0;
+  for (const auto& [loss, reach] : quality_by_loss(crowd, crowd.groups[0].loss, plan.allocation,
+                                                   std::array{0.55, 0.6, 0.7, 0.75})) {
+    std::get<TimedBursts>(crowd.groups[0].loss.process).loss = {loss, loss};
+    Phones phones(crowd);
+    double bytes = 0;
+    for (plan.segment = 0; plan.segment < kSegments; ++plan.segment) {
+      const EncodedSegment encoded(plan, layers);
+      phones.tune(encoded.air());
+      for (std::uint32_t phone = 0; phone < kPhones; ++phone)
+        bytes += std::accumulate(sizes.begin(), sizes.begin() + phones.play(phone).layer, 0.0);
+    }
+    const double kbps = 8 * bytes / kSegments / kPhones / crowd.segment_ms;
+    EXPECT_NEAR(reach.mean_kbps(crowd, sizes) / kbps, 1, 0.07) << loss;
   }
 }
 
