@@ -4,7 +4,6 @@
 #include <cmath>
 #include <map>
 #include <numeric>
-#include <ranges>
 #include <utility>
 
 #include "core/base/parallel.h"
@@ -22,12 +21,6 @@ constexpr std::size_t kRounds = 1024;
 // The phones of a mean are taken in so many strata, one in each round.
 constexpr std::size_t kStrata = 8;
 constexpr std::size_t kFewestRounds = 4 * kStrata;
-
-bool has_trace(const PhoneModel& phone) {
-  return std::ranges::any_of(
-      std::views::iota(std::size_t{0}, std::max<std::size_t>(phone.loss->modes.size(), 1)),
-      [&](std::size_t mode) { return meets_trace(phone, mode); });
-}
 
 // Which of the layers that meet a trace a sample judges. The others have a proof.
 enum class OnTraces { kAll, kXorRows };
@@ -67,7 +60,7 @@ class Track {
     const auto& [phone, share] = phones_[index];
     is_met_[index] = true;
     if (size > 1) strata_[turn_].clear();
-    const std::uint64_t key = random_.next();
+    std::uint64_t key = random_.next();
 
     std::map<std::uint8_t, bool> is_drawn;
     for (const PlacedPick& pick : picks) {
@@ -75,6 +68,12 @@ class Track {
       const std::span<const PlacedLayer> needed = needed_by(*promise_, *pick.segment);
       const double weight = pick.weight * share * size * strata_.size();
       const double spoiled = chance_spoiled(*phone.loss, needed);
+      // XOR rows may fail on any path. With paths of their own, that counts for just this pick.
+      if (has_xor_rows(needed)) {
+        key = random_.next();
+        is_drawn.clear();
+        heaviest_ = std::max(heaviest_, weight * kHeaviestPath / kLanes);
+      }
       PerLane<float> fails{};
       const PathBatch* paths = nullptr;
       for (const PlacedLayer& layer : needed) {
@@ -96,10 +95,8 @@ class Track {
       sums_.back() += weight * (1 - spoiled) * dot(paths->weight, fails) / kLanes;
       // The last word's paths lean furthest, and so are the nearest to failing a dense code.
       const auto rarest = std::span(paths->weight).last(kWordLanes);
-      const double unseen = has_xor_rows(needed)
-                                ? kHeaviestPath
-                                : std::accumulate(rarest.begin(), rarest.end(), 0.0) / kWordLanes;
-      one_failure_ += weight * unseen / kLanes;
+      one_failure_ +=
+          weight * std::accumulate(rarest.begin(), rarest.end(), 0.0) / kWordLanes / kLanes;
     }
   }
 
@@ -112,7 +109,7 @@ class Track {
     const double mean = known + std::accumulate(sums_.begin(), sums_.end(), 0.0);
     const double error =
         std::sqrt(squares * sums_.size() / std::max<double>(sums_.size() - 1.0, 1));
-    double bound = mean + confidence_margin(error, one_failure_ / rounds_);
+    double bound = mean + confidence_margin(error, std::max(one_failure_ / rounds_, heaviest_));
     for (std::size_t index = 0; index < phones_.size(); ++index)
       bound += is_met_[index] ? 0 : phones_[index].weight;
     return {std::min(mean, 1.0), std::min(bound, 1.0), certainty_};
@@ -135,6 +132,7 @@ class Track {
   std::size_t turn_ = 0;
   std::vector<double> sums_;
   double one_failure_ = 0;
+  double heaviest_ = 0;
 };
 
 // Whether the layers that meet a trace have a proof. A mean has one only where it is too small for
@@ -273,7 +271,9 @@ std::vector<Finding> certify(const PlannedRun& run, std::span<const Claim> claim
   look(kQuickPicks, [](const Claim& claim) { return !claim.tight && !is_proven_on_traces(claim); });
   // Rare failures of a trace, whose paths cannot lean, take more paths.
   constexpr double kFailuresWanted = 1000;
-  double rounds = kRounds;
+  // One pick of XOR rows must count for little, also where the classes are few.
+  constexpr double kXorPicks = 4096;
+  double rounds = std::max<double>(kRounds, run.policy().codes.empty() ? 0 : kXorPicks - run.classes().size());
   std::size_t fewest = kFewestRounds;
   for (const std::size_t index : open) {
     const Claim& claim = claims[index];

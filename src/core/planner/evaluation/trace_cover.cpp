@@ -227,6 +227,13 @@ bool meets_trace(const PhoneModel& phone, std::uint8_t mode) {
   return PhoneChannel(phone, mode).trace != nullptr;
 }
 
+bool has_trace(const PhoneModel& phone) {
+  bool found = meets_trace(phone, 0);
+  for (std::size_t mode = 1; mode < phone.loss->modes.size(); ++mode)
+    found |= meets_trace(phone, mode);
+  return found;
+}
+
 double prove_on_traces(const UsedSlots& slots, const PhoneModel& phone,
                        std::span<const PlacedLayer> layers, Offsets offsets, double limit,
                        bool tight) {

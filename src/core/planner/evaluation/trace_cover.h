@@ -24,6 +24,8 @@
 namespace layercast::inline planner {
 
 bool meets_trace(const PhoneModel& phone, std::uint8_t mode);
+// In any mode.
+bool has_trace(const PhoneModel& phone);
 
 // Over which of a trace's offsets a failure is taken.
 enum class Offsets { kWorst, kMean };

@@ -6,7 +6,6 @@
 #include <deque>
 #include <map>
 #include <numeric>
-#include <ranges>
 #include <utility>
 
 #include "core/planner/evaluation/crowd.h"
@@ -256,9 +255,10 @@ std::optional<CertifiedRun> with_cheaper_codes(const Policy& plain) {
     return std::nullopt;
   // Such phones all lose nearly the same packets, so one bad draw of rows would fail them together.
   if (problem.alternates()) return std::nullopt;
-  if (std::ranges::none_of(std::views::iota(0U, scenario.video.layers()),
-                           [&](std::size_t layer) { return may_have_xor_rows(plain, layer); }))
-    return std::nullopt;
+  bool has_choice = false;
+  for (std::size_t layer = 0; layer < problem.layers(); ++layer)
+    has_choice |= may_have_xor_rows(plain, layer);
+  if (!has_choice) return std::nullopt;
   const PlannedRun strata(plain, plain.tables->strata());
   const double plain_kbps = sample_kbps(scenario, strata, kJudgedOn);
   const auto bitrate_lost = [&](const Policy& policy) {
@@ -282,10 +282,14 @@ std::optional<CertifiedRun> with_cheaper_codes(const Policy& plain) {
     return certified(problem.is_steady() ? policy : calibrated(policy), Effort::kUsual,
                      problem.is_steady());
   };
-  // Among many segments the prices move smoothly, and a harm is known better than any difference
-  // between two certificates.
+  // Where sizes vary, the plain codes' own certificate would also take some of the bitrate.
+  double lost_anyway = 0;
+  if (!problem.is_steady()) {
+    if (const std::optional<CertifiedRun> dense = certified(calibrated(plain), Effort::kUsual))
+      lost_anyway = bitrate_lost(dense->policy());
+  }
   const auto lost_by = [&](const CertifiedRun& coded) {
-    return problem.is_steady() ? bitrate_lost(coded.policy()) : 0;
+    return bitrate_lost(coded.policy()) - lost_anyway;
   };
   std::vector<CodeRule> before;
   for (double caution = 1; caution < kMostCaution; before = policy.codes) {
@@ -300,6 +304,8 @@ std::optional<CertifiedRun> with_cheaper_codes(const Policy& plain) {
     std::optional<CertifiedRun> coded = policy.codes != before ? certify_codes() : std::nullopt;
     const double lost = coded ? lost_by(*coded) : 0;
     if (coded && lost <= kMeasuredTolerance) return coded;
+    // Such certificates take long, and what their margin costs no caution brings back.
+    if (coded && !problem.is_steady() && caution > 1) break;
     const bool has_same_packets = coded && coded->run->split(0).packets == strata.split(0).packets;
     if (has_same_packets) tolerance *= std::max(kAimedAt / lost, 0.5);
     caution *= has_same_packets ? std::sqrt(kMoreCaution) : kMoreCaution;

@@ -25,6 +25,25 @@ TEST(CodeChoice, FindsCheapRowsAtEveryBudgetFromTheSmallestUp) {
   }
 }
 
+TEST(CodeChoice, CostsNoMoreBitrateWhereSizesVary) {
+  Scenario scenario = one_group({30, 60, 120}, fades(0.2, 60), 400);
+  scenario.packet_bytes = 1000;
+  scenario.video.sizes = {{30'000, 60'000, 120'000}};
+  scenario.video.variation = 0.2;
+  scenario.segments = 100;
+  scenario.shed_peaks = true;
+  scenario.groups[0].target_layer = 2;
+  const std::uint32_t smallest = min_budget(scenario).value();
+  for (const double times : {1.3, 1.7}) {
+    scenario.budget = times * smallest;
+    Scenario dense = scenario;
+    dense.coding.scheme = Scheme::kSystematic;
+    EXPECT_GT(assess(Planner(scenario)).mean_kbps,
+              (1 - kBitrateTolerance) * assess(Planner(dense)).mean_kbps)
+        << scenario.budget;
+  }
+}
+
 TEST(CodeChoice, SendsCopiesWhereSlotsAbound) {
   const Assessment assessment = assess(Planner(example("kestrel-arena")));
   const LayerAllocation& top = assessment.limiting.allocation.layers.back();
