@@ -273,7 +273,8 @@ std::vector<Finding> certify(const PlannedRun& run, std::span<const Claim> claim
   constexpr double kFailuresWanted = 1000;
   // One pick of XOR rows must count for little, also where the classes are few.
   constexpr double kXorPicks = 4096;
-  double rounds = std::max<double>(kRounds, run.policy().codes.empty() ? 0 : kXorPicks - run.classes().size());
+  double rounds =
+      std::max<double>(kRounds, run.policy().codes.empty() ? 0 : kXorPicks - run.classes().size());
   std::size_t fewest = kFewestRounds;
   for (const std::size_t index : open) {
     const Claim& claim = claims[index];

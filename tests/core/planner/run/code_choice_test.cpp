@@ -26,16 +26,10 @@ TEST(CodeChoice, FindsCheapRowsAtEveryBudgetFromTheSmallestUp) {
 }
 
 TEST(CodeChoice, CostsNoMoreBitrateWhereSizesVary) {
-  Scenario scenario = one_group({30, 60, 120}, fades(0.2, 60), 400);
-  scenario.packet_bytes = 1000;
-  scenario.video.sizes = {{30'000, 60'000, 120'000}};
-  scenario.video.variation = 0.2;
-  scenario.segments = 100;
-  scenario.shed_peaks = true;
-  scenario.groups[0].target_layer = 2;
-  const std::uint32_t smallest = min_budget(scenario).value();
-  for (const double times : {1.3, 1.7}) {
-    scenario.budget = times * smallest;
+  for (const auto& [budget, variation] : {std::pair{440, 0.2}, {460, 0.1}}) {
+    Scenario scenario = example("bad-day", {"segments=100", "shed_peaks=true"});
+    scenario.budget = budget;
+    scenario.video.variation = variation;
     Scenario dense = scenario;
     dense.coding.scheme = Scheme::kSystematic;
     EXPECT_GT(assess(Planner(scenario)).mean_kbps,
