@@ -9,6 +9,7 @@ import subprocess
 
 from bugs.harness.case import CONTROL, TMP, conclude, enter_namespaces, need
 from bugs.harness.cluster import FORTY_PHONES, small_cluster
+from bugs.harness.commands import call
 from bugs.harness.runs import Command
 
 
@@ -28,13 +29,13 @@ def trial(cluster):
         if not CONTROL:
             with contextlib.suppress(OSError):
                 (disk / "filler").write_bytes(bytes(5 << 20))
-        export = Command("export", disk / "match").finish()
+        export = call("export", disk / "match")
     finally:
         subprocess.run(["umount", disk])
-    rows = len(export.printed.splitlines()[1:])
+    rows = len(export.stdout.splitlines()[1:])
     return (
-        export.status == 4 or (export.status, rows) == (0, 240),
-        f"status {export.status}, {rows} rows: {export.said.strip()}",
+        export.returncode == 4 or (export.returncode, rows) == (0, 240),
+        f"status {export.returncode}, {rows} rows: {export.stderr.strip()}",
     )
 
 

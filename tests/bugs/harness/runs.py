@@ -86,8 +86,8 @@ class Run(Command):
         self.zero = time.monotonic()
         return self._has_aired()
 
-    def on_air(self):
-        need(self.goes_on_air(), f"nothing went on air: {self.said[-400:]}")
+    def on_air(self, limit_s=60):
+        need(self.goes_on_air(limit_s), f"nothing went on air: {self.said[-400:]}")
         return self
 
     def at(self, seconds):
