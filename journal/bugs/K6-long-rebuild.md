@@ -5,8 +5,13 @@ Found by: an independent tester of the journal and manual, who is a model.
 
 ## How it showed
 
-By reading: 5,400 plans take 1.9 s, so about 43,000 would take 15 s. That is twelve hours of segments of 1 s. It was not
-reproduced.
+By reading: 5,400 plans take 1.9 s, so about 43,000 would take 15 s. That is twelve hours of segments of 1 s. It then
+showed with ledgers of planted plans of 600 bytes, once each, on four cores of a busy machine:
+
+| Plans | A rebuild | A rejoin |
+|---|---|---|
+| 5,400 | 3.6 s | 0.9 s |
+| 43,000 | 24.4 s | 9.0 s |
 
 ## Cause
 
