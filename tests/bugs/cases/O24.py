@@ -9,7 +9,7 @@ from bugs.harness.cluster import FORTY_PHONES, small_cluster
 
 def trial(cluster):
     run = cluster.start().serving().run("match", "--segments=4").finish()
-    need(run.json.get("unreported") == 0, run.brief)
+    need(run.json.get("unreported") == 0, run.verdict)
     fetched = [cluster.fetch(f"again-{number}", f"--wait={int(CONTROL)}") for number in range(120)]
     lacking = [fetch.json.get("unreported") for fetch in fetched]
     need(None not in lacking, fetched[0].said)
