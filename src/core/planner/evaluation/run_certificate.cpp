@@ -143,17 +143,23 @@ bool is_proven_on_traces(const Claim& claim) {
          (!claim.promise->is_mean || claim.allowed < kLeastSampled);
 }
 
-// The failure that the claim's tracks leave out.
-double known_failure(const PlannedRun& run, const Claim& claim) {
-  const Promise& promise = *claim.promise;
-  double failure = run.shed_share(promise.end);
-  if (!is_proven_on_traces(claim)) return failure;
-  for (const auto& [phone, weight] : promise.phones) {
-    failure +=
-        weight * prove_on_traces(run, promise, phone,
-                                 promise.is_mean ? Offsets::kMean : Offsets::kWorst, claim.allowed);
+// For each claim, the failure that its tracks leave out.
+std::vector<double> known_failures(const PlannedRun& run, std::span<const Claim> claims) {
+  std::vector<TraceClaim> proven;
+  for (const Claim& claim : claims) {
+    if (!is_proven_on_traces(claim)) continue;
+    for (const WeightedPhone& each : claim.promise->phones)
+      proven.push_back({claim.promise, &each.phone, claim.allowed});
   }
-  return failure;
+  const std::vector<double> bounds = prove_on_traces(run, proven);
+  auto next = bounds.begin();
+  std::vector<double> known;
+  for (const Claim& claim : claims) {
+    known.push_back(run.shed_share(claim.promise->end));
+    if (!is_proven_on_traces(claim)) continue;
+    for (const WeightedPhone& each : claim.promise->phones) known.back() += each.weight * *next++;
+  }
+  return known;
 }
 
 // A steady run has the certifier, so its samples only steer, and one of the worst phones will do.
@@ -220,9 +226,7 @@ std::vector<Finding> sample_failures(const PlannedRun& run, std::span<const Clai
           kFewestRounds) /
       kFewestRounds * kFewestRounds;
   std::vector<Finding> findings(claims.size());
-  std::vector<double> known(claims.size());
-  in_parallel(claims.size(), threads_for(run.block().size()),
-              [&](std::size_t index) { known[index] = known_failure(run, claims[index]); });
+  const std::vector<double> known = known_failures(run, claims);
   std::vector<Track> tracks;
   for (std::size_t index = 0; index < claims.size(); ++index) {
     add_tracks(run, index, claims[index], Random(Stream::kPlanCertificate, {key, index}).next(),

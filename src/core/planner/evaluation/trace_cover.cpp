@@ -163,13 +163,13 @@ class LoopCells {
   double in_frame_;
 };
 
-// For each of the run's classes. Empty if those are only strata.
+// For each of the run's classes. None if those are only strata.
 std::vector<std::vector<std::uint32_t>> segments_by_class(const PlannedRun& run) {
   const Problem& problem = run.policy().problem();
-  if (run.classes().data() != problem.classes().data()) return {};
+  std::vector<std::vector<std::uint32_t>> segments(run.classes().size());
+  if (run.classes().data() != problem.classes().data()) return segments;
   std::map<LayerSizes, std::size_t> classes;
   for (const SizeClass& each : run.classes()) classes.emplace(each.sizes, classes.size());
-  std::vector<std::vector<std::uint32_t>> segments(classes.size());
   for (std::uint32_t segment = 0; segment < problem.scenario().segments; ++segment)
     segments[classes.at(layer_sizes(problem.scenario(), segment))].push_back(segment);
   return segments;
@@ -192,33 +192,79 @@ double worst_start(const LoopCells& cells, std::span<const double> by_start,
   return worst;
 }
 
-double prove_run(const PlannedRun& run, const Promise& promise, const PhoneModel& phone,
-                 const TraceLoop& loop, Offsets offsets, double limit) {
-  const UsedSlots& slots = run.block().slots;
-  const LoopCells cells(loop, slots.frame_ms);
-  const auto segments = offsets == Offsets::kWorst ? segments_by_class(run)
-                                                   : std::vector<std::vector<std::uint32_t>>();
-  std::vector<double> mean(cells.size());
-  std::vector<double> by_start(segments.empty() ? 0 : cells.size());
-  double neglected = 0;
-  for (std::size_t index = 0; index < run.classes().size(); ++index) {
-    if (run.split(index).top < promise.end) continue;
-    const double share = run.classes()[index].share;
-    const PlacedSegment segment(run.allocation(index));
-    const TraceSweep sweep(slots, phone, needed_by(promise, segment), loop, limit);
-    neglected += share * sweep.neglected();
+Offsets offsets_of(const Promise& promise) {
+  return promise.is_mean ? Offsets::kMean : Offsets::kWorst;
+}
+
+// One claim on one of its traces, over the classes of a run. It refers to the run and the claim.
+class RunProof {
+ public:
+  RunProof(const PlannedRun& run, const TraceClaim& claim, TraceLoop loop)
+      : run_(&run),
+        claim_(&claim),
+        loop_(std::move(loop)),
+        cells_(loop_, run.block().slots.frame_ms) {}
+
+  const TraceClaim& claim() const { return *claim_; }
+
+  void add(std::size_t index, const PlacedSegment& placed,
+           std::span<const std::uint32_t> segments) {
+    const Promise& promise = *claim_->promise;
+    if (run_->split(index).top < promise.end) return;
+    const double share = run_->classes()[index].share;
+    const TraceSweep sweep(run_->block().slots, *claim_->phone, needed_by(promise, placed), loop_,
+                           claim_->limit);
+    neglected_ += share * sweep.neglected();
     const LoopCells::Failures failures =
-        cells.of(sweep.failing(std::max(kRunWork / run.classes().size(), kLeastWork)));
-    for (const auto& [cell, failure] : failures) mean[cell] += share * failure;
-    if (segments.empty()) continue;
-    for (const std::uint32_t number : segments[index]) cells.walk(failures, number, by_start);
+        cells_.of(sweep.failing(std::max(kRunWork / run_->classes().size(), kLeastWork)));
+    if (failures.empty()) return;
+    mean_.resize(cells_.size());
+    for (const auto& [cell, failure] : failures) mean_[cell] += share * failure;
+    if (promise.is_mean || segments.empty()) return;
+    by_start_.resize(cells_.size());
+    for (const std::uint32_t segment : segments) cells_.walk(failures, segment, by_start_);
   }
-  const std::uint32_t length = run.policy().problem().scenario().segments;
-  const double kept = over(offsets, loop, slots.frame_ms, length, cells.offsets_of(mean), limit);
-  if (segments.empty()) return neglected + kept;
-  const bool goes_through = length * slots.frame_ms >= loop.period * loop.interval_ms;
-  return neglected +
-         std::max(kept, worst_start(cells, by_start, mean, length, goes_through, limit) / length);
+
+  double bound() const {
+    if (mean_.empty()) return neglected_;
+    const double frame_ms = run_->block().slots.frame_ms;
+    const std::uint32_t length = run_->policy().problem().scenario().segments;
+    const double kept = over(offsets_of(*claim_->promise), loop_, frame_ms, length,
+                             cells_.offsets_of(mean_), claim_->limit);
+    if (by_start_.empty()) return neglected_ + kept;
+    const bool goes_through = length * frame_ms >= loop_.period * loop_.interval_ms;
+    const double walked =
+        worst_start(cells_, by_start_, mean_, length, goes_through, claim_->limit);
+    return neglected_ + std::max(kept, walked / length);
+  }
+
+ private:
+  const PlannedRun* run_;
+  const TraceClaim* claim_;
+  TraceLoop loop_;
+  LoopCells cells_;
+  double neglected_ = 0;
+  // For each cell, and empty while nothing fails: its failure over the run's sizes, and the
+  // segments that a phone which starts in it fails.
+  std::vector<double> mean_;
+  std::vector<double> by_start_;
+};
+
+// Each class is placed once for all of these claims.
+void prove_together(const PlannedRun& run, std::span<const std::vector<std::uint32_t>> segments,
+                    std::span<const TraceClaim> claims, std::span<double> bounds) {
+  std::vector<RunProof> proofs;
+  for (const TraceClaim& claim : claims) {
+    for (TraceLoop& loop : loops_of(*claim.phone)) proofs.emplace_back(run, claim, std::move(loop));
+  }
+  for (std::size_t index = 0; index < run.classes().size(); ++index) {
+    const PlacedSegment placed(run.allocation(index));
+    for (RunProof& proof : proofs) proof.add(index, placed, segments[index]);
+  }
+  for (const RunProof& proof : proofs) {
+    double& bound = bounds[&proof.claim() - claims.data()];
+    bound = std::min(bound + proof.bound(), 1.0);
+  }
 }
 
 }  // namespace
@@ -249,18 +295,30 @@ double prove_on_traces(const UsedSlots& slots, const PhoneModel& phone,
   return std::min(bound, 1.0);
 }
 
-double prove_on_traces(const PlannedRun& run, const Promise& promise, const PhoneModel& phone,
-                       Offsets offsets, double limit) {
+std::vector<double> prove_on_traces(const PlannedRun& run, std::span<const TraceClaim> claims) {
+  constexpr std::size_t kMostTogether = 16;
+  std::vector<double> bounds(claims.size());
+  if (claims.empty()) return bounds;
+  const std::size_t threads = threads_for(run.block().size());
   if (run.is_steady()) {
-    if (run.split(0).top < promise.end) return 0;
-    const PlacedSegment segment(run.allocation(0));
-    return prove_on_traces(run.block().slots, phone, needed_by(promise, segment), offsets, limit,
-                           true);
+    const PlacedSegment placed(run.allocation(0));
+    in_parallel(claims.size(), threads, [&](std::size_t index) {
+      const auto& [promise, phone, limit] = claims[index];
+      if (run.split(0).top < promise->end) return;
+      bounds[index] = prove_on_traces(run.block().slots, *phone, needed_by(*promise, placed),
+                                      offsets_of(*promise), limit, true);
+    });
+    return bounds;
   }
-  double bound = 0;
-  for (const TraceLoop& loop : loops_of(phone))
-    bound += prove_run(run, promise, phone, loop, offsets, limit);
-  return std::min(bound, 1.0);
+  const std::vector<std::vector<std::uint32_t>> segments = segments_by_class(run);
+  const std::size_t together =
+      std::min<std::size_t>(divide_up(claims.size(), threads), kMostTogether);
+  in_parallel(divide_up(claims.size(), together), threads, [&](std::size_t part) {
+    const std::size_t first = part * together;
+    prove_together(run, segments, claims.subspan(first, std::min(together, claims.size() - first)),
+                   std::span(bounds).subspan(first));
+  });
+  return bounds;
 }
 
 }  // namespace layercast::inline planner

@@ -35,9 +35,15 @@ double prove_on_traces(const UsedSlots& slots, const PhoneModel& phone,
                        std::span<const PlacedLayer> layers, Offsets offsets, double limit,
                        bool tight);
 
-// The same for a promise over a run, in the segments that are not shed. Strata of a run have no
+// One of a promise's phones.
+struct TraceClaim {
+  const Promise* promise = nullptr;
+  const PhoneModel* phone = nullptr;
+  double limit = 0;
+};
+
+// The same for each claim over a run, in the segments that are not shed. Strata of a run have no
 // order, so for those no start is walked.
-double prove_on_traces(const PlannedRun& run, const Promise& promise, const PhoneModel& phone,
-                       Offsets offsets, double limit);
+std::vector<double> prove_on_traces(const PlannedRun& run, std::span<const TraceClaim> claims);
 
 }  // namespace layercast::inline planner

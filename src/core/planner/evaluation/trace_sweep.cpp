@@ -5,6 +5,7 @@
 #include <cmath>
 #include <cstring>
 #include <numeric>
+#include <utility>
 
 #include "core/planner/probability/chance.h"
 #include "core/planner/sampling/wide.h"
@@ -21,6 +22,34 @@ std::size_t period_of(std::span<const std::uint8_t> lost) {
                                                                                   : lost.size();
 }
 
+// The most slots of a layer that any one, two or more packets of a trace can hold.
+std::vector<std::int32_t> most_taken(const UsedSlots& slots, const PlacedLayer& layer,
+                                     double interval_ms) {
+  constexpr double kRounding = 1e-6;
+  const auto place = [&](std::size_t packet) {
+    return slots.ms[layer.slots[packet]] / interval_ms;
+  };
+  // The trace's packets begin in different whole intervals of the block's time. One holds most if
+  // it begins just at a slot, or as late as it can.
+  std::vector<std::int32_t> most{0};
+  double interval = -2;
+  for (std::size_t first = 0, end = 0; first < layer.slots.size(); ++first) {
+    const double begin = place(first);
+    while (end < layer.slots.size() && place(end) < begin + 1 + kRounding) ++end;
+    const auto held = static_cast<std::int32_t>(end - first);
+    if (std::floor(begin) != interval) {
+      if (std::floor(begin) != interval + 1) most.push_back(0);
+      most.back() = std::max(most.back(), held);
+      most.push_back(0);
+      interval = std::floor(begin);
+    }
+    most.back() = std::max(most.back(), held);
+  }
+  std::sort(most.begin() + 1, most.end(), std::greater());
+  std::partial_sum(most.begin(), most.end(), most.begin());
+  return most;
+}
+
 }  // namespace
 
 TraceLoop::TraceLoop(const LossTrace& its_trace, double its_interval_ms)
@@ -28,34 +57,77 @@ TraceLoop::TraceLoop(const LossTrace& its_trace, double its_interval_ms)
       interval_ms(its_interval_ms),
       period(period_of(trace->lost())),
       lost(trace->lost().first(trace->packets() % period == 0 ? period : trace->packets())),
-      gains(2 * lost.size() + TraceSweep::kAtOnce) {
+      gains(2 * lost.size() + TraceSweep::kAtOnce),
+      lost_before(2 * lost.size() + 1) {
+  for (std::size_t packet = 0; packet < 2 * lost.size(); ++packet)
+    lost_before[packet + 1] =
+        lost_before[packet] + lost[packet - (packet < lost.size() ? 0 : lost.size())];
   std::transform(lost.begin(), lost.end() - 1, lost.begin() + 1, gains.begin(), std::minus());
   gains[lost.size() - 1] = static_cast<std::int8_t>(lost.back() - lost.front());
   std::copy_n(gains.begin(), lost.size(), std::span(gains).subspan(lost.size()).begin());
+}
+
+std::size_t TraceLoop::most_lost(std::size_t first, std::size_t starts, std::size_t packets) const {
+  const std::size_t rest = packets % lost.size();
+  std::uint32_t most = 0;
+  for (std::size_t start = first; start < std::min(first + starts, lost.size()); ++start)
+    most = std::max(most, lost_before[start + rest] - lost_before[start]);
+  return packets / lost.size() * lost_before[lost.size()] + most;
 }
 
 TraceSweep::TraceSweep(const UsedSlots& slots, const PhoneModel& phone,
                        std::span<const PlacedLayer> layers, const TraceLoop& loop, double limit)
     : loop_(&loop) {
   constexpr double kNegligibleShare = 2e-4;
+  // The first look is loose, so it must not add to a bound that the others would find lower.
+  constexpr double kAtFirstLook = 1e-3;
+  std::vector<const PlacedLayer*> met;
+  std::vector<std::vector<std::int32_t>> taken;
   for (const PlacedLayer& layer : layers) {
     const PhoneChannel channel(phone, layer.allocation.mode);
     if (!loop.is_met_by(channel)) continue;
+    met.push_back(&layer);
     layers_.emplace_back(slots, channel, layer);
-    for (const std::vector<std::uint32_t>* kind : {&layer.other_slots, &layer.global_slots}) {
+    taken.push_back(most_taken(slots, layer, loop.interval_ms));
+  }
+  const double negligible = kNegligibleShare * std::max(limit, 0.0);
+  const auto packets =
+      static_cast<std::size_t>(slots.size() > 0 ? slots.ms.back() / loop.interval_ms : 0) + 2;
+  std::vector<std::size_t> begins;
+  for (std::size_t begin = 0; begin < loop.lost.size(); begin += kAtOnce) {
+    const std::size_t lost = loop.most_lost(begin, kAtOnce, packets);
+    double bound = 0;
+    for (std::size_t layer = 0; layer < layers_.size(); ++layer)
+      bound +=
+          layers_[layer].failure_without(taken[layer][std::min(lost, taken[layer].size() - 1)]);
+    if (bound > kAtFirstLook * negligible) {
+      begins.push_back(begin);
+    } else {
+      most_ = neglected_ = std::max(neglected_, bound);
+    }
+  }
+  if (begins.empty()) return;
+  sort_slots(slots, met);
+  find_doubts(begins, negligible);
+}
+
+void TraceSweep::sort_slots(const UsedSlots& slots, std::span<const PlacedLayer* const> layers) {
+  for (const PlacedLayer* layer : layers) {
+    for (const std::vector<std::uint32_t>* kind : {&layer->other_slots, &layer->global_slots}) {
       for (const std::uint32_t slot : *kind) {
-        const double packets = std::fmod(slots.ms[slot] / loop.interval_ms, loop.lost.size());
-        const auto place = static_cast<TracePlace>(packets * kTracePacket);
-        slots_.push_back({kTracePacket - place % kTracePacket,
-                          static_cast<std::uint32_t>(place / kTracePacket),
-                          static_cast<std::uint32_t>(kinds_.size())});
+        const double packets = slots.ms[slot] / loop_->interval_ms;
+        const double whole = std::floor(packets);
+        const auto fraction = static_cast<TracePlace>((packets - whole) * kTracePacket);
+        slots_.push_back(
+            {kTracePacket - fraction,
+             static_cast<std::uint32_t>(static_cast<std::size_t>(whole) % loop_->lost.size()),
+             static_cast<std::uint32_t>(kinds_.size())});
       }
       kinds_.emplace_back();
     }
   }
   std::ranges::stable_sort(slots_, {}, &Slot::moves_at);
   for (const Slot& slot : slots_) kinds_[slot.kind].push_back(slot.ahead);
-  if (!layers_.empty()) find_doubts(kNegligibleShare * std::max(limit, 0.0));
 }
 
 std::vector<FailingOffsets> TraceSweep::failing(std::size_t work) const {
@@ -99,16 +171,19 @@ double TraceSweep::failure(std::span<const std::int32_t> heard) const {
   return std::min(any, 1.0);
 }
 
-void TraceSweep::find_doubts(double negligible) {
+// Among the packets from each of `begins` on, as many as are taken at once.
+void TraceSweep::find_doubts(std::span<const std::size_t> begins, double negligible) {
   const std::size_t packets = loop_->lost.size();
-  std::vector<std::int32_t> heard = heard_at(0);
+  std::vector<std::int32_t> heard;
   std::vector<Counts> fewest(kinds_.size());
   std::vector<std::int32_t> picked(kinds_.size());
   const auto matters = [&](double bound) {
     if (bound <= negligible) neglected_ = std::max(neglected_, bound);
     return bound > negligible;
   };
-  for (std::size_t begin = 0; begin < packets; begin += kAtOnce) {
+  std::size_t next = packets;
+  for (const std::size_t begin : begins) {
+    if (std::exchange(next, begin + kAtOnce) != begin) heard = heard_at(begin);
     for (std::size_t kind = 0; kind < kinds_.size(); ++kind)
       picked[kind] = add_up(kinds_[kind], begin, heard[kind], fewest[kind]);
     if (!matters(failure(picked))) continue;

@@ -1,9 +1,12 @@
 // A bound on some layers' failure at every offset at which their block can begin in a trace.
 //
 // An offset is a whole packet and a fraction. The fraction only matters where it moves some slot on
-// to the next packet, one slot at a time. So one pass over the slots gives the fewest packets that
-// any fraction leaves a layer, for many whole packets side by side. That dismisses most, and the
-// others are followed through every fraction.
+// to the next packet, one slot at a time. Three ever finer looks each leave less in doubt:
+//
+//   1. A block that meets few losses survives them even if they fall where its slots are densest.
+//   2. One pass over the slots gives the fewest packets that any fraction leaves a layer, for many
+//      whole packets side by side.
+//   3. What is still in doubt is followed through every fraction.
 #pragma once
 
 #include <array>
@@ -29,6 +32,9 @@ struct TraceLoop {
     return channel.trace.get() == trace && channel.trace_interval_ms == interval_ms;
   }
 
+  // In so many packets in a row, for the worst of the `starts` from `first` on.
+  std::size_t most_lost(std::size_t first, std::size_t starts, std::size_t packets) const;
+
   const LossTrace* trace;
   double interval_ms;
   // The least shift that leaves the trace as it is, if it fits twice, and else the trace's length.
@@ -37,6 +43,8 @@ struct TraceLoop {
   std::span<const std::uint8_t> lost;
   // What a slot gains by moving from each packet to the next, twice round the loop.
   std::vector<std::int8_t> gains;
+  // The losses before each packet, twice round the loop.
+  std::vector<std::uint32_t> lost_before;
 };
 
 // From `begin` up to `end`, no offset fails more often than this.
@@ -81,7 +89,8 @@ class TraceSweep {
 
   std::vector<std::int32_t> heard_at(std::size_t packet) const;
   double failure(std::span<const std::int32_t> heard) const;
-  void find_doubts(double negligible);
+  void sort_slots(const UsedSlots& slots, std::span<const PlacedLayer* const> layers);
+  void find_doubts(std::span<const std::size_t> begins, double negligible);
   std::int32_t add_up(std::span<const std::uint32_t> aheads, std::size_t begin, std::int32_t& heard,
                       Counts& fewest) const;
   void follow(std::size_t packet, std::vector<FailingOffsets>& found) const;

@@ -57,6 +57,9 @@ std::vector<double> under_fades(std::span<const double> failures, std::span<cons
 ThinnedOdds::ThinnedOdds(const UsedSlots& slots, const PhoneChannel& channel,
                          const PlacedLayer& layer)
     : sources_(static_cast<std::int32_t>(layer.allocation.source_packets)),
+      others_(static_cast<std::int32_t>(layer.other_slots.size())),
+      globals_(static_cast<std::int32_t>(layer.global_slots.size())),
+      is_sparse_(layer.allocation.code.density < 1),
       rank_(&RankOdds::of(layer.allocation.code)),
       shares_fades_(std::ranges::any_of(channel.chains, &std::optional<TwoStateChain>::has_value)) {
   if (sources_ == 0 || (channel.independent_loss == 0 && !shares_fades_)) return;
@@ -69,6 +72,12 @@ ThinnedOdds::ThinnedOdds(const UsedSlots& slots, const PhoneChannel& channel,
   std::vector<double> lost = exact_counts(fades, slots.only(layer.slots), true);
   std::ranges::reverse(lost);
   by_packets_ = under_fades(by_packets_, lost);
+}
+
+// Dense rows do worst where the source packets are taken first. Sparse ones have no such order.
+double ThinnedOdds::failure_without(std::int32_t taken) const {
+  const std::int32_t rows_taken = is_sparse_ && by_packets_.empty() ? taken : taken - others_;
+  return failure(std::max(others_ - taken, 0), globals_ - std::clamp(rows_taken, 0, globals_));
 }
 
 }  // namespace layercast::inline planner

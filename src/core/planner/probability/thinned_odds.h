@@ -27,8 +27,14 @@ class ThinnedOdds {
     return rank_->failure(std::max(sources_ - others, 0), globals);
   }
 
+  // A bound, if the trace takes at most so many of its packets, of whichever kind.
+  double failure_without(std::int32_t taken) const;
+
  private:
   std::int32_t sources_;
+  std::int32_t others_;
+  std::int32_t globals_;
+  bool is_sparse_;
   RankOdds* rank_;
   bool shares_fades_;
   // Empty where the trace is the only loss.
