@@ -1,5 +1,7 @@
 # The worst phone
 
+The rankings of phases and offsets below were later [replaced by proofs](planner-proofs.md).
+
 ## The problem
 
 At a291424, `simulate` contradicted `plan` on small made-up scenarios. They are now tests in
