@@ -103,6 +103,11 @@ const OTHER_REASONS = {
   unreported: { why: ["The run was cut short, or a machine could not deliver its results."],
     fix: ["Run it again. On a cluster, ", code("layercast report DIR --cluster CLUSTER"),
       " fetches late results."] },
+  in_doubt: { why: ["Hosts may have been away, but no witness is left to prove it."],
+    fix: ["Rehearse again. On a cluster, ", code("layercast report DIR --cluster CLUSTER"),
+      " fetches late records."] },
+  no_stored_plan: { why: ["The run's directory lacks plans, so nothing shows that each had one."],
+    fix: ["On a cluster, ", code("layercast report DIR --cluster CLUSTER"), " fetches them."] },
   never_present: { why: ["The machines that play these phones were away for the whole run."],
     fix: ["Rehearse again with those hosts running."] },
 };

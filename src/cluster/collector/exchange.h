@@ -24,6 +24,7 @@ class Exchange {
   virtual ~Exchange() = default;
 
   bool is_open() const { return link_->is_open(); }
+  Instant heard_at() const { return link_->heard_at(); }
   const std::string& peer() const { return link_->peer(); }
 
   // What the other end has said that it holds, since the link last opened.

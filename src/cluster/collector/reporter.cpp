@@ -14,6 +14,8 @@ constexpr Duration kOfferPeriod = 2s;
 constexpr Duration kAskPeriod = 250ms;
 constexpr Duration kSaveRetry = 1s;
 constexpr Duration kTimeToStore = 1500ms;
+// Longer than an idle link is quiet, and shorter than any cut that is an excuse.
+constexpr Duration kLongestQuiet = 1200ms;
 // Small, because a collector may have to hold one delivery from every host at once.
 constexpr std::size_t kReportsPerDelivery = 256;
 
@@ -42,6 +44,9 @@ Reporter::Reporter(const NodeContext& context)
       lineage_(writer_, progress_.found()),
       spool_(context.loop, context.data_directory / kSpoolFile, [this] { note_spool_opened(); }),
       retries_(context.loop.every(kSaveRetry, [this] { save(); })) {
+  for (const Node& tower : context.layout.with_role(RoleKind::kTower)) {
+    witnesses_ &= collectors_apart_from(tower, context.layout);
+  }
   dial_collectors();
   submit(lineage_.unfinished());
 }
@@ -102,6 +107,7 @@ void Reporter::report(Batch batch) {
   batch.incarnation = incarnation_;
   if (batch.excuse != Excuse::kNone && batch.excuse != Excuse::kPause) batch.collectors = apart_;
   batch.acknowledgement_times = std::exchange(acknowledgement_times_, {});
+  batch.storing = batch.collectors_heard & storing();
   submit(seal(batch));
 }
 
@@ -110,9 +116,7 @@ void Reporter::report(SendRecord record) {
   record.writer = writer_;
   record.incarnation = incarnation_;
   record.storing = record.collectors & storing();
-  Report report = seal(record);
-  recent_.emplace_back(report.key, BootClock::now());
-  submit(std::move(report));
+  submit(seal(record));
 }
 
 // A collector whose disk is full or hangs still answers.
@@ -135,6 +139,25 @@ void Reporter::ask() {
   for (const std::unique_ptr<Giver>& collector : collectors_) collector->ask(4 * kAskPeriod);
 }
 
+void Reporter::listen() {
+  const Instant now = BootClock::now();
+  for (std::size_t i = 0; i < collectors_.size(); ++i) {
+    Hearing& hearing = hearings_.at(i);
+    if (now - hearing.last > kLongestQuiet) hearing.since = now;
+    hearing.last = std::max(hearing.last, collectors_[i]->heard_at());
+  }
+}
+
+CollectorSet Reporter::heard_since(Instant instant) const {
+  CollectorSet heard = 0;
+  for (std::size_t i = 0; i < hearings_.size(); ++i) {
+    const Hearing& hearing = hearings_[i];
+    if (hearing.since <= instant && BootClock::now() - hearing.last <= kLongestQuiet)
+      heard |= 1U << i;
+  }
+  return heard & witnesses_;
+}
+
 void Reporter::submit(const std::optional<Incarnation>& record) {
   if (record) submit(seal(*record));
 }
@@ -143,7 +166,10 @@ void Reporter::submit(Report report) {
   if (unsaved_.empty()) await_spool();
   sealed_at_[report.key] = BootClock::now();
   unsaved_[report.key] = std::move(report.bytes);
-  reported_ = reported_ || report.key.segment != kIncarnationRecord;
+  if (report.key.segment != kIncarnationRecord) {
+    reported_ = true;
+    recent_.emplace_back(report.key, BootClock::now());
+  }
   unacknowledged_.Set(static_cast<double>(sealed_at_.size()));
   if (bypassing_ || !spool_.trouble().empty()) return bypass_spool();
   save();

@@ -61,15 +61,21 @@ class Reporter {
   void note_failure() const { progress_.note_failure(); }
 
   // Takes the batches of that incarnation, in order and without gaps. It fills in the run, the
-  // host, the incarnation, the acknowledgement times and the collectors of a cut.
+  // host, the incarnation, the acknowledgement times, the collectors of a cut, and those of the
+  // heard ones that are storing its reports.
   void report(Batch batch);
-  // The same for a tower, and the collectors that are storing its reports.
+  // The same for a tower.
   void report(SendRecord record);
 
   // Has every collector answer, a few times a second at most. Otherwise they answer only reports.
   void ask();
   // Only of the collectors apart from this node.
   const AnswerTimes& answered_at() const { return answered_at_; }
+
+  // For a host, several times a second.
+  void listen();
+  // The collectors, apart from this node and the towers, that it has heard without a break since.
+  CollectorSet heard_since(Instant instant) const;
 
   // Reports made since construction that two collectors do not hold yet.
   std::size_t unacknowledged() const { return sealed_at_.size(); }
@@ -95,6 +101,7 @@ class Reporter {
   const NodeContext context_;
   const std::uint32_t writer_;
   const CollectorSet apart_;
+  CollectorSet witnesses_ = apart_;
   Gauge& unacknowledged_;
   RunId run_ = 0;
   IncarnationId incarnation_ = 0;
@@ -110,11 +117,16 @@ class Reporter {
 
   std::map<ReportKey, Instant> sealed_at_;
   Histogram acknowledgement_times_;
-  // A tower's latest records, from the last that a working collector must have by now.
+  // The latest batches or records, from the last that a working collector must have by now.
   std::deque<std::pair<ReportKey, Instant>> recent_;
 
   AnswerTimes answered_at_{};
   Instant asked_at_;
+  struct Hearing {
+    Instant since = Instant::max();
+    Instant last;
+  };
+  std::array<Hearing, kCollectors> hearings_;
 
   bool spool_was_open_ = false;
   Archive spool_;

@@ -79,13 +79,18 @@ void FeedServer::accept(std::unique_ptr<Link> link) {
   send_heartbeat(child, BootClock::now());
 }
 
+// A link outlasts the lead, so a child that has fallen silent gets a seat only if one is left.
 void FeedServer::assign_seats() {
   const bool seats_are_few = context_.self.role == RoleKind::kTower;
+  const Instant now = BootClock::now();
   std::uint32_t taken = 0;
-  for (const auto& [index, child] : children_) {
-    const bool seated = !index || !seats_are_few || taken++ < kTowerSeats;
-    if (index && seated && !child->seated) child->link->link().allow_datagrams();
-    child->seated = seated;
+  for (const bool silent : {false, true}) {
+    for (const auto& [index, child] : children_) {
+      if ((now - child->link->link().heard_at() > 2 * kSilence) != silent) continue;
+      const bool seated = !index || !seats_are_few || taken++ < kTowerSeats;
+      if (index && seated && !child->seated) child->link->link().allow_datagrams();
+      child->seated = seated;
+    }
   }
 }
 

@@ -19,7 +19,7 @@ namespace layercast::inline feed {
 
 class FeedServer {
  public:
-  // A tower feeds only the kTowerSeats hosts of lowest index among those that are linked to it.
+  // A tower feeds only the kTowerSeats hosts of lowest index among those that it hears.
   FeedServer(const NodeContext& context, KnownRun& run);
   ~FeedServer();
 

@@ -10,6 +10,7 @@ namespace {
 
 // A host that is in reach hears somebody sooner: it asks the collectors after kSilence.
 constexpr Duration kShortestSilence = 2 * kSilence;
+constexpr Duration kMissedBeats = kBeat * 5 / 2;
 
 // The run may have begun before the machine did, so it counts from long before that.
 std::uint64_t number_of(Instant instant) {
@@ -36,10 +37,17 @@ void ContactLog::note(Instant now, Duration idle, const SignsOfLife& heard) {
   if (idle < (now - before) * 9 / 10) busy_.add(between(before + idle, now).without(pauses_));
   extend(of_back_end_, heard.back_end, now, idle);
   extend(of_everybody_, std::max(heard.back_end, heard.relay), now, idle);
-  extend(of_guides_, heard.guide, now, idle);
+  if (std::max(heard.back_end, heard.relay) > started_)
+    in_company_at_ = std::min(in_company_at_, now);
+  // Once other nodes answer, a silent parent is not the network's usual delay.
+  const bool is_long = extend(of_guides_, heard.guide, now, idle);
+  const Instant since = std::min(now, std::max(of_guides_.since, in_company_at_));
+  if (is_long || (now - since >= kMissedBeats && of_guides_.idle >= (now - since) / 2)) {
+    waited_until_ = now;
+  }
 }
 
-void ContactLog::extend(Silences& silences, Instant heard_at, Instant now, Duration idle) {
+bool ContactLog::extend(Silences& silences, Instant heard_at, Instant now, Duration idle) {
   if (heard_at > silences.since) {
     silences.since = std::min(heard_at, now);
     silences.idle = {};
@@ -50,9 +58,9 @@ void ContactLog::extend(Silences& silences, Instant heard_at, Instant now, Durat
   // With brief pauses in it, less listening may still outlast the lead.
   const bool is_long =
       listened >= kShortestSilence || (listened >= kSilence && length_of(silence) >= kLead);
-  if (!is_long || silences.idle < listened / 2) return;
+  if (!is_long || silences.idle < listened / 2) return false;
   silences.cuts.add(silence);
-  silences.last_end = now;
+  return true;
 }
 
 bool ContactLog::was_paused(Instant from, Instant to) const {

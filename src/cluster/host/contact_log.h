@@ -37,7 +37,7 @@ class ContactLog {
   // The end of the last pause, and of the last long wait for a guide. Before the start if there
   // was none.
   Instant woke_at() const { return woke_at_; }
-  Instant waited_until() const { return of_guides_.last_end; }
+  Instant waited_until() const { return waited_until_; }
 
   // Gives a batch that lacked slots its excuse, and its outcomes the cause of that lack. It goes by
   // how the host fared while they could have come, and never by the decode. A batch that lacks none
@@ -59,16 +59,18 @@ class ContactLog {
     Duration idle{};
     // Those that count as time away.
     RangeSet cuts;
-    Instant last_end = Instant::min();
   };
 
-  void extend(Silences& silences, Instant heard_at, Instant now, Duration idle);
+  // Returns whether the present silence is one of them.
+  bool extend(Silences& silences, Instant heard_at, Instant now, Duration idle);
   bool is_excuse(const RangeSet& away, const RangeSet& longest_way, const RangeSet& shortest_way,
                  Duration lead) const;
 
   Instant started_;
   Instant noted_at_ = started_;
   Instant woke_at_ = Instant::min();
+  Instant waited_until_ = Instant::min();
+  Instant in_company_at_ = Instant::max();  // When it first heard any node.
   RangeSet pauses_;
   RangeSet fed_;
   RangeSet busy_;  // Running, or waiting for a CPU.

@@ -100,6 +100,7 @@ class Host final : public Role {
   }
 
   void look() {
+    reporter_.listen();
     if (!run_) {
       watch_.look();
       watch_.sleep_for(kLookPeriod);
@@ -132,7 +133,11 @@ class Host final : public Role {
                   reporter_.begin(run_id_, first_segment, feed_.remembered_progress());
                 },
             .owes_before = [this](std::uint32_t segment) { reporter_.owe_before(segment); },
-            .sealed = [this](Batch batch) { reporter_.report(std::move(batch)); },
+            .sealed =
+                [this](Batch batch, Instant sent_from) {
+                  batch.collectors_heard = reporter_.heard_since(sent_from);
+                  reporter_.report(std::move(batch));
+                },
             .froze = [this](Range segments) { reporter_.mark_frozen(segments); }};
   }
 

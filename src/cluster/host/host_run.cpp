@@ -182,7 +182,8 @@ void HostRun::seal(std::uint32_t segment, Instant now) {
   restarts_.Increment(batch.receiver_restarts);
   batches_.Increment();
   unconfirmed_.push_back(now);
-  handlers_.sealed(std::move(batch));
+  handlers_.sealed(std::move(batch),
+                   origin + schedule_.send_time(schedule_.first_slot_of(segment)));
 }
 
 void HostRun::note_absences(Batch& batch, const Turn& turn) {
@@ -194,10 +195,10 @@ void HostRun::note_absences(Batch& batch, const Turn& turn) {
   // A start that a failed feed held up excuses nothing.
   const bool starting = !down_until_ || *down_until_ >= times.from;
   if (starting && log.waited_until() < log.started()) batch.mark_absent(Absence::kDown);
+  if (!batch.missing_slots.empty()) return;
+  const Instant from = turn.ends - scenario_.times().frame_length();
   const Instant deadline = turn.ends + scenario_.deadline_of(turn.segment) - times.to;
-  if (deadline > turn.ends && batch.missing_slots.empty()) {
-    pool_->doubt_misses_if_paused(batch, turn.ends, deadline, log.was_paused(turn.ends, deadline));
-  }
+  pool_->doubt_misses_if_paused(batch, from, deadline, log.was_paused(from, deadline));
 }
 
 }  // namespace layercast::inline host

@@ -28,7 +28,8 @@ struct HostRunHandlers {
   std::function<void(std::uint32_t first_segment)> began;
   // The turns before this segment's are over, and some of their batches are yet to come.
   std::function<void(std::uint32_t segment)> owes_before = [](std::uint32_t) {};
-  std::function<void(Batch batch)> sealed;
+  // With the time at which its first slot was due to be sent.
+  std::function<void(Batch batch, Instant sent_from)> sealed;
   // These may have been sealed by a clock that had stood still with the whole machine.
   std::function<void(Range segments)> froze = [](Range) {};
 };

@@ -2,13 +2,16 @@
 
 #include <algorithm>
 
+#include "cluster/feed/timing.h"
 #include "cluster/receiver/timetable.h"
 
 namespace layercast::inline host {
 
 std::uint32_t first_answered(const Scenario& scenario, const FeedSchedule& schedule,
                              Duration started, Duration learnt) {
-  return first_segment_after(scenario, std::min(learnt, started + schedule.lead() / 2));
+  const Duration grace =
+      std::max(schedule.lead() / 2, kShortestCut - scenario.times().block_end(0));
+  return first_segment_after(scenario, std::min(learnt, started + grace));
 }
 
 Duration seal_time(const Scenario& scenario, std::uint32_t segment, bool finished) {

@@ -9,7 +9,8 @@
 namespace layercast::inline host {
 
 // For a process that started and learnt the run time at these times. It has half the lead to find
-// the feed. After that it is no longer down, and answers for the segments that it never got.
+// the feed, and needs no block that ends before a brief fault of the feed would. After that it is
+// no longer down, and answers for the segments that it never got.
 std::uint32_t first_answered(const Scenario& scenario, const FeedSchedule& schedule,
                              Duration started, Duration learnt);
 

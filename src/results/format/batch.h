@@ -89,8 +89,8 @@ enum class Doubt : std::uint8_t {
   kNone,
   // A receiver or a host was killed while the machine ran out of memory.
   kMemory,
-  // Phones that were still decoding after their turn were paused.
-  kLatePause,
+  // Phones were paused while they decoded, but not in their turn.
+  kPauseOutOfTurn,
   // A host stores only those above.
   kNoCollector,
   kNoTower,
@@ -117,9 +117,13 @@ struct Batch {
   CollectorSet collectors = 0;
   // Some slots came with less than half the lead to spare, too late to be sure of reaching others.
   bool lagged = false;
+  // The collectors, on no tower's machine, that it heard all the while since the block's first
+  // slot was due to be sent, and those of them that were storing its reports.
+  CollectorSet collectors_heard = 0;
+  CollectorSet storing = 0;
   // Of the outcomes that are kInDoubt.
   Doubt doubt = Doubt::kNone;
-  // What format 1 had in place of those four. It is read, and never written.
+  // What format 1 had in place of that evidence. It is read, and never written.
   std::optional<WitnessEvidence> witness_evidence;
 
   // Receivers started again since the last batch.

@@ -124,7 +124,9 @@ Batch unseal_batch(const Report& report) {
           .excuse = unpack_excuse(sealed),
           .collectors = sealed.collectors(),
           .lagged = sealed.lagged(),
-          .doubt = up_to(Doubt::kLatePause, sealed.doubt()),
+          .collectors_heard = sealed.collectors_heard(),
+          .storing = sealed.collectors_heard() & ~sealed.not_storing(),
+          .doubt = up_to(Doubt::kPauseOutOfTurn, sealed.doubt()),
           .witness_evidence = format_of(report) == 1
                                   ? std::optional(unpack_witness_evidence(sealed))
                                   : std::nullopt,
@@ -181,6 +183,8 @@ Report seal(const Batch& batch) {
   sealed.set_excuse(static_cast<std::uint32_t>(batch.excuse));
   sealed.set_collectors(batch.collectors);
   sealed.set_lagged(batch.lagged);
+  sealed.set_collectors_heard(batch.collectors_heard);
+  sealed.set_not_storing(batch.collectors_heard & ~batch.storing);
   sealed.set_doubt(static_cast<std::uint32_t>(batch.doubt));
   sealed.set_receiver_restarts(batch.receiver_restarts);
   sealed.set_slowest_resume(batch.slowest_resume);

@@ -15,7 +15,7 @@ Absences::Absences(const RunSettings& settings, const Holdings& holdings,
   }
   for (const auto& [writer, held] : holdings) {
     const RangeSet segments = held.shared_with(RangeSet({0, settings.scenario.segments}));
-    if (writer.first < kFirstTowerWriter || segments.empty()) continue;
+    if (segments.empty()) continue;
     last_recorded_ = std::max<std::uint32_t>(last_recorded_, segments.ranges().back().end - 1);
   }
   for (const Incarnation& record : records) {

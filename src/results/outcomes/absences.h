@@ -31,7 +31,7 @@ class Absences {
   std::vector<Gaps> gaps_;
   RangeSet down_;  // On any host.
   RangeSet accounted_;
-  std::uint32_t last_recorded_ = 0;  // By a tower.
+  std::uint32_t last_recorded_ = 0;  // By any node.
   std::vector<Incarnation> frozen_;  // Marks.
 };
 

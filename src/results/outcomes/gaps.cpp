@@ -152,4 +152,16 @@ std::map<std::uint32_t, RangeSet> unreported_segments(const ReportStore& store,
   return unreported;
 }
 
+bool has_last_word_of_a_tower(const ReportStore& store, const RunSettings& settings) {
+  const std::uint32_t segments = settings.scenario.segments;
+  for (const auto& [writer, held] : store.holdings(settings.id)) {
+    if (writer.first >= kFirstTowerWriter && held.contains(segments - 1)) return true;
+  }
+  return std::ranges::any_of(store.of_segment(settings.id, kIncarnationRecord),
+                             [&](const Report& one) {
+                               return one.key.host >= kFirstTowerWriter &&
+                                      std::get<Incarnation>(unseal(one)).first_segment >= segments;
+                             });
+}
+
 }  // namespace layercast::inline results

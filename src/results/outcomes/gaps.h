@@ -38,4 +38,8 @@ RangeSet segments_accounted_for(const RunSettings& settings, const Holdings& hol
 std::map<std::uint32_t, RangeSet> unreported_segments(const ReportStore& store,
                                                       const RunSettings& settings);
 
+// Whether some tower has said all that it will: the store has its record of the last segment, or of
+// a start after that. Until then, absences may lack their proof.
+bool has_last_word_of_a_tower(const ReportStore& store, const RunSettings& settings);
+
 }  // namespace layercast::inline results

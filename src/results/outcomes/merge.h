@@ -50,6 +50,7 @@ struct SegmentOutcomes {
   std::vector<HostOutcomes> hosts;
   std::set<PlanDigest> plans_heard;
   Measurements measurements;
+  bool of_earlier_release = false;
 
   // Nothing if it is unreported.
   std::optional<Outcome> of_phone(std::uint32_t phone) const {

@@ -107,6 +107,12 @@ void TowersWord::add(const SendRecord& record) {
   maybe_sent.add(record.blind_slots);
 }
 
+void TowersWord::add(const Batch& batch) {
+  if (!batch.missing_slots.empty()) return;
+  collectors |= batch.collectors_heard;
+  storing |= batch.storing;
+}
+
 std::uint32_t witness_of_batches(const Scenario& scenario, std::uint32_t segment) {
   const SegmentTimes times = scenario.times();
   const Duration turn_ends = std::min(times.deadline(segment), times.block_end(segment + 1));

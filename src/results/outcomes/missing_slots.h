@@ -10,7 +10,8 @@
 
 namespace layercast::inline results {
 
-// What the towers' records say of one segment, together.
+// What the towers' records say of one segment, together. A host that the towers fed speaks for them
+// about the collectors, since a tower's last records die with it.
 struct TowersWord {
   // In good time, by a tower within reach.
   RangeSet sent;
@@ -26,6 +27,7 @@ struct TowersWord {
   bool storing_when_due = false;
 
   void add(const SendRecord& record);
+  void add(const Batch& batch);
 };
 
 // The segment whose towers' records tell of the time when this one's batches were due at the

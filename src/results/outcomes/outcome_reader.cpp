@@ -28,6 +28,7 @@ OutcomeReader::Contents OutcomeReader::contents_of(std::uint32_t segment) {
       auto content = unseal(report);
       if (report.key.host < kFirstTowerWriter) contents.formats.insert(format_of(report));
       if (auto* batch = std::get_if<Batch>(&content)) {
+        contents.towers.add(*batch);
         contents.batches.push_back(std::move(*batch));
       } else if (const auto* record = std::get_if<SendRecord>(&content)) {
         contents.towers.add(*record);
@@ -92,7 +93,10 @@ SegmentOutcomes OutcomeReader::read(std::uint32_t segment) {
       return other == segment ? contents.towers : peek(other).towers;
     });
   }
-  return merge(settings_, segment, std::move(batches), absences_->gaps(), while_down);
+  SegmentOutcomes outcomes =
+      merge(settings_, segment, std::move(batches), absences_->gaps(), while_down);
+  outcomes.of_earlier_release = !formats.empty() && !formats.contains(kReportFormat);
+  return outcomes;
 }
 
 // The segment's damage is counted when it is read for its own sake.

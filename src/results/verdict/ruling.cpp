@@ -30,7 +30,7 @@ Sentences conflicts(const RunSettings& /*settings*/, const Verdict& verdict) {
 
 Sentences slow_resume(const RunSettings& /*settings*/, const Verdict& verdict) {
   if (verdict.slowest_resume <= kResumeSegments) return {};
-  return {fmt::format("A receiver of {} took {} segments to resume, and {} are allowed.",
+  return {fmt::format("A process of {} took {} segments to resume, and {} are allowed.",
                       host_name(verdict.slowest_host), verdict.slowest_resume, kResumeSegments)};
 }
 
@@ -86,10 +86,10 @@ std::string_view lacking_witness(Doubt doubt) {
   switch (doubt) {
     case Doubt::kMemory:
       return "the machine ran out of memory, and the kernel does not say whom it killed";
-    case Doubt::kLatePause:
-      return "the phones were paused, but only after their turn";
+    case Doubt::kPauseOutOfTurn:
+      return "the phones were paused, but not in their turn";
     case Doubt::kNoCollector:
-      return "no tower's record names a collector that would have heard from the host";
+      return "no collector is known to have been there to hear from the host";
     case Doubt::kNoTower:
       return "no host got the block, and no tower's record says whether it was on air";
     case Doubt::kNoHost:
@@ -127,6 +127,16 @@ Sentences unseen_groups(const RunSettings& settings, const Verdict& verdict) {
     }
   }
   return found;
+}
+
+std::string unchecked_plans(const Verdict& verdict) {
+  return fmt::format("No stored plan could be compared with what was heard of {}.",
+                     describe(verdict.no_stored_plan, "segment"));
+}
+
+Sentences lacking_plans(const RunSettings& /*settings*/, const Verdict& verdict) {
+  if (!verdict.lacks_plans) return {};
+  return {unchecked_plans(verdict)};
 }
 
 void note_on_group(const Scenario& scenario, const Group& group, const GroupTally& tally,
@@ -170,9 +180,8 @@ Sentences notes_on(const RunSettings& settings, const Verdict& verdict) {
     notes.push_back(fmt::format("Written off, and counted as not reached: {}.",
                                 counted(verdict.totals.all.written_off, "outcome")));
   }
-  if (!verdict.no_stored_plan.empty()) {
-    notes.push_back(fmt::format("No stored plan could be compared with what was heard of {}.",
-                                describe(verdict.no_stored_plan, "segment")));
+  if (!verdict.no_stored_plan.empty() && !verdict.lacks_plans) {
+    notes.push_back(unchecked_plans(verdict));
   }
   for (const std::string& failure : verdict.damage.unreadable_stores) {
     notes.push_back(fmt::format("A store was passed over: {}.", failure));
@@ -201,7 +210,8 @@ constexpr std::array kRules{Rule{"two_plans", two_plans, Ruling::kBroken},
                             Rule{"unreported", silent_hosts, Ruling::kIncomplete},
                             Rule{"short_group", short_groups, Ruling::kBroken},
                             Rule{"in_doubt", doubtful_groups, Ruling::kIncomplete},
-                            Rule{"never_present", unseen_groups, Ruling::kIncomplete}};
+                            Rule{"never_present", unseen_groups, Ruling::kIncomplete},
+                            Rule{"no_stored_plan", lacking_plans, Ruling::kIncomplete}};
 
 }  // namespace
 

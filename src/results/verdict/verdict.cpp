@@ -29,6 +29,7 @@ class Evidence {
       add_plan(*plan);
     } else if (!plans.empty()) {
       verdict_.no_stored_plan.add(segment);
+      verdict_.lacks_plans |= !outcomes.of_earlier_release;
     }
     if (plans.size() > 1) verdict_.two_plans.add(segment);
 
@@ -147,6 +148,7 @@ Verdict compute_verdict(const RunDirectory& run, Extent extent, const Progress& 
   verdict.fault_costs = faults.costs();
   verdict.unexplained = faults.unexplained();
   verdict.damage = reader.damage();
+  verdict.lacks_plans &= extent == Extent::kWholeRun;
   rule(settings, verdict);
   return verdict;
 }

@@ -56,6 +56,9 @@ struct Verdict {
   RangeSet two_plans;
   // Those that were heard, but whose plan is not in the directory.
   RangeSet no_stored_plan;
+  // The run is over, and those leave its promise of one plan unchecked. Earlier releases let them
+  // pass.
+  bool lacks_plans = false;
   // Those from which every phone was absent.
   RangeSet nobody_present;
   std::uint32_t slowest_resume = 0;
@@ -81,7 +84,8 @@ struct Verdict {
 // 2. kIncomplete while any outcome is unreported.
 // 3. kBroken if a group reached its target less often than promised, leaving out the misses that
 //    are in doubt.
-// 4. kIncomplete if a group falls short only by those, or was never present.
+// 4. kIncomplete if a group falls short only by those, or was never present, or a segment that was
+//    heard has no stored plan.
 Verdict compute_verdict(const RunDirectory& run, Extent extent = Extent::kWholeRun,
                         const Progress& progress = no_progress);
 

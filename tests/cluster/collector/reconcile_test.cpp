@@ -178,6 +178,21 @@ TEST_F(Collectors, EachIncarnationNamesTheLastAndHowItEnded) {
   EXPECT_EQ(chain.at(3).previous, std::nullopt);
 }
 
+TEST_F(Collectors, AHostNamesOnlyThoseThatItHasHeardAllTheWhile) {
+  start(0);
+  start(2);
+  RunningReporter host(cluster, "host-1");
+  const Instant before = BootClock::now();
+  const auto hears = [&](CollectorSet some) {
+    host.reporter->listen();
+    return host.reporter->heard_since(BootClock::now()) == some;
+  };
+  ASSERT_TRUE(eventually([&] { return hears(0b101); }));
+  EXPECT_EQ(host.reporter->heard_since(before), 0);
+  collectors[0].reset();
+  EXPECT_TRUE(eventually([&] { return hears(0b100); }));
+}
+
 TEST_F(Collectors, AWipedCollectorAnswersTheOperatorOnlyOnceItHasCaughtUp) {
   start_all();
   {

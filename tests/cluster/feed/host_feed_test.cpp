@@ -359,6 +359,11 @@ TEST_F(Feed, ATowerSeatsOnlyTheLowestHosts) {
     EXPECT_EQ(offered[index], Supply::kDirect);
   }
   EXPECT_TRUE(wait([&] { return offered[kTowerSeats] == Supply::kNone; }));
+
+  // One that falls silent loses its seat, although its link stays open.
+  links.back()->keep_alive_sparingly();
+  EXPECT_TRUE(wait([&] { return offered[kTowerSeats] == Supply::kDirect; }));
+  EXPECT_TRUE(links.back()->is_open());
 }
 
 }  // namespace

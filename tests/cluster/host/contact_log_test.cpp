@@ -135,6 +135,15 @@ TEST_F(ContactLogTest, TheTimeBeforeItsStartExcusesAHostOnlyIfTheFeedWasNotDrySi
   EXPECT_EQ(lacking(2).excuse, Excuse::kNone);
 }
 
+TEST_F(ContactLogTest, AHandshakeIsNoWaitForAParentButItsSilenceBesideOthersIs) {
+  log = ContactLog(now += 1s);
+  pass(350ms, Hears::kNobody);
+  pass(200ms, Hears::kBackEnd);
+  EXPECT_LT(log.waited_until(), log.started());
+  pass(200ms, Hears::kBackEnd);
+  EXPECT_EQ(log.waited_until(), now);
+}
+
 TEST_F(ContactLogTest, AHostThatIsCutOffSoonAfterItsStartClaimsTheCut) {
   log = ContactLog(now += 1s);
   pass(100ms, Hears::kBackEnd);

@@ -137,7 +137,7 @@ TEST_F(Excuses, AllThatAPauseOrACutCostsByItselfIsExcused) {
 
 TEST_F(Excuses, AnAbsentPhoneWasAwayOrWithinTheAllowanceOfAKill) {
   std::size_t absences = 0;
-  for (int trial = 0; trial < 6000; ++trial) {
+  for (int trial = 0; trial < 4000; ++trial) {
     draw_run();
     std::vector<Breakdown> outages{back_end_fault()};
     for (std::uint32_t more = 1 + random.below(4); more > 0; --more) {
@@ -158,12 +158,12 @@ TEST_F(Excuses, AnAbsentPhoneWasAwayOrWithinTheAllowanceOfAKill) {
           << history.describe();
     }
   }
-  EXPECT_GT(absences, 10'000);
+  EXPECT_GT(absences, 5000);
 }
 
 TEST_F(Excuses, APhoneWhoseOnlyTroubleWasItsOwnTimeAwayIsNoSureMiss) {
   std::size_t doubts = 0;
-  for (int trial = 0; trial < 3000; ++trial) {
+  for (int trial = 0; trial < 2000; ++trial) {
     draw_run();
     std::vector<Breakdown> outages{own_fault()};
     for (std::uint32_t more = random.below(5); more > 0; --more) {

@@ -55,12 +55,13 @@ class HostRunTest : public testing::Test {
                   BootClock::now() - started_ago);
     host.emplace(
         loop, metrics, run.settings, 0, *watch,
-        HostRunHandlers{.clock = [this] { return read_clock(); },
-                        .predecessors_end = [this] { return predecessors_end; },
-                        .began = [this](std::uint32_t first) { first_segment = first; },
-                        .owes_before = [this](std::uint32_t segment) { owed_before = segment; },
-                        .sealed = [this](Batch batch) { batches.push_back(std::move(batch)); },
-                        .froze = [this](Range some) { frozen.add(some); }});
+        HostRunHandlers{
+            .clock = [this] { return read_clock(); },
+            .predecessors_end = [this] { return predecessors_end; },
+            .began = [this](std::uint32_t first) { first_segment = first; },
+            .owes_before = [this](std::uint32_t segment) { owed_before = segment; },
+            .sealed = [this](Batch batch, Instant) { batches.push_back(std::move(batch)); },
+            .froze = [this](Range some) { frozen.add(some); }});
     ASSERT_TRUE(loop.run_until([&] { return host->is_ready(); }, kPatience));
   }
 

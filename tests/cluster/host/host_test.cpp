@@ -77,6 +77,19 @@ TEST_F(HostTest, AHostThatStartsAfterTheRunFilesItsRecord) {
             run.scenario.segments);
 }
 
+TEST_F(HostTest, AHostThatEndsWithAnErrorSaysSoToItsSuccessor) {
+  const Path progress = node.context.data_directory / kProgressFile;
+  begin_run(-1h);
+  ASSERT_TRUE(gets_ready());
+  ASSERT_TRUE(eventually([&] { return read_progress(progress).has_value(); }));
+  const auto fail = [&] {
+    const std::unique_ptr<Role> failing = std::move(host);
+    throw MachineFailure("it cannot go on");
+  };
+  EXPECT_THROW(fail(), MachineFailure);
+  EXPECT_EQ(read_progress(progress)->death, Death::kFailed);
+}
+
 TEST_F(HostTest, TooLittleSharedMemoryIsAnObstacleThatNamesTheLimit) {
   run.scenario.budget = 100'000;
   {

@@ -50,7 +50,7 @@ class Links:
         self.unreachable: Spans = defaultdict(list)
         # It is unfed, and has no link to a collector.
         self.unheard: Spans = defaultdict(list)
-        # It is unfed, and has no link to a collector while a tower has one.
+        # It is unfed, and has no link to a collector while a tower or a fed host has one.
         self.isolated: Spans = defaultdict(list)
         # It is isolated, and another host is fed.
         self.passed_by: Spans = defaultdict(list)
@@ -119,7 +119,10 @@ class Links:
         links = sends & passes.T & ~np.eye(len(running), dtype=bool)
         fed = self._reached(links)
         hears_a_collector = (links & self._apart)[self._collectors].any(axis=0)
-        isolated = ~fed & ~hears_a_collector & (hears_a_collector & running)[self._towers].any()
+        off_the_towers = self._collectors & self._apart[self._towers].all(axis=0)
+        speaks_for_them = fed & (links & self._apart)[off_the_towers].any(axis=0)
+        witnesses = (hears_a_collector & self._towers | speaks_for_them) & running
+        isolated = ~fed & ~hears_a_collector & witnesses.any()
         alone = isolated & ~links[self._hosts].any(axis=0)
         some_fed = (fed & running).any()
         feed_failed = not some_fed and (self._hosts & running & ~alone).any()

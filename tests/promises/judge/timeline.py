@@ -65,7 +65,7 @@ class Timeline:
     def turn(self, segment: int) -> Span:
         """When a pause makes phones absent from the segment, although its slots all come."""
         end = min(self.deadline(segment), self.block_end(segment + 1))
-        return end - self.settings.segment_s, end
+        return end - min(max(self.settings.deadline_s, 1), self.settings.segment_s), end
 
     def passage(self, segment: int) -> Span:
         """From when its first slot is due to be sent until a slot that has not come is missing."""

@@ -25,7 +25,9 @@ Batch eventful_batch() {
   batch.excuse = Excuse::kCutWithRelays;
   batch.collectors = 0b110;
   batch.lagged = true;
-  batch.doubt = Doubt::kLatePause;
+  batch.collectors_heard = 0b011;
+  batch.storing = 0b010;
+  batch.doubt = Doubt::kPauseOutOfTurn;
   batch.receiver_restarts = 2;
   batch.slowest_resume = 1;
   batch.cpu_time = 1234567ns;

@@ -147,5 +147,19 @@ TEST(UnreportedSegments, NamesTheHostsThatAreStillAwaited) {
   EXPECT_THAT(unreported_segments(store, settings), IsEmpty());
 }
 
+TEST(LastWordOfATower, IsItsRecordOfTheLastSegmentOrOfALaterStart) {
+  for (const Report& last : {seal(SendRecord{42, kFirstTowerWriter, 5, 3}),
+                             seal(Incarnation{42, kFirstTowerWriter + 1, 6, 4})}) {
+    StoredRun run;
+    run.store(run.flawless_batches());
+    run.store({seal(Incarnation{42, kFirstTowerWriter, 5, 0}),
+               seal(SendRecord{42, kFirstTowerWriter, 5, 2})});
+    const ReportStore store(run.directory().outcomes_file(), ReportStore::Access::kReadOnly);
+    EXPECT_FALSE(has_last_word_of_a_tower(store, run.directory().settings()));
+    run.store(std::vector{last});
+    EXPECT_TRUE(has_last_word_of_a_tower(store, run.directory().settings()));
+  }
+}
+
 }  // namespace
 }  // namespace layercast

@@ -118,6 +118,17 @@ TEST_F(MissingSlots, OrUnlessATowerHeardACollectorThatTheHostAskedInVain) {
   }
 }
 
+TEST_F(MissingSlots, AHostThatWasFedSpeaksForTheTowersAboutTheCollectors) {
+  ours.collectors_heard = ours.storing = 0b100;
+  theirs.collectors_heard = 0b011;
+  theirs.storing = 0b001;
+  TowersWord towers;
+  towers.add(ours);
+  towers.add(theirs);
+  EXPECT_EQ(towers.collectors, 0b011);
+  EXPECT_EQ(towers.storing, 0b001);
+}
+
 TEST_F(MissingSlots, AreNoClaimIfTheHostsHeardEachOtherAndNoneHadThemInGoodTime) {
   ours.excuse = Excuse::kCutWithRelays;
   EXPECT_THAT(attributed({ours}), Each(kUnfed));

@@ -122,13 +122,13 @@ TEST_F(VerdictTest, ASecondPlanBreaksItEvenIfEveryHostHeardOnlyThatOne) {
   EXPECT_EQ(verdict().two_plans, RangeSet({1, 3}));
 }
 
-TEST_F(VerdictTest, WithoutTheStoredPlansItSaysSoAndPredictsNothing) {
+TEST_F(VerdictTest, WithoutTheStoredPlansItIsIncompleteAndPredictsNothing) {
   run->store(batches);
   std::filesystem::remove(run->directory().path() / "plans.db");
   const Verdict told = compute_verdict(RunDirectory::open(run->directory().path()));
-  EXPECT_EQ(told.ruling, Ruling::kKept);
+  EXPECT_EQ(told.ruling, Ruling::kIncomplete);
   EXPECT_TRUE(told.predicted.empty());
-  EXPECT_THAT(told.notes, ElementsAre(HasSubstr("what was heard of segments 0-3")));
+  EXPECT_THAT(told.reasons.at(0).sentence, HasSubstr("what was heard of segments 0-3"));
 }
 
 TEST_F(VerdictTest, AReceiverMayTakeTwoSegmentsToResumeButNotThree) {

@@ -214,7 +214,8 @@ Copy Collection::await_reports(Instant due, Instant end, const StopRequest& stop
     if (owed != before) last_news = now;
     copy = {.all_reports = copy.all_reports || has_all,
             .of_all_collectors = acknowledged && mirror_.has_all_of_three(),
-            .whole = acknowledged && owed.empty()};
+            .whole = acknowledged && owed.empty() &&
+                     has_last_word_of_a_tower(*reports, run_.settings())};
     if (is_last_look) break;
     if (copy.whole && (has_last_records_of_towers() || now - last_news > kLinkTimeout)) break;
     if (acknowledged && now - last_hope > kWaitInVain) break;

@@ -26,11 +26,11 @@ std::string settings_for_receivers(RunSettings settings) {
 
 }  // namespace
 
-ReceiverPool::ReceiverPool(const RunSettings& settings, std::uint32_t host)
-    : ReceiverPool(settings, host, settings_for_receivers(settings)) {}
+ReceiverPool::ReceiverPool(const RunSettings& settings, std::uint32_t host, Path memory_counts)
+    : ReceiverPool(settings, host, settings_for_receivers(settings), std::move(memory_counts)) {}
 
 ReceiverPool::ReceiverPool(const RunSettings& settings, std::uint32_t host,
-                           const std::string& receivers_settings)
+                           const std::string& receivers_settings, Path memory_counts)
     : settings_(settings),
       host_(host),
       program_(find_program(kReceiverProgram)),
@@ -40,7 +40,8 @@ ReceiverPool::ReceiverPool(const RunSettings& settings, std::uint32_t host,
       ring_(ring_mapping_.bytes(), shape_, receivers_settings),
       table_memory_(make_shared_memory(
           "layercast-tables", ResultTable::bytes_for(settings) * settings.receivers_per_host)),
-      table_mapping_(table_memory_, Mapping::Access::kReadWrite) {
+      table_mapping_(table_memory_, Mapping::Access::kReadWrite),
+      memory_watch_(std::move(memory_counts)) {
   forbid_new_writers(ring_memory_);
   const PhoneAssignment assignment = settings.assignment();
   const std::size_t size = ResultTable::bytes_for(settings);

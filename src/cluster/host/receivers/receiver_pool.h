@@ -16,7 +16,7 @@ class ReceiverPool {
  public:
   // Keeps a reference to the settings. Throws MachineFailure if the memory or the receivers'
   // program is not to be had.
-  ReceiverPool(const RunSettings& settings, std::uint32_t host);
+  ReceiverPool(const RunSettings& settings, std::uint32_t host, Path memory_counts = kMemoryCounts);
   ~ReceiverPool();
 
   RingWriter& ring() { return ring_; }
@@ -45,7 +45,7 @@ class ReceiverPool {
 
  private:
   ReceiverPool(const RunSettings& settings, std::uint32_t host,
-               const std::string& receivers_settings);
+               const std::string& receivers_settings, Path memory_counts);
 
   const RunSettings& settings_;
   const std::uint32_t host_;

@@ -100,9 +100,8 @@ void ReceiverProcess::add_to(Batch& batch, const Turn& turn, Instant now) {
     batch.latencies.add(result.latency);
   }
   if (down_or_failed_.touch(turn.begins, turn.ends)) doubt_misses(batch, Doubt::kMemory);
-  for (TimeSpans* spans : {&paused_, &down_, &failed_, &down_or_failed_}) {
-    spans->forget_before(turn.ends);
-  }
+  for (TimeSpans* spans : {&down_, &failed_, &down_or_failed_}) spans->forget_before(turn.ends);
+  paused_.forget_before(turn.ends - scenario_.times().frame_length());
 
   batch.receiver_restarts += std::exchange(restarts_, 0);
   batch.slowest_resume =
@@ -112,7 +111,7 @@ void ReceiverProcess::add_to(Batch& batch, const Turn& turn, Instant now) {
 
 void ReceiverProcess::doubt_misses_if_paused(Batch& batch, Instant from, Instant to,
                                              bool host_paused) const {
-  if (host_paused || paused_.touch(from, to)) doubt_misses(batch, Doubt::kLatePause);
+  if (host_paused || paused_.touch(from, to)) doubt_misses(batch, Doubt::kPauseOutOfTurn);
 }
 
 void ReceiverProcess::doubt_misses(Batch& batch, Doubt doubt) const {

@@ -23,7 +23,8 @@ struct Turn {
 
   // Under a short deadline phones must decode before their turn, which a pause prevents.
   Instant pauses_count_from(const Scenario& scenario) const {
-    return std::min(begins, ends - scenario.times().frame_length());
+    constexpr Duration kEarlyDecoding = std::chrono::seconds(1);
+    return std::min(begins, ends - std::min(scenario.times().frame_length(), kEarlyDecoding));
   }
 };
 
@@ -52,7 +53,7 @@ class ReceiverProcess {
 
   // Enters its phones' outcomes and its own figures. Segments come in order.
   void add_to(Batch& batch, const Turn& turn, Instant now);
-  // After add_to(), for a time after the turn.
+  // After add_to(), for a time in which a pause may have cost phones their segment.
   void doubt_misses_if_paused(Batch& batch, Instant from, Instant to, bool host_paused) const;
 
   void kill() const;

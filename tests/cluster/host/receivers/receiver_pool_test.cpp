@@ -11,6 +11,7 @@
 #include "cluster/host/receivers/child_state.h"
 #include "support/lower_limit.h"
 #include "support/small_run.h"
+#include "support/temporary_directory.h"
 
 namespace layercast {
 namespace {
@@ -21,7 +22,8 @@ using testing::HasSubstr;
 class ReceiverPoolTest : public testing::Test {
  protected:
   void start() {
-    pool.emplace(run.settings, 0);
+    write_file(folder / "counts", "oom_kill 0\n");
+    pool.emplace(run.settings, 0, folder / "counts");
     ASSERT_TRUE(tend_until([&] { return pool->is_ready(); }));
   }
 
@@ -80,6 +82,7 @@ class ReceiverPoolTest : public testing::Test {
   }
 
   const LowerLimit no_core_files{RLIMIT_CORE, 0};
+  const TemporaryDirectory folder;
   SmallRun run{30, 3};
   std::optional<ReceiverPool> pool;
   bool hears_signals = true;
@@ -124,6 +127,30 @@ TEST_F(ReceiverPoolTest, AReceiverThatAbortsHasFailedAndIsNotAbsent) {
   EXPECT_EQ(pool->obstacle(), "");
   air(1);
   expect_outcomes(run.simulate(1));
+}
+
+TEST_F(ReceiverPoolTest, OneThatIsKilledWhileMemoryRunsOutMissesInDoubt) {
+  start();
+  kill(receivers().at(1), SIGKILL);
+  write_file(folder / "counts", "oom_kill 1\n");
+  ASSERT_TRUE(soon([&] {
+    pool->check_signals(BootClock::now());
+    return !pool->is_ready();
+  }));
+  pool->add_to(batch, {0, BootClock::now(), Instant::max()}, BootClock::now());
+  EXPECT_EQ(batch.outcomes.at(1), (Outcome{0, Cause::kInDoubt}));
+  EXPECT_EQ(batch.doubt, Doubt::kMemory);
+}
+
+TEST_F(ReceiverPoolTest, SoDoesOneThatIsStoppedBetweenItsTurnAndItsDeadline) {
+  start();
+  const Instant turn_ended = BootClock::now();
+  stop_receiver_1();
+  pool->check_signals(BootClock::now());
+  pool->add_to(batch, {0, turn_ended - 1s, turn_ended}, BootClock::now());
+  pool->doubt_misses_if_paused(batch, turn_ended, BootClock::now(), false);
+  EXPECT_EQ(batch.outcomes.at(0), (Outcome{0, Cause::kMissed}));
+  EXPECT_EQ(batch.outcomes.at(1), (Outcome{0, Cause::kInDoubt}));
 }
 
 TEST_F(ReceiverPoolTest, AReceiverThatHasYetToResumeShowsHowLongItHasTaken) {
