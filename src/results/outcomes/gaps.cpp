@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <set>
 
+#include "results/format/envelope.h"
+
 namespace layercast::inline results {
 namespace {
 
@@ -157,11 +159,12 @@ bool has_last_word_of_a_tower(const ReportStore& store, const RunSettings& setti
   for (const auto& [writer, held] : store.holdings(settings.id)) {
     if (writer.first >= kFirstTowerWriter && held.contains(segments - 1)) return true;
   }
-  return std::ranges::any_of(store.of_segment(settings.id, kIncarnationRecord),
-                             [&](const Report& one) {
-                               return one.key.host >= kFirstTowerWriter &&
-                                      std::get<Incarnation>(unseal(one)).first_segment >= segments;
-                             });
+  const auto settles_it = [&](const Report& one) {
+    const Incarnation record = std::get<Incarnation>(unseal(one));
+    return format_of(one) < kReportFormat ||
+           (record.host >= kFirstTowerWriter && record.first_segment >= segments);
+  };
+  return std::ranges::any_of(store.of_segment(settings.id, kIncarnationRecord), settles_it);
 }
 
 }  // namespace layercast::inline results

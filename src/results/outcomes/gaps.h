@@ -39,7 +39,8 @@ std::map<std::uint32_t, RangeSet> unreported_segments(const ReportStore& store,
                                                       const RunSettings& settings);
 
 // Whether some tower has said all that it will: the store has its record of the last segment, or of
-// a start after that. Until then, absences may lack their proof.
+// a start after that. Until then, absences may lack their proof. The towers of earlier releases
+// owed no such record.
 bool has_last_word_of_a_tower(const ReportStore& store, const RunSettings& settings);
 
 }  // namespace layercast::inline results
