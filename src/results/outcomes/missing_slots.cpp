@@ -35,7 +35,6 @@ class Witnesses {
  public:
   Witnesses(std::span<const Batch> batches, const TowersWord& towers, std::uint32_t budget)
       : towers_(towers),
-        budget_(budget),
         unheard_(unheard_slots(batches, budget)),
         unwitnessed_(unwitnessed_slots(batches, budget)),
         all_away_(std::ranges::all_of(batches, is_alone)) {}
@@ -63,7 +62,7 @@ class Witnesses {
       blame(batch, is_off_air() ? Cause::kOffAir : Cause::kInDoubt);
       const bool any = std::ranges::count(batch.outcomes, Cause::kInDoubt, &Outcome::cause) > 0;
       batch.doubt = any ? doubt : Doubt::kNone;
-    } else if (unheard_.without(towers_.vouched).count() == budget_) {
+    } else if (!unheard_.without(towers_.vouched).empty()) {
       blame(batch, Cause::kOffAir);
     } else if (!batch.missing_slots.shared_with(unwitnessed_).without(towers_.sent).empty()) {
       mark_off_air(batch);
@@ -89,7 +88,6 @@ class Witnesses {
   }
 
   const TowersWord& towers_;
-  const std::uint32_t budget_;
   const RangeSet unheard_;
   const RangeSet unwitnessed_;
   const bool all_away_;

@@ -54,7 +54,8 @@ struct WhileDown {
 // 4. A cut with relays is no claim unless its slots are witnessed: each reached a host that did not
 //    lag. The towers may have lost their link to every host.
 // 5. On a host that lacked slots and has no claim, every phone is present, whatever else befell it.
-//    kFeed becomes kOffAir unless each of those slots was sent in good time or is witnessed.
+//    kFeed becomes kOffAir unless each of those slots was sent in good time or is witnessed. So
+//    does kMissed if no host got some slot, and no tower vouches for it.
 WhileDown attribute_missing_slots(std::span<Batch> batches, const TowersWord& towers,
                                   std::uint32_t budget);
 

@@ -84,9 +84,8 @@ TEST_F(MissingSlots, AreOffAirWhateverAHostClaimsIfTheRecordsShowThatOneWasNotSe
   EXPECT_EQ(while_down({}).outcome, (Outcome{0, Cause::kOffAir}));
 }
 
-TEST_F(MissingSlots, AreOffAirOnAStarvedHostIfNoneWasSent) {
-  record.slots = {};
-  ours.missing_slots = RangeSet({0, 10});
+TEST_F(MissingSlots, AreOffAirOnAStarvedHostIfSomeWereNotSent) {
+  record.slots = RangeSet({0, 6});
   ours.outcomes = {{0, Cause::kMissed}};
   EXPECT_THAT(attributed({ours}), Each(Outcome{0, Cause::kOffAir}));
 }
