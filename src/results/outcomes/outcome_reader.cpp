@@ -1,8 +1,6 @@
 #include "results/outcomes/outcome_reader.h"
 
 #include <algorithm>
-#include <iterator>
-#include <tuple>
 
 #include "core/base/error.h"
 #include "results/format/envelope.h"
@@ -12,18 +10,24 @@
 
 namespace layercast::inline results {
 
-template <typename Read>
-void OutcomeReader::attempt(const Read& read) {
-  try {
-    read();
-  } catch (const MachineFailure& failure) {
-    damage_.unreadable_stores.insert(failure.what());
+namespace {
+
+// The hosts whose outcomes are their own word alone: they had every slot, and claim no excuse.
+std::vector<bool> self_evident(std::span<const Batch> batches, std::uint32_t hosts) {
+  std::vector<bool> evident(hosts);
+  for (const Batch& batch : batches) evident[batch.host] = true;
+  for (const Batch& batch : batches) {
+    if (!batch.missing_slots.empty() || batch.excuse != Excuse::kNone) evident[batch.host] = false;
   }
+  return evident;
 }
 
+}  // namespace
+
 OutcomeReader::Contents OutcomeReader::contents_of(std::uint32_t segment) {
-  Contents contents;
-  for (const Report& report : distinct_reports(segment)) {
+  const ReportUnion::Segment found = reports_.of_segment(segment, damage_.unreadable_stores);
+  Contents contents{.lost = found.lost, .is_damaged = found.is_mislisted || !found.lost.empty()};
+  for (const Report& report : found.reports) {
     try {
       auto content = unseal(report);
       if (report.key.host < kFirstTowerWriter) contents.formats.insert(format_of(report));
@@ -42,15 +46,11 @@ OutcomeReader::Contents OutcomeReader::contents_of(std::uint32_t segment) {
   return contents;
 }
 
-OutcomeReader::OutcomeReader(const RunDirectory& run) : settings_(run.settings()) {
-  Holdings holdings;
-  for (const Path& file : run.report_files()) {
-    attempt([&] {
-      const ReportStore& store = stores_.emplace_back(file, ReportStore::Access::kReadOnly);
-      for (const auto& [writer, held] : store.holdings(settings_.id)) holdings[writer].add(held);
-    });
-  }
+OutcomeReader::OutcomeReader(const RunDirectory& run)
+    : settings_(run.settings()), reports_(run, damage_.unreadable_stores) {
+  const Holdings& holdings = reports_.holdings();
   const Contents records = contents_of(kIncarnationRecord);
+  records_damaged_ = records.is_damaged || reports_.may_lack_any();
   absences_.emplace(settings_, holdings, records.incarnations);
   incarnations_formats_ = records.formats;
 
@@ -75,14 +75,22 @@ SegmentOutcomes OutcomeReader::read(std::uint32_t segment) {
     damage_.conflicting_segments.add(Range::only(segment));
   }
 
+  const std::vector<bool> evident = self_evident(batches, settings_.hosts);
+  bool lacks_evidence = records_damaged_ || contents.is_damaged;
+  const auto consult = [&](std::uint32_t other) {
+    Contents others = peek(other);
+    lacks_evidence = lacks_evidence || others.is_damaged;
+    return others;
+  };
+
   // A stored run is judged by the rule of the release that made it.
   std::set<int> formats = contents.formats.empty() ? incarnations_formats_ : contents.formats;
   if (formats.size() > 1) formats.erase(kReportFormat);
   const std::uint32_t budget = settings_.scenario.budget;
   WhileDown while_down;
   if (formats == std::set{1}) {
-    apply_witness_rule(settings_.scenario, batches, [this](std::uint32_t later) {
-      return peek(std::min(later, segments_reported_ - 1)).batches;
+    apply_witness_rule(settings_.scenario, batches, [&](std::uint32_t later) {
+      return consult(std::min(later, segments_reported_ - 1)).batches;
     });
   } else if (formats.contains(1) || formats.contains(2)) {
     apply_cut_rule(batches, contents.towers.sent, budget);
@@ -90,12 +98,15 @@ SegmentOutcomes OutcomeReader::read(std::uint32_t segment) {
     while_down.outcome = apply_excuse_rule(batches, contents.towers, budget);
   } else {
     while_down = absences_->weigh(segment, batches, [&](std::uint32_t other) {
-      return other == segment ? contents.towers : peek(other).towers;
+      return other == segment ? contents.towers : consult(other).towers;
     });
   }
   SegmentOutcomes outcomes =
       merge(settings_, segment, std::move(batches), absences_->gaps(), while_down);
   outcomes.of_earlier_release = !formats.empty() && !formats.contains(kReportFormat);
+  for (std::uint32_t host = 0; lacks_evidence && host < settings_.hosts; ++host) {
+    if (!evident[host] || contents.lost.contains(host)) outcomes.hosts[host] = {};
+  }
   return outcomes;
 }
 
@@ -105,18 +116,6 @@ OutcomeReader::Contents OutcomeReader::peek(std::uint32_t segment) {
   Contents contents = contents_of(segment);
   damage_ = before;
   return contents;
-}
-
-std::vector<Report> OutcomeReader::distinct_reports(std::uint32_t segment) {
-  std::vector<Report> reports;
-  for (const ReportStore& store : stores_) {
-    attempt([&] {
-      std::ranges::move(store.of_segment(settings_.id, segment), std::back_inserter(reports));
-    });
-  }
-  std::ranges::sort(reports, {}, [](const Report& one) { return std::tie(one.key, one.bytes); });
-  reports.erase(std::unique(reports.begin(), reports.end()), reports.end());
-  return reports;
 }
 
 void OutcomeReader::refuse(const std::string& why) {

@@ -3,7 +3,6 @@
 #pragma once
 
 #include <cstdint>
-#include <deque>
 #include <optional>
 #include <set>
 #include <string>
@@ -12,7 +11,7 @@
 #include "core/base/ranges.h"
 #include "results/outcomes/absences.h"
 #include "results/outcomes/merge.h"
-#include "results/storage/run_directory.h"
+#include "results/storage/report_union.h"
 
 namespace layercast::inline results {
 
@@ -27,7 +26,8 @@ struct Damage {
   RangeSet conflicting_segments;
 };
 
-// A store or a copy that cannot be read is passed over: what no other holds is then unreported.
+// A store or a copy that cannot be read is passed over. What no other holds is then unreported, and
+// so is every outcome for which it may have been evidence.
 class OutcomeReader {
  public:
   // Keeps a reference to the directory. Throws BadInput for a store in a newer format.
@@ -45,23 +45,22 @@ class OutcomeReader {
     std::vector<Batch> batches;
     TowersWord towers;
     std::vector<Incarnation> incarnations;
-    std::set<int> formats;  // Of all but the towers' records.
+    std::set<int> formats;         // Of all but the towers' records.
+    std::set<std::uint32_t> lost;  // Whose reports were lost to damage.
+    bool is_damaged = false;
   };
-
-  template <typename Read>
-  void attempt(const Read& read);
 
   Contents contents_of(std::uint32_t segment);
   Contents peek(std::uint32_t segment);
-  std::vector<Report> distinct_reports(std::uint32_t segment);
   void refuse(const std::string& why);
 
   const RunSettings& settings_;
-  std::deque<ReportStore> stores_;
+  Damage damage_;
+  ReportUnion reports_;
+  bool records_damaged_ = false;
   std::optional<Absences> absences_;
   std::set<int> incarnations_formats_;
   std::uint32_t segments_reported_ = 0;
-  Damage damage_;
 };
 
 }  // namespace layercast::inline results

@@ -75,6 +75,11 @@ DamagedFile damaged(const Path& file, std::string_view sign) {
   throw MachineFailure(fmt::format("cannot use {}: {}", file.string(), error.what()));
 }
 
+bool lacks_room_for_index(const SQLite::Exception& error) {
+  const int code = error.getExtendedErrorCode();
+  return code == SQLITE_IOERR_SHMSIZE || code == SQLITE_IOERR_SHMOPEN;
+}
+
 std::set<std::string> definitions_in(const SQLite::Database& database) {
   std::set<std::string> definitions;
   SQLite::Statement row(database,
@@ -113,7 +118,14 @@ bool is_stamped_database(const Path& file) {
 
 Database::Database(Path file, const Schema& schema, Access access) : file_(std::move(file)) {
   try {
-    open(schema, access);
+    try {
+      open(schema, access);
+    } catch (const SQLite::Exception& error) {
+      // A reader makes the log's index only if no other process has the file open.
+      if (access != Access::kReadOnly || !lacks_room_for_index(error)) throw;
+      connection_.reset();
+      open(schema, Access::kReadAlone);
+    }
   } catch (...) {
     roll_back_and_rethrow();
   }

@@ -62,6 +62,7 @@ std::optional<Plan> PlanStore::find(std::uint32_t segment) {
     return row.executeStep() ? std::optional(row.getColumn(0).getString()) : std::nullopt;
   });
   if (!bytes && !checked_) {
+    check_log(file_);
     database_->check_structure();
     checked_ = true;
   }
@@ -72,6 +73,7 @@ std::optional<Plan> PlanStore::find(std::uint32_t segment) {
 RangeSet PlanStore::segments() {
   const std::lock_guard lock(mutex_);
   if (!open_for_reading()) return {};
+  check_log(file_);
   database_->check_structure();
   return database_->read([&] {
     RangeSet segments;

@@ -77,21 +77,31 @@ void let_collectors_forget(std::span<const RunId> runs, const ClusterDirectory& 
   announce_expired(loop, network, cluster.layout(), runs, kUsualWait);
 }
 
-// Returns why the run is not collected, or nothing if it is.
+std::string kept_since(const RunDirectory& run, std::string_view reason) {
+  return fmt::format("The cluster keeps run {:016x} for `report --cluster`, since {}.",
+                     run.settings().id, reason);
+}
+
+// Returns what the user should know, which is nothing if the run is collected.
 std::optional<std::string> note_copy(const RunDirectory& run, const Copy& copy,
                                      const ClusterDirectory& cluster) {
   constexpr const char* kMoreReports = "the collectors may hold more of it";
-  if (!copy.all_reports) return kMoreReports;
+  if (!copy.all_reports) return kept_since(run, kMoreReports);
   sync_file_system(run.path());
   const std::optional<ReadBack> found = read_back(run);
-  if (!found) return run.path().string() + " is damaged";
+  if (!found) return kept_since(run, run.path().string() + " is damaged");
 
   const RunId id = run.settings().id;
   StoreClient store(cluster.layout(), cluster.keys_of(kOperator));
   const std::vector<KeptRun> runs = store.runs(kDeclaring);
   const auto stored = std::ranges::find(runs, id, &KeptRun::id);
   const bool is_stored = stored != runs.end();
-  if (is_stored && stored->plans > copy.plans) return "the store holds more of its plans";
+  if (is_stored && stored->plans > copy.plans) {
+    KeptRun part = *stored;
+    part.plans = copy.plans;
+    store.note_copied(part, kDeclaring);
+    return kept_since(run, "the store holds more of its plans");
+  }
 
   const bool is_over = found->reaches_the_end || !is_stored || stored->id != runs.back().id;
   const bool has_all = is_over && copy.of_all_collectors;
@@ -100,11 +110,13 @@ std::optional<std::string> note_copy(const RunDirectory& run, const Copy& copy,
        std::ranges::includes(run.written_off(), found->hosts_owing))) {
     store.note_whole(id, kDeclaring);
     let_collectors_forget(expired(store.whole_runs(kDeclaring)), cluster);
-  } else if (is_stored && has_all) {
+  } else if (!is_stored) {
+    return fmt::format("The store of this cluster has no run {:016x}; --list shows its runs.", id);
+  } else if (has_all) {
     store.note_collected(*stored, kDeclaring);
-  } else if (is_stored && !stored->collected) {
+  } else if (!stored->collected) {
     store.note_copied(*stored, kDeclaring);
-    return is_over ? kMoreReports : "it may still be on air";
+    return kept_since(run, is_over ? kMoreReports : "it may still be on air");
   }
   return std::nullopt;
 }
@@ -275,15 +287,11 @@ Copy fetch(RunDirectory& run, const ClusterDirectory& cluster, Duration limit,
 void declare_collected(const RunDirectory& run, const Copy& copy, const ClusterDirectory& cluster,
                        const std::function<void(const std::string& news)>& announce) {
   run.refuse_if_gone();
-  std::optional<std::string> because;
   try {
-    because = note_copy(run, copy, cluster);
+    if (const std::optional<std::string> news = note_copy(run, copy, cluster)) announce(*news);
   } catch (const StoreUnreachable&) {
-    because = "the store does not answer";
+    announce(kept_since(run, "the store does not answer"));
   }
-  if (!because) return;
-  announce(fmt::format("The cluster keeps run {:016x} for `report --cluster`, since {}.",
-                       run.settings().id, *because));
 }
 
 }  // namespace layercast::inline control
