@@ -82,6 +82,8 @@ class FitCommand : public Command {
     options.flag("--replies", replies_, "Whether a number has a row for request and for reply");
     options.flag("--totals", totals_, "Whether the counts are running totals");
     options.flag("--joined", joined_, "The files are pieces of one walk");
+    options.flag("--restarts", restarts_, "Whether the sender started again between the pieces");
+    options.flag("--short-outages", short_outages_, "No outage lasted a turn of a narrow counter");
     options.optional("--segment-ms", goal_.segment_ms, "The segments to fit for (default 1000)");
     options.optional("--deadline-ms", deadline_ms_,
                      "The deadline that they may spread into (default 1000)");
@@ -92,9 +94,12 @@ class FitCommand : public Command {
   ExitStatus run() override {
     check_options();
     std::vector<std::string> notes;
-    replay_ = load_spots(request(), notes);
+    InputFiles inputs;
+    replay_ = load_spots(request(), inputs, notes);
     print_notes(notes);
 
+    goal_.promise = promise_;
+    goal_.has_true_times = format_ != "counts";
     goal_.plan_for = default_plan_for(promise_);
     goal_.spread_ms = usual_spread_ms(deadline_ms_, static_cast<std::uint32_t>(goal_.segment_ms));
     const TraceFit fit = fit_trace(replay_, goal_);
@@ -133,6 +138,8 @@ class FitCommand : public Command {
     if (replies_) keys["replies"] = *replies_;
     if (totals_) keys["totals"] = *totals_;
     if (joined_) keys["joined"] = true;
+    if (restarts_) keys["restarts"] = *restarts_;
+    if (short_outages_) keys["short_outages"] = true;
     keys["interval_ms"] = interval_ms_;
     return keys;
   }
@@ -230,8 +237,8 @@ class FitCommand : public Command {
   double interval_ms_ = 0;
   std::optional<std::string> column_, skips_, empty_;
   std::optional<std::uint32_t> sent_, first_, wrap_bits_;
-  std::optional<bool> replies_, totals_;
-  bool joined_ = false;
+  std::optional<bool> replies_, totals_, restarts_;
+  bool joined_ = false, short_outages_ = false;
   TraceReplay replay_;
   FitGoal goal_;
   std::uint32_t deadline_ms_ = Scenario().deadline_ms;

@@ -79,7 +79,11 @@ def test_several_files_are_spots_and_the_model_is_for_the_worst(
             (2, 8),
         ),
         ("a b,sent,lost\nx,9,9\ny,4,1\ny,8,2\n", "counts --totals false", (3, 12)),
-        ("a b,n\nx,9\ny,254\ny,1\ny,2\n", "received-seq --column n --wrap-bits 8", (2, 5)),
+        (
+            "a b,n\nx,9\ny,254\ny,1\ny,2\n",
+            "received-seq --column n --wrap-bits 8 --short-outages",
+            (2, 5),
+        ),
         ("a b,n\nx,9\ny,1\ny,1\ny,2\n", "received-seq --replies --first 1 --sent 3", (2, 3)),
     ],
 )

@@ -124,7 +124,8 @@ void scale_phones(std::vector<Group>& groups, std::uint32_t old_total, std::uint
 }  // namespace
 
 LoadedScenario load_scenario(const ScenarioRequest& request) {
-  const Document as_written(read_file(request.file, kMaxScenarioFileBytes), request.file);
+  const auto inputs = request.inputs ? request.inputs : std::make_shared<InputFiles>();
+  const Document as_written(inputs->read(request.file, kMaxScenarioFileBytes), request.file);
   Document document = as_written;
   for (const std::string& setting : request.settings) document.set(setting, "--set " + setting);
   if (request.segments) document.set(fmt::format("segments={}", *request.segments), "--segments");
@@ -138,7 +139,7 @@ LoadedScenario load_scenario(const ScenarioRequest& request) {
   Scenario& scenario = loaded.scenario;
   const auto read = [&](const Document& from, const auto& reader) {
     try {
-      FileAttachments attachments(request.file.parent_path(), loaded.notes);
+      FileAttachments attachments(request.file.parent_path(), *inputs, loaded.notes);
       reader(from.root(), attachments);
     } catch (const BadSetting& error) {
       throw BadInput(from.locate(error));

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <string>
 #include <vector>
@@ -10,6 +11,8 @@
 #include "core/scenario/scenario.h"
 
 namespace layercast::inline scenario {
+
+struct InputFiles;
 
 // A scenario file, and what the command line changes in it.
 struct ScenarioRequest {
@@ -31,6 +34,8 @@ struct ScenarioRequest {
   bool freeze = false;
   // The KEY=VALUE of one point of a sweep, applied after `settings`.
   std::vector<std::string> varied;
+  // Requests that share this read each file once.
+  std::shared_ptr<InputFiles> inputs;
 };
 
 struct LoadedScenario {

@@ -8,6 +8,7 @@
 
 #include "core/base/parallel.h"
 #include "core/planner/report/assessment.h"
+#include "core/scenario/file/input_files.h"
 #include "core/scenario/wording.h"
 #include "os/random_id.h"
 #include "results/verdict/verdict.h"
@@ -46,6 +47,7 @@ Json belief_in(const Scenario& scenario) {
 Sweep::Sweep(ScenarioRequest base, Grid grid, const std::vector<std::string>& options)
     : base_(std::move(base)), grid_(std::move(grid)), settled_(grid_.points()) {
   base_.best_effort = true;
+  base_.inputs = std::make_shared<InputFiles>();
   const Scenario first = load(0).scenario;
   findings_ = {{"name", first.name}, {"options", options}, {"notes", Json::array()}};
   findings_["belief"] = belief_in(first);

@@ -14,7 +14,7 @@ namespace layercast::inline sweep {
 class Sweep {
  public:
   // Loads the scenario of every point, so that a bad one throws BadInput before any work is done.
-  // `options` are those of the command line, for the record.
+  // No file is read again after that. `options` are those of the command line, for the record.
   Sweep(ScenarioRequest base, Grid grid, const std::vector<std::string>& options);
 
   const Grid& grid() const { return grid_; }

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "core/channel/fit/loss_counts.h"
+#include "core/channel/fit/rhythm.h"
 
 namespace layercast::inline channel {
 namespace {
@@ -28,6 +29,9 @@ constexpr double kBlockStep = 1.4;
 constexpr double kBurstStep = 1.08;
 constexpr double kLongestBurstSegments = 4;
 constexpr double kLossStep = 1.25;
+
+// A rhythm is looked for up to this period.
+constexpr double kLongestPeriodSegments = 16;
 
 // How badly the spots treat a segment, by two measures. The quantile is what a plan must
 // survive, but a short trace understates it. The variance in shorter windows needs less data.
@@ -57,7 +61,9 @@ class Severity {
     }
     return std::ranges::all_of(worst_, [&](const auto& worst) {
       const auto& [packets, ms] = worst.first;
-      return LossCounts(model, {packets, ms}).quantile(goal_.plan_for) + 1 >= worst.second;
+      const LossCounts counts(model, {packets, ms});
+      return counts.quantile(goal_.plan_for) + 1 >= worst.second.at_plan_for &&
+             counts.quantile(goal_.promise) + 1 >= worst.second.at_promise;
     });
   }
 
@@ -70,6 +76,11 @@ class Severity {
   }
 
  private:
+  struct Worst {
+    double at_plan_for = 0;
+    double at_promise = 0;
+  };
+
   // A variance taken from n windows is good to a factor of 1 +- sqrt(2 / n). This is the top of
   // its one-sided 95% interval, so a shorter trace gets a more cautious model.
   static double allowance(double windows) { return 1 + 1.645 * std::sqrt(2 / windows); }
@@ -79,7 +90,9 @@ class Severity {
     const double duration_ms = replay.duration_ms(spot);
     for (const std::uint32_t packets : kLayerPackets) {
       const LossCounts counts(spot, replay.interval_ms, {packets, block_ms});
-      raise(worst_[{packets, block_ms}], counts.quantile(1 - kRarer * (1 - goal_.plan_for)));
+      Worst& worst = worst_[{packets, block_ms}];
+      raise(worst.at_plan_for, counts.quantile(1 - kRarer * (1 - goal_.plan_for)));
+      raise(worst.at_promise, counts.quantile(goal_.promise));
       if (packets == kLayerPackets.back()) {
         // Only a short trace needs a shorter window for its variance.
         const double ms = std::min(block_ms, duration_ms / kFewestWindows);
@@ -96,8 +109,8 @@ class Severity {
   }
 
   FitGoal goal_;
-  std::map<double, double> variances_;                        // By the window's length.
-  std::map<std::pair<std::uint32_t, double>, double> worst_;  // By its packets and length.
+  std::map<double, double> variances_;                       // By the window's length.
+  std::map<std::pair<std::uint32_t, double>, Worst> worst_;  // By its packets and length.
   std::vector<LossComparison> comparisons_;
 };
 
@@ -141,6 +154,13 @@ void find_disagreements(const TraceReplay& replay, const FitGoal& goal, TraceFit
   }
   if (fit.loss > round_up(mean_loss)) {
     fit.disagreements.emplace_back("no bursts are bad enough at the mean loss, so loss is raised");
+  }
+  const auto has_period = [&](const auto& spot) {
+    return has_rhythm(*spot, kLongestPeriodSegments * goal.segment_ms / replay.interval_ms);
+  };
+  if (goal.has_true_times && std::ranges::any_of(replay.spots, has_period)) {
+    fit.disagreements.emplace_back(
+        "the losses come in a rhythm, which may meet the same slots of every segment");
   }
   const LossComparison& worst = fit.comparisons.back();
   if (worst.model == worst.packets && worst.replay < worst.packets) {

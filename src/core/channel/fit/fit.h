@@ -19,6 +19,10 @@ struct FitGoal {
   double plan_for = 0.995;
   // The longest that they may have.
   double spread_ms = 0;
+  // A layer that is protected for its whole group is planned for this share instead.
+  double promise = 0.99;
+  // Counts do not say when in its row a packet was lost, so their replay has a false rhythm.
+  bool has_true_times = true;
 };
 
 // Of `packets` spread evenly over a segment, the most that `share` of all segments lose.

@@ -67,14 +67,21 @@ std::vector<LayerSizes> FileAttachments::read_sizes(const Setting& sizes, const 
   const Path file = directory_ / sizes.text();
   std::vector<std::string> names;
   if (columns) {
-    for (const Setting& column : columns.list(kMaxLayers)) names.push_back(column.word());
+    for (const Setting& column : columns.list(kMaxLayers)) names.push_back(column_name(column));
   }
   return read_for(sizes, [&] {
-    return read_sizes_table({read_file(file, kMaxTableFileBytes), file, notes_}, names);
+    return read_sizes_table({inputs_.read(file, kMaxTableFileBytes), file, notes_}, names);
   });
 }
 
 Video FileAttachments::read_files(const Setting& files, std::optional<std::uint32_t> segments) {
+  const std::string key =
+      fmt::format("{} {}", segments.value_or(0), (directory_ / files.text()).string());
+  return inputs_.videos.at(key, [&] { return measure_files(files, segments); });
+}
+
+Video FileAttachments::measure_files(const Setting& files,
+                                     std::optional<std::uint32_t> segments) const {
   const std::string pattern = files.text();
   if (pattern.find("{segment}") == std::string::npos ||
       pattern.find("{layer}") == std::string::npos) {
@@ -103,7 +110,7 @@ Video FileAttachments::read_files(const Setting& files, std::optional<std::uint3
 
 TraceReplay FileAttachments::read_trace(const Setting& trace) {
   const TraceRequest request = read_trace_request(trace, directory_);
-  TraceReplay replay = read_for(trace, [&] { return load_spots(request, notes_); });
+  TraceReplay replay = read_for(trace, [&] { return load_spots(request, inputs_, notes_); });
   for (const auto& spot : replay.spots) trace_packets_ += spot->packets();
   if (trace_packets_ > kMaxTracePackets) {
     trace.refuse("takes the traces past the limit of " + counted(kMaxTracePackets, "packet"));

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "core/base/files.h"
+#include "core/scenario/file/input_files.h"
 #include "core/scenario/schema/schema.h"
 
 namespace layercast::inline scenario {
@@ -12,15 +13,18 @@ namespace layercast::inline scenario {
 class FileAttachments : public Attachments {
  public:
   // Paths are relative to `directory`.
-  FileAttachments(Path directory, std::vector<std::string>& notes)
-      : directory_(std::move(directory)), notes_(notes) {}
+  FileAttachments(Path directory, InputFiles& inputs, std::vector<std::string>& notes)
+      : directory_(std::move(directory)), inputs_(inputs), notes_(notes) {}
 
   std::vector<LayerSizes> read_sizes(const Setting& sizes, const Setting& columns) override;
   Video read_files(const Setting& files, std::optional<std::uint32_t> segments) override;
   TraceReplay read_trace(const Setting& trace) override;
 
  private:
+  Video measure_files(const Setting& files, std::optional<std::uint32_t> segments) const;
+
   Path directory_;
+  InputFiles& inputs_;
   std::vector<std::string>& notes_;
   std::size_t trace_packets_ = 0;
 };

@@ -9,6 +9,7 @@
 
 #include "core/base/error.h"
 #include "core/scenario/limits.h"
+#include "core/scenario/tables/intervals.h"
 #include "core/scenario/wording.h"
 
 namespace layercast::inline scenario {
@@ -43,11 +44,13 @@ void check_length(double packets) {
 }
 
 double packets_per_interval(const TraceFile& file) {
+  if (file.intervals == 0) return 0;
   return static_cast<double>(file.lost.size()) / static_cast<double>(file.intervals);
 }
 
 // Counts may come at several rates, and a replay has one. A slower file's packets last longer.
 std::vector<std::uint8_t> at_rate(const TraceFile& file, double rate) {
+  if (file.intervals == 0) return file.lost;
   std::vector<std::uint8_t> lost(std::llround(rate * static_cast<double>(file.intervals)));
   for (std::size_t packet = 0; packet < lost.size(); ++packet) {
     lost[packet] = file.lost[(2 * packet + 1) * file.lost.size() / (2 * lost.size())];
@@ -65,11 +68,13 @@ TraceOptions read_options(const Setting& trace) {
   TraceOptions options{format};
   if (const Setting column = trace["column"]; column.is_table() && format == TraceFormat::kCounts) {
     column.allow_only({"sent", "lost", "received"});
-    options.counts = column.words();
+    for (const char* count : {"sent", "lost", "received"}) {
+      if (column[count]) options.counts[count] = column_name(column[count]);
+    }
   } else if (column) {
-    options.column = column.word();
+    options.column = column_name(column);
   }
-  if (const Setting skips = trace["skips"]) options.skips = skips.word();
+  if (const Setting skips = trace["skips"]) options.skips = column_name(skips);
   if (const Setting empty = trace["empty"]) {
     constexpr std::array<std::string_view, 3> kMeanings{"lost", "received", "nothing"};
     if (format == TraceFormat::kReceivedSeq) empty.refuse("applies only to flags and counts");
@@ -82,25 +87,38 @@ TraceOptions read_options(const Setting& trace) {
   if (const Setting key = for_format("wrap_bits", kNumbered)) options.wrap_bits = key.whole(2, 53);
   if (const Setting key = for_format("replies", kNumbered)) options.replies = key.flag();
   if (const Setting key = for_format("totals", TraceFormat::kCounts)) options.totals = key.flag();
+  if (const Setting key = trace["short_outages"]) {
+    if (!options.wrap_bits) key.refuse("applies only beside wrap_bits");
+    options.short_outages = key.flag();
+  }
+  if (const Setting key = trace["restarts"]) {
+    if (!trace["joined"] || !trace["joined"].flag()) key.refuse("applies only to joined files");
+    options.restarts = key.flag();
+  }
   return options;
 }
 
-TraceFile read_trace_file(const std::string& path, const TraceOptions& options,
-                          std::vector<std::string>& notes) {
-  const std::string text = read_file(path, kMaxTableFileBytes);
-  if (text.find("icmp_seq=") != std::string::npos) {
-    throw BadInput(path +
-                   ": is a log of ping; cut the numbers out with "
-                   R"(grep -oP 'bytes from.*icmp_seq=\K\d+')");
+TraceFile read_trace_file(const TableFile& file, const TraceOptions& options) {
+  for (std::string_view rest = without_byte_order_mark(file.text); !rest.empty();) {
+    const std::string_view line = take_line(rest);
+    if (line.starts_with('#') || line.find("icmp_seq=") == line.npos) continue;
+    throw BadInput(file.name +
+                   ": is a log of ping; cut out the numbers of its prompt replies with " +
+                   R"(grep -oP 'bytes from.*icmp_seq=\K\d+(?=.*time=\d\d?[. ])')");
   }
-  return read_trace_table({text, path, notes}, options);
+  return read_trace_table(file, options);
 }
 
 }  // namespace
 
+std::string column_name(const Setting& column) {
+  return column.is_number() ? by_number(column.word()) : column.word();
+}
+
 TraceRequest read_trace_request(const Setting& trace, const Path& directory) {
   trace.allow_only({"file", "format", "interval_ms", "column", "where", "sent", "first",
-                    "wrap_bits", "replies", "totals", "joined", "skips", "empty"});
+                    "wrap_bits", "replies", "totals", "joined", "skips", "empty", "restarts",
+                    "short_outages"});
   TraceRequest request{.directory = directory, .options = read_options(trace)};
   for (const Setting& file : trace["file"].list(kMaxTraceFiles))
     request.files.push_back(file.text());
@@ -112,10 +130,13 @@ TraceRequest read_trace_request(const Setting& trace, const Path& directory) {
   return request;
 }
 
-TraceReplay load_spots(const TraceRequest& request, std::vector<std::string>& notes) {
+TraceReplay load_spots(const TraceRequest& request, InputFiles& inputs,
+                       std::vector<std::string>& notes) {
   std::vector<std::string> paths;
   for (const std::string& pattern : request.files) {
-    std::ranges::move(expand(request.directory, pattern), std::back_inserter(paths));
+    const auto matches = [&] { return expand(request.directory, pattern); };
+    std::ranges::copy(inputs.globs.at(request.directory / pattern, matches),
+                      std::back_inserter(paths));
     if (paths.size() > kMaxTraceFiles)
       throw BadInput("the traces pass the limit of " + counted(kMaxTraceFiles, "file"));
   }
@@ -124,16 +145,20 @@ TraceReplay load_spots(const TraceRequest& request, std::vector<std::string>& no
   std::vector<std::string> sources;
   double rate = 0;
   double intervals = 0;
+  double unrated = 0;  // The packets of empty files of counts, which take the others' rate.
   TraceOptions options = request.options;
   options.interval_ms = request.interval_ms;
   for (const std::string& path : paths) {
-    const TraceFile& file = files.emplace_back(read_trace_file(path, options, notes));
-    if (request.joined) options.after = file.last;
+    const TraceFile& file = files.emplace_back(
+        read_trace_file({inputs.read(path, kMaxTableFileBytes), path, notes}, options));
+    if (request.joined) options.after = file.join;
     sources.push_back(path + ", " + file.column);
     rate = std::max(rate, packets_per_interval(file));
     intervals += static_cast<double>(file.intervals);
-    check_length(std::floor(rate * intervals));
+    if (file.intervals == 0) unrated += static_cast<double>(file.lost.size());
+    check_length(std::floor(rate * intervals) + unrated);
   }
+  if (rate == 0) rate = 1;
 
   TraceReplay replay{.interval_ms = request.interval_ms / rate};
   if (replay.interval_ms < kMinIntervalMs || replay.interval_ms > kMaxIntervalMs) {
@@ -143,7 +168,10 @@ TraceReplay load_spots(const TraceRequest& request, std::vector<std::string>& no
   std::vector<std::uint8_t> walk;
   std::string source;
   for (std::size_t i = 0; i < files.size(); ++i) {
+    const std::size_t join = walk.size();
     std::ranges::copy(at_rate(files[i], rate), std::back_inserter(walk));
+    if (options.format == TraceFormat::kCounts && join > 0 && options.restarts != true)
+      join_losses(walk, join, std::llround(rate));
     source += (source.empty() ? "" : "; ") + sources[i];
     if (request.joined && i + 1 < files.size()) continue;
     replay.spots.push_back(

@@ -8,6 +8,7 @@
 
 #include "core/base/files.h"
 #include "core/channel/loss_model.h"
+#include "core/scenario/file/input_files.h"
 #include "core/scenario/schema/setting.h"
 #include "core/scenario/tables/table.h"
 
@@ -28,11 +29,15 @@ struct TraceRequest {
   bool joined = false;
 };
 
+// As a Table takes it. Text is a heading wherever one fits, and a number is a position.
+std::string column_name(const Setting& column);
+
 // Reads a `trace` table, which `fit` makes of its options too. Throws BadSetting.
 TraceRequest read_trace_request(const Setting& trace, const Path& directory);
 
 // A spot for each file, from the lowest mean loss to the highest. Throws BadInput.
-TraceReplay load_spots(const TraceRequest& request, std::vector<std::string>& notes);
+TraceReplay load_spots(const TraceRequest& request, InputFiles& inputs,
+                       std::vector<std::string>& notes);
 
 // One sentence: what was read, how long it lasts and what it loses.
 std::string describe_spot(const LossTrace& spot, const TraceReplay& replay);

@@ -53,6 +53,7 @@ class Setting {
   std::optional<std::string_view> at_most_one_of(std::span<const std::string_view> keys) const;
 
   bool is_list() const { return value_ != nullptr && value_->is_array(); }
+  bool is_number() const { return value_ != nullptr && value_->is_number(); }
   bool is_table() const { return value_ != nullptr && value_->is_object(); }
   // One to `most` items. A single value counts as a list of one.
   std::vector<Setting> list(std::size_t most) const;

@@ -28,7 +28,7 @@ class AbsentRows {
   }
 
   void take_skips(std::size_t column) {
-    const std::optional<Clock> clock = read_clock(table_, column, spans_);
+    const std::optional<Clock> clock = clock_of(column);
     if (!clock)
       table_.refuse(table_.describe(column) + " does not step evenly, so it shows no `skips`");
     for (const Misstep& misstep : clock->missteps) {
@@ -39,12 +39,13 @@ class AbsentRows {
     }
   }
 
-  void refuse_missteps(std::size_t column) const {
-    const std::optional<Clock> clock = read_clock(table_, column, spans_);
+  void refuse_missteps(std::size_t column) {
+    const std::optional<Clock> clock = clock_of(column);
     if (!clock || is_total_of_losses(column)) return;
+    std::string name = table_.name_of(column);
+    if (name.starts_with('#')) name = in_quotes(name);
     const std::string if_sound = fmt::format(
-        R"(If the rows are right as they stand, add where = {{ {} = "!none" }} (--where))",
-        column + 1);
+        R"(If the rows are right as they stand, add where = {{ {} = "!none" }} (--where))", name);
     if (clock->rows_a_tick > 1 && !keeps_time(*clock)) {
       if (is_numbered() || !has_even_sets(column, *clock)) return;
       refuse_misstep(table_, column, {Misstep::Kind::kStands, first_repeat(column)},
@@ -55,10 +56,12 @@ class AbsentRows {
       const std::string remedy =
           misstep.kind != Misstep::Kind::kSkips
               ? "Remove the rows that come twice"
-              : fmt::format("If those were lost, add skips = {0} (--skips {0})", column + 1);
+              : fmt::format("If those were lost, add skips = {0} (--skips {0})", name);
       refuse_misstep(table_, column, misstep, remedy + ". " + if_sound);
     }
   }
+
+  bool is_timed() const { return is_timed_; }
 
   void take_empty_rows() {
     if (is_numbered() || options_.empty == EmptyRow::kNothing) return;
@@ -99,6 +102,28 @@ class AbsentRows {
   };
 
   bool is_numbered() const { return options_.format == TraceFormat::kReceivedSeq; }
+
+  // It runs on from the walk's previous file, unless it starts again.
+  std::optional<Clock> clock_of(std::size_t column) {
+    std::optional<Clock> clock = read_clock(table_, column, spans_);
+    if (!clock) return clock;
+    is_timed_ |= !clock->counts && (clock->rows_a_tick == 1 || keeps_time(*clock));
+    if (spans_.front().place < 0 || spans_.back().place < 0) return clock;
+    const auto reading_at = [&](double place, std::size_t row) {
+      return reading_of(table_.cell(row, column)) + (place - spans_[row].place) * clock->step;
+    };
+    const double end = is_numbered() ? trace_.lost.size() : spans_.size();
+    trace_.join.clocks[column] = reading_at(end, spans_.size() - 1);
+    const auto due = options_.after.clocks.find(column);
+    if (due == options_.after.clocks.end() || options_.restarts == true) return clock;
+    const double leap = (reading_at(0, 0) - due->second) / clock->step;
+    const double missing = std::round(leap - std::max(spans_.front().size - 1, 0.0));
+    if (missing >= clock->rows_a_tick + (clock->rows_a_tick > 1) && missing < 0x1p53) {
+      clock->missteps.insert(clock->missteps.begin(),
+                             {Misstep::Kind::kSkips, 0, static_cast<std::uint64_t>(missing)});
+    }
+    return clock;
+  }
 
   std::size_t losses_in(Range packets) const {
     return std::ranges::count(std::span(trace_.lost).subspan(packets.begin, packets.size()), 1);
@@ -202,15 +227,16 @@ class AbsentRows {
   TraceFile& trace_;
   const std::size_t losses_ = losses_in({0, trace_.lost.size()});
   double packets_a_row_ = 1;
+  bool is_timed_ = false;
   std::vector<RowSpan> spans_;
   std::vector<Addition> added_;
 };
 
 }  // namespace
 
-void settle_absent_rows(const Table& table, std::span<const std::size_t> witnesses,
+bool settle_absent_rows(const Table& table, std::span<const std::size_t> witnesses,
                         const TraceOptions& options, TraceFile& trace) {
-  if (trace.packets.empty() || trace.lost.empty()) return;
+  if (trace.packets.empty() || trace.lost.empty()) return false;
   AbsentRows absent(table, options, trace);
   if (options.skips) {
     absent.take_skips(*table.find(*options.skips));
@@ -219,6 +245,7 @@ void settle_absent_rows(const Table& table, std::span<const std::size_t> witness
     absent.take_empty_rows();
   }
   absent.fill_in();
+  return absent.is_timed();
 }
 
 }  // namespace layercast::inline scenario

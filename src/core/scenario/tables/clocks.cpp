@@ -199,8 +199,9 @@ void refuse_misstep(const Table& table, std::size_t column, const Misstep& misst
                                ? "skips " + counted(misstep.missing, "row")
                            : misstep.kind == Misstep::Kind::kStands ? "stands still"
                                                                     : "goes back";
-  table.refuse(fmt::format("{} {}, from {} to {}. {}", table.describe(column), what,
-                           in_quotes(table.cell(misstep.row - 1, column)),
+  const std::string before =
+      misstep.row > 0 ? in_quotes(table.cell(misstep.row - 1, column)) : "the previous file's end";
+  table.refuse(fmt::format("{} {}, from {} to {}. {}", table.describe(column), what, before,
                            in_quotes(table.cell(misstep.row, column)), remedy),
                misstep.row);
 }

@@ -15,7 +15,8 @@ static auto names_of_counts(const Table& table, const TraceOptions& options) {
   const bool is_whole = !options.counts.empty() || names.size() == table.unread.size();
   if (options.column) names = {{"lost", *options.column}};
   for (const auto& [count, name] : names) {
-    if (auto at = table.find(name); at && mentions(table.headings[*at], "%|pct|percent|rate\\b"))
+    if (auto at = table.find(name);
+        at && mentions(table.label(*at), R"(%|pct|percent|rate\b|\b(ratio|fraction)\b)"))
       table.refuse(in_quotes(name) + " is a percentage, and no count of packets");
   }
   if (is_whole && names.size() > 1) return names;
@@ -54,9 +55,7 @@ static void refuse_doubtful_totals(const Table& table, const CountColumns& colum
   }
 }
 
-// Each row's own packets and losses. A loss may be negative.
-static std::vector<RowCounts> intervals_in(const Table& table, const CountColumns& columns,
-                                           bool are_totals) {
+static std::vector<RowCounts> counts_in(const Table& table, const CountColumns& columns) {
   std::vector<RowCounts> intervals;
   for (std::size_t row = 0; row < table.rows.size(); ++row) {
     const auto count = [&](const char* name) { return table.whole(row, columns.at(name), true); };
@@ -66,16 +65,41 @@ static std::vector<RowCounts> intervals_in(const Table& table, const CountColumn
       table.refuse("sent is not lost plus received; name the two to trust in `column`", row);
     intervals.push_back({sent, lost});
   }
-  if (!are_totals) return intervals;
-  // Totals that began long before the file count from its first row.
-  const bool began_before =
-      intervals.front().sent >= 3 * intervals.back().sent / std::ssize(intervals);
-  RowCounts base = began_before ? intervals.front() : RowCounts();
-  for (RowCounts& interval : intervals) {
-    const RowCounts before = std::exchange(base, interval);
-    interval = {interval.sent - before.sent, interval.lost - before.lost};
-  }
   return intervals;
+}
+
+// Whether the totals count on from those of the walk's previous file.
+static bool runs_on(const Table& table, const RowCounts& first, const TraceOptions& options) {
+  constexpr double kMostRows = 3;
+  const Join& after = options.after;
+  if (!after.totals || options.restarts == true || first.sent < after.totals->sent) return false;
+  const std::int64_t arrived = first.sent - after.totals->sent - (first.lost - after.totals->lost);
+  if (!options.restarts && (arrived < 0 || arrived > kMostRows * after.packets_a_row)) {
+    table.refuse(
+        "is far from the previous file's totals. Say whether they are another count, with "
+        "restarts = true or false (--restarts)",
+        0);
+  }
+  return true;
+}
+
+// Leaves each row its own packets and losses. A loss may be negative.
+static void take_differences(Table& table, std::vector<RowCounts>& rows,
+                             const TraceOptions& options) {
+  RowCounts base;
+  if (runs_on(table, rows.front(), options)) {
+    base = *options.after.totals;
+  } else if (rows.size() > 1 && rows.front().sent > 0 &&
+             rows.front().sent >= 3 * rows.back().sent / std::ssize(rows)) {
+    // They began long before the file, so its first row is no interval.
+    base = rows.front();
+    rows.erase(rows.begin());
+    table.rows.erase(table.rows.begin());
+  }
+  for (RowCounts& row : rows) {
+    const RowCounts before = std::exchange(base, row);
+    row = {row.sent - before.sent, row.lost - before.lost};
+  }
 }
 
 static void leave_out_sums(Table& table, std::vector<RowCounts>& intervals) {
@@ -136,15 +160,18 @@ TraceFile read_counts(Table& table, const TraceOptions& options) {
   CountColumns columns;
   std::string described;
   for (const auto& [count, name] : names_of_counts(table, options)) {
-    const std::string column = table.describe(columns[count] = table.read(name));
+    const std::string column = table.describe(columns[count] = table.read_once(name));
     described = column + (described.empty() ? "" : ", " + described);
   }
   refuse_doubtful_totals(table, columns, options.totals);
-  std::vector<RowCounts> intervals = intervals_in(table, columns, options.totals == true);
+  std::vector<RowCounts> intervals = counts_in(table, columns);
+  const RowCounts last = intervals.back();
+  if (options.totals == true) take_differences(table, intervals, options);
   leave_out_sums(table, intervals);
   take_back_late_packets(table, intervals);
   TraceFile trace = replay_of(std::move(intervals), table, options);
   trace.column = described;
+  if (options.totals == true) trace.join.totals = last;
   return trace;
 }
 

@@ -4,13 +4,41 @@
 #include <cmath>
 #include <functional>
 
+#include "core/scenario/tables/median.h"
+
 namespace layercast::inline scenario {
 namespace {
 
+double usual_packets(const std::vector<RowCounts>& intervals) {
+  std::vector<double> packets;
+  for (const RowCounts& interval : intervals) {
+    if (interval.sent > 0) packets.push_back(interval.sent);
+  }
+  return packets.empty() ? 0 : median(packets);
+}
+
+// The previous piece took its last silent rows for an outage, which this one may count again.
+// Returns how many of those packets are still to come.
+std::int64_t leave_out_presumed_losses(std::vector<RowCounts>& intervals, const Join& after) {
+  const auto first = std::ranges::find_if(intervals, std::identity(), &RowCounts::sent);
+  if (first == intervals.end()) return after.presumed_lost;
+  const std::int64_t surplus = first->sent - std::llround(after.packets_a_row);
+  const std::int64_t twice =
+      std::max<std::int64_t>(0, std::min({after.presumed_lost, surplus, first->lost}));
+  *first = {first->sent - twice, first->lost - twice};
+  return 0;
+}
+
 // The replay has one rate. An outage in which fewer packets were counted, or none, would be too
-// short at that, unless the next rows count them late.
-void lengthen_quiet_outages(std::vector<RowCounts>& intervals, const Table& table,
-                            bool are_totals) {
+// short at that, unless the next rows count them late. Returns the packets added at the end.
+std::int64_t lengthen_quiet_outages(std::vector<RowCounts>& intervals, const Table& table,
+                                    const TraceOptions& options) {
+  // A recording may begin just before its sender does.
+  constexpr std::size_t kMostRowsEarly = 2;
+  const bool are_totals = options.totals == true;
+  const bool runs_on = options.after.packets_a_row > 0 && options.restarts != true;
+  const double at_first = runs_on ? options.after.packets_a_row : usual_packets(intervals);
+  std::int64_t added_at_end = 0;
   constexpr double kQuiet = 0.9;
   constexpr std::size_t kMostRowsLate = 2;
   // At a lower rate, an interval may be silent by chance.
@@ -19,7 +47,7 @@ void lengthen_quiet_outages(std::vector<RowCounts>& intervals, const Table& tabl
   double rows = 0;
   std::size_t silent_inside = 0;
   for (std::size_t row = 0; row < intervals.size();) {
-    const double mean = rows > 0 ? packets / rows : 0;
+    const double mean = rows > 0 ? packets / rows : intervals[row].sent == 0 ? at_first : 0;
     const auto is_quiet = [&](std::size_t at) {
       const auto [sent, lost] = intervals[at];
       const bool falls_silent = at + 1 < intervals.size() && intervals[at + 1].sent == 0;
@@ -40,7 +68,8 @@ void lengthen_quiet_outages(std::vector<RowCounts>& intervals, const Table& tabl
     const bool is_made_up = owed <= (1 - kQuiet) * lacking || (owed < lacking && owed < mean / 2);
     // Totals may have been read twice.
     const bool is_chance = silent > 0 && (owed < kLeastSilence || (are_totals && end == row + 1));
-    const bool is_outage = !is_made_up && (is_last || !is_chance);
+    const bool is_early = rows == 0 && !runs_on && silent + row <= kMostRowsEarly;
+    const bool is_outage = !is_made_up && !is_early && (is_last || !is_chance);
     if (is_outage && is_last && silent > 0) {
       table.note("its last " + counted(silent, "row") +
                  " sent nothing, which is read as an outage");
@@ -52,12 +81,14 @@ void lengthen_quiet_outages(std::vector<RowCounts>& intervals, const Table& tabl
       const std::int64_t more =
           is_outage ? std::llround((mean - interval.sent) * owed / lacking) : 0;
       interval = {interval.sent + more, interval.lost + more};
+      if (is_last) added_at_end += more;
       packets += static_cast<double>(interval.sent);
       rows += packets > 0;
     }
   }
   if (silent_inside > 0)
     table.note(counted(silent_inside, "row") + " sent nothing, which is read as an outage");
+  return added_at_end;
 }
 
 // Which rows have their losses at their end, and not at their start. A row's losses can join those
@@ -93,11 +124,15 @@ TraceFile replay_of(std::vector<RowCounts> intervals, const Table& table,
                     const TraceOptions& options) {
   const std::optional<std::uint32_t> sent = options.sent;
   const bool ends_in_silence = intervals.back().sent == 0;
-  if (std::ranges::max(intervals, {}, &RowCounts::sent).sent == 0 && !sent)
+  if (std::ranges::max(intervals, {}, &RowCounts::sent).sent == 0 && !sent &&
+      options.after.packets_a_row == 0)
     table.refuse("has no packet; if all is lost, give `sent`");
-  lengthen_quiet_outages(intervals, table, options.totals == true);
+  const double usual = usual_packets(intervals);
+  Join join{.packets_a_row = usual > 0 ? usual : options.after.packets_a_row};
+  join.presumed_lost = leave_out_presumed_losses(intervals, options.after);
+  join.presumed_lost += lengthen_quiet_outages(intervals, table, options);
   const std::vector<bool> come_last = losses_come_last(intervals);
-  TraceFile trace{.intervals = intervals.size()};
+  TraceFile trace{.intervals = intervals.size(), .join = join};
   for (std::size_t row = 0; row < intervals.size(); ++row) {
     const auto [packets, lost] = intervals[row];
     const std::size_t begin = trace.lost.size();
@@ -106,6 +141,7 @@ TraceFile replay_of(std::vector<RowCounts> intervals, const Table& table,
     std::fill_n(trace.lost.end() - (come_last[row] ? lost : packets), lost, 1);
     trace.packets.push_back({begin, trace.lost.size()});
   }
+  if (trace.lost.empty() && !sent) table.refuse("has no packet; if all is lost, give `sent`");
   if (!ends_in_silence || !sent) return trace;
   // The last outage is as long as `sent` says.
   while (trace.lost.size() > *sent && trace.lost.back() == 1) trace.lost.pop_back();
@@ -115,6 +151,28 @@ TraceFile replay_of(std::vector<RowCounts> intervals, const Table& table,
                std::min(packets.end, trace.lost.size())};
   }
   return trace;
+}
+
+void join_losses(std::vector<std::uint8_t>& walk, std::size_t join, std::size_t packets_a_row) {
+  constexpr std::size_t kRowsAround = 4;
+  const auto within = [&](std::size_t rows) {
+    const std::size_t before = std::min(join, rows * packets_a_row);
+    const std::size_t after = std::min(walk.size() - join, rows * packets_a_row);
+    return std::span(walk).subspan(join - before, before + after);
+  };
+  const auto longest_outage = [&] {
+    std::size_t longest = 0, run = 0;
+    for (const std::uint8_t lost : within(kRowsAround))
+      longest = std::max(longest, run = lost != 0 ? run + 1 : 0);
+    return longest;
+  };
+  const std::span rows = within(1);
+  const std::vector as_read(rows.begin(), rows.end());
+  const std::size_t longest = longest_outage();
+  const std::size_t middle = std::min(join, packets_a_row);
+  std::ranges::sort(rows.first(middle));
+  std::ranges::sort(rows.subspan(middle), std::greater());
+  if (longest_outage() <= longest) std::ranges::copy(as_read, rows.begin());
 }
 
 }  // namespace layercast::inline scenario

@@ -6,13 +6,11 @@
 
 namespace layercast::inline scenario {
 
-struct RowCounts {
-  std::int64_t sent = 0;
-  std::int64_t lost = 0;
-};
-
 // There is one interval for each of the table's rows, and none loses more than it sent.
 TraceFile replay_of(std::vector<RowCounts> intervals, const Table& table,
                     const TraceOptions& options);
+
+// Moves the losses of the two rows at `join` together, if that makes a longer outage.
+void join_losses(std::vector<std::uint8_t>& walk, std::size_t join, std::size_t packets_a_row);
 
 }  // namespace layercast::inline scenario

@@ -1,5 +1,6 @@
 // Finds the lost packets from the sequence numbers of those that arrived (RFC 3550, appendix A.1).
 #include <bit>
+#include <cmath>
 
 #include "core/scenario/tables/table.h"
 
@@ -29,7 +30,12 @@ struct Sequence {
     if (options.wrap_bits || step(from, numbers[row]) > -kFew) return;
     if (numbers[row] + wrap - from > most || std::ranges::max(numbers) >= wrap) return;
     const std::string key = fmt::format("wrap_bits = {0} (--wrap-bits {0})", bits);
-    table.refuse("the numbers wrap; add " + key + ", or 16 if the sender started again", row);
+    const char* length = bits >= 16 || options.sent
+                             ? ""
+                             : ". Give `sent` too, or short_outages = true (--short-outages) if no "
+                               "outage lasted a turn";
+    table.refuse("the numbers wrap; add " + key + ", or 16 if the sender started again" + length,
+                 row);
   }
 
   // A second stream hands back to the first, and a sender that starts again does not.
@@ -40,7 +46,7 @@ struct Sequence {
     }
     const char* remedies =
         "Remove a stray. For an outage, give a `sent` that covers it, and `wrap_bits` unless 16 "
-        "or 32. If the sender started again, split the file here and give `joined`";
+        "or 32. If the sender started again, split the file here and give `joined` and `restarts`";
     table.refuse(fmt::format("{} is far from {}. {}", numbers[row], from, remedies), row);
   }
 
@@ -65,6 +71,79 @@ struct Sequence {
       std::tie(lowest, highest) = std::minmax({lowest, highest, place});
       if (jump && options.sent <= highest - lowest) refuse_jump(jump->first, jump->second);
     }
+  }
+
+  // The packets lost between the walk's previous file and this one, or less than none where the
+  // two overlap. Nothing if the count starts anew.
+  std::optional<std::int64_t> lost_at_join(std::int64_t front) const {
+    const Join& after = options.after;
+    if (!after.number) return std::nullopt;
+    if (!options.sent && options.restarts != true) refuse_narrow_wrap(*after.number, 0);
+    const std::int64_t wrap = modulus(*after.number | front);
+    const std::int64_t near = std::min(kNear, wrap / 16);
+    const std::int64_t gap =
+        ((front - *after.number - 1 - after.beyond + near) & (wrap - 1)) - near;
+    if (options.restarts == false) return gap;
+    const std::int64_t since_start = front - options.first.value_or(0);
+    // A narrow counter is that low after many an outage.
+    const bool starts_again = since_start >= 0 && since_start < kFew && wrap >= 1 << 16;
+    const std::int64_t most =
+        options.restarts ? near : std::max<std::int64_t>(kMaxDropout, options.sent.value_or(0));
+    if (gap < 0 ? !starts_again : gap < std::min(most, wrap / 2)) return gap;
+    if (starts_again || options.restarts || (options.sent && !options.first)) return std::nullopt;
+    table.refuse(
+        fmt::format("{} is far from {}, where the previous file ends. Check the files' order. If "
+                    "the {} between were lost, add restarts = false (--restarts=false), and if the "
+                    "sender started again, restarts = true",
+                    front, *after.number, counted(gap, "packet")),
+        0);
+  }
+
+  // A counter that turns at 250 would lose six packets in every turn of 256.
+  void refuse_short_turns() const {
+    constexpr double kChance = 1e-4;
+    const std::int64_t wrap = modulus(0), span = highest - lowest + 1, turns = span / wrap;
+    if (!options.wrap_bits || turns < 2 || options.sent >= span) return;
+    const auto [least, most] = std::ranges::minmax(numbers);
+    const std::int64_t unseen = wrap - (most - least + 1);
+    const double loss = 1 - static_cast<double>(numbers.size()) / (span - turns * unseen);
+    if (unseen == 0 || std::pow(std::max(loss, 0.01), turns) > kChance) return;
+    table.refuse(fmt::format(
+        "counts only from {} to {}, in all its {} turns, so it is no counter "
+        "of {} bits. Number the rows without a wrap, or if the rest were lost, give `sent`",
+        least, most, turns, *options.wrap_bits));
+  }
+
+  // The row after the longest gap, and the packets in that.
+  std::pair<std::size_t, std::int64_t> longest_gap() const {
+    std::pair<std::size_t, std::int64_t> longest{0, 0};
+    std::int64_t reached = lowest;
+    for (std::size_t row = 0; row < places.size(); ++row) {
+      if (places[row] > highest) continue;
+      if (places[row] - reached - 1 > longest.second) longest = {row, places[row] - reached - 1};
+      reached = std::max(reached, places[row]);
+    }
+    return longest;
+  }
+
+  // `sent` may show that the longest gap is not what the numbers say. Whole turns that it adds make
+  // the longest outage there, unless the end lacks more.
+  void weigh_against_sent(std::int64_t end) {
+    const auto [row, gap] = longest_gap();
+    const std::int64_t lacking = end - 1 - highest, wrap = modulus(latest);
+    if (gap > 2 * kNear && std::abs(gap + lacking) < kNear) {
+      table.refuse(
+          fmt::format("skips {}, which `sent` has no room for. If the sender started again, "
+                      "split the file here and give `joined` and `restarts`",
+                      counted(gap, "number")),
+          row);
+    }
+    if (lacking < wrap || lacking % wrap >= gap) return;
+    const std::int64_t hidden = lacking - lacking % wrap, from = places[row] - gap;
+    for (std::int64_t& place : places) place += place >= from ? hidden : 0;
+    highest += hidden;
+    table.note(fmt::format("`sent` shows {} more, taken to be lost in the gap before line {}",
+                           counted(hidden, "packet"), table.rows[row].line));
   }
 
   std::vector<std::uint8_t> losses(std::int64_t first, std::int64_t end) const {
@@ -129,37 +208,60 @@ struct Sequence {
 
 TraceFile read_sequence(const Table& table, std::size_t column, const TraceOptions& options) {
   Sequence count{table, options};
-  for (std::size_t row = 0; row < table.rows.size(); ++row)
-    count.numbers.push_back(table.whole(row, column));
-  const std::int64_t front = count.numbers.front(), second = count.numbers[1 % table.rows.size()];
-  auto origin = options.sent && std::abs(count.step(front, second)) > kNear ? second : front;
-  const bool is_later = options.first > origin && options.first <= origin + kMaxDropout;
-  if (options.first && !is_later) origin = *options.first;
-  if (options.after && !options.first && !options.sent) {
-    count.refuse_narrow_wrap(*options.after, 0);
-    const std::int64_t gap = count.step(*options.after, origin);
-    if (gap > 0 && gap <= kMaxDropout) origin = *options.after + 1;
+  for (std::size_t row = 0; row < table.rows.size(); ++row) {
+    const std::int64_t number = count.numbers.emplace_back(table.whole(row, column));
+    if (options.wrap_bits && number >= count.modulus(number))
+      table.refuse(fmt::format("{} has more bits than `wrap_bits` says", number), row);
   }
+  const auto number = [&](std::size_t row) { return count.numbers[row % table.rows.size()]; };
+  const auto is_far = [&](std::size_t row) {
+    return std::abs(count.step(number(0), number(row))) > kNear;
+  };
+  auto origin = options.sent && is_far(1) ? number(1) : number(0);
+  const std::optional<std::int64_t> lead = count.lost_at_join(origin);
+  const bool has_first = options.first && !lead;
+  if (!options.sent && !options.first && !lead && is_far(1) &&
+      (is_far(2) || table.rows.size() == 2))
+    count.refuse_jump(number(0), 1);
+  const std::int64_t ahead = has_first ? count.step(origin, *options.first) : 0;
+  const bool is_later = ahead > 0 && ahead <= kMaxDropout && origin + ahead == options.first;
+  if (has_first && !is_later) origin = *options.first;
   count.latest = origin;
   count.unwrap();
+  count.refuse_short_turns();
   if (!options.sent) {
     const std::int64_t beyond = count.left_out_beyond(column, 1);
     count.highest += beyond;
     count.latest += beyond;
-    if (!options.first)
+    if (!has_first && !lead)
       count.lowest =
           std::min(count.lowest, count.places.front() - count.left_out_beyond(column, -1));
   }
-  // A count from 0 is believed where `sent` bears it out.
-  const bool from_zero = origin + count.lowest >= 0 && origin + count.highest < options.sent;
-  const auto first = options.first ? *options.first - origin : from_zero ? -origin : count.lowest;
+  // A count from 0 is believed where `sent` bears it out, which one that hides turns cannot.
+  const bool hides_turns =
+      options.wrap_bits && options.sent > count.highest - count.lowest + count.modulus(0);
+  const bool from_zero =
+      !hides_turns && origin + count.lowest >= 0 && origin + count.highest < options.sent;
+  auto first = has_first ? *options.first - origin : from_zero ? -origin : count.lowest;
+  if (lead) first = -*lead;
+  if (lead > 0 && options.sent && count.highest - first >= *options.sent) {
+    // Either the recording paused, or `sent` leaves out the gap.
+    const std::int64_t room = std::max<std::int64_t>(*options.sent - count.highest - 1, 0);
+    if (options.restarts == false && *lead > room + kNear)
+      table.refuse("follows " + counted(*lead, "lost packet") + ", which `sent` has no room for",
+                   0);
+    first = -std::min(*lead, room);
+  }
   const auto end = options.sent ? first + *options.sent : std::max(first, count.highest) + 1;
   table.check_limit(end - first, kMaxTracePackets, "packet");
+  if (options.sent && !options.skips) count.weigh_against_sent(end);
+  if (origin + first < 0 && lead) origin += count.modulus(origin);
   const std::string range = fmt::format("packets {} to {}", origin + first, origin + end - 1);
   if (!options.sent || !(options.first || from_zero))
     table.note("assuming that " + range + " were sent; `first` and `sent` count losses beyond");
-  TraceFile trace{
-      .lost = count.losses(first, end), .column = table.describe(column), .last = count.latest};
+  TraceFile trace{.lost = count.losses(first, end),
+                  .column = table.describe(column),
+                  .join = {.number = count.latest, .beyond = end - 1 - count.highest}};
   for (const std::int64_t place : count.places) {
     const auto packet = static_cast<std::uint64_t>(place - first);
     trace.packets.push_back(place >= first && place < end ? Range{packet, packet + 1} : Range{});

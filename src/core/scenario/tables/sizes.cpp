@@ -1,4 +1,5 @@
 #include <numeric>
+#include <regex>
 
 #include "core/coding/plan.h"
 #include "core/scenario/tables/clocks.h"
@@ -8,12 +9,52 @@
 
 namespace layercast::inline scenario {
 
-// In a title, a unit after a number is some other quantity's.
-constexpr auto kTitleUnit = R"((^|[^\w -]|[a-z:|] +)((ki?|kilo|mi?|mega)b(ytes?|its?|ps)?|bits)\b)";
-constexpr auto kHeadingUnit = R"(ki?b|kilo|mega|bps|(\b|_)(mi?b|m?bit|rate|packets|cumul))";
+// Sizes are each layer's own bytes. In a title, a unit after a number is some other quantity's.
+static void refuse_other_units(const Table& table, std::size_t column) {
+  constexpr auto kAnywhere = R"(\b(ki?|mi?|kilo|mega) ?b(ytes?|its?|ps)?\b|\b(bits|bps|bit/s)\b)";
+  constexpr auto kInHeading =
+      R"(ki?b(ytes?|its?)?\b|kilo|mega|bps|bitrate|bits\b|%|\b(bit|rate|packets|pkts?\s*$|cumul))";
+  static const std::regex kLayer(R"(\b(layer|l)[ _]?\d+)", std::regex::icase);
+  static const std::regex kQuantity(R"((^|[^a-z\d])\d[\d.,]* ?-?[a-z]+(/s)?)", std::regex::icase);
+  bool is_other =
+      mentions(table.label(column), kAnywhere) || mentions(table.label(column), kInHeading);
+  for (std::string_view rest = table.remarks; !rest.empty() && !is_other;) {
+    const std::string line(take_line(rest).substr(0, 1024));
+    const std::string unnumbered = std::regex_replace(line, kLayer, "layer ");
+    is_other = mentions(in_words(std::regex_replace(unnumbered, kQuantity, " ")), kAnywhere);
+  }
+  if (is_other)
+    table.refuse("a title or heading gives kB or another unit; sizes are each layer's own bytes");
+}
+
+// As pandas writes them for a frame without names. No segment has layers of 0, 1 and 2 bytes.
+static bool is_headed_by_numbers(const Table& table) {
+  constexpr double kLeastBytes = 60;
+  if (table.rows.size() < 2 || !table.headings.back().empty()) return false;
+  const double first = value_of(table.cell(0, 0));
+  double most = 0;
+  for (std::size_t column = 0; column < table.headings.size(); ++column) {
+    if (value_of(table.cell(0, column)) != first + column) return false;
+    most = std::max(most, value_of(table.cell(1, column)));
+  }
+  return first <= 1 && most > kLeastBytes;
+}
+
+static bool has_column_of_sums(const Table& table) {
+  return table.unread.size() > 2 && std::ranges::any_of(table.unread, [&](std::size_t total) {
+           for (std::size_t row = 0; row < table.rows.size(); ++row) {
+             double sum = 0;
+             for (const std::size_t column : table.unread) sum += value_of(table.cell(row, column));
+             if (sum != 2 * value_of(table.cell(row, total))) return false;
+           }
+           return true;
+         });
+}
 
 static std::vector<std::string> names_of_layers(const Table& table) {
   constexpr std::size_t kMostFrames = 60, kFewRows = 8, kReordering = 4;
+  table.check_limit(table.unread.size(), kMaxTableColumns, "column");
+  const bool is_doubtful = table.may_hide_headings() || has_column_of_sums(table);
   std::vector<std::string> names;
   for (const std::size_t column : table.unread) {
     double peak = 0;
@@ -21,9 +62,9 @@ static std::vector<std::string> names_of_layers(const Table& table) {
       peak = std::max(peak, value_of(table.cell(row, column)));
     // Flags and frame rates stay small, and times rise.
     const bool is_other = (peak > 0 && peak <= kMostFrames) || table.rises(column, kReordering);
-    const bool is_bare =
-        table.headings[column].empty() && (table.rows.size() < kFewRows || !is_other);
-    names.push_back(is_bare ? to_text(column + 1) : "layer" + to_text(names.size() + 1));
+    const bool is_bare = table.headings[column].empty() && !is_doubtful &&
+                         (table.rows.size() < kFewRows || !is_other);
+    names.push_back(is_bare ? table.name_of(column) : "layer" + to_text(names.size() + 1));
   }
   if (!names.empty() && std::ranges::all_of(names, [&](auto& name) { return !!table.find(name); }))
     return names;
@@ -76,7 +117,9 @@ static void refuse_other_rows(const Table& table, const std::vector<LayerSizes>&
   }
 }
 
-std::vector<LayerSizes> read_sizes_table(Table table, std::vector<std::string> names) {
+std::vector<LayerSizes> read_sizes_table(const TableFile& file, std::vector<std::string> names) {
+  Table table(file, names.empty() ? std::vector<std::string>{"layer1"} : names);
+  if (is_headed_by_numbers(table)) table.raise_first_row();
   const std::size_t rows = table.rows.size();
   if (rows == 0) table.refuse("has no row of numbers");
   table.check_limit(rows, kMaxSizeRows, "row");
@@ -86,6 +129,7 @@ std::vector<LayerSizes> read_sizes_table(Table table, std::vector<std::string> n
   const bool counts = first <= 1 && value_of(table.cell(1 % rows, 0)) == first + 1;
   const bool numbered = table.find("segment") ? first >= 0 : counts && table.headings[0].empty();
   if (numbered) std::erase(table.unread, index);
+  if (numbered && (rows > 2 || table.find("segment"))) table.read_once(table.name_of(index));
   for (std::size_t row = 1; numbered && row < rows; ++row) {
     if (table.whole(row, index) != table.whole(row - 1, index) + 1)
       table.refuse("is not the next segment; give one row a segment, in order", row);
@@ -95,9 +139,8 @@ std::vector<LayerSizes> read_sizes_table(Table table, std::vector<std::string> n
 
   std::vector<LayerSizes> sizes(rows);
   for (const std::string& name : names) {
-    const std::size_t column = table.read(name);
-    if (mentions(table.headings[column], kHeadingUnit) || mentions(table.remarks, kTitleUnit))
-      table.refuse("a title or heading gives kB or another unit; sizes are each layer's own bytes");
+    const std::size_t column = table.read_once(name);
+    refuse_other_units(table, column);
     for (std::size_t row = 0; row < rows; ++row) {
       table.check_limit(table.whole(row, column), UINT32_MAX, "byte");
       sizes[row].emplace_back(table.whole(row, column));

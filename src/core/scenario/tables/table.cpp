@@ -10,8 +10,7 @@
 
 namespace layercast::inline scenario {
 
-constexpr std::size_t kSampleBytes = 1 << 16, kRowsShown = 4, kFewValues = 8;
-constexpr const char* kUnits = R"(^\W*(([mu]?s|dbm?|count|[km]?(b|bytes|bits?|bps))\b\W*)*$)";
+constexpr std::size_t kSampleBytes = 1 << 16, kSampleRows = 1000, kRowsShown = 4, kFewValues = 8;
 
 double value_of(std::string_view cell) {
   std::string text = lower_case(cell);
@@ -25,17 +24,14 @@ bool mentions(std::string_view text, const char* pattern) {
   return std::regex_search(lower_case(text.substr(0, 4096)), std::regex(pattern));
 }
 
-static bool is_value(std::string_view cell) {
-  if (cell.empty() || cell.front() == ',' || cell.back() == ',') return false;
-  return cell.find_first_not_of("0123456789.,") == cell.npos || std::isfinite(value_of(cell));
-}
-
-Table::Table(std::string_view text, std::string name, std::vector<std::string>& add_notes_to)
-    : file(std::move(name)), notes(add_notes_to) {
+Table::Table(const TableFile& source, std::span<const std::string> names)
+    : file(source.name), notes(source.notes) {
+  std::string_view text = source.text;
   if (text.find('\0') != text.npos) refuse("is UTF-16 or not text at all; save it as CSV in UTF-8");
   text = without_byte_order_mark(text);
   const std::size_t last = text.find_last_not_of(" \r\n");
   if (text.starts_with('[') && text.find(']') == last) text = text.substr(1, last - 1);
+  heading_line_ = find_heading_line(text.substr(0, kSampleBytes), names);
   // The separator sets the most values apart. Blanks count for less, as they also part words.
   const auto score = [&](char separator) {
     split(text.substr(0, kSampleBytes), separator);
@@ -46,9 +42,17 @@ Table::Table(std::string_view text, std::string name, std::vector<std::string>& 
     }
     return sum;
   };
-  if (!split(text, std::ranges::max(std::string_view(";\t|, "), {}, score)))
+  const std::string_view separators = heading_line_ ? heading_line_->separators : kSeparators;
+  if (!split(text, std::ranges::max(separators, {}, score)))
     refuse("has a stray quote; remove it, or double it inside a quoted cell", rows.size() - 1);
   take_headings();
+  for (std::size_t row = 0; row < std::min(rows.size(), kSampleRows); ++row) {
+    for (std::size_t column = 0; column < rows[row].cells; ++column) {
+      const std::string_view number = cell(row, column);
+      const std::size_t mark = number.find_first_not_of("0123456789");
+      if (mark > 3 && mark + 4 == number.size() && is_value(number)) decimal_mark_ = number[mark];
+    }
+  }
 }
 
 // Returns false at a stray quote, which is then in the last row.
@@ -72,11 +76,10 @@ bool Table::split(std::string_view text, char separator) {
 
   bool quoted = false;
   for (std::uint32_t number = 1; !text.empty(); ++number) {
-    const std::string_view line = text.substr(0, text.find_first_of("\r\n"));
-    text.remove_prefix(line.size());
-    text.remove_prefix(text.starts_with("\r\n") ? 2 : !text.empty());
-    // A spreadsheet's #N/A or #REF! is a broken value, and no comment.
-    if (!quoted && line.starts_with('#') && !mentions(line, "^#(n/a|n[/.]?[vd]\\b|[a-z/0]+[!?])")) {
+    std::string_view line = take_line(text);
+    if (heading_line_ && number == heading_line_->number) {
+      line.remove_prefix(heading_line_->begin);
+    } else if (!quoted && is_comment(line)) {
       remarks.append(line) += '\n';
       continue;
     }
@@ -99,35 +102,118 @@ bool Table::split(std::string_view text, char separator) {
   return !quoted;
 }
 
-void Table::take_headings() {
+// Whether its numbers could be among those below it. Numbers that head columns seldom could.
+bool Table::is_like_the_next(std::size_t row) const {
+  bool counts = true;
+  for (std::size_t column = 1; column < rows[row].cells; ++column) {
+    const double value = std::abs(value_of(cell(row, column)));
+    double least = INFINITY, most = 0;
+    for (std::size_t next = row + 1; next < std::min(rows.size(), row + kSampleRows); ++next) {
+      least = std::fmin(least, std::abs(value_of(cell(next, column))));
+      most = std::fmax(most, std::abs(value_of(cell(next, column))));
+    }
+    if (most >= least && !(2 * value + 1 >= least && value <= 2 * most)) return false;
+    counts &= value - value_of(cell(row, 1)) == column - 1;
+  }
+  return !counts || rows[row].cells < 3 || value_of(cell(row, 1)) > 1;
+}
+
+bool Table::holds_values(std::size_t row) const {
+  const std::size_t next = std::min(row + 1, rows.size() - 1);
+  if (lower_case(cell(row, 0)) == "no" && to_number<double>(cell(next, 0))) return false;
+  if (is_value(cell(row, 0))) return true;
   // A title may have a number in it too, but then the next row is not like it.
-  const auto has_values = [&](std::size_t row) {
-    const std::size_t next = std::min(row + 1, rows.size() - 1);
-    bool alike = false;
-    for (std::size_t i = 1; i < rows[row].cells; ++i)
-      alike |= is_value(cell(row, i)) && is_value(cell(next, i));
-    if (lower_case(cell(row, 0)) == "no" && to_number<double>(cell(next, 0))) return false;
-    return is_value(cell(row, 0)) || (alike && (row > 0 || !is_value(cell(next, 0))));
+  bool alike = false;
+  for (std::size_t i = 1; i < rows[row].cells; ++i)
+    alike |= is_value(cell(row, i)) && is_value(cell(next, i));
+  if (!alike || !is_value(cell(next, 0))) return alike;
+  const bool is_headed = row > 0 && rows[row - 1].cells >= rows[row].cells && separator_ != ' ';
+  return is_headed || is_broken_value(cell(row, 0)) || is_like_the_next(row);
+}
+
+// Where the headings are known, one unit tells the row. Elsewhere it could be theirs.
+bool Table::holds_units(std::size_t row, bool is_under_headings) const {
+  bool any = false, all = true;
+  for (std::size_t column = 0; column < std::min<std::size_t>(rows[row].cells, kMaxTableColumns);
+       ++column) {
+    const std::string_view text = cell(row, column);
+    if (is_value(text)) return false;
+    const bool fits = is_unit(text);
+    // Dashes stand for no unit, but a lone one for no value.
+    any |= fits && !text.empty() && (!is_broken_value(text) || (text == "-" && column > 0));
+    all &= fits;
+  }
+  return any && (all || is_under_headings);
+}
+
+void Table::take_headings() {
+  const auto is_broken = [&](std::size_t row) {
+    for (std::size_t column = 0; column < rows[row].cells; ++column) {
+      if (!cell(row, column).empty() && !is_broken_value(cell(row, column))) return false;
+    }
+    return true;
   };
-  std::size_t first = 0, width = 0;
-  while (first < rows.size() && !has_values(first)) ++first;
-  if (first == rows.size() && first > 1) refuse("has words in it, but no row of numbers");
+  const std::size_t named =
+      heading_line_ ? std::ranges::find(rows, heading_line_->number, &Row::line) - rows.begin()
+                    : rows.size();
+  const bool is_named = named < rows.size();
+  std::size_t first = is_named ? named + 1 : 0, width = 0, top = named;
+  while (first < rows.size() && !holds_values(first)) ++first;
+  if (first == rows.size() && first > 1 && !is_named)
+    refuse("has words in it, but no row of numbers");
   for (std::size_t row = first; row < rows.size(); ++row)
     width = std::max<std::size_t>(width, rows[row].cells);
-  const std::size_t top =
-      first - (first > 1 && mentions(cell(first - 1, 0, width), kUnits) ? 2 : 1);
-  const bool headed = first > 0 && (separator_ == ' ' ? rows[top].cells == width
-                                                      : rows[top].cells > 1 || width == 1);
-  for (std::size_t row = 0; row < first; ++row)
-    remarks.append(headed && row == top ? "" : cell(row, 0, kMaxTableColumns)) += '\n';
+  if (is_named) {
+    // Under the headings come only their units, or a remark.
+    first = top + 1;
+    const bool is_remark = first < rows.size() && width > 1 && rows[first].cells == 1 &&
+                           !is_value(cell(first, 0)) && !is_broken(first);
+    first += first < rows.size() && (is_remark || holds_units(first, true));
+  } else {
+    // No title or heading is the same as the row above it.
+    const auto whole_row = [&](std::size_t row) { return cell(row, 0, kMaxTableColumns); };
+    const std::size_t values = first;
+    while (first > 1 && whole_row(first - 2) == whole_row(values - 1)) --first;
+    if (first < values) --first;
+    while (first > 0 && is_broken(first - 1)) --first;
+    const bool has_units =
+        first > 1 && holds_units(first - 1, false) && (rows[first - 2].cells > 1 || width == 1);
+    top = first - (has_units ? 2 : 1);
+  }
+  const bool headed =
+      is_named || (first > 0 && (separator_ == ' ' ? rows[top].cells == width
+                                                   : rows[top].cells > 1 || width == 1));
+  const bool has_units = headed && top + 2 == first && rows[top + 1].cells > 1;
+  for (std::size_t row = 0; row < first; ++row) {
+    if (!headed || (row != top && (row < top || !has_units)))
+      remarks.append(cell(row, 0, kMaxTableColumns)) += '\n';
+  }
   headings.resize(headed ? rows[top].cells : width);
+  units_.resize(headings.size());
   for (std::size_t column = 0; column < headings.size(); ++column) {
     if (headed) headings[column] = cell(top, column);
+    if (has_units) units_[column] = cell(top + 1, column);
     std::size_t row = first;
     while (row < rows.size() && cell(row, column).empty()) ++row;
     if (row < rows.size() || !headings[column].empty()) unread.push_back(column);
   }
   rows.erase(rows.begin(), rows.begin() + static_cast<std::ptrdiff_t>(first));
+}
+
+void Table::raise_first_row() {
+  for (std::size_t column = 0; column < headings.size(); ++column)
+    headings[column] = cell(0, column);
+  rows.erase(rows.begin());
+}
+
+bool Table::may_hide_headings() const {
+  for (std::string_view rest = remarks; !rest.empty() && headings.size() > 1;) {
+    const std::string_view line = take_line(rest);
+    // A comment is kept as it was written, and a title by its cells.
+    const char separator = line.starts_with('#') ? separator_ : '|';
+    if (std::ranges::count(line, separator) + 1 >= std::ssize(headings)) return true;
+  }
+  return false;
 }
 
 std::string_view Table::cell(std::size_t row, std::size_t column, std::size_t most) const {
@@ -144,7 +230,10 @@ std::int64_t Table::whole(std::size_t row, std::size_t column, bool may_be_negat
   const std::string_view text = cell(row, column);
   const double number = value_of(text);
   // 1.200 means two different numbers.
-  const bool grouped = text.size() > 4 && text.end()[-4] < '0' && mentions(text, R"(\d\W+\d{3}$)");
+  const bool is_decimal =
+      text.size() > 4 && text.end()[-4] == decimal_mark_ && std::isfinite(number);
+  const bool grouped = text.size() > 4 && text.end()[-4] < '0' && !is_decimal &&
+                       mentions(text, R"(^-?[1-9]\d{0,2}(\W+\d{3})+$)");
   const bool fits = std::abs(number) <= 0x1p53 && (number >= 0 || may_be_negative);
   if (fits && !grouped && std::trunc(number) == number) return std::llround(number);
   if (text == "null") refuse("is null, so nothing was counted; iperf3 counts with -R", row);
@@ -162,12 +251,29 @@ bool Table::rises(std::size_t column, std::size_t lag) const {
 }
 
 std::optional<std::size_t> Table::find(std::string_view name) const {
-  static const std::regex spacing("[ _]");
-  const auto fold = [](auto text) { return std::regex_replace(lower_case(text), spacing, ""); };
-  const auto is_named = [&](std::string_view heading) { return fold(heading) == fold(name); };
-  if (auto n = to_number<std::size_t>(name); n > 0 && n <= headings.size()) return *n - 1;
-  if (std::ranges::count_if(headings, is_named) != 1) return std::nullopt;
-  return std::ranges::find_if(headings, is_named) - headings.begin();
+  const auto is_named = [&](std::string_view heading) { return is_same_name(heading, name); };
+  const auto named = std::ranges::count_if(headings, is_named);
+  if (named == 1) return std::ranges::find_if(headings, is_named) - headings.begin();
+  const auto number = to_number<std::size_t>(name.substr(name.starts_with('#')));
+  if (named == 0 && number > 0 && number <= headings.size()) return *number - 1;
+  return std::nullopt;
+}
+
+std::string Table::name_of(std::size_t column) const {
+  const std::string number = std::to_string(column + 1);
+  return find(number) == column ? number : by_number(number);
+}
+
+std::string Table::label(std::size_t column) const {
+  return in_words(headings[column] + " " + units_[column]);
+}
+
+std::size_t Table::read_once(std::string_view name) {
+  const std::size_t column = read(name);
+  if (std::ranges::count(quantities_, column) > 0)
+    ask(describe(column) + " would be read twice", "Name each column once, by its heading.");
+  quantities_.push_back(column);
+  return column;
 }
 
 std::size_t Table::read(std::string_view name) {

@@ -9,6 +9,7 @@
 #include "core/base/ranges.h"
 #include "core/scenario/limits.h"
 #include "core/scenario/scenario.h"
+#include "core/scenario/tables/headings.h"
 #include "core/scenario/wording.h"
 
 namespace layercast::inline scenario {
@@ -18,6 +19,15 @@ double value_of(std::string_view cell);
 // Whether the regular expression occurs in the text, in any case.
 bool mentions(std::string_view text, const char* pattern);
 
+// A name that is a column's number from 1, even where another column has that for its heading.
+inline std::string by_number(std::string_view number) { return fmt::format("#{}", number); }
+
+struct TableFile {
+  std::string_view text;
+  std::string name;
+  std::vector<std::string>& notes;  // Reading adds to them.
+};
+
 // A file's rows of values, and the headings above them. It refuses by throwing BadInput.
 struct Table {
   struct Row {
@@ -26,16 +36,28 @@ struct Table {
     std::uint32_t empty_before = 0;  // The rows with nothing in them, since the last of those.
   };
 
-  Table(std::string_view text, std::string name, std::vector<std::string>& add_notes_to);
+  // A row or comment that has one of the `names` holds the headings.
+  Table(const TableFile& source, std::span<const std::string> names);
+
+  // Makes headings of the first row of values.
+  void raise_first_row();
 
   std::string_view cell(std::size_t row, std::size_t column, std::size_t most = 1) const;
   std::string_view cell(const Row& row, std::size_t column, std::size_t most = 1) const;
   std::int64_t whole(std::size_t row, std::size_t column, bool may_be_negative = false) const;
   // Whether it rises over four times as often as it falls, from `lag` rows before.
   bool rises(std::size_t column, std::size_t lag = 1) const;
-  // By heading, in any case and spacing, or by number from 1. read() takes it out of `unread`.
+  // By heading, in any case and spacing, or else by number from 1. read() takes it out of `unread`.
   std::optional<std::size_t> find(std::string_view name) const;
   std::size_t read(std::string_view name);
+  // The same for one of several quantities, no two of which may share a column.
+  std::size_t read_once(std::string_view name);
+  // What find() takes for it.
+  std::string name_of(std::size_t column) const;
+  // The words of its heading, and of its cell in the row of units.
+  std::string label(std::size_t column) const;
+  // Whether a title or comment has a cell for each column, as headings would.
+  bool may_hide_headings() const;
 
   std::string describe(std::size_t column) const;
   std::string survey() const;  // The unread columns, each with its values if they are few.
@@ -51,25 +73,51 @@ struct Table {
   std::vector<Row> left_out;  // By `where`.
   std::uint32_t empty_at_end = 0;
   std::vector<std::string> headings;  // Empty for a column that has none.
-  std::string remarks;                // Titles, comments and units.
+  std::string remarks;                // Titles and comments.
   std::vector<std::size_t> unread;    // At first, all columns that hold anything.
 
  private:
   bool split(std::string_view text, char separator);
+  bool is_like_the_next(std::size_t row) const;
+  bool holds_values(std::size_t row) const;
+  bool holds_units(std::size_t row, bool is_under_headings) const;
   void take_headings();
 
+  std::optional<HeadingLine> heading_line_;
+  std::vector<std::string> units_;
+  std::vector<std::size_t> quantities_;
   char separator_ = 0;
-  std::string cells_;  // Each ends in a bar, so that `most` of them can be shown together.
+  char decimal_mark_ = 0;  // Where a number such as 37500.000 shows it.
+  std::string cells_;      // Each ends in a bar, so that `most` of them can be shown together.
   std::vector<std::uint32_t> starts_;
 };
 
 // Each layer's own bytes, one row a segment, and at least one. `names` are the layers' columns.
-std::vector<LayerSizes> read_sizes_table(Table table, std::vector<std::string> names);
+std::vector<LayerSizes> read_sizes_table(const TableFile& file, std::vector<std::string> names);
 
 enum class TraceFormat { kReceivedSeq, kOneIsLost, kZeroIsLost, kCounts };
 
+struct RowCounts {
+  std::int64_t sent = 0;
+  std::int64_t lost = 0;
+};
+
 // What an empty row or flag stands for.
 enum class EmptyRow { kLost, kReceived, kNothing };
+
+// What a piece of a walk hands on to the next.
+struct Join {
+  // The latest sequence number, and the packets that `sent` added after it.
+  std::optional<std::int64_t> number;
+  std::int64_t beyond = 0;
+  // Of counts: the last row of totals, the usual row, and the packets that silent rows at the end
+  // were taken to have lost. The next piece may count those late.
+  std::optional<RowCounts> totals;
+  double packets_a_row = 0;
+  std::int64_t presumed_lost = 0;
+  // What each column that steps evenly would read in one more row.
+  std::map<std::size_t, double> clocks;
+};
 
 // The keys of a trace, which docs/traces.md explains.
 struct TraceOptions {
@@ -79,20 +127,21 @@ struct TraceOptions {
   double interval_ms = 0;
   std::map<std::string, std::string> counts, where;  // `counts` is a `column` that is a table.
   std::optional<std::uint32_t> sent, first, wrap_bits;
-  std::optional<bool> totals, replies;
-  std::optional<std::int64_t> after;  // The last number of the walk's previous file.
+  std::optional<bool> totals, replies, restarts;
+  bool short_outages = false;
+  Join after;  // From the walk's previous file.
 };
 
 struct TraceFile {
   std::vector<std::uint8_t> lost;       // 1 for each packet lost. Never empty.
   std::string column;                   // What was read, in words.
-  std::size_t intervals = lost.size();  // Or the rows of counts.
-  std::optional<std::int64_t> last;     // The latest sequence number.
+  std::size_t intervals = lost.size();  // Or the rows of counts, and 0 if it has none.
+  Join join;
   // For each of the table's rows, its packets in `lost`. None for one that was left out.
   std::vector<Range> packets;
 };
 
-TraceFile read_trace_table(Table table, const TraceOptions& options);
+TraceFile read_trace_table(const TableFile& file, const TraceOptions& options);
 TraceFile read_sequence(const Table& table, std::size_t column, const TraceOptions& options);
 TraceFile read_counts(Table& table, const TraceOptions& options);
 

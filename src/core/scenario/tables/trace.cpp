@@ -37,7 +37,7 @@ static std::size_t read_column(Table& table, const TraceOptions& options, bool h
     return 0;
   }
   if (options.column) return table.read(*options.column);
-  if (table.unread.size() == 1) return table.read(std::to_string(table.unread.front() + 1));
+  if (table.unread.size() == 1) return table.read(table.name_of(table.unread.front()));
   table.ask("has columns that its format does not read",
             "Add column = \"HEADING\" (--column), or its number, or \"*\" for all cells as a list."
             "\nIf only some rows belong, add where = { HEADING = \"VALUE\" } (--where) too.");
@@ -54,6 +54,7 @@ static TraceFile read_packets(Table& table, const TraceOptions& options) {
   TraceFile trace{.column = table.describe(column)};
   std::vector<std::uint8_t>& lost = trace.lost;
   bool is_packed = false;
+  bool has_lone_flags = false;
   for (std::size_t row = 0; row < table.rows.size(); ++row) {
     const std::string_view cell = table.cell(row, column);
     const std::size_t begin = lost.size();
@@ -66,6 +67,9 @@ static TraceFile read_packets(Table& table, const TraceOptions& options) {
     } else if (table.headings.size() == 1 && cell.find_first_not_of("01") == cell.npos) {
       for (const char digit : cell) lost.push_back((digit == '1') == one_is_lost);
       is_packed |= cell.size() > 1;
+      has_lone_flags |= cell.size() == 1 && row + 1 < table.rows.size();
+      if (is_packed && has_lone_flags)
+        table.refuse("expected only 0 and 1, one in each row or packed in all", row);
     } else if (const double flag = value_of(cell); flag == 0 || flag == 1) {
       lost.push_back((flag == 1) == one_is_lost);
     } else {
@@ -95,9 +99,38 @@ static std::vector<std::size_t> select_rows(Table& table, const TraceOptions& op
   return thinned;
 }
 
-TraceFile read_trace_table(Table table, const TraceOptions& options) {
-  if (table.rows.empty() && !options.sent) table.refuse("is empty; if all is lost, give `sent`");
-  if (table.rows.empty()) return {std::vector<std::uint8_t>(*options.sent, 1), "empty"};
+// The headings that the user named, or else those that the format is known by.
+static std::vector<std::string> names_in(const TraceOptions& options) {
+  std::vector<std::string> names;
+  if (options.column) names.push_back(*options.column);
+  for (const auto& [count, name] : options.counts) names.push_back(name);
+  if (names.empty()) names = {"seq", "sent", "lost", "received"};
+  if (options.skips) names.push_back(*options.skips);
+  for (const auto& [name, value] : options.where) names.push_back(name);
+  return names;
+}
+
+static TraceFile all_lost(const Table& table, const TraceOptions& options) {
+  if (!options.sent) table.refuse("is empty; if all is lost, give `sent`");
+  TraceFile trace{std::vector<std::uint8_t>(*options.sent, 1), "empty"};
+  if (options.format == TraceFormat::kCounts) trace.intervals = 0;
+  trace.join = {.number = options.after.number, .beyond = options.after.beyond + *options.sent};
+  return trace;
+}
+
+// A narrow counter reads the same after an outage that is longer by a whole turn.
+static void refuse_unseen_turns(const Table& table, const TraceOptions& options) {
+  if (options.wrap_bits.value_or(16) >= 16 || options.sent || options.short_outages) return;
+  const std::int64_t turn = 1LL << *options.wrap_bits;
+  table.refuse(fmt::format(
+      "the numbers come round every {} packets, or {} s, so they hide most of a longer outage. "
+      "Give `sent` (--sent), or if no outage was that long, short_outages = true (--short-outages)",
+      turn, to_text(turn * options.interval_ms / 1000)));
+}
+
+TraceFile read_trace_table(const TableFile& file, const TraceOptions& options) {
+  Table table(file, names_in(options));
+  if (table.rows.empty()) return all_lost(table, options);
   std::vector<std::size_t> witnesses = select_rows(table, options);
   if (options.skips) table.read(*options.skips);
   TraceFile trace = options.format == TraceFormat::kCounts ? read_counts(table, options)
@@ -108,7 +141,7 @@ TraceFile read_trace_table(Table table, const TraceOptions& options) {
     for (const std::size_t column : witnesses)
       refuse_marks(table, column, std::ranges::count(trace.lost, 1));
   }
-  settle_absent_rows(table, table.unread, options, trace);
+  if (!settle_absent_rows(table, table.unread, options, trace)) refuse_unseen_turns(table, options);
   trace.packets = std::vector<Range>();
   if (options.sent && options.sent != trace.lost.size())
     table.refuse(fmt::format("has {} packets, but `sent` is {}", trace.lost.size(), *options.sent));

@@ -4,6 +4,7 @@
 
 #include "core/channel/block_sampler.h"
 #include "core/channel/fit/loss_counts.h"
+#include "core/channel/fit/rhythm.h"
 #include "core/channel/reception.h"
 
 namespace layercast {
@@ -137,6 +138,33 @@ TEST(Fit, RaisesTheLossWhereNoBurstsAreBadEnough) {
 TEST(Fit, SaysWhenItsTotalFadesMakeAPlanImpossible) {
   const TraceFit fit = fit_of(record({GilbertElliott{0.005, 0.005, 0, 0.95}}, 100'000, 10), 10);
   EXPECT_THAT(fit.disagreements, Contains(HasSubstr("no budget will do")));
+}
+
+TEST(Fit, SaysThatARhythmIsNotLikeItsModel) {
+  for (const auto& [period, outage] : {std::pair(8, 1), {100, 10}, {250, 3}}) {
+    std::vector<std::uint8_t> lost = record({IndependentLoss{{0.02, 0.02}}}, 60'000, 10);
+    for (auto at = lost.begin(); at != lost.end(); at += period) std::fill_n(at, outage, 1);
+    EXPECT_THAT(fit_of(lost, 10).disagreements, Contains(HasSubstr("rhythm"))) << period;
+  }
+}
+
+TEST(Fit, FindsNoRhythmInBursts) {
+  for (const double burst_ms : {10, 100, 1000}) {
+    for (const double loss : {0.003, 0.03, 0.3}) {
+      for (std::uint32_t phone = 0; phone < 20; ++phone) {
+        const LossTrace trace(record({TimedBursts{{loss, loss}, burst_ms}}, 15'000, 20, phone));
+        EXPECT_FALSE(has_rhythm(trace, 800)) << burst_ms << " " << loss << " " << phone;
+      }
+    }
+  }
+}
+
+TEST(Fit, IsSafeAtThePromiseAsWellAsAtPlanFor) {
+  std::vector<std::uint8_t> lost = record({IndependentLoss{{0.02, 0.02}}}, 120'000, 10);
+  for (auto at = lost.begin(); at != lost.end(); at += 3000) std::fill_n(at, 40, 1);
+  const TraceFit fit = fit_of(lost, 10);
+  const LossCounts model(TimedBursts{{fit.loss, fit.loss}, fit.burst_ms}, {250, 1000});
+  EXPECT_GE(model.quantile(0.99) + 1, LossCounts(LossTrace(lost), 10, {250, 1000}).quantile(0.99));
 }
 
 TEST(Fit, NeedsNoBurstsForNoLossOrTotalLoss) {

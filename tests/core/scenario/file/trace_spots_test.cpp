@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "core/scenario/file/input_files.h"
 #include "core/scenario/load_fixture.h"
 #include "core/scenario/run_settings.h"
 
@@ -58,9 +59,83 @@ TEST_F(Spots, JoinedNumbersThatRunOnCountTheLossesBetweenTheFiles) {
   save("w1.txt", "100\n101\n");
   const std::string keys = "format = 'received-seq', file = 'w*.txt', joined = true";
   EXPECT_THAT(refusal(with_trace(keys)), HasSubstr("wrap_bits = 12"));
-  EXPECT_THAT(digits(replay(keys + ", wrap_bits = 12")),
+  EXPECT_THAT(digits(replay(keys + ", wrap_bits = 12, short_outages = true")),
               ElementsAre("00" + std::string(196, '1') + "00"));
-  EXPECT_THAT(digits(replay(keys + ", wrap_bits = 16")), ElementsAre("0000"));
+  EXPECT_THAT(digits(replay(keys + ", restarts = true")), ElementsAre("0000"));
+}
+
+TEST_F(Spots, AJoinThatMayBeAnOutageOrARestartNeedsTheKey) {
+  const std::string keys = "format = 'received-seq', file = 'w*.txt', joined = true";
+  save("w0.txt", "9998\n9999\n");
+  save("w1.txt", "17500\n17501\n");
+  EXPECT_THAT(refusal(with_trace(keys)), HasSubstr("line 1: 17500 is far from 9999"));
+  EXPECT_EQ(replay(keys + ", restarts = false").spots[0]->longest_outage(), 7500);
+  EXPECT_THAT(digits(replay(keys + ", restarts = true")), ElementsAre("0000"));
+  save("w1.txt", "5000\n5001\n");
+  EXPECT_THAT(refusal(with_trace(keys)), HasSubstr("Check the files' order"));
+  save("w1.txt", "0\n1\n");
+  EXPECT_THAT(digits(replay(keys)), ElementsAre("0000"));
+  save("w1.txt", "10001\n10002\n");
+  EXPECT_THAT(digits(replay(keys + ", first = 9997")), ElementsAre("100100"));
+  EXPECT_THAT(digits(replay(keys + ", first = 9997, sent = 3")), ElementsAre("100100"));
+}
+
+TEST_F(Spots, CountsKeepAnOutageWhereverTheirFilesPart) {
+  for (const bool is_late : {false, true}) {
+    for (const bool are_totals : {false, true}) {
+      for (int cut = 8; cut < 17; ++cut) {
+        std::array<std::string, 2> pieces{"sent,lost\n", "sent,lost\n"};
+        for (int row = 0, sent_before = 0, lost_before = 0; row < 30; ++row) {
+          // Packets 1,030 to 1,369 are lost. One tool counts them when the next arrives.
+          const int sent = is_late && row >= 10 && row < 13 ? 1030 : 100 * (row + 1);
+          const int lost = std::clamp(sent - 1030, 0, 340);
+          pieces[row >= cut] +=
+              std::to_string(sent - sent_before) + "," + std::to_string(lost - lost_before) + "\n";
+          if (!are_totals) std::tie(sent_before, lost_before) = std::pair(sent, lost);
+        }
+        save("c0.csv", pieces[0]);
+        save("c1.csv", pieces[1]);
+        const TraceReplay walk =
+            replay(std::string("format = 'counts', file = 'c*.csv', joined = true, totals = ") +
+                   (are_totals ? "true" : "false"));
+        EXPECT_NEAR(walk.spots[0]->longest_outage() * walk.interval_ms, 3400, 200)
+            << is_late << are_totals << cut;
+      }
+    }
+  }
+}
+
+TEST_F(Spots, ATimeThatSkipsBetweenTwoFilesShowsAnOutage) {
+  save("t0.csv", "time,lost\n0,0\n1,0\n2,0\n3,0\n4,0\n");
+  save("t1.csv", "time,lost\n8,0\n9,0\n10,0\n11,0\n12,0\n");
+  const std::string keys = "format = '1-is-lost', file = 't*.csv', column = 'lost', joined = true";
+  EXPECT_THAT(refusal(with_trace(keys)), HasSubstr("line 2: column 1 (\"time\") skips 3 rows"));
+  EXPECT_THAT(digits(replay(keys + ", skips = 'time'")), ElementsAre("0000011100000"));
+  EXPECT_THAT(digits(replay(keys + ", restarts = true")), ElementsAre("0000000000"));
+}
+
+TEST_F(Spots, AnEmptyFileOfCountsTakesTheRateOfTheOthers) {
+  save("c0.csv", "sent,lost\n2,0\n2,0\n");
+  save("c1.csv", "sent,lost\n");
+  EXPECT_THAT(digits(replay("format = 'counts', file = 'c*.csv', sent = 4")),
+              ElementsAre("0000", "1111"));
+}
+
+TEST_F(Spots, TotalsThatBeganBeforeTheFileLastFromItsFirstRow) {
+  save("c.csv", "sent,lost\n9000,5\n9002,5\n9004,6\n9006,6\n");
+  const TraceReplay walk = replay("format = 'counts', file = 'c.csv', totals = true");
+  EXPECT_EQ(walk.duration_ms(*walk.spots[0]), 3000);
+}
+
+TEST_F(Spots, RequestsThatShareTheirInputsSeeNoLaterEdit) {
+  save("s.toml", with_trace("format = '1-is-lost', file = 'seat*.txt'"));
+  const ScenarioRequest request{.file = directory_ / "s.toml",
+                                .inputs = std::make_shared<InputFiles>()};
+  const std::string before = serialize({.scenario = load_scenario(request).scenario});
+  save("s.toml", "budget =");
+  save("seat1.txt", "0001");
+  save("seat3.txt", "1111");
+  EXPECT_EQ(serialize({.scenario = load_scenario(request).scenario}), before);
 }
 
 TEST_F(Spots, ColumnsAndRowsMayBeNamedOnTheCommandLine) {

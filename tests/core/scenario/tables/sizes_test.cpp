@@ -79,11 +79,36 @@ TEST(SizesTable, ANoteNamesTheColumnsLeftOut) {
 TEST(SizesTable, OtherUnitsAreRefusedEvenInNamedColumns) {
   for (const std::string top :
        {"Layer sizes in kB\nlayer1", "# unit: KiB\nlayer1", "Sizes (bits)\nlayer1", "Layer 1 (kB)",
-        "layer1\nkbit", "base_bits", "layer2 cumulative"}) {
+        "layer1\nkbit", "base_bits", "layer2 cumulative", "# kbps", "# unit = kbps",
+        "# Layer rates, kbit/s", "# layer1_kbps", "Layer rates - kbps\nbase", "baseBitrate",
+        "baseRate", "base_pkts", "baseKB", "baseMBytes", "l1bits"}) {
     EXPECT_THAT([&] { read(top + "\n40\n", {"1"}); },
                 ThrowsMessage<BadInput>(HasSubstr("another unit")))
         << top;
   }
+}
+
+TEST(SizesTable, WordsThatOnlyResembleAnotherUnitAreFine) {
+  for (const std::string top :
+       {"baseBytes", "blockBytes", "# x264_2000kbps.mp4, 10-bit\nbase", "base\nB"})
+    EXPECT_EQ(read(top + "\n400\n", {"1"}), std::vector<LayerSizes>{{400}}) << top;
+}
+
+TEST(SizesTable, HeadingsAreTakenNeitherForATitleNorForASegment) {
+  for (const char* text :
+       {"# base top fps\n900 40 25\n1100 0 25\n", "Base layer  Top layer\n900 40\n1100 0\n",
+        "Run\nбаза,верх\n900,40\n1100,0\n", "0,1\n900,40\n1100,0\n", "900,40,940\n1100,0,1100\n"}) {
+    EXPECT_THAT([&] { read(text); }, ThrowsMessage<BadInput>(HasSubstr("columns = ["))) << text;
+    EXPECT_EQ(read(text, {by_number("1"), by_number("2")}), kSizes) << text;
+  }
+  EXPECT_EQ(read("Run\nsegment,360,720\n0,900,40\n1,1100,0\n", {"360", "720"}), kSizes);
+  EXPECT_EQ(read("segment,1,2\n0,900,40\n1,1100,0\n", {"1", "2"}), kSizes);
+  EXPECT_EQ(read("layer1,layer2\n900.000,40.000\n1100.000,0.000\n"), kSizes);
+  EXPECT_THAT(
+      [&] {
+        read("a,b\n900,40\n", {"b", "2"});
+      },
+      ThrowsMessage<BadInput>(HasSubstr("read twice")));
 }
 
 TEST(SizesTable, WhatCouldBeMisreadIsRefusedWithItsLine) {
@@ -96,6 +121,9 @@ TEST(SizesTable, WhatCouldBeMisreadIsRefusedWithItsLine) {
       {"900,\"1,100\"\n", "line 1: column 2"},
       {"900,4O,7\n", "line 1: column 2 is no whole number"},
       {"layer1,layer2\n#REF!,900\n1,900\n", "line 2: column 1"},
+      {"NaN,40\n900,40\n", "line 1: column 1"},
+      {",40\n900,40\n", "line 1: column 1"},
+      {"layer1\n120,858\n", "line 2: has 2 cells"},
       {"900,-4\n", "line 1: column 2"},
       {"900,40\nn/a,40\n", "line 2: column 1"},
       {"segment,layer1\n0,900\nTotal,900\n", "line 3: column 1"},

@@ -189,7 +189,8 @@ TEST_F(Traces, ANarrowCounterIsAskedForItsWidthAndNeverToBeSplit) {
     const std::string text = numbers((1 << 24) - 1096, 12'000, 1 << bits, every_tenth);
     EXPECT_THAT(read(text),
                 AllOf(HasSubstr(fmt::format("wrap_bits = {}", bits)), Not(HasSubstr("joined"))));
-    EXPECT_EQ(loss(text, {.wrap_bits = bits}), "1200 of 12000");
+    EXPECT_EQ(loss(text, {.wrap_bits = bits, .short_outages = true}), "1200 of 12000");
+    EXPECT_EQ(loss(text, {.sent = 12'000, .wrap_bits = bits}), "1200 of 12000");
   }
 }
 
@@ -201,6 +202,66 @@ TEST_F(Traces, ANarrowCounterMayLoseMostOfATurn) {
   const std::string text = numbers(0, 3000, 256, outage(220));
   EXPECT_THAT(read(text, {.wrap_bits = 8}), HasSubstr("`sent` that covers it"));
   EXPECT_EQ(loss(text, {.sent = 3000, .wrap_bits = 8}), "220 of 3000");
+}
+
+TEST_F(Traces, WholeTurnsOfANarrowCounterNeedSentOrATime) {
+  for (const int outage : {300, 256 + 9, 3 * 256 + 100}) {
+    const auto is_lost = [&](std::int64_t i) { return i >= 800 && i < 800 + outage; };
+    const std::string text = numbers(7, 3000, 256, is_lost);
+    const std::string truth = std::string(3000, '0').replace(800, outage, outage, '1');
+    EXPECT_THAT(read(text, {.wrap_bits = 8}), HasSubstr("Give `sent`"));
+    EXPECT_EQ(read(text, {.sent = 3000, .wrap_bits = 8}), truth);
+    std::string timed = "time,seq\n";
+    for (int i = 0; i < 3000; ++i) {
+      if (!is_lost(i)) timed += fmt::format("{},{}\n", 20 * i, i % 256);
+    }
+    EXPECT_THAT(read(timed, {.column = "seq", .wrap_bits = 8}), HasSubstr("skips = 1"));
+    EXPECT_EQ(read(timed, {.column = "seq", .skips = "1", .wrap_bits = 8}), truth);
+  }
+}
+
+TEST_F(Traces, TheWidthAndTheFirstNumberMustFitTheNumbers) {
+  const auto none = [](std::int64_t) { return false; };
+  const TraceOptions narrow{.wrap_bits = 8, .short_outages = true};
+  EXPECT_THAT(read(numbers(0, 3000, 250, none), narrow), HasSubstr("only from 0 to 249"));
+  EXPECT_THAT(read(numbers(0, 3000, 4096, none), narrow), HasSubstr("line 257: 256 has more bits"));
+  EXPECT_EQ(loss(numbers(3, 2991, 256, none), {.sent = 3000, .first = 250, .wrap_bits = 8}),
+            "9 of 3000");
+  EXPECT_THAT(read("0\n" + arrivals("{0}", 2000)), HasSubstr("line 2: 2000 is far from 0"));
+}
+
+TEST_F(Traces, ALeapThatSentHasNoRoomForIsNoOutage) {
+  const std::string text =
+      numbers(0, 5000, 1 << 16, [](std::int64_t i) { return i >= 1500 && i < 3500; });
+  EXPECT_THAT(read(text, {.sent = 3000}), HasSubstr("line 1501: skips 2,000 numbers"));
+  EXPECT_EQ(loss(text, {.sent = 5000}), "2000 of 5000");
+}
+
+TEST_F(Traces, TheRowThatHasTheNamedColumnHoldsTheHeadings) {
+  for (const char* top : {"time,seq\ns,packets\n", "interval_ms,20\nsent,100\ntime,seq\n",
+                          "# time,seq\n", "2027 walk\ntime,seq\n", "Walk\nвремя,seq\n",
+                          "time,seq\n[ms],\n", "time,seq\n-,-\n", "# seq\ntime,seq\n"})
+    EXPECT_EQ(read(top + arrivals("{2},{0}"), {.column = "seq"}), kWalk) << top;
+  EXPECT_EQ(read("#,seq\n" + arrivals("{1},{0}"), {.column = "seq"}), kWalk);
+  EXPECT_EQ(read("# seq\n" + arrivals("{1} {0}"), {.column = "seq"}), kWalk);
+  EXPECT_EQ(read("rssi seq\n" + arrivals("-61,5 {0}"), {.column = "seq"}), kWalk);
+}
+
+TEST_F(Traces, ABrokenFirstValueIsNoTitle) {
+  for (const std::string cell : {"NaN", "n/a", "-", "#N/A", "1*", "null", "１"}) {
+    EXPECT_THAT(read(cell + "\n0\n1\n", kOneIsLost), HasSubstr("line 1: expected only")) << cell;
+    EXPECT_THAT(read("fate\n" + cell + "\n0\n1\n", kOneIsLost), HasSubstr("line 2: expected only"))
+        << cell;
+  }
+  EXPECT_THAT(read("lost\noops\n0\n1\n", kOneIsLost), HasSubstr("line 2: expected only"));
+  EXPECT_THAT(read("fate\ngone\ngone\n0\n", kOneIsLost), HasSubstr("line 2: expected only"));
+  EXPECT_THAT(read("0\n100\n0\n0\n", kOneIsLost), HasSubstr("line 2: expected only"));
+}
+
+TEST_F(Traces, AHeadingThatIsANumberComesBeforeAPosition) {
+  const std::string text = "time,1,2\n" + all_sent("{2},0,{3}");
+  EXPECT_EQ(read(text, {TraceFormat::kOneIsLost, "2"}), kWalk);
+  EXPECT_EQ(loss(text, {TraceFormat::kOneIsLost, by_number("2")}), "0 of 100");
 }
 
 TEST_F(Traces, TwoStreamsAreRefusedAsSuchAndWherePicksOne) {
@@ -404,6 +465,19 @@ TEST_F(Traces, QuietAndSilentRowsOfCountsLastAsLongAsOthers) {
   for (const char* outage : {"60,60\n60,60\n60,60\n", "0,0\n0,0\n0,0\n", "0,0\n0,0\n100,100\n",
                              "0,0\n0,0\n300,300\n", "0,0\n0,0\n200,200\n"})
     EXPECT_EQ(loss("sent,lost\n" + calm + outage + calm, kCounts), "300 of 4300") << outage;
+}
+
+TEST_F(Traces, SilentRowsAtTheStartAreAnOutageToo) {
+  const std::string silence = "sent,lost\n" + repeated("0,0", 30), calm = repeated("100,0", 20);
+  EXPECT_EQ(loss(silence + calm, kCounts), "3000 of 5000");
+  EXPECT_EQ(loss(silence + "3100,3000\n" + calm, kCounts), "3000 of 5100");
+  EXPECT_EQ(loss("sent,lost\n0,0\n" + calm, kCounts), "0 of 2000");
+}
+
+TEST_F(Traces, ACountIsNoPercentageAndHasAColumnOfItsOwn) {
+  EXPECT_THAT(read("sent,lost\ncount,%\n250,20\n", kCounts), HasSubstr("is a percentage"));
+  EXPECT_THAT(read("tx,rx\n250,200\n", counts("sent", "1", "received", "tx")),
+              HasSubstr("read twice"));
 }
 
 TEST_F(Traces, EveryKindOfMarkIsSeenAndItsKeyGivesTheLoss) {

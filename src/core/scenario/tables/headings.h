@@ -1,0 +1,38 @@
+// Tells a table's headings from its titles, its units and its first values.
+#pragma once
+
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+
+namespace layercast::inline scenario {
+
+inline constexpr std::string_view kSeparators = ";\t|, ";
+
+bool is_value(std::string_view cell);
+// What stands where a value is missing or mistyped, such as NaN, #REF! or 12*.
+bool is_broken_value(std::string_view cell);
+bool is_unit(std::string_view cell);
+// A spreadsheet's #N/A or #REF! is a broken value, and no comment.
+bool is_comment(std::string_view line);
+
+// In any case and spacing.
+bool is_same_name(std::string_view one, std::string_view other);
+// With blanks between its words, however they were set apart: base_bitrate, baseBitrate, l1kbps.
+std::string in_words(std::string_view name);
+
+// Takes the first line off the text, whatever ends it.
+std::string_view take_line(std::string_view& text);
+
+struct HeadingLine {
+  std::size_t number = 0;  // From 1.
+  std::size_t begin = 0;   // Past a comment's mark.
+  std::string separators;  // Those that part it as they part the values.
+};
+
+// The last row or comment above the values that has one of the names for a cell.
+std::optional<HeadingLine> find_heading_line(std::string_view text,
+                                             std::span<const std::string> names);
+
+}  // namespace layercast::inline scenario
