@@ -10,6 +10,7 @@ namespace {
 constexpr std::uint64_t kWholeCell = std::numeric_limits<std::uint64_t>::max();
 
 constexpr double kMsPerSecond = 1000;
+using Milliseconds = std::chrono::duration<double, std::milli>;
 
 }  // namespace
 
@@ -53,11 +54,19 @@ const CrowdChannel::Slots& CrowdChannel::shared_fades(std::size_t group) {
 }
 
 Range CrowdChannel::slots_struck(const ChannelEvent& event, std::size_t group) const {
-  const auto slot_from = [&](double seconds) {
+  const auto unrounded_from = [&](double seconds) {
     return sampler_.times().first_from(seconds * kMsPerSecond -
                                        segment_ * timeline().frame().segment_ms);
   };
-  const Range slots{slot_from(event.at_s), slot_from(event.at_s + event.for_s)};
+  // The slots' starts count to the nearest nanosecond, as the event's ends do.
+  const auto slot_from = [&](Duration time) {
+    const Milliseconds in_block = time - scenario_.start_of(segment_);
+    return sampler_.times().first_from((in_block - Milliseconds(Duration(1)) / 2).count());
+  };
+  const Range slots =
+      scenario_.unrounded_events
+          ? Range{unrounded_from(event.at_s), unrounded_from(event.at_s + event.for_s)}
+          : Range{slot_from(event.start()), slot_from(event.end())};
   return slots.empty() || std::ranges::count(event.groups, group) > 0 ? slots : Range{};
 }
 

@@ -241,6 +241,7 @@ RunSettings read_settings(const Setting& document) {
   scenario.best_effort = document["best_effort"].flag();
   // Before there was a choice, runs were planned for their mean.
   if (!document["scenario"]["shed_peaks"]) scenario.shed_peaks = true;
+  scenario.unrounded_events = !document["unrounded_events"] || document["unrounded_events"].flag();
   if (format == 1) {
     scenario.spread_ms = 0;
     scenario.channel_restarts = true;
@@ -262,6 +263,7 @@ std::string serialize(const RunSettings& settings) {
       {"scenario", document_of(settings.scenario)},
       {"assumption", kAssumptionNames[static_cast<std::size_t>(settings.scenario.assumption)]},
       {"channel_restarts", settings.scenario.channel_restarts},
+      {"unrounded_events", settings.scenario.unrounded_events},
       {"best_effort", settings.scenario.best_effort},
       {"simulated", settings.simulated},
       {"hosts", settings.hosts},

@@ -73,6 +73,9 @@ struct ChannelEvent {
   double for_s = 0;
   std::vector<std::size_t> groups;
   LossModel loss;
+
+  Duration start() const { return from_seconds(at_s); }
+  Duration end() const { return from_seconds(at_s + for_s); }
 };
 
 enum class FaultKind {
@@ -130,6 +133,9 @@ struct Scenario {
   bool best_effort = false;
   // Only in runs stored by 0.2.0, whose chains started afresh with each segment.
   bool channel_restarts = false;
+  // Only in runs stored by 0.4.0 or earlier, whose events may strike a slot that starts at their
+  // end, or spare one at their start.
+  bool unrounded_events = false;
 
   std::uint32_t phones() const { return groups.back().first_phone + groups.back().phones; }
   std::size_t group_of(std::uint32_t phone) const;

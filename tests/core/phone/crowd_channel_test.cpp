@@ -156,5 +156,27 @@ TEST(CrowdChannel, LearningMoreSlotsModesChangesNoKnownSlotAndAddsNoHeardOne) {
   }
 }
 
+TEST(CrowdChannel, AnEventTakesTheSlotAtItsStartAndNotTheOneAtItsEnd) {
+  Scenario scenario = crowd_with({});
+  scenario.segment_ms = 200;
+  scenario.spread_ms = 0;
+  const auto slots_struck = [&](int at, int length) {  // In tenths of a second.
+    CrowdChannel channel(scenario);
+    std::uint64_t slots = 0;
+    for (std::uint32_t segment = 0; segment < 40; ++segment) {
+      channel.tune(segment, {});
+      slots += channel.slots_struck({at / 10.0, length / 10.0, {0}}, 0).size();
+    }
+    return slots;
+  };
+  for (int at = 0; at < 40; ++at) {
+    for (int length = 1; length < 12; ++length) {
+      ASSERT_EQ(slots_struck(at, length), length * kSlots / 2) << at << " " << length;
+    }
+  }
+  scenario.unrounded_events = true;
+  EXPECT_EQ(slots_struck(16, 8), 4 * kSlots + 1);
+}
+
 }  // namespace
 }  // namespace layercast

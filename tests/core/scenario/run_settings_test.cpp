@@ -129,5 +129,14 @@ TEST(RunSettings, ThatAreCutShortInvalidOrNewerAreRefused) {
               ThrowsMessage<BadInput>(HasSubstr("format")));
 }
 
+TEST(RunSettings, KeepTheRoundingOfEventsThatTheyWereStoredWith) {
+  const std::string text = serialize(elaborate_settings());
+  EXPECT_FALSE(parse_run_settings(text).scenario.unrounded_events);
+  const RunSettings older = parse_run_settings(
+      changed(changed(text, ",\"unrounded_events\":false", ""), "\"format\":3", "\"format\":2"));
+  EXPECT_TRUE(older.scenario.unrounded_events);
+  EXPECT_TRUE(parse_run_settings(serialize(older)).scenario.unrounded_events);
+}
+
 }  // namespace
 }  // namespace layercast
