@@ -21,23 +21,14 @@ std::vector<std::uint32_t> shorter_spreads(std::uint32_t longest, std::uint32_t 
   return spreads;
 }
 
-// One that needs more than most, since the larger a segment is, the more a spread does for it.
-LayerSizes large_segment(std::span<const SizeClass> strata) {
-  constexpr double kLarger = 0.2;
-  double larger = 0;
-  return std::ranges::find_if(
-             strata, [&](const SizeClass& each) { return (larger += each.share) > kLarger; })
-      ->sizes;
-}
-
-// Judges orders of slots on two of the run's segments.
+// Judges orders of slots on all of the run's strata, under the limits that they will be planned
+// with.
 class OrderJudge {
  public:
   explicit OrderJudge(const Policy& policy)
       : neediest_(policy.problem().with_only(policy.tables->strata().front().sizes)),
-        large_(policy.problem().with_only(large_segment(policy.tables->strata()))),
         is_steady_(policy.problem().is_steady()),
-        policy_(is_steady_ ? policy : policy.for_problem(large_)),
+        policy_(policy),
         best_(settle_prices(policy_)) {}
 
   const Policy& policy() const { return policy_; }
@@ -69,7 +60,6 @@ class OrderJudge {
   }
 
   Problem neediest_;
-  Problem large_;
   bool is_steady_;
   Policy policy_;
   Forecast best_;

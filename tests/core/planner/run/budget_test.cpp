@@ -59,6 +59,24 @@ TEST(Budget, TheLongestSpreadNeedsFewerSlots) {
   EXPECT_LE(*min_budget(example("kestrel-arena", {"spread_ms=950"})), 970);
 }
 
+TEST(Budget, AShorterSpreadKeepsTheBitrateOfSegmentsOfAllSizes) {
+  for (const std::uint32_t budget : {600, 700, 1000}) {
+    Scenario scenario{.segments = 100,
+                      .budget = budget,
+                      .shed_peaks = true,
+                      .video{.sizes = {{37'500, 87'500, 37'500}}, .variation = 0.4},
+                      .coding{.scheme = Scheme::kSystematic},
+                      .groups{{.name = "tier",
+                               .phones = 3000,
+                               .target_layer = 2,
+                               .loss{TimedBursts{{0.2, 0.3}, 100}}}}};
+    const double chosen = assess(Planner(scenario)).mean_kbps;
+    scenario.spread_ms = 750;
+    // The tolerance of 0.25%, and the error of two sampled predictions.
+    EXPECT_GT(chosen, 0.996 * assess(Planner(scenario)).mean_kbps) << budget;
+  }
+}
+
 TEST(Budget, AirTimeInWindowsCostsMore) {
   Scenario scenario = one_group({500}, fades(0.2, 20), 2000);
   scenario.spread_ms = 0;
