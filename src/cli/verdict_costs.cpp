@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 
+#include <algorithm>
 #include <cmath>
 
 #include "cli/table.h"
@@ -14,9 +15,11 @@ namespace {
 // The JSON and the page have them all.
 constexpr std::size_t kFaultsListed = 20;
 
-std::string told(const EventCost& cost) {
+std::string told(const ChannelEvent& event, const EventCost& cost) {
   if (cost.segments.empty()) return "it lies outside the run";
-  if (cost.missed == 0) return "no phone missed its target";
+  const auto was_present = [&](std::size_t group) { return cost.groups[group].present() > 0; };
+  if (std::ranges::none_of(event.groups, was_present)) return "no phone was known to be present";
+  if (cost.missed == 0) return "no phone missed its target through its channel";
   std::string text =
       fmt::format("{} missed {} in {}", counted(cost.phones_missed, "phone"),
                   counted(cost.missed, "outcome"), describe(cost.missed_segments, "segment"));
@@ -57,7 +60,7 @@ void print_events(const Scenario& scenario, const Totals& totals) {
                         shown(totals.events[index].groups[group].share()),
                         shown(totals.groups[group].outside_events.share())});
     }
-    costs.push_back(fmt::format("{}, {}.", name, told(totals.events[index])));
+    costs.push_back(fmt::format("{}, {}.", name, told(event, totals.events[index])));
   }
   fmt::print("\n");
   print_table(shares, 2);

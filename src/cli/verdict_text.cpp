@@ -89,8 +89,10 @@ void add_cluster_facts(std::vector<Row>& facts, const Verdict& verdict) {
            ? "0"
            : fmt::format("{} of the outcomes: {}", shown(share_of(all.absent, all.scheduled())),
                          listed(named_counts<Absence>(verdict.totals.absences)))});
-  facts.push_back({"Restarts", fmt::format("{}, {}", counted(verdict.log.node_restarts, "node"),
-                                           counted(measured.receiver_restarts, "receiver"))});
+  const std::string nodes =
+      verdict.knows_restarts ? counted(verdict.log.node_restarts, "node") : "unknown for nodes";
+  facts.push_back(
+      {"Restarts", fmt::format("{}, {}", nodes, counted(measured.receiver_restarts, "receiver"))});
   add_times(facts, "Decoded", measured.decode_times, "after the segment's end");
   add_times(facts, "Latency", measured.latencies, "from the last slot needed to the decode");
   add_times(facts, "Feed delay", measured.feed_delays, "from a tower to a host");

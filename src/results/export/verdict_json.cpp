@@ -196,6 +196,10 @@ Json verdict_json(const RunSettings& settings, const Verdict& verdict) {
     reason_kinds.push_back(reason.kind);
   }
 
+  const auto if_known = [&](std::uint64_t restarts) {
+    return verdict.knows_restarts ? Json(restarts) : Json();
+  };
+
   Json json{{"verdict", name_of(verdict.ruling)},
             {"headline", verdict.headline()},
             {"reasons", reasons},
@@ -220,8 +224,8 @@ Json verdict_json(const RunSettings& settings, const Verdict& verdict) {
             {"absent", totals.all.absent},
             {"absent_share", totals.absent_share()},
             {"absences", named_json(named_counts<Absence>(totals.absences))},
-            {"restarts", verdict.log.node_restarts + measured.receiver_restarts},
-            {"node_restarts", verdict.log.node_restarts},
+            {"restarts", if_known(verdict.log.node_restarts + measured.receiver_restarts)},
+            {"node_restarts", if_known(verdict.log.node_restarts)},
             {"receiver_restarts", measured.receiver_restarts},
             {"slowest_resume", verdict.slowest_resume},
             {"segments_with_two_plans", verdict.two_plans.count()},

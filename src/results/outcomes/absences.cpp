@@ -16,7 +16,7 @@ Absences::Absences(const RunSettings& settings, const Holdings& holdings,
   for (const auto& [writer, held] : holdings) {
     const RangeSet segments = held.shared_with(RangeSet({0, settings.scenario.segments}));
     if (segments.empty()) continue;
-    last_recorded_ = std::max<std::uint32_t>(last_recorded_, segments.ranges().back().end - 1);
+    recorded_ = std::max<std::uint32_t>(recorded_, segments.ranges().back().end);
   }
   for (const Incarnation& record : records) {
     if (record.mark && !record.mark->frozen.empty()) frozen_.push_back(record);
@@ -37,7 +37,7 @@ WhileDown Absences::weigh(std::uint32_t segment, std::span<Batch> batches,
   word.is_complete = accounted_.contains(segment);
   if (down_.contains(segment)) {
     const std::uint32_t later = witness_of_batches(settings_.scenario, segment);
-    word.storing_when_due = towers(std::min(later, last_recorded_)).storing != 0;
+    word.storing_when_due = towers(std::min(later + 1, std::max(recorded_, 1U)) - 1).storing != 0;
   }
   return attribute_missing_slots(batches, word, settings_.scenario.budget);
 }

@@ -26,12 +26,15 @@ class Absences {
   // As attribute_missing_slots(), with all that other segments and the marks say of this one.
   WhileDown weigh(std::uint32_t segment, std::span<Batch> batches, const Towers& towers) const;
 
+  // One past the last segment of which any node left a report.
+  std::uint32_t segments_recorded() const { return recorded_; }
+
  private:
   const RunSettings& settings_;
   std::vector<Gaps> gaps_;
   RangeSet down_;  // On any host.
   RangeSet accounted_;
-  std::uint32_t last_recorded_ = 0;  // By any node.
+  std::uint32_t recorded_ = 0;       // By any node.
   std::vector<Incarnation> frozen_;  // Marks.
 };
 

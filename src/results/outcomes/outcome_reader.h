@@ -37,6 +37,8 @@ class OutcomeReader {
 
   // One past the last segment that had a batch when the reader was made.
   std::uint32_t segments_reported() const { return segments_reported_; }
+  // The same for a batch or a tower's record.
+  std::uint32_t segments_aired() const { return absences_->segments_recorded(); }
   const Damage& damage() const { return damage_; }
 
  private:

@@ -23,6 +23,7 @@ class ReadAhead {
   ReadAhead(const RunDirectory& run, Extent extent);
 
   std::uint32_t segments() const { return segments_; }
+  std::uint32_t segments_aired() const { return readers_.front().segments_aired(); }
   // Call it once for each of them.
   SegmentOutcomes next();
   // After the last.

@@ -253,6 +253,8 @@ RunLog RunDirectory::log() const {
   });
 }
 
+bool RunDirectory::has_log() const { return fs::exists(path_ / kLogFile); }
+
 void RunDirectory::write_off(std::set<std::uint32_t> hosts) {
   const Descriptor alone = lock(path_);
   hosts.merge(written_off());

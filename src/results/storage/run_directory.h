@@ -85,6 +85,8 @@ class RunDirectory {
   void write_log(const RunLog& log);
   // Throws BadInput if the file is damaged, as does written_off().
   RunLog log() const;
+  // A fetched run has none, and its log() is empty.
+  bool has_log() const;
 
   // Gives up on these hosts' unreported outcomes, from now on. Hosts are counted from 0 here.
   // Several processes may do so at once.

@@ -18,10 +18,11 @@ std::uint64_t sum_of(std::span<const std::uint64_t> counts) {
 void CauseCounts::add(const CauseCounts& other) {
   std::ranges::transform(by_cause, other.by_cause, by_cause.begin(), std::plus{});
   not_sent += other.not_sent;
+  corrupted += other.corrupted;
 }
 
 std::uint64_t CauseCounts::by_channel() const {
-  return by_cause[kLoss] - not_sent + by_cause[kRank];
+  return by_cause[kLoss] - not_sent + by_cause[kRank] + corrupted;
 }
 
 void Counts::add(const Counts& other) {

@@ -18,6 +18,8 @@ struct CauseCounts {
   // Those of kLoss whose next layer had fewer packets in the plan than it needs. A phone cannot
   // tell that from loss.
   std::uint64_t not_sent = 0;
+  // Those of kFailed whose channel corrupted packets at the time.
+  std::uint64_t corrupted = 0;
 
   void add(const CauseCounts& other);
   // The outcomes that the phone's channel stopped.

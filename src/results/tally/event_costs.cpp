@@ -5,14 +5,23 @@
 namespace layercast::inline results {
 
 Range segments_during(const Scenario& scenario, const ChannelEvent& event) {
-  const Range during = scenario.times().segments_on_air(from_seconds(event.at_s),
-                                                        from_seconds(event.at_s + event.for_s));
+  const Range during = scenario.times().segments_on_air(event.start(), event.end());
   const std::uint64_t end = std::min<std::uint64_t>(during.end, scenario.segments);
   return {std::min(during.begin, end), end};
 }
 
+bool corrupts(const Scenario& scenario, std::size_t group, std::uint32_t segment) {
+  return scenario.groups[group].loss.corrupt > 0 ||
+         std::ranges::any_of(scenario.events, [&](const ChannelEvent& event) {
+           const Range during = segments_during(scenario, event);
+           return event.loss.corrupt > 0 && during.begin <= segment && segment < during.end &&
+                  std::ranges::count(event.groups, group) > 0;
+         });
+}
+
 EventCosts::EventCosts(const RunSettings& settings, const Bands& bands)
-    : events_(settings.scenario.events),
+    : scenario_(settings.scenario),
+      events_(settings.scenario.events),
       bands_(bands),
       open_(settings.scenario.groups.size()),
       open_before_(open_),
@@ -24,10 +33,18 @@ EventCosts::EventCosts(const RunSettings& settings, const Bands& bands)
   }
 }
 
+EventCosts::Strike EventCosts::strike_of(std::size_t event, std::uint32_t segment) const {
+  // Under shared fades, segments differ mostly by chance, which only a period of several can show.
+  if (events_[event].loss.group_fades) return {event};
+  const Duration start = scenario_.start_of(segment);
+  return {event, std::max(events_[event].start(), start) - start,
+          std::min(events_[event].end(), scenario_.times().block_end(segment)) - start};
+}
+
 void EventCosts::add(const SegmentOutcomes& outcomes, const SentLayers& sent,
                      std::span<const Counts> groups) {
   std::swap(open_, open_before_);
-  for (std::vector<std::size_t>& open : open_) open.clear();
+  for (std::vector<Strike>& open : open_) open.clear();
   bool any_missed = false;
   for (std::size_t index = 0; index < costs_.size(); ++index) {
     EventCost& cost = costs_[index];
@@ -36,7 +53,7 @@ void EventCosts::add(const SegmentOutcomes& outcomes, const SentLayers& sent,
       cost.groups[group].add(groups[group]);
     }
     for (const std::size_t group : events_[index].groups) {
-      open_[group].push_back(index);
+      open_[group].push_back(strike_of(index, outcomes.segment));
       if (groups[group].misses.by_channel() == 0) continue;
       any_missed = true;
       cost.missed += groups[group].misses.by_channel();
@@ -55,10 +72,13 @@ void EventCosts::count_phones(const SegmentOutcomes& outcomes, const SentLayers&
       const Band& band = bands_.of_seat(host, seat);
       if (outcome.layer >= band.needs || outcome.absent != Absence::kPresent) continue;
       const bool lost = outcome.cause == Cause::kLoss && !sent.is_ceiling(outcome.layer);
-      if (!lost && outcome.cause != Cause::kRank) continue;
+      const bool corrupted =
+          outcome.cause == Cause::kFailed && corrupts(scenario_, band.group, outcomes.segment);
+      if (!lost && !corrupted && outcome.cause != Cause::kRank) continue;
       std::uint32_t& miss_end = miss_ends_[host][seat];
-      for (const std::size_t event : open_[band.group]) {
-        if (miss_end <= costs_[event].segments.begin) ++costs_[event].phones_missed;
+      for (const Strike& strike : open_[band.group]) {
+        EventCost& cost = costs_[strike.event];
+        if (miss_end <= cost.segments.begin) ++cost.phones_missed;
       }
       miss_end = outcomes.segment + 1;
     }

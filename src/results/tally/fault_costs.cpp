@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "results/format/host_name.h"
+#include "results/tally/event_costs.h"
 
 namespace layercast::inline results {
 namespace {
@@ -32,12 +33,13 @@ std::uint64_t FaultCost::all_missed() const {
 
 FaultCosts::FaultCosts(const RunSettings& settings, const Bands& bands,
                        std::span<const NodeEvent> log, const std::set<std::uint32_t>& written_off,
-                       Extent extent)
+                       Extent extent, std::uint32_t aired)
     : scenario_(settings.scenario),
       bands_(bands),
       log_(log),
       written_off_(written_off),
       extent_(extent),
+      aired_(aired),
       episodes_(settings.hosts) {
   for (std::size_t number = 0; number < log.size(); ++number) {
     by_node_[log[number].node].push_back(number);
@@ -89,7 +91,7 @@ std::optional<FaultCosts::Harm> FaultCosts::harm_in(Outcome outcome, const Band&
   if (sent.is_ceiling(outcome.layer)) return std::nullopt;
   if (outcome.cause != Cause::kFailed) return outcome.cause == Cause::kOffAir ? kOffAir : kLate;
   // A channel that corrupts packets fails verification by itself.
-  return scenario_.groups[band.group].loss.corrupt > 0 ? std::nullopt : std::optional(kFailed);
+  return corrupts(scenario_, band.group, segment_) ? std::nullopt : std::optional(kFailed);
 }
 
 FaultCost& FaultCosts::charge(Harm harm, std::uint32_t host, std::size_t seat) {
@@ -127,7 +129,12 @@ FaultNumbers FaultCosts::blame(Harm harm, std::uint32_t host) {
     faults = *of_the_air_;
   }
   if (!faults.empty()) return faults;
-  if (going_on(before) && !before.faults->empty()) return *before.faults;
+  if (going_on(before)) faults = *before.faults;
+  // What never went on air is no part of the same harm.
+  if (harm == kUnreported) {
+    std::erase_if(faults, [&](std::size_t fault) { return !can_do(log_[fault], harm); });
+  }
+  if (!faults.empty()) return faults;
   if (harm != kLate) return of_the_host(kSealingAndNotice);
 
   // A host that recovers from any harm may lack slots a little longer.
@@ -135,12 +142,18 @@ FaultNumbers FaultCosts::blame(Harm harm, std::uint32_t host) {
   return other != episodes_[host].end() ? *other->faults : FaultNumbers{};
 }
 
+bool FaultCosts::holds_up_reports(const NodeEvent& fault) const {
+  if (extent_ == Extent::kSoFar) return true;
+  const bool ended_early = aired_ < scenario_.segments;
+  return end_of(fault) > (ended_early && segment_ < aired_
+                              ? scenario_.start_of(aired_)
+                              : scenario_.deadline_of(scenario_.segments - 1));
+}
+
 bool FaultCosts::can_do(const NodeEvent& fault, Harm harm) const {
   if (harm == kOffAir) return false;
   if (harm == kLate || fault.what == "unreachable") return true;
-  const bool holds_up_reports =
-      extent_ == Extent::kSoFar || end_of(fault) > scenario_.deadline_of(scenario_.segments - 1);
-  if (harm == kUnreported && holds_up_reports) return true;
+  if (harm == kUnreported && holds_up_reports(fault)) return true;
   if (fault.what == "pause") return harm == kPaused;
   if (fault.what == "cut") return harm == kCutOff;
   if (fault.what == "died") return harm == kDown || harm == kFailed || harm == kUnreported;

@@ -67,9 +67,10 @@ struct FaultCost {
 
 class FaultCosts {
  public:
-  // Keeps references to all.
+  // Keeps references to all. `aired` is one past the last segment of which any node left a report.
+  // If that is short of the run's length, the run ended early.
   FaultCosts(const RunSettings& settings, const Bands& bands, std::span<const NodeEvent> log,
-             const std::set<std::uint32_t>& written_off, Extent extent);
+             const std::set<std::uint32_t>& written_off, Extent extent, std::uint32_t aired);
 
   // Takes the segments in order, from 0.
   void add(const SegmentOutcomes& outcomes, const SentLayers& sent);
@@ -106,6 +107,7 @@ class FaultCosts {
   std::optional<Harm> harm_in(Outcome outcome, const Band& band, const SentLayers& sent) const;
   FaultCost& charge(Harm harm, std::uint32_t host, std::size_t seat);
   FaultNumbers blame(Harm harm, std::uint32_t host);
+  bool holds_up_reports(const NodeEvent& fault) const;
   bool can_do(const NodeEvent& fault, Harm harm) const;
   FaultNumbers faults_of(const std::string& node, Duration from, Duration to) const;
   FaultNumbers of_any_two(std::span<const std::string> nodes, Duration from, Duration to) const;
@@ -117,6 +119,7 @@ class FaultCosts {
   std::span<const NodeEvent> log_;
   const std::set<std::uint32_t>& written_off_;
   Extent extent_;
+  std::uint32_t aired_;
   std::map<std::string, FaultNumbers> by_node_;
   std::uint32_t segment_ = 0;
   std::optional<FaultNumbers> of_the_air_;  // In that segment, once a host has asked.

@@ -104,7 +104,8 @@ TimeBucket& Tally::current_bucket() {
 }
 
 Counts Tally::empty_cell(std::size_t band, const SentLayers& sent) {
-  const std::uint32_t target = scenario_.groups[bands_.all()[band].group].target_layer;
+  const std::size_t group = bands_.all()[band].group;
+  const std::uint32_t target = scenario_.groups[group].target_layer;
   Counts counts = std::exchange(cells_[band].others, {});
   counts.layers[0] = counts.written_off;
   for (std::uint32_t layer = 0; layer <= scenario_.video.layers(); ++layer) {
@@ -112,6 +113,8 @@ Counts Tally::empty_cell(std::size_t band, const SentLayers& sent) {
     CauseCounts causes;
     std::ranges::copy(present, causes.by_cause.begin());
     if (sent.is_ceiling(layer)) causes.not_sent = present[static_cast<std::size_t>(Cause::kLoss)];
+    const std::uint32_t failed = present[static_cast<std::size_t>(Cause::kFailed)];
+    if (failed > 0 && corrupts(scenario_, group, totals_.segments)) causes.corrupted = failed;
     totals_.causes.add(causes);
     counts.layers[layer] += std::reduce(present.begin(), present.end());
     if (layer < target) {

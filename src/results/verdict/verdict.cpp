@@ -124,11 +124,13 @@ Verdict compute_verdict(const RunDirectory& run, Extent extent, const Progress& 
   } catch (const BadInput& damage) {
     verdict.log_damage = damage.what();
   }
+  verdict.knows_restarts = settings.simulated || (run.has_log() && verdict.log_damage.empty());
   ReadAhead reader(run, extent);
   Evidence evidence(run, verdict);
   const Bands bands(settings);
   Tally tally(settings, bands, evidence.written_off());
-  FaultCosts faults(settings, bands, verdict.log.events, evidence.written_off(), extent);
+  FaultCosts faults(settings, bands, verdict.log.events, evidence.written_off(), extent,
+                    reader.segments_aired());
 
   const std::uint32_t segments = reader.segments();
   for (std::uint32_t segment = 0; segment < segments; ++segment) {

@@ -67,6 +67,8 @@ struct Verdict {
   RunLog log;
   // Why the log is empty, if it could not be read. No ruling rests on it.
   std::string log_damage;
+  // Those of the nodes, which only a log tells.
+  bool knows_restarts = false;
   // For each event of the log. Nothing if it cost nothing.
   std::vector<std::optional<FaultCost>> fault_costs;
   // The harm in a rehearsal that no fault accounts for.

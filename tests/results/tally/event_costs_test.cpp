@@ -46,5 +46,32 @@ TEST_F(EventCostsTest, TakesEverySegmentWhoseSpreadReachesIntoIt) {
   EXPECT_TRUE(events[2]["usual_missed"].is_null());
 }
 
+TEST_F(EventCostsTest, AFailureIsTheChannelsOnlyWhereAndWhileThatCorrupts) {
+  begin_with({{2, 2, {0}, {.corrupt = 0.01}}, {6, 2, {0}}});
+  outcome(0, 2) = outcome(1, 3) = outcome(7, 3) = outcome(0, 6) = {0, Cause::kFailed};
+  const Json told = json();
+  EXPECT_EQ(told["channel_events"][0]["missed"], 2);
+  EXPECT_EQ(told["channel_events"][0]["phones_missed"], 2);
+  EXPECT_EQ(told["channel_events"][1]["missed"], 0);
+  EXPECT_EQ(told["unexplained_cost"]["missed"], 2);
+}
+
+TEST_F(EventCostsTest, ASegmentThatIsPartlyStruckDoesNotWidenTheInterval) {
+  const auto width = [&](ChannelEvent event, std::uint32_t spread_ms, std::uint32_t at_edges) {
+    RunSettings settings = two_hosts(2000, 30);
+    settings.scenario.events = {std::move(event)};
+    settings.scenario.spread_ms = spread_ms;
+    begin(settings);
+    for (std::uint32_t segment = 9; segment < 20; ++segment) {
+      const std::uint32_t misses = segment == 9 || segment == 19 ? at_edges : 1000;
+      for (std::uint32_t phone = 0; phone < misses; ++phone) outcome(phone, segment) = kBaseOnly;
+    }
+    const Json interval = json()["groups"][0]["confidence_interval"];
+    return interval[1].get<double>() - interval[0].get<double>();
+  };
+  EXPECT_LT(width({10, 10, {0}}, 750, 50), 0.02);
+  EXPECT_LT(width({9.9, 9.2, {0}}, 0, 50), 0.02);
+}
+
 }  // namespace
 }  // namespace layercast

@@ -104,5 +104,18 @@ TEST_F(FaultCostsTest, UnreportedOutcomesGoToTheFaultThatTheHostNeverCameBackFro
   EXPECT_EQ(told["events"][1]["cost"]["missed"], 40);
 }
 
+TEST_F(FaultCostsTest, AFaultThatOutlastsARunThatEndedEarlyHoldsUpWhatWasAired) {
+  std::erase_if(batches, [](const Batch& one) { return one.segment >= (one.host == 0 ? 1 : 6); });
+  EXPECT_EQ(segments_of({{1.5, "host-1", "kill", 9}, {2, "host-2", "kill", 1}}),
+            "[[[1,6]],null,[[6,30]]]");
+  EXPECT_EQ(told["events"][0]["cost"]["unreported"], 5 * 4);
+}
+
+TEST_F(FaultCostsTest, TheTowersTellHowFarARunWithNoBatchGot) {
+  batches.clear();
+  run->store(std::vector{seal(SendRecord{.run = 42, .incarnation = 1, .segment = 4})});
+  EXPECT_EQ(segments_of({{0, "host-1", "kill", 9}}), "[[[0,5]],[[0,30]]]");
+}
+
 }  // namespace
 }  // namespace layercast

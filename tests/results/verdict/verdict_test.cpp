@@ -147,7 +147,7 @@ TEST_F(VerdictTest, ReadsTheUnionOfTheStoresAndCountsEachCopyOnce) {
   batches.resize(4);
   EXPECT_EQ(json()["verdict"], "kept");
   EXPECT_EQ(json()["causes"]["none"], 32);
-  EXPECT_EQ(json()["restarts"], 1);
+  EXPECT_EQ(json()["receiver_restarts"], 1);
 }
 
 TEST_F(VerdictTest, DamagedStoresAndCopiesArePassedOverAndNamed) {
@@ -285,6 +285,15 @@ TEST_F(VerdictTest, ARunInProgressHasNotComeAsFarAsTheTowersHaveSent) {
   run->store({seal(
       SendRecord{run->directory().settings().id, kFirstTowerWriter, 5, 3, RangeSet({0, 10})})});
   EXPECT_EQ(compute_verdict(run->directory(), Extent::kSoFar).totals.all.scheduled(), 16U);
+}
+
+TEST_F(VerdictTest, KnowsTheNodesRestartsOnlyFromALog) {
+  EXPECT_TRUE(json()["node_restarts"].is_null());
+  EXPECT_TRUE(json()["restarts"].is_null());
+  run->directory().write_log({});
+  EXPECT_EQ(json()["node_restarts"], 0);
+  write_file(run->directory().path() / "log.json", "{");
+  EXPECT_TRUE(json()["node_restarts"].is_null());
 }
 
 }  // namespace
