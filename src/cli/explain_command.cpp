@@ -2,6 +2,7 @@
 
 #include "cli/command.h"
 #include "cli/table.h"
+#include "core/base/error.h"
 #include "results/export/json.h"
 #include "results/tally/sent_layers.h"
 #include "results/verdict/words.h"
@@ -176,6 +177,7 @@ class ExplainCommand : public Command {
   }
 
   ExitStatus run() override {
+    if (dump_ && dump_->empty()) throw BadInput("--dump needs the name of a directory");
     const RunDirectory run = RunDirectory::open(directory_);
     const Scenario& scenario = run.settings().scenario;
     const Replay replayed = replay(run, phone_, segment_);

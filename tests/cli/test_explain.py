@@ -77,3 +77,16 @@ def test_what_cannot_be_replayed_is_bad_input(layercast: Program, run: Path) -> 
     assert "segments are 0 to 5" in refusal(0, 6)
     (run.parent / "0-1.bin").write_bytes(bytes(987))
     assert "has changed since the run" in refusal(0, 0)
+
+
+def test_a_dump_needs_a_directory(layercast: Program, run: Path) -> None:
+    assert "--dump" in layercast(*far_phone_at(layercast, run, 1), "--dump", "", status=2).stderr
+
+
+def test_the_packets_of_an_empty_layer_are_heard(layercast: Program, tmp_path: Path) -> None:
+    (tmp_path / "sizes.csv").write_text("layer1,layer2\n1000,3000\n0,0\n" + "1000,3000\n" * 4)
+    text = SMALL_CELL.replace("layer_packets = [10, 30]", 'sizes = "sizes.csv"')
+    layercast("simulate", write_scenario(tmp_path, text), "--out", tmp_path / "run")
+    told = layercast.json("explain", tmp_path / "run", "--phone", 99, "--segment", 1)
+    lost = sum(end - begin for begin, end in told["lost_slots"])
+    assert told["layers"][0]["heard"] == told["layers"][0]["sent"] - lost > 0

@@ -68,6 +68,17 @@ void play(const Scenario& scenario, std::uint32_t phone, Replay& replay) {
   Phones phones(scenario);
   phones.tune(air);
   replay.account = phones.explain(receive(scenario, phone, phones, replay));
+
+  // A phone opens no packet of an empty layer, but it hears them.
+  const Allocation& sent = plan.allocation;
+  for (std::size_t slot = 0; slot < slots.size(); ++slot) {
+    const std::size_t layer = sent.schedule[slot];
+    if (layer == 0 || layer > replay.account.layers.size()) continue;
+    if (sent.layers[layer - 1].source_packets == 0 && !replay.lost_slots.contains(slot) &&
+        !replay.missing_slots.contains(slot)) {
+      ++replay.account.layers[layer - 1].heard;
+    }
+  }
 }
 
 // A batch lists the slots that any of its phones went without. The hosts of 0.2.0 took slots until
@@ -93,6 +104,10 @@ Replay replay(const RunDirectory& run, std::uint32_t phone, std::uint32_t segmen
   Replay result{.plan = *plan,
                 .recorded = outcomes.of_phone(phone),
                 .missing_slots = outcomes.hosts[phone % outcomes.hosts.size()].missing_slots};
+  // A host that was down has no list, and its phones are present only as the air was silent.
+  if (result.recorded && result.recorded->cause == Cause::kOffAir && result.missing_slots.empty()) {
+    result.missing_slots.add({0, scenario.budget});
+  }
   play(scenario, phone, result);
   if (!result.recorded) return result;
 
