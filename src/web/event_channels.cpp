@@ -117,8 +117,10 @@ class Overlay {
   const LossProcess* measured_ = nullptr;
 };
 
-// The events that strike a group in the run, by the time at which they begin.
-std::multimap<double, std::size_t> events_that_matter(const Scenario& scenario, std::size_t group) {
+// The events that strike a group in the run, by the time at which they begin. None unless
+// `brief` tells whether the margin of `plan_for` covers them.
+std::multimap<double, std::size_t> events_on(const Scenario& scenario, std::size_t group,
+                                             bool brief) {
   std::multimap<double, std::size_t> events;
   RangeSet struck;
   for (std::size_t index = 0; index < scenario.events.size(); ++index) {
@@ -129,7 +131,7 @@ std::multimap<double, std::size_t> events_that_matter(const Scenario& scenario, 
     struck.add(segments);
   }
   const double margin = (scenario.plan_for - scenario.promise) * scenario.segments;
-  if (static_cast<double>(struck.count()) <= margin) events.clear();
+  if ((static_cast<double>(struck.count()) <= margin) != brief) events.clear();
   return events;
 }
 
@@ -144,6 +146,26 @@ EventChannel channel_of(const Scenario& scenario, std::size_t group,
   std::vector<double> demands = overlay.demands();
   demands.insert(demands.end(), {1.0 * scenario.groups[group].target_layer, shared ? 1.0 : 0.0});
   return {group, events, overlay.sum(), shared, demands, overlay.measured()};
+}
+
+std::vector<EventChannel> channels_of(const Scenario& scenario, bool brief) {
+  std::vector<EventChannel> channels;
+  for (std::size_t group = 0; group < scenario.groups.size(); ++group) {
+    if (scenario.groups[group].target_layer == 0) continue;
+    std::vector<std::size_t> going_on;
+    for (const auto& [now, index] : events_on(scenario, group, brief)) {
+      const auto is_over = [&scenario, time = from_seconds(now)](std::size_t event) {
+        return scenario.events[event].end() <= time;
+      };
+      if (std::ranges::any_of(going_on, is_over)) {
+        channels.push_back(channel_of(scenario, group, going_on));
+        std::erase_if(going_on, is_over);
+      }
+      going_on.push_back(index);
+    }
+    if (!going_on.empty()) channels.push_back(channel_of(scenario, group, going_on));
+  }
+  return channels;
 }
 
 }  // namespace
@@ -164,23 +186,11 @@ std::vector<EventChannel> hardest(const std::vector<EventChannel>& channels) {
 }
 
 std::vector<EventChannel> event_channels(const Scenario& scenario) {
-  std::vector<EventChannel> channels;
-  for (std::size_t group = 0; group < scenario.groups.size(); ++group) {
-    if (scenario.groups[group].target_layer == 0) continue;
-    std::vector<std::size_t> going_on;
-    for (const auto& [now, index] : events_that_matter(scenario, group)) {
-      const auto is_over = [&scenario, time = from_seconds(now)](std::size_t event) {
-        return from_seconds(scenario.events[event].at_s + scenario.events[event].for_s) <= time;
-      };
-      if (std::ranges::any_of(going_on, is_over)) {
-        channels.push_back(channel_of(scenario, group, going_on));
-        std::erase_if(going_on, is_over);
-      }
-      going_on.push_back(index);
-    }
-    if (!going_on.empty()) channels.push_back(channel_of(scenario, group, going_on));
-  }
-  return channels;
+  return channels_of(scenario, false);
+}
+
+std::vector<EventChannel> brief_event_channels(const Scenario& scenario) {
+  return channels_of(scenario, true);
 }
 
 }  // namespace layercast::inline web

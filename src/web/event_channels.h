@@ -32,6 +32,9 @@ struct EventChannel {
 // holds. A group has none if its events are so short that the margin of `plan_for` covers them.
 std::vector<EventChannel> event_channels(const Scenario& scenario);
 
+// The same for the groups whose events are that short.
+std::vector<EventChannel> brief_event_channels(const Scenario& scenario);
+
 // The fewest of them that cover all.
 std::vector<EventChannel> hardest(const std::vector<EventChannel>& channels);
 

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <cmath>
-#include <span>
+#include <numeric>
 #include <utility>
 
 #include "core/planner/report/assessment.h"
@@ -12,6 +12,7 @@
 #include "core/scenario/source.h"
 #include "results/export/json.h"
 #include "web/event_channels.h"
+#include "web/event_risk.h"
 
 namespace layercast::inline web {
 namespace {
@@ -29,12 +30,30 @@ struct Advice {
   double risk = 0;
   // As the settings give it, or as the planner then chooses it.
   std::uint32_t spread_ms = 0;
+  // Outside events.
+  double mean_kbps = 0;
+  // The most that any segment sends.
+  std::uint32_t layers_sent = 0;
 };
 
-// With the true channels, and with the packets and the spread left to the planner.
-Scenario unconstrained(Scenario scenario) {
+std::uint64_t most_slots(const Scenario& scenario) {
+  return std::min<std::uint64_t>(kMaxBudget, kMaxAirBytes / scenario.packet_bytes);
+}
+
+std::uint32_t most_layers_sent(const PlannedRun& run) {
+  auto layers = static_cast<std::uint32_t>(run.classes().front().sizes.size());
+  while (layers > 0 && run.shed_share(layers) > 1 - 1e-9) --layers;
+  return layers;
+}
+
+Scenario with_true_channels(Scenario scenario) {
   for (Group& group : scenario.groups) group.assumed.reset();
   scenario.assumption = Assumption::kNone;
+  return scenario;
+}
+
+// With the packets and the spread left to the planner.
+Scenario unconstrained(Scenario scenario) {
   scenario.coding.packets.clear();
   scenario.spread_ms.reset();
   scenario.spread_edge = 0;
@@ -75,14 +94,21 @@ Scenario with_channels(Scenario scenario, const Channels& channels) {
 class Adviser {
  public:
   explicit Adviser(const Scenario& scenario)
-      : free_(unconstrained(scenario)), channels_(event_channels(scenario)) {}
+      : was_(with_true_channels(scenario)),
+        free_(unconstrained(was_)),
+        channels_(event_channels(scenario)),
+        brief_(brief_event_channels(scenario)) {}
 
   std::optional<Advice> advise() {
     const std::optional<Scenario> smallest = smallest_plan();
     if (!smallest) return std::nullopt;
+    std::vector<Scenario> candidates;
+    // The run may have followed an earlier advice, and then needs no other.
+    if (!was_.coding.packets.empty()) candidates.push_back(was_);
+    for (const double factor : kMoreSlots) candidates.push_back(enlarged(*smallest, factor));
     std::optional<Advice> first_kept;
-    for (const double factor : kMoreSlots) {
-      std::optional<Advice> advice = planned(enlarged(*smallest, factor));
+    for (const Scenario& candidate : candidates) {
+      std::optional<Advice> advice = planned(candidate);
       if (advice && advice->risk <= kSmallRisk) return advice;
       if (!first_kept) first_kept = advice;
     }
@@ -99,12 +125,11 @@ class Adviser {
       const Channels planned = hardest(channels_);
       const Scenario all = with_channels(fixed, planned);
       const Planner planner(all);
-      const Assessment assessment = assess(planner);
-      if (assessment.min_budget) return with_plan_of(all, *assessment.min_budget, fixed);
-      const auto added = std::span(all.groups).last(planned.size());
-      const auto limiting = std::ranges::find(added, assessment.limiting_group, &Group::name);
-      if (limiting == added.end()) return std::nullopt;
-      leave_out(planned[limiting - added.begin()], fixed);
+      const SmallestBudget& smallest = planner.memory().budgets().accepted();
+      if (smallest.slots()) return with_upper_layers(with_plan_of(planner, smallest, fixed));
+      const std::optional<std::size_t> limiting = smallest.limiting_group();
+      if (!limiting || *limiting < fixed.groups.size()) return std::nullopt;
+      leave_out(planned[*limiting - fixed.groups.size()], fixed);
     }
     const std::optional<std::uint32_t> needed = min_budget(free_);
     if (!needed) return std::nullopt;
@@ -113,17 +138,41 @@ class Adviser {
     return scenario;
   }
 
-  static Scenario with_plan_of(Scenario all, std::uint32_t needed, Scenario scenario) {
-    scenario.budget = all.budget = std::max(all.budget, needed);
-    const Planner planner(all);
-    scenario.spread_ms = planner.scenario().spread_ms;
+  // The plan at the planner's budget, or at the smallest if that is too small.
+  static Scenario with_plan_of(const Planner& planner, const SmallestBudget& smallest,
+                               Scenario scenario) {
+    const bool is_enough = scenario.budget >= *smallest.slots();
+    const PlannedRun& run = is_enough ? planner.memory().run() : *smallest.certified->run;
+    scenario.budget = run.policy().budget;
+    scenario.spread_ms = run.policy().tables->order().spread.ms;
     scenario.coding.modes.clear();
-    const Assessment assessment = assess(planner);
-    for (const LayerAllocation& layer : assessment.limiting.allocation.layers) {
+    const Allocation allocation = run.allocation(0);
+    for (const LayerAllocation& layer : allocation.layers) {
       scenario.coding.packets.push_back(layer.packets);
       if (!scenario.modes.empty()) scenario.coding.modes.push_back(layer.mode);
     }
     return scenario;
+  }
+
+  // The events' plan gives the layers above every target only what is left over. They get back
+  // what the run's budget has for them without events, in further slots.
+  Scenario with_upper_layers(Scenario scenario) const {
+    const std::uint32_t promised =
+        std::ranges::max(scenario.groups, {}, &Group::target_layer).target_layer;
+    if (promised == scenario.video.layers()) return scenario;
+    Scenario calm = fit_for_fixed_packets(was_);
+    calm.spread_ms = scenario.spread_ms;
+    const Allocation had = Planner(calm).memory().allocation(calm.video.sizes.front());
+    Scenario fuller = scenario;
+    Coding& coding = fuller.coding;
+    for (std::size_t layer = promised; layer < had.layers.size(); ++layer) {
+      if (had.layers[layer].packets <= coding.packets[layer]) continue;
+      coding.packets[layer] = had.layers[layer].packets;
+      if (!coding.modes.empty()) coding.modes[layer] = had.layers[layer].mode;
+    }
+    fuller.budget =
+        std::max(fuller.budget, std::reduce(coding.packets.begin(), coding.packets.end()));
+    return fuller.budget <= most_slots(fuller) ? fuller : scenario;
   }
 
   // Finds the mildest channel of the same events that is beyond any budget by itself, or else takes
@@ -156,27 +205,34 @@ class Adviser {
 
   // Nothing unless the settings are within the limits, and keep every promise on every channel.
   std::optional<Advice> planned(const Scenario& scenario) const {
-    if (scenario.budget > std::min<std::uint64_t>(kMaxBudget, kMaxAirBytes / scenario.packet_bytes))
-      return std::nullopt;
+    if (scenario.budget > most_slots(scenario)) return std::nullopt;
     const Planner planner(scenario);
-    const Assessment assessment = assess(planner);
-    if (!assessment.feasible) return std::nullopt;
-    Advice advice{scenario, assessment.risk, planner.scenario().spread().ms};
-    if (channels_.empty()) return advice;
+    const std::optional<CertifiedRun>& certified = planner.memory().search().certified;
+    if (!certified) return std::nullopt;
+    const PlannedRun& run = planner.memory().run();
+    const Prediction calm = predict(planner.memory().assumed(), run, certified->findings);
+    Advice advice{scenario, calm.risk, planner.scenario().spread().ms, calm.mean_kbps,
+                  most_layers_sent(run)};
+    Channels all = channels_;
+    all.insert(all.end(), brief_.begin(), brief_.end());
+    if (all.empty()) return advice;
 
-    const Channels channels = hardest(channels_);
-    const Prediction prediction =
-        predict(with_channels(planner.scenario(), channels), planner.memory().run());
-    for (std::size_t index = 0; index < channels.size(); ++index) {
+    Channels predicted = hardest(channels_);
+    const std::size_t promised = predicted.size();
+    std::ranges::copy(hardest(brief_), std::back_inserter(predicted));
+    const Prediction prediction = predict(with_channels(planner.scenario(), predicted), run);
+    for (std::size_t index = 0; index < promised; ++index) {
       const GroupPrediction& group = prediction.groups[scenario.groups.size() + index];
       if (group.worst_success < scenario.plan_for) return std::nullopt;
-      if (channels[index].has_shared_fades) advice.risk = std::min(advice.risk + group.risk, 1.0);
     }
+    advice.risk = std::min(advice.risk + risk_of_events(planner, all, predicted, prediction), 1.0);
     return advice;
   }
 
+  const Scenario was_;
   const Scenario free_;
   Channels channels_;
+  const Channels brief_;
   Channels left_out_;
 };
 
@@ -198,8 +254,9 @@ std::vector<std::string> settings_from(const Scenario& was, const Advice& advice
     for (const std::uint8_t mode : coding.modes) names.push_back(advised.modes[mode].name);
     set("coding.mode", names);
   }
-  // A stored run does not say whether the user or the planner chose its spread.
-  if (advised.spread_ms || advice.spread_ms != was.spread().ms) {
+  // A stored run does not say whether the user or the planner chose its spread. Under other
+  // settings the planner might choose another.
+  if ((advised.spread_ms && !settings.empty()) || advice.spread_ms != was.spread().ms) {
     set("spread_ms", or_null(advised.spread_ms));
   }
   return settings;
@@ -215,6 +272,8 @@ Json advice_json(const Scenario& scenario) {
     json.update({{"budget", advice->scenario.budget},
                  {"settings", settings_from(scenario, *advice)},
                  {"through_events", !advice->scenario.coding.packets.empty()},
+                 {"mean_kbps", advice->mean_kbps},
+                 {"layers_sent", advice->layers_sent},
                  {"risk", advice->risk > kSmallRisk ? Json(advice->risk) : Json()}});
   }
   for (const EventChannel& channel : adviser.left_out()) {

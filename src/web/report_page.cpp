@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <utility>
 
 #include "core/scenario/source.h"
 #include "results/export/verdict_json.h"
@@ -36,11 +37,24 @@ Json bands_json(const Scenario& scenario, const GroupTally& group) {
 bool fell_short_over_the_air(const Scenario& scenario, const Verdict& verdict) {
   return std::ranges::any_of(verdict.totals.groups, [&](const GroupTally& group) {
     const Counts& counts = group.judged;
-    if (counts.share().value_or(1) >= scenario.promise) return false;
+    auto others = counts.misses.by_cause;
+    const std::uint64_t sure =
+        counts.present() - std::exchange(others[static_cast<std::size_t>(Cause::kInDoubt)], 0);
+    if (share_of(counts.reached, sure).value_or(1) >= scenario.promise) return false;
+    others[static_cast<std::size_t>(Cause::kFailed)] -= counts.misses.corrupted;
     const std::uint64_t air = counts.misses.by_channel() + counts.misses.not_sent;
     return share_of(air, counts.present()) > 1 - scenario.promise ||
-           air >= std::max(std::ranges::max(counts.misses.by_cause), counts.written_off);
+           air >= std::max(std::ranges::max(others), counts.written_off);
   });
+}
+
+// For the worst seat, in the worst mode.
+double worst_loss(const LossModel& model) {
+  double worst = mean_loss(in_mode(model, 0), 1);
+  for (std::size_t mode = 1; mode < model.modes.size(); ++mode) {
+    worst = std::max(worst, mean_loss(in_mode(model, mode), 1));
+  }
+  return worst;
 }
 
 // Of a run in progress: the hosts whose reports lag the others' by more than a deadline and a
@@ -107,10 +121,12 @@ Json ReportData::of(const Verdict& verdict) {
   }
   for (std::size_t index = 0; index < scenario.groups.size(); ++index) {
     data["groups"][index]["bands"] = bands_json(scenario, verdict.totals.groups[index]);
+    data["groups"][index]["corrupted"] = verdict.totals.groups[index].judged.misses.corrupted;
     if (plan) data["groups"][index].update(predictions_[index]);
   }
   for (std::size_t index = 0; index < scenario.events.size(); ++index) {
-    data["channel_events"][index]["worst_loss"] = mean_loss(scenario.events[index].loss, 1);
+    data["channel_events"][index]["worst_loss"] = worst_loss(scenario.events[index].loss);
+    data["channel_events"][index]["corrupt"] = scenario.events[index].loss.corrupt;
   }
   return data;
 }

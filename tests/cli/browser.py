@@ -94,6 +94,10 @@ class Browser:
     def text(self, selector: str) -> str:
         return "\n".join(self.texts(selector))
 
+    def data(self) -> Any:
+        """What the page was given to draw."""
+        return self.run("return JSON.parse(document.getElementById('data').textContent)")
+
     def rows(self, title: str) -> list[list[str]]:
         """The cells of the tables in the card with this title."""
         card = f"section:nth-of-type({self.texts('section > h2').index(title) + 1})"

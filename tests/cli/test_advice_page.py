@@ -99,3 +99,48 @@ def test_it_names_what_no_budget_mends_and_mends_the_rest(
     assert "No budget is enough for near during event 1," in browser.text(".finding")
     near, far = follower.replayed(words, status=1)["groups"]
     assert near["share"] < 0.99 < far["share"]
+
+
+def test_it_keeps_a_layer_that_nobody_is_promised(follower: Follower, browser: Browser) -> None:
+    scenario = SMALL_CELL.replace("target_layer = 2", "target_layer = 1") + event("loss = 0.8")
+    words = follower.advised(scenario, *CROWD)
+    assert "gives up" not in browser.text(".finding")
+    replayed = follower.replayed(words)
+    for before, after in zip(follower.broken["groups"], replayed["groups"], strict=True):
+        assert after["outside_events"]["mean_kbps"] > 0.95 * before["outside_events"]["mean_kbps"]
+    assert replayed["groups"][0]["outside_events"]["layer_counts"][2] > 0
+
+
+def test_it_says_what_video_it_gives_up(follower: Follower, browser: Browser) -> None:
+    scenario = SMALL_CELL.replace("target_layer = 2", "target_layer = 1")
+    words = follower.advised(scenario, *CROWD, "--freeze", "--set", "group.far.loss=0.85")
+    assert "It gives up video: layer 2 would never be sent" in browser.text(".finding")
+    replayed = follower.layercast.json(
+        *(word for word in follower.command if word != "--freeze"),
+        *(*words, "--out", follower.directory / "b"),
+    )
+    assert replayed["groups"][0]["layer_counts"][2] == 0
+
+
+def test_a_run_that_followed_it_gets_no_setting_again(follower: Follower, browser: Browser) -> None:
+    scenario = SMALL_CELL + event("loss = 1", "near") + event("loss = 0.7", "far")
+    follower.replayed(follower.advised(scenario, *CROWD), status=1)
+    browser.open(follower.directory / "b/report.html")
+    assert "No budget is enough for near during event 1." in browser.text(".finding")
+    assert browser.texts(".finding pre") == []
+
+
+@pytest.mark.parametrize(
+    "channel",
+    ["loss = 0.4", "loss = 0.4\nburst_ms = 20", "loss = 0.4\nburst_packets = 8"],
+    ids=["independent", "timed", "slots"],
+)
+def test_a_small_crowd_breaks_no_more_often_than_it_says(
+    follower: Follower, browser: Browser, channel: str
+) -> None:
+    seeds, small = 200, ("--phones", "20")
+    words = follower.advised(SMALL_CELL + "burst_ms = 5\n" + event(channel, at_s=0), *small)
+    risk = browser.data()["advice"]["risk"] or 0.01
+    options = ("--vary", f"seed=1:{seeds}:1", "--simulate", "--out", follower.directory / "b")
+    points = follower.layercast.json("sweep", *follower.command[1:], *words, *options)["points"]
+    assert sum(point["verdict"] == "broken" for point in points) <= 3 + 2 * risk * seeds

@@ -112,3 +112,22 @@ def test_the_tooltip_and_the_focus_outlast_updates(
         browser.point_at("h1")
         update_twice()
         assert browser.texts(".tooltip") == []
+
+
+def test_a_kept_copy_is_not_on_air_once_its_first_poll_has_failed(
+    layercast: Program, browser: Browser, tmp_path: Path
+) -> None:
+    with watched(layercast, browser, tmp_path, SMALL_CELL):
+        one_failure = """
+          let polls = 0;
+          fetch = () => (polls++ > 0 ? new Promise(() => {}) : Promise.reject(new TypeError()));
+        """
+        script = browser.command(
+            "Page.addScriptToEvaluateOnNewDocument", source=f"{{{one_failure}}}"
+        )
+        try:
+            browser.driver.refresh()
+            await_that(lambda: browser.texts(".badge") == ["no contact"])
+            assert browser.driver.title == "Small cell: no contact"
+        finally:
+            browser.command("Page.removeScriptToEvaluateOnNewDocument", **script)

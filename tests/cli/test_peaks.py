@@ -189,3 +189,22 @@ def test_a_sweep_has_the_peak_budget_and_what_each_point_sheds(
     layercast("report", out / "points/1")
     browser.open(out / "points/1/report.html")
     assert len(browser.texts("#peaks .chart")) == 1
+
+
+# The width of each box that is filled in one of these colours.
+BOX_WIDTHS = """
+return [...document.querySelectorAll("svg > path.area")]
+  .filter((path) => arguments[0].some((name) => path.style.fill === `var(--${name})`))
+  .flatMap((path) => [...path.getAttribute("d").matchAll(/M([\\d.]+),[\\d.]+H([\\d.]+)/g)])
+  .map(([, left, right]) => right - left);
+"""
+
+
+def test_no_peak_or_miss_is_too_narrow_to_be_drawn_on_a_phone(
+    layercast: Program, browser: Browser, tmp_path: Path
+) -> None:
+    layercast("simulate", match(tmp_path), "--phones", 20, "--out", tmp_path / "run")
+    browser.open(tmp_path / "run/report.html", PHONE)
+    for colours in (["warning"], ["heat-2", "heat-3", "heat-4"]):
+        widths = browser.run(BOX_WIDTHS, colours)
+        assert len(widths) >= 2 and min(widths) >= 1

@@ -284,3 +284,107 @@ def test_a_term_explains_itself_and_no_share_is_rounded_up(
     assert shown == ["99.99%", "98.99%", "29.00%", "0.001%", "100%", "99.99%"]
     fine = browser.run(f"return {shares}.map(finePercent)")
     assert fine[1:] == ["98.99%", "29.00%", "0.001%", "100%", "99.9999999999%"]
+
+
+def event(at_s: float, channel: str) -> str:
+    return f'[[event]]\nat_s = {at_s}\nfor_s = 1\ngroup = "*"\n{channel}\n'
+
+
+def test_an_event_after_the_end_struck_nobody(reader: Reader, browser: Browser) -> None:
+    reader.simulated(SMALL_CELL + event(60, "loss = 0.9"))
+    assert browser.rows("What each event cost")[0][1] == (
+        "It lies after the run's end, so it was not tried."
+    )
+    assert "Event 1" not in browser.texts("svg text")
+    assert "Events lower" not in browser.text("main")
+
+
+def test_headroom_says_that_it_leaves_events_out(reader: Reader, browser: Browser) -> None:
+    reader.simulated(SMALL_CELL + event(0.5, "loss = 1"), status=1)
+    assert "with the events left out." in browser.text("main")
+    assert "Without events, and under this plan, the planner expects every" in browser.text("main")
+
+
+def test_corruption_is_the_events_doing_and_not_the_hosts(reader: Reader, browser: Browser) -> None:
+    lossless = re.sub(r"loss = \[.*", "loss = 0", SMALL_CELL)
+    verdict = reader.simulated(lossless + event(0.5, "corrupt = 0.02"), status=1)
+    failed = sum(group["miss_causes"]["failed"] for group in verdict["groups"])
+    assert verdict["channel_events"][0]["missed"] == failed
+    _, why, fix = browser.texts(".finding dd")
+    assert "event 1 (at 0.5 s for 1 s). At other times they reached 100%. Corrupted" in why
+    assert "hosts" not in fix
+    assert "with 2% of the packets corrupted." in browser.rows("What each event cost")[0][1]
+
+
+def test_an_events_strength_is_that_of_its_worst_mode(reader: Reader, browser: Browser) -> None:
+    scenario = SMALL_CELL.replace("packet_bytes = 100\n", "").replace(
+        "layer_packets = [10, 30]", "layer_kbps = [16, 64]"
+    )
+    for name, size in (("robust", 100), ("fast", 200)):
+        scenario += f'[[mode]]\nname = "{name}"\npacket_bytes = {size}\n'
+    scenario += '[coding]\nmode = ["robust", "robust"]\n'
+    reader.simulated(scenario + event(0.5, "mode_loss = { fast = 0.5 }"))
+    assert "up to 50% more loss" in browser.rows("What each event cost")[0][1]
+
+
+def test_the_predicted_line_meets_what_phones_get_at_high_loss(
+    layercast: Program, reader: Reader, browser: Browser
+) -> None:
+    scenario, options = EXAMPLES / "bad-day.toml", ("--phones", "400", "--segments", "20")
+    reader.simulated(scenario.read_text(encoding="utf-8"), *options)
+    line = [point["mean_kbps"] for point in browser.data()["groups"][1]["curve"]]
+    assert line[8:] == sorted(line[8:], reverse=True)
+    for step in (11, 14):
+        frozen = ("--freeze", "--set", f"group.back.loss={step / 20}", "--json")
+        out = reader.directory / str(step)
+        with layercast.start("simulate", scenario, *options, *frozen, "--out", out) as process:
+            back = json.loads(process.communicate()[0])["groups"][1]
+        assert line[step] == pytest.approx(back["mean_kbps"], rel=0.06)
+
+
+def test_a_fault_counts_the_misses_of_the_groups_that_it_does_not_name(
+    reader: Reader, browser: Browser
+) -> None:
+    reader.stored("silence", status=1)
+    report = browser.data()
+    cost = next(fault["cost"] for fault in report["events"] if fault["cost"])
+    cost["groups"] = [{**cost["groups"][0], "name": f"g{at}", "missed": 80} for at in range(6)]
+    browser.run("showReport(arguments[0])", report)
+    assert "80 in g2 and 240 in 3 other groups." in browser.text("#faults")
+
+
+def in_doubt(report: Any, doubted: int, off_air: int) -> Any:
+    """The report, as if its first group had only these misses, and the other none."""
+    misses: list[dict[str, int]] = [{"in_doubt": doubted, "off_air": off_air}, {}]
+    for group, causes in zip(report["groups"], misses):
+        reached = group["present"] - sum(causes.values())
+        group.update(miss_causes=causes, reached=reached, share=reached / group["present"])
+    return report
+
+
+def test_misses_in_doubt_neither_break_a_promise_nor_hide_what_did(
+    reader: Reader, browser: Browser
+) -> None:
+    reader.simulated(SMALL_CELL)
+    report = in_doubt(browser.data(), 100, 0)
+    report.update(verdict="incomplete", reasons=["In doubt."], reason_kinds=["in_doubt"])
+    browser.run("showReport(arguments[0])", report)
+    browser.assert_sound()
+    assert browser.text(".headline") == "Some misses are in doubt, so there is no verdict."
+    who, why, _ = browser.texts(".finding dd")
+    assert who == "In doubt." and "nothing can tell" in why
+
+    report = in_doubt(browser.data(), 100, 3)
+    report.update(verdict="broken", reasons=["Short."], reason_kinds=["short_group"])
+    browser.run("showReport(arguments[0])", report)
+    assert browser.texts(".finding dd")[1] == "No tower was sending."
+
+
+def test_a_run_with_no_log_does_not_count_its_restarts(
+    layercast: Program, reader: Reader, browser: Browser
+) -> None:
+    shutil.copytree(STORED / "absences", reader.run)
+    (reader.run / "log.json").unlink()
+    assert "unknown for nodes" in layercast("report", reader.run).stdout
+    browser.open(reader.page)
+    assert "Restartsunknown" in browser.texts(".figures > div")

@@ -138,3 +138,17 @@ def test_zeros_have_a_line_below_a_logarithmic_scale(
         f"{SERIES} .predicted ~ .predicted"
     )
     assert "Predicted: 0 ms" in browser.tooltip_at(f"{SERIES} .predicted", 0)
+
+
+def test_the_mean_received_is_the_measured_one(grid: tuple[Path, Any], browser: Browser) -> None:
+    browser.open(grid[0])
+    headings = browser.texts("section:last-of-type thead th")
+    for heading, field in (
+        ("Mean predicted", "mean_kbps"),
+        ("Mean received", "measured_mean_kbps"),
+    ):
+        shown = [row[headings.index(heading)] for row in browser.rows("Points")]
+        figures = [
+            browser.run("return figure(arguments[0])", one[field]) for one in grid[1]["points"]
+        ]
+        assert shown == [f"{figure} kbit/s" for figure in figures]

@@ -1,6 +1,9 @@
 // The settings that the planner has worked out for all groups that lost too much over the air.
 "use strict";
 
+// A smaller fall of the mean bitrate may be the run's own chance.
+const NOTICED_FALL = 0.02;
+
 /**
  * As a shell reads it back.
  * @param {string} word
@@ -21,6 +24,25 @@ function leftOutSentence(report, { left_out: channels, settings }) {
     "or a deadline that outlasts the fades. "];
 }
 
+/**
+ * What the phones got in this run, and would no longer get.
+ * @param {RunReport} report @param {Advice} advice
+ */
+function sacrificeSentence(report, { mean_kbps: mean = Infinity, layers_sent: sent = Infinity }) {
+  const dropped = d3.range(1, report.layers + 1).filter((layer) =>
+    layer > sent && report.timeline.some((bucket) => bucket.layer_counts[layer] > 0));
+  const calm = report.groups.map((group) => group.outside_events?.present
+    ? group.outside_events : group);
+  const had = report.groups.some((group) => group.outside_coverage) ? report.mean_kbps
+    : d3.sum(report.groups.map(({ phones }, at) => phones * calm[at].mean_kbps)) / report.phones;
+  if (dropped.length === 0 && mean >= (1 - NOTICED_FALL) * had) return "";
+  return element("strong", "It gives up video: ",
+    dropped.length === 0 ? "" : `${dropped.length > 1 ? "layers" : "layer"} ` +
+      `${listed(dropped.map(String)).join("")} would never be sent, and `,
+    `the mean phone would get ${kbps(mean)}` +
+      `${runEvents(report).length > 0 ? " outside events" : ""}, where it got ${kbps(had)}. `);
+}
+
 /** @param {RunReport} report @param {Advice} advice @returns {Content[]} */
 function settingsSentences(report, advice) {
   const { budget, settings, through_events: throughEvents, left_out: leftOut } = advice;
@@ -37,6 +59,7 @@ function settingsSentences(report, advice) {
     element("pre", settings.map((setting) => `--set ${shellWord(setting)}`).join(" \\\n")),
     `The planner finds that every ${leftOut.length > 0 ? "other " : ""}group then keeps its ` +
       "promise over the air. ",
+    sacrificeSentence(report, advice),
   ];
 }
 

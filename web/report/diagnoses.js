@@ -19,22 +19,34 @@ function layerNotSent(report, groups) {
   };
 }
 
+/** @param {GroupResult[]} groups */
+function corruptionSentence(groups) {
+  const misses = d3.sum(groups.map(({ corrupted }) => corrupted));
+  return misses === 0 ? "" : ` Corrupted packets spoiled ${counted(misses, "decode")}.`;
+}
+
+/** @param {GroupResult[]} groups */
+function airTrouble(groups) {
+  return groups.some(({ corrupted }) => corrupted > 0) ? "lost, or got corrupted," : "lost";
+}
+
 /** @type {Diagnosis} */
 function tooMuchLoss(report, groups) {
   const lowest = d3.min(groups.map((group) => predictedWhenSent(report, group))) ?? 1;
   const isShed = groups.some(({ shed }) => shed.segments > 0);
   const expected = percent(lowest) + (isShed ? " where their target was sent" : "");
   if (lowest >= report.promise) {
-    return { why: ["They lost too many packets over the air, although the planner expected " +
-      `${expected}. `, isShed ? "Shed segments leave less room for bad luck."
-      : "A short run can fall short by bad luck."] };
+    return { why: [`They ${airTrouble(groups)} too many packets over the air, although the ` +
+      `planner expected ${expected}. `, isShed ? "Shed segments leave less room for bad luck."
+      : "A short run can fall short by bad luck.", corruptionSentence(groups)] };
   }
   return {
     why: report.misinformed
-      ? ["They lost more packets, or in longer ", term("fade", "fades"),
-        ", than the planner was told."]
-      : ["They lost more packets over the air than the ", term("plan"),
-        ` had room to repair. The planner expected as little as ${expected}.`],
+      ? [`They ${airTrouble(groups)} more packets, or in longer `, term("fade", "fades"),
+        ", than the planner was told.", corruptionSentence(groups)]
+      : [`They ${airTrouble(groups)} more packets over the air than the `, term("plan"),
+        ` had room to repair. The planner expected as little as ${expected}.`,
+        corruptionSentence(groups)],
   };
 }
 
@@ -43,11 +55,13 @@ function struckByEvents(report, groups) {
   const events = eventsOn(report, groups).sort((one, other) => other.missed - one.missed);
   const outside = d3.min(groups.flatMap((group) => group.outside_events?.share ?? []));
   return {
-    why: ["Extra ", term("loss"), " that the planner was not told of: ",
+    why: ["Extra ", term("loss"), events.some(({ corrupt }) => corrupt > 0) ? " or corruption" : "",
+      " that the planner was not told of: ",
       ...listed(events.map((event) => link("events", `${eventName(report, event).toLowerCase()} ` +
         `(${span(event)})`)), MOST_NAMED),
       outside === undefined ? "." : `. At other times they reached ${percent(outside)}` +
-        `${groups.length > 1 ? " or more" : ""}.`],
+        `${groups.length > 1 && outside < 1 ? " or more" : ""}.`,
+      corruptionSentence(groups)],
   };
 }
 
@@ -60,8 +74,8 @@ const MACHINE_TROUBLES = {
   missed: ["The machines that play the phones were too slow for the deadline",
     "Use more machines or fewer phones, or a longer deadline_ms."],
   failed: ["Decodes failed their check, or the processes that play the phones did",
-    "Unless the scenario corrupts packets on purpose, look at the hosts' logs and memory."],
-  in_doubt: ["Their hosts may have been away, but no witness is left to prove it",
+    "Look at the hosts' logs and memory."],
+  in_doubt: ["They missed, and nothing can tell whether they were absent",
     "Fetch the reports again if a tower or a collector was out of reach, or rehearse again."],
   written_off: ["Their results never arrived, and were written off",
     "Fetch the reports if the hosts come back, or rehearse again."],
@@ -103,7 +117,7 @@ const OTHER_REASONS = {
   unreported: { why: ["The run was cut short, or a machine could not deliver its results."],
     fix: ["Run it again. On a cluster, ", code("layercast report DIR --cluster CLUSTER"),
       " fetches late results."] },
-  in_doubt: { why: ["Hosts may have been away, but no witness is left to prove it."],
+  in_doubt: { why: ["These misses count only if the phones were present, and nothing can tell."],
     fix: ["Rehearse again. On a cluster, ", code("layercast report DIR --cluster CLUSTER"),
       " fetches late records."] },
   no_stored_plan: { why: ["The run's directory lacks plans, so nothing shows that each had one."],

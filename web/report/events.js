@@ -9,6 +9,14 @@ function eventName(report, event) {
 }
 
 /**
+ * Without those that lie after its end.
+ * @param {RunReport} report
+ */
+function runEvents(report) {
+  return report.channel_events.filter(({ segments }) => segments > 0);
+}
+
+/**
  * Those that struck any of the groups while they were present.
  * @param {RunReport} report @param {GroupResult[]} groups
  */
@@ -26,11 +34,27 @@ function struckGroups({ groups }) {
 
 /** @param {ChannelEvent} event */
 function eventCost({ phones_missed: phones, missed, usual_missed: usual, missed_segments: when }) {
-  if (missed === 0) return "Nobody missed the target.";
+  if (missed === 0) return "Nobody missed the target over the air.";
   return element("span",
     element("strong", `${counted(phones, "phone")} in ${segmentsText(when)}`),
     ` missed the target, in ${counted(missed, "outcome")}.`,
     usual === null ? "" : ` Without it, about ${commas(usual)} would have been missed.`);
+}
+
+/** @param {RunReport} report @param {ChannelEvent} event */
+function eventStory(report, event) {
+  if (event.segments === 0) return "It lies after the run's end, so it was not tried.";
+  if (!event.groups.some(({ struck, present }) => struck && present > 0)) {
+    return report.live ? "Not known yet: no results of that time are in."
+      : "Not known: no phone that it would strike is known to have been present.";
+  }
+  const harms = [
+    ...(event.worst_loss > 0 || event.corrupt === 0
+      ? [`up to ${figure(100 * event.worst_loss)}% more loss`] : []),
+    ...(event.corrupt > 0 ? [`${figure(100 * event.corrupt)}% of the packets corrupted`] : []),
+  ];
+  return element("span", "It struck ", ...struckGroups(event), ` with ${harms.join(" and ")}. `,
+    eventCost(event));
 }
 
 /** @param {RunReport} report @param {ChannelEvent[]} events */
@@ -55,8 +79,7 @@ function eventsCard(report) {
     ["An ", term("event"), " adds loss for a while, and the planner is not told of it."],
     table(["Event", "Cost"], events.map((event) => [
       element("span.fault", eventName(report, event), " ", element("span.quiet", span(event))),
-      element("span", "It struck ", ...struckGroups(event),
-        ` with up to ${figure(100 * event.worst_loss)}% more loss. `, eventCost(event)),
+      eventStory(report, event),
     ]), 2),
     element("h3", "Each group's share on target"),
     element("p.quiet", "In brackets: the event did not strike that group."),

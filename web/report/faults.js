@@ -34,6 +34,9 @@ function costSentences(report, cost) {
   const causes = Object.keys(cost.causes).map((cause) => causeLabel(cause).toLowerCase());
   const groups = cost.groups.map(({ name, missed }) =>
     element("span", `${commas(missed)} in `, named(name)));
+  const unnamed = groups.length > MOST_NAMED ? cost.groups.slice(MOST_NAMED - 1) : [];
+  const groupsText = listed(unnamed.length === 0 ? groups : [...groups.slice(0, MOST_NAMED - 1),
+    `${commas(d3.sum(unnamed.map(({ missed }) => missed)))} in ${unnamed.length} other groups`]);
   return [
     element("strong", `${counted(cost.phones, "phone")} in ${segmentsText(cost.segments)}`),
     `, on ${hosts}.`,
@@ -43,7 +46,7 @@ function costSentences(report, cost) {
     cost.unreported > 0 ? ` ${counted(cost.unreported, "outcome")} ` +
       `${report.live ? "not reported yet" : "never reported"}.` : "",
     ...(cost.missed > 0
-      ? [" ", element("span.bad", "Missed targets:"), " ", ...listed(groups, MOST_NAMED), "."]
+      ? [" ", element("span.bad", "Missed targets:"), " ", ...groupsText, "."]
       : []),
   ];
 }

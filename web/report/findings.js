@@ -24,7 +24,7 @@ function predictedWhenSent(report, { predicted, shed }) {
  */
 function blameFor(report, group) {
   // Where the target was shed, a perfect signal would have missed it too.
-  const radio = missesBy([group], "loss", "rank") - group.shed.also_lost;
+  const radio = missesBy([group], "loss", "rank") + group.corrupted - group.shed.also_lost;
   const unsent = missesBy([group], "not_sent") + group.shed.also_lost;
   const machines = group.present - group.reached - radio - unsent;
   // An event is blamed only for what it added to the misses of an ordinary day.
@@ -35,7 +35,7 @@ function blameFor(report, group) {
   /** @type {[Diagnosis, number][]} */
   const blames = [[layerNotSent, unsent], [tooMuchLoss, radio - added], [struckByEvents, added]];
   for (const [cause, diagnose] of MACHINE_DIAGNOSES) {
-    blames.push([diagnose, missesBy([group], cause)]);
+    blames.push([diagnose, missesBy([group], cause) - (cause === "failed" ? group.corrupted : 0)]);
   }
   return blames;
 }
@@ -59,8 +59,12 @@ function shortGroupLines(groups) {
  * @returns {Finding[]}
  */
 function findingsOf(report) {
-  const blames = groupsByShare(report).filter((group) => isShort(report, group)).flatMap((group) =>
-    blameFor(report, group).sort(([, one], [, other]) => other - one)
+  // Misses in doubt are never what broke a promise.
+  const weight = (/** @type {[Diagnosis, number]} */ [diagnose, misses]) =>
+    (diagnose === MACHINE_DIAGNOSES.get("in_doubt") ? 0 : misses);
+  const short = groupsByShare(report).filter((group) => isSurelyShort(report, group));
+  const blames = short.flatMap((group) =>
+    blameFor(report, group).sort((one, other) => weight(other) - weight(one))
       .filter(([diagnose, misses], rank) => {
         const allowed = (1 - report.promise) * group.present;
         const rest = group.present - group.reached - misses;

@@ -4,9 +4,26 @@
 // Above this share of absent outcomes, a verdict says little about the whole crowd.
 const MANY_ABSENT = 0.1;
 
+/** @type {Record<string, string>} */
+const UNDECIDED = {
+  unreported: "Results are missing",
+  in_doubt: "Some misses are in doubt",
+  no_stored_plan: "Plans are missing",
+  never_present: "A group was never present",
+};
+
 /** @param {RunReport} report @param {{share: number | null}} counts */
 function isShort(report, { share }) {
   return share !== null && share < report.promise;
+}
+
+/**
+ * Also without its misses in doubt.
+ * @param {RunReport} report @param {GroupResult} group
+ */
+function isSurelyShort(report, group) {
+  const sure = group.present - missesBy([group], "in_doubt");
+  return sure > 0 && group.reached / sure < report.promise;
 }
 
 /**
@@ -20,7 +37,7 @@ function groupsByShare(report) {
 /** @param {RunReport} report */
 function headline(report) {
   const all = report.groups.length;
-  const short = report.groups.filter((group) => isShort(report, group)).length;
+  const short = report.groups.filter((group) => isSurelyShort(report, group)).length;
   const promise = exactPercent(report.promise);
   const who = all === 1 ? "The phones" : `${short} of ${all} groups of phones`;
   const shortfall =
@@ -32,7 +49,9 @@ function headline(report) {
   if (report.verdict === "kept") {
     return `Every group of phones got the promised video quality at least ${promise} of the time.`;
   }
-  if (report.verdict === "incomplete") return "Results are missing, so there is no verdict.";
+  if (report.verdict === "incomplete") {
+    return `${UNDECIDED[report.reason_kinds[0]]}, so there is no verdict.`;
+  }
   return short > 0 ? shortfall : "The system that ran the rehearsal broke one of its own promises.";
 }
 

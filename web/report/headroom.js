@@ -19,10 +19,13 @@ function fadeLimit({ loss, fades, burst_ms: length, longest_fades_tried: longest
 }
 
 /** @param {RunReport} report */
-function videoHeadroomLine({ peaks, promise }) {
+function videoHeadroomLine(report) {
+  const { peaks, promise } = report;
   if (!peaks?.video_headroom) return "";
   const { video_headroom: factor, most_video_headroom: most } = peaks;
-  return element("p", `Every group keeps ${exactPercent(promise)} with the video at up to `,
+  return element("p", runEvents(report).length > 0 ? "Without events, and under" : "Under",
+    " this plan, the planner expects every group to keep " +
+      `${exactPercent(promise)} with the video at up to `,
     element(factor < 1 ? "strong.bad" : "strong",
       factor < most ? `${(Math.floor(factor * 100) / 100).toFixed(2)}×` : `${most}× or more`),
     " its size.");
@@ -34,7 +37,8 @@ function headroomCard(report) {
   return half(card("What the plan would survive",
     [`A group keeps ${exactPercent(report.promise)} up to this `, term("loss"), " for all its " +
       "phones, or up to ", term("fade", "fades"), " this long. × compares them with its own. " +
-      `Predicted for ${report.peaks ? "the whole run" : `segment ${report.plan.segment}`}.`],
+      `Predicted for ${report.peaks ? "the whole run" : `segment ${report.plan.segment}`}` +
+      `${runEvents(report).length > 0 ? ", with the events left out" : ""}.`],
     table(["Group", "Loss now", "Loss up to", "Or fades up to"],
       report.groups.flatMap(({ name, headroom }) => (headroom ? [[
         named(name),

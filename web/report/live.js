@@ -18,6 +18,7 @@ async function keepPage() {
 }
 
 function showLostContact() {
+  document.title = document.title.replace(/on air$/, "no contact");
   document.querySelector("header")?.setAttribute("class", "incomplete");
   document.querySelector(".badge")?.replaceChildren("no contact");
   document.querySelector(".headline")?.replaceChildren(
@@ -28,7 +29,8 @@ function showLostContact() {
 /** @param {(report: RunReport) => void} showReport */
 async function followRun(showReport) {
   keepPage();
-  for (let shown = "", failures = 0; ;) {
+  // This may be the copy that was kept, so the first poll gets no second chance.
+  for (let shown = "", failures = FAILURES_TO_TELL - 1; ;) {
     /** @type {RunReport} */
     let report;
     let text;

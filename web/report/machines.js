@@ -10,7 +10,7 @@ function deadlineDrawing(report) {
     const area = plotArea(width, { x: timeAxis(report), y: numberAxis("ms", times), height: 140,
       top: marks.height + 8, left: TIME_CHART_LEFT });
     const d = decoded.map((bucket) => {
-      const [left, right] = edgesOf(report, area, bucket);
+      const [left, right] = visibleEdgesOf(report, area, bucket);
       return box(left, area.y(bucket.slowest_decode_ms), right, area.bottom);
     }).join("");
     const drawn = picture(width, area.end, ...area.parts, ...marks.parts,
@@ -51,7 +51,7 @@ function machinesCard(report) {
   const cluster = [
     ["Hosts", commas(report.hosts)],
     ["Phones per process", commas(report.phones_per_process)],
-    ["Restarts", commas(report.restarts)],
+    ["Restarts", report.restarts === null ? "unknown" : commas(report.restarts)],
     [term("absent", "Absent"), percent(report.absent_share)],
   ];
   return card("The machines",

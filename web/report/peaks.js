@@ -25,8 +25,9 @@ function needDrawing(report, needs) {
       /** @type {"mean" | "most"} */ to) => shape("path.area", {
       fill,
       d: needs.filter((need) => need[to] > from).map((need) => {
-        const [left, right] = edgesOf(report, area, need);
-        return box(left, area.y(need[to]), right, area.y(from));
+        const [left, right] = visibleEdgesOf(report, area, need);
+        const bottom = area.y(from);
+        return box(left, Math.min(area.y(need[to]), bottom - LEAST_MARK), right, bottom);
       }).join(""),
     });
     const marks = shed.map((range) => range.map((at) => area.x(secondsAt(report, at))))

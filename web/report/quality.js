@@ -22,7 +22,7 @@ function qualityCard(report) {
   return half(card("Quality against loss",
     "Each marker is the mean bitrate that a tenth of a group got." +
       (series.some(({ line }) => line.length > 0) ? " Lines predict it at any loss." : "") +
-      (report.channel_events.length > 0 ? " Events lower the markers, but not the lines." : "") +
+      (runEvents(report).length > 0 ? " Events lower the markers, but not the lines." : "") +
       (series.length < report.groups.length ? ` Only the ${series.length} lowest groups.` : ""),
     chart("Mean bitrate against mean loss", lineDrawing({
       x: numberAxis("Mean loss", [0, ...dots.map(({ x }) => x)], { format: exactPercent }),

@@ -5,6 +5,8 @@
 const LABEL_ROWS = 4;
 // Charts above one another line up.
 const TIME_CHART_LEFT = 76;
+// Sharp edges may drop whatever is thinner.
+const LEAST_MARK = 1.2;
 
 /** @param {RunReport} report @param {number} segment */
 function secondsAt(report, segment) {
@@ -26,7 +28,7 @@ function timeAxis(report) {
 /** @param {RunReport} report */
 function incidentsOf(report) {
   return [
-    ...report.channel_events.map((event) =>
+    ...runEvents(report).map((event) =>
       ({ ...event, label: eventName(report, event), fill: "var(--series-7)" })),
     ...report.events.map((fault) =>
       ({ ...fault, label: faultName(fault), fill: `var(--${fault.cost ? "warning" : "grey"})` })),
@@ -63,6 +65,15 @@ function incidentMarks(report, width) {
 /** @param {RunReport} report @param {PlotArea} area @param {TimeBucket | Need} bucket */
 function edgesOf(report, area, { first_segment: first, segments }) {
   return [first, first + segments].map((segment) => area.x(secondsAt(report, segment)));
+}
+
+/**
+ * The same for a mark that must show, however many steps share a pixel.
+ * @param {RunReport} report @param {PlotArea} area @param {TimeBucket | Need} bucket
+ */
+function visibleEdgesOf(report, area, bucket) {
+  const [left, right] = edgesOf(report, area, bucket);
+  return [left, Math.max(right, left + LEAST_MARK)];
 }
 
 /**

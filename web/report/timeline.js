@@ -62,7 +62,7 @@ function layersDrawing(report) {
     const levels = report.timeline.map(() => 0);
     const bands = seen.map(({ fill, sign = "", count }) =>
       layerBand(fill, sign, report.timeline.flatMap((bucket, index) => {
-        const [left, right] = edgesOf(report, area, bucket);
+        const [left, right] = visibleEdgesOf(report, area, bucket);
         const bottom = Math.min(area.y(levels[index]), area.bottom);
         levels[index] += count(bucket) / bucket.scheduled;
         return count(bucket) > 0 ? [{ left, right, bottom, top: area.y(levels[index]) }] : [];
@@ -103,11 +103,13 @@ function missesDrawing(report, groups) {
       return [
         paragraph(names[row], area.left, tops[row] - names[row].length * LINE_HEIGHT,
           "text.strong"),
-        ...[...cells].map(([level, buckets]) => shape("path.area", {
-          fill: heat(level),
-          d: buckets.map((bucket) => edgesOf(report, area, bucket))
-            .map(([left, right]) => box(left, tops[row], right, tops[row] + 13)).join(""),
-        })),
+        // Where steps share a pixel, the worst lies on top.
+        ...[...cells].sort(([one], [other]) => one - other).map(([level, buckets]) =>
+          shape("path.area", {
+            fill: heat(level),
+            d: buckets.map((bucket) => visibleEdgesOf(report, area, bucket))
+              .map(([left, right]) => box(left, tops[row], right, tops[row] + 13)).join(""),
+          })),
       ];
     });
     const key = legend(entries, area.end + 4, width);

@@ -61,6 +61,8 @@ interface GroupResult extends Counts {
   outside_events?: Counts;
   viewer: Viewer | null;
   miss_causes: Record<string, number>;
+  // The misses by `failed` while its channel corrupted packets.
+  corrupted: number;
   shed: { segments: number; longest: number; ranges: SegmentRanges; also_lost: number };
   bands: Band[];
   curve?: { mean_loss: number; mean_kbps: number }[];
@@ -148,8 +150,11 @@ interface Cost {
 interface ChannelEvent {
   at_s: number;
   for_s: number;
-  // What it adds for the worst phone.
+  // Those of the run that it covers.
+  segments: number;
+  // What it adds for the worst phone, in the worst mode.
   worst_loss: number;
+  corrupt: number;
   phones_missed: number;
   missed: number;
   usual_missed: number | null;
@@ -173,6 +178,9 @@ interface Advice {
   settings: string[];
   // Whether they fix the packets, so as to carry the groups through events.
   through_events?: boolean;
+  // Under them: the bitrate outside events, and the most layers that any segment sends.
+  mean_kbps?: number;
+  layers_sent?: number;
   // That the run breaks by bad luck all the same. Null if it is small.
   risk?: number | null;
   // The groups, and their events, for which no budget is enough. Both are numbered from 0.
@@ -215,7 +223,8 @@ interface RunReport {
   unreported: number;
   written_off: number;
   absent_share: number;
-  restarts: number;
+  // Null if the run has no log.
+  restarts: number | null;
   causes: Record<string, number>;
   not_sent: number;
   absences: Record<string, number>;

@@ -71,13 +71,13 @@ function pointsCard(sweep) {
     point.min_budget === null ? "none" : commas(point.min_budget),
     kbps(point.video_kbps),
     kbps(point.mean_kbps),
-    ...(point.verdict
-      ? [element(point.verdict === "kept" ? "span" : "span.bad", point.verdict)] : []),
+    ...(point.verdict ? [kbps(point.measured_mean_kbps ?? 0),
+      element(point.verdict === "kept" ? "span" : "span.bad", point.verdict)] : []),
   ]);
   const [enough, smallest] = sweep.belief
     ? ["Believed enough", "Believed smallest budget"] : ["Budget is enough", "Smallest budget"];
   const headings = [...sweep.keys, enough, "Hardest group", "Packets by layer", smallest, "Video",
-    "Mean received", ...(sweep.points[0].verdict ? ["Verdict"] : [])];
+    "Mean predicted", ...(sweep.points[0].verdict ? ["Mean received", "Verdict"] : [])];
   return card("Points",
     `${sweep.belief ?? ""} sweep.csv, beside this page, has these and all other figures.`.trim(),
     table(headings, rows, sweep.keys.length + 3));

@@ -16,6 +16,7 @@ interface SweepPoint extends SweepFields {
   groups: SweepFields[];
   compare?: SweepFields[];
   verdict?: string;
+  measured_mean_kbps?: number;
 }
 
 interface SweepFindings {

@@ -226,7 +226,7 @@ std::vector<QualityAtLoss> quality_by_loss(const Scenario& scenario, const LossM
                                            const Allocation& allocation,
                                            std::span<const double> losses) {
   const Broadcast broadcast(scenario.timeline(), allocation);
-  Sampling sampling = Precision::for_groups_of(scenario, 4).sampling;
+  Sampling sampling = Precision::for_groups_of(scenario, 16).sampling;
   sampling.rarity = 0.1;
   std::vector<QualityAtLoss> curve;
   for (const double loss : losses) {

@@ -51,11 +51,6 @@ class Means {
   std::vector<PlacedPick> picks_;
 };
 
-// Of the segments that are not shed.
-double failure_when_sent(double success, double shed) {
-  return shed < 1 ? std::clamp(1 - success / (1 - shed), 0.0, 1.0) : 1;
-}
-
 // The failures hang together as they do in a segment that is typical of them, with plain codes.
 void add_risk(const Scenario& scenario, const PlannedRun& run, const Group& group,
               GroupPrediction& prediction) {
@@ -80,6 +75,10 @@ void add_risk(const Scenario& scenario, const PlannedRun& run, const Group& grou
 }
 
 }  // namespace
+
+double failure_when_sent(double success, double shed) {
+  return shed < 1 ? std::clamp(1 - success / (1 - shed), 0.0, 1.0) : 1;
+}
 
 std::vector<double> successes_when_sent(const Scenario& scenario, const PlannedRun& run) {
   const Means means(scenario, run);

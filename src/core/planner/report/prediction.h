@@ -9,6 +9,9 @@
 
 namespace layercast::inline planner {
 
+// Of the segments that are not shed, from the success over all.
+double failure_when_sent(double success, double shed);
+
 // For each group, the share of its judged phones that reach the target where it is sent.
 std::vector<double> successes_when_sent(const Scenario& scenario, const PlannedRun& run);
 
