@@ -13,7 +13,8 @@ A member's disk was full for 3 s at its start. Its etcd then refused its flags a
 
 ## Fix
 
-The answer goes to a file in memory, and only one that begins as a version is remembered.
+The answer goes to a file in memory, and only one that begins as a version is remembered. Any other, as when
+that etcd is killed, ends the member, and its supervisor starts it again. That path was read and not run.
 
 ## Cost
 

@@ -169,7 +169,7 @@ void EtcdProcess::bound_output() const {
 }
 
 void EtcdProcess::set_frozen(bool frozen) {
-  if (std::exchange(frozen_, frozen) != frozen) child_.signal(frozen ? SIGSTOP : SIGCONT);
+  if (std::exchange(frozen_, frozen) || frozen) child_.signal(frozen ? SIGSTOP : SIGCONT);
 }
 
 std::optional<std::string> EtcdProcess::ending() {

@@ -30,7 +30,8 @@ class EtcdProcess {
   // Where it keeps its files.
   static Path files_in(const Path& data_directory) { return data_directory / "etcd-scratch"; }
 
-  // A frozen etcd neither sends nor answers, like one whose network is cut.
+  // A frozen etcd neither sends nor answers, like one whose network is cut. Keep calling it, since
+  // the end of a pause thaws the whole node.
   void set_frozen(bool frozen);
 
   // Moves its output aside once that has grown large. Call it every few seconds.

@@ -200,6 +200,17 @@ TEST_F(StoreTest, AMemberThatIsCutOffIsAwaited) {
   EXPECT_EQ(store.commit(0, kRival), kFirst);
 }
 
+TEST_F(StoreTest, TheEtcdOfAMemberThatIsCutOffStaysFrozenAfterAPause) {
+  const auto is_frozen = [&] {
+    return read_file("/proc/" + std::to_string(store.etcd_pid(0)) + "/stat").find(") T ") !=
+           std::string::npos;
+  };
+  store.set_cut(0, true);
+  ASSERT_TRUE(store.loop().run_until(is_frozen, kPatience));
+  store.signal_etcd(0, SIGCONT);
+  EXPECT_TRUE(store.loop().run_until(is_frozen, kPatience));
+}
+
 TEST_F(StoreTest, AnEtcdThatDiesOrHangsIsReplaced) {
   store.commit(0, kFirst);
   for (const int signal : {SIGKILL, SIGSTOP}) {
