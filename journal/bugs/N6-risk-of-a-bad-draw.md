@@ -21,13 +21,16 @@ That needs no list of channels. A large clump has two sizes, since how many phon
 of chance. Both ideas are from commit a9fce7b. The two cases now say 0.13 and 0.21, and the aims buy spare
 packets where the budget has them.
 
-That commit put XOR rows into the moments by an estimate that was no proof, which we left out. Instead a run
-stays dense if two phones on a trace lose the same packets with a chance above 1 in 256. Alternating chains
-stayed dense already.
+That commit put XOR rows into the moments by an estimate that was no proof, which we left out. We first kept a
+run dense if two phones on a trace lose the same packets with a chance above 1 in 256. That rule went when
+every layer that is promised on a trace became dense. Alternating chains stayed dense already.
+
+The interval of a verdict still takes the formula for independent losses, in `rare_misses.cpp`. It was not
+tried on these cases.
 
 ## Cost
 
-A trace with a short period gets no XOR rows. No budget of an example changed.
+No budget of an example changed.
 
 ## Test
 

@@ -27,6 +27,14 @@ def test_one_slot_less_than_the_smallest_budget_is_refused(layercast: Program) -
     assert not refusal["feasible"] and refusal["min_budget"] == smallest
 
 
+def test_the_text_says_which_slots_a_rate_is_for_and_which_plan_a_headroom(
+    layercast: Program, tmp_path: Path
+) -> None:
+    options = ("--set", "coding.packets=[30,50]")
+    text = layercast("plan", write_scenario(tmp_path), *options).stdout
+    assert "90 slots (80 in use, at " in text and "Video headroom: this plan keeps" in text
+
+
 def test_a_refusal_says_who_needs_what_and_what_would_fit(layercast: Program) -> None:
     plan = layercast.json("plan", TIGHT_CELL)
     text = layercast("plan", TIGHT_CELL, "--set", "budget=718", status=3).stdout
