@@ -23,8 +23,10 @@ weakened the promise.
 
 ## Cost
 
-With `kShed`, sizes that were not foreseen took about a millisecond to plan. They now take as long as by
-default: 20 to 600 ms on one core for four examples. In return they have a certificate.
+With `kShed`, sizes that were not foreseen took about a millisecond to plan. They now take a certificate,
+which adds 10 to 150 ms on one core for four examples. With XOR rows it was up to 900 ms, too long for a live
+sender. So such segments are now sent in the scenario's plain code, by both kinds of sender. What that costs a
+receiver was not measured.
 
 ## Test
 

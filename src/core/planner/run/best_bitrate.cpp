@@ -174,9 +174,10 @@ std::optional<CertifiedRun> certified_for(const Problem& segment, const Policy& 
   Policy alone = policy.for_only(segment);
   for (Terms& terms : alone.terms) terms.price = std::max(terms.price, kLeastChance);
   alone.guard = kLoosestGuard;
+  // A live sender waits for this, and XOR rows take long to certify.
+  alone.codes.clear();
   std::optional<CertifiedRun> found = certified(for_bitrate(alone), Effort::kUsual);
   alone.goal = Goal::kPromises;
-  alone.codes.clear();
   return found ? found : certified(alone, Effort::kThorough);
 }
 
