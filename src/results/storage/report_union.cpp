@@ -50,12 +50,12 @@ ReportUnion::Segment ReportUnion::of_segment(std::uint32_t segment, Troubles& tr
   std::ranges::sort(reports, {}, [](const Report& one) { return std::tie(one.key, one.bytes); });
   reports.erase(std::unique(reports.begin(), reports.end()), reports.end());
 
+  std::set<std::pair<std::uint32_t, IncarnationId>> whole;
+  for (const Report& report : reports) {
+    if (is_whole(report)) whole.emplace(report.key.host, report.key.incarnation);
+  }
   for (const auto& [writer, held] : holdings_) {
-    const ReportKey key{run_, writer.first, writer.second, segment};
-    if (held.contains(segment) &&
-        std::ranges::none_of(std::ranges::equal_range(reports, key, {}, &Report::key), is_whole)) {
-      found.lost.insert(key.host);
-    }
+    if (held.contains(segment) && !whole.contains(writer)) found.lost.insert(writer.first);
   }
   return found;
 }
