@@ -159,9 +159,10 @@ class PageServer::State {
 
   void answer(const Visitor& visitor) {
     visitor->is_being_answered = true;
-    asio::post(answerers_, [this, visitor]() mutable {
-      visitor->text = answer_text(parse_head(visitor->text), answer_);
-      asio::post(context_, [this, answered = std::move(visitor)] { write(answered); });
+    // It is handed back whole, so that only the server's own thread ever lets go of it.
+    asio::post(answerers_, [this, asking = visitor]() mutable {
+      asking->text = answer_text(parse_head(asking->text), answer_);
+      asio::post(context_, [this, answered = std::move(asking)] { write(answered); });
     });
   }
 

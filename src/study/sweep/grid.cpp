@@ -1,5 +1,7 @@
 #include "study/sweep/grid.h"
 
+#include <fmt/core.h>
+
 #include <algorithm>
 #include <cmath>
 #include <optional>
@@ -107,7 +109,7 @@ ScenarioRequest Grid::request_at(std::size_t point, ScenarioRequest base) const 
   for (std::size_t i = 0; i < axes_.size(); ++i) {
     const std::string& key = axes_[i].key;
     if ((key == "seed" && base.seed) || (key == "phones" && base.phones)) {
-      throw BadInput("--" + key + " has no effect beside --vary " + key + "; leave one out");
+      throw BadInput(fmt::format("--{0} has no effect beside --vary {0}; leave one out", key));
     }
     if (key == "phones") {
       base.phones = to_number<std::uint32_t>(values[i]);
