@@ -61,6 +61,8 @@ def _random(arguments: argparse.Namespace) -> int:
     kinds = {kind for kind in Kind.__members__.values() if kind not in arguments.without}
     dice = Dice(arguments.seed, arguments.hosts, arguments.receivers_per_host, kinds)
     faults = dice.draw(arguments.segments * segment_s, arguments.mean_gap, arguments.reckless)
+    if arguments.entangled:
+        faults = dice.entangle(faults, arguments.segments * segment_s)
     return _rehearse(arguments, faults)
 
 
@@ -150,6 +152,7 @@ def main() -> int:
     command.add_argument("--mean-gap", type=float, default=5.0, help="seconds between faults")
     command.add_argument("--without", type=Kind, nargs="+", default=[], metavar="KIND")
     command.add_argument("--reckless", action="store_true", help="go past promise 3's limits")
+    command.add_argument("--entangled", action="store_true", help="overlap faults on one host")
     command.set_defaults(action=_random)
 
     command = commands.add_parser(

@@ -2,8 +2,9 @@
 
 import random
 from collections import defaultdict
+from dataclasses import replace
 
-from promises.faults import CUTS, DISK_LOSSES, KILLS, Fault, Kind
+from promises.faults import CUTS, DISK_LOSSES, KILLS, OPERATOR, Fault, Kind
 from promises.lab.lab import STORE_LEADER
 
 COMMON = [Kind.KILL, Kind.WIPE, Kind.REWIND, Kind.PAUSE, *sorted(CUTS), Kind.FULL]
@@ -18,6 +19,8 @@ KINDS = {
 }
 SHORTEST_S, LONGEST_S = 0.2, 5.0
 FIRST_S = 1.0
+# What a partial cut parts a host from.
+PEERS = [("tower", "host"), ("collector",), ("tower",), ("tower", "collector")]
 # How long a node is left alone after a fault.
 REST_S = {"store": 8.0, "tower": 4.0, "collector": 1.0, "host": 4.0}
 
@@ -59,6 +62,20 @@ class Dice:
                 free_at.update({whose: fault.end + rest_s for whose, rest_s in rests.items()})
                 faults.append(fault)
         return faults
+
+    def entangle(self, faults: list[Fault], seconds: float) -> list[Fault]:
+        """Adds the operator's death, and to each fault of a host another near one of its edges."""
+        operator_dies = self._random.uniform(FIRST_S, seconds - LONGEST_S)
+        more = [Fault(OPERATOR, Kind.KILL, operator_dies, operator_dies)]
+        for fault in (f for f in faults if f.role == "host" and not f.part):
+            start = max(FIRST_S, self._random.choice(fault.span) + self._random.uniform(-1, 1))
+            end = min(seconds, start + self._random.choice([0.1, 1.3, 4]))
+            # The lab lifts a fault whole, so the second is of another sort.
+            kinds = [] if fault.kind in KILLS | {Kind.PAUSE} else [Kind.KILL, Kind.PAUSE]
+            kind = self._random.choice(kinds if fault.kind in CUTS else [*kinds, Kind.CUT])
+            peers = self._random.choice([(), *PEERS]) if kind is Kind.CUT else ()
+            more.append(replace(fault, kind=kind, start=start, end=end, peers=peers))
+        return faults + more
 
     def _one(self, start: float) -> Fault:
         role = self._random.choice([role for role, kinds in self._kinds.items() if kinds])

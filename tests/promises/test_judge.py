@@ -22,7 +22,7 @@ from promises.history import (
     Uncommitted,
 )
 from promises.judge import export
-from promises.judge.allowances import ABSENT, Allowances, Excuse
+from promises.judge.allowances import ABSENT, UNPROVEN, Allowances, Excuse
 from promises.judge.export import Absence, Cause, Outcomes
 from promises.judge.findings import Findings, Rule
 from promises.judge.links import COLLECTORS, STORES, TOWERS, Links
@@ -201,7 +201,7 @@ def test_hosts_cut_off_together_are_absent_only_beside_one_that_is_fed(
         return Excuse(int(allowances(Timeline(settings, 0, [*faults], 0.05)).excuses(10)[0]))
 
     assert Excuse.CUT_OFF | Excuse.AWAY in excuses(*cut("host-1", "host-2"))
-    assert excuses(*cut("host-1", "host-2", "host-3")) == Excuse.LOWER | Excuse.UNPROMISED
+    assert excuses(*cut("host-1", "host-2", "host-3")) == Excuse.LOWER | UNPROVEN
 
 
 def test_a_cut_just_after_the_towers_finds_the_lead_used_up() -> None:
@@ -234,10 +234,20 @@ def test_no_small_fault_excuses_what_the_back_end_lost() -> None:
         assert not excuse & ABSENT, [*map(str, faults)]
 
 
-def test_a_restarted_host_is_down_only_until_it_hears_somebody() -> None:
+def test_a_restarted_host_is_down_only_until_it_starts() -> None:
     kill, down = Fault("host-1", Kind.KILL, 5.2, 5.3), outcomes(SEATS, *DOWN)
     assert broken_by(10, down, kill, *on(TOWERS, Kind.CUT, 5, 15, "host")) == {Rule.ABSENCE}
-    assert not broken_by(10, down, kill, Fault("host-1", Kind.CUT, 5, 15))
+    assert Rule.ABSENCE in broken_by(10, down, kill, Fault("host-1", Kind.CUT, 5, 15))
+    assert not broken_by(6, down, kill, Fault("host-1", Kind.CUT, 5, 15))
+
+
+def test_a_dead_host_is_in_doubt_only_without_witnesses_and_is_never_a_sure_miss() -> None:
+    kill, no_collectors = Fault("host-1", Kind.KILL, 5, 15), on(COLLECTORS, Kind.KILL, 5, 15)
+    in_doubt = outcomes(SEATS, 0, Cause.IN_DOUBT, Absence.PRESENT)
+    assert broken_by(10, in_doubt, kill) == {Rule.CAUSE}
+    assert not broken_by(10, in_doubt, kill, *no_collectors)
+    sure = outcomes(SEATS, 0, Cause.FEED, Absence.PRESENT)
+    assert broken_by(10, sure, kill, *no_collectors) == {Rule.OWN_FAULT}
 
 
 def test_a_host_was_not_down_while_only_its_disk_failed() -> None:
@@ -245,7 +255,8 @@ def test_a_host_was_not_down_while_only_its_disk_failed() -> None:
     lost = outcomes(SEATS, 0, Cause.NONE, Absence.PRESENT)
     lost.rows[SEATS] = 0
     assert broken_by(10, outcomes(SEATS, *DOWN), *faults) == {Rule.ABSENCE}
-    assert not broken_by(10, lost, *faults)
+    assert broken_by(10, lost, *faults) == {Rule.DURABLE}
+    assert not broken_by(10, lost, *faults, *on(COLLECTORS, Kind.KILL, 2, 16))
     assert not broken_by(15, outcomes(SEATS, *DOWN), *faults)
     assert broken_by(10, lost, faults[1]) == {Rule.DURABLE}
 

@@ -16,6 +16,8 @@ from promises.judge.timeline import LEAD_S, MOST_DOUBT_S, Timeline, overlap, wid
 
 # A host seals a batch 250 ms after the deadline, and then has to sync it.
 SEALING_S = 0.5
+# It sends a batch from memory once its disk has kept it waiting for half of this.
+BYPASS_S = 1.0
 # The segment in which a fault ends, and the next. The one after those must be right.
 RESUME_SEGMENTS = 2
 # For this much longer, a wrong outcome is put down to a slow resumption.
@@ -25,6 +27,8 @@ CONVALESCENCE_SEGMENTS = 8
 FIRST_RETRY_S = 0.3
 # The lead covers a cut of a host, or a cut or pause of the towers, that lasts no longer.
 COVERED_S = 1.2
+# Less time away than this excuses no slot.
+SHORTEST_CUT_S = 1.5
 # A host looks at its clock this often, so a pause may seem to begin that much sooner.
 WATCH_S = 0.1
 # From a host's start, or the end of a cut, until it has a link.
@@ -45,6 +49,7 @@ class Excuse(enum.IntFlag):
     FROZEN = enum.auto()  # The phone cannot have verified any layer in time.
     AWAY = enum.auto()  # What the phone lost must not count against the promised share.
     UNFED = enum.auto()  # The phone must be absent, even if it went on to decode everything.
+    DEAD = enum.auto()  # Its host was. Its miss is sure only if the segment may have been off air.
     NOT_THE_FEED = enum.auto()  # Its host was starved, or no tower sent some of the slots.
     CONVALESCENT = enum.auto()  # A fault ended lately.
 
@@ -86,8 +91,13 @@ class Allowances:
         links: Links,
         outages: list[Span],
         unplanned: frozenset[int] = frozenset(),
+        sent_whole: Set[tuple[str, int]] = frozenset(),
     ) -> None:
-        """`outages` are those of the store that faults explain. `unplanned` never had a plan."""
+        """`outages` are those of the store that faults explain. `unplanned` never had a plan.
+
+        `sent_whole` has each tower and segment of which the recorder heard every slot.
+        """
+        self._sent_whole = sent_whole
         self._timeline = timeline
         self._links = links
         self._outages = outages
@@ -146,6 +156,15 @@ class Allowances:
         open_s = timeline.settings.deadline_s + sealing_s + timeline.slack_s
         return timeline.segment_at(start - open_s)
 
+    def _first_in_turn(self, kill: Fault, start: float) -> int:
+        """A segment whose turn was over is sealed or owed, whatever its deadline."""
+        timeline, settings = self._timeline, self._timeline.settings
+        turn_s = min(settings.deadline_s, settings.segment_s + settings.spread_s)
+        sealing_s = 0 if kill.spares_the_node else SEALING_S
+        if self._hindered_since(kill, HELD_UP) < kill.start:
+            sealing_s += BYPASS_S / 2
+        return timeline.segment_at(start - turn_s - sealing_s - timeline.slack_s)
+
     def _resumed(self, seconds: float) -> int:
         """The first segment that must be right after a fault that ended then."""
         return self._timeline.segment_at(seconds + self._timeline.slack_s) + RESUME_SEGMENTS
@@ -171,7 +190,10 @@ class Allowances:
             if fault.kind not in CUTS or fault.cuts_from("host"):
                 # It cannot make up for the plans that it missed until the store is back.
                 end = max([fault.end, *(b for a, b in self._outages if a - 1 < fault.end < b)])
-                silent.update(range(self._first_unsent(fault.start), self._resumed(end)))
+                struck = range(self._first_unsent(fault.start), self._resumed(end))
+                # A tower's disk does not lie between it and the hosts.
+                of_disk = fault.kind in HELD_UP | {Kind.FULL}
+                silent.update(s for s in struck if not of_disk or (tower, s) not in self._sent_whole)
         # The newest plan may still have been in the making.
         planned_s = timeline.air_time(timeline.settings.plan_ahead - 1)
         for start, end in planless:
@@ -207,27 +229,32 @@ class Allowances:
         """The reports that it takes with it are lost, and the host was not down in those."""
         beyond = self._resumed(kill.end) if kill.spares_the_node else self._rejoined(kill.end)
         # A pause that ends in the kill leaves nothing by which to tell the two apart.
-        first = self._first_unsealed(kill, self._hindered_since(kill, {Kind.PAUSE}))
+        stopped = self._hindered_since(kill, {Kind.PAUSE})
+        first = self._first_unsealed(kill, stopped)
         self._grant_lower(kill, range(first, beyond))
-        self._grant(kill, range(first, self._up_again(kill)), Excuse.DOWN)
+        self._grant(kill, range(self._first_in_turn(kill, stopped), self._up_again(kill)), Excuse.DOWN)
         for segment in range(first, beyond):
             if not self._surely_on_offer(kill, segment):
                 self._grant(kill, range(segment, segment + 1), UNPROVEN)
+            throughout = self._timeline.air_time(segment), self._timeline.deadline(segment)
+            if not kill.spares_the_node and self._timeline.lasted(kill, throughout):
+                self._grant(kill, range(segment, segment + 1), Excuse.DEAD)
         lost_disk = kill.kind in DISK_LOSSES
         since = self._hindered_since(kill, HELD_UP | {Kind.FULL} | (CUTS if lost_disk else set()))
         if lost_disk or since < kill.start:
+            if not lost_disk and self._links.surely_reported(kill.node, (since, kill.start)):
+                since = max(since, kill.start - BYPASS_S)
             first = min(first, self._first_unsealed(kill, since))
             self._grant(kill, range(first, beyond), Excuse.UNREPORTED)
 
     def _up_again(self, kill: Fault) -> int:
-        """A host that cannot find the feed is no longer down soon after it first hears anybody."""
+        """A host that cannot find the feed is no longer down soon after it starts."""
         resumed = self._resumed(kill.end)
         if kill.spares_the_node or self._surely_on_offer(kill, resumed - 1):
             return resumed
-        starting = kill.end, kill.end + JOINING_S
-        deserted = self._links.deserted[index_of(kill.node)]
-        joined = max([kill.end, *(span[1] for span in deserted if overlap(span, starting))])
-        due = joined + JOINING_S + LEAD_S / 2 + self._timeline.slack_s
+        settings = self._timeline.settings
+        grace = max(LEAD_S / 2, SHORTEST_CUT_S - settings.segment_s - settings.spread_s)
+        due = kill.end + JOINING_S + grace + self._timeline.slack_s
         return max(resumed, self._timeline.segment_at(due) + 1)
 
     def _hindered_since(self, kill: Fault, kinds: Set[Kind]) -> float:

@@ -5,13 +5,14 @@ import subprocess
 from dataclasses import dataclass
 from pathlib import Path
 
-from promises.faults import Fault, Kind
+from promises.faults import Fault
 from promises.history import (
     Acknowledged,
     Admitted,
     Aired,
     Committed,
     Died,
+    Heard,
     History,
     Placed,
     Started,
@@ -56,7 +57,9 @@ def judge(case: Case) -> Findings:
     planned = {seen.segment for seen in (*case.history.of(Committed), *case.history.of(Aired))}
     unplanned = frozenset(range(case.run.settings.segments)) - planned
     outages = explain_outages(case.history, timeline, findings)
-    allowances = Allowances(timeline, links, outages, unplanned)
+    budget = case.run.settings.budget
+    sent_whole = {(h.node, h.segment) for h in case.history.of(Heard) if h.slots >= budget}
+    allowances = Allowances(timeline, links, outages, unplanned, sent_whole)
     check_plans(case.history, timeline, findings)
     _check_nodes(case.history, timeline, findings)
     acknowledged = check_reports(case.history, timeline, findings)
@@ -68,11 +71,8 @@ def _check_nodes(history: History, timeline: Timeline, findings: Findings) -> No
     for admitted in history.of(Admitted):
         findings.violate(Rule.STRANGERS, f"{admitted.node} let in {admitted.door}")
     for died in history.of(Died):
-        at = died.at - timeline.start
-        full = (f for f in timeline.faults if f.node == died.node and f.kind is Kind.FULL)
-        if not any(fault.start <= at <= fault.end + 1 for fault in full):
-            where = timeline.describe(timeline.segment_at(at))
-            findings.violate(Rule.RECOVERY, f"{died.node} ended with {died.status} in {where}")
+        where = timeline.describe(timeline.segment_at(died.at - timeline.start))
+        findings.violate(Rule.RECOVERY, f"{died.node} ended with {died.status} in {where}")
 
 
 def _check_outcomes(

@@ -56,8 +56,6 @@ class Links:
         self.passed_by: Spans = defaultdict(list)
         # It is isolated and has no link to another host, and the feed has not failed.
         self.alone: Spans = defaultdict(list)
-        # It has a link to no tower, host or collector.
-        self.deserted: Spans = defaultdict(list)
         # No host is fed, although some run and are not alone.
         self.feed_failed: list[Span] = []
         self.towers_stopped: list[Span] = []
@@ -76,6 +74,17 @@ class Links:
         """The same for a tower and some host that reads from it."""
         pairs = itertools.product(TOWERS, self._first_tier)
         return any(self._undisturbed(*ends, span) for ends in pairs)
+
+    def surely_reported(self, host: str, span: Span) -> bool:
+        """Whether no fault came near some collector, or the host's link to it."""
+        faults = [f for f in self._timeline.faults if overlap(widened(span, MENDING_S), f.span)]
+        return any(
+            not any(
+                f.node == collector or (f.node == host and f.kind in CUTS and f.cuts_from(collector))
+                for f in faults
+            )
+            for collector in COLLECTORS
+        )
 
     def _undisturbed(self, one: str, other: str, span: Span) -> bool:
         def disturbs(fault: Fault) -> bool:
@@ -131,7 +140,6 @@ class Links:
             (self.unreachable, ~self._reached(sends)),
             (self.unheard, ~fed & ~hears_a_collector),
             (self.isolated, isolated),
-            (self.deserted, ~links[self._roles != "store"].any(axis=0)),
             (self.passed_by, isolated & some_fed),
             (self.alone, alone & (not feed_failed)),
         ):

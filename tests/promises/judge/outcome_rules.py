@@ -32,6 +32,7 @@ class SegmentCheck:
         self._timeline = timeline
         self._findings = findings
         self._excuses = allowances.excuses(segment)
+        self._may_be_off_air = segment in allowances.off_air
         self._reported = run.rows > 0
         self._present = self._reported & (run.absent == Absence.PRESENT)
         self.unchanged: Mask = (
@@ -102,7 +103,9 @@ class SegmentCheck:
 
     def _check_plain_absences(self) -> None:
         away = self._has(Excuse.UNFED) | self._has(Excuse.AWAY) & ~self.unchanged
-        self._forbid(Rule.OWN_FAULT, self._present & away)
+        sure = self._present & (self._run.cause != Cause.IN_DOUBT)
+        dead = self._has(Excuse.DEAD) & sure & (not self._may_be_off_air)
+        self._forbid(Rule.OWN_FAULT, self._present & away | dead)
 
     def _has(self, excuse: Excuse) -> Mask:
         has: Mask = self._excuses & np.uint16(excuse) != 0

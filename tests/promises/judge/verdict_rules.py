@@ -75,12 +75,16 @@ class Tally:
             tally.simulated.add(simulated, present & promised)
 
     def check_share(self, findings: Findings) -> None:
-        """Bad luck, which the simulation shares, is the planner's risk and no fault's doing."""
+        """Bad luck, which the simulation shares, is the planner's risk and no fault's doing.
+
+        Even then, the faults may cost no more than the promise allows.
+        """
         promise = self._settings.promise
         for tally in self._groups:
             run, simulated = tally.promised, tally.simulated
             findings.figures["outcomes held to the promised share"] += run.present
-            if simulated.keeps(promise) and not run.keeps(promise):
+            excused = 0 if simulated.keeps(promise) else simulated.present - simulated.reached
+            if run.present and (run.reached + excused) / run.present < promise:
                 share = f"{run.reached} of {run.present}, simulated {simulated.reached}"
                 findings.violate(Rule.SHARE, f"{tally.group.name} reached its target in {share}")
 
