@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "os/random_id.h"
+
 namespace layercast::inline collector {
 namespace {
 
@@ -78,6 +80,27 @@ void Reporter::begin(RunId run, std::uint32_t first_segment, std::uint32_t seale
 void Reporter::mark() { submit(lineage_.mark()); }
 
 void Reporter::mark_frozen(Range segments) { submit(lineage_.mark_frozen(segments)); }
+
+void Reporter::mark_unsaved(RunId run, std::uint32_t host, Range segments) {
+  submit(
+      Incarnation{.run = run, .host = writer_, .id = random_id(), .unsaved = {{host, segments}}});
+}
+
+std::uint32_t Reporter::unsaved_segments() const {
+  if (!bypassing_) return 0;
+  const Instant due = BootClock::now() - 2 * kSpoolPatience;
+  const std::uint32_t next = next_segment(run_);
+  for (auto entry = sealed_at_.lower_bound({run_, writer_, incarnation_, 0});
+       entry != sealed_at_.end() && entry->first < ReportKey{run_, writer_, incarnation_, next};
+       ++entry) {
+    const auto holds = [&](const auto& one) { return one->peer_holds().contains(entry->first); };
+    if (entry->second < due && unsaved_.contains(entry->first) &&
+        std::ranges::none_of(collectors_, holds)) {
+      return next - entry->first.segment;
+    }
+  }
+  return 0;
+}
 
 void Reporter::close_run_if_over() {
   const std::optional<Incarnation> last = lineage_.unfinished();

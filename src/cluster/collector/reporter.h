@@ -50,11 +50,16 @@ class Reporter {
   void begin(RunId run, std::uint32_t first_segment, std::uint32_t sealed = 0);
   void mark();
   void mark_frozen(Range segments);
+  // See Incarnation::Unsaved.
+  void mark_unsaved(RunId run, std::uint32_t host, Range segments);
   // Closes the predecessor's run, if a collector holds a tower's record of its last segment.
   void close_run_if_over();
 
   // The first segment of the run that this disk's processes have neither sealed nor owed.
   std::uint32_t next_segment(RunId run) const;
+  // How many lie between that and the first batch that neither the disk nor a collector has taken
+  // in good time. 0 if there is none.
+  std::uint32_t unsaved_segments() const;
   // A crash shall leave the segments before this one unreported, and no gap.
   void owe_before(std::uint32_t segment);
   // As ProgressRecord's.

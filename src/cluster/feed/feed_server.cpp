@@ -38,9 +38,10 @@ struct FeedServer::Child {
   }
 };
 
-FeedServer::FeedServer(const NodeContext& context, KnownRun& run)
+FeedServer::FeedServer(const NodeContext& context, KnownRun& run, Unsaved unsaved)
     : context_(context),
       run_(run),
+      unsaved_(std::move(unsaved)),
       sent_(context.metrics.counter("feed_bundles_sent_total", "Bundles streamed to children")),
       fetched_(context.metrics.counter("feed_bundles_fetched_total",
                                        "Bundles sent to children that asked for their holes")),
@@ -55,6 +56,7 @@ FeedServer::~FeedServer() = default;
 void FeedServer::begin_run() {
   window_ = {};
   progress_.clear();
+  marked_before_.clear();
   for (const auto& [index, child] : children_) child->sent_as_datagrams.clear();
 }
 
@@ -96,8 +98,7 @@ void FeedServer::assign_seats() {
 
 void FeedServer::handle(Child& child, const FeedMessage& message) {
   if (const auto* told = std::get_if<HostProgress>(&message.body)) {
-    std::uint32_t& known = progress_[child.index];
-    if (message.run == run_.id()) known = std::max(known, told->next_segment);
+    if (child.index && run_.fixed() && message.run == run_.id()) note_progress(*child.index, *told);
     return;
   }
   const auto* request = std::get_if<FeedRequest>(&message.body);
@@ -106,6 +107,18 @@ void FeedServer::handle(Child& child, const FeedMessage& message) {
   child.answered = request->number;
   if (child.seated && message.run == run_.id()) send_fetched(child, request->fetch);
   send_heartbeat(child, BootClock::now());
+}
+
+// Each mark reaches as far ahead as the trouble has lasted, so that a long one takes few.
+void FeedServer::note_progress(std::uint32_t host, HostProgress told) {
+  const std::uint32_t segments = run_.fixed()->settings.scenario.segments;
+  if (told.next_segment > segments || told.unsaved > told.next_segment) {
+    throw BadInput("a child's progress does not fit the run");
+  }
+  progress_[host] = std::max(progress_[host], told.next_segment);
+  if (told.unsaved == 0 || !unsaved_ || told.next_segment <= marked_before_[host]) return;
+  marked_before_[host] = told.next_segment + told.unsaved;
+  unsaved_(run_.id(), host, {told.next_segment - told.unsaved, marked_before_[host]});
 }
 
 // Half of the backlog stays free for the stream. The child asks again for the rest.

@@ -5,6 +5,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <memory>
 #include <optional>
@@ -20,7 +21,10 @@ namespace layercast::inline feed {
 class FeedServer {
  public:
   // A tower feeds only the kTowerSeats hosts of lowest index among those that it hears.
-  FeedServer(const NodeContext& context, KnownRun& run);
+  // `unsaved` is told of a child's segments that only this node could now prove to have been
+  // played.
+  using Unsaved = std::function<void(RunId run, std::uint32_t host, Range segments)>;
+  FeedServer(const NodeContext& context, KnownRun& run, Unsaved unsaved = {});
   ~FeedServer();
 
   const BundleWindow& window() const { return window_; }
@@ -43,12 +47,14 @@ class FeedServer {
   void accept(std::unique_ptr<Link> link);
   void assign_seats();
   void handle(Child& child, const FeedMessage& message);
+  void note_progress(std::uint32_t host, HostProgress told);
   void send_fetched(Child& child, const RangeSet& slots);
   void send_heartbeat(Child& child, Instant now);
   std::size_t backlog_limit() const;
 
   NodeContext context_;
   KnownRun& run_;
+  Unsaved unsaved_;
   Counter& sent_;
   Counter& fetched_;
   Counter& skipped_;
@@ -59,6 +65,7 @@ class FeedServer {
   // By the host's index. The operator has none, and comes first.
   std::multimap<std::optional<std::uint32_t>, std::unique_ptr<Child>> children_;
   std::map<std::optional<std::uint32_t>, std::uint32_t> progress_;  // See HostProgress.
+  std::map<std::uint32_t, std::uint32_t> marked_before_;
   Subscription service_;
 };
 

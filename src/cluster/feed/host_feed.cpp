@@ -44,7 +44,7 @@ class HostFeed::Relay {
         counters_{context.metrics},
         run_(context,
              {.run_began = [this] { begin_run(); }, .time_learnt = [this] { beat_after({}); }}),
-        server_(context, run_),
+        server_(context, run_, handlers_.child_unsaved),
         time_links_(context, run_),
         awake_(BootClock::now()),
         uplink_(context.self.index, context.layout.with_role(RoleKind::kHost).size(), awake()) {
@@ -54,7 +54,7 @@ class HostFeed::Relay {
   const KnownRun& run() const { return run_; }
   const Uplink& uplink() const { return uplink_; }
   const Heard& heard() const { return heard_; }
-  void set_progress(std::uint32_t next_segment) { progress_ = next_segment; }
+  void set_progress(HostProgress progress) { progress_ = progress; }
   std::uint32_t remembered_progress() { return remembered_progress_[run_.id()]; }
 
   void ask_time() {
@@ -70,7 +70,8 @@ class HostFeed::Relay {
   void begin_run() {
     server_.begin_run();
     uplink_.begin_run();
-    furthest_when_heard_ = progress_ = 0;
+    furthest_when_heard_ = 0;
+    progress_ = {};
     told_.clear();
     beat_after({});
     handlers_.run_began(run_.fixed()->settings);
@@ -88,7 +89,7 @@ class HostFeed::Relay {
     for (auto& [id, parent] : parents_) {
       parent.tend(now);
       if (parent.is_in_step() && std::exchange(told_[id], progress_) != progress_) {
-        parent.send(HostProgress{progress_});
+        parent.send(progress_);
       }
     }
     time_links_.tend(now);
@@ -212,8 +213,8 @@ class HostFeed::Relay {
   Heard heard_;
   SlotNumber furthest_when_heard_ = 0;
   Instant time_asked_at_;
-  std::uint32_t progress_ = 0;
-  std::map<NodeId, std::uint32_t> told_;
+  HostProgress progress_;
+  std::map<NodeId, HostProgress> told_;
   std::map<RunId, std::uint32_t> remembered_progress_;
   Subscription timer_;
 };
@@ -233,7 +234,7 @@ const HostFeed::Heard& HostFeed::heard() const { return relay_->heard(); }
 
 void HostFeed::ask_time() { relay_->ask_time(); }
 
-void HostFeed::set_progress(std::uint32_t next_segment) { relay_->set_progress(next_segment); }
+void HostFeed::set_progress(HostProgress progress) { relay_->set_progress(progress); }
 
 std::uint32_t HostFeed::remembered_progress() const { return relay_->remembered_progress(); }
 

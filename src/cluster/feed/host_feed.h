@@ -19,6 +19,8 @@ struct FeedHandlers {
   // Once for each bundle, in any order and mostly well before its air time, and once more for each
   // copy with other bytes. It fits the run's schedule.
   std::function<void(Bundle bundle)> bundle_arrived;
+  // As FeedServer::Unsaved. It may be empty.
+  std::function<void(RunId run, std::uint32_t host, Range segments)> child_unsaved;
 };
 
 class HostFeed {
@@ -50,7 +52,7 @@ class HostFeed {
   void ask_time();
 
   // See HostProgress. The parents are told at the next beat.
-  void set_progress(std::uint32_t next_segment);
+  void set_progress(HostProgress progress);
   // The furthest that a parent has heard of from this host's processes in the run.
   std::uint32_t remembered_progress() const;
 

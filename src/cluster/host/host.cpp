@@ -50,7 +50,8 @@ class Host final : public Role {
                         .bundle_arrived =
                             [this](Bundle bundle) {
                               if (run_) run_->bundle_arrived(std::move(bundle));
-                            }}),
+                            },
+                        .child_unsaved = std::bind_front(&Reporter::mark_unsaved, &reporter_)}),
         looks_(context.loop.every(kLookPeriod, [this] { look(); })) {}
 
   ~Host() override {
@@ -106,7 +107,7 @@ class Host final : public Role {
       watch_.sleep_for(kLookPeriod);
     }
     if (run_ && run_->has_begun()) {
-      feed_.set_progress(reporter_.next_segment(run_id_));
+      feed_.set_progress({reporter_.next_segment(run_id_), reporter_.unsaved_segments()});
     } else if (!only_relays_) {
       leave_a_trace();
     }

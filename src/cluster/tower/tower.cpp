@@ -25,7 +25,10 @@ class Tower : public Role {
         network_(context.network),
         run_(context,
              {.run_began = [this] { begin_run(); }, .time_learnt = [this] { begin_sending(); }}),
-        server_(context, run_),
+        server_(context, run_,
+                [this](RunId run, std::uint32_t host, Range segments) {
+                  reporter_.mark_unsaved(run, host, segments);
+                }),
         time_links_(context, run_),
         plans_(context, options, run_, [this] { wake(); }),
         transmitter_(context, run_, server_,

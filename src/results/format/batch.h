@@ -65,6 +65,16 @@ struct Incarnation {
   };
   std::optional<Mark> mark;
 
+  // Nor is a record with this, which a parent makes. Its child may have sealed these segments, and
+  // neither its disk nor a collector would take them.
+  struct Unsaved {
+    std::uint32_t host = 0;
+    Range segments;
+
+    bool operator==(const Unsaved&) const = default;
+  };
+  std::optional<Unsaved> unsaved;
+
   bool operator==(const Incarnation&) const = default;
 };
 

@@ -169,6 +169,11 @@ Incarnation unseal_incarnation(const Report& report) {
     require(mark.frozen_begin() <= mark.frozen_end());
     incarnation.mark = {mark.of(), {mark.frozen_begin(), mark.frozen_end()}};
   }
+  if (sealed.has_unsaved()) {
+    const auto& unsaved = sealed.unsaved();
+    require(unsaved.begin() <= unsaved.end());
+    incarnation.unsaved = {unsaved.host(), {unsaved.begin(), unsaved.end()}};
+  }
   return incarnation;
 }
 
@@ -218,6 +223,11 @@ Report seal(const Incarnation& incarnation) {
   }
   sealed.set_run_segments(incarnation.run_segments);
   sealed.set_leeway(incarnation.leeway);
+  if (const auto& unsaved = incarnation.unsaved) {
+    sealed.mutable_unsaved()->set_host(unsaved->host);
+    sealed.mutable_unsaved()->set_begin(unsaved->segments.begin);
+    sealed.mutable_unsaved()->set_end(unsaved->segments.end);
+  }
   if (const auto& mark = incarnation.mark) {
     sealed.mutable_mark()->set_of(mark->of);
     sealed.mutable_mark()->set_frozen_begin(mark->frozen.begin);

@@ -13,6 +13,7 @@ struct History {
   std::map<IncarnationId, RangeSet> batches;
   std::map<IncarnationId, Incarnation> records;
   std::vector<Incarnation> marks;
+  RangeSet unsaved;  // By its parents' word.
 
   RangeSet batches_of(IncarnationId id) const {
     return batches.contains(id) ? batches.at(id) : RangeSet();
@@ -81,7 +82,9 @@ std::map<std::uint32_t, History> histories_in(const Holdings& holdings,
   std::map<std::uint32_t, History> histories;
   for (const auto& [writer, held] : holdings) histories[writer.first].batches[writer.second] = held;
   for (const Incarnation& record : records) {
-    if (record.mark) {
+    if (record.unsaved) {
+      histories[record.unsaved->host].unsaved.add(record.unsaved->segments);
+    } else if (record.mark) {
       histories[record.host].marks.push_back(record);
     } else {
       histories[record.host].records[record.id] = record;
@@ -104,7 +107,7 @@ Gaps gaps_in(const History& history, std::uint32_t segments) {
   for (const auto& [death, set] :
        {std::pair(Death::kFailed, &gaps.failed), std::pair(Death::kInDoubt, &gaps.in_doubt),
         std::pair(Death::kKilled, &gaps.down)}) {
-    *set = gaps.unreported.shared_with(after[death]);
+    *set = gaps.unreported.shared_with(after[death]).without(history.unsaved);
     gaps.unreported = gaps.unreported.without(*set);
   }
   return gaps;

@@ -33,7 +33,8 @@ struct ScriptedTower {
   ScriptedTower(TestCluster& cluster, const std::string& name)
       : node(cluster, name),
         run(node.context, {.run_began = [this] { server.begin_run(); }, .time_learnt = [] {}}),
-        server(node.context, run),
+        server(node.context, run,
+               [this](RunId, std::uint32_t, Range some) { marks.push_back(some); }),
         beats(cluster.loop.every(kBeat, [this] { server.beat(BootClock::now()); })) {
     server.set_supply(Supply::kDirect);
   }
@@ -53,6 +54,7 @@ struct ScriptedTower {
 
   TestNode node;
   KnownRun run;
+  std::vector<Range> marks;
   FeedServer server;
   Subscription beats;
 };
@@ -108,11 +110,23 @@ class Feed : public testing::Test {
 TEST_F(Feed, ARestartedHostLearnsHowFarItsParentsKnewItToHaveGot) {
   start(1);
   EXPECT_EQ(hosts[0]->feed.remembered_progress(), 0);
-  hosts[0]->feed.set_progress(17);
+  hosts[0]->feed.set_progress({17});
   ASSERT_TRUE(wait([&] { return hosts[0]->feed.remembered_progress() == 17; }));
   hosts[0].reset();
   hosts[0] = std::make_unique<ListeningHost>(*cluster, 0);
   EXPECT_TRUE(wait([&] { return hosts[0]->feed.remembered_progress() == 17; }));
+}
+
+TEST_F(Feed, AParentMarksWhatItsChildCannotSaveAndSomeMore) {
+  start(1);
+  towers[1].reset();
+  for (const HostProgress progress : {HostProgress{5, 0}, {7, 2}, {9, 4}, {10, 5}}) {
+    hosts[0]->feed.set_progress(progress);
+    ASSERT_TRUE(
+        wait([&] { return hosts[0]->feed.remembered_progress() == progress.next_segment; }));
+  }
+  ASSERT_TRUE(wait([&] { return towers[0]->marks.size() == 2; }));
+  EXPECT_THAT(towers[0]->marks, testing::ElementsAre(Range{5, 9}, Range{5, 15}));
 }
 
 TEST_F(Feed, ATowerWithNoNewSlotsIsNoNews) {

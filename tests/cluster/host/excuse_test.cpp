@@ -94,6 +94,22 @@ class Excuses : public testing::Test {
     outages.push_back(next);
   }
 
+  testing::AssertionResult excuses_only_time_away(const std::vector<Breakdown>& outages) {
+    const History history(scenario, hosts, outages);
+    for (const auto& [place, outcome] : history.outcomes) {
+      if (!outcome || outcome->absent == Absence::kPresent) continue;
+      ++absences;
+      // From when its first slot left, until its batch must have left the host.
+      const auto [host, segment] = place;
+      const Duration to = turn_of(scenario, segment).to + kSealDelay + kSpoolPatience + 2 * kStep;
+      if (history.was_away(host, scenario.start_of(segment) - kLead - kStep, to)) continue;
+      return testing::AssertionFailure()
+             << "host " << host << ", segment " << segment << ": " << history.describe();
+    }
+    return testing::AssertionSuccess();
+  }
+
+  std::size_t absences = 0;
   Random random{Stream::kSpareRelays, {3}};
   Scenario scenario;
   std::uint32_t hosts = 0;
@@ -136,7 +152,6 @@ TEST_F(Excuses, AllThatAPauseOrACutCostsByItselfIsExcused) {
 }
 
 TEST_F(Excuses, AnAbsentPhoneWasAwayOrWithinTheAllowanceOfAKill) {
-  std::size_t absences = 0;
   for (int trial = 0; trial < 4000; ++trial) {
     draw_run();
     std::vector<Breakdown> outages{back_end_fault()};
@@ -146,19 +161,26 @@ TEST_F(Excuses, AnAbsentPhoneWasAwayOrWithinTheAllowanceOfAKill) {
       add_near_another(outages, one_of<Breakdown>({restart, restart, own_fault(), witness_fault(),
                                                    witness_fault()}));
     }
-    const History history(scenario, hosts, outages);
-    for (const auto& [place, outcome] : history.outcomes) {
-      if (!outcome || outcome->absent == Absence::kPresent) continue;
-      ++absences;
-      // From when its first slot left, until its batch must have left the host.
-      const auto [host, segment] = place;
-      const Duration to = turn_of(scenario, segment).to + kSealDelay + kSpoolPatience + 2 * kStep;
-      ASSERT_TRUE(history.was_away(host, scenario.start_of(segment) - kLead - kStep, to))
-          << "trial " << trial << ", host " << host << ", segment " << segment << ": "
-          << history.describe();
-    }
+    ASSERT_TRUE(excuses_only_time_away(outages)) << "trial " << trial;
   }
   EXPECT_GT(absences, 5000);
+}
+
+// These take too many faults at once for the dice.
+TEST_F(Excuses, AlsoIfItsDiskHangsUntilItsPowerFailsAndItsWitnessesFailToo) {
+  for (int trial = 0; trial < 300; ++trial) {
+    draw_run();
+    hosts = 2;
+    const Duration from = between(0s, 6s);
+    const Breakdown feed{kHostToTower | kHostToRelays, 1, 0s, 11s};
+    auto outages =
+        one_of<std::vector<Breakdown>>({{feed, {kCollectorRuns, kAll, from, 11s - from}},
+                                        {feed, {kCollectorStores, kAll, from, 11s - from}},
+                                        {{kHostToCollectors, 1, from, 11s - from}}});
+    outages.push_back({kDiskSyncs, 1, 0s, 10s});
+    outages.push_back({kHostHasPower, 1, 10s, 1s});
+    ASSERT_TRUE(excuses_only_time_away(outages)) << "trial " << trial;
+  }
 }
 
 TEST_F(Excuses, APhoneWhoseOnlyTroubleWasItsOwnTimeAwayIsNoSureMiss) {

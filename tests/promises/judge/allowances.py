@@ -193,7 +193,9 @@ class Allowances:
                 struck = range(self._first_unsent(fault.start), self._resumed(end))
                 # A tower's disk does not lie between it and the hosts.
                 of_disk = fault.kind in HELD_UP | {Kind.FULL}
-                silent.update(s for s in struck if not of_disk or (tower, s) not in self._sent_whole)
+                silent.update(
+                    s for s in struck if not of_disk or (tower, s) not in self._sent_whole
+                )
         # The newest plan may still have been in the making.
         planned_s = timeline.air_time(timeline.settings.plan_ahead - 1)
         for start, end in planless:
@@ -232,7 +234,9 @@ class Allowances:
         stopped = self._hindered_since(kill, {Kind.PAUSE})
         first = self._first_unsealed(kill, stopped)
         self._grant_lower(kill, range(first, beyond))
-        self._grant(kill, range(self._first_in_turn(kill, stopped), self._up_again(kill)), Excuse.DOWN)
+        self._grant(
+            kill, range(self._first_in_turn(kill, stopped), self._up_again(kill)), Excuse.DOWN
+        )
         for segment in range(first, beyond):
             if not self._surely_on_offer(kill, segment):
                 self._grant(kill, range(segment, segment + 1), UNPROVEN)

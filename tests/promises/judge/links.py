@@ -80,7 +80,8 @@ class Links:
         faults = [f for f in self._timeline.faults if overlap(widened(span, MENDING_S), f.span)]
         return any(
             not any(
-                f.node == collector or (f.node == host and f.kind in CUTS and f.cuts_from(collector))
+                f.node == collector
+                or (f.node == host and f.kind in CUTS and f.cuts_from(collector))
                 for f in faults
             )
             for collector in COLLECTORS

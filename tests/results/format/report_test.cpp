@@ -60,6 +60,7 @@ TEST(Report, AnIncarnationComesBackWithOrWithoutItsPredecessor) {
   incarnation.previous = {.id = 8, .next_segment = 0, .death = Death::kInDoubt};
   incarnation.run_segments = 90;
   incarnation.leeway = 2;
+  incarnation.unsaved = {7, {1, 2}};
   incarnation.mark = {3, {4, 6}};
   EXPECT_EQ(std::get<Incarnation>(unseal(seal(incarnation))), incarnation);
 }

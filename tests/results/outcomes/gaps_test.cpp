@@ -119,6 +119,14 @@ TEST_F(GapsTest, AMarkVoidsTheGapUnlessItsOwnProcessEndsIt) {
   EXPECT_EQ(gaps().unreported, RangeSet({3, 15}));
 }
 
+TEST_F(GapsTest, WhatAParentMarkedAsUnsavedIsNoGap) {
+  ran(1, {0, 3});
+  ran(2, {15, 20}, {{1, 3}});
+  records.push_back({.host = kFirstTowerWriter, .id = 9, .unsaved = {{0, {2, 12}}}});
+  EXPECT_EQ(gaps().unreported, RangeSet({3, 12}));
+  EXPECT_EQ(gaps().down, RangeSet({12, 15}));
+}
+
 TEST_F(GapsTest, TowersAccountForASegmentByARecordOrByHavingBeenDown) {
   const auto tower_ran = [&](std::uint32_t tower, IncarnationId id, Range segments,
                              std::optional<Incarnation::Previous> previous = {}) {

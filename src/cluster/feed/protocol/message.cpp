@@ -70,6 +70,7 @@ struct Writer {
   }
   void operator()(const HostProgress& progress) const {
     out.mutable_progress()->set_next_segment(progress.next_segment);
+    out.mutable_progress()->set_unsaved(progress.unsaved);
   }
   void operator()(const FeedRequest& request) const {
     wire::FeedRequest& body = *out.mutable_request();
@@ -134,7 +135,7 @@ FeedMessage parse_feed_message(std::string_view bytes) {
     case wire::FeedMessage::kBundle:
       return {in.run(), take(*in.mutable_bundle())};
     case wire::FeedMessage::kProgress:
-      return {in.run(), HostProgress{in.progress().next_segment()}};
+      return {in.run(), HostProgress{in.progress().next_segment(), in.progress().unsaved()}};
     case wire::FeedMessage::BODY_NOT_SET:
       break;
   }

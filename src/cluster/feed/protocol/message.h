@@ -68,6 +68,10 @@ struct Heartbeat {
 struct HostProgress {
   // The host has sealed, or owes, every segment before this one.
   std::uint32_t next_segment = 0;
+  // So many of the last are on neither its disk nor a collector.
+  std::uint32_t unsaved = 0;
+
+  bool operator==(const HostProgress&) const = default;
 };
 
 struct FeedRequest {

@@ -1,0 +1,78 @@
+# Absence, and doubt
+
+## The problem
+
+Three releases patched the rules of absence, and testers then found some thirty ways to a false verdict. Two restarts
+of 0.1 s turned `broken` into `kept`, and eighteen cases called a sound run `broken`. They had one root: where the
+evidence ran out, the rules guessed. A gap was `down` unless somebody contradicted it, and a cut was a miss unless
+somebody proved it. [excuses.md](excuses.md) has those rules, which still judge the runs that 0.4.0 stored.
+
+A host that died, and one that lost its feed and its disk at the same moment, leave the same evidence if no witness
+lived. No rule can be right about both. So the verdict has a third answer, and the work was to make it rare.
+
+## The rules
+
+1. **Claim.** From the start of its process a host adds up its time away, and claims slots that were missing or late.
+2. **Gap.** A gap between chained records is a claim too. It ends 1 s after the next process starts.
+3. **Proof.** A claim is absence if the block was on air, and a collector would have heard from a host that ran.
+4. **Doubt.** A claim fails only if the towers' records show that they did not send. Any other is `in_doubt`.
+5. **Marks.** What no batch can say is said in a record of its own: that a process ran and never learnt the run, that a
+   child could save nothing, or that a clock had stood still.
+6. **Seal** a finished segment after its turn. An unfinished one is owed.
+7. **Resume.** A host's own start counts against the 2 segments.
+8. **Ends.** A host records how it ended, and closes a run that ended without it.
+
+## What was changed on the way
+
+| First form | What showed it wrong | Now |
+|---|---|---|
+| Time away is a plain sum | By reckoning, three small faults came within 0.2 s of excusing a dead feed in `small_faults_while_the_feed_fails` | Several brief stretches leave half as much room for a dry feed |
+| Late slots are claimed like missing ones | `late_after_silent_towers` excused slots that were late for everybody, and `first_tier` a segment long after a pause | They must have been prompt elsewhere, and the 1.5 s must lie on their way |
+| A pause counts through the whole frame | With segments of 6 s, nobody was ever present in case C11 | It counts for 1 s, and earlier it gives a doubt |
+| Only towers witness the collectors | C12: their last records die with them | Hosts that lacked no slot do too |
+| A resumption is counted anew after 1.5 s without a parent | C14's control: a pause of the towers of 0.8 s broke a run | After 0.8 s, or 0.25 s once other nodes answer |
+| A host is `down` until it has the time and its receivers | A host whose clock was in doubt became absent | Only until it has its receivers |
+| Only a later run closes an earlier one | O12 | A collector that has a tower's last record does too |
+
+## Options that lost
+
+All lost by reasoning, and none was built.
+
+- **A record of life on the host's own disk.** It would settle a plain kill with no collector alive. But a hanging disk
+  makes it false, and nobody can tell afterwards that it hung.
+- **The supervisor's word.** There is none under a service manager, or after a power loss.
+- **Trusting the towers alone for dead hosts.** It gives `kept` in P5, and also in R1, where that is false.
+- **Holding batches until the clock is confirmed.** See H9.
+
+## The property test
+
+`tests/cluster/host/excuse_test.cpp` runs the real logs, sealing, chaining and ruling on 12,800 made-up histories of up to
+five faults, with processes, disks, collectors and parents. It takes the truth from the faults alone. The rules were written
+first and passed at once, which proves little. So each was taken out in turn:
+
+| Taken out | First history that fails |
+|---|---|
+| A cut needs a collector | 315 |
+| A gap needs a collector | 1,196 |
+| The gap ends 1 s after the start | 61 |
+| Marks | 320 |
+| Sealing after the turn | 5 |
+| Owed segments | 325 |
+| Kinds of time away add up | 1,518 |
+| Late slots are vouched for | 0 |
+| Doubt | 261 |
+| The collector must store; it must do so until the batch is due; the parents' word | None of 4,000 |
+
+The last three each take four faults on one host, which the dice did not bring together. A further test draws only such
+histories, and each of the three then fails within three of them.
+
+The model leaves out the towers' deaths, rewound disks, resumption, fed hosts as witnesses and the parents' marks. Its glue
+between the parts is its own, and not `HostRun` or `Reporter`. Cases in `tests/bugs` and the lab cover those. It was not
+run on the old rules, which lack its interfaces.
+
+## What it cost
+
+Two of the lab's schedules became `incomplete`: a power loss while all collectors are down, and a cut while the only
+collector is on a tower's machine. A batch has three more bytes. The cost in CPU time was not measured.
+
+A kill still excuses up to four segments of 1 s, whatever else failed in them. K1, K2 and J33 are open.
