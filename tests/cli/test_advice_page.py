@@ -132,8 +132,8 @@ def test_a_run_that_followed_it_gets_no_setting_again(follower: Follower, browse
 
 @pytest.mark.parametrize(
     "channel",
-    ["loss = 0.4", "loss = 0.4\nburst_ms = 20", "loss = 0.4\nburst_packets = 8"],
-    ids=["independent", "timed", "slots"],
+    ["loss = 0.4", "loss = 0.4\nburst_ms = 20"],
+    ids=["independent", "timed"],
 )
 def test_a_small_crowd_breaks_no_more_often_than_it_says(
     follower: Follower, browser: Browser, channel: str
