@@ -1,6 +1,7 @@
 #include "cluster/tower/send_log.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "cluster/feed/timing.h"
 
@@ -19,7 +20,7 @@ void SendLog::sent(Range slots, Duration at_most, Instant now) {
 }
 
 void SendLog::note_answers(const AnswerTimes& answers, Instant now) {
-  noted_at_ = now;
+  if (now - std::exchange(noted_at_, now) > kSilence) woke_at_ = now;
   awake_.mark(now);
   for (std::size_t i = 0; i < answers.size(); ++i) {
     Answers& known = answers_[i];
@@ -60,7 +61,9 @@ std::optional<SendRecord> SendLog::take_record(SlotNumber next_slot) {
   SendRecord record{.segment = segment};
   for (std::size_t i = 0; i < answers_.size(); ++i) {
     if (!answers_[i].since || *answers_[i].since > sent_at + kSilence) continue;
-    if (answers_[i].last < sent_at + kShortestCut) return std::nullopt;
+    // An answer that is read on waking may have come when the pause began.
+    const Instant needed = std::max(sent_at + kShortestCut, woke_at_ + 2 * kBeat);
+    if (answers_[i].last < needed) return std::nullopt;
     record.collectors |= 1U << i;
   }
   const auto in_block = [&](const RangeSet& slots) {

@@ -63,6 +63,7 @@ class SendLog {
   AwakeClock awake_;
   std::array<Answers, kCollectors> answers_;
   Instant noted_at_;
+  Instant woke_at_;
   Instant heard_at_;
   Duration longest_pause_{};  // Of the brief ones since then.
   std::deque<Sending> unconfirmed_;

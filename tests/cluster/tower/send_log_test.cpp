@@ -100,5 +100,15 @@ TEST_F(SendLogTest, ATowersOwnPauseIsNoBreakInTheirAnswers) {
   EXPECT_EQ(collectors.at(0), 1);
 }
 
+TEST_F(SendLogTest, AnAnswerThatWaitedThroughItsPauseProvesNoLaterLife) {
+  answering = 1;
+  pass(1500ms);
+  now += 1200ms;
+  pass(kBeat);
+  answering = 0;
+  pass(3s);
+  EXPECT_EQ(collectors.at(0), 0);
+}
+
 }  // namespace
 }  // namespace layercast

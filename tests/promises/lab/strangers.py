@@ -18,8 +18,10 @@ SERVICES = {
 
 
 def doors_open_to_strangers(node: Node, cluster: Cluster, other: Cluster) -> list[str]:
-    if not all(_doors(node, cluster.tls()).values()):
-        raise RuntimeError(f"{node.name} refuses even the operator, so a refusal proves nothing")
+    # Only members may use etcd's peer port.
+    by_operator, by_member = (_doors(node, cluster.tls(owner=o)) for o in ("operator", "store-2"))
+    if not all(by_operator[door] or by_member[door] for door in by_operator):
+        raise RuntimeError(f"{node.name} refuses even its own, so a refusal proves nothing")
     keyless = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
     keyless.check_hostname = False
     keyless.verify_mode = ssl.CERT_NONE
