@@ -260,19 +260,33 @@ std::vector<Finding> certify(const PlannedRun& run, std::span<const Claim> claim
   constexpr std::size_t kThoroughFactor = 4;
   std::vector<std::size_t> open(claims.size());
   std::iota(open.begin(), open.end(), 0);
-  const auto look = [&](std::size_t picks, const auto& is_looked_at) {
+  const auto look = [&](std::size_t picks, double margin, const auto& is_looked_at) {
     std::vector<Claim> some;
     for (const std::size_t index : open) {
       if (is_looked_at(claims[index])) some.push_back(claims[index]);
     }
+    if (some.empty()) return;
     const std::vector<Finding> found = sample_failures(run, some, picks);
     auto next = found.begin();
     std::erase_if(open, [&](std::size_t index) {
       return is_looked_at(claims[index]) &&
-             kWideMargin * (findings[index] = *next++).bound <= claims[index].allowed;
+             margin * (findings[index] = *next++).bound <= claims[index].allowed;
     });
   };
-  look(kQuickPicks, [](const Claim& claim) { return !claim.tight && !is_proven_on_traces(claim); });
+  look(kQuickPicks, kWideMargin,
+       [](const Claim& claim) { return !claim.tight && !is_proven_on_traces(claim); });
+  // Each stretch of phases takes a sample of its own, so a small one decides what it can.
+  const auto has_stretches = [](const Claim& claim) {
+    return !claim.promise->is_mean && has_steps(claim.promise->phones.front().phone);
+  };
+  look(run.picks_for_all(kQuickPicks), 1, has_stretches);
+  const auto plainly_fails = [&](std::size_t index) {
+    const Finding& found = findings[index];
+    return has_stretches(claims[index]) && 2 * found.estimate - found.bound > claims[index].allowed;
+  };
+  if (std::ranges::any_of(open, plainly_fails))
+    std::erase_if(open, [&](std::size_t index) { return has_stretches(claims[index]); });
+
   // Rare failures of a trace, whose paths cannot lean, take more paths.
   constexpr double kFailuresWanted = 1000;
   // One pick of XOR rows must count for little, also where the classes are few.
@@ -290,7 +304,7 @@ std::vector<Finding> certify(const PlannedRun& run, std::span<const Claim> claim
   }
   look(run.picks_for_all(batches_for(run.block().slots, static_cast<std::size_t>(rounds), fewest) *
                          (effort == Effort::kThorough ? kThoroughFactor : 1)),
-       [](const Claim& /*claim*/) { return true; });
+       1, [](const Claim& /*claim*/) { return true; });
   return findings;
 }
 
