@@ -41,6 +41,10 @@ and not by a term of its own.
 must be tight. At 72 they cost up to 1.4% of the slots, and the ranking goes. A smooth chain needs 960 slots for
 950.
 
+Where sizes vary each stretch is a sample of its own, and six of 18 random scenarios, all of steps that nearly alternate, took
+over 100 s of wall time. A small sample now decides the stretches that it can. They take 6 to 89 s of CPU, for 38 to 225 s at 611951c.
+Their budgets moved by -4% to +19%.
+
 Still open: where `segment_ms` is no whole number of steps, the phase moves from segment to segment. With constant
 sizes, or each segment certified by itself, the worst phase covers that. With `shed_peaks`, sizes in step with the phase
 could do worse than any fixed phase. We built no case of it. The cure would be to walk each phase through the sizes, as for a
@@ -60,6 +64,14 @@ first look that dismisses mild stretches, and placing each segment once, brought
 
 A search of varying sizes on a rough channel now gives up a budget after one miss by over 2.5 times. In the audit's `Motley/4`
 we saw no later attempt make up for such a miss.
+
+## Checks
+
+The audit has three new kinds of scenario. Before these fixes, four of six `NearStep` failed it, three of twelve `FewBadPhases`, and
+two of six `WithXorRows`. It also checks each segment with `protect = "group"` again, and some matches without `shed_peaks`.
+
+We also simulated 65 random scenarios at their `min_budget`, on traces with seams, strays and frames of no whole number of packets, or on
+steps. No worst phone missed more than its bound and chance allow.
 
 ## Cost
 

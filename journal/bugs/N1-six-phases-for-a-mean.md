@@ -23,7 +23,7 @@ margin for unseen failures allows only for single paths.
 
 ## Cost
 
-168 slots for the script. Such a plan takes about twice as long to find.
+164 slots for the script. Such a plan takes about twice as long to find.
 
 ## Test
 

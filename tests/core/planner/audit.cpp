@@ -223,12 +223,18 @@ void check_decoders(const Planner& planner, const Assessment& assessment, Faults
   }
 }
 
+double mean_failure(const Scenario& scenario, const Allocation& allocation, const Group& group) {
+  return 1 - reach_over({scenario.timeline(), allocation}, group.loss, 0, group.coverage,
+                        group.target_layer, Precision::for_groups_of(scenario, 32))
+                 .chance.back();
+}
+
 // There, each segment keeps the promises by itself. The neediest are the ones to look at.
 void check_peak_budget(Scenario scenario, const Assessment& assessment, Faults& faults) {
   constexpr std::uint32_t kMostChecked = 6;
   if (assessment.peak_budget < assessment.min_budget)
     return faults.push_back("the peak budget is missing, or below the smallest");
-  if (size_classes(scenario).size() == 1 || scenario.protect == Protect::kGroup) return;
+  if (size_classes(scenario).size() == 1) return;
   scenario.budget = *assessment.peak_budget;
   const Planner planner(scenario);
   const std::vector<std::uint32_t> needs = peaks_of(planner).needs;
@@ -239,11 +245,13 @@ void check_peak_budget(Scenario scenario, const Assessment& assessment, Faults& 
   for (const std::uint32_t segment : neediest) {
     const Allocation allocation = plan_of(planner, segment).allocation;
     for (const Group& group : scenario.groups) {
-      const double failure = least_worst_failure(planner.scenario(), allocation, group);
-      if (failure <= 1 - scenario.plan_for) continue;
+      const bool is_mean = scenario.protect == Protect::kGroup;
+      const double failure = is_mean ? mean_failure(planner.scenario(), allocation, group)
+                                     : least_worst_failure(planner.scenario(), allocation, group);
+      const double allowed = 1 - (is_mean ? scenario.promise : scenario.plan_for);
+      if (failure <= allowed) continue;
       faults.push_back(fmt::format("at the peak budget {}, {} fails {} in segment {}, not {}",
-                                   scenario.budget, group.name, failure, segment,
-                                   1 - scenario.plan_for));
+                                   scenario.budget, group.name, failure, segment, allowed));
     }
   }
 }

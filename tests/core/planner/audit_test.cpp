@@ -25,6 +25,17 @@ TEST_P(Peaky, MatchKeepsAllThatThePlannerClaims) {
 
 INSTANTIATE_TEST_SUITE_P(Audit, Peaky, ::testing::Range<std::uint64_t>(0, 6));
 
+// No fall of the bitrate is then put down to shedding less.
+class EachSegment : public ::testing::TestWithParam<std::uint64_t> {};
+
+TEST_P(EachSegment, KeepsAllThatThePlannerClaimsWithoutShedding) {
+  Scenario scenario = peaky_scenario(GetParam());
+  scenario.shed_peaks = false;
+  EXPECT_THAT(audit(scenario), ::testing::IsEmpty());
+}
+
+INSTANTIATE_TEST_SUITE_P(Audit, EachSegment, ::testing::Range<std::uint64_t>(2, 6));
+
 class InStep : public ::testing::TestWithParam<std::uint64_t> {};
 
 TEST_P(InStep, TheBoundHoldsAtEveryPhaseAndOffset) {
