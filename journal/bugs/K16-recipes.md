@@ -18,6 +18,9 @@ long the walk was.
 The line for ping keeps only the replies within 100 ms, and so does the refusal of a raw log. No timestamps are needed,
 as had been thought: each reply has its round trip. The recipe for tshark records for a set time, and prints `sent`.
 
+With a real ping between two namespaces, and the link down for 8 s, the old line read 6.1 s and the new one 8.0 s.
+The new lines for tshark were not run on a real capture.
+
 ## Cost
 
 On a path slower than 100 ms the pattern must be widened, or the trace loses too much.

@@ -57,7 +57,7 @@ class AbsentRows {
           misstep.kind != Misstep::Kind::kSkips
               ? "Remove the rows that come twice"
               : fmt::format("If those were lost, add skips = {0} (--skips {0})", name);
-      refuse_misstep(table_, column, misstep, remedy + ". " + if_sound);
+      refuse_misstep(table_, column, misstep, fmt::format("{}. {}", remedy, if_sound));
     }
   }
 

@@ -1,4 +1,6 @@
 // Reads each interval's counts.
+#include <fmt/ranges.h>
+
 #include <cmath>
 
 #include "core/scenario/tables/intervals.h"
@@ -158,10 +160,10 @@ static void take_back_late_packets(const Table& table, std::vector<RowCounts>& i
 
 TraceFile read_counts(Table& table, const TraceOptions& options) {
   CountColumns columns;
-  std::string described;
+  std::vector<std::string> described;
   for (const auto& [count, name] : names_of_counts(table, options)) {
-    const std::string column = table.describe(columns[count] = table.read_once(name));
-    described = column + (described.empty() ? "" : ", " + described);
+    columns[count] = table.read_once(name);
+    described.insert(described.begin(), table.describe(columns[count]));
   }
   refuse_doubtful_totals(table, columns, options.totals);
   std::vector<RowCounts> intervals = counts_in(table, columns);
@@ -170,7 +172,7 @@ TraceFile read_counts(Table& table, const TraceOptions& options) {
   leave_out_sums(table, intervals);
   take_back_late_packets(table, intervals);
   TraceFile trace = replay_of(std::move(intervals), table, options);
-  trace.column = described;
+  trace.column = fmt::to_string(fmt::join(described, ", "));
   if (options.totals == true) trace.join.totals = last;
   return trace;
 }

@@ -14,14 +14,14 @@ static void refuse_other_units(const Table& table, std::size_t column) {
   constexpr auto kAnywhere = R"(\b(ki?|mi?|kilo|mega) ?b(ytes?|its?|ps)?\b|\b(bits|bps|bit/s)\b)";
   constexpr auto kInHeading =
       R"(ki?b(ytes?|its?)?\b|kilo|mega|bps|bitrate|bits\b|%|\b(bit|rate|packets|pkts?\s*$|cumul))";
-  static const std::regex kLayer(R"(\b(layer|l)[ _]?\d+)", std::regex::icase);
-  static const std::regex kQuantity(R"((^|[^a-z\d])\d[\d.,]* ?-?[a-z]+(/s)?)", std::regex::icase);
+  static const std::regex layer(R"(\b(layer|l)[ _]?\d+)", std::regex::icase);
+  static const std::regex quantity(R"((^|[^a-z\d])\d[\d.,]* ?-?[a-z]+(/s)?)", std::regex::icase);
   bool is_other =
       mentions(table.label(column), kAnywhere) || mentions(table.label(column), kInHeading);
   for (std::string_view rest = table.remarks; !rest.empty() && !is_other;) {
     const std::string line(take_line(rest).substr(0, 1024));
-    const std::string unnumbered = std::regex_replace(line, kLayer, "layer ");
-    is_other = mentions(in_words(std::regex_replace(unnumbered, kQuantity, " ")), kAnywhere);
+    const std::string unnumbered = std::regex_replace(line, layer, "layer ");
+    is_other = mentions(in_words(std::regex_replace(unnumbered, quantity, " ")), kAnywhere);
   }
   if (is_other)
     table.refuse("a title or heading gives kB or another unit; sizes are each layer's own bytes");
@@ -86,8 +86,9 @@ static void refuse_other_rows(const Table& table, const std::vector<LayerSizes>&
     table.refuse("sums up the others; remove it. " + if_sound, sums.front());
 
   const double usual = std::max(median(bytes), 1.0);
-  std::vector<RowSpan> spans;
-  for (const double size : bytes) spans.push_back({1.0 * spans.size(), size / usual, size == 0});
+  std::vector<RowSpan> spans(bytes.size());
+  for (std::size_t row = 0; row < bytes.size(); ++row)
+    spans[row] = {1.0 * row, bytes[row] / usual, bytes[row] == 0};
   table.check_limit(table.unread.size(), kMaxTableColumns, "column");
   bool has_own_times = false;
   std::optional<std::size_t> shared;

@@ -21,7 +21,9 @@ double value_of(std::string_view cell) {
 }
 
 bool mentions(std::string_view text, const char* pattern) {
-  return std::regex_search(lower_case(text.substr(0, 4096)), std::regex(pattern));
+  thread_local std::map<std::string, std::regex> compiled;
+  const std::regex& expression = compiled.try_emplace(pattern, pattern).first->second;
+  return std::regex_search(lower_case(text.substr(0, 4096)), expression);
 }
 
 Table::Table(const TableFile& source, std::span<const std::string> names)
@@ -50,7 +52,8 @@ Table::Table(const TableFile& source, std::span<const std::string> names)
     for (std::size_t column = 0; column < rows[row].cells; ++column) {
       const std::string_view number = cell(row, column);
       const std::size_t mark = number.find_first_not_of("0123456789");
-      if (mark > 3 && mark + 4 == number.size() && is_value(number)) decimal_mark_ = number[mark];
+      if (mark > 3 && mark != number.npos && mark + 4 == number.size() && is_value(number))
+        decimal_mark_ = number[mark];
     }
   }
 }
@@ -128,7 +131,8 @@ bool Table::holds_values(std::size_t row) const {
     alike |= is_value(cell(row, i)) && is_value(cell(next, i));
   if (!alike || !is_value(cell(next, 0))) return alike;
   const bool is_headed = row > 0 && rows[row - 1].cells >= rows[row].cells && separator_ != ' ';
-  return is_headed || is_broken_value(cell(row, 0)) || is_like_the_next(row);
+  const bool is_title = rows[row].cells == 2 && mentions(cell(row, 0), R"(^\D+$)");  // "Walk 3"
+  return is_headed || is_broken_value(cell(row, 0)) || (!is_title && is_like_the_next(row));
 }
 
 // Where the headings are known, one unit tells the row. Elsewhere it could be theirs.
@@ -278,6 +282,10 @@ std::size_t Table::read_once(std::string_view name) {
 
 std::size_t Table::read(std::string_view name) {
   const std::optional<std::size_t> column = find(name);
+  if (!column && !is_value(name) && std::ranges::all_of(headings, &std::string::empty) &&
+      lower_case(remarks).find(lower_case(name)) != std::string::npos)
+    ask(in_quotes(name) + " stands in a row that has not one cell for each column",
+        "Give its number.");
   if (!column) ask(in_quotes(name) + " must name one column", "Give its heading, or its number.");
   for (std::size_t row = 0; row < rows.size(); ++row) {
     if (separator_ == ' ' ? rows[row].cells != headings.size() : rows[row].cells > headings.size())

@@ -244,6 +244,9 @@ TEST_F(Traces, TheRowThatHasTheNamedColumnHoldsTheHeadings) {
     EXPECT_EQ(read(top + arrivals("{2},{0}"), {.column = "seq"}), kWalk) << top;
   EXPECT_EQ(read("#,seq\n" + arrivals("{1},{0}"), {.column = "seq"}), kWalk);
   EXPECT_EQ(read("# seq\n" + arrivals("{1} {0}"), {.column = "seq"}), kWalk);
+  EXPECT_EQ(read("Walk 3\n" + arrivals("{2} {0}", 0), {.column = "2"}), kWalk);
+  EXPECT_THAT(read("rx time seq\n" + arrivals("{2} {0}"), {.column = "seq"}),
+              HasSubstr("not one cell for each column"));
   EXPECT_EQ(read("rssi seq\n" + arrivals("-61,5 {0}"), {.column = "seq"}), kWalk);
 }
 
@@ -464,7 +467,8 @@ TEST_F(Traces, QuietAndSilentRowsOfCountsLastAsLongAsOthers) {
   const std::string calm = repeated("100,0", 20);
   for (const char* outage : {"60,60\n60,60\n60,60\n", "0,0\n0,0\n0,0\n", "0,0\n0,0\n100,100\n",
                              "0,0\n0,0\n300,300\n", "0,0\n0,0\n200,200\n"})
-    EXPECT_EQ(loss("sent,lost\n" + calm + outage + calm, kCounts), "300 of 4300") << outage;
+    EXPECT_EQ(loss(fmt::format("sent,lost\n{0}{1}{0}", calm, outage), kCounts), "300 of 4300")
+        << outage;
 }
 
 TEST_F(Traces, SilentRowsAtTheStartAreAnOutageToo) {
@@ -522,7 +526,7 @@ std::string with_a_hole(const std::function<std::string(int row)>& time, int hol
 TEST_F(Traces, EveryKindOfClockShowsMissingRowsAndItsKeyGivesTheLoss) {
   const std::vector<std::function<std::string(int)>> clocks{
       [](int row) { return fmt::format("{}", (65500 + row) % 65536); },
-      [](int row) { return fmt::format("{}", 1'800'000'000'000 + 20 * row + row * 7 % 3); },
+      [](int row) { return fmt::format("{}", 1'800'000'000'000 + 20L * row + row * 7 % 3); },
       [](int row) { return fmt::format("{},{:03} s", row / 50, row % 50 * 20); },
       [](int row) { return fmt::format("{0}.0-{0}.9", 2 * row); },
       [](int row) {
