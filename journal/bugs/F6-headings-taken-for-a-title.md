@@ -21,7 +21,7 @@ headings only one row of units may come before the values. Elsewhere a row that 
 Taking every such comment for headings was dropped: `# walk north` would have headed two groups of packed flags.
 
 A first version took the title `Walk 3` for a row, since its number was like those below. A word and one number are a
-title again.
+title again. The fuzzers found two reads out of bounds in that version, one for a file with nothing but a broken value.
 
 ## Cost
 

@@ -1,16 +1,10 @@
 #pragma once
 
-#include <algorithm>
 #include <vector>
 
 namespace layercast::inline scenario {
 
 // The lower of the middle two. 0 of none.
-inline double median(std::vector<double> values) {
-  if (values.empty()) return 0;
-  const auto middle = values.begin() + (std::ssize(values) - 1) / 2;
-  std::ranges::nth_element(values, middle);
-  return *middle;
-}
+double median(std::vector<double> values);
 
 }  // namespace layercast::inline scenario

@@ -77,10 +77,10 @@ static std::vector<std::string> names_of_layers(const Table& table) {
 static void refuse_other_rows(const Table& table, const std::vector<LayerSizes>& sizes) {
   const std::string if_sound = R"(If each row is one segment, number them in a column "segment")";
   std::vector<std::vector<std::int64_t>> values;
-  std::vector<double> bytes;
+  std::vector<double> bytes(sizes.size());
   for (const LayerSizes& row : sizes) {
+    bytes[values.size()] = std::accumulate(row.begin(), row.end(), 0.0);
     values.emplace_back(row.begin(), row.end());
-    bytes.push_back(std::accumulate(row.begin(), row.end(), 0.0));
   }
   if (const auto sums = rows_of_sums(values, 0); !sums.empty())
     table.refuse("sums up the others; remove it. " + if_sound, sums.front());

@@ -180,6 +180,8 @@ void Table::take_headings() {
     while (first > 1 && whole_row(first - 2) == whole_row(values - 1)) --first;
     if (first < values) --first;
     while (first > 0 && is_broken(first - 1)) --first;
+    for (std::size_t row = first; row < values; ++row)
+      width = std::max<std::size_t>(width, rows[row].cells);
     const bool has_units =
         first > 1 && holds_units(first - 1, false) && (rows[first - 2].cells > 1 || width == 1);
     top = first - (has_units ? 2 : 1);

@@ -256,6 +256,7 @@ TEST_F(Traces, ABrokenFirstValueIsNoTitle) {
     EXPECT_THAT(read("fate\n" + cell + "\n0\n1\n", kOneIsLost), HasSubstr("line 2: expected only"))
         << cell;
   }
+  EXPECT_THAT(read("NaN", kOneIsLost), HasSubstr("line 1: expected only"));
   EXPECT_THAT(read("lost\noops\n0\n1\n", kOneIsLost), HasSubstr("line 2: expected only"));
   EXPECT_THAT(read("fate\ngone\ngone\n0\n", kOneIsLost), HasSubstr("line 2: expected only"));
   EXPECT_THAT(read("0\n100\n0\n0\n", kOneIsLost), HasSubstr("line 2: expected only"));
