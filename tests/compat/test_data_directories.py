@@ -65,7 +65,9 @@ def rehearse(cluster: Path, *names: str) -> None:
     scenario.write_text(BRIEF)
     for name in names:
         words = ["run", scenario, "--cluster", cluster, "--out", cluster.parent / name]
-        done = subprocess.run([PROGRAM, *words, "--wait=120", "--json"], stdout=subprocess.PIPE)
+        done = subprocess.run(
+            [PROGRAM, *map(str, words), "--wait=120", "--json"], stdout=subprocess.PIPE
+        )
         assert json.loads(done.stdout)["unreported"] == 0
 
 
