@@ -38,6 +38,8 @@ def look_into_ring(host: str, pid: int, started: Started, log: Log) -> None:
     with contextlib.suppress(OSError):
         files = Path(f"/proc/{pid}/fd").iterdir()
         for ring in (file for file in files if os.readlink(file).startswith(RING)):
+            if ring.stat().st_size == 0:
+                continue  # Its host has only just made it.
             # The clocks are read last, since one may step forwards and then release slots.
             lines = np.frombuffer(ring.read_bytes(), np.uint64).reshape(-1, HEADER_WORDS)
             clocks = clocks_in(ring.read_bytes())
