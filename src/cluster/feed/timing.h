@@ -6,7 +6,7 @@
 
 namespace layercast::inline feed {
 
-// How long before its air time a tower sends a slot. FeedSchedule shortens it for a huge stream.
+// How long before its air time a tower sends a slot.
 inline constexpr Duration kLead = std::chrono::seconds(2);
 
 // A bundle holds the slots of this much air time.

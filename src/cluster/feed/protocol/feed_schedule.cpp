@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "cluster/feed/timing.h"
 #include "core/coding/air.h"
 
 namespace layercast::inline feed {
@@ -10,8 +9,6 @@ namespace {
 
 // A dense schedule gets smaller bundles, so that a relay can pass one on while the next arrives.
 constexpr std::size_t kMostBundleBytes = 256 << 10;
-// Every tower and host holds the lead's worth of the stream.
-constexpr double kMostLeadBytes = 256 << 20;
 
 }  // namespace
 
@@ -19,10 +16,6 @@ FeedSchedule::FeedSchedule(const Scenario& scenario)
     : timeline_(scenario.timeline()),
       segments_(scenario.segments),
       slot_bytes_(kHeaderBytes + scenario.packet_bytes) {
-  const double frames_held = kMostLeadBytes / static_cast<double>(timeline_.slots() * slot_bytes_);
-  lead_ =
-      from_seconds(std::min(to_seconds(kLead), frames_held * to_seconds(timeline_.frame_length())));
-
   const auto period_of = [this](std::uint32_t slot) {
     return timeline_.start_of_slot(slot) / kBundlePeriod;
   };
@@ -36,9 +29,9 @@ FeedSchedule::FeedSchedule(const Scenario& scenario)
 }
 
 SlotNumber FeedSchedule::next_to_send(Duration time) const {
-  const std::uint32_t frame = frame_at(time + lead_);
+  const std::uint32_t frame = frame_at(time + kLead);
   if (frame == segments_) return end();
-  const Duration within = time + lead_ - timeline_.frame_start(frame);
+  const Duration within = time + kLead - timeline_.frame_start(frame);
   const auto is_due = [&](std::uint32_t slot) { return timeline_.start_of_slot(slot) <= within; };
   const auto next = std::partition_point(cuts_.begin(), cuts_.end() - 1, is_due);
   return first_slot_of(frame) + *next;

@@ -13,6 +13,7 @@
 #include <vector>
 
 #include "cluster/feed/protocol/message.h"
+#include "cluster/feed/timing.h"
 #include "core/base/ranges.h"
 #include "core/scenario/scenario.h"
 
@@ -24,7 +25,7 @@ class FeedSchedule {
   explicit FeedSchedule(const Scenario& scenario);
 
   const Timeline& timeline() const { return timeline_; }
-  Duration lead() const { return lead_; }
+  Duration lead() const { return kLead; }
 
   // One past the run's last slot.
   SlotNumber end() const { return first_slot_of(segments_); }
@@ -36,7 +37,7 @@ class FeedSchedule {
     return {segment_of(slot), static_cast<std::uint32_t>(slot % timeline_.slots())};
   }
 
-  Duration send_time(SlotNumber slot) const { return timeline_.start_of_slot(slot) - lead_; }
+  Duration send_time(SlotNumber slot) const { return timeline_.start_of_slot(slot) - kLead; }
   Duration air_time(SlotNumber slot) const {
     return timeline_.start_of_slot(timeline_.run_slot(in_block(slot)));
   }
@@ -44,7 +45,7 @@ class FeedSchedule {
   // A node that has the slot by then can vouch for it: half the lead is left for the others to link
   // up again and fetch it.
   bool is_in_good_time(SlotNumber slot, Duration time) const {
-    return time + lead_ / 2 <= air_time(slot);
+    return time + kLead / 2 <= air_time(slot);
   }
 
   // The first slot of the first bundle that is not due to be sent by then.
@@ -68,7 +69,6 @@ class FeedSchedule {
   Timeline timeline_;
   std::uint32_t segments_;
   std::size_t slot_bytes_;
-  Duration lead_;
   // Each bundle's first slot within a block, followed by the budget.
   std::vector<std::uint32_t> cuts_;
 };

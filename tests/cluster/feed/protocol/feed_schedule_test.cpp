@@ -37,9 +37,12 @@ TEST(FeedSchedule, BundlesCoverEverySlotOnceAndLeaveAtLeastTheLeadBeforeTheirAir
   }
 }
 
-TEST(FeedSchedule, OnlyAStreamTooLargeToHoldGetsAShorterLead) {
-  EXPECT_EQ(FeedSchedule(scenario_of(25'000, 1000)).lead(), kLead);
-  EXPECT_LT(FeedSchedule(scenario_of(50'000, 100)).lead(), kLead / 3);
+TEST(FeedSchedule, EveryStreamLeavesEarlyEnoughToOutlastACutThatExcusesNothing) {
+  for (const Scenario& scenario : {scenario_of(25'000, 1000), scenario_of(50'000, 100)}) {
+    const FeedSchedule schedule(scenario);
+    EXPECT_EQ(schedule.air_time(0) - schedule.send_time(0), kLead);
+    EXPECT_GT(schedule.lead(), kShortestCut);
+  }
 }
 
 TEST(FeedSchedule, TellsTheSlotsAndSegmentsFromTheTime) {
