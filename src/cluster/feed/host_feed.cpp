@@ -16,8 +16,8 @@
 namespace layercast::inline feed {
 namespace {
 
-// Nothing paces datagrams, so one fetch must fit a usual socket buffer. And on a TCP link that has
-// been idle, more would hold up everything behind it.
+// Nothing paces datagrams, so a fetch fits a usual socket buffer unless distance demands more. And
+// on a TCP link that has been idle, more would hold up everything behind it.
 constexpr std::size_t kFetchBytes = 200'000;
 
 struct RelayCounters {
@@ -84,6 +84,9 @@ class HostFeed::Relay {
   void beat() {
     const Instant now = BootClock::now();
     awake_.mark(now);
+    for (const auto& [id, parent] : parents_) {
+      uplink_.heard_bytes(id, awake_.read(now) - (now - parent.link().heard_at()));
+    }
     uplink_.review(awake());
     relink();
     for (auto& [id, parent] : parents_) {
@@ -104,7 +107,9 @@ class HostFeed::Relay {
     const RangeSet wanted({run_.oldest_useful(now), schedule.end()});
     return {.missing = wanted.without(server_.window().held()),
             .long_due = schedule.next_to_send(run_.clock()->at_least(now) - kSilence),
-            .portion = schedule.slots_in(kFetchBytes)};
+            .portion = schedule.slots_in(kFetchBytes),
+            .slots_per_second =
+                schedule.timeline().slots() / to_seconds(schedule.timeline().frame_length())};
   }
 
   void relink() {

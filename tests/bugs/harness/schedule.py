@@ -17,11 +17,24 @@ def each(role, first, last):
     return [f"{role}-{number}" for number in range(first, last + 1)]
 
 
-def rehearse(faults, hosts, segments, settings=(), network=None, lodgers=None, may_refuse=False):
+def rehearse(
+    faults,
+    hosts,
+    segments,
+    settings=(),
+    network=None,
+    lodgers=None,
+    may_refuse=False,
+    scenario=CROWD,
+    receivers=2,
+    options=(),
+):
     """The verdict and the rows. A fault is (targets, kind, start, end, *peers), in run time."""
     home = new_directory()
-    options = [f"--segments={segments}", *sets(*settings)]
-    order = json.dumps([faults, hosts, options, network or {}, lodgers or {}])
+    options = [f"--segments={segments}", *sets(*settings), *options]
+    order = json.dumps(
+        [faults, hosts, options, network or {}, lodgers or {}, str(scenario), receivers]
+    )
     command = ["timeout", "--signal=KILL", "85", sys.executable, "-P", __file__, order, home]
     lab = subprocess.run(command, capture_output=True, text=True)
     if may_refuse and "nothing went on air" in lab.stdout + lab.stderr:
@@ -32,14 +45,16 @@ def rehearse(faults, hosts, segments, settings=(), network=None, lodgers=None, m
 
 def _conduct(order, home):
     enter_namespaces()
-    faults, hosts, options, network, lodgers = json.loads(order)
+    faults, hosts, options, network, lodgers, scenario, receivers = json.loads(order)
     struck = [
         Fault(target, Kind(kind), start, end, tuple(peers))
         for targets, kind, start, end, *peers in faults
         for target in targets
     ]
     conditions = Conditions(**network)
-    trial = Trial(CROWD, options, struck, hosts, 2, conditions=conditions, lodgers=lodgers)
+    trial = Trial(
+        Path(scenario), options, struck, hosts, receivers, conditions=conditions, lodgers=lodgers
+    )
     conduct(trial, PROGRAM, Path(home))
 
 

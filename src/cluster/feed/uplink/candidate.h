@@ -23,6 +23,8 @@ struct Candidate {
     // What the last request fetched, and when.
     RangeSet fetching;
     Instant asked_at;
+    // Of its quickest answer, since the others may have waited in a queue.
+    std::optional<Duration> round_trip;
   };
 
   NodeId id;

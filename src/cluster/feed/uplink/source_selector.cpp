@@ -20,6 +20,17 @@ RangeSet lowest_of(const RangeSet& slots, std::uint64_t count) {
   return lowest;
 }
 
+// Holes are filled at this many times the speed of the air, by all their holders together.
+constexpr double kFetchSpeed = 3;
+
+// A node answers one request in a round trip.
+std::uint64_t portion_for(const Candidate& candidate, const Needs& needs, std::ptrdiff_t holders) {
+  const Duration round_trip = std::min(candidate.session.round_trip.value_or(Duration()), kSilence);
+  const double slots = kFetchSpeed * needs.slots_per_second * to_seconds(round_trip) /
+                       static_cast<double>(std::max<std::ptrdiff_t>(holders, 1));
+  return std::max(needs.portion, static_cast<std::uint64_t>(slots));
+}
+
 Order ask(Candidate& candidate, bool stream, RangeSet fetch, Instant now) {
   Candidate::Session& session = candidate.session;
   session.streaming = stream;
@@ -43,12 +54,16 @@ std::vector<Order> SourceSelector::steer(std::span<Candidate> candidates, const 
 
   std::vector<Order> orders;
   RangeSet unclaimed = holes(candidates, needs, now);
+  const auto holders = std::ranges::count_if(candidates, [&](const Candidate& candidate) {
+    return candidate.alive(now) && !unclaimed.shared_with(candidate.session.heartbeat.held).empty();
+  });
   for (Candidate& candidate : candidates) {
     if (!candidate.session.heard_at) continue;
     const bool stream = candidate.id == source_ || always_streams(candidate);
     RangeSet fetch;
     if (candidate.alive(now) && !candidate.owes_answer()) {
-      fetch = lowest_of(unclaimed.shared_with(candidate.session.heartbeat.held), needs.portion);
+      fetch = lowest_of(unclaimed.shared_with(candidate.session.heartbeat.held),
+                        portion_for(candidate, needs, holders));
       unclaimed = unclaimed.without(fetch);
     }
     if (!fetch.empty() || stream != candidate.session.streaming) {

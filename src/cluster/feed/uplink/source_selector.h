@@ -21,8 +21,10 @@ struct Needs {
   RangeSet missing;
   // The slots below this one were due to leave the towers kSilence ago.
   SlotNumber long_due = 0;
-  // The most slots to ask of one node at a time.
+  // The slots to ask of one node at a time, unless it is too far away to catch up with so few.
   std::uint64_t portion = 1;
+  // Of the stream.
+  double slots_per_second = 0;
 };
 
 struct Order {

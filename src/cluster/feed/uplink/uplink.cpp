@@ -16,7 +16,16 @@ void Uplink::heard(NodeId from, Heartbeat heartbeat, Instant now) {
   Candidate::Session& session = candidates_.find(from)->session;
   session.heard_at = now;
   session.front = std::max(session.front, front_of(heartbeat.held));
+  if (session.heartbeat.answered < session.requests && heartbeat.answered == session.requests) {
+    session.round_trip =
+        std::min(session.round_trip.value_or(Duration::max()), now - session.asked_at);
+  }
   session.heartbeat = std::move(heartbeat);
+}
+
+void Uplink::heard_bytes(NodeId from, Instant at) {
+  std::optional<Instant>& heard_at = candidates_.find(from)->session.heard_at;
+  if (heard_at) heard_at = std::max(*heard_at, at);
 }
 
 void Uplink::delivered(NodeId from, Range slots, Instant now) {

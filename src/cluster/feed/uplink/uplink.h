@@ -21,6 +21,8 @@ class Uplink {
   // News from a node of links().
   void heard(NodeId from, Heartbeat heartbeat, Instant now);
   void delivered(NodeId from, Range slots, Instant now);
+  // Heartbeats wait behind a long message, so any part of one is a sign of life.
+  void heard_bytes(NodeId from, Instant at);
   void closed(NodeId from);
 
   // Call it at every beat. It may change links().

@@ -181,6 +181,39 @@ TEST_F(UplinkStory, AfterACutAsksEveryCandidateForAPortionAtOnceOldestFirst) {
   }
 }
 
+TEST(Uplink, AsksDistantHoldersTogetherForThreeTimesTheStream) {
+  const auto asked_in_a_round_trip = [](Duration round_trip, std::size_t holders) {
+    Instant now;
+    Uplink uplink(100, kHosts, now);
+    const Needs needs{RangeSet({0, 5000}), 5000, kPortion, 1000};
+    std::uint64_t asked = 0;
+    for (std::uint64_t answered = 0; answered < 2; ++answered, now += round_trip) {
+      for (std::size_t turn = 0; turn < holders; ++turn) {
+        uplink.heard(uplink.links()[turn], {Supply::kRelayed, RangeSet({0, 5000}), answered}, now);
+      }
+      asked = 0;
+      for (const Order& order : uplink.steer(needs, now)) {
+        for (const Range range : order.request.fetch.ranges()) asked += range.size();
+      }
+    }
+    return asked;
+  };
+  EXPECT_EQ(asked_in_a_round_trip(1ms, 3), 3 * kPortion);
+  EXPECT_EQ(asked_in_a_round_trip(125ms, 3), 375);
+  EXPECT_EQ(asked_in_a_round_trip(125ms, 1), 375);
+}
+
+TEST_F(UplinkStory, KeepsALinkOnWhichALongMessageIsArriving) {
+  for (auto& entry : parents) entry.second.speaks = false;
+  for (int beat = 0; beat < 100; ++beat) {
+    uplink.heard_bytes(regulars[0], now);
+    pass(kBeat);
+    ASSERT_THAT(uplink.stale_links(now), Not(Contains(regulars[0])));
+  }
+  pass(kSilence + kBeat);
+  EXPECT_THAT(uplink.stale_links(now), Contains(regulars[0]));
+}
+
 TEST_F(UplinkStory, GivesUpSilentLinksOnlyWhenNoOtherServes) {
   parents[regulars[0]].speaks = parents[regulars[1]].speaks = false;
   pass(kSilence + kBeat);
