@@ -125,7 +125,7 @@ std::uint64_t StoreClient::highest_serial(Duration limit) {
 
 bool StoreClient::publish(const RunSettings& settings, Duration limit) {
   const auto stored = [&](const std::string& key, const std::string& value) {
-    return create(settings.serial, key, value, limit) == value;
+    return create(settings.serial, {{key, value}}, limit) == Records{{key, value}};
   };
   const std::string text = serialize(settings);
   RunHeader run{.id = settings.id};
@@ -248,11 +248,29 @@ std::optional<RunSettings> StoreClient::settings_of(const KeptRun& run, Duration
 }
 
 Plan StoreClient::commit(std::uint64_t serial, const Plan& proposal, Duration limit) {
-  const std::optional<std::string> stored = create(serial, plan_key(proposal.run, proposal.segment),
-                                                   compress(serialize(proposal)), limit);
-  if (!stored) throw StoreUnreachable("the store has moved on to a later run");
-  if (stored == kUndecided) throw DamagedFile("the store's ledgers disagree about the plan");
-  return parse_plan(decompress(*stored, "the stored plan"));
+  SettledPlan settled = commit_together(serial, {&proposal, 1}, limit).at(proposal.segment);
+  if (!settled.plan) throw DamagedFile(settled.damage);
+  return std::move(*settled.plan);
+}
+
+std::map<std::uint32_t, SettledPlan> StoreClient::commit_together(std::uint64_t serial,
+                                                                  std::span<const Plan> proposals,
+                                                                  Duration limit) {
+  Records records;
+  for (const Plan& plan : proposals)
+    records[plan_key(plan.run, plan.segment)] = compress(serialize(plan));
+  std::map<std::uint32_t, SettledPlan> settled;
+  for (const auto& [key, value] : create(serial, std::move(records), limit)) {
+    SettledPlan& one = settled[last_number_in(key)];
+    try {
+      if (value == kUndecided) throw DamagedFile("the store's ledgers disagree about the plan");
+      one.plan = parse_plan(decompress(value, "the stored plan"));
+    } catch (const Error& error) {
+      one.damage = error.what();
+    }
+  }
+  if (settled.empty()) throw StoreUnreachable("the store has moved on to a later run");
+  return settled;
 }
 
 PlanPage StoreClient::plans(RunId run, Range segments, Duration limit) {
@@ -270,13 +288,13 @@ PlanPage StoreClient::plans(RunId run, Range segments, Duration limit) {
   return page;
 }
 
-std::optional<std::string> StoreClient::create(std::uint64_t serial, const std::string& key,
-                                               std::string value, Duration limit) {
-  Records stored = transact_durably({.absent = {only(key), runs_after(serial)},
-                                     .puts = {{key, std::move(value)}},
-                                     .reads_if_refused = {only(key)}},
-                                    limit);
-  return stored.empty() ? std::nullopt : std::optional(std::move(stored.at(key)));
+Records StoreClient::create(std::uint64_t serial, Records records, Duration limit) {
+  Transaction transaction{.puts = std::move(records)};
+  for (const auto& [key, value] : transaction.puts)
+    transaction.reads_if_refused.push_back(only(key));
+  transaction.absent = transaction.reads_if_refused;
+  transaction.absent.push_back(runs_after(serial));
+  return transact_durably(transaction, limit);
 }
 
 Records StoreClient::transact_durably(const Transaction& transaction, Duration limit) {
@@ -285,8 +303,9 @@ Records StoreClient::transact_durably(const Transaction& transaction, Duration l
   do {
     EtcdGateway::Answer answer = transact(transaction, deadline);
     if (answer.written) answer.records.insert(transaction.puts.begin(), transaction.puts.end());
-    if (answer.records.empty() ||
-        ledgers_.confirm(answer.records, time_to_confirm(answer.records))) {
+    // Members ask etcd before they confirm, so they are slow where it is.
+    const Duration patience = time_to_confirm(answer.records) + (patience_ - kLeastPatience);
+    if (answer.records.empty() || ledgers_.confirm(answer.records, patience)) {
       throw_if_cut();
       return std::move(answer.records);
     }

@@ -8,6 +8,7 @@
 
 #include <atomic>
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <span>
 #include <string>
@@ -50,6 +51,12 @@ struct PlanPage {
   std::vector<Plan> plans;
 };
 
+// What the store holds for a segment.
+struct SettledPlan {
+  std::optional<Plan> plan;
+  std::string damage;  // Why there is none.
+};
+
 // The bytes that a plan takes in the store.
 std::size_t stored_size(const Plan& plan);
 
@@ -86,6 +93,11 @@ class StoreClient {
   // StoreUnreachable too if a run with a higher serial has begun, and DamagedFile if the ledgers
   // left the plan undecided.
   Plan commit(std::uint64_t serial, const Plan& proposal, Duration limit);
+  // The same for up to PageSize::kMostRecords segments, in one transaction. If any has a plan, it
+  // stores nothing and returns those alone.
+  std::map<std::uint32_t, SettledPlan> commit_together(std::uint64_t serial,
+                                                       std::span<const Plan> proposals,
+                                                       Duration limit);
 
   // A page of the stored plans of these segments: the first ones, in order, and none only if there
   // are none. The newest may be left out.
@@ -107,9 +119,8 @@ class StoreClient {
   Records read_durably(KeyRange range, Duration limit);
   void note(const KeptRun& run, std::string_view kind, Duration limit);
 
-  // What the key holds, after creating it unless it exists or a later run has begun.
-  std::optional<std::string> create(std::uint64_t serial, const std::string& key, std::string value,
-                                    Duration limit);
+  // What the keys hold, after creating them all unless any exists or a later run has begun.
+  Records create(std::uint64_t serial, Records records, Duration limit);
   // Also of starts that failed, and of runs that were erased.
   std::uint64_t highest_serial(Duration limit);
   bool publish(const RunSettings& settings, Duration limit);

@@ -53,6 +53,21 @@ TEST_F(StoreClientTest, TheFirstProposalIsThePlan) {
   EXPECT_THAT(page({9, 99}), ElementsAre(proposal(9, 1), proposal(10, 2)));
 }
 
+TEST_F(StoreClientTest, PlansThatAreCommittedTogetherReplaceNone) {
+  const auto together = [&](Range segments, std::uint64_t seed) {
+    std::vector<Plan> plans;
+    for (auto segment = segments.begin; segment < segments.end; ++segment)
+      plans.push_back(proposal(segment, seed));
+    return store.await([&] { return client.commit_together(0, plans, kPatience); });
+  };
+  EXPECT_EQ(together({10, 10 + PageSize::kMostRecords}, 1).size(), PageSize::kMostRecords);
+  const auto overlap = together({8, 12}, 2);
+  ASSERT_EQ(overlap.size(), 2);
+  EXPECT_EQ(overlap.at(10).plan, proposal(10, 1));
+  EXPECT_EQ(overlap.at(11).plan, proposal(11, 1));
+  EXPECT_THAT(page({0, 11}), ElementsAre(proposal(10, 1)));
+}
+
 TEST_F(StoreClientTest, PlansComeInPagesThatStepOverGaps) {
   for (std::uint32_t segment = 0; segment < 300; segment += 2) store.commit(segment, kFirst);
   EXPECT_LE(page({0, 300}).size(), PageSize::kMostRecords);

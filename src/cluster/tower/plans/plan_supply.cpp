@@ -15,18 +15,32 @@ constexpr Duration kStoreLimit = std::chrono::seconds(1);
 // From one look at what may have changed to the next: a file of the video, or the store.
 constexpr Duration kReviewPeriod = std::chrono::seconds(1);
 
+// A plan takes about a byte a slot.
+std::size_t plans_in_a_transaction(const Scenario& scenario) {
+  return std::clamp<std::size_t>(PageSize::kBytes / 2 / scenario.budget, 1, PageSize::kMostRecords);
+}
+
 }  // namespace
 
-// With neither a plan nor a refusal, the store was out of reach.
+// With neither a stored plan nor a refusal, it is still to be settled.
 struct PlanSupply::Commit {
   std::uint32_t segment = 0;
   std::optional<Plan> on_disk;
-  std::optional<Plan> proposal;
   std::optional<Plan> stored;
   std::string refusal;
   bool bad_file = false;  // The cause of the refusal.
+};
+
+// The commits that share a transaction.
+struct PlanSupply::Round {
+  std::vector<Commit> commits;
+  std::vector<Plan> proposals;
+  std::size_t room = 0;  // For how many commits there was time and space.
+  Duration longest_planning{};
+  Duration planning{};
+  Duration storing{};
+  bool unreachable = false;
   std::uint64_t generation = 0;
-  Instant began = BootClock::now();
 };
 
 PlanSupply::PlanSupply(const NodeContext& context, const TowerOptions& options, KnownRun& run,
@@ -108,8 +122,9 @@ void PlanSupply::advance() {
     progress_.skipped_for = slower_stage();
   }
   if (const RangeSet segments = due(first, time); !segments.empty()) {
-    return commit(segments.ranges().front().begin);
+    return commit(segments);
   }
+  ask_generation();
   progress_.pace.caught_up();
   progress_.spent = {};
   if (progress_.unsynced.empty()) progress_.stocked = true;
@@ -119,13 +134,18 @@ void PlanSupply::review(std::uint32_t oldest) {
   next_review_ = BootClock::now() + kReviewPeriod;
   progress_.bad_files.remove({0, oldest});
   progress_.settled = progress_.settled.without(progress_.bad_files);
+}
+
+// A commit tells it too, so this never holds up one that is due.
+void PlanSupply::ask_generation() {
   if (progress_.synced.empty() || asking_generation_) return;
   if (BootClock::now() - generation_heard_at_ < kReviewPeriod) return;
   asking_generation_ = true;
   const auto generation = std::make_shared<std::uint64_t>();
   const auto ask = [this, generation] {
     try {
-      store_.newer_run(std::numeric_limits<std::uint64_t>::max(), kSilence);
+      // Giving up sooner than a commit would cost the next one its connection to a distant store.
+      store_.newer_run(std::numeric_limits<std::uint64_t>::max(), kStoreLimit);
     } catch (const MachineFailure&) {
       // The generation is as last heard.
     }
@@ -160,40 +180,70 @@ RangeSet PlanSupply::due(std::uint32_t first, Duration time) const {
 }
 
 // A plan on disk is proposed again, so that a store that has lost it gets the same one back.
-void PlanSupply::commit(std::uint32_t segment) {
-  const auto commit = std::make_shared<Commit>(Commit{segment});
-  if (const Plan* plan = held(segment)) commit->on_disk = *plan;
-  const auto plan = [this, fixed = run_.fixed(), commit] {
-    commit->proposal =
-        commit->on_disk ? *commit->on_disk : proposer_.propose(fixed->settings, commit->segment);
-  };
-  const auto store = [this, serial = run_.serial(), commit] {
-    if (commit->proposal) commit->stored = store_.commit(serial, *commit->proposal, kStoreLimit);
-    commit->generation = store_.generation();
-  };
-  start(kPlanning, commit, plan, [this, commit, store] {
-    start(kStoring, commit, store, [this, commit] { take(*commit); });
-  });
+void PlanSupply::commit(const RangeSet& segments) {
+  const auto round = std::make_shared<Round>();
+  round->room = plans_in_a_transaction(run_.fixed()->settings.scenario);
+  // The first plan waits for the others no longer than it would wait for the store.
+  round->longest_planning = std::max(kBeat, last_storing_);
+  for (const Range range : segments.ranges()) {
+    for (auto segment = static_cast<std::uint32_t>(range.begin);
+         segment < range.end && round->commits.size() < round->room; ++segment) {
+      Commit& commit = round->commits.emplace_back(Commit{segment});
+      if (const Plan* plan = held(segment)) commit.on_disk = *plan;
+    }
+  }
+  const auto planning = [this, fixed = run_.fixed(), round] { propose(fixed->settings, *round); };
+  const auto storing = [this, serial = run_.serial(), round] { store(serial, *round); };
+  start(kPlanning, planning,
+        [this, round, storing] { start(kStoring, storing, [this, round] { take(*round); }); });
+}
+
+void PlanSupply::propose(const RunSettings& settings, Round& round) {
+  const Instant began = BootClock::now();
+  for (std::size_t done = 0; done < round.commits.size();) {
+    Commit& commit = round.commits[done++];
+    try {
+      round.proposals.push_back(commit.on_disk ? *commit.on_disk
+                                               : proposer_.propose(settings, commit.segment));
+    } catch (const BadInput& error) {
+      commit.refusal = error.what();
+      commit.bad_file = true;
+    } catch (const Error& error) {
+      commit.refusal = error.what();
+    }
+    round.planning = BootClock::now() - began;
+    if (round.planning < round.longest_planning) continue;
+    round.room = done;
+    round.commits.resize(done);
+  }
+}
+
+void PlanSupply::store(std::uint64_t serial, Round& round) {
+  if (round.proposals.empty()) return;
+  const Instant began = BootClock::now();
+  std::map<std::uint32_t, SettledPlan> settled;
+  try {
+    settled = store_.commit_together(serial, round.proposals, kStoreLimit);
+  } catch (const StoreUnreachable&) {
+    unreachable_.Increment();
+    round.unreachable = true;
+  } catch (const Error& error) {
+    for (const Plan& plan : round.proposals) settled[plan.segment].damage = error.what();
+  }
+  for (auto& [segment, one] : settled) {
+    Commit& commit = *std::ranges::find(round.commits, segment, &Commit::segment);
+    commit.stored = std::move(one.plan);
+    commit.refusal = std::move(one.damage);
+  }
+  round.generation = store_.generation();
+  round.storing = BootClock::now() - began;
 }
 
 // `then` is dropped if another run begins meanwhile.
-void PlanSupply::start(Stage stage, const std::shared_ptr<Commit>& commit,
-                       std::function<void()> job, std::function<void()> then) {
-  const auto attempt = [this, commit, job = std::move(job)] {
-    try {
-      job();
-    } catch (const StoreUnreachable&) {
-      unreachable_.Increment();
-    } catch (const BadInput& error) {
-      commit->refusal = error.what();
-      commit->bad_file = !commit->proposal;
-    } catch (const Error& error) {
-      commit->refusal = error.what();
-    }
-  };
+void PlanSupply::start(Stage stage, std::function<void()> job, std::function<void()> then) {
   stage_ = stage;
   stage_began_ = BootClock::now();
-  store_worker_.submit(attempt, [this, stage, fixed = run_.fixed(), then = std::move(then)] {
+  store_worker_.submit(std::move(job), [this, stage, fixed = run_.fixed(), then = std::move(then)] {
     stage_.reset();
     if (fixed == run_.fixed()) {
       progress_.spent[stage] += BootClock::now() - stage_began_;
@@ -203,15 +253,22 @@ void PlanSupply::start(Stage stage, const std::shared_ptr<Commit>& commit,
   });
 }
 
-void PlanSupply::take(const Commit& commit) {
-  if (!commit.stored && commit.refusal.empty()) {
+void PlanSupply::take(const Round& round) {
+  if (round.unreachable) {
     next_commit_ = BootClock::now() + kBeat;
-    return;
+  } else {
+    if (!round.proposals.empty()) hear_generation(round.generation);
+    last_storing_ = round.storing;
+    progress_.pace.took(round.planning / std::ssize(round.commits) +
+                        round.storing / static_cast<std::int64_t>(round.room));
   }
+  for (const Commit& commit : round.commits) take(commit);
+}
+
+void PlanSupply::take(const Commit& commit) {
+  if (!commit.stored && commit.refusal.empty()) return;
   const Range segment = Range::only(commit.segment);
-  if (commit.stored) hear_generation(commit.generation);
   progress_.settled.add(segment);
-  progress_.pace.took(BootClock::now() - commit.began);
   if (!commit.stored) {
     if (commit.bad_file) progress_.bad_files.add(segment);
     if (progress_.refused.contains(commit.segment)) return;

@@ -1,7 +1,8 @@
 // Keeps a tower `plan_ahead` segments ahead of the air. A plan can be found here only after the
 // store has confirmed it and the tower's own disk holds it. The store and the disk each have a
-// thread, so that neither holds up the other or the air. A tower that has fallen behind skips to
-// the first segment that it can still air.
+// thread, so that neither holds up the other or the air. Plans that are due together share a
+// transaction, so a distant store delays them without limiting their rate. A tower that has fallen
+// behind skips to the first segment that it can still air.
 #pragma once
 
 #include <array>
@@ -68,8 +69,10 @@ class PlanSupply {
     std::string disk_trouble;
   };
   struct Commit;
+  struct Round;
 
   void review(std::uint32_t oldest);
+  void ask_generation();
   void hear_generation(std::uint64_t generation);
   // A confirmed plan, whether or not the disk has it yet.
   const Plan* held(std::uint32_t segment) const;
@@ -77,9 +80,13 @@ class PlanSupply {
   RangeSet due(std::uint32_t first, Duration time) const;
   // Which holds it up more. Nothing if it is not held up.
   std::optional<Stage> slower_stage() const;
-  void commit(std::uint32_t segment);
-  void start(Stage stage, const std::shared_ptr<Commit>& commit, std::function<void()> job,
-             std::function<void()> then);
+  // As many of the first as one transaction takes.
+  void commit(const RangeSet& segments);
+  // These two run on the store's worker.
+  void propose(const RunSettings& settings, Round& round);
+  void store(std::uint64_t serial, Round& round);
+  void start(Stage stage, std::function<void()> job, std::function<void()> then);
+  void take(const Round& round);
   void take(const Commit& commit);
   void sync(std::uint32_t oldest);
   void take(const std::vector<Plan>& written, const std::string& trouble);
@@ -95,6 +102,7 @@ class PlanSupply {
 
   std::optional<Stage> stage_;  // Of the commit that is under way.
   Instant stage_began_;
+  Duration last_storing_{};
   bool syncing_ = false;
   // After a failure, neither is tried again before its instant.
   Instant next_commit_;

@@ -1,0 +1,41 @@
+# P10: A slow or distant store takes a faultless run off air
+
+Status: fixed
+Found by: an independent tester of the promises, who is a model. A tester of the hosts found it again, as H18.
+
+## How it showed
+
+With 90 ms between all nodes, 15 of 40 segments were `off_air`. On one machine, segments of 2 ms lost a sixth to two fifths of
+their outcomes in that way.
+
+## Cause
+
+A tower committed one plan at a time, so the time of a commit capped the rate of segments.
+
+Three more causes lay behind that one. Between commits a tower asks for the store's generation, and gave that question 400 ms. At this
+distance it timed out, which closed the connection, so the next commit began with a handshake. The question also went ahead of
+commits that were due. And the ledgers got 1 s to confirm, though each first asks etcd: often they needed a little more, and the
+whole commit began again.
+
+## Fix
+
+All due plans share one transaction, up to 100 or 256 kB. It creates all of them or none. If any exists, it returns those that
+do, and the tower proposes the rest again. Planning for a transaction stops after 100 ms, or after as long as the last one
+took, so a slow planner still hands over each plan as it is made. The question gets as long as a commit, and is asked
+only when none is due. The wait for the ledgers grows with the time that etcd last took.
+
+We thought that batching would be the whole cure. It mended the segments of 2 ms, but at 90 ms it left 8, 6 and 4 segments off
+air in three runs. A log of every request then showed a timeout of the question before most of the long gaps. Mending that
+left 2, 4, 2 and 7. Only a log of the ledgers' answers too showed them missing their second. With all four mended, three runs lost nothing.
+
+Timing the first commits and refusing the run was the other proposal. It would refuse runs that can work.
+
+## Cost
+
+A tower that loses a race plans the rest of its batch again. After a slow answer from etcd, silent ledgers are waited for longer, up to 5.6 s. A store so distant that a commit takes over 1 s is still out of
+reach. `run` still refuses segments of 1 ms that `plan_ahead` does not cover: we did not try them.
+
+## Test
+
+`tests/bugs`, cases P10 and H18, and `StoreClientTest.PlansThatAreCommittedTogetherReplaceNone`. Three planted bugs moved to the
+new lines.
