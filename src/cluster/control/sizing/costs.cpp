@@ -5,6 +5,7 @@
 #include <map>
 #include <tuple>
 
+#include "cluster/control/sizing/weather.h"
 #include "cluster/store/store_client.h"
 #include "core/coding/encoder.h"
 #include "core/planner/run/planner_memory.h"
@@ -43,12 +44,31 @@ PhoneCost measure_phone_cost(const Machine& machine, const Planner& planner,
   TrialSize size{.phones_per_receiver = std::max(1U, phones / receivers)};
   PhoneCost alone;
   std::uint32_t dearest = 0;
-  for (const std::uint32_t segment : candidates_for_dearest(planner)) {
+  std::set<std::uint32_t> candidates = candidates_for_dearest(planner);
+  candidates.merge(largest_in_each_weather(planner));
+  for (const std::uint32_t segment : candidates) {
     const PhoneCost cost = time_phones(planner, segment, size);
     if (cost.cores > alone.cores) std::tie(alone, dearest) = std::pair(cost, segment);
   }
   size.threads = std::ceil(machine.cores);
   return is_busy(machine, phones * alone.cores) ? time_phones(planner, dearest, size) : alone;
+}
+
+std::uint32_t sampled_segment(const Scenario& scenario, std::uint64_t sample) {
+  return (2 * sample + 1) * scenario.segments / 2 / kSampledPlans;
+}
+
+Duration measure_encoding_cost(const Planner& planner) {
+  Duration total{};
+  for (std::uint64_t sample = 0; sample < kSampledPlans; ++sample) {
+    const std::uint32_t segment = sampled_segment(planner.scenario(), sample);
+    const std::vector<Bytes> layers = read_layers(planner.scenario(), segment);
+    const Plan plan = planner.plan(1, segment, layers);
+    const Duration before = process_cpu_time();
+    const EncodedSegment encoded(plan, layers);
+    total += process_cpu_time() - before;
+  }
+  return total / kSampledPlans;
 }
 
 // A tower plans the first few segments before air time, and each of the others anew.
@@ -58,7 +78,7 @@ Duration measure_planning_cost(const Planner& planner) {
   planner.plan(1, 0, read_layers(scenario, 0));
   const Duration before = process_cpu_time();
   for (std::uint64_t sample = 0; sample < kSampledPlans; ++sample) {
-    const std::uint32_t segment = (2 * sample + 1) * scenario.segments / 2 / kSampledPlans;
+    const std::uint32_t segment = sampled_segment(scenario, sample);
     planner.plan(1, segment, read_layers(scenario, segment));
   }
   return (process_cpu_time() - before) / kSampledPlans;
@@ -109,9 +129,12 @@ std::size_t largest_stored_plan(const Planner& planner) {
 }
 
 Costs measure_costs(const Machine& machine, const Planner& planner, std::uint32_t receivers) {
+  // Planning is timed first, while the planner remembers no segment.
+  const Duration planning = measure_planning_cost(planner);
   return {.phone = measure_phone_cost(machine, planner, receivers),
-          .planning = measure_planning_cost(planner),
-          .stored_plan = largest_stored_plan(planner)};
+          .planning = planning,
+          .stored_plan = largest_stored_plan(planner),
+          .encoding = measure_encoding_cost(planner)};
 }
 
 bool is_busy(const Machine& machine, double cores) { return cores > machine.cores * kBusyShare; }

@@ -18,16 +18,17 @@ struct Costs {
   // The mean of one tower, while it is on air.
   Duration planning{};
   std::size_t stored_plan = 0;  // In bytes.
+  Duration encoding{};          // The mean of one tower.
 };
 
 // From really playing a sample of the crowd here, on all cores if it would keep them busy, and
-// planning a few segments. The crowd will have at most so many `receivers`.
+// planning and encoding a few segments. The crowd will have at most so many `receivers`.
 Costs measure_costs(const Machine& machine, const Planner& planner, std::uint32_t receivers);
 
 // The most bytes that the plan of a dear segment takes in the store.
 std::size_t largest_stored_plan(const Planner& planner);
 
-// The few segments among which measure_costs() looks for the dearest.
+// The few segments whose sizes could make them the dearest.
 std::set<std::uint32_t> candidates_for_dearest(const Planner& planner);
 
 // Whether work for so many cores leaves the machine so little slack that one slow core could make

@@ -29,6 +29,9 @@ constexpr double kLateWorkToMention = 1.2;
 constexpr double kFixedCores = 0.1;
 constexpr double kHostSecondsPerByte = 6e-9;
 constexpr double kReceiverSeconds = 300e-6;
+// A host starts its receivers one after another, and all must resume within so many segments.
+constexpr double kReceiverStartSeconds = 3.5e-3;
+constexpr double kSegmentsToResume = 2;
 constexpr double kFixedBytes = 300e6;
 constexpr double kHostBytes = 10e6;
 constexpr double kSegmentsHeldByHost = 16;
@@ -38,7 +41,7 @@ constexpr double kStoreDiskBytes = 130e6;  // etcd reserves two files for its lo
 // etcd keeps 5,500 entries of its log in memory, and Go a quarter more as garbage.
 constexpr double kPlansHeldByStore = 7000;
 
-// A tower commits one plan at a time. The smallest took about 3 ms with the store on its machine.
+// The smallest commit took about 3 ms with the store on its machine. No shorter segment was tried.
 constexpr std::uint32_t kQuickestCommitMs = 2;
 
 // Enough for every host that a fault names.
@@ -86,10 +89,14 @@ Sizing size_for(const Machine& machine, const Scenario& scenario, const Costs& c
   const double needed = scenario.phones() * per_phone;
 
   Sizing sizing{.hosts = choice.hosts.value_or(default_hosts(scenario))};
-  sizing.receivers_per_host =
-      choice.receivers_per_host.value_or(default_receivers_per_host(machine, needed, sizing.hosts));
+  const auto most_to_restart = static_cast<std::uint32_t>(
+      std::max(1.0, kSegmentsToResume * segment_s / kReceiverStartSeconds));
+  sizing.receivers_per_host = choice.receivers_per_host.value_or(
+      std::min(most_to_restart, default_receivers_per_host(machine, needed, sizing.hosts)));
 
-  const double receivers = static_cast<double>(sizing.hosts) * sizing.receivers_per_host;
+  // None starts without a phone.
+  const double receivers =
+      std::min<double>(1.0 * sizing.hosts * sizing.receivers_per_host, scenario.phones());
   const double segment_bytes =
       static_cast<double>(scenario.budget) * slot_stride(scenario.packet_bytes);
   // A host holds the feed's lead twice: to relay it, and to release it.
@@ -116,10 +123,39 @@ Sizing size_for(const Machine& machine, const Scenario& scenario, const Costs& c
     return sizing;
   }
 
-  const double overhead =
-      kFixedCores + kTowers * planning +
-      (sizing.hosts * segment_bytes * kHostSecondsPerByte + receivers * kReceiverSeconds) /
-          segment_s;
+  const double encoding = to_seconds(costs.encoding) / segment_s;
+  if (const double spare = kUsableShare * std::min(1.0, machine.cores / kTowers - planning);
+      encoding > spare) {
+    sizing.limit = fmt::format(
+        "each tower needs {:.2f} cores to encode in time, and can use {:.2f}", encoding, spare);
+    sizing.remedy = "the planner's own codes, a smaller budget or smaller layers";
+    return sizing;
+  }
+
+  // All receivers wake at the block's end, and have only the rest of the deadline.
+  const SegmentTimes times = scenario.times();
+  const double left_s = std::min(segment_s, to_seconds(times.deadline(0) - times.block_end(0)));
+  const double waking = receivers * kReceiverSeconds / left_s;
+  const double overhead = kFixedCores + kTowers * (planning + encoding) + waking +
+                          sizing.hosts * segment_bytes * kHostSecondsPerByte / segment_s;
+  if (overhead >= machine.cores && waking > overhead / 2) {
+    sizing.limit = fmt::format(
+        "{:.0f} receivers need {:.2f} cores just to wake within {:.0f} ms of each block's end, and "
+        "have {:.2f}",
+        receivers, waking, left_s * 1000, std::max(0.0, machine.cores - overhead + waking));
+    if (left_s < segment_s)
+      sizing.remedy = "fewer receivers, a smaller spread_ms or a longer deadline_ms";
+    return sizing;
+  }
+
+  if (receivers > 1.0 * sizing.hosts * most_to_restart) {
+    sizing.limit = fmt::format("a host can restart only {} receivers within {} segments",
+                               most_to_restart, kSegmentsToResume);
+    sizing.remedy =
+        fmt::format("--receivers-per-host {}, more hosts or longer segments", most_to_restart);
+    return sizing;
+  }
+
   const double cores = std::clamp(machine.cores - overhead, 0.0, receivers) * kUsableShare;
   sizing.phones_that_fit = std::min(cores / per_phone, 1e9);
   sizing.limit = fmt::format(

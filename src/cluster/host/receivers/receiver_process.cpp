@@ -12,7 +12,8 @@
 namespace layercast::inline host {
 namespace {
 
-// A receiver that fails as soon as it starts is started no more often than this.
+// A receiver that fails as soon as it starts is started no more often than this, or than twice in
+// a segment if that is sooner.
 constexpr Duration kCrashLoopPeriod = std::chrono::milliseconds(100);
 
 }  // namespace
@@ -23,7 +24,7 @@ ReceiverProcess::ReceiverProcess(const RunSettings& settings, const PhoneShare& 
 
 void ReceiverProcess::start(const Launch& launch) {
   started_ = BootClock::now();
-  next_start_ = started_ + kCrashLoopPeriod;
+  next_start_ = started_ + std::min(kCrashLoopPeriod, scenario_.times().frame_length() / 2);
   table_.set_ready_at(std::nullopt);
   child_ = std::make_unique<Child>(launch);
   if (resuming_since_) ++restarts_;

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "cluster/control/sizing/weather.h"
 #include "core/base/error.h"
 #include "core/scenario/load.h"
 #include "core/scenario/source.h"
@@ -106,6 +107,54 @@ TEST(Sizing, FitsNothingWhenATowerPlansSlowerThanItAirs) {
   const Sizing sizing = size_for({32, kPlentyOfMemory}, crowd_of(10), {phone_of(20us), 1100ms}, {});
   EXPECT_EQ(sizing.phones_that_fit, 0);
   EXPECT_THAT(sizing.remedy, HasSubstr("plan_ahead"));
+}
+
+TEST(Sizing, CountsTheTowersEncoding) {
+  const auto size = [](double cores, Duration encoding) {
+    return size_for({cores, kPlentyOfMemory}, crowd_of(40000),
+                    {.phone = phone_of(100us), .encoding = encoding}, {});
+  };
+  EXPECT_NEAR(size(2, 500ms).phones_that_fit, size(2, 0ms).phones_that_fit / 2.0, 1000);
+  EXPECT_EQ(size(32, 1100ms).phones_that_fit, 0);
+  EXPECT_THAT(size(32, 1100ms).limit, HasSubstr("encode"));
+}
+
+TEST(Sizing, ReceiversMustWakeInWhatTheSpreadLeavesOfTheDeadline) {
+  const auto size = [](std::uint32_t phones, std::uint32_t spread_ms) {
+    Scenario scenario = crowd_of(phones);
+    scenario.spread_ms = spread_ms;
+    return size_for({6, kPlentyOfMemory}, scenario, {phone_of(20us)}, {6, 400});
+  };
+  EXPECT_GE(size(2400, 750).phones_that_fit, 2400);
+  EXPECT_GE(size(100, 950).phones_that_fit, 100);
+  EXPECT_EQ(size(2400, 950).phones_that_fit, 0);
+  EXPECT_THAT(size(2400, 950).remedy, HasSubstr("spread_ms"));
+}
+
+TEST(Sizing, GivesAHostNoMoreReceiversThanItCanRestartInTwoSegments) {
+  const Machine machine{256, kPlentyOfMemory};
+  Scenario scenario = crowd_of(10'000'000);
+  scenario.segment_ms = 100;
+  const Sizing usual = size_for(machine, scenario, {phone_of(20us)}, {});
+  EXPECT_LT(usual.receivers_per_host, 100);
+  EXPECT_GT(usual.phones_that_fit, 0);
+  const Sizing crowded = size_for(machine, scenario, {phone_of(20us)}, {2, 400});
+  EXPECT_EQ(crowded.phones_that_fit, 0);
+  EXPECT_THAT(crowded.remedy, HasSubstr(std::to_string(usual.receivers_per_host)));
+}
+
+TEST(Sizing, SamplesEachKindOfWeatherEvenInALongRun) {
+  const TemporaryDirectory folder;
+  write_file(folder / "cell.toml", R"(budget = 100
+segments = 100000
+spread_ms = 0
+video.layer_packets = [20]
+group = [{name = "all", phones = 1, target_layer = 1, loss = 0.001}]
+event = [{at_s = 77, for_s = 1, group = "all", loss = 0.2},
+         {at_s = 9001, for_s = 1, group = "all", loss = 0.9}])");
+  EXPECT_THAT(
+      largest_in_each_weather(Planner(load_scenario({.file = folder / "cell.toml"}).scenario)),
+      testing::IsSupersetOf({0, 77, 9001}));
 }
 
 TEST(Sizing, OnlySegmentsPastPlanAheadCostPlanningOnAir) {

@@ -1,0 +1,30 @@
+# H14: With short segments, receivers take over 2 segments to resume
+
+Status: open
+Found by: an independent tester of the hosts, who is a model.
+
+## How it showed
+
+400 receivers that were killed at once took 14 to 16 segments of 100 ms. One that crashed twice took 6 segments of 20 ms.
+
+## Cause
+
+A host starts its receivers one after another, and sizing never asked how long that takes. And a receiver that failed waited until
+100 ms after its last start, whatever a segment lasts.
+
+## Fix
+
+Both cases are mended. The wait is at most half a segment. A local `run` gives a host no more receivers than it can start in two
+segments, and refuses a larger choice with the number that would do. The case passes.
+
+The kind stays open. The 3.5 ms for a start is the tester's figure, not a measurement of the machine at hand, and a run on a cluster is
+not checked at all. Left to try: each host times its receivers' first start before air time, and reports an obstacle if that took over
+two segments. Or it forks them from one that is ready, which would make a start far cheaper.
+
+## Cost
+
+A local run with segments of 100 ms has at most 57 receivers a host, unless it is forced.
+
+## Test
+
+`tests/bugs`, case H14, and `Sizing.GivesAHostNoMoreReceiversThanItCanRestartInTwoSegments`.
