@@ -1,7 +1,8 @@
 # Journal
 
 Each page records one design decision: the problem, the options with their measurements, and the
-choice. Its figures are those of the code at the time; the current ones are in `docs/`.
+choice. Its figures are those of the code at the time; the current ones are in `docs/`. [`bugs/`](bugs) has one file for
+each bug: who found it, its cause, the fix and what that cost. The README lists those that are open.
 
 | Page | Decides |
 |---|---|
@@ -49,6 +50,14 @@ choice. Its figures are those of the code at the time; the current ones are in `
 | [Pages](pages.md) | What the report page is made of |
 | [Advice](advice.md) | How the report's advice is planned |
 | [Library](library.md) | Why each datagram is signed, and how memory is bounded |
+| [Absence, and doubt](doubt.md) | One set of rules for absence, and when the verdict cannot tell |
+| [Records of deletion](records-of-deletion.md) | How the store tells a deleted record from one that it never had |
+| [Whole runs](whole-runs.md) | When the collectors may erase a run |
+| [Salvage](salvage.md) | Saving what a damaged store still has |
+| [Each segment](each-segment.md) | A certificate for each segment, and `shed_peaks` |
+| [Proofs](planner-proofs.md) | Every offset and phase, where a few samples stood for all |
+| [Page server](page-server.md) | Bounding what a stranger can ask |
+| [Refused work](refused-work.md) | What was left out after 0.4.0 |
 | [Scale](scale.md) | What broke on the way to 1,000 machines, a whole match and a million phones |
 | [A million phones](million.md) | What a phone must cost without GFNI, and how near it has come |
 | [Checker](checker.md) | How the promises are checked from outside, and what that found |

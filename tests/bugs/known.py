@@ -1,9 +1,6 @@
 """The bugs that are open. Their tests are expected to fail."""
 
-OPEN = frozenset(
-    """
-    """.split()
-)
+OPEN = {"J33", "K1", "K15", "K2", "K6", "K7", "P9"}
 
 # Bugs that were found twice: the later ID, and the first.
 FOUND_AGAIN = {
