@@ -59,6 +59,20 @@ with a larger budget, as it had the first time that this was tried, and a test c
 where the worst is within chance and worth less than one segment of the run. Chance is judged by the trace's own mean, or by half of
 the limit if that is more.
 
+Beside shared fades the proof is loose, since it lets the fades and the trace never lose the same packet. We had guessed that
+at 5% to 10% of the slots. These are measured-venue's smallest budgets under fades of 100 ms:
+
+| Fades | Segments | At 611951c | The proof alone | Sampled where the mean counts |
+|---|---|---|---|---|
+| 5% | 30 | 282 | | 284 |
+| 40% | 30 | 677 | About 2,400 | 683 |
+| 5% | 600, which go through the trace | 292 | 382 | 382 |
+| 40% | 600 | 693 | | No answer in 107 s of CPU |
+
+The last two rows are the open cost of this fix. A short run on a trace of independent losses under fades of 40% also took 36% more
+than a model of it. Taking the packets that the trace leaves to lie as close together as they can would be far tighter, but we have no
+proof that it is the worst case. A sample for each offset would be sound, and was not built.
+
 A proof for every segment and spot is dear. 300 spots and 600 different segments took 466 s of CPU, for 33 s before. A
 first look that dismisses mild stretches, and placing each segment once, brought that to 108 s.
 
@@ -97,4 +111,4 @@ CPU seconds of one run each, on a busy Zen 4. They are good to about a fifth, an
 | The same, 300 segments, `variation = 0.2` | 987 | 998 | 11 | 25 |
 
 A tower's work for a segment is unchanged, since it takes no certificate. The library's encoder does take one for sizes that
-were not foreseen: 40 ms to 1.5 s of CPU on the examples, for 10 to 300 ms. The audit's slowest case takes about 400 s, for 790.
+were not foreseen. With XOR rows that rose from 300 ms to 1.5 s of CPU, so those are now sent in their plain code. The audit's slowest case takes about 400 s, for 790.

@@ -32,7 +32,8 @@ chance in a long run. It now does so only if it costs a phone less than one segm
 ## Cost
 
 Up to one slot in 72 on steps: 1,560 for the script, where a ranking of all phases gave 1,527. The trace takes
-129 for 128. Layers that are promised on steps or traces stay dense, so they decode more slowly.
+129 for 128. Layers that are promised on steps or traces stay dense, so they decode more slowly. A trace under
+shared fades can take a third more slots, or far more under heavy ones.
 
 ## Test
 

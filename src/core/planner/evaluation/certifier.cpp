@@ -75,7 +75,9 @@ class Evidence {
            const Sampling& sampling, std::size_t most_batches)
       : weight_(phone.weight),
         most_batches_(most_batches),
-        heaviest_(has_xor_rows(layers) ? kHeaviestPath : 0),
+        heaviest_(has_xor_rows(layers) || (has_trace(phone.phone) && has_shared_fades(phone.phone))
+                      ? kHeaviestPath
+                      : 0),
         evaluator_(slots, phone.phone, sampling),
         results_(evaluator_.exact_results(layers)),
         proven_(union_bound(results_)) {}
@@ -190,7 +192,7 @@ Finding certify(const UsedSlots& slots, std::span<const WeightedPhone> phones,
   }
 }
 
-// Of layers that meet no trace.
+// In a trace, it takes the mean over all offsets.
 Finding certify_each(const UsedSlots& slots, const PhoneModel& phone,
                      std::span<const PlacedLayer> layers, double limit, Effort effort, bool tight) {
   const FreshPhones fresh = worst_phones(slots, phone, key_of(layers));
@@ -223,7 +225,7 @@ Finding certify_worst(const UsedSlots& slots, const PhoneModel& phone,
                       bool tight) {
   const auto [on_trace, others] = by_trace(phone, layers);
   if (on_trace.empty()) return certify_each(slots, phone, layers, limit, effort, tight);
-  const double proven =
+  const auto [proven, is_of_mean] =
       prove_on_traces(slots, phone, on_trace, Offsets::kWorst, limit, tight || !others.empty());
   if (has_xor_rows(on_trace)) {
     // Such a plan was made for other channels. Its worst offset is no better than its mean.
@@ -231,6 +233,8 @@ Finding certify_worst(const UsedSlots& slots, const PhoneModel& phone,
     const double failure = std::max(proven, mean.estimate);
     return {failure, failure, Certainty::kSampled};
   }
+  if (is_of_mean && has_shared_fades(phone) && proven > limit)
+    return certify_each(slots, phone, layers, limit, effort, tight);
   Finding rest;
   if (!others.empty()) rest = certify_each(slots, phone, others, limit - proven, effort, tight);
   return {std::min(proven + rest.estimate, 1.0), std::min(proven + rest.bound, 1.0),
@@ -248,8 +252,9 @@ Finding certify_mean(const UsedSlots& slots, std::span<const WeightedPhone> phon
   if (by_trace(phones.front().phone, layers).back().empty() && !has_xor_rows(layers)) {
     double proven = 0;
     for (std::size_t index = 0; index < phones.size() && proven <= limit; ++index) {
-      proven += phones[index].weight *
-                prove_on_traces(slots, phones[index].phone, layers, Offsets::kMean, limit, true);
+      proven +=
+          phones[index].weight *
+          prove_on_traces(slots, phones[index].phone, layers, Offsets::kMean, limit, true).bound;
     }
     if (proven <= limit) return {proven, proven, Certainty::kBound};
   }

@@ -4,6 +4,7 @@
 #include <cmath>
 #include <map>
 #include <numeric>
+#include <optional>
 #include <utility>
 
 #include "core/base/parallel.h"
@@ -93,10 +94,13 @@ class Track {
       sums_.back() += weight * spoiled;
       if (paths == nullptr) continue;
       sums_.back() += weight * (1 - spoiled) * dot(paths->weight, fails) / kLanes;
-      // The last word's paths lean furthest, and so are the nearest to failing a dense code.
+      // The last word's paths lean furthest, and so are the nearest to failing a dense code. But a
+      // trace may fail any.
       const auto rarest = std::span(paths->weight).last(kWordLanes);
-      one_failure_ +=
-          weight * std::accumulate(rarest.begin(), rarest.end(), 0.0) / kWordLanes / kLanes;
+      const double unseen = has_trace(phone)
+                                ? std::ranges::max(paths->weight)
+                                : std::accumulate(rarest.begin(), rarest.end(), 0.0) / kWordLanes;
+      one_failure_ += weight * unseen / kLanes;
     }
   }
 
@@ -143,32 +147,39 @@ bool is_proven_on_traces(const Claim& claim) {
          (!claim.promise->is_mean || claim.allowed < kLeastSampled);
 }
 
-// For each claim, the failure that its tracks leave out.
-std::vector<double> known_failures(const PlannedRun& run, std::span<const Claim> claims) {
-  std::vector<TraceClaim> proven;
+// For each claim, what a proof says of the layers that meet a trace. Nothing if they are sampled.
+std::vector<std::optional<double>> proven_failures(const PlannedRun& run,
+                                                   std::span<const Claim> claims) {
+  std::vector<TraceClaim> on_traces;
   for (const Claim& claim : claims) {
     if (!is_proven_on_traces(claim)) continue;
     for (const WeightedPhone& each : claim.promise->phones)
-      proven.push_back({claim.promise, &each.phone, claim.allowed});
+      on_traces.push_back({claim.promise, &each.phone, claim.allowed});
   }
-  const std::vector<double> bounds = prove_on_traces(run, proven);
-  auto next = bounds.begin();
-  std::vector<double> known;
+  const std::vector<TraceProof> proofs = prove_on_traces(run, on_traces);
+  auto next = proofs.begin();
+  std::vector<std::optional<double>> failures;
   for (const Claim& claim : claims) {
-    known.push_back(run.shed_share(claim.promise->end));
+    std::optional<double>& failure = failures.emplace_back();
     if (!is_proven_on_traces(claim)) continue;
-    for (const WeightedPhone& each : claim.promise->phones) known.back() += each.weight * *next++;
+    TraceProof all;
+    for (const WeightedPhone& each : claim.promise->phones) {
+      all.add({each.weight * next->bound, next->is_of_mean});
+      ++next;
+    }
+    const bool is_better_sampled = all.is_of_mean && all.bound > claim.allowed / 2 &&
+                                   has_shared_fades(claim.promise->phones.front().phone);
+    if (!is_better_sampled) failure = all.bound;
   }
-  return known;
+  return failures;
 }
 
 // A steady run has the certifier, so its samples only steer, and one of the worst phones will do.
-void add_tracks(const PlannedRun& run, std::size_t index, const Claim& claim, std::uint64_t key,
-                std::vector<Track>& tracks) {
+void add_tracks(const PlannedRun& run, std::size_t index, const Claim& claim, OnTraces on_traces,
+                std::uint64_t key, std::vector<Track>& tracks) {
   const Promise& promise = *claim.promise;
   const auto add = [&](std::vector<WeightedPhone> phones) {
-    tracks.emplace_back(index, claim, std::move(phones),
-                        is_proven_on_traces(claim) ? OnTraces::kXorRows : OnTraces::kAll, key++);
+    tracks.emplace_back(index, claim, std::move(phones), on_traces, key++);
   };
   if (claim.is_only_screened) return add(promise.phones);
   if (promise.is_mean) return add(phones_above_mean(run.block().slots, promise.phones));
@@ -226,15 +237,16 @@ std::vector<Finding> sample_failures(const PlannedRun& run, std::span<const Clai
           kFewestRounds) /
       kFewestRounds * kFewestRounds;
   std::vector<Finding> findings(claims.size());
-  const std::vector<double> known = known_failures(run, claims);
+  const std::vector<std::optional<double>> proven = proven_failures(run, claims);
   std::vector<Track> tracks;
   for (std::size_t index = 0; index < claims.size(); ++index) {
-    add_tracks(run, index, claims[index], Random(Stream::kPlanCertificate, {key, index}).next(),
-               tracks);
+    add_tracks(run, index, claims[index], proven[index] ? OnTraces::kXorRows : OnTraces::kAll,
+               Random(Stream::kPlanCertificate, {key, index}).next(), tracks);
     if (tracks.size() < tracks_at_once && index + 1 < claims.size()) continue;
     sample(run, chosen, rounds, tracks);
     for (const Track& track : tracks) {
-      const Finding found = track.finding(known[track.claim()]);
+      const Finding found = track.finding(run.shed_share(claims[track.claim()].promise->end) +
+                                          proven[track.claim()].value_or(0));
       Finding& worst = findings[track.claim()];
       worst = {std::max(worst.estimate, found.estimate), std::max(worst.bound, found.bound),
                found.certainty};

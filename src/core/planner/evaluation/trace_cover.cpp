@@ -86,17 +86,17 @@ bool is_beyond_chance(double failures, double expected) {
 }
 
 // The failure that counts, for a run of so many segments.
-double over(Offsets offsets, const TraceLoop& loop, double frame_ms, std::uint32_t segments,
-            std::span<const FailingOffsets> failing, double limit) {
-  if (failing.empty()) return 0;
+TraceProof over(Offsets offsets, const TraceLoop& loop, double frame_ms, std::uint32_t segments,
+                std::span<const FailingOffsets> failing, double limit) {
+  if (failing.empty()) return {};
   const double mean = mean_offset(loop, failing);
-  if (offsets == Offsets::kMean) return mean;
+  if (offsets == Offsets::kMean) return {mean};
   const double worst = worst_offset(loop, frame_ms, failing);
   const double frames = loop.period * loop.interval_ms / frame_ms;
   const bool is_luck = loop.period == loop.trace->packets() && segments < frames &&
                        (worst - mean) * segments < 1 &&
                        !is_beyond_chance(worst * frames, std::max(mean, limit / 2) * frames);
-  return is_luck ? mean : worst;
+  return {is_luck ? mean : worst, is_luck};
 }
 
 // The loop in cells, each with the highest failure of any offset in it.
@@ -225,17 +225,20 @@ class RunProof {
     for (const std::uint32_t segment : segments) cells_.walk(failures, segment, by_start_);
   }
 
-  double bound() const {
-    if (mean_.empty()) return neglected_;
+  TraceProof proof() const {
+    if (mean_.empty()) return {neglected_};
     const double frame_ms = run_->block().slots.frame_ms;
     const std::uint32_t length = run_->policy().problem().scenario().segments;
-    const double kept = over(offsets_of(*claim_->promise), loop_, frame_ms, length,
-                             cells_.offsets_of(mean_), claim_->limit);
-    if (by_start_.empty()) return neglected_ + kept;
-    const bool goes_through = length * frame_ms >= loop_.period * loop_.interval_ms;
-    const double walked =
-        worst_start(cells_, by_start_, mean_, length, goes_through, claim_->limit);
-    return neglected_ + std::max(kept, walked / length);
+    TraceProof found = over(offsets_of(*claim_->promise), loop_, frame_ms, length,
+                            cells_.offsets_of(mean_), claim_->limit);
+    if (!by_start_.empty()) {
+      const bool goes_through = length * frame_ms >= loop_.period * loop_.interval_ms;
+      const double walked =
+          worst_start(cells_, by_start_, mean_, length, goes_through, claim_->limit) / length;
+      if (walked > found.bound) found = {walked, false};
+    }
+    found.add({neglected_});
+    return found;
   }
 
  private:
@@ -252,7 +255,7 @@ class RunProof {
 
 // Each class is placed once for all of these claims.
 void prove_together(const PlannedRun& run, std::span<const std::vector<std::uint32_t>> segments,
-                    std::span<const TraceClaim> claims, std::span<double> bounds) {
+                    std::span<const TraceClaim> claims, std::span<TraceProof> bounds) {
   std::vector<RunProof> proofs;
   for (const TraceClaim& claim : claims) {
     for (TraceLoop& loop : loops_of(*claim.phone)) proofs.emplace_back(run, claim, std::move(loop));
@@ -261,10 +264,7 @@ void prove_together(const PlannedRun& run, std::span<const std::vector<std::uint
     const PlacedSegment placed(run.allocation(index));
     for (RunProof& proof : proofs) proof.add(index, placed, segments[index]);
   }
-  for (const RunProof& proof : proofs) {
-    double& bound = bounds[&proof.claim() - claims.data()];
-    bound = std::min(bound + proof.bound(), 1.0);
-  }
+  for (const RunProof& each : proofs) bounds[&each.claim() - claims.data()].add(each.proof());
 }
 
 }  // namespace
@@ -280,24 +280,30 @@ bool has_trace(const PhoneModel& phone) {
   return found;
 }
 
-double prove_on_traces(const UsedSlots& slots, const PhoneModel& phone,
-                       std::span<const PlacedLayer> layers, Offsets offsets, double limit,
-                       bool tight) {
-  const std::vector<TraceLoop> loops = loops_of(phone);
-  double bound = 0;
-  for (const TraceLoop& loop : loops) {
-    const TraceSweep sweep(slots, phone, layers, loop, limit);
-    bound += !tight && sweep.most() <= limit / loops.size()
-                 ? sweep.most()
-                 : sweep.neglected() + over(offsets, loop, slots.frame_ms, phone.segments,
-                                            sweep.failing(kWork), limit);
-  }
-  return std::min(bound, 1.0);
+bool has_shared_fades(const PhoneModel& phone) {
+  return phone.loss->group_fades || phone.loss->cell_fades;
 }
 
-std::vector<double> prove_on_traces(const PlannedRun& run, std::span<const TraceClaim> claims) {
+TraceProof prove_on_traces(const UsedSlots& slots, const PhoneModel& phone,
+                           std::span<const PlacedLayer> layers, Offsets offsets, double limit,
+                           bool tight) {
+  const std::vector<TraceLoop> loops = loops_of(phone);
+  TraceProof proof;
+  for (const TraceLoop& loop : loops) {
+    const TraceSweep sweep(slots, phone, layers, loop, limit);
+    if (!tight && sweep.most() <= limit / loops.size()) {
+      proof.add({sweep.most(), false});
+    } else {
+      proof.add(over(offsets, loop, slots.frame_ms, phone.segments, sweep.failing(kWork), limit));
+      proof.add({sweep.neglected()});
+    }
+  }
+  return proof;
+}
+
+std::vector<TraceProof> prove_on_traces(const PlannedRun& run, std::span<const TraceClaim> claims) {
   constexpr std::size_t kMostTogether = 16;
-  std::vector<double> bounds(claims.size());
+  std::vector<TraceProof> bounds(claims.size());
   if (claims.empty()) return bounds;
   const std::size_t threads = threads_for(run.block().size());
   if (run.is_steady()) {

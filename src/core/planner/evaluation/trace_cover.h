@@ -17,7 +17,9 @@
 // meet several traces, the bounds for each are added up.
 #pragma once
 
+#include <algorithm>
 #include <span>
+#include <vector>
 
 #include "core/planner/segment/planned_run.h"
 
@@ -30,10 +32,26 @@ bool has_trace(const PhoneModel& phone);
 // Over which of a trace's offsets a failure is taken.
 enum class Offsets { kWorst, kMean };
 
+struct TraceProof {
+  // Of one more trace.
+  void add(const TraceProof& other) {
+    bound = std::min(bound + other.bound, 1.0);
+    is_of_mean &= other.is_of_mean;
+  }
+
+  double bound = 0;
+  // Whether it is the mean over all offsets that counts, so that a sample of that would do too.
+  bool is_of_mean = true;
+};
+
+// Whether shared fades strike beside its traces. A proof is then loose, as it lets the two never
+// lose the same packet.
+bool has_shared_fades(const PhoneModel& phone);
+
 // Without `tight`, a loose bound within `limit` will do.
-double prove_on_traces(const UsedSlots& slots, const PhoneModel& phone,
-                       std::span<const PlacedLayer> layers, Offsets offsets, double limit,
-                       bool tight);
+TraceProof prove_on_traces(const UsedSlots& slots, const PhoneModel& phone,
+                           std::span<const PlacedLayer> layers, Offsets offsets, double limit,
+                           bool tight);
 
 // One of a promise's phones.
 struct TraceClaim {
@@ -44,6 +62,6 @@ struct TraceClaim {
 
 // The same for each claim over a run, in the segments that are not shed. Strata of a run have no
 // order, so for those no start is walked.
-std::vector<double> prove_on_traces(const PlannedRun& run, std::span<const TraceClaim> claims);
+std::vector<TraceProof> prove_on_traces(const PlannedRun& run, std::span<const TraceClaim> claims);
 
 }  // namespace layercast::inline planner

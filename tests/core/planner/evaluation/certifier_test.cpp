@@ -153,6 +153,14 @@ TEST(Certifier, NeverPassesXorRowsThatFailTooOften) {
   }
 }
 
+// The proof lets the trace and the fades never lose the same packet, and would ask for over 2,000.
+TEST(Certifier, SamplesTheMeanOfATraceUnderHeavySharedFades) {
+  Scenario scenario = example("measured-venue/venue", {"shed_peaks=true", "spread_ms=750"});
+  scenario.groups.resize(1);
+  scenario.groups[0].loss.group_fades = {0.4, 100};
+  EXPECT_NEAR(min_budget(scenario).value(), 680, 30);
+}
+
 TEST(Certifier, ProvesAnyPlanForOnATraceWhereSizesVary) {
   std::vector<std::uint8_t> lost(16'000);
   for (std::size_t packet = 0; packet < lost.size(); ++packet) lost[packet] = packet % 8 < 2;
