@@ -39,3 +39,7 @@ reach. `run` still refuses segments of 1 ms that `plan_ahead` does not cover: we
 
 `tests/bugs`, cases P10 and H18, and `StoreClientTest.PlansThatAreCommittedTogetherReplaceNone`. Three planted bugs moved to the
 new lines.
+
+The schedule `towers_fall_behind` required a slow store to take segments off air, which is this very bug. As `slow_store`, with the
+same faults and load, it requires that none goes off air. The planted bug of a tower that never skips went with it, since no fault of the lab now makes a
+tower skip. The tests of `Pace`, and `Towers.OneThatPlansTooSlowlySkipsToWhatItCanStillAirAndSaysWhy`, still cover skipping.

@@ -8,7 +8,6 @@ from pathlib import Path
 from typing import Any
 
 from promises.faults import HARMLESS, OPERATOR, Fault, Kind
-from promises.judge.judgement import RETURNS
 from promises.judge.links import COLLECTORS, STORES, TOWERS
 from promises.lab.conditions import PERFECT, Conditions
 from promises.lab.lab import FORGED, STORE_LEADER
@@ -730,12 +729,12 @@ SCHEDULES = {
         hosts=3,
         followed=True,
     ),
-    # To the very end a commit takes longer than a segment, so a tower must skip some to air any.
-    "towers_fall_behind": Schedule(
+    # To the very end a commit takes longer than a segment, so plans must share commits.
+    "slow_store": Schedule(
         44,
         on(STORES, Kind.SLOW, 0, 22.5),
-        must_see=[OFF_AIR_NOTICES, RETURNS],
-        verdict="broken",
+        must_not_see=["outcomes changed: off_air"],
+        verdict=None,  # With no spread, this budget is on the edge of the promise.
         options=[*NO_SLACK, "--set=segment_ms=500", "--set=budget=400"],
         hosts=3,
     ),
