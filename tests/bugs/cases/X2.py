@@ -6,10 +6,11 @@ The test gives tower-1, on host-2's feed link, settings whose video is a marker 
 import asyncio
 import json
 import re
+import subprocess
 import time
 from pathlib import Path
 
-from bugs.harness.case import TMP, conclude, write
+from bugs.harness.case import TMP, conclude, need, write
 from bugs.harness.cluster import FOUR_PHONES, Cluster
 from bugs.harness.commands import simulate
 from promises.link import BROKEN, dial
@@ -19,10 +20,20 @@ MARKER = b"a file that only the tower's machine has"
 Feed = message("FeedMessage")
 
 
-async def offer(cluster, settings):
+def text_of(settings, signer=None):
+    text = json.dumps(settings).encode()
+    if signer is None:
+        return text
+    keys = cluster.path / "keys" / signer
+    own = ["-signer", keys / "certificate.pem", "-inkey", keys / "private-key.pem"]
+    sign = ["openssl", "cms", "-sign", "-binary", "-outform", "PEM", *own]
+    return text + subprocess.run(sign, input=text, capture_output=True, check=True).stdout
+
+
+async def offer(settings, signer):
     """Whether the tower took the run, and whether the marker came back."""
     tower, run = cluster.places["tower-1"], settings["id"]
-    took = False
+    took = greeted = False
     try:
         async with asyncio.timeout(12), dial(
             tower, "feed", cluster.layout.tls(owner="host-2")
@@ -31,8 +42,10 @@ async def offer(cluster, settings):
             def send(**body):
                 link.send(Feed(run=run, **body).SerializeToString())
 
+            await link.receive()
+            greeted = True
             send(hello={"serial": settings["serial"], "knows_time": True})
-            send(settings=json.dumps(settings).encode())
+            send(settings=text_of(settings, signer))
             send(request={"number": 1, "stream": True})
             start = time.monotonic_ns() + 3 * 10**9
             while True:
@@ -51,6 +64,7 @@ async def offer(cluster, settings):
                 if MARKER in raw:
                     return took, True
     except BROKEN:
+        need(greeted, "the tower never spoke")
         return took, False
 
 
@@ -68,10 +82,13 @@ simulate(
 settings, marked = (json.loads(Path(run, "run.json").read_text()) for run in ("first", "marked"))
 del settings["checksum"]
 settings.update(id=settings["id"] ^ 1, serial=2**62, planner_hint="", scenario=marked["scenario"])
-took, read = asyncio.run(offer(cluster, settings))
+took, read = map(any, zip(*(asyncio.run(offer(settings, by)) for by in (None, "host-2"))))
 cluster.stop()
 second = cluster.start().run("second", "--segments", 2, "--wait", 15).finish(100)
 print("after a restart of every node, the next run:", second.verdict)
+if not took:
+    cluster.stop("host-2")
+    need(asyncio.run(offer(settings, "tower-2"))[0], "it refuses these settings from a tower too")
 conclude(
     not took and not read and second.status in (0, 1),
     f"the tower took a host's settings: {took}; sent it a local file: {read}",
