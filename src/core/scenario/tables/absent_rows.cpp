@@ -40,6 +40,11 @@ class AbsentRows {
   }
 
   void refuse_missteps(std::size_t column) {
+    // A steady walk steps as evenly as a clock, but a walker may slow down or stop.
+    if (mentions(table_.headings[column],
+                 "dist|odom|itude|(^|[^a-z])(lat|lon|lng|alt|met(re|er)s)([^a-z]|$)")) {
+      return;
+    }
     const std::optional<Clock> clock = clock_of(column);
     if (!clock || is_total_of_losses(column)) return;
     std::string name = table_.name_of(column);
@@ -56,7 +61,9 @@ class AbsentRows {
       const std::string remedy =
           misstep.kind != Misstep::Kind::kSkips
               ? "Remove the rows that come twice"
-              : fmt::format("If those were lost, add skips = {0} (--skips {0})", name);
+              : fmt::format(
+                    "If those were lost, add skips = {0} (--skips {0}){1}", name,
+                    clock->is_stated ? ". If rows come more slowly, raise `interval_ms`" : "");
       refuse_misstep(table_, column, misstep, fmt::format("{}. {}", remedy, if_sound));
     }
   }
@@ -105,12 +112,13 @@ class AbsentRows {
 
   // It runs on from the walk's previous file, unless it starts again.
   std::optional<Clock> clock_of(std::size_t column) {
-    std::optional<Clock> clock = read_clock(table_, column, spans_);
+    std::optional<Clock> clock =
+        read_clock(table_, column, spans_, is_numbered() ? 0 : options_.interval_ms);
     if (!clock) return clock;
     is_timed_ |= !clock->counts && (clock->rows_a_tick == 1 || keeps_time(*clock));
     if (spans_.front().place < 0 || spans_.back().place < 0) return clock;
     const auto reading_at = [&](double place, std::size_t row) {
-      return reading_of(table_.cell(row, column)) + (place - spans_[row].place) * clock->step;
+      return (row == 0 ? clock->first : clock->last) + (place - spans_[row].place) * clock->step;
     };
     const double end = is_numbered() ? trace_.lost.size() : spans_.size();
     trace_.join.clocks[column] = reading_at(end, spans_.size() - 1);

@@ -1,40 +1,13 @@
 #include "core/scenario/tables/clocks.h"
 
 #include <algorithm>
-#include <bit>
-#include <charconv>
-#include <chrono>
 #include <cmath>
-#include <numeric>
 
 #include "core/scenario/tables/median.h"
+#include "core/scenario/tables/readings.h"
 
 namespace layercast::inline scenario {
 namespace {
-
-constexpr double kDay = 86400;
-constexpr std::string_view kDigits = "0123456789";
-
-// The number at the text's start, with a decimal point or comma.
-double leading_number(std::string_view text) {
-  std::string number(text.substr(0, text.find_first_not_of("0123456789.,eE+-")));
-  std::ranges::replace(number, ',', '.');
-  double value = NAN;
-  std::from_chars(number.data(), number.data() + number.size(), value);
-  return value;
-}
-
-// Of YYYY-MM-DD. The day of any other date is left to the rule for midnight.
-double days_in(std::string_view date) {
-  if (date.size() < 10 || date[4] != '-' || date[7] != '-') return 0;
-  const auto part = [&](std::size_t at, std::size_t size) {
-    return to_number<unsigned>(date.substr(at, size)).value_or(1);
-  };
-  const std::chrono::year_month_day day{std::chrono::year(static_cast<int>(part(0, 4))),
-                                        std::chrono::month(part(5, 2)),
-                                        std::chrono::day(part(8, 2))};
-  return day.ok() ? std::chrono::sys_days(day).time_since_epoch().count() : 0;
-}
 
 // One value of the column, and the rows that share it.
 struct Tick {
@@ -44,21 +17,8 @@ struct Tick {
   bool has_loss = false;
 };
 
-// A counter wraps at a power of two, and a time of day at midnight, or at noon.
-double unwrapped_step(double from, double to, bool is_time_of_day) {
-  constexpr double kNearTheEnd = 1.0 / 16;
-  double step = to - from;
-  if (step >= 0 || from < 0 || from > 0x1p53) return step;
-  if (is_time_of_day) {
-    const double wrapped = step + std::ceil(-step / (kDay / 2)) * kDay / 2;
-    return wrapped < kNearTheEnd * kDay ? wrapped : step;
-  }
-  const auto width = static_cast<double>(std::bit_ceil(static_cast<std::uint64_t>(from) + 1));
-  return width >= 256 && step + width < kNearTheEnd * width ? step + width : step;
-}
-
 // Nothing unless most rows that lost nothing have a reading.
-std::vector<Tick> ticks_of(const Table& table, std::size_t column, std::span<const RowSpan> rows) {
+std::vector<Tick> ticks_of(const Readings& readings, std::span<const RowSpan> rows) {
   std::vector<Tick> ticks;
   std::size_t unreadable = 0;
   double last = 0;
@@ -66,14 +26,13 @@ std::vector<Tick> ticks_of(const Table& table, std::size_t column, std::span<con
   for (std::size_t row = 0; row < rows.size(); ++row) {
     if (rows[row].place <= highest) continue;
     highest = rows[row].place;
-    const std::string_view cell = table.cell(row, column);
-    const double reading = reading_of(cell);
+    const double reading = readings.of_row[row];
     // A lost packet may have a mark in place of its time.
     if (!std::isfinite(reading) || (rows[row].has_loss && reading <= 0 && last > 0)) {
       unreadable += !rows[row].has_loss;
       continue;
     }
-    const double step = unwrapped_step(last, reading, cell.find(':') != cell.npos);
+    const double step = readings.step(last, reading);
     last = reading;
     if (!ticks.empty() && step == 0) {
       ticks.back().has_loss |= rows[row].has_loss;
@@ -85,8 +44,28 @@ std::vector<Tick> ticks_of(const Table& table, std::size_t column, std::span<con
   return unreadable > rows.size() / 2 ? std::vector<Tick>() : ticks;
 }
 
+// The step at which rows would come every `interval_ms`, in the unit of time that brings it closest
+// below this one. 0 if there is none.
+double stated_step(double step, double interval_ms) {
+  for (const double units_a_ms : {1e6, 1e3, 1.0, 1e-3}) {
+    if (interval_ms * units_a_ms < 1.3 * step) return interval_ms * units_a_ms;
+  }
+  return 0;
+}
+
+double mean_near(const std::vector<double>& steps, double usual) {
+  double sum = 0;
+  double count = 0;
+  for (const double step : steps) {
+    if (std::abs(step - usual) >= usual / 2) continue;
+    sum += step;
+    ++count;
+  }
+  return sum / count;
+}
+
 // The usual step, if the column has one.
-std::optional<Clock> measure(const std::vector<Tick>& ticks) {
+std::optional<Clock> measure(const std::vector<Tick>& ticks, double interval_ms, bool is_time) {
   constexpr std::size_t kLeastTicks = 5;
   if (ticks.size() < kLeastTicks) return std::nullopt;
   std::vector<double> steps;
@@ -99,91 +78,115 @@ std::optional<Clock> measure(const std::vector<Tick>& ticks) {
     return static_cast<double>(std::ranges::count_if(steps, holds)) / std::ssize(steps);
   };
   if (share([](double step) { return step < 0; }) > 0.1) return std::nullopt;
-  // Numbers that skip most of the time still show their step.
-  if (share([](double step) { return step == 1; }) > 0.25) return Clock{1, 1, true};
   const double usual = median(steps);
-  const std::size_t all = steps.size();
-  std::erase_if(steps, [&](double step) { return std::abs(step - usual) >= usual / 2; });
-  if (2 * steps.size() < all) return std::nullopt;
-  return Clock{std::accumulate(steps.begin(), steps.end(), 0.0) / std::ssize(steps),
-               median(lengths)};
+  const double rows_a_tick = median(lengths);
+  const double stated = stated_step(usual, interval_ms);
+  // A coarse time has no step of its own. Only the interval tells how many rows a tick should have.
+  if (rows_a_tick > 1 && stated > 0 && usual < (is_time ? 10 : 1.3) * stated) {
+    constexpr double kLongestDrift = 1.01;
+    if (mean_near(steps, usual) > kLongestDrift * stated)
+      return Clock{.step = stated, .rows_a_tick = rows_a_tick, .is_stated = true};
+  }
+  // A column that skips most of the time still shows its step.
+  if (share([](double step) { return step == 1; }) > 0.25) return Clock{1, 1, true};
+  const auto is_whole = [&](double step) {
+    return std::abs(step / stated - std::max(std::round(step / stated), 1.0)) < 0.25;
+  };
+  if (rows_a_tick == 1 && stated > 0 && share(is_whole) > 0.9 &&
+      share([&](double step) { return step < 1.25 * stated; }) > (is_time ? 0.02 : 0.25)) {
+    return Clock{mean_near(steps, stated)};
+  }
+  if (share([&](double step) { return std::abs(step - usual) < usual / 2; }) < 0.5)
+    return std::nullopt;
+  return Clock{mean_near(steps, usual), rows_a_tick};
 }
 
-// For each row, how many usual rows it may leap by without a row being missing.
-std::vector<double> allowances(const Table& table, std::span<const RowSpan> rows) {
-  std::vector<double> distances;
-  for (std::size_t row = 1; row < rows.size(); ++row)
-    distances.push_back(table.rows[row].number - table.rows[row - 1].number);
-  const double usual = median(distances);
-  std::vector<double> allowed{0};
-  for (std::size_t row = 1; row < rows.size(); ++row) {
-    const double size = std::max(rows[row].size, rows[row - 1].size);
-    allowed.push_back(std::max({size, distances[row - 1] / usual, 1.0}) - 1);
+// By how many rows each tick is later than those before it explain. Rows that `where` left out
+// explain a leap if they are a stretch of this stream. Those of another one also lie where the
+// column has no room for them.
+std::vector<double> lateness(const Table& table, std::span<const RowSpan> rows,
+                             const std::vector<Tick>& ticks, const Clock& clock) {
+  std::vector<double> leaps;
+  std::vector<double> left_out;
+  std::size_t crowded = 0;
+  std::size_t roomy = 0;
+  for (std::size_t at = 1; at < ticks.size(); ++at) {
+    const Tick& before = ticks[at - 1];
+    const Tick& tick = ticks[at];
+    leaps.push_back((tick.reading - before.reading) / clock.step - (tick.place - before.place));
+    left_out.push_back(static_cast<double>(
+        table.rows[tick.row].number - table.rows[before.row].number - (tick.row - before.row)));
+    if (left_out.back() > 0) ++(leaps.back() < left_out.back() - 0.5 ? crowded : roomy);
   }
-  return allowed;
+  const bool are_another_stream = crowded > 2 && 10 * crowded > roomy;
+  std::vector<double> late{0};
+  for (std::size_t at = 1; at < ticks.size(); ++at) {
+    double excuse = are_another_stream ? 0 : left_out[at - 1];
+    for (std::size_t row = ticks[at - 1].row; row < ticks[at].row; ++row)
+      excuse += std::max({rows[row].size, rows[row + 1].size, 1.0}) - 1;
+    // The file may begin at any time of its first tick.
+    if (at == 1)
+      excuse += (clock.is_stated ? ticks[1].reading / clock.step : clock.rows_a_tick) - 1;
+    late.push_back(late.back() + leaps[at - 1] -
+                   std::clamp(leaps[at - 1], 0.0, std::max(excuse, 0.0)));
+  }
+  return late;
+}
+
+double least_of(const std::vector<double>& values, std::size_t begin, std::size_t end) {
+  return *std::min_element(&values[begin], values.data() + std::min(end, values.size()));
 }
 
 }  // namespace
 
-double reading_of(std::string_view cell) {
-  const std::size_t colon = cell.find(':');
-  if (colon == cell.npos) return leading_number(cell);
-  const std::size_t begin = cell.substr(0, colon).find_last_not_of(kDigits) + 1;
-  double seconds = leading_number(cell.substr(begin));
-  for (std::size_t at = colon; at < cell.size() && cell[at] == ':';) {
-    seconds = 60 * seconds + leading_number(cell.substr(at + 1));
-    at = cell.find_first_not_of(kDigits, at + 1);
-  }
-  return kDay * days_in(cell.substr(0, begin)) + seconds;
-}
-
 std::optional<Clock> read_clock(const Table& table, std::size_t column,
-                                std::span<const RowSpan> rows) {
+                                std::span<const RowSpan> rows, double interval_ms) {
   constexpr double kMostOfARow = 0.75;
   constexpr std::size_t kNear = 4;
   constexpr double kLongestDelay = 4096;
-  const std::vector<Tick> ticks = ticks_of(table, column, rows);
-  std::optional<Clock> clock = measure(ticks);
+  const Readings readings = readings_of(table, column);
+  const std::vector<Tick> ticks = ticks_of(readings, rows);
+  if (ticks.empty()) return std::nullopt;
+  std::optional<Clock> clock = measure(ticks, interval_ms, is_named_as_time(table, column));
   if (!clock) return clock;
-  const std::vector<double> allowed = allowances(table, rows);
+  clock->first = readings.of_row.front();
+  clock->last = readings.of_row[rows.size() - 1];
 
-  // By how many rows each tick is later than those before it explain. Delays only ever add to that,
-  // so the least of some neighbours is free of them.
-  std::vector<double> late{0};
-  for (std::size_t at = 1; at < ticks.size(); ++at) {
-    const Tick& before = ticks[at - 1];
-    const double leap =
-        (ticks[at].reading - before.reading) / clock->step - (ticks[at].place - before.place);
-    const double excuse =
-        std::accumulate(&allowed[before.row] + 1, &allowed[ticks[at].row] + 1, 0.0);
-    late.push_back(late.back() + leap - std::clamp(leap, 0.0, excuse));
-  }
-  const auto least_before = [&](std::size_t end, std::size_t count) {
-    return *std::min_element(&late[end - std::min(end, count)], &late[end]);
+  // Delays only ever add to lateness, so the least of some neighbours is free of them.
+  const std::vector<double> late = lateness(table, rows, ticks, *clock);
+  std::vector<double> unexplained{0};  // By the skips that were found.
+  double skipped = 0;
+  const auto least_before = [&](std::size_t at, std::size_t count) {
+    return least_of(unexplained, at - std::min(at, count), at) + skipped;
   };
   // A coarse clock cannot show less than one of its ticks, which jitter stretches by a row or two.
   const double least = kMostOfARow * clock->rows_a_tick;
   for (std::size_t at = 1; at < ticks.size(); ++at) {
     const double leap = late[at] - late[at - 1];
+    const auto delay = static_cast<std::size_t>(std::min(2 * std::abs(leap), kLongestDelay));
     const double rows_shared = ticks[at].place - ticks[at - 1].place - clock->rows_a_tick;
     const bool stands = ticks[at].row - ticks[at - 1].row > 1 && rows_shared >= least &&
                         !ticks[at - 1].has_loss && -leap >= least;
-    if (leap >= least) {
-      const auto catching_up = static_cast<std::size_t>(std::min(2 * leap, kLongestDelay));
-      const std::size_t end = std::min(ticks.size(), at + kNear + catching_up);
-      const double lasting = least_before(end, end - at) - least_before(at, kNear);
-      if (std::min(lasting, leap + 1) < least) continue;
-      const double missing = std::clamp(std::round(std::min(lasting, leap + 0.5)), 1.0, 0x1p53);
-      clock->missteps.push_back(
-          {Misstep::Kind::kSkips, ticks[at].row, static_cast<std::uint64_t>(missing)});
+    double missing = 0;
+    if (clock->is_stated && leap > 0) {
+      missing = std::floor(least_of(late, at, at + kNear + delay) - skipped + 0.01);
+    } else if (leap >= least) {
+      const double lasting = least_of(late, at, at + kNear + delay) - least_before(at, kNear);
+      if (lasting >= least) missing = std::max(std::round(std::min(lasting, leap + 0.5)), 1.0);
     } else if (stands || ticks[at].reading < ticks[at - 1].reading) {
-      const auto held = static_cast<std::size_t>(std::min(-2 * leap, kLongestDelay));
       const std::size_t end = std::min(ticks.size(), at + kNear);
-      const double after = *std::max_element(&late[at], late.data() + end);
-      if (least_before(at, kNear + held) - after < least) continue;
-      clock->missteps.push_back(stands ? Misstep{Misstep::Kind::kStands, ticks[at - 1].row + 1}
-                                       : Misstep{Misstep::Kind::kGoesBack, ticks[at].row});
+      if (least_before(at, kNear + delay) - *std::max_element(&late[at], late.data() + end) >=
+          least) {
+        clock->missteps.push_back(stands ? Misstep{Misstep::Kind::kStands, ticks[at - 1].row + 1}
+                                         : Misstep{Misstep::Kind::kGoesBack, ticks[at].row});
+      }
     }
+    if (missing >= 1) {
+      skipped += missing;
+      clock->missteps.push_back({Misstep::Kind::kSkips, ticks[at].row,
+                                 static_cast<std::uint64_t>(std::min(missing, 0x1p53))});
+    }
+    unexplained.push_back(late[at] - skipped);
   }
   // One that stands this often counts something else than rows.
   if (4 * std::ranges::count(clock->missteps, Misstep::Kind::kStands, &Misstep::kind) >

@@ -9,10 +9,6 @@
 
 namespace layercast::inline scenario {
 
-// A number, also with a unit or a range's end behind it, or a time of day or date in seconds. NaN
-// for other text.
-double reading_of(std::string_view cell);
-
 // What the columns that were read say of one row.
 struct RowSpan {
   double place = 0;  // In usual rows from the start. A row is passed over unless it is the highest.
@@ -32,13 +28,17 @@ struct Clock {
   double step = 0;         // For each row.
   double rows_a_tick = 1;  // More where it is coarser than the rows, or they come in sets.
   bool counts = false;     // By ones, wherever it does not misstep.
+  bool is_stated = false;  // A coarse time, whose ticks have fewer rows than the interval gives.
+  double first = 0;        // The readings of those rows.
+  double last = 0;
   std::vector<Misstep> missteps;
 };
 
 // Nothing unless the column mostly steps evenly. Jitter is no misstep, nor is a delay that the next
-// rows make up for, a wrap, midnight, or a stretch that `where` left out.
+// rows make up for, a wrap, midnight, or a stretch that `where` left out. Each row should take
+// `interval_ms`, unless that is 0.
 std::optional<Clock> read_clock(const Table& table, std::size_t column,
-                                std::span<const RowSpan> rows);
+                                std::span<const RowSpan> rows, double interval_ms = 0);
 
 // Refuses the table at that row, and says what the column does there.
 [[noreturn]] void refuse_misstep(const Table& table, std::size_t column, const Misstep& misstep,

@@ -26,17 +26,15 @@ static auto names_of_counts(const Table& table, const TraceOptions& options) {
             R"(Name two of them: column = { sent = "A", lost = "B" } (--column sent=A,lost=B).)");
 }
 
-// Whether it falls, over many rows, about as far as it rises. No total does.
+// Whether it falls about as far as it rises, and by more than a few late packets. No total does.
 static bool wanders(const Table& table, std::size_t column) {
-  constexpr std::size_t kFewRises = 8;
+  constexpr double kFewPackets = 8;
   double up = 0, down = 0;
-  std::size_t rises = 0;
   for (std::size_t row = 1; row < table.rows.size(); ++row) {
     const double step = value_of(table.cell(row, column)) - value_of(table.cell(row - 1, column));
     (step > 0 ? up : down) += std::abs(step);
-    rises += step > 0;
   }
-  return rises > kFewRises && down > 0.8 * up;
+  return up > kFewPackets && down > 0.8 * up;
 }
 
 using CountColumns = std::map<std::string, std::size_t>;

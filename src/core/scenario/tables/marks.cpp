@@ -4,7 +4,7 @@
 #include <cctype>
 #include <cmath>
 
-#include "core/scenario/tables/clocks.h"
+#include "core/scenario/tables/readings.h"
 
 namespace layercast::inline scenario {
 namespace {
@@ -27,23 +27,35 @@ std::string kind_of(std::string_view cell) {
   return is_sentence ? "1 sentence" : "1 code";
 }
 
-// How often the first of these sorted numbers comes, if it is none of the measurements that the
-// rest are: it lies far from them, or it is a customary mark and comes too often.
+// How many of these sorted numbers come before the measurements that the rest are. They lie close
+// together and far from the rest, or pile up beyond its tail, or are customary marks that come too
+// often.
 template <typename Iterator>
-std::size_t count_of_outlier(Iterator begin, Iterator end) {
+std::size_t count_of_outliers(Iterator begin, Iterator end) {
   constexpr double kFar = 3;
+  constexpr std::ptrdiff_t kLeastCrowd = 5;
   const auto after = [end](Iterator at) {
     return std::find_if(at, end, [at](double number) { return number != *at; });
   };
-  const Iterator second = after(begin);
-  if (second == end) return 0;
-  const Iterator third = after(second);
-  const double gap = std::abs(*second - *begin);
-  const double spread = std::abs(*(end - 1) - *second);
-  const auto count = static_cast<std::size_t>(second - begin);
-  if (*begin != 0 && *begin != -1) return spread > 0 && gap > kFar * spread ? count : 0;
-  const bool is_detached = third == end || gap > kFar * std::abs(*third - *second);
-  return is_detached || second - begin > kFar * (third - second) ? count : 0;
+  bool are_customary = true;
+  for (Iterator edge = begin, rest = after(edge); rest != end; edge = rest, rest = after(rest)) {
+    const Iterator next = after(rest);
+    const double width = std::abs(*edge - *begin);
+    const double gap = std::abs(*rest - *edge);
+    const double spread = std::abs(*(end - 1) - *rest);
+    const bool piles_up = rest - edge > kFar * (next - rest);
+    const bool is_crowd = rest - begin >= kLeastCrowd;
+    are_customary &= *edge == 0 || *edge == -1 || *edge == -2;
+    bool is_apart = false;
+    if (are_customary) {
+      is_apart = piles_up || (next == end ? edge == begin : gap > kFar * std::abs(*next - *rest));
+    } else if ((edge == begin || is_crowd) && kFar * width < std::min(spread, gap)) {
+      is_apart = gap > kFar * spread ||
+                 (is_crowd && piles_up && kFar * gap > spread && rest - begin < end - rest);
+    }
+    if (is_apart) return static_cast<std::size_t>(rest - begin);
+  }
+  return 0;
 }
 
 }  // namespace
@@ -63,11 +75,13 @@ void refuse_marks(const Table& table, std::size_t column, std::size_t missing) {
   const bool are_flags = kinds.empty() && std::ranges::all_of(numbers, [](double number) {
                            return number == 0 || number == 1;
                          });
+  const std::string& heading = table.headings[column];
   std::size_t lowest = 0;
   std::size_t highest = 0;
-  if (!numbers.empty()) {
-    lowest = count_of_outlier(numbers.begin(), numbers.end());
-    highest = count_of_outlier(numbers.rbegin(), numbers.rend());
+  // A walker who stands still has a speed of 0.
+  if (!numbers.empty() && (numbers.front() < 0 || !mentions(heading, "speed|veloc|dist|odom"))) {
+    lowest = count_of_outliers(numbers.begin(), numbers.end());
+    highest = count_of_outliers(numbers.rbegin(), numbers.rend());
   }
   std::size_t commonest = std::max({lowest, highest, numbers.size() - lowest - highest});
   for (const auto& [kind, count] : kinds) commonest = std::max(commonest, count);
@@ -76,7 +90,6 @@ void refuse_marks(const Table& table, std::size_t column, std::size_t missing) {
   // A flag may say many things. Its heading may tell, or else so many numbers are missing that lost
   // packets plainly have no rows. A first row often lacks what takes two packets to measure.
   constexpr std::size_t kNegligible = 20;
-  const std::string& heading = table.headings[column];
   if (are_flags && mentions(heading, "marker|retr|dup|key|^(rtp.)?m$")) return;
   const bool is_suspect =
       !are_flags || mentions(heading, "los[st]|rec|rx|ok|stat|crc|err|drop|fail|succ|valid");

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <ranges>
 #include <utility>
 
 namespace layercast::inline scenario {
@@ -27,6 +28,25 @@ struct Sum {
   }
 };
 
+// Marks each row that sums up those before it in this order. Rows that are marked take no part.
+void mark_sums(const std::vector<Values>& rows, const auto& order, double slack,
+               std::vector<bool>& is_sum) {
+  Sum part;
+  Sum last_part;  // A sender and a receiver each sum it up.
+  Sum all;
+  for (const std::size_t row : order) {
+    if (is_sum[row]) continue;
+    if (part.is(rows[row], slack)) {
+      last_part = std::exchange(part, {});
+    } else if (!all.is(rows[row], slack) && (part.rows > 0 || !last_part.is(rows[row], slack))) {
+      part.add(rows[row]);
+      all.add(rows[row]);
+      continue;
+    }
+    is_sum[row] = true;
+  }
+}
+
 }  // namespace
 
 std::vector<std::size_t> rows_of_sums(const std::vector<Values>& rows, double slack) {
@@ -41,18 +61,15 @@ std::vector<std::size_t> rows_of_sums(const std::vector<Values>& rows, double sl
       }
     }
   }
-  Sum part;
-  Sum last_part;  // A sender and a receiver each sum it up.
-  Sum all;
-  for (std::size_t row = found.empty() ? 0 : found.front() + 1; row < rows.size(); ++row) {
-    if (part.is(rows[row], slack)) {
-      last_part = std::exchange(part, {});
-    } else if (!all.is(rows[row], slack) && (part.rows > 0 || !last_part.is(rows[row], slack))) {
-      part.add(rows[row]);
-      all.add(rows[row]);
-      continue;
-    }
-    found.push_back(row);
+  std::vector<bool> is_sum(rows.size());
+  const auto downwards = std::views::iota(found.empty() ? 0 : found.front() + 1, rows.size());
+  mark_sums(rows, downwards, slack, is_sum);
+  // Parts with their sums on top may have a grand total below them.
+  for (const int totals : {0, 1})
+    mark_sums(rows, downwards | std::views::reverse | std::views::drop(totals), slack, is_sum);
+  mark_sums(rows, downwards, slack, is_sum);
+  for (const std::size_t row : downwards) {
+    if (is_sum[row]) found.push_back(row);
   }
   return found;
 }

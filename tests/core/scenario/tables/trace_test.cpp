@@ -561,6 +561,102 @@ TEST_F(Traces, DelaysCoarseTimesAndTotalsAreNoMissingRows) {
             "2 of 9");
 }
 
+TEST_F(Traces, SkipsAreCountedExactlyHoweverManyAndWhateverLiesBetween) {
+  TraceOptions options{.format = TraceFormat::kOneIsLost,
+                       .column = "lost",
+                       .skips = "time",
+                       .interval_ms = 20,
+                       .where = {{"phone", "a"}}};
+  for (const double share : {0.05, 0.3, 0.7}) {
+    for (const int others : {0, 1, 3}) {
+      Random random(Stream::kLosses, {7});
+      std::string text = "time,phone,lost\n";
+      std::string truth;
+      for (int packet = 0; packet < 2000; ++packet) {
+        truth += packet % 1999 != 0 && random.uniform() < share ? '1' : '0';
+        if (truth.back() == '0') text += fmt::format("{},a,0\n", 20 * packet);
+        text += repeated(fmt::format("{},b,0", 20 * packet), others);
+      }
+      EXPECT_EQ(read(text, options), truth) << share << " " << others;
+    }
+  }
+}
+
+TEST_F(Traces, AStretchThatWhereLeavesOutIsNotMissing) {
+  std::string text = "time,zone,lost\n";
+  for (int row = 0; row < 200; ++row) text += fmt::format("{},{},0\n", 20 * row, row / 20 % 2);
+  EXPECT_EQ(loss(text, {.format = TraceFormat::kOneIsLost,
+                        .column = "lost",
+                        .interval_ms = 20,
+                        .where = {{"zone", "0"}}}),
+            "0 of 100");
+}
+
+TEST_F(Traces, ATimeInSecondsShowsThinnedRowsWhereverTheFileBegins) {
+  TraceOptions options{.format = TraceFormat::kOneIsLost, .column = "lost", .interval_ms = 20};
+  for (const int first : {0, 20, 47}) {
+    std::string whole = "time,lost\n";
+    std::string thinned = whole;
+    for (int packet = first; packet < 1001; ++packet) {
+      const std::string row = fmt::format("14:00:{:02},0\n", packet / 50);
+      whole += row;
+      if (packet < 50 || !every_tenth(packet)) thinned += row;
+    }
+    options.skips.reset();
+    EXPECT_EQ(loss(whole, options), fmt::format("0 of {}", 1001 - first));
+    EXPECT_THAT(read(thinned, options), HasSubstr("skips = 1"));
+    options.skips = "time";
+    EXPECT_EQ(loss(thinned, options), fmt::format("95 of {}", 1001 - first));
+  }
+}
+
+TEST_F(Traces, TimesWithoutColonsOrHoursAreTimes) {
+  const TraceOptions options{
+      .format = TraceFormat::kOneIsLost, .column = "lost", .skips = "time", .interval_ms = 1000};
+  for (const char* form : {"{0}{1:02}{2:02}", "20260304{0:02}{1:02}{2:02}",
+                           "20260304_{0:02}{1:02}{2:02}.0", "{1:02}:{2:02}.0"}) {
+    const auto time = [&](int row) {
+      const int second = 35'930 + row;
+      return fmt::format(fmt::runtime(form), second / 3600, second / 60 % 60, second % 60);
+    };
+    EXPECT_EQ(loss(with_a_hole(time), options), "6 of 100") << form;
+  }
+}
+
+TEST_F(Traces, MarksMayHaveSeveralValues) {
+  for (const auto& marks :
+       {std::array{"-1", "0"}, {"-2", "-1"}, {"1000.1", "1000.3"}, {"60", "60"}}) {
+    std::string text = "seq,rtt\n";
+    for (int i = 0; i < 1000; ++i)
+      text +=
+          fmt::format("{},{}\n", i,
+                      every_tenth(i) ? marks.at(i / 10 % 2) : std::to_string(20 + i % 13 + i % 11));
+    EXPECT_THAT(read(text, {.column = "seq"}), HasSubstr("may mark lost packets")) << marks[0];
+  }
+}
+
+TEST_F(Traces, AWalkersPlaceAndSpeedAreNeitherClocksNorMarks) {
+  std::string text = "seq,speed,distance_m\n";
+  for (int i = 0, metres = 0; i < 300; ++i) {
+    const int speed = i / 50 == 2 ? 0 : 1 + (i % 40 == 0) * 20;
+    text += fmt::format("{},{},{}\n", i, speed, metres += speed);
+  }
+  EXPECT_EQ(loss(text, {.column = "seq"}), "0 of 300");
+}
+
+TEST_F(Traces, SumsMayStandAboveTheirParts) {
+  const std::string laps = repeated("6000,60\n" + repeated("100,1", 59) + "100,1", 3);
+  EXPECT_EQ(loss("sent,lost\n" + laps, kCounts), "180 of 18000");
+  EXPECT_EQ(loss("sent,lost\n" + laps + "18000,180\n", kCounts), "180 of 18000");
+}
+
+TEST_F(Traces, OneOutageBesideATotalIsNotTakenBack) {
+  std::string text = "sent,lost\n";
+  for (int row = 1; row < 50; ++row) text += fmt::format("{},{}\n", 100 * row, row == 20 ? 80 : 0);
+  EXPECT_THAT(read(text, {.format = TraceFormat::kCounts, .totals = true}),
+              HasSubstr("make them alike"));
+}
+
 TEST_F(Traces, ATotalOfLossesIsNoClock) {
   std::string text;
   for (int row = 0; row < 30; ++row)
