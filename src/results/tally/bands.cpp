@@ -13,16 +13,16 @@ static_assert(kMaxGroups * (kTenths + 1) <= UINT16_MAX);
 
 }  // namespace
 
-Bands::Bands(const RunSettings& settings) : hosts_(settings.hosts) {
+Bands::Bands(const RunSettings& settings, const ModeMix& mix) : hosts_(settings.hosts) {
   for (std::uint32_t group = 0; group < settings.scenario.groups.size(); ++group) {
-    add_group(settings.scenario, group);
+    add_group(settings.scenario, group, mix);
   }
 }
 
-void Bands::add_group(const Scenario& scenario, std::uint32_t index) {
+void Bands::add_group(const Scenario& scenario, std::uint32_t index, const ModeMix& mix) {
   const Group& group = scenario.groups[index];
-  const LossRange losses = loss_range(group.loss);
-  const std::uint32_t judged = losses.best < losses.worst ? kTenths : 1;
+  const std::uint32_t judged =
+      mix.mean_loss(group.loss, 0) < mix.mean_loss(group.loss, 1) ? kTenths : 1;
   const std::size_t first = bands_.size();
   bands_.insert(bands_.end(), judged, {.group = index, .needs = group.target_layer});
   bands_.push_back({.group = index, .judged = false});
@@ -33,7 +33,7 @@ void Bands::add_group(const Scenario& scenario, std::uint32_t index) {
     const std::size_t number =
         first + (place < group.coverage ? std::min(tenth, judged - 1) : judged);
     Band& band = bands_[number];
-    band.mean_loss += (mean_loss(group.loss, place) - band.mean_loss) / ++band.phones;
+    band.mean_loss += (mix.mean_loss(group.loss, place) - band.mean_loss) / ++band.phones;
     hosts_[phone % hosts_.size()].push_back(number);
   }
 }

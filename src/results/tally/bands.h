@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "core/scenario/run_settings.h"
+#include "results/tally/mode_mix.h"
 
 namespace layercast::inline results {
 
@@ -21,7 +22,7 @@ struct Band {
 
 class Bands {
  public:
-  explicit Bands(const RunSettings& settings);
+  explicit Bands(const RunSettings& settings, const ModeMix& mix = {});
 
   // For each group: its judged phones in tenths, the best first, and then the rest. Judged phones
   // that are all alike make one band.
@@ -33,7 +34,7 @@ class Bands {
   }
 
  private:
-  void add_group(const Scenario& scenario, std::uint32_t index);
+  void add_group(const Scenario& scenario, std::uint32_t index, const ModeMix& mix);
 
   std::vector<Band> bands_;
   std::vector<std::vector<std::uint16_t>> hosts_;

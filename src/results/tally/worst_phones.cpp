@@ -30,7 +30,8 @@ void enter(std::vector<JudgedPhone>& list, const JudgedPhone& result, Worse wors
 
 }  // namespace
 
-WorstPhones find_worst_phones(const Scenario& scenario, const PhoneHistories& histories) {
+WorstPhones find_worst_phones(const Scenario& scenario, const PhoneHistories& histories,
+                              const ModeMix& mix) {
   WorstPhones worst;
   for (std::uint32_t index = 0; index < scenario.groups.size(); ++index) {
     const Group& group = scenario.groups[index];
@@ -39,12 +40,13 @@ WorstPhones find_worst_phones(const Scenario& scenario, const PhoneHistories& hi
          ++phone) {
       const PhoneHistory history = histories.of(phone);
       if (history.misses.segments() == 0) continue;
-      const JudgedPhone result{.phone = phone,
-                               .group = index,
-                               .mean_loss = mean_loss(group.loss, placement(scenario.seed, phone)),
-                               .present = history.present,
-                               .reached = history.present - history.misses.segments(),
-                               .longest_miss = history.misses.longest()};
+      const JudgedPhone result{
+          .phone = phone,
+          .group = index,
+          .mean_loss = mix.mean_loss(group.loss, placement(scenario.seed, phone)),
+          .present = history.present,
+          .reached = history.present - history.misses.segments(),
+          .longest_miss = history.misses.longest()};
       if (share_reached(result) < scenario.promise) ++of_group.below_promise;
       if (!of_group.worst || lower_share(result, *of_group.worst)) of_group.worst = result;
       enter(worst.by_share, result, lower_share);

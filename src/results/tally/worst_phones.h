@@ -5,6 +5,7 @@
 #include <optional>
 #include <vector>
 
+#include "results/tally/mode_mix.h"
 #include "results/tally/phone_histories.h"
 
 namespace layercast::inline results {
@@ -32,6 +33,7 @@ struct WorstPhones {
   std::vector<JudgedPhone> by_longest_miss;
 };
 
-WorstPhones find_worst_phones(const Scenario& scenario, const PhoneHistories& histories);
+WorstPhones find_worst_phones(const Scenario& scenario, const PhoneHistories& histories,
+                              const ModeMix& mix);
 
 }  // namespace layercast::inline results

@@ -116,6 +116,15 @@ double Verdict::cpu_seconds() const {
   return log.cpu_seconds.value_or(to_seconds(totals.measurements.cpu_time));
 }
 
+static ModeMix mix_of(const RunDirectory& run, std::uint32_t segments) {
+  ModeMix mix;
+  if (run.settings().scenario.modes.empty()) return mix;
+  for (std::uint32_t segment = 0; segment < segments; ++segment) {
+    if (const std::optional<Plan> plan = run.plan(segment)) mix.add(plan->allocation);
+  }
+  return mix;
+}
+
 Verdict compute_verdict(const RunDirectory& run, Extent extent, const Progress& progress) {
   const RunSettings& settings = run.settings();
   Verdict verdict;
@@ -127,7 +136,8 @@ Verdict compute_verdict(const RunDirectory& run, Extent extent, const Progress& 
   verdict.knows_restarts = settings.simulated || (run.has_log() && verdict.log_damage.empty());
   ReadAhead reader(run, extent);
   Evidence evidence(run, verdict);
-  const Bands bands(settings);
+  const ModeMix mix = mix_of(run, reader.segments());
+  const Bands bands(settings, mix);
   Tally tally(settings, bands, evidence.written_off());
   FaultCosts faults(settings, bands, verdict.log.events, evidence.written_off(), extent,
                     reader.segments_aired());
@@ -146,7 +156,7 @@ Verdict compute_verdict(const RunDirectory& run, Extent extent, const Progress& 
 
   verdict.totals = tally.totals();
   verdict.shed = evidence.shed();
-  verdict.worst = find_worst_phones(settings.scenario, tally.histories());
+  verdict.worst = find_worst_phones(settings.scenario, tally.histories(), mix);
   verdict.fault_costs = faults.costs();
   verdict.unexplained = faults.unexplained();
   verdict.damage = reader.damage();

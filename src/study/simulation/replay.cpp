@@ -7,6 +7,7 @@
 #include "core/phone/crowd_channel.h"
 #include "core/scenario/source.h"
 #include "results/outcomes/outcome_reader.h"
+#include "results/tally/mode_mix.h"
 #include "study/simulation/restarting_channel.h"
 
 namespace layercast::inline simulation {
@@ -29,7 +30,9 @@ RangeSet slots_where(const Scenario& scenario, const auto& holds) {
 Reception receive(const Scenario& scenario, std::uint32_t phone, const Phones& phones,
                   Replay& replay) {
   const std::size_t group = scenario.group_of(phone);
-  replay.mean_loss = mean_loss(scenario.groups[group].loss, placement(scenario.seed, phone));
+  ModeMix mix;
+  mix.add(replay.plan.allocation);
+  replay.mean_loss = mix.mean_loss(scenario.groups[group].loss, placement(scenario.seed, phone));
 
   CrowdChannel channel(scenario);
   channel.tune(replay.plan.segment, phones.slots_by_mode());

@@ -20,7 +20,7 @@ struct Replay {
   RangeSet missing_slots;
   // Those that came in time for this phone, but not for all of its host's. The replay has them.
   RangeSet late_slots;
-  // The slots that the phone's channel lost, and its mean loss without events and modes.
+  // The slots that the phone's channel lost, and its mean loss under this plan, without events.
   RangeSet lost_slots;
   double mean_loss = 0;
   // Those of them that its whole group lost to shared fades.
