@@ -30,4 +30,4 @@ None.
 
 ## Test
 
-None.
+`tests/bugs`, case K6, which is expected to fail. It plants the 86,400 plans of a day.
