@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include <cerrno>
+#include <csignal>
 
 #include "cli/command.h"
 #include "cli/progress_line.h"
@@ -63,6 +64,7 @@ class RunCommand : public Command {
   }
 
   ExitStatus run() override {
+    std::signal(SIGPIPE, SIG_IGN);  // The run outlasts a reader of its log.
     check_options();
     kernel_name();  // A kernel that cannot be had is told before any node starts.
     RunDirectory::refuse_if_taken(out_);

@@ -261,7 +261,8 @@ Instant rehearse_on_this_machine(RunDirectory& run, const Layout& layout,
 Instant rehearse_on_cluster(RunDirectory& run, const ClusterDirectory& cluster,
                             const RehearsalOptions& options) {
   Rehearsal rehearsal(run, cluster, options);
-  SupervisorLinks supervisors(rehearsal.network(), cluster.layout(), rehearsal.publish_settings());
+  SupervisorLinks supervisors(rehearsal.network(), cluster.layout());
+  supervisors.claim(rehearsal.publish_settings());
   rehearsal.await_nodes();
   const auto strike = [&](const Fault& fault) {
     return supervisors.strike(fault,

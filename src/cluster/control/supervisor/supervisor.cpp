@@ -13,6 +13,7 @@ namespace layercast::inline control {
 namespace {
 
 constexpr const char* kService = "faults";
+constexpr std::uint64_t kNoSerial = 0;
 constexpr double kLongestFaultSeconds = 1e7;
 
 static_assert(static_cast<int>(FaultKind::kKill) == wire::FaultOrder::KILL &&
@@ -27,7 +28,10 @@ class FaultOrders {
 
   void obey(std::string_view message) {
     wire::FaultOrder order;
-    if (!order.ParseFromArray(message.data(), message.size()) || order.serial() < serial_) return;
+    if (!order.ParseFromArray(message.data(), message.size())) return;
+    // The store gives a run its serial, and an earlier run's faults may be keeping it down.
+    if (order.serial() == kNoSerial) return node_.lift_faults();
+    if (order.serial() < serial_) return;
     if (std::exchange(serial_, order.serial()) < order.serial()) node_.lift_faults();
     if (order.has_kind() && wire::FaultOrder::Kind_IsValid(order.kind()) && order.seconds() >= 0) {
       node_.strike(static_cast<FaultKind>(order.kind()),
@@ -83,15 +87,23 @@ ExitStatus supervise_node(const NodeRequest& request) {
   return status;
 }
 
-SupervisorLinks::SupervisorLinks(Network& network, const Layout& layout, std::uint64_t serial)
-    : serial_(serial) {
-  wire::FaultOrder begin;
-  begin.set_serial(serial);
+SupervisorLinks::SupervisorLinks(Network& network, const Layout& layout) : serial_(kNoSerial) {
   for (const Node& node : layout.nodes) {
     std::unique_ptr<Link>& link = links_[node.name()];
-    const auto opened = [&link, message = begin.SerializeAsString()] { link->send(message); };
-    link = network.dial(node, kService, {.opened = opened}, Port::kSupervisor);
+    link = network.dial(node, kService, {.opened = [this, &link] { greet(*link); }},
+                        Port::kSupervisor);
   }
+}
+
+void SupervisorLinks::claim(std::uint64_t serial) {
+  serial_ = serial;
+  for (const auto& [name, link] : links_) greet(*link);
+}
+
+void SupervisorLinks::greet(Link& link) const {
+  wire::FaultOrder greeting;
+  greeting.set_serial(serial_);
+  link.send(greeting.SerializeAsString());
 }
 
 bool SupervisorLinks::strike(const Fault& fault, Duration longest) {

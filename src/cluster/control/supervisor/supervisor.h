@@ -15,16 +15,22 @@ namespace layercast::inline control {
 // Makes this process the node's supervisor, until SIGTERM or SIGINT.
 ExitStatus supervise_node(const NodeRequest& request);
 
-// The operator's links to all supervisors, for the run with this serial. Each that is reached lifts
-// the faults of earlier runs, and takes no more of them.
+// The operator's links to all supervisors. Each that is reached lifts the faults of earlier runs.
 class SupervisorLinks {
  public:
-  SupervisorLinks(Network& network, const Layout& layout, std::uint64_t serial);
+  SupervisorLinks(Network& network, const Layout& layout);
+  SupervisorLinks(const SupervisorLinks&) = delete;
+  SupervisorLinks& operator=(const SupervisorLinks&) = delete;
+
+  // From now on they take faults for the run with this serial, and for no earlier one.
+  void claim(std::uint64_t serial);
 
   // Whether the order could be sent. The fault is lifted after `longest`, if not before.
   bool strike(const Fault& fault, Duration longest);
 
  private:
+  void greet(Link& link) const;
+
   std::uint64_t serial_;
   std::map<std::string, std::unique_ptr<Link>> links_;
 };
