@@ -2,7 +2,8 @@
 
 #include <algorithm>
 #include <cmath>
-#include <ranges>
+#include <numeric>
+#include <span>
 #include <utility>
 
 namespace layercast::inline scenario {
@@ -29,7 +30,7 @@ struct Sum {
 };
 
 // Marks each row that sums up those before it in this order. Rows that are marked take no part.
-void mark_sums(const std::vector<Values>& rows, const auto& order, double slack,
+void mark_sums(const std::vector<Values>& rows, std::span<const std::size_t> order, double slack,
                std::vector<bool>& is_sum) {
   Sum part;
   Sum last_part;  // A sender and a receiver each sum it up.
@@ -62,11 +63,14 @@ std::vector<std::size_t> rows_of_sums(const std::vector<Values>& rows, double sl
     }
   }
   std::vector<bool> is_sum(rows.size());
-  const auto downwards = std::views::iota(found.empty() ? 0 : found.front() + 1, rows.size());
+  const std::size_t start = found.empty() ? 0 : found.front() + 1;
+  std::vector<std::size_t> downwards(rows.size() - start);
+  std::iota(downwards.begin(), downwards.end(), start);
+  const std::vector<std::size_t> upwards(downwards.rbegin(), downwards.rend());
   mark_sums(rows, downwards, slack, is_sum);
+  mark_sums(rows, upwards, slack, is_sum);
   // Parts with their sums on top may have a grand total below them.
-  for (const int totals : {0, 1})
-    mark_sums(rows, downwards | std::views::reverse | std::views::drop(totals), slack, is_sum);
+  if (!upwards.empty()) mark_sums(rows, std::span(upwards).subspan(1), slack, is_sum);
   mark_sums(rows, downwards, slack, is_sum);
   for (const std::size_t row : downwards) {
     if (is_sum[row]) found.push_back(row);
