@@ -68,10 +68,12 @@ std::string in_words(std::string_view name) {
   std::string words;
   for (std::size_t at = 0; at < name.size(); ++at) {
     words += name[at] == '_' ? ' ' : name[at];
-    // The B of kB and MiB begins no word.
+    // The B of kB and MiB begins no word, and ends one.
     const bool ends_a_unit = is_in(at + 1, 'B', 'B') && !is_in(at + 2, 'a', 'z');
     const bool is_hump = is_in(at, 'a', 'z') && is_in(at + 1, 'A', 'Z') && !ends_a_unit;
-    if (is_hump || (is_in(at, '0', '9') && is_in(at + 1, 'A', 'z'))) words += ' ';
+    const bool follows_a_unit =
+        name[at] == 'B' && is_in(at + 1, 'A', 'Z') && !is_in(at + 2, 'A', 'Z');
+    if (is_hump || follows_a_unit || (is_in(at, '0', '9') && is_in(at + 1, 'A', 'z'))) words += ' ';
   }
   return words;
 }

@@ -14,13 +14,15 @@ static void refuse_other_units(const Table& table, std::size_t column) {
   constexpr auto kAnywhere = R"(\b(ki?|mi?|kilo|mega) ?b(ytes?|its?|ps)?\b|\b(bits|bps|bit/s)\b)";
   constexpr auto kInHeading =
       R"(ki?b(ytes?|its?)?\b|kilo|mega|bps|bitrate|bits\b|%|\b(bit|rate|packets|pkts?\s*$|cumul))";
-  static const std::regex layer(R"(\b(layer|l)[ _]?\d+)", std::regex::icase);
-  static const std::regex quantity(R"((^|[^a-z\d])\d[\d.,]* ?-?[a-z]+(/s)?)", std::regex::icase);
+  static const std::regex no_amount(R"(\b((layer|l)[ _]?\d+|(units?( of)?|in)\W+1\b))",
+                                    std::regex::icase);
+  static const std::regex quantity(R"((^|[^a-z\d])\d+([.,]\d+)* ?-?[a-z]+(/s)?)",
+                                   std::regex::icase);
   bool is_other =
       mentions(table.label(column), kAnywhere) || mentions(table.label(column), kInHeading);
   for (std::string_view rest = table.remarks; !rest.empty() && !is_other;) {
     const std::string line(take_line(rest).substr(0, 1024));
-    const std::string unnumbered = std::regex_replace(line, layer, "layer ");
+    const std::string unnumbered = std::regex_replace(line, no_amount, "layer ");
     is_other = mentions(in_words(std::regex_replace(unnumbered, quantity, " ")), kAnywhere);
   }
   if (is_other)
