@@ -19,6 +19,9 @@ clock at all.
 shortfall is summed over the whole file, so that rounding does not add up. An exact time whose steps are whole multiples
 of the interval has that for its step. Sequence numbers need neither, since they show their own gaps.
 
+A first try took the rows a tick from the usual steps. With two rows a tick, a thinned one was no usual step, and 368
+losses read as 42. Now every tick counts that has a row.
+
 ## Cost
 
 A sender that is over 1% slower than `interval_ms` is refused beside a coarse time, with that key named. Scattered

@@ -161,10 +161,13 @@ class AbsentRows {
     return true;
   }
 
-  // Whether it is the rows' own time, in seconds or a smaller unit.
+  // Whether it is the rows' own time, in minutes, seconds or a smaller unit.
   bool keeps_time(const Clock& clock) const {
-    const double units = std::log10(clock.step / options_.interval_ms) / 3;
-    return std::abs(units - std::round(units)) < 0.04;
+    const auto is_interval = [&](double step) {
+      const double units = std::log10(step / options_.interval_ms) / 3;
+      return std::abs(units - std::round(units)) < 0.04;
+    };
+    return is_interval(clock.step) || (clock.may_be_minutes && is_interval(60 * clock.step));
   }
 
   // As the rows of several receivers are, and unlike a total of rare events or a lap's number.

@@ -64,6 +64,27 @@ double mean_near(const std::vector<double>& steps, double usual) {
   return sum / count;
 }
 
+// How long a tick is, if rows share ticks, but fewer of them than would at the `stated` step. Ticks
+// that have no row at all do not count, since an outage shows by itself.
+std::optional<double> thinned_tick(const std::vector<Tick>& ticks, double stated) {
+  constexpr double kLongestDrift = 1.01;
+  double tick = INFINITY;
+  for (std::size_t at = 1; at < ticks.size(); ++at) {
+    if (const double step = ticks[at].reading - ticks[at - 1].reading; step > 0)
+      tick = std::min(tick, step);
+  }
+  double count = 0;
+  double rows = 0;
+  for (std::size_t at = 2; at < ticks.size(); ++at) {
+    if (std::abs(ticks[at].reading - ticks[at - 1].reading - tick) > tick / 2) continue;
+    ++count;
+    rows += ticks[at].place - ticks[at - 1].place;
+  }
+  // A tick's edge may cut off one row.
+  const bool is_thinned = rows > 1.05 * count && count * tick > kLongestDrift * (rows + 1) * stated;
+  return is_thinned ? std::optional(tick) : std::nullopt;
+}
+
 // The usual step, if the column has one.
 std::optional<Clock> measure(const std::vector<Tick>& ticks, double interval_ms, bool is_time) {
   constexpr std::size_t kLeastTicks = 5;
@@ -82,10 +103,9 @@ std::optional<Clock> measure(const std::vector<Tick>& ticks, double interval_ms,
   const double rows_a_tick = median(lengths);
   const double stated = stated_step(usual, interval_ms);
   // A coarse time has no step of its own. Only the interval tells how many rows a tick should have.
-  if (rows_a_tick > 1 && stated > 0 && usual < (is_time ? 10 : 1.3) * stated) {
-    constexpr double kLongestDrift = 1.01;
-    if (mean_near(steps, usual) > kLongestDrift * stated)
-      return Clock{.step = stated, .rows_a_tick = rows_a_tick, .is_stated = true};
+  if (stated > 0 && usual < (is_time ? 10 : 1.3) * stated) {
+    if (const std::optional<double> tick = thinned_tick(ticks, stated))
+      return Clock{.step = stated, .rows_a_tick = *tick / stated, .is_stated = true};
   }
   // A column that skips most of the time still shows its step.
   if (share([](double step) { return step == 1; }) > 0.25) return Clock{1, 1, true};
@@ -149,6 +169,7 @@ std::optional<Clock> read_clock(const Table& table, std::size_t column,
   if (ticks.empty()) return std::nullopt;
   std::optional<Clock> clock = measure(ticks, interval_ms, is_named_as_time(table, column));
   if (!clock) return clock;
+  clock->may_be_minutes = readings.colons == 1;
   clock->first = readings.of_row.front();
   clock->last = readings.of_row[rows.size() - 1];
 

@@ -29,7 +29,8 @@ struct Clock {
   double rows_a_tick = 1;  // More where it is coarser than the rows, or they come in sets.
   bool counts = false;     // By ones, wherever it does not misstep.
   bool is_stated = false;  // A coarse time, whose ticks have fewer rows than the interval gives.
-  double first = 0;        // The readings of those rows.
+  bool may_be_minutes = false;  // As 14:58 may.
+  double first = 0;             // The readings of those rows.
   double last = 0;
   std::vector<Misstep> missteps;
 };

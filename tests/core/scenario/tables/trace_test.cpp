@@ -610,6 +610,26 @@ TEST_F(Traces, ATimeInSecondsShowsThinnedRowsWhereverTheFileBegins) {
   }
 }
 
+TEST_F(Traces, ATickMayHoldTwoRowsOrAMinute) {
+  TraceOptions options{.format = TraceFormat::kOneIsLost, .column = "lost", .interval_ms = 1000};
+  EXPECT_EQ(loss(
+                [] {
+                  std::string text = "time,lost\n";
+                  for (int row = 25; row < 625; ++row)
+                    text += fmt::format("14:{:02},0\n", row / 60);
+                  return text;
+                }(),
+                options),
+            "0 of 600");
+  std::string halves = "time,lost\n";
+  for (int row = 0; row < 200; ++row) {
+    if (!every_tenth(row)) halves += fmt::format("{},0\n", row / 2);
+  }
+  options.interval_ms = 500;
+  options.skips = "time";
+  EXPECT_EQ(loss(halves, options), "20 of 200");
+}
+
 TEST_F(Traces, TimesWithoutColonsOrHoursAreTimes) {
   const TraceOptions options{
       .format = TraceFormat::kOneIsLost, .column = "lost", .skips = "time", .interval_ms = 1000};
