@@ -18,6 +18,29 @@ PROGRAM = Path(os.environ.get("LAYERCAST", HERE.parents[1] / "build/layercast"))
 RUNS = sorted(settings.parent for settings in HERE.glob("*/*/run.json"))
 PLAN_HEAD = struct.Struct("<4xI28xI")  # The format, and how many layers follow.
 PLAN_LAYER = struct.Struct("<19xI5x")  # Its groups.
+# Those releases left `mode_loss` out of `mean_loss`. Each group's worst seats, then each replay.
+MEAN_LOSSES_WITH_MODES = {
+    "0.3.0": (
+        0.12253023105450844,
+        0.5599353083705629,
+        0.06602827730404487,
+        0.04400131676470083,
+        0.5054549179594564,
+        0.4319184012686878,
+        0.5107265066774065,
+        0.3642460249903018,
+    ),
+    "0.4.0": (
+        0.1230557534639797,
+        0.5682746936326717,
+        0.06613385107155677,
+        0.04403657974830376,
+        0.5101889882615231,
+        0.48388038989157506,
+        0.5200760991221168,
+        0.37140609438035266,
+    ),
+}
 
 
 def differences(then: Any, now: Any, path: str = "") -> Iterator[str]:
@@ -47,6 +70,10 @@ def layers_in_groups(run: Path, segment: int) -> list[int]:
 def test_a_stored_run_reads_as_it_did(run: Path) -> None:
     then = json.loads(lzma.decompress(recorded_file(run).read_bytes()))
     del then["verdict"]["notes"]  # Advice may improve.
+    if run.name == "modes":
+        figures = [group["worst_seats"] for group in then["verdict"]["groups"]] + then["explain"]
+        for figure, loss in zip(figures, MEAN_LOSSES_WITH_MODES[run.parent.name], strict=True):
+            figure["mean_loss"] = loss
     for replay in then["explain"]:
         grouped = layers_in_groups(run, replay["segment"])
         for layer in replay["layers"]:
