@@ -1,6 +1,6 @@
 # H14: With short segments, receivers take over 2 segments to resume
 
-Status: open
+Status: fixed
 Found by: an independent tester of the hosts, who is a model.
 
 ## How it showed
@@ -17,9 +17,7 @@ A host starts its receivers one after another, and sizing never asked how long t
 Both cases are mended. The wait is at most half a segment. A local `run` gives a host no more receivers than it can start in two
 segments, and refuses a larger choice with the number that would do. The case passes.
 
-The kind stays open. The 3.5 ms for a start is the tester's figure, not a measurement of the machine at hand, and a run on a cluster is
-not checked at all. Left to try: each host times its receivers' first start before air time, and reports an obstacle if that took over
-two segments. Or it forks them from one that is ready, which would make a start far cheaper.
+A run on a cluster is not checked at all. That is [J81](J81-cluster-accepts-slow-restarts.md), which is open.
 
 ## Cost
 

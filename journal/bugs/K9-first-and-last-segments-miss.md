@@ -26,4 +26,14 @@ None.
 
 ## Test
 
-`tests/bugs`, case K9, which scales the layout to the cores. It has not been run on a quiet machine.
+`tests/bugs`, case K9, which scales the layout to the cores. It showed the bug in both of two runs on two cores, and in two of three on four.
+In the third it could not tell, since the segments between missed too, on a busy machine. It has not been run on a quiet machine.
+
+| Cores | Missed in the first segment | In the eight between | In the last |
+|---|---|---|---|
+| 2 | 712 | 112 | 0 |
+| 2 | 677 | 7 | 0 |
+| 4 | 1,587 | 1,186 | 0 |
+| 4 | 1,529 | 3,211 | 0 |
+
+So the first segment is the place to look. The last missed nothing in the four runs that we counted by segment.

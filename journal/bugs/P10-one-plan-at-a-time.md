@@ -40,6 +40,10 @@ reach. `run` still refuses segments of 1 ms that `plan_ahead` does not cover: we
 `tests/bugs`, cases P10 and H18, and `StoreClientTest.PlansThatAreCommittedTogetherReplaceNone`. Three planted bugs moved to the
 new lines.
 
-The schedule `towers_fall_behind` required a slow store to take segments off air, which is this very bug. As `slow_store`, with the
-same faults and load, it requires that none goes off air. The planted bug of a tower that never skips went with it, since no fault of the lab now makes a
-tower skip. The tests of `Pace`, and `Towers.OneThatPlansTooSlowlySkipsToWhatItCanStillAirAndSaysWhy`, still cover skipping.
+The schedule `towers_fall_behind` required a slow store to take segments off air, which is this very bug. `slow_store` has its
+faults and load, and requires that no outcome changes. The planted bug `one-plan-at-a-time` shows that those faults still bite.
+
+For a while no schedule made a tower skip. `towers_fall_behind` now does so with a new fault, `cold`: a tower's first read of each
+video file takes 650 ms, so a plan takes four segments' time. Its rules and its planted bug are as they were. It counted 7 returns to
+the air in each of three runs, two of them with four trials on two cores. One slow file a segment was not tried: two towers that each
+air three quarters of the segments could cover for each other. Nor can slow syncs serve, since plans share those too.

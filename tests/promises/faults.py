@@ -20,6 +20,7 @@ class Kind(enum.StrEnum):
     FULL = "full"  # The disk has no room.
     STALL = "stall"  # The disk's syncs hang.
     SLOW = "slow"  # Each of them takes a good part of a second.
+    COLD = "cold"  # So does the first read of each file of the video.
     STARVE = "starve"  # The host or its receivers get next to no CPU.
     CLOCK = "clock"  # The wall clock is stepped.
     STRANGER = "stranger"  # Somebody with another cluster's keys knocks, and forges datagrams.
@@ -29,7 +30,7 @@ class Kind(enum.StrEnum):
 DISK_LOSSES = frozenset({Kind.WIPE, Kind.REWIND, Kind.FLIP})
 KILLS = DISK_LOSSES | {Kind.KILL, Kind.POWER}
 CUTS = frozenset({Kind.CUT, Kind.MUTE, Kind.DEAF})
-HELD_UP = frozenset({Kind.STALL, Kind.SLOW})
+HELD_UP = frozenset({Kind.STALL, Kind.SLOW, Kind.COLD})
 HARMLESS = frozenset({Kind.CLOCK, Kind.STRANGER, Kind.NO_UDP})
 # As a fault's target. No promise depends on it, so nothing that befalls it excuses anything.
 OPERATOR = "operator"

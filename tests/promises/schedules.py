@@ -8,6 +8,7 @@ from pathlib import Path
 from typing import Any
 
 from promises.faults import HARMLESS, OPERATOR, Fault, Kind
+from promises.judge.judgement import RETURNS
 from promises.judge.links import COLLECTORS, STORES, TOWERS
 from promises.lab.conditions import PERFECT, Conditions
 from promises.lab.lab import FORGED, STORE_LEADER
@@ -729,12 +730,23 @@ SCHEDULES = {
         hosts=3,
         followed=True,
     ),
+    # To the very end a plan takes four segments' time to make, so a tower must skip some to air
+    # any, and the two together cannot air more than half.
+    "towers_fall_behind": Schedule(
+        44,
+        on(TOWERS, Kind.COLD, 0, 22.5),
+        must_see=[OFF_AIR_NOTICES, RETURNS],
+        verdict="broken",
+        options=[*NO_SLACK, "--set=segment_ms=500", "--set=budget=400"],
+        hosts=3,
+        real_bytes=True,
+    ),
     # To the very end a commit takes longer than a segment, so plans must share commits.
     "slow_store": Schedule(
         44,
         on(STORES, Kind.SLOW, 0, 22.5),
-        must_not_see=["outcomes changed: off_air"],
-        verdict=None,  # With no spread, this budget is on the edge of the promise.
+        must_not_see=CHANGES + ABSENCES,
+        verdict=None,  # With no spread, the rival's plans break the promise, if enough of them win.
         options=[*NO_SLACK, "--set=segment_ms=500", "--set=budget=400"],
         hosts=3,
     ),

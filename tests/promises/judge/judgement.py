@@ -18,7 +18,7 @@ from promises.history import (
     Started,
 )
 from promises.judge.allowances import Allowances
-from promises.judge.export import export
+from promises.judge.export import Cause, export
 from promises.judge.findings import Findings, Rule
 from promises.judge.layer_rules import LayerSample
 from promises.judge.links import Links
@@ -30,6 +30,7 @@ from promises.judge.verdict_rules import Tally
 from promises.run_directory import RunDirectory
 
 DEFAULT_SLACK_S = 0.05
+RETURNS = "whole segments that followed one off air"
 
 
 @dataclass(frozen=True)
@@ -85,12 +86,16 @@ def _check_outcomes(
     tally, sample = Tally(settings), LayerSample(case.run)
     shapes = {plan.segment: plan.shape for plan in case.history.of(Committed)}
     exports = [export(case.program, each.path, settings) for each in (case.run, *case.simulations)]
+    was_off_air = False
     for segment, (outcomes, *simulated) in enumerate(zip(*exports, strict=True)):
         reference = simulated[_proposer(case, segment, shapes.get(segment), findings)]
         check = SegmentCheck(segment, outcomes, reference, timeline, allowances, findings)
         check.check_outcomes()
         batches = case.run.batches(segment)
         check.check_batches(batches, acknowledged)
+        if was_off_air and check.unchanged.all():
+            findings.figures[RETURNS] += 1
+        was_off_air = bool((outcomes.cause == Cause.OFF_AIR).all())
         tally.add(outcomes, reference, check.promised)
         sample.draw(segment, outcomes, check.unchanged, batches)
     sample.check(case.program, case.history, findings)

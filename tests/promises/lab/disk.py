@@ -15,7 +15,7 @@ from promises.faults import Kind
 # These need a file system of the node's own: one whose size can change, and that never uses an
 # inode number twice.
 NEED_OWN_FILE_SYSTEM = frozenset({Kind.FULL, Kind.POWER, Kind.STALL, Kind.SLOW})
-NEED_SHIM = NEED_OWN_FILE_SYSTEM - {Kind.FULL}
+NEED_SHIM = (NEED_OWN_FILE_SYSTEM - {Kind.FULL}) | {Kind.COLD}
 ROOMY = "16g"
 PAGE = bytes(4096)
 
@@ -117,7 +117,7 @@ class Disk:
 
     @contextlib.contextmanager
     def held_up(self, kind: Kind) -> Iterator[None]:
-        """Stalled or slow."""
+        """Stalled, slow or cold."""
         flag = self._home / kind
         flag.touch()
         yield

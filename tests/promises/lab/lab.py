@@ -135,6 +135,7 @@ class Lab:
             Kind.FULL: node.disk.full,
             Kind.STALL: lambda: node.disk.held_up(Kind.STALL),
             Kind.SLOW: lambda: node.disk.held_up(Kind.SLOW),
+            Kind.COLD: lambda: node.disk.held_up(Kind.COLD),
             Kind.STARVE: lambda: self._starve(node.pids(fault.part)),
             Kind.STRANGER: lambda: self._intrude(node.node, fault.end),
             Kind.NO_UDP: lambda: self._network.blocking_udp(node.node),

@@ -8,6 +8,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from promises.judge.findings import Rule
+from promises.judge.judgement import RETURNS
 from promises.lab.trial import RIVAL_SIMULATION
 from promises.runner import Job, Result, run_all
 from promises.schedules import SCHEDULES
@@ -61,6 +62,8 @@ BUGS = {
         Bug("neighbour-proves-a-cut", "feed_cut_with_a_collector_beside_a_tower", Rule.ABSENCE),
         Bug("lost-reports-called-down", "failing_disks_cut_from_the_collectors", Rule.ABSENCE),
         Bug("hanging-disk-believed", "failing_disks_cut_from_the_collectors", Rule.ABSENCE),
+        Bug("late-tower-never-skips", "towers_fall_behind", f"no {RETURNS}"),
+        Bug("one-plan-at-a-time", "slow_store", "outcomes changed: off_air"),
         Bug("damaged-ledger-kept", "ledger_bits_flip", Rule.RECOVERY),
         Bug("next-run-deletes-plans", "two_runs", Rule.TRUE_LAYERS),
     )
