@@ -4,7 +4,6 @@
 #include <cmath>
 #include <deque>
 
-#include "core/base/random.h"
 #include "core/planner/evaluation/fresh_phones.h"
 #include "core/planner/evaluation/trace_cover.h"
 #include "core/planner/evaluation/xor_paths.h"
@@ -17,24 +16,6 @@ namespace {
 constexpr std::size_t kLeastBatches = 32;
 // What XOR rows could hide in so many is a tenth of a percent.
 constexpr std::size_t kXorBatches = 256;
-
-std::uint64_t key_of(std::span<const PlacedLayer> layers) {
-  std::uint64_t key = 0;
-  const auto take = [&](std::uint64_t value) {
-    key = Random(Stream::kPlanCertificate, {key, value}).next();
-  };
-  for (const PlacedLayer& layer : layers) {
-    take(layer.allocation.source_packets);
-    take(layer.allocation.mode);
-    std::uint64_t slots = 0;
-    for (const std::uint32_t slot : layer.other_slots) slots = slots * 0x9e3779b97f4a7c15 + slot;
-    take(slots);
-    take(layer.global_slots.size());
-    const LayerCode& code = layer.allocation.code;
-    if (code.weight > 0) take(code.weight * 256 + code.copies);
-  }
-  return key;
-}
 
 // Rare failures of a trace, whose paths cannot lean, take many more of them. They also cost less.
 // XOR rows take more too, since a failure that was not seen may count for more.

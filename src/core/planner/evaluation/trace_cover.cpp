@@ -3,9 +3,12 @@
 #include <algorithm>
 #include <bit>
 #include <cmath>
+#include <deque>
 #include <map>
+#include <optional>
 #include <utility>
 
+#include "core/planner/evaluation/faded_sweep.h"
 #include "core/planner/evaluation/trace_sweep.h"
 #include "core/planner/probability/chance.h"
 #include "core/scenario/source.h"
@@ -196,27 +199,56 @@ Offsets offsets_of(const Promise& promise) {
   return promise.is_mean ? Offsets::kMean : Offsets::kWorst;
 }
 
-// One claim on one of its traces, over the classes of a run. It refers to the run and the claim.
+// Beside shared fades a proof is loose. Where the mean counts, the callers have samples of that.
+bool is_better_sampled(const TraceProof& proof, const PhoneModel& phone, Offsets offsets,
+                       double limit) {
+  return offsets == Offsets::kWorst && has_shared_fades(phone) && !proof.is_of_mean &&
+         proof.bound > limit / 2;
+}
+
+TraceProof lower_of(const TraceProof& one, const TraceProof& other) {
+  return other.bound < one.bound ? other : one;
+}
+
+// One claim on one of its traces, over the classes of a run. It refers to all three.
 class RunProof {
  public:
-  RunProof(const PlannedRun& run, const TraceClaim& claim, TraceLoop loop)
-      : run_(&run),
-        claim_(&claim),
-        loop_(std::move(loop)),
-        cells_(loop_, run.block().slots.frame_ms) {}
+  RunProof(const PlannedRun& run, const TraceClaim& claim, const TraceLoop& loop)
+      : run_(&run), claim_(&claim), loop_(&loop), cells_(loop, run.block().slots.frame_ms) {}
 
   const TraceClaim& claim() const { return *claim_; }
+
+  // Begins again with a sample, if that may do better than the proof so far.
+  bool turn_to_sample() {
+    proven_ = proof();
+    if (!is_better_sampled(proven_, *claim_->phone, offsets_of(*claim_->promise), claim_->limit))
+      return false;
+    FadedSweep sample(run_->block().slots, *claim_->phone, *loop_, claim_->limit, run_->key());
+    if (!sample.is_affordable()) return false;
+    sample_ = std::move(sample);
+    neglected_ = 0;
+    mean_.assign(cells_.size(), 0);
+    by_start_.clear();
+    return true;
+  }
+
+  // Once it has had its turn at that.
+  TraceProof lowest() const { return sample_ ? lower_of(proven_, proof()) : proven_; }
 
   void add(std::size_t index, const PlacedSegment& placed,
            std::span<const std::uint32_t> segments) {
     const Promise& promise = *claim_->promise;
     if (run_->split(index).top < promise.end) return;
     const double share = run_->classes()[index].share;
-    const TraceSweep sweep(run_->block().slots, *claim_->phone, needed_by(promise, placed), loop_,
-                           claim_->limit);
-    neglected_ += share * sweep.neglected();
-    const LoopCells::Failures failures =
-        cells_.of(sweep.failing(std::max(kRunWork / run_->classes().size(), kLeastWork)));
+    const std::span<const PlacedLayer> needed = needed_by(promise, placed);
+    LoopCells::Failures failures;
+    if (sample_) {
+      failures = cells_.of(sample_->failing(needed));
+    } else {
+      const TraceSweep sweep(run_->block().slots, *claim_->phone, needed, *loop_, claim_->limit);
+      neglected_ += share * sweep.neglected();
+      failures = cells_.of(sweep.failing(std::max(kRunWork / run_->classes().size(), kLeastWork)));
+    }
     if (failures.empty()) return;
     mean_.resize(cells_.size());
     for (const auto& [cell, failure] : failures) mean_[cell] += share * failure;
@@ -225,27 +257,31 @@ class RunProof {
     for (const std::uint32_t segment : segments) cells_.walk(failures, segment, by_start_);
   }
 
+ private:
   TraceProof proof() const {
     if (mean_.empty()) return {neglected_};
     const double frame_ms = run_->block().slots.frame_ms;
     const std::uint32_t length = run_->policy().problem().scenario().segments;
-    TraceProof found = over(offsets_of(*claim_->promise), loop_, frame_ms, length,
+    TraceProof found = over(offsets_of(*claim_->promise), *loop_, frame_ms, length,
                             cells_.offsets_of(mean_), claim_->limit);
+    if (sample_) found.bound = sample_->bound_in_pass(found.bound);
     if (!by_start_.empty()) {
-      const bool goes_through = length * frame_ms >= loop_.period * loop_.interval_ms;
-      const double walked =
+      const bool goes_through = length * frame_ms >= loop_->period * loop_->interval_ms;
+      double walked =
           worst_start(cells_, by_start_, mean_, length, goes_through, claim_->limit) / length;
+      if (sample_ && (goes_through || walked > 0)) walked = sample_->bound_in_run(walked, length);
       if (walked > found.bound) found = {walked, false};
     }
     found.add({neglected_});
     return found;
   }
 
- private:
   const PlannedRun* run_;
   const TraceClaim* claim_;
-  TraceLoop loop_;
+  const TraceLoop* loop_;
   LoopCells cells_;
+  TraceProof proven_;
+  std::optional<FadedSweep> sample_;
   double neglected_ = 0;
   // For each cell, and empty while nothing fails: its failure over the run's sizes, and the
   // segments that a phone which starts in it fails.
@@ -256,15 +292,23 @@ class RunProof {
 // Each class is placed once for all of these claims.
 void prove_together(const PlannedRun& run, std::span<const std::vector<std::uint32_t>> segments,
                     std::span<const TraceClaim> claims, std::span<TraceProof> bounds) {
-  std::vector<RunProof> proofs;
+  std::deque<TraceLoop> loops;
+  std::deque<RunProof> proofs;
+  std::vector<RunProof*> open;
   for (const TraceClaim& claim : claims) {
-    for (TraceLoop& loop : loops_of(*claim.phone)) proofs.emplace_back(run, claim, std::move(loop));
+    for (TraceLoop& loop : loops_of(*claim.phone))
+      open.push_back(&proofs.emplace_back(run, claim, loops.emplace_back(std::move(loop))));
   }
-  for (std::size_t index = 0; index < run.classes().size(); ++index) {
-    const PlacedSegment placed(run.allocation(index));
-    for (RunProof& proof : proofs) proof.add(index, placed, segments[index]);
-  }
-  for (const RunProof& each : proofs) bounds[&each.claim() - claims.data()].add(each.proof());
+  const auto add_classes = [&] {
+    for (std::size_t index = 0; index < run.classes().size() && !open.empty(); ++index) {
+      const PlacedSegment placed(run.allocation(index));
+      for (RunProof* proof : open) proof->add(index, placed, segments[index]);
+    }
+  };
+  add_classes();
+  std::erase_if(open, [](RunProof* proof) { return !proof->turn_to_sample(); });
+  add_classes();
+  for (const RunProof& each : proofs) bounds[&each.claim() - claims.data()].add(each.lowest());
 }
 
 }  // namespace
@@ -293,10 +337,20 @@ TraceProof prove_on_traces(const UsedSlots& slots, const PhoneModel& phone,
     const TraceSweep sweep(slots, phone, layers, loop, limit);
     if (!tight && sweep.most() <= limit / loops.size()) {
       proof.add({sweep.most(), false});
-    } else {
-      proof.add(over(offsets, loop, slots.frame_ms, phone.segments, sweep.failing(kWork), limit));
-      proof.add({sweep.neglected()});
+      continue;
     }
+    const auto over_these = [&](std::span<const FailingOffsets> failing) {
+      return over(offsets, loop, slots.frame_ms, phone.segments, failing, limit);
+    };
+    TraceProof found = over_these(sweep.failing(kWork));
+    found.add({sweep.neglected()});
+    if (is_better_sampled(found, phone, offsets, limit)) {
+      if (FadedSweep sample(slots, phone, loop, limit, key_of(layers)); sample.is_affordable()) {
+        const auto [failure, is_of_mean] = over_these(sample.failing(layers));
+        found = lower_of(found, {sample.bound_in_pass(failure), is_of_mean});
+      }
+    }
+    proof.add(found);
   }
   return proof;
 }

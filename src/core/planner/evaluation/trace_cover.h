@@ -13,6 +13,9 @@
 // through the run's own sizes. The worst start counts if the run goes through a whole pass, or if
 // the sizes fall on its frames worse than chance explains.
 //
+// Beside shared fades a proof is loose. Where the worst offset counts, a sample of every offset
+// (faded_sweep.h) then takes its place if that is lower.
+//
 // All are of the layers that meet a trace, and take XOR rows for an ideal code. Where those layers
 // meet several traces, the bounds for each are added up.
 #pragma once

@@ -54,6 +54,12 @@ std::vector<double> under_fades(std::span<const double> failures, std::span<cons
 
 }  // namespace
 
+std::vector<double> failures_by_packets(const PlacedLayer& layer, double independent_loss) {
+  return under_independent_loss(
+      failures_by_heard(layer.allocation, RankOdds::of(layer.allocation.code)), independent_loss,
+      layer.slots.size());
+}
+
 ThinnedOdds::ThinnedOdds(const UsedSlots& slots, const PhoneChannel& channel,
                          const PlacedLayer& layer)
     : sources_(static_cast<std::int32_t>(layer.allocation.source_packets)),
@@ -63,8 +69,7 @@ ThinnedOdds::ThinnedOdds(const UsedSlots& slots, const PhoneChannel& channel,
       rank_(&RankOdds::of(layer.allocation.code)),
       shares_fades_(std::ranges::any_of(channel.chains, &std::optional<TwoStateChain>::has_value)) {
   if (sources_ == 0 || (channel.independent_loss == 0 && !shares_fades_)) return;
-  by_packets_ = under_independent_loss(failures_by_heard(layer.allocation, *rank_),
-                                       channel.independent_loss, layer.slots.size());
+  by_packets_ = failures_by_packets(layer, channel.independent_loss);
   if (!shares_fades_ || layer.slots.empty()) return;
   PhoneChannel fades = channel;
   fades.trace = nullptr;

@@ -13,6 +13,9 @@
 
 namespace layercast::inline planner {
 
+// A bound on the layer's failure, by how many of its packets meet nothing but this loss. It falls.
+std::vector<double> failures_by_packets(const PlacedLayer& layer, double independent_loss);
+
 // For one thread. XOR rows count as packets of an ideal code.
 class ThinnedOdds {
  public:

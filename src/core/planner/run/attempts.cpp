@@ -4,6 +4,7 @@
 #include <cmath>
 #include <utility>
 
+#include "core/planner/evaluation/trace_cover.h"
 #include "core/planner/probability/chance.h"
 #include "core/planner/run/prices.h"
 
@@ -22,6 +23,12 @@ double usual_doubt(const Policy& policy) {
 }
 
 constexpr double kMostCorrection = 8;
+
+// Its worst offset is dear to find, and the fades leave little to the luck of a schedule.
+bool has_faded_trace(const Promise& promise) {
+  const PhoneModel& phone = promise.phones.front().phone;
+  return !promise.is_mean && has_trace(phone) && has_shared_fades(phone);
+}
 
 struct Claims {
   std::vector<std::uint32_t> promises;
@@ -90,6 +97,13 @@ double luck_of_slots(const Policy& policy) {
   const Problem& problem = policy.problem();
   if (problem.is_rough()) return 10;
   return problem.is_steady() && problem.has_fades() && policy.budget < kFewSlots ? 1.06 : 1;
+}
+
+int attempts_for(const Policy& policy) {
+  if (policy.problem().is_steady()) return 5;
+  // A search for the smallest budget goes on to the next, which costs a few slots at most.
+  const bool is_dear = std::ranges::any_of(policy.problem().promises(), has_faded_trace);
+  return is_dear && policy.goal == Goal::kPromises ? 2 : 4;
 }
 
 // So that the tables would have expected these failures. Returns the most that one was lowered by.
@@ -212,7 +226,8 @@ Policy calibrated(const Policy& policy, bool screen) {
       return calibrated(*more);
     }
   }
-  const Claims binding = claims_of(*policy.tables, true);
+  Claims binding = claims_of(*policy.tables, true);
+  for (Claim& claim : binding.claims) claim.is_only_screened = has_faded_trace(*claim.promise);
   std::vector<double> failures;
   for (const Finding& finding :
        sample_failures(run, binding.claims, batches_for(run.block().slots, picks, 32)))
@@ -228,7 +243,7 @@ std::optional<CertifiedRun> certified(Policy policy, Effort effort, bool as_it_i
   constexpr double kWithinDoubt = 1.008;
   const Problem& problem = policy.problem();
   std::optional<CertifiedRun> kept;
-  int attempts = (problem.is_steady() ? 5 : 4) * (effort == Effort::kThorough ? 2 : 1);
+  int attempts = attempts_for(policy) * (effort == Effort::kThorough ? 2 : 1);
   for (bool is_first = true; attempts-- > 0; is_first = false) {
     const double ratio = is_first && as_it_is ? 0 : settle_prices(policy).ratio;
     // On a steady run's few packets the tables can be far off, and a certificate takes little.

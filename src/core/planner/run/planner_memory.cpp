@@ -1,6 +1,7 @@
 #include "core/planner/run/planner_memory.h"
 
 #include <algorithm>
+#include <string>
 
 #include "core/planner/report/prediction.h"
 #include "core/planner/run/best_bitrate.h"
@@ -42,9 +43,9 @@ Planner::Memory& Planner::Memory::without_margin() {
   });
 }
 
-const Planner::Memory::Budgets& Planner::Memory::budgets() {
+const Planner::Memory::Budgets& Planner::Memory::budgets(const OnBudget& tell) {
   return budgets_.get([&] {
-    const SmallestBudget smallest = smallest_budget(problem_, fixed_, rival_);
+    const SmallestBudget smallest = smallest_budget(problem_, fixed_, rival_, tell);
     return Budgets{smallest, peak_budget(smallest)};
   });
 }
@@ -54,7 +55,9 @@ const Planner::Memory::Search& Planner::Memory::search(const Progress& progress)
     constexpr std::string_view kTask = "planning";
     const std::uint32_t budget = given_.budget;
     progress(kTask, 0, 2);
-    Search found{budgets()};
+    Search found{budgets([&](std::uint32_t slots) {
+      progress("planning, at " + std::to_string(slots) + " slots", 0, 2);
+    })};
     progress(kTask, 1, 2);
     if (!given_.coding.packets.empty()) {
       std::tie(found.with_own_packets, found.certified) = with_own_packets(found.smallest, fixed_);

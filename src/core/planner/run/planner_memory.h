@@ -47,7 +47,7 @@ class Planner::Memory {
 
   // A hint spares these three, as long as nobody asks for them. The budgets are those that a search
   // starts from, whatever the scenario's own is.
-  const Budgets& budgets();
+  const Budgets& budgets(const OnBudget& tell = {});
   const Search& search(const Progress& progress = no_progress);
   bool keeps_promises(const Progress& progress = no_progress) {
     return search(progress).certified.has_value();

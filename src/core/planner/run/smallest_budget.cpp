@@ -95,7 +95,7 @@ Policy without_slack_promises(const Policy& policy) {
 }
 
 SmallestBudget smallest_in(const Problem& problem, SlotOrder order, bool edge_is_free,
-                           std::uint32_t rival) {
+                           std::uint32_t rival, const OnBudget& tell) {
   const Scenario& scenario = problem.scenario();
   Policy first = first_policy(problem, std::move(order));
   if (const std::optional<std::size_t> hopeless = hopeless_promise(*first.tables)) {
@@ -112,7 +112,7 @@ SmallestBudget smallest_in(const Problem& problem, SlotOrder order, bool edge_is
   if (!policy || policy->budget / kFarBehind >= rival) return {first};
   policy = without_slack_promises(*policy);
   return certified_budget(problem.has_fades() ? with_best_order(*policy, edge_is_free) : *policy, 1,
-                          rival);
+                          rival, tell);
 }
 
 // What fails with many times the tables' estimate fails for a reason that slots do not cure.
@@ -180,12 +180,14 @@ Policy first_policy(const Problem& problem, SlotOrder order) {
   return policy;
 }
 
-SmallestBudget certified_budget(const Policy& policy, std::uint32_t least, std::uint32_t rival) {
+SmallestBudget certified_budget(const Policy& policy, std::uint32_t least, std::uint32_t rival,
+                                const OnBudget& tell) {
   const Problem& problem = policy.problem();
   const std::uint32_t most = most_to_try(policy, least);
   while (least <= most && least < rival) {
     SmallestBudget found{policy};
     const auto is_enough = [&](std::uint32_t budget) {
+      if (tell) tell(budget);
       std::optional<CertifiedRun> run = certified(policy.at_budget(budget), Effort::kUsual);
       if (run) found = {run->policy(), run};
       return run.has_value();
@@ -215,7 +217,7 @@ SmallestBudget certified_budget(const Policy& policy, std::uint32_t least, std::
 }
 
 SmallestBudget smallest_budget(const Problem& problem, const FixedSpread& fixed,
-                               std::uint32_t rival) {
+                               std::uint32_t rival, const OnBudget& tell) {
   const SlotOrder widest{{widest_spread_ms(problem, fixed), fixed.edge_percent.value_or(0)},
                          Profile::even(problem.layers())};
   // The longest spread needs least, but where its slots fall in step with the losses.
@@ -229,7 +231,7 @@ SmallestBudget smallest_budget(const Problem& problem, const FixedSpread& fixed,
   std::optional<SmallestBudget> best;
   for (const SlotOrder& order : orders) {
     if (best) rival = std::min(rival, best->slots().value_or(~0U));
-    SmallestBudget tried = smallest_in(problem, order, !fixed.edge_percent, rival);
+    SmallestBudget tried = smallest_in(problem, order, !fixed.edge_percent, rival, tell);
     if (!best || tried.slots().value_or(~0U) < rival) best = std::move(tried);
   }
   return *std::move(best);

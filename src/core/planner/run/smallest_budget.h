@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <optional>
 
 #include "core/planner/run/attempts.h"
@@ -29,9 +30,12 @@ struct SmallestBudget {
   std::optional<CertifiedRun> certified;
 };
 
+// Told of each budget before it is certified.
+using OnBudget = std::function<void(std::uint32_t)>;
+
 // For the mean over the run. With the spread that needs least, if none is fixed.
 SmallestBudget smallest_budget(const Problem& problem, const FixedSpread& fixed,
-                               std::uint32_t rival = ~0U);
+                               std::uint32_t rival = ~0U, const OnBudget& tell = {});
 
 // The fewest slots by tables that samples have corrected. With `screen`, it takes in every promise
 // that binds there.
@@ -40,7 +44,7 @@ std::optional<Policy> estimated_budget(const Policy& start, bool screen);
 // In the policy's own order of slots, from `least` on. The next few budgets are certified too.
 // It may give up at `rival`, from which on no budget is of interest.
 SmallestBudget certified_budget(const Policy& policy, std::uint32_t least = 1,
-                                std::uint32_t rival = ~0U);
+                                std::uint32_t rival = ~0U, const OnBudget& tell = {});
 
 // A start for another problem with as many layers, in this order of slots.
 Policy first_policy(const Problem& problem, SlotOrder order);

@@ -84,6 +84,26 @@ TEST(Certifier, BoundsEveryOffsetOfATraceClosely) {
   }
 }
 
+TEST(Certifier, BoundsEveryOffsetCloselyUnderHeavySharedFades) {
+  for (std::uint64_t seed = 0; seed < 8; ++seed) {
+    Random random(Stream::kLayerSizes, {seed});
+    std::vector<std::uint8_t> lost(seed < 4 ? 400 : 40);
+    for (std::size_t packet = 0; packet < lost.size(); ++packet)
+      lost[packet] = packet % 40 < 8 || random.below(8) == 0;
+    LossModel loss = replay_of(lost, 25);
+    loss.group_fades = {0.4, 60};
+    if (seed % 2 == 1) loss.extra = {0.1, 0.1};
+    const OneLayer block({20, 130, {.field = seed % 4 < 2 ? Field::kBinary : LayerCode().field}},
+                         loss, AirWindows{500, 400});
+    double worst = 0;
+    for (double offset_ms = 0.013; offset_ms < 1000; offset_ms += 2.3)
+      worst = std::max(worst, failure_at(block, offset_ms));
+    const double bound = block.bound(worst);
+    EXPECT_GE(bound, worst) << seed;
+    EXPECT_LE(bound, 1.5 * worst) << seed;
+  }
+}
+
 // Only within a hundredth of a packet do all four of these slots meet a loss in every frame.
 TEST(Certifier, FindsANarrowOffsetThatAStrayLossHides) {
   for (const std::size_t packets : {12'000, 120'000, 1'200'000}) {
