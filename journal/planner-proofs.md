@@ -69,9 +69,8 @@ at 5% to 10% of the slots. These are measured-venue's smallest budgets under fad
 | 5% | 600, which go through the trace | 292 | 382 | 382 |
 | 40% | 600 | 693 | | No answer in 107 s of CPU |
 
-The last two rows are the open cost of this fix. A short run on a trace of independent losses under fades of 40% also took 36% more
-than a model of it. Taking the packets that the trace leaves to lie as close together as they can would be far tighter, but we have no
-proof that it is the worst case. A sample for each offset would be sound, and was not built.
+The last two rows were a bug of this fix, which a sample for each offset has cured:
+[J41](bugs/J41-trace-under-shared-fades.md).
 
 A proof for every segment and spot is dear. 300 spots and 600 different segments took 466 s of CPU, for 33 s before. A
 first look that dismisses mild stretches, and placing each segment once, brought that to 108 s.
