@@ -16,7 +16,7 @@ The label had one copy and no checksum, so damage looked like another owner or a
 
 The label has a checksum and a second copy. A sound one is checked for owner and format, and the other is written again
 from it. With no sound one the node still refuses, since the data could be another node's, and says how to go on. A
-ledger whose format looks newer, under a label that is not, counts as damaged and is salvaged.
+ledger whose format looks newer, under a label that is not and over our own tables, counts as damaged and is salvaged.
 
 ## Cost
 
@@ -25,5 +25,5 @@ Data directories are format 4. A label of an earlier release is unprotected unti
 ## Test
 
 `tests/bugs`, case S14. `DataDirectory.AFlippedBitInALabelIsMendedAndLetsNoOtherNodeIn`.
-`LedgerTest.ADamagedFormatNumberCostsNoRecord` replaces a test that demanded the refusal, which
-`DataDirectory.IsRefusedInANewerFormat` still demands of the label.
+`LedgerTest.ADamagedFormatNumberCostsNoRecord`. The first fix also salvaged a ledger with other tables, and dropped
+`LedgerTest.RefusesANewerFormatAndLeavesItAlone`. A tester objected, and both the refusal and that test are back.

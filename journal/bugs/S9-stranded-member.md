@@ -17,7 +17,7 @@ confirmed plan again.
 
 A stranded member first copies its etcd to its ledger, with reads that need no leader. It waits for its disk for as long
 as that takes, since no rebuild can go on without that disk anyway. Only an etcd that leaves three requests unanswered
-is given up without a copy.
+is given up without a copy. (That reason is false of a full disk: see [B21](B21-full-disk-holds-up-rebuild.md).)
 
 Every answer of the store also carries its generation. When that changes, a tower proposes all plans that it holds
 again, those that its disk has yet to take too. A tower with nothing to commit asks once a second. This narrows the loss

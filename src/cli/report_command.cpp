@@ -74,7 +74,7 @@ class ReportCommand : public Command {
     StoreClient store(cluster.layout(), cluster.keys_of(kOperator));
     nlohmann::ordered_json runs = nlohmann::ordered_json::array();
     std::vector<Row> rows{{"Run", "Started", "Name", "Collected", "Segments", "Plans", "Phones"}};
-    for (const KeptRun& run : fetchable(store.runs(patience()))) {
+    for (const KeptRun& run : runs_to_fetch(store, cluster, patience())) {
       const std::optional<RunSettings> settings = store.settings_of(run, patience());
       if (!settings) continue;
       const Scenario& scenario = settings->scenario;
@@ -101,7 +101,7 @@ class ReportCommand : public Command {
 
   RunDirectory begin_copy(const ClusterDirectory& cluster) const {
     StoreClient store(cluster.layout(), cluster.keys_of(kOperator));
-    std::vector<KeptRun> runs = fetchable(store.runs(patience()));
+    std::vector<KeptRun> runs = runs_to_fetch(store, cluster, patience());
     if (run_) {
       std::erase_if(runs, [this](const KeptRun& run) { return !names_run(*run_, run.id); });
     }
@@ -112,6 +112,9 @@ class ReportCommand : public Command {
                           : directory_->string() + " holds no run, and nor does the cluster");
     }
     announce(fmt::format("Fetching run {:016x} into {}.", settings->id, directory_->string()));
+    if (has_expired(runs.back())) {
+      announce("The collectors have erased its reports, since another directory has had them all.");
+    }
     return RunDirectory::create(*directory_, *settings);
   }
 

@@ -48,7 +48,7 @@ void Archive::open_store(std::optional<Inventory>& found, bool was_open) {
     unwritable_ = failure;
     store_.reset();
     try {
-      if (!was_open) check_log(file_);
+      if (!was_open) check_log_for_tears(file_);
       auto store = std::make_unique<ReportStore>(file_, ReportStore::Access::kReadAlone);
       if (!was_open) {
         store->verify();

@@ -74,6 +74,21 @@ void Retention::hear(std::string_view message) {
   });
 }
 
+std::set<RunId> ask_expired(Loop& loop, Network& network, const Layout& layout, Duration limit) {
+  std::set<RunId> expired;
+  std::set<std::uint32_t> heard;
+  std::vector<std::unique_ptr<Link>> links;
+  for (const Node& node : layout.with_role(RoleKind::kCollector)) {
+    const auto received = [&, index = node.index](std::string_view message) {
+      expired.merge(runs_in(message));
+      heard.insert(index);
+    };
+    links.push_back(network.dial(node, kService, {.received = received}));
+  }
+  loop.run_until([&] { return heard.size() > kCollectors / 2; }, limit);
+  return expired;
+}
+
 void announce_expired(Loop& loop, Network& network, const Layout& layout,
                       std::span<const RunId> runs, Duration limit) {
   const std::set<RunId> news(runs.begin(), runs.end());

@@ -35,6 +35,10 @@ class Retention {
   Subscription service_;
 };
 
+// The runs that have expired for any collector. It runs the loop until two have answered, or
+// `limit` has passed.
+std::set<RunId> ask_expired(Loop& loop, Network& network, const Layout& layout, Duration limit);
+
 // Lets the collectors erase these runs. It runs the loop until one has taken note, or `limit` has
 // passed.
 void announce_expired(Loop& loop, Network& network, const Layout& layout,

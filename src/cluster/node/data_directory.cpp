@@ -5,6 +5,7 @@
 #include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 #include <sys/file.h>
+#include <unistd.h>
 
 #include <array>
 #include <nlohmann/json.hpp>
@@ -20,6 +21,9 @@ using Json = nlohmann::json;
 constexpr unsigned kFormat = 4;
 // The first is the one that earlier releases read.
 constexpr std::array kLabelFiles{"node.json", "node-copy.json"};
+// Stands in for labels that were refused, so that a directory is still a node's once they are
+// deleted.
+constexpr const char* kDamagedLabelFile = "node.json.damaged";
 
 // What a role would replace or delete as its own, though it may be a user's or a stored run's.
 constexpr std::array kContestedNames{"etcd",      "etcd.old", "generation",
@@ -60,6 +64,22 @@ void check_owner(const std::string& directory, const Json& label, const Json& ow
   }
 }
 
+// A node with a full disk may hold the last copy of something, so it must start. A label fits into
+// the sector that the old one has, and one that is lacking can wait if the other is there.
+void write_label(const Path& file, const std::string& text, bool has_sound_label) {
+  try {
+    write_file(file, text);
+  } catch (const MachineFailure& failure) {
+    if (has_sound_label && !exists(file)) return spdlog::warn("{}", failure.what());
+    const Descriptor old(open(file.c_str(), O_WRONLY | O_CLOEXEC));
+    const auto size = std::ssize(text);
+    if (!old || pwrite(old.get(), text.data(), text.size(), 0) != size ||
+        ftruncate(old.get(), size) != 0 || fsync(old.get()) != 0) {
+      throw;
+    }
+  }
+}
+
 // One sound label is enough to tell the owner. Without any, the data could be anybody's.
 void check_and_mend_labels(const Path& directory, const Json& own) {
   std::vector<Path> outdated;
@@ -77,14 +97,16 @@ void check_and_mend_labels(const Path& directory, const Json& own) {
     if (label != std::optional(own)) outdated.push_back(file);
   }
   if (damaged && !checked) {
+    write_file(directory / kDamagedLabelFile, read_file(*damaged));
     throw BadInput(fmt::format(
         "{} is damaged, and has no sound copy. If the directory is this node's, delete {}",
         damaged->string(), fmt::join(kLabelFiles, " and ")));
   }
-  if (!checked) refuse_foreign_files(directory);
+  if (!checked && !exists(directory / kDamagedLabelFile)) refuse_foreign_files(directory);
   if (damaged) spdlog::error("{} is damaged: writing it again from its copy", damaged->string());
   // The roles upgrade what they find, after which an older release must keep out.
-  for (const Path& file : outdated) write_file(file, own.dump() + "\n");
+  for (const Path& file : outdated) write_label(file, own.dump() + "\n", checked);
+  if (!outdated.empty()) remove(directory / kDamagedLabelFile);
 }
 
 }  // namespace

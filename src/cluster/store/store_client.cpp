@@ -161,9 +161,7 @@ std::vector<KeptRun> StoreClient::runs(Duration limit) {
   }
   for (KeptRun& run : runs) {
     const auto place = std::ranges::find(whole, run.id);
-    if (place == whole.end()) continue;
-    run.collected = true;
-    run.whole_since = whole.end() - place - 1;
+    if (place != whole.end()) run.whole_since = whole.end() - place - 1;
   }
   return runs;
 }

@@ -80,7 +80,8 @@ class StoreClient {
   void note_copied(const KeptRun& run, Duration limit);
   // It holds only for as long as the run has no more than `run.plans`.
   void note_collected(const KeptRun& run, Duration limit);
-  // Puts the run at the end of whole_runs(), unless it is there already.
+  // Puts the run at the end of whole_runs(), unless it is there already. That does not make it
+  // collected, since plans may yet come back from a disk.
   void note_whole(RunId run, Duration limit);
   // Every run that a directory has had whole, deleted or not, in that order. Never stale.
   std::vector<RunId> whole_runs(Duration limit);

@@ -14,6 +14,7 @@ namespace {
 
 // Of the slots that were sent, the operator is told of so many ranges.
 constexpr std::size_t kRangesTold = 64;
+constexpr Duration kPauseAfterSetback = std::chrono::seconds(1);
 
 // The upper bound, which the hosts' blocks follow too. Hosts begin no block in more doubt than a
 // quarter of the lead, so one slow answer about the time cannot make a tower send far too early.
@@ -74,6 +75,10 @@ Airing Transmitter::airing() const {
   return {progress_.sent, progress_.next_slot, why.empty() ? "was down or held up" : why};
 }
 
+std::string Transmitter::obstacle() const {
+  return progress_.setbacks.empty() ? "" : progress_.setbacks.begin()->second.trouble;
+}
+
 bool Transmitter::primed() const {
   return !progress_.waiting.empty() ||
          (run_.fixed() && progress_.next_slot == run_.fixed()->schedule.end());
@@ -121,16 +126,18 @@ std::optional<SlotNumber> Transmitter::most_urgent(SlotNumber due_end, Instant n
 // Within one block, slots are on air in their order. It gives up those that can never be sent.
 std::optional<SlotNumber> Transmitter::first_to_send(Range block, Instant now) {
   const FeedSchedule& schedule = run_.fixed()->schedule;
-  const bool planned = handlers_.find_plan(schedule.segment_of(block.begin)) != nullptr;
+  const std::uint32_t segment = schedule.segment_of(block.begin);
+  const bool planned = handlers_.find_plan(segment) != nullptr;
+  const bool set_back = progress_.setbacks.contains(segment);
   for (SlotNumber slot = block.begin; slot < block.end;) {
     const Range slots = schedule.bundle_of(slot);
     const auto encoded = progress_.waiting.lower_bound(slot);
     if (schedule.air_time(slot) <= run_.clock()->at_most(now)) {
-      give_up(slots, planned ? late_ : unplanned_);
-    } else if (encoded == progress_.waiting.end()) {
+      give_up(slots, planned && !set_back ? late_ : unplanned_);
+    } else if (set_back || encoded == progress_.waiting.end()) {
       break;
     } else if (encoded->first != slot || !planned) {
-      // Segments are encoded in order, so this one never will be.
+      // Segments are first tried in order, so this one never will be.
       give_up(slots, unplanned_);
     } else {
       return slot;
@@ -173,8 +180,8 @@ void Transmitter::give_up(Range slots, Counter& counter) {
   if (!why.empty()) return;  // What began a gap is its cause.
   if (handlers_.find_plan(segment) == nullptr) {
     why = handlers_.why_no_plan(segment);
-  } else if (!progress_.trouble.empty()) {
-    why = "cannot encode: " + progress_.trouble;
+  } else if (progress_.setbacks.contains(segment)) {
+    why = "cannot encode: " + progress_.setbacks.at(segment).trouble;
   } else if (progress_.pace.is_slow(run_.fixed()->schedule)) {
     why = "cannot encode as fast as segments go on air";
   }
@@ -186,6 +193,8 @@ void Transmitter::encode_ahead() {
   if (encoding_) return;
 
   const FeedSchedule& schedule = run_.fixed()->schedule;
+  auto& setbacks = progress_.setbacks;
+  setbacks.erase(setbacks.begin(), setbacks.lower_bound(schedule.segment_of(progress_.next_slot)));
   const Instant now = BootClock::now();
   const Duration horizon = schedule.lead() + schedule.timeline().frame_length() + kBeat;
   const std::uint32_t last =
@@ -200,6 +209,10 @@ void Transmitter::encode_ahead() {
     if (const Plan* plan = handlers_.find_plan(segment)) return encode(*plan);
   }
   progress_.pace.caught_up();
+  for (const auto& [segment, setback] : setbacks) {
+    const Plan* plan = handlers_.find_plan(segment);
+    if (plan != nullptr && setback.next_try <= now) return encode(*plan);
+  }
 }
 
 void Transmitter::encode(const Plan& plan) {
@@ -208,26 +221,36 @@ void Transmitter::encode(const Plan& plan) {
     std::string trouble;
   };
   const auto result = std::make_shared<Result>();
-  const auto job = [this, fixed = run_.fixed(), plan, result] {
+  const auto job = [fixed = run_.fixed(), plan, result] {
     try {
       result->bundles = encode_bundles(*fixed, plan);
     } catch (const Error& error) {
-      spdlog::error("segment {} stays off air: {}", plan.segment, error.what());
-      wrong_sources_.Increment();
       result->trouble = error.what();
     }
   };
   encoding_ = true;
-  progress_.next_to_encode = plan.segment + 1;
-  worker_.submit(job, [this, fixed = run_.fixed(), result, began = BootClock::now()] {
-    encoding_ = false;
-    if (fixed == run_.fixed()) {
-      progress_.pace.took(BootClock::now() - began);
-      progress_.waiting.merge(result->bundles);
-      progress_.trouble = result->trouble;
-    }
-    handlers_.encoded();
-  });
+  progress_.next_to_encode = std::max(progress_.next_to_encode, plan.segment + 1);
+  worker_.submit(
+      job, [this, fixed = run_.fixed(), segment = plan.segment, result, began = BootClock::now()] {
+        encoding_ = false;
+        if (fixed == run_.fixed()) {
+          progress_.pace.took(BootClock::now() - began);
+          progress_.waiting.merge(result->bundles);
+          if (result->trouble.empty()) {
+            progress_.setbacks.erase(segment);
+          } else {
+            note_setback(segment, result->trouble);
+          }
+        }
+        handlers_.encoded();
+      });
+}
+
+void Transmitter::note_setback(std::uint32_t segment, const std::string& trouble) {
+  const Setback setback{trouble, BootClock::now() + kPauseAfterSetback};
+  if (!progress_.setbacks.insert_or_assign(segment, setback).second) return;
+  spdlog::error("segment {} stays off air unless this is put right in time: {}", segment, trouble);
+  wrong_sources_.Increment();
 }
 
 }  // namespace layercast::inline tower

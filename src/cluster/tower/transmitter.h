@@ -45,11 +45,17 @@ class Transmitter {
   // The first segment that is still to be sent is encoded, or none is left.
   bool primed() const;
   // Why a segment could not be encoded. Empty if nothing is wrong.
-  const std::string& obstacle() const { return progress_.trouble; }
+  std::string obstacle() const;
 
  private:
   // Serialized bundles, by their first slot.
   using Bundles = std::map<SlotNumber, std::string>;
+
+  // A segment that could not be encoded. It is tried again until its slots are given up.
+  struct Setback {
+    std::string trouble;
+    Instant next_try;
+  };
 
   struct Progress {
     bool started = false;
@@ -62,7 +68,7 @@ class Transmitter {
     std::string hindrance;
     // A tower that is behind sends no bundle before this.
     Instant paced_until;
-    std::string trouble;
+    std::map<std::uint32_t, Setback> setbacks;
   };
 
   std::optional<Duration> send_due_bundles();
@@ -73,6 +79,7 @@ class Transmitter {
   void give_up(Range slots, Counter& counter);
   void encode_ahead();
   void encode(const Plan& plan);
+  void note_setback(std::uint32_t segment, const std::string& trouble);
 
   const KnownRun& run_;
   FeedServer& server_;

@@ -116,6 +116,14 @@ bool is_stamped_database(const Path& file) {
   }
 }
 
+bool has_other_tables(const Path& file, const char* tables) {
+  try {
+    return !has_tables(connect_to_read(file), tables);
+  } catch (const SQLite::Exception&) {
+    return false;
+  }
+}
+
 Database::Database(Path file, const Schema& schema, Access access) : file_(std::move(file)) {
   try {
     try {

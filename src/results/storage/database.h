@@ -21,6 +21,8 @@ namespace layercast::inline results {
 void stamp_database(const Path& file);
 // False too if the file cannot be read.
 bool is_stamped_database(const Path& file);
+// Whether the file's list of tables can be read, and lacks some of these.
+bool has_other_tables(const Path& file, const char* tables);
 
 class Database {
  public:

@@ -85,12 +85,23 @@ class Log {
   // A crash can tear only the last transaction. One that another follows had been synced.
   bool has_synced_commit_from(std::uint64_t first) const {
     for (std::uint64_t frame = first; frame + 1 < frames(); ++frame) {
-      if (big_endian(field(frame, 4, 4)) != 0 && is_current(frame + 1)) return true;
+      if (is_commit(frame) && is_current(frame + 1)) return true;
     }
     return false;
   }
 
+  // A process that is killed leaves neither a commit behind the break, nor a hole behind a commit.
+  bool is_torn_at(std::uint64_t first) const {
+    for (std::uint64_t frame = first + 1; frame < frames(); ++frame) {
+      if (is_commit(frame) && is_current(frame)) return true;
+    }
+    return first + 1 < frames() && is_commit(first) && is_current(first) &&
+           page_number(first + 1) == 0;
+  }
+
  private:
+  bool is_commit(std::uint64_t frame) const { return big_endian(field(frame, 4, 4)) != 0; }
+
   using Checksum = std::array<std::uint32_t, 2>;
 
   static void add(Checksum& sum, std::string_view bytes) {
@@ -113,8 +124,11 @@ class Log {
   std::string current_salt() const {
     Checksum sum{};
     add(sum, std::string_view(header_).substr(0, 24));
-    const bool has_header = header_[0] != 0 && equals(sum, header_.substr(24));
-    return has_header ? header_.substr(16, 8) : salt(0);
+    if (header_[0] != 0 && equals(sum, header_.substr(24))) return header_.substr(16, 8);
+    // The block that held the header may have taken the first frame with it.
+    std::uint64_t frame = 0;
+    while (frame + 1 < frames() && big_endian(salt(frame)) == 0) ++frame;
+    return salt(frame);
   }
 
   RawFile file_;
@@ -253,19 +267,24 @@ class Scavenger {
   std::map<std::uint64_t, std::uint64_t> latest_frames_;  // By the page's number.
 };
 
-}  // namespace
-
-void check_log(const Path& database) {
+void refuse_broken_log(const Path& database, bool tears_too) {
   const auto break_in_log = [&]() -> std::optional<std::uint64_t> {
     const Log log(database);
     const std::uint64_t end = log.sound_frames();
-    return log.has_synced_commit_from(end) ? std::optional(end) : std::nullopt;
+    const bool is_broken = log.has_synced_commit_from(end) || (tears_too && log.is_torn_at(end));
+    return is_broken ? std::optional(end) : std::nullopt;
   };
   // A process that is writing can overtake one look, but then the next finds another end.
   if (const auto end = break_in_log(); end && end == break_in_log()) {
     throw DamagedFile("cannot use " + database.string() + ": its log is damaged");
   }
 }
+
+}  // namespace
+
+void check_log(const Path& database) { refuse_broken_log(database, /*tears_too=*/false); }
+
+void check_log_for_tears(const Path& database) { refuse_broken_log(database, /*tears_too=*/true); }
 
 void scavenge(const Path& database, const std::function<void(const RawRecord&)>& found) {
   Scavenger(database, found).search();

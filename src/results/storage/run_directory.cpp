@@ -34,6 +34,8 @@ constexpr const char* kNodesDirectory = "nodes";
 // Their stamp says that the run's JSON files were written with checksums, as those of 0.2.0 were
 // not. So a file that has lost its checksum cannot pass for one of that release.
 constexpr std::array kDatabases{kOutcomesFile, kPlansFile};
+// SQLite takes all of these for a database's own.
+constexpr std::array kDatabaseSuffixes{"-journal", "-wal", "-shm", ""};
 constexpr unsigned kFormat = 1;
 
 BadInput taken(const Path& path) {
@@ -102,9 +104,12 @@ void RunDirectory::refuse_if_taken(const Path& path) {
   if (fs::exists(path, ignored) && !fs::is_directory(path, ignored)) {
     throw BadInput(path.string() + " is not a directory");
   }
-  const auto has = [&](const char* name) { return fs::exists(path / name, ignored); };
+  const auto has = [&](const std::string& name) { return fs::exists(path / name, ignored); };
+  const auto has_part = [&](const std::string& name) {
+    return std::ranges::any_of(kDatabaseSuffixes, [&](const char* end) { return has(name + end); });
+  };
   const std::array others{kSettingsFile, kLogFile, kPageFile, kWriteOffsFile, kNodesDirectory};
-  if ((!has(kDraftSettingsFile) && std::ranges::any_of(kDatabases, has)) ||
+  if ((!has(kDraftSettingsFile) && std::ranges::any_of(kDatabases, has_part)) ||
       std::ranges::any_of(others, has)) {
     throw taken(path);
   }
@@ -120,7 +125,7 @@ RunDirectory RunDirectory::create(const Path& path, const RunSettings& settings)
   // fails leaves the directory free.
   for (const std::string name : kDatabases) {
     std::error_code absent;
-    for (const char* suffix : {"-wal", "-shm", ""}) fs::remove(path / (name + suffix), absent);
+    for (const char* suffix : kDatabaseSuffixes) fs::remove(path / (name + suffix), absent);
   }
   write_file(path / kDraftSettingsFile, with_checksum(serialize(settings), settings.id));
   for (const char* name : kDatabases) stamp_database(path / name);

@@ -41,7 +41,11 @@ TEST_F(DataDirectory, IsRefusedToAnotherNodeOrCluster) {
 TEST_F(DataDirectory, IsRefusedInANewerFormat) {
   make_directory(path);
   write_file(path / "node.json", R"({"format": 5})");
-  EXPECT_THAT([&] { claim(cluster, "host-1"); }, ThrowsMessage<BadInput>(HasSubstr("newer")));
+  write_file(path / "ledger.db", "a newer ledger");
+  EXPECT_THAT([&] { claim(cluster, "store-1"); }, ThrowsMessage<BadInput>(HasSubstr("newer")));
+  EXPECT_EQ(read_file(path / "node.json"), R"({"format": 5})");
+  EXPECT_EQ(read_file(path / "ledger.db"), "a newer ledger");
+  EXPECT_EQ(std::distance(std::filesystem::directory_iterator(path), {}), 2);
 }
 
 TEST_F(DataDirectory, AFlippedBitInALabelIsMendedAndLetsNoOtherNodeIn) {
@@ -63,6 +67,15 @@ TEST_F(DataDirectory, IsRefusedIfNoLabelCanTellItsOwner) {
   claim(cluster, "host-1");
   for (const char* name : {"node.json", "node-copy.json"}) write_file(path / name, "scribble");
   EXPECT_THAT([&] { claim(cluster, "host-1"); }, ThrowsMessage<BadInput>(HasSubstr("damaged")));
+}
+
+TEST_F(DataDirectory, KeepsItsFilesOnceItsDamagedLabelsAreDeletedAsAdvised) {
+  claim(cluster, "tower-1");
+  for (const char* name : {"node.json", "node-copy.json", "run.json"}) write_file(path / name, "?");
+  EXPECT_THAT([&] { claim(cluster, "tower-1"); }, ThrowsMessage<BadInput>(HasSubstr("delete")));
+  for (const char* name : {"node.json", "node-copy.json"}) remove(path / name);
+  EXPECT_TRUE(claim(cluster, "tower-1"));
+  EXPECT_EQ(read_file(path / "run.json"), "?");
 }
 
 TEST_F(DataDirectory, IsRefusedIfItHasNoLabelAndFilesThatTheNodeWouldDelete) {

@@ -120,6 +120,17 @@ TEST_F(StoreClientTest, ACopyOfItsPlansDoesNotMakeARunCollected) {
   EXPECT_EQ(runs()[0].copied_plans, 1);
 }
 
+TEST_F(StoreClientTest, ARunThatWasWholeIsNotCollectedOnceMorePlansTurnUp) {
+  begin_run(settings_of(1));
+  store.await([&] {
+    client.note_collected(client.runs(kPatience).front(), kPatience);
+    client.note_whole(1, kPatience);
+  });
+  EXPECT_TRUE(runs()[0].collected);
+  store.gateway(0).transact({.puts = {{plans_prefix(1) + "0000000000", "from a disk"}}});
+  EXPECT_FALSE(runs()[0].collected);
+}
+
 TEST_F(StoreClientTest, WholeRunsKeepTheOrderOfTheirNotesWhateverTheClocksSay) {
   for (const RunId id : {1, 2, 3}) begin_run(settings_of(id));
   const auto note_whole = [&](RunId id) { store.await([&] { client.note_whole(id, kPatience); }); };

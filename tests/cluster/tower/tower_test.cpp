@@ -434,6 +434,21 @@ TEST_F(Towers, ProposeNoPlanFromABadCopyOfAFileAndTakeItUpOnceItIsRight) {
   EXPECT_EQ(count("tower_plans_committed_total"), 5);
 }
 
+TEST_F(Towers, EncodeASegmentAgainOnceItsFileIsRight) {
+  use_files(5);
+  begin_run();
+  start("tower-1");
+  wait_until_ready();
+  nodes.erase("tower-1");
+  write_file(cluster.root / "0-1", std::string(400, '\0'));
+  start("tower-1");
+  ASSERT_TRUE(wait([&] { return count("tower_segments_refused_total") == 1; }));
+  EXPECT_THAT(status().obstacle, testing::HasSubstr("0-1"));
+
+  write_file(cluster.root / "0-1", std::string(400, 'v'));
+  wait_until_ready();
+}
+
 TEST_F(Towers, GiveTheirPlansBackToAStoreThatWasRebuiltWithoutThem) {
   begin_run();
   start("tower-1");

@@ -73,6 +73,15 @@ TEST(RunDirectory, AStartThatWasCutShortLeavesThePathFree) {
   EXPECT_THROW(RunDirectory::create(path, two_hosts()), BadInput);
 }
 
+TEST(RunDirectory, LeavesFilesAloneThatSQLiteWouldTakeForItsOwn) {
+  for (const char* name : {"plans.db-wal", "outcomes.db-shm", "outcomes.db-journal"}) {
+    const TemporaryDirectory directory;
+    write_file(directory / name, "a user's");
+    EXPECT_THROW(RunDirectory::create(directory.path(), two_hosts()), BadInput);
+    EXPECT_EQ(read_file(directory / name), "a user's");
+  }
+}
+
 TEST(RunDirectory, WriteOffsThatComeAtOnceAreAllKept) {
   StoredRun stored;
   const Path path = stored.directory().path();

@@ -103,11 +103,18 @@ std::optional<std::string> note_copy(const RunDirectory& run, const Copy& copy,
     return kept_since(run, "the store holds more of its plans");
   }
 
-  const bool is_over = found->reaches_the_end || !is_stored || stored->id != runs.back().id;
+  // A store that merely lacks the run may get it back from a disk, with plans and still on air.
+  const bool is_deleted =
+      !is_stored && std::ranges::count(store.deletions(kDeclaring), id, &Deletion::id) > 0;
+  const bool has_plans = is_stored || is_deleted || copy.plans == run.settings().scenario.segments;
+  const bool is_over = found->reaches_the_end || is_deleted || (is_stored && id != runs.back().id);
   const bool has_all = is_over && copy.of_all_collectors;
-  if ((copy.whole && found->hosts_owing.empty()) ||
-      (has_all && !found->hosts_owing.empty() &&
-       std::ranges::includes(run.written_off(), found->hosts_owing))) {
+  // A write-off also gives up the towers' last records.
+  const std::set<std::uint32_t> written_off = run.written_off();
+  const bool is_given_up =
+      has_all && !written_off.empty() && std::ranges::includes(written_off, found->hosts_owing);
+  if (has_plans && ((copy.whole && found->hosts_owing.empty()) || is_given_up)) {
+    if (is_stored) store.note_collected(*stored, kDeclaring);
     store.note_whole(id, kDeclaring);
     let_collectors_forget(expired(store.whole_runs(kDeclaring)), cluster);
   } else if (!is_stored) {
@@ -267,6 +274,20 @@ void Collection::await_plans(Instant end, const StopRequest& stop) {
     again = settle() && !store_answered_ && (BootClock::now() < end || uncopied_.count() < lacking);
   }
   store_.cancel();
+}
+
+std::vector<KeptRun> runs_to_fetch(StoreClient& store, const ClusterDirectory& cluster,
+                                   Duration limit) {
+  std::vector<KeptRun> runs = store.runs(limit);
+  Loop loop;
+  Network network(loop, cluster.keys_of(kOperator));
+  // A store that was restored from a backup has forgotten what it let the collectors erase.
+  const std::set<RunId> erased =
+      ask_expired(loop, network, cluster.layout(), std::min(limit, kLinkTimeout));
+  for (KeptRun& run : runs) {
+    if (erased.contains(run.id)) run.whole_since = kWholeRunsKept;
+  }
+  return fetchable(std::move(runs));
 }
 
 Copy fetch(RunDirectory& run, const ClusterDirectory& cluster, Duration limit,

@@ -60,6 +60,10 @@ class Collection {
   Subscription beat_;
 };
 
+// The store's fetchable runs, of which those have expired too that the collectors say so of.
+std::vector<KeptRun> runs_to_fetch(StoreClient& store, const ClusterDirectory& cluster,
+                                   Duration limit);
+
 // Brings a run's directory up to date with the cluster.
 Copy fetch(RunDirectory& run, const ClusterDirectory& cluster, Duration limit,
            const Progress& progress);

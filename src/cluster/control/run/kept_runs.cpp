@@ -9,11 +9,8 @@
 #include "core/scenario/wording.h"
 
 namespace layercast::inline control {
-namespace {
 
 bool has_expired(const KeptRun& run) { return run.whole_since >= kWholeRunsKept; }
-
-}  // namespace
 
 std::vector<RunId> expired(std::vector<RunId> whole) {
   whole.resize(whole.size() - std::min(whole.size(), kWholeRunsKept));
@@ -21,7 +18,7 @@ std::vector<RunId> expired(std::vector<RunId> whole) {
 }
 
 std::vector<KeptRun> fetchable(std::vector<KeptRun> runs) {
-  std::erase_if(runs, has_expired);
+  std::erase_if(runs, [](const KeptRun& run) { return run.collected && has_expired(run); });
   return runs;
 }
 

@@ -18,10 +18,12 @@ inline constexpr std::size_t kWholeRunsKept = 4;
 // make that about 2 s longer.
 inline constexpr std::uint64_t kMostEarlierPlans = 5000;
 
+bool has_expired(const KeptRun& run);
+
 // Of the store's list of whole runs, those whose reports the collectors may erase.
 std::vector<RunId> expired(std::vector<RunId> whole);
 
-// Without those that have expired.
+// Without those that have expired, unless the store has plans of them that nobody has fetched.
 std::vector<KeptRun> fetchable(std::vector<KeptRun> runs);
 
 // Those that are to go when another run starts: the ones that are not fetchable, and as many more

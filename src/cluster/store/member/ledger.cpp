@@ -57,13 +57,14 @@ Ledger::Ledger(const Path& file) {
   } catch (const DamagedFile& damage) {
     start_anew(damage);
   } catch (const BadInput& newer_format) {
+    if (has_other_tables(file, kSchema.tables)) throw;
     start_anew(newer_format);
   }
   if (generation() == 0 && exists(set_aside_place(file))) salvage(set_aside_place(file));
 }
 
 void Ledger::open(const Path& file) {
-  check_log(file);
+  check_log_for_tears(file);
   database_ = std::make_unique<Database>(file, kSchema, true);
   database_->check_structure();
   generation();

@@ -13,8 +13,9 @@ namespace layercast::inline store {
 // and changes are synced before they return. They throw MachineFailure if the disk fails.
 class Ledger {
  public:
-  // Checks every record. A damaged file is set aside, and its sound records are kept. A newer
-  // format counts as damage, since the data directory's label keeps a newer release's files out.
+  // Checks every record. A damaged file is set aside, and its sound records are kept. Throws
+  // BadInput for a newer format with other tables. Over our own tables its number counts as
+  // damaged, since the data directory's label keeps a newer release's files out.
   explicit Ledger(const Path& file);
 
   // The last generation that it has equalled, or 0.

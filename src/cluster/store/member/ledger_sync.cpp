@@ -49,6 +49,17 @@ bool LedgerSync::rescue() {
   return compare();
 }
 
+void LedgerSync::keep(const Records& records) {
+  try {
+    ledger_.write(records);
+  } catch (const DamagedFile&) {
+    throw;
+  } catch (const MachineFailure&) {
+    if (!rescuing_) throw;
+    unwritten_.insert(records.begin(), records.end());
+  }
+}
+
 void LedgerSync::begin_pass(std::deque<KeyRange> ranges) {
   revision_ = etcd_.transact({.reads = {only(kOpenKey)}}).revision;
   // A run's key may be held back, so their counts prove nothing.
@@ -82,7 +93,7 @@ bool LedgerSync::step() {
         theirs[unsettled_key(key, value)] = value;
       }
     }
-    ledger_.write(theirs);
+    keep(theirs);
     if (!rescuing_ && !offer(lacking)) {
       if (rest_.front().end != deletion_keys().end) rest_.push_front(deletion_keys());
       rest_.front() = deletion_keys();

@@ -6,6 +6,7 @@
 #pragma once
 
 #include <deque>
+#include <utility>
 
 #include "cluster/store/etcd/gateway.h"
 #include "cluster/store/member/ledger.h"
@@ -28,7 +29,11 @@ class LedgerSync {
   // Copies what the ledger lacks from an etcd that has no quorum. Nothing else may follow it.
   bool rescue();
 
+  // What a rescue has read, and the ledger's disk would not take.
+  Records take_unwritten() { return std::exchange(unwritten_, {}); }
+
  private:
+  void keep(const Records& records);
   void begin_pass(std::deque<KeyRange> ranges);
   // Returns whether the pass is over.
   bool step();
@@ -46,6 +51,7 @@ class LedgerSync {
   // Every value has been compared, so equal counts mean equal records.
   bool compared_ = false;
   bool rescuing_ = false;
+  Records unwritten_;
   PageSize page_size_;
 };
 

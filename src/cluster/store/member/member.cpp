@@ -63,23 +63,54 @@ class Member : public Role {
     due_ = BootClock::now() + (failed_starts_ > 0 ? kPauseAfterFailedStart : Duration{});
     me_ = {.incarnation = random_id()};
     busy_ = true;
-    const auto generation = std::make_shared<std::uint64_t>();
-    const auto open = [this, generation] {
-      replica_.reset();
-      remove_all(EtcdProcess::files_in(context_.data_directory));
-      replica_.emplace(context_.layout, context_.self, context_.keys,
-                       context_.data_directory / "ledger.db");
-      import_old_records(context_, replica_->ledger());
-      *generation = replica_->ledger().generation();
+    open_ledger();
+    peers_.announce(me_);
+  }
+
+  // With rescued records in memory, a failing disk is tried again instead of ending the process.
+  void open_ledger() {
+    struct Result {
+      std::uint64_t generation = 0;
+      std::string disk_failure;
     };
-    worker_->submit(open, [this, generation] {
+    const auto result = std::make_shared<Result>();
+    const auto open = [this, result] {
+      try {
+        result->generation = renew_replica();
+      } catch (const MachineFailure& failure) {
+        if (unwritten_.empty()) throw;
+        result->disk_failure = failure.what();
+      }
+    };
+    worker_->submit(open, [this, result] {
+      if (!result->disk_failure.empty()) {
+        note_obstacle(result->disk_failure);
+        reopening_ = context_.loop.after(kPauseAfterFailedStart, [this] { open_ledger(); });
+        return;
+      }
       busy_ = false;
       me_.phase = Phase::kWaiting;
-      me_.ledger_generation = *generation;
-      me_.next_generation = serial_after(*generation);
+      me_.ledger_generation = result->generation;
+      me_.next_generation = serial_after(result->generation);
       step();
     });
-    peers_.announce(me_);
+  }
+
+  // On the worker. Returns the ledger's generation.
+  std::uint64_t renew_replica() {
+    if (replica_) unwritten_.merge(replica_->take_unwritten());
+    replica_.reset();
+    remove_all(EtcdProcess::files_in(context_.data_directory));
+    replica_.emplace(context_.layout, context_.self, context_.keys,
+                     context_.data_directory / "ledger.db");
+    replica_->ledger().write(unwritten_);
+    unwritten_.clear();
+    import_old_records(context_, replica_->ledger());
+    return replica_->ledger().generation();
+  }
+
+  void note_obstacle(const std::string& failure) {
+    if (std::exchange(obstacle_, failure) != failure) spdlog::error("{}", failure);
   }
 
   // Runs `request` on the worker, and `then` with its result if this incarnation still lasts. A
@@ -104,9 +135,7 @@ class Member : public Role {
         },
         [this, result, then = std::move(then), incarnation = me_.incarnation] {
           if (incarnation != me_.incarnation) return;
-          if (const std::string& failure = result->disk_failure; !failure.empty()) {
-            if (std::exchange(obstacle_, failure) != failure) spdlog::error("{}", failure);
-          }
+          if (!result->disk_failure.empty()) note_obstacle(result->disk_failure);
           then(result->headway);
         });
   }
@@ -226,8 +255,8 @@ class Member : public Role {
         });
   }
 
-  // Its etcd may hold the last copy of a record, so it is not ended before the ledger has that,
-  // however long the disk takes.
+  // Its etcd may hold the last copy of a record, so it is copied before it is ended. What a full
+  // disk refuses waits in memory for the room that etcd's files leave.
   void rescue() {
     set_serving(false);
     struct Step {
@@ -284,10 +313,12 @@ class Member : public Role {
   std::string obstacle_;
 
   std::optional<Replica> replica_;  // The worker's alone.
+  Records unwritten_;               // So is this.
   std::optional<Worker> worker_{std::in_place, context_.loop};
   PeerLinks peers_{context_, [this] { step(); }};
   LedgerService ledger_service_{context_, std::bind_front(&Member::sync, this)};
   TimeWitness time_witness_{context_};
+  Subscription reopening_;
   Subscription ticks_ = context_.loop.every(kTick, [this] { tick(); });
 };
 

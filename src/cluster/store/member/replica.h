@@ -31,9 +31,10 @@ class Replica {
   // Whether the ledger now holds these records. Only for a member that votes.
   bool sync(const Digests& records) { return sync_.sync(records); }
 
-  // Takes the next short step of copying an etcd that has lost its quorum, and returns whether the
-  // ledger then has all of it. Nothing else may follow it.
+  // Takes the next short step of copying an etcd that has lost its quorum, and returns whether all
+  // of it is then in the ledger, or among the unwritten. Nothing else may follow it.
   bool rescue();
+  Records take_unwritten() { return sync_.take_unwritten(); }
 
  private:
   Headway bootstrap(const ClusterConfig& config);

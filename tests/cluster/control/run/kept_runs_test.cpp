@@ -23,6 +23,13 @@ TEST(KeptRuns, ARunThatIsNotCollectedIsNeverSpent) {
   EXPECT_EQ(fetchable(runs), runs);
 }
 
+TEST(KeptRuns, AnExpiredRunWithPlansThatNobodyHasStaysAndIsListed) {
+  std::vector runs{run(1, 9, kWholeRunsKept)};
+  runs[0].collected = false;
+  EXPECT_THAT(spent(runs), IsEmpty());
+  EXPECT_EQ(fetchable(runs), runs);
+}
+
 TEST(KeptRuns, TheLastFourToBeCollectedStay) {
   const std::vector runs{run(1, 9, 0), run(2, 9, 4), run(3, 9),
                          run(4, 9, 3), run(5, 9, 2), run(6, 9, 1)};

@@ -1,10 +1,14 @@
 // What becomes of records that only a ledger, or only an etcd, has.
 #include <gmock/gmock.h>
 
-#include "cluster/store/member/ledger.h"
+#include <csignal>
+
+#include "cluster/store/member/ledger_sync.h"
 #include "cluster/store/store_cluster.h"
 #include "core/scenario/load.h"
 #include "results/format/compression.h"
+#include "support/lower_limit.h"
+#include "support/temporary_directory.h"
 
 namespace layercast {
 namespace {
@@ -159,6 +163,23 @@ TEST_F(LedgerSyncTest, AStrandedMemberCopiesItsEtcdBeforeItEndsIt) {
   }
   store.start_all();
   EXPECT_EQ(store.commit(0, kRival), kFirst);
+}
+
+TEST_F(LedgerSyncTest, ARescueHoldsOnToWhatTheDiskRefuses) {
+  store.commit(0, kFirst);
+  ASSERT_TRUE(ledgers_agree());
+  const TemporaryDirectory disk;
+  Ledger ledger(disk / "ledger.db");
+  EtcdGateway etcd = store.gateway(0);
+  LedgerSync sync(etcd, ledger);
+  const auto handler = std::signal(SIGXFSZ, SIG_IGN);
+  {
+    const LowerLimit no_room(RLIMIT_FSIZE, file_size(disk / "ledger.db-wal"));
+    for (bool over = false; !over;) over = sync.rescue();
+  }
+  std::signal(SIGXFSZ, handler);
+  EXPECT_EQ(ledger.count(client_keys()), 0);
+  EXPECT_EQ(sync.take_unwritten(), store.ledger(0));
 }
 
 TEST_F(LedgerSyncTest, DamageInEveryLedgerCostsNoRecordThatOneHasWhole) {

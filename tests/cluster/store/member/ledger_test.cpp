@@ -86,6 +86,28 @@ TEST_F(LedgerTest, DamageInItsLogCostsNoLaterRecordAndRevivesNoDeletedOne) {
   EXPECT_EQ(saved, later);
 }
 
+TEST_F(LedgerTest, ALostBlockOfItsLogBeforeTheLastCommitNeverGoesUnnoticed) {
+  constexpr std::size_t kBlockBytes = 4096;
+  const Path log = directory / "ledger.db-wal";
+  for (const bool ends_in_one_frame : {false, true}) {
+    Ledger running(file);
+    running.write({{ends_in_one_frame ? "q" : "r", "last but one"}});
+    const std::size_t end = file_size(log);
+    running.write({{"s", "last"}});
+    if (ends_in_one_frame) running.set_generation(7);
+    for (std::size_t at = 0; at < (ends_in_one_frame ? file_size(log) - kBlockBytes - 24 : end);
+         at += kBlockBytes) {
+      const TemporaryDirectory disk;
+      copy_file(file, disk / "ledger.db");
+      write_file(disk / "ledger.db-wal",
+                 read_file(log).replace(at, kBlockBytes, kBlockBytes, '\0'));
+      const Records found = Ledger(disk / "ledger.db").read(client_keys(), 100);
+      EXPECT_TRUE(exists(disk / "ledger.db.damaged") || found == running.read(client_keys(), 100))
+          << at;
+    }
+  }
+}
+
 // Every bit of the file's header and of the generation, and a sample of the first page's schema.
 TEST_F(LedgerTest, AfterAnyFlippedBitOutsideItsRecordsItKeepsThemAndWorks) {
   constexpr std::size_t kHeaderBits = std::size_t{8} * 112;
@@ -110,7 +132,8 @@ TEST_F(LedgerTest, AfterAnyFlippedBitOutsideItsRecordsItKeepsThemAndWorks) {
 
     Ledger ledger(disk / "ledger.db");
     ASSERT_EQ(ledger.read(client_keys(), 100), records);
-    ASSERT_THAT(ledger.generation(), testing::AnyOf(kGeneration, 1));
+    const bool was_set_aside = exists(disk / "ledger.db.damaged");
+    ASSERT_THAT(ledger.generation(), testing::AnyOf(kGeneration, was_set_aside ? 1 : kGeneration));
     ledger.write({{"s", std::string(5000, 'c')}});
   }
 }
@@ -125,6 +148,14 @@ TEST_F(LedgerTest, ASecondDamagedFileDoesNotReplaceTheFirst) {
     kept.push_back(read_file(entry));
   }
   EXPECT_THAT(kept, testing::IsSupersetOf({"first scribble", "second scribble"}));
+}
+
+TEST_F(LedgerTest, RefusesANewerFormatAndLeavesItAlone) {
+  { const Database newer(file, {3, "CREATE TABLE other (a)"}, /*writable=*/true); }
+  const std::string bytes = read_file(file);
+  EXPECT_THAT([&] { all(); }, testing::ThrowsMessage<BadInput>(testing::HasSubstr("newer")));
+  EXPECT_EQ(read_file(file), bytes);
+  EXPECT_FALSE(exists(directory / "ledger.db.damaged"));
 }
 
 TEST_F(LedgerTest, ADamagedFormatNumberCostsNoRecord) {
