@@ -66,7 +66,7 @@ first and passed at once, which proves little. So each was taken out in turn:
 The last three each take four faults on one host, which the dice did not bring together. A further test draws only such
 histories, and each of the three then fails within three of them.
 
-The model leaves out the towers' deaths, rewound disks, resumption, fed hosts as witnesses and the parents' marks. Its glue
+The model leaves out the towers' deaths, rewound disks, resumption and the parents' marks. Its glue
 between the parts is its own, and not `HostRun` or `Reporter`. Cases in `tests/bugs` and the lab cover those. It was not
 run on the old rules, which lack its interfaces.
 
@@ -75,4 +75,4 @@ run on the old rules, which lack its interfaces.
 Two of the lab's schedules became `incomplete`: a power loss while all collectors are down, and a cut while the only
 collector is on a tower's machine. A batch has three more bytes. The cost in CPU time was not measured.
 
-A kill still excuses up to four segments of 1 s, whatever else failed in them. K1, K2 and J33 are open.
+A kill still excuses up to four segments of 1 s, whatever else failed in them. That is J35. It is open, as are K1, K2, J33 and J34.

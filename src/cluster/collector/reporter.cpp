@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <set>
 #include <utility>
 
 #include "os/random_id.h"
@@ -16,8 +17,6 @@ constexpr Duration kOfferPeriod = 2s;
 constexpr Duration kAskPeriod = 250ms;
 constexpr Duration kSaveRetry = 1s;
 constexpr Duration kTimeToStore = 1500ms;
-// Longer than an idle link is quiet, and shorter than any cut that is an excuse.
-constexpr Duration kLongestQuiet = 1200ms;
 // Small, because a collector may have to hold one delivery from every host at once.
 constexpr std::size_t kReportsPerDelivery = 256;
 
@@ -30,10 +29,14 @@ std::optional<std::uint32_t> writer_number(const Node& node) {
 
 CollectorSet collectors_apart_from(const Node& node, const Layout& layout) {
   CollectorSet apart = 0;
+  std::set<std::string> machines;
   for (const Node& collector : layout.with_role(RoleKind::kCollector)) {
-    if (collector.address != node.address) apart |= 1U << collector.index;
+    if (collector.address == node.address) continue;
+    apart |= 1U << collector.index;
+    machines.insert(collector.address);
   }
-  return apart != 0 ? apart : (1U << kCollectors) - 1;
+  const std::size_t needed = node.role == RoleKind::kTower ? 2 : 1;
+  return machines.size() >= needed ? apart : (1U << kCollectors) - 1;
 }
 
 Reporter::Reporter(const NodeContext& context)
@@ -128,7 +131,7 @@ void Reporter::report(Batch batch) {
   batch.run = run_;
   batch.host = writer_;
   batch.incarnation = incarnation_;
-  if (batch.excuse != Excuse::kNone && batch.excuse != Excuse::kPause) batch.collectors = apart_;
+  batch.collectors &= apart_;
   batch.acknowledgement_times = std::exchange(acknowledgement_times_, {});
   batch.storing = batch.collectors_heard & storing();
   submit(seal(batch));

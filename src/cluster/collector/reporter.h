@@ -31,6 +31,9 @@ inline constexpr std::size_t kCopiesToAcknowledge = 2;
 // A disk that takes longer over a report is taken to hang.
 inline constexpr Duration kSpoolPatience = std::chrono::milliseconds(500);
 
+// Longer than an idle link is quiet, and shorter than any silence that a collector can prove.
+inline constexpr Duration kLongestQuiet = std::chrono::milliseconds(1200);
+
 // What stands for the node in the keys of its reports. Nothing if it makes none.
 std::optional<std::uint32_t> writer_number(const Node& node);
 
@@ -38,7 +41,7 @@ std::optional<std::uint32_t> writer_number(const Node& node);
 using AnswerTimes = std::array<Instant, kCollectors>;
 
 // The collectors whose answers say something of the node's link: those at other addresses, or all
-// if there is none.
+// if there is none. A tower also takes all if the loss of one machine would leave it no witness.
 CollectorSet collectors_apart_from(const Node& node, const Layout& layout);
 
 class Reporter {
@@ -66,8 +69,8 @@ class Reporter {
   void note_failure() const { progress_.note_failure(); }
 
   // Takes the batches of that incarnation, in order and without gaps. It fills in the run, the
-  // host, the incarnation, the acknowledgement times, the collectors of a cut, and those of the
-  // heard ones that are storing its reports.
+  // host, the incarnation, the acknowledgement times, and those of the heard collectors that are
+  // storing its reports. Of the collectors of a cut, it keeps those apart from this node.
   void report(Batch batch);
   // The same for a tower.
   void report(SendRecord record);

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "cluster/feed/timing.h"
+#include "cluster/layout/layout.h"
 
 namespace layercast::inline host {
 namespace {
@@ -83,6 +84,19 @@ bool ContactLog::is_excuse(const RangeSet& away, const RangeSet& longest_way,
          dry < (longest >= kShortestCut ? lead / 2 : lead / 4);
 }
 
+// A collector that stutters is silent for this host, and yet alive for its witnesses.
+RangeSet ContactLog::provable_time_away(const RangeSet& before_start) const {
+  RangeSet away = pauses_;
+  away.add(before_start);
+  RangeSet unheard = away;
+  unheard.add(of_back_end_.cuts);
+  unheard.add(of_everybody_.cuts);
+  for (const Range stretch : unheard.ranges()) {
+    if (Duration(stretch.size()) >= kShortestCut) away.add(stretch);
+  }
+  return away;
+}
+
 void ContactLog::explain(Batch& batch, const FeedSchedule& schedule, Instant origin,
                          const RangeSet& overdue) const {
   const RangeSet& slots = batch.missing_slots.empty() ? overdue : batch.missing_slots;
@@ -105,6 +119,10 @@ void ContactLog::explain(Batch& batch, const FeedSchedule& schedule, Instant ori
     away.add(batch.missing_slots.empty() ? times->shared_with(longest_way) : *times);
     if (!is_excuse(away, longest_way, shortest_way, schedule.lead())) continue;
     batch.excuse = excuse;
+    if (excuse != Excuse::kPause &&
+        is_excuse(provable_time_away(before_start), longest_way, shortest_way, schedule.lead())) {
+      batch.collectors = (1U << kCollectors) - 1;
+    }
     return;
   }
 

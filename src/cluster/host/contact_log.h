@@ -45,7 +45,8 @@ class ContactLog {
   //
   // Time away is that before the start, pauses, and silences in which the host sat idle. It is an
   // excuse if it adds up to more than the lead absorbs, and lay on the way of every such slot. Nor
-  // may the feed have been dry for half the lead apart from it.
+  // may the feed have been dry for half the lead apart from it. An excuse that needs brief silences
+  // names no collector, so nothing can prove it.
   void explain(Batch& batch, const FeedSchedule& schedule, Instant origin,
                const RangeSet& overdue = {}) const;
 
@@ -63,6 +64,7 @@ class ContactLog {
 
   // Returns whether the present silence is one of them.
   bool extend(Silences& silences, Instant heard_at, Instant now, Duration idle);
+  RangeSet provable_time_away(const RangeSet& before_start) const;
   bool is_excuse(const RangeSet& away, const RangeSet& longest_way, const RangeSet& shortest_way,
                  Duration lead) const;
 

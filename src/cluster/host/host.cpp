@@ -41,9 +41,10 @@ std::string with_limit(const std::string& refusal) {
 
 class Host final : public Role {
  public:
-  explicit Host(const NodeContext& context)
+  Host(const NodeContext& context, const ProcessStart& start)
       : context_(context),
-        watch_({.heard = [this] { return heard(); }, .ask_collectors = [this] { ask(); }}),
+        watch_({.heard = [this] { return heard(); }, .ask_collectors = [this] { ask(); }},
+               start.at),
         reporter_(context),
         crash_([this] { reporter_.note_failure(); }),
         feed_(context, {.run_began = [this](const RunSettings& settings) { set_up(settings); },
@@ -52,7 +53,9 @@ class Host final : public Role {
                               if (run_) run_->bundle_arrived(std::move(bundle));
                             },
                         .child_unsaved = std::bind_front(&Reporter::mark_unsaved, &reporter_)}),
-        looks_(context.loop.every(kLookPeriod, [this] { look(); })) {}
+        looks_(context.loop.every(kLookPeriod, [this] { look(); })) {
+    if (start.pause) watch_.note_pause(start.pause->from, start.pause->to);
+  }
 
   ~Host() override {
     if (std::uncaught_exceptions() > 0) reporter_.note_failure();
@@ -158,8 +161,8 @@ class Host final : public Role {
 
 }  // namespace
 
-std::unique_ptr<Role> start_host(const NodeContext& context) {
-  return std::make_unique<Host>(context);
+std::unique_ptr<Role> start_host(const NodeContext& context, const ProcessStart& start) {
+  return std::make_unique<Host>(context, start);
 }
 
 }  // namespace layercast::inline host

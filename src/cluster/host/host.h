@@ -3,11 +3,19 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 
+#include "cluster/host/pause_watch.h"
 #include "cluster/node/role.h"
 
 namespace layercast::inline host {
 
-std::unique_ptr<Role> start_host(const NodeContext& context);
+// When the process began, and how it stood still before it became a host.
+struct ProcessStart {
+  Instant at = BootClock::now();
+  std::optional<PauseWatch::Pause> pause;
+};
+
+std::unique_ptr<Role> start_host(const NodeContext& context, const ProcessStart& start = {});
 
 }  // namespace layercast::inline host

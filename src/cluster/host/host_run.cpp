@@ -156,7 +156,8 @@ void HostRun::seal_due_segments(std::uint32_t finished, Instant now) {
     const Instant decoded = all_in_since_.value_or(next_seal_ - kSealDelay);
     if (clock_->known_at <= decoded && decoded <= now) handlers_.ask_time();
     const std::uint32_t owed = first_not_owed(scenario_, unsealed_, now - origin);
-    if (owed > unsealed_) handlers_.owes_before(owed);
+    if (owed > unsealed_ && !is_catching_up(watch_.log().woke_at(), now))
+      handlers_.owes_before(owed);
     break;
   }
   while (!unconfirmed_.empty() && unconfirmed_.front() < trusted_until(*clock_, now)) {

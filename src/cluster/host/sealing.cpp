@@ -9,8 +9,10 @@ namespace layercast::inline host {
 
 std::uint32_t first_answered(const Scenario& scenario, const FeedSchedule& schedule,
                              Duration started, Duration learnt) {
-  const Duration grace =
-      std::max(schedule.lead() / 2, kShortestCut - scenario.times().block_end(0));
+  const SegmentTimes times = scenario.times();
+  // A long spread puts turns off, and a kill must not excuse more for that.
+  const Duration put_off = turn_of(scenario, 0).from - times.frame_length();
+  const Duration grace = std::max(schedule.lead() / 2 - put_off, kShortestCut - times.block_end(0));
   return first_segment_after(scenario, std::min(learnt, started + grace));
 }
 
@@ -22,6 +24,8 @@ std::uint32_t first_not_owed(const Scenario& scenario, std::uint32_t unsealed, D
   while (unsealed < scenario.segments && seal_time(scenario, unsealed, true) <= time) ++unsealed;
   return unsealed;
 }
+
+bool is_catching_up(Instant woke_at, Instant now) { return now < woke_at + kSealDelay; }
 
 std::uint32_t leeway_in(const Scenario& scenario) {
   constexpr Duration kLongestDelay = std::chrono::seconds(2);

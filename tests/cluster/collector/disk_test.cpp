@@ -143,6 +143,19 @@ TEST(CollectorsApart, AreThoseOnOtherMachinesOrElseAll) {
   EXPECT_EQ(collectors_apart_from({.address = "a"}, layout), 0b111);
 }
 
+TEST(CollectorsApart, OfATowerOutlastTheLossOfAnyOneMachine) {
+  Layout layout;
+  for (const char* address : {"a", "b", "c"}) {
+    layout.nodes.push_back(
+        {RoleKind::kCollector, static_cast<std::uint32_t>(layout.nodes.size()), address});
+  }
+  const Node tower{RoleKind::kTower, 0, "a"};
+  EXPECT_EQ(collectors_apart_from(tower, layout), 0b110);
+  layout.nodes[2].address = "b";
+  EXPECT_EQ(collectors_apart_from(tower, layout), 0b111);
+  EXPECT_EQ(collectors_apart_from({RoleKind::kHost, 0, "a"}, layout), 0b110);
+}
+
 TEST_F(Collectors, AFileThatIsNoDatabaseIsSetAsideAndFilledAgain) {
   for (const Path& file : {file_of(0), spool_file()}) {
     make_directory(file.parent_path());

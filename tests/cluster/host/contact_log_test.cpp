@@ -53,6 +53,17 @@ TEST_F(ContactLogTest, ALongSilenceExcusesTheSlotsOnWhoseWayItLayAndNoOthers) {
   EXPECT_EQ(lacking(5).excuse, Excuse::kNone);
 }
 
+TEST_F(ContactLogTest, OnlyALongSilenceNamesCollectorsThatCanProveIt) {
+  for (int turn = 0; turn < 4; ++turn) {
+    pass(950ms, Hears::kNobody);
+    pass(50ms, Hears::kBackEnd);
+  }
+  EXPECT_EQ(lacking(2).excuse, Excuse::kCut);
+  EXPECT_EQ(lacking(2).collectors, 0);
+  pass(4s, Hears::kNobody);
+  EXPECT_NE(lacking(6).collectors, 0);
+}
+
 TEST_F(ContactLogTest, ItSaysWhetherRelaysWereHeard) {
   pass(3s, Hears::kRelays);
   EXPECT_EQ(lacking(2).excuse, Excuse::kCutWithRelays);

@@ -183,6 +183,50 @@ TEST_F(Excuses, AlsoIfItsDiskHangsUntilItsPowerFailsAndItsWitnessesFailToo) {
   }
 }
 
+TEST_F(Excuses, CollectorsThatStutterExcuseNoFailedFeed) {
+  for (int trial = 0; trial < 300; ++trial) {
+    draw_run();
+    hosts = 2;
+    std::vector<Breakdown> outages{{kHostToTower | kHostToRelays, 1, between(0s, 4s), 8s}};
+    const Duration period = 250ms * (3 + random.below(3));
+    for (Duration at = kStep; at < 14s; at += period) {
+      outages.push_back({kCollectorRuns, kAll, at, period - kRedial - 2 * kStep});
+    }
+    ASSERT_TRUE(excuses_only_time_away(outages)) << "trial " << trial;
+  }
+}
+
+TEST_F(Excuses, ABriefKillExcusesNoMoreWithALongSpread) {
+  for (int trial = 0; trial < 100; ++trial) {
+    scenario = {.segments = 14, .budget = 20};
+    scenario.deadline_ms = 8000;
+    scenario.spread_ms = 500 * random.below(13);
+    const History history(
+        scenario, 2,
+        {{kHostToTower | kHostToRelays, 1, 0s, 22s}, {kHostLives, 1, between(9s, 12s), 100ms}});
+    const auto is_absent = [](const auto& entry) {
+      return entry.second && entry.second->absent != Absence::kPresent;
+    };
+    ASSERT_LE(std::ranges::count_if(history.outcomes, is_absent), 4) << history.describe();
+  }
+}
+
+TEST_F(Excuses, AHostThatIsKilledAsItWakesLeavesNothingUnreported) {
+  for (int trial = 0; trial < 200; ++trial) {
+    draw_run();
+    hosts = 2;
+    const Breakdown pause{kHostRuns, 1, between(1s, 4s), between(2s, 5s)};
+    const Duration wakes = pause.from + pause.length;
+    const History history(scenario, hosts,
+                          {pause,
+                           {kReceiverKeepsUp, 1, pause.from, pause.length + kSealDelay},
+                           {kHostLives, 1, wakes + between(kStep, 200ms), 100ms}});
+    for (const auto& [place, outcome] : history.outcomes) {
+      ASSERT_TRUE(outcome) << "segment " << place.second << ": " << history.describe();
+    }
+  }
+}
+
 TEST_F(Excuses, APhoneWhoseOnlyTroubleWasItsOwnTimeAwayIsNoSureMiss) {
   std::size_t doubts = 0;
   for (int trial = 0; trial < 2000; ++trial) {

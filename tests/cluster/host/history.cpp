@@ -15,8 +15,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// A host finds a collector again so much later than the tower does.
-constexpr Duration kRedial = 300ms;
 constexpr Instant kOrigin{1h};
 constexpr RunId kRun = 7;
 
@@ -160,6 +158,7 @@ void History::listen(std::uint32_t index) {
   }
 
   const Instant soon = now() + 1ms;
+  if (now() - process.answered_at > kLongestQuiet) process.answered_since = now();
   if (now() >= process.linked_at && asks()) process.heard.back_end = process.answered_at = soon;
   if (hears_relay || hears_tower) process.heard.relay = soon;
   if (!works(kHostToTower, index) && !hears_collector && !hears_relay &&
@@ -215,7 +214,6 @@ void History::seal_due(std::uint32_t index) {
                 .host = index,
                 .incarnation = process.lineage.progress()->incarnation.id,
                 .segment = segment,
-                .collectors = kAll,
                 .lagged = process.lagged.contains(segment)};
     RangeSet overdue;
     for (std::uint32_t slot = 0; slot < scenario_.budget; ++slot) {
@@ -228,12 +226,15 @@ void History::seal_due(std::uint32_t index) {
     if (process.log.was_paused(kOrigin + turn.from, kOrigin + turn.to)) {
       batch.mark_absent(Absence::kPaused);
     }
+    const Duration sent_from = schedule_.send_time(schedule_.first_slot_of(segment));
+    if (process.answered_since <= kOrigin + sent_from) batch.collectors_heard = kAll;
     process.log.explain(batch, schedule_, kOrigin, overdue);
     process.log.forget_before(kOrigin + schedule_.send_time(schedule_.first_slot_of(segment + 1)));
     process.unsaved.emplace_back(std::move(batch), time_);
   }
   const std::uint32_t owed = first_not_owed(scenario_, segment, time_);
-  if (owed > segment) process.lineage.advance_to(owed);
+  if (owed > segment && !is_catching_up(process.log.woke_at(), now()))
+    process.lineage.advance_to(owed);
 }
 
 void History::submit(Process& process, const std::optional<Incarnation>& record) const {
@@ -268,6 +269,7 @@ void History::collect(const Item& item) {
   if (const auto* batch = std::get_if<Batch>(&item)) {
     holdings_[{batch->host, batch->incarnation}].add(Range::only(batch->segment));
     batches_[batch->segment].try_emplace(batch->incarnation, *batch);
+    towers_[batch->segment].add(*batch);
   } else if (const auto* record = std::get_if<SendRecord>(&item)) {
     holdings_[{record->writer, record->incarnation}].add(Range::only(record->segment));
     towers_[record->segment].add(*record);

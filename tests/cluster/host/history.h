@@ -21,6 +21,8 @@
 namespace layercast {
 
 inline constexpr Duration kStep = std::chrono::milliseconds(50);
+// A host finds a collector again so much later than the tower does.
+inline constexpr Duration kRedial = std::chrono::milliseconds(300);
 inline constexpr std::uint32_t kAll = 0xff;
 
 // What a fault stops. Those from kHostRuns on strike only some hosts or collectors.
@@ -80,8 +82,9 @@ class History {
     ContactLog log;
     Lineage lineage;
     SignsOfLife heard;
-    Instant answered_at;  // By a collector.
-    Instant linked_at;    // To a collector.
+    Instant answered_at;     // By a collector.
+    Instant answered_since;  // With no long break.
+    Instant linked_at;       // To a collector.
     std::optional<Instant> paused_since;
     std::optional<std::uint32_t> unsealed;  // Once it knows the time.
     RangeSet held;

@@ -77,6 +77,16 @@ TEST_F(HostTest, AHostThatStartsAfterTheRunFilesItsRecord) {
             run.scenario.segments);
 }
 
+TEST_F(HostTest, AHostAnswersForItsTimeFromTheStartOfItsProcess) {
+  host.reset();
+  run.scenario.segments = 3;
+  host = start_host(node.context, {.at = BootClock::now() - 1h});
+  begin_run(run.scenario.deadline_of(run.scenario.segments));
+  ASSERT_TRUE(gets_ready());
+  ASSERT_TRUE(eventually([&] { return !spooled(77, kIncarnationRecord).empty(); }));
+  EXPECT_EQ(std::get<Incarnation>(unseal(spooled(77, kIncarnationRecord)[0])).first_segment, 0);
+}
+
 TEST_F(HostTest, AHostThatEndsWithAnErrorSaysSoToItsSuccessor) {
   const Path progress = node.context.data_directory / kProgressFile;
   begin_run(-1h);

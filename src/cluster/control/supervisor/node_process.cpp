@@ -24,14 +24,15 @@ void yield_to_towers() {
   if (getpriority(PRIO_PROCESS, 0) < kHostNiceness) setpriority(PRIO_PROCESS, 0, kHostNiceness);
 }
 
-std::unique_ptr<Role> start_role(const NodeContext& context, const NodeRequest& request) {
+std::unique_ptr<Role> start_role(const NodeContext& context, const NodeRequest& request,
+                                 const ProcessStart& start) {
   switch (context.self.role) {
     case RoleKind::kStore:
       return start_store(context);
     case RoleKind::kTower:
       return start_tower(context, request.tower);
     case RoleKind::kHost:
-      return start_host(context);
+      return start_host(context, start);
     case RoleKind::kCollector:
       return start_collector(context);
   }
@@ -50,6 +51,9 @@ const Node& node_named(const ClusterDirectory& cluster, const std::string& name)
 }
 
 void run_node(const NodeRequest& request) {
+  // A host answers for its time from here, however long its disk takes.
+  const Instant started = BootClock::now();
+  std::optional<PauseWatch> pauses{Scenario()};
   const ClusterDirectory cluster = ClusterDirectory::open(request.cluster);
   const Node& self = node_named(cluster, request.name);
   const Keys keys = cluster.keys_of(request.name);
@@ -75,7 +79,9 @@ void run_node(const NodeRequest& request) {
                             .network = network,
                             .metrics = metrics};
   const MetricsPage metrics_page(context);
-  const std::unique_ptr<Role> role = start_role(context, request);
+  const ProcessStart start{started, pauses->take_pause()};
+  pauses.reset();
+  const std::unique_ptr<Role> role = start_role(context, request, start);
   const StatusService status(context, *role);
   spdlog::info("started");
   loop.run();
