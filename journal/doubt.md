@@ -73,6 +73,20 @@ run on the old rules, which lack its interfaces.
 ## What it cost
 
 Two of the lab's schedules became `incomplete`: a power loss while all collectors are down, and a cut while the only
-collector is on a tower's machine. A batch has three more bytes. The cost in CPU time was not measured.
+collector is on a tower's machine. A batch has three more bytes.
+
+`first_tier` failed on a busy machine, and its trial seemed to take 16% more CPU than on 0.4.0. So five schedules ran once
+each on both, side by side on the same six cores, and all passed. These are seconds of CPU, 0.4.0's first:
+
+| Schedule | Hosts and receivers, on air | `run` itself | The whole trial |
+|---|---|---|---|
+| `first_tier` | 22.4, 22.4 | 1.7, 3.4 | 44, 49 |
+| `first_tier_over_tcp` | 24.1, 24.9 | 1.8, 4.1 | 47, 52 |
+| `first_tier_cut_from_towers` | 7.8, 7.8 | 1.0, 2.4 | 25, 29 |
+| `brief_cuts_and_pauses` | 8.6, 8.8 | 1.1, 3.0 | 28, 34 |
+| `kestrel_arena` | 4.0, 4.1 | 1.7, 4.1 | 18, 25 |
+
+So the rules cost hosts 0 to 4%. The largest rise is in `run` and `simulate`, where a profile of the latter shows the planner's sampling of XOR
+rows. The nodes' totals rose too, probably because they idle meanwhile.
 
 A kill still excuses up to four segments of 1 s, whatever else failed in them. That is J35. It is open, as are K1, K2, J33 and J34.
