@@ -71,10 +71,17 @@ double ShareSample::Clusters::variance() const {
 }
 
 void ShareSample::add_segment(std::uint64_t reached, std::uint64_t present) {
-  for (Clusters* clusters : {&segments_, &batch_}) {
+  for (Clusters* clusters : {&segments_, &batch_, &uncut_batch_}) {
     clusters->add(static_cast<double>(present - reached), static_cast<double>(present));
   }
-  if (batch_.count == correlation_.batch_segments) close_batch();
+  if (batch_.count == correlation_.batch_segments) {
+    ++whole_in_period_;
+    close_batch();
+  }
+  if (uncut_batch_.count == correlation_.batch_segments) {
+    uncut_.add(uncut_batch_.missed, uncut_batch_.present);
+    uncut_batch_ = {};
+  }
 }
 
 void ShareSample::add_phone(std::uint64_t reached, std::uint64_t present) {
@@ -91,13 +98,25 @@ void ShareSample::begin_period() {
   close_batch();
   variance_in_time_ += period_.variance();
   if (period_.count > 0) degrees_in_time_ += period_.count - 1;
+  if (whole_in_period_ > 0) whole_degrees_ += whole_in_period_ - 1;
   period_ = {};
+  whole_in_period_ = 0;
+}
+
+void ShareSample::close_run() {
+  begin_period();
+  // Every whole batch but one is a degree of freedom, if the run has one period.
+  const bool is_cut_up = correlation_.batch_segments > 1 && 2 * whole_degrees_ + 1 < uncut_.count;
+  uncut_.add(uncut_batch_.missed, uncut_batch_.present);
+  if (!is_cut_up) return;
+  variance_in_time_ = std::max(variance_in_time_, uncut_.variance());
+  degrees_in_time_ = uncut_.count - 1;
 }
 
 std::optional<ShareInterval> ShareSample::interval(double known_variance) const {
   if (segments_.count < 2) return std::nullopt;
   ShareSample closed = *this;
-  closed.begin_period();
+  closed.close_run();
   return closed.interval_of_closed(known_variance);
 }
 

@@ -43,7 +43,8 @@ class ShareSample {
   void add_segment(std::uint64_t reached, std::uint64_t present);
   void add_phone(std::uint64_t reached, std::uint64_t present);
 
-  // The channel changes here by design, so the difference to what came before is no chance.
+  // The channel changes here by design, so the difference to what came before is no chance. It
+  // counts as chance all the same where the periods are too short to show what chance does.
   void begin_period();
 
   // Nothing until two segments have had a phone present. `known_variance` is what rare misses add
@@ -66,6 +67,7 @@ class ShareSample {
   };
 
   void close_batch();
+  void close_run();
   ShareInterval interval_of_closed(double known_variance) const;
 
   Correlation correlation_;
@@ -76,6 +78,12 @@ class ShareSample {
   // Of the periods before.
   double variance_in_time_ = 0;
   std::uint64_t degrees_in_time_ = 0;
+  // Of those degrees, the ones among batches that no change has cut short.
+  std::uint64_t whole_degrees_ = 0;
+  std::uint64_t whole_in_period_ = 0;
+  // The batch in hand, and all, as if the channel never changed.
+  Clusters uncut_batch_;
+  Clusters uncut_;
 };
 
 }  // namespace layercast::inline results

@@ -38,6 +38,16 @@ TEST(RareMisses, TheDefaultCodeHasHardlyAny) {
   EXPECT_LT(variance_of(scenario_with(IndependentLoss{{0.1, 0.1}})), 1e-3);
 }
 
+TEST(RareMisses, ABadDrawFailsThePhonesThatLoseTheSamePackets) {
+  Scenario scenario = scenario_with(SlotBursts{{0.5, 0.5}, 1});
+  scenario.budget = 20;
+  RareMisses rare(scenario);
+  rare.add(
+      {.allocation = {{{.source_packets = 10, .packets = 20}}, std::vector<std::uint8_t>(20, 1)}});
+  // Half of all pairs hear the same ten packets, whose rows are singular once in 255 times.
+  EXPECT_NEAR(rare.variance(0), 99 * 0.5 / 255, 0.02);
+}
+
 TEST(RareMisses, AnOutageCostsWhatItsOverlapWithTheRunDoes) {
   std::vector<std::uint8_t> lost(100);
   std::fill_n(lost.begin(), 4, 1);

@@ -54,6 +54,20 @@ TEST(ShareSample, HoldsTheTruthAsOftenAsItClaimsEvenWhenPhonesMissTogether) {
   EXPECT_NEAR(coverage(1), 0.95, 0.03);
 }
 
+TEST(ShareSample, KeepsTheScatterOfBatchesThatEachHaveAPeriodOfTheirOwn) {
+  ShareSample calm({.batch_segments = 10});
+  ShareSample changing = calm;
+  for (const std::uint64_t reached : {700, 950, 820, 990}) {
+    changing.begin_period();
+    for (int segment = 0; segment < 10; ++segment) {
+      calm.add_segment(reached, 1000);
+      changing.add_segment(reached, 1000);
+    }
+  }
+  EXPECT_EQ(changing.interval()->low, calm.interval()->low);
+  EXPECT_EQ(changing.interval()->high, calm.interval()->high);
+}
+
 TEST(ShareSample, NeedsTwoSegmentsAndClaimsNoCertaintyWithoutAMiss) {
   ShareSample sample;
   sample.add_segment(100, 100);
