@@ -45,10 +45,8 @@ Where sizes vary each stretch is a sample of its own, and six of 18 random scena
 over 100 s of wall time. A small sample now decides the stretches that it can. They take 6 to 89 s of CPU, for 38 to 225 s at 611951c.
 Their budgets moved by -4% to +19%.
 
-Still open: where `segment_ms` is no whole number of steps, the phase moves from segment to segment. With constant
-sizes, or each segment certified by itself, the worst phase covers that. With `shed_peaks`, sizes in step with the phase
-could do worse than any fixed phase. We built no case of it. The cure would be to walk each phase through the sizes, as for a
-trace.
+Where `segment_ms` is no whole number of steps, the phase moves from segment to segment, and sizes can keep in step with it. That
+was [J42](bugs/J42-sizes-in-step-with-phase.md).
 
 ## Offsets
 

@@ -25,8 +25,7 @@ That commit put XOR rows into the moments by an estimate that was no proof, whic
 run dense if two phones on a trace lose the same packets with a chance above 1 in 256. That rule went when
 every layer that is promised on a trace became dense. Alternating chains stayed dense already.
 
-The interval of a verdict still takes the formula for independent losses, in `rare_misses.cpp`. It was not
-tried on these cases.
+The interval of a verdict had the same fault: [J43](J43-interval-where-phones-lose-alike.md).
 
 ## Cost
 

@@ -1,6 +1,7 @@
 #include "core/planner/evaluation/run_certificate.h"
 
 #include <algorithm>
+#include <array>
 #include <cmath>
 #include <map>
 #include <numeric>
@@ -10,6 +11,7 @@
 #include "core/base/parallel.h"
 #include "core/base/random.h"
 #include "core/planner/evaluation/fresh_phones.h"
+#include "core/planner/evaluation/phase_walk.h"
 #include "core/planner/evaluation/trace_cover.h"
 #include "core/planner/evaluation/xor_paths.h"
 #include "core/planner/probability/chance.h"
@@ -91,9 +93,12 @@ class Track {
         paths = &batches_[mode];
         add_failures(*paths, layer, fails);
       }
+      const double lost =
+          paths != nullptr ? weight * (1 - spoiled) * dot(paths->weight, fails) / kLanes : 0;
       sums_.back() += weight * spoiled;
+      sums_.back() += lost;
+      picks_.push_back({pick.index, sums_.size() - 1, weight * spoiled + lost});
       if (paths == nullptr) continue;
-      sums_.back() += weight * (1 - spoiled) * dot(paths->weight, fails) / kLanes;
       // The last word's paths lean furthest, and so are the nearest to failing a dense code. But a
       // trace may fail any.
       const auto rarest = std::span(paths->weight).last(kWordLanes);
@@ -113,13 +118,18 @@ class Track {
     const double mean = known + std::accumulate(sums_.begin(), sums_.end(), 0.0);
     const double error =
         std::sqrt(squares * sums_.size() / std::max<double>(sums_.size() - 1.0, 1));
-    double bound = mean + confidence_margin(error, std::max(one_failure_ / rounds_, heaviest_));
+    double bound = mean + confidence_margin(error, unseen());
     for (std::size_t index = 0; index < phones_.size(); ++index)
       bound += is_met_[index] ? 0 : phones_[index].weight;
     return {std::min(mean, 1.0), std::min(bound, 1.0), certainty_};
   }
 
+  // Of one phone, which stands for so wide a stretch of phases.
+  StretchSample as_stretch(double width) const { return {width, picks_, unseen()}; }
+
  private:
+  double unseen() const { return std::max(one_failure_ / rounds_, heaviest_); }
+
   std::size_t claim_;
   const Promise* promise_;
   double rarity_;
@@ -135,6 +145,7 @@ class Track {
   std::size_t rounds_ = 0;
   std::size_t turn_ = 0;
   std::vector<double> sums_;
+  std::vector<PickFailure> picks_;
   double one_failure_ = 0;
   double heaviest_ = 0;
 };
@@ -188,6 +199,9 @@ void add_tracks(const PlannedRun& run, std::size_t index, const Claim& claim, On
   for (const PhoneModel& phone : fresh.phones) add({{phone, fresh.margin}});
 }
 
+// Each track holds a batch and its sampler.
+std::size_t tracks_at_once(const PlannedRun& run) { return 4 * threads_for(run.block().size()); }
+
 void sample(const PlannedRun& run, std::span<const Pick> picks, std::size_t rounds,
             std::span<Track> tracks) {
   constexpr std::size_t kRoundsAtOnce = 16;
@@ -209,6 +223,35 @@ void sample(const PlannedRun& run, std::span<const Pick> picks, std::size_t roun
   }
 }
 
+// The worst start of a phase that moves. Of the claims that share a group's phases, the one with
+// phase 0 answers for it. Strata of a run have no order, so they have none.
+std::optional<Finding> walk_phases(const PlannedRun& run, const Claim& claim, OnTraces on_traces,
+                                   std::span<const Pick> picks, std::size_t rounds,
+                                   std::uint64_t key) {
+  PhoneModel phone = claim.promise->phones.front().phone;
+  const double drift = phase_drift(run.policy().problem().scenario(), phone);
+  if (drift == 0 || run.is_steady() || claim.promise->is_mean || claim.is_only_screened ||
+      phone.phase > phone.phases / 2)
+    return std::nullopt;
+  const std::vector<std::vector<std::uint32_t>> segments = segments_by_class(run);
+  if (segments.front().empty()) return std::nullopt;
+  phone.phases = 1;
+  const std::vector<WeightedPhone> stretches =
+      phones_above_mean(run.block().slots, std::array{WeightedPhone{phone}});
+  std::vector<StretchSample> samples;
+  while (samples.size() < stretches.size()) {
+    std::vector<Track> tracks;
+    for (std::size_t at = samples.size();
+         at < stretches.size() && tracks.size() < tracks_at_once(run); ++at)
+      tracks.emplace_back(0, claim, std::vector{WeightedPhone{stretches[at].phone}}, on_traces,
+                          ++key);
+    sample(run, picks, rounds, tracks);
+    for (const Track& track : tracks)
+      samples.push_back(track.as_stretch(stretches[samples.size()].weight));
+  }
+  return worst_start(samples, segments, drift, key + 1);
+}
+
 Finding certify_one(const Broadcast& broadcast, const Claim& claim, Effort effort) {
   const Promise& promise = *claim.promise;
   const PhoneModel& phone = promise.phones.front().phone;
@@ -227,8 +270,6 @@ Finding certify_one(const Broadcast& broadcast, const Claim& claim, Effort effor
 
 std::vector<Finding> sample_failures(const PlannedRun& run, std::span<const Claim> claims,
                                      std::size_t picks) {
-  // Each track holds a batch and its sampler.
-  const std::size_t tracks_at_once = 4 * threads_for(run.block().size());
   const std::uint64_t key = run.key() + picks;
   const std::vector<Pick> chosen = run.picks(picks, key);
   const std::size_t rounds =
@@ -238,15 +279,23 @@ std::vector<Finding> sample_failures(const PlannedRun& run, std::span<const Clai
       kFewestRounds * kFewestRounds;
   std::vector<Finding> findings(claims.size());
   const std::vector<std::optional<double>> proven = proven_failures(run, claims);
+  const auto known = [&](std::size_t index) {
+    return run.shed_share(claims[index].promise->end) + proven[index].value_or(0);
+  };
   std::vector<Track> tracks;
   for (std::size_t index = 0; index < claims.size(); ++index) {
-    add_tracks(run, index, claims[index], proven[index] ? OnTraces::kXorRows : OnTraces::kAll,
-               Random(Stream::kPlanCertificate, {key, index}).next(), tracks);
-    if (tracks.size() < tracks_at_once && index + 1 < claims.size()) continue;
+    const OnTraces on_traces = proven[index] ? OnTraces::kXorRows : OnTraces::kAll;
+    Random keys(Stream::kPlanCertificate, {key, index});
+    add_tracks(run, index, claims[index], on_traces, keys.next(), tracks);
+    if (const std::optional<Finding> walked =
+            walk_phases(run, claims[index], on_traces, chosen, rounds, keys.next())) {
+      findings[index] = {std::min(known(index) + walked->estimate, 1.0),
+                         std::min(known(index) + walked->bound, 1.0)};
+    }
+    if (tracks.size() < tracks_at_once(run) && index + 1 < claims.size()) continue;
     sample(run, chosen, rounds, tracks);
     for (const Track& track : tracks) {
-      const Finding found = track.finding(run.shed_share(claims[track.claim()].promise->end) +
-                                          proven[track.claim()].value_or(0));
+      const Finding found = track.finding(known(track.claim()));
       Finding& worst = findings[track.claim()];
       worst = {std::max(worst.estimate, found.estimate), std::max(worst.bound, found.bound),
                found.certainty};

@@ -4,14 +4,12 @@
 #include <bit>
 #include <cmath>
 #include <deque>
-#include <map>
 #include <optional>
 #include <utility>
 
 #include "core/planner/evaluation/faded_sweep.h"
 #include "core/planner/evaluation/trace_sweep.h"
 #include "core/planner/probability/chance.h"
-#include "core/scenario/source.h"
 
 namespace layercast::inline planner {
 namespace {
@@ -165,18 +163,6 @@ class LoopCells {
   std::size_t size_;
   double in_frame_;
 };
-
-// For each of the run's classes. None if those are only strata.
-std::vector<std::vector<std::uint32_t>> segments_by_class(const PlannedRun& run) {
-  const Problem& problem = run.policy().problem();
-  std::vector<std::vector<std::uint32_t>> segments(run.classes().size());
-  if (run.classes().data() != problem.classes().data()) return segments;
-  std::map<LayerSizes, std::size_t> classes;
-  for (const SizeClass& each : run.classes()) classes.emplace(each.sizes, classes.size());
-  for (std::uint32_t segment = 0; segment < problem.scenario().segments; ++segment)
-    segments[classes.at(layer_sizes(problem.scenario(), segment))].push_back(segment);
-  return segments;
-}
 
 // The most segments that a phone fails in, among the starts that count. `mean` is each cell's
 // failure over the run's sizes.

@@ -63,4 +63,7 @@ class PlannedRun {
   std::vector<std::size_t> by_need_;
 };
 
+// For each of the run's classes. None if those are only strata.
+std::vector<std::vector<std::uint32_t>> segments_by_class(const PlannedRun& run);
+
 }  // namespace layercast::inline planner
