@@ -29,3 +29,10 @@ Left to try: profile that search, and bound its work for large blocks.
 ## Test
 
 `tests/bugs`, case W3, and `Sizing.CountsTheTowersEncoding`.
+
+## A slow headroom that the case met
+
+The fix of U2 made the page of this case's control take over 60 s. After a long fade, 10,000 source packets take long to decode from XOR rows, and the search for
+the longest fade could decode about 400 paths at each of its steps. In a block of 8,192 slots or more it now only peels, and then steps back until
+decodes agree. So the figure that it gives still rests on decodes. A mean over seats also stops once its side of the promise is
+known, which did not cure it alone. `simulate` of the control takes 23 s of CPU with its page, and took 6 s in 0.4.0.

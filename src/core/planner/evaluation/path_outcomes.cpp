@@ -15,13 +15,13 @@ std::uint32_t ample_spare(const LayerCode& code) {
 }
 
 void judge_xor_rows(const PathBatch& batch, const PlacedLayer& layer, std::span<std::int32_t> spare,
-                    std::span<float> ideal, std::span<float> failures) {
+                    std::span<float> ideal, std::span<float> failures, bool decodes) {
   const PerLane<std::int32_t> heard = count_set(batch.heard, layer.slots);
   for (std::size_t path = 0; path < kLanes; ++path) {
     spare[path] = heard[path] - static_cast<std::int32_t>(layer.allocation.source_packets);
     failures[path] = ideal[path] = spare[path] < 0 ? 1 : 0;
   }
-  XorPaths(batch, layer).sample_failures(spare, failures);
+  XorPaths(batch, layer).sample_failures(spare, failures, decodes);
 }
 
 }  // namespace
@@ -44,7 +44,7 @@ PathOutcomes::PathOutcomes(std::span<const PathBatch> batches, const PlacedLayer
         return std::span(all).subspan(batch * kLanes, kLanes);
       };
       judge_xor_rows(batches[batch], layer, of_batch(spare), of_batch(ideal_failure),
-                     of_batch(failure));
+                     of_batch(failure), sparse != SparseOdds::kPeeled);
       continue;
     }
     const PerLane<std::int32_t> unknowns = count_unknowns(heard, layer);

@@ -10,8 +10,9 @@
 
 namespace layercast::inline planner {
 
-// Sparse rows have no exact chance of being singular.
-enum class SparseOdds { kBound, kLikely };
+// Sparse rows have no exact chance of being singular. kPeeled is like kBound, but XOR rows then
+// fail only where peeling shows that they must. That takes no decode, and is too low.
+enum class SparseOdds { kBound, kLikely, kPeeled };
 
 struct PathOutcomes {
   PathOutcomes() = default;

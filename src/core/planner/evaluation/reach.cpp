@@ -104,6 +104,20 @@ double doubt_after(std::span<const Point> points, std::size_t index, const Reach
   return doubt * (points[index + 1].placement - points[index].placement);
 }
 
+// Whether the top layer's mean is on one side of this chance, whichever end each stretch takes.
+bool is_decided(std::span<const Point> points, double chance) {
+  double least = 0;
+  double most = 0;
+  for (std::size_t index = 0; index + 1 < points.size(); ++index) {
+    const double width = points[index + 1].placement - points[index].placement;
+    const auto [low, high] =
+        std::minmax(points[index].reach.chance.back(), points[index + 1].reach.chance.back());
+    least += width * low;
+    most += width * high;
+  }
+  return least >= chance || most < chance;
+}
+
 }  // namespace
 
 PlacedSegment::PlacedSegment(const Allocation& allocation) : layers(place(allocation)) {
@@ -208,6 +222,7 @@ Reach reach_over(const Broadcast& broadcast, const LossModel& loss, double from,
       if (doubt_after(points, index, mean) > doubt_after(points, widest, mean)) widest = index;
     }
     if (doubt_after(points, widest, mean) < kEnoughDoubt) break;
+    if (precision.decides && is_decided(points, *precision.decides)) break;
     if (points.size() >= kMostPoints) {
       std::fill(mean.certainty.begin() + 1, mean.certainty.end(), Certainty::kSampled);
       break;

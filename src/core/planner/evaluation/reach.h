@@ -1,6 +1,7 @@
 // What an allocation delivers to a phone or a range of them, corruption included.
 #pragma once
 
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -54,6 +55,8 @@ struct Precision {
   Sampling sampling;
   // The kinds of phone in a group share the paths of half so many phones.
   std::size_t points = 0;
+  // If it only matters on which side of this chance the top layer's lies.
+  std::optional<double> decides;
 };
 
 // Up to layer `top`, and over the phases that the phone stands for.

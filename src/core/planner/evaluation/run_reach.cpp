@@ -79,10 +79,11 @@ double bytes_sent(const PlannedRun& run, std::size_t index) {
 }  // namespace
 
 RunReach sample_reach(const PlannedRun& run, std::span<const PlacedPick> picks,
-                      const LossModel& loss, double coverage, std::uint32_t target) {
+                      const LossModel& loss, double coverage, std::uint32_t target,
+                      bool only_peels) {
   const bool are_apart = run.policy().problem().streams() == Streams::kApart;
   const SparseOdds sparse = run.policy().problem().scenario().coding.density.empty()
-                                ? SparseOdds::kBound
+                                ? (only_peels ? SparseOdds::kPeeled : SparseOdds::kBound)
                                 : SparseOdds::kLikely;
   // What is sent is known, so only what is lost of that is sampled.
   RunReach reach{1 - run.shed_share(target)};

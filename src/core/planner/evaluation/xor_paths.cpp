@@ -114,8 +114,8 @@ XorOutcome XorPaths::decode(std::size_t path) const {
   return finder.find(heard);
 }
 
-void XorPaths::sample_failures(std::span<const std::int32_t> spare,
-                               std::span<float> failures) const {
+void XorPaths::sample_failures(std::span<const std::int32_t> spare, std::span<float> failures,
+                               bool decodes) const {
   // These go to the paths that are likeliest to fail.
   constexpr double kDecodes = 8;
   const Residue left = peel(batch_, layer_, seed_);
@@ -129,7 +129,7 @@ void XorPaths::sample_failures(std::span<const std::int32_t> spare,
     const std::int32_t beyond_rows = left.unknowns[path] - left.rows[path];
     const std::int32_t least = std::max(left.uncovered[path], beyond_rows);
     failures[path] = static_cast<float>(rank.failure(least, dense[path]));
-    if (least > dense[path]) continue;
+    if (least > dense[path] || !decodes) continue;
     stakes[path] =
         batch_.weight[path] * (rank.failure(left.unknowns[path], dense[path]) - failures[path]);
     const double room = 1 + dense[path] - beyond_rows;

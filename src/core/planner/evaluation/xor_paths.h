@@ -30,7 +30,9 @@ class XorPaths {
 
   // `spare` is each path's packets heard less K. For those that have none too few, this sets
   // `failures` so that any weighted sum of them is unbiased. One of them may be far above 1.
-  void sample_failures(std::span<const std::int32_t> spare, std::span<float> failures) const;
+  // Without `decodes`, it sets only the least that peeling shows.
+  void sample_failures(std::span<const std::int32_t> spare, std::span<float> failures,
+                       bool decodes = true) const;
 
  private:
   const PathBatch& batch_;

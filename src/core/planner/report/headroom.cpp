@@ -8,6 +8,7 @@
 #include "core/base/parallel.h"
 #include "core/planner/evaluation/phone_sets.h"
 #include "core/planner/evaluation/run_reach.h"
+#include "core/planner/evaluation/xor_paths.h"
 #include "core/planner/probability/chance.h"
 #include "core/planner/run/bisection.h"
 #include "core/planner/run/planner_memory.h"
@@ -69,15 +70,22 @@ bool is_one_of_many(const Scenario& scenario) {
 }
 
 // The layers' exact failures mostly decide it without any path.
-bool keeps_promise(const Scenario& scenario, const Broadcast& broadcast, const Group& group) {
+bool keeps_promise(const Scenario& scenario, const Broadcast& broadcast, const Group& group,
+                   bool only_peels) {
+  const auto precision_for = [&](std::size_t batches) {
+    Precision precision = Precision::for_groups_of(scenario, batches);
+    precision.decides = scenario.promise;
+    if (only_peels && has_xor_rows(broadcast.layers))
+      precision.sampling.sparse = SparseOdds::kPeeled;
+    return precision;
+  };
   const LossModel& model = group.loss;
   const std::vector<WeightedPhone> phones = kinds_of_phone(model, 0, group.coverage);
   if (phones.empty()) {
-    return reach_over(broadcast, model, 0, group.coverage, group.target_layer,
-                      Precision::for_groups_of(scenario, 4))
+    return reach_over(broadcast, model, 0, group.coverage, group.target_layer, precision_for(4))
                .chance.back() >= scenario.promise;
   }
-  Sampling sampling = Precision::for_groups_of(scenario, 8).sampling;
+  Sampling sampling = precision_for(8).sampling;
   const std::span<const PlacedLayer> needed = broadcast.needed_for(group.target_layer, model);
   const double spoiled = chance_spoiled(model, needed);
   const auto is_rare = [&](double failure) {
@@ -109,12 +117,13 @@ bool keeps_promise(const Scenario& scenario, const Broadcast& broadcast, const G
   return is_rare(sum(most));
 }
 
-using Keeps = std::function<bool(const Group&)>;
+using Keeps = std::function<bool(const Group&, bool only_peels)>;
 
 class HeadroomSearch {
  public:
-  HeadroomSearch(const Scenario& scenario, const Group& group, const Keeps& keeps)
-      : scenario_(scenario), group_(group), keeps_(keeps) {}
+  HeadroomSearch(const Scenario& scenario, const Group& group, const Keeps& keeps,
+                 std::size_t slots)
+      : scenario_(scenario), group_(group), keeps_(keeps), slots_(slots) {}
 
   std::optional<double> loss() const {
     constexpr double kLeastLoss = 0.001;
@@ -153,15 +162,30 @@ class HeadroomSearch {
   }
 
  private:
-  // As a factor on the model's. Very long fades are rare, and may cost less than shorter ones, so
-  // it steps up to the first length that fails.
+  static constexpr double kShortest = 1.0 / 16;
+
+  // As a factor on the model's. XOR rows of a large block take long to decode after a long fade. So
+  // the search only peels them, and then steps back until decodes agree.
   double longest_fades(const LossModel& model) const {
-    constexpr double kShortest = 1.0 / 16;
+    constexpr std::size_t kLargeBlock = 8192;
+    if (slots_ < kLargeBlock) return first_failing_fades(model, false);
+    double factor = first_failing_fades(model, true);
+    for (double step = 1.1;
+         factor > kShortest && !keeps_promise(with_longer_fades(model, factor));) {
+      factor /= step;
+      step *= step;
+    }
+    return factor > kShortest ? factor : 0;
+  }
+
+  // Very long fades are rare, and may cost less than shorter ones, so it steps up to the first
+  // length that fails.
+  double first_failing_fades(const LossModel& model, bool only_peels) const {
     constexpr double kStep = std::numbers::sqrt2;
     // A step is a part of the whole range that takes about so many halvings.
     constexpr int kHalvingsSaved = 4;
     const auto keeps = [&](double factor) {
-      return keeps_promise(with_longer_fades(model, factor));
+      return keeps_promise(with_longer_fades(model, factor), only_peels);
     };
     if (!keeps(1)) {
       const double factor = largest_for_which(kShortest, 1, halvings(), keeps);
@@ -177,22 +201,23 @@ class HeadroomSearch {
 
   int halvings() const { return is_one_of_many(scenario_) ? 7 : 10; }
 
-  bool keeps_promise(const LossModel& model) const {
+  bool keeps_promise(const LossModel& model, bool only_peels = false) const {
     Group changed = group_;
     changed.loss = model;
-    return keeps_(changed);
+    return keeps_(changed, only_peels);
   }
 
   const Scenario& scenario_;
   const Group& group_;
   const Keeps& keeps_;
+  std::size_t slots_;
 };
 
 std::vector<Headroom> headroom_by(const Scenario& scenario, std::size_t slots, const Keeps& keeps) {
   std::vector<Headroom> headrooms(scenario.groups.size());
   in_parallel(headrooms.size(), threads_for(slots), [&](std::size_t index) {
     if (scenario.groups[index].target_layer == 0) return;
-    const HeadroomSearch search(scenario, scenario.groups[index], keeps);
+    const HeadroomSearch search(scenario, scenario.groups[index], keeps, slots);
     headrooms[index].loss = search.loss();
     search.find_fades(headrooms[index]);
   });
@@ -203,8 +228,9 @@ std::vector<Headroom> headroom_by(const Scenario& scenario, std::size_t slots, c
 
 std::vector<Headroom> headroom(const Scenario& scenario, const Allocation& allocation) {
   const Broadcast broadcast(scenario.timeline(), allocation);
-  return headroom_by(scenario, broadcast.slots.size(),
-                     [&](const Group& group) { return keeps_promise(scenario, broadcast, group); });
+  return headroom_by(scenario, broadcast.slots.size(), [&](const Group& group, bool only_peels) {
+    return keeps_promise(scenario, broadcast, group, only_peels);
+  });
 }
 
 std::vector<Headroom> headroom(const Planner& planner) {
@@ -216,9 +242,9 @@ std::vector<Headroom> headroom(const Planner& planner) {
   const PlannedRun strata(run.policy(), run.policy().tables->strata());
   const std::vector<PlacedPick> picks =
       strata.placed_picks(picks_for_each_group(scenario, run, kPicks));
-  return headroom_by(scenario, run.block().size(), [&](const Group& group) {
-    return sample_reach(strata, picks, group.loss, group.coverage, group.target_layer).on_target >=
-           scenario.promise;
+  return headroom_by(scenario, run.block().size(), [&](const Group& group, bool only_peels) {
+    return sample_reach(strata, picks, group.loss, group.coverage, group.target_layer, only_peels)
+               .on_target >= scenario.promise;
   });
 }
 
