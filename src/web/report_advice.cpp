@@ -46,6 +46,24 @@ std::uint32_t most_layers_sent(const PlannedRun& run) {
   return layers;
 }
 
+// With their mode, for a layer of so many bytes. Of the segments that send the layer, the one with
+// the median of packets for its bytes is scaled to that. None if no segment sends it.
+std::pair<std::uint32_t, std::uint8_t> usual_packets(const PlannedRun& run, std::size_t layer,
+                                                     double bytes) {
+  std::vector<std::pair<std::uint32_t, std::uint8_t>> scaled;
+  for (std::size_t index = 0; index < run.classes().size(); ++index) {
+    const Split& split = run.split(index);
+    const double its_bytes = run.classes()[index].sizes[layer];
+    if (split.top <= layer || its_bytes == 0) continue;
+    scaled.emplace_back(
+        std::min<double>(std::ceil(split.packets[layer] * bytes / its_bytes), kMaxBudget),
+        split.modes[layer]);
+  }
+  if (scaled.empty()) return {};
+  std::ranges::sort(scaled);
+  return scaled[scaled.size() / 2];
+}
+
 Scenario with_true_channels(Scenario scenario) {
   for (Group& group : scenario.groups) group.assumed.reset();
   scenario.assumption = Assumption::kNone;
@@ -160,15 +178,15 @@ class Adviser {
     const std::uint32_t promised =
         std::ranges::max(scenario.groups, {}, &Group::target_layer).target_layer;
     if (promised == scenario.video.layers()) return scenario;
-    Scenario calm = fit_for_fixed_packets(was_);
-    calm.spread_ms = scenario.spread_ms;
-    const Allocation had = Planner(calm).memory().allocation(calm.video.sizes.front());
+    const Planner planner(was_.coding.packets.empty() ? free_ : was_);
     Scenario fuller = scenario;
     Coding& coding = fuller.coding;
-    for (std::size_t layer = promised; layer < had.layers.size(); ++layer) {
-      if (had.layers[layer].packets <= coding.packets[layer]) continue;
-      coding.packets[layer] = had.layers[layer].packets;
-      if (!coding.modes.empty()) coding.modes[layer] = had.layers[layer].mode;
+    for (std::size_t layer = promised; layer < scenario.video.layers(); ++layer) {
+      const auto [packets, mode] =
+          usual_packets(planner.memory().run(), layer, scenario.video.sizes.front()[layer]);
+      if (packets <= coding.packets[layer]) continue;
+      coding.packets[layer] = packets;
+      if (!coding.modes.empty()) coding.modes[layer] = mode;
     }
     fuller.budget =
         std::max(fuller.budget, std::reduce(coding.packets.begin(), coding.packets.end()));

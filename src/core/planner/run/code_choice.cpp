@@ -66,9 +66,23 @@ CodeRule cheapest(const Cost& cost) {
   return best;
 }
 
+// Each cover takes a certificate for each promise, and that of XOR rows takes the more paths, the
+// rarer a failure must be.
+bool are_dear_to_certify(const Policy& policy) {
+  // That of 64 covers and five promises at the default `plan_for`, for about half a minute.
+  constexpr double kMostWork = 65'000;
+  if (!policy.uses_covers()) return false;
+  const Tables& tables = *policy.tables;
+  double work = 0;
+  for (std::size_t binding = 0; binding < policy.terms.size(); ++binding)
+    work += tables.covers().all().size() / tables.allowed()[tables.promise(binding).group];
+  return work > kMostWork;
+}
+
 // XOR rows have no proof, and a sample of them at every offset in a trace or every phase of a step
 // would take too long. So a layer that is promised on such a channel stays dense.
 bool may_have_xor_rows(const Policy& policy, std::size_t layer) {
+  if (policy.problem().is_promised(layer) && are_dear_to_certify(policy)) return false;
   const Problem& problem = policy.problem();
   const auto rules_them_out = [&](const Promise& promise) {
     const PhoneModel& phone = promise.phones.front().phone;
