@@ -569,6 +569,14 @@ SCHEDULES = {
         + on(("host-1/*", "host-2"), Kind.KILL, 6.9, 7.0),
         "off_air",
     ),
+    # These last long enough to be claims, and still there was nothing to be absent from.
+    "long_faults_while_towers_are_dead": _unexcused(
+        13,
+        on(TOWERS, Kind.KILL, 0.6, 9.6)
+        + on("host-1", Kind.PAUSE, 3.6, 7.4)
+        + on("host-2", Kind.CUT, 3.6, 7.4),
+        "off_air",
+    ),
     "small_faults_while_the_feed_fails": _unexcused(
         13,
         on(TOWERS, Kind.CUT, 0.6, 9.6, "host")
@@ -608,7 +616,7 @@ SCHEDULES = {
         + on("tower-2", Kind.KILL, 0.2, 9.5)
         + on(COLLECTORS[1:], Kind.KILL, 0.2, 9.5),
         must_see=[IN_DOUBT],
-        must_not_see=[*ABSENCES, "outcomes unreported"],
+        must_not_see=[*CHANGES[:-1], *ABSENCES, "outcomes unreported"],
         verdict="incomplete",
         hosts=3,
         lodgers={"collector-1": "tower-1"},

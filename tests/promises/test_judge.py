@@ -250,6 +250,39 @@ def test_a_dead_host_is_in_doubt_only_without_witnesses_and_is_never_a_sure_miss
     assert broken_by(10, sure, kill, *no_collectors) == {Rule.OWN_FAULT}
 
 
+@pytest.mark.parametrize("own", [Kind.KILL, Kind.CUT])
+@pytest.mark.parametrize("of_towers", [Kind.KILL, Kind.PAUSE, Kind.CUT])
+def test_a_fed_host_leaves_no_doubt_while_the_towers_are_away(own: Kind, of_towers: Kind) -> None:
+    faults = [Fault("host-1", own, 5, 15), *on(TOWERS, of_towers, 9.3, 10.2)]
+
+    def may_doubt(segment: int, fed: set[int], *more: Fault) -> bool:
+        times = timeline(*faults, *more)
+        excuses = Allowances(times, Links(times, {}), [], fed_hosts=lambda _: fed).excuses(segment)
+        return bool(excuses[0] & Excuse.IN_DOUBT)
+
+    for segment in range(8, 13):
+        assert not may_doubt(segment, {1})
+        assert may_doubt(segment, set())
+        assert may_doubt(segment, {1}, *on(COLLECTORS, Kind.KILL, 5, 15))
+        assert may_doubt(segment, {1}, Fault("host-2", Kind.CUT, 5, 15, ("collector",)))
+
+
+def test_but_it_cannot_prove_brief_cuts() -> None:
+    unfed = Fault("host-1", Kind.CUT, 5, 15, ("tower", "host"))
+    brief = (Fault("host-1", Kind.CUT, at, at + 1.1, ("collector",)) for at in (8.2, 9.6))
+    times = timeline(unfed, *brief)
+    excuses = Allowances(times, Links(times, {}), [], fed_hosts=lambda _: {1}).excuses(10)
+    assert excuses[0] & Excuse.IN_DOUBT
+
+
+def test_nor_is_there_doubt_while_the_towers_hear_no_collector() -> None:
+    faults = Fault("host-1", Kind.KILL, 5, 15), *on(TOWERS, Kind.CUT, 5, 15, "collector")
+    in_doubt = outcomes(SEATS, 0, Cause.IN_DOUBT, Absence.PRESENT)
+    assert broken_by(10, in_doubt, *faults) == {Rule.CAUSE}
+    assert not allowances(timeline(*faults)).excuses(10)[0] & UNPROVEN
+    assert not broken_by(10, in_doubt, *faults, Fault("host-2", Kind.CUT, 5, 15, ("collector",)))
+
+
 def test_a_host_was_not_down_while_only_its_disk_failed() -> None:
     faults = Fault("host-1", Kind.FULL, 2, 16), Fault("host-1", Kind.KILL, 15.5, 17)
     lost = outcomes(SEATS, 0, Cause.NONE, Absence.PRESENT)

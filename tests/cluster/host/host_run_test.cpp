@@ -53,6 +53,8 @@ class HostRunTest : public testing::Test {
     watch.emplace(ContactWatch::Handlers{.heard = [this] { return heard(); },
                                          .ask_collectors = [this] { ++asks; }},
                   BootClock::now() - started_ago);
+    // It has spent its life waiting. Time that the watch never saw would count as overload.
+    if (!has_guide) watch->log().note(BootClock::now(), started_ago, heard());
     host.emplace(
         loop, metrics, run.settings, 0, *watch,
         HostRunHandlers{
@@ -154,12 +156,13 @@ TEST_F(HostRunTest, ADoubtLongerThanTheDeadlineCostsNothing) {
 }
 
 TEST_F(HostRunTest, ASlowFirstAnswerOnlyDelaysABlock) {
+  started_ago = 1h;
   start(1, 50, 60'000);
   doubt = 100s;
   air(0);
   set_time(100s);
   doubt = {};
-  set_time(-100ms);
+  set_time(100ms);
   finish();
   EXPECT_EQ(batches.at(0).outcomes, run.simulate(0));
 }
@@ -338,12 +341,14 @@ TEST_F(HostRunTest, AHostThatJoinsLateBeginsWithTheNextSegment) {
 
 TEST_F(HostRunTest, OneThatStartedLongAgoAnswersForTheSegmentsThatItNeverGot) {
   started_ago = 1h - 3500ms;
+  has_guide = false;
   start(12, 10'000, 50);
   set_time(1h + 10s);
   finish();
   EXPECT_EQ(first_segment, 2);
   EXPECT_EQ(batches.at(0).missing_slots.count(), SmallRun::kBudget);
   EXPECT_EQ(batches.at(0).excuse, Excuse::kNone);
+  EXPECT_THAT(batches.at(0).outcomes, Each(Outcome{0, Cause::kFeed}));
 }
 
 TEST_F(HostRunTest, AnAnswerThatWasHeldUpDoesNotPutItsFirstSegmentInThePast) {

@@ -4,7 +4,7 @@ import enum
 import itertools
 import math
 from collections import defaultdict
-from collections.abc import Set
+from collections.abc import Callable, Set
 from dataclasses import dataclass
 
 import numpy as np
@@ -29,6 +29,8 @@ FIRST_RETRY_S = 0.3
 COVERED_S = 1.2
 # Less time away than this excuses no slot.
 SHORTEST_CUT_S = 1.5
+# From the end of a segment's turn until a witness can tell that its batches were due.
+WITNESS_S = 1.25
 # A host looks at its clock this often, so a pause may seem to begin that much sooner.
 WATCH_S = 0.1
 # From a host's start, or the end of a cut, until it has a link.
@@ -92,11 +94,14 @@ class Allowances:
         outages: list[Span],
         unplanned: frozenset[int] = frozenset(),
         sent_whole: Set[tuple[str, int]] = frozenset(),
+        fed_hosts: Callable[[int], Set[int]] = lambda _: frozenset(),
     ) -> None:
         """`outages` are those of the store that faults explain. `unplanned` never had a plan.
 
         `sent_whole` has each tower and segment of which the recorder heard every slot.
+        `fed_hosts` gives those whose batch of a segment lacks no slot.
         """
+        self._fed_hosts = fed_hosts
         self._sent_whole = sent_whole
         self._timeline = timeline
         self._links = links
@@ -239,7 +244,9 @@ class Allowances:
         )
         for segment in range(first, beyond):
             if not self._surely_on_offer(kill, segment):
-                self._grant(kill, range(segment, segment + 1), UNPROVEN)
+                due = self._timeline.segment_at(self._timeline.turn(segment)[1] + WITNESS_S)
+                unproven = self._unproven(index_of(kill.node), segment, due)
+                self._grant(kill, range(segment, segment + 1), unproven)
             throughout = self._timeline.air_time(segment), self._timeline.deadline(segment)
             if not kill.spares_the_node and self._timeline.lasted(kill, throughout):
                 self._grant(kill, range(segment, segment + 1), Excuse.DEAD)
@@ -300,9 +307,29 @@ class Allowances:
             return False
         if fault.spares_the_node:
             return True
+        if fault.kind is Kind.PAUSE:
+            return links.surely_vouched(passage) or links.surely_witnessed(passage)
         # A dead host's gap always needs a collector.
-        witnessed = fault.kind is Kind.PAUSE and links.surely_witnessed(passage)
-        return witnessed or links.surely_vouched(passage)
+        return links.surely_vouched(passage) or links.surely_spoken_for(fault.node, passage)
+
+    def _unproven(self, host: int, segment: int, last: int) -> Excuse:
+        """Whatever befell the towers, a host that was fed until `last` leaves no room for doubt.
+
+        It cannot show that slots which only came late were prompt elsewhere, nor that the
+        collectors would have answered during a brief cut.
+        """
+        timeline = self._timeline
+        segments = range(segment, min(last + 1, timeline.settings.segments))
+        span = timeline.passage(segment)[0], timeline.deadline(last)
+        near = (cut for cut in self._links.unheard[host] if overlap(cut, span))
+        if any(end - start < LEAD_S + 2 * timeline.slack_s for start, end in near):
+            return UNPROVEN
+        witnessed = host not in self._fed_hosts(segment) and any(
+            all(other in self._fed_hosts(each) for each in segments)
+            and self._links.surely_speaks(f"host-{other + 1}", f"host-{host + 1}", span)
+            for other in self._fed_hosts(segment)
+        )
+        return Excuse.UNPROMISED if witnessed else UNPROVEN
 
     def _surely_unfed(self, host: int, segment: int) -> bool:
         last = self._timeline.last_passage(segment)
@@ -322,7 +349,7 @@ class Allowances:
         if cut is None:
             passage = widened(self._timeline.passage(segment), JOINING_S)
             unheard = any(overlap(span, passage) for span in self._links.unheard[host])
-            return UNPROVEN if unheard else Excuse.UNPROMISED
+            return self._unproven(host, segment, segment) if unheard else Excuse.UNPROMISED
         if cut[1] - cut[0] < LEAD_S + 2 * self._timeline.slack_s:
             return Excuse(0)
         # Absence may not depend on the decode, so it holds wherever the block's last slot cannot

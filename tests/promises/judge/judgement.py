@@ -1,5 +1,6 @@
 """Applies every rule to one run."""
 
+import functools
 import json
 import subprocess
 from dataclasses import dataclass
@@ -59,7 +60,12 @@ def judge(case: Case) -> Findings:
     outages = explain_outages(case.history, timeline, findings)
     budget = case.run.settings.budget
     sent_whole = {(h.node, h.segment) for h in case.history.of(Heard) if h.slots >= budget}
-    allowances = Allowances(timeline, links, outages, unplanned, sent_whole)
+
+    @functools.cache
+    def fed_hosts(segment: int) -> set[int]:
+        return {batch.host for batch in case.run.batches(segment) if not batch.lacked_slots}
+
+    allowances = Allowances(timeline, links, outages, unplanned, sent_whole, fed_hosts)
     check_plans(case.history, timeline, findings)
     _check_nodes(case.history, timeline, findings)
     acknowledged = check_reports(case.history, timeline, findings)

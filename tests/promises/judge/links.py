@@ -75,6 +75,21 @@ class Links:
         pairs = itertools.product(TOWERS, self._first_tier)
         return any(self._undisturbed(*ends, span) for ends in pairs)
 
+    def surely_spoken_for(self, host: str, span: Span) -> bool:
+        """Whether some host that reads from a tower can speak for the towers about this one."""
+        return any(
+            self._undisturbed(tower, witness, span) and self.surely_speaks(witness, host, span)
+            for tower, witness in itertools.product(TOWERS, self._first_tier)
+        )
+
+    def surely_speaks(self, witness: str, host: str, span: Span) -> bool:
+        """Whether it heard a collector that shares no machine with a tower or with `host`."""
+        apart = self._apart[self._named(host, "tower")].all(axis=0)
+        return witness != host and any(
+            self._undisturbed(witness, collector, span)
+            for collector in self._names[self._collectors & apart].tolist()
+        )
+
     def surely_reported(self, host: str, span: Span) -> bool:
         """Whether no fault came near some collector, or the host's link to it."""
         faults = [f for f in self._timeline.faults if overlap(widened(span, MENDING_S), f.span)]

@@ -55,6 +55,39 @@ TEST_F(MissingSlots, WereLostByTheFeedIfATowerOrAHostVouchesForEach) {
   EXPECT_THAT(attributed({ours, theirs}), Each(kOffAir));
 }
 
+TEST_F(MissingSlots, ButAHostThatWasCutOffAnywayIsAbsent) {
+  record.slots = {};
+  theirs.lagged = true;
+  ours.excuse = Excuse::kCut;
+  for (const bool has_every_record : {true, false}) {
+    complete = has_every_record;
+    EXPECT_THAT(attributed({ours, theirs}), Each(kCutOff)) << complete;
+  }
+}
+
+TEST_F(MissingSlots, MakeARackAbsentWithNoTowersRecordIfAHostOutsideItHadThem) {
+  ours.excuse = Excuse::kCutWithRelays;
+  Batch neighbour = ours;
+  neighbour.host = 2;
+  theirs.collectors_heard = 0b001;
+  std::vector batches{ours, theirs, neighbour};
+  TowersWord towers;
+  for (const Batch& batch : batches) towers.add(batch);
+  attribute_missing_slots(batches, towers, 10);
+  EXPECT_EQ(batches[0].outcomes, std::vector(4, kCutOff));
+  EXPECT_EQ(batches[1].outcomes, theirs.outcomes);
+  EXPECT_EQ(batches[2].outcomes, std::vector(4, kCutOff));
+}
+
+TEST_F(MissingSlots, AreExcusedByALongPauseWithNoCollectorIfTheHostWouldHaveHadThem) {
+  constexpr Outcome kExcused{1, Cause::kFeed, Absence::kPaused};
+  ours.excuse = Excuse::kPause;
+  ours.collectors = record.collectors = record.storing = 0;
+  EXPECT_THAT(attributed({ours}), Each(kExcused));
+  record.slots = {};
+  EXPECT_THAT(attributed({ours, theirs}), Each(kExcused));
+}
+
 TEST_F(MissingSlots, VoidAnAbsenceThatDoesNotExplainThem) {
   ours.outcomes = {kPaused, {1, Cause::kFeed, Absence::kDown}};
   EXPECT_THAT(attributed({ours, theirs}), ElementsAre(Outcome{0, Cause::kMissed}, kUnfed));
