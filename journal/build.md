@@ -80,3 +80,10 @@ machine with fewer than 8 cores emulates none of the planner's tests. The whole 
 Under ASan at `a291424`, six of the audit's twelve cases take 157 CPU seconds together, and each of the others 160 or
 more. At `fb14195` the audit has 74 cases, of which at least eleven take over 100 s each on a shared machine. So the
 sanitizers run 16 quick ones, with some of each kind.
+
+## Stages side by side
+
+By 0.5.0 the checks took about 48 minutes one after another, as estimated from their separate runs on a busy machine of 32 cores. Most of that was
+waiting: under emulation one planner test took 593 s, while the others had long ended. So the linters, both sanitizers and the build for
+aarch64 now start together, and every stage runs even if another has failed. The tests wait for all but the emulation, since they run in real time.
+That one goes on beside them at idle priority.
