@@ -32,7 +32,7 @@ struct Airing {
   RangeSet sent;  // The oldest may be left out.
   // Every slot below it has been sent or given up.
   std::uint64_t next_slot = 0;
-  // Why it last gave slots up, in words that follow its name.
+  // What cost it the most slots in its latest gap, in words that follow its name.
   std::string hindrance;
 };
 

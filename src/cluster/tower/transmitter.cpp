@@ -71,8 +71,11 @@ std::optional<Duration> Transmitter::advance() {
 }
 
 Airing Transmitter::airing() const {
-  const std::string& why = progress_.hindrance;
-  return {progress_.sent, progress_.next_slot, why.empty() ? "was down or held up" : why};
+  const auto& lost_to = progress_.gap_slots_lost_to;
+  const auto worst =
+      std::ranges::max_element(lost_to, {}, [](const auto& kind) { return kind.second.slots; });
+  return {progress_.sent, progress_.next_slot,
+          worst == lost_to.end() ? "was down or held up" : worst->second.why};
 }
 
 std::string Transmitter::obstacle() const {
@@ -175,9 +178,9 @@ void Transmitter::give_up(Range slots, Counter& counter) {
   settle(slots);
   counter.Increment(static_cast<double>(slots.size()));
   const std::uint32_t segment = run_.fixed()->schedule.segment_of(slots.begin);
-  std::string& why = progress_.hindrance;
-  if (progress_.sent.contains(slots.begin - 1)) why.clear();
-  if (!why.empty()) return;  // What began a gap is its cause.
+  auto& lost_to = progress_.gap_slots_lost_to;
+  if (progress_.sent.contains(slots.begin - 1)) lost_to.clear();
+  std::string why;
   if (handlers_.find_plan(segment) == nullptr) {
     why = handlers_.why_no_plan(segment);
   } else if (progress_.setbacks.contains(segment)) {
@@ -185,6 +188,10 @@ void Transmitter::give_up(Range slots, Counter& counter) {
   } else if (progress_.pace.is_slow(run_.fixed()->schedule)) {
     why = "cannot encode as fast as segments go on air";
   }
+  if (why.empty()) return;
+  Loss& loss = lost_to[why.substr(0, why.find(':'))];
+  if (loss.why.empty()) loss.why = why;
+  loss.slots += slots.size();
 }
 
 void Transmitter::encode_ahead() {

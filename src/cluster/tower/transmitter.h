@@ -57,6 +57,10 @@ class Transmitter {
     Instant next_try;
   };
 
+  struct Loss {
+    std::string why;
+    std::uint64_t slots = 0;
+  };
   struct Progress {
     bool started = false;
     SlotNumber next_slot = 0;
@@ -65,7 +69,8 @@ class Transmitter {
     Pace pace;  // Of encoding.
     Bundles waiting;
     RangeSet sent;
-    std::string hindrance;
+    // Of the latest gap in what was sent, by reason, without the details after its colon.
+    std::map<std::string, Loss> gap_slots_lost_to;
     // A tower that is behind sends no bundle before this.
     Instant paced_until;
     std::map<std::uint32_t, Setback> setbacks;

@@ -332,6 +332,28 @@ TEST_F(Towers, AnEmptyDiskMeansNoPacketsUntilTheStoreIsBack) {
   expect_the_stored_plans_on_air();
 }
 
+TEST_F(Towers, NameWhatCostTheMostOfAGapAndNotWhatBeganIt) {
+  constexpr std::uint32_t kSegments = 500;
+  use_files(kSegments);
+  begin_run({"segments=" + std::to_string(kSegments), "plan_ahead=2"});
+  start("tower-1");
+  wait_until_ready();
+  go_on_air();
+  ASSERT_TRUE(wait([&] { return !host.heard.empty() && host.feed.clock(); }));
+  nodes.erase("tower-1");
+  stop_stores();
+  std::filesystem::remove_all(cluster.root / "tower-1");
+  for (std::uint32_t segment = 0; segment < kSegments; ++segment) {
+    remove(cluster.root / (std::to_string(segment) + "-0"));
+  }
+
+  start("tower-1");
+  ASSERT_TRUE(wait([&] { return status().airing.hindrance.starts_with("has no plan"); }));
+  use_files(kSegments);
+  EXPECT_TRUE(wait([&] { return status().airing.hindrance.starts_with("waits for the store"); }));
+  EXPECT_EQ(count("tower_slots_aired_total"), 0);
+}
+
 TEST_F(Towers, AirTimeLostInAStandstillStaysLostAndTheRestIsMadeUp) {
   begin_run({"segments=8"});
   start("tower-1");
