@@ -84,6 +84,9 @@ sanitizers run 16 quick ones, with some of each kind.
 ## Stages side by side
 
 By 0.5.0 the checks took about 48 minutes one after another, as estimated from their separate runs on a busy machine of 32 cores. Most of that was
-waiting: under emulation one planner test took 593 s, while the others had long ended. So the linters, both sanitizers and the build for
-aarch64 now start together, and every stage runs even if another has failed. The tests wait for all but the emulation, since they run in real time.
-That one goes on beside them at idle priority.
+waiting: under emulation one planner test took 593 s, while the others had long ended. So the linters, the fuzzers and the build for
+aarch64 run at idle priority beside the rest, and every stage runs even if another has failed.
+
+We first started both sanitizers together as well, and tried that on a machine with a load of over 70. Two of the towers' tests failed under
+ThreadSanitizer. One had found a bug, [B70](bugs/B70-first-hindrance-hides-the-worst.md). In the other, a host never heard some slots that the tower had
+aired. We think that it was starved until they were too old to fetch, but did not prove it. The sanitizers' tests run in real time, so they now take turns.
