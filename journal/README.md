@@ -63,6 +63,7 @@ each bug: who found it, its cause, the fix and what that cost. The README lists 
 | [Checker](checker.md) | How the promises are checked from outside, and what that found |
 | [The check of 0.4](cluster-check-0.4.md) | Nothing: the fault schedules and a whole match, checked from outside on one machine |
 | [Speed of 0.4](speed-0.4.md) | Nothing: every run against 0.3.0 |
+| [Costs of 0.5](costs-0.5.md) | Nothing: what the fixes cost in time and slots, against 0.4.0 |
 | [Build](build.md) | How the build and the CI fit two cores |
 | [Speed](performance-0.2.0.md) and [scale](scale-0.2.0.md) as of 0.2.0 | Nothing: the logs of that release |
 

@@ -1,6 +1,6 @@
 # W3: `run` accepts a load that its towers cannot encode
 
-Status: open
+Status: fixed
 Found by: an independent tester of everyday work, who is a model.
 
 ## How it showed
@@ -17,10 +17,10 @@ It encodes four segments, spaced over the run. It refuses if their mean is over 
 names cheaper codes. Otherwise both towers' encoding comes off the phones' cores. We take the mean and not the dearest, since
 the lead absorbs a single dear segment. The run above is now refused: "each tower needs 1.42 cores to encode in time".
 
-It stays open because its case cannot show that. The case's control is `kept` after 18 s, but `run` then works on its page past the case's
+At first its case could not show that. The case's control was `kept` after 18 s, but `run` then worked on its page past the case's
 80 s, where release 0.4.0 ends after 23 s. A stack sample was in `headroom()`, whose `reach_over` solves XOR rows of 50,000 slots for
 each channel that it tries. We tried to let a group's two ends decide first, and the case still timed out, on a busy machine.
-Left to try: profile that search, and bound its work for large blocks.
+The last section has the cure.
 
 ## Cost
 
