@@ -23,7 +23,7 @@ set_tests_properties(receiver-abreast PROPERTIES
 
 # The checker fills the machine by itself.
 if(EXISTS ${CMAKE_CURRENT_SOURCE_DIR}/promises)
-  layercast_pytest(promises promises tests/promises RUN_SERIAL ON TIMEOUT 3000)
+  layercast_pytest(promises promises tests/promises RUN_SERIAL ON TIMEOUT 14400)
   add_executable(rival_simulation promises/rival_simulation.cpp)
   set_target_properties(rival_simulation PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
   target_link_libraries(rival_simulation PRIVATE layercast::simulation fmt::fmt)

@@ -28,5 +28,5 @@ three running etcds.
 ## Test
 
 `tests/bugs`, case B21, and `LedgerSyncTest.ARescueHoldsOnToWhatTheDiskRefuses`. The case meets the bug only if etcd
-outlives the full disk, about one attempt in two. The tester's script could not tell if it never did in six. Ours then
-passes, since commits went on all six times.
+outlives the full disk, about one attempt in two. The case cannot tell if it never does in twelve. We first let it
+pass after six, and an independent check of our tests found that weaker than the tester's script.

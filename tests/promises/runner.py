@@ -14,6 +14,8 @@ from promises.schedules import SCHEDULES
 from promises.schema import REPOSITORY
 
 LIMIT_S = 400
+# A trial is a whole cluster. With fewer, the machine itself holds up nodes that no fault touches.
+CORES_FOR_A_TRIAL = 3
 
 
 def default_program() -> Path:
@@ -40,7 +42,8 @@ Trials = dict[str, tuple[Job, Result]]
 def run_all(jobs: list[Job]) -> dict[Job, Result]:
     longest_first = sorted(jobs, key=lambda job: -SCHEDULES[job.schedule].segments)
     sociable = [job for job in longest_first if not SCHEDULES[job.schedule].alone]
-    with concurrent.futures.ThreadPoolExecutor(len(os.sched_getaffinity(0))) as threads:
+    at_once = max(len(os.sched_getaffinity(0)) // CORES_FOR_A_TRIAL, 1)
+    with concurrent.futures.ThreadPoolExecutor(at_once) as threads:
         results = dict(zip(sociable, threads.map(_run, sociable)))
     return results | {job: _run(job) for job in jobs if job not in results}
 

@@ -40,6 +40,7 @@ std::vector<std::uint8_t> modes_of(const Scenario& scenario, std::size_t layer) 
 }  // namespace
 
 std::vector<Promise> promises_of(const Scenario& scenario, Streams streams, Protect protect) {
+  const std::size_t sizes = size_classes(scenario).size();
   std::vector<Promise> promises;
   for (std::size_t index = 0; index < scenario.groups.size(); ++index) {
     const Group& group = scenario.groups[index];
@@ -49,8 +50,10 @@ std::vector<Promise> promises_of(const Scenario& scenario, Streams streams, Prot
       promises.push_back({index, judged_phones(group), first, group.target_layer, true});
       continue;
     }
-    for (const PhoneModel& phone : worst_candidates(group, scenario.segments))
+    for (PhoneModel phone : worst_candidates(group, scenario.segments)) {
+      phone.sizes = sizes;
       promises.push_back({index, {{phone}}, first, group.target_layer});
+    }
   }
   return promises;
 }

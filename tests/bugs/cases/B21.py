@@ -36,15 +36,15 @@ def attempt(cluster):
 def trial(cluster):
     cluster.start("store-1", data=VOLUME / "data")
     cluster.start().serving()
-    cluster.run("match", "--segments=100", "--set=segment_ms=2000", "--set=plan_ahead=1").on_air()
-    for _ in range(6):
+    cluster.run("match", "--segments=200", "--set=segment_ms=2000", "--set=plan_ahead=1").on_air()
+    for _ in range(12):
         time.sleep(7)
         goes_on, said = attempt(cluster)
         if not goes_on:
             return False, f"nothing was committed for {LIMIT_S} s, until the disk had room: {said}"
         if "etcd exited" not in said and (CONTROL or "is full" in said):
             return True, f"commits went on: {said}"
-    return True, "commits went on each time, though etcd ended by itself"
+    return need(False, "no attempt had a full disk and a live etcd")
 
 
 enter_namespaces()

@@ -9,6 +9,7 @@
 
 #include "cluster/feed/timing.h"
 #include "cluster/host/processes.h"
+#include "cluster/host/sealing.h"
 #include "cluster/receiver/timetable.h"
 #include "support/small_run.h"
 #include "support/test_cluster.h"
@@ -349,6 +350,13 @@ TEST_F(HostRunTest, OneThatStartedLongAgoAnswersForTheSegmentsThatItNeverGot) {
   EXPECT_EQ(batches.at(0).missing_slots.count(), SmallRun::kBudget);
   EXPECT_EQ(batches.at(0).excuse, Excuse::kNone);
   EXPECT_THAT(batches.at(0).outcomes, Each(Outcome{0, Cause::kFeed}));
+}
+
+TEST(Sealing, AHostHasAboutASecondAfterItsStartToFindTheFeed) {
+  Scenario scenario = SmallRun(1).settings.scenario;
+  scenario.segments = 12;
+  scenario.segment_ms = 1000;
+  EXPECT_EQ(first_answered(scenario, FeedSchedule(scenario), 3500ms, 12s), 5);
 }
 
 TEST_F(HostRunTest, AnAnswerThatWasHeldUpDoesNotPutItsFirstSegmentInThePast) {

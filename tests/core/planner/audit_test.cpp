@@ -17,6 +17,17 @@ TEST_P(Motley, ScenarioKeepsAllThatThePlannerClaims) {
 // `planner_survey --audit` takes many more.
 INSTANTIATE_TEST_SUITE_P(Audit, Motley, ::testing::Range<std::uint64_t>(0, 12));
 
+// The seeds whose sizes vary.
+class MotleyWithoutShedding : public ::testing::TestWithParam<std::uint64_t> {};
+
+TEST_P(MotleyWithoutShedding, ScenarioKeepsAllThatThePlannerClaims) {
+  Scenario scenario = motley_scenario(GetParam());
+  scenario.shed_peaks = false;
+  EXPECT_THAT(audit(scenario), ::testing::IsEmpty());
+}
+
+INSTANTIATE_TEST_SUITE_P(Audit, MotleyWithoutShedding, ::testing::Values(2, 4));
+
 class Peaky : public ::testing::TestWithParam<std::uint64_t> {};
 
 TEST_P(Peaky, MatchKeepsAllThatThePlannerClaims) {

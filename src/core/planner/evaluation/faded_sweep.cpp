@@ -1,9 +1,11 @@
 #include "core/planner/evaluation/faded_sweep.h"
 
 #include <algorithm>
+#include <array>
 #include <bit>
 #include <cmath>
 #include <numeric>
+#include <utility>
 
 #include "core/base/random.h"
 #include "core/planner/evaluation/crowd.h"
@@ -58,7 +60,13 @@ class FadedSweep::Slide {
       : sweep_(&sweep),
         slots_(layer.slots),
         by_packets_(failures_by_packets(layer, independent_loss)),
+        needing_(by_packets_.size() + 1),
         first_from_(sweep.span_ + 1) {
+    std::uint32_t packets = needed(1 - kLeastChance, 0);
+    for (std::uint32_t step = kLuckSteps; step > 0; --step) {
+      packets = needed(1.0 * step / kLuckSteps, packets);
+      least_needed_[step - 1] = packets;
+    }
     for (const std::uint32_t slot : slots_) {
       ahead_.push_back(static_cast<std::uint32_t>(sweep.cells_in(sweep.slots_->ms[slot])));
       ++first_from_[ahead_.back() + 1];
@@ -123,22 +131,37 @@ class FadedSweep::Slide {
     std::int32_t borrows = 0;
   };
 
-  std::size_t needed(double luck) const {
-    return std::ranges::lower_bound(by_packets_, luck, std::greater()) - by_packets_.begin();
+  // Luck is uniform below 1, and is looked up in so many equal steps.
+  static constexpr std::uint32_t kLuckSteps = 1024;
+
+  // The packets that so much luck needs, which are known to be at least `packets`.
+  std::uint32_t needed(double luck, std::uint32_t packets) const {
+    while (packets < by_packets_.size() && by_packets_[packets] > luck) ++packets;
+    return packets;
   }
 
   // Minus the packets that each path needs. Those are drawn, for its rank and its other losses.
-  void draw_lacks(Random& random, std::span<Lanes> planes) const {
-    const std::size_t fewest = needed(1 - kLeastChance);
-    for (std::size_t plane = 0; plane < planes.size(); ++plane)
-      planes[plane].words.fill(-(-fewest >> plane & 1));
-    const double needs_more = fewest < by_packets_.size() ? by_packets_[fewest] : 0;
+  void draw_lacks(Random& random, std::span<Lanes> planes) {
+    std::uint32_t fewest = by_packets_.size();
+    std::uint32_t most = 0;
+    Random own = random;  // Stays in a register.
     for (std::size_t lane = 0; lane < kLanes; ++lane) {
-      const double luck = random.uniform();
-      if (luck >= needs_more) continue;
-      const std::size_t differs = -needed(luck) ^ -fewest;
-      for (std::size_t plane = 0; plane < planes.size(); ++plane)
-        planes[plane].words[lane / kWordLanes] ^= (differs >> plane & 1) << lane % kWordLanes;
+      const double luck = own.uniform();
+      const std::uint32_t packets =
+          needed(luck, least_needed_[static_cast<std::uint32_t>(luck * kLuckSteps)]);
+      needing_[packets].words[lane / kWordLanes] |= std::uint64_t{1} << lane % kWordLanes;
+      fewest = std::min(fewest, packets);
+      most = std::max(most, packets);
+    }
+    random = own;
+    std::ranges::fill(planes, Lanes{});
+    for (std::uint32_t packets = fewest; packets <= most; ++packets) {
+      const Lanes paths = std::exchange(needing_[packets], {});
+      for (std::size_t plane = 0; plane < planes.size(); ++plane) {
+        if ((-packets >> plane & 1) == 0) continue;
+        for (std::size_t word = 0; word < kLaneWords; ++word)
+          planes[plane].words[word] |= paths.words[word];
+      }
     }
   }
 
@@ -167,6 +190,9 @@ class FadedSweep::Slide {
   const FadedSweep* sweep_;
   std::span<const std::uint32_t> slots_;
   std::vector<double> by_packets_;
+  std::array<std::uint32_t, kLuckSteps> least_needed_{};
+  // The paths that need each number of packets. Empty between draws.
+  std::vector<Lanes> needing_;
   // For each slot, in cells. And for each number of cells, the first that is at least so far ahead.
   std::vector<std::uint32_t> ahead_;
   std::vector<std::uint32_t> first_from_;
@@ -197,12 +223,14 @@ FadedSweep::FadedSweep(const UsedSlots& slots, const PhoneModel& phone, const Tr
 }
 
 bool FadedSweep::is_affordable() const {
-  // In slots that are counted, for about a second.
-  constexpr double kMostWork = 1e8;
+  // In slots that are counted: about a second for one size, and a few for all of the run's.
+  constexpr double kMostForOne = 1e8;
+  constexpr double kMostForAll = 4e8;
   if (stretch_ == 0) return false;
-  const double at_start = 4.0 * slots_->size() / stretch_;
+  const double at_start = (4.0 * slots_->size() + kLanes) / stretch_;
   const double at_edges = 1.0 * edges_.size() / (cells() + span_) * (slots_->size() + span_);
-  return batches_ * (pass() + cells() - seam()) * (at_start + at_edges + 1) <= kMostWork;
+  const double work = batches_ * (pass() + cells() - seam()) * (at_start + at_edges + 1);
+  return work <= std::min(kMostForOne, kMostForAll / phone_->sizes);
 }
 
 std::vector<FailingOffsets> FadedSweep::failing(std::span<const PlacedLayer> layers) {

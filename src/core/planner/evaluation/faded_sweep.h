@@ -25,7 +25,7 @@ class FadedSweep {
   FadedSweep(const UsedSlots& slots, const PhoneModel& phone, const TraceLoop& loop, double limit,
              std::uint64_t key);
 
-  // Not for too small a limit, or too long a trace.
+  // Not for too small a limit, too long a trace, or a run of too many sizes.
   bool is_affordable() const;
 
   // Of the layers that meet the loop. Rising, and each is only right on average.

@@ -47,8 +47,9 @@ struct PhoneModel {
   // phases this wide around its own. Only evaluation/fresh_phones.h looks at those.
   double placements = 0;
   double phases = 1;
-  // Of the run.
+  // Of the run: its segments, and how many different sizes they have.
   std::uint32_t segments = 0;
+  std::size_t sizes = 1;
 };
 
 // A packet is lost if any of the parts loses it.
