@@ -264,3 +264,15 @@ Twelve hosts then take up to 1.4 cores in bursts, and beside other trials they r
 
 A trial left about 400 MB of etcd's preallocated logs, and the tests run all trials before they delete any. Two hundred
 trials filled the disk. A trial now deletes those files as it ends, and leaves 5 to 7 MB.
+
+## Three cores for a trial
+
+The runner began one trial for each core. With the schedules of 0.5.0 that filled the machine for two minutes: 100 to 400 tasks waited to run,
+and the hypervisor took up to 16% of the time. Two runs, both with a build and planner tests beside them, failed 3 and 15 schedules. Most failures were
+misses on hosts that no fault had touched. So a trial now gets three cores. Its faults, limits, seeds and judge are unchanged. The lab takes longer, and
+no longer tries a cluster on an overloaded machine by accident.
+
+An independent check accepted the change, with three reservations. Neither run was on a quiet machine, so they do not show that three is the right number.
+We did not run 0.4.0 under the same load. And in one overloaded trial of `brief_cuts_and_pauses`, a host was `cut_off` for a segment after a cut of only 1.18 s.
+The load may have stretched the real silence past 1.5 s, but overload must never count as absence. That is not explained, and we have not reproduced it.
+A schedule that starves a host during a brief cut would tell.
