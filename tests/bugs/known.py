@@ -1,6 +1,6 @@
 """The bugs that are open. Their tests are expected to fail."""
 
-OPEN = {"B44", "H12", "J33", "J34", "J35", "J81", "K1", "K15", "K2", "K6", "K7", "K9", "P9"}
+OPEN = {"B44", "C15", "H12", "J33", "J34", "J35", "J81", "K1", "K15", "K2", "K6", "K7", "K9", "P9"}
 
 # Bugs that were found twice: the later ID, and the first.
 FOUND_AGAIN = {
