@@ -8,7 +8,8 @@
 
 namespace layercast::inline scenario {
 
-inline constexpr std::string_view kSeparators = ";\t|, ";
+// Not inline: Clang may then take the two ends from different copies of the literal.
+constexpr std::string_view kSeparators = ";\t|, ";
 
 bool is_value(std::string_view cell);
 // What stands where a value is missing or mistyped, such as NaN, #REF! or 12*.
