@@ -17,6 +17,10 @@ each bug: who found it, its cause, the fix and what that cost. The README lists 
 | [A channel that runs on](channel-over-time.md) | Finding any moment of a phone's fades without its past |
 | [Fit](fit.md) | What a channel model should match in a trace |
 | [Scenario files](scenario-files.md) | How scenarios, traces and sizes are read |
+| [Confirmed deadlines](confirmed-deadlines.md) | Why a layer counts only once somebody has confirmed the host's clock |
+| [A slow leader](slow-leader.md) | Taking etcd's lead from a member that stalls |
+| [Checked tests](checked-tests.md) | Whether changes to tests lost strength, and what was restored |
+| [Columns of times](clocks-in-tables.md) | Telling an outage from a way of writing the time |
 | [Tables](tables.md) | Reading only what the user named, and the recipes for recording a trace |
 | [Prices](planner-prices.md) | Planning a whole match with one cost, one profile and one certificate |
 | [The worst phone](worst-phone.md) | Which phases and offsets a bound holds for, and what its 99.9% covers |
@@ -61,7 +65,9 @@ each bug: who found it, its cause, the fix and what that cost. The README lists 
 | [Scale](scale.md) | What broke on the way to 1,000 machines, a whole match and a million phones |
 | [A million phones](million.md) | What a phone must cost without GFNI, and how near it has come |
 | [Checker](checker.md) | How the promises are checked from outside, and what that found |
+| [Steady tests](steady-tests.md) | Tests that count work or wait for events, where they measured time |
 | [The check of 0.4](cluster-check-0.4.md) | Nothing: the fault schedules and a whole match, checked from outside on one machine |
+| [The last check of 0.5](final-check-0.5.md) | Nothing: [the promises](final-check/promises.md), checked from outside for the [cluster](final-check/cluster.md), the [planner and files](final-check/planner-and-files.md) and [operations](final-check/operations.md), and the [original scripts](final-check/original-scripts.md) of earlier bugs |
 | [Speed of 0.4](speed-0.4.md) | Nothing: every run against 0.3.0 |
 | [Costs of 0.5](costs-0.5.md) | Nothing: what the fixes cost in time and slots, against 0.4.0 |
 | [Build](build.md) | How the build and the CI fit two cores |
@@ -74,3 +80,14 @@ commit that it applies to:
 git worktree add ../rival 1978476
 git -C ../rival apply "$PWD/journal/codes-rivals.patch"
 ```
+
+These are attempts at bugs that are still open:
+
+| Patch | Tried | For |
+|---|---|---|
+| [Any asker](confirmed-deadlines-any-asker.patch) | A tower gives a reading that only members beside it second to any asker elsewhere | [O60](bugs/O60-two-machine-back-end.md) |
+| [Rival dials](links-rival-dials.patch) | A silent link stands while quick dials are made beside it | [J213](bugs/J213-sudden-long-delay-loses-the-feed.md), [J321](bugs/J321-slow-way-never-redialled.md) |
+| [A witness](memory-kill-witness.patch) | Evidence of a kill for lack of memory that outlasts a reboot | [J212](bugs/J212-memory-kill-then-reboot.md) |
+| [Late packets](tables-late-packets.patch) | A negative loss is taken off any earlier row that has few | [J347](bugs/J347-late-packets-counted-as-lost.md) |
+| [Late polls](tables-late-polls.patch) | A row makes up for a silence at the rate of its quiet neighbours | [J258](bugs/J258-late-poll-at-a-varying-rate.md) |
+| [Short turns](tables-short-turns.patch) | A step back through two repeats is the turn that `sent` lacks | [J259](bugs/J259-outage-just-short-of-a-turn.md) |

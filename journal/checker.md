@@ -274,5 +274,4 @@ no longer tries a cluster on an overloaded machine by accident.
 
 An independent check accepted the change, with three reservations. Neither run was on a quiet machine, so they do not show that three is the right number.
 We did not run 0.4.0 under the same load. And in one overloaded trial of `brief_cuts_and_pauses`, a host was `cut_off` for a segment after a cut of only 1.18 s.
-The load may have stretched the real silence past 1.5 s, but overload must never count as absence. That is not explained, and we have not reproduced it.
-A schedule that starves a host during a brief cut would tell.
+The load may have stretched the real silence past 1.5 s, but overload must never count as absence. [J100](bugs/J100-overload-lengthens-a-cut.md) has its cause and its fix.

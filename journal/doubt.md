@@ -89,4 +89,28 @@ each on both, side by side on the same six cores, and all passed. These are seco
 So the rules cost hosts 0 to 4%. The largest rise is in `run` and `simulate`, where a profile of the latter shows the planner's sampling of XOR
 rows. The nodes' totals rose too, probably because they idle meanwhile.
 
-A kill still excuses up to four segments of 1 s, whatever else failed in them. That is J35. It is open, as are K1, K2, J33 and J34.
+These rules still let a kill excuse up to four segments of 1 s, whatever else failed in them. [J35](bugs/J35-brief-kill-hides-misses.md)
+tells how a gap came to be tested like a batch's claim, and [J33](bugs/J33-rewound-and-forgotten.md) how the parents' marks became exact.
+
+## The limits that the manual still admitted
+
+Each was tried on real processes, or argued. J200 to J207 in [bugs](bugs) were real and are fixed, and [J209](bugs/J209-crash-dated-early.md) is real and open.
+These four are no bugs, by reasoning alone:
+
+| Limit | Why the verdict is true |
+|---|---|
+| A lone host that hears nobody is `cut_off`, whichever end failed | The two are one event. A cut of the host from all nodes and a cut of all nodes from the host drop the same packets, and the judge gives them the same answer. |
+| A kill excuses a block although the feed was dry for about 1 s on each side of it | Neither spell loses a slot by itself. The block was lost only because they adjoin the time in which the host was dead. |
+| A cut counts against the share if a collector still answers the host | The host was within reach, so its feed failed. There is a witness, and nothing to doubt. |
+| A dead host is present in a segment that no tower sent | The towers' own records prove that it would have missed. To excuse it would let a restart hide a silent broadcast. |
+
+Slow resumption after a joint restart, with segments of 250 ms, was tried once in each of these forms. The count followed the CPU, and the phones
+were really down for that long, so `broken` was true.
+
+| Restarted together, twice | Cores | `slowest_resume` |
+|---|---|---|
+| 3 hosts | 2, on a busy machine | 2 |
+| 3 hosts and both towers | The same | 3 |
+| 10 hosts | The same | 5 |
+| 3 hosts and both towers; 10 hosts | 5 | 1; 1 |
+| 2 hosts, and both towers 0.18 or 0.32 s later | 2 | 1 |

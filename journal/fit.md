@@ -90,3 +90,9 @@ longest spread; with only three lengths, a longer deadline could give a milder m
 
 A block near the trace's own length only measures its loop, and gave bursts of 3.5 s. So a block is at
 most an eighth of the trace.
+
+## Small layers
+
+A tester found a model whose plan for 15 packets broke on its trace. The test of quantiles forgives the model one packet, and
+so it says nothing where one packet is the whole repair. Small layers are now compared by how often each count is exceeded.
+[L59](bugs/L59-fit-and-small-layers.md) has the figures.

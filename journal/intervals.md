@@ -122,8 +122,8 @@ points at most.
 
 What is left:
 
-- The replay leaves out events and shared fades. A bad stretch that costs nothing without them gets
-  no allowance of its own. It stops at 131,072 segments a group.
+- The replay leaves out events and shared fades. [N31](bugs/N31-interval-and-seats.md) added an allowance for the first. A bad
+  stretch that costs nothing without the second gets none of its own. It stops at 131,072 segments a group.
 - A trace that repeats exactly once a segment fails a phone always or never, by its phase, and one
   replay has one phase. Such a case with 30 phones had 5 / 3 over 120 seeds, before and after the
   change to the lower limit.

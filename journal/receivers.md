@@ -140,3 +140,23 @@ decode, in ms:
 The feed's share was 14 ms at the median and 26 ms at 99% in all four, and a receiver's 1,000 phones
 need about 25 ms of CPU. The rest is waiting for a core behind the machine's other work, and it hides
 any effect of the faults.
+
+## Starting many at once
+
+Receivers must resume within two segments, also when a host's 400 die together and a segment lasts 100 ms. They took 1.3 to 1.6 s. We timed 400 starts on five shared cores.
+
+| Option | One after another | CPU of each, with its exit | |
+|---|---|---|---|
+| Fork the host and load the program, as before | 3.3 ms | 2.7 ms without the exit | |
+| `posix_spawn` of the program, which ends at once | 0.31 to 0.40 ms | 1.1 ms | The least that loading could cost. It would need threads, and still fill three cores. |
+| `fork` of a small program, which ends at once | 0.10 to 0.15 ms | 0.25 to 0.33 ms | |
+| **A starter that forks real receivers** | 0.09 ms, after 2 to 5 ms | 0.5 to 0.9 ms without the exit | Chosen |
+
+A host's evidence of absence is what the kernel tells a parent, so the starter forks with `CLONE_PARENT`. The kernel writes each new id into a roster that the
+host shares with the starter alone. So a starter that is killed between a fork and its next instruction loses no process.
+
+We did not build two others. A starter that stays would be one more process for each host to watch, and it would die whenever all of a host's children are killed.
+A first receiver that forks its siblings needs no extra process, but a pause of that one would hold up the rest. A starter that is stopped is killed, and
+the receivers that it had not reached count as killed with it.
+
+The limit rests on CPU time. By the clock, a start before air time is slow whenever a machine's hosts all start together, and a passing load would refuse a good run.

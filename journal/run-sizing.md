@@ -55,3 +55,22 @@ compete with itself, and the countdown stays. Before, the end waited for the las
 The local countdown is now 1.4 s. A tower vouches only for slots that leave with half the lead to spare, so at 0.7 s
 nobody vouched for segment 0. That did no harm until a dead host needed the towers' word too. A lone host that was
 killed at 1 s then had segment 0 `off_air`, and the run was `broken`. The checker missed it because it runs as a cluster.
+
+## What a receiver costs
+
+With hundreds of receivers to a core, their own cost is most of the load ([K9](bugs/K9-first-and-last-segments-miss.md)). For Kestrel Arena at 1,040 slots,
+with two or three phones each:
+
+| Option | µs a segment, with the phones | |
+|---|---|---|
+| The real run | 690 to 750 in the first segment, and 370 to 700 later | |
+| A constant, and a trial of one large receiver | About 360 | It was one machine's, and one budget's. |
+| Many small receivers in one process, as commit a9fce7b had | Not measured here | It has no wakes, and no page tables of their own. |
+| **Up to 256 real processes** | 700 to 850 | Chosen. It also times their start. |
+
+The trial holds the ring's clock at each look until all have slept, so a busy machine slows it without cutting its work short. The cost is shared
+evenly among the looks, and goes through the same formula as the phones' work. A receiver of many phones is charged for its looks twice, here and in the phones' trial.
+That is about 2% of the machine at four receivers a core.
+
+The same runs showed a host at 3% of a core with 1,040 slots, where sizing counted 0.7%. It now adds 1% for each host. The back end took 0.3 cores,
+where it counts 0.1 and the towers' planning and encoding. Builds shared those cores, so we left the rest to the slack.

@@ -45,3 +45,12 @@ cause would have changed what `export` prints.
 
 `tests/compat` keeps ten runs that 0.2.0 stored, with all that it says of them. They were recorded
 before any format, channel or rule changed, and are never recorded again.
+
+## A log that is cut short
+
+A lead said that a truncated `outcomes.db-wal` loses rows with no note. That log is empty after a run, unless the operator was killed or
+a reader had the file open at its end. I held it open through a run with a kill and a cut, and then judged copies with the log of
+222 kB cut at 28 places. Each was `incomplete`, with a note that counted its unreported outcomes, and a fetch gave the first verdict back.
+
+A log that is cut is the log of an earlier moment, so the directory is that of an operator who was killed then. No note can tell the
+two apart for good: only the `-shm` file knows the length, and the first reader rewrites it. So this is no bug.

@@ -10,7 +10,7 @@ find_package(Threads REQUIRED)
 add_library(multicast_common STATIC arguments.cpp multicast_socket.cpp session.cpp)
 target_link_libraries(multicast_common PUBLIC Layercast::core)
 
-add_executable(multicast-send send.cpp carousel.cpp)
+add_executable(multicast-send send.cpp)
 target_link_libraries(multicast-send PRIVATE multicast_common Threads::Threads)
 
 add_executable(multicast-receive receive.cpp)

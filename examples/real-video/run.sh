@@ -45,7 +45,7 @@ cut_into_layers() {
       -preset veryfast -b:v "${rates[layer]}" -maxrate "${rates[layer]}" -bufsize 200k \
       -bf 0 -g "$fps" -sc_threshold 0 "$out/layers/L$layer.mp4"
     ffmpeg -i "$out/layers/L$layer.mp4" -c copy -bsf:v h264_mp4toannexb \
-      -f segment -segment_time 1 "$out/layers/seg%d-L$layer.h264"
+      -f segment -segment_time 1 "${out//%/%%}/layers/seg%d-L$layer.h264"
     below+=(-i "$out/layers/L$layer.mp4")
   done
 }
@@ -76,6 +76,8 @@ play() {
 
 type -P ffmpeg >/dev/null || { echo "This example needs ffmpeg." >&2 && exit 2; }
 [[ ! -e $out ]] || { echo "$out exists already." >&2 && exit 2; }
+# Before a colon, ffmpeg would take a bare name for a protocol.
+if [[ $out != /* && $out == *:* ]]; then out=./$out; fi
 mkdir -p "$out/layers"
 make_clip "$@"
 cut_into_layers

@@ -1,6 +1,6 @@
 # C15: One store member that stalls again and again takes a run of short segments off air
 
-Status: open
+Status: fixed
 Found by: an independent tester of the cluster, who is a model.
 
 ## How it showed
@@ -10,22 +10,27 @@ segments were `off_air`. One unbroken pause of the same length cost nothing.
 
 ## Cause
 
-Each stall is too short for etcd to elect another leader, or for a tower to turn to another member. So a commit took a
-whole stall, and a tower committed one plan at a time.
+A tower committed one plan at a time, and each commit took a whole stall.
+
+Behind that, the stalling member kept etcd's lead, since it woke often enough to send its heartbeats. Every commit, and
+every read with which a ledger confirms it, then waits for the leader to wake. How many stalls that takes depends on how
+much the leader gets done while awake, so it has no bound.
 
 ## Fix
 
-That of [P10](P10-one-plan-at-a-time.md): all plans that are due share one transaction. A stall then delays them all
-once, which `plan_ahead` absorbs. Shorter timeouts were not tried, since a stall just below them would do the same.
+First that of [P10](P10-one-plan-at-a-time.md): all plans that are due share one transaction. We took that for the whole
+cure, but one later run of the case still lost 7 segments.
 
-That cured only most of it. The case passed at first, but in a later run of all cases one of its two struck runs still lost 2,014 outcomes,
-about 7 segments of 420. The other and the control lost none. We have not found the cause. Left to try: log each commit's time in such a run,
-and see whether an election or the tower's choice of member takes the 4 s of `plan_ahead`.
+Now the two followers replace a leader that is slow, without its help. A tower also leaves a member that holds up its
+writes, and asks the next one a small question before it sends a large write. [slow-leader.md](../slow-leader.md) has the
+measurements and the other options.
 
 ## Cost
 
-None beyond P10's.
+Each member reads from its etcd about seven times a second, on a thread of its own. A leader that is starved for a
+moment may lose the lead needlessly. Replacing a slow leader takes about as long as replacing a dead one, so
+`plan_ahead` must still cover an election. The members' messages have one more field.
 
 ## Test
 
-`tests/bugs`, case C15, and `StoreClientTest.PlansThatAreCommittedTogetherReplaceNone`.
+`tests/bugs`, cases C15 and J120, `LeaderWatch.*`, and `StoreClientTest.PlansThatAreCommittedTogetherReplaceNone`.

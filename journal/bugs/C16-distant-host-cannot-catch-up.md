@@ -30,3 +30,12 @@ then comes by TCP. We ran it only where buffers may have 4 MB.
 ## Test
 
 `tests/bugs`, case C16, and `Uplink.AsksDistantHoldersTogetherForThreeTimesTheStream`.
+
+The case failed in a full run of the tests, on its two cores. Its nodes, the delay line and the recorder need about 2.1 cores, and
+had filled both. It now gets six, with the same faults, stream and demand. On fewer, its stream is slower by a third and its hosts 60 ms away, which keeps the bytes in a round trip.
+
+| Cores for each | Side by side | Failed at 5ec6ec6 | Failed at 23424b7 |
+|---|---|---|---|
+| 2 | 16 | 8 of 8 | 8 of 8 |
+| 2 | 4 | 1 of 2 | 0 of 2 |
+| 6 | 5 | Not run | 0 of 10 |

@@ -17,11 +17,11 @@ A host starts its receivers one after another, and sizing never asked how long t
 Both cases are mended. The wait is at most half a segment. A local `run` gives a host no more receivers than it can start in two
 segments, and refuses a larger choice with the number that would do. The case passes.
 
-A run on a cluster is not checked at all. That is [J81](J81-cluster-accepts-slow-restarts.md), which is open.
+A run on a cluster was not checked at all. That is [J81](J81-cluster-accepts-slow-restarts.md), whose fix also made starts far cheaper.
 
 ## Cost
 
-A local run with segments of 100 ms has at most 57 receivers a host, unless it is forced.
+Until then, a local run with segments of 100 ms had at most 57 receivers a host, unless it was forced.
 
 ## Test
 

@@ -23,3 +23,5 @@ None.
 ## Test
 
 `tests/bugs`, case H8. `HostRunTest.AHostsOwnResumptionCountsFromItsStart`.
+
+The case holds the receivers' start up by a script, and no longer by their number: see [steady-tests.md](../steady-tests.md).

@@ -21,7 +21,7 @@ and the verdict counts them as `paused`.
 
 The first idea was to hold batches back until the clock is confirmed. But a freeze often breaks the links, so
 no bounded wait is enough, and held batches would turn a plain cut and kill into a gap. The mark needs no
-wait. One window is left: the host dies, or the run ends, before any peer answers. That is J34.
+wait. One window was left: the host dies, or the run ends, before any peer answers. That was J34.
 
 ## Cost
 

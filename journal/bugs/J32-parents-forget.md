@@ -18,14 +18,13 @@ A host tells its parents which batches neither its disk nor a collector has take
 mark of their own, and those segments stay unreported. Each mark reaches as far ahead as the trouble has
 lasted, so a long one takes few.
 
-A disk that is rewound gives no such warning. With the host cut from the collectors and all its parents
-restarted, that is still a false `down`: see J33.
+A disk that is rewound gives no such warning. J33's fix covers both, and replaced the marks that reach ahead.
 
 ## Cost
 
-A host that recovers and then dies soon may be unreported for a little longer than it need be.
+See J33.
 
 ## Test
 
-`tests/bugs`, case J32. `Feed.AParentMarksWhatItsChildCannotSaveAndSomeMore`,
+`tests/bugs`, case J32. `Feed.AParentMarksWhenItsChildsBatchesStopReachingCollectorsAndHowFarItGot`,
 `GapsTest.WhatAParentMarkedAsUnsavedIsNoGap`.

@@ -19,10 +19,20 @@ held X, which was confirmed and aired. In the other it held Y. The disks are the
 either gives an aired segment a second plan in one of them. No plan is the only answer that keeps the promise of one
 plan, and a tower that has the confirmed one on its disk still airs it.
 
-The state is also hard to reach. Within a generation etcd gives a key one value. So one of the ledgers must have died
-while it joined a later generation, after it took that one's value and before it took its number, and both ledgers that
-confirmed the value must be lost. A generation for each record would settle that case, at the price of a new format. It
-was not tried.
+I checked that proof again. It holds for the store, which opens with no other node running, but it speaks of the three disks alone. Others
+do know: a tower while the segment is still to come, and the hosts' reports afterwards. The tower needs no help, since it airs what its disk has.
+A fetch now [asks the reports](J223-tie-and-the-hosts-word.md), so a tie no longer costs an aired run its verdict. What stays open is a tower that lacks the plan,
+which is off air for that segment. The other tower could settle the tie for it, but only by overwriting a key, and every
+ledger's rules rest on keys being written once. That was not built.
+
+Otherwise the cure is to keep the state from arising. Within a generation etcd gives a key one value, so a tie needs a ledger
+that ranks a value under the wrong generation. A crash during a join did that, and no longer does: see
+[J121](J121-join-cut-short.md). I then claimed that only damage to the generation itself could give a tie, and a tester found
+another way, in a [salvage](B101-salvage-of-an-overruled-plan.md). These are the ways that I know to be left:
+
+- Both ledgers are damaged, in the rows that hold their generation or so that a salvage cannot rank their values.
+- Damage takes both a value and the `unsettled/` copy of the one that it replaced, and the salvage finds the old row.
+- Two generations got one number. That takes the loss of every disk that knew the first, and wall clocks behind its number.
 
 ## Cost
 

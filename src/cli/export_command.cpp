@@ -1,9 +1,8 @@
-#include <fmt/core.h>
-
 #include <csignal>
 #include <cstdio>
 
 #include "cli/command.h"
+#include "cli/progress_line.h"
 #include "results/export/export.h"
 #include "results/verdict/words.h"
 
@@ -26,10 +25,8 @@ class ExportCommand : public Command {
     // A reader that has had enough ends this quietly, even if our parent ignored the signal.
     std::signal(SIGPIPE, SIG_DFL);
     const std::uint64_t unreported = export_outcomes(RunDirectory::open(directory_), write_out);
-    if (unreported > 0) {
-      fmt::print(stderr, "note: there is no row for {}\n",
-                 counted(unreported, "unreported outcome"));
-    }
+    if (unreported > 0)
+      announce("note: there is no row for " + counted(unreported, "unreported outcome"));
     return ExitStatus::kSuccess;
   }
 

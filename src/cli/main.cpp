@@ -32,6 +32,7 @@ void hold_closed_streams() {
 void settle_process(const Path& called) {
   hold_closed_streams();
   std::signal(SIGCHLD, SIG_DFL);  // If it is ignored, children leave no word of how they ended.
+  std::signal(SIGXFSZ, SIG_IGN);  // A limit on files' sizes is then an error that can be named.
   sigset_t none;
   sigemptyset(&none);
   pthread_sigmask(SIG_SETMASK, &none, nullptr);
@@ -71,10 +72,19 @@ ExitStatus dispatch(int argc, char** argv) {
   return status;
 }
 
+// By the words alone, since the failure may be that they cannot be parsed.
+bool asks_for_json(std::string_view word) {
+  constexpr std::string_view kWithValue = "--json=";
+  bool json = word == "--json";
+  if (word.starts_with(kWithValue))
+    CLI::detail::lexical_cast(std::string(word.substr(kWithValue.size())), json);
+  return json;
+}
+
 // With --json, standard output is one object whatever happens.
 int fail(const std::exception& error, ExitStatus status, std::span<char*> words) {
   std::fprintf(stderr, "layercast: %s\n", error.what());
-  const bool json = std::ranges::count(words, std::string_view("--json")) > 0;
+  const bool json = std::ranges::any_of(words, asks_for_json);
   const bool printed = std::fwide(stdout, 0) != 0;  // A stream's first use orients it.
   if (json && !printed) {
     std::puts(json_text({{"error", error.what()}, {"exit_status", status}}).c_str());

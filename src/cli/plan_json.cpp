@@ -1,6 +1,7 @@
 #include <fmt/core.h>
 
 #include "cli/plan_output.h"
+#include "core/scenario/schema/schema.h"
 #include "results/export/json.h"
 #include "results/verdict/shedding.h"
 
@@ -50,18 +51,6 @@ Json groups_json(const Scenario& scenario, const std::vector<GroupPrediction>& p
 }
 
 // The file and column of each trace that the group's channel replays.
-Json traces_json(const LossModel& loss) {
-  Json sources = Json::array();
-  const auto add = [&](const TraceReplay& replay) {
-    for (const auto& spot : replay.spots) sources.push_back(spot->source());
-  };
-  if (const auto* replay = std::get_if<TraceReplay>(&loss.process)) add(*replay);
-  for (const ModeLoss& mode : loss.modes) {
-    if (mode.trace) add(*mode.trace);
-  }
-  return sources;
-}
-
 // The layer of each slot from the segment's start, with 0 for one that is idle or another
 // segment's.
 std::vector<std::uint8_t> schedule_over_span(const Timeline& timeline,
@@ -115,7 +104,7 @@ void print_plan_json(const PlanReport& report) {
     json["groups"][index].update(
         {{"headroom", {{"loss", or_null(room.loss)}, {"burst_ms", or_null(room.burst_ms)}}},
          {"shed", shedding_json(report.peaks.shed[index])},
-         {"traces", traces_json(scenario.groups[index].loss)}});
+         {"traces", trace_sources(scenario.groups[index].loss)}});
   }
   if (report.cheaper) {
     json["cheaper_decoding"] = {{"budget", report.cheaper->budget},

@@ -1,6 +1,6 @@
 #include "cli/plan_output.h"
 
-#include <fmt/core.h>
+#include <cstdio>
 
 #include "cli/progress_line.h"
 #include "cli/scenario_options.h"
@@ -28,7 +28,7 @@ void PlanReport::print(bool json) const {
   if (const auto note = shedding_note(scenario, peaks.shed); note && !refused())
     print_notes({*note});
   if (!json) return print_plan_text(*this);
-  if (refused()) fmt::print(stderr, "{}", budget_text(*this));
+  if (refused()) std::fputs(budget_text(*this).c_str(), stderr);
   print_plan_json(*this);
 }
 

@@ -102,11 +102,12 @@ class RunCommand : public Command {
     }
     if (!force_) check_disk(scenario, out_);
     find_program("etcd");  // Its absence is told before anything is written.
-    allow_links_to(kStores + kTowers + kCollectors + sizing.hosts);
+    allow_links_to(kStores + kCollectors + 2 * (kTowers + sizing.hosts));  // For status and time.
     const LoopbackLayout ports(sizing.hosts);
     RunDirectory run = begin(planner, ports.layout(), sizing.receivers_per_host);
-    return show(run,
-                [&] { return rehearse_on_this_machine(run, ports.layout(), rehearsal_options()); });
+    RehearsalOptions options = rehearsal_options();
+    options.cpu_split = sizing.cpu_split;
+    return show(run, [&] { return rehearse_on_this_machine(run, ports.layout(), options); });
   }
 
   ExitStatus run_smaller(const Scenario& scenario, const Sizing& sizing) {
@@ -174,8 +175,10 @@ class RunCommand : public Command {
   }
 
   RehearsalOptions rehearsal_options() const {
-    return {
-        .patience = from_seconds(wait_seconds_), .progress = progress_line(), .announce = announce};
+    return {.patience = from_seconds(wait_seconds_),
+            .progress = progress_line(),
+            .announce = announce,
+            .force = force_};
   }
 
   ScenarioOptions scenario_;

@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include "cli/progress_line.h"
+
 namespace layercast::inline cli {
 
 void ScenarioOptions::declare(Options& options) {
@@ -37,7 +39,7 @@ std::vector<std::string> ScenarioOptions::given() const {
 }
 
 void print_notes(const std::vector<std::string>& notes) {
-  for (const std::string& note : notes) fmt::print(stderr, "note: {}\n", note);
+  for (const std::string& note : notes) announce("note: " + note);
 }
 
 }  // namespace layercast::inline cli

@@ -11,26 +11,10 @@
 #include <vector>
 
 #include "core/base/error.h"
+#include "os/control_groups.h"
 
 namespace layercast::inline os {
 namespace {
-
-// The directories of this process's control group and of all above it. Version 1 has a hierarchy
-// for each controller, and version 2 a single one, whose controller is "".
-std::vector<Path> control_groups(const Path& root, const std::string& controller) {
-  std::vector<Path> directories;
-  std::ifstream lines(root / "proc/self/cgroup");
-  for (std::string id, controllers, group; std::getline(lines, id, ':') &&
-                                           std::getline(lines, controllers, ':') &&
-                                           std::getline(lines, group);) {
-    if (("," + controllers + ",").find("," + controller + ",") == std::string::npos) continue;
-    directories.push_back(root / "sys/fs/cgroup" / controller);
-    for (const Path& step : Path(group).relative_path()) {
-      directories.push_back(directories.back() / step);
-    }
-  }
-  return directories;
-}
 
 // A quota that is not set reads "max" or -1.
 double cores_allowed(const Path& root) {

@@ -1,8 +1,10 @@
 #include "os/process.h"
 
 #include <fcntl.h>
+#include <sched.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
+#include <sys/syscall.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -25,14 +27,19 @@ std::vector<char*> pointers_to(std::vector<std::string>& strings) {
   return pointers;
 }
 
-// Runs between fork and exec, so it may only make system calls.
-void prepare_child(const Launch& launch, const Descriptor& log, pid_t parent) {
+void die_with(pid_t parent) {
   prctl(PR_SET_PDEATHSIG, SIGKILL);
   if (getppid() != parent) _exit(1);
+}
+
+// Runs between fork and exec, so it may only make system calls.
+void prepare_child(const Launch& launch, const Descriptor& log, pid_t parent) {
+  die_with(parent);
   if (launch.own_group) {
     setpgid(0, 0);
     std::signal(SIGTTOU, SIG_IGN);  // To its terminal it is now a background job, and still logs.
   }
+  if (!launch.cpus.empty()) keep_to(launch.cpus);
   sigset_t none;
   sigemptyset(&none);
   sigprocmask(SIG_SETMASK, &none, nullptr);
@@ -49,6 +56,28 @@ Duration to_duration(timeval time) {
 }
 
 }  // namespace
+
+std::vector<int> own_cpus() {
+  cpu_set_t set{};
+  sched_getaffinity(0, sizeof set, &set);
+  std::vector<int> cpus;
+  for (int cpu = 0; cpu < CPU_SETSIZE; ++cpu) {
+    if (CPU_ISSET(cpu, &set)) cpus.push_back(cpu);
+  }
+  return cpus;
+}
+
+void keep_to(const std::vector<int>& cpus, pid_t thread) {
+  cpu_set_t set{};
+  for (const int cpu : cpus) CPU_SET(cpu, &set);
+  sched_setaffinity(thread, sizeof set, &set);
+}
+
+void keep_all_threads_to(const std::vector<int>& cpus) {
+  std::error_code ignored;
+  for (const auto& thread : std::filesystem::directory_iterator("/proc/self/task", ignored))
+    keep_to(cpus, std::stoi(thread.path().filename()));
+}
 
 std::string Ending::describe() const {
   if (signal == 0) return "exited with status " + std::to_string(exit_status);
@@ -123,6 +152,14 @@ std::optional<Ending> Child::collect(int options) {
                    .signal = WIFSIGNALED(status) ? WTERMSIG(status) : 0,
                    .cpu_time = to_duration(usage.ru_utime) + to_duration(usage.ru_stime)};
   return ending_;
+}
+
+pid_t fork_sibling(std::atomic<pid_t>& record) {
+  const pid_t parent = getppid();
+  const auto pid = static_cast<pid_t>(syscall(
+      SYS_clone, CLONE_PARENT | CLONE_PARENT_SETTID | SIGCHLD, nullptr, &record, nullptr, nullptr));
+  if (pid == 0) die_with(parent);
+  return pid;
 }
 
 void collect_children(const std::function<bool(pid_t ended)>& claim) {

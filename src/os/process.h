@@ -2,6 +2,7 @@
 
 #include <sys/types.h>
 
+#include <atomic>
 #include <functional>
 #include <optional>
 #include <string>
@@ -25,7 +26,15 @@ struct Launch {
   std::vector<int> shared;
   // It leads a process group, which a terminal's Ctrl-C does not reach.
   bool own_group = false;
+  // Those that it and its descendants may use. Empty: the parent's own.
+  std::vector<int> cpus;
 };
+
+// Those that this thread may use, in order.
+std::vector<int> own_cpus();
+// Holds a thread to them, by default this one, and all that it starts from now on.
+void keep_to(const std::vector<int>& cpus, pid_t thread = 0);
+void keep_all_threads_to(const std::vector<int>& cpus);
 
 struct Ending {
   int exit_status = 0;  // Meaningful when `signal` is 0.
@@ -41,6 +50,8 @@ class Child {
  public:
   // Throws MachineFailure if the program cannot be started.
   explicit Child(const Launch& launch);
+  // Takes charge of one that fork_sibling() made.
+  explicit Child(pid_t pid) : pid_(pid) {}
   Child(const Child&) = delete;
   Child& operator=(const Child&) = delete;
   ~Child();
@@ -62,6 +73,10 @@ class Child {
   pid_t pid_ = 0;
   std::optional<Ending> ending_;
 };
+
+// As fork(), in a Child of one thread, but the new process is a child of this one's parent, and
+// dies with that. Its id is in `record` before it runs.
+pid_t fork_sibling(std::atomic<pid_t>& record);
 
 // Collects every child that has ended. `claim` may do that itself, through its Child, and then
 // returns true. The rest are orphans, which fall to a container's first process or a subreaper.

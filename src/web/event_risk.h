@@ -5,7 +5,7 @@
 
 #include "core/planner/planner.h"
 #include "core/planner/report/prediction.h"
-#include "web/event_channels.h"
+#include "results/tally/event_channels.h"
 
 namespace layercast::inline web {
 

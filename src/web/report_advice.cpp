@@ -11,7 +11,7 @@
 #include "core/scenario/limits.h"
 #include "core/scenario/source.h"
 #include "results/export/json.h"
-#include "web/event_channels.h"
+#include "results/tally/event_channels.h"
 #include "web/event_risk.h"
 
 namespace layercast::inline web {

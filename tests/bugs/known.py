@@ -1,6 +1,35 @@
 """The bugs that are open. Their tests are expected to fail."""
 
-OPEN = {"B44", "C15", "H12", "J33", "J34", "J35", "J81", "K1", "K15", "K2", "K6", "K7", "K9", "P9"}
+OPEN = {
+    "B321",
+    "B343",
+    "B346",
+    "C50",
+    "J209",
+    "J211",
+    "J212",
+    "J213",
+    "J255",
+    "J256",
+    "J257",
+    "J258",
+    "J259",
+    "J301",
+    "J320",
+    "J321",
+    "J347",
+    "K15",
+    "K7",
+    "L72",
+    "L73",
+    "L74",
+    "L75",
+    "N40",
+    "N41",
+    "O60",
+    "O62",
+    "P9",
+}
 
 # Bugs that were found twice: the later ID, and the first.
 FOUND_AGAIN = {
@@ -14,6 +43,7 @@ FOUND_AGAIN = {
     "A2": "O2",
     "H15": "P6",
     "H18": "P10",
+    "L77": "J255",
 }
 
 

@@ -17,7 +17,7 @@ RIGHT, BUG, NOT_HERE = 0, 1, 77
 LIMIT_S = 900
 
 # These fill the cores that they get, or start hundreds of processes.
-HEAVY = set("C8 C11 H2 H3 H4 H8 H11 H12 H14 H18 J81 K9 O6 W3".split())
+HEAVY = set("C8 C11 C16 H2 H3 H4 H8 H11 H12 H14 H18 J81 K9 O6 W3".split())
 
 
 def cores_for(name: str) -> int:

@@ -104,7 +104,7 @@ def test_the_published_success_rates_are_met(layercast: Program, tmp_path: Path)
 def test_the_good_seat_plays_a_truer_picture_than_the_bad_one(
     layercast: Program, tmp_path: Path
 ) -> None:
-    out = tmp_path / "a video"
+    out = tmp_path / "a 100% video"
     run_example(layercast, "real-video/run.sh", out, CLIP_SECONDS="2")
 
     def psnr(seat: str) -> float:

@@ -83,7 +83,8 @@ class Process(NamedTuple):
 
 
 def living_processes() -> Iterator[Process]:
-    for stat in Path("/proc").glob("[0-9]*/stat"):
+    # A glob would raise for a process that ends while it is listed.
+    for stat in [Path("/proc", name, "stat") for name in os.listdir("/proc") if name.isdigit()]:
         with contextlib.suppress(OSError):
             state, *family = stat.read_text().rsplit(")", 1)[1].split()[:4]
             if state != "Z":
@@ -349,6 +350,26 @@ def test_a_host_that_is_ended_from_outside_is_down(
 
     assert (verdict["verdict"], list(verdict["absences"])) == ("kept", ["down"])
     assert "failed" not in verdict["causes"]
+
+
+@pytest.mark.skipif(len(os.sched_getaffinity(0)) < 2, reason="one core cannot be split")
+def test_hosts_keep_off_the_cores_on_which_the_back_end_restarts(
+    layercast: Program, stand: Path, tmp_path: Path, request: pytest.FixtureRequest
+) -> None:
+    out = tmp_path / "run"
+    fault = "fault=[{at_s=1,action='restart',node='collector-1'}]"
+    words = ("--phones", 200_000, "--force", "--set", fault, "--segments", 2)
+    all_cores = os.sched_getaffinity(0)
+    two_cores = set(sorted(all_cores)[-2:])
+    os.sched_setaffinity(0, two_cores)
+    request.addfinalizer(lambda: os.sched_setaffinity(0, all_cores))
+    with started(layercast, "run", stand, "--out", out, *words) as run:
+        nodes = nodes_on_air(out)
+        hosts = os.sched_getaffinity(nodes["host-1"]["pid"])
+        back_end = os.sched_getaffinity(nodes["store-1"]["pid"])
+        run.communicate(timeout=PATIENCE_S)
+    assert not hosts & back_end
+    assert hosts | back_end == two_cores
 
 
 def test_receivers_killed_as_soon_as_they_restart_stand_in_the_verdict(

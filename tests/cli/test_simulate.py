@@ -23,6 +23,15 @@ def test_kestrel_arena_keeps_its_promises(layercast: Program, tmp_path: Path) ->
     assert "judges no deadlines" in verdict["notes"][0]
 
 
+def test_a_group_with_no_phone_to_judge_is_not_kept(layercast: Program, tmp_path: Path) -> None:
+    tiny = ["group.far.phones=1", "group.far.loss=[0.1,0.2]", "group.far.coverage=0.001"]
+    words = ["simulate", write_scenario(tmp_path), *(f"--set={each}" for each in tiny)]
+    verdict = layercast.json(*words, "--out", tmp_path / "run", status=1)
+    assert (verdict["verdict"], verdict["reason_kinds"]) == ("incomplete", ["never_present"])
+    assert layercast.json("report", tmp_path / "run", status=1)["verdict"] == "incomplete"
+    layercast(*words, "--set=group.far.target_layer=0", "--out", tmp_path / "unpromised")
+
+
 def test_the_verdict_counts_what_the_export_lists(layercast: Program, tmp_path: Path) -> None:
     run = tmp_path / "run"
     verdict = layercast.json("simulate", write_scenario(tmp_path), "--out", run)

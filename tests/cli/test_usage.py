@@ -65,6 +65,20 @@ def test_closed_standard_error_costs_nothing_and_closed_output_is_a_failure(
     assert "standard output" in closed.stderr
 
 
+def test_a_note_that_cannot_be_written_costs_nothing(layercast: Program) -> None:
+    with_notes = ("plan", ROOT / "examples/measured-venue/venue.toml", "--segments", 1)
+    with open("/dev/full", "wb") as full:
+        assert layercast.json(*with_notes, preexec_fn=lambda: os.dup2(full.fileno(), 2))["feasible"]
+
+
+@pytest.mark.parametrize("flag", ["--json=true", "--json=1"])
+def test_json_that_is_asked_for_by_a_value_tells_of_a_failure_too(
+    layercast: Program, flag: str
+) -> None:
+    assert json.loads(layercast("plan", "missing.toml", flag, status=2).stdout)["exit_status"] == 2
+    assert layercast("plan", "missing.toml", "--json=false", status=2).stdout == ""
+
+
 def test_the_page_of_commands_has_every_option(layercast: Program) -> None:
     page = (ROOT / "docs/commands.md").read_text(encoding="utf-8")
     listing = layercast("--help").stdout.split("Subcommands:")[1]

@@ -18,6 +18,8 @@ PROGRAM = Path(os.environ.get("LAYERCAST", HERE.parents[1] / "build/layercast"))
 RUNS = sorted(settings.parent for settings in HERE.glob("*/*/run.json"))
 PLAN_HEAD = struct.Struct("<4xI28xI")  # The format, and how many layers follow.
 PLAN_LAYER = struct.Struct("<19xI5x")  # Its groups.
+# By run, the `multiply_adds` and `dependent` of each replayed layer in groups, as 0.4.0 gave them.
+WORK_IN_GROUPS = json.loads((HERE / "0.3.0/work-in-groups.json").read_text())
 # Those releases left `mode_loss` out of `mean_loss`. Each group's worst seats, then each replay.
 MEAN_LOSSES_WITH_MODES = {
     "0.3.0": (
@@ -74,9 +76,10 @@ def test_a_stored_run_reads_as_it_did(run: Path) -> None:
         figures = [group["worst_seats"] for group in then["verdict"]["groups"]] + then["explain"]
         for figure, loss in zip(figures, MEAN_LOSSES_WITH_MODES[run.parent.name], strict=True):
             figure["mean_loss"] = loss
+    work = iter(WORK_IN_GROUPS.get(run.name, []))
     for replay in then["explain"]:
         grouped = layers_in_groups(run, replay["segment"])
         for layer in replay["layers"]:
             if layer["layer"] - 1 in grouped:  # The general decoder does other work.
-                del layer["multiply_adds"], layer["dependent"]
+                layer["multiply_adds"], layer["dependent"] = next(work)
     assert list(differences(then, readings(PROGRAM, run))) == []

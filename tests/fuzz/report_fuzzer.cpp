@@ -8,7 +8,11 @@ namespace {
 
 void try_to_unseal(const Report& report) {
   try {
-    const auto content = unseal(report);
+    auto content = unseal(report);
+    // Only format 1 has this, and nothing writes that format.
+    if (auto* batch = std::get_if<Batch>(&content); batch != nullptr && format_of(report) == 1) {
+      batch->witness_evidence.reset();
+    }
     ensure(unseal(std::visit([](const auto& held) { return seal(held); }, content)) == content);
   } catch (const BadInput&) {
   }

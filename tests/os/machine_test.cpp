@@ -2,6 +2,9 @@
 
 #include <gtest/gtest.h>
 
+#include <array>
+
+#include "os/control_groups.h"
 #include "support/temporary_directory.h"
 
 namespace layercast {
@@ -30,6 +33,27 @@ TEST_F(MachineTest, GroupsWithoutLimitsLeaveTheWholeMachine) {
   put("sys/fs/cgroup/cpu/cpu.cfs_period_us", "100000\n");
   EXPECT_EQ(machine().free_memory, 10240);
   EXPECT_EQ(machine().cores, cores);
+}
+
+TEST_F(MachineTest, AProcessIsHeldByADebuggerOrAFreezerAndNotByWaiting) {
+  const auto held_in = [&](const std::string& state) {
+    put("proc/7/stat", "7 (a) t (b) " + state + " 1 7\n");
+    return is_held(7, root.path());
+  };
+  EXPECT_FALSE(is_held(7, root.path()));
+  put("proc/7/cgroup", "6:freezer:/a/b\n0::/c\n");
+  EXPECT_TRUE(held_in("t"));
+  const std::array<std::array<std::string, 3>, 3> freezers{{
+      {"freezer/a/b/freezer.state", "FROZEN\n", "THAWED\n"},
+      {"c/cgroup.events", "populated 1\nfrozen 1\n", "populated 1\nfrozen 0\n"},
+      {"unified/c/cgroup.events", "populated 1\nfrozen 1\n", "populated 1\nfrozen 0\n"},
+  }};
+  for (const auto& [file, frozen, thawed] : freezers) {
+    put("sys/fs/cgroup/" + file, frozen);
+    EXPECT_TRUE(held_in("S") && held_in("D")) << file;
+    put("sys/fs/cgroup/" + file, thawed);
+    EXPECT_FALSE(held_in("S") || held_in("D") || held_in("R")) << file;
+  }
 }
 
 TEST_F(MachineTest, TheFullestGroupOfVersion2Counts) {

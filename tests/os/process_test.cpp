@@ -30,6 +30,17 @@ TEST(Child, TellsHowItEnded) {
   EXPECT_EQ(sleeper.wait().signal, SIGKILL);
 }
 
+TEST(Child, AndItsDescendantsKeepToTheirCpus) {
+  const TemporaryDirectory directory;
+  const int last = own_cpus().back();
+  Child({.program = find_program("sh"),
+         .arguments = {"-c", "grep Cpus_allowed_list /proc/self/status | cut -f 2"},
+         .log = directory / "log",
+         .cpus = {last}})
+      .wait();
+  EXPECT_EQ(read_file(directory / "log"), std::to_string(last) + "\n");
+}
+
 TEST(Child, ThatCannotStartThrows) {
   EXPECT_THAT([] { Child({.program = "/no/such/program"}); },
               ThrowsMessage<MachineFailure>(HasSubstr("No such file")));

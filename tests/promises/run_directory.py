@@ -42,6 +42,9 @@ class Settings:
         self.segment_s: float = scenario["segment_ms"] / 1000
         self.deadline_s: float = scenario["deadline_ms"] / 1000
         self.spread_s: float = scenario.get("spread_ms", 0) / 1000
+        self.edge_s: float = (
+            min(self.spread_s, self.segment_s) * scenario.get("spread_edge", 0) / 100
+        )
         self.budget: int = scenario["budget"]
         self.has_air_windows = "air" in scenario
         self.promise: float = scenario["promise"]

@@ -402,6 +402,14 @@ SCHEDULES = {
         options=[*NO_SLACK, *WIDE_STREAM],
         hosts=6,
     ),
+    # These end before any proof of a cut could come, so the lead has to cover them.
+    "short_cuts_with_a_short_deadline": Schedule(
+        9,
+        _cuts_in_turn([(1.85, end) for end in (2.3, 2.4, 2.6, 2.4, 2.6, 2.3)]),
+        must_not_see=CHANGES + ABSENCES,
+        options=["--set=deadline_ms=400", "--set=spread_ms=0", *WIDE_STREAM],
+        hosts=6,
+    ),
     # Hosts 1 and 3 get the towers back long after the rest, and their relays stand still. No fault
     # struck them, so they are present. Host 5 is not: the towers were sending.
     "late_after_silent_towers": Schedule(

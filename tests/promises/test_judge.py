@@ -101,12 +101,87 @@ def test_a_killed_receiver_excuses_its_own_phones_for_two_segments() -> None:
     assert broken_by(10, outcomes(4, *MISSED), kill) == {Rule.ISOLATION}
 
 
+def test_a_kill_leaves_a_doubt_only_about_blocks_that_the_feed_may_have_lost() -> None:
+    kill = Fault("host-1", Kind.KILL, 10.5, 20.5)
+    unfed = Fault("host-1", Kind.CUT, 7.5, 11, ("tower", "host"))
+    doubted = outcomes(SEATS, 0, Cause.IN_DOUBT, Absence.PRESENT)
+    assert not broken_by(10, doubted, kill, unfed)
+    assert Rule.CAUSE in broken_by(10, doubted, kill)
+    assert Rule.CAUSE in broken_by(17, doubted, kill, unfed)
+
+
+def doubts_a_gap(*faults: Fault, hosts: int = 2) -> bool:
+    """Of host-1, which dies at 20.5 s."""
+    settings = copy.copy(SETTINGS)
+    settings.hosts = hosts
+    times = Timeline(settings, 0.0, [Fault("host-1", Kind.KILL, 20.5, 26), *faults], slack_s=0.05)
+    return bool(allowances(times).excuses(21)[0] & Excuse.IN_DOUBT)
+
+
+def test_another_death_leaves_a_doubt_only_if_that_node_can_have_been_a_parent() -> None:
+    unheard = Fault("host-1", Kind.CUT, 10, 25, ("collector",))
+    for parent in ("tower-2", "host-2", "host-16"):
+        death = Fault(parent, Kind.KILL, 20.5, 26)
+        assert doubts_a_gap(unheard, death, hosts=20)
+        assert not doubts_a_gap(unheard, death, Fault(parent, Kind.DEAF, 10, 21), hosts=20)
+        for cut in ((Kind.DEAF, 12, 21), (Kind.DEAF, 10, 19), (Kind.MUTE, 10, 21)):
+            assert doubts_a_gap(unheard, death, Fault(parent, *cut), hosts=20)
+    assert not doubts_a_gap(unheard, hosts=20)
+    assert not doubts_a_gap(unheard, Fault("host-17", Kind.KILL, 20.5, 26), hosts=20)
+
+
+def test_a_parents_death_leaves_a_doubt_only_if_all_collectors_were_out_of_reach() -> None:
+    death = Fault("host-2", Kind.KILL, 20.5, 26)
+    assert doubts_a_gap(death, *on(COLLECTORS, Kind.CUT, 10, 15, "host"))
+    assert doubts_a_gap(death, *on(COLLECTORS, Kind.STALL, 10, 15))
+    assert not doubts_a_gap(death, *on(COLLECTORS, Kind.CUT, 10, 14, "host"))
+    assert not doubts_a_gap(death, *on(COLLECTORS, Kind.CUT, 10, 15, "host-2"))
+    assert not doubts_a_gap(death, *on(COLLECTORS, Kind.STRANGER, 10, 15))
+    assert not doubts_a_gap(death, Fault("host-1", Kind.CUT, 21, 25, ("collector",)))
+    first_two = on(COLLECTORS[:2], Kind.STALL, 10, 15)
+    assert doubts_a_gap(death, *first_two, Fault("collector-3", Kind.STALL, 17, 19))
+    assert not doubts_a_gap(death, *first_two, Fault("collector-3", Kind.STALL, 18.5, 19))
+
+
+def test_a_parent_that_dies_much_later_leaves_a_doubt_only_if_it_could_record_nothing() -> None:
+    unheard = Fault("host-1", Kind.CUT, 10, 25, ("collector",))
+    kill, wipe = (Fault("host-2", kind, 30, 31) for kind in (Kind.KILL, Kind.WIPE))
+    cut = Fault("host-2", Kind.CUT, 20, 30, ("collector",))
+    assert doubts_a_gap(unheard, kill, Fault("host-2", Kind.PAUSE, 20, 30))
+    assert doubts_a_gap(unheard, wipe, cut)
+    assert not doubts_a_gap(unheard, kill, cut)
+    assert not doubts_a_gap(unheard, wipe)
+    assert not doubts_a_gap(unheard, kill, Fault("host-2", Kind.PAUSE, 20, 27))
+
+
 def test_overload_excuses_a_miss_but_no_absence_and_no_radio_loss() -> None:
     starve = Fault("host-1/*", Kind.STARVE, 5, 15)
     assert not broken_by(10, outcomes(2, *MISSED), starve)
     assert broken_by(10, outcomes(2, *DOWN), starve) == {Rule.ABSENCE}
     assert broken_by(10, outcomes(2, 1, Cause.LOSS, Absence.PRESENT), starve) == {Rule.CAUSE}
     assert broken_by(10, outcomes(2, *UNFED), starve) == {Rule.CAUSE}
+
+
+def test_starved_receivers_keep_back_no_report_that_their_host_had_sealed() -> None:
+    def may_be_unreported(starved: str, segment: int) -> bool:
+        blink = on(COLLECTORS, Kind.CUT, 8, 8.5, "host")
+        faults = Fault(starved, Kind.STARVE, 5, 20.5), Fault("host-1", Kind.KILL, 20.5, 30), *blink
+        return bool(allowances(timeline(*faults)).excuses(segment)[0] & Excuse.UNREPORTED)
+
+    assert may_be_unreported("host-1", 17)
+    assert may_be_unreported("host-1/*", 18)
+    assert not may_be_unreported("host-1/*", 17)
+
+
+def test_a_witnessed_cut_leaves_a_doubt_only_near_the_starving_of_its_host() -> None:
+    def doubts(starved: str, segment: int) -> bool:
+        times = timeline(Fault("host-1", Kind.CUT, 5, 30), Fault(starved, Kind.STARVE, 15, 15.2))
+        excuses = Allowances(times, Links(times, {}), [], fed_hosts=lambda _: {1}).excuses(segment)
+        return bool(excuses[0] & Excuse.IN_DOUBT)
+
+    assert doubts("host-1", 15)
+    assert not doubts("host-1", 25)
+    assert not doubts("host-1/*", 15)
 
 
 def test_no_fault_excuses_a_higher_layer() -> None:

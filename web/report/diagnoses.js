@@ -122,6 +122,7 @@ const OTHER_REASONS = {
       " fetches late records."] },
   no_stored_plan: { why: ["The run's directory lacks plans, so nothing shows that each had one."],
     fix: ["On a cluster, ", code("layercast report DIR --cluster CLUSTER"), " fetches them."] },
-  never_present: { why: ["The machines that play these phones were away for the whole run."],
-    fix: ["Rehearse again with those hosts running."] },
+  never_present: {
+    why: ["Its hosts were away for the whole run, or none of its phones is within its coverage."],
+    fix: ["Rehearse again with those hosts running, or with more phones."] },
 };

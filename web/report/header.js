@@ -86,10 +86,17 @@ function closestCall(report) {
   const lowest = groupsByShare(report).find((group) => group.target_layer > 0);
   if (report.verdict !== "kept" || report.live || !lowest || lowest.share === null) return "";
   const costly = report.events.filter((fault) => fault.cost).length;
+  const outside = report.groups.flatMap((group) => group.outside_coverage ?? [])
+    .filter(({ present }) => present > 0);
+  const judged = outside.length > 0 ? "within coverage " : "";
+  const present = d3.sum(outside.map((band) => band.present));
   return element("p",
-    ...(lowest.share === 1 ? ["No phone that was present missed it once."]
+    ...(lowest.share === 1 ? [`No phone ${judged}that was present missed it once.`]
       : [report.groups.length > 1 ? "The lowest was " : "That is ", named(lowest.name), ", at ",
         element("strong", percent(lowest.share)), "."]),
+    outside.length === 0 ? ""
+      : ` The ${counted(d3.sum(outside.map(({ phones }) => phones)), "phone")} outside coverage ` +
+        `got it ${percent(d3.sum(outside.map(({ reached }) => reached)) / present)} of the time.`,
     ...deepestDip(report),
     ...(report.events.length === 0 ? [] : [" ",
       link("faults", counted(report.events.length, "fault")),

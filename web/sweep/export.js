@@ -55,8 +55,10 @@ function svgText(draw, title, captions) {
  * @param {(string | number | null)[][]} rows
  */
 function csvText(rows) {
+  // A spreadsheet that splits at one of these takes no notice of our quotes.
+  const formula = /(?<=^|[;\t\r\n])(?=[ "]*[=+\-@\t\r])/g;
   const cell = (/** @type {string | number | null} */ value) => (typeof value === "string"
-    ? `"${value.replace(/^(?= *[=+\-@\t\r])/, "'").replaceAll('"', '""')}"`
+    ? `"${value.replace(formula, "'").replaceAll('"', '""')}"`
     : value ?? "");
   return rows.map((row) => `${row.map(cell).join(",")}\n`).join("");
 }

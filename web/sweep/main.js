@@ -66,7 +66,7 @@ function pointsCard(sweep) {
   const rows = sweep.points.map((point) => [
     ...sweep.keys.map((key) => named(`${point.values[key]}`)),
     point.feasible ? "yes" : element("span.bad", "no"),
-    named(point.limiting_group),
+    named(point.limiting_group ?? ""),
     point.layers.map((layer) => layer.packets).join(" + "),
     point.min_budget === null ? "none" : commas(point.min_budget),
     kbps(point.video_kbps),

@@ -9,7 +9,7 @@ interface SweepPoint extends SweepFields {
   budget: number;
   promise: number;
   min_budget: number | null;
-  limiting_group: string;
+  limiting_group: string | null;
   mean_kbps: number;
   video_kbps: number;
   layers: (SweepFields & { packets: number })[];

@@ -12,15 +12,15 @@
 namespace layercast::inline collector {
 namespace {
 
-constexpr Duration kOpeningRetry = std::chrono::milliseconds(500);
+constexpr Duration kRetry = std::chrono::milliseconds(500);
 // A fast disk would otherwise be synced for nearly every report of a thousand hosts.
 constexpr Duration kCommitPeriod = std::chrono::milliseconds(20);
 constexpr std::size_t kFetchBytes = std::size_t{1} << 20;
 
 }  // namespace
 
-Archive::Archive(Loop& loop, Path file, Loop::Callback opened)
-    : loop_(loop), file_(std::move(file)), opened_(std::move(opened)), worker_(loop) {
+Archive::Archive(Loop& loop, Path file, Loop::Callback opened, RoomToErase room)
+    : loop_(loop), file_(std::move(file)), room_(room), opened_(std::move(opened)), worker_(loop) {
   open();
 }
 
@@ -28,7 +28,7 @@ void Archive::open() {
   const auto found = std::make_shared<std::optional<Inventory>>();
   on_disk([this, found, was_open = open_] { open_store(*found, was_open); },
           [this, found](bool succeeded) {
-            next_opening_ = succeeded ? nullptr : loop_.after(kOpeningRetry, [this] { open(); });
+            next_opening_ = succeeded ? nullptr : loop_.after(kRetry, [this] { open(); });
             if (succeeded) note_trouble({});
             if (!*found) return;
             open_ = true;
@@ -78,9 +78,11 @@ void Archive::open_for_writing() {
     open_verified();
   }
   salvage(file_, *store_);
+  if (room_ == RoomToErase::kKept) store_->keep_room_to_erase();
 }
 
 void Archive::add(std::vector<Report> reports, std::function<void(Receipt)> done) {
+  for (const Report& report : reports) unerased_.erase(report.key.run);
   waiting_.push_back({std::move(reports), std::move(done)});
   commit();
 }
@@ -109,6 +111,7 @@ void Archive::commit() {
               request.done(std::move(request.receipt));
             }
             if (succeeded) note_trouble({});
+            commit_failed_ = !succeeded;
             committing_ = false;
             commit();
           });
@@ -165,15 +168,43 @@ void Archive::fetch(std::vector<ReportKey> keys, std::function<void(std::vector<
           bytes += reports->emplace_back(read_whole(store(), *key)).bytes.size();
         }
       },
-      [reports, done = std::move(done)](bool succeeded) {
-        if (!succeeded) reports->clear();
+      [this, reports, done = std::move(done)](bool succeeded) {
+        if (!succeeded) {
+          reports->clear();
+          tidy_later();
+        }
         done(std::move(*reports));
       });
 }
 
 void Archive::erase(RunId run) {
   held_.runs.erase(run);
-  on_disk([this, run] { writable_store().erase(run); }, [](bool /*succeeded*/) {});
+  unerased_.insert(run);
+  tidy();
+}
+
+void Archive::tidy() {
+  // A file that was opened anew lists them again, and its owner decides anew.
+  std::erase_if(unerased_, [this](RunId run) { return held_.runs.contains(run); });
+  if (std::exchange(tidying_, true)) return;
+  const auto run = unerased_.empty() ? std::nullopt : std::optional(*unerased_.begin());
+  const auto gone = std::make_shared<bool>();
+  on_disk(
+      [this, run, gone] {
+        ReportStore& reports = writable_store();
+        *gone = run && reports.erase_some(*run);
+      },
+      [this, run, gone](bool succeeded) {
+        tidying_ = false;
+        if (!succeeded) return tidy_later();
+        if (*gone) unerased_.erase(*run);
+        if (!commit_failed_) note_trouble({});
+        if (!unerased_.empty()) tidy();
+      });
+}
+
+void Archive::tidy_later() {
+  next_tidying_ = loop_.after(kRetry, [this] { tidy(); });
 }
 
 void Archive::on_disk(std::function<void()> job, std::function<void(bool)> then) {

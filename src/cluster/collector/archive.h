@@ -4,6 +4,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -19,13 +20,16 @@ namespace layercast::inline collector {
 // starts with every report that is still whole. A file that cannot be written is still read.
 class Archive {
  public:
+  // kKept: see ReportStore::keep_room_to_erase.
+  enum class RoomToErase { kNotKept, kKept };
+
   // `opened` is called once the file is read, and again whenever it has been opened anew, as after
   // damage. The archive may then hold less than others were told, so its owner makes its links
   // anew. A file in a newer format throws BadInput from the loop.
-  Archive(Loop& loop, Path file, Loop::Callback opened);
+  Archive(Loop& loop, Path file, Loop::Callback opened, RoomToErase room = RoomToErase::kNotKept);
 
   bool is_open() const { return open_; }
-  // Why the disk last failed. Empty if it has been written since.
+  // Why the disk last failed. Empty if it has been written since, or nothing is left to write.
   const std::string& trouble() const { return trouble_; }
   // Only what is synced, or held in memory.
   const Inventory& held() const { return held_; }
@@ -43,6 +47,8 @@ class Archive {
   // Answers with none if the disk fails, and not at all while it hangs.
   void fetch(std::vector<ReportKey> keys, std::function<void(std::vector<Report>)> done);
 
+  // It goes piece by piece, between other work, until the disk has allowed all of it or a new
+  // report of the run comes.
   void erase(RunId run);
 
  private:
@@ -56,6 +62,10 @@ class Archive {
   void open_store(std::optional<Inventory>& found, bool was_open);
   void open_for_writing();
   void commit();
+  // Erases a piece of what is left to erase, which may be nothing. That ends any trouble but a
+  // write's.
+  void tidy();
+  void tidy_later();
   void on_disk(std::function<void()> job, std::function<void(bool succeeded)> then);
   void note_trouble(const std::string& trouble);
   ReportStore& store();
@@ -64,10 +74,15 @@ class Archive {
 
   Loop& loop_;
   const Path file_;
+  const RoomToErase room_;
   Loop::Callback opened_;
   bool open_ = false;
   bool committing_ = false;
   std::string trouble_;
+  bool commit_failed_ = false;
+  std::set<RunId> unerased_;
+  bool tidying_ = false;
+  Subscription next_tidying_;
   Inventory held_;
   std::map<ReportKey, std::string> in_memory_;
   std::vector<Request> waiting_;

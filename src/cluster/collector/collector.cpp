@@ -29,7 +29,9 @@ class Collector final : public Role {
  public:
   explicit Collector(const NodeContext& context)
       : context_(context),
-        archive_(context.loop, context.data_directory / kReportsFile, [this] { start_over(); }),
+        archive_(
+            context.loop, context.data_directory / kReportsFile, [this] { start_over(); },
+            Archive::RoomToErase::kKept),
         reviews_(context.loop.every(kReviewPeriod, [this] { review(); })) {}
 
   RoleStatus status() const override { return {.ready = archive_.is_open() && caught_up_}; }

@@ -73,6 +73,7 @@ void Giver::send_offer() {
 void Giver::give() {
   const Inventory& held = archive().held();
   owed_ = held.lacked_by(peer_holds()).without(refused_);
+  if (const std::optional<ReportKey> key = options_.withheld()) owed_.remove(*key);
   deliver();
   const auto unoffered = [&](const auto& run) { return !offered_.runs.contains(run.first); };
   if (std::ranges::any_of(held.runs, unoffered)) offer();

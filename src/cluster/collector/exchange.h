@@ -25,6 +25,7 @@ class Exchange {
 
   bool is_open() const { return link_->is_open(); }
   Instant heard_at() const { return link_->heard_at(); }
+  Instant connected_at() const { return link_->connected_at(); }
   const std::string& peer() const { return link_->peer(); }
 
   // What the other end has said that it holds, since the link last opened.
@@ -68,6 +69,8 @@ class Giver final : public Exchange {
     Loop::Callback heard = [] {};
     // It makes no offer while the taker is known to hold everything.
     bool only_when_owing = false;
+    // It does not deliver this one for now.
+    std::function<std::optional<ReportKey>()> withheld = [] { return std::nullopt; };
   };
 
   Giver(Loop& loop, Archive& archive, std::unique_ptr<Link> link, Options options);

@@ -16,15 +16,32 @@ std::optional<Incarnation> Lineage::unfinished() const {
 }
 
 Incarnation Lineage::record(RunId run, IncarnationId id, std::uint32_t first_segment) const {
-  return {run, writer_, id, first_segment, std::nullopt, run_segments_, leeway_};
+  return {.run = run,
+          .host = writer_,
+          .id = id,
+          .first_segment = first_segment,
+          .run_segments = run_segments_,
+          .leeway = leeway_,
+          .serial = serial_};
 }
 
 Incarnation::Previous Lineage::as_previous() const {
   return {progress_->incarnation.id, progress_->next_segment,
-          predecessor_ ? predecessor_->death : Death::kKilled};
+          predecessor_ ? predecessor_->death : Death::kKilled, progress_->fed};
 }
 
-std::optional<Incarnation> Lineage::enrol(RunId run, std::uint32_t segments, std::uint32_t leeway) {
+std::optional<Incarnation> Lineage::enrol(RunId run, std::uint32_t segments, std::uint32_t leeway,
+                                          std::uint64_t serial) {
+  if (set_aside_ && serial >= set_aside_->progress_->incarnation.serial) {
+    // A still later run does not close it, since this process may have run all through the gap.
+    const std::shared_ptr<const Lineage> aside = std::exchange(set_aside_, nullptr);
+    if (aside->progress_->incarnation.run == run) *this = *aside;
+  } else if (const auto last = unfinished(); last && last->run != run && serial < last->serial) {
+    auto aside = std::make_shared<const Lineage>(*this);
+    *this = Lineage(writer_, std::nullopt);
+    set_aside_ = std::move(aside);
+  }
+  serial_ = serial;
   run_segments_ = segments;
   leeway_ = leeway;
   if (progress_ && progress_->incarnation.run == run) return std::nullopt;
@@ -57,19 +74,35 @@ Incarnation Lineage::begin(RunId run, std::uint32_t first_segment, std::uint32_t
   const bool same_run = progress_ && progress_->incarnation.run == run;
   // An enrolment proves nothing to its own process, which may have come to an empty disk.
   const bool enrolled = same_run && !predecessor_ && !begun_;
-  if (std::exchange(begun_, true) || (enrolled && first_segment > 0)) id_ = random_id();
+  // And its mark speaks only against a gap that follows the enrolment.
+  if (std::exchange(begun_, true) || (enrolled && (first_segment > 0 || marked_)))
+    id_ = random_id();
   Incarnation incarnation = record(run, id_, first_segment);
   if (same_run && !enrolled && !(predecessor_ && predecessor_->is_outdated)) {
     incarnation.previous = as_previous();
     incarnation.previous->next_segment = std::max(progress_->next_segment, sealed);
   }
   predecessor_.reset();
-  progress_ = {incarnation, first_segment};
+  progress_ = {incarnation, first_segment, same_run ? progress_->fed : Range()};
   return incarnation;
 }
 
 void Lineage::advance_to(std::uint32_t next_segment) {
   progress_->next_segment = std::max(progress_->next_segment, next_segment);
+}
+
+void Lineage::note_fed(Range segments) {
+  Range& fed = progress_->fed;
+  if (segments.empty() || segments.end <= fed.end) return;
+  fed = {segments.begin <= fed.end ? std::min(fed.begin, segments.begin) : segments.begin,
+         segments.end};
+}
+
+Incarnation Lineage::mark_feed_failure(Incarnation::Mark::FeedFailure failure) const {
+  return {.run = progress_->incarnation.run,
+          .host = writer_,
+          .id = random_id(),
+          .mark = Incarnation::Mark{.of = id_, .feed_failure = failure}};
 }
 
 Incarnation Lineage::mark_frozen(Range segments) const {

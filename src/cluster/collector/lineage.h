@@ -4,6 +4,7 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <optional>
 
 #include "os/random_id.h"
@@ -15,6 +16,8 @@ struct IncarnationProgress {
   Incarnation incarnation;
   // It has sealed, or owes, every segment before this one.
   std::uint32_t next_segment = 0;
+  // The latest segments of which the host, in any of its processes, had every slot.
+  Range fed;
 
   bool operator==(const IncarnationProgress&) const = default;
 };
@@ -38,8 +41,16 @@ class Lineage {
   std::optional<Incarnation> unfinished() const;
 
   // For a host that has a run's settings, and not yet its time: its successor then has somebody to
-  // name. Returns the record that closes the predecessor's run, if that was another.
-  std::optional<Incarnation> enrol(RunId run, std::uint32_t segments, std::uint32_t leeway);
+  // name. Returns the record that closes the predecessor's run, if that was an earlier one. A
+  // later one is set aside, and taken up again when the host hears of it.
+  std::optional<Incarnation> enrol(RunId run, std::uint32_t segments, std::uint32_t leeway,
+                                   std::uint64_t serial = 0);
+  // Its progress is only this process's enrolment.
+  bool is_merely_enrolled() const { return progress_ && !predecessor_ && !begun_; }
+  // The enrolment becomes a predecessor's, so the next run closes it.
+  void retire() { predecessor_ = Predecessor{*progress_}; }
+  // The run is older than one that the predecessor left unfinished.
+  bool is_astray() const { return set_aside_ != nullptr; }
   // The predecessor's run is over. Once, and not after a mark, whose gap no closing can prove.
   std::optional<Incarnation> close();
   // This process runs, and cannot begin. Once.
@@ -48,19 +59,23 @@ class Lineage {
   // The predecessor got as far as `sealed`, whatever its disk says.
   Incarnation begin(RunId run, std::uint32_t first_segment, std::uint32_t sealed);
   void advance_to(std::uint32_t next_segment);
+  void note_fed(Range segments);
   Incarnation mark_frozen(Range segments) const;
+  Incarnation mark_feed_failure(Incarnation::Mark::FeedFailure failure) const;
 
  private:
   Incarnation record(RunId run, IncarnationId id, std::uint32_t first_segment) const;
   Incarnation::Previous as_previous() const;
 
-  const std::uint32_t writer_;
+  std::uint32_t writer_;
+  std::shared_ptr<const Lineage> set_aside_;
   std::optional<Predecessor> predecessor_;  // For as long as the progress is its.
   std::optional<IncarnationProgress> progress_;
   // Of the next or the present incarnation.
   IncarnationId id_ = random_id();
   std::uint32_t run_segments_ = 0;
   std::uint32_t leeway_ = 0;
+  std::uint64_t serial_ = 0;
   bool begun_ = false;
   bool marked_ = false;
   bool closed_ = false;

@@ -52,6 +52,12 @@ bool Mirror::has_all() const { return collectors_copied() >= kCopiesToAcknowledg
 
 bool Mirror::has_all_of_three() const { return collectors_copied() == kCollectors; }
 
+bool Mirror::is_offered() const {
+  return std::ranges::any_of(collectors_, [this](const std::unique_ptr<Taker>& collector) {
+    return collector->peer_holds().runs.contains(run_);
+  });
+}
+
 bool Mirror::is_catching_up() const {
   return std::ranges::any_of(collectors_, [](const std::unique_ptr<Taker>& collector) {
     return collector->is_receiving() && !collector->has_caught_up();
@@ -70,6 +76,7 @@ bool Mirror::all_acknowledged() const {
     on_one_at_most.add(on_none);
     on_none = on_none.without(collector->peer_holds());
   }
+  if (has_all_of_three()) on_one_at_most = on_one_at_most.without(on_none);
   return archive_.is_open() && on_one_at_most.empty();
 }
 

@@ -24,7 +24,8 @@ class Mirror {
   // What is synced to the file.
   const Holdings& holdings() const;
 
-  // Whether at least two collectors are known to hold each of those reports.
+  // Whether at least two collectors are known to hold each of those reports. One that all three
+  // have been found to lack does not count: they have lost it, and nothing gives it back.
   bool all_acknowledged() const;
 
   // Whether two collectors have said what they hold, and it has all that those within reach do.
@@ -32,6 +33,8 @@ class Mirror {
   // The same of all three. Any two may lack a report that was acknowledged: one may have a new
   // disk.
   bool has_all_of_three() const;
+  // Whether any collector has some of the run.
+  bool is_offered() const;
   // Whether it is still receiving what a collector held when it was reached.
   bool is_catching_up() const;
   // From now on, that means all that they have offered so far.

@@ -29,7 +29,13 @@ struct Head {
 };
 
 struct Tail {
+  // Without a length. Its run is 0 if there is none.
+  Head acknowledged;
+  // An incarnation whose successor found that memory had run out. The counts end with the boot.
+  IncarnationId doubted = 0;
   // As of the last write.
+  Range fed;
+  std::uint64_t fed_checksum = 0;
   std::array<char, 40> boot{};
   std::uint64_t memory_kills = 0;
   // The last incarnation to end by its own fault. No ordinary write reaches this far.
@@ -39,6 +45,8 @@ struct Tail {
 constexpr std::size_t kTailAt = kFileBytes - sizeof(Tail);
 constexpr std::size_t kFailedAt = kFileBytes - sizeof(IncarnationId);
 
+std::uint64_t checksum_of(Range range) { return ~(range.begin + range.end); }
+
 Tail present_tail(const Path& memory_counts) {
   Tail tail{.memory_kills = out_of_memory_kills(memory_counts).value_or(0)};
   static const std::string boot = read_file("/proc/sys/kernel/random/boot_id");
@@ -46,13 +54,15 @@ Tail present_tail(const Path& memory_counts) {
   return tail;
 }
 
-std::string bytes_of(const std::optional<IncarnationProgress>& progress, const Tail& tail) {
+std::string bytes_of(const std::optional<IncarnationProgress>& progress, Tail tail) {
   std::string bytes(kFailedAt, '\0');
   if (!progress) return bytes;
   const Incarnation& incarnation = progress->incarnation;
   Head head{incarnation.run, incarnation.id, incarnation.host, progress->next_segment};
   const std::string wrapped = wrap(head.key(), seal(incarnation).bytes).bytes;
   head.length = wrapped.size();
+  tail.fed = progress->fed;
+  tail.fed_checksum = checksum_of(tail.fed);
   std::memcpy(bytes.data(), &head, sizeof head);
   std::memcpy(bytes.data() + kTailAt, &tail, kFailedAt - kTailAt);
   return bytes.replace(sizeof head, wrapped.size(), wrapped);
@@ -61,7 +71,28 @@ std::string bytes_of(const std::optional<IncarnationProgress>& progress, const T
 Death death_of(IncarnationId id, const Tail& then, const Tail& now) {
   if (then.failed == id) return Death::kFailed;
   const bool memory_ran_out = then.boot == now.boot && then.memory_kills < now.memory_kills;
-  return memory_ran_out ? Death::kInDoubt : Death::kKilled;
+  return memory_ran_out || then.doubted == id ? Death::kInDoubt : Death::kKilled;
+}
+
+Tail tail_of(const std::string& bytes) {
+  Tail tail;
+  std::memcpy(&tail, bytes.data() + kTailAt, sizeof tail);
+  return tail;
+}
+
+std::string bytes_in(const Path& file) {
+  std::string bytes = read_file(file, kFileBytes);
+  bytes.resize(kFileBytes);
+  return bytes;
+}
+
+std::optional<ReportKey> read_acknowledged(const Path& file) {
+  try {
+    const Head head = tail_of(bytes_in(file)).acknowledged;
+    return head.run != 0 ? std::optional(head.key()) : std::nullopt;
+  } catch (const BadInput&) {
+    return std::nullopt;
+  }
 }
 
 void overwrite(const Path& file, const std::string& bytes) {
@@ -83,8 +114,7 @@ void sync_with_its_name(const Path& file) {
 
 std::optional<IncarnationProgress> read_progress(const Path& file) {
   try {
-    std::string bytes = read_file(file, kFileBytes);
-    bytes.resize(kFileBytes);
+    const std::string bytes = bytes_in(file);
     Head head;
     std::memcpy(&head, bytes.data(), sizeof head);
     const Report record{{head.run, head.host, head.incarnation, kIncarnationRecord},
@@ -98,15 +128,14 @@ std::optional<IncarnationProgress> read_progress(const Path& file) {
 std::optional<Predecessor> read_progress(const Path& file, const Path& memory_counts) {
   const Tail now = present_tail(memory_counts);
   try {
-    std::string bytes = read_file(file, kFileBytes);
-    bytes.resize(kFileBytes);
+    const std::string bytes = bytes_in(file);
     Head head;
     std::memcpy(&head, bytes.data(), sizeof head);
-    Tail tail;
-    std::memcpy(&tail, bytes.data() + kTailAt, sizeof tail);
+    const Tail tail = tail_of(bytes);
     const Report record{{head.run, head.host, head.incarnation, kIncarnationRecord},
                         unwrap({head.key(), bytes.substr(sizeof head, head.length)})};
-    return Predecessor{{std::get<Incarnation>(unseal(record)), head.next_segment},
+    return Predecessor{{std::get<Incarnation>(unseal(record)), head.next_segment,
+                        tail.fed_checksum == checksum_of(tail.fed) ? tail.fed : Range()},
                        death_of(head.incarnation, tail, now),
                        format_of(record) < kReportFormat};
   } catch (const BadInput&) {
@@ -123,14 +152,28 @@ ProgressRecord::ProgressRecord(Loop& loop, Path file, Path memory_counts)
   if (found_) {
     latest_ = found_->progress;
     latest_id_ = latest_->incarnation.id;
-  } else {
+    acknowledged_ = read_acknowledged(file_);
+  }
+  // How the predecessor ended must outlast a reboot, also if this process never learns the run.
+  if (!found_ || (found_->death != Death::kKilled && !found_->is_outdated)) {
+    needs_sync_ = true;
     flush();
   }
 }
 
-void ProgressRecord::write(const IncarnationProgress& progress) {
-  latest_id_ = progress.incarnation.id;
-  if (std::exchange(latest_, progress) != progress) flush();
+void ProgressRecord::write(const std::optional<IncarnationProgress>& progress) {
+  latest_id_ = progress ? progress->incarnation.id : 0;
+  if (latest_ == progress) return;
+  // A successor that finds an older `fed` only doubts more, so that is worth no sync.
+  needs_sync_ = needs_sync_ || !latest_ || !progress ||
+                latest_->incarnation != progress->incarnation ||
+                latest_->next_segment != progress->next_segment;
+  latest_ = progress;
+  flush();
+}
+
+void ProgressRecord::note_acknowledged(const std::optional<ReportKey>& key) {
+  if (std::exchange(acknowledged_, key) != key) flush();
 }
 
 void ProgressRecord::note_failure() const {
@@ -143,13 +186,17 @@ void ProgressRecord::note_failure() const {
 
 void ProgressRecord::flush() {
   if (std::exchange(writing_, true)) return;
-  const auto put = [this, progress = latest_] {
-    overwrite(file_, bytes_of(progress, present_tail(memory_counts_)));
+  const auto put = [this, progress = latest_, key = acknowledged_] {
+    Tail tail = present_tail(memory_counts_);
+    if (key) tail.acknowledged = {key->run, key->incarnation, key->host, key->segment};
+    if (found_ && found_->death == Death::kInDoubt) tail.doubted = found_->progress.incarnation.id;
+    overwrite(file_, bytes_of(progress, tail));
   };
-  writer_.submit(put, [this, written = latest_] {
+  writer_.submit(put, [this, written = std::pair(latest_, acknowledged_),
+                       needs_sync = std::exchange(needs_sync_, false)] {
     writing_ = false;
-    if (written != latest_) flush();
-    sync();
+    if (written != std::pair(latest_, acknowledged_)) flush();
+    if (needs_sync) sync();
   });
 }
 

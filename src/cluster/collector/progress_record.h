@@ -12,6 +12,7 @@
 #include "cluster/net/worker.h"
 #include "core/base/files.h"
 #include "os/out_of_memory.h"
+#include "results/format/report.h"
 
 namespace layercast::inline collector {
 
@@ -31,7 +32,11 @@ class ProgressRecord {
 
   // It does not wait for the disk. A file that cannot be written is removed, since it would
   // mislead.
-  void write(const IncarnationProgress& progress);
+  void write(const std::optional<IncarnationProgress>& progress);
+
+  // A report of this disk that was once acknowledged. It outlasts the process, and is not synced.
+  const std::optional<ReportKey>& acknowledged() const { return acknowledged_; }
+  void note_acknowledged(const std::optional<ReportKey>& key);
 
   // The process is ending by its own fault. Safe in a signal handler.
   void note_failure() const;
@@ -44,8 +49,10 @@ class ProgressRecord {
   const Path memory_counts_;
   const std::optional<Predecessor> found_;
   std::optional<IncarnationProgress> latest_;
+  std::optional<ReportKey> acknowledged_;
   std::atomic<IncarnationId> latest_id_ = 0;
   bool writing_ = false;
+  bool needs_sync_ = false;  // Of the next write.
   bool syncing_ = false;
   bool unsynced_ = false;
   // A sync that hangs must not hold up the writes, which outlast the process even so.

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "os/random_id.h"
+#include "results/outcomes/gaps.h"
 
 namespace layercast::inline collector {
 namespace {
@@ -17,6 +18,10 @@ constexpr Duration kOfferPeriod = 2s;
 constexpr Duration kAskPeriod = 250ms;
 constexpr Duration kSaveRetry = 1s;
 constexpr Duration kTimeToStore = 1500ms;
+// Parents report each change, which must not add much to the load of collectors that lag. So
+// trouble that recurs within this time is slow to end.
+constexpr Duration kRecurrence = 10s;
+constexpr Duration kTroubleLingers = 3s;
 // Small, because a collector may have to hold one delivery from every host at once.
 constexpr std::size_t kReportsPerDelivery = 256;
 
@@ -56,9 +61,23 @@ Reporter::Reporter(const NodeContext& context)
   submit(lineage_.unfinished());
 }
 
-void Reporter::enrol(RunId run, std::uint32_t segments, std::uint32_t leeway) {
-  submit(lineage_.enrol(run, segments, leeway));
-  progress_.write(*lineage_.progress());
+void Reporter::enrol(RunId run, std::uint32_t segments, std::uint32_t leeway,
+                     std::uint64_t serial) {
+  submit(lineage_.enrol(run, segments, leeway, serial));
+  progress_.write(lineage_.is_merely_enrolled() ? std::nullopt : lineage_.progress());
+}
+
+void Reporter::confirm_enrolment() {
+  if (!lineage_.is_merely_enrolled()) return;
+  confirmed_enrolment_ = lineage_.progress()->incarnation.id;
+  progress_.write(lineage_.progress());
+}
+
+void Reporter::retire_enrolment() {
+  if (!lineage_.is_merely_enrolled()) return;
+  if (lineage_.progress()->incarnation.id != confirmed_enrolment_) return;
+  lineage_.retire();
+  submit(lineage_.unfinished());
 }
 
 void Reporter::begin(RunId run, std::uint32_t first_segment, std::uint32_t sealed) {
@@ -74,6 +93,8 @@ void Reporter::begin(RunId run, std::uint32_t first_segment, std::uint32_t seale
   }
   const Incarnation incarnation = lineage_.begin(run, first_segment, sealed);
   incarnation_ = incarnation.id;
+  uncollected_ = {run, writer_, incarnation_, first_segment};
+  overdue_at_ = Instant::min();
   // Its record may have got no further than the progress file.
   if (incarnation.previous) submit(last->incarnation);
   progress_.write(*lineage_.progress());
@@ -82,27 +103,38 @@ void Reporter::begin(RunId run, std::uint32_t first_segment, std::uint32_t seale
 
 void Reporter::mark() { submit(lineage_.mark()); }
 
+void Reporter::mark_feed_failure(Incarnation::Mark::FeedFailure failure) {
+  submit(lineage_.mark_feed_failure(failure));
+}
+
 void Reporter::mark_frozen(Range segments) { submit(lineage_.mark_frozen(segments)); }
 
-void Reporter::mark_unsaved(RunId run, std::uint32_t host, Range segments) {
-  submit(
-      Incarnation{.run = run, .host = writer_, .id = random_id(), .unsaved = {{host, segments}}});
+void Reporter::mark_slow_resume(std::uint32_t segments) {
+  const Incarnation::Mark mark{.of = incarnation_, .slow_resume = segments};
+  submit(Incarnation{.run = run_, .host = writer_, .id = random_id(), .mark = mark});
+}
+
+void Reporter::mark_reading(RunId run, ClockReading reading) {
+  const Incarnation::Mark mark{.reading = reading, .boot = boot_number()};
+  submit(Incarnation{.run = run, .host = writer_, .id = random_id(), .mark = mark});
+}
+
+std::optional<RunId> Reporter::unfinished_run() const {
+  const std::optional<Incarnation> last = lineage_.unfinished();
+  return last ? std::optional(last->run) : std::nullopt;
+}
+
+void Reporter::mark_unsaved(RunId run, std::uint32_t host, Range segments, std::uint64_t id,
+                            bool has_ended) {
+  Incarnation::Unsaved unsaved{host, segments, id};
+  if (!has_ended) unsaved.watcher = incarnation_;
+  submit(Incarnation{.run = run, .host = writer_, .id = random_id(), .unsaved = unsaved});
 }
 
 std::uint32_t Reporter::unsaved_segments() const {
-  if (!bypassing_) return 0;
-  const Instant due = BootClock::now() - 2 * kSpoolPatience;
+  if (BootClock::now() > overdue_at_ + lingering_) return 0;
   const std::uint32_t next = next_segment(run_);
-  for (auto entry = sealed_at_.lower_bound({run_, writer_, incarnation_, 0});
-       entry != sealed_at_.end() && entry->first < ReportKey{run_, writer_, incarnation_, next};
-       ++entry) {
-    const auto holds = [&](const auto& one) { return one->peer_holds().contains(entry->first); };
-    if (entry->second < due && unsaved_.contains(entry->first) &&
-        std::ranges::none_of(collectors_, holds)) {
-      return next - entry->first.segment;
-    }
-  }
-  return 0;
+  return next > uncollected_.segment ? next - uncollected_.segment : std::min(next, 1U);
 }
 
 void Reporter::close_run_if_over() {
@@ -124,6 +156,11 @@ std::uint32_t Reporter::next_segment(RunId run) const {
 
 void Reporter::owe_before(std::uint32_t segment) {
   lineage_.advance_to(segment);
+  progress_.write(*lineage_.progress());
+}
+
+void Reporter::note_fed(Range segments) {
+  lineage_.note_fed(segments);
   progress_.write(*lineage_.progress());
 }
 
@@ -162,11 +199,32 @@ void Reporter::ask() {
   const Instant now = BootClock::now();
   if (now < asked_at_ + kAskPeriod) return;
   asked_at_ = now;
-  for (const std::unique_ptr<Giver>& collector : collectors_) collector->ask(4 * kAskPeriod);
+  // If even the last to answer is silent, a host may be cut off. A new dial shows the end of that
+  // sooner than TCP's retries do.
+  const std::size_t last = std::ranges::max_element(answered_at_) - answered_at_.begin();
+  for (std::size_t i = 0; i < collectors_.size(); ++i) {
+    const bool probes = i == last && writer_ < kFirstTowerWriter;
+    collectors_[i]->ask(probes ? 5 * kAskPeriod / 2 : 4 * kAskPeriod);
+  }
+}
+
+Instant Reporter::connected_at() const {
+  Instant latest;
+  for (std::size_t i = 0; i < collectors_.size(); ++i) {
+    if ((apart_ & 1U << i) != 0) latest = std::max(latest, collectors_[i]->connected_at());
+  }
+  return latest;
 }
 
 void Reporter::listen() {
   const Instant now = BootClock::now();
+  const auto waiting = sealed_at_.find(uncollected_);
+  if (waiting != sealed_at_.end() && waiting->second + 2 * kSpoolPatience < now) {
+    if (now > overdue_at_ + lingering_) {
+      lingering_ = now < overdue_at_ + kRecurrence ? kTroubleLingers : kAskPeriod;
+    }
+    overdue_at_ = now;
+  }
   for (std::size_t i = 0; i < collectors_.size(); ++i) {
     Hearing& hearing = hearings_.at(i);
     if (now - hearing.last > kLongestQuiet) hearing.since = now;
@@ -218,6 +276,7 @@ void Reporter::dial_collectors() {
   for (const Node& node : context_.layout.with_role(RoleKind::kCollector)) {
     const auto heard = [this, index = node.index] {
       if ((apart_ & 1U << index) != 0) answered_at_.at(index) = BootClock::now();
+      mark_if_forgotten();
       note_acknowledgements();
       erase_old_runs();
     };
@@ -226,7 +285,8 @@ void Reporter::dial_collectors() {
     link->keep_alive_sparingly();
     collectors_.push_back(std::make_unique<Giver>(
         context_.loop, spool_, std::move(link),
-        Giver::Options{kOfferPeriod, kReportsPerDelivery, heard, /*only_when_owing=*/true}));
+        Giver::Options{kOfferPeriod, kReportsPerDelivery, heard, /*only_when_owing=*/true,
+                       [this] { return perhaps_forgotten(); }}));
   }
 }
 
@@ -283,16 +343,42 @@ void Reporter::give() {
 }
 
 void Reporter::note_acknowledgements() {
+  const auto has_it = [this](const auto& one) { return one->peer_holds().contains(uncollected_); };
+  while (std::ranges::any_of(collectors_, has_it)) ++uncollected_.segment;
   std::erase_if(sealed_at_, [this](const auto& sealed) {
     const auto holds = [&](const auto& one) { return one->peer_holds().contains(sealed.first); };
     if (std::cmp_less(std::ranges::count_if(collectors_, holds), kCopiesToAcknowledge))
       return false;
     if (sealed.first.run == run_ && sealed.first.segment != kIncarnationRecord) {
       acknowledgement_times_.add(BootClock::now() - sealed.second);
+      if (writer_ >= kFirstTowerWriter && !perhaps_forgotten())
+        progress_.note_acknowledged(sealed.first);
     }
     return true;
   });
   unacknowledged_.Set(static_cast<double>(sealed_at_.size()));
+}
+
+// A tower's last acknowledged record, while no collector within reach has it. It is withheld, or
+// one collector would pass it on before the others had shown that they lost it too.
+std::optional<ReportKey> Reporter::perhaps_forgotten() const {
+  const std::optional<ReportKey>& key = progress_.acknowledged();
+  if (!key || (spool_.is_open() && !spool_.held().contains(*key))) return std::nullopt;
+  const auto holds = [&](const auto& one) {
+    return one->is_open() && one->peer_holds().contains(*key);
+  };
+  return std::ranges::any_of(collectors_, holds) ? std::nullopt : key;
+}
+
+void Reporter::mark_if_forgotten() {
+  const std::optional<ReportKey> key = perhaps_forgotten();
+  const auto has_answered = [&](const auto& one) {
+    return one->is_open() && one->peer_holds().runs.contains(key->run);
+  };
+  if (!key || !std::ranges::all_of(collectors_, has_answered)) return;
+  spdlog::warn("all collectors have lost reports of run {:016x}", key->run);
+  mark_unsaved(key->run, kEveryHost, {0, key->segment + 1}, random_id(), /*has_ended=*/true);
+  progress_.note_acknowledged(std::nullopt);
 }
 
 // Only a run that is on air yields a batch, so a stale word of an old run erases nothing.

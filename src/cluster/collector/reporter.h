@@ -49,22 +49,38 @@ class Reporter {
   explicit Reporter(const NodeContext& context);
 
   // These do as Lineage says, and report its records.
-  void enrol(RunId run, std::uint32_t segments, std::uint32_t leeway);
+  void enrol(RunId run, std::uint32_t segments, std::uint32_t leeway, std::uint64_t serial);
+  // This process is older than the start of the run that it is enrolled in. Only then does the
+  // enrolment go to the disk, since the host may else have played the run on another one.
+  void confirm_enrolment();
+  // The host was away, and has missed the start of the run that it is enrolled in. If the enrolment
+  // was confirmed, the next run closes it like a predecessor's.
+  void retire_enrolment();
+  bool is_astray() const { return lineage_.is_astray(); }
   void begin(RunId run, std::uint32_t first_segment, std::uint32_t sealed = 0);
   void mark();
+  void mark_feed_failure(Incarnation::Mark::FeedFailure failure);
   void mark_frozen(Range segments);
+  void mark_slow_resume(std::uint32_t segments);
+  // See Incarnation::Mark. The run may be an earlier one.
+  void mark_reading(RunId run, ClockReading reading);
+  // The predecessor's, if it left one unfinished. Until this process enrols in another.
+  std::optional<RunId> unfinished_run() const;
   // See Incarnation::Unsaved.
-  void mark_unsaved(RunId run, std::uint32_t host, Range segments);
+  void mark_unsaved(RunId run, std::uint32_t host, Range segments, std::uint64_t id,
+                    bool has_ended);
   // Closes the predecessor's run, if a collector holds a tower's record of its last segment.
   void close_run_if_over();
 
   // The first segment of the run that this disk's processes have neither sealed nor owed.
   std::uint32_t next_segment(RunId run) const;
-  // How many lie between that and the first batch that neither the disk nor a collector has taken
-  // in good time. 0 if there is none.
+  // How many lie between that and the first batch that no collector has taken. 0 unless one has
+  // lately waited too long for that.
   std::uint32_t unsaved_segments() const;
   // A crash shall leave the segments before this one unreported, and no gap.
   void owe_before(std::uint32_t segment);
+  // See IncarnationProgress. Once an incarnation has begun.
+  void note_fed(Range segments);
   // As ProgressRecord's.
   void note_failure() const { progress_.note_failure(); }
 
@@ -79,6 +95,8 @@ class Reporter {
   void ask();
   // Only of the collectors apart from this node.
   const AnswerTimes& answered_at() const { return answered_at_; }
+  // The latest of their Link::connected_at().
+  Instant connected_at() const;
 
   // For a host, several times a second.
   void listen();
@@ -87,6 +105,9 @@ class Reporter {
 
   // Reports made since construction that two collectors do not hold yet.
   std::size_t unacknowledged() const { return sealed_at_.size(); }
+
+  // Some report is only in memory, since the disk has refused it or kept it waiting.
+  bool is_bypassing() const { return bypassing_; }
 
   // Why the spool cannot be written just now.
   const std::string& trouble() const { return spool_.trouble(); }
@@ -104,6 +125,8 @@ class Reporter {
   void note_progress(const ReportKey& key);
   void give();
   void note_acknowledgements();
+  std::optional<ReportKey> perhaps_forgotten() const;
+  void mark_if_forgotten();
   void erase_old_runs();
 
   const NodeContext context_;
@@ -114,6 +137,7 @@ class Reporter {
   RunId run_ = 0;
   IncarnationId incarnation_ = 0;
   bool reported_ = false;
+  IncarnationId confirmed_enrolment_ = 0;
   ProgressRecord progress_;
   Lineage lineage_;
 
@@ -124,6 +148,10 @@ class Reporter {
   Subscription patience_;
 
   std::map<ReportKey, Instant> sealed_at_;
+  // The incarnation's first batch that no collector has taken, and when that was last overdue.
+  ReportKey uncollected_;
+  Instant overdue_at_ = Instant::min();
+  Duration lingering_{};
   Histogram acknowledgement_times_;
   // The latest batches or records, from the last that a working collector must have by now.
   std::deque<std::pair<ReportKey, Instant>> recent_;

@@ -7,6 +7,7 @@
 #include "cluster/feed/timing.h"
 #include "cluster/feed/uplink/tree.h"
 #include "core/base/error.h"
+#include "os/random_id.h"
 
 namespace layercast::inline feed {
 namespace {
@@ -23,6 +24,8 @@ struct FeedServer::Child {
   std::uint64_t answered = 0;
   Instant last_heartbeat;
   std::set<SlotNumber> sent_as_datagrams;
+  Range unsaved;  // Empty while its batches reach a collector.
+  std::uint64_t unsaved_id = 0;
 
   // A bundle that is wanted a second time takes the sure way.
   void send(SlotNumber first_slot, ShardedMessage& bundle) {
@@ -56,8 +59,10 @@ FeedServer::~FeedServer() = default;
 void FeedServer::begin_run() {
   window_ = {};
   progress_.clear();
-  marked_before_.clear();
-  for (const auto& [index, child] : children_) child->sent_as_datagrams.clear();
+  for (const auto& [index, child] : children_) {
+    child->sent_as_datagrams.clear();
+    child->unsaved = {};
+  }
 }
 
 void FeedServer::accept(std::unique_ptr<Link> link) {
@@ -68,7 +73,9 @@ void FeedServer::accept(std::unique_ptr<Link> link) {
       return refused_feed_links(context_.metrics).Increment();
     }
     index = node->index;
-    children_.erase(index);  // A host that dials again has given its old link up.
+    // A host that dials again has given its old link up.
+    if (const auto old = children_.find(index); old != children_.end()) end_unsaved(*old->second);
+    children_.erase(index);
   }
   Child& child = *children_.emplace(index, std::make_unique<Child>())->second;
   child.index = index;
@@ -98,7 +105,7 @@ void FeedServer::assign_seats() {
 
 void FeedServer::handle(Child& child, const FeedMessage& message) {
   if (const auto* told = std::get_if<HostProgress>(&message.body)) {
-    if (child.index && run_.fixed() && message.run == run_.id()) note_progress(*child.index, *told);
+    if (child.index && run_.fixed() && message.run == run_.id()) note_progress(child, *told);
     return;
   }
   const auto* request = std::get_if<FeedRequest>(&message.body);
@@ -109,16 +116,25 @@ void FeedServer::handle(Child& child, const FeedMessage& message) {
   send_heartbeat(child, BootClock::now());
 }
 
-// Each mark reaches as far ahead as the trouble has lasted, so that a long one takes few.
-void FeedServer::note_progress(std::uint32_t host, HostProgress told) {
+void FeedServer::note_progress(Child& child, HostProgress told) {
   const std::uint32_t segments = run_.fixed()->settings.scenario.segments;
   if (told.next_segment > segments || told.unsaved > told.next_segment) {
     throw BadInput("a child's progress does not fit the run");
   }
-  progress_[host] = std::max(progress_[host], told.next_segment);
-  if (told.unsaved == 0 || !unsaved_ || told.next_segment <= marked_before_[host]) return;
-  marked_before_[host] = told.next_segment + told.unsaved;
-  unsaved_(run_.id(), host, {told.next_segment - told.unsaved, marked_before_[host]});
+  progress_[child.index] = std::max(progress_[child.index], told.next_segment);
+  if (told.unsaved == 0 || !unsaved_) return end_unsaved(child);
+  if (!child.unsaved.empty()) {
+    child.unsaved.end = std::max<std::uint64_t>(child.unsaved.end, told.next_segment);
+    return;
+  }
+  child.unsaved = {told.next_segment - told.unsaved, told.next_segment};
+  child.unsaved_id = random_id();
+  unsaved_(run_.id(), *child.index, child.unsaved, child.unsaved_id, false);
+}
+
+void FeedServer::end_unsaved(Child& child) {
+  if (child.unsaved.empty()) return;
+  unsaved_(run_.id(), *child.index, std::exchange(child.unsaved, {}), child.unsaved_id, true);
 }
 
 // Half of the backlog stays free for the stream. The child asks again for the rest.
@@ -147,7 +163,11 @@ void FeedServer::publish(Range slots, std::string bytes) {
 void FeedServer::beat(Instant now) {
   const SlotNumber oldest = run_.oldest_useful(now);
   window_.forget_before(oldest);
-  std::erase_if(children_, [](const auto& entry) { return !entry.second->link->link().is_open(); });
+  const auto is_gone = [](const auto& entry) { return !entry.second->link->link().is_open(); };
+  for (const auto& entry : children_) {
+    if (is_gone(entry)) end_unsaved(*entry.second);
+  }
+  std::erase_if(children_, is_gone);
   assign_seats();
   std::size_t streams = 0;
   for (const auto& [index, child] : children_) {

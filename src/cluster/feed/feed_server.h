@@ -21,9 +21,10 @@ namespace layercast::inline feed {
 class FeedServer {
  public:
   // A tower feeds only the kTowerSeats hosts of lowest index among those that it hears.
-  // `unsaved` is told of a child's segments that only this node could now prove to have been
-  // played.
-  using Unsaved = std::function<void(RunId run, std::uint32_t host, Range segments)>;
+  // `unsaved` is told twice of each time in which a child's batches reach no collector: see
+  // Incarnation::Unsaved.
+  using Unsaved = std::function<void(RunId run, std::uint32_t host, Range segments,
+                                     std::uint64_t id, bool has_ended)>;
   FeedServer(const NodeContext& context, KnownRun& run, Unsaved unsaved = {});
   ~FeedServer();
 
@@ -47,7 +48,8 @@ class FeedServer {
   void accept(std::unique_ptr<Link> link);
   void assign_seats();
   void handle(Child& child, const FeedMessage& message);
-  void note_progress(std::uint32_t host, HostProgress told);
+  void note_progress(Child& child, HostProgress told);
+  void end_unsaved(Child& child);
   void send_fetched(Child& child, const RangeSet& slots);
   void send_heartbeat(Child& child, Instant now);
   std::size_t backlog_limit() const;
@@ -65,7 +67,6 @@ class FeedServer {
   // By the host's index. The operator has none, and comes first.
   std::multimap<std::optional<std::uint32_t>, std::unique_ptr<Child>> children_;
   std::map<std::optional<std::uint32_t>, std::uint32_t> progress_;  // See HostProgress.
-  std::map<std::uint32_t, std::uint32_t> marked_before_;
   Subscription service_;
 };
 

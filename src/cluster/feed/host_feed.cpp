@@ -54,14 +54,24 @@ class HostFeed::Relay {
   const KnownRun& run() const { return run_; }
   const Uplink& uplink() const { return uplink_; }
   const Heard& heard() const { return heard_; }
+  RangeSet lacking() const { return needs(BootClock::now()).missing; }
   void set_progress(HostProgress progress) { progress_ = progress; }
   std::uint32_t remembered_progress() { return remembered_progress_[run_.id()]; }
+
+  Instant connected_at(RoleKind role) const {
+    Instant latest;
+    for (const auto& [id, parent] : parents_) {
+      if (id.role == role) latest = std::max(latest, parent.link().connected_at());
+    }
+    return latest;
+  }
 
   void ask_time() {
     const Instant now = BootClock::now();
     if (now < time_asked_at_ + kBeat) return;
     time_asked_at_ = now;
     for (auto& [id, parent] : parents_) parent.ask_time(now);
+    time_links_.ask_time(now);
   }
 
  private:
@@ -233,9 +243,25 @@ bool HostFeed::ready() const { return relay_->run().fixed() && is_supplied(); }
 
 std::optional<RunClock> HostFeed::clock() const { return relay_->run().clock(); }
 
+std::vector<ClockReading> HostFeed::readings_for(RunId earlier) const {
+  return relay_->run().readings_for(earlier, BootClock::now());
+}
+
+bool HostFeed::predates_start() const { return relay_->run().predates_start(); }
+
+const LeapRecord& HostFeed::leaps() const { return relay_->run().leaps(); }
+
+std::vector<ClockReading> HostFeed::readings() const {
+  return relay_->run().readings(BootClock::now());
+}
+
 bool HostFeed::is_supplied() const { return relay_->uplink().supply() != Supply::kNone; }
 
+RangeSet HostFeed::lacking() const { return relay_->lacking(); }
+
 const HostFeed::Heard& HostFeed::heard() const { return relay_->heard(); }
+
+Instant HostFeed::connected_at(RoleKind role) const { return relay_->connected_at(role); }
 
 void HostFeed::ask_time() { relay_->ask_time(); }
 

@@ -4,7 +4,9 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <vector>
 
+#include "cluster/feed/clock/leap_record.h"
 #include "cluster/feed/clock/run_clock.h"
 #include "cluster/feed/protocol/message.h"
 #include "cluster/node/role.h"
@@ -20,7 +22,9 @@ struct FeedHandlers {
   // copy with other bytes. It fits the run's schedule.
   std::function<void(Bundle bundle)> bundle_arrived;
   // As FeedServer::Unsaved. It may be empty.
-  std::function<void(RunId run, std::uint32_t host, Range segments)> child_unsaved;
+  std::function<void(RunId run, std::uint32_t host, Range segments, std::uint64_t id,
+                     bool has_ended)>
+      child_unsaved;
 };
 
 class HostFeed {
@@ -34,8 +38,18 @@ class HostFeed {
   // Nothing until the run time is learnt. After that it lasts, with or without links.
   std::optional<RunClock> clock() const;
 
+  // See KnownRun for these two.
+  bool predates_start() const;
+  std::vector<ClockReading> readings_for(RunId earlier) const;
+  // See ClockEstimate for these two.
+  const LeapRecord& leaps() const;
+  std::vector<ClockReading> readings() const;
+
   // It has a link with a way to a tower.
   bool is_supplied() const;
+
+  // The slots that it has yet to get, of the blocks that have not ended. None without the time.
+  RangeSet lacking() const;
 
   struct Heard {
     // Of newer slots, or before the run of a way to a tower.
@@ -47,8 +61,10 @@ class HostFeed {
   };
   // When it last did.
   const Heard& heard() const;
+  // The latest Link::connected_at() of its links to towers, or to relays.
+  Instant connected_at(RoleKind role) const;
 
-  // Asks the parents for the run time now, and not only at the next second.
+  // Asks the parents and the operator for the run time now, and not only at the next second.
   void ask_time();
 
   // See HostProgress. The parents are told at the next beat.

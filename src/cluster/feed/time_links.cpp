@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
 #include "cluster/feed/timing.h"
 
 namespace layercast::inline feed {
@@ -42,9 +44,23 @@ void TimeLinks::accept(std::unique_ptr<Link> link) {
 
 void TimeLinks::tend(Instant now) {
   accepted_.remove_if([](const FeedLink& link) { return !link.link().is_open(); });
-  for (FeedLink& link : dialled_) link.tend(now);
+  // A tower calls this for every bundle, and a beat may come a little early.
+  const bool needs_peers = now >= peers_asked_at_ + kBeat * 3 / 4 && run_.needs_seconding(now);
+  if (needs_peers) peers_asked_at_ = now;
+  for (FeedLink& link : dialled_) needs_peers ? link.ask_time(now) : link.tend(now);
   for (FeedLink& link : accepted_) link.tend(now);
   if (disk_worker_) tend_disk(now);
+}
+
+void TimeLinks::ask_time(Instant now) {
+  for (FeedLink& link : accepted_) link.ask_time(now);
+}
+
+bool TimeLinks::is_run_shared(Instant since) const {
+  const auto shares = [since](const FeedLink& link) {
+    return link.shares_run() && link.link().connected_at() >= since;
+  };
+  return std::ranges::any_of(dialled_, shares) || std::ranges::any_of(accepted_, shares);
 }
 
 void TimeLinks::tend_disk(Instant now) {

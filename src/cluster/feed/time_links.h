@@ -20,6 +20,11 @@ class TimeLinks {
 
   // Call it at every beat.
   void tend(Instant now);
+  // Asks the operator now, and not only at the next second.
+  void ask_time(Instant now);
+
+  // The operator, the other tower or a member is in this node's run, on a link made since then.
+  bool is_run_shared(Instant since) const;
 
  private:
   void accept(std::unique_ptr<Link> link);
@@ -30,6 +35,7 @@ class TimeLinks {
   std::list<FeedLink> dialled_;
   std::list<FeedLink> accepted_;
   std::optional<SavedClock> on_disk_;
+  Instant peers_asked_at_;
   Instant next_save_;
   bool saving_ = false;
   std::optional<Worker> disk_worker_;  // A tower's.

@@ -32,6 +32,9 @@ inline constexpr Duration kShortestCut = std::chrono::milliseconds(1500);
 // From one question about the run time to the next, once the time is known well.
 inline constexpr Duration kTimeQuestionGap = std::chrono::seconds(1);
 
+// A vote on the time lasts until the peer's next answer is well overdue.
+inline constexpr Duration kVoteLife = 5 * kTimeQuestionGap / 2;
+
 // How long a node waits for a peer with a vote on the time, before it takes that from its own disk,
 // and from its children.
 inline constexpr Duration kWaitBeforeDisk = kSilence;

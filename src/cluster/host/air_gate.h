@@ -46,6 +46,16 @@ class AirGate {
   // When run time was 0 by the block's clock, or by the host's if the block has not begun.
   Instant origin_of(std::uint32_t segment) const;
 
+  // Of a segment that has no batch yet.
+  bool is_released(std::uint32_t segment) const { return segment < unreleased_; }
+  // Once it is.
+  const RangeSet& missing_slots(std::uint32_t segment) const { return blocks_.at(segment).missing; }
+
+  bool had_every_slot_in_time(std::uint32_t segment) const {
+    return is_released(segment) && missing_slots(segment).empty() &&
+           blocks_.at(segment).overdue.empty();
+  }
+
   // Ends the oldest segment, and gives its batch what the feed brought. Returns the slots that came
   // after their air time, but before the block's end.
   RangeSet add_to(Batch& batch);

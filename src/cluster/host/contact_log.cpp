@@ -12,6 +12,8 @@ namespace {
 // A host that is in reach hears somebody sooner: it asks the collectors after kSilence.
 constexpr Duration kShortestSilence = 2 * kSilence;
 constexpr Duration kMissedBeats = kBeat * 5 / 2;
+// For reading what was queued in a pause.
+constexpr Duration kWaking = 2 * kBeat;
 
 // The run may have begun before the machine did, so it counts from long before that.
 std::uint64_t number_of(Instant instant) {
@@ -28,31 +30,89 @@ ContactLog::ContactLog(Instant started) : started_(started) {}
 
 void ContactLog::note_pause(Instant from, Instant to) {
   pauses_.add(between(from, to));
-  woke_at_ = to;
+  woke_at_ = held_until_ = to;
+}
+
+void ContactLog::note_stall(Instant from, Instant to) {
+  stalls_.add(between(from, to));
+  held_until_ = std::max(held_until_, to);
 }
 
 void ContactLog::note(Instant now, Duration idle, const SignsOfLife& heard) {
   const Instant before = std::exchange(noted_at_, now);
-  if (heard.bundle > before) fed_.add(between(before, now).without(pauses_));
+  if (heard.bundle > before && !feed_is_behind_) fed_.add(between(before, now).without(pauses_));
   // A host may wait for days, so the mere cost of waiting is not noted.
   if (idle < (now - before) * 9 / 10) busy_.add(between(before + idle, now).without(pauses_));
-  extend(of_back_end_, heard.back_end, now, idle);
-  extend(of_everybody_, std::max(heard.back_end, heard.relay), now, idle);
+  const Duration awake = length_of(between(before, now).without(pauses_));
+  behind_ = std::clamp<Duration>(behind_ + awake - 2 * std::min(idle, awake), {}, kLead);
+  const Instant heard_before = of_back_end_.since;
+  extend(of_back_end_, heard.back_end, heard.connected_back_end, now, idle);
+  extend(of_everybody_, std::max(heard.back_end, heard.relay),
+         std::max(heard.connected_back_end, heard.connected_relay), now, idle);
+  note_unreached(before, now);
+  note_feed_failing(heard_before, awake);
+  if (feed_failing_for_ >= kLead / 2) feed_failed_.add(between(before, now));
   if (std::max(heard.back_end, heard.relay) > started_)
     in_company_at_ = std::min(in_company_at_, now);
   // Once other nodes answer, a silent parent is not the network's usual delay.
-  const bool is_long = extend(of_guides_, heard.guide, now, idle);
+  const bool is_long = extend(of_guides_, heard.guide, {}, now, idle);
   const Instant since = std::min(now, std::max(of_guides_.since, in_company_at_));
   if (is_long || (now - since >= kMissedBeats && of_guides_.idle >= (now - since) / 2)) {
     waited_until_ = now;
   }
+  if (unhindered_from() > before) dialling_ = {};
+  if (heard.guide <= before) {
+    const bool connected = std::max(heard.connected_back_end, heard.connected_relay) > started_;
+    if (waited_until_ < now) (connected ? dialling_.connected : dialling_.in_vain) += idle;
+  } else if (const Dialling last = std::exchange(dialling_, {}); last.in_vain > last.connected) {
+    // Mere distance makes a connection take less time than the handshake that follows it.
+    unhindered_from_ = std::min(now, unhindered_from() + last.in_vain);
+  }
 }
 
-bool ContactLog::extend(Silences& silences, Instant heard_at, Instant now, Duration idle) {
+// A host that seldom gets a CPU may just not have read what came.
+void ContactLog::note_unreached(Instant before, Instant now) {
+  constexpr std::uint32_t kEnoughLooks = 10;
+  const Instant since = std::max(of_everybody_.since, of_everybody_.connected_at);
+  looks_in_vain_ = since > before ? 0 : looks_in_vain_ + 1;
+  if (looks_in_vain_ >= kEnoughLooks && now - since >= kShortestCut) {
+    unreached_.add(between(since, now));
+  }
+}
+
+// Time counts once the back end has been heard after it, since a silence may prove to be a cut.
+// Time away leaves a failure as it was: the feed is no better for it.
+void ContactLog::note_feed_failing(Instant heard_before, Duration awake) {
+  const Duration quiet = of_back_end_.since - heard_before;
+  if (!feed_is_behind_) {
+    feed_failing_for_ = std::max(feed_failing_for_ - awake, Duration::zero());
+  } else if (quiet < kShortestSilence && heard_before >= held_until_ + kSilence) {
+    feed_failing_for_ = std::min(feed_failing_for_ + quiet, kLead);
+  }
+}
+
+Instant ContactLog::unhindered_from() const {
+  return std::max({unhindered_from_, held_until_, waited_until_});
+}
+
+void ContactLog::note_wait(Instant now) {
+  if (now - std::min(now, in_company_at_) >= kMissedBeats) waited_until_ = now;
+}
+
+bool ContactLog::extend(Silences& silences, Instant heard_at, Instant connected_at, Instant now,
+                        Duration idle) {
   if (heard_at > silences.since) {
     silences.since = std::min(heard_at, now);
     silences.idle = {};
+    silences.is_cut = false;
   }
+  // The first handshakes are part of the start.
+  if (silences.since > started_)
+    silences.connected_at = std::max(silences.connected_at, connected_at);
+  const RangeSet unreached =
+      between(std::max(silences.since, silences.connected_at), now - behind_);
+  silences.is_cut = silences.is_cut || length_of(unreached) >= kShortestCut;
+
   silences.idle += std::min(idle, now - silences.since);
   const RangeSet silence = between(silences.since, now);
   const Duration listened = length_of(silence.without(pauses_));
@@ -60,7 +120,11 @@ bool ContactLog::extend(Silences& silences, Instant heard_at, Instant now, Durat
   const bool is_long =
       listened >= kShortestSilence || (listened >= kSilence && length_of(silence) >= kLead);
   if (!is_long || silences.idle < listened / 2) return false;
-  silences.cuts.add(silence);
+  if (silences.is_cut) {
+    silences.cuts.add(silence);
+  } else if (silences.connected_at <= silences.since) {
+    silences.cuts.add(unreached);
+  }
   return true;
 }
 
@@ -68,10 +132,47 @@ bool ContactLog::was_paused(Instant from, Instant to) const {
   return !pauses_.shared_with(between(from, to)).empty();
 }
 
+bool ContactLog::may_have_paused(Instant from, Instant to) const {
+  return was_paused(from, to) || !stalls_.shared_with(between(from, to)).empty();
+}
+
+// A silence that goes on may yet prove to be a cut. Time away that was brief excuses nothing.
+RangeSet ContactLog::here_since(Instant instant) const {
+  return between(std::max(instant, in_company_at_), of_everybody_.since)
+      .without(long_stretches_of(of_everybody_.cuts));
+}
+
+// What a host reads on waking may have come when its pause began, and so does not end a stretch.
+RangeSet ContactLog::long_stretches_of(RangeSet unheard) const {
+  unheard.add(pauses_);
+  RangeSet joined = unheard;
+  for (const Range pause : pauses_.ranges()) joined.add({pause.end, pause.end + kWaking.count()});
+  RangeSet long_ones;
+  for (const Range stretch : joined.ranges()) {
+    const RangeSet parts = unheard.shared_with(RangeSet(stretch));
+    if (length_of(parts) >= kShortestCut) long_ones.add(parts);
+  }
+  return long_ones;
+}
+
+Duration ContactLog::time_here_since(Instant instant) const {
+  return length_of(here_since(instant));
+}
+
+Duration ContactLog::time_dry_since(Instant instant) const {
+  return length_of(here_since(instant).without(fed_));
+}
+
+Duration ContactLog::time_without_a_guide() const {
+  return length_of(here_since(started_).shared_with(of_guides_.cuts));
+}
+
 // Between several brief stretches a working feed would have caught up, so they leave less room for
-// a dry one than a long stretch does.
+// a dry one than a long stretch does. One that has failed leaves none: it loses slots in any moment
+// that the host is there, and a link that is too full makes silences of its own.
 bool ContactLog::is_excuse(const RangeSet& away, const RangeSet& longest_way,
                            const RangeSet& shortest_way, Duration lead) const {
+  if (!feed_failed_.shared_with(longest_way).empty()) return longest_way.without(away).empty();
   Duration total{};
   Duration longest{};
   for (const Range stretch : away.ranges()) {
@@ -86,19 +187,17 @@ bool ContactLog::is_excuse(const RangeSet& away, const RangeSet& longest_way,
 
 // A collector that stutters is silent for this host, and yet alive for its witnesses.
 RangeSet ContactLog::provable_time_away(const RangeSet& before_start) const {
-  RangeSet away = pauses_;
-  away.add(before_start);
-  RangeSet unheard = away;
+  RangeSet unheard = before_start;
   unheard.add(of_back_end_.cuts);
   unheard.add(of_everybody_.cuts);
-  for (const Range stretch : unheard.ranges()) {
-    if (Duration(stretch.size()) >= kShortestCut) away.add(stretch);
-  }
+  RangeSet away = long_stretches_of(std::move(unheard));
+  away.add(pauses_);
+  away.add(before_start);
   return away;
 }
 
 void ContactLog::explain(Batch& batch, const FeedSchedule& schedule, Instant origin,
-                         const RangeSet& overdue) const {
+                         const RangeSet& overdue, bool counts_pauses) const {
   const RangeSet& slots = batch.missing_slots.empty() ? overdue : batch.missing_slots;
   if (slots.empty()) return;
   const auto way_of = [&](std::uint64_t slot) {
@@ -115,6 +214,7 @@ void ContactLog::explain(Batch& batch, const FeedSchedule& schedule, Instant ori
        {std::pair(Excuse::kPause, &pauses_), std::pair(Excuse::kDown, &before_start),
         std::pair(Excuse::kCut, &of_everybody_.cuts),
         std::pair(Excuse::kCutWithRelays, &of_back_end_.cuts)}) {
+    if (excuse == Excuse::kPause && !counts_pauses) continue;
     // Slots that came after all are excused only by time away on their own way.
     away.add(batch.missing_slots.empty() ? times->shared_with(longest_way) : *times);
     if (!is_excuse(away, longest_way, shortest_way, schedule.lead())) continue;
@@ -125,6 +225,11 @@ void ContactLog::explain(Batch& batch, const FeedSchedule& schedule, Instant ori
     }
     return;
   }
+
+  away.add(stalls_);
+  away.add(unreached_);
+  batch.partly_away = !away.shared_with(shortest_way).empty() &&
+                      length_of(longest_way.without(fed_).without(away)) < kShortestCut;
 
   const bool starved = length_of(busy_.shared_with(longest_way)) > length_of(longest_way) / 2;
   const bool nothing_came = batch.missing_slots.count() == schedule.timeline().slots();
@@ -140,8 +245,8 @@ void ContactLog::forget_before(Instant instant) {
   const Instant oldest = instant - kShortestCut;
   // A silence that goes on still needs its pauses.
   pauses_.remove({0, number_of(std::min(oldest, of_back_end_.since))});
-  for (RangeSet* times :
-       {&fed_, &busy_, &of_back_end_.cuts, &of_everybody_.cuts, &of_guides_.cuts}) {
+  for (RangeSet* times : {&fed_, &feed_failed_, &busy_, &stalls_, &unreached_, &of_back_end_.cuts,
+                          &of_everybody_.cuts, &of_guides_.cuts}) {
     times->remove({0, number_of(oldest)});
   }
 }

@@ -19,6 +19,10 @@ struct SignsOfLife {
   Instant relay;
   // Any word of one that knows the run. Once the host knows it too, the present.
   Instant guide;
+  // The kernel of a collector or a tower, or of a relay, took a connection. It does so however busy
+  // its machine is.
+  Instant connected_back_end;
+  Instant connected_relay;
 };
 
 class ContactLog {
@@ -29,26 +33,51 @@ class ContactLog {
 
   // Before the next note().
   void note_pause(Instant from, Instant to);
+  // Nothing says whether it was paused then, or waited for a CPU or a slow link.
+  void note_stall(Instant from, Instant to);
   // Call it several times a second. `idle` is how long the host has sat waiting since the last
   // call.
   void note(Instant now, Duration idle, const SignsOfLife& heard);
 
+  // It has had no guide until now, whatever it seemed to hear.
+  void note_wait(Instant now);
+
+  // While it is, bundles that trickle in leave the feed as dry as none would.
+  void note_feed_behind(bool is_behind) { feed_is_behind_ = is_behind; }
+
   bool was_paused(Instant from, Instant to) const;
+  bool may_have_paused(Instant from, Instant to) const;
   // The end of the last pause, and of the last long wait for a guide. Before the start if there
   // was none.
   Instant woke_at() const { return woke_at_; }
   Instant waited_until() const { return waited_until_; }
+  // The end of the last pause or stall.
+  Instant held_until() const { return held_until_; }
+  // The latest of those and the start, put off by the time since in which it sat waiting for a
+  // network that was away. Any delay from then on is the host's own.
+  Instant unhindered_from() const;
+
+  // For how long since then it has been within reach of some node, or only briefly away...
+  Duration time_here_since(Instant instant) const;
+  // ...and got no bundle.
+  Duration time_dry_since(Instant instant) const;
+  // For how long it has waited there for one that knows the run.
+  Duration time_without_a_guide() const;
 
   // Gives a batch that lacked slots its excuse, and its outcomes the cause of that lack. It goes by
   // how the host fared while they could have come, and never by the decode. A batch that lacks none
   // may claim an excuse for those that were `overdue`, which left less time to decode.
   //
-  // Time away is that before the start, pauses, and silences in which the host sat idle. It is an
-  // excuse if it adds up to more than the lead absorbs, and lay on the way of every such slot. Nor
-  // may the feed have been dry for half the lead apart from it. An excuse that needs brief silences
-  // names no collector, so nothing can prove it.
+  // Time away is that before the start, pauses, and silences of the network in which the host sat
+  // idle. It is an excuse if it adds up to more than the lead absorbs, and lay on the way of every
+  // such slot. Nor may the feed have been dry for half the lead apart from it. An excuse that needs
+  // brief silences names no collector, so nothing can prove it. Where the feed had failed by
+  // itself, time away must cover the whole way.
+  //
+  // Less than that, a stall, or a silence in which the host was busy, leaves it partly away, unless
+  // the feed was dry for longer than the lead absorbs.
   void explain(Batch& batch, const FeedSchedule& schedule, Instant origin,
-               const RangeSet& overdue = {}) const;
+               const RangeSet& overdue = {}, bool counts_pauses = true) const;
 
   // No slot that is still to be explained was due to be sent before then.
   void forget_before(Instant instant);
@@ -58,12 +87,27 @@ class ContactLog {
   struct Silences {
     Instant since;
     Duration idle{};
+    // Of the network, since then. It ends with a connection, and a new one begins.
+    Instant connected_at;
+    // The network's has outlasted the lead, so the time to link up again is part of a cut.
+    bool is_cut = false;
     // Those that count as time away.
     RangeSet cuts;
   };
 
+  // The time spent idle while no guide is heard.
+  struct Dialling {
+    Duration in_vain{};
+    Duration connected{};
+  };
+
   // Returns whether the present silence is one of them.
-  bool extend(Silences& silences, Instant heard_at, Instant now, Duration idle);
+  bool extend(Silences& silences, Instant heard_at, Instant connected_at, Instant now,
+              Duration idle);
+  void note_unreached(Instant before, Instant now);
+  void note_feed_failing(Instant heard_before, Duration awake);
+  RangeSet here_since(Instant instant) const;
+  RangeSet long_stretches_of(RangeSet unheard) const;
   RangeSet provable_time_away(const RangeSet& before_start) const;
   bool is_excuse(const RangeSet& away, const RangeSet& longest_way, const RangeSet& shortest_way,
                  Duration lead) const;
@@ -71,9 +115,24 @@ class ContactLog {
   Instant started_;
   Instant noted_at_ = started_;
   Instant woke_at_ = Instant::min();
+  Instant held_until_ = Instant::min();
   Instant waited_until_ = Instant::min();
+  Instant unhindered_from_ = started_;
+  Dialling dialling_;
   Instant in_company_at_ = Instant::max();  // When it first heard any node.
+  // A host that has waited for a CPU may have yet to notice that a cut has healed. It makes up for
+  // that by sitting idle for as long.
+  Duration behind_{};
   RangeSet pauses_;
+  RangeSet stalls_;
+  // Long silences of the network, however busy the host was. It looked so often in the present one.
+  RangeSet unreached_;
+  std::uint32_t looks_in_vain_ = 0;
+  bool feed_is_behind_ = false;
+  // For how long it has been so with no time away to blame, less the time for which it has kept up
+  // since. It has failed by itself while that is half the lead.
+  Duration feed_failing_for_{};
+  RangeSet feed_failed_;
   RangeSet fed_;
   RangeSet busy_;  // Running, or waiting for a CPU.
   Silences of_back_end_{started_};

@@ -32,7 +32,10 @@ void ContactWatch::look() {
   gaps_.excuse(std::min(now - asleep_since_, asleep_for_));
   if (gaps_.find_gap()) {
     const std::optional<PauseWatch::Pause> pause = pause_watch_->take_pause();
-    if (pause && pause->to > before) note_pause(std::max(pause->from, before), pause->to);
+    if (pause && pause->to > before) {
+      const Instant from = std::max(pause->from, before);
+      gaps_.counts_queueing() ? note_pause(from, pause->to) : log_.note_stall(from, pause->to);
+    }
   }
   if (now - fed_at_ > kSilence) handlers_.ask_collectors();
   SignsOfLife heard = handlers_.heard();
@@ -48,6 +51,7 @@ void ContactWatch::sleep_for(Duration time) {
 void ContactWatch::note_pause(Instant from, Instant to) {
   spdlog::warn("this host stood still for {:.2f} s", to_seconds(to - from));
   log_.note_pause(from, to);
+  pauses_.push_back({from, to});
 }
 
 }  // namespace layercast::inline host

@@ -3,6 +3,8 @@
 
 #include <functional>
 #include <optional>
+#include <utility>
+#include <vector>
 
 #include "cluster/host/contact_log.h"
 #include "cluster/host/gap_watch.h"
@@ -37,6 +39,8 @@ class ContactWatch {
 
   void note_bundle(Instant now) { fed_at_ = now; }
   void note_pause(Instant from, Instant to);
+  // Since the last call.
+  std::vector<PauseWatch::Pause> take_pauses() { return std::exchange(pauses_, {}); }
 
   ContactLog& log() { return log_; }
   Duration shortest_pause() const { return gaps_.shortest_gap(); }
@@ -46,6 +50,7 @@ class ContactWatch {
   ContactLog log_;
   GapWatch gaps_{Scenario()};  // Of the loop's own thread.
   std::optional<PauseWatch> pause_watch_{Scenario()};
+  std::vector<PauseWatch::Pause> pauses_;
   Instant fed_at_;
   Instant looked_at_ = BootClock::now();
   Instant asleep_since_ = looked_at_;

@@ -31,7 +31,9 @@ std::optional<Instant> GapWatch::find_gap() {
   const Reading before = std::exchange(last_, take_reading());
   const Instant due = before.at + std::exchange(excused_, {});
   idle_ = due - before.at;
-  if (!before.busy || !last_.busy) return std::nullopt;
+  if (!before.busy || !last_.busy) {
+    return last_.at - due < shortest_gap_ ? std::nullopt : std::optional(due);
+  }
 
   // A hypervisor that is short of CPU steals time that neither count shows, in proportion to the
   // time that the thread is busy. So a gap must also outweigh that.

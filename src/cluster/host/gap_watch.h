@@ -11,13 +11,15 @@ namespace layercast::inline host {
 // Tells a pause from overload. A thread that is short of CPU is always either running or in a run
 // queue, and the kernel counts both. Time spent in neither, and not asleep by choice, is a gap: a
 // stop signal, a freezer, a debugger or a suspended machine. It watches the thread that makes it.
-// On a kernel that lacks those counts it never finds a gap.
 class GapWatch {
  public:
   // It overlooks gaps that are too short to matter to the scenario's deadline.
   explicit GapWatch(const Scenario& scenario);
 
   Duration shortest_gap() const { return shortest_gap_; }
+
+  // On a kernel that lacks those counts, a gap may also be a wait for the CPU.
+  bool counts_queueing() const { return last_.busy.has_value(); }
 
   // The thread chose to wait for this long.
   void excuse(Duration time) { excused_ += time; }

@@ -6,6 +6,7 @@
 #include <array>
 #include <cerrno>
 #include <exception>
+#include <list>
 #include <optional>
 #include <system_error>
 #include <utility>
@@ -13,6 +14,7 @@
 #include "cluster/collector/reporter.h"
 #include "cluster/feed/host_feed.h"
 #include "cluster/feed/timing.h"
+#include "cluster/host/feed_failures.h"
 #include "cluster/host/host_run.h"
 #include "cluster/host/sealing.h"
 #include "core/base/error.h"
@@ -22,6 +24,8 @@ namespace layercast::inline host {
 namespace {
 
 constexpr Duration kSetUpRetry = std::chrono::milliseconds(500);
+// Older ones are lost to an operator that has not heard this host meanwhile.
+constexpr std::size_t kStandstillsTold = 64;
 
 // The kernel's words for a refusal do not say which limit was met.
 std::string with_limit(const std::string& refusal) {
@@ -65,22 +69,36 @@ class Host final : public Role {
     std::string obstacle = run_ ? run_->obstacle() : set_up_failure_;
     if (obstacle.empty()) obstacle = reporter_.trouble();
     const bool ready = obstacle.empty() && feed_.ready() && (!run_ || run_->is_ready());
-    return {run_id_, ready, with_limit(obstacle)};
+    return {.run = run_id_,
+            .ready = ready,
+            .obstacle = with_limit(obstacle),
+            .standstills = standstills_,
+            .most_receivers = run_ ? run_->most_to_restart() : 0};
   }
 
  private:
   void set_up(const RunSettings& settings) {
+    if (settings.id != run_id_) remember_unconfirmed(settings);
+    if (settings.id != run_id_ && was_long_away()) reporter_.retire_enrolment();
     run_.reset();
+    feed_failures_.reset();
     retry_.reset();
-    if (std::exchange(run_id_, settings.id) != settings.id) hopeful_at_ = BootClock::now();
+    if (std::exchange(run_id_, settings.id) != settings.id) {
+      hopeful_at_ = enrolled_at_ = BootClock::now();
+      standstills_.clear();
+    }
     const std::string earlier_failure = std::exchange(set_up_failure_, {});
     const std::uint32_t host = context_.self.index;
     const Scenario& scenario = settings.scenario;
     only_relays_ = host >= settings.hosts || settings.assignment().seats(host) == 0;
-    reporter_.enrol(run_id_, only_relays_ ? 0 : scenario.segments, leeway_in(scenario));
+    // A parent with an older run was no guide to this one.
+    if (reporter_.is_astray()) watch_.log().note_wait(BootClock::now());
+    reporter_.enrol(run_id_, only_relays_ ? 0 : scenario.segments, leeway_in(scenario),
+                    settings.serial);
+    if (feed_.predates_start()) reporter_.confirm_enrolment();
     if (only_relays_) return watch_.rest();
     try {
-      run_.emplace(context_.loop, context_.metrics, settings, host, watch_, handlers());
+      run_.emplace(context_.loop, context_.metrics, settings, host, watch_, handlers(scenario));
     } catch (const MachineFailure& error) {
       set_up_failure_ = error.what();
       if (set_up_failure_ != earlier_failure) spdlog::error("{}", with_limit(set_up_failure_));
@@ -89,11 +107,39 @@ class Host final : public Role {
     }
   }
 
+  // Otherwise a run whose time it never learnt did not go on air, or its feed had failed.
+  bool was_long_away() {
+    return run_ && !run_->has_begun() &&
+           BootClock::now() - enrolled_at_ - watch_.log().time_here_since(enrolled_at_) >= kLead;
+  }
+
+  void remember_unconfirmed(const RunSettings& next) {
+    if (run_ && run_->timeliness().is_waiting()) {
+      earlier_runs_.emplace_back(run_id_, run_->timeliness());
+    } else if (const auto last = reporter_.unfinished_run(); last && *last != next.id) {
+      earlier_runs_.emplace_back(*last, Timeliness(next.scenario))
+          .second.expect_predecessor(watch_.log().started());
+    }
+    if (earlier_runs_.size() > kEarlierRunsKept) earlier_runs_.pop_front();
+  }
+
+  void confirm_earlier_runs() {
+    for (auto& [run, timeliness] : earlier_runs_) {
+      for (const ClockReading& reading : timeliness.review(feed_.readings_for(run))) {
+        reporter_.mark_reading(run, reading);
+      }
+    }
+    earlier_runs_.remove_if([](const auto& entry) { return !entry.second.is_waiting(); });
+  }
+
   SignsOfLife heard() const {
     const HostFeed::Heard& feed = feed_.heard();
     return {.back_end = std::max(feed.news, std::ranges::max(reporter_.answered_at())),
             .relay = feed.anybody,
-            .guide = feed_.clock() ? BootClock::now() : feed.guide};
+            .guide = feed_.clock() ? BootClock::now() : feed.guide,
+            .connected_back_end =
+                std::max(feed_.connected_at(RoleKind::kTower), reporter_.connected_at()),
+            .connected_relay = feed_.connected_at(RoleKind::kHost)};
   }
 
   // It has a tower, and no run is on air.
@@ -105,12 +151,16 @@ class Host final : public Role {
 
   void look() {
     reporter_.listen();
+    confirm_earlier_runs();
+    if (feed_.predates_start()) reporter_.confirm_enrolment();
     if (!run_) {
       watch_.look();
       watch_.sleep_for(kLookPeriod);
     }
     if (run_ && run_->has_begun()) {
       feed_.set_progress({reporter_.next_segment(run_id_), reporter_.unsaved_segments()});
+      watch_the_feed();
+      if (const auto behind = feed_.leaps().behind_with_a_peer()) run_->take_back(*behind);
     } else if (!only_relays_) {
       leave_a_trace();
     }
@@ -119,43 +169,95 @@ class Host final : public Role {
   // Without one, a successor would call this process's whole life `down`.
   void leave_a_trace() {
     const Instant now = BootClock::now();
-    if (is_waiting()) hopeful_at_ = now;
+    if (is_waiting()) {
+      if (now - hopeful_at_ > kSilence) hopeful_since_ = now;
+      hopeful_at_ = now;
+    }
     if (now < watch_.log().started() + kLead / 2) return;
     reporter_.close_run_if_over();
-    if (std::ranges::max(reporter_.answered_at()) > hopeful_at_ + kLead / 2) reporter_.mark();
+    const SignsOfLife signs = heard();
+    if (std::max(signs.back_end, signs.relay) > hopeful_at_ + kLead / 2) reporter_.mark();
   }
 
-  HostRunHandlers handlers() {
+  // The run may be all but over, so the operator is told at once.
+  void note_standstill(Interval pause) {
+    if (standstills_.size() == kStandstillsTold) standstills_.erase(standstills_.begin());
+    standstills_.push_back({pause.from, pause.to});
+    tell_status();
+  }
+
+  // A host with a way to a tower hears of the start before any slot is due. If it still seemed to
+  // wait at air time, its machine may have stood still with its clock, or its link was that slow.
+  void note_missed_start(Instant air_time) {
+    if (!feed_.predates_start() || hopeful_at_ <= air_time) return;
+    watch_.log().note_stall(std::max(hopeful_since_, air_time - kLead), hopeful_at_);
+  }
+
+  void begin(const Scenario& scenario, std::uint32_t first_segment) {
+    reporter_.begin(run_id_, first_segment, feed_.remembered_progress());
+    const Instant now = BootClock::now();
+    note_missed_start(origin(now));
+    feed_failures_.emplace(scenario, watch_.log(), origin(now), now);
+    mark(feed_failures_->at_the_start(first_segment));
+  }
+
+  void watch_the_feed() {
+    // First, so that a block which ends meanwhile does not pass for whole.
+    const RangeSet lacking = feed_.lacking();
+    const Instant now = BootClock::now();
+    mark(feed_failures_->note(lacking, origin(now), now));
+    watch_.log().note_feed_behind(feed_failures_->is_behind());
+    reporter_.note_fed(feed_failures_->fed());
+    // The mark may then die with the process.
+    if (reporter_.is_bypassing()) reporter_.owe_before(feed_failures_->first_unharmed());
+  }
+
+  // When run time was 0, at the latest.
+  Instant origin(Instant now) const { return now - feed_.clock()->at_least(now); }
+
+  void mark(const std::optional<FeedFailures::Failure>& failure) {
+    if (failure) reporter_.mark_feed_failure(*failure);
+  }
+
+  HostRunHandlers handlers(const Scenario& scenario) {
     return {.clock = [this] { return feed_.clock(); },
             .ask_time = [this] { feed_.ask_time(); },
             .predecessors_end =
                 [this] {
                   return std::max(reporter_.next_segment(run_id_), feed_.remembered_progress());
                 },
-            .began =
-                [this](std::uint32_t first_segment) {
-                  reporter_.begin(run_id_, first_segment, feed_.remembered_progress());
-                },
+            .began = std::bind_front(&Host::begin, this, scenario),
             .owes_before = [this](std::uint32_t segment) { reporter_.owe_before(segment); },
+            .resumed_slowly = std::bind_front(&Reporter::mark_slow_resume, &reporter_),
             .sealed =
                 [this](Batch batch, Instant sent_from) {
                   batch.collectors_heard = reporter_.heard_since(sent_from);
                   reporter_.report(std::move(batch));
                 },
-            .froze = [this](Range segments) { reporter_.mark_frozen(segments); }};
+            .froze = [this](Range segments) { reporter_.mark_frozen(segments); },
+            .readings = [this] { return feed_.readings(); },
+            .confirmed = [this](ClockReading reading) { reporter_.mark_reading(run_id_, reading); },
+            .stood_still = [this](Interval pause) { note_standstill(pause); }};
   }
 
   const NodeContext context_;
   RunId run_id_ = 0;
   bool only_relays_ = false;
   std::string set_up_failure_;
+  std::vector<Standstill> standstills_;
+  // Those whose batches still need a reading of the clock.
+  std::list<std::pair<RunId, Timeliness>> earlier_runs_;
   Subscription retry_;
   ContactWatch watch_;
   Reporter reporter_;
   OnFatalSignal crash_;
   std::optional<HostRun> run_;
+  std::optional<FeedFailures> feed_failures_;  // Once the run has begun.
   HostFeed feed_;
-  Instant hopeful_at_ = BootClock::now();
+  Instant enrolled_at_;
+  // The last unbroken time for which it waited for the start, with a way to a tower.
+  Instant hopeful_since_ = BootClock::now();
+  Instant hopeful_at_ = hopeful_since_;
   Subscription looks_;
 };
 

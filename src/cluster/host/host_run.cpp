@@ -9,6 +9,7 @@
 #include "cluster/feed/timing.h"
 #include "cluster/host/sealing.h"
 #include "cluster/receiver/timetable.h"
+#include "results/outcomes/host_clocks.h"
 
 namespace layercast::inline host {
 namespace {
@@ -27,6 +28,7 @@ HostRun::HostRun(Loop& loop, Metrics& metrics, RunSettings settings, std::uint32
                  ContactWatch& watch, HostRunHandlers handlers)
     : loop_(loop),
       settings_(std::move(settings)),
+      targets_(targets_by_seat(settings_, host)),
       watch_(watch),
       handlers_(std::move(handlers)),
       restarts_(metrics.counter("host_receiver_restarts_total", "Receivers started again")),
@@ -49,34 +51,78 @@ void HostRun::bundle_arrived(Bundle bundle) {
 }
 
 void HostRun::tick() {
-  if (!pool_) return;
+  if (is_over()) return wind_up();
   // Only what was due or finished before the look is sealed, so no pause can slip in unseen.
   const Instant now = BootClock::now();
-  const std::uint32_t finished = pool_->reached();
+  const std::uint32_t finished = first_unfinished(now);
   watch_.look();
-  if (!is_over()) read_clock(now);
+  if (clock_) note_decoding(BootClock::now());
+  finished_ = finished;
+  read_clock(now);
   if (!is_over()) {
-    if (const Instant woke = watch_.log().woke_at(); std::exchange(woke_at_, woke) != woke) {
+    if (const Instant woke = watch_.log().held_until(); std::exchange(woke_at_, woke) != woke) {
       pool_->restart_resume_clocks(woke);
     }
     if (std::exchange(child_news_, false)) pool_->check_signals(now);
+    pool_->check_holds(now, clock_ ? std::optional(clock_->at_most(now)) : std::nullopt);
     pool_->check_ready(now);
     if (!receivers_started_at_ && pool_->has_started()) receivers_started_at_ = now;
     if (clock_) {
       release();
       note_resumption(now);
+      tell_of_slow_resumption();
+      tell_of_pauses();
+      owe_for_misses(now);
       seal_due_segments(finished, now);
+      confirm_clock(now);
     }
   }
-  if (is_over()) {
-    watch_.rest();
-    if (pool_->dismiss()) return pool_.reset();
-    return tick_after(kLookPeriod);
-  }
+  if (is_over()) return wind_up();
 
-  const bool more_to_start = pool_->start_some();
-  const Duration until_seal = clock_ ? next_seal_ - BootClock::now() : kLookPeriod;
-  tick_after(more_to_start ? 0ms : std::clamp<Duration>(until_seal, 0ms, kLookPeriod));
+  Instant next = pool_->start_some();
+  if (clock_) next = std::min(next, next_seal_);
+  if (clock_ && in_turn_ < scenario_.segments)
+    next = std::min(next, turn_on_this_clock(in_turn_).ends);
+  tick_after(std::clamp<Duration>(next - BootClock::now(), 0ms, kLookPeriod));
+}
+
+// The exits of its receivers would take the CPU from the last phones of other hosts on this
+// machine.
+bool HostRun::others_are_done(Instant now) const {
+  const SegmentTimes times = scenario_.times();
+  return clock_->at_most(now) >
+         times.block_end(scenario_.segments - 1) + std::min(times.margin(), times.frame_length());
+}
+
+// Phones that are absent from a segment need not be waited for. They may yet be present if the host
+// lacked slots, and has no excuse.
+std::uint32_t HostRun::first_unfinished(Instant now) const {
+  std::uint32_t segment = std::max(pool_->reached(), unsealed_);
+  for (; segment < scenario_.segments && gate_.is_released(segment); ++segment) {
+    const Turn turn = turn_on_this_clock(segment);
+    if (now < turn.ends || !pool_->is_done_with(turn)) break;
+    Batch lack{.segment = segment, .missing_slots = gate_.missing_slots(segment)};
+    watch_.log().explain(lack, schedule_, gate_.origin_of(segment));
+    if (!lack.missing_slots.empty() && lack.excuse == Excuse::kNone) break;
+  }
+  return segment;
+}
+
+Turn HostRun::turn_on_this_clock(std::uint32_t segment) const {
+  const Instant origin = gate_.origin_of(segment);
+  const Interval times = turn_of(scenario_, segment);
+  return {segment, origin + times.from, origin + times.to};
+}
+
+void HostRun::wind_up() {
+  watch_.rest();
+  if (pool_ && others_are_done(BootClock::now()) && pool_->dismiss()) pool_.reset();
+  if (timeliness_.is_waiting()) {
+    const Instant now = BootClock::now();
+    read_clock(now);
+    confirm_clock(now);
+  }
+  if (pool_ || timeliness_.is_waiting()) tick_after(kLookPeriod);
 }
 
 void HostRun::release() {
@@ -93,7 +139,7 @@ void HostRun::tick_after(Duration delay) {
 void HostRun::read_clock(Instant now) {
   const std::optional<RunClock> clock = handlers_.clock();
   if (!clock) return;
-  if (gate_.may_begin_block(*clock, now)) {
+  if (is_over() || gate_.may_begin_block(*clock, now)) {
     in_doubt_since_.reset();
   } else if (!in_doubt_since_) {
     in_doubt_since_ = now;
@@ -112,10 +158,35 @@ void HostRun::read_clock(Instant now) {
 }
 
 // The whole machine stood still, and its clock with it, at some time since that was last trusted.
+// Not knowing when must not lengthen a leap that the lead absorbs into an excuse for missing slots.
 void HostRun::note_leap(Duration leap, Instant trusted_until, Instant now) {
-  watch_.note_pause(trusted_until - leap, now);
-  if (!unconfirmed_.empty()) handlers_.froze({unsealed_ - unconfirmed_.size(), unsealed_});
-  unconfirmed_.clear();
+  watch_.note_pause((leap < kShortestCut ? now : trusted_until) - leap, now);
+  in_turn_at_leap_ = in_turn_;
+  take_back({trusted_until, now});
+}
+
+void HostRun::take_back(const LeapRecord::Behind& behind) {
+  const RangeSet suspect = seals_.take_back(behind);
+  for (const Range segments : suspect.ranges()) handlers_.froze(segments);
+}
+
+// Before the blocks' clocks move, since receivers have gone by them until now.
+void HostRun::note_decoding(Instant now) {
+  for (std::uint32_t segment = std::max(unsealed_, finished_); segment < scenario_.segments;
+       ++segment) {
+    const Instant origin = gate_.origin_of(segment);
+    if (now < origin + scenario_.start_of(segment)) break;
+    timeliness_.note_decoding(segment, origin, now);
+  }
+}
+
+void HostRun::confirm_clock(Instant now) {
+  for (const ClockReading& reading : timeliness_.review(handlers_.readings())) {
+    handlers_.confirmed(reading);
+  }
+  // Without the operator, a reading comes one tier down the tree with each question.
+  const std::optional<Instant> decoded = timeliness_.latest_unconfirmed();
+  if (decoded && now < *decoded + kTimeQuestionGap) handlers_.ask_time();
 }
 
 void HostRun::begin(Instant now) {
@@ -124,16 +195,27 @@ void HostRun::begin(Instant now) {
   unsealed_ = std::max(first_answered(scenario_, schedule_, started, time),
                        std::min(handlers_.predecessors_end(), scenario_.segments));
   gate_.begin_with(unsealed_, time);
+  if (unsealed_ > 0) timeliness_.expect_predecessor(watch_.log().started());
   handlers_.began(unsealed_);
   handlers_.owes_before(first_not_owed(scenario_, unsealed_, clock_->at_least(now)));
+  in_turn_ = unsealed_;
+  if (!is_over()) return;
+  // It will seal no batch, and the run may have ended while it started.
+  note_resumption(std::min(now, clock_->earliest_start + scenario_.start_of(scenario_.segments)));
+  tell_of_slow_resumption();
+}
+
+void HostRun::tell_of_pauses() {
+  for (const PauseWatch::Pause& pause : watch_.take_pauses()) {
+    const Interval times{clock_->at_most(pause.from), clock_->at_most(pause.to)};
+    if (times.to > Duration::zero()) handlers_.stood_still(times);
+  }
 }
 
 // Neither a pause nor the wait for a feed is the host's own delay.
 void HostRun::note_resumption(Instant now) {
   if (down_until_) return;
-  const ContactLog& log = watch_.log();
-  const Instant since =
-      std::max({log.started(), log.woke_at(), log.waited_until(), clock_->latest_start});
+  const Instant since = std::max(watch_.log().unhindered_from(), clock_->latest_start);
   if (now > since) {
     const std::uint32_t segments = 1 + (now - since) / scenario_.times().frame_length();
     segments_to_resume_ = std::max(segments_to_resume_, segments);
@@ -141,11 +223,36 @@ void HostRun::note_resumption(Instant now) {
   if (receivers_started_at_) down_until_ = clock_->at_least(*receivers_started_at_);
 }
 
+// A kill would take the count with the batch that is to carry it.
+void HostRun::tell_of_slow_resumption() {
+  const std::uint32_t segments = std::max(segments_to_resume_, pool_->slowest_resume());
+  if (segments > kResumeSegments && !std::exchange(resumed_slowly_, true)) {
+    handlers_.resumed_slowly(segments);
+  }
+}
+
+// Nor may a kill after a segment's turn excuse what overload or a crash cost in it. For slots that
+// were late or missing, see FeedFailures.
+void HostRun::owe_for_misses(Instant now) {
+  for (in_turn_ = std::max(in_turn_, unsealed_); in_turn_ < scenario_.segments; ++in_turn_) {
+    const Turn turn = turn_on_this_clock(in_turn_);
+    if (now < turn.ends) break;
+    if (gate_.had_every_slot_in_time(in_turn_) && own_absence_in(turn) == Absence::kPresent &&
+        pool_->has_missed(turn)) {
+      handlers_.owes_before(in_turn_ + 1);
+    }
+  }
+}
+
 void HostRun::seal_due_segments(std::uint32_t finished, Instant now) {
   // Once every phone has its last outcome, only the clock is worth waiting for.
   if (finished == scenario_.segments && !all_in_since_) all_in_since_ = now;
-  const bool all_in =
-      all_in_since_ && (clock_->known_at > *all_in_since_ || now > *all_in_since_ + kSealDelay);
+  const std::vector<ClockReading> readings = handlers_.readings();
+  const auto is_confirmed = [&](std::uint32_t segment, Instant since) {
+    return clock_->known_at > since && timeliness_.is_confirmed(segment, readings);
+  };
+  const bool all_in = all_in_since_ && (is_confirmed(scenario_.segments - 1, *all_in_since_) ||
+                                        now > *all_in_since_ + kSealDelay);
   for (; !is_over(); ++unsealed_) {
     const Instant origin = gate_.origin_of(unsealed_);
     next_seal_ = origin + seal_time(scenario_, unsealed_, unsealed_ < finished);
@@ -154,52 +261,64 @@ void HostRun::seal_due_segments(std::uint32_t finished, Instant now) {
       continue;
     }
     const Instant decoded = all_in_since_.value_or(next_seal_ - kSealDelay);
-    if (clock_->known_at <= decoded && decoded <= now) handlers_.ask_time();
+    const std::uint32_t awaited = all_in_since_ ? scenario_.segments - 1 : unsealed_;
+    if (decoded <= now && !is_confirmed(awaited, decoded)) handlers_.ask_time();
     const std::uint32_t owed = first_not_owed(scenario_, unsealed_, now - origin);
     if (owed > unsealed_ && !is_catching_up(watch_.log().woke_at(), now))
       handlers_.owes_before(owed);
     break;
   }
-  while (!unconfirmed_.empty() && unconfirmed_.front() < trusted_until(*clock_, now)) {
-    unconfirmed_.pop_front();
-  }
 }
 
 void HostRun::seal(std::uint32_t segment, Instant now) {
   const Instant origin = gate_.origin_of(segment);
-  const Interval times = turn_of(scenario_, segment);
-  const Turn turn{segment, origin + times.from, origin + times.to};
+  const Turn turn = turn_on_this_clock(segment);
 
   Batch batch{.segment = segment};
-  pool_->add_to(batch, turn, now);
+  timeliness_.note_last_decode(segment, pool_->add_to(batch, turn, now));
   const RangeSet overdue = gate_.add_to(batch);
   const Duration cpu_time = process_cpu_time();
   batch.cpu_time += cpu_time - std::exchange(cpu_reported_, cpu_time);
   batch.slowest_resume = std::max(batch.slowest_resume, std::exchange(segments_to_resume_, 0));
   note_absences(batch, turn);
+  seals_.note(segment, now, timeliness_.time_to_spare(segment, origin));
+  timeliness_.add_to(batch, handlers_.readings());
   watch_.log().explain(batch, schedule_, origin, overdue);
+  // The machine may have stood still only after those slots were lost.
+  if (segment < in_turn_at_leap_ && batch.excuse == Excuse::kPause) {
+    batch.excuse = Excuse::kNone;
+    watch_.log().explain(batch, schedule_, origin, overdue, /*counts_pauses=*/false);
+    batch.partly_away = batch.excuse == Excuse::kNone;
+  }
   watch_.log().forget_before(origin + schedule_.send_time(schedule_.first_slot_of(segment + 1)));
 
   restarts_.Increment(batch.receiver_restarts);
   batches_.Increment();
-  unconfirmed_.push_back(now);
   handlers_.sealed(std::move(batch),
                    origin + schedule_.send_time(schedule_.first_slot_of(segment)));
 }
 
-void HostRun::note_absences(Batch& batch, const Turn& turn) {
+Absence HostRun::own_absence_in(const Turn& turn) const {
   const ContactLog& log = watch_.log();
-  if (log.was_paused(turn.pauses_count_from(scenario_), turn.ends)) {
-    batch.mark_absent(Absence::kPaused);
+  // A leap moves the turns that were over before it showed into the time of its pause.
+  if (turn.segment >= in_turn_at_leap_ &&
+      log.was_paused(turn.pauses_count_from(scenario_), turn.ends)) {
+    return Absence::kPaused;
   }
-  const Interval times = turn_of(scenario_, turn.segment);
   // A start that a failed feed held up excuses nothing.
-  const bool starting = !down_until_ || *down_until_ >= times.from;
-  if (starting && log.waited_until() < log.started()) batch.mark_absent(Absence::kDown);
+  const bool starting = !down_until_ || *down_until_ >= turn_of(scenario_, turn.segment).from;
+  return starting && log.waited_until() < log.started() ? Absence::kDown : Absence::kPresent;
+}
+
+void HostRun::note_absences(Batch& batch, const Turn& turn) {
+  batch.mark_absent(own_absence_in(turn));
   if (!batch.missing_slots.empty()) return;
+  if (turn.segment < in_turn_at_leap_) batch.mark_frozen(targets_);
+  const Interval times = turn_of(scenario_, turn.segment);
   const Instant from = turn.ends - scenario_.times().frame_length();
   const Instant deadline = turn.ends + scenario_.deadline_of(turn.segment) - times.to;
-  pool_->doubt_misses_if_paused(batch, from, deadline, log.was_paused(from, deadline));
+  pool_->doubt_misses_if_paused(batch, from, deadline,
+                                watch_.log().may_have_paused(from, deadline));
 }
 
 }  // namespace layercast::inline host

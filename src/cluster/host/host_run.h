@@ -3,16 +3,19 @@
 #pragma once
 
 #include <cstdint>
-#include <deque>
 #include <functional>
 #include <memory>
 #include <optional>
+#include <vector>
 
 #include "cluster/feed/clock/run_clock.h"
 #include "cluster/host/air_gate.h"
 #include "cluster/host/contact_watch.h"
 #include "cluster/host/receivers/receiver_pool.h"
+#include "cluster/host/seal_log.h"
+#include "cluster/host/timeliness.h"
 #include "cluster/node/role.h"
+#include "cluster/receiver/timetable.h"
 #include "results/format/batch.h"
 
 namespace layercast::inline host {
@@ -28,10 +31,18 @@ struct HostRunHandlers {
   std::function<void(std::uint32_t first_segment)> began;
   // The turns before this segment's are over, and some of their batches are yet to come.
   std::function<void(std::uint32_t segment)> owes_before = [](std::uint32_t) {};
+  // Once, as soon as the host or a receiver has taken more segments to resume than it may.
+  std::function<void(std::uint32_t segments)> resumed_slowly = [](std::uint32_t) {};
   // With the time at which its first slot was due to be sent.
   std::function<void(Batch batch, Instant sent_from)> sealed;
   // These may have been sealed by a clock that had stood still with the whole machine.
   std::function<void(Range segments)> froze = [](Range) {};
+  // The latest words of the keepers of the time.
+  std::function<std::vector<ClockReading>()> readings = [] { return std::vector<ClockReading>(); };
+  // This one bears on batches that were sealed without it.
+  std::function<void(ClockReading reading)> confirmed = [](ClockReading) {};
+  // In run time, before any batch that the pause touches is sealed.
+  std::function<void(Interval pause)> stood_still = [](Interval) {};
 };
 
 class HostRun {
@@ -44,20 +55,35 @@ class HostRun {
   // As FeedHandlers::bundle_arrived.
   void bundle_arrived(Bundle bundle);
 
+  // Tells `froze` of what was sealed then, unless its decodes had that much to spare.
+  void take_back(const LeapRecord::Behind& behind);
+
+  const Timeliness& timeliness() const { return timeliness_; }
   bool has_begun() const { return clock_.has_value(); }
   bool is_ready() const { return is_over() || pool_->is_ready(); }
   std::string obstacle() const { return is_over() ? "" : pool_->obstacle(); }
+  std::uint32_t most_to_restart() const { return is_over() ? 0 : pool_->most_to_restart(); }
 
  private:
   bool is_over() const { return clock_ && unsealed_ == scenario_.segments; }
   void tick();
+  bool others_are_done(Instant now) const;
+  void wind_up();
+  std::uint32_t first_unfinished(Instant now) const;
+  Turn turn_on_this_clock(std::uint32_t segment) const;
   void release();
   void read_clock(Instant now);
   void note_leap(Duration leap, Instant trusted_until, Instant now);
+  void note_decoding(Instant now);
+  void confirm_clock(Instant now);
   void begin(Instant now);
+  void tell_of_pauses();
   void note_resumption(Instant now);
+  void tell_of_slow_resumption();
+  void owe_for_misses(Instant now);
   void seal_due_segments(std::uint32_t finished, Instant now);
   void seal(std::uint32_t segment, Instant now);
+  Absence own_absence_in(const Turn& turn) const;
   void note_absences(Batch& batch, const Turn& turn);
   void tick_after(Duration delay);
 
@@ -65,6 +91,7 @@ class HostRun {
   const RunSettings settings_;
   const Scenario& scenario_ = settings_.scenario;
   const FeedSchedule schedule_{scenario_};
+  const std::vector<std::uint32_t> targets_;
   ContactWatch& watch_;
   HostRunHandlers handlers_;
   Counter& restarts_;
@@ -73,7 +100,7 @@ class HostRun {
   std::unique_ptr<ReceiverPool> pool_;  // Null once the last receiver has ended.
   AirGate gate_;                        // Not to be used once the run is over.
   bool child_news_ = false;
-  Instant woke_at_ = watch_.log().woke_at();
+  Instant woke_at_ = watch_.log().held_until();
 
   std::optional<RunClock> clock_;  // As of the last tick.
   std::optional<Instant> in_doubt_since_;
@@ -81,11 +108,16 @@ class HostRun {
   // The same in run time, once the process has both its receivers and the time.
   std::optional<Duration> down_until_;
   std::uint32_t segments_to_resume_ = 0;  // Since the last batch.
+  bool resumed_slowly_ = false;
   std::uint32_t unsealed_ = 0;
+  // The first segment whose turn was not over: at the last tick, and when the last leap showed.
+  std::uint32_t in_turn_ = 0;
+  std::uint32_t in_turn_at_leap_ = 0;
   Instant next_seal_;
   std::optional<Instant> all_in_since_;
-  // When each of the last segments was sealed, of those that no answer about the time bears out.
-  std::deque<Instant> unconfirmed_;
+  SealLog seals_;
+  Timeliness timeliness_{scenario_};
+  std::uint32_t finished_ = 0;  // By all receivers, as of the last tick.
   Duration cpu_reported_ = process_cpu_time();
 
   Subscription next_tick_;

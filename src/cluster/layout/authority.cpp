@@ -88,13 +88,14 @@ Credentials Authority::issue(const std::string& name, const std::string& address
 
 // A trust anchor is a name and a public key. Nobody checks its own signature (RFC 5280, section
 // 6.1.1), so any key may make that, but its name constraints apply (section 4.2.1.10).
-std::string narrow_authority(const Path& authority, std::span<const std::string> names) {
+std::string narrow_authority(const Path& authority, NameRule rule,
+                             std::span<const std::string> names) {
   const Owned<X509> anchor = read_certificate(authority);
   if (!anchor) throw BadInput("cannot use the key file " + authority.string());
-  const std::string permitted =
-      fmt::format("critical,permitted;DNS:{}", fmt::join(names, ",permitted;DNS:"));
+  const char* entry = rule == NameRule::kPermitted ? ",permitted;DNS:" : ",excluded;DNS:";
+  const std::string list = fmt::format("critical{}{}", entry, fmt::join(names, entry));
   const auto limits =
-      own(X509V3_EXT_conf_nid(nullptr, nullptr, NID_name_constraints, permitted.c_str()));
+      own(X509V3_EXT_conf_nid(nullptr, nullptr, NID_name_constraints, list.c_str()));
   check(X509_add_ext(anchor.get(), limits.get(), -1) == 1);
   check(X509_sign(anchor.get(), new_key().get(), EVP_sha256()) > 0);
   return to_pem([&](BIO* out) { return PEM_write_bio_X509(out, anchor.get()); });

@@ -33,9 +33,12 @@ class Authority {
   std::unique_ptr<Identity> root_;
 };
 
+enum class NameRule { kPermitted, kExcluded };
+
 // The authority's certificate as PEM text, changed so that it vouches only for keys whose names
-// and host names are all among `names`. That takes no private key.
-std::string narrow_authority(const Path& authority, std::span<const std::string> names);
+// and host names are all among `names`, or else none of them. That takes no private key.
+std::string narrow_authority(const Path& authority, NameRule rule,
+                             std::span<const std::string> names);
 
 // Whether the PEM file holds a certificate that was issued for the address.
 bool is_issued_for(const Path& certificate, const std::string& address);

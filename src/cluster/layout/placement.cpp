@@ -5,7 +5,9 @@
 #include <algorithm>
 #include <iterator>
 #include <limits>
+#include <regex>
 #include <sstream>
+#include <utility>
 
 #include "core/base/files.h"
 #include "os/random_id.h"
@@ -26,6 +28,29 @@ std::vector<std::vector<std::string>> words_by_line(std::string_view text) {
                        std::istream_iterator<std::string>());
   }
   return lines;
+}
+
+// What tools print around a column would pass for the names of machines.
+void refuse_heading_and_rules(const Path& file,
+                              const std::vector<std::vector<std::string>>& lines) {
+  static const std::regex heading(
+      "((host|node|server|machine|private|public|internal|external)[-_]?)?"
+      "(hosts?|nodes?|servers?|machines?|names?|fqdn|(ip(v[46])?[-_]?)?addr(ess(es)?)?|ip(s|v[46])?"
+      ")",
+      std::regex::icase);
+  constexpr std::size_t kLongestHeading = 32;
+  bool is_first = true;
+  for (std::size_t line = 0; line < lines.size(); ++line) {
+    if (lines[line].empty()) continue;
+    const std::string& word = lines[line].front();
+    const bool is_heading = std::exchange(is_first, false) && word.size() < kLongestHeading &&
+                            std::regex_match(word, heading);
+    if (!is_heading && word.find_first_not_of("-_") != word.npos) continue;
+    throw BadInput(fmt::format("{}, line {}: \"{}\" {}", file.string(), line + 1, word,
+                               is_heading ? "may be a heading; put a # before it. If it is a "
+                                            "machine, move it down a line or use --hosts"
+                                          : "is no address; put a # before it"));
+  }
 }
 
 }  // namespace
@@ -52,6 +77,7 @@ std::vector<std::string> read_addresses(const Path& file) {
         "{}, line {}: has {} words; give one address a line, and put a # before any remark",
         file.string(), crowded - lines.begin() + 1, crowded->size()));
   }
+  refuse_heading_and_rules(file, lines);
   return split_addresses(text);
 }
 

@@ -83,7 +83,7 @@ void Connection::connect(const AddressBook::Endpoints& endpoints) {
 }
 
 void Connection::shake_hands(asio::ssl::stream_base::handshake_type side) {
-  connected_ = true;
+  connected_at_ = BootClock::now();
   tune(stream_.next_layer());
   ticks_to_live_ = kHandshakeTicks;
   stream_.async_handshake(side, then([this] {

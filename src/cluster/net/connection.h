@@ -8,12 +8,14 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
 
 #include "cluster/net/datagram_channel.h"
 #include "cluster/net/endpoints.h"
 #include "cluster/net/network.h"
+#include "os/tcp.h"
 
 namespace layercast::inline net {
 
@@ -49,14 +51,15 @@ class Connection : public std::enable_shared_from_this<Connection> {
   // Why it closed, if the other end runs another version.
   const std::string& conflict() const { return conflict_; }
   bool is_closed() const { return closed_; }
-  // The other end's kernel has answered, whether or not its process has.
-  bool is_connected() const { return connected_; }
+  // When the other end's kernel answered, whether or not its process has.
+  std::optional<Instant> connected_at() const { return connected_at_; }
   Instant heard_at() const { return heard_at_; }
   std::size_t backlog() const { return waiting_.size() + writing_.size(); }
 
   void send(std::string_view message);
   void keep_alive();
   void keep_alive_sparingly() { idle_ticks_ = 3; }
+  void retransmit_eagerly() { os::retransmit_eagerly(stream_.lowest_layer().native_handle()); }
 
   // See Link. The connection must be secured.
   bool send_datagrams(ShardedMessage& message);
@@ -89,7 +92,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   std::string peer_;
   std::string conflict_;
   Instant heard_at_;
-  bool connected_ = false;
+  std::optional<Instant> connected_at_;
   bool secured_ = false;
   bool greeted_ = false;  // Keep-alives begin only after the owner's first frame.
   bool closed_ = false;

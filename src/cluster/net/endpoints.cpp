@@ -1,5 +1,7 @@
 #include "cluster/net/endpoints.h"
 
+#include <sys/socket.h>
+
 #include <asio/io_context.hpp>
 #include <asio/ip/v6_only.hpp>
 #include <utility>
@@ -8,13 +10,18 @@ namespace layercast::inline net {
 
 using asio::ip::tcp;
 
-tcp::acceptor listen_on(asio::io_context& context, const std::string& address, std::uint16_t port) {
+tcp::acceptor listen_on(asio::io_context& context, const std::string& address, std::uint16_t port,
+                        bool reuse_port) {
   const tcp::endpoint endpoint =
       *tcp::resolver(context)
            .resolve(address, std::to_string(port), tcp::resolver::numeric_service)
            .begin();
   tcp::acceptor acceptor(context, endpoint.protocol());
   acceptor.set_option(tcp::acceptor::reuse_address(true));
+  if (reuse_port) {
+    const int yes = 1;
+    setsockopt(acceptor.native_handle(), SOL_SOCKET, SO_REUSEPORT, &yes, sizeof yes);
+  }
   if (endpoint.address().is_v6()) acceptor.set_option(asio::ip::v6_only(false));
   acceptor.bind(endpoint);
   acceptor.listen();

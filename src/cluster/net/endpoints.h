@@ -12,7 +12,7 @@ namespace layercast::inline net {
 
 // At "::" it takes IPv4 too. Throws std::system_error.
 asio::ip::tcp::acceptor listen_on(asio::io_context& context, const std::string& address,
-                                  std::uint16_t port);
+                                  std::uint16_t port, bool reuse_port = false);
 
 // Remembers what each name last stood for. A cut may swallow a question to the name server, and
 // all later ones wait behind that until it times out. No dial of a known name waits with them.

@@ -86,6 +86,7 @@ class ConnectedLink : public Link, protected Connection::Observer {
   const std::string& peer() const final { return peer_; }
   bool is_open() const final { return open_; }
   Instant heard_at() const final { return open_ ? connection_->heard_at() : Instant(); }
+  Instant connected_at() const final { return connection_->connected_at().value_or(Instant()); }
   std::size_t backlog() const final { return open_ ? connection_->backlog() : 0; }
   void send(std::string_view message) final {
     if (open_) connection_->send(message);
@@ -100,6 +101,9 @@ class ConnectedLink : public Link, protected Connection::Observer {
   void keep_alive_sparingly() final {
     sparing_ = true;
     connection_->keep_alive_sparingly();
+  }
+  void retransmit_eagerly() final {
+    if (open_) connection_->retransmit_eagerly();
   }
   void drop() final { connection_->close(); }
 
@@ -169,7 +173,7 @@ class DialledLink final : public ConnectedLink {
     if (!closed_at_) return;
     redial_ =
         loop_.after(kQuickDial + (BootClock::now() - *closed_at_) / kOutagePerPatience, [this] {
-          if (!connection().is_connected()) dial();
+          if (!connection().connected_at()) dial();
         });
   }
 

@@ -44,8 +44,15 @@ class Link {
   // When anything last came. Even an idle link brings something once a second. Long ago if closed.
   virtual Instant heard_at() const = 0;
 
+  // When the other end's kernel took this connection, which its process may have yet to. Long ago
+  // while it is being dialled.
+  virtual Instant connected_at() const = 0;
+
   // From now on this end may be silent for a second and a half.
   virtual void keep_alive_sparingly() = 0;
+
+  // For a link whose latency matters on a lossy network: see os/tcp.h. It lasts until that closes.
+  virtual void retransmit_eagerly() {}
 
   // Never waits. A closed link drops the message. Messages sent in one turn of the loop share
   // their system calls.

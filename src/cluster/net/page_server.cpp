@@ -71,7 +71,7 @@ class PageServer::State {
   State(const Place& place, std::size_t threads, Answerer answer)
       : is_secure_(place.keys.has_value()), answer_(std::move(answer)), answerers_(threads) {
     if (place.keys) use_cluster_keys(tls_.native_handle(), *place.keys);
-    acceptor_ = listen_on(context_, place.address, place.port);
+    acceptor_ = listen_on(context_, place.address, place.port, place.reuse_port);
     port_ = acceptor_.local_endpoint().port();
     accept();
     thread_ = std::thread([this] { context_.run(); });

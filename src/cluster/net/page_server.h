@@ -43,6 +43,7 @@ class PageServer {
     std::uint16_t port = 0;  // 0: any that is free.
     // With these, it speaks mutual TLS.
     std::optional<Keys> keys;
+    bool reuse_port = false;  // SO_REUSEPORT.
   };
 
   // It may block. What it throws is answered as "unavailable".

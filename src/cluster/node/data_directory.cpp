@@ -8,6 +8,7 @@
 #include <unistd.h>
 
 #include <array>
+#include <cerrno>
 #include <nlohmann/json.hpp>
 
 #include "core/base/error.h"
@@ -44,9 +45,16 @@ Json with_checksum(Json label) {
   return label;
 }
 
+// Empty if its sector is bad.
+std::string text_of_label(const Path& file) {
+  const Descriptor label(open(file.c_str(), O_RDONLY | O_CLOEXEC));
+  char first = 0;
+  return label && read(label.get(), &first, 1) < 0 && errno == EIO ? "" : read_file(file);
+}
+
 // Nothing if it is damaged. Those of earlier formats have no checksum.
 std::optional<Json> read_label(const Path& file) {
-  const Json label = Json::parse(read_file(file), nullptr, /*allow_exceptions=*/false);
+  const Json label = Json::parse(text_of_label(file), nullptr, /*allow_exceptions=*/false);
   if (!label.contains("format") || !label["format"].is_number()) return std::nullopt;
   const bool sealed = label["format"] == kFormat || label.contains("checksum");
   if (sealed && label != with_checksum(label)) return std::nullopt;
@@ -97,7 +105,7 @@ void check_and_mend_labels(const Path& directory, const Json& own) {
     if (label != std::optional(own)) outdated.push_back(file);
   }
   if (damaged && !checked) {
-    write_file(directory / kDamagedLabelFile, read_file(*damaged));
+    write_file(directory / kDamagedLabelFile, text_of_label(*damaged));
     throw BadInput(fmt::format(
         "{} is damaged, and has no sound copy. If the directory is this node's, delete {}",
         damaged->string(), fmt::join(kLabelFiles, " and ")));

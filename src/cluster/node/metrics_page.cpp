@@ -7,6 +7,9 @@ namespace {
 
 PageServer::Place place_of(const NodeContext& context) {
   PageServer::Place place{listen_address(context.self), context.self.port(Port::kMetrics)};
+  // Release 0.4.0's closed connections hold the port for a minute against any other kind of
+  // listener. A node's first port keeps a second node out.
+  place.reuse_port = true;
   if (!is_loopback(context.self.address)) place.keys = context.keys;
   return place;
 }

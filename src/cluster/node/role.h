@@ -3,7 +3,10 @@
 // any moment is the ordinary way to stop. It throws an Error when it cannot go on.
 #pragma once
 
+#include <functional>
 #include <string>
+#include <utility>
+#include <vector>
 
 #include "cluster/layout/layout.h"
 #include "cluster/net/loop.h"
@@ -36,6 +39,12 @@ struct Airing {
   std::string hindrance;
 };
 
+// In run time.
+struct Standstill {
+  Duration from{};
+  Duration to{};
+};
+
 struct RoleStatus {
   // The run that a tower or host is set up for.
   RunId run = 0;
@@ -44,14 +53,28 @@ struct RoleStatus {
   // Why it cannot get ready, such as a limit of the machine. It ends a run before air time.
   std::string obstacle;
   Airing airing;
-  // A tower's: the serial of its run.
+  // A tower's: the serial of its run, unless that is in doubt, and the highest that it has held.
   std::uint64_t serial = 0;
+  std::uint64_t highest_serial = 0;
+  // A host's latest in the run, oldest first.
+  std::vector<Standstill> standstills;
+  // A host's: how many receivers it could restart in the promised time. 0 if it does not know.
+  std::uint32_t most_receivers = 0;
 };
 
 class Role {
  public:
   virtual ~Role() = default;
   virtual RoleStatus status() const = 0;
+
+  // For a change of status that cannot wait until somebody asks.
+  void on_urgent_status(std::function<void()> listener) { listener_ = std::move(listener); }
+
+ protected:
+  void tell_status() const { listener_(); }
+
+ private:
+  std::function<void()> listener_ = [] {};
 };
 
 }  // namespace layercast::inline node

@@ -6,6 +6,9 @@
 namespace layercast::inline receiver {
 namespace {
 
+// It stands where each receiver then shows its number.
+constexpr const char* kStarter = "starter";
+
 template <typename Number>
 bool read_number(const std::string& word, Number& number) {
   const std::optional<Number> read = to_number<Number>(word);
@@ -16,16 +19,16 @@ bool read_number(const std::string& word, Number& number) {
 }  // namespace
 
 std::vector<std::string> Invocation::arguments() const {
-  return {std::to_string(host), std::to_string(receiver), std::to_string(ring),
-          std::to_string(tables)};
+  return {std::to_string(host), kStarter, std::to_string(ring), std::to_string(tables),
+          std::to_string(roster)};
 }
 
 Invocation Invocation::parse(const std::vector<std::string>& arguments) {
   Invocation invocation;
-  if (arguments.size() != 4 || !read_number(arguments[0], invocation.host) ||
-      !read_number(arguments[1], invocation.receiver) ||
-      !read_number(arguments[2], invocation.ring) ||
-      !read_number(arguments[3], invocation.tables)) {
+  if (arguments.size() != 5 || !read_number(arguments[0], invocation.host) ||
+      arguments[1] != kStarter || !read_number(arguments[2], invocation.ring) ||
+      !read_number(arguments[3], invocation.tables) ||
+      !read_number(arguments[4], invocation.roster)) {
     throw BadInput("only a host starts this program; see `layercast run --help`");
   }
   return invocation;

@@ -8,13 +8,14 @@ namespace layercast::inline receiver {
 
 inline constexpr const char* kReceiverProgram = "layercast-receiver";
 
-// A receiver's command line. All else that it needs is in the ring.
+// A starter's command line. All else that its receivers need is in the ring.
 struct Invocation {
   std::uint32_t host = 0;
-  std::uint32_t receiver = 0;
-  // Inherited descriptors: the ring, and the result tables of all the host's receivers in order.
+  // Inherited descriptors: the ring, the result tables of all the host's receivers in order, and
+  // the roster.
   int ring = -1;
   int tables = -1;
+  int roster = -1;
 
   std::vector<std::string> arguments() const;
 

@@ -2,9 +2,11 @@
 
 #include <malloc.h>
 
+#include <algorithm>
 #include <vector>
 
 #include "core/base/bytes.h"
+#include "core/phone/phone.h"
 
 namespace layercast::inline receiver {
 namespace {
@@ -16,8 +18,18 @@ constexpr std::size_t kBytesPerPhone = std::size_t{560} << 10;
 // A buffer that grows would leave holes in the heap, so from this size on it gets its own pages.
 constexpr int kLargeBlock = 32 << 10;
 
-// About what the phones keep in smaller blocks.
-constexpr std::size_t kSmallBytesPerSlot = 48;
+// About what each phone of a batch and each phone's kept receptions take, and the scratch that all
+// but a lone phone keep.
+std::size_t first_bytes(const Scenario& scenario, std::uint32_t phones) {
+  constexpr std::size_t kScratchBytes = 128 << 10;
+  constexpr std::size_t kBatchBytesPerSlot = 48;
+  constexpr std::size_t kReceptionBytes = 400;
+  constexpr std::size_t kMostBytes = 16 << 20;
+  const std::size_t batch = Phones::batch_size(phones);
+  return std::min(kMostBytes, (phones > 1 ? kScratchBytes : 0) +
+                                  batch * scenario.budget * kBatchBytesPerSlot +
+                                  phones * kReceptionBytes);
+}
 
 std::size_t bytes_in_use() {
   const struct mallinfo2 heap = mallinfo2();
@@ -26,15 +38,16 @@ std::size_t bytes_in_use() {
 
 }  // namespace
 
-LeanHeap::LeanHeap(const Scenario& scenario, std::uint32_t phones)
-    : allowance_(bytes_in_use() + phones * kBytesPerPhone) {
+LeanHeap::LeanHeap(std::uint32_t phones) : allowance_(bytes_in_use() + phones * kBytesPerPhone) {
   mallopt(M_MMAP_THRESHOLD, kLargeBlock);
   mallopt(M_TRIM_THRESHOLD, -1);  // Only when asked.
   mallopt(M_TOP_PAD, 0);
   trim();
+}
+
+void LeanHeap::touch(const Scenario& scenario, std::uint32_t phones) {
   const Bytes small_block(kLargeBlock / 2);
-  const std::vector<Bytes> touched(scenario.budget * kSmallBytesPerSlot / small_block.size(),
-                                   small_block);
+  const std::vector<Bytes> touched(first_bytes(scenario, phones) / small_block.size(), small_block);
 }
 
 bool LeanHeap::is_overgrown() const { return bytes_in_use() > allowance_; }

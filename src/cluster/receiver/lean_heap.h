@@ -11,8 +11,11 @@ namespace layercast::inline receiver {
 // segment so far, so over a match every receiver would come to hold the worst case.
 class LeanHeap {
  public:
-  // Gives back all that has been freed, and touches what the first segment will surely need.
-  LeanHeap(const Scenario& scenario, std::uint32_t phones);
+  // Gives back all that has been freed.
+  explicit LeanHeap(std::uint32_t phones);
+
+  // Touches what the first segment will surely need.
+  static void touch(const Scenario& scenario, std::uint32_t phones);
 
   // More has been allocated since construction than so many phones should keep. No system call.
   bool is_overgrown() const;

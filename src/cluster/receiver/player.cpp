@@ -77,9 +77,10 @@ const Reception& Player::reception_of(std::uint32_t place) {
 void Player::play_batch() {
   const Timeline& timeline = channel_.timeline();
   std::array<Duration, kMaxLayers + 1> verified_at{};  // By layer.
-  phones_->play(attempts_, patience_, [this, &verified_at](std::uint32_t layer) {
+  const Duration latest = last_decode_time(scenario_, segment_);
+  phones_->play(attempts_, patience_, [this, latest, &verified_at](std::uint32_t layer) {
     verified_at[layer] = ring_.time_of(segment_);
-    return verified_at[layer] <= channel_.timeline().deadline(segment_);
+    return verified_at[layer] <= latest;
   });
 
   for (std::size_t i = 0; i < attempts_.size() && !ring_.lapped(segment_); ++i) {

@@ -33,12 +33,17 @@ bool Receiver::step() {
     return true;
   }
   update_tasks(*schedule);
+  const Duration now = BootClock::now() - schedule->origin;
+  table_.set_due_at(tasks_.empty() ? Duration::max() : now);
   if (tasks_.empty()) return false;
 
   const auto due = std::ranges::find_if(tasks_, [&](const Task& task) { return is_due(task); });
   if (due == tasks_.end()) {
     Duration longest = Duration::max();
     for (const Task& task : tasks_) longest = std::min(longest, until_look(task));
+    // The host rings at the block's end.
+    const Duration bell_time = scenario_.times().block_end(tasks_.front().segment);
+    table_.set_due_at(std::clamp(bell_time, now, now + std::max(longest, Duration::zero())));
     ring_.sleep(bell, longest);
   } else if (work_on(*due)) {
     tasks_.erase(due);

@@ -11,7 +11,7 @@
 namespace layercast::inline receiver {
 namespace {
 
-enum StatusWord : std::size_t { kReadyAt, kReached, kStatusWords };
+enum StatusWord : std::size_t { kReadyAt, kReached, kDueAt, kStatusWords };
 
 // How late a busy host may be with its sealing before it holds up its receivers.
 constexpr Duration kSealSlack = std::chrono::seconds(1);
@@ -77,6 +77,14 @@ std::optional<Instant> ResultTable::ready_at() const {
 void ResultTable::set_ready_at(std::optional<Instant> instant) {
   words_[kReadyAt].store(instant ? std::bit_cast<std::uint64_t>(*instant) : 0,
                          std::memory_order_relaxed);
+}
+
+Duration ResultTable::due_at() const {
+  return std::bit_cast<Duration>(words_[kDueAt].load(std::memory_order_relaxed));
+}
+
+void ResultTable::set_due_at(Duration time) {
+  words_[kDueAt].store(std::bit_cast<std::uint64_t>(time), std::memory_order_relaxed);
 }
 
 std::uint32_t ResultTable::reached() const {

@@ -46,6 +46,10 @@ class ResultTable {
   std::uint32_t reached() const;
   void set_reached(std::uint32_t segment);
 
+  // The receiver means to be running from this run time on, until it sets another.
+  Duration due_at() const;
+  void set_due_at(Duration time);
+
   // `place` counts the receiver's own phones from 0.
   std::optional<PhoneResult> result(std::uint32_t segment, std::uint32_t place) const;
   void set_result(std::uint32_t segment, std::uint32_t place, const PhoneResult& result);

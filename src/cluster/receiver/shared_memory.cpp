@@ -44,13 +44,15 @@ Mapping::Mapping(const Descriptor& memory, Access access, std::size_t offset, st
   if (start == MAP_FAILED) throw_errno(attempt_on(size));
   bytes_ = {static_cast<std::uint8_t*>(start), size};
   // It spares each fork the mapping, and keeps a child from ever holding it writable.
-  madvise(start, size, MADV_DONTFORK);
+  if (access == Access::kReadWrite) madvise(start, size, MADV_DONTFORK);
 }
 
 Mapping::Mapping(const Descriptor& memory, Access access)
     : Mapping(memory, access, 0, size_of(memory)) {}
 
 Mapping::~Mapping() { munmap(bytes_.data(), bytes_.size()); }
+
+void Mapping::make_present() const { madvise(bytes_.data(), bytes_.size(), MADV_POPULATE_READ); }
 
 Descriptor make_shared_memory(const char* name, std::size_t size) {
   refuse_past_limits(size);

@@ -9,7 +9,8 @@
 
 namespace layercast::inline receiver {
 
-// Every page is present from the start, so no first touch costs a fault.
+// Every page is present from the start, so no first touch costs a fault. A fork keeps only those
+// that are read-only.
 class Mapping {
  public:
   enum class Access { kReadOnly, kReadWrite };
@@ -23,6 +24,8 @@ class Mapping {
   ~Mapping();
 
   ByteSpan bytes() const { return bytes_; }
+  // After a fork, which leaves the pages out.
+  void make_present() const;
 
  private:
   ByteSpan bytes_;

@@ -10,6 +10,12 @@ std::uint32_t first_segment_after(const Scenario& scenario, Duration time) {
   return std::min<std::int64_t>(time / scenario.start_of(1) + 1, scenario.segments);
 }
 
+Duration last_decode_time(const Scenario& scenario, std::uint32_t segment) {
+  constexpr Duration kMostSpared = std::chrono::milliseconds(5);
+  const SegmentTimes times = scenario.times();
+  return times.deadline(segment) - std::min(kMostSpared, times.margin() / 20);
+}
+
 Interval turn_of(const Scenario& scenario, std::uint32_t segment) {
   const SegmentTimes times = scenario.times();
   const Duration to = std::min(times.deadline(segment), times.block_end(segment + 1));

@@ -29,6 +29,30 @@ std::uint64_t serial_in(const std::string& key) {
   return std::stoull(key.substr(key.find('/') + 1));
 }
 
+KeyRange plans_beside(const std::string& plan_key) {
+  return with_prefix(plan_key.substr(0, plan_key.rfind('/') + 1));
+}
+
+KeyRange marks_over(const std::string& plan_key) {
+  return {key_after(unfilled_key(plan_key)), unfilled_key(plans_beside(plan_key).end)};
+}
+
+std::vector<KeyRange> unfilled_ranges(const Records& records) {
+  std::vector<KeyRange> ranges;
+  for (const auto& [key, value] : records) {
+    if (!unfilled_keys().contains(key)) continue;
+    const std::string end = key.substr(unfilled_keys().begin.size());
+    const std::string begin = plans_beside(end).begin;
+    if (!ranges.empty() && ranges.back().begin == begin) ranges.pop_back();
+    ranges.push_back({begin, end});
+  }
+  return ranges;
+}
+
+KeyRange unsettled_keys() { return with_prefix(kUnsettled); }
+
+KeyRange unsettled_keys_of(const std::string& key) { return with_prefix(kUnsettled + key + "/"); }
+
 std::string unsettled_key(const std::string& key, const std::string& value) {
   return fmt::format("{}{}/{:016x}", kUnsettled, key, digest_of(value));
 }

@@ -18,7 +18,22 @@ std::string plans_prefix(RunId run);
 // Of a key that has one.
 std::uint64_t serial_in(const std::string& key);
 
+// A generation opens before it has the older plans of long runs. Until it has them, a mark stands
+// for them: its key holds that of the run's first plan that is not among them.
+inline KeyRange unfilled_keys() { return with_prefix("older/"); }
+inline std::string unfilled_key(const std::string& plan_key) {
+  return unfilled_keys().begin + plan_key;
+}
+// All the plans of that plan's run.
+KeyRange plans_beside(const std::string& plan_key);
+// The marks that stand for this plan.
+KeyRange marks_over(const std::string& plan_key);
+// The plans that the marks among these records stand for, in order.
+std::vector<KeyRange> unfilled_ranges(const Records& records);
+
 // Where a value is kept that lost against another, or could not be told from it.
+KeyRange unsettled_keys();
+KeyRange unsettled_keys_of(const std::string& key);
 std::string unsettled_key(const std::string& key, const std::string& value);
 
 // A record is deleted only if one of these covers it, and then stays away whichever disk returns.

@@ -14,7 +14,11 @@ LedgerQuorum::LedgerQuorum(const Layout& layout, const Keys& keys) : network_(lo
     Member& member = members_.at(node.index);
     member.link = network_.dial(
         node, kLedgerService,
-        {.opened = [this, &member] { ask(member); },
+        {.opened =
+             [this, &member] {
+               member.link->retransmit_eagerly();
+               ask(member);
+             },
          .received = [this, &member](std::string_view message) { hear(member, message); }});
   }
 }

@@ -18,11 +18,11 @@ using Digests = std::map<std::string, std::uint64_t>;
 
 inline std::uint64_t digest_of(std::string_view value) { return checksum(as_bytes(value)).low; }
 
-// Written last when a generation is bootstrapped. Until then the generation may lack records, so it
+// Until this is written a generation may lack any record, so it
 // answers nobody. Every request demands it, so clients of another version can change nothing.
 inline constexpr const char* kOpenKey = "open/" LAYERCAST_VERSION;
 
-// Present once an operator has begun a run in this generation.
+// Present once an operator has begun a run in this generation. It holds the latest one's serial.
 inline constexpr const char* kBegunKey = "begun";
 
 // The keys from `begin` up to, but not including, `end`.
@@ -30,8 +30,20 @@ struct KeyRange {
   std::string begin;
   std::string end;
 
+  bool contains(const std::string& key) const { return begin <= key && key < end; }
+
   bool operator==(const KeyRange&) const = default;
 };
+
+// What is left of `range` around `holes`, which lie within it and in order.
+inline std::vector<KeyRange> without(const KeyRange& range, const std::vector<KeyRange>& holes) {
+  std::vector<KeyRange> rest{range};
+  for (const KeyRange& hole : holes) {
+    rest.back().end = hole.begin;
+    rest.push_back({hole.end, range.end});
+  }
+  return rest;
+}
 
 inline std::string key_after(const std::string& key) { return key + '\0'; }
 
@@ -66,6 +78,8 @@ struct Transaction {
   std::size_t read_limit = 0;
   // The reads start from the ends of their ranges instead, and leave out the values.
   bool last_keys_only = false;
+  // Without a write, the reads give what the member has applied, and wait for no other.
+  bool local = false;
 };
 
 // How many records to ask for at once, so that a page stays near half a megabyte. etcd limits a

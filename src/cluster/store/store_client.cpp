@@ -39,6 +39,9 @@ std::string plan_key(RunId run, std::uint64_t segment) {
 
 KeyRange runs_after(std::uint64_t serial) { return {key_after(run_key(serial)), run_keys().end}; }
 
+// For a request that needs no plans.
+KeyRange no_marks() { return only(unfilled_keys().begin); }
+
 constexpr std::string_view kCopied = "-copied";
 constexpr std::string_view kCollected = "-collected";
 
@@ -75,10 +78,36 @@ std::vector<KeptRun> runs_in(const Records& records) {
   return runs;
 }
 
+// A tie may come of damage, so the value may be anything.
+void add_if_plan_of(std::uint64_t segment, const std::string& value, std::vector<Plan>& plans) {
+  try {
+    Plan plan = parse_plan(decompress(value, "the stored plan"));
+    if (plan.segment == segment) plans.push_back(std::move(plan));
+  } catch (const Error&) {
+    return;
+  }
+}
+
 Duration time_to_send(const Transaction& transaction) {
   Duration time{};
   for (const auto& [key, value] : transaction.puts) time += kPatiencePerByte * value.size();
   return time;
+}
+
+// Those of every version. Release 0.2.0 had none in its key.
+KeyRange open_keys() { return with_prefix("open"); }
+
+// Why the member that gave these records takes no request, if so.
+std::optional<std::string> why_closed(const Records& records) {
+  const auto open = records.lower_bound(open_keys().begin);
+  if (open != records.end() && open_keys().contains(open->first) && open->first != kOpenKey) {
+    const std::size_t slash = open->first.find('/');
+    return fmt::format("runs version {} of Layercast, and this is {}",
+                       slash == std::string::npos ? "0.2.0" : open->first.substr(slash + 1),
+                       LAYERCAST_VERSION);
+  }
+  if (records.contains(kOpenKey) && unfilled_ranges(records).empty()) return std::nullopt;
+  return "being rebuilt";
 }
 
 // Each member is sent each key, with a digest.
@@ -98,9 +127,9 @@ StoreClient::StoreClient(const Layout& layout, const Keys& keys, const Network* 
   for (const Node& member : layout.with_role(RoleKind::kStore)) members_.emplace_back(member, keys);
 }
 
-RunSettings StoreClient::begin_run(RunSettings settings, Duration limit) {
-  std::uint64_t refused = 0;
-  for (;; refused = settings.serial) {
+RunSettings StoreClient::begin_run(RunSettings settings, Duration limit,
+                                   std::uint64_t known_serial) {
+  for (std::uint64_t refused = known_serial;; refused = settings.serial) {
     const Records records = transact_durably(fresh_read(run_keys()), limit);
     const std::vector<KeptRun> runs = runs_in(records);
     if (!runs.empty() && runs.back().id == settings.id) {
@@ -133,7 +162,7 @@ bool StoreClient::publish(const RunSettings& settings, Duration limit) {
     const std::string_view piece = std::string_view(text).substr(offset, kPieceBytes);
     if (!stored(piece_key(settings.serial, run.pieces++), compress(piece))) return false;
   }
-  transact({.puts = {{kBegunKey, ""}}}, BootClock::now() + limit);
+  transact({.puts = {{kBegunKey, std::to_string(settings.serial)}}}, BootClock::now() + limit);
   return stored(run_key(settings.serial), serialize(run));
 }
 
@@ -141,9 +170,7 @@ std::vector<KeptRun> StoreClient::runs(Duration limit) {
   std::vector<KeptRun> runs = runs_in(transact_durably(fresh_read(run_keys()), limit));
   std::multimap<std::uint64_t, RunId> by_old_notes;
   for (KeptRun& run : runs) {
-    Transaction count = fresh_read(with_prefix(plans_prefix(run.id)));
-    count.read_limit = 1;
-    run.plans = transact(count, BootClock::now() + limit).counts.front();
+    run.plans = count_plans(run.id, limit);
     const Transaction notes{.reads = {with_prefix(saved_prefix(run.serial))}};
     for (const auto& [key, time] : transact(notes, BootClock::now() + limit).records) {
       run.copied_plans = last_number_in(key);
@@ -164,6 +191,12 @@ std::vector<KeptRun> StoreClient::runs(Duration limit) {
     if (place != whole.end()) run.whole_since = whole.end() - place - 1;
   }
   return runs;
+}
+
+std::uint64_t StoreClient::count_plans(RunId run, Duration limit) {
+  Transaction count = fresh_read(with_prefix(plans_prefix(run)));
+  count.read_limit = 1;
+  return transact(count, BootClock::now() + limit).counts.front();
 }
 
 void StoreClient::note_copied(const KeptRun& run, Duration limit) { note(run, kCopied, limit); }
@@ -228,17 +261,24 @@ Records StoreClient::read_durably(KeyRange range, Duration limit) {
   }
 }
 
-std::optional<RunSettings> StoreClient::newer_run(std::uint64_t known_serial, Duration limit) {
-  const std::vector<KeptRun> runs =
-      runs_in(transact({.reads = {runs_after(known_serial)}}, BootClock::now() + limit).records);
-  return runs.empty() ? std::nullopt : settings_of(runs.back(), limit);
+RunNews StoreClient::news_for(std::uint64_t known_serial, Duration limit) {
+  const Transaction read{.reads = {{run_key(known_serial), run_keys().end}, only(kBegunKey)}};
+  Records records = transact(read, BootClock::now() + limit, no_marks()).records;
+  RunNews news;
+  if (const auto begun = records.extract(kBegunKey)) news.begun = std::stoull(begun.mapped());
+  const std::vector<KeptRun> runs = runs_in(records);
+  if (runs.empty()) return news;
+  news.latest = runs.back().id;
+  if (runs.back().serial > known_serial) news.newer = settings_of(runs.back(), limit);
+  return news;
 }
 
 std::optional<RunSettings> StoreClient::settings_of(const KeptRun& run, Duration limit) {
   std::string text;
   for (std::uint32_t piece = 0; piece < run.pieces; ++piece) {
-    const Records found =
-        transact({.reads = {only(piece_key(run.serial, piece))}}, BootClock::now() + limit).records;
+    const Records found = transact({.reads = {only(piece_key(run.serial, piece))}},
+                                   BootClock::now() + limit, no_marks())
+                              .records;
     if (found.empty() || found.begin()->second == kUndecided) return std::nullopt;
     text += decompress(found.begin()->second, "the stored run");
   }
@@ -258,7 +298,8 @@ std::map<std::uint32_t, SettledPlan> StoreClient::commit_together(std::uint64_t 
   for (const Plan& plan : proposals)
     records[plan_key(plan.run, plan.segment)] = compress(serialize(plan));
   std::map<std::uint32_t, SettledPlan> settled;
-  for (const auto& [key, value] : create(serial, std::move(records), limit)) {
+  const KeyRange marks = marks_over(records.begin()->first);
+  for (const auto& [key, value] : create(serial, std::move(records), limit, marks)) {
     SettledPlan& one = settled[last_number_in(key)];
     try {
       if (value == kUndecided) throw DamagedFile("the store's ledgers disagree about the plan");
@@ -274,11 +315,18 @@ std::map<std::uint32_t, SettledPlan> StoreClient::commit_together(std::uint64_t 
 PlanPage StoreClient::plans(RunId run, Range segments, Duration limit) {
   // A plan is larger once it is decompressed, and the caller holds a whole page of them.
   const KeyRange range{plan_key(run, segments.begin), plan_key(run, segments.end)};
-  Records records = transact_durably({.reads = {range}, .read_limit = page_size_.records()}, limit);
+  Records records = transact_durably({.reads = {range}, .read_limit = page_size_.records()}, limit,
+                                     marks_over(range.begin));
   PlanPage page;
   for (auto& [key, value] : records) {
     page.segments.add(Range::only(last_number_in(key)));
-    if (value == kUndecided) continue;
+    if (value == kUndecided) {
+      for (const auto& [copy, rival] :
+           transact_durably({.reads = {unsettled_keys_of(key)}}, limit)) {
+        add_if_plan_of(last_number_in(key), rival, page.rivals);
+      }
+      continue;
+    }
     value = decompress(value, "the stored plan");
     page.plans.push_back(parse_plan(value));
   }
@@ -286,20 +334,22 @@ PlanPage StoreClient::plans(RunId run, Range segments, Duration limit) {
   return page;
 }
 
-Records StoreClient::create(std::uint64_t serial, Records records, Duration limit) {
+Records StoreClient::create(std::uint64_t serial, Records records, Duration limit,
+                            const KeyRange& marks) {
   Transaction transaction{.puts = std::move(records)};
   for (const auto& [key, value] : transaction.puts)
     transaction.reads_if_refused.push_back(only(key));
   transaction.absent = transaction.reads_if_refused;
   transaction.absent.push_back(runs_after(serial));
-  return transact_durably(transaction, limit);
+  return transact_durably(transaction, limit, marks);
 }
 
-Records StoreClient::transact_durably(const Transaction& transaction, Duration limit) {
+Records StoreClient::transact_durably(const Transaction& transaction, Duration limit,
+                                      const KeyRange& marks) {
   const Instant deadline = BootClock::now() + limit + time_to_send(transaction);
   // What no ledger took may be gone with its generation, so etcd is asked again.
   do {
-    EtcdGateway::Answer answer = transact(transaction, deadline);
+    EtcdGateway::Answer answer = transact(transaction, deadline, marks);
     if (answer.written) answer.records.insert(transaction.puts.begin(), transaction.puts.end());
     // Members ask etcd before they confirm, so they are slow where it is.
     const Duration patience = time_to_confirm(answer.records) + (patience_ - kLeastPatience);
@@ -311,38 +361,67 @@ Records StoreClient::transact_durably(const Transaction& transaction, Duration l
   throw StoreUnreachable("no two members of the store could sync a record to their disks in time");
 }
 
+void StoreClient::note_write(Duration took, Duration sending) {
+  quickest_write_ = std::min(took, quickest_write_.value_or(took));
+  const bool held_up = is_held_up(took - sending, *quickest_write_);
+  if (std::exchange(held_up_, held_up) && held_up) next_member();
+}
+
+void StoreClient::next_member() {
+  current_ = (current_ + 1) % members_.size();
+  held_up_ = false;
+  untried_ = true;
+}
+
 void StoreClient::throw_if_cut() const {
   if (own_network_ != nullptr && own_network_->is_cut()) {
     throw StoreUnreachable("this node's network is cut");
   }
 }
 
-EtcdGateway::Answer StoreClient::transact(Transaction transaction, Instant deadline) {
+EtcdGateway::Answer StoreClient::transact(Transaction transaction, Instant deadline,
+                                          const KeyRange& marks) {
   transaction.present.emplace_back(kOpenKey);
-  transaction.reads.push_back(only(kOpenKey));
+  transaction.reads.push_back(open_keys());
+  transaction.absent.push_back(marks);
+  transaction.reads.push_back(marks);
   const Duration sending = time_to_send(transaction);
   std::array<std::string, kStores> troubles;
   for (std::size_t attempt = 1; BootClock::now() < deadline && !cancelled_; ++attempt) {
     throw_if_cut();
     EtcdGateway& member = members_[current_];
-    const Instant start = BootClock::now();
-    member.set_patience(std::clamp<Duration>(deadline - start, 1ms, patience_ + sending));
+    Instant start = BootClock::now();
     try {
+      // A large write waits long for a member that cannot commit, and a small read does not.
+      if (untried_ && !transaction.puts.empty()) {
+        member.set_patience(std::clamp<Duration>(deadline - start, 1ms, patience_));
+        member.count(only(kOpenKey));
+        deadline += BootClock::now() - start;
+        start = BootClock::now();
+      }
+      member.set_patience(std::clamp<Duration>(deadline - start, 1ms, patience_ + sending));
       EtcdGateway::Answer answer = member.transact(transaction);
+      untried_ = false;
       patience_ =
           std::clamp<Duration>(2 * (BootClock::now() - start), kLeastPatience, kMostPatience);
       throw_if_cut();
-      if (const auto open = answer.records.extract(kOpenKey)) {
+      const std::optional<std::string> closed = why_closed(answer.records);
+      if (!closed) {
+        const auto open = answer.records.extract(kOpenKey);
         if (!transaction.last_keys_only) generation_ = std::stoull(open.mapped());
+        if (!transaction.puts.empty()) note_write(BootClock::now() - start, sending);
         return answer;
       }
-      troubles[current_] = "; " + member.member().name() + ": being rebuilt";
+      troubles[current_] = "; " + member.member().name() + ": " + *closed;
     } catch (const EtcdFailure& failure) {
-      troubles[current_] = std::string("; ") + failure.what();
+      // An attempt that the deadline cut short says less than an earlier one.
+      if (troubles[current_].empty() || start + patience_ <= deadline) {
+        troubles[current_] = std::string("; ") + failure.what();
+      }
     }
     if (BootClock::now() - start >= patience_)
       patience_ = std::min(patience_ * 5 / 4, kMostPatience);
-    current_ = (current_ + 1) % members_.size();
+    next_member();
     if (attempt % members_.size() == 0) std::this_thread::sleep_for(kPauseBetweenRounds);
   }
   throw StoreUnreachable(

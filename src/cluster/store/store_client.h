@@ -45,10 +45,21 @@ struct KeptRun {
   bool operator==(const KeptRun&) const = default;
 };
 
+// How the store stands to the run that a tower holds.
+struct RunNews {
+  std::optional<RunSettings> newer;  // The latest run, if its serial is higher.
+  std::optional<RunId> latest;       // Unless its serial is lower. A lost run may have the same.
+  // The serial of the last run that was begun in this generation, or 0. Every run that the store
+  // lacks is older than that one.
+  std::uint64_t begun = 0;
+};
+
 struct PlanPage {
   // The segments that have a key. One that the ledgers left undecided has no plan.
   RangeSet segments;
   std::vector<Plan> plans;
+  // What the ledgers held of the undecided ones. At most one for each can have been on air.
+  std::vector<Plan> rivals;
 };
 
 // What the store holds for a segment.
@@ -67,13 +78,19 @@ class StoreClient {
 
   // Makes this the cluster's run, in place of any earlier one. Returns it with its serial, which
   // is higher than any before it, but not by a fixed step. Earlier runs get no more plans.
-  RunSettings begin_run(RunSettings settings, Duration limit);
+  // It is also above `known_serial`, of a run that the store may have lost.
+  RunSettings begin_run(RunSettings settings, Duration limit, std::uint64_t known_serial = 0);
 
-  // The cluster's run, if its serial is above `known_serial`. The answer may be stale.
-  std::optional<RunSettings> newer_run(std::uint64_t known_serial, Duration limit);
+  RunNews news_for(std::uint64_t known_serial, Duration limit);
+  // The cluster's run, if its serial is above `known_serial`.
+  std::optional<RunSettings> newer_run(std::uint64_t known_serial, Duration limit) {
+    return news_for(known_serial, limit).newer;
+  }
 
   // Oldest first, and never stale.
   std::vector<KeptRun> runs(Duration limit);
+  // Never stale. A run that is not listed may have some: towers give them back to a restored store.
+  std::uint64_t count_plans(RunId run, Duration limit);
   // Nothing if the run has been erased, or lacks a piece.
   std::optional<RunSettings> settings_of(const KeptRun& run, Duration limit);
   // A directory has `run.plans` of its plans.
@@ -111,21 +128,27 @@ class StoreClient {
   void cancel() { cancelled_ = true; }
 
  private:
-  // Tries until a member of an open generation answers.
-  EtcdGateway::Answer transact(Transaction transaction, Instant deadline);
+  // Tries until a member of an open generation answers, and none of `marks` is left there.
+  EtcdGateway::Answer transact(Transaction transaction, Instant deadline,
+                               const KeyRange& marks = unfilled_keys());
   // The same, until two ledgers hold all that it wrote and read, which it returns.
-  Records transact_durably(const Transaction& transaction, Duration limit);
+  Records transact_durably(const Transaction& transaction, Duration limit,
+                           const KeyRange& marks = unfilled_keys());
 
   // The same for a whole range, page by page, and never stale.
   Records read_durably(KeyRange range, Duration limit);
   void note(const KeptRun& run, std::string_view kind, Duration limit);
 
   // What the keys hold, after creating them all unless any exists or a later run has begun.
-  Records create(std::uint64_t serial, Records records, Duration limit);
+  Records create(std::uint64_t serial, Records records, Duration limit,
+                 const KeyRange& marks = unfilled_keys());
   // Also of starts that failed, and of runs that were erased.
   std::uint64_t highest_serial(Duration limit);
   bool publish(const RunSettings& settings, Duration limit);
 
+  // Turns to the next member if this one holds up write after write.
+  void note_write(Duration took, Duration sending);
+  void next_member();
   void throw_if_cut() const;
 
   const Network* own_network_;
@@ -134,6 +157,9 @@ class StoreClient {
   std::size_t current_ = 0;
   // For one attempt. It outlasts a call, or short calls could never wait for a slow store.
   Duration patience_;
+  std::optional<Duration> quickest_write_;  // On any member.
+  bool held_up_ = false;                    // The last write on the current one was.
+  bool untried_ = false;  // The current member has not answered since it took over.
   PageSize page_size_;
   std::uint64_t generation_ = 0;
   std::atomic<bool> cancelled_ = false;

@@ -25,10 +25,7 @@ class Tower : public Role {
         network_(context.network),
         run_(context,
              {.run_began = [this] { begin_run(); }, .time_learnt = [this] { begin_sending(); }}),
-        server_(context, run_,
-                [this](RunId run, std::uint32_t host, Range segments) {
-                  reporter_.mark_unsaved(run, host, segments);
-                }),
+        server_(context, run_, std::bind_front(&Reporter::mark_unsaved, &reporter_)),
         time_links_(context, run_),
         plans_(context, options, run_, [this] { wake(); }),
         transmitter_(context, run_, server_,
@@ -37,9 +34,10 @@ class Tower : public Role {
                       .encoded = [this] { wake(); },
                       .sent = std::bind_front(&Tower::note_sent, this)}),
         reporter_(context),
-        watcher_(context, run_) {
+        watcher_(context, run_, time_links_) {
     server_.set_supply(Supply::kDirect);
     plans_.restore();
+    watcher_.review(BootClock::now());
     wake();
   }
 
@@ -49,11 +47,13 @@ class Tower : public Role {
             .ready = plans_.stocked() && transmitter_.primed(),
             .obstacle = obstacle.empty() ? transmitter_.obstacle() : obstacle,
             .airing = transmitter_.airing(),
-            .serial = run_.serial()};
+            .serial = run_.in_doubt() ? 0 : run_.serial(),
+            .highest_serial = highest_serial_};
   }
 
  private:
   void begin_run() {
+    highest_serial_ = std::max(highest_serial_, run_.serial());
     server_.begin_run();
     plans_.begin_run();
     transmitter_.begin_run();
@@ -90,6 +90,7 @@ class Tower : public Role {
   }
 
   void step() {
+    watcher_.review(BootClock::now());
     run_.hold_over(BootClock::now());
     const std::optional<Duration> next_bundle = transmitter_.advance();
     plans_.advance();
@@ -102,6 +103,7 @@ class Tower : public Role {
 
   Loop& loop_;
   const Network& network_;
+  std::uint64_t highest_serial_ = 0;
   KnownRun run_;
   FeedServer server_;
   TimeLinks time_links_;

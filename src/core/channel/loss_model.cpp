@@ -1,6 +1,7 @@
 #include "core/channel/loss_model.h"
 
 #include <algorithm>
+#include <set>
 
 #include "core/base/random.h"
 
@@ -35,6 +36,19 @@ LossModel in_mode(const LossModel& model, std::size_t mode) {
     if (const auto& trace = model.modes[mode].trace) result.process = *trace;
   }
   return result;
+}
+
+std::vector<double> spot_edges(const LossModel& model) {
+  std::set<double> edges{1};
+  const auto add = [&](const TraceReplay& replay) {
+    for (std::size_t spot = 1; spot < replay.spots.size(); ++spot)
+      edges.insert(static_cast<double>(spot) / static_cast<double>(replay.spots.size()));
+  };
+  if (const auto* replay = std::get_if<TraceReplay>(&model.process)) add(*replay);
+  for (const ModeLoss& mode : model.modes) {
+    if (mode.trace) add(*mode.trace);
+  }
+  return {edges.begin(), edges.end()};
 }
 
 double placement(std::uint64_t seed, std::uint32_t phone) {

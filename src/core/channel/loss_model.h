@@ -90,6 +90,10 @@ struct LossModel {
 // The channel that packets of one mode go through. It has no `modes` of its own.
 LossModel in_mode(const LossModel& model, std::size_t mode);
 
+// The placements at which the spot of any of the model's traces ends, rising to 1. Between two of
+// them, phones replay the same spots in every mode.
+std::vector<double> spot_edges(const LossModel& model);
+
 // Where a phone stands in its group's loss ranges: uniform in [0, 1), with 0 the best seat.
 double placement(std::uint64_t seed, std::uint32_t phone);
 

@@ -237,6 +237,8 @@ RunSettings read_settings(const Setting& document) {
                        .hosts = document["hosts"].whole(1, kMaxPhones),
                        .receivers_per_host = document["receivers_per_host"].whole(1, kMaxPhones),
                        .planner_hint = document["planner_hint"].text()};
+  settings.keeps_unjudged_groups =
+      !document["keeps_unjudged_groups"] || document["keeps_unjudged_groups"].flag();
   Scenario& scenario = settings.scenario;
   scenario.best_effort = document["best_effort"].flag();
   // Before there was a choice, runs were planned for their mean.
@@ -266,6 +268,7 @@ std::string serialize(const RunSettings& settings) {
       {"unrounded_events", settings.scenario.unrounded_events},
       {"best_effort", settings.scenario.best_effort},
       {"simulated", settings.simulated},
+      {"keeps_unjudged_groups", settings.keeps_unjudged_groups},
       {"hosts", settings.hosts},
       {"receivers_per_host", settings.receivers_per_host},
       {"planner_hint", settings.planner_hint}}

@@ -34,6 +34,8 @@ struct RunSettings {
   Scenario scenario;
   // A simulation has no cluster or clock, and judges no deadlines.
   bool simulated = false;
+  // In runs of earlier releases, a group with no phone within its coverage kept its promise.
+  bool keeps_unjudged_groups = false;
   std::uint32_t hosts = 1;
   std::uint32_t receivers_per_host = 1;
   // From Planner::hint(), as text. It spares the towers and the report a search, and changes no

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "core/scenario/schema/schema.h"
 #include "results/export/json.h"
 #include "results/verdict/shedding.h"
 
@@ -59,9 +60,7 @@ Json group_json(const Scenario& scenario, const Verdict& verdict, std::size_t in
   json["shed"] = shedding_json(verdict.shed[index]);
   json["shed"]["also_lost"] = tally.judged.lost_while_shed;
   json["viewer"] = viewer_json(tally.viewer);
-  if (const auto* replay = std::get_if<TraceReplay>(&group.loss.process)) {
-    for (const auto& spot : replay->spots) json["traces"].push_back(spot->source());
-  }
+  if (const auto sources = trace_sources(group.loss); !sources.empty()) json["traces"] = sources;
   if (!scenario.events.empty()) {
     json["outside_events"] = counts_json(scenario, tally.outside_events);
   }

@@ -3,12 +3,13 @@
 
 #include <cstdint>
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "core/base/ranges.h"
 #include "core/coding/plan.h"
 #include "core/phone/outcome.h"
-#include "os/clock.h"
+#include "os/clock_reading.h"
 #include "results/format/histogram.h"
 #include "results/format/witness_evidence.h"
 
@@ -19,6 +20,9 @@ using IncarnationId = std::uint64_t;
 // Stands for the first tower where a report names its host.
 inline constexpr std::uint32_t kFirstTowerWriter = 0xffff0000;
 inline constexpr std::uint32_t kTowerWriters = 2;
+
+// A restarted host or receiver must decode again within this many segments.
+inline constexpr std::uint32_t kResumeSegments = 2;
 
 // How a host's process ended.
 enum class Death : std::uint8_t {
@@ -43,6 +47,8 @@ struct Incarnation {
     // The first segment that it neither sealed nor owed.
     std::uint32_t next_segment = 0;
     Death death = Death::kKilled;
+    // A host had every slot of these.
+    Range fed;
 
     bool operator==(const Previous&) const = default;
   };
@@ -57,23 +63,48 @@ struct Incarnation {
   // A record with a mark is no start. It says what no batch of that incarnation can.
   struct Mark {
     IncarnationId of = 0;
-    // These were sealed by a clock that had stood still. If there are none, the incarnation ran
-    // after `previous`, and could not learn the run.
+    // These were sealed by a clock that had stood still. A mark that says nothing else says that
+    // the incarnation ran after `previous`, and could not learn the run.
     Range frozen;
+    // It may confirm any batch that the host decoded earlier in this boot of its machine.
+    std::optional<ClockReading> reading;
+    std::uint64_t boot = 0;
+
+    // The feed may have lost these segments for the host, so a gap just before or after the
+    // incarnation does not excuse them. Until it ends, a failure reaches to the end of the run. Of
+    // the marks with one number, the shortest counts.
+    struct FeedFailure {
+      std::uint32_t number = 0;
+      Range segments;
+
+      bool operator==(const FeedFailure&) const = default;
+    };
+    std::optional<FeedFailure> feed_failure;
+
+    // The host or a receiver took at least so many segments to resume, which is too many.
+    std::uint32_t slow_resume = 0;
 
     bool operator==(const Mark&) const = default;
   };
   std::optional<Mark> mark;
 
-  // Nor is a record with this, which a parent makes. Its child may have sealed these segments, and
-  // neither its disk nor a collector would take them.
+  // Nor is a record with this, which a parent makes. Its child sealed or owed these segments, and
+  // no collector had taken them, so they may be lost with its disk. The parent says so when it
+  // first hears of that, and again when the trouble or the link has ended.
   struct Unsaved {
     std::uint32_t host = 0;
     Range segments;
+    // The same in both records.
+    std::uint64_t id = 0;
+    // Only in the first: the parent's incarnation.
+    std::optional<IncarnationId> watcher;
 
     bool operator==(const Unsaved&) const = default;
   };
   std::optional<Unsaved> unsaved;
+
+  // The run's, which orders runs. 0 for a tower, and if it is not known.
+  std::uint64_t serial = 0;
 
   bool operator==(const Incarnation&) const = default;
 };
@@ -99,12 +130,18 @@ enum class Doubt : std::uint8_t {
   kNone,
   // A receiver or a host was killed while the machine ran out of memory.
   kMemory,
-  // Phones were paused while they decoded, but not in their turn.
+  // Phones stood still while they decoded, but no pause is proven in their turn.
   kPauseOutOfTurn,
   // A host stores only those above.
+  kPartlyAway,
+  kRackOrUplink,
+  kFailedFeed,
+  kNoParent,
   kNoCollector,
   kNoTower,
   kNoHost,
+  // No reading of the run time shows that the decodes met their deadline.
+  kClock,
 };
 
 // One host's outcomes for one segment.
@@ -123,6 +160,9 @@ struct Batch {
   // The slots of the segment's block that had not come by its end.
   RangeSet missing_slots;
   Excuse excuse = Excuse::kNone;
+  // It has no excuse, but was away for part of those slots' way, and the feed was not dry for long
+  // enough to have lost them by itself.
+  bool partly_away = false;
   // With a cut, the collectors that it asked in vain.
   CollectorSet collectors = 0;
   // Some slots came with less than half the lead to spare, too late to be sure of reaching others.
@@ -133,6 +173,16 @@ struct Batch {
   CollectorSet storing = 0;
   // Of the outcomes that are kInDoubt.
   Doubt doubt = Doubt::kNone;
+
+  struct Unconfirmed {
+    std::uint64_t boot = 0;
+    Instant decoded_by;
+
+    bool operator==(const Unconfirmed&) const = default;
+  };
+  // Only the host's own clock says that its layers were on time. See HostClocks.
+  std::optional<Unconfirmed> unconfirmed;
+
   // What format 1 had in place of that evidence. It is read, and never written.
   std::optional<WitnessEvidence> witness_evidence;
 
@@ -156,6 +206,27 @@ struct Batch {
   void mark_absent(Absence absence) {
     for (Outcome& outcome : outcomes) {
       if (outcome.absent == Absence::kPresent) outcome.absent = absence;
+    }
+  }
+
+  // The radio kept it below its target. If it was present, that is a miss by any clock.
+  static bool fell_short(Outcome outcome, std::uint32_t target) {
+    return outcome.cause < Cause::kFailed && outcome.layer < target;
+  }
+
+  // Its machine stood still with its clock, either before its turn ended or only afterwards. That
+  // clock made no phone miss, so a miss is not excused. The phones' targets are by seat.
+  void mark_frozen(std::span<const std::uint32_t> targets) {
+    for (std::size_t seat = 0; seat < outcomes.size(); ++seat) {
+      Outcome& outcome = outcomes[seat];
+      if (outcome.absent != Absence::kPresent || outcome.cause == Cause::kInDoubt) continue;
+      if (outcome.cause == Cause::kMissed || outcome.cause == Cause::kFailed ||
+          fell_short(outcome, targets[seat])) {
+        outcome.cause = Cause::kInDoubt;
+        doubt = Doubt::kPauseOutOfTurn;
+      } else {
+        outcome.absent = Absence::kPaused;
+      }
     }
   }
 

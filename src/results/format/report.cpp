@@ -94,6 +94,22 @@ WitnessEvidence unpack_witness_evidence(const wire::SealedBatch& sealed) {
           std::move(outages)};
 }
 
+// A machine may have been up for long.
+Duration unpack_time(std::int64_t ns) {
+  require(-5 * kFurthestTime <= Duration(ns) && Duration(ns) <= 5 * kFurthestTime);
+  return Duration(ns);
+}
+
+void pack(std::uint64_t boot, Instant instant, wire::SealedInstant& sealed) {
+  sealed.set_boot(boot);
+  sealed.set_ns(instant.time_since_epoch().count());
+}
+
+std::optional<Batch::Unconfirmed> unpack_unconfirmed(const wire::SealedBatch& sealed) {
+  if (!sealed.has_unconfirmed()) return std::nullopt;
+  return {{sealed.unconfirmed().boot(), Instant(unpack_time(sealed.unconfirmed().ns()))}};
+}
+
 template <typename Enum>
 Enum up_to(Enum last, std::uint32_t number) {
   require(number <= static_cast<std::uint32_t>(last));
@@ -122,11 +138,13 @@ Batch unseal_batch(const Report& report) {
           .plans_heard = {sealed.plans_heard().begin(), sealed.plans_heard().end()},
           .missing_slots = from_stored(sealed.missing_slots()),
           .excuse = unpack_excuse(sealed),
+          .partly_away = sealed.partly_away(),
           .collectors = sealed.collectors(),
           .lagged = sealed.lagged(),
           .collectors_heard = sealed.collectors_heard(),
           .storing = sealed.collectors_heard() & ~sealed.not_storing(),
           .doubt = up_to(Doubt::kPauseOutOfTurn, sealed.doubt()),
+          .unconfirmed = unpack_unconfirmed(sealed),
           .witness_evidence = format_of(report) == 1
                                   ? std::optional(unpack_witness_evidence(sealed))
                                   : std::nullopt,
@@ -159,20 +177,35 @@ Incarnation unseal_incarnation(const Report& report) {
                           sealed.first_segment()};
   if (sealed.has_previous()) {
     const auto& previous = sealed.previous();
-    incarnation.previous = {previous.id(), previous.next_segment(),
-                            up_to(Death::kInDoubt, previous.death())};
+    incarnation.previous = {previous.id(),
+                            previous.next_segment(),
+                            up_to(Death::kInDoubt, previous.death()),
+                            {previous.fed_begin(), previous.fed_end()}};
   }
   incarnation.run_segments = sealed.run_segments();
   incarnation.leeway = sealed.leeway();
+  incarnation.serial = sealed.serial();
   if (sealed.has_mark()) {
     const auto& mark = sealed.mark();
     require(mark.frozen_begin() <= mark.frozen_end());
     incarnation.mark = {mark.of(), {mark.frozen_begin(), mark.frozen_end()}};
+    incarnation.mark->slow_resume = mark.slow_resume();
+    if (mark.has_read_at()) {
+      incarnation.mark->reading = {Instant(unpack_time(mark.read_at().ns())),
+                                   unpack_time(mark.at_most_ns())};
+      incarnation.mark->boot = mark.read_at().boot();
+    }
+    if (mark.has_feed_failure()) {
+      const auto& failure = mark.feed_failure();
+      require(failure.begin() <= failure.end());
+      incarnation.mark->feed_failure = {failure.number(), {failure.begin(), failure.end()}};
+    }
   }
   if (sealed.has_unsaved()) {
     const auto& unsaved = sealed.unsaved();
     require(unsaved.begin() <= unsaved.end());
-    incarnation.unsaved = {unsaved.host(), {unsaved.begin(), unsaved.end()}};
+    incarnation.unsaved = {unsaved.host(), {unsaved.begin(), unsaved.end()}, unsaved.id()};
+    if (unsaved.has_watcher()) incarnation.unsaved->watcher = unsaved.watcher();
   }
   return incarnation;
 }
@@ -186,11 +219,15 @@ Report seal(const Batch& batch) {
   if (!batch.missing_slots.empty())
     *sealed.mutable_missing_slots() = to_stored(batch.missing_slots);
   sealed.set_excuse(static_cast<std::uint32_t>(batch.excuse));
+  sealed.set_partly_away(batch.partly_away);
   sealed.set_collectors(batch.collectors);
   sealed.set_lagged(batch.lagged);
   sealed.set_collectors_heard(batch.collectors_heard);
   sealed.set_not_storing(batch.collectors_heard & ~batch.storing);
   sealed.set_doubt(static_cast<std::uint32_t>(batch.doubt));
+  if (const auto& unconfirmed = batch.unconfirmed) {
+    pack(unconfirmed->boot, unconfirmed->decoded_by, *sealed.mutable_unconfirmed());
+  }
   sealed.set_receiver_restarts(batch.receiver_restarts);
   sealed.set_slowest_resume(batch.slowest_resume);
   sealed.set_cpu_ns(batch.cpu_time.count());
@@ -220,18 +257,34 @@ Report seal(const Incarnation& incarnation) {
     sealed.mutable_previous()->set_id(previous->id);
     sealed.mutable_previous()->set_next_segment(previous->next_segment);
     sealed.mutable_previous()->set_death(static_cast<std::uint32_t>(previous->death));
+    sealed.mutable_previous()->set_fed_begin(previous->fed.begin);
+    sealed.mutable_previous()->set_fed_end(previous->fed.end);
   }
   sealed.set_run_segments(incarnation.run_segments);
   sealed.set_leeway(incarnation.leeway);
+  sealed.set_serial(incarnation.serial);
   if (const auto& unsaved = incarnation.unsaved) {
     sealed.mutable_unsaved()->set_host(unsaved->host);
     sealed.mutable_unsaved()->set_begin(unsaved->segments.begin);
     sealed.mutable_unsaved()->set_end(unsaved->segments.end);
+    sealed.mutable_unsaved()->set_id(unsaved->id);
+    if (unsaved->watcher) sealed.mutable_unsaved()->set_watcher(*unsaved->watcher);
   }
   if (const auto& mark = incarnation.mark) {
     sealed.mutable_mark()->set_of(mark->of);
     sealed.mutable_mark()->set_frozen_begin(mark->frozen.begin);
     sealed.mutable_mark()->set_frozen_end(mark->frozen.end);
+    sealed.mutable_mark()->set_slow_resume(mark->slow_resume);
+    if (mark->reading) {
+      pack(mark->boot, mark->reading->at, *sealed.mutable_mark()->mutable_read_at());
+      sealed.mutable_mark()->set_at_most_ns(mark->reading->at_most.count());
+    }
+    if (const auto& failure = mark->feed_failure) {
+      auto& stored = *sealed.mutable_mark()->mutable_feed_failure();
+      stored.set_number(failure->number);
+      stored.set_begin(failure->segments.begin);
+      stored.set_end(failure->segments.end);
+    }
   }
   return wrap({incarnation.run, incarnation.host, incarnation.id, kIncarnationRecord},
               sealed.SerializeAsString());

@@ -3,10 +3,12 @@
 
 #include <cstdint>
 #include <functional>
+#include <map>
 #include <span>
 #include <vector>
 
 #include "results/outcomes/gaps.h"
+#include "results/outcomes/host_clocks.h"
 #include "results/outcomes/missing_slots.h"
 
 namespace layercast::inline results {
@@ -23,6 +25,9 @@ class Absences {
   // For each host.
   const std::vector<Gaps>& gaps() const { return gaps_; }
 
+  // By host, what its marks say: see Incarnation::Mark::slow_resume.
+  const std::map<std::uint32_t, std::uint32_t>& slow_resumes() const { return slow_resumes_; }
+
   // As attribute_missing_slots(), with all that other segments and the marks say of this one.
   WhileDown weigh(std::uint32_t segment, std::span<Batch> batches, const Towers& towers) const;
 
@@ -34,8 +39,10 @@ class Absences {
   std::vector<Gaps> gaps_;
   RangeSet down_;  // On any host.
   RangeSet accounted_;
-  std::uint32_t recorded_ = 0;       // By any node.
-  std::vector<Incarnation> frozen_;  // Marks.
+  RangeSet reached_the_dead_;   // See Incarnation::Previous::fed.
+  std::uint32_t recorded_ = 0;  // By any node.
+  std::map<std::uint32_t, std::uint32_t> slow_resumes_;
+  HostClocks clocks_;
 };
 
 }  // namespace layercast::inline results

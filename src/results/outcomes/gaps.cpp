@@ -8,12 +8,27 @@
 namespace layercast::inline results {
 namespace {
 
+using namespace std::chrono_literals;
+
+// A host that lives this long after a segment's turn has sealed it or owes it, even if its disk
+// hangs.
+constexpr Duration kTurnToTrace = 750ms;
+
+// The first segment that began only after a host had died, if it had got no further than `next`.
+std::uint32_t first_after_death(const Scenario& scenario, std::uint32_t next) {
+  const SegmentTimes times = scenario.times();
+  const Duration turn_ends = std::min(times.deadline(next), times.block_end(next + 1));
+  return (turn_ends + kTurnToTrace) / times.frame_length() + 1;
+}
+
 // All that is known of one host's or tower's incarnations.
 struct History {
   std::map<IncarnationId, RangeSet> batches;
   std::map<IncarnationId, Incarnation> records;
   std::vector<Incarnation> marks;
   RangeSet unsaved;  // By its parents' word.
+  // What it may have sealed next, as long as a parent lived that never said how the trouble ended.
+  RangeSet unwatched;
 
   RangeSet batches_of(IncarnationId id) const {
     return batches.contains(id) ? batches.at(id) : RangeSet();
@@ -66,6 +81,28 @@ struct History {
            std::ranges::none_of(records, began_in_gap) && std::ranges::none_of(marks, marks_gap);
   }
 
+  RangeSet feed_failures_of(IncarnationId id) const {
+    std::map<std::uint32_t, Range> shortest;
+    for (const Incarnation& one : marks) {
+      const auto& failure = one.mark->feed_failure;
+      if (one.mark->of != id || !failure) continue;
+      Range& segments = shortest.try_emplace(failure->number, failure->segments).first->second;
+      segments.end = std::min(segments.end, failure->segments.end);
+    }
+    RangeSet segments;
+    for (const auto& [number, range] : shortest) segments.add(range);
+    return segments;
+  }
+
+  // A predecessor's failed feed says nothing of the blocks that began after its death, nor
+  // a successor's of those that the predecessor had.
+  RangeSet unfed_in(const Incarnation& record, Range gap, const Scenario& scenario) const {
+    RangeSet unfed = feed_failures_of(record.previous->id);
+    unfed.remove({first_after_death(scenario, gap.begin), kIncarnationRecord});
+    unfed.add(feed_failures_of(record.id).without(RangeSet(record.previous->fed)));
+    return unfed.shared_with(RangeSet(gap));
+  }
+
   // The segments from its first to where a successor says that it ended.
   RangeSet term_of(const Incarnation& record) const {
     std::optional<std::uint32_t> end;
@@ -77,12 +114,25 @@ struct History {
   }
 };
 
+// A tower reports a segment before any host can seal it. Hosts seal it at about the same time.
+Range segments_watched(const Incarnation& record, const History& parent) {
+  const Incarnation::Unsaved& unsaved = *record.unsaved;
+  const IncarnationId watcher = *unsaved.watcher;
+  const RangeSet held = parent.batches_of(watcher).shared_with(RangeSet({0, kIncarnationRecord}));
+  const std::uint64_t reported = held.empty() ? 0 : held.ranges().back().end;
+  const std::uint32_t leeway =
+      parent.records.contains(watcher) ? parent.records.at(watcher).leeway : 0;
+  return {unsaved.segments.end, std::max(reported, unsaved.segments.end) + leeway};
+}
+
 std::map<std::uint32_t, History> histories_in(const Holdings& holdings,
                                               std::span<const Incarnation> records) {
   std::map<std::uint32_t, History> histories;
   for (const auto& [writer, held] : holdings) histories[writer.first].batches[writer.second] = held;
+  std::set<std::uint64_t> ended;
   for (const Incarnation& record : records) {
     if (record.unsaved) {
+      if (!record.unsaved->watcher) ended.insert(record.unsaved->id);
       histories[record.unsaved->host].unsaved.add(record.unsaved->segments);
     } else if (record.mark) {
       histories[record.host].marks.push_back(record);
@@ -90,18 +140,25 @@ std::map<std::uint32_t, History> histories_in(const Holdings& holdings,
       histories[record.host].records[record.id] = record;
     }
   }
+  for (const Incarnation& record : records) {
+    if (!record.unsaved || ended.contains(record.unsaved->id)) continue;
+    histories[record.unsaved->host].unwatched.add(segments_watched(record, histories[record.host]));
+  }
   return histories;
 }
 
-Gaps gaps_in(const History& history, std::uint32_t segments) {
-  RangeSet lacking({0, segments});
+Gaps gaps_in(const History& history, const Scenario& scenario) {
+  RangeSet lacking({0, scenario.segments});
   for (const auto& [id, held] : history.batches) lacking = lacking.without(held);
 
   std::map<Death, RangeSet> after;
+  RangeSet unfed;
   for (const auto& [id, record] : history.records) {
     if (!record.previous || !history.records.contains(record.previous->id)) continue;
     const Range gap = history.gap_before(record);
-    if (!gap.empty() && history.bears_out(record, gap)) after[record.previous->death].add(gap);
+    if (gap.empty() || !history.bears_out(record, gap)) continue;
+    after[record.previous->death].add(gap);
+    unfed.add(history.unfed_in(record, gap, scenario));
   }
   Gaps gaps{.unreported = lacking};
   for (const auto& [death, set] :
@@ -110,6 +167,9 @@ Gaps gaps_in(const History& history, std::uint32_t segments) {
     *set = gaps.unreported.shared_with(after[death]).without(history.unsaved);
     gaps.unreported = gaps.unreported.without(*set);
   }
+  gaps.unfed = gaps.down.shared_with(unfed);
+  gaps.unwatched = gaps.down.without(unfed).shared_with(history.unwatched);
+  gaps.down = gaps.down.without(unfed).without(history.unwatched);
   return gaps;
 }
 
@@ -120,10 +180,12 @@ std::vector<Gaps> find_gaps(const RunSettings& settings, const Holdings& holding
   std::map<std::uint32_t, History> histories = histories_in(holdings, records);
   std::vector<Gaps> gaps;
   gaps.reserve(settings.hosts);
+  const RangeSet forgotten = histories[kEveryHost].unsaved;
   for (std::uint32_t host = 0; host < settings.hosts; ++host) {
+    histories[host].unwatched.add(forgotten);
     // A host with no phones has nothing to report.
     const bool seated = settings.assignment().seats(host) > 0;
-    gaps.push_back(gaps_in(histories[host], seated ? settings.scenario.segments : 0));
+    gaps.push_back(seated ? gaps_in(histories[host], settings.scenario) : Gaps());
   }
   return gaps;
 }
@@ -134,7 +196,7 @@ RangeSet segments_accounted_for(const RunSettings& settings, const Holdings& hol
   RangeSet accounted({0, settings.scenario.segments});
   for (std::uint32_t tower = 0; tower < kTowerWriters; ++tower) {
     const History& history = histories[kFirstTowerWriter + tower];
-    accounted = accounted.without(gaps_in(history, settings.scenario.segments).unreported);
+    accounted = accounted.without(gaps_in(history, settings.scenario).unreported);
     for (const auto& [id, record] : history.records) {
       accounted = accounted.without(history.term_of(record).without(history.batches_of(id)));
     }

@@ -12,14 +12,23 @@
 
 namespace layercast::inline results {
 
+// In an Incarnation::Unsaved of a tower, which found that all collectors had lost what they had
+// acknowledged. That they stored its reports then proves no gap.
+inline constexpr std::uint32_t kEveryHost = 0xffffffff;
+
 // The run's segments for which one host has no batch. No segment is in two of the sets.
 struct Gaps {
   // Between two chained incarnations that nothing contradicts, the first of which was killed...
   RangeSet down;
   // ...or ended by its own fault...
   RangeSet failed;
-  // ...or may have done either.
+  // ...or may have done either...
   RangeSet in_doubt;
+  // ...or was killed, but the feed had failed the host and may have lost them anyway...
+  RangeSet unfed;
+  // ...or may have sealed them, if its disk was rewound or hung. A parent that would know is gone,
+  // or the collectors have lost their reports.
+  RangeSet unwatched;
   // All others. A batch may yet come, or may be lost with its disk.
   RangeSet unreported;
 };

@@ -7,7 +7,11 @@ namespace layercast::inline results {
 namespace {
 
 constexpr Outcome kWhileFailed{0, Cause::kFailed, Absence::kPresent};
-constexpr WhileDown kWhileInDoubt{{0, Cause::kInDoubt}, Doubt::kMemory};
+
+// It matters only to a gap that would otherwise be absence.
+WhileDown doubted(WhileDown while_down, Doubt doubt) {
+  return while_down.outcome == kWhileDown ? WhileDown{{0, Cause::kInDoubt}, doubt} : while_down;
+}
 
 Outcome stricter(Outcome first, Outcome second) {
   return std::ranges::min(first, second, {}, [](Outcome outcome) {
@@ -60,7 +64,9 @@ SegmentOutcomes merge(const RunSettings& settings, std::uint32_t segment,
     };
     fill(gaps[host].down, while_down);
     fill(gaps[host].failed, {kWhileFailed});
-    fill(gaps[host].in_doubt, while_down.outcome == kWhileDown ? kWhileInDoubt : while_down);
+    fill(gaps[host].in_doubt, doubted(while_down, Doubt::kMemory));
+    fill(gaps[host].unfed, doubted(while_down, Doubt::kFailedFeed));
+    fill(gaps[host].unwatched, doubted(while_down, Doubt::kNoParent));
   }
   return merged;
 }

@@ -30,14 +30,27 @@ void blame(Batch& batch, Cause cause) {
   }
 }
 
+// The slots that no host had, or might have had but for a pause, of those that claim no cut.
+RangeSet lacked_outside_racks(std::span<const Batch> batches, std::uint32_t budget) {
+  RangeSet slots({0, budget});
+  for (const Batch& batch : batches) {
+    if (batch.excuse == Excuse::kPause) return {};
+    if (batch.excuse == Excuse::kNone) slots = slots.shared_with(batch.missing_slots);
+  }
+  return slots;
+}
+
 // One segment's evidence.
 class Witnesses {
  public:
   Witnesses(std::span<const Batch> batches, const TowersWord& towers, std::uint32_t budget)
       : towers_(towers),
-        unheard_(unheard_slots(batches, budget)),
+        unheard_(towers.reached_a_host ? RangeSet() : unheard_slots(batches, budget)),
         unwitnessed_(unwitnessed_slots(batches, budget)),
-        all_away_(std::ranges::all_of(batches, is_alone)) {}
+        all_away_(std::ranges::all_of(batches, is_alone)),
+        none_listened_(std::ranges::all_of(
+            batches, [](const Batch& one) { return is_alone(one) || one.partly_away; })),
+        lacked_outside_(lacked_outside_racks(batches, budget)) {}
 
   WhileDown weigh_gap() const {
     if (is_off_air()) return {{0, Cause::kOffAir}};
@@ -58,10 +71,11 @@ class Witnesses {
     if (lacked) {
       for (Outcome& outcome : batch.outcomes) outcome.absent = Absence::kPresent;
     }
-    if (claims) {
+    const Doubt unsettled = claims ? doubt : doubt_without_a_claim(batch);
+    if (claims || unsettled != Doubt::kNone) {
       blame(batch, is_off_air() ? Cause::kOffAir : Cause::kInDoubt);
       const bool any = std::ranges::count(batch.outcomes, Cause::kInDoubt, &Outcome::cause) > 0;
-      batch.doubt = any ? doubt : Doubt::kNone;
+      batch.doubt = any ? unsettled : Doubt::kNone;
     } else if (!unheard_.without(towers_.vouched).empty()) {
       blame(batch, Cause::kOffAir);
     } else if (!batch.missing_slots.shared_with(unwitnessed_).without(towers_.sent).empty()) {
@@ -81,6 +95,16 @@ class Witnesses {
     return (lacked ? batch.missing_slots.shared_with(unwitnessed_) : unwitnessed_).empty();
   }
 
+  Doubt doubt_without_a_claim(const Batch& batch) const {
+    if (is_off_air()) return Doubt::kNone;
+    if (batch.excuse == Excuse::kCutWithRelays) {
+      const RangeSet& slots = batch.missing_slots.empty() ? unwitnessed_ : batch.missing_slots;
+      return slots.shared_with(lacked_outside_).empty() ? Doubt::kRackOrUplink : Doubt::kNone;
+    }
+    const bool on_offer = none_listened_ || batch.missing_slots.shared_with(unheard_).empty();
+    return batch.partly_away && on_offer ? Doubt::kPartlyAway : Doubt::kNone;
+  }
+
   Doubt doubt_about(const RangeSet& unheard, bool has_collector) const {
     if (!unheard.without(towers_.vouched).empty()) return Doubt::kNoTower;
     if (!unheard.empty() && !all_away_) return Doubt::kNoHost;
@@ -91,6 +115,8 @@ class Witnesses {
   const RangeSet unheard_;
   const RangeSet unwitnessed_;
   const bool all_away_;
+  const bool none_listened_;  // All the while.
+  const RangeSet lacked_outside_;
 };
 
 }  // namespace
@@ -106,6 +132,7 @@ void TowersWord::add(const SendRecord& record) {
 }
 
 void TowersWord::add(const Batch& batch) {
+  if (batch.collectors_heard == 0) deaf_hosts.insert(batch.host);
   if (!batch.missing_slots.empty()) return;
   collectors |= batch.collectors_heard;
   storing |= batch.storing;
@@ -121,7 +148,9 @@ WhileDown attribute_missing_slots(std::span<Batch> batches, const TowersWord& to
                                   std::uint32_t budget) {
   const Witnesses witnesses(batches, towers, budget);
   for (Batch& batch : batches) {
-    if (!batch.missing_slots.empty() || batch.excuse != Excuse::kNone) witnesses.weigh(batch);
+    if (!batch.missing_slots.empty() || batch.excuse != Excuse::kNone || batch.partly_away) {
+      witnesses.weigh(batch);
+    }
   }
   return witnesses.weigh_gap();
 }

@@ -2,6 +2,7 @@
 // host disputes. What has neither is in doubt.
 #pragma once
 
+#include <set>
 #include <span>
 
 #include "core/base/ranges.h"
@@ -23,8 +24,12 @@ struct TowersWord {
   RangeSet maybe_sent;
   // No record is lacking, so no other slot was sent.
   bool is_complete = false;
+  // A host had every slot, although it may have died before it sealed them.
+  bool reached_a_host = false;
   // A collector also stored a tower's reports when the hosts' batches were due.
   bool storing_when_due = false;
+  // The hosts whose batches name no collector that they heard.
+  std::set<std::uint32_t> deaf_hosts;
 
   void add(const SendRecord& record);
   void add(const Batch& batch);
@@ -52,10 +57,12 @@ struct WhileDown {
 //    reports until the host's batch was due.
 // 3. Any other claim is present, and its misses are kInDoubt.
 // 4. A cut with relays is no claim unless its slots are witnessed: each reached a host that did not
-//    lag. The towers may have lost their link to every host.
-// 5. On a host that lacked slots and has no claim, every phone is present, whatever else befell it.
-//    kFeed becomes kOffAir unless each of those slots was sent in good time or is witnessed. So
-//    does kMissed if no host got some slot, and no tower vouches for it.
+//    lag. The towers may have lost their link to every host. Its misses are kInDoubt if a host
+//    that claims no cut had those slots late, or was paused.
+// 5. So are those of a host that was partly away, unless a host that listened lacked the slots too.
+// 6. On a host that lacked slots and has no claim, every phone is present, whatever else befell it.
+//    Other kFeed becomes kOffAir unless each of those slots was sent in good time or is witnessed.
+//    So does kMissed if no host got some slot, and no tower vouches for it.
 WhileDown attribute_missing_slots(std::span<Batch> batches, const TowersWord& towers,
                                   std::uint32_t budget);
 

@@ -12,12 +12,16 @@ namespace layercast::inline results {
 
 namespace {
 
-// The hosts whose outcomes are their own word alone: they had every slot, and claim no excuse.
+// The hosts whose outcomes are their own word alone: they had every slot, claim no excuse, and
+// need no reading of their clock.
 std::vector<bool> self_evident(std::span<const Batch> batches, std::uint32_t hosts) {
   std::vector<bool> evident(hosts);
   for (const Batch& batch : batches) evident[batch.host] = true;
   for (const Batch& batch : batches) {
-    if (!batch.missing_slots.empty() || batch.excuse != Excuse::kNone) evident[batch.host] = false;
+    if (!batch.missing_slots.empty() || batch.excuse != Excuse::kNone || batch.partly_away ||
+        batch.unconfirmed) {
+      evident[batch.host] = false;
+    }
   }
   return evident;
 }
@@ -100,12 +104,19 @@ SegmentOutcomes OutcomeReader::read(std::uint32_t segment) {
     while_down = absences_->weigh(segment, batches, [&](std::uint32_t other) {
       return other == segment ? contents.towers : consult(other).towers;
     });
+    // No node knows of it, so its run may have been replaced before then.
+    if (segment >= absences_->segments_recorded() && while_down.doubt == Doubt::kNoTower) {
+      return {.segment = segment, .hosts = std::vector<HostOutcomes>(settings_.hosts)};
+    }
   }
   SegmentOutcomes outcomes =
       merge(settings_, segment, std::move(batches), absences_->gaps(), while_down);
   outcomes.of_earlier_release = !formats.empty() && !formats.contains(kReportFormat);
   for (std::uint32_t host = 0; lacks_evidence && host < settings_.hosts; ++host) {
     if (!evident[host] || contents.lost.contains(host)) outcomes.hosts[host] = {};
+  }
+  for (const auto& [host, segments] : absences_->slow_resumes()) {
+    outcomes.hosts[host].slowest_resume = std::max(outcomes.hosts[host].slowest_resume, segments);
   }
   return outcomes;
 }

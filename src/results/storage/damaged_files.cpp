@@ -36,4 +36,17 @@ Path retire_set_aside(const Path& file) {
   return kept;
 }
 
+void replace_damaged(const Path& file, const Path& mended) {
+  set_aside(file);
+  move_database(mended, file);
+  retire_set_aside(file);
+}
+
+void remove_database(const Path& file) {
+  for (const char* suffix : {"-journal", "-wal", "-shm", ""}) {
+    std::error_code absent;
+    std::filesystem::remove(file.string() + suffix, absent);
+  }
+}
+
 }  // namespace layercast::inline results

@@ -70,6 +70,8 @@ DamagedFile damaged(const Path& file, std::string_view sign) {
   for (const int damage : {SQLITE_CORRUPT, SQLITE_NOTADB, SQLITE_ERROR, SQLITE_CONSTRAINT}) {
     if (code == damage) throw damaged(file, error.what());
   }
+  // A bad sector. Within a statement SQLite itself calls that corruption, but not in the header.
+  if (error.getExtendedErrorCode() == SQLITE_IOERR_CORRUPTFS) throw damaged(file, error.what());
   if (code == SQLITE_FULL) throw full_disk(file);
   if (code == SQLITE_IOERR) refuse_full_disk(file);
   throw MachineFailure(fmt::format("cannot use {}: {}", file.string(), error.what()));
@@ -174,6 +176,29 @@ void Database::open(const Schema& schema, Access access) {
     connection_->exec(fmt::format("{}; PRAGMA user_version = {}", schema.tables, schema.format));
   });
   sync_directory(std::filesystem::absolute(file_).parent_path());
+}
+
+void Database::keep_room() {
+  room_ = Descriptor(::open(file_.c_str(), O_WRONLY | O_CLOEXEC));
+  if (!room_) throw_errno("cannot open " + file_.string());
+  reserved_ = lseek(room_.get(), 0, SEEK_END);
+}
+
+void Database::reserve_room() {
+  if (!room_) return;
+  const std::int64_t size = size_with_log();
+  if (size <= reserved_) return;
+  // Some file systems cannot reserve. The write itself is sound without that.
+  if (fallocate(room_.get(), FALLOC_FL_KEEP_SIZE, reserved_, size - reserved_) != 0 &&
+      errno == ENOSPC) {
+    throw full_disk(file_);
+  }
+  reserved_ = size;
+}
+
+std::int64_t Database::size_with_log() {
+  return connection_->execAndGet("PRAGMA page_count").getInt64() *
+         connection_->execAndGet("PRAGMA page_size").getInt64();
 }
 
 void Database::check_structure() { run_check("1"); }

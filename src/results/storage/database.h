@@ -46,6 +46,17 @@ class Database {
   // The same for one table and its indexes.
   void check_structure(const char* table);
 
+  // Moves the log into the file, so that the next write takes its room and no more. It does nothing
+  // that a reader or the disk forbids.
+  void reuse_log() { connection_->tryExec("PRAGMA wal_checkpoint(PASSIVE)"); }
+
+  // Turns `reserve_room` on. The process must have no other connection to the file, because that
+  // one would lose its locks when this one closes.
+  void keep_room();
+  // As the last step of a write: takes the disk's room for the pages that it adds, or throws. So a
+  // disk that fills later cannot stop `reuse_log`.
+  void reserve_room();
+
   // Runs `work` on one snapshot. Throws MachineFailure when SQLite fails.
   template <typename Work>
   auto read(const Work& work) {
@@ -91,11 +102,14 @@ class Database {
 
   void open(const Schema& schema, Access access);
   void run_check(const std::string& scope);
+  std::int64_t size_with_log();
   void close_queries();
   void commit();
   [[noreturn]] void roll_back_and_rethrow();
 
   Path file_;
+  Descriptor room_;  // It must outlive the connection.
+  std::int64_t reserved_ = 0;
   std::optional<SQLite::Database> connection_;
   // By the address of their text.
   std::map<const char*, SQLite::Statement> statements_;

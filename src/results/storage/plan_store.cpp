@@ -83,26 +83,32 @@ RangeSet PlanStore::segments() {
   });
 }
 
+// The damaged file keeps its name until the new one has all that it could give.
 void PlanStore::salvage(const std::function<bool(const Plan&)>& wanted) {
-  {
-    const std::lock_guard lock(mutex_);
-    database_.reset();
-    writable_ = false;
-    set_aside(file_);
+  const std::lock_guard lock(mutex_);
+  database_.reset();
+  writable_ = false;
+  const Path draft = file_.string() + ".draft";
+  remove_database(draft);
+  try {
+    PlanStore mended(draft);
+    std::vector<Plan> plans;
+    scavenge(file_, [&](const RawRecord& row) {
+      if (row.values.size() != 2 || !row.values[1].blob) return;
+      try {
+        if (Plan plan = parse_plan(*row.values[1].blob); wanted(plan))
+          plans.push_back(std::move(plan));
+      } catch (const BadInput&) {
+        return;
+      }
+      if (plans.size() == kPlansPerCommit) mended.add(std::exchange(plans, {}));
+    });
+    mended.add(plans);
+  } catch (const MachineFailure&) {
+    remove_database(draft);
+    throw;
   }
-  std::vector<Plan> plans;
-  scavenge(set_aside_place(file_), [&](const RawRecord& row) {
-    if (row.values.size() != 2 || !row.values[1].blob) return;
-    try {
-      if (Plan plan = parse_plan(*row.values[1].blob); wanted(plan))
-        plans.push_back(std::move(plan));
-    } catch (const BadInput&) {
-      return;
-    }
-    if (plans.size() == kPlansPerCommit) add(std::exchange(plans, {}));
-  });
-  add(plans);
-  retire_set_aside(file_);
+  replace_damaged(file_, draft);
 }
 
 }  // namespace layercast::inline results

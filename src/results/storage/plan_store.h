@@ -32,6 +32,7 @@ class PlanStore {
   // The segments that have a row. Throws DamagedFile unless the file's structure is sound.
   RangeSet segments();
   // Keeps the file as FILE.damaged-ID, and starts a new one with its whole plans that are `wanted`.
+  // If it throws, the file is as it was.
   void salvage(const std::function<bool(const Plan&)>& wanted);
 
  private:

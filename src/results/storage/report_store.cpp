@@ -58,6 +58,46 @@ Writer enrol(Database& database, const ReportKey& key) {
   return {row.getColumn(0).getInt64(), row.getColumn(1).getInt64(), segments_in(row.getColumn(2))};
 }
 
+void save_list(Database& database, const Writer& writer) {
+  database
+      .query("UPDATE writers SET segments = ?1 WHERE number = ?2 AND segments IS NOT ?1",
+             to_stored(writer.segments).SerializeAsString(), writer.number)
+      .exec();
+}
+
+// Strikes them off their lists too. Returns whether there were any.
+bool erase_first_rows(Database& database, RunId run) {
+  // The log gets a copy of every page that is freed.
+  constexpr std::int64_t kBytesAtOnce = 128 << 10;
+  constexpr std::int64_t kBesideARow = 16;
+  std::map<std::int64_t, Writer> writers;
+  std::int64_t number = 0;
+  std::int64_t last_segment = 0;
+  std::int64_t last_writer = 0;
+  SQLite::Statement& row = database.query(
+      "SELECT reports.run, segment, writer, length(bytes), segments FROM reports "
+      "LEFT JOIN writers ON writers.number = writer "
+      "WHERE reports.run = (SELECT number FROM runs WHERE id = ?) ORDER BY segment, writer",
+      run);
+  for (std::int64_t bytes = 0; bytes < kBytesAtOnce && row.executeStep();) {
+    number = row.getColumn(0).getInt64();
+    last_segment = row.getColumn(1).getInt64();
+    last_writer = row.getColumn(2).getInt64();
+    bytes += row.getColumn(3).getInt64() + kBesideARow;
+    const auto [entry, unseen] = writers.try_emplace(last_writer);
+    if (unseen) entry->second = {number, last_writer, segments_in(row.getColumn(4))};
+    entry->second.segments.remove(Range::only(last_segment));
+  }
+  row.reset();
+  if (writers.empty()) return false;
+  database
+      .query("DELETE FROM reports WHERE run = ? AND (segment, writer) <= (?, ?)", number,
+             last_segment, last_writer)
+      .exec();
+  for (const auto& [key, writer] : writers) save_list(database, writer);
+  return true;
+}
+
 std::optional<Report> look_up(Database& database, const ReportKey& key) {
   SQLite::Statement& row = database.query(
       "SELECT bytes FROM runs JOIN writers ON writers.run = runs.number "
@@ -174,12 +214,8 @@ std::vector<Stored> ReportStore::add(std::span<const Report> reports) {
       if (unseen) entry->second = enrol(*database_, key);
       answers.push_back(insert(*database_, entry->second, report));
     }
-    for (const auto& [key, writer] : writers) {
-      database_
-          ->query("UPDATE writers SET segments = ?1 WHERE number = ?2 AND segments IS NOT ?1",
-                  to_stored(writer.segments).SerializeAsString(), writer.number)
-          .exec();
-    }
+    for (const auto& [key, writer] : writers) save_list(*database_, writer);
+    database_->reserve_room();
     return answers;
   });
 }
@@ -222,14 +258,16 @@ Holdings ReportStore::holdings(RunId run) const {
   return database_->read([&] { return lists_of(*database_, run); });
 }
 
-void ReportStore::erase(RunId run) {
-  database_->write([&] {
-    for (const char* sql :
-         {"DELETE FROM reports WHERE run = (SELECT number FROM runs WHERE id = ?)",
-          "DELETE FROM writers WHERE run = (SELECT number FROM runs WHERE id = ?)",
-          "DELETE FROM runs WHERE id = ?"}) {
-      database_->query(sql, run).exec();
-    }
+void ReportStore::keep_room_to_erase() { database_->keep_room(); }
+
+bool ReportStore::erase_some(RunId run) {
+  database_->reuse_log();
+  return database_->write([&] {
+    if (erase_first_rows(*database_, run)) return false;
+    database_->query("DELETE FROM writers WHERE run = (SELECT number FROM runs WHERE id = ?)", run)
+        .exec();
+    database_->query("DELETE FROM runs WHERE id = ?", run).exec();
+    return true;
   });
 }
 

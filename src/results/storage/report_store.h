@@ -51,7 +51,12 @@ class ReportStore {
   std::vector<RunId> runs() const;
   // Takes time in proportion to the incarnations, not to the reports.
   Holdings holdings(RunId run) const;
-  void erase(RunId run);
+  // Erases a small part of the run, so that it needs little room and holds up nobody. What is left
+  // is as sound as before. Returns whether all is gone.
+  bool erase_some(RunId run);
+  // From now on `add` refuses what would fit in the log but not in the file, so that erasing can
+  // always reuse the log. Only for a process that opens the file in no other way meanwhile.
+  void keep_room_to_erase();
 
   // Reads the whole file. Throws DamagedFile unless every report passes its checksum, and they are
   // just those that holdings() names.

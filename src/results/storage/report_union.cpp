@@ -5,6 +5,7 @@
 #include <tuple>
 
 #include "results/format/envelope.h"
+#include "results/storage/damaged_files.h"
 #include "results/storage/raw_database.h"
 
 namespace layercast::inline results {
@@ -26,10 +27,12 @@ ReportUnion::ReportUnion(const RunDirectory& run, Troubles& troubles) : run_(run
     attempt(troubles, [&] {
       const ReportStore& store = stores_.emplace_back(file, ReportStore::Access::kReadOnly);
       files_.push_back(file);
+      std::error_code unknown;
+      is_partial_.push_back(exists(set_aside_place(file), unknown));
       for (const auto& [writer, held] : store.holdings(run_)) holdings_[writer].add(held);
       check_log(file);
       store.verify_lists();
-      may_lack_any_ = false;
+      if (!is_partial_.back()) may_lack_any_ = false;
     });
   }
 }
@@ -43,7 +46,7 @@ ReportUnion::Segment ReportUnion::of_segment(std::uint32_t segment, Troubles& tr
       if (!part.as_listed) {
         throw DamagedFile(files_[index].string() + " is damaged: its reports and its lists differ");
       }
-      found.is_mislisted = false;
+      if (!is_partial_[index]) found.is_mislisted = false;
     });
   }
   std::vector<Report>& reports = found.reports;

@@ -39,6 +39,8 @@ class ReportUnion {
   RunId run_;
   std::deque<ReportStore> stores_;
   std::vector<Path> files_;  // Of those.
+  // Its salvage has not ended, so its lists do not show what the damaged file held.
+  std::vector<bool> is_partial_;
   Holdings holdings_;
   bool may_lack_any_ = true;
 };

@@ -12,6 +12,7 @@
 #include "core/base/error.h"
 #include "results/export/json.h"
 #include "results/storage/checksummed_json.h"
+#include "results/storage/damaged_files.h"
 #include "results/storage/database.h"
 #include "results/storage/plan_store.h"
 #include "results/storage/raw_database.h"
@@ -123,10 +124,7 @@ RunDirectory RunDirectory::create(const Path& path, const RunSettings& settings)
   RunDirectory run(path, settings, true);
   // The settings get their name last, so a reader that finds them finds the rest, and a start that
   // fails leaves the directory free.
-  for (const std::string name : kDatabases) {
-    std::error_code absent;
-    for (const char* suffix : kDatabaseSuffixes) fs::remove(path / (name + suffix), absent);
-  }
+  for (const char* name : kDatabases) remove_database(path / name);
   write_file(path / kDraftSettingsFile, with_checksum(serialize(settings), settings.id));
   for (const char* name : kDatabases) stamp_database(path / name);
   const ReportStore outcomes(run.outcomes_file(), ReportStore::Access::kReadWrite);
@@ -183,6 +181,10 @@ std::vector<Path> RunDirectory::report_files() const {
   std::ranges::sort(files);
   std::erase_if(files, [](const Path& file) { return !fs::exists(file); });
   files.insert(files.begin(), outcomes_file());
+  // A salvage that was cut short has left some of the reports in the file that it set aside.
+  for (const Path& file : std::vector(files)) {
+    if (fs::exists(set_aside_place(file))) files.push_back(set_aside_place(file));
+  }
   return files;
 }
 

@@ -21,7 +21,8 @@ namespace layercast::inline results {
 struct NodeEvent {
   double at_s = 0;  // In run time.
   std::string node;
-  std::string what;  // "kill", "restart", "pause" or "cut" from the scenario; or "died".
+  std::string what;  // "kill", "restart", "pause" or "cut" from the scenario; or "died",
+                     // "unreachable" or "pause", as seen.
   double for_s = 0;
 
   bool operator==(const NodeEvent&) const = default;

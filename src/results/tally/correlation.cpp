@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "core/channel/two_state_chain.h"
+#include "results/tally/event_costs.h"
 
 namespace layercast::inline results {
 namespace {
@@ -51,7 +52,8 @@ Correlation correlation_of(const Scenario& scenario, std::size_t index) {
   // RareMisses has better knowledge of what the group's trace may cost.
   double unseen_own_ms = std::holds_alternative<TraceReplay>(group.loss.process) ? 0 : own_ms;
   for (const ChannelEvent& event : scenario.events) {
-    if (std::ranges::count(event.groups, index) == 0) continue;
+    if (std::ranges::count(event.groups, index) == 0 || segments_during(scenario, event).empty())
+      continue;
     shared_ms = std::max(shared_ms, shared_fade_ms(event.loss));
     unseen_own_ms = std::max(unseen_own_ms, own_fade_ms(scenario, event.loss.process));
   }

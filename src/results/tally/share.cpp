@@ -113,14 +113,14 @@ void ShareSample::close_run() {
   degrees_in_time_ = uncut_.count - 1;
 }
 
-std::optional<ShareInterval> ShareSample::interval(double known_variance) const {
+std::optional<ShareInterval> ShareSample::interval(Unmet unmet) const {
   if (segments_.count < 2) return std::nullopt;
   ShareSample closed = *this;
   closed.close_run();
-  return closed.interval_of_closed(known_variance);
+  return closed.interval_of_closed(unmet);
 }
 
-ShareInterval ShareSample::interval_of_closed(double known_variance) const {
+ShareInterval ShareSample::interval_of_closed(Unmet unmet) const {
   const double outcomes = segments_.present;
   const double p = (outcomes - segments_.missed) / outcomes;
   // Variances are of the number of misses. What both ways of clustering hold counts once.
@@ -141,20 +141,27 @@ ShareInterval ShareSample::interval_of_closed(double known_variance) const {
 
   ShareInterval interval = wilson(p, weight);
   if (correlation_.within_phones) interval.high = upper_limit_for_few_misses(p, weight);
-  if (correlation_.unseen_segments > 0 && p > 0) {
+  const auto segments = static_cast<double>(segments_.count);
+  const double unshown = kZ * std::sqrt(unmet.scatter) / segments;
+  if (unshown > 0) {
+    interval.low = std::max(p - std::hypot(p - interval.low, unshown), 0.0);
+    interval.high = std::min(p + std::hypot(interval.high - p, unshown), 1.0);
+  }
+  if (p == 0) return interval;
+  // `clump` is a share of the outcomes.
+  const auto allow_for = [&](double clump, double scaled_variance) {
+    const double reach = clumped_reach(p, scaled_variance, kZ * kZ * clump);
+    interval.low = std::clamp(p - reach, 0.0, interval.low);
+  };
+  if (correlation_.unseen_segments > 0) {
     // A brief fade can cost far more outcomes than it takes air time. The clumps seen show that.
     const double seen = binomial > 0 ? in_time / binomial / outcomes : 0;
-    const double clump = std::max(
-        correlation_.unseen_segments / static_cast<double>(segments_.count), kUnseenClump * seen);
-    const double reach = clumped_reach(p, weight * p * (1 - p), kZ * kZ * clump);
-    interval.low = std::clamp(p - reach, 0.0, interval.low);
+    allow_for(std::max(correlation_.unseen_segments / segments, kUnseenClump * seen),
+              weight * p * (1 - p));
   }
-  if (known_variance > 0 && p > 0) {
-    const double one_outcome = kZ * kZ / outcomes;
-    const double reach =
-        clumped_reach(p, one_outcome * (p * (1 - p) + known_variance), one_outcome);
-    interval.low = std::clamp(p - reach, 0.0, interval.low);
-  }
+  if (unmet.clump > 0) allow_for(unmet.clump / segments, weight * p * (1 - p));
+  if (unmet.variance > 0)
+    allow_for(1 / outcomes, kZ * kZ / outcomes * (p * (1 - p) + unmet.variance));
   return interval;
 }
 

@@ -27,6 +27,17 @@ struct Correlation {
   double unseen_segments = 0;
 };
 
+// What misses that come rarely and many at once may cost, whether or not the run met any.
+struct Unmet {
+  // What they add to the variance of the number of misses, for each outcome.
+  double variance = 0;
+  // The most that one may cost of those whose chance is not known, in segments of the whole group.
+  double clump = 0;
+  // What chance adds, either way, to the variance of the sum of the segments' shares where events
+  // are too short to show it.
+  double scatter = 0;
+};
+
 // A 95% confidence interval for the share reached: Wilson's score interval on the effective number
 // of outcomes, which is p(1-p) over the variance of the share, at most the real number, and scaled
 // by (z/t)^2 for few clusters (after Korn and Graubard, 1998).
@@ -47,9 +58,8 @@ class ShareSample {
   // counts as chance all the same where the periods are too short to show what chance does.
   void begin_period();
 
-  // Nothing until two segments have had a phone present. `known_variance` is what rare misses add
-  // to the variance of the number of misses, for each outcome, whether or not the run met any.
-  std::optional<ShareInterval> interval(double known_variance = 0) const;
+  // Nothing until two segments have had a phone present.
+  std::optional<ShareInterval> interval(Unmet unmet = {}) const;
 
  private:
   // Sums over clusters. Misses are few, so their squares lose no digits.
@@ -68,7 +78,7 @@ class ShareSample {
 
   void close_batch();
   void close_run();
-  ShareInterval interval_of_closed(double known_variance) const;
+  ShareInterval interval_of_closed(Unmet unmet) const;
 
   Correlation correlation_;
   Clusters segments_;

@@ -153,7 +153,7 @@ void Tally::complete(std::uint32_t index, GroupTally& tally) const {
     if (!history.band.judged) continue;
     sample.add_phone(history.present - history.misses.segments(), history.present);
   }
-  tally.interval = sample.interval(rare_misses_.variance(index));
+  tally.interval = sample.interval(rare_misses_.unmet(index));
   tally.viewer = viewer_of(scenario_, group, true, histories_);
   if (tally.rest.phones > 0) tally.rest_viewer = viewer_of(scenario_, group, false, histories_);
 }

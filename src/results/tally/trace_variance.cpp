@@ -83,29 +83,29 @@ double mean_square(const std::vector<std::uint8_t>& missed, std::uint32_t window
 double trace_variance(const Scenario& scenario, const Group& group, const Plan& plan,
                       const BlockSampler& sampler) {
   const LayersByMode modes = needed_layers(group, plan.allocation);
-  double spots = 0;
   double loop_ms = 0;
   for (const auto& [number, mode] : modes) {
     const auto* trace = std::get_if<TraceReplay>(&mode.channel.process);
     if (trace == nullptr) continue;
-    spots = std::max(spots, static_cast<double>(trace->spots.size()));
     for (const auto& spot : trace->spots) loop_ms = std::max(loop_ms, trace->duration_ms(*spot));
   }
-  if (spots == 0) return 0;
+  if (loop_ms == 0) return 0;
 
-  const double judged_spots = spots * group.coverage;
-  const auto segments = static_cast<std::uint32_t>(
-      std::ceil(std::min(loop_ms / scenario.segment_ms, kMostSegments / std::ceil(judged_spots))));
+  // The last spot may be judged only in part.
+  std::vector<double> edges = spot_edges(group.loss);
+  edges.erase(std::ranges::lower_bound(edges, group.coverage), edges.end());
+  edges.push_back(group.coverage);
+  const auto segments = static_cast<std::uint32_t>(std::ceil(
+      std::min(loop_ms / scenario.segment_ms, kMostSegments / static_cast<double>(edges.size()))));
   const std::uint32_t window = std::min(segments, scenario.segments);
   double mean = 0;
   double square = 0;
-  for (std::uint32_t spot = 0; spot < judged_spots; ++spot) {
-    // The last spot may be judged only in part.
-    const double part = std::min(judged_spots - spot, 1.0);
+  for (std::uint32_t spot = 0; spot < edges.size(); ++spot) {
+    const double begin = spot > 0 ? edges[spot - 1] : 0;
     const std::vector<std::uint8_t> missed =
-        replay(modes, sampler, (spot + part / 2) / spots,
+        replay(modes, sampler, (begin + edges[spot]) / 2,
                Random(Stream::kLosses, {plan.segment, spot}), segments);
-    const double weight = part / judged_spots;
+    const double weight = (edges[spot] - begin) / group.coverage;
     mean += weight * window * std::accumulate(missed.begin(), missed.end(), 0.0) / segments;
     square += weight * mean_square(missed, window);
   }

@@ -3,8 +3,10 @@
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 
+#include <algorithm>
 #include <array>
 
+#include "core/base/bytes.h"
 #include "core/scenario/file/trace_spots.h"
 #include "results/verdict/shedding.h"
 #include "results/verdict/words.h"
@@ -58,28 +60,46 @@ std::uint64_t misses_in_doubt(const Counts& counts) {
   return counts.misses.by_cause[static_cast<std::size_t>(Cause::kInDoubt)];
 }
 
+// Of a group's misses in doubt, at most so many may have been on time by a clock that nobody
+// confirmed. Phones are dealt to the hosts in turn.
+std::uint64_t most_unconfirmed(const RunSettings& settings, const Group& group,
+                               const Verdict& verdict) {
+  const auto found = verdict.doubts.find(Doubt::kClock);
+  if (found == verdict.doubts.end()) return 0;
+  std::uint64_t batches = 0;
+  for (const auto& [host, segments] : found->second) batches += segments.count();
+  return batches * divide_up(group.phones, settings.hosts);
+}
+
 // The groups that fall short only by their misses in doubt, or else all others that fall short.
-Sentences shortfalls(const Scenario& scenario, const Verdict& verdict, bool by_doubt) {
+Sentences shortfalls(const RunSettings& settings, const Verdict& verdict, bool by_doubt) {
+  const Scenario& scenario = settings.scenario;
   Sentences found;
   for (std::size_t index = 0; index < scenario.groups.size(); ++index) {
     const Group& group = scenario.groups[index];
     const Counts& counts = verdict.totals.groups[index].judged;
     if (counts.share().value_or(1) >= scenario.promise) continue;
-    const std::uint64_t sure = counts.present() - misses_in_doubt(counts);
-    if (by_doubt != (share_of(counts.reached, sure).value_or(1) >= scenario.promise)) continue;
+    // At best the phones were absent, or else on time by a clock that nobody confirmed.
+    const std::uint64_t doubts = misses_in_doubt(counts);
+    const std::uint64_t on_time = std::min(doubts, most_unconfirmed(settings, group, verdict));
+    const bool of_clocks = on_time > 0;
+    const std::optional<double> best =
+        share_of(counts.reached + on_time, counts.present() - (doubts - on_time));
+    if (by_doubt != (best.value_or(1) >= scenario.promise)) continue;
     found.push_back(fmt::format(
         "{} reached layer {} in {} of {} ({}), below the promised {}{}.", group.name,
         group.target_layer, with_commas(counts.reached), counted(counts.present(), "outcome"),
         percent(*counts.share()), exact_percent(scenario.promise),
-        by_doubt ? fmt::format(", but it may have been absent from {} of them",
-                               with_commas(misses_in_doubt(counts)))
-                 : ""));
+        by_doubt
+            ? fmt::format(", but it may have been {} {} of them",
+                          of_clocks ? "on time or absent in" : "absent from", with_commas(doubts))
+            : ""));
   }
   return found;
 }
 
 Sentences short_groups(const RunSettings& settings, const Verdict& verdict) {
-  return shortfalls(settings.scenario, verdict, false);
+  return shortfalls(settings, verdict, false);
 }
 
 std::string_view lacking_witness(Doubt doubt) {
@@ -87,13 +107,24 @@ std::string_view lacking_witness(Doubt doubt) {
     case Doubt::kMemory:
       return "the machine ran out of memory, and the kernel does not say whom it killed";
     case Doubt::kPauseOutOfTurn:
-      return "the phones were paused, but not in their turn";
+      return "the phones stood still, but no pause is proven in their turn";
+    case Doubt::kPartlyAway:
+      return "the host was away for only part of the time in which its slots could have come";
+    case Doubt::kRackOrUplink:
+      return "the hosts heard only each other, and no other host shows that the feed worked";
+    case Doubt::kFailedFeed:
+      return "the host was killed or started while its feed had failed";
+    case Doubt::kNoParent:
+      return "the host's batches were reaching no collector, and a parent that knew how far it got "
+             "died, or else all collectors lost their reports";
     case Doubt::kNoCollector:
       return "no collector is known to have been there to hear from the host";
     case Doubt::kNoTower:
       return "no host got the block, and no tower's record says whether it was on air";
     case Doubt::kNoHost:
       return "a tower sent the block, but no host got it, not even those that listened";
+    case Doubt::kClock:
+      return "neither the operator nor a tower confirmed the host's clock after the decodes";
     case Doubt::kNone:
       break;
   }
@@ -101,7 +132,7 @@ std::string_view lacking_witness(Doubt doubt) {
 }
 
 Sentences doubtful_groups(const RunSettings& settings, const Verdict& verdict) {
-  Sentences found = shortfalls(settings.scenario, verdict, true);
+  Sentences found = shortfalls(settings, verdict, true);
   if (found.empty()) return found;
   for (const auto& [doubt, hosts] : verdict.doubts) {
     std::vector<std::string> places;
@@ -121,9 +152,13 @@ Sentences doubtful_groups(const RunSettings& settings, const Verdict& verdict) {
 Sentences unseen_groups(const RunSettings& settings, const Verdict& verdict) {
   Sentences found;
   for (std::size_t index = 0; index < settings.scenario.groups.size(); ++index) {
-    const Counts& counts = verdict.totals.groups[index].judged;
-    if (counts.absent > 0 && counts.present() == 0) {
-      found.push_back(settings.scenario.groups[index].name + " was never present.");
+    const Group& group = settings.scenario.groups[index];
+    const GroupTally& tally = verdict.totals.groups[index];
+    if (tally.judged.absent > 0 && tally.judged.present() == 0) {
+      found.push_back(group.name + " was never present.");
+    } else if (tally.judged_phones() == 0 && group.target_layer > 0 &&
+               !settings.keeps_unjudged_groups) {
+      found.push_back(group.name + " needs more phones, for one to be within its coverage.");
     }
   }
   return found;

@@ -19,9 +19,6 @@
 
 namespace layercast::inline results {
 
-// A restarted host or receiver must decode again within this many segments.
-inline constexpr std::uint32_t kResumeSegments = 2;
-
 enum class Ruling { kKept, kBroken, kIncomplete };
 
 std::string_view name_of(Ruling ruling);

@@ -38,23 +38,29 @@ std::vector<std::string_view> split(std::string_view text, char separator) {
 
 std::string too_many() { return "the sweep passes the limit of " + counted(kMaxPoints, "point"); }
 
+// Whole numbers keep every digit. Others keep all that a setting can hold, and none that the steps'
+// rounding adds.
+std::string text_of(long double value) {
+  return value == std::round(value) ? fmt::format("{:.0f}", value) : fmt::format("{:.15g}", value);
+}
+
 // TO is the last value if a whole number of steps leads to it.
 void add_range(const std::vector<std::string_view>& parts, std::vector<std::string>& values) {
   constexpr double kRounding = 1e-9;
   const auto part = [&](std::size_t index) {
-    const auto number = parts.size() == 3 ? to_number<double>(parts[index]) : std::nullopt;
+    const auto number = parts.size() == 3 ? to_number<long double>(parts[index]) : std::nullopt;
     if (!number || !std::isfinite(*number))
       throw BadInput("a range is three numbers, FROM:TO:STEP");
     return *number;
   };
-  const double from = part(0);
-  const double step = part(2);
-  const double steps = std::floor((part(1) - from) / step + kRounding);
+  const long double from = part(0);
+  const long double step = part(2);
+  const long double steps = std::floor((part(1) - from) / step + kRounding);
   if (step == 0 || steps < 0) throw BadInput("the step does not lead from FROM to TO");
   if (steps >= kMaxPoints) throw BadInput(too_many());
   for (int taken = 0; taken <= steps; ++taken) {
-    const double value = from + taken * step;
-    values.push_back(to_text(std::abs(value / step) < kRounding ? 0 : value));
+    const long double value = from + taken * step;
+    values.push_back(text_of(std::abs(value / step) < kRounding ? 0 : value));
   }
 }
 

@@ -49,7 +49,7 @@ Json predictions_json(const Planner& planner, const Assessment& found) {
              {"min_budget", or_null(found.min_budget)},
              {"min_budget_at_promise", or_null(found.min_budget_at_promise)},
              {"peak_budget", or_null(found.peak_budget)},
-             {"limiting_group", found.limiting_group},
+             {"limiting_group", found.limiting_group.empty() ? Json() : Json(found.limiting_group)},
              {"risk", found.risk},
              {"mean_kbps", found.mean_kbps},
              {"mean_multiply_adds", multiply_adds},

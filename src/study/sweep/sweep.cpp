@@ -87,6 +87,7 @@ void Sweep::plan(bool with_rivals, std::uint32_t threads, const Progress& progre
 void Sweep::simulate(const Path& directory, std::uint32_t threads, const Progress& progress) {
   for (std::size_t point = 0; point < grid_.points(); ++point) {
     Scenario scenario = load(point).scenario;
+    scenario.best_effort = !findings_["points"][point]["feasible"].get<bool>();
     scenario.spread_ms = settled_[point].spread.ms;
     scenario.spread_edge = settled_[point].spread.edge_percent;
     const Planner planner(scenario, settled_[point].hint);

@@ -1,17 +1,12 @@
-"""A promise of 99.9% with sizes that vary must not take minutes to plan. 0.4.0 took 9 s."""
+"""A promise of 99.9% with sizes that vary must not take minutes to plan. It did, since every size
+got certificates for XOR rows. A dense code needs none. `bench/run limits` has the time.
+"""
 
-from bugs.harness.case import CONTROL, KESTREL, conclude, need
-from bugs.harness.commands import sets, timed
+from bugs.harness.case import CONTROL, KESTREL, conclude
+from bugs.harness.commands import as_json, sets
 
 words = ["plan", KESTREL, *sets("promise=0.999", "video.variation=0.2", "segments=60")]
 dense = sets("coding.scheme=systematic")
-done, dense_s = timed(*words, *dense)
-need(done.returncode == 0, "the dense plan failed")
-limit_s = round(8 * dense_s)
-done, used_s = timed(*words, *(dense if CONTROL else []), cpu_s=limit_s)
-conclude(
-    done.returncode == 0,
-    f"a dense code takes {dense_s:.0f} s of CPU; the default "
-    + ("takes" if done.returncode == 0 else "was stopped after")
-    + f" {used_s:.0f} s",
-)
+layers = as_json(*words, *(dense if CONTROL else []))["layers"]
+weights = [layer["weight"] for layer in layers]
+conclude(not any(weights), f"the weights of the layers' XOR rows are {weights}")

@@ -1,4 +1,6 @@
-"""Killed receivers must resume within 2 segments, or `run` must refuse the layout."""
+"""Killed receivers must resume within 2 segments, or `run` must refuse the layout and
+advise one in which they do.
+"""
 
 import resource
 import signal
@@ -7,12 +9,17 @@ from bugs.harness.case import BUG, RIGHT, UNSURE, finish
 from bugs.harness.processes import children, send
 from bugs.harness.runs import STAND, Run
 
+EACH = "--receivers-per-host"
+
 resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
 
 
 def slowest_resume(name, scenario, blows, *options):
     run = Run(name, scenario, *options)
-    if not run.goes_on_air():
+    if not run.goes_on_air() and f"{EACH} " in run.said:
+        run = Run(name, scenario, *options[:-1], run.advised(EACH))
+        run.goes_on_air()
+    if run.status is not None:
         return 0 if run.refused() else finish(UNSURE, run.said)
     for at_s, number in blows:
         run.at(at_s)
@@ -26,7 +33,7 @@ many = slowest_resume(
     [(2, signal.SIGKILL)],
     "--phones",
     800,
-    "--receivers-per-host",
+    EACH,
     400,
 )
 again = slowest_resume(
@@ -37,7 +44,7 @@ again = slowest_resume(
 finish(
     BUG if max(many, again) > 2 else RIGHT,
     (
-        f"400 receivers killed at once took {many} segments of 100 ms; "
+        f"a host's receivers killed at once took {many} segments of 100 ms; "
         f"one that crashed twice took {again} segments of 20 ms"
     ),
 )

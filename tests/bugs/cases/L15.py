@@ -7,7 +7,6 @@ import time
 from pathlib import Path
 
 from bugs.harness.case import KESTREL, UNSURE, finish
-from bugs.harness.commands import call
 from bugs.harness.runs import Run
 
 LAST_DEADLINE, WAIT, GRACE = 7, 15, 5
@@ -40,6 +39,4 @@ if not ended:
     finish(UNSURE, f"the control {told}")
 print(f"with no event, run {told}")
 ended, told = trial("event", ARENA + EVENT)
-start = time.monotonic()
-call("plan", "event.toml", "--segments", 6, "--phones", 200)
-finish(int(not ended), f"plan takes {time.monotonic() - start:.0f} s; with the event, run {told}")
+finish(int(not ended), f"with the event, run {told}")

@@ -1,7 +1,7 @@
 """If the multicast example's sender says that it sent a file, a receiver with no loss must have it.
 """
 
-import os
+import random
 import subprocess
 import time
 from pathlib import Path
@@ -43,7 +43,7 @@ def trial(name, scenario):
 
 send = multicast("send")
 receive = multicast("receive")
-Path("file").write_bytes(os.urandom(300000))
+Path("file").write_bytes(random.Random(1).randbytes(300000))
 room = (EXAMPLE / "room.toml").read_text()
 if trial("control", room)[:2] != (0, True):
     finish(UNSURE, "the control failed")

@@ -5,13 +5,12 @@ With --control, the terminal is left as it is.
 
 import fcntl
 import os
+import select
 import termios
-import time
-from pathlib import Path
 
-from bugs.harness.case import CONTROL, conclude, need
+from bugs.harness.case import CONTROL, conclude, need, wait_for
 from bugs.harness.cluster import FORTY_PHONES, small_cluster
-from bugs.harness.processes import family
+from bugs.harness.processes import children, states_of
 
 
 def trial(cluster):
@@ -27,12 +26,24 @@ def trial(cluster):
         start_new_session=True,
         preexec_fn=lambda: fcntl.ioctl(theirs, termios.TIOCSCTTY, 0),
     )
-    time.sleep(3)
-    supervisor, *nodes = family(cluster.nodes["collector-1"].pid)
-    need(nodes, "there is no node")
-    state = Path(f"/proc/{nodes[0]}/stat").read_text().rpartition(") ")[2][0]
-    answers = cluster.metric("collector-1", "collector_disk_failing") is not None
-    need(answers or state == "T", "the node does not answer, for another reason")
+    supervisor = cluster.nodes["collector-1"].pid
+    said = b""
+
+    def is_stopped():
+        return any("T" in states_of(node) for node in children(supervisor))
+
+    def has_written():
+        """It is a write to the terminal that stops it."""
+        nonlocal said
+        while select.select([ours], [], [], 0)[0]:
+            said += os.read(ours, 4096)
+        return b"started" in said
+
+    def is_serving():
+        return has_written() and cluster.metric("collector-1", "collector_disk_failing") is not None
+
+    need(wait_for(lambda: is_stopped() or is_serving(), 60), "it neither answers nor is stopped")
+    answers = is_serving()
     return answers, (
         "the node answers"
         if answers

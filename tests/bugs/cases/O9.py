@@ -19,10 +19,7 @@ def trial(cluster):
     cluster.kill("collector-3")
     match.kill()
     time.sleep(7)
-    need(
-        all(cluster.metric(host, "host_reports_unacknowledged") == 0 for host in HOSTS),
-        "reports are owed",
-    )
+    cluster.await_reports()
     run = run_id("match")
     cluster.stop(*HOSTS, "collector-1", "collector-2")
     if not CONTROL:

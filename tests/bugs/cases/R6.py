@@ -3,15 +3,15 @@
 import sys
 import time
 
-from bugs.harness.case import BUG, RIGHT, TMP, Unsure
+from bugs.harness.case import BUG, RIGHT, TMP, Unsure, wait_for
 from bugs.harness.lab import LabCluster, flip
-from bugs.harness.processes import cpu_seconds
+from bugs.harness.processes import states_of
 
 
-def cpu_share(pid):
-    before = cpu_seconds(pid)
-    time.sleep(1)
-    return cpu_seconds(pid) - before
+def is_at_rest(pid):
+    """A thread that spins is runnable at every look, however little CPU it gets."""
+    awake = sum(time.sleep(0.01) or "R" in states_of(pid) for _ in range(100))
+    return awake < 20
 
 
 def attempt(cluster, name):
@@ -35,12 +35,9 @@ def trial():
     with cluster.killed("host-1"):
         pass
     time.sleep(5)
-    load = cpu_share(cluster.lab.nodes["host-1"].pids()[0])
-    print(
-        f"the next run was served: {served}; idle host-1 uses {load:.0%} of a core, also after a"
-        " restart"
-    )
-    return RIGHT if served and load < 0.2 else BUG
+    rests = wait_for(lambda: is_at_rest(cluster.lab.nodes["host-1"].pids()[0]), 30)
+    print(f"the next run was served: {served}; idle host-1 comes to rest after a restart: {rests}")
+    return RIGHT if served and rests else BUG
 
 
 sys.exit(trial())

@@ -16,6 +16,7 @@ def trial(cluster):
         wait_for(lambda: all(len(cluster.ledger(n)) == 8 for n in STORES), 20), "plans are missing"
     )
     time.sleep(10)
+    cluster.await_reports()
     cluster.stop()
     plans = cluster.ledger("store-1")
     for name, key in zip(STORES, plans):

@@ -17,9 +17,10 @@ SEGMENTS, SIZES = 24, (2400, 4800, 9600)
 def trial(cluster):
     video, copy = TMP / "video", TMP / "copy"
     video.mkdir()
+    draw = random.Random(1)
     for segment in range(SEGMENTS):
         for layer, size in enumerate(SIZES, start=1):
-            (video / f"{segment}-{layer}.bin").write_bytes(random.randbytes(size))
+            (video / f"{segment}-{layer}.bin").write_bytes(draw.randbytes(size))
     shutil.copytree(video, copy)
     for segment in range(2, SEGMENTS):
         for layer, size in enumerate(SIZES, start=1):

@@ -23,9 +23,7 @@ loss = [0.01, 0.05]
 
 def rehearse(*changes):
     """The outcomes that were off air, or None if the run was refused."""
-    done = call(
-        "run", venue, "--out", new_directory(), "--wait", 20, "--json", *changes, timeout=80
-    )
+    done = call("run", venue, "--out", new_directory(), "--wait", 20, "--json", *changes)
     for line in done.stderr.splitlines():
         if line.startswith(("Off air", "layercast:")):
             print("  " + line)

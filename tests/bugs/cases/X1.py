@@ -2,13 +2,13 @@
 
 import time
 
-from bugs.harness.case import conclude, need
+from bugs.harness.case import conclude, need, wait_for
 from bugs.harness.cluster import FOUR_PHONES, STORES, Cluster
 from bugs.harness.keys import granted_to
 
 cluster = Cluster(2, FOUR_PHONES).start()
 cluster.run("first").result()
-time.sleep(3)
+wait_for(lambda: all(len(cluster.ledger(name)) == 6 for name in STORES), 60)
 before = [len(cluster.ledger(name)) for name in STORES]
 need(before == [6, 6, 6], f"the ledgers hold {before} plans before the test")
 granted = granted_to(cluster, "host-1")

@@ -132,6 +132,15 @@ class Cluster(Operator):
         need(self.serves(40), "the store did not start")
         return self
 
+    def await_reports(self):
+        """Until collectors have acknowledged all that the hosts have sealed."""
+        hosts = [name for name in self.names if name.startswith("host")]
+
+        def owes(host):
+            return self.metric(host, "host_reports_unacknowledged") != 0
+
+        need(wait_for(lambda: not any(map(owes, hosts)), 60), "reports are owed")
+
     def ledger(self, name):
         """The keys of the plans that a member's ledger holds."""
         file = self.data(name) / "ledger.db"

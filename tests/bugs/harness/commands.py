@@ -17,11 +17,10 @@ SPOILT = ("missed", "feed", "off_air", "in_doubt")
 Row = collections.namedtuple("Row", "segment phone layer cause absent")
 
 
-def call(*words, timeout=150, **options):
+def call(*words, **options):
+    """It has as long as it needs. The runner ends a case that hangs."""
     command = [PROGRAM, *map(str, words)]
-    return subprocess.run(
-        command, capture_output=True, text=True, errors="replace", timeout=timeout, **options
-    )
+    return subprocess.run(command, capture_output=True, text=True, errors="replace", **options)
 
 
 def as_json(*words):

@@ -44,11 +44,11 @@ def flip(database, query, offset, mask):
 class LabCluster(Operator):
     """It enters namespaces, so make it first. `faults` are all that will strike disks."""
 
-    def __init__(self, hosts, faults=()):
+    def __init__(self, hosts, faults=(), lodgers=None):
         enter_namespaces()
         super().__init__(TMP, DATA / "one-group.toml", ["--receivers-per-host=1"])
         self.hosts = hosts
-        self.lab = Lab(PROGRAM, TMP, hosts, list(faults), PERFECT, False, {})
+        self.lab = Lab(PROGRAM, TMP, hosts, list(faults), PERFECT, False, lodgers or {})
 
     def start(self):
         threading.Thread(target=self._tend, daemon=True).start()

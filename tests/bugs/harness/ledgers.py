@@ -7,6 +7,7 @@ import xxhash
 
 from bugs.harness.case import need, wait_for
 from bugs.harness.cluster import STORES, TWO_GROUPS, small_cluster
+from bugs.harness.commands import new_directory
 
 
 def stopped_after_a_run():
@@ -33,9 +34,28 @@ def _seal(key, value):
     return int.from_bytes(both.to_bytes(16, "little")[:8], "little", signed=True)
 
 
-def plant(cluster, member, records):
+def sealed(records):
+    """A file of them. Many take a while to seal, and little time to plant from there."""
     rows = ((key.encode(), _seal(key.encode(), value), value) for key, value in records.items())
+    file = new_directory()
+    with contextlib.closing(sqlite3.connect(file)) as database, database:
+        database.execute("CREATE TABLE records (key, seal, value)")
+        database.executemany("INSERT INTO records VALUES (?, ?, ?)", rows)
+    return file
+
+
+def plant_sealed(cluster, member, file):
     with _ledger(cluster, member) as ledger, ledger:
         key, seal, value = ledger.execute("SELECT key, seal, value FROM records").fetchone()
         need(_seal(key, value) == seal, "the ledger seals its records in another way")
-        ledger.executemany("REPLACE INTO records VALUES (?, ?, ?)", rows)
+        ledger.execute("ATTACH ? AS planted", [str(file)])
+        ledger.execute("REPLACE INTO main.records SELECT * FROM planted.records")
+
+
+def plant(cluster, member, records):
+    plant_sealed(cluster, member, sealed(records))
+
+
+def change(cluster, member, statement, *values):
+    with _ledger(cluster, member) as ledger, ledger:
+        ledger.execute(statement, values)

@@ -41,9 +41,13 @@ def words_of(pid):
     return []
 
 
-def cpu_seconds(pid):
-    fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
-    return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
+def states_of(pid):
+    """A letter for each thread, as `ps` shows it."""
+    states = ""
+    with contextlib.suppress(OSError):
+        for thread in Path(f"/proc/{pid}/task").iterdir():
+            states += (thread / "stat").read_text().rpartition(") ")[2][0]
+    return states
 
 
 def send(pids, number):

@@ -107,6 +107,12 @@ class Run(Command):
     def refused(self):
         return self.wait() in (2, 4) and not self._has_aired()
 
+    def advised(self, option):
+        """The number that its refusal offers for the option."""
+        advice = self.refused() and re.findall(rf"{option} (\d+)", self.said)
+        need(advice, f"no {option} was offered: {self.said[-400:]}")
+        return int(advice[0])
+
     def result(self):
         """The verdict's object, once it has ended."""
         need(self.wait() in (0, 1), f"the run failed: {self.said[-400:]}")
@@ -123,6 +129,4 @@ def verdict_of(out, *options):
 def largest_accepted(scenario, *options):
     """The crowd that `run` advises for this machine, when it refuses a far larger one."""
     probe = Run(f"probe-{next(_numbers)}", scenario, "--phones", 20_000_000, *options)
-    advice = re.search(r"Use --phones (\d+)", probe.said) if probe.refused() else None
-    need(advice, f"no crowd was offered: {probe.said[-300:]}")
-    return int(advice[1])
+    return probe.advised("Use --phones")

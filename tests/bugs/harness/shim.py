@@ -4,7 +4,7 @@ import mmap
 import subprocess
 from pathlib import Path
 
-from bugs.harness.case import TMP
+from bugs.harness.case import TMP, write
 
 
 def shim_environment(**variables):
@@ -18,6 +18,14 @@ def shim_environment(**variables):
 def shim(**variables):
     """A prefix for a command."""
     return ["env", *map("=".join, shim_environment(**variables).items())]
+
+
+def preloading(source):
+    """A prefix for a command, which gives it a case's own piece of C."""
+    library = TMP / "own-shim.so"
+    build = ["cc", "-U_FORTIFY_SOURCE", "-shared", "-fPIC", "-o", library]
+    subprocess.run([*build, write("own-shim.c", source)], check=True)
+    return ["env", f"LD_PRELOAD={library}"]
 
 
 class OwnClock:

@@ -11,7 +11,7 @@ GROUP = '[[group]]\nname = "stand"\nphones = 100\ntarget_layer = 1\n'
 _results = []
 
 
-def ask(*words, timeout=100):
+def ask(*words, timeout=None):
     """The command's object, with its `status` and `stderr`. Past the timeout, the status is 124."""
     try:
         done = call(*words, "--json", timeout=timeout)

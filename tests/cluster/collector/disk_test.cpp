@@ -2,6 +2,7 @@
 
 #include <csignal>
 
+#include "cluster/collector/archive.h"
 #include "cluster/collector/fixtures.h"
 #include "support/lower_limit.h"
 
@@ -66,6 +67,21 @@ TEST_F(Collectors, NodesThatStartOnFullDisksCarryOnWhenThereIsRoom) {
   EXPECT_TRUE(eventually([&] { return on_disk(spool_file()) == 4; }));
 }
 
+TEST_F(Collectors, AnErasureThatAFullDiskRefusedIsDoneLaterAndEndsTheTrouble) {
+  const Path file = cluster.root / "archive.db";
+  Archive archive(cluster.loop, file, [] {});
+  ASSERT_TRUE(eventually([&] { return archive.is_open(); }));
+  archive.add({report_of(0, 0)}, [](const Receipt& /*receipt*/) {});
+  ASSERT_TRUE(eventually([&] { return archive.held().contains(report_of(0, 0).key); }));
+  {
+    const FullDisk full;
+    archive.erase(kRun);
+    ASSERT_TRUE(eventually([&] { return !archive.trouble().empty(); }));
+  }
+  EXPECT_TRUE(eventually([&] { return archive.trouble().empty(); }));
+  EXPECT_EQ(on_disk(file), 0);
+}
+
 TEST_F(Collectors, ReportsWaitOutAFullSpool) {
   start_all();
   RunningReporter host(cluster, "host-1");
@@ -103,6 +119,22 @@ TEST_F(Collectors, AHostThatDiesOnAFullDiskStillSaysHowFarItGot) {
   host.reporter->begin(kRun, 12);
   ASSERT_TRUE(eventually([&] { return on_disk(file_of(0)) == 4; }));
   EXPECT_EQ(records_in(file_of(0)).at(1).previous->next_segment, 9);
+}
+
+TEST_F(Collectors, AnEnrolmentReachesTheDiskOnlyOnceItIsKnownToPredateTheRun) {
+  const auto run_on_disk = [&] {
+    const std::optional<Predecessor> found =
+        read_progress(spool_file().replace_filename(kProgressFile));
+    return found ? found->progress.incarnation.run : 0;
+  };
+  RunningReporter host(cluster, "host-1");
+  host.reporter->begin(kRun, 0);
+  ASSERT_TRUE(eventually([&] { return run_on_disk() == kRun; }));
+  host.reporter->enrol(kRun + 1, 10, 1, 2);
+  ASSERT_TRUE(eventually([&] { return run_on_disk() != kRun; }));
+  EXPECT_EQ(run_on_disk(), 0);
+  host.reporter->confirm_enrolment();
+  EXPECT_TRUE(eventually([&] { return run_on_disk() == kRun + 1; }));
 }
 
 TEST_F(Collectors, OneThatCouldNotEvenWriteThatNamesNoPredecessor) {

@@ -24,6 +24,14 @@ TEST(Lineage, AProcessThatCannotBeginLeavesOneMarkAndStillChainsToItsPredecessor
   EXPECT_EQ(record.previous, (Incarnation::Previous{5, 7}));
 }
 
+TEST(Lineage, ItPassesOnOnlyTheLatestStretchOfSegmentsThatCameWhole) {
+  Lineage first(0, std::nullopt);
+  first.begin(1, 0, 0);
+  for (const Range fed : {Range{0, 2}, {3, 5}, {4, 7}, {7, 7}}) first.note_fed(fed);
+  Lineage second(0, Predecessor{*first.progress()});
+  EXPECT_EQ(second.begin(1, 9, 0).previous->fed, (Range{3, 7}));
+}
+
 TEST(Lineage, ALaterRunClosesAnUnfinishedOneButNotAfterAMark) {
   const std::optional<Incarnation> closing = Lineage(0, kDead).enrol(2, 50, 2);
   ASSERT_TRUE(closing);
@@ -36,6 +44,25 @@ TEST(Lineage, ALaterRunClosesAnUnfinishedOneButNotAfterAMark) {
   EXPECT_EQ(marked.enrol(2, 50, 2), std::nullopt);
 }
 
+TEST(Lineage, AnEarlierRunNeitherClosesAnUnfinishedOneNorBreaksItsChain) {
+  Predecessor dead = kDead;
+  dead.progress.incarnation.serial = 40;
+  Lineage lineage(0, dead);
+  const std::optional<Incarnation> mark = lineage.mark();
+  Lineage unmarked(0, dead);
+  for (Lineage* one : {&lineage, &unmarked}) {
+    EXPECT_EQ(one->enrol(2, 50, 2, 39), std::nullopt);
+    EXPECT_EQ(one->begin(2, 50, 0).previous, std::nullopt);
+  }
+
+  EXPECT_EQ(lineage.enrol(1, 20, 2, 40), std::nullopt);
+  const Incarnation record = lineage.begin(1, 9, 0);
+  EXPECT_EQ(record.previous, (Incarnation::Previous{5, 6}));
+  EXPECT_EQ(record.id, mark.value().mark.value().of);
+  EXPECT_EQ(record.serial, 40);
+  EXPECT_EQ(unmarked.enrol(3, 50, 2, 41), std::nullopt) << "it was not down meanwhile";
+}
+
 TEST(Lineage, AHostThatDiesBeforeAirTimeCanBeNamed) {
   Lineage first(0, std::nullopt);
   first.enrol(1, 20, 2);
@@ -45,6 +72,22 @@ TEST(Lineage, AHostThatDiesBeforeAirTimeCanBeNamed) {
   EXPECT_EQ(second.begin(1, 4, 0).previous,
             (Incarnation::Previous{first.progress()->incarnation.id, 0}));
   EXPECT_EQ(first.begin(1, 4, 0).previous, std::nullopt) << "its disk may have been wiped";
+}
+
+TEST(Lineage, AMarkFromBeforeAirTimeDoesNotNameTheIncarnationThatThenBegins) {
+  Lineage lineage(0, std::nullopt);
+  lineage.enrol(1, 20, 2);
+  const Incarnation mark = lineage.mark().value();
+  EXPECT_NE(lineage.begin(1, 0, 0).id, mark.previous.value().id);
+}
+
+TEST(Lineage, TheNextRunClosesAnEnrolmentThatWasRetired) {
+  Lineage lineage(0, std::nullopt);
+  lineage.enrol(1, 20, 2);
+  lineage.retire();
+  const Incarnation enrolment = lineage.unfinished().value();
+  EXPECT_EQ(lineage.enrol(2, 50, 2).value().previous, (Incarnation::Previous{enrolment.id, 0}));
+  EXPECT_EQ(lineage.begin(2, 0, 0).previous, std::nullopt);
 }
 
 TEST(Lineage, ARunOfAnEarlierReleaseIsLeftAlone) {
@@ -69,6 +112,26 @@ TEST(ProgressRecord, TellsHowItsProcessEnded) {
   EXPECT_EQ(death(), Death::kInDoubt);
   record.note_failure();
   EXPECT_EQ(death(), Death::kFailed);
+}
+
+TEST(ProgressRecord, ASuccessorKeepsTheDoubtOfMemoryBeyondTheKernelsCount) {
+  const TemporaryDirectory folder;
+  const Path file = folder / "progress";
+  write_file(folder / "counts", "oom_kill 0\n");
+  write_file(folder / "after-reboot", "oom_kill 0\n");
+  Loop loop;
+  const Subscription look_again = loop.every(std::chrono::milliseconds(10), [] {});
+  ProgressRecord first(loop, file, folder / "counts");
+  first.write(kDead.progress);
+  ASSERT_TRUE(loop.run_until([&] { return read_progress(file).has_value(); }, kPatience));
+
+  write_file(folder / "counts", "oom_kill 1\n");
+  const ProgressRecord second(loop, file, folder / "counts");
+  const auto is_in_doubt = [&] {
+    const std::optional<Predecessor> found = read_progress(file, folder / "after-reboot");
+    return found && found->death == Death::kInDoubt && found->progress == kDead.progress;
+  };
+  EXPECT_TRUE(loop.run_until(is_in_doubt, kPatience));
 }
 
 }  // namespace

@@ -34,7 +34,9 @@ struct ScriptedTower {
       : node(cluster, name),
         run(node.context, {.run_began = [this] { server.begin_run(); }, .time_learnt = [] {}}),
         server(node.context, run,
-               [this](RunId, std::uint32_t, Range some) { marks.push_back(some); }),
+               [this](RunId, std::uint32_t, Range some, std::uint64_t, bool has_ended) {
+                 marks.emplace_back(some, has_ended);
+               }),
         beats(cluster.loop.every(kBeat, [this] { server.beat(BootClock::now()); })) {
     server.set_supply(Supply::kDirect);
   }
@@ -54,7 +56,7 @@ struct ScriptedTower {
 
   TestNode node;
   KnownRun run;
-  std::vector<Range> marks;
+  std::vector<std::pair<Range, bool>> marks;
   FeedServer server;
   Subscription beats;
 };
@@ -117,16 +119,20 @@ TEST_F(Feed, ARestartedHostLearnsHowFarItsParentsKnewItToHaveGot) {
   EXPECT_TRUE(wait([&] { return hosts[0]->feed.remembered_progress() == 17; }));
 }
 
-TEST_F(Feed, AParentMarksWhatItsChildCannotSaveAndSomeMore) {
+TEST_F(Feed, AParentMarksWhenItsChildsBatchesStopReachingCollectorsAndHowFarItGot) {
   start(1);
   towers[1].reset();
-  for (const HostProgress progress : {HostProgress{5, 0}, {7, 2}, {9, 4}, {10, 5}}) {
+  for (const HostProgress progress :
+       {HostProgress{5, 0}, {7, 2}, {9, 4}, {10, 0}, {12, 2}, {13, 3}}) {
     hosts[0]->feed.set_progress(progress);
     ASSERT_TRUE(
         wait([&] { return hosts[0]->feed.remembered_progress() == progress.next_segment; }));
   }
-  ASSERT_TRUE(wait([&] { return towers[0]->marks.size() == 2; }));
-  EXPECT_THAT(towers[0]->marks, testing::ElementsAre(Range{5, 9}, Range{5, 15}));
+  hosts[0].reset();
+  ASSERT_TRUE(wait([&] { return towers[0]->marks.size() == 4; }));
+  using Mark = std::pair<Range, bool>;
+  EXPECT_THAT(towers[0]->marks, testing::ElementsAre(Mark({5, 7}, false), Mark({5, 9}, true),
+                                                     Mark({10, 12}, false), Mark({10, 13}, true)));
 }
 
 TEST_F(Feed, ATowerWithNoNewSlotsIsNoNews) {

@@ -64,6 +64,30 @@ TEST_F(ContactLogTest, OnlyALongSilenceNamesCollectorsThatCanProveIt) {
   EXPECT_NE(lacking(6).collectors, 0);
 }
 
+TEST_F(ContactLogTest, WhatIsReadOnWakingDoesNotPartAPauseFromTheCutThatFollows) {
+  pause(3500ms);
+  pass(50ms, Hears::kBackEnd);
+  pass(1400ms, Hears::kNobody);
+  EXPECT_EQ(lacking(4).excuse, Excuse::kCut);
+  EXPECT_NE(lacking(4).collectors, 0);
+}
+
+TEST_F(ContactLogTest, ABriefWaitForTheNetworkIsNotTheHostsOwnDelayAsFarAsItSatIdle) {
+  const auto excused = [&](Duration in_vain, int idle_percent, Duration handshake) {
+    log = ContactLog(now);
+    pass(in_vain, Hears::kNobody, idle_percent);
+    heard.connected_relay = now;
+    pass(handshake, Hears::kNobody);
+    heard.guide = now + 1ms;
+    pass(50ms, Hears::kRelays);
+    heard.guide = heard.relay = now;
+    return log.unhindered_from() - log.started();
+  };
+  EXPECT_EQ(excused(500ms, 80, 50ms), 400ms);
+  EXPECT_EQ(excused(500ms, 0, 50ms), 0ms);
+  EXPECT_EQ(excused(100ms, 90, 300ms), 0ms) << "it is merely far away";
+}
+
 TEST_F(ContactLogTest, ItSaysWhetherRelaysWereHeard) {
   pass(3s, Hears::kRelays);
   EXPECT_EQ(lacking(2).excuse, Excuse::kCutWithRelays);
@@ -123,6 +147,54 @@ TEST_F(ContactLogTest, APauseDoesNotExcuseAFeedThatWasDryBesideIt) {
   EXPECT_EQ(lacking(3).excuse, Excuse::kPause);
 }
 
+TEST_F(ContactLogTest, NorOneThatHadFailedThoughItsFullLinkMakesSilencesAroundThePause) {
+  log.note_feed_behind(true);
+  pass(2900ms, Hears::kBundles);
+  pass(200ms, Hears::kNobody);
+  pause(1600ms);
+  pass(500ms, Hears::kNobody);
+  pass(3s, Hears::kBundles);
+  for (const std::uint32_t segment : {4, 5}) {
+    EXPECT_EQ(lacking(segment, {3, 10}).excuse, Excuse::kNone);
+    EXPECT_TRUE(lacking(segment, {3, 10}).partly_away);
+  }
+}
+
+TEST_F(ContactLogTest, NorOneThatSeemedToCatchUpForAMomentAsABlockEnded) {
+  log.note_feed_behind(true);
+  pass(3s, Hears::kBundles);
+  log.note_feed_behind(false);
+  pass(100ms, Hears::kBundles);
+  pause(2100ms);
+  pass(3s, Hears::kBundles);
+  EXPECT_EQ(lacking(5).excuse, Excuse::kNone);
+}
+
+TEST_F(ContactLogTest, ButAFeedThatHasRecoveredTakesNothingFromALaterExcuse) {
+  log.note_feed_behind(true);
+  pass(3s, Hears::kBundles);
+  log.note_feed_behind(false);
+  pass(2100ms, Hears::kBundles);
+  pause(2100ms);
+  pass(3s, Hears::kBundles);
+  EXPECT_EQ(lacking(7).excuse, Excuse::kPause);
+}
+
+TEST_F(ContactLogTest, NorDoesOneThatIsBehindOnlyForTheTimeAway) {
+  log.note_feed_behind(true);
+  pass(4500ms, Hears::kRelays);
+  pass(700ms, Hears::kBundles);
+  EXPECT_EQ(lacking(4).excuse, Excuse::kCutWithRelays);
+  log.note_feed_behind(false);
+  pass(1800ms, Hears::kBundles);
+  log.note_feed_behind(true);
+  for (int turn = 0; turn < 30; ++turn) {
+    pause(1400ms);
+    pass(100ms, Hears::kBackEnd);
+  }
+  EXPECT_EQ(lacking(50).excuse, Excuse::kPause);
+}
+
 TEST_F(ContactLogTest, AHostThatIsShortOfCpuMissesItsSlotsWhetherOrNotItHearsAnybody) {
   pass(3s, Hears::kNobody, 10);
   pass(3s, Hears::kBackEnd, 10);
@@ -137,6 +209,31 @@ TEST_F(ContactLogTest, NorIsItCutOffWhileItLinksUpAgain) {
   pass(1s, Hears::kNobody);
   pass(1s, Hears::kBundles);
   EXPECT_EQ(lacking(5).excuse, Excuse::kNone);
+}
+
+TEST_F(ContactLogTest, NorDoesAWaitForTheCpuLengthenABriefCut) {
+  pass(1200ms, Hears::kNobody);
+  pass(1s, Hears::kNobody, 0);
+  pass(100ms, Hears::kNobody);
+  pass(3s, Hears::kBundles);
+  EXPECT_EQ(lacking(2, {0, 2}).excuse, Excuse::kNone);
+}
+
+TEST_F(ContactLogTest, NorDoPeersThatAreSlowToShakeHands) {
+  pass(1300ms, Hears::kNobody);
+  heard.connected_back_end = now;
+  pass(1200ms, Hears::kNobody);
+  pass(3s, Hears::kBundles);
+  EXPECT_EQ(lacking(2, {0, 5}).excuse, Excuse::kNone);
+}
+
+TEST_F(ContactLogTest, ButAfterALongCutTheHandshakesArePartOfIt) {
+  pass(1600ms, Hears::kNobody, 60);
+  heard.connected_back_end = now;
+  pass(1400ms, Hears::kNobody);
+  pass(3s, Hears::kBundles);
+  EXPECT_EQ(lacking(2).excuse, Excuse::kCut);
+  EXPECT_NE(lacking(2).collectors, 0);
 }
 
 TEST_F(ContactLogTest, TheTimeBeforeItsStartExcusesAHostOnlyIfTheFeedWasNotDrySince) {
@@ -160,6 +257,48 @@ TEST_F(ContactLogTest, AHostThatIsCutOffSoonAfterItsStartClaimsTheCut) {
   pass(100ms, Hears::kBackEnd);
   pass(7s, Hears::kNobody);
   EXPECT_EQ(lacking(2).excuse, Excuse::kCut);
+}
+
+TEST_F(ContactLogTest,
+       ABriefPauseLeavesItPartlyAwayUnlessTheFeedWasDryForLongerThanTheLeadAbsorbs) {
+  pass(1100ms, Hears::kBackEnd);
+  pause(1200ms);
+  pass(4s, Hears::kBackEnd);
+  EXPECT_TRUE(lacking(1).partly_away);
+  EXPECT_FALSE(lacking(2).partly_away);
+  EXPECT_FALSE(lacking(5).partly_away);
+}
+
+TEST_F(ContactLogTest, SoDoesALongSilenceInWhichItWasBusy) {
+  pass(3s, Hears::kNobody, 10);
+  pass(3s, Hears::kBackEnd, 10);
+  EXPECT_TRUE(lacking(2).partly_away);
+  EXPECT_FALSE(lacking(5).partly_away);
+}
+
+TEST_F(ContactLogTest, ButNotOneInWhichItHardlyGotToLook) {
+  for (int look = 0; look < 3; ++look) log.note(now += 1s, {}, heard);
+  EXPECT_FALSE(lacking(2).partly_away);
+}
+
+TEST_F(ContactLogTest, AStallThatMayHaveBeenOverloadIsNoExcuse) {
+  log.note_stall(now, now + 3s);
+  log.note(now += 3s, {}, heard);
+  EXPECT_EQ(lacking(2).excuse, Excuse::kNone);
+  EXPECT_TRUE(lacking(2).partly_away);
+  EXPECT_FALSE(log.was_paused(origin, now));
+  EXPECT_TRUE(log.may_have_paused(origin, now));
+  EXPECT_EQ(log.unhindered_from(), now);
+}
+
+TEST_F(ContactLogTest, ACutStillExcusesWhenAPauseInItDoesNotCount) {
+  pause(2500ms);
+  pass(1500ms, Hears::kNobody);
+  Batch batch = lacking(2);
+  EXPECT_EQ(batch.excuse, Excuse::kPause);
+  log.explain(batch, schedule, origin, {}, /*counts_pauses=*/false);
+  EXPECT_EQ(batch.excuse, Excuse::kCut);
+  EXPECT_NE(batch.collectors, 0);
 }
 
 }  // namespace

@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <functional>
 
 #include "cluster/feed/timing.h"
 #include "cluster/host/history.h"
@@ -109,6 +110,30 @@ class Excuses : public testing::Test {
     return testing::AssertionSuccess();
   }
 
+  // Of the sure misses without the kill, in the segments that `matters` picks and at whose start
+  // the host was there.
+  testing::AssertionResult excuses_no_miss(std::vector<Breakdown> outages, Breakdown kill,
+                                           const std::function<bool(std::uint32_t)>& matters) {
+    const History before(scenario, hosts, outages);
+    outages.push_back(kill);
+    const History after(scenario, hosts, outages);
+    for (const auto& [place, outcome] : after.outcomes) {
+      if (!matters(place.second) || !is_sure_miss(before.outcomes.at(place))) continue;
+      const Duration begins = scenario.start_of(place.second);
+      if (before.was_away(place.first, begins, begins)) continue;
+      ++misses;
+      if (!outcome || outcome->absent == Absence::kPresent) continue;
+      return testing::AssertionFailure()
+             << "host " << place.first << ", segment " << place.second << ": " << after.describe();
+    }
+    return testing::AssertionSuccess();
+  }
+
+  Breakdown kill_at(Duration from, Duration length) {
+    return {one_of<std::uint32_t>({kHostLives, kHostHasPower}), some(), from, length};
+  }
+
+  std::size_t misses = 0;
   std::size_t absences = 0;
   Random random{Stream::kSpareRelays, {3}};
   Scenario scenario;
@@ -194,6 +219,93 @@ TEST_F(Excuses, CollectorsThatStutterExcuseNoFailedFeed) {
     }
     ASSERT_TRUE(excuses_only_time_away(outages)) << "trial " << trial;
   }
+}
+
+TEST_F(Excuses, NoKillExcusesABlockThatWasLostBeforeIt) {
+  for (int trial = 0; trial < 1500; ++trial) {
+    draw_run();
+    std::vector<Breakdown> outages{back_end_fault()};
+    for (std::uint32_t more = random.below(4); more > 0; --more) {
+      add_near_another(outages, one_of<Breakdown>({small_fault(), witness_fault(), own_fault()}));
+    }
+    const Breakdown kill = kill_at(outages[0].from + between(2s, outages[0].length + 2s),
+                                   one_of<Duration>({100ms, between(kStep, 5s)}));
+    const auto had_ended = [&](std::uint32_t segment) {
+      return scenario.times().block_end(segment) <= kill.from;
+    };
+    ASSERT_TRUE(excuses_no_miss(outages, kill, had_ended)) << "trial " << trial;
+  }
+  EXPECT_GT(misses, 5000);
+}
+
+TEST_F(Excuses, NorDoesABriefOneExcuseAnythingThatAFeedLosesAroundIt) {
+  for (int trial = 0; trial < 1500; ++trial) {
+    draw_run();
+    std::vector<Breakdown> outages{back_end_fault()};
+    const Breakdown failure = outages[0];
+    // A host that loses its collectors as well is cut off.
+    const Breakdown witness = witness_fault();
+    if (random.below(2) > 0 && witness.parts != kHostToCollectors)
+      add_near_another(outages, witness);
+    const Breakdown kill = kill_at(failure.from + between(0s, failure.length - 2s), 100ms);
+    ASSERT_TRUE(excuses_no_miss(outages, kill, [](std::uint32_t) { return true; }))
+        << "trial " << trial;
+  }
+  EXPECT_GT(misses, 5000);
+}
+
+TEST_F(Excuses, AFeedThatHasRecoveredLeavesNoDoubtAboutALaterKill) {
+  for (int trial = 0; trial < 300; ++trial) {
+    draw_run();
+    Breakdown failure = back_end_fault();
+    failure.length = between(kStep, 4s);
+    const Duration mended = failure.from + failure.length;
+    // Slots that the towers skipped are lacking until their block ends.
+    const bool skips = (failure.parts & (kTowerRuns | kPlans)) != 0;
+    const Duration fed = mended + (skips ? kLead + scenario.times().block_end(0) : 0s);
+    const History history(scenario, hosts,
+                          {failure, kill_at(fed + between(500ms, 2s), between(kStep, 2s))});
+    for (const auto& [place, outcome] : history.outcomes) {
+      if (scenario.start_of(place.second) - kLead <= mended) continue;
+      ASSERT_TRUE(outcome &&
+                  (outcome->absent != Absence::kPresent || outcome->cause == Cause::kNone))
+          << "trial " << trial << ", segment " << place.second << ": " << history.describe();
+    }
+  }
+}
+
+TEST_F(Excuses, NorDoesOneThatFailsOnlyAsTheHostDiesAboutTheBlocksThatItHad) {
+  for (int trial = 0; trial < 300; ++trial) {
+    draw_run();
+    const Breakdown failure{kHostToTower | kHostToRelays, 1, between(1s, 4s), between(2s, 6s)};
+    const History history(scenario, hosts,
+                          {failure, {kHostLives, 1, failure.from + between(0s, 500ms), 100ms}});
+    for (const auto& [place, outcome] : history.outcomes) {
+      if (scenario.start_of(place.second + 1) - kLead >= failure.from) continue;
+      ASSERT_TRUE(outcome && outcome->cause != Cause::kInDoubt)
+          << "trial " << trial << ", segment " << place.second << ": " << history.describe();
+    }
+  }
+}
+
+TEST_F(Excuses, AFeedThatTricklesIsExcusedOnlyWhereTheHostWasAwayForTheWholeWay) {
+  for (int trial = 0; trial < 600; ++trial) {
+    draw_run();
+    hosts = 2;
+    const Breakdown away{one_of<std::uint32_t>({kHostRuns, kHostsLinks}), 1, between(4s, 8s),
+                         between(kShortestCut, trial < 300 ? 3s : 6s)};
+    const History history(scenario, hosts, {{kFeedKeepsUp, 1, -2s, 20s}, away});
+    for (const HostSegment& place : history.lacking) {
+      if (history.counted.contains(place)) continue;
+      ++absences;
+      const Duration ends = scenario.times().block_end(place.second);
+      const Duration shared =
+          std::min(ends, away.from + away.length + kRedial) - std::max(ends - kLead, away.from);
+      ASSERT_GE(shared, kLead - 2 * kStep)
+          << "trial " << trial << ", segment " << place.second << ": " << history.describe();
+    }
+  }
+  EXPECT_GT(absences, 100);
 }
 
 TEST_F(Excuses, ABriefKillExcusesNoMoreWithALongSpread) {

@@ -121,7 +121,13 @@ void History::step_host(std::uint32_t index) {
   listen(index);
   if (process.unsealed) {
     seal_due(index);
-  } else if (process.answered_at > process.log.started() + kLead / 2) {
+    const RangeSet wanted(
+        {schedule_.first_slot_of(schedule_.oldest_on_air(time_)), schedule_.end()});
+    mark(process, process.feed_failures->note(wanted.without(process.held), kOrigin, now()));
+    process.log.note_feed_behind(process.feed_failures->is_behind());
+    process.lineage.note_fed(process.feed_failures->fed());
+  } else if (std::max(process.answered_at, process.heard.relay) >
+             process.log.started() + kLead / 2) {
     submit(process, process.lineage.mark());
   }
   save(index);
@@ -165,6 +171,7 @@ void History::listen(std::uint32_t index) {
       works(kTowerRuns | kTowerToCollectors) && any_collector(kCollectorRuns)) {
     isolated.insert(index);
   }
+  if (!memories.empty() || process.unsealed) process.heard.guide = soon;
   if (memories.empty()) return;
   if (!process.unsealed) {
     if (now() < process.log.started() + 2 * kStep) return;
@@ -174,7 +181,12 @@ void History::listen(std::uint32_t index) {
     *memory = std::max(*memory, process.lineage.progress()->next_segment);
   }
   offered.remove({0, schedule_.first_slot_of(schedule_.oldest_on_air(time_))});
-  take(process, offered.without(process.held));
+  offered = offered.without(process.held);
+  if (!works(kFeedKeepsUp, index) && !offered.empty()) {
+    const SlotNumber oldest = offered.ranges().front().begin;
+    offered = RangeSet({oldest, oldest + (time_ / kStep % 2 == 0 ? 1 : 0)});
+  }
+  take(process, offered);
 }
 
 void History::take(Process& process, const RangeSet& slots) const {
@@ -202,6 +214,8 @@ void History::begin(std::uint32_t index, std::uint32_t remembered) {
   submit(process, record);
   lineage.advance_to(first_not_owed(scenario_, first, time_));
   process.unsealed = first;
+  process.feed_failures.emplace(scenario_, process.log, kOrigin, now());
+  mark(process, process.feed_failures->at_the_start(first));
 }
 
 void History::seal_due(std::uint32_t index) {
@@ -241,6 +255,10 @@ void History::submit(Process& process, const std::optional<Incarnation>& record)
   if (record) process.unsaved.emplace_back(*record, time_);
 }
 
+void History::mark(Process& process, const std::optional<FeedFailures::Failure>& failure) const {
+  if (failure) submit(process, process.lineage.mark_feed_failure(*failure));
+}
+
 void History::save(std::uint32_t index) {
   Host& host = hosts_[index];
   Process& process = *host.process;
@@ -258,6 +276,8 @@ void History::save(std::uint32_t index) {
       if (delivers && !takes) collect(item);
     }
     if (takes) process.unsaved.clear();
+    if (!takes && process.feed_failures)
+      process.lineage.advance_to(process.feed_failures->first_unharmed());
   }
   host.cached = process.lineage.progress();
   if (syncs) host.synced = host.cached;

@@ -13,6 +13,7 @@
 
 #include "cluster/collector/lineage.h"
 #include "cluster/host/contact_log.h"
+#include "cluster/host/feed_failures.h"
 #include "cluster/tower/send_log.h"
 #include "core/scenario/run_settings.h"
 #include "results/outcomes/missing_slots.h"
@@ -42,6 +43,7 @@ enum Part : std::uint32_t {
   kDiskSyncs = 1 << 12,
   kDiskHasRoom = 1 << 13,
   kReceiverKeepsUp = 1 << 14,  // Its phones' outcomes are late, and stay the same.
+  kFeedKeepsUp = 1 << 15,      // It brings a slot every other step, which is half its due.
 };
 inline constexpr std::uint32_t kHostsLinks = kHostToTower | kHostToRelays | kHostToCollectors;
 inline constexpr std::uint32_t kDeaths = kHostLives | kHostHasPower;
@@ -87,6 +89,7 @@ class History {
     Instant linked_at;       // To a collector.
     std::optional<Instant> paused_since;
     std::optional<std::uint32_t> unsealed;  // Once it knows the time.
+    std::optional<FeedFailures> feed_failures;
     RangeSet held;
     RangeSet overdue;
     std::set<std::uint32_t> lagged;
@@ -115,6 +118,7 @@ class History {
   void begin(std::uint32_t index, std::uint32_t remembered);
   void seal_due(std::uint32_t index);
   void submit(Process& process, const std::optional<Incarnation>& record) const;
+  void mark(Process& process, const std::optional<FeedFailures::Failure>& failure) const;
   void save(std::uint32_t index);
   void collect(const Item& item);
   void judge();

@@ -63,8 +63,11 @@ class HostRunTest : public testing::Test {
             .predecessors_end = [this] { return predecessors_end; },
             .began = [this](std::uint32_t first) { first_segment = first; },
             .owes_before = [this](std::uint32_t segment) { owed_before = segment; },
+            .resumed_slowly = [this](std::uint32_t count) { slow_resume = count; },
             .sealed = [this](Batch batch, Instant) { batches.push_back(std::move(batch)); },
-            .froze = [this](Range some) { frozen.add(some); }});
+            .froze = [this](Range some) { frozen.add(some); },
+            .readings = [this] { return readings; },
+            .confirmed = [this](ClockReading one) { reported.push_back(one); }});
     ASSERT_TRUE(loop.run_until([&] { return host->is_ready(); }, kPatience));
   }
 
@@ -125,7 +128,10 @@ class HostRunTest : public testing::Test {
   std::optional<std::uint32_t> first_segment;
   std::vector<Batch> batches;
   std::uint32_t owed_before = 0;
+  std::uint32_t slow_resume = 0;
   RangeSet frozen;
+  std::vector<ClockReading> readings;
+  std::vector<ClockReading> reported;
   std::optional<ContactWatch> watch;
   std::optional<HostRun> host;
 };
@@ -318,6 +324,14 @@ TEST_F(HostRunTest, AMachineFrozenWithItsClockFor500SegmentsSealsThemAllAndResum
   EXPECT_EQ(batches.at(501).outcomes, run.simulate(501));
 }
 
+TEST_F(HostRunTest, ReceiversThatAreDoneAreKeptWhileOtherHostsMayStillDecode) {
+  start(1, 1000, 1000);
+  air(0);
+  set_time(-100ms);
+  finish();
+  EXPECT_GE(clock->at_most(BootClock::now()), run.scenario.deadline_of(0));
+}
+
 TEST_F(HostRunTest, ReceiversKilledAsSoonAsTheyRestartAreDownAndCounted) {
   start(4, 200, 200);
   set_time(-100ms);
@@ -391,6 +405,17 @@ TEST_F(HostRunTest, AFinishedSegmentIsSealedAfterItsTurnAndAnUnfinishedOneIsOwed
   EXPECT_LT(batches.size(), owed_before);
 }
 
+TEST_F(HostRunTest, NoSegmentWaitsForAReceiverThatWasStoppedInItsTurn) {
+  start(3, 200, 600'000);
+  for (const std::uint32_t segment : {0, 1, 2}) air(segment);
+  kill(receivers().at(0), SIGSTOP);
+  ASSERT_TRUE(
+      loop.run_until([] { return status_of(receivers().at(0), "State") == "T"; }, kPatience));
+  set_time(-100ms);
+  finish();
+  EXPECT_THAT(batches.at(2).outcomes, testing::Contains(absent(Absence::kPaused)));
+}
+
 TEST_F(HostRunTest, WhatWasSealedBeforeALeapShowedIsMarkedAsFrozen) {
   start(1000, 200, 100);
   set_time(-100ms);
@@ -402,12 +427,26 @@ TEST_F(HostRunTest, WhatWasSealedBeforeALeapShowedIsMarkedAsFrozen) {
   EXPECT_EQ(frozen, RangeSet({0, sealed}));
 }
 
+TEST_F(HostRunTest, WhatNobodyConfirmedSaysSoAndAReadingAfterTheRunIsReported) {
+  start(1, 100, 600'000);
+  air(0);
+  set_time(-100ms);
+  finish();
+  ASSERT_TRUE(batches.at(0).unconfirmed);
+
+  const Instant now = BootClock::now();
+  readings = {{now, clock->at_most(now)}, {now, clock->at_most(now) + 1h}};
+  ASSERT_TRUE(loop.run_until([&] { return !reported.empty(); }, kPatience));
+  EXPECT_THAT(reported, testing::ElementsAre(readings[0]));
+}
+
 TEST_F(HostRunTest, AHostsOwnResumptionCountsFromItsStart) {
   started_ago = 10s;
   start(150, 100, 50);
   set_time(15s);
   finish();
   EXPECT_GT(batches.at(0).slowest_resume, 2);
+  EXPECT_GT(slow_resume, 2);
 }
 
 TEST_F(HostRunTest, ButNotTheTimeInWhichNoParentKnewTheRun) {

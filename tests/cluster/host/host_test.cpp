@@ -35,9 +35,14 @@ class HostTest : public testing::Test {
         [&] { return host->status().ready && host->status().run == run.settings.id; });
   }
 
+  // A host may be ready before it has made its spool.
   std::vector<Report> spooled(RunId id, std::uint32_t segment) const {
-    return ReportStore(node.context.data_directory / kSpoolFile, ReportStore::Access::kReadOnly)
-        .of_segment(id, segment);
+    try {
+      return ReportStore(node.context.data_directory / kSpoolFile, ReportStore::Access::kReadOnly)
+          .of_segment(id, segment);
+    } catch (const MachineFailure&) {
+      return {};
+    }
   }
 
   SmallRun run{6, 2};
@@ -72,9 +77,12 @@ TEST_F(HostTest, ANewerRunGetsNewReceiversAndItsOwnIncarnation) {
 TEST_F(HostTest, AHostThatStartsAfterTheRunFilesItsRecord) {
   begin_run(run.scenario.deadline_of(run.scenario.segments));
   ASSERT_TRUE(gets_ready());
-  ASSERT_TRUE(eventually([&] { return !spooled(77, kIncarnationRecord).empty(); }));
-  EXPECT_EQ(std::get<Incarnation>(unseal(spooled(77, kIncarnationRecord)[0])).first_segment,
-            run.scenario.segments);
+  // It may be ready before it knows the time, and until then has only enrolled.
+  EXPECT_TRUE(eventually([&] {
+    return std::ranges::any_of(spooled(77, kIncarnationRecord), [&](const Report& record) {
+      return std::get<Incarnation>(unseal(record)).first_segment == run.scenario.segments;
+    });
+  }));
 }
 
 TEST_F(HostTest, AHostAnswersForItsTimeFromTheStartOfItsProcess) {
@@ -119,6 +127,7 @@ TEST_F(HostTest, TooFewDescriptorsAreAnObstacleThatNamesTheLimit) {
   if (kSanitized) GTEST_SKIP() << "the sanitizers need descriptors of their own";
   begin_run(-1h);
   ASSERT_TRUE(gets_ready());
+  ASSERT_TRUE(eventually([&] { return !spooled(77, kIncarnationRecord).empty(); }));
   ++run.settings.id;
   ++run.settings.serial;
   const LowerLimit no_descriptors(RLIMIT_NOFILE, 0);

@@ -7,9 +7,9 @@
 #include <sstream>
 #include <string>
 
-#include "cluster/receiver/invocation.h"
 #include "core/base/error.h"
 #include "core/base/files.h"
+#include "core/scenario/wording.h"
 
 namespace layercast {
 
@@ -39,7 +39,8 @@ inline std::map<std::uint32_t, pid_t> receivers() {
     std::istringstream line(read_file(proc(pid, "cmdline")));
     std::vector<std::string> words;
     for (std::string word; std::getline(line, word, '\0');) words.push_back(word);
-    if (!words.empty()) found[Invocation::parse({words.begin() + 1, words.end()}).receiver] = pid;
+    if (words.size() < 3) continue;
+    if (const auto number = to_number<std::uint32_t>(words[2])) found[*number] = pid;
   }
   return found;
 }

@@ -55,6 +55,20 @@ TEST(Placement, ReadsAHostsFileAsPeopleSaveIt) {
               ElementsAre("a", "b", "c", "d"));
 }
 
+TEST(Placement, AHostsFileHasNoHeadingAndNoRule) {
+  const TemporaryDirectory folder;
+  const auto read = [&](const std::string& text) {
+    write_file(folder / "hosts.txt", text);
+    return read_addresses(folder / "hosts.txt");
+  };
+  for (const std::string heading :
+       {"address", "Hostname", "IP", "private_ip", "ip-address", "hosts"})
+    EXPECT_THAT([&] { read("# rack\n" + heading + "\na\n"); },
+                refusal("line 2: \"" + heading + "\" may be a heading"));
+  EXPECT_THAT([&] { read("a\n---\nb\n"); }, refusal("line 2: \"---\" is no address"));
+  EXPECT_THAT(read("host1\nserver\n::1\n"), ElementsAre("host1", "server", "::1"));
+}
+
 TEST(Placement, RefusesWhatCannotBeACluster) {
   EXPECT_THAT([] { venue(""); }, refusal("needs 1 to 20000 hosts, not 0"));
   EXPECT_THAT([] { venue("a:80"); }, refusal("the address of host-1"));

@@ -169,6 +169,32 @@ TEST_F(StoreClientTest, ARunBeginsAboveWhatAFailedStartLeftUnderAFastClock) {
   EXPECT_EQ(begin_run(settings_of(2)).serial, kFarAhead + 3);
 }
 
+TEST_F(StoreClientTest, ARunBeginsAboveOneThatOnlyATowerKnows) {
+  constexpr std::uint64_t kAhead = std::uint64_t{1} << 50;
+  const RunSettings settings{
+      .id = 1, .scenario = load_scenario({.file = LAYERCAST_EXAMPLES "/tight-cell.toml"}).scenario};
+  EXPECT_GT(
+      store.await([&] { return store.client().begin_run(settings, kPatience, kAhead); }).serial,
+      kAhead);
+}
+
+TEST_F(StoreClientTest, SaysWhetherARunWasBegunAfterOneThatItLacks) {
+  const auto news = [&](std::uint64_t known) {
+    return store.await([&] { return client.news_for(known, kPatience); });
+  };
+  const std::uint64_t serial = begin_run(settings_of(1)).serial;
+  EXPECT_EQ(news(serial).latest, RunId{1});
+  EXPECT_FALSE(news(serial).newer);
+  EXPECT_TRUE(news(serial - 1).newer);
+  EXPECT_FALSE(news(serial + 1).latest);
+  EXPECT_EQ(news(serial + 1).begun, serial);
+  // This may be a backup, from before the run that it lacks.
+  store.crash_all();
+  store.start_all();
+  EXPECT_EQ(news(serial).latest, RunId{1});
+  EXPECT_EQ(news(serial + 1).begun, 0);
+}
+
 TEST_F(StoreClientTest, IsCutWithItsNodesNetwork) {
   Network network(store.loop(), store.keys());
   StoreClient own(store.layout(), store.keys(), &network);
@@ -226,6 +252,12 @@ TEST_F(StoreClientTest, WithoutAQuorumNothingIsPromised) {
 // Release 0.2.0 talks to etcd alone, so no handshake would stop it.
 TEST_F(StoreClientTest, AnOlderClientFindsTheStoreClosed) {
   EXPECT_FALSE(store.gateway(0).transact({.present = {"open"}, .puts = {{"runs/1", ""}}}).written);
+}
+
+TEST_F(StoreClientTest, NamesTheVersionOfAStoreThatIsClosedToIt) {
+  store.gateway(0).transact({.puts = {{"open/0.4.0", "1"}}, .deletes = {only(kOpenKey)}});
+  EXPECT_THAT([&] { client.runs(std::chrono::seconds(3)); },
+              testing::ThrowsMessage<StoreUnreachable>(testing::HasSubstr("version 0.4.0")));
 }
 
 TEST_F(StoreClientTest, AnotherClustersKeysAreRefused) {

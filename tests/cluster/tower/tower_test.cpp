@@ -169,7 +169,8 @@ class Towers : public testing::Test {
 
   void go_on_air() {
     run_start = BootClock::now() + kLead;
-    timekeeper.emplace(operator_network, cluster.layout(), settings.id).start_at(run_start);
+    timekeeper.emplace(cluster.loop, operator_network, cluster.layout(), settings.id)
+        .start_at(run_start);
   }
 
   // A plan that the towers would never propose.
@@ -189,10 +190,15 @@ class Towers : public testing::Test {
     ASSERT_FALSE(host.heard.empty());
     const FeedSchedule schedule(settings.scenario);
     std::map<std::uint32_t, EncodedSegment> segments;
-    for (const Plan& plan : ask_store([&] {
-           return store.plans(settings.id, {0, settings.scenario.segments}, kPatience).plans;
-         })) {
-      segments.try_emplace(plan.segment, plan, read_layers(settings.scenario, plan.segment));
+    // The host goes on hearing while the store is asked.
+    for (Range rest{0, settings.scenario.segments};
+         rest.begin <= schedule.segment_of(front_of(host.heard) - 1);) {
+      const PlanPage page = ask_store([&] { return store.plans(settings.id, rest, kPatience); });
+      ASSERT_FALSE(page.segments.empty());
+      for (const Plan& plan : page.plans) {
+        segments.try_emplace(plan.segment, plan, read_layers(settings.scenario, plan.segment));
+      }
+      rest.begin = page.segments.ranges().back().end;
     }
     EXPECT_EQ(host.arrivals.size(), host.heard.count());
     for (const auto& [slot, arrival] : host.arrivals) {
@@ -376,7 +382,8 @@ TEST_F(Towers, OneThatIsBehindSendsNewBlocksBeforeTheSlackOfOldOnes) {
   start("tower-1");
   wait_until_ready();
   run_start = BootClock::now() - 16s;
-  timekeeper.emplace(operator_network, cluster.layout(), settings.id).start_at(run_start);
+  timekeeper.emplace(cluster.loop, operator_network, cluster.layout(), settings.id)
+      .start_at(run_start);
   EXPECT_TRUE(wait([&] {
     const Airing airing = status().airing;
     return airing.next_slot + SlotNumber{10} * kBudget < front_of(airing.sent);
@@ -384,7 +391,7 @@ TEST_F(Towers, OneThatIsBehindSendsNewBlocksBeforeTheSlackOfOldOnes) {
 }
 
 TEST_F(Towers, OneThatPlansTooSlowlySkipsToWhatItCanStillAirAndSaysWhy) {
-  constexpr std::uint32_t kSegments = 50;
+  constexpr std::uint32_t kSegments = 200;
   use_files(kSegments);
   std::vector<Path> files;
   for (std::uint32_t segment = 2; segment < kSegments; ++segment) {
@@ -395,16 +402,44 @@ TEST_F(Towers, OneThatPlansTooSlowlySkipsToWhatItCanStillAirAndSaysWhy) {
   start("tower-1");
   ASSERT_TRUE(wait([&] { return status().run == settings.id && host.feed.ready(); }));
   go_on_air();
-  wait_for_the_end();
 
-  // It has time for a third of them. Taking the oldest each time, it would air none of these.
-  int whole = 0;
-  for (std::uint32_t segment = 20; segment < kSegments; ++segment) {
-    whole += host.has(slots_of(segment, segment + 1)) ? 1 : 0;
-  }
-  EXPECT_GE(whole, 5);
-  EXPECT_EQ(status().airing.sent, host.heard);
-  EXPECT_THAT(status().airing.hindrance, testing::HasSubstr("cannot plan as fast"));
+  // It has time for a third of them. Taking the oldest each time, it would air none from 20 on.
+  const auto keeps_up = [&] {
+    std::vector<std::uint32_t> whole;
+    for (std::uint32_t segment = 20; segment < kSegments; ++segment) {
+      if (!host.heard.contains(slots_of(segment, segment + 1).begin)) continue;
+      if (host.has(slots_of(segment, segment + 1))) whole.push_back(segment);
+      if (whole.size() >= 5 && whole.back() - whole[whole.size() - 5] < 30) return true;
+    }
+    return false;
+  };
+  const FeedSchedule schedule(settings.scenario);
+  RangeSet sent;
+  Instant looked_at = BootClock::now();
+  // The host drops a bundle that a stall has kept from it until its block was over.
+  const auto host_got_all = [&] {
+    const RangeSet unheard = sent.without(host.heard);
+    int bundles = 0;
+    for (const Range range : unheard.ranges()) {
+      for (SlotNumber slot = range.begin; slot < range.end; slot = schedule.bundle_of(slot).end) {
+        ++bundles;
+      }
+    }
+    return host.heard.without(sent).empty() &&
+           bundles <= count_of(host.node, "feed_bundles_expired_total");
+  };
+  EXPECT_TRUE(wait([&] {
+    const Instant before = std::exchange(looked_at, BootClock::now());
+    const Airing airing = status().airing;
+    if (const RangeSet fresh = airing.sent.without(sent); !fresh.empty()) {
+      EXPECT_GT(schedule.air_time(fresh.ranges().front().begin), before - run_start);
+      sent.add(fresh);
+    }
+    const double counted = count("tower_slots_aired_total") + count("tower_slots_late_total") +
+                           count("tower_slots_unplanned_total");
+    return airing.hindrance.starts_with("cannot plan as fast") && host_got_all() && keeps_up() &&
+           counted == static_cast<double>(airing.next_slot);
+  }));
   nodes.erase("tower-1");
 }
 
@@ -558,8 +593,8 @@ TEST_F(Towers, TakeTheTimeOfTheirOwnRunAloneAndFromNoCollector) {
   start("tower-1");
   wait_until_ready();
   TestNode collector(cluster, "collector-1");
-  Timekeeper wrong_role(collector.network, cluster.layout(), settings.id);
-  Timekeeper wrong_run(operator_network, cluster.layout(), 1);
+  Timekeeper wrong_role(cluster.loop, collector.network, cluster.layout(), settings.id);
+  Timekeeper wrong_run(cluster.loop, operator_network, cluster.layout(), 1);
   wrong_role.start_at(BootClock::now());
   wrong_run.start_at(BootClock::now());
   ASSERT_TRUE(wait([&] { return count("feed_links_refused_total") >= 3; }));

@@ -6,9 +6,11 @@
 #include <cmath>
 #include <numeric>
 #include <optional>
+#include <set>
 
 #include "support/each_kernel.h"
 #include "support/made_up_segment.h"
+#include "support/row_of.h"
 
 namespace layercast {
 
@@ -291,19 +293,28 @@ TEST(Phone, OnlyALargeCrowdPlaysInBatches) {
 }
 
 TEST(Phone, ABatchHoldsOnlyAStripOfAHugeLayer) {
-  const auto heap_bytes = [] { return mallinfo2().uordblks + mallinfo2().hblkhd; };
   constexpr std::uint32_t kSources = 512;
   constexpr std::uint32_t kPacketBytes = 16'000;
-  constexpr std::size_t kLayerBytes = std::size_t{kSources} * kPacketBytes;
-  Stage stage({{kLayerBytes, 4 * kSources, {.weight = 4, .globals = 64}}}, kPacketBytes);
-  stage.lose(0, 2 * kSources);  // So each phone has to recover most of it.
-  Phones& phones = stage.tune();
-  std::vector<std::uint32_t> batch(Phones::batch_size(10'000));
-  std::iota(batch.begin(), batch.end(), 0);
+  constexpr double kLayerBytes = kSources * kPacketBytes;
+  const auto heap_growth = [](std::uint32_t packet_bytes) {
+    const auto heap_bytes = [] {
+      return static_cast<double>(mallinfo2().uordblks + mallinfo2().hblkhd);
+    };
+    Stage stage({{kSources * packet_bytes, 4 * kSources, {.weight = 4, .globals = 64}}},
+                packet_bytes);
+    stage.lose(0, 2 * kSources);  // So each phone has to recover most of it.
+    Phones& phones = stage.tune();
+    std::vector<std::uint32_t> batch(Phones::batch_size(10'000));
+    std::iota(batch.begin(), batch.end(), 0);
 
-  const std::size_t before = heap_bytes();
-  EXPECT_THAT(phones.play(batch), testing::Each(Outcome{1, Cause::kNone}));
-  EXPECT_LT(heap_bytes(), before + kLayerBytes);
+    const double before = heap_bytes();
+    EXPECT_THAT(phones.play(batch), testing::Each(Outcome{1, Cause::kNone}));
+    return heap_bytes() - before;
+  };
+  const double growth = heap_growth(kPacketBytes);
+  EXPECT_LT(growth, 0.75 * kLayerBytes);
+  // That is the phones' programs, which are as long for packets of a single strip.
+  EXPECT_LT(growth - heap_growth(kStripBytes), kLayerBytes / 32);
 }
 
 TEST(Phone, NeverReportsALayerFromMemoryThatWasOverwritten) {
@@ -426,6 +437,62 @@ TEST(Phone, TellsTheLastSlotThatItNeeded) {
   EXPECT_EQ(needed_slot({.weight = 2, .globals = 8}), 11);
 }
 
+// By plain peeling, one heard packet after another: the slot with which all source packets are
+// known.
+std::optional<std::uint32_t> slot_that_peels(const Stage& stage, const Reception& reception) {
+  const LayerAllocation& layer = stage.segment.plan.allocation.layers[0];
+  std::vector<Bytes> rows;
+  std::set<std::uint32_t> known;
+  for (std::uint32_t slot = 0; slot < layer.packets; ++slot) {
+    const PacketHeader header = parse_header(stage.sent(slot)).value();
+    if (!reception.hears(slot) || header.role.kind == PacketKind::kGlobal) continue;
+    rows.push_back(row_of(header.repair, header.role, layer.source_packets));
+    for (std::uint32_t pass = 0; pass < layer.source_packets; ++pass) {
+      for (const Bytes& row : rows) {
+        std::vector<std::uint32_t> unknown;
+        for (std::uint32_t column = 0; column < row.size(); ++column) {
+          if (row[column] != 0 && !known.contains(column)) unknown.push_back(column);
+        }
+        if (unknown.size() == 1) known.insert(unknown.front());
+      }
+    }
+    if (known.size() == layer.source_packets) return slot;
+  }
+  return std::nullopt;
+}
+
+TEST(Phone, NeedsXorRowsUpToTheFirstWithWhichItCanPeelAndWaitsForNoLaterOne) {
+  constexpr std::uint32_t kSlots = 40;
+  Random random(Stream::kLosses, {});
+  for (const LayerCode code :
+       {LayerCode{.weight = 3}, {.weight = 4, .globals = 6}, {.copies = 2, .weight = 3}}) {
+    Stage stage({{1200, kSlots, code}});
+    std::uint32_t last_source = 0;
+    for (std::uint32_t slot = 0; slot < kSlots; ++slot) {
+      if (parse_header(stage.sent(slot))->role.kind == PacketKind::kSource) last_source = slot;
+    }
+    int checked = 0;
+    for (int phone = 0; phone < 300; ++phone) {
+      Reception reception = random_reception(kSlots, 0.5, random);
+      reception.flips.clear();
+      const std::optional<std::uint32_t> needed = slot_that_peels(stage, reception);
+      if (needed <= last_source) continue;
+      ++checked;
+      const auto attempt_with = [&](std::uint32_t slots) {
+        stage.lose(0, slots, SlotState::kPacket);
+        stage.lose(slots, kSlots - slots, SlotState::kMissing);
+        Attempt attempt{&reception};
+        stage.tune().play({&attempt, 1}, Patience::kWait);
+        return attempt;
+      };
+      ASSERT_EQ(attempt_with(kSlots).needed_slot, *needed) << phone;
+      ASSERT_EQ(attempt_with(*needed + 1).outcome.layer, 1) << phone;
+      ASSERT_EQ(attempt_with(*needed).outcome, (Outcome{0, Cause::kFeed})) << phone;
+    }
+    EXPECT_GT(checked, 30);
+  }
+}
+
 TEST(Phone, WaitsForAMissingSlotEvenIfItWillNotHearIt) {
   const auto outcome = [](const LayerCode& code, std::uint32_t first_missing) {
     Stage stage({{400, 12, code}, {100, 4}});
@@ -435,8 +502,8 @@ TEST(Phone, WaitsForAMissingSlotEvenIfItWillNotHearIt) {
     stage.tune().play({&attempt, 1}, Patience::kWait);
     return attempt.outcome;
   };
-  EXPECT_EQ(outcome({.weight = 2}, 6), (Outcome{0, Cause::kFeed}));
-  EXPECT_EQ(outcome({.weight = 2}, 11), (Outcome{1, Cause::kFeed}));
+  EXPECT_EQ(outcome({.weight = 2}, 7), (Outcome{0, Cause::kFeed}));
+  EXPECT_EQ(outcome({.weight = 2}, 8), (Outcome{1, Cause::kFeed}));
   // Dense rows wait for the layer's end, but not for the block's.
   EXPECT_EQ(outcome({.weight = 2, .globals = 8}, 11), (Outcome{0, Cause::kFeed}));
   EXPECT_EQ(outcome({.weight = 2, .globals = 8}, 12), (Outcome{1, Cause::kFeed}));

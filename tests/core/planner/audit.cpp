@@ -256,22 +256,20 @@ void check_peak_budget(Scenario scenario, const Assessment& assessment, Faults& 
   }
 }
 
-// While the risk is too high, more slots go to lowering it, which comes before the bitrate.
+// While the risk is too high, more slots go to lowering it, which comes before the bitrate. So does
+// a stricter guard of the peaks, but in these scenarios that stays within the tolerance.
 void check_larger_budgets(Scenario scenario, Assessment before, Faults& faults) {
   // What a shorter spread and faster codes may each give up.
   constexpr double kTolerance = 0.005;
   const std::uint32_t smallest = scenario.budget;
   for (const double times : {1.0, 1.03, 1.15, 1.6}) {
-    const std::uint32_t budget_before = scenario.budget;
     scenario.budget = std::max<std::uint32_t>(times * smallest, scenario.budget + 1);
     const Assessment assessment = assess(Planner(scenario));
     if (!assessment.feasible) {
       faults.push_back(fmt::format("{} slots are refused, above {}", scenario.budget, smallest));
       continue;
     }
-    // So do shedding less and guarding more strictly, up to the peak budget.
-    const bool is_safer = (before.risk > kAcceptedRisk && assessment.risk < 0.9 * before.risk) ||
-                          budget_before < before.peak_budget.value_or(~0U);
+    const bool is_safer = before.risk > kAcceptedRisk && assessment.risk < 0.9 * before.risk;
     if (assessment.mean_kbps < (1 - kTolerance) * before.mean_kbps && !is_safer) {
       faults.push_back(fmt::format("the bitrate falls from {} to {} at {} slots, above {}",
                                    before.mean_kbps, assessment.mean_kbps, scenario.budget,
@@ -279,6 +277,18 @@ void check_larger_budgets(Scenario scenario, Assessment before, Faults& faults) 
     }
     before = assessment;
   }
+}
+
+// From the scenario's budget up, which is its smallest.
+void check_accepted_budgets(const Scenario& scenario, Faults& faults) {
+  const Planner planner(scenario);
+  const Assessment assessment = assess(planner);
+  if (!assessment.feasible || assessment.min_budget != scenario.budget)
+    return faults.push_back("the smallest budget is refused");
+  check_decoders(planner, assessment, faults);
+  check_bitrate(planner, assessment, faults);
+  check_peak_budget(scenario, assessment, faults);
+  check_larger_budgets(scenario, assessment, faults);
 }
 
 void check_remedies(const Scenario& scenario, Faults& faults) {
@@ -313,22 +323,14 @@ void check_remedies(const Scenario& scenario, Faults& faults) {
 
 }  // namespace
 
-std::vector<std::string> audit(Scenario scenario) {
+std::vector<std::string> audit(Scenario scenario, AuditedBudgets budgets) {
   const std::optional<std::uint32_t> smallest = min_budget(scenario);
   if (!smallest) return {"no budget is enough"};
-  scenario.budget = *smallest;
-  const Planner planner(scenario);
-  const Assessment assessment = assess(planner);
-  if (!assessment.feasible || assessment.min_budget != smallest)
-    return {"the smallest budget is refused"};
-
   Faults faults;
-  check_decoders(planner, assessment, faults);
-  check_bitrate(planner, assessment, faults);
-  check_peak_budget(scenario, assessment, faults);
-  check_larger_budgets(scenario, assessment, faults);
+  scenario.budget = *smallest;
+  if (budgets != AuditedBudgets::kRefused) check_accepted_budgets(scenario, faults);
   scenario.budget = std::min<std::uint32_t>(*smallest - 1, 0.9 * *smallest);
-  if (scenario.budget > 0) check_remedies(scenario, faults);
+  if (budgets != AuditedBudgets::kAccepted && scenario.budget > 0) check_remedies(scenario, faults);
   return faults;
 }
 

@@ -9,8 +9,11 @@
 
 namespace layercast {
 
+// A slow scenario's two halves can be audited side by side.
+enum class AuditedBudgets { kAll, kAccepted, kRefused };
+
 // What is wrong at its smallest budget and around it. Nothing if all is well.
-std::vector<std::string> audit(Scenario scenario);
+std::vector<std::string> audit(Scenario scenario, AuditedBudgets budgets = AuditedBudgets::kAll);
 
 // Only its predictions and bounds at the smallest budget, if any is enough.
 std::vector<std::string> audit_bounds(Scenario scenario);

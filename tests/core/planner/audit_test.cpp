@@ -15,18 +15,39 @@ TEST_P(Motley, ScenarioKeepsAllThatThePlannerClaims) {
 }
 
 // `planner_survey --audit` takes many more.
-INSTANTIATE_TEST_SUITE_P(Audit, Motley, ::testing::Range<std::uint64_t>(0, 12));
+INSTANTIATE_TEST_SUITE_P(Audit, Motley, ::testing::Values(0, 1, 2, 3, 5, 6, 7, 8, 9, 10, 11));
 
-// The seeds whose sizes vary.
+Scenario without_shedding(Scenario scenario) {
+  scenario.shed_peaks = false;
+  return scenario;
+}
+
+// The sizes of seeds 2 and 4 vary.
 class MotleyWithoutShedding : public ::testing::TestWithParam<std::uint64_t> {};
 
 TEST_P(MotleyWithoutShedding, ScenarioKeepsAllThatThePlannerClaims) {
-  Scenario scenario = motley_scenario(GetParam());
-  scenario.shed_peaks = false;
-  EXPECT_THAT(audit(scenario), ::testing::IsEmpty());
+  EXPECT_THAT(audit(without_shedding(motley_scenario(GetParam()))), ::testing::IsEmpty());
 }
 
-INSTANTIATE_TEST_SUITE_P(Audit, MotleyWithoutShedding, ::testing::Values(2, 4));
+INSTANTIATE_TEST_SUITE_P(Audit, MotleyWithoutShedding, ::testing::Values(2));
+
+// Seed 4 takes minutes, so each half of its audit is a case. The parameter is `shed_peaks`.
+class SlowMotley : public ::testing::TestWithParam<bool> {
+ protected:
+  static Scenario scenario() {
+    return GetParam() ? motley_scenario(4) : without_shedding(motley_scenario(4));
+  }
+};
+
+TEST_P(SlowMotley, ScenarioKeepsAllThatThePlannerClaims) {
+  EXPECT_THAT(audit(scenario(), AuditedBudgets::kAccepted), ::testing::IsEmpty());
+}
+
+TEST_P(SlowMotley, EveryRemedyForARefusalFits) {
+  EXPECT_THAT(audit(scenario(), AuditedBudgets::kRefused), ::testing::IsEmpty());
+}
+
+INSTANTIATE_TEST_SUITE_P(Audit, SlowMotley, ::testing::Bool());
 
 class Peaky : public ::testing::TestWithParam<std::uint64_t> {};
 
@@ -36,13 +57,10 @@ TEST_P(Peaky, MatchKeepsAllThatThePlannerClaims) {
 
 INSTANTIATE_TEST_SUITE_P(Audit, Peaky, ::testing::Range<std::uint64_t>(0, 6));
 
-// No fall of the bitrate is then put down to shedding less.
 class EachSegment : public ::testing::TestWithParam<std::uint64_t> {};
 
 TEST_P(EachSegment, KeepsAllThatThePlannerClaimsWithoutShedding) {
-  Scenario scenario = peaky_scenario(GetParam());
-  scenario.shed_peaks = false;
-  EXPECT_THAT(audit(scenario), ::testing::IsEmpty());
+  EXPECT_THAT(audit(without_shedding(peaky_scenario(GetParam()))), ::testing::IsEmpty());
 }
 
 INSTANTIATE_TEST_SUITE_P(Audit, EachSegment, ::testing::Range<std::uint64_t>(2, 6));

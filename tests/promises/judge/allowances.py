@@ -76,6 +76,11 @@ def _is_covered(span: Span) -> bool:
     return span[1] - span[0] <= COVERED_S
 
 
+def _keeping_reports_back(kill: Fault) -> frozenset[Kind]:
+    """The faults of its node that can leave reports, made or owed, for this kill to take."""
+    return HELD_UP | {Kind.FULL, Kind.STARVE} | (CUTS if kill.kind in DISK_LOSSES else set())
+
+
 def _beyond_the_lead(spans: list[Span]) -> list[Span]:
     """One that begins before the last is mended finds less than the whole lead, so they are one."""
     joined: list[Span] = []
@@ -247,16 +252,59 @@ class Allowances:
                 due = self._timeline.segment_at(self._timeline.turn(segment)[1] + WITNESS_S)
                 unproven = self._unproven(index_of(kill.node), segment, due)
                 self._grant(kill, range(segment, segment + 1), unproven)
+            if not kill.spares_the_node and self._may_have_been_unfed(kill, stopped, segment):
+                self._grant(kill, range(segment, segment + 1), UNPROVEN)
+            if not kill.spares_the_node and self._may_have_run_unseen(kill, segment):
+                self._grant(kill, range(segment, segment + 1), UNPROVEN)
             throughout = self._timeline.air_time(segment), self._timeline.deadline(segment)
             if not kill.spares_the_node and self._timeline.lasted(kill, throughout):
                 self._grant(kill, range(segment, segment + 1), Excuse.DEAD)
         lost_disk = kill.kind in DISK_LOSSES
-        since = self._hindered_since(kill, HELD_UP | {Kind.FULL} | (CUTS if lost_disk else set()))
+        since = self._hindered_since(kill, _keeping_reports_back(kill))
         if lost_disk or since < kill.start:
             if not lost_disk and self._links.surely_reported(kill.node, (since, kill.start)):
                 since = max(since, kill.start - BYPASS_S)
             first = min(first, self._first_unsealed(kill, since))
             self._grant(kill, range(first, beyond), Excuse.UNREPORTED)
+
+    def _may_have_been_unfed(self, kill: Fault, stopped: float, segment: int) -> bool:
+        """Whether the feed may have lost the block anyway, just before the kill or after it."""
+        timeline = self._timeline
+        last_seen = stopped + timeline.settings.segment_s + BYPASS_S + timeline.slack_s
+        if last_seen < timeline.air_time(segment) and timeline.block_end(segment) < kill.end:
+            return False
+        if not self.off_air.isdisjoint(range(self._first_unsealed(kill, stopped), segment)):
+            return True
+        own = (f for f in timeline.faults if f.node == kill.node and not f.spares_the_node)
+        held_up = [
+            f.span for f in own if f.kind in (Kind.PAUSE, Kind.STARVE) and f.end < kill.start
+        ]
+        passage = timeline.passage(segment)
+        # Only a disk that keeps its writes says which blocks the host had.
+        due = timeline.last_passage(segment)[0] if kill.kind is Kind.KILL else passage[1]
+        return any(
+            end - start > LEAD_S / 2 - JOINING_S
+            and start < due + JOINING_S
+            and overlap((start, end + MENDING_S), passage)
+            and overlap((start, end + MENDING_S), (stopped, kill.end + LEAD_S))
+            for start, end in self._links.unfed[index_of(kill.node)] + held_up
+        )
+
+    def _may_have_run_unseen(self, kill: Fault, segment: int) -> bool:
+        """Whether its batches were reaching no collector, and a parent died that knew of them."""
+        timeline = self._timeline
+        for other in timeline.faults_of("tower") + timeline.faults_of("host"):
+            if other.node == kill.node or other.kind not in KILLS or other.spares_the_node:
+                continue
+            # From then on it may have failed to record how the trouble ended.
+            stopped = self._hindered_since(other, _keeping_reports_back(other) | {Kind.PAUSE})
+            if (
+                timeline.air_time(segment) < other.start + LEAD_S + timeline.slack_s
+                and stopped < kill.start + MENDING_S + BYPASS_S
+                and self._links.may_have_warned(kill, other, stopped)
+            ):
+                return True
+        return False
 
     def _up_again(self, kill: Fault) -> int:
         """A host that cannot find the feed is no longer down soon after it starts."""
@@ -278,7 +326,17 @@ class Allowances:
             if (other.node == kill.node and other.kind in kinds)
             or (other.role == "collector" and Kind.CUT in kinds and other.kind not in HARMLESS)
         ]
-        return min([kill.start, *(f.start for f in hindrances if f.end + 1 > kill.start)])
+        recent = (f for f in hindrances if f.end + 1 > kill.start)
+        # Starved receivers do not hold up the host, which owes only what it has yet to seal.
+        return min(
+            [kill.start]
+            + [
+                max(f.start, kill.start - SEALING_S)
+                if f.kind is Kind.STARVE and f.spares_the_node
+                else f.start
+                for f in recent
+            ]
+        )
 
     def _of_pause(self, pause: Fault, segment: int) -> Excuse:
         timeline, excuse = self._timeline, Excuse(0)
@@ -324,12 +382,32 @@ class Allowances:
         near = (cut for cut in self._links.unheard[host] if overlap(cut, span))
         if any(end - start < LEAD_S + 2 * timeline.slack_s for start, end in near):
             return UNPROVEN
+        if self._may_be_partly_away(host, segment):
+            return UNPROVEN
         witnessed = host not in self._fed_hosts(segment) and any(
             all(other in self._fed_hosts(each) for each in segments)
             and self._links.surely_speaks(f"host-{other + 1}", f"host-{host + 1}", span)
             for other in self._fed_hosts(segment)
         )
         return Excuse.UNPROMISED if witnessed else UNPROVEN
+
+    def _may_be_partly_away(self, host: int, segment: int) -> bool:
+        """Whether another fault may share with the host's cut in the loss of this segment."""
+        links, passage = self._links, self._timeline.passage(segment)
+        cuts = [cut for cut in links.unheard[host] if overlap(cut, passage)]
+        own = (f for f in self._timeline.faults_of("host") if index_of(f.node) == host)
+        starved = (f.span for f in own if f.kind is Kind.STARVE and not f.spares_the_node)
+        near = (span for span in starved if overlap(widened(span, MENDING_S), passage))
+        if any(overlap(span, cut) for span in near for cut in cuts):
+            return True
+        # The feed was dry before the cut began.
+        dry = links.unfed[host] + links.towers_silent
+        befores = [(passage[0], start - STAGGER_S) for start, _ in cuts]
+        if any(a < b and overlap(span, (a, b)) for span in dry for a, b in befores):
+            return True
+        # A rack's only witnesses had the slots late.
+        in_rack = any(not any(overlap(cut, span) for span in links.alone[host]) for cut in cuts)
+        return in_rack and any(overlap(span, passage) for span in links.towers_silent)
 
     def _surely_unfed(self, host: int, segment: int) -> bool:
         last = self._timeline.last_passage(segment)

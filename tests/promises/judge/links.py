@@ -10,7 +10,7 @@ from collections import defaultdict
 import numpy as np
 from numpy.typing import NDArray
 
-from promises.faults import CUTS, HARMLESS, KILLS, Fault, Kind, Span, role_of
+from promises.faults import CUTS, HARMLESS, KILLS, Fault, Kind, Span, index_of, role_of
 from promises.judge.export import Mask
 from promises.judge.timeline import Timeline, overlap, widened
 
@@ -19,8 +19,12 @@ STORES = ("store-1", "store-2", "store-3")
 COLLECTORS = ("collector-1", "collector-2", "collector-3")
 # The hosts that read from the towers themselves, and so need no relay.
 FIRST_TIER = 8
+# A host may take any of this many as a spare relay, and any with a lower number than its own.
+SPARE_RELAYS = 16
 # Nodes and links that a fault struck this recently may still be mending.
 MENDING_S = 3.0
+# A host warns its parents for this long after a collector has taken its late batches.
+WARNING_S = 3.0
 
 # For each pair of nodes, whether something holds from the first to the second.
 Pairs = NDArray[np.bool_]
@@ -101,6 +105,47 @@ class Links:
             )
             for collector in COLLECTORS
         )
+
+    def may_have_warned(self, kill: Fault, other: Fault, stopped: float) -> bool:
+        """Whether the node that `other` kills can hold the host's word that no collector hears it.
+
+        `stopped` is the earliest time after which that node may have recorded nothing.
+        A silence too brief for any log sends a host to spare relays, so each of those counts.
+        """
+        host, parent = kill.node, other.node
+        if other.role == "host" and index_of(parent) >= max(index_of(host), SPARE_RELAYS):
+            return False
+        faults, slack_s = self._timeline.faults, self._timeline.slack_s
+        last_word = min(kill.start, stopped), min(kill.start, other.start)
+        for start, end in self._warnings(host):
+            if not overlap((start, end), widened(last_word, slack_s)):
+                continue
+            # No warning comes in the first second, which leaves room for the log's slack.
+            lasting = [f for f in faults if f.start <= start and other.start + slack_s <= f.end]
+            if self._passes(lasting)[self._named(host), self._named(parent)].all():
+                return True
+        return False
+
+    def _warnings(self, host: str) -> list[Span]:
+        """From when faults keep its batches from all collectors at once, until it stops warning."""
+
+        def hinders(fault: Fault, collector: str) -> bool:
+            if fault.kind not in CUTS:
+                return fault.node == collector and fault.kind not in HARMLESS
+            far = {collector: host, host: collector}.get(fault.node)
+            return far is not None and fault.cuts_from(far)
+
+        hindered = [
+            [(f.start, f.end + MENDING_S) for f in self._timeline.faults if hinders(f, collector)]
+            for collector in COLLECTORS
+        ]
+        warnings: list[Span] = []
+        edges = sorted({edge for spans in hindered for span in spans for edge in span})
+        for start, end in itertools.pairwise(edges):
+            if all(any(a <= start < b for a, b in spans) for spans in hindered):
+                goes_on = warnings and start <= warnings[-1][1]
+                warnings.append((warnings.pop()[0] if goes_on else start, end + WARNING_S))
+        return warnings
 
     def _undisturbed(self, one: str, other: str, span: Span) -> bool:
         def disturbs(fault: Fault) -> bool:

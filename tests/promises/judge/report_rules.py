@@ -81,7 +81,11 @@ def check_reports(history: History, timeline: Timeline, findings: Findings) -> R
         if held.after_the_run:
             final[held.node] = reports
     acknowledged = acknowledged.without(_destroyed(history, timeline))
-    if len(final) == COLLECTORS and (thin := acknowledged.without(on_two_disks([*final.values()]))):
+    # A host may report a mark even after the collectors were asked.
+    asked = min((held.at for held in history.of(Held) if held.after_the_run), default=0.0)
+    before = [_reports((a for a in each if a.at < asked), segments) for each in answers.values()]
+    due = acknowledged.without(acknowledged.without(on_two_disks(before)))
+    if len(final) == COLLECTORS and (thin := due.without(on_two_disks([*final.values()]))):
         findings.violate(Rule.DURABLE, f"not on two disks at the end: {thin.example()}", len(thin))
     return acknowledged
 

@@ -57,6 +57,8 @@ class Timeline:
         slot_s = settings.segment_s / settings.budget
         turns = 1 + math.ceil(settings.spread_s / settings.segment_s)
         from_the_end = self.block_end(segment) - (settings.budget - slot + 1) * turns * slot_s
+        # Other blocks have their edges to themselves.
+        from_the_end -= max(2 * turns - 3, 0) * settings.edge_s
         return max(self.air_time(segment) + slot * slot_s, from_the_end)
 
     def deadline(self, segment: int) -> float:

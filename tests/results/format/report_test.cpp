@@ -57,10 +57,11 @@ TEST(Report, AnIncarnationComesBackWithOrWithoutItsPredecessor) {
   EXPECT_EQ(seal(incarnation).key, (ReportKey{5, 1, 9, kIncarnationRecord}));
   EXPECT_EQ(std::get<Incarnation>(unseal(seal(incarnation))), incarnation);
 
-  incarnation.previous = {.id = 8, .next_segment = 0, .death = Death::kInDoubt};
+  incarnation.previous = {.id = 8, .next_segment = 0, .death = Death::kInDoubt, .fed = {2, 4}};
   incarnation.run_segments = 90;
   incarnation.leeway = 2;
-  incarnation.unsaved = {7, {1, 2}};
+  incarnation.serial = 77;
+  incarnation.unsaved = {7, {1, 2}, 4, 0};
   incarnation.mark = {3, {4, 6}};
   EXPECT_EQ(std::get<Incarnation>(unseal(seal(incarnation))), incarnation);
 }

@@ -119,6 +119,48 @@ TEST_F(GapsTest, AMarkVoidsTheGapUnlessItsOwnProcessEndsIt) {
   EXPECT_EQ(gaps().unreported, RangeSet({3, 15}));
 }
 
+TEST_F(GapsTest, AFeedThatHadFailedTakesTheBlocksUpToTheDeathOutOfTheGap) {
+  ran(1, {0, 5});
+  ran(2, {15, 20}, {{1, 5}});
+  const auto mark = [&](IncarnationId of, std::uint32_t number, Range segments) {
+    const Incarnation record{.id = 9, .mark = {{.of = of, .feed_failure = {{number, segments}}}}};
+    records.push_back(std::get<Incarnation>(unseal(seal(record))));
+  };
+  mark(1, 1, {2, 20});
+  EXPECT_EQ(gaps().unfed, RangeSet({5, 8}));
+  EXPECT_EQ(gaps().down, RangeSet({8, 15}));
+  mark(1, 1, {2, 6});
+  EXPECT_EQ(gaps().unfed, RangeSet({5, 6}));
+  mark(1, 2, {6, 20});
+  mark(2, 0, {14, 15});
+  EXPECT_EQ(gaps().down, RangeSet({8, 14}));
+  records[1].previous->fed = {14, 15};
+  EXPECT_EQ(gaps().down, RangeSet({8, 15}));
+}
+
+TEST_F(GapsTest, AParentThatDiedWhileItWatchedLeavesADoubtAsFarAsItLived) {
+  ran(1, {0, 3});
+  ran(2, {15, 20}, {{1, 3}});
+  holdings[{1, 7}].add({0, 8});
+  records.push_back({.host = 1, .id = 7, .leeway = 2});
+  records.push_back({.host = 1, .id = 8, .unsaved = {{0, {2, 4}, 99, 7}}});
+  EXPECT_EQ(gaps().unreported, RangeSet({3, 4}));
+  EXPECT_EQ(gaps().unwatched, RangeSet({4, 10}));
+  EXPECT_EQ(gaps().down, RangeSet({10, 15}));
+
+  records.push_back({.host = 1, .id = 9, .unsaved = {{0, {2, 6}, 99}}});
+  EXPECT_EQ(gaps().unreported, RangeSet({3, 6}));
+  EXPECT_EQ(gaps().down, RangeSet({6, 15}));
+}
+
+TEST_F(GapsTest, NoGapIsProvenWhereAllCollectorsHaveLostTheirReports) {
+  ran(1, {0, 3});
+  ran(2, {15, 20}, {{1, 3}});
+  records.push_back({.host = kFirstTowerWriter, .id = 9, .unsaved = {{kEveryHost, {0, 12}}}});
+  EXPECT_EQ(gaps().unwatched, RangeSet({3, 12}));
+  EXPECT_EQ(gaps().down, RangeSet({12, 15}));
+}
+
 TEST_F(GapsTest, WhatAParentMarkedAsUnsavedIsNoGap) {
   ran(1, {0, 3});
   ran(2, {15, 20}, {{1, 3}});

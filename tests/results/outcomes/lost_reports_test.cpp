@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "results/outcomes/outcome_reader.h"
+#include "results/storage/damaged_files.h"
 #include "support/stored_run.h"
 
 namespace layercast {
@@ -59,6 +60,19 @@ TEST_F(LostReports, SoDoesOneThatIsListedAndGone) {
   change("DELETE FROM reports" + of_tower);
   EXPECT_THAT(reported(), ElementsAre(true, false));
   EXPECT_THAT(damage.unreadable_stores, Not(IsEmpty()));
+}
+
+TEST_F(LostReports, ASalvageThatWasCutShortDoesNotHideTheDamage) {
+  change("UPDATE writers SET segments = x'ff' WHERE host > 1");
+  change("DELETE FROM reports" + of_tower);
+  EXPECT_THAT(reported(), ElementsAre(true, false));
+
+  set_aside(run.directory().outcomes_file());
+  run.store(std::vector<Report>{});
+  EXPECT_THAT(reported(), ElementsAre(true, false));
+
+  run.store(reports, "collector-1");
+  EXPECT_THAT(reported(), ElementsAre(true, true));
 }
 
 TEST_F(LostReports, AnotherIncarnationsBatchDoesNotStandInForALostOne) {

@@ -133,6 +133,15 @@ TEST_F(MissingSlots, AreInDoubtIfARecordIsLackingOrItsTowerHeardNobody) {
   EXPECT_EQ(while_down({}).doubt, Doubt::kNoTower);
 }
 
+TEST_F(MissingSlots, UnlessAHostHadThemAllBeforeItDied) {
+  record.slots = {};
+  complete = false;
+  TowersWord towers = word();
+  EXPECT_EQ(attribute_missing_slots({}, towers, 10).doubt, Doubt::kNoTower);
+  towers.reached_a_host = true;
+  EXPECT_EQ(attribute_missing_slots({}, towers, 10).outcome, kWhileDown);
+}
+
 TEST_F(MissingSlots, OrIfAHostThatListenedLackedThemToo) {
   theirs.missing_slots = RangeSet({9, 10});
   ours.excuse = Excuse::kPause;
@@ -165,7 +174,28 @@ TEST_F(MissingSlots, AreNoClaimIfTheHostsHeardEachOtherAndNoneHadThemInGoodTime)
   ours.excuse = Excuse::kCutWithRelays;
   EXPECT_THAT(attributed({ours}), Each(kUnfed));
   theirs.lagged = true;
+  theirs.excuse = Excuse::kCutWithRelays;
   EXPECT_THAT(attributed({ours, theirs}), Each(kUnfed));
+}
+
+TEST_F(MissingSlots, AndAreInDoubtIfAHostThatClaimsNoCutHadThemLateOrWasPaused) {
+  ours.excuse = Excuse::kCutWithRelays;
+  theirs.lagged = true;
+  EXPECT_EQ(weighed({ours, theirs}).doubt, Doubt::kRackOrUplink);
+  theirs.missing_slots = ours.missing_slots;
+  EXPECT_THAT(attributed({ours, theirs}), Each(kUnfed));
+  theirs.excuse = Excuse::kPause;
+  EXPECT_THAT(attributed({ours, theirs}), Each(kInDoubt));
+}
+
+TEST_F(MissingSlots, AreInDoubtOnAHostThatWasPartlyAwayUnlessTheyWereNotToBeHad) {
+  ours.partly_away = true;
+  EXPECT_THAT(attributed({ours, theirs}), Each(kInDoubt));
+  EXPECT_EQ(weighed({ours}).doubt, Doubt::kPartlyAway);
+  theirs.missing_slots = RangeSet({9, 10});
+  EXPECT_THAT(attributed({ours, theirs}), Each(kUnfed));
+  record.slots = RangeSet({0, 9});
+  EXPECT_THAT(attributed({ours}), Each(kOffAir));
 }
 
 TEST_F(MissingSlots, NeedOnlyHaveComeTooLate) {

@@ -59,11 +59,32 @@ TEST_F(ReportStoreTest, ErasingOneRunLeavesTheOther) {
   store->add(std::vector{report(0, 0), other});
   EXPECT_THAT(store->runs(), ElementsAre(kRun, 7));
 
-  store->erase(kRun);
+  while (!store->erase_some(kRun)) continue;
   store.emplace(file, ReportStore::Access::kReadWrite);
   EXPECT_THAT(store->runs(), ElementsAre(7));
   EXPECT_THAT(store->holdings(kRun), IsEmpty());
   EXPECT_THAT(store->of_segment(7, 0), ElementsAre(other));
+}
+
+TEST_F(ReportStoreTest, ALargeRunGoesInSmallPiecesThatLeaveTheListsTrue) {
+  constexpr std::uint32_t kHosts = 7;
+  constexpr std::uint32_t kSegments = 400;
+  std::vector<Report> reports;
+  for (std::uint32_t number = 0; number < kHosts * kSegments; ++number) {
+    reports.push_back(report(number % kHosts, number / kHosts, std::string(900, 'b')));
+  }
+  store->add(reports);
+  store.emplace(file, ReportStore::Access::kReadWrite);
+
+  ASSERT_FALSE(store->erase_some(kRun));
+  const Holdings held = store->holdings(kRun);
+  for (const Report& one : reports) {
+    ASSERT_EQ(store->find(one.key).has_value(),
+              held.at({one.key.host, kFirst}).contains(one.key.segment));
+  }
+  while (!store->erase_some(kRun)) continue;
+  EXPECT_THAT(store->runs(), IsEmpty());
+  EXPECT_LT(file_size(Path(file.string() + "-wal")), file_size(file) / 8);
 }
 
 TEST_F(ReportStoreTest, AFailedWriteStoresNothing) {

@@ -22,7 +22,7 @@ double variance_of(const Scenario& scenario, LayerCode code = {}) {
   RareMisses rare(scenario);
   rare.add({.allocation = {{{.source_packets = 10, .packets = 16, .code = code}},
                            std::vector<std::uint8_t>(16, 1)}});
-  return rare.variance(0);
+  return rare.unmet(0).variance;
 }
 
 constexpr LayerCode kPlainBinary{.field = Field::kBinary, .copies = 0};
@@ -38,6 +38,32 @@ TEST(RareMisses, TheDefaultCodeHasHardlyAny) {
   EXPECT_LT(variance_of(scenario_with(IndependentLoss{{0.1, 0.1}})), 1e-3);
 }
 
+TEST(RareMisses, ASeatCountsInEverySegment) {
+  Scenario scenario = scenario_with(IndependentLoss{{0, 0.6}});
+  scenario.budget = 1;
+  RareMisses rare(scenario);
+  rare.add({.allocation = {{{.source_packets = 1, .packets = 1}}, {1}}});
+  // One packet fails as often as it is lost, which is even over the range.
+  EXPECT_NEAR(rare.unmet(0).variance, 9 * 0.6 * 0.6 / 12, 0.03);
+}
+
+TEST(RareMisses, APeakCostsWhatAPlanMayLetItAndNothingWhereTheLargestFits) {
+  const auto peak_of = [](const Scenario& scenario) {
+    RareMisses rare(scenario);
+    rare.add({.allocation = {{{.source_packets = 10, .packets = 16}},
+                             std::vector<std::uint8_t>(16, 1)}});
+    return rare.unmet(0).clump;
+  };
+  Scenario scenario = scenario_with(IndependentLoss{});
+  scenario.segments = 1000;
+  scenario.video.variation = 0.9;
+  EXPECT_NEAR(peak_of(scenario), 1 - scenario.plan_for, 1e-9);
+  scenario.shed_peaks = true;
+  EXPECT_EQ(peak_of(scenario), 1);
+  scenario.video.variation = 0.1;
+  EXPECT_LT(peak_of(scenario), 1e-6);
+}
+
 TEST(RareMisses, ABadDrawFailsThePhonesThatLoseTheSamePackets) {
   Scenario scenario = scenario_with(SlotBursts{{0.5, 0.5}, 1});
   scenario.budget = 20;
@@ -45,7 +71,7 @@ TEST(RareMisses, ABadDrawFailsThePhonesThatLoseTheSamePackets) {
   rare.add(
       {.allocation = {{{.source_packets = 10, .packets = 20}}, std::vector<std::uint8_t>(20, 1)}});
   // Half of all pairs hear the same ten packets, whose rows are singular once in 255 times.
-  EXPECT_NEAR(rare.variance(0), 99 * 0.5 / 255, 0.02);
+  EXPECT_NEAR(rare.unmet(0).variance, 99 * 0.5 / 255, 0.02);
 }
 
 TEST(RareMisses, AnOutageCostsWhatItsOverlapWithTheRunDoes) {
@@ -58,7 +84,7 @@ TEST(RareMisses, AnOutageCostsWhatItsOverlapWithTheRunDoes) {
   scenario.budget = 1;
   RareMisses rare(scenario);
   rare.add({.allocation = {{{.source_packets = 1, .packets = 1}}, {1}}});
-  EXPECT_NEAR(rare.variance(0), (square - 0.4 * 0.4 - 10 * 0.04 * 0.96) / 10, 1e-9);
+  EXPECT_NEAR(rare.unmet(0).variance, (square - 0.4 * 0.4 - 10 * 0.04 * 0.96) / 10, 1e-9);
 }
 
 TEST(RareMisses, LeavesOutARunWhoseChannelRestartsAndAPlanOfAnotherShape) {
@@ -80,7 +106,7 @@ TEST(RareMisses, TheIntervalHoldsTheTruthThoughMostRunsMeetNoBadDraw) {
     for (int segment = 0; segment < 10; ++segment) {
       sample.add_segment(random.uniform() < kSingular ? 0 : 100, 100);
     }
-    const ShareInterval interval = *sample.interval(variance);
+    const ShareInterval interval = *sample.interval({variance});
     covered += interval.low <= 1 - kSingular && 1 - kSingular <= interval.high;
   }
   EXPECT_GE(covered, 950);

@@ -279,6 +279,45 @@ TEST_F(VerdictTest, SegmentsThatAHostMarksAsFrozenArePaused) {
   EXPECT_EQ(json()["absences"], (Json{{"paused", 8}}));
 }
 
+TEST_F(VerdictTest, LayersAreInDoubtUntilAReadingOfTheirHostsClockShowsThemOnTime) {
+  const Duration deadline = run->directory().settings().scenario.deadline_of(1);
+  const Instant decoded(5h);
+  batch(0, 1).unconfirmed = {.boot = 7, .decoded_by = decoded};
+  outcome(0, 1).absent = Absence::kPaused;
+  IncarnationId id = 100;
+  const auto read = [&](std::uint32_t host, std::uint64_t boot, Duration after, Duration lag) {
+    const ClockReading reading{decoded + after, deadline + after + lag};
+    run->store({seal(Incarnation{
+        .run = 42, .host = host, .id = ++id, .mark = {{.reading = reading, .boot = boot}}})});
+  };
+  read(1, 7, 1s, 0s);
+  read(0, 8, 1s, 0s);
+  read(0, 7, -1s, 0s);
+  read(0, 7, 1s, 100ms);
+  EXPECT_EQ(json()["verdict"], "incomplete");
+  EXPECT_EQ(json()["causes"]["in_doubt"], 3);
+  EXPECT_THAT(reasons(), Contains(HasSubstr("clock after the decodes: host-1 in segment 1")));
+
+  read(0, 7, 1min, 0s);
+  EXPECT_EQ(json()["verdict"], "kept");
+}
+
+TEST_F(VerdictTest, ARunIsNotBrokenIfUnconfirmedLayersWouldKeepIt) {
+  begin(two_hosts(50, 4));
+  outcome(0, 0) = kBaseOnly;
+  batch(0, 1).unconfirmed = {.boot = 7};
+  EXPECT_EQ(json()["verdict"], "incomplete");
+}
+
+TEST_F(VerdictTest, ButOtherDoubtsDoNotCountAsReachedBesideThem) {
+  begin(two_hosts(50, 4));
+  outcome(0, 0) = kBaseOnly;
+  batch(0, 1).unconfirmed = {.boot = 7};
+  outcome(1, 2) = {0, Cause::kInDoubt};
+  batch(1, 2).doubt = Doubt::kMemory;
+  EXPECT_EQ(json()["verdict"], "broken");
+}
+
 TEST_F(VerdictTest, ARunInProgressHasNotComeAsFarAsTheTowersHaveSent) {
   batches.resize(4);
   run->store(batches);

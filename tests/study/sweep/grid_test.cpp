@@ -20,6 +20,14 @@ TEST(Grid, ARangeEndsOnItsLastValueDespiteRounding) {
               ElementsAre("50", "100000", "110000", "120000"));
 }
 
+TEST(Grid, ARangeKeepsEveryDigit) {
+  EXPECT_THAT(values_of("seed=9007199254740993:9007199254740995:1"),
+              ElementsAre("9007199254740993", "9007199254740994", "9007199254740995"));
+  EXPECT_THAT(values_of("plan_for=0.99999999991:0.99999999992:0.00000000001"),
+              ElementsAre("0.99999999991", "0.99999999992"));
+  EXPECT_EQ(values_of("at_s=100:0.1:-0.1").back(), "0.1");
+}
+
 TEST(Grid, ListsTablesAndQuotedTextStayWhole) {
   EXPECT_THAT(values_of("k=[0.1,0.2],{p=1,r=2},'a,b:c',plain"),
               ElementsAre("[0.1,0.2]", "{p=1,r=2}", "'a,b:c'", "plain"));

@@ -8,6 +8,7 @@
 #include "cluster/control/run/kept_runs.h"
 #include "os/machine.h"
 #include "results/outcomes/gaps.h"
+#include "results/outcomes/host_clocks.h"
 
 namespace layercast::inline control {
 namespace {
@@ -20,6 +21,8 @@ constexpr Duration kDeclaring = 3s;
 constexpr Duration kLastRound = 2s;
 constexpr Duration kPoll = 20ms;
 constexpr Duration kUsualWait = 1s;
+// After a cut, a host's other links may be slower to open than those to the collectors.
+constexpr Duration kWaitForReadings = 2 * kLinkTimeout;
 // Several rounds of the collectors' reconciling.
 constexpr Duration kWaitInVain = 15s;
 
@@ -37,7 +40,8 @@ class Patience {
     if (stood_still || is_opening) listening_since_ = now;
     if (now < end_) return false;
     if (!std::exchange(overtime_, true)) mirror_.await_all_offered();
-    if (mirror_.is_catching_up()) listening_since_ = now;
+    // What the disk refuses is sent again and again.
+    if (mirror_.is_catching_up() && mirror_.trouble().empty()) listening_since_ = now;
     const Duration listened = now - listening_since_;
     return listened > (mirror_.has_all_of_three() ? kUsualWait : kLinkTimeout);
   }
@@ -106,7 +110,9 @@ std::optional<std::string> note_copy(const RunDirectory& run, const Copy& copy,
   // A store that merely lacks the run may get it back from a disk, with plans and still on air.
   const bool is_deleted =
       !is_stored && std::ranges::count(store.deletions(kDeclaring), id, &Deletion::id) > 0;
-  const bool has_plans = is_stored || is_deleted || copy.plans == run.settings().scenario.segments;
+  // One that no collector has either is not this cluster's, and must not push its runs out.
+  const bool has_plans =
+      is_stored || is_deleted || (copy.offered && copy.plans == run.settings().scenario.segments);
   const bool is_over = found->reaches_the_end || is_deleted || (is_stored && id != runs.back().id);
   const bool has_all = is_over && copy.of_all_collectors;
   // A write-off also gives up the towers' last records.
@@ -181,6 +187,7 @@ void Collection::copy_page(std::uint64_t first_segment) {
         }
         run_.add_plans(page.plans);
       }
+      rivals_.insert(rivals_.end(), page.rivals.begin(), page.rivals.end());
       *copied = page.segments;
     } catch (const StoreUnreachable&) {  // The next round tries again.
     }
@@ -203,6 +210,7 @@ Copy Collection::finish(Instant due, Duration limit, const StopRequest& stop,
   Copy copy = await_reports(due, end, stop, progress, all_well);
   if (!mirror_.trouble().empty()) throw MachineFailure(mirror_.trouble());
   await_plans(end, stop);
+  if (!copying_ && !plans_damaged_ && mirror_.is_open()) settle_rivals();
   copy.plans = run_.settings().scenario.segments - uncopied_.count();
   return stop.made() ? Copy() : copy;
 }
@@ -233,10 +241,16 @@ Copy Collection::await_reports(Instant due, Instant end, const StopRequest& stop
     if (owed != before) last_news = now;
     copy = {.all_reports = copy.all_reports || has_all,
             .of_all_collectors = acknowledged && mirror_.has_all_of_three(),
-            .whole = acknowledged && owed.empty() &&
-                     has_last_word_of_a_tower(*reports, run_.settings())};
+            .whole =
+                acknowledged && owed.empty() && has_last_word_of_a_tower(*reports, run_.settings()),
+            .offered = copy.offered || mirror_.is_offered()};
     if (is_last_look) break;
-    if (copy.whole && (has_last_records_of_towers() || now - last_news > kLinkTimeout)) break;
+    const auto awaits_evidence = [&] {
+      const Duration waited = now - last_news;
+      return (waited <= kLinkTimeout && !has_last_records_of_towers()) ||
+             (waited <= kWaitForReadings && awaits_clock_readings(*reports, run_.settings()));
+    };
+    if (copy.whole && !awaits_evidence()) break;
     if (acknowledged && now - last_hope > kWaitInVain) break;
     if (now - due > kUsualWait) progress(kTask, hosts - owed.size(), hosts);
   }
@@ -274,6 +288,21 @@ void Collection::await_plans(Instant end, const StopRequest& stop) {
     again = settle() && !store_answered_ && (BootClock::now() < end || uncopied_.count() < lacking);
   }
   store_.cancel();
+}
+
+// Only a confirmed plan goes on air.
+void Collection::settle_rivals() {
+  for (const Plan& rival : rivals_) {
+    std::set<PlanDigest> heard;
+    const ReportStore reports(run_.outcomes_file(), ReportStore::Access::kReadOnly);
+    for (const Report& report : reports.of_segment(run_.settings().id, rival.segment)) {
+      const auto content = unseal(report);
+      if (const auto* batch = std::get_if<Batch>(&content)) {
+        heard.insert(batch->plans_heard.begin(), batch->plans_heard.end());
+      }
+    }
+    if (heard == std::set{digest(rival)}) run_.add_plans({&rival, 1});
+  }
 }
 
 std::vector<KeptRun> runs_to_fetch(StoreClient& store, const ClusterDirectory& cluster,

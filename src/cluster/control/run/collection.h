@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <vector>
 
 #include "cluster/collector/mirror.h"
 #include "cluster/control/stop_request.h"
@@ -19,6 +20,8 @@ struct Copy {
   bool of_all_collectors = false;
   // No host owes a report.
   bool whole = false;
+  // A collector has some of it.
+  bool offered = false;
   std::uint64_t plans = 0;
 };
 
@@ -47,12 +50,15 @@ class Collection {
                      const AllWell& all_well);
   bool has_last_records_of_towers() const;
   void await_plans(Instant end, const StopRequest& stop);
+  // Of the plans that the store left undecided, it keeps those that hosts heard.
+  void settle_rivals();
 
   Loop& loop_;
   RunDirectory& run_;
   Mirror mirror_;
   StoreClient store_;           // The worker's alone.
   bool plans_damaged_ = false;  // So is this.
+  std::vector<Plan> rivals_;    // And this.
   RangeSet uncopied_;           // The segments whose plans the directory lacks.
   bool copying_ = false;
   bool store_answered_ = false;  // All through the last round.

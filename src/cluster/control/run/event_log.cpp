@@ -1,5 +1,7 @@
 #include "cluster/control/run/event_log.h"
 
+#include <algorithm>
+
 #include "core/scenario/schema/schema.h"
 #include "results/export/json.h"
 
@@ -10,6 +12,9 @@ namespace {
 constexpr Duration kEcho = std::chrono::milliseconds(500);
 // An operator that stands still for less loses no link by it.
 constexpr Duration kStandstill = std::chrono::seconds(1);
+
+// Well above the rounding of an event's times.
+constexpr double kSameInstantS = 1e-6;
 
 }  // namespace
 
@@ -47,6 +52,23 @@ void EventLog::changed(const NodeState& before, const NodeState& after, Duration
     event.for_s = to_seconds(now) - event.at_s;
     if (restarted) event.what = "died";
   }
+}
+
+bool EventLog::stood_still(const std::string& node, std::span<const Standstill> standstills) {
+  const std::size_t known = log_.events.size();
+  Duration& last = last_standstill_[node];
+  for (const auto& [from, to] : standstills) {
+    if (to <= last) continue;
+    const double from_s = to_seconds(std::max(from, std::exchange(last, to)));
+    const double to_s = to_seconds(to);
+    const auto covers = [&](const NodeEvent& event) {
+      return event.node == node && event.what != name_of(FaultKind::kCut) && event.at_s < to_s &&
+             event.at_s + event.for_s > from_s + kSameInstantS;
+    };
+    if (std::ranges::any_of(log_.events, covers)) continue;
+    log_.events.push_back({from_s, node, std::string(name_of(FaultKind::kPause)), to_s - from_s});
+  }
+  return log_.events.size() > known;
 }
 
 bool EventLog::awake(Duration now) {

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <span>
 #include <string>
 
 #include "cluster/control/status/status.h"
@@ -14,6 +15,9 @@ class EventLog {
  public:
   void struck(const Fault& fault, Duration now);
   void changed(const NodeState& before, const NodeState& after, Duration now);
+  // Logs as pauses those that are new, unless an event of the node covers them. Returns whether the
+  // log has changed.
+  bool stood_still(const std::string& node, std::span<const Standstill> standstills);
   // To be called several times a second. A link that timed out while the operator itself stood
   // still says nothing of its node, unless it stays closed. Returns whether the log has changed.
   bool awake(Duration now);
@@ -32,6 +36,7 @@ class EventLog {
   // The nodes that went out of reach just then, and when.
   std::map<std::string, Duration> doubted_;
   std::map<std::string, Duration> struck_until_;
+  std::map<std::string, Duration> last_standstill_;  // When it ended.
   // For each node out of reach without a known reason, its event in the log.
   std::map<std::string, std::size_t> open_events_;
 };

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <set>
 
 #include "core/scenario/wording.h"
 
@@ -51,14 +52,34 @@ void refuse_if_crowded(std::span<const KeptRun> runs) {
       counted(kMostEarlierPlans, "plan"), fmt::join(names, ", ")));
 }
 
-std::uint64_t begin_run(StoreClient& store, const RunSettings& settings, Duration limit) {
+namespace {
+
+// The expired runs of which the store has plans and no key, so that their serials are unknown.
+std::vector<KeptRun> strays(StoreClient& store, std::span<const KeptRun> listed, Duration limit) {
+  const std::vector<RunId> old = expired(store.whole_runs(limit));
+  if (old.empty()) return {};
+  std::set<RunId> unlisted(old.begin(), old.end());
+  for (const KeptRun& run : listed) unlisted.erase(run.id);
+  for (const Deletion& deletion : store.deletions(limit)) unlisted.erase(deletion.id);
+  std::vector<KeptRun> runs;
+  for (const RunId id : unlisted) {
+    if (store.count_plans(id, limit) > 0) runs.push_back({.id = id});
+  }
+  return runs;
+}
+
+}  // namespace
+
+std::uint64_t begin_run(StoreClient& store, const RunSettings& settings, Duration limit,
+                        std::uint64_t known_serial) {
   refuse_if_crowded(store.runs(limit));
-  const std::uint64_t serial = store.begin_run(settings, limit).serial;
+  const std::uint64_t serial = store.begin_run(settings, limit, known_serial).serial;
   try {
     // Only now can the earlier runs gain no more plans.
     std::vector<KeptRun> earlier = store.runs(limit);
     std::erase_if(earlier, [&](const KeptRun& run) { return run.id == settings.id; });
-    store.erase(spent(std::move(earlier)), limit);
+    store.erase(spent(earlier), limit);
+    store.erase(strays(store, earlier, limit), limit);
   } catch (const MachineFailure&) {
     // The run has begun all the same, and the next one deletes what is left.
   }

@@ -35,7 +35,8 @@ std::vector<KeptRun> spent(std::vector<KeptRun> runs);
 void refuse_if_crowded(std::span<const KeptRun> runs);
 
 // Makes this the cluster's run, unless that is refused, and deletes what is spent. It blocks.
-// Returns the run's serial.
-std::uint64_t begin_run(StoreClient& store, const RunSettings& settings, Duration limit);
+// Returns the run's serial, which is above `known_serial`.
+std::uint64_t begin_run(StoreClient& store, const RunSettings& settings, Duration limit,
+                        std::uint64_t known_serial = 0);
 
 }  // namespace layercast::inline control

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <limits>
 
 #include "cluster/control/run/air_watch.h"
 #include "cluster/control/run/collection.h"
@@ -25,6 +26,8 @@ using namespace std::chrono_literals;
 
 // How long a run that could start waits for its spare tower, collector and store member.
 constexpr Duration kWaitForSpares = 5s;
+// How long it waits to hear which run the second tower holds.
+constexpr Duration kWaitForSecondTower = 1s;
 // How long a run that was replaced waits for the reports that are on their way.
 constexpr Duration kWaitWhenReplaced = 5s;
 constexpr Duration kDiskCheckPeriod = 100ms;
@@ -53,28 +56,36 @@ class Rehearsal {
   Loop& loop() { return loop_; }
   Network& network() { return network_; }
 
+  // The highest that a tower holds. Towers ignore a run that is not above it, and a store that was
+  // restored or wiped does not know it.
+  std::uint64_t serial_at_towers() {
+    ask_store([&](StoreClient& store) {
+      store.newer_run(std::numeric_limits<std::uint64_t>::max(), options_.patience);
+    });
+    const auto in_reach = [this](std::uint32_t towers) {
+      refuse_obstacles();
+      return towers <= std::ranges::count_if(monitor_.nodes(), [](const NodeState& state) {
+               return state.node.role == RoleKind::kTower && state.reachable;
+             });
+    };
+    if (!await([&] { return in_reach(1); }, BootClock::now() + options_.patience)) refuse_unready();
+    await([&] { return in_reach(kTowers); }, BootClock::now() + kWaitForSecondTower);
+    std::uint64_t serial = 0;
+    for (const NodeState& state : monitor_.nodes()) {
+      if (state.node.role != RoleKind::kTower) continue;
+      serial = std::max(serial, state.status.highest_serial);
+    }
+    return serial;
+  }
+
   // The patience is for each piece, so large settings take as long as the link needs. Returns the
   // run's serial.
-  std::uint64_t publish_settings() {
-    StoreClient store(cluster_.layout(), cluster_.keys_of(kOperator));
+  std::uint64_t publish_settings(std::uint64_t known_serial = 0) {
     std::uint64_t serial = 0;
-    Worker worker(loop_);
-    const Subscription on_exit(nullptr, [&](void* /*nothing*/) { store.cancel(); });
-    worker.submit([&] { serial = begin_run(store, run_.settings(), options_.patience); },
-                  [&] { serial_ = serial; });
-    const auto stored = [&] {
-      refuse_obstacles();
-      return serial_.has_value();
-    };
-    try {
-      await(stored, Instant::max());
-    } catch (const StoreUnreachable& failure) {
-      const std::string missing = nodes().missing;
-      throw MachineFailure(
-          missing.empty() ? failure.what()
-                          : "the store does not answer: " + missing +
-                                ". It needs two members that have kept running, or else all three");
-    }
+    ask_store([&](StoreClient& store) {
+      serial = begin_run(store, run_.settings(), options_.patience, known_serial);
+    });
+    serial_ = serial;
     return serial;
   }
 
@@ -86,13 +97,16 @@ class Rehearsal {
       options_.progress("Nodes ready", state.ready, all);
       return state.enough;
     };
-    if (!await(enough, BootClock::now() + options_.patience))
-      throw MachineFailure("the cluster is not ready: " + nodes().missing +
-                           "; --wait gives it longer");
+    if (!await(enough, BootClock::now() + options_.patience)) refuse_unready();
     if (!await([this] { return all_ready(); }, BootClock::now() + kWaitForSpares)) {
       options_.announce("Starting although " + nodes().missing + ".");
     }
     options_.progress("Nodes ready", all, all);
+  }
+
+  void refuse_crowded_hosts() const {
+    const std::string why = crowded_host(monitor_.nodes(), run_.settings());
+    if (!why.empty()) throw MachineFailure(why);
   }
 
   // When the wait for reports ends. Once the start is fixed.
@@ -159,6 +173,33 @@ class Rehearsal {
     return true;
   }
 
+  void ask_store(const std::function<void(StoreClient&)>& request) {
+    bool done = false;
+    Worker worker(loop_);
+    const Subscription on_exit(nullptr, [&](void* /*nothing*/) {
+      if (!done) store_.cancel();
+    });
+    worker.submit([&] { request(store_); }, [&] { done = true; });
+    const auto answered = [&] {
+      refuse_obstacles();
+      return done;
+    };
+    try {
+      await(answered, Instant::max());
+    } catch (const StoreUnreachable& failure) {
+      const std::string missing = nodes().missing;
+      throw MachineFailure(
+          missing.empty() ? failure.what()
+                          : "the store does not answer: " + missing +
+                                ". It needs two members that have kept running, or else all three");
+    }
+  }
+
+  [[noreturn]] void refuse_unready() const {
+    throw MachineFailure("the cluster is not ready: " + nodes().missing +
+                         "; --wait gives it longer");
+  }
+
   // Nodes sit out a full disk, and the verdict would blame the cell for what that costs.
   void refuse_full_disk() const {
     if (free_disk_space(run_.path()) >= kLeastFreeBytes) return;
@@ -203,9 +244,15 @@ class Rehearsal {
     if (start_ && is_tower_newly_hindered(before, after, run_.settings().id)) {
       options_.announce(fmt::format("{}: {}.", after.node.name(), after.status.obstacle));
     }
-    if (!writer_ || (before.reachable == after.reachable && before.start == after.start)) return;
-    events_.changed(before, after, run_time());
-    writer_->save_soon();
+    if (!writer_) return;
+    if (before.reachable != after.reachable || before.start != after.start) {
+      events_.changed(before, after, run_time());
+      writer_->save_soon();
+    }
+    if (after.status.run == run_.settings().id &&
+        events_.stood_still(after.node.name(), after.status.standstills)) {
+      writer_->save_soon();
+    }
   }
 
   RunLog log() const {
@@ -223,8 +270,9 @@ class Rehearsal {
   const StopRequest stop_{loop_};
   const Subscription disk_checks_ = loop_.every(kDiskCheckPeriod, [this] { refuse_full_disk(); });
   Network network_;
-  Timekeeper timekeeper_{network_, cluster_.layout(), run_.settings().id};
+  Timekeeper timekeeper_{loop_, network_, cluster_.layout(), run_.settings().id};
   StatusMonitor monitor_;
+  StoreClient store_{cluster_.layout(), cluster_.keys_of(kOperator)};
   EventLog events_;
   Copy copy_;
   std::optional<std::uint64_t> serial_;  // Once the store has the run.
@@ -241,7 +289,7 @@ Instant rehearse_on_this_machine(RunDirectory& run, const Layout& layout,
   Rehearsal rehearsal(run, cluster, options);
   RunLog log;
   {
-    LocalNodes nodes(rehearsal.loop(), cluster, run);
+    LocalNodes nodes(rehearsal.loop(), cluster, run, options.cpu_split);
     rehearsal.publish_settings();
     rehearsal.await_nodes();
     nodes.tolerate_failures();
@@ -262,8 +310,9 @@ Instant rehearse_on_cluster(RunDirectory& run, const ClusterDirectory& cluster,
                             const RehearsalOptions& options) {
   Rehearsal rehearsal(run, cluster, options);
   SupervisorLinks supervisors(rehearsal.network(), cluster.layout());
-  supervisors.claim(rehearsal.publish_settings());
+  supervisors.claim(rehearsal.publish_settings(rehearsal.serial_at_towers()));
   rehearsal.await_nodes();
+  if (!options.force) rehearsal.refuse_crowded_hosts();
   const auto strike = [&](const Fault& fault) {
     return supervisors.strike(fault,
                               std::max<Duration>(rehearsal.latest_end() - BootClock::now(), 0s));

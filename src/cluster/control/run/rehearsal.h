@@ -4,6 +4,7 @@
 #include <functional>
 #include <string>
 
+#include "cluster/control/sizing/cpu_split.h"
 #include "cluster/layout/layout.h"
 #include "core/base/progress.h"
 #include "os/clock.h"
@@ -17,6 +18,10 @@ struct RehearsalOptions {
   Progress progress = no_progress;
   // Told what the user should know as it happens.
   std::function<void(const std::string& news)> announce;
+  // Goes on air although a host of a cluster has more receivers than it could restart in time.
+  bool force = false;
+  // For a run on this machine.
+  CpuSplit cpu_split;
 };
 
 // Both leave the outcomes, plans and log in the run's directory. They throw MachineFailure if the

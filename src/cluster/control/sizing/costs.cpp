@@ -37,9 +37,14 @@ PhoneCost time_phones(const Planner& planner, std::uint32_t segment, TrialSize s
   return time_segment(scenario, encoded, size);
 }
 
+struct Dearest {
+  std::uint32_t segment = 0;
+  PhoneCost phone;
+};
+
 // Cores share caches, and two may be threads of one, so a phone costs more on a busy machine.
-PhoneCost measure_phone_cost(const Machine& machine, const Planner& planner,
-                             std::uint32_t receivers) {
+Dearest measure_phone_cost(const Machine& machine, const Planner& planner,
+                           std::uint32_t receivers) {
   const std::uint32_t phones = planner.scenario().phones();
   TrialSize size{.phones_per_receiver = std::max(1U, phones / receivers)};
   PhoneCost alone;
@@ -51,7 +56,15 @@ PhoneCost measure_phone_cost(const Machine& machine, const Planner& planner,
     if (cost.cores > alone.cores) std::tie(alone, dearest) = std::pair(cost, segment);
   }
   size.threads = std::ceil(machine.cores);
-  return is_busy(machine, phones * alone.cores) ? time_phones(planner, dearest, size) : alone;
+  return {dearest,
+          is_busy(machine, phones * alone.cores) ? time_phones(planner, dearest, size) : alone};
+}
+
+ReceiverCost measure_receiver_cost(const Planner& planner, const Dearest& dearest,
+                                   std::uint32_t receivers) {
+  const std::vector<Bytes> layers = read_layers(planner.scenario(), dearest.segment);
+  const EncodedSegment encoded(planner.plan(1, dearest.segment, layers), layers);
+  return time_receivers(planner.scenario(), encoded, receivers, dearest.phone.cpu);
 }
 
 std::uint32_t sampled_segment(const Scenario& scenario, std::uint64_t sample) {
@@ -131,10 +144,12 @@ std::size_t largest_stored_plan(const Planner& planner) {
 Costs measure_costs(const Machine& machine, const Planner& planner, std::uint32_t receivers) {
   // Planning is timed first, while the planner remembers no segment.
   const Duration planning = measure_planning_cost(planner);
-  return {.phone = measure_phone_cost(machine, planner, receivers),
+  const Dearest dearest = measure_phone_cost(machine, planner, receivers);
+  return {.phone = dearest.phone,
           .planning = planning,
           .stored_plan = largest_stored_plan(planner),
-          .encoding = measure_encoding_cost(planner)};
+          .encoding = measure_encoding_cost(planner),
+          .receiver = measure_receiver_cost(planner, dearest, receivers)};
 }
 
 bool is_busy(const Machine& machine, double cores) { return cores > machine.cores * kBusyShare; }

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <set>
 
+#include "cluster/control/sizing/trial_receivers.h"
 #include "cluster/control/sizing/trial_segment.h"
 #include "core/planner/planner.h"
 #include "core/scenario/scenario.h"
@@ -19,10 +20,12 @@ struct Costs {
   Duration planning{};
   std::size_t stored_plan = 0;  // In bytes.
   Duration encoding{};          // The mean of one tower.
+  ReceiverCost receiver;
 };
 
 // From really playing a sample of the crowd here, on all cores if it would keep them busy, and
-// planning and encoding a few segments. The crowd will have at most so many `receivers`.
+// planning and encoding a few segments. The crowd will have at most so many `receivers`, of which
+// some are really started.
 Costs measure_costs(const Machine& machine, const Planner& planner, std::uint32_t receivers);
 
 // The most bytes that the plan of a dear segment takes in the store.

@@ -17,21 +17,32 @@ namespace {
 constexpr std::uint32_t kUsualHosts = 2;
 // The share of a core's time that phones may fill. The rest is slack.
 constexpr double kUsableShare = 0.8;
+// Advice leaves a margin, so that it still holds when the costs are measured again.
+constexpr double kAdvisedShare = 0.75;
 // Receivers are added, up to one for each core, until each works this share of its time at most.
 constexpr double kComfortableShare = 0.2;
 // With several receivers for each core, the kernel moves work to those that have finished.
 constexpr double kReceiversPerBusyCore = 4;
+
+// Each store member has an etcd, and there is the operator.
+constexpr double kBackEndProcesses = 2 * kStores + kTowers + kCollectors + 1;
+// Of a host at nice 5, or of its receivers together, beside a process at nice 0: see sched(7).
+constexpr double kHostWeight = 1.0 / 3;
+
+// Hundreds that wake together are not dealt evenly to the cores: see journal/run-sizing.md.
+constexpr double kUnevenWakes = 1.25;
 
 // The spread is named once it makes the phones need this many times their mean.
 constexpr double kLateWorkToMention = 1.2;
 
 // What the processes cost beside the phones, with room to spare: see docs/scale.md.
 constexpr double kFixedCores = 0.1;
+// Each segment takes commits, reports and their syncs. Short ones share those, so that cost levels
+// off. It is half of the most at this length.
+constexpr double kMostCoresForSegments = 2.5;
+constexpr double kHalfCostSegmentMs = 25;
+constexpr double kHostCores = 0.01;
 constexpr double kHostSecondsPerByte = 6e-9;
-constexpr double kReceiverSeconds = 300e-6;
-// A host starts its receivers one after another, and all must resume within so many segments.
-constexpr double kReceiverStartSeconds = 3.5e-3;
-constexpr double kSegmentsToResume = 2;
 constexpr double kFixedBytes = 300e6;
 constexpr double kHostBytes = 10e6;
 constexpr double kSegmentsHeldByHost = 16;
@@ -44,14 +55,32 @@ constexpr double kPlansHeldByStore = 7000;
 // The smallest commit took about 3 ms with the store on its machine. No shorter segment was tried.
 constexpr std::uint32_t kQuickestCommitMs = 2;
 
+constexpr std::string_view kHostPrefix = "host-";
+
+bool restarts_back_end(const Scenario& scenario) {
+  return std::ranges::any_of(scenario.faults, [](const Fault& fault) {
+    return (fault.kind == FaultKind::kKill || fault.kind == FaultKind::kRestart) &&
+           !fault.node.starts_with(kHostPrefix);
+  });
+}
+
+// Nodes that start together take turns on these. With fewer, the store would be out for longer.
+double cores_for_restarts(const Machine& machine) {
+  return std::min(machine.cores / 2, std::clamp(std::round(machine.cores / 3), 1.0, 3.0));
+}
+
+// What the scheduler gives so many hosts even while the whole back end is busy.
+double cores_held_by_weight(const Machine& machine, std::uint32_t hosts) {
+  return machine.cores * hosts * kHostWeight / (hosts * kHostWeight + kBackEndProcesses);
+}
+
 // Enough for every host that a fault names.
 std::uint32_t default_hosts(const Scenario& scenario) {
-  constexpr std::string_view kPrefix = "host-";
   std::uint32_t hosts = std::min(kUsualHosts, scenario.phones());
   for (const Fault& fault : scenario.faults) {
-    if (!fault.node.starts_with(kPrefix)) continue;
+    if (!fault.node.starts_with(kHostPrefix)) continue;
     std::uint32_t number = 0;
-    std::from_chars(&fault.node[kPrefix.size()], &fault.node[fault.node.size()], number);
+    std::from_chars(&fault.node[kHostPrefix.size()], &fault.node[fault.node.size()], number);
     hosts = std::max(hosts, number);
   }
   return hosts;
@@ -72,6 +101,33 @@ std::uint32_t default_receivers_per_host(const Machine& machine, double cores,
   return std::max(1.0, wanted);
 }
 
+// What so many receivers need for their looks alone.
+double cores_to_wake(const Scenario& scenario, double receivers, Duration look) {
+  const auto phones = static_cast<std::uint32_t>(scenario.phones() / receivers);
+  std::vector<Release> work;
+  for (const Duration time : times_of_looks(scenario, phones)) work.push_back({time, look});
+  return kUnevenWakes * receivers * cores_needed(scenario.times(), work);
+}
+
+// Names fewer than were chosen, well under the `most` that can restart, whose looks take no more
+// than so many cores. Empty if none do. Each then has more phones, and its look may cost as much
+// more: its first phones meet cold caches.
+std::string hint_at_fewer_receivers(const Scenario& scenario, const Sizing& sizing,
+                                    std::uint32_t most, Duration look, double cores) {
+  const std::uint32_t chosen =
+      std::min(sizing.receivers_per_host, scenario.phones() / sizing.hosts);
+  const auto phones_each = [&](std::uint32_t each) {
+    return sampled_phones_each(scenario.phones(), 1.0 * sizing.hosts * each);
+  };
+  for (std::uint32_t each = std::min(chosen * 3 / 4, (most + 1) / 2); each > 0;
+       each = each * 3 / 4) {
+    const double dearer = phones_each(each) / phones_each(chosen);
+    if (dearer * cores_to_wake(scenario, 1.0 * sizing.hosts * each, look) <= cores)
+      return fmt::format(" (--receivers-per-host {} would do)", each);
+  }
+  return {};
+}
+
 }  // namespace
 
 Sizing size_for(const Machine& machine, const Planner& planner, const ProcessChoice& choice) {
@@ -89,10 +145,11 @@ Sizing size_for(const Machine& machine, const Scenario& scenario, const Costs& c
   const double needed = scenario.phones() * per_phone;
 
   Sizing sizing{.hosts = choice.hosts.value_or(default_hosts(scenario))};
-  const auto most_to_restart = static_cast<std::uint32_t>(
-      std::max(1.0, kSegmentsToResume * segment_s / kReceiverStartSeconds));
+  const double for_restarts = restarts_back_end(scenario) ? cores_for_restarts(machine) : 0;
+  const Machine for_hosts{machine.cores - for_restarts};
+  const std::uint32_t most = most_to_restart(costs.receiver.start, scenario, for_hosts.cores);
   sizing.receivers_per_host = choice.receivers_per_host.value_or(
-      std::min(most_to_restart, default_receivers_per_host(machine, needed, sizing.hosts)));
+      std::min(most, default_receivers_per_host(for_hosts, needed, sizing.hosts)));
 
   // None starts without a phone.
   const double receivers =
@@ -132,42 +189,75 @@ Sizing size_for(const Machine& machine, const Scenario& scenario, const Costs& c
     return sizing;
   }
 
-  // All receivers wake at the block's end, and have only the rest of the deadline.
   const SegmentTimes times = scenario.times();
-  const double left_s = std::min(segment_s, to_seconds(times.deadline(0) - times.block_end(0)));
-  const double waking = receivers * kReceiverSeconds / left_s;
-  const double overhead = kFixedCores + kTowers * (planning + encoding) + waking +
-                          sizing.hosts * segment_bytes * kHostSecondsPerByte / segment_s;
-  if (overhead >= machine.cores && waking > overhead / 2) {
+  if (times.margin() <= Duration::zero()) {
+    sizing.limit = "the deadline leaves phones no time to decode";
+    sizing.remedy = "a longer deadline_ms";
+    return sizing;
+  }
+
+  const double for_segments =
+      kMostCoresForSegments / (1 + scenario.segment_ms / kHalfCostSegmentMs);
+  if (for_segments > kFixedCores && for_segments >= for_hosts.cores) {
+    sizing.limit = fmt::format(
+        "to commit and report segments of {} ms, the nodes need {:.2f} cores, and have {:.2f}",
+        scenario.segment_ms, for_segments, for_hosts.cores);
+    sizing.remedy = "longer segments";
+    return sizing;
+  }
+
+  const double back_end = std::max(kFixedCores, for_segments) + kTowers * (planning + encoding);
+  const double hosts =
+      sizing.hosts * (kHostCores + segment_bytes * kHostSecondsPerByte / segment_s);
+  const double overhead = back_end + hosts;
+  const double usable = kUsableShare * std::max(0.0, for_hosts.cores - overhead);
+  const double waking = cores_to_wake(scenario, receivers, costs.receiver.look);
+  if (const double load = hosts + (needed + waking) / kUsableShare;
+      load > cores_held_by_weight(machine, sizing.hosts)) {
+    // Each side gets half of what is spare.
+    const double cpus =
+        std::max({std::ceil(back_end), cores_for_restarts(machine), (machine.cores - load) / 2});
+    sizing.cpu_split = {.back_end = static_cast<std::uint32_t>(cpus),
+                        .is_set_aside = restarts_back_end(scenario),
+                        .holds_towers = planning + encoding < cpus / kBackEndProcesses};
+  }
+  const std::string hint = hint_at_fewer_receivers(scenario, sizing, most, costs.receiver.look,
+                                                   kAdvisedShare * usable - needed);
+  if (waking >= usable && waking > overhead) {
+    const double left_s = std::min(segment_s, to_seconds(times.margin()));
     sizing.limit = fmt::format(
         "{:.0f} receivers need {:.2f} cores just to wake within {:.0f} ms of each block's end, and "
         "have {:.2f}",
-        receivers, waking, left_s * 1000, std::max(0.0, machine.cores - overhead + waking));
+        receivers, waking, left_s * 1000, usable);
     if (left_s < segment_s)
       sizing.remedy = "fewer receivers, a smaller spread_ms or a longer deadline_ms";
+    sizing.limit += hint;
     return sizing;
   }
 
-  if (receivers > 1.0 * sizing.hosts * most_to_restart) {
-    sizing.limit = fmt::format("a host can restart only {} receivers within {} segments",
-                               most_to_restart, kSegmentsToResume);
-    sizing.remedy =
-        fmt::format("--receivers-per-host {}, more hosts or longer segments", most_to_restart);
+  if (receivers > 1.0 * sizing.hosts * most) {
+    sizing.limit = fmt::format("a host can restart only {} receivers within {} segments", most,
+                               kSegmentsToResume);
+    sizing.remedy = remedy_for_restarts(most);
     return sizing;
   }
 
-  const double cores = std::clamp(machine.cores - overhead, 0.0, receivers) * kUsableShare;
+  const double cores = std::clamp(usable - waking, 0.0, receivers * kUsableShare);
   sizing.phones_that_fit = std::min(cores / per_phone, 1e9);
   sizing.limit = fmt::format(
       "the phones need {:.2f} cores at {:.0f} µs a segment each, and {:.0f} receivers on this "
       "machine have {:.2f} to give",
       needed, to_seconds(costs.phone.cpu) * 1e6, receivers, cores);
+  if (for_restarts > 0)
+    sizing.limit +=
+        fmt::format(", beside {:g} for the nodes that the scenario restarts", for_restarts);
   if (scenario.spread().ms > 0 &&
       per_phone > kLateWorkToMention * to_seconds(costs.phone.cpu) / segment_s) {
     sizing.limit += fmt::format(
         " (much of their work falls in the {} ms that spread_ms = {} leaves of the deadline)",
         scenario.deadline_ms - scenario.spread().ms, scenario.spread().ms);
   }
+  if (needed + waking > usable) sizing.limit += hint;
   return sizing;
 }
 

@@ -6,6 +6,7 @@
 #include <string>
 
 #include "cluster/control/sizing/costs.h"
+#include "cluster/control/sizing/cpu_split.h"
 #include "core/scenario/scenario.h"
 
 namespace layercast::inline control {
@@ -24,6 +25,7 @@ struct Sizing {
   std::uint32_t receivers_per_host = 0;
   // With slack, for these hosts and receivers. 0 when the processes alone are too many.
   std::uint32_t phones_that_fit = 0;
+  CpuSplit cpu_split;
   // What runs out first, in words.
   std::string limit;
   // What to change when no smaller crowd would help.

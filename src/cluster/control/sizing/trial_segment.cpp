@@ -32,6 +32,25 @@ struct TrialReceiver {
 
 }  // namespace
 
+std::vector<Duration> times_of_looks(const Scenario& scenario, std::uint32_t phones) {
+  const Duration end = scenario.times().block_end(0);
+  std::vector<Duration> times;
+  for (Duration now{}; now < end; times.push_back(now)) {
+    now = std::min(end, next_look(scenario, phones, 0, now));
+  }
+  return times;
+}
+
+void air_until(Duration time, const Scenario& scenario, const EncodedSegment& segment,
+               RingWriter& ring) {
+  const Timeline timeline = scenario.timeline();
+  for (std::uint32_t slot = 0;
+       slot < scenario.budget && timeline.start_of_slot(timeline.run_slot({0, slot})) <= time;
+       ++slot) {
+    ring.write(segment.air().segment, slot, segment.packet(slot));
+  }
+}
+
 PhoneCost time_segment(const Scenario& scenario, const EncodedSegment& segment,
                        const TrialSize& size) {
   const SegmentAir air = segment.air();
@@ -48,17 +67,11 @@ PhoneCost time_segment(const Scenario& scenario, const EncodedSegment& segment,
     phones += receivers.emplace_back(settings, host, memory).share.phones();
   }
 
-  const Timeline timeline = scenario.timeline();
-  const Duration end = timeline.block_end(0);
+  const Duration end = scenario.times().block_end(0);
   std::vector<Release> work;
   PhoneCost cost;
-  std::uint32_t slot = 0;
-  for (Duration now{}; now < end;) {
-    now = std::min(end, next_look(scenario, size.phones_per_receiver, 0, now));
-    for (; slot < scenario.budget && timeline.start_of_slot(timeline.run_slot({0, slot})) <= now;
-         ++slot) {
-      ring.write(air.segment, slot, segment.packet(slot));
-    }
+  for (const Duration now : times_of_looks(scenario, size.phones_per_receiver)) {
+    air_until(now, scenario, segment, ring);
     const Patience patience = now < end ? Patience::kWait : Patience::kLastChance;
     const Duration before = process_cpu_time();
     std::vector<std::future<void>> others;

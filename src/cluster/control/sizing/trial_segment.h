@@ -2,7 +2,9 @@
 
 #include <cstdint>
 #include <span>
+#include <vector>
 
+#include "cluster/receiver/ring.h"
 #include "core/coding/encoder.h"
 #include "core/scenario/scenario.h"
 #include "os/clock.h"
@@ -23,6 +25,13 @@ struct TrialSize {
   // Of a real receiver, which decides how often it looks at a block.
   std::uint32_t phones_per_receiver = 1;
 };
+
+// When a receiver of so many phones looks at segment 0.
+std::vector<Duration> times_of_looks(const Scenario& scenario, std::uint32_t phones);
+
+// Writes the slots that have begun so long after the segment's start.
+void air_until(Duration time, const Scenario& scenario, const EncodedSegment& segment,
+               RingWriter& ring);
 
 // Plays one segment as receivers do, look after look, but as fast as the CPU goes.
 PhoneCost time_segment(const Scenario& scenario, const EncodedSegment& segment,

@@ -5,6 +5,7 @@
 #include <string>
 
 #include "cluster/control/status/status.h"
+#include "core/scenario/run_settings.h"
 
 namespace layercast::inline control {
 
@@ -19,6 +20,10 @@ struct Readiness {
 };
 
 Readiness readiness(std::span<const NodeState> nodes, RunId run);
+
+// Names the slowest host that has more receivers than it could restart in time, and what would do.
+// Empty if there is none.
+std::string crowded_host(std::span<const NodeState> nodes, const RunSettings& settings);
 
 // Whether a tower has just met an obstacle in this run. What it keeps off air is lost to all.
 bool is_tower_newly_hindered(const NodeState& before, const NodeState& after, RunId run);

@@ -13,7 +13,7 @@ constexpr Duration kBeat = std::chrono::milliseconds(200);
 
 }  // namespace
 
-StatusService::StatusService(const NodeContext& context, const Role& role)
+StatusService::StatusService(const NodeContext& context, Role& role)
     : context_(context), role_(role), start_(random_id()) {
   service_ = context.network.serve(kService, [this](std::unique_ptr<Link> link) {
     if (link->peer() != kOperator) return;
@@ -22,6 +22,7 @@ StatusService::StatusService(const NodeContext& context, const Role& role)
     links_.push_back(std::move(link));
   });
   beat_ = context.loop.every(kBeat, [this] { publish(); });
+  role.on_urgent_status([this] { publish(); });
 }
 
 void StatusService::publish() {
@@ -32,6 +33,8 @@ void StatusService::publish() {
   message.set_data_directory(context_.data_directory);
   message.set_run(status.run);
   message.set_serial(status.serial);
+  message.set_highest_serial(status.highest_serial);
+  message.set_most_receivers(status.most_receivers);
   message.set_ready(status.ready);
   message.set_obstacle(status.obstacle);
   for (const Range range : status.airing.sent.ranges()) {
@@ -41,6 +44,11 @@ void StatusService::publish() {
   }
   message.set_next_slot(status.airing.next_slot);
   message.set_hindrance(status.airing.hindrance);
+  for (const Standstill& standstill : status.standstills) {
+    wire::NodeStatus::Standstill& told = *message.add_standstills();
+    told.set_from_ns(standstill.from.count());
+    told.set_to_ns(standstill.to.count());
+  }
 
   links_.remove_if([](const auto& link) { return !link->is_open(); });
   if (std::exchange(published_, message.SerializeAsString()) == published_) return;
@@ -68,12 +76,18 @@ void StatusMonitor::hear(NodeState& state, std::string_view message) {
   if (!heard.ParseFromArray(message.data(), message.size())) return;
   Airing airing{.next_slot = heard.next_slot(), .hindrance = heard.hindrance()};
   for (const auto& slots : heard.sent()) airing.sent.add({slots.begin(), slots.end()});
-  update(state, {.node = state.node,
-                 .reachable = true,
-                 .start = heard.start(),
-                 .pid = heard.pid(),
-                 .data_directory = heard.data_directory(),
-                 .status = {heard.run(), heard.ready(), heard.obstacle(), airing, heard.serial()}});
+  NodeState now{.node = state.node,
+                .reachable = true,
+                .start = heard.start(),
+                .pid = heard.pid(),
+                .data_directory = heard.data_directory(),
+                .status = {heard.run(), heard.ready(), heard.obstacle(), airing, heard.serial()}};
+  for (const auto& told : heard.standstills()) {
+    now.status.standstills.push_back({Duration(told.from_ns()), Duration(told.to_ns())});
+  }
+  now.status.highest_serial = heard.highest_serial();
+  now.status.most_receivers = heard.most_receivers();
+  update(state, std::move(now));
 }
 
 void StatusMonitor::update(NodeState& state, NodeState now) {

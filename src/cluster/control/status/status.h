@@ -14,7 +14,7 @@ namespace layercast::inline control {
 // A node's end.
 class StatusService {
  public:
-  StatusService(const NodeContext& context, const Role& role);
+  StatusService(const NodeContext& context, Role& role);
 
  private:
   void publish();

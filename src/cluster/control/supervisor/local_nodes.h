@@ -3,7 +3,9 @@
 #include <map>
 #include <memory>
 #include <string>
+#include <vector>
 
+#include "cluster/control/sizing/cpu_split.h"
 #include "cluster/control/supervisor/supervised_node.h"
 #include "results/storage/run_directory.h"
 
@@ -13,7 +15,7 @@ namespace layercast::inline control {
 // process of it outlives this object, or this process.
 class LocalNodes {
  public:
-  LocalNodes(Loop& loop, const ClusterDirectory& cluster, const RunDirectory& run);
+  LocalNodes(Loop& loop, const ClusterDirectory& cluster, const RunDirectory& run, CpuSplit split);
   ~LocalNodes();
 
   // Until this is called, a node that keeps failing throws MachineFailure from the loop.
@@ -22,9 +24,10 @@ class LocalNodes {
   void strike(const Fault& fault);
 
  private:
-  void add(Loop& loop, const NodeRequest& request, const Path& log);
+  void add(Loop& loop, const NodeRequest& request, const Path& log, SupervisedNode::Cpus cpus);
   void collect_endings();
 
+  const std::vector<int> cpus_ = own_cpus();
   bool tolerant_ = false;
   std::map<std::string, std::unique_ptr<SupervisedNode>> nodes_;
   Subscription endings_;

@@ -31,12 +31,16 @@ std::vector<std::string> command_line(const NodeRequest& request) {
 
 }  // namespace
 
-SupervisedNode::SupervisedNode(Loop& loop, NodeRequest request, Path log, Died died)
-    : loop_(loop), request_(std::move(request)), log_(std::move(log)), died_(std::move(died)) {
+SupervisedNode::SupervisedNode(Loop& loop, NodeRequest request, Path log, Died died, Cpus cpus)
+    : loop_(loop),
+      request_(std::move(request)),
+      log_(std::move(log)),
+      died_(std::move(died)),
+      later_cpus_(std::move(cpus.later_starts)) {
   // The child inherits this, so a cut that comes before its handlers does not kill it.
   std::signal(kCutSignal, SIG_IGN);
   std::signal(kHealSignal, SIG_IGN);
-  start();
+  start(cpus.first_start);
 }
 
 SupervisedNode::~SupervisedNode() {
@@ -55,14 +59,15 @@ void SupervisedNode::ask_to_end() {
   signal_group(SIGCONT);
 }
 
-void SupervisedNode::start() {
+void SupervisedNode::start(const std::vector<int>& cpus) {
   if (child_ || down_.holds()) return;
   started_ = BootClock::now();
   child_.emplace(Launch{.program = this_program(),
                         .image = kThisImage,
                         .arguments = command_line(request_),
                         .log = log_,
-                        .own_group = true});
+                        .own_group = true,
+                        .cpus = cpus});
   std::erase_if(groups_, [](pid_t group) { return kill(-group, 0) != 0; });
   groups_.push_back(child_->pid());
   if (paused_.holds()) signal_group(SIGSTOP);
@@ -71,7 +76,7 @@ void SupervisedNode::start() {
 void SupervisedNode::start_after(Duration delay) {
   restart_ = loop_.after(delay, [this] {
     try {
-      start();
+      start(later_cpus_);
     } catch (const MachineFailure& failure) {  // Out of processes or memory, which may pass.
       spdlog::error("{} did not start: {}", request_.name, failure.what());
       start_after(kLongestWait);

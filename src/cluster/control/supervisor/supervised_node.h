@@ -16,8 +16,14 @@ class SupervisedNode {
   // Told of each end that no fault caused. It may throw, to end the loop.
   using Died = std::function<void(const Ending& ending)>;
 
+  // Each as Launch::cpus.
+  struct Cpus {
+    std::vector<int> first_start;
+    std::vector<int> later_starts;
+  };
+
   // An empty `log` leaves the node this process's standard error.
-  SupervisedNode(Loop& loop, NodeRequest request, Path log, Died died);
+  SupervisedNode(Loop& loop, NodeRequest request, Path log, Died died, Cpus cpus = {});
   // Asks the node to end, and kills it if it does not. Waits for what it left to this process.
   ~SupervisedNode();
 
@@ -44,7 +50,7 @@ class SupervisedNode {
     void lift();
   };
 
-  void start();
+  void start(const std::vector<int>& cpus);
   void start_after(Duration delay);
   void apply_for(ActiveFault& fault, Duration length, std::function<void()> undo);
   void tell_cut();
@@ -55,6 +61,7 @@ class SupervisedNode {
   NodeRequest request_;
   Path log_;
   Died died_;
+  std::vector<int> later_cpus_;
   std::optional<Child> child_;
   std::vector<pid_t> groups_;  // Of each start that may still have a process.
   Instant started_;

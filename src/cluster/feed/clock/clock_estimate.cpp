@@ -1,6 +1,7 @@
 #include "cluster/feed/clock/clock_estimate.h"
 
 #include <algorithm>
+#include <functional>
 #include <utility>
 
 #include "cluster/feed/timing.h"
@@ -12,12 +13,6 @@ namespace {
 // one part in so many of the time, which outruns drift and spares a slow round trip's doubt.
 constexpr Duration kHeldOverDoubt = std::chrono::milliseconds(100);
 constexpr int kShrinkDivisor = kDriftDivisor / 20;
-
-// Between two questions, no clock that kept running falls further behind another.
-constexpr Duration kMostSlip = std::chrono::milliseconds(50);
-
-// A vote lasts until the peer's next answer is well overdue.
-constexpr Duration kVoteLife = 5 * kTimeQuestionGap / 2;
 
 // By then, peers that were frozen have been put right by theirs.
 constexpr Duration kInsistence = 4 * kTimeQuestionGap;
@@ -35,6 +30,15 @@ Duration distance(const RunClock& one, const RunClock& other, Instant now) {
   return std::max(gap(one, other, now), gap(other, one, now));
 }
 
+// A reading is dated as if its question had taken no time. When round trips grow while two answers
+// in a row come just when this clock expects them, it is the questions that are slow. A freeze
+// would look so only if the way back had lastingly slowed by its very length. The reading then
+// holds for what was done before both questions.
+ClockReading with_slow_question(const ClockReading& reading, Duration delay, Instant asked_before) {
+  const Instant at = std::min(reading.at + delay, asked_before);
+  return {at, reading.at_most - (reading.at + delay - at)};
+}
+
 }  // namespace
 
 bool ClockEstimate::learn(const TimeAnswer& answer, Instant now, const TimeSource& source) {
@@ -43,6 +47,7 @@ bool ClockEstimate::learn(const TimeAnswer& answer, Instant now, const TimeSourc
       between(answer.at_least, answer.at_most + round_trip + round_trip / kDriftDivisor, now);
   if (!clock_) clock_ = told;
   const bool agrees = distance(*clock_, told, now) <= Duration::zero();
+  const Duration lateness = clock_->at_least(now) - told.at_least(now);
   if (agrees) {
     clock_ = between(std::max(told.at_least(now), clock_->at_least(now)),
                      std::min(told.at_most(now), clock_->at_most(now)), now);
@@ -52,14 +57,123 @@ bool ClockEstimate::learn(const TimeAnswer& answer, Instant now, const TimeSourc
   const bool rests_on_hearsay = votes_.empty();
   Vote& vote = votes_[source.name];
   vote.clock = told;
+  vote.quickest = std::min(vote.quickest, round_trip);
+  const Instant asked_before = std::exchange(vote.asked, answer.asked);
+  vote.way_back = std::min(vote.way_back, round_trip);
+  // An answer that was held up on its way back agrees with a clock that has stood still.
+  const bool came_promptly = agrees && lateness <= vote.quickest + kMostSlip;
+  const bool is_steady = std::exchange(vote.came_promptly, came_promptly) && came_promptly;
   vote.rank = source.rank;
+  vote.shares_machine = source.shares_machine;
+  vote.is_constant = source.is_constant;
   if (agrees || rests_on_hearsay || prevails(vote, now)) {
-    if (!agrees) clock_ = told;
+    if (!agrees) replace_clock(told, now);
     vote.overruled_since.reset();
   } else if (!vote.overruled_since) {
     vote.overruled_since = disputed_at_ = now;
   }
+  if (distance(*clock_, told, now) <= kMostSlip) {
+    leaps_.note_agreement(source.name, answer, *clock_, came_promptly);
+  }
+  if (answer.lapse) leaps_.hear(source.name, *answer.lapse);
+  if (source.rank == TimeRank::kOperator) return agrees;
+
+  // A peer that has stood still makes its reading look younger than it is.
+  vote.reading = gap(told, *clock_, now) > kMostSlip ? std::nullopt : answer.reading;
+  vote.tighter_reading.reset();
+  if (!vote.reading) return agrees;
+  vote.reading->at_most -= vote.quickest - vote.way_back;
+  const Duration delay = round_trip - vote.quickest - std::max(lateness - vote.way_back, {});
+  if (is_steady && delay > Duration::zero()) {
+    // Children get the newest reading, which a long delay would make useless.
+    (delay > kMostSlip ? vote.reading : vote.tighter_reading) =
+        with_slow_question(*vote.reading, delay, asked_before);
+  }
   return agrees;
+}
+
+void ClockEstimate::replace_clock(const RunClock& told, Instant now) {
+  const RunClock before = *std::exchange(clock_, told);
+  if (gap(before, told, now) <= kMostSlip) return;
+  std::vector<std::string> witnesses;
+  for (const auto& [peer, vote] : votes_) {
+    if (vote.is_constant && gap(before, vote.clock, now) > kMostSlip) witnesses.push_back(peer);
+  }
+  leaps_.note_leap(before, told, now, witnesses);
+}
+
+void ClockEstimate::take_operators(const ClockReading& reading) {
+  for (auto& [peer, vote] : votes_) {
+    if (vote.rank == TimeRank::kOperator) {
+      vote.reading = reading;
+    } else if (vote.came_promptly && vote.asked <= reading.at) {
+      const Duration way_back = reading.at_most - vote.clock.at_least(reading.at);
+      if (way_back >= Duration::zero()) vote.way_back = std::min(vote.way_back, way_back);
+    }
+  }
+}
+
+std::vector<ClockReading> ClockEstimate::readings(Instant now) const {
+  std::vector<ClockReading> readings;
+  for (const auto& [peer, vote] : votes_) {
+    if (!vote.reading || !outvotes_those_ahead(vote, now)) continue;
+    readings.push_back(*vote.reading);
+    if (vote.tighter_reading) readings.push_back(*vote.tighter_reading);
+  }
+  return readings;
+}
+
+std::optional<ClockReading> ClockEstimate::operators_reading(Instant now) const {
+  for (const auto& [peer, vote] : votes_) {
+    if (vote.rank == TimeRank::kOperator && vote.reading && now - vote.reading->at <= kVoteLife &&
+        vote.came_promptly && outvotes_those_ahead(vote, now)) {
+      // A question that was slow on its way gets a loose bound.
+      const auto [at, at_most] = *vote.reading;
+      return ClockReading{at, std::min(at_most, clock_->at_most(at))};
+    }
+  }
+  return std::nullopt;
+}
+
+std::optional<ClockReading> ClockEstimate::seconded_reading(Instant now) const {
+  std::multimap<Instant, const Vote*, std::greater<>> seconds;
+  for (const auto& [peer, vote] : votes_) {
+    if (vote.came_promptly && distance(vote.clock, *clock_, now) <= kMostSlip) {
+      seconds.emplace(vote.asked, &vote);
+    }
+  }
+  int votes = 0;
+  bool from_elsewhere = false;
+  for (const auto& [asked, vote] : seconds) {
+    votes += static_cast<int>(vote->rank);
+    from_elsewhere = from_elsewhere || !vote->shares_machine;
+    if (from_elsewhere && votes >= static_cast<int>(TimeRank::kTower)) {
+      return {{asked, clock_->at_most(asked)}};
+    }
+  }
+  return std::nullopt;
+}
+
+std::optional<ClockReading> ClockEstimate::towers_reading(Instant now) const {
+  if (const std::optional<ClockReading> reading = operators_reading(now)) return reading;
+  const std::optional<ClockReading> seconded = seconded_reading(now);
+  for (const auto& [peer, vote] : votes_) {
+    if (vote.rank == TimeRank::kOperator && vote.reading && outvotes_those_ahead(vote, now) &&
+        (!seconded || seconded->at < vote.reading->at)) {
+      return vote.reading;
+    }
+  }
+  return seconded;
+}
+
+bool ClockEstimate::outvotes_those_ahead(const Vote& vote, Instant now) const {
+  int ahead = 0;
+  for (const auto& [peer, other] : votes_) {
+    if (now - other.clock.known_at <= kVoteLife && gap(vote.clock, other.clock, now) > kMostSlip) {
+      ahead += static_cast<int>(other.rank);
+    }
+  }
+  return ahead == 0 || support_for(vote.clock, now).votes > ahead;
 }
 
 ClockEstimate::Support ClockEstimate::support_for(const RunClock& clock, Instant now) const {
@@ -83,8 +197,9 @@ bool ClockEstimate::prevails(const Vote& vote, Instant now) const {
   }
   // A peer within the slip counts on both sides, so it wins unless another is against it.
   const bool slipped = distance(vote.clock, *clock_, now) <= kMostSlip;
+  // A freeze only ever puts clocks behind, so two peers that are ahead win a tie.
   return vote.rank == TimeRank::kOperator || theirs.votes > ours ||
-         (slipped && theirs.votes == ours);
+         ((slipped || theirs.peers > 1) && theirs.votes == ours);
 }
 
 void ClockEstimate::hold_over(Instant now) {

@@ -1,18 +1,30 @@
 #include "cluster/feed/clock/timekeeper.h"
 
+#include <string>
+#include <utility>
+
 #include "cluster/feed/protocol/message.h"
-#include "cluster/layout/address.h"
 #include "core/base/error.h"
 
 namespace layercast::inline feed {
+namespace {
 
-Timekeeper::Timekeeper(Network& network, const Layout& layout, RunId run) : run_(run) {
+// Hosts ask at much the same time, and one question to the towers serves all that came before it.
+constexpr Duration kGathering = std::chrono::milliseconds(1);
+
+}  // namespace
+
+Timekeeper::Timekeeper(Loop& loop, Network& network, const Layout& layout, RunId run)
+    : loop_(loop), run_(run) {
   for (const Node& node : layout.nodes) {
-    const bool distant_host = node.role == RoleKind::kHost && !is_loopback(node.address);
-    if (node.role != RoleKind::kTower && !distant_host) continue;
+    if (node.role != RoleKind::kTower && node.role != RoleKind::kHost) continue;
+    const std::size_t number = nodes_.size();
+    if (node.role == RoleKind::kTower) towers_.insert(number);
     Link& link = *nodes_.emplace_back(network.dial(node, kTimeService, {}));
-    link.set_handlers({.opened = [this, &link] { offer_time(link); },
-                       .received = [this, &link](std::string_view bytes) { answer(link, bytes); }});
+    link.set_handlers(
+        {.opened = [this, &link] { offer_time(link); },
+         .received = [this, number](std::string_view bytes) { receive(number, bytes); },
+         .closed = [this, number] { readings_.forget(number); }});
   }
 }
 
@@ -25,15 +37,36 @@ void Timekeeper::offer_time(Link& node) const {
   node.send(serialize(FeedMessage{run_, Hello{.knows_time = start_.has_value()}}));
 }
 
-void Timekeeper::answer(Link& node, std::string_view bytes) const {
+void Timekeeper::receive(std::size_t node, std::string_view bytes) {
   try {
     const FeedMessage message = parse_feed_message(bytes);
-    if (const auto* question = std::get_if<TimeQuestion>(&message.body); question && start_) {
-      const Duration time = BootClock::now() - *start_;
-      node.send(serialize(FeedMessage{run_, TimeAnswer{question->asked, time, time}}));
+    if (!start_) return;
+    const Duration time = BootClock::now() - *start_;
+    if (const auto* question = std::get_if<TimeQuestion>(&message.body)) {
+      nodes_[node]->send(serialize(FeedMessage{run_, TimeAnswer{question->asked, time, time}}));
+      readings_.hold({node, {question->asked, time}});
+      ask_towers_soon();
+    } else if (const auto* answer = std::get_if<TimeAnswer>(&message.body);
+               answer && message.run == run_ && towers_.contains(node)) {
+      give(readings_.hear(answer->asked - *start_, answer->at_least));
     }
   } catch (const BadInput&) {
-    node.drop();
+    nodes_[node]->drop();
+  }
+}
+
+void Timekeeper::ask_towers_soon() {
+  if (std::exchange(will_ask_, true)) return;
+  next_question_ = loop_.after(kGathering, [this] {
+    will_ask_ = false;
+    const std::string question = serialize(FeedMessage{run_, TimeQuestion{BootClock::now()}});
+    for (const std::size_t tower : towers_) nodes_[tower]->send(question);
+  });
+}
+
+void Timekeeper::give(const std::vector<HeldReadings::Held>& readings) const {
+  for (const auto& [node, reading] : readings) {
+    nodes_[node]->send(serialize(FeedMessage{run_, reading}));
   }
 }
 

@@ -1,10 +1,13 @@
 #pragma once
 
+#include <cstddef>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string_view>
 #include <vector>
 
+#include "cluster/feed/clock/held_readings.h"
 #include "cluster/layout/layout.h"
 #include "cluster/net/network.h"
 #include "core/coding/plan.h"
@@ -13,10 +16,12 @@
 namespace layercast::inline feed {
 
 // The operator's anchor for a run: while it lives, it tells the towers the run time. It tells the
-// hosts on other machines too, since each relay on the way would add a round trip to their doubt.
+// hosts too, since each relay on the way would add a round trip to their doubt, and since they need
+// their clocks confirmed when their feed has failed. An answer goes at once, and its reading
+// follows as HeldReadings allows.
 class Timekeeper {
  public:
-  Timekeeper(Network& network, const Layout& layout, RunId run);
+  Timekeeper(Loop& loop, Network& network, const Layout& layout, RunId run);
   Timekeeper(const Timekeeper&) = delete;
   Timekeeper& operator=(const Timekeeper&) = delete;
 
@@ -25,11 +30,18 @@ class Timekeeper {
 
  private:
   void offer_time(Link& node) const;
-  void answer(Link& node, std::string_view bytes) const;
+  void receive(std::size_t node, std::string_view bytes);
+  void ask_towers_soon();
+  void give(const std::vector<HeldReadings::Held>& readings) const;
 
+  Loop& loop_;
   RunId run_;
   std::optional<Instant> start_;
+  HeldReadings readings_;
+  std::set<std::size_t> towers_;  // Their places among the nodes.
   std::vector<std::unique_ptr<Link>> nodes_;
+  bool will_ask_ = false;
+  Subscription next_question_;
 };
 
 }  // namespace layercast::inline feed

@@ -38,7 +38,8 @@ FeedLink::FeedLink(KnownRun& run, Metrics& metrics, std::unique_ptr<Link> link, 
 void FeedLink::tend(Instant now) {
   if (!link_->is_open()) return;
   Conversation& talk = conversation_;
-  if (const Hello hello{run_.serial(), run_.clock().has_value()}; talk.ours != hello) {
+  if (talk.theirs.serial > 0 && !shares_run()) run_.note_rival();
+  if (const Hello hello{serial_on_offer(now), run_.clock().has_value()}; talk.ours != hello) {
     talk.ours = hello;
     send(hello);
   }
@@ -46,8 +47,7 @@ void FeedLink::tend(Instant now) {
     talk.serial_asked = talk.theirs.serial;
     send(SettingsQuestion{});
   }
-  const bool has_time_to_give =
-      is_in_step() || (talk.their_run == run_.id() && rank() == TimeRank::kOperator);
+  const bool has_time_to_give = is_in_step() || (shares_run() && rank() == TimeRank::kOperator);
   if (peer_ == Peer::kParent && has_time_to_give && now - link_->heard_at() < kShortestCut) {
     run_.note_time_source(now);
   }
@@ -57,7 +57,10 @@ void FeedLink::tend(Instant now) {
     talk.question_gap = std::clamp(2 * talk.question_gap, kBeat / 2, kTimeQuestionGap);
     talk.next_question = now + talk.question_gap;
     talk.last_question = now;
-    if (talk.unanswered.size() == kMostUnanswered) talk.unanswered.pop_front();
+    if (talk.unanswered.size() == kMostUnanswered) {
+      talk.given_up_until = talk.unanswered.front();
+      talk.unanswered.pop_front();
+    }
     talk.unanswered.push_back(now);
     send(TimeQuestion{now});
   }
@@ -65,6 +68,12 @@ void FeedLink::tend(Instant now) {
 
 void FeedLink::send(FeedMessage::Body body) {
   link_->send(serialize(FeedMessage{run_.id(), std::move(body)}));
+}
+
+// A tower may be the last node that is left of a run on air.
+std::uint64_t FeedLink::serial_on_offer(Instant now) const {
+  const bool is_needed = conversation_.their_run == RunId{0} && run_.may_be_on_air(now);
+  return !run_.in_doubt() || is_needed ? run_.serial() : 0;
 }
 
 bool FeedLink::needs_time(Instant now) const {
@@ -80,11 +89,19 @@ TimeRank FeedLink::rank() const {
 }
 
 void FeedLink::take(const TimeAnswer& answer, RunId run, Instant now) {
+  if (answer.asked <= conversation_.given_up_until) return;
   std::deque<Instant>& unanswered = conversation_.unanswered;
   const auto question = std::ranges::find(unanswered, answer.asked);
   if (question == unanswered.end()) throw BadInput("an answer came with no question");
   unanswered.erase(unanswered.begin(), question + 1);
   if (run_.fixed() && run == run_.id()) run_.learn(answer, now, {link_->peer(), rank()});
+}
+
+void FeedLink::take(const ClockReading& reading, RunId run) {
+  if (rank() != TimeRank::kOperator || reading.at > conversation_.last_question) {
+    throw BadInput("a reading came with no question to the operator");
+  }
+  if (run == run_.id()) run_.take_operators(reading);
 }
 
 void FeedLink::receive(std::string_view bytes) {
@@ -101,6 +118,7 @@ void FeedLink::dispatch(FeedMessage message, std::string_view bytes) {
   if (const auto* hello = std::get_if<Hello>(&message.body)) {
     conversation_.their_run = message.run;
     conversation_.theirs = *hello;
+    if (rank() == TimeRank::kOperator && !hello->knows_time) run_.note_unstarted(message.run);
     conversation_.next_question = now;
     conversation_.question_gap = {};
     tend(now);
@@ -109,11 +127,11 @@ void FeedLink::dispatch(FeedMessage message, std::string_view bytes) {
   } else if (const auto* settings = std::get_if<SettingsAnswer>(&message.body)) {
     if (message.run != run_.id()) run_.offer_signed(settings->text);
   } else if (const auto* question = std::get_if<TimeQuestion>(&message.body)) {
-    if (const auto& clock = run_.clock()) {
-      send(TimeAnswer{question->asked, clock->at_least(now), clock->at_most(now)});
-    }
+    if (run_.clock()) send(run_.answer(*question, now));
   } else if (const auto* answer = std::get_if<TimeAnswer>(&message.body)) {
     take(*answer, message.run, now);
+  } else if (const auto* reading = std::get_if<ClockReading>(&message.body)) {
+    take(*reading, message.run);
   } else if (handlers_.received) {
     handlers_.received(std::move(message), bytes);
   } else {

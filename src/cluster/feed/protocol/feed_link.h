@@ -49,9 +49,9 @@ class FeedLink {
   }
 
   // The peer is in this node's run, and knows its time.
-  bool is_in_step() const {
-    return conversation_.theirs.knows_time && conversation_.their_run == run_.id();
-  }
+  bool is_in_step() const { return conversation_.theirs.knows_time && shares_run(); }
+  // The peer is in this node's run.
+  bool shares_run() const { return conversation_.their_run == run_.id(); }
 
   void send(FeedMessage::Body body);
   Link& link() const { return *link_; }
@@ -59,11 +59,12 @@ class FeedLink {
  private:
   // All of it is forgotten when the link closes.
   struct Conversation {
-    RunId their_run = 0;
+    std::optional<RunId> their_run;  // Once it has said.
     Hello theirs;
     std::optional<Hello> ours;
     std::uint64_t serial_asked = 0;
-    std::deque<Instant> unanswered;  // Questions about the time, oldest first.
+    std::deque<Instant> unanswered;           // Questions about the time, oldest first.
+    Instant given_up_until = Instant::min();  // The last that was dropped from those.
     Instant last_question;
     Instant next_question;
     Duration question_gap{};
@@ -71,8 +72,10 @@ class FeedLink {
 
   void receive(std::string_view bytes);
   void dispatch(FeedMessage message, std::string_view bytes);
+  std::uint64_t serial_on_offer(Instant now) const;
   bool needs_time(Instant now) const;
   void take(const TimeAnswer& answer, RunId run, Instant now);
+  void take(const ClockReading& reading, RunId run);
   TimeRank rank() const;
 
   KnownRun& run_;

@@ -2,7 +2,26 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
+#include "cluster/feed/timing.h"
+
 namespace layercast::inline feed {
+namespace {
+
+// See TimeSource::shares_machine.
+std::set<std::string> lodgers_of(const Node& self, const Layout& layout) {
+  std::set<std::string> lodgers;
+  if (self.role != RoleKind::kTower) return lodgers;
+  for (const Node& node : layout.nodes) {
+    if (node == self || node.address != self.address) continue;
+    if (node.role == RoleKind::kTower) return {};
+    lodgers.insert(node.name());
+  }
+  return lodgers;
+}
+
+}  // namespace
 
 FixedRun::FixedRun(RunSettings given, std::string signed_text)
     : settings(std::move(given)),
@@ -11,6 +30,9 @@ FixedRun::FixedRun(RunSettings given, std::string signed_text)
 
 KnownRun::KnownRun(const NodeContext& context, Handlers handlers)
     : layout_(context.layout),
+      is_tower_(context.self.role == RoleKind::kTower),
+      is_host_(context.self.role == RoleKind::kHost),
+      lodgers_(lodgers_of(context.self, context.layout)),
       signer_(context.keys),
       handlers_(std::move(handlers)),
       contradictions_(context.metrics.counter(
@@ -27,8 +49,17 @@ bool KnownRun::under_way(Instant now) const {
   return clock() && oldest_useful(now) < fixed_->schedule.end();
 }
 
+bool KnownRun::needs_seconding(Instant now) const {
+  if (!clock() || estimate_.operators_reading(now)) return false;
+  const Scenario& scenario = fixed_->settings.scenario;
+  return clock()->at_least(now) < scenario.deadline_of(scenario.segments - 1) + kTimeQuestionGap;
+}
+
 void KnownRun::offer(RunSettings settings) {
-  if (settings.serial <= serial()) return;
+  if (settings.serial > serial()) take(std::move(settings));
+}
+
+void KnownRun::take(RunSettings settings) {
   std::string text = signer_.sign(serialize(settings));
   begin(std::move(settings), std::move(text));
 }
@@ -43,21 +74,65 @@ void KnownRun::offer_signed(std::string text) {
   if (settings.serial > serial()) begin(std::move(settings), std::move(text));
 }
 
+void KnownRun::set_in_doubt(bool in_doubt, Instant now) {
+  if (in_doubt == this->in_doubt()) return;
+  doubted_since_ = in_doubt ? std::optional(now) : std::nullopt;
+  has_rival_ = false;
+}
+
+bool KnownRun::may_be_on_air(Instant now) const {
+  return under_way(now) && !has_rival_ && now - doubted_since_.value_or(now) >= kWaitBeforeDisk;
+}
+
 void KnownRun::begin(RunSettings settings, std::string signed_text) {
   spdlog::info("run {:016x} is the cluster's run {}", settings.id, settings.serial);
+  if (is_tower_ && clock()) past_starts_.emplace_back(id(), clock()->earliest_start);
+  if (past_starts_.size() > kEarlierRunsKept) past_starts_.pop_front();
+  earlier_.clear();
+  has_rival_ = false;
   fixed_ = std::make_shared<const FixedRun>(std::move(settings), std::move(signed_text));
   estimate_ = {};
   time_source_at_ = BootClock::now();
   handlers_.run_began();
 }
 
-void KnownRun::learn(const TimeAnswer& answer, Instant now, const TimeSource& source) {
+void KnownRun::learn(const TimeAnswer& answer, Instant now, TimeSource source) {
+  source.shares_machine = lodgers_.contains(source.name);
+  source.is_constant = !is_host_;
   const bool first = !clock();
   if (!estimate_.learn(answer, now, source)) contradictions_.Increment();
+  // Early answers are loose, so the latest counts. A tower that has restarted knows fewer runs.
+  for (const auto& [run, ahead] : answer.earlier) {
+    if (earlier_.contains(run) || earlier_.size() < kEarlierRunsKept) earlier_[run] = ahead;
+  }
   doubt_.Set(to_seconds(clock()->doubt(now)));
   if (!first) return;
   spdlog::info("the run time is {:.3f} s", to_seconds(clock()->at_most(now)));
   handlers_.time_learnt();
+}
+
+std::vector<ClockReading> KnownRun::readings_for(RunId earlier, Instant now) const {
+  const auto found = earlier_.find(earlier);
+  if (found == earlier_.end()) return {};
+  std::vector<ClockReading> all = readings(now);
+  for (ClockReading& reading : all) reading.at_most += found->second;
+  return all;
+}
+
+TimeAnswer KnownRun::answer(const TimeQuestion& question, Instant now) const {
+  TimeAnswer answer{question.asked, clock()->at_least(now), clock()->at_most(now)};
+  if (is_tower_) {
+    // It may have stood still along with the asker, so its word alone is no reading.
+    answer.reading = estimate_.towers_reading(now);
+  } else if (const std::vector<ClockReading> all = readings(now); !all.empty()) {
+    answer.reading = std::ranges::max(
+        all, {}, [](const ClockReading& one) { return std::pair(one.at, -one.at_most); });
+  }
+  answer.lapse = leaps().lapse();
+  if (!is_tower_) answer.earlier = earlier_;
+  for (const auto& [run, start] : past_starts_) answer.earlier[run] = now - start - answer.at_least;
+  if (answer.reading) answer.reading->at = question.asked - (now - answer.reading->at);
+  return answer;
 }
 
 }  // namespace layercast::inline feed

@@ -2,10 +2,14 @@
 #pragma once
 
 #include <cstdint>
+#include <deque>
 #include <functional>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
+#include <utility>
+#include <vector>
 
 #include "cluster/feed/clock/clock_estimate.h"
 #include "cluster/feed/protocol/feed_schedule.h"
@@ -47,10 +51,33 @@ class KnownRun {
   // Takes the settings if their serial is higher, and forgets the old run's time. It is for towers,
   // and for what the store gave them: they sign it.
   void offer(RunSettings settings);
-  // The same for another node's FixedRun::settings_text. Throws BadInput unless a tower signed it.
+  // The same whatever their serial, for a run that is known to be the later one.
+  void take(RunSettings settings);
+  // As `offer`, for another node's FixedRun::settings_text. Throws BadInput unless a tower signed
+  // it.
   void offer_signed(std::string text);
+  // A tower's run is in doubt while neither the store nor a peer bears it out. The cluster may have
+  // lost it and gone on with a lower serial, so it must not replace another node's run.
+  void set_in_doubt(bool in_doubt, Instant now);
+  bool in_doubt() const { return doubted_since_.has_value(); }
+  // A peer offers another run. That counts for as long as this one stays in doubt.
+  void note_rival() { has_rival_ = in_doubt(); }
+  // Of a run in doubt: it is under way, and peers have had time to offer another, but none has.
+  bool may_be_on_air(Instant now) const;
+
   // The answer must be about this run.
-  void learn(const TimeAnswer& answer, Instant now, const TimeSource& source = {});
+  void learn(const TimeAnswer& answer, Instant now, TimeSource source = {});
+
+  // Those of this run, in the time of an earlier one that the towers remember.
+  std::vector<ClockReading> readings_for(RunId earlier, Instant now) const;
+
+  // The time must be known.
+  TimeAnswer answer(const TimeQuestion& question, Instant now) const;
+
+  // The operator has yet to fix the start of that run, whose settings may be still to come.
+  void note_unstarted(RunId run) { unstarted_ = run; }
+  // This process is known to be older than the run's start.
+  bool predates_start() const { return fixed_ && unstarted_ == id(); }
 
   // A peer with a vote knows the time, or is the operator that will set it.
   void note_time_source(Instant now) { time_source_at_ = now; }
@@ -59,7 +86,13 @@ class KnownRun {
     return now - time_source_at_ > patience;
   }
 
-  // See ClockEstimate for these two.
+  // Hosts may yet decode, and a tower's readings rest on its peers' answers.
+  bool needs_seconding(Instant now) const;
+
+  // See ClockEstimate for these five.
+  const LeapRecord& leaps() const { return estimate_.leaps(); }
+  void take_operators(const ClockReading& reading) { estimate_.take_operators(reading); }
+  std::vector<ClockReading> readings(Instant now) const { return estimate_.readings(now); }
   Instant time_disputed_at() const { return estimate_.disputed_at(); }
   void hold_over(Instant now) { estimate_.hold_over(now); }
 
@@ -67,6 +100,9 @@ class KnownRun {
   void begin(RunSettings settings, std::string signed_text);
 
   const Layout& layout_;
+  const bool is_tower_;
+  const bool is_host_;
+  const std::set<std::string> lodgers_;
   Signer signer_;
   Handlers handlers_;
   Counter& contradictions_;
@@ -74,6 +110,12 @@ class KnownRun {
   std::shared_ptr<const FixedRun> fixed_;
   ClockEstimate estimate_;
   Instant time_source_at_;
+  RunId unstarted_ = 0;
+  std::optional<Instant> doubted_since_;
+  bool has_rival_ = false;
+  // A tower's last runs, oldest first, each with the earliest instant of its time 0.
+  std::deque<std::pair<RunId, Instant>> past_starts_;
+  EarlierRuns earlier_;  // What other nodes have from the towers.
 };
 
 }  // namespace layercast::inline feed

@@ -59,6 +59,19 @@ struct Writer {
     body.set_asked_ns(answer.asked.time_since_epoch().count());
     body.set_at_least_ns(answer.at_least.count());
     body.set_at_most_ns(answer.at_most.count());
+    for (const auto& [run, ahead] : answer.earlier)
+      (*body.mutable_earlier_ns())[run] = ahead.count();
+    if (answer.lapse) {
+      body.mutable_lapse()->set_from_ns(answer.lapse->from.count());
+      body.mutable_lapse()->set_to_ns(answer.lapse->to.count());
+    }
+    if (!answer.reading) return;
+    body.mutable_reading()->set_age_ns((answer.asked - answer.reading->at).count());
+    body.mutable_reading()->set_at_most_ns(answer.reading->at_most.count());
+  }
+  void operator()(const ClockReading& reading) const {
+    out.mutable_reading()->set_asked_ns(reading.at.time_since_epoch().count());
+    out.mutable_reading()->set_at_most_ns(reading.at_most.count());
   }
   void operator()(const Heartbeat& heartbeat) const {
     wire::FeedHeartbeat& body = *out.mutable_heartbeat();
@@ -87,8 +100,19 @@ struct Writer {
 
 TimeAnswer read(const wire::FeedTimeAnswer& body) {
   require(body.at_least_ns() <= body.at_most_ns(), "has crossed bounds");
-  return {Instant(read_time(body.asked_ns())), read_time(body.at_least_ns()),
-          read_time(body.at_most_ns())};
+  TimeAnswer answer{Instant(read_time(body.asked_ns())), read_time(body.at_least_ns()),
+                    read_time(body.at_most_ns())};
+  require(body.earlier_ns().size() <= kEarlierRunsKept, "names too many runs");
+  for (const auto& [run, ahead] : body.earlier_ns()) answer.earlier[run] = read_time(ahead);
+  if (body.has_lapse()) {
+    answer.lapse = {read_time(body.lapse().from_ns()), read_time(body.lapse().to_ns())};
+  }
+  if (body.has_reading()) {
+    require(body.reading().age_ns() >= 0, "has a reading from the future");
+    answer.reading = {answer.asked - read_time(body.reading().age_ns()),
+                      read_time(body.reading().at_most_ns())};
+  }
+  return answer;
 }
 
 Heartbeat read(const wire::FeedHeartbeat& body) {
@@ -127,6 +151,9 @@ FeedMessage parse_feed_message(std::string_view bytes) {
       return {in.run(), TimeQuestion{Instant(read_time(in.time_question().asked_ns()))}};
     case wire::FeedMessage::kTimeAnswer:
       return {in.run(), read(in.time_answer())};
+    case wire::FeedMessage::kReading:
+      return {in.run(), ClockReading{Instant(read_time(in.reading().asked_ns())),
+                                     read_time(in.reading().at_most_ns())}};
     case wire::FeedMessage::kHeartbeat:
       return {in.run(), read(in.heartbeat())};
     case wire::FeedMessage::kRequest:

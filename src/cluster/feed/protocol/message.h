@@ -2,6 +2,8 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <variant>
@@ -9,7 +11,7 @@
 
 #include "core/base/ranges.h"
 #include "core/coding/plan.h"
-#include "os/clock.h"
+#include "os/clock_reading.h"
 
 namespace layercast::inline feed {
 
@@ -48,10 +50,27 @@ struct TimeQuestion {
   Instant asked;
 };
 
+// For each of the last few runs before this one, how far its time is ahead of this one's at most.
+using EarlierRuns = std::map<RunId, Duration>;
+inline constexpr std::size_t kEarlierRunsKept = 8;
+
+// The run times within which a node's clock may have been behind, before its last leap.
+struct Lapse {
+  Duration from{};
+  Duration to{};
+
+  bool operator==(const Lapse&) const = default;
+};
+
 struct TimeAnswer {
   Instant asked;
   Duration at_least{};
   Duration at_most{};
+  // The latest word of a keeper of the time. Its instant is on the asker's clock, and lies as far
+  // before the question as the word lay before the answer. The operator sends its own apart.
+  std::optional<ClockReading> reading;
+  EarlierRuns earlier;
+  std::optional<Lapse> lapse;
 };
 
 struct Heartbeat {
@@ -68,7 +87,7 @@ struct Heartbeat {
 struct HostProgress {
   // The host has sealed, or owes, every segment before this one.
   std::uint32_t next_segment = 0;
-  // So many of the last are on neither its disk nor a collector.
+  // So many of the last have been slow to reach any collector.
   std::uint32_t unsaved = 0;
 
   bool operator==(const HostProgress&) const = default;
@@ -90,7 +109,7 @@ struct Bundle {
 
 struct FeedMessage {
   using Body = std::variant<Hello, SettingsQuestion, SettingsAnswer, TimeQuestion, TimeAnswer,
-                            Heartbeat, FeedRequest, Bundle, HostProgress>;
+                            ClockReading, Heartbeat, FeedRequest, Bundle, HostProgress>;
 
   RunId run = 0;
   Body body;

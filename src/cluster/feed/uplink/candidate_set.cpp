@@ -124,17 +124,19 @@ void CandidateSet::revise_relays(Instant now) {
   }
 }
 
+// A tower that answers may still air nothing, so a host that relies on one keeps both.
 void CandidateSet::revise_towers(Instant now) {
-  if (should_try_towers(now)) {
+  const bool relieved = std::ranges::any_of(candidates_, [now](const Candidate& candidate) {
+    return !candidate.id.is_tower() && is_steady(candidate, now);
+  });
+  const auto serves = [](const Candidate& one) { return is_spare_tower(one) && one.useful; };
+  if (should_try_towers(now) || (!relieved && std::ranges::any_of(candidates_, serves))) {
     for (std::uint32_t turn = 0; turn < kTowers; ++turn) {
       const NodeId tower{RoleKind::kTower, (host_ + turn) % kTowers};
       if (find(tower) == nullptr) add(tower, now);
     }
     return;
   }
-  const bool relieved = std::ranges::any_of(candidates_, [now](const Candidate& candidate) {
-    return !candidate.id.is_tower() && is_steady(candidate, now);
-  });
   std::erase_if(candidates_, [&](const Candidate& candidate) {
     // A tower that many hosts dial at once is slow to answer, and hanging up would start that anew.
     const bool silent = !candidate.alive(now) && now - candidate.since >= kSpareTrial;

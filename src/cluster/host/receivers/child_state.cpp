@@ -5,6 +5,8 @@
 #include <csignal>
 #include <ctime>
 
+#include "core/base/files.h"
+
 namespace layercast::inline host {
 
 std::optional<bool> stop_news(pid_t child) {
@@ -13,6 +15,12 @@ std::optional<bool> stop_news(pid_t child) {
     return std::nullopt;
   }
   return news.si_code != CLD_CONTINUED;
+}
+
+bool is_at_work(pid_t process) {
+  const std::string stat = read_file("/proc/" + std::to_string(process) + "/stat");
+  const char state = stat.at(stat.rfind(')') + 2);
+  return state == 'R' || state == 'D';
 }
 
 Duration cpu_time_of(pid_t process) {

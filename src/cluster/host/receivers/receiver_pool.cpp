@@ -4,86 +4,108 @@
 
 #include <algorithm>
 
-#include "cluster/receiver/invocation.h"
 #include "core/base/error.h"
-#include "os/programs.h"
+#include "os/machine.h"
 
 namespace layercast::inline host {
 namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Duration kLongestStarting = 5ms;
 constexpr Duration kRetryAfterRefusal = 100ms;
-
-// A receiver parses these into its own memory, so they leave out the bulk that it never reads.
-std::string settings_for_receivers(RunSettings settings) {
-  settings.planner_hint.clear();
-  settings.scenario.faults.clear();
-  settings.scenario.video.sizes.resize(1);
-  return serialize(settings);
-}
 
 }  // namespace
 
 ReceiverPool::ReceiverPool(const RunSettings& settings, std::uint32_t host, Path memory_counts)
-    : ReceiverPool(settings, host, settings_for_receivers(settings), std::move(memory_counts)) {}
-
-ReceiverPool::ReceiverPool(const RunSettings& settings, std::uint32_t host,
-                           const std::string& receivers_settings, Path memory_counts)
     : settings_(settings),
       host_(host),
-      program_(find_program(kReceiverProgram)),
-      shape_(RingShape::of(settings.scenario, receivers_settings)),
-      ring_memory_(make_shared_memory("layercast-ring", shape_.bytes())),
-      ring_mapping_(ring_memory_, Mapping::Access::kReadWrite),
-      ring_(ring_mapping_.bytes(), shape_, receivers_settings),
-      table_memory_(make_shared_memory(
-          "layercast-tables", ResultTable::bytes_for(settings) * settings.receivers_per_host)),
-      table_mapping_(table_memory_, Mapping::Access::kReadWrite),
+      starter_(settings, host),
       memory_watch_(std::move(memory_counts)) {
-  forbid_new_writers(ring_memory_);
   const PhoneAssignment assignment = settings.assignment();
-  const std::size_t size = ResultTable::bytes_for(settings);
   for (std::uint32_t i = 0; i < std::min(assignment.receivers_per_host, assignment.seats(host));
        ++i) {
-    receivers_.emplace_back(settings, PhoneShare{assignment, host, i},
-                            table_mapping_.bytes().subspan(i * size, size));
+    receivers_.emplace_back(settings, PhoneShare{assignment, host, i}, starter_.table_of(i));
   }
 }
 
 // Killed together they die together, rather than each while the one before is waited for.
 ReceiverPool::~ReceiverPool() { dismiss(); }
 
-bool ReceiverPool::start_some() {
-  const Instant began = BootClock::now();
-  if (began < next_start_) return false;
+Instant ReceiverPool::start_some() {
+  const Instant now = BootClock::now();
+  hear_starter(now);
+  if (starter_.is_busy()) return Instant::max();
+  if (now < next_start_) return next_start_;
+  Instant next = Instant::max();
+  std::vector<std::uint32_t> wanted;
   for (std::uint32_t i = 0; i < receivers_.size(); ++i) {
-    if (!receivers_[i].wants_start(began)) continue;
-    if (BootClock::now() - began > kLongestStarting) return true;
-    const Invocation invocation{host_, i, ring_memory_.get(), table_memory_.get()};
-    try {
-      receivers_[i].start({.program = program_,
-                           .arguments = invocation.arguments(),
-                           .shared = {invocation.ring, invocation.tables}});
+    if (receivers_[i].next_start() > now) {
+      next = std::min(next, receivers_[i].next_start());
+      continue;
+    }
+    receivers_[i].prepare_start();
+    wanted.push_back(i);
+  }
+  if (wanted.empty()) return next;
+  try {
+    starter_.start(wanted);
+    ++starts_;
+  } catch (const MachineFailure& error) {
+    note_refusal(wanted.front(), error.what(), now);
+  }
+  return next;
+}
+
+void ReceiverPool::hear_starter(Instant now) {
+  for (Starter::News& news : starter_.take_news()) {
+    ReceiverProcess& receiver = receivers_[news.receiver];
+    if (news.child) {
+      receiver.adopt(std::move(news.child));
       refusal_.clear();
-    } catch (const MachineFailure& error) {
-      const std::string refusal =
-          fmt::format("receiver {} of {}: {}", i + 1, receivers_.size(), error.what());
-      if (std::exchange(refusal_, refusal) != refusal) spdlog::error("{}", refusal);
-      next_start_ = began + kRetryAfterRefusal;
-      break;
+    } else if (news.ending) {
+      receiver.adopt(nullptr);
+      receiver.note_ending(*news.ending, blame_for(*news.ending, memory_watch_), now);
+    } else if (!news.refusal.empty()) {
+      note_refusal(news.receiver, news.refusal, now);
     }
   }
-  return false;
+}
+
+void ReceiverPool::note_refusal(std::uint32_t receiver, const std::string& reason, Instant now) {
+  const std::string refusal =
+      fmt::format("receiver {} of {}: {}", receiver + 1, receivers_.size(), reason);
+  if (std::exchange(refusal_, refusal) != refusal) spdlog::error("{}", refusal);
+  next_start_ = now + kRetryAfterRefusal;
 }
 
 void ReceiverPool::check_signals(Instant now) {
+  hear_starter(now);
   for (ReceiverProcess& receiver : receivers_) receiver.check_signals(now, memory_watch_);
 }
 
 void ReceiverPool::check_ready(Instant now) {
-  for (ReceiverProcess& receiver : receivers_) receiver.check_ready(now);
+  hear_starter(now);
+  for (ReceiverProcess& receiver : receivers_) {
+    receiver.check_ready(now);
+    receiver.note_resumption(now);
+  }
+  if (starts_ == 1 && most_to_restart_ == 0 && is_ready()) measure_start();
+}
+
+void ReceiverPool::measure_start() {
+  Duration own{};
+  for (const ReceiverProcess& receiver : receivers_) own += receiver.cpu_time();
+  most_to_restart_ = host::most_to_restart(starter_.cost(own / std::ssize(receivers_)),
+                                           settings_.scenario, this_machine().cores);
+}
+
+void ReceiverPool::check_holds(Instant now, std::optional<Duration> time) {
+  constexpr int kMostLooks = 64;
+  int looks = 0;
+  for (std::size_t left = receivers_.size(); left > 0 && looks < kMostLooks; --left) {
+    next_to_check_ = (next_to_check_ + 1) % receivers_.size();
+    if (receivers_[next_to_check_].check_hold(now, time)) ++looks;
+  }
 }
 
 void ReceiverPool::restart_resume_clocks(Instant now) {
@@ -91,7 +113,7 @@ void ReceiverPool::restart_resume_clocks(Instant now) {
 }
 
 bool ReceiverPool::is_ready() const {
-  return std::ranges::all_of(receivers_, &ReceiverProcess::is_ready);
+  return !starter_.is_busy() && std::ranges::all_of(receivers_, &ReceiverProcess::is_ready);
 }
 
 bool ReceiverPool::has_started() const {
@@ -104,6 +126,20 @@ std::uint32_t ReceiverPool::reached() const {
   return least;
 }
 
+bool ReceiverPool::is_done_with(const Turn& turn) const {
+  return std::ranges::all_of(receivers_, [&](const auto& one) { return one.is_done_with(turn); });
+}
+
+bool ReceiverPool::has_missed(const Turn& turn) const {
+  return std::ranges::any_of(receivers_, [&](const auto& one) { return one.has_missed(turn); });
+}
+
+std::uint32_t ReceiverPool::slowest_resume() const {
+  std::uint32_t most = 0;
+  for (const ReceiverProcess& one : receivers_) most = std::max(most, one.slowest_resume());
+  return most;
+}
+
 std::string ReceiverPool::obstacle() const {
   if (!refusal_.empty()) return refusal_;
   for (const ReceiverProcess& receiver : receivers_) {
@@ -112,10 +148,16 @@ std::string ReceiverPool::obstacle() const {
   return {};
 }
 
-void ReceiverPool::add_to(Batch& batch, const Turn& turn, Instant now) {
+Duration ReceiverPool::add_to(Batch& batch, const Turn& turn, Instant now) {
   memory_watch_.struck_lately();
   batch.outcomes.resize(settings_.assignment().seats(host_));
-  for (ReceiverProcess& receiver : receivers_) receiver.add_to(batch, turn, now);
+  Duration longest{};
+  for (ReceiverProcess& receiver : receivers_) {
+    longest = std::max(longest, receiver.add_to(batch, turn, now));
+  }
+  batch.cpu_time +=
+      starter_.cpu_time() - std::exchange(starters_cpu_reported_, starter_.cpu_time());
+  return longest;
 }
 
 void ReceiverPool::doubt_misses_if_paused(Batch& batch, Instant from, Instant to,
@@ -126,8 +168,12 @@ void ReceiverPool::doubt_misses_if_paused(Batch& batch, Instant from, Instant to
 }
 
 bool ReceiverPool::dismiss() {
+  starter_.kill();
+  for (Starter::News& news : starter_.take_news()) {
+    if (news.child) receivers_[news.receiver].adopt(std::move(news.child));
+  }
   for (const ReceiverProcess& receiver : receivers_) receiver.kill();
-  return std::ranges::all_of(receivers_, &ReceiverProcess::has_ended);
+  return !starter_.is_busy() && std::ranges::all_of(receivers_, &ReceiverProcess::has_ended);
 }
 
 }  // namespace layercast::inline host

@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "cluster/host/receivers/child_state.h"
+#include "os/control_groups.h"
 
 namespace layercast::inline host {
 namespace {
@@ -16,17 +17,25 @@ namespace {
 // a segment if that is sooner.
 constexpr Duration kCrashLoopPeriod = std::chrono::milliseconds(100);
 
+// A receiver that has been due for less is most likely at work.
+constexpr Duration kOverdue = std::chrono::milliseconds(25);
+// For one that is merely slow. It is under kSealDelay, so no batch overtakes the news.
+constexpr Duration kHoldCheckPeriod = std::chrono::milliseconds(150);
+
 }  // namespace
 
 ReceiverProcess::ReceiverProcess(const RunSettings& settings, const PhoneShare& share,
                                  ByteSpan table)
     : scenario_(settings.scenario), share_(share), table_(table, settings) {}
 
-void ReceiverProcess::start(const Launch& launch) {
-  started_ = BootClock::now();
+void ReceiverProcess::prepare_start() {
+  started_ = seen_free_at_ = BootClock::now();
   next_start_ = started_ + std::min(kCrashLoopPeriod, scenario_.times().frame_length() / 2);
   table_.set_ready_at(std::nullopt);
-  child_ = std::make_unique<Child>(launch);
+}
+
+void ReceiverProcess::adopt(std::unique_ptr<Child> child) {
+  child_ = std::move(child);
   if (resuming_since_) ++restarts_;
 }
 
@@ -44,6 +53,23 @@ void ReceiverProcess::check_signals(Instant now, OutOfMemoryWatch& memory) {
   }
 }
 
+bool ReceiverProcess::check_hold(Instant now, std::optional<Duration> time) {
+  if (!child_) return false;
+  Instant due = started_;
+  if (ready_) {
+    due = time ? now - (*time - std::clamp(table_.due_at(), *time - (now - started_), *time)) : now;
+  }
+  const bool looks = due < now - kOverdue && now > seen_free_at_ + kHoldCheckPeriod;
+  if (looks && is_held(child_->pid())) {
+    held_.begin(std::max(due, seen_free_at_));
+    has_started_ = true;
+  } else {
+    held_.end(now);
+    if (looks) seen_free_at_ = now;
+  }
+  return looks;
+}
+
 void ReceiverProcess::note_ending(const Ending& ending, Blame blame, Instant now) {
   const std::string news = fmt::format("receiver {} {}", share_.receiver + 1, ending.describe());
   constexpr std::array kWords{"down", "failed", "in doubt, since the machine ran out of memory"};
@@ -54,6 +80,7 @@ void ReceiverProcess::note_ending(const Ending& ending, Blame blame, Instant now
   has_started_ = true;
   cpu_of_the_dead_ += ending.cpu_time;
   paused_.end(now);
+  held_.end(now);
   if (blame != Blame::kOutside) {
     failure_ = news;
     down_.end(now);
@@ -67,7 +94,7 @@ void ReceiverProcess::note_ending(const Ending& ending, Blame blame, Instant now
 }
 
 void ReceiverProcess::check_ready(Instant now) {
-  if (paused_.ongoing()) restart_resume_clock(now);
+  if (paused_.ongoing() || held_.ongoing()) restart_resume_clock(now);
   const std::optional<Instant> claimed = table_.ready_at();
   if (!child_ || ready_ || !claimed) return;
   const Instant at = std::max(std::min(*claimed, now), started_);
@@ -76,6 +103,10 @@ void ReceiverProcess::check_ready(Instant now) {
   for (TimeSpans* spans : {&down_, &failed_, &down_or_failed_}) spans->end(at);
   slowest_resume_ = std::max(slowest_resume_, segments_to_resume(at));
   resuming_since_.reset();
+}
+
+void ReceiverProcess::note_resumption(Instant now) {
+  slowest_resume_ = std::max(slowest_resume_, segments_to_resume(now));
 }
 
 void ReceiverProcess::restart_resume_clock(Instant now) {
@@ -87,32 +118,47 @@ std::uint32_t ReceiverProcess::segments_to_resume(Instant at) const {
   return 1 + std::max(at - *resuming_since_, Duration::zero()) / scenario_.times().frame_length();
 }
 
-void ReceiverProcess::add_to(Batch& batch, const Turn& turn, Instant now) {
+bool ReceiverProcess::has_missed(const Turn& turn) const {
+  if (failed_.touch(turn.begins, turn.ends)) return true;
+  if (absence_in(turn) != Absence::kPresent) return false;
+  for (std::uint32_t place = 0, phones = share_.phones(); place < phones; ++place) {
+    const PhoneResult result = table_.result(turn.segment, place).value_or(PhoneResult{});
+    if (result.outcome.cause == Cause::kMissed) return true;
+  }
+  return false;
+}
+
+Duration ReceiverProcess::add_to(Batch& batch, const Turn& turn, Instant now) {
   // A process that broke by itself may have written anything first.
   const bool failed = failed_.touch(turn.begins, turn.ends);
   const Absence absence = failed ? Absence::kPresent : absence_in(turn);
+  Duration longest{};
   for (std::uint32_t place = 0, phones = share_.phones(); place < phones; ++place) {
     PhoneResult result = failed ? PhoneResult{{.cause = Cause::kFailed}}
                                 : table_.result(turn.segment, place).value_or(PhoneResult{});
     result.outcome.absent = absence;
     batch.outcomes[share_.seat_at(place)] = result.outcome;
     if (result.outcome.layer == 0) continue;
+    longest = std::max(longest, result.decode_time);
     batch.decode_times.add(result.decode_time);
     batch.latencies.add(result.latency);
   }
   if (down_or_failed_.touch(turn.begins, turn.ends)) doubt_misses(batch, Doubt::kMemory);
   for (TimeSpans* spans : {&down_, &failed_, &down_or_failed_}) spans->forget_before(turn.ends);
-  paused_.forget_before(turn.ends - scenario_.times().frame_length());
+  for (TimeSpans* spans : {&paused_, &held_}) {
+    spans->forget_before(turn.ends - scenario_.times().frame_length());
+  }
 
   batch.receiver_restarts += std::exchange(restarts_, 0);
   batch.slowest_resume =
       std::max({batch.slowest_resume, std::exchange(slowest_resume_, 0), segments_to_resume(now)});
   batch.cpu_time += take_cpu_time();
+  return longest;
 }
 
 void ReceiverProcess::doubt_misses_if_paused(Batch& batch, Instant from, Instant to,
                                              bool host_paused) const {
-  if (host_paused || paused_.touch(from, to)) doubt_misses(batch, Doubt::kPauseOutOfTurn);
+  if (host_paused || was_paused(from, to)) doubt_misses(batch, Doubt::kPauseOutOfTurn);
 }
 
 void ReceiverProcess::doubt_misses(Batch& batch, Doubt doubt) const {
@@ -124,17 +170,24 @@ void ReceiverProcess::doubt_misses(Batch& batch, Doubt doubt) const {
   }
 }
 
-// Only a signal is evidence. A receiver that merely stands still may be waiting for its memory or
-// its disk, which is overload.
+bool ReceiverProcess::was_paused(Instant from, Instant to) const {
+  return paused_.touch(from, to) || held_.touch(from, to);
+}
+
+// Only the kernel's word is evidence. A receiver that merely stands still may be waiting for its
+// memory or its disk, which is overload.
 Absence ReceiverProcess::absence_in(const Turn& turn) const {
   if (down_.touch(turn.begins, turn.ends)) return Absence::kDown;
-  return paused_.touch(turn.pauses_count_from(scenario_), turn.ends) ? Absence::kPaused
-                                                                     : Absence::kPresent;
+  return was_paused(turn.pauses_count_from(scenario_), turn.ends) ? Absence::kPaused
+                                                                  : Absence::kPresent;
+}
+
+Duration ReceiverProcess::cpu_time() const {
+  return child_ ? cpu_time_of(child_->pid()) : Duration::zero();
 }
 
 Duration ReceiverProcess::take_cpu_time() {
-  const Duration living = child_ ? cpu_time_of(child_->pid()) : Duration::zero();
-  const Duration total = std::max(cpu_of_the_dead_ + living, cpu_reported_);
+  const Duration total = std::max(cpu_of_the_dead_ + cpu_time(), cpu_reported_);
   return total - std::exchange(cpu_reported_, total);
 }
 

@@ -33,13 +33,22 @@ class ReceiverProcess {
   // Keeps a reference to the settings.
   ReceiverProcess(const RunSettings& settings, const PhoneShare& share, ByteSpan table);
 
-  bool wants_start(Instant now) const { return !child_ && now >= next_start_; }
-  // Throws MachineFailure if the machine refuses.
-  void start(const Launch& launch);
+  Instant next_start() const { return child_ ? Instant::max() : next_start_; }
+  // Before its process is asked for.
+  void prepare_start();
+  // Null if the starter ended first, which counts as a start all the same.
+  void adopt(std::unique_ptr<Child> child);
+  // Of its process, or of the starter that was to fork it.
+  void note_ending(const Ending& ending, Blame blame, Instant now);
 
   // Looks whether the process has been stopped, continued or ended.
   void check_signals(Instant now, OutOfMemoryWatch& memory);
   void check_ready(Instant now);
+  // If it should have been running for a while, looks whether it is held with no signal, and
+  // returns true. `time` is the run time, if that is known.
+  bool check_hold(Instant now, std::optional<Duration> time);
+  // After check_ready(). A further fault starts the count again, and must not wipe it out.
+  void note_resumption(Instant now);
   // The host has stood still, which is not the receiver's delay.
   void restart_resume_clock(Instant now);
 
@@ -48,20 +57,33 @@ class ReceiverProcess {
   bool has_started() const { return has_started_; }
   // It has finished with, or given up, every segment before this one.
   std::uint32_t reached() const { return ready_ ? table_.reached() : 0; }
+  // For a turn that is over: nothing that it may yet decode would count.
+  bool is_done_with(const Turn& turn) const {
+    return turn.segment < reached() || failed_.touch(turn.begins, turn.ends) ||
+           absence_in(turn) != Absence::kPresent;
+  }
+  // For such a turn: it failed, or has a present phone that is not done.
+  bool has_missed(const Turn& turn) const;
+  // Since the last batch.
+  std::uint32_t slowest_resume() const { return slowest_resume_; }
   // How it last ended, if that was by its own fault and it has not been ready since.
   const std::string& failure() const { return failure_; }
 
-  // Enters its phones' outcomes and its own figures. Segments come in order.
-  void add_to(Batch& batch, const Turn& turn, Instant now);
+  // Enters its phones' outcomes and its own figures. Segments come in order. Returns the longest
+  // decode time.
+  Duration add_to(Batch& batch, const Turn& turn, Instant now);
   // After add_to(), for a time in which a pause may have cost phones their segment.
   void doubt_misses_if_paused(Batch& batch, Instant from, Instant to, bool host_paused) const;
+
+  // Of its present process.
+  Duration cpu_time() const;
 
   void kill() const;
   bool has_ended();
 
  private:
-  void note_ending(const Ending& ending, Blame blame, Instant now);
   void doubt_misses(Batch& batch, Doubt doubt) const;
+  bool was_paused(Instant from, Instant to) const;
   Absence absence_in(const Turn& turn) const;
   std::uint32_t segments_to_resume(Instant at) const;
   Duration take_cpu_time();
@@ -76,7 +98,9 @@ class ReceiverProcess {
   bool has_started_ = false;
   std::string failure_;
 
-  TimeSpans paused_;
+  TimeSpans paused_;  // By a signal.
+  TimeSpans held_;    // By a debugger or a freezer.
+  Instant seen_free_at_;
   TimeSpans down_;
   TimeSpans failed_;
   TimeSpans down_or_failed_;

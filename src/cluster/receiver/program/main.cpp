@@ -1,16 +1,24 @@
-// layercast-receiver: one of a host's receivers. Thousands run on one machine, so it links no more
-// than a phone needs.
+// layercast-receiver: a host's receivers. Thousands run on one machine, so it links no more than a
+// phone needs. It begins as a starter, which reads the settings once, forks each receiver that the
+// host wants as a child of the host, and ends.
 
 #include <sys/resource.h>
 #include <unistd.h>
 
+#include <algorithm>
+#include <cerrno>
 #include <cstdio>
+#include <cstring>
+#include <optional>
 
 #include "cluster/receiver/invocation.h"
 #include "cluster/receiver/lean_heap.h"
 #include "cluster/receiver/receiver.h"
+#include "cluster/receiver/roster.h"
 #include "cluster/receiver/shared_memory.h"
 #include "core/base/error.h"
+#include "core/field/kernel.h"
+#include "os/process.h"
 
 namespace layercast::inline receiver {
 namespace {
@@ -26,27 +34,79 @@ int niceness_among(std::uint32_t receivers) {
   return niceness;
 }
 
-// The descriptor is closed after this, so no other receiver's result table is within reach.
-Mapping map_own_table(const Invocation& invocation, const RunSettings& settings) {
-  const std::size_t size = ResultTable::bytes_for(settings);
-  return {Descriptor(invocation.tables), Mapping::Access::kReadWrite, invocation.receiver * size,
-          size};
+// Returns in each receiver with its number, and at last in the starter with none.
+std::optional<std::uint32_t> fork_receivers(int roster_descriptor) {
+  const Mapping memory(Descriptor(roster_descriptor), Mapping::Access::kReadWrite);
+  const Roster roster(memory.bytes());
+  roster.head.set_up = process_cpu_time();
+  for (Roster::Entry& entry : roster.wanted()) {
+    const std::uint32_t receiver = entry.receiver;
+    const pid_t pid = fork_sibling(entry.pid);
+    if (pid == 0) return receiver;
+    if (pid > 0) continue;
+    entry.pid = -errno;
+    break;
+  }
+  return std::nullopt;
 }
 
-[[noreturn]] void receive(const Invocation& invocation) {
+// So that `ps` shows the program, the host and the receiver. The words lie one after another.
+void show_number(std::span<char*> words, std::uint32_t receiver) {
+  const std::span<char> rest(words[2], words.back() + std::strlen(words.back()));
+  std::ranges::fill(rest, '\0');
+  std::ranges::copy(std::to_string(receiver), rest.begin());
+}
+
+// The kernel wakes a process where it last ran, and evens out only those that are awake. So forks
+// that piled up on one CPU would wait there in their first segment. It stays free to move.
+void move_to_cpu(std::uint32_t number) {
+  const std::vector<int> cpus = own_cpus();
+  if (cpus.empty()) return;
+  keep_to({cpus[number % cpus.size()]});
+  keep_to(cpus);
+}
+
+// The descriptor is closed after this, so no other receiver's result table is within reach.
+Mapping map_own_table(int tables, std::uint32_t receiver, const RunSettings& settings) {
+  const std::size_t size = ResultTable::bytes_for(settings);
+  return {Descriptor(tables), Mapping::Access::kReadWrite, receiver * size, size};
+}
+
+void start(std::span<char*> words) {
+  const Invocation invocation = Invocation::parse({words.begin() + 1, words.end()});
   const Mapping ring_memory(Descriptor(invocation.ring), Mapping::Access::kReadOnly);
   RingReader ring(ring_memory.bytes());
   const RunSettings settings = parse_run_settings(ring.settings());
-  const Mapping table_memory = map_own_table(invocation, settings);
+  chosen_kernel();
+  LeanHeap::trim();
+  const std::optional<std::uint32_t> number = fork_receivers(invocation.roster);
+  if (!number) return;
+
+  show_number(words, *number);
+  const Mapping table_memory = map_own_table(invocation.tables, *number, settings);
   ResultTable table(table_memory.bytes(), settings);
-  const PhoneShare share{settings.assignment(), invocation.host, invocation.receiver};
-  const LeanHeap heap(settings.scenario, share.phones());
+  const PhoneShare share{settings.assignment(), invocation.host, *number};
+  const LeanHeap heap(share.phones());
   Receiver receiver(settings, share, ring, table);
 
+  // Page faults near the first deadline would cost outcomes. On air, resuming comes first.
+  const auto touch_memory = [&] {
+    ring_memory.make_present();
+    LeanHeap::touch(settings.scenario, share.phones());
+  };
+  const bool resumes = ring.schedule().has_value();
+  if (!resumes) touch_memory();
   // Starting at the host's priority lets a receiver resume promptly on a busy machine.
   table.set_ready_at(BootClock::now());
   if (setpriority(PRIO_PROCESS, 0, niceness_among(settings.receivers_per_host)) != 0) {
     throw_errno("cannot lower the priority");
+  }
+  if (resumes) {
+    touch_memory();
+  } else {
+    // The first word of the run time wakes them all, and would pile them up again.
+    while (!ring.schedule()) receiver.step();
+    move_to_cpu(share.host + share.receiver);
   }
   while (receiver.step()) {
     if (!heap.is_overgrown()) continue;
@@ -63,7 +123,7 @@ Mapping map_own_table(const Invocation& invocation, const RunSettings& settings)
 int main(int argc, char** argv) {
   using namespace layercast;
   try {
-    receive(Invocation::parse({argv + 1, argv + argc}));
+    start({argv, argv + argc});
   } catch (const Error& error) {
     std::fprintf(stderr, "%s: %s\n", kReceiverProgram, error.what());
     return static_cast<int>(error.status());

@@ -12,7 +12,9 @@
 #include <nlohmann/json.hpp>
 
 #include "cluster/layout/address.h"
+#include "cluster/store/store.pb.h"
 #include "core/base/bytes.h"
+#include "os/tcp.h"
 
 namespace layercast::inline store {
 namespace {
@@ -20,6 +22,7 @@ namespace {
 using Json = nlohmann::json;
 
 constexpr int kHttpOk = 200;
+constexpr int kHttpNoContent = 204;
 
 unsigned char* bytes_of(std::string& text) { return reinterpret_cast<unsigned char*>(text.data()); }
 
@@ -99,6 +102,10 @@ std::string peer_url(const Node& node) {
   return etcd_url(node.address, node.port(Port::kEtcdPeer));
 }
 
+bool is_held_up(Duration request, Duration round_trip) {
+  return request > std::chrono::milliseconds(100) + 4 * round_trip;
+}
+
 class EtcdGateway::Connection {
  public:
   Connection(const Node& member, const Keys& keys, Port port)
@@ -115,6 +122,7 @@ class EtcdGateway::Connection {
                                        name_.size()) == 1);
     client_.set_keep_alive(true);
     client_.set_tcp_nodelay(true);
+    client_.set_socket_options(retransmit_eagerly);
     // A member without a leader then refuses at once, instead of holding the request.
     client_.set_default_headers({{"Grpc-Metadata-Hasleader", "true"}});
   }
@@ -134,6 +142,15 @@ class EtcdGateway::Connection {
     if (!answer.is_object()) fail(fmt::format("HTTP status {} without JSON", reply->status));
     if (reply->status != kHttpOk) fail(answer.value("message", "refused"));
     return answer;
+  }
+
+  void send_as_peer(const Status& status, const wire::RaftMessage& message) {
+    const httplib::Headers headers{{"X-Etcd-Cluster-ID", fmt::format("{:x}", status.cluster)},
+                                   {"X-Server-Version", status.version}};
+    const httplib::Result reply =
+        client_.Post("/raft", headers, message.SerializeAsString(), "application/protobuf");
+    if (!reply) fail(fmt::format("no answer ({})", to_string(reply.error())));
+    if (reply->status != kHttpNoContent) fail(reply->body);
   }
 
  private:
@@ -160,7 +177,7 @@ void EtcdGateway::accept_stale_reads() {
 }
 
 EtcdGateway::Answer EtcdGateway::transact(const Transaction& transaction) {
-  const Json reply = connection_->call("kv/txn", to_json(transaction, stale_));
+  const Json reply = connection_->call("kv/txn", to_json(transaction, stale_ || transaction.local));
   Answer answer{.written = reply.value("succeeded", false),
                 .revision = number(child(reply, "header"), "revision")};
   for (const Json& response : child(reply, "responses")) {
@@ -174,10 +191,10 @@ EtcdGateway::Answer EtcdGateway::transact(const Transaction& transaction) {
   return answer;
 }
 
-std::uint64_t EtcdGateway::count(const KeyRange& range) {
+std::uint64_t EtcdGateway::count(const KeyRange& range, bool local) {
   Json request = to_json(range);
   request["count_only"] = true;
-  request["serializable"] = stale_;
+  request["serializable"] = stale_ || local;
   return number(connection_->call("kv/range", request), "count");
 }
 
@@ -189,7 +206,10 @@ EtcdGateway::Status EtcdGateway::status() {
   const Json reply = connection_->call("maintenance/status");
   return {.id = number(child(reply, "header"), "member_id"),
           .leader = number(reply, "leader"),
-          .learner = reply.value("isLearner", false)};
+          .learner = reply.value("isLearner", false),
+          .cluster = number(child(reply, "header"), "cluster_id"),
+          .term = number(reply, "raftTerm"),
+          .version = reply.value("version", "")};
 }
 
 std::vector<MemberId> EtcdGateway::identities_of(const Node& node) {
@@ -213,6 +233,16 @@ void EtcdGateway::promote(MemberId learner) {
 
 void EtcdGateway::remove(MemberId id) {
   connection_->call("cluster/member/remove", {{"ID", std::to_string(id)}});
+}
+
+// It is the message with which a leader hands over, so the voters do not wait for their timeouts.
+void EtcdGateway::campaign(const Status& status) {
+  wire::RaftMessage message;
+  message.set_type(wire::RaftMessage::TIMEOUT_NOW);
+  message.set_to(status.id);
+  message.set_from(status.leader);
+  message.set_term(status.term);
+  connection_->send_as_peer(status, message);
 }
 
 }  // namespace layercast::inline store

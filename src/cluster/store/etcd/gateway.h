@@ -24,6 +24,9 @@ using MemberId = std::uint64_t;
 std::string etcd_url(const std::string& address, std::uint16_t port);
 std::string peer_url(const Node& node);
 
+// Whether a request to etcd took longer than distance explains. It needs a few round trips.
+bool is_held_up(Duration request, Duration round_trip);
+
 class EtcdGateway {
  public:
   struct Answer {
@@ -38,6 +41,11 @@ class EtcdGateway {
     MemberId id = 0;
     MemberId leader = 0;  // 0: none.
     bool learner = false;
+    std::uint64_t cluster = 0;
+    std::uint64_t term = 0;
+    std::string version;
+
+    bool operator==(const Status&) const = default;
   };
 
   // Throws BadInput if the keys are unusable.
@@ -54,7 +62,7 @@ class EtcdGateway {
   void accept_stale_reads();
 
   Answer transact(const Transaction& transaction);
-  std::uint64_t count(const KeyRange& range);
+  std::uint64_t count(const KeyRange& range, bool local = false);
   // Frees the space of what was deleted before `revision`.
   void compact(std::uint64_t revision);
 
@@ -66,6 +74,10 @@ class EtcdGateway {
   MemberId add_learner(const Node& node);
   void promote(MemberId learner);
   void remove(MemberId id);
+
+  // Makes a follower stand for election at once, unless the term of its `status` is over. Only on
+  // its peer port: the client port has no way that works without the leader.
+  void campaign(const Status& status);
 
  private:
   class Connection;

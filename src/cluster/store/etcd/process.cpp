@@ -3,8 +3,10 @@
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 
+#include <cctype>
 #include <csignal>
 #include <fstream>
+#include <set>
 
 #include "cluster/layout/address.h"
 #include "cluster/layout/authority.h"
@@ -19,18 +21,42 @@ constexpr std::uintmax_t kMostOutputBytes = 1 << 20;
 
 Path earlier(const Path& output) { return output.string() + ".1"; }
 
-// The cluster's authority, as one that vouches for the nodes of these roles alone.
-std::string authority_for(const NodeContext& context, std::initializer_list<RoleKind> roles,
-                          std::vector<std::string> names = {}) {
-  for (const RoleKind role : roles) {
-    for (const Node& node : context.layout.with_role(role)) {
-      names.push_back(node.name());
-      if (kind_of_address(node.address) == AddressKind::kHostName) {
-        names.push_back(without_final_dot(node.address));
-      }
+// A certificate also has the name that its node's machine had at `init`.
+std::vector<std::string> names_of(const Layout& layout, RoleKind role) {
+  std::vector<std::string> names;
+  for (const Node& node : layout.with_role(role)) {
+    names.push_back(node.name());
+    if (kind_of_address(node.address) == AddressKind::kHostName) {
+      names.push_back(without_final_dot(node.address));
     }
   }
-  return narrow_authority(context.keys.authority, names);
+  return names;
+}
+
+std::string authority_for_peers(const NodeContext& context) {
+  return narrow_authority(context.keys.authority, NameRule::kPermitted,
+                          names_of(context.layout, RoleKind::kStore));
+}
+
+// A tower may have moved since `init`, so this names whom it keeps out: the collectors, and every
+// host that the cluster can ever have had.
+std::string authority_for_clients(const NodeContext& context) {
+  // Excluding a name excludes its subdomains too, in any case of letters.
+  std::set<std::string> needed;
+  for (const RoleKind role : {RoleKind::kStore, RoleKind::kTower}) {
+    for (std::string name : names_of(context.layout, role)) {
+      for (char& letter : name) letter = static_cast<char>(std::tolower(letter));
+      needed.insert(name.substr(name.rfind('.') + 1));
+    }
+  }
+  std::vector<std::string> names;
+  for (const auto& [role, most] :
+       {std::pair{RoleKind::kHost, kMaxHosts}, std::pair{RoleKind::kCollector, kCollectors}}) {
+    for (Node node{role}; node.index < most; ++node.index) {
+      if (!needed.contains(node.name())) names.push_back(node.name());
+    }
+  }
+  return narrow_authority(context.keys.authority, NameRule::kExcluded, names);
 }
 
 EtcdFlags security(const Keys& keys, const Path& clients, const Path& peers) {
@@ -142,8 +168,8 @@ EtcdFlags address_flags(const Node& self, Port client, Port peer) {
 
 EtcdProcess::EtcdProcess(const NodeContext& context, EtcdFlags flags)
     : output_(context.data_directory / kOutput),
-      clients_(authority_for(context, {RoleKind::kStore, RoleKind::kTower}, {kOperator})),
-      peers_(authority_for(context, {RoleKind::kStore})),
+      clients_(authority_for_clients(context)),
+      peers_(authority_for_peers(context)),
       child_(prepare(context, std::move(flags), clients_, peers_)) {}
 
 EtcdFlags member_flags(const NodeContext& context, const std::string& token, bool bootstrap) {

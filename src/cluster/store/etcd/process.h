@@ -7,6 +7,7 @@
 #include "cluster/node/role.h"
 #include "os/memory_file.h"
 #include "os/process.h"
+#include "os/tcp.h"
 
 namespace layercast::inline store {
 
@@ -36,6 +37,9 @@ class EtcdProcess {
 
   // Moves its output aside once that has grown large. Call it every few seconds.
   void bound_output() const;
+
+  // etcd has no flag for this. Call it every few seconds too, for the connections that it dials.
+  void tune_sockets() const { retransmit_eagerly_in(child_.pid()); }
 
   // How it ended and why. Nothing while it lives.
   std::optional<std::string> ending();

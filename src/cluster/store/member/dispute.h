@@ -9,7 +9,7 @@ namespace layercast::inline store {
 
 // What one ledger holds under the key.
 struct LedgerClaim {
-  std::uint64_t generation = 0;  // The ledger's.
+  std::uint64_t generation = 0;  // The last that had the value, as far as the ledger knows.
   std::uint64_t digest = 0;
 };
 

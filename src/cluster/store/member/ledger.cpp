@@ -1,5 +1,6 @@
 #include "cluster/store/member/ledger.h"
 
+#include <fmt/core.h>
 #include <spdlog/spdlog.h>
 
 #include "cluster/store/keys.h"
@@ -12,6 +13,14 @@ namespace {
 constexpr Database::Schema kSchema{1, R"(
   CREATE TABLE IF NOT EXISTS generation (number INTEGER NOT NULL);
   CREATE TABLE IF NOT EXISTS records (key BLOB PRIMARY KEY, seal INTEGER, value BLOB))"};
+
+// They lie before the clients' keys, so they stay in this ledger. The first is of the latest note.
+KeyRange note_keys() { return with_prefix("origin/"); }
+
+// It names the value, so that it stays true whatever becomes of the record.
+std::string note_key(const std::string& key, const std::string& value) {
+  return fmt::format("{}{}/{:016x}", note_keys().begin, key, digest_of(value));
+}
 
 // Covers the key too, so that a value cannot pass for another key's.
 std::uint64_t seal_of(std::string_view key, std::string_view value) {
@@ -82,28 +91,80 @@ void Ledger::open(const Path& file) {
 void Ledger::salvage(const Path& damaged) {
   Records page;
   Records deletions;
+  std::map<std::string, std::set<std::string>> rivals;
   scavenge(damaged, [&](const RawRecord& row) {
     if (row.values.size() != 3 || !row.values[0].blob || !row.values[2].blob) return;
     const std::string key(*row.values[0].blob);
     const std::string_view value = *row.values[2].blob;
     if (key.empty() || seal_of(key, value) != row.values[1].number) return;
+    const Records earlier = page.contains(key) ? Records{*page.find(key)} : read(only(key), 1);
+    if (client_keys().contains(key) && !earlier.empty() && earlier.at(key) != value) {
+      rivals[key].insert({earlier.at(key), std::string(value)});
+    }
     (key.starts_with(deletion_keys().begin) ? deletions : page)[key] = value;
     if (page.size() == PageSize::kMostRecords) write(std::exchange(page, {}));
   });
-  page.merge(deletions);
   write(page);
+  const bool sure = weed_out_overruled(rivals);
+  write(deletions);
   const std::uint64_t saved = count(client_keys());
   spdlog::warn("{} records were saved from {}", saved, damaged.string());
-  if (saved > 0) set_generation(generation_left_in(damaged));
+  if (saved == 0) return;
+  const std::uint64_t generation = sure ? generation_left_in(damaged) : 1;
+  database_->write([&] { write_generation(generation); });
+}
+
+bool Ledger::weed_out_overruled(const std::map<std::string, std::set<std::string>>& rivals) {
+  bool sure = true;
+  for (const auto& [key, values] : rivals) {
+    std::size_t standing = 0;
+    for (const std::string& value : values) {
+      if (count(only(unsettled_key(key, value))) > 0) continue;
+      write({{key, value}});
+      ++standing;
+    }
+    sure = sure && standing == 1;
+  }
+  // The value that took its place may be the one that was destroyed.
+  const KeyRange copies = unsettled_keys();
+  for (const auto& [copy, value] : read(copies, count(copies))) {
+    const std::string key = copy.substr(copies.begin.size(), copy.rfind('/') - copies.begin.size());
+    sure = sure && !holds(key, digest_of(value));
+  }
+  return sure;
 }
 
 std::uint64_t Ledger::generation() { return generation_in(*database_); }
 
 void Ledger::set_generation(std::uint64_t generation) {
   database_->write([&] {
-    database_->query("REPLACE INTO generation (rowid, number) VALUES (1, ?1), (2, ?1)", generation)
-        .exec();
+    write_generation(generation);
+    const auto [begin, end] = note_keys();
+    database_->query("DELETE FROM records WHERE key >= ? AND key < ?", begin, end).exec();
   });
+}
+
+void Ledger::write_generation(std::uint64_t generation) {
+  database_->query("REPLACE INTO generation (rowid, number) VALUES (1, ?1), (2, ?1)", generation)
+      .exec();
+}
+
+Records Ledger::notes_of_origin(const Records& records, std::uint64_t generation) {
+  Records notes;
+  for (const auto& [key, value] : records) notes[note_key(key, value)] = std::to_string(generation);
+  if (!notes.empty()) notes[note_keys().begin] = std::to_string(generation);
+  return notes;
+}
+
+std::uint64_t Ledger::generation_of(const std::string& key, const std::string& value) {
+  return generation_by(note_key(key, value));
+}
+
+std::uint64_t Ledger::latest_generation() { return generation_by(note_keys().begin); }
+
+std::uint64_t Ledger::generation_by(const std::string& note) {
+  const Records found = read(only(note), 1);
+  return std::max<std::uint64_t>(generation(), found.empty() ? 0 : std::stoull(found.at(note)));
 }
 
 Records Ledger::read(const KeyRange& range, std::size_t limit) {

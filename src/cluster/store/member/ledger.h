@@ -1,7 +1,10 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <memory>
+#include <set>
+#include <string>
 
 #include "cluster/store/records.h"
 #include "core/base/files.h"
@@ -22,6 +25,14 @@ class Ledger {
   std::uint64_t generation();
   void set_generation(std::uint64_t generation);
 
+  // Until it equals a later generation, what it copies from that one needs a note of its origin.
+  // Write the notes together with the records. set_generation() drops them.
+  static Records notes_of_origin(const Records& records, std::uint64_t generation);
+  // The last generation that is known to have had this record.
+  std::uint64_t generation_of(const std::string& key, const std::string& value);
+  // The last from which it has anything, or 0.
+  std::uint64_t latest_generation();
+
   // The first `limit` records of the range.
   Records read(const KeyRange& range, std::size_t limit);
   bool holds(const std::string& key, std::uint64_t digest);
@@ -35,6 +46,11 @@ class Ledger {
  private:
   void open(const Path& file);
   void salvage(const Path& damaged);
+  // Of the values that a salvage found under one key, keeps the one that was not overruled. Returns
+  // whether no value is left that may have been.
+  bool weed_out_overruled(const std::map<std::string, std::set<std::string>>& rivals);
+  void write_generation(std::uint64_t generation);
+  std::uint64_t generation_by(const std::string& note);
 
   std::unique_ptr<Database> database_;
 };

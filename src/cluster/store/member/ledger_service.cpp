@@ -27,6 +27,7 @@ void LedgerService::admit(const std::shared_ptr<Link>& link) {
       if (const auto open = client.lock()) open->send(serialize(LedgerReply{number, synced}));
     });
   };
+  link->retransmit_eagerly();
   const auto place = clients_.insert(clients_.end(), link);
   link->set_handlers({.received = received, .closed = [this, place] { clients_.erase(place); }});
 }

@@ -2,6 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+#include <iterator>
+
 #include "cluster/store/keys.h"
 
 namespace layercast::inline store {
@@ -11,11 +14,12 @@ constexpr std::size_t kRecordsPerCount = 500;
 
 // Deletions come first, so that nothing which they cover is passed on. A run's key comes last, so
 // that nobody meets the run without its plans.
-std::deque<KeyRange> all_in_order() {
-  return {deletion_keys(),
-          {client_keys().begin, deletion_keys().begin},
-          {run_keys().end, client_keys().end},
-          run_keys()};
+std::deque<KeyRange> all_in_order(const std::vector<KeyRange>& unfilled) {
+  std::deque ranges{deletion_keys(), KeyRange{run_keys().end, client_keys().end}, run_keys()};
+  const std::vector<KeyRange> plans =
+      without({client_keys().begin, deletion_keys().begin}, unfilled);
+  ranges.insert(ranges.begin() + 1, plans.begin(), plans.end());
+  return ranges;
 }
 
 }  // namespace
@@ -23,16 +27,24 @@ std::deque<KeyRange> all_in_order() {
 bool LedgerSync::sync(const Digests& records) {
   Transaction lacking;
   for (const auto& [key, digest] : records) {
-    if (!ledger_.holds(key, digest)) lacking.reads.push_back(only(key));
+    for (const KeyRange& range : unfilled_) {
+      if (range.contains(key)) return false;
+    }
+    // What a joining ledger holds need not be what this generation does.
+    if (joining_ != 0 || !ledger_.holds(key, digest)) lacking.reads.push_back(only(key));
   }
   if (lacking.reads.empty()) return true;
-  ledger_.write(etcd_.transact(lacking).records);
+  Records found = etcd_.transact({.reads = lacking.reads, .local = true}).records;
+  if (found.size() < lacking.reads.size()) found = etcd_.transact(lacking).records;
+  if (found.size() < lacking.reads.size()) return false;
+  found.merge(notes_for(found));
+  ledger_.write(found);
   return std::ranges::all_of(records,
                              [&](const auto& one) { return ledger_.holds(one.first, one.second); });
 }
 
 bool LedgerSync::compare() {
-  if (rest_.empty()) begin_pass(all_in_order());
+  if (rest_.empty()) begin_pass(all_in_order(unfilled_));
   if (!step()) return false;
   compared_ = true;
   return true;
@@ -49,6 +61,10 @@ bool LedgerSync::rescue() {
   return compare();
 }
 
+Records LedgerSync::notes_for(const Records& records) const {
+  return joining_ == 0 ? Records{} : Ledger::notes_of_origin(records, joining_);
+}
+
 void LedgerSync::keep(const Records& records) {
   try {
     ledger_.write(records);
@@ -60,6 +76,7 @@ void LedgerSync::keep(const Records& records) {
   }
 }
 
+// Only this first read of a pass waits for the leader, since confirmations wait behind each one.
 void LedgerSync::begin_pass(std::deque<KeyRange> ranges) {
   revision_ = etcd_.transact({.reads = {only(kOpenKey)}}).revision;
   // A run's key may be held back, so their counts prove nothing.
@@ -69,14 +86,14 @@ void LedgerSync::begin_pass(std::deque<KeyRange> ranges) {
 }
 
 bool LedgerSync::counts_agree(const KeyRange& range) {
-  return compared_ && etcd_.count(range) == ledger_.count(range);
+  return compared_ && etcd_.count(range, /*local=*/true) == ledger_.count(range);
 }
 
 bool LedgerSync::step() {
   KeyRange done = ledger_.front(rest_.front(), kRecordsPerCount);
   if (rest_.front().end == run_keys().end || !counts_agree(done)) {
     const std::size_t limit = page_size_.records();
-    Records theirs = etcd_.transact({.reads = {done}, .read_limit = limit}).records;
+    Records theirs = etcd_.transact({.reads = {done}, .read_limit = limit, .local = true}).records;
     if (theirs.size() == limit) done.end = key_after(theirs.rbegin()->first);
     const Records ours = ledger_.read(done, limit);
     if (ours.size() == limit) done.end = key_after(ours.rbegin()->first);
@@ -93,6 +110,9 @@ bool LedgerSync::step() {
         theirs[unsettled_key(key, value)] = value;
       }
     }
+    Records copied;
+    std::ranges::set_difference(theirs, ours, std::inserter(copied, copied.end()));
+    theirs.merge(notes_for(copied));
     keep(theirs);
     if (!rescuing_ && !offer(lacking)) {
       if (rest_.front().end != deletion_keys().end) rest_.push_front(deletion_keys());

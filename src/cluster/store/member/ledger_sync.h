@@ -7,6 +7,7 @@
 
 #include <deque>
 #include <utility>
+#include <vector>
 
 #include "cluster/store/etcd/gateway.h"
 #include "cluster/store/member/ledger.h"
@@ -16,6 +17,12 @@ namespace layercast::inline store {
 class LedgerSync {
  public:
   LedgerSync(EtcdGateway& etcd, Ledger& ledger) : etcd_(etcd), ledger_(ledger) {}
+
+  // While the ledger does not equal etcd's generation, its number. Otherwise 0.
+  void set_joining(std::uint64_t generation) { joining_ = generation; }
+  // The plans of which etcd's values are not final yet. Nothing copies those.
+  void set_unfilled(std::vector<KeyRange> ranges) { unfilled_ = std::move(ranges); }
+  const std::vector<KeyRange>& unfilled() const { return unfilled_; }
 
   // Copies those of the records that the ledger lacks. Returns whether it then holds them all.
   bool sync(const Digests& records);
@@ -33,6 +40,8 @@ class LedgerSync {
   Records take_unwritten() { return std::exchange(unwritten_, {}); }
 
  private:
+  // Of their origin. None unless it is joining.
+  Records notes_for(const Records& records) const;
   void keep(const Records& records);
   void begin_pass(std::deque<KeyRange> ranges);
   // Returns whether the pass is over.
@@ -50,6 +59,8 @@ class LedgerSync {
   std::uint64_t revision_ = 0;
   // Every value has been compared, so equal counts mean equal records.
   bool compared_ = false;
+  std::uint64_t joining_ = 0;
+  std::vector<KeyRange> unfilled_;
   bool rescuing_ = false;
   Records unwritten_;
   PageSize page_size_;

@@ -6,24 +6,72 @@
 #include "cluster/store/messages.h"
 
 namespace layercast::inline store {
+namespace {
+
+constexpr const char* kHeadwayKey = "filling";
+
+Records marks_for_older_plans(Ledger& ledger) {
+  Records marks;
+  for (KeyRange rest = with_prefix("plans/");;) {
+    const Records first = ledger.read(rest, 1);
+    if (first.empty()) return marks;
+    const KeyRange run = plans_beside(first.begin()->first);
+    if (const std::uint64_t plans = ledger.count(run); plans > kNewestPlans) {
+      marks[unfilled_key(ledger.front(run, plans - kNewestPlans).end)] = "";
+    }
+    rest.begin = run.end;
+  }
+}
+
+}  // namespace
+
+LedgerUpload::LedgerUpload(EtcdGateway& etcd, Ledger& ledger, const std::vector<KeyRange>& unfilled)
+    : etcd_(etcd), ledger_(ledger), unfilled_(unfilled) {
+  if (unfilled.empty()) marks_ = marks_for_older_plans(ledger);
+  const std::vector<KeyRange> ranges =
+      unfilled.empty() ? without(client_keys(), unfilled_ranges(marks_)) : unfilled;
+  rest_ = {ranges.begin(), ranges.end()};
+}
 
 void LedgerUpload::advance(const ClusterConfig& config, std::size_t turn) {
   const std::size_t sources = config.sources.size();
   const std::string turn_over = turn_keys().begin + std::to_string(turn + 1);
-  Transaction write{.absent = {only(turn_over), only(kOpenKey)}};
+  Transaction write{.absent = {only(turn_over)}};
+  if (unfilled_.empty()) {
+    write.absent.push_back(only(kOpenKey));
+  } else {
+    write.present.push_back(unfilled_key(unfilled_.front().end));
+  }
   if (!(turn < sources ? upload_page(write) : claim_next(write))) return;
 
   const bool last = turn + 1 == 2 * sources ||
                     (turn + 1 == sources &&
                      etcd_.transact({.reads = {dispute_keys()}, .read_limit = 1}).records.empty());
-  write.puts[last ? kOpenKey : turn_over] = std::to_string(config.generation);
+  if (!last) {
+    write.puts[turn_over] = std::to_string(config.generation);
+  } else if (unfilled_.empty()) {
+    write.puts[kOpenKey] = std::to_string(config.generation);
+    write.deletes = {turn_keys(), dispute_keys()};
+  } else {
+    write.deletes = {unfilled_keys()};
+  }
   etcd_.transact(write);
 }
 
 bool LedgerUpload::upload_page(Transaction write) {
+  if (!marks_.empty()) {
+    write.puts.insert(*marks_.begin());
+    etcd_.transact(write);
+    marks_.erase(marks_.begin());
+    return false;
+  }
+  if (rest_.empty()) return true;
   const std::size_t limit = page_size_.records();
-  const Records ours = ledger_.read(rest_, limit);
-  if (ours.empty()) return true;
+  const Records ours = ledger_.read(rest_.front(), limit);
+  if (ours.empty()) {
+    rest_.pop_front();
+    return false;
+  }
   page_size_.learn(ours);
   KeyRange done{ours.begin()->first, key_after(ours.rbegin()->first)};
   const Records theirs = etcd_.transact({.reads = {done}, .read_limit = limit}).records;
@@ -40,8 +88,10 @@ bool LedgerUpload::upload_page(Transaction write) {
       write.puts[dispute_keys().begin + key] = serialize(Claims{});
     }
   }
-  if (!write.puts.empty()) etcd_.transact(write);
-  rest_.begin = done.end;
+  // The other members wait only for as long as they see etcd change.
+  write.puts[kHeadwayKey] = "";
+  etcd_.transact(write);
+  rest_.front().begin = done.end;
   return false;
 }
 
@@ -54,7 +104,7 @@ bool LedgerUpload::claim_next(Transaction write) {
        ledger_.read(only(dispute.substr(dispute_keys().begin.size())), 1)) {
     const std::uint64_t digest = digest_of(value);
     Claims claims = parse_claims(earlier);
-    claims[etcd_.member().index] = {ledger_.generation(), digest};
+    claims[etcd_.member().index] = {ledger_.generation_of(key, value), digest};
     write.puts[dispute] = serialize(claims);
     const std::string copy = unsettled_key(key, value);
     write.puts[copy] = value;

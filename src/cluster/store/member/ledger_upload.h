@@ -4,9 +4,13 @@
 //   2. Only if there are such keys: each adds its claim to them, and writes what dispute.h then
 //   rules.
 //
-// The last turn opens the generation. Every write is for one turn alone, so one that timed out
-// cannot take effect in a later one.
+// The last turn opens the generation. That leaves out the older plans of long runs, and marks them.
+// The same turns then fill those in while towers commit, and the last takes the marks away. Every
+// write is for one turn alone, so one that timed out cannot take effect in a later one.
 #pragma once
+
+#include <deque>
+#include <vector>
 
 #include "cluster/store/etcd/gateway.h"
 #include "cluster/store/member/ledger.h"
@@ -17,10 +21,15 @@ namespace layercast::inline store {
 // The keys that count the turns that are over.
 inline KeyRange turn_keys() { return with_prefix("filled/"); }
 
+// Of each run, how many plans a generation has when it opens. Towers need none of the older ones
+// until they have aired this many segments.
+inline constexpr std::size_t kNewestPlans = 1000;
+
 // Calls block, throw EtcdFailure, and may be repeated after one.
 class LedgerUpload {
  public:
-  LedgerUpload(EtcdGateway& etcd, Ledger& ledger) : etcd_(etcd), ledger_(ledger) {}
+  // It fills in `unfilled`, which the marks of an open generation stand for, or else opens one.
+  LedgerUpload(EtcdGateway& etcd, Ledger& ledger, const std::vector<KeyRange>& unfilled);
 
   // Takes one short step of the turn, which must be this member's.
   void advance(const ClusterConfig& config, std::size_t turn);
@@ -32,7 +41,9 @@ class LedgerUpload {
 
   EtcdGateway& etcd_;
   Ledger& ledger_;
-  KeyRange rest_ = client_keys();
+  std::vector<KeyRange> unfilled_;
+  Records marks_;  // For what this ledger leaves out.
+  std::deque<KeyRange> rest_;
   KeyRange unclaimed_ = dispute_keys();
   PageSize page_size_;
 };

@@ -8,6 +8,7 @@
 #include "cluster/layout/authority.h"
 #include "cluster/net/worker.h"
 #include "cluster/store/etcd/process.h"
+#include "cluster/store/member/leader_watch.h"
 #include "cluster/store/member/ledger_service.h"
 #include "cluster/store/member/peer_links.h"
 #include "cluster/store/member/replica.h"
@@ -106,7 +107,7 @@ class Member : public Role {
     replica_->ledger().write(unwritten_);
     unwritten_.clear();
     import_old_records(context_, replica_->ledger());
-    return replica_->ledger().generation();
+    return replica_->ledger().latest_generation();
   }
 
   void note_obstacle(const std::string& failure) {
@@ -153,7 +154,7 @@ class Member : public Role {
   }
 
   void sync(const Digests& records, const LedgerService::Reply& reply) {
-    if (me_.phase != Phase::kVoting) return reply(false);
+    if (me_.phase < Phase::kFilling && me_.phase != Phase::kBootstrapping) return reply(false);
     submit([this, records] { return replica_->sync(records) ? Headway::kSome : Headway::kNone; },
            [reply](Headway headway) { reply(headway != Headway::kNone); });
   }
@@ -245,14 +246,19 @@ class Member : public Role {
 
   void tend_etcd() {
     etcd_->bound_output();
-    ask([this, me = me_] { return replica_->advance(me); },
-        [this](Headway headway) {
-          if (headway == Headway::kSome) {
-            unwell_for_ = {};
-          } else {
-            set_serving(headway == Headway::kServing);
-          }
-        });
+    etcd_->tune_sockets();
+    const auto filling = std::make_shared<bool>();
+    const auto advance = [this, me = me_, filling] {
+      const Headway headway = replica_->advance(me);
+      *filling = replica_->serves_while_filling();
+      return headway;
+    };
+    ask(advance, [this, filling](Headway headway) {
+      if (*filling) me_.phase = Phase::kFilling;
+      if (headway == Headway::kSome || *filling) unwell_for_ = {};
+      if (headway != Headway::kSome || *filling)
+        set_serving(headway == Headway::kServing, *filling);
+    });
   }
 
   // Its etcd may hold the last copy of a record, so it is copied before it is ended. What a full
@@ -280,9 +286,9 @@ class Member : public Role {
     });
   }
 
-  void set_serving(bool serving) {
+  void set_serving(bool serving, bool while_filling = false) {
     serving_ = serving;
-    serving_gauge_.Set(serving ? 1 : 0);
+    serving_gauge_.Set(serving || while_filling ? 1 : 0);
     if (!serving) return;
     if (me_.phase != Phase::kVoting) spdlog::info("voting");
     me_.phase = Phase::kVoting;
@@ -315,7 +321,14 @@ class Member : public Role {
   std::optional<Replica> replica_;  // The worker's alone.
   Records unwritten_;               // So is this.
   std::optional<Worker> worker_{std::in_place, context_.loop};
-  PeerLinks peers_{context_, [this] { step(); }};
+  PeerLinks peers_{context_, [this] {
+                     step();
+                     leader_watch_.heed();
+                   }};
+  LeaderWatch leader_watch_{context_, peers_.members(), [this](std::uint64_t slow_term) {
+                              me_.slow_term = slow_term;
+                              peers_.announce(me_);
+                            }};
   LedgerService ledger_service_{context_, std::bind_front(&Member::sync, this)};
   TimeWitness time_witness_{context_};
   Subscription reopening_;

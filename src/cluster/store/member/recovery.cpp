@@ -19,7 +19,7 @@ std::optional<ClusterConfig> config_to_sign(const Members& members) {
   }
   const auto newness = [&](std::uint32_t index) { return members[index]->ledger_generation; };
   std::ranges::stable_sort(config.sources, std::greater(), newness);
-  // A ledger that has never voted has confirmed nothing. One source stays, to open the generation.
+  // A ledger with no generation has nothing to give. One source stays, to open the generation.
   while (config.sources.size() > 1 && newness(config.sources.back()) == 0)
     config.sources.pop_back();
   return config;
@@ -43,7 +43,7 @@ std::optional<ClusterConfig> config_to_join(const Members& members, std::uint32_
   for (std::uint32_t index = 0; index < kStores; ++index) {
     // One that we cannot hear may still vote, since etcd is a process of its own.
     if (index == self || !members[index]) continue;
-    if (members[index]->phase != Phase::kVoting) return std::nullopt;
+    if (members[index]->phase < Phase::kFilling) return std::nullopt;
     config = members[index]->config;
   }
   return config;
@@ -58,7 +58,7 @@ bool is_stranded(const Members& members, std::uint32_t self) {
     const MemberState& member = *members[index];
     const bool original = member.incarnation == me.config->incarnations[index];
     if (!original && me.phase == Phase::kBootstrapping) return true;
-    if (original || (member.phase == Phase::kVoting && member.config == me.config)) ++voters;
+    if (original || (member.phase >= Phase::kFilling && member.config == me.config)) ++voters;
   }
   return voters <= kStores / 2;
 }

@@ -8,13 +8,16 @@
 //   opening --> waiting --+--> learning -------+--> voting   The other two vote: join as a learner.
 //                         +--> bootstrapping --+             All three wait: start a *generation*.
 //
+// Between those and voting a member is *filling* if the generation opened before it had the older
+// plans. Its etcd votes then, so the others may join it as they would a voter.
+//
 // A generation is a new etcd cluster, filled from all the ledgers. The first start is a bootstrap
 // like any other. It needs all three to sign one configuration, which names their incarnations.
 // Each signed while it waited, and after the other two had begun to, so at one moment no etcd ran:
 // every older generation is over, and all that was confirmed in it is in the ledgers.
 //
-// A member confirms records only while it votes, and votes only once its ledger equals its etcd.
-// So a confirmed value is in every later generation. dispute.h rules where two ledgers differ.
+// A member confirms only records of an open generation, and its ledger knows the generation of
+// each. So a confirmed value is in every later one. dispute.h rules where two ledgers differ.
 //
 // This assumes that a member hears another's states in order. They may be late or missing.
 #pragma once
@@ -28,7 +31,7 @@
 
 namespace layercast::inline store {
 
-enum class Phase { kOpening, kWaiting, kBootstrapping, kLearning, kVoting };
+enum class Phase { kOpening, kWaiting, kBootstrapping, kLearning, kFilling, kVoting };
 
 struct ClusterConfig {
   std::array<std::uint64_t, kStores> incarnations{};
@@ -43,12 +46,14 @@ struct ClusterConfig {
 struct MemberState {
   std::uint64_t incarnation = 0;  // A random id.
   Phase phase = Phase::kOpening;
-  // The last in which its ledger voted, before this incarnation. 0 for none.
+  // The last from which its ledger has anything, before this incarnation. 0 for none.
   std::uint64_t ledger_generation = 0;
   // Above that.
   std::uint64_t next_generation = 0;
   // While it waits, the one that it signs, if any. Later, that of its generation.
   std::optional<ClusterConfig> config;
+  // etcd's term, if this member follows its leader and finds it slow. Otherwise 0.
+  std::uint64_t slow_term = 0;
 
   bool operator==(const MemberState&) const = default;
 };

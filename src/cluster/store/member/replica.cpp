@@ -2,6 +2,8 @@
 
 #include <thread>
 
+#include "cluster/store/keys.h"
+
 namespace layercast::inline store {
 namespace {
 
@@ -39,29 +41,45 @@ void Replica::enrol() {
 }
 
 Headway Replica::advance(const MemberState& me) {
-  if (!admitted_ && me.phase == Phase::kBootstrapping) {
+  if (me.phase != Phase::kVoting) sync_.set_joining(me.config->generation);
+  if (me.phase == Phase::kLearning && !promoted_) {
+    promoted_ = seek_promotion();
+    if (!promoted_) return Headway::kNone;
+  }
+  // One that joins takes over the turns of its last incarnation, which may be repeated.
+  if (!filled_) {
     if (const Headway headway = bootstrap(*me.config); headway != Headway::kServing) return headway;
-  } else if (!(admitted_ ? is_voting() : seek_promotion())) {
+  } else if (!is_voting()) {
+    serves_while_filling_ = false;
     return Headway::kNone;
   }
-  admitted_ = true;
+  filled_ = true;
   if (!sync_.compare()) return Headway::kSome;
   if (me.phase != Phase::kVoting) ledger_.set_generation(me.config->generation);
+  sync_.set_joining(0);
+  serves_while_filling_ = false;
   return Headway::kServing;
 }
 
 Headway Replica::bootstrap(const ClusterConfig& config) {
-  const EtcdGateway::Answer state = own_.transact({.reads = {turn_keys(), only(kOpenKey)}});
-  if (state.records.contains(kOpenKey)) return Headway::kServing;
-  const std::size_t turn = state.records.size();
+  const EtcdGateway::Answer state =
+      own_.transact({.reads = {turn_keys(), only(kOpenKey), unfilled_keys()}});
+  if (state.records.contains(kOpenKey)) {
+    if (!std::exchange(admitted_, true)) upload_.reset();
+    sync_.set_unfilled(unfilled_ranges(state.records));
+    if (sync_.unfilled().empty()) return Headway::kServing;
+    serves_while_filling_ = true;
+  }
+  const std::size_t turn = state.counts.front();
   if (config.sources[turn % config.sources.size()] != own_.member().index) {
     return std::exchange(revision_, state.revision) < state.revision ? Headway::kSome
                                                                      : Headway::kNone;
   }
-  if (deletions_shared_in_ == turn) {
-    upload_.advance(config, turn);
+  if (deletions_shared_in_ == std::pair(turn, admitted_)) {
+    if (!upload_) upload_.emplace(own_, ledger_, sync_.unfilled());
+    upload_->advance(config, turn);
   } else if (sync_.share_deletions()) {
-    deletions_shared_in_ = turn;
+    deletions_shared_in_ = {turn, admitted_};
   }
   return Headway::kSome;
 }

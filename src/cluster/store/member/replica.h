@@ -4,6 +4,8 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
+#include <utility>
 #include <vector>
 
 #include "cluster/layout/layout.h"
@@ -28,8 +30,11 @@ class Replica {
   // equals it. For a member that votes, it checks that this still holds.
   Headway advance(const MemberState& me);
 
-  // Whether the ledger now holds these records. Only for a member that votes.
-  bool sync(const Digests& records) { return sync_.sync(records); }
+  // Whether the ledger now holds these records. Never before the generation is open.
+  bool sync(const Digests& records) { return admitted_ && sync_.sync(records); }
+
+  // Whether it confirms new plans already, while the older ones are still filled in or compared.
+  bool serves_while_filling() const { return serves_while_filling_; }
 
   // Takes the next short step of copying an etcd that has lost its quorum, and returns whether all
   // of it is then in the ledger, or among the unwritten. Nothing else may follow it.
@@ -44,9 +49,13 @@ class Replica {
   EtcdGateway own_;
   std::vector<EtcdGateway> others_;
   Ledger ledger_;
-  LedgerUpload upload_{own_, ledger_};
   LedgerSync sync_{own_, ledger_};
-  std::optional<std::size_t> deletions_shared_in_;  // A turn of filling the generation.
+  std::optional<LedgerUpload> upload_;
+  // A turn of filling the generation, and whether that was open.
+  std::optional<std::pair<std::size_t, bool>> deletions_shared_in_;
+  bool promoted_ = false;
+  bool filled_ = false;
+  bool serves_while_filling_ = false;
   MemberId learner_ = 0;
   std::uint64_t revision_ = 0;  // The last seen while bootstrapping.
   bool admitted_ = false;       // Its etcd votes in an open generation.

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "results/storage/checksummed_json.h"
+#include "results/storage/damaged_files.h"
 
 namespace layercast::inline tower {
 
@@ -20,6 +21,10 @@ std::optional<PlanCache::Contents> PlanCache::load() {
   }
   try {
     contents.plans = plans_.emplace(plans_file_).all();
+    // A backup of a running tower may have caught the two files in different runs.
+    for (const Plan& plan : contents.plans) {
+      if (plan.run != contents.settings.id) throw DamagedFile("they are of another run");
+    }
     run_ = contents.settings.id;
     return contents;
   } catch (const MachineFailure& error) {
@@ -43,10 +48,7 @@ void PlanCache::keep(const RunSettings& settings, std::span<const Plan> plans,
 void PlanCache::begin_run(const RunSettings& settings) {
   run_.reset();
   plans_.emplace(plans_file_);
-  for (const char* suffix : {"-wal", "-shm", ""}) {
-    std::error_code ignored;
-    std::filesystem::remove(plans_file_.string() + suffix, ignored);
-  }
+  remove_database(plans_file_);
   write_file(settings_file_, with_checksum(serialize(settings), settings.id));
   run_ = settings.id;
 }

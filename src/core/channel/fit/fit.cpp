@@ -15,6 +15,9 @@ namespace {
 // A small layer, a middling one, and a whole budget.
 constexpr std::array<std::uint32_t, 3> kLayerPackets{50, 250, 2000};
 
+// Layers so small that one packet may be all of their repair.
+constexpr std::array<std::uint32_t, 4> kFewPackets{6, 12, 24, 48};
+
 // The model must meet, in its worst segments, losses that the replay meets only this much as often.
 // That pays for the trace's few bad segments being a sample, and for layers not spread evenly.
 constexpr double kRarer = 0.5;
@@ -58,6 +61,12 @@ class Severity {
   bool is_covered_by(const TimedBursts& model) const {
     for (const auto& [ms, variance] : variances_) {
       if (variance_of_losses(model, {kLayerPackets.back(), ms}) < variance) return false;
+    }
+    for (const auto& [window, shares] : tails_) {
+      const LossCounts counts(model, {window.first, window.second});
+      for (const auto& [count, share] : shares) {
+        if (counts.share_above(count) < kRarer * share) return false;
+      }
     }
     return std::ranges::all_of(worst_, [&](const auto& worst) {
       const auto& [packets, ms] = worst.first;
@@ -106,11 +115,25 @@ class Severity {
         if (row.packets == packets) raise(row.replay, counts.quantile(row.share));
       }
     }
+    // A plan for the model may miss half as often as promised. So the model must lose at least half
+    // as often as the replay, wherever a layer of this size or one near it is close to the promise.
+    constexpr double kNearThePromise = 4;
+    const double allowed = 1 - goal_.promise;
+    for (const std::uint32_t packets : kFewPackets) {
+      const LossCounts counts(spot, replay.interval_ms, {packets, block_ms});
+      for (std::uint32_t count = 0;
+           count < packets && counts.share_above(count) > allowed / kNearThePromise; ++count) {
+        const double share = counts.share_above(count);
+        raise(tails_[{packets, block_ms}][count], std::min(share, kNearThePromise * allowed));
+      }
+    }
   }
 
   FitGoal goal_;
   std::map<double, double> variances_;                       // By the window's length.
   std::map<std::pair<std::uint32_t, double>, Worst> worst_;  // By its packets and length.
+  // By the same, and then by a count: the share of windows that lose more.
+  std::map<std::pair<std::uint32_t, double>, std::map<std::uint32_t, double>> tails_;
   std::vector<LossComparison> comparisons_;
 };
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <numbers>
+#include <numeric>
 
 #include "core/base/portable_math.h"
 
@@ -91,6 +92,10 @@ double LossCounts::quantile(double share) const {
   for (double below = chances_[0]; below <= share && count + 1 < chances_.size();)
     below += chances_[++count];
   return static_cast<double>(count);
+}
+
+double LossCounts::share_above(std::uint32_t count) const {
+  return std::accumulate(chances_.begin() + count + 1, chances_.end(), 0.0);
 }
 
 double LossCounts::variance() const {

@@ -22,6 +22,8 @@ class LossCounts {
 
   // The most that this share of all windows lose.
   double quantile(double share) const;
+  // The share of all windows that lose more.
+  double share_above(std::uint32_t count) const;
   double variance() const;
 
  private:

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <map>
 
 #include "core/planner/evaluation/bad_draws.h"
 #include "core/planner/evaluation/crowd.h"
@@ -142,6 +143,16 @@ std::vector<Clump> shared_fade_clumps(const UsedSlots& slots, std::span<const Pl
   return clumps;
 }
 
+double unevenness_of(const Scenario& scenario, const Broadcast& broadcast, const Group& group) {
+  const Precision precision = Precision::for_groups_of(scenario, 4);
+  const Reach all =
+      reach_over(broadcast, group.loss, 0, group.coverage, group.target_layer, precision);
+  const Reach last =
+      reach_at(broadcast, {&group.loss, group.coverage}, group.target_layer, precision.sampling);
+  const double most = (1 - all.chance.back()) * (all.chance.back() - last.chance.back());
+  return most > 0 ? std::min(all.variance_over_phones() / most, 1.0) : 1;
+}
+
 std::optional<double> shortest_trace_ms(const Broadcast& broadcast, const Group& group) {
   // A header in a mode without a trace shows that a target is empty, however short the others are.
   const auto has_no_trace = [&](const PlacedLayer& layer) {
@@ -179,6 +190,10 @@ GroupFailure measure_group_failure(const Scenario& scenario, const Timeline& tim
   sampling.rarity = std::clamp(worst, kSmallChance, 0.5);
   sampling.sparse = SparseOdds::kBound;
 
+  // A sample that finds the seats more even than usual may have missed the last few.
+  if (worst > mean)
+    failure.unevenness = std::max(failure.unevenness, unevenness_of(scenario, broadcast, group));
+
   Clump draws = bad_draws(broadcast.slots, layers, group, sampling);
   draws.fraction = std::min(draws.fraction / mean, 1.0);
 
@@ -193,6 +208,8 @@ GroupFailure measure_group_failure(const Scenario& scenario, const Timeline& tim
   failure.repeat = repeat_under(group.loss);
   if (failure.blocks_in_trace && scenario.segments > 1) {
     failure.misses = misses_in_run(scenario, broadcast.slots, layers, group, sampling);
+    // Each word of that sample has one seat.
+    failure.has_unseen_spots = spot_edges(group.loss).size() * kWordLanes > failure.misses.size();
   }
   if (group.loss.group_fades || group.loss.cell_fades) {
     failure.clumps = shared_fade_clumps(broadcast.slots, layers, group, sampling);
@@ -209,6 +226,62 @@ GroupFailure measure_group_failure(const Scenario& scenario, const Timeline& tim
     for (Clump& clump : failure.clumps) clump = {clump.fraction * part, clump.share, repeat};
   }
   if (draws.fraction > 0) failure.clumps.push_back(draws);
+  return failure;
+}
+
+// Most failures are like those of a typical segment. But where that is a peak, long or shared fades
+// are few among them, and strike every quiet segment as well.
+GroupFailure measure_group_failure(const Scenario& scenario, const PlannedRun& run,
+                                   const Group& group, double mean, double worst) {
+  constexpr std::size_t kPicks = 4;
+  constexpr double kLongMemory = 0.01;
+  const std::uint32_t target = group.target_layer;
+  const Timeline timeline = run.policy().timeline();
+  const bool has_fades =
+      group.loss.group_fades || group.loss.cell_fades ||
+      memory_over_frame(timeline.frame(), {&group.loss, group.coverage}) > kLongMemory;
+  std::map<std::size_t, double> weights;
+  double sent = 0;
+  for (const Pick& pick : run.picks(kPicks, 0)) {
+    if (run.is_steady() || !has_fades || run.split(pick.index).top < target) continue;
+    weights[pick.index] += pick.weight;
+    sent += pick.weight;
+  }
+
+  // As shares of all outcomes, and not yet of the failures.
+  std::vector<Clump> clumps;
+  double in_clumps = 0;
+  double all = 0;
+  double repeated = 0;
+  double least = weights.empty() ? 0 : 1;
+  const double worst_over_mean = mean > kLeastChance ? worst / mean : 1;
+  for (const auto& [index, weight] : weights) {
+    const Broadcast broadcast = run.plain_broadcast(index);
+    const double its_mean = 1 - reach_over(broadcast, group.loss, 0, group.coverage, target,
+                                           Precision::for_groups_of(scenario, 4))
+                                    .chance.back();
+    const GroupFailure its = measure_group_failure(scenario, timeline, broadcast, group, its_mean,
+                                                   std::min(its_mean * worst_over_mean, 1.0));
+    const double part = weight / sent * its_mean;
+    least = std::min(least, its_mean);
+    all += part;
+    repeated += part * its.repeat.next;
+    for (const Clump& clump : its.clumps) {
+      clumps.push_back({part * clump.fraction, clump.share, clump.repeat});
+      in_clumps += clumps.back().fraction;
+    }
+  }
+  // The run's mean is from a sample, which may have met no fade.
+  mean = std::max({mean, least, in_clumps});
+  GroupFailure failure = measure_group_failure(
+      scenario, timeline, run.plain_broadcast(run.typical(target, 0.25)), group, mean, worst);
+  if (all <= kLeastChance || mean <= kLeastChance) return failure;
+  failure.repeat.next = std::max(failure.repeat.next, repeated / std::max(all, mean));
+  double in_typical_clumps = 0;
+  for (const Clump& clump : failure.clumps) in_typical_clumps += clump.fraction;
+  if (in_clumps <= in_typical_clumps * mean) return failure;
+  for (Clump& clump : clumps) clump.fraction /= mean;
+  failure.clumps = std::move(clumps);
   return failure;
 }
 

@@ -3,6 +3,7 @@
 
 #include "core/planner/evaluation/reach.h"
 #include "core/planner/probability/run_risk.h"
+#include "core/planner/segment/planned_run.h"
 
 namespace layercast::inline planner {
 
@@ -11,5 +12,9 @@ namespace layercast::inline planner {
 GroupFailure measure_group_failure(const Scenario& scenario, const Timeline& timeline,
                                    const Broadcast& broadcast, const Group& group, double mean,
                                    double worst);
+
+// The same over a run's segments in which the target is sent, with plain codes.
+GroupFailure measure_group_failure(const Scenario& scenario, const PlannedRun& run,
+                                   const Group& group, double mean, double worst);
 
 }  // namespace layercast::inline planner

@@ -13,15 +13,6 @@ constexpr std::size_t kPhases = 6;
 // A spot ends where the next begins.
 constexpr double kJustBelow = 1 - 1e-9;
 
-std::size_t spots_in(const LossModel& loss) {
-  const auto* replay = std::get_if<TraceReplay>(&loss.process);
-  std::size_t spots = replay != nullptr ? replay->spots.size() : 1;
-  for (const ModeLoss& mode : loss.modes) {
-    if (mode.trace) spots = std::max(spots, mode.trace->spots.size());
-  }
-  return spots;
-}
-
 bool has_steps(const LossModel& loss) {
   const std::optional<TwoStateChain> chain = chain_of(loss.process, 1);
   return chain && chain->clock == TwoStateChain::Clock::kSteps;
@@ -56,11 +47,12 @@ std::vector<PhoneModel> at_each_phase(const LossModel& loss, double placement) {
 std::vector<PhoneModel> worst_candidates(const Group& group, std::uint32_t segments) {
   const LossModel& loss = group.loss;
   std::vector<PhoneModel> worst;
-  if (const std::size_t spots = spots_in(loss); spots > 1) {
-    for (auto spot = static_cast<std::size_t>(std::ceil(group.coverage * spots * kJustBelow));
-         spot > 0; --spot) {
-      worst.push_back({&loss, std::min(1.0 * spot / spots, group.coverage) * kJustBelow});
+  if (const std::vector<double> edges = spot_edges(loss); edges.size() > 1) {
+    for (const double edge : edges) {
+      worst.push_back({&loss, std::min(edge, group.coverage) * kJustBelow});
+      if (edge >= group.coverage * kJustBelow) break;
     }
+    std::ranges::reverse(worst);
   } else {
     worst = at_each_phase(loss, group.coverage);
   }
@@ -83,15 +75,18 @@ std::vector<PhoneModel> worst_candidates(const Group& group, std::uint32_t segme
 
 std::vector<WeightedPhone> kinds_of_phone(const LossModel& loss, double from, double to) {
   std::vector<WeightedPhone> phones;
-  const std::size_t spots = spots_in(loss);
-  if (spots > 1) {
+  if (const std::vector<double> edges = spot_edges(loss); edges.size() > 1) {
     // The phones of one spot may still differ in what a mode adds.
     constexpr std::size_t kSeatsInRange = 32;
-    const std::size_t seats = spots * (ranges(loss) ? divide_up(kSeatsInRange, spots) : 1);
-    for (std::size_t seat = 0; seat < seats; ++seat) {
-      const double begin = std::max(from, 1.0 * seat / seats);
-      const double end = std::min(to, (seat + 1.0) / seats);
-      if (begin < end) phones.push_back({{&loss, (begin + end) / 2}, (end - begin) / (to - from)});
+    const std::size_t seats = ranges(loss) ? divide_up(kSeatsInRange, edges.size()) : 1;
+    for (double last = 0; const double edge : edges) {
+      for (std::size_t seat = 0; seat < seats; ++seat) {
+        const double begin = std::max(from, std::lerp(last, edge, 1.0 * seat / seats));
+        const double end = std::min(to, std::lerp(last, edge, (seat + 1.0) / seats));
+        if (begin < end)
+          phones.push_back({{&loss, (begin + end) / 2}, (end - begin) / (to - from)});
+      }
+      last = edge;
     }
   } else if (!ranges(loss)) {
     for (const PhoneModel& phone : at_each_phase(loss, to)) phones.push_back({phone, phone.phases});
@@ -109,13 +104,13 @@ std::vector<WeightedPhone> judged_phones(const Group& group) {
     ends.insert(group.coverage * (1 - back));
     back += kWidth * std::max(back, kNear);
   }
-  const std::size_t spots = spots_in(group.loss);
-  for (std::size_t spot = 1; spot < group.coverage * spots; ++spot) ends.insert(1.0 * spot / spots);
+  const std::vector<double> edges = spot_edges(group.loss);
+  for (const double edge : edges) ends.insert(std::min(edge, group.coverage));
   std::vector<WeightedPhone> phones;
   for (auto end = ends.begin(); *end > 0; ++end) {
-    phones.push_back(
-        {{&group.loss, spots > 1 ? *end * kJustBelow : *end, phase_at(phones.size() % kPhases)},
-         (*end - *std::next(end)) / group.coverage});
+    phones.push_back({{&group.loss, edges.size() > 1 ? *end * kJustBelow : *end,
+                       phase_at(phones.size() % kPhases)},
+                      (*end - *std::next(end)) / group.coverage});
   }
   return phones;
 }
@@ -125,7 +120,7 @@ std::vector<WeightedPhone> in_wider_stretches(std::span<const WeightedPhone> jud
   const LossModel& loss = *judged.front().phone.loss;
   const std::optional<TwoStateChain> chain = chain_of(loss.process, judged.front().phone.placement);
   std::vector<WeightedPhone> wide;
-  if (!ranges(loss) || spots_in(loss) > 1 || (chain && chain->alternates)) return wide;
+  if (!ranges(loss) || spot_edges(loss).size() > 1 || (chain && chain->alternates)) return wide;
   for (std::size_t index = 0; index < judged.size(); ++index) {
     if (index % kTimesAsWide == 0) wide.push_back({judged[index].phone, 0});
     wide.back().weight += judged[index].weight;

@@ -59,10 +59,12 @@ Reach reach_of_one(const Broadcast& broadcast, const PhoneModel& phone, std::uin
     reach.chance.push_back(std::min(1 - either(odds.failure, spoiled), reach.chance.back()));
     reach.certainty.push_back(odds.certainty);
   }
+  reach.square = whole_power(1 - reach.chance.back(), 2);
   return reach;
 }
 
 void add_to(Reach& sum, const Reach& part, double weight) {
+  sum.square += weight * part.square;
   sum.chance.resize(part.chance.size());
   sum.certainty.resize(part.chance.size(), Certainty::kExact);
   for (std::size_t layer = 0; layer < part.chance.size(); ++layer) {
@@ -81,9 +83,13 @@ Reach between(const Reach& one, const Reach& other) {
     const double from = log_hazard(1 - one.chance[layer]);
     const double to = log_hazard(1 - other.chance[layer]);
     mean.chance[layer] = 1;
+    double square = 0;
     for (int step = 0; step < kSteps; ++step) {
-      mean.chance[layer] -= failure_for(from + (to - from) * (step + 0.5) / kSteps) / kSteps;
+      const double failure = failure_for(from + (to - from) * (step + 0.5) / kSteps);
+      mean.chance[layer] -= failure / kSteps;
+      square += failure * failure / kSteps;
     }
+    if (layer + 1 == one.chance.size()) mean.square = square;
   }
   return mean;
 }
@@ -149,6 +155,10 @@ std::span<const PlacedLayer> needed_by(const Promise& promise, const PlacedSegme
 
 bool PlacedSegment::has_other_headers(std::span<const PlacedLayer> needed) const {
   return headers.size() > 1 && needed.data() != layers.data();
+}
+
+double Reach::variance_over_phones() const {
+  return std::max(square - whole_power(1 - chance.back(), 2), 0.0);
 }
 
 double Reach::mean_kbps(const Scenario& scenario, const LayerSizes& sizes) const {

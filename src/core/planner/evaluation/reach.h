@@ -43,7 +43,11 @@ struct Broadcast : PlacedSegment {
 struct Reach {
   std::vector<double> chance;
   std::vector<Certainty> certainty;
+  // The mean, over the phones, of the square of each one's chance to miss the top layer.
+  double square = 0;
 
+  // Of that chance, from one phone to the next.
+  double variance_over_phones() const;
   double mean_kbps(const Scenario& scenario, const LayerSizes& sizes) const;
 };
 

@@ -171,16 +171,7 @@ double add_unlucky_phones(std::span<const float> sample, double failures, Lumps&
   return sum > 0 ? std::max(squares / sum - sum / phones, 1.0) : 1;
 }
 
-}  // namespace
-
-GroupFailure GroupFailure::scaled(double factor) const {
-  GroupFailure result = *this;
-  result.mean = std::min(mean * factor, 1.0);
-  result.worst = std::min(worst * factor, 1.0);
-  return result;
-}
-
-double run_risk(const Scenario& scenario, const Group& group, const GroupFailure& failure) {
+double risk_as_sampled(const Scenario& scenario, const Group& group, const GroupFailure& failure) {
   constexpr double kRounding = 1e-6;
   constexpr double kRareLength = 1e-6;
   if (group.target_layer == 0 || group.phones == 0) return 0;
@@ -234,14 +225,37 @@ double run_risk(const Scenario& scenario, const Group& group, const GroupFailure
     const double extra = tries * chance * (1 - chance) * (factor - 1) + clump_variance;
     return tries > 1 ? extra / (tries * (tries - 1)) : 0;
   };
-  // A few phones may all have drawn bad seats. Failure that grows exponentially over the seats
-  // has about this variance, of which one segment's tries already hold their share.
-  const double seats = knows_misses ? 0 : mean * (worst - mean) / 2 / phones * (1 - 1 / segments);
+  // A few phones may all have drawn bad seats. One segment's tries already hold their share of
+  // that.
+  const double seats =
+      knows_misses ? 0 : failure.unevenness * mean * (worst - mean) / phones * (1 - 1 / segments);
   const Failures in_any_seats(tries, mean, spread_at(mean) + seats);
   const Failures in_worst_seats(tries, worst, spread_at(worst));
   return lumps.more_than(most, [&](double left) {
     return std::min(in_any_seats.more_than(left), in_worst_seats.more_than(left));
   });
+}
+
+}  // namespace
+
+GroupFailure GroupFailure::scaled(double factor) const {
+  GroupFailure result = *this;
+  result.mean = std::min(mean * factor, 1.0);
+  result.worst = std::min(worst * factor, 1.0);
+  return result;
+}
+
+// Nothing tells how unseen spots share the failures. At worst, as few phones as possible have them
+// all, and each of those is as bad as the worst.
+double run_risk(const Scenario& scenario, const Group& group, const GroupFailure& failure) {
+  constexpr double kMostPhones = 1e4;
+  const double sampled = risk_as_sampled(scenario, group, failure);
+  if (!failure.has_unseen_spots || failure.mean <= kLeastChance) return sampled;
+  GroupFailure few = failure;
+  few.misses.assign(static_cast<std::size_t>(std::min(failure.worst / failure.mean, kMostPhones)),
+                    0);
+  few.misses.front() = static_cast<float>(failure.worst * scenario.segments);
+  return std::max(sampled, risk_as_sampled(scenario, group, few));
 }
 
 double risk_of_short_trace(double promise, double failure, double segments_seen) {

@@ -34,11 +34,16 @@ struct GroupFailure {
   // In one segment in which its target is sent.
   double mean = 0;
   double worst = 0;
+  // The variance of that chance over the seats, as a share of mean * (worst - mean). It is a half
+  // if the chance grows exponentially, and 1 if a seat fails always or never.
+  double unevenness = 0.5;
   // Of those that are in no large clump.
   Repeat repeat;
   // With a trace, whose bad stretches may last any time: how many segments of the run each of a
   // sample of phones misses. It counts only for how the failures are shared among the phones.
   std::vector<float> misses;
+  // Whether the group has more spots than that sample.
+  bool has_unseen_spots = false;
   std::vector<Clump> clumps;
   // How many blocks that do not overlap the shortest of its traces holds, if it has one.
   std::optional<double> blocks_in_trace;

@@ -23,6 +23,7 @@ double decode_time(Scenario scenario, const PlannedRun& run) {
 std::optional<CheaperDecoding> cheaper_decoding(const Planner& planner,
                                                 const Assessment& assessment) {
   constexpr double kMuchFaster = 1.25;
+  constexpr double kMostMore = 1.02;
   // Further above the smallest budget, one or two percent more change little. Nor do they where
   // sizes vary, since most segments then have slots to spare.
   constexpr double kNearSmallest = 1.05;
@@ -34,9 +35,10 @@ std::optional<CheaperDecoding> cheaper_decoding(const Planner& planner,
     return std::nullopt;
   }
   const double now = decode_time(scenario, memory.run());
-  for (const double more : {1.005, 1.02}) {
-    const auto budget = static_cast<std::uint32_t>(std::ceil(more * scenario.budget));
-    if (budget > memory.problem().largest_budget()) break;
+  for (const double more : {1.005, kMostMore}) {
+    const auto budget = static_cast<std::uint32_t>(
+        std::min(std::ceil(more * scenario.budget), kMostMore * scenario.budget));
+    if (budget == scenario.budget || budget > memory.problem().largest_budget()) break;
     const std::optional<CertifiedRun> larger =
         best_bitrate(memory.search().smallest, memory.search().peak, {scenario.spread_ms}, budget);
     const double then = larger ? decode_time(scenario, *larger->run) : 0;
@@ -46,24 +48,13 @@ std::optional<CheaperDecoding> cheaper_decoding(const Planner& planner,
 }
 
 std::optional<SingleMode> best_single_mode(const Planner& planner) {
-  // What the tables first guess is within this factor of the truth, from one mode to another.
-  constexpr double kPlausible = 1.1;
-  constexpr double kRounding = 4;
-  Scenario scenario = planner.memory().assumed();
-  const SlotOrder& order = planner.memory().search().smallest.policy.tables->order();
-  std::vector<double> guesses;
-  for (std::size_t mode = 0; mode < scenario.modes.size(); ++mode) {
-    scenario.coding.modes.assign(scenario.video.layers(), mode);
-    guesses.push_back(first_policy(Problem(scenario), order).budget);
-  }
-
+  const Scenario& scenario = planner.memory().assumed();
+  const SlotOrder& order = planner.memory().budgets().smallest.policy.tables->order();
   std::optional<SingleMode> best;
-  for (std::size_t mode = 0; mode < guesses.size(); ++mode) {
-    if (guesses[mode] > kPlausible * std::ranges::min(guesses) + kRounding) continue;
-    scenario.coding.modes.assign(scenario.video.layers(), mode);
-    const std::optional<std::uint32_t> budget = min_budget(scenario);
-    if (budget && (!best || *budget < best->min_budget))
-      best = {static_cast<std::uint8_t>(mode), *budget};
+  for (const std::uint8_t mode : plausible_modes(scenario, order)) {
+    const std::optional<std::uint32_t> budget =
+        min_budget(Restriction{.mode = mode}.applied_to(scenario));
+    if (budget && (!best || *budget < best->min_budget)) best = {mode, *budget};
   }
   return best;
 }

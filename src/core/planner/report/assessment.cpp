@@ -26,7 +26,7 @@ double air_kbps(const PlannedRun& run) {
 
 // With a choice of modes, only the plans at that budget tell how large its packets are.
 double min_budget_kbps(Planner::Memory& memory) {
-  const Planner::Memory::Search& found = memory.search();
+  const Planner::Memory::Budgets& found = memory.search().least();
   const SmallestBudget& needed = found.accepted();
   if (memory.given().modes.size() < 2) return air_kbps(*needed.certified->run);
   return air_kbps(
@@ -50,19 +50,19 @@ Assessment assess(const Planner& planner, const Progress& progress) {
   if (&without_margin != &memory) {
     const bool has_room = threads_for(memory.given().budget) > 1;
     at_promise = std::async(has_room ? std::launch::async : std::launch::deferred,
-                            [&] { return without_margin.budgets().accepted().slots(); });
+                            [&] { return without_margin.least_budgets().accepted().slots(); });
   }
 
   const Planner::Memory::Search& found = memory.search(progress);
   const Scenario& scenario = memory.assumed();
   Prediction prediction = predict(
       scenario, memory.run(), found.certified ? found.certified->findings : std::vector<Finding>());
-  const std::optional<std::size_t> limiting = found.accepted().limiting_group();
-  const std::optional<std::uint32_t> slots = found.accepted().slots();
+  const std::optional<std::size_t> limiting = found.least().accepted().limiting_group();
+  const std::optional<std::uint32_t> slots = found.least().accepted().slots();
   Assessment assessment{.feasible = memory.keeps_promises(),
                         .min_budget = slots,
                         .min_budget_at_promise = at_promise.valid() ? at_promise.get() : slots,
-                        .peak_budget = found.peak.slots(),
+                        .peak_budget = found.peak_slots(),
                         .limiting_group = limiting ? scenario.groups[*limiting].name : "",
                         .limiting = view_of(planner, found.peak.segment),
                         .risk = prediction.risk,
@@ -85,9 +85,7 @@ bool is_refused(const Scenario& scenario, const Assessment& assessment) {
 }
 
 std::optional<std::uint32_t> min_budget(const Scenario& scenario) {
-  const Scenario assumed = as_assumed(scenario);
-  const Problem problem(assumed);
-  return accepted_budget(smallest_budget(problem, {scenario.spread_ms})).slots();
+  return Planner::Memory(scenario, {scenario.spread_ms}, "").least_budgets().accepted().slots();
 }
 
 }  // namespace layercast::inline planner

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <numeric>
+#include <utility>
 
 #include "core/base/parallel.h"
 #include "core/planner/evaluation/run_reach.h"
@@ -61,6 +62,8 @@ struct Contest {
   Scenario scenario;
   const SmallestBudget& layered;
   FixedSpread fixed;
+  // That `scenario` is under.
+  Restriction restriction;
   double overhead;
 };
 
@@ -77,6 +80,7 @@ double largest_factor(const Policy& policy, std::uint32_t budget, double least, 
 
 Comparison one_stream(const Contest& contest) {
   constexpr double kLeastShare = 1e-3;
+  constexpr std::int64_t kSteps = 256;
   const std::uint32_t top =
       std::ranges::max(contest.scenario.groups, {}, &Group::target_layer).target_layer;
   const auto stream_of = [&](std::size_t layers, double share) {
@@ -85,7 +89,7 @@ Comparison one_stream(const Contest& contest) {
     for (Group& group : scenario.groups) group.target_layer = std::min(group.target_layer, 1U);
     // The user's choices for the layers say nothing of one stream.
     scenario.coding.modes.clear();
-    return scenario;
+    return contest.restriction.applied_to(scenario);
   };
   const Scenario promised = stream_of(top, 1);
   const Problem problem(promised);
@@ -94,13 +98,30 @@ Comparison one_stream(const Contest& contest) {
   const auto cut_to = [&](double share) {
     return stream_of(contest.scenario.video.layers(), share);
   };
-  const Scenario largest =
-      cut_to(smallest.slots()
-                 ? largest_factor(smallest.policy, contest.scenario.budget, kLeastShare, 1, cut_to)
-                 : 0);
+  const double hoped = smallest.slots() ? largest_factor(smallest.policy, contest.scenario.budget,
+                                                         kLeastShare, 1, cut_to)
+                                        : 0;
+  // The tables only say where to look. They know no trace's worst offset.
+  const auto certified_in = [&](const Problem& sent) {
+    return certified(smallest.policy.for_problem(sent).at_budget(contest.scenario.budget),
+                     Effort::kUsual);
+  };
+  const auto fits = [&](std::int64_t steps) {
+    const Scenario tried = cut_to(hoped * steps / kSteps);
+    return certified_in(Problem(tried)).has_value();
+  };
+  std::int64_t steps = hoped > kLeastShare ? kSteps : 0;
+  std::int64_t too_many = steps + 1;
+  for (std::int64_t less = 1; steps > 0 && !fits(steps); less *= 2)
+    too_many = std::exchange(steps, std::max<std::int64_t>(steps - less, 0));
+  steps = last_for_which(steps, too_many, fits);
+
+  const Scenario largest = cut_to(hoped * steps / kSteps);
   const Problem sent(largest);
-  Comparison row =
-      contest.row("one-stream", smallest, smallest.policy.for_problem(sent), 1 + contest.overhead);
+  const std::optional<CertifiedRun> found = steps > 0 ? certified_in(sent) : std::nullopt;
+  Comparison row = contest.row("one-stream", smallest,
+                               found ? found->policy() : smallest.policy.for_problem(sent),
+                               1 + contest.overhead);
   if (row.min_budget.value_or(~0U) > contest.scenario.budget) row.worst_success = 0;
   return row;
 }
@@ -138,9 +159,26 @@ Comparison simulcast(const Contest& contest) {
   return row;
 }
 
+// With its smallest budget under any restriction, as the plan has.
+template <Comparison (*rival)(const Contest&)>
+Comparison at_its_least(const Contest& contest) {
+  Comparison row = rival(contest);
+  for (const Restriction& restriction :
+       restrictions_of(contest.scenario, contest.layered.policy.tables->order())) {
+    Contest narrower = contest;
+    narrower.restriction = restriction;
+    narrower.scenario = restriction.applied_to(contest.scenario);
+    Comparison other = rival(narrower);
+    if (other.min_budget.value_or(~0U) >= row.min_budget.value_or(~0U)) continue;
+    if (row.min_budget.value_or(~0U) > contest.scenario.budget) row = other;
+    row.min_budget = other.min_budget;
+  }
+  return row;
+}
+
 Comparison planned(const std::string& name, const Planner& planner) {
   const Prediction truth = predict(planner.scenario(), planner.memory().run());
-  return {name, planner.memory().search().accepted().slots(), truth.mean_kbps,
+  return {name, planner.memory().search().least().accepted().slots(), truth.mean_kbps,
           least_success(truth.groups)};
 }
 
@@ -161,7 +199,8 @@ Comparison no_spread(const Contest& contest) {
 std::vector<Comparison> compare(const Planner& planner, const Assessment& assessment,
                                 const Progress& progress) {
   constexpr std::string_view kTask = "comparing";
-  constexpr std::array kRivals{one_stream, equal_overhead, simulcast, independent_loss, no_spread};
+  constexpr std::array kRivals{at_its_least<one_stream>, at_its_least<equal_overhead>,
+                               at_its_least<simulcast>, independent_loss, no_spread};
   const Contest contest(planner);
   const std::optional<Prediction>& truth = assessment.with_bursts;
   std::vector<Comparison> rows(1 + kRivals.size());

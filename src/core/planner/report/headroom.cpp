@@ -23,10 +23,20 @@ struct OneOf : Cases... {
 template <typename... Cases>
 OneOf(Cases...) -> OneOf<Cases...>;
 
+// A chain's two states may be given either way round.
+LossModel with_bad_state_worse(LossModel model) {
+  auto* chain = std::get_if<GilbertElliott>(&model.process);
+  if (chain != nullptr && chain->loss_good > chain->loss_bad) {
+    std::swap(chain->p, chain->r);
+    std::swap(chain->loss_good, chain->loss_bad);
+  }
+  return model;
+}
+
 // The same kind of channel, with fades as long, at this mean loss of its own. Nothing for a trace,
 // or where the model cannot have that mean.
 std::optional<LossModel> with_mean_loss(const LossModel& model, double loss) {
-  LossModel changed = model;
+  LossModel changed = with_bad_state_worse(model);
   const auto set_range = [&](auto& process) {
     process.loss = {loss, loss};
     return loss <= 1;
@@ -130,10 +140,14 @@ class HeadroomSearch {
     if (std::holds_alternative<TraceReplay>(group_.loss.process)) return std::nullopt;
     const auto* chain = std::get_if<GilbertElliott>(&group_.loss.process);
     const double least = std::max(kLeastLoss, chain != nullptr ? chain->loss_good : 0);
+    bool ends_with_the_model = false;
     const double found = largest_for_which(least, 1, halvings(), [&](double loss) {
       const std::optional<LossModel> changed = with_mean_loss(group_.loss, loss);
-      return changed && keeps_promise(*changed);
+      if (changed && keeps_promise(*changed)) return true;
+      ends_with_the_model = !changed;
+      return false;
     });
+    if (ends_with_the_model || found == 1) return std::nullopt;
     return found > least ? found : 0;
   }
 
@@ -217,7 +231,9 @@ std::vector<Headroom> headroom_by(const Scenario& scenario, std::size_t slots, c
   std::vector<Headroom> headrooms(scenario.groups.size());
   in_parallel(headrooms.size(), threads_for(slots), [&](std::size_t index) {
     if (scenario.groups[index].target_layer == 0) return;
-    const HeadroomSearch search(scenario, scenario.groups[index], keeps, slots);
+    Group group = scenario.groups[index];
+    group.loss = with_bad_state_worse(group.loss);
+    const HeadroomSearch search(scenario, group, keeps, slots);
     headrooms[index].loss = search.loss();
     search.find_fades(headrooms[index]);
   });

@@ -51,15 +51,14 @@ class Means {
   std::vector<PlacedPick> picks_;
 };
 
-// The failures hang together as they do in a segment that is typical of them, with plain codes.
 void add_risk(const Scenario& scenario, const PlannedRun& run, const Group& group,
               GroupPrediction& prediction) {
   const double shed = run.shed_share(group.target_layer);
   const double mean = failure_when_sent(prediction.mean_success, shed);
   const bool all_alike = kinds_of_phone(group.loss, 0, 1).size() == 1;
-  GroupFailure failure = measure_group_failure(
-      scenario, run.policy().timeline(), run.plain_broadcast(run.typical(group.target_layer, 0.25)),
-      group, mean, all_alike ? mean : failure_when_sent(prediction.worst_success, shed));
+  GroupFailure failure =
+      measure_group_failure(scenario, run, group, mean,
+                            all_alike ? mean : failure_when_sent(prediction.worst_success, shed));
   failure.shed = shed;
   prediction.risk = run_risk(scenario, group, failure);
   if (group.loss.cell_fades && !group.loss.group_fades) {

@@ -92,6 +92,22 @@ std::optional<CertifiedRun> certified_with_codes(Policy policy) {
   return plain ? std::optional(with_best_codes(*plain)) : std::nullopt;
 }
 
+// The tables know no trace's worst offset, and an attempt mends only what it saw fail. With ever
+// more room for the promises, the layers above them stay as far as can be certified.
+std::optional<CertifiedRun> certified_with_room(Policy policy) {
+  policy.makes_room = true;
+  if (policy.each_segment) {
+    if (std::optional<CertifiedRun> found = certified(policy, Effort::kUsual)) return found;
+  }
+  for (const double more : {4, 4, 4, 4, 30, 30, 1000, 1000}) {
+    for (Terms& terms : policy.terms) terms.correction *= more;
+    if (settle_prices(policy).ratio > 1) break;
+    if (policy.uses_covers() && !keeps_each_segment(policy)) continue;
+    if (std::optional<CertifiedRun> found = certified_once(policy)) return found;
+  }
+  return std::nullopt;
+}
+
 Policy for_targets(Policy policy) {
   policy.goal = Goal::kTargets;
   policy.guard = 1;
@@ -124,8 +140,13 @@ std::optional<CertifiedRun> best_bitrate(const SmallestBudget& smallest, const P
                                          const FixedSpread& fixed, std::uint32_t budget) {
   const Policy lean = at_budget(smallest, budget);
   const Policy guarded = with_guard(lean, smallest.policy.budget, peak);
-  const Policy widest = for_bitrate(with_low_risk(guarded, smallest.policy));
-  const Policy shortest = with_least_spread(widest, fixed);
+  RiskAims aims(guarded, smallest.policy);
+  Policy widest = for_bitrate(aims.policy());
+  Policy shortest = with_least_spread(widest, fixed);
+  while (aims.learn_from(shortest)) {
+    widest = for_bitrate(aims.policy());
+    shortest = with_least_spread(widest, fixed);
+  }
 
   // Each gives up more, down to what the smallest budget was certified with.
   std::optional<CertifiedRun> found = certified_with_codes(shortest);
@@ -134,11 +155,17 @@ std::optional<CertifiedRun> best_bitrate(const SmallestBudget& smallest, const P
       guarded.guard < lean.guard ||
       !std::ranges::equal(widest.terms, lean.terms, {}, &Terms::aim, &Terms::aim);
   if (!found && guarded.uses_covers()) {
+    if (const std::optional<CertifiedRun> roomy = certified_with_room(widest))
+      return with_best_codes(*roomy);
     return budget == peak.policy.budget
                ? peak.certified
                : certified(at_budget(peak, budget), Effort::kThorough, true);
   }
   if (!found && aims_higher) found = certified_with_codes(for_bitrate(lean));
+  if (!found) {
+    found = certified_with_room(for_bitrate(lean));
+    if (found) found = with_best_codes(*found);
+  }
   if (found) return without_more_shedding(*found, smallest.policy.budget, peak);
   found = budget == smallest.policy.budget
               ? smallest.certified
@@ -155,11 +182,13 @@ std::pair<Policy, std::optional<CertifiedRun>> with_own_packets(const SmallestBu
   Policy policy = smallest.policy.with_order(order);
   policy.budget = order.budget;
   policy.has_own_packets = true;
-  policy.each_segment = true;
+  const bool each_segment = problem.is_steady() || !problem.scenario().shed_peaks;
+  policy.each_segment = each_segment;
+  if (!each_segment) policy.guard = 1;
   policy = for_bitrate(calibrated(policy));
   if (settle_prices(policy).ratio > 1) {
     policy = for_targets(policy);
-    policy.each_segment = true;
+    policy.each_segment = each_segment;
   }
   const Policy shortest = with_least_spread(policy, fixed);
   std::optional<CertifiedRun> found = certified(shortest, Effort::kThorough, true);

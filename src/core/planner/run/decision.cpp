@@ -54,6 +54,15 @@ SlotOrder read_order(const Setting& document, const Problem& problem) {
   return order;
 }
 
+Restriction read_restriction(const Setting& document, const Scenario& scenario) {
+  Restriction restriction{.worst_phone = document["worst_phone"] && document["worst_phone"].flag()};
+  if (const Setting mode = document["only_mode"]) {
+    if (scenario.modes.empty()) mode.refuse("is not the scenario's");
+    restriction.mode = mode.whole(0, scenario.modes.size() - 1);
+  }
+  return restriction;
+}
+
 Decision read_decision(const Setting& document, const Problem& problem) {
   const Scenario& scenario = problem.scenario();
   const std::size_t groups = scenario.groups.size();
@@ -63,6 +72,7 @@ Decision read_decision(const Setting& document, const Problem& problem) {
       .goal = static_cast<Goal>(document["goal"].whole(0, static_cast<int>(Goal::kTargets))),
       .guard = document["guard"].number(kChance),
       .each_segment = document["each_segment"].flag(),
+      .makes_room = document["makes_room"] && document["makes_room"].flag(),
       .dither = document["dither"].whole(0, kMaxBudget),
       .has_own_packets = !scenario.coding.packets.empty()};
   std::vector<std::uint32_t> binding;
@@ -89,6 +99,21 @@ Decision read_decision(const Setting& document, const Problem& problem) {
   return decision;
 }
 
+Decision read_restricted(const Setting& document, const Problem& whole) {
+  struct Restricted {
+    explicit Restricted(Scenario narrower) : scenario(std::move(narrower)) {}
+    Scenario scenario;
+    Problem problem{scenario};
+  };
+  const Restriction restriction = read_restriction(document, whole.scenario());
+  if (restriction == Restriction()) return read_decision(document, whole);
+  const auto restricted = std::make_shared<Restricted>(restriction.applied_to(whole.scenario()));
+  Decision decision = read_decision(document, restricted->problem);
+  decision.restriction = restriction;
+  decision.owner = restricted;
+  return decision;
+}
+
 }  // namespace
 
 std::string serialize(const Decision& decision) {
@@ -107,6 +132,9 @@ std::string serialize(const Decision& decision) {
                 {"guard", policy.guard},
                 {"each_segment", policy.each_segment},
                 {"successes", decision.successes_when_sent}};
+  if (policy.makes_room) document["makes_room"] = true;
+  if (decision.restriction.worst_phone) document["worst_phone"] = true;
+  if (decision.restriction.mode) document["only_mode"] = *decision.restriction.mode;
   if (decision.min_budget) document["min_budget"] = *decision.min_budget;
   if (decision.peak_budget) document["peak_budget"] = *decision.peak_budget;
   for (std::size_t binding = 0; binding < policy.terms.size(); ++binding) {
@@ -131,7 +159,7 @@ std::optional<Decision> parse_decision(std::string_view text, const Problem& pro
     const std::uint64_t format = document["format"].whole();
     refuse_newer_format("the planner's hint", static_cast<double>(format), kFormat);
     if (format < kFormat) return std::nullopt;
-    return read_decision(document, problem);
+    return read_restricted(document, problem);
   } catch (const BadSetting& error) {
     throw BadInput(std::string("the planner's hint is damaged: ") + error.what());
   }

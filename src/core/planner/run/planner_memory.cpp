@@ -50,8 +50,28 @@ const Planner::Memory::Budgets& Planner::Memory::budgets(const OnBudget& tell) {
   });
 }
 
-const Planner::Memory::Search& Planner::Memory::search(const Progress& progress) {
-  return search_.get([&] {
+const Planner::Memory::Rival& Planner::Memory::best_rival() {
+  return best_rival_.get([&] {
+    Rival best;
+    if (!given_.coding.packets.empty()) return best;
+    std::uint32_t fewest = std::min(rival_, budgets().accepted().slots().value_or(~0U));
+    for (const Restriction& restriction :
+         restrictions_of(assumed_, budgets().smallest.policy.tables->order())) {
+      auto memory = std::make_unique<Memory>(restriction.applied_to(given_), fixed_, "", fewest);
+      if (!memory->budgets().accepted().fits(fewest - 1)) continue;
+      fewest = memory->budgets().accepted().policy.budget;
+      best = {restriction, std::move(memory)};
+    }
+    return best;
+  });
+}
+
+const Planner::Memory::Budgets& Planner::Memory::least_budgets() {
+  return best_rival().memory ? best_rival().memory->budgets() : budgets();
+}
+
+const Planner::Memory::Search& Planner::Memory::own_search(const Progress& progress) {
+  return own_search_.get([&] {
     constexpr std::string_view kTask = "planning";
     const std::uint32_t budget = given_.budget;
     progress(kTask, 0, 2);
@@ -76,10 +96,40 @@ const Planner::Memory::Search& Planner::Memory::search(const Progress& progress)
   });
 }
 
+const Planner::Memory::Search& Planner::Memory::search(const Progress& progress) {
+  return search_.get([&] {
+    Search found = own_search(progress);
+    const Rival& rival = best_rival();
+    if (!rival.memory) return found;
+    const Search theirs =
+        found.certified ? Search{rival.memory->budgets()} : rival.memory->own_search();
+    if (theirs.accepted().fits(found.accepted().slots().value_or(~0U) - 1))
+      found.restricted = {theirs.smallest, theirs.peak};
+    if (theirs.certified) {
+      found.certified = theirs.certified;
+      found.restriction = rival.restriction;
+    }
+    return found;
+  });
+}
+
+std::optional<std::uint32_t> Planner::Memory::Search::peak_slots() const {
+  const Problem& problem = smallest.policy.problem();
+  return (problem.scenario().shed_peaks && !problem.is_steady() ? *this : least()).peak.slots();
+}
+
 // The promises without their margin if that fits, or else for the run's mean if that does.
 Policy Planner::Memory::short_of_promises(const Budgets& found) {
   const std::uint32_t budget = given_.budget;
   const Budgets& eased = &without_margin() == this ? found : without_margin().budgets();
+  if (const Rival& rival = without_margin().best_rival();
+      rival.memory && !eased.accepted().fits(budget)) {
+    if (const std::optional<CertifiedRun> run = rival.memory->own_search().certified) {
+      for_best_effort_ = {rival.restriction, std::make_unique<Memory>(
+                                                 rival.restriction.applied_to(given_), fixed_, "")};
+      return run->policy().for_problem(for_best_effort_.memory->problem());
+    }
+  }
   for (const auto& [budgets, needed] : {std::pair(&eased, &eased.accepted()),
                                         {&found, &found.smallest},
                                         {&eased, &eased.smallest}}) {
@@ -101,8 +151,12 @@ const Policy& Planner::Memory::policy() {
 const Decision& Planner::Memory::decision() {
   return hinted_ ? *hinted_ : decision_.get([&] {
     const Search& found = search();
-    return Decision{policy(), found.accepted().slots(), found.peak.slots(),
-                    successes_when_sent(settled(), run())};
+    return Decision{
+        .policy = policy(),
+        .restriction = found.certified ? found.restriction : for_best_effort_.restriction,
+        .min_budget = found.least().accepted().slots(),
+        .peak_budget = found.peak_slots(),
+        .successes_when_sent = successes_when_sent(settled(), run())};
   });
 }
 
@@ -146,7 +200,7 @@ std::optional<Allocation> Planner::Memory::certified_alone(const LayerSizes& siz
     start.budget = policy().budget;
     start.most_slots = policy().most_slots;
   }
-  const Problem only = problem_.with_only(sizes);
+  const Problem only = start.problem().with_only(sizes);
   const std::optional<CertifiedRun> found = certified_for(only, with_room_for(start, sizes));
   if (!found) return std::nullopt;
   return over_whole_budget(found->run->allocation(0), found->run->block(), given_.budget);

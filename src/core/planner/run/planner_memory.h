@@ -24,8 +24,17 @@ class Planner::Memory {
   };
 
   struct Search : Budgets {
+    // The ones that accept the fewest slots.
+    const Budgets& least() const { return restricted ? *restricted : *this; }
+    // With `shed_peaks`, from where the unrestricted plan sheds nothing.
+    std::optional<std::uint32_t> peak_slots() const;
+
+    // Those of a restriction, if it needs fewer slots. It gives the plan where only it fits.
+    std::optional<Budgets> restricted;
     // At the scenario's budget, if that keeps the promises.
     std::optional<CertifiedRun> certified;
+    // Of that run.
+    Restriction restriction;
     // For the scenario's own packets, whether or not they do.
     std::optional<Policy> with_own_packets;
   };
@@ -45,12 +54,14 @@ class Planner::Memory {
   // Of the same scenario with `plan_for` at `promise`. This one, if that is no change.
   Memory& without_margin();
 
-  // A hint spares these three, as long as nobody asks for them. The budgets are those that a search
+  // A hint spares these four, as long as nobody asks for them. The budgets are those that a search
   // starts from, whatever the scenario's own is.
   const Budgets& budgets(const OnBudget& tell = {});
+  // The same or a restriction's, whichever accept the fewest slots.
+  const Budgets& least_budgets();
   const Search& search(const Progress& progress = no_progress);
   bool keeps_promises(const Progress& progress = no_progress) {
-    return search(progress).certified.has_value();
+    return own_search(progress).certified || search(progress).certified;
   }
 
   const Decision& decision();
@@ -63,6 +74,15 @@ class Planner::Memory {
   std::optional<Allocation> certified_alone(const LayerSizes& sizes);
 
  private:
+  struct Rival {
+    Restriction restriction;
+    std::unique_ptr<Memory> memory;
+  };
+
+  // The restriction that needs the fewest slots. It has no memory unless they are fewer than ours.
+  const Rival& best_rival();
+  // Without any restriction.
+  const Search& own_search(const Progress& progress = no_progress);
   const Policy& policy();
   Policy short_of_promises(const Budgets& found);
 
@@ -74,6 +94,10 @@ class Planner::Memory {
   std::optional<Decision> hinted_;
   MadeOnce<std::unique_ptr<Memory>> without_margin_;
   MadeOnce<Budgets> budgets_;
+  MadeOnce<Rival> best_rival_;
+  // That under which the promises fit without their margin, where they do in no other way.
+  Rival for_best_effort_;
+  MadeOnce<Search> own_search_;
   MadeOnce<Search> search_;
   MadeOnce<Policy> policy_;
   MadeOnce<Decision> decision_;

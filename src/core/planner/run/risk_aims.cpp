@@ -18,14 +18,18 @@ namespace {
 constexpr double kRiskAimedAt = 0.6 * kAcceptedRisk;
 constexpr int kHalvings = 12;
 
-// For each group, scaled so that the failure which it is promised is 1.
-std::vector<GroupFailure> patterns_under(const Policy& policy) {
+double promised_failure(const Scenario& scenario, const GroupFailure& failure) {
+  return scenario.protect == Protect::kGroup ? failure.mean : failure.worst;
+}
+
+// For each group, in a typical segment.
+std::vector<GroupFailure> failures_under(const Policy& policy) {
   const Scenario& scenario = policy.problem().scenario();
   const PlannedRun run(policy, policy.tables->strata());
   const Timeline timeline = policy.timeline();
   const Precision precision = Precision::for_groups_of(scenario, 4);
-  std::vector<GroupFailure> patterns(scenario.groups.size());
-  in_parallel(patterns.size(), threads_for(run.block().size()), [&](std::size_t index) {
+  std::vector<GroupFailure> failures(scenario.groups.size());
+  in_parallel(failures.size(), threads_for(run.block().size()), [&](std::size_t index) {
     const Group& group = scenario.groups[index];
     const std::uint32_t target = group.target_layer;
     if (target == 0) return;
@@ -33,14 +37,29 @@ std::vector<GroupFailure> patterns_under(const Policy& policy) {
     const Reach mean = reach_over(broadcast, group.loss, 0, group.coverage, target, precision);
     const Reach worst =
         reach_at(broadcast, {&group.loss, group.coverage}, target, precision.sampling);
-    GroupFailure& pattern = patterns[index] = measure_group_failure(
-        scenario, timeline, broadcast, group, 1 - mean.chance.back(), 1 - worst.chance.back());
+    failures[index] = measure_group_failure(scenario, timeline, broadcast, group,
+                                            1 - mean.chance.back(), 1 - worst.chance.back());
+  });
+  return failures;
+}
+
+// Each scaled so that the failure which its group is promised is 1.
+std::vector<GroupFailure> patterns_of(const Scenario& scenario,
+                                      std::vector<GroupFailure> failures) {
+  for (GroupFailure& pattern : failures) {
     if (pattern.mean <= kLeastChance) pattern.mean = pattern.worst = 1;
-    const double promised = scenario.protect == Protect::kGroup ? pattern.mean : pattern.worst;
+    const double promised = promised_failure(scenario, pattern);
     pattern.mean /= promised;
     pattern.worst /= promised;
-  });
-  return patterns;
+  }
+  return failures;
+}
+
+// A short trace leaves a risk that no plan can lower. Far below that, no bitrate is spent on it.
+double least_useful_risk(const Scenario& scenario, const GroupFailure& pattern) {
+  constexpr double kShareOfUnseen = 0.25;
+  const std::optional<double> blocks = pattern.blocks_in_trace;
+  return blocks ? kShareOfUnseen * risk_of_short_trace(scenario.promise, 0, *blocks) : 0;
 }
 
 double failure_at_risk(const Scenario& scenario, std::size_t group, const GroupFailure& pattern,
@@ -72,7 +91,7 @@ std::vector<double> shares_of_risk(const Policy& policy, std::span<const GroupFa
 std::vector<double> allowed_by_risk(const Policy& policy) {
   const Scenario& scenario = policy.problem().scenario();
   std::vector<double> allowed = policy.tables->allowed();
-  const std::vector<GroupFailure> patterns = patterns_under(policy);
+  const std::vector<GroupFailure> patterns = patterns_of(scenario, failures_under(policy));
   const double risk = kRiskAimedAt / static_cast<double>(policy.problem().promises().size());
   for (const Promise& promise : policy.problem().promises()) {
     allowed[promise.group] = failure_at_risk(scenario, promise.group, patterns[promise.group], risk,
@@ -81,26 +100,55 @@ std::vector<double> allowed_by_risk(const Policy& policy) {
   return allowed;
 }
 
-Policy with_low_risk(Policy policy, const Policy& smallest) {
+RiskAims::RiskAims(Policy policy, const Policy& smallest)
+    : start_(std::move(policy)),
+      aiming_(start_),
+      patterns_{patterns_of(start_.problem().scenario(), failures_under(smallest))},
+      shares_(shares_of_risk(start_, patterns_.front())) {
+  aim();
+}
+
+bool RiskAims::learn_from(Policy chosen) {
+  constexpr std::size_t kMostPatterns = 3;
+  if (risk_ >= 1 || patterns_.size() >= kMostPatterns) return false;
+  const Scenario& scenario = start_.problem().scenario();
+  settle_prices(chosen);
+  const std::vector<GroupFailure> failures = failures_under(chosen);
+  std::vector<GroupFailure> patterns = patterns_of(scenario, failures);
+  // Only the groups that steer can be helped.
+  std::vector<double> risks(failures.size());
+  for (std::size_t binding = 0; binding < chosen.terms.size(); ++binding) {
+    const std::size_t group = chosen.tables->promise(binding).group;
+    const double failure =
+        std::min(promised_failure(scenario, failures[group]), chosen.terms[binding].aim);
+    risks[group] = run_risk(scenario, scenario.groups[group], patterns[group].scaled(failure));
+    if (risks[group] <= least_useful_risk(scenario, patterns[group])) risks[group] = 0;
+  }
+  if (std::accumulate(risks.begin(), risks.end(), 0.0) <= risk_ * kAcceptedRisk / kRiskAimedAt)
+    return false;
+  patterns_.push_back(std::move(patterns));
+  aim();
+  return true;
+}
+
+void RiskAims::aim() {
   constexpr double kLeastAim = 1e-9;
-  // A short trace leaves a risk that no plan can lower. Far below that, no bitrate is spent on it.
-  constexpr double kShareOfUnseen = 0.25;
-  const Scenario& scenario = policy.problem().scenario();
-  const Tables& tables = *policy.tables;
-  const std::vector<GroupFailure> patterns = patterns_under(smallest);
-  const std::vector<double> shares = shares_of_risk(policy, patterns);
+  const Scenario& scenario = start_.problem().scenario();
+  const Tables& tables = *start_.tables;
   const auto aiming_at = [&](double risk) {
     std::vector<double> aims = tables.allowed();
     for (std::size_t group = 0; group < aims.size(); ++group) {
       const bool is_low_already = aims[group] > 1 - scenario.plan_for;
       if (scenario.groups[group].target_layer == 0 || is_low_already) continue;
-      const std::optional<double> blocks = patterns[group].blocks_in_trace;
-      const double unseen = blocks ? risk_of_short_trace(scenario.promise, 0, *blocks) : 0;
-      aims[group] = failure_at_risk(scenario, group, patterns[group],
-                                    std::max(risk * shares[group], kShareOfUnseen * unseen),
-                                    std::min(kLeastAim, aims[group]), aims[group]);
+      for (const std::vector<GroupFailure>& patterns : patterns_) {
+        const GroupFailure& pattern = patterns[group];
+        aims[group] =
+            failure_at_risk(scenario, group, pattern,
+                            std::max(risk * shares_[group], least_useful_risk(scenario, pattern)),
+                            std::min(kLeastAim, aims[group]), aims[group]);
+      }
     }
-    Policy aiming = policy;
+    Policy aiming = start_;
     for (std::size_t binding = 0; binding < aiming.terms.size(); ++binding) {
       Terms& terms = aiming.terms[binding];
       const double aim = aims[tables.promise(binding).group];
@@ -108,14 +156,17 @@ Policy with_low_risk(Policy policy, const Policy& smallest) {
     }
     return aiming;
   };
-  const Policy safe = aiming_at(kRiskAimedAt);
-  if (std::ranges::equal(safe.terms, policy.terms, {}, &Terms::aim, &Terms::aim)) return policy;
+  risk_ = kRiskAimedAt;
+  aiming_ = start_;
+  if (std::ranges::equal(aiming_at(risk_).terms, start_.terms, {}, &Terms::aim, &Terms::aim))
+    return;
   // The inverse of the risk. At its least, no aim is lowered.
   const double least = 1e-4;
   const double safety =
       largest_for_which(least, 1 / kRiskAimedAt, kHalvings - 3,
                         [&](double tried) { return seems_enough(aiming_at(1 / tried)); });
-  return safety > least ? aiming_at(1 / safety) : policy;
+  risk_ = 1 / safety;
+  if (safety > least) aiming_ = aiming_at(risk_);
 }
 
 }  // namespace layercast::inline planner

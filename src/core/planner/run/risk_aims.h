@@ -3,6 +3,7 @@
 
 #include <vector>
 
+#include "core/planner/probability/run_risk.h"
 #include "core/planner/segment/policy.h"
 
 namespace layercast::inline planner {
@@ -13,7 +14,27 @@ namespace layercast::inline planner {
 std::vector<double> allowed_by_risk(const Policy& policy);
 
 // A policy for Goal::kPromises, with its aims lowered until the run's risk is accepted, or as far
-// as its budget seems to allow. The pattern of the failures is that under `smallest`.
-Policy with_low_risk(Policy policy, const Policy& smallest);
+// as its budget seems to allow.
+class RiskAims {
+ public:
+  // The pattern of the failures is at first that under `smallest`.
+  RiskAims(Policy policy, const Policy& smallest);
+
+  const Policy& policy() const { return aiming_; }
+
+  // A roomier plan, or one with less spread, has another pattern: more of its failures are shared.
+  // If that leaves `chosen` a higher risk than was aimed at, this aims anew and returns true.
+  bool learn_from(Policy chosen);
+
+ private:
+  void aim();
+
+  Policy start_;
+  Policy aiming_;
+  // For each plan that was measured, by group. The aims hold under them all.
+  std::vector<std::vector<GroupFailure>> patterns_;
+  std::vector<double> shares_;
+  double risk_ = 1;
+};
 
 }  // namespace layercast::inline planner

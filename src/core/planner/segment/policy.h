@@ -87,6 +87,9 @@ struct Policy {
   double guard = kLoosestGuard;
   // Whether each segment is to keep the promises by itself.
   bool each_segment = false;
+  // Whether it then leaves out a layer that nobody is promised, where the tables say that a promise
+  // needs its slots. They may be too cautious, so that is only for when no certificate passes.
+  bool makes_room = false;
   // As in Profile::deal().
   std::uint32_t dither = 0;
   // For each layer, or empty.

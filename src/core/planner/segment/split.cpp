@@ -45,6 +45,7 @@ class SplitSearch {
       if (best && cost_.floor_without(top) > best->cost) break;
       if (!wants(top - 1)) continue;
       std::optional<Trial> tried = guarded_trial(top);
+      if (tried && crowds_out_a_promise(top, tried->split)) continue;
       if (tried && (!best || !is_lower(best->cost, tried->cost))) best = std::move(tried);
     }
     if (best) return best->split;
@@ -74,6 +75,15 @@ class SplitSearch {
     while (modes.size() < sizes_.size())
       modes.push_back(tables_.leanest_mode(sizes_, modes.size()));
     return modes;
+  }
+
+  // No price tells this, since one segment's failure may be cheap beside a whole layer.
+  bool crowds_out_a_promise(std::size_t top, const Split& split) const {
+    if (!policy_.makes_room || !policy_.each_segment || problem_.is_promised(top - 1)) return false;
+    for (std::size_t binding = 0; binding < split.failures.size(); ++binding) {
+      if (split.failures[binding] > tables_.allowed()[tables_.promise(binding).group]) return true;
+    }
+    return false;
   }
 
   // Nothing if the layers do not fit, or if the guard forbids them.

@@ -4,6 +4,7 @@
 #include <array>
 #include <map>
 #include <numeric>
+#include <set>
 #include <tuple>
 
 #include "core/planner/tables/tables.h"
@@ -54,10 +55,8 @@ std::vector<Box> by_empty_layers(const Tables& tables) {
   return boxes;
 }
 
-// Across its widest layer. It keeps the lower half.
-Box cut_in_two(const Tables& tables, Box& box) {
-  const std::size_t layer = std::ranges::max_element(box.widths) - box.widths.begin();
-  const std::uint32_t middle = std::midpoint(box.floor[layer], box.cover.sizes[layer]);
+// It keeps the lower half.
+Box cut_in_two(const Tables& tables, Box& box, std::size_t layer, std::uint32_t middle) {
   std::array<std::vector<const SizeClass*>, 2> halves;
   for (const SizeClass* each : box.members)
     halves[each->sizes[layer] > middle ? 1 : 0].push_back(each);
@@ -67,30 +66,55 @@ Box cut_in_two(const Tables& tables, Box& box) {
 
 }  // namespace
 
-// First it cuts the boxes whose covers need more than any segment, since those would raise the
-// budget. Then it cuts where most slots are wasted.
+// First it cuts the boxes whose covers need more than any segment, however many that makes, since
+// those would raise the budget. Then it cuts where most slots are wasted.
 Covers::Covers(const Tables& tables) {
   // Each cover takes a certificate for each promise.
   constexpr std::size_t kCertificates = 2048;
   constexpr std::size_t kFewest = 16;
   constexpr std::size_t kMost = 64;
   const Problem& problem = tables.problem();
-  const std::size_t most =
+  // A cover that needs more than this times any segment is worth further certificates.
+  constexpr double kNearEnough = 1.003;
+  const std::size_t wanted =
       std::clamp(kCertificates / (problem.promises().size() + 1), kFewest, kMost);
   const double neediest = tables.need(tables.strata().front().sizes);
-  const auto urgency = [&](const Box& box) {
-    const double width = std::ranges::max(box.widths);
-    return std::tuple(width > 0, std::max(box.need, neediest), box.cover.share * width);
-  };
   std::vector<Box> boxes = by_empty_layers(tables);
-  while (boxes.size() < most) {
-    Box& box = *std::ranges::max_element(boxes, {}, urgency);
-    if (std::ranges::max(box.widths) == 0) break;
-    boxes.push_back(cut_in_two(tables, box));
+  roots_ = boxes.size();
+  nodes_.resize(roots_);
+  std::vector<std::size_t> node_of(roots_);
+  std::iota(node_of.begin(), node_of.end(), 0);
+  // The most urgent comes first.
+  std::set<std::tuple<bool, double, double, std::size_t>> waiting;
+  const auto add = [&](std::size_t index) {
+    const Box& box = boxes[index];
+    const double width = std::ranges::max(box.widths);
+    waiting.emplace(width == 0, -std::max(box.need, neediest), -box.cover.share * width, index);
+  };
+  for (std::size_t index = 0; index < roots_; ++index) add(index);
+  for (;;) {
+    const std::size_t index = std::get<3>(waiting.extract(waiting.begin()).value());
+    Box& box = boxes[index];
+    const auto widest = std::ranges::max_element(box.widths);
+    if (*widest == 0 || (boxes.size() >= wanted && box.need <= kNearEnough * neediest)) break;
+    const std::size_t layer = widest - box.widths.begin();
+    const std::uint32_t middle = std::midpoint(box.floor[layer], box.cover.sizes[layer]);
+    nodes_[node_of[index]] = {.lower = nodes_.size(), .layer = layer, .middle = middle};
+    node_of[index] = nodes_.size();
+    node_of.push_back(nodes_.size() + 1);
+    nodes_.resize(nodes_.size() + 2);
+    boxes.push_back(cut_in_two(tables, box, layer, middle));
+    add(index);
+    add(boxes.size() - 1);
   }
 
-  std::ranges::stable_sort(boxes, std::greater(), &Box::need);
-  for (const Box& box : boxes) {
+  std::vector<std::size_t> by_need(boxes.size());
+  std::iota(by_need.begin(), by_need.end(), 0);
+  std::ranges::stable_sort(by_need, std::greater(),
+                           [&](std::size_t index) { return boxes[index].need; });
+  for (const std::size_t index : by_need) {
+    const Box& box = boxes[index];
+    nodes_[node_of[index]].cover = covers_.size();
     covers_.push_back(box.cover);
     floors_.push_back(box.floor);
     for (std::size_t layer = 0; layer < problem.layers(); ++layer)
@@ -99,7 +123,11 @@ Covers::Covers(const Tables& tables) {
 }
 
 const LayerSizes& Covers::of(const LayerSizes& sizes) const {
-  for (std::size_t index = 0; index < covers_.size(); ++index) {
+  for (std::size_t root = 0; root < roots_; ++root) {
+    const Node* node = &nodes_[root];
+    while (node->lower > 0)
+      node = &nodes_[node->lower + (sizes[node->layer] > node->middle ? 1 : 0)];
+    const std::size_t index = node->cover;
     if (std::ranges::equal(floors_[index], sizes, std::less_equal()) &&
         std::ranges::equal(sizes, covers_[index].sizes, std::less_equal()))
       return covers_[index].sizes;

@@ -25,6 +25,17 @@ class Covers {
   bool are_exact() const { return are_exact_; }
 
  private:
+  // A box is either a cover's, or cut across a layer into the nodes `lower` and `lower + 1`.
+  struct Node {
+    std::size_t cover = 0;
+    std::size_t lower = 0;  // 0 if it is not cut.
+    std::size_t layer = 0;
+    std::uint32_t middle = 0;
+  };
+
+  // The first `roots_` were never part of another.
+  std::vector<Node> nodes_;
+  std::size_t roots_ = 0;
   std::vector<SizeClass> covers_;
   // For each cover, the least sizes that it stands for.
   std::vector<LayerSizes> floors_;

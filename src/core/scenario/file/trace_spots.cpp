@@ -58,6 +58,27 @@ std::vector<std::uint8_t> at_rate(const TraceFile& file, double rate) {
   return lost;
 }
 
+// A later piece may show that the numbers began later or earlier than was presumed.
+void move_presumed_losses(std::vector<TraceFile>& pieces) {
+  TraceFile* beginning = nullptr;
+  for (TraceFile& piece : pieces) {
+    if (piece.begins_count) beginning = &piece;
+    if (beginning == nullptr) continue;
+    for (std::int64_t moved = 0; moved < piece.lost_at_start; ++moved) {
+      TraceFile& previous = *std::prev(&piece);
+      if (previous.lost.size() == 1 || previous.lost.back() == 0) break;
+      previous.lost.pop_back();
+      --previous.intervals;
+      beginning->lost.insert(beginning->lost.begin(), 1);
+      ++beginning->intervals;
+    }
+    beginning->lost.erase(beginning->lost.begin(), beginning->lost.begin() + piece.lost_before);
+    beginning->intervals -= piece.lost_before;
+    piece.lost.insert(piece.lost.begin(), piece.lost_before, 1);
+    piece.intervals += piece.lost_before;
+  }
+}
+
 TraceOptions read_options(const Setting& trace) {
   const auto format = static_cast<TraceFormat>(trace["format"].choice(kTraceFormatNames));
   const auto for_format = [&](std::string_view key, TraceFormat only) {
@@ -149,6 +170,8 @@ TraceReplay load_spots(const TraceRequest& request, InputFiles& inputs,
   TraceOptions options = request.options;
   options.interval_ms = request.interval_ms;
   for (const std::string& path : paths) {
+    options.may_keep_no_row = request.joined && (&path != &paths.back() ||
+                                                 std::ranges::any_of(files, &TraceFile::has_rows));
     const TraceFile& file = files.emplace_back(
         read_trace_file({inputs.read(path, kMaxTableFileBytes), path, notes}, options));
     if (request.joined) options.after = file.join;
@@ -159,6 +182,7 @@ TraceReplay load_spots(const TraceRequest& request, InputFiles& inputs,
     check_length(std::floor(rate * intervals) + unrated);
   }
   if (rate == 0) rate = 1;
+  move_presumed_losses(files);
 
   TraceReplay replay{.interval_ms = request.interval_ms / rate};
   if (replay.interval_ms < kMinIntervalMs || replay.interval_ms > kMaxIntervalMs) {

@@ -79,6 +79,19 @@ bool has_trace_for_each_mode(const LossModel& model) {
   });
 }
 
+std::vector<std::string> trace_sources(const LossModel& model) {
+  std::vector<std::string> sources;
+  const auto add = [&](const TraceReplay& replay) {
+    for (const auto& spot : replay.spots) sources.push_back(spot->source());
+  };
+  const auto* own = std::get_if<TraceReplay>(&model.process);
+  if (own != nullptr && !has_trace_for_each_mode(model)) add(*own);
+  for (const ModeLoss& mode : model.modes) {
+    if (mode.trace) add(*mode.trace);
+  }
+  return sources;
+}
+
 std::optional<SharedFades> read_shared_fades(const Setting& table) {
   if (!table) return std::nullopt;
   table.allow_only({"loss", "burst_ms"});

@@ -60,6 +60,8 @@ std::optional<SharedFades> read_shared_fades(const Setting& table);
 
 // Then the model's own process is the first mode's trace, and is not written.
 bool has_trace_for_each_mode(const LossModel& model);
+// The file and column of each spot, the best first: of the group's trace, and then of each mode's.
+std::vector<std::string> trace_sources(const LossModel& model);
 
 // Refuses the setting that asks for them if the scenario has no modes.
 std::vector<std::string_view> mode_names(const Setting& asking, const Scenario& scenario);

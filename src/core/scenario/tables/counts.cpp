@@ -3,7 +3,9 @@
 
 #include <cmath>
 
+#include "core/scenario/tables/cut_off.h"
 #include "core/scenario/tables/intervals.h"
+#include "core/scenario/tables/readings.h"
 #include "core/scenario/tables/sums.h"
 #include "core/scenario/tables/table.h"
 
@@ -68,6 +70,62 @@ static std::vector<RowCounts> counts_in(const Table& table, const CountColumns& 
   return intervals;
 }
 
+// Those of packets sent or received. Losses may fall to nothing at any time.
+static std::vector<std::size_t> steady_counts(const CountColumns& columns) {
+  std::vector<std::size_t> steady;
+  for (const auto& [count, column] : columns) {
+    if (count != "lost") steady.push_back(column);
+  }
+  return steady;
+}
+
+// Totals with the newest first never rise, and mostly fall. No rate does that for long.
+static void refuse_reversed_totals(const Table& table, std::size_t column) {
+  constexpr std::size_t kFewFalls = 8;
+  std::size_t falls = 0;
+  for (std::size_t row = 1; row < table.rows.size(); ++row) {
+    const double step = value_of(table.cell(row, column)) - value_of(table.cell(row - 1, column));
+    if (step > 0) return;
+    falls += step < 0;
+  }
+  if (falls < kFewFalls || 2 * falls < table.rows.size()) return;
+  table.refuse(table.describe(column) +
+               " looks like running totals with the newest first; put the oldest first, or add "
+               "totals = false (--totals=false) if they are none");
+}
+
+// Whether a row that `where` left out had packets, and got none through.
+static bool is_dead(const Table& table, const Table::Row& row, const CountColumns& columns) {
+  const auto count = [&](const char* name) { return value_of(table.cell(row, columns.at(name))); };
+  const double arrived =
+      columns.contains("received") ? count("received") : count("sent") - count("lost");
+  return count(columns.contains("sent") ? "sent" : "lost") > 0 && !(arrived > 0);
+}
+
+// Rows that have a time and no counts become empty rows. Totals make up for them by themselves.
+static void take_out_empty_counts(Table& table, const CountColumns& columns,
+                                  const TraceOptions& options) {
+  std::vector<Table::Row> kept;
+  std::uint32_t empty = 0;
+  for (std::size_t row = 0; row < table.rows.size(); ++row) {
+    const auto is_empty = [&](const auto& named) { return table.cell(row, named.second).empty(); };
+    if (!std::ranges::all_of(columns, is_empty)) {
+      kept.push_back(table.rows[row]);
+      if (options.totals != true) kept.back().empty_before += empty;
+      empty = 0;
+    } else if (options.empty) {
+      empty += table.rows[row].empty_before + 1;
+    } else {
+      table.refuse(
+          R"(has no counts; say what that means with empty = "lost", "received" or "nothing" (--empty))",
+          row);
+    }
+  }
+  if (kept.empty()) table.refuse("has no counts");
+  table.rows = std::move(kept);
+  table.empty_at_end += empty;
+}
+
 // Whether the totals count on from those of the walk's previous file.
 static bool runs_on(const Table& table, const RowCounts& first, const TraceOptions& options) {
   constexpr double kMostRows = 3;
@@ -102,19 +160,75 @@ static void take_differences(Table& table, std::vector<RowCounts>& rows,
   }
 }
 
-static void leave_out_sums(Table& table, std::vector<RowCounts>& intervals) {
-  // A sender's and a receiver's summary differ by the packets in flight, and only the second knows
-  // of losses.
+// The rows that count what the rows before them did not: those sent nothing or little, or a time
+// shows that they are missing. No row at the table's end is among them, as sums stand there.
+static std::vector<std::size_t> catch_up_rows(const Table& table,
+                                              const std::vector<RowCounts>& intervals) {
+  const double usual = usual_packets(intervals);
+  std::vector<std::size_t> times;
+  table.check_limit(table.unread.size(), kMaxTableColumns, "column");
+  std::ranges::copy_if(table.unread, std::back_inserter(times),
+                       [&](std::size_t column) { return is_named_as_time(table, column); });
+  std::vector<std::size_t> found;
+  double lacking = 0;
+  for (std::size_t row = 0; row + 2 < intervals.size(); ++row) {
+    const double surplus = static_cast<double>(intervals[row].sent) - usual;
+    const auto explains = [&](double packets) {
+      return packets > usual && std::abs(packets - surplus) <= usual + surplus / 20;
+    };
+    const auto skips_as_many = [&](std::size_t column) {
+      const auto step = [&](std::size_t to) {
+        return reading_of(table.cell(to, column)) - reading_of(table.cell(to - 1, column));
+      };
+      return row > 0 && step(row + 1) > 0 && step(row + 2) > 0 &&
+             explains(usual * ((step(row) + step(row + 1)) / step(row + 2) - 2));
+    };
+    if (surplus > usual && (explains(lacking) || std::ranges::any_of(times, skips_as_many)))
+      found.push_back(row);
+    lacking = surplus < -usual / 10 ? lacking - surplus : 0;
+  }
+  return found;
+}
+
+// Sorted. A sender's and a receiver's summary differ by the packets in flight, and only the second
+// knows of losses.
+static std::vector<std::size_t> summaries(const std::vector<RowCounts>& intervals,
+                                          const std::vector<std::size_t>& no_sums) {
   constexpr double kInFlight = 0.02;
   std::vector<std::vector<std::int64_t>> values;
   values.reserve(intervals.size());
-  for (const RowCounts& interval : intervals) values.push_back({interval.sent, interval.lost});
-  std::vector<std::size_t> sums = rows_of_sums(values, kInFlight);
-  for (auto& row : values) row.pop_back();
-  for (const std::size_t row : rows_of_sums(values, kInFlight)) {
-    if (intervals[row].lost == 0 && row + 2 >= intervals.size()) sums.push_back(row);
+  for (const RowCounts& interval : intervals) values.push_back({interval.sent});
+  const std::vector<std::size_t> of_sent = rows_of_sums(values, kInFlight, no_sums);
+  for (std::size_t row = 0; row < values.size(); ++row) values[row].push_back(intervals[row].lost);
+  std::vector<std::size_t> sums;
+  for (const std::size_t row : of_sent) {
+    const bool ends_a_run =
+        row + 2 >= values.size() || std::ranges::binary_search(of_sent, row + 1);
+    if (intervals[row].lost != 0 || !ends_a_run) continue;
+    sums.push_back(row);
+    values[row] = {0, 0};  // The receiver's summary does not count the sender's.
   }
+  std::ranges::copy(rows_of_sums(values, kInFlight, no_sums), std::back_inserter(sums));
   std::ranges::sort(sums);
+  return sums;
+}
+
+static std::vector<std::size_t> sums_among(const Table& table,
+                                           const std::vector<RowCounts>& intervals) {
+  std::vector<std::size_t> sums = summaries(intervals, {});
+  const std::vector<std::size_t> no_sums = catch_up_rows(table, intervals);
+  if (no_sums.empty()) return sums;
+  // Such a row may equal the sum of others by chance. Laps show themselves by their other sums, but
+  // not by a last one that counts this row too.
+  std::vector<std::size_t> others = summaries(intervals, no_sums);
+  const bool counts_them = !others.empty() && others.back() + 1 == intervals.size();
+  return counts_them || std::ranges::includes(no_sums, sums) ? others : sums;
+}
+
+static void leave_out_sums(Table& table, std::vector<RowCounts>& intervals, bool are_totals) {
+  // No difference of two totals is a summary.
+  const std::vector<std::size_t> sums =
+      are_totals ? std::vector<std::size_t>() : sums_among(table, intervals);
   for (std::size_t row = 0, rows = intervals.size(); row < rows; ++row) {
     if (row + 2 >= rows && std::ranges::binary_search(sums, row)) continue;
     if (isalpha(*table.cell(row, 0).data()) && isdigit(*table.cell((row + 3) % rows, 0).data()))
@@ -136,6 +250,7 @@ static void leave_out_sums(Table& table, std::vector<RowCounts>& intervals) {
 // A receiver takes a loss back if the packet was only late. Beyond that it counted a duplicate.
 static void take_back_late_packets(const Table& table, std::vector<RowCounts>& intervals) {
   constexpr std::size_t kMostRowsLate = 2;
+  const double usual = usual_packets(intervals);  // A silent row may still get late packets.
   std::int64_t duplicates = 0;
   for (std::size_t row = 0; row < intervals.size(); ++row) {
     std::int64_t& lost = intervals[row].lost;
@@ -146,7 +261,8 @@ static void take_back_late_packets(const Table& table, std::vector<RowCounts>& i
     }
     if (intervals[row].sent < 0)
       table.refuse("the count restarts; split the file here and give `joined`", row);
-    if (lost > intervals[row].sent || -2 * lost > intervals[row].sent + 1)
+    if (lost > intervals[row].sent ||
+        -2.0 * lost > std::max<double>(intervals[row].sent, usual) + 1)
       table.refuse("has more lost or received than were sent", row);
     duplicates -= std::min<std::int64_t>(lost, 0);
     lost = std::max<std::int64_t>(lost, 0);
@@ -163,11 +279,19 @@ TraceFile read_counts(Table& table, const TraceOptions& options) {
     columns[count] = table.read_once(name);
     described.insert(described.begin(), table.describe(columns[count]));
   }
+  refuse_cut_number(table, steady_counts(columns));
+  if (options.totals != true)
+    table.mark_outages_left_out(
+        [&](const Table::Row& row) { return is_dead(table, row, columns); });
+  take_out_empty_counts(table, columns, options);
   refuse_doubtful_totals(table, columns, options.totals);
+  for (const std::size_t column : steady_counts(columns)) {
+    if (options.totals != false) refuse_reversed_totals(table, column);
+  }
   std::vector<RowCounts> intervals = counts_in(table, columns);
   const RowCounts last = intervals.back();
   if (options.totals == true) take_differences(table, intervals, options);
-  leave_out_sums(table, intervals);
+  leave_out_sums(table, intervals, options.totals == true);
   take_back_late_packets(table, intervals);
   TraceFile trace = replay_of(std::move(intervals), table, options);
   trace.column = fmt::to_string(fmt::join(described, ", "));

@@ -9,14 +9,6 @@
 namespace layercast::inline scenario {
 namespace {
 
-double usual_packets(const std::vector<RowCounts>& intervals) {
-  std::vector<double> packets;
-  for (const RowCounts& interval : intervals) {
-    if (interval.sent > 0) packets.push_back(interval.sent);
-  }
-  return packets.empty() ? 0 : median(packets);
-}
-
 // The previous piece took its last silent rows for an outage, which this one may count again.
 // Returns how many of those packets are still to come.
 std::int64_t leave_out_presumed_losses(std::vector<RowCounts>& intervals, const Join& after) {
@@ -27,6 +19,32 @@ std::int64_t leave_out_presumed_losses(std::vector<RowCounts>& intervals, const 
       std::max<std::int64_t>(0, std::min({after.presumed_lost, surplus, first->lost}));
   *first = {first->sent - twice, first->lost - twice};
   return 0;
+}
+
+// A row with over so many times the usual packets has some of another row's.
+constexpr double kLatePoll = 1.5;
+
+// Rows that count no packet or lose most, one after the other.
+struct Blackout {
+  std::size_t end = 0;
+  bool has_all_packets = false;
+};
+
+// The rest of one whose first rows lack so many packets. A row that counts those late may itself be
+// cut short by the next outage, so only the whole tells.
+Blackout blackout_from(const std::vector<RowCounts>& intervals, std::size_t row, double lacking,
+                       double mean) {
+  double owed = lacking;
+  for (; row < intervals.size(); ++row) {
+    const auto [sent, lost] = intervals[row];
+    const double surplus = static_cast<double>(sent) - mean;
+    if (sent > 0 && 2 * lost <= sent) {
+      owed -= std::max(surplus, 0.0);
+      break;
+    }
+    if (surplus < 0 || static_cast<double>(sent) > kLatePoll * mean) owed -= surplus;
+  }
+  return {row, owed < std::min(lacking, mean) / 2};
 }
 
 // The replay has one rate. An outage in which fewer packets were counted, or none, would be too
@@ -43,6 +61,8 @@ std::int64_t lengthen_quiet_outages(std::vector<RowCounts>& intervals, const Tab
   constexpr std::size_t kMostRowsLate = 2;
   // At a lower rate, an interval may be silent by chance.
   constexpr double kLeastSilence = 8;
+  std::size_t unspent = 0;  // The first row that has made up for no silence before it.
+  Blackout blackout;
   double packets = 0;
   double rows = 0;
   std::size_t silent_inside = 0;
@@ -64,8 +84,19 @@ std::int64_t lengthen_quiet_outages(std::vector<RowCounts>& intervals, const Tab
     for (std::size_t next = end; next < std::min(end + kMostRowsLate, intervals.size()); ++next) {
       owed -= std::max(intervals[next].sent - mean, 0.0);
     }
+    if (end > row && end > blackout.end) blackout = blackout_from(intervals, end, lacking, mean);
     const bool is_last = end == intervals.size();
-    const bool is_made_up = owed <= (1 - kQuiet) * lacking || (owed < lacking && owed < mean / 2);
+    // A late poll takes the packets of those that follow it at once.
+    double early = 0;
+    if (row > unspent && rows > 1) {
+      const auto before = static_cast<double>(intervals[row - 1].sent);
+      const double usual = (packets - before) / (rows - 1);
+      if (before > kLatePoll * usual) early = before - usual + (mean - usual) * (end - row);
+    }
+    const bool needs_next_rows = early < kQuiet * lacking && owed < kQuiet * lacking;
+    if (end > row) unspent = end + (needs_next_rows ? kMostRowsLate : 0);
+    const bool is_made_up = blackout.has_all_packets || owed - early <= (1 - kQuiet) * lacking ||
+                            (owed < lacking && owed < mean / 2);
     // Totals may have been read twice.
     const bool is_chance = silent > 0 && (owed < kLeastSilence || (are_totals && end == row + 1));
     const bool is_early = rows == 0 && !runs_on && silent + row <= kMostRowsEarly;
@@ -119,6 +150,14 @@ std::vector<bool> losses_come_last(const std::vector<RowCounts>& intervals) {
 }
 
 }  // namespace
+
+double usual_packets(const std::vector<RowCounts>& intervals) {
+  std::vector<double> packets;
+  for (const RowCounts& interval : intervals) {
+    if (interval.sent > 0) packets.push_back(interval.sent);
+  }
+  return packets.empty() ? 0 : median(packets);
+}
 
 TraceFile replay_of(std::vector<RowCounts> intervals, const Table& table,
                     const TraceOptions& options) {

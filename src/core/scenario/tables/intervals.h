@@ -6,6 +6,9 @@
 
 namespace layercast::inline scenario {
 
+// Of the rows that sent any.
+double usual_packets(const std::vector<RowCounts>& intervals);
+
 // There is one interval for each of the table's rows, and none loses more than it sent.
 TraceFile replay_of(std::vector<RowCounts> intervals, const Table& table,
                     const TraceOptions& options);

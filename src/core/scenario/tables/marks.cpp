@@ -3,11 +3,18 @@
 #include <algorithm>
 #include <cctype>
 #include <cmath>
+#include <unordered_map>
 
 #include "core/scenario/tables/readings.h"
 
 namespace layercast::inline scenario {
 namespace {
+
+// What has a few values by its nature, or stays at one while the walker stands.
+constexpr const char* kSettings =
+    "len|size|bytes|ttl|mcs|cqi|chan|freq|cell|pci|port|type|layer|rate|speed|veloc|dist|odom|"
+    "itude|"
+    "^(lat|lon|lng|alt)$";
 
 // Also true and false, and one with a short unit. NaN for other text.
 double number_in(std::string_view cell) {
@@ -58,9 +65,45 @@ std::size_t count_of_outliers(Iterator begin, Iterator end) {
   return 0;
 }
 
+// By the cells as they are written, whatever they mean: all but the commonest of a few, or those
+// of the one that many more rows have than any other.
+std::size_t rows_with_a_code(const Table& table, std::size_t column) {
+  constexpr std::size_t kFew = 8;
+  constexpr std::size_t kLeastPile = 5;
+  std::unordered_map<std::string_view, std::size_t> counts;
+  for (std::size_t row = 0; row < table.rows.size(); ++row) ++counts[table.cell(row, column)];
+  std::size_t most = 0;
+  std::size_t second = 0;
+  for (const auto& [cell, count] : counts) {
+    second = std::max(second, std::min(most, count));
+    most = std::max(most, count);
+  }
+  const std::size_t others = table.rows.size() - most;
+  // A seated phone's level has few values too, but a floor under a level piles up.
+  if (counts.size() <= kFew && mentions(table.headings[column], "rssi|rsr[pq]|si?nr|lev|dbm|power"))
+    return 0;
+  if (counts.size() <= kFew) return 2 * counts.size() < table.rows.size() ? others : 0;
+  return most >= kLeastPile && most > 3 * second ? std::min(most, others) : 0;
+}
+
+std::size_t rows_without_a_time(const Table& table, std::size_t column) {
+  std::size_t rows = 0;
+  bool has_begun = false;
+  for (std::size_t row = 0; row < table.rows.size(); ++row) {
+    const double time = value_of(table.cell(row, column));
+    has_begun |= time > 0;
+    rows += !(time > 0) && (has_begun || time != 0);
+  }
+  return rows;
+}
+
 }  // namespace
 
 void refuse_marks(const Table& table, std::size_t column, std::size_t missing) {
+  // The packets of a frame share these, so those of a key frame pile up.
+  if (mentions(table.headings[column], R"(^(rtp.?(timestamp|ts)|pts|dts)$)") &&
+      rows_without_a_time(table, column) == 0)
+    return;
   std::vector<double> numbers;
   std::map<std::string, std::size_t> kinds;
   for (std::size_t row = 0; row < table.rows.size(); ++row) {
@@ -85,12 +128,22 @@ void refuse_marks(const Table& table, std::size_t column, std::size_t missing) {
   }
   std::size_t commonest = std::max({lowest, highest, numbers.size() - lowest - highest});
   for (const auto& [kind, count] : kinds) commonest = std::max(commonest, count);
-  const std::size_t apart = table.rows.size() - commonest;
+  std::size_t apart = table.rows.size() - commonest;
+  // Any code may be a mark where the numbers show no loss at all, or the heading speaks of one.
+  const bool is_a_status = mentions(
+      in_words(heading), R"(\b(los[st]|rx$|received|ok|stat(us|e)?|crc|err(or|no)?|drop(ped)?|)"
+                         R"(fail(ed|ure)?|success|valid|result|outcome|fate)\b)");
+  const bool is_a_setting = mentions(heading, kSettings) && numbers.size() == table.rows.size();
+  if ((missing == 0 || is_a_status) && !is_a_setting)
+    apart = std::max(apart, rows_with_a_code(table, column));
 
   // A flag may say many things. Its heading may tell, or else so many numbers are missing that lost
   // packets plainly have no rows. A first row often lacks what takes two packets to measure.
   constexpr std::size_t kNegligible = 20;
-  if (are_flags && mentions(heading, "marker|retr|dup|key|^(rtp.)?m$")) return;
+  constexpr auto kHarmless = R"(^((is|was|rx|rtp|wlan(\.fc)?|tcp\.analysis|mac|video)[ .])?)"
+                             R"((marker|m|retr(y|ie[sd]|ans\w*|x)|dup\w*|key[ -]?(frame)?))"
+                             R"(( (bit|flag|pkt|packet))?\W*$)";
+  if (are_flags && mentions(in_words(heading), kHarmless)) return;
   const bool is_suspect =
       !are_flags || mentions(heading, "los[st]|rec|rx|ok|stat|crc|err|drop|fail|succ|valid");
   if (apart > 1 && (is_suspect ? kNegligible : 1) * apart > missing) {

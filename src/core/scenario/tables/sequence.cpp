@@ -1,6 +1,7 @@
 // Finds the lost packets from the sequence numbers of those that arrived (RFC 3550, appendix A.1).
 #include <bit>
 #include <cmath>
+#include <set>
 
 #include "core/scenario/tables/table.h"
 
@@ -44,10 +45,21 @@ struct Sequence {
       if (const std::int64_t moved = step(from, numbers[i]); moved > 0 && moved < kFew)
         table.ask("holds two streams", "Record one alone, or pick it by a column with `where`.");
     }
-    const char* remedies =
-        "Remove a stray. For an outage, give a `sent` that covers it, and `wrap_bits` unless 16 "
-        "or 32. If the sender started again, split the file here and give `joined` and `restarts`";
-    table.refuse(fmt::format("{} is far from {}. {}", numbers[row], from, remedies), row);
+    const std::int64_t bits = std::bit_width<std::uint64_t>(std::ranges::max(numbers));
+    const std::string outage =
+        options.wrap_bits
+            ? fmt::format("For an outage of {}, give a `sent` that covers it (--sent)",
+                          counted((numbers[row] - from - 1) & (modulus(from) - 1), "packet"))
+        : bits > 2 && bits < 16
+            ? fmt::format(
+                  "For an outage, give a `sent` that covers it, and wrap_bits = {} if the numbers "
+                  "come round at {}",
+                  bits, with_commas(1LL << bits))
+            : "For an outage, give a `sent` that covers it, and `wrap_bits` unless 16 or 32";
+    table.refuse(fmt::format("{} is far from {}. Remove a stray. {}. If the sender started again, "
+                             "split the file here and give `joined` and `restarts`",
+                             numbers[row], from, outage),
+                 row);
   }
 
   void unwrap() {
@@ -73,6 +85,27 @@ struct Sequence {
     }
   }
 
+  // An outage of nearly a turn steps back, and runs on through numbers that have come already.
+  // Nothing else fills a `sent` that is a turn longer than the numbers.
+  void take_turns_that_sent_covers() {
+    const std::int64_t wrap = modulus(latest);
+    if (options.sent <= highest - lowest + wrap || options.replies) return;
+    std::set<std::int64_t> seen;
+    std::int64_t added = 0, run = 0;
+    for (std::size_t row = 0, went_back = 0; row < places.size(); ++row) {
+      places[row] += added;
+      const bool is_repeat = !seen.insert(places[row]).second;
+      if (row == 0) continue;
+      if (places[row] < places[row - 1]) std::tie(went_back, run) = std::pair(row, 0);
+      run += is_repeat && places[row] > places[row - 1];
+      if (run < 4 * kFew || went_back == 0 || options.sent <= highest - lowest + wrap) continue;
+      for (std::size_t at = std::exchange(went_back, 0); at <= row; ++at)
+        seen.insert(places[at] += wrap);
+      added += wrap;
+      highest += wrap;
+    }
+  }
+
   // The packets lost between the walk's previous file and this one, or less than none where the
   // two overlap. Nothing if the count starts anew.
   std::optional<std::int64_t> lost_at_join(std::int64_t front) const {
@@ -90,6 +123,8 @@ struct Sequence {
     const std::int64_t most =
         options.restarts ? near : std::max<std::int64_t>(kMaxDropout, options.sent.value_or(0));
     if (gap < 0 ? !starts_again : gap < std::min(most, wrap / 2)) return gap;
+    // An outage may take any part of a narrow turn. No more of it counts than `sent` has room for.
+    if (wrap < 1 << 16 && options.sent && !options.first && !options.restarts) return gap;
     if (starts_again || options.restarts || (options.sent && !options.first)) return std::nullopt;
     table.refuse(
         fmt::format("{} is far from {}, where the previous file ends. Check the files' order. If "
@@ -128,8 +163,8 @@ struct Sequence {
 
   // `sent` may show that the longest gap is not what the numbers say. Whole turns that it adds make
   // the longest outage there, unless the end lacks more.
-  void weigh_against_sent(std::int64_t end) {
-    const auto [row, gap] = longest_gap();
+  void weigh_against_sent(std::int64_t end, std::int64_t gap_at_join) {
+    auto [row, gap] = longest_gap();
     const std::int64_t lacking = end - 1 - highest, wrap = modulus(latest);
     if (gap > 2 * kNear && std::abs(gap + lacking) < kNear) {
       table.refuse(
@@ -138,6 +173,7 @@ struct Sequence {
                       counted(gap, "number")),
           row);
     }
+    if (gap_at_join > gap) std::tie(row, gap) = std::pair(std::size_t{0}, gap_at_join);
     if (lacking < wrap || lacking % wrap >= gap) return;
     const std::int64_t hidden = lacking - lacking % wrap, from = places[row] - gap;
     for (std::int64_t& place : places) place += place >= from ? hidden : 0;
@@ -182,14 +218,20 @@ struct Sequence {
     const std::int64_t from = direction > 0 ? latest : numbers.front();
     std::int64_t reach = 0;
     bool fills_a_gap = false;
+    std::int64_t bare_inside = 0;
+    std::int64_t bare_beyond = 0;
     const auto look = [&](const Table::Row& row) {
       const auto number = to_number<std::int64_t>(table.cell(row, column));
-      if (!number || *number < 0 || *number > 1LL << 53) return;
       const auto next = std::ranges::upper_bound(table.rows, row.number, {}, &Table::Row::number) -
                         table.rows.begin();
-      if (next > 0 && next < std::ssize(numbers)) {
+      const bool is_inside = next > 0 && next < std::ssize(numbers);
+      const bool is_beyond = !is_inside && (row.number > edge) == (direction > 0);
+      if (!number || *number < 0 || *number > 1LL << 53) {
+        if (is_inside) bare_inside += step(numbers[next - 1], numbers[next]) > 1 ? 1 : -1;
+        bare_beyond += is_beyond;
+      } else if (is_inside) {
         fills_a_gap |= step(numbers[next - 1], *number) > 0 && step(*number, numbers[next]) > 0;
-      } else if ((row.number > edge) == (direction > 0)) {
+      } else if (is_beyond) {
         const std::int64_t moved = direction * step(from + direction * reach, *number);
         if (moved > 0 && moved < kFew) reach += moved;
       }
@@ -198,6 +240,12 @@ struct Sequence {
     std::ranges::sort(rows, {},
                       [&](const Table::Row& row) { return direction * std::int64_t{row.number}; });
     std::ranges::for_each(rows, look);
+    // Rows without a number stand for packets if there is one wherever a number is missing.
+    std::int64_t missing = 0;
+    for (std::size_t at = 1; at < numbers.size(); ++at)
+      missing += step(numbers[at - 1], numbers[at]) - 1;
+    if (reach == 0 && bare_inside > 2 && 10 * std::abs(bare_inside - missing) <= missing)
+      return bare_beyond;
     if (reach == 0 || fills_a_gap) return reach;
     table.refuse(fmt::format("`where` leaves out {} {} this line. Give `first` and `sent`, with "
                              "them if they were lost",
@@ -228,6 +276,7 @@ TraceFile read_sequence(const Table& table, std::size_t column, const TraceOptio
   if (has_first && !is_later) origin = *options.first;
   count.latest = origin;
   count.unwrap();
+  count.take_turns_that_sent_covers();
   count.refuse_short_turns();
   if (!options.sent) {
     const std::int64_t beyond = count.left_out_beyond(column, 1);
@@ -238,31 +287,55 @@ TraceFile read_sequence(const Table& table, std::size_t column, const TraceOptio
           std::min(count.lowest, count.places.front() - count.left_out_beyond(column, -1));
   }
   // A count from 0 is believed where `sent` bears it out, which one that hides turns cannot.
-  const bool hides_turns =
-      options.wrap_bits && options.sent > count.highest - count.lowest + count.modulus(0);
+  const std::int64_t turn = count.modulus(std::ranges::max(count.numbers));
+  const bool hides_turns = options.sent > count.highest - count.lowest + turn;
   const bool from_zero =
       !hides_turns && origin + count.lowest >= 0 && origin + count.highest < options.sent;
   auto first = has_first ? *options.first - origin : from_zero ? -origin : count.lowest;
-  if (lead) first = -*lead;
+  // What `sent` put at the previous piece's end has arrived here, so it was lost before the walk.
+  const bool refutes_end = lead < 0 && options.sent && !options.first && !hides_turns &&
+                           options.sent < count.highest + turn / 2;
+  const std::int64_t lost_at_start =
+      lead && refutes_end ? std::max<std::int64_t>(std::min(-*lead, options.after.beyond), 0) : 0;
+  if (lead) first = -*lead - lost_at_start;
+  const std::int64_t presumed = lead        ? options.after.presumed_at_start
+                                : has_first ? 0
+                                            : count.lowest - first;
+  std::int64_t lost_before = 0;
   if (lead > 0 && options.sent && count.highest - first >= *options.sent) {
     // Either the recording paused, or `sent` leaves out the gap.
     const std::int64_t room = std::max<std::int64_t>(*options.sent - count.highest - 1, 0);
-    if (options.restarts == false && *lead > room + kNear)
+    lost_before = std::min(presumed, std::max<std::int64_t>(*lead - room, 0));
+    if (options.restarts == false && *lead > room + lost_before + kNear)
       table.refuse("follows " + counted(*lead, "lost packet") + ", which `sent` has no room for",
                    0);
     first = -std::min(*lead, room);
+  } else if (lead && options.sent && !options.skips && options.after.beyond > 0) {
+    // The piece may lack whole turns but for what was presumed at the start.
+    const std::int64_t lacking = first + *options.sent - 1 - count.highest;
+    const std::int64_t rest = -lacking & (turn - 1);
+    if (lacking > 0 && rest <= presumed && rest > presumed - kFew) lost_before = rest;
+    first += lost_before;
   }
   const auto end = options.sent ? first + *options.sent : std::max(first, count.highest) + 1;
   table.check_limit(end - first, kMaxTracePackets, "packet");
-  if (options.sent && !options.skips) count.weigh_against_sent(end);
+  if (options.sent && !options.skips)
+    count.weigh_against_sent(end, lead ? options.after.beyond + lost_before - first : 0);
   if (origin + first < 0 && lead) origin += count.modulus(origin);
   const std::string range = fmt::format("packets {} to {}", origin + first, origin + end - 1);
   if (!options.sent || !(options.first || from_zero))
     table.note("assuming that " + range + " were sent; `first` and `sent` count losses beyond");
   TraceFile trace{.lost = count.losses(first, end),
                   .column = table.describe(column),
-                  .join = {.number = count.latest, .beyond = end - 1 - count.highest}};
+                  .join = {.number = count.latest,
+                           .beyond = end - 1 - count.highest,
+                           .presumed_at_start = presumed - lost_before},
+                  .begins_count = !lead,
+                  .lost_before = lost_before,
+                  .lost_at_start = lost_at_start,
+                  .turn = turn};
   for (const std::int64_t place : count.places) {
+    if (lead.value_or(0) < 0 && place < first) trace.overlap.push_back(first - place);
     const auto packet = static_cast<std::uint64_t>(place - first);
     trace.packets.push_back(place >= first && place < end ? Range{packet, packet + 1} : Range{});
   }

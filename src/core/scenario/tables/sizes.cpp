@@ -1,9 +1,12 @@
+#include <array>
 #include <numeric>
 #include <regex>
 
 #include "core/coding/plan.h"
 #include "core/scenario/tables/clocks.h"
+#include "core/scenario/tables/cut_off.h"
 #include "core/scenario/tables/median.h"
+#include "core/scenario/tables/readings.h"
 #include "core/scenario/tables/sums.h"
 #include "core/scenario/tables/table.h"
 
@@ -11,22 +14,82 @@ namespace layercast::inline scenario {
 
 // Sizes are each layer's own bytes. In a title, a unit after a number is some other quantity's.
 static void refuse_other_units(const Table& table, std::size_t column) {
-  constexpr auto kAnywhere = R"(\b(ki?|mi?|kilo|mega) ?b(ytes?|its?|ps)?\b|\b(bits|bps|bit/s)\b)";
+  constexpr auto kAnywhere =
+      R"(\b(ki?|mi?|kilo|mega) ?b(ytes?|its?|ps)?\b|\b(bits|bps|bit/s|in (thousands|1,?000s))\b)";
   constexpr auto kInHeading =
-      R"(ki?b(ytes?|its?)?\b|kilo|mega|bps|bitrate|bits\b|%|\b(bit|rate|packets|pkts?\s*$|cumul))";
+      R"(ki?b(s|ytes?|its?)?\b|\b[km]i?o\b|(^|[^\d ] ?)x ?1[ ,.]?000|kilo|mega|bps|bitrate|bits\b|%)"
+      R"(|\bb/s|\bk bs\b|[(\[][km][)\]]|\b(bit|(data|byte)?rate|n?packets|n?pkts?[\s\d]*$|cumul))";
+  // In the heading as written, since `L1 K` has the same words as `base4K`.
+  constexpr auto kThousands = R"([ _]k$|thousand|million|000'?s\b|'000\b|\bin 1[ ,.]?000\b)";
   static const std::regex no_amount(R"(\b((layer|l)[ _]?\d+|(units?( of)?|in)\W+1\b))",
                                     std::regex::icase);
   static const std::regex quantity(R"((^|[^a-z\d])\d+([.,]\d+)* ?-?[a-z]+(/s)?)",
                                    std::regex::icase);
-  bool is_other =
-      mentions(table.label(column), kAnywhere) || mentions(table.label(column), kInHeading);
+  static const std::regex of_the_codec(R"(\b(8|10|12|16)[ -]?bit\b|\bmb-?tree)", std::regex::icase);
+  static const std::regex before_a_number(R"(([a-z])(\d))", std::regex::icase);
+  const std::string label =
+      std::regex_replace(std::regex_replace(table.label(column).substr(0, 1024), of_the_codec, ""),
+                         before_a_number, "$1 $2");
+  // A low or high one names a layer.
+  const bool is_bandwidth =
+      mentions(label, "band ?width|(through|good)put") && !mentions(label, "byte|low|mid|high");
+  bool is_other = mentions(label, kAnywhere) || mentions(label, kInHeading) ||
+                  mentions(table.headings[column], kThousands) || is_bandwidth;
   for (std::string_view rest = table.remarks; !rest.empty() && !is_other;) {
-    const std::string line(take_line(rest).substr(0, 1024));
+    const std::string line =
+        std::regex_replace(std::string(take_line(rest).substr(0, 1024)), of_the_codec, "");
     const std::string unnumbered = std::regex_replace(line, no_amount, "layer ");
     is_other = mentions(in_words(std::regex_replace(unnumbered, quantity, " ")), kAnywhere);
   }
   if (is_other)
     table.refuse("a title or heading gives kB or another unit; sizes are each layer's own bytes");
+}
+
+static double sum_of(const LayerSizes& row) { return std::accumulate(row.begin(), row.end(), 0.0); }
+
+// Whether the table gives a bitrate that the layers' sum is far above, as bytes are above kbit/s.
+static bool has_own_bitrate(const Table& table, const std::vector<LayerSizes>& sizes) {
+  constexpr double kLeastBytesAKbps = 30;  // In a segment of a quarter of a second.
+  double bytes = 0;
+  for (const LayerSizes& row : sizes) bytes += sum_of(row);
+  return std::ranges::any_of(table.unread, [&](std::size_t column) {
+    // A heading that says more may give a unit of its own, or be another stream's.
+    if (!mentions(table.label(column), R"(^\W*((total|video) )?bit ?rate\W*$)")) return false;
+    double rates = 0;
+    for (std::size_t row = 0; row < sizes.size(); ++row) rates += value_of(table.cell(row, column));
+    return rates > 0 && bytes > kLeastBytesAKbps * rates;
+  });
+}
+
+// It may be another column's unit, if the layers' headings give their own, or that of a bitrate.
+static void refuse_column_of_units(const Table& table, const std::vector<std::string>& layers,
+                                   const std::vector<LayerSizes>& sizes) {
+  const auto is_in_bytes = [&](const std::string& name) {
+    return mentions(table.label(*table.find(name)), "byte");
+  };
+  if (std::ranges::all_of(layers, is_in_bytes)) return;
+  const bool has_bitrate = has_own_bitrate(table, sizes);
+  for (const std::size_t column : table.unread) {
+    const std::string_view unit = table.cell(0, column);
+    if (!mentions(unit, R"(^(([km]i?|kilo|mega)b(ytes?|its?|ps)?|bits?|bps)(/s)?$)")) continue;
+    if (has_bitrate && mentions(unit, "[p/]s$")) continue;
+    table.refuse(fmt::format("{} gives {} or another unit; sizes are each layer's own bytes. If "
+                             "they are, put \"bytes\" in their headings",
+                             table.describe(column), unit),
+                 0);
+  }
+}
+
+// R gives the rows' names no heading, so that each heading stands one column too far left.
+static void refuse_row_numbers(const Table& table, std::size_t column) {
+  constexpr std::size_t kLeastRows = 4;
+  const double first = value_of(table.cell(0, column));
+  if (table.rows.size() < kLeastRows || !(first <= 1)) return;
+  for (std::size_t row = 1; row < table.rows.size(); ++row) {
+    if (value_of(table.cell(row, column)) != first + row) return;
+  }
+  table.refuse(table.describe(column) +
+               " numbers the rows, and is no layer. Give each column its heading");
 }
 
 // As pandas writes them for a frame without names. No segment has layers of 0, 1 and 2 bytes.
@@ -42,6 +105,36 @@ static bool is_headed_by_numbers(const Table& table) {
   return first <= 1 && most > kLeastBytes;
 }
 
+// Such as the layers' heights. Some name is too high for a column's number.
+static bool has_names_in_first_row(const Table& table, const std::vector<std::string>& names) {
+  const auto is_cell = [&](const std::string& name) {
+    return std::ranges::any_of(table.unread,
+                               [&](std::size_t column) { return table.cell(0, column) == name; });
+  };
+  return table.rows.size() > 1 && table.headings.back().empty() &&
+         std::ranges::all_of(names, is_cell) &&
+         std::ranges::any_of(names, [&](const std::string& name) { return !table.find(name); });
+}
+
+// By its word, or as a word in the last rows of a column that numbers all other rows.
+static std::optional<std::size_t> row_of_a_summary(const Table& table, std::size_t column) {
+  constexpr std::size_t kLastRows = 4;
+  constexpr auto kSum = R"(^(grand )?(totals?|sum|average|mean)\W*$)";
+  constexpr auto kStatistic = R"(^(avg|median|max(imum)?|min(imum)?|st(d)?\.? ?dev)\W*$)";
+  std::map<std::string_view, std::size_t> counts;
+  for (std::size_t row = 0; row < table.rows.size(); ++row) ++counts[table.cell(row, column)];
+  std::optional<std::size_t> word;
+  for (std::size_t row = 0; row < table.rows.size(); ++row) {
+    const std::string_view cell = table.cell(row, column);
+    if (cell.empty() || cell.find_first_of("0123456789") != cell.npos) continue;
+    if (mentions(cell, kSum) || (counts[cell] == 1 && mentions(cell, kStatistic))) return row;
+    if (!mentions(cell, R"(^(nan|n/a|null|none|\W+)$)")) word = word.value_or(row);
+  }
+  const bool follows_numbers = counts.size() == table.rows.size() && word > kLastRows &&
+                               *word + kLastRows >= table.rows.size();
+  return follows_numbers ? word : std::nullopt;
+}
+
 static bool has_column_of_sums(const Table& table) {
   return table.unread.size() > 2 && std::ranges::any_of(table.unread, [&](std::size_t total) {
            for (std::size_t row = 0; row < table.rows.size(); ++row) {
@@ -53,10 +146,37 @@ static bool has_column_of_sums(const Table& table) {
          });
 }
 
+// Its steps, the least first. None unless it rises in every row.
+static std::vector<double> rising_steps(const Table& table, std::size_t column) {
+  std::vector<double> steps;
+  for (std::size_t row = 1; row < table.rows.size(); ++row) {
+    steps.push_back(value_of(table.cell(row, column)) - value_of(table.cell(row - 1, column)));
+    if (!(steps.back() > 0)) return {};
+  }
+  std::ranges::sort(steps);
+  return steps;
+}
+
+// However few the rows, times rise from 0, which no base layer does, or twice by the same step.
+// Where all columns do that, they are a made-up ramp.
+static bool begins_with_times(const Table& table) {
+  constexpr double kJitter = 1.02;
+  const auto steps_evenly = [&](std::size_t column) {
+    const std::vector<double> steps = rising_steps(table, column);
+    return std::ranges::adjacent_find(steps, [](double less, double more) {
+             return more <= kJitter * less;
+           }) != steps.end();
+  };
+  if (std::ranges::count(table.unread, 0) == 0 || rising_steps(table, 0).empty()) return false;
+  return value_of(table.cell(0, 0)) == 0 ||
+         (steps_evenly(0) && !std::ranges::all_of(table.unread, steps_evenly));
+}
+
 static std::vector<std::string> names_of_layers(const Table& table) {
   constexpr std::size_t kMostFrames = 60, kFewRows = 8, kReordering = 4;
   table.check_limit(table.unread.size(), kMaxTableColumns, "column");
-  const bool is_doubtful = table.may_hide_headings() || has_column_of_sums(table);
+  const bool is_doubtful =
+      table.may_hide_headings() || has_column_of_sums(table) || begins_with_times(table);
   std::vector<std::string> names;
   for (const std::size_t column : table.unread) {
     double peak = 0;
@@ -75,38 +195,60 @@ static std::vector<std::string> names_of_layers(const Table& table) {
             "in [video], base first, by heading or number: columns = [\"HEADING\", \"HEADING\"].");
 }
 
+// Whether they are all heights or widths of pictures, the smallest first.
+static bool are_resolutions(const LayerSizes& row) {
+  constexpr std::array<std::uint32_t, 25> kLines{144,  180,  216,  234,  240,  270,  288, 320, 360,
+                                                 432,  480,  540,  576,  640,  720,  854, 960, 1080,
+                                                 1280, 1440, 1920, 2160, 2560, 3840, 4320};
+  return row.size() > 1 && std::ranges::adjacent_find(row, std::greater_equal()) == row.end() &&
+         std::ranges::includes(kLines, row);
+}
+
+// Whether they are all in whole thousands, as bitrates are and an encoder's sizes are not.
+static bool are_round(const LayerSizes& row) {
+  return std::ranges::all_of(row, [](std::uint32_t size) { return size > 0 && size % 1000 == 0; });
+}
+
 // Without the segments' numbers, the rest must show that each row is one segment.
 static void refuse_other_rows(const Table& table, const std::vector<LayerSizes>& sizes) {
   const std::string if_sound = R"(If each row is one segment, number them in a column "segment")";
   std::vector<std::vector<std::int64_t>> values;
   std::vector<double> bytes(sizes.size());
   for (const LayerSizes& row : sizes) {
-    bytes[values.size()] = std::accumulate(row.begin(), row.end(), 0.0);
+    bytes[values.size()] = sum_of(row);
     values.emplace_back(row.begin(), row.end());
   }
   if (const auto sums = rows_of_sums(values, 0); !sums.empty())
     table.refuse("sums up the others; remove it. " + if_sound, sums.front());
 
   const double usual = std::max(median(bytes), 1.0);
+  constexpr double kFarBelow = 20, kAbove = 1.5;
+  const bool rises = std::ranges::is_sorted(sizes.front()) && sizes[0][0] > 0;
+  const bool is_far_below =
+      rises && bytes.size() > 2 &&
+      kFarBelow * bytes.front() < *std::min_element(bytes.begin() + 1, bytes.end());
+  const bool names_pictures =
+      sizes.size() > 1 && are_resolutions(sizes[0]) && !are_resolutions(sizes[1]);
+  const bool names_bitrates = sizes.size() > 1 && are_round(sizes[0]) && !are_round(sizes[1]) &&
+                              bytes.front() > kAbove * usual;
+  if (table.headings.back().empty() && (is_far_below || names_pictures || names_bitrates)) {
+    table.refuse("may be headings; if so, name them in `columns`, in quotes. " + if_sound, 0);
+  }
+
   std::vector<RowSpan> spans(bytes.size());
   for (std::size_t row = 0; row < bytes.size(); ++row)
     spans[row] = {1.0 * row, bytes[row] / usual, bytes[row] == 0};
-  table.check_limit(table.unread.size(), kMaxTableColumns, "column");
   bool has_own_times = false;
   std::optional<std::size_t> shared;
   for (const std::size_t column : table.unread) {
-    for (std::size_t row = 0; row < sizes.size(); ++row) {
-      for (const std::string_view label : {"total", "sum", "average", "mean"}) {
-        if (lower_case(table.cell(row, column)) == label)
-          table.refuse("is a summary; remove it. " + if_sound, row);
-      }
-    }
+    if (const std::optional<std::size_t> row = row_of_a_summary(table, column))
+      table.refuse("is a summary; remove it. " + if_sound, row);
     const std::optional<Clock> clock = read_clock(table, column, spans);
     if (!clock) continue;
     if (clock->rows_a_tick > 1) {
       shared = column;
     } else if (clock->missteps.empty()) {
-      has_own_times |= !clock->counts;
+      has_own_times |= !clock->counts || is_named_as_time(table, column);
     } else {
       refuse_misstep(table, column, clock->missteps.front(),
                      "Give one row a segment, in order. " + if_sound);
@@ -122,7 +264,7 @@ static void refuse_other_rows(const Table& table, const std::vector<LayerSizes>&
 
 std::vector<LayerSizes> read_sizes_table(const TableFile& file, std::vector<std::string> names) {
   Table table(file, names.empty() ? std::vector<std::string>{"layer1"} : names);
-  if (is_headed_by_numbers(table)) table.raise_first_row();
+  if (is_headed_by_numbers(table) || has_names_in_first_row(table, names)) table.raise_first_row();
   const std::size_t rows = table.rows.size();
   if (rows == 0) table.refuse("has no row of numbers");
   table.check_limit(rows, kMaxSizeRows, "row");
@@ -141,14 +283,19 @@ std::vector<LayerSizes> read_sizes_table(const TableFile& file, std::vector<std:
   table.check_limit(names.size(), kMaxLayers, "layer");
 
   std::vector<LayerSizes> sizes(rows);
+  std::vector<std::size_t> layers;
   for (const std::string& name : names) {
-    const std::size_t column = table.read_once(name);
+    const std::size_t column = layers.emplace_back(table.read_once(name));
     refuse_other_units(table, column);
+    refuse_row_numbers(table, column);
     for (std::size_t row = 0; row < rows; ++row) {
       table.check_limit(table.whole(row, column), UINT32_MAX, "byte");
       sizes[row].emplace_back(table.whole(row, column));
     }
   }
+  table.check_limit(table.unread.size(), kMaxTableColumns, "column");
+  refuse_cut_number(table, layers);
+  refuse_column_of_units(table, names, sizes);
   if (!numbered) refuse_other_rows(table, sizes);
   table.note(counted(rows, "segment") + " of " + counted(names.size(), "layer"));
   if (!table.unread.empty()) table.note("not reading" + table.survey());

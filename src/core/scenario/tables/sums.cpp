@@ -31,15 +31,17 @@ struct Sum {
 
 // Marks each row that sums up those before it in this order. Rows that are marked take no part.
 void mark_sums(const std::vector<Values>& rows, std::span<const std::size_t> order, double slack,
-               std::vector<bool>& is_sum) {
+               const std::vector<std::size_t>& no_sums, std::vector<bool>& is_sum) {
   Sum part;
   Sum last_part;  // A sender and a receiver each sum it up.
   Sum all;
   for (const std::size_t row : order) {
     if (is_sum[row]) continue;
-    if (part.is(rows[row], slack)) {
+    const bool may_be_sum = !std::ranges::binary_search(no_sums, row);
+    if (may_be_sum && part.is(rows[row], slack)) {
       last_part = std::exchange(part, {});
-    } else if (!all.is(rows[row], slack) && (part.rows > 0 || !last_part.is(rows[row], slack))) {
+    } else if (!may_be_sum ||
+               (!all.is(rows[row], slack) && (part.rows > 0 || !last_part.is(rows[row], slack)))) {
       part.add(rows[row]);
       all.add(rows[row]);
       continue;
@@ -50,7 +52,8 @@ void mark_sums(const std::vector<Values>& rows, std::span<const std::size_t> ord
 
 }  // namespace
 
-std::vector<std::size_t> rows_of_sums(const std::vector<Values>& rows, double slack) {
+std::vector<std::size_t> rows_of_sums(const std::vector<Values>& rows, double slack,
+                                      const std::vector<std::size_t>& no_sums) {
   std::vector<std::size_t> found;
   // A sum on top may have a mean beside it, or at the table's end.
   for (std::size_t top = 0; top < std::min<std::size_t>(2, rows.size()) && found.empty(); ++top) {
@@ -67,11 +70,11 @@ std::vector<std::size_t> rows_of_sums(const std::vector<Values>& rows, double sl
   std::vector<std::size_t> downwards(rows.size() - start);
   std::iota(downwards.begin(), downwards.end(), start);
   const std::vector<std::size_t> upwards(downwards.rbegin(), downwards.rend());
-  mark_sums(rows, downwards, slack, is_sum);
-  mark_sums(rows, upwards, slack, is_sum);
+  mark_sums(rows, downwards, slack, no_sums, is_sum);
+  mark_sums(rows, upwards, slack, no_sums, is_sum);
   // Parts with their sums on top may have a grand total below them.
-  if (!upwards.empty()) mark_sums(rows, std::span(upwards).subspan(1), slack, is_sum);
-  mark_sums(rows, downwards, slack, is_sum);
+  if (!upwards.empty()) mark_sums(rows, std::span(upwards).subspan(1), slack, no_sums, is_sum);
+  mark_sums(rows, downwards, slack, no_sums, is_sum);
   for (const std::size_t row : downwards) {
     if (is_sum[row]) found.push_back(row);
   }

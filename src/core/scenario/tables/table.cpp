@@ -79,6 +79,7 @@ bool Table::split(std::string_view text, char separator) {
 
   bool quoted = false;
   for (std::uint32_t number = 1; !text.empty(); ++number) {
+    if (text.find_first_of("\r\n") == text.npos) open_line = number;
     std::string_view line = take_line(text);
     if (heading_line_ && number == heading_line_->number) {
       line.remove_prefix(heading_line_->begin);
@@ -210,6 +211,48 @@ void Table::raise_first_row() {
   for (std::size_t column = 0; column < headings.size(); ++column)
     headings[column] = cell(0, column);
   rows.erase(rows.begin());
+}
+
+void Table::flatten(bool with_all_empty_cells) {
+  const std::vector<Row> grid = std::exchange(rows, {});
+  // A separator may end each row, and adds no cell.
+  const std::uint64_t width =
+      with_all_empty_cells ? std::ranges::max(grid, {}, &Row::cells).cells : 0;
+  const auto is_empty = [&](std::size_t at) {
+    return at + 1 < starts_.size() && starts_[at + 1] == starts_[at] + 1;
+  };
+  for (std::size_t row = 0; row < grid.size(); ++row) {
+    std::uint32_t begin = grid[row].begin;
+    std::uint32_t end = begin + grid[row].cells;
+    const bool is_last = row + 1 == grid.size();
+    const std::uint64_t lines = 1 + (is_last ? empty_at_end : grid[row + 1].empty_before);
+    while (end - begin < lines * width && is_empty(end) && (is_last || end < grid[row + 1].begin))
+      ++end;
+    const bool is_padded_above =
+        row == 0 && grid[0].empty_before * width > 0 && begin > 0 && is_empty(begin - 1);
+    if (is_padded_above || (is_last && end > begin + grid[row].cells)) {
+      refuse(
+          "has empty cells above or after all its flags, which may be padding. Delete them, or "
+          "write their flags");
+    }
+    check_limit(rows.size() + end - begin, kMaxTracePackets, "packet");
+    for (; begin < end; ++begin) rows.push_back({begin, 1, grid[row].line});
+  }
+  left_out.clear();
+  empty_at_end = 0;
+  headings = {""};
+  unread.clear();
+}
+
+void Table::mark_outages_left_out(const std::function<bool(const Row&)>& is_lost) {
+  if (left_out.empty()) return;
+  std::vector<std::uint32_t> lost(rows.size() + 1);
+  for (const Row& row : left_out)
+    lost[std::ranges::upper_bound(rows, row.number, {}, &Row::number) - rows.begin()] +=
+        is_lost(row);
+  for (std::size_t row = 1; row < rows.size(); ++row)
+    rows[row].follows_outage =
+        lost[row] > 0 && rows[row - 1].number + lost[row] + 1 == rows[row].number;
 }
 
 bool Table::may_hide_headings() const {

@@ -3,6 +3,7 @@
 
 #include <fmt/ranges.h>
 
+#include <functional>
 #include <map>
 #include <utility>
 
@@ -10,6 +11,7 @@
 #include "core/scenario/limits.h"
 #include "core/scenario/scenario.h"
 #include "core/scenario/tables/headings.h"
+#include "core/scenario/tables/notation.h"
 #include "core/scenario/wording.h"
 
 namespace layercast::inline scenario {
@@ -34,6 +36,7 @@ struct Table {
     std::uint32_t begin, cells, line;
     std::uint32_t number = 0;        // Among the file's rows that hold anything.
     std::uint32_t empty_before = 0;  // The rows with nothing in them, since the last of those.
+    bool follows_outage = false;  // Rows just before it were left out, and all of those are lost.
   };
 
   // A row or comment that has one of the `names` holds the headings.
@@ -41,6 +44,11 @@ struct Table {
 
   // Makes headings of the first row of values.
   void raise_first_row();
+  // Makes one column of all cells, row by row. Empty ones at a row's end, or in rows of their own,
+  // take part only if asked.
+  void flatten(bool with_all_empty_cells);
+  // Sets `follows_outage`.
+  void mark_outages_left_out(const std::function<bool(const Row&)>& is_lost);
 
   std::string_view cell(std::size_t row, std::size_t column, std::size_t most = 1) const;
   std::string_view cell(const Row& row, std::size_t column, std::size_t most = 1) const;
@@ -72,6 +80,7 @@ struct Table {
   std::vector<Row> rows;
   std::vector<Row> left_out;  // By `where`.
   std::uint32_t empty_at_end = 0;
+  std::uint32_t open_line = 0;        // The last line, if no line break ends it.
   std::vector<std::string> headings;  // Empty for a column that has none.
   std::string remarks;                // Titles and comments.
   std::vector<std::size_t> unread;    // At first, all columns that hold anything.
@@ -110,13 +119,22 @@ struct Join {
   // The latest sequence number, and the packets that `sent` added after it.
   std::optional<std::int64_t> number;
   std::int64_t beyond = 0;
+  // The packets that were taken to be lost where the count began, as if it began at 0.
+  std::int64_t presumed_at_start = 0;
   // Of counts: the last row of totals, the usual row, and the packets that silent rows at the end
   // were taken to have lost. The next piece may count those late.
   std::optional<RowCounts> totals;
   double packets_a_row = 0;
   std::int64_t presumed_lost = 0;
-  // What each column that steps evenly would read in one more row.
-  std::map<std::size_t, double> clocks;
+  // Of a column that steps evenly: its last reading, and the rows from there to the next piece.
+  struct Reading {
+    Notation notation;
+    double step = 0;
+    double rows_a_tick = 1;
+    double last = 0;
+    double rows_after = 0;
+  };
+  std::map<std::size_t, Reading> clocks;
 };
 
 // The keys of a trace, which docs/traces.md explains.
@@ -129,7 +147,8 @@ struct TraceOptions {
   std::optional<std::uint32_t> sent, first, wrap_bits;
   std::optional<bool> totals, replies, restarts;
   bool short_outages = false;
-  Join after;  // From the walk's previous file.
+  Join after;                    // From the walk's previous file.
+  bool may_keep_no_row = false;  // Since `where` may keep some of the walk's other files.
 };
 
 struct TraceFile {
@@ -139,6 +158,15 @@ struct TraceFile {
   Join join;
   // For each of the table's rows, its packets in `lost`. None for one that was left out.
   std::vector<Range> packets;
+  // How far before `lost` the packets lie that seem to repeat the previous file's last ones.
+  std::vector<std::uint64_t> overlap;
+  bool has_rows = true;
+  bool begins_count = false;
+  // Of `presumed_at_start`, those that its numbers show to have been lost just before it instead.
+  std::int64_t lost_before = 0;
+  // Of the previous piece's `beyond`, those that it shows to have been lost where the count began.
+  std::int64_t lost_at_start = 0;
+  std::int64_t turn = 0;  // After so many packets, its sequence numbers come round.
 };
 
 TraceFile read_trace_table(const TableFile& file, const TraceOptions& options);

@@ -6,7 +6,8 @@
 namespace layercast::inline scenario {
 
 // A value that begins with "!" keeps the rows without it.
-static void keep_rows(Table& table, std::size_t column, const std::string& value) {
+static void keep_rows(Table& table, std::size_t column, const std::string& value,
+                      bool may_keep_none = false) {
   const bool wanted = !value.starts_with('!');
   const std::string word = lower_case(value.substr(wanted ? 0 : 1));
   std::vector<Table::Row> kept;
@@ -14,8 +15,10 @@ static void keep_rows(Table& table, std::size_t column, const std::string& value
     const bool is_kept = (lower_case(table.cell(row, column)) == word) == wanted;
     (is_kept ? kept : table.left_out).push_back(table.rows[row]);
   }
-  if (kept.empty()) table.unread = {column};
-  if (kept.empty()) table.ask("no row is left by " + table.describe(column), "Check `where`.");
+  if (kept.empty() && !may_keep_none) {
+    table.unread = {column};
+    table.ask("no row is left by " + table.describe(column), "Check `where`.");
+  }
   if (const std::size_t others = table.rows.size() - kept.size())
     table.note("leaving out " + counted(others, "row") + " by " + table.describe(column));
   table.rows = std::move(kept);
@@ -25,15 +28,7 @@ static std::size_t read_column(Table& table, const TraceOptions& options, bool h
   const bool is_packed = has_flags && mentions(table.cell(0, 0, 2), R"(^[01]{4,}\|[01]{4})");
   const bool is_run = table.headings[0].empty() && (table.rows.size() == 1 || is_packed);
   if (options.column ? options.column == "*" : is_run) {
-    for (const Table::Row& row : std::exchange(table.rows, {})) {
-      table.check_limit(table.rows.size() + row.cells, kMaxTracePackets, "packet");
-      for (std::uint32_t i = 0; i < row.cells; ++i)
-        table.rows.push_back({row.begin + i, 1, row.line});
-    }
-    table.left_out.clear();
-    table.empty_at_end = 0;
-    table.headings = {""};
-    table.unread.clear();
+    table.flatten(has_flags && options.empty && options.empty != EmptyRow::kNothing);
     return 0;
   }
   if (options.column) return table.read(*options.column);
@@ -43,9 +38,29 @@ static std::size_t read_column(Table& table, const TraceOptions& options, bool h
             "\nIf only some rows belong, add where = { HEADING = \"VALUE\" } (--where) too.");
 }
 
+// Only its words tell a list of the lost packets from one of those that arrived.
+static void refuse_list_of_losses(const Table& table, std::size_t column) {
+  // A title above a lone column passes for its heading, and may well count the lost.
+  const std::string label = table.label(column);
+  if (mentions(label, R"(\b(los[st]|miss(ing|ed)|drop(ped)?|nack)(seq|\b))") &&
+      !mentions(label, R"(\d|(\S+\s+){3}\S)")) {
+    table.refuse(
+        table.describe(column) +
+        " says the opposite of the format; list what arrived. If that is a title, remove it");
+  }
+  if (table.headings.size() == 1 && table.headings[0].empty() &&
+      mentions(
+          in_words(table.remarks),
+          R"((^|\n)[# ]*(lost|miss(ing|ed)|dropped) ?(seq[a-z]*|packets|pkts)( numbers)?:? *\n$)")) {
+    table.refuse(
+        "its comment says the opposite of the format; list what arrived, or else remove it");
+  }
+}
+
 static TraceFile read_packets(Table& table, const TraceOptions& options) {
   const bool has_flags = options.format != TraceFormat::kReceivedSeq;
   const std::size_t column = read_column(table, options, has_flags);
+  if (!has_flags) refuse_list_of_losses(table, column);
   if (!has_flags) keep_rows(table, column, "!");
   if (!has_flags) return read_sequence(table, column, options);
   const bool one_is_lost = options.format == TraceFormat::kOneIsLost;
@@ -78,6 +93,14 @@ static TraceFile read_packets(Table& table, const TraceOptions& options) {
     if (!is_packed) trace.packets.push_back({begin, lost.size()});
   }
   if (lost.empty()) table.refuse("has no flag in " + trace.column);
+  const auto is_lost = [&](const Table::Row& row) {
+    return value_of(table.cell(row, column)) == (one_is_lost ? 1 : 0);
+  };
+  table.mark_outages_left_out(is_lost);
+  if (!options.skips && std::ranges::count(lost, 1) == 0 &&
+      std::ranges::all_of(table.left_out, is_lost) &&
+      std::ranges::any_of(table.rows, &Table::Row::follows_outage))
+    table.refuse("`where` leaves out just the lost packets. Flags need their rows too");
   if (is_packed) trace.packets.clear();  // No row is a packet.
   trace.intervals = lost.size();
   return trace;
@@ -90,7 +113,7 @@ static std::vector<std::size_t> select_rows(Table& table, const TraceOptions& op
   std::vector<std::size_t> vouched_for;
   for (const auto& [name, value] : options.where) {
     const std::size_t column = table.read(name);
-    keep_rows(table, column, value);
+    keep_rows(table, column, value, options.may_keep_no_row);
     (value.starts_with('!') && lower_case(value) != "!none" ? thinned : vouched_for)
         .push_back(column);
   }
@@ -113,8 +136,11 @@ static std::vector<std::string> names_in(const TraceOptions& options) {
 static TraceFile all_lost(const Table& table, const TraceOptions& options) {
   if (!options.sent) table.refuse("is empty; if all is lost, give `sent`");
   TraceFile trace{std::vector<std::uint8_t>(*options.sent, 1), "empty"};
+  trace.has_rows = false;
   if (options.format == TraceFormat::kCounts) trace.intervals = 0;
-  trace.join = {.number = options.after.number, .beyond = options.after.beyond + *options.sent};
+  trace.join = {.number = options.after.number,
+                .beyond = options.after.beyond + *options.sent,
+                .presumed_at_start = options.after.presumed_at_start};
   return trace;
 }
 
@@ -132,6 +158,11 @@ TraceFile read_trace_table(const TableFile& file, const TraceOptions& options) {
   Table table(file, names_in(options));
   if (table.rows.empty()) return all_lost(table, options);
   std::vector<std::size_t> witnesses = select_rows(table, options);
+  if (table.rows.empty() && !options.sent)
+    table.refuse(
+        "has no row that `where` keeps. If all is lost, give `sent`. Or leave it out of `file`, "
+        "where the next file's numbers or `skips` show the gap");
+  if (table.rows.empty()) return all_lost(table, options);
   if (options.skips) table.read(*options.skips);
   TraceFile trace = options.format == TraceFormat::kCounts ? read_counts(table, options)
                                                            : read_packets(table, options);

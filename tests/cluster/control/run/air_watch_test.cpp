@@ -42,6 +42,29 @@ TEST_F(AirWatchTest, TellsOfAGapOnceWithEachTowersReasonAndOfItsEnd) {
   EXPECT_THAT(air.look(towers, 18s), ElementsAre("On air again from segment 7."));
 }
 
+TEST_F(AirWatchTest, DoesNotWaitForTheEndOfASpreadBlockBeforeItTellsOfTheNext) {
+  AirWatch spread{
+      {.id = kRun,
+       .scenario = {.segments = 9, .deadline_ms = 4000, .budget = 10, .spread_ms = 3000}}};
+  tower(0, {0, 40}, 50, "is slow");
+  tower(1, {0, 40}, 50, "is slow");
+  EXPECT_THAT(spread.look(towers, 5500ms),
+              ElementsAre(testing::StartsWith("Off air from segment 4:")));
+}
+
+TEST_F(AirWatchTest, NorForSlotsOfItThatMayYetBeSent) {
+  AirWatch spread{
+      {.id = kRun,
+       .scenario = {.segments = 20, .deadline_ms = 4000, .budget = 10, .spread_ms = 3000}}};
+  tower(0, {0, 39}, 39);
+  tower(1, {0, 39}, 39);
+  EXPECT_THAT(spread.look(towers, 4s), IsEmpty());
+  EXPECT_THAT(spread.look(towers, 5s),
+              ElementsAre(testing::StartsWith("Perhaps off air from segment 4:")));
+  tower(0, {50, 200}, 200);
+  EXPECT_THAT(spread.look(towers, 19s), ElementsAre("On air again from segment 5."));
+}
+
 TEST_F(AirWatchTest, IsUnsureWithoutATowersWordAboutThisRun) {
   tower(0, {0, 20}, 20);
   tower(1, {0, 900}, 900);

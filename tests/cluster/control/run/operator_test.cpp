@@ -114,6 +114,19 @@ TEST_F(Operator, BlamesNoNodeForItsOwnStandstill) {
   EXPECT_EQ(events.log().events.at(1).at_s, 18);
 }
 
+TEST_F(Operator, LogsEachStandstillOfAHostOnceUnlessAFaultCoversIt) {
+  events.struck({FaultKind::kPause, "host-1", 2, 1}, 2s);
+  std::vector<Standstill> told{{1950ms, 3050ms}};
+  EXPECT_FALSE(events.stood_still("host-1", told));
+  told.push_back({5s, 5500ms});
+  EXPECT_TRUE(events.stood_still("host-1", told));
+  EXPECT_FALSE(events.stood_still("host-1", told));
+  EXPECT_EQ(events.log().events.back(), (NodeEvent{5, "host-1", "pause", 0.5}));
+
+  EXPECT_TRUE(events.stood_still("host-2", told));
+  EXPECT_EQ(events.log().events.size(), 4);
+}
+
 TEST_F(Operator, LogsItsOwnFaultOnce) {
   events.struck({FaultKind::kKill, "tower-1", 2, 3}, 2s);
   sees("tower-1", false, 1, 2010ms);

@@ -123,7 +123,8 @@ TEST(Sizing, ReceiversMustWakeInWhatTheSpreadLeavesOfTheDeadline) {
   const auto size = [](std::uint32_t phones, std::uint32_t spread_ms) {
     Scenario scenario = crowd_of(phones);
     scenario.spread_ms = spread_ms;
-    return size_for({6, kPlentyOfMemory}, scenario, {phone_of(20us)}, {6, 400});
+    return size_for({6, kPlentyOfMemory}, scenario,
+                    {.phone = phone_of(20us), .receiver = {.look = 150us}}, {6, 400});
   };
   EXPECT_GE(size(2400, 750).phones_that_fit, 2400);
   EXPECT_GE(size(100, 950).phones_that_fit, 100);
@@ -135,12 +136,86 @@ TEST(Sizing, GivesAHostNoMoreReceiversThanItCanRestartInTwoSegments) {
   const Machine machine{256, kPlentyOfMemory};
   Scenario scenario = crowd_of(10'000'000);
   scenario.segment_ms = 100;
-  const Sizing usual = size_for(machine, scenario, {phone_of(20us)}, {});
+  const Costs costs{.phone = phone_of(20us), .receiver = {.start = {.fork = 2ms}}};
+  const Sizing usual = size_for(machine, scenario, costs, {});
   EXPECT_LT(usual.receivers_per_host, 100);
   EXPECT_GT(usual.phones_that_fit, 0);
-  const Sizing crowded = size_for(machine, scenario, {phone_of(20us)}, {2, 400});
+  const Sizing crowded = size_for(machine, scenario, costs, {2, 400});
   EXPECT_EQ(crowded.phones_that_fit, 0);
-  EXPECT_THAT(crowded.remedy, HasSubstr(std::to_string(usual.receivers_per_host)));
+  EXPECT_THAT(crowded.remedy, HasSubstr(std::to_string(usual.receivers_per_host / 2)));
+}
+
+TEST(Sizing, RestartsTakeLongerOnFewerCoresButNeverLessThanTheForks) {
+  const auto most = [](double cores, Duration set_up) {
+    return most_to_restart({set_up, 100us, 900us}, {.segment_ms = 100}, cores);
+  };
+  EXPECT_NEAR(most(4, 0ms), 2 * most(2, 0ms), 2);
+  EXPECT_NEAR(most(1, 0ms), 2 * most(0.5, 0ms), 2);
+  EXPECT_EQ(most(20, 0ms), most(200, 0ms));
+  EXPECT_LE(most(200, 0ms), 200ms / 100us);
+  EXPECT_NEAR(most(4, 100ms), most(2, 0ms), 2);
+  EXPECT_EQ(most(200, 1s), 1);
+}
+
+// On two cores, receivers whose starts took 81 and 277 µs were back after about 0.8 ms each.
+TEST(Sizing, LeavesSlackBeyondTheSlowestRestartThatWasMeasured) {
+  EXPECT_LT(most_to_restart({2ms, 81us, 277us}, {.segment_ms = 100}, 2) * 800us * 3 / 2, 200ms);
+}
+
+// On one core they were no slower.
+TEST(Sizing, AllowsOneCoreAsManyRestartsAsTwo) {
+  const StartCost cost{2ms, 81us, 277us};
+  EXPECT_EQ(most_to_restart(cost, {.segment_ms = 100}, 1),
+            most_to_restart(cost, {.segment_ms = 100}, 2));
+}
+
+TEST(Sizing, ChargesReceiversWhatTheyCostOnThisMachine) {
+  Scenario scenario = crowd_of(7200);
+  scenario.spread_ms = 750;
+  const auto size = [&](Duration look, std::uint32_t receivers) {
+    const Costs costs{.phone = phone_of(20us), .receiver = {.look = look}};
+    return size_for({6, kPlentyOfMemory}, scenario, costs, {18, receivers});
+  };
+  EXPECT_GE(size(150us, 160).phones_that_fit, 7200);
+  EXPECT_EQ(size(280us, 160).phones_that_fit, 0);
+  EXPECT_THAT(size(280us, 160).limit, HasSubstr("--receivers-per-host 20 "));
+  // Their sample has 8 phones each, for 2.5.
+  EXPECT_GE(size(280us * 32 / 10, 20).phones_that_fit, 7200);
+}
+
+TEST(Sizing, ChargesShortSegmentsForTheirCommitsAndReports) {
+  const auto size = [](double cores, std::uint32_t segment_ms) {
+    Scenario scenario = crowd_of(100'000);
+    scenario.budget = 20;
+    scenario.segment_ms = segment_ms;
+    return size_for({cores, kPlentyOfMemory}, scenario, {{1us, 100e-6}}, {});
+  };
+  EXPECT_NEAR(size(2, 100).phones_that_fit, size(2, 1000).phones_that_fit - 3200, 50);
+  EXPECT_EQ(size(2, 2).phones_that_fit, 0);
+  EXPECT_EQ(size(2, 2).remedy, "longer segments");
+  EXPECT_GT(size(6, 2).phones_that_fit, 0);
+}
+
+TEST(Sizing, BlamesADeadlineThatLeavesNoTime) {
+  Scenario scenario = crowd_of(10);
+  scenario.deadline_ms = 0;
+  const Sizing sizing = size_for({2, kPlentyOfMemory}, scenario, {phone_of(20us)}, {});
+  EXPECT_EQ(sizing.phones_that_fit, 0);
+  EXPECT_THAT(sizing.remedy, HasSubstr("deadline_ms"));
+}
+
+TEST(Sizing, TimesRealReceiversAndLeavesNoneBehind) {
+  const Scenario scenario =
+      load_scenario({.file = LAYERCAST_EXAMPLES "/kestrel-arena.toml",
+                     .settings = {"video.layer_packets=[2,2,2,2]", "budget=200"}})
+          .scenario;
+  const std::vector<Bytes> layers = read_layers(scenario, 7);
+  const EncodedSegment segment(Planner(scenario).plan(1, 7, layers), layers);
+  const ReceiverCost cost = time_receivers(scenario, segment, 5, 0s);
+  EXPECT_GT(cost.look, 0s);
+  EXPECT_GT(cost.start.fork, 0s);
+  EXPECT_GT(cost.start.own, 0s);
+  EXPECT_EQ(read_file("/proc/thread-self/children"), "");
 }
 
 TEST(Sizing, SamplesEachKindOfWeatherEvenInALongRun) {
@@ -226,6 +301,52 @@ TEST(Sizing, RefusesOnlySegmentsThatOutrunTheStore) {
   EXPECT_NO_THROW(check_pace({.segments = 3000, .segment_ms = 2}));
   EXPECT_NO_THROW(check_pace({.segments = 10, .segment_ms = 1}));
   EXPECT_NO_THROW(check_pace({.segments = 3000, .segment_ms = 1, .plan_ahead = 3000}));
+}
+
+TEST(Sizing, SetsCoresAsideIfTheScenarioRestartsTheBackEnd) {
+  const auto fit = [](const std::vector<Fault>& faults) {
+    Scenario scenario = crowd_of(100'000);
+    scenario.faults = faults;
+    return size_for({6, kPlentyOfMemory}, scenario, {phone_of(100us)}, {}).phones_that_fit;
+  };
+  EXPECT_NEAR(fit({{FaultKind::kRestart, "store-1"}}), fit({}) - 16000, 1);
+  EXPECT_EQ(fit({{FaultKind::kKill, "tower-1"}}), fit({{FaultKind::kRestart, "store-1"}}));
+  EXPECT_EQ(fit({{FaultKind::kPause, "tower-1"}, {FaultKind::kKill, "host-1"}}), fit({}));
+}
+
+TEST(Sizing, NodesThatStartAgainKeepToTheCoresThatThePhonesCanSpare) {
+  const auto cpus = [](double cores, std::uint32_t phones, Duration planning) {
+    return size_for({cores, kPlentyOfMemory}, crowd_of(phones), {phone_of(100us), planning}, {})
+        .cpu_split.back_end;
+  };
+  EXPECT_EQ(cpus(6, 100, 0ms), 0);
+  EXPECT_EQ(cpus(32, 20'000, 0ms), 14);
+  EXPECT_EQ(cpus(32, 1'000'000, 0ms), 3);
+  EXPECT_EQ(cpus(4, 1'000'000, 0ms), 1);
+  EXPECT_EQ(cpus(4, 1'000'000, 800ms), 2);
+}
+
+TEST(Sizing, ABusyTowerOnAirDoesNotWaitAmongNodesThatStart) {
+  Scenario scenario = crowd_of(5000);
+  scenario.faults = {{FaultKind::kRestart, "store-1"}};
+  const auto split = [&](Duration planning) {
+    return size_for({4, kPlentyOfMemory}, scenario, {phone_of(100us), planning}, {}).cpu_split;
+  };
+  EXPECT_TRUE(split(10ms).holds_towers);
+  EXPECT_TRUE(split(300ms).is_set_aside);
+  EXPECT_FALSE(split(300ms).holds_towers);
+}
+
+TEST(Sizing, HostsThatOutweighTheBackEndKeepEveryCore) {
+  Scenario scenario = crowd_of(20'000);
+  scenario.budget = 100;
+  scenario.faults = {{FaultKind::kKill, "tower-1"}};
+  const auto is_split = [&](std::uint32_t hosts) {
+    return size_for({6, kPlentyOfMemory}, scenario, {phone_of(20us)}, {hosts, 1})
+        .cpu_split.is_set_aside;
+  };
+  EXPECT_TRUE(is_split(2));
+  EXPECT_FALSE(is_split(180));
 }
 
 TEST(Sizing, StartsEveryHostThatAFaultNames) {

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <array>
+#include <set>
 
 #include "core/base/random.h"
 
@@ -131,6 +132,144 @@ TEST_F(Vote, PeersThatAgreeAreFollowedForwardsAtOnceAndBackwardsIfTheyInsist) {
   EXPECT_EQ(after(1, {5s, 5s, 5s}), 5s);
   EXPECT_GE(after(3, {}), 5s);
   EXPECT_EQ(after(3, {}), 0s);
+}
+
+TEST_F(Vote, APeerConfirmsNothingIfItLagsOrDoesNotOutvoteThoseAheadOfIt) {
+  const auto tell = [&](const TimeSource& peer, Duration error) {
+    const Duration time = now + error;
+    estimate.learn({Instant(now), time, time, {{Instant(now), time}}}, Instant(now), peer);
+    std::set<Duration> errors;
+    for (const ClockReading& one : estimate.readings(Instant(now))) {
+      errors.insert(one.at_most - one.at.time_since_epoch());
+    }
+    return errors;
+  };
+  EXPECT_EQ(tell(peers[0], 0s), std::set<Duration>{0s});
+  EXPECT_EQ(tell(peers[1], 1s), std::set<Duration>{1s});
+  EXPECT_EQ(tell(peers[2], 0s), (std::set<Duration>{0s, 1s}));
+  EXPECT_EQ(tell(peers[1], -1s), std::set<Duration>{0s});
+  EXPECT_FALSE(estimate.operators_reading(Instant(now)));
+  tell({"operator"}, 0s);
+  EXPECT_FALSE(estimate.operators_reading(Instant(now)));
+  estimate.take_operators({Instant(now), now});
+  EXPECT_TRUE(estimate.operators_reading(Instant(now + 1s)));
+  EXPECT_FALSE(estimate.operators_reading(Instant(now + 3s)));
+}
+
+TEST(ClockEstimate, ATowersOwnReadingIsAsOldAsTheQuestionsThatSecondIt) {
+  ClockEstimate estimate;
+  const auto seconded_as_of = [&](const TimeSource& peer, Duration asked, Duration error = {}) {
+    estimate.learn(exact_answer(Instant(asked), asked + error), Instant(asked), peer);
+    return estimate.seconded_reading(Instant(asked)).value_or(ClockReading()).at;
+  };
+  EXPECT_EQ(seconded_as_of({"store-1", TimeRank::kRelay}, 1s), Instant());
+  EXPECT_EQ(seconded_as_of({"store-2", TimeRank::kRelay}, 2s), Instant(1s));
+  EXPECT_EQ(seconded_as_of({"tower-2", TimeRank::kTower}, 3s), Instant(3s));
+  EXPECT_EQ(seconded_as_of({"store-1", TimeRank::kRelay}, 4s), Instant(3s));
+  EXPECT_EQ(seconded_as_of({"store-2", TimeRank::kRelay}, 5s, 1s), Instant(3s));
+}
+
+TEST(ClockEstimate, ASlowWayToTheOperatorDoesNotLoosenItsReading) {
+  ClockEstimate estimate;
+  estimate.learn(exact_answer(Instant(1s), 1s), Instant(1s));
+  estimate.learn(exact_answer(Instant(2s), 2700ms), Instant(2700ms));
+  estimate.take_operators({Instant(2s), 2700ms});
+  const ClockReading reading = estimate.operators_reading(Instant(3s)).value();
+  EXPECT_EQ(reading.at, Instant(2s));
+  EXPECT_GE(reading.at_most, 2s);
+  EXPECT_LT(reading.at_most, 2001ms);
+}
+
+TEST(ClockEstimate, SlowQuestionsLoosenNoReadingForLongAndSlowAnswersHideNoFreeze) {
+  // How late the last reading makes this clock look.
+  const auto lag = [](Duration out, Duration back, Duration freeze, int answers) {
+    ClockEstimate estimate;
+    const TimeSource tower{"tower-1", TimeRank::kTower};
+    estimate.learn(exact_answer(Instant(), 0s), Instant(), tower);
+    Instant now;
+    for (int turn = 1; turn <= answers; ++turn) {
+      const Instant asked(turn * 2s);
+      const Duration time = turn * 2s + out + freeze;
+      now = asked + out + back;
+      estimate.learn({asked, time, time, {{asked, time}}}, now, tower);
+    }
+    const ClockReading reading = estimate.readings(now).at(0);
+    return reading.at > Instant() ? reading.at_most - reading.at.time_since_epoch() : 1h;
+  };
+  EXPECT_LE(lag(700ms, 0s, 0s, 2), kMostSlip);
+  EXPECT_GE(lag(700ms, 0s, 300ms, 3), 300ms);
+  EXPECT_GE(lag(0s, 700ms, 300ms, 3), 300ms);
+  EXPECT_GE(lag(700ms, 700ms, 300ms, 3), 300ms);
+  EXPECT_GE(lag(0s, 700ms, 700ms, 1), 700ms);
+}
+
+TEST(ClockEstimate, AnswersThatWereHeldUpDoNotVouchForATowersOwnClock) {
+  ClockEstimate estimate;
+  const TimeSource other{"tower-2", TimeRank::kTower};
+  for (const TimeSource& peer : {TimeSource(), other}) {
+    estimate.learn(exact_answer(Instant(1s), 1s), Instant(1s), peer);
+    estimate.learn(exact_answer(Instant(2s), 2400ms), Instant(2900ms), peer);
+  }
+  const ClockReading operators{Instant(2s), 2400ms};
+  estimate.take_operators(operators);
+  EXPECT_EQ(estimate.towers_reading(Instant(3s)), operators);
+
+  for (const Duration asked : {3s, 4s}) {
+    estimate.learn(exact_answer(Instant(asked), asked + 400ms), Instant(asked), other);
+  }
+  EXPECT_EQ(estimate.towers_reading(Instant(4s)), (ClockReading{Instant(4s), 4400ms}));
+}
+
+TEST(ClockEstimate, MembersOnATowersMachineDoNotSecondItByThemselves) {
+  ClockEstimate estimate;
+  const auto is_seconded = [&](const std::string& member, bool shares_machine) {
+    estimate.learn(exact_answer(Instant(1s), 1s), Instant(1s),
+                   {member, TimeRank::kRelay, shares_machine});
+    return estimate.seconded_reading(Instant(1s)).has_value();
+  };
+  EXPECT_FALSE(is_seconded("store-1", true));
+  EXPECT_FALSE(is_seconded("store-2", true));
+  EXPECT_TRUE(is_seconded("store-3", false));
+}
+
+// How late the tightest reading makes this clock look. The operator is heard at first, and then
+// questions take longer by `growth`.
+Duration lag_without_the_operator(Duration out, Duration back, Duration growth, Duration freeze) {
+  ClockEstimate estimate;
+  const auto ask_tower = [&](Duration asked, Duration way_out, Duration lost) {
+    const Duration time = asked + way_out + lost;
+    estimate.learn({Instant(asked), time, time, {{Instant(asked), time}}},
+                   Instant(asked + way_out + back), {"tower-1", TimeRank::kTower});
+  };
+  estimate.learn(exact_answer(Instant(), 0s), Instant());
+  ask_tower(0s, out, 0s);
+  estimate.learn(exact_answer(Instant(1s), 1s), Instant(1s));
+  estimate.take_operators({Instant(1s), 1s});
+  for (const Duration asked : {4s, 5s, 6s}) ask_tower(asked, out + growth, freeze);
+  Duration lag = Duration::max();
+  for (const auto& [at, at_most] : estimate.readings(Instant(7s))) {
+    if (at > Instant(4s)) lag = std::min(lag, at_most - at.time_since_epoch());
+  }
+  return lag;
+}
+
+TEST(ClockEstimate, AReadingShowsAFreezeAndNotTheWayOfItsQuestion) {
+  for (const Duration out : {0ms, 20ms, 150ms}) {
+    for (const Duration back : {0ms, 20ms, 150ms}) {
+      for (const Duration growth : {0ms, 10ms, 70ms, 700ms}) {
+        for (const Duration freeze : {0ms, 15ms, 400ms}) {
+          EXPECT_NEAR(to_seconds(lag_without_the_operator(out, back, growth, freeze)),
+                      to_seconds(freeze), 0.002);
+        }
+      }
+    }
+  }
+}
+
+TEST_F(Vote, BothTowersWinATieWithAnOperatorAndARelayThatStoodStill) {
+  after(1, {});
+  estimate.learn(exact_answer(Instant(now), now), Instant(now), {"operator"});
+  EXPECT_EQ(after(1, {5s, 5s, 0s}), 5s);
 }
 
 TEST_F(Vote, AChildMayStartAClockAndNeverMoveOne) {

@@ -23,15 +23,18 @@ class ScriptedLink : public Link {
     handlers_.received(serialize(FeedMessage{run, std::move(body)}));
   }
   std::optional<Instant> last_asked() const { return last_asked_; }
+  std::uint64_t offered() const { return offered_; }
 
   void set_handlers(LinkHandlers handlers) override { handlers_ = std::move(handlers); }
   const std::string& peer() const override { return peer_; }
   bool is_open() const override { return true; }
   Instant heard_at() const override { return Instant::max(); }
+  Instant connected_at() const override { return {}; }
   void keep_alive_sparingly() override {}
   void send(std::string_view message) override {
     const FeedMessage sent = parse_feed_message(message);
     if (const auto* question = std::get_if<TimeQuestion>(&sent.body)) last_asked_ = question->asked;
+    if (const auto* hello = std::get_if<Hello>(&sent.body)) offered_ = hello->serial;
   }
   bool send_datagrams(ShardedMessage& /*message*/) override { return false; }
   void allow_datagrams() override {}
@@ -42,6 +45,7 @@ class ScriptedLink : public Link {
   std::string peer_;
   LinkHandlers handlers_;
   std::optional<Instant> last_asked_;
+  std::uint64_t offered_ = 0;
 };
 
 class FeedLinkTest : public testing::Test {
@@ -91,6 +95,28 @@ TEST_F(FeedLinkTest, SettingsCountOnlyAsATowerSignedThemWhoeverBringsThem) {
   }
 }
 
+TEST_F(FeedLinkTest, ARunInDoubtGoesToANodeWithoutOneUntilAPeerOffersAnother) {
+  run.offer(settings_of(9));
+  const Instant now = BootClock::now();
+  run.learn({now, 0s, 0s}, now, {.rank = TimeRank::kHearsay});
+  const ScriptedLink& restarted = link_to("host-1", FeedLink::Peer::kChild);
+  const ScriptedLink& other = link_to("host-2", FeedLink::Peer::kChild);
+  const auto offered_after = [&](Duration time) {
+    tend_all(now + time);
+    return restarted.offered();
+  };
+  restarted.say(0, Hello{});
+  run.set_in_doubt(true, now);
+  EXPECT_EQ(offered_after(0s), 0);
+  EXPECT_EQ(offered_after(1s), 9);
+  other.say(2, Hello{0, true});
+  EXPECT_EQ(offered_after(1s), 9);
+  other.say(2, Hello{2, true});
+  EXPECT_EQ(offered_after(1s), 0);
+  run.set_in_doubt(false, now);
+  EXPECT_EQ(offered_after(1s), 9);
+}
+
 TEST_F(FeedLinkTest, OnlyTheAnswerToItsOwnQuestionTellsTheTime) {
   const ScriptedLink& child = link_to("host-1", FeedLink::Peer::kChild);
   const ScriptedLink& parent = link_to("tower-2", FeedLink::Peer::kParent);
@@ -103,6 +129,48 @@ TEST_F(FeedLinkTest, OnlyTheAnswerToItsOwnQuestionTellsTheTime) {
   parent.say(1, TimeAnswer{asked, 5s, 5s});
   parent.say(1, TimeAnswer{asked, 1000s, 1000s});
   EXPECT_LT(run.clock().value().at_least(BootClock::now()), 500s);
+}
+
+TEST_F(FeedLinkTest, ATowersAnswerLetsAHostReadTheTimeOfAnEarlierRun) {
+  const Instant now = BootClock::now();
+  run.learn({now, 100s, 100s}, now);
+  run.offer(settings_of(2));
+  run.learn({now, 5s, 5s}, now, {"tower-2", TimeRank::kTower});
+
+  TestNode child{cluster, "host-1"};
+  KnownRun childs{child.context, {.run_began = [] {}, .time_learnt = [] {}}};
+  childs.offer(settings_of(2));
+  const FeedMessage answer = parse_feed_message(serialize({2, run.answer({now}, now)}));
+  childs.learn(std::get<TimeAnswer>(answer.body), now, {"tower-1", TimeRank::kTower});
+  EXPECT_EQ(childs.readings_for(1, now), (std::vector<ClockReading>{{now, 100s}}));
+  EXPECT_TRUE(childs.readings_for(7, now).empty());
+  EXPECT_EQ(childs.answer({now}, now).earlier, (EarlierRuns{{1, 95s}}));
+}
+
+TEST_F(FeedLinkTest, OnlyTheOperatorSendsAReadingApartAndOnlyForAQuestionOfThisRun) {
+  const ScriptedLink& tower = link_to("tower-2", FeedLink::Peer::kParent);
+  const ScriptedLink& keeper = link_to(kOperator, FeedLink::Peer::kParent);
+  keeper.say(1, Hello{1, true});
+  tower.say(1, Hello{1, true});
+  const Instant asked = keeper.last_asked().value();
+  const ClockReading reading{asked, 5s};
+  keeper.say(1, TimeAnswer{asked, 5s, 5s});
+  tower.say(1, reading);
+  keeper.say(2, reading);
+  keeper.say(1, ClockReading{asked + 1h, 5s});
+  EXPECT_TRUE(run.readings(asked).empty());
+  keeper.say(1, reading);
+  EXPECT_EQ(run.readings(asked), std::vector{reading});
+}
+
+TEST_F(FeedLinkTest, OnlyTheOperatorCanSayThatARunHasYetToStart) {
+  link_to("tower-2", FeedLink::Peer::kParent).say(1, Hello{1, false});
+  const ScriptedLink& keeper = link_to(kOperator, FeedLink::Peer::kParent);
+  keeper.say(1, Hello{0, true});
+  keeper.say(2, Hello{0, false});
+  EXPECT_FALSE(run.predates_start());
+  run.offer(settings_of(2));
+  EXPECT_TRUE(run.predates_start());
 }
 
 TEST_F(FeedLinkTest, AChildIsAskedTheTimeOnlyOnceTheOperatorIsGone) {

@@ -22,6 +22,10 @@ TEST(FeedMessage, SurvivesTheRoundTrip) {
   EXPECT_EQ(round_trip(Hello{4, true}), (Hello{4, true}));
   EXPECT_EQ(round_trip(SettingsAnswer{"{}"}).text, "{}");
   EXPECT_EQ(round_trip(TimeAnswer{Instant(5s), -3s, -2s}).at_least, -3s);
+  const ClockReading reading{Instant(4s), -3s};
+  EXPECT_EQ(round_trip(TimeAnswer{Instant(5s), -3s, -2s, reading}).reading, reading);
+  EXPECT_EQ(round_trip(reading), reading);
+  EXPECT_EQ(round_trip(TimeAnswer{.lapse = Lapse{-1s, 4s}}).lapse, (Lapse{-1s, 4s}));
   EXPECT_EQ(round_trip(Heartbeat{Supply::kRelayed, slots, 2}).held, slots);
   EXPECT_TRUE(round_trip(Heartbeat{.detour = true}).detour);
   EXPECT_EQ(round_trip(FeedRequest{1, true, slots}).fetch, slots);
@@ -36,6 +40,7 @@ TEST(FeedMessage, RefusesDamageAndImpossibleNumbers) {
     EXPECT_THROW(parse_feed_message(whole.substr(0, length)), BadInput) << length;
   }
   EXPECT_THROW(round_trip(TimeAnswer{Instant(5s), 2s, 1s}), BadInput);
+  EXPECT_THROW(round_trip(TimeAnswer{Instant(5s), 1s, 2s, {{Instant(6s), 1s}}}), BadInput);
   EXPECT_THROW(round_trip(TimeAnswer{Instant(5s), 0s, Duration::max()}), BadInput);
   EXPECT_THROW(round_trip(Heartbeat{.supply = Supply{3}}), BadInput);
   EXPECT_THROW(round_trip(Bundle{~SlotNumber{0}, {"a", "b"}}), BadInput);

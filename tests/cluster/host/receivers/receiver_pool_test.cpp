@@ -3,6 +3,7 @@
 
 #include <fmt/core.h>
 #include <gmock/gmock.h>
+#include <sys/ptrace.h>
 
 #include <algorithm>
 #include <csignal>
@@ -30,11 +31,17 @@ class ReceiverPoolTest : public testing::Test {
   [[nodiscard]] bool tend_until(const std::function<bool()>& holds) {
     return soon([&] {
       if (hears_signals) pool->check_signals(BootClock::now());
+      check_holds();
       pool->check_ready(BootClock::now());
       if (holds()) return true;
       pool->start_some();
       return false;
     });
+  }
+
+  void check_holds() {
+    const Instant now = BootClock::now();
+    pool->check_holds(now, run.scenario.start_of(turn.segment + 1) + (now - turn.begins));
   }
 
   // The segment's turn begins now.
@@ -129,6 +136,16 @@ TEST_F(ReceiverPoolTest, AReceiverThatAbortsHasFailedAndIsNotAbsent) {
   expect_outcomes(run.simulate(1));
 }
 
+TEST_F(ReceiverPoolTest, OneThatFailsAtOnceWaitsForHalfASegmentAtMost) {
+  run.scenario.segment_ms = 20;
+  AlignedBytes table(ResultTable::bytes_for(run.settings));
+  ReceiverProcess receiver(run.settings, {run.settings.assignment(), 0, 0}, table);
+  receiver.prepare_start();
+  const Instant now = BootClock::now();
+  receiver.note_ending({.signal = SIGSEGV}, Blame::kOwn, now);
+  EXPECT_LE(receiver.next_start(), now + 10ms);
+}
+
 TEST_F(ReceiverPoolTest, OneThatIsKilledWhileMemoryRunsOutMissesInDoubt) {
   start();
   kill(receivers().at(1), SIGKILL);
@@ -198,6 +215,26 @@ TEST_F(ReceiverPoolTest, AReceiverThatStandsStillWithoutASignalIsPresentBeforeAn
   expect_outcomes(run.simulate(1));
 }
 
+TEST_F(ReceiverPoolTest, OneThatADebuggerHoldsIsPausedUntilItLetsGo) {
+  hears_signals = false;  // A parent that is also the tracer would hear of it.
+  start();
+  air(0);
+  expect_outcomes(run.simulate(0));
+  const pid_t pid = receivers().at(1);
+  ASSERT_EQ(ptrace(PTRACE_SEIZE, pid, nullptr, nullptr), 0);
+  ASSERT_EQ(ptrace(PTRACE_INTERRUPT, pid, nullptr, nullptr), 0);
+  ASSERT_TRUE(soon([&] { return status_of(pid, "State") == "t"; }));
+  air(1);
+  expect_outcomes(but_for_receiver_1([](Outcome& one) {
+    one = {0, Cause::kMissed, Absence::kPaused};
+  }));
+
+  ASSERT_EQ(ptrace(PTRACE_DETACH, pid, nullptr, nullptr), 0);
+  check_holds();
+  air(2);
+  expect_outcomes(run.simulate(2));
+}
+
 TEST_F(ReceiverPoolTest, AReceiverCanWriteItsOwnResultTableAndNoOtherSharedMemory) {
   start();
   const pid_t pid = receivers().at(1);
@@ -252,6 +289,46 @@ TEST_F(ReceiverPoolTest, AReceiverOfOnePhoneKeepsUnderAMegabyteOfItsOwnWhateverI
   air(all_coded.plan.segment, all_coded.encode());
   expect_outcomes({{1, Cause::kNone}});
   EXPECT_TRUE(soon([] { return std::stoi(status_of(receivers().at(0), "RssAnon")) < 900; }));
+}
+
+TEST_F(ReceiverPoolTest, ReceiversThatDieTogetherAreForkedByOneStarter) {
+  run.settings.receivers_per_host = 30;
+  start();
+  EXPECT_GT(pool->most_to_restart(), 0);
+  const auto first = receivers();
+  for (const auto& [number, pid] : first) {
+    if (number % 3 != 0) kill(pid, SIGKILL);
+  }
+  ASSERT_TRUE(soon([&] {
+    return std::ranges::all_of(first, [](const auto& one) {
+      return one.first % 3 == 0 || status_of(one.second, "State") == "Z";
+    });
+  }));
+  pool->check_signals(BootClock::now());
+  pool->start_some();
+  ASSERT_TRUE(soon([] { return receivers().size() == 30; }));
+  await_ready();
+  for (const auto& [number, pid] : receivers()) EXPECT_EQ(pid == first.at(number), number % 3 == 0);
+  air(0);
+  expect_outcomes(run.simulate(0));
+}
+
+TEST_F(ReceiverPoolTest, NoReceiverIsLostOrDoubledWheneverItsStarterIsStruck) {
+  run.settings.receivers_per_host = 30;
+  for (std::uint32_t round = 0; round < 20; ++round) {
+    pool.emplace(run.settings, 0, folder / "counts");
+    pool->start_some();
+    const pid_t starter = std::stoi(read_file("/proc/thread-self/children"));
+    std::this_thread::sleep_for(round * 300us);
+    kill(starter, round % 2 == 0 ? SIGKILL : SIGSTOP);
+    if (round % 3 != 0) {
+      await_ready();
+      EXPECT_EQ(receivers().size(), 30);
+      EXPECT_EQ(std::ranges::count(read_file("/proc/thread-self/children"), ' '), 30);
+    }
+    pool.reset();
+    EXPECT_EQ(read_file("/proc/thread-self/children"), "");
+  }
 }
 
 TEST_F(ReceiverPoolTest, NoReceiverIsStartedWithoutAPhone) {

@@ -1,5 +1,6 @@
 #include "cluster/store/member/member.h"
 
+#include <fmt/core.h>
 #include <gmock/gmock.h>
 #include <netinet/in.h>
 #include <sys/socket.h>
@@ -8,8 +9,11 @@
 
 #include "cluster/store/etcd/process.h"
 #include "cluster/store/member/ledger.h"
+#include "cluster/store/member/ledger_sync.h"
+#include "cluster/store/member/ledger_upload.h"
 #include "cluster/store/store_cluster.h"
 #include "results/format/compression.h"
+#include "support/temporary_directory.h"
 
 namespace layercast {
 namespace {
@@ -122,6 +126,62 @@ TEST_F(StoreTest, ASegmentThatTheLedgersCannotSettleGetsNoPlanAndLosesNeither) {
     EXPECT_EQ(store.gateway(0).count(with_prefix("unsettled/")), 4);
     store.crash_all();
   }
+}
+
+TEST_F(StoreTest, AValueFromAJoinThatWasCutShortRanksByItsOwnGeneration) {
+  store.commit(0, kFirst);
+  const TemporaryDirectory half_joined;
+  for (const std::uint64_t generation : {0, 4, 5}) {
+    const Path disk = half_joined / std::to_string(generation);
+    make_directory(disk);
+    Ledger ledger(disk / "ledger.db");
+    ledger.set_generation(generation);
+    EtcdGateway etcd = store.gateway(0);
+    LedgerSync sync(etcd, ledger);
+    sync.set_joining(6);
+    for (bool over = false; !over;) over = sync.compare();
+  }
+  for (const char* generation : {"0", "4", "5"}) {
+    plant({std::nullopt, kRival, std::nullopt});
+    store.rewind(0, half_joined / generation);
+    store.start_all();
+    EXPECT_EQ(store.commit(0, kRival), kFirst) << generation;
+  }
+}
+
+TEST_F(StoreTest, OnlyWhatNeedsOlderPlansWaitsForThem) {
+  for (const std::uint32_t segment : {0, 7}) store.commit(segment, kFirst);
+  store.gateway(0).transact({.puts = {{unfilled_key(plans_prefix(1) + "0000000007"), ""}}});
+  EXPECT_EQ(store.commit(7, kRival), kFirst);
+  EXPECT_EQ(store.commit(8, kFirst), kFirst);
+  EXPECT_THROW(store.commit(0, kRival, 500ms), StoreUnreachable);
+  EXPECT_THROW(store.commit(6, kRival, 500ms), StoreUnreachable);
+  EXPECT_THROW(store.await([&] { store.client().plans(1, {0, 9}, 500ms); }), StoreUnreachable);
+  EXPECT_THROW(store.await([&] { store.client().runs(500ms); }), StoreUnreachable);
+  store.gateway(0).transact({.deletes = {unfilled_keys()}});
+  EXPECT_EQ(store.commit(6, kFirst), kFirst);
+}
+
+TEST_F(StoreTest, ALongRunLosesNoOlderPlanToACrashDuringItsRebuild) {
+  constexpr std::uint32_t kPlans = kNewestPlans + 300;
+  // The first ledger lacks segment 2, and is outvoted on segments 0 and 1.
+  plant({kRival, kFirst, kFirst});
+  for (const Member member : {0, 1, 2}) {
+    Records plans;
+    for (std::uint32_t segment = member == 0 ? 3 : 2; segment < kPlans; ++segment) {
+      plans[fmt::format("{}{:010}", plans_prefix(1), segment)] =
+          compress(serialize(proposal(segment, kFirst)));
+    }
+    Ledger(store.disk(member) / "ledger.db").write(plans);
+    store.start(member);
+  }
+  EXPECT_EQ(store.commit(kPlans, kFirst), kFirst);
+  store.crash_all();
+  store.start_all();
+  for (const std::uint32_t segment : {0U, 1U, 2U, 299U, 300U, kPlans}) {
+    EXPECT_EQ(store.commit(segment, kRival), kFirst) << segment;
+  }
+  EXPECT_EQ(store.plans().size(), kPlans + 1);
 }
 
 TEST_F(StoreTest, EtcdsWordAloneCommitsNothing) {

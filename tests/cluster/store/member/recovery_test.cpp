@@ -136,6 +136,15 @@ TEST(Recovery, LosesNoCommitAndSettlesOnceTheFaultsEnd) {
   }
 }
 
+TEST(Recovery, ARestartedMemberJoinsTwoThatAreStillFilling) {
+  const ClusterConfig config{.incarnations = {1, 2, 3}, .generation = 9, .sources = {0, 1, 2}};
+  const Members members{MemberState{.incarnation = 1, .phase = Phase::kFilling, .config = config},
+                        MemberState{.incarnation = 2, .phase = Phase::kFilling, .config = config},
+                        MemberState{.incarnation = 4, .phase = Phase::kWaiting}};
+  EXPECT_FALSE(is_stranded(members, 0));
+  EXPECT_EQ(config_to_join(members, 2), config);
+}
+
 TEST(Recovery, EveryLedgerThatHasVotedIsASourceAndTheNewestComesFirst) {
   const auto sources = [](std::uint64_t a, std::uint64_t b, std::uint64_t c) {
     return config_to_sign({MemberState{1, Phase::kWaiting, a}, MemberState{2, Phase::kWaiting, b},

@@ -15,14 +15,17 @@ namespace {
 
 using testing::ElementsAre;
 
+constexpr RunId kRun = 0x8000000000000077;
+
 RunSettings settings_of(RunId id) {
   return {.id = id,
           .serial = 3,
           .scenario = load_scenario({.file = LAYERCAST_EXAMPLES "/tight-cell.toml"}).scenario};
 }
 
-Plan plan_of(std::uint32_t segment, std::uint64_t seed = 1) {
+Plan plan_of(std::uint32_t segment, std::uint64_t seed = 1, RunId run = kRun) {
   Plan plan = MadeUpSegment({{.bytes = 100, .packets = 2500}}, 100, seed).plan;
+  plan.run = run;
   plan.segment = segment;
   return plan;
 }
@@ -41,7 +44,7 @@ class PlanCacheTest : public testing::Test {
   }
 
   TemporaryDirectory disk;
-  RunSettings settings = settings_of(0x8000000000000077);
+  RunSettings settings = settings_of(kRun);
   std::optional<PlanCache> cache{std::in_place, disk.path()};
 };
 
@@ -59,8 +62,17 @@ TEST_F(PlanCacheTest, KeepsTheFirstPlanOfEachSegmentThatIsStillToCome) {
 TEST_F(PlanCacheTest, ANewRunTakesNothingFromTheLast) {
   keep(plan_of(0));
   settings = settings_of(78);
-  keep(plan_of(1));
-  EXPECT_THAT(restart()->plans, ElementsAre(plan_of(1)));
+  keep(plan_of(1, 1, 78));
+  EXPECT_THAT(restart()->plans, ElementsAre(plan_of(1, 1, 78)));
+}
+
+TEST_F(PlanCacheTest, PlansBesideAnotherRunsSettingsCountForNothing) {
+  keep(plan_of(0));
+  const std::string earlier_settings = read_file(disk / "run.json");
+  settings = settings_of(78);
+  keep(plan_of(0, 1, 78));
+  write_file(disk / "run.json", earlier_settings);
+  EXPECT_FALSE(restart());
 }
 
 TEST_F(PlanCacheTest, PlansWithoutTheirSettingsCountForNothing) {

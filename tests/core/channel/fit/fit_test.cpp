@@ -97,6 +97,7 @@ TEST(Fit, FindsTheFadesThatMadeALongTrace) {
   std::ranges::sort(bursts);
   EXPECT_GE(bursts.front(), 60);
   EXPECT_LE(bursts[3], 76);
+  EXPECT_LE(bursts.back(), 90);
 }
 
 TEST(Fit, InventsNoFadesForIndependentLoss) {

@@ -63,6 +63,23 @@ TEST(GroupMean, ChargesASpotWithItsWorstPhonesWhereAModeAddsARange) {
   EXPECT_LE(mean, 1.05 * truth);
 }
 
+TEST(GroupMean, WeighsEachModesSpotsEquallyHoweverManyTheOthersHave) {
+  const auto spots = [](std::size_t count) {
+    TraceReplay replay = std::get<TraceReplay>(trace_with_outage(0).process);
+    replay.spots.resize(count, replay.spots.front());
+    return replay;
+  };
+  Group group{.phones = 1000, .target_layer = 1, .loss = independent(0)};
+  group.loss.modes = {{.trace = spots(7)}, {.trace = spots(5)}};
+  for (const ModeLoss& mode : group.loss.modes) {
+    std::vector<double> weights(mode.trace->spots.size());
+    for (const WeightedPhone& each : judged_phones(group))
+      weights[mode.trace->index_at(each.phone.placement)] += each.weight;
+    for (const double weight : weights) EXPECT_NEAR(weight * weights.size(), 1, 1e-9);
+  }
+  EXPECT_EQ(worst_candidates(group, 1).size(), 7 + 5 - 1);
+}
+
 TEST(GroupMean, TheSmallestBudgetKeepsThePromiseOnAWideRange) {
   Scenario scenario = one_group({500}, {IndependentLoss{{0.01, 0.95}}}, 1);
   scenario.protect = Protect::kGroup;

@@ -15,6 +15,8 @@ namespace {
 TEST(Headroom, IsWhereTheGroupFallsToThePromise) {
   const Planner planner(one_group({40, 80}, {TimedBursts{{0.1, 0.15}, 20}}, 200));
   const Allocation allocation = assess(planner).limiting.allocation;
+  ASSERT_EQ(size_classes(planner.scenario()).size(), 1);  // So every segment has this plan.
+  ASSERT_EQ(layers_sent(allocation), 2);
   const Headroom room = headroom(planner.scenario(), allocation).front();
   const auto success_in = [&](const LossModel& loss) {
     Scenario changed = planner.scenario();

@@ -2,6 +2,7 @@
 
 #include <cmath>
 
+#include "core/planner/measures.h"
 #include "core/planner/plain_search.h"
 #include "core/planner/report/alternatives.h"
 #include "core/planner/report/assessment.h"
@@ -40,8 +41,7 @@ TEST_P(Example, NeedsAboutTheReferenceAndKeepsItsPromises) {
 TEST_P(Example, NeedsAboutTheReferenceInItsOwnFrameAndForTheGroupAlone) {
   const Reference& reference = GetParam();
   const Assessment in_own_frame = assess(Planner(example(reference.name, {"spread_ms=0"})));
-  EXPECT_LE(*in_own_frame.min_budget, 1.005 * reference.in_own_frame);
-  EXPECT_GE(*in_own_frame.min_budget, 0.99 * reference.in_own_frame);
+  EXPECT_NEAR(*in_own_frame.min_budget, reference.in_own_frame, 0.005 * reference.in_own_frame);
   EXPECT_NEAR(*in_own_frame.min_budget_at_promise, reference.at_promise,
               0.02 * reference.at_promise);
   EXPECT_GE(in_own_frame.mean_kbps, 0.995 * reference.best_kbps);
@@ -178,6 +178,15 @@ TEST(Budget, TheLimitingSegmentIsNotAlwaysTheLargest) {
   const Assessment assessment = assess(Planner(scenario));
   EXPECT_EQ(assessment.limiting.segment, 2);
   EXPECT_EQ(assessment.limiting.allocation.layers[0].source_packets, 40);
+}
+
+TEST(Budget, TheSmallestForARunIsEnoughForEachOfItsSegments) {
+  Scenario scenario = one_group({20, 10, 40}, fades(0.2, 30), 1);
+  scenario.video.variation = 0.55;
+  scenario.budget = *assess(Planner(scenario)).min_budget;
+  const Planner planner(scenario);
+  for (std::uint32_t segment = 0; segment < scenario.segments; ++segment)
+    EXPECT_GT(plan_of(planner, segment).predicted[0], 0.9949) << segment;
 }
 
 TEST(Budget, EveryRemedyForARefusalIsEnough) {

@@ -84,6 +84,27 @@ TEST(EachSegment, HasACoverThatIsNoSmallerAndIsEmptyInTheSameLayers) {
   }
 }
 
+TEST(EachSegment, FindsItsCoverAmongHundreds) {
+  Scenario scenario = one_group({40, 40, 40}, independent(0.1), 1000);
+  const std::uint32_t packet = scenario.video.sizes.front().front() / 40;
+  scenario.video.sizes.clear();
+  for (std::uint32_t first = 20; first < 60; ++first) {
+    for (std::uint32_t second = 20; second < 60; ++second)
+      scenario.video.sizes.push_back(
+          {first * packet, second * packet, (140 - first - second) * packet});
+  }
+  scenario.segments = scenario.video.sizes.size();
+  const Problem problem(scenario);
+  const Policy policy = first_policy(problem, {{}, Profile::even(problem.layers())});
+  const Covers& covers = policy.tables->covers();
+  EXPECT_GT(covers.all().size(), 500);
+  for (const LayerSizes& sizes : scenario.video.sizes) {
+    const LayerSizes& cover = covers.of(sizes);
+    ASSERT_NE(&cover, &sizes);
+    ASSERT_TRUE(std::ranges::equal(sizes, cover, std::less_equal()));
+  }
+}
+
 TEST(BestEffort, KeepsThePromisesWithoutTheirMarginWhereThatFits) {
   Scenario scenario = one_group({36, 57, 3}, independent(0.04), 1000);
   scenario.groups.push_back({"far", 10'000, 3000, 3, 1, {SlotBursts{{0.36, 0.36}, 5}}});

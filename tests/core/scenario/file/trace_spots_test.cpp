@@ -1,3 +1,4 @@
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 
 #include "core/scenario/file/input_files.h"
@@ -177,6 +178,49 @@ TEST_F(Load, ANoteGivesTheBitrateThatSizesMakeAtThisLengthOfSegment) {
   save("sizes.csv", "50000,25000\n25000,50000\n");
   EXPECT_THAT(load(kStart + "loss = 0", {"video.sizes=sizes.csv", "segment_ms=500"}).notes,
               Contains(HasSubstr("layer_kbps = [600, 1200]")));
+}
+
+TEST_F(Spots, AJoinedPieceThatWhereEmptiesIsLikeAnEmptyOne) {
+  save("w0.txt", "seq,ue\n0,a\n1,a\n");
+  save("w1.txt", "seq,ue\n2,b\n3,b\n");
+  save("w2.txt", "seq,ue\n4,a\n5,a\n");
+  const std::string keys =
+      "format = 'received-seq', column = 'seq', joined = true, file = 'w*.txt'";
+  EXPECT_THAT(digits(replay(keys + ", sent = 2, where = { ue = 'a' }")), ElementsAre("001100"));
+  EXPECT_THAT(digits(replay(keys + ", sent = 2, where = { ue = 'b' }")), ElementsAre("110011"));
+  EXPECT_THAT(refusal(with_trace(keys + ", where = { ue = 'a' }")),
+              HasSubstr("w1.txt: has no row that `where` keeps. If all is lost, give `sent`"));
+  EXPECT_THAT(refusal(with_trace(keys + ", sent = 2, where = { ue = 'c' }")),
+              HasSubstr("Check `where`"));
+}
+
+// So many rows of counts or flags, a `step` apart.
+std::string timed_rows(double first, double step, int count, const char* cells) {
+  std::string text;
+  for (int row = 0; row < count; ++row)
+    text += fmt::format("{:.2f},{}\n", first + row * step, cells);
+  return text;
+}
+
+TEST_F(Spots, AJoinedPiecesTimeMayStartAgainALittleAfterZero) {
+  const std::string trace = kStart +
+                            "trace = { interval_ms = 20, format = '1-is-lost', column = 2, joined "
+                            "= true, file = 'w*.txt' }\n";
+  save("w0.txt", timed_rows(0, 0.02, 3000, "0"));
+  save("w1.txt", timed_rows(1.3, 0.02, 3000, "0"));
+  EXPECT_EQ(std::get<TraceReplay>(load(trace).scenario.groups[0].loss.process).spots[0]->packets(),
+            6000);
+  save("w1.txt", timed_rows(30, 0.02, 3000, "0"));
+  EXPECT_THAT(refusal(trace), HasSubstr("goes back"));
+}
+
+TEST_F(Spots, ARowThatMakesUpForAGapAtAJoinKeepsItsTime) {
+  save("w0.txt", "time,sent,lost\n" + timed_rows(0, 1, 10, "100,0"));
+  save("w1.txt", "time,sent,lost\n14,500,400\n" + timed_rows(15, 1, 10, "100,0"));
+  const TraceReplay walk =
+      replay("format = 'counts', column = { sent = 2, lost = 3 }, joined = true, file = 'w*.txt'");
+  EXPECT_EQ(walk.duration_ms(*walk.spots[0]), 25'000);
+  EXPECT_EQ(walk.spots[0]->longest_outage(), 400);
 }
 
 }  // namespace

@@ -88,6 +88,15 @@ TEST(SizesTable, OtherUnitsAreRefusedEvenInNamedColumns) {
   }
 }
 
+TEST(SizesTable, TimesTotalsAndTheNumbersOfColumnsAreNoLayers) {
+  for (const char* text :
+       {"0,900,40\n1000,1100,0\n", "Zeit,Basis\n10,9\n12,7\n14,8\n16,9\n18,7\n",
+        "0,1,2\n900,40,7\n", "segment,total\n0,940\n", "name,layer1\nintro,900\nTotal,900\n",
+        "layer1,layer2 cumulative\n900,940\n", "layer1,layer2\nbytes,kbit\n900,40\n",
+        "segment,layer1\n#N/A,900\n1,900\n"})
+    EXPECT_THROW(read(text), BadInput) << text;
+}
+
 TEST(SizesTable, WordsThatOnlyResembleAnotherUnitAreFine) {
   for (const std::string top :
        {"baseBytes", "blockBytes", "# x264_2000kbps.mp4, 10-bit\nbase", "base\nB"})
@@ -136,6 +145,69 @@ TEST(SizesTable, WhatCouldBeMisreadIsRefusedWithItsLine) {
   for (const auto& mistake : mistakes) {
     EXPECT_THAT([&] { read(mistake.first); }, ThrowsMessage<BadInput>(HasSubstr(mistake.second)));
   }
+}
+
+TEST(SizesTable, AUnitMayStandBeforeANumberOrInAColumnOfItsOwn) {
+  for (const std::string top : {"kb1", "kbytes1", "L1 (K)", "L1 (b/s)", "l1_datarate", "npkts1",
+                                "base x1000", "base (x 1,000)", "base_Ko", "base_kBs"}) {
+    EXPECT_THAT([&] { read("\"" + top + "\"\n40\n", {"1"}); },
+                ThrowsMessage<BadInput>(HasSubstr("another unit")))
+        << top;
+  }
+  for (const std::string top : {"1000x1000", "base 1000 x 1000", "base_4K", "moderate", "bytes1",
+                                "base_10bit", "base_mbtree"})
+    EXPECT_EQ(read(top + "\n400\n", {top}), std::vector<LayerSizes>{{400}}) << top;
+  EXPECT_THAT([] { read("base,unit\n40,kB\n", {"base"}); },
+              ThrowsMessage<BadInput>(HasSubstr("gives kB")));
+  EXPECT_EQ(read("bytes,rate,unit\n400,3,kbps\n", {"bytes"}), std::vector<LayerSizes>{{400}});
+}
+
+TEST(SizesTable, ThousandsAndBandwidthsAreNoBytes) {
+  for (const std::string top : {"bandwidth1", "L1 throughput", "L1 K", "base_k", "L1 (1000s)",
+                                "L1 ('000)", "L1 (thousands)", "# Sizes in thousands\nbase"}) {
+    EXPECT_THAT([&] { read(top + "\n40\n", {"1"}); },
+                ThrowsMessage<BadInput>(HasSubstr("another unit")))
+        << top;
+  }
+  for (const std::string top :
+       {"low_bandwidth", "base_1000k", "base (1000)", "peak", "# For thousands of phones\nbase"})
+    EXPECT_EQ(read(top + "\n400\n", {"1"}), std::vector<LayerSizes>{{400}}) << top;
+}
+
+TEST(SizesTable, AColumnOfUnitsMayBeThatOfABitrate) {
+  const auto beside = [](const char* heading, const char* row) {
+    return read(fmt::format("base,top,{},unit\n{}\n", heading, row), {"base", "top"});
+  };
+  EXPECT_EQ(beside("bitrate", "37500,87500,1000,kbps"), (std::vector<LayerSizes>{{37500, 87500}}));
+  EXPECT_THROW(beside("bitrate", "300,700,1000,kbps"), BadInput);
+  EXPECT_THROW(beside("bitrate", "300,700,8,kB"), BadInput);
+  EXPECT_THROW(beside("audio_bitrate", "3000,7000,64,kbps"), BadInput);
+  EXPECT_THROW(beside("frame_rate", "300,700,25,kbps"), BadInput);
+}
+
+TEST(SizesTable, BitratesMayHeadTheLayers) {
+  const std::string text = "300000,700000\n900,40\n1100,0\n";
+  EXPECT_THAT([&] { read(text); }, ThrowsMessage<BadInput>(HasSubstr("line 1: may be headings")));
+  EXPECT_EQ(read(text, {"300000", "700000"}), kSizes);
+  EXPECT_EQ(read("300000,700000\n30000,70000\n").size(), 2);
+  EXPECT_EQ(read("300001,700000\n900,40\n").size(), 2);
+  EXPECT_EQ(read("30000,70000\n29123,71456\n").size(), 2);
+}
+
+TEST(SizesTable, AFewRowsOfTimesNeedNotStartAtZero) {
+  for (const char* text : {"1000,900\n2000,1100\n3000,700\n", "10,900\n11,900\n12,900\n",
+                           "1001,900\n2003,1100\n3999,700\n5002,800\n"})
+    EXPECT_THAT([&] { read(text); }, ThrowsMessage<BadInput>(HasSubstr("columns = ["))) << text;
+  EXPECT_EQ(read("1000,50\n2000,100\n3000,150\n").size(), 3);
+  EXPECT_EQ(read("900,50\n1000,70\n1300,60\n").size(), 3);
+}
+
+TEST(SizesTable, HeightsOfPicturesMayHeadSmallLayers) {
+  const std::string text = "360,720\n900,40\n1100,0\n";
+  EXPECT_THAT([&] { read(text); }, ThrowsMessage<BadInput>(HasSubstr("line 1: may be headings")));
+  EXPECT_EQ(read(text, {"360", "720"}), kSizes);
+  EXPECT_EQ(read("360,720\n360,720\n").size(), 2);
+  EXPECT_EQ(read("361,720\n900,40\n").size(), 2);
 }
 
 }  // namespace

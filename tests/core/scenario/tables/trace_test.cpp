@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
+#include <cmath>
 #include <functional>
 
 #include "core/base/error.h"
@@ -347,6 +348,29 @@ TEST_F(Traces, NamingTheNumbersAloneDoesNotHideThem) {
   }
 }
 
+TEST_F(Traces, WhatIsNoListOfArrivalsIsNotReadAsLossless) {
+  for (const std::string& text :
+       {"seq,lost\n" + all_sent("{0},{3}"), std::string("lost_seq\n10\n11\n12\n"),
+        all_sent("{0}\t{3}\t0.031000"), std::string("seq,status\n0,ok\n1,LOST\n2,ok\n"),
+        std::string("seq,rtt\n0,3.1\n1,\n2,2.9\n"), std::string("seq,rtt\n0,3.1\n1,-1\n2,2.9\n"),
+        arrivals("{1}\t5.{2:04}1"), "ssrc,seq\n" + arrivals("a,{0}\nb,{1}", 0),
+        std::string("second,sent,lost\n0,250,100\n1,250,125\n"),
+        arrivals("64 bytes from ::1: icmp_seq={0} ttl=64"),
+        "No.,Info\n" + arrivals("{1},\"PT=33, Seq={0}\""), arrivals("{0} RTP PT=33, Seq=7,")}) {
+    EXPECT_THAT(read(text), testing::StartsWith("walk.txt")) << text.substr(0, 100);
+  }
+}
+
+TEST_F(Traces, FlagsAndCountsThatCouldMeanSomethingElseAreRefused) {
+  EXPECT_THAT(read("retry,lost\n0,no\n0,yes\n", kOneIsLost), HasSubstr("Add column = "));
+  EXPECT_THAT(read("a,b\n0,1\n1,0\n", kOneIsLost), HasSubstr("Add column = "));
+  EXPECT_THAT(read(all_sent("{3} 0"), kOneIsLost), HasSubstr("Add column = "));
+  EXPECT_THAT(read("seq,received\n" + all_sent("{0},{4}"), {TraceFormat::kOneIsLost, "received"}),
+              HasSubstr("says the opposite"));
+  EXPECT_THAT(read("4,1\n4,3\n", kCounts), HasSubstr("column = { sent = "));
+  EXPECT_THAT(read("sent,lost\n4,1\n8,1\n12,2\n", kCounts), HasSubstr("totals = true"));
+}
+
 TEST_F(Traces, OrdinaryColumnsAreNotTakenForMarksOfLoss) {
   const std::string lossless = repeated("{0},12:00:{0},{0},-6{0},1200,udp", 500);
   EXPECT_EQ(loss("No,time,seq,rssi,bytes,kind\n" + lossless, {.column = "seq"}), "0 of 500");
@@ -643,6 +667,106 @@ TEST_F(Traces, TimesWithoutColonsOrHoursAreTimes) {
   }
 }
 
+// Of a time in ms since midnight, {0} to {3} are the hours, minutes, seconds and ms, {4} is the
+// frame of 40 ms, and {5} the seconds since midnight.
+std::string timed_flags(const std::string& form, int first_ms, int interval_ms, int missing) {
+  std::string text = "time,lost\n";
+  for (int row = 0; row < 4000; ++row) {
+    if (row >= 2000 && row < 2000 + missing) continue;
+    const int time = (first_ms + row * interval_ms) % 86'400'000;
+    text += fmt::format(fmt::runtime(form), time / 3'600'000, time / 60'000 % 60, time / 1000 % 60,
+                        time % 1000, time % 1000 / 40, first_ms / 1000 + row * interval_ms / 1000);
+    text += every_tenth(row) ? ",1\n" : ",0\n";
+  }
+  return text;
+}
+
+TEST_F(Traces, HoweverATimeIsWrittenItShowsAnOutageAndNothingElse) {
+  const std::vector<std::pair<std::string, int>> forms{{"{0:02}.{1:02}.{2:02}", 1000},
+                                                       {"2026-03-04_{0:02}-{1:02}-{2:02}", 1000},
+                                                       {"260304{0:02}{1:02}{2:02}", 1000},
+                                                       {"{0}h{1}m{2}s", 1000},
+                                                       {"{5:#x}", 1000},
+                                                       {"[{5}.{3:03}]", 40},
+                                                       {"{0:02}{1:02}{2:02}{3:03}", 40},
+                                                       {"20260304{0:02}{1:02}{2:02}{3:03}000", 40},
+                                                       {"{0:02}:{1:02}:{2:02}:{3:03}", 40},
+                                                       {"{0:02}:{1:02}:{2:02}:{4:02}", 40}};
+  for (const auto& [form, interval_ms] : forms) {
+    for (const int first_ms : {33'000'000, 50'390'000, 86'390'000}) {
+      TraceOptions options{TraceFormat::kOneIsLost, "lost"};
+      options.interval_ms = interval_ms;
+      EXPECT_EQ(loss(timed_flags(form, first_ms, interval_ms, 0), options), "400 of 4000") << form;
+      for (const int missing : {40, 60, 1500}) {
+        const std::string text = timed_flags(form, first_ms, interval_ms, missing);
+        options.skips.reset();
+        EXPECT_THAT(read(text, options), HasSubstr("line 2002")) << form;
+        options.skips = "time";
+        EXPECT_EQ(loss(text, options), fmt::format("{} of 4000", 400 + missing * 9 / 10)) << form;
+      }
+    }
+  }
+}
+
+std::string beside_flags(const std::string& headings, const std::function<std::string(int)>& cells,
+                         int missing = 0) {
+  std::string text = headings + ",lost\n";
+  for (int row = 0; row < 3000; ++row) {
+    if (row < 1500 || row >= 1500 + missing)
+      text += cells(row) + (every_tenth(row) ? ",1\n" : ",0\n");
+  }
+  return text;
+}
+
+TEST_F(Traces, AClockWhoseTicksAreAboutARowLongSkipsOnlyInAnOutage) {
+  for (const int interval_ms : {17, 20, 25, 30}) {
+    const auto stamp = [&](int row) {
+      return fmt::format("{:.3f}", std::floor(row * interval_ms / 15.625) * 0.015625);
+    };
+    TraceOptions options{TraceFormat::kOneIsLost, "lost"};
+    options.interval_ms = interval_ms;
+    EXPECT_EQ(loss(beside_flags("time", stamp), options), "300 of 3000") << interval_ms;
+    options.skips = "time";
+    EXPECT_EQ(loss(beside_flags("time", stamp, 100), options), "390 of 3000") << interval_ms;
+  }
+}
+
+TEST_F(Traces, ACounterMayComeRoundAnywhereButTwoWalksAreNoCounter) {
+  TraceOptions options{.format = TraceFormat::kOneIsLost, .column = "lost", .interval_ms = 1};
+  const auto modulo = [](int first, int turn) {
+    return [=](int row) { return std::to_string((first + row) % turn); };
+  };
+  for (const auto& [first, turn] : {std::pair(0, 10), {3, 16}, {9000, 10'240}, {417, 1000}})
+    EXPECT_EQ(loss(beside_flags("n", modulo(first, turn)), options), "300 of 3000") << turn;
+  EXPECT_THAT(read(beside_flags("n", modulo(0, 1000)), options), HasSubstr("goes back"));
+
+  const auto in_sets = [](int row) { return fmt::format("{},{}", row / 10, row % 10); };
+  EXPECT_EQ(loss(beside_flags("sfn,subframe", in_sets), options), "300 of 3000");
+  EXPECT_THAT(read(beside_flags("sfn,subframe", in_sets, 100), options), HasSubstr("skips 100"));
+  EXPECT_THAT(read(beside_flags("frame,ue", in_sets), options), HasSubstr("several receivers"));
+
+  options.skips = "n";
+  EXPECT_THAT(read(beside_flags("n", modulo(3, 16), 100), options), HasSubstr("comes round"));
+}
+
+TEST_F(Traces, WhereNoNumberIsMissingAnyCodeOrPileMayBeAMark) {
+  const auto walk = [](const std::string& heading, const std::string& good, const char* bad) {
+    std::string text = "seq," + heading + "\n";
+    for (int row = 0; row < 1000; ++row) {
+      const std::string cell =
+          every_tenth(row) ? bad : fmt::format(fmt::runtime(good), row % 60 + 65);
+      text += fmt::format("{},{}\n", row, cell);
+    }
+    return text;
+  };
+  const TraceOptions options{.column = "seq"};
+  for (const auto& [good, bad] :
+       {std::pair("200", "404"), {"10.0.0.7", "0.0.0.0"}, {"1/1", "0/1"}, {"-{}", "-130"}}) {
+    EXPECT_THAT(read(walk("x", good, bad), options), HasSubstr("may mark lost")) << bad;
+  }
+  EXPECT_EQ(loss(walk("length", "1200", "300"), options), "0 of 1000");
+}
+
 TEST_F(Traces, MarksMayHaveSeveralValues) {
   for (const auto& marks :
        {std::array{"-1", "0"}, {"-2", "-1"}, {"1000.1", "1000.3"}, {"60", "60"}}) {
@@ -726,6 +850,330 @@ TEST_F(Traces, WhatLooksLikeRunningTotalsNeedsTheKey) {
             "15150 of 505000");
   EXPECT_THAT(read("sent,lost\n" + rising + rising, totals),
               HasSubstr("line 102: the count restarts"));
+}
+
+// A minute of flags, 10 ms apart on average. `gap_after` gives the ms from each packet to the next.
+std::string uneven_flags(const std::function<double(int)>& gap_after, bool has_outage) {
+  std::string text = "time,lost\n";
+  double time = 0;
+  for (int packet = 0; time < 60'000; time += gap_after(packet++)) {
+    if (!has_outage || time < 20'000 || time >= 23'000)
+      text += fmt::format("{:.3f},0\n", time / 1000);
+  }
+  return text;
+}
+
+TEST_F(Traces, RowsThatComeUnevenlySkipOnlyInAnOutage) {
+  Random random(Stream::kLosses, {7});
+  const auto rate = [](int packet) { return 0.7 + 0.35 * (packet / 400 % 3); };
+  const std::map<std::string, std::function<double(int)>> senders{
+      {"at random", [&](int) { return -10 * std::log(1 - random.uniform()); }},
+      {"evenly scattered", [&](int) { return 20 * random.uniform(); }},
+      {"at three rates", [&](int packet) { return 10 / rate(packet); }},
+      {"bursts of one time",
+       [&](int packet) { return random.uniform() < 0.1 / rate(packet) ? 100 : 0; }},
+      {"key frames",
+       [](int packet) { return packet % 100 >= 27 && packet % 100 % 3 == 0 ? 40 : 0; }},
+      {"slow bursts", [](int packet) { return packet % 100 == 99 ? 901 : 1; }}};
+  for (const auto& [name, gap_after] : senders) {
+    TraceOptions options{.format = TraceFormat::kOneIsLost, .column = "lost", .interval_ms = 10};
+    const std::string holed = uneven_flags(gap_after, true);
+    EXPECT_THAT(loss(uneven_flags(gap_after, false), options), testing::StartsWith("0 of")) << name;
+    EXPECT_THAT(read(holed, options), HasSubstr(R"(to "23.)")) << name;
+    options.skips = "time";
+    EXPECT_NEAR(std::ranges::count(read(holed, options), '1'), 300, 30) << name;
+  }
+}
+
+TEST_F(Traces, BurstsThatOftenGoMissingAreNoScatter) {
+  std::string text = "time,lost\n";
+  for (int burst = 0; burst < 500; ++burst) {
+    for (int packet = 0; packet < 10 && burst % 5 != 2; ++packet)
+      text += fmt::format("{},0\n", 100 * burst + packet);
+  }
+  EXPECT_EQ(loss(text, {.format = TraceFormat::kOneIsLost,
+                        .column = "lost",
+                        .skips = "time",
+                        .interval_ms = 10}),
+            "1000 of 5000");
+}
+
+TEST_F(Traces, ThePartsOfSecondsAtAnOutageDoNotChangeItsLength) {
+  std::string text = "time,lost\n";
+  for (int packet = 13; packet < 2513; ++packet) {
+    if (packet < 458 || packet >= 1958) text += fmt::format("12:04:{:02},0\n", packet / 50);
+  }
+  EXPECT_EQ(loss(text, {.format = TraceFormat::kOneIsLost,
+                        .column = "lost",
+                        .skips = "time",
+                        .interval_ms = 20}),
+            "1500 of 2500");
+}
+
+TEST_F(Traces, ATimeMayChangeItsShapeAsItGrows) {
+  const auto as_go_does = [](int row) {
+    const int ms = 40 * row;
+    return ms == 0       ? "0s"
+           : ms < 1000   ? fmt::format("{}ms", ms)
+           : ms < 60'000 ? fmt::format("{}s", ms / 1000.0)
+                         : fmt::format("{}m{}s", ms / 60'000, ms % 60'000 / 1000.0);
+  };
+  const auto grouped = [](int row) { return '"' + with_commas(40ULL * row) + '"'; };
+  const auto prefixed = [](int row) { return fmt::format("T+{:.2f}", 0.04 * row); };
+  for (const auto& cells :
+       std::vector<std::function<std::string(int)>>{as_go_does, grouped, prefixed}) {
+    TraceOptions options{.format = TraceFormat::kOneIsLost, .column = "lost", .interval_ms = 40};
+    EXPECT_EQ(loss(beside_flags("time", cells), options), "300 of 3000") << cells(2999);
+    options.skips = "time";
+    EXPECT_EQ(loss(beside_flags("time", cells, 100), options), "390 of 3000") << cells(2999);
+  }
+}
+
+TEST_F(Traces, WholeSecondsRoundALoopThatIsALittleSlowOrFast) {
+  for (const int interval_ms : {985, 1004, 1015, 1030, 1080}) {
+    const auto stamp = [&](int row) { return std::to_string((300 + row * interval_ms) / 1000); };
+    TraceOptions options{TraceFormat::kOneIsLost, "lost"};
+    options.interval_ms = interval_ms;
+    EXPECT_EQ(loss(beside_flags("time", stamp), options), "300 of 3000") << interval_ms;
+    options.skips = "time";
+    EXPECT_NEAR(read(beside_flags("time", stamp, 30), options).size(), 3000, 1) << interval_ms;
+  }
+}
+
+TEST_F(Traces, OnlyAFineTimeShowsTheTurnsThatAnOutageHides) {
+  const auto walk = [](int per_tick, int outage) {
+    std::string text = "time,seq\n";
+    for (int packet = 0; packet < 20'000; ++packet) {
+      if (packet < 5450 || packet >= 5450 + outage)
+        text += fmt::format("{},{}\n", (packet - packet % per_tick) / 1000.0, packet % 1024);
+    }
+    return text;
+  };
+  TraceOptions options{.column = "seq", .interval_ms = 1, .wrap_bits = 10};
+  EXPECT_THAT(read(walk(1000, 1100), options), HasSubstr("short_outages"));
+  EXPECT_THAT(read(walk(1, 1524), options), HasSubstr("skips 1,024"));
+  options.skips = "time";
+  EXPECT_EQ(loss(walk(100, 1100), options), "1100 of 20000");
+  EXPECT_EQ(loss(walk(1, 1524), options), "1524 of 20000");
+}
+
+TEST_F(Traces, AJumpOfANarrowCounterIsRefusedWithTheKeysThatItLacks) {
+  const std::string text =
+      numbers(0, 9000, 4096, [](auto packet) { return packet >= 1900 && packet < 4200; });
+  EXPECT_THAT(read(text), HasSubstr("wrap_bits = 12 if"));
+  EXPECT_THAT(
+      read(text, {.wrap_bits = 12}),
+      AllOf(HasSubstr("outage of 2,300 packets, give a `sent`"), Not(HasSubstr("wrap_bits"))));
+  EXPECT_EQ(loss(text, {.sent = 9000, .wrap_bits = 12}), "2300 of 9000");
+}
+
+TEST_F(Traces, ARowThatCatchesUpIsNoSumOfTheOthers) {
+  const TraceOptions own{.format = TraceFormat::kCounts, .totals = false};
+  const std::string before = repeated("100,0", 5);
+  const std::string after = "500,0\n" + repeated("100,1", 20);
+  EXPECT_EQ(loss("sent,lost\n" + before + repeated("0,0", 4) + after, own), "20 of 3000");
+  EXPECT_EQ(loss("sent,lost\n" + before + repeated("0,0", 4) + after + "3000,20\n", own),
+            "20 of 3000");
+
+  TraceOptions timed = counts("sent", "sent", "lost", "lost");
+  timed.interval_ms = 1000;
+  const std::string text =
+      "time,sent,lost\n" + repeated("{0},100,0", 5) + "10,500,0\n" + repeated("1{0},100,1", 9);
+  EXPECT_EQ(loss(text, timed), "9 of 1900");
+  EXPECT_EQ(read_trace_table({text, "walk.txt", notes_}, timed).intervals, 19);
+
+  // A lap that ends in silence still has its sum left out.
+  const std::string laps =
+      before + repeated("0,0", 4) + "500,0\n" + repeated("100,1", 9) + "900,9\n";
+  EXPECT_EQ(loss("sent,lost\n" + laps, own), "409 of 1800");
+}
+
+TEST_F(Traces, OnlyWordsTellAListOfTheLostPackets) {
+  for (const std::string top : {"lost_seq", "lostseq", "Missing packets", "nack", "drop", "loss",
+                                "# lost packets", "# lost_seq"})
+    EXPECT_THAT(read(top + "\n" + arrivals()), HasSubstr("opposite of the format")) << top;
+  for (const std::string top : {"Walk 3 with 10 lost", "The walk where we lost the signal",
+                                "lossless", "# some were lost", "# lost packets have no row"})
+    EXPECT_EQ(read(top + "\n" + arrivals()), kWalk) << top;
+}
+
+TEST_F(Traces, AHeadingThatSpeaksOfLossMakesAnyCodeAMark) {
+  const auto walk = [](const std::string& heading) {
+    std::string text = "seq," + heading + "\n";
+    for (int packet = 0; packet < 1000; ++packet) {
+      if (packet != 500) text += fmt::format("{},{}\n", packet, 3 + packet % 3);
+    }
+    return text;
+  };
+  for (const char* heading : {"status", "rxState", "crc_error"})
+    EXPECT_THAT(read(walk(heading), {.column = "seq"}), HasSubstr("may mark lost")) << heading;
+  for (const char* heading : {"station", "rx_level", "direction", "token"})
+    EXPECT_EQ(loss(walk(heading), {.column = "seq"}), "1 of 1000") << heading;
+}
+
+TEST_F(Traces, LostPacketsWithoutANumberCountAtTheEndsToo) {
+  const auto walk = [](bool are_lost_packets) {
+    std::string text = "seq,status\n";
+    for (int packet = 0; packet < 100; ++packet) {
+      const bool is_at_an_end = packet < 4 || packet >= 94;
+      if (!is_at_an_end && !every_tenth(packet)) text += fmt::format("{},ok\n", 500 + packet);
+      if (is_at_an_end || (are_lost_packets ? every_tenth(packet) : packet % 10 == 7))
+        text += ",other\n";
+    }
+    return text;
+  };
+  const TraceOptions options{.column = "seq", .where = {{"status", "ok"}}};
+  EXPECT_EQ(loss(walk(true), options), "19 of 100");
+  EXPECT_EQ(loss(walk(false), options), "8 of 89");
+}
+
+TEST_F(Traces, ATickNeedNotHoldAWholeNumberOfRows) {
+  for (const int interval_ms : {300, 400, 450, 550, 600, 640, 667, 700, 850}) {
+    const auto stamp = [&](int row) { return std::to_string((70 + row * interval_ms) / 1000); };
+    TraceOptions options{TraceFormat::kOneIsLost, "lost"};
+    options.interval_ms = interval_ms;
+    EXPECT_EQ(loss(beside_flags("time", stamp), options), "300 of 3000") << interval_ms;
+    EXPECT_THAT(read(beside_flags("time", stamp, 500), options), HasSubstr("skips 1"))
+        << interval_ms;
+    options.skips = "time";
+    EXPECT_NEAR(read(beside_flags("time", stamp, 500), options).size(), 3000, 3) << interval_ms;
+  }
+}
+
+TEST_F(Traces, NeitherDoubledRowsNorStallsMakeASenderUneven) {
+  const TraceOptions options{.format = TraceFormat::kOneIsLost, .column = "lost", .interval_ms = 5};
+  std::string doubled = "time,lost\n";
+  std::string stalled = doubled;
+  for (int row = 0; row < 5000; ++row) {
+    doubled += repeated(fmt::format("{},0", 5 * row), row >= 2000 && row < 3000 ? 2 : 1);
+    // Every 250 rows the link stalls, and then drains at a row in 2 ms.
+    const int stall = row / 250 * 1250 + 510;
+    const int time =
+        5 * row < stall ? 5 * row : std::max(5 * row, stall + 260 + 2 * (5 * row - stall) / 5);
+    stalled += fmt::format("{},0\n", time - time % 50);
+  }
+  EXPECT_THAT(read(doubled, options), HasSubstr("stands still"));
+  EXPECT_EQ(loss(stalled, options), "0 of 5000");
+}
+
+TEST_F(Traces, RowsThatAreMissingAtRandomShowUnderHeavyJitter) {
+  for (const double share : {0.0, 0.2}) {
+    Random random(Stream::kLosses, {7});
+    std::string text = "time,lost\n";
+    double time = 0;
+    for (int packet = 0; packet < 5000; ++packet) {
+      time = std::max(time, 10 * packet - 15 * std::log(1 - random.uniform()));
+      if (random.uniform() >= share) text += fmt::format("{:.3f},0\n", time);
+    }
+    TraceOptions options{.format = TraceFormat::kOneIsLost, .column = "lost", .interval_ms = 10};
+    EXPECT_THAT(loss(text, options), HasSubstr(share > 0 ? "add skips" : "0 of 5000"));
+    options.skips = "time";
+    EXPECT_NEAR(std::ranges::count(read(text, options), '1'), 5000 * share, 100);
+  }
+}
+
+TEST_F(Traces, EachLatePollMakesUpForOneSilence) {
+  const std::string steady = repeated("100,0", 20);
+  const auto with = [&](const char* middle) {
+    return loss("sent,lost\n" + steady + middle + steady, kCounts);
+  };
+  EXPECT_EQ(with("200,0\n0,0\n100,0\n200,0\n0,0\n"), "0 of 4500");
+  EXPECT_THAT(with("0,0\n200,0\n0,0\n"), Not(testing::StartsWith("0 of")));
+}
+
+TEST_F(Traces, TheSendersSummaryDoesNotHideTheReceivers) {
+  const std::string run = repeated("100,10", 20) + "2001,0\n2000,200\n";
+  EXPECT_EQ(loss("sent,lost\n" + run, kCounts), "200 of 2000");
+  EXPECT_EQ(loss("sent,lost\n" + run + run, kCounts), "400 of 4000");
+  // The row that catches up has as many packets as those before it.
+  const std::string gap = repeated("100,0", 3) + "0,0\n0,0\n300,250\n" + repeated("100,0", 14);
+  EXPECT_EQ(loss("sent,lost\n" + gap + "2000,0\n2000,250\n", kCounts), "250 of 2000");
+}
+
+TEST_F(Traces, OutagesInCloseSuccessionAreCountedOnce) {
+  const std::string steady = repeated("100,0", 20);
+  const auto with = [&](const char* middle) {
+    return loss("sent,lost\n" + steady + middle + steady, kCounts);
+  };
+  EXPECT_EQ(with("0,0\n0,0\n220,215\n0,0\n280,270\n"), "485 of 4500");
+  EXPECT_EQ(with("0,0\n0,0\n100,95\n0,0\n100,70\n"), "465 of 4500");
+}
+
+TEST_F(Traces, ASilentRowMayTakeALossBack) {
+  const std::string steady = repeated("100,0", 20);
+  EXPECT_EQ(loss("sent,lost\n" + steady + "0,-1\n200,150\n" + steady, kCounts), "150 of 4200");
+}
+
+TEST_F(Traces, PollsMayBeMissedInAQuietSpell) {
+  const auto walk = [&](bool counts_on) {
+    std::string text = "time,sent,lost\n";
+    for (int second = 0, sent = 0; second < 200; ++second) {
+      const bool is_missed = second >= 100 && second < 105;
+      if (counts_on || !is_missed) sent += second >= 80 && second < 120 ? 100 : 200;
+      if (!is_missed) text += fmt::format("{},{},0\n", second, sent);
+    }
+    TraceOptions options = counts("sent", "sent", "lost", "lost");
+    options.totals = true;
+    options.interval_ms = 1000;
+    return loss(text, options);
+  };
+  EXPECT_EQ(walk(true), "0 of 36000");
+  EXPECT_THAT(walk(false), HasSubstr("skips 5 rows"));
+}
+
+TEST_F(Traces, ATimeMustNotBeFarSlowerThanTheInterval) {
+  const auto beside = [&](const char* heading, double step, bool is_vouched_for = false) {
+    TraceOptions options{.format = TraceFormat::kOneIsLost, .column = "lost", .interval_ms = 20};
+    if (is_vouched_for) options.where = {{heading, "!none"}};
+    return loss(beside_flags(heading, [&](int row) { return fmt::format("{:.3f}", step * row); }),
+                options);
+  };
+  EXPECT_THAT(beside("time", 0.1), HasSubstr("steps by 100 ms"));
+  EXPECT_THAT(beside("time_ms", 100), HasSubstr("steps by 100 ms"));
+  EXPECT_EQ(beside("time", 0.1, true), "300 of 3000");
+  for (const double step : {0.02, 0.024, 20.0, 160.0, 1800.0, 20'000.0})
+    EXPECT_EQ(beside("timestamp", step), "300 of 3000") << step;
+}
+
+TEST_F(Traces, EveryEmptyCellOfAGridIsWhatTheKeySays) {
+  const TraceOptions grid{
+      .format = TraceFormat::kZeroIsLost, .column = "*", .empty = EmptyRow::kLost};
+  EXPECT_EQ(read("1,1,1\n1,,\n,,\n,1,1\n1,1,1\n", grid), "000011111100000");
+  for (const char* padded : {",,\n1,1,1\n1,,1\n", "1,,1\n1,1,\n", "1,,1\n1,1,1\n,,\n"})
+    EXPECT_THAT(loss(padded, grid), HasSubstr("may be padding")) << padded;
+  EXPECT_EQ(read("1,1,1,\n1,,1,\n1,1,1,\n", grid), "000010000");
+  EXPECT_EQ(read("1,1,1\n\n1\n1,,1\n", grid), "0000010");
+  EXPECT_EQ(read("1,0,1\n1,,\n", {.format = TraceFormat::kZeroIsLost, .column = "*"}), "0100");
+}
+
+TEST_F(Traces, AFlagIsHarmlessOnlyByItsWholeHeading) {
+  const auto beside = [&](const std::string& heading) {
+    return loss("seq," + heading + "\n" + all_sent("{0},{3}"), {.column = "seq"});
+  };
+  for (const char* heading : {"rtp.marker", "M", "wlan.fc.retry", "isKeyFrame", "key_frame", "dup",
+                              "retransmitted", "marker_bit"})
+    EXPECT_EQ(beside(heading), "0 of 100") << heading;
+  for (const char* heading : {"loss_marker", "retry_failed", "retries_exceeded"})
+    EXPECT_THAT(beside(heading), HasSubstr("may mark lost packets")) << heading;
+}
+
+TEST_F(Traces, ATimeOverrulesATotalButNoSequenceNumber) {
+  const auto beside = [&](const char* heading, const auto& column) {
+    std::string text = fmt::format("time,{},lost\n", heading);
+    for (int row = 0; row < 1000; ++row) text += fmt::format("{},{},0\n", 20 * row, column(row));
+    return loss(text, {.format = TraceFormat::kOneIsLost, .column = "lost", .interval_ms = 20});
+  };
+  EXPECT_EQ(beside("no", [](int row) { return row + 2 * (row / 3); }), "0 of 1000");
+  EXPECT_THAT(beside("no", [](int row) { return row + row / 100; }), HasSubstr("skips 1 row"));
+}
+
+TEST_F(Traces, ReadingsTooLargeToSubtractAreNoClock) {
+  const auto huge = [](int row) {
+    return row % 50 == 0 ? "-1.7e308" : row % 50 == 1 ? "1.7e308" : std::to_string(row);
+  };
+  EXPECT_EQ(loss(beside_flags("time", huge),
+                 {.format = TraceFormat::kOneIsLost, .column = "lost", .interval_ms = 1}),
+            "300 of 3000");
 }
 
 }  // namespace

@@ -1,0 +1,44 @@
+# J212: A kill for lack of memory passes for a loss of power if the machine reboots before the node starts
+
+Status: open
+Found by: a fixer of the verdict, who is a model, from a limit that the manual admitted.
+
+## How it showed
+
+A host was killed while the kernel's count of such kills rose, and its machine rebooted before the node ran again. The gap was `down`, and the run `kept`.
+
+## Cause
+
+The process gets no notice of its death, and the kernel's count ends with the boot. The disk is then the same as after a plain kill or a loss of power, each of which must leave nothing in doubt.
+
+## Fix
+
+No rule on the present evidence can tell them apart.
+
+We built a witness, which is kept in [memory-kill-witness.patch](../memory-kill-witness.patch). A host forks a detached process as it starts. That waits
+for the host's end, compares the count, and syncs the finding into `progress`. Each history ran twice, with a reboot before the next start:
+
+| History | Verdict |
+|---|---|
+| The count rises, and the host and its receivers are killed | `incomplete`, with the gap in doubt |
+| The same, and the witness is killed with them | `kept` |
+| The count rises only after the death, as in the case. A kernel counts first. | `kept` |
+
+So it only moves the fault. A supervisor already starts the node again at once, which syncs the same finding. What is left is `--once`, and there the second history is a usual one:
+a container ends with its first process, and `memory.oom.group` kills a whole control group. For the rest, each host would need one more process, which outlives the node,
+needs somebody to collect it, and writes to a data directory that it has no claim on. We left it out.
+
+| Option that was not built | Why not |
+|---|---|
+| Doubt every gap that spans a reboot | A loss of power is one fault |
+| Peers note that the links were closed, and did not fall silent | An orderly reboot closes them too |
+| Read the last boot's kernel log | It needs rights, and a log that persists |
+| Note beforehand that memory is short | One allocation can take the rest, and a machine that is merely full would put each loss of power in doubt |
+
+## Cost
+
+None.
+
+## Test
+
+`tests/bugs`, case J212, which is expected to fail.

@@ -1,0 +1,29 @@
+# J347: Counts of a link that reorders packets read a few losses too many
+
+Status: open
+Found by: generated files, whose generators a model wrote.
+
+## How it showed
+
+In 61 of 2,000 generated iperf3 tables, up to 28 packets that were only late stayed lost, with a note on duplicates.
+Running totals of such a link that loses nothing may be refused, as their losses rise and fall. Release 0.4.0 read both
+rightly.
+
+## Cause
+
+A negative loss is taken only off the two rows before it. Where some packets are always late, the row that counted them
+as lost may lie further back.
+
+## Fix
+
+A late packet and a duplicate after a true loss give the same rows, such as losses of `1,0,0,-1`. [One
+attempt](../tables-late-packets.patch) took a loss back from any earlier row that had few. It mended 54 of the 61. But
+it hid true losses in 340 of 500 files with duplicates, so we dropped it.
+
+## Cost
+
+The error is on the cautious side.
+
+## Test
+
+`tests/bugs`, case J347. It exits 1.

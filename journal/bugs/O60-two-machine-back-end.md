@@ -1,0 +1,33 @@
+# O60: Without the operator, the death of one machine of a two-machine back end leaves all later layers in doubt
+
+Status: open
+Found by: an independent tester of the operator's tools, who is a model.
+
+## How it showed
+
+One machine had a tower and two members, and the other a tower and one. The operator ended once the run was on air, and the second machine died at 3 s. Every slot was aired and decoded,
+but 3,200 of 4,000 outcomes were `in_doubt`, and the run was `incomplete`. Release 0.4.0 says `kept`. So does a fetch after that machine is back.
+
+## Cause
+
+It is the cost of [B228](B228-members-on-a-frozen-machine.md): two members at a tower's own address do not second it by themselves.
+
+## Fix
+
+We built a tower that gives such a reading to any asker at another address: [the patch](../confirmed-deadlines-any-asker.patch). It trades a true `incomplete` for a false `kept`, and was not kept.
+Each trial ran once.
+
+| Trial | Without the patch | With it |
+|---|---|---|
+| This case | `incomplete`, 3,200 in doubt | `kept`, none in doubt |
+| B228, with the tower killed before its network returns, as in [J320](J320-lapse-never-told.md) | `incomplete`, no late segment on time | `kept`, three late segments on time |
+
+The patch would be safe once J320 is fixed. To let collectors keep the time was not built. It helps only where one is on a third machine, which could have a member instead.
+
+## Cost
+
+None.
+
+## Test
+
+`tests/bugs`, case O60, which is expected to fail.

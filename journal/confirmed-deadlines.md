@@ -1,0 +1,73 @@
+# Deadlines that somebody else has confirmed
+
+## The problem
+
+A virtual machine that is frozen with its clock wakes with 2 s of slots in hand, plays them, and finds every decode
+timely. H9's fix took such batches back when an answer about the time showed the leap. J34 and J110 are the cases in
+which no answer comes: the run ends first, or the host dies. No amount of asking cures that, because the default was wrong.
+
+## The proof
+
+Say that a segment was decoded by instant D of the host's boot clock, and that at a later instant A of the same clock
+the run time was at most T. A freeze only ever makes that clock lose time. So the run time at D was at most
+T - (A - D), wherever the freeze lay and however long the answer took. If that is within the deadline, the decode was on time.
+
+This needs no notion of agreeing clocks. My first sketch confirmed a batch by any answer that agreed with the bounds,
+but an answer that is slow on its way back agrees with anything. Demanding a tight answer would have put a whole run in
+doubt once a link grew slower. The proof uses the decode's own slack instead, so a loose answer confirms an early decode.
+A receiver that works until its deadline has no slack, which is why it stops 5 ms early. [At first](bugs/J204-fifty-milliseconds-late.md) 50 ms were allowed instead. Drift is left out, since 200 ppm
+over a long cut would use that up.
+
+The proof is plain arithmetic on two facts, so the verdict can do it. That lets a successor on the same boot confirm
+batches of which it knows nothing: it just reports its first reading.
+
+## Whose word counts
+
+In J34 the hosts froze together and confirmed each other. Machines on one hypervisor do that, so neither another address
+nor another boot id shows independence. A reading therefore starts at the operator, or at a tower that has not heard the
+operator for 2.5 s and that [its peers second](bugs/C38-frozen-tower-confirms.md), and relays pass it on with its age. If the operator is gone and the towers freeze along with the hosts,
+the broadcast itself has stood still, and so has run time.
+
+The operator can freeze along with the hosts too, which is B123. So it holds each reading back until a tower, asked afterwards, agrees
+with its clock. [That bug's page](bugs/B123-frozen-operator-confirms.md) has the rule and its rivals. The towers' silence is no
+substitute for their word: see [B125](bugs/B125-freeze-and-silent-towers.md).
+
+## Options that lost
+
+All lost by reasoning, and none was built.
+
+| Option | Why not |
+|---|---|
+| Hold a batch until it is confirmed | A cut and a kill would turn it into a gap, and so into an absence |
+| Collectors note when each batch came | They would have to keep the time, and may freeze with the hosts, as in J34. A batch that a cut delays proves nothing that way. |
+| The next batch confirms the one before | The last has none, and each reader would look ahead without a bound |
+| A mark for every confirmation | Five million records in a match on 1,000 hosts. The usual batch has its reading before it is sealed, and costs nothing. |
+| Hosts ask the store's members too | It helps only while the operator and both towers are gone. A tower that returns gets the time from them. |
+
+## What a tester broke
+
+The first form passed every schedule that was tried, and that proved less than it seemed. The lab's cuts spare the operator, which now
+confirms every host's clock, so no batch in them waited long for a reading. With real cuts, `run` left too early (B120) and the next run
+ended all hope of a reading (B121). Dating a batch by its slowest receiver also threw away the slack that the proof relies on (B122).
+
+A second tester showed how often no reading can come: after a reboot, a restart or a slower link. What settled most of it is that an unconfirmed
+decode is never a miss, since it was on time or its machine stood still. See [C30](bugs/C30-cut-and-reboot.md) and [C35](bugs/C35-slow-uplink.md).
+
+The verdict first took every doubt for a possible success once any was of a clock, which could soften `broken` to `incomplete`. It now takes at most
+the group's phones in the unconfirmed batches. That still errs towards `incomplete` where such a batch also has absent phones.
+
+A third tester's finds came down to two rules. A doubt about a clock may leave out only a phone that reached its target ([B220](bugs/B220-kill-hides-radio-misses.md)). And the two ways of a
+round trip must be judged apart. A freeze makes questions look slow and answers early, so a slow question loosens nothing ([B222](bugs/B222-slightly-slow-uplink.md),
+[B223](bugs/B223-steady-delay-without-operator.md)), while a slow answer vouches for nothing ([B221](bugs/B221-slow-answer-vouches-for-frozen-tower.md)).
+
+## What is left
+
+- A relay that freezes after its child did, for the same time to within 50 ms and before the child hears anybody else,
+  passes on a reading that looks younger than it is.
+- If a tower freezes along with the operator and the hosts, run time stands still with them, and the other tower passes for a fast clock.
+- A freeze is hidden if [the way back to the host lastingly slows by its length](bugs/J211-freeze-and-slower-way-back.md), or if
+  [a tower and two members freeze too, and the tower never tells the host so](bugs/J320-lapse-never-told.md).
+- Where the round trips from a host to the operator and from there to a tower add up to over 250 ms, and receivers work until the deadline,
+  every batch needs a mark.
+- Without the operator, a batch can stay in doubt if the hops to the towers add more delay than its last decode had to spare, and the operator was too far away to show how that delay is split.
+  Running the blocks' clocks by the readings would cure that, but would move deadlines whenever an answer is slow. It was not built.

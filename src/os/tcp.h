@@ -1,0 +1,16 @@
+// For connections of short requests and answers, which a lost packet stalls until a timer ends.
+#pragma once
+
+#include <sys/types.h>
+
+namespace layercast::inline os {
+
+// The timer's least time is 10 ms instead of 200, from Linux 6.15 on, and it does not double at
+// each of the first losses in a row. A socket that listens passes this on. All of it is
+// best effort: a connection works without.
+void retransmit_eagerly(int socket);
+
+// The same for every socket that a child of this process has now.
+void retransmit_eagerly_in(pid_t child);
+
+}  // namespace layercast::inline os

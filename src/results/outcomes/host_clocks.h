@@ -1,0 +1,51 @@
+// What hosts' marks say of their clocks. A layer counts only if a reading of the run time shows
+// that it was decoded in time: its batch's own, or one in a mark.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <set>
+#include <span>
+#include <utility>
+#include <vector>
+
+#include "core/scenario/run_settings.h"
+#include "results/format/batch.h"
+#include "results/storage/report_store.h"
+
+namespace layercast::inline results {
+
+// The target layer of each of that host's phones.
+std::vector<std::uint32_t> targets_by_seat(const RunSettings& settings, std::uint32_t host);
+
+class HostClocks {
+ public:
+  // Keeps a reference to the settings.
+  HostClocks(const RunSettings& settings, std::span<const Incarnation> records);
+
+  // As Batch::mark_frozen(), if it may have been sealed by a clock that had stood still.
+  void note_freeze(Batch& batch) const;
+
+  bool is_confirmed(const Batch& batch) const;
+  // Otherwise its phones lose their layers, and the present ones are kInDoubt. Those that finished
+  // at their target or above are absent instead if their host never got a reading again, because it
+  // was killed or cut off.
+  void demand_confirmation(Batch& batch, bool is_cut_off) const;
+
+ private:
+  std::span<const ClockReading> readings_after(const Batch& batch) const;
+  Absence what_kept_readings_from(const Batch& batch, bool is_cut_off) const;
+
+  const RunSettings& settings_;
+  // By host and incarnation.
+  std::map<std::pair<std::uint32_t, IncarnationId>, RangeSet> frozen_;
+  std::set<std::pair<std::uint32_t, IncarnationId>> killed_;
+  // By host and boot, oldest first.
+  std::map<std::pair<std::uint32_t, std::uint64_t>, std::vector<ClockReading>> readings_;
+};
+
+// Whether some incarnation's last batch with a layer is unconfirmed, so that a reading may be on
+// its way.
+bool awaits_clock_readings(const ReportStore& store, const RunSettings& settings);
+
+}  // namespace layercast::inline results

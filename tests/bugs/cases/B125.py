@@ -1,0 +1,26 @@
+"""As B123, but both towers stay silent for 4 s after the freeze. A segment that began and passed
+its deadline within the freeze still cannot be on time.
+"""
+
+import signal
+import time
+
+from bugs.harness.case import CONTROL, conclude
+from bugs.harness.cluster import TOWERS, bare_cluster
+from bugs.harness.runs import STAND, Run
+from bugs.harness.shim import OwnClock
+
+FREEZE = 3
+scenario = "segments = 25\nsegment_ms = 200\ndeadline_ms = 100\nspread_ms = 0\n" + STAND
+clock = OwnClock()
+cluster = bare_cluster(2, prefix=lambda name: clock.prefix if "tower" in name else ())
+options = ["--cluster", cluster.path, "--receivers-per-host", 1, "--wait", 15]
+run = Run("run", scenario, *options, prefix=clock.prefix if CONTROL else ()).on_air()
+run.at(4.7)
+cluster.signal(signal.SIGSTOP, *TOWERS)
+clock.put_forward(FREEZE)
+time.sleep(4)
+cluster.signal(signal.SIGCONT, *TOWERS)
+verdict, counts = run.result(), run.counts()
+late = counts[24, "none"]
+conclude(not late, f"{verdict['verdict']}: {late} outcomes of segment 24 have every layer on time")
