@@ -577,12 +577,21 @@ SCHEDULES = {
         + on(("host-1/*", "host-2"), Kind.KILL, 6.9, 7.0),
         "off_air",
     ),
-    # These last long enough to be claims, and still there was nothing to be absent from.
+    # These would be claims beside a feed that worked.
     "long_faults_while_towers_are_dead": _unexcused(
         13,
         on(TOWERS, Kind.KILL, 0.6, 9.6)
         + on("host-1", Kind.PAUSE, 3.6, 7.4)
         + on("host-2", Kind.CUT, 3.6, 7.4),
+        "off_air",
+    ),
+    # These cover the whole way of two blocks, so they are claims although the feed has failed.
+    # Still there was nothing to be absent from.
+    "whole_blocks_away_while_towers_are_dead": _unexcused(
+        15,
+        on(TOWERS, Kind.KILL, 0.6, 11.6)
+        + on("host-1", Kind.PAUSE, 3.6, 9.4)
+        + on("host-2", Kind.CUT, 3.6, 9.4),
         "off_air",
     ),
     "small_faults_while_the_feed_fails": _unexcused(

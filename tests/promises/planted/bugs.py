@@ -58,7 +58,7 @@ BUGS = {
         Bug("doubt-costs-decoding", "operator_dies", Rule.SHARE),
         Bug("brief-pause-excuses-slots", "small_faults_while_the_feed_fails", Rule.ABSENCE),
         Bug("absent-from-silence", "small_faults_while_towers_are_dead", Rule.ABSENCE),
-        Bug("claim-from-silence", "long_faults_while_towers_are_dead", Rule.ABSENCE),
+        Bug("claim-from-silence", "whole_blocks_away_while_towers_are_dead", Rule.ABSENCE),
         Bug("dead-collectors-prove-a-cut", "feed_cut_with_all_collectors_out", Rule.ABSENCE),
         Bug("neighbour-proves-a-cut", "feed_cut_with_a_collector_beside_a_tower", Rule.ABSENCE),
         Bug("lost-reports-called-down", "failing_disks_cut_from_the_collectors", Rule.ABSENCE),
