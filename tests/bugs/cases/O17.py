@@ -32,6 +32,7 @@ def trial(cluster):
     if os.geteuid() != 0:
         finish(NOT_HERE, "it needs root")
     user = random.randrange(2_000_000, 3_000_000)
+    print(f"it drew the user {user}", flush=True)
     cluster.start(*[name for name in cluster.names if name != "host-1"]).serving()
 
     # As a container has it: its own process ids, its own user, and a limit on processes.

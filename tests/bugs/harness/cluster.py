@@ -64,6 +64,8 @@ class Cluster(Operator):
         super().__init__(home, scenario, options)
         self._supervised, self._prefix = supervised, prefix
         own = f"127.{random.randrange(128, 250)}.{random.randrange(250)}.{random.randrange(1, 250)}"
+        if place is None:
+            print(f"the cluster drew the address {own}", flush=True)
         place = place or (lambda name: own)
         roles = {"stores": STORES, "towers": TOWERS, "collectors": COLLECTORS}
         roles["hosts"] = [f"host-{number + 1}" for number in range(hosts)]

@@ -7,6 +7,7 @@ import subprocess
 from dataclasses import dataclass
 from pathlib import Path
 
+from promises.lab.draws import Harm, noting, record_draws
 from promises.lab.tools import compile_c, ip, nft
 
 # How much longer a reordered packet takes.
@@ -30,18 +31,20 @@ class Conditions:
 
     def impose(self, scratch: Path, hosts: str) -> None:
         """On all that this network namespace forwards, for as long as it exists."""
+        if self.loss or self.duplication or self.reordering:
+            record_draws(scratch / "draws.csv")
         rules = [f"ip saddr != {hosts} ip daddr != {hosts} accept"] if self.only_for_hosts else []
-        rules.append(f"{_by_chance(self.loss)} counter name lost drop")
+        rules.append(f"{_by_chance(Harm.LOST, self.loss)} counter name lost drop")
         if self.longest_datagram is not None:
             too_long = f"meta l4proto udp meta length > {self.longest_datagram}"
             rules.append(f"{too_long} counter name blocked drop")
-        rules.append(f"{_by_chance(self.duplication)} dup to ip daddr")
+        rules.append(f"{_by_chance(Harm.DUPLICATED, self.duplication)} dup to ip daddr")
         if self.delay_ms or self.reordering:
             program = compile_c("delay_line", scratch)
             reorder = _detour(program, 1, self.delay_ms + OVERTAKEN_MS)
             if self.delay_ms:
                 rules.append(_detour(program, 2, self.delay_ms))
-            rules.append(f"{_by_chance(self.reordering)} {reorder}")
+            rules.append(f"{_by_chance(Harm.REORDERED, self.reordering)} {reorder}")
         between_nodes = 'iifname != "detour*" fib daddr type != local'
         nft("\n".join(f"add rule ip lab arriving {between_nodes} {rule}" for rule in rules))
 
@@ -49,8 +52,8 @@ class Conditions:
 PERFECT = Conditions()
 
 
-def _by_chance(chance: float) -> str:
-    return f"numgen random mod {MILLION} < {round(chance * MILLION)}"
+def _by_chance(harm: Harm, chance: float) -> str:
+    return f"numgen random mod {MILLION} < {round(chance * MILLION)} {noting(harm)}"
 
 
 def _detour(delay_line: Path, mark: int, delay_ms: float) -> str:

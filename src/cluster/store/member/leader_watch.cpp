@@ -85,7 +85,10 @@ void LeaderWatch::time_a_read(Reads& reads) {
   own_.set_patience(kLeastReadPatience + reads.mean());
   try {
     const EtcdGateway::Status status = own_.status();
-    if (status != reads.status) reads = {status};
+    if (status != reads.status) {
+      reads = {status};
+      if (status.leader == status.id) spdlog::info("leads etcd in term {}", status.term);
+    }
     if (status.leader == 0 || status.leader == status.id) return;
   } catch (const EtcdFailure&) {
     reads = {};
