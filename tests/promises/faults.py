@@ -34,6 +34,8 @@ HELD_UP = frozenset({Kind.STALL, Kind.SLOW, Kind.COLD})
 HARMLESS = frozenset({Kind.CLOCK, Kind.STRANGER, Kind.NO_UDP})
 # As a fault's target. No promise depends on it, so nothing that befalls it excuses anything.
 OPERATOR = "operator"
+# As the target of a pause: every node, the operator and the recorder stood still together.
+MACHINE = "machine"
 
 Span = tuple[float, float]
 

@@ -25,6 +25,10 @@ def now() -> float:
     return _EPOCH + time.monotonic()
 
 
+def from_monotonic_clock(nanoseconds: int) -> float:
+    return _EPOCH + nanoseconds / 1e9
+
+
 def from_boot_clock(nanoseconds: int) -> float:
     return _BOOT_EPOCH + nanoseconds / 1e9
 

@@ -49,6 +49,7 @@ class Settings:
         self.has_air_windows = "air" in scenario
         self.promise: float = scenario["promise"]
         self.plan_ahead: int = scenario["plan_ahead"]
+        self.corrupts = any(group.get("corrupt") for group in scenario["group"])
         self._files = scenario["video"].get("files")
         self.phones = 0
         self.groups: list[Group] = []

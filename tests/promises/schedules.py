@@ -7,9 +7,10 @@ from dataclasses import dataclass, field, replace
 from pathlib import Path
 from typing import Any
 
-from promises.faults import HARMLESS, OPERATOR, Fault, Kind
-from promises.judge.judgement import RETURNS
+from promises.faults import HARMLESS, MACHINE, OPERATOR, Fault, Kind
+from promises.judge.judgement import RETURNS, STALLS
 from promises.judge.links import COLLECTORS, STORES, TOWERS
+from promises.judge.outcome_rules import ONLY_STALLED
 from promises.lab.conditions import PERFECT, Conditions
 from promises.lab.lab import FORGED, STORE_LEADER
 from promises.lab.network import BLOCKED, BY_TCP, BY_UDP, LOST
@@ -76,11 +77,12 @@ class Schedule:
         figures = Counter(findings["figures"])
         rivalry = ["segments with differing proposals"] if self.rival_towers else []
         wanted = ["releases checked", *rivalry, *self.must_see]
-        found = [*findings["violations"], *filter(figures.get, self.must_not_see)]
+        unstalled = figures - Counter(findings["stalled"])
+        found = [*findings["violations"], *filter(unstalled.get, self.must_not_see)]
         found += (f"no {figure}" for figure in wanted if not figures[figure])
         if self.by_datagrams and figures[BY_UDP] <= figures[BY_TCP]:
             found.append("TCP carried the feed")
-        if self.verdict not in (None, findings["verdict"]):
+        if self.verdict not in (None, findings["verdict"], *findings["verdicts_but_for_stalls"]):
             found.append(f"the verdict is not {self.verdict}")
         return found
 
@@ -783,6 +785,16 @@ SCHEDULES = {
             for turn in range(4)
             for place, store in enumerate(STORES)
         ],
+        hosts=3,
+    ),
+    # The lab does not log these, so only the witness can tell the judge of them.
+    "machine_stalls": Schedule(
+        24,
+        on(MACHINE, Kind.PAUSE, 2.9, 3.3)
+        + on(MACHINE, Kind.PAUSE, 8.4, 11.6)
+        + on("host-2", Kind.KILL, 19.4, 21.2),
+        must_see=[STALLS, ONLY_STALLED, "outcomes absent: down"],
+        must_not_see=[*CHANGES, *ABSENCES[1:]],
         hosts=3,
     ),
     "random_1": _drawn(1),

@@ -29,6 +29,7 @@ from promises.judge.links import COLLECTORS, STORES, TOWERS, Links
 from promises.judge.outcome_rules import SegmentCheck
 from promises.judge.plan_rules import check_plans, explain_outages
 from promises.judge.report_rules import check_reports
+from promises.judge.stalls import Leaves
 from promises.judge.timeline import Timeline
 from promises.judge.verdict_rules import Tally
 from promises.run_directory import Settings
@@ -77,6 +78,10 @@ def allowances(times: Timeline, *outages: Span, **addresses: str) -> Allowances:
     return Allowances(times, Links(times, machines), list(outages))
 
 
+def leaves(times: Timeline, **addresses: str) -> Leaves:
+    return Leaves(times, lambda each, outages: allowances(each, *outages, **addresses), [], [])
+
+
 def outcomes(phone: int | slice, *outcome: int) -> Outcomes:
     """Every other phone has layer 2."""
     table = np.repeat([[1], [2], [Cause.LOSS], [Absence.PRESENT]], PHONES, axis=1)
@@ -87,8 +92,8 @@ def outcomes(phone: int | slice, *outcome: int) -> Outcomes:
 def broken_by(segment: int, run: Outcomes, *faults: Fault, **addresses: str) -> set[Rule]:
     findings, times = Findings(), timeline(*faults)
     simulated = outcomes(0, 2, Cause.LOSS, Absence.PRESENT)
-    excuses = allowances(times, **addresses)
-    SegmentCheck(segment, run, simulated, times, excuses, findings).check_outcomes()
+    leave = leaves(times, **addresses).of(segment)
+    SegmentCheck(segment, run, simulated, times, leave, findings).check_outcomes()
     return set(findings.violations)
 
 
@@ -386,7 +391,7 @@ def test_a_silence_lifts_the_promised_share_from_its_own_segments_alone() -> Non
     simulated, missed = outcomes(0, 2, Cause.LOSS, Absence.PRESENT), outcomes(2, *MISSED)
     for segment, rules in ((6, set()), (20, {Rule.SHARE})):
         findings, tally = Findings(), Tally(SETTINGS)
-        check = SegmentCheck(segment, missed, simulated, times, allowances(times), findings)
+        check = SegmentCheck(segment, missed, simulated, times, leaves(times).of(segment), findings)
         tally.add(missed, simulated, check.promised)
         tally.check_share(findings)
         assert set(findings.violations) == rules

@@ -12,7 +12,9 @@ import traceback
 from pathlib import Path
 
 from bugs.harness.processes import end_all
+from promises.history import now
 from promises.lab import trial
+from promises.lab.witness import Witness
 
 RIGHT, BUG, UNSURE = 0, 1, 2
 NOT_HERE = 77  # This machine or user cannot set it up.
@@ -27,6 +29,7 @@ CONTROL = "--control" in sys.argv
 
 _OWNS_FOLDER = "CASE_FOLDER" not in os.environ
 TMP = Path(os.environ.get("CASE_FOLDER") or tempfile.mkdtemp(prefix="layercast-"))
+_BEGAN, _WITNESS = now(), Witness() if _OWNS_FOLDER else None
 
 
 class Unsure(Exception):
@@ -80,6 +83,8 @@ def enter_namespaces():
 
 def _clear_up():
     end_all()
+    for stall in _WITNESS.stop() if _WITNESS else []:
+        print(f"the machine stalled: {stall.shifted(-_BEGAN)} of the case", flush=True)
     if _OWNS_FOLDER and "CASE_KEEP" in os.environ:
         print(f"its files are in {TMP}")
     elif _OWNS_FOLDER:

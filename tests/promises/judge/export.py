@@ -47,6 +47,10 @@ class Outcomes:
     cause: Numbers
     absent: Numbers
 
+    def replaced(self, phones: Mask, others: "Outcomes") -> "Outcomes":
+        pairs = zip(vars(others).values(), vars(self).values())
+        return Outcomes(*(np.where(phones, other, own) for other, own in pairs))
+
     def describe(self, phone: int) -> str:
         if not self.rows[phone]:
             return "unreported"

@@ -4,6 +4,8 @@ import enum
 from collections import Counter, defaultdict
 from typing import Any
 
+from promises.faults import Span
+
 EXAMPLES_PER_RULE = 8
 
 
@@ -35,7 +37,12 @@ class Findings:
         self.examples: dict[Rule, list[str]] = defaultdict(list)
         # What was checked, and how much of it.
         self.figures: Counter[str] = Counter()
+        # How much of each figure a stall of the machine may have caused.
+        self.stalled: Counter[str] = Counter()
+        self.stalls: tuple[Span, ...] = ()
         self.verdict = ""
+        # The right ones, had the outcomes that stalls changed been as simulated. Empty if none was.
+        self.verdicts_but_for_stalls: list[str] = []
 
     def violate(self, rule: Rule, example: str, count: int = 1) -> None:
         self.violations[rule] += count
@@ -47,11 +54,15 @@ class Findings:
             "violations": self.violations,
             "examples": self.examples,
             "figures": self.figures,
+            "stalled": self.stalled,
+            "stalls": self.stalls,
             "verdict": self.verdict,
+            "verdicts_but_for_stalls": self.verdicts_but_for_stalls,
         }
 
     def __str__(self) -> str:
         lines = [f"{count:>14,}  {what}" for what, count in self.figures.items()]
+        lines += (f"The machine stalled from {a:.2f} s to {b:.2f} s." for a, b in self.stalls)
         lines.append(f"The product's verdict: {self.verdict}")
         for rule, count in self.violations.items():
             lines.append(f"VIOLATED: {rule}, {count:,} times")

@@ -6,7 +6,7 @@ import subprocess
 from dataclasses import dataclass
 from pathlib import Path
 
-from promises.faults import Fault
+from promises.faults import Fault, Span
 from promises.history import (
     Acknowledged,
     Admitted,
@@ -23,14 +23,16 @@ from promises.judge.export import Cause, export
 from promises.judge.findings import Findings, Rule
 from promises.judge.layer_rules import LayerSample
 from promises.judge.links import Links
-from promises.judge.outcome_rules import SegmentCheck
-from promises.judge.plan_rules import check_plans, explain_outages
+from promises.judge.outcome_rules import ONLY_STALLED, SegmentCheck
+from promises.judge.plan_rules import check_plans, explain_outages, stalled_outages
 from promises.judge.report_rules import Reports, check_reports
+from promises.judge.stalls import Leaves
 from promises.judge.timeline import Timeline
 from promises.judge.verdict_rules import Tally
 from promises.run_directory import RunDirectory
 
 DEFAULT_SLACK_S = 0.05
+STALLS = "stalls of the machine"
 RETURNS = "whole segments that followed one off air"
 
 
@@ -54,7 +56,9 @@ def judge(case: Case) -> Findings:
     if not case.history.of(Started):
         return findings
     timeline = Timeline.of(case.run.settings, case.history, case.faults, case.slack_s)
-    links = Links(timeline, {placed.node: placed.address for placed in case.history.of(Placed)})
+    findings.stalls = timeline.stalls
+    findings.figures[STALLS] = len(timeline.stalls)
+    addresses = {placed.node: placed.address for placed in case.history.of(Placed)}
     planned = {seen.segment for seen in (*case.history.of(Committed), *case.history.of(Aired))}
     unplanned = frozenset(range(case.run.settings.segments)) - planned
     outages = explain_outages(case.history, timeline, findings)
@@ -65,11 +69,14 @@ def judge(case: Case) -> Findings:
     def fed_hosts(segment: int) -> set[int]:
         return {batch.host for batch in case.run.batches(segment) if not batch.lacked_slots}
 
-    allowances = Allowances(timeline, links, outages, unplanned, sent_whole, fed_hosts)
+    def allow(times: Timeline, out: list[Span]) -> Allowances:
+        return Allowances(times, Links(times, addresses), out, unplanned, sent_whole, fed_hosts)
+
+    leaves = Leaves(timeline, allow, outages, stalled_outages(case.history, timeline))
     check_plans(case.history, timeline, findings)
     _check_nodes(case.history, timeline, findings)
     acknowledged = check_reports(case.history, timeline, findings)
-    _check_outcomes(case, timeline, allowances, acknowledged, findings)
+    _check_outcomes(case, timeline, leaves, acknowledged, findings)
     return findings
 
 
@@ -84,18 +91,18 @@ def _check_nodes(history: History, timeline: Timeline, findings: Findings) -> No
 def _check_outcomes(
     case: Case,
     timeline: Timeline,
-    allowances: Allowances,
+    leaves: Leaves,
     acknowledged: Reports,
     findings: Findings,
 ) -> None:
     settings = case.run.settings
-    tally, sample = Tally(settings), LayerSample(case.run)
+    tally, unstalled, sample = Tally(settings), Tally(settings), LayerSample(case.run)
     shapes = {plan.segment: plan.shape for plan in case.history.of(Committed)}
     exports = [export(case.program, each.path, settings) for each in (case.run, *case.simulations)]
     was_off_air = False
     for segment, (outcomes, *simulated) in enumerate(zip(*exports, strict=True)):
         reference = simulated[_proposer(case, segment, shapes.get(segment), findings)]
-        check = SegmentCheck(segment, outcomes, reference, timeline, allowances, findings)
+        check = SegmentCheck(segment, outcomes, reference, timeline, leaves.of(segment), findings)
         check.check_outcomes()
         batches = case.run.batches(segment)
         check.check_batches(batches, acknowledged)
@@ -103,12 +110,25 @@ def _check_outcomes(
             findings.figures[RETURNS] += 1
         was_off_air = bool((outcomes.cause == Cause.OFF_AIR).all())
         tally.add(outcomes, reference, check.promised)
+        stalled = check.changed_in_a_stall
+        unstalled.add(outcomes.replaced(stalled, reference), reference, check.promised)
+        # A stall can spare a phone a corrupt packet, but then its bytes must show that.
+        sample.take_all(segment, outcomes, stalled & (outcomes.layer > reference.layer))
         sample.draw(segment, outcomes, check.unchanged, batches)
     sample.check(case.program, case.history, findings)
     tally.check_share(findings)
+    weigh_stalls(unstalled, findings)
     command = [str(case.program), "report", str(case.run.path), "--json"]
     report = subprocess.run(command, stdout=subprocess.PIPE, check=False).stdout
     tally.check_verdict(json.loads(report), findings)
+
+
+def weigh_stalls(unstalled: Tally, findings: Findings) -> None:
+    """`unstalled` has the simulated outcome for each that changed in a stall."""
+    if findings.figures[ONLY_STALLED] or findings.stalled:
+        findings.verdicts_but_for_stalls = unstalled.right_verdicts()
+    if 2 * findings.figures[ONLY_STALLED] > findings.figures["outcomes scheduled"]:
+        findings.violate(Rule.EVIDENCE, "stalls of the machine spoilt most outcomes")
 
 
 def _proposer(case: Case, segment: int, shape: int | None, findings: Findings) -> int:

@@ -47,6 +47,12 @@ class LayerSample:
                 seated[seats] = replayable[seats]
                 self._spare -= self._take(segment, outcomes, seated, 1)
 
+    def take_all(self, segment: int, outcomes: Outcomes, phones: Mask) -> None:
+        self._claims += (
+            Claim(segment, phone, int(outcomes.layer[phone]))
+            for phone in np.flatnonzero(phones).tolist()
+        )
+
     def check(self, program: Path, history: History, findings: Findings) -> None:
         aired = {
             (heard.segment, layer): (stated, packet_bytes)

@@ -2,13 +2,15 @@
 
 import numpy as np
 
-from promises.judge.allowances import Allowances, Excuse
+from promises.judge.allowances import Excuse
 from promises.judge.export import Absence, Cause, Mask, Outcomes
 from promises.judge.findings import Findings, Rule
 from promises.judge.report_rules import Reports
+from promises.judge.stalls import Leave
 from promises.judge.timeline import Timeline
 from promises.run_directory import Batch
 
+ONLY_STALLED = "outcomes that only a stall can have changed"
 EVIDENCE = {
     Absence.DOWN: Excuse.DOWN,
     Absence.PAUSED: Excuse.PAUSED,
@@ -23,7 +25,7 @@ class SegmentCheck:
         run: Outcomes,
         simulated: Outcomes,
         timeline: Timeline,
-        allowances: Allowances,
+        leave: Leave,
         findings: Findings,
     ) -> None:
         self._segment = segment
@@ -31,14 +33,15 @@ class SegmentCheck:
         self._simulated = simulated
         self._timeline = timeline
         self._findings = findings
-        self._excuses = allowances.excuses(segment)
-        self._may_be_off_air = segment in allowances.off_air
+        self._excuses = leave.excuses
+        self._leave = leave
         self._reported = run.rows > 0
         self._present = self._reported & (run.absent == Absence.PRESENT)
         self.unchanged: Mask = (
             self._present & (run.layer == simulated.layer) & (run.cause == simulated.cause)
         )
         self.promised: Mask = ~self._has(Excuse.UNPROMISED)
+        self.changed_in_a_stall: Mask = leave.stalled & self._reported & ~self.unchanged
 
     def check_outcomes(self) -> None:
         run, simulated = self._run, self._simulated
@@ -95,7 +98,10 @@ class SegmentCheck:
         # Going without a corrupt packet can take a phone higher.
         spared = self._has(Excuse.LOWER) & (simulated.cause == Cause.FAILED)
         self._forbid(Rule.TRUE_LAYERS, (run.layer > simulated.layer) & ~spared)
-        self._forbid(Rule.CAUSE, changed & (run.cause < Cause.MISSED) & ~spared)
+        # And one that it takes in place of a slot that a stall cost can be corrupt.
+        may_lack_slots = self._leave.stalled & self._leave.may_be_off_air
+        unlucky = may_lack_slots & (run.cause == Cause.FAILED) & self._timeline.settings.corrupts
+        self._forbid(Rule.CAUSE, changed & (run.cause < Cause.MISSED) & ~spared & ~unlucky)
         blames_the_feed = changed & (run.cause == Cause.FEED)
         self._forbid(Rule.CAUSE, blames_the_feed & self._has(Excuse.NOT_THE_FEED))
         self._forbid_unless(Excuse.LOWER, Rule.ISOLATION, changed)
@@ -104,7 +110,7 @@ class SegmentCheck:
     def _check_plain_absences(self) -> None:
         away = self._has(Excuse.UNFED) | self._has(Excuse.AWAY) & ~self.unchanged
         sure = self._present & (self._run.cause != Cause.IN_DOUBT)
-        dead = self._has(Excuse.DEAD) & sure & (not self._may_be_off_air)
+        dead = self._has(Excuse.DEAD) & sure & (not self._leave.may_be_off_air)
         self._forbid(Rule.OWN_FAULT, self._present & away | dead)
 
     def _has(self, excuse: Excuse) -> Mask:
@@ -112,8 +118,16 @@ class SegmentCheck:
         return has
 
     def _count(self, figure: str, phones: Mask) -> None:
-        if phones.any():
-            self._findings.figures[figure] += int(phones.sum())
+        """What a stall alone did must not pass for a fault's bite."""
+        stalled = phones & self.changed_in_a_stall
+        only_stalled = stalled & self._leave.only_stalled
+        for counts, name, counted in (
+            (self._findings.figures, figure, phones & ~only_stalled),
+            (self._findings.stalled, figure, stalled & ~only_stalled),
+            (self._findings.figures, ONLY_STALLED, only_stalled),
+        ):
+            if counted.any():
+                counts[name] += int(counted.sum())
 
     def _forbid_unless(self, excuse: Excuse, rule: Rule, phones: Mask) -> None:
         unexcused = phones & ~self._has(excuse)

@@ -22,13 +22,21 @@ def explain_outages(history: History, timeline: Timeline, findings: Findings) ->
         start, end = outage.at - timeline.start, outage.until - timeline.start
         causes = [f for f in timeline.faults_of("store") if _may_cause(f, start, end, timeline)]
         over = max((fault.end for fault in causes), default=0) + timeline.slack_s
+        over += timeline.stalled_s((over, end))
+        on_air = max(start, 0), end
         if len({fault.node for fault in causes}) >= 2 and end <= over + STORE_RECOVERY_S:
             explained.append((start, end))
             findings.figures["store outages"] += 1
-        elif end - max(start, 0) > ELECTION_S:
+        elif end - on_air[0] - timeline.stalled_s(on_air) > ELECTION_S:
             where = timeline.describe(timeline.segment_at(start))
             findings.violate(Rule.RECOVERY, f"the store was out for {end - start:.1f} s: {where}")
     return explained
+
+
+def stalled_outages(history: History, timeline: Timeline) -> list[Span]:
+    """Those with a stall in them. If one outlasts it by too much, `explain_outages` objects."""
+    spans = ((o.at - timeline.start, o.until - timeline.start) for o in history.of(Outage))
+    return [span for span in spans if timeline.stalled_s(span)]
 
 
 def _may_cause(fault: Fault, start: float, end: float, timeline: Timeline) -> bool:
@@ -107,7 +115,9 @@ def _check_lost_air(history: History, timeline: Timeline, findings: Findings) ->
     pauses = [fault for fault in timeline.faults_of("tower") if fault.kind is Kind.PAUSE]
     for aired in history.of(Aired):
         span = timeline.passage(aired.segment)
-        if any(p.node == aired.node and timeline.lasted(p, span) for p in pauses):
+        if any(p.node == aired.node and timeline.lasted(p, span) for p in pauses) or any(
+            timeline.surely_covers(stall, span) for stall in timeline.stalls
+        ):
             findings.violate(Rule.LOST_AIR, f"{aired.node}: {timeline.describe(aired.segment)}")
 
 

@@ -3,7 +3,7 @@
 import math
 from dataclasses import dataclass
 
-from promises.faults import KILLS, Fault, Span
+from promises.faults import KILLS, MACHINE, Fault, Kind, Span
 from promises.history import History, Started
 from promises.run_directory import Settings
 
@@ -32,12 +32,16 @@ class Timeline:
     slack_s: float
     # By how much `start` may be late.
     doubt_s: float = 0.0
+    # Those of the whole machine. They are not among `faults`, so a rule must ask for them.
+    stalls: tuple[Span, ...] = ()
 
     @staticmethod
     def of(settings: Settings, history: History, faults: list[Fault], slack_s: float) -> "Timeline":
         best = min(history.of(Started), key=lambda started: started.latest - started.earliest)
         shifted = [fault.shifted(-best.latest) for fault in faults]
-        return Timeline(settings, best.latest, shifted, slack_s, best.latest - best.earliest)
+        stalls = tuple(fault.span for fault in shifted if fault.target == MACHINE)
+        struck = [fault for fault in shifted if fault.target != MACHINE]
+        return Timeline(settings, best.latest, struck, slack_s, best.latest - best.earliest, stalls)
 
     def segment_at(self, seconds: float) -> int:
         """Times beyond the run's end, however far, give the first segment beyond it."""
@@ -80,6 +84,9 @@ class Timeline:
     def faults_of(self, role: str) -> list[Fault]:
         return [fault for fault in self.faults if fault.role == role]
 
+    def stalled_s(self, span: Span) -> float:
+        return sum(max(0, min(end, span[1]) - max(start, span[0])) for start, end in self.stalls)
+
     def surely_covers(self, logged: Span, span: Span) -> bool:
         return logged[0] + 2 * self.slack_s <= span[0] and span[1] <= logged[1] - self.slack_s
 
@@ -92,5 +99,6 @@ class Timeline:
     def describe(self, segment: int) -> str:
         """The segment, with the faults around it."""
         earliest, latest = self.air_time(segment) - NEARBY_S, self.deadline(segment) + 1
-        nearby = [str(f) for f in self.faults if f.end > earliest and f.start < latest]
+        stalls = [Fault(MACHINE, Kind.PAUSE, *stall) for stall in self.stalls]
+        nearby = [str(f) for f in stalls + self.faults if f.end > earliest and f.start < latest]
         return f"segment {segment} [{'; '.join(nearby[:6]) or 'no fault nearby'}]"

@@ -104,7 +104,7 @@ class Tally:
                 findings.violate(Rule.COUNTED_ONCE, f"{what}: stated {stated}, counted {counted}")
 
         findings.verdict = report["verdict"]
-        if findings.verdict not in (right := self._right_verdicts()):
+        if findings.verdict not in (right := self.right_verdicts()):
             findings.violate(Rule.VERDICT, f"{findings.verdict} in place of {' or '.join(right)}")
 
     def _figures(
@@ -119,7 +119,7 @@ class Tally:
         }
         return [(f"{key} of {whose}", stated[key], value) for key, value in counted.items()]
 
-    def _right_verdicts(self) -> list[str]:
+    def right_verdicts(self) -> list[str]:
         judged = [tally.judged for tally in self._groups if tally.judged.phones.size]
         right = []
         if any(counts.surely_breaks(self._settings.promise) for counts in judged):

@@ -35,6 +35,10 @@ def _read(pid: int, file: str) -> str:
         return ""
 
 
+def is_stopped(pid: int) -> bool:
+    return _read(pid, "stat").rpartition(") ")[2].startswith("T")
+
+
 def _bytes(memory_map: str, field: str) -> int:
     kilobytes = memory_map.partition(f"{field}:")[2].split()
     return 1024 * int(kilobytes[0]) if kilobytes else 0

@@ -12,13 +12,15 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 from pathlib import Path
 
-from promises.faults import OPERATOR, Fault, Kind, write_faults
+from promises.faults import MACHINE, OPERATOR, Fault, Kind, write_faults
 from promises.history import History, Started, now, parse_event
 from promises.judge.findings import Findings
 from promises.judge.judgement import Case, judge
 from promises.lab.conditions import PERFECT, Conditions
 from promises.lab.lab import Lab
+from promises.lab.machine import stall
 from promises.lab.operator import Operator
+from promises.lab.witness import Witness
 from promises.record.recorder import RECORD_FILE
 from promises.run_directory import RunDirectory, Settings
 
@@ -79,7 +81,13 @@ def enter_namespaces() -> None:
 def conduct(trial: Trial, program: Path, home: Path) -> Findings:
     """Leaves the run, the history, every node's log and findings.json in `home`."""
     home.mkdir(parents=True)
-    faults, meters = _Rehearsal(trial, program, home).hold()
+    witness = Witness()
+    try:
+        faults, meters = _Rehearsal(trial, program, home).hold()
+    finally:
+        stalls = witness.stop()
+        (home / "delays.txt").write_text("".join(f"{delay}\n" for delay in witness.delays))
+    faults += stalls
     write_faults(home / "faults.csv", faults)
     simulations = _simulate(trial, program, home)
     run = RunDirectory(home / "run")
@@ -153,13 +161,15 @@ class _Rehearsal:
     def _strike_all(self, operator: Operator, start: float) -> list[Fault]:
         with concurrent.futures.ThreadPoolExecutor(1 + len(self._trial.faults)) as threads:
             strikes = []
+            ways: dict[str, Callable[[Fault], Fault | None]]
+            ways = {OPERATOR: operator.strike, MACHINE: stall}
             for fault in sorted(self._trial.faults, key=lambda fault: fault.start):
                 # Its thread starts a second early, and waits for the moment itself.
                 self._tend_until(lambda: now() > start + fault.start - 1)
-                strike = operator.strike if fault.target == OPERATOR else self._lab.strike
+                strike = ways.get(fault.target, self._lab.strike)
                 strikes.append(threads.submit(strike, fault.shifted(start)))
             self._tend_until(lambda: all(strike.done() for strike in strikes))
-        return [strike.result() for strike in strikes]
+        return [struck for strike in strikes if (struck := strike.result())]
 
     def _start_run(self, name: str, options: list[str]) -> Operator:
         trial = self._trial
