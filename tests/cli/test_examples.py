@@ -49,6 +49,14 @@ def test_three_modes_fit_where_no_single_one_does(layercast: Program) -> None:
         layercast("plan", EXAMPLES / "lte-modes.toml", "--set", f"coding.mode={mode}", status=3)
 
 
+def test_each_lte_datagram_fits_its_transport_block(layercast: Program) -> None:
+    block_bits = {"qpsk": 7992, "16qam": 12960, "64qam": 19848}  # TS 36.213, 50 resource blocks.
+    header, signature, udp_and_ip, rlc_and_mac = 64, 64, 28, 4
+    for layer in layercast.json("plan", EXAMPLES / "lte-modes.toml")["layers"]:
+        sent = layer["packet_bytes"] + header + signature + udp_and_ip + rlc_and_mac
+        assert 8 * sent == block_bits[layer["mode"]]
+
+
 def test_the_full_match_needs_less_than_half_of_what_its_highest_peak_does(
     layercast: Program, tmp_path: Path
 ) -> None:

@@ -45,7 +45,7 @@ for run, (name, flags, keys) in enumerate(
         (
             "10 ms every 80, on air 20 ms of them",
             walk(8, 1, 0),
-            "air = { period_ms = 80, on_ms = 20 }",
+            "segment_ms = 1040\nair = { period_ms = 80, on_ms = 20 }",
         ),
     ]
 ):

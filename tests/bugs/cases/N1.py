@@ -10,6 +10,7 @@ budget = 1000
 protect = "group"
 packet_bytes = 16
 shed_peaks = true
+segment_ms = 1200
 air = { period_ms = 80, on_ms = 20 }
 [video]
 layer_packets = [20, 40]

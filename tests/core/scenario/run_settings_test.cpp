@@ -17,7 +17,7 @@ RunSettings elaborate_settings() {
   settings.scenario =
       load_scenario({.file = LAYERCAST_EXAMPLES "/kestrel-arena.toml",
                      .seed = ~std::uint64_t{1},
-                     .settings = {"air={period_ms=80,on_ms=20.1}", "video.variation=0.1",
+                     .settings = {"air={period_ms=62.5,on_ms=20.1}", "video.variation=0.1",
                                   "coding={scheme='plain',field=2,density=0.3,packets=500}",
                                   "group.pitch-side.burst_packets=3.3",
                                   "group.lower-bowl.gilbert_elliott={p=0.01,r=0.3,loss_bad=0.9}",

@@ -62,11 +62,6 @@ void read_air_time(const Setting& document, Scenario& scenario) {
     document["budget"].refuse("times packet_bytes passes the limit of " +
                               counted(kMaxAirBytes, "byte") + " a segment");
   }
-  if (const Setting air = document["air"]) {
-    air.allow_only({"period_ms", "on_ms"});
-    const double period_ms = air["period_ms"].number(kIntervalsMs);
-    scenario.air = AirWindows{period_ms, air["on_ms"].number({kMinIntervalMs, period_ms})};
-  }
 }
 
 void read_promise(const Setting& document, Scenario& scenario) {
@@ -148,6 +143,7 @@ Scenario read_scenario(const Setting& document, Attachments& attachments) {
   if (document["seed"]) scenario.seed = document["seed"].whole();
   read_modes(document, scenario);
   read_air_time(document, scenario);
+  scenario.air = read_air(document["air"], scenario, attachments);
   read_spread(document, scenario);
   read_promise(document, scenario);
   read_video(document, scenario, attachments);

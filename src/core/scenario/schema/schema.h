@@ -47,6 +47,8 @@ Scenario read_scenario(const Setting& document, Attachments& attachments);
 void assume_channels_of(const Setting& document, Scenario& scenario, Attachments& attachments);
 
 // The parts of read_scenario. Each relies on the fields that come before its own in Scenario.
+std::optional<AirWindows> read_air(const Setting& table, const Scenario& scenario,
+                                   const Attachments& attachments);
 // The video also settles `segments`, if the document does not.
 void read_video(const Setting& document, Scenario& scenario, Attachments& attachments);
 Coding read_coding(const Setting& table, const Scenario& scenario);
