@@ -19,17 +19,19 @@ using Json = nlohmann::ordered_json;
 
 void present_page(const RunDirectory& run, const Verdict& verdict, LiveView* view, Instant limit) {
   Json data = ReportData(run.settings(), Extent::kWholeRun).of(verdict);
-  const auto show = [&] {
-    if (view != nullptr) view->finish(data);
+  if (data.contains("advice")) {
+    if (view != nullptr) view->await_advice(data);
     write_file(run.page_file(), report_page(data));
-  };
-  show();
-  if (!data.contains("advice")) return;
-  data["advice"] = bounded_advice(run, limit);
-  if (!data["advice"].is_null()) return show();
-  announce(fmt::format(
-      "note: the search for advice was given up; `layercast advise {}` takes as long as it needs",
-      run.path().string()));
+    data["advice"] = bounded_advice(run, limit);
+    if (data["advice"].is_null()) {
+      announce(fmt::format(
+          "note: the search for advice was given up; `layercast advise {}` takes as long as it "
+          "needs",
+          run.path().string()));
+    }
+  }
+  if (view != nullptr) view->finish(data);
+  write_file(run.page_file(), report_page(data));
 }
 
 }  // namespace

@@ -15,13 +15,21 @@ namespace {
 // The JSON and the page have them all.
 constexpr std::size_t kFaultsListed = 20;
 
-std::string told(const ChannelEvent& event, const EventCost& cost) {
+std::string told(const ChannelEvent& event, const EventCost& cost, const Scenario& scenario) {
   if (cost.segments.empty()) return "it lies outside the run";
   const auto was_present = [&](std::size_t group) { return cost.groups[group].present() > 0; };
   if (std::ranges::none_of(event.groups, was_present)) return "no phone was known to be present";
-  if (cost.missed == 0) return "no phone missed its target through its channel";
+  const auto has_target = [&](std::size_t group) {
+    return scenario.groups[group].target_layer > 0;
+  };
+  if (std::ranges::none_of(event.groups, has_target)) return "it struck no group that has a target";
+  const auto has_rest = [&](std::size_t group) { return scenario.groups[group].coverage < 1; };
+  const char* judged = std::ranges::any_of(event.groups, has_rest) ? " within coverage" : "";
+  if (cost.missed == 0) {
+    return fmt::format("no phone{} missed its target through its channel", judged);
+  }
   std::string text =
-      fmt::format("{} missed {} in {}", counted(cost.phones_missed, "phone"),
+      fmt::format("{}{} missed {} in {}", counted(cost.phones_missed, "phone"), judged,
                   counted(cost.missed, "outcome"), describe(cost.missed_segments, "segment"));
   if (!cost.usual_missed) return text;
   return fmt::format("{}, where {} would be usual", text,
@@ -60,7 +68,7 @@ void print_events(const Scenario& scenario, const Totals& totals) {
                         shown(totals.events[index].groups[group].share()),
                         shown(totals.groups[group].outside_events.share())});
     }
-    costs.push_back(fmt::format("{}, {}.", name, told(event, totals.events[index])));
+    costs.push_back(fmt::format("{}, {}.", name, told(event, totals.events[index], scenario)));
   }
   fmt::print("\n");
   print_table(shares, 2);

@@ -47,14 +47,16 @@ class LiveView::Server {
 
   int port() const { return http_.port(); }
 
-  void finish(const Json& data) {
+  enum class Stage { kOnAir, kJudged, kFinished };
+
+  void advance(Stage stage, const Json& data) {
     const std::lock_guard lock(mutex_);
     data_ = data;
-    finished_ = true;
+    stage_ = stage;
     if (asked_at_ && BootClock::now() < *asked_at_ + kWatchedFor) {
       close_at_ = BootClock::now() + kLinger;
     }
-    finishing_.notify_all();
+    advanced_.notify_all();
   }
 
  private:
@@ -84,13 +86,14 @@ class LiveView::Server {
     return {.status = PageAnswer::kNotFound};
   }
 
-  // The report as it stands after `wait`, or the final one as soon as there is one.
+  // The report as it stands after `wait`, or as soon as it has advanced or is final.
   Json latest(Duration wait) {
     std::unique_lock lock(mutex_);
     asked_at_ = BootClock::now();
-    finishing_.wait_for(lock, wait, [this] { return finished_; });
+    advanced_.wait_for(lock, wait,
+                       [this, was = stage_] { return stage_ != was || was == Stage::kFinished; });
     const Instant start = BootClock::now();
-    if (finished_) return data_;
+    if (stage_ != Stage::kOnAir) return data_;
 
     if (start >= stale_at_) {
       verdict_ = compute_verdict(run_, Extent::kSoFar);
@@ -116,11 +119,11 @@ class LiveView::Server {
 
   RunDirectory run_;
   std::mutex mutex_;
-  std::condition_variable finishing_;
+  std::condition_variable advanced_;
   ReportData report_{run_.settings(), Extent::kSoFar};
   Verdict verdict_;
   Json data_;
-  bool finished_ = false;
+  Stage stage_ = Stage::kOnAir;
   Instant stale_at_;
   std::optional<Instant> asked_at_;
   Instant close_at_;
@@ -137,6 +140,11 @@ std::string LiveView::url() const {
   return std::string("http://") + kLoopback + ":" + std::to_string(server_->port()) + "/";
 }
 
-void LiveView::finish(const Json& data) { server_->finish(data); }
+void LiveView::await_advice(Json data) {
+  data["advice_to_come"] = true;
+  server_->advance(Server::Stage::kJudged, data);
+}
+
+void LiveView::finish(const Json& data) { server_->advance(Server::Stage::kFinished, data); }
 
 }  // namespace layercast::inline web

@@ -19,6 +19,9 @@ class LiveView {
 
   std::string url() const;
 
+  // Serves the ReportData of the whole run, and has the page wait for finish() to bring its advice.
+  void await_advice(nlohmann::ordered_json data);
+
   // From now on it serves this: the ReportData of the whole run.
   void finish(const nlohmann::ordered_json& data);
 

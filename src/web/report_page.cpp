@@ -99,6 +99,7 @@ Json ReportData::of(const Verdict& verdict) {
 
   Json data = verdict_json(settings_, verdict);
   data["live"] = extent_ == Extent::kSoFar;
+  data["untried"] = extent_ == Extent::kSoFar ? "" : verdict.untried;
   data["segments_judged"] = verdict.totals.segments;
   data["segment_ms"] = scenario.segment_ms;
   data["deadline_ms"] = scenario.deadline_ms;

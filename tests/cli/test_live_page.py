@@ -55,6 +55,25 @@ def test_it_ends_on_the_verdict_and_keeps_it_through_a_refresh(
     assert "No tower was sending" in browser.text(".finding")
 
 
+def test_it_goes_on_from_the_verdict_to_the_advice(
+    layercast: Program, browser: Browser, tmp_path: Path
+) -> None:
+    event = '[[event]]\nat_s = 0\nfor_s = 9\ngroup = "*"\nloss = 0.6\n'
+    scenario = write_scenario(tmp_path, SMALL_CELL + event)
+    options = ("--segments", 16, "--force", "--out", tmp_path / "run")
+    with layercast.start("run", scenario, *options) as process:
+        browser.open(address_of(process))
+        assert process.communicate()[0].startswith("Small cell: broken")
+    await_that(lambda: browser.texts(".finding") and "searching" not in browser.text(".finding"))
+    advice = browser.text(".finding pre")
+    assert "--set budget=" in advice
+
+    browser.driver.refresh()
+    assert browser.text(".finding pre") == advice
+    browser.open(tmp_path / "run/report.html")
+    assert browser.text(".finding pre") == advice
+
+
 def test_it_follows_the_run_through_a_refresh_and_failed_polls(
     layercast: Program, browser: Browser, tmp_path: Path
 ) -> None:

@@ -388,3 +388,116 @@ def test_a_run_with_no_log_does_not_count_its_restarts(
     assert "unknown for nodes" in layercast("report", reader.run).stdout
     browser.open(reader.page)
     assert "Restartsunknown" in browser.texts(".figures > div")
+
+
+def test_no_sentence_speaks_for_the_phones_outside_coverage(
+    layercast: Program, reader: Reader, browser: Browser
+) -> None:
+    for name, fate in (("good", 0), ("dead", 1)):
+        (reader.directory / f"{name}.txt").write_text(f"{1 - fate}\n" + f"{fate}\n" * 20_000)
+    spots = 'trace = { file = ["good.txt", "dead.txt"], format = "1-is-lost", interval_ms = 3 }'
+    scenario = SMALL_CELL.replace("loss = [0.30, 0.40]", f"coverage = 0.5\n{spots}")
+    verdict = reader.simulated(scenario + event(0.5, "loss = 0.001"))
+    outside = verdict["groups"][1]["outside_coverage"]["phones"]
+    assert browser.texts("header p")[:3] == [
+        "Every group of phones within coverage got the promised video quality at least 99% of the "
+        "time.",
+        "No phone within coverage that was present missed it once.",
+        f"The {outside} phones outside coverage got their group's target 0% of the time.",
+    ]
+    assert "No phone within coverage missed the target" in browser.text("#events")
+    assert "How many phones within coverage missed their target" in browser.texts("h3")
+    printed = layercast("report", reader.run).stdout
+    assert "no phone within coverage missed its target" in printed
+    assert f"leave out {outside} phones outside coverage" in printed
+
+
+def test_scattered_misses_are_counted_in_segments(reader: Reader, browser: Browser) -> None:
+    fades = "shared_fades = { loss = 0.3, burst_ms = 500 }"
+    scenario = f'{SMALL_CELL}[[event]]\nat_s = 0\nfor_s = 30\ngroup = "*"\n{fades}\n'
+    options = ("--segments=120", "--set=spread_ms=0", "--set=promise=0.1")
+    ranges = reader.simulated(scenario, *options)["channel_events"][0]["missed_segments"]
+    segments = [segment for begin, end in ranges for segment in range(begin, end)]
+    assert 4 < len(ranges) < len(segments)
+    told = f"in {len(segments)} segments between {segments[0]} and {segments[-1]} missed"
+    assert told in browser.text("#events")
+
+
+def fault(at_s: float) -> str:
+    return f'[[fault]]\nat_s = {at_s}\naction = "pause"\nnode = "collector-3"\nfor_s = 0.1\n'
+
+
+@pytest.mark.parametrize(
+    "extra, untried",
+    [
+        (fault(0.5) + fault(1), "2 faults were not tried"),
+        (event(60, "loss = 0.9") + event(0, "loss = 0.001"), "1 event was not tried"),
+        (fault(0.5) + event(60, "loss = 0.9"), "1 fault and 1 event were not tried"),
+    ],
+    ids=["faults", "event", "both"],
+)
+def test_a_verdict_is_not_green_beside_what_it_did_not_try(
+    layercast: Program, reader: Reader, browser: Browser, extra: str, untried: str
+) -> None:
+    assert reader.simulated(SMALL_CELL + extra)["verdict"] == "kept"
+    assert browser.text(".headline").endswith(f"of the time. But {untried}.")
+    assert browser.texts("header.kept") == []
+    assert layercast("report", reader.run).stdout.startswith(f"Small cell: kept, but {untried}\n")
+
+
+def test_a_rehearsal_tried_only_the_faults_that_struck(
+    layercast: Program, reader: Reader, browser: Browser
+) -> None:
+    reader.stored("absences")
+    assert "not tried" not in browser.text("header")
+    log = json.loads((reader.run / "log.json").read_text())
+    log["events"] = [struck for struck in log["events"] if struck["node"] != "tower-1"]
+    (reader.run / "log.json").write_text(json.dumps(log))
+    assert layercast.json("report", reader.run)["headline"].endswith("1 fault was not tried")
+    browser.open(reader.page)
+    assert browser.text(".headline").endswith("Also, 1 fault was not tried.")
+
+
+@pytest.mark.parametrize("peaks, is_hopeless", [(1, False), (3, True)])
+def test_no_signal_is_good_enough_only_where_shedding_alone_breaks_the_promise(
+    reader: Reader, browser: Browser, peaks: int, is_hopeless: bool
+) -> None:
+    (reader.directory / "sizes.csv").write_text("9000\n" * peaks + "1000\n" * (100 - peaks))
+    scenario = (
+        'budget = 15\npacket_bytes = 100\nvideo.sizes = "sizes.csv"\n'
+        '[[group]]\nname = "all"\nphones = 200\ntarget_layer = 1\nloss = 0.1\n'
+    )
+    group = reader.simulated(scenario, "--best-effort", status=1)["groups"][0]
+    assert group["shed"]["segments"] == peaks
+    why = browser.texts(".finding dd")[1]
+    assert "did not send the layer" in why
+    assert ("No signal would have been good enough" in why) == is_hopeless
+
+    shutil.rmtree(reader.run)
+    perfect = ("--best-effort", "--freeze", "--set", "group.all.loss=0")
+    reader.simulated(scenario, *perfect, status=int(is_hopeless))
+
+
+def test_a_prediction_below_the_shares_is_drawn_at_its_value(
+    reader: Reader, browser: Browser
+) -> None:
+    reader.simulated(SMALL_CELL)
+    report = browser.data()
+    for group, predicted in zip(report["groups"], (0.3, 0.8)):
+        group["predicted"] = predicted
+    browser.run("showReport(arguments[0])", report)
+    crosses = "[...document.querySelectorAll('.share circle + path')]"
+    lower, higher = browser.run(f"return {crosses}.map((cross) => cross.getBBox().x)")
+    assert lower < higher
+
+
+def test_a_group_with_no_target_is_not_said_to_have_missed_none(
+    layercast: Program, reader: Reader, browser: Browser
+) -> None:
+    dead = '[[group]]\nname = "dead"\nphones = 10\ntarget_layer = 0\nloss = 1\n'
+    reader.simulated(SMALL_CELL + dead + event(0.5, "loss = 1").replace("*", "dead"))
+    assert browser.text(".headline").startswith("Every group of phones that had a target got")
+    strips = browser.texts("[aria-label^='The share of each group that missed'] text")
+    assert "far" in strips and "dead" not in strips
+    assert "Those phones had no target." in browser.text("#events")
+    assert "it struck no group that has a target" in layercast("report", reader.run).stdout

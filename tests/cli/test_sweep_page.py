@@ -1,6 +1,7 @@
 """The page of a sweep, in a real browser."""
 
 import csv
+import math
 from pathlib import Path
 from typing import Any
 from xml.etree import ElementTree
@@ -152,3 +153,42 @@ def test_the_mean_received_is_the_measured_one(grid: tuple[Path, Any], browser: 
             browser.run("return figure(arguments[0])", one[field]) for one in grid[1]["points"]
         ]
         assert shown == [f"{figure} kbit/s" for figure in figures]
+
+
+def test_a_share_is_drawn_at_its_nines_however_many(
+    layercast: Program, browser: Browser, tmp_path: Path
+) -> None:
+    scenario = write_scenario(
+        tmp_path,
+        'budget = 30\nvideo.layer_packets = [10]\ncoding.scheme = "systematic"\n'
+        '[[group]]\nname = "all"\nphones = 10\ntarget_layer = 1\nloss = 0.1\n',
+    )
+    found = layercast.json("sweep", scenario, "--vary", "coding.packets=15:27:3", "--out", tmp_path)
+    nines = [-math.log10(1 - point["groups"][0]["predicted"]) for point in found["points"]]
+    assert nines[0] < 7 < nines[-2] < nines[-1]
+    browser.open(tmp_path / "sweep.html")
+    browser.choose("Plot", "Share on target")
+    heights = browser.run(
+        "return [...document.querySelectorAll(arguments[0])]"
+        ".map((marker) => marker.transform.baseVal[0].matrix.f)",
+        f"{SERIES} .predicted",
+    )
+    step = (heights[1] - heights[0]) / (nines[1] - nines[0])
+    assert heights == pytest.approx([heights[0] + step * (at - nines[0]) for at in nines], abs=0.1)
+    assert any(label.endswith(" nines") for label in browser.texts("svg text"))
+
+
+def test_every_prediction_says_that_it_leaves_events_out(
+    layercast: Program, browser: Browser, tmp_path: Path
+) -> None:
+    event = '[[event]]\nat_s = 0\nfor_s = 9\ngroup = "*"\nloss = 0.7\n'
+    options = ("--vary", "budget=80,90", "--simulate", "--compare", "--out", tmp_path)
+    caveat = "Predictions leave the events out"
+    scenario = write_scenario(tmp_path, SMALL_CELL + event)
+    assert caveat in layercast("sweep", scenario, *options).stdout
+    browser.open(tmp_path / "sweep.html")
+    assert {card.count(caveat) for card in browser.texts("section")} == {1}
+    browser.choose("Plot", "Share on target")
+    saved = browser.download("Save SVG", tmp_path / "saved").read_text(encoding="utf-8")
+    words = "".join(ElementTree.fromstring(saved).itertext())
+    assert f"{caveat}, and measurements count them." in words

@@ -70,6 +70,13 @@ TEST_F(LiveViewTest, EndsOnTheReportThatItIsGiven) {
   EXPECT_EQ(get("/next").body, get("/data").body);
 }
 
+TEST_F(LiveViewTest, SaysThatAdviceIsToComeUntilItEnds) {
+  view.await_advice({{"verdict", "broken"}, {"advice", nullptr}});
+  EXPECT_EQ(data().dump(), R"({"advice":null,"advice_to_come":true,"verdict":"broken"})");
+  view.finish({{"verdict", "broken"}, {"advice", "more"}});
+  EXPECT_EQ(data().dump(), R"({"advice":"more","verdict":"broken"})");
+}
+
 TEST_F(LiveViewTest, ServesNothingElseAndNothingUnderAnotherName) {
   EXPECT_EQ(get("/run.json").status, 404);
   EXPECT_EQ(get("/data", {{"Host", "elsewhere.invalid"}}).status, 403);

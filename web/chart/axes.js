@@ -75,17 +75,17 @@ function nameAxis(title, names) {
   };
 }
 
-// Nobody has measured a share beyond this many nines.
-const MOST_NINES = 7;
+// More than these are counted, and not written out.
+const MOST_NINES_WRITTEN = 6;
 
 /**
  * An axis on which each further nine of 90%, 99% and 99.9% is one step, and 100% is the last.
  * @param {string} title
- * @param {number[]} shares That it must tell apart.
+ * @param {number[]} shares That it must tell apart. A higher one lies between its last two steps.
  * @returns {Axis}
  */
 function ninesAxis(title, shares) {
-  const nines = (/** @type {number} */ share) => Math.min(-Math.log10(1 - share), MOST_NINES);
+  const nines = (/** @type {number} */ share) => -Math.log10(1 - share);
   const known = shares.filter((share) => share < 1).map(nines);
   const first = Math.max(0, Math.ceil(d3.min(known) ?? 2) - 1);
   const last = Math.max(3, Math.ceil(d3.max(known) ?? 0)) + 1;
@@ -95,8 +95,10 @@ function ninesAxis(title, shares) {
     title,
     place: (share) => (step(share) - first) / (last - first),
     marks: (count) => d3.range(last, first - 1, -Math.ceil((last - first) / count))
-      .map((at) => (at < last ? 1 - 10 ** -at : 1))
-      .map((share) => [share, exactPercent(share)]),
+      .map((at) => {
+        const share = at < last ? 1 - 10 ** -at : 1;
+        return [share, at < last && at > MOST_NINES_WRITTEN ? `${at} nines` : exactPercent(share)];
+      }),
   };
 }
 

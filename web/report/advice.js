@@ -66,6 +66,7 @@ function settingsSentences(report, advice) {
 /** @param {RunReport} report @returns {Content[]} */
 function plannedFix(report) {
   const { advice } = report;
+  if (report.advice_to_come) return ["The planner is searching for settings that would hold."];
   if (advice === null) {
     return ["The search for settings that would hold had not ended when this page was written. ",
       code("layercast advise DIR"), " takes as long as it needs."];

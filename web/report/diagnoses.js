@@ -6,17 +6,24 @@
  * @typedef {(report: RunReport, groups: GroupResult[]) => Omit<Finding, "who">} Diagnosis
  */
 
-/** @type {Diagnosis} */
-function layerNotSent(report, groups) {
+/** @param {RunReport} report @param {GroupResult[]} groups @returns {Content[]} */
+function notSentSentence(report, groups) {
   const most = d3.max(groups.map(({ shed }) => shed.segments)) ?? 0;
   const when = most >= report.segments_judged ? []
     : [", in ", groups.length > 1 ? "up to " : "", link("peaks", counted(most, "segment"))];
-  return {
-    why: ["The ", term("plan"), " did not send the ", term("layer"), " that they were promised",
-      ...when,
-      report.own_packets ? "." : `, because ${counted(report.budget, "slot")} are too few.`,
-      " No signal would have been good enough."],
-  };
+  return ["The ", term("plan"), " did not send the ", term("layer"), " that they were promised",
+    ...when, report.own_packets ? "." : `, because ${counted(report.budget, "slot")} are too few.`];
+}
+
+/** @type {Diagnosis} */
+function shedTooOften(report, groups) {
+  return { why: [...notSentSentence(report, groups), " No signal would have been good enough."] };
+}
+
+/** @type {Diagnosis} */
+function shedTookTheMargin(report, groups) {
+  return { why: [...notSentSentence(report, groups),
+    " The promise allows for that alone, but not for their other misses on top."] };
 }
 
 /** @param {GroupResult[]} groups */

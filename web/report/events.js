@@ -32,11 +32,16 @@ function struckGroups({ groups }) {
   return struck.length === groups.length ? ["every group"] : listed(struck, MOST_NAMED);
 }
 
-/** @param {ChannelEvent} event */
-function eventCost({ phones_missed: phones, missed, usual_missed: usual, missed_segments: when }) {
-  if (missed === 0) return "Nobody missed the target over the air.";
+/** @param {RunReport} report @param {ChannelEvent} event */
+function eventCost(report, event) {
+  const { phones_missed: phones, missed, usual_missed: usual, missed_segments: when } = event;
+  if (!event.groups.some(({ struck }, at) => struck && hasTarget(report.groups[at]))) {
+    return "Those phones had no target.";
+  }
+  const judged = withinCoverage(report);
+  if (missed === 0) return `No phone${judged} missed the target over the air.`;
   return element("span",
-    element("strong", `${counted(phones, "phone")} in ${segmentsText(when)}`),
+    element("strong", `${counted(phones, "phone")}${judged} in ${segmentsText(when)}`),
     ` missed the target, in ${counted(missed, "outcome")}.`,
     usual === null ? "" : ` Without it, about ${commas(usual)} would have been missed.`);
 }
@@ -54,7 +59,7 @@ function eventStory(report, event) {
     ...(event.corrupt > 0 ? [`${figure(100 * event.corrupt)}% of the packets corrupted`] : []),
   ];
   return element("span", "It struck ", ...struckGroups(event), ` with ${harms.join(" and ")}. `,
-    eventCost(event));
+    eventCost(report, event));
 }
 
 /** @param {RunReport} report @param {ChannelEvent[]} events */

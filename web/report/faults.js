@@ -18,14 +18,16 @@ function span({ at_s, for_s }) {
 }
 
 /**
- * Such as "segments 4–9 and 12".
+ * Such as "segments 4–9 and 12", or "286 segments between 4 and 900" if they are too scattered.
  * @param {SegmentRanges} ranges
  */
 function segmentsText(ranges) {
   const runs = ranges.map(([begin, end]) =>
     (end - begin > 1 ? `${begin}–${end - 1}` : `${begin}`));
-  const several = d3.sum(ranges.map(([begin, end]) => end - begin)) > 1;
-  return `${several ? "segments" : "segment"} ${listed(runs, MOST_NAMED).join("")}`;
+  const count = d3.sum(ranges.map(([begin, end]) => end - begin));
+  return runs.length > MOST_NAMED
+    ? `${counted(count, "segment")} between ${ranges[0][0]} and ${ranges[ranges.length - 1][1] - 1}`
+    : `${count > 1 ? "segments" : "segment"} ${listed(runs).join("")}`;
 }
 
 /** @param {RunReport} report @param {Cost} cost @returns {Content[]} */
@@ -46,7 +48,8 @@ function costSentences(report, cost) {
     cost.unreported > 0 ? ` ${counted(cost.unreported, "outcome")} ` +
       `${report.live ? "not reported yet" : "never reported"}.` : "",
     ...(cost.missed > 0
-      ? [" ", element("span.bad", "Missed targets:"), " ", ...groupsText, "."]
+      ? [" ", element("span.bad", `Missed targets${withinCoverage(report)}:`), " ",
+        ...groupsText, "."]
       : []),
   ];
 }

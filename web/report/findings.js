@@ -32,8 +32,10 @@ function blameFor(report, group) {
   const measured = present > 0 ? Math.max(present - reached - machines - unsent, 0) / present : 0;
   const usual = Math.max(measured, 1 - predictedWhenSent(report, group)) * group.present;
   const added = eventsOn(report, [group]).length > 0 ? Math.max(radio - usual, 0) : 0;
+  const isHopeless = (group.present - unsent) / group.present < report.promise;
   /** @type {[Diagnosis, number][]} */
-  const blames = [[layerNotSent, unsent], [tooMuchLoss, radio - added], [struckByEvents, added]];
+  const blames = [[isHopeless ? shedTooOften : shedTookTheMargin, unsent],
+    [tooMuchLoss, radio - added], [struckByEvents, added]];
   for (const [cause, diagnose] of MACHINE_DIAGNOSES) {
     blames.push([diagnose, missesBy([group], cause) - (cause === "failed" ? group.corrupted : 0)]);
   }
@@ -68,7 +70,8 @@ function findingsOf(report) {
       .filter(([diagnose, misses], rank) => {
         const allowed = (1 - report.promise) * group.present;
         const rest = group.present - group.reached - misses;
-        return rank === 0 || misses > allowed || (diagnose === layerNotSent && rest <= allowed);
+        return rank === 0 || misses > allowed || diagnose === shedTooOften ||
+          (diagnose === shedTookTheMargin && rest <= allowed);
       })
       .map(([diagnose]) => ({ diagnose, group })));
   const shortfalls = [...d3.group(blames, ({ diagnose }) => diagnose)].map(([diagnose, blamed]) => {

@@ -17,6 +17,11 @@ function isShort(report, { share }) {
   return share !== null && share < report.promise;
 }
 
+/** @param {GroupResult} group */
+function hasTarget(group) {
+  return group.target_layer > 0;
+}
+
 /**
  * Also without its misses in doubt.
  * @param {RunReport} report @param {GroupResult} group
@@ -34,6 +39,14 @@ function groupsByShare(report) {
   return [...report.groups].sort((one, other) => (one.share ?? 2) - (other.share ?? 2));
 }
 
+/**
+ * For a sentence about phones whose figures leave out those that were promised nothing.
+ * @param {RunReport} report
+ */
+function withinCoverage(report) {
+  return report.groups.some((group) => group.outside_coverage?.phones) ? " within coverage" : "";
+}
+
 /** @param {RunReport} report */
 function headline(report) {
   const all = report.groups.length;
@@ -47,7 +60,11 @@ function headline(report) {
       `${counted(report.segments, "segment")} are in.${short > 0 ? ` So far: ${shortfall}` : ""}`;
   }
   if (report.verdict === "kept") {
-    return `Every group of phones got the promised video quality at least ${promise} of the time.`;
+    if (!report.groups.some(hasTarget)) return "No group of phones was promised any video.";
+    const judged = withinCoverage(report) +
+      (report.groups.every(hasTarget) ? "" : " that had a target");
+    return `Every group of phones${judged} got the promised video quality at least ${promise} of ` +
+      "the time.";
   }
   if (report.verdict === "incomplete") {
     return `${UNDECIDED[report.reason_kinds[0]]}, so there is no verdict.`;
@@ -61,6 +78,23 @@ function absenceWarning(report) {
   return element("strong.warning", ` ${report.verdict === "kept" ? "But" : "Also,"} ` +
     `${percent(report.absent_share)} of the outcomes were `, term("absent"),
   ", and the verdict says nothing of those.");
+}
+
+/** @param {RunReport} report */
+function untriedWarning({ untried, verdict, absent_share: absent }) {
+  if (!untried) return "";
+  return element("strong.warning",
+    ` ${verdict === "kept" && absent <= MANY_ABSENT ? "But" : "Also,"} ${untried}.`);
+}
+
+/** @param {RunReport} report */
+function outsideCoverageLine(report) {
+  const outside = report.groups.filter(hasTarget).flatMap((group) => group.outside_coverage ?? []);
+  const sum = (/** @type {"phones" | "present" | "reached"} */ count) =>
+    d3.sum(outside.map((band) => band[count]));
+  if (sum("present") === 0) return "";
+  return element("p", `The ${counted(sum("phones"), "phone")} outside `, term("coverage"),
+    ` got their group's target ${percent(sum("reached") / sum("present"))} of the time.`);
 }
 
 /**
@@ -83,20 +117,13 @@ function deepestDip(report) {
  * @param {RunReport} report
  */
 function closestCall(report) {
-  const lowest = groupsByShare(report).find((group) => group.target_layer > 0);
+  const lowest = groupsByShare(report).find(hasTarget);
   if (report.verdict !== "kept" || report.live || !lowest || lowest.share === null) return "";
   const costly = report.events.filter((fault) => fault.cost).length;
-  const outside = report.groups.flatMap((group) => group.outside_coverage ?? [])
-    .filter(({ present }) => present > 0);
-  const judged = outside.length > 0 ? "within coverage " : "";
-  const present = d3.sum(outside.map((band) => band.present));
   return element("p",
-    ...(lowest.share === 1 ? [`No phone ${judged}that was present missed it once.`]
+    ...(lowest.share === 1 ? [`No phone${withinCoverage(report)} that was present missed it once.`]
       : [report.groups.length > 1 ? "The lowest was " : "That is ", named(lowest.name), ", at ",
         element("strong", percent(lowest.share)), "."]),
-    outside.length === 0 ? ""
-      : ` The ${counted(d3.sum(outside.map(({ phones }) => phones)), "phone")} outside coverage ` +
-        `got it ${percent(d3.sum(outside.map(({ reached }) => reached)) / present)} of the time.`,
     ...deepestDip(report),
     ...(report.events.length === 0 ? [] : [" ",
       link("faults", counted(report.events.length, "fault")),
@@ -130,12 +157,14 @@ function figureList(figures) {
 
 /** @param {RunReport} report */
 function reportHeader(report) {
-  const doubtful = report.verdict === "kept" && report.absent_share > MANY_ABSENT;
+  const doubtful = report.verdict === "kept" &&
+    (report.absent_share > MANY_ABSENT || report.untried);
   return element(`header.${report.live ? "live" : doubtful ? "incomplete" : report.verdict}`,
     element(report.name.length > 50 ? "h1.long" : "h1",
       element("span.badge", report.live ? "on air" : report.verdict), named(report.name)),
-    element("p.headline", headline(report), absenceWarning(report)),
+    element("p.headline", headline(report), absenceWarning(report), untriedWarning(report)),
     closestCall(report),
+    outsideCoverageLine(report),
     ...liveTroubles(report),
     ...(report.live ? [] : findingsOf(report).map(findingBlock)),
     figureList([

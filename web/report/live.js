@@ -1,4 +1,4 @@
-// Keeps the page of a run in progress current, until it shows the verdict.
+// Keeps the page of a run in progress current, until it shows the verdict and its advice.
 "use strict";
 
 const RETRY_MS = 1000;
@@ -26,13 +26,19 @@ function showLostContact() {
       "stopped, this gives the verdict: ", code("layercast report DIR"));
 }
 
-/** @param {(report: RunReport) => void} showReport */
-async function followRun(showReport) {
+/** @param {RunReport} report */
+function isFinal(report) {
+  return !report.live && !report.advice_to_come;
+}
+
+/**
+ * @param {RunReport} report The one that the page shows.
+ * @param {(report: RunReport) => void} showReport
+ */
+async function followRun(report, showReport) {
   keepPage();
   // This may be the copy that was kept, so the first poll gets no second chance.
   for (let shown = "", failures = FAILURES_TO_TELL - 1; ;) {
-    /** @type {RunReport} */
-    let report;
     let text;
     try {
       const response = await fetch("next");
@@ -40,14 +46,17 @@ async function followRun(showReport) {
       text = await response.text();
       report = JSON.parse(text);
     } catch (error) {
-      if (++failures === FAILURES_TO_TELL) showLostContact();
+      if (++failures === FAILURES_TO_TELL) {
+        if (report.live) showLostContact();
+        else showReport({ ...report, advice_to_come: false });
+      }
       shown = "";
       await new Promise((resume) => setTimeout(resume, RETRY_MS));
       continue;
     }
-    if (!report.live) await keepPage();
+    if (!report.live && text !== shown) await keepPage();
     if (text !== shown) showReport(report);
-    if (!report.live) return;
+    if (isFinal(report)) return;
     [shown, failures] = [text, 0];
   }
 }

@@ -29,5 +29,5 @@ function showReport(report) {
 /** @param {RunReport} report */
 function reportMain(report) {
   showReport(report);
-  if (report.live) followRun(showReport);
+  if (!isFinal(report)) followRun(report, showReport);
 }

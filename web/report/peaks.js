@@ -60,6 +60,12 @@ function budgetSentences({ peaks, budget, misinformed }) {
     `${slots(peaks.peak_budget)}. `];
 }
 
+/** @param {RunReport} report @param {SegmentRanges} ranges */
+function startsText(report, ranges) {
+  const starts = ranges.map(([begin]) => duration(secondsAt(report, begin)));
+  return listed(starts, MOST_NAMED).join("") + (starts.length > MOST_NAMED ? " times" : "");
+}
+
 /** @param {RunReport} report */
 function peaksCard(report) {
   const needs = report.peaks?.needs;
@@ -73,7 +79,7 @@ function peaksCard(report) {
       ["Target shed for", "From", "Segments", "Of the run", "Longest in a row"],
       shed.map(({ name, shed: { ranges, segments, longest } }) => [
         named(name),
-        listed(ranges.map(([begin]) => duration(secondsAt(report, begin))), MOST_NAMED).join(""),
+        startsText(report, ranges),
         commas(segments),
         percent(segments / report.segments),
         commas(longest),

@@ -15,7 +15,8 @@ function phoneTable(phones, headings, cells) {
 function phoneCards(report) {
   if (report.worst_phones.length === 0) return [];
   return [
-    card("The worst phones", "Those that reached their target least often.",
+    card("The worst phones",
+      `Those${withinCoverage(report)} that reached their target least often.`,
       phoneTable(report.worst_phones, ["Segments", "On target"], ({ reached, present }) =>
         [`${commas(reached)} of ${commas(present)}`, percent(reached / present)])),
     card("The longest runs of misses",

@@ -39,7 +39,8 @@ function shareScaleDrawing(axis) {
 
 /** @param {RunReport} report */
 function promiseCard(report) {
-  const axis = ninesAxis("", [report.promise, ...report.groups.map(({ share }) => share ?? 1)]);
+  const axis = ninesAxis("", report.groups.flatMap((group) => [report.promise, group.share ?? 1,
+    Math.min(report.promise, group.predicted ?? 1, ...group.confidence_interval ?? [])]));
   const row = (/** @type {Content[]} */ ...cells) =>
     element("div.share", ...cells.map((cell) => element("div", cell)));
   return card("Each group against its promise",
@@ -48,7 +49,8 @@ function promiseCard(report) {
       "is cut into ", term("segment", "segments"), ` of ${duration(secondsAt(report, 1))}. Each `,
       term("group"), " was promised its ", term("target"), " layer in " +
       `${exactPercent(report.promise)} of them: the dashed line. The dot is what it got, the ` +
-      "band its ", term("95% interval"), ", and the cross what the planner predicted."],
+      "band its ", term("95% interval"), ", and the cross what the planner predicted" +
+      `${runEvents(report).length > 0 ? " without the events" : ""}.`],
     row("", "", chart("The scale of the shares", shareScaleDrawing(axis))),
     ...report.groups.map((group) => row(
       element("span", named(group.name), " ", element("span.quiet", targetName(group))),

@@ -14,7 +14,7 @@ function qualityCard(report) {
         x: band.mean_loss,
         y: band.mean_kbps,
         note: [`${counted(band.phones, "phone")} at ${percent(band.mean_loss)} loss`,
-          `${kbps(band.mean_kbps)}, ${percent(band.share)} on target`],
+          kbps(band.mean_kbps) + (hasTarget(group) ? `, ${percent(band.share)} on target` : "")],
       })),
     };
   });

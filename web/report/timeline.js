@@ -125,10 +125,21 @@ function missesDrawing(report, groups) {
 }
 
 /** @param {RunReport} report */
+function missesParts(report) {
+  const promised = groupsByShare(report).filter(hasTarget);
+  const worst = new Set(promised.slice(0, MOST_STRIPS));
+  const groups = report.groups.filter((group) => worst.has(group));
+  if (groups.length === 0) return [];
+  return [
+    element("h3", `How many phones${withinCoverage(report)} missed their target` +
+      (groups.length < promised.length ? `, in the ${groups.length} lowest groups` : "")),
+    chart("The share of each group that missed, over time", missesDrawing(report, groups)),
+  ];
+}
+
+/** @param {RunReport} report */
 function timelineCard(report) {
   const stride = report.timeline[0]?.segments ?? 1;
-  const worst = new Set(groupsByShare(report).slice(0, MOST_STRIPS));
-  const groups = report.groups.filter((group) => worst.has(group));
   return card("Through the run",
     "The phones by the highest layer that they got. The axis may start high, to show the few " +
       "that got less than the best." +
@@ -136,7 +147,5 @@ function timelineCard(report) {
       (report.events.length === 0 ? "" : " A fault's bar is grey if it touched no phone" +
         `${report.live ? " in the results so far" : ""}.`),
     chart("The share of phones at each layer, over time", layersDrawing(report)),
-    element("h3", "How many phones missed their target" +
-      (groups.length < report.groups.length ? `, in the ${groups.length} lowest groups` : "")),
-    chart("The share of each group that missed, over time", missesDrawing(report, groups)));
+    ...missesParts(report));
 }

@@ -193,6 +193,8 @@ interface RunReport {
   reasons: string[];
   reason_kinds: string[];
   notes: string[];
+  // Such as "2 faults were not tried". Empty if all struck, and while the run lasts.
+  untried: string;
   name: string;
   // As text, because JavaScript's numbers have too few digits.
   seed: string;
@@ -209,6 +211,8 @@ interface RunReport {
   // Only if a group fell short over the air.
   // Null if the search for it has not ended.
   advice?: Advice | null;
+  // Only on the live page, while that search goes on.
+  advice_to_come?: boolean;
   // Only while the run lasts.
   silent_hosts?: { name: string; phones: number; since_segment: number }[];
   // Whether the user, and not the planner, chose each layer's packets.

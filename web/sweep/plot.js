@@ -145,6 +145,7 @@ function plotCard(sweep, view, quantity, look) {
   const gaps = ofBudgets && readings.some(({ predicted }) => predicted === null);
   const zeros = look.log && quantity.unit !== SHARE &&
     readings.some(({ predicted, measured }) => predicted === 0 || measured === 0);
+  const isMeasured = readings.some(({ measured }) => measured !== null);
   const about = [
     quantity.about,
     ofBudgets && sweep.belief,
@@ -153,8 +154,9 @@ function plotCard(sweep, view, quantity, look) {
       "There are too many series for a legend: point at one, or hold a key at one value.",
     gaps && "Where a line has no point, no budget is enough.",
     zeros && "Zeros lie on a line of their own, below the logarithmic scale.",
-    quantity.predicted && readings.some(({ measured }) => measured !== null) &&
-      "Lines are predicted, and hollow markers measured.",
+    quantity.predicted && isMeasured && "Lines are predicted, and hollow markers measured.",
+    quantity.predicted && !ofBudgets && sweep.events_left_out > 0 &&
+      `Predictions leave the events out${isMeasured ? ", and measurements count them" : ""}.`,
   ].flat().filter(Boolean).join(" ");
 
   const file = title.toLowerCase().replace(/[^a-z0-9]+/g, "-");

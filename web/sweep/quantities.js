@@ -11,7 +11,7 @@ const KNOWN_QUANTITIES = [
     about: "With so many, every segment keeps the promises by itself, and no target is shed." },
   { title: "Smallest budget with no margin", unit: "slots", predicted: "min_budget_at_promise",
     limit: "budget", about: "Planned for the promise itself, which luck would often break." },
-  { title: "Smallest air rate", unit: "kbit/s", predicted: "min_budget_kbps",
+  { title: "Air rate at the smallest budget", unit: "kbit/s", predicted: "min_budget_kbps",
     about: "What the smallest budget takes from the cell, whatever the segments' length." },
   { title: "Mean bitrate received", unit: "kbit/s", predicted: "mean_kbps",
     measured: "measured_mean_kbps", featured: true,

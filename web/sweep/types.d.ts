@@ -26,6 +26,8 @@ interface SweepFindings {
   notes: string[];
   // What the planner was not told, as a sentence. Null if it knew all that the phones meet.
   belief: string | null;
+  // The scenario's events, which no prediction counts.
+  events_left_out: number;
   points: SweepPoint[];
 }
 

@@ -6,6 +6,7 @@
 #include <array>
 #include <set>
 
+#include "results/verdict/omissions.h"
 #include "results/verdict/ruling.h"
 #include "results/verdict/words.h"
 
@@ -107,6 +108,7 @@ std::string Verdict::headline() const {
   if (ruling == Ruling::kKept && !nobody_present.empty()) {
     warnings.push_back("nobody was present for " + describe(nobody_present, "segment"));
   }
+  if (!untried.empty()) warnings.push_back(untried);
   if (warnings.empty()) return std::string(name_of(ruling));
   return fmt::format("{}, {} {}", name_of(ruling), ruling == Ruling::kKept ? "but" : "and",
                      fmt::join(warnings, ", and "));
@@ -162,6 +164,7 @@ Verdict compute_verdict(const RunDirectory& run, Extent extent, const Progress& 
   verdict.damage = reader.damage();
   verdict.lacks_plans &= extent == Extent::kWholeRun;
   rule(settings, verdict);
+  add_omissions(settings, verdict);
   return verdict;
 }
 

@@ -35,6 +35,8 @@ struct Verdict {
   std::vector<Reason> reasons;
   // What else its reader should know.
   std::vector<std::string> notes;
+  // Such as "2 faults were not tried". Empty if all the scenario's faults and events struck.
+  std::string untried;
 
   Totals totals;
   WorstPhones worst;

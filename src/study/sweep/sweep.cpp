@@ -38,8 +38,9 @@ Json belief_in(const Scenario& scenario) {
   if (beliefs.empty()) return nullptr;
   return fmt::format(
       "Each smallest budget, and whether a budget is enough, is only the planner's belief: it was "
-      "told that {}. The phones may need more.",
-      fmt::join(beliefs, ", and that "));
+      "told that {}. The phones may need more.{}",
+      fmt::join(beliefs, ", and that "),
+      scenario.events.empty() ? "" : " Predictions leave the events out.");
 }
 
 }  // namespace
@@ -50,12 +51,18 @@ Sweep::Sweep(ScenarioRequest base, Grid grid, const std::vector<std::string>& op
   base_.inputs = std::make_shared<InputFiles>();
   const Scenario first = load(0).scenario;
   findings_ = {{"name", first.name}, {"options", options}, {"notes", Json::array()}};
-  findings_["belief"] = belief_in(first);
+  findings_["belief"] = nullptr;
+  findings_["events_left_out"] = 0;
   for (const Axis& axis : grid_.axes()) findings_["keys"].push_back(axis.key);
 
   std::set<std::string> noted;
   for (std::size_t point = 0; point < grid_.points(); ++point) {
-    for (const std::string& note : load(point).notes) {
+    const LoadedScenario loaded = load(point);
+    if (point == 0 || !loaded.scenario.events.empty()) {
+      findings_["belief"] = belief_in(loaded.scenario);
+      findings_["events_left_out"] = loaded.scenario.events.size();
+    }
+    for (const std::string& note : loaded.notes) {
       if (noted.insert(note).second) findings_["notes"].push_back(note);
     }
     const std::vector<std::string> values = grid_.values_at(point);

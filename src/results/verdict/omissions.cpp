@@ -1,0 +1,80 @@
+#include "results/verdict/omissions.h"
+
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <set>
+#include <utility>
+
+#include "core/scenario/schema/schema.h"
+#include "results/verdict/words.h"
+
+namespace layercast::inline results {
+namespace {
+
+// How much earlier than its time a fault may be logged, as the operator's clock is corrected.
+constexpr double kClockSlackS = 0.25;
+
+// A fault is logged as it strikes, and each entry stands for one.
+std::size_t faults_not_logged(const Scenario& scenario, const RunLog& log) {
+  std::map<std::pair<std::string_view, std::string_view>, std::multiset<double>> logged;
+  for (const NodeEvent& event : log.events) logged[{event.node, event.what}].insert(event.at_s);
+  std::size_t missing = 0;
+  for (const Fault& fault : scenario.faults) {
+    auto& times = logged[{fault.node, kFaultNames.at(static_cast<std::size_t>(fault.kind))}];
+    if (const auto found = times.lower_bound(fault.at_s - kClockSlackS); found != times.end()) {
+      times.erase(found);
+    } else {
+      ++missing;
+    }
+  }
+  return missing;
+}
+
+std::size_t untried_faults(const RunSettings& settings, const Verdict& verdict) {
+  const Scenario& scenario = settings.scenario;
+  if (verdict.knows_restarts) return faults_not_logged(scenario, verdict.log);
+  // Without a log, only their times tell.
+  const double end_s = to_seconds(scenario.deadline_of(scenario.segments - 1));
+  return std::ranges::count_if(scenario.faults,
+                               [&](const Fault& fault) { return fault.at_s >= end_s; });
+}
+
+void add_untried(const RunSettings& settings, Verdict& verdict) {
+  const std::size_t faults = untried_faults(settings, verdict);
+  const std::size_t events = std::ranges::count_if(
+      verdict.totals.events, [](const EventCost& cost) { return cost.segments.empty(); });
+  std::vector<std::string> untried;
+  if (faults > 0) {
+    untried.push_back(counted(faults, "fault"));
+    verdict.notes.emplace_back(
+        settings.simulated
+            ? "A simulation has no machines to fail. `layercast run` tries the faults."
+            : "A fault strikes only while the run lasts, and `run` can reach its node.");
+  }
+  if (events > 0) untried.push_back(counted(events, "event"));
+  if (untried.empty()) return;
+  verdict.untried = fmt::format("{} {} not tried", fmt::join(untried, " and "),
+                                faults + events > 1 ? "were" : "was");
+}
+
+}  // namespace
+
+void add_omissions(const RunSettings& settings, Verdict& verdict) {
+  add_untried(settings, verdict);
+  std::uint64_t outside = 0;
+  for (const GroupTally& group : verdict.totals.groups) outside += group.rest.phones;
+  if (outside > 0) {
+    verdict.notes.push_back(fmt::format(
+        "The verdict, the worst phones and the misses charged to events and faults leave out {} "
+        "outside coverage.",
+        counted(outside, "phone")));
+  }
+  const auto struck = [](const EventCost& cost) { return !cost.segments.empty(); };
+  if (std::ranges::any_of(verdict.totals.events, struck)) {
+    verdict.notes.emplace_back("What is predicted leaves the events out.");
+  }
+}
+
+}  // namespace layercast::inline results
