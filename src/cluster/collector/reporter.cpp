@@ -169,6 +169,7 @@ void Reporter::report(Batch batch) {
   batch.host = writer_;
   batch.incarnation = incarnation_;
   batch.collectors &= apart_;
+  batch.silent_collectors &= apart_;
   batch.acknowledgement_times = std::exchange(acknowledgement_times_, {});
   batch.storing = batch.collectors_heard & storing();
   submit(seal(batch));
@@ -208,12 +209,12 @@ void Reporter::ask() {
   }
 }
 
-Instant Reporter::connected_at() const {
-  Instant latest;
+AnswerTimes Reporter::connected_at() const {
+  AnswerTimes times{};
   for (std::size_t i = 0; i < collectors_.size(); ++i) {
-    if ((apart_ & 1U << i) != 0) latest = std::max(latest, collectors_[i]->connected_at());
+    if ((apart_ & 1U << i) != 0) times.at(i) = collectors_[i]->connected_at();
   }
-  return latest;
+  return times;
 }
 
 void Reporter::listen() {

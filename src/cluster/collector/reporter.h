@@ -95,8 +95,8 @@ class Reporter {
   void ask();
   // Only of the collectors apart from this node.
   const AnswerTimes& answered_at() const { return answered_at_; }
-  // The latest of their Link::connected_at().
-  Instant connected_at() const;
+  // Their Link::connected_at().
+  AnswerTimes connected_at() const;
 
   // For a host, several times a second.
   void listen();

@@ -1,10 +1,11 @@
 #include "cluster/host/contact_log.h"
 
 #include <algorithm>
+#include <bit>
+#include <functional>
 #include <utility>
 
 #include "cluster/feed/timing.h"
-#include "cluster/layout/layout.h"
 
 namespace layercast::inline host {
 namespace {
@@ -26,7 +27,12 @@ Duration length_of(const RangeSet& times) { return Duration(times.count()); }
 
 }  // namespace
 
-ContactLog::ContactLog(Instant started) : started_(started) {}
+ContactLog::ContactLog(Instant started) : started_(started) {
+  for (CollectorSet set = 1; set < 1U << kCollectors; ++set) back_ends_.push_back({set, {started}});
+  std::ranges::sort(back_ends_, std::greater<>(), [](const BackEnd& one) {
+    return std::pair(std::popcount(one.collectors), one.collectors);
+  });
+}
 
 void ContactLog::note_pause(Instant from, Instant to) {
   pauses_.add(between(from, to));
@@ -45,15 +51,12 @@ void ContactLog::note(Instant now, Duration idle, const SignsOfLife& heard) {
   if (idle < (now - before) * 9 / 10) busy_.add(between(before + idle, now).without(pauses_));
   const Duration awake = length_of(between(before, now).without(pauses_));
   behind_ = std::clamp<Duration>(behind_ + awake - 2 * std::min(idle, awake), {}, kLead);
-  const Instant heard_before = of_back_end_.since;
-  extend(of_back_end_, heard.back_end, heard.connected_back_end, now, idle);
-  extend(of_everybody_, std::max(heard.back_end, heard.relay),
-         std::max(heard.connected_back_end, heard.connected_relay), now, idle);
+  for (BackEnd& back_end : back_ends_) note_back_end(back_end, before, idle, awake, heard);
+  const Instant any_connection = std::max({heard.connected_back_end, heard.connected_relay,
+                                           std::ranges::max(heard.connected_collector)});
+  extend(of_everybody_, heard.anybody(), any_connection, now, idle);
   note_unreached(before, now);
-  note_feed_failing(heard_before, awake);
-  if (feed_failing_for_ >= kLead / 2) feed_failed_.add(between(before, now));
-  if (std::max(heard.back_end, heard.relay) > started_)
-    in_company_at_ = std::min(in_company_at_, now);
+  if (heard.anybody() > started_) in_company_at_ = std::min(in_company_at_, now);
   // Once other nodes answer, a silent parent is not the network's usual delay.
   const bool is_long = extend(of_guides_, heard.guide, {}, now, idle);
   const Instant since = std::min(now, std::max(of_guides_.since, in_company_at_));
@@ -62,7 +65,7 @@ void ContactLog::note(Instant now, Duration idle, const SignsOfLife& heard) {
   }
   if (unhindered_from() > before) dialling_ = {};
   if (heard.guide <= before) {
-    const bool connected = std::max(heard.connected_back_end, heard.connected_relay) > started_;
+    const bool connected = any_connection > started_;
     if (waited_until_ < now) (connected ? dialling_.connected : dialling_.in_vain) += idle;
   } else if (const Dialling last = std::exchange(dialling_, {}); last.in_vain > last.connected) {
     // Mere distance makes a connection take less time than the handshake that follows it.
@@ -82,13 +85,26 @@ void ContactLog::note_unreached(Instant before, Instant now) {
 
 // Time counts once the back end has been heard after it, since a silence may prove to be a cut.
 // Time away leaves a failure as it was: the feed is no better for it.
-void ContactLog::note_feed_failing(Instant heard_before, Duration awake) {
-  const Duration quiet = of_back_end_.since - heard_before;
-  if (!feed_is_behind_) {
-    feed_failing_for_ = std::max(feed_failing_for_ - awake, Duration::zero());
-  } else if (quiet < kShortestSilence && heard_before >= held_until_ + kSilence) {
-    feed_failing_for_ = std::min(feed_failing_for_ + quiet, kLead);
+void ContactLog::note_back_end(BackEnd& back_end, Instant before, Duration idle, Duration awake,
+                               const SignsOfLife& heard) {
+  Instant heard_at = heard.back_end;
+  Instant connected_at = heard.connected_back_end;
+  for (std::size_t i = 0; i < kCollectors; ++i) {
+    if ((back_end.collectors & 1U << i) == 0) continue;
+    heard_at = std::max(heard_at, heard.collector.at(i));
+    connected_at = std::max(connected_at, heard.connected_collector.at(i));
   }
+  const Instant heard_before = back_end.silences.since;
+  extend(back_end.silences, heard_at, connected_at, noted_at_, idle);
+
+  const Duration quiet = back_end.silences.since - heard_before;
+  Duration& failing_for = back_end.feed_failing_for;
+  if (!feed_is_behind_) {
+    failing_for = std::max(failing_for - awake, Duration::zero());
+  } else if (quiet < kShortestSilence && heard_before >= held_until_ + kSilence) {
+    failing_for = std::min(failing_for + quiet, kLead);
+  }
+  if (failing_for >= kLead / 2) back_end.feed_failed.add(between(before, noted_at_));
 }
 
 Instant ContactLog::unhindered_from() const {
@@ -170,9 +186,11 @@ Duration ContactLog::time_without_a_guide() const {
 // Between several brief stretches a working feed would have caught up, so they leave less room for
 // a dry one than a long stretch does. One that has failed leaves none: it loses slots in any moment
 // that the host is there, and a link that is too full makes silences of its own.
-bool ContactLog::is_excuse(const RangeSet& away, const RangeSet& longest_way,
+bool ContactLog::is_excuse(const RangeSet& away, const BackEnd& back_end, const RangeSet& longest_way,
                            const RangeSet& shortest_way, Duration lead) const {
-  if (!feed_failed_.shared_with(longest_way).empty()) return longest_way.without(away).empty();
+  if (!back_end.feed_failed.shared_with(longest_way).empty()) {
+    return longest_way.without(away).empty();
+  }
   Duration total{};
   Duration longest{};
   for (const Range stretch : away.ranges()) {
@@ -186,9 +204,9 @@ bool ContactLog::is_excuse(const RangeSet& away, const RangeSet& longest_way,
 }
 
 // A collector that stutters is silent for this host, and yet alive for its witnesses.
-RangeSet ContactLog::provable_time_away(const RangeSet& before_start) const {
+RangeSet ContactLog::provable_time_away(const BackEnd& back_end, const RangeSet& before_start) const {
   RangeSet unheard = before_start;
-  unheard.add(of_back_end_.cuts);
+  unheard.add(back_end.silences.cuts);
   unheard.add(of_everybody_.cuts);
   RangeSet away = long_stretches_of(std::move(unheard));
   away.add(pauses_);
@@ -207,24 +225,37 @@ void ContactLog::explain(Batch& batch, const FeedSchedule& schedule, Instant ori
   const RangeSet longest_way = way_of(slots.ranges().front().begin);
   const RangeSet shortest_way = way_of(slots.ranges().back().end - 1);
   const RangeSet before_start = longest_way.shared_with(RangeSet({0, number_of(started_)}));
+  const auto can_be_proven = [&](const BackEnd& back_end) {
+    return is_excuse(provable_time_away(back_end, before_start), back_end, longest_way,
+                     shortest_way, schedule.lead());
+  };
+  // Slots that came after all are excused only by time away on their own way.
+  const auto counted = [&](const RangeSet& times) {
+    return batch.missing_slots.empty() ? times.shared_with(longest_way) : times;
+  };
+  const BackEnd& whole = back_ends_.front();
 
   // Each needs more proof than the one before.
   RangeSet away;
   for (const auto& [excuse, times] :
        {std::pair(Excuse::kPause, &pauses_), std::pair(Excuse::kDown, &before_start),
         std::pair(Excuse::kCut, &of_everybody_.cuts),
-        std::pair(Excuse::kCutWithRelays, &of_back_end_.cuts)}) {
+        std::pair(Excuse::kCutWithRelays, &whole.silences.cuts)}) {
     if (excuse == Excuse::kPause && !counts_pauses) continue;
-    // Slots that came after all are excused only by time away on their own way.
-    away.add(batch.missing_slots.empty() ? times->shared_with(longest_way) : *times);
-    if (!is_excuse(away, longest_way, shortest_way, schedule.lead())) continue;
+    away.add(counted(*times));
+    if (!is_excuse(away, whole, longest_way, shortest_way, schedule.lead())) continue;
     batch.excuse = excuse;
-    if (excuse != Excuse::kPause &&
-        is_excuse(provable_time_away(before_start), longest_way, shortest_way, schedule.lead())) {
-      batch.collectors = (1U << kCollectors) - 1;
-    }
+    if (excuse != Excuse::kPause && can_be_proven(whole)) batch.collectors = whole.collectors;
     return;
   }
+
+  const auto silent = std::ranges::find_if(back_ends_, [&](const BackEnd& part) {
+    RangeSet apart = counted(part.silences.cuts);
+    apart.add(away);
+    return is_excuse(apart, part, longest_way, shortest_way, schedule.lead()) &&
+           can_be_proven(part);
+  });
+  if (silent != back_ends_.end()) batch.silent_collectors = silent->collectors;
 
   away.add(stalls_);
   away.add(unreached_);
@@ -243,11 +274,18 @@ void ContactLog::explain(Batch& batch, const FeedSchedule& schedule, Instant ori
 void ContactLog::forget_before(Instant instant) {
   // A stretch that reaches onto a slot's way counts with its length.
   const Instant oldest = instant - kShortestCut;
+  const Range past{0, number_of(oldest)};
   // A silence that goes on still needs its pauses.
-  pauses_.remove({0, number_of(std::min(oldest, of_back_end_.since))});
-  for (RangeSet* times : {&fed_, &feed_failed_, &busy_, &stalls_, &unreached_, &of_back_end_.cuts,
-                          &of_everybody_.cuts, &of_guides_.cuts}) {
-    times->remove({0, number_of(oldest)});
+  Instant needed_from = oldest;
+  for (BackEnd& back_end : back_ends_) {
+    needed_from = std::min(needed_from, back_end.silences.since);
+    back_end.silences.cuts.remove(past);
+    back_end.feed_failed.remove(past);
+  }
+  pauses_.remove({0, number_of(needed_from)});
+  for (RangeSet* times :
+       {&fed_, &busy_, &stalls_, &unreached_, &of_everybody_.cuts, &of_guides_.cuts}) {
+    times->remove(past);
   }
 }
 

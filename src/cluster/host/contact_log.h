@@ -3,7 +3,12 @@
 // missing_slots.h. It touches no socket or clock.
 #pragma once
 
+#include <algorithm>
+#include <array>
+#include <vector>
+
 #include "cluster/feed/protocol/feed_schedule.h"
+#include "cluster/layout/layout.h"
 #include "core/base/ranges.h"
 #include "os/clock.h"
 #include "results/format/batch.h"
@@ -13,16 +18,20 @@ namespace layercast::inline host {
 // When each last came.
 struct SignsOfLife {
   Instant bundle;
-  // A collector's answer, or word of newer slots.
+  // Word of newer slots.
   Instant back_end;
   // Any word of a relay or a tower, even of one as cut off as this host.
   Instant relay;
   // Any word of one that knows the run. Once the host knows it too, the present.
   Instant guide;
-  // The kernel of a collector or a tower, or of a relay, took a connection. It does so however busy
-  // its machine is.
+  // The kernel of a tower, or of a relay, took a connection. It does so however busy its machine is.
   Instant connected_back_end;
   Instant connected_relay;
+  // Each collector's answer, and connection. They too are signs of the back end.
+  std::array<Instant, kCollectors> collector{};
+  std::array<Instant, kCollectors> connected_collector{};
+
+  Instant anybody() const { return std::max({back_end, relay, std::ranges::max(collector)}); }
 };
 
 class ContactLog {
@@ -75,7 +84,8 @@ class ContactLog {
   // itself, time away must cover the whole way.
   //
   // Less than that, a stall, or a silence in which the host was busy, leaves it partly away, unless
-  // the feed was dry for longer than the lead absorbs.
+  // the feed was dry for longer than the lead absorbs. A batch with no excuse names the most
+  // collectors with which alone it would have had one that can be proven.
   void explain(Batch& batch, const FeedSchedule& schedule, Instant origin,
                const RangeSet& overdue = {}, bool counts_pauses = true) const;
 
@@ -95,6 +105,17 @@ class ContactLog {
     RangeSet cuts;
   };
 
+  // The towers and some of the collectors. The others may be cut off along with this host, which
+  // only the verdict can tell.
+  struct BackEnd {
+    CollectorSet collectors = 0;
+    Silences silences;
+    // For how long the feed has been behind with no time away to blame, less the time for which it
+    // has kept up since. It has failed by itself while that is half the lead.
+    Duration feed_failing_for{};
+    RangeSet feed_failed;
+  };
+
   // The time spent idle while no guide is heard.
   struct Dialling {
     Duration in_vain{};
@@ -105,12 +126,13 @@ class ContactLog {
   bool extend(Silences& silences, Instant heard_at, Instant connected_at, Instant now,
               Duration idle);
   void note_unreached(Instant before, Instant now);
-  void note_feed_failing(Instant heard_before, Duration awake);
+  void note_back_end(BackEnd& back_end, Instant before, Duration idle, Duration awake,
+                     const SignsOfLife& heard);
   RangeSet here_since(Instant instant) const;
   RangeSet long_stretches_of(RangeSet unheard) const;
-  RangeSet provable_time_away(const RangeSet& before_start) const;
-  bool is_excuse(const RangeSet& away, const RangeSet& longest_way, const RangeSet& shortest_way,
-                 Duration lead) const;
+  RangeSet provable_time_away(const BackEnd& back_end, const RangeSet& before_start) const;
+  bool is_excuse(const RangeSet& away, const BackEnd& back_end, const RangeSet& longest_way,
+                 const RangeSet& shortest_way, Duration lead) const;
 
   Instant started_;
   Instant noted_at_ = started_;
@@ -129,13 +151,9 @@ class ContactLog {
   RangeSet unreached_;
   std::uint32_t looks_in_vain_ = 0;
   bool feed_is_behind_ = false;
-  // For how long it has been so with no time away to blame, less the time for which it has kept up
-  // since. It has failed by itself while that is half the lead.
-  Duration feed_failing_for_{};
-  RangeSet feed_failed_;
   RangeSet fed_;
   RangeSet busy_;  // Running, or waiting for a CPU.
-  Silences of_back_end_{started_};
+  std::vector<BackEnd> back_ends_;  // For each set of collectors, the largest first.
   Silences of_everybody_{started_};
   Silences of_guides_{started_};
 };

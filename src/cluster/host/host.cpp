@@ -134,12 +134,13 @@ class Host final : public Role {
 
   SignsOfLife heard() const {
     const HostFeed::Heard& feed = feed_.heard();
-    return {.back_end = std::max(feed.news, std::ranges::max(reporter_.answered_at())),
+    return {.back_end = feed.news,
             .relay = feed.anybody,
             .guide = feed_.clock() ? BootClock::now() : feed.guide,
-            .connected_back_end =
-                std::max(feed_.connected_at(RoleKind::kTower), reporter_.connected_at()),
-            .connected_relay = feed_.connected_at(RoleKind::kHost)};
+            .connected_back_end = feed_.connected_at(RoleKind::kTower),
+            .connected_relay = feed_.connected_at(RoleKind::kHost),
+            .collector = reporter_.answered_at(),
+            .connected_collector = reporter_.connected_at()};
   }
 
   // It has a tower, and no run is on air.
@@ -175,8 +176,7 @@ class Host final : public Role {
     }
     if (now < watch_.log().started() + kLead / 2) return;
     reporter_.close_run_if_over();
-    const SignsOfLife signs = heard();
-    if (std::max(signs.back_end, signs.relay) > hopeful_at_ + kLead / 2) reporter_.mark();
+    if (heard().anybody() > hopeful_at_ + kLead / 2) reporter_.mark();
   }
 
   // The run may be all but over, so the operator is told at once.

@@ -165,6 +165,9 @@ struct Batch {
   bool partly_away = false;
   // With a cut, the collectors that it asked in vain.
   CollectorSet collectors = 0;
+  // It has no excuse, since some collectors answered it. It asked these in vain for as long as a
+  // cut with relays takes, so the others may have been cut off along with it.
+  CollectorSet silent_collectors = 0;
   // Some slots came with less than half the lead to spare, too late to be sure of reaching others.
   bool lagged = false;
   // The collectors, on no tower's machine, that it heard all the while since the block's first
@@ -201,6 +204,12 @@ struct Batch {
   Histogram feed_delays;
   // From sealing to acknowledgement, for earlier batches acknowledged since the last one.
   Histogram acknowledgement_times;
+
+  // Its outcomes depend on what other nodes say of its slots.
+  bool needs_witnesses() const {
+    return !missing_slots.empty() || excuse != Excuse::kNone || partly_away ||
+           silent_collectors != 0;
+  }
 
   // Those phones that are not absent already.
   void mark_absent(Absence absence) {

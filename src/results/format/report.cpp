@@ -140,6 +140,7 @@ Batch unseal_batch(const Report& report) {
           .excuse = unpack_excuse(sealed),
           .partly_away = sealed.partly_away(),
           .collectors = sealed.collectors(),
+          .silent_collectors = sealed.silent_collectors(),
           .lagged = sealed.lagged(),
           .collectors_heard = sealed.collectors_heard(),
           .storing = sealed.collectors_heard() & ~sealed.not_storing(),
@@ -221,6 +222,7 @@ Report seal(const Batch& batch) {
   sealed.set_excuse(static_cast<std::uint32_t>(batch.excuse));
   sealed.set_partly_away(batch.partly_away);
   sealed.set_collectors(batch.collectors);
+  sealed.set_silent_collectors(batch.silent_collectors);
   sealed.set_lagged(batch.lagged);
   sealed.set_collectors_heard(batch.collectors_heard);
   sealed.set_not_storing(batch.collectors_heard & ~batch.storing);

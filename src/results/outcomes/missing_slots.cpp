@@ -40,6 +40,39 @@ RangeSet lacked_outside_racks(std::span<const Batch> batches, std::uint32_t budg
   return slots;
 }
 
+// The collectors on the side of any partition where these slots were. A tower that sent none of
+// them may be cut off too. So may a host that just had them, unless it heard that side all along.
+CollectorSet collectors_near(const RangeSet& slots, std::span<const Batch> batches,
+                             const TowersWord& towers) {
+  CollectorSet of_senders = 0;
+  for (const TowersWord::Sender& sender : towers.senders) {
+    if (slots.without(sender.vouched).empty()) of_senders |= sender.collectors;
+  }
+  if (of_senders == 0) return towers.collectors;
+  CollectorSet near = of_senders;
+  for (const Batch& batch : batches) {
+    if (batch.missing_slots.empty() && (batch.collectors_heard & of_senders) != 0) {
+      near |= batch.collectors_heard;
+    }
+  }
+  return near;
+}
+
+void claim_for_zones(std::span<Batch> batches, const TowersWord& towers, std::uint32_t budget) {
+  const RangeSet block({0, budget});
+  for (Batch& batch : batches) {
+    if (batch.silent_collectors == 0) continue;
+    const RangeSet& slots = batch.missing_slots.empty() ? block : batch.missing_slots;
+    const CollectorSet near = collectors_near(slots, batches, towers);
+    if ((near & ~batch.silent_collectors) != 0) continue;
+    // Some node must show that there was another side.
+    if (near != 0 || slots.shared_with(unwitnessed_slots(batches, budget)).empty()) {
+      batch.excuse = Excuse::kCutWithRelays;
+      batch.collectors = batch.silent_collectors;
+    }
+  }
+}
+
 // One segment's evidence.
 class Witnesses {
  public:
@@ -99,7 +132,7 @@ class Witnesses {
     if (is_off_air()) return Doubt::kNone;
     if (batch.excuse == Excuse::kCutWithRelays) {
       const RangeSet& slots = batch.missing_slots.empty() ? unwitnessed_ : batch.missing_slots;
-      return slots.shared_with(lacked_outside_).empty() ? Doubt::kRackOrUplink : Doubt::kNone;
+      if (slots.shared_with(lacked_outside_).empty()) return Doubt::kRackOrUplink;
     }
     const bool on_offer = none_listened_ || batch.missing_slots.shared_with(unheard_).empty();
     return batch.partly_away && on_offer ? Doubt::kPartlyAway : Doubt::kNone;
@@ -125,8 +158,9 @@ void TowersWord::add(const SendRecord& record) {
   sent.add(record.slots);
   collectors |= record.collectors;
   storing |= record.storing;
-  vouched.add(record.slots);
-  vouched.add(record.late_slots);
+  Sender& sender = senders.emplace_back(Sender{record.slots, record.collectors});
+  sender.vouched.add(record.late_slots);
+  vouched.add(sender.vouched);
   maybe_sent.add(vouched);
   maybe_sent.add(record.blind_slots);
 }
@@ -146,11 +180,10 @@ std::uint32_t witness_of_batches(const Scenario& scenario, std::uint32_t segment
 
 WhileDown attribute_missing_slots(std::span<Batch> batches, const TowersWord& towers,
                                   std::uint32_t budget) {
+  claim_for_zones(batches, towers, budget);
   const Witnesses witnesses(batches, towers, budget);
   for (Batch& batch : batches) {
-    if (!batch.missing_slots.empty() || batch.excuse != Excuse::kNone || batch.partly_away) {
-      witnesses.weigh(batch);
-    }
+    if (batch.needs_witnesses()) witnesses.weigh(batch);
   }
   return witnesses.weigh_gap();
 }

@@ -4,6 +4,7 @@
 
 #include <set>
 #include <span>
+#include <vector>
 
 #include "core/base/ranges.h"
 #include "core/scenario/scenario.h"
@@ -20,6 +21,12 @@ struct TowersWord {
   CollectorSet storing = 0;
   // At any time, by a tower within reach.
   RangeSet vouched;
+  // Those, and the collectors that answered, for each record by itself.
+  struct Sender {
+    RangeSet vouched;
+    CollectorSet collectors = 0;
+  };
+  std::vector<Sender> senders;
   // By any tower.
   RangeSet maybe_sent;
   // No record is lacking, so no other slot was sent.
@@ -47,7 +54,8 @@ struct WhileDown {
   Doubt doubt = Doubt::kNone;
 };
 
-// Weighs the claims on one segment: the excuses of its batches, and any host's gap.
+// Weighs the claims on one segment: the excuses of its batches, and any host's gap. A host that
+// heard only collectors which were cut off from the block themselves claims a cut with relays.
 //
 // 1. If the towers' records show that no tower sent some slot, every claim fails. The phones are
 //    present and kOffAir.

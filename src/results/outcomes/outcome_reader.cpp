@@ -18,10 +18,7 @@ std::vector<bool> self_evident(std::span<const Batch> batches, std::uint32_t hos
   std::vector<bool> evident(hosts);
   for (const Batch& batch : batches) evident[batch.host] = true;
   for (const Batch& batch : batches) {
-    if (!batch.missing_slots.empty() || batch.excuse != Excuse::kNone || batch.partly_away ||
-        batch.unconfirmed) {
-      evident[batch.host] = false;
-    }
+    if (batch.needs_witnesses() || batch.unconfirmed) evident[batch.host] = false;
   }
   return evident;
 }

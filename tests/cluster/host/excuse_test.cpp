@@ -75,6 +75,16 @@ class Excuses : public testing::Test {
     return {parts, some(), between(-2s, 8s), between(kStep, one_of<Duration>({200ms, 2s, 8s}))};
   }
 
+  // Of some hosts but the last, and one or two collectors. It may have a tower, and a member.
+  Breakdown zone_fault() {
+    hosts = 2 + random.below(3);
+    std::uint32_t struck = 1 + random.below((1U << (hosts - 1)) - 1);
+    struck |= (1 + random.below(6)) << kFirstCollectorBit;
+    struck |= random.below(2) << kFirstTowerBit;
+    struck |= random.below(2) << kMemberBit;
+    return {kZoneLink, struck, between(-1s, 6s), between(kStep, 9s)};
+  }
+
   // It costs no phone anything.
   Breakdown witness_fault() {
     const auto parts = one_of<std::uint32_t>({kCollectorRuns, kCollectorStores, kHostToCollectors,
@@ -385,6 +395,63 @@ TEST_F(Excuses, NorDoesABriefPauseOfTheTowersWhileHostsAreAway) {
           << "trial " << trial << ", segment " << place.second << ": " << history.describe();
     }
   }
+}
+
+TEST_F(Excuses, AllThatAZonesCutCostsIsAbsenceWhateverTheZoneHolds) {
+  for (int trial = 0; trial < 1000; ++trial) {
+    draw_run();
+    const Breakdown zone = zone_fault();
+    const History history(scenario, hosts, {zone});
+    absences += history.lacking.size();
+    for (const auto& [place, outcome] : history.outcomes) {
+      ASSERT_TRUE(outcome &&
+                  (outcome->absent == Absence::kCutOff || outcome->cause == Cause::kNone))
+          << "trial " << trial << ", segment " << place.second << ": " << history.describe();
+    }
+  }
+  EXPECT_GT(absences, 2000);
+}
+
+TEST_F(Excuses, NorIsItASureMissWhenHostsAreAlsoAwayByThemselves) {
+  for (int trial = 0; trial < 1000; ++trial) {
+    draw_run();
+    std::vector<Breakdown> outages{zone_fault()};
+    for (std::uint32_t more = 1 + random.below(2); more > 0; --more) {
+      add_near_another(outages, own_fault());
+      outages.back().struck &= (1U << (hosts - 1)) - 1;  // The last shows that the feed worked.
+    }
+    const History history(scenario, hosts, outages);
+    for (const auto& [place, outcome] : history.outcomes) {
+      ASSERT_FALSE(is_sure_miss(outcome))
+          << "trial " << trial << ", host " << place.first << ", segment " << place.second << ": "
+          << history.describe();
+    }
+  }
+}
+
+TEST_F(Excuses, AZonesCutExcusesNoHostOutsideIt) {
+  for (int trial = 0; trial < 1000; ++trial) {
+    draw_run();
+    const Breakdown zone = zone_fault();
+    ASSERT_TRUE(excuses_only_time_away({zone, back_end_fault(), witness_fault()}))
+        << "trial " << trial;
+  }
+  EXPECT_GT(absences, 500);
+}
+
+TEST_F(Excuses, NorAnyHostIfAllAreInIt) {
+  for (int trial = 0; trial < 300; ++trial) {
+    draw_run();
+    Breakdown zone = zone_fault();
+    zone.struck |= kAll;
+    const History history(scenario, hosts, {zone});
+    for (const HostSegment& place : history.lacking) {
+      ++misses;
+      ASSERT_TRUE(is_sure_miss(history.outcomes.at(place)))
+          << "trial " << trial << ", segment " << place.second << ": " << history.describe();
+    }
+  }
+  EXPECT_GT(misses, 1000);
 }
 
 }  // namespace

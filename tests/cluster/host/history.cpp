@@ -32,11 +32,12 @@ History::History(const Scenario& scenario, std::uint32_t hosts, std::vector<Brea
       hosts_(hosts) {
   for (std::uint32_t tower = 0; tower < kTowerWriters; ++tower) {
     collect(Incarnation{kRun, kFirstTowerWriter + tower, 1});
+    masts_.push_back({SendLog(schedule_, now())});
   }
   Duration end = scenario.deadline_of(scenario.segments);
   for (const Breakdown& outage : outages_) end = std::max(end, outage.from + outage.length);
   for (; time_ < end + 3s; time_ += kStep) {
-    step_tower();
+    for (std::uint32_t tower = 0; tower < kTowerWriters; ++tower) step_tower(tower);
     for (std::uint32_t host = 0; host < hosts; ++host) step_host(host);
   }
   judge();
@@ -68,35 +69,44 @@ bool History::works(std::uint32_t parts, std::uint32_t which) const {
   });
 }
 
-bool History::any_collector(std::uint32_t parts) const {
-  return works(parts, 0) || works(parts, 1) || works(parts, 2);
+bool History::share_a_zone(std::uint32_t one, std::uint32_t other) const {
+  return works(kZoneLink, one) == works(kZoneLink, other);
 }
 
 // Collectors are asked four times a second.
 bool History::asks() const { return time_ % 250ms == 0s; }
 
-// Both towers fare alike.
-void History::step_tower() {
+// Both towers fare alike, but for a zone.
+void History::step_tower(std::uint32_t index) {
+  Mast& tower = masts_[index];
+  const std::uint32_t bit = kFirstTowerBit + index;
+  const bool has_quorum = works(kZoneLink, bit);
+  if (has_quorum) tower.planned_until = time_ + kPlannedFor;
   if (!works(kTowerRuns)) return;
-  for (; next_ < schedule_.next_to_send(time_); ++next_) {
-    if (!works(kPlans) || schedule_.air_time(next_) <= time_) continue;
-    sent_.add(Range::only(next_));
-    send_log_.sent(Range::only(next_), time_, now());
+  for (; tower.next < schedule_.next_to_send(time_); ++tower.next) {
+    if (!works(kPlans) || time_ > tower.planned_until || schedule_.air_time(tower.next) <= time_) {
+      continue;
+    }
+    tower.sent.add(Range::only(tower.next));
+    tower.log.sent(Range::only(tower.next), time_, now());
   }
-  if (works(kTowerToStore)) store_heard_at_ = now();
+  if (works(kTowerToStore) && (has_quorum || share_a_zone(bit, kMemberBit))) {
+    tower.store_heard_at = now();
+  }
   CollectorSet storing = 0;
   for (std::uint32_t i = 0; i < kCollectors; ++i) {
-    if (asks() && works(kTowerToCollectors) && works(kCollectorRuns, i)) answers_.at(i) = now();
+    if (asks() && works(kTowerToCollectors) && works(kCollectorRuns, i) &&
+        share_a_zone(bit, kFirstCollectorBit + i)) {
+      tower.answers.at(i) = now();
+    }
     if (works(kCollectorStores, i)) storing |= 1U << i;
   }
-  send_log_.note_contact(store_heard_at_, answers_, now());
-  while (auto record = send_log_.take_record(next_)) {
+  tower.log.note_contact(tower.store_heard_at, tower.answers, now());
+  while (auto record = tower.log.take_record(tower.next)) {
     record->storing = record->collectors & storing;
     record->incarnation = 1;
-    for (std::uint32_t tower = 0; tower < kTowerWriters; ++tower) {
-      record->writer = kFirstTowerWriter + tower;
-      collect(*record);
-    }
+    record->writer = kFirstTowerWriter + index;
+    collect(*record);
   }
 }
 
@@ -104,7 +114,9 @@ void History::step_host(std::uint32_t index) {
   Host& host = hosts_[index];
   const bool cut_off = !works(kHostToCollectors, index) && !works(kHostToTower, index);
   const bool starved = !works(kHostToCollectors, index) && !works(kTowerRuns | kPlans);
-  if (cut_off || starved || !works(kHostRuns | kDeaths, index)) host.away_at.push_back(time_);
+  if (cut_off || starved || !works(kHostRuns | kDeaths | kZoneLink, index)) {
+    host.away_at.push_back(time_);
+  }
 
   if (!works(kHostHasPower, index)) host.cached = host.synced;
   if (!works(kDeaths, index)) return host.process.reset();
@@ -126,8 +138,7 @@ void History::step_host(std::uint32_t index) {
     mark(process, process.feed_failures->note(wanted.without(process.held), kOrigin, now()));
     process.log.note_feed_behind(process.feed_failures->is_behind());
     process.lineage.note_fed(process.feed_failures->fed());
-  } else if (std::max(process.answered_at, process.heard.relay) >
-             process.log.started() + kLead / 2) {
+  } else if (process.heard.anybody() > process.log.started() + kLead / 2) {
     submit(process, process.lineage.mark());
   }
   save(index);
@@ -138,24 +149,45 @@ void History::start(std::uint32_t index) {
   std::optional<Predecessor> predecessor;
   if (host.cached) predecessor = {*host.cached};
   host.process.emplace(Process{ContactLog(now()), Lineage(index, predecessor)});
-  host.process->linked_at = now() + kStep;
+  host.process->linked_at.fill(now() + kStep);
   submit(*host.process, host.process->lineage.unfinished());
+}
+
+// Returns whether any is within reach.
+bool History::listen_to_collectors(std::uint32_t index) {
+  Process& process = *hosts_[index].process;
+  bool any = false;
+  for (std::uint32_t i = 0; i < kCollectors; ++i) {
+    const bool in_reach = works(kHostToCollectors, index) && works(kCollectorRuns, i) &&
+                          share_a_zone(index, kFirstCollectorBit + i);
+    if (!in_reach) process.linked_at.at(i) = now() + kRedial;
+    Instant& answered_at = process.heard.collector.at(i);
+    if (now() - answered_at > kLongestQuiet) process.answered_since.at(i) = now();
+    if (now() >= process.linked_at.at(i) && asks()) answered_at = now() + 1ms;
+    any = any || in_reach;
+  }
+  return any;
 }
 
 void History::listen(std::uint32_t index) {
   Process& process = *hosts_[index].process;
-  const bool hears_tower = works(kTowerRuns) && works(kHostToTower, index);
-  const bool hears_collector = works(kHostToCollectors, index) && any_collector(kCollectorRuns);
-  if (!hears_collector) process.linked_at = now() + kRedial;
-
-  RangeSet offered = hears_tower ? sent_ : RangeSet();
+  const bool hears_collector = listen_to_collectors(index);
+  bool hears_tower = false;
+  RangeSet offered;
+  for (std::uint32_t tower = 0; tower < kTowerWriters; ++tower) {
+    if (works(kTowerRuns) && works(kHostToTower, index) &&
+        share_a_zone(index, kFirstTowerBit + tower)) {
+      hears_tower = true;
+      offered.add(masts_[tower].sent);
+    }
+  }
   std::vector<std::uint32_t*> memories;
   if (hears_tower) memories.push_back(&remembered_[index]);
   bool hears_relay = false;
   for (std::uint32_t other = 0; other < hosts_.size(); ++other) {
     std::optional<Process>& relay = hosts_[other].process;
     if (other == index || !relay || !works(kHostToRelays, index) ||
-        !works(kHostToRelays | kHostRuns, other)) {
+        !works(kHostToRelays | kHostRuns, other) || !share_a_zone(index, other)) {
       continue;
     }
     hears_relay = true;
@@ -164,11 +196,10 @@ void History::listen(std::uint32_t index) {
   }
 
   const Instant soon = now() + 1ms;
-  if (now() - process.answered_at > kLongestQuiet) process.answered_since = now();
-  if (now() >= process.linked_at && asks()) process.heard.back_end = process.answered_at = soon;
   if (hears_relay || hears_tower) process.heard.relay = soon;
   if (!works(kHostToTower, index) && !hears_collector && !hears_relay &&
-      works(kTowerRuns | kTowerToCollectors) && any_collector(kCollectorRuns)) {
+      works(kTowerRuns | kTowerToCollectors) &&
+      (works(kCollectorRuns, 0) || works(kCollectorRuns, 1) || works(kCollectorRuns, 2))) {
     isolated.insert(index);
   }
   if (!memories.empty() || process.unsealed) process.heard.guide = soon;
@@ -241,7 +272,9 @@ void History::seal_due(std::uint32_t index) {
       batch.mark_absent(Absence::kPaused);
     }
     const Duration sent_from = schedule_.send_time(schedule_.first_slot_of(segment));
-    if (process.answered_since <= kOrigin + sent_from) batch.collectors_heard = kAll;
+    for (std::uint32_t i = 0; i < kCollectors; ++i) {
+      if (process.answered_since.at(i) <= kOrigin + sent_from) batch.collectors_heard |= 1U << i;
+    }
     process.log.explain(batch, schedule_, kOrigin, overdue);
     process.log.forget_before(kOrigin + schedule_.send_time(schedule_.first_slot_of(segment + 1)));
     process.unsaved.emplace_back(std::move(batch), time_);
@@ -264,8 +297,10 @@ void History::save(std::uint32_t index) {
   Process& process = *host.process;
   const bool syncs = works(kDiskSyncs, index);
   const bool takes = syncs && works(kDiskHasRoom, index);
-  const bool delivers =
-      now() >= process.linked_at && any_collector(kCollectorRuns | kCollectorStores);
+  bool delivers = false;
+  for (std::uint32_t i = 0; i < kCollectors; ++i) {
+    delivers = delivers || (now() >= process.linked_at.at(i) && works(kCollectorStores, i));
+  }
   const bool bypassing = !process.unsaved.empty() &&
                          (syncs || process.unsaved.front().second + kSpoolPatience <= time_);
   if (bypassing) {

@@ -44,7 +44,14 @@ enum Part : std::uint32_t {
   kDiskHasRoom = 1 << 13,
   kReceiverKeepsUp = 1 << 14,  // Its phones' outcomes are late, and stay the same.
   kFeedKeepsUp = 1 << 15,      // It brings a slot every other step, which is half its due.
+  kZoneLink = 1 << 16,         // Between those that it strikes and all others.
 };
+// For a zone, the numbers of the bits that follow the hosts'.
+inline constexpr std::uint32_t kFirstCollectorBit = 8;
+inline constexpr std::uint32_t kFirstTowerBit = 12;
+inline constexpr std::uint32_t kMemberBit = 14;
+// For how long a tower in a zone has plans.
+inline constexpr Duration kPlannedFor = std::chrono::seconds(2);
 inline constexpr std::uint32_t kHostsLinks = kHostToTower | kHostToRelays | kHostToCollectors;
 inline constexpr std::uint32_t kDeaths = kHostLives | kHostHasPower;
 
@@ -84,9 +91,9 @@ class History {
     ContactLog log;
     Lineage lineage;
     SignsOfLife heard;
-    Instant answered_at;     // By a collector.
-    Instant answered_since;  // With no long break.
-    Instant linked_at;       // To a collector.
+    // For each collector.
+    AnswerTimes answered_since{};  // With no long break.
+    AnswerTimes linked_at{};
     std::optional<Instant> paused_since;
     std::optional<std::uint32_t> unsealed;  // Once it knows the time.
     std::optional<FeedFailures> feed_failures;
@@ -106,13 +113,23 @@ class History {
     std::vector<Duration> away_at;
   };
 
+  struct Mast {
+    SendLog log;
+    SlotNumber next = 0;
+    RangeSet sent;
+    Duration planned_until{};
+    Instant store_heard_at;
+    AnswerTimes answers{};
+  };
+
   Instant now() const;
+  bool share_a_zone(std::uint32_t one, std::uint32_t other) const;
   bool works(std::uint32_t parts, std::uint32_t which = 0) const;
-  bool any_collector(std::uint32_t parts) const;
   bool asks() const;
-  void step_tower();
+  void step_tower(std::uint32_t index);
   void step_host(std::uint32_t index);
   void start(std::uint32_t index);
+  bool listen_to_collectors(std::uint32_t index);
   void listen(std::uint32_t index);
   void take(Process& process, const RangeSet& slots) const;
   void begin(std::uint32_t index, std::uint32_t remembered);
@@ -129,11 +146,7 @@ class History {
   const std::vector<Breakdown> outages_;
   Duration time_;
 
-  SendLog send_log_{schedule_, now()};
-  SlotNumber next_ = 0;
-  RangeSet sent_;
-  Instant store_heard_at_;
-  AnswerTimes answers_{};
+  std::deque<Mast> masts_;
   std::map<std::uint32_t, std::uint32_t> remembered_;
   std::deque<Host> hosts_;
 

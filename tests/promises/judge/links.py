@@ -52,13 +52,14 @@ class Links:
         self.unfed: Spans = defaultdict(list)
         # Not even a datagram can come that way.
         self.unreachable: Spans = defaultdict(list)
-        # It is unfed, and has no link to a collector.
+        # It is unfed, and has no link to a collector. While another host is fed, a collector that
+        # is cut off from the towers and from every such host is none.
         self.unheard: Spans = defaultdict(list)
         # It is unfed, and has no link to a collector while a tower or a fed host has one.
         self.isolated: Spans = defaultdict(list)
         # It is isolated, and another host is fed.
         self.passed_by: Spans = defaultdict(list)
-        # It is isolated and has no link to another host, and the feed has not failed.
+        # It is isolated and has no link to any host or collector, and the feed has not failed.
         self.alone: Spans = defaultdict(list)
         # No host is fed, although some run and are not alone.
         self.feed_failed: list[Span] = []
@@ -192,14 +193,16 @@ class Links:
         off_the_towers = self._collectors & self._apart[self._towers].all(axis=0)
         speaks_for_them = fed & (links & self._apart)[off_the_towers].any(axis=0)
         witnesses = (hears_a_collector & self._towers | speaks_for_them) & running
-        isolated = ~fed & ~hears_a_collector & witnesses.any()
-        alone = isolated & ~links[self._hosts].any(axis=0)
         some_fed = (fed & running).any()
+        in_reach = self._collectors & (links[self._towers | fed].any(axis=0) | ~some_fed)
+        unheard = ~fed & ~(links & self._apart)[in_reach].any(axis=0)
+        isolated = unheard & witnesses.any()
+        alone = isolated & ~hears_a_collector & ~links[self._hosts].any(axis=0)
         feed_failed = not some_fed and (self._hosts & running & ~alone).any()
         for of_hosts, hosts in (
             (self.unfed, ~fed),
             (self.unreachable, ~self._reached(sends)),
-            (self.unheard, ~fed & ~hears_a_collector),
+            (self.unheard, unheard),
             (self.isolated, isolated),
             (self.passed_by, isolated & some_fed),
             (self.alone, alone & (not feed_failed)),

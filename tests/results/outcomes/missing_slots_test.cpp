@@ -198,6 +198,24 @@ TEST_F(MissingSlots, AreInDoubtOnAHostThatWasPartlyAwayUnlessTheyWereNotToBeHad)
   EXPECT_THAT(attributed({ours}), Each(kOffAir));
 }
 
+TEST_F(MissingSlots, MakeAZoneAbsentUnlessItsCollectorAnsweredATowerThatSentThem) {
+  ours.silent_collectors = 0b011;
+  EXPECT_THAT(attributed({ours, theirs}), Each(kUnfed));
+  record.collectors = 0b011;
+  EXPECT_THAT(attributed({ours, theirs}), Each(kCutOff));
+  EXPECT_THAT(attributed({ours}), Each(kUnfed));
+  record.collectors = 0;
+  EXPECT_EQ(weighed({ours, theirs}).doubt, Doubt::kNoCollector);
+}
+
+TEST_F(MissingSlots, OrAHostThatHeardBothSides) {
+  ours.silent_collectors = record.collectors = 0b011;
+  theirs.collectors_heard = 0b100;
+  EXPECT_THAT(attributed({ours, theirs}), Each(kCutOff));
+  theirs.collectors_heard = 0b110;
+  EXPECT_THAT(attributed({ours, theirs}), Each(kUnfed));
+}
+
 TEST_F(MissingSlots, NeedOnlyHaveComeTooLate) {
   ours.excuse = Excuse::kCut;
   ours.missing_slots = {};
