@@ -204,7 +204,7 @@ void Reporter::ask() {
   // sooner than TCP's retries do.
   const std::size_t last = std::ranges::max_element(answered_at_) - answered_at_.begin();
   for (std::size_t i = 0; i < collectors_.size(); ++i) {
-    const bool probes = i == last && writer_ < kFirstTowerWriter;
+    const bool probes = i == last && !is_tower();
     collectors_[i]->ask(probes ? 5 * kAskPeriod / 2 : 4 * kAskPeriod);
   }
 }
@@ -287,7 +287,7 @@ void Reporter::dial_collectors() {
     collectors_.push_back(std::make_unique<Giver>(
         context_.loop, spool_, std::move(link),
         Giver::Options{kOfferPeriod, kReportsPerDelivery, heard, /*only_when_owing=*/true,
-                       [this] { return perhaps_forgotten(); }}));
+                       [this] { return is_tower() ? perhaps_forgotten() : std::nullopt; }}));
   }
 }
 
@@ -352,16 +352,16 @@ void Reporter::note_acknowledgements() {
       return false;
     if (sealed.first.run == run_ && sealed.first.segment != kIncarnationRecord) {
       acknowledgement_times_.add(BootClock::now() - sealed.second);
-      if (writer_ >= kFirstTowerWriter && !perhaps_forgotten())
-        progress_.note_acknowledged(sealed.first);
+      if (!perhaps_forgotten()) progress_.note_acknowledged(sealed.first);
     }
     return true;
   });
   unacknowledged_.Set(static_cast<double>(sealed_at_.size()));
 }
 
-// A tower's last acknowledged record, while no collector within reach has it. It is withheld, or
-// one collector would pass it on before the others had shown that they lost it too.
+// The last acknowledged report, while no collector within reach has it. A tower withholds it, or
+// one collector would pass it on before the others had shown that they lost it too. A host's has
+// outcomes, and cannot wait.
 std::optional<ReportKey> Reporter::perhaps_forgotten() const {
   const std::optional<ReportKey>& key = progress_.acknowledged();
   if (!key || (spool_.is_open() && !spool_.held().contains(*key))) return std::nullopt;
@@ -376,8 +376,13 @@ void Reporter::mark_if_forgotten() {
   const auto has_answered = [&](const auto& one) {
     return one->is_open() && one->peer_holds().runs.contains(key->run);
   };
-  if (!key || !std::ranges::all_of(collectors_, has_answered)) return;
-  spdlog::warn("all collectors have lost reports of run {:016x}", key->run);
+  if (!key || std::ranges::none_of(collectors_, has_answered)) return;
+  if (is_tower() && !std::ranges::all_of(collectors_, has_answered)) {
+    if (std::exchange(said_to_be_withheld_, key) == key) return;
+    const Incarnation::Unsaved so_far{kEveryHost, {0, key->segment + 1}, random_id(), key->incarnation};
+    return submit(Incarnation{.run = key->run, .host = writer_, .id = random_id(), .unsaved = so_far});
+  }
+  if (is_tower()) spdlog::warn("all collectors have lost reports of run {:016x}", key->run);
   mark_unsaved(key->run, kEveryHost, {0, key->segment + 1}, random_id(), /*has_ended=*/true);
   progress_.note_acknowledged(std::nullopt);
 }

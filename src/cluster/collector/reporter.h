@@ -125,6 +125,7 @@ class Reporter {
   void note_progress(const ReportKey& key);
   void give();
   void note_acknowledgements();
+  bool is_tower() const { return writer_ >= kFirstTowerWriter; }
   std::optional<ReportKey> perhaps_forgotten() const;
   void mark_if_forgotten();
   void erase_old_runs();
@@ -137,6 +138,7 @@ class Reporter {
   RunId run_ = 0;
   IncarnationId incarnation_ = 0;
   bool reported_ = false;
+  std::optional<ReportKey> said_to_be_withheld_;
   IncarnationId confirmed_enrolment_ = 0;
   ProgressRecord progress_;
   Lineage lineage_;

@@ -9,6 +9,7 @@ Absences::Absences(const RunSettings& settings, const Holdings& holdings,
     : settings_(settings),
       gaps_(find_gaps(settings, holdings, records)),
       accounted_(segments_accounted_for(settings, holdings, records)),
+      forgotten_of_hosts_(find_forgotten(holdings, records).of_hosts),
       clocks_(settings, records) {
   for (const Gaps& gaps : gaps_) {
     down_.add(gaps.down);
@@ -32,13 +33,18 @@ Absences::Absences(const RunSettings& settings, const Holdings& holdings,
 WhileDown Absences::weigh(std::uint32_t segment, std::span<Batch> batches,
                           const Towers& towers) const {
   for (Batch& batch : batches) clocks_.note_freeze(batch);
-  TowersWord word = towers(segment);
+  const auto word_of = [&](std::uint32_t one) {
+    TowersWord said = towers(one);
+    if (forgotten_of_hosts_.contains(one)) said.storing = said.storing_for_towers;
+    return said;
+  };
+  TowersWord word = word_of(segment);
   word.reached_a_host = reached_the_dead_.contains(segment);
   word.is_complete = accounted_.contains(segment);
   const auto is_confirmed = [this](const Batch& batch) { return clocks_.is_confirmed(batch); };
   if (down_.contains(segment) || !std::ranges::all_of(batches, is_confirmed)) {
     const std::uint32_t later = witness_of_batches(settings_.scenario, segment);
-    TowersWord when_due = towers(std::min(later + 1, std::max(recorded_, 1U)) - 1);
+    TowersWord when_due = word_of(std::min(later + 1, std::max(recorded_, 1U)) - 1);
     word.storing_when_due = when_due.storing != 0;
     // A cut that had only just begun does not show in the batch itself.
     word.deaf_hosts.merge(when_due.deaf_hosts);

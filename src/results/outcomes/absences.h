@@ -39,6 +39,7 @@ class Absences {
   std::vector<Gaps> gaps_;
   RangeSet down_;  // On any host.
   RangeSet accounted_;
+  RangeSet forgotten_of_hosts_;
   RangeSet reached_the_dead_;   // See Incarnation::Previous::fed.
   std::uint32_t recorded_ = 0;  // By any node.
   std::map<std::uint32_t, std::uint32_t> slow_resumes_;

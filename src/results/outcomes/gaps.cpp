@@ -175,12 +175,24 @@ Gaps gaps_in(const History& history, const Scenario& scenario) {
 
 }  // namespace
 
+Forgotten find_forgotten(const Holdings& holdings, std::span<const Incarnation> records) {
+  Forgotten forgotten;
+  for (const Incarnation& record : records) {
+    if (!record.unsaved || record.unsaved->host != kEveryHost) continue;
+    const Incarnation::Unsaved& lost = *record.unsaved;
+    const auto held = lost.watcher ? holdings.find({record.host, *lost.watcher}) : holdings.end();
+    if (held != holdings.end() && held->second.contains(lost.segments.end - 1)) continue;
+    (record.host >= kFirstTowerWriter ? forgotten.of_towers : forgotten.of_hosts).add(lost.segments);
+  }
+  return forgotten;
+}
+
 std::vector<Gaps> find_gaps(const RunSettings& settings, const Holdings& holdings,
                             std::span<const Incarnation> records) {
   std::map<std::uint32_t, History> histories = histories_in(holdings, records);
   std::vector<Gaps> gaps;
   gaps.reserve(settings.hosts);
-  const RangeSet forgotten = histories[kEveryHost].unsaved;
+  const RangeSet forgotten = find_forgotten(holdings, records).of_towers;
   for (std::uint32_t host = 0; host < settings.hosts; ++host) {
     histories[host].unwatched.add(forgotten);
     // A host with no phones has nothing to report.
@@ -221,15 +233,21 @@ std::map<std::uint32_t, RangeSet> unreported_segments(const ReportStore& store,
 
 bool has_last_word_of_a_tower(const ReportStore& store, const RunSettings& settings) {
   const std::uint32_t segments = settings.scenario.segments;
-  for (const auto& [writer, held] : store.holdings(settings.id)) {
+  const Holdings holdings = store.holdings(settings.id);
+  for (const auto& [writer, held] : holdings) {
     if (writer.first >= kFirstTowerWriter && held.contains(segments - 1)) return true;
   }
-  const auto settles_it = [&](const Report& one) {
-    const Incarnation record = std::get<Incarnation>(unseal(one));
-    return format_of(one) < kReportFormat ||
-           (record.host >= kFirstTowerWriter && record.first_segment >= segments);
-  };
-  return std::ranges::any_of(store.of_segment(settings.id, kIncarnationRecord), settles_it);
+  std::vector<Incarnation> records;
+  for (const Report& report : store.of_segment(settings.id, kIncarnationRecord)) {
+    const Incarnation& record = records.emplace_back(std::get<Incarnation>(unseal(report)));
+    if (format_of(report) < kReportFormat ||
+        (record.host >= kFirstTowerWriter && record.first_segment >= segments)) {
+      return true;
+    }
+  }
+  return find_forgotten(holdings, records).of_towers.contains(segments - 1) &&
+         std::ranges::all_of(find_gaps(settings, holdings, records),
+                             [](const Gaps& gaps) { return gaps.unwatched.empty(); });
 }
 
 }  // namespace layercast::inline results

@@ -12,9 +12,17 @@
 
 namespace layercast::inline results {
 
-// In an Incarnation::Unsaved of a tower, which found that all collectors had lost what they had
-// acknowledged. That they stored its reports then proves no gap.
+// In an Incarnation::Unsaved of a node which found that the collectors within its reach lacked its
+// last acknowledged report. A tower names that report's incarnation as the watcher until all three
+// have answered, and such a mark is void once the report turns up.
 inline constexpr std::uint32_t kEveryHost = 0xffffffff;
+
+// The segments in which it proves no gap that collectors stored the reports of towers, or of hosts.
+struct Forgotten {
+  RangeSet of_towers;
+  RangeSet of_hosts;
+};
+Forgotten find_forgotten(const Holdings& holdings, std::span<const Incarnation> records);
 
 // The run's segments for which one host has no batch. No segment is in two of the sets.
 struct Gaps {
@@ -49,7 +57,7 @@ std::map<std::uint32_t, RangeSet> unreported_segments(const ReportStore& store,
 
 // Whether some tower has said all that it will: the store has its record of the last segment, or of
 // a start after that. Until then, absences may lack their proof. The towers of earlier releases
-// owed no such record.
+// owed no such record, and one that is withheld counts unless a gap is in doubt for that.
 bool has_last_word_of_a_tower(const ReportStore& store, const RunSettings& settings);
 
 }  // namespace layercast::inline results

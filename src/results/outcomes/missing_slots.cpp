@@ -158,6 +158,7 @@ void TowersWord::add(const SendRecord& record) {
   sent.add(record.slots);
   collectors |= record.collectors;
   storing |= record.storing;
+  storing_for_towers |= record.storing;
   Sender& sender = senders.emplace_back(Sender{record.slots, record.collectors});
   sender.vouched.add(record.late_slots);
   vouched.add(sender.vouched);

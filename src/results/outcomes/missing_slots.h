@@ -19,6 +19,7 @@ struct TowersWord {
   RangeSet sent;
   CollectorSet collectors = 0;
   CollectorSet storing = 0;
+  CollectorSet storing_for_towers = 0;  // By their own word.
   // At any time, by a tower within reach.
   RangeSet vouched;
   // Those, and the collectors that answered, for each record by itself.

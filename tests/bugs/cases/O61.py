@@ -3,7 +3,7 @@ aborts twice, so the run is `broken`. All nodes stop, those four are restored, a
 The lost reports must be unreported or in doubt. They may not be `down`, nor the run `kept`.
 
 With --empty, the collectors come back on empty disks. With --control, the host keeps its disk.
-With --towers, it is J301.
+With --towers, it is J301. With --one-away, it is M401.
 """
 
 import shutil
@@ -38,7 +38,11 @@ for name in COLLECTORS if CONTROL else SAVED:
     cluster.wipe(name)
     if name == "host-1" or "--empty" not in sys.argv:
         shutil.copytree(TMP / "backup" / name, cluster.data(name))
-cluster.start().serving()
+if "--one-away" in sys.argv:
+    cluster.start(*(name for name in cluster.names if name != COLLECTORS[-1]))
+else:
+    cluster.start()
+cluster.serving()
 time.sleep(4)
 verdict = cluster.fetch("fetched", "--wait=5").verdict
 need(verdict in ("kept", "broken", "incomplete"), verdict)

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "results/outcomes/absences.h"
 #include "support/stored_run.h"
 
 namespace layercast {
@@ -159,6 +160,34 @@ TEST_F(GapsTest, NoGapIsProvenWhereAllCollectorsHaveLostTheirReports) {
   records.push_back({.host = kFirstTowerWriter, .id = 9, .unsaved = {{kEveryHost, {0, 12}}}});
   EXPECT_EQ(gaps().unwatched, RangeSet({3, 12}));
   EXPECT_EQ(gaps().down, RangeSet({12, 15}));
+}
+
+TEST_F(GapsTest, NorWhileARecordThatATowerWithholdsHasNotTurnedUp) {
+  ran(1, {0, 3});
+  ran(2, {15, 20}, {{1, 3}});
+  records.push_back({.host = kFirstTowerWriter, .id = 9, .unsaved = {{kEveryHost, {0, 12}, 1, 5}}});
+  holdings[{kFirstTowerWriter, 5}].add({0, 11});
+  EXPECT_EQ(gaps().unwatched, RangeSet({3, 12}));
+  holdings[{kFirstTowerWriter, 5}].add({11, 12});
+  EXPECT_EQ(gaps().down, RangeSet({3, 15}));
+}
+
+TEST_F(GapsTest, HostsWhoseReportsWereLostProveNoGapAndTowersStillDo) {
+  ran(1, {0, 3});
+  ran(2, {15, 20}, {{1, 3}});
+  const RunSettings settings = two_hosts(8, 20);
+  std::vector<Batch> batches{{.host = 1, .segment = 5, .collectors_heard = 1, .storing = 1}};
+  TowersWord word;
+  word.add(batches.front());
+  const auto doubt = [&] {
+    const Absences absences(settings, holdings, records);
+    return absences.weigh(5, batches, [&](std::uint32_t) { return word; }).doubt;
+  };
+  EXPECT_EQ(doubt(), Doubt::kNone);
+  records.push_back({.host = 1, .id = 9, .unsaved = {{kEveryHost, {0, 20}}}});
+  EXPECT_EQ(doubt(), Doubt::kNoCollector);
+  word.add(SendRecord{.collectors = 1, .storing = 1});
+  EXPECT_EQ(doubt(), Doubt::kNone);
 }
 
 TEST_F(GapsTest, WhatAParentMarkedAsUnsavedIsNoGap) {
