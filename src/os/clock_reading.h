@@ -9,17 +9,27 @@ namespace layercast::inline os {
 // Between two questions about the time, no clock that kept running falls further behind another.
 inline constexpr Duration kMostSlip = std::chrono::milliseconds(50);
 
+// A bit for each tower, from the lowest.
+using TowerSet = std::uint32_t;
+inline constexpr TowerSet kBothTowers = 0b11;
+
 // A keeper of the run time has said that it was no later than `at_most` at this instant of the boot
 // clock.
 struct ClockReading {
   Instant at;
   Duration at_most{};
+  // For so long before that instant, only members of the store had seconded this tower. They may
+  // all have stood still while the other tower went on.
+  Duration alone_for{};
+  TowerSet tower = 0;
 
-  // Whether what was done by that instant met a deadline in run time. A machine that stands still
-  // with its clock, before the deed or after it, can only make the deed look later.
-  bool shows_timely(Instant done_by, Duration deadline) const {
-    return done_by <= at && at_most - (at - done_by) <= deadline;
+  // The towers by whose run time a deed that was done by that instant met its deadline. A machine
+  // that stands still with its clock, before the deed or after it, can only make it look later.
+  TowerSet shows_timely_for(Instant done_by, Duration deadline) const {
+    if (done_by > at || at_most - (at - done_by) > deadline) return 0;
+    return speaks_for(done_by);
   }
+  TowerSet speaks_for(Instant done_by) const { return at - done_by >= alone_for ? kBothTowers : tower; }
 
   bool operator==(const ClockReading&) const = default;
 };

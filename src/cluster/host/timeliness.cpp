@@ -23,12 +23,16 @@ void Timeliness::note_last_decode(std::uint32_t segment, Duration decode_time) {
   done_by = std::min(done_by, origin + times_.frame_start(segment + 1) + decode_time);
 }
 
+TowerSet Timeliness::timely_for(std::uint32_t segment, Readings readings) const {
+  TowerSet towers = 0;
+  for (const ClockReading& reading : readings) {
+    towers |= reading.shows_timely_for(unsealed_.at(segment).done_by, times_.deadline(segment));
+  }
+  return towers;
+}
+
 bool Timeliness::is_confirmed(std::uint32_t segment, Readings readings) const {
-  const auto decoded = unsealed_.find(segment);
-  return decoded == unsealed_.end() ||
-         std::ranges::any_of(readings, [&](const ClockReading& reading) {
-           return reading.shows_timely(decoded->second.done_by, times_.deadline(segment));
-         });
+  return !unsealed_.contains(segment) || timely_for(segment, readings) == kBothTowers;
 }
 
 Duration Timeliness::time_to_spare(std::uint32_t segment, Instant origin) const {
@@ -41,32 +45,46 @@ void Timeliness::add_to(Batch& batch, Readings readings) {
   const auto has_layer = [](Outcome outcome) { return outcome.layer > 0; };
   if (!is_confirmed(batch.segment, readings) && std::ranges::any_of(batch.outcomes, has_layer)) {
     const Instant decoded_by = unsealed_.at(batch.segment).done_by;
-    batch.unconfirmed = {boot_number(), decoded_by};
-    flagged_[batch.segment] = decoded_by;
-    unanswered_.insert(decoded_by);
+    const TowerSet towers = timely_for(batch.segment, readings);
+    batch.unconfirmed = flagged_[batch.segment] = {boot_number(), decoded_by, towers};
+    if (towers == 0) unanswered_.insert(decoded_by);
   }
   unsealed_.erase(batch.segment);
+}
+
+// Returns whether it is better than those that were reported.
+bool Timeliness::note_for_predecessor(const ClockReading& reading) {
+  if (!predecessor_gone_by_ || reading.at < *predecessor_gone_by_) return false;
+  const Instant start = reading.at - reading.at_most;
+  const auto [best, is_first] =
+      best_starts_.try_emplace(reading.speaks_for(*predecessor_gone_by_), start);
+  if (start <= best->second + kBetterBy) return is_first;
+  best->second = start;
+  return true;
 }
 
 std::vector<ClockReading> Timeliness::review(Readings readings) {
   std::vector<ClockReading> news;
   for (const ClockReading& reading : readings) {
-    const auto confirms = [&](const auto& flagged) {
-      return reading.shows_timely(flagged.second, times_.deadline(flagged.first));
-    };
-    const Instant start = reading.at - reading.at_most;
-    const bool is_better = predecessor_gone_by_ && reading.at >= *predecessor_gone_by_ &&
-                           (!best_start_ || start > *best_start_ + kBetterBy);
-    if (is_better) best_start_ = start;
+    bool confirms = false;
+    for (auto& [segment, known] : flagged_) {
+      const TowerSet towers = reading.shows_timely_for(known.decoded_by, times_.deadline(segment));
+      confirms = confirms || (towers & ~known.timely_for) != 0;
+      known.timely_for |= towers;
+    }
+    if (confirms) {
+      std::erase_if(flagged_, [](const auto& one) { return one.second.timely_for == kBothTowers; });
+    }
+    const bool is_better = note_for_predecessor(reading);
     const bool is_first =
         std::erase_if(unanswered_, [&](Instant decoded) { return decoded <= reading.at; }) > 0;
-    if (std::erase_if(flagged_, confirms) > 0 || is_better || is_first) news.push_back(reading);
+    if (confirms || is_better || is_first) news.push_back(reading);
   }
   return news;
 }
 
 std::optional<Instant> Timeliness::latest_unconfirmed() const {
-  return flagged_.empty() ? std::nullopt : std::optional(flagged_.rbegin()->second);
+  return flagged_.empty() ? std::nullopt : std::optional(flagged_.rbegin()->second.decoded_by);
 }
 
 }  // namespace layercast::inline host

@@ -33,14 +33,14 @@ class Timeliness {
   // From the unsealed segment's last decode to its deadline, by a clock with this origin.
   Duration time_to_spare(std::uint32_t segment, Instant origin) const;
 
-  // Flags the batch if it has a layer that the readings do not confirm.
+  // Flags the batch if it has a layer that the readings do not confirm for both towers.
   void add_to(Batch& batch, Readings readings);
 
   // Those readings that must be reported, since they may confirm a flagged batch. The first
   // after each is too, to show that the host was not out of reach.
   std::vector<ClockReading> review(Readings readings);
   // Some reading is still to be reported.
-  bool is_waiting() const { return !flagged_.empty() || (predecessor_gone_by_ && !best_start_); }
+  bool is_waiting() const { return !flagged_.empty() || (predecessor_gone_by_ && !best_starts_.contains(kBothTowers)); }
   // When the latest batch was decoded that is still unconfirmed.
   std::optional<Instant> latest_unconfirmed() const;
 
@@ -50,14 +50,16 @@ class Timeliness {
     Instant latest_origin;
   };
 
+  TowerSet timely_for(std::uint32_t segment, Readings readings) const;
+  bool note_for_predecessor(const ClockReading& reading);
+
   SegmentTimes times_;
   std::map<std::uint32_t, Decoding> unsealed_;
-  // By segment, the instant by which it was decoded.
-  std::map<std::uint32_t, Instant> flagged_;
-  std::set<Instant> unanswered_;  // Of those instants, the ones that no reading has followed.
+  std::map<std::uint32_t, Batch::Unconfirmed> flagged_;  // By segment.
+  std::set<Instant> unanswered_;  // Of their instants, the ones that no reading has followed.
   std::optional<Instant> predecessor_gone_by_;
   // Run time 0 was no earlier, by the readings that were reported for the predecessor.
-  std::optional<Instant> best_start_;
+  std::map<TowerSet, Instant> best_starts_;
 };
 
 }  // namespace layercast::inline host

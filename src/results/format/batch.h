@@ -180,10 +180,11 @@ struct Batch {
   struct Unconfirmed {
     std::uint64_t boot = 0;
     Instant decoded_by;
+    TowerSet timely_for = 0;  // See ClockReading.
 
     bool operator==(const Unconfirmed&) const = default;
   };
-  // Only the host's own clock says that its layers were on time. See HostClocks.
+  // Only the host's own clock, or one tower's too, says that its layers were on time. See HostClocks.
   std::optional<Unconfirmed> unconfirmed;
 
   // What format 1 had in place of that evidence. It is read, and never written.

@@ -107,7 +107,7 @@ void pack(std::uint64_t boot, Instant instant, wire::SealedInstant& sealed) {
 
 std::optional<Batch::Unconfirmed> unpack_unconfirmed(const wire::SealedBatch& sealed) {
   if (!sealed.has_unconfirmed()) return std::nullopt;
-  return {{sealed.unconfirmed().boot(), Instant(unpack_time(sealed.unconfirmed().ns()))}};
+  return {{sealed.unconfirmed().boot(), Instant(unpack_time(sealed.unconfirmed().ns())), sealed.timely_for()}};
 }
 
 template <typename Enum>
@@ -193,7 +193,7 @@ Incarnation unseal_incarnation(const Report& report) {
     incarnation.mark->slow_resume = mark.slow_resume();
     if (mark.has_read_at()) {
       incarnation.mark->reading = {Instant(unpack_time(mark.read_at().ns())),
-                                   unpack_time(mark.at_most_ns())};
+                                   unpack_time(mark.at_most_ns()), unpack_time(mark.alone_for_ns()), mark.tower()};
       incarnation.mark->boot = mark.read_at().boot();
     }
     if (mark.has_feed_failure()) {
@@ -229,6 +229,7 @@ Report seal(const Batch& batch) {
   sealed.set_doubt(static_cast<std::uint32_t>(batch.doubt));
   if (const auto& unconfirmed = batch.unconfirmed) {
     pack(unconfirmed->boot, unconfirmed->decoded_by, *sealed.mutable_unconfirmed());
+    sealed.set_timely_for(unconfirmed->timely_for);
   }
   sealed.set_receiver_restarts(batch.receiver_restarts);
   sealed.set_slowest_resume(batch.slowest_resume);
@@ -280,6 +281,8 @@ Report seal(const Incarnation& incarnation) {
     if (mark->reading) {
       pack(mark->boot, mark->reading->at, *sealed.mutable_mark()->mutable_read_at());
       sealed.mutable_mark()->set_at_most_ns(mark->reading->at_most.count());
+      sealed.mutable_mark()->set_alone_for_ns(mark->reading->alone_for.count());
+      sealed.mutable_mark()->set_tower(mark->reading->tower);
     }
     if (const auto& failure = mark->feed_failure) {
       auto& stored = *sealed.mutable_mark()->mutable_feed_failure();

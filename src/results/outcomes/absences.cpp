@@ -10,7 +10,7 @@ Absences::Absences(const RunSettings& settings, const Holdings& holdings,
       gaps_(find_gaps(settings, holdings, records)),
       accounted_(segments_accounted_for(settings, holdings, records)),
       forgotten_of_hosts_(find_forgotten(holdings, records).of_hosts),
-      clocks_(settings, records) {
+      clocks_(settings, holdings, records) {
   for (const Gaps& gaps : gaps_) {
     down_.add(gaps.down);
     down_.add(gaps.in_doubt);

@@ -3,6 +3,13 @@
 #include <algorithm>
 
 namespace layercast::inline results {
+namespace {
+
+// A tower that records a segment which ends so long after a deadline has lived for over a second
+// after that deadline. If the other could hear it, it was asked for the time meanwhile.
+constexpr Duration kDeadlineToRecord = std::chrono::seconds(3);
+
+}  // namespace
 
 std::vector<std::uint32_t> targets_by_seat(const RunSettings& settings, std::uint32_t host) {
   const Scenario& scenario = settings.scenario;
@@ -15,8 +22,12 @@ std::vector<std::uint32_t> targets_by_seat(const RunSettings& settings, std::uin
   return targets;
 }
 
-HostClocks::HostClocks(const RunSettings& settings, std::span<const Incarnation> records)
+HostClocks::HostClocks(const RunSettings& settings, const Holdings& holdings, std::span<const Incarnation> records)
     : settings_(settings) {
+  for (const auto& [writer, held] : holdings) {
+    const std::uint32_t tower = writer.first - kFirstTowerWriter;
+    if (tower < kTowerWriters) recorded_.at(tower).add(held);
+  }
   for (const Incarnation& record : records) {
     if (!record.mark && record.previous && record.previous->death == Death::kKilled) {
       killed_.emplace(record.host, record.previous->id);
@@ -44,12 +55,29 @@ std::span<const ClockReading> HostClocks::readings_after(const Batch& batch) con
           all.end()};
 }
 
+TowerSet HostClocks::towers_outlasting(std::uint32_t segment) const {
+  const Scenario& scenario = settings_.scenario;
+  const Duration until = scenario.deadline_of(segment) + kDeadlineToRecord - Duration(1);
+  const std::uint64_t later =
+      std::min<std::uint64_t>(until / scenario.times().frame_length(), scenario.segments - 1);
+  TowerSet towers = 0;
+  for (std::uint32_t tower = 0; tower < kTowerWriters; ++tower) {
+    if (recorded_.at(tower).contains(later)) towers |= 1U << tower;
+  }
+  return towers;
+}
+
 bool HostClocks::is_confirmed(const Batch& batch) const {
-  return !batch.unconfirmed ||
-         std::ranges::any_of(readings_after(batch), [&](const ClockReading& reading) {
-           return reading.shows_timely(batch.unconfirmed->decoded_by,
-                                       settings_.scenario.deadline_of(batch.segment));
-         });
+  if (!batch.unconfirmed) return true;
+  TowerSet timely_for = batch.unconfirmed->timely_for;
+  const TowerSet needed = towers_outlasting(batch.segment);
+  const auto is_enough = [&] { return timely_for != 0 && (needed & ~timely_for) == 0; };
+  for (const ClockReading& reading : readings_after(batch)) {
+    if (is_enough()) break;
+    timely_for |= reading.shows_timely_for(batch.unconfirmed->decoded_by,
+                                           settings_.scenario.deadline_of(batch.segment));
+  }
+  return is_enough();
 }
 
 // Its phones decoded on time, or else stood still. So to leave out those that reached their
@@ -84,8 +112,9 @@ bool awaits_clock_readings(const ReportStore& store, const RunSettings& settings
   for (const Report& report : store.of_segment(settings.id, kIncarnationRecord)) {
     records.push_back(std::get<Incarnation>(unseal(report)));
   }
-  const HostClocks clocks(settings, records);
-  for (const auto& [writer, held] : store.holdings(settings.id)) {
+  const Holdings holdings = store.holdings(settings.id);
+  const HostClocks clocks(settings, holdings, records);
+  for (const auto& [writer, held] : holdings) {
     const RangeSet segments = held.shared_with(RangeSet({0, settings.scenario.segments}));
     if (writer.first >= kFirstTowerWriter || segments.empty()) continue;
     const Range last = segments.ranges().back();

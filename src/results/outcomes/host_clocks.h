@@ -1,7 +1,9 @@
 // What hosts' marks say of their clocks. A layer counts only if a reading of the run time shows
-// that it was decoded in time: its batch's own, or one in a mark.
+// that it was decoded in time: its batch's own, or one in a mark. One that speaks for a single tower
+// is enough unless the other was on air too.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <map>
 #include <set>
@@ -21,7 +23,7 @@ std::vector<std::uint32_t> targets_by_seat(const RunSettings& settings, std::uin
 class HostClocks {
  public:
   // Keeps a reference to the settings.
-  HostClocks(const RunSettings& settings, std::span<const Incarnation> records);
+  HostClocks(const RunSettings& settings, const Holdings& holdings, std::span<const Incarnation> records);
 
   // As Batch::mark_frozen(), if it may have been sealed by a clock that had stood still.
   void note_freeze(Batch& batch) const;
@@ -33,10 +35,12 @@ class HostClocks {
   void demand_confirmation(Batch& batch, bool is_cut_off) const;
 
  private:
+  TowerSet towers_outlasting(std::uint32_t segment) const;
   std::span<const ClockReading> readings_after(const Batch& batch) const;
   Absence what_kept_readings_from(const Batch& batch, bool is_cut_off) const;
 
   const RunSettings& settings_;
+  std::array<RangeSet, kTowerWriters> recorded_;  // The segments, by each tower.
   // By host and incarnation.
   std::map<std::pair<std::uint32_t, IncarnationId>, RangeSet> frozen_;
   std::set<std::pair<std::uint32_t, IncarnationId>> killed_;

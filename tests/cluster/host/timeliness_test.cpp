@@ -57,6 +57,19 @@ TEST_F(TimelinessTest, ALaterReadingIsReportedOnceAndOnlyIfItIsTheFirstOrConfirm
   EXPECT_FALSE(timeliness.is_waiting());
 }
 
+TEST_F(TimelinessTest, ALoneTowersReadingIsNotedInTheBatchAndTheOthersIsStillAwaited) {
+  const auto lone = [](Duration at, TowerSet tower) { return ClockReading{Instant(at), at, at, tower}; };
+  EXPECT_EQ(seal(1s, {lone(2s, 0b01)}).unconfirmed,
+            (Batch::Unconfirmed{boot_number(), Instant(1s), 0b01}));
+  EXPECT_THAT(timeliness.review(Readings{lone(3s, 0b01)}), IsEmpty());
+  EXPECT_THAT(timeliness.review(Readings{lone(4s, 0b10)}), ElementsAre(lone(4s, 0b10)));
+  EXPECT_FALSE(timeliness.is_waiting());
+
+  timeliness.expect_predecessor(Instant(5s));
+  EXPECT_THAT(timeliness.review(Readings{lone(6s, 0b01), lone(7s, 0b01), reading(8s)}),
+              ElementsAre(lone(6s, 0b01), reading(8s)));
+}
+
 TEST_F(TimelinessTest, ASuccessorReportsItsFirstReadingAndEachThatIsMuchBetter) {
   timeliness.expect_predecessor(Instant());
   EXPECT_TRUE(timeliness.is_waiting());

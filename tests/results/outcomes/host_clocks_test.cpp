@@ -16,7 +16,7 @@ constexpr Outcome kInDoubt{0, Cause::kInDoubt};
 class HostClocksTest : public testing::Test {
  protected:
   std::vector<Outcome> judged() const {
-    const HostClocks clocks(settings, records);
+    const HostClocks clocks(settings, holdings, records);
     Batch copy = batch;
     clocks.note_freeze(copy);
     clocks.demand_confirmation(copy, is_cut_off);
@@ -31,10 +31,12 @@ class HostClocksTest : public testing::Test {
     RunSettings settings{.scenario = {.segment_ms = 1000, .deadline_ms = 1000}};
     settings.scenario.groups = {{.phones = 1, .target_layer = 1},
                                 {.first_phone = 1, .phones = 1, .target_layer = 2}};
+    settings.scenario.segments = 20;
     return settings;
   }
 
   const RunSettings settings = two_phones();
+  Holdings holdings;
   std::vector<Incarnation> records;
   bool is_cut_off = false;
   Batch batch{
@@ -45,6 +47,20 @@ TEST_F(HostClocksTest, AReadingMustShowThatTheDecodeWasNotLateAtAll) {
   add_reading(501ms);
   EXPECT_THAT(judged(), ElementsAre(kInDoubt, kMissed));
   add_reading(500ms);
+  EXPECT_THAT(judged(), ElementsAre(kDecoded, kMissed));
+}
+
+TEST_F(HostClocksTest, OneTowersWordIsEnoughOnlyIfTheOtherDidNotOutlastTheDeadline) {
+  batch.unconfirmed->timely_for = 0b01;
+  holdings[{kFirstTowerWriter, 1}].add({0, 20});
+  holdings[{kFirstTowerWriter + 1, 1}].add({0, 4});
+  EXPECT_THAT(judged(), ElementsAre(kDecoded, kMissed));
+  holdings[{kFirstTowerWriter + 1, 1}].add({4, 5});
+  EXPECT_THAT(judged(), ElementsAre(kInDoubt, kMissed));
+  add_reading(3s);
+  records.push_back({.mark = {{.reading = {{Instant(9s), 9s, 8s, 0b01}}, .boot = 1}}});
+  EXPECT_THAT(judged(), ElementsAre(kInDoubt, kMissed));
+  records.back().mark->reading->alone_for = 7s;
   EXPECT_THAT(judged(), ElementsAre(kDecoded, kMissed));
 }
 

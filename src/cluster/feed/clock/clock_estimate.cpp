@@ -34,9 +34,11 @@ Duration distance(const RunClock& one, const RunClock& other, Instant now) {
 // in a row come just when this clock expects them, it is the questions that are slow. A freeze
 // would look so only if the way back had lastingly slowed by its very length. The reading then
 // holds for what was done before both questions.
-ClockReading with_slow_question(const ClockReading& reading, Duration delay, Instant asked_before) {
+ClockReading with_slow_question(ClockReading reading, Duration delay, Instant asked_before) {
   const Instant at = std::min(reading.at + delay, asked_before);
-  return {at, reading.at_most - (reading.at + delay - at)};
+  reading.at_most -= reading.at + delay - at;
+  reading.at = at;
+  return reading;
 }
 
 }  // namespace
@@ -64,7 +66,9 @@ bool ClockEstimate::learn(const TimeAnswer& answer, Instant now, const TimeSourc
   const bool came_promptly = agrees && lateness <= vote.quickest + kMostSlip;
   const bool is_steady = std::exchange(vote.came_promptly, came_promptly) && came_promptly;
   vote.rank = source.rank;
-  vote.shares_machine = source.shares_machine;
+  if (came_promptly && source.rank >= TimeRank::kTower) {
+    in_company_at_ = std::max(in_company_at_, answer.asked);
+  }
   vote.is_constant = source.is_constant;
   if (agrees || rests_on_hearsay || prevails(vote, now)) {
     if (!agrees) replace_clock(told, now);
@@ -128,8 +132,8 @@ std::optional<ClockReading> ClockEstimate::operators_reading(Instant now) const 
     if (vote.rank == TimeRank::kOperator && vote.reading && now - vote.reading->at <= kVoteLife &&
         vote.came_promptly && outvotes_those_ahead(vote, now)) {
       // A question that was slow on its way gets a loose bound.
-      const auto [at, at_most] = *vote.reading;
-      return ClockReading{at, std::min(at_most, clock_->at_most(at))};
+      const Instant at = vote.reading->at;
+      return ClockReading{at, std::min(vote.reading->at_most, clock_->at_most(at))};
     }
   }
   return std::nullopt;
@@ -143,12 +147,10 @@ std::optional<ClockReading> ClockEstimate::seconded_reading(Instant now) const {
     }
   }
   int votes = 0;
-  bool from_elsewhere = false;
   for (const auto& [asked, vote] : seconds) {
     votes += static_cast<int>(vote->rank);
-    from_elsewhere = from_elsewhere || !vote->shares_machine;
-    if (from_elsewhere && votes >= static_cast<int>(TimeRank::kTower)) {
-      return {{asked, clock_->at_most(asked)}};
+    if (votes >= static_cast<int>(TimeRank::kTower)) {
+      return {{asked, clock_->at_most(asked), std::max(asked - in_company_at_, Duration::zero())}};
     }
   }
   return std::nullopt;

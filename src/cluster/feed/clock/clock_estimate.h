@@ -28,8 +28,6 @@ enum class TimeRank {
 struct TimeSource {
   std::string name;
   TimeRank rank = TimeRank::kOperator;
-  // With this tower, and not with the other. They may stand still while the broadcast goes on.
-  bool shares_machine = false;
   // It is asked all through the run, so its last agreement is as recent as could be. A host's
   // parents come and go.
   bool is_constant = false;
@@ -59,7 +57,7 @@ class ClockEstimate {
   // looser than this node's bounds.
   std::optional<ClockReading> operators_reading(Instant now) const;
   // This node's own upper bound, as of the last question to which peers with a tower's votes
-  // agreed promptly, one of them on another machine.
+  // agreed promptly. It does not name this tower.
   std::optional<ClockReading> seconded_reading(Instant now) const;
   // The first of those two. Failing that, the newer of the second and the operator's bare word.
   std::optional<ClockReading> towers_reading(Instant now) const;
@@ -75,7 +73,6 @@ class ClockEstimate {
     Duration quickest = Duration::max();  // Of its round trips.
     Duration way_back = Duration::max();  // Of that, the answer took no more.
     bool came_promptly = false;           // It agreed, and was no later than distance explains.
-    bool shares_machine = false;
     bool is_constant = false;
     TimeRank rank = TimeRank::kHearsay;
     std::optional<Instant> overruled_since;
@@ -96,6 +93,8 @@ class ClockEstimate {
   std::map<std::string, Vote> votes_;  // By peer.
   LeapRecord leaps_;
   Instant disputed_at_;
+  // The last question to which the operator or a tower agreed promptly. At first, before any run.
+  Instant in_company_at_{-std::chrono::years(1)};
   Instant held_over_at_ = Instant::max();
 };
 

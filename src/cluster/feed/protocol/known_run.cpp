@@ -7,21 +7,6 @@
 #include "cluster/feed/timing.h"
 
 namespace layercast::inline feed {
-namespace {
-
-// See TimeSource::shares_machine.
-std::set<std::string> lodgers_of(const Node& self, const Layout& layout) {
-  std::set<std::string> lodgers;
-  if (self.role != RoleKind::kTower) return lodgers;
-  for (const Node& node : layout.nodes) {
-    if (node == self || node.address != self.address) continue;
-    if (node.role == RoleKind::kTower) return {};
-    lodgers.insert(node.name());
-  }
-  return lodgers;
-}
-
-}  // namespace
 
 FixedRun::FixedRun(RunSettings given, std::string signed_text)
     : settings(std::move(given)),
@@ -32,7 +17,7 @@ KnownRun::KnownRun(const NodeContext& context, Handlers handlers)
     : layout_(context.layout),
       is_tower_(context.self.role == RoleKind::kTower),
       is_host_(context.self.role == RoleKind::kHost),
-      lodgers_(lodgers_of(context.self, context.layout)),
+      index_(context.self.index),
       signer_(context.keys),
       handlers_(std::move(handlers)),
       contradictions_(context.metrics.counter(
@@ -97,7 +82,6 @@ void KnownRun::begin(RunSettings settings, std::string signed_text) {
 }
 
 void KnownRun::learn(const TimeAnswer& answer, Instant now, TimeSource source) {
-  source.shares_machine = lodgers_.contains(source.name);
   source.is_constant = !is_host_;
   const bool first = !clock();
   if (!estimate_.learn(answer, now, source)) contradictions_.Increment();
@@ -124,6 +108,9 @@ TimeAnswer KnownRun::answer(const TimeQuestion& question, Instant now) const {
   if (is_tower_) {
     // It may have stood still along with the asker, so its word alone is no reading.
     answer.reading = estimate_.towers_reading(now);
+    if (answer.reading && answer.reading->alone_for > Duration::zero()) {
+      answer.reading->tower = 1U << index_;
+    }
   } else if (const std::vector<ClockReading> all = readings(now); !all.empty()) {
     answer.reading = std::ranges::max(
         all, {}, [](const ClockReading& one) { return std::pair(one.at, -one.at_most); });

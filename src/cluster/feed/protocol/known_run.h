@@ -6,7 +6,6 @@
 #include <functional>
 #include <memory>
 #include <optional>
-#include <set>
 #include <string>
 #include <utility>
 #include <vector>
@@ -102,7 +101,7 @@ class KnownRun {
   const Layout& layout_;
   const bool is_tower_;
   const bool is_host_;
-  const std::set<std::string> lodgers_;
+  const std::uint32_t index_;
   Signer signer_;
   Handlers handlers_;
   Counter& contradictions_;

@@ -68,6 +68,8 @@ struct Writer {
     if (!answer.reading) return;
     body.mutable_reading()->set_age_ns((answer.asked - answer.reading->at).count());
     body.mutable_reading()->set_at_most_ns(answer.reading->at_most.count());
+    body.mutable_reading()->set_alone_for_ns(answer.reading->alone_for.count());
+    body.mutable_reading()->set_tower(answer.reading->tower);
   }
   void operator()(const ClockReading& reading) const {
     out.mutable_reading()->set_asked_ns(reading.at.time_since_epoch().count());
@@ -110,7 +112,7 @@ TimeAnswer read(const wire::FeedTimeAnswer& body) {
   if (body.has_reading()) {
     require(body.reading().age_ns() >= 0, "has a reading from the future");
     answer.reading = {answer.asked - read_time(body.reading().age_ns()),
-                      read_time(body.reading().at_most_ns())};
+                      read_time(body.reading().at_most_ns()), read_time(body.reading().alone_for_ns()), body.reading().tower() & kBothTowers};
   }
   return answer;
 }

@@ -220,16 +220,18 @@ TEST(ClockEstimate, AnswersThatWereHeldUpDoNotVouchForATowersOwnClock) {
   EXPECT_EQ(estimate.towers_reading(Instant(4s)), (ClockReading{Instant(4s), 4400ms}));
 }
 
-TEST(ClockEstimate, MembersOnATowersMachineDoNotSecondItByThemselves) {
+TEST(ClockEstimate, ATowersReadingSaysForHowLongOnlyMembersHaveSecondedIt) {
   ClockEstimate estimate;
-  const auto is_seconded = [&](const std::string& member, bool shares_machine) {
-    estimate.learn(exact_answer(Instant(1s), 1s), Instant(1s),
-                   {member, TimeRank::kRelay, shares_machine});
-    return estimate.seconded_reading(Instant(1s)).has_value();
+  const auto alone_for = [&](Duration time) {
+    for (const char* member : {"store-1", "store-2", "store-3"}) {
+      estimate.learn(exact_answer(Instant(time), time), Instant(time), {member, TimeRank::kRelay});
+    }
+    return estimate.seconded_reading(Instant(time)).value().alone_for;
   };
-  EXPECT_FALSE(is_seconded("store-1", true));
-  EXPECT_FALSE(is_seconded("store-2", true));
-  EXPECT_TRUE(is_seconded("store-3", false));
+  EXPECT_GT(alone_for(1s), 1000h);
+  estimate.learn(exact_answer(Instant(2s), 2s), Instant(2s), {"tower-2", TimeRank::kTower});
+  EXPECT_EQ(alone_for(2s), 0s);
+  EXPECT_EQ(alone_for(5s), 3s);
 }
 
 // How late the tightest reading makes this clock look. The operator is heard at first, and then
@@ -247,7 +249,7 @@ Duration lag_without_the_operator(Duration out, Duration back, Duration growth, 
   estimate.take_operators({Instant(1s), 1s});
   for (const Duration asked : {4s, 5s, 6s}) ask_tower(asked, out + growth, freeze);
   Duration lag = Duration::max();
-  for (const auto& [at, at_most] : estimate.readings(Instant(7s))) {
+  for (const auto& [at, at_most, alone_for, tower] : estimate.readings(Instant(7s))) {
     if (at > Instant(4s)) lag = std::min(lag, at_most - at.time_since_epoch());
   }
   return lag;

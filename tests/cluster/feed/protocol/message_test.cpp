@@ -25,6 +25,8 @@ TEST(FeedMessage, SurvivesTheRoundTrip) {
   const ClockReading reading{Instant(4s), -3s};
   EXPECT_EQ(round_trip(TimeAnswer{Instant(5s), -3s, -2s, reading}).reading, reading);
   EXPECT_EQ(round_trip(reading), reading);
+  const ClockReading lone{Instant(4s), -3s, 9s, 0b10};
+  EXPECT_EQ(round_trip(TimeAnswer{Instant(5s), -3s, -2s, lone}).reading, lone);
   EXPECT_EQ(round_trip(TimeAnswer{.lapse = Lapse{-1s, 4s}}).lapse, (Lapse{-1s, 4s}));
   EXPECT_EQ(round_trip(Heartbeat{Supply::kRelayed, slots, 2}).held, slots);
   EXPECT_TRUE(round_trip(Heartbeat{.detour = true}).detour);
