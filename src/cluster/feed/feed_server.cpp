@@ -51,6 +51,7 @@ FeedServer::FeedServer(const NodeContext& context, KnownRun& run, Unsaved unsave
       skipped_(context.metrics.counter("feed_bundles_skipped_total",
                                        "Bundles not streamed to a child that was too far behind")),
       streams_(context.metrics.gauge("feed_streams", "Children that read from this node")),
+      progress_(context.loop, context.data_directory),
       service_(context.network.serve(
           kFeedService, [this](std::unique_ptr<Link> link) { accept(std::move(link)); })) {}
 
@@ -58,10 +59,11 @@ FeedServer::~FeedServer() = default;
 
 void FeedServer::begin_run() {
   window_ = {};
-  progress_.clear();
   for (const auto& [index, child] : children_) {
     child->sent_as_datagrams.clear();
     child->unsaved = {};
+    // A child that has restarted too needs this before it learns the run.
+    if (index && progress_.of(run_.id(), *index) > 0) send_heartbeat(*child, BootClock::now());
   }
 }
 
@@ -121,7 +123,7 @@ void FeedServer::note_progress(Child& child, HostProgress told) {
   if (told.next_segment > segments || told.unsaved > told.next_segment) {
     throw BadInput("a child's progress does not fit the run");
   }
-  progress_[child.index] = std::max(progress_[child.index], told.next_segment);
+  progress_.note(run_.id(), *child.index, told.next_segment);
   if (told.unsaved == 0 || !unsaved_) return end_unsaved(child);
   if (!child.unsaved.empty()) {
     child.unsaved.end = std::max<std::uint64_t>(child.unsaved.end, told.next_segment);
@@ -189,7 +191,8 @@ void FeedServer::set_supply(Supply supply, bool detour) {
 }
 
 void FeedServer::send_heartbeat(Child& child, Instant now) {
-  Heartbeat heartbeat{.answered = child.answered, .progress = progress_[child.index]};
+  Heartbeat heartbeat{.answered = child.answered};
+  if (child.index) heartbeat.progress = progress_.of(run_.id(), *child.index);
   if (child.seated) {
     heartbeat.supply = supply_;
     heartbeat.detour = detour_;

@@ -12,6 +12,7 @@
 #include <string>
 
 #include "cluster/feed/bundle_window.h"
+#include "cluster/feed/child_progress.h"
 #include "cluster/feed/protocol/feed_link.h"
 #include "cluster/feed/protocol/known_run.h"
 #include "cluster/node/role.h"
@@ -66,7 +67,7 @@ class FeedServer {
   BundleWindow window_;
   // By the host's index. The operator has none, and comes first.
   std::multimap<std::optional<std::uint32_t>, std::unique_ptr<Child>> children_;
-  std::map<std::optional<std::uint32_t>, std::uint32_t> progress_;  // See HostProgress.
+  ChildProgress progress_;
   Subscription service_;
 };
 
