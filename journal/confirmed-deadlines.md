@@ -60,13 +60,27 @@ A third tester's finds came down to two rules. A doubt about a clock may leave o
 round trip must be judged apart. A freeze makes questions look slow and answers early, so a slow question loosens nothing ([B222](bugs/B222-slightly-slow-uplink.md),
 [B223](bugs/B223-steady-delay-without-operator.md)), while a slow answer vouches for nothing ([B221](bugs/B221-slow-answer-vouches-for-frozen-tower.md)).
 
+## A tower that only members second
+
+A tower and two members that freeze with a host see just what they would if everybody else had died. We first went by addresses ([B228](bugs/B228-members-on-a-frozen-machine.md)), and then had the
+tower confess afterwards ([J210](bugs/J210-members-frozen-at-other-addresses.md)). Both asked the frozen side. But the other tower knows whether it lived, and says so in its records.
+
+So a reading speaks for both towers only up to the last agreement of the operator or the other tower, and after that for its own. The verdict wants the word of each tower that has a record of the
+segment 3 s after the deadline. A record of the same segment will not do: a tower makes that over a second before the decode, and may die in between.
+
+| Option, none of which was built | Why not |
+|---|---|
+| A later reading of that boot refutes the batch | There is none if the host reboots or stays dead, or the run ends first. And a later freeze of the host alone would refute all since the other tower died. |
+| The host goes by its last agreement with whoever shows its leap | The same |
+| The tower's record says that it was alone | It dies with the tower, and would put the hosts on the sound side in doubt too |
+
 ## What is left
 
 - A relay that freezes after its child did, for the same time to within 50 ms and before the child hears anybody else,
   passes on a reading that looks younger than it is.
 - If a tower freezes along with the operator and the hosts, run time stands still with them, and the other tower passes for a fast clock.
-- A freeze is hidden if [the way back to the host lastingly slows by its length](bugs/J211-freeze-and-slower-way-back.md), or if
-  [a tower and two members freeze too, and the tower never tells the host so](bugs/J320-lapse-never-told.md).
+- A freeze is hidden if [the way back to the host lastingly slows by its length](bugs/J211-freeze-and-slower-way-back.md).
+- A tower that is alone on air keeps the run time. If it freezes with two members and a host, only its lapse takes those decodes back. That includes the other tower's last 3 s.
 - Where the round trips from a host to the operator and from there to a tower add up to over 250 ms, and receivers work until the deadline,
   every batch needs a mark.
 - Without the operator, a batch can stay in doubt if the hops to the towers add more delay than its last decode had to spare, and the operator was too far away to show how that delay is split.

@@ -20,8 +20,8 @@ Addresses do not show virtual machines that freeze together. That is [J210](J210
 
 ## Cost
 
-With two members beside it, a tower needs the third, the other tower or the operator.
+With two members beside it, a tower needed the third, the other tower or the operator. That was [O60](O60-two-machine-back-end.md), whose fix replaced this one.
 
 ## Test
 
-`tests/bugs`, case B228. `ClockEstimate.MembersOnATowersMachineDoNotSecondItByThemselves`.
+`tests/bugs`, case B228.

@@ -1,6 +1,6 @@
 # B321: With two empty collectors and the third down, a fetch waits for all of `--wait`
 
-Status: open
+Status: fixed
 Found by: an independent tester of the fix of [O61](O61-restored-collectors-prove-a-gap.md), who is a model.
 
 ## How it showed
@@ -13,7 +13,7 @@ By reading: both towers withhold their last record until all three collectors ha
 
 ## Fix
 
-None was tried, for lack of time. We kept the fix of O61, since its bug was a false `kept`. Left to try: a tower says that it withholds a record, in a record of its own.
+A tower says that it withholds a record: see [M401](M401-fetch-while-a-collector-is-away.md). A fetch takes that for its last word, unless a gap is in doubt that the third collector could settle.
 
 ## Cost
 
@@ -21,4 +21,4 @@ None.
 
 ## Test
 
-`tests/bugs`, case B321, which is expected to fail.
+`tests/bugs`, case B321.

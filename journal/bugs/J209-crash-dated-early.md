@@ -1,6 +1,6 @@
 # J209: A crash is dated up to 1.5 s early if the disk, the collectors and all parents fail with it
 
-Status: open
+Status: fixed
 Found by: the fixer of the verdict, who is a model, from a limit that the manual admitted.
 
 ## How it showed
@@ -14,23 +14,18 @@ Only the host's memory and its parents' knew that it still ran. A parent records
 
 ## Fix
 
-None is possible within the rules. Take a second history, in which the host loses power just before it seals that batch, and its parents are killed at
-the same time as in the first. Every disk then holds the same in both, so no verdict can tell them apart. A rule that doubts both also doubts a rolling restart
-of all hosts, which must leave nothing in doubt.
+A parent writes each child's progress to its file `children` as soon as it hears it, and tells the child's successor after its own restart. So the death of the parents no longer changes the date.
 
-| Option, none of which was built | Why not |
-|---|---|
-| Parents record each child's progress with each batch of their own | It shortens the window to one batch, since that too takes time to reach a disk |
-| Doubt a gap as far as its parents' batches reach | Two hosts that are killed together often differ by a batch |
-| The host stops playing until its last batch is safe | A slow disk and slow collectors would make phones absent that lost nothing |
-| More witnesses, such as the operator | They can be cut off with the collectors |
+This page once said that no fix was possible, since a host that dies just before it seals would leave the same disks. That was true only of the disks as they were then written.
+The parents heard the difference, and their disks worked. The page had weighed a record in each of the parent's batches, which comes a segment later, and not a write of its own.
 
-[J200](J200-kill-hides-a-miss.md) and [J35](J35-brief-kill-hides-misses.md) narrow the harm: the miss, too, must first show within that window.
+Some window must remain. A host can die after it has missed a segment and before any word of that has reached a disk, and that leaves what a death just before the miss does.
+For a miss, the window is now 0.15 s for the word to leave, and the parent's write. If the parent loses power too, it includes the sync.
 
 ## Cost
 
-None.
+One more thread in each tower and host. A parent syncs once for each child and segment, or less where they come together.
 
 ## Test
 
-`tests/bugs`, case J209, which is expected to fail.
+`tests/bugs`, case J209. `ChildProgress.OutlastsTheParentAndNoWrongBitMakesItSayMore`.

@@ -13,10 +13,22 @@ Questions seem to take longer, and answers come when the host's clock expects th
 
 ## Fix
 
-None is possible without doubting a single fault. Take a second history with no freeze, in which all that the host sends takes that much longer. From then on, every message leaves and arrives at the same
-times, by its sender's and its receiver's clocks, in both. So a rule that doubts the first doubts every slow uplink. That rule was the first one built, and it was the bug C35.
+None is possible for a host whose every clock stops with it. Let its link take u up and v down, and take two histories that are the same until an instant t:
 
-Those phones decoded in the time that they were given, so the error hides no miss: they count as reached where they should be absent. A clock that does not freeze with the machine would settle it.
+| | At t | From then on | Needs |
+|---|---|---|---|
+| A | The host freezes for d | Up takes u, and down v + d | Decodes with less than d to spare are late |
+| B | Nothing stops | Up takes u + d, and down v | They are on time, and `kept`, since one slow link leaves nothing in doubt |
+
+1. What the host does at c by its own clock happens at c + d in A, and at c in B.
+2. So what it sends then arrives at c + d + u in both.
+3. What another node sends at s arrives at s + v by the host's clock in both.
+
+By induction over the messages, every node sees the same bytes at the same readings of its own clock, whatever the protocol. Every design thus gives both one verdict.
+`kept` is wrong for A. Anything else is wrong for B: that rule was the first one built, and it was the bug C35. The case's further 10 ms are a delay of the way down in both.
+
+We keep B's verdict, since A takes two faults of equal length at one instant. Its phones decoded in the time that they were given, so the error hides no miss: they count as
+reached where they should be absent. A clock that does not freeze with the machine would settle it.
 
 ## Cost
 

@@ -13,7 +13,20 @@ The process gets no notice of its death, and the kernel's count ends with the bo
 
 ## Fix
 
-No rule on the present evidence can tell them apart.
+None is possible for a program that has only its own processes, disk and links. Take two histories that are the same until an instant t:
+
+| | At t | Then | Needs |
+|---|---|---|---|
+| A | Another program takes the last memory, and the kernel sends `SIGKILL` to every process of the node, as `memory.oom.group` does | The machine reboots | Not `kept`, since overload is never absence |
+| B | Somebody sends `SIGKILL` to the same processes | The same | `kept`, since one kill leaves nothing in doubt |
+
+1. Before t, every process has read and done the same in both.
+2. `SIGKILL` runs none of a process's code. So from t until the reboot nothing of ours runs on that machine, whatever the design.
+3. The kernel closes the same links and keeps the same writes in both. So peers and disks get the same.
+4. The kernel's count and its log end with the boot. So the successor reads the same.
+
+Every design thus gives both one verdict, and it is wrong for one. The proof fails only where something outside the product keeps the kernel's log and lets the node read it, or where
+a process of the node survives. A supervisor that survives already records the finding.
 
 We built a witness, which is kept in [memory-kill-witness.patch](../memory-kill-witness.patch). A host forks a detached process as it starts. That waits
 for the host's end, compares the count, and syncs the finding into `progress`. Each history ran twice, with a reboot before the next start:

@@ -1,6 +1,6 @@
 # J301: A gap is `down` if its host, all collectors and both towers are restored from a backup made on air
 
-Status: open
+Status: fixed
 Found by: the fixer of [O61](O61-restored-collectors-prove-a-gap.md), who is a model, from the limit of that fix.
 
 ## How it showed
@@ -14,13 +14,18 @@ So a fetch while one collector is still away errs in the same way.
 
 ## Fix
 
-None was built. Hosts could do as the towers do, but the report that they would withhold holds outcomes. With two collectors on empty disks and the third gone for good, it would never be delivered.
-A record without outcomes, made for this purpose, would avoid that.
+A host too keeps the name of its last acknowledged report. If a collector lacks it and none in reach has it, the host reports a mark, and withholds nothing. Up to that segment only towers
+then vouch for the collectors.
+
+A host cannot tell a loss from a collector that lags, so a mark that doubted every gap would often be wrong, and for good. This one costs nothing while a tower's record vouches.
+A record without outcomes, made to be withheld, would tell the two apart, but it doubles the reports. It was not built.
+
+The fetch with a collector away is [M401](M401-fetch-while-a-collector-is-away.md). If every node is restored to one moment, no evidence is left that the run went on, and none that vouches for a gap.
 
 ## Cost
 
-None.
+One more write of a host's `progress` for each segment, with no sync.
 
 ## Test
 
-`tests/bugs`, case J301, which is expected to fail.
+`tests/bugs`, case J301. `GapsTest.HostsWhoseReportsWereLostProveNoGapAndTowersStillDo`.

@@ -1,6 +1,6 @@
 # J320: Late decodes stay confirmed if the host never hears of its frozen tower's lapse
 
-Status: open
+Status: fixed
 Found by: the fixer of J210, who is a model.
 
 ## How it showed
@@ -14,15 +14,14 @@ or if `run` ends the run first. In one trial in which the network returned after
 
 ## Fix
 
-| Option, none of which was built | Why not |
-|---|---|
-| The host goes by its own last agreement with the operator or the tower that shows its leap | It covers only the tower's death. An operator that returns during a freeze of the host alone would make that host absent for all its time away. |
-| A batch says that only members seconded its reading, and the verdict lets a later reading of that boot refute it | This is the one to try, since a successor could report that reading. It changes the reports' format, and must tell this freeze from a later one of the host alone. |
+Members second a tower so that a run outlives the operator and the other tower. So their word is now enough only if the other tower was indeed off air, which its own records show.
+A reading says for how long only members have seconded it, and a batch that rests on such a reading says so. [Confirmed deadlines](../confirmed-deadlines.md#a-tower-that-only-members-second) has the rule and its rivals.
 
 ## Cost
 
-None.
+Without the operator and one tower, each batch has about 25 more bytes. If the operator is gone and two running towers cannot hear each other, a decode needs a reading from both, or waits until they can.
+If the operator is gone and a tower dies for good in the 3 s before the last deadline, the last segments can stay in doubt.
 
 ## Test
 
-`tests/bugs`, case J320, which is expected to fail.
+`tests/bugs`, cases J320 and M402. `HostClocksTest.OneTowersWordIsEnoughOnlyIfTheOtherDidNotOutlastTheDeadline`.

@@ -1,6 +1,6 @@
 # O60: Without the operator, the death of one machine of a two-machine back end leaves all later layers in doubt
 
-Status: open
+Status: fixed
 Found by: an independent tester of the operator's tools, who is a model.
 
 ## How it showed
@@ -22,12 +22,12 @@ Each trial ran once.
 | This case | `incomplete`, 3,200 in doubt | `kept`, none in doubt |
 | B228, with the tower killed before its network returns, as in [J320](J320-lapse-never-told.md) | `incomplete`, no late segment on time | `kept`, three late segments on time |
 
-The patch would be safe once J320 is fixed. To let collectors keep the time was not built. It helps only where one is on a third machine, which could have a member instead.
+The fix of [J320](J320-lapse-never-told.md) made addresses needless. Any two members second a tower, and the verdict takes their word only if the other tower was off air.
 
 ## Cost
 
-None.
+A machine that is cut off looks like a dead one. So a fetch that lacks the other tower's records believes the tower that it has, and a later fetch can turn those layers into doubt.
 
 ## Test
 
-`tests/bugs`, case O60, which is expected to fail.
+`tests/bugs`, cases O60 and B228.

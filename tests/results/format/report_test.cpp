@@ -24,6 +24,8 @@ Batch eventful_batch() {
   batch.missing_slots.add({100, 2500});
   batch.excuse = Excuse::kCutWithRelays;
   batch.collectors = 0b110;
+  batch.silent_collectors = 0b100;
+  batch.unconfirmed = {4, Instant(9s), 0b10};
   batch.lagged = true;
   batch.collectors_heard = 0b011;
   batch.storing = 0b010;
@@ -62,7 +64,7 @@ TEST(Report, AnIncarnationComesBackWithOrWithoutItsPredecessor) {
   incarnation.leeway = 2;
   incarnation.serial = 77;
   incarnation.unsaved = {7, {1, 2}, 4, 0};
-  incarnation.mark = {3, {4, 6}};
+  incarnation.mark = {3, {4, 6}, ClockReading{Instant(9s), 8s, 2s, 0b10}};
   EXPECT_EQ(std::get<Incarnation>(unseal(seal(incarnation))), incarnation);
 }
 

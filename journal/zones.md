@@ -1,0 +1,34 @@
+# A witness can be cut off too
+
+## The problem
+
+A host was in reach if any collector answered it. With a collector in each of three zones, that holds for every host of a zone that has lost its link.
+A cut of 8 s made a sound run `broken`: see [M400](bugs/M400-zone-cut-blames-the-cell.md). The judge shared the mistake, so no schedule could show it.
+
+## The rule
+
+The host cannot know which side of a partition it is on, so it only states a fact. It reckons its time away once for each of the seven sets of collectors. A batch
+with no excuse names the largest set whose silence would have made one. The verdict turns that into a cut with relays if no other collector was on the block's side.
+From there the rule for racks applies: the slots must have reached another host in good time, and a silent collector must have answered somebody else.
+
+| Option | Why not |
+|---|---|
+| A host is cut off unless it hears two collectors | Two dead collectors would excuse a failed feed. That was a bug of 0.3.0. |
+| A collector that hears neither of the others stops answering | The same, and the last collector alive must still take reports |
+| Each answer says whether the collector hears a peer or a tower | A zone's own tower is heard, and sends nothing once its plans run out. Two collectors in one zone hear each other. |
+| Collectors report whom they heard | They would need the run time and a lineage. The towers' records already say it from the other end. |
+| **The batch names the silent collectors** | Chosen. An ordinary batch does not grow, and stored runs lack the field, so they keep their verdicts. |
+
+Only the last was built.
+
+## Whose word puts a collector on the block's side
+
+- **A tower's, if it sent the slots that the host lacks.** The union of both towers' records will not do, since a zone's tower names the zone's collector.
+- **A fed host's, if it also heard one of that tower's collectors all along.** A cut never strikes all at once, so a host inside the zone may have the block that its neighbour lacks.
+- If no such tower names a collector, anybody's. That errs towards a miss.
+
+## What is left
+
+- A zone with all three collectors is believed. It looks like a failed feed beside towers that have lost the collectors.
+- A zone with all the hosts counts against the promise. It is the towers' rack that is cut off.
+- A host that is cut from the feed and two collectors is absent for a block during which the third stalls for about a second. It then heard nobody who heard a tower.
