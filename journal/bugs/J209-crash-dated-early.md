@@ -20,7 +20,7 @@ This page once said that no fix was possible, since a host that dies just before
 The parents heard the difference, and their disks worked. The page had weighed a record in each of the parent's batches, which comes a segment later, and not a write of its own.
 
 Some window must remain. A host can die after it has missed a segment and before any word of that has reached a disk, and that leaves what a death just before the miss does.
-For a miss, the window is now 0.15 s for the word to leave, and the parent's write. If the parent loses power too, it includes the sync.
+For a miss, the window is now 50 ms for the word to leave, and the parent's write. If the parent loses power too, it includes the sync.
 
 ## Cost
 

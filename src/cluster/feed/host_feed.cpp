@@ -55,7 +55,9 @@ class HostFeed::Relay {
   const Uplink& uplink() const { return uplink_; }
   const Heard& heard() const { return heard_; }
   RangeSet lacking() const { return needs(BootClock::now()).missing; }
-  void set_progress(HostProgress progress) { progress_ = progress; }
+  void set_progress(HostProgress progress) {
+    if (std::exchange(progress_, progress) != progress) tell_progress();
+  }
   std::uint32_t remembered_progress() { return remembered_progress_[run_.id()]; }
 
   Instant connected_at(RoleKind role) const {
@@ -99,16 +101,20 @@ class HostFeed::Relay {
     }
     uplink_.review(awake());
     relink();
-    for (auto& [id, parent] : parents_) {
-      parent.tend(now);
-      if (parent.is_in_step() && std::exchange(told_[id], progress_) != progress_) {
-        parent.send(progress_);
-      }
-    }
+    for (auto& [id, parent] : parents_) parent.tend(now);
+    tell_progress();
     time_links_.tend(now);
     steer();
     server_.beat(now);
     beat_after(kBeat);
+  }
+
+  void tell_progress() {
+    for (auto& [id, parent] : parents_) {
+      if (parent.is_in_step() && std::exchange(told_[id], progress_) != progress_) {
+        parent.send(progress_);
+      }
+    }
   }
 
   Needs needs(Instant now) const {

@@ -219,6 +219,15 @@ TEST_F(ContactLogTest, NorDoesAWaitForTheCpuLengthenABriefCut) {
   EXPECT_EQ(lacking(2, {0, 2}).excuse, Excuse::kNone);
 }
 
+TEST_F(ContactLogTest, NorOneThatOverlapsAPause) {
+  pass(850ms, Hears::kRelays);
+  pause(500ms);
+  pass(1s, Hears::kRelays, 0);
+  pass(100ms, Hears::kRelays);
+  pass(3s, Hears::kBundles);
+  EXPECT_EQ(lacking(2, {0, 2}).excuse, Excuse::kNone);
+}
+
 TEST_F(ContactLogTest, NorDoPeersThatAreSlowToShakeHands) {
   pass(1300ms, Hears::kNobody);
   heard.connected_back_end = now;
