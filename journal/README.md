@@ -57,6 +57,7 @@ each bug: who found it, its cause, the fix and what that cost. The README lists 
 | [Advice](advice.md) | How the report's advice is planned |
 | [Library](library.md) | Why each datagram is signed, and how memory is bounded |
 | [Absence, and doubt](doubt.md) | One set of rules for absence, and when the verdict cannot tell |
+| [Zones](zones.md) | Why a collector that is cut off too is no witness |
 | [Records of deletion](records-of-deletion.md) | How the store tells a deleted record from one that it never had |
 | [Whole runs](whole-runs.md) | When the collectors may erase a run |
 | [Salvage](salvage.md) | Saving what a damaged store still has |

@@ -141,6 +141,12 @@ def _unexcused(segments: int, faults: list[Fault], cause: str, hosts: int = 3) -
     return Schedule(segments, faults, must_see, ["outcomes absent: cut_off"], "broken", hosts=hosts)
 
 
+def _zone(*inside: str) -> Schedule:
+    nodes = (*TOWERS, *STORES, *COLLECTORS, *FIRST_TIER, "host-9")
+    faults = on(inside, Kind.CUT, 2.3, 10.3, *(node for node in nodes if node not in inside))
+    return Schedule(15, faults, ["outcomes absent: cut_off"], CHANGES, hosts=9)
+
+
 SCHEDULES = {
     # A tenth of the phones get a corrupt packet in each segment, and strangers knock.
     "corruption": Schedule(
@@ -257,6 +263,9 @@ SCHEDULES = {
         must_not_see=CHANGES,
         conditions=DISTANT,
     ),
+    # Their collectors still answer them, but are cut off too.
+    "zone_cut_off": _zone("store-3", "collector-3", "host-7", "host-8", "host-9"),
+    "zone_with_two_collectors_cut_off": _zone("collector-1", "collector-2", "host-1"),
     # The lead covers these, at whatever point of a segment they begin.
     "brief_cuts_and_pauses": Schedule(
         22,
