@@ -29,7 +29,9 @@ struct ClockReading {
     if (done_by > at || at_most - (at - done_by) > deadline) return 0;
     return speaks_for(done_by);
   }
-  TowerSet speaks_for(Instant done_by) const { return at - done_by >= alone_for ? kBothTowers : tower; }
+  TowerSet speaks_for(Instant done_by) const {
+    return at - done_by >= alone_for ? kBothTowers : tower;
+  }
 
   bool operator==(const ClockReading&) const = default;
 };

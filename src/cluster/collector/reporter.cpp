@@ -379,8 +379,10 @@ void Reporter::mark_if_forgotten() {
   if (!key || std::ranges::none_of(collectors_, has_answered)) return;
   if (is_tower() && !std::ranges::all_of(collectors_, has_answered)) {
     if (std::exchange(said_to_be_withheld_, key) == key) return;
-    const Incarnation::Unsaved so_far{kEveryHost, {0, key->segment + 1}, random_id(), key->incarnation};
-    return submit(Incarnation{.run = key->run, .host = writer_, .id = random_id(), .unsaved = so_far});
+    const Incarnation::Unsaved so_far{
+        kEveryHost, {0, key->segment + 1}, random_id(), key->incarnation};
+    return submit(
+        Incarnation{.run = key->run, .host = writer_, .id = random_id(), .unsaved = so_far});
   }
   if (is_tower()) spdlog::warn("all collectors have lost reports of run {:016x}", key->run);
   mark_unsaved(key->run, kEveryHost, {0, key->segment + 1}, random_id(), /*has_ended=*/true);

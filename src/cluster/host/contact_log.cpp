@@ -186,8 +186,9 @@ Duration ContactLog::time_without_a_guide() const {
 // Between several brief stretches a working feed would have caught up, so they leave less room for
 // a dry one than a long stretch does. One that has failed leaves none: it loses slots in any moment
 // that the host is there, and a link that is too full makes silences of its own.
-bool ContactLog::is_excuse(const RangeSet& away, const BackEnd& back_end, const RangeSet& longest_way,
-                           const RangeSet& shortest_way, Duration lead) const {
+bool ContactLog::is_excuse(const RangeSet& away, const BackEnd& back_end,
+                           const RangeSet& longest_way, const RangeSet& shortest_way,
+                           Duration lead) const {
   if (!back_end.feed_failed.shared_with(longest_way).empty()) {
     return longest_way.without(away).empty();
   }
@@ -204,7 +205,8 @@ bool ContactLog::is_excuse(const RangeSet& away, const BackEnd& back_end, const 
 }
 
 // A collector that stutters is silent for this host, and yet alive for its witnesses.
-RangeSet ContactLog::provable_time_away(const BackEnd& back_end, const RangeSet& before_start) const {
+RangeSet ContactLog::provable_time_away(const BackEnd& back_end,
+                                        const RangeSet& before_start) const {
   RangeSet unheard = before_start;
   unheard.add(back_end.silences.cuts);
   unheard.add(of_everybody_.cuts);

@@ -24,7 +24,8 @@ struct SignsOfLife {
   Instant relay;
   // Any word of one that knows the run. Once the host knows it too, the present.
   Instant guide;
-  // The kernel of a tower, or of a relay, took a connection. It does so however busy its machine is.
+  // The kernel of a tower, or of a relay, took a connection. It does so however busy its machine
+  // is.
   Instant connected_back_end;
   Instant connected_relay;
   // Each collector's answer, and connection. They too are signs of the back end.
@@ -152,7 +153,7 @@ class ContactLog {
   std::uint32_t looks_in_vain_ = 0;
   bool feed_is_behind_ = false;
   RangeSet fed_;
-  RangeSet busy_;  // Running, or waiting for a CPU.
+  RangeSet busy_;                   // Running, or waiting for a CPU.
   std::vector<BackEnd> back_ends_;  // For each set of collectors, the largest first.
   Silences of_everybody_{started_};
   Silences of_guides_{started_};

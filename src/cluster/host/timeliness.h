@@ -40,7 +40,9 @@ class Timeliness {
   // after each is too, to show that the host was not out of reach.
   std::vector<ClockReading> review(Readings readings);
   // Some reading is still to be reported.
-  bool is_waiting() const { return !flagged_.empty() || (predecessor_gone_by_ && !best_starts_.contains(kBothTowers)); }
+  bool is_waiting() const {
+    return !flagged_.empty() || (predecessor_gone_by_ && !best_starts_.contains(kBothTowers));
+  }
   // When the latest batch was decoded that is still unconfirmed.
   std::optional<Instant> latest_unconfirmed() const;
 

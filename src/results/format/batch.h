@@ -184,7 +184,8 @@ struct Batch {
 
     bool operator==(const Unconfirmed&) const = default;
   };
-  // Only the host's own clock, or one tower's too, says that its layers were on time. See HostClocks.
+  // Only the host's own clock, or one tower's too, says that its layers were on time. See
+  // HostClocks.
   std::optional<Unconfirmed> unconfirmed;
 
   // What format 1 had in place of that evidence. It is read, and never written.

@@ -107,7 +107,8 @@ void pack(std::uint64_t boot, Instant instant, wire::SealedInstant& sealed) {
 
 std::optional<Batch::Unconfirmed> unpack_unconfirmed(const wire::SealedBatch& sealed) {
   if (!sealed.has_unconfirmed()) return std::nullopt;
-  return {{sealed.unconfirmed().boot(), Instant(unpack_time(sealed.unconfirmed().ns())), sealed.timely_for()}};
+  return {{sealed.unconfirmed().boot(), Instant(unpack_time(sealed.unconfirmed().ns())),
+           sealed.timely_for()}};
 }
 
 template <typename Enum>
@@ -193,7 +194,8 @@ Incarnation unseal_incarnation(const Report& report) {
     incarnation.mark->slow_resume = mark.slow_resume();
     if (mark.has_read_at()) {
       incarnation.mark->reading = {Instant(unpack_time(mark.read_at().ns())),
-                                   unpack_time(mark.at_most_ns()), unpack_time(mark.alone_for_ns()), mark.tower()};
+                                   unpack_time(mark.at_most_ns()), unpack_time(mark.alone_for_ns()),
+                                   mark.tower()};
       incarnation.mark->boot = mark.read_at().boot();
     }
     if (mark.has_feed_failure()) {

@@ -182,7 +182,8 @@ Forgotten find_forgotten(const Holdings& holdings, std::span<const Incarnation> 
     const Incarnation::Unsaved& lost = *record.unsaved;
     const auto held = lost.watcher ? holdings.find({record.host, *lost.watcher}) : holdings.end();
     if (held != holdings.end() && held->second.contains(lost.segments.end - 1)) continue;
-    (record.host >= kFirstTowerWriter ? forgotten.of_towers : forgotten.of_hosts).add(lost.segments);
+    (record.host >= kFirstTowerWriter ? forgotten.of_towers : forgotten.of_hosts)
+        .add(lost.segments);
   }
   return forgotten;
 }

@@ -22,7 +22,8 @@ std::vector<std::uint32_t> targets_by_seat(const RunSettings& settings, std::uin
   return targets;
 }
 
-HostClocks::HostClocks(const RunSettings& settings, const Holdings& holdings, std::span<const Incarnation> records)
+HostClocks::HostClocks(const RunSettings& settings, const Holdings& holdings,
+                       std::span<const Incarnation> records)
     : settings_(settings) {
   for (const auto& [writer, held] : holdings) {
     const std::uint32_t tower = writer.first - kFirstTowerWriter;

@@ -1,6 +1,6 @@
 // What hosts' marks say of their clocks. A layer counts only if a reading of the run time shows
-// that it was decoded in time: its batch's own, or one in a mark. One that speaks for a single tower
-// is enough unless the other was on air too.
+// that it was decoded in time: its batch's own, or one in a mark. One that speaks for a single
+// tower is enough unless the other was on air too.
 #pragma once
 
 #include <array>
@@ -23,7 +23,8 @@ std::vector<std::uint32_t> targets_by_seat(const RunSettings& settings, std::uin
 class HostClocks {
  public:
   // Keeps a reference to the settings.
-  HostClocks(const RunSettings& settings, const Holdings& holdings, std::span<const Incarnation> records);
+  HostClocks(const RunSettings& settings, const Holdings& holdings,
+             std::span<const Incarnation> records);
 
   // As Batch::mark_frozen(), if it may have been sealed by a clock that had stood still.
   void note_freeze(Batch& batch) const;

@@ -58,7 +58,9 @@ TEST_F(TimelinessTest, ALaterReadingIsReportedOnceAndOnlyIfItIsTheFirstOrConfirm
 }
 
 TEST_F(TimelinessTest, ALoneTowersReadingIsNotedInTheBatchAndTheOthersIsStillAwaited) {
-  const auto lone = [](Duration at, TowerSet tower) { return ClockReading{Instant(at), at, at, tower}; };
+  const auto lone = [](Duration at, TowerSet tower) {
+    return ClockReading{Instant(at), at, at, tower};
+  };
   EXPECT_EQ(seal(1s, {lone(2s, 0b01)}).unconfirmed,
             (Batch::Unconfirmed{boot_number(), Instant(1s), 0b01}));
   EXPECT_THAT(timeliness.review(Readings{lone(3s, 0b01)}), IsEmpty());

@@ -111,8 +111,9 @@ TimeAnswer read(const wire::FeedTimeAnswer& body) {
   }
   if (body.has_reading()) {
     require(body.reading().age_ns() >= 0, "has a reading from the future");
-    answer.reading = {answer.asked - read_time(body.reading().age_ns()),
-                      read_time(body.reading().at_most_ns()), read_time(body.reading().alone_for_ns()), body.reading().tower() & kBothTowers};
+    answer.reading = {
+        answer.asked - read_time(body.reading().age_ns()), read_time(body.reading().at_most_ns()),
+        read_time(body.reading().alone_for_ns()), body.reading().tower() & kBothTowers};
   }
   return answer;
 }
