@@ -72,7 +72,7 @@ def layers_in_groups(run: Path, segment: int) -> list[int]:
 def test_a_stored_run_reads_as_it_did(run: Path) -> None:
     then = json.loads(lzma.decompress(recorded_file(run).read_bytes()))
     del then["verdict"]["notes"]  # Advice may improve.
-    if run.name == "modes":
+    if run.name == "modes" and run.parent.name in MEAN_LOSSES_WITH_MODES:
         figures = [group["worst_seats"] for group in then["verdict"]["groups"]] + then["explain"]
         for figure, loss in zip(figures, MEAN_LOSSES_WITH_MODES[run.parent.name], strict=True):
             figure["mean_loss"] = loss
