@@ -27,6 +27,14 @@ Only the last was built.
 - **A fed host's, if it also heard one of that tower's collectors all along.** A cut never strikes all at once, so a host inside the zone may have the block that its neighbour lacks.
 - If no such tower names a collector, anybody's. That errs towards a miss.
 
+## What the property tests found
+
+A tower's record tells of the collectors only as a block's last slot leaves. With segments of 2 s, that showed twice.
+
+- A zone healed just as one of its hosts was cut off by itself. The record named the zone's collector, and the block was a sure miss. Such a host is now partly away, so the miss is in doubt.
+- All collectors were dead while a feed failed, and both were back before the block's end. The host had every slot, some of them late, and was `cut_off`. That needs no zone, and
+  is not fixed: a stricter rule would change stored verdicts. The test that found it asks only about blocks with missing slots.
+
 ## What is left
 
 - A zone with all three collectors is believed. It looks like a failed feed beside towers that have lost the collectors.

@@ -263,6 +263,11 @@ void ContactLog::explain(Batch& batch, const FeedSchedule& schedule, Instant ori
   away.add(unreached_);
   batch.partly_away = !away.shared_with(shortest_way).empty() &&
                       length_of(longest_way.without(fed_).without(away)) < kShortestCut;
+  // The towers tell of the collectors only as the last slot leaves, and a zone's cut may end
+  // before.
+  if (batch.silent_collectors != 0 && length_of(shortest_way.without(away)) < kShortestSilence) {
+    batch.partly_away = true;
+  }
 
   const bool starved = length_of(busy_.shared_with(longest_way)) > length_of(longest_way) / 2;
   const bool nothing_came = batch.missing_slots.count() == schedule.timeline().slots();

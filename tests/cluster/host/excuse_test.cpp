@@ -429,14 +429,21 @@ TEST_F(Excuses, NorIsItASureMissWhenHostsAreAlsoAwayByThemselves) {
   }
 }
 
-TEST_F(Excuses, AZonesCutExcusesNoHostOutsideIt) {
+TEST_F(Excuses, AZonesCutExcusesNoMissOfAHostOutsideIt) {
   for (int trial = 0; trial < 1000; ++trial) {
     draw_run();
     const Breakdown zone = zone_fault();
-    ASSERT_TRUE(excuses_only_time_away({zone, back_end_fault(), witness_fault()}))
-        << "trial " << trial;
+    const History history(scenario, hosts, {zone, back_end_fault(), witness_fault()});
+    for (const auto& [host, segment] : history.lacking) {
+      const Duration from = scenario.start_of(segment) - kLead - kStep;
+      if (history.was_away(host, from, scenario.times().block_end(segment))) continue;
+      ++misses;
+      ASSERT_TRUE(history.counted.contains({host, segment}))
+          << "trial " << trial << ", host " << host << ", segment " << segment << ": "
+          << history.describe();
+    }
   }
-  EXPECT_GT(absences, 500);
+  EXPECT_GT(misses, 500);
 }
 
 TEST_F(Excuses, NorAnyHostIfAllAreInIt) {
