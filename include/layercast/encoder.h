@@ -4,6 +4,7 @@
 #include <array>
 #include <chrono>
 #include <cstdint>
+#include <memory>
 #include <span>
 #include <stdexcept>
 #include <vector>
@@ -48,11 +49,14 @@ struct SentSegment {
   std::uint32_t layers_sent = 0;
 };
 
+class PacketSigner;
+
 // Its packets are a pure function of the scenario, the key, the segment and the layers, so a second
 // sender can take over at any time. Several threads may use one at once.
 class PacketEncoder {
  public:
-  // Throws std::invalid_argument for a key of zeros, which nobody drew.
+  // Throws std::invalid_argument for a key of zeros, which nobody drew. What it keeps of the key
+  // is wiped from memory with its last copy. Yours is for you to wipe.
   PacketEncoder(BroadcastPlan plan, const SecretKey& key, Oversize oversize = Oversize::kThrow);
 
   const Announcement& announcement() const { return announcement_; }
@@ -74,7 +78,7 @@ class PacketEncoder {
 
  private:
   BroadcastPlan plan_;
-  SecretKey key_;
+  std::shared_ptr<const PacketSigner> signer_;
   Announcement announcement_;
   Oversize oversize_;
 };

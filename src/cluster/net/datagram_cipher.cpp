@@ -1,5 +1,6 @@
 #include "cluster/net/datagram_cipher.h"
 
+#include <openssl/crypto.h>
 #include <openssl/evp.h>
 #include <openssl/hmac.h>
 
@@ -30,6 +31,8 @@ bool finish(EVP_CIPHER_CTX* context) {
 
 }  // namespace
 
+DatagramKeys::Key::~Key() { OPENSSL_cleanse(data(), size()); }
+
 DatagramCipher::Context::Context(const DatagramKeys::Key& secret, bool encrypts)
     : secret_(secret), cipher_(EVP_CIPHER_CTX_new(), EVP_CIPHER_CTX_free) {
   ensure(cipher_ && EVP_CipherInit_ex(cipher_.get(), EVP_aes_128_gcm(), nullptr, nullptr, nullptr,
@@ -50,6 +53,7 @@ EVP_CIPHER_CTX* DatagramCipher::Context::begin(std::uint64_t number) {
   std::memcpy(nonce.data(), &number, sizeof number);
   ensure(EVP_CipherInit_ex(cipher_.get(), nullptr, nullptr, new_key, nonce.data(),
                            kSameDirection) == 1);
+  if (new_key != nullptr) OPENSSL_cleanse(derived.data(), derived.size());
   return cipher_.get();
 }
 

@@ -20,7 +20,10 @@
 namespace layercast::inline net {
 
 struct DatagramKeys {
-  using Key = std::array<std::uint8_t, 16>;
+  // Each copy is wiped from memory as it ends.
+  struct Key : std::array<std::uint8_t, 16> {
+    ~Key();
+  };
   Key sending{};
   Key receiving{};
 };

@@ -94,8 +94,8 @@ Plan plan_of(const Planner& planner, RunId run, std::uint32_t segment,
 
 PacketEncoder::PacketEncoder(BroadcastPlan plan, const SecretKey& key, Oversize oversize)
     : plan_(std::move(plan)),
-      key_(key),
-      announcement_{PacketSigner(key).public_key(), window_for(plan_.state_->timeline)},
+      signer_(std::make_shared<PacketSigner>(key)),
+      announcement_{signer_->public_key(), window_for(plan_.state_->timeline)},
       oversize_(oversize) {
   if (key == SecretKey{}) throw std::invalid_argument("the secret key is all zeros");
 }
@@ -126,7 +126,6 @@ SentSegment PacketEncoder::encode_segment(std::uint32_t segment,
   const EncodedSegment encoded(plan, layers);
   const std::uint32_t sent = std::min(layers_decodable(plan, encoded), within_limit);
 
-  const PacketSigner signer(key_);
   std::vector<TimedPacket> packets;
   for (std::uint32_t slot = 0; slot < timeline.slots(); ++slot) {
     const std::uint32_t layer = plan.allocation.schedule[slot];
@@ -134,7 +133,7 @@ SentSegment PacketEncoder::encode_segment(std::uint32_t segment,
     packets.push_back({.air_time = timeline.start_of_slot(timeline.run_slot({segment, slot})),
                        .layer = layer,
                        .mode = plan.allocation.layers[layer - 1].mode,
-                       .bytes = signer.datagram_of(encoded.packet(slot))});
+                       .bytes = signer_->datagram_of(encoded.packet(slot))});
   }
   if (packets.empty()) return {};
   return {std::move(packets), sent};

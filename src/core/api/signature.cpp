@@ -26,6 +26,8 @@ PacketSigner::PacketSigner(const SecretKey& key) {
   crypto_sign_seed_keypair(public_key_.data(), key_pair_.data(), key.data());
 }
 
+PacketSigner::~PacketSigner() { sodium_memzero(key_pair_.data(), key_pair_.size()); }
+
 Bytes PacketSigner::datagram_of(ByteView packet) const {
   Bytes datagram(packet.size() + kSignatureBytes);
   std::ranges::copy(packet, datagram.begin());

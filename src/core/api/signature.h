@@ -20,6 +20,8 @@ using PublicKey = decltype(Announcement::public_key);
 class PacketSigner {
  public:
   explicit PacketSigner(const SecretKey& key);
+  // Wipes the key from memory.
+  ~PacketSigner();
 
   const PublicKey& public_key() const { return public_key_; }
   Bytes datagram_of(ByteView packet) const;

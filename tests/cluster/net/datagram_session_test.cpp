@@ -15,8 +15,8 @@ using testing::IsEmpty;
 using Datagrams = std::vector<Bytes>;
 
 constexpr std::size_t kLimit = 1448;
-constexpr DatagramKeys::Key kDown{1};
-constexpr DatagramKeys::Key kUp{2};
+const DatagramKeys::Key kDown{{1}};
+const DatagramKeys::Key kUp{{2}};
 
 Datagrams datagrams_of(const std::optional<Burst>& burst) {
   Datagrams datagrams;
