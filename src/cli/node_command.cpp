@@ -10,7 +10,6 @@ class NodeCommand : public Command {
     options.required("NAME", request_.name, "The node to start, such as tower-1 or host-7");
     options.required("--data", request_.data_directory, "The node's own data directory");
     options.flag("--once", once_, "Be the node itself, with no supervisor to restart it");
-    options.flag("--after-failure", after_failure_, "Has no effect: a host records how it ended");
     options.flag("--assume-independent", request_.tower.assume_independent,
                  "For a tower: propose plans as if there were no bursts");
   }
@@ -26,7 +25,6 @@ class NodeCommand : public Command {
   // restarts the node or strikes its faults. Turn it on under a service manager that restarts it.
   // See journal/bugs/R14-*.md.
   bool once_ = false;
-  bool after_failure_ = false;  // Service managers may still pass it.
 };
 
 const Registration<NodeCommand> kNode("node", "Start one node of a cluster");

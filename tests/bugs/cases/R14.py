@@ -22,14 +22,9 @@ def aborted_twice(cluster, name):
 def trial():
     resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
     cluster = LabCluster(2).start()
-    told = aborted_twice(cluster, "with-after-failure")
-    # As a service manager does: the same command every time.
-    node = cluster.lab.nodes["host-1"]
-    start = node._start
-    node._start = lambda *_: start([])
-    plain = aborted_twice(cluster, "same-command")
-    print(f"two aborts, with --after-failure: {told}; with the same command: {plain}")
-    return BUG if plain == "kept" else RIGHT
+    verdicts = [aborted_twice(cluster, name) for name in ("first", "second")]
+    print(f"two aborts in each of two runs: {verdicts}")
+    return BUG if "kept" in verdicts else RIGHT
 
 
 sys.exit(trial())
