@@ -4,12 +4,14 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <array>
 #include <cctype>
 
 namespace layercast::inline layout {
 namespace {
 
 constexpr std::size_t kLongestHostName = 253;
+constexpr const char* kLoopback = "127.0.0.1";
 
 bool parses_as(int family, const std::string& address) {
   in6_addr parsed{};
@@ -36,8 +38,24 @@ AddressKind kind_of_address(const std::string& address) {
 }
 
 bool is_loopback(const std::string& address) {
-  return address == "localhost" || address == "::1" ||
-         (address.starts_with("127.") && parses_as(AF_INET, address));
+  const std::string machine = machine_at(address);
+  return machine.starts_with("127.") && parses_as(AF_INET, machine);
+}
+
+std::string canonical_address(const std::string& address) {
+  if (in6_addr parsed{}; inet_pton(AF_INET6, address.c_str(), &parsed) == 1) {
+    std::array<char, INET6_ADDRSTRLEN> text{};
+    const std::string ipv6 = inet_ntop(AF_INET6, &parsed, text.data(), text.size());
+    return IN6_IS_ADDR_V4MAPPED(&parsed) ? ipv6.substr(ipv6.rfind(':') + 1) : ipv6;
+  }
+  std::string name = without_final_dot(address);
+  std::ranges::transform(name, name.begin(), [](unsigned char c) { return std::tolower(c); });
+  return name == "localhost" ? kLoopback : name;
+}
+
+std::string machine_at(const std::string& address) {
+  const std::string canonical = canonical_address(address);
+  return canonical == "::1" ? kLoopback : canonical;
 }
 
 std::string without_final_dot(std::string address) {

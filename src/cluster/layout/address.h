@@ -11,6 +11,11 @@ enum class AddressKind { kMalformed, kHostName, kIpv4, kIpv6 };
 AddressKind kind_of_address(const std::string& address);
 bool is_loopback(const std::string& address);
 
+// The one spelling of an address. `localhost` is 127.0.0.1.
+std::string canonical_address(const std::string& address);
+// The same, but ::1 is 127.0.0.1 too. It is equal for all spellings of one machine's address.
+std::string machine_at(const std::string& address);
+
 // "address:port", as a URL has it.
 std::string with_port(const std::string& address, std::uint16_t port);
 

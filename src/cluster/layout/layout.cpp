@@ -33,6 +33,7 @@ void validate_place(const Node& node) {
 }
 
 void refuse_shared_ports(std::vector<Node> nodes) {
+  for (Node& node : nodes) node.address = canonical_address(node.address);
   std::ranges::stable_sort(
       nodes, {}, [](const Node& node) { return std::tie(node.address, node.first_port); });
   const auto clash = std::ranges::adjacent_find(nodes, [](const Node& low, const Node& high) {
@@ -73,8 +74,7 @@ void validate(const Layout& layout) {
 }
 
 std::string listen_address(const Node& node) {
-  if (node.address == "localhost") return "127.0.0.1";
-  if (is_loopback(node.address)) return node.address;
+  if (is_loopback(node.address)) return canonical_address(node.address);
   const AddressKind kind = kind_of_address(node.address);
   // A name may stand for either kind of address, and "::" takes both.
   const bool has_ipv6 = Descriptor(socket(AF_INET6, SOCK_STREAM | SOCK_CLOEXEC, 0)).get() >= 0;

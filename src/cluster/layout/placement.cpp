@@ -9,6 +9,7 @@
 #include <sstream>
 #include <utility>
 
+#include "cluster/layout/address.h"
 #include "core/base/files.h"
 #include "os/random_id.h"
 
@@ -85,12 +86,20 @@ Layout place_nodes(const std::map<RoleKind, std::vector<std::string>>& addresses
                    std::uint32_t first_port) {
   constexpr std::uint64_t kTooHigh = std::numeric_limits<std::uint16_t>::max();
   Layout layout{.cluster_id = random_id()};
-  std::map<std::string, std::uint64_t> placed;
   for (const auto& [role, list] : addresses) {
     std::uint32_t index = 0;
-    for (const std::string& address : list) {
-      const std::uint16_t port = std::min(first_port + kPortsPerNode * placed[address]++, kTooHigh);
-      layout.nodes.push_back({role, index++, address, port});
+    for (const std::string& address : list) layout.nodes.push_back({role, index++, address});
+  }
+  // A node that is not on loopback listens there too, and may be on the same machine as those.
+  std::map<std::string, std::uint64_t> placed;
+  std::uint64_t unused = first_port;
+  for (const bool on_loopback : {true, false}) {
+    const std::uint64_t first = unused;
+    for (Node& node : layout.nodes) {
+      if (is_loopback(node.address) != on_loopback) continue;
+      const std::uint64_t port = first + kPortsPerNode * placed[machine_at(node.address)]++;
+      node.first_port = std::min(port, kTooHigh);
+      unused = std::max(unused, port + kPortsPerNode);
     }
   }
   validate(layout);

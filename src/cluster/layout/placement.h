@@ -18,8 +18,9 @@ std::vector<std::string> split_addresses(std::string_view list);
 // A file with one address a line. Throws BadInput for a line with more words.
 std::vector<std::string> read_addresses(const Path& file);
 
-// A new cluster with a node at each address. The nodes of one address get successive ports from
-// `first_port` on. Throws BadInput if that is not a valid layout.
+// A new cluster with a node at each address. The nodes of one address, however it is spelt, get
+// successive ports from `first_port` on. Those on loopback share no port with the others. Throws
+// BadInput if that is not a valid layout.
 Layout place_nodes(const std::map<RoleKind, std::vector<std::string>>& addresses,
                    std::uint32_t first_port);
 

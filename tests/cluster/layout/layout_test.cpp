@@ -50,6 +50,28 @@ TEST(Placement, NodesOfOneAddressGetSuccessivePorts) {
   EXPECT_EQ(layout.with_role(RoleKind::kHost).size(), 2);
 }
 
+TEST(Placement, EverySpellingOfAnAddressIsOneMachine) {
+  const auto ports_of = [](std::string_view hosts) {
+    std::vector<int> ports;
+    for (const Node& host : venue(hosts).with_role(RoleKind::kHost))
+      ports.push_back(host.first_port);
+    return ports;
+  };
+  for (const char* hosts :
+       {"localhost,127.0.0.1,::1", "LocalHost.,0:0::1,::ffff:127.0.0.1",
+        "box.example,Box.Example,box.example.", "fd00::9,FD00:0::9,fd00::0009"}) {
+    EXPECT_THAT(ports_of(hosts), ElementsAre(7400, 7405, 7410)) << hosts;
+  }
+  EXPECT_THAT([] { edited("\"e\"", "\"D.\""); },
+              refusal("collector-2 and collector-3 share ports"));
+}
+
+TEST(Placement, ANodeThatListensEverywhereSharesNoPortWithOneOnLoopback) {
+  for (const Node& node : venue("127.0.0.1,127.0.0.1,127.0.0.2").nodes) {
+    EXPECT_EQ(node.first_port < 7410, node.role == RoleKind::kHost) << node.name();
+  }
+}
+
 TEST(Placement, ReadsAHostsFileAsPeopleSaveIt) {
   EXPECT_THAT(split_addresses("\xEF\xBB\xBF# rack 1\r\na\r\n\r\nb, c # spare\nd"),
               ElementsAre("a", "b", "c", "d"));
