@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 
+#include <array>
+
 #include "cluster/layout/address.h"
 #include "cluster/layout/openssl_objects.h"
 #include "core/base/bytes.h"
@@ -16,14 +18,18 @@ using namespace openssl;
 
 // etcd's members check each other's address. Layercast's own links check the common name.
 std::string alternative_names(const std::string& name, const std::string& address) {
-  if (address.empty()) return "DNS:" + name;
+  std::string owner =
+      fmt::format("email:{},DNS:{}", role_mark(name.substr(0, name.find('-'))), name);
+  if (address.empty()) return owner;
   const bool named = kind_of_address(address) == AddressKind::kHostName;
-  return fmt::format("DNS:{},{}:{}", name, named ? "DNS" : "IP", without_final_dot(address));
+  return fmt::format("{},{}:{}", owner, named ? "DNS" : "IP", without_final_dot(address));
 }
 
 Owned<EVP_PKEY> new_key() { return own(EVP_PKEY_Q_keygen(nullptr, nullptr, "EC", "P-256")); }
 
 }  // namespace
+
+Credentials::~Credentials() { OPENSSL_cleanse(private_key.data(), private_key.size()); }
 
 struct Authority::Identity {
   explicit Identity(const std::string& name) {
@@ -86,13 +92,25 @@ Credentials Authority::issue(const std::string& name, const std::string& address
   return member.credentials();
 }
 
+std::string role_mark(std::string_view role) { return fmt::format("{}@layercast.invalid", role); }
+
+bool has_role_mark(const Path& certificate) {
+  const Owned<X509> read = read_certificate(certificate);
+  STACK_OF(OPENSSL_STRING)* marks = read ? X509_get1_email(read.get()) : nullptr;
+  const bool found = marks != nullptr;
+  X509_email_free(marks);
+  ERR_clear_error();
+  return found;
+}
+
 // A trust anchor is a name and a public key. Nobody checks its own signature (RFC 5280, section
 // 6.1.1), so any key may make that, but its name constraints apply (section 4.2.1.10).
 std::string narrow_authority(const Path& authority, NameRule rule,
                              std::span<const std::string> names) {
   const Owned<X509> anchor = read_certificate(authority);
   if (!anchor) throw BadInput("cannot use the key file " + authority.string());
-  const char* entry = rule == NameRule::kPermitted ? ",permitted;DNS:" : ",excluded;DNS:";
+  constexpr std::array kEntries{",permitted;email:", ",permitted;DNS:", ",excluded;DNS:"};
+  const char* entry = kEntries.at(static_cast<std::size_t>(rule));
   const std::string list = fmt::format("critical{}{}", entry, fmt::join(names, entry));
   const auto limits =
       own(X509V3_EXT_conf_nid(nullptr, nullptr, NID_name_constraints, list.c_str()));

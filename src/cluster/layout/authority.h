@@ -6,13 +6,16 @@
 #include <memory>
 #include <span>
 #include <string>
+#include <string_view>
 
 #include "core/base/files.h"
 
 namespace layercast::inline layout {
 
-// PEM text.
+// PEM text. The private key is wiped from memory with it.
 struct Credentials {
+  ~Credentials();
+
   std::string certificate;
   std::string private_key;
 };
@@ -24,8 +27,9 @@ class Authority {
 
   std::string certificate() const;
 
-  // An EC P-256 key for a TLS client and server, with `name` as its common name. It is valid from
-  // 1970 to 9999, so that no wall clock can lock a node out. `address` may be empty.
+  // An EC P-256 key for a TLS client and server, with `name` as its common name, and the mark of
+  // that name's role. It is valid from 1970 to 9999, so that no wall clock can lock a node out.
+  // `address` may be empty.
   Credentials issue(const std::string& name, const std::string& address) const;
 
  private:
@@ -33,10 +37,21 @@ class Authority {
   std::unique_ptr<Identity> root_;
 };
 
-enum class NameRule { kPermitted, kExcluded };
+// How keys state their owner's role, such as "tower" or "operator". It has the form of a mail
+// address, which TLS can restrict and no machine's name can be taken for.
+std::string role_mark(std::string_view role);
+// Keys made before 0.6.0 have none.
+bool has_role_mark(const Path& certificate);
+
+enum class NameRule {
+  kOnlyRoleMarks,
+  // An owner's name and its machine's both count as host names.
+  kOnlyHostNames,
+  kAllButHostNames
+};
 
 // The authority's certificate as PEM text, changed so that it vouches only for keys whose names
-// and host names are all among `names`, or else none of them. That takes no private key.
+// follow the rule. That takes no private key.
 std::string narrow_authority(const Path& authority, NameRule rule,
                              std::span<const std::string> names);
 

@@ -12,6 +12,7 @@
 #include <nlohmann/json.hpp>
 
 #include "cluster/layout/address.h"
+#include "cluster/layout/authority.h"
 #include "cluster/store/store.pb.h"
 #include "core/base/bytes.h"
 #include "os/tcp.h"
@@ -118,8 +119,12 @@ class EtcdGateway::Connection {
     client_.set_ca_cert_path(keys.authority);
     client_.enable_server_certificate_verification(true);
     // The library checks only the address, which other nodes may share.
-    ensure(X509_VERIFY_PARAM_set1_host(SSL_CTX_get0_param(client_.ssl_context()), name_.data(),
-                                       name_.size()) == 1);
+    X509_VERIFY_PARAM* wanted = SSL_CTX_get0_param(client_.ssl_context());
+    ensure(X509_VERIFY_PARAM_set1_host(wanted, name_.data(), name_.size()) == 1);
+    if (has_role_mark(keys.certificate)) {
+      const std::string mark = role_mark(name_of(member.role));
+      ensure(X509_VERIFY_PARAM_set1_email(wanted, mark.data(), mark.size()) == 1);
+    }
     client_.set_keep_alive(true);
     client_.set_tcp_nodelay(true);
     client_.set_socket_options(retransmit_eagerly);

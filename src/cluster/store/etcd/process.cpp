@@ -2,14 +2,13 @@
 
 #include <fmt/format.h>
 #include <fmt/ranges.h>
+#include <sys/resource.h>
 
-#include <cctype>
+#include <algorithm>
 #include <csignal>
 #include <fstream>
-#include <set>
 
-#include "cluster/layout/address.h"
-#include "cluster/layout/authority.h"
+#include "cluster/store/etcd/access.h"
 #include "cluster/store/etcd/gateway.h"
 #include "os/programs.h"
 
@@ -21,42 +20,10 @@ constexpr std::uintmax_t kMostOutputBytes = 1 << 20;
 
 Path earlier(const Path& output) { return output.string() + ".1"; }
 
-// A certificate also has the name that its node's machine had at `init`.
-std::vector<std::string> names_of(const Layout& layout, RoleKind role) {
-  std::vector<std::string> names;
-  for (const Node& node : layout.with_role(role)) {
-    names.push_back(node.name());
-    if (kind_of_address(node.address) == AddressKind::kHostName) {
-      names.push_back(without_final_dot(node.address));
-    }
-  }
-  return names;
-}
-
-std::string authority_for_peers(const NodeContext& context) {
-  return narrow_authority(context.keys.authority, NameRule::kPermitted,
-                          names_of(context.layout, RoleKind::kStore));
-}
-
-// A tower may have moved since `init`, so this names whom it keeps out: the collectors, and every
-// host that the cluster can ever have had.
-std::string authority_for_clients(const NodeContext& context) {
-  // Excluding a name excludes its subdomains too, in any case of letters.
-  std::set<std::string> needed;
-  for (const RoleKind role : {RoleKind::kStore, RoleKind::kTower}) {
-    for (std::string name : names_of(context.layout, role)) {
-      for (char& letter : name) letter = static_cast<char>(std::tolower(letter));
-      needed.insert(name.substr(name.rfind('.') + 1));
-    }
-  }
-  std::vector<std::string> names;
-  for (const auto& [role, most] :
-       {std::pair{RoleKind::kHost, kMaxHosts}, std::pair{RoleKind::kCollector, kCollectors}}) {
-    for (Node node{role}; node.index < most; ++node.index) {
-      if (!needed.contains(node.name())) names.push_back(node.name());
-    }
-  }
-  return narrow_authority(context.keys.authority, NameRule::kExcluded, names);
+std::optional<std::uint64_t> address_space_limit() {
+  rlimit limit{};
+  if (getrlimit(RLIMIT_AS, &limit) != 0 || limit.rlim_cur == RLIM_INFINITY) return std::nullopt;
+  return limit.rlim_cur;
 }
 
 EtcdFlags security(const Keys& keys, const Path& clients, const Path& peers) {
@@ -96,6 +63,7 @@ Launch prepare(const NodeContext& context, EtcdFlags flags, const MemoryFile& cl
   rename(output, earlier(output), ignored);
   flags.merge(security(context.keys, clients.path(), peers.path()));
   flags.merge(tuning_flags(version_of(program)));
+  flags["quota-backend-bytes"] = std::to_string(etcd_quota(address_space_limit()));
   flags["data-dir"] = EtcdProcess::files_in(context.data_directory);
 
   // None of our own variables: ETCD_* would act as flags, and HTTPS_PROXY would divert its links.
@@ -126,6 +94,19 @@ std::string cause_of_death(const Path& output) {
 
 }  // namespace
 
+// A full quota would refuse the next run's settings, which must be stored before the last run is
+// deleted, so `run` limits the size of a run instead. But nothing else makes etcd map less.
+std::int64_t etcd_quota(std::optional<std::uint64_t> address_space) {
+  constexpr std::uint64_t kMappedWithoutQuota = std::uint64_t{10} << 30;
+  constexpr std::uint64_t kBesideTheDatabase = std::uint64_t{2} << 30;
+  constexpr std::uint64_t kLeastMapped = std::uint64_t{256} << 20;
+  if (!address_space || *address_space >= kMappedWithoutQuota + kBesideTheDatabase) return -1;
+  const std::uint64_t mapped =
+      std::max(*address_space, kBesideTheDatabase + kLeastMapped) - kBesideTheDatabase;
+  // It maps a tenth more than its quota, unless that is exactly its default of 2 GiB.
+  return static_cast<std::int64_t>(mapped / 11 * 10);
+}
+
 EtcdFlags tuning_flags(std::string_view version) {
   EtcdFlags flags{
       // A leader's death stops writes for about a second.
@@ -135,9 +116,6 @@ EtcdFlags tuning_flags(std::string_view version) {
       // The ledgers make records durable.
       {"unsafe-no-fsync", "true"},
       {"backend-batch-interval", "2s"},
-      // A full quota would refuse the next run's settings, which must be stored before the last
-      // run is deleted. `run` limits the size of a run instead.
-      {"quota-backend-bytes", "-1"},
       // These bound the log in memory, where etcd keeps 5,000 entries more, and on disk.
       {"snapshot-count", "500"},
       {"max-wals", "2"},
@@ -168,8 +146,8 @@ EtcdFlags address_flags(const Node& self, Port client, Port peer) {
 
 EtcdProcess::EtcdProcess(const NodeContext& context, EtcdFlags flags)
     : output_(context.data_directory / kOutput),
-      clients_(authority_for_clients(context)),
-      peers_(authority_for_peers(context)),
+      clients_(authority_for_clients(context.layout, context.keys)),
+      peers_(authority_for_peers(context.layout, context.keys)),
       child_(prepare(context, std::move(flags), clients_, peers_)) {}
 
 EtcdFlags member_flags(const NodeContext& context, const std::string& token, bool bootstrap) {
@@ -201,9 +179,12 @@ void EtcdProcess::set_frozen(bool frozen) {
 std::optional<std::string> EtcdProcess::ending() {
   const std::optional<Ending> ending = child_.poll();
   if (!ending) return std::nullopt;
-  if (ending->signal != 0) return "etcd " + ending->describe();
-  return fmt::format("etcd {}: {} (see {})", ending->describe(), cause_of_death(output_),
-                     output_.string());
+  std::string what = "etcd " + ending->describe();
+  if (const auto limit = address_space_limit()) {
+    what += fmt::format(" under ulimit -v {}", *limit >> 10);
+  }
+  if (ending->signal != 0) return what;
+  return fmt::format("{}: {} (see {})", what, cause_of_death(output_), output_.string());
 }
 
 }  // namespace layercast::inline store

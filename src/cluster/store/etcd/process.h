@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdint>
 #include <map>
 #include <optional>
 #include <string>
@@ -13,6 +14,10 @@ namespace layercast::inline store {
 
 using EtcdFlags = std::map<std::string, std::string>;
 
+// The most bytes that etcd may hold, so that it starts within a limit on its address space. -1
+// stands for any number.
+std::int64_t etcd_quota(std::optional<std::uint64_t> address_space);
+
 // The flags that every etcd of this version gets. `version` is as `etcd --version` prints it.
 EtcdFlags tuning_flags(std::string_view version);
 
@@ -22,8 +27,7 @@ EtcdFlags address_flags(const Node& self, Port client, Port peer);
 EtcdFlags member_flags(const NodeContext& context, const std::string& token, bool bootstrap);
 
 // One etcd, whose files are scratch: they are never synced, and no later etcd reads them. It is
-// killed with this object. Its client port takes the keys of members, towers and the operator, and
-// its peer port those of members.
+// killed with this object.
 class EtcdProcess {
  public:
   EtcdProcess(const NodeContext& context, EtcdFlags flags);

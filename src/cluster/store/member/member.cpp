@@ -7,6 +7,7 @@
 #include "cluster/feed/time_witness.h"
 #include "cluster/layout/authority.h"
 #include "cluster/net/worker.h"
+#include "cluster/store/etcd/access.h"
 #include "cluster/store/etcd/process.h"
 #include "cluster/store/member/leader_watch.h"
 #include "cluster/store/member/ledger_service.h"
@@ -343,6 +344,7 @@ std::unique_ptr<Role> start_store(const NodeContext& context) {
         fmt::format("the keys of {} are not for the address {}: run `layercast init` again",
                     context.self.name(), context.self.address));
   }
+  refuse_ambiguous_keys(context.layout, context.keys);
   find_program("etcd");
   return std::make_unique<Member>(context);
 }
