@@ -43,6 +43,7 @@ KeyRange runs_after(std::uint64_t serial) { return {key_after(run_key(serial)), 
 KeyRange no_marks() { return only(unfilled_keys().begin); }
 
 constexpr std::string_view kCopied = "-copied";
+constexpr std::string_view kPlansSaved = "-over-copied";
 constexpr std::string_view kCollected = "-collected";
 
 KeyRange whole_keys() { return with_prefix("whole/"); }
@@ -174,7 +175,9 @@ std::vector<KeptRun> StoreClient::runs(Duration limit) {
     const Transaction notes{.reads = {with_prefix(saved_prefix(run.serial))}};
     for (const auto& [key, time] : transact(notes, BootClock::now() + limit).records) {
       run.copied_plans = last_number_in(key);
-      if (run.copied_plans < run.plans || key.ends_with(kCopied) || time == kUndecided) continue;
+      if (run.copied_plans < run.plans || time == kUndecided) continue;
+      run.plans_saved |= key.ends_with(kPlansSaved);
+      if (key.ends_with(kCopied)) continue;
       run.collected = true;
       if (!key.ends_with(kCollected)) by_old_notes.emplace(std::stoull(time), run.id);
     }
@@ -200,6 +203,10 @@ std::uint64_t StoreClient::count_plans(RunId run, Duration limit) {
 }
 
 void StoreClient::note_copied(const KeptRun& run, Duration limit) { note(run, kCopied, limit); }
+
+void StoreClient::note_plans_saved(const KeptRun& run, Duration limit) {
+  note(run, kPlansSaved, limit);
+}
 
 void StoreClient::note_collected(const KeptRun& run, Duration limit) {
   note(run, kCollected, limit);

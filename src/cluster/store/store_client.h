@@ -37,6 +37,8 @@ struct KeptRun {
   std::uint32_t pieces = 0;  // Of its settings.
   std::uint64_t plans = 0;
   std::uint64_t copied_plans = 0;  // The most that an operator has had on disk.
+  // A directory has had all its plans, and all that two collectors held, after it left the air.
+  bool plans_saved = false;
   // A directory has had all that the cluster held of it, after it left the air.
   bool collected = false;
   // Set once a directory has had it whole: how many other runs have been whole since.
@@ -95,7 +97,8 @@ class StoreClient {
   std::optional<RunSettings> settings_of(const KeptRun& run, Duration limit);
   // A directory has `run.plans` of its plans.
   void note_copied(const KeptRun& run, Duration limit);
-  // It holds only for as long as the run has no more than `run.plans`.
+  // These two hold only for as long as the run has no more than `run.plans`.
+  void note_plans_saved(const KeptRun& run, Duration limit);
   void note_collected(const KeptRun& run, Duration limit);
   // Puts the run at the end of whole_runs(), unless it is there already. That does not make it
   // collected, since plans may yet come back from a disk.

@@ -127,9 +127,13 @@ std::optional<std::string> note_copy(const RunDirectory& run, const Copy& copy,
     return fmt::format("The store of this cluster has no run {:016x}; --list shows its runs.", id);
   } else if (has_all) {
     store.note_collected(*stored, kDeclaring);
+  } else if (!stored->collected && is_over) {
+    store.note_plans_saved(*stored, kDeclaring);
+    return fmt::format("{} Keep {}: the store may drop the run's plans to make room.",
+                       kept_since(run, kMoreReports), run.path().string());
   } else if (!stored->collected) {
     store.note_copied(*stored, kDeclaring);
-    return kept_since(run, is_over ? kMoreReports : "it may still be on air");
+    return kept_since(run, "it may still be on air");
   }
   return std::nullopt;
 }

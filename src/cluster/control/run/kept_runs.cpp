@@ -10,6 +10,13 @@
 #include "core/scenario/wording.h"
 
 namespace layercast::inline control {
+namespace {
+
+bool may_leave_the_store(const KeptRun& run) { return run.collected || run.plans_saved; }
+
+bool is_obsolete(const KeptRun& run) { return run.collected && has_expired(run); }
+
+}  // namespace
 
 bool has_expired(const KeptRun& run) { return run.whole_since >= kWholeRunsKept; }
 
@@ -19,17 +26,19 @@ std::vector<RunId> expired(std::vector<RunId> whole) {
 }
 
 std::vector<KeptRun> fetchable(std::vector<KeptRun> runs) {
-  std::erase_if(runs, [](const KeptRun& run) { return run.collected && has_expired(run); });
+  std::erase_if(runs, is_obsolete);
   return runs;
 }
 
 std::vector<KeptRun> spent(std::vector<KeptRun> runs) {
   std::uint64_t plans = 0;
   for (const KeptRun& run : runs) plans += run.plans;
-  std::erase_if(runs, [](const KeptRun& run) { return !run.collected; });
-  std::ranges::stable_sort(runs, std::greater(), &KeptRun::whole_since);
+  std::erase_if(runs, std::not_fn(may_leave_the_store));
+  std::ranges::stable_sort(runs, std::greater(), [](const KeptRun& run) {
+    return std::pair(run.collected, run.whole_since);
+  });
   std::size_t count = 0;
-  while (count < runs.size() && (plans > kMostEarlierPlans || has_expired(runs[count]))) {
+  while (count < runs.size() && (plans > kMostEarlierPlans || is_obsolete(runs[count]))) {
     plans -= runs[count++].plans;
   }
   runs.resize(count);
@@ -40,7 +49,7 @@ void refuse_if_crowded(std::span<const KeptRun> runs) {
   std::uint64_t plans = 0;
   std::vector<std::string> names;
   for (const KeptRun& run : runs) {
-    if (run.collected || run.plans == 0) continue;
+    if (may_leave_the_store(run) || run.plans == 0) continue;
     // The latest may still be on air, and would outgrow every copy.
     plans += run.plans - (&run == &runs.back() ? run.copied_plans : 0);
     names.push_back(fmt::format("{:016x} ({})", run.id, counted(run.plans, "plan")));

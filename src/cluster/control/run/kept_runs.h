@@ -1,7 +1,8 @@
 // The runs that a cluster keeps for an operator to fetch. A run is *collected* once it has left the
 // air, and some directory holds all that the cluster has of it. It is *whole* if no host owes that
 // directory a report either. The store lists the whole runs in order, and all but the last few have
-// *expired*. Only a collected run leaves the store, and only an expired one the collectors.
+// *expired*. Only an expired run leaves the collectors. Only a collected one leaves the store, or
+// one that lacks just the third collector's word for that: see KeptRun::plans_saved.
 #pragma once
 
 #include <cstdint>
@@ -27,10 +28,11 @@ std::vector<RunId> expired(std::vector<RunId> whole);
 std::vector<KeptRun> fetchable(std::vector<KeptRun> runs);
 
 // Those that are to go when another run starts: the ones that are not fetchable, and as many more
-// of the collected as the limit demands: the whole ones in their order, and then the oldest.
+// as the limit demands: the whole ones in their order, the other collected ones, and then those
+// whose plans are saved, each oldest first.
 std::vector<KeptRun> spent(std::vector<KeptRun> runs);
 
-// Throws MachineFailure, naming the runs to fetch, if those that are not collected are over the
+// Throws MachineFailure, naming the runs to fetch, if those that must stay are over the
 // limit. They are given oldest first.
 void refuse_if_crowded(std::span<const KeptRun> runs);
 

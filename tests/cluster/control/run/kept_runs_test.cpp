@@ -58,6 +58,17 @@ TEST(KeptRuns, ARunThatHostsStillOweNeverExpiresAndIsTheLastToMakeRoom) {
   EXPECT_THAT(spent(runs), ElementsAre(runs[1], runs[2], runs[0]));
 }
 
+TEST(KeptRuns, ARunWhosePlansAreSavedLocksNoneOutAndGoesOnlyForRoom) {
+  std::vector runs{run(1, 10), run(2, 10), run(3, 1)};
+  runs[0].plans_saved = runs[1].collected = true;
+  EXPECT_THAT(spent(runs), IsEmpty());
+  runs[0].plans = kMostEarlierPlans - 1;
+  EXPECT_THAT(spent(runs), ElementsAre(runs[1]));
+  runs[0].plans = kMostEarlierPlans + 1;
+  EXPECT_NO_THROW(refuse_if_crowded(runs));
+  EXPECT_THAT(spent(runs), ElementsAre(runs[1], runs[0]));
+}
+
 TEST(KeptRuns, PastTheLimitTheRunsToFetchAreNamed) {
   const std::vector runs{run(0xa, kMostEarlierPlans), run(0xb, 7, 1), run(0xc, 1)};
   EXPECT_THAT([&] { refuse_if_crowded(runs); },
