@@ -11,6 +11,7 @@
 #include <optional>
 
 #include "cluster/net/connection.h"
+#include "cluster/net/dial_queue.h"
 #include "cluster/net/tls.h"
 #include "core/base/error.h"
 #include "os/machine.h"
@@ -39,7 +40,8 @@ class Connections {
  public:
   Connections(Loop& loop, const Keys& keys)
       : ticker_(loop.every(kConnectionTick, [this] { for_each(&Connection::tick); })),
-        addresses_(loop.context()) {
+        addresses_(loop.context()),
+        dials_(loop) {
     use_cluster_keys(tls_.native_handle(), keys);
     offer_version(tls_.native_handle());
   }
@@ -57,6 +59,7 @@ class Connections {
   }
 
   AddressBook& addresses() { return addresses_; }
+  DialQueue& dials() { return dials_; }
   bool is_cut() const { return cut_; }
   Traffic traffic() const { return traffic_; }
 
@@ -72,6 +75,7 @@ class Connections {
   std::atomic<bool> cut_ = false;
   Subscription ticker_;
   AddressBook addresses_;
+  DialQueue dials_;
 };
 
 // What accepted and dialled links share.
@@ -86,7 +90,9 @@ class ConnectedLink : public Link, protected Connection::Observer {
   const std::string& peer() const final { return peer_; }
   bool is_open() const final { return open_; }
   Instant heard_at() const final { return open_ ? connection_->heard_at() : Instant(); }
-  Instant connected_at() const final { return connection_->connected_at().value_or(Instant()); }
+  Instant connected_at() const final {
+    return connection_ ? connection_->connected_at().value_or(Instant()) : Instant();
+  }
   std::size_t backlog() const final { return open_ ? connection_->backlog() : 0; }
   void send(std::string_view message) final {
     if (open_) connection_->send(message);
@@ -100,12 +106,14 @@ class ConnectedLink : public Link, protected Connection::Observer {
   }
   void keep_alive_sparingly() final {
     sparing_ = true;
-    connection_->keep_alive_sparingly();
+    if (connection_) connection_->keep_alive_sparingly();
   }
   void retransmit_eagerly() final {
     if (open_) connection_->retransmit_eagerly();
   }
-  void drop() final { connection_->close(); }
+  void drop() final {
+    if (connection_) connection_->close();
+  }
 
   // Closes the connection in use, without a word, and takes this one.
   void attach(std::shared_ptr<Connection> connection) {
@@ -162,10 +170,14 @@ class DialledLink final : public ConnectedLink {
         address_(node.address),
         port_(node.port(port)),
         service_(std::move(service)) {
-    dial();
+    dial_in_turn();
   }
 
  private:
+  void dial_in_turn() {
+    turn_ = connections_.dials().enter([this] { dial(); });
+  }
+
   void dial() {
     attach(connections_.make(tcp::socket(loop_.context())));
     if (connection().is_closed()) return;
@@ -198,7 +210,7 @@ class DialledLink final : public ConnectedLink {
     // A link that the other end closes at once goes on backing off.
     if (is_open() && BootClock::now() - opened_at_ > kSlowestRedial) patience_ = kFirstRedial;
     const Duration jitter(random_id() % (patience_.count() / 2));
-    redial_ = loop_.after(patience_ - jitter, [this] { dial(); });
+    redial_ = loop_.after(patience_ - jitter, [this] { dial_in_turn(); });
     patience_ = std::min(2 * patience_, kSlowestRedial);
     ConnectedLink::ended();
   }
@@ -212,6 +224,7 @@ class DialledLink final : public ConnectedLink {
   std::optional<Instant> closed_at_;
   Duration patience_ = kFirstRedial;
   Subscription redial_;
+  Subscription turn_;
 };
 
 using Services = std::map<std::string, std::weak_ptr<Network::Acceptor>, std::less<>>;
