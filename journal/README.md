@@ -40,6 +40,7 @@ each bug: who found it, its cause, the fix and what that cost. The README lists 
 | [Ledgers](store-ledgers.md) | Recovering the store from our own records, and not from etcd's files |
 | [Damaged ledgers](ledger-damage.md) | Damage or a newer format, and ledgers that disagree |
 | [Falling behind](falling-behind.md) | Which segment a late tower takes next |
+| [Taking the air](taking-the-air.md) | How a new run finds out that it can start, before it ends the one on air |
 | [Fetching runs](fetching-runs.md) | When the cluster may delete a run |
 | [Receivers](receivers.md) | Shared memory, priority and the cost of a process |
 | [Early decoding](early-decoding.md) | When a receiver looks at a block that is still on air |

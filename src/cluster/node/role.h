@@ -50,7 +50,7 @@ struct RoleStatus {
   RunId run = 0;
   // A tower has its first plans, a host its receivers and feed; a store or collector answers.
   bool ready = false;
-  // Why it cannot get ready, such as a limit of the machine. It ends a run before air time.
+  // Why it cannot get ready, such as a limit of the machine. No run waits for that to pass.
   std::string obstacle;
   Airing airing;
   // A tower's: the serial of its run, unless that is in doubt, and the highest that it has held.
@@ -60,6 +60,9 @@ struct RoleStatus {
   std::vector<Standstill> standstills;
   // A host's: how many receivers it could restart in the promised time. 0 if it does not know.
   std::uint32_t most_receivers = 0;
+  // A tower's: its run may be on air, and the store has answered it lately.
+  bool on_air = false;
+  bool hears_store = false;
 };
 
 class Role {

@@ -37,21 +37,29 @@ class Tower : public Role {
         watcher_(context, run_, time_links_) {
     server_.set_supply(Supply::kDirect);
     plans_.restore();
+    restored_ = run_.id();
     watcher_.review(BootClock::now());
     wake();
   }
 
   RoleStatus status() const override {
+    const Instant now = BootClock::now();
     const std::string obstacle = plans_.obstacle();
     return {.run = run_.id(),
             .ready = plans_.stocked() && transmitter_.primed(),
             .obstacle = obstacle.empty() ? transmitter_.obstacle() : obstacle,
             .airing = transmitter_.airing(),
             .serial = run_.in_doubt() ? 0 : run_.serial(),
-            .highest_serial = highest_serial_};
+            .highest_serial = highest_serial_,
+            .on_air = run_.under_way(now) || is_finding_the_time(now),
+            .hears_store = now - watcher_.heard_at() < kLinkTimeout};
   }
 
  private:
+  bool is_finding_the_time(Instant now) const {
+    return run_.fixed() && !run_.clock() && restored_ == run_.id() && now - started_ < kLead;
+  }
+
   void begin_run() {
     highest_serial_ = std::max(highest_serial_, run_.serial());
     server_.begin_run();
@@ -103,6 +111,8 @@ class Tower : public Role {
 
   Loop& loop_;
   const Network& network_;
+  const Instant started_ = BootClock::now();
+  RunId restored_ = 0;  // The run that its disk had.
   std::uint64_t highest_serial_ = 0;
   KnownRun run_;
   FeedServer server_;

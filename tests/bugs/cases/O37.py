@@ -5,21 +5,30 @@ run must stay `incomplete`.
 With --control, the cluster is switched off and on only once.
 """
 
-import re
-import shutil
 import time
 
-from bugs.harness.case import CONTROL, TMP, conclude, need
+from bugs.harness.case import CONTROL, conclude, need
 from bugs.harness.cluster import FORTY_PHONES, TOWERS, small_cluster
+from bugs.harness.shim import preloading
+
+DEAD_PORTS = """
+#include <errno.h>
+#include <netinet/in.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+int connect(int socket, const struct sockaddr* to, socklen_t size) {
+  const int port = to->sa_family == AF_INET ? ntohs(((struct sockaddr_in*)to)->sin_port) : 0;
+  if (port >= FIRST_DEAD_PORT) return errno = ECONNREFUSED, -1;
+  return syscall(SYS_connect, socket, to, size);
+}
+"""
 
 
 def start_without_collectors(cluster, name):
-    """Its copy of the layout has them at ports where nobody listens."""
-    right, cluster.path = cluster.path, shutil.copytree(cluster.path, TMP / "wrong")
-    file = cluster.path / "cluster.toml"
-    file.write_text(re.sub(r"port = (\d+ },  # collector)", r"port = 1\1", file.read_text()))
-    cluster.start(name)
-    cluster.path = right
+    """Its calls to their ports, which are the last, are refused."""
+    first = f"#define FIRST_DEAD_PORT {cluster.places['collector-1'].port}"
+    cluster.start(name, prefix=preloading(first + DEAD_PORTS))
 
 
 def reboot(cluster):

@@ -26,8 +26,8 @@ using namespace std::chrono_literals;
 
 // How long a run that could start waits for its spare tower, collector and store member.
 constexpr Duration kWaitForSpares = 5s;
-// How long it waits to hear which run the second tower holds.
-constexpr Duration kWaitForSecondTower = 1s;
+// How long it waits to hear from them before it begins, as which run the second tower holds.
+constexpr Duration kWaitForNews = 1s;
 // How long a run that was replaced waits for the reports that are on their way.
 constexpr Duration kWaitWhenReplaced = 5s;
 constexpr Duration kDiskCheckPeriod = 100ms;
@@ -44,17 +44,44 @@ class Rehearsal {
   // Whether the fault struck.
   using Strike = std::function<bool(const Fault& fault)>;
 
-  Rehearsal(RunDirectory& run, const ClusterDirectory& cluster, const RehearsalOptions& options)
+  // The nodes of a run on this machine have no supervisors.
+  Rehearsal(RunDirectory& run, const ClusterDirectory& cluster, const RehearsalOptions& options,
+            bool supervised)
       : run_(run),
         scenario_(run.settings().scenario),
         cluster_(cluster),
         options_(options),
         network_(loop_, cluster.keys_of(kOperator)),
+        supervisors_(supervised ? std::make_unique<SupervisorLinks>(network_, cluster.layout())
+                                : nullptr),
         monitor_(network_, cluster.layout(),
                  [this](const NodeState& before, const NodeState& after) { saw(before, after); }) {}
 
   Loop& loop() { return loop_; }
-  Network& network() { return network_; }
+  SupervisorLinks& supervisors() { return *supervisors_; }
+
+  // Makes this the run of a cluster that may have another on air, and waits for the nodes. The
+  // store's taking it ends the other, so the nodes try this one first.
+  void take_the_air() {
+    const auto has_news_of_a_tower = [this] {
+      refuse_obstacles();
+      return std::ranges::any_of(monitor_.nodes(), [this](const NodeState& state) {
+        return state.node.role == RoleKind::kTower &&
+               (state.reachable || supervisors_->is_struck(state.node));
+      });
+    };
+    if (!await(has_news_of_a_tower, BootClock::now() + options_.patience)) refuse_unready(nodes());
+    // The other run's faults may be all that is in the way. They stay until the rest have passed.
+    pass_trial();
+    supervisors_->lift_faults();
+    const std::uint64_t known_serial = serial_at_towers();
+    const std::optional<RunId> replaced = pass_trial();
+    monitor_.withdraw_trial();
+    if (replaced) options_.announce(fmt::format("Taking the air from run {:016x}.", *replaced));
+    supervisors_->claim(publish_settings(known_serial));
+    await_nodes();
+    if (!replaced) refuse_crowded_hosts(monitor_.nodes());
+  }
 
   // The highest that a tower holds. Towers ignore a run that is not above it, and a store that was
   // restored or wiped does not know it.
@@ -68,8 +95,9 @@ class Rehearsal {
                return state.node.role == RoleKind::kTower && state.reachable;
              });
     };
-    if (!await([&] { return in_reach(1); }, BootClock::now() + options_.patience)) refuse_unready();
-    await([&] { return in_reach(kTowers); }, BootClock::now() + kWaitForSecondTower);
+    if (!await([&] { return in_reach(1); }, BootClock::now() + options_.patience))
+      refuse_unready(nodes());
+    await([&] { return in_reach(kTowers); }, BootClock::now() + kWaitForNews);
     std::uint64_t serial = 0;
     for (const NodeState& state : monitor_.nodes()) {
       if (state.node.role != RoleKind::kTower) continue;
@@ -97,16 +125,11 @@ class Rehearsal {
       options_.progress("Nodes ready", state.ready, all);
       return state.enough;
     };
-    if (!await(enough, BootClock::now() + options_.patience)) refuse_unready();
+    if (!await(enough, BootClock::now() + options_.patience)) refuse_unready(nodes());
     if (!await([this] { return all_ready(); }, BootClock::now() + kWaitForSpares)) {
       options_.announce("Starting although " + nodes().missing + ".");
     }
     options_.progress("Nodes ready", all, all);
-  }
-
-  void refuse_crowded_hosts() const {
-    const std::string why = crowded_host(monitor_.nodes(), run_.settings());
-    if (!why.empty()) throw MachineFailure(why);
   }
 
   // When the wait for reports ends. Once the start is fixed.
@@ -173,6 +196,47 @@ class Rehearsal {
     return true;
   }
 
+  // Returns the run on air once enough nodes have passed, or nothing once no run is on air.
+  std::optional<RunId> pass_trial() {
+    const NodeState* tower = tower_on_air(monitor_.nodes());
+    if (tower == nullptr) return std::nullopt;
+    const RunId other = tower->status.run;
+    const RunId id = run_.settings().id;
+    const std::size_t all = monitor_.nodes().size();
+    monitor_.order_trial({id, serialize(run_.settings()), options_.force});
+    Readiness state;
+    const auto is_settled = [&] {
+      state = readiness(prospects(), id);
+      options_.progress("Nodes that could start", state.ready, all);
+      return state.enough || !state.obstacle.empty() || tower_on_air(monitor_.nodes()) == nullptr;
+    };
+    const Instant limit = BootClock::now() + options_.patience;
+    try {
+      // A spare may show that the others are misled.
+      await([&] { return is_settled() && state.ready == all; }, BootClock::now() + kWaitForNews);
+      await(is_settled, limit);
+      options_.progress("Nodes that could start", all, all);
+      if (!state.obstacle.empty()) throw MachineFailure(state.obstacle);
+      if (tower_on_air(monitor_.nodes()) == nullptr) return std::nullopt;
+      if (!state.enough) refuse_unready(state);
+      refuse_crowded_hosts(prospects());
+    } catch (const MachineFailure&) {
+      options_.announce(fmt::format("Run {:016x} stays on air.", other));
+      throw;
+    }
+    return other;
+  }
+
+  std::vector<NodeState> prospects() const {
+    return after_trial(monitor_.nodes(), run_.settings().id,
+                       std::bind_front(&SupervisorLinks::is_struck, supervisors_.get()));
+  }
+
+  void refuse_crowded_hosts(std::span<const NodeState> states) const {
+    const std::string why = crowded_host(states, run_.settings());
+    if (!why.empty() && !options_.force) throw MachineFailure(why);
+  }
+
   void ask_store(const std::function<void(StoreClient&)>& request) {
     bool done = false;
     Worker worker(loop_);
@@ -195,9 +259,8 @@ class Rehearsal {
     }
   }
 
-  [[noreturn]] void refuse_unready() const {
-    throw MachineFailure("the cluster is not ready: " + nodes().missing +
-                         "; --wait gives it longer");
+  [[noreturn]] static void refuse_unready(const Readiness& state) {
+    throw MachineFailure("the cluster is not ready: " + state.missing + "; --wait gives it longer");
   }
 
   // Nodes sit out a full disk, and the verdict would blame the cell for what that costs.
@@ -270,6 +333,8 @@ class Rehearsal {
   const StopRequest stop_{loop_};
   const Subscription disk_checks_ = loop_.every(kDiskCheckPeriod, [this] { refuse_full_disk(); });
   Network network_;
+  // Links are dialled in this order, so a node that is ready has had its turn for the others.
+  const std::unique_ptr<SupervisorLinks> supervisors_;
   Timekeeper timekeeper_{loop_, network_, cluster_.layout(), run_.settings().id};
   StatusMonitor monitor_;
   StoreClient store_{cluster_.layout(), cluster_.keys_of(kOperator)};
@@ -286,7 +351,7 @@ class Rehearsal {
 Instant rehearse_on_this_machine(RunDirectory& run, const Layout& layout,
                                  const RehearsalOptions& options) {
   const auto cluster = ClusterDirectory::create(run.path() / "cluster", layout);
-  Rehearsal rehearsal(run, cluster, options);
+  Rehearsal rehearsal(run, cluster, options, /*supervised=*/false);
   RunLog log;
   {
     LocalNodes nodes(rehearsal.loop(), cluster, run, options.cpu_split);
@@ -308,14 +373,11 @@ Instant rehearse_on_this_machine(RunDirectory& run, const Layout& layout,
 
 Instant rehearse_on_cluster(RunDirectory& run, const ClusterDirectory& cluster,
                             const RehearsalOptions& options) {
-  Rehearsal rehearsal(run, cluster, options);
-  SupervisorLinks supervisors(rehearsal.network(), cluster.layout());
-  supervisors.claim(rehearsal.publish_settings(rehearsal.serial_at_towers()));
-  rehearsal.await_nodes();
-  if (!options.force) rehearsal.refuse_crowded_hosts();
+  Rehearsal rehearsal(run, cluster, options, /*supervised=*/true);
+  rehearsal.take_the_air();
   const auto strike = [&](const Fault& fault) {
-    return supervisors.strike(fault,
-                              std::max<Duration>(rehearsal.latest_end() - BootClock::now(), 0s));
+    return rehearsal.supervisors().strike(
+        fault, std::max<Duration>(rehearsal.latest_end() - BootClock::now(), 0s));
   };
   const Duration countdown = std::max<Duration>(kLead + 2 * kBeat, time_to_synchronise(run));
   run.write_log(rehearsal.broadcast(countdown, strike, Collection::cannot_tell));

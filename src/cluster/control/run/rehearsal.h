@@ -27,7 +27,8 @@ struct RehearsalOptions {
 // Both leave the outcomes, plans and log in the run's directory. They throw MachineFailure if the
 // run never goes on air, or its disk fills. On air, SIGINT, SIGTERM or SIGHUP ends it early with
 // what has been reported, and so does a later run of the cluster. They return the time at which
-// the patience after the last deadline ends.
+// the patience after the last deadline ends. A run that a cluster has on air is replaced only once
+// its nodes have shown that this one can start.
 Instant rehearse_on_this_machine(RunDirectory& run, const Layout& layout,
                                  const RehearsalOptions& options);
 Instant rehearse_on_cluster(RunDirectory& run, const ClusterDirectory& cluster,

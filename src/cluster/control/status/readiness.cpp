@@ -7,6 +7,7 @@
 #include <map>
 
 #include "cluster/host/receivers/start_cost.h"
+#include "core/scenario/wording.h"
 
 namespace layercast::inline control {
 namespace {
@@ -14,51 +15,108 @@ namespace {
 constexpr std::size_t kNodesNamed = 5;
 
 bool concerns(const NodeState& state, RunId run) {
-  const bool serves_any_run =
-      state.node.role == RoleKind::kStore || state.node.role == RoleKind::kCollector;
-  return state.reachable && (serves_any_run || state.status.run == run);
+  return state.reachable && (!follows_runs(state.node.role) || state.status.run == run);
 }
 
-std::string why_missing(const NodeState& state, RunId run) {
+std::string obstacle_of(const NodeState& state, RunId run) {
+  if (state.is_misled) {
+    return "it was started with a cluster.toml that other nodes do not share; give it the current "
+           "one, and start it again";
+  }
+  return concerns(state, run) ? state.status.obstacle : "";
+}
+
+std::string why_missing(const NodeState& state, const std::string& obstacle) {
   if (!state.reachable) return state.node.name() + " is out of reach";
-  const std::string& obstacle = state.status.obstacle;
-  return state.node.name() + " is not ready" +
-         (concerns(state, run) && !obstacle.empty() ? " (" + obstacle + ")" : "");
+  return state.node.name() + " is not ready" + (obstacle.empty() ? "" : " (" + obstacle + ")");
 }
 
-// Two members do without the third. One that is out of reach may not have been dialled yet.
-bool is_spare_member(const NodeState& state, std::span<const NodeState> nodes) {
-  const auto is_unready_member = [](const NodeState& other) {
-    return other.node.role == RoleKind::kStore && other.reachable && !other.status.ready;
-  };
-  return is_unready_member(state) && std::ranges::count_if(nodes, is_unready_member) == 1;
+// How many nodes of the role a run can do without.
+std::uint32_t spares_of(RoleKind role) { return role == RoleKind::kHost ? 0 : 1; }
+
+// Of one role's nodes.
+struct Unready {
+  std::uint32_t count = 0;
+  std::uint32_t lost = 0;  // Those that it is no use to wait for.
+  const NodeState* hindered = nullptr;
+};
+
+std::string with_its_like(const NodeState& hindered, std::span<const NodeState> nodes, RunId run) {
+  const std::string obstacle = obstacle_of(hindered, run);
+  const std::size_t others = std::ranges::count_if(nodes, [&](const NodeState& state) {
+    return &state != &hindered && obstacle_of(state, run) == obstacle;
+  });
+  return hindered.node.name() + ": " + obstacle +
+         (others == 0 ? "" : ". The same holds for " + counted(others, "other node"));
 }
 
 }  // namespace
 
 Readiness readiness(std::span<const NodeState> nodes, RunId run) {
-  Readiness result;
-  std::map<RoleKind, std::uint32_t> unready;
+  Readiness result{.enough = true};
+  std::map<RoleKind, Unready> by_role;
   std::vector<std::string> missing;
   for (const NodeState& state : nodes) {
-    if (concerns(state, run) && state.status.ready) {
+    if (concerns(state, run) && state.status.ready && !state.is_misled) {
       ++result.ready;
       continue;
     }
-    ++unready[state.node.role];
-    if (missing.size() < kNodesNamed) missing.push_back(why_missing(state, run));
-    if (concerns(state, run) && !state.status.obstacle.empty() && !is_spare_member(state, nodes)) {
-      result.obstacle = state.node.name() + ": " + state.status.obstacle;
-    }
+    const std::string obstacle = obstacle_of(state, run);
+    if (missing.size() < kNodesNamed) missing.push_back(why_missing(state, obstacle));
+    Unready& unready = by_role[state.node.role];
+    ++unready.count;
+    // A member may be waiting for one that has an obstacle.
+    const bool is_idle_member = state.node.role == RoleKind::kStore && state.reachable;
+    if (!obstacle.empty() || is_idle_member) ++unready.lost;
+    if (!obstacle.empty()) unready.hindered = &state;
     if (!state.conflict.empty()) result.obstacle = state.conflict;
   }
   if (const std::size_t unnamed = nodes.size() - result.ready - missing.size(); unnamed > 0) {
     missing.push_back(fmt::format("and {} more", unnamed));
   }
   result.missing = fmt::to_string(fmt::join(missing, ", "));
-  result.enough = unready[RoleKind::kHost] == 0 && unready[RoleKind::kTower] < kTowers &&
-                  unready[RoleKind::kCollector] <= kCollectors - 2;
+  for (const auto& [role, unready] : by_role) {
+    // The store shows that it is ready by taking the run.
+    if (role != RoleKind::kStore && unready.count > spares_of(role)) result.enough = false;
+    if (result.obstacle.empty() && unready.hindered != nullptr && unready.lost > spares_of(role)) {
+      result.obstacle = with_its_like(*unready.hindered, nodes, run);
+    }
+  }
   return result;
+}
+
+const NodeState* tower_on_air(std::span<const NodeState> nodes) {
+  const NodeState* found = nullptr;
+  for (const NodeState& state : nodes) {
+    if (!state.status.on_air) continue;
+    if (found == nullptr || state.status.serial > found->status.serial) found = &state;
+  }
+  return found;
+}
+
+std::vector<NodeState> after_trial(std::vector<NodeState> nodes, RunId run,
+                                   const std::function<bool(const Node&)>& is_struck) {
+  // A fault at one node may be why another hears nothing.
+  const bool has_faults = std::ranges::any_of(nodes, is_struck, &NodeState::node);
+  // Hosts need not have been given a run that is in doubt.
+  const NodeState* tower = tower_on_air(nodes);
+  const RunId aired = tower != nullptr && tower->status.serial != 0 ? tower->status.run : 0;
+  for (NodeState& state : nodes) {
+    if (is_struck(state.node)) {
+      state = {.node = state.node, .reachable = true, .status = {.run = run, .ready = true}};
+      continue;
+    }
+    if (!follows_runs(state.node.role)) continue;
+    const RoleStatus& now = state.status;
+    const bool lacks_feed =
+        aired != 0 && (now.run == aired || now.run == 0) && !now.ready && now.obstacle.empty();
+    const bool would_hear = state.node.role == RoleKind::kTower ? now.hears_store : !lacks_feed;
+    state.status = {.run = state.trial.run,
+                    .ready = (would_hear || has_faults) && state.trial.obstacle.empty(),
+                    .obstacle = state.trial.obstacle,
+                    .most_receivers = state.trial.most_receivers};
+  }
+  return nodes;
 }
 
 std::string crowded_host(std::span<const NodeState> nodes, const RunSettings& settings) {

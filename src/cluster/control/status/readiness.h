@@ -1,8 +1,10 @@
 // Whether a run can go on air.
 #pragma once
 
+#include <functional>
 #include <span>
 #include <string>
+#include <vector>
 
 #include "cluster/control/status/status.h"
 #include "core/scenario/run_settings.h"
@@ -15,11 +17,19 @@ struct Readiness {
   bool enough = false;
   // The first few nodes that are not ready, and why, in words. Empty when all are.
   std::string missing;
-  // What a node says that waiting will not mend.
+  // What waiting will not mend, at a node that the run cannot do without.
   std::string obstacle;
 };
 
 Readiness readiness(std::span<const NodeState> nodes, RunId run);
+
+// A tower that had a run on air when it was last heard, or null.
+const NodeState* tower_on_air(std::span<const NodeState> nodes);
+
+// The nodes as they would be if the run that they were to try took the air. That would lift the
+// faults of the one on air, so a node that `is_struck` is taken to pass.
+std::vector<NodeState> after_trial(std::vector<NodeState> nodes, RunId run,
+                                   const std::function<bool(const Node&)>& is_struck);
 
 // Names the slowest host that has more receivers than it could restart in time, and what would do.
 // Empty if there is none.

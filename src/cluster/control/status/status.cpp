@@ -2,6 +2,9 @@
 
 #include <unistd.h>
 
+#include <algorithm>
+#include <system_error>
+
 #include "cluster/control/control.pb.h"
 #include "os/random_id.h"
 
@@ -14,11 +17,12 @@ constexpr Duration kBeat = std::chrono::milliseconds(200);
 }  // namespace
 
 StatusService::StatusService(const NodeContext& context, Role& role)
-    : context_(context), role_(role), start_(random_id()) {
+    : context_(context), role_(role), start_(random_id()), places_(places_in(context.layout)) {
   service_ = context.network.serve(kService, [this](std::unique_ptr<Link> link) {
     if (link->peer() != kOperator) return;
     publish();
     link->send(published_);
+    link->set_handlers({.received = [this](std::string_view message) { begin_trial(message); }});
     links_.push_back(std::move(link));
   });
   beat_ = context.loop.every(kBeat, [this] { publish(); });
@@ -35,6 +39,8 @@ void StatusService::publish() {
   message.set_serial(status.serial);
   message.set_highest_serial(status.highest_serial);
   message.set_most_receivers(status.most_receivers);
+  message.set_on_air(status.on_air);
+  message.set_hears_store(status.hears_store);
   message.set_ready(status.ready);
   message.set_obstacle(status.obstacle);
   for (const Range range : status.airing.sent.ranges()) {
@@ -49,16 +55,59 @@ void StatusService::publish() {
     told.set_from_ns(standstill.from.count());
     told.set_to_ns(standstill.to.count());
   }
+  message.mutable_places()->Add(places_.begin(), places_.end());
+  wire::NodeStatus::TrialResult& trial = *message.mutable_trial();
+  trial.set_run(trial_.run);
+  trial.set_obstacle(trial_.obstacle);
+  trial.set_most_receivers(trial_.most_receivers);
 
   links_.remove_if([](const auto& link) { return !link->is_open(); });
   if (std::exchange(published_, message.SerializeAsString()) == published_) return;
   for (const auto& link : links_) link->send(published_);
 }
 
+void StatusService::begin_trial(std::string_view message) {
+  wire::TrialOrder heard;
+  if (!heard.ParseFromArray(message.data(), message.size())) return;
+  if (std::exchange(last_ordered_, heard.run()) == heard.run()) return;
+  try {
+    if (!worker_) worker_.emplace(context_.loop);
+  } catch (const std::system_error& refusal) {
+    trial_ = {heard.run(), std::string("cannot start a thread: ") + refusal.what()};
+    return;
+  }
+  const auto result = std::make_shared<TrialResult>();
+  worker_->submit(
+      [this, result, order = TrialOrder{heard.run(), heard.settings(), heard.force()}] {
+        *result = try_run(order, context_.self, context_.data_directory);
+      },
+      [this, result] {
+        trial_ = *result;
+        publish();
+      });
+}
+
+void mark_misled(std::span<NodeState> nodes, const Places& operators) {
+  for (NodeState& state : nodes) state.is_misled = false;
+  for (std::size_t role = 0; role < operators.size(); ++role) {
+    const auto cares = [&](const NodeState& state) {
+      return state.reachable && must_find(state.node.role, kRoleKinds[role]);
+    };
+    std::optional<std::uint64_t> right;
+    for (const NodeState& state : nodes) {
+      if (cares(state) && (!right || state.places[role] == operators[role])) {
+        right = state.places[role];
+      }
+    }
+    for (NodeState& state : nodes) state.is_misled |= cares(state) && state.places[role] != right;
+  }
+}
+
 StatusMonitor::StatusMonitor(Network& network, const Layout& layout, Changed changed)
-    : changed_(std::move(changed)) {
+    : changed_(std::move(changed)), places_(places_in(layout)) {
   for (const Node& node : layout.nodes) nodes_.push_back({.node = node});
   for (NodeState& state : nodes_) {
+    const auto opened = [this, node = links_.size()] { send_order(node); };
     const auto received = [this, &state](std::string_view message) { hear(state, message); };
     const auto closed = [this, &state] {
       NodeState now = state;
@@ -66,9 +115,24 @@ StatusMonitor::StatusMonitor(Network& network, const Layout& layout, Changed cha
       update(state, now);
     };
     const auto refused = [&state](std::string_view reason) { state.conflict = reason; };
-    links_.push_back(network.dial(state.node, kService,
-                                  {.received = received, .closed = closed, .refused = refused}));
+    links_.push_back(network.dial(
+        state.node, kService,
+        {.opened = opened, .received = received, .closed = closed, .refused = refused}));
   }
+}
+
+void StatusMonitor::order_trial(const TrialOrder& order) {
+  if (!order_.empty()) return;
+  wire::TrialOrder message;
+  message.set_run(order.run);
+  message.set_settings(order.settings);
+  message.set_force(order.force);
+  order_ = message.SerializeAsString();
+  for (std::size_t node = 0; node < nodes_.size(); ++node) send_order(node);
+}
+
+void StatusMonitor::send_order(std::size_t node) {
+  if (!order_.empty() && follows_runs(nodes_[node].node.role)) links_[node]->send(order_);
 }
 
 void StatusMonitor::hear(NodeState& state, std::string_view message) {
@@ -87,11 +151,19 @@ void StatusMonitor::hear(NodeState& state, std::string_view message) {
   }
   now.status.highest_serial = heard.highest_serial();
   now.status.most_receivers = heard.most_receivers();
+  now.status.on_air = heard.on_air();
+  now.status.hears_store = heard.hears_store();
+  if (heard.places_size() == std::ssize(now.places)) {
+    std::copy(heard.places().begin(), heard.places().end(), now.places.begin());
+  }
+  now.trial = {heard.trial().run(), heard.trial().obstacle(), heard.trial().most_receivers()};
+  now.is_misled = state.is_misled;
   update(state, std::move(now));
 }
 
 void StatusMonitor::update(NodeState& state, NodeState now) {
   const NodeState before = std::exchange(state, std::move(now));
+  if (before.reachable != state.reachable) mark_misled(nodes_, places_);
   changed_(before, state);
 }
 

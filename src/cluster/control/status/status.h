@@ -5,11 +5,20 @@
 #include <list>
 #include <memory>
 #include <optional>
+#include <span>
 #include <vector>
 
+#include "cluster/control/status/places.h"
+#include "cluster/control/status/trial.h"
+#include "cluster/net/worker.h"
 #include "cluster/node/role.h"
 
 namespace layercast::inline control {
+
+// Towers and hosts are set up for one run at a time. Members and collectors serve any.
+inline bool follows_runs(RoleKind role) {
+  return role == RoleKind::kTower || role == RoleKind::kHost;
+}
 
 // A node's end.
 class StatusService {
@@ -18,14 +27,19 @@ class StatusService {
 
  private:
   void publish();
+  void begin_trial(std::string_view message);
 
   const NodeContext& context_;
   const Role& role_;
   const std::uint64_t start_;
+  const Places places_;
+  RunId last_ordered_ = 0;
+  TrialResult trial_;
   std::string published_;
   std::list<std::unique_ptr<Link>> links_;
   Subscription service_;
   Subscription beat_;
+  std::optional<Worker> worker_;  // From the first trial on.
 };
 
 struct NodeState {
@@ -38,7 +52,15 @@ struct NodeState {
   RoleStatus status;
   // Why it was refused, if it runs another version.
   std::string conflict;
+  Places places{};
+  // A node that it must find is elsewhere by its layout than by that of the others.
+  bool is_misled = false;
+  TrialResult trial;
 };
+
+// Sets `is_misled` of each. The operator may reach the nodes by ways of its own, so its layout is
+// the right one only if a node shares it. Otherwise that of the first node is.
+void mark_misled(std::span<NodeState> nodes, const Places& operators);
 
 // The operator's end.
 class StatusMonitor {
@@ -50,11 +72,18 @@ class StatusMonitor {
   // In the layout's order.
   const std::vector<NodeState>& nodes() const { return nodes_; }
 
+  // To every tower and host, now or once it is reached. An order that stands is not replaced.
+  void order_trial(const TrialOrder& order);
+  void withdraw_trial() { order_.clear(); }
+
  private:
   void hear(NodeState& state, std::string_view message);
   void update(NodeState& state, NodeState now);
+  void send_order(std::size_t node);
 
   Changed changed_;
+  const Places places_;
+  std::string order_;
   std::vector<NodeState> nodes_;
   std::vector<std::unique_ptr<Link>> links_;
 };

@@ -35,6 +35,7 @@ class SupervisedNode {
   void strike(FaultKind kind, Duration length);
   // Ends all that have struck, ahead of their time.
   void lift_faults();
+  bool is_struck() const { return down_.holds() || paused_.holds() || cut_.holds(); }
 
   // Lets many nodes end side by side, before their destructors wait for them.
   void ask_to_end();

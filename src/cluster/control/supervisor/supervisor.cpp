@@ -77,9 +77,17 @@ ExitStatus supervise_node(const NodeRequest& request) {
 
   FaultOrders orders(node);
   std::list<std::unique_ptr<Link>> operators;
+  const auto tell_if_struck = [&](Link& link) {
+    if (node.is_struck()) link.send({});
+  };
+  const auto obey = [&](std::string_view message) {
+    orders.obey(message);
+    for (const std::unique_ptr<Link>& link : operators) tell_if_struck(*link);
+  };
   const Subscription service = network.serve(kService, [&](std::unique_ptr<Link> link) {
     if (link->peer() != kOperator) return;
-    link->set_handlers({.received = [&](std::string_view message) { orders.obey(message); }});
+    link->set_handlers({.received = obey});
+    tell_if_struck(*link);
     operators.remove_if([](const auto& old) { return !old->is_open(); });
     operators.push_back(std::move(link));
   });
@@ -87,13 +95,18 @@ ExitStatus supervise_node(const NodeRequest& request) {
   return status;
 }
 
-SupervisorLinks::SupervisorLinks(Network& network, const Layout& layout) : serial_(kNoSerial) {
+SupervisorLinks::SupervisorLinks(Network& network, const Layout& layout) {
   for (const Node& node : layout.nodes) {
     std::unique_ptr<Link>& link = links_[node.name()];
-    link = network.dial(node, kService, {.opened = [this, &link] { greet(*link); }},
-                        Port::kSupervisor);
+    link = network.dial(
+        node, kService,
+        {.opened = [this, &link] { greet(*link); },
+         .received = [this, &link](std::string_view /*empty*/) { struck_.insert(link->peer()); }},
+        Port::kSupervisor);
   }
 }
+
+void SupervisorLinks::lift_faults() { claim(kNoSerial); }
 
 void SupervisorLinks::claim(std::uint64_t serial) {
   serial_ = serial;
@@ -101,14 +114,15 @@ void SupervisorLinks::claim(std::uint64_t serial) {
 }
 
 void SupervisorLinks::greet(Link& link) const {
+  if (!serial_) return;
   wire::FaultOrder greeting;
-  greeting.set_serial(serial_);
+  greeting.set_serial(*serial_);
   link.send(greeting.SerializeAsString());
 }
 
 bool SupervisorLinks::strike(const Fault& fault, Duration longest) {
   wire::FaultOrder order;
-  order.set_serial(serial_);
+  order.set_serial(serial_.value_or(kNoSerial));
   order.set_kind(static_cast<wire::FaultOrder::Kind>(fault.kind));
   order.set_seconds(std::min(fault.for_s, to_seconds(longest)));
   Link& link = *links_.at(fault.node);

@@ -4,6 +4,8 @@
 
 #include <map>
 #include <memory>
+#include <optional>
+#include <set>
 #include <string>
 
 #include "cluster/control/supervisor/node_process.h"
@@ -15,13 +17,17 @@ namespace layercast::inline control {
 // Makes this process the node's supervisor, until SIGTERM or SIGINT.
 ExitStatus supervise_node(const NodeRequest& request);
 
-// The operator's links to all supervisors. Each that is reached lifts the faults of earlier runs.
+// The operator's links to all supervisors.
 class SupervisorLinks {
  public:
   SupervisorLinks(Network& network, const Layout& layout);
   SupervisorLinks(const SupervisorLinks&) = delete;
   SupervisorLinks& operator=(const SupervisorLinks&) = delete;
 
+  // Whether an earlier run's fault has struck the node, and is still to be lifted.
+  bool is_struck(const Node& node) const { return !serial_ && struck_.contains(node.name()); }
+  // From now on each that is reached lifts the faults of earlier runs.
+  void lift_faults();
   // From now on they take faults for the run with this serial, and for no earlier one.
   void claim(std::uint64_t serial);
 
@@ -31,7 +37,8 @@ class SupervisorLinks {
  private:
   void greet(Link& link) const;
 
-  std::uint64_t serial_;
+  std::optional<std::uint64_t> serial_;
+  std::set<std::string> struck_;
   std::map<std::string, std::unique_ptr<Link>> links_;
 };
 
