@@ -1,4 +1,4 @@
-"""With a collector gone, a long run that hosts still owe must lock out no run once it is fetched."""
+"""With a collector gone, a long run that hosts still owe must lock out no run once fetched."""
 
 from bugs.harness.case import conclude, need
 from bugs.harness.cluster import FOUR_PHONES, small_cluster
