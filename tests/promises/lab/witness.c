@@ -43,16 +43,18 @@ static struct Counts read_counts(int schedstat) {
 
 static void* watch(void* core) {
   const int schedstat = open("/proc/thread-self/schedstat", O_RDONLY);
-  // The counts are read outside the clock's readings, so they hold every wait between those.
+  int64_t woke = now_ns();
   for (struct Counts before = read_counts(schedstat), after;; before = after) {
-    const int64_t due = now_ns() + kStepNs;
+    const int64_t due = woke + kStepNs;
+    // The counts hold every wait from here on. All the time until here is taken for a wait too.
+    const int64_t awake_ns = now_ns() - woke;
     nanosleep(&(struct timespec){0, kStepNs}, NULL);
-    const int64_t woke = now_ns();
+    woke = now_ns();
     after = read_counts(schedstat);
     if (woke - due < shortest_ns) continue;
     // A wait for memory is overload too, and no count shows its length.
     const int is_known = before.turns && after.turns && after.pages_fetched == before.pages_fetched;
-    const int64_t busy_ns = is_known ? after.busy_ns - before.busy_ns : woke - due;
+    const int64_t busy_ns = is_known ? awake_ns + after.busy_ns - before.busy_ns : woke - due;
     printf("%s %" PRId64 " %" PRId64 " %" PRId64 "\n", (char*)core, due, woke, busy_ns);
   }
   return NULL;
