@@ -1,5 +1,7 @@
 # Columns of times in a table
 
+[Replay by time](replay-by-time.md) has since replaced this design.
+
 Many loggers write no row while the link is dead. Only a column of times that nobody asked us to read then shows the outage.
 The reader therefore checks such columns, and it can err both ways. It drops an outage if it cannot read the time. It refuses a
 sound file, and offers a key that invents losses, if it reads the time wrongly.

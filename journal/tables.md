@@ -76,6 +76,8 @@ right, and keeps the file's own totals. It fails the other way for a quiet row t
 packets. 0.3.0 scaled up every row below half the mean, and so also the part of a row before an
 outage, which is the 5,318 above. Now only a row that loses most of its packets is scaled.
 
+The mean rate shortened the outages of a slow stretch, and [replay by time](replay-by-time.md) replaced it.
+
 Rows that sent nothing at the end may be a dead link or a stopped sender. An outage is the reading
 that cannot make a plan too small.
 

@@ -1,6 +1,6 @@
 # B343: A receiver without loss cannot be picked beside a dead one
 
-Status: open
+Status: fixed
 Found by: an independent tester of the readers' fixes, who is a model.
 
 ## How it showed
@@ -14,13 +14,13 @@ L70's fix refuses flags if `where` leaves out all their losses and nothing else.
 
 ## Fix
 
-None was tried. The rows are just those of one receiver that loses every other packet, with `where` on its status.
-Lifting the refusal would hide those losses in silence again.
+Receivers take turns like clockwork, and losses do not. So dead rows that `where` leaves out pass if nine in ten of the rows that are
+read have the same number of them between. Beside a clock they always pass, unless it skips.
 
 ## Cost
 
-The receiver needs a file of its own, or `skips` beside a clock.
+A link that loses exactly every other packet passes for two receivers, if `where` leaves its losses out and it has no clock.
 
 ## Test
 
-`tests/bugs`, case B343.
+`tests/bugs`, case B343, and `ReplayByTime.ADeadReceiverIsNoOutageOfTheOneThatIsRead`.

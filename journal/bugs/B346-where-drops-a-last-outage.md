@@ -1,6 +1,6 @@
 # B346: `where` still takes away an outage at the end of a file
 
-Status: open
+Status: fixed
 Found by: an independent tester of the fix of [L70](L70-where-takes-losses-away.md), who is a model.
 
 ## How it showed
@@ -14,12 +14,14 @@ L70's guard works on the leap in time that the missing rows leave, and there is 
 
 ## Fix
 
-None was tried, for lack of time. Left to try: judge the rows that were left out at either end like those between two kept ones, and read their flags with `empty`.
+Rows are an outage if `where` leaves them out for a value under which nothing ever arrived, or for one such as `NO SERVICE`.
+That holds wherever they lie, also for empty flags under `empty = "lost"` and for counts of `0,0`. A value such as `paused` is
+still a pause. The file is refused, and beside a clock `skips` counts the outage.
 
 ## Cost
 
-None.
+A stretch that is wholly dead and truly unwanted needs `"!none"` in `where`.
 
 ## Test
 
-`tests/bugs`, case B346, which is expected to fail. It has only the first kind.
+`tests/bugs`, case B346, and `ReplayByTime.AnOutageThatWhereLeavesOutCountsWhereverItLies`.

@@ -1,6 +1,6 @@
 # J255: Rows that are missing or doubled here and there pass beside coarse, jittery or uneven times
 
-Status: open
+Status: fixed
 Found by: generated files, whose generators a model wrote.
 
 ## How it showed
@@ -19,15 +19,17 @@ uneven has the same rate.
 
 ## Fix
 
-B241 and J254 brought the 86 silent files of that set to 70: see [the page on
-clocks](../clocks-in-tables.md#seeds-that-we-had-not-seen). Holding every time that jitters to its long stretches hid
-single rows that used to show, and was dropped. A key by which the user vouches for `interval_ms` would settle even
-senders, and was not built.
+A steady sender's rows are missing by as much as they fall behind the clock for good. That needs no single row to show, so it holds
+beside jitter, bursts, whole seconds and whole minutes. See [replay by time](../replay-by-time.md).
+
+Two things remain that no reader can see. Under 0.1% of the rows is what two clocks drift apart. And a sender at random times that
+loses rows at random is a sender at random times with a lower rate: the two files have the same distribution. It is refused where
+that rate is clearly below the stated one.
 
 ## Cost
 
-None. Sequence numbers avoid it.
+Beside such times, a sender that is over 0.1% slower than `interval_ms` is refused, with the value that fits.
 
 ## Test
 
-`tests/bugs`, cases J255 and L77. They exit 1.
+`tests/bugs`, cases J255 and L77, and `ReplayByTime.ASteadySendersMissingRowsShowUnderAnyTickAndJitter`.

@@ -1,6 +1,6 @@
 # J256: `skips` gives an outage another length, or a huge key frame hides it
 
-Status: open
+Status: fixed
 Found by: generated files, whose generators a model wrote.
 
 ## How it showed
@@ -16,17 +16,19 @@ ways.
 
 ## Fix
 
-[One attempt](../clocks-earlier-key-frames.patch) let a rush excuse a gap only if it takes the rows as far ahead as they
-have been before. It found the one hidden outage in 400 files. But of 400 uneven senders with a stall and no loss, it
-refused 315, where 127 were refused without it. We dropped it.
+- An uneven sender's silence lasts what the clock says. Nothing after it makes up for it.
+- `skips` is refused where a coarse or jittery time falls behind like clockwork, with the `interval_ms` of the slower sender that
+  writes the same file. So it is where the sender plainly slows down for a while. M106 is what remains of that.
+- Digits that may be a number or a packed time are refused, unless the end of some minute tells.
 
-The refusal that offers `skips` names a slow sender as the other cause, and a note now says that the losses were
-measured against `interval_ms`. Nothing was tried for the digits, as the file cannot tell.
+[An earlier attempt](../clocks-earlier-key-frames.patch) let a rush excuse a gap only if it takes the rows as far ahead as they have
+been before. Of 400 uneven senders with a stall and no loss, it refused 315, where 127 were refused without it. We now accept
+such refusals: see J257.
 
 ## Cost
 
-None.
+A log that lacks exactly every tenth row beside whole seconds is refused too.
 
 ## Test
 
-`tests/bugs`, case J256. It exits 1.
+`tests/bugs`, case J256, and `ReplayByTime.DigitsThatMayBeANumberOrATimeAreRefused`.

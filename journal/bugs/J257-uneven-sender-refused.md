@@ -1,6 +1,6 @@
 # J257: An uneven sender's sound file is refused
 
-Status: open
+Status: fixed
 Found by: generated files, whose generators a model wrote.
 
 ## How it showed
@@ -15,8 +15,12 @@ A frame without packets leaves the same gap as one that was lost.
 
 ## Fix
 
-A wider allowance for pauses was tried for J240, and hid outages where bursts are often lost. We keep the refusal, since
-it is the error that shows.
+The refusal is the right answer, and the case now demands it. Take a sound file with a frame that has no packet. Give that frame
+two packets, and lose their rows. The file is the same, byte for byte, and so are its keys to within their rounding. A reader that
+passes the first passes the second, and reads its loss too low. A stall is alike.
+
+So the refusal names both readings, and each key gives its value. A wider allowance for pauses was tried for J240, and hid outages.
+Beside sequence numbers the file does tell, and is read: see M101.
 
 ## Cost
 
@@ -24,4 +28,4 @@ The user must add `where`.
 
 ## Test
 
-`tests/bugs`, case J257. It exits 1.
+`tests/bugs`, case J257.

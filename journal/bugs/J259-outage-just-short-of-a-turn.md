@@ -1,6 +1,6 @@
 # J259: An outage just short of a turn is miscounted, and one at the start of joined pieces is misplaced
 
-Status: open
+Status: fixed
 Found by: generated files, whose generators a model wrote.
 
 ## How it showed
@@ -15,15 +15,18 @@ The numbers step back by a few, as those of repeated packets do. `sent` then sho
 
 ## Fix
 
-J253 takes a step back for a turn once it runs on through 32 repeats. [One attempt](../tables-short-turns.patch) did so
-from two repeats on. It mended 266 of 268 wrong walks. But in all 482 walks with a few true repeats and an outage of
-over a turn, the repeats drew the turn away and cut that outage in two. We dropped it. Asking that the repeats outnumber
-the longest gap would spoil fewer, and was not tried. Where they do, the two walks give the same file.
+Where `sent` lacks a turn and a few numbers come again, they are the outage if they are the only such place, outnumber the longest
+gap, and nothing else is lacking. Otherwise the file is refused with the line. Beside a clock, the times tell.
+
+A joined piece of a narrow counter that counts straight on from one that lacks part of `sent` is refused until `first` is given.
+
+[An earlier attempt](../tables-short-turns.patch) took every step back through two repeats for the turn. It mended 266 of 268 wrong
+walks, but cut the outage in two in all 482 walks that also had a few true repeats.
 
 ## Cost
 
-A wider counter avoids it.
+True repeats beside an outage of over a turn need `replies = false`.
 
 ## Test
 
-`tests/bugs`, case J259. It exits 1.
+`tests/bugs`, case J259, `ReplayByTime.AnOutageJustShortOfATurnKeepsItsLength` and `Spots.ANarrowCountThatBeganBeforeItsFirstRowNeedsFirst`.

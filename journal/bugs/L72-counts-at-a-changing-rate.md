@@ -1,6 +1,6 @@
 # L72: Counts of a stream whose rate changes shorten its outages
 
-Status: open
+Status: fixed
 Found by: an independent tester of the files that users bring, who is a model.
 
 ## How it showed
@@ -15,14 +15,13 @@ and only to the mean before it.
 
 ## Fix
 
-None was tried, for lack of time. Giving each row its own time would halve the outages that iperf3 counts a row late:
-see [the page on tables](../tables.md#counts). What is left to try is to move late counts back first, and then to scale
-each row.
+Each row keeps its own time, and loses the share of it that it lost of its packets. Only rows that hold each other's packets share
+their time, which keeps the outages that iperf3 counts late. See [replay by time](../replay-by-time.md).
 
 ## Cost
 
-A steady stream avoids it, and so does a file for each rate.
+Where the rate varies by over a tenth, the replay has other packets than the log. A note gives both.
 
 ## Test
 
-`tests/bugs`, case L72. It exits 1.
+`tests/bugs`, case L72, and `ReplayByTime.ARowOfCountsLosesItsShareOfItsOwnTimeAtAnyRate`.

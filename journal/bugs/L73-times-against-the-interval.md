@@ -1,6 +1,6 @@
 # L73: A column of times that contradicts `interval_ms` or `segment_ms` passes
 
-Status: open
+Status: fixed
 Found by: an independent tester of the files that users bring, who is a model.
 
 ## How it showed
@@ -16,15 +16,13 @@ know `segment_ms`.
 
 ## Fix
 
-A trace is refused if its time, read in seconds or in the milliseconds that its heading names, steps 1.5 to 30 times as
-far as `interval_ms`. That mends the first kind. Nothing was tried for the other two, for lack of time. A slow stretch
-beside sequence numbers would need a replay at more than one rate, as L72 does.
+A clock that is 1.5 times off throughout is refused, in a table of sizes too, whose reader now knows `segment_ms`. Within that, the
+replay follows the clock, so a slow stretch lasts as long as it did. See [replay by time](../replay-by-time.md).
 
 ## Cost
 
-A time in tenths of a second needs `where = { time = "!none" }`. Of 6,000 generated sound files, none that was read is
-now refused.
+Sizes whose times are meant for another `segment_ms` need a column `segment`.
 
 ## Test
 
-`tests/bugs`, case L73. It exits 1. `Traces.ATimeMustNotBeFarSlowerThanTheInterval` holds what is mended.
+`tests/bugs`, case L73, `ReplayByTime.AnOutageOfNumberedPacketsLastsWhatTheClockSays` and `SizesTable.TimesMustBeASegmentApart`.

@@ -1,6 +1,6 @@
 # L74: Rows of counts that are marked as dead are read as rows without loss
 
-Status: open
+Status: fixed
 Found by: an independent tester of the files that users bring, who is a model.
 
 ## How it showed
@@ -14,14 +14,15 @@ A loss of -1 is also what a duplicate gives. Only tables of sequence numbers are
 
 ## Fix
 
-The first cannot be told from three duplicates, and refusing those was a bug of its own. For the second, searching
-counts for marks is left to try. It must pass a status that agrees with the counts.
+Both are refused with their line. A loss of -1 is, if no count is lower, and it follows no loss or comes twice running. A word such
+as `timeout` is, if its row counts no loss. Rows that `where` leaves out for such a word are an outage.
+
+One -1 after a true loss stays a late packet, since iperf3 writes just those rows for one.
 
 ## Cost
 
-With a column of times, `where = { status = "ok" }` leaves those rows out, and so hides the outage too. Write their
-packets as lost.
+A few duplicates on a link without loss need `where = { lost = "!none" }`. The words are English ones.
 
 ## Test
 
-`tests/bugs`, case L74. It exits 1.
+`tests/bugs`, case L74, and `ReplayByTime.CountsThatAreMarkedAsDeadAreRefusedUntilTheyAreVouchedFor`.

@@ -95,7 +95,7 @@ class FitCommand : public Command {
     check_options();
     std::vector<std::string> notes;
     InputFiles inputs;
-    replay_ = load_spots(request(), inputs, notes);
+    replay_ = load_spots(request(), inputs, notes, &counts_);
     print_notes(notes);
 
     goal_.promise = promise_;
@@ -103,6 +103,7 @@ class FitCommand : public Command {
     goal_.plan_for = default_plan_for(promise_);
     goal_.spread_ms = usual_spread_ms(deadline_ms_, static_cast<std::uint32_t>(goal_.segment_ms));
     const TraceFit fit = fit_trace(replay_, goal_);
+    if (format_ == "counts") fit_scattered_losses(inputs);
     if (json_) {
       print_json(fit, notes);
     } else {
@@ -158,6 +159,14 @@ class FitCommand : public Command {
     }
   }
 
+  // The mildest walk that has the same counts.
+  void fit_scattered_losses(InputFiles& inputs) {
+    TraceRequest mildest = request();
+    mildest.options.scatters_losses = true;
+    std::vector<std::string> same_notes;
+    if_scattered_ = fit_trace(load_spots(mildest, inputs, same_notes), goal_);
+  }
+
   std::string replay_line() const { return "trace = " + toml_text(trace_keys()); }
 
   std::optional<std::string> too_short() const {
@@ -182,7 +191,16 @@ class FitCommand : public Command {
           "# The model is safe for each of these spots, and the figures below are the worst of "
           "any.\n");
     }
-    if (fit.longest_outage_ms > 0) {
+    if (fit.longest_outage_ms > 0 && if_scattered_) {
+      fmt::print(
+          "# Counts do not show when in a row its packets were lost. The longest outage lies "
+          "between\n"
+          "# {:.1f} ms, if they were spread evenly, and {:.1f} ms, if they came together. So "
+          "burst_ms\n"
+          "# lies between {} and {}. The model and the replay assume the worse.\n",
+          if_scattered_->longest_outage_ms, fit.longest_outage_ms, to_text(if_scattered_->burst_ms),
+          to_text(fit.burst_ms));
+    } else if (fit.longest_outage_ms > 0) {
       fmt::print("# Outages last {:.1f} ms on average, and {} ms at most.\n", fit.mean_outage_ms,
                  to_text(fit.longest_outage_ms));
     }
@@ -209,26 +227,32 @@ class FitCommand : public Command {
     }
     Json spots = Json::array();
     for (const auto& spot : replay_.spots) {
+      const RowCounts counts = counts_[spots.size()];
       spots.push_back({{"source", spot->source()},
-                       {"packets", spot->packets()},
-                       {"lost", spot->losses()},
+                       {"packets", counts.sent},
+                       {"lost", counts.lost},
                        {"mean_loss", spot->mean_loss()},
                        {"seconds", replay_.duration_ms(*spot) / 1000}});
     }
     Json worst = spots.back();
     worst["mean_outage_ms"] = fit.mean_outage_ms;
     worst["longest_outage_ms"] = fit.longest_outage_ms;
-    const Json object{{"loss", fit.loss},
-                      {"burst_ms", fit.burst_ms},
-                      {"model_lines", model_lines(fit)},
-                      {"replay_line", replay_line()},
-                      {"trace", worst},
-                      {"spots", spots},
-                      {"comparisons", comparisons},
-                      {"agrees", fit.disagreements.empty()},
-                      {"long_enough", !too_short()},
-                      {"warnings", warnings(fit)},
-                      {"notes", notes}};
+    Json object{{"loss", fit.loss},
+                {"burst_ms", fit.burst_ms},
+                {"model_lines", model_lines(fit)},
+                {"replay_line", replay_line()},
+                {"trace", worst},
+                {"spots", spots},
+                {"comparisons", comparisons},
+                {"agrees", fit.disagreements.empty()},
+                {"long_enough", !too_short()},
+                {"warnings", warnings(fit)},
+                {"notes", notes}};
+    if (if_scattered_) {
+      object["if_scattered"] = {{"loss", if_scattered_->loss},
+                                {"burst_ms", if_scattered_->burst_ms},
+                                {"longest_outage_ms", if_scattered_->longest_outage_ms}};
+    }
     fmt::print("{}\n", json_text(object));
   }
 
@@ -240,6 +264,8 @@ class FitCommand : public Command {
   std::optional<bool> replies_, totals_, restarts_;
   bool joined_ = false, short_outages_ = false;
   TraceReplay replay_;
+  std::vector<RowCounts> counts_;
+  std::optional<TraceFit> if_scattered_;
   FitGoal goal_;
   std::uint32_t deadline_ms_ = Scenario().deadline_ms;
   double promise_ = Scenario().promise;

@@ -1,5 +1,7 @@
 """Sizing a venue from a measured trace."""
 
+import re
+import subprocess
 import tomllib
 from pathlib import Path
 
@@ -68,6 +70,44 @@ def test_several_files_are_spots_and_the_model_is_for_the_worst(
     assert fit["trace"]["source"].endswith('stairs.csv, column 2 ("sent"), column 3 ("lost")')
     assert fit["loss"] >= 0.42
     assert layercast.json(*command, "--joined")["trace"]["lost"] == 320
+
+
+def test_counts_give_the_ends_that_an_outage_lies_between_and_no_measurement(
+    layercast: Program, tmp_path: Path
+) -> None:
+    trace = tmp_path / "walk.csv"
+    trace.write_text("sent,lost\n" + "1000,100\n" * 40)
+    command = ("fit", trace, "--format", "counts", "--interval-ms", 10_000)
+    done, fit = layercast(*command), layercast.json(*command)
+    assert "Outages last" not in done.stdout
+    assert "10.0 ms, if they were spread evenly, and 2000.0 ms" in done.stdout
+    assert "The replay assumes one outage" in done.stderr
+    assert fit["if_scattered"]["longest_outage_ms"] == 10
+    assert fit["if_scattered"]["burst_ms"] < 20 < 500 < fit["burst_ms"]
+
+
+@pytest.mark.parametrize(
+    "reply",
+    [
+        "64 bytes from 192.0.2.1: icmp_seq={} ttl=64 time={}.001 ms",
+        "64 bytes from 192.0.2.1: icmp_seq={} ttl=128 time={},001 ms",
+        "64 Bytes von 192.0.2.1: icmp_seq={} ttl=64 Zeit={},01 ms",
+        "[1773500520,25] 64 octets de 192.0.2.1 : icmp_seq={} ident=7 ttl=64 temps={}\u00a0ms",
+        "16 bytes from 2001:db8::1, icmp_seq={} hlim=64 time={}.250 ms",
+    ],
+)
+def test_the_line_offered_for_a_log_of_ping_keeps_its_prompt_replies_in_any_language(
+    layercast: Program, tmp_path: Path, reply: str
+) -> None:
+    log, walk = tmp_path / "ping.log", tmp_path / "walk.txt"
+    lines = [reply.format(number, number) for number in range(1, 121) if number != 50]
+    lines.insert(49, "From 192.0.2.2 icmp_seq=50 Destination Host Unreachable")
+    log.write_text("\n".join(lines), encoding="utf-8")
+    keys = ("--format", "received-seq", "--interval-ms", 20, "--first", 1, "--sent", 120)
+    offer = re.search("grep -oP '(.*)'", layercast("fit", log, *keys, status=2).stderr)
+    assert offer and offer[0] in (EXAMPLES.parent / "docs/traces.md").read_text()
+    walk.write_bytes(subprocess.check_output(["grep", "-oP", offer[1], log]))
+    assert layercast.json("fit", walk, *keys)["trace"]["lost"] == 22
 
 
 @pytest.mark.parametrize(

@@ -9,7 +9,8 @@ namespace {
 
 // Keeps the fuzzer from opening whatever paths it makes up.
 class NoFiles : public Attachments {
-  std::vector<LayerSizes> read_sizes(const Setting& sizes, const Setting& /*columns*/) override {
+  std::vector<LayerSizes> read_sizes(const Setting& sizes, const Setting& /*columns*/,
+                                     std::uint32_t /*segment_ms*/) override {
     sizes.refuse("no files");
   }
   Video read_files(const Setting& files, std::optional<std::uint32_t> /*segments*/) override {

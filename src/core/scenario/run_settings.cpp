@@ -167,7 +167,8 @@ Json document_of(const Scenario& scenario) {
 
 class StoredAttachments : public Attachments {
  public:
-  std::vector<LayerSizes> read_sizes(const Setting& sizes, const Setting& /*columns*/) override {
+  std::vector<LayerSizes> read_sizes(const Setting& sizes, const Setting& /*columns*/,
+                                     std::uint32_t /*segment_ms*/) override {
     return read_rows(sizes);
   }
 

@@ -1,4 +1,4 @@
-"""An uneven sender's file that has every row must be read."""
+"""A frame without rows may be empty or lost. The refusal's two keys must each give their value."""
 
 import random
 
@@ -17,5 +17,10 @@ control(*flags(at / 100 for at in range(5000)), (100, 5000))
 sizes = [0 if at % 97 == 50 else draw.choice([1, 2, 2, 3]) for at in range(2500)]
 times = [round(at / 25, 3) for at, size in enumerate(sizes) for _ in range(size)]
 lost = len(range(7, len(times), 50))
-judge("frames without a packet", *flags(times, interval=20), (lost, len(times)), False)
+judge("frames without a packet", *flags(times, interval=20), None)
+judge("  were empty", *flags(times, "--where=1=!none", interval=20), (lost, len(times)), False)
+more = 2 * sizes.count(0)
+judge(
+    "  were lost", *flags(times, "--skips=1", interval=20), (lost + more, len(times) + more), False
+)
 sum_up()

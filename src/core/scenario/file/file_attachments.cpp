@@ -63,14 +63,16 @@ std::uint32_t size_on_disk(const Video& video, std::uint32_t segment, std::uint3
 
 }  // namespace
 
-std::vector<LayerSizes> FileAttachments::read_sizes(const Setting& sizes, const Setting& columns) {
+std::vector<LayerSizes> FileAttachments::read_sizes(const Setting& sizes, const Setting& columns,
+                                                    std::uint32_t segment_ms) {
   const Path file = directory_ / sizes.text();
   std::vector<std::string> names;
   if (columns) {
     for (const Setting& column : columns.list(kMaxLayers)) names.push_back(column_name(column));
   }
   return read_for(sizes, [&] {
-    return read_sizes_table({inputs_.read(file, kMaxTableFileBytes), file, notes_}, names);
+    return read_sizes_table({inputs_.read(file, kMaxTableFileBytes), file, notes_}, names,
+                            segment_ms);
   });
 }
 

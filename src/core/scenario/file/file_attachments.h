@@ -16,7 +16,8 @@ class FileAttachments : public Attachments {
   FileAttachments(Path directory, InputFiles& inputs, std::vector<std::string>& notes)
       : directory_(std::move(directory)), inputs_(inputs), notes_(notes) {}
 
-  std::vector<LayerSizes> read_sizes(const Setting& sizes, const Setting& columns) override;
+  std::vector<LayerSizes> read_sizes(const Setting& sizes, const Setting& columns,
+                                     std::uint32_t segment_ms) override;
   Video read_files(const Setting& files, std::optional<std::uint32_t> segments) override;
   TraceReplay read_trace(const Setting& trace) override;
 

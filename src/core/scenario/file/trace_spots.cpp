@@ -45,13 +45,13 @@ void check_length(double packets) {
 
 double packets_per_interval(const TraceFile& file) {
   if (file.intervals == 0) return 0;
-  return static_cast<double>(file.lost.size()) / static_cast<double>(file.intervals);
+  return static_cast<double>(file.lost.size()) / file.intervals;
 }
 
-// Counts may come at several rates, and a replay has one. A slower file's packets last longer.
+// Files may come at several rates, and a replay has one. A slower file's packets last longer.
 std::vector<std::uint8_t> at_rate(const TraceFile& file, double rate) {
   if (file.intervals == 0) return file.lost;
-  std::vector<std::uint8_t> lost(std::llround(rate * static_cast<double>(file.intervals)));
+  std::vector<std::uint8_t> lost(std::llround(rate * file.intervals));
   for (std::size_t packet = 0; packet < lost.size(); ++packet) {
     lost[packet] = file.lost[(2 * packet + 1) * file.lost.size() / (2 * lost.size())];
   }
@@ -72,6 +72,7 @@ void move_presumed_losses(std::vector<TraceFile>& pieces) {
       beginning->lost.insert(beginning->lost.begin(), 1);
       ++beginning->intervals;
     }
+    piece.lost_before = std::min(piece.lost_before, std::ssize(beginning->lost) - 1);
     beginning->lost.erase(beginning->lost.begin(), beginning->lost.begin() + piece.lost_before);
     beginning->intervals -= piece.lost_before;
     piece.lost.insert(piece.lost.begin(), piece.lost_before, 1);
@@ -125,7 +126,7 @@ TraceFile read_trace_file(const TableFile& file, const TraceOptions& options) {
     if (line.starts_with('#') || line.find("icmp_seq=") == line.npos) continue;
     throw BadInput(file.name +
                    ": is a log of ping; cut out the numbers of its prompt replies with " +
-                   R"(grep -oP 'bytes from.*icmp_seq=\K\d+(?=.*time=\d\d?[. ])')");
+                   R"(grep -oP 'seq=\K\d+(?=.* (ttl|hlim)=\d+\b(?!\D*\d{3}))')");
   }
   return read_trace_table(file, options);
 }
@@ -152,7 +153,7 @@ TraceRequest read_trace_request(const Setting& trace, const Path& directory) {
 }
 
 TraceReplay load_spots(const TraceRequest& request, InputFiles& inputs,
-                       std::vector<std::string>& notes) {
+                       std::vector<std::string>& notes, std::vector<RowCounts>* logged) {
   std::vector<std::string> paths;
   for (const std::string& pattern : request.files) {
     const auto matches = [&] { return expand(request.directory, pattern); };
@@ -177,7 +178,7 @@ TraceReplay load_spots(const TraceRequest& request, InputFiles& inputs,
     if (request.joined) options.after = file.join;
     sources.push_back(path + ", " + file.column);
     rate = std::max(rate, packets_per_interval(file));
-    intervals += static_cast<double>(file.intervals);
+    intervals += file.intervals;
     if (file.intervals == 0) unrated += static_cast<double>(file.lost.size());
     check_length(std::floor(rate * intervals) + unrated);
   }
@@ -191,19 +192,39 @@ TraceReplay load_spots(const TraceRequest& request, InputFiles& inputs,
   }
   std::vector<std::uint8_t> walk;
   std::string source;
+  RowCounts counts;
+  std::vector<std::pair<std::shared_ptr<const LossTrace>, RowCounts>> spots;
   for (std::size_t i = 0; i < files.size(); ++i) {
     const std::size_t join = walk.size();
     std::ranges::copy(at_rate(files[i], rate), std::back_inserter(walk));
-    if (options.format == TraceFormat::kCounts && join > 0 && options.restarts != true)
+    if (options.format == TraceFormat::kCounts && join > 0 && options.restarts != true &&
+        !options.scatters_losses)
       join_losses(walk, join, std::llround(rate));
     source += (source.empty() ? "" : "; ") + sources[i];
+    counts = {counts.sent + files[i].counts.sent, counts.lost + files[i].counts.lost};
     if (request.joined && i + 1 < files.size()) continue;
-    replay.spots.push_back(
-        std::make_shared<const LossTrace>(std::exchange(walk, {}), std::exchange(source, {})));
+    if (counts.sent != std::ssize(walk) || counts.lost != std::ranges::count(walk, 1)) {
+      notes.push_back(fmt::format(
+          "{}: {} of its {} are lost. It is replayed by time, as {} at even steps.", source,
+          with_commas(counts.lost), counted(counts.sent, "packet"), with_commas(walk.size())));
+    }
+    spots.emplace_back(
+        std::make_shared<const LossTrace>(std::exchange(walk, {}), std::exchange(source, {})),
+        std::exchange(counts, {}));
   }
-  std::ranges::stable_sort(replay.spots, {}, [](const auto& spot) {
-    return std::pair(spot->mean_loss(), spot->longest_outage());
+  std::ranges::stable_sort(spots, {}, [](const auto& spot) {
+    return std::pair(spot.first->mean_loss(), spot.first->longest_outage());
   });
+  if (options.format == TraceFormat::kCounts && spots.back().second.lost > 0) {
+    notes.push_back(fmt::format(
+        "counts do not show when in a row's {} ms its packets were lost. The replay assumes one "
+        "outage, which costs most. Shorter rows, or sequence numbers, may need a smaller budget.",
+        to_text(request.interval_ms)));
+  }
+  for (const auto& [spot, its_counts] : spots) {
+    replay.spots.push_back(spot);
+    if (logged != nullptr) logged->push_back(its_counts);
+  }
   return replay;
 }
 

@@ -36,8 +36,9 @@ std::string column_name(const Setting& column);
 TraceRequest read_trace_request(const Setting& trace, const Path& directory);
 
 // A spot for each file, from the lowest mean loss to the highest. Throws BadInput.
+// `logged` gets what each one's log counts. Its replay has other packets if their rate varies.
 TraceReplay load_spots(const TraceRequest& request, InputFiles& inputs,
-                       std::vector<std::string>& notes);
+                       std::vector<std::string>& notes, std::vector<RowCounts>* logged = nullptr);
 
 // One sentence: what was read, how long it lasts and what it loses.
 std::string describe_spot(const LossTrace& spot, const TraceReplay& replay);

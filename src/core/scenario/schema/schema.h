@@ -32,7 +32,8 @@ inline constexpr std::array<std::string_view, 4> kBurstSources{"burst_ms", "burs
 class Attachments {
  public:
   virtual ~Attachments() = default;
-  virtual std::vector<LayerSizes> read_sizes(const Setting& sizes, const Setting& columns) = 0;
+  virtual std::vector<LayerSizes> read_sizes(const Setting& sizes, const Setting& columns,
+                                             std::uint32_t segment_ms) = 0;
   // Without `segments`, all that there are.
   virtual Video read_files(const Setting& files, std::optional<std::uint32_t> segments) = 0;
   virtual TraceReplay read_trace(const Setting& trace) = 0;

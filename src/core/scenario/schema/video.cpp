@@ -90,7 +90,8 @@ void read_video(const Setting& document, Scenario& scenario, Attachments& attach
   const auto segments = document["segments"] ? std::optional(scenario.segments) : std::nullopt;
   if (key == "layer_kbps") video.sizes = {sizes_from_rates(source, scenario)};
   if (key == "layer_packets") video.sizes = {sizes_from_packets(source, scenario)};
-  if (key == "sizes") video.sizes = attachments.read_sizes(source, table["columns"]);
+  if (key == "sizes")
+    video.sizes = attachments.read_sizes(source, table["columns"], scenario.segment_ms);
   if (key == "files") video = attachments.read_files(source, segments);
   if (key == "sizes" || key == "files") scenario.segments = segments.value_or(video.sizes.size());
 

@@ -3,11 +3,14 @@
 
 #include <cmath>
 
+#include "core/scenario/tables/clock.h"
 #include "core/scenario/tables/cut_off.h"
 #include "core/scenario/tables/intervals.h"
-#include "core/scenario/tables/readings.h"
+#include "core/scenario/tables/left_out.h"
+#include "core/scenario/tables/marks.h"
 #include "core/scenario/tables/sums.h"
 #include "core/scenario/tables/table.h"
+#include "core/scenario/tables/written_times.h"
 
 namespace layercast::inline scenario {
 
@@ -94,12 +97,13 @@ static void refuse_reversed_totals(const Table& table, std::size_t column) {
                "totals = false (--totals=false) if they are none");
 }
 
-// Whether a row that `where` left out had packets, and got none through.
-static bool is_dead(const Table& table, const Table::Row& row, const CountColumns& columns) {
+static RowFate fate_of(const Table& table, const Table::Row& row, const CountColumns& columns) {
   const auto count = [&](const char* name) { return value_of(table.cell(row, columns.at(name))); };
   const double arrived =
       columns.contains("received") ? count("received") : count("sent") - count("lost");
-  return count(columns.contains("sent") ? "sent" : "lost") > 0 && !(arrived > 0);
+  const double sent = count(columns.contains("sent") ? "sent" : "lost");
+  if (arrived > 0) return RowFate::kArrived;
+  return sent > 0 ? RowFate::kLost : sent == 0 ? RowFate::kNothingSent : RowFate::kUnsaid;
 }
 
 // Rows that have a time and no counts become empty rows. Totals make up for them by themselves.
@@ -178,7 +182,7 @@ static std::vector<std::size_t> catch_up_rows(const Table& table,
     };
     const auto skips_as_many = [&](std::size_t column) {
       const auto step = [&](std::size_t to) {
-        return reading_of(table.cell(to, column)) - reading_of(table.cell(to - 1, column));
+        return time_in(table.cell(to, column)) - time_in(table.cell(to - 1, column));
       };
       return row > 0 && step(row + 1) > 0 && step(row + 2) > 0 &&
              explains(usual * ((step(row) + step(row + 1)) / step(row + 2) - 2));
@@ -247,6 +251,23 @@ static void leave_out_sums(Table& table, std::vector<RowCounts>& intervals, bool
   table.rows.resize(kept);
 }
 
+// Loggers write -1 for "no report". A late packet gives that too, but only after a loss, and where
+// many are late, some rows have more than one.
+static void refuse_minus_one(const Table& table, const std::vector<RowCounts>& rows,
+                             std::size_t column) {
+  if (std::ranges::min(rows, {}, &RowCounts::lost).lost != -1) return;
+  std::int64_t lost = 0;
+  for (std::size_t row = 0; row < rows.size(); lost += rows[row++].lost) {
+    if (rows[row].lost != -1 || rows[row].sent == 0) continue;
+    if (lost > 0 && (row + 1 == rows.size() || rows[row + 1].lost != -1)) continue;
+    table.refuse(
+        fmt::format("{} is -1, which may stand for no report. Write the row's packets as lost, or "
+                    R"(if one came late or twice, add where = {{ {} = "!none" }} (--where))",
+                    table.describe(column), column + 1),
+        row);
+  }
+}
+
 // A receiver takes a loss back if the packet was only late. Beyond that it counted a duplicate.
 static void take_back_late_packets(const Table& table, std::vector<RowCounts>& intervals) {
   constexpr std::size_t kMostRowsLate = 2;
@@ -261,6 +282,7 @@ static void take_back_late_packets(const Table& table, std::vector<RowCounts>& i
     }
     if (intervals[row].sent < 0)
       table.refuse("the count restarts; split the file here and give `joined`", row);
+    table.check_limit(intervals[row].sent, kMaxTracePackets, "packet");
     if (lost > intervals[row].sent ||
         -2.0 * lost > std::max<double>(intervals[row].sent, usual) + 1)
       table.refuse("has more lost or received than were sent", row);
@@ -280,9 +302,10 @@ TraceFile read_counts(Table& table, const TraceOptions& options) {
     described.insert(described.begin(), table.describe(columns[count]));
   }
   refuse_cut_number(table, steady_counts(columns));
-  if (options.totals != true)
-    table.mark_outages_left_out(
-        [&](const Table::Row& row) { return is_dead(table, row, columns); });
+  mark_outages(table, options, [&](const Table::Row& row) {
+    const RowFate fate = options.totals == true ? RowFate::kArrived : fate_of(table, row, columns);
+    return fate == RowFate::kUnsaid && options.empty == EmptyRow::kLost ? RowFate::kLost : fate;
+  });
   take_out_empty_counts(table, columns, options);
   refuse_doubtful_totals(table, columns, options.totals);
   for (const std::size_t column : steady_counts(columns)) {
@@ -292,8 +315,13 @@ TraceFile read_counts(Table& table, const TraceOptions& options) {
   const RowCounts last = intervals.back();
   if (options.totals == true) take_differences(table, intervals, options);
   leave_out_sums(table, intervals, options.totals == true);
+  if (columns.contains("lost") && options.totals != true &&
+      !is_vouched_for(table, columns["lost"], options))
+    refuse_minus_one(table, intervals, columns["lost"]);
+  table.check_limit(table.unread.size(), kMaxTableColumns, "column");
+  for (const std::size_t column : table.unread) refuse_marks(table, column, intervals);
   take_back_late_packets(table, intervals);
-  TraceFile trace = replay_of(std::move(intervals), table, options);
+  TraceFile trace = replay_of(intervals, table, options);
   trace.column = fmt::to_string(fmt::join(described, ", "));
   if (options.totals == true) trace.join.totals = last;
   return trace;

@@ -1,5 +1,5 @@
-// From the counts of intervals to packets. Counts do not say when in its interval a packet was
-// lost, so the losses are put where they make the longest outages.
+// From rows of counts to their replay. Each row loses the share of its own time that it lost of
+// its packets. Counts do not say when, so the losses are put where they make the longest outages.
 #pragma once
 
 #include "core/scenario/tables/table.h"
@@ -10,7 +10,7 @@ namespace layercast::inline scenario {
 double usual_packets(const std::vector<RowCounts>& intervals);
 
 // There is one interval for each of the table's rows, and none loses more than it sent.
-TraceFile replay_of(std::vector<RowCounts> intervals, const Table& table,
+TraceFile replay_of(const std::vector<RowCounts>& intervals, const Table& table,
                     const TraceOptions& options);
 
 // Moves the losses of the two rows at `join` together, if that makes a longer outage.

@@ -5,7 +5,8 @@
 #include <cmath>
 #include <unordered_map>
 
-#include "core/scenario/tables/readings.h"
+#include "core/scenario/tables/clock.h"
+#include "core/scenario/tables/left_out.h"
 
 namespace layercast::inline scenario {
 namespace {
@@ -23,7 +24,7 @@ double number_in(std::string_view cell) {
   const std::size_t unit = cell.find_first_not_of("0123456789.,+-");
   const bool has_unit = unit != cell.npos && cell.size() - unit <= kLongestUnit &&
                         cell.find_first_of("0123456789", unit) == cell.npos;
-  return has_unit ? reading_of(cell) : NAN;
+  return has_unit ? value_of(cell.substr(0, unit)) : NAN;
 }
 
 // Of text that is no number. Each word is a kind of its own, and so is an empty cell.
@@ -99,7 +100,11 @@ std::size_t rows_without_a_time(const Table& table, std::size_t column) {
 
 }  // namespace
 
-void refuse_marks(const Table& table, std::size_t column, std::size_t missing) {
+void refuse_marks(const Table& table, std::size_t column, std::span<const std::uint8_t> lost) {
+  const std::size_t missing = std::ranges::count(lost, 1);
+  std::size_t gaps = 0;
+  for (std::size_t packet = 1; packet < lost.size(); ++packet)
+    gaps += lost[packet] > lost[packet - 1];
   // The packets of a frame share these, so those of a key frame pile up.
   if (mentions(table.headings[column], R"(^(rtp.?(timestamp|ts)|pts|dts)$)") &&
       rows_without_a_time(table, column) == 0)
@@ -121,8 +126,11 @@ void refuse_marks(const Table& table, std::size_t column, std::size_t missing) {
   const std::string& heading = table.headings[column];
   std::size_t lowest = 0;
   std::size_t highest = 0;
-  // A walker who stands still has a speed of 0.
-  if (!numbers.empty() && (numbers.front() < 0 || !mentions(heading, "speed|veloc|dist|odom"))) {
+  // A walker who stands still has a speed of 0, and a packed time falls far at midnight.
+  const bool is_clock = is_named_as_time(table, column) && table.rises(column) &&
+                        rows_without_a_time(table, column) <= 1;
+  if (!numbers.empty() && !is_clock &&
+      (numbers.front() < 0 || !mentions(heading, "speed|veloc|dist|odom"))) {
     lowest = count_of_outliers(numbers.begin(), numbers.end());
     highest = count_of_outliers(numbers.rbegin(), numbers.rend());
   }
@@ -144,8 +152,12 @@ void refuse_marks(const Table& table, std::size_t column, std::size_t missing) {
                              R"((marker|m|retr(y|ie[sd]|ans\w*|x)|dup\w*|key[ -]?(frame)?))"
                              R"(( (bit|flag|pkt|packet))?\W*$)";
   if (are_flags && mentions(in_words(heading), kHarmless)) return;
+  // So may an odd measurement, where gap after gap shows the same.
+  constexpr std::size_t kManyGaps = 8;
   const bool is_suspect =
-      !are_flags || mentions(heading, "los[st]|rec|rx|ok|stat|crc|err|drop|fail|succ|valid");
+      are_flags ? mentions(heading, "los[st]|rec|rx|ok|stat|crc|err|drop|fail|succ|valid")
+                : !kinds.empty() || gaps < kManyGaps || is_a_status ||
+                      mentions(heading, "rtt|delay|latency|time");
   if (apart > 1 && (is_suspect ? kNegligible : 1) * apart > missing) {
     table.ask(
         table.describe(column) + " may mark lost packets",
@@ -154,6 +166,21 @@ void refuse_marks(const Table& table, std::size_t column, std::size_t missing) {
             "\n"
             R"(or keep all with where = {{ {} = "!none" }} (--where).)",
             column + 1));
+  }
+}
+
+void refuse_marks(const Table& table, std::size_t column, std::span<const RowCounts> rows) {
+  std::unordered_map<std::string_view, bool> is_mark;
+  for (std::size_t row = 0; row < rows.size(); ++row) {
+    const std::string_view cell = table.cell(row, column);
+    if (rows[row].sent <= 0 || rows[row].lost > 0 || is_value(cell)) continue;
+    if (!is_mark.contains(cell)) is_mark[cell] = speaks_of_failure(cell);
+    if (!is_mark[cell]) continue;
+    table.refuse(
+        fmt::format("{} says {}, but the row counts no loss. Write its packets as lost, or if they "
+                    R"(arrived, add where = {{ {} = "!none" }} (--where))",
+                    table.describe(column), in_quotes(cell), column + 1),
+        row);
   }
 }
 

@@ -6,7 +6,10 @@
 namespace layercast::inline scenario {
 
 // Refuses the table if this column may mark so many rows as lost that it would matter beside the
-// packets whose numbers are `missing`.
-void refuse_marks(const Table& table, std::size_t column, std::size_t missing);
+// packets that their numbers show to be `lost`.
+void refuse_marks(const Table& table, std::size_t column, std::span<const std::uint8_t> lost);
+
+// The same for rows of counts that lose nothing by their own account.
+void refuse_marks(const Table& table, std::size_t column, std::span<const RowCounts> rows);
 
 }  // namespace layercast::inline scenario

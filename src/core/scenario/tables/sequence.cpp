@@ -104,6 +104,34 @@ struct Sequence {
       added += wrap;
       highest += wrap;
     }
+    settle_short_reruns(wrap);
+  }
+
+  // Fewer numbers may truly have come twice. They are the lacking turn only if nothing else is
+  // lacking, and no other place has a claim to it.
+  void settle_short_reruns(std::int64_t wrap) {
+    const std::int64_t lacking = *options.sent - (highest - lowest + 1);
+    std::vector<std::size_t> reruns;
+    std::set<std::int64_t> seen;
+    for (std::size_t row = 0; row + 1 < places.size(); seen.insert(places[row++])) {
+      if (row > 0 && places[row] < places[row - 1] && places[row] < places[row + 1] &&
+          seen.contains(places[row]) && seen.contains(places[row + 1]))
+        reruns.push_back(row);
+    }
+    if (lacking < wrap || reruns.empty()) return;
+    const std::size_t from = reruns.front();
+    const std::int64_t back = places[from - 1] - places[from] + 1;
+    if (reruns.size() > 1 || lacking % wrap >= kFew || longest_gap().second >= back) {
+      if (options.skips) return;
+      table.refuse(
+          fmt::format("steps back by {}, as after an outage of {}. If it may be one, name a column "
+                      "of times as `skips`, or number the rows without a wrap. For mere "
+                      "duplicates, add replies = false (--replies=false)",
+                      back - 1, counted(wrap - back, "packet")),
+          from);
+    }
+    for (std::size_t row = from; row < places.size(); ++row) places[row] += wrap;
+    highest += wrap;
   }
 
   // The packets lost between the walk's previous file and this one, or less than none where the
@@ -124,7 +152,14 @@ struct Sequence {
         options.restarts ? near : std::max<std::int64_t>(kMaxDropout, options.sent.value_or(0));
     if (gap < 0 ? !starts_again : gap < std::min(most, wrap / 2)) return gap;
     // An outage may take any part of a narrow turn. No more of it counts than `sent` has room for.
-    if (wrap < 1 << 16 && options.sent && !options.first && !options.restarts) return gap;
+    if (wrap < 1 << 16 && options.sent && !options.first && !options.restarts) {
+      if (after.beyond % wrap == 0 || step(*after.number, front) != 1) return gap;
+      table.refuse(
+          fmt::format("counts on from the previous file, which lacks {} of `sent`. Give `first` "
+                      "(--first), which tells whether those were lost before the walk's first row",
+                      counted(after.beyond, "packet")),
+          0);
+    }
     if (starts_again || options.restarts || (options.sent && !options.first)) return std::nullopt;
     table.refuse(
         fmt::format("{} is far from {}, where the previous file ends. Check the files' order. If "

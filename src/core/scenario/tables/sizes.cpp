@@ -3,10 +3,9 @@
 #include <regex>
 
 #include "core/coding/plan.h"
-#include "core/scenario/tables/clocks.h"
+#include "core/scenario/tables/clock.h"
 #include "core/scenario/tables/cut_off.h"
 #include "core/scenario/tables/median.h"
-#include "core/scenario/tables/readings.h"
 #include "core/scenario/tables/sums.h"
 #include "core/scenario/tables/table.h"
 
@@ -210,8 +209,9 @@ static bool are_round(const LayerSizes& row) {
 }
 
 // Without the segments' numbers, the rest must show that each row is one segment.
-static void refuse_other_rows(const Table& table, const std::vector<LayerSizes>& sizes) {
-  const std::string if_sound = R"(If each row is one segment, number them in a column "segment")";
+static void refuse_other_rows(const Table& table, const std::vector<LayerSizes>& sizes,
+                              double segment_ms) {
+  const std::string if_sound(kIfSegments);
   std::vector<std::vector<std::int64_t>> values;
   std::vector<double> bytes(sizes.size());
   for (const LayerSizes& row : sizes) {
@@ -235,34 +235,30 @@ static void refuse_other_rows(const Table& table, const std::vector<LayerSizes>&
     table.refuse("may be headings; if so, name them in `columns`, in quotes. " + if_sound, 0);
   }
 
-  std::vector<RowSpan> spans(bytes.size());
-  for (std::size_t row = 0; row < bytes.size(); ++row)
-    spans[row] = {1.0 * row, bytes[row] / usual, bytes[row] == 0};
-  bool has_own_times = false;
-  std::optional<std::size_t> shared;
   for (const std::size_t column : table.unread) {
     if (const std::optional<std::size_t> row = row_of_a_summary(table, column))
       table.refuse("is a summary; remove it. " + if_sound, row);
-    const std::optional<Clock> clock = read_clock(table, column, spans);
-    if (!clock) continue;
-    if (clock->rows_a_tick > 1) {
-      shared = column;
-    } else if (clock->missteps.empty()) {
-      has_own_times |= !clock->counts || is_named_as_time(table, column);
-    } else {
-      refuse_misstep(table, column, clock->missteps.front(),
-                     "Give one row a segment, in order. " + if_sound);
-    }
   }
-  if (shared && !has_own_times) {
+  std::vector<PlacedRow> rows(bytes.size());
+  for (std::size_t row = 0; row < bytes.size(); ++row) rows[row] = {1.0 * row, bytes[row] == 0};
+  const std::optional<RowClock> clock = read_clock(
+      table, rows, rows.size(), {.format = TraceFormat::kSegments, .interval_ms = segment_ms});
+  if (!clock) return;
+  for (const SkippedRows& skip : clock->skipped) {
     table.refuse(
-        table.describe(*shared) +
+        describe_skip(table, *clock, skip) + ". Give one row a segment, in order. " + if_sound,
+        skip.row);
+  }
+  if (!clock->is_time && clock->pause >= 2) {
+    table.refuse(
+        table.describe(clock->column) +
         " has several rows for each value. Give one row a segment, and a column to each layer. " +
         if_sound);
   }
 }
 
-std::vector<LayerSizes> read_sizes_table(const TableFile& file, std::vector<std::string> names) {
+std::vector<LayerSizes> read_sizes_table(const TableFile& file, std::vector<std::string> names,
+                                         double segment_ms) {
   Table table(file, names.empty() ? std::vector<std::string>{"layer1"} : names);
   if (is_headed_by_numbers(table) || has_names_in_first_row(table, names)) table.raise_first_row();
   const std::size_t rows = table.rows.size();
@@ -272,11 +268,17 @@ std::vector<LayerSizes> read_sizes_table(const TableFile& file, std::vector<std:
   const std::size_t index = table.find("segment").value_or(0);
   const double first = value_of(table.cell(0, index));
   const bool counts = first <= 1 && value_of(table.cell(1 % rows, 0)) == first + 1;
-  const bool numbered = table.find("segment") ? first >= 0 : counts && table.headings[0].empty();
+  std::size_t named = 0;  // Segments may have names instead.
+  for (std::size_t row = 0; row < rows; ++row) {
+    const std::string_view cell = table.cell(row, index);
+    named += !cell.empty() && !is_value(cell) && !is_broken_value(cell);
+  }
+  const bool numbered =
+      table.find("segment") ? first >= 0 || 2 * named <= rows : counts && table.headings[0].empty();
   if (numbered) std::erase(table.unread, index);
   if (numbered && (rows > 2 || table.find("segment"))) table.read_once(table.name_of(index));
-  for (std::size_t row = 1; numbered && row < rows; ++row) {
-    if (table.whole(row, index) != table.whole(row - 1, index) + 1)
+  for (std::size_t row = 0; numbered && row < rows; ++row) {
+    if (table.whole(row, index) != first + row)
       table.refuse("is not the next segment; give one row a segment, in order", row);
   }
   if (names.empty()) names = names_of_layers(table);
@@ -296,7 +298,7 @@ std::vector<LayerSizes> read_sizes_table(const TableFile& file, std::vector<std:
   table.check_limit(table.unread.size(), kMaxTableColumns, "column");
   refuse_cut_number(table, layers);
   refuse_column_of_units(table, names, sizes);
-  if (!numbered) refuse_other_rows(table, sizes);
+  if (!numbered) refuse_other_rows(table, sizes, segment_ms);
   table.note(counted(rows, "segment") + " of " + counted(names.size(), "layer"));
   if (!table.unread.empty()) table.note("not reading" + table.survey());
   return sizes;

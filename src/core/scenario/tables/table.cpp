@@ -244,17 +244,6 @@ void Table::flatten(bool with_all_empty_cells) {
   unread.clear();
 }
 
-void Table::mark_outages_left_out(const std::function<bool(const Row&)>& is_lost) {
-  if (left_out.empty()) return;
-  std::vector<std::uint32_t> lost(rows.size() + 1);
-  for (const Row& row : left_out)
-    lost[std::ranges::upper_bound(rows, row.number, {}, &Row::number) - rows.begin()] +=
-        is_lost(row);
-  for (std::size_t row = 1; row < rows.size(); ++row)
-    rows[row].follows_outage =
-        lost[row] > 0 && rows[row - 1].number + lost[row] + 1 == rows[row].number;
-}
-
 bool Table::may_hide_headings() const {
   for (std::string_view rest = remarks; !rest.empty() && headings.size() > 1;) {
     const std::string_view line = take_line(rest);

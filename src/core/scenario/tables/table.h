@@ -3,7 +3,6 @@
 
 #include <fmt/ranges.h>
 
-#include <functional>
 #include <map>
 #include <utility>
 
@@ -11,7 +10,6 @@
 #include "core/scenario/limits.h"
 #include "core/scenario/scenario.h"
 #include "core/scenario/tables/headings.h"
-#include "core/scenario/tables/notation.h"
 #include "core/scenario/wording.h"
 
 namespace layercast::inline scenario {
@@ -36,7 +34,7 @@ struct Table {
     std::uint32_t begin, cells, line;
     std::uint32_t number = 0;        // Among the file's rows that hold anything.
     std::uint32_t empty_before = 0;  // The rows with nothing in them, since the last of those.
-    bool follows_outage = false;  // Rows just before it were left out, and all of those are lost.
+    bool is_outage = false;          // Of a row that was left out.
   };
 
   // A row or comment that has one of the `names` holds the headings.
@@ -47,8 +45,6 @@ struct Table {
   // Makes one column of all cells, row by row. Empty ones at a row's end, or in rows of their own,
   // take part only if asked.
   void flatten(bool with_all_empty_cells);
-  // Sets `follows_outage`.
-  void mark_outages_left_out(const std::function<bool(const Row&)>& is_lost);
 
   std::string_view cell(std::size_t row, std::size_t column, std::size_t most = 1) const;
   std::string_view cell(const Row& row, std::size_t column, std::size_t most = 1) const;
@@ -102,9 +98,14 @@ struct Table {
 };
 
 // Each layer's own bytes, one row a segment, and at least one. `names` are the layers' columns.
-std::vector<LayerSizes> read_sizes_table(const TableFile& file, std::vector<std::string> names);
+std::vector<LayerSizes> read_sizes_table(const TableFile& file, std::vector<std::string> names,
+                                         double segment_ms);
 
-enum class TraceFormat { kReceivedSeq, kOneIsLost, kZeroIsLost, kCounts };
+inline constexpr std::string_view kIfSegments =
+    R"(If each row is one segment, number them in a column "segment")";
+
+// The last is no trace's. A table of sizes is held against its clock as they are.
+enum class TraceFormat { kReceivedSeq, kOneIsLost, kZeroIsLost, kCounts, kSegments };
 
 struct RowCounts {
   std::int64_t sent = 0;
@@ -126,15 +127,13 @@ struct Join {
   std::optional<RowCounts> totals;
   double packets_a_row = 0;
   std::int64_t presumed_lost = 0;
-  // Of a column that steps evenly: its last reading, and the rows from there to the next piece.
+  // The column of its clock, and the last cells in that. Their places count back from its end.
   struct Reading {
-    Notation notation;
-    double step = 0;
-    double rows_a_tick = 1;
-    double last = 0;
-    double rows_after = 0;
+    std::string cell;
+    double place = 0;
   };
-  std::map<std::size_t, Reading> clocks;
+  std::optional<std::size_t> clock;
+  std::vector<Reading> readings;
 };
 
 // The keys of a trace, which docs/traces.md explains.
@@ -149,12 +148,14 @@ struct TraceOptions {
   bool short_outages = false;
   Join after;                    // From the walk's previous file.
   bool may_keep_no_row = false;  // Since `where` may keep some of the walk's other files.
+  bool scatters_losses = false;  // Of counts: evenly over their row, and not as one outage.
 };
 
 struct TraceFile {
-  std::vector<std::uint8_t> lost;       // 1 for each packet lost. Never empty.
-  std::string column;                   // What was read, in words.
-  std::size_t intervals = lost.size();  // Or the rows of counts, and 0 if it has none.
+  std::vector<std::uint8_t> lost;  // The replay: 1 for each packet lost. Never empty.
+  std::string column;              // What was read, in words.
+  double intervals = 0;            // How long it lasts. 0 for counts without a row.
+  RowCounts counts;  // The log's own packets, which are the replay's unless their rate varies.
   Join join;
   // For each of the table's rows, its packets in `lost`. None for one that was left out.
   std::vector<Range> packets;

@@ -1,6 +1,9 @@
 // Settles a trace's rows and columns, and reads flags.
-#include "core/scenario/tables/absent_rows.h"
+#include <cmath>
+
+#include "core/scenario/tables/left_out.h"
 #include "core/scenario/tables/marks.h"
+#include "core/scenario/tables/packet_times.h"
 #include "core/scenario/tables/table.h"
 
 namespace layercast::inline scenario {
@@ -28,6 +31,7 @@ static std::size_t read_column(Table& table, const TraceOptions& options, bool h
   const bool is_packed = has_flags && mentions(table.cell(0, 0, 2), R"(^[01]{4,}\|[01]{4})");
   const bool is_run = table.headings[0].empty() && (table.rows.size() == 1 || is_packed);
   if (options.column ? options.column == "*" : is_run) {
+    if (options.skips) table.refuse("is read as one list, so it has no column of `skips`");
     table.flatten(has_flags && options.empty && options.empty != EmptyRow::kNothing);
     return 0;
   }
@@ -93,16 +97,13 @@ static TraceFile read_packets(Table& table, const TraceOptions& options) {
     if (!is_packed) trace.packets.push_back({begin, lost.size()});
   }
   if (lost.empty()) table.refuse("has no flag in " + trace.column);
-  const auto is_lost = [&](const Table::Row& row) {
-    return value_of(table.cell(row, column)) == (one_is_lost ? 1 : 0);
-  };
-  table.mark_outages_left_out(is_lost);
-  if (!options.skips && std::ranges::count(lost, 1) == 0 &&
-      std::ranges::all_of(table.left_out, is_lost) &&
-      std::ranges::any_of(table.rows, &Table::Row::follows_outage))
-    table.refuse("`where` leaves out just the lost packets. Flags need their rows too");
+  mark_outages(table, options, [&](const Table::Row& row) {
+    const double flag = value_of(table.cell(row, column));
+    if (std::isnan(flag))
+      return options.empty == EmptyRow::kLost ? RowFate::kLost : RowFate::kUnsaid;
+    return (flag == 1) == one_is_lost ? RowFate::kLost : RowFate::kArrived;
+  });
   if (is_packed) trace.packets.clear();  // No row is a packet.
-  trace.intervals = lost.size();
   return trace;
 }
 
@@ -137,21 +138,12 @@ static TraceFile all_lost(const Table& table, const TraceOptions& options) {
   if (!options.sent) table.refuse("is empty; if all is lost, give `sent`");
   TraceFile trace{std::vector<std::uint8_t>(*options.sent, 1), "empty"};
   trace.has_rows = false;
-  if (options.format == TraceFormat::kCounts) trace.intervals = 0;
+  trace.counts = {*options.sent, *options.sent};
+  if (options.format != TraceFormat::kCounts) trace.intervals = *options.sent;
   trace.join = {.number = options.after.number,
                 .beyond = options.after.beyond + *options.sent,
                 .presumed_at_start = options.after.presumed_at_start};
   return trace;
-}
-
-// A narrow counter reads the same after an outage that is longer by a whole turn.
-static void refuse_unseen_turns(const Table& table, const TraceOptions& options) {
-  if (options.wrap_bits.value_or(16) >= 16 || options.sent || options.short_outages) return;
-  const std::int64_t turn = 1LL << *options.wrap_bits;
-  table.refuse(fmt::format(
-      "the numbers come round every {} packets, or {} s, so they hide most of a longer outage. "
-      "Give `sent` (--sent), or if no outage was that long, short_outages = true (--short-outages)",
-      turn, to_text(turn * options.interval_ms / 1000)));
 }
 
 TraceFile read_trace_table(const TableFile& file, const TraceOptions& options) {
@@ -169,13 +161,11 @@ TraceFile read_trace_table(const TableFile& file, const TraceOptions& options) {
   table.check_limit(table.unread.size(), kMaxTableColumns, "column");
   witnesses.insert(witnesses.end(), table.unread.begin(), table.unread.end());
   if (options.format == TraceFormat::kReceivedSeq && options.column != "*") {
-    for (const std::size_t column : witnesses)
-      refuse_marks(table, column, std::ranges::count(trace.lost, 1));
+    for (const std::size_t column : witnesses) refuse_marks(table, column, trace.lost);
   }
-  if (!settle_absent_rows(table, table.unread, options, trace)) refuse_unseen_turns(table, options);
-  trace.packets = std::vector<Range>();
-  if (options.sent && options.sent != trace.lost.size())
-    table.refuse(fmt::format("has {} packets, but `sent` is {}", trace.lost.size(), *options.sent));
+  if (options.format != TraceFormat::kCounts) replay_by_time(table, options, trace);
+  if (options.sent && options.sent != trace.counts.sent)
+    table.refuse(fmt::format("has {} packets, but `sent` is {}", trace.counts.sent, *options.sent));
   if (!table.unread.empty()) table.note("not reading" + table.survey());
   return trace;
 }

@@ -81,6 +81,22 @@ TEST_F(Spots, AJoinThatMayBeAnOutageOrARestartNeedsTheKey) {
   EXPECT_THAT(digits(replay(keys + ", first = 9997, sent = 3")), ElementsAre("100100"));
 }
 
+TEST_F(Spots, ANarrowCountThatBeganBeforeItsFirstRowNeedsFirst) {
+  std::array<std::string, 2> pieces;
+  for (int packet = 40; packet < 2000; ++packet) {
+    if (packet < 1300 || packet >= 1600)
+      pieces[packet / 1000] += fmt::format("{}\n", (100 + packet) % 256);
+  }
+  save("w0.txt", pieces[0]);
+  save("w1.txt", pieces[1]);
+  const std::string keys =
+      "format = 'received-seq', file = 'w*.txt', joined = true, wrap_bits = 8, sent = 1000";
+  EXPECT_THAT(refusal(with_trace(keys)), HasSubstr("Give `first`"));
+  EXPECT_THAT(
+      digits(replay(keys + ", first = 100")),
+      ElementsAre(std::string(2000, '0').replace(0, 40, 40, '1').replace(1300, 300, 300, '1')));
+}
+
 TEST_F(Spots, CountsKeepAnOutageWhereverTheirFilesPart) {
   for (const bool is_late : {false, true}) {
     for (const bool are_totals : {false, true}) {

@@ -12,7 +12,7 @@ using testing::ThrowsMessage;
 
 std::vector<LayerSizes> read(const std::string& text, const std::vector<std::string>& names = {}) {
   std::vector<std::string> notes;
-  return read_sizes_table({text, "sizes.csv", notes}, names);
+  return read_sizes_table({text, "sizes.csv", notes}, names, 1000);
 }
 
 const std::vector<LayerSizes> kSizes{{900, 40}, {1100, 0}};
@@ -72,7 +72,7 @@ TEST(SizesTable, RowsOfFramesOrFilesAreRefusedWithOrWithoutHeadings) {
 
 TEST(SizesTable, ANoteNamesTheColumnsLeftOut) {
   std::vector<std::string> notes;
-  read_sizes_table({"segment,audio,layer1\n0,7,900\n", "sizes.csv", notes}, {"layer1"});
+  read_sizes_table({"segment,audio,layer1\n0,7,900\n", "sizes.csv", notes}, {"layer1"}, 1000);
   EXPECT_THAT(notes, testing::Contains(HasSubstr(R"(column 2 ("audio"), "7" in 1 row)")));
 }
 
@@ -208,6 +208,30 @@ TEST(SizesTable, HeightsOfPicturesMayHeadSmallLayers) {
   EXPECT_EQ(read(text, {"360", "720"}), kSizes);
   EXPECT_EQ(read("360,720\n360,720\n").size(), 2);
   EXPECT_EQ(read("361,720\n900,40\n").size(), 2);
+}
+
+TEST(SizesTable, ABrokenNumberOfASegmentIsRefusedWithItsLineAlsoInTheFirstRow) {
+  for (const std::string cell : {"", "NaN", "n/a", "#DIV/0!", "zero", "-"}) {
+    for (const std::string rest : {"1,3900,7700\n", "1,3900,7700\n2,4400,8100\n"}) {
+      EXPECT_THAT([&] { read(fmt::format("segment,layer1,layer2\n{},4100,8300\n{}", cell, rest)); },
+                  ThrowsMessage<BadInput>(HasSubstr(R"(line 2: column 1 ("segment") is no whole)")))
+          << cell;
+    }
+  }
+  EXPECT_EQ(read("segment,a,b\nintro,900,40\ngoal,1100,0\n", {"a", "b"}), kSizes);
+}
+
+TEST(SizesTable, TimesMustBeASegmentApart) {
+  const auto every = [](double step) {
+    std::string text = "pts_time,bytes\n";
+    for (int row = 0; row < 100; ++row)
+      text += fmt::format("{:.3f},{}\n", step * row, 4000 + row * 37 % 11);
+    return read(text, {"bytes"});
+  };
+  EXPECT_EQ(every(1.001).size(), 100);
+  EXPECT_EQ(every(1000).size(), 100);
+  for (const double step : {0.04, 1 / 60.0, 2.0, 6.0})
+    EXPECT_THAT([&] { every(step); }, ThrowsMessage<BadInput>(HasSubstr("`segment_ms` is 1000")));
 }
 
 }  // namespace

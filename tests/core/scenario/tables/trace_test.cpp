@@ -216,7 +216,7 @@ TEST_F(Traces, WholeTurnsOfANarrowCounterNeedSentOrATime) {
     for (int i = 0; i < 3000; ++i) {
       if (!is_lost(i)) timed += fmt::format("{},{}\n", 20 * i, i % 256);
     }
-    EXPECT_THAT(read(timed, {.column = "seq", .wrap_bits = 8}), HasSubstr("skips = 1"));
+    EXPECT_EQ(read(timed, {.column = "seq", .wrap_bits = 8}), truth);
     EXPECT_EQ(read(timed, {.column = "seq", .skips = "1", .wrap_bits = 8}), truth);
   }
 }
@@ -379,6 +379,20 @@ TEST_F(Traces, OrdinaryColumnsAreNotTakenForMarksOfLoss) {
     if (i % 100 != 7) text += fmt::format("{},{}\n", i, i % 5 == 4);
   }
   EXPECT_EQ(loss(text, {.column = "seq"}), "30 of 3000");
+}
+
+TEST_F(Traces, OddLevelsAreNoMarksWhereTheNumbersHaveManyGaps) {
+  const auto walk = [](const auto& is_lost) {
+    std::string text;
+    for (int packet = 0; packet < 300; ++packet) {
+      if (!is_lost(packet))
+        text += fmt::format("{} {}\n", packet, packet % 30 == 7 ? 255 : packet % 6);
+    }
+    return text;
+  };
+  EXPECT_EQ(loss(walk(every_tenth), {.column = "1"}), "30 of 300");
+  EXPECT_THAT(read(walk([](int packet) { return packet / 30 == 4; }), {.column = "1"}),
+              HasSubstr("may mark lost packets"));
 }
 
 TEST_F(Traces, AStrayQuoteSwallowsNoRows) {
@@ -577,10 +591,12 @@ TEST_F(Traces, DelaysCoarseTimesAndTotalsAreNoMissingRows) {
   const std::vector<std::function<std::string(int)>> columns{
       [](int row) { return std::to_string(20 * (row >= 30 && row < 50 ? 50 : row)); },
       [](int row) { return std::to_string(200 * (row / 10)); },
-      [](int row) { return std::to_string(row * row / 400); },
       [](int row) { return std::to_string(-60 - row * 7 % 11); }};
   for (const auto& column : columns)
     EXPECT_EQ(loss(with_a_hole(column, 0), options), "0 of 100") << column(45);
+  const std::string total = with_a_hole([](int row) { return std::to_string(row * row / 400); }, 0);
+  EXPECT_EQ(loss("laps" + total.substr(4), options), "0 of 100");
+  EXPECT_THAT(read(total, options), HasSubstr(R"(("time") skips)"));
   EXPECT_EQ(loss("received_so_far,lost\n1,0\n2,0\n3,0\n3,1\n3,1\n4,0\n5,0\n6,0\n7,0\n", options),
             "2 of 9");
 }
@@ -620,17 +636,20 @@ TEST_F(Traces, ATimeInSecondsShowsThinnedRowsWhereverTheFileBegins) {
   TraceOptions options{.format = TraceFormat::kOneIsLost, .column = "lost", .interval_ms = 20};
   for (const int first : {0, 20, 47}) {
     std::string whole = "time,lost\n";
-    std::string thinned = whole;
+    std::string thinned = whole, slow = whole;
     for (int packet = first; packet < 1001; ++packet) {
       const std::string row = fmt::format("14:00:{:02},0\n", packet / 50);
       whole += row;
-      if (packet < 50 || !every_tenth(packet)) thinned += row;
+      if (packet < 50 || packet == 1000 || packet % 50 >= (packet < 500 ? 2 : packet < 550 ? 5 : 8))
+        thinned += row;
+      if (packet < 50 || !every_tenth(packet)) slow += row;
     }
     options.skips.reset();
     EXPECT_EQ(loss(whole, options), fmt::format("0 of {}", 1001 - first));
     EXPECT_THAT(read(thinned, options), HasSubstr("skips = 1"));
     options.skips = "time";
     EXPECT_EQ(loss(thinned, options), fmt::format("95 of {}", 1001 - first));
+    EXPECT_THAT(read(slow, options), HasSubstr("interval_ms = 22.222"));
   }
 }
 
@@ -951,7 +970,7 @@ TEST_F(Traces, OnlyAFineTimeShowsTheTurnsThatAnOutageHides) {
   };
   TraceOptions options{.column = "seq", .interval_ms = 1, .wrap_bits = 10};
   EXPECT_THAT(read(walk(1000, 1100), options), HasSubstr("short_outages"));
-  EXPECT_THAT(read(walk(1, 1524), options), HasSubstr("skips 1,024"));
+  EXPECT_EQ(loss(walk(1, 1524), options), "1524 of 20000");
   options.skips = "time";
   EXPECT_EQ(loss(walk(100, 1100), options), "1100 of 20000");
   EXPECT_EQ(loss(walk(1, 1524), options), "1524 of 20000");
@@ -1117,7 +1136,7 @@ TEST_F(Traces, PollsMayBeMissedInAQuietSpell) {
     options.interval_ms = 1000;
     return loss(text, options);
   };
-  EXPECT_EQ(walk(true), "0 of 36000");
+  EXPECT_EQ(walk(true), "0 of 40000");  // 200 s at the usual rate.
   EXPECT_THAT(walk(false), HasSubstr("skips 5 rows"));
 }
 

@@ -1,0 +1,487 @@
+#include "core/scenario/tables/clock.h"
+
+#include <algorithm>
+#include <array>
+#include <cmath>
+
+#include "core/scenario/tables/lag.h"
+#include "core/scenario/tables/left_out.h"
+#include "core/scenario/tables/median.h"
+#include "core/scenario/tables/written_times.h"
+
+namespace layercast::inline scenario {
+namespace {
+
+constexpr double kFarOff = 1.5;  // A step that differs from the interval by this factor is another.
+constexpr double kHiccup = 8;    // Packets.
+constexpr auto kTimeHeading =
+    "time(?!out)|stamp|epoch|clock|utc|elapsed|^(t|ts|pts|secs?|seconds?)$";
+constexpr std::array kPartsOfATime{R"(^(s|ss|secs?|seconds?)$)", R"(^(m|mm|mins?|minutes?)$)",
+                                   R"(^(h|hh|hrs?|hours?)$)"};
+
+// Seconds may follow a column of minutes, and one of hours.
+std::size_t columns_of_time(const Table& table, std::size_t column) {
+  std::size_t parts = 0;
+  while (parts < kPartsOfATime.size() && parts <= column &&
+         mentions(table.headings[column - parts], kPartsOfATime[parts]))
+    ++parts;
+  return std::max<std::size_t>(parts, 1);
+}
+
+std::string key_of(const Table& table, std::size_t column) {
+  const std::string name = table.name_of(column);
+  return name.starts_with('#') ? in_quotes(name) : name;
+}
+
+std::string if_sound(const Table& table, std::size_t column, TraceFormat format) {
+  if (format == TraceFormat::kSegments) return std::string(kIfSegments);
+  return fmt::format(
+      R"(If the rows are right as they stand, add where = {{ {} = "!none" }} (--where))",
+      key_of(table, column));
+}
+
+// Reads one column as a clock, step by step.
+class ClockColumn {
+ public:
+  ClockColumn(const Table& table, std::size_t column, std::span<const PlacedRow> rows,
+              const TraceOptions& options)
+      : table_(table), column_(column), rows_(rows), options_(options) {
+    if (options.after.clock == column && options.restarts != true)
+      earlier_ = options.after.readings;
+  }
+
+  std::optional<RowClock> read(double end, double turn) {
+    if (!read_values() || !put_oldest_first()) return std::nullopt;
+    for (const PlacedRow& row : rows_) clock_.places.push_back(row.place < 0 ? NAN : row.place);
+    clock_.places.push_back(end);
+    make_ticks();
+    if (ticks_.size() < (is_named_ ? 3 : 5)) return std::nullopt;
+    make_room_for_rows_left_out();
+    if (!find_unit()) return std::nullopt;
+    for (double& value : times_.values) value /= interval_;
+    make_ticks();
+    clock_.pause = std::max(usual_pause(ticks_), 1.0);
+    if (is_numbered() && !(clock_.counts && !clock_.is_time)) {
+      find_what_numbers_hide(turn);
+    } else {
+      find_skipped_rows();
+    }
+    return std::move(clock_);
+  }
+
+ private:
+  bool is_numbered() const { return options_.format == TraceFormat::kReceivedSeq; }
+  bool heading_has(const char* pattern) const { return mentions(table_.label(column_), pattern); }
+  // The previous piece's readings come first.
+  std::size_t row_at(std::size_t index) const { return index - std::min(index, earlier_.size()); }
+  std::string_view cell(const Table::Row& row) const {
+    return table_.cell(row, column_ + 1 - width_, width_);
+  }
+
+  [[noreturn]] void refuse(const std::string& cause, std::optional<std::size_t> row = {}) const {
+    table_.refuse(
+        fmt::format("{} {}{}", table_.describe(column_), cause,
+                    options_.skips ? "" : ". " + if_sound(table_, column_, options_.format)),
+        row);
+  }
+
+  bool read_values() {
+    std::vector<std::string_view> cells;
+    for (const Join::Reading& reading : earlier_) cells.emplace_back(reading.cell);
+    const auto repeats = [&](std::size_t row) {
+      return row > 0 && cell(table_.rows[row]) == cell(table_.rows[row - 1]);
+    };
+    std::ptrdiff_t lead = 0;
+    for (std::size_t row = 0; row < rows_.size(); ++row)
+      lead += rows_[row].is_lost ? 0 : repeats(row) ? -9 : 1;
+    for (std::size_t row = 0; row < rows_.size(); ++row) {
+      // In place of its own time, a lost packet may have a mark, or that of the last arrival.
+      const std::string_view text = cell(table_.rows[row]);
+      const bool has_none = rows_[row].is_lost && row > 0 &&
+                            (repeats(row) ? lead > 0 || cells.back().empty() : value_of(text) <= 0);
+      cells.push_back(has_none ? "" : text);
+    }
+    times_ = read_times(cells, heading_has(R"(\b[mun]s(ec)?s?\b|milli|micro|nano)"));
+    const std::optional<std::size_t> bad = times_.unreadable ? times_.unreadable : times_.ambiguous;
+    if (bad && (mentions(table_.headings[column_], kTimeHeading) ||
+                (options_.skips && times_.unreadable))) {
+      refuse(fmt::format("has {}, which {}. Write times as seconds, or as hh:mm:ss",
+                         in_quotes(cells[*bad]),
+                         times_.unreadable ? "cannot be read as a time"
+                                           : "may be a number, or a time without its colons"),
+             row_at(*bad));
+    }
+    if (times_.values.empty()) return false;
+    if (earlier_.empty() || !starts_again()) return true;
+    earlier_ = {};
+    return read_values();
+  }
+
+  // From about 0, in a joined piece.
+  bool starts_again() const {
+    const double first = times_.values[earlier_.size()], last = times_.values[earlier_.size() - 1];
+    return first < last && 10 * first <= last;
+  }
+
+  // False for a column that neither rises nor falls, such as a round trip's time.
+  bool put_oldest_first() {
+    std::vector<double>& values = times_.values;
+    const std::size_t apart = std::clamp<std::size_t>(values.size() / 8, 1, 16);
+    std::size_t rises = 0, falls = 0;
+    for (std::size_t at = apart; at < values.size(); ++at) {
+      rises += values[at] > values[at - apart];
+      falls += values[at] < values[at - apart];
+    }
+    if (rises > 3 * falls) return true;
+    if (is_numbered() || !is_named_) return false;
+    if (falls > 3 * rises) {
+      for (double& value : values) value = -value;
+      return true;
+    }
+    // Sorted, a clock has a step of its own for each row.
+    std::erase_if(values, [](double value) { return std::isnan(value); });
+    std::ranges::sort(values);
+    std::vector<Tick> sorted;
+    for (std::size_t at = 0; at < values.size(); ++at) {
+      if (at == 0 || values[at] > values[at - 1])
+        sorted.push_back({values[at], 1.0 * at, 1.0 * at});
+    }
+    if (sorted.size() > 2 * kHiccup && 10 * sorted.size() > 9 * values.size() &&
+        even_step(sorted) > 0)
+      refuse("is out of order, which breaks outages up. Sort the rows by it");
+    return false;
+  }
+
+  // A packet that comes late or twice says nothing of when it was sent.
+  void make_ticks() {
+    ticks_.clear();
+    double origin = NAN;
+    for (std::size_t at = 0; at < times_.values.size(); ++at) {
+      const double place = at < earlier_.size() ? earlier_[at].place : clock_.places[row_at(at)];
+      if (std::isnan(place + times_.values[at])) continue;
+      if (ticks_.empty()) origin = times_.values[at];
+      const double time = times_.values[at] - origin;
+      if (!ticks_.empty() && place <= ticks_.back().last_place) continue;
+      if (ticks_.empty() || time != ticks_.back().time) {
+        ticks_.push_back({time, place, place, at});
+      } else {
+        ticks_.back().last_place = place;
+        ++ticks_.back().rows;
+      }
+    }
+  }
+
+  // So many more before each row, and before the end.
+  void add_places(const std::vector<double>& added) {
+    double sum = 0;
+    for (std::size_t row = 0; row < added.size(); ++row) clock_.places[row] += sum += added[row];
+    make_ticks();
+  }
+
+  double rows_a_tick() const {
+    std::vector<double> rows(ticks_.size());
+    std::ranges::transform(ticks_, rows.begin(), &Tick::rows);
+    return median(rows);
+  }
+
+  // A stretch that `where` leaves out explains a leap, unless it is an outage. The rows of another
+  // receiver do not. They show by lying also where the clock has no room for them.
+  void make_room_for_rows_left_out() {
+    if (table_.left_out.empty() || is_numbered()) return;
+    left_out_ = left_out_between(table_);
+    const double even = even_step(ticks_), usual = usual_step(ticks_, 16);
+    const double step = even > usual / 8 ? even : usual, shared = rows_a_tick() - 1;
+    std::vector<double> added(left_out_.size());
+    std::size_t crowded = 0, roomy = 0;
+    for (std::size_t at = 1; at < ticks_.size(); ++at) {
+      const Tick &before = ticks_[at - 1], &tick = ticks_[at];
+      const double leap = (tick.time - before.time) / step - (tick.place - before.place);
+      double rows = 0;
+      for (std::size_t row = row_at(before.row + 1); row < row_at(tick.row + 1); ++row) {
+        rows += left_out_[row].rows;
+        if (2 * (leap + shared) >= left_out_[row].rows)
+          added[row] = left_out_[row].rows - left_out_[row].of_outages;
+      }
+      if (rows > 0) ++(2 * leap < rows ? crowded : roomy);
+    }
+    has_other_receivers_ = crowded > 2 && 10 * crowded > roomy;
+    added.back() = left_out_.back().rows - left_out_.back().of_outages;
+    if (!has_other_receivers_) add_places(added);
+  }
+
+  // Sets `interval_`. False if the column is no clock.
+  bool find_unit() {
+    const double span = ticks_.back().place - ticks_.front().place;
+    const double even = even_step(ticks_), usual = usual_step(ticks_, span / 8);
+    const std::array steps{even, usual, usual_step(ticks_, 128), usual_step(ticks_, span)};
+    std::size_t ones = 0;
+    for (std::size_t at = 1; at < ticks_.size(); ++at)
+      ones += ticks_[at].time - ticks_[at - 1].time == 1;
+    clock_.counts = 4 * ones >= 3 * (ticks_.size() - 1) || (is_named_ && even == 1);
+    if (!(usual > 0)) return false;
+
+    std::vector<double> units = times_.units_ms;
+    if (units.empty() && heading_has(R"(\b(ms|msecs?|millis\w*)\b)")) units = {1};
+    const bool has_unit = !units.empty();
+    if (!has_unit) units = {1000, 1, 1e-3, 1e-6, 86'400'000};
+    const bool is_counter = !is_time_ && (heading_has("seq") || (clock_.counts && even > 0));
+    const double slack = is_time_ || options_.skips ? kFarOff : 1.05;
+    for (const double unit_ms : is_counter ? std::vector<double>() : units) {
+      interval_ = options_.interval_ms / unit_ms;
+      clock_.is_time = std::ranges::any_of(
+          steps, [&](double step) { return step < slack * interval_ && interval_ < slack * step; });
+      if (clock_.is_time) return true;
+    }
+    const bool has_sets = settle_sets();
+    if (is_time_ && options_.interval_ms > 0) {
+      // Far from both seconds and ms, a bare number has a unit of its own, such as RTP's.
+      const double own = even > usual / 8 ? even : usual, in_ms = own / options_.interval_ms;
+      const double unit_ms = has_unit                             ? units.front()
+                             : in_ms > 1e-3 / 130 && in_ms < 0.03 ? 1000
+                             : in_ms > 0.2 && in_ms < 5.5         ? 1
+                                                                  : 0;
+      interval_ = options_.interval_ms / unit_ms;
+      // A time that does not show single rows is as slow where most of them are missing.
+      clock_.is_time = unit_ms > 0 && even == 0 && own > interval_ && !is_numbered();
+      if (clock_.is_time) return true;
+      if (unit_ms > 0 && !is_vouched_for(table_, column_, options_)) {
+        refuse(
+            options_.format == TraceFormat::kSegments
+                ? fmt::format("steps by {:.4g} ms, but `segment_ms` is {}. Give one row a segment",
+                              own * unit_ms, to_text(options_.interval_ms))
+                : fmt::format("steps by {:.4g} ms, but `interval_ms` is {}. Correct that",
+                              own * unit_ms, to_text(options_.interval_ms)));
+      }
+    }
+    interval_ = even > usual / 8 ? even : usual;
+    if (is_numbered()) return options_.skips || (is_named_ && interval_ == even);
+    return is_named_ || (clock_.counts && (even > 0 || has_sets));
+  }
+
+  // Whether each value has as many rows, which are not its time. They may be a frame's packets.
+  bool settle_sets() const {
+    constexpr std::size_t kMostReceivers = 64;
+    const auto size = static_cast<std::size_t>(rows_a_tick());
+    if (size == 1 || is_numbered() ||
+        2 * std::ranges::count(ticks_, size, &Tick::rows) <= std::ssize(ticks_))
+      return false;
+    const auto takes_turns = [&](std::size_t other) {
+      std::size_t turns = 0;
+      for (std::size_t row = size; row < rows_.size(); ++row) {
+        const std::string_view text = table_.cell(row, other);
+        turns += text == table_.cell(row - size, other) && text != table_.cell(row - 1, other);
+      }
+      return 2 * turns > rows_.size() &&
+             !mentions(table_.headings[other],
+                       "frame|^sf$|slot|symbol|packet|pkt|index|idx|part|mark|size|len|sec");
+    };
+    if (size <= kMostReceivers &&
+        (is_named_ || (clock_.counts && std::ranges::any_of(table_.unread, takes_turns)))) {
+      refuse(options_.format == TraceFormat::kSegments
+                 ? "has several rows for each value. Give one row a segment, and a column to each "
+                   "layer"
+                 : "stands still. If several receivers take turns, pick one with `where`. If rows "
+                   "come faster, lower `interval_ms`",
+             row_at(std::ranges::find(ticks_, size, &Tick::rows)->row + 1));
+    }
+    return true;
+  }
+
+  void skip(std::size_t row, double count, bool are_turns = false) {
+    if (count < 1) return;
+    table_.check_limit(options_.skips ? std::min(count, 0x1p53) : 0, kMaxTracePackets, "packet");
+    clock_.skipped.push_back({row, static_cast<std::uint64_t>(std::min(count, 0x1p53)), are_turns});
+  }
+
+  // With the skipped rows in their places, the clock gives each place its time.
+  void finish(std::optional<double> steady_step) {
+    std::vector<double> added(clock_.places.size());
+    for (const SkippedRows& rows : clock_.skipped) added[rows.row] += rows.count;
+    add_places(added);
+    // A total of bytes may step as a time would.
+    if (!clock_.is_time || !is_time_ || ticks_.size() < 2) return;
+    if (steady_step) {
+      if (std::abs(*steady_step - 1) > kSameRate) clock_.steps = {{0, *steady_step}};
+      return;
+    }
+    for (const auto& [tick, step] : find_rate_changes(ticks_, options_.interval_ms))
+      clock_.steps.emplace_back(row_at(ticks_[tick].row), step);
+    if (clock_.steps.size() > 1) clock_.steps.emplace_back(row_at(ticks_.back().row), 1);
+  }
+
+  // Sequence numbers say what was lost, however unevenly it was sent. But they hide whole turns,
+  // and a sender may have stopped while its own link was down.
+  void find_what_numbers_hide(double turn) {
+    constexpr double kLongestPauseMs = 500, kSlowest = 4;
+    double set_back = 0;  // A clock that was set back lost no time.
+    for (std::size_t at = 1, tick = 1; at < times_.values.size(); ++at) {
+      if (tick < ticks_.size() && ticks_[tick].row == at) {
+        const double gap = ticks_[tick].time - ticks_[tick - 1].time;
+        if (gap < -kHiccup * clock_.pause) set_back += 1 - gap;
+        ++tick;
+      }
+      times_.values[at] += set_back;
+    }
+    make_ticks();
+    const double blur = std::max(clock_.pause, kHiccup);
+    const bool may_pause = clock_.is_time && !(options_.skips && clock_.pause < kFarOff);
+    const double longest = std::max(
+        {kHiccup + 1, 3.5 * clock_.pause, may_pause ? kLongestPauseMs / options_.interval_ms : 0});
+    for (std::size_t at = 1; at < ticks_.size(); ++at) {
+      if (ticks_[at].row < earlier_.size()) continue;
+      const double shown = ticks_[at].place - ticks_[at - 1].last_place - 1;
+      const double gap = ticks_[at].time - ticks_[at - 1].time, hidden = gap - shown - 1;
+      const double turns = 2 * blur <= turn ? std::round(hidden / turn) * turn : 0;
+      if (turns > 0 && std::abs(hidden - turns) <= std::min(2 * blur + gap / 50, turn / 3)) {
+        skip(row_at(ticks_[at].row), turns, true);
+      } else if (gap - kSlowest * shown > longest) {
+        skip(row_at(ticks_[at].row), std::round(gap - shown - clock_.pause));
+      }
+    }
+    finish(std::nullopt);
+  }
+
+  void find_skipped_rows() {
+    constexpr double kLongOutageMs = 60'000;
+    const double turn = times_.turn / interval_;
+    if (options_.skips && turn > 0 && turn * options_.interval_ms < kLongOutageMs)
+      refuse(fmt::format("comes round every {:.0f} rows, so it hides longer `skips`", turn));
+    if (const auto at = is_numbered() ? std::nullopt : find_repeated_rows(ticks_)) {
+      const bool goes_back = ticks_[*at].time < ticks_[*at - 1].time;
+      const std::size_t row = row_at(ticks_[*at].row + !goes_back);
+      refuse(fmt::format("{} {}. {}", goes_back ? "goes back to" : "stands still at",
+                         in_quotes(cell(table_.rows[row])),
+                         row > 0 ? "Remove the rows that come twice"
+                                 : "Give the files in order and without overlap, or if the "
+                                   "recording started again, restarts = true (--restarts)"),
+             row);
+    }
+    const MissingRows missing = find_missing_rows(ticks_);
+    if (options_.skips && missing.slower_step && clock_.is_time) {
+      refuse(
+          fmt::format("falls behind as evenly as that of a slower sender, so it shows no `skips`. "
+                      "If all rows were "
+                      "sent that slowly, give interval_ms = {:.5g}. Otherwise record sequence "
+                      "numbers, or a file for each rate",
+                      *missing.slower_step * options_.interval_ms));
+    }
+    if (earlier_.empty()) skip(0, rows_beyond(false));
+    for (std::size_t at = 0; at < ticks_.size(); ++at) {
+      // What the previous piece's last tick lacks shows only now.
+      if (at + 1 == ticks_.size() || ticks_[at + 1].row >= earlier_.size())
+        skip(row_at(ticks_[at].row), missing.before[at]);
+    }
+    skip(rows_.size(), rows_beyond(true));
+    finish(missing.is_steady ? std::optional(missing.step) : std::nullopt);
+  }
+
+  // For how many rows an outage, or the other receivers, go on before the first row or after the
+  // last. Receivers never start and stop quite together, so a moment of theirs counts as nothing.
+  double rows_beyond(bool is_end) const {
+    constexpr double kMomentMs = 1000;
+    const LeftOut beyond = left_out_.empty() ? LeftOut() : left_out_[is_end ? rows_.size() : 0];
+    if (beyond.rows == 0) return 0;
+    const auto [first, last] = std::ranges::minmax(table_.left_out, {}, &Table::Row::number);
+    const std::array cells{cell(is_end ? table_.rows.back() : first),
+                           cell(is_end ? last : table_.rows.front())};
+    const std::vector<double> ends = read_times(cells, false).values;
+    const double rows = ends.empty() ? NAN : std::round((ends[1] - ends[0]) / interval_);
+    // A receiver that is listed after this one has the same times again.
+    if (!has_other_receivers_)
+      return 2 * (rows + clock_.pause - 1) < beyond.of_outages ? 0 : beyond.of_outages;
+    return rows > std::max(2.0, clock_.pause) && rows * options_.interval_ms > kMomentMs ? rows : 0;
+  }
+
+  const Table& table_;
+  const std::size_t column_;
+  const std::span<const PlacedRow> rows_;
+  const TraceOptions& options_;
+  const std::size_t width_ = columns_of_time(table_, column_);
+  const bool is_time_ = is_named_as_time(table_, column_);
+  const bool is_named_ = is_time_ || options_.skips || heading_has("seq");
+  std::span<const Join::Reading> earlier_;
+  std::vector<LeftOut> left_out_;
+  bool has_other_receivers_ = false;
+  WrittenTimes times_;
+  double interval_ = 1;  // In the column's unit.
+  std::vector<Tick> ticks_;
+  RowClock clock_{column_};
+};
+
+}  // namespace
+
+bool is_named_as_time(const Table& table, std::size_t column) {
+  return mentions(table.cell(table.rows.size() / 2, column), R"((^|[ t\[])\d\d?:\d\d)") ||
+         mentions(table.headings[column], kTimeHeading);
+}
+
+std::optional<RowClock> read_clock(const Table& table, std::span<const PlacedRow> rows, double end,
+                                   const TraceOptions& options, double turn) {
+  if (options.skips) {
+    const std::size_t column = *table.find(*options.skips);
+    if (auto clock = ClockColumn(table, column, rows, options).read(end, turn)) return clock;
+    table.refuse(table.describe(column) + " does not step evenly, so it shows no `skips`");
+  }
+  const auto weight = [](const RowClock& clock) {
+    return std::tuple(!clock.skipped.empty(), clock.is_time, -clock.pause);
+  };
+  std::optional<RowClock> best;
+  table.check_limit(table.unread.size(), kMaxTableColumns, "column");
+  for (const std::size_t column : table.unread) {
+    // A steady walk steps as evenly as a clock, but a walker may slow down or stop.
+    const std::string& heading = table.headings[column];
+    if (mentions(heading, "dist|odom|itude|(^|[^a-z])(lat|lon|lng|alt|met(re|er)s)([^a-z]|$)"))
+      continue;
+    const auto is_part_of = [&](std::size_t next) {
+      return next < table.headings.size() && columns_of_time(table, next) > next - column;
+    };
+    if (is_part_of(column + 1) || is_part_of(column + 2)) continue;
+    std::optional<RowClock> clock = ClockColumn(table, column, rows, options).read(end, turn);
+    // Numbers that have gaps of their own need no second count.
+    const bool is_second_count = options.format == TraceFormat::kReceivedSeq && clock &&
+                                 clock->counts && !clock->is_time && end > rows.size();
+    if (clock && !is_second_count && (!best || weight(*clock) > weight(*best)))
+      best = std::move(clock);
+  }
+  return best;
+}
+
+std::vector<Join::Reading> last_readings(const Table& table, const RowClock& clock) {
+  constexpr double kEnough = 1024;
+  const std::size_t width = columns_of_time(table, clock.column), rows = table.rows.size();
+  std::vector<Join::Reading> readings;
+  for (std::size_t row = rows - std::min<double>(rows, kEnough + kHiccup * clock.pause); row < rows;
+       ++row) {
+    const std::string_view cell = table.cell(row, clock.column + 1 - width, width);
+    if (time_in(cell) > 0)
+      readings.push_back({std::string(cell), clock.places[row] - clock.places.back()});
+  }
+  return readings;
+}
+
+std::string describe_skip(const Table& table, const RowClock& clock, const SkippedRows& skip) {
+  const auto cell = [&](std::size_t row) { return in_quotes(table.cell(row, clock.column)); };
+  const std::string where = skip.row == 0 ? "before " + cell(0)
+                            : skip.row == table.rows.size()
+                                ? "after " + cell(skip.row - 1) + ", which `where` leaves out"
+                                : "from " + cell(skip.row - 1) + " to " + cell(skip.row);
+  return fmt::format("{} skips {}, {}", table.describe(clock.column), counted(skip.count, "row"),
+                     where);
+}
+
+void refuse_skip(const Table& table, const RowClock& clock, const SkippedRows& skip,
+                 double interval_ms) {
+  double missing = 0;
+  for (const SkippedRows& rows : clock.skipped) missing += rows.count;
+  const double slower_ms = interval_ms * clock.places.back() / (clock.places.back() - missing);
+  const std::string if_slow =
+      clock.is_time && (clock.skipped.size() > 2 || skip.count == 1)
+          ? fmt::format(". If rows were sent more slowly, give interval_ms = {:.5g}", slower_ms)
+          : "";
+  table.refuse(fmt::format("{0}. If those were lost, add skips = {1} (--skips {1}){2}. {3}",
+                           describe_skip(table, clock, skip), key_of(table, clock.column), if_slow,
+                           if_sound(table, clock.column, TraceFormat::kCounts)),
+               std::min(skip.row, table.rows.size() - 1));
+}
+
+}  // namespace layercast::inline scenario

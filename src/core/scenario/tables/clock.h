@@ -1,0 +1,50 @@
+// A table's clock: the column of times or numbers that its rows are held against.
+#pragma once
+
+#include <span>
+
+#include "core/scenario/tables/table.h"
+
+namespace layercast::inline scenario {
+
+// What the columns that were read say of one row.
+struct PlacedRow {
+  double place = 0;  // The packets or rows before it. Below 0 for a stray, which takes no part.
+  bool is_lost = false;
+};
+
+struct SkippedRows {
+  std::size_t row = 0;  // They come before this one, which may be one past the last.
+  std::uint64_t count = 0;
+  bool are_turns = false;  // Whole turns of the sequence numbers, and so surely lost.
+};
+
+struct RowClock {
+  std::size_t column = 0;
+  bool is_time = false;  // In a known unit.
+  bool counts = false;   // By ones.
+  double pause = 1;      // The rows that it cannot tell apart.
+  std::vector<SkippedRows> skipped;
+  // From each of these rows on, a place lasts so many intervals. It lasts one before and after.
+  std::vector<std::pair<std::size_t, double>> steps;
+  std::vector<double> places;  // Of each row and then the end, with all rows that take time.
+};
+
+// By its heading, or the colons in its cells.
+bool is_named_as_time(const Table& table, std::size_t column);
+
+// The column of `skips`, or else the unread one that has most to say. `end` is the place after the
+// last row. Refuses a time that cannot be read, goes back or is at odds with the interval.
+std::optional<RowClock> read_clock(const Table& table, std::span<const PlacedRow> rows, double end,
+                                   const TraceOptions& options, double turn = 0);
+
+// The end of its column, which a joined piece reads as its own beginning.
+std::vector<Join::Reading> last_readings(const Table& table, const RowClock& clock);
+
+// Says where and how much it skips.
+std::string describe_skip(const Table& table, const RowClock& clock, const SkippedRows& skip);
+// And asks whether those rows were lost.
+[[noreturn]] void refuse_skip(const Table& table, const RowClock& clock, const SkippedRows& skip,
+                              double interval_ms);
+
+}  // namespace layercast::inline scenario

@@ -1,0 +1,31 @@
+// Many tools count a loss only when the next packet arrives, and a poll may come late. So one row
+// may hold the packets of its neighbours, which then look silent or quiet.
+#pragma once
+
+#include "core/scenario/tables/clock.h"
+
+namespace layercast::inline scenario {
+
+struct TimedCounts {
+  double lost_time() const { return lost == 0 ? 0 : length * lost / sent; }
+
+  std::int64_t sent = 0;
+  std::int64_t lost = 0;
+  double length = 1;                     // In intervals.
+  const SkippedRows* skipped = nullptr;  // If the table has no such row.
+};
+
+// The rows that sent nothing, and whose packets no other row holds.
+struct Silences {
+  std::size_t inside = 0;
+  std::size_t at_end = 0;
+  std::int64_t lost_at_end = 0;
+  const SkippedRows* skipped = nullptr;  // The first of them that the table lacks.
+};
+
+// Rows that share packets get to share their time, by how many each has. The packets that silent
+// rows still lack, at the rate around them, are lost.
+Silences settle_late_counts(std::vector<TimedCounts>& rows, double usual_packets,
+                            const TraceOptions& options);
+
+}  // namespace layercast::inline scenario

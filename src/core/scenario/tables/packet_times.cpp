@@ -1,0 +1,140 @@
+#include "core/scenario/tables/packet_times.h"
+
+#include <algorithm>
+
+#include "core/scenario/tables/clock.h"
+#include "core/scenario/tables/empty_rows.h"
+#include "core/scenario/tables/even_replay.h"
+#include "core/scenario/tables/left_out.h"
+
+namespace layercast::inline scenario {
+namespace {
+
+RowCounts counts_of(const std::vector<std::uint8_t>& lost) {
+  return {std::ssize(lost), std::ranges::count(lost, 1)};
+}
+
+// So many packets before each row, and after the last.
+void insert_packets(const Table& table, const auto& before, bool are_lost, TraceFile& trace) {
+  std::vector<std::uint8_t> lost;
+  std::uint64_t copied = 0;
+  for (std::size_t row = 0; row < before.size(); ++row) {
+    const bool is_end = row == trace.packets.size();
+    if (before[row] > 0 || is_end) {
+      const auto next = std::max(copied, is_end ? trace.lost.size() : trace.packets[row].begin);
+      lost.insert(lost.end(), trace.lost.data() + copied, trace.lost.data() + next);
+      copied = next;
+      table.check_limit(lost.size() + before[row], kMaxTracePackets, "packet");
+      lost.insert(lost.end(), before[row], are_lost);
+    }
+    if (is_end) break;
+    trace.packets[row].begin += lost.size() - copied;
+    trace.packets[row].end += lost.size() - copied;
+  }
+  trace.lost = std::move(lost);
+}
+
+// An outage of nearly a turn ends in numbers that seemed to come twice. They are a turn later.
+void take_repeats_for_arrivals(const SkippedRows& skip, TraceFile& trace) {
+  constexpr std::uint64_t kMostLate = 1000;
+  const std::uint64_t end = trace.packets[skip.row].begin;
+  std::vector<std::uint64_t> back =
+      skip.row <= trace.overlap.size() ? trace.overlap : std::vector<std::uint64_t>();
+  std::size_t from = skip.row - (skip.row > 0);
+  const auto place = [&](std::size_t row) { return trace.packets[row].begin; };
+  while (from > 0 && skip.row - from <= kMostLate && place(from - 1) < place(from)) --from;
+  const bool steps_back = from > 0 && place(from - 1) >= place(skip.row - 1);
+  for (std::size_t row = from; steps_back && row < skip.row; ++row)
+    back.push_back(end - skip.count - place(row));
+  for (const std::uint64_t packets : back) {
+    if (packets > 0 && packets <= skip.count) trace.lost[end - packets] = 0;
+  }
+}
+
+void insert_skipped_packets(const Table& table, const TraceOptions& options, RowClock& clock,
+                            TraceFile& trace) {
+  if (clock.skipped.empty()) return;
+  std::vector<std::uint64_t> before(trace.packets.size() + 1);
+  for (const SkippedRows& skip : clock.skipped) {
+    // `sent` has had its own say on turns.
+    if (!options.skips && (!skip.are_turns || options.sent))
+      refuse_skip(table, clock, skip, options.interval_ms);
+    before[skip.row] += skip.count;
+  }
+  insert_packets(table, before, true, trace);
+  for (const SkippedRows& skip : clock.skipped) {
+    if (skip.are_turns) take_repeats_for_arrivals(skip, trace);
+  }
+  // What `sent` alone told of was put at the end, and has now found its place.
+  while (options.sent && trace.lost.size() > options.sent && trace.lost.back() == 1) {
+    trace.lost.pop_back();
+    --clock.places.back();
+  }
+}
+
+void stretch_to_clock(const Table& table, const RowClock& clock, TraceFile& trace) {
+  if (clock.steps.size() == 1) trace.intervals *= clock.steps.front().second;
+  if (clock.steps.size() <= 1) return;
+  std::vector<float> lengths;
+  double step = 1;
+  for (const auto& [row, next_step] : clock.steps) {
+    lengths.resize(std::max(lengths.size(), trace.packets[row].begin), step);
+    step = next_step;
+  }
+  lengths.resize(trace.lost.size(), step);
+  double intervals = 0;
+  for (const double length : lengths) intervals += length;
+  // No coarser than the interval, or than the mean packet.
+  const double rate = std::max(1.0, lengths.size() / std::max(intervals, 1.0));
+  EvenReplay replay(table);
+  for (std::size_t packet = 0; packet < lengths.size(); ++packet)
+    replay.add(rate * lengths[packet], trace.lost[packet] != 0);
+  trace.lost = replay.take();
+  trace.intervals = trace.lost.size() / rate;
+}
+
+// A narrow counter reads the same after an outage that is longer by a whole turn.
+void refuse_unseen_turns(const Table& table, const TraceOptions& options,
+                         const std::optional<RowClock>& clock) {
+  if (options.wrap_bits.value_or(16) >= 16 || options.sent || options.short_outages) return;
+  const std::int64_t turn = 1LL << *options.wrap_bits;
+  if (clock && (clock->is_time || !clock->counts) && 2 * std::max(clock->pause, 8.0) <= turn)
+    return;
+  table.refuse(fmt::format(
+      "the numbers come round every {} packets, or {} s, so they hide most of a longer outage. "
+      "Give `sent` (--sent), or if no outage was that long, short_outages = true (--short-outages)",
+      turn, to_text(turn * options.interval_ms / 1000)));
+}
+
+}  // namespace
+
+void replay_by_time(const Table& table, const TraceOptions& options, TraceFile& trace) {
+  const bool is_numbered = options.format == TraceFormat::kReceivedSeq;
+  std::optional<RowClock> clock;
+  if (!trace.packets.empty()) {
+    std::vector<std::uint32_t> empty(trace.packets.size() + 1);
+    if (!is_numbered) empty = settle_empty_rows(table, options, counts_of(trace.lost));
+    insert_packets(table, empty, options.empty == EmptyRow::kLost, trace);
+    std::vector<PlacedRow> rows;
+    double unflagged = 0;  // Such a row stands for no packet, but has its time.
+    for (const Range packets : trace.packets) {
+      rows.push_back({is_numbered && packets.empty() ? -1 : packets.begin + unflagged,
+                      packets.empty() || trace.lost[packets.begin] != 0});
+      unflagged += !is_numbered && packets.empty();
+    }
+    clock = read_clock(table, rows, trace.lost.size() + unflagged, options, trace.turn);
+  }
+  if (clock) insert_skipped_packets(table, options, *clock, trace);
+  if (!clock) refuse_outages_left_out(table, options);
+  refuse_unseen_turns(table, options, clock);
+  trace.counts = counts_of(trace.lost);
+  trace.intervals = trace.lost.size();
+  if (clock) {
+    stretch_to_clock(table, *clock, trace);
+    trace.join.clock = clock->column;
+    trace.join.readings = last_readings(table, *clock);
+  }
+  trace.packets = std::vector<Range>();
+}
+
+}  // namespace layercast::inline scenario
