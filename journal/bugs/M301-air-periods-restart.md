@@ -18,8 +18,9 @@ played. [Air periods](../air-periods.md) has the options.
 
 ## Cost
 
-A scenario with such a period needs another `segment_ms`. The cases N1, N7 and F10 had periods of 80 ms in segments of 1,000, and
-now have segments of 1,200, 1,200 and 1,040.
+A scenario with such a period needs another `segment_ms`. The cases N1, N7 and F10 had periods of 80 ms in segments of 1,000. N1
+and F10 now have segments of 1,200 and 1,040. With 1,200, N7's steps passed on 0.4.0, which has the bug, so it keeps its 13 windows
+at a shorter period instead. All three still fail on 0.4.0.
 
 ## Test
 

@@ -9,8 +9,7 @@ steps = write(
 budget = 3000
 packet_bytes = 16
 spread_ms = 0
-segment_ms = 1200
-air = { period_ms = 80, on_ms = 20 }
+air = { period_ms = 76.92307692, on_ms = 20 }  # 13 windows in a segment.
 [video]
 layer_packets = [300, 300, 40]
 [[group]]
