@@ -1,6 +1,9 @@
 #include "os/clock.h"
 
+#include <atomic>
 #include <ctime>
+
+#include "os/clock_source.h"
 
 namespace layercast::inline os {
 namespace {
@@ -11,9 +14,16 @@ Duration read_clock(clockid_t clock) {
   return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
 }
 
+std::atomic<Instant (*)()> clock_source = nullptr;
+
 }  // namespace
 
-Instant BootClock::now() { return Instant(read_clock(CLOCK_BOOTTIME)); }
+Instant BootClock::now() {
+  const auto source = clock_source.load(std::memory_order_acquire);
+  return source != nullptr ? source() : Instant(read_clock(CLOCK_BOOTTIME));
+}
+
+void set_clock_source(Instant (*source)()) { clock_source = source; }
 
 Duration process_cpu_time() { return read_clock(CLOCK_PROCESS_CPUTIME_ID); }
 

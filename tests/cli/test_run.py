@@ -75,6 +75,19 @@ def nodes_on_air(out: Path) -> dict[str, Any]:
     return {node["name"]: node for node in json.loads((out / "nodes.json").read_text())}
 
 
+def total_of(node: dict[str, Any], counters: str) -> float:
+    """The sum of the node's counters whose names match."""
+    direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    page = direct.open(f"http://{node['address']}:{node['metrics_port']}/metrics").read().decode()
+    return sum(map(float, re.findall(rf"^layercast_{counters}_total\S* (\S+)", page, re.M)))
+
+
+def await_the_middle_of_segment_1(out: Path) -> None:
+    """A tower works 2 s ahead of the air, at 150 slots a second."""
+    tower = nodes_on_air(out)["tower-2"]
+    eventually(lambda: total_of(tower, r"tower_slots_\w+") >= (1.5 + 2) * 150)
+
+
 class Process(NamedTuple):
     pid: int
     parent: int
@@ -108,7 +121,7 @@ def test_a_run_equals_the_simulation_although_a_tower_is_killed(
     out = tmp_path / "run"
     with started(layercast, "run", stand, "--out", out, "--json") as run:
         nodes = nodes_on_air(out)
-        time.sleep(1.5)
+        await_the_middle_of_segment_1(out)
         os.kill(nodes["tower-1"]["pid"], signal.SIGKILL)
         eventually(lambda: nodes_on_air(out)["tower-1"]["pid"] != nodes["tower-1"]["pid"])
         verdict = json.loads(run.communicate(timeout=PATIENCE_S)[0])
@@ -344,7 +357,7 @@ def test_a_host_that_is_ended_from_outside_is_down(
     out = tmp_path / "run"
     with started(layercast, "run", stand, "--out", out, "--json") as run:
         host = nodes_on_air(out)["host-1"]
-        time.sleep(1.5)
+        await_the_middle_of_segment_1(out)
         os.kill(host["pid"], ending)
         verdict = json.loads(run.communicate(timeout=PATIENCE_S)[0])
 
@@ -398,7 +411,7 @@ def test_reports_that_went_with_a_disk_are_given_up_and_can_be_written_off(
     out = tmp_path / "run"
     with started(layercast, "run", stand, "--out", out, "--wait", 86_400, "--json") as run:
         host = nodes_on_air(out)["host-1"]
-        time.sleep(1.5)
+        await_the_middle_of_segment_1(out)
         os.kill(host["pid"], signal.SIGSTOP)
         shutil.rmtree(host["data_dir"])
         os.kill(host["pid"], signal.SIGKILL)
@@ -440,13 +453,13 @@ def test_runs_whose_operator_is_lost_with_its_disk_are_fetched_from_the_cluster(
     cluster, lost = tmp_path / "cluster", tmp_path / "lost"
     init_on_loopback(layercast, cluster)
 
-    def lose_operator(*options: object) -> int:
+    def lose_operator(*options: object) -> tuple[int, dict[str, Any]]:
         words = ("--cluster", cluster, "--out", lost, "--receivers-per-host", 2, *options)
         with started(layercast, "run", stand, *words):
-            nodes_on_air(lost)
+            nodes = nodes_on_air(lost)
         run = int(json.loads((lost / "run.json").read_text())["id"])
         shutil.rmtree(lost)
-        return run
+        return run, nodes
 
     def fetch(out: str, *options: object, status: int = 0) -> Any:
         words = (tmp_path / out, "--cluster", cluster, *options)
@@ -458,9 +471,10 @@ def test_runs_whose_operator_is_lost_with_its_disk_are_fetched_from_the_cluster(
 
     with running_nodes(layercast, cluster):
         assert "nor does the cluster" in fetch("none", status=2)["error"]
-        first = lose_operator("--segments", 1000, "--seed", 9)
-        time.sleep(2.5)
-        second = lose_operator()
+        first, nodes = lose_operator("--segments", 1000, "--seed", 9)
+        hosts = [node for node in nodes.values() if node["role"] == "host"]
+        eventually(lambda: all(total_of(host, "host_batches") > 0 for host in hosts))
+        second, _ = lose_operator()
         assert listed() == [(first, False), (second, False)]
 
         assert fetch("second")["verdict"] == "kept"

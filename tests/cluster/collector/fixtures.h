@@ -15,6 +15,7 @@
 #include "cluster/collector/reporter.h"
 #include "cluster/collector/salvage.h"
 #include "results/storage/run_directory.h"
+#include "support/test_clock.h"
 #include "support/test_cluster.h"
 
 namespace layercast {
@@ -132,9 +133,10 @@ class Collectors : public testing::Test {
   }
 
   void wait_for(Duration time) {
-    cluster.loop.run_until([] { return false; }, time);
+    ASSERT_TRUE(eventually([end = BootClock::now() + time] { return BootClock::now() >= end; }));
   }
 
+  const TestClock test_clock;
   TestCluster cluster{2};
   std::array<std::optional<RunningCollector>, kCollectors> collectors;
 };

@@ -30,7 +30,7 @@ TEST_F(Collectors, ReportsInMemoryPassOlderOnesBehindADiskThatHangs) {
   {
     const HangingDisk hanging(spool_file());
     host.report({kOlder, kOlder + 1});
-    wait_for(2 * kSpoolPatience);
+    ASSERT_TRUE(eventually([&] { return host.reporter->is_bypassing(); }));
     start(0);
     ASSERT_TRUE(eventually([&] { return has_arrived(kOlder); }));
     host.report({kOlder + 1, kOlder + 2});
@@ -38,6 +38,17 @@ TEST_F(Collectors, ReportsInMemoryPassOlderOnesBehindADiskThatHangs) {
     EXPECT_LT(on_disk(spool_file()), kOlder + 2);
   }
   EXPECT_TRUE(eventually([&] { return on_disk(file_of(0)) == kOlder + 3; }));
+}
+
+TEST_F(Collectors, AHostsRecordMovesOnWhileItsDiskHangs) {
+  RunningReporter host(cluster, "host-1");
+  host.reporter->begin(kRun, 0);
+  ASSERT_TRUE(
+      eventually([&] { return on_disk(spool_file()) == 1 && !host.reporter->is_bypassing(); }));
+  const HangingDisk hanging(spool_file());
+  host.report({0, 5});
+  ASSERT_TRUE(eventually([&] { return host.reporter->is_bypassing(); }));
+  EXPECT_EQ(host.reporter->next_segment(kRun), 5);
 }
 
 }  // namespace

@@ -11,6 +11,7 @@
 #include "core/coding/air.h"
 #include "core/scenario/load.h"
 #include "support/listening_host.h"
+#include "support/test_clock.h"
 
 namespace layercast {
 namespace {
@@ -78,7 +79,7 @@ class Feed : public testing::Test {
 
   bool wait(const std::function<bool()>& done) { return cluster->loop.run_until(done, kPatience); }
   void pass(Duration time) {
-    cluster->loop.run_until([] { return false; }, time);
+    ASSERT_TRUE(wait([end = BootClock::now() + time] { return BootClock::now() >= end; }));
   }
 
   bool all_hosts(const std::function<bool(ListeningHost&)>& done) {
@@ -102,6 +103,7 @@ class Feed : public testing::Test {
     }
   }
 
+  const TestClock test_clock;
   RunSettings settings = settings_of(11, 5);
   Instant run_start = BootClock::now() + 1h;
   std::optional<TestCluster> cluster;

@@ -6,6 +6,8 @@
 #include <thread>
 #include <vector>
 
+#include "support/test_clock.h"
+
 namespace layercast {
 namespace {
 
@@ -31,9 +33,11 @@ TEST(GapWatch, TimeSpentNeitherRunningNorQueuedIsAGap) {
 }
 
 TEST(GapWatch, ChosenSleepIsNoGap) {
+  const TestClock clock;
+  TestClock::hold();
   GapWatch watch(kShortDeadline);
   watch.excuse(300ms);
-  std::this_thread::sleep_for(300ms);
+  TestClock::advance(301ms);
   EXPECT_FALSE(watch.find_gap());
 }
 

@@ -18,6 +18,7 @@
 #include "cluster/store/member/member.h"
 #include "cluster/store/store_client.h"
 #include "cluster/tower/plans/plan_cache.h"
+#include "cluster/tower/plans/plan_supply.h"
 #include "core/coding/encoder.h"
 #include "core/planner/planner.h"
 #include "core/scenario/load.h"
@@ -25,6 +26,7 @@
 #include "os/random_id.h"
 #include "results/storage/run_directory.h"
 #include "support/listening_host.h"
+#include "support/test_clock.h"
 
 namespace layercast {
 namespace {
@@ -124,7 +126,8 @@ class Towers : public testing::Test {
     return cluster.loop.run_until(noting_doubt, limit);
   }
   void wait_until(Duration run_time) {
-    wait([] { return false; }, run_start + run_time - BootClock::now());
+    const Subscription looks = cluster.loop.every(1ms, [] {});
+    ASSERT_TRUE(wait([&] { return BootClock::now() >= run_start + run_time; }));
   }
   void wait_until_ready(const std::string& name = "tower-1") {
     ASSERT_TRUE(wait([&] { return status(name).ready && status(name).run == settings.id; }));
@@ -209,6 +212,7 @@ class Towers : public testing::Test {
     }
   }
 
+  const TestClock test_clock;
   TestCluster cluster;
   const Keys operator_keys = cluster.directory.keys_of(kOperator);
   Network operator_network{cluster.loop, operator_keys};
@@ -254,6 +258,37 @@ TEST_F(Towers, SendEverySlotBeforeItsAirTimeAndTellTheCollectors) {
   ASSERT_TRUE(wait([&] { return !collected.of_segment(settings.id, 4).empty(); }));
   EXPECT_EQ(std::get<SendRecord>(unseal(collected.of_segment(settings.id, 4)[0])).slots,
             RangeSet({0, kBudget}));
+}
+
+TEST_F(Towers, HaveNoPlanUntilTheStoreHasConfirmedIt) {
+  begin_run();
+  TestNode tower(cluster, "tower-1");
+  KnownRun run(tower.context, {.run_began = [] {}, .time_learnt = [] {}});
+  run.offer(settings);
+  PlanSupply supply(tower.context, {}, run, [] {});
+  tower.network.set_cut(true);
+  const Subscription beats = cluster.loop.every(kBeat, [&] { supply.advance(); });
+  ASSERT_TRUE(wait([&] {
+    return supply.find(0) != nullptr || count_of(tower, "tower_commits_failed_total") >= 3;
+  }));
+  ASSERT_EQ(supply.find(0), nullptr);
+  ASSERT_EQ(count_of(tower, "tower_plans_committed_total"), 0);
+
+  tower.network.set_cut(false);
+  ASSERT_TRUE(wait([&] { return supply.find(0) != nullptr; }));
+  const Plan rival = rival_plan(0);
+  EXPECT_EQ(ask_store([&] { return store.commit(settings.serial, rival, kPatience); }),
+            *supply.find(0));
+}
+
+TEST_F(Towers, CommitThePlansThatAreDueTogetherAtOnce) {
+  begin_run({"plan_ahead=5"});
+  for (const auto& member : nodes) ASSERT_TRUE(wait([&] { return status(member.first).ready; }));
+  TestClock::hold();  // So planning takes no time.
+  start("tower-1");
+  EXPECT_TRUE(wait([&] { return count("tower_plans_committed_total") > 0; }));
+  TestClock::resume();
+  EXPECT_EQ(count("tower_plans_committed_total"), 5);
 }
 
 TEST_F(Towers, AirAStoredPlanThatTheirOwnPlannerWouldNotChoose) {
@@ -369,7 +404,7 @@ TEST_F(Towers, AirTimeLostInAStandstillStaysLostAndTheRestIsMadeUp) {
     return !host.heard.empty() && host.heard.count() == count("tower_slots_aired_total");
   }));
   const SlotNumber sent = front_of(host.heard);
-  std::this_thread::sleep_for(run_start + settings.scenario.start_of(3) - BootClock::now());
+  TestClock::advance(run_start + settings.scenario.start_of(3) - BootClock::now());
   wait_for_the_end();
 
   EXPECT_FALSE(heard_any({sent, slots_of(0, 3).end}));
