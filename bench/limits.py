@@ -12,6 +12,7 @@ from pathlib import Path
 from programs import ROOT, Cores, example, json_from, print_head, print_row, settings, verdict_of
 
 KESTREL = example("kestrel-arena")
+STORMY_VENUE = ROOT / "bench/stormy-venue.toml"
 BACK_END = ("tower-1", "store-1", "store-2", "collector-1", "collector-2", "collector-3")
 RESTARTS = ",".join(
     f"{{at_s={at_s},action='restart',node='{node}'}}" for at_s in (5.6, 13.7) for node in BACK_END
@@ -31,6 +32,7 @@ PLANS: dict[str, list[object]] = {
         *settings("segments=600", "shared_fades={loss=0.4,burst_ms=100}"),
         *settings("plan_for=0.99", "budget=900"),
     ],
+    "A venue that its events break": [STORMY_VENUE],
 }
 
 
@@ -57,13 +59,24 @@ def print_advised_loads(layercast: Path) -> None:
         print_row(name, f"{option} {advice}", verdict["causes"].get("missed", 0))
 
 
-def print_slow_plans(layercast: Path) -> None:
-    print_head("Plans that take many certificates.", "Scenario", "Seconds of CPU")
+def print_cpu_of(name: str, *command: object) -> None:
+    before = resource.getrusage(resource.RUSAGE_CHILDREN).ru_utime
+    with Cores().one():
+        json_from(*command, "--json")
+    print_row(name, f"{resource.getrusage(resource.RUSAGE_CHILDREN).ru_utime - before:.1f}")
+
+
+def print_slow_commands(layercast: Path) -> None:
+    print_head("Commands on their slowest inputs.", "Command and input", "Seconds of CPU")
     for name, words in PLANS.items():
-        before = resource.getrusage(resource.RUSAGE_CHILDREN).ru_utime
-        with Cores().one():
-            json_from(layercast, "plan", *words, "--json")
-        print_row(name, f"{resource.getrusage(resource.RUSAGE_CHILDREN).ru_utime - before:.0f}")
+        print_cpu_of(f"`plan`: {name}", layercast, "plan", *words)
+    with tempfile.TemporaryDirectory() as folder:
+        name = "`simulate`: The same venue, with its search for advice"
+        print_cpu_of(name, layercast, "simulate", STORMY_VENUE, "--out", Path(folder) / "out")
+        counts = Path(folder) / "counts.csv"
+        counts.write_text("sent,lost\n" + "25,25\n" * 4000 + "25,0\n25,-1\n" * 100_000)
+        name = "`fit`: 204,000 counts, half of them negative"
+        print_cpu_of(name, layercast, "fit", counts, "--format", "counts", "--interval-ms", 10)
 
 
 def cpu_seconds(pid: int) -> float:

@@ -76,8 +76,17 @@ workload on under six cores.
 
 Commands no longer have 150 s each, which W2 and J41 came within a factor of three of. The runner still ends a case that hangs.
 
-Two timed checks stay, since nothing that we can count stands for them. F4 gives 20 s to a read that took 99 s with its bug. W2 allows
-25 times the CPU time of a plan.
+## The last two timed checks
+
+We first kept these, since we saw nothing to count. But neither runs in real time, so Valgrind does no harm there. `bench/run limits` has both times.
+
+| Case | It measured | Now | Tried on |
+|---|---|---|---|
+| F4 | 20 s for a read that took 99 s with its bug | At most 60,000 instructions a row, for that file and for a tenth of it. They take 13,000 and 32,000, with the program's start. | A search back to the file's start: 95,000 for the small file |
+| W2 | 25 times the CPU time of a plan | The verdict and the page are there while the search runs, in a process with a limit of at most 120 s. Once that is killed, `simulate` ends. | A verdict that is not flushed. A search with no limit is awaited, and cannot pass. |
+
+The old W2 set its limit with `RLIMIT_CPU`, which the search inherited. So, by reading, it would have passed a search with no limit of its own. The new one takes 7 s,
+and no longer bounds the work of `simulate` before the search.
 
 ## What we did not choose
 

@@ -3,7 +3,11 @@
 import random
 
 from bugs.harness.case import write
-from bugs.harness.tables import ask, fit, judge, lost_of, record, sum_up
+from bugs.harness.commands import counted
+from bugs.harness.tables import fit, judge, lost_of, record, sum_up
+
+# `bench/run limits` has the time.
+INSTRUCTIONS_A_ROW = 60_000
 
 draw = random.Random(2)
 
@@ -38,13 +42,17 @@ judge(
     lost_of,
     (sum(losses), 75000),
 )
-rows = ["sent,lost"] + ["25,25"] * 4000 + ["25,0", "25,-1"] * 100_000
-status = ask("fit", write("c.csv", rows), "--format", "counts", "--interval-ms", 10, timeout=20)[
-    "status"
-]
-record(
-    "204,000 rows, half of them negative",
-    status in (0, 2),
-    "over 20 s" if status == 124 else f"status {status}",
-)
+# The smaller file spares us the count of a search that grows with the square of the rows.
+for share in (10, 1):
+    rows = ["25,25"] * (4000 // share) + ["25,0", "25,-1"] * (100_000 // share)
+    table = write("c.csv", ["sent,lost", *rows])
+    done, work = counted("fit", table, "--format", "counts", "--interval-ms", 10)
+    is_right = done.returncode in (0, 2) and work <= INSTRUCTIONS_A_ROW * len(rows)
+    record(
+        f"{len(rows):,} rows, half of them negative",
+        is_right,
+        f"status {done.returncode}, after {work // len(rows):,} instructions a row",
+    )
+    if not is_right:
+        break
 sum_up()

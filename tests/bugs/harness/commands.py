@@ -4,7 +4,6 @@ import collections
 import csv
 import json
 import re
-import resource
 import subprocess
 import tempfile
 from pathlib import Path
@@ -27,20 +26,12 @@ def as_json(*words):
     return json.loads(call(*words, "--json").stdout)
 
 
-def timed(*words, cpu_s=None):
-    """The result, and the seconds of CPU that it took. It gets 8 GB."""
-
-    def limits():
-        resource.setrlimit(resource.RLIMIT_AS, (8 << 30, 8 << 30))
-        if cpu_s:
-            resource.setrlimit(resource.RLIMIT_CPU, (cpu_s, cpu_s))
-
-    def used():
-        usage = resource.getrusage(resource.RUSAGE_CHILDREN)
-        return usage.ru_utime + usage.ru_stime
-
-    before = used()
-    return call(*words, preexec_fn=limits), used() - before
+def counted(*words):
+    """The result, and the instructions that it took, whatever the machine's speed or load."""
+    with tempfile.NamedTemporaryFile("r", dir=TMP) as counts:
+        tool = ["--tool=cachegrind", "--cache-sim=no", f"--cachegrind-out-file={counts.name}"]
+        done = subprocess.run(["valgrind", *tool, PROGRAM, *map(str, words)], capture_output=True)
+        return done, int(re.search(r"^summary: (\d+)", counts.read(), re.M)[1])
 
 
 def sets(*settings, **keys):
