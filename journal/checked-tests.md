@@ -131,3 +131,17 @@ All judgements are by reading.
 | J213 and J321 fail on unreported outcomes. | `4ffd2c2` | Stricter. Both are open, so CI expects them to fail. | Nothing. |
 | `Sizing.RestartsTakeLongerOnFewerCores…` compares 4 cores with 2, and 1 with a half, for 2 with 1 (J261). | `a6e291c` | Rightly changed, with the product, whose old halving was refuted by measurement. Its check of the set-up time moved to 4 and 2 cores too. No tolerance moved, and a new test holds 1 core exactly to 2. | Nothing. |
 | `Traces.EveryEmptyCellOfAGrid…` expects empty cells around all flags to be refused, for counted as lost (B342). | `1b3cd60` | Read later, by another who did not write it. Rightly changed: those cells may be padding. The inner ones are checked as before. | Nothing. |
+
+## The schedule of `claim-from-silence`
+
+A checker who is a model, and did not write `bd983b5` ([M1](bugs/M1-planted-claim-was-harmless.md)), read the hosts' batches in three of its author's trials.
+
+| Question | Finding |
+|---|---|
+| Is the diagnosis right? | Yes. Under the old schedule no batch has an excuse. Both struck hosts are only `partly_away`, in segments 5 to 7, so the patched condition was false either way. |
+| Did the judge miss anything? | No. That trial has no absence, and its 4,575 changed outcomes are `off_air`, as they should be. |
+| Is the bug real again? | Yes. Under the new schedule one host claims a pause and the other a cut, in segments 6 and 7. The product denies all four claims. The patch grants 480 outcomes as `paused`, and the judge objects to exactly 480. |
+| Is it as strict? | Yes. The patch, the rule and the old schedule are unchanged, and the new one has the same demands. |
+
+The trial exposes only the pause. The patch still denies the cut, since dead towers heard no collector. And nothing but the planted bug shows that the new
+schedule makes claims at all. The manual's table still named the old schedule, and is corrected.
