@@ -71,6 +71,8 @@ each bug: who found it, its cause, the fix and what that cost. The README lists 
 | [A million phones](million.md) | What a phone must cost without GFNI, and how near it has come |
 | [Checker](checker.md) | How the promises are checked from outside, and what that found |
 | [Steady tests](steady-tests.md) | Tests that count work or wait for events, where they measured time |
+| [A clock for tests](test-clock.md) | Whole nodes on a clock that leaves out the machine's stalls |
+| [Quick planted bugs](quick-planted-bugs.md) | A unit test that each planted bug must fail |
 | [The check of 0.4](cluster-check-0.4.md) | Nothing: the fault schedules and a whole match, checked from outside on one machine |
 | [The last check of 0.5](final-check-0.5.md) | Nothing: [the promises](final-check/promises.md), checked from outside for the [cluster](final-check/cluster.md), the [planner and files](final-check/planner-and-files.md) and [operations](final-check/operations.md), and the [original scripts](final-check/original-scripts.md) of earlier bugs |
 | [Speed of 0.4](speed-0.4.md) | Nothing: every run against 0.3.0 |

@@ -5,6 +5,7 @@
 
 #include "cluster/collector/reporter.h"
 #include "cluster/feed/feed_server.h"
+#include "cluster/feed/host_feed.h"
 #include "cluster/feed/timing.h"
 #include "cluster/host/processes.h"
 #include "support/lower_limit.h"
@@ -33,6 +34,13 @@ class HostTest : public testing::Test {
   [[nodiscard]] bool gets_ready() {
     return eventually(
         [&] { return host->status().ready && host->status().run == run.settings.id; });
+  }
+
+  // Both ends share the loop, so each has had as many turns to speak, however slow the machine is.
+  [[nodiscard]] bool exchange_news() {
+    int turns = 0;
+    const Subscription counting = cluster.loop.every(kBeat, [&] { ++turns; });
+    return eventually([&] { return turns == 6; });
   }
 
   // A host may be ready before it has made its spool.
@@ -93,6 +101,23 @@ TEST_F(HostTest, AHostAnswersForItsTimeFromTheStartOfItsProcess) {
   ASSERT_TRUE(gets_ready());
   ASSERT_TRUE(eventually([&] { return !spooled(77, kIncarnationRecord).empty(); }));
   EXPECT_EQ(std::get<Incarnation>(unseal(spooled(77, kIncarnationRecord)[0])).first_segment, 0);
+}
+
+TEST_F(HostTest, ItsParentLearnsHowFarItHasGot) {
+  constexpr std::uint32_t kOnAir = 17;
+  begin_run(run.scenario.start_of(kOnAir) + 1s);
+  ASSERT_TRUE(eventually([&] {
+    const auto record = read_progress(node.context.data_directory / kProgressFile);
+    return record && record->progress.next_segment >= kOnAir;
+  }));
+  ASSERT_TRUE(exchange_news());
+  host.reset();
+
+  const HostFeed successor(node.context, {.run_began = [](const RunSettings& /*settings*/) {},
+                                          .bundle_arrived = [](const Bundle& /*bundle*/) {}});
+  ASSERT_TRUE(eventually([&] { return successor.clock().has_value(); }));
+  ASSERT_TRUE(exchange_news());
+  EXPECT_GE(successor.remembered_progress(), kOnAir);
 }
 
 TEST_F(HostTest, AHostThatEndsWithAnErrorSaysSoToItsSuccessor) {

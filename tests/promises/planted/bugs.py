@@ -1,9 +1,10 @@
-"""Builds the product with each planted bug, and runs a schedule that must expose it."""
+"""Builds the product with each planted bug. A unit test and a schedule must both expose it."""
 
 import concurrent.futures
 import os
 import shutil
 import subprocess
+from collections.abc import Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -23,6 +24,14 @@ class Bug:
     schedule: str
     # A rule, or another of the schedule's objections.
     objection: str
+    # A part of the product, and a quick test of that part which the bug fails.
+    part: str
+    unit_test: str
+
+    @property
+    def unit_tests(self) -> str:
+        """The program with that test, within the build directory."""
+        return f"tests/{self.part}_tests"
 
     @property
     def patch(self) -> Path:
@@ -43,74 +52,227 @@ class Bug:
 BUGS = {
     bug.name: bug
     for bug in (
-        Bug("skipped-verification", "corruption", Rule.TRUE_LAYERS),
-        Bug("air-before-commit", "towers_cut_from_store", Rule.COMMIT_FIRST),
-        Bug("sent-before-commit", "partial_coverage", Rule.COMMIT_FIRST),
-        Bug("released-early", "partial_coverage", Rule.EARLY),
-        Bug("overwritten-plan", "towers", Rule.ONE_PLAN),
-        Bug("forgotten-plan", "etcd_trap", Rule.COMMIT_FIRST),
-        Bug("late-called-on-time", "receivers", Rule.DEADLINE),
-        Bug("acknowledged-before-sync", "collectors", Rule.DURABLE),
-        Bug("report-counted-twice", "corruption", Rule.COUNTED_ONCE),
-        Bug("overload-called-absence", "overload", Rule.ABSENCE),
-        Bug("unchecked-datagram", "forged_datagrams", Rule.STRANGERS),
-        Bug("clock-by-lower-bound", "operator_dies", Rule.DEADLINE),
-        Bug("doubt-costs-decoding", "operator_dies", Rule.SHARE),
-        Bug("brief-pause-excuses-slots", "small_faults_while_the_feed_fails", Rule.ABSENCE),
-        Bug("absent-from-silence", "small_faults_while_towers_are_dead", Rule.ABSENCE),
-        Bug("claim-from-silence", "whole_blocks_away_while_towers_are_dead", Rule.ABSENCE),
-        Bug("dead-collectors-prove-a-cut", "feed_cut_with_all_collectors_out", Rule.ABSENCE),
-        Bug("neighbour-proves-a-cut", "feed_cut_with_a_collector_beside_a_tower", Rule.ABSENCE),
-        Bug("lost-reports-called-down", "failing_disks_cut_from_the_collectors", Rule.ABSENCE),
-        Bug("hanging-disk-believed", "failing_disks_cut_from_the_collectors", Rule.ABSENCE),
-        Bug("late-tower-never-skips", "towers_fall_behind", f"no {RETURNS}"),
-        Bug("one-plan-at-a-time", "slow_store", "outcomes changed: off_air"),
-        Bug("damaged-ledger-kept", "ledger_bits_flip", Rule.RECOVERY),
-        Bug("next-run-deletes-plans", "two_runs", Rule.TRUE_LAYERS),
+        Bug(
+            "skipped-verification",
+            "corruption",
+            Rule.TRUE_LAYERS,
+            "phone",
+            "Phone.NeverReportsALayerWithAFlippedBitNorOneAboveIt",
+        ),
+        Bug(
+            "air-before-commit",
+            "towers_cut_from_store",
+            Rule.COMMIT_FIRST,
+            "tower",
+            "Towers.HaveNoPlanUntilTheStoreHasConfirmedIt",
+        ),
+        Bug(
+            "sent-before-commit",
+            "partial_coverage",
+            Rule.COMMIT_FIRST,
+            "tower",
+            "Towers.HaveNoPlanUntilTheStoreHasConfirmedIt",
+        ),
+        Bug(
+            "released-early",
+            "partial_coverage",
+            Rule.EARLY,
+            "host",
+            "AirGateTest.EachSlotOfInterleavedBlocksAppearsAtItsAirTimeAndNoSooner",
+        ),
+        Bug(
+            "overwritten-plan",
+            "towers",
+            Rule.ONE_PLAN,
+            "store",
+            "StoreClientTest.TheFirstProposalIsThePlan",
+        ),
+        Bug(
+            "forgotten-plan",
+            "etcd_trap",
+            Rule.COMMIT_FIRST,
+            "store",
+            "StoreTest.EitherDiskOfAQuorumIsEnough",
+        ),
+        Bug(
+            "late-called-on-time",
+            "receivers",
+            Rule.DEADLINE,
+            "host",
+            "AirGateTest.HoweverTheBoundsMoveAPhoneHasNoLongerThanTheTimelineGivesIt",
+        ),
+        Bug(
+            "acknowledged-before-sync",
+            "collectors",
+            Rule.DURABLE,
+            "results",
+            "Database.AWriteReturnsOnlyOnceItsLogIsSynced",
+        ),
+        Bug(
+            "report-counted-twice",
+            "corruption",
+            Rule.COUNTED_ONCE,
+            "results",
+            "VerdictTest.CountsEachGroupAgainstItsOwnTarget",
+        ),
+        Bug(
+            "overload-called-absence",
+            "overload",
+            Rule.ABSENCE,
+            "host",
+            "ReceiverPoolTest.APhoneThatALivingReceiverHasNotPlayedMissedAndIsPresent",
+        ),
+        Bug(
+            "unchecked-datagram",
+            "forged_datagrams",
+            Rule.STRANGERS,
+            "net",
+            "Datagram.DamagedForgedAndReflectedDatagramsAreRefusedAndDoNoHarm",
+        ),
+        Bug(
+            "clock-by-lower-bound",
+            "operator_dies",
+            Rule.DEADLINE,
+            "host",
+            "AirGateTest.NoBlockBeginsWhileTheDoubtIsOverAQuarterOfTheLead",
+        ),
+        Bug(
+            "doubt-costs-decoding",
+            "operator_dies",
+            Rule.SHARE,
+            "host",
+            "AirGateTest.HoweverTheBoundsMoveAPhoneHasNoLongerThanTheTimelineGivesIt",
+        ),
+        Bug(
+            "brief-pause-excuses-slots",
+            "small_faults_while_the_feed_fails",
+            Rule.ABSENCE,
+            "results",
+            "MissingSlots.VoidAnAbsenceThatDoesNotExplainThem",
+        ),
+        Bug(
+            "absent-from-silence",
+            "small_faults_while_towers_are_dead",
+            Rule.ABSENCE,
+            "results",
+            "MergeTest.AHostThatWasDownIsNotAbsentFromWhatWasOffAir",
+        ),
+        Bug(
+            "claim-from-silence",
+            "whole_blocks_away_while_towers_are_dead",
+            Rule.ABSENCE,
+            "results",
+            "MissingSlots.AreOffAirWhateverAHostClaimsIfTheRecordsShowThatOneWasNotSent",
+        ),
+        Bug(
+            "dead-collectors-prove-a-cut",
+            "feed_cut_with_all_collectors_out",
+            Rule.ABSENCE,
+            "results",
+            "MissingSlots.OrUnlessATowerHeardACollectorThatTheHostAskedInVain",
+        ),
+        Bug(
+            "neighbour-proves-a-cut",
+            "feed_cut_with_a_collector_beside_a_tower",
+            Rule.ABSENCE,
+            "collector",
+            "CollectorsApart.AreThoseOnOtherMachinesOrElseAll",
+        ),
+        Bug(
+            "lost-reports-called-down",
+            "failing_disks_cut_from_the_collectors",
+            Rule.ABSENCE,
+            "collector",
+            "Collectors.AHostsRecordMovesOnWhileItsDiskHangs",
+        ),
+        Bug(
+            "hanging-disk-believed",
+            "failing_disks_cut_from_the_collectors",
+            Rule.ABSENCE,
+            "host",
+            "HostTest.ItsParentLearnsHowFarItHasGot",
+        ),
+        Bug(
+            "late-tower-never-skips",
+            "towers_fall_behind",
+            f"no {RETURNS}",
+            "tower",
+            "Pace.AStageOfAnySpeedSoonWorksOnlyOnWhatItCanAir",
+        ),
+        Bug(
+            "one-plan-at-a-time",
+            "slow_store",
+            "outcomes changed: off_air",
+            "tower",
+            "Towers.CommitThePlansThatAreDueTogetherAtOnce",
+        ),
+        Bug(
+            "damaged-ledger-kept",
+            "ledger_bits_flip",
+            Rule.RECOVERY,
+            "store",
+            "LedgerTest.OneChangedByteSetsItAsideAndCostsOneRecord",
+        ),
+        Bug(
+            "next-run-deletes-plans",
+            "two_runs",
+            Rule.TRUE_LAYERS,
+            "store",
+            "StoreClientTest.AReplacedRunStaysWholeAndGetsNoMorePlans",
+        ),
     )
 }
 
 
 def show_caught(bugs: list[Bug], program: Path, home: Path) -> bool:
     home.mkdir(parents=True)
-    jobs = plant_all(bugs, program, home)
-    results = run_all(list(jobs.values()))
+    all_caught = True
     for bug in bugs:
-        result = results[jobs[bug.name]]
+        [result] = run_all([plant(bug, program, home / bug.name)]).values()
         if result.findings and bug.caught_in(result):
             example = result.findings["examples"].get(bug.objection, [""])[0]
-            print(f"caught {bug.name} by '{bug.objection}'. {example}")
+            print(f"caught {bug.name} by '{bug.objection}'. {example}", flush=True)
         else:
-            print(f"MISSED {bug.name}:\n{result.output}")
-    return all(bug.caught_in(results[jobs[bug.name]]) for bug in bugs)
+            print(f"MISSED {bug.name}:\n{result.output}", flush=True)
+            all_caught = False
+    return all_caught
 
 
 def plant_all(bugs: list[Bug], program: Path, home: Path) -> dict[str, Job]:
-    """`program` must lie in its build directory."""
     with concurrent.futures.ThreadPoolExecutor(len(os.sched_getaffinity(0))) as threads:
-        jobs = threads.map(lambda bug: _plant(bug, program.parent, home / bug.name), bugs)
+        jobs = threads.map(lambda bug: plant(bug, program, home / bug.name), bugs)
         return {bug.name: job for bug, job in zip(bugs, jobs)}
 
 
-def _plant(bug: Bug, build: Path, home: Path) -> Job:
-    """Compiles the one patched file, and links it in ahead of the build's own libraries."""
-    home.mkdir()
+def plant(bug: Bug, program: Path, home: Path) -> Job:
+    """Makes the programs with the bug in `home`. `program` must lie in its build directory."""
+    copy_programs(program.parent, home)
+    link_in(bug, program.parent, PROGRAMS, home)
+    return Job(bug.schedule, home / PROGRAMS[0], home / "trial")
+
+
+def copy_programs(build: Path, home: Path) -> None:
+    """A program looks for the others beside itself."""
+    home.mkdir(exist_ok=True)
+    for helper in (*PROGRAMS, RIVAL_SIMULATION, "etcd"):
+        if (build / helper).exists():
+            shutil.copy(build / helper, home)
+
+
+def link_in(bug: Bug, build: Path, targets: Sequence[str], home: Path, flags: str = "") -> None:
+    """Makes the targets in `home`, with the one patched file ahead of the build's libraries."""
     patched, planted = home / "patched.cpp", home / "patched.o"
     # A patch has no context, so it applies for as long as the line that it changes stands.
     options = ["--force", "--ignore-whitespace", "--quiet", f"--output={patched}"]
     subprocess.run(["patch", *options, REPOSITORY / bug.source, bug.patch], check=True)
 
-    steps = {name: _commands(build, name) for name in PROGRAMS}
+    steps = {name: _commands(build, name) for name in targets}
     compiling = next(c for each in steps.values() for c in each if c.endswith(f"/{bug.source}"))
     # A planted bug may leave a variable unused.
-    _run(f"{compiling.partition(' -MD ')[0]} -w -o {planted} -c {patched}", build)
-    for helper in (*PROGRAMS, RIVAL_SIMULATION, "etcd"):
-        if (build / helper).exists():
-            shutil.copy(build / helper, home)
+    _run(f"{compiling.partition(' -MD ')[0]} {flags} -w -o {planted} -c {patched}", build)
     for name, (*before, linking) in steps.items():
         if compiling in before:
-            _run(linking.replace(f" -o {name} ", f" {planted} -o {home / name} "), build)
-    return Job(bug.schedule, home / PROGRAMS[0], home / "trial")
+            _run(linking.replace(f" -o {name} ", f" {planted} -o {home / Path(name).name} "), build)
 
 
 def _commands(build: Path, target: str) -> list[str]:

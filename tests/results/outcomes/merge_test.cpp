@@ -39,5 +39,12 @@ TEST_F(MergeTest, AHostWithNoBatchGetsWhatItsGapSays) {
   EXPECT_EQ(merged({theirs}), std::vector(4, Outcome{0, Cause::kFailed}));
 }
 
+TEST_F(MergeTest, AHostThatWasDownIsNotAbsentFromWhatWasOffAir) {
+  constexpr Outcome kOffAir{0, Cause::kOffAir};
+  gaps[0] = {.down = RangeSet({0, 1})};
+  EXPECT_EQ(merge(two_hosts(), 0, {theirs}, gaps, {kOffAir}).hosts.front().seats,
+            std::vector(4, kOffAir));
+}
+
 }  // namespace
 }  // namespace layercast

@@ -107,6 +107,12 @@ TEST_F(ReceiverPoolTest, PhonesFareAsInASimulationWhicheverProcessHoldsThem) {
   EXPECT_GT(batch.cpu_time, 0s);
 }
 
+TEST_F(ReceiverPoolTest, APhoneThatALivingReceiverHasNotPlayedMissedAndIsPresent) {
+  start();
+  pool->add_to(batch, {0, BootClock::now(), Instant::max()}, BootClock::now());
+  EXPECT_EQ(batch.outcomes, std::vector(run.scenario.phones(), Outcome{0, Cause::kMissed}));
+}
+
 TEST_F(ReceiverPoolTest, AKilledReceiverIsDownWhateverItDecodedAndResumes) {
   start();
   for (const int signal : {SIGKILL, SIGTERM}) {
