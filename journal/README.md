@@ -71,6 +71,7 @@ each bug: who found it, its cause, the fix and what that cost. The README lists 
 | [A million phones](million.md) | What a phone must cost without GFNI, and how near it has come |
 | [Checker](checker.md) | How the promises are checked from outside, and what that found |
 | [Steady tests](steady-tests.md) | Tests that count work or wait for events, where they measured time |
+| [Stalls of the machine](machine-stalls.md) | Telling a stall of the whole machine from load, and what it excuses in a test |
 | [A clock for tests](test-clock.md) | Whole nodes on a clock that leaves out the machine's stalls |
 | [Quick planted bugs](quick-planted-bugs.md) | A unit test that each planted bug must fail |
 | [The check of 0.4](cluster-check-0.4.md) | Nothing: the fault schedules and a whole match, checked from outside on one machine |
