@@ -82,8 +82,10 @@ We first kept these, since we saw nothing to count. But neither runs in real tim
 
 | Case | It measured | Now | Tried on |
 |---|---|---|---|
-| F4 | 20 s for a read that took 99 s with its bug | At most 60,000 instructions a row, for that file and for a tenth of it. They take 13,000 and 32,000, with the program's start. | A search back to the file's start: 95,000 for the small file |
+| F4 | 20 s for a read that took 99 s with its bug | At most 20 billion instructions, of which it takes 6.5. On a fifth of the file, at most 1.5 times those of a control with positive losses. | A search back to the file's start |
 | W2 | 25 times the CPU time of a plan | The verdict and the page are there while the search runs, in a process with a limit of at most 120 s. Once that is killed, `simulate` ends. | A verdict that is not flushed. A search with no limit is awaited, and cannot pass. |
+
+F4 first had a limit for each row, also on a tenth of the file. `234ee3c` failed it at once, by a fixed cost of 0.8 billion and a dearer row, with no search. The control cancels both.
 
 The old W2 set its limit with `RLIMIT_CPU`, which the search inherited. So, by reading, it would have passed a search with no limit of its own. The new one takes 7 s,
 and no longer bounds the work of `simulate` before the search.

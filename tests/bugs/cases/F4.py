@@ -6,10 +6,18 @@ from bugs.harness.case import write
 from bugs.harness.commands import counted
 from bugs.harness.tables import fit, judge, lost_of, record, sum_up
 
-# `bench/run limits` has the time.
-INSTRUCTIONS_A_ROW = 60_000
+# What a slow machine does in 20 s. `bench/run limits` has the time.
+MOST_INSTRUCTIONS = 20 * 10**9
 
 draw = random.Random(2)
+
+
+def work_for(rows, loss):
+    """The table begins with an outage. After it, every second row has that loss."""
+    table = ["sent,lost"] + ["25,25"] * (rows // 51) + ["25,0", f"25,{loss}"] * (25 * rows // 51)
+    done, work = counted("fit", write("c.csv", table), "--format", "counts", "--interval-ms", 10)
+    record(f"{rows:,} rows with {loss}", done.returncode in (0, 2), f"status {done.returncode}")
+    return work
 
 
 def is_enough(got, right):
@@ -42,17 +50,11 @@ judge(
     lost_of,
     (sum(losses), 75000),
 )
-# The smaller file spares us the count of a search that grows with the square of the rows.
-for share in (10, 1):
-    rows = ["25,25"] * (4000 // share) + ["25,0", "25,-1"] * (100_000 // share)
-    table = write("c.csv", ["sent,lost", *rows])
-    done, work = counted("fit", table, "--format", "counts", "--interval-ms", 10)
-    is_right = done.returncode in (0, 2) and work <= INSTRUCTIONS_A_ROW * len(rows)
+ratio = work_for(40_800, -1) / work_for(40_800, 1)
+record("negative losses beside positive ones", ratio <= 1.5, f"{ratio:.2f} times the instructions")
+if ratio <= 1.5:  # Otherwise this count would take many minutes.
+    work = work_for(204_000, -1)
     record(
-        f"{len(rows):,} rows, half of them negative",
-        is_right,
-        f"status {done.returncode}, after {work // len(rows):,} instructions a row",
+        "204,000 rows, half of them negative", work <= MOST_INSTRUCTIONS, f"{work:,} instructions"
     )
-    if not is_right:
-        break
 sum_up()
