@@ -16,6 +16,7 @@ had opened, and it dialled those again.
 
 At most 16 dials begin in a turn of the loop, which paces them by the speed of the process. A limit on handshakes under way was not
 built: paused or dead hosts would hold its places for seconds. Longer timeouts would only move the size at which it fails.
+The same operator was then on air after 26 s, and the run was `kept`. That was measured once.
 
 ## Cost
 
