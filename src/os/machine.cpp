@@ -46,6 +46,8 @@ std::uint64_t memory_free(const Path& root) {
   std::uint64_t bytes = kilobytes ? *kilobytes * 1024 : std::numeric_limits<std::uint64_t>::max();
   for (const MemoryFiles& files :
        {MemoryFiles{"", "memory.max", "memory.current", ""},
+        // Past this one nothing is killed, but each allocation is put to sleep.
+        MemoryFiles{"", "memory.high", "memory.current", ""},
         MemoryFiles{"memory", "memory.limit_in_bytes", "memory.usage_in_bytes", "total_"}}) {
     for (const Path& group : control_groups(root, files.controller)) {
       std::uint64_t limit = 0;

@@ -68,6 +68,21 @@ TEST_F(MachineTest, TheFullestGroupOfVersion2Counts) {
   EXPECT_EQ(machine().cores, 0.5);
 }
 
+TEST_F(MachineTest, MemoryEndsWhereAGroupWouldBeThrottledOrKilled) {
+  put("proc/self/cgroup", "0::/a/b\n");
+  put("sys/fs/cgroup/a/memory.current", "1000\n");
+  const auto free_with = [&](std::string_view high, std::string_view max) {
+    put("sys/fs/cgroup/a/memory.high", high);
+    put("sys/fs/cgroup/a/memory.max", max);
+    return machine().free_memory;
+  };
+  EXPECT_EQ(free_with("3000\n", "max\n"), 2000);
+  EXPECT_EQ(free_with("3000\n", "4000\n"), 2000);
+  EXPECT_EQ(free_with("5000\n", "4000\n"), 3000);
+  EXPECT_EQ(free_with("500\n", "max\n"), 0);
+  EXPECT_EQ(free_with("max\n", "max\n"), 10240);
+}
+
 // A container sees its own group as the root, although its path names the group in full.
 TEST_F(MachineTest, KnowsVersion1InAContainer) {
   put("proc/self/cgroup", "4:memory:/docker/1\n3:cpuset:/\n2:cpu,cpuacct:/docker/1\n0::/\n");
