@@ -74,3 +74,33 @@ That is about 2% of the machine at four receivers a core.
 
 The same runs showed a host at 3% of a core with 1,040 slots, where sizing counted 0.7%. It now adds 1% for each host. The back end took 0.3 cores,
 where it counts 0.1 and the towers' planning and encoding. Builds shared those cores, so we left the rest to the slack.
+
+## What the nodes cost
+
+The slack did not cover it once there were many hosts ([M600](bugs/M600-many-hosts-leave-no-margin.md)). These are the cores that each role took, for Kestrel Arena at 1,000 slots
+and a spread of 950 ms. Each row is one run of 7 segments, on two cores of a virtual machine whose other cores were full.
+
+| Hosts | Hosts' cores | Towers | Store | Collectors and operator | Sizing counted | It now counts |
+|---|---|---|---|---|---|---|
+| 2 | 0.09 | 0.07 | 0.28 | 0.05 | 0.13 | 0.39 |
+| 4 | 0.15 | 0.08 | 0.23 | 0.04 | 0.17 | 0.47 |
+| 8 | 0.30 | 0.11 | 0.26 | 0.05 | 0.23 | 0.65 |
+| 20 | 0.85 | 0.14 | 0.30 | 0.08 | 0.43 | 1.17 |
+
+| Option | |
+|---|---|
+| [Play the trial's phones in receivers of the run's size](run-sizing-small-receivers.patch) | Our first guess, and wrong. Among 187, a phone read 45 to 56 µs for 18 to 21. But that is about what the trial of real receivers charges already. |
+| The true means alone | They would still accept about 180 phones on 20 hosts. 200 missed 18%, though builds shared the cores of that run. |
+| **The means, and hosts counted 1 + 100 ms / margin times** | Chosen. A host's timers beat every 100 ms, so a beat's work may fall into any margin. We did not trace the bursts. |
+| The same for the back end too | It would take a third from the usual two hosts, which missed nothing. |
+
+| Hosts × receivers | Phones | Accepted now | Missed | Last decode, ms of 1,000 |
+|---|---|---|---|---|
+| 20 × 2 | 970 | No | 27% | |
+| 8 × 2 | 2,900 | No | 5.6% | |
+| 8 × 2 | 300 | Yes | None | 960 |
+| 6 × 1 | 3,800 | Yes | None | 968 |
+| 4 × 8 | 470 | Yes | None | 976 |
+| 2 × 1 | 6,300 | Yes | None | 984 |
+
+Sizing remains an estimate. Only a rehearsal of the nodes themselves could measure them on another machine, and it would take seconds before every run.

@@ -44,9 +44,9 @@ struct Dearest {
 
 // Cores share caches, and two may be threads of one, so a phone costs more on a busy machine.
 Dearest measure_phone_cost(const Machine& machine, const Planner& planner,
-                           std::uint32_t receivers) {
+                           std::uint32_t phones_each) {
   const std::uint32_t phones = planner.scenario().phones();
-  TrialSize size{.phones_per_receiver = std::max(1U, phones / receivers)};
+  TrialSize size{.phones_per_receiver = std::max(1U, phones_each)};
   PhoneCost alone;
   std::uint32_t dearest = 0;
   std::set<std::uint32_t> candidates = candidates_for_dearest(planner);
@@ -144,12 +144,18 @@ std::size_t largest_stored_plan(const Planner& planner) {
 Costs measure_costs(const Machine& machine, const Planner& planner, std::uint32_t receivers) {
   // Planning is timed first, while the planner remembers no segment.
   const Duration planning = measure_planning_cost(planner);
-  const Dearest dearest = measure_phone_cost(machine, planner, receivers);
+  const Dearest dearest =
+      measure_phone_cost(machine, planner, planner.scenario().phones() / receivers);
   return {.phone = dearest.phone,
           .planning = planning,
           .stored_plan = largest_stored_plan(planner),
           .encoding = measure_encoding_cost(planner),
           .receiver = measure_receiver_cost(planner, dearest, receivers)};
+}
+
+PhoneCost measure_phone_among(const Machine& machine, const Planner& planner,
+                              std::uint32_t phones) {
+  return measure_phone_cost(machine, planner, phones).phone;
 }
 
 bool is_busy(const Machine& machine, double cores) { return cores > machine.cores * kBusyShare; }

@@ -8,6 +8,7 @@
 
 #include "cluster/feed/protocol/feed_schedule.h"
 #include "cluster/layout/layout.h"
+#include "cluster/receiver/timetable.h"
 #include "core/base/error.h"
 #include "core/coding/air.h"
 
@@ -32,16 +33,22 @@ constexpr double kHostWeight = 1.0 / 3;
 // Hundreds that wake together are not dealt evenly to the cores: see journal/run-sizing.md.
 constexpr double kUnevenWakes = 1.25;
 
+// Hosts outrank the receivers, and their timers beat together. So the margin before a deadline
+// may lose to them its own share, and their work of this much more time.
+constexpr Duration kBunchedWork = kBeat;
+
 // The spread is named once it makes the phones need this many times their mean.
 constexpr double kLateWorkToMention = 1.2;
 
-// What the processes cost beside the phones, with room to spare: see docs/scale.md.
-constexpr double kFixedCores = 0.1;
+// What the processes cost beside the phones, on a busy machine: see journal/run-sizing.md.
+constexpr double kFixedCores = 0.3;
 // Each segment takes commits, reports and their syncs. Short ones share those, so that cost levels
 // off. It is half of the most at this length.
 constexpr double kMostCoresForSegments = 2.5;
+constexpr double kMostHostCoresForSegments = 0.28;
 constexpr double kHalfCostSegmentMs = 25;
-constexpr double kHostCores = 0.01;
+constexpr double kHostCores = 0.03;        // With its parents' and the collectors' work for it.
+constexpr double kUrgentHostCores = 0.01;  // The rest of that can wait while a node starts.
 constexpr double kHostSecondsPerByte = 6e-9;
 constexpr double kFixedBytes = 300e6;
 constexpr double kHostBytes = 10e6;
@@ -128,14 +135,38 @@ std::string hint_at_fewer_receivers(const Scenario& scenario, const Sizing& sizi
   return {};
 }
 
+std::uint32_t most_receivers(const Machine& machine, const Scenario& scenario,
+                             const ProcessChoice& choice) {
+  const std::uint32_t hosts = choice.hosts.value_or(default_hosts(scenario));
+  return hosts * choice.receivers_per_host.value_or(
+                     default_receivers_per_host(machine, machine.cores, hosts));
+}
+
 }  // namespace
 
 Sizing size_for(const Machine& machine, const Planner& planner, const ProcessChoice& choice) {
-  const std::uint32_t hosts = choice.hosts.value_or(default_hosts(planner.scenario()));
-  const std::uint32_t most_per_host =
-      choice.receivers_per_host.value_or(default_receivers_per_host(machine, machine.cores, hosts));
-  return size_for(machine, planner.scenario(),
-                  measure_costs(machine, planner, hosts * most_per_host), choice);
+  const Scenario& scenario = planner.scenario();
+  const Costs costs = measure_costs(machine, planner, most_receivers(machine, scenario, choice));
+  return size_for(machine, scenario, costs, choice, [&](std::uint32_t phones) {
+    return measure_phone_among(machine, planner, phones);
+  });
+}
+
+Sizing size_for(const Machine& machine, const Scenario& scenario, Costs costs,
+                const ProcessChoice& choice,
+                const std::function<PhoneCost(std::uint32_t phones)>& phone_among) {
+  const std::uint32_t receivers = most_receivers(machine, scenario, choice);
+  Sizing sizing = size_for(machine, scenario, costs, choice);
+  std::uint32_t& fit = sizing.phones_that_fit;
+  std::uint32_t looks = looks_per_block(scenario.phones() / receivers);
+  while (0 < fit && fit < scenario.phones()) {
+    const auto each = static_cast<std::uint32_t>(kAdvisedShare * fit / receivers);
+    if (looks_per_block(each) == looks) break;
+    looks = looks_per_block(each);
+    costs.phone = phone_among(each);
+    fit = std::min(fit, size_for(machine, scenario, costs, choice).phones_that_fit);
+  }
+  return sizing;
 }
 
 Sizing size_for(const Machine& machine, const Scenario& scenario, const Costs& costs,
@@ -196,23 +227,27 @@ Sizing size_for(const Machine& machine, const Scenario& scenario, const Costs& c
     return sizing;
   }
 
-  const double for_segments =
-      kMostCoresForSegments / (1 + scenario.segment_ms / kHalfCostSegmentMs);
-  if (for_segments > kFixedCores && for_segments >= for_hosts.cores) {
+  const double of_the_most = 1 / (1 + scenario.segment_ms / kHalfCostSegmentMs);
+  const double to_commit = kMostCoresForSegments * of_the_most;
+  const double to_report = sizing.hosts * kMostHostCoresForSegments * of_the_most;
+  if (to_commit > kFixedCores && to_commit + to_report >= for_hosts.cores) {
     sizing.limit = fmt::format(
         "to commit and report segments of {} ms, the nodes need {:.2f} cores, and have {:.2f}",
-        scenario.segment_ms, for_segments, for_hosts.cores);
+        scenario.segment_ms, to_commit + to_report, for_hosts.cores);
     sizing.remedy = "longer segments";
     return sizing;
   }
 
-  const double back_end = std::max(kFixedCores, for_segments) + kTowers * (planning + encoding);
-  const double hosts =
-      sizing.hosts * (kHostCores + segment_bytes * kHostSecondsPerByte / segment_s);
-  const double overhead = back_end + hosts;
+  const double back_end = std::max(kFixedCores, to_commit) + kTowers * (planning + encoding);
+  const double for_bytes = segment_bytes * kHostSecondsPerByte / segment_s;
+  const double hosts = to_report + sizing.hosts * (kHostCores + for_bytes);
+  const double bunching = 1 + to_seconds(kBunchedWork) / to_seconds(times.margin());
+  // The store, which is half of the fixed cost, has the cores for restarts.
+  const double overhead = back_end - std::min(kFixedCores / 2, for_restarts) + bunching * hosts;
   const double usable = kUsableShare * std::max(0.0, for_hosts.cores - overhead);
   const double waking = cores_to_wake(scenario, receivers, costs.receiver.look);
-  if (const double load = hosts + (needed + waking) / kUsableShare;
+  if (const double load =
+          sizing.hosts * (kUrgentHostCores + for_bytes) + (needed + waking) / kUsableShare;
       load > cores_held_by_weight(machine, sizing.hosts)) {
     // Each side gets half of what is spare.
     const double cpus =
@@ -221,16 +256,21 @@ Sizing size_for(const Machine& machine, const Scenario& scenario, const Costs& c
                         .is_set_aside = restarts_back_end(scenario),
                         .holds_towers = planning + encoding < cpus / kBackEndProcesses};
   }
+  const double left_s = std::min(segment_s, to_seconds(times.margin()));
+  if (left_s < segment_s) sizing.remedy += ", a smaller spread_ms or a longer deadline_ms";
+  if (overhead >= for_hosts.cores) {
+    sizing.limit = fmt::format(
+        "before a deadline, {} hosts and the other nodes may need {:.2f} cores, and have {:.2f}",
+        sizing.hosts, overhead, for_hosts.cores);
+    return sizing;
+  }
   const std::string hint = hint_at_fewer_receivers(scenario, sizing, most, costs.receiver.look,
                                                    kAdvisedShare * usable - needed);
-  if (waking >= usable && waking > overhead) {
-    const double left_s = std::min(segment_s, to_seconds(times.margin()));
+  if (waking >= usable) {
     sizing.limit = fmt::format(
         "{:.0f} receivers need {:.2f} cores just to wake within {:.0f} ms of each block's end, and "
         "have {:.2f}",
         receivers, waking, left_s * 1000, usable);
-    if (left_s < segment_s)
-      sizing.remedy = "fewer receivers, a smaller spread_ms or a longer deadline_ms";
     sizing.limit += hint;
     return sizing;
   }

@@ -100,7 +100,7 @@ TEST(Sizing, TakesTheTowersPlanningFromThePhonesCores) {
   const auto fit = [&](Duration planning) {
     return size_for(machine, crowd_of(40000), {phone_of(100us), planning}, {}).phones_that_fit;
   };
-  EXPECT_NEAR(fit(500ms), fit(0ms) / 2.0, 1000);
+  EXPECT_NEAR(fit(500ms), fit(0ms) - 8000, 1);
 }
 
 TEST(Sizing, FitsNothingWhenATowerPlansSlowerThanItAirs) {
@@ -114,7 +114,7 @@ TEST(Sizing, CountsTheTowersEncoding) {
     return size_for({cores, kPlentyOfMemory}, crowd_of(40000),
                     {.phone = phone_of(100us), .encoding = encoding}, {});
   };
-  EXPECT_NEAR(size(2, 500ms).phones_that_fit, size(2, 0ms).phones_that_fit / 2.0, 1000);
+  EXPECT_NEAR(size(2, 500ms).phones_that_fit, size(2, 0ms).phones_that_fit - 8000, 1);
   EXPECT_EQ(size(32, 1100ms).phones_that_fit, 0);
   EXPECT_THAT(size(32, 1100ms).limit, HasSubstr("encode"));
 }
@@ -176,11 +176,11 @@ TEST(Sizing, ChargesReceiversWhatTheyCostOnThisMachine) {
     const Costs costs{.phone = phone_of(20us), .receiver = {.look = look}};
     return size_for({6, kPlentyOfMemory}, scenario, costs, {18, receivers});
   };
-  EXPECT_GE(size(150us, 160).phones_that_fit, 7200);
+  EXPECT_GE(size(140us, 160).phones_that_fit, 7200);
   EXPECT_EQ(size(280us, 160).phones_that_fit, 0);
-  EXPECT_THAT(size(280us, 160).limit, HasSubstr("--receivers-per-host 20 "));
+  EXPECT_THAT(size(280us, 160).limit, HasSubstr("--receivers-per-host 15 "));
   // Their sample has 8 phones each, for 2.5.
-  EXPECT_GE(size(280us * 32 / 10, 20).phones_that_fit, 7200);
+  EXPECT_GE(size(280us * 32 / 10, 15).phones_that_fit, 7200);
 }
 
 TEST(Sizing, ChargesShortSegmentsForTheirCommitsAndReports) {
@@ -190,10 +190,55 @@ TEST(Sizing, ChargesShortSegmentsForTheirCommitsAndReports) {
     scenario.segment_ms = segment_ms;
     return size_for({cores, kPlentyOfMemory}, scenario, {{1us, 100e-6}}, {});
   };
-  EXPECT_NEAR(size(2, 100).phones_that_fit, size(2, 1000).phones_that_fit - 3200, 50);
+  EXPECT_NEAR(size(2, 100).phones_that_fit, size(2, 1000).phones_that_fit - 2465, 50);
   EXPECT_EQ(size(2, 2).phones_that_fit, 0);
   EXPECT_EQ(size(2, 2).remedy, "longer segments");
   EXPECT_GT(size(6, 2).phones_that_fit, 0);
+}
+
+// The costs are as measured in runs that missed 18% on 20 hosts, 10% on 8, and nothing on 2.
+TEST(Sizing, LeavesPhonesOnlyWhatHostsLeaveOfAShortMargin) {
+  const auto size = [](std::uint32_t phones, const Costs& costs, ProcessChoice layout) {
+    Scenario scenario = crowd_of(phones);
+    scenario.budget = 1000;
+    scenario.spread_ms = 950;
+    return size_for({2, kPlentyOfMemory}, scenario, costs, layout);
+  };
+  const Sizing twenty = size(200, {.phone = {68us, 617e-6}, .receiver = {603us}}, {20, 2});
+  EXPECT_EQ(twenty.phones_that_fit, 0);
+  EXPECT_THAT(twenty.limit, HasSubstr("20 hosts"));
+  EXPECT_THAT(twenty.remedy, HasSubstr("fewer hosts"));
+  EXPECT_LT(size(2900, {.phone = {70us, 250e-6}, .receiver = {758us}}, {8, 2}).phones_that_fit,
+            1500);
+  EXPECT_GE(size(5000, {.phone = {109us, 154e-6}, .receiver = {896us}}, {2, 1}).phones_that_fit,
+            5000);
+}
+
+TEST(Sizing, AdvisesACrowdThatFitsThoughItsPhonesAreDearer) {
+  const auto phone_among = [](std::uint32_t phones) {
+    return PhoneCost{100us, phones >= 576 ? 130e-6 : phones >= 100 ? 570e-6 : 900e-6};
+  };
+  const auto fit = [&](double cores, std::uint32_t phones) {
+    return size_for({cores, kPlentyOfMemory}, crowd_of(phones), {phone_among(phones / 16)}, {8, 2},
+                    phone_among)
+        .phones_that_fit;
+  };
+  const std::uint32_t advised = fit(2, 30000) * 3 / 4;
+  EXPECT_GT(advised, 500);
+  EXPECT_GE(fit(2, advised), advised);
+  EXPECT_GT(fit(8, 100'000), 40000);
+}
+
+TEST(Sizing, ChargesEveryHostForShortSegments) {
+  const auto fit = [](std::uint32_t hosts, std::uint32_t segment_ms) {
+    Scenario scenario = crowd_of(100);
+    scenario.budget = 20;
+    scenario.segment_ms = segment_ms;
+    return size_for({4, kPlentyOfMemory}, scenario, {{1us, 100e-6}}, {hosts, 1}).phones_that_fit;
+  };
+  EXPECT_GE(fit(2, 20), 100);
+  EXPECT_GE(fit(20, 1000), 100);
+  EXPECT_EQ(fit(20, 20), 0);
 }
 
 TEST(Sizing, BlamesADeadlineThatLeavesNoTime) {
@@ -309,7 +354,7 @@ TEST(Sizing, SetsCoresAsideIfTheScenarioRestartsTheBackEnd) {
     scenario.faults = faults;
     return size_for({6, kPlentyOfMemory}, scenario, {phone_of(100us)}, {}).phones_that_fit;
   };
-  EXPECT_NEAR(fit({{FaultKind::kRestart, "store-1"}}), fit({}) - 16000, 1);
+  EXPECT_NEAR(fit({{FaultKind::kRestart, "store-1"}}), fit({}) - 14800, 1);
   EXPECT_EQ(fit({{FaultKind::kKill, "tower-1"}}), fit({{FaultKind::kRestart, "store-1"}}));
   EXPECT_EQ(fit({{FaultKind::kPause, "tower-1"}, {FaultKind::kKill, "host-1"}}), fit({}));
 }
