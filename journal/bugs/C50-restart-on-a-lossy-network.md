@@ -29,8 +29,7 @@ with all three alive. Neither was traced.
 
 ## Fix
 
-None was tried, for lack of time. What is left to try is to dial again every 200 ms or so, beside the first dial, until a parent answers. The links of the feed and the reports
-could also retransmit as eagerly as the store's. [The patch](../links-rival-dials.patch) that was dropped for [J213](J213-sudden-long-delay-loses-the-feed.md) has rival dials, and was not run on this case.
+[Quick attempts on bare sockets](../dialling.md) cure this case. They were not kept, since one schedule then fails.
 
 ## Cost
 

@@ -30,6 +30,8 @@ With it, this case and J321 passed 10 times of 10 beside busy loops, and 27 sche
 Four of the five failures shared their cores with other work. In the fifth, a host took 1.31 s from the end of the cut to its change of tower, against at most 0.94 s without the patch, and one segment was `in_doubt`.
 The cause was not found. The builds also differed in other fixes, so the patch may be innocent. Many trials of builds that differ in it alone would tell.
 
+[Quick attempts on bare sockets](../dialling.md) cure this case. They were not kept, since one schedule then fails.
+
 ## Cost
 
 None.

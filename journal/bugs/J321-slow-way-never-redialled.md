@@ -16,6 +16,8 @@ Any link that had closed gave up a dial after 150 ms, and 1 ms more for each 32 
 
 The attempt on J213 lets the first dial stand while quick ones are made beside it. It cures this case, and that page says why it was not kept.
 
+[Quick attempts on bare sockets](../dialling.md) cure this case. They were not kept, since one schedule then fails.
+
 ## Cost
 
 None.
