@@ -46,11 +46,22 @@ Json groups_json(const Scenario& scenario, const std::vector<GroupPrediction>& p
                       {"mean_kbps", prediction.judged_kbps},
                       {"mean_kbps_is", name_of(prediction.kbps_certainty)},
                       {"risk", prediction.risk}});
+    if (group.target_layer > 0) continue;
+    for (const char* key : {"worst_success", "worst_success_is", "mean_success", "mean_success_is"})
+      groups.back()[key] = nullptr;
   }
   return groups;
 }
 
-// The file and column of each trace that the group's channel replays.
+Json headroom_json(const Headroom& room) {
+  Json hopeless = Json::array();
+  if (room.no_loss_will_do) hopeless.push_back("loss");
+  if (room.no_fades_will_do) hopeless.push_back("burst_ms");
+  return {{"loss", or_null(room.loss)},
+          {"burst_ms", or_null(room.burst_ms)},
+          {"none_will_do", hopeless}};
+}
+
 // The layer of each slot from the segment's start, with 0 for one that is idle or another
 // segment's.
 std::vector<std::uint8_t> schedule_over_span(const Timeline& timeline,
@@ -100,11 +111,9 @@ void print_plan_json(const PlanReport& report) {
             {"layers", layers_json(scenario, report.shown)},
             {"groups", groups_json(scenario, assessment.groups)}};
   for (std::size_t index = 0; index < scenario.groups.size(); ++index) {
-    const Headroom& room = report.headrooms[index];
-    json["groups"][index].update(
-        {{"headroom", {{"loss", or_null(room.loss)}, {"burst_ms", or_null(room.burst_ms)}}},
-         {"shed", shedding_json(report.peaks.shed[index])},
-         {"traces", trace_sources(scenario.groups[index].loss)}});
+    json["groups"][index].update({{"headroom", headroom_json(report.headrooms[index])},
+                                  {"shed", shedding_json(report.peaks.shed[index])},
+                                  {"traces", trace_sources(scenario.groups[index].loss)}});
   }
   if (report.cheaper) {
     json["cheaper_decoding"] = {{"budget", report.cheaper->budget},
@@ -124,7 +133,7 @@ void print_plan_json(const PlanReport& report) {
     json["compare"].push_back({{"name", row.name},
                                {"min_budget", or_null(row.min_budget)},
                                {"mean_kbps", row.mean_kbps},
-                               {"worst_success", row.worst_success}});
+                               {"worst_success", or_null(row.worst_success)}});
     if (row.name == "simulcast") json["simulcast_wins_at_overhead"] = or_null(row.wins_at_overhead);
   }
   json["schedule"] = schedule_over_span(scenario.timeline(), report.shown.allocation);

@@ -21,7 +21,11 @@ std::string slots_text(std::optional<std::uint32_t> slots, std::optional<double>
   return fmt::format("{} ({} kbit/s with headers)", counted(*slots, "slot"), rounded(*kbps));
 }
 
-std::string chance_text(double chance, Certainty certainty) {
+// With several modes a budget has no rate of its own: fewer slots in faster modes may carry more.
+bool slots_have_one_rate(const Scenario& scenario) { return scenario.modes.size() < 2; }
+
+std::string chance_text(const Group& group, double chance, Certainty certainty) {
+  if (group.target_layer == 0) return fmt::format("{} {:7}", kNothing, "");
   return fmt::format("{} {:7}", percent(chance), name_of(certainty));
 }
 
@@ -41,6 +45,11 @@ std::string aim_text(const Scenario& scenario) {
   return fmt::format("{} of each group's outcomes", exact_percent(scenario.promise));
 }
 
+const char* every_group(const Scenario& scenario) {
+  return std::ranges::all_of(scenario.groups, &Group::target_layer) ? "every group"
+                                                                    : "every group with a target";
+}
+
 std::string needs_text(const PlanReport& report) {
   const Scenario& scenario = report.scenario;
   const Assessment& assessment = report.assessment;
@@ -50,11 +59,12 @@ std::string needs_text(const PlanReport& report) {
                                       slots_text(assessment.peak_budget),
                                       assessment.limiting.segment, aim_text(scenario))
                         : "";
-  return fmt::format("Smallest budget: {} for {}, set by {}.\nWithout the margin: {} for {}.\n",
-                     slots_text(assessment.min_budget, assessment.min_budget_kbps),
-                     aim_text(scenario), assessment.limiting_group,
-                     slots_text(assessment.min_budget_at_promise),
-                     exact_percent(scenario.promise)) +
+  return fmt::format(
+             "Smallest budget: {} for {}, set by {}.\nWithout the margin: {} for {}.\n",
+             slots_text(assessment.min_budget,
+                        slots_have_one_rate(scenario) ? assessment.min_budget_kbps : std::nullopt),
+             aim_text(scenario), assessment.limiting_group,
+             slots_text(assessment.min_budget_at_promise), exact_percent(scenario.promise)) +
          peak;
 }
 
@@ -141,6 +151,10 @@ void print_broadcast(const PlanReport& report) {
   if (scenario.air)
     fmt::print("On air: {} of the time.\n",
                exact_percent(std::round(scenario.timing().air_share() * 1e4) / 1e4));
+  if (!slots_have_one_rate(scenario)) {
+    fmt::print("In the modes of this plan, its packets come to {} kbit/s with headers.\n",
+               rounded(report.assessment.air_kbps));
+  }
   if (const std::optional<SingleMode>& single = report.single_mode) {
     fmt::print("The best single mode for all layers is {}, which needs {}.\n",
                scenario.modes[single->mode].name, counted(single->min_budget, "slot"));
@@ -198,14 +212,22 @@ void print_risk_notes(const Scenario& scenario, const Prediction& prediction) {
   }
 }
 
+// Rounded down, with more decimals where it would else read as 0.
+std::string limit_text(std::optional<double> limit, bool none_will_do, int decimals) {
+  if (!limit) return none_will_do ? "none will do" : kNothing;
+  double scale = std::pow(10, decimals);
+  for (; *limit > 0 && *limit * scale < 1; ++decimals) scale *= 10;
+  return fmt::format("{:.{}f}", std::floor(*limit * scale) / scale, decimals);
+}
+
 void print_headroom(const PlanReport& report) {
   std::vector<Row> rows{{"Group", "loss", "burst_ms"}};
   for (std::size_t index = 0; index < report.headrooms.size(); ++index) {
     const Headroom& room = report.headrooms[index];
-    if (!room.loss && !room.burst_ms) continue;
+    if (!room.loss && !room.burst_ms && !room.no_loss_will_do && !room.no_fades_will_do) continue;
     rows.push_back({report.scenario.groups[index].name,
-                    room.loss ? fmt::format("{:.3f}", *room.loss) : kNothing,
-                    room.burst_ms ? fmt::format("{:.1f}", *room.burst_ms) : kNothing});
+                    limit_text(room.loss, room.no_loss_will_do, 3),
+                    limit_text(room.burst_ms, room.no_fades_will_do, 1)});
   }
   if (rows.size() == 1) return;
   fmt::print("\nThis plan keeps a group at {} up to either of these:\n",
@@ -216,9 +238,10 @@ void print_headroom(const PlanReport& report) {
 void print_video_headroom(const PlanReport& report) {
   if (!report.video_headroom) return;
   fmt::print(
-      "\nVideo headroom: this plan keeps every group at {} if all layers turn out up to {:.2f} "
+      "\nVideo headroom: this plan keeps {} at {} if all layers turn out up to {:.2f} "
       "times as large{}. A scenario of that size is planned anew, and may need more.\n",
-      exact_percent(report.scenario.promise), std::floor(100 * *report.video_headroom) / 100,
+      every_group(report.scenario), exact_percent(report.scenario.promise),
+      std::floor(100 * *report.video_headroom) / 100,
       *report.video_headroom >= kMostVideoHeadroom ? ", the most that was tried" : "");
 }
 
@@ -233,22 +256,23 @@ void print_prediction(const Scenario& scenario, const Prediction& prediction) {
         group.coverage < 1 ? fmt::format(" (best {})", exact_percent(group.coverage)) : "";
     rows.push_back(
         {group.name + judged, with_commas(group.phones), std::to_string(group.target_layer),
-         chance_text(odds.worst_success, odds.worst_certainty),
-         chance_text(odds.mean_success, odds.mean_certainty), rounded(odds.judged_kbps)});
+         chance_text(group, odds.worst_success, odds.worst_certainty),
+         chance_text(group, odds.mean_success, odds.mean_certainty), rounded(odds.judged_kbps)});
   }
   print_table(rows);
-  fmt::print("\nMean bitrate: {} kbit/s. Risk that a run of {}{} misses a promise: {}.\n",
-             rounded(prediction.mean_kbps), counted(scenario.segments, "segment"),
-             has_events ? " without events" : "",
+  const bool judges_all = std::ranges::min(scenario.groups, {}, &Group::coverage).coverage == 1;
+  fmt::print("\nMean bitrate: {} kbit/s{}. Risk that a run of {}{} misses a promise: {}.\n",
+             rounded(prediction.mean_kbps), judges_all ? "" : ", with the phones outside coverage",
+             counted(scenario.segments, "segment"), has_events ? " without events" : "",
              prediction.risk < kLeastRiskShown ? fmt::format("below {:.0g}", kLeastRiskShown)
                                                : fmt::format("{:.2g}", prediction.risk));
   print_risk_notes(scenario, prediction);
-  if (scenario.protect == Protect::kGroup) {
+  if (const std::optional<double> least = least_success(scenario, prediction.groups);
+      least && scenario.protect == Protect::kGroup) {
     fmt::print(
         "Only each group's share is promised. The worst phone of all misses its target in {} of "
         "the segments.\n",
-        percent(1 - std::ranges::min(prediction.groups, {}, &GroupPrediction::worst_success)
-                        .worst_success));
+        percent(1 - *least));
   }
 }
 
@@ -256,7 +280,7 @@ void print_comparison(const PlanReport& report) {
   std::vector<Row> rows{{"Approach", "Smallest budget", "Mean kbit/s", "Worst phone on target"}};
   for (const Comparison& row : report.comparison) {
     rows.push_back({row.name, row.min_budget ? with_commas(*row.min_budget) : "none",
-                    rounded(row.mean_kbps), percent(row.worst_success)});
+                    rounded(row.mean_kbps), shown(row.worst_success)});
   }
   fmt::print("\n");
   print_table(rows);
@@ -273,20 +297,25 @@ void print_comparison(const PlanReport& report) {
   }
 }
 
+std::string given_budget_text(const Scenario& scenario, const Assessment& assessment) {
+  const std::optional<double> kbps =
+      slots_have_one_rate(scenario) ? std::optional(assessment.air_kbps) : std::nullopt;
+  if (assessment.used_slots >= scenario.budget) return slots_text(scenario.budget, kbps);
+  return fmt::format("{} ({} in use{})", slots_text(scenario.budget),
+                     with_commas(assessment.used_slots),
+                     kbps ? fmt::format(", at {} kbit/s with headers", rounded(*kbps)) : "");
+}
+
 std::string headline(const PlanReport& report) {
   const Scenario& scenario = report.scenario;
-  const Assessment& assessment = report.assessment;
-  const std::string budget =
-      assessment.used_slots < scenario.budget
-          ? fmt::format("{} ({} in use, at {} kbit/s with headers)", slots_text(scenario.budget),
-                        with_commas(assessment.used_slots), rounded(assessment.air_kbps))
-          : slots_text(scenario.budget, assessment.air_kbps);
+  const std::string budget = given_budget_text(scenario, report.assessment);
   if (scenario.coding.packets.empty()) {
     return fmt::format("{}: a budget of {} is {}.\n", scenario.name, budget,
                        report.assessment.feasible ? "enough" : "too small");
   }
-  return fmt::format("{}: your own packets in {} {} {} for every group.\n", scenario.name, budget,
-                     report.assessment.feasible ? "reach" : "do not reach", aim_text(scenario));
+  return fmt::format("{}: your own packets in {} {} {} for {}.\n", scenario.name, budget,
+                     report.assessment.feasible ? "reach" : "do not reach", aim_text(scenario),
+                     every_group(scenario));
 }
 
 }  // namespace

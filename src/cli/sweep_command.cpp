@@ -31,11 +31,11 @@ std::string rounded(const Json& number) {
 
 // The share of the group that fares worst.
 std::string lowest(const Json& point, const char* field) {
-  double share = 1;
+  std::optional<double> share;
   for (const Json& group : point["groups"]) {
-    if (group[field].is_number()) share = std::min(share, group[field].get<double>());
+    if (group[field].is_number()) share = std::min(share.value_or(1), group[field].get<double>());
   }
-  return percent(share);
+  return shown(share);
 }
 
 // The segments of the group whose target is shed most often.

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 
+#include <algorithm>
 #include <cmath>
 
 #include "cli/table.h"
@@ -14,7 +15,8 @@ namespace {
 
 Row counts_row(const std::string& name, const Group& group, const Counts& counts) {
   return {name, std::to_string(group.target_layer), with_commas(counts.present()),
-          with_commas(counts.present() - counts.reached), shown(counts.share())};
+          group.target_layer > 0 ? with_commas(counts.present() - counts.reached) : kNothing,
+          shown(counts.share())};
 }
 
 Row group_row(const Group& group, const Verdict& verdict, std::size_t index) {
@@ -23,7 +25,9 @@ Row group_row(const Group& group, const Verdict& verdict, std::size_t index) {
   const std::optional<JudgedPhone>& worst = verdict.worst.groups[index].worst;
   Row row = counts_row(group.name, group, tally.judged);
   row.push_back(interval ? percent(interval->low) + " - " + percent(interval->high) : kNothing);
-  row.push_back(verdict.predicted.empty() ? kNothing : percent(verdict.predicted[index]));
+  row.push_back(verdict.predicted.empty() || group.target_layer == 0
+                    ? kNothing
+                    : percent(verdict.predicted[index]));
   row.push_back(shown(tally.worst_band().counts.share()));
   row.push_back(worst ? fmt::format("{} of {}", worst->reached, worst->present) : kNothing);
   return row;
@@ -39,9 +43,7 @@ void print_groups(const Scenario& scenario, const Verdict& verdict) {
     const Group& group = scenario.groups[index];
     const GroupTally& tally = verdict.totals.groups[index];
     rows.push_back(group_row(group, verdict, index));
-    if (!all_present) {
-      rows.back().push_back(shown(share_of(tally.judged.reached, tally.judged.scheduled())));
-    }
+    if (!all_present) rows.back().push_back(shown(tally.judged.share_of_scheduled()));
     if (tally.rest.phones > 0) {
       rows.push_back(counts_row("  outside coverage", group, tally.rest.counts));
     }
@@ -121,15 +123,20 @@ void print_facts(const RunSettings& settings, const Verdict& verdict) {
   print_table(facts, facts.front().size());
 }
 
+std::string kept_text(const Scenario& scenario) {
+  const auto without = std::ranges::count(scenario.groups, 0U, &Group::target_layer);
+  if (without == std::ssize(scenario.groups)) return "No group was promised anything.";
+  return fmt::format("Every group {} in at least {} of its outcomes.",
+                     without > 0 ? "with a target layer reached it" : "reached its target layer",
+                     exact_percent(scenario.promise));
+}
+
 }  // namespace
 
 void print_verdict(const RunSettings& settings, const Verdict& verdict) {
   const Scenario& scenario = settings.scenario;
   fmt::print("{}: {}\n", scenario.name, verdict.headline());
-  if (verdict.ruling == Ruling::kKept) {
-    fmt::print("  Every group reached its target layer in at least {} of its outcomes.\n",
-               exact_percent(scenario.promise));
-  }
+  if (verdict.ruling == Ruling::kKept) fmt::print("  {}\n", kept_text(scenario));
   for (const Reason& reason : verdict.reasons) fmt::print("  {}\n", reason.sentence);
   fmt::print("\n");
   print_groups(scenario, verdict);

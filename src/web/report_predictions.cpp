@@ -35,11 +35,12 @@ Json curve_json(const Scenario& scenario, const Group& group, const Plan& plan) 
   return curve;
 }
 
+// The page reads 0 as no headroom at all.
 Json headroom_json(const Group& group, const Headroom& room) {
   const LossModel own{group.loss.process};
   return {{"loss_now", {mean_loss(own, 0), mean_loss(own, group.coverage)}},
-          {"loss", or_null(room.loss)},
-          {"fades", or_null(room.fades)},
+          {"loss", room.no_loss_will_do ? Json(0) : or_null(room.loss)},
+          {"fades", room.no_fades_will_do ? Json(0) : or_null(room.fades)},
           {"burst_ms", or_null(room.burst_ms)},
           {"longest_fades_tried", kLongestFadesTried}};
 }

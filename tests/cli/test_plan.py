@@ -35,6 +35,43 @@ def test_the_text_says_which_slots_a_rate_is_for_and_which_plan_a_headroom(
     assert "90 slots (80 in use, at " in text and "Video headroom: this plan keeps" in text
 
 
+TWO_MODES = """
+budget = 100
+video.layer_kbps = [600]
+mode = [{ name = "sturdy", packet_bytes = 250 }, { name = "fast", packet_bytes = 2000 }]
+[[group]]
+name = "near"
+phones = 900
+target_layer = 1
+loss = 0.02
+[[group]]
+name = "far"
+phones = 100
+target_layer = 1
+loss = 0.02
+mode_loss = { fast = 0.95 }
+"""
+
+
+def test_budgets_in_different_modes_are_compared_in_slots_alone(
+    layercast: Program, tmp_path: Path
+) -> None:
+    scenario = write_scenario(tmp_path, TWO_MODES)
+    plan = layercast.json("plan", scenario, status=3)
+    assert plan["air_kbps"] > plan["min_budget_kbps"]
+    budgets, rest = layercast("plan", scenario, status=3).stdout.split("\n\n", 1)
+    assert f"{plan['min_budget']} slots" in budgets and "kbit/s" not in budgets
+    assert f"its packets come to {plan['air_kbps']:,.0f} kbit/s" in rest
+
+
+def test_a_group_that_no_loss_can_save_has_no_headroom(layercast: Program, tmp_path: Path) -> None:
+    words = ("plan", write_scenario(tmp_path, TWO_MODES), "--best-effort")
+    near, far = (group["headroom"] for group in layercast.json(*words)["groups"])
+    assert near["loss"] > 0.02 and near["none_will_do"] == []
+    assert far == {"loss": None, "burst_ms": None, "none_will_do": ["loss", "burst_ms"]}
+    assert "far none will do none will do" in " ".join(layercast(*words).stdout.split())
+
+
 def test_a_refusal_says_who_needs_what_and_what_would_fit(layercast: Program) -> None:
     plan = layercast.json("plan", TIGHT_CELL)
     text = layercast("plan", TIGHT_CELL, "--set", "budget=718", status=3).stdout

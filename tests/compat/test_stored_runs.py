@@ -68,6 +68,15 @@ def layers_in_groups(run: Path, segment: int) -> list[int]:
     return [index for index, (groups,) in enumerate(layers) if groups > 1]
 
 
+def clear_shares(figures: dict[str, Any]) -> None:
+    """Up to 0.5.0, a target of nothing read as reached in 100%."""
+    for key, value in figures.items():
+        if key in ("share", "share_of_scheduled", "predicted", "confidence_interval"):
+            figures[key] = None
+        elif isinstance(value, dict):
+            clear_shares(value)
+
+
 @pytest.mark.parametrize("run", RUNS, ids=lambda run: f"{run.parent.name}/{run.name}")
 def test_a_stored_run_reads_as_it_did(run: Path) -> None:
     then = json.loads(lzma.decompress(recorded_file(run).read_bytes()))
@@ -76,6 +85,10 @@ def test_a_stored_run_reads_as_it_did(run: Path) -> None:
         figures = [group["worst_seats"] for group in then["verdict"]["groups"]] + then["explain"]
         for figure, loss in zip(figures, MEAN_LOSSES_WITH_MODES[run.parent.name], strict=True):
             figure["mean_loss"] = loss
+    for index, group in enumerate(then["verdict"]["groups"]):
+        if group["target_layer"] == 0:
+            for part in then["verdict"], *then["verdict"].get("channel_events", []):
+                clear_shares(part["groups"][index])
     work = iter(WORK_IN_GROUPS.get(run.name, []))
     for replay in then["explain"]:
         grouped = layers_in_groups(run, replay["segment"])

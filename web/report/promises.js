@@ -55,7 +55,8 @@ function promiseCard(report) {
     ...report.groups.map((group) => row(
       element("span", named(group.name), " ", element("span.quiet", targetName(group))),
       shareCell(report, group),
-      chart("The share against the promise", shareDrawing(report, axis, group)))));
+      group.target_layer === 0 ? ""
+        : chart("The share against the promise", shareDrawing(report, axis, group)))));
 }
 
 /** @param {GroupResult} group */

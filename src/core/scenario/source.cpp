@@ -1,5 +1,7 @@
 #include "core/scenario/source.h"
 
+#include <fmt/core.h>
+
 #include <algorithm>
 #include <bit>
 #include <cmath>
@@ -13,10 +15,22 @@
 namespace layercast::inline scenario {
 namespace {
 
-void fill_in(std::string& text, std::string_view blank, std::uint32_t number) {
-  for (std::size_t at = text.find(blank); at != std::string::npos; at = text.find(blank, at)) {
-    text.replace(at, blank.size(), std::to_string(number));
-  }
+void replace_all(std::string& text, const std::string& blank, const std::string& filling) {
+  for (std::size_t at = text.find(blank); at != std::string::npos; at = text.find(blank, at))
+    text.replace(at, blank.size(), filling);
+}
+
+// A blank is {name}, or {name=001} if it counts otherwise than from a plain 0.
+void fill_in(std::string& text, const std::string& name, std::uint32_t number) {
+  replace_all(text, "{" + name + "}", std::to_string(number));
+  const std::string opening = "{" + name + "=";
+  const std::size_t at = text.rfind(opening);
+  if (at == std::string::npos) return;
+  const std::size_t digits = at + opening.size();
+  const std::string first = text.substr(digits, text.find_first_not_of("01", digits) - digits);
+  if (first.empty()) return;
+  replace_all(text, opening + first + "}",
+              fmt::format("{:0{}}", number + (first.back() - '0'), first.size()));
 }
 
 Bytes synthetic_bytes(Random random, std::size_t size) {
@@ -53,10 +67,15 @@ Bytes pinned_bytes(const Video& video, std::uint32_t row, std::uint32_t layer, s
 
 }  // namespace
 
+std::string counting_from(std::string pattern, const std::string& name, const std::string& first) {
+  if (first != "0") replace_all(pattern, "{" + name + "}", "{" + name + "=" + first + "}");
+  return pattern;
+}
+
 Path layer_file(const Video& video, std::uint32_t segment, std::uint32_t layer) {
   std::string pattern = video.files;
-  fill_in(pattern, "{segment}", segment);
-  fill_in(pattern, "{layer}", video.first_layer + layer);
+  fill_in(pattern, "segment", segment);
+  fill_in(pattern, "layer", video.first_layer + layer);
   return pattern;
 }
 

@@ -11,7 +11,11 @@
 
 namespace layercast::inline scenario {
 
-// Fills in the {segment} and {layer} of Video::files. The base is layer 0 here.
+// Makes every {name} in the pattern count as from `first`, such as "0", "1" or "00001", and with as
+// many digits.
+std::string counting_from(std::string pattern, const std::string& name, const std::string& first);
+
+// Fills in the {segment} and {layer} of Video::files. Here, both count from 0.
 Path layer_file(const Video& video, std::uint32_t segment, std::uint32_t layer);
 
 LayerSizes layer_sizes(const Scenario& scenario, std::uint32_t segment);

@@ -51,7 +51,9 @@ Json group_json(const Scenario& scenario, const Verdict& verdict, std::size_t in
             {"target_layer", group.target_layer},
             {"phones", tally.judged_phones()}};
   json.update(counts_json(scenario, tally.judged));
-  json["predicted"] = verdict.predicted.empty() ? Json() : Json(verdict.predicted[index]);
+  json["predicted"] = verdict.predicted.empty() || group.target_layer == 0
+                          ? Json()
+                          : Json(verdict.predicted[index]);
   json["confidence_interval"] = interval ? Json{interval->low, interval->high} : Json();
   json["worst_seats"] = band_json(scenario, tally.worst_band());
   json["worst_phone"] = phones.worst ? phone_json(scenario, *phones.worst) : Json();
@@ -158,7 +160,7 @@ Json counts_json(const Scenario& scenario, const Counts& counts) {
           {"unreported", counts.unreported},
           {"written_off", counts.written_off},
           {"share", or_null(counts.share())},
-          {"share_of_scheduled", or_null(share_of(counts.reached, counts.scheduled()))},
+          {"share_of_scheduled", or_null(counts.share_of_scheduled())},
           {"mean_kbps", counts.mean_kbps()},
           {"layer_counts", std::span(counts.layers).first(scenario.video.layers() + 1)}};
 }

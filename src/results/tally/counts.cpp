@@ -34,6 +34,7 @@ void Counts::add(const Counts& other) {
   kbps += other.kbps;
   misses.add(other.misses);
   lost_while_shed += other.lost_while_shed;
+  lacks_target |= other.lacks_target;
 }
 
 std::uint64_t Counts::present() const { return sum_of(layers); }

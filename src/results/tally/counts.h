@@ -44,11 +44,17 @@ struct Counts {
   CauseCounts misses;
   // Those of misses.by_channel() whose target was shed, so that they would have missed it anyway.
   std::uint64_t lost_while_shed = 0;
+  // Whether some have a target of 0, which even a phone that hears nothing reaches.
+  bool lacks_target = false;
 
   void add(const Counts& other);
   std::uint64_t present() const;
   std::uint64_t scheduled() const { return present() + absent + unreported; }
-  std::optional<double> share() const { return share_of(reached, present()); }
+  // Both are nothing where a target is lacking.
+  std::optional<double> share() const { return share_of(reached, lacks_target ? 0 : present()); }
+  std::optional<double> share_of_scheduled() const {
+    return share_of(reached, lacks_target ? 0 : scheduled());
+  }
   double mean_kbps() const;
 };
 

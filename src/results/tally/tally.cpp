@@ -107,6 +107,7 @@ Counts Tally::empty_cell(std::size_t band, const SentLayers& sent) {
   const std::size_t group = bands_.all()[band].group;
   const std::uint32_t target = scenario_.groups[group].target_layer;
   Counts counts = std::exchange(cells_[band].others, {});
+  counts.lacks_target = target == 0;
   counts.layers[0] = counts.written_off;
   for (std::uint32_t layer = 0; layer <= scenario_.video.layers(); ++layer) {
     const auto present = std::exchange(cells_[band].present[layer], {});
@@ -153,7 +154,7 @@ void Tally::complete(std::uint32_t index, GroupTally& tally) const {
     if (!history.band.judged) continue;
     sample.add_phone(history.present - history.misses.segments(), history.present);
   }
-  tally.interval = sample.interval(rare_misses_.unmet(index));
+  if (group.target_layer > 0) tally.interval = sample.interval(rare_misses_.unmet(index));
   tally.viewer = viewer_of(scenario_, group, true, histories_);
   if (tally.rest.phones > 0) tally.rest_viewer = viewer_of(scenario_, group, false, histories_);
 }

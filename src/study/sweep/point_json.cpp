@@ -67,9 +67,12 @@ Json predictions_json(const Planner& planner, const Assessment& found) {
   }
   const std::vector<Shedding> shed = peaks_of(planner).shed;
   for (std::size_t i = 0; i < groups.size(); ++i) {
+    const auto of_target = [&](double share) {
+      return scenario.groups[i].target_layer > 0 ? Json(share) : Json();
+    };
     point["groups"].push_back({{"name", scenario.groups[i].name},
-                               {"worst_success", groups[i].worst_success},
-                               {"predicted", groups[i].mean_success},
+                               {"worst_success", of_target(groups[i].worst_success)},
+                               {"predicted", of_target(groups[i].mean_success)},
                                {"shed_segments", shed[i].segments()},
                                {"shed_longest", shed[i].longest()}});
   }
@@ -82,7 +85,7 @@ Json rivals_json(const Planner& planner, const Assessment& assessment) {
     rows.push_back({{"name", row.name},
                     {"min_budget", or_null(row.min_budget)},
                     {"mean_kbps", row.mean_kbps},
-                    {"worst_success", row.worst_success}});
+                    {"worst_success", or_null(row.worst_success)}});
   }
   return rows;
 }
@@ -97,8 +100,9 @@ void add_measurements(const Verdict& verdict, Json& point) {
   for (std::size_t i = 0; i < verdict.totals.groups.size(); ++i) {
     const GroupTally& group = verdict.totals.groups[i];
     const std::optional<ShareInterval>& interval = group.interval;
-    point["groups"][i].update({{"predicted", verdict.predicted[i]},
-                               {"measured", or_null(group.judged.share())},
+    if (Json& predicted = point["groups"][i]["predicted"]; !predicted.is_null())
+      predicted = verdict.predicted[i];
+    point["groups"][i].update({{"measured", or_null(group.judged.share())},
                                {"measured_low", interval ? Json(interval->low) : Json()},
                                {"measured_high", interval ? Json(interval->high) : Json()}});
     if (group.viewer) point["groups"][i].update(flat_viewer_json(*group.viewer));

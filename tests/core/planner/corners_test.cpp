@@ -82,7 +82,7 @@ TEST_P(Corner, GetsAnswersThatMakeSense) {
   EXPECT_GT(video_headroom(planner).value_or(1), 0);
   for (const Headroom& room : headroom(planner)) EXPECT_PRED1(is_chance, room.loss.value_or(0));
   for (const Comparison& row : compare(planner, assessment)) {
-    EXPECT_PRED1(is_chance, row.worst_success) << row.name;
+    EXPECT_PRED1(is_chance, row.worst_success.value_or(1)) << row.name;
     EXPECT_GE(row.mean_kbps, 0) << row.name;
   }
   if (!assessment.feasible) {

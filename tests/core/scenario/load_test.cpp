@@ -208,6 +208,44 @@ TEST_F(Load, FilesFromLayerZeroLoseNoLayerAndNoSegment) {
   EXPECT_THAT(refusal_of({files, "segments=2"}), HasSubstr("0-L3"));
 }
 
+TEST_F(Load, FilesMayCountFromOneAndBePaddedWithZeros) {
+  const auto padded = [](std::uint32_t number, std::size_t digits) {
+    const std::string text = std::to_string(number);
+    return std::string(digits - std::min(digits, text.size()), '0') + text;
+  };
+  std::string stem;
+  for (const std::uint32_t first : {0, 1}) {
+    for (const std::pair<int, int>& digits : {std::pair(1, 1), {2, 1}, {5, 1}, {9, 2}}) {
+      stem += 'v';
+      const auto name = [&](std::uint32_t segment, std::uint32_t layer) {
+        return stem + padded(first + layer, digits.second) + "-" +
+               padded(first + segment, digits.first);
+      };
+      for (std::uint32_t segment = 0; segment < 12; ++segment) {
+        for (const std::uint32_t layer : {0, 1}) save(name(segment, layer), name(segment, layer));
+      }
+      const std::string files = "video.files=" + stem + "{layer}-{segment}";
+      const Scenario stored = parse_run_settings(serialize({.scenario = with({files})})).scenario;
+      ASSERT_EQ(stored.segments, 12);
+      ASSERT_EQ(stored.video.layers(), 2);
+      EXPECT_EQ(as_text(read_layers(stored, 0)[0]), name(0, 0));
+      EXPECT_EQ(as_text(read_layers(stored, 11)[1]), name(11, 1));
+      save(name(13, 0), "after a gap");
+      EXPECT_THAT(refusal_of({files}),
+                  HasSubstr(name(12, 0) + "; to end there, set segments = 12"));
+    }
+  }
+}
+
+TEST_F(Load, FilesInTwoNumberingsAreRefusedUnlessOneIsThePatternsOwn) {
+  save("1-L1", "plain");
+  save("001-L1", "padded");
+  const std::string files = "video.files={segment}-L{layer}";
+  EXPECT_THAT(refusal_of({files}), AllOf(HasSubstr("/1-L1 and "), HasSubstr("/001-L1")));
+  for (const std::string name : {"0-L1", "0-L2", "1-L2"}) save(name, "");
+  EXPECT_EQ(as_text(read_layers(with({files}), 1)[0]), "plain");
+}
+
 TEST_F(Load, FilesGiveTheirOwnBytesAndMustAllBeThere) {
   save("0-1.bin", "base");
   save("0-2.bin", "");

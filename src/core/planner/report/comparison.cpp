@@ -17,10 +17,6 @@ namespace {
 
 constexpr std::size_t kPicks = 256;
 
-double least_success(std::span<const GroupPrediction> groups) {
-  return std::ranges::min(groups, {}, &GroupPrediction::worst_success).worst_success;
-}
-
 // What the rivals share.
 struct Contest {
   explicit Contest(const Planner& planner)
@@ -54,7 +50,7 @@ struct Contest {
     for (std::size_t group = 0; group < sent.groups.size(); ++group)
       sent.groups[group].loss = given.groups[group].loss;
     return {name, accepted_budget(smallest).slots(), credit * sample_kbps(sent, run, kPicks),
-            least_success(predict_worst_phones(sent, run))};
+            least_success(sent, predict_worst_phones(sent, run))};
   }
 
   Scenario given;
@@ -122,7 +118,7 @@ Comparison one_stream(const Contest& contest) {
   Comparison row = contest.row("one-stream", smallest,
                                found ? found->policy() : smallest.policy.for_problem(sent),
                                1 + contest.overhead);
-  if (row.min_budget.value_or(~0U) > contest.scenario.budget) row.worst_success = 0;
+  if (top > 0 && row.min_budget.value_or(~0U) > contest.scenario.budget) row.worst_success = 0;
   return row;
 }
 
@@ -179,7 +175,7 @@ Comparison at_its_least(const Contest& contest) {
 Comparison planned(const std::string& name, const Planner& planner) {
   const Prediction truth = predict(planner.scenario(), planner.memory().run());
   return {name, planner.memory().search().least().accepted().slots(), truth.mean_kbps,
-          least_success(truth.groups)};
+          least_success(planner.scenario(), truth.groups)};
 }
 
 Comparison independent_loss(const Contest& contest) {
@@ -205,7 +201,7 @@ std::vector<Comparison> compare(const Planner& planner, const Assessment& assess
   const std::optional<Prediction>& truth = assessment.with_bursts;
   std::vector<Comparison> rows(1 + kRivals.size());
   rows.front() = {"layered", assessment.min_budget, truth ? truth->mean_kbps : assessment.mean_kbps,
-                  least_success(truth ? truth->groups : assessment.groups)};
+                  least_success(contest.scenario, truth ? truth->groups : assessment.groups)};
   progress(kTask, 0, 1);
   in_parallel(kRivals.size(),
               threads_for(std::max(contest.scenario.budget, 2 * assessment.min_budget.value_or(0))),

@@ -19,8 +19,9 @@ struct Comparison {
   // The rest is at the scenario's budget, on the true channels. A stream's bitrate is counted as
   // that of the layers which look as good.
   double mean_kbps = 0;
-  // The least, over the groups, of the worst phone's chance of its target's quality.
-  double worst_success = 0;
+  // The least, over the groups, of the worst phone's chance of its target's quality. Nothing if no
+  // group has a target.
+  std::optional<double> worst_success;
   // Only for simulcast: the layering overhead from which it needs no more slots than the layers.
   std::optional<double> wins_at_overhead;
 };

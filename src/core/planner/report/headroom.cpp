@@ -135,20 +135,24 @@ class HeadroomSearch {
                  std::size_t slots)
       : scenario_(scenario), group_(group), keeps_(keeps), slots_(slots) {}
 
-  std::optional<double> loss() const {
-    constexpr double kLeastLoss = 0.001;
-    if (std::holds_alternative<TraceReplay>(group_.loss.process)) return std::nullopt;
+  void find_loss(Headroom& room) const {
+    constexpr double kLowLoss = 0.001;
+    if (std::holds_alternative<TraceReplay>(group_.loss.process)) return;
     const auto* chain = std::get_if<GilbertElliott>(&group_.loss.process);
-    const double least = std::max(kLeastLoss, chain != nullptr ? chain->loss_good : 0);
+    const double least = chain != nullptr ? chain->loss_good : 0;
     bool ends_with_the_model = false;
-    const double found = largest_for_which(least, 1, halvings(), [&](double loss) {
+    const auto keeps = [&](double loss) {
       const std::optional<LossModel> changed = with_mean_loss(group_.loss, loss);
       if (changed && keeps_promise(*changed)) return true;
       ends_with_the_model = !changed;
       return false;
-    });
-    if (ends_with_the_model || found == 1) return std::nullopt;
-    return found > least ? found : 0;
+    };
+    std::optional<double> found =
+        largest_below_1({std::max(kLowLoss, least), std::max(kSmallChance, least)}, keeps);
+    if (!found && keeps(least)) found = least;
+    if (ends_with_the_model || found == 1) return;
+    room.loss = found;
+    room.no_loss_will_do = !found;
   }
 
   void find_fades(Headroom& room) const {
@@ -172,39 +176,50 @@ class HeadroomSearch {
                      },
                      [](const TraceReplay& /*replay*/) {}, as_timed},
                process);
-    if (now_ms > 0 && *factor < kLongestFadesTried) room.burst_ms = now_ms * *factor;
+    room.no_fades_will_do = !factor;
+    if (now_ms > 0 && factor && *factor < kLongestFadesTried) room.burst_ms = now_ms * *factor;
   }
 
  private:
-  static constexpr double kShortest = 1.0 / 16;
+  static constexpr double kShort = 1.0 / 16;
+  static constexpr double kShortest = 1.0 / 4096;
+
+  // It searches down to each of `lows` in turn. Nothing if not even the last keeps the promise.
+  std::optional<double> largest_below_1(std::initializer_list<double> lows,
+                                        const std::function<bool(double)>& keeps) const {
+    double high = 1;
+    for (const double low : lows) {
+      const double found = largest_for_which(low, high, low < high ? halvings() : 0, keeps);
+      if (found > low || keeps(low)) return found;
+      high = low;
+    }
+    return std::nullopt;
+  }
 
   // As a factor on the model's. XOR rows of a large block take long to decode after a long fade. So
   // the search only peels them, and then steps back until decodes agree.
-  double longest_fades(const LossModel& model) const {
+  std::optional<double> longest_fades(const LossModel& model) const {
     constexpr std::size_t kLargeBlock = 8192;
     if (slots_ < kLargeBlock) return first_failing_fades(model, false);
-    double factor = first_failing_fades(model, true);
+    double factor = first_failing_fades(model, true).value_or(0);
     for (double step = 1.1;
          factor > kShortest && !keeps_promise(with_longer_fades(model, factor));) {
       factor /= step;
       step *= step;
     }
-    return factor > kShortest ? factor : 0;
+    return factor > kShortest ? std::optional(factor) : std::nullopt;
   }
 
   // Very long fades are rare, and may cost less than shorter ones, so it steps up to the first
   // length that fails.
-  double first_failing_fades(const LossModel& model, bool only_peels) const {
+  std::optional<double> first_failing_fades(const LossModel& model, bool only_peels) const {
     constexpr double kStep = std::numbers::sqrt2;
     // A step is a part of the whole range that takes about so many halvings.
     constexpr int kHalvingsSaved = 4;
     const auto keeps = [&](double factor) {
       return keeps_promise(with_longer_fades(model, factor), only_peels);
     };
-    if (!keeps(1)) {
-      const double factor = largest_for_which(kShortest, 1, halvings(), keeps);
-      return factor > kShortest ? factor : 0;
-    }
+    if (!keeps(1)) return largest_below_1({kShort, kShortest}, keeps);
     for (double kept = 1; kept < kLongestFadesTried;) {
       const double next = std::min(kept * kStep, kLongestFadesTried);
       if (!keeps(next)) return largest_for_which(kept, next, halvings() - kHalvingsSaved, keeps);
@@ -234,7 +249,7 @@ std::vector<Headroom> headroom_by(const Scenario& scenario, std::size_t slots, c
     Group group = scenario.groups[index];
     group.loss = with_bad_state_worse(group.loss);
     const HeadroomSearch search(scenario, group, keeps, slots);
-    headrooms[index].loss = search.loss();
+    search.find_loss(headrooms[index]);
     search.find_fades(headrooms[index]);
   });
   return headrooms;

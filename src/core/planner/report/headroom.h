@@ -15,8 +15,8 @@ inline constexpr double kLongestFadesTried = 256;
 
 // Where the group's share of outcomes on target falls to `promise`, if one of its own channel's
 // keys is changed. Shared fades and modes stay on top. Each is good to a few percent, may lie below
-// the present value, and is nothing if the group is promised nothing or its channel has no such
-// key.
+// the present value, and has been seen to keep the promise. It is nothing if the group is promised
+// nothing, if its channel has no such key, or if no value will do.
 struct Headroom {
   // The mean loss of all its phones.
   std::optional<double> loss;
@@ -25,6 +25,9 @@ struct Headroom {
   // The length itself, in place of `burst_packets` or of none. For `gilbert_elliott` it is the mean
   // stay in the bad state. Nothing if no fade that was tried is too long.
   std::optional<double> burst_ms;
+  // Whether the share stays below `promise` at the least loss, and with the shortest fades.
+  bool no_loss_will_do = false;
+  bool no_fades_will_do = false;
 };
 
 // For each group, over the whole run.

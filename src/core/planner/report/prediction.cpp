@@ -79,6 +79,12 @@ double failure_when_sent(double success, double shed) {
   return shed < 1 ? std::clamp(1 - success / (1 - shed), 0.0, 1.0) : 1;
 }
 
+std::optional<double> least_success(const Scenario& scenario,
+                                    std::span<const GroupPrediction> groups) {
+  if (std::ranges::none_of(scenario.groups, &Group::target_layer)) return std::nullopt;
+  return std::ranges::min(groups, {}, &GroupPrediction::worst_success).worst_success;
+}
+
 std::vector<double> successes_when_sent(const Scenario& scenario, const PlannedRun& run) {
   const Means means(scenario, run);
   std::vector<double> successes(scenario.groups.size());

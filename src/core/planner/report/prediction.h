@@ -2,6 +2,7 @@
 // channels need not be those that it was planned for, and its events are left out.
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "core/coding/cost.h"
@@ -32,6 +33,10 @@ struct GroupPrediction {
   // Whether the risk is as low as its trace is long enough to show, and would else be lower.
   bool trace_limits_risk = false;
 };
+
+// Of the worst phone of all groups with a target. Nothing if none has one.
+std::optional<double> least_success(const Scenario& scenario,
+                                    std::span<const GroupPrediction> groups);
 
 struct Prediction {
   std::vector<GroupPrediction> groups;

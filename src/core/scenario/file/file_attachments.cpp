@@ -29,6 +29,45 @@ bool has_file(const Video& video, std::uint32_t segment, std::uint32_t layer) {
   return std::filesystem::exists(layer_file(video, segment, layer), unreadable);
 }
 
+// Any file of the first segment. Layers of two digits are not tried, lest they pass for padding.
+std::optional<Path> first_file(const std::string& pattern) {
+  const Video video{.files = pattern, .first_layer = 0};
+  for (std::uint32_t layer = 0; layer < 10; ++layer) {
+    if (has_file(video, 0, layer)) return layer_file(video, 0, layer);
+  }
+  return std::nullopt;
+}
+
+// One pattern for each width at which the disk has a segment 0, or else a segment 1.
+std::vector<std::string> segment_numberings(const std::string& pattern) {
+  constexpr std::size_t kMostDigits = 12;
+  std::vector<std::string> found;
+  for (std::string zeros; zeros.size() < kMostDigits; zeros += '0') {
+    for (const char first : {'0', '1'}) {
+      std::string tried = counting_from(pattern, "segment", zeros + first);
+      if (!first_file(tried)) continue;
+      found.push_back(std::move(tried));
+      break;
+    }
+  }
+  return found;
+}
+
+// The pattern with the first segment and the padding that its files have.
+std::string numbered_as_on_disk(const std::string& pattern) {
+  constexpr std::size_t kMostLayerDigits = 5;
+  for (std::string zero = "0"; zero.size() <= kMostLayerDigits; zero += '0') {
+    const std::vector<std::string> found =
+        segment_numberings(counting_from(pattern, "layer", zero));
+    if (found.empty()) continue;
+    if (found.size() == 1 || found[0] == pattern) return found[0];
+    throw BadInput(fmt::format("both {} and {} could begin the video; move one set of files away",
+                               first_file(found[0]).value_or("").string(),
+                               first_file(found[1]).value_or("").string()));
+  }
+  return pattern;
+}
+
 // Up to the highest that has a file, so that a missing one below it is noticed.
 std::uint32_t layers_on_disk(const Video& video, std::uint32_t segment) {
   std::uint32_t layers = kMaxLayers + 1;
@@ -53,7 +92,7 @@ std::uint32_t size_on_disk(const Video& video, std::uint32_t segment, std::uint3
   const std::uintmax_t bytes = std::filesystem::file_size(file, missing);
   if (missing) {
     throw BadInput("there is no file " + file.string() +
-                   (segment == 0 ? "; segments count from 0, and layers from 0 or 1"
+                   (segment == 0 ? "; segments and layers count from 0 or 1"
                                  : fmt::format("; to end there, set segments = {}", segment)));
   }
   if (bytes > std::numeric_limits<std::uint32_t>::max())
@@ -91,6 +130,7 @@ Video FileAttachments::measure_files(const Setting& files,
   }
   Video video{.files = std::filesystem::absolute(directory_ / pattern), .first_layer = 0};
   if (!is_storable(video.files)) files.refuse("lies in a directory whose name is not UTF-8");
+  video.files = read_for(files, [&] { return numbered_as_on_disk(video.files); });
   if (!segments) segments = segments_on_disk(video);
   if (segments > kMaxSizeRows) files.refuse("can fill at most " + counted(kMaxSizeRows, "segment"));
 

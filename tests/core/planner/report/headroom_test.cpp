@@ -83,6 +83,31 @@ TEST(Headroom, IsOnlyGivenForKeysThatTheChannelCanHave) {
   EXPECT_EQ(headroom(one_group({40}, independent(0.6), 80), allocation).front().loss, room.loss);
 }
 
+// Under a plan with these packets for 40.
+Headroom headroom_with(std::uint32_t packets, const LossModel& loss) {
+  const Planner planner(one_group({40}, independent(0), packets));
+  Scenario scenario = planner.scenario();
+  scenario.groups[0].loss = loss;
+  return headroom(scenario, assess(planner).limiting.allocation).front();
+}
+
+TEST(Headroom, IsNoNumberWhereNoValueKeepsThePromise) {
+  for (LossModel loss :
+       {independent(0.02), fades(0.02, 50), LossModel{GilbertElliott{0.01, 0.2, 0.05, 0.9}}}) {
+    loss.group_fades = {0.4, 20};
+    const Headroom room = headroom_with(50, loss);
+    EXPECT_FALSE(room.loss || room.fades || room.burst_ms);
+    EXPECT_TRUE(room.no_loss_will_do && room.no_fades_will_do);
+  }
+}
+
+TEST(Headroom, IsFoundFarBelowThePresentValue) {
+  // Without repair, all 40 packets must arrive in 99% of the segments.
+  EXPECT_NEAR(headroom_with(40, independent(0.1)).loss.value(), 0.01 / 40, 1e-5);
+  const double longest = headroom_with(60, fades(0.1, 20)).burst_ms.value();
+  EXPECT_NEAR(headroom_with(60, fades(0.1, 5000)).burst_ms.value(), longest, 0.05 * longest);
+}
+
 TEST(Headroom, QualityFallsAsLossGrows) {
   Scenario given = one_group({40, 80}, fades(0.15, 20), 246);
   // At 45% loss the top layer hears its 80 packets on average, and the base has plenty.
