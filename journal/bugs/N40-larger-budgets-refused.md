@@ -1,6 +1,6 @@
 # N40: On a trace with no period, budgets up to four times `min_budget` are refused
 
-Status: open
+Status: fixed
 Found by: an independent tester of the planner, who is a model.
 
 ## How it showed
@@ -20,13 +20,16 @@ failed with 0.9949999998.
 
 ## Fix
 
-None was tried, for lack of time. Two things are left to try: an allowance that a better plan cannot lose, and a comparison with `plan_for` that a tie passes.
-[N41](N41-refused-beside-its-proof.md) may go with them.
+Where chance explains the worst offset, the failure that counts is the mean, or the worst less one segment of the run if that is more. That falls
+whenever a plan gets better. The claim is the same: no offset costs a phone more than one segment above the bound. The test of chance is unchanged.
+
+Where only what the sweep neglects puts a bound past its limit, the sweep is made again and neglects next to nothing. Letting a near tie pass was
+the other way. It would have certified plans that miss `plan_for`, if only just, so it was not built.
 
 ## Cost
 
-The error is a refusal, and never a plan that is too small. A smaller budget may be accepted.
+A second sweep at a tie. The case needs 29 slots. Slots can still fall badly at one budget, since each budget has its own times.
 
 ## Test
 
-`tests/bugs`, case N40, which is expected to fail.
+`tests/bugs`, case N40, and `OnBurstyTrace.IsAcceptedFromTheSmallestOnAndNeverRefusedBesideAProof`.

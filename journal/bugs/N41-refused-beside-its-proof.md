@@ -1,6 +1,6 @@
 # N41: On a trace, `plan` refuses a budget beside its own proof that it is enough
 
-Status: open
+Status: fixed
 Found by: an independent tester of the planner, who is a model.
 
 ## How it showed
@@ -15,12 +15,18 @@ and that plan is refused although its certificate holds. `certified_budget` also
 
 ## Fix
 
-None was tried, for lack of time. What is left to try is to fix N40 first, and then to accept a best-effort plan whose certificate holds.
+With N40 fixed, the case needs 7 slots. Beyond that, the best-effort plan on a rough channel gets a certificate of its own, and its budget is accepted if that holds.
+
+At first that was all. In 2 of 40 random traces, both with two layers, one slot below `min_budget` was then accepted. So `min_budget` now steps down for as long as the
+best effort passes, in up to 500 slots.
+
+We also tried it with `shed_peaks` and sizes that vary. The audit then found a budget below the smallest accepted. That budget is only sought to 0.3%, and each
+step down would certify a whole run, so it stays with constant sizes.
 
 ## Cost
 
-`min_budget` is too large, or null. `--best-effort` runs the refused plan.
+One more plan for each search on a trace, which waits for the search without the margin.
 
 ## Test
 
-`tests/bugs`, case N41, which is expected to fail.
+`tests/bugs`, case N41, and `OnBurstyTrace.IsAcceptedFromTheSmallestOnAndNeverRefusedBesideAProof`.

@@ -95,9 +95,18 @@ TraceProof over(Offsets offsets, const TraceLoop& loop, double frame_ms, std::ui
   const double worst = worst_offset(loop, frame_ms, failing);
   const double frames = loop.period * loop.interval_ms / frame_ms;
   const bool is_luck = loop.period == loop.trace->packets() && segments < frames &&
-                       (worst - mean) * segments < 1 &&
                        !is_beyond_chance(worst * frames, std::max(mean, limit / 2) * frames);
-  return {is_luck ? mean : worst, is_luck};
+  if (!is_luck) return {worst, false};
+  const double but_one_segment = worst - 1.0 / segments;
+  return {std::max(mean, but_one_segment), but_one_segment < mean};
+}
+
+// Whole frames can fail just as often as the limit allows. What a sweep neglects then decides, so
+// it is made again for this share of the limit, where that is below a double's last digit.
+constexpr double kCloserLook = 1e-13;
+
+bool hangs_on(double neglected, double bound, double limit) {
+  return bound > limit && bound - neglected <= limit * (1 + kCloserLook);
 }
 
 // The loop in cells, each with the highest failure of any offset in it.
@@ -330,6 +339,12 @@ TraceProof prove_on_traces(const UsedSlots& slots, const PhoneModel& phone,
     };
     TraceProof found = over_these(sweep.failing(kWork));
     found.add({sweep.neglected()});
+    if (hangs_on(sweep.neglected(), found.bound, limit)) {
+      const TraceSweep closer(slots, phone, layers, loop, kCloserLook * limit);
+      TraceProof again = over_these(closer.failing(kWork));
+      again.add({closer.neglected()});
+      found = lower_of(found, again);
+    }
     if (is_better_sampled(found, phone, offsets, limit)) {
       if (FadedSweep sample(slots, phone, loop, limit, key_of(layers)); sample.is_affordable()) {
         const auto [failure, is_of_mean] = over_these(sample.failing(layers));

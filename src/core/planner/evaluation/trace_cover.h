@@ -6,8 +6,8 @@
 // from one pass to the next does no worse than at the worst.
 //
 // Which frames a run shorter than the trace meets is luck, and the risk's business. So the mean
-// over all offsets counts where the worst is no worse than chance explains, and would cost a phone
-// less than one more segment of the run.
+// over all offsets counts where the worst is no worse than chance explains. It is raised until the
+// worst would cost a phone at most one more segment of the run.
 //
 // Where sizes vary, a phone also keeps which frame meets which segment. So every start is walked
 // through the run's own sizes. The worst start counts if the run goes through a whole pass, or if

@@ -29,8 +29,9 @@ std::optional<CheaperDecoding> cheaper_decoding(const Planner& planner,
   constexpr double kNearSmallest = 1.05;
   Planner::Memory& memory = planner.memory();
   const Scenario scenario = as_assumed(planner.scenario());
-  if (!assessment.feasible || scenario.coding.scheme != Scheme::kAuto ||
-      !scenario.coding.packets.empty() || !memory.problem().is_steady() ||
+  if (!assessment.feasible || memory.search().is_below_least() ||
+      scenario.coding.scheme != Scheme::kAuto || !scenario.coding.packets.empty() ||
+      !memory.problem().is_steady() ||
       scenario.budget > kNearSmallest * assessment.min_budget.value_or(0)) {
     return std::nullopt;
   }

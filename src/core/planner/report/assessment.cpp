@@ -26,6 +26,7 @@ double air_kbps(const PlannedRun& run) {
 
 // With a choice of modes, only the plans at that budget tell how large its packets are.
 double min_budget_kbps(Planner::Memory& memory) {
+  if (const auto& leanest = memory.search().leanest) return air_kbps(*leanest->run);
   const Planner::Memory::Budgets& found = memory.search().least();
   const SmallestBudget& needed = found.accepted();
   if (memory.given().modes.size() < 2) return air_kbps(*needed.certified->run);
@@ -50,7 +51,7 @@ Assessment assess(const Planner& planner, const Progress& progress) {
   if (&without_margin != &memory) {
     const bool has_room = threads_for(memory.given().budget) > 1;
     at_promise = std::async(has_room ? std::launch::async : std::launch::deferred,
-                            [&] { return without_margin.least_budgets().accepted().slots(); });
+                            [&] { return without_margin.min_slots(); });
   }
 
   const Planner::Memory::Search& found = memory.search(progress);
@@ -58,7 +59,7 @@ Assessment assess(const Planner& planner, const Progress& progress) {
   Prediction prediction = predict(
       scenario, memory.run(), found.certified ? found.certified->findings : std::vector<Finding>());
   const std::optional<std::size_t> limiting = found.least().accepted().limiting_group();
-  const std::optional<std::uint32_t> slots = found.least().accepted().slots();
+  const std::optional<std::uint32_t> slots = found.min_slots();
   Assessment assessment{.feasible = memory.keeps_promises(),
                         .min_budget = slots,
                         .min_budget_at_promise = at_promise.valid() ? at_promise.get() : slots,
@@ -85,7 +86,7 @@ bool is_refused(const Scenario& scenario, const Assessment& assessment) {
 }
 
 std::optional<std::uint32_t> min_budget(const Scenario& scenario) {
-  return Planner::Memory(scenario, {scenario.spread_ms}, "").least_budgets().accepted().slots();
+  return Planner::Memory(scenario, {scenario.spread_ms}, "").min_slots();
 }
 
 }  // namespace layercast::inline planner

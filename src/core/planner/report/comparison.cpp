@@ -174,7 +174,7 @@ Comparison at_its_least(const Contest& contest) {
 
 Comparison planned(const std::string& name, const Planner& planner) {
   const Prediction truth = predict(planner.scenario(), planner.memory().run());
-  return {name, planner.memory().search().least().accepted().slots(), truth.mean_kbps,
+  return {name, planner.memory().search().min_slots(), truth.mean_kbps,
           least_success(planner.scenario(), truth.groups)};
 }
 

@@ -212,6 +212,17 @@ std::optional<CertifiedRun> certified_once(const Policy& policy) {
   return tried;
 }
 
+std::optional<CertifiedRun> certified_once(const Policy& policy, std::span<const double> allowed) {
+  Claims all;
+  for (const Promise& promise : policy.problem().promises()) {
+    all.promises.push_back(all.claims.size());
+    all.claims.push_back({&promise, allowed[promise.group], true});
+  }
+  CertifiedRun tried = every_segment_of(policy);
+  std::vector<Finding> findings;
+  return keeps(tried, all, Effort::kUsual, findings) ? std::optional(tried) : std::nullopt;
+}
+
 Policy calibrated(const Policy& policy, bool screen) {
   constexpr std::size_t kScreeningPicks = 32;
   constexpr double kNearlyBinds = 0.9;

@@ -27,6 +27,8 @@ bool keeps_each_segment(Policy& policy);
 
 // One certificate of the whole run, just as the policy sends it.
 std::optional<CertifiedRun> certified_once(const Policy& policy);
+// The same for a policy that aimed at something else: each group may fail this often.
+std::optional<CertifiedRun> certified_once(const Policy& policy, std::span<const double> allowed);
 
 // Settles the prices, certifies and learns, a few times over. With `as_it_is`, the first attempt is
 // at the prices given. It is a pure function of its arguments.

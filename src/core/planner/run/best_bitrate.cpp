@@ -210,11 +210,11 @@ std::optional<CertifiedRun> certified_for(const Problem& segment, const Policy& 
   return found ? found : certified(alone, Effort::kThorough);
 }
 
-Policy best_effort(const SmallestBudget& smallest) {
+Policy best_effort(const SmallestBudget& smallest, std::uint32_t budget) {
   constexpr double kLostCause = 0.1;
   constexpr std::size_t kPicks = 16;
   const Scenario& scenario = smallest.policy.problem().scenario();
-  const Policy policy = at_budget(smallest, scenario.budget);
+  const Policy policy = at_budget(smallest, budget);
   std::vector<double> allowed = policy.tables->allowed();
   for (double& failure : allowed) failure = std::max(failure, 1 - scenario.promise);
   if (std::optional<Policy> eased = keeping(policy, allowed)) return *eased;

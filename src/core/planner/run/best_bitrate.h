@@ -23,6 +23,6 @@ std::optional<CertifiedRun> certified_for(const Problem& segment, const Policy& 
 // For a budget that is too small: the promises without their margin if that fits. Otherwise the
 // mean phone gets as much of the bytes up to its target as it can, and if that leaves some groups
 // next to nothing anyway, the promises of the others are kept where they can be.
-Policy best_effort(const SmallestBudget& smallest);
+Policy best_effort(const SmallestBudget& smallest, std::uint32_t budget);
 
 }  // namespace layercast::inline planner

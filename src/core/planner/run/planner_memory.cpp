@@ -66,8 +66,13 @@ const Planner::Memory::Rival& Planner::Memory::best_rival() {
   });
 }
 
-const Planner::Memory::Budgets& Planner::Memory::least_budgets() {
-  return best_rival().memory ? best_rival().memory->budgets() : budgets();
+std::optional<std::uint32_t> Planner::Memory::least_accepted() {
+  return (best_rival().memory ? best_rival().memory->budgets() : budgets()).accepted().slots();
+}
+
+std::optional<std::uint32_t> Planner::Memory::min_slots() {
+  const std::optional<CertifiedRun>& run = leanest();
+  return run ? run->policy().budget : least_accepted();
 }
 
 const Planner::Memory::Search& Planner::Memory::own_search(const Progress& progress) {
@@ -99,15 +104,23 @@ const Planner::Memory::Search& Planner::Memory::own_search(const Progress& progr
 const Planner::Memory::Search& Planner::Memory::search(const Progress& progress) {
   return search_.get([&] {
     Search found = own_search(progress);
-    const Rival& rival = best_rival();
-    if (!rival.memory) return found;
-    const Search theirs =
-        found.certified ? Search{rival.memory->budgets()} : rival.memory->own_search();
-    if (theirs.accepted().fits(found.accepted().slots().value_or(~0U) - 1))
-      found.restricted = {theirs.smallest, theirs.peak};
-    if (theirs.certified) {
-      found.certified = theirs.certified;
-      found.restriction = rival.restriction;
+    if (const Rival& rival = best_rival(); rival.memory) {
+      const Search theirs =
+          found.certified ? Search{rival.memory->budgets()} : rival.memory->own_search();
+      if (theirs.accepted().fits(found.accepted().slots().value_or(~0U) - 1))
+        found.restricted = {theirs.smallest, theirs.peak};
+      if (theirs.certified) {
+        found.certified = theirs.certified;
+        found.restriction = rival.restriction;
+      }
+    }
+    if (found.least().accepted().slots() == least_accepted()) found.leanest = leanest();
+    if (!found.certified && best_effort_may_pass()) {
+      found.certified = certified_best_effort(
+          best_effort_.get([&] { return short_of_promises(found, given_.budget); }));
+      found.restriction = for_best_effort_.restriction;
+      if (found.certified && given_.budget < found.min_slots().value_or(~0U))
+        found.leanest = found.certified;
     }
     return found;
   });
@@ -115,12 +128,12 @@ const Planner::Memory::Search& Planner::Memory::search(const Progress& progress)
 
 std::optional<std::uint32_t> Planner::Memory::Search::peak_slots() const {
   const Problem& problem = smallest.policy.problem();
+  if (problem.is_steady()) return min_slots();
   return (problem.scenario().shed_peaks && !problem.is_steady() ? *this : least()).peak.slots();
 }
 
 // The promises without their margin if that fits, or else for the run's mean if that does.
-Policy Planner::Memory::short_of_promises(const Budgets& found) {
-  const std::uint32_t budget = given_.budget;
+Policy Planner::Memory::short_of_promises(const Budgets& found, std::uint32_t budget) {
   const Budgets& eased = &without_margin() == this ? found : without_margin().budgets();
   if (const Rival& rival = without_margin().best_rival();
       rival.memory && !eased.accepted().fits(budget)) {
@@ -137,15 +150,49 @@ Policy Planner::Memory::short_of_promises(const Budgets& found) {
     if (const auto run = best_bitrate(budgets->smallest, budgets->peak, fixed_, budget))
       return run->policy().for_problem(problem_);
   }
-  return best_effort(found.smallest);
+  return best_effort(found.smallest, budget);
+}
+
+// On a rough channel the slots of one plan may fall better than those of all that a search tried.
+// So the plan that a refusal would show gets a certificate of its own. Where sizes vary, such luck
+// evens out over their plans.
+bool Planner::Memory::best_effort_may_pass() const {
+  const bool is_only_an_offer = rival_ != ~0U;
+  return !is_only_an_offer && given_.coding.packets.empty() && problem_.is_rough() &&
+         problem_.is_steady();
+}
+
+std::optional<CertifiedRun> Planner::Memory::certified_best_effort(const Policy& policy) {
+  if (policy.problem().scenario().protect == Protect::kGroup)
+    return certified_once(policy, budgets().smallest.policy.tables->allowed());
+  return certified_once(policy, std::vector(given_.groups.size(), 1 - given_.plan_for));
+}
+
+// From the least accepted budget down, for as long as the best effort passes. That is worth its
+// time only in few slots, and a restriction's best effort is known only at the scenario's budget.
+const std::optional<CertifiedRun>& Planner::Memory::leanest() {
+  return leanest_.get([&] {
+    constexpr std::uint32_t kFewSlots = 500;
+    std::optional<CertifiedRun> found;
+    std::uint32_t slots = least_accepted().value_or(0);
+    if (!best_effort_may_pass() || slots > kFewSlots || without_margin().best_rival().memory)
+      return found;
+    for (; slots > 1; --slots) {
+      std::optional<CertifiedRun> run =
+          certified_best_effort(short_of_promises(budgets(), slots - 1));
+      if (!run) break;
+      found = std::move(run);
+    }
+    return found;
+  });
 }
 
 const Policy& Planner::Memory::policy() {
-  return hinted_ ? hinted_->policy : policy_.get([&] {
-    const Search& found = search();
-    if (found.certified) return found.certified->policy();
-    return found.with_own_packets ? *found.with_own_packets : short_of_promises(found);
-  });
+  if (hinted_) return hinted_->policy;
+  const Search& found = search();
+  if (found.certified) return found.certified->policy();
+  if (found.with_own_packets) return *found.with_own_packets;
+  return best_effort_.get([&] { return short_of_promises(found, given_.budget); });
 }
 
 const Decision& Planner::Memory::decision() {
@@ -154,7 +201,7 @@ const Decision& Planner::Memory::decision() {
     return Decision{
         .policy = policy(),
         .restriction = found.certified ? found.restriction : for_best_effort_.restriction,
-        .min_budget = found.least().accepted().slots(),
+        .min_budget = found.min_slots(),
         .peak_budget = found.peak_slots(),
         .successes_when_sent = successes_when_sent(settled(), run())};
   });
@@ -194,7 +241,7 @@ Allocation Planner::Memory::allocation(const LayerSizes& sizes) {
 
 std::optional<Allocation> Planner::Memory::certified_alone(const LayerSizes& sizes) {
   Policy start = policy();
-  if (!keeps_promises()) {
+  if (!keeps_promises() || (!own_search().certified && search().is_below_least())) {
     // That policy has eased the promises, so only its slots are taken.
     start = search().smallest.policy.with_order(policy().tables->order());
     start.budget = policy().budget;

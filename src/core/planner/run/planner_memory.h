@@ -26,6 +26,13 @@ class Planner::Memory {
   struct Search : Budgets {
     // The ones that accept the fewest slots.
     const Budgets& least() const { return restricted ? *restricted : *this; }
+    // Whether the scenario's budget has a certificate, though it is below all of those.
+    bool is_below_least() const {
+      return certified && !with_own_packets && !least().accepted().fits(certified->policy().budget);
+    }
+    std::optional<std::uint32_t> min_slots() const {
+      return leanest ? leanest->policy().budget : least().accepted().slots();
+    }
     // With `shed_peaks`, from where the unrestricted plan sheds nothing.
     std::optional<std::uint32_t> peak_slots() const;
 
@@ -37,6 +44,8 @@ class Planner::Memory {
     Restriction restriction;
     // For the scenario's own packets, whether or not they do.
     std::optional<Policy> with_own_packets;
+    // The certified run in the fewest slots, if those are fewer than least() accepts.
+    std::optional<CertifiedRun> leanest;
   };
 
   // The search for the smallest budget may give up at `rival`.
@@ -57,8 +66,8 @@ class Planner::Memory {
   // A hint spares these four, as long as nobody asks for them. The budgets are those that a search
   // starts from, whatever the scenario's own is.
   const Budgets& budgets(const OnBudget& tell = {});
-  // The same or a restriction's, whichever accept the fewest slots.
-  const Budgets& least_budgets();
+  // The fewest slots that those, a restriction's or a best effort just below them need.
+  std::optional<std::uint32_t> min_slots();
   const Search& search(const Progress& progress = no_progress);
   bool keeps_promises(const Progress& progress = no_progress) {
     return own_search(progress).certified || search(progress).certified;
@@ -84,7 +93,11 @@ class Planner::Memory {
   // Without any restriction.
   const Search& own_search(const Progress& progress = no_progress);
   const Policy& policy();
-  Policy short_of_promises(const Budgets& found);
+  Policy short_of_promises(const Budgets& found, std::uint32_t budget);
+  std::optional<std::uint32_t> least_accepted();
+  bool best_effort_may_pass() const;
+  std::optional<CertifiedRun> certified_best_effort(const Policy& policy);
+  const std::optional<CertifiedRun>& leanest();
 
   Scenario given_;
   FixedSpread fixed_;
@@ -99,7 +112,8 @@ class Planner::Memory {
   Rival for_best_effort_;
   MadeOnce<Search> own_search_;
   MadeOnce<Search> search_;
-  MadeOnce<Policy> policy_;
+  MadeOnce<Policy> best_effort_;
+  MadeOnce<std::optional<CertifiedRun>> leanest_;
   MadeOnce<Decision> decision_;
   MadeOnce<std::shared_ptr<const PlannedRun>> run_;
   MadeOnce<Scenario> settled_;

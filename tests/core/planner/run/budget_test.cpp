@@ -2,6 +2,7 @@
 
 #include <cmath>
 
+#include "core/base/random.h"
 #include "core/planner/measures.h"
 #include "core/planner/plain_search.h"
 #include "core/planner/report/alternatives.h"
@@ -135,6 +136,30 @@ TEST(Budget, EveryBudgetFromTheSmallestOnIsEnoughAndNoneBelow) {
     EXPECT_TRUE(!assessment.feasible || assessment.groups[0].worst_success >= scenario.plan_for);
   }
 }
+
+class OnBurstyTrace : public ::testing::TestWithParam<std::uint64_t> {};
+
+TEST_P(OnBurstyTrace, IsAcceptedFromTheSmallestOnAndNeverRefusedBesideAProof) {
+  Random random(Stream::kLayerSizes, {GetParam()});
+  std::vector<std::uint8_t> lost(20'000);
+  for (std::size_t packet = 1; packet < lost.size(); ++packet)
+    lost[packet] = random.uniform() < (lost[packet - 1] == 1 ? 0.85 : 0.005);
+  Scenario scenario = one_group(
+      {4, 12}, {TraceReplay{{std::make_shared<const LossTrace>(std::move(lost))}, 20}}, 1);
+  scenario.segments = GetParam() % 2 == 0 ? 300 : 600;
+  scenario.spread_ms = 0;
+  const std::uint32_t smallest = min_budget(scenario).value();
+  for (const std::uint32_t budget : {smallest - 1, smallest, 2 * smallest, 3 * smallest + 13}) {
+    scenario.budget = budget;
+    const Assessment assessment = assess(Planner(scenario));
+    EXPECT_EQ(assessment.min_budget, smallest) << budget;
+    EXPECT_EQ(assessment.feasible, budget >= smallest) << budget;
+    EXPECT_EQ(assessment.feasible, assessment.groups[0].worst_success >= scenario.plan_for)
+        << budget;
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Budget, OnBurstyTrace, ::testing::Range<std::uint64_t>(0, 8));
 
 TEST(Budget, NoneHelpsAgainstCorruptionSilenceOrEndlessFades) {
   LossModel corrupting = independent(0.1);
