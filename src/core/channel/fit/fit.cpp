@@ -4,6 +4,7 @@
 #include <array>
 #include <cmath>
 #include <map>
+#include <optional>
 #include <utility>
 
 #include "core/channel/fit/loss_counts.h"
@@ -32,6 +33,9 @@ constexpr double kBlockStep = 1.4;
 constexpr double kBurstStep = 1.08;
 constexpr double kLongestBurstSegments = 4;
 constexpr double kLossStep = 1.25;
+
+// Model and replay are unlike if they differ by this share of a segment's packets.
+constexpr double kFarApart = 0.1;
 
 // A rhythm is looked for up to this period.
 constexpr double kLongestPeriodSegments = 16;
@@ -62,18 +66,17 @@ class Severity {
     for (const auto& [ms, variance] : variances_) {
       if (variance_of_losses(model, {kLayerPackets.back(), ms}) < variance) return false;
     }
-    for (const auto& [window, shares] : tails_) {
-      const LossCounts counts(model, {window.first, window.second});
-      for (const auto& [count, share] : shares) {
-        if (counts.share_above(count) < kRarer * share) return false;
-      }
-    }
+    if (!covers(model, tails_)) return false;
     return std::ranges::all_of(worst_, [&](const auto& worst) {
       const auto& [packets, ms] = worst.first;
       const LossCounts counts(model, {packets, ms});
       return counts.quantile(goal_.plan_for) + 1 >= worst.second.at_plan_for &&
              counts.quantile(goal_.promise) + 1 >= worst.second.at_promise;
     });
+  }
+
+  bool worst_offsets_are_covered_by(const TimedBursts& model) const {
+    return covers(model, worst_tails_);
   }
 
   std::vector<LossComparison> compared_with(const TimedBursts& model) const {
@@ -89,6 +92,19 @@ class Severity {
     double at_plan_for = 0;
     double at_promise = 0;
   };
+
+  // By a window's packets and length, and then by a count: the share of windows that lose more.
+  using Tails = std::map<std::pair<std::uint32_t, double>, std::map<std::uint32_t, double>>;
+
+  static bool covers(const TimedBursts& model, const Tails& tails) {
+    for (const auto& [window, shares] : tails) {
+      const LossCounts counts(model, {window.first, window.second});
+      for (const auto& [count, share] : shares) {
+        if (counts.share_above(count) < kRarer * share) return false;
+      }
+    }
+    return true;
+  }
 
   // A variance taken from n windows is good to a factor of 1 +- sqrt(2 / n). This is the top of
   // its one-sided 95% interval, so a shorter trace gets a more cautious model.
@@ -126,14 +142,21 @@ class Severity {
         const double share = counts.share_above(count);
         raise(tails_[{packets, block_ms}][count], std::min(share, kNearThePromise * allowed));
       }
+      // By the rule of three, a shorter trace cannot show one phone's share.
+      if (!goal_.has_true_times || duration_ms / goal_.segment_ms * allowed < 3) continue;
+      const std::vector<double> worst =
+          worst_shares_above(spot, replay.interval_ms, {packets, block_ms}, goal_.segment_ms);
+      for (std::uint32_t count = 0; count < packets && worst[count] >= allowed - 1e-9; ++count)
+        raise(worst_tails_[{packets, block_ms}][count],
+              std::min(worst[count], kNearThePromise * allowed));
     }
   }
 
   FitGoal goal_;
   std::map<double, double> variances_;                       // By the window's length.
   std::map<std::pair<std::uint32_t, double>, Worst> worst_;  // By its packets and length.
-  // By the same, and then by a count: the share of windows that lose more.
-  std::map<std::pair<std::uint32_t, double>, std::map<std::uint32_t, double>> tails_;
+  Tails tails_;                                              // Over all offsets.
+  Tails worst_tails_;                                        // At the worst.
   std::vector<LossComparison> comparisons_;
 };
 
@@ -163,6 +186,25 @@ TimedBursts mildest_safe_model(const TraceReplay& replay, const FitGoal& goal,
   return {{1, 1}};
 }
 
+// A small layer's packets lie far apart, so each offset meets other losses, and the worst meets
+// more than the mean. Bursts would have to span those gaps to match it, which can double the budget
+// of a large layer. A little more loss costs far less. Nothing if a little will not do.
+std::optional<TimedBursts> for_worst_offsets(TimedBursts model, const Severity& severity) {
+  constexpr double kStep = 1.01;
+  const double most = std::min(model.loss.worst + kFarApart, 1.0);
+  if (severity.worst_offsets_are_covered_by(model)) return model;
+  for (double loss = model.loss.worst; (loss = round_up(loss * kStep)) < most;) {
+    model.loss = {loss, loss};
+    if (!severity.worst_offsets_are_covered_by(model)) continue;
+    // Above a loss of a third, more of it varies less.
+    for (TimedBursts longer = model; longer.burst_ms < 2 * model.burst_ms;
+         longer.burst_ms = round_up(longer.burst_ms * kBurstStep)) {
+      if (severity.is_covered_by(longer)) return longer;
+    }
+  }
+  return std::nullopt;
+}
+
 void find_disagreements(const TraceReplay& replay, const FitGoal& goal, TraceFit& fit) {
   const double mean_loss = replay.spots.back()->mean_loss();
   if (fit.burst_ms == 0 && fit.loss == mean_loss) return;
@@ -190,7 +232,7 @@ void find_disagreements(const TraceReplay& replay, const FitGoal& goal, TraceFit
     fit.disagreements.emplace_back("the model loses so many whole segments that no budget will do");
   }
   const auto far_apart = [](const LossComparison& row) {
-    return std::abs(row.model - row.replay) > 0.1 * row.packets;
+    return std::abs(row.model - row.replay) > kFarApart * row.packets;
   };
   if (std::ranges::any_of(fit.comparisons, far_apart)) {
     fit.disagreements.emplace_back(
@@ -215,6 +257,13 @@ TraceFit fit_trace(const TraceReplay& replay, const FitGoal& goal) {
     fit.longest_outage_ms = std::max(fit.longest_outage_ms, ms(spot->longest_outage()));
   }
   find_disagreements(replay, goal, fit);
+  if (const std::optional<TimedBursts> raised = for_worst_offsets(model, severity)) {
+    fit.loss = raised->loss.worst;
+    fit.burst_ms = raised->burst_ms;
+    fit.comparisons = severity.compared_with(*raised);
+  } else {
+    fit.disagreements.emplace_back("some phones of the replay lose far more of a small layer");
+  }
   return fit;
 }
 

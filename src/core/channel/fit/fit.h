@@ -34,7 +34,8 @@ struct LossComparison {
 };
 
 struct TraceFit {
-  // Above the trace's mean only where no length of burst is bad enough at that mean.
+  // Above the trace's mean where no length of burst is bad enough at that mean, and by what the
+  // replay's worst offset costs a small layer.
   double loss = 0;
   // 0 if the trace loses nothing or everything.
   double burst_ms = 0;

@@ -108,6 +108,36 @@ double LossCounts::variance() const {
   return square - mean * mean;
 }
 
+std::vector<double> worst_shares_above(const LossTrace& trace, double interval_ms, Window window,
+                                       double segment_ms) {
+  // The offsets of a long trace differ less, so fewer of them will do.
+  constexpr std::size_t kWindows = 1 << 17;
+  const double frame = segment_ms / interval_ms;
+  const double gap = window.ms / window.packets / interval_ms;
+  const std::size_t length = trace.packets();
+  const auto frames =
+      std::min(static_cast<std::size_t>(static_cast<double>(length) / frame), kWindows);
+  std::vector<double> worst(window.packets);
+  for (std::uint32_t offset = 0; offset < kWindows / frames; ++offset) {
+    const double phase = std::fmod(offset * std::numbers::phi, 1);
+    std::vector<std::uint32_t> seen(window.packets + 1);
+    for (std::uint32_t at = 0; at < frames; ++at) {
+      std::uint32_t count = 0;
+      for (std::uint32_t packet = 0; packet < window.packets; ++packet) {
+        const auto place = static_cast<std::size_t>((at + phase) * frame + packet * gap);
+        count += trace.lost()[place < length ? place : place % length];
+      }
+      ++seen[count];
+    }
+    double above = 0;
+    for (std::uint32_t count = window.packets; count-- > 0;) {
+      above += seen[count + 1];
+      worst[count] = std::max(worst[count], above / static_cast<double>(frames));
+    }
+  }
+  return worst;
+}
+
 double variance_of_losses(const TimedBursts& model, Window window) {
   const double memory = memory_of(model, window);
   double pairs = window.packets;

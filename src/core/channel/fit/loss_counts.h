@@ -30,6 +30,11 @@ class LossCounts {
   std::vector<double> chances_;  // Of each count.
 };
 
+// A phone's windows begin a segment apart. For each count, the share of them that lose more, at the
+// worst of some offsets in a segment. The trace must hold a segment.
+std::vector<double> worst_shares_above(const LossTrace& trace, double interval_ms, Window window,
+                                       double segment_ms);
+
 // That of LossCounts(model, window), in time linear in the packets.
 double variance_of_losses(const TimedBursts& model, Window window);
 

@@ -108,11 +108,13 @@ TEST(Fit, InventsNoFadesForIndependentLoss) {
 
 TEST(Fit, SeesLongFadesBehindShortOutages) {
   const LossModel truth{GilbertElliott{0.002, 0.004, 0.05, 0.5}};
-  const TraceFit fit = fit_of(record(truth, 1'000'000, 0.4), 0.4);
+  const std::vector<std::uint8_t> lost = record(truth, 1'000'000, 0.4);
+  const double mean = LossTrace(lost).mean_loss();
+  const TraceFit fit = fit_of(lost, 0.4);
   ASSERT_LT(fit.mean_outage_ms, 1);
 
   const LossModel fitted{TimedBursts{{fit.loss, fit.loss}, fit.burst_ms}};
-  const LossModel by_mean_outage{TimedBursts{{fit.loss, fit.loss}, fit.mean_outage_ms}};
+  const LossModel by_mean_outage{TimedBursts{{mean, mean}, fit.mean_outage_ms}};
   EXPECT_LE(failure_of_plan(fitted, truth), 0.005);
   EXPECT_GT(failure_of_plan(by_mean_outage, truth), 0.2);
 }
@@ -166,6 +168,27 @@ TEST(Fit, IsSafeAtThePromiseAsWellAsAtPlanFor) {
   const TraceFit fit = fit_of(lost, 10);
   const LossCounts model(TimedBursts{{fit.loss, fit.loss}, fit.burst_ms}, {250, 1000});
   EXPECT_GE(model.quantile(0.99) + 1, LossCounts(LossTrace(lost), 10, {250, 1000}).quantile(0.99));
+}
+
+TEST(Fit, KeepsThePromiseOfASmallLayerAtEveryOffsetOfTheTrace) {
+  constexpr std::size_t kFrames = 400;
+  constexpr std::uint32_t kPackets = 11;
+  for (std::uint32_t phone = 0; phone < 4; ++phone) {
+    const auto lost = record({IndependentLoss{{0.3, 0.3}}}, 50 * kFrames, 20, phone);
+    const TraceFit fit = fit_of(lost, 20);
+    EXPECT_LT(fit.loss, 0.4);
+    const LossCounts model(TimedBursts{{fit.loss, fit.loss}, fit.burst_ms}, {kPackets, 1000});
+    for (std::size_t offset = 0; offset < 50; ++offset) {
+      std::size_t failures = 0;
+      for (std::size_t frame = 0; frame < kFrames; ++frame) {
+        std::uint32_t count = 0;
+        for (std::size_t packet = 0; packet < kPackets; ++packet)
+          count += lost[(offset + 50 * frame + 50 * packet / kPackets) % lost.size()];
+        if (count > model.quantile(0.995)) ++failures;
+      }
+      EXPECT_LE(failures, kFrames / 100) << phone << " " << offset;
+    }
+  }
 }
 
 TEST(Fit, NeedsNoBurstsForNoLossOrTotalLoss) {
