@@ -45,7 +45,7 @@ Held back, a cut looks to the host's record just as it did when links were dropp
 
 ## The result
 
-Case C50 passed four times of four, and J321 and J213 twice of two. Of 35 schedules with cuts, restarts or a bad network, run once each, 34 passed.
+Case C50 passed four times of four, and J321 and J213 twice of two. Of 33 schedules with cuts, restarts or a bad network, run once each, 32 passed.
 
 `cut_while_towers_are_silent` failed. Its cuts heal at 17.5 s, and the block of segment 16 ends at 17.75 s. Hosts 3 and 10 were back in time to fetch a part of it,
 and 86 of their outcomes were `in_doubt` where the judge wants `cut_off`.
