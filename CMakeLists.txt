@@ -7,13 +7,14 @@ project(layercast VERSION 0.5.0 LANGUAGES CXX
 option(LAYERCAST_CORE_ONLY "Build only src/core and its library, without the program" OFF)
 option(LAYERCAST_TESTS "Build the tests" ON)
 # These two find faults of memory and threads. They are off, because the program is then too slow
-# for real time, by a factor that was not measured. .ci/sanitize turns them on. See journal/build.md.
+# for real time, by a factor that was not measured. .ci/build turns them on. See journal/build.md.
 option(LAYERCAST_FUZZ "Instrument the code for libFuzzer; needs clang and a sanitizer" OFF)
 set(LAYERCAST_SANITIZE "" CACHE STRING "Sanitizers to build with, as -fsanitize takes them")
 
 include(cmake/Compiler.cmake)
 include(cmake/Dependencies.cmake)
 include(cmake/Parts.cmake)
+include(cmake/Testing.cmake)
 
 if(LAYERCAST_TESTS)
   enable_testing()

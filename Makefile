@@ -1,19 +1,21 @@
 # Each target first installs what it lacks on Debian 12 or 13, with sudo unless you are root.
 # Without apt, it lists what it needs.
 #
-#   make            build build/layercast
-#   make run        rehearse Kestrel Arena into a new directory under out/
-#   make test       run the tests, but for those that need a browser, an emulator or ffmpeg
-#   make install    install under PREFIX
-#   make deb        write build/layercast_VERSION_ARCH.deb
-#   make lint       check the format, style and types of all code
+#   make              build build/layercast
+#   make run          rehearse Kestrel Arena into a new directory under out/
+#   make test         run the tests that need no crowd in real time, and one small rehearsal
+#   make test-faults  run the rest, on 8 cores or more
+#   make install      install under PREFIX
+#   make deb          write build/layercast_VERSION_ARCH.deb
+#   make lint         check the format, style and types of all code
 
 PREFIX ?= /usr/local
 JOBS ?= $(shell nproc)
 
 BUILD := cmake --build build --parallel $(JOBS)
+CTEST := ctest --test-dir build --parallel $(JOBS) --output-on-failure --no-tests=error
 
-.PHONY: all configure run test install deb lint clean
+.PHONY: all configure run build-tests test enough-cores test-faults install deb lint clean
 .NOTPARALLEL:
 
 all: configure
@@ -28,10 +30,18 @@ run: all
 	@mkdir -p out
 	build/layercast run examples/kestrel-arena.toml --fit --out out/kestrel-arena-$$(date +%Y%m%d-%H%M%S)
 
-test: configure
+build-tests: configure
 	@scripts/install-packages package test
 	$(BUILD)
-	ctest --test-dir build --parallel $(JOBS) --output-on-failure --no-tests=error
+
+test: build-tests
+	$(CTEST) --label-exclude '^faults$$'
+
+enough-cores:
+	@test $$(nproc) -ge 8 || { echo "The fault tests need 8 cores, and there are $$(nproc)."; false; }
+
+test-faults: enough-cores build-tests
+	$(CTEST) --label-regex '^faults$$'
 
 install: all
 	cmake --install build --prefix $(PREFIX)

@@ -59,7 +59,5 @@ function(layercast_tests name)
   target_compile_definitions(${name}_tests PRIVATE
     LAYERCAST_EXAMPLES="${PROJECT_SOURCE_DIR}/examples")
   target_link_libraries(${name}_tests PRIVATE ${ARGN} GTest::gmock_main rapidcheck)
-  # The limit only ends a test that hangs.
-  gtest_discover_tests(${name}_tests DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60
-    PROPERTIES LABELS ${name} TIMEOUT 1800)
+  layercast_register_unit_tests(${name}_tests ${folder})
 endfunction()

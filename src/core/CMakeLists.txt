@@ -10,9 +10,9 @@ endforeach()
 if(LAYERCAST_TESTS)
   get_property(parts GLOBAL PROPERTY LAYERCAST_PARTS)
   list(TRANSFORM parts REPLACE "(.+)" "$<TARGET_FILE:\\1>")
-  add_test(NAME core-is-pure COMMAND ${PROJECT_SOURCE_DIR}/tests/core/check-purity ${CMAKE_NM} ${parts})
+  layercast_test(core-is-pure 1 ${PROJECT_SOURCE_DIR}/tests/core/check-purity ${CMAKE_NM} ${parts})
 
-  # .ci/arm compares what this prints on two architectures.
+  # .ci/same-on-aarch64 compares what this prints on two architectures.
   add_executable(fingerprint ${PROJECT_SOURCE_DIR}/tests/portability/fingerprint.cpp)
   set_target_properties(fingerprint PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
   target_link_libraries(fingerprint PRIVATE layercast::api layercast::phone)

@@ -1,6 +1,5 @@
-"""Runs named schedules side by side, each in a process and namespaces of its own."""
+"""Runs a named schedule in a process and namespaces of its own."""
 
-import concurrent.futures
 import json
 import os
 import subprocess
@@ -10,12 +9,9 @@ from pathlib import Path
 from typing import Any
 
 from promises.lab.trial import CHECK
-from promises.schedules import SCHEDULES
 from promises.schema import REPOSITORY
 
 LIMIT_S = 400
-# A trial is a whole cluster. With fewer, the machine itself holds up nodes that no fault touches.
-CORES_FOR_A_TRIAL = 3
 
 
 def default_program() -> Path:
@@ -36,19 +32,7 @@ class Result:
     findings: dict[str, Any] | None
 
 
-Trials = dict[str, tuple[Job, Result]]
-
-
-def run_all(jobs: list[Job]) -> dict[Job, Result]:
-    longest_first = sorted(jobs, key=lambda job: -SCHEDULES[job.schedule].segments)
-    sociable = [job for job in longest_first if not SCHEDULES[job.schedule].alone]
-    at_once = max(len(os.sched_getaffinity(0)) // CORES_FOR_A_TRIAL, 1)
-    with concurrent.futures.ThreadPoolExecutor(at_once) as threads:
-        results = dict(zip(sociable, threads.map(_run, sociable)))
-    return results | {job: _run(job) for job in jobs if job not in results}
-
-
-def _run(job: Job) -> Result:
+def run(job: Job) -> Result:
     limit = ["timeout", "--signal=KILL", str(LIMIT_S)]
     options = [f"--program={job.program}", f"--out={job.home}"]
     trial = subprocess.run(

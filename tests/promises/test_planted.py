@@ -1,15 +1,27 @@
 """The judge catches each bug that is planted in the product."""
 
 import shutil
+import tempfile
+from pathlib import Path
 
 import pytest
 
-from promises.planted.bugs import BUGS
-from promises.runner import Trials
+from promises.planted.bugs import BUGS, plant
+from promises.runner import default_program, run
+from promises.schedules import SCHEDULES
 
 
-@pytest.mark.parametrize("name", BUGS)
-def test_it_is_caught(name: str, trials: Trials) -> None:
-    job, result = trials[name]
+@pytest.mark.parametrize(
+    "name",
+    [
+        pytest.param(
+            name, marks=pytest.mark.needs(cores=SCHEDULES[bug.schedule].cores, faults=True)
+        )
+        for name, bug in BUGS.items()
+    ],
+)
+def test_it_is_caught(name: str) -> None:
+    home = Path(tempfile.mkdtemp(prefix="layercast-"))
+    result = run(plant(BUGS[name], default_program(), home / name))
     assert BUGS[name].caught_in(result), result.output
-    shutil.rmtree(job.home.parent)
+    shutil.rmtree(home)

@@ -1,17 +1,27 @@
 """The product keeps its promises under every schedule of faults."""
 
 import shutil
+import tempfile
+from pathlib import Path
 
 import pytest
 
-from promises.runner import Trials
+from promises.runner import Job, default_program, run
 from promises.schedules import SCHEDULES
 
 
-@pytest.mark.parametrize("name", SCHEDULES)
-def test_promises_hold(name: str, trials: Trials) -> None:
-    schedule, (job, result) = SCHEDULES[name], trials[name]
+@pytest.mark.parametrize(
+    "name",
+    [
+        pytest.param(name, marks=pytest.mark.needs(cores=schedule.cores, faults=True))
+        for name, schedule in SCHEDULES.items()
+    ],
+)
+def test_promises_hold(name: str) -> None:
+    # Not `tmp_path`: the next tests would delete what a failure leaves.
+    home = Path(tempfile.mkdtemp(prefix="layercast-"))
+    result = run(Job(name, default_program(), home / name))
     assert result.findings is not None, result.output
-    if objections := schedule.objections(result.findings):
+    if objections := SCHEDULES[name].objections(result.findings):
         pytest.fail(f"{'; '.join(objections)}:\n{result.output}", pytrace=False)
-    shutil.rmtree(job.home)
+    shutil.rmtree(home)

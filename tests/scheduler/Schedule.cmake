@@ -1,0 +1,67 @@
+# CTest reads this as it starts. Each core that it may use becomes a resource, and each test gets the
+# cores that it declares for itself alone. See docs/testing.md.
+if(COMMAND schedule)
+  return()
+endif()
+cmake_policy(VERSION 3.25)
+
+function(read_allowed_cores result)
+  file(STRINGS /proc/self/status allowed REGEX "^Cpus_allowed_list:")
+  string(REGEX MATCHALL "[0-9]+(-[0-9]+)?" ranges "${allowed}")
+  foreach(range ${ranges})
+    string(REGEX MATCH "^[0-9]+" first ${range})
+    string(REGEX MATCH "[0-9]+$" last ${range})
+    foreach(core RANGE ${first} ${last})
+      list(APPEND found ${core})
+    endforeach()
+  endforeach()
+  set(${result} ${found} PARENT_SCOPE)
+endfunction()
+
+read_allowed_cores(test_cores)
+list(LENGTH test_cores test_core_count)
+if(test_core_count GREATER_EQUAL 8)
+  list(POP_FRONT test_cores witness_core)
+  set(ENV{LAYERCAST_WITNESS_CORES} ${witness_core})
+  list(LENGTH test_cores test_core_count)
+endif()
+
+list(TRANSFORM test_cores REPLACE ".+" [[{"id": "\0"}]] OUTPUT_VARIABLE resources)
+list(JOIN resources ", " resources)
+set(CTEST_RESOURCE_SPEC_FILE ${LAYERCAST_BUILD}/Testing/cores.json)
+file(WRITE ${CTEST_RESOURCE_SPEC_FILE}
+  "{\"version\": {\"major\": 1, \"minor\": 0}, \"local\": [{\"cores\": [${resources}]}]}\n")
+
+file(STRINGS ${CMAKE_CURRENT_LIST_DIR}/seconds.txt lines REGEX "^[0-9]")
+foreach(line ${lines})
+  string(REGEX MATCH "^([0-9]+) (.*)" line ${line})
+  set(seconds_of_${CMAKE_MATCH_2} ${CMAKE_MATCH_1})
+endforeach()
+
+# schedule(TEST CORES [LABEL...])
+#
+# Those that hold the most core-seconds go first. A test with the label `faults` gets all its cores or
+# does not run. Any other makes do with what the machine has.
+function(schedule test cores)
+  if(cores GREATER test_core_count AND NOT "faults" IN_LIST ARGN)
+    set(cores ${test_core_count})
+  endif()
+  string(MAKE_C_IDENTIFIER "${test}" key)
+  math(EXPR cost "${cores} * (${seconds_of_${key}} + 1)")
+  # The limit only ends a test that hangs.
+  set_tests_properties("${test}" PROPERTIES RESOURCE_GROUPS ${cores},cores:1 PROCESSORS ${cores}
+    COST ${cost} LABELS "${ARGN}" TIMEOUT 1800)
+endfunction()
+
+# The tests of the part in src/FOLDER.
+function(schedule_unit_tests folder)
+  cmake_path(GET folder FILENAME part)
+  foreach(test IN LISTS ARGN)
+    if(folder MATCHES "^(cluster|os|study)")
+      set(cores 2)
+    else()
+      set(cores 1)
+    endif()
+    schedule("${test}" ${cores} ${part})
+  endforeach()
+endfunction()

@@ -1,0 +1,58 @@
+"""usage: list_pytests.py BUILD OUTPUT
+
+Writes CTest's commands for every pytest test, each by itself. Only those that share a fixture of
+their module stay together. A test's `needs` mark gives its cores, and says if it is a fault test.
+"""
+
+import sys
+from pathlib import Path
+
+import pytest
+
+HERE = Path(__file__).resolve().parent
+ROOT = HERE.parents[1]
+# CTest lists these at its end, and does not call them passed.
+NOT_PASSED = "SKIP_REGULAR_EXPRESSION", "[\n][0-9]+ (skipped|xfailed) in [^\n]*\n*$"
+
+
+def _command(name: str, *words: object) -> str:
+    return f"{name}({' '.join(f'[==[{word}]==]' for word in words)})\n"
+
+
+def _shares_a_fixture(test: pytest.Function) -> bool:
+    fixtures = test._fixtureinfo.name2fixturedefs.values()
+    return any(definitions[-1].scope == "module" for definitions in fixtures)
+
+
+class Lister:
+    def __init__(self, build: Path) -> None:
+        self.commands: dict[str, str] = {}
+        environment = f"LAYERCAST={build / 'layercast'}", f"LAYERCAST_BUILD={build}"
+        pytest_ = sys.executable, "-m", "pytest", "-q", "-rsx", "-p", "no:cacheprovider"
+        self._start = HERE / "on-own-cores", "env", f"--chdir={ROOT}", *environment, *pytest_
+
+    def pytest_itemcollected(self, item: pytest.Function) -> None:
+        selector = item.nodeid.partition("::")[0] if _shares_a_fixture(item) else item.nodeid
+        name = selector.removeprefix("tests/")
+        needs = next(item.iter_markers("needs"), pytest.mark.needs().mark).kwargs
+        labels = [
+            name.partition("/")[0],
+            *(mark.args[0] for mark in item.iter_markers("bug")),
+            *["faults"] * needs.get("faults", False),
+        ]
+        self.commands[name] = (
+            _command("add_test", name, *self._start, selector)
+            + _command("set_tests_properties", name, "PROPERTIES", *NOT_PASSED)
+            + _command("schedule", name, needs.get("cores", 1), *labels)
+        )
+
+
+def main(build: str, output: str) -> int:
+    lister = Lister(Path(build))
+    status = pytest.main(["--collect-only", "-qqq", str(ROOT / "tests")], plugins=[lister])
+    Path(output).write_text("".join(lister.commands.values()))
+    return status
+
+
+if __name__ == "__main__":
+    sys.exit(main(*sys.argv[1:]))
