@@ -53,15 +53,29 @@ function(schedule test cores)
     COST ${cost} LABELS "${ARGN}" TIMEOUT 1800)
 endfunction()
 
+# The planner's tests that take minutes under a sanitizer. It has up to six threads.
+set(longest_plans "SlowMotley|ShedsNoMoreAndGuardsNoLess|GivesLargeCrowdsOfAnySize")
+string(JOIN "|" long_plans "Audit/(Motley|Peaky|EachSegment)" Peaks/Match Budget/Example
+  Budget/AgainstPlainSearch FasterCodesCostNoBudget EveryRemedyForARefusal LayersNeedLessThanSimulcast
+  TheBaseGoesRobustly ProtectingTheGroupNeverNeedsMore CostsNoMoreBitrate ARefusalOnOneLongOutage)
+
 # The tests of the part in src/FOLDER.
 function(schedule_unit_tests folder)
   cmake_path(GET folder FILENAME part)
   foreach(test IN LISTS ARGN)
-    if(folder MATCHES "^(cluster|os|study)")
+    if(test MATCHES "${longest_plans}")
+      set(cores 4)
+    elseif(part MATCHES "^(tower|host)$" OR test MATCHES "StormTest")
+      set(cores 3)
+    elseif(folder MATCHES "^(cluster|os|study|web)" OR test MATCHES "${long_plans}")
       set(cores 2)
     else()
       set(cores 1)
     endif()
     schedule("${test}" ${cores} ${part})
+    # Emulated, each would take up to a quarter of an hour. CI compares the plans themselves.
+    if(test MATCHES "^aarch64:.*(${longest_plans}|${long_plans})")
+      set_tests_properties("${test}" PROPERTIES DISABLED ON)
+    endif()
   endforeach()
 endfunction()
