@@ -48,6 +48,12 @@ function(schedule test cores)
   endif()
   string(MAKE_C_IDENTIFIER "${test}" key)
   math(EXPR cost "${cores} * (${seconds_of_${key}} + 1)")
+  # These load their cores as far as `run` measures that they can bear. Two would slow each other
+  # through the caches that cores share. They take turns, so they must start first.
+  if("faults" IN_LIST ARGN AND cores GREATER_EQUAL 6)
+    set_tests_properties("${test}" PROPERTIES RESOURCE_LOCK full_load)
+    math(EXPR cost "${cost} + 100000")
+  endif()
   # The limit only ends a test that hangs.
   set_tests_properties("${test}" PROPERTIES RESOURCE_GROUPS ${cores},cores:1 PROCESSORS ${cores}
     COST ${cost} LABELS "${ARGN}" TIMEOUT 1800)

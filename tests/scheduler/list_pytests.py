@@ -4,6 +4,8 @@ Writes CTest's commands for every pytest test, each by itself. Only those that s
 their module stay together. A test's `needs` mark gives its cores, and says if it is a fault test.
 """
 
+import contextlib
+import io
 import sys
 from pathlib import Path
 
@@ -49,7 +51,10 @@ class Lister:
 
 def main(build: str, output: str) -> int:
     lister = Lister(Path(build))
-    status = pytest.main(["--collect-only", "-qqq", str(ROOT / "tests")], plugins=[lister])
+    with contextlib.redirect_stdout(io.StringIO()) as said:
+        status = pytest.main(["--collect-only", "-qq", str(ROOT / "tests")], plugins=[lister])
+    if status:
+        print(said.getvalue())
     Path(output).write_text("".join(lister.commands.values()))
     return status
 
