@@ -54,6 +54,10 @@ function(schedule test cores)
     set_tests_properties("${test}" PROPERTIES RESOURCE_LOCK full_load)
     math(EXPR cost "${cost} + 100000")
   endif()
+  if("alone" IN_LIST ARGN)
+    set_tests_properties("${test}" PROPERTIES RUN_SERIAL ON)
+    math(EXPR cost "${cost} + 200000")
+  endif()
   # The limit only ends a test that hangs.
   set_tests_properties("${test}" PROPERTIES RESOURCE_GROUPS ${cores},cores:1 PROCESSORS ${cores}
     COST ${cost} LABELS "${ARGN}" TIMEOUT 1800)

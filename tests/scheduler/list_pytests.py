@@ -30,7 +30,7 @@ class Lister:
     def __init__(self, build: Path) -> None:
         self.commands: dict[str, str] = {}
         environment = f"LAYERCAST={build / 'layercast'}", f"LAYERCAST_BUILD={build}"
-        pytest_ = sys.executable, "-m", "pytest", "-q", "-rsx", "-p", "no:cacheprovider"
+        pytest_ = sys.executable, "-m", "pytest", "-q", "-rsx"
         self._start = HERE / "on-own-cores", "env", f"--chdir={ROOT}", *environment, *pytest_
 
     def pytest_itemcollected(self, item: pytest.Function) -> None:
@@ -40,7 +40,7 @@ class Lister:
         labels = [
             name.partition("/")[0],
             *(mark.args[0] for mark in item.iter_markers("bug")),
-            *["faults"] * needs.get("faults", False),
+            *filter(needs.get, ("faults", "alone")),
         ]
         self.commands[name] = (
             _command("add_test", name, *self._start, selector)
