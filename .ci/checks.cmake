@@ -25,8 +25,10 @@ unit_tests(address src)
 # The parts with threads or shared memory.
 unit_tests(thread src/cluster src/study)
 unit_tests(aarch64 src)
+include(${root}/build/aarch64/src/core/core-is-pure-schedule.cmake)
 
 foreach(build address thread)
+  include(${root}/build/${build}/tests/receiver-abreast-schedule.cmake)
   file(REMOVE_RECURSE ${root}/build/${build}/rehearsal)
   check(${build}:rehearsal 6 ${root}/tests/scheduler/sanitized
     build/${build}/layercast run examples/kestrel-arena.toml --phones 40 --segments 5 --hosts 2 --force

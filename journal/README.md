@@ -12,6 +12,8 @@ each bug: who found it, its cause, the fix and what that cost. The README lists 
 | [Groups](code-groups.md) | Cheap rows at the smallest budget: groups or graded XOR, and how the planner picks them |
 | [XOR rows](xor-rows.md) | Decoding by short programs over strips, with every row a checkpoint |
 | [The order of XOR rows](xor-order.md) | Mixing sources with rows, rounds that take turns, and how the planner judges them |
+| [The shuffled code](shuffled-code.md) | Sparse rows whose odds depend only on a count: the prototype, and the traps of its proof |
+| [Cohorts](cohorts.md) | Spreading the phones' work over the segment: the prototype |
 | [Decoder](decoder.md) | Peeling, inactivation or elimination, and the model of their cost |
 | [Channel](channel.md) | How a phone's losses are drawn |
 | [A channel that runs on](channel-over-time.md) | Finding any moment of a phone's fades without its past |
@@ -71,6 +73,7 @@ each bug: who found it, its cause, the fix and what that cost. The README lists 
 | [A million phones](million.md) | What a phone must cost without GFNI, and how near it has come |
 | [Checker](checker.md) | How the promises are checked from outside, and what that found |
 | [Steady tests](steady-tests.md) | Tests that count work or wait for events, where they measured time |
+| [One scheduler](test-scheduler.md) | Giving every test cores of its own |
 | [Stalls of the machine](machine-stalls.md) | Telling a stall of the whole machine from load, and what it excuses in a test |
 | [A clock for tests](test-clock.md) | Whole nodes on a clock that leaves out the machine's stalls |
 | [Quick planted bugs](quick-planted-bugs.md) | A unit test that each planted bug must fail |

@@ -15,7 +15,7 @@ from promises.schedules import SCHEDULES
     "name",
     [
         pytest.param(
-            name, marks=pytest.mark.needs(cores=SCHEDULES[bug.schedule].cores, faults=True)
+            name, marks=pytest.mark.needs(**SCHEDULES[bug.schedule].needs)
         )
         for name, bug in BUGS.items()
     ],

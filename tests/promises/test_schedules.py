@@ -13,7 +13,7 @@ from promises.schedules import SCHEDULES
 @pytest.mark.parametrize(
     "name",
     [
-        pytest.param(name, marks=pytest.mark.needs(cores=schedule.cores, faults=True))
+        pytest.param(name, marks=pytest.mark.needs(**schedule.needs))
         for name, schedule in SCHEDULES.items()
     ],
 )

@@ -45,7 +45,7 @@ class Lister:
         self.commands[name] = (
             _command("add_test", name, *self._start, selector)
             + _command("set_tests_properties", name, "PROPERTIES", *NOT_PASSED)
-            + _command("schedule", name, needs.get("cores", 1), *labels)
+            + _command("schedule", name, needs.get("cores", 2), *labels)
         )
 
 

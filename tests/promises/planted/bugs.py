@@ -1,7 +1,5 @@
 """Builds the product with each planted bug. A unit test and a schedule must both expose it."""
 
-import concurrent.futures
-import os
 import shutil
 import subprocess
 from collections.abc import Sequence
@@ -11,7 +9,7 @@ from pathlib import Path
 from promises.judge.findings import Rule
 from promises.judge.judgement import RETURNS
 from promises.lab.trial import RIVAL_SIMULATION
-from promises.runner import Job, Result, run_all
+from promises.runner import Job, Result, run
 from promises.schedules import SCHEDULES
 from promises.schema import REPOSITORY
 
@@ -228,7 +226,7 @@ def show_caught(bugs: list[Bug], program: Path, home: Path) -> bool:
     home.mkdir(parents=True)
     all_caught = True
     for bug in bugs:
-        [result] = run_all([plant(bug, program, home / bug.name)]).values()
+        result = run(plant(bug, program, home / bug.name))
         if result.findings and bug.caught_in(result):
             example = result.findings["examples"].get(bug.objection, [""])[0]
             print(f"caught {bug.name} by '{bug.objection}'. {example}", flush=True)
@@ -236,12 +234,6 @@ def show_caught(bugs: list[Bug], program: Path, home: Path) -> bool:
             print(f"MISSED {bug.name}:\n{result.output}", flush=True)
             all_caught = False
     return all_caught
-
-
-def plant_all(bugs: list[Bug], program: Path, home: Path) -> dict[str, Job]:
-    with concurrent.futures.ThreadPoolExecutor(len(os.sched_getaffinity(0))) as threads:
-        jobs = threads.map(lambda bug: plant(bug, program, home / bug.name), bugs)
-        return {bug.name: job for bug, job in zip(bugs, jobs)}
 
 
 def plant(bug: Bug, program: Path, home: Path) -> Job:
