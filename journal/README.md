@@ -92,7 +92,7 @@ git worktree add ../rival 1978476
 git -C ../rival apply "$PWD/journal/codes-rivals.patch"
 ```
 
-These are attempts at bugs that are still open:
+These are failed attempts at bugs:
 
 | Patch | Tried | For |
 |---|---|---|
