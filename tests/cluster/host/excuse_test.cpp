@@ -446,6 +446,22 @@ TEST_F(Excuses, AZonesCutExcusesNoMissOfAHostOutsideIt) {
   EXPECT_GT(misses, 500);
 }
 
+// It shows the open bug M403, whose case runs it.
+TEST_F(Excuses, DISABLED_NorABlockWhoseSlotsOnlyCameLate) {
+  for (int trial = 0; trial < 1000; ++trial) {
+    draw_run();
+    const Breakdown zone = zone_fault();
+    const History history(scenario, hosts, {zone, back_end_fault(), witness_fault()});
+    for (const auto& [place, outcome] : history.outcomes) {
+      const Duration from = scenario.start_of(place.second) - kLead - kStep;
+      if (history.was_away(place.first, from, scenario.times().block_end(place.second))) continue;
+      ASSERT_TRUE(!outcome || outcome->absent != Absence::kCutOff)
+          << "trial " << trial << ", host " << place.first << ", segment " << place.second << ": "
+          << history.describe();
+    }
+  }
+}
+
 TEST_F(Excuses, NorAnyHostIfAllAreInIt) {
   for (int trial = 0; trial < 300; ++trial) {
     draw_run();
