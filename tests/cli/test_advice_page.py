@@ -9,6 +9,8 @@ import pytest
 from browser import MARKUP, PHONE, Browser
 from program import SMALL_CELL, Program, write_scenario
 
+pytestmark = pytest.mark.needs(cores=2)
+
 # Enough outcomes that a plan for 99.5% does not miss 99% by chance.
 CROWD = ("--phones", "1000", "--segments", "24")
 

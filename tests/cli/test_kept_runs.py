@@ -14,6 +14,8 @@ import pytest
 from local_cluster import NODES, init_on_loopback
 from program import Program, write_scenario
 
+pytestmark = pytest.mark.needs(cores=4, faults=True)
+
 BRIEF = """
 budget = 60
 packet_bytes = 200

@@ -12,6 +12,8 @@ import pytest
 from browser import Browser, await_that
 from program import SMALL_CELL, Program, write_scenario
 
+pytestmark = pytest.mark.needs(cores=4, faults=True)
+
 # Both towers die near the end, when every figure so far has been good.
 LATE_FAILURE = SMALL_CELL + "".join(
     f'[[fault]]\naction = "kill"\nnode = "tower-{tower}"\nat_s = 5\nfor_s = 5\n' for tower in (1, 2)

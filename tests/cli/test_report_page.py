@@ -14,6 +14,8 @@ import pytest
 from browser import DESKTOP, MARKUP, PHONE, Browser, await_that
 from program import EXAMPLES, ROOT, SMALL_CELL, Program, write_scenario
 
+pytestmark = pytest.mark.needs(cores=2)
+
 STORED = ROOT / "tests/compat/0.2.0"
 LONG_NAME = "Block {}: upper tier of the north-east stand, behind the big screen, " + "x" * 60
 

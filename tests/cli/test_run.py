@@ -21,6 +21,8 @@ import pytest
 from local_cluster import init_on_loopback, running_nodes, slow_ports
 from program import Program, write_scenario
 
+pytestmark = pytest.mark.needs(cores=4, faults=True)
+
 PATIENCE_S = 120
 
 SMALL_STAND = """
@@ -115,6 +117,8 @@ def simulated(layercast: Program, scenario: Path, *options: object) -> list[dict
     return layercast.export(out)
 
 
+# The one rehearsal of `make test`.
+@pytest.mark.needs(cores=4)
 def test_a_run_equals_the_simulation_although_a_tower_is_killed(
     layercast: Program, stand: Path, tmp_path: Path
 ) -> None:

@@ -11,6 +11,8 @@ import pytest
 from browser import MARKUP, PHONE, Browser
 from program import SMALL_CELL, Program, write_scenario
 
+pytestmark = pytest.mark.needs(cores=2)
+
 FORMULA = '=1+1; "süd"'
 SERIES = "section:first-of-type .series"
 

@@ -13,6 +13,8 @@ from pathlib import Path
 
 import pytest
 
+pytestmark = pytest.mark.needs(cores=4, faults=True)
+
 HERE = Path(__file__).resolve().parent
 PROGRAM = Path(os.environ.get("LAYERCAST", HERE.parents[1] / "build/layercast")).resolve()
 COUNTS = {"store": 3, "tower": 2, "collector": 3, "host": 1}

@@ -10,6 +10,8 @@ from pathlib import Path
 
 import pytest
 
+pytestmark = pytest.mark.needs(cores=4, faults=True)
+
 BUILD = Path(os.environ.get("LAYERCAST_BUILD", Path(__file__).resolve().parents[2] / "build"))
 NOBODY = 65534
 

@@ -67,6 +67,11 @@ class Schedule:
     followed: bool = False
 
     @property
+    def needs(self) -> dict[str, int]:
+        """With fewer cores, the machine itself holds up nodes that no fault touches."""
+        return {"cores": 6 if self.alone else 3, "faults": True, "alone": self.alone}
+
+    @property
     def rival_towers(self) -> bool:
         """Equal proposals would hide a broken commit."""
         struck = {fault.role for fault in self.faults if fault.kind not in HARMLESS}
