@@ -67,7 +67,7 @@ The last three each take four faults on one host, which the dice did not bring t
 histories, and each of the three then fails within three of them.
 
 The model leaves out the towers' deaths, rewound disks, resumption and the parents' marks. Its glue
-between the parts is its own, and not `HostRun` or `Reporter`. Cases in `tests/bugs` and the lab cover those. It was not
+between the parts is its own, and not `HostRun` or `Reporter`. Cases in `tests/cases` and the lab cover those. It was not
 run on the old rules, which lack its interfaces.
 
 ## What it cost

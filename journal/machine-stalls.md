@@ -65,7 +65,7 @@ cores and the sound host missed too. The witness excused nothing, and that trial
 - A trial that could not tell still fails, as that one of 22 did. The lab could put its faults off by a stall's length, but that changes a schedule's timing.
 - A stall can hide a planted bug whose only sign is a miss.
 - A stall of 40 ms excuses misses in about four segments, as so short a pause of the hosts does. If stalls spoil most outcomes, the trial fails.
-- The cases of `tests/bugs` read the product's verdict themselves, even those that use the lab. They only print a stall.
+- The cases of `tests/cases` read the product's verdict themselves, even those that use the lab. They only print a stall.
 - No true stall came during these trials. Stop signals leave the kernel's network running, which a hypervisor does not.
 
 ## Random draws

@@ -11,7 +11,7 @@ After it a watcher costs 3% of a core, as the manual says.
 
 ## The method
 
-A model read every case of `tests/bugs` and its harness, and searched the other tests for sleeps, clocks and unseeded draws. Then the cases ran beside a
+A model read every case of `tests/cases` and its harness, and searched the other tests for sleeps, clocks and unseeded draws. Then the cases ran beside a
 process that kept each of their cores busy for a third of the time, in bursts of about 0.5 s. The machine's load was 60 to 100 on 32 cores, and a linter was seen on
 these cores too. So no run here was on a quiet machine.
 

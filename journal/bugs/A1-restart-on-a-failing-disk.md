@@ -23,5 +23,5 @@ None.
 
 ## Test
 
-`tests/bugs`, case A1. `Collectors.AHostNamesOnlyThoseThatItHasHeardAllTheWhile` hears collectors with no
+`tests/cases`, case A1. `Collectors.AHostNamesOnlyThoseThatItHasHeardAllTheWhile` hears collectors with no
 report made.

@@ -21,4 +21,4 @@ None.
 
 ## Test
 
-`tests/bugs`, case A3.
+`tests/cases`, case A3.

@@ -28,5 +28,5 @@ would count it as lost.
 
 ## Test
 
-`tests/bugs`, case B1. `Traces.SkipsAreCountedExactlyHoweverManyAndWhateverLiesBetween` and
+`tests/cases`, case B1. `Traces.SkipsAreCountedExactlyHoweverManyAndWhateverLiesBetween` and
 `Traces.AStretchThatWhereLeavesOutIsNotMissing`.

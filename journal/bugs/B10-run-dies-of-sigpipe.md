@@ -22,4 +22,4 @@ None.
 
 ## Test
 
-`tests/bugs`, case B10.
+`tests/cases`, case B10.

@@ -24,4 +24,4 @@ One more read for each join. A slow leader is not replaced while members fill, s
 
 ## Test
 
-`tests/bugs`, case B100. `Recovery.ARestartedMemberJoinsTwoThatAreStillFilling`.
+`tests/cases`, case B100. `Recovery.ARestartedMemberJoinsTwoThatAreStillFilling`.

@@ -24,4 +24,4 @@ A damaged ledger that holds the winner of a dispute loses its rank too. A salvag
 
 ## Test
 
-`tests/bugs`, case B101.
+`tests/cases`, case B101.

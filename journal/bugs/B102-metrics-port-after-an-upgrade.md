@@ -22,4 +22,4 @@ It no longer keeps out a listener of the same user that sets `SO_REUSEPORT`. The
 
 ## Test
 
-`tests/bugs`, case B102, which leaves such a connection behind itself.
+`tests/cases`, case B102, which leaves such a connection behind itself.

@@ -52,4 +52,4 @@ with Reno than with BBR. Neither was measured.
 
 ## Test
 
-`tests/bugs`, case B103.
+`tests/cases`, case B103.

@@ -23,4 +23,4 @@ One more read for each segment of such a cut, at each look, and 3 s more where n
 
 ## Test
 
-`tests/bugs`, case B120.
+`tests/cases`, case B120.

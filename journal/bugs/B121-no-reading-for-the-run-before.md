@@ -29,4 +29,4 @@ About 20 bytes for each earlier run in each answer about the time.
 
 ## Test
 
-`tests/bugs`, case B121. `FeedLinkTest.ATowersAnswerLetsAHostReadTheTimeOfAnEarlierRun`.
+`tests/cases`, case B121. `FeedLinkTest.ATowersAnswerLetsAHostReadTheTimeOfAnEarlierRun`.

@@ -26,4 +26,4 @@ None.
 
 ## Test
 
-`tests/bugs`, case B122. `TimelinessTest.AReceiverThatNeverFinishesLeavesTheOthersTheirSlack`.
+`tests/cases`, case B122. `TimelinessTest.AReceiverThatNeverFinishesLeavesTheOthersTheirSlack`.

@@ -60,5 +60,5 @@ runs each. The load on the towers of a large cluster was not measured.
 
 ## Test
 
-`tests/bugs`, case B123. The `HeldReadingsTest`s, `TimelinessTest.ASuccessorIsNotContentWithAReadingFromBeforeItStarted` and
+`tests/cases`, case B123. The `HeldReadingsTest`s, `TimelinessTest.ASuccessorIsNotContentWithAReadingFromBeforeItStarted` and
 `FeedLinkTest.OnlyTheOperatorSendsAReadingApartAndOnlyForAQuestionOfThisRun`.

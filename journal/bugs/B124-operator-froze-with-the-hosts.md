@@ -24,4 +24,4 @@ Two peers whose clocks jump forward alike can move a host against as many votes.
 
 ## Test
 
-`tests/bugs`, case B124. `Vote.BothTowersWinATieWithAnOperatorAndARelayThatStoodStill`.
+`tests/cases`, case B124. `Vote.BothTowersWinATieWithAnOperatorAndARelayThatStoodStill`.

@@ -32,4 +32,4 @@ not yet confirmed. A run whose towers both die in its last seconds was `kept`, a
 
 ## Test
 
-`tests/bugs`, case B125. `HeldReadingsTest.NoSilenceOfTheTowersStandsForTheirWord` replaces the two tests of the wait.
+`tests/cases`, case B125. `HeldReadingsTest.NoSilenceOfTheTowersStandsForTheirWord` replaces the two tests of the wait.

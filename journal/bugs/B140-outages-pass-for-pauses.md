@@ -22,4 +22,4 @@ None.
 
 ## Test
 
-`tests/bugs`, case B140.
+`tests/cases`, case B140.

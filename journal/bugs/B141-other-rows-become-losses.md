@@ -21,4 +21,4 @@ None.
 
 ## Test
 
-`tests/bugs`, case B141.
+`tests/cases`, case B141.

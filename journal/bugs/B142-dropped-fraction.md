@@ -23,4 +23,4 @@ None.
 
 ## Test
 
-`tests/bugs`, case B142.
+`tests/cases`, case B142.

@@ -21,4 +21,4 @@ None.
 
 ## Test
 
-`tests/bugs`, case B143.
+`tests/cases`, case B143.

@@ -21,4 +21,4 @@ None.
 
 ## Test
 
-`tests/bugs`, case B144.
+`tests/cases`, case B144.

@@ -21,4 +21,4 @@ None.
 
 ## Test
 
-`tests/bugs`, case B145.
+`tests/cases`, case B145.

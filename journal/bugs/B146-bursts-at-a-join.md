@@ -21,4 +21,4 @@ None.
 
 ## Test
 
-`tests/bugs`, case B146.
+`tests/cases`, case B146.

@@ -21,4 +21,4 @@ None.
 
 ## Test
 
-`tests/bugs`, case B147.
+`tests/cases`, case B147.

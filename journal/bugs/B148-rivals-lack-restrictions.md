@@ -21,4 +21,4 @@ With modes or `protect = "group"`, `--compare` takes one more search of three ri
 
 ## Test
 
-`tests/bugs`, case B148.
+`tests/cases`, case B148.

@@ -24,4 +24,4 @@ Where the rule is needed, the failed attempts come first again.
 
 ## Test
 
-`tests/bugs`, case B149.
+`tests/cases`, case B149.

@@ -22,4 +22,4 @@ None.
 
 ## Test
 
-`tests/bugs`, case B2. `Traces.SkipsAreCountedExactlyHoweverManyAndWhateverLiesBetween` compares every packet's fate.
+`tests/cases`, case B2. `Traces.SkipsAreCountedExactlyHoweverManyAndWhateverLiesBetween` compares every packet's fate.

@@ -29,5 +29,5 @@ One more commit for a whole run. A run that was whole while the store lacked it 
 
 ## Test
 
-`tests/bugs`, case B20. `StoreClientTest.ARunThatWasWholeIsNotCollectedOnceMorePlansTurnUp` and
+`tests/cases`, case B20. `StoreClientTest.ARunThatWasWholeIsNotCollectedOnceMorePlansTurnUp` and
 `KeptRuns.AnExpiredRunWithPlansThatNobodyHasStaysAndIsListed`.

@@ -22,4 +22,4 @@ None.
 
 ## Test
 
-`tests/bugs`, case B200. The tester's event was mild, and [B201](B201-harmless-event-widens.md)'s fix alone would pass that, so it is a hard one now.
+`tests/cases`, case B200. The tester's event was mild, and [B201](B201-harmless-event-widens.md)'s fix alone would pass that, so it is a hard one now.

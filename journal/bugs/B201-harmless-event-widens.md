@@ -23,4 +23,4 @@ A verdict evaluates four plans under each group's hardest events.
 
 ## Test
 
-`tests/bugs`, case B201.
+`tests/cases`, case B201.

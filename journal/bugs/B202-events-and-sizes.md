@@ -23,4 +23,4 @@ None of the 40 intervals now misses.
 
 ## Test
 
-`tests/bugs`, case B202.
+`tests/cases`, case B202.

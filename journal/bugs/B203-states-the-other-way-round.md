@@ -21,4 +21,4 @@ None.
 
 ## Test
 
-`tests/bugs`, case B203.
+`tests/cases`, case B203.

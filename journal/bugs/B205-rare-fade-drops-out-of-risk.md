@@ -24,4 +24,4 @@ None beyond N36's.
 
 ## Test
 
-`tests/bugs`, case B205.
+`tests/cases`, case B205.

@@ -27,6 +27,6 @@ three running etcds.
 
 ## Test
 
-`tests/bugs`, case B21, and `LedgerSyncTest.ARescueHoldsOnToWhatTheDiskRefuses`. The case meets the bug only if etcd
+`tests/cases`, case B21, and `LedgerSyncTest.ARescueHoldsOnToWhatTheDiskRefuses`. The case meets the bug only if etcd
 outlives the full disk, about one attempt in two. The case cannot tell if it never does in twelve. We first let it
 pass after six, and an independent check of our tests found that weaker than the tester's script.

@@ -24,4 +24,4 @@ One small file in a directory that was refused.
 
 ## Test
 
-`tests/bugs`, case B22. `DataDirectory.KeepsItsFilesOnceItsDamagedLabelsAreDeletedAsAdvised`.
+`tests/cases`, case B22. `DataDirectory.KeepsItsFilesOnceItsDamagedLabelsAreDeletedAsAdvised`.

@@ -22,4 +22,4 @@ Such a batch's successes are left out while its misses stay, so a run that is ne
 
 ## Test
 
-`tests/bugs`, case B220. `HostClocksTest.NoKillCutOrFreezeExcusesAPhoneThatTheRadioKeptBelowItsTarget`.
+`tests/cases`, case B220. `HostClocksTest.NoKillCutOrFreezeExcusesAPhoneThatTheRadioKeptBelowItsTarget`.

@@ -25,4 +25,4 @@ A tower asks its peers at every beat while the operator's answers are slow.
 
 ## Test
 
-`tests/bugs`, case B221. `ClockEstimate.AnswersThatWereHeldUpDoNotVouchForATowersOwnClock`.
+`tests/cases`, case B221. `ClockEstimate.AnswersThatWereHeldUpDoNotVouchForATowersOwnClock`.

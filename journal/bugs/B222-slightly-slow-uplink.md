@@ -24,4 +24,4 @@ Each batch needs a mark while the delay lasts. [J211](J211-freeze-and-slower-way
 
 ## Test
 
-`tests/bugs`, case B222. `ClockEstimate.AReadingShowsAFreezeAndNotTheWayOfItsQuestion`.
+`tests/cases`, case B222. `ClockEstimate.AReadingShowsAFreezeAndNotTheWayOfItsQuestion`.

@@ -26,4 +26,4 @@ None. A host that never heard the operator, or is as far from it as from its par
 
 ## Test
 
-`tests/bugs`, case B223. `ClockEstimate.AReadingShowsAFreezeAndNotTheWayOfItsQuestion`.
+`tests/cases`, case B223. `ClockEstimate.AReadingShowsAFreezeAndNotTheWayOfItsQuestion`.

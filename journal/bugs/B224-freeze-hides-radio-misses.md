@@ -21,4 +21,4 @@ A radio miss within about 2 s of a freeze is in doubt.
 
 ## Test
 
-`tests/bugs`, case B224. `HostClocksTest.NoKillCutOrFreezeExcusesAPhoneThatTheRadioKeptBelowItsTarget`.
+`tests/cases`, case B224. `HostClocksTest.NoKillCutOrFreezeExcusesAPhoneThatTheRadioKeptBelowItsTarget`.

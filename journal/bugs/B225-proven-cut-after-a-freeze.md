@@ -21,4 +21,4 @@ None.
 
 ## Test
 
-`tests/bugs`, case B225. `ContactLogTest.ACutStillExcusesWhenAPauseInItDoesNotCount`.
+`tests/cases`, case B225. `ContactLogTest.ACutStillExcusesWhenAPauseInItDoesNotCount`.

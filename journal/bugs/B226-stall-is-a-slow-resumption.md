@@ -21,4 +21,4 @@ On such a kernel, a start that overload holds up in stalls does not count as slo
 
 ## Test
 
-`tests/bugs`, case B226. `ContactLogTest.AStallThatMayHaveBeenOverloadIsNoExcuse`.
+`tests/cases`, case B226. `ContactLogTest.AStallThatMayHaveBeenOverloadIsNoExcuse`.

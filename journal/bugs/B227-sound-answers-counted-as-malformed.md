@@ -21,4 +21,4 @@ Without the operator, a tower's reading is up to 0.1 s old.
 
 ## Test
 
-`tests/bugs`, case B227.
+`tests/cases`, case B227.

@@ -24,4 +24,4 @@ With two members beside it, a tower needed the third, the other tower or the ope
 
 ## Test
 
-`tests/bugs`, case B228.
+`tests/cases`, case B228.

@@ -24,4 +24,4 @@ Listing, and fetching into a new directory, wait for two collectors: up to 3 s i
 
 ## Test
 
-`tests/bugs`, case B23.
+`tests/cases`, case B23.

@@ -24,4 +24,4 @@ One more reading of the segment's files each second. The tower's record of such 
 
 ## Test
 
-`tests/bugs`, case B24. `Towers.EncodeASegmentAgainOnceItsFileIsRight`.
+`tests/cases`, case B24. `Towers.EncodeASegmentAgainOnceItsFileIsRight`.

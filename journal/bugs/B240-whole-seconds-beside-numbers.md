@@ -24,4 +24,4 @@ A sender that pauses without leaving a tick empty is no longer refused. No packe
 
 ## Test
 
-`tests/bugs`, case B240.
+`tests/cases`, case B240.

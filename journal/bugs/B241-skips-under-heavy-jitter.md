@@ -28,4 +28,4 @@ still passes is J255.
 
 ## Test
 
-`tests/bugs`, case B241. `Traces.RowsThatAreMissingAtRandomShowUnderHeavyJitter`.
+`tests/cases`, case B241. `Traces.RowsThatAreMissingAtRandomShowUnderHeavyJitter`.

@@ -22,4 +22,4 @@ None measured.
 
 ## Test
 
-`tests/bugs`, case B242. `Traces.RowsThatAreMissingAtRandomShowUnderHeavyJitter`.
+`tests/cases`, case B242. `Traces.RowsThatAreMissingAtRandomShowUnderHeavyJitter`.

@@ -23,4 +23,4 @@ A true outage of one row passes if the row before it is twice as large by chance
 
 ## Test
 
-`tests/bugs`, case B243. `Traces.EachLatePollMakesUpForOneSilence`.
+`tests/cases`, case B243. `Traces.EachLatePollMakesUpForOneSilence`.

@@ -23,4 +23,4 @@ A time beside counts is read twice.
 
 ## Test
 
-`tests/bugs`, case B244.
+`tests/cases`, case B244.

@@ -23,4 +23,4 @@ None.
 
 ## Test
 
-`tests/bugs`, case B245.
+`tests/cases`, case B245.

@@ -22,4 +22,4 @@ None.
 
 ## Test
 
-`tests/bugs`, case B246.
+`tests/cases`, case B246.

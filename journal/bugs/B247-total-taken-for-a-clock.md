@@ -23,4 +23,4 @@ Without such a time, the total is still refused, and `where` gets past it.
 
 ## Test
 
-`tests/bugs`, case B247. `Traces.ATimeOverrulesATotalButNoSequenceNumber`.
+`tests/cases`, case B247. `Traces.ATimeOverrulesATotalButNoSequenceNumber`.

@@ -30,4 +30,4 @@ but does reach a restarted one, has no sign of the new run, and still gives out 
 
 ## Test
 
-`tests/bugs`, case B260. `FeedLinkTest.ARunInDoubtGoesToANodeWithoutOneUntilAPeerOffersAnother`.
+`tests/cases`, case B260. `FeedLinkTest.ARunInDoubtGoesToANodeWithoutOneUntilAPeerOffersAnother`.

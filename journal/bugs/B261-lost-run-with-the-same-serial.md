@@ -23,4 +23,4 @@ None. As in J220, the tower sits the run out if the store is rebuilt once more b
 
 ## Test
 
-`tests/bugs`, case B261. `StoreClientTest.SaysWhetherARunWasBegunAfterOneThatItLacks`.
+`tests/cases`, case B261. `StoreClientTest.SaysWhetherARunWasBegunAfterOneThatItLacks`.

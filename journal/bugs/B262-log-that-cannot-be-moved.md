@@ -29,4 +29,4 @@ to 4 MB sooner. On a file system that cannot reserve, it erases as before. Hosts
 
 ## Test
 
-`tests/bugs`, case B262. It leaves no room at all, so that short runs show the fault on a machine of any speed.
+`tests/cases`, case B262. It leaves no room at all, so that short runs show the fault on a machine of any speed.

@@ -25,4 +25,4 @@ hand. A mark among the measurements cannot be told from them.
 
 ## Test
 
-`tests/bugs`, case B3. `Traces.MarksMayHaveSeveralValues`.
+`tests/cases`, case B3. `Traces.MarksMayHaveSeveralValues`.

@@ -25,4 +25,4 @@ A host that hears the thawed tower before any sound peer still takes back too mu
 
 ## Test
 
-`tests/bugs`, case B320. `Leaps.ATowersLapseTakesBackNothingThatASoundPeerConfirmed`.
+`tests/cases`, case B320. `Leaps.ATowersLapseTakesBackNothingThatASoundPeerConfirmed`.

@@ -21,4 +21,4 @@ None.
 
 ## Test
 
-`tests/bugs`, case B321.
+`tests/cases`, case B321.

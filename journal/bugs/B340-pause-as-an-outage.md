@@ -22,4 +22,4 @@ cannot tell the two apart. The docs say to keep such rows.
 
 ## Test
 
-`tests/bugs`, case B340.
+`tests/cases`, case B340.

@@ -21,4 +21,4 @@ Beside other headings, the layers need "bytes" in theirs.
 
 ## Test
 
-`tests/bugs`, case B341.
+`tests/cases`, case B341.

@@ -21,4 +21,4 @@ Such cells must be deleted, or filled with their flags.
 
 ## Test
 
-`tests/bugs`, case B342.
+`tests/cases`, case B342.

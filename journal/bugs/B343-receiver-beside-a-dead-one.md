@@ -23,4 +23,4 @@ A link that loses exactly every other packet passes for two receivers, if `where
 
 ## Test
 
-`tests/bugs`, case B343, and `ReplayByTime.ADeadReceiverIsNoOutageOfTheOneThatIsRead`.
+`tests/cases`, case B343, and `ReplayByTime.ADeadReceiverIsNoOutageOfTheOneThatIsRead`.

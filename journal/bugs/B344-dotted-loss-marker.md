@@ -21,4 +21,4 @@ A harmless flag under another prefix needs `where` with `"!none"`.
 
 ## Test
 
-`tests/bugs`, case B344.
+`tests/cases`, case B344.

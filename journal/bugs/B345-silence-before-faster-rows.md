@@ -21,4 +21,4 @@ Late packets that are spread thinly over many bad rows count twice, as before J3
 
 ## Test
 
-`tests/bugs`, case B345.
+`tests/cases`, case B345.

@@ -24,4 +24,4 @@ A stretch that is wholly dead and truly unwanted needs `"!none"` in `where`.
 
 ## Test
 
-`tests/bugs`, case B346, and `ReplayByTime.AnOutageThatWhereLeavesOutCountsWhereverItLies`.
+`tests/cases`, case B346, and `ReplayByTime.AnOutageThatWhereLeavesOutCountsWhereverItLies`.

@@ -24,4 +24,4 @@ None.
 
 ## Test
 
-`tests/bugs`, case B4. `Traces.TimesWithoutColonsOrHoursAreTimes`.
+`tests/cases`, case B4. `Traces.TimesWithoutColonsOrHoursAreTimes`.

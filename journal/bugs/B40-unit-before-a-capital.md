@@ -21,4 +21,4 @@ None. A unit between words that are all in capitals, with nothing to part them, 
 
 ## Test
 
-`tests/bugs`, case B40.
+`tests/cases`, case B40.

@@ -22,4 +22,4 @@ None. `2024 kB per segment`, with no comma, still reads as an amount, since `300
 
 ## Test
 
-`tests/bugs`, case B41.
+`tests/cases`, case B41.

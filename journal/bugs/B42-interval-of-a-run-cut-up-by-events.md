@@ -26,4 +26,4 @@ In a short run with long fades, a hard event now widens the interval.
 
 ## Test
 
-`tests/bugs`, case B42, and `ShareSample.KeepsTheScatterOfBatchesThatEachHaveAPeriodOfTheirOwn`.
+`tests/cases`, case B42, and `ShareSample.KeepsTheScatterOfBatchesThatEachHaveAPeriodOfTheirOwn`.

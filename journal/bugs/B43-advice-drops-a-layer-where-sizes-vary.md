@@ -26,4 +26,4 @@ The advice plans the run's real sizes once more, with its faster codes. That was
 
 ## Test
 
-`tests/bugs`, case B43.
+`tests/cases`, case B43.

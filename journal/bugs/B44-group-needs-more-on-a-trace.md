@@ -28,4 +28,4 @@ With `protect = "group"` or a choice of modes, planning takes one more search fo
 
 ## Test
 
-`tests/bugs`, case B44, and the `Restriction` tests.
+`tests/cases`, case B44, and the `Restriction` tests.

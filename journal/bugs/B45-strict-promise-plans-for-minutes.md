@@ -24,4 +24,4 @@ unchanged, and the choice of codes still shows no progress.
 
 ## Test
 
-`tests/bugs`, case B45.
+`tests/cases`, case B45.

@@ -26,4 +26,4 @@ Under another heading, or none, such a column is still asked about. A link's spe
 
 ## Test
 
-`tests/bugs`, case B5. `Traces.AWalkersPlaceAndSpeedAreNeitherClocksNorMarks`.
+`tests/cases`, case B5. `Traces.AWalkersPlaceAndSpeedAreNeitherClocksNorMarks`.

@@ -24,4 +24,4 @@ A run that then fails before air time has still lifted the faults of one that is
 
 ## Test
 
-`tests/bugs`, case B6.
+`tests/cases`, case B6.

@@ -26,5 +26,5 @@ A host whose link flaps fast enough to lose slots is `in_doubt`, not `cut_off`.
 
 ## Test
 
-`tests/bugs`, case B60. `Excuses.CollectorsThatStutterExcuseNoFailedFeed`, for which the model gained fed
+`tests/cases`, case B60. `Excuses.CollectorsThatStutterExcuseNoFailedFeed`, for which the model gained fed
 hosts as witnesses, and `ContactLogTest.OnlyALongSilenceNamesCollectorsThatCanProveIt`.

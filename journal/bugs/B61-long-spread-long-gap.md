@@ -27,4 +27,4 @@ Not measured. With a long spread, a host that is slow to learn the run has misse
 
 ## Test
 
-`tests/bugs`, case B61. `Excuses.ABriefKillExcusesNoMoreWithALongSpread`.
+`tests/cases`, case B61. `Excuses.ABriefKillExcusesNoMoreWithALongSpread`.

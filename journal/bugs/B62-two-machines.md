@@ -25,4 +25,4 @@ it already was with all three beside a tower. A cut with relays still needs anot
 
 ## Test
 
-`tests/bugs`, case B62. `CollectorsApart.OfATowerOutlastTheLossOfAnyOneMachine`.
+`tests/cases`, case B62. `CollectorsApart.OfATowerOutlastTheLossOfAnyOneMachine`.

@@ -26,5 +26,5 @@ One more thread while a node starts.
 
 ## Test
 
-`tests/bugs`, case B63. `HostTest.AHostAnswersForItsTimeFromTheStartOfItsProcess`. No test stops a process
+`tests/cases`, case B63. `HostTest.AHostAnswersForItsTimeFromTheStartOfItsProcess`. No test stops a process
 within its start.

@@ -25,4 +25,4 @@ A kill in those 250 ms excuses what a kill just before the waking would have.
 
 ## Test
 
-`tests/bugs`, case B64. `Excuses.AHostThatIsKilledAsItWakesLeavesNothingUnreported`.
+`tests/cases`, case B64. `Excuses.AHostThatIsKilledAsItWakesLeavesNothingUnreported`.

@@ -29,5 +29,5 @@ losses below 1% cannot be told from such drift. A tick's losses are replayed as 
 
 ## Test
 
-`tests/bugs`, case B7. `Traces.ATimeInSecondsShowsThinnedRowsWhereverTheFileBegins` and
+`tests/cases`, case B7. `Traces.ATimeInSecondsShowsThinnedRowsWhereverTheFileBegins` and
 `Traces.SkipsAreCountedExactlyHoweverManyAndWhateverLiesBetween`.

@@ -23,4 +23,4 @@ True totals in which over eight packets came late, and next to none were lost, a
 
 ## Test
 
-`tests/bugs`, case B8. `Traces.OneOutageBesideATotalIsNotTakenBack`.
+`tests/cases`, case B8. `Traces.OneOutageBesideATotalIsNotTakenBack`.

@@ -22,4 +22,4 @@ Two more passes over the rows, not measured.
 
 ## Test
 
-`tests/bugs`, case B9. `Traces.SumsMayStandAboveTheirParts`.
+`tests/cases`, case B9. `Traces.SumsMayStandAboveTheirParts`.

@@ -27,4 +27,4 @@ While it is behind, a tower looks at each open block for each bundle. Not timed.
 
 ## Test
 
-`tests/bugs`, case C1. `Towers.OneThatIsBehindSendsNewBlocksBeforeTheSlackOfOldOnes`.
+`tests/cases`, case C1. `Towers.OneThatIsBehindSendsNewBlocksBeforeTheSlackOfOldOnes`.

@@ -24,5 +24,5 @@ A host whose round trips stay above 0.5 s begins 2 s later. It could play nothin
 
 ## Test
 
-`tests/bugs`, case C10. `HostRunTest.AnAnswerThatWasHeldUpDoesNotPutItsFirstSegmentInThePast` and
+`tests/cases`, case C10. `HostRunTest.AnAnswerThatWasHeldUpDoesNotPutItsFirstSegmentInThePast` and
 `NorDoesItEverReportWhatItsPredecessorDid`.

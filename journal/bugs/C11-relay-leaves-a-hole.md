@@ -21,5 +21,5 @@ A restart fetches up to one more block, and with a spread the older ones come fi
 
 ## Test
 
-`tests/bugs`, case C11. `Feed.AHostThatJoinsLateFetchesTheBlockThatIsOnAirForItsChildren`, which replaces a
+`tests/cases`, case C11. `Feed.AHostThatJoinsLateFetchesTheBlockThatIsOnAirForItsChildren`, which replaces a
 check of the opposite.

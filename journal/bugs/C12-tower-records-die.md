@@ -24,5 +24,5 @@ Three bytes in a batch.
 
 ## Test
 
-`tests/bugs`, case C12. `MissingSlots.AHostThatWasFedSpeaksForTheTowersAboutTheCollectors`,
+`tests/cases`, case C12. `MissingSlots.AHostThatWasFedSpeaksForTheTowersAboutTheCollectors`,
 `Collectors.AHostNamesOnlyThoseThatItHasHeardAllTheWhile`.

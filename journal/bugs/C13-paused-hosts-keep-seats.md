@@ -22,4 +22,4 @@ None with up to 16 children.
 
 ## Test
 
-`tests/bugs`, case C13. `Feed.ATowerSeatsOnlyTheLowestHosts`.
+`tests/cases`, case C13. `Feed.ATowerSeatsOnlyTheLowestHosts`.

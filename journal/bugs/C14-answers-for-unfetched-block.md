@@ -24,4 +24,4 @@ With short segments a kill excuses up to 0.5 s more.
 
 ## Test
 
-`tests/bugs`, case C14. `ContactLogTest.AHandshakeIsNoWaitForAParentButItsSilenceBesideOthersIs`.
+`tests/cases`, case C14. `ContactLogTest.AHandshakeIsNoWaitForAParentButItsSilenceBesideOthersIs`.

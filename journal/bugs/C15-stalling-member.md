@@ -33,4 +33,4 @@ moment may lose the lead needlessly. Replacing a slow leader takes about as long
 
 ## Test
 
-`tests/bugs`, cases C15 and J120, `LeaderWatch.*`, and `StoreClientTest.PlansThatAreCommittedTogetherReplaceNone`.
+`tests/cases`, cases C15 and J120, `LeaderWatch.*`, and `StoreClientTest.PlansThatAreCommittedTogetherReplaceNone`.

@@ -29,7 +29,7 @@ then comes by TCP. We ran it only where buffers may have 4 MB.
 
 ## Test
 
-`tests/bugs`, case C16, and `Uplink.AsksDistantHoldersTogetherForThreeTimesTheStream`.
+`tests/cases`, case C16, and `Uplink.AsksDistantHoldersTogetherForThreeTimesTheStream`.
 
 The case failed in a full run of the tests, on its two cores. Its nodes, the delay line and the recorder need about 2.1 cores, and
 had filled both. It now gets six, with the same faults, stream and demand. On fewer, its stream is slower by a third and its hosts 60 ms away, which keeps the bytes in a round trip.

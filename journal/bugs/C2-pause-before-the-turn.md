@@ -23,4 +23,4 @@ Under a short deadline, any pause that is noticed now excuses one segment, as it
 
 ## Test
 
-`tests/bugs`, case C2. The judge's turn follows.
+`tests/cases`, case C2. The judge's turn follows.

@@ -24,4 +24,4 @@ An absent phone that would have decoded after its turn now has no layer.
 
 ## Test
 
-`tests/bugs`, case C20. `HostRunTest.NoSegmentWaitsForAReceiverThatWasStoppedInItsTurn`.
+`tests/cases`, case C20. `HostRunTest.NoSegmentWaitsForAReceiverThatWasStoppedInItsTurn`.

@@ -30,4 +30,4 @@ Nine bytes in each incarnation's record. A second crash or a later run, while th
 
 ## Test
 
-`tests/bugs`, case C21. `Lineage.AnEarlierRunNeitherClosesAnUnfinishedOneNorBreaksItsChain`.
+`tests/cases`, case C21. `Lineage.AnEarlierRunNeitherClosesAnUnfinishedOneNorBreaksItsChain`.

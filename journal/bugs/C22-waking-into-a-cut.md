@@ -25,4 +25,4 @@ None.
 
 ## Test
 
-`tests/bugs`, case C22. `ContactLogTest.WhatIsReadOnWakingDoesNotPartAPauseFromTheCutThatFollows`.
+`tests/cases`, case C22. `ContactLogTest.WhatIsReadOnWakingDoesNotPartAPauseFromTheCutThatFollows`.

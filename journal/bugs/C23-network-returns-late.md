@@ -29,4 +29,4 @@ None.
 
 ## Test
 
-`tests/bugs`, case C23. `ContactLogTest.ABriefWaitForTheNetworkIsNotTheHostsOwnDelayAsFarAsItSatIdle`.
+`tests/cases`, case C23. `ContactLogTest.ABriefWaitForTheNetworkIsNotTheHostsOwnDelayAsFarAsItSatIdle`.

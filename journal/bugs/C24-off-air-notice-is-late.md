@@ -21,4 +21,4 @@ None.
 
 ## Test
 
-`tests/bugs`, case C24. `AirWatchTest.DoesNotWaitForTheEndOfASpreadBlockBeforeItTellsOfTheNext`.
+`tests/cases`, case C24. `AirWatchTest.DoesNotWaitForTheEndOfASpreadBlockBeforeItTellsOfTheNext`.

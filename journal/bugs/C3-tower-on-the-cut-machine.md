@@ -22,4 +22,4 @@ None.
 
 ## Test
 
-`tests/bugs`, case C3. `Feed.ATowerWithNoNewSlotsIsNoNews`.
+`tests/cases`, case C3. `Feed.ATowerWithNoNewSlotsIsNoNews`.

@@ -27,4 +27,4 @@ Those phones lose their layers. At most one more mark for each unconfirmed batch
 
 ## Test
 
-`tests/bugs`, cases C30, C31 and C33. `HostClocksTest.AKillOrACutThatKeptAllReadingsAwayMakesOnlyTheDecodersAbsent`.
+`tests/cases`, cases C30, C31 and C33. `HostClocksTest.AKillOrACutThatKeptAllReadingsAwayMakesOnlyTheDecodersAbsent`.

@@ -22,4 +22,4 @@ A segment or two more are `down`.
 
 ## Test
 
-`tests/bugs`, case C31.
+`tests/cases`, case C31.

@@ -21,4 +21,4 @@ If the excuse is not proven, a stopped phone's miss is in doubt or off air, alth
 
 ## Test
 
-`tests/bugs`, case C32.
+`tests/cases`, case C32.

@@ -22,4 +22,4 @@ Those phones lose their layers.
 
 ## Test
 
-`tests/bugs`, case C33, and with `--towers`.
+`tests/cases`, case C33, and with `--towers`.

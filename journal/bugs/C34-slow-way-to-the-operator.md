@@ -21,4 +21,4 @@ None.
 
 ## Test
 
-`tests/bugs`, case C34. `ClockEstimate.ASlowWayToTheOperatorDoesNotLoosenItsReading`.
+`tests/cases`, case C34. `ClockEstimate.ASlowWayToTheOperatorDoesNotLoosenItsReading`.

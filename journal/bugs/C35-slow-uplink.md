@@ -28,4 +28,4 @@ Each batch needs a mark while the delay lasts. A lasting delay of the way back a
 
 ## Test
 
-`tests/bugs`, case C35. `ClockEstimate.SlowQuestionsLoosenNoReadingForLongAndSlowAnswersHideNoFreeze`.
+`tests/cases`, case C35. `ClockEstimate.SlowQuestionsLoosenNoReadingForLongAndSlowAnswersHideNoFreeze`.

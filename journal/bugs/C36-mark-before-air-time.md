@@ -22,4 +22,4 @@ None.
 
 ## Test
 
-`tests/bugs`, case C36. `Lineage.AMarkFromBeforeAirTimeDoesNotNameTheIncarnationThatThenBegins`.
+`tests/cases`, case C36. `Lineage.AMarkFromBeforeAirTimeDoesNotNameTheIncarnationThatThenBegins`.

@@ -21,4 +21,4 @@ The mark has 0.3 s less to reach a collector.
 
 ## Test
 
-`tests/bugs`, case C37. The properties in `excuse_test.cpp` still hold.
+`tests/cases`, case C37. The properties in `excuse_test.cpp` still hold.

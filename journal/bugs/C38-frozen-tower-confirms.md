@@ -24,4 +24,4 @@ Forty questions a second from each tower while the operator is gone. With the op
 
 ## Test
 
-`tests/bugs`, case C38. `ClockEstimate.ATowersOwnReadingIsAsOldAsTheQuestionsThatSecondIt`.
+`tests/cases`, case C38. `ClockEstimate.ATowersOwnReadingIsAsOldAsTheQuestionsThatSecondIt`.

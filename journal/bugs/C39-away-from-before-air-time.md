@@ -22,4 +22,4 @@ The phones are `down` and not `paused`. A host that hears a collector before the
 
 ## Test
 
-`tests/bugs`, case C39. `Lineage.TheNextRunClosesAnEnrolmentThatWasRetired`.
+`tests/cases`, case C39. `Lineage.TheNextRunClosesAnEnrolmentThatWasRetired`.

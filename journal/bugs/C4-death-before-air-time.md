@@ -23,4 +23,4 @@ One more small write for each run.
 
 ## Test
 
-`tests/bugs`, case C4. `Lineage.AHostThatDiesBeforeAirTimeCanBeNamed`.
+`tests/cases`, case C4. `Lineage.AHostThatDiesBeforeAirTimeCanBeNamed`.

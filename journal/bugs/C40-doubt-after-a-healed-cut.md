@@ -24,4 +24,4 @@ Two more marks from each parent when collectors begin to lag. After a second out
 
 ## Test
 
-`tests/bugs`, case C40.
+`tests/cases`, case C40.

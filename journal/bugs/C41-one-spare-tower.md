@@ -23,4 +23,4 @@ A link to the second tower from each host that the first one feeds, which are at
 
 ## Test
 
-`tests/bugs`, case C41.
+`tests/cases`, case C41.

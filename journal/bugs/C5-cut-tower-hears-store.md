@@ -23,4 +23,4 @@ None.
 
 ## Test
 
-`tests/bugs`, case C5. `StoreClientTest.IsCutWithItsNodesNetwork`.
+`tests/cases`, case C5. `StoreClientTest.IsCutWithItsNodesNetwork`.

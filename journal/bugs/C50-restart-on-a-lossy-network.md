@@ -37,4 +37,4 @@ The verdict is `incomplete` where it should be `kept`.
 
 ## Test
 
-`tests/bugs`, case C50, which is expected to fail. It depends on chance.
+`tests/cases`, case C50, which is expected to fail. It depends on chance.

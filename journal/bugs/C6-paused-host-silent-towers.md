@@ -23,4 +23,4 @@ One more record for each segment that is off air.
 
 ## Test
 
-`tests/bugs`, case C6. `MissingSlots.AreOffAirWhateverAHostClaimsIfTheRecordsShowThatOneWasNotSent`.
+`tests/cases`, case C6. `MissingSlots.AreOffAirWhateverAHostClaimsIfTheRecordsShowThatOneWasNotSent`.

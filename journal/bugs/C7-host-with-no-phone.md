@@ -22,4 +22,4 @@ None.
 
 ## Test
 
-`tests/bugs`, case C7. The case is the test.
+`tests/cases`, case C7. The case is the test.

@@ -22,4 +22,4 @@ None.
 
 ## Test
 
-`tests/bugs`, case C8. The case is the test: none of its 45 pauses was missed.
+`tests/cases`, case C8. The case is the test: none of its 45 pauses was missed.

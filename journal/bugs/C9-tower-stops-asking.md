@@ -21,4 +21,4 @@ None.
 
 ## Test
 
-`tests/bugs`, case C9. The case is the test.
+`tests/cases`, case C9. The case is the test.

@@ -30,4 +30,4 @@ More files are refused until `where` says what a column's words mean.
 
 ## Test
 
-`tests/bugs`, case F1, and `Traces.EveryKindOfMarkIsSeenAndItsKeyGivesTheLoss`.
+`tests/cases`, case F1, and `Traces.EveryKindOfMarkIsSeenAndItsKeyGivesTheLoss`.

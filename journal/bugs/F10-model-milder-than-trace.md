@@ -29,5 +29,5 @@ Some fitted bursts are longer. The time of the search for a rhythm was not measu
 
 ## Test
 
-`tests/bugs`, case F10, and `Fit.IsSafeAtThePromiseAsWellAsAtPlanFor`, `SaysThatARhythmIsNotLikeItsModel` and
+`tests/cases`, case F10, and `Fit.IsSafeAtThePromiseAsWellAsAtPlanFor`, `SaysThatARhythmIsNotLikeItsModel` and
 `FindsNoRhythmInBursts`, which has 180 traces without one.

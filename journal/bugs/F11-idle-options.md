@@ -24,4 +24,4 @@ None.
 
 ## Test
 
-`tests/bugs`, case F11, and `Load.RemovingAKeyThatIsNotThereIsRefusedOnlyIfItIsUnknown`.
+`tests/cases`, case F11, and `Load.RemovingAKeyThatIsNotThereIsRefusedOnlyIfItIsUnknown`.

@@ -21,4 +21,4 @@ A file with several addresses on a line, which the manual never allowed, is refu
 
 ## Test
 
-`tests/bugs`, case F12.
+`tests/cases`, case F12.

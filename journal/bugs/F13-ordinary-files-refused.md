@@ -24,4 +24,4 @@ None.
 
 ## Test
 
-`tests/bugs`, case F13, and `Traces.TheRowThatHasTheNamedColumnHoldsTheHeadings`.
+`tests/cases`, case F13, and `Traces.TheRowThatHasTheNamedColumnHoldsTheHeadings`.

@@ -21,4 +21,4 @@ A layout that was edited to have over 66 IPv4 addresses on one line is refused, 
 
 ## Test
 
-`tests/bugs`, case F14.
+`tests/cases`, case F14.

@@ -31,4 +31,4 @@ A trace has one more key. A logger that drops a beat now and then is refused unt
 
 ## Test
 
-`tests/bugs`, case F2, and `Traces.EveryKindOfClockShowsMissingRowsAndItsKeyGivesTheLoss`, `DelaysCoarseTimesAndTotalsAreNoMissingRows` and `RowsThatComeTwiceAreRefused`.
+`tests/cases`, case F2, and `Traces.EveryKindOfClockShowsMissingRowsAndItsKeyGivesTheLoss`, `DelaysCoarseTimesAndTotalsAreNoMissingRows` and `RowsThatComeTwiceAreRefused`.

@@ -24,4 +24,4 @@ Plans from counts need more slots: 12% here. Stray losses of neighbouring rows a
 
 ## Test
 
-`tests/bugs`, case F3, and `Traces.AnOutageStaysWholeWhereverRowsOfCountsCutIt` and `QuietAndSilentRowsOfCountsLastAsLongAsOthers`.
+`tests/cases`, case F3, and `Traces.AnOutageStaysWholeWhereverRowsOfCountsCutIt` and `QuietAndSilentRowsOfCountsLastAsLongAsOthers`.

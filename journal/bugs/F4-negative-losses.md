@@ -21,4 +21,4 @@ Duplicates right after an outage still shorten it: here by 2 of 1,000.
 
 ## Test
 
-`tests/bugs`, case F4.
+`tests/cases`, case F4.

@@ -21,4 +21,4 @@ Sizes whose row equals such a sum by chance are refused, until their segments ar
 
 ## Test
 
-`tests/bugs`, case F5.
+`tests/cases`, case F5.

@@ -30,5 +30,5 @@ nothing can tell otherwise.
 
 ## Test
 
-`tests/bugs`, case F6, `SizesTable.HeadingsAreTakenNeitherForATitleNorForASegment` and
+`tests/cases`, case F6, `SizesTable.HeadingsAreTakenNeitherForATitleNorForASegment` and
 `Traces.ABrokenFirstValueIsNoTitle`.

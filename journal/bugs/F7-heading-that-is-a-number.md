@@ -23,4 +23,4 @@ Text is a heading wherever one fits. A TOML integer is a position, and so is `#2
 
 ## Test
 
-`tests/bugs`, case F7, and `Traces.AHeadingThatIsANumberComesBeforeAPosition`.
+`tests/cases`, case F7, and `Traces.AHeadingThatIsANumberComesBeforeAPosition`.

@@ -22,5 +22,5 @@ None.
 
 ## Test
 
-`tests/bugs`, case F8, `SizesTable.OtherUnitsAreRefusedEvenInNamedColumns` and
+`tests/cases`, case F8, `SizesTable.OtherUnitsAreRefusedEvenInNamedColumns` and
 `Traces.ACountIsNoPercentageAndHasAColumnOfItsOwn`.

@@ -25,5 +25,5 @@ A counter whose turn is no power of two must be renumbered by the user.
 
 ## Test
 
-`tests/bugs`, case F9, `Traces.TheWidthAndTheFirstNumberMustFitTheNumbers` and
+`tests/cases`, case F9, `Traces.TheWidthAndTheFirstNumberMustFitTheNumbers` and
 `Spots.AnEmptyFileOfCountsTakesTheRateOfTheOthers`.

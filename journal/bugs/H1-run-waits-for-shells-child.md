@@ -23,4 +23,4 @@ None.
 
 ## Test
 
-`tests/bugs`, case H1.
+`tests/cases`, case H1.

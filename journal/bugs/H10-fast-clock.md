@@ -27,4 +27,4 @@ A node that was frozen with its clock, and has no link to the operator, may need
 
 ## Test
 
-`tests/bugs`, case H10. The `Vote` tests.
+`tests/cases`, case H10. The `Vote` tests.

@@ -23,4 +23,4 @@ A phone that was truly too slow in such a segment is `off_air` as well. It is a 
 
 ## Test
 
-`tests/bugs`, case H11. `MissingSlots.AreOffAirOnAStarvedHostIfSomeWereNotSent`.
+`tests/cases`, case H11. `MissingSlots.AreOffAirOnAStarvedHostIfSomeWereNotSent`.

@@ -51,7 +51,7 @@ If nodes are killed from outside, and the scenario restarts none, nothing was se
 
 ## Test
 
-`tests/bugs`, case H12. With the final split it missed nothing in 6 runs of 7 on five cores, and in 1 of 1 on two. The seventh missed 7,215 at the
+`tests/cases`, case H12. With the final split it missed nothing in 6 runs of 7 on five cores, and in 1 of 1 on two. The seventh missed 7,215 at the
 restarts and none between. We did not find out why: other work could use those cores, and that run was not profiled.
 
 `Sizing.SetsCoresAsideIfTheScenarioRestartsTheBackEnd`, `Sizing.NodesThatStartAgainKeepToTheCoresThatThePhonesCanSpare`,

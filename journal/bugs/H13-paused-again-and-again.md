@@ -22,5 +22,5 @@ None measured.
 
 ## Test
 
-`tests/bugs`, case H13. `ContactLogTest.BriefPausesAddUpIfTheHostHardlyRanBetweenThem` and
+`tests/cases`, case H13. `ContactLogTest.BriefPausesAddUpIfTheHostHardlyRanBetweenThem` and
 `ButNotIfAWorkingFeedWouldHaveCaughtUp`.

@@ -25,4 +25,4 @@ Until then, a local run with segments of 100 ms had at most 57 receivers a host,
 
 ## Test
 
-`tests/bugs`, case H14, and `Sizing.GivesAHostNoMoreReceiversThanItCanRestartInTwoSegments`.
+`tests/cases`, case H14, and `Sizing.GivesAHostNoMoreReceiversThanItCanRestartInTwoSegments`.

@@ -24,4 +24,4 @@ that is sending settings.
 
 ## Test
 
-`tests/bugs`, case H16, and `UplinkStory.KeepsALinkOnWhichALongMessageIsArriving`.
+`tests/cases`, case H16, and `UplinkStory.KeepsALinkOnWhichALongMessageIsArriving`.

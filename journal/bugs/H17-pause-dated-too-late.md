@@ -21,4 +21,4 @@ A pause may seem up to 50 ms longer than it was.
 
 ## Test
 
-`tests/bugs`, case H17. The case is the test: the fault needs a real stop signal.
+`tests/cases`, case H17. The case is the test: the fault needs a real stop signal.

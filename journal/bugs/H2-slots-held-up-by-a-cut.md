@@ -24,5 +24,5 @@ Up to two more absent segments after a long cut or pause, most of whose phones d
 
 ## Test
 
-`tests/bugs`, case H2. It judges the segments that a cut touches, and so not the machine's speed.
+`tests/cases`, case H2. It judges the segments that a cut touches, and so not the machine's speed.
 `ContactLogTest.SlotsThatACutOnlyHeldUpAreClaimedToo`, `MissingSlots.NeedOnlyHaveComeTooLate`.

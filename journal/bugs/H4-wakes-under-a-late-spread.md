@@ -22,4 +22,4 @@ All of a receiver's 300 µs is charged to its last wake, which errs towards refu
 
 ## Test
 
-`tests/bugs`, case H4, and `Sizing.ReceiversMustWakeInWhatTheSpreadLeavesOfTheDeadline`.
+`tests/cases`, case H4, and `Sizing.ReceiversMustWakeInWhatTheSpreadLeavesOfTheDeadline`.

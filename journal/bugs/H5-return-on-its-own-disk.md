@@ -24,5 +24,5 @@ A message of a few bytes to each parent for each segment.
 
 ## Test
 
-`tests/bugs`, case H5. `Lineage.ALaterRunClosesAnUnfinishedOneButNotAfterAMark`,
+`tests/cases`, case H5. `Lineage.ALaterRunClosesAnUnfinishedOneButNotAfterAMark`,
 `Feed.ARestartedHostLearnsHowFarItsParentsKnewItToHaveGot`.

@@ -21,4 +21,4 @@ After a name has moved, one more dial goes to the old address.
 
 ## Test
 
-`tests/bugs`, case H6.
+`tests/cases`, case H6.

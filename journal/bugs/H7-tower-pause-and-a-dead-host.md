@@ -22,5 +22,5 @@ A field in the tower's record.
 
 ## Test
 
-`tests/bugs`, case H7. `Excuses.NorDoesABriefPauseOfTheTowersWhileHostsAreAway`,
+`tests/cases`, case H7. `Excuses.NorDoesABriefPauseOfTheTowersWhileHostsAreAway`,
 `MissingSlots.AlsoIfTheTowerSentThemLate`.

@@ -22,6 +22,6 @@ None.
 
 ## Test
 
-`tests/bugs`, case H8. `HostRunTest.AHostsOwnResumptionCountsFromItsStart`.
+`tests/cases`, case H8. `HostRunTest.AHostsOwnResumptionCountsFromItsStart`.
 
 The case holds the receivers' start up by a script, and no longer by their number: see [steady-tests.md](../steady-tests.md).

@@ -30,5 +30,5 @@ the freeze lasted.
 
 ## Test
 
-`tests/bugs`, case H9. `HostRunTest.WhatWasSealedBeforeALeapShowedIsMarkedAsFrozen`,
+`tests/cases`, case H9. `HostRunTest.WhatWasSealedBeforeALeapShowedIsMarkedAsFrozen`,
 `VerdictTest.SegmentsThatAHostMarksAsFrozenArePaused`.

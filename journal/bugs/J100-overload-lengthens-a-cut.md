@@ -36,7 +36,7 @@ A true cut of just under 1.5 s that costs slots is now a miss where the handshak
 
 ## Test
 
-`tests/bugs`, case J100. `ContactLogTest.NorDoesAWaitForTheCpuLengthenABriefCut` and the two tests after it.
+`tests/cases`, case J100. `ContactLogTest.NorDoesAWaitForTheCpuLengthenABriefCut` and the two tests after it.
 
 ## The opposite error
 

@@ -28,5 +28,5 @@ Up to 8 bytes in a start's record.
 
 ## Test
 
-`tests/bugs`, case J101. `MissingSlots.UnlessAHostHadThemAllBeforeItDied`,
+`tests/cases`, case J101. `MissingSlots.UnlessAHostHadThemAllBeforeItDied`,
 `Lineage.ItPassesOnOnlyTheLatestStretchOfSegmentsThatCameWhole`.

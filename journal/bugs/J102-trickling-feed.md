@@ -35,5 +35,5 @@ the segments at its edges in doubt, and not absent.
 
 ## Test
 
-`tests/bugs`, case J102. `Excuses.AFeedThatTricklesIsExcusedOnlyWhereTheHostWasAwayForTheWholeWay`.
+`tests/cases`, case J102. `Excuses.AFeedThatTricklesIsExcusedOnlyWhereTheHostWasAwayForTheWholeWay`.
 `ContactLogTest.NorOneThatHadFailedThoughItsFullLinkMakesSilencesAroundThePause` and the three after it.

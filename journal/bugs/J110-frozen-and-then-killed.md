@@ -25,4 +25,4 @@ See J34.
 
 ## Test
 
-`tests/bugs`, case J110, and its `--control`.
+`tests/cases`, case J110, and its `--control`.

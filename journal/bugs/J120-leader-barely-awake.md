@@ -21,4 +21,4 @@ None beyond C15's.
 
 ## Test
 
-`tests/bugs`, case J120. Which member leads is chance, and a stalling one may lose the lead by itself, so it can pass without the fix.
+`tests/cases`, case J120. Which member leads is chance, and a stalling one may lose the lead by itself, so it can pass without the fix.

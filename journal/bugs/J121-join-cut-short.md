@@ -29,4 +29,4 @@ A join writes a second, small row for each record that it lacks. Its time was no
 
 ## Test
 
-`tests/bugs`, case J121. `StoreTest.AValueFromAJoinThatWasCutShortRanksByItsOwnGeneration`.
+`tests/cases`, case J121. `StoreTest.AValueFromAJoinThatWasCutShortRanksByItsOwnGeneration`.

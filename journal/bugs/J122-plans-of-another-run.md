@@ -22,4 +22,4 @@ None.
 
 ## Test
 
-`PlanCacheTest.PlansBesideAnotherRunsSettingsCountForNothing`. It has no case in `tests/bugs`.
+`PlanCacheTest.PlansBesideAnotherRunsSettingsCountForNothing`. It has no case in `tests/cases`.

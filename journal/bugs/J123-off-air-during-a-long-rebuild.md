@@ -21,4 +21,4 @@ None beyond K6's.
 
 ## Test
 
-`tests/bugs`, case J123.
+`tests/cases`, case J123.

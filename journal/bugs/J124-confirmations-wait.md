@@ -25,4 +25,4 @@ A confirmation makes two reads if the member lags.
 
 ## Test
 
-`tests/bugs`, case P10, which showed it only on a busy machine.
+`tests/cases`, case P10, which showed it only on a busy machine.

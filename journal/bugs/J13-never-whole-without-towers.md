@@ -23,4 +23,4 @@ None.
 
 ## Test
 
-`tests/bugs`, case J13.
+`tests/cases`, case J13.

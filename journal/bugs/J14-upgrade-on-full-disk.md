@@ -24,4 +24,4 @@ Until there is room the label has no copy. A file system that copies on write ma
 
 ## Test
 
-`tests/bugs`, case J14.
+`tests/cases`, case J14.

@@ -21,4 +21,4 @@ None.
 
 ## Test
 
-`tests/bugs`, case J150.
+`tests/cases`, case J150.

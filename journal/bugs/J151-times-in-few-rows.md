@@ -22,4 +22,4 @@ None.
 
 ## Test
 
-`tests/bugs`, case J151.
+`tests/cases`, case J151.

@@ -33,4 +33,4 @@ that were not done had reached their target.
 
 ## Test
 
-`tests/bugs`, case J200, and with `--overload`.
+`tests/cases`, case J200, and with `--overload`.

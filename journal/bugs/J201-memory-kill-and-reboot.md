@@ -27,4 +27,4 @@ One sync at such a start. Eight bytes of `progress` that were zero.
 
 ## Test
 
-`tests/bugs`, case J201. `ProgressRecord.ASuccessorKeepsTheDoubtOfMemoryBeyondTheKernelsCount`.
+`tests/cases`, case J201. `ProgressRecord.ASuccessorKeepsTheDoubtOfMemoryBeyondTheKernelsCount`.

@@ -26,4 +26,4 @@ A miss within about 2 s of a freeze is in doubt.
 
 ## Test
 
-`tests/bugs`, case J202. `HostClocksTest.AFreezeAtAnUnknownTimeExcusesNoMiss`. The part about missing slots has no test of its own.
+`tests/cases`, case J202. `HostClocksTest.AFreezeAtAnUnknownTimeExcusesNoMiss`. The part about missing slots has no test of its own.

@@ -25,4 +25,4 @@ A field in marks, and at most one more mark for each start.
 
 ## Test
 
-`tests/bugs`, case J203. `HostRunTest.AHostsOwnResumptionCountsFromItsStart`. The two parts that were found by reading have no test of their own.
+`tests/cases`, case J203. `HostRunTest.AHostsOwnResumptionCountsFromItsStart`. The two parts that were found by reading have no test of their own.

@@ -31,4 +31,4 @@ Up to 5 ms of each deadline. An overloaded host needs a mark whenever its readin
 
 ## Test
 
-`tests/bugs`, case J204. `TimelinessTest.NoFreezeAndNoDelayOfAnAnswerConfirmsALateDecode` now allows nothing.
+`tests/cases`, case J204. `TimelinessTest.NoFreezeAndNoDelayOfAnAnswerConfirmsALateDecode` now allows nothing.

@@ -25,5 +25,5 @@ A bit in such batches. Where a pause of a second meets a long failure of the fee
 
 ## Test
 
-`tests/bugs`, case J205. `ContactLogTest.ABriefPauseLeavesItPartlyAway...` and the next two, and `MissingSlots.AreInDoubtOnAHostThatWasPartlyAway...`.
+`tests/cases`, case J205. `ContactLogTest.ABriefPauseLeavesItPartlyAway...` and the next two, and `MissingSlots.AreInDoubtOnAHostThatWasPartlyAway...`.
 A cut under overload was not tried on real processes.

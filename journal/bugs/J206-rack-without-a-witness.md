@@ -22,4 +22,4 @@ A host's long pause during a failure of the back end's link puts those segments 
 
 ## Test
 
-`tests/bugs`, case J206. `MissingSlots.AndAreInDoubtIfAHostThatClaimsNoCutHadThemLateOrWasPaused`.
+`tests/cases`, case J206. `MissingSlots.AndAreInDoubtIfAHostThatClaimsNoCutHadThemLateOrWasPaused`.

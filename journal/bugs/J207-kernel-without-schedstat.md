@@ -21,4 +21,4 @@ On such a kernel, overload that holds the host itself up for 50 to 250 ms is in 
 
 ## Test
 
-`tests/bugs`, case J207. `ContactLogTest.AStallThatMayHaveBeenOverloadIsNoExcuse`.
+`tests/cases`, case J207. `ContactLogTest.AStallThatMayHaveBeenOverloadIsNoExcuse`.

@@ -21,4 +21,4 @@ None.
 
 ## Test
 
-`tests/bugs`, case J208.
+`tests/cases`, case J208.

@@ -28,4 +28,4 @@ One more thread in each tower and host. A parent syncs once for each child and s
 
 ## Test
 
-`tests/bugs`, case J209. `ChildProgress.OutlastsTheParentAndNoWrongBitMakesItSayMore`.
+`tests/cases`, case J209. `ChildProgress.OutlastsTheParentAndNoWrongBitMakesItSayMore`.

@@ -37,4 +37,4 @@ If the first peer to show a tower its leap had been out of touch for long, its l
 
 ## Test
 
-`tests/bugs`, case J210. The tests `Leaps.*` and `SealLog.TakesBackOnceWhatALagCouldHaveMadeLate`.
+`tests/cases`, case J210. The tests `Leaps.*` and `SealLog.TakesBackOnceWhatALagCouldHaveMadeLate`.

@@ -36,4 +36,4 @@ None.
 
 ## Test
 
-`tests/bugs`, case J211, which is expected to fail.
+`tests/cases`, case J211, which is expected to fail.

@@ -54,4 +54,4 @@ None.
 
 ## Test
 
-`tests/bugs`, case J212, which is expected to fail.
+`tests/cases`, case J212, which is expected to fail.

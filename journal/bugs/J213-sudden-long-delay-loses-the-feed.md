@@ -38,4 +38,4 @@ None.
 
 ## Test
 
-`tests/bugs`, case J213, which is expected to fail.
+`tests/cases`, case J213, which is expected to fail.

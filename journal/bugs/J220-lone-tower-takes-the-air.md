@@ -41,4 +41,4 @@ start fail, but not end a run. The next start works.
 
 ## Test
 
-`tests/bugs`, case J220. `StoreClientTest.SaysWhetherARunWasBegunAfterOneThatItLacks`.
+`tests/cases`, case J220. `StoreClientTest.SaysWhetherARunWasBegunAfterOneThatItLacks`.

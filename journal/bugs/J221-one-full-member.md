@@ -22,4 +22,4 @@ Such a start waits 5 s for the member, as for any spare.
 
 ## Test
 
-`tests/bugs`, case J221. `Readiness.AMembersObstacleEndsARunOnlyIfAnotherIsNotReadyEither`.
+`tests/cases`, case J221. `Readiness.AMembersObstacleEndsARunOnlyIfAnotherIsNotReadyEither`.

@@ -22,4 +22,4 @@ One more read for each undecided segment.
 
 ## Test
 
-`tests/bugs`, case J223.
+`tests/cases`, case J223.

@@ -27,5 +27,5 @@ until J254.
 
 ## Test
 
-`tests/bugs`, case J240. `Traces.RowsThatComeUnevenlySkipOnlyInAnOutage` and
+`tests/cases`, case J240. `Traces.RowsThatComeUnevenlySkipOnlyInAnOutage` and
 `Traces.BurstsThatOftenGoMissingAreNoScatter`.

@@ -23,4 +23,4 @@ Uneven rows that make up for only a part of a gap have all of it counted as lost
 
 ## Test
 
-`tests/bugs`, case J241. `Traces.ThePartsOfSecondsAtAnOutageDoNotChangeItsLength`.
+`tests/cases`, case J241. `Traces.ThePartsOfSecondsAtAnOutageDoNotChangeItsLength`.

@@ -22,4 +22,4 @@ A made-up table whose base layer alone is such a ramp needs `columns`. Two rows 
 
 ## Test
 
-`tests/bugs`, case J242. `SizesTable.AFewRowsOfTimesNeedNotStartAtZero`.
+`tests/cases`, case J242. `SizesTable.AFewRowsOfTimesNeedNotStartAtZero`.

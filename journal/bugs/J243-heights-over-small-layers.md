@@ -22,4 +22,4 @@ A true first segment of exactly such sizes needs a column `segment`.
 
 ## Test
 
-`tests/bugs`, case J243. `SizesTable.HeightsOfPicturesMayHeadSmallLayers`.
+`tests/cases`, case J243. `SizesTable.HeightsOfPicturesMayHeadSmallLayers`.

@@ -24,4 +24,4 @@ Up to one more search for sums, not measured. In the last two rows it is still a
 
 ## Test
 
-`tests/bugs`, case J244. `Traces.ARowThatCatchesUpIsNoSumOfTheOthers`.
+`tests/cases`, case J244. `Traces.ARowThatCatchesUpIsNoSumOfTheOthers`.

@@ -22,4 +22,4 @@ A machine that is really called `server` must not come first.
 
 ## Test
 
-`tests/bugs`, case J245. `Placement.AHostsFileHasNoHeadingAndNoRule`.
+`tests/cases`, case J245. `Placement.AHostsFileHasNoHeadingAndNoRule`.

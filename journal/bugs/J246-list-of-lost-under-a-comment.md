@@ -22,4 +22,4 @@ None.
 
 ## Test
 
-`tests/bugs`, case J246. `Traces.OnlyWordsTellAListOfTheLostPackets`.
+`tests/cases`, case J246. `Traces.OnlyWordsTellAListOfTheLostPackets`.

@@ -22,4 +22,4 @@ None.
 
 ## Test
 
-`tests/bugs`, case J247. `Traces.AJumpOfANarrowCounterIsRefusedWithTheKeysThatItLacks`.
+`tests/cases`, case J247. `Traces.AJumpOfANarrowCounterIsRefusedWithTheKeysThatItLacks`.

@@ -21,4 +21,4 @@ None.
 
 ## Test
 
-`tests/bugs`, case J248. `Spots.AJoinedPieceThatWhereEmptiesIsLikeAnEmptyOne`.
+`tests/cases`, case J248. `Spots.AJoinedPieceThatWhereEmptiesIsLikeAnEmptyOne`.

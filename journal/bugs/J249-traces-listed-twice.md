@@ -21,4 +21,4 @@ The verdict's `traces` now has the modes' files too.
 
 ## Test
 
-`tests/bugs`, case J249.
+`tests/cases`, case J249.

@@ -21,4 +21,4 @@ None.
 
 ## Test
 
-`tests/bugs`, case J250.
+`tests/cases`, case J250.

@@ -25,4 +25,4 @@ do parts of a time under other headings or in another order.
 
 ## Test
 
-`tests/bugs`, case J252.
+`tests/cases`, case J252.

@@ -24,4 +24,4 @@ None. An outage that is closer still to a turn is J259.
 
 ## Test
 
-`tests/bugs`, case J253.
+`tests/cases`, case J253.

@@ -30,4 +30,4 @@ does, under heavy jitter. Both are J255.
 
 ## Test
 
-`tests/bugs`, case J254.
+`tests/cases`, case J254.

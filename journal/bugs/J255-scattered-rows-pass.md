@@ -32,4 +32,4 @@ Beside such times, a sender that is over 0.1% slower than `interval_ms` is refus
 
 ## Test
 
-`tests/bugs`, cases J255 and L77, and `ReplayByTime.ASteadySendersMissingRowsShowUnderAnyTickAndJitter`.
+`tests/cases`, cases J255 and L77, and `ReplayByTime.ASteadySendersMissingRowsShowUnderAnyTickAndJitter`.

@@ -31,4 +31,4 @@ A log that lacks exactly every tenth row beside whole seconds is refused too.
 
 ## Test
 
-`tests/bugs`, case J256, and `ReplayByTime.DigitsThatMayBeANumberOrATimeAreRefused`.
+`tests/cases`, case J256, and `ReplayByTime.DigitsThatMayBeANumberOrATimeAreRefused`.

@@ -28,4 +28,4 @@ The user must add `where`.
 
 ## Test
 
-`tests/bugs`, case J257.
+`tests/cases`, case J257.

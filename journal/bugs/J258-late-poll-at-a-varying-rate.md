@@ -35,4 +35,4 @@ The error is on the cautious side.
 
 ## Test
 
-`tests/bugs`, case J258. It exits 1.
+`tests/cases`, case J258. It exits 1.

@@ -29,4 +29,4 @@ True repeats beside an outage of over a turn need `replies = false`.
 
 ## Test
 
-`tests/bugs`, case J259, `ReplayByTime.AnOutageJustShortOfATurnKeepsItsLength` and `Spots.ANarrowCountThatBeganBeforeItsFirstRowNeedsFirst`.
+`tests/cases`, case J259, `ReplayByTime.AnOutageJustShortOfATurnKeepsItsLength` and `Spots.ANarrowCountThatBeganBeforeItsFirstRowNeedsFirst`.

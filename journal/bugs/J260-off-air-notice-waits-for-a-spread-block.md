@@ -23,4 +23,4 @@ The notice names the segment that lacked a slot first in time. The one before it
 
 ## Test
 
-`tests/bugs`, case J260. `AirWatchTest.NorForSlotsOfItThatMayYetBeSent`.
+`tests/cases`, case J260. `AirWatchTest.NorForSlotsOfItThatMayYetBeSent`.

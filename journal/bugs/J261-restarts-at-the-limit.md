@@ -40,4 +40,4 @@ halved what one core can do. It now allows one core as many as two. With segment
 
 ## Test
 
-`Sizing.LeavesSlackBeyondTheSlowestRestartThatWasMeasured` and `Sizing.AllowsOneCoreAsManyRestartsAsTwo`. In `tests/bugs`, cases H14 and J81 now go on after a refusal, with the number that it advises.
+`Sizing.LeavesSlackBeyondTheSlowestRestartThatWasMeasured` and `Sizing.AllowsOneCoreAsManyRestartsAsTwo`. In `tests/cases`, cases H14 and J81 now go on after a refusal, with the number that it advises.

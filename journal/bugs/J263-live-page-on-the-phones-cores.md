@@ -22,4 +22,4 @@ In such a run the page shares the back end's cores.
 
 ## Test
 
-`tests/bugs`, case H12.
+`tests/cases`, case H12.

@@ -31,4 +31,4 @@ Nothing changes from segments of 600 ms on. At 100 ms the phones get a third of 
 
 ## Test
 
-`Sizing.ChargesShortSegmentsForTheirCommitsAndReports`, and case H18 of `tests/bugs` on two cores.
+`Sizing.ChargesShortSegmentsForTheirCommitsAndReports`, and case H18 of `tests/cases` on two cores.

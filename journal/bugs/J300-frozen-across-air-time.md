@@ -26,4 +26,4 @@ Such a run is `incomplete`, where a freeze on air leaves it `kept`.
 
 ## Test
 
-`tests/bugs`, case J300.
+`tests/cases`, case J300.

@@ -28,4 +28,4 @@ One more write of a host's `progress` for each segment, with no sync.
 
 ## Test
 
-`tests/bugs`, case J301. `GapsTest.HostsWhoseReportsWereLostProveNoGapAndTowersStillDo`.
+`tests/cases`, case J301. `GapsTest.HostsWhoseReportsWereLostProveNoGapAndTowersStillDo`.

@@ -21,4 +21,4 @@ None seen in the lab or the tree's model.
 
 ## Test
 
-`tests/bugs`, case H11, shows its harm.
+`tests/cases`, case H11, shows its harm.

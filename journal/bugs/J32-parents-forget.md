@@ -26,5 +26,5 @@ See J33.
 
 ## Test
 
-`tests/bugs`, case J32. `Feed.AParentMarksWhenItsChildsBatchesStopReachingCollectorsAndHowFarItGot`,
+`tests/cases`, case J32. `Feed.AParentMarksWhenItsChildsBatchesStopReachingCollectorsAndHowFarItGot`,
 `GapsTest.WhatAParentMarkedAsUnsavedIsNoGap`.

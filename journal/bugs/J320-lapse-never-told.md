@@ -24,4 +24,4 @@ If the operator is gone and a tower dies for good in the 3 s before the last dea
 
 ## Test
 
-`tests/bugs`, cases J320 and M402. `HostClocksTest.OneTowersWordIsEnoughOnlyIfTheOtherDidNotOutlastTheDeadline`.
+`tests/cases`, cases J320 and M402. `HostClocksTest.OneTowersWordIsEnoughOnlyIfTheOtherDidNotOutlastTheDeadline`.

@@ -24,4 +24,4 @@ None.
 
 ## Test
 
-`tests/bugs`, case J321, which is expected to fail.
+`tests/cases`, case J321, which is expected to fail.

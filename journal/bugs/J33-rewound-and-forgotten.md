@@ -43,5 +43,5 @@ such an outage or just after it, has up to 2 s more in doubt.
 
 ## Test
 
-`tests/bugs`, cases J33 and J32. `Feed.AParentMarksWhenItsChildsBatchesStopReachingCollectorsAndHowFarItGot`,
+`tests/cases`, cases J33 and J32. `Feed.AParentMarksWhenItsChildsBatchesStopReachingCollectorsAndHowFarItGot`,
 `GapsTest.AParentThatDiedWhileItWatchedLeavesADoubtAsFarAsItLived`. The property test has no rewound disks.

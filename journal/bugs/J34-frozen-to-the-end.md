@@ -35,7 +35,7 @@ None of this was measured. A freeze of under 50 ms is still not seen.
 
 ## Test
 
-`tests/bugs`, cases J34 and J110. The `TimelinessTest`s,
+`tests/cases`, cases J34 and J110. The `TimelinessTest`s,
 `HostRunTest.WhatNobodyConfirmedSaysSoAndAReadingAfterTheRunIsReported`,
 `Vote.APeerConfirmsNothingIfItLagsOrDoesNotOutvoteThoseAheadOfIt`,
 `VerdictTest.LayersAreInDoubtUntilAReadingOfTheirHostsClockShowsThemOnTime`.

@@ -29,4 +29,4 @@ The error is on the cautious side.
 
 ## Test
 
-`tests/bugs`, case J347. It exits 1.
+`tests/cases`, case J347. It exits 1.

@@ -49,5 +49,5 @@ host was absent either way. CPU time was not measured.
 
 ## Test
 
-`tests/bugs`, case J35. `Excuses.NoKillExcusesABlockThatWasLostBeforeIt` and the next test compare each history with the same
+`tests/cases`, case J35. `Excuses.NoKillExcusesABlockThatWasLostBeforeIt` and the next test compare each history with the same
 one without the kill. The two after them forbid needless doubt. `GapsTest.AFeedThatHadFailedTakesTheBlocksUpToTheDeathOutOfTheGap`.

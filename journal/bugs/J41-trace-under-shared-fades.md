@@ -49,4 +49,4 @@ many hours, still gets the loose proof.
 
 ## Test
 
-`tests/bugs`, case J41, `faded_sweep_test.cpp`, and `Certifier.BoundsEveryOffsetCloselyUnderHeavySharedFades`.
+`tests/cases`, case J41, `faded_sweep_test.cpp`, and `Certifier.BoundsEveryOffsetCloselyUnderHeavySharedFades`.

@@ -30,4 +30,4 @@ number of steps.
 
 ## Test
 
-`tests/bugs`, case J42, and `phase_walk_test.cpp`.
+`tests/cases`, case J42, and `phase_walk_test.cpp`.

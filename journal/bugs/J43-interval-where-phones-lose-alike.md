@@ -25,4 +25,4 @@ Four small samples for each such group, whose time we did not measure. A stored 
 
 ## Test
 
-`tests/bugs`, case J43, and `RareMisses.ABadDrawFailsThePhonesThatLoseTheSamePackets`.
+`tests/cases`, case J43, and `RareMisses.ABadDrawFailsThePhonesThatLoseTheSamePackets`.

@@ -34,6 +34,6 @@ One receiver a host is always accepted, however short the segments. If it then t
 
 ## Test
 
-`tests/bugs`, cases J81 and H14. `ReceiverPoolTest.ReceiversThatDieTogetherAreForkedByOneStarter`,
+`tests/cases`, cases J81 and H14. `ReceiverPoolTest.ReceiversThatDieTogetherAreForkedByOneStarter`,
 `ReceiverPoolTest.NoReceiverIsLostOrDoubledWheneverItsStarterIsStruck`, `Sizing.RestartsTakeLongerOnFewerCoresButNeverLessThanTheForks` and
 `CrowdedHost.IsTheSlowestThatHasMoreReceiversThanItCanRestart`.

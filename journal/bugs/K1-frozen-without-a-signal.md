@@ -32,5 +32,5 @@ is not seen. On a kernel without `schedstat`, a frozen *host* is still not excus
 
 ## Test
 
-`tests/bugs`, case K1. `ReceiverPoolTest.OneThatADebuggerHoldsIsPausedUntilItLetsGo`. The freezers are tested only on
+`tests/cases`, case K1. `ReceiverPoolTest.OneThatADebuggerHoldsIsPausedUntilItLetsGo`. The freezers are tested only on
 made-up files, in `MachineTest.AProcessIsHeldByADebuggerOrAFreezerAndNotByWaiting`.

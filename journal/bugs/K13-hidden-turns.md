@@ -27,5 +27,5 @@ though an outage of 65,536 packets hides as well.
 
 ## Test
 
-`tests/bugs`, case K13, and `Traces.WholeTurnsOfANarrowCounterNeedSentOrATime`. Three tests of narrow counters now give
+`tests/cases`, case K13, and `Traces.WholeTurnsOfANarrowCounterNeedSentOrATime`. Three tests of narrow counters now give
 the key, and expect the same losses.

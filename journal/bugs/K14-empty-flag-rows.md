@@ -23,4 +23,4 @@ A trace has one more key.
 
 ## Test
 
-`tests/bugs`, case K14, and `Traces.EmptyRowsThatMayBeLossesNeedTheKey`.
+`tests/cases`, case K14, and `Traces.EmptyRowsThatMayBeLossesNeedTheKey`.

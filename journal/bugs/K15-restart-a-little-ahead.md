@@ -26,4 +26,4 @@ None.
 
 ## Test
 
-`tests/bugs`, case K15, which fails on the numbers alone, and `Traces.ALeapThatSentHasNoRoomForIsNoOutage`.
+`tests/cases`, case K15, which fails on the numbers alone, and `Traces.ALeapThatSentHasNoRoomForIsNoOutage`.

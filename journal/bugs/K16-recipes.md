@@ -27,4 +27,4 @@ On a path slower than 100 ms the pattern must be widened, or the trace loses too
 
 ## Test
 
-`tests/bugs`, case K16, runs the lines of the manual on made-up logs.
+`tests/cases`, case K16, runs the lines of the manual on made-up logs.

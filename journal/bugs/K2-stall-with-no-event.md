@@ -28,4 +28,4 @@ One status message for each pause. A stall of a machine with many hosts makes an
 
 ## Test
 
-`tests/bugs`, case K2. `Operator.LogsEachStandstillOfAHostOnceUnlessAFaultCoversIt`.
+`tests/cases`, case K2. `Operator.LogsEachStandstillOfAHostOnceUnlessAFaultCoversIt`.

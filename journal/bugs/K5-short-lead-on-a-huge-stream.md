@@ -22,5 +22,5 @@ Above 134 MB/s each tower and host holds more: 2 s of the stream. A local `run` 
 
 ## Test
 
-`tests/bugs`, case K5. `FeedSchedule.EveryStreamLeavesEarlyEnoughToOutlastACutThatExcusesNothing` replaces a test that required
+`tests/cases`, case K5. `FeedSchedule.EveryStreamLeavesEarlyEnoughToOutlastACutThatExcusesNothing` replaces a test that required
 the shorter lead.

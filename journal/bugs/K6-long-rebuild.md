@@ -40,6 +40,6 @@ restarted began it again, which was [B100](B100-crash-during-a-long-rebuild.md).
 
 ## Test
 
-`tests/bugs`, cases K6 and J123, which plant the plans of a day. `StoreTest.OnlyWhatNeedsOlderPlansWaitsForThem` and
+`tests/cases`, cases K6 and J123, which plant the plans of a day. `StoreTest.OnlyWhatNeedsOlderPlansWaitsForThem` and
 `StoreTest.ALongRunLosesNoOlderPlanToACrashDuringItsRebuild`. I also ran 40 more seeds of `storm_test.cpp` with 3 in place of
 the 1,000, so that their rebuilds had marks. All passed.

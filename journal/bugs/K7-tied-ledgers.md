@@ -40,6 +40,6 @@ None.
 
 ## Test
 
-`tests/bugs`, case K7, is expected to fail. It plants another value in one ledger and wipes a second.
+`tests/cases`, case K7, is expected to fail. It plants another value in one ledger and wipes a second.
 `StoreTest.ASegmentThatTheLedgersCannotSettleGetsNoPlanAndLosesNeither` plants the state, and shows that both values are
 kept.

@@ -59,5 +59,5 @@ The case's layout is refused on this machine, with the advice of 50 to 67 receiv
 
 ## Test
 
-`tests/bugs`, case K9. `Sizing.ChargesReceiversWhatTheyCostOnThisMachine`, `Sizing.TimesRealReceiversAndLeavesNoneBehind` and
+`tests/cases`, case K9. `Sizing.ChargesReceiversWhatTheyCostOnThisMachine`, `Sizing.TimesRealReceiversAndLeavesNoneBehind` and
 `HostRunTest.ReceiversThatAreDoneAreKeptWhileOtherHostsMayStillDecode`.

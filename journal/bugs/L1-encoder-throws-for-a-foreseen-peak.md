@@ -24,4 +24,4 @@ None.
 
 ## Test
 
-`tests/bugs`, case L1, with `shed_peaks = true`, and `PacketEncoder.ShedsAForeseenPeakUnasked`.
+`tests/cases`, case L1, with `shed_peaks = true`, and `PacketEncoder.ShedsAForeseenPeakUnasked`.

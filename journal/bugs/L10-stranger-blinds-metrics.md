@@ -21,4 +21,4 @@ One more thread in each node.
 
 ## Test
 
-`tests/bugs`, case L10.
+`tests/cases`, case L10.

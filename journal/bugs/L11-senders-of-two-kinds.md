@@ -30,4 +30,4 @@ receiver was not measured.
 
 ## Test
 
-`tests/bugs`, case L11, and `PacketEncoder.GivesTheSameBytesWhetherOrNotItMayShed`.
+`tests/cases`, case L11, and `PacketEncoder.GivesTheSameBytesWhetherOrNotItMayShed`.

@@ -26,5 +26,5 @@ With `scheme = "plain"`, the sender also decodes each segment once. It was not t
 
 ## Test
 
-`tests/bugs`, case L12, `PacketEncoder.SendsNoPacketThatGivesNobodyAnything` and
+`tests/cases`, case L12, `PacketEncoder.SendsNoPacketThatGivesNobodyAnything` and
 `PacketEncoder.CountsNoLayerWhoseRowsAreDependent`.

@@ -21,4 +21,4 @@ Such a name has one more character in CSV.
 
 ## Test
 
-`tests/bugs`, case L13.
+`tests/cases`, case L13.

@@ -21,4 +21,4 @@ Some thousand more looks at the file system.
 
 ## Test
 
-`tests/bugs`, case L14.
+`tests/cases`, case L14.

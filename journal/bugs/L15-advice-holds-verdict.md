@@ -35,4 +35,4 @@ Whether an advice near the bound is found can differ from machine to machine.
 
 ## Test
 
-`tests/bugs`, cases L15 and W2. `tests/cli/test_advice_page.py` still gets every advice.
+`tests/cases`, cases L15 and W2. `tests/cli/test_advice_page.py` still gets every advice.

@@ -32,4 +32,4 @@ The case's advice has 194 slots, and 3 of 300 seeds break under it. Each candida
 
 ## Test
 
-`tests/bugs`, case L16. `test_a_small_crowd_breaks_no_more_often_than_it_says` in `tests/cli/test_advice_page.py`.
+`tests/cases`, case L16. `test_a_small_crowd_breaks_no_more_often_than_it_says` in `tests/cli/test_advice_page.py`.

@@ -24,4 +24,4 @@ None.
 
 ## Test
 
-`tests/bugs`, case L17, and `PacketEncoder.RefusesWhatKeepsOnlyPromisesThatBestEffortHasEased`.
+`tests/cases`, case L17, and `PacketEncoder.RefusesWhatKeepsOnlyPromisesThatBestEffortHasEased`.

@@ -22,4 +22,4 @@ The text of the traces stays in memory for the whole sweep. That was not measure
 
 ## Test
 
-`tests/bugs`, case L18, and `Spots.RequestsThatShareTheirInputsSeeNoLaterEdit`.
+`tests/cases`, case L18, and `Spots.RequestsThatShareTheirInputsSeeNoLaterEdit`.

@@ -32,5 +32,5 @@ that skips because the recording paused.
 
 ## Test
 
-`tests/bugs`, case L19, and `Spots.AJoinThatMayBeAnOutageOrARestartNeedsTheKey`,
+`tests/cases`, case L19, and `Spots.AJoinThatMayBeAnOutageOrARestartNeedsTheKey`,
 `CountsKeepAnOutageWhereverTheirFilesPart` and `ATimeThatSkipsBetweenTwoFilesShowsAnOutage`.

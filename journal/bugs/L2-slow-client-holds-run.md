@@ -21,4 +21,4 @@ None.
 
 ## Test
 
-`tests/bugs`, case L2, and `Pages.SilentCallersKeepNobodyOutAndDoNotHoldUpTheEnd`.
+`tests/cases`, case L2, and `Pages.SilentCallersKeepNobodyOutAndDoNotHoldUpTheEnd`.

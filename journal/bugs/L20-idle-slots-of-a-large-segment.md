@@ -23,4 +23,4 @@ Such a segment takes tables of its own. It was not timed.
 
 ## Test
 
-`tests/bugs`, case L20, and `PacketEncoder.GivesALargeSegmentTheSlotsThatTheRunLeavesIdle`.
+`tests/cases`, case L20, and `PacketEncoder.GivesALargeSegmentTheSlotsThatTheRunLeavesIdle`.

@@ -22,5 +22,5 @@ None.
 
 ## Test
 
-`tests/bugs`, case L21, `SizesTable.OtherUnitsAreRefusedEvenInNamedColumns` and
+`tests/cases`, case L21, `SizesTable.OtherUnitsAreRefusedEvenInNamedColumns` and
 `WordsThatOnlyResembleAnotherUnitAreFine`.

@@ -21,4 +21,4 @@ A round's last segment is always full. Each different set of sizes is encoded on
 
 ## Test
 
-`tests/bugs`, case L22.
+`tests/cases`, case L22.

@@ -21,4 +21,4 @@ A mere `touch` stops it too.
 
 ## Test
 
-`tests/bugs`, case L23.
+`tests/cases`, case L23.

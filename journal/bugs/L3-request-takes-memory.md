@@ -21,4 +21,4 @@ Answers are not compressed. The servers take only GET and HEAD.
 
 ## Test
 
-`tests/bugs`, case L3, and `Pages.WaitsForNoBody` and `Pages.HangsUpOnARequestWithoutEnd`.
+`tests/cases`, case L3, and `Pages.WaitsForNoBody` and `Pages.HangsUpOnARequestWithoutEnd`.

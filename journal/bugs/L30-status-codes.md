@@ -25,4 +25,4 @@ A walk with no loss at all, beside a column of a few codes under an unknown head
 
 ## Test
 
-`tests/bugs`, case L30, and `Traces.WhereNoNumberIsMissingAnyCodeOrPileMayBeAMark`.
+`tests/cases`, case L30, and `Traces.WhereNoNumberIsMissingAnyCodeOrPileMayBeAMark`.

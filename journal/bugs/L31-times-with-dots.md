@@ -23,4 +23,4 @@ A column that shows a misstep is read up to six times.
 
 ## Test
 
-`tests/bugs`, case L31, and `Traces.HoweverATimeIsWrittenItShowsAnOutageAndNothingElse`.
+`tests/cases`, case L31, and `Traces.HoweverATimeIsWrittenItShowsAnOutageAndNothingElse`.

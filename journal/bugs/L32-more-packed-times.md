@@ -23,4 +23,4 @@ None.
 
 ## Test
 
-`tests/bugs`, case L32, and `Traces.HoweverATimeIsWrittenItShowsAnOutageAndNothingElse`.
+`tests/cases`, case L32, and `Traces.HoweverATimeIsWrittenItShowsAnOutageAndNothingElse`.

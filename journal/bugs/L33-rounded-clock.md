@@ -23,4 +23,4 @@ None. One missing row beside whole seconds is still refused, even if the logger 
 
 ## Test
 
-`tests/bugs`, case L33, and `Traces.AClockWhoseTicksAreAboutARowLongSkipsOnlyInAnOutage`.
+`tests/cases`, case L33, and `Traces.AClockWhoseTicksAreAboutARowLongSkipsOnlyInAnOutage`.

@@ -26,4 +26,4 @@ None.
 
 ## Test
 
-`tests/bugs`, case L34, and `Traces.ACounterMayComeRoundAnywhereButTwoWalksAreNoCounter`.
+`tests/cases`, case L34, and `Traces.ACounterMayComeRoundAnywhereButTwoWalksAreNoCounter`.

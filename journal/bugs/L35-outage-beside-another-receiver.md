@@ -23,4 +23,4 @@ A receiver that only began to log late is now refused until `where` vouches for 
 
 ## Test
 
-`tests/bugs`, case L35.
+`tests/cases`, case L35.

@@ -27,4 +27,4 @@ Joined files whose times go back need `restarts = true`.
 
 ## Test
 
-`tests/bugs`, case L36.
+`tests/cases`, case L36.

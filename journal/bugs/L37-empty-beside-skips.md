@@ -23,4 +23,4 @@ None.
 
 ## Test
 
-`tests/bugs`, case L37.
+`tests/cases`, case L37.

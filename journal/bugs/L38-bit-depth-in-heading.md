@@ -22,4 +22,4 @@ None.
 
 ## Test
 
-`tests/bugs`, case L38.
+`tests/cases`, case L38.

@@ -22,4 +22,4 @@ None.
 
 ## Test
 
-`tests/bugs`, case L39.
+`tests/cases`, case L39.

@@ -21,4 +21,4 @@ None.
 
 ## Test
 
-`tests/bugs`, case L4.
+`tests/cases`, case L4.

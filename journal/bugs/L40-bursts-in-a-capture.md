@@ -24,4 +24,4 @@ Rows that are missing within one burst of flags do not show.
 
 ## Test
 
-`tests/bugs`, case L40.
+`tests/cases`, case L40.

@@ -21,4 +21,4 @@ None.
 
 ## Test
 
-`tests/bugs`, case L41.
+`tests/cases`, case L41.

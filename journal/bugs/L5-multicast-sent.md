@@ -29,6 +29,6 @@ One or two more segments are encoded before the start.
 
 ## Test
 
-`tests/bugs`, case L5. The tester's script accepted a refusal too. The case demands the file.
+`tests/cases`, case L5. The tester's script accepted a refusal too. The case demands the file.
 
 The tester's own script compiles the example from a list of its files. So the sender's `Carousel` is a header, and that list still holds.

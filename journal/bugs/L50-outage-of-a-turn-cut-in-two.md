@@ -22,4 +22,4 @@ None.
 
 ## Test
 
-`tests/bugs`, case L50.
+`tests/cases`, case L50.

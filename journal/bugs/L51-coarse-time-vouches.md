@@ -25,4 +25,4 @@ Such a file needs `sent` or `short_outages`.
 
 ## Test
 
-`tests/bugs`, case L51. `Traces.OnlyAFineTimeShowsTheTurnsThatAnOutageHides`.
+`tests/cases`, case L51. `Traces.OnlyAFineTimeShowsTheTurnsThatAnOutageHides`.

@@ -23,4 +23,4 @@ None.
 
 ## Test
 
-`tests/bugs`, case L52. `Spots.ARowThatMakesUpForAGapAtAJoinKeepsItsTime`.
+`tests/cases`, case L52. `Spots.ARowThatMakesUpForAGapAtAJoinKeepsItsTime`.

@@ -24,4 +24,4 @@ In such a file, a single missing row does not show until so many are missing tha
 
 ## Test
 
-`tests/bugs`, case L53. `Traces.WholeSecondsRoundALoopThatIsALittleSlowOrFast`.
+`tests/cases`, case L53. `Traces.WholeSecondsRoundALoopThatIsALittleSlowOrFast`.

@@ -22,4 +22,4 @@ None.
 
 ## Test
 
-`tests/bugs`, case L54. `Traces.ATimeMayChangeItsShapeAsItGrows`.
+`tests/cases`, case L54. `Traces.ATimeMayChangeItsShapeAsItGrows`.

@@ -22,4 +22,4 @@ None.
 
 ## Test
 
-`tests/bugs`, case L55. `SizesTable.AUnitMayStandBeforeANumberOrInAColumnOfItsOwn`.
+`tests/cases`, case L55. `SizesTable.AUnitMayStandBeforeANumberOrInAColumnOfItsOwn`.

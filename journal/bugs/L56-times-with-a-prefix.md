@@ -22,4 +22,4 @@ None.
 
 ## Test
 
-`tests/bugs`, case L56. `Traces.ATimeMayChangeItsShapeAsItGrows`.
+`tests/cases`, case L56. `Traces.ATimeMayChangeItsShapeAsItGrows`.

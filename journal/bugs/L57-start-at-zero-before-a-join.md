@@ -23,4 +23,4 @@ None.
 
 ## Test
 
-`tests/bugs`, case L57.
+`tests/cases`, case L57.

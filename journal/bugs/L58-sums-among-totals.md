@@ -21,4 +21,4 @@ None.
 
 ## Test
 
-`tests/bugs`, case L58.
+`tests/cases`, case L58.

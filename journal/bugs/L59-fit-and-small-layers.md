@@ -29,4 +29,4 @@ example walk, are unchanged. Fitting that walk took 53 ms for 36 ms, in one run 
 
 ## Test
 
-`tests/bugs`, case L59.
+`tests/cases`, case L59.

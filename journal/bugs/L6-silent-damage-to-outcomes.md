@@ -19,4 +19,4 @@ and would have run at every look of the live page.
 Each segment's read also parses one list for each incarnation. Not measured.
 
 ## Test
-`tests/bugs`, case L6. `DamagedStore.ListsAndRowsThatDisagreeAreNoticed`, and `LostReports.SoDoesOneThatIsListedAndGone`.
+`tests/cases`, case L6. `DamagedStore.ListsAndRowsThatDisagreeAreNoticed`, and `LostReports.SoDoesOneThatIsListedAndGone`.

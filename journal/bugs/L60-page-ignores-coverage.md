@@ -21,4 +21,4 @@ None.
 
 ## Test
 
-`tests/bugs`, case L60.
+`tests/cases`, case L60.

@@ -21,4 +21,4 @@ None.
 
 ## Test
 
-`tests/bugs`, case L61.
+`tests/cases`, case L61.

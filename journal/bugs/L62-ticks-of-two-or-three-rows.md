@@ -23,4 +23,4 @@ None.
 
 ## Test
 
-`tests/bugs`, case L62. `Traces.ATickNeedNotHoldAWholeNumberOfRows`.
+`tests/cases`, case L62. `Traces.ATickNeedNotHoldAWholeNumberOfRows`.

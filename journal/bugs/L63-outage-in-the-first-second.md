@@ -21,4 +21,4 @@ Such an outage may come out up to a tick too short.
 
 ## Test
 
-`tests/bugs`, case L63.
+`tests/cases`, case L63.

@@ -22,4 +22,4 @@ None.
 
 ## Test
 
-`tests/bugs`, case L64. `Traces.ATickNeedNotHoldAWholeNumberOfRows`.
+`tests/cases`, case L64. `Traces.ATickNeedNotHoldAWholeNumberOfRows`.

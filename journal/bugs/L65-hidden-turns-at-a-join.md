@@ -22,4 +22,4 @@ None.
 
 ## Test
 
-`tests/bugs`, case L65.
+`tests/cases`, case L65.

@@ -22,4 +22,4 @@ None.
 
 ## Test
 
-`tests/bugs`, case L66.
+`tests/cases`, case L66.

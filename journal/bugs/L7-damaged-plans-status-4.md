@@ -16,4 +16,4 @@ Both do. Damage can also hide a plan, so the first one that is not found has the
 One check of `plans.db` for a run that lacks a plan.
 
 ## Test
-`tests/bugs`, case L7. `RunDirectory.DamagedPlansAreBadInputUntilTheyAreSalvaged`.
+`tests/cases`, case L7. `RunDirectory.DamagedPlansAreBadInputUntilTheyAreSalvaged`.

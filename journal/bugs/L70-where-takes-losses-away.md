@@ -24,4 +24,4 @@ Each row of a table takes 4 bytes more.
 
 ## Test
 
-`tests/bugs`, case L70.
+`tests/cases`, case L70.

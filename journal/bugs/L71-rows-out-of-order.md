@@ -23,4 +23,4 @@ A column that is no clock is sorted once. Of 6,000 generated sound files with ti
 
 ## Test
 
-`tests/bugs`, case L71.
+`tests/cases`, case L71.

@@ -24,4 +24,4 @@ Where the rate varies by over a tenth, the replay has other packets than the log
 
 ## Test
 
-`tests/bugs`, case L72, and `ReplayByTime.ARowOfCountsLosesItsShareOfItsOwnTimeAtAnyRate`.
+`tests/cases`, case L72, and `ReplayByTime.ARowOfCountsLosesItsShareOfItsOwnTimeAtAnyRate`.

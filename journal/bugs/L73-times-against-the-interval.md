@@ -25,4 +25,4 @@ Sizes whose times are meant for another `segment_ms` need a column `segment`.
 
 ## Test
 
-`tests/bugs`, case L73, `ReplayByTime.AnOutageOfNumberedPacketsLastsWhatTheClockSays` and `SizesTable.TimesMustBeASegmentApart`.
+`tests/cases`, case L73, `ReplayByTime.AnOutageOfNumberedPacketsLastsWhatTheClockSays` and `SizesTable.TimesMustBeASegmentApart`.

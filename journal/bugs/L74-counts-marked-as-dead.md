@@ -25,4 +25,4 @@ A few duplicates on a link without loss need `where = { lost = "!none" }`. The w
 
 ## Test
 
-`tests/bugs`, case L74, and `ReplayByTime.CountsThatAreMarkedAsDeadAreRefusedUntilTheyAreVouchedFor`.
+`tests/cases`, case L74, and `ReplayByTime.CountsThatAreMarkedAsDeadAreRefusedUntilTheyAreVouchedFor`.

@@ -37,4 +37,4 @@ Which offset is worst depends on each plan's slots, so the margin is no proof.
 
 ## Test
 
-`tests/bugs`, case L75, and `Fit.KeepsThePromiseOfASmallLayerAtEveryOffsetOfTheTrace`.
+`tests/cases`, case L75, and `Fit.KeepsThePromiseOfASmallLayerAtEveryOffsetOfTheTrace`.

@@ -25,4 +25,4 @@ Such a line must be ended if its last size alone is under half of the one above.
 
 ## Test
 
-`tests/bugs`, case L76.
+`tests/cases`, case L76.

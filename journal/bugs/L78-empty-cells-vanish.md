@@ -25,4 +25,4 @@ refused (B342).
 
 ## Test
 
-`tests/bugs`, case L78. `Traces.EveryEmptyCellOfAGridIsWhatTheKeySays`.
+`tests/cases`, case L78. `Traces.EveryEmptyCellOfAGridIsWhatTheKeySays`.

@@ -22,4 +22,4 @@ A harmless flag under a rarer heading needs `where`, as it did in 0.4.0.
 
 ## Test
 
-`tests/bugs`, case L79. `Traces.AFlagIsHarmlessOnlyByItsWholeHeading`.
+`tests/cases`, case L79. `Traces.AFlagIsHarmlessOnlyByItsWholeHeading`.

@@ -21,6 +21,6 @@ More bytes through a tunnel.
 
 ## Test
 
-`tests/bugs`, case L8.
+`tests/cases`, case L8.
 
 It checks the answers' headers, and counts polls and judgements. [steady-tests.md](../steady-tests.md) says why it no longer measures CPU time.

@@ -25,4 +25,4 @@ Such sweeps end with status 2. `Grid.SeveralKeysGiveEveryCombination` had pinned
 
 ## Test
 
-`tests/bugs`, cases L9 and F11.
+`tests/cases`, cases L9 and F11.

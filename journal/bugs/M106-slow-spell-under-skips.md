@@ -23,4 +23,4 @@ The error is on the cautious side. Sequence numbers avoid it.
 
 ## Test
 
-`tests/bugs`, case M106. It exits 1.
+`tests/cases`, case M106. It exits 1.

@@ -21,4 +21,4 @@ A host keeps seven accounts of silence in place of one. A batch from a zone that
 
 ## Test
 
-The schedules `zone_cut_off` and `zone_with_two_collectors_cut_off`. `tests/bugs`, case M400, has a tower in the zone. `Excuses.AllThatAZonesCutCostsIsAbsenceWhateverTheZoneHolds` and the three tests after it.
+The schedules `zone_cut_off` and `zone_with_two_collectors_cut_off`. `tests/cases`, case M400, has a tower in the zone. `Excuses.AllThatAZonesCutCostsIsAbsenceWhateverTheZoneHolds` and the three tests after it.

@@ -22,4 +22,4 @@ While the only collector in reach lags, a fetch has its gaps in doubt. A later f
 
 ## Test
 
-`tests/bugs`, case M401. `GapsTest.NorWhileARecordThatATowerWithholdsHasNotTurnedUp`.
+`tests/cases`, case M401. `GapsTest.NorWhileARecordThatATowerWithholdsHasNotTurnedUp`.

@@ -21,4 +21,4 @@ None beyond that fix's.
 
 ## Test
 
-`tests/bugs`, case M402.
+`tests/cases`, case M402.

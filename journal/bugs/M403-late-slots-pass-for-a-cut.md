@@ -22,4 +22,4 @@ None.
 
 ## Test
 
-`tests/bugs`, case M403, which is expected to fail.
+`tests/cases`, case M403, which is expected to fail.

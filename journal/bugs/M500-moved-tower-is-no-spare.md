@@ -30,4 +30,4 @@ now refuses its calls instead.
 
 ## Test
 
-`tests/bugs`, case M500. `SoundCluster.IsNotReadyAfterAMoveUntilAllWhoMustFindTheNodeHaveRestarted`.
+`tests/cases`, case M500. `SoundCluster.IsNotReadyAfterAMoveUntilAllWhoMustFindTheNodeHaveRestarted`.

@@ -22,4 +22,4 @@ every host. Case J208 replaced a run while a host was dead; the host now dies ju
 
 ## Test
 
-`tests/bugs`, case M501. The tests of `SoundCluster`.
+`tests/cases`, case M501. The tests of `SoundCluster`.

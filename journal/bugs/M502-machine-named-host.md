@@ -25,4 +25,4 @@ A cluster with old keys and such a name needs `init` again.
 
 ## Test
 
-`tests/bugs`, case M502. The tests of `EtcdAccess`.
+`tests/cases`, case M502. The tests of `EtcdAccess`.

@@ -25,4 +25,4 @@ Once the store has dropped such a run, only its directory can fetch the third co
 
 ## Test
 
-`KeptRuns.ARunWhosePlansAreSavedLocksNoneOutAndGoesOnlyForRoom`. `tests/bugs`, case M503.
+`KeptRuns.ARunWhosePlansAreSavedLocksNoneOutAndGoesOnlyForRoom`. `tests/cases`, case M503.

@@ -22,4 +22,4 @@ Under such a limit the store can fill up: at 5.4 GiB under a limit of 8, and at 
 
 ## Test
 
-`tests/bugs`, case M506.
+`tests/cases`, case M506.

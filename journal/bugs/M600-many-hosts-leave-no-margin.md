@@ -23,4 +23,4 @@ The usual two hosts leave the phones about a quarter of a core less, which is a 
 
 ## Test
 
-`tests/bugs`, case M600, and `Sizing.LeavesPhonesOnlyWhatHostsLeaveOfAShortMargin`.
+`tests/cases`, case M600, and `Sizing.LeavesPhonesOnlyWhatHostsLeaveOfAShortMargin`.

@@ -27,4 +27,4 @@ margin for unseen failures allows only for single paths.
 
 ## Test
 
-`tests/bugs`, case N1. `Audit/FewBadPhases`, whose seed 0 fails without it.
+`tests/cases`, case N1. `Audit/FewBadPhases`, whose seed 0 fails without it.

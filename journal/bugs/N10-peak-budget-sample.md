@@ -28,4 +28,4 @@ measured. On Kestrel Arena with 5,400 varying segments in 1,250 slots, the cover
 
 ## Test
 
-`tests/bugs`, case N10, and `tests/core/planner/run/each_segment_test.cpp`.
+`tests/cases`, case N10, and `tests/core/planner/run/each_segment_test.cpp`.

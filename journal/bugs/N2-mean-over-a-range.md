@@ -40,4 +40,4 @@ to plan, with the dearer certificates of XOR rows. The default `protect` is unto
 
 ## Test
 
-`tests/bugs`, case N2, and the first three tests in `tests/core/planner/evaluation/group_mean_test.cpp`.
+`tests/cases`, case N2, and the first three tests in `tests/core/planner/evaluation/group_mean_test.cpp`.

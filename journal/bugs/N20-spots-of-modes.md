@@ -22,4 +22,4 @@ slots.
 
 ## Test
 
-`tests/bugs`, case N20, and `GroupMean.WeighsEachModesSpotsEquallyHoweverManyTheOthersHave`.
+`tests/cases`, case N20, and `GroupMean.WeighsEachModesSpotsEquallyHoweverManyTheOthersHave`.

@@ -27,4 +27,4 @@ None. The example now gets 881 kbit/s.
 
 ## Test
 
-`tests/bugs`, case N21.
+`tests/cases`, case N21.

@@ -24,4 +24,4 @@ be.
 
 ## Test
 
-`tests/bugs`, case N22.
+`tests/cases`, case N22.

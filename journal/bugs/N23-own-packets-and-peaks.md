@@ -21,4 +21,4 @@ None.
 
 ## Test
 
-`tests/bugs`, case N23.
+`tests/cases`, case N23.

@@ -22,4 +22,4 @@ Up to eight more certificates, only where the search had failed.
 
 ## Test
 
-`tests/bugs`, case N24.
+`tests/cases`, case N24.

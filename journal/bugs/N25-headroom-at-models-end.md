@@ -22,4 +22,4 @@ None.
 
 ## Test
 
-`tests/bugs`, case N25.
+`tests/cases`, case N25.

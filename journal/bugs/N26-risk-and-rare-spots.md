@@ -24,4 +24,4 @@ Such a risk errs upwards: 1.6 to 6.5 times the chance of too many dead phones, i
 
 ## Test
 
-`tests/bugs`, case N26.
+`tests/cases`, case N26.

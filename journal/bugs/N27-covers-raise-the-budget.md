@@ -28,4 +28,4 @@ did not end in 280 s of one core, with the bound or without it. With it they too
 
 ## Test
 
-`tests/bugs`, case N27, with 1 group and with 60.
+`tests/cases`, case N27, with 1 group and with 60.

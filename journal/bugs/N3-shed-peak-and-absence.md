@@ -28,6 +28,6 @@ unchanged. The settings of a run are stored in format 3.
 
 ## Test
 
-`tests/bugs`, case N3. `EachSegment.ARarePeakSetsTheBudgetUnlessItMayBeShed`,
+`tests/cases`, case N3. `EachSegment.ARarePeakSetsTheBudgetUnlessItMayBeShed`,
 `RunSettings.ShedPeaksIfTheyWereStoredBeforeThatWasAChoice`, and the test of the default in
 `tests/cli/test_peaks.py`.

@@ -22,4 +22,4 @@ None.
 
 ## Test
 
-`tests/bugs`, case N30, and `RareMisses.APeakCostsWhatAPlanMayLetItAndNothingWhereTheLargestFits`.
+`tests/cases`, case N30, and `RareMisses.APeakCostsWhatAPlanMayLetItAndNothingWhereTheLargestFits`.

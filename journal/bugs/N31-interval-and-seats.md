@@ -27,4 +27,4 @@ A verdict makes that integral for four plans of each group whose phones differ. 
 
 ## Test
 
-`tests/bugs`, case N31, and `RareMisses.ASeatCountsInEverySegment`.
+`tests/cases`, case N31, and `RareMisses.ASeatCountsInEverySegment`.

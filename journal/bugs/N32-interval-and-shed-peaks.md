@@ -32,4 +32,4 @@ Intervals of runs with `variation` are wider: for 30 segments with no miss, down
 
 ## Test
 
-`tests/bugs`, case N32, and `RareMisses.APeakCostsWhatAPlanMayLetItAndNothingWhereTheLargestFits`.
+`tests/cases`, case N32, and `RareMisses.APeakCostsWhatAPlanMayLetItAndNothingWhereTheLargestFits`.

@@ -36,4 +36,4 @@ Such plans take more slots. Each estimate of a risk makes one more integral.
 
 ## Test
 
-`tests/bugs`, case N33.
+`tests/cases`, case N33.

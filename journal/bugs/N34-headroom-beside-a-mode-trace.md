@@ -21,4 +21,4 @@ None.
 
 ## Test
 
-`tests/bugs`, case N34.
+`tests/cases`, case N34.

@@ -27,4 +27,4 @@ within 8% of 96c9162's, in one run each. Where the risk does fall, bitrate pays 
 
 ## Test
 
-`tests/bugs`, case N35.
+`tests/cases`, case N35.

@@ -31,4 +31,4 @@ Up to four more measurements for each such group.
 
 ## Test
 
-`tests/bugs`, case N36.
+`tests/cases`, case N36.

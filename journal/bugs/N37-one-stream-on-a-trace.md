@@ -22,4 +22,4 @@ Two certificates where the tables were right, and about ten where they were not.
 
 ## Test
 
-`tests/bugs`, case N37.
+`tests/cases`, case N37.

@@ -25,4 +25,4 @@ is now made only when somebody asks for it, so that the offers of a refusal do n
 
 ## Test
 
-`tests/bugs`, case N4, and `BestEffort.KeepsThePromisesWithoutTheirMarginWhereThatFits`.
+`tests/cases`, case N4, and `BestEffort.KeepsThePromisesWithoutTheirMarginWhereThatFits`.

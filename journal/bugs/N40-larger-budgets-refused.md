@@ -32,4 +32,4 @@ A second sweep at a tie. The case needs 29 slots. Slots can still fall badly at 
 
 ## Test
 
-`tests/bugs`, case N40, and `OnBurstyTrace.IsAcceptedFromTheSmallestOnAndNeverRefusedBesideAProof`.
+`tests/cases`, case N40, and `OnBurstyTrace.IsAcceptedFromTheSmallestOnAndNeverRefusedBesideAProof`.

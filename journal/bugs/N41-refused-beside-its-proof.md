@@ -29,4 +29,4 @@ One more plan for each search on a trace, which waits for the search without the
 
 ## Test
 
-`tests/bugs`, case N41, and `OnBurstyTrace.IsAcceptedFromTheSmallestOnAndNeverRefusedBesideAProof`.
+`tests/cases`, case N41, and `OnBurstyTrace.IsAcceptedFromTheSmallestOnAndNeverRefusedBesideAProof`.

@@ -24,4 +24,4 @@ Sampling grows with the number of spots beyond 64. It was not timed apart.
 
 ## Test
 
-`tests/bugs`, case N5, and `GroupMean.TheVideoHeadroomIsThatOfOneBadSpotInFifty`.
+`tests/cases`, case N5, and `GroupMean.TheVideoHeadroomIsThatOfOneBadSpotInFifty`.

@@ -33,5 +33,5 @@ No budget of an example changed.
 
 ## Test
 
-`tests/bugs`, case N6, and `tests/core/planner/evaluation/bad_draws_test.cpp`. The two tests of the old
+`tests/cases`, case N6, and `tests/core/planner/evaluation/bad_draws_test.cpp`. The two tests of the old
 formula moved there with their limits.

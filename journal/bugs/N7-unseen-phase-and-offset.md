@@ -37,6 +37,6 @@ shared fades can take a third more slots, or far more under heavy ones.
 
 ## Test
 
-`tests/bugs`, case N7. `Certifier.FindsANarrowOffsetThatAStrayLossHides` and
+`tests/cases`, case N7. `Certifier.FindsANarrowOffsetThatAStrayLossHides` and
 `FindsAPhaseThatIsATenThousandthWide` fail without it. `BoundsEveryOffsetOfATraceClosely` and
 `BoundsEveryPhaseOfALargeBlock` try offsets and phases one by one.

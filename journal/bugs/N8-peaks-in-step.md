@@ -31,4 +31,4 @@ and 65 for 58 in a test. It now bisects back.
 
 ## Test
 
-`tests/bugs`, case N8. `Audit/NearStep`, in which four of six seeds fail without it.
+`tests/cases`, case N8. `Audit/NearStep`, in which four of six seeds fail without it.

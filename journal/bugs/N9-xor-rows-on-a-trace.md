@@ -28,5 +28,5 @@ Layers above the targets keep their XOR rows.
 
 ## Test
 
-`tests/bugs`, case N9. `XorDecoders.ReachThePredictedShareNearTheSmallestBudget` runs four slots above the smallest
+`tests/cases`, case N9. `XorDecoders.ReachThePredictedShareNearTheSmallestBudget` runs four slots above the smallest
 budget again, and expects a dense layer on its trace.

@@ -24,5 +24,5 @@ A start takes 0.5 s for each million reports (112 MB, in the page cache), so abo
 keeps. The other two acknowledge meanwhile. Damage that arises while a node runs is still found only by a read or the next start.
 
 ## Test
-`tests/bugs`, case O10. `DamagedStore.AFileAndALogOfDifferentMomentsAreNoticed`, `Collectors.OneClaimsNoReportThatItHasNotRead`, and
+`tests/cases`, case O10. `DamagedStore.AFileAndALogOfDifferentMomentsAreNoticed`, `Collectors.OneClaimsNoReportThatItHasNotRead`, and
 `test_nodes_are_backed_up_and_restored_as_the_manual_says`.

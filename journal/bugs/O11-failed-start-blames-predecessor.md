@@ -22,4 +22,4 @@ None.
 
 ## Test
 
-`tests/bugs`, case O11. `ProgressRecord.TellsHowItsProcessEnded`.
+`tests/cases`, case O11. `ProgressRecord.TellsHowItsProcessEnded`.

@@ -23,4 +23,4 @@ A few bytes in each inventory.
 
 ## Test
 
-`tests/bugs`, case O12. The case is the test.
+`tests/cases`, case O12. The case is the test.

@@ -17,5 +17,5 @@ exits with status 4. An open descriptor of the directory would not notice `rm DI
 The settings are read again at each such write. A directory that is replaced between the check and the write is not noticed.
 
 ## Test
-`tests/bugs`, case O13. It now stops the first run while the second goes on air, because a run that sees itself replaced ends at once.
+`tests/cases`, case O13. It now stops the first run while the second goes on air, because a run that sees itself replaced ends at once.
 `RunDirectory.WritesNothingOnceAnotherRunHasItsPath`.

@@ -17,4 +17,4 @@ just then is logged only if it stays closed for 3 s, or if its node has restarte
 An outage that began and ended while the operator stood still is not logged, unless the node restarted.
 
 ## Test
-`tests/bugs`, case O14. `Operator.BlamesNoNodeForItsOwnStandstill`.
+`tests/cases`, case O14. `Operator.BlamesNoNodeForItsOwnStandstill`.

@@ -17,4 +17,4 @@ The file that replaced it holds only the ids of expired runs: no time, no order,
 None.
 
 ## Test
-`tests/bugs`, case O15, which now flips a bit of the new file. `Collectors.ForgetOnlyRunsThatHaveExpired`.
+`tests/cases`, case O15, which now flips a bit of the new file. `Collectors.ForgetOnlyRunsThatHaveExpired`.

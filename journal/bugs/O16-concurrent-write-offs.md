@@ -16,4 +16,4 @@ A `flock` on the run's directory is held from the read to the rename.
 None.
 
 ## Test
-`tests/bugs`, case O16. `RunDirectory.WriteOffsThatComeAtOnceAreAllKept`.
+`tests/cases`, case O16. `RunDirectory.WriteOffsThatComeAtOnceAreAllKept`.

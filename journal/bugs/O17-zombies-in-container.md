@@ -21,4 +21,4 @@ None.
 
 ## Test
 
-`tests/bugs`, case O17, which needs root.
+`tests/cases`, case O17, which needs root.

@@ -18,4 +18,4 @@ status 2, and a fetch mends both. Damage to an incarnation's record, the lists o
 More outcomes may be withheld than the lost report could have changed.
 
 ## Test
-`tests/bugs`, case O19. `LostReports.*`.
+`tests/cases`, case O19. `LostReports.*`.

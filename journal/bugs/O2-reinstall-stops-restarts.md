@@ -25,4 +25,4 @@ A node keeps its version until its supervisor is restarted. Receivers and etcd a
 
 ## Test
 
-`tests/bugs`, cases O2 and A2.
+`tests/cases`, cases O2 and A2.

@@ -21,4 +21,4 @@ None.
 
 ## Test
 
-`tests/bugs`, case O20.
+`tests/cases`, case O20.

@@ -16,4 +16,4 @@ It then notes how many it has. That note lets no data go: see [One list of whole
 None.
 
 ## Test
-`tests/bugs`, case O21.
+`tests/cases`, case O21.

@@ -17,4 +17,4 @@ open. So the run is read whole.
 Other failures of the machine, such as too many open files, still pass a store over, with a note that names them.
 
 ## Test
-`tests/bugs`, case O22.
+`tests/cases`, case O22.

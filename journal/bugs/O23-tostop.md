@@ -21,4 +21,4 @@ None.
 
 ## Test
 
-`tests/bugs`, case O23.
+`tests/cases`, case O23.

@@ -17,4 +17,4 @@ The collectors always get one round, and what they offer is copied to its end: s
 Such a fetch takes up to 3 s if a collector is away.
 
 ## Test
-`tests/bugs`, case O24.
+`tests/cases`, case O24.

@@ -22,4 +22,4 @@ None.
 
 ## Test
 
-`tests/bugs`, case O3.
+`tests/cases`, case O3.

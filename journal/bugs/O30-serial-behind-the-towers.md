@@ -26,4 +26,4 @@ A tower that was away at the start, and alone knew the lost run, still took the 
 
 ## Test
 
-`tests/bugs`, case O30. `StoreClientTest.ARunBeginsAboveOneThatOnlyATowerKnows`.
+`tests/cases`, case O30. `StoreClientTest.ARunBeginsAboveOneThatOnlyATowerKnows`.

@@ -24,4 +24,4 @@ A certificate of about 280 kB in each member's memory. What it adds to a handsha
 
 ## Test
 
-`tests/bugs`, case O31. Case S10 and `StoreRoles` show that hosts and collectors still stay out.
+`tests/cases`, case O31. Case S10 and `StoreRoles` show that hosts and collectors still stay out.

@@ -24,4 +24,4 @@ None.
 
 ## Test
 
-`tests/bugs`, case O32. `Collectors.AnErasureThatAFullDiskRefusedIsDoneLaterAndEndsTheTrouble`.
+`tests/cases`, case O32. `Collectors.AnErasureThatAFullDiskRefusedIsDoneLaterAndEndsTheTrouble`.

@@ -23,4 +23,4 @@ None.
 
 ## Test
 
-`tests/bugs`, case O34.
+`tests/cases`, case O34.

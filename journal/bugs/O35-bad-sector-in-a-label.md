@@ -22,4 +22,4 @@ None.
 
 ## Test
 
-`tests/bugs`, case O35.
+`tests/cases`, case O35.

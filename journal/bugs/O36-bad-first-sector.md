@@ -22,4 +22,4 @@ None.
 
 ## Test
 
-`tests/bugs`, case O36.
+`tests/cases`, case O36.

@@ -28,5 +28,5 @@ A host that dies before it has heard either the operator or the time leaves its 
 
 ## Test
 
-`tests/bugs`, case O37. `Collectors.AnEnrolmentReachesTheDiskOnlyOnceItIsKnownToPredateTheRun` and
+`tests/cases`, case O37. `Collectors.AnEnrolmentReachesTheDiskOnlyOnceItIsKnownToPredateTheRun` and
 `FeedLinkTest.OnlyTheOperatorCanSayThatARunHasYetToStart`.

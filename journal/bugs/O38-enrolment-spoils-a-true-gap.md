@@ -23,4 +23,4 @@ See O37.
 
 ## Test
 
-`tests/bugs`, case O38.
+`tests/cases`, case O38.

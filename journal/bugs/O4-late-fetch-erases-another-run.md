@@ -17,5 +17,5 @@ the collectors alike. Giving A the place of its first fetch would have erased it
 None beyond that of [S6](S6-collected-while-on-air.md).
 
 ## Test
-`tests/bugs`, case O4, which passes because B is no longer listed. `test_a_run_that_a_host_still_owes_stays_until_that_is_written_off`
+`tests/cases`, case O4, which passes because B is no longer listed. `test_a_run_that_a_host_still_owes_stays_until_that_is_written_off`
 checks the list itself, and fetches the oldest whole run on it.

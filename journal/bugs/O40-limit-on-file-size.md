@@ -21,4 +21,4 @@ None.
 
 ## Test
 
-`tests/bugs`, case O40.
+`tests/cases`, case O40.

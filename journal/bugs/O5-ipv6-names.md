@@ -21,4 +21,4 @@ None. A unit test that pinned 0.0.0.0 for a name now takes either wildcard.
 
 ## Test
 
-`tests/bugs`, case O5.
+`tests/cases`, case O5.

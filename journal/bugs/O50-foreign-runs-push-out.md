@@ -23,4 +23,4 @@ None.
 
 ## Test
 
-`tests/bugs`, case O50.
+`tests/cases`, case O50.

@@ -24,4 +24,4 @@ The move of the log needed room too: [B262](B262-log-that-cannot-be-moved.md).
 
 ## Test
 
-`tests/bugs`, case O51. `ReportStoreTest.ALargeRunGoesInSmallPiecesThatLeaveTheListsTrue`.
+`tests/cases`, case O51. `ReportStoreTest.ALargeRunGoesInSmallPiecesThatLeaveTheListsTrue`.

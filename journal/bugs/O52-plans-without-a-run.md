@@ -22,4 +22,4 @@ Two more reads at a start, and one for each expired run that was lost without a 
 
 ## Test
 
-`tests/bugs`, case O52.
+`tests/cases`, case O52.

@@ -21,4 +21,4 @@ None.
 
 ## Test
 
-`tests/bugs`, case O53.
+`tests/cases`, case O53.

@@ -22,4 +22,4 @@ None.
 
 ## Test
 
-`tests/bugs`, case O54. The full disk was not tried on `plans.db`.
+`tests/cases`, case O54. The full disk was not tried on `plans.db`.

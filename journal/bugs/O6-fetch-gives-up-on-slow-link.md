@@ -22,4 +22,4 @@ The wait also covers what the collectors have offered by its end, and not only b
 A collector that offers and does not deliver delays the copy by 3 s. A fetch listens for at least 3 s if a collector is away.
 
 ## Test
-`tests/bugs`, case O6. `Collectors.TheOperatorTurnsToAnotherWhenOneOffersAndNeverDelivers`.
+`tests/cases`, case O6. `Collectors.TheOperatorTurnsToAnotherWhenOneOffersAndNeverDelivers`.

@@ -30,4 +30,4 @@ A machine that is cut off looks like a dead one. So a fetch that lacks the other
 
 ## Test
 
-`tests/bugs`, cases O60 and B228.
+`tests/cases`, cases O60 and B228.

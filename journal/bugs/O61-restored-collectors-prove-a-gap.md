@@ -34,4 +34,4 @@ While both collectors that acknowledged a tower's last record are out of reach, 
 
 ## Test
 
-`tests/bugs`, case O61, and with `--empty`. `GapsTest.NoGapIsProvenWhereAllCollectorsHaveLostTheirReports`.
+`tests/cases`, case O61, and with `--empty`. `GapsTest.NoGapIsProvenWhereAllCollectorsHaveLostTheirReports`.

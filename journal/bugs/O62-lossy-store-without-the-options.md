@@ -25,4 +25,4 @@ A `plan_ahead` of 6 s avoided it, and so did the default.
 
 ## Test
 
-`tests/bugs`, case O62, which is expected to fail. It depends on chance.
+`tests/cases`, case O62, which is expected to fail. It depends on chance.

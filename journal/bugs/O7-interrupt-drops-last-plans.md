@@ -16,4 +16,4 @@ The last round is made after a stop too, for 2 s at most.
 Ctrl-C takes up to 2 s longer if the store does not answer, and 1 s more for the request under way.
 
 ## Test
-`tests/bugs`, case O7.
+`tests/cases`, case O7.

@@ -25,5 +25,5 @@ One more request in each turn of a rebuild, and one for each deletion that etcd 
 
 ## Test
 
-`tests/bugs`, case O8. `LedgerSyncTest.ADeletedRunStaysAwayWhicheverDiskReturnsAndHowever` and
+`tests/cases`, case O8. `LedgerSyncTest.ADeletedRunStaysAwayWhicheverDiskReturnsAndHowever` and
 `LedgerTest.ADeletionTakesAwayItsOwnRunAlone`.

@@ -16,4 +16,4 @@ A copy that is not whole counts only if all three have answered, and it never le
 While a collector is away, a run that hosts still owe cannot be collected. If it has over 5,000 plans, `run` starts one more and then refuses.
 
 ## Test
-`tests/bugs`, case O9. `Collectors.TheOperatorHasAllOnlyOnceTwoHaveSpokenAndItsDiskHasWhatTheyHold`.
+`tests/cases`, case O9. `Collectors.TheOperatorHasAllOnlyOnceTwoHaveSpokenAndItsDiskHasWhatTheyHold`.

@@ -37,7 +37,7 @@ reach. `run` still refuses segments of 1 ms that `plan_ahead` does not cover: we
 
 ## Test
 
-`tests/bugs`, cases P10 and H18, and `StoreClientTest.PlansThatAreCommittedTogetherReplaceNone`. Three planted bugs moved to the
+`tests/cases`, cases P10 and H18, and `StoreClientTest.PlansThatAreCommittedTogetherReplaceNone`. Three planted bugs moved to the
 new lines.
 
 The schedule `towers_fall_behind` required a slow store to take segments off air, which is this very bug. `slow_store` has its

@@ -22,5 +22,5 @@ None measured.
 
 ## Test
 
-`tests/bugs`, case P12. `ContactLogTest.AShortCutThatRunsIntoAPauseIsOneStretchAway`, which replaces two tests
+`tests/cases`, case P12. `ContactLogTest.AShortCutThatRunsIntoAPauseIsOneStretchAway`, which replaces two tests
 that demanded the old rule.

@@ -21,4 +21,4 @@ A host looks at its clock 20 times a second while it waits for its first run.
 
 ## Test
 
-`tests/bugs`, case P4. `ContactLogTest.AHostThatIsCutOffSoonAfterItsStartClaimsTheCut`.
+`tests/cases`, case P4. `ContactLogTest.AHostThatIsCutOffSoonAfterItsStartClaimsTheCut`.

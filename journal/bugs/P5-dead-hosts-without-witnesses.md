@@ -23,5 +23,5 @@ The run is `incomplete`, not `kept`.
 
 ## Test
 
-`tests/bugs`, case P5. `MissingSlots.AreInDoubtIfARecordIsLackingOrItsTowerHeardNobody`,
+`tests/cases`, case P5. `MissingSlots.AreInDoubtIfARecordIsLackingOrItsTowerHeardNobody`,
 `Excuses.APhoneWhoseOnlyTroubleWasItsOwnTimeAwayIsNoSureMiss`.

@@ -28,4 +28,4 @@ settings in memory.
 
 ## Test
 
-`tests/bugs`, cases P6 and H15. The two `LoneTower` tests.
+`tests/cases`, cases P6 and H15. The two `LoneTower` tests.

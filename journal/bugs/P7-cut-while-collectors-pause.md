@@ -22,4 +22,4 @@ The run is `incomplete`, not `kept`.
 
 ## Test
 
-`tests/bugs`, case P7. `MissingSlots.OrUnlessATowerHeardACollectorThatTheHostAskedInVain`.
+`tests/cases`, case P7. `MissingSlots.OrUnlessATowerHeardACollectorThatTheHostAskedInVain`.

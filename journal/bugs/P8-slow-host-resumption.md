@@ -22,5 +22,5 @@ Runs with short segments and distant or crowded hosts become `broken` at a resta
 
 ## Test
 
-`tests/bugs`, case P8. `HostRunTest.AHostsOwnResumptionCountsFromItsStart` and
+`tests/cases`, case P8. `HostRunTest.AHostsOwnResumptionCountsFromItsStart` and
 `ButNotTheTimeInWhichNoParentKnewTheRun`.

@@ -67,5 +67,5 @@ None.
 
 ## Test
 
-`tests/bugs`, case P9, which is expected to fail.
+`tests/cases`, case P9, which is expected to fail.
 `StoreTest.ARewoundMemberAndALaggingOneCannotOutvoteTheLastCopyOfAPlan` shows why the two must wait.

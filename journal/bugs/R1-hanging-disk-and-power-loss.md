@@ -24,5 +24,5 @@ The schedule `collectors_down_for_a_minute` is now `incomplete`.
 
 ## Test
 
-`tests/bugs`, case R1. `MissingSlots.AGapNeedsACollectorThatStoredReportsUntilItsBatchWasDue`, and the
+`tests/cases`, case R1. `MissingSlots.AGapNeedsACollectorThatStoredReportsUntilItsBatchWasDue`, and the
 properties in `excuse_test.cpp`.

@@ -21,4 +21,4 @@ None.
 
 ## Test
 
-`tests/bugs`, case R10.
+`tests/cases`, case R10.

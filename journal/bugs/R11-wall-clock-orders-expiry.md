@@ -16,4 +16,4 @@ An entry of the store's list is numbered above every earlier one, in a transacti
 One small record for each whole run stays in the store for good.
 
 ## Test
-`tests/bugs`, cases R11 and S13. `StoreClientTest.WholeRunsKeepTheOrderOfTheirNotesWhateverTheClocksSay`.
+`tests/cases`, cases R11 and S13. `StoreClientTest.WholeRunsKeepTheOrderOfTheirNotesWhateverTheClocksSay`.

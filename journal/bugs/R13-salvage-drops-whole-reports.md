@@ -22,5 +22,5 @@ Salvage takes 9 s for a million reports. Damage within a log's last transaction 
 one commit is still dropped in silence. Peers or the spool send it again, if they have it.
 
 ## Test
-`tests/bugs`, case R13. `DamagedStore.*` flips bits all over a store, and demands that each is harmless, or noticed at the cost
+`tests/cases`, case R13. `DamagedStore.*` flips bits all over a store, and demands that each is harmless, or noticed at the cost
 of one report at most. It also wipes whole pages, and breaks the log.

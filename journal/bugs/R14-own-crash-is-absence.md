@@ -24,5 +24,5 @@ A host that the kernel kills for memory is now `in_doubt` where it was `failed`:
 
 ## Test
 
-`tests/bugs`, case R14. `ProgressRecord.TellsHowItsProcessEnded`, `OnFatalSignalDeathTest`,
+`tests/cases`, case R14. `ProgressRecord.TellsHowItsProcessEnded`, `OnFatalSignalDeathTest`,
 `HostTest.AHostThatEndsWithAnErrorSaysSoToItsSuccessor`.

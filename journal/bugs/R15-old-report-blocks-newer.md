@@ -23,4 +23,4 @@ a longer backlog on disk hid everything newer. `Archive::recall` now walks what 
 None. The older reports wait for the disk, on which they are synced.
 
 ## Test
-`tests/bugs`, case R15. `Collectors.ReportsInMemoryPassOlderOnesBehindADiskThatHangs` has a backlog of 300.
+`tests/cases`, case R15. `Collectors.ReportsInMemoryPassOlderOnesBehindADiskThatHangs` has a backlog of 300.

@@ -18,4 +18,4 @@ So this opening keeps that index in memory.
 A file that is damaged on a full disk is still not served, since salvage needs room for a copy.
 
 ## Test
-`tests/bugs`, case R16. `Collectors.OneThatStartsOnAFullDiskServesWhatItHasAndStoresWhenThereIsRoom`.
+`tests/cases`, case R16. `Collectors.OneThatStartsOnAFullDiskServesWhatItHasAndStoresWhenThereIsRoom`.

@@ -24,5 +24,5 @@ Such a run is `incomplete`. Reports are format 4.
 
 ## Test
 
-`tests/bugs`, case R2. Case P1 too. `GapsTest.AMarkVoidsTheGapUnlessItsOwnProcessEndsIt`, `Lineage.*` and
+`tests/cases`, case R2. Case P1 too. `GapsTest.AMarkVoidsTheGapUnlessItsOwnProcessEndsIt`, `Lineage.*` and
 `Excuses.AnAbsentPhoneWasAwayOrWithinTheAllowanceOfAKill`.

@@ -23,5 +23,5 @@ A true death while all collectors are down is in doubt too, and can make a run `
 
 ## Test
 
-`tests/bugs`, case R3. Case P2 too. `HostRunTest.OneThatStartedLongAgoAnswersForTheSegmentsThatItNeverGot`,
+`tests/cases`, case R3. Case P2 too. `HostRunTest.OneThatStartedLongAgoAnswersForTheSegmentsThatItNeverGot`,
 `MissingSlots.AGapNeedsACollectorThatStoredReportsUntilItsBatchWasDue`.

@@ -24,5 +24,5 @@ block's end.
 
 ## Test
 
-`tests/bugs`, case R4. Case P3 too.
+`tests/cases`, case R4. Case P3 too.
 `HostRunTest.AFinishedSegmentIsSealedAfterItsTurnAndAnUnfinishedOneIsOwed`.

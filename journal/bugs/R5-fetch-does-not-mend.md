@@ -22,5 +22,5 @@ once the store has returned some. The damaged file is kept.
 A fetch reads the directory three times more, and `run --cluster` once: 0.5 s for each million reports each time.
 
 ## Test
-`tests/bugs`, case R5. `test_a_fetch_mends_a_directory_only_from_a_cluster_that_has_the_run`, and
+`tests/cases`, case R5. `test_a_fetch_mends_a_directory_only_from_a_cluster_that_has_the_run`, and
 `RunDirectory.DamagedPlansAreBadInputUntilTheyAreSalvaged`.

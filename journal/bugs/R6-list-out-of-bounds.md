@@ -17,4 +17,4 @@ changed the format and still have trusted the rows to be there.
 That of [O10](O10-collector-believes-its-lists.md). No format changes.
 
 ## Test
-`tests/bugs`, case R6. `DamagedStore.ListsAndRowsThatDisagreeAreNoticed`.
+`tests/cases`, case R6. `DamagedStore.ListsAndRowsThatDisagreeAreNoticed`.

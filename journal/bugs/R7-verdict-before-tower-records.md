@@ -24,4 +24,4 @@ If both towers stay dead, `run` waits for them as for a host, and the cluster ke
 
 ## Test
 
-`tests/bugs`, case R7. `LastWordOfATower`, `GapsTest.TowersAccountForASegmentByARecordOrByHavingBeenDown`.
+`tests/cases`, case R7. `LastWordOfATower`, `GapsTest.TowersAccountForASegmentByARecordOrByHavingBeenDown`.

@@ -23,4 +23,4 @@ A disk that is rewound by under 2 s is no longer noticed, and need not be.
 
 ## Test
 
-`tests/bugs`, case R8. `GapsTest.BatchesThatWereOnTheirWayMoveTheGapWithinTheLeeway`.
+`tests/cases`, case R8. `GapsTest.BatchesThatWereOnTheirWayMoveTheGapWithinTheLeeway`.

@@ -34,6 +34,6 @@ timed.
 
 ## Test
 
-`tests/bugs`, case S1. `LedgerSyncTest`: `AMemberThatJoinsGivesTheStoreAllThatItLacks`,
+`tests/cases`, case S1. `LedgerSyncTest`: `AMemberThatJoinsGivesTheStoreAllThatItLacks`,
 `AMemberThatJoinsKeepsAValueThatTheStoreOverrules`, `ARunFromAnOldDiskTakesTheAirFromNoneAndIsBackWithTheNext` and
 `ADeletionThatNobodyRecordedIsUndone`.

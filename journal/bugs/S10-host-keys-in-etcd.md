@@ -38,4 +38,4 @@ None in format or keys. One signature for each port at each start of etcd.
 
 ## Test
 
-`tests/bugs`, cases S10 and X1. `StoreRoles` has the table of roles against ports and services.
+`tests/cases`, cases S10 and X1. `StoreRoles` has the table of roles against ports and services.

@@ -17,4 +17,4 @@ repeated past `--wait` for as long as rounds bring plans.
 A commit waits 15 ms longer before it asks again.
 
 ## Test
-`tests/bugs`, case S11.
+`tests/cases`, case S11.

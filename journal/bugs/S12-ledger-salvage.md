@@ -29,5 +29,5 @@ Each start reads the log once more. Not timed.
 
 ## Test
 
-`tests/bugs`, case S12. `LedgerTest`, whose tests of damage now demand the records where they demanded an empty ledger,
+`tests/cases`, case S12. `LedgerTest`, whose tests of damage now demand the records where they demanded an empty ledger,
 and `LedgerSyncTest.DamageInEveryLedgerCostsNoRecordThatOneHasWhole`.

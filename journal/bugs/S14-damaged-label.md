@@ -24,6 +24,6 @@ Data directories are format 4. A label of an earlier release is unprotected unti
 
 ## Test
 
-`tests/bugs`, case S14. `DataDirectory.AFlippedBitInALabelIsMendedAndLetsNoOtherNodeIn`.
+`tests/cases`, case S14. `DataDirectory.AFlippedBitInALabelIsMendedAndLetsNoOtherNodeIn`.
 `LedgerTest.ADamagedFormatNumberCostsNoRecord`. The first fix also salvaged a ledger with other tables, and dropped
 `LedgerTest.RefusesANewerFormatAndLeavesItAlone`. A tester objected, and both the refusal and that test are back.

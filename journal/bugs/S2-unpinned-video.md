@@ -28,4 +28,4 @@ stored earlier have no hashes, and open as before.
 
 ## Test
 
-`tests/bugs`, case S2. `Towers.ProposeNoPlanFromABadCopyOfAFileAndTakeItUpOnceItIsRight`.
+`tests/cases`, case S2. `Towers.ProposeNoPlanFromABadCopyOfAFileAndTakeItUpOnceItIsRight`.

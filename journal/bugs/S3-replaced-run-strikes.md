@@ -28,4 +28,4 @@ The operator has a third link to each node, and needs as many more open files. T
 
 ## Test
 
-`tests/bugs`, case S3.
+`tests/cases`, case S3.

@@ -25,4 +25,4 @@ None.
 
 ## Test
 
-`tests/bugs`, case S4.
+`tests/cases`, case S4.

@@ -23,4 +23,4 @@ After an upgrade a tower takes its settings and plans from the store once more.
 
 ## Test
 
-`tests/bugs`, case S5. `PlanCacheTest.NoFlippedBitPassesForOtherSettings`.
+`tests/cases`, case S5. `PlanCacheTest.NoFlippedBitPassesForOtherSettings`.

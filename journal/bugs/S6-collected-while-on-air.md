@@ -18,5 +18,5 @@ collectors have answered, and even then its reports stay. See [One list of whole
 Runs that never become whole stay on the cluster until they are written off, or, in the store, until room is needed. The store has new keys.
 
 ## Test
-`tests/bugs`, cases S6 and R9. `test_a_run_that_a_host_still_owes_stays_until_that_is_written_off`, `KeptRuns.*`, and
+`tests/cases`, cases S6 and R9. `test_a_run_that_a_host_still_owes_stays_until_that_is_written_off`, `KeptRuns.*`, and
 `StoreClientTest.ACopyOfItsPlansDoesNotMakeARunCollected`.

@@ -22,4 +22,4 @@ None.
 
 ## Test
 
-`tests/bugs`, case S7. It needs a disk that can fill, so there is no smaller test.
+`tests/cases`, case S7. It needs a disk that can fill, so there is no smaller test.

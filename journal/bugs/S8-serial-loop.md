@@ -23,4 +23,4 @@ Two more requests for each start. A failed start leaves its pieces, usually a fe
 
 ## Test
 
-`tests/bugs`, case S8. `StoreClientTest.ARunBeginsAboveWhatAFailedStartLeftUnderAFastClock`.
+`tests/cases`, case S8. `StoreClientTest.ARunBeginsAboveWhatAFailedStartLeftUnderAFastClock`.

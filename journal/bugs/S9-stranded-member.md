@@ -30,5 +30,5 @@ A rebuild begins a few requests later, or 9 s later if the stranded etcd hangs. 
 
 ## Test
 
-`tests/bugs`, case S9. `LedgerSyncTest.AStrandedMemberCopiesItsEtcdBeforeItEndsIt` and
+`tests/cases`, case S9. `LedgerSyncTest.AStrandedMemberCopiesItsEtcdBeforeItEndsIt` and
 `Towers.GiveTheirPlansBackToAStoreThatWasRebuiltWithoutThem`.

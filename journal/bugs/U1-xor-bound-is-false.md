@@ -35,5 +35,5 @@ group that next to never fails has a printed bound of about 99.8% with XOR rows,
 
 ## Test
 
-`tests/bugs`, case U1. `Audit/WithXorRows`, `Certifier.NeverPassesXorRowsThatFailTooOften`, and the limit
+`tests/cases`, case U1. `Audit/WithXorRows`, `Certifier.NeverPassesXorRowsThatFailTooOften`, and the limit
 on one path's count in `XorPaths.SampleFailuresAsDecodingEveryPathFindsThem`.

@@ -22,5 +22,5 @@ Programs that read those two fields must allow for null. `receiver_restarts` is 
 
 ## Test
 
-`tests/bugs`, case U11. `KnowsTheNodesRestartsOnlyFromALog` in `verdict_test.cpp`, and `test_a_run_with_no_log_does_not_count_its_restarts`.
+`tests/cases`, case U11. `KnowsTheNodesRestartsOnlyFromALog` in `verdict_test.cpp`, and `test_a_run_with_no_log_does_not_count_its_restarts`.
 `ReadsTheUnionOfTheStoresAndCountsEachCopyOnce` has no log, and now reads its one restart from `receiver_restarts`.

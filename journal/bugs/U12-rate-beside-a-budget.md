@@ -22,4 +22,4 @@ None.
 
 ## Test
 
-`tests/bugs`, case U12, and the test of the text in `tests/cli/test_plan.py`.
+`tests/cases`, case U12, and the test of the text in `tests/cli/test_plan.py`.

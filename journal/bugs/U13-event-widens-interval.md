@@ -24,4 +24,4 @@ An event with shared fades may still widen the interval by its edges, which errs
 
 ## Test
 
-`tests/bugs`, case U13. `ASegmentThatIsPartlyStruckDoesNotWidenTheInterval` in `event_costs_test.cpp`.
+`tests/cases`, case U13. `ASegmentThatIsPartlyStruckDoesNotWidenTheInterval` in `event_costs_test.cpp`.

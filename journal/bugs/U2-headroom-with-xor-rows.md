@@ -24,4 +24,4 @@ Printed headrooms are lower, and true: 0.667 for that group. For time, see U1.
 
 ## Test
 
-`tests/bugs`, case U2. `Audit/WithXorRows` tries each headroom on real decoders.
+`tests/cases`, case U2. `Audit/WithXorRows` tries each headroom on real decoders.

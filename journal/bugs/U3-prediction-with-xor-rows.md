@@ -23,4 +23,4 @@ See U1.
 
 ## Test
 
-`tests/bugs`, case U3. `Audit/WithXorRows`.
+`tests/cases`, case U3. `Audit/WithXorRows`.

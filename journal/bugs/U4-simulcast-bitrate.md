@@ -22,4 +22,4 @@ One more certificate in `--compare`.
 
 ## Test
 
-`tests/bugs`, case U4, and `Comparison.SimulcastSpendsItsSpareSlotsOnTheBitrate`.
+`tests/cases`, case U4, and `Comparison.SimulcastSpendsItsSpareSlotsOnTheBitrate`.

@@ -24,7 +24,7 @@ A verdict on a run with modes reads its plans twice, which was not measured. Suc
 
 ## Test
 
-`tests/bugs`, case U5. `ModeMix.WeighsEachModesLossByItsSlots`.
+`tests/cases`, case U5. `ModeMix.WeighsEachModesLossByItsSlots`.
 
 `tests/compat` held the two stored runs with modes to the wrong figures. It now holds them to the new ones, as exactly.
 Nothing else in them changed.

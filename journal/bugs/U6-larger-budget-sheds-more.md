@@ -28,6 +28,6 @@ At 2,600 slots the guard is 0.69%, not 0.51%. Such a budget takes one more certi
 
 ## Test
 
-`tests/bugs`, case U6, on made-up sizes, since the football ladder may not be copied. Of nine such ladders
+`tests/cases`, case U6, on made-up sizes, since the football ladder may not be copied. Of nine such ladders
 whose base peaks highest, 0.4.0 showed the bug on four, and the fix cured all four. Ladders with one lone peak
 never showed it. `Match.ShedsNoMoreAndGuardsNoLessAsTheBudgetGrows` holds the rule too, but passed before.

@@ -23,4 +23,4 @@ None.
 
 ## Test
 
-`tests/bugs`, case U7, and the test of the text in `tests/cli/test_plan.py`.
+`tests/cases`, case U7, and the test of the text in `tests/cli/test_plan.py`.

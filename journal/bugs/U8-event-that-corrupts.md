@@ -23,4 +23,4 @@ A receiver that crashes while its channel corrupts is counted with the channel, 
 
 ## Test
 
-`tests/bugs`, case U8. `AFailureIsTheChannelsOnlyWhereAndWhileThatCorrupts` in `event_costs_test.cpp`, and two tests of `tests/cli/test_report_page.py`.
+`tests/cases`, case U8. `AFailureIsTheChannelsOnlyWhereAndWhileThatCorrupts` in `event_costs_test.cpp`, and two tests of `tests/cli/test_report_page.py`.

@@ -24,4 +24,4 @@ None.
 
 ## Test
 
-`tests/bugs`, case U9, and `Comparison.FindsEverySmallestBudgetOnTheChannelsThatThePlannerWasToldOf`.
+`tests/cases`, case U9, and `Comparison.FindsEverySmallestBudgetOnTheChannelsThatThePlannerWasToldOf`.

@@ -26,4 +26,4 @@ changes to the means.
 
 ## Test
 
-`tests/bugs`, case W1, and `Headroom.EndsAtTheFirstFadesThatFailThoughFarLongerOnesAreTooRareTo`.
+`tests/cases`, case W1, and `Headroom.EndsAtTheFirstFadesThatFailThoughFarLongerOnesAreTooRareTo`.

@@ -28,7 +28,7 @@ The last section has the cure.
 
 ## Test
 
-`tests/bugs`, case W3, and `Sizing.CountsTheTowersEncoding`.
+`tests/cases`, case W3, and `Sizing.CountsTheTowersEncoding`.
 
 ## A slow headroom that the case met
 

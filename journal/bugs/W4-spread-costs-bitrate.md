@@ -33,4 +33,4 @@ with `variation = 0.3` 14.4 s for 13.7.
 
 ## Test
 
-`tests/bugs`, case W4. `AShorterSpreadKeepsTheBitrateOfSegmentsOfAllSizes` in `budget_test.cpp`.
+`tests/cases`, case W4. `AShorterSpreadKeepsTheBitrateOfSegmentsOfAllSizes` in `budget_test.cpp`.

@@ -23,4 +23,4 @@ None to speak of.
 
 ## Test
 
-`tests/bugs`, case W5, and `GroupMean.TheBitrateIsRightWithManyGroupsAndIsThatOfTheJudgedPhones`.
+`tests/cases`, case W5, and `GroupMean.TheBitrateIsRightWithManyGroupsAndIsThatOfTheJudgedPhones`.

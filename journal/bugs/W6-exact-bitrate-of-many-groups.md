@@ -25,5 +25,5 @@ Predictions for many groups take more points. It was not timed apart.
 
 ## Test
 
-`tests/bugs`, case W6, and `GroupMean.TheBitrateIsRightWithManyGroupsAndIsThatOfTheJudgedPhones`. No test
+`tests/cases`, case W6, and `GroupMean.TheBitrateIsRightWithManyGroupsAndIsThatOfTheJudgedPhones`. No test
 holds the plan's own bitrate.

@@ -21,4 +21,4 @@ One more estimate for each point.
 
 ## Test
 
-`tests/bugs`, case W7.
+`tests/cases`, case W7.

@@ -25,4 +25,4 @@ One key in the stored settings.
 
 ## Test
 
-`tests/bugs`, case W8. `AnEventTakesTheSlotAtItsStartAndNotTheOneAtItsEnd` in `crowd_channel_test.cpp`, and `KeepTheRoundingOfEventsThatTheyWereStoredWith`.
+`tests/cases`, case W8. `AnEventTakesTheSlotAtItsStartAndNotTheOneAtItsEnd` in `crowd_channel_test.cpp`, and `KeepTheRoundingOfEventsThatTheyWereStoredWith`.

@@ -26,4 +26,4 @@ About 1 kB more in the settings on the wire, and one verification on each node f
 
 ## Test
 
-`tests/bugs`, case X2. `FeedLinkTest.SettingsCountOnlyAsATowerSignedThemWhoeverBringsThem`.
+`tests/cases`, case X2. `FeedLinkTest.SettingsCountOnlyAsATowerSignedThemWhoeverBringsThem`.

@@ -27,5 +27,5 @@ A restarted tower that has only hosts to ask gets the time 0.6 s later.
 
 ## Test
 
-`tests/bugs`, case X3. `FeedLinkTest.OnlyTheAnswerToItsOwnQuestionTellsTheTime`,
+`tests/cases`, case X3. `FeedLinkTest.OnlyTheAnswerToItsOwnQuestionTellsTheTime`,
 `FeedLinkTest.AChildIsAskedTheTimeOnlyOnceTheOperatorIsGone` and `Vote.AChildMayStartAClockAndNeverMoveOne`.

@@ -24,4 +24,4 @@ A flood delays new links by half a second for each quarter of the limit.
 
 ## Test
 
-`tests/bugs`, case X4, and `Pages.SilentCallersKeepNobodyOutAndDoNotHoldUpTheEnd`.
+`tests/cases`, case X4, and `Pages.SilentCallersKeepNobodyOutAndDoNotHoldUpTheEnd`.

@@ -22,4 +22,4 @@ None.
 
 ## Test
 
-`tests/bugs`, case X5, and `Budget.TheHopelessGroupLimitsHoweverManySpotsAnotherHas`.
+`tests/cases`, case X5, and `Budget.TheHopelessGroupLimitsHoweverManySpotsAnotherHas`.

@@ -21,4 +21,4 @@ None.
 
 ## Test
 
-`tests/bugs`, case X6.
+`tests/cases`, case X6.

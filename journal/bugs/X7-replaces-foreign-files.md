@@ -21,4 +21,4 @@ What an interrupted `init` of 0.4.0 left must be removed by hand.
 
 ## Test
 
-`tests/bugs`, case X7.
+`tests/cases`, case X7.

@@ -23,4 +23,4 @@ In a budget of over 10,000 slots, those that the plan gave to such a layer stay 
 
 ## Test
 
-`tests/bugs`, case X8, and `PacketEncoder.ShedsALayerThatIsOverTheLimitEvenWhereItsSlotsAreThere`.
+`tests/cases`, case X8, and `PacketEncoder.ShedsALayerThatIsOverTheLimitEvenWhereItsSlotsAreThere`.

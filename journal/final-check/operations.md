@@ -7,8 +7,8 @@ Commit bcdc1d6, by an independent tester, who is a model. Debian 12, Linux 7.3, 
 
 ## Method
 
-Every node was its own process of the unchanged programs, started by the harness of `tests/bugs` or the lab of `tests/promises`.
-The schedules and comparisons were new, but for the rows that name a *case*, which is one of `tests/bugs`, run once.
+Every node was its own process of the unchanged programs, started by the harness of `tests/cases` or the lab of `tests/promises`.
+The schedules and comparisons were new, but for the rows that name a *case*, which is one of `tests/cases`, run once.
 
 - Under faults, each exported row was compared with `simulate` and with the faults. Most schedules ran once, and each find at least four times.
 - Earlier releases made fresh runs and data directories. Their own answers, from a copy of the same disks, were the reference.

@@ -1,0 +1,138 @@
+"""The files and addresses that describe a cluster."""
+
+import subprocess
+
+from cases.harness.case import CONTROL, PROGRAM, TMP, conclude, enter_namespaces, need, write
+from cases.harness.cluster import FORTY_PHONES, FOUR_PHONES, TOWERS, small_cluster
+from cases.harness.commands import call
+from cases.harness.tables import record, sum_up
+from cases.marks import case, fault_case
+
+
+@case("F12")
+def test_a_hosts_file_gives_its_hosts_or_is_refused():
+    """A hosts file has one address a line. Any other file must give its two hosts, or be
+    refused.
+    """
+    OTHERS = ["--stores", "s1,s2,s3", "--towers", "t1,t2", "--collectors", "c1,c2,c3"]
+    for number, (name, text, may_refuse) in enumerate(
+        [
+            ("one a line, with a comment and CRLF", "# rack 1\r\nh1\r\nh2\r\n", False),
+            ("an address and its name", "192.0.2.5 node5\n192.0.2.6 node6\n", True),
+            (
+                "two columns under headings",
+                "name,address\nnode5,192.0.2.5\nnode6,192.0.2.6\n",
+                True,
+            ),
+            ("a title", "Arena hosts\nh1\nh2\n", True),
+            ("a remark after an address", "h1 spare\nh2\n", True),
+            ("a comment, and CR alone", "h1\r# rack 2\rh2\r", True),
+        ]
+    ):
+        (TMP / "hosts.txt").write_bytes(text.encode())
+        status = subprocess.run(
+            [PROGRAM, "init", f"c{number}", *OTHERS, "--hosts-file", "hosts.txt"],
+            capture_output=True,
+            timeout=60,
+        ).returncode
+        hosts = len(list(TMP.glob(f"c{number}/keys/host-*")))
+        record(
+            name,
+            may_refuse if status == 2 else (status, hosts) == (0, 2),
+            f"status {status}, {hosts} hosts for 2",
+        )
+    sum_up()
+
+
+@case("F14")
+def test_a_very_deep_key_is_refused():
+    """A cluster.toml with a very deep key must be refused, as a scenario with one is."""
+    write("cluster/cluster.toml", "format = 1\n" + "a." * 200_000 + "a = 1\n")
+    status = subprocess.run(
+        [PROGRAM, "node", "cluster", "host-1", "--data", "data"], capture_output=True, timeout=60
+    ).returncode
+    record("a key with 200,000 dots", status == 2, f"status {status}")
+    sum_up()
+
+
+@case("J245")
+def test_a_heading_is_no_host():
+    """A heading or a rule in a hosts file must not become a host."""
+    OTHERS = ["--stores", "s1,s2,s3", "--towers", "t1,t2", "--collectors", "c1,c2,c3"]
+    for number, top in enumerate(["# address", "address", "---"]):
+        file = write("hosts.txt", [top, "h1", "h2"])
+        status = call("init", TMP / f"c{number}", *OTHERS, "--hosts-file", file).returncode
+        hosts = len(list(TMP.glob(f"c{number}/keys/host-*")))
+        is_right = (status, hosts) == (0, 2) or (status == 2 and not top.startswith("#"))
+        record(top, is_right, f"status {status}, {hosts} hosts for 2")
+    sum_up()
+
+
+@fault_case("O31")
+def test_moved_towers_serve_a_run():
+    """cluster.toml says that a tower may be moved to another address. Both towers, which `init`
+    knew by the name of their machine, are moved. The cluster must serve a run.
+
+    With --control, they stay.
+    """
+
+    def trial(cluster):
+        file = cluster.path / "cluster.toml"
+        need("You may move a tower" in file.read_text(), "the file no longer allows it")
+        if not CONTROL:
+            file.write_text(file.read_text().replace('"localhost"', '"127.0.0.3"'))
+        run = cluster.start().serving().run("run", "--segments=1", "--wait=10").finish()
+        return run.status == 0, f"status {run.status}: {run.verdict}"
+
+    def place(name):
+        return "localhost" if name in TOWERS else "127.0.0.2"
+
+    enter_namespaces()
+    conclude(*trial(small_cluster(1, FORTY_PHONES, place=place)))
+
+
+@fault_case("O5")
+def test_nodes_listen_on_ipv6():
+    """Nodes whose names have only an IPv6 address must listen there.
+
+    With --control, the name has an IPv4 address.
+    """
+    enter_namespaces()
+
+    def trial():
+        address = "10.9.0.1" if CONTROL else "fd00::1"
+        names = TMP / "hosts"
+        names.write_text(f"127.0.0.1 localhost\n{address} box\n")
+        subprocess.run(["mount", "--bind", names, "/etc/hosts"], check=True)
+        subprocess.run(["ip", "address", "add", address, "dev", "lo"], check=True)
+        cluster = small_cluster(2, FORTY_PHONES, place=lambda name: "box").start()
+        run = cluster.run("match", "--segments=3", "--wait=20").finish()
+        return run.status == 0, f"box is {address}: status {run.status}, {run.verdict[:90]}"
+
+    conclude(*trial())
+
+
+@fault_case("M500")
+def test_nodes_with_a_moved_towers_old_address_are_named():
+    """After a tower has moved, `run` must name the nodes that still have its old address. Once
+    those have restarted, the tower must be a true spare.
+    """
+    HOSTS = ("host-1", "host-2")
+
+    def place(name):
+        return "localhost" if name == "tower-1" else "127.0.0.2"
+
+    def trial(cluster):
+        cluster.start().serving().stop("tower-1")
+        file = cluster.path / "cluster.toml"
+        file.write_text(file.read_text().replace('"localhost"', '"127.0.0.3"'))
+        cluster.start("tower-1")
+        stale = cluster.run("stale", "--segments=1")
+        if not stale.refused() or "cluster.toml" not in stale.verdict:
+            return False, f"with the old address on the hosts: {stale.verdict}"
+        cluster.stop(*HOSTS, "tower-2")
+        fresh = cluster.start(*HOSTS).run("fresh", "--segments=1")
+        return fresh.goes_on_air(), f"{stale.verdict}. Then, on the moved tower alone: {fresh.said}"
+
+    enter_namespaces()
+    conclude(*trial(small_cluster(2, FOUR_PHONES, place=place)))
