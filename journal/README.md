@@ -35,6 +35,7 @@ each bug: who found it, its cause, the fix and what that cost. The README lists 
 | [Planner: crowd size](planner-crowd-size.md) | Why the cost of decoding jumped with the number of phones |
 | [Simulation](simulation.md) | How threads share a simulation |
 | [Links](links.md) | Asio and OpenSSL, or gRPC |
+| [Dialling](dialling.md) | Ways that are cut, lossy or slow |
 | [Run time](run-time.md) | How nodes agree on the time without a wall clock |
 | [Feed](feed.md) | One tree of relays, or stripes |
 | [Datagrams](datagrams.md) | Whether the stream travels by TCP, SRT or our own datagrams |

@@ -67,7 +67,7 @@ def _test(bug, cores, real_time, alone, body):
 
 def _run(bug):
     done = subprocess.run(
-        ["timeout", "--kill-after=30", str(LIMIT_S), sys.executable, "-B", HERE / "run", bug],
+        ["timeout", "--kill-after=30", str(LIMIT_S), sys.executable, "-B", HERE / "try", bug],
         env=os.environ | {"CASE_KEEP": "1"},
         stdout=subprocess.PIPE,
         stderr=subprocess.STDOUT,

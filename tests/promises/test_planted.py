@@ -14,9 +14,7 @@ from promises.schedules import SCHEDULES
 @pytest.mark.parametrize(
     "name",
     [
-        pytest.param(
-            name, marks=pytest.mark.needs(**SCHEDULES[bug.schedule].needs)
-        )
+        pytest.param(name, marks=pytest.mark.needs(**SCHEDULES[bug.schedule].needs))
         for name, bug in BUGS.items()
     ],
 )

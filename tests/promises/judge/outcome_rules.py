@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from promises.judge.allowances import Excuse
+from promises.judge.allowances import COVERED_S, Excuse
 from promises.judge.export import Absence, Cause, Mask, Outcomes
 from promises.judge.findings import Findings, Rule
 from promises.judge.report_rules import Reports
@@ -42,6 +42,10 @@ class SegmentCheck:
         )
         self.promised: Mask = ~self._has(Excuse.UNPROMISED)
         self.changed_in_a_stall: Mask = leave.stalled & self._reported & ~self.unchanged
+        # The lead covers brief stalls, so they alone take no slot away.
+        if not leave.may_be_off_air and timeline.stalled_s((-np.inf, np.inf)) <= COVERED_S:
+            lacked = np.isin(run.cause, (Cause.FEED, Cause.OFF_AIR))
+            self.changed_in_a_stall &= ~(leave.only_stalled & lacked)
 
     def check_outcomes(self) -> None:
         run, simulated = self._run, self._simulated
