@@ -145,3 +145,67 @@ A checker who is a model, and did not write `bd983b5` ([M1](bugs/M1-planted-clai
 
 The trial exposes only the pause. The patch still denies the cut, since dead towers heard no collector. And nothing but the planted bug shows that the new
 schedule makes claims at all. The manual's table still named the old schedule, and is corrected.
+
+## The changes since `bd983b5`
+
+The checker is a model, and wrote none of these changes. It read them up to `17d4e1f`. It ran no trial, case or mutation, and no CI.
+A judgement is by reading unless its row names an experiment. The mends were read, and not run.
+
+### The witness of stalls
+
+| Question | Answer |
+|---|---|
+| Is the judge as before, with no stall? | Yes. On made-up timelines with the faults of 81 schedules, less those aimed at the store's leader, no phone's excuses changed and none counted as stalled. |
+| Can a stall excuse a false layer, a second plan, a late decode or a lost report? | No. The rules for one plan and for reports never see a stall, and it adds no leave to be unreported. It makes the rules for deadlines and lost air stricter. A layer above the simulation's is decoded again. |
+| Can overload trip it? | Not in one try. At idle priority beside 60 loops on 2 cores, for 8 s and with no core outside, it found no stall. A stop of 0.3 s read as 0.296 s. Shortage of memory was not tried. |
+| Does it excuse only what a pause would? | In the allowances for outcomes, yes. The next table has the exceptions. |
+
+| Beyond a pause | Done |
+|---|---|
+| On a made-up history with one stall of 40 ms, every phone could be `feed`, `off_air` or `missed` in four segments. The run was `broken`, and a schedule that expects `kept` passed. | Stalls that the lead covers no longer hide `feed` or `off_air` from a schedule. `missed` is left, since a stall takes decoding time. |
+| `failed` is allowed where a stall can have cost slots and some group has corruption. The reason is sound, but a logged pause allows no such thing. Nothing bounds the number of phones, or asks whether their own group has corruption. | Left. Only `corruption` has any, in every group, and `failed` claims no higher layer. |
+| Where a stall overlaps a fault, its misses count for `must_see`. A stall alone can also give an expected `broken`. Made-up histories showed both. | Left. Such a trial may pass although its fault did not bite. |
+
+### The scheduler, and the move of the cases
+
+All 429 cases have a test after the move. None relies on being a script's global scope. Exit statuses reach CTest, and the expression for skips
+cannot match a failure. By a listing of the tests, AddressSanitizer runs the same 27 cases of the audit.
+Open bugs are held more strictly: one that could not tell now fails, and so does one that passes without real time.
+
+| What got weaker | Done |
+|---|---|
+| 33 long tests of the planner no longer run on aarch64, among them `Peaks/Match`, `Budget/Example` and `Budget/AgainstPlainSearch`. | Left, for time. Plans are still compared with those of x86-64. |
+| `simulate` and `sweep` take their threads from their cores. 104 cases have one core for two, and so one thread. | Restored. |
+| The tests of commands have two cores for the whole machine. | Left. They first had one. |
+| A trial has three cores of its own, for a share of all. | Left. It can fail sooner, and no limit moved. |
+| `overload` and `starved_host` no longer ran alone. | Restored, on six cores. |
+| `receiver-abreast` did not run under sanitizers, nor `core-is-pure` on aarch64. | Restored. |
+| M401 and the installed copy's rehearsal would not have counted as real time. | Both do. |
+
+### Changed tests
+
+| Test and change | Judgement and reason |
+|---|---|
+| W2 watches the search's process, and times nothing. | Weaker. `simulate` has lost its limits of 25 plans' CPU time and 8 GB. Stricter on the search's own limit. The 8 GB were then restored. |
+| The fixtures `Towers`, `Collectors` and `Feed` use `TestClock`. | A little weaker. It drops all beyond 20 ms of any gap between readings, and unlike the witness cannot tell a stall from overload of its cores. |
+| `Corner.GetsAnswersThatMakeSense` takes an empty `worst_success` for 1. | Weaker. It should be empty only where no group has a target, which it now asserts. |
+| Five tests of `Sizing` have new figures. | They follow the model, so only it vouches for them. Two tolerances fell from 1,000 to 1. One input was eased, from 150 to 140 µs. |
+| J257, and the `Traces` tests of thinned rows and of totals, demand a refusal for a value. | As exact, but of less: files that were read, or should have been, are refused. J257's argument holds. |
+| Two `Traces` tests of turns demand a value for a refusal. `PollsMayBeMissedInAQuietSpell` has 40,000 packets for 36,000. | Rightly changed, with the product, and exact. |
+| F4 counts instructions. | As strict. Its first new limit failed and was replaced, but the present two still tell a search from a linear read. |
+| N1, N7, F10, the settings' test and two fuzz seeds have periods that divide the segment. | Rightly changed. Their author found that the three cases still fail on 0.4.0, N1 by a smaller margin. |
+| O37, J208, R14 and O61 set their faults up otherwise. | As strict. The checks are the same, and R14 judges both its runs. |
+| Four tests of `test_run.py`, one of a hanging disk, one of `GapWatch` and one of `Towers` wait for an event or move the clock. | As strict. No assertion was dropped. |
+| The judge's links know zones. | As strict. Of the 81 schedules above, only the two new ones get other excuses. |
+| `History` has two towers and zones. A test of `ClockEstimate` went with its rule. | Rightly changed. The older properties and B228 are unchanged. |
+| `AZonesCutExcusesNoMissOfAHostOutsideIt` was narrowed after it failed. | It had found a bug, which is now the open M403, with the wider test as its case. |
+| Stored runs expect no share for a target of 0. A control of `Fit` takes the trace's mean. The planted bugs each name a unit test. | As strict. All 24 bugs keep their schedule and objection. |
+
+### Proofs that a bug cannot be fixed
+
+| Bug | Judgement |
+|---|---|
+| J211 | It holds if every clock of the host freezes. It should say that A's further delay also strikes what is on its way at t. |
+| J212 | It holds where every process of the node is killed at once, so no design cures the whole bug. Where one could survive, a cure exists, and was left out by choice. |
+| J258, J347, K15, M106 | Each shows two truths with one file, so no reader can always give the right value. But a refusal is possible, and counts as the fix of J257, which is as ambiguous. To read on is a choice. J347's proof does not cover its refusal of running totals. |
+| K7, P9 | They hold within the premises that they state. Each names narrower cures that were not built. |

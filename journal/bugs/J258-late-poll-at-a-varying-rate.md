@@ -25,7 +25,7 @@ with late polls from 500 to 74. But 51 files that were right became wrong, mostl
 the rate of the busy neighbours it mended a quarter, and spoiled 7. We dropped both, since the case's rows are also
 those of an outage that a buffer partly bridged.
 
-No fix is possible. A sender of 100 to 300 packets a second sends 133, 133 and 134, and they are polled late. Or it sends 200 three
+No reader can tell, and we choose the cautious reading over a refusal. A sender of 100 to 300 packets a second sends 133, 133 and 134, and they are polled late. Or it sends 200 three
 times, the first second is lost uncounted, and the second is polled late. Both give `0,0,400`. We read the outage, which cannot make a
 plan too small. A refusal would turn away every log whose outage a buffer partly bridged.
 

@@ -20,7 +20,7 @@ A late packet and a duplicate after a true loss give the same rows, such as loss
 attempt](../tables-late-packets.patch) took a loss back from any earlier row that had few. It mended 54 of the 61. But
 it hid true losses in 340 of 500 files with duplicates, so we dropped it.
 
-No fix is possible: the two walks above give the same file, and lose 0 and 1 packets. We read the loss. With rows of a second it is
+The refusal of running totals is not mended. For plain counts no reader can tell: the two walks above give the same file, and lose 0 and 1 packets. We read the loss. With rows of a second it is
 also right for a broadcast, since a packet that is three seconds late has missed its deadline.
 
 ## Cost

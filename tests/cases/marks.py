@@ -7,6 +7,7 @@ import re
 import shutil
 import subprocess
 import sys
+from collections.abc import Callable
 from pathlib import Path
 
 import pytest
@@ -43,7 +44,7 @@ def files_by_bug():
     }
 
 
-def body_of(bug):
+def body_of(bug: str) -> Callable[[], None]:
     file = files_by_bug()[bug]
     importlib.import_module(f"cases.{file.parent.name}.{file.stem}")
     return _bodies[bug]

@@ -178,3 +178,8 @@ def test_it_does_not_stand_in_for_a_fault_that_did_not_bite() -> None:
 def test_a_run_that_it_mostly_spoilt_proves_nothing() -> None:
     changed = dict.fromkeys(range(5, 16), outcomes(ALL, *OFF_AIR))
     assert set(judged(stalled((2, 16)), changed).violations) == {Rule.EVIDENCE}
+
+
+def test_one_that_the_lead_covers_hides_no_missing_slots() -> None:
+    calm = Schedule(40, [], must_not_see=CHANGES)
+    assert "outcomes changed: off_air" in objections(calm, BRIEF, {10: outcomes(ALL, *OFF_AIR)})

@@ -10,7 +10,8 @@ namespace layercast {
 
 // While it lives, it is this process's BootClock. It runs at the true rate, but leaves out the time
 // in which the whole process stood still, as in a stall of the machine. A thread of its own keeps
-// reading it, so a product that blocks or spins gains nothing. A test can also move it by hand.
+// reading it, so a product that blocks gains nothing. One that starves that thread of CPU does.
+// A test can also move it by hand.
 // It does not suit a test that shares instants with another process.
 class TestClock {
  public:

@@ -106,7 +106,7 @@ def _stopped(*_):
     raise Unsure("it was stopped")
 
 
-def begin():
+def begin() -> None:
     """Makes this process a case's."""
     global _witness
     TMP.mkdir(mode=0o700, exist_ok=not _OWNS_FOLDER)

@@ -229,7 +229,7 @@ def test_simulate_ends_soon_after_its_verdict():
     out, printed = new_directory(), TMP / "verdict.json"
     with printed.open("w") as file:
         words = [PROGRAM, "simulate", ROOT / "bench/stormy-venue.toml", "--out", out, "--json"]
-        simulate = start(words, TMP / "said", stdout=file)
+        simulate = start(["prlimit", f"--as={8 << 30}", *words], TMP / "said", stdout=file)
 
     def bounded_searches():
         for pid in children(simulate.pid):

@@ -16,7 +16,7 @@ from cases.harness.tables import (
 from cases.marks import case
 
 
-@case("B147", cores=1)
+@case("B147")
 def test_a_column_of_labels_is_no_summary():
     """A column of labels beside the sizes is no summary, where each row has a label of that
     kind.
@@ -40,7 +40,7 @@ def test_a_column_of_labels_is_no_summary():
     sum_up()
 
 
-@case("F6", cores=1)
+@case("F6")
 def test_titles_headings_and_data_are_told_apart():
     """The row of headings is taken for a title, or for data, or data is taken for a title."""
     sizes = ladder(30)
@@ -104,7 +104,7 @@ def test_titles_headings_and_data_are_told_apart():
     sum_up()
 
 
-@case("F7", cores=1)
+@case("F7")
 def test_a_heading_that_is_a_number_names_its_own_column():
     """A heading that is a number names another column. So may one column be read twice."""
     sizes, lost = ladder(30), one_in_ten(3000)
@@ -150,7 +150,7 @@ def test_a_heading_that_is_a_number_names_its_own_column():
     sum_up()
 
 
-@case("J151", cores=1)
+@case("J151")
 def test_a_first_column_of_times_is_no_base_layer():
     """In a short table of sizes without headings, a first column of times is no base layer."""
 
@@ -165,7 +165,7 @@ def test_a_first_column_of_times_is_no_base_layer():
     sum_up()
 
 
-@case("J242", cores=1)
+@case("J242")
 def test_times_that_start_above_0_are_no_base_layer():
     """In a short table of sizes without headings, times that start above 0 are no base layer."""
 
@@ -180,7 +180,7 @@ def test_times_that_start_above_0_are_no_base_layer():
     sum_up()
 
 
-@case("J243", cores=1)
+@case("J243")
 def test_resolutions_as_headings_are_no_segment():
     """The headings `360,720` are no segment, however small the layers below them are."""
     table = write("sizes.csv", ["360,720", "2000,5000", "3000,4000", "2500,6000"])
@@ -189,7 +189,7 @@ def test_resolutions_as_headings_are_no_segment():
     sum_up()
 
 
-@case("L38", cores=1)
+@case("L38")
 def test_a_heading_or_a_side_column_gets_no_table_refused():
     """Sound tables of sizes that 0.4.0 read must not be refused for a heading or a side column."""
     ROWS = ladder(30)
@@ -210,7 +210,7 @@ def test_a_heading_or_a_side_column_gets_no_table_refused():
     sum_up()
 
 
-@case("L39", cores=1)
+@case("L39")
 def test_a_spreadsheets_max_is_no_segment():
     """Rows that are no segments, such as a spreadsheet's Max, must not be planned as segments."""
     ROWS = ladder(12)
@@ -238,7 +238,7 @@ def test_a_spreadsheets_max_is_no_segment():
     sum_up()
 
 
-@case("L76", cores=1)
+@case("L76")
 def test_shifted_headings_cut_lines_and_thousands_are_not_misread():
     """Tables of sizes that are misread: a shifted heading, a last line cut off, and thousands."""
     SIZES = ladder(30)

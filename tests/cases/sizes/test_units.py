@@ -16,7 +16,7 @@ from cases.harness.tables import (
 from cases.marks import case
 
 
-@case("B341", cores=1)
+@case("B341")
 def test_the_layers_unit_is_not_given_to_a_rate():
     """The layers' column of units must not be given to a rate that is in some other unit."""
     SIZES = ladder(30)
@@ -40,7 +40,7 @@ def test_the_layers_unit_is_not_given_to_a_rate():
     sum_up()
 
 
-@case("B40", cores=1)
+@case("B40")
 def test_a_unit_before_a_capital_is_refused():
     """A heading's kB must be refused also where a capital follows it, as 0.4.0 did."""
     SCENARIO = """budget = 30
@@ -65,7 +65,7 @@ loss = 0.01
     conclude(not read, f"read as bytes: {[one.format('Base') for one in read]}")
 
 
-@case("B41", cores=1)
+@case("B41")
 def test_a_unit_after_a_year_is_refused():
     """A title's unit must be refused also where a year or a count, and a comma, stand before it."""
     SCENARIO = """budget = 30
@@ -89,7 +89,7 @@ loss = 0.01
     conclude(not read, f"read as bytes under {read}")
 
 
-@case("F8", cores=1)
+@case("F8")
 def test_another_unit_is_refused_however_it_is_written():
     """A table that gives another unit must be refused, however it is written."""
     sizes = ladder(30)
@@ -119,7 +119,7 @@ def test_another_unit_is_refused_however_it_is_written():
     sum_up()
 
 
-@case("L21", cores=1)
+@case("L21")
 def test_a_unit_in_camel_case_is_refused():
     """A layer's heading that names another unit must be refused, also in camel case."""
     rows = ladder(50)
@@ -145,7 +145,7 @@ def test_a_unit_in_camel_case_is_refused():
     sum_up()
 
 
-@case("L55", cores=1)
+@case("L55")
 def test_another_unit_is_refused_wherever_it_is_named():
     """Sizes in another unit are refused, however the table names that unit."""
     ROWS = ladder(12)

@@ -20,7 +20,7 @@ from cases.harness.tables import (
 from cases.marks import case
 
 
-@case("B142", cores=1)
+@case("B142")
 def test_a_time_that_drops_a_zero_fraction_gives_the_outages():
     """A time that drops a fraction of 0, as Python and PostgreSQL write it, must give the
     outages.
@@ -45,7 +45,7 @@ def test_a_time_that_drops_a_zero_fraction_gives_the_outages():
     sum_up()
 
 
-@case("B144", cores=1)
+@case("B144")
 def test_a_western_time_zone_hides_no_outage():
     """A time zone west of Greenwich must not hide an outage."""
     LOST = one_in_ten(6000)
@@ -68,7 +68,7 @@ def test_a_western_time_zone_hides_no_outage():
     sum_up()
 
 
-@case("B4", cores=1)
+@case("B4")
 def test_common_ways_to_write_the_time_are_read():
     """Whole files with common ways to write the time must be read, and never gain losses."""
     RIGHT = 300, 30000
@@ -90,7 +90,7 @@ def test_common_ways_to_write_the_time_are_read():
     sum_up()
 
 
-@case("L31", cores=1)
+@case("L31")
 def test_no_spelling_of_the_time_hides_an_outage():
     """An outage that a column of times shows must not vanish because of how the time is written."""
     START = datetime.datetime(2026, 3, 4, 14, 10, 7)
@@ -110,7 +110,7 @@ def test_no_spelling_of_the_time_hides_an_outage():
     sum_up()
 
 
-@case("L32", cores=1)
+@case("L32")
 def test_rarer_ways_to_write_the_time_are_read():
     """More ways to write the time: whole files must be read, as in 0.4.0, and never gain losses."""
     RIGHT = 300, 30000
@@ -138,7 +138,7 @@ def test_rarer_ways_to_write_the_time_are_read():
     sum_up()
 
 
-@case("L54", cores=1)
+@case("L54")
 def test_separators_in_times_invent_no_losses():
     """`skips` must not invent losses where times have thousands separators, or drop a fraction
     of 0.
@@ -164,7 +164,7 @@ def test_separators_in_times_invent_no_losses():
     sum_up()
 
 
-@case("L56", cores=1)
+@case("L56")
 def test_unreadable_times_hide_no_outage():
     """An outage must not vanish beside times that cannot be read, in a column that is headed as
     one.
@@ -182,7 +182,7 @@ def test_unreadable_times_hide_no_outage():
     sum_up()
 
 
-@case("J252", cores=1)
+@case("J252")
 def test_a_split_time_or_a_cut_line_changes_no_loss():
     """Neither a time in three columns nor a last line that was cut off may change the losses."""
 
@@ -215,7 +215,7 @@ def test_a_split_time_or_a_cut_line_changes_no_loss():
     sum_up()
 
 
-@case("B247", cores=1)
+@case("B247")
 def test_a_total_of_bytes_is_no_clock():
     """A total of bytes must not be taken for a clock that skips, where the times show every row."""
     SENT = 6000
@@ -237,7 +237,7 @@ def test_a_total_of_bytes_is_no_clock():
     sum_up()
 
 
-@case("B5", cores=1)
+@case("B5")
 def test_speed_and_position_get_no_file_refused():
     """A walk's speed, distance or position beside its packets must not get a sound file refused."""
     PACKETS = 6000
@@ -262,7 +262,7 @@ def test_speed_and_position_get_no_file_refused():
     sum_up()
 
 
-@case("L34", cores=1)
+@case("L34")
 def test_counters_that_come_round_add_no_losses():
     """Frame numbers and counters that come round must not get a whole file refused, or add
     losses.
@@ -297,7 +297,7 @@ def test_counters_that_come_round_add_no_losses():
     sum_up()
 
 
-@case("L73", cores=1)
+@case("L73")
 def test_times_that_contradict_the_interval_do_not_pass():
     """A column of times that gives the rows another length than the scenario does must not pass."""
     OUTAGE = range(7000, 7150)

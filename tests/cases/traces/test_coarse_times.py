@@ -7,7 +7,7 @@ from cases.harness.tables import control, fit, judge, lost_of, one_in_ten, sum_u
 from cases.marks import case
 
 
-@case("B240", cores=1)
+@case("B240")
 def test_whole_seconds_beside_numbers_skip_no_rows():
     """Whole seconds beside sequence numbers must not make a sound walk seem to skip rows."""
     SENT = 15_000
@@ -31,7 +31,7 @@ def test_whole_seconds_beside_numbers_skip_no_rows():
     sum_up()
 
 
-@case("B7", cores=1)
+@case("B7")
 def test_missing_rows_show_beside_a_coarse_time():
     """Rows that are missing must show beside a time that is coarser than the rows, or most are."""
     PACKETS = 6000
@@ -58,7 +58,7 @@ def test_missing_rows_show_beside_a_coarse_time():
     sum_up()
 
 
-@case("L33", cores=1)
+@case("L33")
 def test_ticks_as_long_as_a_row_skip_no_rows():
     """A clock whose ticks are about as long as a row must not make a whole file seem to skip
     rows.
@@ -91,7 +91,7 @@ def test_ticks_as_long_as_a_row_skip_no_rows():
     sum_up()
 
 
-@case("L41", cores=1)
+@case("L41")
 def test_a_short_outage_stays_whole_beside_whole_seconds():
     """Beside whole seconds, an outage of a second or two must neither vanish nor shrink."""
 
@@ -113,7 +113,7 @@ def test_a_short_outage_stays_whole_beside_whole_seconds():
     sum_up()
 
 
-@case("L53", cores=1)
+@case("L53")
 def test_a_loop_of_sleep_1_has_no_missing_rows():
     """Whole seconds beside a loop of `sleep 1` are rounding, and no missing rows."""
 
@@ -136,7 +136,7 @@ def test_a_loop_of_sleep_1_has_no_missing_rows():
     sum_up()
 
 
-@case("L62", cores=1)
+@case("L62")
 def test_an_outage_keeps_its_length_where_ticks_hold_two_rows_or_three():
     """`skips` gives an outage its length where a tick of the time holds two rows or three by
     turns.
@@ -164,7 +164,7 @@ def test_an_outage_keeps_its_length_where_ticks_hold_two_rows_or_three():
     sum_up()
 
 
-@case("L63", cores=1)
+@case("L63")
 def test_an_outage_in_the_first_second_shows():
     """An outage must not vanish because it begins in the first of a file's whole seconds."""
     OUTAGE = 1500  # 30 s.
@@ -190,7 +190,7 @@ def test_an_outage_in_the_first_second_shows():
     sum_up()
 
 
-@case("L64", cores=1)
+@case("L64")
 def test_an_outage_shows_where_rows_come_every_600_ms():
     """An outage must not vanish beside whole seconds where rows come every 600 to 667 ms."""
     RIGHT = 6540, 60_000
@@ -211,7 +211,7 @@ def test_an_outage_shows_where_rows_come_every_600_ms():
     sum_up()
 
 
-@case("L77", cores=1)
+@case("L77")
 def test_a_minute_that_lacks_rows_shows():
     """Beside hours and minutes alone, a minute that lacks a third of its rows or more must show."""
 
@@ -229,7 +229,7 @@ def test_a_minute_that_lacks_rows_shows():
     sum_up()
 
 
-@case("J255", cores=1)
+@case("J255")
 def test_scattered_missing_rows_show():
     """Rows that are missing here and there must show beside coarse, jittery or uneven times."""
 

@@ -21,7 +21,7 @@ from cases.harness.tables import (
 from cases.marks import case
 
 
-@case("B243", cores=1)
+@case("B243")
 def test_a_late_poll_is_no_outage():
     """A late poll that took the next rows' packets must not turn those rows into an outage."""
 
@@ -37,7 +37,7 @@ def test_a_late_poll_is_no_outage():
     sum_up()
 
 
-@case("B244", cores=1)
+@case("B244")
 def test_large_rows_do_not_make_up_for_missing_ones():
     """Rows of counts that are large by chance must not make up for the rows that are missing."""
 
@@ -65,7 +65,7 @@ def test_large_rows_do_not_make_up_for_missing_ones():
     sum_up()
 
 
-@case("B345", cores=1)
+@case("B345")
 def test_a_silence_counts_before_a_faster_stream():
     """A silence still counts if the bad rows after it come while the stream is a little faster."""
     SILENT, BAD = 3, 20
@@ -83,7 +83,7 @@ def test_a_silence_counts_before_a_faster_stream():
     sum_up()
 
 
-@case("B8", cores=1)
+@case("B8")
 def test_outages_do_not_cancel_where_only_sent_is_a_total():
     """Only `sent` is a running total, and the walk has a few outages. They must not cancel out."""
 
@@ -97,7 +97,7 @@ def test_outages_do_not_cancel_where_only_sent_is_a_total():
     sum_up()
 
 
-@case("B9", cores=1)
+@case("B9")
 def test_a_laps_sum_is_left_out_or_refused():
     """Each lap's sum stands above its rows. It must be left out, or refused."""
     LAP, SUM = ["100,1"] * 60, ["6000,60"]
@@ -195,7 +195,7 @@ def test_the_replay_is_no_milder_than_the_walk():
     sum_up()
 
 
-@case("F4", cores=1)
+@case("F4")
 def test_a_negative_loss_takes_back_no_old_losses():
     """A negative loss must not take back losses from long before, nor take minutes to look for
     them.
@@ -262,7 +262,7 @@ def test_a_negative_loss_takes_back_no_old_losses():
     sum_up()
 
 
-@case("F5", cores=1)
+@case("F5")
 def test_a_summary_row_is_left_out_or_refused():
     """A summary row must be left out or refused, wherever it stands."""
     sizes = ladder(30)
@@ -323,7 +323,7 @@ def test_a_summary_row_is_left_out_or_refused():
     sum_up()
 
 
-@case("J244", cores=1)
+@case("J244")
 def test_a_row_that_counts_for_silent_ones_is_no_sum():
     """A row that counts what silent rows did not is no sum, even if it equals the rows before
     it.
@@ -338,7 +338,7 @@ def test_a_row_that_counts_for_silent_ones_is_no_sum():
     sum_up()
 
 
-@case("J254", cores=1)
+@case("J254")
 def test_a_varying_rate_is_told_from_missing_and_doubled_rows():
     """Slow seconds of a varying rate are no missing rows, and doubled rows are no varying rate."""
 
@@ -364,7 +364,7 @@ def test_a_varying_rate_is_told_from_missing_and_doubled_rows():
     sum_up()
 
 
-@case("J258", cores=1)
+@case("J258")
 def test_a_late_poll_is_no_outage_where_the_rate_varies():
     """A late poll must be no outage where the rate varies."""
 
@@ -378,7 +378,7 @@ def test_a_late_poll_is_no_outage_where_the_rate_varies():
     sum_up()
 
 
-@case("J347", cores=1)
+@case("J347")
 def test_late_packets_do_not_stay_lost():
     """Packets that were only late must not stay lost where some are late at the end of every
     row.
@@ -394,7 +394,7 @@ def test_late_packets_do_not_stay_lost():
     sum_up()
 
 
-@case("L52", cores=1)
+@case("L52")
 def test_a_row_that_makes_up_for_others_keeps_the_walks_length():
     """Where a row of counts makes up for missing rows, the walk and its outages keep their
     length.
@@ -428,7 +428,7 @@ def test_a_row_that_makes_up_for_others_keeps_the_walks_length():
     sum_up()
 
 
-@case("L58", cores=1)
+@case("L58")
 def test_totals_after_missed_polls_are_no_summary():
     """A row of running totals that makes up for missed polls is no summary of the rows before
     it.
@@ -449,7 +449,7 @@ def test_totals_after_missed_polls_are_no_summary():
     sum_up()
 
 
-@case("L72", cores=1)
+@case("L72")
 def test_an_outage_lasts_as_long_as_its_rows_where_the_rate_changes():
     """Counts of a stream whose rate changes: an outage must last no less than its rows did."""
 
@@ -476,7 +476,7 @@ def test_an_outage_lasts_as_long_as_its_rows_where_the_rate_changes():
     sum_up()
 
 
-@case("L74", cores=1)
+@case("L74")
 def test_rows_marked_as_dead_are_not_free_of_loss():
     """Rows of counts that are marked as dead must not be read as rows without loss."""
     DEAD = range(100, 103)

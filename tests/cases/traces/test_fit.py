@@ -130,7 +130,7 @@ def test_a_plan_for_the_model_holds_on_harder_traces():
     )
 
 
-@case("L75", cores=1)
+@case("L75")
 def test_the_model_asks_as_much_budget_as_the_replay():
     """Unless `fit` warns, its model must ask for about as much budget as the replay, or more."""
     HEAD = """budget = 3000
@@ -165,7 +165,7 @@ target_layer = 1
     sum_up()
 
 
-@case("F11", cores=1)
+@case("F11")
 def test_a_typed_option_takes_effect_or_is_refused():
     """An option that was typed must take effect, or be refused."""
     lost = one_in_ten(3000)
@@ -229,7 +229,7 @@ def test_a_typed_option_takes_effect_or_is_refused():
     sum_up()
 
 
-@case("F13", cores=1)
+@case("F13")
 def test_ordinary_files_read_like_the_clean_one():
     """Ordinary files that the manual says are fine. Each must give what the clean file gives
     or, if ambiguous, the true cause.

@@ -7,7 +7,7 @@ from cases.harness.tables import control, fit, judge, lost_of, one_in_ten, sum_u
 from cases.marks import case
 
 
-@case("B146", cores=1)
+@case("B146")
 def test_pieces_may_part_between_two_bursts():
     """Joined pieces of a capture in bursts must be read, also if they part between two bursts."""
     LOST = one_in_ten(6000)
@@ -31,7 +31,7 @@ def test_pieces_may_part_between_two_bursts():
     sum_up()
 
 
-@case("B245", cores=1)
+@case("B245")
 def test_a_first_outage_is_not_copied_to_each_join():
     """A walk that begins in a short outage must not get a copy of that outage at each join."""
     SENT = 6000
@@ -52,7 +52,7 @@ def test_a_first_outage_is_not_copied_to_each_join():
     sum_up()
 
 
-@case("B246", cores=1)
+@case("B246")
 def test_an_outage_across_a_join_stays_whole_with_a_narrow_counter():
     """An outage across a join must stay whole where a narrow counter begins just above 0."""
     SENT = 6000
@@ -78,7 +78,7 @@ def test_an_outage_across_a_join_stays_whole_with_a_narrow_counter():
     sum_up()
 
 
-@case("J248", cores=1)
+@case("J248")
 def test_a_piece_with_no_row_of_the_receiver_is_an_outage():
     """A piece of a walk in which the chosen receiver wrote nothing is an outage."""
     pieces = [
@@ -92,7 +92,7 @@ def test_a_piece_with_no_row_of_the_receiver_is_an_outage():
     sum_up()
 
 
-@case("L19", cores=1)
+@case("L19")
 def test_an_outage_at_a_cut_does_not_vanish():
     """An outage must not vanish because a walk's log was cut into pieces there."""
 
@@ -150,7 +150,7 @@ def test_an_outage_at_a_cut_does_not_vanish():
     sum_up()
 
 
-@case("L36", cores=1)
+@case("L36")
 def test_times_are_checked_across_a_join():
     """The times must be checked across a join as they are within one file."""
     RIGHT = 3270, 30000
@@ -180,7 +180,7 @@ def test_times_are_checked_across_a_join():
     sum_up()
 
 
-@case("L57", cores=1)
+@case("L57")
 def test_an_outage_across_a_join_counts_in_full():
     """An outage across a join counts in full, wherever the sequence numbers start."""
     PIECE = 10_000
@@ -207,7 +207,7 @@ def test_an_outage_across_a_join_counts_in_full():
     sum_up()
 
 
-@case("L65", cores=1)
+@case("L65")
 def test_an_outage_across_a_join_stays_whole_with_sent():
     """With `sent`, an outage across a join stays whole, also where a narrow counter hides a
     turn.
@@ -234,7 +234,7 @@ def test_an_outage_across_a_join_stays_whole_with_sent():
     sum_up()
 
 
-@case("L66", cores=1)
+@case("L66")
 def test_an_outage_of_nearly_a_turn_shows_at_a_join():
     """An outage of nearly a counter's turn must not vanish at a join, where a time shows it."""
     PIECE = 4000

@@ -7,7 +7,7 @@ from cases.harness.tables import control, fit, judge, lost_of, one_in_ten, sum_u
 from cases.marks import case
 
 
-@case("B143", cores=1)
+@case("B143")
 def test_a_signal_level_marks_no_lost_packet():
     """A signal level or a direction beside numbers that show their own losses marks no lost
     packet.
@@ -33,7 +33,7 @@ def test_a_signal_level_marks_no_lost_packet():
     sum_up()
 
 
-@case("B3", cores=1)
+@case("B3")
 def test_marks_of_lost_packets_show():
     """Lost packets have rows, with marks of two values or one that is plainly apart. They must
     show.
@@ -64,7 +64,7 @@ def test_marks_of_lost_packets_show():
     sum_up()
 
 
-@case("B342", cores=1)
+@case("B342")
 def test_padding_around_a_grid_is_no_outage():
     """A spreadsheet's padding around a grid of flags must not become an outage in silence."""
     WIDTH = 50
@@ -93,7 +93,7 @@ def test_padding_around_a_grid_is_no_outage():
     sum_up()
 
 
-@case("B344", cores=1)
+@case("B344")
 def test_a_heading_with_dots_still_marks_loss():
     """A flag of loss is a mark also where R has made dots of the blanks in its heading."""
     LOST = one_in_ten(1000)
@@ -111,7 +111,7 @@ def test_a_heading_with_dots_still_marks_loss():
     sum_up()
 
 
-@case("F1", cores=1)
+@case("F1")
 def test_lost_packets_with_rows_of_their_own_count():
     """Lost packets have rows too. Each trace loses a tenth or more, and must say so or be
     refused.
@@ -165,7 +165,7 @@ def test_lost_packets_with_rows_of_their_own_count():
     sum_up()
 
 
-@case("K14", cores=1)
+@case("K14")
 def test_an_empty_row_among_flags_is_a_loss_or_refused():
     """A column of flags in which a lost packet's row is empty must give its losses, or be
     refused.
@@ -178,7 +178,7 @@ def test_an_empty_row_among_flags_is_a_loss_or_refused():
     sum_up()
 
 
-@case("L30", cores=1)
+@case("L30")
 def test_status_codes_of_lost_packets_are_no_arrivals():
     """A column of status codes that marks the lost packets must not let them read as arrivals."""
     LOST = one_in_ten(3000)
@@ -202,7 +202,7 @@ def test_status_codes_of_lost_packets_are_no_arrivals():
     sum_up()
 
 
-@case("L37", cores=1)
+@case("L37")
 def test_rows_left_empty_count_as_lost():
     """`empty = "lost"` must count the rows that a logger left empty, whatever else the file has."""
 
@@ -225,7 +225,7 @@ def test_rows_left_empty_count_as_lost():
     sum_up()
 
 
-@case("L78", cores=1)
+@case("L78")
 def test_empty_cells_of_lost_packets_do_not_vanish():
     """Empty cells and rows that stand for lost packets must not vanish."""
     ROWS = 15_000
@@ -248,7 +248,7 @@ def test_empty_cells_of_lost_packets_do_not_vanish():
     sum_up()
 
 
-@case("L79", cores=1)
+@case("L79")
 def test_a_heading_that_speaks_of_loss_counts():
     """A flag whose heading speaks of loss must not pass for also having "marker" or "retr" in
     it.
@@ -265,7 +265,7 @@ def test_a_heading_that_speaks_of_loss_counts():
     sum_up()
 
 
-@case("J150", cores=1)
+@case("J150")
 def test_a_list_of_lost_packets_is_no_list_of_arrivals():
     """A list of the packets that were lost must not be read as a list of those that arrived."""
     lost = one_in_ten(3000)
@@ -278,7 +278,7 @@ def test_a_list_of_lost_packets_is_no_list_of_arrivals():
     sum_up()
 
 
-@case("J246", cores=1)
+@case("J246")
 def test_a_list_of_lost_packets_under_a_comment_is_no_list_of_arrivals():
     """A list of the lost packets whose heading is a comment must not be read as one of arrivals."""
 

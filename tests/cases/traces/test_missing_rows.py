@@ -20,7 +20,7 @@ from cases.harness.tables import (
 from cases.marks import case
 
 
-@case("B2", cores=1)
+@case("B2")
 def test_skips_gives_exactly_the_missing_rows():
     """With exact times, `skips` must give exactly the rows that are missing."""
     PACKETS = 6000
@@ -38,7 +38,7 @@ def test_skips_gives_exactly_the_missing_rows():
     sum_up()
 
 
-@case("B140", cores=1)
+@case("B140")
 def test_recurring_outages_are_no_pauses_between_bursts():
     """Recurring outages beside a column of numbers must not pass for pauses between bursts."""
     LOST = one_in_ten(6000)
@@ -70,7 +70,7 @@ def test_recurring_outages_are_no_pauses_between_bursts():
     sum_up()
 
 
-@case("B241", cores=1)
+@case("B241")
 def test_short_fades_count_beside_jittery_times():
     """`skips` must count the short fades beside arrival times that jitter, or refuse."""
     SENT = 15_000
@@ -98,7 +98,7 @@ def test_short_fades_count_beside_jittery_times():
     sum_up()
 
 
-@case("B242", cores=1)
+@case("B242")
 def test_jitter_skips_no_rows():
     """Arrival times that jitter by half an interval must not make a whole file seem to skip
     rows.
@@ -122,7 +122,7 @@ def test_jitter_skips_no_rows():
     sum_up()
 
 
-@case("F2", cores=1)
+@case("F2")
 def test_a_file_with_missing_or_doubled_rows_is_not_whole():
     """An unread column of times or numbers shows that rows are missing, or doubled. The file
     must not be read as whole.
@@ -224,7 +224,7 @@ def test_a_file_with_missing_or_doubled_rows_is_not_whole():
     sum_up()
 
 
-@case("J240", cores=1)
+@case("J240")
 def test_only_the_outage_of_an_uneven_sender_shows():
     """Beside the times of a sender that is uneven, an outage must show, and nothing else."""
     draw = random.Random(1)
@@ -255,7 +255,7 @@ def test_only_the_outage_of_an_uneven_sender_shows():
     sum_up()
 
 
-@case("J241", cores=1)
+@case("J241")
 def test_an_outage_keeps_its_length_beside_slow_bursts():
     """`skips` must give an outage its length, also beside slow bursts or parts of seconds."""
 
@@ -271,7 +271,7 @@ def test_an_outage_keeps_its_length_beside_slow_bursts():
     sum_up()
 
 
-@case("J256", cores=1)
+@case("J256")
 def test_skips_gives_an_outage_its_length():
     """The key skips must give an outage its length."""
 
@@ -306,7 +306,7 @@ def test_skips_gives_an_outage_its_length():
     sum_up()
 
 
-@case("J257", cores=1)
+@case("J257")
 def test_an_uneven_senders_whole_file_is_read():
     """A frame without rows may be empty or lost. The refusal's two keys must each give their
     value.
@@ -334,7 +334,7 @@ def test_an_uneven_senders_whole_file_is_read():
     sum_up()
 
 
-@case("L40", cores=1)
+@case("L40")
 def test_arrivals_in_bursts_gain_no_losses():
     """A capture whose packets arrive in bursts must be read, as in 0.4.0, and never gain losses."""
     LOST = one_in_ten(6000)
@@ -360,7 +360,7 @@ def test_arrivals_in_bursts_gain_no_losses():
     sum_up()
 
 
-@case("L71", cores=1)
+@case("L71")
 def test_rows_out_of_order_are_sorted_or_refused():
     """Rows that are out of order must be refused, or put in order, where a column shows it."""
     draw = random.Random(1)
@@ -392,7 +392,7 @@ def test_rows_out_of_order_are_sorted_or_refused():
     sum_up()
 
 
-@case("K16", cores=1)
+@case("K16")
 def test_the_manuals_recipes_keep_an_outage_whole():
     """The manual's recipes must keep an outage whole, also of ping's own link and at a walk's
     end.
@@ -432,7 +432,7 @@ def test_the_manuals_recipes_keep_an_outage_whole():
     sum_up()
 
 
-@case("M106", cores=1)
+@case("M106")
 def test_a_slow_spell_is_no_missing_rows():
     """With `skips`, a sender's slow spell must not be read as missing rows."""
 

@@ -5,7 +5,7 @@ from cases.harness.tables import control, fit, judge, lost_of, one_in_ten, recor
 from cases.marks import case
 
 
-@case("B141", cores=1)
+@case("B141")
 def test_rows_with_no_number_are_no_lost_packets():
     """Rows without a sequence number, before or after the stream, must not become lost packets."""
     OUTAGE = range(2000, 2300)
@@ -40,7 +40,7 @@ def test_rows_with_no_number_are_no_lost_packets():
     sum_up()
 
 
-@case("F9", cores=1)
+@case("F9")
 def test_edges_and_wraps_neither_add_nor_hide_losses():
     """Packets that were never sent are counted as lost, or lost ones vanish, at the edges of a
     file and at wraps.
@@ -116,7 +116,7 @@ def test_edges_and_wraps_neither_add_nor_hide_losses():
     sum_up()
 
 
-@case("J253", cores=1)
+@case("J253")
 def test_an_rtp_capture_with_a_long_outage_is_read():
     """RTP's timestamps and an outage of nearly a turn must not get a sound capture refused."""
 
@@ -139,7 +139,7 @@ def test_an_rtp_capture_with_a_long_outage_is_read():
     sum_up()
 
 
-@case("J247", cores=1)
+@case("J247")
 def test_the_refusal_of_a_narrow_counter_names_the_keys():
     """The refusal of a narrow counter's long outage must name the keys that are lacking."""
     file = write("t.csv", [str(at % 4096) for at in range(9000) if not 1900 <= at < 4200])
@@ -151,7 +151,7 @@ def test_the_refusal_of_a_narrow_counter_names_the_keys():
     sum_up()
 
 
-@case("J259", cores=1)
+@case("J259")
 def test_an_outage_just_short_of_a_turn_keeps_its_length():
     """An outage must keep its length where it is just short of a turn of the sequence numbers."""
 
@@ -167,7 +167,7 @@ def test_an_outage_just_short_of_a_turn_keeps_its_length():
     sum_up()
 
 
-@case("K13", cores=1)
+@case("K13")
 def test_an_outage_hides_no_turn_of_a_narrow_counter():
     """An outage must not hide whole turns of a narrow counter."""
     walk = write("t.txt", (packet % 256 for packet in range(30000) if not 10000 <= packet < 10300))
@@ -183,7 +183,7 @@ def test_an_outage_hides_no_turn_of_a_narrow_counter():
     sum_up()
 
 
-@case("K15", cores=1)
+@case("K15")
 def test_a_sender_that_restarts_ahead_has_lost_nothing():
     """A sender that starts again a little ahead has lost nothing."""
     before, after = range(15000), range(17000, 32000)
@@ -196,7 +196,7 @@ def test_a_sender_that_restarts_ahead_has_lost_nothing():
     sum_up()
 
 
-@case("L50", cores=1)
+@case("L50")
 def test_an_outage_over_a_turn_of_16_bits_stays_whole():
     """An outage that hides a turn of 16 bits must stay whole, wherever the numbers start."""
     SENT = 200_000  # 80 s at 2,500 packets a second.
@@ -223,7 +223,7 @@ def test_an_outage_over_a_turn_of_16_bits_stays_whole():
     sum_up()
 
 
-@case("L51", cores=1)
+@case("L51")
 def test_a_coarse_time_does_not_vouch_for_a_narrow_counter():
     """A coarse time must not vouch for a narrow counter whose whole turns it cannot show."""
 

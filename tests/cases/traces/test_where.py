@@ -5,7 +5,7 @@ from cases.harness.tables import control, fit, judge, lost_of, one_in_ten, sum_u
 from cases.marks import case
 
 
-@case("B1", cores=1)
+@case("B1")
 def test_rows_that_the_picked_receiver_never_wrote_show():
     """One receiver of several is picked with `where`. The rows that it never wrote must show."""
     PACKETS = 6000
@@ -30,7 +30,7 @@ def test_rows_that_the_picked_receiver_never_wrote_show():
     sum_up()
 
 
-@case("B340", cores=1)
+@case("B340")
 def test_a_pause_left_out_of_counts_is_no_outage():
     """A pause that `where` leaves out of a table of counts is no outage: nothing was sent in it."""
     ROWS = range(300)
@@ -49,7 +49,7 @@ def test_a_pause_left_out_of_counts_is_no_outage():
     sum_up()
 
 
-@case("B343", cores=1)
+@case("B343")
 def test_a_perfect_receiver_can_be_picked_beside_a_dead_one():
     """A receiver that lost nothing can be picked with `where` beside one that got nothing."""
     RIGHT = 0, 1000
@@ -64,7 +64,7 @@ def test_a_perfect_receiver_can_be_picked_beside_a_dead_one():
     sum_up()
 
 
-@case("B346", cores=1)
+@case("B346")
 def test_an_outage_left_out_at_the_end_counts():
     """An outage that `where` leaves out must count at the end of a file too, or be refused."""
     ROWS = 3000
@@ -87,7 +87,7 @@ def test_an_outage_left_out_at_the_end_counts():
     sum_up()
 
 
-@case("L35", cores=1)
+@case("L35")
 def test_the_picked_receivers_outage_at_either_end_counts():
     """In a log of two receivers, the chosen one's outage at the start or the end must not
     vanish.
@@ -111,7 +111,7 @@ def test_the_picked_receivers_outage_at_either_end_counts():
     sum_up()
 
 
-@case("L70", cores=1)
+@case("L70")
 def test_flags_left_out_do_not_take_the_losses_with_them():
     """Among flags, rows that `where` leaves out must not take the losses away with them."""
     ROWS = 15_000

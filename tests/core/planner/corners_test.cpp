@@ -81,7 +81,10 @@ TEST_P(Corner, GetsAnswersThatMakeSense) {
   EXPECT_EQ(peaks_of(joined).needs, peaks_of(planner).needs);
   EXPECT_GT(video_headroom(planner).value_or(1), 0);
   for (const Headroom& room : headroom(planner)) EXPECT_PRED1(is_chance, room.loss.value_or(0));
+  const bool has_a_target =
+      std::ranges::any_of(scenario.groups, [](const Group& one) { return one.target_layer > 0; });
   for (const Comparison& row : compare(planner, assessment)) {
+    EXPECT_EQ(row.worst_success.has_value(), has_a_target) << row.name;
     EXPECT_PRED1(is_chance, row.worst_success.value_or(1)) << row.name;
     EXPECT_GE(row.mean_kbps, 0) << row.name;
   }
