@@ -29,14 +29,15 @@ Only the last was built.
 
 ## What the property tests found
 
-A tower's record tells of the collectors only as a block's last slot leaves. With segments of 2 s, that showed twice.
+A tower's record told of the collectors only as a block's last slot left. With segments of 2 s, that showed twice.
 
 - A zone healed just as one of its hosts was cut off by itself. The record named the zone's collector, and the block was a sure miss. Such a host is now partly away, so the miss is in doubt.
-- All collectors were dead while a feed failed, and both were back before the block's end. The host had every slot, some of them late, and was `cut_off`. That needs no zone, and
-  is not fixed: a stricter rule would change stored verdicts. The test that found it asks only about blocks with missing slots.
+- All collectors were dead while a feed failed, and both were back before the block's end. The host had every slot, some of them late, and was `cut_off`. That needs no zone:
+  see [M403](bugs/M403-late-slots-pass-for-a-cut.md). A stricter rule would change stored verdicts, so a record now names only the collectors that answered from the block's first slot on.
 
 ## What is left
 
 - A zone with all three collectors is believed. It looks like a failed feed beside towers that have lost the collectors.
 - A zone with all the hosts counts against the promise. It is the towers' rack that is cut off.
-- A host that is cut from the feed and two collectors is absent for a block during which the third stalls for about a second. It then heard nobody who heard a tower.
+- A host that is cut from the feed and two collectors is absent for each block on whose way the third stalls for about a second. It then heard nobody who heard a tower.
+- A tower that starts or wakes during a block's way cannot know whether the collectors ran before, and names those that answer from then on.

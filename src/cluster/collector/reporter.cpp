@@ -179,7 +179,7 @@ void Reporter::report(SendRecord record) {
   record.run = run_;
   record.writer = writer_;
   record.incarnation = incarnation_;
-  record.storing = record.collectors & storing();
+  record.storing &= storing();
   submit(seal(record));
 }
 

@@ -13,7 +13,8 @@ SendLog::SendLog(const FeedSchedule& schedule, Instant now, std::uint32_t first_
 }
 
 void SendLog::sent(Range slots, Duration at_most, Instant now) {
-  last_sent_at_[schedule_.segment_of(slots.begin)] = now;
+  const std::uint32_t segment = schedule_.segment_of(slots.begin);
+  departures_.try_emplace(segment, Departure{now, now}).first->second.last = now;
   sent_.add(slots);
   if (!schedule_.is_in_good_time(slots.begin, at_most)) late_.add(slots);
   unconfirmed_.push_back({slots, now});
@@ -48,23 +49,24 @@ void SendLog::note_contact(Instant store_heard_at, const AnswerTimes& answers, I
 
 std::optional<SendRecord> SendLog::take_record(SlotNumber next_slot) {
   for (; unpassed_ < schedule_.segment_of(next_slot); ++unpassed_) {
-    last_sent_at_.try_emplace(unpassed_, noted_at_);
+    departures_.try_emplace(unpassed_, Departure{noted_at_, noted_at_});
   }
   if (unrecorded_ == unpassed_) return std::nullopt;
   const std::uint32_t segment = unrecorded_;
-  const Instant sent_at = last_sent_at_.at(segment);
+  const Departure left = departures_.at(segment);
   const Range block{schedule_.first_slot_of(segment), schedule_.first_slot_of(segment + 1)};
   const auto is_of_block = [&](const Sending& sending) { return sending.slots.begin < block.end; };
-  if (std::ranges::any_of(unconfirmed_, is_of_block) || noted_at_ < sent_at + kSilence)
+  if (std::ranges::any_of(unconfirmed_, is_of_block) || noted_at_ < left.last + kSilence)
     return std::nullopt;
 
   SendRecord record{.segment = segment};
   for (std::size_t i = 0; i < answers_.size(); ++i) {
-    if (!answers_[i].since || *answers_[i].since > sent_at + kSilence) continue;
+    if (!answers_[i].since || *answers_[i].since > left.last + kSilence) continue;
     // An answer that is read on waking may have come when the pause began.
-    const Instant needed = std::max(sent_at + kShortestCut, woke_at_ + 2 * kBeat);
+    const Instant needed = std::max(left.last + kShortestCut, woke_at_ + 2 * kBeat);
     if (answers_[i].last < needed) return std::nullopt;
-    record.collectors |= 1U << i;
+    record.storing |= 1U << i;
+    if (*answers_[i].since <= left.first + kSilence) record.collectors |= 1U << i;
   }
   const auto in_block = [&](const RangeSet& slots) {
     RangeSet places;
@@ -79,7 +81,7 @@ std::optional<SendRecord> SendLog::take_record(SlotNumber next_slot) {
   record.blind_slots = in_block(sent_.without(vouched_));
   for (RangeSet* slots : {&sent_, &late_, &vouched_}) slots->remove(block);
   ++unrecorded_;
-  last_sent_at_.erase(segment);
+  departures_.erase(segment);
   return record;
 }
 

@@ -2,9 +2,9 @@
 // network, so it vouches for a slot only if it heard a store member or a collector shortly before
 // and after it. A tower that is cut off thus excuses nobody.
 //
-// A record also names the collectors that kept answering while its last slot was on its way:
-// from kSilence after it left, until kShortestCut after. A host that got no answer from one of
-// those was cut off. It touches no socket or clock.
+// A record also names the collectors that kept answering while its block was on its way: from
+// kSilence after the first slot left, until kShortestCut after the last. A host that got no answer
+// from one of those was cut off. It touches no socket or clock.
 #pragma once
 
 #include <array>
@@ -32,7 +32,8 @@ class SendLog {
   void note_contact(Instant store_heard_at, const AnswerTimes& answers, Instant now);
 
   // The record of the oldest segment that is settled, given that no slot below `next_slot` is still
-  // to be sent.
+  // to be sent. Its `storing` has all that kept answering after the last slot, since one that has
+  // just returned stores reports too. The reporter takes out those that did not.
   std::optional<SendRecord> take_record(SlotNumber next_slot);
 
   // The run's last record is taken.
@@ -42,6 +43,12 @@ class SendLog {
   struct Sending {
     Range slots;
     Instant at;
+  };
+
+  // When a block's slots left.
+  struct Departure {
+    Instant first;
+    Instant last;
   };
 
   // A collector's answers.
@@ -59,7 +66,7 @@ class SendLog {
   std::uint32_t unrecorded_;
   std::uint32_t unpassed_;
   // By segment. For one of which nothing was sent, when it was given up.
-  std::map<std::uint32_t, Instant> last_sent_at_;
+  std::map<std::uint32_t, Departure> departures_;
   AwakeClock awake_;
   std::array<Answers, kCollectors> answers_;
   Instant noted_at_;

@@ -3,12 +3,12 @@
 import subprocess
 import sys
 
-from cases.harness.case import BUG, CONTROL, PROGRAM, RIGHT, TMP, UNSURE, Unsure, conclude, need
+from cases.harness.case import BUG, CONTROL, RIGHT, TMP, UNSURE, Unsure, conclude, need
 from cases.harness.cluster import COLLECTORS
 from cases.harness.commands import rows
 from cases.harness.lab import LabCluster, on
 from cases.harness.schedule import each, rehearse
-from cases.marks import case, fault_case
+from cases.marks import fault_case
 from promises.faults import Kind
 
 
@@ -305,14 +305,3 @@ def test_a_restart_after_the_feed_is_back_excuses_nothing():
         return BUG if verdict["verdict"] == "kept" else RIGHT
 
     sys.exit(trial())
-
-
-@case("M403")
-def test_late_slots_beside_dead_collectors_prove_no_cut():
-    """A host that was never away must not be `cut_off` for slots that a failed feed brought
-    late.
-    """
-    options = "--gtest_also_run_disabled_tests", "--gtest_filter=*NorABlockWhoseSlotsOnlyCameLate"
-    done = subprocess.run([PROGRAM.parent / "tests/host_tests", *options], capture_output=True)
-    need(b"Running 1 test" in done.stdout, "the property test did not run")
-    conclude(done.returncode == 0, done.stdout.decode())

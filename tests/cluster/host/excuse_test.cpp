@@ -446,8 +446,7 @@ TEST_F(Excuses, AZonesCutExcusesNoMissOfAHostOutsideIt) {
   EXPECT_GT(misses, 500);
 }
 
-// It shows the open bug M403, whose case runs it.
-TEST_F(Excuses, DISABLED_NorABlockWhoseSlotsOnlyCameLate) {
+TEST_F(Excuses, NorABlockWhoseSlotsOnlyCameLate) {
   for (int trial = 0; trial < 1000; ++trial) {
     draw_run();
     const Breakdown zone = zone_fault();

@@ -103,7 +103,7 @@ void History::step_tower(std::uint32_t index) {
   }
   tower.log.note_contact(tower.store_heard_at, tower.answers, now());
   while (auto record = tower.log.take_record(tower.next)) {
-    record->storing = record->collectors & storing;
+    record->storing &= storing;
     record->incarnation = 1;
     record->writer = kFirstTowerWriter + index;
     collect(*record);

@@ -79,7 +79,7 @@ TEST_F(SendLogTest, ASegmentOfWhichNothingWasSentHasARecordThatSaysSo) {
   EXPECT_EQ(all.at(0), SendRecord());
 }
 
-TEST_F(SendLogTest, ARecordNamesTheCollectorsThatKeptAnsweringAfterItsLastSlot) {
+TEST_F(SendLogTest, ARecordNamesTheCollectorsThatKeptAnsweringAllAlongItsBlocksWay) {
   answering = 3;
   pass(3s);
   answering = 1;
@@ -88,7 +88,9 @@ TEST_F(SendLogTest, ARecordNamesTheCollectorsThatKeptAnsweringAfterItsLastSlot) 
   pass(3s);
   using testing::Pair;
   EXPECT_THAT(collectors, testing::ElementsAre(Pair(0, 0b111), Pair(1, 0b001), Pair(2, 0b001),
-                                               Pair(3, 0b001), Pair(4, 0b011), Pair(5, 0b011)));
+                                               Pair(3, 0b001), Pair(4, 0b001), Pair(5, 0b011)));
+  EXPECT_EQ(all.at(3).storing, 0b001);
+  EXPECT_EQ(all.at(4).storing, 0b011);
 }
 
 TEST_F(SendLogTest, ATowersOwnPauseIsNoBreakInTheirAnswers) {
