@@ -69,7 +69,11 @@ class Schedule:
     @property
     def needs(self) -> dict[str, int]:
         """With fewer cores, the machine itself holds up nodes that no fault touches."""
-        return {"cores": 6 if self.alone else 3, "faults": True, "alone": self.alone}
+        cores = 3 if self.hosts <= len(FIRST_TIER) else 4
+        # Hosts that wake together all catch up at once, in what is left before a deadline.
+        if self.hosts > 2 * HOSTS or (cores > 3 and NO_SLACK[0] in self.options):
+            cores = 7
+        return {"cores": 6 if self.alone else cores, "faults": True, "alone": self.alone}
 
     @property
     def rival_towers(self) -> bool:

@@ -50,7 +50,7 @@ function(schedule test cores)
   math(EXPR cost "${cores} * (${seconds_of_${key}} + 1)")
   # These load their cores as far as `run` measures that they can bear. Two would slow each other
   # through the caches that cores share. They take turns, so they must start first.
-  if("faults" IN_LIST ARGN AND cores GREATER_EQUAL 6)
+  if("cases" IN_LIST ARGN AND cores GREATER_EQUAL 6)
     set_tests_properties("${test}" PROPERTIES RESOURCE_LOCK full_load)
     math(EXPR cost "${cost} + 100000")
   endif()

@@ -15,6 +15,8 @@ constexpr Duration kShortestSilence = 2 * kSilence;
 constexpr Duration kMissedBeats = kBeat * 5 / 2;
 // For reading what was queued in a pause.
 constexpr Duration kWaking = 2 * kBeat;
+// Longer than a full link's own silences on both sides of a pause.
+constexpr Duration kFailureIsStale = 3 * kLead;
 
 // The run may have begun before the machine did, so it counts from long before that.
 std::uint64_t number_of(Instant instant) {
@@ -84,7 +86,8 @@ void ContactLog::note_unreached(Instant before, Instant now) {
 }
 
 // Time counts once the back end has been heard after it, since a silence may prove to be a cut.
-// Time away leaves a failure as it was: the feed is no better for it.
+// A link that is too slow is no better for time away. A feed that brought nothing may have come
+// back in a long one.
 void ContactLog::note_back_end(BackEnd& back_end, Instant before, Duration idle, Duration awake,
                                const SignsOfLife& heard) {
   Instant heard_at = heard.back_end;
@@ -99,11 +102,16 @@ void ContactLog::note_back_end(BackEnd& back_end, Instant before, Duration idle,
 
   const Duration quiet = back_end.silences.since - heard_before;
   Duration& failing_for = back_end.feed_failing_for;
-  if (!feed_is_behind_) {
+  if (!back_end.feed_trickled && noted_at_ - heard_before >= kFailureIsStale) {
+    failing_for = {};
+    back_end.feed_failed.remove({number_of(heard_before), number_of(noted_at_)});
+  } else if (!feed_is_behind_) {
     failing_for = std::max(failing_for - awake, Duration::zero());
   } else if (quiet < kShortestSilence && heard_before >= held_until_ + kSilence) {
     failing_for = std::min(failing_for + quiet, kLead);
   }
+  back_end.feed_trickled =
+      failing_for > Duration::zero() && (back_end.feed_trickled || heard.bundle > before);
   if (failing_for >= kLead / 2) back_end.feed_failed.add(between(before, noted_at_));
 }
 

@@ -115,6 +115,7 @@ class ContactLog {
     // has kept up since. It has failed by itself while that is half the lead.
     Duration feed_failing_for{};
     RangeSet feed_failed;
+    bool feed_trickled = false;  // A bundle came while it was failing.
   };
 
   // The time spent idle while no guide is heard.

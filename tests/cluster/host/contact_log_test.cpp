@@ -180,6 +180,15 @@ TEST_F(ContactLogTest, ButAFeedThatHasRecoveredTakesNothingFromALaterExcuse) {
   EXPECT_EQ(lacking(7).excuse, Excuse::kPause);
 }
 
+TEST_F(ContactLogTest, NorDoesOneThatFailedBeforeALongCutWheneverThatHeals) {
+  log.note_feed_behind(true);
+  pass(3s, Hears::kBackEnd);
+  pass(12'850ms, Hears::kNobody);
+  pass(500ms, Hears::kBackEnd);
+  EXPECT_EQ(lacking(15).excuse, Excuse::kCut);
+  EXPECT_EQ(lacking(4).excuse, Excuse::kNone) << "the failure met its way";
+}
+
 TEST_F(ContactLogTest, NorDoesOneThatIsBehindOnlyForTheTimeAway) {
   log.note_feed_behind(true);
   pass(4500ms, Hears::kRelays);
