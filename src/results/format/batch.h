@@ -252,9 +252,9 @@ struct SendRecord {
   std::uint32_t segment = 0;
   // The slots that it sent in good time, while it was within reach.
   RangeSet slots;
-  // Those that kept answering it while the block's last slot was on its way.
+  // Those that kept answering it while the block was on its way.
   CollectorSet collectors = 0;
-  // Those of them that were also storing its reports.
+  // Those that did so at least for its last slot, and were storing its reports.
   CollectorSet storing = 0;
   // The slots that it sent with little time to spare, while it was within reach.
   RangeSet late_slots;
