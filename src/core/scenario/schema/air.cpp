@@ -27,7 +27,11 @@ std::string settings_with_whole_periods(const Scenario& scenario, AirWindows air
       break;
     }
   }
-  if (!offers.empty()) return offers;
+  if (!offers.empty()) {
+    return offers +
+           ", and cut the video to that length: `layer_packets`, each row of `sizes` and "
+           "`coding.packets` are for one segment";
+  }
   const double period_ms =
       scenario.segment_ms / std::max(std::round(scenario.segment_ms / air.period_ms), 1.0);
   const double on_ms = std::max(air.on_ms * period_ms / air.period_ms, kMinIntervalMs);

@@ -16,6 +16,7 @@ constexpr double kFarOff = 1.5;  // A step that differs from the interval by thi
 constexpr double kHiccup = 8;    // Packets.
 constexpr auto kTimeHeading =
     "time(?!out)|stamp|epoch|clock|utc|elapsed|^(t|ts|pts|secs?|seconds?)$";
+constexpr auto kTotalHeading = "byte|octet|bits|size|total|sum|cum";
 constexpr std::array kPartsOfATime{R"(^(s|ss|secs?|seconds?)$)", R"(^(m|mm|mins?|minutes?)$)",
                                    R"(^(h|hh|hrs?|hours?)$)"};
 
@@ -58,6 +59,7 @@ class ClockColumn {
     if (ticks_.size() < (is_named_ ? 3 : 5)) return std::nullopt;
     make_room_for_rows_left_out();
     if (!find_unit()) return std::nullopt;
+    gives_lengths_ = clock_.is_time && (is_time_ || !may_be_total());
     for (double& value : times_.values) value /= interval_;
     make_ticks();
     clock_.pause = std::max(usual_pause(ticks_), 1.0);
@@ -255,7 +257,42 @@ class ClockColumn {
     }
     interval_ = even > usual / 8 ? even : usual;
     if (is_numbered()) return options_.skips || (is_named_ && interval_ == even);
-    return is_named_ || (clock_.counts && (even > 0 || has_sets));
+    return is_named_ || (clock_.counts && (even > 0 || has_sets)) || keeps_step(even);
+  }
+
+  // As a clock in any unit does. A running total falls short where packets are lost.
+  bool keeps_step(double step) const {
+    std::size_t exact = 0;
+    for (std::size_t at = 1; at < ticks_.size(); ++at) {
+      const double gap = ticks_[at].time - ticks_[at - 1].time;
+      if (ticks_[at].rows > 1 || (gap > 0 && gap < step / kFarOff)) return false;
+      exact += std::abs(gap - step) < step / 20;
+    }
+    return 4 * exact >= 3 * (ticks_.size() - 1) && !heading_has(kTotalHeading) &&
+           !adds_up_a_column();
+  }
+
+  bool adds_up_a_column() const {
+    for (std::size_t other = 0; other < table_.headings.size(); ++other) {
+      const auto differs = [&](const Tick& before, const Tick& tick) {
+        return tick.time - before.time != value_of(table_.cell(row_at(tick.row), other));
+      };
+      if (std::ranges::adjacent_find(ticks_, differs) == ticks_.end()) return true;
+    }
+    return false;
+  }
+
+  // A total of bytes may step as a time would. But it is whole, and missing packets add nothing.
+  bool may_be_total() const {
+    if (heading_has(kTotalHeading)) return true;
+    std::ptrdiff_t runs_on = 0;
+    for (std::size_t at = 1; at < ticks_.size(); ++at) {
+      const double gap = ticks_[at].time - ticks_[at - 1].time;
+      if (gap != std::floor(gap)) return false;
+      if (ticks_[at].place > ticks_[at - 1].last_place + 1)
+        runs_on += gap > kFarOff * interval_ ? 1 : -1;
+    }
+    return runs_on <= 0;
   }
 
   // Whether each value has as many rows, which are not its time. They may be a frame's packets.
@@ -298,15 +335,29 @@ class ClockColumn {
     std::vector<double> added(clock_.places.size());
     for (const SkippedRows& rows : clock_.skipped) added[rows.row] += rows.count;
     add_places(added);
-    // A total of bytes may step as a time would.
-    if (!clock_.is_time || !is_time_ || ticks_.size() < 2) return;
+    if (!gives_lengths_ || ticks_.size() < 2) return;
     if (steady_step) {
       if (std::abs(*steady_step - 1) > kSameRate) clock_.steps = {{0, *steady_step}};
       return;
     }
-    for (const auto& [tick, step] : find_rate_changes(ticks_, options_.interval_ms))
+    const std::vector<RateChange> changes = find_rate_changes(ticks_, options_.interval_ms);
+    for (const auto& [tick, step] : changes)
       clock_.steps.emplace_back(row_at(ticks_[tick].row), step);
-    if (clock_.steps.size() > 1) clock_.steps.emplace_back(row_at(ticks_.back().row), 1);
+    if (changes.size() > 1)
+      clock_.steps.emplace_back(row_at(ticks_.back().row), step_of_tail(changes));
+  }
+
+  // Packets that were lost after the last row keep the last lasting pace, if that was slow.
+  double step_of_tail(const std::vector<RateChange>& changes) const {
+    constexpr double kLasting = 128;  // Places.
+    if (!is_numbered() || clock_.places.back() <= ticks_.back().last_place + 1) return 1;
+    double end = ticks_.back().place;
+    for (std::size_t at = changes.size(); at-- > 0;) {
+      const double begin = ticks_[changes[at].tick].place;
+      if (end - begin >= kLasting) return std::max(changes[at].step, 1.0);
+      end = begin;
+    }
+    return 1;
   }
 
   // Sequence numbers say what was lost, however unevenly it was sent. But they hide whole turns,
@@ -332,9 +383,12 @@ class ClockColumn {
       const double shown = ticks_[at].place - ticks_[at - 1].last_place - 1;
       const double gap = ticks_[at].time - ticks_[at - 1].time, hidden = gap - shown - 1;
       const double turns = 2 * blur <= turn ? std::round(hidden / turn) * turn : 0;
+      // A clock that froze leaps by the packets that came meanwhile.
+      const double frozen =
+          std::max(ticks_[at - 1].last_place - ticks_[at - 1].place - clock_.pause, 0.0);
       if (turns > 0 && std::abs(hidden - turns) <= std::min(2 * blur + gap / 50, turn / 3)) {
         skip(row_at(ticks_[at].row), turns, true);
-      } else if (gap - kSlowest * shown > longest) {
+      } else if (gap - frozen - kSlowest * shown > longest) {
         skip(row_at(ticks_[at].row), std::round(gap - shown - clock_.pause));
       }
     }
@@ -402,6 +456,7 @@ class ClockColumn {
   std::span<const Join::Reading> earlier_;
   std::vector<LeftOut> left_out_;
   bool has_other_receivers_ = false;
+  bool gives_lengths_ = false;
   WrittenTimes times_;
   double interval_ = 1;  // In the column's unit.
   std::vector<Tick> ticks_;
@@ -411,7 +466,8 @@ class ClockColumn {
 }  // namespace
 
 bool is_named_as_time(const Table& table, std::size_t column) {
-  return mentions(table.cell(table.rows.size() / 2, column), R"((^|[ t\[])\d\d?:\d\d)") ||
+  const std::string_view cell = table.cell(table.rows.size() / 2, column);
+  return mentions(cell, R"((^|[ t\[])\d\d?:\d\d|^[12]\d{9}[.,]\d+$)") ||
          mentions(table.headings[column], kTimeHeading);
 }
 

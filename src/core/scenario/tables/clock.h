@@ -30,7 +30,7 @@ struct RowClock {
   std::vector<double> places;  // Of each row and then the end, with all rows that take time.
 };
 
-// By its heading, or the colons in its cells.
+// By its heading, or by cells with colons or with seconds since 1970 and a fraction.
 bool is_named_as_time(const Table& table, std::size_t column);
 
 // The column of `skips`, or else the unread one that has most to say. `end` is the place after the

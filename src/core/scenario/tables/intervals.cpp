@@ -14,6 +14,28 @@
 namespace layercast::inline scenario {
 namespace {
 
+// How many intervals each row lasts, if the clock skips often, and the packets of every skip are in
+// the row after it, or of every skip in the row before it. Empty otherwise.
+std::vector<double> slower_polls(const std::vector<RowCounts>& rows,
+                                 const std::vector<SkippedRows>& skipped) {
+  constexpr std::size_t kOften = 4;  // Fewer stand out from their neighbours, as late counts.
+  if (skipped.size() < kOften || skipped.front().row == 0 || skipped.back().row == rows.size())
+    return {};
+  for (const std::size_t back : {0, 1}) {
+    std::vector<double> spans(rows.size(), 1), single;
+    for (const SkippedRows& skip : skipped) spans[skip.row - back] += skip.count;
+    for (std::size_t row = 0; row < rows.size(); ++row) {
+      if (spans[row] == 1) single.push_back(rows[row].sent);
+    }
+    const double usual = median(single);
+    const auto is_counted = [&](const SkippedRows& skip) {
+      return std::abs(rows[skip.row - back].sent - usual * spans[skip.row - back]) < usual / 4;
+    };
+    if (std::ranges::all_of(skipped, is_counted)) return spans;
+  }
+  return {};
+}
+
 // The table's rows, with those that are empty or that its clock skips.
 std::vector<TimedCounts> all_rows(const std::vector<RowCounts>& intervals, const Table& table,
                                   const TraceOptions& options, std::optional<RowClock>& clock) {
@@ -30,7 +52,8 @@ std::vector<TimedCounts> all_rows(const std::vector<RowCounts>& intervals, const
   const std::int64_t usual = std::llround(std::max(usual_packets(intervals), 1.0));
   const std::uint64_t most = std::ranges::max(intervals, {}, &RowCounts::sent).sent;
   std::vector<TimedCounts> rows;
-  auto skip = times.skipped.begin();
+  const std::vector<double> spans = slower_polls(intervals, times.skipped);
+  auto skip = spans.empty() ? times.skipped.begin() : times.skipped.end();
   auto change = times.steps.begin();
   double length = 1;
   for (std::size_t row = 0; row < empty.size(); ++row) {
@@ -44,7 +67,9 @@ std::vector<TimedCounts> all_rows(const std::vector<RowCounts>& intervals, const
       rows.insert(rows.end(), skip->count, {0, 0, length, &*skip});
     }
     for (; change != times.steps.end() && change->first <= row; ++change) length = change->second;
-    if (row < intervals.size()) rows.push_back({intervals[row].sent, intervals[row].lost, length});
+    if (row == intervals.size()) break;
+    const double span = spans.empty() ? 1 : spans[row];
+    rows.push_back({intervals[row].sent, intervals[row].lost, length * span});
   }
   return rows;
 }

@@ -32,10 +32,14 @@ class AirPeriods : public Load {
 };
 
 TEST_F(AirPeriods, ThatASegmentWouldCutAreRefusedWithSegmentsThatHoldThem) {
-  EXPECT_THAT(refusal_of({"budget=125", "air={period_ms=320,on_ms=40}"}),
-              EndsWith("set segment_ms=960 with budget=120, or segment_ms=1280 with budget=160"));
+  const std::string cut =
+      ", and cut the video to that length: `layer_packets`, each row of `sizes` and "
+      "`coding.packets` are for one segment";
+  EXPECT_THAT(
+      refusal_of({"budget=125", "air={period_ms=320,on_ms=40}"}),
+      EndsWith("set segment_ms=960 with budget=120, or segment_ms=1280 with budget=160" + cut));
   EXPECT_THAT(refusal_of({"air={period_ms=2560,on_ms=40}"}),
-              EndsWith("set segment_ms=2560 with budget=1280"));
+              EndsWith("set segment_ms=2560 with budget=1280" + cut));
   EXPECT_THAT(refusal_of({"air={period_ms=33.3337,on_ms=10}"}),
               EndsWith("set air.period_ms=33.33333333 with air.on_ms=9.999890001"));
 }
