@@ -1,7 +1,5 @@
 # Dialling over a way that is cut, lossy or slow
 
-[This design was built](dialling-quick-attempts.patch), and is not in the product: see [the result](#the-result).
-
 ## The problem
 
 All three are silent, and each wants something else. The kernel repeats a SYN after 1 s, and a message after 200 ms, doubling. The feed's lead is 2 s.
@@ -33,7 +31,7 @@ They go back to the usual one after 1 to 1.5 s. Keeping it was not tried: it wou
 
 ## A silent link
 
-A host dropped its silent links and dialled anew, which a way that has only slowed cannot afford ([J213](bugs/J213-sudden-long-delay-loses-the-feed.md)). With the patch it dials beside the link.
+A host dropped its silent links and dialled anew, which a way that has only slowed cannot afford ([J213](bugs/J213-sudden-long-delay-loses-the-feed.md)). Now it dials beside the link.
 
 | What happens | The link |
 |---|---|
@@ -50,5 +48,6 @@ Case C50 passed four times of four, and J321 and J213 twice of two. Of 33 schedu
 `cut_while_towers_are_silent` failed. Its cuts heal at 17.5 s, and the block of segment 16 ends at 17.75 s. Hosts 3 and 10 were back in time to fetch a part of it,
 and 86 of their outcomes were `in_doubt` where the judge wants `cut_off`.
 
-By reading, their feed had failed before their cuts began, so `ContactLog::is_excuse` wants time away to cover a block's whole way. Today's dials are 0.6 s apart after such a cut, and
-probably pass only by coming back too late. That was not shown. If it is so, that rule must be mended first, as any quicker return would meet it.
+We first held the design back for that. But the old dials then failed the same schedule, so the fault was in the rule for excuses: [M2](bugs/M2-stale-feed-failure.md).
+
+The old dials also made case C35, of a slowed uplink, fail now and then: 1 time of 12 at bd983b5, and 3 of 16 just before this change. With it, C35 passed 32 times of 32.

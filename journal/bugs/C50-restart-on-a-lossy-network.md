@@ -1,6 +1,6 @@
 # C50: On a lossy network, a plain restart of a host makes the run `incomplete`
 
-Status: open
+Status: fixed
 Found by: an independent tester of the cluster's promises, who is a model.
 
 ## How it showed
@@ -29,12 +29,13 @@ with all three alive. Neither was traced.
 
 ## Fix
 
-[Quick attempts on bare sockets](../dialling.md) cure this case. They were not kept, since one schedule then fails.
+Every dial, the first too, has quick attempts beside it, so a lost SYN costs 30 ms at first. And a connection has the store's eager timer for its first second or so,
+in which a host exchanges about ten messages in turn. [The design](../dialling.md) has the options.
 
 ## Cost
 
-The verdict is `incomplete` where it should be `kept`.
+The timer of 10 ms takes Linux 6.15, as the store's does. On an older kernel a lost message still costs 200 ms, though no longer twice that the next time. That was not tried.
 
 ## Test
 
-`tests/cases`, case C50, which is expected to fail. It depends on chance.
+`tests/cases`, case C50, which depends on chance. `Dials.DoNotWaitForTheKernelToRepeatALostSyn`.

@@ -1,6 +1,6 @@
 # J213: A host loses its feed for many seconds if the way to it suddenly slows by 0.4 s or more
 
-Status: open
+Status: fixed
 Found by: a fixer of the verdict, who is a model, while writing the case of J211.
 
 ## How it showed
@@ -14,7 +14,9 @@ The step is a silence of every parent, so the host dropped its links and dialled
 
 ## Fix
 
-[A fix was built](../links-rival-dials.patch), and not kept. In it the host keeps a silent link while it dials beside it, and drops it only when a dial is answered within its 150 ms. If the old link
+The host keeps a silent link while it dials beside it, and holds back what comes on it until a dial has told a healed cut from a slow way. See [the design](../dialling.md#a-silent-link).
+
+[An earlier fix was built](../links-rival-dials.patch), and not kept. In it the host keeps a silent link while it dials beside it, and drops it only when a dial is answered within its 150 ms. If the old link
 is heard again and a whole dial after that gets no answer, the way has only slowed, and the dials end.
 
 To end them as soon as the old link is heard lost by reasoning. After a cut, TCP may resume one way a second before the other, and the host's fetches would wait for that.
@@ -30,12 +32,10 @@ With it, this case and J321 passed 10 times of 10 beside busy loops, and 27 sche
 Four of the five failures shared their cores with other work. In the fifth, a host took 1.31 s from the end of the cut to its change of tower, against at most 0.94 s without the patch, and one segment was `in_doubt`.
 The cause was not found. The builds also differed in other fixes, so the patch may be innocent. Many trials of builds that differ in it alone would tell.
 
-[Quick attempts on bare sockets](../dialling.md) cure this case. They were not kept, since one schedule then fails.
-
 ## Cost
 
-None.
+The first messages on a way that has slowed come 150 ms later still.
 
 ## Test
 
-`tests/cases`, case J213, which is expected to fail.
+`tests/cases`, case J213. `Links.AreRenewedOnceIfTheOtherEndAnswers`.

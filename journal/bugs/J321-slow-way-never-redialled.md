@@ -1,6 +1,6 @@
 # J321: A link that closes on a slow way takes many seconds to open again
 
-Status: open
+Status: fixed
 Found by: the fixer of J213, who is a model, from that bug's cause.
 
 ## How it showed
@@ -14,14 +14,12 @@ Any link that had closed gave up a dial after 150 ms, and 1 ms more for each 32 
 
 ## Fix
 
-The attempt on J213 lets the first dial stand while quick ones are made beside it. It cures this case, and that page says why it was not kept.
-
-[Quick attempts on bare sockets](../dialling.md) cure this case. They were not kept, since one schedule then fails.
+The first attempt stands while quick ones are made beside it. See [the design](../dialling.md).
 
 ## Cost
 
-None.
+A link that is being dialled takes a second file, while the process has half of its files to spare.
 
 ## Test
 
-`tests/cases`, case J321, which is expected to fail.
+`tests/cases`, case J321. `Dials.PreferANewConnectionToOneThatACutHeldUp`.

@@ -22,12 +22,26 @@ constexpr int kLeastTimeoutUs = 10'000;
 // BBR takes steady loss for a rate limit, and holds packets back to the rate that it has seen.
 constexpr std::string_view kCongestionControl = "reno";
 
+int usual_least_timeout_us() {
+  const Descriptor fresh(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
+  int least = 200'000;
+  socklen_t size = sizeof least;
+  getsockopt(fresh.get(), IPPROTO_TCP, kLeastTimeoutOption, &least, &size);
+  return least;
+}
+
 }  // namespace
 
+void set_eager_timer(int socket, bool is_eager) {
+  static const int usual = usual_least_timeout_us();
+  const int is_linear = is_eager ? 1 : 0;
+  const int least = is_eager ? kLeastTimeoutUs : usual;
+  setsockopt(socket, IPPROTO_TCP, TCP_THIN_LINEAR_TIMEOUTS, &is_linear, sizeof is_linear);
+  setsockopt(socket, IPPROTO_TCP, kLeastTimeoutOption, &least, sizeof least);
+}
+
 void retransmit_eagerly(int socket) {
-  const int yes = 1;
-  setsockopt(socket, IPPROTO_TCP, TCP_THIN_LINEAR_TIMEOUTS, &yes, sizeof yes);
-  setsockopt(socket, IPPROTO_TCP, kLeastTimeoutOption, &kLeastTimeoutUs, sizeof kLeastTimeoutUs);
+  set_eager_timer(socket, true);
   setsockopt(socket, IPPROTO_TCP, TCP_CONGESTION, kCongestionControl.data(),
              kCongestionControl.size());
 }
@@ -43,6 +57,13 @@ void retransmit_eagerly_in(pid_t child) {
     const Descriptor socket(static_cast<int>(syscall(SYS_pidfd_getfd, process.get(), number, 0)));
     retransmit_eagerly(socket.get());
   }
+}
+
+bool has_retransmitted(int socket) {
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size);
+  return info.tcpi_total_retrans > 0;
 }
 
 }  // namespace layercast::inline os

@@ -8,9 +8,15 @@ namespace layercast::inline os {
 // The timer's least time is 10 ms instead of 200, from Linux 6.15 on, and it does not double at
 // each of the first losses in a row. A socket that listens passes this on. All of it is
 // best effort: a connection works without.
+void set_eager_timer(int socket, bool is_eager);
+
+// That timer, and congestion control that does not hold repeats back.
 void retransmit_eagerly(int socket);
 
 // The same for every socket that a child of this process has now.
 void retransmit_eagerly_in(pid_t child);
+
+// Its SYN counts too.
+bool has_retransmitted(int socket);
 
 }  // namespace layercast::inline os

@@ -1,12 +1,9 @@
 """The bugs that are open. Their tests are expected to fail."""
 
 OPEN = {
-    "C50",
     "J211",
     "J212",
-    "J213",
     "J258",
-    "J321",
     "J347",
     "K15",
     "K7",

@@ -135,7 +135,7 @@ class HostFeed::Relay {
     for (const NodeId id : wanted) {
       if (!parents_.contains(id)) dial(id);
     }
-    for (const NodeId id : uplink_.stale_links(awake())) parents_.at(id).link().drop();
+    for (const NodeId id : uplink_.stale_links(awake())) parents_.at(id).link().renew();
   }
 
   void dial(NodeId id) {

@@ -1,7 +1,6 @@
 #include "cluster/net/connection.h"
 
 #include <spdlog/spdlog.h>
-#include <asio/connect.hpp>
 #include <asio/post.hpp>
 #include <asio/ssl/error.hpp>
 #include <asio/write.hpp>
@@ -11,6 +10,7 @@
 
 #include "cluster/net/tls.h"
 #include "core/base/error.h"
+#include "os/tcp.h"
 
 namespace layercast::inline net {
 namespace {
@@ -30,6 +30,10 @@ constexpr std::size_t kRecordsPerKey = 4096;
 constexpr std::int64_t kSilentTicks = kLinkTimeout / kConnectionTick;
 // A collector that comes back shakes hands with every host at once, and needs longer.
 constexpr std::int64_t kHandshakeTicks = 4 * kSilentTicks;
+// A link begins with about ten short messages in turn, and each lost one stalls it. So a socket
+// comes with the eager timer. It does not keep that, which would take a queue on a stream's way for
+// a loss.
+constexpr int kEagerTicks = 3;
 
 // A link works without either setting, so failures are ignored.
 void tune(tcp::socket& socket) {
@@ -72,20 +76,17 @@ void Connection::refuse_version() {
 
 void Connection::answer() { shake_hands(asio::ssl::stream_base::server); }
 
-void Connection::call(AddressBook& addresses, const std::string& address, std::uint16_t port) {
-  addresses.find(address, port, then([this](const auto& endpoints) { connect(endpoints); }));
-}
-
-void Connection::connect(const AddressBook::Endpoints& endpoints) {
-  asio::async_connect(stream_.next_layer(), endpoints, then([this](const auto& /*endpoint*/) {
-                        shake_hands(asio::ssl::stream_base::client);
-                      }));
+void Connection::call(tcp::socket socket) {
+  if (closed_) return;
+  stream_.next_layer() = std::move(socket);
+  shake_hands(asio::ssl::stream_base::client);
 }
 
 void Connection::shake_hands(asio::ssl::stream_base::handshake_type side) {
   connected_at_ = BootClock::now();
   tune(stream_.next_layer());
   ticks_to_live_ = kHandshakeTicks;
+  eager_ticks_ = kEagerTicks;
   stream_.async_handshake(side, then([this] {
                             peer_ = peer_name(stream_.native_handle());
                             conflict_ = version_conflict(stream_.native_handle());
@@ -136,6 +137,11 @@ void Connection::send(std::string_view message) {
 
 void Connection::keep_alive() { queue(kKeepAlive, {}); }
 
+void Connection::retransmit_eagerly() {
+  eager_ticks_ = 0;
+  os::retransmit_eagerly(stream_.next_layer().native_handle());
+}
+
 bool Connection::send_datagrams(ShardedMessage& message) {
   return !closed_ && datagrams_ && datagrams_->send(message);
 }
@@ -177,6 +183,9 @@ void Connection::write() {
 
 void Connection::tick() {
   if (--ticks_to_live_ < 0) return close();
+  if (eager_ticks_ > 0 && --eager_ticks_ == 0) {
+    set_eager_timer(stream_.next_layer().native_handle(), false);
+  }
   if (greeted_ && ++ticks_since_send_ >= idle_ticks_) keep_alive();
   if (datagrams_) datagrams_->tick();
 }

@@ -13,9 +13,7 @@
 #include <string_view>
 
 #include "cluster/net/datagram_channel.h"
-#include "cluster/net/endpoints.h"
 #include "cluster/net/network.h"
-#include "os/tcp.h"
 
 namespace layercast::inline net {
 
@@ -41,8 +39,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   // The socket was accepted.
   void answer();
-  // The socket is not open yet.
-  void call(AddressBook& addresses, const std::string& address, std::uint16_t port);
+  // The socket was not open, and this one, which a Dial has connected, takes its place.
+  void call(asio::ip::tcp::socket socket);
 
   // Null: tell nobody.
   void observe(Observer* observer) { observer_ = observer; }
@@ -59,7 +57,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void send(std::string_view message);
   void keep_alive();
   void keep_alive_sparingly() { idle_ticks_ = 3; }
-  void retransmit_eagerly() { os::retransmit_eagerly(stream_.lowest_layer().native_handle()); }
+  void retransmit_eagerly();
 
   // See Link. The connection must be secured.
   bool send_datagrams(ShardedMessage& message);
@@ -78,7 +76,6 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   void refuse(const std::error_code& reason);
   void refuse_version();
-  void connect(const AddressBook::Endpoints& endpoints);
   void shake_hands(asio::ssl::stream_base::handshake_type side);
   void read();
   void deliver();
@@ -100,6 +97,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   std::int64_t ticks_to_live_;
   int idle_ticks_ = 2;  // Before a keep-alive.
   int ticks_since_send_ = 0;
+  int eager_ticks_ = 0;  // Until the socket gets the usual timer. 0: it keeps the one that it has.
 
   std::string input_;
   std::size_t input_filled_ = 0;

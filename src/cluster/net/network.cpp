@@ -11,11 +11,13 @@
 #include <optional>
 
 #include "cluster/net/connection.h"
+#include "cluster/net/dial.h"
 #include "cluster/net/dial_queue.h"
 #include "cluster/net/tls.h"
 #include "core/base/error.h"
 #include "os/machine.h"
 #include "os/random_id.h"
+#include "os/tcp.h"
 
 namespace layercast::inline net {
 
@@ -26,10 +28,6 @@ namespace {
 
 constexpr Duration kFirstRedial = 10ms;
 constexpr Duration kSlowestRedial = 400ms;
-// The kernel repeats an unanswered dial only after a second, which would nearly double a short cut.
-// So a link that has closed gives a dial this long, and more as its outage drags on.
-constexpr Duration kQuickDial = 150ms;
-constexpr int kOutagePerPatience = 32;
 constexpr Duration kAcceptRetry = 100ms;
 // Of connections that have not named their service. Each holds the buffers of a handshake.
 constexpr std::size_t kMostCallers = 2048;
@@ -89,7 +87,7 @@ class ConnectedLink : public Link, protected Connection::Observer {
   }
   const std::string& peer() const final { return peer_; }
   bool is_open() const final { return open_; }
-  Instant heard_at() const final { return open_ ? connection_->heard_at() : Instant(); }
+  Instant heard_at() const override { return open_ ? connection_->heard_at() : Instant(); }
   Instant connected_at() const final {
     return connection_ ? connection_->connected_at().value_or(Instant()) : Instant();
   }
@@ -173,20 +171,64 @@ class DialledLink final : public ConnectedLink {
     dial_in_turn();
   }
 
+  Instant heard_at() const override {
+    return renewal_ ? renewal_->heard_at : ConnectedLink::heard_at();
+  }
+
+  void renew() override {
+    if (!is_open() || renewal_) return;
+    renewal_ = std::make_shared<Renewal>(Renewal{heard_at()});
+    dial_beside();
+  }
+
  private:
+  struct Renewal {
+    Instant heard_at;
+    std::vector<std::string> held;
+    Subscription last_chance;
+  };
+
   void dial_in_turn() {
     turn_ = connections_.dials().enter([this] { dial(); });
   }
 
   void dial() {
     attach(connections_.make(tcp::socket(loop_.context())));
+    tried_at_ = BootClock::now();
+    if (successor_.is_open()) return connection().call(std::move(successor_));
     if (connection().is_closed()) return;
-    connection().call(connections_.addresses(), address_, port_);
-    if (!closed_at_) return;
-    redial_ =
-        loop_.after(kQuickDial + (BootClock::now() - *closed_at_) / kOutagePerPatience, [this] {
-          if (!connection().connected_at()) dial();
-        });
+    dial_.emplace(loop_, connections_.addresses(), address_, port_, wanted_since_,
+                  [this](tcp::socket socket) {
+                    socket.is_open() ? connection().call(std::move(socket)) : drop();
+                  });
+  }
+
+  void dial_beside() {
+    dial_.emplace(loop_, connections_.addresses(), address_, port_, BootClock::now(),
+                  [this](tcp::socket socket) {
+                    successor_ = std::move(socket);
+                    drop();
+                  });
+  }
+
+  // A message does not show that the link is sound: after a cut, TCP may resume one way a second
+  // before the other.
+  void received(std::string_view message) override {
+    if (!renewal_) return ConnectedLink::received(message);
+    renewal_->held.emplace_back(message);
+    if (renewal_->last_chance) return;
+    dial_beside();
+    renewal_->last_chance = loop_.after(kQuickDial, [this] { go_on(); });
+  }
+
+  void go_on() {
+    dial_.reset();
+    const std::shared_ptr<Renewal> renewal = std::exchange(renewal_, nullptr);
+    const std::weak_ptr<void> alive = alive_;
+    for (const std::string& message : renewal->held) {
+      if (alive.expired() || connection().is_closed()) return;
+      ConnectedLink::received(message);
+    }
   }
 
   void secured() override {
@@ -200,17 +242,21 @@ class DialledLink final : public ConnectedLink {
 
   void kept_alive() override {
     if (!is_open()) {
-      opened_at_ = BootClock::now();
+      tried_at_ = BootClock::now();
       open();
     }
   }
 
   void ended() override {
-    if (is_open()) closed_at_ = BootClock::now();
-    // A link that the other end closes at once goes on backing off.
-    if (is_open() && BootClock::now() - opened_at_ > kSlowestRedial) patience_ = kFirstRedial;
+    dial_.reset();
+    renewal_.reset();
+    if (is_open()) wanted_since_ = BootClock::now();
+    // A link that the other end refuses, or closes at once, goes on backing off.
+    const bool is_refused = !is_open() && connection().connected_at();
+    if (!is_refused && BootClock::now() - tried_at_ > kSlowestRedial) patience_ = kFirstRedial;
     const Duration jitter(random_id() % (patience_.count() / 2));
-    redial_ = loop_.after(patience_ - jitter, [this] { dial_in_turn(); });
+    redial_ = loop_.after(successor_.is_open() ? Duration() : patience_ - jitter,
+                          [this] { dial_in_turn(); });
     patience_ = std::min(2 * patience_, kSlowestRedial);
     ConnectedLink::ended();
   }
@@ -220,8 +266,12 @@ class DialledLink final : public ConnectedLink {
   std::string address_;
   std::uint16_t port_;
   std::string service_;
-  Instant opened_at_;
-  std::optional<Instant> closed_at_;
+  Instant tried_at_;  // When it was last dialled, or opened.
+  Instant wanted_since_ = BootClock::now();
+  std::optional<Dial> dial_;
+  std::shared_ptr<Renewal> renewal_;
+  tcp::socket successor_{loop_.context()};  // Open if a renewal has connected it.
+  const std::shared_ptr<void> alive_ = std::make_shared<bool>();
   Duration patience_ = kFirstRedial;
   Subscription redial_;
   Subscription turn_;
@@ -237,6 +287,7 @@ class Listener {
         connections_(connections),
         services_(services),
         acceptor_(std::make_shared<tcp::acceptor>(std::move(acceptor))) {
+    set_eager_timer(acceptor_->native_handle(), true);
     accept();
   }
 

@@ -73,6 +73,11 @@ class Link {
 
   // Closes as if the network had failed, so a dialled link opens anew.
   virtual void drop() = 0;
+
+  // For a link that has fallen silent. A dialled one is dropped as soon as a new dial is answered,
+  // and seems silent until then. But if a message comes and dials still get no quick answer, the
+  // way has only slowed, and the link goes on with nothing lost.
+  virtual void renew() { drop(); }
 };
 
 class Network {

@@ -120,6 +120,19 @@ TEST_F(Links, CloseWhenTheOtherEndFallsSilent) {
   EXPECT_TRUE(eventually([&] { return closed == 1; }));
 }
 
+TEST_F(Links, AreRenewedOnceIfTheOtherEndAnswers) {
+  const Echo echo(cluster);
+  const auto link = dial(host.network, tower);
+  ASSERT_TRUE(eventually([&] { return opened == 1; }));
+  link->renew();
+  link->renew();
+  ASSERT_TRUE(eventually([&] { return opened == 2; }));
+  link->send("new");
+  ASSERT_TRUE(eventually([&] { return !heard.empty(); }));
+  EXPECT_EQ(closed, 1);
+  EXPECT_EQ(echo.links.size(), 2);
+}
+
 TEST_F(Links, StayClosedWhileCut) {
   Echo echo(cluster);
   const auto link = dial(host.network, tower);
