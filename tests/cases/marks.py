@@ -26,7 +26,7 @@ class BugShows(AssertionError):
     pass
 
 
-def case(bug, cores=2):
+def case(bug, cores=1):
     """Its result does not depend on the machine's speed."""
     return functools.partial(_test, bug, cores, False, False)
 

@@ -77,7 +77,7 @@ def test_a_damaged_log_is_passed_over(
     assert any("log.json" in note for note in after["notes"])
 
 
-@pytest.mark.parametrize("content", [None, b"", b"x" * 8192])
+@pytest.mark.parametrize("content", [None, b"", b"x" * 8192], ids=["gone", "empty", "junk"])
 def test_export_fails_without_the_outcomes(
     layercast: Program, run: Path, content: bytes | None
 ) -> None:

@@ -60,7 +60,7 @@ function(schedule test cores)
   endif()
   # The limit only ends a test that hangs.
   set_tests_properties("${test}" PROPERTIES RESOURCE_GROUPS ${cores},cores:1 PROCESSORS ${cores}
-    COST ${cost} LABELS "${ARGN}" TIMEOUT 1800)
+    COST ${cost} LABELS "${ARGN}" TIMEOUT 1800 ENVIRONMENT LAYERCAST_TEST=${key})
 endfunction()
 
 # The planner's tests that take minutes under a sanitizer. It has up to six threads.
@@ -69,12 +69,22 @@ string(JOIN "|" long_plans "Audit/(Motley|Peaky|EachSegment)" Peaks/Match Budget
   Budget/AgainstPlainSearch FasterCodesCostNoBudget EveryRemedyForARefusal LayersNeedLessThanSimulcast
   TheBaseGoesRobustly ProtectingTheGroupNeverNeedsMore CostsNoMoreBitrate ARefusalOnOneLongOutage)
 
+# Outside the core, these suites have one thread and no real clock.
+string(JOIN "|" unclocked Excuses ClockEstimate Vote Leaps FeedSchedule FeedMessage Inventory Pace
+  Timetable Dispute Grid Replay)
+
 # The tests of the part in src/FOLDER.
 function(schedule_unit_tests folder)
   cmake_path(GET folder FILENAME part)
   foreach(test IN LISTS ARGN)
-    if(test MATCHES "${longest_plans}")
+    # Emulated, each would take up to a quarter of an hour. CI compares the plans themselves.
+    if(test MATCHES "^aarch64:.*(${longest_plans}|${long_plans})")
+      set_tests_properties("${test}" PROPERTIES DISABLED ON)
+      continue()
+    elseif(test MATCHES "${longest_plans}")
       set(cores 4)
+    elseif(test MATCHES "(^|:)(${unclocked})[.]")
+      set(cores 1)
     elseif(part MATCHES "^(tower|host)$" OR test MATCHES "StormTest|OnAnyThread|ComeAtOnce")
       set(cores 3)
     elseif(folder MATCHES "^(cluster|os|study|web)" OR test MATCHES "${long_plans}")
@@ -83,9 +93,5 @@ function(schedule_unit_tests folder)
       set(cores 1)
     endif()
     schedule("${test}" ${cores} ${part})
-    # Emulated, each would take up to a quarter of an hour. CI compares the plans themselves.
-    if(test MATCHES "^aarch64:.*(${longest_plans}|${long_plans})")
-      set_tests_properties("${test}" PROPERTIES DISABLED ON)
-    endif()
   endforeach()
 endfunction()

@@ -249,7 +249,7 @@ trace = { file = "walk.txt", format = "1-is-lost", interval_ms = 20 }
     judge(check)
 
 
-@case("U1")
+@case("U1", cores=2)
 def test_no_phone_does_worse_than_the_bound():
     """No phone may do worse than the `bound` that plan prints for the worst."""
     cases = [

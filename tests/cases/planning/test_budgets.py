@@ -211,7 +211,7 @@ loss = [0.01, 0.95]
     judge(lambda: share_is_kept(scenario, 0.003))
 
 
-@case("N10")
+@case("N10", cores=2)
 def test_each_segment_keeps_plan_for_at_the_peak_budget():
     """At peak_budget, each segment must keep plan_for by itself."""
     shutil.copy(DATA / "N10-sizes.csv", TMP / "sizes.csv")

@@ -90,7 +90,7 @@ def test_a_groups_traces_list_each_file_once():
     sum_up()
 
 
-@case("L16")
+@case("L16", cores=2)
 def test_advice_that_names_no_risk_seldom_breaks():
     """Where the page's advice names no risk, at most about 1% of the runs under it may break."""
     SEEDS = 300
@@ -220,7 +220,7 @@ def test_an_events_cost_allows_for_all_of_a_channel():
     )
 
 
-@case("W2")
+@case("W2", cores=2)
 def test_simulate_ends_soon_after_its_verdict():
     """simulate must end soon after it has its verdict. So the verdict and the page come first,
     and the search for advice is left to a process that the kernel ends within 120 s of CPU.

@@ -35,7 +35,7 @@ def test_a_sweep_says_when_no_group_limits_the_budget():
     conclude(swept == plan, f"limiting_group is {swept!r} in the sweep, and {plan!r} in the plan")
 
 
-@case("L18")
+@case("L18", cores=2)
 def test_a_sweep_answers_for_the_inputs_at_its_start():
     """A sweep must answer for the inputs that it checked at its start, even if the files are
     edited meanwhile.
@@ -79,7 +79,7 @@ def test_a_sweep_answers_for_the_inputs_at_its_start():
     )
 
 
-@case("L61")
+@case("L61", cores=2)
 def test_a_groups_name_is_no_formula_in_the_pages_csv():
     """A group's name must be no formula in the sweep page's CSV, where spreadsheets split at
     `;`.
