@@ -10,6 +10,7 @@
 #include "core/scenario/tables/late_counts.h"
 #include "core/scenario/tables/left_out.h"
 #include "core/scenario/tables/median.h"
+#include "core/scenario/tables/slow_pace.h"
 
 namespace layercast::inline scenario {
 namespace {
@@ -150,6 +151,7 @@ TraceFile replay_of(const std::vector<RowCounts>& intervals, const Table& table,
     table.check_limit(trace.counts.sent, kMaxTracePackets, "packet");
   }
   if (trace.counts.sent == 0) table.refuse("has no packet; if all is lost, give `sent`");
+  if (!options.scatters_losses) stretch_to_slow_pace(rows);
   const std::optional<double> rate = even_rate(rows, trace.counts.sent / trace.intervals);
   for (TimedCounts& row : rows) row.length = rate ? *rate * row.length : row.sent;
   const std::vector<bool> come_last = losses_come_last(rows);

@@ -1,5 +1,5 @@
-// From rows of counts to their replay. Each row loses the share of its own time that it lost of
-// its packets. Counts do not say when, so the losses are put where they make the longest outages.
+// From rows of counts to their replay. Each row loses the time that its lost packets may have
+// taken. Counts do not say when, so the losses are put where they make the longest outages.
 #pragma once
 
 #include "core/scenario/tables/table.h"

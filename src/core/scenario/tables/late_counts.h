@@ -2,17 +2,22 @@
 // may hold the packets of its neighbours, which then look silent or quiet.
 #pragma once
 
+#include <algorithm>
+
 #include "core/scenario/tables/clock.h"
 
 namespace layercast::inline scenario {
 
 struct TimedCounts {
-  double lost_time() const { return lost == 0 ? 0 : length * lost / sent; }
+  double lost_time() const {
+    return lost == 0 ? 0 : length * std::min<double>(stretch * lost, sent) / sent;
+  }
 
   std::int64_t sent = 0;
   std::int64_t lost = 0;
   double length = 1;                     // In intervals.
   const SkippedRows* skipped = nullptr;  // If the table has no such row.
+  double stretch = 1;                    // A lost packet lasts as long as so many of its mean ones.
 };
 
 // The rows that sent nothing, and whose packets no other row holds.
