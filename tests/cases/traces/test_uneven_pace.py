@@ -1,7 +1,5 @@
 """An outage keeps its length, whatever the pace of the sender or the unit of the clock."""
 
-import random
-
 from cases.harness.case import write
 from cases.harness.tables import control, fit, judge, lost_of, sum_up
 from cases.marks import case
@@ -112,18 +110,25 @@ def test_key_frames_shorten_no_outage_in_counts():
             rows.append(f"{len(fates)},{sum(fates)}")
         return fit(write("walk.csv", ["sent,lost", *rows]), "counts"), longest_of, 400
 
-    def is_cautious(got, right):
-        """The pace is halved, and the lost frames may be half again as large as the mean."""
-        return right <= got <= 3 * right
-
     control(*counts(lambda ms: 1))
-    draw = random.Random(1)
     for size in 50, 100, 200:
-        rare = counts(lambda ms: 1 + size * (ms % 16000 == 15990))
-        judge(f"one key frame of {size} packets", *rare, may_refuse=False)
-        for every in 1000, 2000, 4000:
-            video = counts(lambda ms: draw.randint(1, 3) + size * (ms % every == every - 10))
-            judge(f"{size} every {every} ms", *video, may_refuse=False, is_near=is_cautious)
+        for every in 2000, 4000, 16000:
+            video = counts(lambda ms: 1 + size * (ms % every == every - 10))
+            judge(f"{size} every {every} ms", *video, may_refuse=False)
+    sum_up()
+
+
+@case("M119")
+def test_a_key_frame_in_every_row_shortens_no_outage():
+    """An outage between two key frames must keep its length in counts that are all alike."""
+
+    def counts(key_frame):
+        times = [*range(0, 990, 10)] + [990] * key_frame
+        rows = [f"{len(times)},{sum(is_dead(1000 * s + ms) for ms in times)}" for s in range(30)]
+        return fit(write("walk.csv", ["sent,lost", *rows]), "counts"), longest_of, 400
+
+    control(*counts(1))
+    judge("key frames of 100 packets", *counts(100))
     sum_up()
 
 

@@ -28,24 +28,12 @@ double lower_quartile(Rows rows, double (*figure)(const TimedCounts*)) {
   return *quartile;
 }
 
-// A steady sender that changes its rate now and then does not.
-bool keeps_varying(Rows rows) {
-  constexpr std::size_t kOfOneOddRow = 2;
-  std::size_t changes = 0;
-  for (std::size_t at = 1; at < rows.size(); ++at)
-    changes += differ(rate_of(rows[at]), rate_of(rows[at - 1]));
-  return changes > std::max(kOfOneOddRow, rows.size() / 4);
-}
-
-// What a row holds beyond the quiet rows on both sides may be one key frame. Where the counts keep
-// varying, the quiet rows may have one too.
+// What a row holds beyond the quiet rows on both sides may be one key frame.
 double slow_pace(Rows rows, std::size_t at) {
-  constexpr double kBetweenKeyFrames = 0.5;  // The least share of a quiet row's packets.
   const double own = rate_of(rows[at]);
   const double quiet = std::max(lower_quartile(rows.first(at), rate_of),
                                 lower_quartile(rows.subspan(at + 1), rate_of));
-  const double pace = quiet > 0 && differ(own, quiet) ? std::min(own, quiet) : own;
-  return keeps_varying(rows) ? kBetweenKeyFrames * pace : pace;
+  return quiet > 0 && differ(own, quiet) ? std::min(own, quiet) : own;
 }
 
 }  // namespace

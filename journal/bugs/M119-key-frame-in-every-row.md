@@ -1,0 +1,33 @@
+# M119: Counts hide a key frame that every row has
+
+Status: open
+Found by: an independent tester of the files that users bring, who is a model.
+
+## How it showed
+
+Each row had a key frame of 60 packets, and 29 frames of about 3. All outages fell between key frames. They lasted 400 ms and were
+replayed as 326 ms at most, so the plan took 127 slots for 135. This is what the fix of [M115](M115-key-frames-in-counts.md) leaves.
+
+## Cause
+
+Counts do not say when in a row its packets were sent, and without times they do not say how long the row was.
+
+## Fix
+
+None is possible. Each of these files is byte for byte the honest log of two walks, which need different budgets.
+
+| File | One walk | The other, which we read |
+|---|---|---|
+| Every row sends 199, and one loses 40 | A packet each 10 ms and a key frame of 100: 400 ms | A packet each 5.03 ms: 201 ms |
+| 100 rows of 100, 50 of 200 and 100 of 100, with `interval_ms = 1200`. One loses 40 of 200. | Polls of 1 s, 2 s and 1 s: 400 ms | Polls of 1.2 s, and a rate that doubles for a minute: 240 ms |
+
+Any reader gives both walks one answer. The only reading that is never too small takes every row with a loss for dead: one lost packet
+may be all that was sent between two key frames. That would refuse nearly every log of counts. So `docs/traces.md` says what a log needs.
+
+## Cost
+
+A plan can come out too small. A steady test stream avoids it, and so does a row for each packet.
+
+## Test
+
+`tests/cases`, case M119, which is expected to fail.
