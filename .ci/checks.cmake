@@ -19,7 +19,12 @@ macro(unit_tests build)
   endforeach()
 endmacro()
 
-check(lint 12 .ci/lint)
+check(lint 1 .ci/lint --no-tidy)
+execute_process(COMMAND ${root}/.ci/tidy --list OUTPUT_VARIABLE sources COMMAND_ERROR_IS_FATAL ANY)
+string(REGEX MATCHALL "[^\n]+" sources "${sources}")
+foreach(source ${sources})
+  check(tidy:${source} 1 .ci/tidy ${source})
+endforeach()
 
 unit_tests(address src)
 # The parts with threads or shared memory.
