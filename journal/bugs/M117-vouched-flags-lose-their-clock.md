@@ -1,6 +1,6 @@
 # M117: Flags of a sender with a slow spell are read only without their times
 
-Status: open
+Status: fixed
 Found by: an independent tester of the files that users bring, who is a model.
 
 ## How it showed
@@ -14,12 +14,23 @@ A slow spell looks like missing rows, and a column that `where` names is no cloc
 
 ## Fix
 
-None yet. Following that column would stretch one packet over each pause of a logger, which thins out the losses.
+A time that `where` vouches for is never refused, but still gives the rows their lengths. The outages last 400 ms, and the plan
+takes 135 slots. Following it blindly would stretch one arrival over each pause of a logger, which thins out the losses. So a
+silence counts only after a loss, and is cut out otherwise.
+
+Three more readings lost the times in the same way:
+
+- `skips` named a column of numbers, and the time beside it went unread.
+- Whole ms beside flags, under a heading such as `arrival`, passed for a total of bytes.
+- A slow spell that a fast one made up for passed for a delay, which replayed 2 s as 1 s. A long delay must now come at once and
+  end in a burst.
 
 ## Cost
 
-A plan can come out too small. Times with the sequence numbers that arrived, as `received-seq`, avoid it.
+The file is still refused at first, since rows that are missing like clockwork look the same. A clock that is set forward just
+after a loss lengthens that outage.
 
 ## Test
 
-`tests/cases`, case M117. It exits 1.
+`tests/cases`, case M117. In `ReplayByTime`: `WholeFlagsFollowTheirTimes`, `APauseAmongWholeFlagsCountsOnlyInAnOutage` and
+`ASlowSpellThatIsMadeUpForIsNoDelay`.

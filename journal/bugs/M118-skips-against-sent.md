@@ -1,6 +1,6 @@
 # M118: A slow spell that is lost whole is refused with the true `sent`
 
-Status: open
+Status: fixed
 Found by: an independent tester of the files that users bring, who is a model.
 
 ## How it showed
@@ -15,12 +15,16 @@ against those too.
 
 ## Fix
 
-None yet. The missing numbers should last longer instead.
+A long silence with missing numbers is one outage, with any key or none. Its time is lost, and only its numbers count as packets.
+An even stretch would not do: beside one missing number, the arrival before it would take half of the silence.
+
+A silence takes the place of a lost tail only if the two are as long, as when `sent` was worked out from the walk's length.
 
 ## Cost
 
-With that `where`, a plan can come out too small. Give `skips` without `sent`.
+A clock that is set forward just where a number is missing lengthens that outage.
 
 ## Test
 
-`tests/cases`, case M118. It exits 1.
+`tests/cases`, case M118. In `ReplayByTime`: `MissingNumbersLastAsLongAsTheirSilence` and
+`ASenderThatStoppedTakesNothingFromALostTail`.

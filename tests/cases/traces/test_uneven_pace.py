@@ -142,7 +142,7 @@ def test_flags_that_are_vouched_for_follow_their_clock():
         return fit(file, "1-is-lost", *options, interval=30000 / len(times)), longest_of, 400
 
     control(*flags(range(0, 30000, 5)))
-    judge("a slow spell", *flags(SLOW_SPELL))
+    judge("a slow spell", *flags(SLOW_SPELL), may_refuse=False)
     sum_up()
 
 

@@ -12,6 +12,8 @@
 namespace layercast::inline scenario {
 namespace {
 
+using enum SkippedRows::SkipCause;
+
 constexpr double kFarOff = 1.5;  // A step that differs from the interval by this factor is another.
 constexpr double kHiccup = 8;    // Packets.
 constexpr auto kTimeHeading =
@@ -41,12 +43,13 @@ std::string if_sound(const Table& table, std::size_t column, TraceFormat format)
       key_of(table, column));
 }
 
-// Reads one column as a clock, step by step.
+// Reads one column as a clock, step by step. If the rows `are_whole`, none is missing: the column
+// then only says how long they last, and is never refused.
 class ClockColumn {
  public:
   ClockColumn(const Table& table, std::size_t column, std::span<const PlacedRow> rows,
-              const TraceOptions& options)
-      : table_(table), column_(column), rows_(rows), options_(options) {
+              const TraceOptions& options, bool are_whole = false)
+      : table_(table), column_(column), rows_(rows), options_(options), are_whole_(are_whole) {
     if (options.after.clock == column && options.restarts != true)
       earlier_ = options.after.readings;
   }
@@ -60,11 +63,12 @@ class ClockColumn {
     make_room_for_rows_left_out();
     if (!find_unit()) return std::nullopt;
     gives_lengths_ = clock_.is_time && (is_time_ || !may_be_total());
+    if (are_whole_ && !gives_lengths_) return std::nullopt;
     for (double& value : times_.values) value /= interval_;
     make_ticks();
     clock_.pause = std::max(usual_pause(ticks_), 1.0);
-    if (is_numbered() && !(clock_.counts && !clock_.is_time)) {
-      find_what_numbers_hide(turn);
+    if (are_whole_ || (is_numbered() && !(clock_.counts && !clock_.is_time))) {
+      settle_silences(are_whole_ && options_.sent ? 0 : turn);
     } else {
       find_skipped_rows();
     }
@@ -105,8 +109,9 @@ class ClockColumn {
     }
     times_ = read_times(cells, heading_has(R"(\b[mun]s(ec)?s?\b|milli|micro|nano)"));
     const std::optional<std::size_t> bad = times_.unreadable ? times_.unreadable : times_.ambiguous;
-    if (bad && (mentions(table_.headings[column_], kTimeHeading) ||
-                (options_.skips && times_.unreadable))) {
+    if (bad && !are_whole_ &&
+        (mentions(table_.headings[column_], kTimeHeading) ||
+         (options_.skips && times_.unreadable))) {
       refuse(fmt::format("has {}, which {}. Write times as seconds, or as hh:mm:ss",
                          in_quotes(cells[*bad]),
                          times_.unreadable ? "cannot be read as a time"
@@ -140,6 +145,7 @@ class ClockColumn {
       for (double& value : values) value = -value;
       return true;
     }
+    if (are_whole_) return false;
     // Sorted, a clock has a step of its own for each row.
     std::erase_if(values, [](double value) { return std::isnan(value); });
     std::ranges::sort(values);
@@ -234,7 +240,7 @@ class ClockColumn {
           steps, [&](double step) { return step < slack * interval_ && interval_ < slack * step; });
       if (clock_.is_time) return true;
     }
-    const bool has_sets = settle_sets();
+    const bool has_sets = !are_whole_ && settle_sets();
     if (is_time_ && options_.interval_ms > 0) {
       // Far from both seconds and ms, a bare number has a unit of its own, such as RTP's.
       const double own = even > usual / 8 ? even : usual, in_ms = own / options_.interval_ms;
@@ -244,7 +250,9 @@ class ClockColumn {
                                                                   : 0;
       interval_ = options_.interval_ms / unit_ms;
       // A time that does not show single rows is as slow where most of them are missing.
-      clock_.is_time = unit_ms > 0 && even == 0 && own > interval_ && !is_numbered();
+      clock_.is_time =
+          unit_ms > 0 && (are_whole_ || (even == 0 && own > interval_ && !is_numbered()));
+      interval_ = std::min(interval_, own);  // Of the clock and the interval, the slower holds.
       if (clock_.is_time) return true;
       if (unit_ms > 0 && !is_vouched_for(table_, column_, options_)) {
         refuse(
@@ -292,7 +300,7 @@ class ClockColumn {
       if (ticks_[at].place > ticks_[at - 1].last_place + 1)
         runs_on += gap > kFarOff * interval_ ? 1 : -1;
     }
-    return runs_on <= 0;
+    return is_numbered() ? runs_on <= 0 : options_.totals == true || adds_up_a_column();
   }
 
   // Whether each value has as many rows, which are not its time. They may be a frame's packets.
@@ -324,10 +332,10 @@ class ClockColumn {
     return true;
   }
 
-  void skip(std::size_t row, double count, bool are_turns = false) {
+  void skip(std::size_t row, double count, SkippedRows::SkipCause cause = kUnknown) {
     if (count < 1) return;
     table_.check_limit(options_.skips ? std::min(count, 0x1p53) : 0, kMaxTracePackets, "packet");
-    clock_.skipped.push_back({row, static_cast<std::uint64_t>(std::min(count, 0x1p53)), are_turns});
+    clock_.skipped.push_back({row, static_cast<std::uint64_t>(std::min(count, 0x1p53)), cause});
   }
 
   // With the skipped rows in their places, the clock gives each place its time.
@@ -336,7 +344,7 @@ class ClockColumn {
     for (const SkippedRows& rows : clock_.skipped) added[rows.row] += rows.count;
     add_places(added);
     if (!gives_lengths_ || ticks_.size() < 2) return;
-    if (steady_step) {
+    if (steady_step && !makes_up_for_a_slow_spell(ticks_, options_.interval_ms)) {
       if (std::abs(*steady_step - 1) > kSameRate) clock_.steps = {{0, *steady_step}};
       return;
     }
@@ -361,8 +369,9 @@ class ClockColumn {
   }
 
   // Sequence numbers say what was lost, however unevenly it was sent. But they hide whole turns,
-  // and a sender may have stopped while its own link was down.
-  void find_what_numbers_hide(double turn) {
+  // and a sender may have stopped while its own link was down. A silence that follows a loss is
+  // part of that outage. Among whole rows any other is cut out, lest it thin out the losses.
+  void settle_silences(double turn) {
     constexpr double kLongestPauseMs = 500, kSlowest = 4;
     double set_back = 0;  // A clock that was set back lost no time.
     for (std::size_t at = 1, tick = 1; at < times_.values.size(); ++at) {
@@ -378,8 +387,10 @@ class ClockColumn {
     const bool may_pause = clock_.is_time && !(options_.skips && clock_.pause < kFarOff);
     const double longest = std::max(
         {kHiccup + 1, 3.5 * clock_.pause, may_pause ? kLongestPauseMs / options_.interval_ms : 0});
+    std::vector<double> cut(times_.values.size());
     for (std::size_t at = 1; at < ticks_.size(); ++at) {
       if (ticks_[at].row < earlier_.size()) continue;
+      const std::size_t row = row_at(ticks_[at].row);
       const double shown = ticks_[at].place - ticks_[at - 1].last_place - 1;
       const double gap = ticks_[at].time - ticks_[at - 1].time, hidden = gap - shown - 1;
       const double turns = 2 * blur <= turn ? std::round(hidden / turn) * turn : 0;
@@ -387,11 +398,22 @@ class ClockColumn {
       const double frozen =
           std::max(ticks_[at - 1].last_place - ticks_[at - 1].place - clock_.pause, 0.0);
       if (turns > 0 && std::abs(hidden - turns) <= std::min(2 * blur + gap / 50, turn / 3)) {
-        skip(row_at(ticks_[at].row), turns, true);
+        skip(row, turns, kTurns);
       } else if (gap - frozen - kSlowest * shown > longest) {
-        skip(row_at(ticks_[at].row), std::round(gap - shown - clock_.pause));
+        const double rest = std::round(gap - shown - clock_.pause);
+        if ((shown > 0 || (row > 0 && rows_[row - 1].is_lost && !is_numbered())) &&
+            rest < kMaxTracePackets) {
+          // A row of counts takes any length by itself.
+          if (options_.format != TraceFormat::kCounts) skip(row, rest, kSlowOutage);
+        } else if (are_whole_) {
+          cut[ticks_[at].row] = rest - frozen;
+        } else {
+          skip(row, rest);
+        }
       }
     }
+    double sum = 0;
+    for (std::size_t at = 0; at < cut.size(); ++at) times_.values[at] -= sum += cut[at];
     finish(std::nullopt);
   }
 
@@ -412,12 +434,12 @@ class ClockColumn {
     }
     const MissingRows missing = find_missing_rows(ticks_);
     if (options_.skips && missing.slower_step && clock_.is_time) {
-      refuse(
-          fmt::format("falls behind as evenly as that of a slower sender, so it shows no `skips`. "
-                      "If all rows were "
-                      "sent that slowly, give interval_ms = {:.5g}. Otherwise record sequence "
-                      "numbers, or a file for each rate",
-                      *missing.slower_step * options_.interval_ms));
+      refuse(fmt::format(
+          "falls behind as evenly as that of a slower sender, so it shows no `skips`. "
+          "If all rows were "
+          "sent that slowly, give interval_ms = {:.5g}. Otherwise record sequence "
+          "numbers, or a file for each rate. {} in place of `skips`",
+          *missing.slower_step * options_.interval_ms, if_sound(table_, column_, options_.format)));
     }
     if (earlier_.empty()) skip(0, rows_beyond(false));
     for (std::size_t at = 0; at < ticks_.size(); ++at) {
@@ -450,6 +472,7 @@ class ClockColumn {
   const std::size_t column_;
   const std::span<const PlacedRow> rows_;
   const TraceOptions& options_;
+  const bool are_whole_;
   const std::size_t width_ = columns_of_time(table_, column_);
   const bool is_time_ = is_named_as_time(table_, column_);
   const bool is_named_ = is_time_ || options_.skips || heading_has("seq");
@@ -463,6 +486,59 @@ class ClockColumn {
   RowClock clock_{column_};
 };
 
+std::optional<RowClock> best_clock(const Table& table, std::span<const PlacedRow> rows, double end,
+                                   const TraceOptions& options, double turn, bool are_whole) {
+  const auto weight = [](const RowClock& clock) {
+    const bool lacks_rows = std::ranges::count(clock.skipped, kSlowOutage, &SkippedRows::cause) <
+                            std::ssize(clock.skipped);
+    return std::tuple(lacks_rows, clock.is_time, -clock.pause);
+  };
+  std::optional<RowClock> best;
+  table.check_limit(table.unread.size(), kMaxTableColumns, "column");
+  std::vector<std::size_t> columns = table.unread;
+  for (const auto& [name, value] : options.where) {
+    const std::optional<std::size_t> column = table.find(name);
+    if (column && is_vouched_for(table, *column, options)) columns.push_back(*column);
+  }
+  for (const std::size_t column : columns) {
+    // A steady walk steps as evenly as a clock, but a walker may slow down or stop.
+    const std::string& heading = table.headings[column];
+    if (mentions(heading, "dist|odom|itude|(^|[^a-z])(lat|lon|lng|alt|met(re|er)s)([^a-z]|$)"))
+      continue;
+    const auto is_part_of = [&](std::size_t next) {
+      return next < table.headings.size() && columns_of_time(table, next) > next - column;
+    };
+    if (is_part_of(column + 1) || is_part_of(column + 2)) continue;
+    std::optional<RowClock> clock = ClockColumn(table, column, rows, options,
+                                                are_whole || is_vouched_for(table, column, options))
+                                        .read(end, turn);
+    // Numbers that have gaps of their own need no second count.
+    const bool is_second_count = options.format == TraceFormat::kReceivedSeq && clock &&
+                                 clock->counts && !clock->is_time && end > rows.size();
+    if (clock && !is_second_count && (!best || weight(*clock) > weight(*best)))
+      best = std::move(clock);
+  }
+  return best;
+}
+
+// Numbers show which rows are missing, but not how long any row lasted.
+void take_lengths_from_a_time(const Table& table, std::span<const PlacedRow> rows, double end,
+                              TraceOptions options, RowClock& numbers) {
+  std::vector<double> before(rows.size() + 1);
+  for (const SkippedRows& skip : numbers.skipped) before[skip.row] += skip.count;
+  std::vector whole(rows.begin(), rows.end());
+  double added = 0;
+  for (std::size_t row = 0; row < whole.size(); ++row) {
+    added += before[row];
+    if (whole[row].place >= 0) whole[row].place += added;
+  }
+  options.skips.reset();
+  if (auto time = best_clock(table, whole, end + added + before.back(), options, 0, true)) {
+    numbers.steps = std::move(time->steps);
+    numbers.skipped.insert(numbers.skipped.end(), time->skipped.begin(), time->skipped.end());
+  }
+}
+
 }  // namespace
 
 bool is_named_as_time(const Table& table, std::size_t column) {
@@ -473,33 +549,13 @@ bool is_named_as_time(const Table& table, std::size_t column) {
 
 std::optional<RowClock> read_clock(const Table& table, std::span<const PlacedRow> rows, double end,
                                    const TraceOptions& options, double turn) {
-  if (options.skips) {
-    const std::size_t column = *table.find(*options.skips);
-    if (auto clock = ClockColumn(table, column, rows, options).read(end, turn)) return clock;
+  if (!options.skips) return best_clock(table, rows, end, options, turn, false);
+  const std::size_t column = *table.find(*options.skips);
+  std::optional<RowClock> clock = ClockColumn(table, column, rows, options).read(end, turn);
+  if (!clock)
     table.refuse(table.describe(column) + " does not step evenly, so it shows no `skips`");
-  }
-  const auto weight = [](const RowClock& clock) {
-    return std::tuple(!clock.skipped.empty(), clock.is_time, -clock.pause);
-  };
-  std::optional<RowClock> best;
-  table.check_limit(table.unread.size(), kMaxTableColumns, "column");
-  for (const std::size_t column : table.unread) {
-    // A steady walk steps as evenly as a clock, but a walker may slow down or stop.
-    const std::string& heading = table.headings[column];
-    if (mentions(heading, "dist|odom|itude|(^|[^a-z])(lat|lon|lng|alt|met(re|er)s)([^a-z]|$)"))
-      continue;
-    const auto is_part_of = [&](std::size_t next) {
-      return next < table.headings.size() && columns_of_time(table, next) > next - column;
-    };
-    if (is_part_of(column + 1) || is_part_of(column + 2)) continue;
-    std::optional<RowClock> clock = ClockColumn(table, column, rows, options).read(end, turn);
-    // Numbers that have gaps of their own need no second count.
-    const bool is_second_count = options.format == TraceFormat::kReceivedSeq && clock &&
-                                 clock->counts && !clock->is_time && end > rows.size();
-    if (clock && !is_second_count && (!best || weight(*clock) > weight(*best)))
-      best = std::move(clock);
-  }
-  return best;
+  if (!clock->is_time) take_lengths_from_a_time(table, rows, end, options, *clock);
+  return clock;
 }
 
 std::vector<Join::Reading> last_readings(const Table& table, const RowClock& clock) {

@@ -14,9 +14,14 @@ struct PlacedRow {
 };
 
 struct SkippedRows {
+  enum class SkipCause {
+    kUnknown,
+    kTurns,       // Whole turns of the sequence numbers, and so surely lost.
+    kSlowOutage,  // No packets, but the time by which the lost ones before them last longer.
+  };
   std::size_t row = 0;  // They come before this one, which may be one past the last.
   std::uint64_t count = 0;
-  bool are_turns = false;  // Whole turns of the sequence numbers, and so surely lost.
+  SkipCause cause = SkipCause::kUnknown;
 };
 
 struct RowClock {
@@ -35,6 +40,7 @@ bool is_named_as_time(const Table& table, std::size_t column);
 
 // The column of `skips`, or else the unread one that has most to say. `end` is the place after the
 // last row. Refuses a time that cannot be read, goes back or is at odds with the interval.
+// A time that `where` vouches for, or one beside numbers that show the `skips`, only gives lengths.
 std::optional<RowClock> read_clock(const Table& table, std::span<const PlacedRow> rows, double end,
                                    const TraceOptions& options, double turn = 0);
 

@@ -176,6 +176,32 @@ void keep_outages_whole(Ticks ticks, double pause, std::vector<double>& missing)
   }
 }
 
+double blur_of(double pause, double interval_ms) {
+  constexpr double kJitterMs = 50;
+  return std::max(1.5 * pause, kJitterMs / interval_ms);
+}
+
+// How long each tick's packets waited. A long wait comes at once and ends in a burst. A lag that
+// comes or goes slowly is the sender's own pace: a slow spell, and then a fast one.
+std::vector<double> waits(Ticks ticks, double pause, double blur) {
+  std::vector<double> waited(ticks.size());
+  const std::optional<Floor> floor = steady_floor(ticks, pause);
+  if (!floor) return waited;
+  for (std::size_t at = 0; at < ticks.size(); ++at) waited[at] = floor->delay(at) * floor->step();
+  double jump = 0;
+  for (std::size_t at = 0, begin = 0, peak = 0; at < ticks.size(); ++at) {
+    jump = std::max(jump, waited[at] - (at > begin ? waited[at - 1] : 0));
+    if (waited[at] > waited[peak]) peak = at;
+    if (waited[at] >= 1) continue;
+    const double most = waited[peak];
+    if (most > 2 * blur && (2 * jump < most || ticks[at].time - ticks[peak].time > most))
+      std::ranges::fill(std::span(waited).subspan(begin, at - begin), 0);
+    begin = peak = at + 1;
+    jump = 0;
+  }
+  return waited;
+}
+
 }  // namespace
 
 double even_step(Ticks ticks) {
@@ -259,16 +285,18 @@ std::optional<std::size_t> find_repeated_rows(Ticks ticks) {
   return std::nullopt;
 }
 
+bool makes_up_for_a_slow_spell(Ticks ticks, double interval_ms) {
+  const double pause = std::max(usual_pause(ticks), 1.0);
+  return waits(ticks, pause, blur_of(pause, interval_ms)) != waits(ticks, pause, INFINITY);
+}
+
 std::vector<RateChange> find_rate_changes(Ticks ticks, double interval_ms) {
-  constexpr double kJitterMs = 50;
   constexpr int kDeepest = 32;  // Beyond it the search halves, so that it cannot take n² steps.
   const double pause = std::max(usual_pause(ticks), 1.0);
-  const double blur = std::max(1.5 * pause, kJitterMs / interval_ms);
+  const double blur = blur_of(pause, interval_ms);
   // Packets that waited were sent on time.
-  const std::optional<Floor> floor = steady_floor(ticks, pause);
-  const auto time = [&](std::size_t at) {
-    return ticks[at].time - (floor ? floor->delay(at) * floor->step() : 0);
-  };
+  const std::vector<double> waited = waits(ticks, pause, blur);
+  const auto time = [&](std::size_t at) { return ticks[at].time - waited[at]; };
   std::vector<RateChange> changes;
   // Ramer, Douglas and Peucker: a line is split at the point farthest from it.
   const auto follow = [&](const auto& self, std::size_t from, std::size_t to, int depth) -> void {

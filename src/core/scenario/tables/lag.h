@@ -53,6 +53,9 @@ MissingRows find_missing_rows(Ticks ticks);
 // The first tick at which the time goes back or stands still, so that the lag falls for good.
 std::optional<std::size_t> find_repeated_rows(Ticks ticks);
 
+// Such a sender seems steady, since its lag comes back to the floor. No row may be missing.
+bool makes_up_for_a_slow_spell(Ticks ticks, double interval_ms);
+
 // From this tick on, each place lasts so many intervals.
 struct RateChange {
   std::size_t tick;

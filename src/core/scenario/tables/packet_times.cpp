@@ -1,6 +1,7 @@
 #include "core/scenario/tables/packet_times.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "core/scenario/tables/clock.h"
 #include "core/scenario/tables/empty_rows.h"
@@ -51,25 +52,37 @@ void take_repeats_for_arrivals(const SkippedRows& skip, TraceFile& trace) {
   }
 }
 
-void insert_skipped_packets(const Table& table, const TraceOptions& options, RowClock& clock,
-                            TraceFile& trace) {
-  if (clock.skipped.empty()) return;
+// Gives how many of them stand only for time, and were never sent.
+std::int64_t insert_skipped_packets(const Table& table, const TraceOptions& options,
+                                    RowClock& clock, TraceFile& trace) {
+  using enum SkippedRows::SkipCause;
+  if (clock.skipped.empty()) return 0;
+  std::int64_t slow = 0, unnumbered = 0;
   std::vector<std::uint64_t> before(trace.packets.size() + 1);
   for (const SkippedRows& skip : clock.skipped) {
     // `sent` has had its own say on turns.
-    if (!options.skips && (!skip.are_turns || options.sent))
+    if (!options.skips && (skip.cause == kUnknown || (skip.cause == kTurns && options.sent)))
       refuse_skip(table, clock, skip, options.interval_ms);
     before[skip.row] += skip.count;
+    if (skip.cause == kSlowOutage) slow += skip.count;
+    if (skip.cause == kUnknown && options.format == TraceFormat::kReceivedSeq && clock.is_time)
+      unnumbered += skip.count;
   }
   insert_packets(table, before, true, trace);
   for (const SkippedRows& skip : clock.skipped) {
-    if (skip.are_turns) take_repeats_for_arrivals(skip, trace);
+    if (skip.cause == kTurns) take_repeats_for_arrivals(skip, trace);
   }
+  if (!options.sent) return slow;
+  // A `sent` that was worked out from the walk's length covers the silences. The true one does not.
+  const double tail = trace.lost.size() - trace.packets.back().end, silent = slow + unnumbered;
+  const bool covers_silences = std::abs(tail - silent) <= clock.pause;
+  const std::int64_t unsent = covers_silences ? std::max(silent - tail, 0.0) : silent;
   // What `sent` alone told of was put at the end, and has now found its place.
-  while (options.sent && trace.lost.size() > options.sent && trace.lost.back() == 1) {
+  while (std::cmp_greater(trace.lost.size() - unsent, *options.sent) && trace.lost.back() == 1) {
     trace.lost.pop_back();
     --clock.places.back();
   }
+  return unsent;
 }
 
 void stretch_to_clock(const Table& table, const RowClock& clock, TraceFile& trace) {
@@ -124,10 +137,11 @@ void replay_by_time(const Table& table, const TraceOptions& options, TraceFile& 
     }
     clock = read_clock(table, rows, trace.lost.size() + unflagged, options, trace.turn);
   }
-  if (clock) insert_skipped_packets(table, options, *clock, trace);
+  const std::int64_t unsent = clock ? insert_skipped_packets(table, options, *clock, trace) : 0;
   if (!clock) refuse_outages_left_out(table, options);
   refuse_unseen_turns(table, options, clock);
-  trace.counts = counts_of(trace.lost);
+  const RowCounts replayed = counts_of(trace.lost);
+  trace.counts = {replayed.sent - unsent, replayed.lost - unsent};
   trace.intervals = trace.lost.size();
   if (clock) {
     stretch_to_clock(table, *clock, trace);

@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
+#include <algorithm>
 #include <cmath>
 
 #include "core/base/error.h"
@@ -271,6 +272,82 @@ TEST(ReplayByTime, AnOutageThatWhereLeavesOutCountsWhereverItLies) {
     EXPECT_THAT(read(untimed, served).refusal, HasSubstr("30 rows in which nothing arrived"));
     EXPECT_EQ(read(untimed, where(served, "1", "!none")).counts.sent, 270);
   }
+}
+
+// The time in ms of a sender that takes 20 for a packet, but `slow` from packet 2000 to 2200.
+int time_with_slow_spell(int packet, int slow) {
+  return 20 * packet + (slow - 20) * std::clamp(packet - 2000, 0, 200);
+}
+
+TEST(ReplayByTime, WholeFlagsFollowTheirTimes) {
+  for (const int slow : {40, 80, 400, 2000}) {
+    const std::string text = table("time,seq,lost", 4000, [&](int row) {
+      return fmt::format("{},{},{:d}", time_with_slow_spell(row, slow), row, row / 10 == 210);
+    });
+    TraceOptions numbered = kFlags, too_fast = where(kFlags, "time", "!none");
+    numbered.skips = "seq";
+    too_fast.interval_ms = 5;
+    for (const TraceOptions& options : {where(kFlags, "time", "!none"), numbered, too_fast}) {
+      const ReadWalk walk = read(text, options);
+      EXPECT_NEAR(walk.longest_outage_ms, 10 * slow, 20) << slow << walk.refusal;
+      EXPECT_EQ(walk.counts.sent, 4000);
+      EXPECT_EQ(walk.counts.lost, 10);
+    }
+  }
+}
+
+TEST(ReplayByTime, ASlowSpellThatIsMadeUpForIsNoDelay) {
+  for (const TraceOptions& options : {kNumbers, where(kFlags, "time", "!none")}) {
+    const std::string text =
+        table(options.column == "seq" ? "time,seq" : "time,lost", 8000, [&](int row) {
+          const int ms = time_with_slow_spell(row, 40) - 10 * std::clamp(row - 2200, 0, 400);
+          if (options.column == "lost") return fmt::format("{},{:d}", ms, row / 20 == 105);
+          return row / 20 == 105 ? "" : fmt::format("{},{}", ms, row);
+        });
+    const ReadWalk walk = read(text, options);
+    EXPECT_NEAR(walk.longest_outage_ms, 800, 20) << *options.column << walk.refusal;
+  }
+}
+
+TEST(ReplayByTime, APauseAmongWholeFlagsCountsOnlyInAnOutage) {
+  for (const int lost_from : {500, 995}) {
+    const std::string text = table("time,lost", 2000, [&](int row) {
+      return fmt::format("{},{:d}", 20 * row + (row >= 1000 ? 60'000 : 0),
+                         row >= lost_from && row < lost_from + 10);
+    });
+    const ReadWalk walk = read(text, where(kFlags, "time", "!none"));
+    EXPECT_NEAR(walk.longest_outage_ms, lost_from == 500 ? 200 : 60'200, 20) << walk.refusal;
+    EXPECT_NEAR(walk.seconds, lost_from == 500 ? 40 : 100, 0.1);
+  }
+}
+
+TEST(ReplayByTime, MissingNumbersLastAsLongAsTheirSilence) {
+  for (const int missing : {1, 5, 50}) {
+    const std::string text = table("time,seq", 3000, [&](int row) {
+      return row < 1000 ? fmt::format("{},{}", 20 * row, row)
+                        : fmt::format("{},{}", 20 * row + 10'000, row + missing);
+    });
+    for (TraceOptions options : {kNumbers, with_skips(kNumbers), where(kNumbers, "1", "!none")}) {
+      for (const int tail : {0, 100}) {
+        options.sent = 3000 + missing + tail;
+        const ReadWalk walk = read(text, options);
+        EXPECT_NEAR(walk.longest_outage_ms, 10'000, 20) << missing << walk.refusal;
+        EXPECT_NEAR(walk.seconds, 70 + 0.02 * tail, 0.1);
+        EXPECT_EQ(walk.counts.lost, missing + tail);
+      }
+    }
+  }
+}
+
+TEST(ReplayByTime, ASenderThatStoppedTakesNothingFromALostTail) {
+  const std::string text = table("time,seq", 3000, [](int row) {
+    return fmt::format("{},{}", 20 * row + (row >= 1000 ? 2000 : 0), row);
+  });
+  TraceOptions options = with_skips(kNumbers);
+  options.sent = 3000;
+  EXPECT_NEAR(read(text, options).longest_outage_ms, 2000, 20);
+  options.sent = 3300;
+  EXPECT_NEAR(read(text, options).longest_outage_ms, 6000, 20);
 }
 
 TEST(ReplayByTime, ADeadReceiverIsNoOutageOfTheOneThatIsRead) {
