@@ -83,6 +83,7 @@ std::optional<double> even_rate(const std::vector<TimedCounts>& rows, double mea
   for (const TimedCounts& row : rows) {
     if (row.sent > 0 && row.length > 0) rates.push_back(row.sent / row.length);
     varies |= std::abs(row.sent - mean * row.length) > kSameRate * mean * row.length + 1;
+    varies |= row.stretch > 1;
   }
   return varies ? std::optional(std::max(median(rates), mean)) : std::nullopt;
 }
