@@ -25,10 +25,11 @@ Only the last was built. The others were weighed by reading.
 - It must not refuse a sound run either. A host starts only as many more as the new run has beyond the old one, since the old ones
   will be gone. Once a crowd has passed, it is not judged again: a second measurement could refuse it after the air was taken.
 - The old run's faults may be all that hinders the new one ([B6](bugs/B6-faults-keep-the-next-run-out.md)). Supervisors now say which nodes
-  are struck. Those are taken to pass, the faults are lifted once the rest have, and then all must pass.
-- There is no trial while nothing is on air. It would send the settings to every host, and start receivers twice, for no gain.
+  are struck. Those are taken to pass, the faults are lifted once the rest have, and then all must pass. That gave a false `kept`
+  ([M520](bugs/M520-refused-run-lifts-faults.md)), so a supervisor lifts them only if their operator has gone.
+- There is no trial while nothing is on air and no node is struck. It would send the settings to every host, and start receivers twice, for no gain.
 
 ## What is left
 
 A node that fails between the trial and air time still costs both runs. So does a video that is unreadable only after its first 100
-segments, and within `plan_ahead`. A run that fails only at a struck node has lifted the old run's faults.
+segments, and within `plan_ahead`. A run that fails only at a struck node has lifted the faults of an old run whose operator had gone.

@@ -22,6 +22,7 @@ from cases.harness.case import (
     enter_namespaces,
     finish,
     need,
+    wait_for,
     write,
 )
 from cases.harness.cluster import (
@@ -353,3 +354,31 @@ def test_a_run_that_cannot_start_leaves_the_one_on_air_alone():
         conclude(*trial(Cluster(2, FOUR_PHONES)))
     finally:
         subprocess.run(["umount", "--lazy", VOLUME])
+
+
+@fault_case("M520")
+def test_a_refused_run_lifts_no_fault_of_a_live_one():
+    """A run has paused both towers. No other may wake them while its operator lives."""
+    cluster = Cluster(2, FOUR_PHONES).start().serving()
+    pauses = faults(*((0.5, "pause", name, 600) for name in TOWERS))
+    live = cluster.run("live", "--segments=600", pauses).on_air()
+    need(wait_for(lambda: "pause tower-2." in live.said, 10), f"no fault struck: {live.said}")
+    nodes = json.loads((live.out / "nodes.json").read_text())
+    towers = [Path(f"/proc/{node['pid']}/status") for node in nodes if node["name"] in TOWERS]
+    need(len(towers) == len(TOWERS), "a tower was never heard")
+
+    def attempt(name, cause):
+        run = cluster.run(name, "--wait=2")
+        if not run.refused() or cause not in run.verdict:
+            finish(BUG, f"no refusal for {cause}: {run.verdict}")
+        if not all("(stopped)" in tower.read_text() for tower in towers):
+            finish(BUG, f"a tower was woken by a run that said: {run.verdict}")
+
+    cluster.kill("host-2")
+    attempt("hindered", "host-2 is out of reach")
+    cluster.start("host-2")
+    attempt("sound", "another `run` has struck tower-1")
+    waiting = cluster.run("waiting", "--segments=1", "--wait=20")
+    time.sleep(1.5)
+    live.kill()
+    conclude(waiting.goes_on_air(), f"once the first operator had gone: {waiting.said}")

@@ -30,6 +30,7 @@ constexpr Duration kWaitForSpares = 5s;
 constexpr Duration kWaitForNews = 1s;
 // How long a run that was replaced waits for the reports that are on their way.
 constexpr Duration kWaitWhenReplaced = 5s;
+constexpr RunId kUnknownRun = 0;
 constexpr Duration kDiskCheckPeriod = 100ms;
 constexpr std::uint64_t kLeastFreeBytes = 1 << 20;
 
@@ -77,7 +78,9 @@ class Rehearsal {
     const std::uint64_t known_serial = serial_at_towers();
     const std::optional<RunId> replaced = pass_trial();
     monitor_.withdraw_trial();
-    if (replaced) options_.announce(fmt::format("Taking the air from run {:016x}.", *replaced));
+    if (replaced && *replaced != kUnknownRun) {
+      options_.announce(fmt::format("Taking the air from run {:016x}.", *replaced));
+    }
     supervisors_->claim(publish_settings(known_serial));
     await_nodes();
     if (!replaced) refuse_crowded_hosts(monitor_.nodes());
@@ -196,11 +199,16 @@ class Rehearsal {
     return true;
   }
 
+  // Its own faults may keep its towers from saying so.
+  bool another_may_be_on_air() const {
+    return tower_on_air(monitor_.nodes()) != nullptr || supervisors_->has_met_faults();
+  }
+
   // Returns the run on air once enough nodes have passed, or nothing once no run is on air.
   std::optional<RunId> pass_trial() {
+    if (!another_may_be_on_air()) return std::nullopt;
     const NodeState* tower = tower_on_air(monitor_.nodes());
-    if (tower == nullptr) return std::nullopt;
-    const RunId other = tower->status.run;
+    const RunId other = tower != nullptr ? tower->status.run : kUnknownRun;
     const RunId id = run_.settings().id;
     const std::size_t all = monitor_.nodes().size();
     monitor_.order_trial({id, serialize(run_.settings()), options_.force});
@@ -208,7 +216,7 @@ class Rehearsal {
     const auto is_settled = [&] {
       state = readiness(prospects(), id);
       options_.progress("Nodes that could start", state.ready, all);
-      return state.enough || !state.obstacle.empty() || tower_on_air(monitor_.nodes()) == nullptr;
+      return state.enough || !state.obstacle.empty() || !another_may_be_on_air();
     };
     const Instant limit = BootClock::now() + options_.patience;
     try {
@@ -217,11 +225,11 @@ class Rehearsal {
       await(is_settled, limit);
       options_.progress("Nodes that could start", all, all);
       if (!state.obstacle.empty()) throw MachineFailure(state.obstacle);
-      if (tower_on_air(monitor_.nodes()) == nullptr) return std::nullopt;
+      if (!another_may_be_on_air()) return std::nullopt;
       if (!state.enough) refuse_unready(state);
       refuse_crowded_hosts(prospects());
     } catch (const MachineFailure&) {
-      options_.announce(fmt::format("Run {:016x} stays on air.", other));
+      if (other != kUnknownRun) options_.announce(fmt::format("Run {:016x} stays on air.", other));
       throw;
     }
     return other;
@@ -254,13 +262,25 @@ class Rehearsal {
       const std::string missing = nodes().missing;
       throw MachineFailure(
           missing.empty() ? failure.what()
-                          : "the store does not answer: " + missing +
+                          : "the store does not answer: " + missing + held_fault(RoleKind::kStore) +
                                 ". It needs two members that have kept running, or else all three");
     }
   }
 
-  [[noreturn]] static void refuse_unready(const Readiness& state) {
-    throw MachineFailure("the cluster is not ready: " + state.missing + "; --wait gives it longer");
+  // To follow the list of what is missing.
+  std::string held_fault(std::optional<RoleKind> only = {}) const {
+    for (const NodeState& state : monitor_.nodes()) {
+      if (only && state.node.role != *only) continue;
+      if (state.reachable || !supervisors_ || !supervisors_->is_held(state.node)) continue;
+      return "; another `run` has struck " + state.node.name() +
+             " with a fault, which lasts until its time is up or that command ends";
+    }
+    return {};
+  }
+
+  [[noreturn]] void refuse_unready(const Readiness& state) const {
+    throw MachineFailure("the cluster is not ready: " + state.missing + held_fault() +
+                         "; --wait gives it longer");
   }
 
   // Nodes sit out a full disk, and the verdict would blame the cell for what that costs.

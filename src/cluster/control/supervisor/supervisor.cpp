@@ -26,12 +26,16 @@ class FaultOrders {
  public:
   explicit FaultOrders(SupervisedNode& node) : node_(node) {}
 
-  void obey(std::string_view message) {
+  void obey(const std::weak_ptr<Link>& sender, std::string_view message) {
     wire::FaultOrder order;
     if (!order.ParseFromArray(message.data(), message.size())) return;
     // The store gives a run its serial, and an earlier run's faults may be keeping it down.
-    if (order.serial() == kNoSerial) return node_.lift_faults();
+    if (order.serial() == kNoSerial) {
+      suitor_ = sender;
+      return lift_if_abandoned();
+    }
     if (order.serial() < serial_) return;
+    owner_ = sender;
     if (std::exchange(serial_, order.serial()) < order.serial()) node_.lift_faults();
     if (order.has_kind() && wire::FaultOrder::Kind_IsValid(order.kind()) && order.seconds() >= 0) {
       node_.strike(static_cast<FaultKind>(order.kind()),
@@ -39,9 +43,21 @@ class FaultOrders {
     }
   }
 
+  // A run with no serial may yet be refused, so it gets no say while the faults' own run is driven.
+  void lift_if_abandoned() {
+    if (is_there(suitor_) && !is_there(owner_)) node_.lift_faults();
+  }
+
  private:
+  static bool is_there(const std::weak_ptr<Link>& sender) {
+    const std::shared_ptr<Link> link = sender.lock();
+    return link && link->is_open();
+  }
+
   SupervisedNode& node_;
   std::uint64_t serial_ = 0;
+  std::weak_ptr<Link> owner_;   // The operator of the run with that serial.
+  std::weak_ptr<Link> suitor_;  // The last that asked with none.
 };
 
 }  // namespace
@@ -76,17 +92,18 @@ ExitStatus supervise_node(const NodeRequest& request) {
   loop.post(collect_endings);
 
   FaultOrders orders(node);
-  std::list<std::unique_ptr<Link>> operators;
+  std::list<std::shared_ptr<Link>> operators;
   const auto tell_if_struck = [&](Link& link) {
     if (node.is_struck()) link.send({});
   };
-  const auto obey = [&](std::string_view message) {
-    orders.obey(message);
-    for (const std::unique_ptr<Link>& link : operators) tell_if_struck(*link);
+  const auto obey = [&](const std::weak_ptr<Link>& sender, std::string_view message) {
+    orders.obey(sender, message);
+    for (const std::shared_ptr<Link>& link : operators) tell_if_struck(*link);
   };
-  const Subscription service = network.serve(kService, [&](std::unique_ptr<Link> link) {
+  const Subscription service = network.serve(kService, [&](std::shared_ptr<Link> link) {
     if (link->peer() != kOperator) return;
-    link->set_handlers({.received = obey});
+    link->set_handlers({.received = std::bind_front(obey, std::weak_ptr(link)),
+                        .closed = [&] { orders.lift_if_abandoned(); }});
     tell_if_struck(*link);
     operators.remove_if([](const auto& old) { return !old->is_open(); });
     operators.push_back(std::move(link));
@@ -98,15 +115,21 @@ ExitStatus supervise_node(const NodeRequest& request) {
 SupervisorLinks::SupervisorLinks(Network& network, const Layout& layout) {
   for (const Node& node : layout.nodes) {
     std::unique_ptr<Link>& link = links_[node.name()];
-    link = network.dial(
-        node, kService,
-        {.opened = [this, &link] { greet(*link); },
-         .received = [this, &link](std::string_view /*empty*/) { struck_.insert(link->peer()); }},
-        Port::kSupervisor);
+    link = network.dial(node, kService,
+                        {.opened = [this, &link] { greet(*link); },
+                         .received =
+                             [this, &link](std::string_view /*empty*/) {
+                               (serial_ == kNoSerial ? held_ : struck_).insert(link->peer());
+                             }},
+                        Port::kSupervisor);
   }
 }
 
 void SupervisorLinks::lift_faults() { claim(kNoSerial); }
+
+bool SupervisorLinks::is_held(const Node& node) const {
+  return serial_ == kNoSerial && held_.contains(node.name());
+}
 
 void SupervisorLinks::claim(std::uint64_t serial) {
   serial_ = serial;

@@ -26,8 +26,11 @@ class SupervisorLinks {
 
   // Whether an earlier run's fault has struck the node, and is still to be lifted.
   bool is_struck(const Node& node) const { return !serial_ && struck_.contains(node.name()); }
-  // From now on each that is reached lifts the faults of earlier runs.
+  bool has_met_faults() const { return !struck_.empty() || !held_.empty(); }
+  // From now on each that is reached lifts the faults of a run whose operator has gone.
   void lift_faults();
+  // Whether the node's supervisor answered that by keeping its fault.
+  bool is_held(const Node& node) const;
   // From now on they take faults for the run with this serial, and for no earlier one.
   void claim(std::uint64_t serial);
 
@@ -39,6 +42,7 @@ class SupervisorLinks {
 
   std::optional<std::uint64_t> serial_;
   std::set<std::string> struck_;
+  std::set<std::string> held_;
   std::map<std::string, std::unique_ptr<Link>> links_;
 };
 
