@@ -16,10 +16,10 @@ using testing::IsEmpty;
 class FullDisk {
  public:
   explicit FullDisk(rlim_t bytes = 0) : file_size_(RLIMIT_FSIZE, bytes) {}
-  ~FullDisk() { std::signal(SIGXFSZ, handler_); }
 
  private:
-  void (*handler_)(int) = std::signal(SIGXFSZ, SIG_IGN);
+  // For good, as in the program: another thread's refused write may raise it after the limit ends.
+  static inline const auto kHandlerBefore = std::signal(SIGXFSZ, SIG_IGN);
   LowerLimit file_size_;
 };
 

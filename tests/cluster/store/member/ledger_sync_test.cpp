@@ -172,12 +172,11 @@ TEST_F(LedgerSyncTest, ARescueHoldsOnToWhatTheDiskRefuses) {
   Ledger ledger(disk / "ledger.db");
   EtcdGateway etcd = store.gateway(0);
   LedgerSync sync(etcd, ledger);
-  const auto handler = std::signal(SIGXFSZ, SIG_IGN);
+  std::signal(SIGXFSZ, SIG_IGN);
   {
     const LowerLimit no_room(RLIMIT_FSIZE, file_size(disk / "ledger.db-wal"));
     for (bool over = false; !over;) over = sync.rescue();
   }
-  std::signal(SIGXFSZ, handler);
   EXPECT_EQ(ledger.count(client_keys()), 0);
   EXPECT_EQ(sync.take_unwritten(), store.ledger(0));
 }
