@@ -247,6 +247,7 @@ void RunDirectory::write_log(const RunLog& log) {
   Json content{
       {"events", log.events}, {"node_restarts", log.node_restarts}, {"kernel", log.kernel}};
   if (log.cpu_seconds) content["cpu_seconds"] = *log.cpu_seconds;
+  if (log.unfinished_faults > 0) content["unfinished_faults"] = log.unfinished_faults;
   write_json(kLogFile, std::move(content));
 }
 
@@ -254,7 +255,8 @@ RunLog RunDirectory::log() const {
   return read_json(kLogFile, [](const Json& content) {
     RunLog log{.events = content.at("events"),
                .node_restarts = content.at("node_restarts"),
-               .kernel = content.at("kernel")};
+               .kernel = content.at("kernel"),
+               .unfinished_faults = content.value("unfinished_faults", 0U)};
     if (content.contains("cpu_seconds")) log.cpu_seconds = content["cpu_seconds"].get<double>();
     return log;
   });

@@ -38,6 +38,8 @@ struct RunLog {
   // Of every process. Absent while the run lasts, when the batches' own figures stand in.
   std::optional<double> cpu_seconds;
   std::string kernel;
+  // Those that struck, and that it has not seen last their time, or to the end of the broadcast.
+  std::uint32_t unfinished_faults = 0;
 
   bool operator==(const RunLog&) const = default;
 };

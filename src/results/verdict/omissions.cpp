@@ -41,22 +41,45 @@ std::size_t untried_faults(const RunSettings& settings, const Verdict& verdict) 
                                [&](const Fault& fault) { return fault.at_s >= end_s; });
 }
 
+std::size_t unfinished_events(const Scenario& scenario, const Verdict& verdict) {
+  const Duration end = scenario.times().block_end(scenario.segments - 1);
+  std::size_t count = 0;
+  for (std::size_t index = 0; index < verdict.totals.events.size(); ++index) {
+    // One that strikes from the first segment would weigh no more in a longer run.
+    const Range segments = verdict.totals.events[index].segments;
+    if (!segments.empty() && segments.begin > 0 && scenario.events[index].end() > end) ++count;
+  }
+  return count;
+}
+
+void tell_of(std::size_t faults, std::size_t events, std::string_view fate, Verdict& verdict) {
+  std::vector<std::string> things;
+  if (faults > 0) things.push_back(counted(faults, "fault"));
+  if (events > 0) things.push_back(counted(events, "event"));
+  if (things.empty()) return;
+  verdict.untried +=
+      fmt::format("{}{} {} {}", verdict.untried.empty() ? "" : ", and ", fmt::join(things, " and "),
+                  faults + events > 1 ? "were" : "was", fate);
+}
+
 void add_untried(const RunSettings& settings, Verdict& verdict) {
+  const Scenario& scenario = settings.scenario;
   const std::size_t faults = untried_faults(settings, verdict);
   const std::size_t events = std::ranges::count_if(
       verdict.totals.events, [](const EventCost& cost) { return cost.segments.empty(); });
-  std::vector<std::string> untried;
+  tell_of(faults, events, "not tried", verdict);
   if (faults > 0) {
-    untried.push_back(counted(faults, "fault"));
     verdict.notes.emplace_back(
         settings.simulated
             ? "A simulation has no machines to fail. `layercast run` tries the faults."
             : "A fault strikes only while the run lasts, and `run` can reach its node.");
   }
-  if (events > 0) untried.push_back(counted(events, "event"));
-  if (untried.empty()) return;
-  verdict.untried = fmt::format("{} {} not tried", fmt::join(untried, " and "),
-                                faults + events > 1 ? "were" : "was");
+
+  const std::size_t unfinished = verdict.log.unfinished_faults;
+  tell_of(unfinished, unfinished_events(scenario, verdict), "not seen through", verdict);
+  if (unfinished > 0) {
+    verdict.notes.emplace_back("A fault may end early once `run` has lost touch with its node.");
+  }
 }
 
 }  // namespace

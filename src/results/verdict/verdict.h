@@ -35,7 +35,7 @@ struct Verdict {
   std::vector<Reason> reasons;
   // What else its reader should know.
   std::vector<std::string> notes;
-  // Such as "2 faults were not tried". Empty if all the scenario's faults and events struck.
+  // Such as "2 faults were not tried". Empty if all faults and events struck in full.
   std::string untried;
 
   Totals totals;

@@ -382,3 +382,16 @@ def test_a_refused_run_lifts_no_fault_of_a_live_one():
     time.sleep(1.5)
     live.kill()
     conclude(waiting.goes_on_air(), f"once the first operator had gone: {waiting.said}")
+
+
+@fault_case("M521")
+def test_a_fault_that_outlives_its_operator_is_not_vouched_for():
+    """The operator dies after one fault, and during another, which any run could then lift."""
+    cluster = Cluster(2, FOUR_PHONES).start().serving()
+    pauses = faults((0.2, "pause", "store-3", 0.2), (1, "pause", "tower-2", 600))
+    run = cluster.run("run", "--segments=5", pauses).on_air()
+    run.at(2.5)
+    run.kill()
+    run.at(7)
+    headline = cluster.fetch("run").json.get("headline", "")
+    conclude(headline.endswith("1 fault was not seen through"), f"the headline: {headline}")

@@ -69,6 +69,23 @@ TEST_F(VerdictTest, TheHeadlineSaysWhenNobodyWasPresent) {
   EXPECT_EQ(json()["headline"], "kept, but nobody was present for segment 3");
 }
 
+TEST_F(VerdictTest, TheHeadlineSaysWhenTheRunEndedDuringAnEvent) {
+  const auto headline = [&](double at_s, double for_s) {
+    RunSettings settings = two_hosts(8, 5);
+    settings.scenario.events.push_back({at_s, for_s, {0}, settings.scenario.groups[0].loss});
+    begin(settings);
+    return verdict().headline();
+  };
+  EXPECT_EQ(headline(4, 60), "kept, but 1 event was not seen through");
+  EXPECT_EQ(headline(4, 1), "kept");
+  EXPECT_EQ(headline(0, 60), "kept");
+}
+
+TEST_F(VerdictTest, TheHeadlineSaysWhenAFaultMayHaveEndedEarly) {
+  run->directory().write_log({.unfinished_faults = 2});
+  EXPECT_EQ(json()["headline"], "kept, but 2 faults were not seen through");
+}
+
 TEST_F(VerdictTest, ALayerThatWasNeverSentIsNotBlamedOnLoss) {
   begin(two_hosts(8, 5));
   std::filesystem::remove(run->directory().path() / "plans.db");

@@ -23,6 +23,7 @@ std::string_view name_of(FaultKind kind) { return kFaultNames.at(static_cast<std
 void EventLog::struck(const Fault& fault, Duration now) {
   log_.events.push_back(
       {to_seconds(now), fault.node, std::string(name_of(fault.kind)), fault.for_s});
+  ++log_.unfinished_faults;
   Duration& until = struck_until_[fault.node];
   until = std::max(until, now + from_seconds(fault.for_s) + kEcho);
 }

@@ -14,6 +14,7 @@ namespace layercast::inline control {
 class EventLog {
  public:
   void struck(const Fault& fault, Duration now);
+  void saw_a_fault_through() { --log_.unfinished_faults; }
   void changed(const NodeState& before, const NodeState& after, Duration now);
   // Logs as pauses those that are new, unless an event of the node covers them. Returns whether the
   // log has changed.

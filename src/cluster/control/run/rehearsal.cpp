@@ -315,10 +315,21 @@ class Rehearsal {
                                       fault.node, struck ? "" : excuse));
         if (!struck) return;
         events_.struck(fault, run_time());
+        see_through(fault);
         if (writer_) writer_->save_soon();
       }));
     }
     return timers;
+  }
+
+  void see_through(const Fault& fault) {
+    const Duration left = times_.block_end(scenario_.segments - 1) - run_time();
+    const Duration length = from_seconds(std::min(fault.for_s, to_seconds(left)));
+    fault_ends_.push_back(loop_.after(length, [this, &fault, since = BootClock::now()] {
+      if (replaced_ || (supervisors_ && !supervisors_->in_touch_since(fault.node, since))) return;
+      events_.saw_a_fault_through();
+      if (writer_) writer_->save_soon();
+    }));
   }
 
   void saw(const NodeState& before, const NodeState& after) {
@@ -359,6 +370,7 @@ class Rehearsal {
   StatusMonitor monitor_;
   StoreClient store_{cluster_.layout(), cluster_.keys_of(kOperator)};
   EventLog events_;
+  std::vector<Subscription> fault_ends_;
   Copy copy_;
   std::optional<std::uint64_t> serial_;  // Once the store has the run.
   bool replaced_ = false;

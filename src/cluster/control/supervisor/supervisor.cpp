@@ -153,4 +153,10 @@ bool SupervisorLinks::strike(const Fault& fault, Duration longest) {
   return link.is_open();
 }
 
+bool SupervisorLinks::in_touch_since(const std::string& node, Instant since) const {
+  const Link& link = *links_.at(node);
+  return link.is_open() && link.connected_at() <= since &&
+         link.heard_at() > BootClock::now() - kLinkTimeout;
+}
+
 }  // namespace layercast::inline control

@@ -36,6 +36,8 @@ class SupervisorLinks {
 
   // Whether the order could be sent. The fault is lifted after `longest`, if not before.
   bool strike(const Fault& fault, Duration longest);
+  // If not, the node's supervisor may have been restarted, or have obeyed another run.
+  bool in_touch_since(const std::string& node, Instant since) const;
 
  private:
   void greet(Link& link) const;
