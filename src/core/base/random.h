@@ -21,6 +21,8 @@ enum class Stream : std::uint64_t {
   kSharedFades,
   kModeLosses,
   kXorRows,
+  kShuffle,
+  kShuffledRows,
 };
 
 // SplitMix64 (Steele, Lea and Flood, 2014). Its multiplications make it non-linear over GF(2),

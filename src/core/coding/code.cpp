@@ -1,5 +1,8 @@
 #include "core/coding/code.h"
 
+#include "core/base/random.h"
+#include "core/coding/shuffled_code.h"
+
 namespace layercast::inline coding {
 namespace {
 
@@ -54,6 +57,12 @@ PacketRole role_with_xor_rows(const LayerAllocation& layer, std::uint32_t number
           xor_row_in_turn(layer, turn - copies, others - layer.code.globals - copies)};
 }
 
+PacketRole role_before_shuffle(const LayerAllocation& layer, std::uint32_t number) {
+  const std::uint32_t first_xor = layer.source_packets + layer.code.globals;
+  if (number >= first_xor) return {PacketKind::kXor, 0, number - first_xor};
+  return {number < layer.source_packets ? PacketKind::kSource : PacketKind::kGlobal, 0, number};
+}
+
 bool has_valid_xor_rows(const LayerAllocation& layer) {
   const LayerCode& code = layer.code;
   const std::uint64_t sources = layer.source_packets;
@@ -68,6 +77,7 @@ bool has_valid_xor_rows(const LayerAllocation& layer) {
 }  // namespace
 
 bool LayerAllocation::is_valid() const {
+  if (code.shuffled) return code == shuffled_code(source_packets, packets);
   if (code.weight > 0) return has_valid_xor_rows(*this);
   if (code.groups == 1) {
     return (code.field == Field::kBinary || code.field == Field::kBytes) && code.density > 0 &&
@@ -83,6 +93,7 @@ bool LayerAllocation::is_valid() const {
 }
 
 PacketRole LayerAllocation::role_of(std::uint32_t number) const {
+  if (code.shuffled) return role_before_shuffle(*this, number);
   if (code.weight > 0) return role_with_xor_rows(*this, number);
   if (code.groups == 1) return role_in_one_group(*this, number);
   const std::uint32_t globals = spaced_before(number, code.globals, packets);
@@ -95,6 +106,18 @@ PacketRole LayerAllocation::role_of(std::uint32_t number) const {
   const std::uint32_t place = turn / code.groups;
   if (round == 0) return {PacketKind::kSource, group, grouping().first(group) + place};
   return {PacketKind::kLocal, group, (round - 1) * grouping().size(group) + place};
+}
+
+std::vector<PacketRole> LayerAllocation::roles_on_air(std::uint32_t seed) const {
+  std::vector<PacketRole> roles(packets);
+  for (std::uint32_t number = 0; number < packets; ++number) roles[number] = role_of(number);
+  if (!code.shuffled) return roles;
+  // Fisher and Yates's shuffle. That of the standard library differs from one library to the next.
+  Random random(Stream::kShuffle, {seed});
+  for (std::uint32_t left = packets; left > 1; --left) {
+    std::swap(roles[left - 1], roles[random.below(left)]);
+  }
+  return roles;
 }
 
 }  // namespace layercast::inline coding

@@ -1,21 +1,16 @@
 // The codes that a layer can be sent in, and the order of its packets.
 //
-// In a random code, every repair packet is a random combination of the whole layer. In the XOR code
-// most are the sum of w source packets, which is cheap to decode, and a few stay dense:
+// In a random code, every repair packet is a random combination of the whole layer. In the shuffled
+// code (shuffled_code.h) most are XOR rows, each the sum of w source packets, and a few stay dense.
 //
-//   source packets   [ block 1 ][ block 2 ] ... [ block w ]
-//   XOR row              one        one             one
-//   dense row        [        random over GF(256)         ]
-//
-// A phone's *shortfall* is the nullity that its source packets and XOR rows leave. The layer fails
-// exactly as often as the dense rows that it heard are singular on that many unknowns.
-//
-// Stored runs may have groups instead: local rows that are a Cauchy code of one block each.
+// Stored runs may have two more: XOR rows in rounds, and groups, whose local rows are a Cauchy code
+// of one block each.
 #pragma once
 
 #include <algorithm>
 #include <cstdint>
 #include <optional>
+#include <vector>
 
 namespace layercast::inline coding {
 
@@ -47,6 +42,9 @@ struct LayerCode {
   std::uint32_t weight = 0;
   // With XOR rows or several groups, how many of the packets are dense rows. Otherwise it is 0.
   std::uint32_t globals = 0;
+  // Whether it is shuffled_code(), from which alone such a code may come. Other XOR rows are in
+  // rounds.
+  bool shuffled = false;
 
   bool operator==(const LayerCode&) const = default;
 };
@@ -103,12 +101,15 @@ struct LayerAllocation {
   constexpr Grouping grouping() const { return {source_packets, code.groups}; }
 
   // Whether the code exists for these counts. No group may have more than kMaxGroupPackets. XOR
-  // rows have a weight of at most the source packets, and at most kMaxXorRounds.
+  // rows in rounds have a weight of at most the source packets, and at most kMaxXorRounds.
   bool is_valid() const;
 
   // For number < packets, in a valid code.
   //
-  // The XOR code spaces the source packets evenly until half of the others are sent, so that a fade
+  // The shuffled code has the source packets, the dense rows and then the XOR rows. That is before
+  // its shuffle, so it says nothing of any slot.
+  //
+  // Rounds space the source packets evenly until half of the others are sent, so that a fade
   // takes some of each kind. Among the others the dense rows are evenly spaced. Between those come
   // the further copies, and then the XOR rows. Their rounds take turns, and each skips its first
   // row: whole rounds all sum to the same packet, so a second one would waste a row.
@@ -123,6 +124,9 @@ struct LayerAllocation {
   //
   //   groups 0 1 2 and 3 4, 2 globals, 12 packets:   0 3 G 1 4 2 a b G a b a
   PacketRole role_of(std::uint32_t number) const;
+
+  // In the order of the layer's slots. The seed is that of its repair_parameters().
+  std::vector<PacketRole> roles_on_air(std::uint32_t seed) const;
 
   // The source packet that packet `number` carries, or nothing if it is a repair packet.
   std::optional<std::uint32_t> source_sent_as(std::uint32_t number) const {

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <array>
+#include <cmath>
+#include <numbers>
 
 #include "core/base/portable_math.h"
 #include "core/coding/rows/repair_rows.h"
@@ -62,6 +64,14 @@ double inactive_packets(double density, double lost, double repairs) {
   return most;
 }
 
+// Of a random binary matrix: the rows that it lacks, about 1 if it is square, and half as much with
+// each spare row.
+double mean_nullity(double unknowns, double rows) {
+  const double lacking = unknowns - rows;
+  const double rest = portable_exp(-std::abs(lacking) * std::numbers::ln2);
+  return std::max(lacking, 0.0) + rest * (1.4 - 0.4 * rest);
+}
+
 struct Work {
   double sparse_terms = 0;
   double dense_terms = 0;
@@ -107,6 +117,26 @@ DecodeCost xor_cost(std::uint32_t source_packets, std::uint32_t packet_bytes, do
   const double products = shortfall * (source_packets + shortfall);
   return {terms + products, verifying_ns(source_packets, lines) + lost * kXorPacket.at(lines) +
                                 terms * kXorTerm.at(lines) + products * kShortfallTerm.at(lines)};
+}
+
+DecodeCost decode_cost(const LayerAllocation& layer, std::uint32_t packet_bytes, double heard) {
+  const std::uint32_t sources = layer.source_packets;
+  if (sources == 0 || heard < sources) return {};
+  const LayerCode& code = layer.code;
+  const double loss = std::max(1 - heard / layer.packets, 0.0);
+  double lost = sources;
+  for (int copy = 0; copy < code.copies; ++copy) lost *= loss;
+  const double repairs = std::max(heard - (1 - loss) * code.copies * sources, lost);
+  if (code.weight == 0 || lost == 0) {
+    return {multiply_adds(code, sources, lost, repairs),
+            decode_ns(code, sources, lost, repairs, packet_bytes)};
+  }
+  const double dense = code.globals * (1 - loss);
+  const double shortfall = std::min({mean_nullity(lost, repairs - dense), lost, dense});
+  const double inactive =
+      inactive_packets(static_cast<double>(code.weight) / sources, lost, repairs - dense);
+  return xor_cost(sources, packet_bytes, lost, code.weight, shortfall,
+                  std::max(inactive, shortfall));
 }
 
 double multiply_adds(const LayerCode& code, std::uint32_t source_packets, double lost,

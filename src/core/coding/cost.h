@@ -19,6 +19,10 @@ struct DecodeCost {
   }
 };
 
+// The mean for a phone that heard so many of the layer's packets, with finding and hashing them.
+// Nothing if they are too few. The shuffled code is dearest with none to spare.
+DecodeCost decode_cost(const LayerAllocation& layer, std::uint32_t packet_bytes, double heard);
+
 // A layer with XOR rows that a phone decodes, by its XorOutcome (shortfall.h).
 DecodeCost xor_cost(std::uint32_t source_packets, std::uint32_t packet_bytes, double lost,
                     std::uint32_t weight, double shortfall, double inactive = 0);

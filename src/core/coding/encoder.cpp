@@ -5,7 +5,7 @@
 
 #include "core/base/error.h"
 #include "core/coding/packet.h"
-#include "core/coding/rows/xor_rows.h"
+#include "core/coding/rows/xor_columns.h"
 #include "core/field/packet_buffer.h"
 
 namespace layercast::inline coding {
@@ -22,19 +22,18 @@ Layering layering_of(const Plan& plan) {
   return layering;
 }
 
-// Writes one layer's packets, in the order of their numbers.
+// Writes one layer's packets, in the order of their slots.
 class LayerEncoder {
  public:
   // `header` has all that the layer's packets share.
   LayerEncoder(const PacketHeader& header, const LayerAllocation& allocation, ByteView bytes)
       : header_(header),
-        allocation_(allocation),
+        roles_(allocation.roles_on_air(header.repair.seed)),
         lines_(lines_of(header.packet_bytes)),
-        columns_(allocation.source_packets) {
+        columns_(allocation.source_packets),
+        xor_columns_(header.repair, allocation.source_packets) {
     std::iota(columns_.begin(), columns_.end(), 0);
-    if (header.repair.weight > 0)
-      xor_rows_.reset(header.repair.seed, columns_.size(), header.repair.weight);
-    while (sources_end_ > 0 && !allocation.source_sent_as(sources_end_ - 1)) --sources_end_;
+    while (sources_end_ > 0 && roles_[sources_end_ - 1].kind != PacketKind::kSource) --sources_end_;
     coefficients_.take(kGlobalBatch, lines_of(columns_.size()));
     for (const PacketOut source : sources_.take(columns_.size(), lines_)) {
       const std::size_t count = std::min<std::size_t>(header.packet_bytes, bytes.size());
@@ -45,10 +44,10 @@ class LayerEncoder {
 
   // The packet's payload must be zeros.
   void write_next(std::uint32_t slot, ByteSpan packet) {
-    const PacketRole role = allocation_.role_of(number_);
+    const PacketRole role = roles_[number_];
     header_.slot = slot;
     header_.role = role;
-    header_.ends_layer = header_.version > 2 && number_ + 1 == allocation_.packets;
+    header_.ends_layer = header_.version > 2 && number_ + 1 == roles_.size();
     header_.ends_sources = header_.version > 2 && number_ + 1 == sources_end_;
     write_header(header_, packet);
 
@@ -61,14 +60,13 @@ class LayerEncoder {
       draw_row(header_.repair, role, {coefficients_[waiting_.size()], columns_.size()});
       waiting_.push_back(payload);
     }
-    if (++number_ == allocation_.packets || waiting_.size() == kGlobalBatch) compute_globals();
+    if (++number_ == roles_.size() || waiting_.size() == kGlobalBatch) compute_globals();
   }
 
  private:
   void compute_xor(std::uint32_t row, PacketOut payload) {
-    xor_rows_.draw_up_to(row);
     terms_.clear();
-    for (const std::uint32_t column : xor_rows_.columns_of(row)) {
+    for (const std::uint32_t column : xor_columns_.of(row)) {
       if (column < columns_.size()) terms_.push_back({sources_[column], 1});
     }
     chosen_kernel().add(payload, terms_, lines_);
@@ -85,14 +83,14 @@ class LayerEncoder {
   }
 
   PacketHeader header_;
-  LayerAllocation allocation_;
+  std::vector<PacketRole> roles_;
   std::size_t lines_;
   std::vector<std::uint32_t> columns_;
   PacketBuffer sources_;
-  XorRows xor_rows_;
+  XorColumns xor_columns_;
   std::vector<Term> terms_;
   std::uint32_t number_ = 0;
-  std::uint32_t sources_end_ = allocation_.packets;  // No source packet has this number or more.
+  std::uint32_t sources_end_ = roles_.size();  // No source packet has this number or more.
   // Global rows that are not computed yet, and their coefficients.
   std::vector<PacketOut> waiting_;
   PacketBuffer coefficients_;

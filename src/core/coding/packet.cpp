@@ -33,7 +33,8 @@ struct Wire {
   std::uint64_t checksum_high;
   std::uint64_t layer_bytes : 32;
   std::uint64_t index : 24;
-  std::uint64_t reserved : 8;
+  std::uint64_t shuffled : 1;
+  std::uint64_t reserved : 7;
   std::uint64_t slot : 24;
   std::uint64_t packet_bytes : 16;
   std::uint64_t check : 24;
@@ -45,10 +46,13 @@ std::uint32_t check_of(const Wire& wire) {
   return checksum(checked).low & 0xffffff;
 }
 
+std::uint32_t first_version_for(const Wire& wire) {
+  if (wire.shuffled) return 4;
+  return wire.has_xor_rows || wire.ends_layer || wire.ends_sources ? 3 : 2;
+}
+
 bool has_known_form(const Wire& wire) {
-  const bool has_version =
-      wire.version == kCodingVersion ||
-      (wire.version == 2 && !wire.has_xor_rows && !wire.ends_layer && !wire.ends_sources);
+  const bool has_version = wire.version >= first_version_for(wire) && wire.version <= kCodingVersion;
   return has_version && wire.reserved == 0 && wire.packet_bytes != 0 &&
          wire.layers_below + wire.layers_above < static_cast<int>(kMaxLayers) &&
          wire.mode < kMaxPlanModes && wire.check == check_of(wire);
@@ -68,9 +72,11 @@ bool names_a_packet(const Wire& wire, PacketHeader& header) {
   const std::uint32_t weight = header.repair.weight;
   if (wire.has_xor_rows && (weight == 0 || weight > sources || wire.binary || wire.grouped))
     return false;
+  if (wire.shuffled && (!wire.has_xor_rows || wire.repeated)) return false;
 
   PacketRole& role = header.role;
   if (role.kind == PacketKind::kXor) {
+    if (wire.shuffled) return true;
     return wire.has_xor_rows && role.index < kMaxXorRounds * xor_rows_in_round(sources, weight);
   }
   if (role.kind == PacketKind::kGlobal) return true;
@@ -113,6 +119,7 @@ void write_header(const PacketHeader& header, ByteSpan packet) {
       .checksum_high = header.content.checksum.high,
       .layer_bytes = header.content.bytes,
       .index = role.number(),
+      .shuffled = repair.shuffled,
       .slot = header.slot,
       .packet_bytes = header.packet_bytes,
   };
@@ -141,7 +148,8 @@ std::optional<PacketHeader> parse_header(ByteView packet) {
                    wire.empty_layers},
       .repair = {.seed = wire.seed,
                  .field = wire.binary ? Field::kBinary : Field::kBytes,
-                 .repeated = wire.repeated != 0},
+                 .repeated = wire.repeated != 0,
+                 .shuffled = wire.shuffled != 0},
       .role = PacketRole::numbered(static_cast<PacketKind>(wire.kind), wire.index),
       .version = wire.version,
       .ends_layer = wire.ends_layer != 0,

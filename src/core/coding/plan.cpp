@@ -24,6 +24,7 @@ void visit(Archive& archive, SomePlan& plan) {
                     layer.code.density);
     if (plan.coding_version > 1) archive.numbers(layer.code.groups, layer.code.globals, layer.mode);
     if (plan.coding_version > 2) archive.numbers(layer.code.weight);
+    if (plan.coding_version > 3) archive.flag(layer.code.shuffled);
   });
   archive.list(plan.allocation.schedule, [&](auto& layer) { archive.numbers(layer); });
   archive.list(plan.contents, [&](auto& content) {
@@ -42,6 +43,8 @@ struct Writer {
     (bytes.append(reinterpret_cast<const char*>(&values), sizeof values), ...);
   }
 
+  void flag(bool value) { numbers(static_cast<std::uint8_t>(value)); }
+
   template <typename Item, typename Visit>
   void list(const std::vector<Item>& items, Visit visit_item) {
     numbers(static_cast<std::uint32_t>(items.size()));
@@ -56,6 +59,8 @@ struct Reader {
   void numbers(Numbers&... values) {
     (std::memcpy(&values, take(sizeof values), sizeof values), ...);
   }
+
+  void flag(bool& value) { value = *take(1) != 0; }
 
   // Grows item by item, so that a false length cannot claim more memory than the input holds.
   template <typename Item, typename Visit>
@@ -118,6 +123,7 @@ bool is_consistent(const Plan& plan) {
     if (layers[i].packets != slots[i + 1] || !layers[i].is_valid()) return false;
     if (plan.coding_version == 1 && layers[i].code.groups != 1) return false;
     if (plan.coding_version < 3 && layers[i].code.weight != 0) return false;
+    if (plan.coding_version < 4 && layers[i].code.shuffled) return false;
   }
   return true;
 }

@@ -15,9 +15,9 @@ namespace layercast::inline coding {
 inline constexpr std::uint32_t kMaxLayers = 16;
 inline constexpr std::uint32_t kMaxSourcePackets = 1 << 20;  // In one layer.
 inline constexpr std::uint32_t kMaxPlanModes = 16;
-// Version 1 has no groups or modes, and version 2 no XOR rows or checksum in strips. A plan is
-// stored in the format of the same number.
-inline constexpr std::uint32_t kCodingVersion = 3;
+// Version 1 has no groups or modes, version 2 no XOR rows or checksum in strips, and version 3 no
+// shuffled code. A plan is stored in the format of the same number.
+inline constexpr std::uint32_t kCodingVersion = 4;
 
 using RunId = std::uint64_t;
 using PlanDigest = std::uint64_t;

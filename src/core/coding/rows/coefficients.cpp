@@ -45,7 +45,8 @@ RepairParameters repair_parameters(const LayerCode& code, std::uint64_t seed, st
   RepairParameters parameters{.field = code.field,
                               .groups = static_cast<std::uint16_t>(code.groups),
                               .weight = static_cast<std::uint16_t>(code.weight),
-                              .repeated = code.copies > 1};
+                              .repeated = code.copies > 1,
+                              .shuffled = code.shuffled};
   parameters.seed = Random(Stream::kCoefficients, {seed, segment, layer}).next();
   if (code.density < 1) {
     parameters.density = static_cast<std::uint16_t>(

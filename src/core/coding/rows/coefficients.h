@@ -21,6 +21,7 @@ struct RepairParameters {
   std::uint16_t groups = 1;
   std::uint16_t weight = 0;
   bool repeated = false;  // Whether source packets are sent again after repair packets.
+  bool shuffled = false;
 
   // Whether every repair packet is a dense row.
   bool is_dense() const { return density == kDense && groups == 1 && weight == 0; }
