@@ -1,7 +1,7 @@
 // Plays a scenario's phones on one thread, under an allocation that the command line dictates, and
 // prints their CPU time and what they reached as JSON. Encoding is not timed.
 //
-//   phone_bench examples/tight-cell.toml --packets 96,160,190,354 --weight 7,9 --globals 18,7
+//   phone_bench examples/tight-cell.toml --packets 96,160,190,354 --shuffled
 #include <CLI/CLI.hpp>
 #include <algorithm>
 #include <iostream>
@@ -10,7 +10,7 @@
 #include "core/base/error.h"
 #include "core/coding/cost.h"
 #include "core/coding/encoder.h"
-#include "core/coding/shortfall.h"
+#include "core/coding/shuffled_code.h"
 #include "core/phone/phone.h"
 #include "core/scenario/load.h"
 #include "core/scenario/source.h"
@@ -23,9 +23,8 @@ namespace {
 struct Wishes {
   std::vector<std::uint32_t> packets;
   std::vector<std::uint32_t> copies{1};
-  std::vector<std::uint32_t> weight{0};
-  std::vector<std::uint32_t> globals{0};
   std::vector<double> density{1};
+  bool shuffled = false;
   // Work is counted apart from the timing, on one phone in this many.
   std::uint32_t explain_every = 4;
 };
@@ -55,41 +54,18 @@ Plan plan_for(const Scenario& scenario, const Wishes& wishes, std::uint32_t segm
               std::span<const Bytes> layers) {
   Plan plan{.segment = segment, .packet_bytes = scenario.packet_bytes, .seed = scenario.seed};
   for (std::size_t i = 0; i < layers.size(); ++i) {
+    const std::uint32_t sources = divide_up(layers[i].size(), scenario.packet_bytes);
+    const std::uint32_t packets = for_layer(wishes.packets, i);
+    const LayerCode random{scenario.coding.field,
+                           static_cast<std::uint8_t>(for_layer(wishes.copies, i)),
+                           for_layer(wishes.density, i)};
     plan.allocation.layers.push_back(
-        {static_cast<std::uint32_t>(divide_up(layers[i].size(), scenario.packet_bytes)),
-         for_layer(wishes.packets, i),
-         {scenario.coding.field, static_cast<std::uint8_t>(for_layer(wishes.copies, i)),
-          for_layer(wishes.density, i), 1, for_layer(wishes.weight, i),
-          for_layer(wishes.globals, i)}});
+        {sources, packets, wishes.shuffled ? shuffled_code(sources, packets) : random});
   }
   plan.allocation.schedule = interleave(plan.allocation.layers, scenario.budget);
   plan.contents = contents_of(plan, layers);
   if (!is_consistent(plan)) throw BadInput("there is no such code");
   return plan;
-}
-
-// What the cost model makes of a phone's losses in a layer that it decoded.
-DecodeCost modelled_cost(const Plan& plan, std::size_t index, const Reception& reception,
-                         const LayerAccount& account) {
-  const LayerAllocation& layer = plan.allocation.layers[index];
-  const std::uint32_t sources = layer.source_packets;
-  if (layer.code.weight == 0) {
-    const double lost = sources - account.source_heard;
-    const double repairs = account.heard - account.duplicates - account.source_heard;
-    return {multiply_adds(layer.code, sources, lost, repairs),
-            decode_ns(layer.code, sources, lost, repairs, plan.packet_bytes)};
-  }
-  std::vector<std::uint64_t> heard(words_for(layer.packets));
-  for (std::uint32_t slot = 0, number = 0; number < layer.packets; ++slot) {
-    if (plan.allocation.schedule[slot] != index + 1) continue;
-    if (reception.hears(slot)) set_slots(heard, number, number + 1);
-    ++number;
-  }
-  ShortfallFinder finder;
-  finder.reset(layer, repair_parameters(layer.code, plan.seed, plan.segment, index + 1).seed);
-  const XorOutcome found = finder.find(heard);
-  return xor_cost(sources, plan.packet_bytes, found.lost, layer.code.weight, found.shortfall,
-                  found.inactive);
 }
 
 // The work that phones did, beside the model's.
@@ -98,11 +74,11 @@ struct WorkTally {
   double multiply_adds = 0;
   DecodeCost modelled;
 
-  void add(const Plan& plan, const Reception& reception, const PhoneAccount& account) {
+  void add(const Plan& plan, const PhoneAccount& account) {
     ++phones;
     for (std::size_t i = 0; i < account.outcome.layer; ++i) {
       multiply_adds += account.layers[i].multiply_adds;
-      modelled += modelled_cost(plan, i, reception, account.layers[i]);
+      modelled += decode_cost(plan.allocation.layers[i], plan.packet_bytes, account.layers[i].heard);
     }
   }
 };
@@ -115,8 +91,6 @@ nlohmann::json measure(const Scenario& scenario, const Wishes& wishes) {
   Duration cpu{};
   double bits = 0;
   WorkTally work;
-  CrowdChannel channel(scenario);
-  Reception reception;
   for (std::uint32_t segment = 0; segment < scenario.segments; ++segment) {
     const std::vector<Bytes> layers = read_layers(scenario, segment);
     const Plan plan = plan_for(scenario, wishes, segment, layers);
@@ -126,13 +100,10 @@ nlohmann::json measure(const Scenario& scenario, const Wishes& wishes) {
     phones.play_all({0, outcomes.size()}, outcomes);
     cpu += process_cpu_time() - start;
 
-    channel.tune(segment);
     for (std::uint32_t phone = 0; phone < outcomes.size(); ++phone) {
       ++layer_counts[scenario.group_of(phone)][outcomes[phone].layer];
       for (std::size_t i = 0; i < outcomes[phone].layer; ++i) bits += 8.0 * layers[i].size();
-      if (phone % wishes.explain_every != 0) continue;
-      channel.draw(phone, reception);
-      work.add(plan, reception, phones.explain(reception));
+      if (phone % wishes.explain_every == 0) work.add(plan, phones.explain(phone));
     }
   }
   const double plays = static_cast<double>(scenario.segments) * outcomes.size();
@@ -154,8 +125,7 @@ int run(int argc, char** argv) {
   app.add_option("--set", request.settings);
   app.add_option("--packets", wishes.packets)->delimiter(',')->required();
   app.add_option("--copies", wishes.copies)->delimiter(',')->check(CLI::Range(0, 255));
-  app.add_option("--weight", wishes.weight)->delimiter(',');
-  app.add_option("--globals", wishes.globals)->delimiter(',');
+  app.add_flag("--shuffled", wishes.shuffled);
   app.add_option("--density", wishes.density)->delimiter(',')->check(CLI::Range(1e-5, 1.0));
   app.add_option("--explain-every", wishes.explain_every)->check(CLI::PositiveNumber);
   CLI11_PARSE(app, argc, argv);

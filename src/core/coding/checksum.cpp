@@ -87,12 +87,13 @@ Checksum layer_checksum(ByteView layer, std::uint32_t packet_bytes, std::uint32_
 Checksum layer_checksum(const ScatteredBytes& layer, std::uint32_t coding_version,
                         const Kernel& kernel, Strips& strips) {
   if (coding_version < 3) return checksum(layer.joined());
+  constexpr StripShape kShape;
   std::vector<Place> places(layer.packets.size());
-  for (std::size_t i = 0; i < places.size(); ++i) places[i] = Strips::of_packet(i);
+  for (std::size_t i = 0; i < places.size(); ++i) places[i] = kShape.of_packet(i);
   StripChecksum hash(kernel);
   strips.for_each(
-      layer.packets, layer.packet_bytes, 0,
-      [&](PacketIn base, std::size_t, std::size_t lines) { hash.add(base, places, lines); });
+      kShape, layer.packets, layer.packet_bytes, 0,
+      [&](const Strip& strip) { hash.add(strip.base, places, strip.lines); });
   return hash.finish();
 }
 
@@ -107,9 +108,7 @@ Bytes ScatteredBytes::joined() const {
 StripChecksum::StripChecksum(const Kernel& kernel) : kernel_(&kernel), state_{kFirstLanes} {}
 
 void StripChecksum::add(PacketIn base, std::span<const Place> sources, std::size_t lines) {
-  for (std::size_t line = 0; line < lines; ++line) {
-    kernel_->hash(base + line * kStripeBytes, sources, block_keys(), state_);
-  }
+  kernel_->hash(base, sources, lines, block_keys(), state_);
   stripes_ += lines * sources.size();
 }
 

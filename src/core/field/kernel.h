@@ -40,9 +40,7 @@ struct Product {
                      void (*multiply)(const Product& part)) const;
 };
 
-// Phones work on this many bytes of every packet at a time (strips.h).
-inline constexpr std::size_t kStripBytes = 128;
-// Where a packet's strip lies, in bytes from a base.
+// Where a packet's strip lies, in bytes from a base (strips.h).
 using Place = std::int32_t;
 
 // XXH3 takes its input in stripes, and scrambles its sums after each block of them.
@@ -75,13 +73,13 @@ struct Kernel {
   // Copies the bytes of `row` whose bits are set in `columns`, bit i % 64 of word i / 64. It may
   // write a cache line of anything after them.
   void (*pick)(const std::uint8_t* row, std::span<const std::uint64_t> columns, std::uint8_t* out);
-  // Lays side by side the strips that are `count` bytes from `at` of each packet, and then zeros.
+  // Lays `width` apart the `count` bytes from `at` of each packet, with zeros to their line's end.
   void (*copy_strips)(std::span<const PacketIn> packets, std::size_t at, std::size_t count,
-                      PacketOut out);
-  // Each sum of the program is the places of its terms, and then that of its output.
-  void (*add_strips)(PacketOut base, std::span<const Place> program, std::size_t terms);
-  // The bulk of XXH3, for the stripe at each place.
-  void (*hash)(PacketIn base, std::span<const Place> places, const HashKeys& keys,
+                      PacketOut out, std::size_t width);
+  // Each sum of the program is the places of its terms, at least one, and then that of its output.
+  void (*add_strips)(PacketOut base, std::span<const Place> program, std::size_t terms, std::size_t lines);
+  // The bulk of XXH3, for the first line at each place, then the second, and so on.
+  void (*hash)(PacketIn base, std::span<const Place> places, std::size_t lines, const HashKeys& keys,
                HashState& state);
 };
 

@@ -1,7 +1,7 @@
-// The same kStripBytes of many packets, side by side, so that they fit the first-level cache.
+// The same few cache lines of many packets, side by side, so that they stay in the cache.
 //
 //   [ ... scratch 1 | scratch 0 | zeros | packet 0 | packet 1 ... ]
-//                               ^ base(), from which places count
+//                               ^ the base, from which places count
 #pragma once
 
 #include <algorithm>
@@ -12,29 +12,42 @@
 
 namespace layercast::inline field {
 
+inline constexpr Place kZerosPlace = 0;
+
+struct StripShape {
+  std::size_t lines = 2;
+
+  constexpr std::size_t bytes() const { return lines * kCacheLine; }
+  constexpr Place of_packet(std::size_t i) const { return (i + 1) * bytes(); }
+  constexpr Place of_scratch(std::size_t i) const { return -of_packet(i); }
+};
+
+struct Strip {
+  PacketOut base;
+  std::size_t at;     // Its first byte in each packet.
+  std::size_t lines;  // The last strip may have fewer than the shape.
+};
+
 class Strips {
  public:
-  static constexpr Place kZeros = 0;
-  static constexpr Place of_packet(std::size_t i) { return (i + 1) * kStripBytes; }
-  static constexpr Place of_scratch(std::size_t i) { return -of_packet(i); }
-
   explicit Strips(const Kernel& kernel) : kernel_(kernel) {}
 
-  // Calls `use(base, at, lines)` for each strip of the packets, which starts at their byte `at`.
-  // Each has zeros after its `packet_bytes`. The base is the same every time.
-  void for_each(std::span<const PacketIn> packets, std::size_t packet_bytes, std::size_t scratch,
-                const auto& use) {
-    const std::size_t room = (scratch + 1 + packets.size()) * kStripBytes;
+  // Calls `use(strip)` for each strip of the packets, with zeros after their `packet_bytes`. The
+  // base is the same every time.
+  void for_each(StripShape shape, std::span<const PacketIn> packets, std::size_t packet_bytes,
+                std::size_t scratch, const auto& use) {
+    const std::size_t width = shape.bytes();
+    const std::size_t room = (scratch + 1 + packets.size()) * width;
     if (bytes_.size() < room) {
       bytes_ = AlignedBytes();
       bytes_.resize(room);
     }
-    const PacketOut base = &bytes_[scratch * kStripBytes];
-    std::fill_n(base, kStripBytes, 0);
-    for (std::size_t at = 0; at < packet_bytes; at += kStripBytes) {
-      const std::size_t count = std::min(kStripBytes, packet_bytes - at);
-      kernel_.copy_strips(packets, at, count, base + of_packet(0));
-      use(base, at, divide_up(count, kCacheLine));
+    const PacketOut base = &bytes_[scratch * width];
+    std::fill_n(base, width, 0);
+    for (std::size_t at = 0; at < packet_bytes; at += width) {
+      const std::size_t count = std::min(width, packet_bytes - at);
+      kernel_.copy_strips(packets, at, count, base + shape.of_packet(0), width);
+      use(Strip{base, at, divide_up(count, kCacheLine)});
     }
   }
 

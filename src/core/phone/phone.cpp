@@ -53,6 +53,7 @@ Phones::Phones(const Scenario& scenario, const Kernel& kernel, Scratch scratch)
       kernel_(kernel),
       scratch_(scratch),
       decoder_(kernel, scratch),
+      batch_(kernel, scratch),
       strips_(kernel) {}
 
 void Phones::tune(const SegmentAir& air) {
@@ -142,7 +143,7 @@ void Phones::play(std::span<Attempt> attempts, Patience patience, const InTime& 
 
 void Phones::switch_on(std::span<Attempt> attempts) {
   while (handsets_.size() < attempts.size()) {
-    handsets_.push_back({{air_, index_}, XorProgram(kernel_), StripChecksum(kernel_)});
+    handsets_.push_back({{air_, index_}, StripChecksum(kernel_)});
   }
   for (std::size_t i = 0; i < attempts.size(); ++i) {
     Radio& radio = handsets_[i].radio;
@@ -161,10 +162,11 @@ void Phones::switch_on(std::span<Attempt> attempts) {
 void Phones::climb_to(std::uint32_t layer, const InTime& in_time, LayerAccount* account) {
   if (!index_.layering().is_empty(layer)) {
     running_.clear();
+    if (scratch_ == Scratch::kLean) lean_rows_ = index_.layer(layer).rows;
     for (Handset* handset : climbing_) {
       handset->attempt->outcome.cause = receive(*handset, index_.layer(layer), account);
     }
-    if (!running_.empty()) run_programs(index_.layer(layer));
+    if (!running_.empty()) run_batch(index_.layer(layer));
     drop_stopped();
   }
   if (!climbing_.empty() && in_time && !in_time(layer)) {
@@ -183,22 +185,23 @@ Cause Phones::receive(Handset& handset, LayerIndex& layer, LayerAccount* account
   if (layer.sources.empty()) return Cause::kLoss;
   if (account == nullptr && radio.count_heard(layer.slots) < layer.sources.size())
     return Cause::kLoss;
-  if (layer.rows.parameters().weight > 0) return receive_xor_rows(handset, layer, account);
+  if (layer.rows.parameters().has_rounds()) return receive_rounds(handset, layer, account);
   const bool may_change = waits_ && !layer.is_settled && !takes_first_repairs(layer);
   if (may_change && !radio.find_lost(layer).empty()) return Cause::kFeed;
-  return decode_alone(handset, layer, account);
+  return decode(handset, layer, account);
 }
 
 // Once the source packets have passed, each XOR row is a checkpoint. A phone uses the rows up to
 // the first with which it can peel. Only at the layer's end does it turn to elimination and dense
 // rows.
-Cause Phones::receive_xor_rows(Handset& handset, LayerIndex& layer, LayerAccount* account) {
+Cause Phones::receive_rounds(Handset& handset, LayerIndex& layer, LayerAccount* account) {
   Radio& radio = handset.radio;
   const std::span<const std::uint32_t> lost = radio.find_lost(layer);
   if (waits_ && !layer.has_settled_sources && !lost.empty()) return Cause::kFeed;
   const auto slots = std::span(layer.repairs).last(layer.xor_order.size());
+  const std::uint32_t limit = slots.empty() ? 0 : std::ranges::max(layer.xor_order) + 1;
   const bool is_peeled =
-      solver_.peel(layer.rows.xor_rows(), lost, layer.xor_order, layer.xor_places.size(),
+      solver_.peel(layer.rounds, lost, layer.xor_order, limit,
                    [&](std::uint32_t i) { return radio.hears(slots[i]); });
   if (waits_ && !layer.is_settled && !is_peeled) return Cause::kFeed;
 
@@ -206,49 +209,37 @@ Cause Phones::receive_xor_rows(Handset& handset, LayerIndex& layer, LayerAccount
       lost.empty() ? radio.last_taken()
       : is_peeled  ? std::max(layer.last_copy_slot, slots[solver_.rows_taken() - 1])
                    : layer.last_slot;
-  // A batch can share the strips only of packets that are the same for all its phones.
-  const bool is_alone = account != nullptr || radio.has_flips() || layer.has_repeated_repairs;
-  const Cause cause =
-      is_alone ? decode_alone(handset, layer, account) : write_program(handset, layer, is_peeled);
+  const Cause cause = decode(handset, layer, account);
   handset.needed_slot = checkpoint;
   return cause;
 }
 
-Cause Phones::write_program(Handset& handset, LayerIndex& layer, bool is_peeled) {
+// A batch can share the strips only of packets that are the same for all its phones.
+Cause Phones::decode(Handset& handset, LayerIndex& layer, LayerAccount* account) {
+  const bool is_alone = layer.rows.parameters().weight == 0 || account != nullptr ||
+                        handset.radio.has_flips() || layer.has_copies || layer.has_repeated_repairs;
+  return is_alone ? decode_alone(handset, layer, account) : join_batch(handset, layer);
+}
+
+Cause Phones::join_batch(Handset& handset, LayerIndex& layer) {
+  if (running_.empty())
+    batch_.start(rows_of(layer), layer.source_payloads, layer.repair_payloads, layer.packet_bytes);
   Radio& radio = handset.radio;
-  XorProgram& program = handset.program;
-  if (!is_peeled) solver_.eliminate();
-  program.start(layer.source_places);
-  for (const auto [packet, slot] : radio.copies())
-    program.sources()[packet] = index_.place_of(slot);
-  program.add_xor_rows(solver_, layer.xor_places);
-  if (solver_.shortfall() > 0) {
-    const std::size_t dense = layer.dense_places.size();
-    const auto heard = radio.find_repairs(layer, dense, dense);
-    if (heard.size() < solver_.shortfall()) return cause_of_shortage(radio, layer);
-    program.add_dense_rows(solver_, layer.rows, heard, layer.dense_places);
-    if (program.work().rank < layer.sources.size()) return cause_of_shortage(radio, layer);
-  }
+  const std::span<const std::uint32_t> lost = radio.find_lost(layer);
+  const auto heard = [&](std::uint32_t first, std::uint32_t end) {
+    return radio.find_rows(layer, first, end);
+  };
+  if (batch_.add(lost, heard).rank < layer.sources.size()) return cause_of_shortage(radio, layer);
+  handset.needed_slot = lost.empty() ? radio.last_taken() : layer.last_slot;
   running_.push_back(&handset);
   return Cause::kNone;
 }
 
-// The phones take turns at each strip while it is in the cache, and hash it at once.
-void Phones::run_programs(const LayerIndex& layer) {
-  std::size_t scratch = 0;
-  std::uint32_t last_slot = 0;
-  for (const Handset* handset : running_) {
-    scratch = std::max(scratch, handset->program.scratch());
-    last_slot = std::max(last_slot, handset->needed_slot);
-  }
-  const auto needed = std::span(layer.payloads).first(index_.place_of(last_slot) / kStripBytes);
-  strips_.for_each(needed, layer.packet_bytes, scratch,
-                   [&](PacketOut base, std::size_t /*at*/, std::size_t lines) {
-                     for (Handset* handset : running_) {
-                       handset->program.run(base);
-                       handset->hash.add(base, handset->program.sources(), lines);
-                     }
-                   });
+// Each phone hashes a strip as soon as it has recovered it.
+void Phones::run_batch(const LayerIndex& layer) {
+  batch_.run([&](std::size_t phone, const Strip& strip, std::span<const Place> sources) {
+    running_[phone]->hash.add(strip.base, sources, strip.lines);
+  });
   for (Handset* handset : running_) {
     if (handset->hash.finish() != layer.content.checksum)
       handset->attempt->outcome.cause = Cause::kFailed;
@@ -282,9 +273,7 @@ void Phones::drop_stopped() {
 // What is drawn in a layer's own rows is kept for the next phone. Lean phones draw every layer's
 // anew, in the same memory.
 RepairRows& Phones::rows_of(LayerIndex& layer) {
-  if (scratch_ == Scratch::kAmple) return layer.rows;
-  lean_rows_ = layer.rows;
-  return lean_rows_;
+  return scratch_ == Scratch::kAmple ? layer.rows : lean_rows_;
 }
 
 }  // namespace layercast::inline phone

@@ -12,6 +12,7 @@
 #include "core/coding/air.h"
 #include "core/coding/checksum.h"
 #include "core/coding/decoder.h"
+#include "core/coding/solvers/xor_solver.h"
 #include "core/phone/crowd_channel.h"
 #include "core/phone/outcome.h"
 #include "core/phone/radio.h"
@@ -107,9 +108,7 @@ class Phones {
   // What each phone of a batch has to itself.
   struct Handset {
     Radio radio;
-    // For the layer that it is trying for.
-    XorProgram program;
-    StripChecksum hash;
+    StripChecksum hash;  // Of the layer that it is trying for.
     std::uint32_t needed_slot = 0;
     Attempt* attempt = nullptr;
   };
@@ -122,10 +121,11 @@ class Phones {
   void climb_to(std::uint32_t layer, const InTime& in_time, LayerAccount* account);
   // Each gives the cause to stop, if any. A phone that has joined `running_` may yet fail.
   Cause receive(Handset& handset, LayerIndex& layer, LayerAccount* account);
-  Cause receive_xor_rows(Handset& handset, LayerIndex& layer, LayerAccount* account);
-  Cause write_program(Handset& handset, LayerIndex& layer, bool is_peeled);
+  Cause receive_rounds(Handset& handset, LayerIndex& layer, LayerAccount* account);
+  Cause decode(Handset& handset, LayerIndex& layer, LayerAccount* account);
+  Cause join_batch(Handset& handset, LayerIndex& layer);
   Cause decode_alone(Handset& handset, LayerIndex& layer, LayerAccount* account);
-  void run_programs(const LayerIndex& layer);
+  void run_batch(const LayerIndex& layer);
   // Takes the phones that have a cause to stop out of `climbing_`.
   void drop_stopped();
   RepairRows& rows_of(LayerIndex& layer);
@@ -138,12 +138,13 @@ class Phones {
   Decoder decoder_;
   PacketBuffer recovered_;
   XorSolver solver_;
+  XorBatch batch_;
   Strips strips_;
   RepairRows lean_rows_;
   bool waits_ = false;  // For slots that are missing.
   std::vector<Handset> handsets_;
   std::vector<Handset*> climbing_;       // Those that are trying for the next layer.
-  std::vector<Handset*> running_;        // Those of them that have a program for it.
+  std::vector<Handset*> running_;        // Those of them that have joined the batch.
   std::optional<CrowdChannel> channel_;  // Only once a channel is drawn here.
   std::vector<Reception> receptions_;
   std::vector<Attempt> attempts_;

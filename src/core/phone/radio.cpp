@@ -6,9 +6,6 @@
 namespace layercast::inline phone {
 namespace {
 
-// With this many dense rows to spare, the chance that more would help is below 2^-64.
-constexpr std::size_t kSpareDenseRows = 64;
-
 template <typename T>
 std::span<T> room_in(std::vector<T>& memory, std::size_t count) {
   if (memory.size() < count) memory.resize(count);
@@ -97,8 +94,20 @@ std::span<const std::uint32_t> Radio::find_copies(const LayerIndex& layer,
   return lost;
 }
 
-std::span<const std::uint32_t> Radio::find_repairs(const LayerIndex& layer, std::size_t count,
-                                                   std::size_t enough) {
+std::span<const std::uint32_t> Radio::find_rows(const LayerIndex& layer, std::uint32_t first,
+                                                std::uint32_t end) {
+  const auto rows = room_in(repair_rows_, end - first);
+  std::size_t found = 0;
+  for (std::uint32_t row = first; row < end; ++row) {
+    rows[found] = row;
+    found += hears(layer.repairs[row]);
+  }
+  return rows.first(found);
+}
+
+// The first rows of which it heard any copy.
+std::span<const std::uint32_t> Radio::find_repairs(const LayerIndex& layer, std::size_t enough) {
+  const std::size_t count = layer.repairs.size();
   const auto rows = room_in(repair_rows_, count);
   std::size_t found = 0;
   for (std::uint32_t row = 0; row < count && found < enough; ++row) {
@@ -120,7 +129,7 @@ HeardLayer Radio::collect(const LayerIndex& layer) {
   const RepairParameters& code = layer.rows.parameters();
   const std::size_t all = layer.repairs.size();
   heard.repair_rows =
-      find_repairs(layer, all, code.is_dense() ? heard.lost.size() + kSpareDenseRows : all);
+      find_repairs(layer, code.is_dense() ? heard.lost.size() + kSpareDenseRows : all);
   heard.repairs = room_in(repairs_, all);
   for (const std::uint32_t row : heard.repair_rows) {
     repairs_[row] = receive(best_copy(layer.repairs[row]), layer.packet_bytes);

@@ -50,9 +50,9 @@ class Radio {
   // The latest slot of the source packets that it took.
   std::uint32_t last_taken() const { return last_taken_; }
 
-  // The rows heard among the layer's first `count` repair packets, but no more than `enough`.
-  std::span<const std::uint32_t> find_repairs(const LayerIndex& layer, std::size_t count,
-                                              std::size_t enough);
+  // The rows from `first` up to `end` whose first slots it heard. Valid until the next call.
+  std::span<const std::uint32_t> find_rows(const LayerIndex& layer, std::uint32_t first,
+                                           std::uint32_t end);
 
   // The payloads of the source packets heard, and of repair packets if any are lost. Valid until
   // the next call.
@@ -62,6 +62,7 @@ class Radio {
   Tally tally(const LayerIndex& layer) const;
 
  private:
+  std::span<const std::uint32_t> find_repairs(const LayerIndex& layer, std::size_t enough);
   std::span<const std::uint32_t> find_copies(const LayerIndex& layer,
                                              std::span<std::uint32_t> lost);
   std::uint32_t best_copy(std::uint32_t slot) const;

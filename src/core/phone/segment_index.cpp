@@ -5,7 +5,6 @@
 #include <utility>
 
 #include "core/channel/slot_bits.h"
-#include "core/field/strips.h"
 
 namespace layercast::inline phone {
 namespace {
@@ -145,7 +144,7 @@ void SegmentIndex::index_layer(std::uint32_t description, const SegmentAir& air)
     if (slot != no_slot_) index.last_source_slot = std::max(index.last_source_slot, slot);
   }
   index_repairs(index);
-  if (shared.repair.weight > 0) place_strips(index, air);
+  if (shared.repair.weight > 0) find_payloads(index, air);
 }
 
 void SegmentIndex::index_repairs(LayerIndex& index) {
@@ -153,38 +152,29 @@ void SegmentIndex::index_repairs(LayerIndex& index) {
     return std::tuple(entry.role.kind, entry.role.group, entry.role.index, entry.slot);
   });
   drop_repeated_repairs(index);
-  const auto is_xor = [](const Entry& entry) { return entry.role.kind == PacketKind::kXor; };
-  std::ranges::sort(std::ranges::find_if(repairs_, is_xor), repairs_.end(), {}, &Entry::slot);
+  if (const RepairParameters& code = index.rows.parameters(); code.has_rounds()) {
+    const auto is_xor = [](const Entry& entry) { return entry.role.kind == PacketKind::kXor; };
+    const std::span xor_rows(std::ranges::find_if(repairs_, is_xor), repairs_.end());
+    std::ranges::sort(xor_rows, {}, &Entry::slot);
+    index.rounds.reset(code.seed, index.sources.size(), code.weight);
+    index.xor_order.clear();
+    for (const Entry& entry : xor_rows) index.xor_order.push_back(entry.role.index);
+  }
   for (const Entry& entry : repairs_) {
     index.repairs.push_back(entry.slot);
     index.rows.add(entry.role);
   }
 }
 
-void SegmentIndex::place_strips(LayerIndex& index, const SegmentAir& air) {
-  places_.resize(no_slot_ + 1);
-  places_[no_slot_] = Strips::kZeros;
-  index.payloads.clear();
-  for (std::uint32_t slot = 0; slot <= index.last_slot; ++slot) {
-    if (!has_slot(index.slots, slot)) continue;
-    places_[slot] = Strips::of_packet(index.payloads.size());
-    index.payloads.push_back(air.payload(slot));
-  }
-  index.source_places.clear();
-  for (const std::uint32_t slot : index.sources) index.source_places.push_back(places_[slot]);
-  index.dense_places.clear();
-  index.xor_places.clear();
-  index.xor_order.clear();
-  for (const Entry& entry : repairs_) {
-    const std::uint32_t row = entry.role.index;
-    if (entry.role.kind == PacketKind::kXor) {
-      if (index.xor_places.size() <= row) index.xor_places.resize(row + 1, Strips::kZeros);
-      index.xor_places[row] = places_[entry.slot];
-      index.xor_order.push_back(row);
-    } else {
-      index.dense_places.push_back(places_[entry.slot]);
-    }
-  }
+void SegmentIndex::find_payloads(LayerIndex& index, const SegmentAir& air) const {
+  const auto find = [&](std::span<const std::uint32_t> slots, std::vector<PacketIn>& payloads) {
+    payloads.resize(slots.size());
+    std::ranges::transform(slots, payloads.begin(), [&](std::uint32_t slot) {
+      return slot == no_slot_ ? nullptr : air.payload(slot);
+    });
+  };
+  find(index.sources, index.source_payloads);
+  find(index.repairs, index.repair_payloads);
 }
 
 // Chains the further slots of a repair packet to its first.

@@ -9,6 +9,7 @@
 #include "core/coding/air.h"
 #include "core/coding/packet.h"
 #include "core/coding/rows/repair_rows.h"
+#include "core/coding/rows/xor_rows.h"
 
 namespace layercast::inline phone {
 
@@ -42,15 +43,13 @@ struct LayerIndex {
   bool is_settled = false;
   bool has_settled_sources = false;
 
-  // The rest is only for the XOR code. The payload of each of its slots in order, and where their
-  // strips then lie.
-  std::vector<PacketIn> payloads;
-  std::vector<Place> source_places;
-  std::vector<Place> dense_places;
-  std::vector<Place> xor_places;  // By row.
-  // Among `repairs` the dense rows come first, and then these XOR rows, in the order of their
-  // slots.
+  // Only with XOR rows: the payloads in those first slots, or null for a packet that is nowhere.
+  std::vector<PacketIn> source_payloads;
+  std::vector<PacketIn> repair_payloads;
+  // Only with rounds: the numbers of the XOR rows, which are the last of `repairs`, in the order of
+  // their slots.
   std::vector<std::uint32_t> xor_order;
+  XorRows rounds;
 
   Grouping grouping() const {
     return {static_cast<std::uint32_t>(sources.size()), rows.parameters().groups};
@@ -74,8 +73,6 @@ class SegmentIndex {
   // The next slot with the same packet as `slot`, or no_slot(), which is its own next.
   std::uint32_t next_copy(std::uint32_t slot) const { return next_copy_[slot]; }
 
-  // Among the strips of its layer's payloads.
-  Place place_of(std::uint32_t slot) const { return places_[slot]; }
   // The first slot that is missing from the air, or no_slot().
   std::uint32_t first_missing() const { return first_missing_; }
 
@@ -118,7 +115,7 @@ class SegmentIndex {
   void index_layer(std::uint32_t description, const SegmentAir& air);
   void index_repairs(LayerIndex& index);
   void drop_repeated_repairs(LayerIndex& index);
-  void place_strips(LayerIndex& index, const SegmentAir& air);
+  void find_payloads(LayerIndex& index, const SegmentAir& air) const;
 
   Layering layering_;
   std::vector<LayerIndex> layers_;
@@ -126,7 +123,6 @@ class SegmentIndex {
   std::uint32_t no_slot_ = 0;
   std::uint32_t first_missing_ = 0;
   std::vector<std::uint32_t> next_copy_;
-  std::vector<Place> places_;
   std::vector<std::uint64_t> indexed_;
   std::vector<std::uint64_t> missing_;
   std::vector<std::vector<std::uint64_t>> slots_by_mode_;

@@ -25,6 +25,7 @@ struct RepairParameters {
 
   // Whether every repair packet is a dense row.
   bool is_dense() const { return density == kDense && groups == 1 && weight == 0; }
+  bool has_rounds() const { return weight > 0 && !shuffled; }
   bool operator==(const RepairParameters&) const = default;
 };
 

@@ -1,6 +1,9 @@
 #include "core/coding/rows/repair_rows.h"
 
+#include <algorithm>
 #include <numeric>
+
+#include "core/base/error.h"
 
 namespace layercast::inline coding {
 
@@ -48,9 +51,8 @@ void RepairRows::reset(const RepairParameters& parameters, std::uint32_t columns
   columns_ = columns;
   kinds_.clear();
   numbers_.clear();
-  if (parameters.weight > 0) xor_rows_.reset(parameters.seed, columns, parameters.weight);
   dense_.clear();
-  has_sparse_ = false;
+  is_drawn_ = false;
 }
 
 void RepairRows::add(const PacketRole& role) {
@@ -80,9 +82,16 @@ bool RepairRows::suits_peeling() const {
 }
 
 const SparseRows& RepairRows::sparse(Scratch scratch) {
-  if (!has_sparse_) sparse_.draw(parameters_, numbers_, columns_, scratch);
-  has_sparse_ = true;
+  if (!is_drawn_) sparse_.draw(parameters_, numbers_, columns_, scratch);
+  is_drawn_ = true;
   return sparse_;
+}
+
+void RepairRows::draw_xor_rows() {
+  ensure(std::ranges::is_sorted(kinds_));
+  const std::size_t first = std::ranges::find(kinds_, PacketKind::kXor) - kinds_.begin();
+  xor_matrix_.draw(parameters_, columns_, first, std::span(numbers_).subspan(first));
+  is_drawn_ = true;
 }
 
 }  // namespace layercast::inline coding

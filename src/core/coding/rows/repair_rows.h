@@ -10,7 +10,7 @@
 
 #include "core/coding/rows/coefficients.h"
 #include "core/coding/rows/redrawn_rows.h"
-#include "core/coding/rows/xor_rows.h"
+#include "core/coding/rows/xor_matrix.h"
 #include "core/coding/scratch.h"
 
 namespace layercast::inline coding {
@@ -62,10 +62,9 @@ class RepairRows {
   // Starts on another layer or segment, with no rows.
   void reset(const RepairParameters& parameters, std::uint32_t columns);
 
-  // The next row is that of this repair packet.
+  // The next row is that of this repair packet. XOR rows must come after all others.
   void add(const PacketRole& role);
   PacketRole role(std::uint32_t row) const;
-  XorRows& xor_rows() { return xor_rows_; }
 
   const RepairParameters& parameters() const { return parameters_; }
 
@@ -77,16 +76,23 @@ class RepairRows {
 
   // All rows. No row may be added afterwards.
   const SparseRows& sparse(Scratch scratch);
+  // The XOR rows, likewise.
+  const XorMatrix& xor_matrix() {
+    if (!is_drawn_) draw_xor_rows();
+    return xor_matrix_;
+  }
 
  private:
+  void draw_xor_rows();
+
   RepairParameters parameters_;
   std::uint32_t columns_ = 0;
   std::vector<PacketKind> kinds_;
   std::vector<std::uint32_t> numbers_;
-  XorRows xor_rows_;
   std::vector<Bytes> dense_;  // Empty where not drawn.
   SparseRows sparse_;
-  bool has_sparse_ = false;
+  XorMatrix xor_matrix_;
+  bool is_drawn_ = false;  // Whichever of those two the code has.
 };
 
 }  // namespace layercast::inline coding

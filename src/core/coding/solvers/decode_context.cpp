@@ -10,7 +10,8 @@ constexpr std::size_t kLeanStripBytes = 48 << 10;
 
 }  // namespace
 
-void multiply_in_small_parts(const Product& product, void (*multiply)(const Product& part)) {
+void multiply_within(Scratch allowed, const Product& product, void (*multiply)(const Product& part)) {
+  if (allowed == Scratch::kAmple) return multiply(product);
   constexpr std::size_t kMostOutputs = 16;
   constexpr std::size_t kMostColumns = 64;
   product.for_each_part(kMostOutputs, kMostColumns, multiply);
@@ -19,11 +20,7 @@ void multiply_in_small_parts(const Product& product, void (*multiply)(const Prod
 void DecodeContext::multiply(const Product& product) {
   work.multiply_adds += product.outputs.size() * product.columns.size();
   const auto in_field = field == Field::kBinary ? kernel.multiply_binary : kernel.multiply;
-  if (allowed == Scratch::kLean) {
-    multiply_in_small_parts(product, in_field);
-  } else {
-    in_field(product);
-  }
+  multiply_within(allowed, product, in_field);
 }
 
 void DecodeContext::recover_in_strips(

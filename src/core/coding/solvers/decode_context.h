@@ -28,8 +28,11 @@ struct DecodeWork {
   std::uint64_t multiply_adds = 0;
 };
 
-// The kernels set up to 215 kB aside for a large product, which this avoids.
-void multiply_in_small_parts(const Product& product, void (*multiply)(const Product& part));
+// With this many dense rows to spare, the chance that more would help is below 2^-64.
+inline constexpr std::size_t kSpareDenseRows = 64;
+
+// The kernels set up to 215 kB aside for a large product, which a lean one avoids.
+void multiply_within(Scratch allowed, const Product& product, void (*multiply)(const Product& part));
 
 struct DecodeContext {
   DecodeContext(const Kernel& chosen, Scratch memory)

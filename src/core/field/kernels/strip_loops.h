@@ -17,47 +17,47 @@ template <typename Isa>
 class StripLoops {
  public:
   LAYERCAST_TARGET static void copy(std::span<const PacketIn> packets, std::size_t at,
-                                    std::size_t count, PacketOut out) {
-    alignas(kCacheLine) std::uint8_t kept[kStripBytes] = {};
-    std::fill_n(kept, count, 0xff);
-    // A packet may end with the strip's first line.
-    const std::size_t last_line = count > kCacheLine ? kCacheLine : 0;
+                                    std::size_t count, PacketOut out, std::size_t width) {
+    const std::size_t last_line = (count - 1) / kCacheLine * kCacheLine;
+    alignas(kCacheLine) std::uint8_t kept_bytes[kCacheLine] = {};
+    std::fill_n(kept_bytes, count - last_line, 0xff);
+    const Stripe kept = load(kept_bytes);
     for (const PacketIn packet : packets) {
-      LAYERCAST_UNROLL for (std::size_t v = 0; v < kStripBytes; v += kWidth) {
-        const PacketIn from = packet + at + v % kCacheLine + (v < kCacheLine ? 0 : last_line);
-        Loops::store(out + v, Loops::load(from) & Loops::load(kept + v));
+      for (std::size_t line = 0; line < last_line; line += kCacheLine) {
+        LAYERCAST_UNROLL for (std::size_t v = 0; v < kCacheLine; v += kWidth) {
+          Loops::store(out + line + v, Isa::held(Loops::load(packet + at + line + v)));
+        }
       }
-      out += kStripBytes;
+      const Stripe last = load(packet + at + last_line);
+      LAYERCAST_UNROLL for (std::size_t v = 0; v < kVectors; ++v) {
+        Loops::store(out + last_line + v * kWidth, last.part[v] & kept.part[v]);
+      }
+      out += width;
     }
   }
 
   LAYERCAST_TARGET static void add(PacketOut base, std::span<const Place> program,
-                                   std::size_t terms) {
-    for (const Place *next = program.data(), *end = next + program.size(); next != end; ++next) {
-      const Place* const output = next + terms;
-      Vector sums[kStripVectors] = {};
-      if (terms % 2 != 0) {
-        const PacketIn input = base + *next++;
-        LAYERCAST_UNROLL for (std::size_t v = 0; v < kStripVectors; ++v) {
-          sums[v] = Loops::load(input + v * kWidth);
-        }
-      }
-      for (; next != output; next += 2) {
-        const PacketIn first = base + next[0];
-        const PacketIn second = base + next[1];
-        LAYERCAST_UNROLL for (std::size_t v = 0; v < kStripVectors; ++v) {
-          sums[v] =
-              Isa::add(sums[v], Loops::load(first + v * kWidth), Loops::load(second + v * kWidth));
-        }
-      }
-      const PacketOut to = base + *output;
-      LAYERCAST_UNROLL for (std::size_t v = 0; v < kStripVectors; ++v) {
-        Loops::store(to + v * kWidth, sums[v]);
-      }
+                                   std::size_t terms, std::size_t lines) {
+    static constexpr auto kByLines = []<std::size_t... kLess>(std::index_sequence<kLess...>) {
+      return std::array{&add_lines<(kLess + 1) * kVectors>...};
+    }
+    (std::make_index_sequence<kSumVectors / kVectors>());
+    for (; lines > kByLines.size(); lines -= kByLines.size()) {
+      kByLines.back()(base, program, terms);
+      base += kByLines.size() * kCacheLine;
+    }
+    kByLines[lines - 1](base, program, terms);
+  }
+
+  LAYERCAST_TARGET static void hash(PacketIn base, std::span<const Place> places, std::size_t lines,
+                                    const HashKeys& keys, HashState& state) {
+    for (std::size_t line = 0; line < lines; ++line) {
+      hash_line(base + line * kStripeBytes, places, keys, state);
     }
   }
 
-  LAYERCAST_TARGET static void hash(PacketIn base, std::span<const Place> places,
+ private:
+  LAYERCAST_INLINE static void hash_line(PacketIn base, std::span<const Place> places,
                                     const HashKeys& keys, HashState& state) {
     Stripe sums = load(state.lanes.data());
     Stripe words{};
@@ -87,12 +87,11 @@ class StripLoops {
     }
   }
 
- private:
   using Loops = VectorLoops<Isa>;
   using Vector = typename Isa::Vector;
   static constexpr std::size_t kWidth = sizeof(Vector);
   static constexpr std::size_t kVectors = kStripeBytes / kWidth;
-  static constexpr std::size_t kStripVectors = kStripBytes / kWidth;
+  static constexpr std::size_t kSumVectors = 8;
   static constexpr std::uint32_t kScramblePrime = 0x9e3779b1;
 
   struct Stripe {
@@ -105,6 +104,46 @@ class StripLoops {
       stripe.part[v] = Loops::load(static_cast<const std::uint8_t*>(from) + v * kWidth);
     }
     return stripe;
+  }
+
+  // One load for two places, since theirs compete with the strips'.
+  LAYERCAST_INLINE static std::array<PacketIn, 2> two_strips(PacketIn base, const Place* places) {
+    std::int64_t both = 0;
+    std::memcpy(&both, places, sizeof both);
+    asm("" : "+r"(both));
+    return {base + static_cast<Place>(both), base + (both >> 32)};
+  }
+
+  template <std::size_t kCount>
+  LAYERCAST_TARGET static void add_lines(PacketOut base, std::span<const Place> program,
+                                         std::size_t terms) {
+    for (const Place *next = program.data(), *end = next + program.size(); next != end; ++next) {
+      const Place* const output = next + terms;
+      Vector sums[kCount];
+      if (terms % 2 != 0) {
+        const PacketIn input = base + *next++;
+        LAYERCAST_UNROLL for (std::size_t v = 0; v < kCount; ++v) {
+          sums[v] = Isa::held(Loops::load(input + v * kWidth));
+        }
+      } else {
+        const auto [first, second] = two_strips(base, next);
+        next += 2;
+        LAYERCAST_UNROLL for (std::size_t v = 0; v < kCount; ++v) {
+          sums[v] = Loops::load(first + v * kWidth) ^ Loops::load(second + v * kWidth);
+        }
+      }
+      for (; next != output; next += 2) {
+        const auto [first, second] = two_strips(base, next);
+        LAYERCAST_UNROLL for (std::size_t v = 0; v < kCount; ++v) {
+          sums[v] =
+              Isa::add(sums[v], Loops::load(first + v * kWidth), Loops::load(second + v * kWidth));
+        }
+      }
+      const PacketOut to = base + *output;
+      LAYERCAST_UNROLL for (std::size_t v = 0; v < kCount; ++v) {
+        Loops::store(to + v * kWidth, sums[v]);
+      }
+    }
   }
 
   LAYERCAST_INLINE static void absorb(PacketIn bytes, const HashLanes& key, Stripe& sums,

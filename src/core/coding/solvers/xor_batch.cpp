@@ -1,0 +1,58 @@
+#include "core/coding/solvers/xor_batch.h"
+
+#include <algorithm>
+
+namespace layercast::inline coding {
+namespace {
+
+// A wide strip spreads the cost of reading a program, and a narrow one stays in the cache.
+StripShape shape_for(std::size_t sources, Scratch allowed) {
+  if (allowed == Scratch::kLean) return {};
+  return {sources <= 48 ? 8U : sources <= 110 ? 4U : 2U};
+}
+
+}  // namespace
+
+void XorBatch::start(RepairRows& rows, std::span<const PacketIn> sources,
+                     std::span<const PacketIn> repairs, std::size_t packet_bytes) {
+  rows_ = &rows;
+  packet_bytes_ = packet_bytes;
+  phones_ = scratch_ = 0;
+  packets_.reset({std::min(shape_for(sources.size(), allowed_).lines, lines_of(packet_bytes))},
+                 sources, repairs);
+}
+
+DecodeWork XorBatch::add(std::span<const std::uint32_t> lost, const HeardRows& heard) {
+  solve(lost, heard);
+  std::span<const std::uint32_t> dense;
+  if (system_.shortfall() > 0) {
+    dense = heard(0, rows_->xor_matrix().first_row());
+    dense = dense.first(std::min(dense.size(), system_.shortfall() + kSpareDenseRows));
+  }
+  if (programs_.size() == phones_) programs_.emplace_back(kernel_, allowed_);
+  XorProgram& program = programs_[phones_];
+  const DecodeWork work = program.write(system_, *rows_, dense, packets_, shares_);
+  if (work.rank == rows_->xor_matrix().columns()) {
+    ++phones_;
+    scratch_ = std::max(scratch_, program.scratch());
+  }
+  return work;
+}
+
+// With two rows for each unknown, peeling seldom needs more.
+void XorBatch::solve(std::span<const std::uint32_t> lost, const HeardRows& heard) {
+  const XorMatrix& matrix = rows_->xor_matrix();
+  const XorMatrix::Part head = matrix.head();
+  const XorMatrix::Part whole = matrix.whole();
+  if (lost.empty()) return system_.solve(matrix, head, {}, {});
+  if (head.end_row < whole.end_row && head.end_row - matrix.first_row() >= 2 * lost.size()) {
+    const std::span<const std::uint32_t> rows = heard(matrix.first_row(), head.end_row);
+    if (rows.size() >= 2 * lost.size()) {
+      system_.solve(matrix, head, lost, rows);
+      if (system_.shortfall() == 0) return;
+    }
+  }
+  system_.solve(matrix, whole, lost, heard(matrix.first_row(), whole.end_row));
+}
+
+}  // namespace layercast::inline coding

@@ -1,0 +1,60 @@
+// Phones that recover the same layer with XOR rows. Each solves its own rows into a program of its
+// own. They then take turns at each strip of the packets, while it is in the cache.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <span>
+#include <vector>
+
+#include "core/coding/solvers/xor_program.h"
+
+namespace layercast::inline coding {
+
+class XorBatch {
+ public:
+  // The rows from `first` up to `end` that a phone heard, in order. Valid until the next call.
+  using HeardRows =
+      std::function<std::span<const std::uint32_t>(std::uint32_t first, std::uint32_t end)>;
+
+  XorBatch(const Kernel& kernel, Scratch allowed)
+      : kernel_(kernel), allowed_(allowed), strips_(kernel) {}
+
+  // Starts with no phone. The packets are by column and by row, and one that no phone heard may be
+  // null. Keeps views of the rows and the repair packets.
+  void start(RepairRows& rows, std::span<const PacketIn> sources, std::span<const PacketIn> repairs,
+             std::size_t packet_bytes);
+
+  // The phone joins the batch if its rank is full.
+  DecodeWork add(std::span<const std::uint32_t> lost, const HeardRows& heard);
+
+  // Calls `use(phone, strip, places)` once a phone has recovered a strip, with the places of its
+  // source packets. They count from 0 as they joined. The next overwrites what it recovered.
+  void run(const auto& use) {
+    if (phones_ == 0) return;
+    strips_.for_each(packets_.shape(), packets_.all(), packet_bytes_, scratch_,
+                     [&](const Strip& strip) {
+                       for (std::size_t phone = 0; phone < phones_; ++phone) {
+                         programs_[phone].run(strip.base, strip.lines);
+                         use(phone, strip, programs_[phone].sources());
+                       }
+                     });
+  }
+
+ private:
+  void solve(std::span<const std::uint32_t> lost, const HeardRows& heard);
+
+  const Kernel& kernel_;
+  Scratch allowed_;
+  RepairRows* rows_ = nullptr;
+  std::size_t packet_bytes_ = 0;
+  StripPackets packets_;
+  XorSystem system_;
+  PacketBuffer shares_;
+  std::vector<XorProgram> programs_;
+  std::size_t phones_ = 0;
+  std::size_t scratch_ = 0;  // The most that a program takes.
+  Strips strips_;
+};
+
+}  // namespace layercast::inline coding
