@@ -7,6 +7,10 @@ endfunction()
 
 layercast_bench(phone_bench layercast::os layercast::phone CLI11::CLI11 nlohmann_json::nlohmann_json)
 
+layercast_bench(rule_survey layercast::coding CLI11::CLI11 fmt::fmt)
+target_sources(rule_survey PRIVATE ../tests/core/coding/shuffled_bound.cpp)
+target_include_directories(rule_survey PRIVATE ../tests)
+
 layercast_bench(library_bench Layercast::core layercast::base CLI11::CLI11)
 
 layercast_bench(planner_bench layercast::os layercast::planner CLI11::CLI11 fmt::fmt nlohmann_json::nlohmann_json)

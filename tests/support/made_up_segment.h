@@ -6,6 +6,7 @@
 
 #include "core/base/random.h"
 #include "core/coding/encoder.h"
+#include "core/coding/shuffled_code.h"
 
 namespace layercast {
 
@@ -15,6 +16,9 @@ inline Bytes random_bytes(std::size_t size, std::uint64_t seed) {
   std::ranges::generate(bytes, [&] { return random.next(); });
   return bytes;
 }
+
+// As a wish, it stands for the shuffled code of the layer's own counts.
+inline constexpr LayerCode kAnyShuffled{.shuffled = true};
 
 struct LayerWish {
   std::uint32_t bytes = 0;
@@ -43,6 +47,7 @@ struct MadeUpSegment {
       layers.push_back(random_bytes(wish.bytes, plan.seed + layers.size()));
       LayerAllocation layer{0, wish.packets, wish.code, wish.mode};
       layer.source_packets = divide_up(wish.bytes, plan.packet_bytes_of(layer));
+      if (wish.code == kAnyShuffled) layer.code = shuffled_code(layer.source_packets, wish.packets);
       plan.allocation.layers.push_back(layer);
       std::vector<std::uint8_t>& schedule = plan.allocation.schedule;
       schedule.insert(schedule.end(), wish.packets, layers.size());

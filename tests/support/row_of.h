@@ -1,7 +1,7 @@
 #pragma once
 
 #include "core/coding/rows/coefficients.h"
-#include "core/coding/rows/xor_rows.h"
+#include "core/coding/rows/xor_columns.h"
 
 namespace layercast {
 
@@ -11,10 +11,8 @@ inline Bytes row_of(const RepairParameters& code, const PacketRole& role, std::u
   if (role.kind == PacketKind::kSource) {
     row[role.index] = 1;
   } else if (role.kind == PacketKind::kXor) {
-    XorRows rows;
-    rows.reset(code.seed, columns, code.weight);
-    rows.draw_up_to(role.index);
-    for (const std::uint32_t column : rows.columns_of(role.index)) {
+    XorColumns rows(code, columns);
+    for (const std::uint32_t column : rows.of(role.index)) {
       if (column < columns) row[column] = 1;
     }
   } else {

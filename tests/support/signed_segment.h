@@ -10,7 +10,8 @@
 
 namespace layercast {
 
-inline constexpr std::array<LayerCode, 9> kEveryKindOfCode{{
+inline constexpr std::array<LayerCode, 10> kEveryKindOfCode{{
+    kAnyShuffled,
     {},
     {.copies = 0},
     {.copies = 2},

@@ -23,11 +23,18 @@ struct Trial {
         sources(layer.source_packets) {
     rows.reset(repair_parameters(layer.code, seed, segment.plan.segment, 1), layer.source_packets);
     Random random(Stream::kLosses, {seed});
+    const std::vector<PacketRole> roles = layer.roles_on_air(rows.parameters().seed);
+    std::vector<std::uint32_t> numbers;
     for (std::uint32_t number = 0; number < layer.packets; ++number) {
       if (random.uniform() < loss) continue;
       heard_bits[number / 64] |= std::uint64_t{1} << (number % 64);
-      hear(layer.role_of(number), &encoded.packet(number)[kHeaderBytes]);
+      numbers.push_back(number);
     }
+    std::ranges::stable_sort(numbers, {}, [&](std::uint32_t number) {
+      return std::pair(roles[number].kind, roles[number].number());
+    });
+    for (const std::uint32_t number : numbers)
+      hear(roles[number], &encoded.packet(number)[kHeaderBytes]);
     for (std::uint32_t column = 0; column < sources.size(); ++column) {
       if (sources[column] == nullptr) lost.push_back(column);
     }
@@ -145,6 +152,37 @@ TEST_P(Decoding, RecoversXorRowsWithInactiveAndFreeUnknownsOfManyWords) {
   EXPECT_TRUE(trial.is_exact());
 }
 
+TEST_P(Decoding, RecoversTheShuffledCodeExactlyWhenTheRankIsFull) {
+  Decoder decoder(kernel());
+  Random random(Stream::kPlanSearch, {});
+  std::array<int, 4> ways{};  // Peeled, eliminated, by dense rows, and failed.
+  for (std::uint64_t seed = 0; seed < 1000; ++seed) {
+    const std::uint32_t k = 24 + random.below(seed % 10 == 0 ? 300 : 60);
+    const std::uint32_t packets = k + 20 + random.below(seed % 3 == 0 ? 3 * k : k);
+    const double loss = (1 - 1.0 * k / packets) * std::min(2 * random.uniform(), 0.95);
+    Trial trial({k, packets, shuffled_code(k, packets)}, loss, seed);
+
+    const std::uint32_t rank = trial.true_rank();
+    const bool needs_dense_rows = trial.true_rank(false) < k;
+    const DecodeWork work = trial.decode(decoder);
+    ASSERT_EQ(work.rank, rank) << seed;
+    ASSERT_TRUE(rank < k || trial.is_exact()) << seed;
+    ++ways[rank < k ? 3 : needs_dense_rows ? 2 : work.inverted > 0 ? 1 : 0];
+  }
+  EXPECT_GT(std::ranges::min(ways), 30);
+}
+
+TEST_P(Decoding, RecoversAShuffledLayerWithHundredsOfInactiveUnknowns) {
+  for (const Scratch scratch : {Scratch::kAmple, Scratch::kLean}) {
+    Decoder decoder(kernel(), scratch);
+    Trial trial({1500, 4000, shuffled_code(1500, 4000)}, 0.61, 1);
+    const DecodeWork work = trial.decode(decoder);
+    ASSERT_EQ(work.rank, 1500);
+    EXPECT_GT(work.inverted, 256);
+    EXPECT_TRUE(trial.is_exact());
+  }
+}
+
 TEST_P(Decoding, RecoversGroupsExactlyWhenTheRankIsFull) {
   Decoder decoder(kernel());
   Random random(Stream::kPlanSearch, {});
@@ -238,23 +276,24 @@ TEST(CostModel, ForeseesTheDecodersMultiplyAdds) {
   }
 }
 
-TEST(CostModel, ForeseesTheTermsOfXorRows) {
+TEST(CostModel, ForeseesTheShuffledCodesWorkFromTheCountHeard) {
   Decoder decoder(chosen_kernel());
-  ShortfallFinder finder;
-  for (const double loss : {0.03, 0.15, 0.25}) {
+  const LayerAllocation layer{250, 360, shuffled_code(250, 360)};
+  for (const double loss : {0.03, 0.15, 0.25, 0.29}) {
     double done = 0;
     double foreseen = 0;
-    for (std::uint64_t seed = 0; seed < 10; ++seed) {
-      Trial trial({250, 360, {.weight = 13, .globals = 8}}, loss, seed);
-      const XorOutcome found = trial.find_shortfall(finder);
+    for (std::uint64_t seed = 0; seed < 30; ++seed) {
+      Trial trial(layer, loss, seed);
       const DecodeWork work = trial.decode(decoder);
       if (work.rank < 250) continue;
       done += work.multiply_adds;
-      foreseen += xor_cost(250, kPacketBytes, found.lost, 13, found.shortfall, found.inactive)
-                      .multiply_adds;
+      const double heard = 250 - trial.lost.size() + trial.repair_rows.size();
+      foreseen += decode_cost(layer, kPacketBytes, heard).multiply_adds;
     }
     EXPECT_NEAR(foreseen / done, 1, 0.15) << loss;
   }
+  EXPECT_EQ(decode_cost(layer, kPacketBytes, 249).ns, 0);
+  EXPECT_EQ(decode_cost(layer, kPacketBytes, 360).multiply_adds, 0);
 }
 
 TEST(CostModel, ChargesOnlyVerifyingWithoutLossAndNothingWithTooFewPackets) {

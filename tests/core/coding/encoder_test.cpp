@@ -134,14 +134,15 @@ TEST(Encoder, SendsWhatEachHeaderSays) {
                                {4000, 60, {.groups = 4, .globals = 7}},
                                {4000, 70, {.copies = 2, .weight = 4, .globals = 7}},
                                {1000, 20, {Field::kBinary, 2}},
-                               {2000, 20, {.copies = 0, .density = 0.3}}},
+                               {2000, 20, {.copies = 0, .density = 0.3}},
+{7000, 90, kAnyShuffled}},
                               kPacketBytes);
   const EncodedSegment encoded = segment.encode();
   for (std::uint32_t slot = 0; slot < segment.plan.allocation.schedule.size(); ++slot) {
     const PacketHeader header = parse_header(encoded.packet(slot)).value();
     EXPECT_EQ(header.slot, slot);
     EXPECT_EQ(header.plan, digest(segment.plan));
-    EXPECT_EQ(header.layering, (Layering{6, 0b0010}));
+    EXPECT_EQ(header.layering, (Layering{7, 0b0010}));
     ASSERT_EQ(header.layer, segment.plan.allocation.schedule[slot]);
     EXPECT_EQ(header.content, segment.plan.contents[header.layer - 1]);
 
@@ -164,7 +165,9 @@ TEST(Encoder, SendsTheSameBytesInEveryBuild) {
                                      .encode();
   EXPECT_EQ(checksum(encoded.air().packets).low, 9737693791113158204U);
   const MadeUpSegment with_xor_rows({{2250, 90, {.copies = 2, .weight = 5, .globals = 6}}}, 100);
-  EXPECT_EQ(checksum(with_xor_rows.encode().air().packets).low, 1841320685851965971U);
+  EXPECT_EQ(checksum(with_xor_rows.in_version(3).encode().air().packets).low, 1841320685851965971U);
+  const MadeUpSegment shuffled({{3750, 90, kAnyShuffled}}, 100);
+  EXPECT_EQ(checksum(shuffled.encode().air().packets).low, 222U);
 }
 
 TEST(Encoder, GivesEachLayerThePayloadOfItsMode) {
@@ -227,6 +230,16 @@ TEST(Header, IsRefusedIfItNamesWhatCannotExist) {
   EXPECT_FALSE(survives([](PacketHeader& h) { kAsXorRow(h), h.repair.weight = 0; }));
   EXPECT_FALSE(survives([](PacketHeader& h) { kAsXorRow(h), h.repair.weight = 6; }));
   EXPECT_FALSE(survives([](PacketHeader& h) { kAsXorRow(h), h.version = 2; }));
+  static constexpr auto kAsShuffled = [](PacketHeader& h) {
+    h.repair = {.weight = 2, .shuffled = true};
+    h.role = {PacketKind::kXor, 0, 0xffffff};
+  };
+  EXPECT_TRUE(survives(kAsShuffled));
+  EXPECT_FALSE(survives([](PacketHeader& h) { kAsShuffled(h), h.repair.weight = 0; }));
+  EXPECT_FALSE(survives([](PacketHeader& h) { kAsShuffled(h), h.repair.weight = 6; }));
+  EXPECT_FALSE(survives([](PacketHeader& h) { kAsShuffled(h), h.repair.repeated = true; }));
+  EXPECT_FALSE(survives([](PacketHeader& h) { kAsShuffled(h), h.version = 3; }));
+  EXPECT_FALSE(survives([](PacketHeader& h) { h.version = kCodingVersion + 1; }));
   EXPECT_FALSE(survives([](PacketHeader& h) { h.layer = 0; }));
   EXPECT_FALSE(survives([](PacketHeader& h) { h.layer = 2; }));
   EXPECT_FALSE(survives([](PacketHeader& h) { h.mode = 16; }));

@@ -38,10 +38,17 @@ TEST(Plan, IsStoredTheSameByEveryBuild) {
 }
 
 TEST(Plan, KeepsItsXorRowsFromTheThirdFormat) {
-  const MadeUpSegment segment({{950, 30, {.copies = 2, .weight = 3, .globals = 2}}}, 100);
+  const MadeUpSegment segment = MadeUpSegment({{950, 30, {.copies = 2, .weight = 3, .globals = 2}}}, 100).in_version(3);
   EXPECT_EQ(parse_plan(serialize(segment.plan)), segment.plan);
   EXPECT_EQ(digest(segment.plan), 4341634656979001731U);
   EXPECT_FALSE(is_consistent(segment.in_version(2).plan));
+}
+
+TEST(Plan, KeepsItsShuffledCodeFromTheFourthFormat) {
+  const MadeUpSegment segment({{3750, 90, kAnyShuffled}}, 100);
+  EXPECT_EQ(parse_plan(serialize(segment.plan)), segment.plan);
+  EXPECT_EQ(digest(segment.plan), 111U);
+  EXPECT_FALSE(is_consistent(segment.in_version(3).plan));
 }
 
 TEST(Plan, OneOfTheFirstFormatKeepsItsBytesAndDigest) {
@@ -91,6 +98,7 @@ TEST(Plan, OneThatContradictsItselfIsRefused) {
       [](Plan& plan) { plan.allocation.layers[0].code.globals = 1; },
       [](Plan& plan) { plan.allocation.layers[0].code = {.groups = 2, .globals = 7}; },
       [](Plan& plan) { plan.allocation.layers[0].code = {.density = 0.5, .groups = 2}; },
+      [](Plan& plan) { plan.allocation.layers[0].code.shuffled = true; },
       [](Plan& plan) { plan.allocation.layers[0].mode = 1; },
       [](Plan& plan) {
         plan.mode_bytes = {100, 101};

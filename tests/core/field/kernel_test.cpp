@@ -95,24 +95,24 @@ TEST_P(Kernels, MultiplyMatricesOfEveryShape) {
 TEST_P(Kernels, AddStripsOfAnyLengthWithZerosAfterThem) {
   Random random(Stream::kCoefficients, {});
   Strips strips(kernel());
-  for (const std::size_t bytes : {1, 64, 65, 128, 191, 1000}) {
+  for (const std::size_t bytes : {1, 64, 65, 66, 128, 191, 1000}) {
     const Packets in(1 + bytes % 6, lines_of(bytes), random);
-    AlignedBytes expected(lines_of(bytes) * kCacheLine);
-    std::vector<Place> program;
-    for (const PacketIn packet : in.pointers) {
-      add_multiple(expected, 1, packet);
-      program.push_back(Strips::of_packet(program.size()));
-    }
-    std::fill(expected.begin() + bytes, expected.end(), 0);
-    program.push_back(Strips::of_scratch(0));
-
-    AlignedBytes sum(expected.size(), 0xee);
     const std::vector<PacketIn> packets(in.pointers.begin(), in.pointers.end());
-    strips.for_each(packets, bytes, 1, [&](PacketOut base, std::size_t at, std::size_t lines) {
-      kernel().add_strips(base, program, packets.size());
-      std::copy_n(base + program.back(), lines * kCacheLine, &sum[at]);
-    });
-    EXPECT_EQ(sum, expected) << bytes;
+    AlignedBytes expected(lines_of(bytes) * kCacheLine);
+    for (const PacketIn packet : packets) add_multiple(expected, 1, packet);
+    std::fill(expected.begin() + bytes, expected.end(), 0);
+
+    for (StripShape shape{1}; shape.lines <= 9; ++shape.lines) {
+      std::vector<Place> program;
+      while (program.size() < packets.size()) program.push_back(shape.of_packet(program.size()));
+      program.push_back(shape.of_scratch(0));
+      AlignedBytes sum(expected.size(), 0xee);
+      strips.for_each(shape, packets, bytes, 1, [&](const Strip& strip) {
+        kernel().add_strips(strip.base, program, packets.size(), strip.lines);
+        std::copy_n(strip.base + program.back(), strip.lines * kCacheLine, &sum[strip.at]);
+      });
+      EXPECT_EQ(sum, expected) << bytes << " in strips of " << shape.lines;
+    }
   }
 }
 

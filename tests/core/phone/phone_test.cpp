@@ -225,7 +225,7 @@ TEST(Phone, SuffersItsOwnCorruptionInExactlyThePacketsThatItUses) {
   for (const LayerCode code :
        {LayerCode{}, LayerCode{.density = 0.3}, LayerCode{.groups = 20, .globals = 40},
         LayerCode{.groups = 3, .globals = 90}, LayerCode{.weight = 4, .globals = 20},
-        LayerCode{.copies = 2, .weight = 3, .globals = 70}}) {
+        LayerCode{.copies = 2, .weight = 3, .globals = 70}, kAnyShuffled}) {
     Stage stage({{2000, 120, code}});
     stage.channel = losing(0.3);
     stage.channel.corrupt = 0.02;
@@ -236,6 +236,80 @@ TEST(Phone, SuffersItsOwnCorruptionInExactlyThePacketsThatItUses) {
     }
     EXPECT_NEAR(failed / 4000.0, 1 - std::pow(0.98, 20), 0.025);
   }
+}
+
+// A spoiled packet shows who reads it.
+TEST(Phone, ReadsExactlyKOfTheShuffledPacketsThatItHeardAloneOrInABatch) {
+  constexpr std::uint32_t kSources = 40;
+  constexpr std::uint32_t kSlots = 160;
+  const Scenario scenario{.budget = kSlots,
+                          .groups = {{.phones = 40, .loss = {IndependentLoss{{0.2, 0.74}}}}}};
+  const EncodedSegment encoded =
+      MadeUpSegment({{kSources * 100, kSlots, kAnyShuffled}}, 100).encode();
+  AlignedBytes packets(encoded.air().packets.begin(), encoded.air().packets.end());
+  SegmentAir air = encoded.air();
+  air.packets = packets;
+  Phones phones(scenario);
+  phones.tune(air);
+  CrowdChannel channel(scenario);
+  channel.tune(air.segment);
+  std::vector<std::uint32_t> batch;
+  std::vector<Reception> receptions;
+  for (std::uint32_t phone = 0; phone < scenario.phones(); ++phone) {
+    if (phones.play(phone).layer == 0) continue;
+    channel.draw(batch.emplace_back(phone), receptions.emplace_back());
+  }
+  ASSERT_GT(batch.size(), 30);
+
+  std::vector<std::uint32_t> read(batch.size());
+  for (std::uint32_t slot = 0; slot < kSlots; ++slot) {
+    std::uint8_t& byte = packets[slot * slot_stride(100) + kHeaderBytes + slot % 100];
+    byte ^= 1;
+    const std::span<const Outcome> played = phones.play(batch);
+    const std::vector<Outcome> together(played.begin(), played.end());
+    for (std::size_t i = 0; i < batch.size(); ++i) {
+      ASSERT_EQ(phones.explain(batch[i]).outcome, together[i]);
+      ASSERT_TRUE(together[i].layer == 1 || receptions[i].hears(slot));
+      read[i] += together[i].cause == Cause::kFailed;
+    }
+    byte ^= 1;
+  }
+  EXPECT_THAT(read, testing::Each(kSources));
+}
+
+TEST(Phone, ChoosesTheSameShuffledPacketsIfThoseThatItLostAreMissing) {
+  Stage stage({{4000, 160, kAnyShuffled}});
+  Random random(Stream::kLosses, {});
+  for (int phone = 0; phone < 300; ++phone) {
+    Reception reception{std::vector<std::uint64_t>(3)};
+    for (std::uint32_t slot = 0; slot < 160; ++slot) {
+      if (random.uniform() > phone / 400.0) set_slots(reception.heard, slot, slot + 1);
+    }
+    reception.corrupt(random, 0.02, 0, 160);
+    stage.lose(0, 160, SlotState::kPacket);
+    const PhoneAccount whole = stage.tune().explain(reception);
+    for (std::uint32_t slot = 0; slot < 160; ++slot) {
+      if (!reception.hears(slot)) stage.lose(slot, 1, SlotState::kMissing);
+    }
+    const PhoneAccount with_holes = stage.tune().explain(reception);
+    ASSERT_EQ(with_holes.outcome, whole.outcome) << phone;
+    ASSERT_EQ(with_holes.layers[0].multiply_adds, whole.layers[0].multiply_adds) << phone;
+  }
+}
+
+// The digest is that of release 0.5.0's outcomes, which hang on the very packets that phones used.
+TEST(Phone, SuffersTheSameCorruptionInRoundsAsWhenTheyWereStored) {
+  Bytes causes;
+  for (const LayerCode code : {LayerCode{.weight = 7, .globals = 6},
+                               {.weight = 4, .globals = 12},
+                               {.copies = 2, .weight = 9, .globals = 3}}) {
+    Stage stage(MadeUpSegment({{6000, 150, code}}, 100).in_version(3));
+    stage.channel = {IndependentLoss{{0.3, 0.6}}, 0.012};
+    std::vector<Outcome> outcomes(1000);
+    stage.tune().play_all({0, outcomes.size()}, outcomes);
+    for (const Outcome& outcome : outcomes) causes.push_back(static_cast<int>(outcome.cause));
+  }
+  EXPECT_EQ(checksum(causes).low, 333U);
 }
 
 TEST(Phone, BlamesTheFeedOnlyWhereMissingSlotsLeftItShort) {
@@ -300,9 +374,9 @@ TEST(Phone, ABatchHoldsOnlyAStripOfAHugeLayer) {
     const auto heap_bytes = [] {
       return static_cast<double>(mallinfo2().uordblks + mallinfo2().hblkhd);
     };
-    Stage stage({{kSources * packet_bytes, 4 * kSources, {.weight = 4, .globals = 64}}},
+    Stage stage({{kSources * packet_bytes, 4 * kSources, kAnyShuffled}},
                 packet_bytes);
-    stage.lose(0, 2 * kSources);  // So each phone has to recover most of it.
+    stage.lose(0, 2 * kSources);  // So each phone has to recover half of it.
     Phones& phones = stage.tune();
     std::vector<std::uint32_t> batch(Phones::batch_size(10'000));
     std::iota(batch.begin(), batch.end(), 0);
@@ -313,8 +387,8 @@ TEST(Phone, ABatchHoldsOnlyAStripOfAHugeLayer) {
   };
   const double growth = heap_growth(kPacketBytes);
   EXPECT_LT(growth, 0.75 * kLayerBytes);
-  // That is the phones' programs, which are as long for packets of a single strip.
-  EXPECT_LT(growth - heap_growth(kStripBytes), kLayerBytes / 32);
+  // That is the phones' programs, which are as long for short packets.
+  EXPECT_LT(growth - heap_growth(512), kLayerBytes / 32);
 }
 
 TEST(Phone, NeverReportsALayerFromMemoryThatWasOverwritten) {
@@ -334,6 +408,8 @@ TEST(Phone, KeepsNothingOfTheSegmentBefore) {
       {{1500, 60, sparse}, {0, 0}, {900, 60}},
       {{1000, 120, sparse}, {2000, 0}},
       {{3000, 120}},
+      {{5000, 120, kAnyShuffled}},
+      {{3000, 120, kAnyShuffled}},
       {{3000, 70, {.weight = 6, .globals = 9}}, {1000, 50, {.weight = 3}}},
       {{2000, 120, {.copies = 2, .weight = 4, .globals = 9}}},
   };
@@ -517,6 +593,7 @@ TEST_P(Crowd, FaresTheSameOnAnyKernelAndWhoeverPlaysBeforeOrBeside) {
                {3000, 50, {.density = 0.25}},
                {3000, 90, {.copies = 2, .weight = 5, .globals = 12}},
                {6000, 104, {.weight = 9, .globals = 8}},
+               {6000, 110, kAnyShuffled},
                {3000, 54, {.groups = 4, .globals = 8}},
                {3000, 46, {Field::kBinary}},
                {4000, 56}});
