@@ -51,42 +51,32 @@ class StripLoops {
 
   LAYERCAST_TARGET static void hash(PacketIn base, std::span<const Place> places, std::size_t lines,
                                     const HashKeys& keys, HashState& state) {
-    for (std::size_t line = 0; line < lines; ++line) {
-      hash_line(base + line * kStripeBytes, places, keys, state);
+    Stripe lanes = load(state.lanes.data());
+    std::size_t stripe = state.stripes_in_block;
+    for (; lines > 0; --lines, base += kStripeBytes) {
+      const Place* next = places.data();
+      std::size_t left = places.size();
+      if (stripe > 0 && stripe + left >= kBlockStripes) {
+        const std::size_t count = kBlockStripes - stripe;
+        absorb_some(base, next, count, &keys[std::exchange(stripe, 0)], lanes);
+        scramble(keys.back(), lanes);
+        next += count;
+        left -= count;
+      }
+      for (; left >= kBlockStripes; left -= kBlockStripes, next += kBlockStripes) {
+        absorb_block(base, next, keys.data(), lanes);
+        scramble(keys.back(), lanes);
+      }
+      absorb_some(base, next, left, &keys[stripe], lanes);
+      stripe += left;
+    }
+    state.stripes_in_block = stripe;
+    LAYERCAST_UNROLL for (std::size_t v = 0; v < kVectors; ++v) {
+      Loops::store(&state.lanes[v * state.lanes.size() / kVectors], lanes.part[v]);
     }
   }
 
  private:
-  LAYERCAST_INLINE static void hash_line(PacketIn base, std::span<const Place> places,
-                                    const HashKeys& keys, HashState& state) {
-    Stripe sums = load(state.lanes.data());
-    Stripe words{};
-    const Place* next = places.data();
-    std::size_t left = places.size();
-    std::size_t stripe = state.stripes_in_block;
-    if (stripe > 0 && stripe + left >= kBlockStripes) {
-      left -= kBlockStripes - stripe;
-      for (; stripe < kBlockStripes; ++stripe) absorb(base + *next++, keys[stripe], sums, words);
-      scramble(keys.back(), sums, words);
-      stripe = 0;
-    }
-    for (; left >= kBlockStripes; left -= kBlockStripes) {
-      // Keys that the registers cannot hold would be copied to the stack in every call.
-      const HashLanes* key = keys.data();
-      if constexpr (kVectors > 1) asm volatile("" : "+r"(key));
-      LAYERCAST_UNROLL for (std::size_t i = 0; i < kBlockStripes; ++i) {
-        absorb(base + *next++, key[i], sums, words);
-      }
-      scramble(keys.back(), sums, words);
-    }
-    for (; left > 0; --left) absorb(base + *next++, keys[stripe++], sums, words);
-    add_to_neighbours(words, sums);
-    state.stripes_in_block = stripe;
-    LAYERCAST_UNROLL for (std::size_t v = 0; v < kVectors; ++v) {
-      Loops::store(&state.lanes[v * state.lanes.size() / kVectors], sums.part[v]);
-    }
-  }
-
   using Loops = VectorLoops<Isa>;
   using Vector = typename Isa::Vector;
   static constexpr std::size_t kWidth = sizeof(Vector);
@@ -146,31 +136,54 @@ class StripLoops {
     }
   }
 
-  LAYERCAST_INLINE static void absorb(PacketIn bytes, const HashLanes& key, Stripe& sums,
-                                      Stripe& words) {
-    const Stripe stripe = load(bytes);
-    const Stripe keys = load(key.data());
-    LAYERCAST_UNROLL for (std::size_t v = 0; v < kVectors; ++v) {
-      const Vector part = Isa::held(stripe.part[v]);
-      sums.part[v] = Isa::held(sums.part[v] + Isa::times_halves(part ^ keys.part[v]));
-      words.part[v] = Isa::held(words.part[v] + part);
+  // What some stripes add to the lanes. It starts from zero, so it need not wait for them.
+  struct Absorbed {
+    Stripe products{};
+    Stripe words{};
+
+    LAYERCAST_INLINE void take(PacketIn bytes, const HashLanes& key) {
+      const Stripe stripe = load(bytes);
+      const Stripe keys = load(key.data());
+      LAYERCAST_UNROLL for (std::size_t v = 0; v < kVectors; ++v) {
+        const Vector part = Isa::held(stripe.part[v]);
+        products.part[v] = Isa::held(products.part[v] + Isa::times_halves(part ^ keys.part[v]));
+        words.part[v] = Isa::held(words.part[v] + part);
+      }
     }
+
+    // XXH3 adds each word to its neighbour's lane. One swap of their sum does the same.
+    LAYERCAST_INLINE void add_to(Stripe& lanes) const {
+      LAYERCAST_UNROLL for (std::size_t v = 0; v < kVectors; ++v) {
+        lanes.part[v] += Isa::held(products.part[v] + Isa::swap_pairs(words.part[v]));
+      }
+    }
+  };
+
+  LAYERCAST_INLINE static void absorb_some(PacketIn base, const Place* places, std::size_t count,
+                                           const HashLanes* keys, Stripe& lanes) {
+    Absorbed sum;
+    for (std::size_t i = 0; i < count; ++i) sum.take(base + places[i], keys[i]);
+    sum.add_to(lanes);
   }
 
-  // XXH3 adds each word to its neighbour's lane. One swap of their sum does the same.
-  LAYERCAST_INLINE static void add_to_neighbours(Stripe& words, Stripe& sums) {
-    LAYERCAST_UNROLL for (std::size_t v = 0; v < kVectors; ++v) {
-      sums.part[v] += Isa::swap_pairs(words.part[v]);
+  LAYERCAST_INLINE static void absorb_block(PacketIn base, const Place* places,
+                                            const HashLanes* keys, Stripe& lanes) {
+    // Keys that the registers cannot hold would be copied to the stack in every call.
+    if constexpr (kVectors > 1) asm volatile("" : "+r"(keys));
+    Absorbed sum;
+    LAYERCAST_UNROLL for (std::size_t i = 0; i < kBlockStripes; i += 2) {
+      const auto [first, second] = two_strips(base, places + i);
+      sum.take(first, keys[i]);
+      sum.take(second, keys[i + 1]);
     }
-    words = {};
+    sum.add_to(lanes);
   }
 
-  LAYERCAST_INLINE static void scramble(const HashLanes& key, Stripe& sums, Stripe& words) {
-    add_to_neighbours(words, sums);
+  LAYERCAST_INLINE static void scramble(const HashLanes& key, Stripe& lanes) {
     const Stripe keys = load(key.data());
     LAYERCAST_UNROLL for (std::size_t v = 0; v < kVectors; ++v) {
-      const Vector mixed = Isa::add(sums.part[v], sums.part[v] >> 47, keys.part[v]);
-      sums.part[v] = Isa::times_small(mixed, kScramblePrime);
+      const Vector mixed = Isa::add(lanes.part[v], lanes.part[v] >> 47, keys.part[v]);
+      lanes.part[v] = Isa::times_small(mixed, kScramblePrime);
     }
   }
 };
