@@ -14,7 +14,7 @@ add_compile_options(-ffp-contract=off)
 
 if(LAYERCAST_SANITIZE)
   add_compile_options(-fsanitize=${LAYERCAST_SANITIZE} -fno-sanitize-recover=all
-                      -fno-omit-frame-pointer -g1 -O1)
+                      -fno-omit-frame-pointer -g1 -O2)
   # The check of virtual tables opens a pipe, so it fails wherever descriptors have run out.
   add_compile_options(-fno-sanitize=vptr)
   # GCC warns that ThreadSanitizer does not model the fences in Asio.
