@@ -63,7 +63,7 @@ function(schedule test cores)
     COST ${cost} LABELS "${ARGN}" TIMEOUT 1800 ENVIRONMENT LAYERCAST_TEST=${key})
 endfunction()
 
-# The planner's tests that take minutes under a sanitizer. It has up to six threads.
+# The planner's tests that take minutes under a sanitizer.
 set(longest_plans "SlowMotley|ShedsNoMoreAndGuardsNoLess|GivesLargeCrowdsOfAnySize")
 string(JOIN "|" long_plans "Audit/(Motley|Peaky|EachSegment)" Peaks/Match Budget/Example
   Budget/AgainstPlainSearch FasterCodesCostNoBudget EveryRemedyForARefusal LayersNeedLessThanSimulcast
