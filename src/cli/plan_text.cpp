@@ -30,11 +30,8 @@ std::string chance_text(const Group& group, double chance, Certainty certainty) 
 }
 
 std::string code_text(const LayerCode& code) {
-  if (code.weight > 0) {
-    return fmt::format("{}XOR rows of {}, {}",
-                       code.copies > 1 ? fmt::format("{} copies, ", code.copies) : "", code.weight,
-                       counted(code.globals, "dense row"));
-  }
+  if (code.shuffled)
+    return fmt::format("XOR rows of {}, {}", code.weight, counted(code.globals, "dense row"));
   return fmt::format("{}, {}, GF({})", code.copies == 0 ? "plain" : "systematic",
                      code.density == 1 ? "dense" : fmt::format("density {}", code.density),
                      static_cast<int>(code.field));

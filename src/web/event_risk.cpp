@@ -84,7 +84,7 @@ class EventRisk {
     const EventChannel& channel = predicted_[index];
     const Spell spell = chances_of(scenario_.groups.size() + index, channel.group);
     Group group = scenario_.groups[channel.group];
-    const Broadcast broadcast = run_.plain_broadcast(run_.typical(group.target_layer));
+    const Broadcast broadcast = run_.broadcast(run_.typical(group.target_layer));
     const auto measure = [&](const LossModel& loss) {
       group.loss = loss;
       return measure_group_failure(scenario_, run_.policy().timeline(), broadcast, group,

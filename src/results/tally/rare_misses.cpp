@@ -36,8 +36,8 @@ double chance_both_fail(const Group& group, const Broadcast& broadcast) {
   bool are_independent = true;
   for (const PlacedLayer& placed : std::span(broadcast.layers).first(group.target_layer)) {
     const LayerAllocation& layer = placed.allocation;
-    // Local rows are never dependent, and the dense rows make up for XOR rows that are.
-    if (layer.code.groups > 1 || layer.code.weight > 0) continue;
+    // In the older codes, local rows are never dependent, and dense rows make up for XOR rows.
+    if (layer.code.groups > 1 || (layer.code.weight > 0 && !layer.code.shuffled)) continue;
     layers.push_back(placed);
     const double loss = mean_loss(in_mode(group.loss, layer.mode), group.coverage / 2);
     if_independent += chance_of_bad_draw(layer, loss * loss);

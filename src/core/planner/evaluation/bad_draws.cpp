@@ -6,9 +6,23 @@
 #include "core/base/random.h"
 #include "core/planner/evaluation/crowd.h"
 #include "core/planner/evaluation/path_outcomes.h"
-#include "core/planner/probability/chance.h"
+#include "core/planner/probability/bad_draw.h"
 
 namespace layercast::inline planner {
+namespace {
+
+// That the path has enough packets, but dependent ones.
+float chance_of_dependency(const PlacedLayer& layer, const PathOutcomes& outcomes,
+                           std::size_t path) {
+  const LayerAllocation& its = layer.allocation;
+  const std::int32_t spare = outcomes.spare[path];
+  if (spare < 0) return 0;
+  if (!its.code.shuffled) return outcomes.failure[path];
+  return static_cast<float>(
+      shuffled_failure_if_lost(its, its.packets - its.source_packets - spare));
+}
+
+}  // namespace
 
 Clump bad_draws(const UsedSlots& slots, std::span<const PlacedLayer> layers, const Group& group,
                 const Sampling& sampling) {
@@ -41,8 +55,7 @@ Clump bad_draws(const UsedSlots& slots, std::span<const PlacedLayer> layers, con
         }
         const PathOutcomes outcomes({&merged, 1}, layer);
         for (std::size_t lane = 0; lane < kLanes; ++lane)
-          fails[lane] =
-              outcomes.spare[lane] < 0 ? 0 : std::min(fails[lane], outcomes.failure[lane]);
+          fails[lane] = std::min(fails[lane], chance_of_dependency(layer, outcomes, lane));
         moments[phone] += dot(fades.weight, fails) / static_cast<double>(batches * kLanes);
       }
     }

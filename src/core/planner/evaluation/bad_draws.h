@@ -11,8 +11,7 @@ namespace layercast::inline planner {
 
 // Phones fail on the same dependency when one phone that heard all their packets would. Merging the
 // paths of two and of three phones, under one path of the shared fades, so gives moments of the
-// share that a draw fails. This clump matches them. Its `fraction` is of all outcomes. The layers
-// have no XOR rows.
+// share that a draw fails. This clump matches them. Its `fraction` is of all outcomes.
 Clump bad_draws(const UsedSlots& slots, std::span<const PlacedLayer> layers, const Group& group,
                 const Sampling& sampling);
 

@@ -6,7 +6,6 @@
 
 #include "core/planner/evaluation/fresh_phones.h"
 #include "core/planner/evaluation/trace_cover.h"
-#include "core/planner/evaluation/xor_paths.h"
 #include "core/planner/probability/chance.h"
 
 namespace layercast::inline planner {
@@ -14,22 +13,17 @@ namespace {
 
 // Enough to trust the batches' variance.
 constexpr std::size_t kLeastBatches = 32;
-// What XOR rows could hide in so many is a tenth of a percent.
-constexpr std::size_t kXorBatches = 256;
 
 // Rare failures of a trace, whose paths cannot lean, take many more of them. They also cost less.
-// XOR rows take more too, since a failure that was not seen may count for more.
-std::size_t most_batches(const UsedSlots& slots, const PhoneModel& phone,
-                         std::span<const PlacedLayer> layers, double limit, Effort effort) {
+std::size_t most_batches(const UsedSlots& slots, const PhoneModel& phone, double limit,
+                         Effort effort) {
   constexpr double kUsual = 512;
-  // XOR rows are dear to judge, and dense ones can take their place.
-  const double most = has_xor_rows(layers) ? 4096 : 32'768;
+  constexpr double kMost = 32'768;
   constexpr std::size_t kThoroughFactor = 8;
-  const double failures_wanted =
-      PhoneChannel(phone, 0).trace ? 8000 : (has_xor_rows(layers) ? 5000 : 600);
+  const double failures_wanted = PhoneChannel(phone, 0).trace ? 8000 : 600;
   const auto wanted =
-      static_cast<std::size_t>(std::clamp(failures_wanted / limit / kLanes, kUsual, most));
-  return batches_for(slots, wanted, has_xor_rows(layers) ? kXorBatches : kLeastBatches) *
+      static_cast<std::size_t>(std::clamp(failures_wanted / limit / kLanes, kUsual, kMost));
+  return batches_for(slots, wanted, kLeastBatches) *
          (effort == Effort::kThorough ? kThoroughFactor : 1);
 }
 
@@ -56,15 +50,16 @@ class Evidence {
            const Sampling& sampling, std::size_t most_batches)
       : weight_(phone.weight),
         most_batches_(most_batches),
-        heaviest_(has_xor_rows(layers) || (has_trace(phone.phone) && has_shared_fades(phone.phone))
-                      ? kHeaviestPath
-                      : 0),
+        heaviest_(has_trace(phone.phone) && has_shared_fades(phone.phone) ? kHeaviestPath : 0),
         evaluator_(slots, phone.phone, sampling),
         results_(evaluator_.exact_results(layers)),
         proven_(union_bound(results_)) {}
 
   std::size_t batches() const { return joint_ ? joint_->batches() : 0; }
   bool is_exact() const { return joint_ && joint_->is_exact(); }
+  Certainty certainty() const {
+    return is_exact() ? certainty_of_recursion(results_) : Certainty::kBound;
+  }
   bool is_sampled() const { return joint_.has_value(); }
   bool can_refine() const { return !is_exact() && batches() < most_batches_; }
   // How many times as many paths it may yet take.
@@ -132,16 +127,14 @@ Finding certify(const UsedSlots& slots, std::span<const WeightedPhone> phones,
   // Many phones share the paths of a few.
   constexpr std::size_t kFewPhones = 4;
   const std::size_t most =
-      std::max(most_batches(slots, phones.front().phone, layers, sampling.rarity, effort) *
+      std::max(most_batches(slots, phones.front().phone, sampling.rarity, effort) *
                    kFewPhones / std::max(phones.size(), kFewPhones),
                kLeastBatches);
   std::deque<Evidence> evidence;
   for (const WeightedPhone& phone : phones) {
     ++sampling.key;
     evidence.emplace_back(slots, phone, layers, sampling, most);
-    const std::size_t least = !tight ? 0 : has_xor_rows(layers) && limit > 0 ? kXorBatches / 2 : 1;
-    while (evidence.back().batches() < least && evidence.back().can_refine())
-      evidence.back().refine();
+    if (tight) evidence.back().refine();
   }
 
   while (true) {
@@ -155,7 +148,7 @@ Finding certify(const UsedSlots& slots, std::span<const WeightedPhone> phones,
       finding.estimate += phone.estimate();
       finding.bound += phone.bound();
       phone.add_to(pooled);
-      if (!phone.is_exact()) finding.certainty = Certainty::kBound;
+      finding.certainty = std::max(finding.certainty, phone.certainty());
       if (phone.is_sampled()) {
         at_best += phone.bound(phone.growth_left());
         phone.add_to(with_all_paths, phone.growth_left());
@@ -208,12 +201,6 @@ Finding certify_worst(const UsedSlots& slots, const PhoneModel& phone,
   if (on_trace.empty()) return certify_each(slots, phone, layers, limit, effort, tight);
   const auto [proven, is_of_mean] =
       prove_on_traces(slots, phone, on_trace, Offsets::kWorst, limit, tight || !others.empty());
-  if (has_xor_rows(on_trace)) {
-    // Such a plan was made for other channels. Its worst offset is no better than its mean.
-    const Finding mean = certify(slots, std::array{WeightedPhone{phone}}, layers, -1, effort, true);
-    const double failure = std::max(proven, mean.estimate);
-    return {failure, failure, Certainty::kSampled};
-  }
   if (is_of_mean && has_shared_fades(phone) && proven > limit)
     return certify_each(slots, phone, layers, limit, effort, tight);
   Finding rest;
@@ -230,7 +217,7 @@ Finding certify_mean(const UsedSlots& slots, std::span<const WeightedPhone> phon
     if (rough.bound <= limit) return {rough.estimate, rough.bound, Certainty::kBound};
   }
   // A proof also reaches limits too small for any sample.
-  if (by_trace(phones.front().phone, layers).back().empty() && !has_xor_rows(layers)) {
+  if (by_trace(phones.front().phone, layers).back().empty()) {
     double proven = 0;
     for (std::size_t index = 0; index < phones.size() && proven <= limit; ++index) {
       proven +=

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "core/planner/probability/chance.h"
+
 namespace layercast::inline planner {
 namespace {
 
@@ -9,19 +11,12 @@ namespace {
 constexpr double kNegligible = 1e-10;
 
 bool is_known(const LayerResult& result) {
-  return result.exact && (result.layer->is_dense() || result.exact->failure == 1 ||
+  return result.exact && (!result.layer->is_sparse() || *result.exact == 1 ||
                           result.layer->allocation.source_packets == 0);
 }
 
 bool matters(const LayerResult& result) {
-  return !is_known(result) || result.exact->failure > kNegligible;
-}
-
-PlacedLayer without_blurred(PlacedLayer layer, const PhoneChannel& channel,
-                            const UsedSlots& slots) {
-  for (std::vector<std::uint32_t>* some : {&layer.slots, &layer.global_slots, &layer.other_slots})
-    std::erase_if(*some, [&](std::uint32_t slot) { return channel.blurs(slots, slot); });
-  return layer;
+  return !is_known(result) || *result.exact > kNegligible;
 }
 
 }  // namespace
@@ -42,10 +37,10 @@ std::vector<LayerResult> Evaluator::exact_results(std::span<const PlacedLayer> l
   std::vector<LayerResult> results;
   for (const PlacedLayer& layer : layers) {
     const PhoneChannel channel(phone_, layer.allocation.mode);
-    results.push_back(
-        {&layer, channel.blur > 0
-                     ? exact_odds(channel, *slots_, without_blurred(layer, channel, *slots_))
-                     : exact_odds(channel, *slots_, layer)});
+    const auto blurs = [&](std::uint32_t slot) { return channel.blurs(*slots_, slot); };
+    results.push_back({&layer, channel.blur > 0
+                                   ? exact_failure(channel, *slots_, layer.without(blurs))
+                                   : exact_failure(channel, *slots_, layer)});
   }
   return results;
 }
@@ -54,7 +49,7 @@ void Evaluator::sample(std::span<LayerResult> results) {
   const bool is_alone = std::ranges::count_if(results, matters) == 1;
   for (LayerResult& result : results) {
     const std::uint8_t mode = result.layer->allocation.mode;
-    if (!matters(result) || (is_known(result) && (is_alone || result.exact->failure == 1 ||
+    if (!matters(result) || (is_known(result) && (is_alone || *result.exact == 1 ||
                                                   PhoneChannel(phone_, mode).is_memoryless()))) {
       continue;
     }
@@ -67,12 +62,19 @@ Odds Evaluator::odds_of(std::span<const LayerResult> results) {
   JointFailure joint(results);
   joint.add(results);
   return {std::min(joint.mean(), union_bound(results)), joint.error() + joint.one_failure(),
-          joint.is_exact() ? Certainty::kExact : Certainty::kSampled};
+          joint.is_exact() ? certainty_of_recursion(results) : Certainty::kSampled};
+}
+
+Certainty certainty_of_recursion(std::span<const LayerResult> results) {
+  const auto rests_on_law = [](const LayerResult& result) {
+    return result.layer->allocation.code.shuffled && result.exact > kSmallChance;
+  };
+  return std::ranges::any_of(results, rests_on_law) ? Certainty::kBound : Certainty::kExact;
 }
 
 double union_bound(std::span<const LayerResult> results) {
   double sum = 0;
-  for (const LayerResult& result : results) sum += is_known(result) ? result.exact->failure : 1;
+  for (const LayerResult& result : results) sum += is_known(result) ? *result.exact : 1;
   return std::min(sum, 1.0);
 }
 

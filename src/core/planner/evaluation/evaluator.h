@@ -51,6 +51,9 @@ class Evaluator {
   PathSet paths_;
 };
 
+// Of what follows from the layers' exact failures alone.
+Certainty certainty_of_recursion(std::span<const LayerResult> results);
+
 // The sum of the layers' exact failures, which the joint one cannot exceed. 1 if some layer has
 // none.
 double union_bound(std::span<const LayerResult> results);

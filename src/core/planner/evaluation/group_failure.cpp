@@ -256,7 +256,7 @@ GroupFailure measure_group_failure(const Scenario& scenario, const PlannedRun& r
   double least = weights.empty() ? 0 : 1;
   const double worst_over_mean = mean > kLeastChance ? worst / mean : 1;
   for (const auto& [index, weight] : weights) {
-    const Broadcast broadcast = run.plain_broadcast(index);
+    const Broadcast broadcast = run.broadcast(index);
     const double its_mean = 1 - reach_over(broadcast, group.loss, 0, group.coverage, target,
                                            Precision::for_groups_of(scenario, 4))
                                     .chance.back();
@@ -274,7 +274,7 @@ GroupFailure measure_group_failure(const Scenario& scenario, const PlannedRun& r
   // The run's mean is from a sample, which may have met no fade.
   mean = std::max({mean, least, in_clumps});
   GroupFailure failure = measure_group_failure(
-      scenario, timeline, run.plain_broadcast(run.typical(target, 0.25)), group, mean, worst);
+      scenario, timeline, run.broadcast(run.typical(target, 0.25)), group, mean, worst);
   if (all <= kLeastChance || mean <= kLeastChance) return failure;
   failure.repeat.next = std::max(failure.repeat.next, repeated / std::max(all, mean));
   double in_typical_clumps = 0;

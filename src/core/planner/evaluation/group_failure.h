@@ -13,7 +13,7 @@ GroupFailure measure_group_failure(const Scenario& scenario, const Timeline& tim
                                    const Broadcast& broadcast, const Group& group, double mean,
                                    double worst);
 
-// The same over a run's segments in which the target is sent, with plain codes.
+// The same over a run's segments in which the target is sent.
 GroupFailure measure_group_failure(const Scenario& scenario, const PlannedRun& run,
                                    const Group& group, double mean, double worst);
 

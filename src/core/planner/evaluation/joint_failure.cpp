@@ -20,10 +20,10 @@ JointFailure::JointFailure(std::span<const LayerResult> pilot) {
   for (std::size_t index = 0; index < pilot.size(); ++index) {
     const LayerResult& layer = pilot[index];
     if (!layer.is_sampled()) {
-      unsampled_ = either(unsampled_, layer.exact->failure);
+      unsampled_ = either(unsampled_, *layer.exact);
     } else {
       terms_.push_back(
-          {index, layer.exact ? layer.exact->failure : layer.mean_of(layer.paths.failure)});
+          {index, layer.exact ? *layer.exact : layer.mean_of(layer.paths.failure)});
     }
   }
   std::ranges::stable_sort(terms_, std::greater(), &Term::failure);

@@ -23,7 +23,7 @@ namespace layercast::inline planner {
 // One layer, for one phone.
 struct LayerResult {
   const PlacedLayer* layer = nullptr;
-  std::optional<ExactOdds> exact;
+  std::optional<double> exact;
   // Both are empty where `exact` says all: the layer fails independently, or next to never.
   std::span<const PathBatch> batches;
   PathOutcomes paths;

@@ -1,8 +1,10 @@
 #include "core/planner/evaluation/path_outcomes.h"
 
+#include <algorithm>
+#include <array>
 #include <limits>
 
-#include "core/planner/evaluation/xor_paths.h"
+#include "core/coding/shuffled_code.h"
 #include "core/planner/probability/likely_rank.h"
 
 namespace layercast::inline planner {
@@ -14,57 +16,53 @@ std::uint32_t ample_spare(const LayerCode& code) {
   return code.field == Field::kBinary ? 40 : 5;
 }
 
-void judge_xor_rows(const PathBatch& batch, const PlacedLayer& layer, std::span<std::int32_t> spare,
-                    std::span<float> ideal, std::span<float> failures, bool decodes) {
+void judge_by_law(const PathBatch& batch, const PlacedLayer& layer, std::int32_t* spares,
+                  float* failures) {
+  const std::uint32_t sources = layer.allocation.source_packets;
+  std::array<float, kLawSpare + 2> law;
+  for (std::int64_t spare = -1; float& failure : law)
+    failure = static_cast<float>(shuffled_failure(sources, spare++));
   const PerLane<std::int32_t> heard = count_set(batch.heard, layer.slots);
-  for (std::size_t path = 0; path < kLanes; ++path) {
-    spare[path] = heard[path] - static_cast<std::int32_t>(layer.allocation.source_packets);
-    failures[path] = ideal[path] = spare[path] < 0 ? 1 : 0;
+  for (std::size_t lane = 0; lane < kLanes; ++lane) {
+    spares[lane] = heard[lane] - static_cast<std::int32_t>(sources);
+    failures[lane] = law[std::clamp<std::int32_t>(spares[lane] + 1, 0, kLawSpare + 1)];
   }
-  XorPaths(batch, layer).sample_failures(spare, failures, decodes);
+}
+
+void judge_by_rank(const PathBatch& batch, const PlacedLayer& layer, auto& rank,
+                   std::int32_t* spares, float* failures) {
+  const std::uint32_t ample = ample_spare(layer.allocation.code);
+  const auto needed = static_cast<std::int32_t>(layer.allocation.source_packets);
+  const PerLane<std::int32_t> sources = count_set(batch.heard, layer.source_slots());
+  const PerLane<std::int32_t> rows = count_set(batch.heard, layer.row_slots());
+  for (std::size_t lane = 0; lane < kLanes; ++lane) {
+    spares[lane] = sources[lane] + rows[lane] - needed;
+    failures[lane] = spares[lane] < 0 ? 1 : 0;
+  }
+  for (std::size_t lane = 0; lane < kLanes; ++lane) {
+    if (static_cast<std::uint32_t>(spares[lane]) < ample)
+      failures[lane] = static_cast<float>(rank.failure(needed - sources[lane], rows[lane]));
+  }
 }
 
 }  // namespace
 
 PathOutcomes::PathOutcomes(std::span<const PathBatch> batches, const PlacedLayer& layer,
                            SparseOdds sparse)
-    : spare(batches.size() * kLanes),
-      failure(spare.size()),
-      ideal_failure(layer.is_dense() ? 0 : spare.size()) {
+    : spare(batches.size() * kLanes), failure(spare.size()) {
   const LayerCode& code = layer.allocation.code;
-  const std::uint32_t ample = ample_spare(code);
-  RankOdds& bound = RankOdds::of(code);
-  LikelyRankOdds* const likely =
-      sparse == SparseOdds::kLikely && code.density < 1 ? &LikelyRankOdds::of(code) : nullptr;
-
-  for (std::size_t batch = 0; batch < batches.size(); ++batch) {
-    const std::span<const Lanes> heard = batches[batch].heard;
-    if (code.weight > 0) {
-      const auto of_batch = [&](auto& all) {
-        return std::span(all).subspan(batch * kLanes, kLanes);
-      };
-      judge_xor_rows(batches[batch], layer, of_batch(spare), of_batch(ideal_failure),
-                     of_batch(failure), sparse != SparseOdds::kPeeled);
-      continue;
+  for (std::size_t first = 0; const PathBatch& batch : batches) {
+    if (code.shuffled) {
+      judge_by_law(batch, layer, &spare[first], &failure[first]);
+    } else if (sparse == SparseOdds::kLikely && layer.is_sparse()) {
+      judge_by_rank(batch, layer, LikelyRankOdds::of(code), &spare[first], &failure[first]);
+    } else {
+      judge_by_rank(batch, layer, RankOdds::of(code), &spare[first], &failure[first]);
     }
-    const PerLane<std::int32_t> unknowns = count_unknowns(heard, layer);
-    const PerLane<std::int32_t> rows = count_set(heard, layer.global_slots);
-    std::int32_t* const spares = &spare[batch * kLanes];
-    float* const failures = &failure[batch * kLanes];
-    for (std::size_t lane = 0; lane < kLanes; ++lane) {
-      spares[lane] = rows[lane] - unknowns[lane];
-      failures[lane] = spares[lane] < 0 ? 1 : 0;
-    }
-    for (std::size_t lane = 0; lane < kLanes; ++lane) {
-      if (static_cast<std::uint32_t>(spares[lane]) >= ample) continue;
-      failures[lane] =
-          static_cast<float>(likely != nullptr ? likely->failure(unknowns[lane], rows[lane])
-                                               : bound.failure(unknowns[lane], rows[lane]));
-    }
-    if (ideal_failure.empty()) continue;
-    for (std::size_t lane = 0; lane < kLanes; ++lane)
-      ideal_failure[batch * kLanes + lane] = spares[lane] < 0 ? 1 : 0;
+    first += kLanes;
   }
+  if (!layer.is_sparse()) return;
+  for (const std::int32_t packets : spare) ideal_failure.push_back(packets < 0 ? 1 : 0);
 }
 
 void add_failures(const PathBatch& batch, const PlacedLayer& layer, PerLane<float>& fails,

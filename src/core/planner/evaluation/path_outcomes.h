@@ -10,20 +10,19 @@
 
 namespace layercast::inline planner {
 
-// Sparse rows have no exact chance of being singular. kPeeled is like kBound, but XOR rows then
-// fail only where peeling shows that they must. That takes no decode, and is too low.
-enum class SparseOdds { kBound, kLikely, kPeeled };
+// Sparse rows have no exact chance of being singular.
+enum class SparseOdds { kBound, kLikely };
 
 struct PathOutcomes {
   PathOutcomes() = default;
   PathOutcomes(std::span<const PathBatch> batches, const PlacedLayer& layer,
                SparseOdds sparse = SparseOdds::kBound);
 
-  // Global rows heard, less the unknowns. Below 0 the layer fails for certain.
+  // The packets heard, less K. Below 0 the layer fails for certain.
   std::vector<std::int32_t> spare;
-  // With the chance that the rows are singular. For XOR rows it is only right on average.
+  // With the chance that the rows are singular.
   std::vector<float> failure;
-  // The failure whose mean exact_odds() gives. Empty where that is `failure` itself.
+  // The failure whose mean exact_failure() gives. Empty where that is `failure` itself.
   std::vector<float> ideal_failure;
 
   std::span<const float> control() const { return ideal_failure.empty() ? failure : ideal_failure; }

@@ -174,7 +174,7 @@ Precision Precision::for_groups_of(const Scenario& scenario, std::size_t batches
       std::max<std::size_t>(batches * kFewGroups / std::max(scenario.groups.size(), kFewGroups), 2);
   return {{.rarity = std::min(1 - scenario.plan_for, 0.01),
            .batches = batches,
-           .sparse = scenario.coding.density.empty() ? SparseOdds::kBound : SparseOdds::kLikely},
+           .sparse = SparseOdds::kLikely},
           std::min(kLeastPoints + batches / 2, kMostPoints)};
 }
 

@@ -13,7 +13,6 @@
 #include "core/planner/evaluation/fresh_phones.h"
 #include "core/planner/evaluation/phase_walk.h"
 #include "core/planner/evaluation/trace_cover.h"
-#include "core/planner/evaluation/xor_paths.h"
 #include "core/planner/probability/chance.h"
 
 namespace layercast::inline planner {
@@ -25,8 +24,8 @@ constexpr std::size_t kRounds = 1024;
 constexpr std::size_t kStrata = 8;
 constexpr std::size_t kFewestRounds = 4 * kStrata;
 
-// Which of the layers that meet a trace a sample judges. The others have a proof.
-enum class OnTraces { kAll, kXorRows };
+// How the layers that meet a trace are judged.
+enum class OnTraces { kSampled, kProven };
 
 // The failure of one phone, or the weighted sum of several, in the segments that are not shed.
 class Track {
@@ -63,7 +62,7 @@ class Track {
     const auto& [phone, share] = phones_[index];
     is_met_[index] = true;
     if (size > 1) strata_[turn_].clear();
-    std::uint64_t key = random_.next();
+    const std::uint64_t key = random_.next();
 
     std::map<std::uint8_t, bool> is_drawn;
     for (const PlacedPick& pick : picks) {
@@ -71,20 +70,11 @@ class Track {
       const std::span<const PlacedLayer> needed = needed_by(*promise_, *pick.segment);
       const double weight = pick.weight * share * size * strata_.size();
       const double spoiled = chance_spoiled(*phone.loss, needed);
-      // XOR rows may fail on any path. With paths of their own, that counts for just this pick.
-      if (has_xor_rows(needed)) {
-        key = random_.next();
-        is_drawn.clear();
-        heaviest_ = std::max(heaviest_, weight * kHeaviestPath / kLanes);
-      }
       PerLane<float> fails{};
       const PathBatch* paths = nullptr;
       for (const PlacedLayer& layer : needed) {
         const std::uint8_t mode = layer.allocation.mode;
-        if (on_traces_ == OnTraces::kXorRows && meets_trace(phone, mode)) {
-          if (layer.allocation.code.weight == 0) continue;
-          certainty_ = Certainty::kSampled;
-        }
+        if (on_traces_ == OnTraces::kProven && meets_trace(phone, mode)) continue;
         if (!std::exchange(is_drawn[mode], true)) {
           strata_[turn_]
               .try_emplace(mode, run.block().slots, PathMix::leaning(phone, rarity_), mode)
@@ -121,14 +111,14 @@ class Track {
     double bound = mean + confidence_margin(error, unseen());
     for (std::size_t index = 0; index < phones_.size(); ++index)
       bound += is_met_[index] ? 0 : phones_[index].weight;
-    return {std::min(mean, 1.0), std::min(bound, 1.0), certainty_};
+    return {std::min(mean, 1.0), std::min(bound, 1.0), Certainty::kBound};
   }
 
   // Of one phone, which stands for so wide a stretch of phases.
   StretchSample as_stretch(double width) const { return {width, picks_, unseen()}; }
 
  private:
-  double unseen() const { return std::max(one_failure_ / rounds_, heaviest_); }
+  double unseen() const { return one_failure_ / rounds_; }
 
   std::size_t claim_;
   const Promise* promise_;
@@ -141,13 +131,11 @@ class Track {
   std::vector<bool> is_met_;
   std::map<std::uint8_t, PathBatch> batches_;
   Random random_;
-  Certainty certainty_ = Certainty::kBound;
   std::size_t rounds_ = 0;
   std::size_t turn_ = 0;
   std::vector<double> sums_;
   std::vector<PickFailure> picks_;
   double one_failure_ = 0;
-  double heaviest_ = 0;
 };
 
 // Whether the layers that meet a trace have a proof. A mean has one only where it is too small for
@@ -284,7 +272,7 @@ std::vector<Finding> sample_failures(const PlannedRun& run, std::span<const Clai
   };
   std::vector<Track> tracks;
   for (std::size_t index = 0; index < claims.size(); ++index) {
-    const OnTraces on_traces = proven[index] ? OnTraces::kXorRows : OnTraces::kAll;
+    const OnTraces on_traces = proven[index] ? OnTraces::kProven : OnTraces::kSampled;
     Random keys(Stream::kPlanCertificate, {key, index});
     add_tracks(run, index, claims[index], on_traces, keys.next(), tracks);
     if (const std::optional<Finding> walked =
@@ -350,10 +338,7 @@ std::vector<Finding> certify(const PlannedRun& run, std::span<const Claim> claim
 
   // Rare failures of a trace, whose paths cannot lean, take more paths.
   constexpr double kFailuresWanted = 1000;
-  // One pick of XOR rows must count for little, also where the classes are few.
-  constexpr double kXorPicks = 4096;
-  double rounds =
-      std::max<double>(kRounds, run.policy().codes.empty() ? 0 : kXorPicks - run.classes().size());
+  double rounds = kRounds;
   std::size_t fewest = kFewestRounds;
   for (const std::size_t index : open) {
     const Claim& claim = claims[index];

@@ -79,12 +79,8 @@ double bytes_sent(const PlannedRun& run, std::size_t index) {
 }  // namespace
 
 RunReach sample_reach(const PlannedRun& run, std::span<const PlacedPick> picks,
-                      const LossModel& loss, double coverage, std::uint32_t target,
-                      bool only_peels) {
+                      const LossModel& loss, double coverage, std::uint32_t target) {
   const bool are_apart = run.policy().problem().streams() == Streams::kApart;
-  const SparseOdds sparse = run.policy().problem().scenario().coding.density.empty()
-                                ? (only_peels ? SparseOdds::kPeeled : SparseOdds::kBound)
-                                : SparseOdds::kLikely;
   // What is sent is known, so only what is lost of that is sampled.
   RunReach reach{1 - run.shed_share(target)};
   for (std::size_t index = 0; index < run.classes().size(); ++index)
@@ -92,7 +88,7 @@ RunReach sample_reach(const PlannedRun& run, std::span<const PlacedPick> picks,
 
   const auto take = [&](Mix& mix, const PlacedPick& pick, std::size_t key, double weight) {
     const auto fail = [&](const PlacedLayer& layer, PerLane<float>& fails) {
-      add_failures(mix.paths(key, layer.allocation.mode), layer, fails, sparse);
+      add_failures(mix.paths(key, layer.allocation.mode), layer, fails, SparseOdds::kLikely);
       const auto spoiled = static_cast<float>(chance_spoiled(loss, {&layer, 1}));
       for (float& failure : fails) failure += spoiled * (1 - failure);
     };

@@ -16,11 +16,9 @@ struct RunReach {
 };
 
 // Over the phones of that channel up to the placement `coverage`. Two runs with as many picks meet
-// the same paths, so their difference is known more closely than either. For `only_peels`, see
-// SparseOdds::kPeeled.
+// the same paths, so their difference is known more closely than either.
 RunReach sample_reach(const PlannedRun& run, std::span<const PlacedPick> picks,
-                      const LossModel& loss, double coverage, std::uint32_t target,
-                      bool only_peels = false);
+                      const LossModel& loss, double coverage, std::uint32_t target);
 
 // The mean bitrate of all the scenario's phones.
 double sample_kbps(const Scenario& scenario, const PlannedRun& run, std::size_t picks);

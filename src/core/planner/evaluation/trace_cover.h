@@ -16,8 +16,7 @@
 // Beside shared fades a proof is loose. Where the worst offset counts, a sample of every offset
 // (faded_sweep.h) then takes its place if that is lower.
 //
-// All are of the layers that meet a trace, and take XOR rows for an ideal code. Where those layers
-// meet several traces, the bounds for each are added up.
+// All are of the layers that meet a trace. Where they meet several, the bounds are added up.
 #pragma once
 
 #include <algorithm>

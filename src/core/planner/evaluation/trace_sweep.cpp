@@ -113,8 +113,8 @@ TraceSweep::TraceSweep(const UsedSlots& slots, const PhoneModel& phone,
 
 void TraceSweep::sort_slots(const UsedSlots& slots, std::span<const PlacedLayer* const> layers) {
   for (const PlacedLayer* layer : layers) {
-    for (const std::vector<std::uint32_t>* kind : {&layer->other_slots, &layer->global_slots}) {
-      for (const std::uint32_t slot : *kind) {
+    for (const auto kind : {layer->source_slots(), layer->row_slots()}) {
+      for (const std::uint32_t slot : kind) {
         const double packets = slots.ms[slot] / loop_->interval_ms;
         const double whole = std::floor(packets);
         const auto fraction = static_cast<TracePlace>((packets - whole) * kTracePacket);

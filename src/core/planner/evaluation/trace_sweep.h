@@ -76,7 +76,7 @@ class TraceSweep {
   struct Slot {
     TracePlace moves_at = 0;  // The fraction from which it meets the next packet.
     std::uint32_t ahead = 0;  // Whole packets, from the start of the frame.
-    std::uint32_t kind = 0;   // Two for each layer: its other slots, and its global ones.
+    std::uint32_t kind = 0;   // Two for each layer: its source packets, and its rows.
   };
 
   // A whole packet, with a bound on its failure at any fraction.

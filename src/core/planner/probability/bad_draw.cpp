@@ -4,6 +4,7 @@
 #include <numeric>
 #include <vector>
 
+#include "core/coding/shuffled_code.h"
 #include "core/planner/probability/chance.h"
 #include "core/planner/probability/rank.h"
 
@@ -35,7 +36,22 @@ struct Binomial {
 
 }  // namespace
 
+double shuffled_failure_if_lost(const LayerAllocation& layer, std::uint32_t lost) {
+  const std::uint32_t sources = layer.source_packets;
+  const double by_law = shuffled_failure(sources, std::int64_t{layer.packets} - lost - sources);
+  if (lost > layer.code.globals) return by_law;
+  return std::min(by_law, RankOdds::of({}).failure(lost, layer.code.globals));
+}
+
 double chance_of_bad_draw(const LayerAllocation& layer, double loss) {
+  if (layer.code.shuffled) {
+    const Binomial losses(layer.packets, loss);
+    const std::uint32_t most = std::min(losses.last(), layer.packets - layer.source_packets);
+    double failure = 0;
+    for (std::uint32_t lost = losses.first; lost <= most; ++lost)
+      failure += losses.at(lost) * shuffled_failure_if_lost(layer, lost);
+    return failure;
+  }
   const std::uint32_t sources = std::min(layer.packets, layer.code.copies * layer.source_packets);
   const Binomial missing(layer.source_packets, whole_power(loss, layer.code.copies));
   const Binomial repair(layer.packets - sources, 1 - loss);

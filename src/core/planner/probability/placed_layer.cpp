@@ -8,14 +8,14 @@ namespace layercast::inline planner {
 
 PlacedLayer::PlacedLayer(const LayerAllocation& layer, std::vector<std::uint32_t> its_slots)
     : allocation(layer), slots(std::move(its_slots)) {
-  for (std::uint32_t number = 0; number < slots.size(); ++number) {
-    const bool is_global = layer.role_of(number).kind == PacketKind::kGlobal;
-    (is_global ? global_slots : other_slots).push_back(slots[number]);
-  }
+  if (layer.code.copies > 0 && !layer.code.shuffled)
+    sources = std::min<std::size_t>(layer.source_packets, slots.size());
 }
 
 std::vector<PlacedLayer> place(const Allocation& allocation) {
   std::vector<std::vector<std::uint32_t>> slots(allocation.layers.size());
+  for (std::size_t layer = 0; layer < slots.size(); ++layer)
+    slots[layer].reserve(allocation.layers[layer].packets);
   std::uint32_t used = 0;
   for (const std::uint8_t layer : allocation.schedule) {
     if (layer > 0) slots[layer - 1].push_back(used++);
@@ -37,11 +37,9 @@ std::uint64_t key_of(std::span<const PlacedLayer> layers) {
     take(layer.allocation.source_packets);
     take(layer.allocation.mode);
     std::uint64_t slots = 0;
-    for (const std::uint32_t slot : layer.other_slots) slots = slots * 0x9e3779b97f4a7c15 + slot;
+    for (const std::uint32_t slot : layer.sources > 0 ? layer.source_slots() : layer.row_slots()) slots = slots * 0x9e3779b97f4a7c15 + slot;
     take(slots);
-    take(layer.global_slots.size());
-    const LayerCode& code = layer.allocation.code;
-    if (code.weight > 0) take(code.weight * 256 + code.copies);
+    take(layer.row_slots().size());
   }
   return key;
 }

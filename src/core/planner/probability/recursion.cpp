@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "core/base/bytes.h"
+#include "core/coding/shuffled_code.h"
 #include "core/planner/sampling/wide.h"
 
 namespace layercast::inline planner {
@@ -34,6 +35,20 @@ class Distribution {
     cells_.resize(stride_ * passes_.size());
     for (std::size_t state = 0; state < passes_.size(); ++state)
       row(state)[lacking] = shares[state];
+  }
+
+  // At the start. The layer needs K + J packets, where the law is the chance that J exceeds each
+  // number. It fails if that is more than it lacks now.
+  void lack_by_law(std::uint32_t sources) {
+    low_ = sources;
+    for (std::size_t state = 0; state < states(); ++state) {
+      const double share = row(state)[high_];
+      failure_ = 1;
+      for (std::size_t lack = low_; lack <= high_; ++lack) {
+        const double more = shuffled_failure(sources, static_cast<std::int64_t>(lack - low_));
+        row(state)[lack] = share * (std::exchange(failure_, more) - more);
+      }
+    }
   }
 
   std::size_t states() const { return passes_.size(); }
@@ -161,15 +176,17 @@ std::vector<double> useless_rows(Field field) {
 
 }  // namespace
 
-std::optional<ExactOdds> exact_odds(const PhoneChannel& channel, const UsedSlots& slots,
+std::optional<double> exact_failure(const PhoneChannel& channel, const UsedSlots& slots,
                                     const PlacedLayer& layer) {
   const std::uint32_t sources = layer.allocation.source_packets;
   const std::size_t packets = layer.slots.size();
-  if (sources == 0) return ExactOdds{};
-  if (packets < sources) return ExactOdds{.failure = 1};
+  if (sources == 0) return 0;
+  if (packets < sources) return 1;
   if (channel.trace) return std::nullopt;
 
-  Distribution<double> distribution(channel, slots, sources);
+  const bool by_law = layer.allocation.code.shuffled;
+  Distribution<double> distribution(channel, slots, by_law ? sources + kLawSpare : sources);
+  if (by_law) distribution.lack_by_law(sources);
   const std::size_t widest = std::min<std::size_t>(sources, packets - sources + 1);
   if (static_cast<double>(packets * widest * distribution.states()) > kMostCells &&
       distribution.memory(layer.slots[packets / 3], layer.slots[packets / 3 + 1]) >
@@ -177,8 +194,8 @@ std::optional<ExactOdds> exact_odds(const PhoneChannel& channel, const UsedSlots
     return std::nullopt;
   }
 
-  // The source packets come first, so each of them adds to the rank.
-  const std::size_t sure = layer.is_dense() ? layer.other_slots.size() : packets;
+  // So many of the first packets are sure to count.
+  const std::size_t sure = by_law || layer.is_sparse() ? packets : layer.sources;
   const std::vector<double> useless = useless_rows(layer.allocation.code.field);
   in_widest_vectors([&](auto /*width*/) {
     for (std::size_t packet = 0; packet < packets && !distribution.is_settled(); ++packet) {
@@ -187,7 +204,7 @@ std::optional<ExactOdds> exact_odds(const PhoneChannel& channel, const UsedSlots
       distribution.trim(packets - packet - 1);
     }
   });
-  return ExactOdds{std::min(distribution.failure(), 1.0), distribution.at(0)};
+  return std::min(distribution.failure(), 1.0);
 }
 
 std::vector<double> exact_counts(const PhoneChannel& channel, const UsedSlots& slots,

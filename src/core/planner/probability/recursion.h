@@ -9,16 +9,10 @@
 
 namespace layercast::inline planner {
 
-struct ExactOdds {
-  double failure = 0;
-  // The chance that the last packet heard was the one that completed the rank.
-  double just_enough = 0;
-};
-
-// For a dense layer's own code. For any other it is that of an ideal code, which any K packets
-// decode. Nothing for a trace. Nor for a large layer whose neighbouring slots share their fades:
-// the recursion is slow there, and sampling does well.
-std::optional<ExactOdds> exact_odds(const PhoneChannel& channel, const UsedSlots& slots,
+// For the shuffled code it is exact under its law, and so a bound. For sparse rows it is that of an
+// ideal code, which any K packets decode. Nothing for a trace. Nor for a large layer whose
+// neighbouring slots share their fades: the recursion is slow there, and sampling does well.
+std::optional<double> exact_failure(const PhoneChannel& channel, const UsedSlots& slots,
                                     const PlacedLayer& layer);
 
 // For each count, the chance of hearing just so many of the slots, to four digits. Empty in the

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "core/coding/shuffled_code.h"
 #include "core/planner/probability/chance.h"
 #include "core/planner/probability/recursion.h"
 
@@ -10,7 +11,8 @@ namespace {
 
 // By the packets heard, of whichever kind, until it is 0. Dense rows fail most often when they have
 // all the unknowns to find, and sparse ones may with any number.
-std::vector<double> failures_by_heard(const LayerAllocation& layer, RankOdds& rank) {
+std::vector<double> failures_by_heard(const LayerAllocation& layer) {
+  RankOdds& rank = RankOdds::of(layer.code);
   const std::uint32_t sources = layer.source_packets;
   const std::uint32_t fewest = layer.code.density < 1 && layer.code.copies > 0 ? 1 : sources;
   std::vector<double> failures(sources, 1);
@@ -24,9 +26,22 @@ std::vector<double> failures_by_heard(const LayerAllocation& layer, RankOdds& ra
   return failures;
 }
 
+// The same, less the floor that the law never falls below.
+std::vector<double> failures_by_law(const LayerAllocation& layer, double floor) {
+  const std::int64_t sources = layer.source_packets;
+  std::vector<double> failures;
+  for (std::int64_t heard = 0; heard <= sources + kLawSpare; ++heard)
+    failures.push_back(shuffled_failure(layer.source_packets, heard - sources) - floor);
+  return failures;
+}
+
 // By the packets that are exposed to that loss, from none up to `packets`.
 std::vector<double> under_independent_loss(std::vector<double> by_heard, double loss,
                                            std::size_t packets) {
+  if (loss == 0) {
+    by_heard.resize(packets + 1);
+    return by_heard;
+  }
   // Each turn exposes one packet more, beside the number that were heard for certain.
   by_heard.push_back(0);
   std::vector<double> failures;
@@ -55,20 +70,25 @@ std::vector<double> under_fades(std::span<const double> failures, std::span<cons
 }  // namespace
 
 std::vector<double> failures_by_packets(const PlacedLayer& layer, double independent_loss) {
-  return under_independent_loss(
-      failures_by_heard(layer.allocation, RankOdds::of(layer.allocation.code)), independent_loss,
+  const LayerAllocation& its = layer.allocation;
+  const double floor = its.code.shuffled ? shuffled_failure(its.source_packets, kLawSpare) : 0;
+  std::vector<double> failures = under_independent_loss(
+      its.code.shuffled ? failures_by_law(its, floor) : failures_by_heard(its), independent_loss,
       layer.slots.size());
+  for (double& failure : failures) failure += floor;
+  return failures;
 }
 
 ThinnedOdds::ThinnedOdds(const UsedSlots& slots, const PhoneChannel& channel,
                          const PlacedLayer& layer)
-    : sources_(static_cast<std::int32_t>(layer.allocation.source_packets)),
-      others_(static_cast<std::int32_t>(layer.other_slots.size())),
-      globals_(static_cast<std::int32_t>(layer.global_slots.size())),
-      is_sparse_(layer.allocation.code.density < 1),
+    : needed_(static_cast<std::int32_t>(layer.allocation.source_packets)),
+      sources_(static_cast<std::int32_t>(layer.sources)),
+      rows_(static_cast<std::int32_t>(layer.row_slots().size())),
+      is_sparse_(layer.is_sparse()),
       rank_(&RankOdds::of(layer.allocation.code)),
       shares_fades_(std::ranges::any_of(channel.chains, &std::optional<TwoStateChain>::has_value)) {
-  if (sources_ == 0 || (channel.independent_loss == 0 && !shares_fades_)) return;
+  const bool is_thinned = channel.independent_loss > 0 || shares_fades_;
+  if (needed_ == 0 || (!is_thinned && !layer.allocation.code.shuffled)) return;
   by_packets_ = failures_by_packets(layer, channel.independent_loss);
   if (!shares_fades_ || layer.slots.empty()) return;
   PhoneChannel fades = channel;
@@ -81,8 +101,8 @@ ThinnedOdds::ThinnedOdds(const UsedSlots& slots, const PhoneChannel& channel,
 
 // Dense rows do worst where the source packets are taken first. Sparse ones have no such order.
 double ThinnedOdds::failure_without(std::int32_t taken) const {
-  const std::int32_t rows_taken = is_sparse_ && by_packets_.empty() ? taken : taken - others_;
-  return failure(std::max(others_ - taken, 0), globals_ - std::clamp(rows_taken, 0, globals_));
+  const std::int32_t rows_taken = is_sparse_ && by_packets_.empty() ? taken : taken - sources_;
+  return failure(std::max(sources_ - taken, 0), rows_ - std::clamp(rows_taken, 0, rows_));
 }
 
 }  // namespace layercast::inline planner

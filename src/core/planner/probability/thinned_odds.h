@@ -16,7 +16,7 @@ namespace layercast::inline planner {
 // A bound on the layer's failure, by how many of its packets meet nothing but this loss. It falls.
 std::vector<double> failures_by_packets(const PlacedLayer& layer, double independent_loss);
 
-// For one thread. XOR rows count as packets of an ideal code.
+// For one thread.
 class ThinnedOdds {
  public:
   ThinnedOdds(const UsedSlots& slots, const PhoneChannel& channel, const PlacedLayer& layer);
@@ -24,23 +24,23 @@ class ThinnedOdds {
   // Whether other layers may fail with it, for any reason but the trace.
   bool shares_fades() const { return shares_fades_; }
 
-  // A bound, if at least so many of its other slots and of its global ones get through.
-  double failure(std::int32_t others, std::int32_t globals) const {
-    if (!by_packets_.empty()) return by_packets_[others + globals];
-    return rank_->failure(std::max(sources_ - others, 0), globals);
+  // A bound, if at least so many of its source packets and of its rows get through.
+  double failure(std::int32_t sources, std::int32_t rows) const {
+    if (!by_packets_.empty()) return by_packets_[sources + rows];
+    return rank_->failure(needed_ - sources, rows);
   }
 
   // A bound, if the trace takes at most so many of its packets, of whichever kind.
   double failure_without(std::int32_t taken) const;
 
  private:
+  std::int32_t needed_;
   std::int32_t sources_;
-  std::int32_t others_;
-  std::int32_t globals_;
+  std::int32_t rows_;
   bool is_sparse_;
   RankOdds* rank_;
   bool shares_fades_;
-  // Empty where the trace is the only loss.
+  // Empty for random rows where the trace is the only loss.
   std::vector<double> by_packets_;
 };
 

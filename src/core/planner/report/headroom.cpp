@@ -8,7 +8,6 @@
 #include "core/base/parallel.h"
 #include "core/planner/evaluation/phone_sets.h"
 #include "core/planner/evaluation/run_reach.h"
-#include "core/planner/evaluation/xor_paths.h"
 #include "core/planner/probability/chance.h"
 #include "core/planner/run/bisection.h"
 #include "core/planner/run/planner_memory.h"
@@ -80,13 +79,10 @@ bool is_one_of_many(const Scenario& scenario) {
 }
 
 // The layers' exact failures mostly decide it without any path.
-bool keeps_promise(const Scenario& scenario, const Broadcast& broadcast, const Group& group,
-                   bool only_peels) {
+bool keeps_promise(const Scenario& scenario, const Broadcast& broadcast, const Group& group) {
   const auto precision_for = [&](std::size_t batches) {
     Precision precision = Precision::for_groups_of(scenario, batches);
     precision.decides = scenario.promise;
-    if (only_peels && has_xor_rows(broadcast.layers))
-      precision.sampling.sparse = SparseOdds::kPeeled;
     return precision;
   };
   const LossModel& model = group.loss;
@@ -112,7 +108,7 @@ bool keeps_promise(const Scenario& scenario, const Broadcast& broadcast, const G
     most.push_back(phone.weight * union_bound(results.back()));
     least.push_back(0);
     for (const LayerResult& layer : results.back()) {
-      if (layer.exact) least.back() = std::max(least.back(), phone.weight * layer.exact->failure);
+      if (layer.exact) least.back() = std::max(least.back(), phone.weight * *layer.exact);
     }
   }
   const auto sum = [](const std::vector<double>& values) {
@@ -127,13 +123,12 @@ bool keeps_promise(const Scenario& scenario, const Broadcast& broadcast, const G
   return is_rare(sum(most));
 }
 
-using Keeps = std::function<bool(const Group&, bool only_peels)>;
+using Keeps = std::function<bool(const Group&)>;
 
 class HeadroomSearch {
  public:
-  HeadroomSearch(const Scenario& scenario, const Group& group, const Keeps& keeps,
-                 std::size_t slots)
-      : scenario_(scenario), group_(group), keeps_(keeps), slots_(slots) {}
+  HeadroomSearch(const Scenario& scenario, const Group& group, const Keeps& keeps)
+      : scenario_(scenario), group_(group), keeps_(keeps) {}
 
   void find_loss(Headroom& room) const {
     constexpr double kLowLoss = 0.001;
@@ -196,28 +191,14 @@ class HeadroomSearch {
     return std::nullopt;
   }
 
-  // As a factor on the model's. XOR rows of a large block take long to decode after a long fade. So
-  // the search only peels them, and then steps back until decodes agree.
+  // As a factor on the model's. Very long fades are rare, and may cost less than shorter ones, so
+  // it steps up to the first length that fails.
   std::optional<double> longest_fades(const LossModel& model) const {
-    constexpr std::size_t kLargeBlock = 8192;
-    if (slots_ < kLargeBlock) return first_failing_fades(model, false);
-    double factor = first_failing_fades(model, true).value_or(0);
-    for (double step = 1.1;
-         factor > kShortest && !keeps_promise(with_longer_fades(model, factor));) {
-      factor /= step;
-      step *= step;
-    }
-    return factor > kShortest ? std::optional(factor) : std::nullopt;
-  }
-
-  // Very long fades are rare, and may cost less than shorter ones, so it steps up to the first
-  // length that fails.
-  std::optional<double> first_failing_fades(const LossModel& model, bool only_peels) const {
     constexpr double kStep = std::numbers::sqrt2;
     // A step is a part of the whole range that takes about so many halvings.
     constexpr int kHalvingsSaved = 4;
     const auto keeps = [&](double factor) {
-      return keeps_promise(with_longer_fades(model, factor), only_peels);
+      return keeps_promise(with_longer_fades(model, factor));
     };
     if (!keeps(1)) return largest_below_1({kShort, kShortest}, keeps);
     for (double kept = 1; kept < kLongestFadesTried;) {
@@ -230,16 +211,15 @@ class HeadroomSearch {
 
   int halvings() const { return is_one_of_many(scenario_) ? 7 : 10; }
 
-  bool keeps_promise(const LossModel& model, bool only_peels = false) const {
+  bool keeps_promise(const LossModel& model) const {
     Group changed = group_;
     changed.loss = model;
-    return keeps_(changed, only_peels);
+    return keeps_(changed);
   }
 
   const Scenario& scenario_;
   const Group& group_;
   const Keeps& keeps_;
-  std::size_t slots_;
 };
 
 std::vector<Headroom> headroom_by(const Scenario& scenario, std::size_t slots, const Keeps& keeps) {
@@ -248,7 +228,7 @@ std::vector<Headroom> headroom_by(const Scenario& scenario, std::size_t slots, c
     if (scenario.groups[index].target_layer == 0) return;
     Group group = scenario.groups[index];
     group.loss = with_bad_state_worse(group.loss);
-    const HeadroomSearch search(scenario, group, keeps, slots);
+    const HeadroomSearch search(scenario, group, keeps);
     search.find_loss(headrooms[index]);
     search.find_fades(headrooms[index]);
   });
@@ -259,8 +239,8 @@ std::vector<Headroom> headroom_by(const Scenario& scenario, std::size_t slots, c
 
 std::vector<Headroom> headroom(const Scenario& scenario, const Allocation& allocation) {
   const Broadcast broadcast(scenario.timeline(), allocation);
-  return headroom_by(scenario, broadcast.slots.size(), [&](const Group& group, bool only_peels) {
-    return keeps_promise(scenario, broadcast, group, only_peels);
+  return headroom_by(scenario, broadcast.slots.size(), [&](const Group& group) {
+    return keeps_promise(scenario, broadcast, group);
   });
 }
 
@@ -273,8 +253,8 @@ std::vector<Headroom> headroom(const Planner& planner) {
   const PlannedRun strata(run.policy(), run.policy().tables->strata());
   const std::vector<PlacedPick> picks =
       strata.placed_picks(picks_for_each_group(scenario, run, kPicks));
-  return headroom_by(scenario, run.block().size(), [&](const Group& group, bool only_peels) {
-    return sample_reach(strata, picks, group.loss, group.coverage, group.target_layer, only_peels)
+  return headroom_by(scenario, run.block().size(), [&](const Group& group) {
+    return sample_reach(strata, picks, group.loss, group.coverage, group.target_layer)
                .on_target >= scenario.promise;
   });
 }

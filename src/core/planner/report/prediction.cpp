@@ -4,7 +4,6 @@
 
 #include "core/base/parallel.h"
 #include "core/planner/evaluation/crowd.h"
-#include "core/planner/evaluation/decode_cost.h"
 #include "core/planner/evaluation/group_failure.h"
 #include "core/planner/evaluation/run_reach.h"
 #include "core/planner/probability/chance.h"
@@ -161,11 +160,19 @@ std::vector<DecodeCost> decode_costs(const Scenario& scenario, const Allocation&
   for (const PlacedLayer& layer : broadcast.layers) {
     const std::span<const PathBatch> paths = crowd.in_mode(layer.allocation.mode);
     gets_there.resize(paths.size() * kLanes, 1);
-    costs.push_back(mean_decode_cost(paths, layer, scenario.packet_bytes_in(layer.allocation.mode),
-                                     gets_there));
+    const LayerAllocation& its = layer.allocation;
     const PathOutcomes outcomes(paths, layer);
-    for (std::size_t path = 0; path < gets_there.size(); ++path)
+    std::vector<double> shares(its.packets + 1);  // By the packets heard.
+    for (std::size_t path = 0; path < gets_there.size(); ++path) {
+      shares[its.source_packets + outcomes.spare[path]] += gets_there[path] / gets_there.size();
       gets_there[path] *= 1 - outcomes.failure[path];
+    }
+    DecodeCost& mean = costs.emplace_back();
+    for (std::uint32_t heard = 0; heard <= its.packets; ++heard) {
+      if (shares[heard] == 0) continue;
+      const DecodeCost cost = decode_cost(its, scenario.packet_bytes_in(its.mode), heard);
+      mean += {shares[heard] * cost.multiply_adds, shares[heard] * cost.ns};
+    }
   }
   return costs;
 }

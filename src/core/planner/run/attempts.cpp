@@ -58,12 +58,10 @@ Claims claims_of(const Tables& tables, bool binding) {
 std::vector<double> likely_bounds(const Policy& policy, const Claims& some,
                                   std::span<const Finding> findings) {
   constexpr double kPastTheLimit = 1.004;
-  constexpr double kDoubtOfXorRows = 1.06;
   std::vector<double> bounds;
   for (const Finding& finding : findings) {
     const double allowed = some.claims[bounds.size()].allowed;
-    const double doubt = policy.codes.empty() ? usual_doubt(policy) : kDoubtOfXorRows;
-    const double likely = std::min(finding.estimate * doubt, finding.bound);
+    const double likely = std::min(finding.estimate * usual_doubt(policy), finding.bound);
     bounds.push_back(finding.bound > allowed ? std::max(likely, kPastTheLimit * allowed) : likely);
   }
   return bounds;

@@ -77,19 +77,11 @@ CertifiedRun without_more_shedding(const CertifiedRun& found, std::uint32_t smal
   return certified(eased, Effort::kUsual, true).value_or(found);
 }
 
-CertifiedRun with_best_codes(const CertifiedRun& plain) {
-  return with_cheaper_codes(plain.policy()).value_or(plain);
-}
-
-// Many segments take long to certify, so their plain codes are certified only if no others will do.
-std::optional<CertifiedRun> certified_with_codes(Policy policy) {
-  if (!policy.problem().is_steady()) {
-    if (settle_prices(policy).ratio > 1.1) return std::nullopt;
-    if (std::optional<CertifiedRun> coded = with_cheaper_codes(policy)) return coded;
-    return certified(calibrated(policy), Effort::kUsual);
-  }
-  const std::optional<CertifiedRun> plain = certified(policy, Effort::kUsual);
-  return plain ? std::optional(with_best_codes(*plain)) : std::nullopt;
+// Many segments take long to certify, so a small sample corrects their tables first.
+std::optional<CertifiedRun> certified_for_bitrate(Policy policy) {
+  if (policy.problem().is_steady()) return certified(policy, Effort::kUsual);
+  if (settle_prices(policy).ratio > 1.1) return std::nullopt;
+  return certified(calibrated(policy), Effort::kUsual);
 }
 
 // The tables know no trace's worst offset, and an attempt mends only what it saw fail. With ever
@@ -134,10 +126,8 @@ std::optional<Policy> keeping(const Policy& start, const std::vector<double>& al
                                                                    : std::nullopt;
 }
 
-}  // namespace
-
-std::optional<CertifiedRun> best_bitrate(const SmallestBudget& smallest, const PeakBudget& peak,
-                                         const FixedSpread& fixed, std::uint32_t budget) {
+std::optional<CertifiedRun> with_dense_rows(const SmallestBudget& smallest, const PeakBudget& peak,
+                                            const FixedSpread& fixed, std::uint32_t budget) {
   const Policy lean = at_budget(smallest, budget);
   const Policy guarded = with_guard(lean, smallest.policy.budget, peak);
   RiskAims aims(guarded, smallest.policy);
@@ -149,28 +139,31 @@ std::optional<CertifiedRun> best_bitrate(const SmallestBudget& smallest, const P
   }
 
   // Each gives up more, down to what the smallest budget was certified with.
-  std::optional<CertifiedRun> found = certified_with_codes(shortest);
-  if (!found && shortest.tables != widest.tables) found = certified_with_codes(widest);
+  std::optional<CertifiedRun> found = certified_for_bitrate(shortest);
+  if (!found && shortest.tables != widest.tables) found = certified_for_bitrate(widest);
   const bool aims_higher =
       guarded.guard < lean.guard ||
       !std::ranges::equal(widest.terms, lean.terms, {}, &Terms::aim, &Terms::aim);
   if (!found && guarded.uses_covers()) {
-    if (const std::optional<CertifiedRun> roomy = certified_with_room(widest))
-      return with_best_codes(*roomy);
+    if (std::optional<CertifiedRun> roomy = certified_with_room(widest)) return roomy;
     return budget == peak.policy.budget
                ? peak.certified
                : certified(at_budget(peak, budget), Effort::kThorough, true);
   }
-  if (!found && aims_higher) found = certified_with_codes(for_bitrate(lean));
-  if (!found) {
-    found = certified_with_room(for_bitrate(lean));
-    if (found) found = with_best_codes(*found);
-  }
+  if (!found && aims_higher) found = certified_for_bitrate(for_bitrate(lean));
+  if (!found) found = certified_with_room(for_bitrate(lean));
   if (found) return without_more_shedding(*found, smallest.policy.budget, peak);
-  found = budget == smallest.policy.budget
-              ? smallest.certified
-              : certified(smallest.policy.at_budget(budget), Effort::kThorough);
-  return found ? std::optional(with_best_codes(*found)) : std::nullopt;
+  return budget == smallest.policy.budget
+             ? smallest.certified
+             : certified(smallest.policy.at_budget(budget), Effort::kThorough);
+}
+
+}  // namespace
+
+std::optional<CertifiedRun> best_bitrate(const SmallestBudget& smallest, const PeakBudget& peak,
+                                         const FixedSpread& fixed, std::uint32_t budget) {
+  const std::optional<CertifiedRun> dense = with_dense_rows(smallest, peak, fixed, budget);
+  return dense ? std::optional(with_faster_codes(*dense)) : std::nullopt;
 }
 
 std::pair<Policy, std::optional<CertifiedRun>> with_own_packets(const SmallestBudget& smallest,
@@ -195,7 +188,7 @@ std::pair<Policy, std::optional<CertifiedRun>> with_own_packets(const SmallestBu
   if (!found && shortest.tables != policy.tables)
     found = certified(policy, Effort::kThorough, true);
   if (!found) return {shortest, std::nullopt};
-  found = with_best_codes(*found);
+  found = with_faster_codes(*found);
   return {found->policy(), found};
 }
 
@@ -203,11 +196,11 @@ std::optional<CertifiedRun> certified_for(const Problem& segment, const Policy& 
   Policy alone = policy.for_only(segment);
   for (Terms& terms : alone.terms) terms.price = std::max(terms.price, kLeastChance);
   alone.guard = kLoosestGuard;
-  // A live sender waits for this, and XOR rows take long to certify.
-  alone.codes.clear();
+  alone.codes = {};
   std::optional<CertifiedRun> found = certified(for_bitrate(alone), Effort::kUsual);
   alone.goal = Goal::kPromises;
-  return found ? found : certified(alone, Effort::kThorough);
+  if (!found) found = certified(alone, Effort::kThorough);
+  return found ? std::optional(with_faster_codes(*found)) : std::nullopt;
 }
 
 Policy best_effort(const SmallestBudget& smallest, std::uint32_t budget) {

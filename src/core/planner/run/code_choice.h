@@ -1,9 +1,8 @@
-// Settles each layer's rule for XOR and dense rows, once for the run: the fastest that costs little
-// enough.
+// Gives the shuffled code to as many layers as can have it, once a run is planned for dense rows.
 //
-// A rule's harm is what it adds to the one cost, on sampled paths of a few segments. Each layer
-// takes the rule whose time and priced harm add up to the least. If the run then loses its
-// certificate or too much bitrate, it tries again with more caution.
+// Its law asks for about one more packet heard in 1,400, and for many more where failures must be
+// very rare. So a layer stays dense if the run would lose its certificate, too much of its bitrate,
+// or its low risk. The layers that are dearest to decode have the first claim.
 #pragma once
 
 #include "core/planner/run/attempts.h"
@@ -15,7 +14,7 @@ inline constexpr double kBitrateTolerance = 0.0025;
 // What may be measured of that, since a measurement has an error too.
 inline constexpr double kMeasuredTolerance = 0.85 * kBitrateTolerance;
 
-// `plain` has the scenario's own codes, and settled prices. Nothing if no others will do.
-std::optional<CertifiedRun> with_cheaper_codes(const Policy& plain);
+// It gives `dense` back if the scenario names a code of its own, or if no layer can do better.
+CertifiedRun with_faster_codes(const CertifiedRun& dense);
 
 }  // namespace layercast::inline planner

@@ -63,6 +63,21 @@ Restriction read_restriction(const Setting& document, const Scenario& scenario) 
   return restriction;
 }
 
+// A hint of 0.5.0 has rules for another code instead, and is read as one for dense rows.
+Codes read_codes(const Setting& document, const Problem& problem) {
+  const auto read_layers = [&](const Setting& bits) {
+    return LayerSet(bits ? bits.whole(0, (1U << problem.layers()) - 1) : 0);
+  };
+  Codes codes{read_layers(document["shuffled"])};
+  for (const Setting& cover : items_of(document["exceptions"], problem.classes().size())) {
+    LayerSizes sizes;
+    for (const Setting& bytes : exactly(problem.layers(), cover["sizes"]))
+      sizes.push_back(bytes.whole(0, ~0U));
+    codes.exceptions[sizes] = read_layers(cover["shuffled"]);
+  }
+  return codes;
+}
+
 Decision read_decision(const Setting& document, const Problem& problem) {
   const Scenario& scenario = problem.scenario();
   const std::size_t groups = scenario.groups.size();
@@ -82,13 +97,7 @@ Decision read_decision(const Setting& document, const Problem& problem) {
                             terms["correction"].number(kPositive)});
   }
   if (binding.empty() && !problem.promises().empty()) document["binding"].refuse("is missing");
-  if (document["codes"]) {
-    for (const Setting& rule : exactly(problem.layers(), document["codes"])) {
-      policy.codes.push_back({rule["unknowns_in_row"].number({0, kMaxBudget}),
-                              rule["dense_heard"].number({0, kMaxBudget}),
-                              rule["copied_share"].number(kChance)});
-    }
-  }
+  policy.codes = read_codes(document, problem);
   Decision decision{.min_budget = read_budget(document["min_budget"]),
                     .peak_budget = read_budget(document["peak_budget"]),
                     .successes_when_sent = read_numbers(groups, document["successes"], kChance)};
@@ -144,11 +153,9 @@ std::string serialize(const Decision& decision) {
                                    {"aim", terms.aim},
                                    {"correction", terms.correction}});
   }
-  for (const CodeRule& rule : policy.codes) {
-    document["codes"].push_back({{"unknowns_in_row", rule.unknowns_in_row},
-                                 {"dense_heard", rule.dense_heard},
-                                 {"copied_share", rule.copied_share}});
-  }
+  if (policy.codes.shuffled.any()) document["shuffled"] = policy.codes.shuffled.to_ulong();
+  for (const auto& [sizes, shuffled] : policy.codes.exceptions)
+    document["exceptions"].push_back({{"sizes", sizes}, {"shuffled", shuffled.to_ulong()}});
   return document.dump();
 }
 

@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <array>
 #include <cstdint>
+#include <vector>
 
 #include "core/base/random.h"
 #include "core/planner/sampling/lanes.h"

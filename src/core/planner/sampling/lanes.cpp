@@ -109,11 +109,4 @@ PerLane<std::int32_t> count_set(std::span<const Lanes> rows, std::span<const std
   return counts;
 }
 
-PerLane<std::int32_t> count_unknowns(std::span<const Lanes> heard, const PlacedLayer& layer) {
-  const auto sources = static_cast<std::int32_t>(layer.allocation.source_packets);
-  PerLane<std::int32_t> counts = count_set(heard, layer.other_slots);
-  for (std::int32_t& count : counts) count = std::max(sources - count, 0);
-  return counts;
-}
-
 }  // namespace layercast::inline planner

@@ -7,7 +7,6 @@
 #include <cstdint>
 #include <span>
 
-#include "core/planner/probability/placed_layer.h"
 #include "core/planner/sampling/wide.h"
 
 namespace layercast::inline planner {
@@ -49,8 +48,5 @@ double dot(std::span<const float> one, std::span<const float> other);
 
 // For each path, how many of `slots` are set in `rows`.
 PerLane<std::int32_t> count_set(std::span<const Lanes> rows, std::span<const std::uint32_t> slots);
-
-// For each path, how many source packets are left to the layer's random rows.
-PerLane<std::int32_t> count_unknowns(std::span<const Lanes> heard, const PlacedLayer& layer);
 
 }  // namespace layercast::inline planner

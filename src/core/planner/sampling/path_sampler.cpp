@@ -119,7 +119,6 @@ void PathSampler::draw(std::uint64_t key, std::uint64_t trace_key, double later_
   all.words.fill(~std::uint64_t{0});
   batch.heard.assign(lost_.size(), all);
   Random random(Stream::kPlanSearch, {key});
-  batch.key = random.fork(0).next() | 1;
 
   PerLane<std::int32_t> lost_to_chains{};
   for (const ChainTable& table : tables_) {

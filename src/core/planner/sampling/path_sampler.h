@@ -11,12 +11,13 @@
 
 namespace layercast::inline planner {
 
+// No path has a higher weight.
+inline constexpr double kHeaviestPath = kLaneWords;
+
 // Each batch is independent of the others, and its weighted mean of anything is unbiased.
 struct PathBatch {
   std::vector<Lanes> heard;  // For each slot.
   PerLane<float> weight;
-  // It differs from batch to batch.
-  std::uint64_t key = 0;
 };
 
 // Whose paths a batch holds.

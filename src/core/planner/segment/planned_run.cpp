@@ -45,12 +45,6 @@ Allocation PlannedRun::allocation(std::size_t index) const {
   return allocate(policy_, block_, classes_[index].sizes, splits_[index]);
 }
 
-Broadcast PlannedRun::plain_broadcast(std::size_t index) const {
-  Policy plain = policy_;
-  plain.codes.clear();
-  return {block_.slots, allocate(plain, block_, classes_[index].sizes, splits_[index])};
-}
-
 std::uint64_t PlannedRun::key() const {
   std::uint64_t key = 0;
   const auto take = [&](std::uint64_t value) {
@@ -60,7 +54,7 @@ std::uint64_t PlannedRun::key() const {
   const Allocation first = allocation(by_need_.back());
   std::ranges::for_each(first.schedule, take);
   for (const LayerAllocation& layer : first.layers)
-    take((layer.code.weight * layer.code.copies + 1) * 1009 + layer.code.globals);
+    take((layer.code.weight + 1) * 1009 + layer.code.globals);
   return key;
 }
 

@@ -34,8 +34,6 @@ class PlannedRun {
 
   Allocation allocation(std::size_t index) const;
   Broadcast broadcast(std::size_t index) const { return {block_.slots, allocation(index)}; }
-  // The same in the scenario's own codes.
-  Broadcast plain_broadcast(std::size_t index) const;
   // It differs between any two runs that are sent differently.
   std::uint64_t key() const;
 

@@ -1,33 +1,10 @@
 #include "core/planner/segment/policy.h"
 
 #include <algorithm>
-#include <cmath>
 #include <numeric>
 #include <utility>
 
-#include "core/planner/probability/chance.h"
-
 namespace layercast::inline planner {
-
-LayerAllocation CodeRule::applied_to(const LayerAllocation& whole) const {
-  constexpr double kMostCopies = 255;
-  constexpr std::uint32_t kFewestSources = 4;
-  const double sources = whole.source_packets;
-  const double packets = whole.packets;
-  if (unknowns_in_row == 0 || sources < kFewestSources || packets <= sources) return whole;
-  const double dense = std::round(dense_heard * std::sqrt(sources) / 10 * packets / sources);
-  if (sources + dense >= packets) return whole;
-  const double copies =
-      std::clamp(std::floor(copied_share * (packets - dense) / sources), 1.0, kMostCopies);
-  // Each copy is another chance to hear a source packet.
-  const double lost = whole_power(1 - sources / packets, static_cast<std::uint64_t>(copies));
-  LayerAllocation coded = whole;
-  coded.code = {.copies = static_cast<std::uint8_t>(copies),
-                .weight = static_cast<std::uint32_t>(
-                    std::clamp(std::round(unknowns_in_row / lost), 2.0, sources / 2)),
-                .globals = static_cast<std::uint32_t>(dense)};
-  return coded.is_valid() ? coded : whole;
-}
 
 double Policy::cost_at_aims() const {
   double cost = 0;

@@ -1,10 +1,13 @@
 // The numbers that are fixed for a run. With them, a segment's plan depends on its own sizes alone.
 #pragma once
 
+#include <bitset>
 #include <cstdint>
+#include <map>
 #include <memory>
 #include <vector>
 
+#include "core/coding/plan.h"
 #include "core/planner/tables/tables.h"
 
 namespace layercast::inline planner {
@@ -30,18 +33,13 @@ struct Terms {
   double correction = 1;
 };
 
-// The XOR code of a layer with K source packets in N, from constants that are settled for the run.
-// A phone that only just decodes has heard K / N of the packets.
-struct CodeRule {
-  // The unknowns that such a phone has in an XOR row. 0 leaves the layer's code as it is.
-  double unknowns_in_row = 0;
-  // The dense rows that it hears, for a layer of 100 source packets. They go by the root of K.
-  double dense_heard = 0;
-  // The share of the packets that may be source packets and their copies.
-  double copied_share = 0;
+using LayerSet = std::bitset<kMaxLayers>;
 
-  LayerAllocation applied_to(const LayerAllocation& whole) const;
-  auto operator<=>(const CodeRule&) const = default;
+// The layers that are sent in the shuffled code, wherever their packets have room for it.
+struct Codes {
+  LayerSet shuffled;
+  // In its place, for the covers that need more dense rows.
+  std::map<LayerSizes, LayerSet> exceptions;
 };
 
 struct Policy {
@@ -49,9 +47,9 @@ struct Policy {
   std::uint32_t used_slots() const;
   // Whether segments of different sizes are each to keep the promises, in their covers' slots.
   bool uses_covers() const { return each_segment && !problem().is_steady(); }
-  // A cover's certificate says nothing of a smaller segment's XOR rows.
-  bool may_have_xor_rows(std::size_t layer) const {
-    return !uses_covers() || !problem().is_promised(layer) || tables->covers().are_exact();
+  // The sizes whose slots, modes and certificate these have.
+  const LayerSizes& cover_of(const LayerSizes& sizes) const {
+    return uses_covers() ? tables->covers().of(sizes) : sizes;
   }
   // What the failures would cost if each were at its aim.
   double cost_at_aims() const;
@@ -92,8 +90,7 @@ struct Policy {
   bool makes_room = false;
   // As in Profile::deal().
   std::uint32_t dither = 0;
-  // For each layer, or empty.
-  std::vector<CodeRule> codes;
+  Codes codes;
   // Whether the scenario's own packets are sent, whatever they cost.
   bool has_own_packets = false;
 };

@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "core/base/bytes.h"
+#include "core/coding/shuffled_code.h"
 #include "core/planner/segment/cost.h"
 
 namespace layercast::inline planner {
@@ -305,21 +306,10 @@ class SplitSearch {
   std::vector<std::tuple<double, std::size_t, std::size_t>> moves_;
 };
 
-// Whether a segment that must keep the promises by itself has nothing to spare for a faster code.
-bool has_no_room(const Policy& policy, const Split& split) {
-  if (!policy.uses_covers()) return false;
-  for (std::size_t binding = 0; binding < split.failures.size(); ++binding) {
-    if (split.failures[binding] >
-        kMargin * policy.tables->allowed()[policy.tables->promise(binding).group])
-      return true;
-  }
-  return false;
-}
-
 }  // namespace
 
 Split split_slots(const Policy& policy, const LayerSizes& sizes) {
-  const LayerSizes& cover = policy.uses_covers() ? policy.tables->covers().of(sizes) : sizes;
+  const LayerSizes& cover = policy.cover_of(sizes);
   const Split split = SplitSearch(policy, cover).run();
   return cover == sizes ? split : SplitSearch(policy, sizes).sent_as(split);
 }
@@ -327,17 +317,25 @@ Split split_slots(const Policy& policy, const LayerSizes& sizes) {
 Allocation allocate(const Policy& policy, const Block& block, const LayerSizes& sizes,
                     const Split& split) {
   const Problem& problem = policy.problem();
-  const bool is_plain = policy.codes.empty() || has_no_room(policy, split);
+  const LayerSizes& cover = policy.cover_of(sizes);
+  const auto exception = policy.codes.exceptions.find(cover);
+  const LayerSet shuffled =
+      exception != policy.codes.exceptions.end() ? exception->second : policy.codes.shuffled;
   Allocation allocation{
       .schedule = policy.tables->order().profile.deal(block, split.packets, policy.dither)};
   for (std::size_t layer = 0; layer < sizes.size(); ++layer) {
     const std::uint8_t mode = split.modes[layer];
-    const LayerAllocation whole{static_cast<std::uint32_t>(divide_up(
-                                    sizes[layer], problem.scenario().packet_bytes_in(mode))),
-                                split.packets[layer], problem.plain_code(layer), mode};
-    allocation.layers.push_back(is_plain || !policy.may_have_xor_rows(layer)
-                                    ? whole
-                                    : policy.codes[layer].applied_to(whole));
+    const std::uint32_t packets = split.packets[layer];
+    const auto sources_of = [&](const LayerSizes& some) {
+      return static_cast<std::uint32_t>(
+          divide_up(some[layer], problem.scenario().packet_bytes_in(mode)));
+    };
+    // The certificate of a cover's dense rows says nothing of a smaller segment's XOR rows.
+    const bool is_shuffled = shuffled[layer] && shuffled_code(sources_of(cover), packets).shuffled;
+    const std::uint32_t sources = sources_of(sizes);
+    allocation.layers.push_back(
+        {sources, packets,
+         is_shuffled ? shuffled_code(sources, packets) : problem.plain_code(layer), mode});
   }
   return allocation;
 }

@@ -1,8 +1,8 @@
 // A few sizes that cover all of a run's segments, so that a certificate for each is within reach.
 //
 // A segment that must keep the promises by itself is sent in the slots and modes of its cover,
-// which is at least as large in every layer. With a dense code, each source packet less is one more
-// packet to spare on every path, so the cover's certificate holds for the segment too.
+// which is at least as large in every layer. Each source packet less is one more packet to spare on
+// every path, and lowers the law too. So the cover's certificate holds for the segment.
 #pragma once
 
 #include <vector>
