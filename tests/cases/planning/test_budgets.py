@@ -120,16 +120,22 @@ trace = { file = "walk.txt", format = "1-is-lost", interval_ms = 10 }
 
 
 @case("B45")
-def test_a_strict_promise_on_varying_sizes_gets_dense_rows():
-    """A promise of 99.9% with sizes that vary must not take minutes to plan. It did, since
-    every size got certificates for XOR rows. A dense code needs none. `bench/run limits` has
-    the time.
+def test_a_strict_promise_on_varying_sizes_is_certified_by_counting():
+    """A promise of 99.9% with sizes that vary must not take minutes to plan. It did, since every
+    size's XOR rows were decoded on samples. Now they need only the law, and must cost nothing
+    that dense rows do not. `bench/run limits` has the time.
     """
     words = ["plan", KESTREL, *sets("promise=0.999", "video.variation=0.2", "segments=60")]
-    dense = sets("coding.scheme=systematic")
-    layers = as_json(*words, *(dense if CONTROL else []))["layers"]
-    weights = [layer["weight"] for layer in layers]
-    conclude(not any(weights), f"the weights of the layers' XOR rows are {weights}")
+    plan, dense = as_json(*words), as_json(*words, *sets("coding.scheme=systematic"))
+    weights = [layer["weight"] for layer in plan["layers"]]
+    worst = min(group["worst_success"] for group in plan["groups"])
+    conclude(
+        all(weights) and worst >= 0.9995 and plan["min_budget"] == dense["min_budget"],
+        (
+            f"weights {weights}, worst phone {worst:.4%}, and {plan['min_budget']} slots"
+            f" for {dense['min_budget']}"
+        ),
+    )
 
 
 @case("J41")

@@ -5,6 +5,9 @@
 #include <cmath>
 #include <numeric>
 
+#include "core/coding/encoder.h"
+#include "core/coding/shuffled_code.h"
+#include "core/phone/phone.h"
 #include "core/planner/measures.h"
 #include "core/planner/scenarios.h"
 
@@ -53,12 +56,55 @@ TEST(BadDraw, CountsInTheRisk) {
   EXPECT_NEAR(assess(Planner(scenario)).risk, 1 - std::pow(1 - 3.92e-3, 60), 0.03);
 }
 
-TEST(BadDraw, KeepsXorRowsFromATraceWithFewPatterns) {
-  Scenario scenario = one_group({200}, every_nth_lost(4, 2.5), 400);
-  scenario.packet_bytes = 1000;
-  scenario.video.sizes = {{200'000}};
-  scenario.spread_ms = 0;
-  EXPECT_EQ(plan_of(Planner(scenario)).allocation.layers[0].code.weight, 0);
+// A phone hears three quarters of the slots, in one of four patterns.
+TEST(BadDraw, KeepsXorRowsFromATraceWithFewPatternsUnlessPacketsAbound) {
+  for (const std::uint32_t sources : {290, 200}) {
+    Scenario scenario = one_group({sources}, every_nth_lost(4, 2.5), 400);
+    scenario.spread_ms = 0;
+    const Assessment assessment = assess(Planner(scenario));
+    EXPECT_EQ(assessment.limiting.allocation.layers[0].code.shuffled, sources == 200);
+    EXPECT_LE(assessment.risk, kAcceptedRisk);
+  }
+}
+
+// Each segment has a draw of its own. Phones that failed apart would do so in pairs as often as the
+// square of the mean.
+TEST(BadDraw, OfShuffledRowsFailsNoMorePairsOfRealPhonesThanItsClump) {
+  constexpr std::uint32_t kSegments = 2000;
+  constexpr std::uint32_t kPhones = 12;
+  for (const auto& [loss, packets] : {std::pair{LossModel{SlotBursts{{0.5, 0.5}, 1}}, 120U},
+                                      {every_nth_lost(4, 12.5), 80},
+                                      {independent(0.01), 76},
+                                      {independent(0.1), 76}}) {
+    Scenario scenario = one_group({60}, loss, packets);
+    scenario.spread_ms = 0;
+    scenario.coding = {.scheme = Scheme::kSystematic, .packets = {packets}};
+    const std::vector<Bytes> layers = read_layers(scenario, 0);
+    const LayerAllocation layer{60, packets, shuffled_code(60, packets)};
+    ASSERT_TRUE(layer.code.shuffled);
+    Plan plan{.run = 1,
+              .packet_bytes = scenario.packet_bytes,
+              .allocation{.layers{layer}, .schedule = std::vector<std::uint8_t>(packets, 1)}};
+    Phones phones(scenario);
+    double mean = 0;
+    double pairs = 0;
+    double squares = 0;
+    for (; plan.segment < kSegments; ++plan.segment) {
+      plan.contents = contents_of(plan, layers);
+      const EncodedSegment encoded(plan, layers);
+      phones.tune(encoded.air());
+      double failed = 0;
+      for (std::uint32_t seat = 0; seat < kPhones; ++seat)
+        failed += phones.play((plan.segment * kPhones + seat) % scenario.phones()).layer == 0;
+      const double its_pairs = failed * (failed - 1) / (kPhones * (kPhones - 1)) / kSegments;
+      mean += failed / kPhones / kSegments;
+      pairs += its_pairs;
+      squares += its_pairs * its_pairs;
+    }
+    const Clump draws = draws_of(layer, loss);
+    EXPECT_LE(pairs - mean * mean, draws.fraction * draws.share + 3 * std::sqrt(squares))
+        << packets << " packets, of which " << mean << " fail";
+  }
 }
 
 }  // namespace

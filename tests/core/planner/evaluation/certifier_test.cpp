@@ -1,4 +1,4 @@
-// Bounds against every offset, every phase and every decode, tried one by one.
+// Bounds against every offset and every phase, tried one by one.
 #include "core/planner/evaluation/certifier.h"
 
 #include <gtest/gtest.h>
@@ -7,9 +7,8 @@
 #include <numeric>
 
 #include "core/base/random.h"
-#include "core/planner/evaluation/xor_paths.h"
+#include "core/coding/shuffled_code.h"
 #include "core/planner/probability/chance.h"
-#include "core/planner/probability/rank.h"
 #include "core/planner/report/assessment.h"
 #include "core/planner/scenarios.h"
 
@@ -39,6 +38,12 @@ struct OneLayer {
   std::vector<PlacedLayer> layers;
 };
 
+LayerAllocation shuffled(std::uint32_t sources, std::uint32_t packets) {
+  const LayerAllocation layer{sources, packets, shuffled_code(sources, packets)};
+  EXPECT_TRUE(layer.code.shuffled);
+  return layer;
+}
+
 LossModel replay_of(std::vector<std::uint8_t> lost, double interval_ms) {
   return {TraceReplay{{std::make_shared<const LossTrace>(std::move(lost))}, interval_ms}};
 }
@@ -55,16 +60,13 @@ double failure_at(const OneLayer& block, double offset_ms) {
       const auto packet = static_cast<std::size_t>(ms / channel.trace_interval_ms);
       return trace->lost()[packet % trace->packets()] != 0;
     };
-    PlacedLayer left = block.layers[0];
-    for (auto* some : {&left.slots, &left.other_slots, &left.global_slots})
-      std::erase_if(*some, is_lost);
-    sum += exact_odds(channel, block.slots, left)->failure;
+    sum += exact_failure(channel, block.slots, block.layers[0].without(is_lost)).value();
   }
   return sum / frames;
 }
 
 TEST(Certifier, BoundsEveryOffsetOfATraceClosely) {
-  for (std::uint64_t seed = 0; seed < 12; ++seed) {
+  for (std::uint64_t seed = 0; seed < 18; ++seed) {
     Random random(Stream::kLayerSizes, {seed});
     std::vector<std::uint8_t> lost(400);
     for (std::size_t packet = 0; packet < lost.size(); ++packet)
@@ -72,7 +74,9 @@ TEST(Certifier, BoundsEveryOffsetOfATraceClosely) {
     LossModel loss = replay_of(lost, 25);
     if (seed % 3 == 1) loss.extra = {0.1, 0.1};
     if (seed % 3 == 2) loss.group_fades = {0.03, 20};
-    const OneLayer block({20, 26 + random.below(8)}, loss);
+    const OneLayer block(seed < 12 ? LayerAllocation{20, 26 + random.below(8)}
+                                   : shuffled(60, 80 + random.below(20)),
+                         loss);
     double worst = 0;
     for (double offset_ms = 0.013; offset_ms < 1000; offset_ms += 0.5)
       worst = std::max(worst, failure_at(block, offset_ms));
@@ -129,7 +133,7 @@ TEST(Certifier, BoundsEveryPhaseOfALargeBlock) {
       constexpr int kPhases = 500;
       for (int phase = 0; phase < kPhases; ++phase) {
         const PhoneModel phone{&loss, 1, (phase + 0.37) / kPhases};
-        const double failure = exact_odds({phone, 0}, block.slots, block.layers[0])->failure;
+        const double failure = exact_failure({phone, 0}, block.slots, block.layers[0]).value();
         worst = std::max(worst, failure);
         mean += failure / kPhases;
       }
@@ -151,25 +155,17 @@ TEST(Certifier, FindsAPhaseThatIsATenThousandthWide) {
   EXPECT_NEAR(certify_mean(block.slots, phones, block.layers, 1, Effort::kUsual).bound, 5e-5, 1e-6);
 }
 
-// Light rows fail on paths with many packets to spare, where the ideal code next to never does.
+// XOR rows fail on paths with many packets to spare, where dense rows next to never do.
 TEST(Certifier, NeverPassesXorRowsThatFailTooOften) {
-  for (std::uint32_t packets = 330; packets < 400; packets += 10) {
-    const OneLayer block({100, packets, {.weight = 4, .globals = 4}}, fades(0.5, 5));
-    PathSet paths(block.slots, {PathMix::leaning(block.phone(), 1)}, 64, 1);
+  for (std::uint32_t packets = 420; packets < 441; packets += 3) {
+    const OneLayer block(shuffled(400, packets), fades(0.03, 1));
+    const std::vector<double> counts = exact_counts({block.phone(), 0}, block.slots);
     double failure = 0;
-    for (const PathBatch& batch : paths.in_mode(0)) {
-      const XorPaths decoder(batch, block.layers[0]);
-      for (std::size_t path = 0; path < kLanes; ++path) {
-        const XorOutcome outcome = decoder.decode(path);
-        failure += RankOdds::of({}).failure(outcome.shortfall, outcome.dense_heard);
-      }
-    }
-    failure /= paths.batches() * kLanes;
-    ASSERT_GT(failure, 1e-3) << packets;
-    EXPECT_GT(block.bound(0.7 * failure), 0.7 * failure) << packets;
-    const double bound = block.bound(2 * failure);
-    EXPECT_LE(bound, 2 * failure) << packets;
-    EXPECT_GT(bound, 0.85 * failure) << packets;
+    for (std::int64_t spare = -400; const double chance : counts)
+      failure += chance * shuffled_failure(400, spare++);
+    ASSERT_GT(failure, 1.5 * OneLayer({400, packets}, fades(0.03, 1)).bound(1)) << packets;
+    EXPECT_NEAR(block.bound(0.7 * failure) / failure, 1, 1e-3) << packets;
+    EXPECT_NEAR(block.bound(2 * failure) / failure, 1, 1e-3) << packets;
   }
 }
 

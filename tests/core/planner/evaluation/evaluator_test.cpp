@@ -69,7 +69,7 @@ TEST(Evaluator, WeightedPathsFindARareFailureThatIsKnownExactly) {
     PathSet paths(block.slots, {PathMix::leaning(block.phone(), 0.005)}, 64, 1);
     const LayerResult sampled{.batches = paths.in_mode(0),
                               .paths{paths.in_mode(0), block.layers[0]}};
-    const double exact = exact_odds({block.phone(), 0}, block.slots, block.layers[0])->failure;
+    const double exact = exact_failure({block.phone(), 0}, block.slots, block.layers[0]).value();
     EXPECT_LT(exact, 0.03);
     EXPECT_NEAR(sampled.mean_of(sampled.paths.failure) / exact, 1, 0.08) << exact;
   }

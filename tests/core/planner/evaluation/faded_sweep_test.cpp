@@ -38,13 +38,11 @@ TEST(FadedSweep, LiesBetweenTheWorseLayerAndTheirSumAtEveryOffset) {
     for (double offset = 0.26; offset < loop.lost.size(); offset += 0.5) {
       double worse = 0;
       double sum = 0;
-      for (PlacedLayer left : layers) {
-        for (auto* some : {&left.slots, &left.other_slots, &left.global_slots}) {
-          std::erase_if(*some, [&](std::uint32_t slot) {
-            return lost[static_cast<std::size_t>(offset + slots.ms[slot] / 20) % packets] != 0;
-          });
-        }
-        const double failure = exact_odds(fades, slots, left)->failure;
+      for (const PlacedLayer& layer : layers) {
+        const PlacedLayer left = layer.without([&](std::uint32_t slot) {
+          return lost[static_cast<std::size_t>(offset + slots.ms[slot] / 20) % packets] != 0;
+        });
+        const double failure = exact_failure(fades, slots, left).value();
         worse = std::max(worse, failure);
         sum += failure;
       }

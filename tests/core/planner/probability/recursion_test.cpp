@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "core/coding/shuffled_code.h"
 #include "core/planner/probability/rank.h"
 #include "core/planner/scenarios.h"
 
@@ -12,9 +13,9 @@ using Slots = std::vector<std::uint32_t>;
 
 Timeline one_frame(std::uint32_t budget) { return {{budget, 1000}, {}, 1000}; }
 
-ExactOdds odds_of(const LossModel& loss, std::uint32_t budget, const LayerAllocation& layer,
+double odds_of(const LossModel& loss, std::uint32_t budget, const LayerAllocation& layer,
                   const Slots& slots) {
-  return exact_odds({{&loss}, 0}, UsedSlots::evenly(one_frame(budget), budget), {layer, slots})
+  return exact_failure({{&loss}, 0}, UsedSlots::evenly(one_frame(budget), budget), {layer, slots})
       .value();
 }
 
@@ -55,7 +56,7 @@ TEST(ExactOdds, EqualASumOverEveryPatternOfLoss) {
       for (const std::uint8_t copies : {0, 1}) {
         const LayerAllocation layer{5, 11, {field, copies}};
         const double failure = failure_by_enumeration(chain, layer, slots);
-        EXPECT_NEAR(odds_of({chain}, 40, layer, slots).failure, failure, 1e-6 * failure);
+        EXPECT_NEAR(odds_of({chain}, 40, layer, slots), failure, 1e-6 * failure);
       }
     }
   }
@@ -65,18 +66,29 @@ TEST(ExactOdds, BurstsBreakAPlanMadeForIndependentLoss) {
   const LayerAllocation layer{250, 334};
   const Slots slots = spread_evenly(334, 2500);
   const auto in_bursts_of = [&](double length) {
-    return odds_of({SlotBursts{{0.2, 0.2}, length}}, 2500, layer, slots).failure;
+    return odds_of({SlotBursts{{0.2, 0.2}, length}}, 2500, layer, slots);
   };
-  EXPECT_NEAR(odds_of(independent(0.2), 2500, layer, slots).failure, 0.009085, 1e-6);
+  EXPECT_NEAR(odds_of(independent(0.2), 2500, layer, slots), 0.009085, 1e-6);
   EXPECT_NEAR(in_bursts_of(5), 0.018130, 2e-5);
   EXPECT_NEAR(in_bursts_of(20), 0.121815, 1e-4);
   EXPECT_NEAR(in_bursts_of(100), 0.277533, 1e-4);
 }
 
 TEST(ExactOdds, SourcePacketsAloneAreSureWithoutLoss) {
-  EXPECT_EQ(odds_of(independent(0), 10, {10, 10, {Field::kBinary}}, spread_evenly(10, 10)).failure,
+  EXPECT_EQ(odds_of(independent(0), 10, {10, 10, {Field::kBinary}}, spread_evenly(10, 10)),
             0);
-  EXPECT_EQ(odds_of(independent(0), 10, {10, 9}, spread_evenly(9, 10)).failure, 1);
+  EXPECT_EQ(odds_of(independent(0), 10, {10, 9}, spread_evenly(9, 10)), 1);
+}
+
+// The law is a mean over the shuffle, so hearing the first K slots proves nothing.
+TEST(ExactOdds, OfTheShuffledCodeAreItsLawEvenWithoutLossAndPastItsFloor) {
+  for (const std::uint32_t packets : {260, 280, 313, 314, 315, 900}) {
+    const LayerAllocation layer{250, packets, shuffled_code(250, packets)};
+    const double law = shuffled_failure(250, packets - 250);
+    EXPECT_NEAR(odds_of(independent(0), packets, layer, spread_evenly(packets, packets)) / law, 1,
+                1e-6)
+        << packets;
+  }
 }
 
 }  // namespace

@@ -105,9 +105,7 @@ TEST_P(XorDecoders, ReachThePredictedShareNearTheSmallestBudget) {
   const Planner planner(scenario);
   const Assessment assessment = assess(planner);
   ASSERT_TRUE(assessment.feasible);
-  // On a trace XOR rows have no proof, so a promised layer stays dense.
-  ASSERT_EQ(assessment.limiting.allocation.layers[1].code.weight == 0,
-            std::holds_alternative<TraceReplay>(GetParam().value.process));
+  ASSERT_TRUE(assessment.limiting.allocation.layers[1].code.shuffled);
   const double predicted = assessment.groups[0].mean_success;
   EXPECT_NEAR(measured_success(planner), predicted, four_errors_at(predicted));
 }

@@ -2,8 +2,10 @@
 
 #include <gtest/gtest.h>
 
+#include "core/coding/shuffled_code.h"
 #include "core/planner/measures.h"
 #include "core/planner/report/assessment.h"
+#include "core/planner/run/planner_memory.h"
 #include "core/planner/scenarios.h"
 
 namespace layercast {
@@ -38,11 +40,62 @@ TEST(CodeChoice, CostsNoMoreBitrateWhereSizesVary) {
   }
 }
 
-TEST(CodeChoice, SendsCopiesWhereSlotsAbound) {
-  const Assessment assessment = assess(Planner(example("kestrel-arena")));
-  const LayerAllocation& top = assessment.limiting.allocation.layers.back();
-  EXPECT_GT(top.code.weight, 0);
-  EXPECT_GT(top.code.copies, 1);
+bool is_all_shuffled(const Plan& plan) {
+  return std::ranges::all_of(plan.allocation.layers,
+                             [](const LayerAllocation& layer) { return layer.code.shuffled; });
+}
+
+TEST(CodeChoice, ShufflesOnTracesAndStepsInCoversAndForUnforeseenSizes) {
+  for (const LossModel& loss : {trace_with_outage(20),
+                                {GilbertElliott{.p = 0.05, .r = 0.5, .step_ms = 20}},
+                                independent(0.2)}) {
+    Scenario scenario = one_group({40, 60}, loss, 300);
+    scenario.spread_ms = 0;
+    scenario.segments = std::holds_alternative<IndependentLoss>(loss.process) ? 200 : 3;
+    scenario.video.variation = 0.3;
+    const Planner planner(scenario);
+    for (std::uint32_t segment = 0; segment < scenario.segments; ++segment)
+      ASSERT_TRUE(is_all_shuffled(plan_of(planner, segment))) << segment;
+    EXPECT_TRUE(
+        is_all_shuffled(planner.promised_plan(1, 0, std::vector{Bytes(900), Bytes(900)}).value()));
+  }
+}
+
+TEST(CodeChoice, KeepsDenseRowsOnlyInThePeakThatHasNoSlotToSpare) {
+  Scenario scenario = one_group({1000}, independent(0.05), 1);
+  scenario.video.sizes.push_back({9000 * scenario.packet_bytes});
+  scenario.budget = min_budget(scenario).value();
+  const Planner planner(scenario);
+  ASSERT_FALSE(must_refuse(planner));
+  const Planner tower(planner.scenario(), planner.hint());
+  for (const std::uint32_t segment : {0, 1}) {
+    const Plan plan = plan_of(tower, segment);
+    EXPECT_EQ(plan, plan_of(planner, segment));
+    EXPECT_EQ(is_all_shuffled(plan), segment == 0);
+    EXPECT_LE(least_worst_failure(planner.scenario(), plan.allocation, scenario.groups[0]),
+              1 - scenario.plan_for);
+  }
+}
+
+TEST(CodeChoice, ASegmentIsDenseWhereItsCoverIs) {
+  Scenario scenario = one_group({600}, independent(0), 1);
+  scenario.segments = 1000;
+  scenario.video.variation = 0.9;
+  scenario.budget = min_budget(scenario).value() + 3;
+  const Planner planner(scenario);
+  Policy policy = planner.memory().run().policy();
+  policy.codes = {LayerSet().set()};
+  const PlannedRun run(policy, policy.problem().classes());
+  int would_have_room = 0;
+  for (std::size_t index = 0; index < run.classes().size(); ++index) {
+    const LayerAllocation layer = run.allocation(index).layers[0];
+    const LayerSizes& cover = policy.cover_of(run.classes()[index].sizes);
+    if (shuffled_code(policy.problem().source_packets(cover, 0, 0), layer.packets).shuffled)
+      continue;
+    EXPECT_FALSE(layer.code.shuffled);
+    would_have_room += shuffled_code(layer.source_packets, layer.packets).shuffled;
+  }
+  EXPECT_GT(would_have_room, 0);
 }
 
 }  // namespace

@@ -31,6 +31,18 @@ TEST(Hint, OfAnOlderPlannerIsPassedOver) {
   }
 }
 
+TEST(Hint, WithRulesForAnOlderCodeGivesTheSamePacketsInDenseRows) {
+  Scenario scenario = small_crowd();
+  scenario.coding.scheme = Scheme::kSystematic;
+  const Planner dense(scenario);
+  nlohmann::json hint = nlohmann::json::parse(dense.hint());
+  const nlohmann::json rule{{"unknowns_in_row", 4.7}, {"dense_heard", 6.5}, {"copied_share", 0.45}};
+  hint["codes"] = {rule, rule};
+  scenario = dense.scenario();
+  scenario.coding.scheme = Scheme::kAuto;
+  EXPECT_EQ(plan_of(Planner(scenario, hint.dump())), plan_of(dense));
+}
+
 TEST(Hint, ThatIsDamagedNewerOrForAnotherScenarioIsRefused) {
   for (const char* text : {"{", R"({"format":3})", R"({"format":4})", R"({"format":4294967299})"})
     EXPECT_THROW(Planner(small_crowd(), text), BadInput) << text;

@@ -21,20 +21,12 @@ TEST(Lanes, CountAsAPlainLoopDoes) {
     return (heard[slots[number]].words[path / kWordLanes] >> path % kWordLanes & 1) != 0;
   };
 
-  for (const LayerCode code : {LayerCode{}, {.copies = 0}, {.weight = 7, .globals = 140}}) {
-    const LayerAllocation layer{101, 303, code};
-    const PlacedLayer placed(layer, slots);
-    const PerLane<std::int32_t> unknowns = count_unknowns(heard, placed);
-    const PerLane<std::int32_t> rows = count_set(heard, placed.global_slots);
+  for (const std::uint32_t some : {0, 7, 15, 16, 101, 303}) {
+    const PerLane<std::int32_t> counts = count_set(heard, std::span(slots).first(some));
     for (std::size_t path = 0; path < kLanes; ++path) {
-      std::int32_t globals = 0;
-      std::int32_t others = 0;
-      for (std::uint32_t number = 0; number < layer.packets; ++number) {
-        if (hears(path, number))
-          ++(layer.role_of(number).kind == PacketKind::kGlobal ? globals : others);
-      }
-      ASSERT_EQ(unknowns[path], std::max(101 - others, 0));
-      ASSERT_EQ(rows[path], globals);
+      std::int32_t count = 0;
+      for (std::uint32_t number = 0; number < some; ++number) count += hears(path, number);
+      ASSERT_EQ(counts[path], count);
     }
   }
 }

@@ -37,7 +37,7 @@ TEST(OddsTable, IsWithinAPacketAndHalfAPercentOfTheExactRecursion) {
     const OddsTable table(problem, order, {{phone, 0, 1, 0.005}});
     const auto exact = [&](std::uint32_t sources, std::uint32_t packets) {
       const PlacedLayer layer({sources, packets}, order.profile.slots_of(block, 0, packets));
-      return exact_odds({phone, 0}, block.slots, layer).value().failure;
+      return exact_failure({phone, 0}, block.slots, layer).value();
     };
     for (int compared = 0; compared < 40;) {
       const std::uint32_t packets = 4 + random.below(400);
