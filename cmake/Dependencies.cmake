@@ -7,6 +7,11 @@ find_package(tomlplusplus REQUIRED)
 find_library(CSV_LIBRARY csv REQUIRED)
 pkg_check_modules(sodium REQUIRED IMPORTED_TARGET libsodium)
 pkg_check_modules(xxhash REQUIRED IMPORTED_TARGET libxxhash)
+find_path(ASIO_INCLUDE_DIR asio/thread_pool.hpp REQUIRED)
+add_library(Asio INTERFACE IMPORTED)
+target_include_directories(Asio INTERFACE ${ASIO_INCLUDE_DIR})
+# Asio picks its allocator by which standard header came first, which differs from file to file.
+target_compile_definitions(Asio INTERFACE ASIO_DISABLE_STD_ALIGNED_ALLOC)
 
 if(LAYERCAST_TESTS)
   find_package(GTest REQUIRED)

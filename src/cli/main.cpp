@@ -7,6 +7,7 @@
 #include <CLI/CLI.hpp>
 
 #include <algorithm>
+#include <cmath>
 #include <csignal>
 #include <cstdio>
 #include <cwchar>
@@ -14,6 +15,8 @@
 #include <span>
 
 #include "cli/command.h"
+#include "core/base/parallel.h"
+#include "os/machine.h"
 #include "results/export/json.h"
 
 namespace layercast::inline cli {
@@ -38,6 +41,7 @@ void settle_process(const Path& called) {
   pthread_sigmask(SIG_SETMASK, &none, nullptr);
   prctl(PR_SET_NAME, called.filename().c_str());  // The kernel names it after its image.
   spdlog::set_default_logger(spdlog::stderr_logger_mt("layercast"));
+  use_threads(static_cast<std::size_t>(std::ceil(this_machine().cores)));
 }
 
 ExitStatus dispatch(int argc, char** argv) {

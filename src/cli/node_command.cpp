@@ -1,5 +1,6 @@
 #include "cli/command.h"
 #include "cluster/control/supervisor/supervisor.h"
+#include "core/base/parallel.h"
 
 namespace layercast::inline cli {
 namespace {
@@ -16,6 +17,7 @@ class NodeCommand : public Command {
 
   ExitStatus run() override {
     if (!once_) return supervise_node(request_);
+    use_threads(1);  // A tower that plans must leave the other cores to the phones.
     run_node(request_);
     return ExitStatus::kSuccess;
   }

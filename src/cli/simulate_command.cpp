@@ -4,6 +4,7 @@
 #include "cli/scenario_options.h"
 #include "cli/threads_option.h"
 #include "cli/verdict.h"
+#include "core/base/parallel.h"
 #include "core/field/kernel.h"
 #include "os/random_id.h"
 #include "study/simulation/simulate.h"
@@ -23,6 +24,7 @@ class SimulateCommand : public Command {
   ExitStatus run() override {
     // Whatever can be refused is refused before the directory is taken.
     const std::uint32_t threads = threads_.count();
+    use_threads(threads);
     kernel_name();
     RunDirectory::refuse_if_taken(out_);
     const Planner planner(scenario_.load());

@@ -7,6 +7,7 @@
 #include "cli/scenario_options.h"
 #include "cli/table.h"
 #include "cli/threads_option.h"
+#include "core/base/parallel.h"
 #include "core/field/kernel.h"
 #include "results/export/json.h"
 #include "results/storage/run_directory.h"
@@ -113,6 +114,7 @@ class SweepCommand : public Command {
 
   ExitStatus run() override {
     const std::uint32_t threads = threads_.count();
+    use_threads(threads);
     kernel_name();
     refuse_taken_directory();
     Sweep sweep(scenario_.request(), Grid(varied_), given_options());

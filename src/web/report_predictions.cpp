@@ -2,10 +2,10 @@
 
 #include <algorithm>
 #include <cmath>
-#include <future>
 #include <numeric>
 
 #include "core/base/error.h"
+#include "core/base/parallel.h"
 #include "core/planner/report/headroom.h"
 #include "core/planner/report/peaks.h"
 #include "core/planner/run/decision.h"
@@ -89,23 +89,16 @@ std::optional<RunPredictions> predict_run(const RunSettings& settings) {
   return found;
 }
 
-// A simulation's other cores are idle by now, so each curve gets a thread.
 std::vector<Json> predictions_json(const Scenario& scenario, const Plan& plan) {
   // Where sizes vary, one segment's bitrate says nothing of the mean that was measured.
-  const bool steady = scenario.video.sizes.size() == 1 && scenario.video.variation == 0;
-  std::vector<std::future<Json>> curves;
-  if (steady && scenario.groups.size() <= kMaxCurves) {
-    for (const Group& group : scenario.groups) {
-      curves.push_back(std::async([&] { return curve_json(scenario, group, plan); }));
-    }
-  }
-
+  const bool has_curves = scenario.video.sizes.size() == 1 && scenario.video.variation == 0 &&
+                          scenario.groups.size() <= kMaxCurves;
   const std::vector<Headroom> headrooms = headroom(scenario, plan.allocation);
   std::vector<Json> groups(scenario.groups.size());
-  for (std::size_t index = 0; index < groups.size(); ++index) {
+  in_parallel(groups.size(), kMaxCurves, [&](std::size_t index) {
     groups[index]["headroom"] = headroom_json(scenario.groups[index], headrooms[index]);
-    if (!curves.empty()) groups[index]["curve"] = curves[index].get();
-  }
+    if (has_curves) groups[index]["curve"] = curve_json(scenario, scenario.groups[index], plan);
+  });
   return groups;
 }
 

@@ -6,8 +6,9 @@ set(exports ${CMAKE_CURRENT_SOURCE_DIR}/exports.map)
 add_library(layercast_core SHARED $<TARGET_OBJECTS:layercast_api>)
 add_library(Layercast::core ALIAS layercast_core)
 target_link_libraries(layercast_core PRIVATE layercast::api)
+# It stays loaded, since the threads of its pool never end.
 target_link_options(layercast_core PRIVATE
-  LINKER:--version-script=${exports},--gc-sections,--as-needed)
+  LINKER:--version-script=${exports},--gc-sections,--as-needed,-z,nodelete)
 target_compile_features(layercast_core INTERFACE cxx_std_20)
 file(GLOB headers CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/include/layercast/*.h)
 target_sources(layercast_core INTERFACE

@@ -1,1 +1,2 @@
 layercast_part(base USES fmt::fmt Threads::Threads)
+target_link_libraries(layercast_base PRIVATE Asio)

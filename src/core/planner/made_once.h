@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <mutex>
 #include <optional>
 
@@ -10,12 +11,14 @@ template <typename T>
 class MadeOnce {
  public:
   T& get(const auto& make) {
+    if (T* const made = made_.load(std::memory_order_acquire)) return *made;
     const std::lock_guard lock(mutex_);
-    if (!value_) value_.emplace(make());
+    if (!value_) made_ = &value_.emplace(make());
     return *value_;
   }
 
  private:
+  std::atomic<T*> made_ = nullptr;
   std::mutex mutex_;
   std::optional<T> value_;
 };

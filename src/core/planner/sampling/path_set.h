@@ -19,7 +19,7 @@ std::size_t batches_for(const UsedSlots& slots, std::size_t wanted, std::size_t 
 // How many threads may hold paths of a block of so many slots at once.
 inline std::size_t threads_for(std::size_t slots) {
   constexpr std::size_t kSlotsInAll = 150'000;
-  return std::clamp<std::size_t>(kSlotsInAll / (slots + 1), 1, kFewThreads);
+  return std::max<std::size_t>(kSlotsInAll / (slots + 1), 1);
 }
 
 // The paths of a mode are drawn when they are first asked for. It refers to the slots.

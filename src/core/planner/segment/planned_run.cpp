@@ -19,10 +19,10 @@ PlannedRun::PlannedRun(Policy policy, std::span<const SizeClass> classes)
       splits_(classes.size()),
       importance_(classes.size()),
       by_need_(classes.size()) {
-  constexpr std::size_t kWorthAThread = 256;
-  in_parallel(
-      classes.size(), std::min(1 + classes.size() / kWorthAThread, kFewThreads),
-      [&](std::size_t index) { splits_[index] = split_slots(policy_, classes[index].sizes); });
+  constexpr std::size_t kWorthAThread = 8;
+  in_parallel(classes.size(), 1 + classes.size() / kWorthAThread, [&](std::size_t index) {
+    splits_[index] = split_slots(policy_, classes[index].sizes);
+  });
 
   const Tables& tables = *policy_.tables;
   std::vector<double> needs;
