@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <numeric>
 
+#include "core/planner/evaluation/cases.h"
 #include "core/planner/report/assessment.h"
 #include "core/scenario/source.h"
 
@@ -11,6 +12,18 @@ namespace layercast {
 
 inline Plan plan_of(const Planner& planner, std::uint32_t segment = 0) {
   return planner.plan(1, segment, read_layers(planner.scenario(), segment));
+}
+
+// A run in which every segment is these layers. It refers to them and to the slots.
+inline Cases one_case(const UsedSlots& slots, std::span<const PlacedLayer> layers) {
+  return {.slots = slots,
+          .key = slots.size(),
+          .weights = {1},
+          .needed = [layers](std::size_t /*index*/) { return NeededLayers{layers}; },
+          .picks =
+              [](std::size_t count, std::uint64_t /*key*/) {
+                return std::vector(count, Pick{0, 1.0 / static_cast<double>(count)});
+              }};
 }
 
 // The mean phone's multiply-adds in the limiting segment.

@@ -1,232 +1,268 @@
 #include "core/planner/evaluation/certifier.h"
 
 #include <algorithm>
+#include <array>
 #include <cmath>
-#include <deque>
+#include <numeric>
 
+#include "core/base/parallel.h"
+#include "core/base/random.h"
 #include "core/planner/evaluation/fresh_phones.h"
+#include "core/planner/evaluation/phase_walk.h"
+#include "core/planner/evaluation/phone_sample.h"
 #include "core/planner/evaluation/trace_cover.h"
 #include "core/planner/probability/chance.h"
 
 namespace layercast::inline planner {
 namespace {
 
-// Enough to trust the batches' variance.
-constexpr std::size_t kLeastBatches = 32;
+// Enough to trust a phone's variance.
+constexpr std::size_t kFewestRounds = 48;
+// Those at which a margin is a few percent of the usual limit, even with no guess.
+constexpr std::size_t kUsualRounds = 1024;
+
+bool are_solved(const Cases& cases, std::size_t phones) {
+  constexpr std::size_t kMostFurtherRecursions = 8;
+  return (cases.size() - 1) * phones <= kMostFurtherRecursions;
+}
+
+double rarity_of(const Inquiry& inquiry) { return std::clamp(inquiry.rarity, 1e-9, 0.5); }
 
 // Rare failures of a trace, whose paths cannot lean, take many more of them. They also cost less.
-std::size_t most_batches(const UsedSlots& slots, const PhoneModel& phone, double limit,
-                         Effort effort) {
-  constexpr double kUsual = 512;
+std::size_t most_rounds(const Cases& cases, const PhoneModel& phone, const Inquiry& inquiry) {
   constexpr double kMost = 32'768;
-  constexpr std::size_t kThoroughFactor = 8;
-  const double failures_wanted = PhoneChannel(phone, 0).trace ? 8000 : 600;
-  const auto wanted =
-      static_cast<std::size_t>(std::clamp(failures_wanted / limit / kLanes, kUsual, kMost));
-  return batches_for(slots, wanted, kLeastBatches) *
-         (effort == Effort::kThorough ? kThoroughFactor : 1);
+  constexpr std::size_t kThoroughFactor = 4;
+  const double failures_wanted = has_trace(phone) ? 8000 : 600;
+  const auto wanted = static_cast<std::size_t>(
+      std::clamp<double>(failures_wanted / rarity_of(inquiry) / kLanes, kUsualRounds, kMost));
+  return batches_for(cases.slots, wanted, kFewestRounds) *
+         (inquiry.effort == Effort::kThorough ? kThoroughFactor : 1);
 }
 
-// A bound on a sum of independent samples. Their variances add up, and not their margins.
-class PooledBound {
- public:
-  void add(double mean, double error, double unseen) {
-    mean_ += mean;
-    variance_ += error * error;
-    unseen_ = std::max(unseen_, unseen);
-  }
-  double bound() const { return mean_ + confidence_margin(std::sqrt(variance_), unseen_); }
-
- private:
-  double mean_ = 0;
-  double variance_ = 0;
-  double unseen_ = 0;
-};
-
-// What is known of one phone's failure so far.
-class Evidence {
- public:
-  Evidence(const UsedSlots& slots, const WeightedPhone& phone, std::span<const PlacedLayer> layers,
-           const Sampling& sampling, std::size_t most_batches)
-      : weight_(phone.weight),
-        most_batches_(most_batches),
-        heaviest_(has_trace(phone.phone) && has_shared_fades(phone.phone) ? kHeaviestPath : 0),
-        evaluator_(slots, phone.phone, sampling),
-        results_(evaluator_.exact_results(layers)),
-        proven_(union_bound(results_)) {}
-
-  std::size_t batches() const { return joint_ ? joint_->batches() : 0; }
-  bool is_exact() const { return joint_ && joint_->is_exact(); }
-  Certainty certainty() const {
-    return is_exact() ? certainty_of_recursion(results_) : Certainty::kBound;
-  }
-  bool is_sampled() const { return joint_.has_value(); }
-  bool can_refine() const { return !is_exact() && batches() < most_batches_; }
-  // How many times as many paths it may yet take.
-  double growth_left() const {
-    return std::max(1.0, 1.0 * most_batches_ / std::max<std::size_t>(batches(), 1));
-  }
-
-  // Doubles the paths, of which the first are the pilot.
-  void refine() {
-    if (!joint_) {
-      evaluator_.sample(results_);
-      joint_.emplace(results_);
-    }
-    const std::size_t wanted = std::max(2 * batches(), kLeastBatches);
-    while (!is_exact() && batches() < wanted) {
-      evaluator_.paths().renew();
-      evaluator_.sample(results_);
-      joint_->add(results_);
-    }
-  }
-
-  double estimate() const {
-    return weight_ * (joint_ ? std::min(joint_->mean(), proven_) : proven_);
-  }
-  double error() const { return joint_ ? weight_ * joint_->error() : 0; }
-
-  // If there were `growth` times the paths, and the estimate stayed.
-  double bound(double growth = 1) const {
-    if (!joint_) return weight_ * proven_;
-    const double margin = confidence_margin(joint_->error() / std::sqrt(growth), unseen() / growth);
-    return weight_ * std::min(proven_, joint_->mean() + margin);
-  }
-
-  // Its part in a sum that has one margin. One whose proof is as good needs none.
-  void add_to(PooledBound& sum, double growth = 1) const {
-    if (!joint_ || joint_->mean() >= proven_) return sum.add(weight_ * proven_, 0, 0);
-    sum.add(weight_ * joint_->mean(), error() / std::sqrt(growth), weight_ * unseen() / growth);
-  }
-
-  // How much more paths could take off the bound.
-  double doubt() const { return joint_ ? bound() - estimate() : bound(); }
-
- private:
-  double unseen() const {
-    return is_exact() ? 0 : std::max(joint_->one_failure(), heaviest_ / (batches() * kLanes));
-  }
-
-  double weight_;
-  std::size_t most_batches_;
-  // The least that a failure which no path has shown must be taken to count for.
-  double heaviest_;
-  Evaluator evaluator_;
-  std::vector<LayerResult> results_;
-  double proven_;
-  std::optional<JointFailure> joint_;
-};
-
-// For the weighted sum of just these phones' failures.
-Finding certify(const UsedSlots& slots, std::span<const WeightedPhone> phones,
-                std::span<const PlacedLayer> layers, double limit, Effort effort, bool tight) {
-  constexpr double kRarest = 1e-9;
-  Sampling sampling{.rarity = std::clamp(limit, kRarest, 0.5),
-                    .batches = batches_for(slots, 4, 1),
-                    .key = key_of(layers)};
-  // Many phones share the paths of a few.
-  constexpr std::size_t kFewPhones = 4;
-  const std::size_t most =
-      std::max(most_batches(slots, phones.front().phone, sampling.rarity, effort) *
-                   kFewPhones / std::max(phones.size(), kFewPhones),
-               kLeastBatches);
-  std::deque<Evidence> evidence;
-  for (const WeightedPhone& phone : phones) {
-    ++sampling.key;
-    evidence.emplace_back(slots, phone, layers, sampling, most);
-    if (tight) evidence.back().refine();
-  }
-
+// Takes a fresh look(rounds), with ever more.
+Finding until_decided(std::size_t rounds, std::size_t most, double limit, const auto& look) {
+  // Two standard errors are no more of a margin than this.
+  constexpr double kLuck = 0.38;
   while (true) {
-    Finding finding;
-    PooledBound pooled;
-    PooledBound with_all_paths;
-    double at_best = 0;
-    double variance = 0;
-    Evidence* most_doubtful = nullptr;
-    for (Evidence& phone : evidence) {
-      finding.estimate += phone.estimate();
-      finding.bound += phone.bound();
-      phone.add_to(pooled);
-      finding.certainty = std::max(finding.certainty, phone.certainty());
-      if (phone.is_sampled()) {
-        at_best += phone.bound(phone.growth_left());
-        phone.add_to(with_all_paths, phone.growth_left());
-        variance += phone.error() * phone.error();
-      }
-      if (phone.can_refine() &&
-          (most_doubtful == nullptr || phone.doubt() > most_doubtful->doubt())) {
-        most_doubtful = &phone;
-      }
+    const Finding found = look(rounds);
+    const double margin = found.bound - found.estimate;
+    const double room = limit - found.estimate;
+    if (found.bound <= limit || rounds >= most || margin * (1.0 * rounds / most - kLuck) > room)
+      return found;
+    const double too_wide = margin / std::max(room, kLeastChance);
+    rounds *= static_cast<std::size_t>(std::clamp(2 * too_wide * too_wide, 2.0, 4.0));
+    if (2 * rounds > most) rounds = most;
+  }
+}
+
+Finding worse_of(const Finding& one, const Finding& other) {
+  return {std::max(one.estimate, other.estimate), std::max(one.bound, other.bound),
+          std::max(one.certainty, other.certainty)};
+}
+
+// The weighted sum of some phones' failures.
+class FailureSum {
+ public:
+  FailureSum(const Cases& cases, std::span<const WeightedPhone> phones, OnTraces on_traces,
+             const Inquiry& inquiry, std::uint64_t key)
+      : cases_(cases),
+        inquiry_(inquiry),
+        is_solved_(are_solved(cases, phones.size())),
+        most_(most_rounds(cases, phones.front().phone, inquiry)),
+        random_(Stream::kPlanCertificate, {cases.key, key, inquiry.steering_picks}) {
+    for (const auto& [phone, weight] : phones)
+      open_.push_back({{cases, phone, on_traces, rarity_of(inquiry)}, weight});
+  }
+
+  // With no guess, its first close look has so many rounds.
+  Finding find(std::size_t rounds) {
+    if (is_solved_) for_each_phone([](OpenPhone& part, auto /*key*/) { part.proven = part.its.solve(); });
+    for (const OpenPhone& part : open_) proven_ += part.weight * part.proven;
+    if (!inquiry_.tight && proven_ <= inquiry_.limit) return {proven_, proven_, Certainty::kBound};
+    if (is_solved_) guess();
+    if (open_.empty()) return {guess_, guess_, certainty_};
+
+    const std::size_t phones = open_.size();
+    if (inquiry_.steering_picks > 0)
+      return look(std::max<std::size_t>(inquiry_.steering_picks / phones, 2), 0);
+    // A sample that leaves cases out keeps a promise only by a wide margin.
+    if (!is_solved_ && !inquiry_.tight) {
+      const Finding quick = look(kFewestRounds, 0);
+      if (2 * quick.bound <= inquiry_.limit) return quick;
     }
-    finding.bound = std::min(finding.bound, pooled.bound());
-    at_best = std::min(at_best, with_all_paths.bound()) - 2 * std::sqrt(variance);
-    if (finding.bound <= limit || at_best > limit || most_doubtful == nullptr) return finding;
-    most_doubtful->refine();
+    // Many phones share the rounds of a few.
+    const bool begins_small = is_solved_ && (cases_.size() == 1 || !inquiry_.tight);
+    const std::size_t first = begins_small ? 0 : batches_for(cases_.slots, rounds, 0) / phones;
+    return until_decided(std::max(first, kFewestRounds), std::min(most_, 2 * most_ / phones),
+                         inquiry_.limit, [&](std::size_t each) {
+                           return look(each, cases_.size() > 1 ? cases_.size() : 0);
+                         });
   }
+
+ private:
+  struct OpenPhone {
+    PhoneSample its;
+    double weight = 0;
+    double proven = 1;
+    Odds guess;
+    std::vector<Pick> picks;
+    Estimate sampled;
+  };
+
+  void for_each_phone(const auto& work) {
+    const std::uint64_t key = random_.next();
+    in_parallel(open_.size(), threads_for(cases_.slots.size()),
+                [&](std::size_t index) { work(open_[index], key + index); });
+  }
+
+  // A phone needs no sample if its guess is exact, or its proof next to nothing beside the others'.
+  void guess() {
+    const double negligible = 1e-3 * std::min(inquiry_.limit, proven_) / open_.size();
+    std::erase_if(open_, [&](const OpenPhone& part) {
+      const double proven = part.weight * part.proven;
+      if (proven >= negligible) return false;
+      guess_ += proven;
+      certainty_ = Certainty::kBound;
+      return true;
+    });
+    for_each_phone([](OpenPhone& part, std::uint64_t key) { part.guess = part.its.guess(key); });
+    std::erase_if(open_, [&](const OpenPhone& part) {
+      guess_ += part.weight * part.guess.failure;
+      certainty_ = std::max(certainty_, part.guess.certainty);
+      return part.guess.certainty != Certainty::kSampled;
+    });
+  }
+
+  // Each phone has so many rounds. They take the picks in turn, in a random order.
+  Finding look(std::size_t rounds, std::size_t further_picks) {
+    const std::size_t phones = open_.size();
+    for (std::size_t left = phones; left > 0; --left) {
+      std::swap(open_[left - 1], open_[random_.below(left)]);
+      open_[left - 1].picks.clear();
+    }
+    std::size_t turn = 0;
+    for (const Pick& pick : cases_.picks(rounds * phones + further_picks, random_.next()))
+      open_[turn++ % phones].picks.push_back({pick.index, pick.weight * phones});
+    for_each_phone([&](OpenPhone& part, std::uint64_t key) {
+      part.sampled = part.its.draw(part.picks, rounds, key).estimate();
+    });
+    Estimate sum{guess_};
+    for (const OpenPhone& part : open_) sum.add(part.sampled, part.weight);
+    sum.mean = std::clamp(sum.mean, 0.0, proven_);
+    return {sum.mean, std::min(sum.bound(), proven_), Certainty::kBound};
+  }
+
+  const Cases& cases_;
+  Inquiry inquiry_;
+  bool is_solved_;
+  std::size_t most_;
+  Random random_;
+  std::vector<OpenPhone> open_;
+  double proven_ = 0;
+  double guess_ = 0;
+  Certainty certainty_ = Certainty::kExact;
+};
+
+// The worst start of a phase that moves. Of the phones that share a group's phases, the one with
+// phase 0 answers for it.
+Finding walk_phases(const Cases& cases, PhoneModel phone, OnTraces on_traces,
+                    const Inquiry& inquiry) {
+  const double drift = phase_drift(cases.slots.frame_ms, phone);
+  if (drift == 0 || cases.segments.empty() || phone.phase > phone.phases / 2) return {};
+  phone.phases = 1;
+  const std::vector<WeightedPhone> stretches =
+      phones_above_mean(cases.slots, std::array{WeightedPhone{phone}});
+  Random random(Stream::kPlanCertificate, {cases.key});
+  const auto look = [&](std::size_t rounds) {
+    const std::vector<Pick> picks = cases.picks(rounds + cases.size(), random.next());
+    const std::uint64_t key = random.next();
+    std::vector<StretchSample> samples(stretches.size());
+    in_parallel(samples.size(), threads_for(cases.slots.size()), [&](std::size_t index) {
+      const PhoneSample its(cases, stretches[index].phone, on_traces, rarity_of(inquiry));
+      samples[index] = {its.draw(picks, rounds, key + index), stretches[index].weight};
+    });
+    return worst_start(samples, cases.segments, drift, random.next());
+  };
+  return until_decided(kFewestRounds, most_rounds(cases, phone, inquiry), inquiry.limit, look);
 }
 
-// In a trace, it takes the mean over all offsets.
-Finding certify_each(const UsedSlots& slots, const PhoneModel& phone,
-                     std::span<const PlacedLayer> layers, double limit, Effort effort, bool tight) {
-  const FreshPhones fresh = worst_phones(slots, phone, key_of(layers));
+Finding worst_by_sample(const Cases& cases, const PhoneModel& phone, OnTraces on_traces,
+                        Inquiry inquiry) {
+  FreshPhones fresh = worst_phones(cases.slots, phone, cases.key);
+  if (inquiry.steering_picks > 0) fresh.phones = {fresh.phones[(fresh.phones.size() - 1) / 2]};
   Finding worst;
-  for (const PhoneModel& candidate : fresh.phones) {
+  for (std::uint64_t key = 0; const PhoneModel& candidate : fresh.phones) {
+    const std::array alone{WeightedPhone{candidate, fresh.margin}};
+    worst = worse_of(worst, FailureSum(cases, alone, on_traces, inquiry, ++key)
+                                .find(kUsualRounds / fresh.phones.size()));
+    if (fresh.margin > 1 || candidate.blur > 0) worst.certainty = Certainty::kBound;
     // Once one is past the limit, the others need only be shown to be no worse than that one.
-    const Finding finding = certify(slots, std::array{WeightedPhone{candidate, fresh.margin}},
-                                    layers, std::max(limit, worst.bound), effort, tight);
-    const bool is_itself = fresh.margin == 1 && candidate.blur == 0;
-    worst = {std::max(worst.estimate, std::min(finding.estimate, 1.0)),
-             std::max(worst.bound, std::min(finding.bound, 1.0)),
-             std::max(worst.certainty, is_itself ? finding.certainty : Certainty::kBound)};
+    inquiry.limit = std::max(inquiry.limit, worst.bound);
   }
-  return worst;
+  return worse_of(worst, walk_phases(cases, phone, on_traces, inquiry));
 }
 
-// Those that meet a trace, and the others.
-std::array<std::vector<PlacedLayer>, 2> by_trace(const PhoneModel& phone,
-                                                 std::span<const PlacedLayer> layers) {
-  std::array<std::vector<PlacedLayer>, 2> parts;
-  for (const PlacedLayer& layer : layers)
-    parts[meets_trace(phone, layer.allocation.mode) ? 0 : 1].push_back(layer);
-  return parts;
+// Proves the layers that meet a trace, and leaves the others to by_sample(on_traces, inquiry).
+Finding with_proof(const Cases& cases, std::span<const WeightedPhone> phones, Offsets offsets,
+                   const Inquiry& inquiry, const auto& by_sample) {
+  const PhoneModel& phone = phones.front().phone;
+  if (!has_trace(phone)) return by_sample(OnTraces::kSampled, inquiry);
+  const bool is_loose = has_shared_fades(phone);
+  const bool tight = inquiry.tight || is_loose || offsets == Offsets::kMean || !has_only_traces(phone);
+  std::vector<TraceProof> proofs(phones.size());
+  in_parallel(phones.size(), threads_for(cases.slots.size()), [&](std::size_t index) {
+    proofs[index] = prove_on_traces(cases, phones[index].phone, offsets, inquiry.limit, tight);
+    proofs[index].bound *= phones[index].weight;
+  });
+  TraceProof proof;
+  for (const TraceProof& its : proofs) proof.add(its);
+  Inquiry rest = inquiry;
+  rest.limit -= proof.bound;
+  Finding found = has_only_traces(phone) ? Finding() : by_sample(OnTraces::kProven, rest);
+  found = found.plus(proof.bound);
+  if (proof.bound > kSmallChance) found.certainty = Certainty::kBound;
+
+  // Where the mean over the offsets counts, a sample of that may be closer than the proof.
+  if (!proof.is_of_mean || (offsets == Offsets::kWorst && !is_loose) || proof.bound == 0 ||
+      found.bound <= inquiry.limit / (is_loose && inquiry.tight ? 2 : 1))
+    return found;
+  const Finding sampled = by_sample(OnTraces::kSampled, inquiry);
+  return sampled.bound < found.bound ? sampled : found;
 }
 
 }  // namespace
 
-Finding certify_worst(const UsedSlots& slots, const PhoneModel& phone,
-                      std::span<const PlacedLayer> layers, double limit, Effort effort,
-                      bool tight) {
-  const auto [on_trace, others] = by_trace(phone, layers);
-  if (on_trace.empty()) return certify_each(slots, phone, layers, limit, effort, tight);
-  const auto [proven, is_of_mean] =
-      prove_on_traces(slots, phone, on_trace, Offsets::kWorst, limit, tight || !others.empty());
-  if (is_of_mean && has_shared_fades(phone) && proven > limit)
-    return certify_each(slots, phone, layers, limit, effort, tight);
-  Finding rest;
-  if (!others.empty()) rest = certify_each(slots, phone, others, limit - proven, effort, tight);
-  return {std::min(proven + rest.estimate, 1.0), std::min(proven + rest.bound, 1.0),
-          proven <= kSmallChance ? rest.certainty : Certainty::kBound};
+Finding certify_worst(const Cases& cases, const PhoneModel& phone, const Inquiry& inquiry) {
+  return with_proof(cases, std::array{WeightedPhone{phone}}, Offsets::kWorst, inquiry,
+                    [&](OnTraces on_traces, const Inquiry& asked) {
+                      return worst_by_sample(cases, phone, on_traces, asked);
+                    });
 }
 
-Finding certify_mean(const UsedSlots& slots, std::span<const WeightedPhone> phones,
-                     std::span<const PlacedLayer> layers, double limit, Effort effort) {
-  if (const std::vector<WeightedPhone> wide = in_wider_stretches(phones); wide.size() > 1) {
+Finding certify_mean(const Cases& cases, std::span<const WeightedPhone> phones,
+                     const Inquiry& inquiry) {
+  const auto sum_of = [&](std::span<const WeightedPhone> some) {
+    return [&cases, some](OnTraces on_traces, const Inquiry& asked) {
+      return FailureSum(cases, phones_above_mean(cases.slots, some), on_traces, asked, some.size())
+          .find(kUsualRounds);
+    };
+  };
+  if (const std::vector<WeightedPhone> wide = in_wider_stretches(phones);
+      wide.size() > 1 && inquiry.steering_picks == 0) {
     const Finding rough =
-        certify(slots, phones_above_mean(slots, wide), layers, limit, Effort::kUsual, false);
-    if (rough.bound <= limit) return {rough.estimate, rough.bound, Certainty::kBound};
+        sum_of(wide)(OnTraces::kSampled, {.limit = inquiry.limit, .rarity = inquiry.rarity});
+    if (rough.bound <= inquiry.limit) return {rough.estimate, rough.bound, Certainty::kBound};
   }
-  // A proof also reaches limits too small for any sample.
-  if (by_trace(phones.front().phone, layers).back().empty()) {
-    double proven = 0;
-    for (std::size_t index = 0; index < phones.size() && proven <= limit; ++index) {
-      proven +=
-          phones[index].weight *
-          prove_on_traces(slots, phones[index].phone, layers, Offsets::kMean, limit, true).bound;
-    }
-    if (proven <= limit) return {proven, proven, Certainty::kBound};
-  }
-  return certify(slots, phones_above_mean(slots, phones), layers, limit, effort, false);
+  // A proof for every spot and case is dear, but it also reaches limits too small for any sample.
+  constexpr double kLeastSampled = 1e-4;
+  if (inquiry.rarity >= kLeastSampled && (cases.size() > 1 || inquiry.steering_picks > 0))
+    return sum_of(phones)(OnTraces::kSampled, inquiry);
+  return with_proof(cases, phones, Offsets::kMean, inquiry, sum_of(phones));
+}
+
+Finding certify_as_given(const Cases& cases, std::span<const WeightedPhone> phones,
+                         const Inquiry& inquiry) {
+  return FailureSum(cases, phones, OnTraces::kSampled, inquiry, 0).find(kUsualRounds);
 }
 
 }  // namespace layercast::inline planner

@@ -1,8 +1,9 @@
 #include "core/planner/evaluation/evaluator.h"
 
 #include <algorithm>
+#include <cmath>
 
-#include "core/planner/probability/chance.h"
+#include "core/planner/probability/estimate.h"
 
 namespace layercast::inline planner {
 namespace {
@@ -35,14 +36,19 @@ std::vector<LayerResult> Evaluator::results(std::span<const PlacedLayer> layers)
 
 std::vector<LayerResult> Evaluator::exact_results(std::span<const PlacedLayer> layers) const {
   std::vector<LayerResult> results;
-  for (const PlacedLayer& layer : layers) {
+  for (const PlacedLayer& layer : layers) results.push_back({&layer});
+  solve(results);
+  return results;
+}
+
+void Evaluator::solve(std::span<LayerResult> results) const {
+  for (LayerResult& result : results) {
+    const PlacedLayer& layer = *result.layer;
     const PhoneChannel channel(phone_, layer.allocation.mode);
     const auto blurs = [&](std::uint32_t slot) { return channel.blurs(*slots_, slot); };
-    results.push_back({&layer, channel.blur > 0
-                                   ? exact_failure(channel, *slots_, layer.without(blurs))
-                                   : exact_failure(channel, *slots_, layer)});
+    result.exact = channel.blur > 0 ? exact_failure(channel, *slots_, layer.without(blurs))
+                                    : exact_failure(channel, *slots_, layer);
   }
-  return results;
 }
 
 void Evaluator::sample(std::span<LayerResult> results) {
@@ -59,13 +65,23 @@ void Evaluator::sample(std::span<LayerResult> results) {
 }
 
 Odds Evaluator::odds_of(std::span<const LayerResult> results) {
-  JointFailure joint(results);
-  joint.add(results);
-  return {std::min(joint.mean(), union_bound(results)), joint.error() + joint.one_failure(),
-          joint.is_exact() ? certainty_of_recursion(results) : Certainty::kSampled};
+  const JointFailure joint(results);
+  std::size_t batches = 0;
+  for (const LayerResult& result : results) batches = std::max(batches, result.batches.size());
+  Rounds rounds(batches);
+  double one_failure = 0;
+  for (std::size_t batch = 0; batch < batches; ++batch) {
+    const auto [correction, nearest_weight] = joint.on_batch(results, batch);
+    rounds.add(batch, correction / batches);
+    one_failure += nearest_weight / batches / batches / kLanes;
+  }
+  const Estimate found = rounds.estimate(one_failure);
+  return {std::min(std::max(joint.guess() + found.mean, joint.least()), union_bound(results)),
+          std::sqrt(found.variance) + one_failure, certainty_of(results)};
 }
 
-Certainty certainty_of_recursion(std::span<const LayerResult> results) {
+Certainty certainty_of(std::span<const LayerResult> results) {
+  if (std::ranges::any_of(results, &LayerResult::is_sampled)) return Certainty::kSampled;
   const auto rests_on_law = [](const LayerResult& result) {
     return result.layer->allocation.code.shuffled && result.exact > kSmallChance;
   };

@@ -37,6 +37,7 @@ class Evaluator {
   std::vector<LayerResult> results(std::span<const PlacedLayer> layers);
   // Only the exact parts, which sample() completes.
   std::vector<LayerResult> exact_results(std::span<const PlacedLayer> layers) const;
+  void solve(std::span<LayerResult> results) const;
   void sample(std::span<LayerResult> results);
 
   Odds odds(std::span<const PlacedLayer> layers) { return odds_of(results(layers)); }
@@ -51,8 +52,8 @@ class Evaluator {
   PathSet paths_;
 };
 
-// Of what follows from the layers' exact failures alone.
-Certainty certainty_of_recursion(std::span<const LayerResult> results);
+// Of the chance that any of the layers fails.
+Certainty certainty_of(std::span<const LayerResult> results);
 
 // The sum of the layers' exact failures, which the joint one cannot exceed. 1 if some layer has
 // none.

@@ -9,8 +9,8 @@
 
 #include "core/base/random.h"
 #include "core/planner/evaluation/crowd.h"
-#include "core/planner/probability/certainty.h"
 #include "core/planner/probability/chance.h"
+#include "core/planner/probability/estimate.h"
 
 namespace layercast::inline planner {
 namespace {
@@ -22,7 +22,7 @@ std::size_t cells_in_packet(const TraceLoop& loop) {
 }
 
 double bound_of(double failure, double one_failure) {
-  return failure + confidence_margin(std::sqrt(failure * one_failure), one_failure);
+  return Estimate{failure, failure * one_failure, one_failure}.bound();
 }
 
 void add_counts(std::span<const Lanes> paths, std::span<std::uint32_t> counts) {
@@ -233,25 +233,27 @@ bool FadedSweep::is_affordable() const {
   return work <= std::min(kMostForOne, kMostForAll / phone_->sizes);
 }
 
-std::vector<FailingOffsets> FadedSweep::failing(std::span<const PlacedLayer> layers) {
+std::vector<FailingOffsets> FadedSweep::failing(std::span<const PlacedLayer> layers) const {
   std::vector<Slide> slides;
   for (const PlacedLayer& layer : layers) {
     const PhoneChannel channel(*phone_, layer.allocation.mode);
     if (loop_->is_met_by(channel) && layer.allocation.source_packets > 0)
       slides.emplace_back(*this, layer, channel.independent_loss);
   }
-  Random random(Stream::kPlanCertificate, {key_, key_of(layers)});
+  Random random(Stream::kPlanCertificate, {key_});
+  const LossModel shared = shared_losses(*phone_->loss);
+  PathSampler sampler(*slots_, PathMix::leaning({&shared}, 1), 0);
+  PathBatch fades;
   std::vector<std::uint32_t> failures(cells());
   std::vector<Lanes> failing;
-  std::size_t drawn = 0;
   const auto sample = [&](std::size_t begin, std::size_t end) {
     for (; begin < end; begin += stretch_) {
       const std::size_t length = std::min(stretch_, end - begin);
       for (Slide& slide : slides) slide.move_to(begin, length);
       for (std::size_t batch = 0; batch < static_cast<std::size_t>(batches_); ++batch) {
-        const PathBatch& its = fades(drawn++);
+        sampler.draw(Random(Stream::kPlanCertificate, {key_, begin, batch}).next(), fades);
         failing.assign(length, {});
-        for (Slide& slide : slides) slide.add_failures(its, random, failing);
+        for (Slide& slide : slides) slide.add_failures(fades, random, failing);
         add_counts(failing, std::span(failures).subspan(begin));
       }
     }
@@ -281,20 +283,6 @@ double FadedSweep::bound_in_run(double failure, std::uint32_t segments) const {
   const double meetings =
       std::min<double>(std::ceil(passes) * (pass() < cells() ? 2 : 1), segments);
   return bound_of(failure, meetings / (segments * batches_ * kLanes));
-}
-
-// The same for all layers. They are kept as far as they fit, and else drawn again.
-const PathBatch& FadedSweep::fades(std::size_t index) {
-  constexpr std::size_t kMostKept = 1 << 19;
-  const std::size_t kept = kMostKept / (slots_->size() + 1);
-  if (index < std::min(fades_.size(), kept)) return fades_[index];
-  if (!sampler_) {
-    const LossModel shared = shared_losses(*phone_->loss);
-    sampler_.emplace(*slots_, PathMix::leaning({&shared}, 1), 0);
-  }
-  fades_.resize(std::min(index, kept) + 1);
-  sampler_->draw(Random(Stream::kPlanCertificate, {key_, index}).next(), fades_.back());
-  return fades_.back();
 }
 
 // A slot whose place in a cell is unknown, at an offset whose place is too, may be in the next.

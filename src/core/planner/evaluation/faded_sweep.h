@@ -9,7 +9,6 @@
 #pragma once
 
 #include <cstdint>
-#include <optional>
 #include <span>
 #include <vector>
 
@@ -18,7 +17,7 @@
 
 namespace layercast::inline planner {
 
-// For one thread. It refers to the slots, the phone and the loop.
+// It refers to the slots, the phone and the loop.
 class FadedSweep {
  public:
   // With enough paths to tell a failure from `limit`.
@@ -29,7 +28,7 @@ class FadedSweep {
   bool is_affordable() const;
 
   // Of the layers that meet the loop. Rising, and each is only right on average.
-  std::vector<FailingOffsets> failing(std::span<const PlacedLayer> layers);
+  std::vector<FailingOffsets> failing(std::span<const PlacedLayer> layers) const;
 
   // Bounds on a mean of those: over a pass, and over so many segments in a row.
   double bound_in_pass(double failure) const;
@@ -44,7 +43,6 @@ class FadedSweep {
 
   class Slide;
 
-  const PathBatch& fades(std::size_t index);
   double cells_in(double ms) const { return ms / loop_->interval_ms * in_packet_; }
   bool is_lost(std::size_t cell) const;
   std::size_t cells() const { return loop_->lost.size() * in_packet_; }
@@ -64,8 +62,6 @@ class FadedSweep {
   double frames_;
   double batches_;
   std::vector<Edge> edges_;
-  std::optional<PathSampler> sampler_;
-  std::vector<PathBatch> fades_;
 };
 
 }  // namespace layercast::inline planner

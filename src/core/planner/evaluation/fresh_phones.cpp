@@ -76,11 +76,6 @@ std::vector<WeightedPhone> stretches_of(const UsedSlots& slots, const PhoneModel
 
 }  // namespace
 
-bool has_steps(const PhoneModel& phone) {
-  const std::optional<TwoStateChain> chain = chain_of(phone.loss->process, phone.placement);
-  return chain && chain->clock == TwoStateChain::Clock::kSteps;
-}
-
 Phases phases_of(const UsedSlots& slots, const PhoneModel& phone, std::size_t most,
                  std::uint64_t key) {
   if (!has_steps(phone) || phone.phases == 0) return {{{phone}}};

@@ -28,9 +28,6 @@ struct Phases {
 Phases phases_of(const UsedSlots& slots, const PhoneModel& phone, std::size_t most,
                  std::uint64_t key);
 
-// Whether its losses depend on the phase.
-bool has_steps(const PhoneModel& phone);
-
 struct FreshPhones {
   std::vector<PhoneModel> phones;
   // One that is not listed may fail this many times as often as they do.

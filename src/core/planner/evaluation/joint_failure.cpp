@@ -1,10 +1,8 @@
 #include "core/planner/evaluation/joint_failure.h"
 
 #include <algorithm>
-#include <cmath>
 #include <limits>
-
-#include "core/planner/probability/chance.h"
+#include <utility>
 
 namespace layercast::inline planner {
 
@@ -16,23 +14,23 @@ double LayerResult::mean_of(std::span<const float> values) const {
   return sum / static_cast<double>(values.size());
 }
 
-JointFailure::JointFailure(std::span<const LayerResult> pilot) {
+JointFailure::JointFailure(std::span<const LayerResult> pilot) : unique_(pilot.size()) {
+  std::vector<std::pair<double, std::size_t>> ranked;
   for (std::size_t index = 0; index < pilot.size(); ++index) {
     const LayerResult& layer = pilot[index];
-    if (!layer.is_sampled()) {
-      unsampled_ = either(unsampled_, *layer.exact);
+    if (layer.is_sampled()) {
+      ranked.emplace_back(layer.exact ? -*layer.exact : -layer.mean_of(layer.paths.failure), index);
     } else {
-      terms_.push_back(
-          {index, layer.exact ? *layer.exact : layer.mean_of(layer.paths.failure)});
+      unsampled_ = either(unsampled_, *layer.exact);
     }
   }
-  std::ranges::stable_sort(terms_, std::greater(), &Term::failure);
-  if (terms_.empty()) return;
+  if (ranked.empty()) return;
+  std::ranges::sort(ranked);
 
-  std::vector<float> earlier_decode(pilot[terms_.front().layer].paths.failure.size(), 1);
+  std::vector<float> earlier_decode(pilot[ranked.front().second].paths.failure.size(), 1);
   std::vector<float> alone(earlier_decode.size());
-  for (Term& term : terms_) {
-    const LayerResult& layer = pilot[term.layer];
+  for (const auto& [order, index] : ranked) {
+    const LayerResult& layer = pilot[index];
     const std::span<const float> control = layer.paths.control();
     for (std::size_t path = 0; path < alone.size(); ++path) {
       alone[path] = control[path] * earlier_decode[path];
@@ -40,60 +38,45 @@ JointFailure::JointFailure(std::span<const LayerResult> pilot) {
     }
     if (!layer.exact) continue;
     const double sampled = layer.mean_of(control);
-    term.unique = sampled > 0 ? static_cast<float>(layer.mean_of(alone) / sampled) : 1;
-    guess_ += term.unique * term.failure;
-    least_ = std::max(least_, term.failure);
+    unique_[index] = sampled > 0 ? static_cast<float>(layer.mean_of(alone) / sampled) : 1;
+    guess_ += unique_[index] * *layer.exact;
+    least_ = std::max(least_, *layer.exact);
   }
 }
 
-void JointFailure::add(std::span<const LayerResult> layers) {
-  if (is_exact()) return;
-  const std::span<const PathBatch> batches = layers[terms_.front().layer].batches;
-  for (std::size_t batch = 0; batch < batches.size(); ++batch, ++batches_) {
-    PerLane<float> fails{};
+JointFailure::OnBatch JointFailure::on_batch(std::span<const LayerResult> layers,
+                                             std::size_t batch) const {
+  const auto sampled = std::ranges::find_if(layers, &LayerResult::is_sampled);
+  if (sampled == layers.end()) return {};
+  PerLane<float> fails{};
+  PerLane<float> is_nearest;
+  in_widest_vectors([&](auto /*width*/) {
     PerLane<float> guessed{};
     PerLane<std::int32_t> least_spare;
     least_spare.fill(std::numeric_limits<std::int32_t>::max());
-    for (const Term& term : terms_) {
-      const PathOutcomes& paths = layers[term.layer].paths;
+    for (std::size_t index = 0; index < layers.size(); ++index) {
+      if (!layers[index].is_sampled()) continue;
+      const PathOutcomes& paths = layers[index].paths;
+      const float unique = unique_.empty() ? 0 : unique_[index];
       const float* const failure = &paths.failure[batch * kLanes];
       const float* const control = &paths.control()[batch * kLanes];
       const std::int32_t* const spare = &paths.spare[batch * kLanes];
       for (std::size_t lane = 0; lane < kLanes; ++lane) {
         fails[lane] += failure[lane] * (1 - fails[lane]);
-        guessed[lane] += term.unique * control[lane];
+        guessed[lane] += unique * control[lane];
         least_spare[lane] = std::min(least_spare[lane], spare[lane]);
       }
     }
-
     std::int32_t nearest = least_spare.front();
     for (const std::int32_t spare : least_spare) nearest = std::min(nearest, spare);
-    PerLane<float> is_nearest;
     for (std::size_t lane = 0; lane < kLanes; ++lane) {
       fails[lane] -= guessed[lane];
       is_nearest[lane] = least_spare[lane] <= std::max(nearest, 0) ? 1 : 0;
     }
-    const double correction = dot(batches[batch].weight, fails) / kLanes;
-    sum_ += correction;
-    sum_of_squares_ += correction * correction;
-    nearest_weight_ += dot(batches[batch].weight, is_nearest) / dot(is_nearest, is_nearest);
-  }
-}
-
-double JointFailure::mean() const {
-  const double sampled = batches_ > 0 ? guess_ + sum_ / static_cast<double>(batches_) : guess_;
-  return either(unsampled_, std::clamp(sampled, least_, 1.0));
-}
-
-double JointFailure::error() const {
-  if (batches_ < 2) return 0;
-  const auto count = static_cast<double>(batches_);
-  return std::sqrt(std::max(sum_of_squares_ - sum_ * sum_ / count, 0.0) / (count - 1) / count);
-}
-
-double JointFailure::one_failure() const {
-  const auto count = static_cast<double>(batches_);
-  return batches_ > 0 ? nearest_weight_ / count / (count * kLanes) : 0;
+  });
+  const PerLane<float>& weights = sampled->batches[batch].weight;
+  return {(1 - unsampled_) * dot(weights, fails) / kLanes,
+          dot(weights, is_nearest) / dot(is_nearest, is_nearest)};
 }
 
 }  // namespace layercast::inline planner

@@ -16,6 +16,7 @@
 #include <vector>
 
 #include "core/planner/evaluation/path_outcomes.h"
+#include "core/planner/probability/chance.h"
 #include "core/planner/probability/recursion.h"
 
 namespace layercast::inline planner {
@@ -29,43 +30,35 @@ struct LayerResult {
   PathOutcomes paths;
 
   bool is_sampled() const { return !batches.empty(); }
-  float weight(std::size_t path) const { return batches[path / kLanes].weight[path % kLanes]; }
   // The weighted mean over the paths.
   double mean_of(std::span<const float> values) const;
 };
 
 class JointFailure {
  public:
-  // Guesses each u from these paths, and does not count them.
-  explicit JointFailure(std::span<const LayerResult> pilot);
-
-  // The same layers, on any paths.
-  void add(std::span<const LayerResult> layers);
-
-  bool is_exact() const { return terms_.empty(); }
-  std::size_t batches() const { return batches_; }
-  double mean() const;
-  // The standard error, from how the batches differ.
-  double error() const;
-  // What one more failing path would add. It tells how much a sample with few failures can hide.
-  double one_failure() const;
-
- private:
-  struct Term {
-    std::size_t layer = 0;
-    double failure = 0;
-    float unique = 0;  // u.
+  struct OnBatch {
+    // What the batch says that the guess lacks.
+    double correction = 0;
+    // The mean weight of the paths that fail, or in a batch without any, that come nearest to it.
+    double nearest_weight = 0;
   };
 
-  std::vector<Term> terms_;
+  // With no guess, for layers that are all sampled.
+  JointFailure() = default;
+  // Guesses each u from these paths.
+  explicit JointFailure(std::span<const LayerResult> pilot);
+
+  double guess() const { return either(unsampled_, guess_); }
+  double least() const { return either(unsampled_, least_); }
+
+  // Of the same layers, on any paths.
+  OnBatch on_batch(std::span<const LayerResult> layers, std::size_t batch) const;
+
+ private:
+  std::vector<float> unique_;  // For each layer, u.
   double unsampled_ = 0;
   double guess_ = 0;
   double least_ = 0;
-  std::size_t batches_ = 0;
-  double sum_ = 0;
-  double sum_of_squares_ = 0;
-  // Of the paths that fail, or in a batch without any, that come nearest to it.
-  double nearest_weight_ = 0;
 };
 
 }  // namespace layercast::inline planner

@@ -6,29 +6,19 @@
 #include <span>
 #include <vector>
 
-#include "core/planner/probability/certainty.h"
-#include "core/planner/segment/planned_run.h"
+#include "core/planner/evaluation/phone_sample.h"
 
 namespace layercast::inline planner {
 
-// What one pick adds to a sample of a run's failure.
-struct PickFailure {
-  std::size_t index = 0;  // Among the classes.
-  std::size_t round = 0;
-  double failure = 0;
-};
-
-// A stretch of phases, as if the phone kept it. All have the same picks, by rising round.
-struct StretchSample {
+// A stretch of phases, as if the phone kept it. All have the same picks, and no guess.
+struct StretchSample : PickSample {
   double width = 0;
-  std::vector<PickFailure> picks;
-  double one_failure = 0;
 };
 
 // How far the phase moves with each segment, as a share of a step. 0 if it has no steps.
-double phase_drift(const Scenario& scenario, const PhoneModel& phone);
+double phase_drift(double frame_ms, const PhoneModel& phone);
 
-// The stretches rise, and cover a step. Each pick stands for one of the `segments` of its class.
+// The stretches rise, and cover a step. Each pick stands for one of the `segments` of its case.
 Finding worst_start(std::span<const StretchSample> stretches,
                     std::span<const std::vector<std::uint32_t>> segments, double drift,
                     std::uint64_t key);

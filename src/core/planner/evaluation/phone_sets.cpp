@@ -13,11 +13,6 @@ constexpr std::size_t kPhases = 6;
 // A spot ends where the next begins.
 constexpr double kJustBelow = 1 - 1e-9;
 
-bool has_steps(const LossModel& loss) {
-  const std::optional<TwoStateChain> chain = chain_of(loss.process, 1);
-  return chain && chain->clock == TwoStateChain::Clock::kSteps;
-}
-
 bool own_loss_ranges(const LossModel& loss) {
   const std::optional<TwoStateChain> best = chain_of(loss.process, 0);
   return best && best->bad_share != chain_of(loss.process, 1)->bad_share;
@@ -33,7 +28,7 @@ bool ranges(const LossModel& loss) {
 double phase_at(std::size_t index) { return 1.0 * index / kPhases; }
 
 std::vector<PhoneModel> at_each_phase(const LossModel& loss, double placement) {
-  if (!has_steps(loss)) return {{&loss, placement}};
+  if (!has_steps({&loss})) return {{&loss, placement}};
   std::vector<PhoneModel> phones;
   for (std::size_t index = 0; index < kPhases; ++index) {
     phones.push_back(

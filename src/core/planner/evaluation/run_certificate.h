@@ -1,9 +1,7 @@
 // The one certificate: how often promises fail over a whole run, by proof or with 99.9% confidence.
 //
-// Where all segments are alike, that is the certifier's answer for one. Otherwise a shed target
-// counts as a failure, and every other segment meets fresh paths, the tight ones more of them. What
-// a phone keeps for the whole run is held fixed, and the worst is certified. On a trace that takes
-// a proof for every segment (trace_cover.h).
+// It turns the run into the certifier's cases. A shed target counts as a failure, and so does a
+// corrupted packet.
 #pragma once
 
 #include <span>

@@ -3,10 +3,11 @@
 #include <algorithm>
 #include <bit>
 #include <cmath>
-#include <deque>
+#include <numeric>
 #include <optional>
 #include <utility>
 
+#include "core/base/parallel.h"
 #include "core/planner/evaluation/faded_sweep.h"
 #include "core/planner/evaluation/trace_sweep.h"
 #include "core/planner/probability/chance.h"
@@ -14,7 +15,7 @@
 namespace layercast::inline planner {
 namespace {
 
-// In slots that a sweep follows: for one segment, for all classes of a run, and at least for each.
+// In slots that a sweep follows: for a run's only case, for all of several, and at least for each.
 constexpr std::size_t kWork = 1 << 23;
 constexpr std::size_t kRunWork = 1 << 20;
 constexpr std::size_t kLeastWork = 1 << 13;
@@ -86,21 +87,6 @@ bool is_beyond_chance(double failures, double expected) {
          failures * portable_log(failures / expected) - failures + expected > kLogOdds;
 }
 
-// The failure that counts, for a run of so many segments.
-TraceProof over(Offsets offsets, const TraceLoop& loop, double frame_ms, std::uint32_t segments,
-                std::span<const FailingOffsets> failing, double limit) {
-  if (failing.empty()) return {};
-  const double mean = mean_offset(loop, failing);
-  if (offsets == Offsets::kMean) return {mean};
-  const double worst = worst_offset(loop, frame_ms, failing);
-  const double frames = loop.period * loop.interval_ms / frame_ms;
-  const bool is_luck = loop.period == loop.trace->packets() && segments < frames &&
-                       !is_beyond_chance(worst * frames, std::max(mean, limit / 2) * frames);
-  if (!is_luck) return {worst, false};
-  const double but_one_segment = worst - 1.0 / segments;
-  return {std::max(mean, but_one_segment), but_one_segment < mean};
-}
-
 // Whole frames can fail just as often as the limit allows. What a sweep neglects then decides, so
 // it is made again for this share of the limit, where that is below a double's last digit.
 constexpr double kCloserLook = 1e-13;
@@ -152,18 +138,22 @@ class LoopCells {
             cells - std::floor(cells) > 2 * kRounding};
   }
 
-  // Adds to each start what a phone from there meets in this segment.
-  void walk(const Failures& failures, std::uint32_t segment, std::span<double> by_start) const {
-    const auto [shift, straddles] = shift_at(segment);
-    std::pair<std::size_t, double> before{size_, 0};
-    for (const auto& [cell, failure] : failures) {
-      const std::size_t start = cell + (cell < shift ? size_ : 0) - shift;
-      by_start[start] += failure;
-      if (straddles) {
-        const double counted = before.first + 1 == cell ? before.second : 0;
-        by_start[(start == 0 ? size_ : start) - 1] += std::max(failure - counted, 0.0);
+  // Adds to each start what a phone from there meets in these segments, on average.
+  void walk(const Failures& failures, std::span<const std::uint32_t> segments,
+            std::span<double> by_start) const {
+    const double each = 1.0 / static_cast<double>(segments.size());
+    for (const std::uint32_t segment : segments) {
+      const auto [shift, straddles] = shift_at(segment);
+      std::pair<std::size_t, double> before{size_, 0};
+      for (const auto& [cell, failure] : failures) {
+        const std::size_t start = cell + (cell < shift ? size_ : 0) - shift;
+        by_start[start] += each * failure;
+        if (straddles) {
+          const double counted = before.first + 1 == cell ? before.second : 0;
+          by_start[(start == 0 ? size_ : start) - 1] += each * std::max(failure - counted, 0.0);
+        }
+        before = {cell, failure};
       }
-      before = {cell, failure};
     }
   }
 
@@ -173,213 +163,146 @@ class LoopCells {
   double in_frame_;
 };
 
-// The most segments that a phone fails in, among the starts that count. `mean` is each cell's
-// failure over the run's sizes.
-double worst_start(const LoopCells& cells, std::span<const double> by_start,
-                   std::span<const double> mean, std::uint32_t segments, bool goes_through,
-                   double limit) {
-  if (goes_through) return std::ranges::max(by_start);
-  double worst = 0;
-  for (std::size_t start = 0; start < cells.size(); ++start) {
-    if (by_start[start] <= worst || !is_beyond_chance(by_start[start], limit * segments)) continue;
-    double in_any_order = 0;
-    for (std::uint32_t segment = 0; segment < segments; ++segment)
-      in_any_order += mean[(start + cells.shift_at(segment).first) % cells.size()];
-    if (is_beyond_chance(by_start[start], in_any_order)) worst = by_start[start];
-  }
-  return worst;
-}
-
-Offsets offsets_of(const Promise& promise) {
-  return promise.is_mean ? Offsets::kMean : Offsets::kWorst;
-}
-
-// Beside shared fades a proof is loose. Where the mean counts, the callers have samples of that.
-bool is_better_sampled(const TraceProof& proof, const PhoneModel& phone, Offsets offsets,
-                       double limit) {
-  return offsets == Offsets::kWorst && has_shared_fades(phone) && !proof.is_of_mean &&
-         proof.bound > limit / 2;
-}
-
 TraceProof lower_of(const TraceProof& one, const TraceProof& other) {
   return other.bound < one.bound ? other : one;
 }
 
-// One claim on one of its traces, over the classes of a run. It refers to all three.
-class RunProof {
+// A phone on one of its traces. It refers to all that it is given.
+class LoopProof {
  public:
-  RunProof(const PlannedRun& run, const TraceClaim& claim, const TraceLoop& loop)
-      : run_(&run), claim_(&claim), loop_(&loop), cells_(loop, run.block().slots.frame_ms) {}
+  LoopProof(const Cases& cases, const PhoneModel& phone, const TraceLoop& loop, Offsets offsets,
+            double limit)
+      : cases_(cases),
+        phone_(phone),
+        loop_(loop),
+        offsets_(offsets),
+        limit_(limit),
+        cells_(loop, cases.slots.frame_ms),
+        frames_(loop.period * loop.interval_ms / cases.slots.frame_ms) {}
 
-  const TraceClaim& claim() const { return *claim_; }
-
-  // Begins again with a sample, if that may do better than the proof so far.
-  bool turn_to_sample() {
-    proven_ = proof();
-    if (!is_better_sampled(proven_, *claim_->phone, offsets_of(*claim_->promise), claim_->limit))
-      return false;
-    FadedSweep sample(run_->block().slots, *claim_->phone, *loop_, claim_->limit, run_->key());
-    if (!sample.is_affordable()) return false;
-    sample_ = std::move(sample);
-    neglected_ = 0;
-    mean_.assign(cells_.size(), 0);
-    by_start_.clear();
-    return true;
-  }
-
-  // Once it has had its turn at that.
-  TraceProof lowest() const { return sample_ ? lower_of(proven_, proof()) : proven_; }
-
-  void add(std::size_t index, const PlacedSegment& placed,
-           std::span<const std::uint32_t> segments) {
-    const Promise& promise = *claim_->promise;
-    if (run_->split(index).top < promise.end) return;
-    const double share = run_->classes()[index].share;
-    const std::span<const PlacedLayer> needed = needed_by(promise, placed);
-    LoopCells::Failures failures;
-    if (sample_) {
-      failures = cells_.of(sample_->failing(needed));
-    } else {
-      const TraceSweep sweep(run_->block().slots, *claim_->phone, needed, *loop_, claim_->limit);
-      neglected_ += share * sweep.neglected();
-      failures = cells_.of(sweep.failing(std::max(kRunWork / run_->classes().size(), kLeastWork)));
-    }
-    if (failures.empty()) return;
-    mean_.resize(cells_.size());
-    for (const auto& [cell, failure] : failures) mean_[cell] += share * failure;
-    if (promise.is_mean || segments.empty()) return;
-    by_start_.resize(cells_.size());
-    for (const std::uint32_t segment : segments) cells_.walk(failures, segment, by_start_);
+  // A case that nowhere fails more often than `ample` is looked at no closer.
+  TraceProof find(double ample) const {
+    auto [found, neglected] = by_sweeps(limit_, ample);
+    if (hangs_on(neglected, found.bound, limit_))
+      found = lower_of(found, by_sweeps(kCloserLook * limit_, 0).first);
+    // Where the mean counts, the certifier has a sample of that.
+    if (!has_shared_fades(phone_) || found.is_of_mean || found.bound <= limit_ / 2) return found;
+    const FadedSweep sample(cases_.slots, phone_, loop_, limit_, cases_.key);
+    if (!sample.is_affordable()) return found;
+    Counted sampled = over_cases([&](std::size_t /*index*/, std::span<const PlacedLayer> layers) {
+      return sample.failing(layers);
+    });
+    sampled.in_pass.bound = sample.bound_in_pass(sampled.in_pass.bound);
+    if (sampled.walked) sampled.walked = sample.bound_in_run(*sampled.walked, phone_.segments);
+    return lower_of(found, sampled.worse());
   }
 
  private:
-  TraceProof proof() const {
-    if (mean_.empty()) return {neglected_};
-    const double frame_ms = run_->block().slots.frame_ms;
-    const std::uint32_t length = run_->policy().problem().scenario().segments;
-    TraceProof found = over(offsets_of(*claim_->promise), *loop_, frame_ms, length,
-                            cells_.offsets_of(mean_), claim_->limit);
-    if (sample_) found.bound = sample_->bound_in_pass(found.bound);
-    if (!by_start_.empty()) {
-      const bool goes_through = length * frame_ms >= loop_->period * loop_->interval_ms;
-      double walked =
-          worst_start(cells_, by_start_, mean_, length, goes_through, claim_->limit) / length;
-      if (sample_ && (goes_through || walked > 0)) walked = sample_->bound_in_run(walked, length);
-      if (walked > found.bound) found = {walked, false};
-    }
-    found.add({neglected_});
-    return found;
-  }
+  // The failures that count: over a pass, and from the worst start through the run's own sizes.
+  struct Counted {
+    TraceProof worse() const { return walked > in_pass.bound ? TraceProof{*walked, false} : in_pass; }
 
-  const PlannedRun* run_;
-  const TraceClaim* claim_;
-  const TraceLoop* loop_;
-  LoopCells cells_;
-  TraceProof proven_;
-  std::optional<FadedSweep> sample_;
-  double neglected_ = 0;
-  // For each cell, and empty while nothing fails: its failure over the run's sizes, and the
-  // segments that a phone which starts in it fails.
-  std::vector<double> mean_;
-  std::vector<double> by_start_;
-};
-
-// Each class is placed once for all of these claims.
-void prove_together(const PlannedRun& run, std::span<const std::vector<std::uint32_t>> segments,
-                    std::span<const TraceClaim> claims, std::span<TraceProof> bounds) {
-  std::deque<TraceLoop> loops;
-  std::deque<RunProof> proofs;
-  std::vector<RunProof*> open;
-  for (const TraceClaim& claim : claims) {
-    for (TraceLoop& loop : loops_of(*claim.phone))
-      open.push_back(&proofs.emplace_back(run, claim, loops.emplace_back(std::move(loop))));
-  }
-  const auto add_classes = [&] {
-    for (std::size_t index = 0; index < run.classes().size() && !open.empty(); ++index) {
-      const PlacedSegment placed(run.allocation(index));
-      for (RunProof* proof : open) proof->add(index, placed, segments[index]);
-    }
+    TraceProof in_pass;
+    std::optional<double> walked;
   };
-  add_classes();
-  std::erase_if(open, [](RunProof* proof) { return !proof->turn_to_sample(); });
-  add_classes();
-  for (const RunProof& each : proofs) bounds[&each.claim() - claims.data()].add(each.lowest());
-}
+
+  // With the part of the bound that is for what the sweeps neglect.
+  std::pair<TraceProof, double> by_sweeps(double limit, double ample) const {
+    const std::size_t work =
+        cases_.size() == 1 ? kWork : std::max(kRunWork / cases_.size(), kLeastWork);
+    std::vector<double> neglected(cases_.size());
+    TraceProof found = over_cases([&](std::size_t index, std::span<const PlacedLayer> layers) {
+                         const TraceSweep sweep(cases_.slots, phone_, layers, loop_, limit);
+                         const bool is_ample = sweep.most() <= ample;
+                         neglected[index] = is_ample ? sweep.most() : sweep.neglected();
+                         return is_ample ? std::vector<FailingOffsets>() : sweep.failing(work);
+                       }).worse();
+    const double all =
+        std::inner_product(neglected.begin(), neglected.end(), cases_.weights.begin(), 0.0);
+    found.add({all});
+    return {found, all};
+  }
+
+  // Several cases are added up in cells.
+  Counted over_cases(const auto& failing_in) const {
+    constexpr std::size_t kMostAtOnce = 64;
+    constexpr std::size_t kCellsAtOnce = 1 << 21;
+    const auto weighted = [&](std::size_t index) {
+      std::vector<FailingOffsets> failing;
+      if (cases_.weights[index] > 0) failing = failing_in(index, cases_.needed(index).layers);
+      for (FailingOffsets& some : failing) some.failure *= cases_.weights[index];
+      return failing;
+    };
+    if (cases_.size() == 1) return {in_pass(weighted(0))};
+
+    // For each cell: its failure over the cases, and that of a phone which starts in it.
+    std::vector<double> mean(cells_.size());
+    std::vector<double> by_start(is_walked() ? cells_.size() : 0);
+    std::vector<LoopCells::Failures> some(
+        std::clamp<std::size_t>(kCellsAtOnce / cells_.size(), 1, kMostAtOnce));
+    for (std::size_t first = 0; first < cases_.size(); first += some.size()) {
+      some.resize(std::min(some.size(), cases_.size() - first));
+      in_parallel(some.size(), threads_for(cases_.slots.size()),
+                  [&](std::size_t at) { some[at] = cells_.of(weighted(first + at)); });
+      for (std::size_t at = 0; at < some.size(); ++at) {
+        for (const auto& [cell, failure] : some[at]) mean[cell] += failure;
+        if (is_walked()) cells_.walk(some[at], cases_.segments[first + at], by_start);
+      }
+    }
+    return {in_pass(cells_.offsets_of(mean)), worst_start(by_start, mean)};
+  }
+
+  bool is_walked() const { return offsets_ == Offsets::kWorst && !cases_.segments.empty(); }
+
+  TraceProof in_pass(std::span<const FailingOffsets> failing) const {
+    if (failing.empty()) return {};
+    const double mean = mean_offset(loop_, failing);
+    if (offsets_ == Offsets::kMean) return {mean};
+    const double worst = worst_offset(loop_, cases_.slots.frame_ms, failing);
+    const bool is_luck = loop_.period == loop_.trace->packets() && phone_.segments < frames_ &&
+                         !is_beyond_chance(worst * frames_, std::max(mean, limit_ / 2) * frames_);
+    if (!is_luck) return {worst, false};
+    const double but_one_segment = worst - 1.0 / phone_.segments;
+    return {std::max(mean, but_one_segment), but_one_segment < mean};
+  }
+
+  // Among the starts that count, if any do.
+  std::optional<double> worst_start(std::span<const double> by_start,
+                                    std::span<const double> mean) const {
+    const std::uint32_t segments = phone_.segments;
+    if (is_walked() && segments >= frames_) return std::ranges::max(by_start);
+    std::optional<double> worst;
+    for (std::size_t start = 0; start < by_start.size(); ++start) {
+      const double failures = by_start[start] * segments;
+      if (by_start[start] <= worst || !is_beyond_chance(failures, limit_ * segments)) continue;
+      double in_any_order = 0;
+      for (std::uint32_t segment = 0; segment < segments; ++segment)
+        in_any_order += mean[(start + cells_.shift_at(segment).first) % cells_.size()];
+      if (is_beyond_chance(failures, in_any_order)) worst = by_start[start];
+    }
+    return worst;
+  }
+
+  const Cases& cases_;
+  const PhoneModel& phone_;
+  const TraceLoop& loop_;
+  Offsets offsets_;
+  double limit_;
+  LoopCells cells_;
+  double frames_;  // In a pass.
+};
 
 }  // namespace
 
-bool meets_trace(const PhoneModel& phone, std::uint8_t mode) {
-  return PhoneChannel(phone, mode).trace != nullptr;
-}
-
-bool has_trace(const PhoneModel& phone) {
-  bool found = meets_trace(phone, 0);
-  for (std::size_t mode = 1; mode < phone.loss->modes.size(); ++mode)
-    found |= meets_trace(phone, mode);
-  return found;
-}
-
-bool has_shared_fades(const PhoneModel& phone) {
-  return phone.loss->group_fades || phone.loss->cell_fades;
-}
-
-TraceProof prove_on_traces(const UsedSlots& slots, const PhoneModel& phone,
-                           std::span<const PlacedLayer> layers, Offsets offsets, double limit,
-                           bool tight) {
+TraceProof prove_on_traces(const Cases& cases, const PhoneModel& phone, Offsets offsets,
+                           double limit, bool tight) {
+  // Loose bounds for the quiet ones of several cases must leave room for the others.
+  const double share = tight ? 0 : cases.size() == 1 ? 1 : 0.01;
   const std::vector<TraceLoop> loops = loops_of(phone);
   TraceProof proof;
-  for (const TraceLoop& loop : loops) {
-    const TraceSweep sweep(slots, phone, layers, loop, limit);
-    if (!tight && sweep.most() <= limit / loops.size()) {
-      proof.add({sweep.most(), false});
-      continue;
-    }
-    const auto over_these = [&](std::span<const FailingOffsets> failing) {
-      return over(offsets, loop, slots.frame_ms, phone.segments, failing, limit);
-    };
-    TraceProof found = over_these(sweep.failing(kWork));
-    found.add({sweep.neglected()});
-    if (hangs_on(sweep.neglected(), found.bound, limit)) {
-      const TraceSweep closer(slots, phone, layers, loop, kCloserLook * limit);
-      TraceProof again = over_these(closer.failing(kWork));
-      again.add({closer.neglected()});
-      found = lower_of(found, again);
-    }
-    if (is_better_sampled(found, phone, offsets, limit)) {
-      if (FadedSweep sample(slots, phone, loop, limit, key_of(layers)); sample.is_affordable()) {
-        const auto [failure, is_of_mean] = over_these(sample.failing(layers));
-        found = lower_of(found, {sample.bound_in_pass(failure), is_of_mean});
-      }
-    }
-    proof.add(found);
-  }
+  for (const TraceLoop& loop : loops)
+    proof.add(LoopProof(cases, phone, loop, offsets, limit).find(share * limit / loops.size()));
   return proof;
-}
-
-std::vector<TraceProof> prove_on_traces(const PlannedRun& run, std::span<const TraceClaim> claims) {
-  constexpr std::size_t kMostTogether = 16;
-  std::vector<TraceProof> bounds(claims.size());
-  if (claims.empty()) return bounds;
-  const std::size_t threads = threads_for(run.block().size());
-  if (run.is_steady()) {
-    const PlacedSegment placed(run.allocation(0));
-    in_parallel(claims.size(), threads, [&](std::size_t index) {
-      const auto& [promise, phone, limit] = claims[index];
-      if (run.split(0).top < promise->end) return;
-      bounds[index] = prove_on_traces(run.block().slots, *phone, needed_by(*promise, placed),
-                                      offsets_of(*promise), limit, true);
-    });
-    return bounds;
-  }
-  const std::vector<std::vector<std::uint32_t>> segments = segments_by_class(run);
-  const std::size_t together =
-      std::min<std::size_t>(divide_up(claims.size(), threads), kMostTogether);
-  in_parallel(divide_up(claims.size(), together), threads, [&](std::size_t part) {
-    const std::size_t first = part * together;
-    prove_together(run, segments, claims.subspan(first, std::min(together, claims.size() - first)),
-                   std::span(bounds).subspan(first));
-  });
-  return bounds;
 }
 
 }  // namespace layercast::inline planner

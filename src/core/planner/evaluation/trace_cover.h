@@ -13,23 +13,17 @@
 // through the run's own sizes. The worst start counts if the run goes through a whole pass, or if
 // the sizes fall on its frames worse than chance explains.
 //
-// Beside shared fades a proof is loose. Where the worst offset counts, a sample of every offset
-// (faded_sweep.h) then takes its place if that is lower.
+// Beside shared fades a proof is loose, as it lets the two never lose the same packet. Where the
+// worst offset counts, a sample of every offset (faded_sweep.h) takes its place if that is lower.
 //
 // All are of the layers that meet a trace. Where they meet several, the bounds are added up.
 #pragma once
 
 #include <algorithm>
-#include <span>
-#include <vector>
 
-#include "core/planner/segment/planned_run.h"
+#include "core/planner/evaluation/cases.h"
 
 namespace layercast::inline planner {
-
-bool meets_trace(const PhoneModel& phone, std::uint8_t mode);
-// In any mode.
-bool has_trace(const PhoneModel& phone);
 
 // Over which of a trace's offsets a failure is taken.
 enum class Offsets { kWorst, kMean };
@@ -46,24 +40,8 @@ struct TraceProof {
   bool is_of_mean = true;
 };
 
-// Whether shared fades strike beside its traces. A proof is then loose, as it lets the two never
-// lose the same packet.
-bool has_shared_fades(const PhoneModel& phone);
-
 // Without `tight`, a loose bound within `limit` will do.
-TraceProof prove_on_traces(const UsedSlots& slots, const PhoneModel& phone,
-                           std::span<const PlacedLayer> layers, Offsets offsets, double limit,
-                           bool tight);
-
-// One of a promise's phones.
-struct TraceClaim {
-  const Promise* promise = nullptr;
-  const PhoneModel* phone = nullptr;
-  double limit = 0;
-};
-
-// The same for each claim over a run, in the segments that are not shed. Strata of a run have no
-// order, so for those no start is walked.
-std::vector<TraceProof> prove_on_traces(const PlannedRun& run, std::span<const TraceClaim> claims);
+TraceProof prove_on_traces(const Cases& cases, const PhoneModel& phone, Offsets offsets,
+                           double limit, bool tight);
 
 }  // namespace layercast::inline planner

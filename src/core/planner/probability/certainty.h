@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <string_view>
 
 namespace layercast::inline planner {
@@ -13,21 +14,14 @@ enum class Certainty {
 
 // Of a chance of failure.
 struct Finding {
+  Finding plus(double known) const {
+    return {std::min(estimate + known, 1.0), std::min(bound + known, 1.0), certainty};
+  }
+
   double estimate = 0;
   double bound = 0;
   Certainty certainty = Certainty::kExact;
 };
-
-// The 99.9% of a sampled bound holds for a whole search, which looks at a growing sample many times
-// and tries plan after plan until one passes. By the union bound, each of 16 looks in each of 1,000
-// attempts may err with a chance of 6e-8. More phones or groups take no share of it: a plan passes
-// only if the one that truly fails does.
-//
-// That is 5.3 standard errors of a normal mean. A sample with few failures is not normal, and may
-// hide 17 more, since e^-17 is as unlikely.
-constexpr double confidence_margin(double standard_error, double one_failure) {
-  return 5.3 * standard_error + 17 * one_failure;
-}
 
 constexpr std::string_view name_of(Certainty certainty) {
   if (certainty == Certainty::kExact) return "exact";

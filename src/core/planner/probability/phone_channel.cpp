@@ -11,6 +11,8 @@ std::optional<TwoStateChain> shared_chain(const std::optional<SharedFades>& fade
   return chain_of(TimedBursts{{fades->loss, fades->loss}, fades->burst_ms}, 0);
 }
 
+bool has_own_trace(const ModeLoss& mode) { return mode.trace.has_value(); }
+
 }  // namespace
 
 UsedSlots UsedSlots::evenly(const Timeline& timeline, std::uint32_t count) {
@@ -65,6 +67,30 @@ bool PhoneChannel::blurs(const UsedSlots& slots, std::uint32_t slot) const {
   if (blur == 0 || !chains.front()) return false;
   const double steps = steps_from_middle(slots, slot, chains.front()->step_ms) + phase;
   return std::floor(steps - blur) != std::floor(steps + blur);
+}
+
+bool meets_trace(const PhoneModel& phone, std::uint8_t mode) {
+  const LossModel& model = *phone.loss;
+  return std::holds_alternative<TraceReplay>(model.process) ||
+         (mode < model.modes.size() && model.modes[mode].trace);
+}
+
+bool has_trace(const PhoneModel& phone) {
+  return meets_trace(phone, 0) || std::ranges::any_of(phone.loss->modes, has_own_trace);
+}
+
+bool has_only_traces(const PhoneModel& phone) {
+  return std::holds_alternative<TraceReplay>(phone.loss->process) ||
+         (meets_trace(phone, 0) && std::ranges::all_of(phone.loss->modes, has_own_trace));
+}
+
+bool has_shared_fades(const PhoneModel& phone) {
+  return phone.loss->group_fades || phone.loss->cell_fades;
+}
+
+bool has_steps(const PhoneModel& phone) {
+  const std::optional<TwoStateChain> chain = chain_of(phone.loss->process, phone.placement);
+  return chain && chain->clock == TwoStateChain::Clock::kSteps;
 }
 
 double ChainMemory::between(std::uint32_t from, std::uint32_t to) {

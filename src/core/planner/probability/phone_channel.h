@@ -72,6 +72,14 @@ struct PhoneChannel {
   double blur = 0;
 };
 
+bool meets_trace(const PhoneModel& phone, std::uint8_t mode);
+// In any mode, and in all.
+bool has_trace(const PhoneModel& phone);
+bool has_only_traces(const PhoneModel& phone);
+bool has_shared_fades(const PhoneModel& phone);
+// Whether its losses depend on the phase.
+bool has_steps(const PhoneModel& phone);
+
 // When a slot starts, in steps from the middle of the block.
 inline double steps_from_middle(const UsedSlots& slots, std::uint32_t slot, double step_ms) {
   return (slots.ms[slot] - slots.middle_ms) / step_ms;

@@ -2,8 +2,6 @@
 
 #include <utility>
 
-#include "core/base/random.h"
-
 namespace layercast::inline planner {
 
 PlacedLayer::PlacedLayer(const LayerAllocation& layer, std::vector<std::uint32_t> its_slots)
@@ -26,22 +24,6 @@ std::vector<PlacedLayer> place(const Allocation& allocation) {
     layers.emplace_back(layer, std::move(slots[layers.size()]));
   }
   return layers;
-}
-
-std::uint64_t key_of(std::span<const PlacedLayer> layers) {
-  std::uint64_t key = 0;
-  const auto take = [&](std::uint64_t value) {
-    key = Random(Stream::kPlanCertificate, {key, value}).next();
-  };
-  for (const PlacedLayer& layer : layers) {
-    take(layer.allocation.source_packets);
-    take(layer.allocation.mode);
-    std::uint64_t slots = 0;
-    for (const std::uint32_t slot : layer.sources > 0 ? layer.source_slots() : layer.row_slots()) slots = slots * 0x9e3779b97f4a7c15 + slot;
-    take(slots);
-    take(layer.row_slots().size());
-  }
-  return key;
 }
 
 }  // namespace layercast::inline planner

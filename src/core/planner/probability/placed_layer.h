@@ -36,7 +36,4 @@ struct PlacedLayer {
 // Slots are counted among those of the schedule that are not idle.
 std::vector<PlacedLayer> place(const Allocation& allocation);
 
-// For the paths of a certificate. It differs between layers that are sent differently.
-std::uint64_t key_of(std::span<const PlacedLayer> layers);
-
 }  // namespace layercast::inline planner

@@ -8,7 +8,7 @@
 
 #include "core/base/random.h"
 #include "core/coding/shuffled_code.h"
-#include "core/planner/probability/chance.h"
+#include "core/planner/measures.h"
 #include "core/planner/report/assessment.h"
 #include "core/planner/scenarios.h"
 
@@ -29,9 +29,8 @@ struct OneLayer {
   }
 
   PhoneModel phone() const { return {.loss = &scenario.groups[0].loss, .segments = 100'000}; }
-  double bound(double limit) const {
-    return certify_worst(slots, phone(), layers, limit, Effort::kUsual, true).bound;
-  }
+  Cases cases() const { return one_case(slots, layers); }
+  double bound(double limit) const { return certify_worst(cases(), phone(), {limit, true}).bound; }
 
   Scenario scenario;
   UsedSlots slots;
@@ -118,7 +117,7 @@ TEST(Certifier, FindsANarrowOffsetThatAStrayLossHides) {
     block.slots.ms = {0, 254.95, 500, 754.95};
     PhoneModel phone = block.phone();
     phone.segments = 30;
-    EXPECT_GT(certify_worst(block.slots, phone, block.layers, 0.005, Effort::kUsual).bound, 0.9)
+    EXPECT_GT(certify_worst(block.cases(), phone, {0.005}).bound, 0.9)
         << packets;
   }
 }
@@ -139,7 +138,7 @@ TEST(Certifier, BoundsEveryPhaseOfALargeBlock) {
       }
       EXPECT_GE(block.bound(0.005), worst * (1 - 1e-9)) << packets << " " << p;
       const std::array phones{WeightedPhone{block.phone()}};
-      EXPECT_GE(certify_mean(block.slots, phones, block.layers, mean, Effort::kUsual).bound,
+      EXPECT_GE(certify_mean(block.cases(), phones, {mean}).bound,
                 0.99 * mean);
     }
   }
@@ -152,7 +151,7 @@ TEST(Certifier, FindsAPhaseThatIsATenThousandthWide) {
     block.slots.ms[slot] = slot < 1000 ? 7 : 57.005;
   EXPECT_NEAR(block.bound(0.005), 0.5, 0.01);
   const std::array phones{WeightedPhone{block.phone()}};
-  EXPECT_NEAR(certify_mean(block.slots, phones, block.layers, 1, Effort::kUsual).bound, 5e-5, 1e-6);
+  EXPECT_NEAR(certify_mean(block.cases(), phones, {1}).bound, 5e-5, 1e-6);
 }
 
 // XOR rows fail on paths with many packets to spare, where dense rows next to never do.

@@ -5,7 +5,9 @@
 #include <numeric>
 
 #include "core/phone/crowd_channel.h"
-#include "core/planner/evaluation/certifier.h"
+#include "core/planner/evaluation/run_certificate.h"
+#include "core/planner/measures.h"
+#include "core/planner/run/planner_memory.h"
 #include "core/planner/scenarios.h"
 #include "core/planner/segment/profile.h"
 
@@ -92,11 +94,42 @@ TEST(Certifier, NeverPassesAnAllocationThatJustFails) {
     const Odds truth =
         Evaluator(block.slots, block.phone(), {.rarity = 0.02, .batches = 500}).odds(block.layers);
     const auto passes = [&](double limit) {
-      return certify_worst(block.slots, block.phone(), block.layers, limit, Effort::kUsual).bound <=
+      return certify_worst(one_case(block.slots, block.layers), block.phone(), {limit}).bound <=
              limit;
     };
     EXPECT_FALSE(passes(truth.failure - 3 * truth.error));
     EXPECT_TRUE(passes(1.03 * (truth.failure + 3 * truth.error)));
+  }
+}
+
+// Few cases have the recursion for a guess, and many have none.
+TEST(Certifier, BoundsTheWeightedSumOverAnyCasesAndPhonesClosely) {
+  for (const std::uint32_t segments : {1, 3, 20}) {
+    Scenario scenario = one_group({20, 30}, {TimedBursts{{0.1, 0.25}, 100}}, 130);
+    scenario.segments = segments;
+    scenario.video.variation = 0.3;
+    scenario.spread_ms = 0;
+    scenario.coding.packets = {55, 75};
+    scenario.groups[0].loss.corrupt = 1e-4;
+    const Planner planner(scenario);
+    const PlannedRun& run = planner.memory().run();
+    const LossModel* const loss = &scenario.groups[0].loss;
+    const Promise promise{.phones{{{loss, 1}, 0.2}, {{loss, 0.6}, 0.3}, {{loss, 0}, 0.5}},
+                          .end = 2,
+                          .is_mean = true};
+    double truth = 0;
+    for (std::size_t index = 0; index < run.classes().size(); ++index) {
+      for (const auto& [phone, weight] : promise.phones) {
+        const Reach reach = reach_at(run.broadcast(index), phone, 2, {0.02, 600 / segments, index});
+        truth += run.classes()[index].share * weight * (1 - reach.chance.back());
+      }
+    }
+    for (const double times : {0.995, 1.06}) {
+      const std::array claims{Claim{&promise, times * truth}};
+      const Finding found = certify(run, claims, Effort::kUsual).front();
+      EXPECT_EQ(found.bound <= times * truth, times > 1) << segments;
+      EXPECT_GT(found.bound, truth) << segments;
+    }
   }
 }
 

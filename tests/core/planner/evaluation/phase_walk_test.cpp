@@ -10,7 +10,7 @@ namespace {
 // Even segments fail in the first half of a step, and odd ones in the second.
 double worst_for(double drift) {
   constexpr std::uint32_t kSegments = 64;
-  std::array<StretchSample, 2> halves{{{.width = 0.5}, {.width = 0.5}}};
+  std::array<StretchSample, 2> halves{{{{kSegments}, 0.5}, {{kSegments}, 0.5}}};
   std::vector<std::vector<std::uint32_t>> segments;
   for (std::uint32_t segment = 0; segment < kSegments; ++segment) {
     segments.push_back({segment});
