@@ -5,6 +5,7 @@
 #include <map>
 #include <numeric>
 
+#include "core/base/parallel.h"
 #include "core/base/random.h"
 #include "core/planner/evaluation/fresh_phones.h"
 #include "core/planner/probability/chance.h"
@@ -71,6 +72,17 @@ void add_to(Reach& sum, const Reach& part, double weight) {
     sum.chance[layer] = std::min(sum.chance[layer] + weight * part.chance[layer], 1.0);
     sum.certainty[layer] = std::max(sum.certainty[layer], part.certainty[layer]);
   }
+}
+
+Reach mean_over(const Broadcast& broadcast, std::span<const WeightedPhone> phones,
+                const auto& reach_of) {
+  std::vector<Reach> each(phones.size());
+  in_parallel(each.size(), threads_for(broadcast.slots.size()),
+              [&](std::size_t index) { each[index] = reach_of(index); });
+  Reach mean;
+  for (std::size_t index = 0; index < each.size(); ++index)
+    add_to(mean, each[index], phones[index].weight);
+  return mean;
 }
 
 // The mean chance between two phones, where the logarithm of the hazard runs straight.
@@ -189,11 +201,11 @@ Reach reach_at(const Broadcast& broadcast, const PhoneModel& phone, std::uint32_
   if (PhoneChannel(phone, 0).trace) scaled.batches *= kForTraces;
   scaled.batches = batches_for(broadcast.slots, scaled.batches / phases.phones.size(), 2);
   scaled.rarity = std::max(scaled.rarity, kSmallChance);
-  Reach mean;
-  for (const WeightedPhone& one : phases.phones) {
-    add_to(mean, reach_of_one(broadcast, one.phone, top, scaled), one.weight);
-    scaled.key = Random(Stream::kPlanSearch, {scaled.key}).next();
-  }
+  Reach mean = mean_over(broadcast, phases.phones, [&](std::size_t index) {
+    Sampling its = scaled;
+    its.key += index << 32;
+    return reach_of_one(broadcast, phases.phones[index].phone, top, its);
+  });
   if (!phases.are_all) std::ranges::fill(mean.certainty, Certainty::kSampled);
   return mean;
 }
@@ -207,11 +219,11 @@ Reach reach_over(const Broadcast& broadcast, const LossModel& loss, double from,
   if (const std::vector<WeightedPhone> kinds = kinds_of_phone(loss, from, to); !kinds.empty()) {
     sampling.batches =
         std::max<std::size_t>(sampling.batches * precision.points / 2 / kinds.size(), 1);
-    for (const WeightedPhone& kind : kinds) {
-      ++sampling.key;
-      add_to(mean, reach_at(broadcast, kind.phone, top, sampling), kind.weight);
-    }
-    return mean;
+    return mean_over(broadcast, kinds, [&](std::size_t index) {
+      Sampling its = sampling;
+      its.key += index + 1;
+      return reach_at(broadcast, kinds[index].phone, top, its);
+    });
   }
 
   // Halves the stretch that is most in doubt.

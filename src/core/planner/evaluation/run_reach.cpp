@@ -86,7 +86,8 @@ RunReach sample_reach(const PlannedRun& run, std::span<const PlacedPick> picks,
   for (std::size_t index = 0; index < run.classes().size(); ++index)
     reach.bytes += run.classes()[index].share * bytes_sent(run, index);
 
-  const auto take = [&](Mix& mix, const PlacedPick& pick, std::size_t key, double weight) {
+  const auto take = [&](Mix& mix, const PlacedPick& pick, std::size_t key, double weight,
+                        RunReach& lost) {
     const auto fail = [&](const PlacedLayer& layer, PerLane<float>& fails) {
       add_failures(mix.paths(key, layer.allocation.mode), layer, fails, SparseOdds::kLikely);
       const auto spoiled = static_cast<float>(chance_spoiled(loss, {&layer, 1}));
@@ -104,9 +105,9 @@ RunReach sample_reach(const PlannedRun& run, std::span<const PlacedPick> picks,
       PerLane<float> off_target = fails;
       const std::span<const PlacedLayer> needed = pick.segment->needed_for(target, loss);
       if (needed.data() != pick.segment->layers.data()) fail(needed.front(), off_target);
-      reach.on_target -= weight * mix.sum_of(off_target);
+      lost.on_target += weight * mix.sum_of(off_target);
     }
-    reach.bytes -= weight * (bytes_sent(run, pick.index) * mix.share() - mix.sum_of(played));
+    lost.bytes += weight * (bytes_sent(run, pick.index) * mix.share() - mix.sum_of(played));
   };
 
   // The mixes take the picks in turn. Where there are many, several meet the same pick.
@@ -116,15 +117,17 @@ RunReach sample_reach(const PlannedRun& run, std::span<const PlacedPick> picks,
   const std::size_t stride = std::clamp<std::size_t>(picks.size() / kFewestPicks, 1, mixes);
   double all = 0;
   for (const PlacedPick& pick : picks) all += pick.weight;
-  for (std::size_t first = 0; first < mixes; ++first) {
+  std::vector<RunReach> lost(mixes);
+  in_parallel(mixes, threads_for(run.block().size()), [&](std::size_t first) {
     Mix mix(run.block().slots, seats, first);
     double met = 0;
     for (std::size_t number = first % stride; number < picks.size(); number += stride)
       met += picks[number].weight;
     for (std::size_t number = first % stride; number < picks.size(); number += stride)
       take(mix, picks[number], number + first / stride * picks.size(),
-           picks[number].weight * all / met);
-  }
+           picks[number].weight * all / met, lost[first]);
+  });
+  for (const RunReach& its : lost) reach = {reach.on_target - its.on_target, reach.bytes - its.bytes};
   return {std::clamp(reach.on_target, 0.0, 1.0), std::max(reach.bytes, 0.0)};
 }
 

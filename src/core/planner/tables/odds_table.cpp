@@ -5,6 +5,7 @@
 #include <cmath>
 #include <numeric>
 
+#include "core/base/parallel.h"
 #include "core/planner/probability/chance.h"
 #include "core/planner/probability/rank.h"
 #include "core/planner/probability/recursion.h"
@@ -61,8 +62,12 @@ std::vector<double> sampled_counts(const UsedSlots& slots, const Lane& lane, std
 // `fewer` has the chance of hearing fewer than each count, up to N + 1.
 double failure_of(const LayerCode& code, std::uint32_t sources, std::span<const double> fewer) {
   const std::uint32_t packets = fewer.size() - 2;
-  RankOdds& rank = RankOdds::of(code);
   double failure = fewer[sources];
+  // Most K lie far below or above all the counts that are likely.
+  constexpr std::uint32_t kAmpleSpare = 48;
+  const std::uint32_t ample = code.density < 1 ? packets + 1 : sources + kAmpleSpare;
+  if (fewer[std::min(ample, packets + 1)] == failure) return failure;
+  RankOdds& rank = RankOdds::of(code);
   // Sparse rows stay singular far beyond K, so the steps grow.
   for (std::uint32_t spare = 0, step = 1; sources + spare <= packets;
        spare += step, step = 1 + spare / 8) {
@@ -79,6 +84,22 @@ double failure_of(const LayerCode& code, std::uint32_t sources, std::span<const 
   return failure;
 }
 
+// For each K from 1 to N + 2, from the chance of each count.
+std::vector<float> log_hazards_of(const LayerCode& code, std::vector<double> fewer) {
+  const std::size_t packets = fewer.size() - 1;
+  fewer.push_back(0);
+  std::exclusive_scan(fewer.begin(), fewer.end(), fewer.begin(), 0.0);
+  std::vector<float> found;
+  found.reserve(packets + 2);
+  double before = -1;
+  for (std::uint32_t sources = 1; sources <= packets + 2; ++sources) {
+    const double failure = sources > packets ? 1 : failure_of(code, sources, fewer);
+    found.push_back(failure == before ? found.back() : static_cast<float>(log_hazard(failure)));
+    before = failure;
+  }
+  return found;
+}
+
 }  // namespace
 
 Block SlotOrder::block(const Scenario& scenario, std::uint32_t slots) const {
@@ -91,7 +112,7 @@ OddsTable::OddsTable(const Problem& problem, const SlotOrder& order, std::vector
       order_(order),
       block_(order.block(problem.scenario(), order.budget)),
       lanes_(std::move(lanes)),
-      known_(problem.layers() * kMaxModes * kSteps) {}
+      columns_(std::max<std::size_t>(problem.scenario().modes.size(), 1) * problem.layers() * kSteps) {}
 
 void OddsTable::look_up(std::size_t layer, std::uint8_t mode, std::uint32_t sources,
                         std::uint32_t packets, Quad* log_hazards) const {
@@ -126,11 +147,8 @@ void OddsTable::look_up(std::size_t layer, std::uint8_t mode, std::uint32_t sour
 
 const OddsTable::Column& OddsTable::column(std::size_t layer, std::uint8_t mode,
                                            std::size_t step) const {
-  std::atomic<const Column*>& known = known_[(layer * kMaxModes + mode) * kSteps + step];
-  if (const Column* column = known.load(std::memory_order_acquire)) return *column;
-  const std::lock_guard lock(mutex_);
-  if (known == nullptr) known = &columns_.emplace_back(work_out(layer, mode, packets_at(step)));
-  return *known;
+  return columns_[(mode * problem_.layers() + layer) * kSteps + step].get(
+      [&] { return work_out(layer, mode, packets_at(step)); });
 }
 
 OddsTable::Column OddsTable::work_out(std::size_t layer, std::uint8_t mode,
@@ -140,20 +158,20 @@ OddsTable::Column OddsTable::work_out(std::size_t layer, std::uint8_t mode,
   const Block& block = larger ? *larger : block_;
   const UsedSlots slots = block.slots.only(order_.profile.slots_of(block, layer, packets));
 
+  std::vector<std::vector<float>> by_lane(lanes_.size());
+  constexpr std::uint32_t kWorthAThread = 32;
+  const std::size_t threads = std::min<std::size_t>(packets / kWorthAThread, threads_for(packets));
+  in_parallel(lanes_.size(), threads, [&](std::size_t index) {
+    const Lane& lane = lanes_[index];
+    if (layer < lane.first || layer >= lane.end) return;
+    std::vector<double> counts = exact_counts({lane.phone, mode}, slots);
+    if (counts.empty()) counts = sampled_counts(slots, lane, mode);
+    by_lane[index] = log_hazards_of(problem_.plain_code(layer), std::move(counts));
+  });
   Column column((packets + 2) * quads(), Quad{} + kNeverFails);
   for (std::size_t index = 0; index < lanes_.size(); ++index) {
-    const Lane& lane = lanes_[index];
-    if (layer < lane.first || layer >= lane.end) continue;
-    std::vector<double> fewer = exact_counts({lane.phone, mode}, slots);
-    if (fewer.empty()) fewer = sampled_counts(slots, lane, mode);
-    fewer.push_back(0);
-    std::exclusive_scan(fewer.begin(), fewer.end(), fewer.begin(), 0.0);
-    for (std::uint32_t sources = 1; sources <= packets + 2; ++sources) {
-      const double failure =
-          sources > packets ? 1 : failure_of(problem_.plain_code(layer), sources, fewer);
-      column[(sources - 1) * quads() + index / kQuad][index % kQuad] =
-          static_cast<float>(log_hazard(failure));
-    }
+    for (std::size_t row = 0; row < by_lane[index].size(); ++row)
+      column[row * quads() + index / kQuad][index % kQuad] = by_lane[index][row];
   }
   return column;
 }

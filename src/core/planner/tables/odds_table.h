@@ -5,12 +5,10 @@
 // between, the log hazard runs straight at a fixed K / N. Traces and very large layers are sampled.
 #pragma once
 
-#include <atomic>
-#include <deque>
-#include <mutex>
 #include <span>
 #include <vector>
 
+#include "core/planner/made_once.h"
 #include "core/planner/problem.h"
 #include "core/planner/segment/profile.h"
 #include "core/planner/tables/hazards.h"
@@ -59,9 +57,7 @@ class OddsTable {
   const SlotOrder& order_;
   Block block_;
   std::vector<Lane> lanes_;
-  mutable std::vector<std::atomic<const Column*>> known_;
-  mutable std::mutex mutex_;
-  mutable std::deque<Column> columns_;
+  mutable std::vector<MadeOnce<Column>> columns_;
 };
 
 }  // namespace layercast::inline planner

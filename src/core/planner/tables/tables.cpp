@@ -6,8 +6,10 @@
 #include <numeric>
 #include <utility>
 
+#include "core/base/parallel.h"
 #include "core/planner/probability/chance.h"
 #include "core/planner/run/bisection.h"
+#include "core/planner/sampling/path_set.h"
 
 namespace layercast::inline planner {
 namespace {
@@ -213,10 +215,13 @@ void Tables::join_layers(JointTable& table, bool with_unpromised) const {
                              [&](auto layer) { return shares[layer]; });
   const std::size_t quads = table.odds.quads();
   table.overlaps.assign(problem_.layers() * quads, Quad{} + 1);
-  for (std::size_t lane = 0; lane < table.owners.size(); ++lane) {
-    const std::vector<float> found = overlaps(typical, table.odds.lanes()[lane], table.order);
-    for (std::size_t layer = 0; layer < found.size(); ++layer)
-      table.overlaps[layer * quads + lane / kQuad][lane % kQuad] = found[layer];
+  std::vector<std::vector<float>> found(table.owners.size());
+  in_parallel(found.size(), threads_for(order_.budget), [&](std::size_t lane) {
+    found[lane] = overlaps(typical, table.odds.lanes()[lane], table.order);
+  });
+  for (std::size_t lane = 0; lane < found.size(); ++lane) {
+    for (std::size_t layer = 0; layer < problem_.layers(); ++layer)
+      table.overlaps[layer * quads + lane / kQuad][lane % kQuad] = found[lane][layer];
   }
 }
 
