@@ -35,5 +35,5 @@ group that next to never fails has a printed bound of about 99.8% with XOR rows,
 
 ## Test
 
-`tests/cases`, case U1. `Audit/WithXorRows`, `Certifier.NeverPassesXorRowsThatFailTooOften`, and the limit
-on one path's count in `XorPaths.SampleFailuresAsDecodingEveryPathFindsThem`.
+`tests/cases`, case U1. `Audit/WithXorRows` and `Certifier.NeverPassesXorRowsThatFailTooOften`.
+No decoder has been sampled since [the law](../planning-by-the-law.md).
