@@ -6,6 +6,7 @@
 
 #include "core/base/bytes.h"
 #include "core/base/ranges.h"
+#include "core/coding/shuffled_code.h"
 #include "core/planner/evaluation/bad_draws.h"
 #include "core/planner/evaluation/phone_sets.h"
 #include "core/planner/evaluation/reach.h"
@@ -77,7 +78,7 @@ double failure_at_sizes(const Scenario& scenario, const Group& group, const Plan
     layer.source_packets = static_cast<std::uint32_t>(
         std::ceil(std::round(factor * sizes[index]) / scenario.packet_bytes_in(layer.mode)));
     if (layer.source_packets > layer.packets) return 1;
-    if (layer.code.groups > 1 || layer.code.weight > 0) layer.code = {};
+    if (layer.code.shuffled) layer.code = shuffled_code(layer.source_packets, layer.packets);
   }
   return 1 - reach_of(scenario, group, Broadcast(scenario.timeline(), allocation)).chance.back();
 }
