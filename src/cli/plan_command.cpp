@@ -11,31 +11,27 @@ class PlanCommand : public Command {
  public:
   void declare(Options& options) override {
     scenario_.declare(options);
-    options.optional("--segment", segment_,
+    options.optional("--segment", asked_.segment,
                      "Show this segment's plan, and not that of the one that needs most");
-    options.flag("--compare", compare_,
+    options.flag("--compare", asked_.compare,
                  "Add what one stream, equal overhead, simulcast, a plan for independent loss and "
                  "one with no spread need and deliver");
-    options.flag("--json", json_, "Print one JSON object");
+    options.flag("--json", asked_.json, "Print one JSON object");
   }
 
   ExitStatus run() override {
     const Scenario scenario = scenario_.load();
-    if (segment_ >= scenario.segments) {
+    if (asked_.segment >= scenario.segments) {
       throw BadInput(fmt::format("--segment must be from 0 to {}, the run's last, not {}",
-                                 scenario.segments - 1, *segment_));
+                                 scenario.segments - 1, *asked_.segment));
     }
-    const Planner planner(scenario);
-    const PlanReport report(planner, compare_, segment_);
-    report.print(json_);
-    return report.refused() ? ExitStatus::kBudgetTooSmall : ExitStatus::kSuccess;
+    return print_plan(Planner(scenario), asked_) ? ExitStatus::kBudgetTooSmall
+                                                 : ExitStatus::kSuccess;
   }
 
  private:
   ScenarioOptions scenario_;
-  std::optional<std::uint32_t> segment_;
-  bool compare_ = false;
-  bool json_ = false;
+  PlanOptions asked_;
 };
 
 const Registration<PlanCommand> registration(

@@ -4,32 +4,45 @@
 
 #include "cli/progress_line.h"
 #include "cli/scenario_options.h"
+#include "core/base/parallel.h"
 #include "core/planner/problem.h"
 #include "results/verdict/shedding.h"
 
 namespace layercast::inline cli {
 
-PlanReport::PlanReport(const Planner& planner, bool with_comparison,
-                       std::optional<std::uint32_t> segment)
-    : assessment(assess(planner, progress_line())),
-      scenario(planner.scenario()),
-      sizes_vary(size_classes(scenario).size() > 1),
-      shown(segment ? view_of(planner, *segment) : assessment.limiting),
-      peaks(peaks_of(planner)),
-      video_headroom(layercast::video_headroom(planner)),
-      headrooms(headroom(planner)),
-      cheaper(cheaper_decoding(planner, assessment)),
-      single_mode(best_single_mode(planner)) {
-  if (!assessment.feasible) alternatives = what_would_fit(planner, assessment, progress_line());
-  if (with_comparison) comparison = compare(planner, assessment, progress_line());
-}
-
-void PlanReport::print(bool json) const {
-  if (const auto note = shedding_note(scenario, peaks.shed); note && !refused())
+bool print_plan(const Planner& planner, const PlanOptions& options) {
+  const Progress progress = progress_line();
+  PlanReport report{.assessment = assess(planner, progress),
+                    .scenario = planner.scenario(),
+                    .sizes_vary = size_classes(planner.scenario()).size() > 1,
+                    .peaks = peaks_of(planner)};
+  const Assessment& assessment = report.assessment;
+  const auto say = [&](const std::string& text) {
+    if (options.json && !report.refused()) return;
+    std::FILE* const stream = options.json ? stderr : stdout;
+    std::fputs(text.c_str(), stream);
+    std::fflush(stream);
+  };
+  if (const auto note = shedding_note(report.scenario, report.peaks.shed);
+      note && !report.refused())
     print_notes({*note});
-  if (!json) return print_plan_text(*this);
-  if (refused()) std::fputs(budget_text(*this).c_str(), stderr);
-  print_plan_json(*this);
+  say(budget_text(report));
+
+  side_by_side(
+      threads_for(assessment.used_slots),
+      [&] {
+        if (!assessment.feasible)
+          report.alternatives = what_would_fit(planner, assessment, progress);
+        say(offers_text(report));
+        if (options.compare) report.comparison = compare(planner, assessment, progress);
+      },
+      [&] { report.headrooms = headroom(planner); },
+      [&] { report.video_headroom = video_headroom(planner); },
+      [&] { report.single_mode = best_single_mode(planner); },
+      [&] { report.cheaper = cheaper_decoding(planner, assessment); });
+  report.shown = options.segment ? view_of(planner, *options.segment) : assessment.limiting;
+  options.json ? print_plan_json(report) : print_plan_text(report);
+  return report.refused();
 }
 
 }  // namespace layercast::inline cli

@@ -15,15 +15,20 @@
 
 namespace layercast::inline cli {
 
+struct PlanOptions {
+  bool json = false;
+  bool compare = false;
+  // The one to show, in place of the one that needs most.
+  std::optional<std::uint32_t> segment;
+};
+
+// On standard output, with progress on standard error. Whether the budget is enough comes first,
+// before any search for what else would fit. With `json`, only a refusal says that, on standard
+// error. Returns whether it is a refusal.
+bool print_plan(const Planner& planner, const PlanOptions& options);
+
 struct PlanReport {
-  // Shows progress on standard error. Without a `segment`, it shows the one that needs most.
-  explicit PlanReport(const Planner& planner, bool with_comparison = false,
-                      std::optional<std::uint32_t> segment = std::nullopt);
-
   bool refused() const { return is_refused(scenario, assessment); }
-
-  // On standard output. With `json`, a refusal is also put into words on standard error.
-  void print(bool json) const;
 
   Assessment assessment;
   const Scenario& scenario;
@@ -40,12 +45,15 @@ struct PlanReport {
   std::vector<Comparison> comparison;
 };
 
+// All that comes after the two texts below.
 void print_plan_text(const PlanReport& report);
 // What the largest segments need, and which targets they shed.
 void print_peaks(const PlanReport& report);
 void print_plan_json(const PlanReport& report);
 
-// Whether the budget is enough, which one would be, and what else would fit.
+// Whether the budget is enough, and which one would be.
 std::string budget_text(const PlanReport& report);
+// What else would fit, if it is not.
+std::string offers_text(const PlanReport& report);
 
 }  // namespace layercast::inline cli

@@ -318,9 +318,13 @@ std::string headline(const PlanReport& report) {
 }  // namespace
 
 std::string budget_text(const PlanReport& report) {
-  std::string text = headline(report) + needs_text(report);
+  const bool is_hopeless = !report.assessment.feasible && !report.assessment.min_budget;
+  return headline(report) + needs_text(report) + (is_hopeless ? obstacle_text(report) : "");
+}
+
+std::string offers_text(const PlanReport& report) {
+  std::string text;
   if (!report.alternatives) return text;
-  if (!report.assessment.min_budget) text += obstacle_text(report);
   if (const std::vector<std::string> lines = remedies(report, *report.alternatives);
       !lines.empty()) {
     text += fmt::format("\nAny one of these would fit:\n  {}\n", fmt::join(lines, "\n  "));
@@ -331,7 +335,7 @@ std::string budget_text(const PlanReport& report) {
 
 void print_plan_text(const PlanReport& report) {
   const Assessment& assessment = report.assessment;
-  fmt::print("{}\n", budget_text(report));
+  fmt::print("\n");
   const bool is_frozen = report.scenario.assumption == Assumption::kFrozen;
   print_broadcast(report);
   fmt::print("\n");

@@ -8,10 +8,7 @@
 namespace layercast::inline cli {
 
 bool refuse_small_budget(const Planner& planner, bool json) {
-  if (must_refuse(planner, progress_line())) {
-    PlanReport(planner).print(json);
-    return true;
-  }
+  if (must_refuse(planner, progress_line())) return print_plan(planner, {.json = json});
   if (const auto note = shedding_note(planner.scenario(), peaks_of(planner).shed))
     print_notes({*note});
   return false;
