@@ -1,261 +1,15 @@
 #include "web/report_advice.h"
 
-#include <algorithm>
-#include <array>
-#include <cmath>
-#include <numeric>
-#include <utility>
-
-#include "core/planner/report/assessment.h"
-#include "core/planner/run/planner_memory.h"
-#include "core/scenario/limits.h"
-#include "core/scenario/source.h"
+#include "core/planner/report/run_advice.h"
 #include "results/export/json.h"
-#include "results/tally/event_channels.h"
-#include "web/event_risk.h"
 
 namespace layercast::inline web {
 namespace {
 
 using Json = nlohmann::ordered_json;
-using Channels = std::vector<EventChannel>;
-
-// The factors on the smallest plan that are tried, and the risk that is small enough to stop at.
-constexpr std::array kMoreSlots{1.0, 1.02, 1.05, 1.1, 1.25, 1.5, 2.0};
-constexpr double kSmallRisk = 0.01;
-
-struct Advice {
-  Scenario scenario;
-  // That the run breaks by bad luck all the same.
-  double risk = 0;
-  // As the settings give it, or as the planner then chooses it.
-  std::uint32_t spread_ms = 0;
-  // Outside events.
-  double mean_kbps = 0;
-  // The most that any segment sends.
-  std::uint32_t layers_sent = 0;
-};
-
-std::uint64_t most_slots(const Scenario& scenario) {
-  return std::min<std::uint64_t>(kMaxBudget, kMaxAirBytes / scenario.packet_bytes);
-}
-
-std::uint32_t most_layers_sent(const PlannedRun& run) {
-  auto layers = static_cast<std::uint32_t>(run.classes().front().sizes.size());
-  while (layers > 0 && run.shed_share(layers) > 1 - 1e-9) --layers;
-  return layers;
-}
-
-// With their mode, for a layer of so many bytes. Of the segments that send the layer, the one with
-// the median of packets for its bytes is scaled to that. None if no segment sends it.
-std::pair<std::uint32_t, std::uint8_t> usual_packets(const PlannedRun& run, std::size_t layer,
-                                                     double bytes) {
-  std::vector<std::pair<std::uint32_t, std::uint8_t>> scaled;
-  for (std::size_t index = 0; index < run.classes().size(); ++index) {
-    const Split& split = run.split(index);
-    const double its_bytes = run.classes()[index].sizes[layer];
-    if (split.top <= layer || its_bytes == 0) continue;
-    scaled.emplace_back(
-        std::min<double>(std::ceil(split.packets[layer] * bytes / its_bytes), kMaxBudget),
-        split.modes[layer]);
-  }
-  if (scaled.empty()) return {};
-  std::ranges::sort(scaled);
-  return scaled[scaled.size() / 2];
-}
-
-Scenario with_true_channels(Scenario scenario) {
-  for (Group& group : scenario.groups) group.assumed.reset();
-  scenario.assumption = Assumption::kNone;
-  return scenario;
-}
-
-// With the packets and the spread left to the planner.
-Scenario unconstrained(Scenario scenario) {
-  scenario.coding.packets.clear();
-  scenario.spread_ms.reset();
-  scenario.spread_edge = 0;
-  return scenario;
-}
-
-// Fixed packets must carry each layer at its largest, and any cheaper code would be tuned to the
-// channels without their events.
-Scenario fit_for_fixed_packets(Scenario scenario) {
-  LayerSizes largest(scenario.video.layers());
-  for (std::uint32_t segment = 0; segment < scenario.segments; ++segment) {
-    std::ranges::transform(largest, layer_sizes(scenario, segment), largest.begin(),
-                           std::ranges::max);
-  }
-  scenario.video = {.sizes = {largest}};
-  if (scenario.coding.scheme == Scheme::kAuto) scenario.coding.scheme = Scheme::kSystematic;
-  return scenario;
-}
-
-// The channels become groups after the scenario's own, and all are named by their numbers.
-Scenario with_channels(Scenario scenario, const Channels& channels) {
-  for (const EventChannel& channel : channels) {
-    scenario.groups.push_back(scenario.groups[channel.group]);
-    scenario.groups.back().loss = channel.loss;
-  }
-  const auto most_phones = static_cast<std::uint32_t>(kMaxPhones / scenario.groups.size());
-  for (std::uint32_t index = 0, first = 0; index < scenario.groups.size(); ++index) {
-    Group& group = scenario.groups[index];
-    group.name = std::to_string(index);
-    group.phones = std::min(group.phones, most_phones);
-    group.first_phone = std::exchange(first, first + group.phones);
-  }
-  scenario.protect = Protect::kWorstPhone;  // A group's share would rest on the overstated risk.
-  scenario.events.clear();
-  return scenario;
-}
-
-class Adviser {
- public:
-  explicit Adviser(const Scenario& scenario)
-      : was_(with_true_channels(scenario)),
-        free_(unconstrained(was_)),
-        channels_(event_channels(scenario)),
-        brief_(brief_event_channels(scenario)) {}
-
-  std::optional<Advice> advise() {
-    const std::optional<Scenario> smallest = smallest_plan();
-    if (!smallest) return std::nullopt;
-    std::vector<Scenario> candidates;
-    // The run may have followed an earlier advice, and then needs no other.
-    if (!was_.coding.packets.empty()) candidates.push_back(was_);
-    for (const double factor : kMoreSlots) candidates.push_back(enlarged(*smallest, factor));
-    std::optional<Advice> first_kept;
-    for (const Scenario& candidate : candidates) {
-      std::optional<Advice> advice = planned(candidate);
-      if (advice && advice->risk <= kSmallRisk) return advice;
-      if (!first_kept) first_kept = advice;
-    }
-    return first_kept;
-  }
-
-  // After advise(): the channels for which no budget is enough.
-  const Channels& left_out() const { return left_out_; }
-
- private:
-  std::optional<Scenario> smallest_plan() {
-    const Scenario fixed = fit_for_fixed_packets(free_);
-    while (!channels_.empty()) {
-      const Channels planned = hardest(channels_);
-      const Scenario all = with_channels(fixed, planned);
-      const Planner planner(all);
-      const SmallestBudget& smallest = planner.memory().budgets().accepted();
-      if (smallest.slots()) return with_upper_layers(with_plan_of(planner, smallest, fixed));
-      const std::optional<std::size_t> limiting = smallest.limiting_group();
-      if (!limiting || *limiting < fixed.groups.size()) return std::nullopt;
-      leave_out(planned[*limiting - fixed.groups.size()], fixed);
-    }
-    const std::optional<std::uint32_t> needed = min_budget(free_);
-    if (!needed) return std::nullopt;
-    Scenario scenario = free_;
-    scenario.budget = std::max(scenario.budget, *needed);
-    return scenario;
-  }
-
-  // The plan at the planner's budget, or at the smallest if that is too small.
-  static Scenario with_plan_of(const Planner& planner, const SmallestBudget& smallest,
-                               Scenario scenario) {
-    const bool is_enough = scenario.budget >= *smallest.slots();
-    const PlannedRun& run = is_enough ? planner.memory().run() : *smallest.certified->run;
-    scenario.budget = run.policy().budget;
-    scenario.spread_ms = run.policy().tables->order().spread.ms;
-    scenario.coding.modes.clear();
-    const Allocation allocation = run.allocation(0);
-    for (const LayerAllocation& layer : allocation.layers) {
-      scenario.coding.packets.push_back(layer.packets);
-      if (!scenario.modes.empty()) scenario.coding.modes.push_back(layer.mode);
-    }
-    return scenario;
-  }
-
-  // The events' plan gives the layers above every target only what is left over. They get back
-  // what the run's budget has for them without events, in further slots.
-  Scenario with_upper_layers(Scenario scenario) const {
-    const std::uint32_t promised =
-        std::ranges::max(scenario.groups, {}, &Group::target_layer).target_layer;
-    if (promised == scenario.video.layers()) return scenario;
-    const Planner planner(was_.coding.packets.empty() ? free_ : was_);
-    Scenario fuller = scenario;
-    Coding& coding = fuller.coding;
-    for (std::size_t layer = promised; layer < scenario.video.layers(); ++layer) {
-      const auto [packets, mode] =
-          usual_packets(planner.memory().run(), layer, scenario.video.sizes.front()[layer]);
-      if (packets <= coding.packets[layer]) continue;
-      coding.packets[layer] = packets;
-      if (!coding.modes.empty()) coding.modes[layer] = mode;
-    }
-    fuller.budget =
-        std::max(fuller.budget, std::reduce(coding.packets.begin(), coding.packets.end()));
-    return fuller.budget <= most_slots(fuller) ? fuller : scenario;
-  }
-
-  // Finds the mildest channel of the same events that is beyond any budget by itself, or else takes
-  // the limiting one, and leaves out all that are as hard.
-  void leave_out(const EventChannel& limiting, const Scenario& scenario) {
-    Channels alike = channels_;
-    std::erase_if(alike, [&](const EventChannel& one) {
-      return !limiting.covers(one) || one.events != limiting.events;
-    });
-    std::ranges::sort(alike, {}, &EventChannel::demands);
-    const EventChannel mildest =
-        *std::partition_point(alike.begin(), alike.end() - 1, [&](const EventChannel& one) {
-          Scenario alone = with_channels(scenario, {one});
-          for (std::size_t group = 0; group < scenario.groups.size(); ++group)
-            alone.groups[group].target_layer = 0;
-          return min_budget(alone).has_value();
-        });
-    const auto rest =
-        std::stable_partition(channels_.begin(), channels_.end(),
-                              [&](const EventChannel& one) { return !one.covers(mildest); });
-    left_out_.insert(left_out_.end(), rest, channels_.end());
-    channels_.erase(rest, channels_.end());
-  }
-
-  static Scenario enlarged(Scenario scenario, double factor) {
-    for (std::uint32_t& packets : scenario.coding.packets) packets = packets * factor;
-    scenario.budget = std::ceil(scenario.budget * factor);
-    return scenario;
-  }
-
-  // Nothing unless the settings are within the limits, and keep every promise on every channel.
-  std::optional<Advice> planned(const Scenario& scenario) const {
-    if (scenario.budget > most_slots(scenario)) return std::nullopt;
-    const Planner planner(scenario);
-    const std::optional<CertifiedRun>& certified = planner.memory().search().certified;
-    if (!certified) return std::nullopt;
-    const PlannedRun& run = planner.memory().run();
-    const Prediction calm = predict(planner.memory().assumed(), run, certified->findings);
-    Advice advice{scenario, calm.risk, planner.scenario().spread().ms, calm.mean_kbps,
-                  most_layers_sent(run)};
-    Channels all = channels_;
-    all.insert(all.end(), brief_.begin(), brief_.end());
-    if (all.empty()) return advice;
-
-    Channels predicted = hardest(channels_);
-    const std::size_t promised = predicted.size();
-    std::ranges::copy(hardest(brief_), std::back_inserter(predicted));
-    const Prediction prediction = predict(with_channels(planner.scenario(), predicted), run);
-    for (std::size_t index = 0; index < promised; ++index) {
-      const GroupPrediction& group = prediction.groups[scenario.groups.size() + index];
-      if (group.worst_success < scenario.plan_for) return std::nullopt;
-    }
-    advice.risk = std::min(advice.risk + risk_of_events(planner, all, predicted, prediction), 1.0);
-    return advice;
-  }
-
-  const Scenario was_;
-  const Scenario free_;
-  Channels channels_;
-  const Channels brief_;
-  Channels left_out_;
-};
 
 // As --set takes them. An empty value removes its key.
-std::vector<std::string> settings_from(const Scenario& was, const Advice& advice) {
+std::vector<std::string> settings_from(const Scenario& was, const AdvisedRun& advice) {
   const Scenario& advised = advice.scenario;
   std::vector<std::string> settings;
   const auto set = [&](const std::string& key, const Json& value) {
@@ -283,8 +37,7 @@ std::vector<std::string> settings_from(const Scenario& was, const Advice& advice
 }  // namespace
 
 Json advice_json(const Scenario& scenario) {
-  Adviser adviser(scenario);
-  const std::optional<Advice> advice = adviser.advise();
+  const auto [advice, left_out] = advise(scenario);
   Json json{{"budget", nullptr}, {"settings", Json::array()}, {"left_out", Json::array()}};
   if (advice) {
     json.update({{"budget", advice->scenario.budget},
@@ -292,9 +45,9 @@ Json advice_json(const Scenario& scenario) {
                  {"through_events", !advice->scenario.coding.packets.empty()},
                  {"mean_kbps", advice->mean_kbps},
                  {"layers_sent", advice->layers_sent},
-                 {"risk", advice->risk > kSmallRisk ? Json(advice->risk) : Json()}});
+                 {"risk", advice->risk > kAdvisedRisk ? Json(advice->risk) : Json()}});
   }
-  for (const EventChannel& channel : adviser.left_out()) {
+  for (const EventChannel& channel : left_out) {
     json["left_out"].push_back({{"group", channel.group}, {"events", channel.events}});
   }
   return json;

@@ -4,12 +4,6 @@
 
 namespace layercast::inline results {
 
-Range segments_during(const Scenario& scenario, const ChannelEvent& event) {
-  const Range during = scenario.times().segments_on_air(event.start(), event.end());
-  const std::uint64_t end = std::min<std::uint64_t>(during.end, scenario.segments);
-  return {std::min(during.begin, end), end};
-}
-
 bool corrupts(const Scenario& scenario, std::size_t group, std::uint32_t segment) {
   return scenario.groups[group].loss.corrupt > 0 ||
          std::ranges::any_of(scenario.events, [&](const ChannelEvent& event) {

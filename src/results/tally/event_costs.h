@@ -6,6 +6,7 @@
 #include <span>
 #include <vector>
 
+#include "core/scenario/event_channels.h"
 #include "results/outcomes/merge.h"
 #include "results/tally/bands.h"
 #include "results/tally/counts.h"
@@ -27,9 +28,6 @@ struct EventCost {
   // What `missed` would be at the groups' rates outside events, if they were ever outside one.
   std::optional<double> usual_missed;
 };
-
-// The run's segments that may have a packet on air during the event.
-Range segments_during(const Scenario& scenario, const ChannelEvent& event);
 
 // Whether the group's channel, or an event on it, may corrupt packets of the segment.
 bool corrupts(const Scenario& scenario, std::size_t group, std::uint32_t segment);

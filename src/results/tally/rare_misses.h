@@ -11,8 +11,8 @@
 #include <vector>
 
 #include "core/coding/plan.h"
+#include "core/scenario/event_channels.h"
 #include "core/scenario/scenario.h"
-#include "results/tally/event_channels.h"
 #include "results/tally/share.h"
 
 namespace layercast::inline results {

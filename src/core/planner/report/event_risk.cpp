@@ -1,4 +1,4 @@
-#include "web/event_risk.h"
+#include "core/planner/report/event_risk.h"
 
 #include <algorithm>
 #include <map>
@@ -6,9 +6,8 @@
 #include "core/planner/evaluation/crowd.h"
 #include "core/planner/evaluation/group_failure.h"
 #include "core/planner/run/planner_memory.h"
-#include "results/tally/event_costs.h"
 
-namespace layercast::inline web {
+namespace layercast::inline planner {
 namespace {
 
 // A part of the run in which a group has one channel, and its chances to miss a target that is
@@ -119,4 +118,4 @@ double risk_of_events(const Planner& planner, const std::vector<EventChannel>& c
   return sum;
 }
 
-}  // namespace layercast::inline web
+}  // namespace layercast::inline planner

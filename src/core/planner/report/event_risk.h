@@ -5,9 +5,9 @@
 
 #include "core/planner/planner.h"
 #include "core/planner/report/prediction.h"
-#include "results/tally/event_channels.h"
+#include "core/scenario/event_channels.h"
 
-namespace layercast::inline web {
+namespace layercast::inline planner {
 
 // What `channels` add to the risk of the planner's run. Each counts for the segments that its
 // events strike, and fails there as often as the one of `predicted` that covers it.
@@ -15,4 +15,4 @@ namespace layercast::inline web {
 double risk_of_events(const Planner& planner, const std::vector<EventChannel>& channels,
                       const std::vector<EventChannel>& predicted, const Prediction& prediction);
 
-}  // namespace layercast::inline web
+}  // namespace layercast::inline planner

@@ -1,8 +1,6 @@
-#include "results/tally/event_channels.h"
+#include "core/scenario/event_channels.h"
 
 #include <gmock/gmock.h>
-
-#include "support/stored_run.h"
 
 namespace layercast {
 namespace {
@@ -20,7 +18,11 @@ auto of_events(const auto&... events) {
 
 class EventChannels : public testing::Test {
  protected:
-  Scenario scenario = two_hosts(8, 1000).scenario;
+  LossModel calm{IndependentLoss{{0.1, 0.2}}};
+  Scenario scenario{.segments = 1000,
+                    .budget = 10,
+                    .video = {.sizes = {{1000, 2000}}},
+                    .groups = {{"near", 0, 4, 2, 1, calm}, {"far", 4, 4, 1, 1, calm}}};
 };
 
 TEST_F(EventChannels, AddUpOnlyTheEventsThatOverlap) {

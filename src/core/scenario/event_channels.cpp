@@ -1,13 +1,11 @@
-#include "results/tally/event_channels.h"
+#include "core/scenario/event_channels.h"
 
 #include <algorithm>
 #include <map>
 
-#include "core/base/ranges.h"
 #include "core/channel/two_state_chain.h"
-#include "results/tally/event_costs.h"
 
-namespace layercast::inline results {
+namespace layercast::inline scenario {
 namespace {
 
 double either(double one, double other) { return one + other * (1 - one); }
@@ -170,6 +168,12 @@ std::vector<EventChannel> channels_of(const Scenario& scenario, bool brief) {
 
 }  // namespace
 
+Range segments_during(const Scenario& scenario, const ChannelEvent& event) {
+  const Range during = scenario.times().segments_on_air(event.start(), event.end());
+  const std::uint64_t end = std::min<std::uint64_t>(during.end, scenario.segments);
+  return {std::min(during.begin, end), end};
+}
+
 bool EventChannel::covers(const EventChannel& other) const {
   return measured == other.measured &&
          std::ranges::equal(demands, other.demands, std::greater_equal{});
@@ -193,4 +197,4 @@ std::vector<EventChannel> brief_event_channels(const Scenario& scenario) {
   return channels_of(scenario, true);
 }
 
-}  // namespace layercast::inline results
+}  // namespace layercast::inline scenario

@@ -4,9 +4,13 @@
 #include <cstddef>
 #include <vector>
 
+#include "core/base/ranges.h"
 #include "core/scenario/scenario.h"
 
-namespace layercast::inline results {
+namespace layercast::inline scenario {
+
+// The run's segments that may have a packet on air during the event.
+Range segments_during(const Scenario& scenario, const ChannelEvent& event);
 
 // One group under some events at once.
 struct EventChannel {
@@ -38,4 +42,4 @@ std::vector<EventChannel> brief_event_channels(const Scenario& scenario);
 // The fewest of them that cover all.
 std::vector<EventChannel> hardest(const std::vector<EventChannel>& channels);
 
-}  // namespace layercast::inline results
+}  // namespace layercast::inline scenario
