@@ -1,5 +1,7 @@
 """The plan command, and the refusal that every command shares."""
 
+import socket
+import subprocess
 from collections import Counter
 from pathlib import Path
 
@@ -25,6 +27,20 @@ def test_one_slot_less_than_the_smallest_budget_is_refused(layercast: Program) -
     layercast("plan", TIGHT_CELL, "--set", f"budget={smallest}")
     refusal = layercast.json("plan", TIGHT_CELL, "--set", f"budget={smallest - 1}", status=3)
     assert not refusal["feasible"] and refusal["min_budget"] == smallest
+
+
+def test_a_refusal_says_its_cause_before_it_has_its_offers(
+    layercast: Program, tmp_path: Path
+) -> None:
+    command = [str(layercast.path), "plan", str(write_scenario(tmp_path)), "--set", "budget=50"]
+    # Unlike a pipe, this keeps each write apart.
+    ours, its = socket.socketpair(type=socket.SOCK_SEQPACKET)
+    with ours, its:
+        assert subprocess.run(command, stdout=its.fileno(), timeout=600).returncode == 3
+        its.close()
+        cause, offers = (ours.recv(4096).decode() for _ in range(2))
+    assert "too small" in cause and "Smallest budget" in cause and "would fit" not in cause
+    assert "Any one of these would fit" in offers
 
 
 def test_the_text_says_which_slots_a_rate_is_for_and_which_plan_a_headroom(

@@ -5,6 +5,7 @@
 #include <cmath>
 #include <thread>
 
+#include "core/base/parallel.h"
 #include "core/planner/measures.h"
 #include "core/planner/report/assessment.h"
 #include "core/planner/scenarios.h"
@@ -37,6 +38,17 @@ TEST(Planner, GivesTheSamePlansInAnyOrderOnAnyThreadWithOrWithoutAHint) {
     EXPECT_EQ(parse_plan(serialize(plans[segment])), plans[segment]);
   }
   EXPECT_NE(plans[0].allocation, plans[1].allocation);
+}
+
+TEST(Planner, FindsTheSamePolicyWithAnyNumberOfThreads) {
+  Scenario scenario = one_group({8, 16}, fades(0.1, 30), 60);
+  scenario.groups.push_back({"far", 10'000, 10'000, 1, 1, independent(0.3)});
+  scenario.video.variation = 0.2;
+  const std::size_t threads = use_threads(1);
+  const std::string alone = Planner(scenario).hint();
+  use_threads(5);
+  EXPECT_EQ(Planner(scenario).hint(), alone);
+  use_threads(threads);
 }
 
 TEST(Planner, PromisesAPlanForSizesThatItForesawOrThatKeepThePromisesAlone) {
