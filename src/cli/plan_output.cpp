@@ -14,8 +14,7 @@ bool print_plan(const Planner& planner, const PlanOptions& options) {
   const Progress progress = progress_line();
   PlanReport report{.assessment = assess(planner, progress),
                     .scenario = planner.scenario(),
-                    .sizes_vary = size_classes(planner.scenario()).size() > 1,
-                    .peaks = peaks_of(planner)};
+                    .sizes_vary = size_classes(planner.scenario()).size() > 1};
   const Assessment& assessment = report.assessment;
   const auto say = [&](const std::string& text) {
     if (options.json && !report.refused()) return;
@@ -23,9 +22,6 @@ bool print_plan(const Planner& planner, const PlanOptions& options) {
     std::fputs(text.c_str(), stream);
     std::fflush(stream);
   };
-  if (const auto note = shedding_note(report.scenario, report.peaks.shed);
-      note && !report.refused())
-    print_notes({*note});
   say(budget_text(report));
 
   side_by_side(
@@ -38,9 +34,13 @@ bool print_plan(const Planner& planner, const PlanOptions& options) {
       },
       [&] { report.headrooms = headroom(planner); },
       [&] { report.video_headroom = video_headroom(planner); },
+      [&] { report.peaks = peaks_of(planner); },
       [&] { report.single_mode = best_single_mode(planner); },
       [&] { report.cheaper = cheaper_decoding(planner, assessment); });
   report.shown = options.segment ? view_of(planner, *options.segment) : assessment.limiting;
+  if (const auto note = shedding_note(report.scenario, report.peaks.shed);
+      note && !report.refused())
+    print_notes({*note});
   options.json ? print_plan_json(report) : print_plan_text(report);
   return report.refused();
 }

@@ -64,7 +64,7 @@ std::string Planner::hint() const { return serialize(memory_->decision()); }
 
 bool must_refuse(const Planner& planner, const Progress& progress) {
   Planner::Memory& memory = planner.memory();
-  return !memory.keeps_promises(progress) && !is_insisted_on(memory.given());
+  return !memory.search(progress).certified && !is_insisted_on(memory.given());
 }
 
 }  // namespace layercast::inline planner

@@ -2,35 +2,44 @@
 // gives the same plans on any CPU and with any number of threads, in whatever order they are asked
 // for.
 //
-// Each segment keeps the promises by itself. With `shed_peaks` they are over the run, so a rare
-// peak may shed its top layers. Each promise has one price for a failure, and a segment's plan is
-// the least of one cost:
+// Each promise has one price for a failure, and a segment's plan is the least of one cost:
 //
 //     sum of price x the worst phone's failure   +   the share of the bitrate that is missed
 //
-// A segment, from its own sizes and the run's policy:                        segment/policy.h
+// The prices and all else that is fixed for a run are its policy. A segment needs only that:
 //
-//     sizes --> split the slots --> deal them by the profile --> apply the code rule
-//               segment/split.h     segment/profile.h
-//                  ^
-//               tables of odds, which only steer                             tables/tables.h
+//     sizes --> their cover --> split the slots --> deal them by the profile --> codes
+//               tables/covers.h  segment/split.h    segment/profile.h            segment/policy.h
+//                                    ^
+//                                tables of odds, which only steer                tables/tables.h
 //
-// Once for a run, to find that policy:
+// One loop finds every policy that keeps the promises:                           run/attempts.h
 //
-//        +------------- correct the tables, and add promises that bind -------------+
-//        v                                                                          |
-//     settle the prices on strata of the run --> plan every segment --> certify ----+
-//     run/prices.h                                              evaluation/run_certificate.h
+//        +------- correct the tables, add promises that bind, shift the slots -------+
+//        v                                                                           |
+//     settle the prices --> certify each cover --> certify the run --> it misses ----+
+//     run/prices.h          evaluation/run_certificate.h      |
+//                                                             +--> it keeps them
 //
-//   1. With no weight on the bitrate, find the least budget at which prices settle. Improve the
-//      profile there, and find it again. The least that is certified is `min_budget`,
-//      if peaks may be shed.
-//                                                             run/smallest_budget.h, profile_fit.h
-//   2. Do the same for the neediest segment alone, and raise that until every segment has a
-//      certificate: `peak_budget`.                                          tables/covers.h
-//   3. At the scenario's budget, lower the aims until the risk is low, tighten the guard, and take
-//      the least spread that serves. Then settle and certify.               run/best_bitrate.h
-//   4. Give up a little bitrate for codes that decode faster, and certify again.  run/code_choice.h
+// A run of one size is its own cover. A run that sheds peaks has none, and is judged on its mean.
+//
+//   1. The smallest budget, with no weight on the bitrate.                run/smallest_budget.h
+//      The tables estimate it, the profile is fitted there, and the loop then tries the budgets
+//      around it: for the neediest segment, and from there on for all. That is `peak_budget`. With
+//      `shed_peaks`, the same search for the run's mean goes on beside it. Each is repeated from
+//      other starts that may do better: no spread, packets in pairs, one mode, the worst phone.
+//      The least of all is `min_budget`.
+//   2. The scenario's budget, from the first of those that fits.          run/best_bitrate.h
+//      Lower the aims until the risk is low, tighten the guard, take the least spread that serves,
+//      and run the loop for the bitrate. If it fails, give those up one by one.
+//   3. Faster codes, as far as the loop still passes.                     run/code_choice.h
+//   4. If the budget is too small, steps 1 to 3 without the margin, and then shedding peaks. Else
+//      the best effort, which has no certificate, unless a trace's luck gives it one. Such luck
+//      also lowers `min_budget`.                                          run/planner_memory.h
+//
+// Offers, rivals and advice (report/) change the scenario and ask again. Headrooms keep the plan,
+// and change the channel or the sizes. Searches that do not need each other share one pool of
+// threads, and none waits to see which ends first.                        base/parallel.h
 #pragma once
 
 #include <cstdint>

@@ -70,6 +70,12 @@ std::vector<SizeClass> size_classes(const Scenario& scenario) {
   return classes;
 }
 
+Scenario Restriction::applied_to(Scenario scenario) const {
+  if (worst_phone) scenario.protect = Protect::kWorstPhone;
+  if (mode) scenario.coding.modes.assign(scenario.video.layers(), *mode);
+  return scenario;
+}
+
 Problem::Problem(const Scenario& scenario, Streams streams)
     : scenario_(&scenario),
       streams_(streams),
@@ -87,14 +93,31 @@ Problem::Problem(const Scenario& scenario, Streams streams)
   for (const Promise& promise : promises_) lowest_target_ = std::min(lowest_target_, promise.end);
 }
 
-Problem Problem::with_only(LayerSizes sizes) const {
-  Problem only = *this;
-  only.classes_ = {{std::move(sizes)}};
-  return only;
+struct Problem::Restricted {
+  Restricted(Scenario narrower, Streams streams)
+      : scenario(std::move(narrower)), problem(scenario, streams) {}
+
+  Scenario scenario;
+  Problem problem;
+};
+
+const Problem& Problem::under(const Restriction& restriction) const {
+  if (restriction == Restriction()) return *this;
+  const std::lock_guard lock(mutex_);
+  std::shared_ptr<Restricted>& known = restricted_[restriction];
+  if (!known) {
+    known = std::make_shared<Restricted>(restriction.applied_to(*scenario_), streams_);
+    known->problem.restriction_ = restriction;
+  }
+  return known->problem;
 }
 
 std::uint32_t Problem::largest_budget() const {
   return std::min<std::uint64_t>(kMaxBudget, kMaxAirBytes / scenario_->packet_bytes);
+}
+
+std::uint32_t Problem::within_limits(double slots) const {
+  return static_cast<std::uint32_t>(std::clamp<double>(std::round(slots), 1, largest_budget()));
 }
 
 std::uint32_t Problem::source_packets(const LayerSizes& sizes, std::size_t layer,

@@ -2,6 +2,10 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -38,23 +42,35 @@ enum class Streams { kLayered, kApart };
 // By rising group.
 std::vector<Promise> promises_of(const Scenario& scenario, Streams streams, Protect protect);
 
-// Refers to the scenario that it was made from.
+// Narrows what the planner may do. A plan that is found under a restriction also serves without it.
+struct Restriction {
+  Scenario applied_to(Scenario scenario) const;
+  auto operator<=>(const Restriction&) const = default;
+
+  // The worst phone is protected, where only the group has to be.
+  bool worst_phone = false;
+  // Of every layer.
+  std::optional<std::uint8_t> mode;
+};
+
+// Refers to the scenario that it was made from. Several threads may use it at once.
 class Problem {
  public:
   explicit Problem(const Scenario& scenario, Streams streams = Streams::kLayered);
 
-  // A run of nothing but these sizes. Its mean sizes stay, so that it has the same tables.
-  Problem with_only(LayerSizes sizes) const;
+  // It lives as long as this one.
+  const Problem& under(const Restriction& restriction) const;
+  const Restriction& restriction() const { return restriction_; }
 
   const Scenario& scenario() const { return *scenario_; }
   Streams streams() const { return streams_; }
   std::span<const Promise> promises() const { return promises_; }
   std::span<const SizeClass> classes() const { return classes_; }
-  bool is_steady() const { return classes_.size() == 1; }
   // Rounded up, so that no layer is empty that some segment has.
   const LayerSizes& mean_sizes() const { return mean_sizes_; }
   std::size_t layers() const { return mean_sizes_.size(); }
   std::uint32_t largest_budget() const;
+  std::uint32_t within_limits(double slots) const;
 
   // If some phone wants only empty layers, the base counts as one packet, since it takes a header
   // to learn that they are empty.
@@ -76,6 +92,8 @@ class Problem {
   bool has_fades() const;
 
  private:
+  struct Restricted;
+
   const Scenario* scenario_;
   Streams streams_;
   std::vector<Promise> promises_;
@@ -84,6 +102,9 @@ class Problem {
   std::vector<std::vector<std::uint8_t>> modes_;
   std::vector<bool> is_promised_;
   std::size_t lowest_target_ = 0;
+  Restriction restriction_;
+  mutable std::mutex mutex_;
+  mutable std::map<Restriction, std::shared_ptr<Restricted>> restricted_;
 };
 
 }  // namespace layercast::inline planner

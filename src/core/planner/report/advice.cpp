@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "core/base/parallel.h"
 #include "core/planner/run/best_bitrate.h"
 #include "core/planner/run/planner_memory.h"
 
@@ -29,9 +30,9 @@ std::optional<CheaperDecoding> cheaper_decoding(const Planner& planner,
   constexpr double kNearSmallest = 1.05;
   Planner::Memory& memory = planner.memory();
   const Scenario scenario = as_assumed(planner.scenario());
-  if (!assessment.feasible || memory.search().is_below_least() ||
+  if (!assessment.feasible || memory.search().is_best_effort ||
       scenario.coding.scheme != Scheme::kAuto || !scenario.coding.packets.empty() ||
-      !memory.problem().is_steady() ||
+      !memory.run().is_steady() ||
       scenario.budget > kNearSmallest * assessment.min_budget.value_or(0)) {
     return std::nullopt;
   }
@@ -41,7 +42,7 @@ std::optional<CheaperDecoding> cheaper_decoding(const Planner& planner,
         std::min(std::ceil(more * scenario.budget), kMostMore * scenario.budget));
     if (budget == scenario.budget || budget > memory.problem().largest_budget()) break;
     const std::optional<CertifiedRun> larger =
-        best_bitrate(memory.search().smallest, memory.search().peak, {scenario.spread_ms}, budget);
+        best_bitrate(memory.search().budgets.own(), std::nullopt, {scenario.spread_ms}, budget);
     const double then = larger ? decode_time(scenario, *larger->run) : 0;
     if (then > 0 && now >= kMuchFaster * then) return CheaperDecoding{budget, now / then};
   }
@@ -49,13 +50,17 @@ std::optional<CheaperDecoding> cheaper_decoding(const Planner& planner,
 }
 
 std::optional<SingleMode> best_single_mode(const Planner& planner) {
-  const Scenario& scenario = planner.memory().assumed();
-  const SlotOrder& order = planner.memory().budgets().smallest.policy.tables->order();
+  Planner::Memory& memory = planner.memory();
+  const std::vector<std::uint8_t> modes =
+      plausible_modes(memory.problem(), memory.budgets().own().policy.tables->order());
+  std::vector<std::optional<std::uint32_t>> budgets(modes.size());
+  in_parallel(modes.size(), threads_for(memory.given().budget), [&](std::size_t index) {
+    budgets[index] = min_budget(Restriction{.mode = modes[index]}.applied_to(memory.assumed()));
+  });
   std::optional<SingleMode> best;
-  for (const std::uint8_t mode : plausible_modes(scenario, order)) {
-    const std::optional<std::uint32_t> budget =
-        min_budget(Restriction{.mode = mode}.applied_to(scenario));
-    if (budget && (!best || *budget < best->min_budget)) best = {mode, *budget};
+  for (std::size_t index = 0; index < modes.size(); ++index) {
+    if (budgets[index] && (!best || *budgets[index] < best->min_budget))
+      best = {modes[index], *budgets[index]};
   }
   return best;
 }

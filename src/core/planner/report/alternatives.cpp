@@ -1,10 +1,8 @@
 #include "core/planner/report/alternatives.h"
 
 #include <algorithm>
-#include <array>
 #include <functional>
 #include <mutex>
-#include <utility>
 
 #include "core/base/parallel.h"
 #include "core/planner/run/bisection.h"
@@ -17,121 +15,142 @@ namespace {
 constexpr std::int64_t kPercent = 100;
 constexpr std::int64_t kCoverageSteps = 20;
 
-// A change by degrees, from `least` up to, but not including, `end`.
-struct Remedy {
-  std::int64_t least;
-  std::int64_t end;
-  std::function<void(Scenario&, std::int64_t)> apply;
-};
+using Change = std::function<void(Scenario&, std::int64_t degree)>;
 
-// By the tables, in the order of slots that the scenario as it is has.
-bool seems_to_fit(const Scenario& scenario, const SmallestBudget& needed) {
-  const Problem problem(scenario);
-  const Tables& tables = *needed.policy.tables;
-  Policy policy = first_policy(problem, tables.order())
-                      .with_allowed(tables.allowed())
-                      .at_budget(scenario.budget);
-  if (settle_prices(policy).ratio > 2) return false;
-  return seems_accepted(calibrated(policy, true));
+void scale_video(Scenario& scenario, std::int64_t percent) {
+  for (LayerSizes& sizes : scenario.video.sizes) {
+    for (std::uint32_t& bytes : sizes) bytes = divide_up(bytes * percent, kPercent);
+  }
+}
+
+void limit_targets(Scenario& scenario, std::int64_t layer) {
+  for (Group& group : scenario.groups)
+    group.target_layer = std::min<std::uint32_t>(group.target_layer, layer);
+}
+
+void limit_coverage(Scenario& scenario, std::int64_t steps) {
+  for (Group& group : scenario.groups)
+    group.coverage = std::min(group.coverage, 1.0 * steps / kCoverageSteps);
+}
+
+std::optional<double> share_of(std::optional<std::uint32_t> part, std::int64_t whole) {
+  return part ? std::optional(1.0 * *part / whole) : std::nullopt;
 }
 
 bool fits(const Scenario& scenario) {
-  // The tables are often too hopeful, and a whole search to say so takes long.
-  const std::uint32_t rival = scenario.coding.packets.empty() ? scenario.budget + 1 : ~0U;
-  return Planner::Memory(scenario, {scenario.spread_ms}, "", rival).keeps_promises();
+  if (!scenario.coding.packets.empty()) return Planner(scenario).memory().keeps_promises();
+  return Planner::Memory(scenario, {scenario.spread_ms}, "", scenario.budget)
+      .has_room(scenario.shed_peaks);
 }
 
-// The highest degree that fits. The estimates find where to look, and only the planner decides.
-std::optional<std::int64_t> highest_that_fits(const Scenario& scenario,
-                                              const SmallestBudget& needed, const Remedy& remedy,
-                                              const std::function<void()>& before_each_try) {
-  const auto changed = [&](std::int64_t degree) {
-    before_each_try();
-    Scenario result = scenario;
-    remedy.apply(result, degree);
-    return result;
-  };
-  const std::int64_t degree = last_for_which(remedy.least - 1, remedy.end, [&](std::int64_t tried) {
-    return scenario.coding.packets.empty() ? seems_to_fit(changed(tried), needed)
-                                           : fits(changed(tried));
-  });
-  for (std::int64_t less = 0; degree - less >= remedy.least; less = std::max(less + 1, 3 * less)) {
-    if (fits(changed(degree - less))) return degree - less;
+class OfferSearch {
+ public:
+  OfferSearch(Planner::Memory& memory, const Progress& progress)
+      : memory_(memory),
+        scenario_(memory.assumed()),
+        needed_(memory.search().budgets.own()),
+        has_own_packets_(!scenario_.coding.packets.empty()),
+        progress_(progress) {}
+
+  Alternatives find(std::size_t limiting) {
+    const auto lower_target = [&](Scenario& changed, std::int64_t layer) {
+      changed.groups[limiting].target_layer = layer;
+    };
+    const std::int64_t target = scenario_.groups[limiting].target_layer;
+    const std::int64_t top =
+        std::ranges::max(scenario_.groups, {}, &Group::target_layer).target_layer;
+    const double share = 1.0 * scenario_.budget / needed_.slots().value_or(~0U);
+    Alternatives found;
+    searches_ = {
+        [&] { found.video_share = share_of(highest(scale_video, 1, kPercent, share), kPercent); },
+        [&] {
+          found.coverage =
+              share_of(highest(limit_coverage, 1, kCoverageSteps, share), kCoverageSteps);
+        },
+        [&] { found.limiting_target = highest(lower_target, 0, target, 1); },
+        [&] { found.top_target = highest(limit_targets, 1, top, 1); },
+        [&] { found.spread_ms = longest_spread(); },
+        [&] { found.no_margin = fits_in(memory_.without_margin(), scenario_.shed_peaks); },
+        [&] { found.shed_peaks = needed_.policy.uses_covers() && fits_in(memory_, true); }};
+    in_parallel(searches_.size(),
+                threads_for(needed_.slots().value_or(memory_.problem().largest_budget())),
+                [&](std::size_t index) {
+                  searches_[index]();
+                  report(1);
+                });
+    return found;
   }
-  return std::nullopt;
-}
 
-std::optional<std::uint32_t> longest_spread_if_it_fits(Scenario scenario, const Policy& needed) {
-  const std::uint32_t longest = longest_spread_ms(scenario.deadline_ms, scenario.segment_ms);
-  if (!needed.problem().has_fades() || scenario.spread_ms == longest) return std::nullopt;
-  SlotOrder order = needed.tables->order();
-  order.spread.ms = longest;
-  scenario.spread_ms = longest;
-  // The order was fitted to another spread, so the estimate is generous.
-  constexpr double kGenerous = 1.05;
-  const auto budget = static_cast<std::uint32_t>(
-      std::min<double>(kGenerous * scenario.budget, needed.problem().largest_budget()));
-  return seems_accepted(needed.with_order(order).at_budget(budget)) && fits(scenario)
-             ? scenario.spread_ms
-             : std::nullopt;
-}
+ private:
+  void report(std::uint64_t more) {
+    const std::lock_guard lock(mutex_);
+    progress_("trying what would fit", done_ += more, searches_.size());
+  }
+
+  // By the tables, in the order of slots that the scenario as it is has.
+  bool seems_to_fit(const Scenario& changed) const {
+    const Problem problem(changed);
+    const Tables& tables = *needed_.policy.tables;
+    Policy policy = first_policy(problem, tables.order())
+                        .with_allowed(tables.allowed())
+                        .at_budget(changed.budget);
+    policy = changed.shed_peaks ? policy.shedding() : policy.for_neediest();
+    return settle_prices(policy).ratio <= 2 && seems_enough(calibrated(policy, true));
+  }
+
+  // The highest degree from `least` that fits, below `end` and likely near that share of it. The
+  // tables find where to look, and only the planner decides.
+  std::optional<std::uint32_t> highest(const Change& change, std::int64_t least, std::int64_t end,
+                                       double share) {
+    const auto least_cut = [&](std::int64_t guess, std::int64_t from, const auto& is_enough) {
+      return first_enough(guess, from, end - least, [&](std::int64_t cut) {
+        report(0);
+        Scenario changed = scenario_;
+        change(changed, end - cut);
+        return is_enough(changed);
+      });
+    };
+    std::optional<std::uint32_t> cut =
+        least_cut(std::lround(end * (1 - share)), 1, [&](const Scenario& changed) {
+          return has_own_packets_ ? fits(changed) : seems_to_fit(changed);
+        });
+    if (cut && !has_own_packets_) cut = least_cut(*cut, *cut, fits);
+    return cut ? std::optional<std::uint32_t>(end - *cut) : std::nullopt;
+  }
+
+  std::optional<std::uint32_t> longest_spread() const {
+    Scenario changed = scenario_;
+    changed.spread_ms = longest_spread_ms(changed.deadline_ms, changed.segment_ms);
+    const bool may_help = memory_.problem().has_fades() && changed.spread_ms != scenario_.spread_ms;
+    return may_help && fits(changed) ? changed.spread_ms : std::nullopt;
+  }
+
+  // The plan that a refusal shows has already taken these searches.
+  bool fits_in(Planner::Memory& memory, bool shed_peaks) const {
+    if (!has_own_packets_) return memory.has_room(shed_peaks);
+    Scenario changed = memory.assumed();
+    changed.shed_peaks = shed_peaks;
+    return fits(changed);
+  }
+
+  Planner::Memory& memory_;
+  const Scenario& scenario_;
+  const SmallestBudget& needed_;
+  const bool has_own_packets_;
+  const Progress& progress_;
+  std::vector<std::function<void()>> searches_;
+  std::mutex mutex_;
+  std::uint64_t done_ = 0;
+};
 
 }  // namespace
 
 Alternatives what_would_fit(const Planner& planner, const Assessment& assessment,
                             const Progress& progress) {
-  Scenario scenario = planner.memory().assumed();
-  const auto limiting = std::ranges::find(scenario.groups, assessment.limiting_group, &Group::name);
-  if (limiting == scenario.groups.end()) return {};
-  const std::array remedies{
-      Remedy{1, kPercent,
-             [](Scenario& changed, std::int64_t percent) {
-               for (LayerSizes& sizes : changed.video.sizes) {
-                 for (std::uint32_t& bytes : sizes) bytes = divide_up(bytes * percent, kPercent);
-               }
-             }},
-      Remedy{0, limiting->target_layer,
-             [index = limiting - scenario.groups.begin()](Scenario& changed, std::int64_t layer) {
-               changed.groups[index].target_layer = layer;
-             }},
-      Remedy{1, std::ranges::max(scenario.groups, {}, &Group::target_layer).target_layer,
-             [](Scenario& changed, std::int64_t layer) {
-               for (Group& group : changed.groups)
-                 group.target_layer = std::min<std::uint32_t>(group.target_layer, layer);
-             }},
-      Remedy{1, kCoverageSteps, [](Scenario& changed, std::int64_t steps) {
-               for (Group& group : changed.groups)
-                 group.coverage = std::min(group.coverage, 1.0 * steps / kCoverageSteps);
-             }}};
-
-  std::array<std::optional<std::int64_t>, remedies.size()> degrees;
-  const SmallestBudget& needed = planner.memory().search().smallest;
-  constexpr std::string_view kTask = "trying what would fit";
-  std::mutex mutex;
-  std::uint64_t done = 0;
-  const auto report = [&](std::uint64_t more) {
-    const std::lock_guard lock(mutex);
-    progress(kTask, done += more, remedies.size() + 1);
-  };
-  in_parallel(remedies.size(),
-              threads_for(needed.slots().value_or(needed.policy.problem().largest_budget())),
-              [&](std::size_t index) {
-                degrees[index] =
-                    highest_that_fits(scenario, needed, remedies[index], [&] { report(0); });
-                report(1);
-              });
-  const auto& [percent, target, top, steps] = degrees;
-  Alternatives alternatives{.limiting_target = target, .top_target = top};
-  alternatives.spread_ms = longest_spread_if_it_fits(scenario, needed.policy);
-  alternatives.no_margin = assessment.min_budget_at_promise.value_or(~0U) <= scenario.budget &&
-                           planner.memory().without_margin().keeps_promises();
-  alternatives.shed_peaks = !std::exchange(scenario.shed_peaks, true) &&
-                            !needed.policy.problem().is_steady() && needed.fits(scenario.budget) &&
-                            fits(scenario);
-  if (percent) alternatives.video_share = 1.0 * *percent / kPercent;
-  if (steps) alternatives.coverage = 1.0 * *steps / kCoverageSteps;
-  report(1);
-  return alternatives;
+  const std::vector<Group>& groups = planner.memory().given().groups;
+  const auto limiting = std::ranges::find(groups, assessment.limiting_group, &Group::name);
+  if (limiting == groups.end()) return {};
+  return OfferSearch(planner.memory(), progress).find(limiting - groups.begin());
 }
 
 }  // namespace layercast::inline planner

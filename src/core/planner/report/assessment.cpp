@@ -1,8 +1,8 @@
 #include "core/planner/report/assessment.h"
 
 #include <algorithm>
-#include <future>
 
+#include "core/base/parallel.h"
 #include "core/coding/air.h"
 #include "core/planner/run/best_bitrate.h"
 #include "core/planner/run/planner_memory.h"
@@ -25,13 +25,43 @@ double air_kbps(const PlannedRun& run) {
 }
 
 // With a choice of modes, only the plans at that budget tell how large its packets are.
-double min_budget_kbps(Planner::Memory& memory) {
-  if (const auto& leanest = memory.search().leanest) return air_kbps(*leanest->run);
-  const Planner::Memory::Budgets& found = memory.search().least();
-  const SmallestBudget& needed = found.accepted();
-  if (memory.given().modes.size() < 2) return air_kbps(*needed.certified->run);
+std::optional<double> min_budget_kbps(Planner::Memory& memory) {
+  const Planner::Memory::Search& found = memory.search();
+  if (!found.leanest) return std::nullopt;
+  const SmallestBudget& least = found.budgets.least();
+  if (memory.given().modes.size() < 2 || least.slots() != found.min_slots())
+    return air_kbps(*found.leanest->run);
   return air_kbps(
-      *best_bitrate(found.smallest, found.peak, memory.fixed_spread(), needed.policy.budget)->run);
+      *best_bitrate(least, found.peak_slots(), memory.fixed_spread(), least.policy.budget)->run);
+}
+
+// All but the smallest budget without the margin.
+Assessment assess_plan(const Planner& planner, const Progress& progress) {
+  Planner::Memory& memory = planner.memory();
+  const Planner::Memory::Search& found = memory.search(progress);
+  const Scenario& scenario = memory.assumed();
+  const PlannedRun& run = memory.run();
+  const std::optional<std::size_t> limiting = found.budgets.least().limiting_group();
+  Assessment assessment{.feasible = found.certified.has_value(),
+                        .min_budget = found.min_slots(),
+                        .peak_budget = found.peak_slots(),
+                        .limiting_group = limiting ? scenario.groups[*limiting].name : "",
+                        .air_kbps = air_kbps(run),
+                        .used_slots = run.policy().used_slots()};
+  Prediction prediction;
+  side_by_side(
+      threads_for(assessment.used_slots),
+      [&] { prediction = predict(scenario, run, found.certified.value_or(CertifiedRun()).findings); },
+      [&] { assessment.min_budget_kbps = min_budget_kbps(memory); },
+      [&] {
+        assessment.limiting = view_of(planner, neediest_under(found.budgets.peak().policy).segment);
+        if (planner.scenario().assumption != Assumption::kNone)
+          assessment.with_bursts = predict(planner.scenario(), run);
+      });
+  assessment.risk = prediction.risk;
+  assessment.groups = std::move(prediction.groups);
+  assessment.mean_kbps = prediction.mean_kbps;
+  return assessment;
 }
 
 }  // namespace
@@ -45,39 +75,14 @@ SegmentView view_of(const Planner& planner, std::uint32_t segment) {
 }
 
 Assessment assess(const Planner& planner, const Progress& progress) {
-  Planner::Memory& memory = planner.memory();
-  Planner::Memory& without_margin = memory.without_margin();
-  std::future<std::optional<std::uint32_t>> at_promise;
-  if (&without_margin != &memory) {
-    const bool has_room = threads_for(memory.given().budget) > 1;
-    at_promise = std::async(has_room ? std::launch::async : std::launch::deferred,
-                            [&] { return without_margin.min_slots(); });
-  }
-
-  const Planner::Memory::Search& found = memory.search(progress);
-  const Scenario& scenario = memory.assumed();
-  Prediction prediction = predict(
-      scenario, memory.run(), found.certified ? found.certified->findings : std::vector<Finding>());
-  const std::optional<std::size_t> limiting = found.least().accepted().limiting_group();
-  const std::optional<std::uint32_t> slots = found.min_slots();
-  Assessment assessment{.feasible = memory.keeps_promises(),
-                        .min_budget = slots,
-                        .min_budget_at_promise = at_promise.valid() ? at_promise.get() : slots,
-                        .peak_budget = found.peak_slots(),
-                        .limiting_group = limiting ? scenario.groups[*limiting].name : "",
-                        .limiting = view_of(planner, found.peak.segment),
-                        .risk = prediction.risk,
-                        .air_kbps = air_kbps(memory.run()),
-                        .used_slots = memory.run().policy().used_slots(),
-                        .groups = std::move(prediction.groups),
-                        .mean_kbps = prediction.mean_kbps};
-  if (slots) {
-    assessment.min_budget_kbps = min_budget_kbps(memory);
-    assessment.min_budget_at_promise =
-        std::min(assessment.min_budget_at_promise.value_or(~0U), *slots);
-  }
-  if (planner.scenario().assumption != Assumption::kNone)
-    assessment.with_bursts = predict(planner.scenario(), memory.run());
+  Planner::Memory& eased = planner.memory().without_margin();
+  Assessment assessment;
+  std::optional<std::uint32_t> at_promise;
+  side_by_side(
+      threads_for(eased.given().budget), [&] { assessment = assess_plan(planner, progress); },
+      [&] { at_promise = &eased != &planner.memory() ? eased.min_slots() : std::nullopt; });
+  assessment.min_budget_at_promise =
+      at_promise.value_or(~0U) < assessment.min_budget.value_or(~0U) ? at_promise : assessment.min_budget;
   return assessment;
 }
 

@@ -22,7 +22,7 @@ struct Contest {
   explicit Contest(const Planner& planner)
       : given(planner.memory().given()),
         scenario(planner.memory().assumed()),
-        layered(planner.memory().search().accepted()),
+        layered(planner.memory().search().budgets.own()),
         fixed(planner.memory().fixed_spread()),
         overhead(scenario.video.layering_overhead) {
     given.coding.packets.clear();
@@ -42,14 +42,19 @@ struct Contest {
     return changed;
   }
 
+  // The first way that fits the budget, or else the one that needs least.
+  const SmallestBudget& taken(const std::vector<SmallestBudget>& ways) const {
+    return ways.front().fits(scenario.budget) ? ways.front() : ways.back();
+  }
+
   // That policy in all of the scenario's slots, on the true channels.
-  Comparison row(const std::string& name, const SmallestBudget& smallest, const Policy& policy,
-                 double credit) const {
-    const PlannedRun run(policy.at_budget(scenario.budget), policy.problem().classes());
+  Comparison row(const std::string& name, std::optional<std::uint32_t> min_budget,
+                 const Policy& policy, double credit) const {
+    const PlannedRun run(policy.at_budget(scenario.budget), policy.classes());
     Scenario sent = policy.problem().scenario();
     for (std::size_t group = 0; group < sent.groups.size(); ++group)
       sent.groups[group].loss = given.groups[group].loss;
-    return {name, accepted_budget(smallest).slots(), credit * sample_kbps(sent, run, kPicks),
+    return {name, min_budget, credit * sample_kbps(sent, run, kPicks),
             least_success(sent, predict_worst_phones(sent, run))};
   }
 
@@ -58,8 +63,6 @@ struct Contest {
   Scenario scenario;
   const SmallestBudget& layered;
   FixedSpread fixed;
-  // That `scenario` is under.
-  Restriction restriction;
   double overhead;
 };
 
@@ -67,10 +70,11 @@ struct Contest {
 double largest_factor(const Policy& policy, std::uint32_t budget, double least, double most,
                       const auto& scenario_at) {
   constexpr int kHalvings = 11;
+  const Policy at_budget = policy.at_budget(budget);
   return largest_for_which(least, most, kHalvings, [&](double factor) {
     const Scenario scaled = scenario_at(factor);
     const Problem problem(scaled, policy.problem().streams());
-    return seems_accepted(policy.at_budget(budget).for_problem(problem));
+    return seems_enough(at_budget.for_problem(problem).for_neediest());
   });
 }
 
@@ -85,11 +89,11 @@ Comparison one_stream(const Contest& contest) {
     for (Group& group : scenario.groups) group.target_layer = std::min(group.target_layer, 1U);
     // The user's choices for the layers say nothing of one stream.
     scenario.coding.modes.clear();
-    return contest.restriction.applied_to(scenario);
+    return scenario;
   };
-  const Scenario promised = stream_of(top, 1);
-  const Problem problem(promised);
-  const SmallestBudget smallest = smallest_budget(problem, contest.fixed);
+  Planner::Memory promised(stream_of(top, 1), contest.fixed, "");
+  const Planner::Memory::Budgets budgets = promised.budgets();
+  const SmallestBudget smallest = contest.taken({budgets.own(), budgets.least()});
 
   const auto cut_to = [&](double share) {
     return stream_of(contest.scenario.video.layers(), share);
@@ -98,41 +102,32 @@ Comparison one_stream(const Contest& contest) {
                                                          kLeastShare, 1, cut_to)
                                         : 0;
   // The tables only say where to look. They know no trace's worst offset.
-  const auto certified_in = [&](const Problem& sent) {
-    return certified(smallest.policy.for_problem(sent).at_budget(contest.scenario.budget),
-                     Effort::kUsual);
+  const auto policy_for = [&](const Problem& sent) {
+    return smallest.policy.for_problem(sent).at_budget(contest.scenario.budget);
   };
+  const auto cut_by = [&](std::int64_t steps) { return cut_to(hoped * (kSteps - steps) / kSteps); };
   const auto fits = [&](std::int64_t steps) {
-    const Scenario tried = cut_to(hoped * steps / kSteps);
-    return certified_in(Problem(tried)).has_value();
+    return certified(policy_for(Problem(cut_by(steps))), Effort::kUsual).has_value();
   };
-  std::int64_t steps = hoped > kLeastShare ? kSteps : 0;
-  std::int64_t too_many = steps + 1;
-  for (std::int64_t less = 1; steps > 0 && !fits(steps); less *= 2)
-    too_many = std::exchange(steps, std::max<std::int64_t>(steps - less, 0));
-  steps = last_for_which(steps, too_many, fits);
-
-  const Scenario largest = cut_to(hoped * steps / kSteps);
+  const Scenario largest =
+      cut_by(hoped > kLeastShare ? first_enough(0, 0, kSteps - 1, fits).value_or(kSteps) : kSteps);
   const Problem sent(largest);
-  const std::optional<CertifiedRun> found = steps > 0 ? certified_in(sent) : std::nullopt;
-  Comparison row = contest.row("one-stream", smallest,
-                               found ? found->policy() : smallest.policy.for_problem(sent),
-                               1 + contest.overhead);
+  const std::optional<CertifiedRun> found = certified(policy_for(sent), Effort::kUsual);
+  Comparison row = contest.row("one-stream", promised.min_slots(),
+                               found ? found->policy() : policy_for(sent), 1 + contest.overhead);
   if (top > 0 && row.min_budget.value_or(~0U) > contest.scenario.budget) row.worst_success = 0;
   return row;
 }
 
 Comparison equal_overhead(const Contest& contest) {
   const Problem problem(contest.scenario);
-  Policy policy = first_policy(
-      problem, {contest.layered.policy.tables->order().spread, Profile::even(problem.layers())});
-  policy.goal = Goal::kEqualOverhead;
-  if (contest.scenario.protect == Protect::kGroup)
-    policy = policy.with_allowed(contest.layered.policy.tables->allowed());
-  const std::optional<Policy> estimated =
-      contest.layered.slots() ? estimated_budget(policy, true) : std::nullopt;
-  const SmallestBudget smallest = estimated ? certified_budget(*estimated) : SmallestBudget{policy};
-  return contest.row("equal-overhead", smallest, smallest.policy, 1);
+  const Spread spread = contest.layered.policy.tables->order().spread;
+  const std::vector<SmallestBudget> ways =
+      smallest_budgets(problem, {.fixed{spread.ms, spread.edge_percent},
+                                 .sheds_peaks = contest.scenario.shed_peaks,
+                                 .goal = Goal::kEqualOverhead,
+                                 .most = contest.layered.slots() ? ~0U : 0});
+  return contest.row("equal-overhead", ways.back().slots(), contest.taken(ways).policy, 1);
 }
 
 Comparison simulcast(const Contest& contest) {
@@ -140,35 +135,22 @@ Comparison simulcast(const Contest& contest) {
   const auto streams_at = [&](double factor) { return contest.with_streams(factor); };
   const Scenario streams = streams_at(1 / (1 + contest.overhead));
   const Problem problem(streams, Streams::kApart);
-  const SmallestBudget smallest = smallest_budget(problem, contest.fixed);
-  Policy richest = for_bitrate(smallest.policy.at_budget(contest.scenario.budget));
-  const bool has_room = smallest.fits(contest.scenario.budget) && settle_prices(richest).ratio <= 1;
+  const std::vector<SmallestBudget> ways =
+      smallest_budgets(problem, {contest.fixed, streams.shed_peaks});
+  // As a best effort does, it sheds peaks where it must.
+  const SmallestBudget& taken = contest.taken(ways);
+  const Policy lean = taken.fits(streams.budget) ? taken.policy : taken.policy.shedding();
+  Policy richest = for_bitrate(lean.at_budget(streams.budget));
+  const bool has_room = taken.certified && settle_prices(richest).ratio <= 1;
   const std::optional<CertifiedRun> rich =
       has_room ? certified(calibrated(richest), Effort::kUsual) : std::nullopt;
-  Comparison row = contest.row("simulcast", smallest, rich ? rich->policy() : smallest.policy,
+  Comparison row = contest.row("simulcast", ways.back().slots(), rich ? rich->policy() : lean,
                                1 + contest.overhead);
   if (!row.min_budget || !contest.layered.slots()) return row;
   const double least = 1 / (1 + kMostOverhead);
   const double factor =
-      largest_factor(smallest.policy, *contest.layered.slots(), least, 1, streams_at);
+      largest_factor(ways.back().policy, *contest.layered.slots(), least, 1, streams_at);
   if (factor > least) row.wins_at_overhead = 1 / factor - 1;
-  return row;
-}
-
-// With its smallest budget under any restriction, as the plan has.
-template <Comparison (*rival)(const Contest&)>
-Comparison at_its_least(const Contest& contest) {
-  Comparison row = rival(contest);
-  for (const Restriction& restriction :
-       restrictions_of(contest.scenario, contest.layered.policy.tables->order())) {
-    Contest narrower = contest;
-    narrower.restriction = restriction;
-    narrower.scenario = restriction.applied_to(contest.scenario);
-    Comparison other = rival(narrower);
-    if (other.min_budget.value_or(~0U) >= row.min_budget.value_or(~0U)) continue;
-    if (row.min_budget.value_or(~0U) > contest.scenario.budget) row = other;
-    row.min_budget = other.min_budget;
-  }
   return row;
 }
 
@@ -195,8 +177,7 @@ Comparison no_spread(const Contest& contest) {
 std::vector<Comparison> compare(const Planner& planner, const Assessment& assessment,
                                 const Progress& progress) {
   constexpr std::string_view kTask = "comparing";
-  constexpr std::array kRivals{at_its_least<one_stream>, at_its_least<equal_overhead>,
-                               at_its_least<simulcast>, independent_loss, no_spread};
+  constexpr std::array kRivals{one_stream, equal_overhead, simulcast, independent_loss, no_spread};
   const Contest contest(planner);
   const std::optional<Prediction>& truth = assessment.with_bursts;
   std::vector<Comparison> rows(1 + kRivals.size());

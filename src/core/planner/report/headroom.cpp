@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <functional>
-#include <numbers>
 #include <numeric>
 
 #include "core/base/parallel.h"
@@ -131,7 +130,7 @@ class HeadroomSearch {
       : scenario_(scenario), group_(group), keeps_(keeps) {}
 
   void find_loss(Headroom& room) const {
-    constexpr double kLowLoss = 0.001;
+    constexpr double kLowLoss = 0.02;
     if (std::holds_alternative<TraceReplay>(group_.loss.process)) return;
     const auto* chain = std::get_if<GilbertElliott>(&group_.loss.process);
     const double least = chain != nullptr ? chain->loss_good : 0;
@@ -142,8 +141,9 @@ class HeadroomSearch {
       ends_with_the_model = !changed;
       return false;
     };
+    const double now = std::max(mean_loss({group_.loss.process}, group_.coverage), kLowLoss);
     std::optional<double> found =
-        largest_below_1({std::max(kLowLoss, least), std::max(kSmallChance, least)}, keeps);
+        edge_near(now, std::max(kSmallChance, least), 1, halvings(), keeps);
     if (!found && keeps(least)) found = least;
     if (ends_with_the_model || found == 1) return;
     room.loss = found;
@@ -176,40 +176,15 @@ class HeadroomSearch {
   }
 
  private:
-  static constexpr double kShort = 1.0 / 16;
-  static constexpr double kShortest = 1.0 / 4096;
-
-  // It searches down to each of `lows` in turn. Nothing if not even the last keeps the promise.
-  std::optional<double> largest_below_1(std::initializer_list<double> lows,
-                                        const std::function<bool(double)>& keeps) const {
-    double high = 1;
-    for (const double low : lows) {
-      const double found = largest_for_which(low, high, low < high ? halvings() : 0, keeps);
-      if (found > low || keeps(low)) return found;
-      high = low;
-    }
-    return std::nullopt;
-  }
-
   // As a factor on the model's. Very long fades are rare, and may cost less than shorter ones, so
   // it steps up to the first length that fails.
   std::optional<double> longest_fades(const LossModel& model) const {
-    constexpr double kStep = std::numbers::sqrt2;
-    // A step is a part of the whole range that takes about so many halvings.
-    constexpr int kHalvingsSaved = 4;
-    const auto keeps = [&](double factor) {
-      return keeps_promise(with_longer_fades(model, factor));
-    };
-    if (!keeps(1)) return largest_below_1({kShort, kShortest}, keeps);
-    for (double kept = 1; kept < kLongestFadesTried;) {
-      const double next = std::min(kept * kStep, kLongestFadesTried);
-      if (!keeps(next)) return largest_for_which(kept, next, halvings() - kHalvingsSaved, keeps);
-      kept = next;
-    }
-    return kLongestFadesTried;
+    constexpr double kShortest = 1.0 / 4096;
+    return edge_near(1, kShortest, kLongestFadesTried, halvings(),
+                     [&](double factor) { return keeps_promise(with_longer_fades(model, factor)); });
   }
 
-  int halvings() const { return is_one_of_many(scenario_) ? 7 : 10; }
+  int halvings() const { return is_one_of_many(scenario_) ? 3 : 6; }
 
   bool keeps_promise(const LossModel& model) const {
     Group changed = group_;
@@ -224,13 +199,12 @@ class HeadroomSearch {
 
 std::vector<Headroom> headroom_by(const Scenario& scenario, std::size_t slots, const Keeps& keeps) {
   std::vector<Headroom> headrooms(scenario.groups.size());
-  in_parallel(headrooms.size(), threads_for(slots), [&](std::size_t index) {
-    if (scenario.groups[index].target_layer == 0) return;
-    Group group = scenario.groups[index];
+  in_parallel(2 * headrooms.size(), threads_for(slots), [&](std::size_t turn) {
+    Group group = scenario.groups[turn / 2];
+    if (group.target_layer == 0) return;
     group.loss = with_bad_state_worse(group.loss);
     const HeadroomSearch search(scenario, group, keeps);
-    search.find_loss(headrooms[index]);
-    search.find_fades(headrooms[index]);
+    turn % 2 == 0 ? search.find_loss(headrooms[turn / 2]) : search.find_fades(headrooms[turn / 2]);
   });
   return headrooms;
 }

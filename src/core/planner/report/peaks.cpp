@@ -56,13 +56,13 @@ std::optional<double> video_headroom(const Planner& planner) {
   constexpr int kHalvings = 6;
   constexpr std::size_t kPicks = 64;
   const Scenario& scenario = planner.scenario();
-  const Policy& policy = planner.memory().decision().policy;
+  const Policy& policy = planner.memory().policy();
   if (policy.problem().promises().empty()) return std::nullopt;
   // The group that fell last is tried first.
   std::vector<const Group*> groups;
   for (const Group& group : scenario.groups) groups.push_back(&group);
   const auto keeps_promises = [&](double factor) {
-    std::vector<SizeClass> strata(policy.tables->strata().begin(), policy.tables->strata().end());
+    std::vector<SizeClass> strata(policy.strata().begin(), policy.strata().end());
     for (SizeClass& stratum : strata) {
       for (std::uint32_t& bytes : stratum.sizes)
         bytes = static_cast<std::uint32_t>(std::ceil(bytes * factor));
@@ -83,14 +83,7 @@ std::optional<double> video_headroom(const Planner& planner) {
     return fallen == groups.end();
   };
   // Steps from 1 keep to sizes whose odds are mostly in the tables already.
-  constexpr double kStep = 1.41;
-  double kept = 1;
-  for (; !keeps_promises(kept); kept /= kStep) {
-    if (kept < 1 / kMostVideoHeadroom) return std::nullopt;
-  }
-  while (kept >= 1 && kept < kMostVideoHeadroom && keeps_promises(kept * kStep)) kept *= kStep;
-  return std::min(largest_for_which(kept, kept * kStep, kHalvings, keeps_promises),
-                  kMostVideoHeadroom);
+  return edge_near(1, 1 / kMostVideoHeadroom, kMostVideoHeadroom, kHalvings, keeps_promises);
 }
 
 }  // namespace layercast::inline planner

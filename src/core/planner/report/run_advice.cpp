@@ -128,7 +128,7 @@ class Adviser {
       const Channels planned = hardest(channels_);
       const Scenario all = with_channels(fixed, planned);
       const Planner planner(all);
-      const SmallestBudget& smallest = planner.memory().budgets().accepted();
+      const SmallestBudget smallest = planner.memory().budgets().least();
       if (smallest.slots()) return with_upper_layers(with_plan_of(planner, smallest, fixed));
       const std::optional<std::size_t> limiting = smallest.limiting_group();
       if (!limiting || *limiting < fixed.groups.size()) return std::nullopt;

@@ -1,5 +1,6 @@
-// From what the tables expect to what a certificate shows. Each finding corrects the tables'
-// hazards, and adds the promises that turn out to bind.
+// The one loop that proposes and certifies. The tables propose prices, and a certificate judges the
+// plans that those give. Each finding corrects the tables, and adds the promises that turn out to
+// bind.
 #pragma once
 
 #include <memory>
@@ -18,20 +19,17 @@ struct CertifiedRun {
   std::vector<Finding> findings;
 };
 
-// Corrected by a small sample. With `screen`, it also looks at the promises that do not bind yet.
-Policy calibrated(const Policy& policy, bool screen = false);
-
-// Whether every segment keeps every promise by itself, by a certificate for each cover. If not, the
-// corrections rise, or more promises bind.
-bool keeps_each_segment(Policy& policy);
-
-// One certificate of the whole run, just as the policy sends it.
-std::optional<CertifiedRun> certified_once(const Policy& policy);
-// The same for a policy that aimed at something else: each group may fail this often.
-std::optional<CertifiedRun> certified_once(const Policy& policy, std::span<const double> allowed);
-
 // Settles the prices, certifies and learns, a few times over. With `as_it_is`, the first attempt is
 // at the prices given. It is a pure function of its arguments.
 std::optional<CertifiedRun> certified(Policy policy, Effort effort, bool as_it_is = false);
+
+// One attempt, at the prices given.
+std::optional<CertifiedRun> certified_once(Policy policy);
+
+// For a policy that aimed at something else: each group may fail this often over the run.
+std::optional<CertifiedRun> certified_within(const Policy& policy, std::span<const double> allowed);
+
+// Corrected by a small sample. With `screen`, it also looks at the promises that do not bind yet.
+Policy calibrated(const Policy& policy, bool screen = false);
 
 }  // namespace layercast::inline planner

@@ -19,26 +19,16 @@ Policy at_budget(const SmallestBudget& smallest, std::uint32_t budget) {
   Policy policy = smallest.policy;
   policy.budget = budget;
   policy.most_slots =
-      policy.most_slots_for(policy.tables->strata().front().sizes, smallest.slots().value_or(0));
+      policy.most_slots_for(policy.strata().front().sizes, smallest.slots().value_or(0));
   return policy.at_budget(budget);
 }
 
 // Slots beyond the smallest budget go first to shedding less, and ever more to a stricter guard. It
 // reaches what `plan_for` leaves at the peak budget, from where each segment keeps that by itself.
-Policy with_guard(Policy policy, std::uint32_t smallest, const PeakBudget& peak) {
-  if (policy.problem().is_steady() || policy.terms.empty()) return policy;
-  if (policy.budget >= peak.slots().value_or(~0U)) {
-    const std::vector<std::uint32_t>& binding = peak.policy.tables->binding_promises();
-    if (binding.size() > policy.terms.size())
-      policy = policy.with_tables(policy.tables->order(), binding);
-    policy.each_segment = true;
-    for (std::size_t index = 0; index < policy.terms.size(); ++index)
-      policy.terms[index].correction = peak.policy.terms[index].correction;
-    return policy;
-  }
+Policy with_guard(Policy policy, std::uint32_t smallest, std::uint32_t peak) {
+  if (policy.each_segment || policy.terms.empty()) return policy;
   const double along =
-      portable_log(1.0 * policy.budget / smallest) /
-      portable_log(peak.slots().value_or(policy.problem().largest_budget() + 1) * 1.0 / smallest);
+      portable_log(1.0 * policy.budget / smallest) / portable_log(1.0 * peak / smallest);
   const double strictest = std::min(std::ranges::max(policy.tables->allowed()), kLoosestGuard);
   policy.guard =
       kLoosestGuard * portable_exp(along * along * portable_log(strictest / kLoosestGuard));
@@ -48,13 +38,13 @@ Policy with_guard(Policy policy, std::uint32_t smallest, const PeakBudget& peak)
 // The guard can tighten faster than the slots grow. It is then eased, until it sheds no more than a
 // smaller budget would under its own.
 CertifiedRun without_more_shedding(const CertifiedRun& found, std::uint32_t smallest,
-                                   const PeakBudget& peak) {
+                                   std::uint32_t peak) {
   constexpr double kStep = 0.96;
   constexpr int kHalvings = 6;
   const Policy& policy = found.policy();
   if (policy.each_segment || policy.guard >= kLoosestGuard) return found;
   const auto shed_under = [](const Policy& tried) {
-    const PlannedRun run(tried, tried.tables->strata());
+    const PlannedRun run(tried, tried.strata());
     double shed = 0;
     for (std::size_t binding = 0; binding < tried.terms.size(); ++binding)
       shed += run.shed_share(tried.tables->promise(binding).end);
@@ -77,10 +67,9 @@ CertifiedRun without_more_shedding(const CertifiedRun& found, std::uint32_t smal
   return certified(eased, Effort::kUsual, true).value_or(found);
 }
 
-// Many segments take long to certify, so a small sample corrects their tables first.
+// The tables were corrected for other plans, so a small sample corrects them first.
 std::optional<CertifiedRun> certified_for_bitrate(Policy policy) {
-  if (policy.problem().is_steady()) return certified(policy, Effort::kUsual);
-  if (settle_prices(policy).ratio > 1.1) return std::nullopt;
+  settle_prices(policy);
   return certified(calibrated(policy), Effort::kUsual);
 }
 
@@ -94,7 +83,6 @@ std::optional<CertifiedRun> certified_with_room(Policy policy) {
   for (const double more : {4, 4, 4, 4, 30, 30, 1000, 1000}) {
     for (Terms& terms : policy.terms) terms.correction *= more;
     if (settle_prices(policy).ratio > 1) break;
-    if (policy.uses_covers() && !keeps_each_segment(policy)) continue;
     if (std::optional<CertifiedRun> found = certified_once(policy)) return found;
   }
   return std::nullopt;
@@ -126,9 +114,19 @@ std::optional<Policy> keeping(const Policy& start, const std::vector<double>& al
                                                                    : std::nullopt;
 }
 
-std::optional<CertifiedRun> with_dense_rows(const SmallestBudget& smallest, const PeakBudget& peak,
-                                            const FixedSpread& fixed, std::uint32_t budget) {
+}  // namespace
+
+std::optional<CertifiedRun> promises_alone(const SmallestBudget& smallest, std::uint32_t budget) {
+  if (budget == smallest.policy.budget) return smallest.certified;
+  return certified(at_budget(smallest, budget), Effort::kThorough);
+}
+
+std::optional<CertifiedRun> best_bitrate(const SmallestBudget& smallest,
+                                         std::optional<std::uint32_t> peak_budget,
+                                         const FixedSpread& fixed, std::uint32_t budget) {
   const Policy lean = at_budget(smallest, budget);
+  const std::uint32_t peak =
+      std::max(peak_budget.value_or(lean.problem().largest_budget()), budget + 1);
   const Policy guarded = with_guard(lean, smallest.policy.budget, peak);
   RiskAims aims(guarded, smallest.policy);
   Policy widest = for_bitrate(aims.policy());
@@ -144,26 +142,10 @@ std::optional<CertifiedRun> with_dense_rows(const SmallestBudget& smallest, cons
   const bool aims_higher =
       guarded.guard < lean.guard ||
       !std::ranges::equal(widest.terms, lean.terms, {}, &Terms::aim, &Terms::aim);
-  if (!found && guarded.uses_covers()) {
-    if (std::optional<CertifiedRun> roomy = certified_with_room(widest)) return roomy;
-    return budget == peak.policy.budget
-               ? peak.certified
-               : certified(at_budget(peak, budget), Effort::kThorough, true);
-  }
   if (!found && aims_higher) found = certified_for_bitrate(for_bitrate(lean));
   if (!found) found = certified_with_room(for_bitrate(lean));
   if (found) return without_more_shedding(*found, smallest.policy.budget, peak);
-  return budget == smallest.policy.budget
-             ? smallest.certified
-             : certified(smallest.policy.at_budget(budget), Effort::kThorough);
-}
-
-}  // namespace
-
-std::optional<CertifiedRun> best_bitrate(const SmallestBudget& smallest, const PeakBudget& peak,
-                                         const FixedSpread& fixed, std::uint32_t budget) {
-  const std::optional<CertifiedRun> dense = with_dense_rows(smallest, peak, fixed, budget);
-  return dense ? std::optional(with_faster_codes(*dense)) : std::nullopt;
+  return promises_alone(smallest, budget);
 }
 
 std::pair<Policy, std::optional<CertifiedRun>> with_own_packets(const SmallestBudget& smallest,
@@ -175,13 +157,11 @@ std::pair<Policy, std::optional<CertifiedRun>> with_own_packets(const SmallestBu
   Policy policy = smallest.policy.with_order(order);
   policy.budget = order.budget;
   policy.has_own_packets = true;
-  const bool each_segment = problem.is_steady() || !problem.scenario().shed_peaks;
-  policy.each_segment = each_segment;
-  if (!each_segment) policy.guard = 1;
+  if (!policy.each_segment) policy.guard = 1;
   policy = for_bitrate(calibrated(policy));
   if (settle_prices(policy).ratio > 1) {
     policy = for_targets(policy);
-    policy.each_segment = each_segment;
+    policy.each_segment = smallest.policy.each_segment;
   }
   const Policy shortest = with_least_spread(policy, fixed);
   std::optional<CertifiedRun> found = certified(shortest, Effort::kThorough, true);
@@ -192,8 +172,8 @@ std::pair<Policy, std::optional<CertifiedRun>> with_own_packets(const SmallestBu
   return {found->policy(), found};
 }
 
-std::optional<CertifiedRun> certified_for(const Problem& segment, const Policy& policy) {
-  Policy alone = policy.for_only(segment);
+std::optional<CertifiedRun> certified_for(const LayerSizes& sizes, const Policy& policy) {
+  Policy alone = policy.for_only(sizes);
   for (Terms& terms : alone.terms) terms.price = std::max(terms.price, kLeastChance);
   alone.guard = kLoosestGuard;
   alone.codes = {};
@@ -207,12 +187,12 @@ Policy best_effort(const SmallestBudget& smallest, std::uint32_t budget) {
   constexpr double kLostCause = 0.1;
   constexpr std::size_t kPicks = 16;
   const Scenario& scenario = smallest.policy.problem().scenario();
-  const Policy policy = at_budget(smallest, budget);
+  const Policy policy = at_budget(smallest, budget).shedding();
   std::vector<double> allowed = policy.tables->allowed();
   for (double& failure : allowed) failure = std::max(failure, 1 - scenario.promise);
   if (std::optional<Policy> eased = keeping(policy, allowed)) return *eased;
 
-  const PlannedRun on_target(for_targets(policy), policy.tables->strata());
+  const PlannedRun on_target(for_targets(policy), policy.strata());
   const std::vector<PlacedPick> picks = on_target.placed_picks(kPicks);
   allowed = policy.tables->allowed();
   for (std::size_t index = 0; index < allowed.size(); ++index) {

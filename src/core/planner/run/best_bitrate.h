@@ -7,18 +7,23 @@
 
 namespace layercast::inline planner {
 
-// For a budget that is no smaller than the smallest. From the peak budget on, each segment keeps
-// the promises by itself. Nothing if it has no certificate all the same, as where its slots fall in
-// step with a trace. It refers to the problem.
-std::optional<CertifiedRun> best_bitrate(const SmallestBudget& smallest, const PeakBudget& peak,
+// For a budget that is no smaller than the smallest, with dense rows and every slot for the
+// promises. Nothing if it has no certificate all the same, as where its slots fall in step with a
+// trace.
+std::optional<CertifiedRun> promises_alone(const SmallestBudget& smallest, std::uint32_t budget);
+
+// With the slots spent on the later priorities too, as far as that can be certified. It gives a run
+// whenever the above does.
+std::optional<CertifiedRun> best_bitrate(const SmallestBudget& smallest,
+                                         std::optional<std::uint32_t> peak_budget,
                                          const FixedSpread& fixed, std::uint32_t budget);
 
 // The scenario's own packets, spread evenly, with a certificate if they keep the promises.
 std::pair<Policy, std::optional<CertifiedRun>> with_own_packets(const SmallestBudget& smallest,
                                                                 const FixedSpread& fixed);
 
-// For a problem of one segment that a run did not foresee, in the budget and slots of its policy.
-std::optional<CertifiedRun> certified_for(const Problem& segment, const Policy& policy);
+// For a segment that a run did not foresee, in the budget and slots of its policy.
+std::optional<CertifiedRun> certified_for(const LayerSizes& sizes, const Policy& policy);
 
 // For a budget that is too small: the promises without their margin if that fits. Otherwise the
 // mean phone gets as much of the bytes up to its target as it can, and if that leaves some groups

@@ -78,7 +78,7 @@ Policy with_exceptions(const Policy& policy, std::vector<std::size_t> layers) {
 // On the same paths for any policy.
 double kbps_of(const Policy& policy) {
   constexpr std::size_t kPicks = 96;
-  return sample_kbps(policy.problem().scenario(), PlannedRun(policy, policy.tables->strata()),
+  return sample_kbps(policy.problem().scenario(), PlannedRun(policy, policy.strata()),
                      kPicks);
 }
 

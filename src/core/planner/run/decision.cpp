@@ -108,21 +108,6 @@ Decision read_decision(const Setting& document, const Problem& problem) {
   return decision;
 }
 
-Decision read_restricted(const Setting& document, const Problem& whole) {
-  struct Restricted {
-    explicit Restricted(Scenario narrower) : scenario(std::move(narrower)) {}
-    Scenario scenario;
-    Problem problem{scenario};
-  };
-  const Restriction restriction = read_restriction(document, whole.scenario());
-  if (restriction == Restriction()) return read_decision(document, whole);
-  const auto restricted = std::make_shared<Restricted>(restriction.applied_to(whole.scenario()));
-  Decision decision = read_decision(document, restricted->problem);
-  decision.restriction = restriction;
-  decision.owner = restricted;
-  return decision;
-}
-
 }  // namespace
 
 std::string serialize(const Decision& decision) {
@@ -142,8 +127,9 @@ std::string serialize(const Decision& decision) {
                 {"each_segment", policy.each_segment},
                 {"successes", decision.successes_when_sent}};
   if (policy.makes_room) document["makes_room"] = true;
-  if (decision.restriction.worst_phone) document["worst_phone"] = true;
-  if (decision.restriction.mode) document["only_mode"] = *decision.restriction.mode;
+  const Restriction& restriction = policy.problem().restriction();
+  if (restriction.worst_phone) document["worst_phone"] = true;
+  if (restriction.mode) document["only_mode"] = *restriction.mode;
   if (decision.min_budget) document["min_budget"] = *decision.min_budget;
   if (decision.peak_budget) document["peak_budget"] = *decision.peak_budget;
   for (std::size_t binding = 0; binding < policy.terms.size(); ++binding) {
@@ -166,7 +152,7 @@ std::optional<Decision> parse_decision(std::string_view text, const Problem& pro
     const std::uint64_t format = document["format"].whole();
     refuse_newer_format("the planner's hint", static_cast<double>(format), kFormat);
     if (format < kFormat) return std::nullopt;
-    return read_restricted(document, problem);
+    return read_decision(document, problem.under(read_restriction(document, problem.scenario())));
   } catch (const BadSetting& error) {
     throw BadInput(std::string("the planner's hint is damaged: ") + error.what());
   }

@@ -1,23 +1,17 @@
 // All that the search decides for a run, which is stored with it as the planner's hint.
 #pragma once
 
-#include <memory>
 #include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
 
-#include "core/planner/run/restriction.h"
 #include "core/planner/segment/policy.h"
 
 namespace layercast::inline planner {
 
 struct Decision {
   Policy policy;
-  // Under which the policy was found. Its problem is then the restricted one.
-  Restriction restriction;
-  // Keeps that problem, if the decision was parsed.
-  std::shared_ptr<const void> owner;
   std::optional<std::uint32_t> min_budget;
   std::optional<std::uint32_t> peak_budget;
   // For each group, the share of its judged phones that reach the target on the true channels, in

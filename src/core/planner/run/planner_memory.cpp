@@ -3,11 +3,21 @@
 #include <algorithm>
 #include <string>
 
+#include "core/base/parallel.h"
 #include "core/planner/report/prediction.h"
 #include "core/planner/run/best_bitrate.h"
+#include "core/planner/run/code_choice.h"
 
 namespace layercast::inline planner {
 namespace {
+
+bool is_unrestricted(const SmallestBudget& way) {
+  return way.policy.problem().restriction() == Restriction();
+}
+
+std::optional<std::uint32_t> slots_of(const std::optional<CertifiedRun>& run) {
+  return run ? std::optional(run->policy().budget) : std::nullopt;
+}
 
 // With the slots that the run leaves idle, as far as these sizes have use for them.
 Policy with_room_for(Policy policy, const LayerSizes& sizes) {
@@ -24,11 +34,29 @@ Allocation allocation_in(const Policy& policy, const Block& block, const LayerSi
 
 }  // namespace
 
+const SmallestBudget& Planner::Memory::Budgets::own() const {
+  return *std::prev(std::ranges::partition_point(ways, is_unrestricted));
+}
+
+const SmallestBudget& Planner::Memory::Budgets::least() const {
+  const SmallestBudget& fewest = *std::ranges::min_element(
+      ways, {}, [](const SmallestBudget& way) { return way.slots().value_or(~0U); });
+  return fewest.slots() == own().slots() ? own() : fewest;
+}
+
+std::optional<std::uint32_t> Planner::Memory::Search::min_slots() const {
+  return slots_of(leanest);
+}
+
+std::optional<std::uint32_t> Planner::Memory::Search::peak_slots() const {
+  return &budgets.peak() == &budgets.own() ? min_slots() : budgets.peak().slots();
+}
+
 Planner::Memory::Memory(const Scenario& scenario, const FixedSpread& fixed, std::string_view hint,
-                        std::uint32_t rival)
+                        std::uint32_t most)
     : given_(scenario),
       fixed_(fixed),
-      rival_(rival),
+      most_(most),
       assumed_(as_assumed(scenario)),
       problem_(assumed_) {
   if (!hint.empty()) hinted_ = parse_decision(hint, problem_);
@@ -43,174 +71,124 @@ Planner::Memory& Planner::Memory::without_margin() {
   });
 }
 
-const Planner::Memory::Budgets& Planner::Memory::budgets(const OnBudget& tell) {
-  return budgets_.get([&] {
-    const SmallestBudget smallest = smallest_budget(problem_, fixed_, rival_, tell);
-    return Budgets{smallest, peak_budget(smallest)};
-  });
+Planner::Memory::Budgets Planner::Memory::budgets_with(bool shed_peaks, const OnBudget& tell) {
+  const std::size_t searches = shed_peaks && problem_.classes().size() > 1 ? 2 : 1;
+  const auto smallest = [&](std::size_t index) -> const std::vector<SmallestBudget>& {
+    BudgetRequest request{.fixed = fixed_, .sheds_peaks = index == 1, .most = most_};
+    // Unless the scenario asks for it, shedding is only a way to make do with its budget.
+    if (request.sheds_peaks && !given_.shed_peaks) request.most = given_.budget;
+    if (index + 1 == searches) request.tell = tell;
+    return smallest_[index].get([&] { return smallest_budgets(problem_, request); });
+  };
+  in_parallel(searches, threads_for(given_.budget), smallest);
+  Budgets found;
+  for (std::size_t index = 0; index < searches; ++index)
+    std::ranges::copy(smallest(index), std::back_inserter(found.ways));
+  std::stable_partition(found.ways.begin(), found.ways.end(), is_unrestricted);
+  return found;
 }
 
-const Planner::Memory::Rival& Planner::Memory::best_rival() {
-  return best_rival_.get([&] {
-    Rival best;
-    if (!given_.coding.packets.empty()) return best;
-    std::uint32_t fewest = std::min(rival_, budgets().accepted().slots().value_or(~0U));
-    for (const Restriction& restriction :
-         restrictions_of(assumed_, budgets().smallest.policy.tables->order())) {
-      auto memory = std::make_unique<Memory>(restriction.applied_to(given_), fixed_, "", fewest);
-      if (!memory->budgets().accepted().fits(fewest - 1)) continue;
-      fewest = memory->budgets().accepted().policy.budget;
-      best = {restriction, std::move(memory)};
-    }
-    return best;
-  });
+// A budget that has no certificate all the same lies below the smallest, which is then sought anew.
+std::optional<CertifiedRun> Planner::Memory::spend(Budgets& budgets, std::uint32_t budget) const {
+  for (SmallestBudget& way : budgets.ways) {
+    if (!way.fits(budget)) continue;
+    if (auto found = best_bitrate(way, budgets.peak().slots(), fixed_, budget)) return found;
+    way = certified_budget(way.policy, budget + 1);
+  }
+  return std::nullopt;
 }
 
-std::optional<std::uint32_t> Planner::Memory::least_accepted() {
-  return (best_rival().memory ? best_rival().memory->budgets() : budgets()).accepted().slots();
-}
-
-std::optional<std::uint32_t> Planner::Memory::min_slots() {
-  const std::optional<CertifiedRun>& run = leanest();
-  return run ? run->policy().budget : least_accepted();
-}
-
-const Planner::Memory::Search& Planner::Memory::own_search(const Progress& progress) {
-  return own_search_.get([&] {
-    constexpr std::string_view kTask = "planning";
-    const std::uint32_t budget = given_.budget;
-    progress(kTask, 0, 2);
-    Search found{budgets([&](std::uint32_t slots) {
-      progress("planning, at " + std::to_string(slots) + " slots", 0, 2);
-    })};
-    progress(kTask, 1, 2);
-    if (!given_.coding.packets.empty()) {
-      std::tie(found.with_own_packets, found.certified) = with_own_packets(found.smallest, fixed_);
-    } else {
-      // A budget that has no certificate all the same lies below the one that it was to be.
-      while (found.accepted().fits(budget)) {
-        found.certified = best_bitrate(found.smallest, found.peak, fixed_, budget);
-        if (found.certified) break;
-        if (problem_.is_steady() || !found.peak.fits(budget))
-          found.smallest = certified_budget(found.smallest.policy, budget + 1, rival_);
-        found.peak = peak_budget(found.smallest, budget + 1);
-      }
-    }
-    progress(kTask, 2, 2);
-    return found;
+bool Planner::Memory::has_room(bool shed_peaks) {
+  return std::ranges::any_of(budgets_with(shed_peaks).ways, [&](const SmallestBudget& way) {
+    return way.fits(given_.budget) && promises_alone(way, given_.budget);
   });
 }
 
 const Planner::Memory::Search& Planner::Memory::search(const Progress& progress) {
   return search_.get([&] {
-    Search found = own_search(progress);
-    if (const Rival& rival = best_rival(); rival.memory) {
-      const Search theirs =
-          found.certified ? Search{rival.memory->budgets()} : rival.memory->own_search();
-      if (theirs.accepted().fits(found.accepted().slots().value_or(~0U) - 1))
-        found.restricted = {theirs.smallest, theirs.peak};
-      if (theirs.certified) {
-        found.certified = theirs.certified;
-        found.restriction = rival.restriction;
-      }
+    constexpr std::string_view kTask = "planning";
+    progress(kTask, 0, 2);
+    Search found{budgets_with(given_.shed_peaks, [&](std::uint32_t slots) {
+      progress("planning, at " + std::to_string(slots) + " slots", 0, 2);
+    })};
+    progress(kTask, 1, 2);
+    if (!given_.coding.packets.empty()) {
+      std::tie(found.policy, found.certified) = with_own_packets(found.budgets.own(), fixed_);
+    } else if (const std::optional<CertifiedRun> dense = spend(found.budgets, given_.budget)) {
+      found.certified = with_faster_codes(*dense);
+      found.policy = found.certified->policy();
+    } else {
+      const std::optional<CertifiedRun> eased = with_eased_promises(given_.budget);
+      found.is_best_effort = true;
+      found.policy = eased ? eased->policy() : best_effort(budgets().own(), given_.budget);
+      if (may_be_lucky()) found.certified = certified_by_luck(found.policy);
+      if (eased && !found.certified) found.policy = with_faster_codes(*eased).policy();
     }
-    if (found.least().accepted().slots() == least_accepted()) found.leanest = leanest();
-    if (!found.certified && best_effort_may_pass()) {
-      found.certified = certified_best_effort(
-          best_effort_.get([&] { return short_of_promises(found, given_.budget); }));
-      found.restriction = for_best_effort_.restriction;
-      if (found.certified && given_.budget < found.min_slots().value_or(~0U))
-        found.leanest = found.certified;
-    }
+    const SmallestBudget& least = found.budgets.least();
+    found.leanest = least.slots() == budgets().least().slots() ? leanest() : least.certified;
+    if (found.is_best_effort && found.certified && given_.budget < found.min_slots().value_or(~0U))
+      found.leanest = found.certified;
+    progress(kTask, 2, 2);
     return found;
   });
 }
 
-std::optional<std::uint32_t> Planner::Memory::Search::peak_slots() const {
-  const Problem& problem = smallest.policy.problem();
-  if (problem.is_steady()) return min_slots();
-  return (problem.scenario().shed_peaks && !problem.is_steady() ? *this : least()).peak.slots();
-}
-
 // The promises without their margin if that fits, or else for the run's mean if that does.
-Policy Planner::Memory::short_of_promises(const Budgets& found, std::uint32_t budget) {
-  const Budgets& eased = &without_margin() == this ? found : without_margin().budgets();
-  if (const Rival& rival = without_margin().best_rival();
-      rival.memory && !eased.accepted().fits(budget)) {
-    if (const std::optional<CertifiedRun> run = rival.memory->own_search().certified) {
-      for_best_effort_ = {rival.restriction, std::make_unique<Memory>(
-                                                 rival.restriction.applied_to(given_), fixed_, "")};
-      return run->policy().for_problem(for_best_effort_.memory->problem());
-    }
+std::optional<CertifiedRun> Planner::Memory::with_eased_promises(std::uint32_t budget) {
+  const std::array<std::pair<Memory*, bool>, 3> eased{
+      {{&without_margin(), given_.shed_peaks}, {this, true}, {&without_margin(), true}}};
+  std::array<Budgets, eased.size()> found;
+  in_parallel(eased.size(), threads_for(budget), [&](std::size_t index) {
+    found[index] = eased[index].first->budgets_with(eased[index].second);
+  });
+  for (Budgets& each : found) {
+    if (std::optional<CertifiedRun> run = spend(each, budget)) return run;
   }
-  for (const auto& [budgets, needed] : {std::pair(&eased, &eased.accepted()),
-                                        {&found, &found.smallest},
-                                        {&eased, &eased.smallest}}) {
-    if (!needed->fits(budget)) continue;
-    if (const auto run = best_bitrate(budgets->smallest, budgets->peak, fixed_, budget))
-      return run->policy().for_problem(problem_);
-  }
-  return best_effort(found.smallest, budget);
+  return std::nullopt;
 }
 
 // On a rough channel the slots of one plan may fall better than those of all that a search tried.
 // So the plan that a refusal would show gets a certificate of its own. Where sizes vary, such luck
 // evens out over their plans.
-bool Planner::Memory::best_effort_may_pass() const {
-  const bool is_only_an_offer = rival_ != ~0U;
-  return !is_only_an_offer && given_.coding.packets.empty() && problem_.is_rough() &&
-         problem_.is_steady();
+bool Planner::Memory::may_be_lucky() const {
+  return given_.coding.packets.empty() && problem_.is_rough() && problem_.classes().size() == 1;
 }
 
-std::optional<CertifiedRun> Planner::Memory::certified_best_effort(const Policy& policy) {
+std::optional<CertifiedRun> Planner::Memory::certified_by_luck(const Policy& policy) {
   if (policy.problem().scenario().protect == Protect::kGroup)
-    return certified_once(policy, budgets().smallest.policy.tables->allowed());
-  return certified_once(policy, std::vector(given_.groups.size(), 1 - given_.plan_for));
+    return certified_within(policy, budgets().own().policy.tables->allowed());
+  return certified_within(policy, std::vector(given_.groups.size(), 1 - given_.plan_for));
 }
 
-// From the least accepted budget down, for as long as the best effort passes. That is worth its
-// time only in few slots, and a restriction's best effort is known only at the scenario's budget.
+// Luck is followed down for as long as it lasts. That is worth its time only in few slots.
 const std::optional<CertifiedRun>& Planner::Memory::leanest() {
   return leanest_.get([&] {
     constexpr std::uint32_t kFewSlots = 500;
-    std::optional<CertifiedRun> found;
-    std::uint32_t slots = least_accepted().value_or(0);
-    if (!best_effort_may_pass() || slots > kFewSlots || without_margin().best_rival().memory)
-      return found;
-    for (; slots > 1; --slots) {
-      std::optional<CertifiedRun> run =
-          certified_best_effort(short_of_promises(budgets(), slots - 1));
-      if (!run) break;
-      found = std::move(run);
+    std::optional<CertifiedRun> found = budgets().least().certified;
+    while (may_be_lucky() && slots_of(found) > 1U && slots_of(found) <= kFewSlots) {
+      const std::uint32_t fewer = found->policy().budget - 1;
+      const std::optional<CertifiedRun> eased = with_eased_promises(fewer);
+      auto lucky = certified_by_luck(eased ? eased->policy() : best_effort(budgets().own(), fewer));
+      if (!lucky) break;
+      found = std::move(lucky);
     }
     return found;
   });
 }
 
-const Policy& Planner::Memory::policy() {
-  if (hinted_) return hinted_->policy;
-  const Search& found = search();
-  if (found.certified) return found.certified->policy();
-  if (found.with_own_packets) return *found.with_own_packets;
-  return best_effort_.get([&] { return short_of_promises(found, given_.budget); });
-}
+std::optional<std::uint32_t> Planner::Memory::min_slots() { return slots_of(leanest()); }
 
 const Decision& Planner::Memory::decision() {
   return hinted_ ? *hinted_ : decision_.get([&] {
-    const Search& found = search();
-    return Decision{
-        .policy = policy(),
-        .restriction = found.certified ? found.restriction : for_best_effort_.restriction,
-        .min_budget = found.min_slots(),
-        .peak_budget = found.peak_slots(),
-        .successes_when_sent = successes_when_sent(settled(), run())};
+    return Decision{policy(), search().min_slots(), search().peak_slots(),
+                    successes_when_sent(settled(), run())};
   });
 }
 
 const PlannedRun& Planner::Memory::run() {
   return *run_.get([&] {
     if (!hinted_ && search().certified) return search().certified->run;
-    return std::make_shared<const PlannedRun>(policy(), problem_.classes());
+    return std::make_shared<const PlannedRun>(policy(), policy().classes());
   });
 }
 
@@ -234,21 +212,19 @@ Allocation Planner::Memory::allocation(const LayerSizes& sizes) {
     return allocation_in(roomy, roomy.block(), sizes);
   }
   // Planning the strata first fills nearly all of the tables that any segment will ask for.
-  const Block& block =
-      block_.get([&] { return PlannedRun(policy(), policy().tables->strata()).block(); });
+  const Block& block = block_.get([&] { return PlannedRun(policy(), policy().strata()).block(); });
   return allocation_in(policy(), block, sizes);
 }
 
 std::optional<Allocation> Planner::Memory::certified_alone(const LayerSizes& sizes) {
   Policy start = policy();
-  if (!keeps_promises() || (!own_search().certified && search().is_below_least())) {
+  if (search().is_best_effort) {
     // That policy has eased the promises, so only its slots are taken.
-    start = search().smallest.policy.with_order(policy().tables->order());
+    start = search().budgets.own().policy.with_order(policy().tables->order());
     start.budget = policy().budget;
     start.most_slots = policy().most_slots;
   }
-  const Problem only = start.problem().with_only(sizes);
-  const std::optional<CertifiedRun> found = certified_for(only, with_room_for(start, sizes));
+  const std::optional<CertifiedRun> found = certified_for(sizes, with_room_for(start, sizes));
   if (!found) return std::nullopt;
   return over_whole_budget(found->run->allocation(0), found->run->block(), given_.budget);
 }

@@ -1,6 +1,7 @@
 // The work that a planner does once and keeps. Each part is a pure function of the scenario.
 #pragma once
 
+#include <array>
 #include <memory>
 #include <optional>
 
@@ -14,43 +15,33 @@ namespace layercast::inline planner {
 class Planner::Memory {
  public:
   struct Budgets {
-    SmallestBudget smallest;
-    PeakBudget peak;
+    // For each segment to keep the promises, under no restriction.
+    const SmallestBudget& peak() const { return ways.front(); }
+    // For what the scenario asks, under no restriction.
+    const SmallestBudget& own() const;
+    // That one, unless another needs fewer slots.
+    const SmallestBudget& least() const;
 
-    // The one that the scenario asks for.
-    const SmallestBudget& accepted() const {
-      return smallest.policy.problem().scenario().shed_peaks ? smallest : peak;
-    }
+    // Each way to keep the promises. The first that fits is taken.
+    std::vector<SmallestBudget> ways;
   };
 
-  struct Search : Budgets {
-    // The ones that accept the fewest slots.
-    const Budgets& least() const { return restricted ? *restricted : *this; }
-    // Whether the scenario's budget has a certificate, though it is below all of those.
-    bool is_below_least() const {
-      return certified && !with_own_packets && !least().accepted().fits(certified->policy().budget);
-    }
-    std::optional<std::uint32_t> min_slots() const {
-      return leanest ? leanest->policy().budget : least().accepted().slots();
-    }
-    // With `shed_peaks`, from where the unrestricted plan sheds nothing.
+  struct Search {
+    std::optional<std::uint32_t> min_slots() const;
     std::optional<std::uint32_t> peak_slots() const;
 
-    // Those of a restriction, if it needs fewer slots. It gives the plan where only it fits.
-    std::optional<Budgets> restricted;
-    // At the scenario's budget, if that keeps the promises.
+    Budgets budgets;
+    // For the scenario's budget, with a certificate if it keeps the promises.
+    Policy policy;
     std::optional<CertifiedRun> certified;
-    // Of that run.
-    Restriction restriction;
-    // For the scenario's own packets, whether or not they do.
-    std::optional<Policy> with_own_packets;
-    // The certified run in the fewest slots, if those are fewer than least() accepts.
+    bool is_best_effort = false;
+    // The certified run in the fewest slots.
     std::optional<CertifiedRun> leanest;
   };
 
-  // The search for the smallest budget may give up at `rival`.
+  // No budget above `most` is sought.
   Memory(const Scenario& scenario, const FixedSpread& fixed, std::string_view hint,
-         std::uint32_t rival = ~0U);
+         std::uint32_t most = ~0U);
 
   // As the user gave it.
   const Scenario& given() const { return given_; }
@@ -63,18 +54,18 @@ class Planner::Memory {
   // Of the same scenario with `plan_for` at `promise`. This one, if that is no change.
   Memory& without_margin();
 
-  // A hint spares these four, as long as nobody asks for them. The budgets are those that a search
-  // starts from, whatever the scenario's own is.
-  const Budgets& budgets(const OnBudget& tell = {});
-  // The fewest slots that those, a restriction's or a best effort just below them need.
+  // A hint spares these searches, as long as nobody asks for them. The first two are the same
+  // whatever the scenario's budget is.
+  Budgets budgets() { return budgets_with(given_.shed_peaks); }
   std::optional<std::uint32_t> min_slots();
   const Search& search(const Progress& progress = no_progress);
-  bool keeps_promises(const Progress& progress = no_progress) {
-    return own_search(progress).certified || search(progress).certified;
-  }
+  bool keeps_promises() { return search().certified.has_value(); }
+  // True only if that would be, with this `shed_peaks`. It spends no time on the bitrate.
+  bool has_room(bool shed_peaks);
 
+  const Policy& policy() { return hinted_ ? hinted_->policy : search().policy; }
   const Decision& decision();
-  // Every segment, under the decision.
+  // Every segment, under the policy.
   const PlannedRun& run();
 
   bool foresaw(const LayerSizes& sizes) const;
@@ -83,37 +74,24 @@ class Planner::Memory {
   std::optional<Allocation> certified_alone(const LayerSizes& sizes);
 
  private:
-  struct Rival {
-    Restriction restriction;
-    std::unique_ptr<Memory> memory;
-  };
-
-  // The restriction that needs the fewest slots. It has no memory unless they are fewer than ours.
-  const Rival& best_rival();
-  // Without any restriction.
-  const Search& own_search(const Progress& progress = no_progress);
-  const Policy& policy();
-  Policy short_of_promises(const Budgets& found, std::uint32_t budget);
-  std::optional<std::uint32_t> least_accepted();
-  bool best_effort_may_pass() const;
-  std::optional<CertifiedRun> certified_best_effort(const Policy& policy);
+  Budgets budgets_with(bool shed_peaks, const OnBudget& tell = {});
+  std::optional<CertifiedRun> spend(Budgets& budgets, std::uint32_t budget) const;
+  std::optional<CertifiedRun> with_eased_promises(std::uint32_t budget);
+  bool may_be_lucky() const;
+  std::optional<CertifiedRun> certified_by_luck(const Policy& policy);
   const std::optional<CertifiedRun>& leanest();
 
   Scenario given_;
   FixedSpread fixed_;
-  std::uint32_t rival_;
+  std::uint32_t most_;
   Scenario assumed_;
   Problem problem_;
   std::optional<Decision> hinted_;
   MadeOnce<std::unique_ptr<Memory>> without_margin_;
-  MadeOnce<Budgets> budgets_;
-  MadeOnce<Rival> best_rival_;
-  // That under which the promises fit without their margin, where they do in no other way.
-  Rival for_best_effort_;
-  MadeOnce<Search> own_search_;
-  MadeOnce<Search> search_;
-  MadeOnce<Policy> best_effort_;
+  // For each segment, and for the run's mean.
+  std::array<MadeOnce<std::vector<SmallestBudget>>, 2> smallest_;
   MadeOnce<std::optional<CertifiedRun>> leanest_;
+  MadeOnce<Search> search_;
   MadeOnce<Decision> decision_;
   MadeOnce<std::shared_ptr<const PlannedRun>> run_;
   MadeOnce<Scenario> settled_;

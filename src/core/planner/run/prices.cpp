@@ -6,6 +6,7 @@
 
 #include "core/planner/probability/chance.h"
 #include "core/planner/run/bisection.h"
+#include "core/planner/run/tolerances.h"
 #include "core/planner/segment/planned_run.h"
 
 namespace layercast::inline planner {
@@ -32,12 +33,8 @@ class DampedStep {
 // What the failures cost at their prices, over what they would at their aims. If that is above 1
 // where only the promises count, no prices reach the aims (Lagrange's bound).
 double priced_ratio(const Policy& policy, std::span<const double> failures) {
-  double cost = 0;
   const double aimed = policy.cost_at_aims();
-  for (std::size_t binding = 0; binding < failures.size(); ++binding) {
-    cost += policy.terms[binding].price * failures[binding];
-  }
-  return std::max(cost, kLeastChance * aimed) / aimed;
+  return std::max(policy.cost_of(failures), kLeastChance * aimed) / aimed;
 }
 
 Forecast forecast_of(const PlannedRun& run) {
@@ -60,21 +57,20 @@ Forecast settle(Policy& policy, bool only_to_tell) {
   constexpr double kLeastShare = 1e-5;
   constexpr double kLeastCost = 1e-6;
   constexpr double kMostCost = 1e3;
-  const bool is_steady = policy.problem().is_steady();
   // Whole packets can keep the prices swinging for ever.
   constexpr int kPatience = 8;
-  const int rounds = is_steady ? 40 : 14;
-  const double close = is_steady ? 0.002 : 0.008;
+  const int rounds = tolerances_for(policy).price_rounds;
+  const double close = tolerances_for(policy).off_aim;
   const bool weighs_bitrate = policy.goal == Goal::kBitrate;
 
-  // A steady run's limits would hide from the prices how far off they are.
+  // The limits of a single plan would hide from the prices how far off they are.
   Policy tried = policy;
-  tried.each_segment &= !is_steady;
+  tried.each_segment = policy.uses_covers();
   std::vector<DampedStep> steps(policy.terms.size() + 1);
   Forecast best{std::numeric_limits<double>::infinity()};
   for (int round = 0, best_round = 0;
        round < std::min(rounds, best_round + kPatience) && !policy.terms.empty(); ++round) {
-    const PlannedRun run(tried, policy.tables->strata());
+    const PlannedRun run(tried, policy.strata());
     const Forecast forecast = forecast_of(run);
     const std::vector<double> failures = run.failures();
     const double priced = priced_ratio(tried, failures);
@@ -106,8 +102,8 @@ Forecast settle(Policy& policy, bool only_to_tell) {
     const bool is_on_aim = forecast.ratio <= 1 && (priced > 1 - 2 * close || wanted == kLeastCost);
     if (weighs_bitrate ? is_on_aim || (is_balanced && wanted == kMostCost) : is_balanced) break;
   }
-  if (!policy.terms.empty() && !(is_steady && best.ratio > 1)) return best;
-  return forecast_of(PlannedRun(policy, policy.tables->strata()));
+  if (!policy.terms.empty() && (best.ratio <= 1 || tried.each_segment == policy.each_segment)) return best;
+  return forecast_of(PlannedRun(policy, policy.strata()));
 }
 
 }  // namespace
@@ -116,23 +112,18 @@ Forecast settle_prices(Policy& policy) { return settle(policy, false); }
 
 bool seems_enough(Policy policy) { return settle(policy, true).ratio <= 1; }
 
-bool seems_accepted(const Policy& policy) {
-  const Problem& problem = policy.problem();
-  if (problem.is_steady() || problem.scenario().shed_peaks) return seems_enough(policy);
-  const Problem neediest = problem.with_only(policy.tables->strata().front().sizes);
-  return seems_enough(policy.for_only(neediest));
-}
-
 std::optional<Policy> fewest_slots(Policy policy) {
-  const std::optional<std::uint32_t> slots =
-      first_enough(policy.budget, 1, policy.problem().largest_budget(), [&](std::uint32_t budget) {
-        Policy tried = policy.at_budget(budget);
-        const double ratio = settle(tried, true).ratio;
-        policy.tables = tried.tables;
-        // Far from the aims, prices say little of those that are right near them.
-        if (ratio > 0.5 && ratio < 2) policy.terms = tried.terms;
-        return ratio <= 1;
-      });
+  constexpr std::uint32_t kParts = 2000;
+  const auto is_enough = [&](std::uint32_t budget) {
+    Policy tried = policy.at_budget(budget);
+    const double ratio = settle(tried, true).ratio;
+    policy.tables = tried.tables;
+    // Far from the aims, prices say little of those that are right near them.
+    if (ratio > 0.5 && ratio < 2) policy.terms = tried.terms;
+    return ratio <= 1;
+  };
+  const std::optional<std::uint32_t> slots = first_enough(
+      policy.budget, 1, policy.problem().largest_budget(), is_enough, 1 + policy.budget / kParts);
   if (!slots) return std::nullopt;
   policy = policy.at_budget(*slots);
   settle_prices(policy);

@@ -22,9 +22,6 @@ Forecast settle_prices(Policy& policy);
 // Whether some prices reach the aims. It goes only as far as it takes to tell.
 bool seems_enough(Policy policy);
 
-// The same for what the scenario asks: for the run's mean, or else for its neediest segment.
-bool seems_accepted(const Policy& policy);
-
 // The policy for Goal::kPromises at the smallest budget that seems enough, with its prices settled.
 // Nothing if no budget within the limits does.
 std::optional<Policy> fewest_slots(Policy policy);

@@ -6,6 +6,7 @@
 #include <numeric>
 #include <utility>
 
+#include "core/base/parallel.h"
 #include "core/base/portable_math.h"
 #include "core/planner/segment/planned_run.h"
 
@@ -103,7 +104,7 @@ void add_values(const Block& block, std::span<const PlacedLayer> layers, const P
 class OrderFit {
  public:
   explicit OrderFit(const Policy& policy)
-      : run_(policy, policy.tables->strata()), order_(policy.tables->order()) {
+      : run_(policy, policy.strata()), order_(policy.tables->order()) {
     order_.budget = policy.budget;
     draw_for_order();
   }
@@ -179,12 +180,17 @@ class OrderFit {
       const bool is_sent = policy.tables->promise(costs.size()).end <= split.top;
       costs.push_back(is_sent ? terms.price * split.failures[costs.size()] : 0);
     }
-    Values values(layers.size());
-    for (std::size_t binding = 0; binding < costs.size(); ++binding) {
-      if (costs[binding] <= kLeastShare * std::ranges::max(costs)) continue;
+    std::vector<Values> each(costs.size(), Values(layers.size()));
+    in_parallel(costs.size(), threads_for(block_.size()), [&](std::size_t binding) {
+      if (costs[binding] <= kLeastShare * std::ranges::max(costs)) return;
       paths_[binding].renew();
       add_values(block_, layers, policy.tables->promise(binding), paths_[binding],
-                 std::min(split.failures[binding], 0.3), costs[binding], values);
+                 std::min(split.failures[binding], 0.3), costs[binding], each[binding]);
+    });
+    Values values(layers.size());
+    for (const Values& its : each) {
+      for (std::size_t layer = 0; layer < layers.size(); ++layer)
+        std::ranges::transform(values[layer], its[layer], values[layer].begin(), std::plus());
     }
     return values;
   }

@@ -25,7 +25,7 @@ double promised_failure(const Scenario& scenario, const GroupFailure& failure) {
 // For each group, in a typical segment.
 std::vector<GroupFailure> failures_under(const Policy& policy) {
   const Scenario& scenario = policy.problem().scenario();
-  const PlannedRun run(policy, policy.tables->strata());
+  const PlannedRun run(policy, policy.strata());
   const Timeline timeline = policy.timeline();
   const Precision precision = Precision::for_groups_of(scenario, 4);
   std::vector<GroupFailure> failures(scenario.groups.size());

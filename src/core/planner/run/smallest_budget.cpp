@@ -3,20 +3,24 @@
 #include <algorithm>
 #include <cmath>
 #include <map>
-#include <numeric>
 #include <utility>
 
+#include "core/base/parallel.h"
 #include "core/planner/probability/chance.h"
 #include "core/planner/run/bisection.h"
 #include "core/planner/run/prices.h"
 #include "core/planner/run/profile_fit.h"
 #include "core/planner/run/risk_aims.h"
+#include "core/planner/run/tolerances.h"
 
 namespace layercast::inline planner {
 namespace {
 
-// A certificate of many different segments takes long, and has about one step of doubt.
-constexpr std::uint32_t kSlotsForEachStep = 400;
+// Whether a search may end at no more than `rival`, where the tables expect this.
+bool may_match(double expected, double rival, double times = 1.1) {
+  constexpr double kRounding = 4;
+  return expected <= times * rival + kRounding;
+}
 
 // All of a few. Of many, the one with the highest mean loss for each group, or else for each
 // target.
@@ -38,17 +42,18 @@ std::vector<std::uint32_t> likely_to_bind(const Problem& problem) {
   return binding;
 }
 
-// The binding promise that no budget can keep for the mean segment, if there is one.
-std::optional<std::size_t> hopeless_promise(const Tables& tables) {
+// The binding promise that no budget can keep, if there is one.
+std::optional<std::size_t> hopeless_promise(const Policy& policy) {
+  const Tables& tables = *policy.tables;
   const Problem& problem = tables.problem();
   for (std::size_t layer = 0; layer < problem.layers(); ++layer) {
     const Rates& rates = tables.rates(layer, tables.leanest_mode(problem.mean_sizes(), layer));
     if (rates.is_hopeless) return rates.limiting;
   }
-  for (std::size_t binding = 0; binding < tables.binding_promises().size(); ++binding) {
+  for (std::size_t binding = 0; binding < policy.terms.size(); ++binding) {
     const Promise& promise = tables.promise(binding);
     double spoiled = 0;
-    for (const SizeClass& stratum : tables.strata()) {
+    for (const SizeClass& stratum : policy.strata()) {
       std::uint64_t fewest = 0;
       for (std::size_t layer = promise.first; layer < promise.end; ++layer)
         fewest += problem.source_packets(stratum.sizes, layer, problem.modes(layer).back());
@@ -57,6 +62,17 @@ std::optional<std::size_t> hopeless_promise(const Tables& tables) {
     if (spoiled > tables.allowed()[promise.group]) return binding;
   }
   return std::nullopt;
+}
+
+// The fewest slots by tables that samples have corrected. With `screen`, it takes in every promise
+// that binds there.
+std::optional<Policy> estimated_budget(const Policy& start, bool screen) {
+  std::optional<Policy> policy = fewest_slots(start);
+  for (std::size_t binding = 0; policy && binding < policy->terms.size();) {
+    binding = policy->terms.size();
+    policy = fewest_slots(calibrated(*policy, screen));
+  }
+  return policy;
 }
 
 // The failures tell two apart that take as many slots.
@@ -83,52 +99,74 @@ Policy with_best_order(Policy best, bool edge_is_free) {
 }
 
 // Tables take time in proportion to their lanes. A certificate brings back any that should bind.
+// What has slack in one segment may have none in another.
 Policy without_slack_promises(const Policy& policy) {
   constexpr double kFarFromBinding = 50;
   constexpr std::size_t kCheapLanes = 4;
-  if (!policy.problem().is_steady() || policy.terms.size() <= kCheapLanes) return policy;
-  const std::vector<double> failures = PlannedRun(policy, policy.tables->strata()).failures();
+  if (policy.problem().classes().size() > 1 || policy.terms.size() <= kCheapLanes) return policy;
+  const std::vector<double> failures = PlannedRun(policy, policy.strata()).failures();
   std::vector<bool> stays;
   for (const Terms& terms : policy.terms)
     stays.push_back(kFarFromBinding * failures[stays.size()] > terms.aim);
   return policy.with_only(stays);
 }
 
-SmallestBudget smallest_in(const Problem& problem, SlotOrder order, bool edge_is_free,
-                           std::uint32_t rival, const OnBudget& tell) {
+// How many budgets after the smallest are tried too, since their slots may fall worse.
+std::uint32_t budgets_to_check(const Policy& policy) {
+  constexpr std::uint32_t kSmallBudget = 500;
+  const int causes = (policy.problem().is_rough() ? 1 : 0) + (policy.has_one_plan() ? 1 : 0) +
+                     (policy.budget < kSmallBudget ? 1 : 0);
+  return causes == 3 ? 12 : causes == 2 ? 3 : 0;
+}
+
+// Where each segment must keep the promises, the neediest leads, and the others then follow.
+SmallestBudget search_from(const Problem& problem, const SlotOrder& order,
+                           const BudgetRequest& request) {
+  // No order of the slots makes up for more.
+  constexpr double kMostFromOrder = 1.5;
   const Scenario& scenario = problem.scenario();
-  Policy first = first_policy(problem, std::move(order));
-  if (const std::optional<std::size_t> hopeless = hopeless_promise(*first.tables)) {
+  Policy first = first_policy(problem, order);
+  first.goal = request.goal;
+  if (request.sheds_peaks) first = first.shedding();
+  Policy leader = first.for_neediest();
+  if (leader.only) leader.budget = leader.slots_needed_by(leader.only->sizes);
+  if (const std::optional<std::size_t> hopeless = hopeless_promise(leader)) {
     // All cost alike so far, so this one now outweighs the others together.
     first.terms[*hopeless].price *= 1.0 + first.terms.size();
     return {first};
   }
-  std::optional<Policy> policy = estimated_budget(first, true);
+
+  std::optional<Policy> policy = estimated_budget(leader, true);
   if (policy && scenario.protect == Protect::kGroup && scenario.plan_for > scenario.promise &&
       !first.terms.empty())
     policy = estimated_budget(policy->with_allowed(allowed_by_risk(*policy)), true);
-  // No order of the slots makes up for so many.
-  constexpr std::uint32_t kFarBehind = 4;
-  if (!policy || policy->budget / kFarBehind >= rival) return {first};
+  if (!policy || !may_match(policy->budget, request.most, kMostFromOrder)) return {first};
   policy = without_slack_promises(*policy);
-  return certified_budget(problem.has_fades() ? with_best_order(*policy, edge_is_free) : *policy, 1,
-                          rival, tell);
+  if (problem.has_fades() && request.goal == Goal::kPromises)
+    policy = with_best_order(*policy, !request.fixed.edge_percent);
+  if (!policy->only) return certified_budget(*policy, 1, request);
+
+  // The prices know better than the first guess which segment that is.
+  const Policy all = policy->for_all();
+  if (const LayerSizes cover = all.cover_of(neediest_under(all).sizes); cover != leader.only->sizes)
+    policy = estimated_budget(all.for_only(cover), true);
+  const SmallestBudget alone = policy ? certified_budget(*policy, 1, request) : SmallestBudget{all};
+  if (!alone.certified) return {all};
+  return certified_budget(alone.policy.for_all(), alone.policy.budget, request);
 }
 
-// What fails with many times the tables' estimate fails for a reason that slots do not cure.
-std::uint32_t most_to_try(const Policy& policy, std::uint32_t least) {
-  constexpr std::uint32_t kMostTimesEstimate = 16;
-  return std::min(policy.problem().largest_budget(),
-                  kMostTimesEstimate * std::max({policy.budget, least, 16U}));
-}
-
-// How many budgets after the smallest are tried too.
-std::uint32_t budgets_to_check(const Problem& problem, std::uint32_t budget) {
-  constexpr std::uint32_t kSmallBudget = 500;
-  constexpr std::uint32_t kOnRoughChannels = 12;
-  if (!problem.is_steady()) return problem.is_rough() && budget < kSmallBudget ? 3 : 0;
-  if (problem.is_rough()) return budget < kSmallBudget ? kOnRoughChannels : kOnRoughChannels / 3;
-  return budget < kSmallBudget ? 3 : 0;
+// The longest spread needs least, but where its slots fall in step with the losses.
+std::vector<SlotOrder> orders_to_try(const Problem& problem, const FixedSpread& fixed) {
+  const SlotOrder widest{{widest_spread_ms(problem, fixed), fixed.edge_percent.value_or(0)},
+                         Profile::even(problem.layers())};
+  std::vector<SlotOrder> orders{widest};
+  if (!fixed.ms && widest.spread.ms > 0 && problem.is_rough())
+    orders.push_back({{}, widest.profile});
+  for (std::size_t index = orders.size(); index-- > 0 && problem.alternates();) {
+    orders.push_back(orders[index]);
+    orders.back().profile.run = 2;
+  }
+  return orders;
 }
 
 }  // namespace
@@ -142,12 +180,89 @@ std::optional<std::size_t> SmallestBudget::limiting_group() const {
   return std::ranges::max_element(costs, {}, [](const auto& group) { return group.second; })->first;
 }
 
-std::optional<Policy> estimated_budget(const Policy& start, bool screen) {
-  std::optional<Policy> policy = fewest_slots(start);
-  for (std::size_t binding = 0; policy && binding < policy->terms.size();) {
-    binding = policy->terms.size();
-    policy = fewest_slots(calibrated(*policy, screen));
+// Each search is local, so it starts from every order under every restriction. The likeliest start
+// goes first, and the others need only try to beat it.
+std::vector<SmallestBudget> smallest_budgets(const Problem& problem, const BudgetRequest& request) {
+  const std::vector<SlotOrder> orders = orders_to_try(problem, request.fixed);
+  const SmallestBudget likeliest = search_from(problem, orders.front(), request);
+  std::vector<Restriction> restrictions =
+      restrictions_of(problem, likeliest.policy.tables->order());
+  restrictions.emplace(restrictions.begin());
+  const BudgetRequest to_beat{request.fixed, request.sheds_peaks, request.goal,
+                              std::min(request.most, likeliest.slots().value_or(~0U) - 1)};
+  std::vector<SmallestBudget> found(restrictions.size() * orders.size(), likeliest);
+  in_parallel(found.size() - 1, threads_for(likeliest.policy.budget), [&](std::size_t other) {
+    const std::size_t start = other + 1;
+    found[start] = search_from(problem.under(restrictions[start / orders.size()]),
+                               orders[start % orders.size()], to_beat);
+  });
+  const auto least_of = [&](std::size_t starts) {
+    return std::ranges::min(std::span(found).first(starts), {},
+                            [](const SmallestBudget& one) { return one.slots().value_or(~0U); });
+  };
+  std::vector least{least_of(orders.size()), least_of(found.size())};
+  if (least.front().slots() == least.back().slots()) least.pop_back();
+  return least;
+}
+
+SmallestBudget certified_budget(const Policy& policy, std::uint32_t least,
+                                const BudgetRequest& request) {
+  // What fails with many times the tables' estimate fails for a reason that slots do not cure.
+  constexpr std::uint32_t kMostTimesEstimate = 16;
+  const std::uint32_t most = std::min(policy.problem().largest_budget(),
+                                      kMostTimesEstimate * std::max({policy.budget, least, 16U}));
+  bool is_beaten = !may_match(policy.budget, request.most);
+  while (least <= request.most) {
+    SmallestBudget found{policy};
+    const auto is_enough = [&](std::uint32_t budget) {
+      if (is_beaten) return false;
+      if (request.tell) request.tell(budget);
+      std::optional<CertifiedRun> run = certified(policy.at_budget(budget), Effort::kUsual);
+      if (run) found = {run->policy(), run};
+      is_beaten = !run && budget >= request.most;
+      return run.has_value();
+    };
+    first_enough(policy.budget, least, most, is_enough,
+                 1 + policy.budget / tolerances_for(policy).budget_parts);
+    if (!found.fits(request.most)) break;
+
+    const std::uint32_t slots = found.policy.budget;
+    std::vector<std::uint32_t> gaps(std::min(budgets_to_check(found.policy), most - slots));
+    in_parallel(gaps.size(), threads_for(slots), [&](std::size_t index) {
+      const std::uint32_t next = slots + 1 + index;
+      gaps[index] = certified(found.policy.at_budget(next), Effort::kThorough) ? 0 : next;
+    });
+    if (std::ranges::none_of(gaps, std::identity())) return found;
+    least = std::ranges::max(gaps) + 1;
   }
+  return {policy};
+}
+
+SizeClass neediest_under(const Policy& policy) {
+  constexpr std::size_t kCandidates = 16;
+  const std::span<const SizeClass> strata = policy.strata();
+  return std::ranges::max(
+      strata.first(std::min(strata.size(), kCandidates)), {}, [&](const SizeClass& each) {
+        return policy.cost_of(split_slots(policy.for_only(each.sizes), each.sizes).failures);
+      });
+}
+
+Policy first_policy(const Problem& problem, SlotOrder order) {
+  const Scenario& scenario = problem.scenario();
+  double slots = 0;
+  for (std::size_t layer = 0; layer < problem.layers(); ++layer) {
+    const std::uint8_t mode = problem.modes(layer).front();
+    slots += problem.source_packets(problem.mean_sizes(), layer, mode) * usual_rate(scenario, mode);
+  }
+  order.budget = problem.within_limits(slots);
+  const double allowed = std::max(1 - scenario.plan_for, kLeastChance);
+  Policy policy{.tables = std::make_shared<Tables>(problem, std::move(order),
+                                                   std::vector(scenario.groups.size(), allowed),
+                                                   likely_to_bind(problem)),
+                .each_segment = true};
+  policy.terms.assign(policy.tables->binding_promises().size(),
+                      {.price = 1 / allowed, .aim = allowed});
+  policy.budget = policy.slots_needed_by(problem.mean_sizes());
   return policy;
 }
 
@@ -157,128 +272,33 @@ std::uint32_t widest_spread_ms(const Problem& problem, const FixedSpread& fixed)
       problem.has_fades() ? usual_spread_ms(scenario.deadline_ms, scenario.segment_ms) : 0);
 }
 
-Policy first_policy(const Problem& problem, SlotOrder order) {
+std::vector<std::uint8_t> plausible_modes(const Problem& problem, const SlotOrder& order,
+                                          std::uint32_t rival) {
+  std::vector<std::uint32_t> guesses(problem.scenario().modes.size());
+  in_parallel(guesses.size(), threads_for(order.budget), [&](std::size_t mode) {
+    guesses[mode] = first_policy(problem.under({.mode = mode}), order).budget;
+  });
+  std::vector<std::uint8_t> modes;
+  for (std::size_t mode = 0; mode < guesses.size(); ++mode) {
+    if (may_match(guesses[mode], std::min(std::ranges::min(guesses), rival))) modes.push_back(mode);
+  }
+  return modes;
+}
+
+std::vector<Restriction> restrictions_of(const Problem& problem, const SlotOrder& order) {
   const Scenario& scenario = problem.scenario();
-  const auto within_limits = [&](double slots) {
-    return static_cast<std::uint32_t>(
-        std::clamp<double>(std::round(slots), 1, problem.largest_budget()));
-  };
-  double slots = 0;
-  for (std::size_t layer = 0; layer < problem.layers(); ++layer) {
-    const std::uint8_t mode = problem.modes(layer).front();
-    slots += problem.source_packets(problem.mean_sizes(), layer, mode) * usual_rate(scenario, mode);
-  }
-  order.budget = within_limits(slots);
-  const double allowed = std::max(1 - scenario.plan_for, kLeastChance);
-  Policy policy{.tables = std::make_shared<Tables>(problem, std::move(order),
-                                                   std::vector(scenario.groups.size(), allowed),
-                                                   likely_to_bind(problem)),
-                .each_segment = problem.is_steady()};
-  policy.terms.assign(policy.tables->binding_promises().size(),
-                      {.price = 1 / allowed, .aim = allowed});
-  policy.budget = within_limits(policy.tables->need(problem.mean_sizes()));
-  return policy;
-}
-
-SmallestBudget certified_budget(const Policy& policy, std::uint32_t least, std::uint32_t rival,
-                                const OnBudget& tell) {
-  const Problem& problem = policy.problem();
-  const std::uint32_t most = most_to_try(policy, least);
-  while (least <= most && least < rival) {
-    SmallestBudget found{policy};
-    const auto is_enough = [&](std::uint32_t budget) {
-      if (tell) tell(budget);
-      std::optional<CertifiedRun> run = certified(policy.at_budget(budget), Effort::kUsual);
-      if (run) found = {run->policy(), run};
-      return run.has_value();
-    };
-    if (problem.is_steady()) {
-      first_enough(policy.budget, least, std::min(most, rival - 1), is_enough);
-    } else {
-      std::uint32_t budget = std::max(least, policy.budget);
-      std::uint32_t short_of = budget - 1;
-      for (std::uint32_t steps = 1; budget <= most && short_of + 1 < rival && !is_enough(budget);
-           steps += 1 + steps / 2)
-        short_of = std::exchange(budget, budget + steps * (1 + budget / kSlotsForEachStep));
-      // The tables know nothing of a phone's offset or phase, so the steps may have grown long.
-      while (found.certified && budget - short_of > 2 * (1 + budget / kSlotsForEachStep)) {
-        const std::uint32_t middle = std::midpoint(short_of, budget);
-        (is_enough(middle) ? budget : short_of) = middle;
-      }
+  std::vector<Restriction> found{{}};
+  if (scenario.protect == Protect::kGroup) found.push_back({.worst_phone = true});
+  if (scenario.modes.size() > 1 && scenario.coding.modes.empty()) {
+    for (const Restriction& each : std::vector(found)) {
+      const Problem& with_choice = problem.under(each);
+      for (const std::uint8_t mode :
+           plausible_modes(with_choice, order, first_policy(with_choice, order).budget))
+        found.push_back({each.worst_phone, mode});
     }
-    if (!found.certified) break;
-    const std::uint32_t slots = found.policy.budget;
-    std::uint32_t gap = std::min(slots + budgets_to_check(problem, slots), most);
-    while (gap > slots && certified(found.policy.at_budget(gap), Effort::kThorough)) --gap;
-    if (gap == slots) return found;
-    least = gap + 1;
   }
-  return {policy};
-}
-
-SmallestBudget smallest_budget(const Problem& problem, const FixedSpread& fixed,
-                               std::uint32_t rival, const OnBudget& tell) {
-  const SlotOrder widest{{widest_spread_ms(problem, fixed), fixed.edge_percent.value_or(0)},
-                         Profile::even(problem.layers())};
-  // The longest spread needs least, but where its slots fall in step with the losses.
-  std::vector<SlotOrder> orders{widest};
-  if (!fixed.ms && widest.spread.ms > 0 && problem.is_rough())
-    orders.push_back({{}, widest.profile});
-  for (std::size_t index = orders.size(); index-- > 0 && problem.alternates();) {
-    orders.push_back(orders[index]);
-    orders.back().profile.run = 2;
-  }
-  std::optional<SmallestBudget> best;
-  for (const SlotOrder& order : orders) {
-    if (best) rival = std::min(rival, best->slots().value_or(~0U));
-    SmallestBudget tried = smallest_in(problem, order, !fixed.edge_percent, rival, tell);
-    if (!best || tried.slots().value_or(~0U) < rival) best = std::move(tried);
-  }
-  return *std::move(best);
-}
-
-PeakBudget peak_budget(const SmallestBudget& smallest, std::uint32_t least) {
-  constexpr std::size_t kCandidates = 16;
-  const Tables& tables = *smallest.policy.tables;
-  const std::span<const SizeClass> strata = tables.strata();
-  if (tables.problem().is_steady() || !smallest.certified)
-    return {smallest, strata.front().segment};
-
-  Policy policy = smallest.policy;
-  policy.guard = 1;
-  policy.budget = static_cast<std::uint32_t>(
-      std::clamp<double>(tables.need(strata.front().sizes), 1, tables.problem().largest_budget()));
-  const SizeClass neediest = std::ranges::max(
-      strata.first(std::min(strata.size(), kCandidates)), {}, [&](const SizeClass& each) {
-        const std::vector<double> failures = split_slots(policy, each.sizes).failures;
-        return std::inner_product(
-            failures.begin(), failures.end(), policy.terms.begin(), 0.0, std::plus(),
-            [](double failure, const Terms& terms) { return failure * terms.price; });
-      });
-  const Problem only = tables.problem().with_only(neediest.sizes);
-  const std::optional<Policy> estimated = estimated_budget(policy.for_only(only), false);
-  const SmallestBudget alone =
-      estimated ? certified_budget(*estimated, std::max(smallest.policy.budget, least))
-                : SmallestBudget{policy};
-  policy = alone.policy.for_problem(tables.problem());
-  policy.guard = kLoosestGuard;
-  // Many segments are split more roughly than one, and another may be needier than the tables say.
-  const std::uint32_t most = alone.certified ? most_to_try(policy, least) : 0;
-  for (std::uint32_t budget = policy.budget, steps = 0; budget <= most; steps += 1 + steps / 4) {
-    policy = policy.at_budget(budget);
-    if (keeps_each_segment(policy)) {
-      if (std::optional<CertifiedRun> run = certified_once(policy))
-        return {{policy, std::move(run)}, neediest.segment};
-    }
-    budget += steps * (1 + budget / kSlotsForEachStep);
-  }
-  return {{policy}, neediest.segment};
-}
-
-SmallestBudget accepted_budget(const SmallestBudget& smallest) {
-  if (smallest.policy.problem().scenario().shed_peaks) return smallest;
-  PeakBudget peak = peak_budget(smallest);
-  return {std::move(peak.policy), std::move(peak.certified)};
+  found.erase(found.begin());
+  return found;
 }
 
 }  // namespace layercast::inline planner

@@ -1,9 +1,10 @@
-// The smallest budget at which a run keeps its promises, and that at which each segment does.
+// The smallest budget at which each segment keeps the promises, or the run does on the whole.
 #pragma once
 
 #include <cstdint>
 #include <functional>
 #include <optional>
+#include <vector>
 
 #include "core/planner/run/attempts.h"
 
@@ -13,6 +14,18 @@ namespace layercast::inline planner {
 struct FixedSpread {
   std::optional<std::uint32_t> ms;
   std::optional<std::uint32_t> edge_percent;
+};
+
+// Told of budgets before they are certified.
+using OnBudget = std::function<void(std::uint32_t)>;
+
+struct BudgetRequest {
+  FixedSpread fixed;
+  bool sheds_peaks = false;
+  Goal goal = Goal::kPromises;
+  // No larger budget is of interest. That only lets the search give up, and changes no answer.
+  std::uint32_t most = ~0U;
+  OnBudget tell;
 };
 
 // It refers to the problem.
@@ -25,43 +38,33 @@ struct SmallestBudget {
   // The group whose failures cost most. Nothing if no group is promised anything.
   std::optional<std::size_t> limiting_group() const;
 
-  // For Goal::kPromises. Without a certificate, it is only a start for other searches.
+  // Without a certificate, it is only a start for other searches.
   Policy policy;
   std::optional<CertifiedRun> certified;
 };
 
-// Told of each budget before it is certified.
-using OnBudget = std::function<void(std::uint32_t)>;
-
-// For the mean over the run. With the spread that needs least, if none is fixed.
-SmallestBudget smallest_budget(const Problem& problem, const FixedSpread& fixed,
-                               std::uint32_t rival = ~0U, const OnBudget& tell = {});
-
-// The fewest slots by tables that samples have corrected. With `screen`, it takes in every promise
-// that binds there.
-std::optional<Policy> estimated_budget(const Policy& start, bool screen);
+// The first is with the spread that needs least, if none is fixed. A second is under the
+// restriction that needs least, if that is less still.
+std::vector<SmallestBudget> smallest_budgets(const Problem& problem, const BudgetRequest& request);
 
 // In the policy's own order of slots, from `least` on. The next few budgets are certified too.
-// It may give up at `rival`, from which on no budget is of interest.
-SmallestBudget certified_budget(const Policy& policy, std::uint32_t least = 1,
-                                std::uint32_t rival = ~0U, const OnBudget& tell = {});
+SmallestBudget certified_budget(const Policy& policy, std::uint32_t least,
+                                const BudgetRequest& request = {});
 
-// A start for another problem with as many layers, in this order of slots.
+// The first of the segments whose failures cost most under the policy.
+SizeClass neediest_under(const Policy& policy);
+
+// A start for keeping the promises in each segment, in this order of slots.
 Policy first_policy(const Problem& problem, SlotOrder order);
 
 // The longest that may help, or the fixed one.
 std::uint32_t widest_spread_ms(const Problem& problem, const FixedSpread& fixed);
 
-// The smallest budget at which each segment keeps the promises by itself.
-struct PeakBudget : SmallestBudget {
-  // The first segment with the sizes that set it.
-  std::uint32_t segment = 0;
-};
+// The modes that, used alone, may need fewer slots than any other alone, and than `rival`.
+std::vector<std::uint8_t> plausible_modes(const Problem& problem, const SlotOrder& order,
+                                          std::uint32_t rival = ~0U);
 
-// It is no less than the smallest budget, nor than `least`.
-PeakBudget peak_budget(const SmallestBudget& smallest, std::uint32_t least = 1);
-
-// The one of the two that the scenario asks for.
-SmallestBudget accepted_budget(const SmallestBudget& smallest);
+// Those that change the problem, and are worth a search.
+std::vector<Restriction> restrictions_of(const Problem& problem, const SlotOrder& order);
 
 }  // namespace layercast::inline planner

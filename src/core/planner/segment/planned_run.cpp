@@ -5,7 +5,6 @@
 #include <map>
 #include <numeric>
 
-#include "core/base/parallel.h"
 #include "core/base/random.h"
 #include "core/planner/probability/chance.h"
 #include "core/scenario/source.h"
@@ -16,14 +15,9 @@ PlannedRun::PlannedRun(Policy policy, std::span<const SizeClass> classes)
     : policy_(std::move(policy)),
       block_(policy_.block()),
       classes_(classes),
-      splits_(classes.size()),
+      splits_(split_slots(policy_, classes)),
       importance_(classes.size()),
       by_need_(classes.size()) {
-  constexpr std::size_t kWorthAThread = 8;
-  in_parallel(classes.size(), 1 + classes.size() / kWorthAThread, [&](std::size_t index) {
-    splits_[index] = split_slots(policy_, classes[index].sizes);
-  });
-
   const Tables& tables = *policy_.tables;
   std::vector<double> needs;
   for (std::size_t index = 0; index < classes.size(); ++index) {

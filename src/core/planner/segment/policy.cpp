@@ -6,6 +6,13 @@
 
 namespace layercast::inline planner {
 
+double Policy::cost_of(std::span<const double> failures) const {
+  double cost = 0;
+  for (std::size_t binding = 0; binding < terms.size(); ++binding)
+    cost += terms[binding].price * failures[binding];
+  return cost;
+}
+
 double Policy::cost_at_aims() const {
   double cost = 0;
   for (const Terms& each : terms) cost += each.price * each.aim;
@@ -76,15 +83,28 @@ Policy Policy::with_allowed(std::vector<double> allowed) const {
 
 Policy Policy::for_problem(const Problem& other) const {
   Policy changed = *this;
-  changed.tables = std::make_shared<Tables>(other, tables->order(), tables->allowed(),
+  changed.tables = std::make_shared<Tables>(other.under(problem().restriction()), tables->order(), tables->allowed(),
                                             tables->binding_promises());
   return changed;
 }
 
-Policy Policy::for_only(const Problem& segment) const {
-  Policy alone = for_problem(segment).with_allowed(tables->allowed());
+Policy Policy::for_only(const LayerSizes& sizes) const {
+  Policy alone = with_allowed(tables->allowed());
+  alone.only = std::make_shared<const SizeClass>(SizeClass{sizes});
   alone.each_segment = true;
   return alone;
+}
+
+Policy Policy::for_all() const {
+  Policy all = *this;
+  all.only.reset();
+  return all;
+}
+
+Policy Policy::shedding() const {
+  Policy changed = *this;
+  changed.each_segment = has_one_plan();
+  return changed;
 }
 
 Timeline Policy::timeline() const {

@@ -44,14 +44,21 @@ struct Codes {
 
 struct Policy {
   const Problem& problem() const { return tables->problem(); }
+  // The segments that it is for, and a few that stand for them, by falling need.
+  std::span<const SizeClass> classes() const { return only ? strata() : problem().classes(); }
+  std::span<const SizeClass> strata() const {
+    return only ? std::span(only.get(), 1) : tables->strata();
+  }
+  bool has_one_plan() const { return classes().size() == 1; }
   std::uint32_t used_slots() const;
   // Whether segments of different sizes are each to keep the promises, in their covers' slots.
-  bool uses_covers() const { return each_segment && !problem().is_steady(); }
+  bool uses_covers() const { return each_segment && !has_one_plan(); }
   // The sizes whose slots, modes and certificate these have.
   const LayerSizes& cover_of(const LayerSizes& sizes) const {
     return uses_covers() ? tables->covers().of(sizes) : sizes;
   }
-  // What the failures would cost if each were at its aim.
+  // What these failures of the binding promises cost, and what they would at their aims.
+  double cost_of(std::span<const double> failures) const;
   double cost_at_aims() const;
   // The same with tables of its own. Promises that are new to it get prices that are too low.
   Policy with_tables(SlotOrder order, std::vector<std::uint32_t> binding_promises) const;
@@ -60,14 +67,23 @@ struct Policy {
   }
   // For each group, how often it may fail. The aims are that too.
   Policy with_allowed(std::vector<double> allowed) const;
-  // For a problem with the same promises and other sizes.
+  // For a problem with the same promises and other sizes, under the same restriction.
   Policy for_problem(const Problem& other) const;
-  // For a problem from with_only(), whose one segment is to keep all that the run is allowed.
-  Policy for_only(const Problem& segment) const;
+  // For one segment, which is to keep all that the run is allowed.
+  Policy for_only(const LayerSizes& sizes) const;
+  // For the segment that the tables expect to set the budget, if any one does.
+  Policy for_neediest() const { return uses_covers() ? for_only(strata().front().sizes) : *this; }
+  Policy for_all() const;
+  // With the promises held only for the mean of its segments.
+  Policy shedding() const;
   // With only the binding promises for which `stays` is set.
   Policy with_only(const std::vector<bool>& stays) const;
   // With new tables only if the old ones were made for too different a budget.
   Policy at_budget(std::uint32_t slots) const;
+  // By the tables' rates alone.
+  std::uint32_t slots_needed_by(const LayerSizes& sizes) const {
+    return problem().within_limits(tables->need(sizes));
+  }
   // The `most_slots` for these sizes, or for sizes that are known to need `needed`.
   std::uint32_t most_slots_for(const LayerSizes& sizes, std::uint32_t needed = 0) const;
   Timeline timeline() const;
@@ -75,6 +91,8 @@ struct Policy {
   Block block() const { return {timeline(), used_slots()}; }
 
   std::shared_ptr<const Tables> tables;
+  // In place of the problem's segments.
+  std::shared_ptr<const SizeClass> only;
   std::uint32_t budget = 0;
   // Many times what the promises need. Slots beyond these would add nothing, and stay idle.
   std::uint32_t most_slots = ~0U;

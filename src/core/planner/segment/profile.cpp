@@ -29,15 +29,24 @@ PerCell packets_by_cell(const PerCell& density, const Block& block, std::uint32_
 // Appends the slot at which each packet falls due: where the layer's share has added up to it.
 void add_due_slots(const Profile& profile, const Block& block, double shift, const PerCell& row,
                    std::uint32_t packets, std::vector<float>& due) {
-  std::size_t cell = 0;
+  constexpr double kNever = std::numeric_limits<double>::infinity();
+  due.resize(due.size() + packets);
+  const std::span<float> its = std::span(due).last(packets);
+  std::uint32_t packet = 0;
   double before = 0;
-  for (std::uint32_t packet = 0; packet < packets; packet += profile.run) {
-    const std::uint32_t run = std::min(profile.run, packets - packet);
-    const double place = packet + shift * run;
-    while (cell + 1 < kCells && before + row[cell] <= place) before += row[cell++];
-    const double within = row[cell] > 0 ? (place - before) / row[cell] : 0;
-    for (std::uint32_t copy = 0; copy < run; ++copy)
-      due.push_back(static_cast<float>(block.starts[cell] + within * block.slots_in(cell)));
+  for (std::size_t cell = 0; packet < packets; before += row[cell++]) {
+    const double end = cell + 1 < kCells ? before + row[cell] : kNever;
+    const double share = row[cell] > 0 ? row[cell] : kNever;
+    const double start = block.starts[cell];
+    const double slots = block.slots_in(cell);
+    while (packet < packets) {
+      const std::uint32_t run = std::min(profile.run, packets - packet);
+      const double place = packet + shift * run;
+      if (end <= place) break;
+      its[packet] = its[packet + run - 1] =
+          static_cast<float>(start + (place - before) / share * slots);
+      packet += run;
+    }
   }
 }
 

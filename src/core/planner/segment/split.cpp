@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "core/base/bytes.h"
+#include "core/base/parallel.h"
 #include "core/coding/shuffled_code.h"
 #include "core/planner/segment/cost.h"
 
@@ -20,6 +21,13 @@ constexpr double kMargin = 0.85;
 
 // A smaller gain may be the tables' rounding.
 bool is_lower(double cost, double than) { return cost < than * (1 - 2e-6); }
+
+// Their plans set the budget, so they must be right to the packet. Others' errors average out.
+bool is_among_neediest(const Policy& policy, const LayerSizes& sizes) {
+  constexpr double kNear = 0.03;
+  const double most = policy.tables->need(policy.strata().front().sizes);
+  return std::abs(policy.tables->need(sizes) - most) <= kNear * most;
+}
 
 struct Trial {
   Split split;
@@ -34,6 +42,7 @@ class SplitSearch {
         tables_(*policy.tables),
         sizes_(sizes),
         slots_(policy.used_slots()),
+        is_exact_(is_among_neediest(policy, sizes)),
         cost_(policy, sizes),
         is_guarded_(policy.terms.size(), true) {}
 
@@ -105,11 +114,12 @@ class SplitSearch {
   // First by the prices alone, whose cost is smooth. Then within each set of limits that is broken.
   std::optional<Trial> trial(std::size_t top) {
     std::optional<Trial> best = with_best_modes(top, leanest_modes(), {});
-    for (const double margin : {problem_.is_steady() ? 1 : kMargin, 1.0}) {
+    const bool has_margin = policy_.uses_covers() && policy_.goal != Goal::kPromises;
+    for (const double margin : {has_margin ? kMargin : 1, 1.0}) {
       const std::vector<double> limits = limits_for(top, margin);
       if (!best || std::ranges::equal(best->split.failures, limits, std::less_equal())) break;
       best = with_best_modes(top, best->split.modes, limits, best->split.packets);
-      if (!policy_.uses_covers()) break;
+      if (margin == 1) break;
     }
     if (!best) return std::nullopt;
     cost_.set_limits({});
@@ -124,8 +134,8 @@ class SplitSearch {
       const Promise& promise = tables_.promise(binding);
       if (promise.end < top && is_guarded_[binding]) limits[binding] = policy_.guard;
       if (!policy_.each_segment || !is_guarded_[binding] || is_shed(promise, top)) continue;
-      limits[binding] = problem_.is_steady() ? policy_.terms[binding].aim
-                                             : margin * tables_.allowed()[promise.group];
+      limits[binding] = policy_.uses_covers() ? margin * tables_.allowed()[promise.group]
+                                              : policy_.terms[binding].aim;
     }
     return limits;
   }
@@ -161,13 +171,12 @@ class SplitSearch {
     return best;
   }
 
-  // Of many segments, one moves its packets only for a mode that does about as well in the same
-  // slots.
+  // Most segments move their packets only for a mode that does about as well in the same slots.
   bool looks_better(const Trial& best, const std::vector<std::uint8_t>& modes, std::size_t layer) {
     constexpr double kAboutAsWell = 1.05;
     const Split same{best.split.packets, modes};
-    if (problem_.is_steady() || same.packets[layer] < sources(same, layer))
-      return problem_.is_steady();
+    if (is_exact_ || same.packets[layer] < sources(same, layer))
+      return is_exact_;
     return finished({same}).cost < kAboutAsWell * best.cost;
   }
 
@@ -268,8 +277,7 @@ class SplitSearch {
       set(giver, packets[giver]);
       set(taker, packets[taker]);
     }
-    // One plan for a whole run must be right to the packet. Of many, the errors average out.
-    if (problem_.is_steady()) return moved > 0 ? step : step / 2;
+    if (is_exact_) return moved > 0 ? step : step / 2;
     constexpr double kOfBitrate = 2e-5;
     constexpr double kOfFailures = 0.005;
     double bend = 0;
@@ -300,6 +308,7 @@ class SplitSearch {
   const Tables& tables_;
   const LayerSizes& sizes_;
   std::uint32_t slots_;
+  bool is_exact_;
   SegmentCost cost_;
   // For each binding promise. One that shedding cannot save is not.
   std::vector<bool> is_guarded_;
@@ -308,10 +317,26 @@ class SplitSearch {
 
 }  // namespace
 
+std::vector<Split> split_slots(const Policy& policy, std::span<const SizeClass> classes) {
+  constexpr std::size_t kWorthAThread = 4;
+  std::map<const LayerSizes*, std::vector<std::size_t>> by_cover;
+  for (std::size_t index = 0; index < classes.size(); ++index)
+    by_cover[&policy.cover_of(classes[index].sizes)].push_back(index);
+  const std::vector covers(std::move_iterator(by_cover.begin()), std::move_iterator(by_cover.end()));
+  std::vector<Split> splits(classes.size());
+  in_parallel(covers.size(), covers.size() / kWorthAThread, [&](std::size_t turn) {
+    const auto& [cover, members] = covers[turn];
+    const Split split = SplitSearch(policy, *cover).run();
+    for (const std::size_t index : members) {
+      const LayerSizes& sizes = classes[index].sizes;
+      splits[index] = sizes == *cover ? split : SplitSearch(policy, sizes).sent_as(split);
+    }
+  });
+  return splits;
+}
+
 Split split_slots(const Policy& policy, const LayerSizes& sizes) {
-  const LayerSizes& cover = policy.cover_of(sizes);
-  const Split split = SplitSearch(policy, cover).run();
-  return cover == sizes ? split : SplitSearch(policy, sizes).sent_as(split);
+  return split_slots(policy, std::array{SizeClass{sizes}}).front();
 }
 
 Allocation allocate(const Policy& policy, const Block& block, const LayerSizes& sizes,

@@ -25,6 +25,8 @@ struct Split {
 
 // A pure function of its arguments.
 Split split_slots(const Policy& policy, const LayerSizes& sizes);
+// The same for each, with one search for all that share a cover.
+std::vector<Split> split_slots(const Policy& policy, std::span<const SizeClass> classes);
 
 // With codes, and a schedule over the slots of policy.block().
 Allocation allocate(const Policy& policy, const Block& block, const LayerSizes& sizes,

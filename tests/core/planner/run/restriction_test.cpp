@@ -1,5 +1,3 @@
-#include "core/planner/run/restriction.h"
-
 #include <gtest/gtest.h>
 
 #include "core/planner/measures.h"
@@ -35,7 +33,7 @@ TEST(Restriction, ProtectingTheGroupNeverNeedsMoreAndATowerSendsWhatFits) {
 
     const Planner planner(scenario);
     ASSERT_TRUE(planner.memory().keeps_promises()) << seed;
-    restricted += planner.memory().decision().restriction.worst_phone;
+    restricted += planner.memory().decision().policy.problem().restriction().worst_phone;
     const Planner tower(planner.scenario(), planner.hint());
     EXPECT_EQ(tower.hint(), planner.hint());
     EXPECT_EQ(plan_of(tower), plan_of(planner));
@@ -48,11 +46,11 @@ TEST(Restriction, EachPlausibleModeIsTriedAloneWithEitherProtection) {
   scenario.modes = {{"slow", 4}, {"near", 15}, {"fast", 16}};
   scenario.groups[0].loss.modes.resize(3);
   const SlotOrder order{{}, Profile::even(1)};
-  EXPECT_EQ(restrictions_of(scenario, order), (std::vector<Restriction>{{false, 1}, {false, 2}}));
+  EXPECT_EQ(restrictions_of(Problem(scenario), order), (std::vector<Restriction>{{false, 1}, {false, 2}}));
   scenario.protect = Protect::kGroup;
-  EXPECT_EQ(restrictions_of(scenario, order).size(), 5);
+  EXPECT_EQ(restrictions_of(Problem(scenario), order).size(), 5);
   scenario.coding.modes = {0};
-  EXPECT_EQ(restrictions_of(scenario, order), (std::vector<Restriction>{{.worst_phone = true}}));
+  EXPECT_EQ(restrictions_of(Problem(scenario), order), (std::vector<Restriction>{{.worst_phone = true}}));
 }
 
 }  // namespace
