@@ -143,7 +143,8 @@ std::optional<CertifiedRun> best_bitrate(const SmallestBudget& smallest,
       guarded.guard < lean.guard ||
       !std::ranges::equal(widest.terms, lean.terms, {}, &Terms::aim, &Terms::aim);
   if (!found && aims_higher) found = certified_for_bitrate(for_bitrate(lean));
-  if (!found) found = certified_with_room(for_bitrate(lean));
+  if (!found) found = certified_with_room(widest);
+  if (!found && aims_higher) found = certified_with_room(for_bitrate(lean));
   if (found) return without_more_shedding(*found, smallest.policy.budget, peak);
   return promises_alone(smallest, budget);
 }
