@@ -25,7 +25,6 @@ void AirGate::begin_with(std::uint32_t segment, Duration time) {
 void AirGate::forget_before(std::uint32_t segment) {
   blocks_.erase(blocks_.begin(), blocks_.lower_bound(segment));
   unsealed_ = segment;
-  unreleased_ = std::max(unreleased_, segment);
 }
 
 AirGate::Block& AirGate::block_of(std::uint32_t segment) {
@@ -34,25 +33,32 @@ AirGate::Block& AirGate::block_of(std::uint32_t segment) {
   return entry->second;
 }
 
-void AirGate::hold(Bundle bundle, std::optional<Duration> at_most) {
+bool AirGate::hold(Bundle bundle, std::optional<Duration> at_most) {
   BlockSlot slot = schedule_.in_block(bundle.first_slot);
-  if (slot.segment < unsealed_) return;
+  if (slot.segment < unsealed_) return false;
   Block& block = block_of(slot.segment);
   const Duration due = schedule_.send_time(bundle.first_slot);
   const bool lagged = !at_most || !schedule_.is_in_good_time(bundle.first_slot, *at_most);
+  const bool overdue = at_most && *at_most > schedule_.needed_by(slot.segment);
+  const std::uint32_t held_before = block.held;
   for (std::string& packet : bundle.packets) {
     if (!admit(packet, slot, block)) {
       foreign_packets_.Increment();
     } else if (block.missing.contains(slot.slot)) {
       late_slots_.Increment();
-    } else if (slot.slot >= block.released && !block.packets[slot.slot]) {
+    } else if (!block.is_released && !block.packets[slot.slot]) {
       block.packets[slot.slot] = std::move(packet);
+      ++block.held;
       if (at_most && due >= began_at_) block.delays.add(*at_most - due);
       block.lagged |= lagged;
-      if (at_most && *at_most > air_time(slot)) block.overdue.add(Range::only(slot.slot));
+      if (overdue) {
+ block.overdue.add(Range::only(slot.slot));
+ block.last_overdue_at = *at_most;
+}
     }
     ++slot.slot;
   }
+  return block.held > held_before && block.held == block.packets.size();
 }
 
 // A packet's plan is noted even if it is a second copy, so that two plans cannot go unseen.
@@ -66,33 +72,24 @@ bool AirGate::admit(const std::string& packet, BlockSlot slot, Block& block) {
   return true;
 }
 
-Duration AirGate::air_time(BlockSlot slot) const {
-  return schedule_.air_time(schedule_.first_slot_of(slot.segment) + slot.slot);
-}
-
-Duration AirGate::last_air_time(std::uint32_t segment) const {
-  return air_time({segment, settings_.scenario.budget - 1});
-}
-
 std::optional<Duration> AirGate::release(const RunClock& clock, Instant now) {
   // While it is in doubt, the host gives up only the blocks that are surely over.
   const bool may_begin = may_begin_block(clock, now);
   origin_ = now - (may_begin ? clock.at_most(now) : clock.at_least(now));
-  const std::uint32_t segments = settings_.scenario.segments;
-  for (std::uint32_t segment = unsealed_; segment < segments; ++segment) {
+  Duration wait = Duration::max();
+  for (std::uint32_t segment = unsealed_; segment < settings_.scenario.segments; ++segment) {
     std::optional<Instant>& origin = block_of(segment).origin;
-    if (!origin && (!may_begin || now - origin_ < air_time({segment, 0}))) break;
+    const Duration until_start = origin_ + schedule_.timeline().frame_start(segment) - now;
+    if (!origin && (!may_begin || until_start > Duration::zero())) {
+      wait = std::min(wait, may_begin ? until_start : kBundlePeriod);
+      break;
+    }
     origin = std::min(origin.value_or(origin_), origin_);
     ring_.advance_clock(segment, *origin);
-    if (segment >= unreleased_) release(segment, now - *origin);
+    if (!is_released(segment)) wait = std::min(wait, release(segment, now - *origin));
   }
   ring_.announce({origin_, unsealed_});
-  if (unreleased_ == segments) return std::nullopt;
-
-  // Receivers wait for a block's last slot. The others can go in steps.
-  const Duration time = now - origin_of(unreleased_);
-  const Duration step = std::max(kBundlePeriod / 2, air_time({unreleased_, 0}) - time);
-  return block_of(unreleased_).origin ? std::min(step, last_air_time(unreleased_) - time) : step;
+  return wait == Duration::max() ? std::nullopt : std::optional(wait);
 }
 
 Instant AirGate::origin_of(std::uint32_t segment) const {
@@ -100,31 +97,44 @@ Instant AirGate::origin_of(std::uint32_t segment) const {
   return block == blocks_.end() ? origin_ : block->second.origin.value_or(origin_);
 }
 
-void AirGate::release(std::uint32_t segment, Duration time) {
+// Returns how long the block has yet to wait, or the longest time once it is released.
+Duration AirGate::release(std::uint32_t segment, Duration time) {
   Block& block = block_of(segment);
-  const bool over = last_air_time(segment) <= time;
-  for (std::uint32_t& slot = block.released; slot < block.packets.size(); ++slot) {
-    std::optional<std::string>& packet = block.packets[slot];
-    if (!over && (!packet || air_time({segment, slot}) > time)) return;
-    if (packet) {
+  const SegmentTimes& times = schedule_.timeline();
+  const bool is_whole = block.held == block.packets.size();
+  const Duration due = is_whole ? times.opening(segment) : times.block_end(segment);
+  if (time < due) return due - time;
+
+  for (std::uint32_t slot = 0; slot < block.packets.size(); ++slot) {
+    if (const std::optional<std::string>& packet = block.packets[slot]) {
       ring_.write(segment, slot, as_bytes(*packet));
     } else {
       block.missing.add(Range::only(slot));
     }
-    packet.reset();
   }
   ring_.close(segment);
-  unreleased_ = segment + 1;
+  block.packets.clear();
+  block.is_released = true;
+  return Duration::max();
+}
+
+Duration AirGate::time_lost(std::uint32_t segment) const {
+  if (!is_released(segment)) return {};
+  const Block& block = blocks_.at(segment);
+  const Duration came =
+      block.missing.empty() ? block.last_overdue_at : schedule_.timeline().block_end(segment);
+  return std::max(came - schedule_.needed_by(segment), Duration::zero());
 }
 
 RangeSet AirGate::add_to(Batch& batch) {
   ensure(batch.segment == unsealed_);
   Block& block = block_of(batch.segment);
   batch.missing_slots = std::move(block.missing);
-  for (std::uint32_t slot = block.released; slot < block.packets.size(); ++slot) {
+  for (std::uint32_t slot = 0; slot < block.packets.size(); ++slot) {
     if (!block.packets[slot]) batch.missing_slots.add(Range::only(slot));
   }
   batch.lagged = block.lagged;
+  batch.overdue = !block.overdue.empty();
   batch.plans_heard = std::move(block.plans);
   batch.feed_delays = std::move(block.delays);
   RangeSet overdue = std::move(block.overdue);

@@ -1,11 +1,11 @@
-// Holds the slots that the feed brings ahead of the air, and lets each into the ring at its air
-// time. It touches no socket or clock.
+// Holds the slots that the feed brings ahead of the air, and publishes each block in the ring all
+// at once. It touches no socket or clock.
 //
 // Each block has its own clock, which follows the upper bound on run time, forwards only. So the
 // doubt comes out of the lead, and no block begins while it is over a quarter of that.
 //
-// A block is released in order, and what is released is final. A slot that is not there holds back
-// the rest of its own block until the last is due, and is then missing for good.
+// A block is released once it is whole, and no earlier than its opening. One that is not whole
+// waits until its end on air, and what it then lacks is missing for good.
 #pragma once
 
 #include <cstdint>
@@ -33,21 +33,26 @@ class AirGate {
   // be sent before `time` is not the feed's, and is not measured.
   void begin_with(std::uint32_t segment, Duration time);
 
-  // `at_most` is the upper bound on the time, if it is known.
-  void hold(Bundle bundle, std::optional<Duration> at_most);
+  // `at_most` is the upper bound on the time, if it is known. Returns whether that made a block
+  // whole.
+  bool hold(Bundle bundle, std::optional<Duration> at_most);
 
   bool may_begin_block(const RunClock& clock, Instant now) const {
     return clock.doubt(now) <= schedule_.lead() / 4;
   }
 
-  // Returns how soon to call it again, unless the run's last slot is released.
+  // Returns how soon to call it again, unless every block is released. Also call it after
+  // hold() has returned true.
   std::optional<Duration> release(const RunClock& clock, Instant now);
 
   // When run time was 0 by the block's clock, or by the host's if the block has not begun.
   Instant origin_of(std::uint32_t segment) const;
 
   // Of a segment that has no batch yet.
-  bool is_released(std::uint32_t segment) const { return segment < unreleased_; }
+  bool is_released(std::uint32_t segment) const {
+    const auto block = blocks_.find(segment);
+    return block != blocks_.end() && block->second.is_released;
+  }
   // Once it is.
   const RangeSet& missing_slots(std::uint32_t segment) const { return blocks_.at(segment).missing; }
 
@@ -56,8 +61,11 @@ class AirGate {
            blocks_.at(segment).overdue.empty();
   }
 
+  // By how much the feed left its phones less than a frame's time.
+  Duration time_lost(std::uint32_t segment) const;
+
   // Ends the oldest segment, and gives its batch what the feed brought. Returns the slots that came
-  // after their air time, but before the block's end.
+  // after the block was needed, but before its end.
   RangeSet add_to(Batch& batch);
 
  private:
@@ -65,9 +73,11 @@ class AirGate {
     // By slot, until it is released. An idle slot's is empty.
     std::vector<std::optional<std::string>> packets;
     std::optional<Instant> origin;  // Once it has begun.
-    std::uint32_t released = 0;
+    std::uint32_t held = 0;
+    bool is_released = false;
     RangeSet missing;
     RangeSet overdue;
+    Duration last_overdue_at{};
     std::vector<PlanDigest> plans;
     Histogram delays;
     bool lagged = false;
@@ -76,9 +86,7 @@ class AirGate {
   void forget_before(std::uint32_t segment);
   Block& block_of(std::uint32_t segment);
   bool admit(const std::string& packet, BlockSlot slot, Block& block);
-  Duration air_time(BlockSlot slot) const;
-  Duration last_air_time(std::uint32_t segment) const;
-  void release(std::uint32_t segment, Duration time);
+  Duration release(std::uint32_t segment, Duration time);
 
   const RunSettings& settings_;
   const FeedSchedule& schedule_;
@@ -88,9 +96,7 @@ class AirGate {
   std::map<std::uint32_t, Block> blocks_;
   Instant origin_;
   Duration began_at_ = Duration::min();
-  // The first segment that has no batch yet, and the first that is not wholly released.
-  std::uint32_t unsealed_ = 0;
-  std::uint32_t unreleased_ = 0;
+  std::uint32_t unsealed_ = 0;  // The first segment that has no batch yet.
 };
 
 }  // namespace layercast::inline host

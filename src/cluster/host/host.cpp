@@ -98,13 +98,23 @@ class Host final : public Role {
     if (feed_.predates_start()) reporter_.confirm_enrolment();
     if (only_relays_) return watch_.rest();
     try {
-      run_.emplace(context_.loop, context_.metrics, settings, host, watch_, handlers(scenario));
+      run_.emplace(context_.loop, context_.metrics, settings, host, watch_, handlers(scenario),
+                   hosts_here());
     } catch (const MachineFailure& error) {
       set_up_failure_ = error.what();
       if (set_up_failure_ != earlier_failure) spdlog::error("{}", with_limit(set_up_failure_));
       retry_ =
           context_.loop.after(kSetUpRetry, [this, settings] { set_up(RunSettings(settings)); });
     }
+  }
+
+  // On this machine, as far as their addresses show.
+  std::uint32_t hosts_here() const {
+    const Node& self = context_.self;
+    if (self.address.empty()) return 1;
+    return std::ranges::count_if(context_.layout.nodes, [&](const Node& node) {
+      return node.role == RoleKind::kHost && node.address == self.address;
+    });
   }
 
   // Otherwise a run whose time it never learnt did not go on air, or its feed had failed.

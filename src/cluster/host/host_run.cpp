@@ -22,10 +22,28 @@ Instant trusted_until(const RunClock& clock, Instant now) {
   return std::min(clock.known_at, now) - kTimeQuestionGap;
 }
 
+// A crowd that fits loses no larger a share of its phones than of its time. Any further misses are
+// overload. The contact log and the verdict may yet find another cause of the feed's delay.
+void blame_the_feed(Batch& batch, double share_of_time) {
+  const auto is_miss = [](Outcome one) {
+    return one.cause == Cause::kMissed && one.absent == Absence::kPresent;
+  };
+  const std::int64_t misses = std::ranges::count_if(batch.outcomes, is_miss);
+  const std::int64_t most = std::ceil(share_of_time * static_cast<double>(batch.outcomes.size()));
+  std::int64_t owed = 0;  // So that they are spread evenly over the groups.
+  for (Outcome& outcome : batch.outcomes) {
+    if (!is_miss(outcome)) continue;
+    owed += most;
+    if (owed < misses) continue;
+    owed -= misses;
+    outcome.cause = Cause::kFeed;
+  }
+}
+
 }  // namespace
 
 HostRun::HostRun(Loop& loop, Metrics& metrics, RunSettings settings, std::uint32_t host,
-                 ContactWatch& watch, HostRunHandlers handlers)
+                 ContactWatch& watch, HostRunHandlers handlers, std::uint32_t hosts_here)
     : loop_(loop),
       settings_(std::move(settings)),
       targets_(targets_by_seat(settings_, host)),
@@ -33,7 +51,7 @@ HostRun::HostRun(Loop& loop, Metrics& metrics, RunSettings settings, std::uint32
       handlers_(std::move(handlers)),
       restarts_(metrics.counter("host_receiver_restarts_total", "Receivers started again")),
       batches_(metrics.counter("host_batches_total", "Batches sealed")),
-      pool_(std::make_unique<ReceiverPool>(settings_, host)),
+      pool_(std::make_unique<ReceiverPool>(settings_, host, kMemoryCounts, hosts_here)),
       gate_(settings_, schedule_, pool_->ring(), metrics),
       children_(loop.on_signal(SIGCHLD, [this] {
         child_news_ = true;
@@ -47,7 +65,8 @@ void HostRun::bundle_arrived(Bundle bundle) {
   if (is_over()) return;
   const Instant now = BootClock::now();
   watch_.note_bundle(now);
-  gate_.hold(std::move(bundle), clock_ ? std::optional(clock_->at_most(now)) : std::nullopt);
+  const auto at_most = clock_ ? std::optional(clock_->at_most(now)) : std::nullopt;
+  if (gate_.hold(std::move(bundle), at_most) && clock_) release();
 }
 
 void HostRun::tick() {
@@ -245,14 +264,16 @@ void HostRun::owe_for_misses(Instant now) {
 }
 
 void HostRun::seal_due_segments(std::uint32_t finished, Instant now) {
-  // Once every phone has its last outcome, only the clock is worth waiting for.
-  if (finished == scenario_.segments && !all_in_since_) all_in_since_ = now;
+  // Once the air is over and every phone has its last outcome, only the clock is worth waiting for.
+  const std::uint32_t last = scenario_.segments - 1;
+  const bool is_off_air = gate_.origin_of(last) + scenario_.times().block_end(last) <= now;
+  if (is_off_air && finished > last && !all_in_since_) all_in_since_ = now;
   const std::vector<ClockReading> readings = handlers_.readings();
   const auto is_confirmed = [&](std::uint32_t segment, Instant since) {
     return clock_->known_at > since && timeliness_.is_confirmed(segment, readings);
   };
-  const bool all_in = all_in_since_ && (is_confirmed(scenario_.segments - 1, *all_in_since_) ||
-                                        now > *all_in_since_ + kSealDelay);
+  const bool all_in =
+      all_in_since_ && (is_confirmed(last, *all_in_since_) || now > *all_in_since_ + kSealDelay);
   for (; !is_over(); ++unsealed_) {
     const Instant origin = gate_.origin_of(unsealed_);
     next_seal_ = origin + seal_time(scenario_, unsealed_, unsealed_ < finished);
@@ -261,7 +282,7 @@ void HostRun::seal_due_segments(std::uint32_t finished, Instant now) {
       continue;
     }
     const Instant decoded = all_in_since_.value_or(next_seal_ - kSealDelay);
-    const std::uint32_t awaited = all_in_since_ ? scenario_.segments - 1 : unsealed_;
+    const std::uint32_t awaited = all_in_since_ ? last : unsealed_;
     if (decoded <= now && !is_confirmed(awaited, decoded)) handlers_.ask_time();
     const std::uint32_t owed = first_not_owed(scenario_, unsealed_, now - origin);
     if (owed > unsealed_ && !is_catching_up(watch_.log().woke_at(), now))
@@ -276,11 +297,13 @@ void HostRun::seal(std::uint32_t segment, Instant now) {
 
   Batch batch{.segment = segment};
   timeliness_.note_last_decode(segment, pool_->add_to(batch, turn, now));
+  const double lost = 1.0 * gate_.time_lost(segment) / scenario_.times().frame_length();
   const RangeSet overdue = gate_.add_to(batch);
   const Duration cpu_time = process_cpu_time();
   batch.cpu_time += cpu_time - std::exchange(cpu_reported_, cpu_time);
   batch.slowest_resume = std::max(batch.slowest_resume, std::exchange(segments_to_resume_, 0));
   note_absences(batch, turn);
+  if (lost > 0) blame_the_feed(batch, lost);
   seals_.note(segment, now, timeliness_.time_to_spare(segment, origin));
   timeliness_.add_to(batch, handlers_.readings());
   watch_.log().explain(batch, schedule_, origin, overdue);
@@ -315,7 +338,7 @@ void HostRun::note_absences(Batch& batch, const Turn& turn) {
   if (!batch.missing_slots.empty()) return;
   if (turn.segment < in_turn_at_leap_) batch.mark_frozen(targets_);
   const Interval times = turn_of(scenario_, turn.segment);
-  const Instant from = turn.ends - scenario_.times().frame_length();
+  const Instant from = turn.opening(scenario_);
   const Instant deadline = turn.ends + scenario_.deadline_of(turn.segment) - times.to;
   pool_->doubt_misses_if_paused(batch, from, deadline,
                                 watch_.log().may_have_paused(from, deadline));

@@ -1,5 +1,5 @@
-// A host's part in one run: it puts the feed's slots in the ring at their air time, keeps its
-// receivers running, and seals one batch for each segment. It waits for nobody.
+// A host's part in one run: it publishes the feed's blocks in the ring, keeps its receivers
+// running, and seals one batch for each segment. It waits for nobody.
 #pragma once
 
 #include <cstdint>
@@ -48,9 +48,9 @@ struct HostRunHandlers {
 class HostRun {
  public:
   // It has the watch look until the run is over. Throws MachineFailure if the machine cannot hold
-  // the ring.
+  // the ring. `hosts_here` share its cores, with this one.
   HostRun(Loop& loop, Metrics& metrics, RunSettings settings, std::uint32_t host,
-          ContactWatch& watch, HostRunHandlers handlers);
+          ContactWatch& watch, HostRunHandlers handlers, std::uint32_t hosts_here = 1);
 
   // As FeedHandlers::bundle_arrived.
   void bundle_arrived(Bundle bundle);

@@ -16,6 +16,7 @@ struct Invocation {
   int ring = -1;
   int tables = -1;
   int roster = -1;
+  std::uint32_t waves = 1;  // From waves_for().
 
   std::vector<std::string> arguments() const;
 

@@ -5,8 +5,8 @@
 #include <algorithm>
 #include <vector>
 
+#include "cluster/receiver/cohorts.h"
 #include "core/base/bytes.h"
-#include "core/phone/phone.h"
 
 namespace layercast::inline receiver {
 namespace {
@@ -18,17 +18,14 @@ constexpr std::size_t kBytesPerPhone = std::size_t{560} << 10;
 // A buffer that grows would leave holes in the heap, so from this size on it gets its own pages.
 constexpr int kLargeBlock = 32 << 10;
 
-// About what each phone of a batch and each phone's kept receptions take, and the scratch that all
-// but a lone phone keep.
+// About what each phone of a cohort takes, and the scratch that all but a lone phone keep.
 std::size_t first_bytes(const Scenario& scenario, std::uint32_t phones) {
   constexpr std::size_t kScratchBytes = 128 << 10;
-  constexpr std::size_t kBatchBytesPerSlot = 48;
-  constexpr std::size_t kReceptionBytes = 400;
+  constexpr std::size_t kPhoneBytesPerSlot = 48;
   constexpr std::size_t kMostBytes = 16 << 20;
-  const std::size_t batch = Phones::batch_size(phones);
-  return std::min(kMostBytes, (phones > 1 ? kScratchBytes : 0) +
-                                  batch * scenario.budget * kBatchBytesPerSlot +
-                                  phones * kReceptionBytes);
+  const std::size_t cohort = std::min(kLargestCohort, (phones + 1) / 2);
+  return std::min(kMostBytes,
+                  (phones > 1 ? kScratchBytes : 0) + cohort * scenario.budget * kPhoneBytesPerSlot);
 }
 
 std::size_t bytes_in_use() {

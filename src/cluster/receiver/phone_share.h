@@ -12,6 +12,8 @@ struct PhoneShare {
   std::uint32_t host = 0;
   std::uint32_t receiver = 0;
 
+  // Among the receivers of all hosts.
+  std::uint32_t number_in_run() const { return host * assignment.receivers_per_host + receiver; }
   std::uint32_t phones() const {
     return (assignment.seats(host) + assignment.receivers_per_host - 1 - receiver) /
            assignment.receivers_per_host;

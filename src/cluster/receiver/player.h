@@ -1,64 +1,58 @@
-// Takes a receiver's phones as far as the slots in the ring allow, and writes their results.
+// Plays a receiver's phones on a published block, a cohort at a time, and writes their results.
 //
-// A phone's progress is kept in the result table alone: the layers verified so far, with the cause
-// `missed` for as long as it might get further. That is the truth if the deadline comes first, and
-// a restarted receiver goes on from there.
+// A real phone has a CPU of its own, and the margin from the block's end to the deadline. So a
+// cohort's start stands for the block's end, and a layer counts only if it is verified both within
+// the margin of that start and before the deadline. A phone that has a result is not played again,
+// by this process or by its successor.
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <memory>
+#include <optional>
 #include <vector>
 
+#include "cluster/receiver/cohorts.h"
 #include "cluster/receiver/phone_share.h"
 #include "cluster/receiver/result_table.h"
 #include "cluster/receiver/ring.h"
-#include "core/phone/crowd_channel.h"
 #include "core/phone/phone.h"
 
 namespace layercast::inline receiver {
 
+using ReadClock = std::function<Instant()>;
+
 class Player {
  public:
-  // Keeps references to all but the share.
-  Player(const RunSettings& settings, const PhoneShare& share, RingReader& ring,
-         ResultTable& table);
+  // Keeps references to the settings, the ring and the table.
+  Player(const RunSettings& settings, const PhoneShare& share, RingReader& ring, ResultTable& table,
+         ReadClock now = BootClock::now);
 
-  // Turns to the segment as it now stands in the ring.
-  void tune(std::uint32_t segment, Patience patience);
+  Pass begin(std::uint32_t segment) const { return {share_, segment}; }
 
-  // Plays the unfinished phones among so many places, which wrap around after the last.
-  void play(std::uint32_t first_place, std::uint32_t places);
+  // The next of a pass whose block is published.
+  void play_cohort(Pass& pass);
 
-  // Frees the memory that the phones keep from one segment to the next.
+  // Frees the memory that the phones keep from one cohort to the next.
   void free_scratch();
 
  private:
-  // A segment's receptions, by place, so that a further look need not draw them again.
-  struct Receptions {
-    std::uint32_t segment = 0;
-    std::vector<Reception> by_place;  // Each is empty until it is drawn.
-  };
-
-  const Reception& reception_of(std::uint32_t place);
-  void play_batch();
+  void tune(std::uint32_t segment);
+  void gather(Pass& pass);
 
   const RunId run_;
   const Scenario& scenario_;
   const PhoneShare share_;
   RingReader& ring_;
   ResultTable& table_;
+  ReadClock now_;
   std::unique_ptr<Phones> phones_;
-  CrowdChannel channel_{scenario_};
+  std::optional<std::uint32_t> tuned_to_;
+  CohortSize size_{scenario_.times().margin()};
 
-  std::uint32_t segment_ = 0;
-  Patience patience_ = Patience::kWait;
-  // One for each block that can be on air at once, or none if they are not worth keeping.
-  std::vector<Receptions> kept_;
-
-  // Of the batch of phones that is played next.
-  std::vector<Attempt> attempts_;
+  // Of the cohort's phones.
   std::vector<std::uint32_t> places_;
-  std::vector<Reception> drawn_;
+  std::vector<std::uint32_t> numbers_;
 };
 
 }  // namespace layercast::inline receiver

@@ -65,7 +65,7 @@ ResultTable::ResultTable(ByteSpan memory, const RunSettings& settings)
       columns_(columns_for(settings)),
       layers_(settings.scenario.video.layers()),
       decode_unit_(unit_for(settings.scenario.times().time_allowed())),
-      latency_unit_(unit_for(settings.scenario.deadline_of(0))) {}
+      latency_unit_(unit_for(settings.scenario.times().margin())) {}
 
 // Each word stands alone and publishes no other memory, so relaxed order serves throughout.
 

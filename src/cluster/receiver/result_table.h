@@ -22,8 +22,7 @@ namespace layercast::inline receiver {
 struct PhoneResult {
   Outcome outcome;
   // Until its highest layer was verified: from the end of the segment's frame, and from the start
-  // of the last slot that it needed. Each is kept rounded up to a 65,535th of the time to the
-  // deadline.
+  // of its cohort. Each is kept rounded up to a 65,535th of the most that it may be.
   Duration decode_time{};
   Duration latency{};
 };

@@ -27,7 +27,7 @@ struct RingNotices {
 namespace {
 
 // It covers the result tables too.
-constexpr std::uint32_t kFormat = 3;
+constexpr std::uint32_t kFormat = 4;
 
 // When run time leaps by more than this, sleeping readers are woken to set their alarms anew.
 constexpr Duration kOversleep = std::chrono::milliseconds(5);
@@ -175,12 +175,12 @@ std::optional<Schedule> RingReader::schedule() const {
                   notices_.unsealed.load(std::memory_order_acquire)};
 }
 
-Duration RingReader::time_of(std::uint32_t segment) const {
+Duration RingReader::time_of(std::uint32_t segment, Instant now) const {
   const Frame frame(memory_, shape_, segment);
   const bool held = frame.progress.load(std::memory_order_acquire).segment == segment;
   const Instant own = held ? frame.origin.load(std::memory_order_relaxed) : Instant();
   const Instant origin = own != Instant() ? own : notices_.origin.load(std::memory_order_relaxed);
-  return BootClock::now() - origin;
+  return now - origin;
 }
 
 std::uint32_t RingReader::arrived(std::uint32_t segment) const {

@@ -8,9 +8,8 @@
 // A frame's packets lie as SegmentAir wants them, so phones decode straight from the ring. A slot
 // is written once, and stays until a later segment takes the frame, which is past its deadline.
 //
-// A block has one clock, by which its slots are written and its deadline is judged. It never goes
-// back. So however wrong it is, no phone has longer from a slot to the deadline than the timeline
-// gives.
+// A block is published once all its slots have arrived. It has one clock, by which that is done and
+// its deadline is judged. The clock never goes back.
 #pragma once
 
 #include <atomic>
@@ -90,7 +89,7 @@ class RingReader {
   std::string_view settings() const;
   std::optional<Schedule> schedule() const;
   // By the block's clock, or by the schedule if the ring lacks that. Only once there is a schedule.
-  Duration time_of(std::uint32_t segment) const;
+  Duration time_of(std::uint32_t segment, Instant now) const;
 
   // How many of the segment's slots the ring holds.
   std::uint32_t arrived(std::uint32_t segment) const;

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "core/base/random.h"
+
 namespace layercast::inline receiver {
 
 std::uint32_t first_segment_after(const Scenario& scenario, Duration time) {
@@ -22,26 +24,19 @@ Interval turn_of(const Scenario& scenario, std::uint32_t segment) {
   return {to - std::min(times.time_allowed(), times.frame_length()), to};
 }
 
-std::uint32_t looks_per_block(std::uint32_t phones) {
-  constexpr std::uint32_t kMostLooks = 12;
-  return std::clamp<std::uint32_t>(static_cast<std::uint32_t>(std::sqrt(phones) / 2), 2,
-                                   kMostLooks);
+std::uint32_t waves_for(const Scenario& scenario, std::uint32_t receivers, double cores) {
+  constexpr Duration kTimeSlice = std::chrono::milliseconds(4);  // Of the kernel's scheduler.
+  // Each may have a slice within an eighth of the margin.
+  const double on_a_core = std::max<double>(1, scenario.times().margin() / (8.0 * kTimeSlice));
+  return std::max(1.0, receivers / std::ceil(cores) / std::floor(on_a_core));
 }
 
-Duration next_look(const Scenario& scenario, std::uint32_t phones, std::uint32_t segment,
-                   Duration now) {
-  const SegmentTimes times = scenario.times();
-  const std::uint32_t looks = looks_per_block(phones);
-  for (std::uint32_t look = 1; look < looks; ++look) {
-    const double left = 1 - static_cast<double>(look) / looks;
-    Duration ahead = std::chrono::round<Duration>(times.block_end(0) * left * std::sqrt(left));
-    if (look + 1 == looks) ahead = std::min(ahead, kLastEarlyLook);
-    const Duration time = times.block_end(segment) - ahead;
-    if (time > now) return time;
-  }
-  // The host rings when the block is complete, so this look is only for a host that is late.
-  const Duration late = times.deadline(segment) - times.margin() / 2;
-  return late > now ? late : times.deadline(segment);
+Duration wave_delay(const Scenario& scenario, std::uint32_t waves, std::uint32_t number,
+                    std::uint32_t segment) {
+  // The rest of a frame's time is slack, as it is when a run is sized.
+  const Duration all_waves = scenario.times().frame_length() * 4 / 5;
+  const std::uint32_t first = Random(Stream::kPlayingOrder, {segment}).below(waves);
+  return all_waves / waves * ((number + first) % waves);
 }
 
 }  // namespace layercast::inline receiver

@@ -1,14 +1,14 @@
 // When hosts and receivers deal with a segment, in run time.
 //
-//   start                     block end   deadline
+//   start        opening      block end   deadline
 //     |--------- on air ----------|-- margin --|--- kSealDelay ---| sealed
 //                   |-------- its turn --------|
 //
-// A segment's turn is when its phones do most of their decoding. It ends at the deadline or with
-// the next block, whichever comes first, and is as long as `deadline_ms` or a frame, whichever is
-// less. So turns never overlap, and a spread does not widen them. Absence is judged by turns, and
-// not by what was decoded. A batch is sealed kSealDelay after the turn, or after the deadline if
-// some phone is still decoding.
+// Phones are played from the opening to the deadline. A segment's turn is part of that time. It
+// ends at the deadline or with the next block, whichever comes first, and is as long as
+// `deadline_ms` or a frame, whichever is less. So turns never overlap, and a spread does not widen
+// them. Absence is judged by turns, and not by what was decoded. A batch is sealed kSealDelay after
+// the turn, or after the deadline if some phone is still decoding.
 #pragma once
 
 #include <cstdint>
@@ -19,9 +19,6 @@
 namespace layercast::inline receiver {
 
 inline constexpr Duration kSealDelay = std::chrono::milliseconds(250);
-// Every receiver looks at a block within this time of its end, so that a stall of 50 ms there costs
-// only the phones that needed its last slots.
-inline constexpr Duration kLastEarlyLook = std::chrono::milliseconds(60);
 
 struct Interval {
   Duration from{};
@@ -37,13 +34,13 @@ Duration last_decode_time(const Scenario& scenario, std::uint32_t segment);
 
 Interval turn_of(const Scenario& scenario, std::uint32_t segment);
 
-// How often a receiver of so many phones plays a block, the last time when it is complete. Each
-// look has a price of its own, which must stay small beside the phones' work.
-std::uint32_t looks_per_block(std::uint32_t phones);
+// A cohort that loses its core waits for every other receiver there, and its margin runs meanwhile.
+// So where a machine has too many for that, they take turns in this many waves.
+std::uint32_t waves_for(const Scenario& scenario, std::uint32_t receivers, double cores);
 
-// When that receiver next looks at a block that is not complete, and at the latest its deadline.
-// Looks come closer together towards the block's end, where the time to catch up runs out.
-Duration next_look(const Scenario& scenario, std::uint32_t phones, std::uint32_t segment,
-                   Duration now);
+// From a block's opening until the wave of the receiver with this number in the run. Each segment
+// begins with another wave.
+Duration wave_delay(const Scenario& scenario, std::uint32_t waves, std::uint32_t number,
+                    std::uint32_t segment);
 
 }  // namespace layercast::inline receiver

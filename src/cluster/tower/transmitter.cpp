@@ -203,7 +203,7 @@ void Transmitter::encode_ahead() {
   auto& setbacks = progress_.setbacks;
   setbacks.erase(setbacks.begin(), setbacks.lower_bound(schedule.segment_of(progress_.next_slot)));
   const Instant now = BootClock::now();
-  const Duration horizon = schedule.lead() + schedule.timeline().frame_length() + kBeat;
+  const Duration horizon = schedule.ahead() + schedule.timeline().frame_length() + kBeat;
   const std::uint32_t last =
       run_.clock() ? schedule.frame_at(sending_time(run_, now) + horizon) : 0;
   const std::uint32_t in_reach =

@@ -240,6 +240,7 @@ RunSettings read_settings(const Setting& document) {
                        .planner_hint = document["planner_hint"].text()};
   settings.keeps_unjudged_groups =
       !document["keeps_unjudged_groups"] || document["keeps_unjudged_groups"].flag();
+  settings.has_head_start = document["has_head_start"] && document["has_head_start"].flag();
   Scenario& scenario = settings.scenario;
   scenario.best_effort = document["best_effort"].flag();
   // Before there was a choice, runs were planned for their mean.
@@ -270,6 +271,7 @@ std::string serialize(const RunSettings& settings) {
       {"best_effort", settings.scenario.best_effort},
       {"simulated", settings.simulated},
       {"keeps_unjudged_groups", settings.keeps_unjudged_groups},
+      {"has_head_start", settings.has_head_start},
       {"hosts", settings.hosts},
       {"receivers_per_host", settings.receivers_per_host},
       {"planner_hint", settings.planner_hint}}

@@ -36,6 +36,8 @@ struct RunSettings {
   bool simulated = false;
   // In runs of earlier releases, a group with no phone within its coverage kept its promise.
   bool keeps_unjudged_groups = false;
+  // Their towers sent no earlier under a short deadline.
+  bool has_head_start = true;
   std::uint32_t hosts = 1;
   std::uint32_t receivers_per_host = 1;
   // From Planner::hint(), as text. It spares the towers and the report a search, and changes no
@@ -43,6 +45,10 @@ struct RunSettings {
   std::string planner_hint;
 
   PhoneAssignment assignment() const { return {scenario.phones(), hosts, receivers_per_host}; }
+
+  Duration head_start() const {
+    return has_head_start ? scenario.times().head_start() : Duration::zero();
+  }
 
   // Whether the plan is one of this run's, with its layers, slots and room for packets.
   bool fits(const Plan& plan) const {

@@ -32,6 +32,15 @@ class SegmentTimes {
     return frame_start(segment + 1) + deadline_;
   }
 
+  // Simulated phones share cores, so a rehearsal gives them a whole frame's time in which to take
+  // turns. They may have the block from its opening: its frame's end, less any head start.
+  constexpr Duration head_start() const {
+    return frame_ > deadline_ ? frame_ - deadline_ : Duration::zero();
+  }
+  constexpr Duration opening(std::uint32_t segment) const {
+    return frame_start(segment + 1) - head_start();
+  }
+
   // The segments that may have a packet on air from `from` up to `to`, which are not negative.
   constexpr Range segments_on_air(Duration from, Duration to) const {
     const std::uint64_t first = from > spread_ ? (from - spread_) / frame_ : 0;

@@ -170,6 +170,8 @@ struct Batch {
   CollectorSet silent_collectors = 0;
   // Some slots came with less than half the lead to spare, too late to be sure of reaching others.
   bool lagged = false;
+  // Some came so late that they left the phones less than a frame's time.
+  bool overdue = false;
   // The collectors, on no tower's machine, that it heard all the while since the block's first
   // slot was due to be sent, and those of them that were storing its reports.
   CollectorSet collectors_heard = 0;
@@ -199,7 +201,7 @@ struct Batch {
   // The host's and its receivers', since the last batch.
   Duration cpu_time{};
   // To each phone's last verified decode: from the end of the segment's frame, and from the start
-  // of the last slot that the decode needed.
+  // of its cohort.
   Histogram decode_times;
   Histogram latencies;
   // From when each slot was due to leave the towers to its arrival at the host.
@@ -210,7 +212,8 @@ struct Batch {
   // Its outcomes depend on what other nodes say of its slots.
   bool needs_witnesses() const {
     return !missing_slots.empty() || excuse != Excuse::kNone || partly_away ||
-           silent_collectors != 0;
+           silent_collectors != 0 ||
+           overdue;
   }
 
   // Those phones that are not absent already.

@@ -143,6 +143,7 @@ Batch unseal_batch(const Report& report) {
           .collectors = sealed.collectors(),
           .silent_collectors = sealed.silent_collectors(),
           .lagged = sealed.lagged(),
+          .overdue = sealed.overdue(),
           .collectors_heard = sealed.collectors_heard(),
           .storing = sealed.collectors_heard() & ~sealed.not_storing(),
           .doubt = up_to(Doubt::kPauseOutOfTurn, sealed.doubt()),
@@ -226,6 +227,7 @@ Report seal(const Batch& batch) {
   sealed.set_collectors(batch.collectors);
   sealed.set_silent_collectors(batch.silent_collectors);
   sealed.set_lagged(batch.lagged);
+  sealed.set_overdue(batch.overdue);
   sealed.set_collectors_heard(batch.collectors_heard);
   sealed.set_not_storing(batch.collectors_heard & ~batch.storing);
   sealed.set_doubt(static_cast<std::uint32_t>(batch.doubt));

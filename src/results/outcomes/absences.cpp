@@ -43,7 +43,7 @@ WhileDown Absences::weigh(std::uint32_t segment, std::span<Batch> batches,
   word.is_complete = accounted_.contains(segment);
   const auto is_confirmed = [this](const Batch& batch) { return clocks_.is_confirmed(batch); };
   if (down_.contains(segment) || !std::ranges::all_of(batches, is_confirmed)) {
-    const std::uint32_t later = witness_of_batches(settings_.scenario, segment);
+    const std::uint32_t later = witness_of_batches(settings_, segment);
     TowersWord when_due = word_of(std::min(later + 1, std::max(recorded_, 1U)) - 1);
     word.storing_when_due = when_due.storing != 0;
     // A cut that had only just begun does not show in the batch itself.

@@ -5,7 +5,7 @@
 namespace layercast::inline results {
 namespace {
 
-// A tower that records a segment which ends so long after a deadline has lived for over a second
+// A tower that records a segment which opens so long after a deadline has lived for over a second
 // after that deadline. If the other could hear it, it was asked for the time meanwhile.
 constexpr Duration kDeadlineToRecord = std::chrono::seconds(3);
 
@@ -58,7 +58,7 @@ std::span<const ClockReading> HostClocks::readings_after(const Batch& batch) con
 
 TowerSet HostClocks::towers_outlasting(std::uint32_t segment) const {
   const Scenario& scenario = settings_.scenario;
-  const Duration until = scenario.deadline_of(segment) + kDeadlineToRecord - Duration(1);
+  const Duration until = scenario.deadline_of(segment) + kDeadlineToRecord + settings_.head_start() - Duration(1);
   const std::uint64_t later =
       std::min<std::uint64_t>(until / scenario.times().frame_length(), scenario.segments - 1);
   TowerSet towers = 0;

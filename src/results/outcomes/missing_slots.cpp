@@ -8,7 +8,7 @@ namespace {
 using namespace std::chrono_literals;
 
 // A batch is sealed 0.25 s after its turn, and waits 0.5 s for its disk. A tower's record tells of
-// the collectors until 0.5 s before its frame ends.
+// the collectors until 0.5 s before its block opens.
 constexpr Duration kTurnToWitness = 1250ms;
 
 bool is_alone(const Batch& batch) {
@@ -111,7 +111,7 @@ class Witnesses {
       batch.doubt = any ? unsettled : Doubt::kNone;
     } else if (!unheard_.without(towers_.vouched).empty()) {
       blame(batch, Cause::kOffAir);
-    } else if (!batch.missing_slots.shared_with(unwitnessed_).without(towers_.sent).empty()) {
+    } else if (!unwitnessed_of(batch).without(towers_.sent).empty()) {
       mark_off_air(batch);
     }
   }
@@ -121,11 +121,14 @@ class Witnesses {
     return towers_.is_complete && !unheard_.without(towers_.maybe_sent).empty();
   }
 
+  // One that lacks no slot does not say which came late.
+  RangeSet unwitnessed_of(const Batch& batch) const {
+    const RangeSet& missing = batch.missing_slots;
+    return missing.empty() ? unwitnessed_ : missing.shared_with(unwitnessed_);
+  }
+
   bool has_claim(const Batch& batch) const {
-    if (batch.excuse != Excuse::kCutWithRelays) return is_alone(batch);
-    // One that lacks no slot does not say which came late.
-    const bool lacked = !batch.missing_slots.empty();
-    return (lacked ? batch.missing_slots.shared_with(unwitnessed_) : unwitnessed_).empty();
+    return batch.excuse == Excuse::kCutWithRelays ? unwitnessed_of(batch).empty() : is_alone(batch);
   }
 
   Doubt doubt_without_a_claim(const Batch& batch) const {
@@ -173,10 +176,10 @@ void TowersWord::add(const Batch& batch) {
   storing |= batch.storing;
 }
 
-std::uint32_t witness_of_batches(const Scenario& scenario, std::uint32_t segment) {
-  const SegmentTimes times = scenario.times();
+std::uint32_t witness_of_batches(const RunSettings& settings, std::uint32_t segment) {
+  const SegmentTimes times = settings.scenario.times();
   const Duration turn_ends = std::min(times.deadline(segment), times.block_end(segment + 1));
-  return (turn_ends + kTurnToWitness - Duration(1)) / times.frame_length();
+  return (turn_ends + kTurnToWitness + settings.head_start() - Duration(1)) / times.frame_length();
 }
 
 WhileDown attribute_missing_slots(std::span<Batch> batches, const TowersWord& towers,

@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "core/base/ranges.h"
-#include "core/scenario/scenario.h"
+#include "core/scenario/run_settings.h"
 #include "results/format/batch.h"
 
 namespace layercast::inline results {
@@ -45,7 +45,7 @@ struct TowersWord {
 
 // The segment whose towers' records tell of the time when this one's batches were due at the
 // collectors, at the latest. It may lie beyond the run.
-std::uint32_t witness_of_batches(const Scenario& scenario, std::uint32_t segment);
+std::uint32_t witness_of_batches(const RunSettings& settings, std::uint32_t segment);
 
 inline constexpr Outcome kWhileDown{0, Cause::kMissed, Absence::kDown};
 
@@ -70,7 +70,8 @@ struct WhileDown {
 //    that claims no cut had those slots late, or was paused.
 // 5. So are those of a host that was partly away, unless a host that listened lacked the slots too.
 // 6. On a host that lacked slots and has no claim, every phone is present, whatever else befell it.
-//    Other kFeed becomes kOffAir unless each of those slots was sent in good time or is witnessed.
+//    Other kFeed becomes kOffAir unless each of those slots was sent in good time or is witnessed,
+//    or every slot of a block that was only late.
 //    So does kMissed if no host got some slot, and no tower vouches for it.
 WhileDown attribute_missing_slots(std::span<Batch> batches, const TowersWord& towers,
                                   std::uint32_t budget);

@@ -42,6 +42,9 @@ class AirGateTest : public testing::Test {
     return schedule.air_time(schedule.first_slot_of(segment) + slot);
   }
 
+  Duration opening(std::uint32_t segment) const { return schedule.timeline().opening(segment); }
+  Duration end_of(std::uint32_t segment) const { return schedule.timeline().block_end(segment); }
+
   // Returns the run time of the next call. The bounds lie so far before and after the truth.
   std::optional<Duration> release(Duration time, Duration behind = {}, Duration ahead = {}) {
     const std::optional<Duration> wait =
@@ -66,77 +69,86 @@ class AirGateTest : public testing::Test {
   AirGate gate{run.settings, schedule, writer, metrics};
 };
 
-TEST_F(AirGateTest, EachSlotOfInterleavedBlocksAppearsAtItsAirTimeAndNoSooner) {
+TEST_F(AirGateTest, AWholeBlockAppearsAtItsOpeningAndNoSooner) {
   for (const std::uint32_t segment : {2, 0, 1}) send(segment);
-  const Timeline& timeline = schedule.timeline();
-  for (std::uint64_t run_slot = 0; run_slot < schedule.first_slot_of(4); ++run_slot) {
-    const std::optional<BlockSlot> owner = timeline.owner(run_slot);
-    if (!owner || owner->segment == 3) continue;
-    release(timeline.start_of_slot(run_slot) - 1ns);
-    ASSERT_EQ(visible(owner->segment), RangeSet({0, owner->slot}));
-    release(timeline.start_of_slot(run_slot));
-    ASSERT_EQ(visible(owner->segment), RangeSet({0, owner->slot + 1}));
+  for (const std::uint32_t segment : {0, 1, 2}) {
+    release(opening(segment) - 1ns);
+    EXPECT_TRUE(visible(segment).empty());
+    release(opening(segment));
+    EXPECT_EQ(visible(segment), RangeSet({0, kBudget}));
+    EXPECT_EQ(gate.time_lost(segment), 0s);
   }
 }
 
-TEST_F(AirGateTest, ItAsksToBeCalledAtTheVeryEndOfEachBlock) {
+TEST_F(AirGateTest, ItAsksToBeCalledWhenEachBlockIsDue) {
+  send(2);
   std::vector<Duration> calls;
   for (std::optional<Duration> next = -kLead; next; next = release(*next)) calls.push_back(*next);
-  EXPECT_THAT(calls, testing::IsSupersetOf({air_time(0, kBudget - 1), air_time(1, kBudget - 1),
-                                            air_time(2, kBudget - 1)}));
+  EXPECT_THAT(calls, testing::IsSupersetOf({end_of(0), end_of(1), opening(2)}));
 }
 
 TEST_F(AirGateTest, NoBlockBeginsWhileTheDoubtIsOverAQuarterOfTheLead) {
   send(0);
-  release(100ms, 1ms, kLead / 4);
+  release(opening(0) + 100ms, 1ms, kLead / 4);
   EXPECT_TRUE(visible(0).empty());
   EXPECT_EQ(gate.origin_of(0), start + 1ms);
-  release(air_time(0, 20) - kLead / 4, 0ms, kLead / 4);
-  EXPECT_EQ(visible(0), RangeSet({0, 21}));
+  release(opening(0) + 100ms, 0ms, kLead / 4);
+  EXPECT_EQ(visible(0), RangeSet({0, kBudget}));
+  EXPECT_EQ(gate.origin_of(0), start - kLead / 4);
 }
 
 TEST_F(AirGateTest, HoweverTheBoundsMoveAPhoneHasNoLongerThanTheTimelineGivesIt) {
   for (std::uint32_t segment = 0; segment < 3; ++segment) send(segment);
   Random random(Stream::kSpareRelays, {2});
-  std::map<std::uint32_t, std::vector<Duration>> seen_at;
+  std::map<std::uint32_t, Duration> seen_at;  // By the block's clock.
   for (Duration time = -1s; time < 4s; time += 5ms) {
-    release(time, 1ms * random.below(400), 1ms * random.below(time < 500ms ? 400 : 40));
+    const Duration ahead = time < 500ms ? 1ms * random.below(400) : 40ms;
+    release(time, 50ms + 1ms * random.below(400), ahead);
     for (std::uint32_t segment = 0; segment < 3; ++segment) {
-      seen_at[segment].resize(visible(segment).count(), time);
+      if (visible(segment).empty()) continue;
+      seen_at.try_emplace(segment, reader.time_of(segment, start + time));
+      ASSERT_GE(reader.time_of(segment, start + time), time);
     }
   }
-  for (const auto& [segment, times] : seen_at) {
-    ASSERT_EQ(times.size(), kBudget);
-    const Duration early = start - gate.origin_of(segment);
-    const Instant before = BootClock::now();
-    EXPECT_GE(reader.time_of(segment), before - gate.origin_of(segment));
-    for (std::uint32_t slot = 0; slot < kBudget; ++slot) {
-      EXPECT_GE(times[slot] + early, air_time(segment, slot));
-    }
-    // Nor any less after the last slot, whatever the doubt.
-    EXPECT_LT(times.back() + early, air_time(segment, kBudget - 1) + 10ms);
+  for (std::uint32_t segment = 0; segment < 3; ++segment) {
+    EXPECT_GE(seen_at.at(segment), opening(segment));
+    // Nor any less, whatever the doubt.
+    EXPECT_LT(seen_at.at(segment), opening(segment) + 10ms);
   }
 }
 
 TEST_F(AirGateTest, AnUnplannedSegmentsSlotsAreMissingAndDelayNoOthers) {
   send(1);
-  release(air_time(1, 5));
-  EXPECT_EQ(visible(1), RangeSet({0, 6}));
-  release(air_time(0, kBudget - 1));
+  release(opening(1));
+  EXPECT_EQ(visible(1), RangeSet({0, kBudget}));
   EXPECT_TRUE(visible(0).empty());
+  EXPECT_EQ(reader.arrived(0), kBudget);
   EXPECT_EQ(seal(0).missing_slots, RangeSet({0, kBudget}));
 }
 
 TEST_F(AirGateTest, AHoleCanBeFilledUntilItsBlockEndsAndNoLater) {
   send(0, {4, kBudget});
-  release(air_time(0, kBudget - 2));
+  release(end_of(0) - 1ns);
+  EXPECT_EQ(reader.arrived(0), 0);
   send(0, {0, 2});
-  release(air_time(0, kBudget - 1));
+  release(end_of(0));
   send(0, {2, 4});
-  release(air_time(0, kBudget - 1) + 1ms);
+  release(end_of(0) + 1ms);
   EXPECT_EQ(visible(0), RangeSet({0, kBudget}).without(RangeSet({2, 4})));
+  EXPECT_EQ(gate.time_lost(0), 750ms);
   EXPECT_EQ(seal(0).missing_slots, RangeSet({2, 4}));
   EXPECT_EQ(metrics.counter("host_late_slots_total", "").Value(), 2);
+}
+
+TEST_F(AirGateTest, ASlotIsOverdueOnlyIfItCostThePhonesTime) {
+  EXPECT_FALSE(gate.hold(run.bundle(0, {0, 50}), opening(0)));
+  EXPECT_TRUE(gate.hold(run.bundle(0, {50, kBudget}), opening(0) + 1ms));
+  release(opening(0) + 1ms);
+  EXPECT_EQ(visible(0), RangeSet({0, kBudget}));
+  EXPECT_EQ(gate.time_lost(0), 1ms);
+  Batch batch;
+  EXPECT_EQ(gate.add_to(batch), RangeSet({50, kBudget}));
+  EXPECT_TRUE(batch.overdue);
 }
 
 TEST_F(AirGateTest, ABlockHasLaggedIfASlotCameWithUnderHalfTheLeadToSpare) {
@@ -156,7 +168,7 @@ TEST_F(AirGateTest, StrayPacketsAreMissingAndASecondPlanIsNoted) {
       std::nullopt);
   send(0, {4, kBudget});
   send(0, {5, 6}, 2);
-  release(air_time(0, kBudget - 1));
+  release(end_of(0));
 
   const Batch batch = seal(0);
   EXPECT_EQ(batch.missing_slots, RangeSet({0, 4}));

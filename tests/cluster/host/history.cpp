@@ -225,7 +225,7 @@ void History::take(Process& process, const RangeSet& slots) const {
     for (SlotNumber slot = range.begin; slot < range.end; ++slot) {
       if (!schedule_.is_in_good_time(slot, time_))
         process.lagged.insert(schedule_.segment_of(slot));
-      if (time_ > schedule_.air_time(slot)) process.overdue.add(Range::only(slot));
+      if (time_ > schedule_.needed_by(schedule_.segment_of(slot))) process.overdue.add(Range::only(slot));
     }
     process.held.add(range);
     process.heard.bundle = process.heard.back_end = now() + 1ms;

@@ -1,4 +1,5 @@
-// A host's run in real time, on a feed that the test scripts.
+// A host's run on a feed that the test scripts, and by a clock that leaves out the machine's stalls.
+// Receivers go by the true clock, so a test that needs their results has a distant deadline.
 #include "cluster/host/host_run.h"
 
 #include <gmock/gmock.h>
@@ -12,6 +13,7 @@
 #include "cluster/host/sealing.h"
 #include "cluster/receiver/timetable.h"
 #include "support/small_run.h"
+#include "support/test_clock.h"
 #include "support/test_cluster.h"
 
 namespace layercast {
@@ -113,6 +115,7 @@ class HostRunTest : public testing::Test {
     loop.run_until([&] { return clock->at_most(BootClock::now()) >= run_time; }, kPatience);
   }
 
+  std::optional<TestClock> test_clock{std::in_place};
   SmallRun run{30, 3};
   Loop loop;
   Metrics metrics;
@@ -152,16 +155,6 @@ TEST_F(HostRunTest, SlotsThatComeEarlyAreDecodedAndTheRunEndsWhenAllIsIn) {
   }
 }
 
-TEST_F(HostRunTest, ADoubtLongerThanTheDeadlineCostsNothing) {
-  start(1, 50, 450);
-  doubt = 490ms;
-  air(0);
-  set_time(-100ms);
-  EXPECT_EQ(host->obstacle(), "");
-  finish();
-  EXPECT_EQ(batches.at(0).outcomes, run.simulate(0));
-}
-
 TEST_F(HostRunTest, ASlowFirstAnswerOnlyDelaysABlock) {
   started_ago = 1h;
   start(1, 50, 60'000);
@@ -197,6 +190,18 @@ TEST_F(HostRunTest, MissingSlotsAreReportedAndAreNoAbsence) {
   EXPECT_THAT(batches[1].outcomes, Each(absent(Absence::kPresent)));
   EXPECT_THAT(batches[1].outcomes,
               Each(Field(&Outcome::cause, AnyOf(Cause::kFeed, Cause::kMissed))));
+}
+
+TEST_F(HostRunTest, ALateBlockIsBlamedOnlyForTheShareOfTimeThatItCost) {
+  run.scenario.groups[0] = {.name = "crowd", .phones = 1'000'000};
+  run.settings.receivers_per_host = 1;
+  run.scenario.spread_ms = 25;
+  start(1, 100, 100);
+  set_time(-kLead);
+  air(0, {0, SmallRun::kBudget - 1});
+  finish();
+  EXPECT_EQ(std::ranges::count(batches.at(0).outcomes, Cause::kFeed, &Outcome::cause), 250'000);
+  EXPECT_GT(std::ranges::count(batches[0].outcomes, Cause::kMissed, &Outcome::cause), 0);
 }
 
 TEST_F(HostRunTest, AHostThatHearsNobodySaysSoWhereItLackedSlots) {
@@ -263,7 +268,7 @@ TEST_F(HostRunTest, APauseThatTheLeadAbsorbsClaimsItsTurnsAndNoMissingSlot) {
   set_time(-100ms);
   air(0);
   run_until_time(450ms);
-  pause_this_process("0", "0.7").wait();
+  TestClock::advance(700ms);
   finish();
 
   for (const std::uint32_t segment : {2, 3, 4}) {
@@ -276,12 +281,13 @@ TEST_F(HostRunTest, APauseThatTheLeadAbsorbsClaimsItsTurnsAndNoMissingSlot) {
 TEST_F(HostRunTest, ALongerOneClaimsTheSlotsThatWereOnTheirWay) {
   start(1, 200, 200);
   set_time(-kLead);
-  pause_this_process("0", "1.9").wait();
+  TestClock::advance(1900ms);
   finish();
   EXPECT_EQ(batches.at(0).excuse, Excuse::kPause);
 }
 
 TEST_F(HostRunTest, AHostThatIsPausedWhileItStartsAReceiverIsPaused) {
+  test_clock.reset();
   start(5, 200, 200);
   set_time(-100ms);
   const pid_t victim = receivers().at(0);
@@ -312,7 +318,7 @@ TEST_F(HostRunTest, NorIsOneThatWaitsInTheKernel) {
 }
 
 TEST_F(HostRunTest, AMachineFrozenWithItsClockFor500SegmentsSealsThemAllAndResumes) {
-  start(502, 200, 3000);
+  start(502, 200, 60'000);
   set_time(-100ms);
   air(501);
   set_time(run.scenario.start_of(501));

@@ -1,10 +1,11 @@
-// A receiver on a thread, with the test as its host and the master of run time.
+// A receiver with the test as its host. Its clock moves only as the test says.
 #include "cluster/receiver/receiver.h"
 
 #include <gmock/gmock.h>
 
 #include <algorithm>
 #include <functional>
+#include <optional>
 
 #include "cluster/receiver/timetable.h"
 #include "support/small_run.h"
@@ -14,46 +15,49 @@ namespace {
 
 using namespace std::chrono_literals;
 using testing::Each;
+using testing::ElementsAre;
+using testing::IsEmpty;
 
 class Bench {
  public:
-  explicit Bench(const SmallRun& run)
-      : run_(run),
-        ring_memory_(RingShape::of(run.scenario, {}).bytes()),
-        table_memory_(ResultTable::bytes_for(run.settings)),
-        table_(table_memory_, run.settings),
-        writer_(ring_memory_, RingShape::of(run.scenario, {}), {}) {}
-
-  ~Bench() { set_time(run_.scenario.deadline_of(run_.scenario.segments)); }
+  explicit Bench(const SmallRun& run, std::uint32_t waves = 1) : run_(run), waves_(waves) {
+    restart();
+  }
 
   ResultTable& table() { return table_; }
 
-  void start_receiver() {
-    receiving_ = std::jthread([this] {
-      RingReader ring(ring_memory_);
-      for (Receiver receiver(run_.settings, {run_.settings.assignment()}, ring, table_);
-           receiver.step();) {
-      }
-    });
+  void restart() {
+    receiver_.emplace(run_.settings, PhoneShare{run_.settings.assignment()}, ring_, table_, waves_,
+                      [this] { return now_ += step_(); });
   }
 
-  void set_time(Duration run_time, std::uint32_t unsealed = 0) {
-    writer_.announce({BootClock::now() - run_time, unsealed});
+  // How far the clock moves before each reading. A cohort reads it as it starts, and for each layer.
+  void set_step(std::function<Duration()> step) { step_ = std::move(step); }
+
+  void set_time(Duration time, std::uint32_t unsealed = 0) {
+    writer_.announce({now_ - time, unsealed});
+  }
+  void set_time_of(std::uint32_t segment, Duration time) {
+    writer_.advance_clock(segment, now_ - time);
   }
 
-  void air(std::uint32_t segment, Range slots = {0, SmallRun::kBudget}) {
-    const EncodedSegment encoded = run_.encode(segment);
+  void air(const EncodedSegment& block, Range slots = {0, SmallRun::kBudget}) {
     for (auto slot = slots.begin; slot < slots.end; ++slot) {
-      writer_.write(segment, slot, encoded.packet(slot));
+      writer_.write(block.air().segment, slot, block.packet(slot));
     }
   }
-
-  void set_time_of(std::uint32_t segment, Duration time) {
-    writer_.advance_clock(segment, BootClock::now() - time);
-  }
-
   void close(std::uint32_t segment) { writer_.close(segment); }
 
+  void play_a_cohort() { ASSERT_EQ(receiver_->work(), 0s); }
+
+  // Returns how long it then means to sleep.
+  std::optional<Duration> play_all_that_is_due() {
+    std::optional<Duration> rest = 0s;
+    while (rest == 0s) rest = receiver_->work();
+    return rest;
+  }
+
+  // Of the phones that were played.
   std::vector<Outcome> outcomes(std::uint32_t segment) const {
     std::vector<Outcome> found;
     for (std::uint32_t place = 0; place < run_.scenario.phones(); ++place) {
@@ -62,166 +66,228 @@ class Bench {
     return found;
   }
 
-  [[nodiscard]] bool plays(std::uint32_t segment) const {
-    return soon([&] { return outcomes(segment).size() == run_.scenario.phones(); });
-  }
-
-  // Moves run time on through the first frame, so that the receiver's next look comes due.
-  [[nodiscard]] bool looks_until(const std::function<bool()>& holds) {
-    Duration time{};
-    return soon([&] {
-             set_time(time = std::min<Duration>(time + 100ms, run_.scenario.start_of(1)));
-             return holds() || time == run_.scenario.start_of(1);
-           }) &&
-           soon(holds);
-  }
-
-  [[nodiscard]] bool gives_up(std::uint32_t segment) const {
-    return soon([&] { return table_.reached() > segment; });
-  }
-
  private:
   const SmallRun& run_;
-  AlignedBytes ring_memory_;
-  AlignedBytes table_memory_;
-  ResultTable table_;
-  RingWriter writer_;
-  std::jthread receiving_;
+  const std::uint32_t waves_;
+  Instant now_{100h};
+  std::function<Duration()> step_ = [] { return 0s; };
+  const RingShape shape_ = RingShape::of(run_.scenario, {});
+  AlignedBytes ring_memory_ = AlignedBytes(shape_.bytes());
+  AlignedBytes table_memory_ = AlignedBytes(ResultTable::bytes_for(run_.settings));
+  ResultTable table_{table_memory_, run_.settings};
+  RingWriter writer_{ring_memory_, shape_, {}};
+  RingReader ring_{ring_memory_};
+  std::optional<Receiver> receiver_;
 };
 
-TEST(Receiver, PlaysACompleteSegmentAtOnceAsASimulationWould) {
-  const SmallRun run(200);
-  Bench bench(run);
-  bench.start_receiver();
-  bench.set_time(run.scenario.start_of(1) + 3s);
-  bench.air(0);
+// Its phones lose nothing, and have a margin of 80 ms in a window of a minute.
+struct LateSpreadRun : SmallRun {
+  explicit LateSpreadRun(std::uint32_t phones) : SmallRun(phones, 1, {0, 0}) {
+    scenario.spread_ms = scenario.deadline_ms - 80;
+  }
+};
 
-  ASSERT_TRUE(bench.gives_up(0));
-  EXPECT_EQ(bench.outcomes(0), run.simulate(0));
-  const std::vector<Outcome> outcomes = bench.outcomes(0);
-  const auto best = std::ranges::max_element(outcomes, {}, &Outcome::layer) - outcomes.begin();
-  EXPECT_GE(bench.table().result(0, best)->decode_time, 3s);
+// Three layers in turn, in two modes if the run has any. Now and then the receiver is a new one.
+void expect_the_outcomes_of_a_simulation(SmallRun& run) {
+  run.scenario.spread_ms = 45'000;
+  run.scenario.video.sizes = {{200, 640, 640}};
+  MadeUpSegment made({}, run.scenario.packet_bytes);
+  const std::uint8_t fast = run.scenario.modes.empty() ? 0 : 1;
+  if (fast != 0) made.plan.mode_bytes = {32, 64};
+  made.add_layers({{200, 20}, {640, 20, {}, fast}, {640, 20, {}, fast}});
+  made.plan.segment = 0;
+  for (std::uint32_t slot = 0; slot < SmallRun::kBudget; ++slot) {
+    made.plan.allocation.schedule[slot] = 1 + slot % 3;
+  }
+  const EncodedSegment block = made.encode();
+
+  Bench bench(run);
+  bench.air(block);
+  bench.set_time(run.scenario.start_of(1));
+  for (int cohort = 1; bench.outcomes(0).size() < run.scenario.phones(); ++cohort) {
+    if (cohort % 25 == 0) bench.restart();
+    ASSERT_NO_FATAL_FAILURE(bench.play_a_cohort());
+  }
+  Phones phones(run.scenario);
+  phones.tune(block.air());
+  for (std::uint32_t phone = 0; phone < run.scenario.phones(); ++phone) {
+    ASSERT_EQ(bench.table().result(0, phone)->outcome, phones.play(phone)) << phone;
+  }
 }
 
-TEST(Receiver, SlotsThatNeverCameAreNeverRadioLoss) {
+TEST(Receiver, PhonesFareAsInASimulationInAnyCohortEvenWithCorruption) {
+  SmallRun run(300);
+  run.scenario.groups[0].loss = {TimedBursts{{0.05, 0.4}, 3000}, 0.02};
+  expect_the_outcomes_of_a_simulation(run);
+}
+
+TEST(Receiver, PhonesFareAsInASimulationInAnyCohortWithModes) {
+  SmallRun run(300);
+  run.scenario.modes = {{"robust", 32}, {"fast", 64}};
+  run.scenario.groups[0].loss.modes = {{}, {.extra = {0, 0.3}}};
+  expect_the_outcomes_of_a_simulation(run);
+}
+
+TEST(Receiver, ACrowdMayTakeManyMarginsWhileEachPhoneTakesLessThanOne) {
+  const LateSpreadRun run(500);
+  Bench bench(run);
+  bench.set_step([] { return 4ms; });
+  bench.air(run.encode(0));
+  bench.set_time(run.scenario.start_of(1));
+  bench.play_all_that_is_due();
+
+  EXPECT_EQ(bench.outcomes(0), run.simulate(0));
+  EXPECT_EQ(bench.table().reached(), 1);
+  Duration last{};
+  for (std::uint32_t place = 0; place < 500; ++place) {
+    const PhoneResult result = *bench.table().result(0, place);
+    ASSERT_EQ(std::chrono::floor<std::chrono::milliseconds>(result.latency), 8ms);
+    last = std::max(last, result.decode_time);
+  }
+  EXPECT_GT(last, 2 * run.scenario.times().margin());
+}
+
+TEST(Receiver, ALayerThatTakesLongerThanTheMarginIsMissedLongBeforeTheDeadline) {
+  const LateSpreadRun run(5);
+  for (const auto& [time, outcome] : {std::pair(Duration(40ms), Outcome{2, Cause::kNone}),
+                                      std::pair(40ms + 1ns, Outcome{1, Cause::kMissed}),
+                                      std::pair(80ms + 1ns, Outcome{0, Cause::kMissed})}) {
+    Bench bench(run);
+    bench.set_step([each = time] { return each; });
+    bench.air(run.encode(0));
+    bench.set_time(run.scenario.start_of(1));
+    bench.play_all_that_is_due();
+    EXPECT_EQ(bench.outcomes(0), std::vector(5, outcome));
+  }
+}
+
+TEST(Receiver, AStallCostsOnlyTheRunningCohortWhichGetsNoSecondTry) {
+  const LateSpreadRun run(300);
+  std::int64_t most = 0;
+  for (int stall = 100; stall < 105; ++stall) {
+    Bench bench(run);
+    bench.set_step([left = stall]() mutable { return --left == 0 ? 1s : 0s; });
+    bench.air(run.encode(0));
+    bench.set_time(run.scenario.start_of(1));
+    bench.play_all_that_is_due();
+    bench.restart();
+    bench.play_all_that_is_due();
+
+    const std::vector<Outcome> outcomes = bench.outcomes(0);
+    const std::int64_t missed = std::ranges::count(outcomes, Cause::kMissed, &Outcome::cause);
+    EXPECT_EQ(std::ranges::count(outcomes, Outcome{2, Cause::kNone}), 300 - missed);
+    most = std::max(most, missed);
+  }
+  EXPECT_GT(most, 1);
+  EXPECT_LE(most, kLargestCohort);
+}
+
+TEST(Receiver, AbandonsASegmentAtItsDeadlineThoughTheCohortHasMarginLeft) {
+  const LateSpreadRun run(500);
+  Bench bench(run);
+  bench.set_step([] { return 10ms; });
+  bench.air(run.encode(0));
+  bench.set_time(run.scenario.deadline_of(0) - 39ms);
+  bench.play_all_that_is_due();
+  EXPECT_THAT(bench.outcomes(0), ElementsAre(Outcome{1, Cause::kMissed}));
+  EXPECT_EQ(bench.table().reached(), 1);
+}
+
+TEST(Receiver, PlaysNoPhoneUntilItsBlockIsPublishedAndCallsNoMissingSlotLoss) {
   const SmallRun run(20, 1, {0, 0});
   Bench bench(run);
-  bench.air(0, {0, 25});
+  bench.air(run.encode(0), {0, 25});
+  bench.set_time(run.scenario.start_of(1) + 20s);
+  EXPECT_EQ(bench.play_all_that_is_due(), 40s);
+  EXPECT_THAT(bench.outcomes(0), IsEmpty());
+
   bench.close(0);
+  bench.play_all_that_is_due();
+  EXPECT_EQ(bench.outcomes(0), std::vector(20, Outcome{1, Cause::kFeed}));
   bench.close(1);
-  bench.set_time(run.scenario.start_of(2) - 1s);
-  bench.start_receiver();
-
-  ASSERT_TRUE(bench.gives_up(1));
-  EXPECT_THAT(bench.outcomes(0), Each(Outcome{1, Cause::kFeed}));
-  EXPECT_THAT(bench.outcomes(1), Each(Outcome{0, Cause::kFeed}));
+  bench.set_time(run.scenario.start_of(2));
+  bench.play_all_that_is_due();
+  EXPECT_EQ(bench.outcomes(1), std::vector(20, Outcome{0, Cause::kFeed}));
 }
 
-TEST(Receiver, DecodesWhatItCanWhileTheBlockIsOnAir) {
-  const SmallRun run(200, 1, {0, 0});
-  Bench bench(run);
-  bench.air(0, {0, 25});
-  bench.set_time(0s);
-  bench.start_receiver();
-  ASSERT_TRUE(bench.looks_until([&] { return bench.outcomes(0).size() == 200; }));
-  EXPECT_THAT(bench.outcomes(0), Each(Outcome{1, Cause::kMissed}));
-
-  bench.air(0, {25, SmallRun::kBudget});
-  ASSERT_TRUE(bench.gives_up(0));
-  EXPECT_EQ(bench.outcomes(0), run.simulate(0));
-}
-
-TEST(Receiver, LatencyCountsFromTheLastSlotThatAPhoneNeeded) {
-  const SmallRun run(1, 1, {0, 0});
-  Bench bench(run);
-  bench.air(0);
-  bench.set_time(run.scenario.start_of(1) + 3s);
-  bench.start_receiver();
-
-  // The top layer's last source packet is in slot 41, which starts 19 s before the frame's end.
-  ASSERT_TRUE(bench.gives_up(0));
-  const PhoneResult result = *bench.table().result(0, 0);
-  EXPECT_LT(std::chrono::abs(result.latency - result.decode_time - 19s), 3ms);
-}
-
-TEST(Receiver, AnIncompleteSegmentDoesNotHoldUpTheNext) {
+TEST(Receiver, ALateBlockDoesNotHoldUpTheNextAndGoesFirstWhenItComes) {
   SmallRun run(20);
   run.scenario.segment_ms = 100;
   Bench bench(run);
-  bench.air(0, {0, 30});
-  bench.air(1);
+  bench.air(run.encode(1));
   bench.set_time(run.scenario.start_of(2));
-  bench.start_receiver();
-
-  ASSERT_TRUE(soon([&] { return bench.outcomes(1) == run.simulate(1); }));
+  bench.play_a_cohort();
+  EXPECT_EQ(bench.outcomes(1).size(), 1);
   EXPECT_EQ(bench.table().reached(), 0);
+
+  bench.air(run.encode(0));
+  bench.play_a_cohort();
+  EXPECT_EQ(bench.outcomes(0).size(), 1);
+  bench.play_all_that_is_due();
+  EXPECT_EQ(bench.outcomes(0), run.simulate(0));
+  EXPECT_EQ(bench.outcomes(1), run.simulate(1));
+}
+
+TEST(Receiver, WaitsForItsWave) {
+  constexpr std::uint32_t kWaves = 400;
+  const SmallRun run(1);
+  const Duration delay = wave_delay(run.scenario, kWaves, 0, 0);
+  Bench bench(run, kWaves);
+  bench.air(run.encode(0));
+  bench.set_time(run.scenario.start_of(1));
+  EXPECT_EQ(bench.play_all_that_is_due(), delay);
+  EXPECT_THAT(bench.outcomes(0), IsEmpty());
+  EXPECT_EQ(bench.table().due_at(), run.scenario.start_of(1) + delay);
+
+  bench.set_time(bench.table().due_at());
+  bench.play_all_that_is_due();
+  EXPECT_EQ(bench.outcomes(0), run.simulate(0));
 }
 
 TEST(Receiver, PlaysNothingPastItsDeadline) {
   const SmallRun run(20);
   Bench bench(run);
-  bench.air(0);
-  bench.set_time(run.scenario.deadline_of(0) + 1ns);
-  bench.start_receiver();
-
-  ASSERT_TRUE(bench.gives_up(0));
-  EXPECT_THAT(bench.outcomes(0), testing::IsEmpty());
+  bench.air(run.encode(0));
+  bench.set_time(run.scenario.deadline_of(0));
+  bench.play_all_that_is_due();
+  EXPECT_EQ(bench.table().reached(), 1);
+  EXPECT_THAT(bench.outcomes(0), IsEmpty());
 }
 
 TEST(Receiver, JudgesABlockByItsOwnClockWhenTheHostsHasGoneBack) {
   const SmallRun run(20);
   Bench bench(run);
-  bench.set_time_of(0, run.scenario.deadline_of(0) + 1ns);
-  bench.air(0);
+  bench.set_time_of(0, run.scenario.deadline_of(0));
+  bench.air(run.encode(0));
   bench.set_time(run.scenario.start_of(1));
-  bench.start_receiver();
-
-  ASSERT_TRUE(bench.gives_up(0));
-  EXPECT_THAT(bench.outcomes(0), testing::IsEmpty());
-}
-
-TEST(Receiver, AbandonsASegmentAtItsDeadlineAndCallsThatNoLoss) {
-  const SmallRun run(1'000'000, 1, {0, 0});
-  Bench bench(run);
-  bench.air(0);
-  bench.set_time(run.scenario.deadline_of(0) - 20ms);
-  bench.start_receiver();
-
-  ASSERT_TRUE(bench.gives_up(0));
-  const std::vector<Outcome> outcomes = bench.outcomes(0);
-  EXPECT_LT(outcomes.size(), run.scenario.phones());
-  EXPECT_THAT(outcomes,
-              Each(testing::Field(&Outcome::cause, testing::AnyOf(Cause::kNone, Cause::kMissed))));
+  bench.play_all_that_is_due();
+  EXPECT_EQ(bench.table().reached(), 1);
+  EXPECT_THAT(bench.outcomes(0), IsEmpty());
 }
 
 TEST(Receiver, GoesOnWhereItsLastProcessStopped) {
   const SmallRun run(3, 1, {0, 0});
   Bench bench(run);
-  // The base layer is not in the ring, so only a phone that has it already can get further.
   bench.table().set_result(0, 1, {{1, Cause::kMissed}});
   bench.table().set_result(0, 2, {{1, Cause::kFailed}});
-  bench.air(0, {22, SmallRun::kBudget});
-  bench.close(0);
+  bench.air(run.encode(0));
   bench.set_time(run.scenario.start_of(1));
-  bench.start_receiver();
-
-  ASSERT_TRUE(bench.gives_up(0));
-  EXPECT_THAT(bench.outcomes(0),
-              testing::ElementsAre(Outcome{0, Cause::kFeed}, Outcome{2, Cause::kNone},
-                                   Outcome{1, Cause::kFailed}));
+  bench.play_all_that_is_due();
+  EXPECT_THAT(bench.outcomes(0), ElementsAre(Outcome{2, Cause::kNone}, Outcome{1, Cause::kMissed},
+                                             Outcome{1, Cause::kFailed}));
 }
 
-TEST(Receiver, ARestartedOneReplaysEveryBlockThatIsStillInTheRing) {
+TEST(Receiver, ARestartedOnePlaysEveryBlockThatIsStillInTheRing) {
   SmallRun run(50);
+  run.scenario.segments = 10;
   run.scenario.segment_ms = 10'000;
   run.scenario.deadline_ms = 400'000;
   run.scenario.spread_ms = 200'000;
   Bench bench(run);
-  for (std::uint32_t segment = 0; segment < 10; ++segment) bench.air(segment);
+  for (std::uint32_t segment = 0; segment < 10; ++segment) bench.air(run.encode(segment));
   bench.set_time(run.scenario.times().block_end(9));
-  bench.start_receiver();
 
-  ASSERT_TRUE(bench.gives_up(9));
+  EXPECT_EQ(bench.play_all_that_is_due(), std::nullopt);
   for (std::uint32_t segment = 0; segment < 10; ++segment) {
     EXPECT_EQ(bench.outcomes(segment), run.simulate(segment));
   }
@@ -231,14 +297,16 @@ TEST(Receiver, KeepsResultsForAHostThatHasYetToSealThem) {
   const SmallRun run(20);
   const std::uint32_t same_row = ResultTable::rows_for(run.scenario);
   Bench bench(run);
-  bench.air(0);
-  bench.set_time(run.scenario.start_of(1));
-  bench.start_receiver();
-  ASSERT_TRUE(bench.plays(0));
-
-  bench.set_time(run.scenario.deadline_of(same_row) - 300ms);
-  ASSERT_TRUE(bench.gives_up(same_row));
-  EXPECT_EQ(bench.outcomes(0), run.simulate(0));
+  for (const std::uint32_t segment : {0U, same_row}) {
+    bench.air(run.encode(segment));
+    bench.set_time(run.scenario.start_of(segment + 1));
+    bench.play_all_that_is_due();
+    EXPECT_EQ(bench.outcomes(0), run.simulate(0));
+  }
+  EXPECT_LT(bench.play_all_that_is_due(), 10ms);
+  bench.set_time(run.scenario.start_of(same_row + 1), 1);
+  bench.play_all_that_is_due();
+  EXPECT_EQ(bench.outcomes(same_row), run.simulate(same_row));
 }
 
 TEST(PhoneShare, EveryPhoneHasOnePlace) {

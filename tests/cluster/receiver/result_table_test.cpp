@@ -27,9 +27,9 @@ TEST_F(ResultTableTest, AnEntryBelongsToItsOwnSegmentAlone) {
 
 TEST_F(ResultTableTest, ADecodeNeverLooksEarlierThanItWas) {
   for (const Duration time : {0ns, 1ns, 1'234'567'891ns, 60'000'000'000ns}) {
-    table.set_result(3, 0, {{2, Cause::kNone}, time, 2 * time});
-    EXPECT_GE(table.result(3, 0)->latency, 2 * time);
-    EXPECT_LE(table.result(3, 0)->latency, 2 * time + 2ms);
+    table.set_result(3, 0, {{2, Cause::kNone}, time, time / 2});
+    EXPECT_GE(table.result(3, 0)->latency, time / 2);
+    EXPECT_LE(table.result(3, 0)->latency, time / 2 + 1ms);
     EXPECT_GE(table.result(3, 0)->decode_time, time);
     EXPECT_LE(table.result(3, 0)->decode_time, time + 1ms);
   }

@@ -92,7 +92,7 @@ TEST_F(Ring, TheBellRingsOnceASegmentAndIsNeverSleptThrough) {
 
 TEST_F(Ring, ABlocksClockNeverGoesBackAndIsThereForAReaderThatComesLater) {
   const auto hours_of = [&](std::uint32_t segment) {
-    return RingReader(readable.bytes()).time_of(segment) / 1h;
+    return RingReader(readable.bytes()).time_of(segment, BootClock::now()) / 1h;
   };
   const Instant now = BootClock::now();
   writer.advance_clock(0, now - 5h);

@@ -2,6 +2,9 @@
 
 #include <gtest/gtest.h>
 
+#include <map>
+#include <set>
+
 namespace layercast {
 namespace {
 
@@ -34,21 +37,34 @@ TEST(Timetable, ASpreadMovesATurnButNeverWidensIt) {
   }
 }
 
-TEST(Timetable, AReceiverOfMorePhonesLooksMoreOftenAtABlockThatIsOnAir) {
-  const Scenario scenario{.spread_ms = 750};
-  const auto early_looks = [&](std::uint32_t phones) {
-    int looks = 0;
-    for (Duration now = next_look(scenario, phones, 3, {}); now <= scenario.times().block_end(3);
-         now = next_look(scenario, phones, 3, now)) {
-      EXPECT_GT(now, scenario.start_of(3));
-      ++looks;
-    }
-    return looks;
-  };
-  EXPECT_EQ(early_looks(1), 1);
-  EXPECT_EQ(next_look(scenario, 1, 3, {}), scenario.times().block_end(3) - kLastEarlyLook);
-  EXPECT_EQ(early_looks(30'000), looks_per_block(30'000) - 1);
-  EXPECT_GT(early_looks(30'000), 3);
+TEST(Timetable, PhonesHaveAtLeastAFramesTimeAndTheTurnLiesWithinIt) {
+  for (const std::uint32_t deadline_ms : {200, 1000, 8000}) {
+    Scenario scenario{.segment_ms = 1000, .deadline_ms = deadline_ms};
+    scenario.spread_ms = longest_spread_ms(deadline_ms, scenario.segment_ms);
+    EXPECT_EQ(scenario.times().opening(5), deadline_ms == 200 ? 5200ms : 6000ms);
+    EXPECT_LE(scenario.times().opening(5), turn_of(scenario, 5).from);
+  }
+}
+
+TEST(Timetable, ReceiversTakeTurnsOnlyIfTheyCouldCostEachOtherTheMargin) {
+  EXPECT_EQ(waves_for({.spread_ms = 950}, 2, 32), 1);
+  EXPECT_EQ(waves_for({.spread_ms = 950}, 33, 32), 1);
+  EXPECT_EQ(waves_for({.spread_ms = 950}, 2400, 6), 400);
+  EXPECT_EQ(waves_for({.spread_ms = 950}, 40, 0.5), 40);
+  EXPECT_EQ(waves_for({.spread_ms = 750}, 40, 1), 5);
+  EXPECT_EQ(waves_for({.spread_ms = 0}, 40, 1), 1);
+}
+
+TEST(Timetable, WavesAreEvenAndNoReceiverIsAlwaysLast) {
+  const Scenario scenario;
+  std::map<Duration, int> receivers;
+  std::set<Duration> of_one;
+  for (std::uint32_t i = 0; i < 40; ++i) {
+    ++receivers[wave_delay(scenario, 4, i, 7)];
+    of_one.insert(wave_delay(scenario, 4, 7, i));
+  }
+  EXPECT_EQ(receivers, (std::map<Duration, int>{{0ms, 10}, {200ms, 10}, {400ms, 10}, {600ms, 10}}));
+  EXPECT_EQ(of_one.size(), 4);
 }
 
 TEST(Timetable, BetweenADeadlineAndTheNextTurnNobodyIsNeeded) {

@@ -26,7 +26,7 @@ Batch eventful_batch() {
   batch.collectors = 0b110;
   batch.silent_collectors = 0b100;
   batch.unconfirmed = {4, Instant(9s), 0b10};
-  batch.lagged = true;
+  batch.lagged = batch.overdue = true;
   batch.collectors_heard = 0b011;
   batch.storing = 0b010;
   batch.doubt = Doubt::kPauseOutOfTurn;

@@ -55,6 +55,17 @@ TEST_F(MissingSlots, WereLostByTheFeedIfATowerOrAHostVouchesForEach) {
   EXPECT_THAT(attributed({ours, theirs}), Each(kOffAir));
 }
 
+TEST_F(MissingSlots, ABlockThatOnlyCameLateHasTheSameCauses) {
+  ours.missing_slots = {};
+  ours.lagged = ours.overdue = true;
+  EXPECT_THAT(attributed({ours}), Each(kUnfed));
+  record.slots = RangeSet({0, 8});
+  record.late_slots = RangeSet({8, 10});
+  EXPECT_THAT(attributed({ours, theirs}), Each(kUnfed));
+  theirs.lagged = true;
+  EXPECT_THAT(attributed({ours, theirs}), Each(kOffAir));
+}
+
 TEST_F(MissingSlots, ButAHostThatWasCutOffAnywayIsAbsent) {
   record.slots = {};
   theirs.lagged = true;

@@ -144,7 +144,7 @@ class Rehearsal {
   const Copy& copy() const { return copy_; }
 
   RunLog broadcast(Duration countdown, const Strike& strike, const Collection::AllWell& all_well) {
-    start_ = BootClock::now() + countdown;
+    start_ = BootClock::now() + countdown + times_.head_start();
     timekeeper_.start_at(*start_);
     Collection collection(loop_, network_, cluster_, run_);
     const std::vector<Subscription> faults = schedule_faults(strike);

@@ -29,9 +29,9 @@ FeedSchedule::FeedSchedule(const Scenario& scenario)
 }
 
 SlotNumber FeedSchedule::next_to_send(Duration time) const {
-  const std::uint32_t frame = frame_at(time + kLead);
+  const std::uint32_t frame = frame_at(time + ahead());
   if (frame == segments_) return end();
-  const Duration within = time + kLead - timeline_.frame_start(frame);
+  const Duration within = time + ahead() - timeline_.frame_start(frame);
   const auto is_due = [&](std::uint32_t slot) { return timeline_.start_of_slot(slot) <= within; };
   const auto next = std::partition_point(cuts_.begin(), cuts_.end() - 1, is_due);
   return first_slot_of(frame) + *next;

@@ -8,6 +8,7 @@
 // first slot.
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <cstdint>
 #include <vector>
@@ -25,7 +26,10 @@ class FeedSchedule {
   explicit FeedSchedule(const Scenario& scenario);
 
   const Timeline& timeline() const { return timeline_; }
+  // What the feed has to spare for faults.
   Duration lead() const { return kLead; }
+  // How long before its place in the frame a slot is sent.
+  Duration ahead() const { return kLead + timeline_.head_start(); }
 
   // One past the run's last slot.
   SlotNumber end() const { return first_slot_of(segments_); }
@@ -37,15 +41,20 @@ class FeedSchedule {
     return {segment_of(slot), static_cast<std::uint32_t>(slot % timeline_.slots())};
   }
 
-  Duration send_time(SlotNumber slot) const { return timeline_.start_of_slot(slot) - kLead; }
+  Duration send_time(SlotNumber slot) const { return timeline_.start_of_slot(slot) - ahead(); }
   Duration air_time(SlotNumber slot) const {
     return timeline_.start_of_slot(timeline_.run_slot(in_block(slot)));
+  }
+
+  // A block that is whole only later leaves its phones less than a frame's time.
+  Duration needed_by(std::uint32_t segment) const {
+    return timeline_.deadline(segment) - timeline_.frame_length();
   }
 
   // A node that has the slot by then can vouch for it: half the lead is left for the others to link
   // up again and fetch it.
   bool is_in_good_time(SlotNumber slot, Duration time) const {
-    return time + kLead / 2 <= air_time(slot);
+    return time + kLead / 2 <= air_time(slot) && time <= needed_by(segment_of(slot));
   }
 
   // The first slot of the first bundle that is not due to be sent by then.

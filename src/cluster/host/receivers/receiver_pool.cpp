@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "cluster/receiver/timetable.h"
 #include "core/base/error.h"
 #include "os/machine.h"
 
@@ -14,16 +15,26 @@ using namespace std::chrono_literals;
 
 constexpr Duration kRetryAfterRefusal = 100ms;
 
+// None starts without a phone.
+std::uint32_t receivers_of(const RunSettings& settings, std::uint32_t host) {
+  return std::min(settings.receivers_per_host, settings.assignment().seats(host));
+}
+
+std::uint32_t waves_among(const RunSettings& settings, std::uint32_t host, std::uint32_t hosts) {
+  return waves_for(settings.scenario, hosts * receivers_of(settings, host), this_machine().cores);
+}
+
 }  // namespace
 
-ReceiverPool::ReceiverPool(const RunSettings& settings, std::uint32_t host, Path memory_counts)
+ReceiverPool::ReceiverPool(const RunSettings& settings, std::uint32_t host, Path memory_counts,
+                           std::uint32_t hosts_here)
     : settings_(settings),
       host_(host),
-      starter_(settings, host),
+      starter_(settings, host, {}, waves_among(settings, host, hosts_here)),
       memory_watch_(std::move(memory_counts)) {
   const PhoneAssignment assignment = settings.assignment();
-  for (std::uint32_t i = 0; i < std::min(assignment.receivers_per_host, assignment.seats(host));
-       ++i) {
+  const std::uint32_t receivers = receivers_of(settings, host);
+  for (std::uint32_t i = 0; i < receivers; ++i) {
     receivers_.emplace_back(settings, PhoneShare{assignment, host, i}, starter_.table_of(i));
   }
 }

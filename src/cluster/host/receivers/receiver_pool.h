@@ -15,8 +15,9 @@ namespace layercast::inline host {
 class ReceiverPool {
  public:
   // Keeps a reference to the settings. Throws MachineFailure if the memory or the receivers'
-  // program is not to be had.
-  ReceiverPool(const RunSettings& settings, std::uint32_t host, Path memory_counts = kMemoryCounts);
+  // program is not to be had. `hosts_here` share this machine's cores, with this one.
+  ReceiverPool(const RunSettings& settings, std::uint32_t host, Path memory_counts = kMemoryCounts,
+               std::uint32_t hosts_here = 1);
   ~ReceiverPool();
 
   RingWriter& ring() { return starter_.ring(); }

@@ -145,9 +145,7 @@ Duration ReceiverProcess::add_to(Batch& batch, const Turn& turn, Instant now) {
   }
   if (down_or_failed_.touch(turn.begins, turn.ends)) doubt_misses(batch, Doubt::kMemory);
   for (TimeSpans* spans : {&down_, &failed_, &down_or_failed_}) spans->forget_before(turn.ends);
-  for (TimeSpans* spans : {&paused_, &held_}) {
-    spans->forget_before(turn.ends - scenario_.times().frame_length());
-  }
+  for (TimeSpans* spans : {&paused_, &held_}) spans->forget_before(turn.opening(scenario_));
 
   batch.receiver_restarts += std::exchange(restarts_, 0);
   batch.slowest_resume =

@@ -9,6 +9,7 @@
 
 #include "cluster/host/time_spans.h"
 #include "cluster/receiver/receiver.h"
+#include "cluster/receiver/timetable.h"
 #include "os/out_of_memory.h"
 #include "os/process.h"
 #include "results/format/batch.h"
@@ -21,10 +22,15 @@ struct Turn {
   Instant begins;
   Instant ends;
 
-  // Under a short deadline phones must decode before their turn, which a pause prevents.
+  // Under a short deadline phones are played before their turn, which a pause prevents.
   Instant pauses_count_from(const Scenario& scenario) const {
-    constexpr Duration kEarlyDecoding = std::chrono::seconds(1);
-    return std::min(begins, ends - std::min(scenario.times().frame_length(), kEarlyDecoding));
+    constexpr Duration kShortestTurn = std::chrono::seconds(1);
+    return std::min(begins, ends - std::min(scenario.times().frame_length(), kShortestTurn));
+  }
+
+  // The block's opening. No earlier pause can have cost a phone anything.
+  Instant opening(const Scenario& scenario) const {
+    return ends - (turn_of(scenario, segment).to - scenario.times().opening(segment));
   }
 };
 

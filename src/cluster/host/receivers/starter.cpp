@@ -22,12 +22,13 @@ std::string settings_for_receivers(RunSettings settings) {
 
 }  // namespace
 
-Starter::Starter(const RunSettings& settings, std::uint32_t host, Path log)
-    : Starter(settings, host, std::move(log), settings_for_receivers(settings)) {}
+Starter::Starter(const RunSettings& settings, std::uint32_t host, Path log, std::uint32_t waves)
+    : Starter(settings, host, std::move(log), waves, settings_for_receivers(settings)) {}
 
-Starter::Starter(const RunSettings& settings, std::uint32_t host, Path log,
+Starter::Starter(const RunSettings& settings, std::uint32_t host, Path log, std::uint32_t waves,
                  const std::string& receivers_settings)
     : host_(host),
+      waves_(waves),
       program_(find_program(kReceiverProgram)),
       log_(std::move(log)),
       shape_(RingShape::of(settings.scenario, receivers_settings)),
@@ -63,7 +64,8 @@ void Starter::start(std::span<const std::uint32_t> receivers) {
     roster_.entries[i].pid = 0;
   }
   told_ = 0;
-  const Invocation invocation{host_, ring_memory_.get(), table_memory_.get(), roster_memory_.get()};
+  const Invocation invocation{host_, ring_memory_.get(), table_memory_.get(), roster_memory_.get(),
+                              waves_};
   process_.emplace(Launch{.program = program_,
                           .arguments = invocation.arguments(),
                           .log = log_,

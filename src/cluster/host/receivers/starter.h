@@ -31,9 +31,9 @@ class Starter {
     std::string refusal;
   };
 
-  // `log` is as for a Launch. Throws MachineFailure if the memory or the receivers' program is not
-  // to be had.
-  Starter(const RunSettings& settings, std::uint32_t host, Path log = {});
+  // `log` is as for a Launch, and `waves` is from waves_for(). Throws MachineFailure if the memory
+  // or the receivers' program is not to be had.
+  Starter(const RunSettings& settings, std::uint32_t host, Path log = {}, std::uint32_t waves = 1);
   // Ends the receivers that nobody has been told of.
   ~Starter();
 
@@ -54,10 +54,11 @@ class Starter {
   StartCost cost(Duration of_a_receiver) const;
 
  private:
-  Starter(const RunSettings& settings, std::uint32_t host, Path log,
+  Starter(const RunSettings& settings, std::uint32_t host, Path log, std::uint32_t waves,
           const std::string& receivers_settings);
 
   const std::uint32_t host_;
+  const std::uint32_t waves_;
   const Path program_;
   const Path log_;
   const RingShape shape_;

@@ -23,13 +23,14 @@
 namespace layercast::inline receiver {
 namespace {
 
-// A host's receivers together weigh no more with the scheduler than the host does, as far as the
-// lowest priority allows. Each step of niceness divides a weight by 1.25: see sched(7).
-int niceness_among(std::uint32_t receivers) {
+// A host's receivers on one core together weigh less with the scheduler than the host does, as far
+// as the lowest priority allows. Any lighter, and a busy neighbour would hold up a cohort for its
+// whole margin. Each step of niceness divides a weight by 1.25: see sched(7).
+int niceness_among(double receivers) {
   constexpr int kLowestPriority = 19;
   constexpr double kStep = 1.25;
   int niceness = getpriority(PRIO_PROCESS, 0);
-  for (double weight = receivers; weight > 1 && niceness < kLowestPriority; ++niceness)
+  for (double weight = receivers; weight >= 1 && niceness < kLowestPriority; ++niceness)
     weight /= kStep;
   return niceness;
 }
@@ -87,7 +88,7 @@ void start(std::span<char*> words) {
   ResultTable table(table_memory.bytes(), settings);
   const PhoneShare share{settings.assignment(), invocation.host, *number};
   const LeanHeap heap(share.phones());
-  Receiver receiver(settings, share, ring, table);
+  Receiver receiver(settings, share, ring, table, invocation.waves);
 
   // Page faults near the first deadline would cost outcomes. On air, resuming comes first.
   const auto touch_memory = [&] {
@@ -98,7 +99,9 @@ void start(std::span<char*> words) {
   if (!resumes) touch_memory();
   // Starting at the host's priority lets a receiver resume promptly on a busy machine.
   table.set_ready_at(BootClock::now());
-  if (setpriority(PRIO_PROCESS, 0, niceness_among(settings.receivers_per_host)) != 0) {
+  const double on_a_core =
+      divide_up(settings.receivers_per_host, std::max<std::size_t>(1, own_cpus().size()));
+  if (setpriority(PRIO_PROCESS, 0, niceness_among(on_a_core)) != 0) {
     throw_errno("cannot lower the priority");
   }
   if (resumes) {
@@ -106,7 +109,7 @@ void start(std::span<char*> words) {
   } else {
     // The first word of the run time wakes them all, and would pile them up again.
     while (!ring.schedule()) receiver.step();
-    move_to_cpu(share.host + share.receiver);
+    move_to_cpu(share.number_in_run() / invocation.waves);
   }
   while (receiver.step()) {
     if (!heap.is_overgrown()) continue;

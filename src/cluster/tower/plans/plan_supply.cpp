@@ -172,10 +172,12 @@ const Plan* PlanSupply::held(std::uint32_t segment) const {
 RangeSet PlanSupply::due(std::uint32_t first, Duration time) const {
   const FeedSchedule& schedule = run_.fixed()->schedule;
   const Scenario& scenario = run_.fixed()->settings.scenario;
+  // Commits have the feed's head start, and so does the countdown.
+  const Duration head_start = run_.clock() ? schedule.timeline().head_start() : Duration::zero();
+  const Duration early = std::max(time + head_start, Duration::zero());
   // However small `plan_ahead` is, a plan is due a while before its first bundle.
-  const std::uint32_t last =
-      std::max({first, schedule.frame_at(time) + scenario.plan_ahead,
-                schedule.frame_at(std::max(time, Duration::zero()) + schedule.lead() + kSilence)});
+  const std::uint32_t last = std::max({first, schedule.frame_at(early) + scenario.plan_ahead,
+                                       schedule.frame_at(early + schedule.lead() + kSilence)});
   return RangeSet({first, std::min(scenario.segments, last + 1)}).without(progress_.settled);
 }
 

@@ -45,6 +45,16 @@ TEST(FeedSchedule, EveryStreamLeavesEarlyEnoughToOutlastACutThatExcusesNothing) 
   }
 }
 
+TEST(FeedSchedule, ABlockHasLeftTheWholeLeadBeforeItOpensHoweverShortTheDeadline) {
+  const FeedSchedule schedule(scenario_of(100, 60'000));
+  const Duration opening = schedule.timeline().opening(0);
+  EXPECT_EQ(opening, 4s);
+  EXPECT_EQ(schedule.send_time(100), opening - kLead);
+  EXPECT_EQ(schedule.next_to_send(opening - kLead - 1ns), 100);
+  EXPECT_TRUE(schedule.is_in_good_time(99, opening));
+  EXPECT_FALSE(schedule.is_in_good_time(99, opening + 1ns));
+}
+
 TEST(FeedSchedule, TellsTheSlotsAndSegmentsFromTheTime) {
   const FeedSchedule schedule(scenario_of(100, 1000, 500));
   EXPECT_EQ(schedule.next_to_send(-1h), 0);

@@ -256,6 +256,14 @@ TEST_F(ReceiverPoolTest, AReceiverCanWriteItsOwnResultTableAndNoOtherSharedMemor
   for (const auto& descriptor : std::filesystem::directory_iterator(proc(pid, "fd"))) {
     EXPECT_THAT(read_symlink(descriptor).string(), testing::Not(HasSubstr("memfd:")));
   }
+}
+
+TEST_F(ReceiverPoolTest, ReceiversOnOneCoreTogetherWeighLessThanTheirHost) {
+  const std::vector<int> cpus = own_cpus();
+  keep_to({cpus.front()});
+  start();
+  keep_to(cpus);
+  const pid_t pid = receivers().at(1);
   // Five steps is the fewest that leave three receivers lighter than their host.
   const int lowered = std::min(getpriority(PRIO_PROCESS, 0) + 5, 19);
   EXPECT_TRUE(soon([&] { return getpriority(PRIO_PROCESS, pid) == lowered; }));

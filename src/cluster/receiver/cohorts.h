@@ -1,0 +1,48 @@
+// Which phones a receiver plays together, and in what order. It touches no clock.
+#pragma once
+
+#include <cstdint>
+
+#include "cluster/receiver/phone_share.h"
+#include "core/base/duration.h"
+
+namespace layercast::inline receiver {
+
+inline constexpr std::uint32_t kLargestCohort = 64;
+
+// Gives each of a receiver's places once. Any stretch of them is spread evenly over all, and so
+// over the groups. Under overload the last go unplayed, so each segment starts elsewhere.
+class Pass {
+ public:
+  Pass(const PhoneShare& share, std::uint32_t segment);
+
+  std::uint32_t segment() const { return segment_; }
+  bool is_over() const { return left_ == 0; }
+  std::uint32_t next_place();
+
+ private:
+  std::uint32_t segment_;
+  std::uint32_t places_;
+  std::uint32_t stride_;
+  std::uint32_t place_;
+  std::uint32_t left_ = places_;
+};
+
+// Keeps a cohort's wall time within an eighth of the margin, as far as one phone allows.
+class CohortSize {
+ public:
+  explicit CohortSize(Duration margin) : allowed_(margin / 8) {}
+
+  // Its phones may be far dearer than the last one's, so cohorts start at one phone and double.
+  void begin_segment() { played_ = 0; }
+  std::uint32_t next() const;
+  void note(std::uint32_t phones, Duration took);
+
+ private:
+  Duration allowed_;
+  // Of the dearest recent phones. A few that stopped at the base say little of the next.
+  Duration of_a_phone_ = allowed_;
+  std::uint32_t played_ = 0;
+};
+
+}  // namespace layercast::inline receiver
