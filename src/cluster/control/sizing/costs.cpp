@@ -30,8 +30,7 @@ PhoneCost time_phones(const Planner& planner, std::uint32_t segment, TrialSize s
   const Scenario& scenario = planner.scenario();
   const std::vector<Bytes> layers = read_layers(scenario, segment);
   const EncodedSegment encoded(planner.plan(1, segment, layers), layers);
-  const Duration pilot =
-      time_segment(scenario, encoded, {kFewestSampledPhones, 1, size.phones_per_receiver}).cpu;
+  const Duration pilot = time_segment(scenario, encoded, {kFewestSampledPhones}).cpu;
   size.phones = std::clamp<std::int64_t>(kLongestSampling / std::max(pilot, Duration(1)),
                                          kFewestSampledPhones, kMostSampledPhones);
   return time_segment(scenario, encoded, size);
@@ -43,10 +42,9 @@ struct Dearest {
 };
 
 // Cores share caches, and two may be threads of one, so a phone costs more on a busy machine.
-Dearest measure_phone_cost(const Machine& machine, const Planner& planner,
-                           std::uint32_t phones_each) {
+Dearest measure_phone_cost(const Machine& machine, const Planner& planner) {
   const std::uint32_t phones = planner.scenario().phones();
-  TrialSize size{.phones_per_receiver = std::max(1U, phones_each)};
+  TrialSize size;
   PhoneCost alone;
   std::uint32_t dearest = 0;
   std::set<std::uint32_t> candidates = candidates_for_dearest(planner);
@@ -144,18 +142,12 @@ std::size_t largest_stored_plan(const Planner& planner) {
 Costs measure_costs(const Machine& machine, const Planner& planner, std::uint32_t receivers) {
   // Planning is timed first, while the planner remembers no segment.
   const Duration planning = measure_planning_cost(planner);
-  const Dearest dearest =
-      measure_phone_cost(machine, planner, planner.scenario().phones() / receivers);
+  const Dearest dearest = measure_phone_cost(machine, planner);
   return {.phone = dearest.phone,
           .planning = planning,
           .stored_plan = largest_stored_plan(planner),
           .encoding = measure_encoding_cost(planner),
           .receiver = measure_receiver_cost(planner, dearest, receivers)};
-}
-
-PhoneCost measure_phone_among(const Machine& machine, const Planner& planner,
-                              std::uint32_t phones) {
-  return measure_phone_cost(machine, planner, phones).phone;
 }
 
 bool is_busy(const Machine& machine, double cores) { return cores > machine.cores * kBusyShare; }

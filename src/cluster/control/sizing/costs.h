@@ -28,9 +28,6 @@ struct Costs {
 // some are really started.
 Costs measure_costs(const Machine& machine, const Planner& planner, std::uint32_t receivers);
 
-// Costs::phone, if each receiver had so many phones.
-PhoneCost measure_phone_among(const Machine& machine, const Planner& planner, std::uint32_t phones);
-
 // The most bytes that the plan of a dear segment takes in the store.
 std::size_t largest_stored_plan(const Planner& planner);
 

@@ -22,8 +22,6 @@ constexpr double kUsableShare = 0.8;
 constexpr double kAdvisedShare = 0.75;
 // Receivers are added, up to one for each core, until each works this share of its time at most.
 constexpr double kComfortableShare = 0.2;
-// With several receivers for each core, the kernel moves work to those that have finished.
-constexpr double kReceiversPerBusyCore = 4;
 
 // Each store member has an etcd, and there is the operator.
 constexpr double kBackEndProcesses = 2 * kStores + kTowers + kCollectors + 1;
@@ -101,19 +99,14 @@ double plans_held_by_tower(const Scenario& scenario) {
 // For phones that need this many cores.
 std::uint32_t default_receivers_per_host(const Machine& machine, double cores,
                                          std::uint32_t hosts) {
-  const double wanted = is_busy(machine, cores)
-                            ? std::floor(machine.cores * kReceiversPerBusyCore / hosts)
-                            : std::min(std::floor(machine.cores / hosts),
-                                       std::ceil(cores / kComfortableShare / hosts));
+  const double wanted =
+      std::min(std::floor(machine.cores / hosts), std::ceil(cores / kComfortableShare / hosts));
   return std::max(1.0, wanted);
 }
 
 // What so many receivers need for their looks alone.
 double cores_to_wake(const Scenario& scenario, double receivers, Duration look) {
-  const auto phones = static_cast<std::uint32_t>(scenario.phones() / receivers);
-  std::vector<Release> work;
-  for (const Duration time : times_of_looks(scenario, phones)) work.push_back({time, look});
-  return kUnevenWakes * receivers * cores_needed(scenario.times(), work);
+  return kUnevenWakes * receivers * to_seconds(look) / to_seconds(scenario.times().frame_length());
 }
 
 // Names fewer than were chosen, well under the `most` that can restart, whose looks take no more
@@ -147,26 +140,7 @@ std::uint32_t most_receivers(const Machine& machine, const Scenario& scenario,
 Sizing size_for(const Machine& machine, const Planner& planner, const ProcessChoice& choice) {
   const Scenario& scenario = planner.scenario();
   const Costs costs = measure_costs(machine, planner, most_receivers(machine, scenario, choice));
-  return size_for(machine, scenario, costs, choice, [&](std::uint32_t phones) {
-    return measure_phone_among(machine, planner, phones);
-  });
-}
-
-Sizing size_for(const Machine& machine, const Scenario& scenario, Costs costs,
-                const ProcessChoice& choice,
-                const std::function<PhoneCost(std::uint32_t phones)>& phone_among) {
-  const std::uint32_t receivers = most_receivers(machine, scenario, choice);
-  Sizing sizing = size_for(machine, scenario, costs, choice);
-  std::uint32_t& fit = sizing.phones_that_fit;
-  std::uint32_t looks = looks_per_block(scenario.phones() / receivers);
-  while (0 < fit && fit < scenario.phones()) {
-    const auto each = static_cast<std::uint32_t>(kAdvisedShare * fit / receivers);
-    if (looks_per_block(each) == looks) break;
-    looks = looks_per_block(each);
-    costs.phone = phone_among(each);
-    fit = std::min(fit, size_for(machine, scenario, costs, choice).phones_that_fit);
-  }
-  return sizing;
+  return size_for(machine, scenario, costs, choice);
 }
 
 Sizing size_for(const Machine& machine, const Scenario& scenario, const Costs& costs,
@@ -189,7 +163,7 @@ Sizing size_for(const Machine& machine, const Scenario& scenario, const Costs& c
       static_cast<double>(scenario.budget) * slot_stride(scenario.packet_bytes);
   // A host holds the feed's lead twice: to relay it, and to release it.
   const double segments_ahead =
-      2 * to_seconds(FeedSchedule(scenario).lead()) / to_seconds(scenario.times().frame_length());
+      2 * to_seconds(FeedSchedule(scenario).ahead()) / to_seconds(scenario.times().frame_length());
   const double memory =
       kFixedBytes + receivers * kReceiverBytes +
       kStores * std::min(kPlansHeldByStore, 1.0 * kTowers * scenario.segments) * costs.stored_plan +

@@ -38,12 +38,6 @@ Sizing size_for(const Machine& machine, const Planner& planner, const ProcessCho
 Sizing size_for(const Machine& machine, const Scenario& scenario, const Costs& costs,
                 const ProcessChoice& choice);
 
-// A receiver of fewer phones looks less often, which leaves more of their work for the deadline. So
-// a crowd that does not fit is sized again by what a phone costs among as many as would be advised.
-Sizing size_for(const Machine& machine, const Scenario& scenario, Costs costs,
-                const ProcessChoice& choice,
-                const std::function<PhoneCost(std::uint32_t phones)>& phone_among);
-
 // Throws MachineFailure if the disk that would hold `out` is too small for a run on this machine.
 void check_disk(const Scenario& scenario, const Path& out);
 

@@ -88,18 +88,14 @@ ReceiverCost time_receivers(const Scenario& scenario, const EncodedSegment& segm
                              .hosts = phones / sampled_phones,
                              .receivers_per_host = sampled};
   const std::uint32_t number = segment.air().segment;
-  const std::vector<Duration> looks = times_of_looks(scenario, 1);
   try {
     Sample sample(settings);
     const StartCost start = sample.start(sampled);
     const Duration before = sample.work_at(scenario.start_of(number), number);
-    Duration after{};
-    for (const Duration time : looks) {
-      air_until(time, scenario, segment, sample.ring());
-      after = sample.work_at(scenario.start_of(number) + time, number);
-    }
+    publish(segment, sample.ring());
+    const Duration after = sample.work_at(scenario.times().opening(number), number);
     const Duration own = after - before - of_a_phone * settings.assignment().seats(0) / sampled;
-    return {.look = std::max(own, Duration::zero()) / std::ssize(looks), .start = start};
+    return {.look = std::max(own, Duration::zero()), .start = start};
   } catch (const Error&) {
     return {};
   }

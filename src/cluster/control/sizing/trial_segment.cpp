@@ -18,9 +18,8 @@ struct TrialReceiver {
         table(results, settings),
         player(settings, share, ring, table) {}
 
-  void look(std::uint32_t segment, Patience patience) {
-    player.tune(segment, patience);
-    player.play(0, share.phones());
+  void play(std::uint32_t segment) {
+    for (Pass pass = player.begin(segment); !pass.is_over();) player.play_cohort(pass);
   }
 
   PhoneShare share;
@@ -32,22 +31,10 @@ struct TrialReceiver {
 
 }  // namespace
 
-std::vector<Duration> times_of_looks(const Scenario& scenario, std::uint32_t phones) {
-  const Duration end = scenario.times().block_end(0);
-  std::vector<Duration> times;
-  for (Duration now{}; now < end; times.push_back(now)) {
-    now = std::min(end, next_look(scenario, phones, 0, now));
-  }
-  return times;
-}
-
-void air_until(Duration time, const Scenario& scenario, const EncodedSegment& segment,
-               RingWriter& ring) {
-  const Timeline timeline = scenario.timeline();
-  for (std::uint32_t slot = 0;
-       slot < scenario.budget && timeline.start_of_slot(timeline.run_slot({0, slot})) <= time;
-       ++slot) {
-    ring.write(segment.air().segment, slot, segment.packet(slot));
+void publish(const EncodedSegment& segment, RingWriter& ring) {
+  const SegmentAir air = segment.air();
+  for (std::uint32_t slot = 0; slot < air.slots.size(); ++slot) {
+    ring.write(air.segment, slot, segment.packet(slot));
   }
 }
 
@@ -67,25 +54,17 @@ PhoneCost time_segment(const Scenario& scenario, const EncodedSegment& segment,
     phones += receivers.emplace_back(settings, host, memory).share.phones();
   }
 
-  const Duration end = scenario.times().block_end(0);
-  std::vector<Release> work;
-  PhoneCost cost;
-  for (const Duration now : times_of_looks(scenario, size.phones_per_receiver)) {
-    air_until(now, scenario, segment, ring);
-    const Patience patience = now < end ? Patience::kWait : Patience::kLastChance;
-    const Duration before = process_cpu_time();
-    std::vector<std::future<void>> others;
-    for (std::size_t i = 1; i < receivers.size(); ++i) {
-      others.push_back(std::async(std::launch::async, &TrialReceiver::look, &receivers[i],
-                                  air.segment, patience));
-    }
-    receivers[0].look(air.segment, patience);
-    for (std::future<void>& other : others) other.get();
-    work.push_back({now, (process_cpu_time() - before) / phones});
-    cost.cpu += work.back().cpu;
+  publish(segment, ring);
+  const Duration before = process_cpu_time();
+  std::vector<std::future<void>> others;
+  for (std::size_t i = 1; i < receivers.size(); ++i) {
+    others.push_back(
+        std::async(std::launch::async, &TrialReceiver::play, &receivers[i], air.segment));
   }
-  cost.cores = cores_needed(scenario.times(), work);
-  return cost;
+  receivers[0].play(air.segment);
+  for (std::future<void>& other : others) other.get();
+  const Release work{scenario.times().opening(0), (process_cpu_time() - before) / phones};
+  return {work.cpu, cores_needed(scenario.times(), {&work, 1})};
 }
 
 double cores_needed(const SegmentTimes& times, std::span<const Release> work) {

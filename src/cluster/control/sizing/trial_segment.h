@@ -22,18 +22,11 @@ struct PhoneCost {
 struct TrialSize {
   std::uint32_t phones = 0;  // On each thread, dealt evenly from the crowd.
   std::uint32_t threads = 1;
-  // Of a real receiver, which decides how often it looks at a block.
-  std::uint32_t phones_per_receiver = 1;
 };
 
-// When a receiver of so many phones looks at segment 0.
-std::vector<Duration> times_of_looks(const Scenario& scenario, std::uint32_t phones);
+void publish(const EncodedSegment& segment, RingWriter& ring);
 
-// Writes the slots that have begun so long after the segment's start.
-void air_until(Duration time, const Scenario& scenario, const EncodedSegment& segment,
-               RingWriter& ring);
-
-// Plays one segment as receivers do, look after look, but as fast as the CPU goes.
+// Plays one segment as receivers do, cohort after cohort, but as fast as the CPU goes.
 PhoneCost time_segment(const Scenario& scenario, const EncodedSegment& segment,
                        const TrialSize& size);
 

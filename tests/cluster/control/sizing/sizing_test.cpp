@@ -24,14 +24,14 @@ Scenario crowd_of(std::uint32_t phones) {
 // In a segment of a second, with all of it to work in.
 PhoneCost phone_of(Duration cpu) { return {cpu, to_seconds(cpu)}; }
 
-TEST(Sizing, UsesFewProcessesForALightLoadAndSeveralACoreForAHeavyOne) {
+TEST(Sizing, UsesFewProcessesForALightLoadAndOneACoreForAHeavyOne) {
   const Machine machine{32, kPlentyOfMemory};
   const Sizing light = size_for(machine, crowd_of(1000), {phone_of(20us)}, {});
   EXPECT_EQ(light.hosts * light.receivers_per_host, 2);
   EXPECT_GE(light.phones_that_fit, 1000);
 
   const Sizing heavy = size_for(machine, crowd_of(1'000'000), {phone_of(20us)}, {});
-  EXPECT_EQ(heavy.hosts * heavy.receivers_per_host, 4 * 32);
+  EXPECT_EQ(heavy.hosts * heavy.receivers_per_host, 32);
   EXPECT_GE(heavy.phones_that_fit, 1'000'000);
 }
 
@@ -73,20 +73,14 @@ TEST(Sizing, LeavesLessRoomWhenWorkComesLateAndBlamesTheSpread) {
   EXPECT_THAT(sizing.limit, HasSubstr("250 ms"));
 }
 
-TEST(Sizing, LeavesLessRoomUnderAShortDeadline) {
+TEST(Sizing, LeavesAsMuchRoomUnderAShortDeadline) {
   const Scenario hurried =
       load_scenario({.file = LAYERCAST_EXAMPLES "/kestrel-arena.toml",
                      .settings = {"video.layer_packets=[2,2,2,2]", "budget=200", "deadline_ms=100",
                                   "spread_ms=0"}})
           .scenario;
-  // Receivers of one phone first look 60 ms before the block's end. So they do all their work in
-  // the last 160 ms, however fast this machine is.
-  const PhoneCost cost = measure_costs({2, kPlentyOfMemory}, Planner(hurried), 40000).phone;
-  const double times_the_mean = cost.cores / to_seconds(cost.cpu);
-  EXPECT_NEAR(times_the_mean, 1000.0 / 160, 0.3);
-  EXPECT_LT(size_for({32, kPlentyOfMemory}, hurried, {{20us, 20e-6 * times_the_mean}}, {2, 16})
-                .phones_that_fit,
-            256000);
+  const PhoneCost cost = measure_costs({2, kPlentyOfMemory}, Planner(hurried), 2).phone;
+  EXPECT_DOUBLE_EQ(cost.cores, to_seconds(cost.cpu));
 }
 
 TEST(Sizing, FitsNothingWhenTheProcessesAloneFillTheMemory) {
@@ -117,19 +111,6 @@ TEST(Sizing, CountsTheTowersEncoding) {
   EXPECT_NEAR(size(2, 500ms).phones_that_fit, size(2, 0ms).phones_that_fit - 8000, 1);
   EXPECT_EQ(size(32, 1100ms).phones_that_fit, 0);
   EXPECT_THAT(size(32, 1100ms).limit, HasSubstr("encode"));
-}
-
-TEST(Sizing, ReceiversMustWakeInWhatTheSpreadLeavesOfTheDeadline) {
-  const auto size = [](std::uint32_t phones, std::uint32_t spread_ms) {
-    Scenario scenario = crowd_of(phones);
-    scenario.spread_ms = spread_ms;
-    return size_for({6, kPlentyOfMemory}, scenario,
-                    {.phone = phone_of(20us), .receiver = {.look = 150us}}, {6, 400});
-  };
-  EXPECT_GE(size(2400, 750).phones_that_fit, 2400);
-  EXPECT_GE(size(100, 950).phones_that_fit, 100);
-  EXPECT_EQ(size(2400, 950).phones_that_fit, 0);
-  EXPECT_THAT(size(2400, 950).remedy, HasSubstr("spread_ms"));
 }
 
 TEST(Sizing, GivesAHostNoMoreReceiversThanItCanRestartInTwoSegments) {
@@ -176,11 +157,9 @@ TEST(Sizing, ChargesReceiversWhatTheyCostOnThisMachine) {
     const Costs costs{.phone = phone_of(20us), .receiver = {.look = look}};
     return size_for({6, kPlentyOfMemory}, scenario, costs, {18, receivers});
   };
-  EXPECT_GE(size(140us, 160).phones_that_fit, 7200);
-  EXPECT_EQ(size(280us, 160).phones_that_fit, 0);
-  EXPECT_THAT(size(280us, 160).limit, HasSubstr("--receivers-per-host 15 "));
-  // Their sample has 8 phones each, for 2.5.
-  EXPECT_GE(size(280us * 32 / 10, 15).phones_that_fit, 7200);
+  EXPECT_GE(size(700us, 160).phones_that_fit, 7200);
+  EXPECT_EQ(size(1400us, 160).phones_that_fit, 0);
+  EXPECT_THAT(size(1400us, 160).limit, HasSubstr("--receivers-per-host "));
 }
 
 TEST(Sizing, ChargesShortSegmentsForTheirCommitsAndReports) {
@@ -212,21 +191,6 @@ TEST(Sizing, LeavesPhonesOnlyWhatHostsLeaveOfAShortMargin) {
             1500);
   EXPECT_GE(size(5000, {.phone = {109us, 154e-6}, .receiver = {896us}}, {2, 1}).phones_that_fit,
             5000);
-}
-
-TEST(Sizing, AdvisesACrowdThatFitsThoughItsPhonesAreDearer) {
-  const auto phone_among = [](std::uint32_t phones) {
-    return PhoneCost{100us, phones >= 576 ? 130e-6 : phones >= 100 ? 570e-6 : 900e-6};
-  };
-  const auto fit = [&](double cores, std::uint32_t phones) {
-    return size_for({cores, kPlentyOfMemory}, crowd_of(phones), {phone_among(phones / 16)}, {8, 2},
-                    phone_among)
-        .phones_that_fit;
-  };
-  const std::uint32_t advised = fit(2, 30000) * 3 / 4;
-  EXPECT_GT(advised, 500);
-  EXPECT_GE(fit(2, advised), advised);
-  EXPECT_GT(fit(8, 100'000), 40000);
 }
 
 TEST(Sizing, ChargesEveryHostForShortSegments) {
