@@ -79,13 +79,26 @@ class Heard(SegmentEvent):
 
 @dataclass(frozen=True, slots=True)
 class Released(SegmentEvent):
-    """A host's receivers could see this slot of the segment's block."""
+    """A host's receivers could see packets of the segment's block."""
 
-    slot: int
+    # The slots that they were told to do without.
+    given_up: int
     # When the block's clock on that host read 0.
     origin: float
     # The host's. A restarted one has clocks of its own.
     pid: int
+
+
+@dataclass(frozen=True, slots=True)
+class Withheld(SegmentEvent):
+    """They could see none, well after the block's opening on its own clock."""
+
+
+@dataclass(frozen=True, slots=True)
+class Stopped(SegmentEvent):
+    """A host's receiver had played some of its phones, and stood still for over the margin."""
+
+    receiver: int
 
 
 @dataclass(frozen=True, slots=True)
@@ -149,6 +162,8 @@ _KINDS = {
         Aired,
         Heard,
         Released,
+        Withheld,
+        Stopped,
         Committed,
         Uncommitted,
         Outage,

@@ -45,6 +45,6 @@ def layer_checksum(layer: bytes, packet_bytes: int) -> int:
     return xxhash.xxh3_128_intdigest(b"".join(strips) + bytes(TRAILING_ZEROS))
 
 
-def segments_and_slots(headers: NDArray[np.uint64]) -> tuple[NDArray[np.uint64], ...]:
+def segments_of(headers: NDArray[np.uint64]) -> NDArray[np.uint64]:
     """Of many headers, each a row of words."""
-    return headers[:, 2] % np.uint64(2**32), headers[:, 7] % np.uint64(SLOTS)
+    return headers[:, 2] % np.uint64(2**32)

@@ -42,11 +42,10 @@ class Settings:
         self.segment_s: float = scenario["segment_ms"] / 1000
         self.deadline_s: float = scenario["deadline_ms"] / 1000
         self.spread_s: float = scenario.get("spread_ms", 0) / 1000
-        self.edge_s: float = (
-            min(self.spread_s, self.segment_s) * scenario.get("spread_edge", 0) / 100
-        )
+        self.margin_s = self.deadline_s - self.spread_s
+        # Phones take turns for a whole frame, so under a short deadline all comes this much sooner.
+        self.head_start_s = max(0.0, self.segment_s - self.deadline_s)
         self.budget: int = scenario["budget"]
-        self.has_air_windows = "air" in scenario
         self.promise: float = scenario["promise"]
         self.plan_ahead: int = scenario["plan_ahead"]
         self.corrupts = any(group.get("corrupt") for group in scenario["group"])
@@ -59,6 +58,10 @@ class Settings:
                 Group(group["name"], phones, group["target_layer"], group["coverage"])
             )
             self.phones = phones.stop
+
+    def opening_s(self, segment: int) -> float:
+        """The run time from which receivers may have the segment's block."""
+        return (segment + 1) * self.segment_s - self.head_start_s
 
     def phones_of(self, host: int, receiver: int | None = None) -> slice:
         """Phones are dealt like cards over the hosts, and a host's over its receivers."""
@@ -84,6 +87,8 @@ class Batch:
     absent: NDArray[np.bool_]
     plans_heard: list[int]
     lacked_slots: bool
+    # Some slot came so late that it left the phones less than a frame's time.
+    overdue: bool
 
     @staticmethod
     def unseal(host: int, incarnation: int, report: bytes) -> "Batch":
@@ -95,7 +100,8 @@ class Batch:
         layers = np.where(codes < CAUSES * STORED_LAYERS, codes // CAUSES, codes % STORED_LAYERS)
         absent = np.frombuffer(sealed.absences or bytes(len(layers)), np.uint8) != 0
         lacked_slots = bool(sealed.missing_slots.runs)
-        return Batch(host, incarnation, layers, absent, list(sealed.plans_heard), lacked_slots)
+        plans = list(sealed.plans_heard)
+        return Batch(host, incarnation, layers, absent, plans, lacked_slots, sealed.overdue)
 
 
 def _unsigned(number: int) -> int:

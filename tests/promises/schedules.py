@@ -10,7 +10,8 @@ from typing import Any
 from promises.faults import HARMLESS, MACHINE, OPERATOR, Fault, Kind
 from promises.judge.judgement import RETURNS, STALLS
 from promises.judge.links import COLLECTORS, STORES, TOWERS
-from promises.judge.outcome_rules import ONLY_STALLED
+from promises.judge.outcome_rules import ONLY_STALLED, OVERDUE, WITHHELD
+from promises.judge.time_rules import COSTLY_STOPS
 from promises.lab.conditions import PERFECT, Conditions
 from promises.lab.lab import FORGED, STORE_LEADER
 from promises.lab.network import BLOCKED, BY_TCP, BY_UDP, LOST
@@ -37,6 +38,8 @@ WITHOUT_UDP = Conditions(longest_datagram=0)
 DISTANT = Conditions(loss=0.02, delay_ms=10)
 # Nothing but the lead is left to absorb a fault.
 NO_SLACK = ["--set=deadline_ms=200", "--set=spread_ms=0"]
+# A cohort has 50 ms.
+LATE_SPREAD = ["--set=spread_ms=950"]
 CHANGES = [f"outcomes changed: {cause}" for cause in ("missed", "feed", "off_air", "in_doubt")]
 IN_DOUBT = CHANGES[-1]
 ABSENCES = [f"outcomes absent: {why}" for why in ("down", "paused", "cut_off")]
@@ -65,6 +68,7 @@ class Schedule:
     # As in a Trial.
     lodgers: dict[str, str] = field(default_factory=dict)
     followed: bool = False
+    stopped: tuple[str, ...] = ()
 
     @property
     def needs(self) -> dict[str, int]:
@@ -108,6 +112,7 @@ class Schedule:
             self.conditions,
             self.lodgers,
             self.followed,
+            self.stopped,
         )
 
 
@@ -318,6 +323,51 @@ SCHEDULES = {
         hosts=10,
         scenario=KESTREL,
         equal_towers=True,
+    ),
+    "kestrel_arena_with_a_late_spread": Schedule(
+        8,
+        on("tower-1", Kind.KILL, 0.4, 9)
+        + on("host-1", Kind.KILL, 1.6, 3.1)
+        + on("host-2/0", Kind.KILL, 3.0, 3.0)
+        + on("host-3", Kind.CUT, 2.3, 5.5),
+        must_see=["outcomes absent: down", "outcomes absent: cut_off"],
+        must_not_see=CHANGES,
+        options=["--phones=1000", "--set=budget=975", *LATE_SPREAD],
+        hosts=4,
+        scenario=KESTREL,
+        equal_towers=True,
+    ),
+    # Each begins as a frame's last bundles leave, and those are still there at the block's opening.
+    "brief_cuts_with_a_late_spread": Schedule(
+        8,
+        _cuts_in_turn(3 * [(0.95, 2.1)]) + on(TOWERS, Kind.PAUSE, 5.95, 7.1),
+        must_not_see=[*CHANGES, *ABSENCES, OVERDUE, WITHHELD],
+        options=LATE_SPREAD,
+        hosts=3,
+    ),
+    # One block is whole only after its opening, and the next lacks slots until its end.
+    "towers_pause_past_the_lead": Schedule(
+        6,
+        on(TOWERS, Kind.PAUSE, 0.9, 3.2),
+        must_not_see=["outcomes changed: feed", *ABSENCES],
+        verdict=None,
+        options=LATE_SPREAD,
+        hosts=3,
+    ),
+    # Its phones are dear enough for the lab to catch a receiver among them.
+    "cohorts_stopped": Schedule(
+        8,
+        [],
+        must_see=[COSTLY_STOPS, "outcomes absent: paused"],
+        options=[
+            "--phones=9000",
+            "--set=spread_ms=900",
+            "--set=packet_bytes=1400",
+            "--set=video.layer_packets=[24, 48, 96]",
+            "--set=budget=600",
+        ],
+        hosts=3,
+        stopped=("host-1/0", "host-1/1", "host-2/0", "host-2/1", "host-3/0"),
     ),
     "modes": Schedule(
         8,
@@ -758,7 +808,7 @@ SCHEDULES = {
         + on("host-1/1", Kind.KILL, 7.0, 7.0)
         + on("host-1/0", Kind.PAUSE, 8.5, 10.27),
         must_see=["outcomes absent: down", "outcomes absent: paused"],
-        must_not_see=CHANGES,
+        must_not_see=[*CHANGES, WITHHELD],
         options=NO_SLACK,
         hosts=3,
         conditions=Conditions(delay_ms=105, only_for_hosts=True),

@@ -18,7 +18,6 @@ from promises.history import (
     Held,
     History,
     Outage,
-    Released,
     Uncommitted,
 )
 from promises.judge import export
@@ -446,41 +445,6 @@ def test_a_paused_tower_may_not_make_up_for_a_segment() -> None:
     findings = Findings()
     check_plans(History([STORED, AIRED]), timeline(Fault("tower-1", Kind.PAUSE, 2, 7)), findings)
     assert set(findings.violations) == {Rule.LOST_AIR}
-
-
-@pytest.mark.parametrize(
-    "spread_s, slot, at, early",
-    [(0, 50, 5.49, True), (0, 50, 5.51, False), (0.75, 99, 6.7, True), (0.75, 99, 6.75, False)],
-)
-def test_no_slot_may_be_seen_before_its_air_time(
-    spread_s: float, slot: int, at: float, early: bool
-) -> None:
-    settings, findings = copy.copy(SETTINGS), Findings()
-    settings.spread_s = spread_s
-    history = History([Released(at, "host-1", RUN, 5, slot, origin=0, pid=1)])
-    check_plans(history, Timeline(settings, 0.0, [], slack_s=0.05), findings)
-    assert set(findings.violations) == ({Rule.EARLY} if early else set())
-
-
-@pytest.mark.parametrize(
-    "origins, rules",
-    [
-        ([-0.1, -0.2], set()),
-        ([-0.2, -0.1], {Rule.EARLY}),
-        ([-0.6], {Rule.EARLY}),
-        ([0.02], {Rule.DEADLINE}),
-    ],
-)
-def test_a_blocks_clock_may_be_ahead_and_step_forwards(
-    origins: list[float], rules: set[Rule]
-) -> None:
-    looks: list[Event] = [
-        Released(5.55 + look / 10, "host-1", RUN, 5, 50, origin, pid=1)
-        for look, origin in enumerate(origins)
-    ]
-    findings = Findings()
-    check_plans(History(looks), timeline(), findings)
-    assert set(findings.violations) == rules
 
 
 def test_a_collector_owes_what_it_acknowledged_unless_its_disk_was_lost() -> None:

@@ -2,7 +2,7 @@
 
 import struct
 
-from promises.lab.ring_tap import LINE_BYTES, clocks_in
+from promises.lab.ring_tap import LINE_BYTES, Frame, frames_in
 
 
 def line(layout: str, *values: int) -> bytes:
@@ -18,4 +18,11 @@ def test_only_the_heads_of_frames_are_clocks() -> None:
     # Read as a frame's head, this gives segment 3 an origin of 859 s.
     notices = line("<IIII", 3, 3, 2, 200)
     ring = notices + frame(3, 500) + frame(4, 501) + frame(0, 0)
-    assert clocks_in(ring) == {3: 500, 4: 501}
+    assert frames_in(ring) == {3: Frame(500, 0), 4: Frame(501, 0)}
+
+
+def test_missing_slots_are_given_up_once_all_are_final() -> None:
+    notices, packets = line("<IIII", 3, 1, 2, 200), bytes(2 * 5 * LINE_BYTES)
+    for final, given_up in (1, 0), (2, 1):
+        ring = notices + line("<IIq", 3, final, 500) + line("BB", 2, 0) + packets
+        assert frames_in(ring) == {3: Frame(500, given_up)}

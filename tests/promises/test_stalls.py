@@ -25,6 +25,7 @@ from promises.judge.links import COLLECTORS, STORES, TOWERS
 from promises.judge.outcome_rules import SegmentCheck
 from promises.judge.plan_rules import check_plans, explain_outages, stalled_outages
 from promises.judge.report_rules import check_reports
+from promises.judge.time_rules import check_releases
 from promises.judge.timeline import Timeline
 from promises.judge.verdict_rules import Tally
 from promises.schedules import ABSENCES, CHANGES, Schedule, on
@@ -124,12 +125,13 @@ def test_it_excuses_no_late_decode() -> None:
         ([STORED, Outage(1.5, "store", 4), Committed(4, "store-2", RUN, 5, 12, 0)], Rule.ONE_PLAN),
         ([AIRED], Rule.COMMIT_FIRST),
         ([replace(STORED, segment=3), replace(AIRED, segment=3)], Rule.LOST_AIR),
-        ([Released(5.55, "host-1", RUN, 5, 50, origin=0.02, pid=1)], Rule.DEADLINE),
+        ([Released(6.55, "host-1", RUN, 5, 0, origin=0.02, pid=1)], Rule.DEADLINE),
     ],
 )
 def test_plans_and_clocks_must_hold_through_it(events: list[Event], rule: Rule) -> None:
     findings = Findings()
-    check_plans(History(events), stalled((0.5, 4.5)), findings)
+    for check in check_plans, check_releases:
+        check(History(events), stalled((0.5, 4.5)), findings)
     assert set(findings.violations) == {rule}
 
 

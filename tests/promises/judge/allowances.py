@@ -142,7 +142,7 @@ class Allowances:
         first_due, last_due = timeline.passage(segment)[0], timeline.last_passage(segment)[0]
         for span in spans:
             due = max(first_due, span[0] + 2 * timeline.slack_s)
-            on_air = due + LEAD_S + (settings.spread_s if due > first_due else 0)
+            on_air = due + timeline.ahead_s + (settings.spread_s if due > first_due else 0)
             if due < last_due and timeline.surely_covers(span, (due, max(on_air, until))):
                 return True
         return False
@@ -158,7 +158,9 @@ class Allowances:
 
     def _first_unsent(self, start: float) -> int:
         """The first segment that had not wholly come when the feed stopped."""
-        return self._timeline.segment_at(start + COVERED_S - self._timeline.slack_s)
+        timeline = self._timeline
+        in_hand_s = COVERED_S + timeline.settings.head_start_s
+        return timeline.segment_at(start + in_hand_s - timeline.slack_s)
 
     def _first_unsealed(self, fault: Fault, start: float) -> int:
         timeline = self._timeline

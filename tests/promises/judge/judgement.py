@@ -6,7 +6,7 @@ import subprocess
 from dataclasses import dataclass
 from pathlib import Path
 
-from promises.faults import Fault, Span
+from promises.faults import Fault, Span, index_of
 from promises.history import (
     Acknowledged,
     Admitted,
@@ -17,6 +17,7 @@ from promises.history import (
     History,
     Placed,
     Started,
+    Withheld,
 )
 from promises.judge.allowances import Allowances
 from promises.judge.export import Cause, export
@@ -27,6 +28,7 @@ from promises.judge.outcome_rules import ONLY_STALLED, SegmentCheck
 from promises.judge.plan_rules import check_plans, explain_outages, stalled_outages
 from promises.judge.report_rules import Reports, check_reports
 from promises.judge.stalls import Leaves
+from promises.judge.time_rules import MarginCheck, check_releases
 from promises.judge.timeline import Timeline
 from promises.judge.verdict_rules import Tally
 from promises.run_directory import RunDirectory
@@ -74,6 +76,7 @@ def judge(case: Case) -> Findings:
 
     leaves = Leaves(timeline, allow, outages, stalled_outages(case.history, timeline))
     check_plans(case.history, timeline, findings)
+    check_releases(case.history, timeline, findings)
     _check_nodes(case.history, timeline, findings)
     acknowledged = check_reports(case.history, timeline, findings)
     _check_outcomes(case, timeline, leaves, acknowledged, findings)
@@ -99,6 +102,8 @@ def _check_outcomes(
     tally, unstalled, sample = Tally(settings), Tally(settings), LayerSample(case.run)
     shapes = {plan.segment: plan.shape for plan in case.history.of(Committed)}
     exports = [export(case.program, each.path, settings) for each in (case.run, *case.simulations)]
+    margins = MarginCheck(case.history, timeline, findings)
+    withheld = {(seen.segment, index_of(seen.node)) for seen in case.history.of(Withheld)}
     was_off_air = False
     for segment, (outcomes, *simulated) in enumerate(zip(*exports, strict=True)):
         reference = simulated[_proposer(case, segment, shapes.get(segment), findings)]
@@ -106,6 +111,8 @@ def _check_outcomes(
         check.check_outcomes()
         batches = case.run.batches(segment)
         check.check_batches(batches, acknowledged)
+        check.check_supply(batches, withheld)
+        margins.add(segment, outcomes, reference)
         if was_off_air and check.unchanged.all():
             findings.figures[RETURNS] += 1
         was_off_air = bool((outcomes.cause == Cause.OFF_AIR).all())
@@ -115,6 +122,7 @@ def _check_outcomes(
         # A stall can spare a phone a corrupt packet, but then its bytes must show that.
         sample.take_all(segment, outcomes, stalled & (outcomes.layer > reference.layer))
         sample.draw(segment, outcomes, check.unchanged, batches)
+    margins.check()
     sample.check(case.program, case.history, findings)
     tally.check_share(findings)
     weigh_stalls(unstalled, findings)

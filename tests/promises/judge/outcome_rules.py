@@ -1,5 +1,7 @@
 """Holds every outcome against the simulation, the faults and the stored batches."""
 
+from collections.abc import Set
+
 import numpy as np
 
 from promises.judge.allowances import COVERED_S, Excuse
@@ -11,6 +13,8 @@ from promises.judge.timeline import Timeline
 from promises.run_directory import Batch
 
 ONLY_STALLED = "outcomes that only a stall can have changed"
+OVERDUE = "blocks that came late to an untouched host"
+WITHHELD = "blocks that an untouched host held back"
 EVIDENCE = {
     Absence.DOWN: Excuse.DOWN,
     Absence.PAUSED: Excuse.PAUSED,
@@ -73,11 +77,25 @@ class SegmentCheck:
         for batch in batches:
             seats = self._timeline.settings.phones_of(batch.host)
             ranks[seats] = np.minimum(ranks[seats], batch.absent * absent + batch.layers)
-            if batch.lacked_slots and not self._excuses[seats].all():
-                self._complain(Rule.ISOLATION, f"untouched host-{batch.host + 1} lacked slots")
         altered = ~self._reported | (self._run.layer != ranks % absent)
         self._forbid(Rule.DURABLE, (ranks != nothing) & altered)
         self._forbid(Rule.COUNTED_ONCE, (ranks == nothing) & (self._run.layer > 0))
+
+    def check_supply(self, batches: list[Batch], withheld: Set[tuple[int, int]]) -> None:
+        """A small crowd would not feel a late block. `withheld` has segments and their hosts."""
+        settings = self._timeline.settings
+        # The block is then needed just as its lead runs out, and the head start is no more lead.
+        has_no_slack = settings.spread_s == 0 and settings.head_start_s > 0
+        is_needed_at_opening = settings.deadline_s <= settings.segment_s
+        for batch in batches:
+            if self._excuses[settings.phones_of(batch.host)].all():
+                continue
+            if batch.lacked_slots or (batch.overdue and has_no_slack):
+                self._complain(Rule.ISOLATION, f"untouched host-{batch.host + 1} lacked slots")
+            elif batch.overdue:
+                self._findings.figures[OVERDUE] += 1
+            elif is_needed_at_opening and (self._segment, batch.host) in withheld:
+                self._findings.figures[WITHHELD] += 1
 
     def _check_absences(self) -> None:
         for absence, excuse in EVIDENCE.items():

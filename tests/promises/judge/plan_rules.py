@@ -3,16 +3,14 @@
 from collections import defaultdict
 
 from promises.faults import HARMLESS, Fault, Kind, Span
-from promises.history import Aired, Committed, Heard, History, Outage, Released, Uncommitted
+from promises.history import Aired, Committed, Heard, History, Outage, Uncommitted
 from promises.judge.findings import Findings, Rule
-from promises.judge.timeline import MOST_DOUBT_S, Timeline, overlap, widened
+from promises.judge.timeline import Timeline, overlap, widened
 
 # The longest that the store may be silent when it has lost a single member.
 ELECTION_S = 4.0
 # From the end of a fault until the member votes again, or the store is rebuilt.
 STORE_RECOVERY_S = 15.0
-# By how much the lab's and the recorder's readings of one clock may differ.
-CLOCK_READING_S = 0.001
 
 
 def explain_outages(history: History, timeline: Timeline, findings: Findings) -> list[Span]:
@@ -48,7 +46,6 @@ def check_plans(history: History, timeline: Timeline, findings: Findings) -> Non
     _check_one_plan(history, timeline, findings)
     _check_commit_first(history, timeline, findings)
     _check_lost_air(history, timeline, findings)
-    _check_releases(history, timeline, findings)
 
 
 def _check_one_plan(history: History, timeline: Timeline, findings: Findings) -> None:
@@ -119,31 +116,6 @@ def _check_lost_air(history: History, timeline: Timeline, findings: Findings) ->
             timeline.surely_covers(stall, span) for stall in timeline.stalls
         ):
             findings.violate(Rule.LOST_AIR, f"{aired.node}: {timeline.describe(aired.segment)}")
-
-
-def _check_releases(history: History, timeline: Timeline, findings: Findings) -> None:
-    """What the towers send ahead must be of no use to a phone, and no deadline may come late.
-
-    A block has one clock for its slots and its deadline. If that only ever steps forwards, a slot
-    that it shows on time leaves no more time to the deadline than the timeline gives.
-    """
-    origins: dict[tuple[int, int], float] = {}
-    for released in history.of(Released):
-        findings.figures["releases checked"] += 1
-        node, segment, origin = released.node, released.segment, released.origin
-        early = timeline.earliest_air_time(segment, released.slot) - (released.at - origin)
-        ahead = timeline.start - origin
-        set_back = origin - origins.get((released.pid, segment), origin)
-        origins[released.pid, segment] = origin
-        for rule, seconds, what in (
-            (Rule.EARLY, early, f"showed slot {released.slot} early"),
-            (Rule.EARLY, set_back, "set a block's clock back"),
-            (Rule.EARLY, ahead - timeline.doubt_s - MOST_DOUBT_S, "was in too much doubt"),
-            (Rule.DEADLINE, -ahead, "had a block's clock behind run time"),
-        ):
-            if seconds > CLOCK_READING_S:
-                where = timeline.describe(segment)
-                findings.violate(rule, f"{node} {what}, by {seconds:.3f} s, in {where}")
 
 
 def _deep_in_outage(at: float, outages: list[Outage], timeline: Timeline) -> bool:

@@ -8,7 +8,7 @@ from promises.history import History, Started
 from promises.run_directory import Settings
 
 NEARBY_S = 6.0
-# How long before its air time a tower sends a slot, leaving the spread aside.
+# How long before its air time a tower sends a slot, leaving the spread and any head start aside.
 LEAD_S = 2.0
 # The most by which a host's clock may be ahead when a block begins on it.
 MOST_DOUBT_S = LEAD_S / 4
@@ -53,17 +53,10 @@ class Timeline:
     def block_end(self, segment: int) -> float:
         return self.air_time(segment + 1) + self.settings.spread_s
 
-    def earliest_air_time(self, segment: int, slot: int) -> float:
-        """Of a slot of the segment's block, however the segments take turns."""
-        settings = self.settings
-        if settings.has_air_windows:
-            return self.air_time(segment)
-        slot_s = settings.segment_s / settings.budget
-        turns = 1 + math.ceil(settings.spread_s / settings.segment_s)
-        from_the_end = self.block_end(segment) - (settings.budget - slot + 1) * turns * slot_s
-        # Other blocks have their edges to themselves.
-        from_the_end -= max(2 * turns - 3, 0) * settings.edge_s
-        return max(self.air_time(segment) + slot * slot_s, from_the_end)
+    @property
+    def ahead_s(self) -> float:
+        """How long before its place in the frame a slot is sent."""
+        return LEAD_S + self.settings.head_start_s
 
     def deadline(self, segment: int) -> float:
         return self.air_time(segment + 1) + self.settings.deadline_s
@@ -75,11 +68,11 @@ class Timeline:
 
     def passage(self, segment: int) -> Span:
         """From when its first slot is due to be sent until a slot that has not come is missing."""
-        return self.air_time(segment) - LEAD_S, self.block_end(segment)
+        return self.air_time(segment) - self.ahead_s, self.block_end(segment)
 
     def last_passage(self, segment: int) -> Span:
         """The same for its last slot."""
-        return self.air_time(segment + 1) - LEAD_S, self.block_end(segment)
+        return self.air_time(segment + 1) - self.ahead_s, self.block_end(segment)
 
     def faults_of(self, role: str) -> list[Fault]:
         return [fault for fault in self.faults if fault.role == role]

@@ -15,16 +15,17 @@ from promises.cluster import Cluster, Node
 from promises.etcd import UNANSWERED, Member
 from promises.faults import CUTS, KILLS, Fault, Kind
 from promises.history import Admitted, Held, Log, Started, now
+from promises.lab.cohort_stops import stop_at_work
 from promises.lab.conditions import Conditions
 from promises.lab.disk import FLIPS, Disk
 from promises.lab.forger import forge_datagrams
 from promises.lab.network import Network, address
 from promises.lab.node import LabNode, send, stopped
-from promises.lab.ring_tap import look_into_ring
+from promises.lab.ring_tap import RingTap
 from promises.lab.strangers import doors_open_to_strangers
 from promises.lab.tools import compile_c
 from promises.metrics import read_counters
-from promises.run_directory import reports_on_disk
+from promises.run_directory import Settings, reports_on_disk
 
 # As a fault's target: whichever member leads when the fault strikes.
 STORE_LEADER = "store-leader"
@@ -103,9 +104,28 @@ class Lab:
 
     def look_into_a_ring(self, started: Started) -> None:
         """Of each host in turn."""
-        host = next(self._hosts_in_turn)
-        for pid in self.nodes[host.name].pids("host"):
-            look_into_ring(host.name, pid, started, self._log)
+        for tap in self._ring_taps(next(self._hosts_in_turn), started):
+            tap.look()
+
+    def watch_openings(self, started: Started, settings: Settings) -> None:
+        """Of the whole run, each on the next host."""
+        hosts = itertools.cycle(self.cluster.with_role("host"))
+        for segment, host in zip(range(settings.segments), hosts):
+            opening_s = settings.opening_s(segment)
+            wait_s = started.latest + (segment * settings.segment_s + opening_s) / 2 - now()
+            if wait_s > 0:
+                time.sleep(wait_s)
+                for tap in self._ring_taps(host, started):
+                    tap.look_around(segment, opening_s)
+
+    def stop_at_work(self, target: str, started: Started, settings: Settings) -> list[Fault]:
+        """A receiver, in each segment. Returns the pauses."""
+        host, receiver = target.split("/")
+        return stop_at_work(self.nodes[host], int(receiver), settings, started.latest, self._log)
+
+    def _ring_taps(self, host: Node, started: Started) -> list[RingTap]:
+        pids = self.nodes[host.name].pids("host")
+        return [RingTap(host.name, pid, started, self._log) for pid in pids]
 
     def keep_old_copies(self) -> None:
         """What a rewind goes back to, until a later kill leaves a newer copy."""

@@ -6,6 +6,7 @@ import json
 import os
 import subprocess
 import sys
+import threading
 import time
 from collections import Counter
 from collections.abc import Callable
@@ -57,6 +58,8 @@ class Trial:
     lodgers: dict[str, str] = field(default_factory=dict)
     # Another run follows. If the operator was struck, the first is fetched only after that.
     followed: bool = False
+    # Receivers, such as "host-1/0", that are stopped at their work in each segment.
+    stopped: tuple[str, ...] = ()
 
     @property
     def wait_s(self) -> int:
@@ -139,7 +142,7 @@ class _Rehearsal:
         operator = self._start_run("run", self._trial.options)
         started = self._started = self._await_air(operator)
         settings = Settings((self._home / "run" / "run.json").read_text())
-        faults = self._strike_all(operator, started.latest)
+        faults = self._strike_and_watch(operator, started, settings)
         end = started.latest + settings.segments * settings.segment_s + settings.deadline_s
         self._tend_until(lambda: operator.has_ended() and now() > end)
         meters = self._hold_another() if self._trial.followed else Counter()
@@ -157,6 +160,17 @@ class _Rehearsal:
                 stack.enter_context(node.killed())
                 node.disk.discard_scratch()
         return faults, meters
+
+    def _strike_and_watch(
+        self, operator: Operator, started: Started, settings: Settings
+    ) -> list[Fault]:
+        lab, stopped = self._lab, self._trial.stopped
+        threading.Thread(target=lab.watch_openings, args=(started, settings), daemon=True).start()
+        with concurrent.futures.ThreadPoolExecutor(1 + len(stopped)) as threads:
+            stops = [threads.submit(lab.stop_at_work, each, started, settings) for each in stopped]
+            faults = self._strike_all(operator, started.latest)
+            self._tend_until(lambda: all(stop.done() for stop in stops))
+        return faults + [pause for stop in stops for pause in stop.result()]
 
     def _strike_all(self, operator: Operator, start: float) -> list[Fault]:
         with concurrent.futures.ThreadPoolExecutor(1 + len(self._trial.faults)) as threads:

@@ -8,6 +8,7 @@ from pathlib import Path
 
 from promises.judge.findings import Rule
 from promises.judge.judgement import RETURNS
+from promises.judge.outcome_rules import WITHHELD
 from promises.lab.trial import RIVAL_SIMULATION
 from promises.runner import Job, Result, run
 from promises.schedules import SCHEDULES
@@ -76,7 +77,35 @@ BUGS = {
             "partial_coverage",
             Rule.EARLY,
             "host",
-            "AirGateTest.EachSlotOfInterleavedBlocksAppearsAtItsAirTimeAndNoSooner",
+            "AirGateTest.AWholeBlockAppearsAtItsOpeningAndNoSooner",
+        ),
+        Bug(
+            "closed-early",
+            "towers_pause_past_the_lead",
+            Rule.CAUSE,
+            "host",
+            "AirGateTest.AHoleCanBeFilledUntilItsBlockEndsAndNoLater",
+        ),
+        Bug(
+            "head-start-costs-the-lead",
+            "brief_cuts_and_pauses",
+            Rule.ISOLATION,
+            "feed",
+            "FeedSchedule.ABlockHasLeftTheWholeLeadBeforeItOpensHoweverShortTheDeadline",
+        ),
+        Bug(
+            "margin-stretched",
+            "cohorts_stopped",
+            Rule.MARGIN,
+            "receiver",
+            "Receiver.ALayerThatTakesLongerThanTheMarginIsMissedLongBeforeTheDeadline",
+        ),
+        Bug(
+            "cohort-played-again",
+            "cohorts_stopped",
+            Rule.MARGIN,
+            "receiver",
+            "Receiver.AStallCostsOnlyTheRunningCohortWhichGetsNoSecondTry",
         ),
         Bug(
             "overwritten-plan",
@@ -137,7 +166,7 @@ BUGS = {
         Bug(
             "doubt-costs-decoding",
             "operator_dies",
-            Rule.SHARE,
+            WITHHELD,
             "host",
             "AirGateTest.HoweverTheBoundsMoveAPhoneHasNoLongerThanTheTimelineGivesIt",
         ),
