@@ -23,6 +23,7 @@ constexpr std::uint32_t kMostSampledPhones = 4000;
 constexpr std::uint32_t kSampledPlans = 4;
 constexpr Duration kLongestSampling = 200ms;
 
+// Of the machine. From there on, phones are timed on all its cores at once.
 constexpr double kBusyShare = 0.4;
 
 // A pilot warms the caches, and tells how many phones there is time for.
@@ -54,15 +55,8 @@ Dearest measure_phone_cost(const Machine& machine, const Planner& planner) {
     if (cost.cores > alone.cores) std::tie(alone, dearest) = std::pair(cost, segment);
   }
   size.threads = std::ceil(machine.cores);
-  return {dearest,
-          is_busy(machine, phones * alone.cores) ? time_phones(planner, dearest, size) : alone};
-}
-
-ReceiverCost measure_receiver_cost(const Planner& planner, const Dearest& dearest,
-                                   std::uint32_t receivers) {
-  const std::vector<Bytes> layers = read_layers(planner.scenario(), dearest.segment);
-  const EncodedSegment encoded(planner.plan(1, dearest.segment, layers), layers);
-  return time_receivers(planner.scenario(), encoded, receivers, dearest.phone.cpu);
+  const bool is_busy = phones * alone.cores > kBusyShare * machine.cores;
+  return {dearest, is_busy ? time_phones(planner, dearest, size) : alone};
 }
 
 std::uint32_t sampled_segment(const Scenario& scenario, std::uint64_t sample) {
@@ -143,13 +137,15 @@ Costs measure_costs(const Machine& machine, const Planner& planner, std::uint32_
   // Planning is timed first, while the planner remembers no segment.
   const Duration planning = measure_planning_cost(planner);
   const Dearest dearest = measure_phone_cost(machine, planner);
+  const Scenario& scenario = planner.scenario();
+  const std::vector<Bytes> layers = read_layers(scenario, dearest.segment);
+  const EncodedSegment encoded(planner.plan(1, dearest.segment, layers), layers);
   return {.phone = dearest.phone,
           .planning = planning,
           .stored_plan = largest_stored_plan(planner),
           .encoding = measure_encoding_cost(planner),
-          .receiver = measure_receiver_cost(planner, dearest, receivers)};
+          .receiver = time_receivers(scenario, encoded, receivers, dearest.phone.cpu),
+          .dearest_phone = time_dearest_phone(scenario, encoded)};
 }
-
-bool is_busy(const Machine& machine, double cores) { return cores > machine.cores * kBusyShare; }
 
 }  // namespace layercast::inline control

@@ -21,6 +21,7 @@ struct Costs {
   std::size_t stored_plan = 0;  // In bytes.
   Duration encoding{};          // The mean of one tower.
   ReceiverCost receiver;
+  Duration dearest_phone{};
 };
 
 // From really playing a sample of the crowd here, on all cores if it would keep them busy, and
@@ -33,9 +34,5 @@ std::size_t largest_stored_plan(const Planner& planner);
 
 // The few segments whose sizes could make them the dearest.
 std::set<std::uint32_t> candidates_for_dearest(const Planner& planner);
-
-// Whether work for so many cores leaves the machine so little slack that one slow core could make
-// its receiver late.
-bool is_busy(const Machine& machine, double cores);
 
 }  // namespace layercast::inline control

@@ -22,6 +22,9 @@ constexpr double kUsableShare = 0.8;
 constexpr double kAdvisedShare = 0.75;
 // Receivers are added, up to one for each core, until each works this share of its time at most.
 constexpr double kComfortableShare = 0.2;
+// The other nodes' bursts grow with the crowd. They outrank a receiver, and cost it a cohort if
+// they take its core for a margin. So of this many cores, one has no receiver.
+constexpr double kCoresWithOneFree = 16;
 
 // Each store member has an etcd, and there is the operator.
 constexpr double kBackEndProcesses = 2 * kStores + kTowers + kCollectors + 1;
@@ -31,12 +34,9 @@ constexpr double kHostWeight = 1.0 / 3;
 // Hundreds that wake together are not dealt evenly to the cores: see journal/run-sizing.md.
 constexpr double kUnevenWakes = 1.25;
 
-// Hosts outrank the receivers, and their timers beat together. So the margin before a deadline
-// may lose to them its own share, and their work of this much more time.
-constexpr Duration kBunchedWork = kBeat;
-
-// The spread is named once it makes the phones need this many times their mean.
-constexpr double kLateWorkToMention = 1.2;
+// Hosts outrank the receivers, and their timers beat together. So a cohort may lose to them all
+// their work of one beat, which may take this share of the margin.
+constexpr double kMarginForHosts = 0.5;
 
 // What the processes cost beside the phones, on a busy machine: see journal/run-sizing.md.
 constexpr double kFixedCores = 0.3;
@@ -99,21 +99,20 @@ double plans_held_by_tower(const Scenario& scenario) {
 // For phones that need this many cores.
 std::uint32_t default_receivers_per_host(const Machine& machine, double cores,
                                          std::uint32_t hosts) {
-  const double wanted =
-      std::min(std::floor(machine.cores / hosts), std::ceil(cores / kComfortableShare / hosts));
-  return std::max(1.0, wanted);
+  const double open = machine.cores - std::floor(machine.cores / kCoresWithOneFree);
+  return std::max(1.0, std::ceil(std::min(open, cores / kComfortableShare) / hosts));
 }
 
-// What so many receivers need for their looks alone.
-double cores_to_wake(const Scenario& scenario, double receivers, Duration look) {
-  return kUnevenWakes * receivers * to_seconds(look) / to_seconds(scenario.times().frame_length());
+// What so many receivers need beside their phones.
+double cores_to_wake(const Scenario& scenario, double receivers, Duration block) {
+  return kUnevenWakes * receivers * to_seconds(block) / to_seconds(scenario.times().frame_length());
 }
 
-// Names fewer than were chosen, well under the `most` that can restart, whose looks take no more
-// than so many cores. Empty if none do. Each then has more phones, and its look may cost as much
+// Names fewer than were chosen, well under the `most` that can restart, which need no more than so
+// many cores to wake. Empty if none do. Each then has more phones, and a block may cost it as much
 // more: its first phones meet cold caches.
 std::string hint_at_fewer_receivers(const Scenario& scenario, const Sizing& sizing,
-                                    std::uint32_t most, Duration look, double cores) {
+                                    std::uint32_t most, Duration block, double cores) {
   const std::uint32_t chosen =
       std::min(sizing.receivers_per_host, scenario.phones() / sizing.hosts);
   const auto phones_each = [&](std::uint32_t each) {
@@ -122,7 +121,7 @@ std::string hint_at_fewer_receivers(const Scenario& scenario, const Sizing& sizi
   for (std::uint32_t each = std::min(chosen * 3 / 4, (most + 1) / 2); each > 0;
        each = each * 3 / 4) {
     const double dearer = phones_each(each) / phones_each(chosen);
-    if (dearer * cores_to_wake(scenario, 1.0 * sizing.hosts * each, look) <= cores)
+    if (dearer * cores_to_wake(scenario, 1.0 * sizing.hosts * each, block) <= cores)
       return fmt::format(" (--receivers-per-host {} would do)", each);
   }
   return {};
@@ -146,7 +145,7 @@ Sizing size_for(const Machine& machine, const Planner& planner, const ProcessCho
 Sizing size_for(const Machine& machine, const Scenario& scenario, const Costs& costs,
                 const ProcessChoice& choice) {
   const double segment_s = scenario.segment_ms / 1000.0;
-  const double per_phone = costs.phone.cores;
+  const double per_phone = to_seconds(costs.phone.cpu) / segment_s;
   const double needed = scenario.phones() * per_phone;
 
   Sizing sizing{.hosts = choice.hosts.value_or(default_hosts(scenario))};
@@ -194,10 +193,25 @@ Sizing size_for(const Machine& machine, const Scenario& scenario, const Costs& c
     return sizing;
   }
 
-  const SegmentTimes times = scenario.times();
-  if (times.margin() <= Duration::zero()) {
-    sizing.limit = "the deadline leaves phones no time to decode";
-    sizing.remedy = "a longer deadline_ms";
+  const double margin_s = to_seconds(scenario.times().margin());
+  const std::string wider_margin =
+      scenario.spread().ms > 0 ? "a smaller spread_ms" : "a longer deadline_ms";
+  const double dearest_s = to_seconds(costs.dearest_phone);
+  if (dearest_s >= kUsableShare * margin_s) {
+    sizing.limit =
+        fmt::format("one phone takes up to {:.1f} ms here, and the deadline leaves it {:.0f} ms",
+                    dearest_s * 1000, margin_s * 1000);
+    sizing.remedy = "smaller layers or " + wider_margin;
+    return sizing;
+  }
+
+  const double on_a_core =
+      std::ceil(receivers / waves_for(scenario, receivers, for_hosts.cores) / for_hosts.cores);
+  if (on_a_core * dearest_s >= kUsableShare * margin_s) {
+    sizing.limit = fmt::format(
+        "{:.0f} phones of up to {:.1f} ms would share a core, and the deadline leaves them {:.0f} ms",
+        on_a_core, dearest_s * 1000, margin_s * 1000);
+    sizing.remedy += " or " + wider_margin;
     return sizing;
   }
 
@@ -215,11 +229,10 @@ Sizing size_for(const Machine& machine, const Scenario& scenario, const Costs& c
   const double back_end = std::max(kFixedCores, to_commit) + kTowers * (planning + encoding);
   const double for_bytes = segment_bytes * kHostSecondsPerByte / segment_s;
   const double hosts = to_report + sizing.hosts * (kHostCores + for_bytes);
-  const double bunching = 1 + to_seconds(kBunchedWork) / to_seconds(times.margin());
   // The store, which is half of the fixed cost, has the cores for restarts.
-  const double overhead = back_end - std::min(kFixedCores / 2, for_restarts) + bunching * hosts;
+  const double overhead = back_end - std::min(kFixedCores / 2, for_restarts) + hosts;
   const double usable = kUsableShare * std::max(0.0, for_hosts.cores - overhead);
-  const double waking = cores_to_wake(scenario, receivers, costs.receiver.look);
+  const double waking = cores_to_wake(scenario, receivers, costs.receiver.block);
   if (const double load =
           sizing.hosts * (kUrgentHostCores + for_bytes) + (needed + waking) / kUsableShare;
       load > cores_held_by_weight(machine, sizing.hosts)) {
@@ -230,22 +243,25 @@ Sizing size_for(const Machine& machine, const Scenario& scenario, const Costs& c
                         .is_set_aside = restarts_back_end(scenario),
                         .holds_towers = planning + encoding < cpus / kBackEndProcesses};
   }
-  const double left_s = std::min(segment_s, to_seconds(times.margin()));
-  if (left_s < segment_s) sizing.remedy += ", a smaller spread_ms or a longer deadline_ms";
   if (overhead >= for_hosts.cores) {
-    sizing.limit = fmt::format(
-        "before a deadline, {} hosts and the other nodes may need {:.2f} cores, and have {:.2f}",
-        sizing.hosts, overhead, for_hosts.cores);
+    sizing.limit = fmt::format("{} hosts and the other nodes need {:.2f} cores, and have {:.2f}",
+                               sizing.hosts, overhead, for_hosts.cores);
     return sizing;
   }
-  const std::string hint = hint_at_fewer_receivers(scenario, sizing, most, costs.receiver.look,
+  if (const double beat_s = to_seconds(kBeat) * hosts / for_hosts.cores;
+      beat_s > kMarginForHosts * margin_s) {
+    sizing.limit = fmt::format(
+        "{} hosts may take every core for {:.1f} ms, and the deadline leaves a phone {:.0f} ms",
+        sizing.hosts, beat_s * 1000, margin_s * 1000);
+    sizing.remedy = "fewer hosts or " + wider_margin;
+    return sizing;
+  }
+  const std::string hint = hint_at_fewer_receivers(scenario, sizing, most, costs.receiver.block,
                                                    kAdvisedShare * usable - needed);
   if (waking >= usable) {
-    sizing.limit = fmt::format(
-        "{:.0f} receivers need {:.2f} cores just to wake within {:.0f} ms of each block's end, and "
-        "have {:.2f}",
-        receivers, waking, left_s * 1000, usable);
-    sizing.limit += hint;
+    sizing.limit =
+        fmt::format("{:.0f} receivers need {:.2f} cores just to wake for each block, and have {:.2f}{}",
+                    receivers, waking, usable, hint);
     return sizing;
   }
 
@@ -265,12 +281,6 @@ Sizing size_for(const Machine& machine, const Scenario& scenario, const Costs& c
   if (for_restarts > 0)
     sizing.limit +=
         fmt::format(", beside {:g} for the nodes that the scenario restarts", for_restarts);
-  if (scenario.spread().ms > 0 &&
-      per_phone > kLateWorkToMention * to_seconds(costs.phone.cpu) / segment_s) {
-    sizing.limit += fmt::format(
-        " (much of their work falls in the {} ms that spread_ms = {} leaves of the deadline)",
-        scenario.deadline_ms - scenario.spread().ms, scenario.spread().ms);
-  }
   if (needed + waking > usable) sizing.limit += hint;
   return sizing;
 }

@@ -95,7 +95,7 @@ ReceiverCost time_receivers(const Scenario& scenario, const EncodedSegment& segm
     publish(segment, sample.ring());
     const Duration after = sample.work_at(scenario.times().opening(number), number);
     const Duration own = after - before - of_a_phone * settings.assignment().seats(0) / sampled;
-    return {.look = std::max(own, Duration::zero()), .start = start};
+    return {.block = std::max(own, Duration::zero()), .start = start};
   } catch (const Error&) {
     return {};
   }

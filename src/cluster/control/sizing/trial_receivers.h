@@ -11,8 +11,8 @@ namespace layercast::inline control {
 
 // The CPU time that a receiver takes beside what its phones would take in a large one.
 struct ReceiverCost {
-  // For each look at a block: it wakes with cold caches, and reads the headers.
-  Duration look{};
+  // For each block: it wakes with cold caches, and reads the headers.
+  Duration block{};
   StartCost start;
 };
 

@@ -5,7 +5,6 @@
 #include <future>
 
 #include "cluster/receiver/player.h"
-#include "cluster/receiver/timetable.h"
 
 namespace layercast::inline control {
 namespace {
@@ -63,25 +62,28 @@ PhoneCost time_segment(const Scenario& scenario, const EncodedSegment& segment,
   }
   receivers[0].play(air.segment);
   for (std::future<void>& other : others) other.get();
-  const Release work{scenario.times().opening(0), (process_cpu_time() - before) / phones};
-  return {work.cpu, cores_needed(scenario.times(), {&work, 1})};
+  const Duration cpu = (process_cpu_time() - before) / phones;
+  return {cpu, to_seconds(cpu) / to_seconds(scenario.times().frame_length())};
 }
 
-double cores_needed(const SegmentTimes& times, std::span<const Release> work) {
-  // Longer intervals than these only come closer to the mean over a frame.
-  Duration total{};
-  for (const Release& release : work) total += release.cpu;
-  double cores = to_seconds(total) / to_seconds(times.frame_length());
-  for (const Release& first : work) {
-    Duration due{};
-    for (const Release& release : work) {
-      // Earlier segments whose like work also falls in the interval count too.
-      if (release.at >= first.at)
-        due += release.cpu * (1 + (release.at - first.at) / times.frame_length());
+Duration time_dearest_phone(const Scenario& scenario, const EncodedSegment& segment) {
+  constexpr std::uint32_t kPhonesOfAGroup = 8;
+  Phones phones(scenario);
+  phones.tune(segment.air());
+  const auto time = [&](std::uint32_t phone) {
+    const Duration before = process_cpu_time();
+    phones.play(phone);
+    return process_cpu_time() - before;
+  };
+  Duration dearest{};
+  for (const Group& group : scenario.groups) {
+    for (std::uint32_t i = 0; i < std::min(group.phones, kPhonesOfAGroup); ++i) {
+      // A record must be set twice, since the machine may have been at fault.
+      const Duration once = time(group.first_phone + i);
+      if (once > dearest) dearest = std::clamp(time(group.first_phone + i), dearest, once);
     }
-    cores = std::max(cores, to_seconds(due) / to_seconds(times.deadline(0) - first.at));
   }
-  return cores;
+  return dearest;
 }
 
 }  // namespace layercast::inline control

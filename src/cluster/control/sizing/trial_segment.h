@@ -1,8 +1,6 @@
 #pragma once
 
 #include <cstdint>
-#include <span>
-#include <vector>
 
 #include "cluster/receiver/ring.h"
 #include "core/coding/encoder.h"
@@ -14,9 +12,7 @@ namespace layercast::inline control {
 // What the mean phone takes in one segment.
 struct PhoneCost {
   Duration cpu{};
-  // The share of a core with which it meets its deadlines, since work cannot be done before the
-  // slots that it needs have come.
-  double cores = 0;
+  double cores = 0;  // The same, as a share of a frame.
 };
 
 struct TrialSize {
@@ -24,21 +20,14 @@ struct TrialSize {
   std::uint32_t threads = 1;
 };
 
+// Writes its whole block.
 void publish(const EncodedSegment& segment, RingWriter& ring);
 
 // Plays one segment as receivers do, cohort after cohort, but as fast as the CPU goes.
 PhoneCost time_segment(const Scenario& scenario, const EncodedSegment& segment,
                        const TrialSize& size);
 
-// Work for one segment that can begin at this run time.
-struct Release {
-  Duration at{};
-  Duration cpu{};
-};
-
-// The least share of a core that gets segment 0's work done by its deadline, and likewise for all
-// segments: the highest ratio of the work that is both released and due within an interval to its
-// length (Baruah, Rosier and Howell, 1990).
-double cores_needed(const SegmentTimes& times, std::span<const Release> work);
+// The CPU time of the dearest of a few phones from each group, each in a cohort of its own.
+Duration time_dearest_phone(const Scenario& scenario, const EncodedSegment& segment);
 
 }  // namespace layercast::inline control

@@ -21,23 +21,24 @@ Scenario crowd_of(std::uint32_t phones) {
   return {.budget = 2500, .groups = {{.name = "all", .phones = phones}}};
 }
 
-// In a segment of a second, with all of it to work in.
+// In a segment of a second.
 PhoneCost phone_of(Duration cpu) { return {cpu, to_seconds(cpu)}; }
 
-TEST(Sizing, UsesFewProcessesForALightLoadAndOneACoreForAHeavyOne) {
+TEST(Sizing, UsesFewProcessesForALightLoadAndNearlyOneACoreForAHeavyOne) {
   const Machine machine{32, kPlentyOfMemory};
   const Sizing light = size_for(machine, crowd_of(1000), {phone_of(20us)}, {});
   EXPECT_EQ(light.hosts * light.receivers_per_host, 2);
   EXPECT_GE(light.phones_that_fit, 1000);
 
   const Sizing heavy = size_for(machine, crowd_of(1'000'000), {phone_of(20us)}, {});
-  EXPECT_EQ(heavy.hosts * heavy.receivers_per_host, 32);
+  EXPECT_EQ(heavy.hosts * heavy.receivers_per_host, 30);
   EXPECT_GE(heavy.phones_that_fit, 1'000'000);
 }
 
-TEST(Sizing, StartsNoMoreReceiversThanThereAreCoresForAMiddlingLoad) {
-  const Sizing sizing = size_for({27, kPlentyOfMemory}, crowd_of(500'000), {phone_of(20us)}, {});
-  EXPECT_EQ(sizing.hosts * sizing.receivers_per_host, 26);
+TEST(Sizing, LeavesNoCoreOfASmallMachineWithoutAReceiver) {
+  const Sizing sizing = size_for({3, kPlentyOfMemory}, crowd_of(100'000), {phone_of(20us)}, {});
+  EXPECT_EQ(sizing.hosts * sizing.receivers_per_host, 4);
+  EXPECT_GE(sizing.phones_that_fit, 100'000);
 }
 
 TEST(Sizing, NamesACrowdThatFitsASmallMachine) {
@@ -54,33 +55,31 @@ TEST(Sizing, CountsOnlyTheCoresThatTheChosenReceiversCanUse) {
   EXPECT_LT(sizing.phones_that_fit, 50000);
 }
 
-TEST(Sizing, WorkMustFitBetweenItsReleaseAndTheDeadline) {
-  const auto cores = [](Duration spread, Duration deadline, const std::vector<Release>& work) {
-    return cores_needed({1s, spread, deadline}, work);
+TEST(Sizing, CarriesTheSameCrowdWhateverTheSpreadAndTheDeadline) {
+  const auto fit = [](std::uint32_t spread_ms, std::uint32_t deadline_ms) {
+    Scenario scenario = crowd_of(1'000'000);
+    scenario.spread_ms = spread_ms;
+    scenario.deadline_ms = deadline_ms;
+    return size_for({32, kPlentyOfMemory}, scenario, {phone_of(20us)}, {}).phones_that_fit;
   };
-  EXPECT_DOUBLE_EQ(cores(0ms, 100ms, {{1s, 20ms}}), 0.2);
-  EXPECT_DOUBLE_EQ(cores(0ms, 9s, {{1s, 20ms}}), 0.02);
-  EXPECT_DOUBLE_EQ(cores(750ms, 1s, {{1750ms, 20ms}}), 0.08);
-  EXPECT_DOUBLE_EQ(cores(750ms, 1s, {{1s, 10ms}, {1750ms, 10ms}}), 0.04);
-  EXPECT_DOUBLE_EQ(cores(750ms, 1s, {{1s, 16ms}, {1750ms, 4ms}}), 0.02);
+  EXPECT_NEAR(fit(0, 1000), 1'200'000, 1);
+  EXPECT_EQ(fit(950, 1000), fit(0, 1000));
+  EXPECT_EQ(fit(0, 100), fit(0, 1000));
+  EXPECT_EQ(fit(0, 9000), fit(0, 1000));
 }
 
-TEST(Sizing, LeavesLessRoomWhenWorkComesLateAndBlamesTheSpread) {
-  Scenario spread = crowd_of(1'000'000);
-  spread.spread_ms = 750;
-  const Sizing sizing = size_for({32, kPlentyOfMemory}, spread, {{20us, 80e-6}}, {});
-  EXPECT_LT(sizing.phones_that_fit, 400'000);
-  EXPECT_THAT(sizing.limit, HasSubstr("250 ms"));
-}
-
-TEST(Sizing, LeavesAsMuchRoomUnderAShortDeadline) {
-  const Scenario hurried =
-      load_scenario({.file = LAYERCAST_EXAMPLES "/kestrel-arena.toml",
-                     .settings = {"video.layer_packets=[2,2,2,2]", "budget=200", "deadline_ms=100",
-                                  "spread_ms=0"}})
-          .scenario;
-  const PhoneCost cost = measure_costs({2, kPlentyOfMemory}, Planner(hurried), 2).phone;
-  EXPECT_DOUBLE_EQ(cost.cores, to_seconds(cost.cpu));
+TEST(Sizing, RefusesAPhoneThatOutlastsTheMarginThoughCoresAreIdle) {
+  const auto size = [](std::uint32_t spread_ms, std::uint32_t receivers) {
+    Scenario scenario = crowd_of(10);
+    scenario.spread_ms = spread_ms;
+    return size_for({4, kPlentyOfMemory}, scenario, {.phone = phone_of(5ms), .dearest_phone = 60ms},
+                    {2, receivers});
+  };
+  EXPECT_EQ(size(950, 1).phones_that_fit, 0);
+  EXPECT_THAT(size(950, 1).remedy, HasSubstr("spread_ms"));
+  EXPECT_GE(size(900, 2).phones_that_fit, 10);
+  EXPECT_EQ(size(900, 4).phones_that_fit, 0);
+  EXPECT_THAT(size(900, 4).limit, HasSubstr("share a core"));
 }
 
 TEST(Sizing, FitsNothingWhenTheProcessesAloneFillTheMemory) {
@@ -153,13 +152,15 @@ TEST(Sizing, AllowsOneCoreAsManyRestartsAsTwo) {
 TEST(Sizing, ChargesReceiversWhatTheyCostOnThisMachine) {
   Scenario scenario = crowd_of(7200);
   scenario.spread_ms = 750;
-  const auto size = [&](Duration look, std::uint32_t receivers) {
-    const Costs costs{.phone = phone_of(20us), .receiver = {.look = look}};
+  const auto size = [&](Duration block, std::uint32_t receivers) {
+    const Costs costs{.phone = phone_of(20us), .receiver = {.block = block}};
     return size_for({6, kPlentyOfMemory}, scenario, costs, {18, receivers});
   };
-  EXPECT_GE(size(700us, 160).phones_that_fit, 7200);
-  EXPECT_EQ(size(1400us, 160).phones_that_fit, 0);
-  EXPECT_THAT(size(1400us, 160).limit, HasSubstr("--receivers-per-host "));
+  EXPECT_GE(size(600us, 160).phones_that_fit, 7200);
+  EXPECT_EQ(size(1200us, 160).phones_that_fit, 0);
+  EXPECT_THAT(size(1200us, 160).limit, HasSubstr("--receivers-per-host 27 "));
+  // Their sample has 8 phones each, for 2.5.
+  EXPECT_GE(size(1200us * 32 / 10, 27).phones_that_fit, 7200);
 }
 
 TEST(Sizing, ChargesShortSegmentsForTheirCommitsAndReports) {
@@ -167,30 +168,27 @@ TEST(Sizing, ChargesShortSegmentsForTheirCommitsAndReports) {
     Scenario scenario = crowd_of(100'000);
     scenario.budget = 20;
     scenario.segment_ms = segment_ms;
-    return size_for({cores, kPlentyOfMemory}, scenario, {{1us, 100e-6}}, {});
+    return size_for({cores, kPlentyOfMemory}, scenario, {phone_of(segment_ms * 100ns)}, {});
   };
-  EXPECT_NEAR(size(2, 100).phones_that_fit, size(2, 1000).phones_that_fit - 2465, 50);
+  EXPECT_NEAR(size(2, 100).phones_that_fit, size(2, 1000).phones_that_fit - 2340, 50);
   EXPECT_EQ(size(2, 2).phones_that_fit, 0);
   EXPECT_EQ(size(2, 2).remedy, "longer segments");
   EXPECT_GT(size(6, 2).phones_that_fit, 0);
 }
 
-// The costs are as measured in runs that missed 18% on 20 hosts, 10% on 8, and nothing on 2.
-TEST(Sizing, LeavesPhonesOnlyWhatHostsLeaveOfAShortMargin) {
-  const auto size = [](std::uint32_t phones, const Costs& costs, ProcessChoice layout) {
-    Scenario scenario = crowd_of(phones);
+TEST(Sizing, RefusesHostsWhoseBeatCouldFillTheMargin) {
+  const auto size = [](std::uint32_t hosts, std::uint32_t spread_ms) {
+    Scenario scenario = crowd_of(200);
     scenario.budget = 1000;
-    scenario.spread_ms = 950;
-    return size_for({2, kPlentyOfMemory}, scenario, costs, layout);
+    scenario.spread_ms = spread_ms;
+    return size_for({2, kPlentyOfMemory}, scenario, {.phone = phone_of(68us), .receiver = {603us}},
+                    {hosts, 2});
   };
-  const Sizing twenty = size(200, {.phone = {68us, 617e-6}, .receiver = {603us}}, {20, 2});
-  EXPECT_EQ(twenty.phones_that_fit, 0);
-  EXPECT_THAT(twenty.limit, HasSubstr("20 hosts"));
-  EXPECT_THAT(twenty.remedy, HasSubstr("fewer hosts"));
-  EXPECT_LT(size(2900, {.phone = {70us, 250e-6}, .receiver = {758us}}, {8, 2}).phones_that_fit,
-            1500);
-  EXPECT_GE(size(5000, {.phone = {109us, 154e-6}, .receiver = {896us}}, {2, 1}).phones_that_fit,
-            5000);
+  EXPECT_EQ(size(20, 950).phones_that_fit, 0);
+  EXPECT_THAT(size(20, 950).limit, HasSubstr("20 hosts"));
+  EXPECT_THAT(size(20, 950).remedy, HasSubstr("fewer hosts"));
+  EXPECT_GE(size(20, 750).phones_that_fit, 200);
+  EXPECT_GE(size(2, 950).phones_that_fit, 5000);
 }
 
 TEST(Sizing, ChargesEveryHostForShortSegments) {
@@ -198,7 +196,7 @@ TEST(Sizing, ChargesEveryHostForShortSegments) {
     Scenario scenario = crowd_of(100);
     scenario.budget = 20;
     scenario.segment_ms = segment_ms;
-    return size_for({4, kPlentyOfMemory}, scenario, {{1us, 100e-6}}, {hosts, 1}).phones_that_fit;
+    return size_for({4, kPlentyOfMemory}, scenario, {phone_of(segment_ms * 100ns)}, {hosts, 1}).phones_that_fit;
   };
   EXPECT_GE(fit(2, 20), 100);
   EXPECT_GE(fit(20, 1000), 100);
@@ -221,7 +219,7 @@ TEST(Sizing, TimesRealReceiversAndLeavesNoneBehind) {
   const std::vector<Bytes> layers = read_layers(scenario, 7);
   const EncodedSegment segment(Planner(scenario).plan(1, 7, layers), layers);
   const ReceiverCost cost = time_receivers(scenario, segment, 5, 0s);
-  EXPECT_GT(cost.look, 0s);
+  EXPECT_GT(cost.block, 0s);
   EXPECT_GT(cost.start.fork, 0s);
   EXPECT_GT(cost.start.own, 0s);
   EXPECT_EQ(read_file("/proc/thread-self/children"), "");
