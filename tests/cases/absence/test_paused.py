@@ -88,6 +88,7 @@ def test_a_pause_may_end_just_before_a_block():
         "--phones=2000000",
         "--fit",
         "--hosts=1",
+        "--receivers-per-host=8",
         *sets(deadline_ms=200, spread_ms=0),
     ]
     # Each pause lasts 2.6 s, and ends 70 ms before the end of segment 5, 11 or 17.

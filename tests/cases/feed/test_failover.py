@@ -16,8 +16,8 @@ def test_towers_may_fail_in_turn():
     """One tower restarts, and a second later the other dies. One is always up, so no outcome
     may change.
     """
-    # At this budget the planner itself takes spread_ms = 15000.
-    options = ["--segments=28", "--phones=400", *sets(deadline_ms=20000, budget=712)]
+    late = sets(deadline_ms=20000, spread_ms=15000, budget=712)
+    options = ["--segments=28", "--phones=400", *late]
     restart, death = (18, "restart", "tower-1"), (19, "kill", "tower-2", 8)
     # In the control the restart is long over.
     runs = [

@@ -17,7 +17,7 @@ def test_restarts_of_the_back_end_cost_the_phones_nothing():
     """On a run that sizing advised, restarts of a tower, store members and collectors must take
     no CPU from the phones, and cost nothing.
     """
-    options = ["--set", "budget=1040", "--segments", 36]
+    options = [*sets(budget=1040, spread_ms=750), "--segments", 36, "--receivers-per-host", 8]
     STRUCK = (4, 12, 20, 28)
     NODES = ("tower-1", "store-1", "store-2", "collector-1", "collector-2", "collector-3")
     faults = "".join(
