@@ -154,6 +154,20 @@ def test_a_run_with_the_longest_spread_equals_the_simulation_where_it_is_in_time
     assert in_time and all(real == ideal for real, ideal in in_time)
 
 
+def test_a_phone_that_outlasts_the_margin_is_refused_or_missed_though_cores_are_idle(
+    layercast: Program, stand: Path, tmp_path: Path
+) -> None:
+    """Each phone has 600 MB to multiply and add, in 1 ms."""
+    dear = ("coding.scheme=plain", "video.layer_packets=[700, 1]", "video.variation=0")
+    stream = ("packet_bytes=1200", "budget=1800", "group.*.loss=0.1")
+    settings = [f"--set={each}" for each in (*dear, *stream, "deadline_ms=1", "spread_ms=0")]
+    words = ("run", stand, "--out", tmp_path / "run", "--phones=4", "--segments=2", *settings)
+    assert "one phone takes" in layercast(*words, status=4).stderr
+    layercast(*words, "--force", status=1)
+    rows = layercast.export(tmp_path / "run")
+    assert {(row["layer"], row["cause"]) for row in rows} == {("0", "missed")}
+
+
 @pytest.mark.parametrize("ending", [signal.SIGINT, signal.SIGHUP, signal.SIGKILL])
 def test_a_run_that_is_ended_early_leaves_no_process(
     layercast: Program, stand: Path, tmp_path: Path, ending: signal.Signals
