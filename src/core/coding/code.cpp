@@ -77,7 +77,8 @@ bool has_valid_xor_rows(const LayerAllocation& layer) {
 }  // namespace
 
 bool LayerAllocation::is_valid() const {
-  if (code.shuffled) return code == shuffled_code(source_packets, packets);
+  if (code.shuffled || code.sturdy)
+    return code == shuffled_code(source_packets, packets, code.sturdy);
   if (code.weight > 0) return has_valid_xor_rows(*this);
   if (code.groups == 1) {
     return (code.field == Field::kBinary || code.field == Field::kBytes) && code.density > 0 &&

@@ -45,6 +45,8 @@ struct LayerCode {
   // Whether it is shuffled_code(), from which alone such a code may come. Other XOR rows are in
   // rounds.
   bool shuffled = false;
+  // Whether it is that code's sturdy grade.
+  bool sturdy = false;
 
   bool operator==(const LayerCode&) const = default;
 };

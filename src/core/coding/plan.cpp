@@ -24,7 +24,10 @@ void visit(Archive& archive, SomePlan& plan) {
                     layer.code.density);
     if (plan.coding_version > 1) archive.numbers(layer.code.groups, layer.code.globals, layer.mode);
     if (plan.coding_version > 2) archive.numbers(layer.code.weight);
-    if (plan.coding_version > 3) archive.flag(layer.code.shuffled);
+    if (plan.coding_version > 3) {
+      archive.flag(layer.code.shuffled);
+      archive.flag(layer.code.sturdy);
+    }
   });
   archive.list(plan.allocation.schedule, [&](auto& layer) { archive.numbers(layer); });
   archive.list(plan.contents, [&](auto& content) {

@@ -162,7 +162,7 @@ double bound_over_law(const LayerAllocation& layer) {
   double bound = 1;  // Another packet cannot lower the rank.
   for (int spare = 0; const double failure : Bound(layer).failures()) {
     bound = std::min(bound, failure);
-    const double law = shuffled_failure(layer.source_packets, spare++);
+    const double law = shuffled_failure(layer.source_packets, spare++, layer.code.sturdy);
     if (law < 1) worst = std::max(worst, bound / law);
   }
   return worst;

@@ -13,8 +13,8 @@
 namespace layercast {
 namespace {
 
-LayerAllocation layer_of(std::uint32_t sources, std::uint32_t packets) {
-  return {sources, packets, shuffled_code(sources, packets)};
+LayerAllocation layer_of(std::uint32_t sources, std::uint32_t packets, bool sturdy = false) {
+  return {sources, packets, shuffled_code(sources, packets, sturdy)};
 }
 
 TEST(ShuffledCode, TakesItsRowsFromTheLayersOwnCounts) {
@@ -125,7 +125,7 @@ bool has_full_rank(const LayerAllocation& layer, const RepairParameters& code,
 
 // The law's mean, with room for the chance of a sample.
 double most_failures(const LayerAllocation& layer, std::uint32_t spare, std::uint32_t draws) {
-  const double law = shuffled_failure(layer.source_packets, spare);
+  const double law = shuffled_failure(layer.source_packets, spare, layer.code.sturdy);
   return draws * law + 3.5 * std::sqrt(draws * law * (1 - law)) + 1;
 }
 
@@ -134,14 +134,15 @@ struct LawCase {
   std::uint32_t packets;
   std::uint32_t draws;
   std::vector<std::uint32_t> spares{0, 1, 3};
+  bool sturdy = false;
 };
 
-void PrintTo(const LawCase& one, std::ostream* out) { *out << one.sources << "in" << one.packets; }
+void PrintTo(const LawCase& one, std::ostream* out) { *out << one.sources << "in" << one.packets << (one.sturdy ? "sturdy" : ""); }
 
 using RealRanks = testing::TestWithParam<LawCase>;
 
 TEST_P(RealRanks, KeepTheLawOnHostileLosses) {
-  const LayerAllocation layer = layer_of(GetParam().sources, GetParam().packets);
+  const LayerAllocation layer = layer_of(GetParam().sources, GetParam().packets, GetParam().sturdy);
   std::map<std::pair<std::size_t, std::uint32_t>, int> failures;
   for (std::uint32_t segment = 0; segment < GetParam().draws; ++segment) {
     const RepairParameters code = repair_parameters(layer.code, 1, segment, 1);
@@ -163,7 +164,7 @@ INSTANTIATE_TEST_SUITE_P(
                     LawCase{16, 400, 1000}, LawCase{24, 48, 1000}, LawCase{38, 187, 1000},
                     LawCase{88, 257, 600}, LawCase{125, 2500, 200}, LawCase{250, 262, 400},
                     LawCase{250, 342, 300}, LawCase{1250, 1860, 30}, LawCase{4000, 4100, 20, {1, 8}},
-                    LawCase{10'000, 11'208, 6, {8}}));
+                    LawCase{10'000, 11'208, 6, {8}}, LawCase{88, 257, 1500, {0}, true}, LawCase{250, 342, 800, {0}, true}, LawCase{1250, 1420, 100, {0}, true}));
 
 TEST(Law, WouldBeBrokenWithoutTheShuffle) {
   constexpr std::uint32_t kDraws = 100;
@@ -186,12 +187,14 @@ TEST_P(Rule, KeepsTheProvenBoundWithinTheLaw) {
   const double step = sources < 200 ? 1.2 : sources < 1000 ? 1.4 : 3;
   int checked = 0;
   for (std::uint32_t repairs = 1; sources + repairs <= 200'000; repairs = repairs * step + 1) {
-    const LayerAllocation layer = layer_of(sources, sources + repairs);
-    if (!layer.code.shuffled) continue;
-    ++checked;
-    EXPECT_LE(bound_over_law(layer), 1) << layer.packets;
+    for (const bool sturdy : {false, true}) {
+      const LayerAllocation layer = layer_of(sources, sources + repairs, sturdy);
+      if (!layer.code.shuffled) continue;
+      ++checked;
+      EXPECT_LE(bound_over_law(layer), 1) << layer.packets << (sturdy ? ", sturdy" : "");
+    }
   }
-  EXPECT_GT(checked, 5);
+  EXPECT_GT(checked, sources < 27 ? 5 : 10);
 }
 
 INSTANTIATE_TEST_SUITE_P(Sources, Rule,

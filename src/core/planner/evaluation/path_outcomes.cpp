@@ -21,7 +21,7 @@ void judge_by_law(const PathBatch& batch, const PlacedLayer& layer, std::int32_t
   const std::uint32_t sources = layer.allocation.source_packets;
   std::array<float, kLawSpare + 2> law;
   for (std::int64_t spare = -1; float& failure : law)
-    failure = static_cast<float>(shuffled_failure(sources, spare++));
+    failure = static_cast<float>(shuffled_failure(sources, spare++, layer.allocation.code.sturdy));
   const PerLane<std::int32_t> heard = count_set(batch.heard, layer.slots);
   for (std::size_t lane = 0; lane < kLanes; ++lane) {
     spares[lane] = heard[lane] - static_cast<std::int32_t>(sources);

@@ -39,13 +39,13 @@ class Distribution {
 
   // At the start. The layer needs K + J packets, where the law is the chance that J exceeds each
   // number. It fails if that is more than it lacks now.
-  void lack_by_law(std::uint32_t sources) {
-    low_ = sources;
+  void lack_by_law(const LayerAllocation& layer) {
+    low_ = layer.source_packets;
     for (std::size_t state = 0; state < states(); ++state) {
       const double share = row(state)[high_];
       failure_ = 1;
       for (std::size_t lack = low_; lack <= high_; ++lack) {
-        const double more = shuffled_failure(sources, static_cast<std::int64_t>(lack - low_));
+        const double more = shuffled_failure(layer.source_packets, static_cast<std::int64_t>(lack - low_), layer.code.sturdy);
         row(state)[lack] = share * (std::exchange(failure_, more) - more);
       }
     }
@@ -186,7 +186,7 @@ std::optional<double> exact_failure(const PhoneChannel& channel, const UsedSlots
 
   const bool by_law = layer.allocation.code.shuffled;
   Distribution<double> distribution(channel, slots, by_law ? sources + kLawSpare : sources);
-  if (by_law) distribution.lack_by_law(sources);
+  if (by_law) distribution.lack_by_law(layer.allocation);
   const std::size_t widest = std::min<std::size_t>(sources, packets - sources + 1);
   if (static_cast<double>(packets * widest * distribution.states()) > kMostCells &&
       distribution.memory(layer.slots[packets / 3], layer.slots[packets / 3 + 1]) >

@@ -33,14 +33,17 @@ std::vector<std::size_t> layers_to_gain(const PlannedRun& run) {
   return layers;
 }
 
-// All of the layers if that `holds`, and else each in turn that it still holds with.
-LayerSet most_for_which(std::span<const std::size_t> layers, const auto& holds) {
-  LayerSet all;
-  for (const std::size_t layer : layers) all.set(layer);
-  if (all.none() || holds(all)) return all;
-  LayerSet kept;
+// All of the layers in either grade if that `holds`, and else each in turn that it still holds with.
+SegmentCodes fastest_for_which(std::span<const std::size_t> layers, const auto& holds) {
+  SegmentCodes all;
+  for (const std::size_t layer : layers) all.shuffled.set(layer);
+  if (holds(all)) return all;
+  all.sturdy = true;
+  if (holds(all)) return all;
+  SegmentCodes kept{.sturdy = true};
   for (const std::size_t layer : layers) {
-    const LayerSet more = LayerSet(kept).set(layer);
+    SegmentCodes more = kept;
+    more.shuffled.set(layer);
     if (more != all && holds(more)) kept = more;
   }
   return kept;
@@ -57,19 +60,19 @@ bool keeps_promises_alone(const Policy& policy, const LayerSizes& sizes) {
 
 // A cover that has no slot to spare keeps dense rows where it must, and costs the others nothing.
 Policy with_exceptions(const Policy& policy, std::vector<std::size_t> layers) {
-  std::erase_if(layers, [&](std::size_t layer) { return !policy.codes.shuffled[layer]; });
+  std::erase_if(layers, [&](std::size_t layer) { return !policy.codes.usual.shuffled[layer]; });
   const std::span<const SizeClass> covers = policy.tables->covers().all();
-  std::vector<LayerSet> found(covers.size());
+  std::vector<SegmentCodes> found(covers.size());
   in_parallel(covers.size(), threads_for(policy.used_slots()), [&](std::size_t index) {
-    found[index] = most_for_which(layers, [&](LayerSet shuffled) {
+    found[index] = fastest_for_which(layers, [&](const SegmentCodes& codes) {
       Policy tried = policy;
-      tried.codes = {shuffled};
+      tried.codes = {codes};
       return keeps_promises_alone(tried, covers[index].sizes);
     });
   });
   Policy changed = policy;
   for (std::size_t index = 0; index < covers.size(); ++index) {
-    if (found[index] != policy.codes.shuffled)
+    if (found[index] != policy.codes.usual)
       changed.codes.exceptions[covers[index].sizes] = found[index];
   }
   return changed;
@@ -98,9 +101,9 @@ class CodeTrials {
       : dense_(dense), layers_(std::move(layers)), dense_kbps_(kbps_of(dense.policy())) {}
 
   // Nothing if it costs too much. The packets stay as they are if they can.
-  std::optional<CertifiedRun> with(LayerSet shuffled) {
+  std::optional<CertifiedRun> with(const SegmentCodes& codes) {
     Policy policy = dense_.policy();
-    policy.codes = {shuffled};
+    policy.codes = {codes};
     std::optional<CertifiedRun> found = certified(policy, Effort::kUsual, true);
     if (!keeps_bitrate(found)) {
       if (!policy.uses_covers()) return std::nullopt;
@@ -160,8 +163,8 @@ CertifiedRun with_faster_codes(const CertifiedRun& dense) {
   if (layers.empty()) return dense;
   CodeTrials trials(dense, layers);
   CertifiedRun best = dense;
-  most_for_which(layers, [&](LayerSet shuffled) {
-    const std::optional<CertifiedRun> found = trials.with(shuffled);
+  fastest_for_which(layers, [&](const SegmentCodes& codes) {
+    const std::optional<CertifiedRun> found = trials.with(codes);
     if (found) best = *found;
     return found.has_value();
   });

@@ -63,17 +63,22 @@ Restriction read_restriction(const Setting& document, const Scenario& scenario) 
   return restriction;
 }
 
+Json json_of(const SegmentCodes& codes) {
+  return {{"layers", codes.shuffled.to_ulong()}, {"sturdy", codes.sturdy}};
+}
+
 // A hint of 0.5.0 has rules for another code instead, and is read as one for dense rows.
 Codes read_codes(const Setting& document, const Problem& problem) {
-  const auto read_layers = [&](const Setting& bits) {
-    return LayerSet(bits ? bits.whole(0, (1U << problem.layers()) - 1) : 0);
+  const auto read = [&](const Setting& its) {
+    return SegmentCodes{its["layers"].whole(0, (1U << problem.layers()) - 1), its["sturdy"].flag()};
   };
-  Codes codes{read_layers(document["shuffled"])};
+  Codes codes;
+  if (document["shuffled"]) codes.usual = read(document["shuffled"]);
   for (const Setting& cover : items_of(document["exceptions"], problem.classes().size())) {
     LayerSizes sizes;
     for (const Setting& bytes : exactly(problem.layers(), cover["sizes"]))
       sizes.push_back(bytes.whole(0, ~0U));
-    codes.exceptions[sizes] = read_layers(cover["shuffled"]);
+    codes.exceptions[sizes] = read(cover["shuffled"]);
   }
   return codes;
 }
@@ -139,9 +144,9 @@ std::string serialize(const Decision& decision) {
                                    {"aim", terms.aim},
                                    {"correction", terms.correction}});
   }
-  if (policy.codes.shuffled.any()) document["shuffled"] = policy.codes.shuffled.to_ulong();
-  for (const auto& [sizes, shuffled] : policy.codes.exceptions)
-    document["exceptions"].push_back({{"sizes", sizes}, {"shuffled", shuffled.to_ulong()}});
+  if (policy.codes.usual != SegmentCodes()) document["shuffled"] = json_of(policy.codes.usual);
+  for (const auto& [sizes, codes] : policy.codes.exceptions)
+    document["exceptions"].push_back({{"sizes", sizes}, {"shuffled", json_of(codes)}});
   return document.dump();
 }
 

@@ -33,13 +33,23 @@ struct Terms {
   double correction = 1;
 };
 
-using LayerSet = std::bitset<kMaxLayers>;
+struct SegmentCodes {
+  bool operator==(const SegmentCodes&) const = default;
 
-// The layers that are sent in the shuffled code, wherever their packets have room for it.
+  // The layers that are sent in the shuffled code, wherever their packets have room for it.
+  std::bitset<kMaxLayers> shuffled;
+  bool sturdy = false;
+};
+
 struct Codes {
-  LayerSet shuffled;
-  // In its place, for the covers that need more dense rows.
-  std::map<LayerSizes, LayerSet> exceptions;
+  const SegmentCodes& of(const LayerSizes& cover) const {
+    const auto exception = exceptions.find(cover);
+    return exception != exceptions.end() ? exception->second : usual;
+  }
+
+  SegmentCodes usual;
+  // For the covers that have no room for those.
+  std::map<LayerSizes, SegmentCodes> exceptions;
 };
 
 struct Policy {

@@ -343,9 +343,7 @@ Allocation allocate(const Policy& policy, const Block& block, const LayerSizes& 
                     const Split& split) {
   const Problem& problem = policy.problem();
   const LayerSizes& cover = policy.cover_of(sizes);
-  const auto exception = policy.codes.exceptions.find(cover);
-  const LayerSet shuffled =
-      exception != policy.codes.exceptions.end() ? exception->second : policy.codes.shuffled;
+  const SegmentCodes& codes = policy.codes.of(cover);
   Allocation allocation{
       .schedule = policy.tables->order().profile.deal(block, split.packets, policy.dither)};
   for (std::size_t layer = 0; layer < sizes.size(); ++layer) {
@@ -356,11 +354,11 @@ Allocation allocate(const Policy& policy, const Block& block, const LayerSizes& 
           divide_up(some[layer], problem.scenario().packet_bytes_in(mode)));
     };
     // The certificate of a cover's dense rows says nothing of a smaller segment's XOR rows.
-    const bool is_shuffled = shuffled[layer] && shuffled_code(sources_of(cover), packets).shuffled;
+    const bool is_shuffled = codes.shuffled[layer] && shuffled_code(sources_of(cover), packets, codes.sturdy).shuffled;
     const std::uint32_t sources = sources_of(sizes);
     allocation.layers.push_back(
         {sources, packets,
-         is_shuffled ? shuffled_code(sources, packets) : problem.plain_code(layer), mode});
+         is_shuffled ? shuffled_code(sources, packets, codes.sturdy) : problem.plain_code(layer), mode});
   }
   return allocation;
 }

@@ -84,7 +84,7 @@ TEST(CodeChoice, ASegmentIsDenseWhereItsCoverIs) {
   scenario.budget = min_budget(scenario).value() + 3;
   const Planner planner(scenario);
   Policy policy = planner.memory().run().policy();
-  policy.codes = {LayerSet().set()};
+  policy.codes = {{.shuffled = 1}};
   const PlannedRun run(policy, policy.problem().classes());
   int would_have_room = 0;
   for (std::size_t index = 0; index < run.classes().size(); ++index) {
