@@ -36,7 +36,7 @@ constexpr double kFewestRows = 1.5;
 constexpr Price kXorPacket{35, 0.3};  // For each lost one: peeling, and storing it.
 constexpr Price kXorTerm{0.8, 0.33};
 constexpr Price kShortfallTerm{1, 1};
-constexpr double kLateShare = 0.7;
+constexpr double kLateShare = 0.85;
 
 // From an earlier fit, on a 3 GHz core. Only codes that the user chooses have them.
 constexpr Price kSparseTerm{2.1, 0.65};
@@ -102,22 +102,29 @@ double dense_ns(double rows, double columns, Field field, double lines) {
              (term.at(lines) + unsliced * kUnslicedExtra.at(lines));
 }
 
-}  // namespace
-
-DecodeCost xor_cost(std::uint32_t source_packets, std::uint32_t packet_bytes, double lost,
-                    std::uint32_t weight, double shortfall, double inactive) {
-  const double lines = lines_of(packet_bytes);
-  // After an elimination, and again after the dense rows, most lost packets get a share of each
-  // four unknowns that were found.
-  const auto shares = [&](double found) {
-    return kLateShare * lost * (std::min(found, 1.0) + found / 4) + 4 * found;
-  };
-  const double terms =
-      (lost - shortfall) * weight + shares(inactive - shortfall) + shares(shortfall);
-  const double products = shortfall * (source_packets + shortfall);
+DecodeCost xor_cost(std::uint32_t source_packets, double lines, double lost, std::uint32_t weight,
+                    double shortfall, double inactive) {
+  // Most lost packets get a share of each four inactive unknowns, from a table of their sums.
+  const double shares =
+      kLateShare * lost * (std::min(inactive, 1.0) * 1.4 + inactive / 4) + 5 * inactive;
+  const double terms = (lost - shortfall) * weight + shares;
+  const double products = shortfall * (source_packets + inactive);
   return {terms + products, verifying_ns(source_packets, lines) + lost * kXorPacket.at(lines) +
                                 terms * kXorTerm.at(lines) + products * kShortfallTerm.at(lines)};
 }
+
+DecodeCost random_cost(const LayerCode& code, std::uint32_t source_packets, double lines,
+                       double lost, double repairs) {
+  const Work work = work_for(code, source_packets, lost, repairs);
+  const double peeling = is_peeled(code) ? repairs * kSparseRow + lost * kPeeledPacket : 0;
+  const double columns = is_peeled(code) ? work.inverted : source_packets;
+  return {work.sparse_terms + work.dense_terms,
+          verifying_ns(source_packets, lines) + peeling +
+              work.sparse_terms * kSparseTerm.at(lines) +
+              dense_ns(work.inverted, columns, code.field, lines)};
+}
+
+}  // namespace
 
 DecodeCost decode_cost(const LayerAllocation& layer, std::uint32_t packet_bytes, double heard) {
   const std::uint32_t sources = layer.source_packets;
@@ -127,37 +134,15 @@ DecodeCost decode_cost(const LayerAllocation& layer, std::uint32_t packet_bytes,
   double lost = sources;
   for (int copy = 0; copy < code.copies; ++copy) lost *= loss;
   const double repairs = std::max(heard - (1 - loss) * code.copies * sources, lost);
-  if (code.weight == 0 || lost == 0) {
-    return {multiply_adds(code, sources, lost, repairs),
-            decode_ns(code, sources, lost, repairs, packet_bytes)};
-  }
+  const double lines = lines_of(packet_bytes);
+  if (lost == 0) return {0, verifying_ns(sources, lines)};
+  if (code.weight == 0) return random_cost(code, sources, lines, lost, repairs);
   const double dense = code.globals * (1 - loss);
   const double shortfall = std::min({mean_nullity(lost, repairs - dense), lost, dense});
   const double inactive =
       inactive_packets(static_cast<double>(code.weight) / sources, lost, repairs - dense);
-  return xor_cost(sources, packet_bytes, lost, code.weight, shortfall,
+  return xor_cost(sources, lines, lost, code.weight, shortfall,
                   std::max(inactive, shortfall));
-}
-
-double multiply_adds(const LayerCode& code, std::uint32_t source_packets, double lost,
-                     double repairs) {
-  if (lost <= 0 || repairs < lost) return 0;
-  const Work work = work_for(code, source_packets, lost, repairs);
-  return work.sparse_terms + work.dense_terms;
-}
-
-double decode_ns(const LayerCode& code, std::uint32_t source_packets, double lost, double repairs,
-                 std::uint32_t packet_bytes) {
-  if (repairs < lost) return 0;
-  const double lines = lines_of(packet_bytes);
-  const double verifying = verifying_ns(source_packets, lines);
-  if (lost <= 0) return verifying;
-
-  const Work work = work_for(code, source_packets, lost, repairs);
-  const double peeling = is_peeled(code) ? repairs * kSparseRow + lost * kPeeledPacket : 0;
-  return verifying + peeling + work.sparse_terms * kSparseTerm.at(lines) +
-         dense_ns(work.inverted, is_peeled(code) ? work.inverted : source_packets, code.field,
-                  lines);
 }
 
 }  // namespace layercast::inline coding

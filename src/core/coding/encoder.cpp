@@ -47,8 +47,8 @@ class LayerEncoder {
     const PacketRole role = roles_[number_];
     header_.slot = slot;
     header_.role = role;
-    header_.ends_layer = header_.version > 2 && number_ + 1 == roles_.size();
-    header_.ends_sources = header_.version > 2 && number_ + 1 == sources_end_;
+    header_.ends_layer = header_.version == 3 && number_ + 1 == roles_.size();
+    header_.ends_sources = header_.version == 3 && number_ + 1 == sources_end_;
     write_header(header_, packet);
 
     const PacketOut payload = &packet[kHeaderBytes];

@@ -46,14 +46,14 @@ std::uint32_t check_of(const Wire& wire) {
   return checksum(checked).low & 0xffffff;
 }
 
-std::uint32_t first_version_for(const Wire& wire) {
-  if (wire.shuffled) return 4;
-  return wire.has_xor_rows || wire.ends_layer || wire.ends_sources ? 3 : 2;
+bool fits_its_version(const Wire& wire) {
+  if ((wire.ends_layer || wire.ends_sources) && wire.version != 3) return false;
+  const int first = wire.shuffled ? 4 : wire.has_xor_rows ? 3 : 2;
+  return wire.version >= first && wire.version <= kCodingVersion;
 }
 
 bool has_known_form(const Wire& wire) {
-  const bool has_version = wire.version >= first_version_for(wire) && wire.version <= kCodingVersion;
-  return has_version && wire.reserved == 0 && wire.packet_bytes != 0 &&
+  return fits_its_version(wire) && wire.reserved == 0 && wire.packet_bytes != 0 &&
          wire.layers_below + wire.layers_above < static_cast<int>(kMaxLayers) &&
          wire.mode < kMaxPlanModes && wire.check == check_of(wire);
 }

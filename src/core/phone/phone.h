@@ -3,7 +3,6 @@
 
 #include <cstdint>
 #include <functional>
-#include <optional>
 #include <span>
 #include <vector>
 
@@ -12,7 +11,6 @@
 #include "core/coding/air.h"
 #include "core/coding/checksum.h"
 #include "core/coding/decoder.h"
-#include "core/coding/solvers/xor_solver.h"
 #include "core/phone/crowd_channel.h"
 #include "core/phone/outcome.h"
 #include "core/phone/radio.h"
@@ -42,26 +40,6 @@ struct PhoneAccount {
   std::vector<LayerAccount> layers;
 };
 
-// One phone's way through a segment, which it may take in several steps as the slots come in.
-struct Attempt {
-  const Reception* reception = nullptr;
-  // Going in, `layer` is the highest that an earlier step verified. Those are not decoded again.
-  Outcome outcome;
-  // Raised, for each layer gained, to the last slot that could have changed the packets it used.
-  std::uint32_t needed_slot = 0;
-};
-
-// What a phone does about slots that are missing from the air.
-enum class Patience {
-  // It decodes a layer only if they cannot change which packets it uses, whether it hears them or
-  // not. Otherwise it stops with kFeed. Any other cause, and every layer, is what it would get once
-  // all slots are there.
-  kWait,
-  // It decodes with what there is, and the cause is kFeed if it then runs short, and its channel
-  // would have let one through.
-  kLastChance,
-};
-
 // Plays any number of phones on one thread. They share the packets, what follows from one packet's
 // header, and scratch memory: no solved system, recovered byte or hash.
 class Phones {
@@ -87,16 +65,14 @@ class Phones {
     return index_.slots_by_mode();
   }
 
-  // Takes a batch of phones up the layers together, so that they find the packets in the cache.
-  // The outcomes are the same as one by one.
-  void play(std::span<Attempt> attempts, Patience patience, const InTime& in_time = {});
-
   // How many of a crowd of this size are best played in one batch.
   static std::uint32_t batch_size(std::uint32_t crowd);
 
-  // These draw each phone's channel, and play it from the base with Patience::kLastChance.
+  // These draw each phone's channel, and play it with the slots that are there. The cause is kFeed
+  // if it runs short, and its channel would have let a missing slot through.
   Outcome play(std::uint32_t phone, const InTime& in_time = {});
-  // Valid until the next call.
+  // A batch goes up the layers together, so that its phones find the packets in the cache. The
+  // outcomes are the same as one by one, and valid until the next call.
   std::span<const Outcome> play(std::span<const std::uint32_t> phones, const InTime& in_time = {});
   // In batches, into the `outcomes` of the same numbers.
   void play_all(Range phones, std::span<Outcome> outcomes);
@@ -109,20 +85,17 @@ class Phones {
   struct Handset {
     Radio radio;
     StripChecksum hash;  // Of the layer that it is trying for.
-    std::uint32_t needed_slot = 0;
-    Attempt* attempt = nullptr;
+    Outcome outcome;
   };
 
   // Accounts are for a single phone.
-  void play(std::span<Attempt> attempts, Patience patience, const InTime& in_time,
-            std::vector<LayerAccount>* accounts);
-  std::span<Attempt> draw_receptions(std::span<const std::uint32_t> phones);
-  void switch_on(std::span<Attempt> attempts);
+  std::span<const Outcome> climb(std::span<const Reception> receptions, const InTime& in_time,
+                                 std::vector<LayerAccount>* accounts);
+  std::span<const Reception> draw_receptions(std::span<const std::uint32_t> phones);
+  std::span<Handset> switch_on(std::span<const Reception> receptions);
   void climb_to(std::uint32_t layer, const InTime& in_time, LayerAccount* account);
   // Each gives the cause to stop, if any. A phone that has joined `running_` may yet fail.
   Cause receive(Handset& handset, LayerIndex& layer, LayerAccount* account);
-  Cause receive_rounds(Handset& handset, LayerIndex& layer, LayerAccount* account);
-  Cause decode(Handset& handset, LayerIndex& layer, LayerAccount* account);
   Cause join_batch(Handset& handset, LayerIndex& layer);
   Cause decode_alone(Handset& handset, LayerIndex& layer, LayerAccount* account);
   void run_batch(const LayerIndex& layer);
@@ -137,17 +110,14 @@ class Phones {
   SegmentIndex index_;
   Decoder decoder_;
   PacketBuffer recovered_;
-  XorSolver solver_;
   XorBatch batch_;
   Strips strips_;
   RepairRows lean_rows_;
-  bool waits_ = false;  // For slots that are missing.
   std::vector<Handset> handsets_;
   std::vector<Handset*> climbing_;       // Those that are trying for the next layer.
   std::vector<Handset*> running_;        // Those of them that have joined the batch.
-  std::optional<CrowdChannel> channel_;  // Only once a channel is drawn here.
+  CrowdChannel channel_;
   std::vector<Reception> receptions_;
-  std::vector<Attempt> attempts_;
   std::vector<Outcome> outcomes_;
 };
 

@@ -30,12 +30,6 @@ void Radio::listen(const Reception& reception) {
   flips_ = reception.flips;
 }
 
-void Radio::stop_at_first_missing() {
-  const std::uint32_t slot = index_.first_missing();
-  heard_[slot / 64] &= (std::uint64_t{1} << (slot % 64)) - 1;
-  std::fill(heard_.begin() + slot / 64 + 1, heard_.end(), 0);
-}
-
 bool Radio::hears_any(std::span<const std::uint64_t> slots) const {
   for (std::size_t word = 0; word < slots.size(); ++word) {
     if ((slots[word] & heard_[word]) != 0) return true;
@@ -58,7 +52,6 @@ std::span<const std::uint32_t> Radio::find_lost(const LayerIndex& layer) {
     lost[count] = packet++;
     count += !hears(slot);
   }
-  last_taken_ = layer.last_source_slot;
   copy_count_ = 0;
   return layer.has_copies ? find_copies(layer, lost.first(count)) : lost.first(count);
 }
@@ -71,7 +64,6 @@ std::span<const std::uint32_t> Radio::find_copies(const LayerIndex& layer,
   std::ranges::transform(lost, tried.begin(),
                          [&](std::uint32_t packet) { return layer.sources[packet]; });
   const std::uint32_t no_slot = index_.no_slot();
-  std::uint32_t last = last_taken_;
   std::size_t found = 0;
   for (bool copies_left = true; copies_left;) {
     copies_left = false;
@@ -82,14 +74,12 @@ std::span<const std::uint32_t> Radio::find_copies(const LayerIndex& layer,
       copies_left |= copy.slot != no_slot;
       copies[found] = copy;
       found += is_heard;
-      last = std::max(last, copy.slot * is_heard);
       lost[count] = copy.packet;
       tried[count] = copy.slot;
       count += !is_heard;
     }
     lost = lost.first(count);
   }
-  last_taken_ = last;
   copy_count_ = found;
   return lost;
 }
@@ -123,7 +113,7 @@ HeardLayer Radio::collect(const LayerIndex& layer) {
   heard.sources = room_in(sources_, layer.sources.size());
   std::ranges::transform(layer.sources, heard.sources.begin(),
                          [&](std::uint32_t slot) { return receive(slot, layer.packet_bytes); });
-  for (const Copy copy : copies()) sources_[copy.packet] = receive(copy.slot, layer.packet_bytes);
+  for (const Copy copy : std::span(copies_).first(copy_count_)) sources_[copy.packet] = receive(copy.slot, layer.packet_bytes);
   if (heard.lost.empty()) return heard;
 
   const RepairParameters& code = layer.rows.parameters();

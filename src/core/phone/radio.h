@@ -22,11 +22,6 @@ class Radio {
     std::uint32_t corrupted = 0;
   };
 
-  struct Copy {
-    std::uint32_t packet;
-    std::uint32_t slot;
-  };
-
   // Keeps references to both.
   Radio(const SegmentAir& air, const SegmentIndex& index) : air_(air), index_(index) {}
 
@@ -35,21 +30,14 @@ class Radio {
 
   // Whether the channel let through a slot that is missing from the air.
   bool lacks_a_slot() const { return hears_any(index_.missing_slots()); }
-  // From now on, hears nothing from the first missing slot on.
-  void stop_at_first_missing();
 
   bool hears(std::uint32_t slot) const { return has_slot(heard_, slot); }
   bool has_flips() const { return !flips_.empty(); }
   bool hears_any(std::span<const std::uint64_t> slots) const;
   std::uint32_t count_heard(std::span<const std::uint64_t> slots) const;
 
-  // The source packets of which it heard no copy. Valid until the next call, as are the two below.
+  // The source packets of which it heard no copy. Valid until the next call.
   std::span<const std::uint32_t> find_lost(const LayerIndex& layer);
-  // The first copy heard of each other packet whose first slot it lost.
-  std::span<const Copy> copies() const { return {copies_.data(), copy_count_}; }
-  // The latest slot of the source packets that it took.
-  std::uint32_t last_taken() const { return last_taken_; }
-
   // The rows from `first` up to `end` whose first slots it heard. Valid until the next call.
   std::span<const std::uint32_t> find_rows(const LayerIndex& layer, std::uint32_t first,
                                            std::uint32_t end);
@@ -62,6 +50,12 @@ class Radio {
   Tally tally(const LayerIndex& layer) const;
 
  private:
+  // The first copy heard of a source packet whose first slot it lost.
+  struct Copy {
+    std::uint32_t packet;
+    std::uint32_t slot;
+  };
+
   std::span<const std::uint32_t> find_repairs(const LayerIndex& layer, std::size_t enough);
   std::span<const std::uint32_t> find_copies(const LayerIndex& layer,
                                              std::span<std::uint32_t> lost);
@@ -73,7 +67,6 @@ class Radio {
   const SegmentIndex& index_;
   std::vector<std::uint64_t> heard_;  // With room for no_slot(), which is never heard.
   std::span<const BitFlip> flips_;
-  std::uint32_t last_taken_ = 0;
   std::vector<PacketIn> sources_;
   std::vector<std::uint32_t> lost_;
   std::vector<std::uint32_t> tried_slots_;  // For each packet that is lost so far.

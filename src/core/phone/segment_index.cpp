@@ -21,7 +21,6 @@ void insert(std::vector<std::uint64_t>& slots, std::uint32_t slot) {
 void SegmentIndex::read(const SegmentAir& air) {
   no_slot_ = air.slots.size();
   next_copy_.assign(no_slot_ + 1, no_slot_);
-  first_missing_ = std::ranges::find(air.slots, SlotState::kMissing) - air.slots.begin();
   slots_by_mode_.clear();
   indexed_.assign(divide_up(no_slot_, 64), 0);
   missing_.assign(indexed_.size(), 0);
@@ -77,7 +76,7 @@ void SegmentIndex::read_header(const SegmentAir& air, std::uint32_t slot) {
         find_or_add({header->plan, header->layering, header->layer, header->mode,
                      header->packet_bytes, header->content, header->repair, header->version});
     ++votes_[description];
-    entries_.push_back({description, header->ends_layer, header->ends_sources, header->role, slot});
+    entries_.push_back({description, header->role, slot});
   }
 }
 
@@ -110,9 +109,6 @@ void SegmentIndex::index_layer(std::uint32_t description, const SegmentAir& air)
   index.sources.assign(divide_up(shared.content.bytes, shared.packet_bytes), no_slot_);
   index.rows.reset(shared.repair, index.sources.size());
   index.has_copies = false;
-  index.last_copy_slot = 0;
-  index.is_settled = index.has_settled_sources = first_missing_ == no_slot_;
-  index.last_slot = 0;
   while (slots_by_mode_.size() <= shared.mode) slots_by_mode_.emplace_back(indexed_.size());
 
   repairs_.clear();
@@ -121,11 +117,6 @@ void SegmentIndex::index_layer(std::uint32_t description, const SegmentAir& air)
     if (entry.description != description) continue;
     insert(indexed_, entry.slot);
     insert(index.slots, entry.slot);
-    index.last_slot = std::max(index.last_slot, entry.slot);
-    if (entry.slot < first_missing_) {
-      index.is_settled |= entry.ends_layer;
-      index.has_settled_sources |= entry.ends_sources || entry.ends_layer;
-    }
     insert(slots_by_mode_[shared.mode], entry.slot);
     const PacketRole& role = entry.role;
     // The local rows of a lone packet are copies of it.
@@ -133,15 +124,10 @@ void SegmentIndex::index_layer(std::uint32_t description, const SegmentAir& air)
     if (role.kind == PacketKind::kSource || is_copy) {
       const std::uint32_t packet = is_copy ? grouping.first(role.group) : role.index;
       next_copy_[entry.slot] = std::exchange(index.sources[packet], entry.slot);
-      index.last_copy_slot = std::max(index.last_copy_slot, entry.slot);
       index.has_copies |= next_copy_[entry.slot] != no_slot_;
     } else {
       repairs_.push_back(entry);
     }
-  }
-  index.last_source_slot = 0;
-  for (const std::uint32_t slot : index.sources) {
-    if (slot != no_slot_) index.last_source_slot = std::max(index.last_source_slot, slot);
   }
   index_repairs(index);
   if (shared.repair.weight > 0) find_payloads(index, air);
@@ -152,13 +138,9 @@ void SegmentIndex::index_repairs(LayerIndex& index) {
     return std::tuple(entry.role.kind, entry.role.group, entry.role.index, entry.slot);
   });
   drop_repeated_repairs(index);
-  if (const RepairParameters& code = index.rows.parameters(); code.has_rounds()) {
+  if (index.rows.parameters().has_rounds()) {  // A phone takes those as they came.
     const auto is_xor = [](const Entry& entry) { return entry.role.kind == PacketKind::kXor; };
-    const std::span xor_rows(std::ranges::find_if(repairs_, is_xor), repairs_.end());
-    std::ranges::sort(xor_rows, {}, &Entry::slot);
-    index.rounds.reset(code.seed, index.sources.size(), code.weight);
-    index.xor_order.clear();
-    for (const Entry& entry : xor_rows) index.xor_order.push_back(entry.role.index);
+    std::ranges::sort(std::ranges::find_if(repairs_, is_xor), repairs_.end(), {}, &Entry::slot);
   }
   for (const Entry& entry : repairs_) {
     index.repairs.push_back(entry.slot);

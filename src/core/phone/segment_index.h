@@ -9,7 +9,6 @@
 #include "core/coding/air.h"
 #include "core/coding/packet.h"
 #include "core/coding/rows/repair_rows.h"
-#include "core/coding/rows/xor_rows.h"
 
 namespace layercast::inline phone {
 
@@ -29,27 +28,17 @@ struct LayerIndex {
   std::uint32_t version = 0;
   // All its slots, laid out as Reception::heard.
   std::vector<std::uint64_t> slots;
-  std::uint32_t last_slot = 0;
   // The first slot of each source packet, and of each repair packet in the order of `rows`.
   // Both are empty if no packet of the layer is there.
   std::vector<std::uint32_t> sources;
   std::vector<std::uint32_t> repairs;
-  std::uint32_t last_source_slot = 0;
   RepairRows rows;
   bool has_copies = false;            // Whether any source packet is in several slots.
   bool has_repeated_repairs = false;  // No encoder sends those.
-  std::uint32_t last_copy_slot = 0;   // Of any source packet.
-  // Whether no slot that is missing can be the layer's, and whether none can be a source packet.
-  bool is_settled = false;
-  bool has_settled_sources = false;
 
   // Only with XOR rows: the payloads in those first slots, or null for a packet that is nowhere.
   std::vector<PacketIn> source_payloads;
   std::vector<PacketIn> repair_payloads;
-  // Only with rounds: the numbers of the XOR rows, which are the last of `repairs`, in the order of
-  // their slots.
-  std::vector<std::uint32_t> xor_order;
-  XorRows rounds;
 
   Grouping grouping() const {
     return {static_cast<std::uint32_t>(sources.size()), rows.parameters().groups};
@@ -73,9 +62,6 @@ class SegmentIndex {
   // The next slot with the same packet as `slot`, or no_slot(), which is its own next.
   std::uint32_t next_copy(std::uint32_t slot) const { return next_copy_[slot]; }
 
-  // The first slot that is missing from the air, or no_slot().
-  std::uint32_t first_missing() const { return first_missing_; }
-
   // Sets of slots, laid out as Reception::heard.
   std::span<const std::uint64_t> indexed_slots() const { return indexed_; }
   std::span<const std::uint64_t> missing_slots() const { return missing_; }
@@ -85,9 +71,7 @@ class SegmentIndex {
  private:
   // What one header says besides what its whole layer shares.
   struct Entry {
-    std::uint32_t description : 30;  // Among `descriptions_`.
-    bool ends_layer : 1;
-    bool ends_sources : 1;
+    std::uint32_t description;  // Among `descriptions_`.
     PacketRole role;
     std::uint32_t slot;
   };
@@ -121,7 +105,6 @@ class SegmentIndex {
   std::vector<LayerIndex> layers_;
   Dropped dropped_;
   std::uint32_t no_slot_ = 0;
-  std::uint32_t first_missing_ = 0;
   std::vector<std::uint32_t> next_copy_;
   std::vector<std::uint64_t> indexed_;
   std::vector<std::uint64_t> missing_;

@@ -2,7 +2,6 @@
 
 #include "core/coding/cost.h"
 #include "core/coding/packet.h"
-#include "core/coding/shortfall.h"
 #include "support/each_kernel.h"
 #include "support/made_up_segment.h"
 #include "support/row_of.h"
@@ -19,16 +18,13 @@ struct Trial {
       : segment({{layer.source_packets * kPacketBytes, layer.packets, layer.code}}, kPacketBytes,
                 seed),
         encoded(segment.encode()),
-        heard_bits(divide_up(layer.packets, 64)),
         sources(layer.source_packets) {
     rows.reset(repair_parameters(layer.code, seed, segment.plan.segment, 1), layer.source_packets);
     Random random(Stream::kLosses, {seed});
     const std::vector<PacketRole> roles = layer.roles_on_air(rows.parameters().seed);
     std::vector<std::uint32_t> numbers;
     for (std::uint32_t number = 0; number < layer.packets; ++number) {
-      if (random.uniform() < loss) continue;
-      heard_bits[number / 64] |= std::uint64_t{1} << (number % 64);
-      numbers.push_back(number);
+      if (random.uniform() >= loss) numbers.push_back(number);
     }
     std::ranges::stable_sort(numbers, {}, [&](std::uint32_t number) {
       return std::pair(roles[number].kind, roles[number].number());
@@ -61,9 +57,9 @@ struct Trial {
     return sources.size() - lost.size() + rank_of(system, lost.size());
   }
 
-  XorOutcome find_shortfall(ShortfallFinder& finder) const {
-    finder.reset(segment.plan.allocation.layers[0], rows.parameters().seed);
-    return finder.find(heard_bits);
+  DecodeCost foreseen() const {
+    return decode_cost(segment.plan.allocation.layers[0], kPacketBytes,
+                       sources.size() - lost.size() + repair_rows.size());
   }
 
   HeardLayer heard() { return {sources, lost, repair_rows, repairs, lines_of(kPacketBytes)}; }
@@ -77,7 +73,6 @@ struct Trial {
 
   MadeUpSegment segment;
   EncodedSegment encoded;
-  std::vector<std::uint64_t> heard_bits;
   RepairRows rows;
   std::vector<PacketIn> sources;
   std::vector<PacketIn> repairs;
@@ -112,9 +107,8 @@ TEST_P(Decoding, RecoversTheSourceExactlyWhenTheRankIsFull) {
   EXPECT_GT(singular, 100);
 }
 
-TEST_P(Decoding, RecoversXorRowsExactlyWhenTheRankIsFullAndTheShortfallIsTheirNullity) {
+TEST_P(Decoding, RecoversRoundsExactlyWhenTheRankIsFull) {
   Decoder decoder(kernel());
-  ShortfallFinder finder;
   Random random(Stream::kPlanSearch, {});
   std::array<int, 4> ways{};  // Peeled, eliminated, by dense rows, and failed.
   for (std::uint64_t seed = 0; seed < 4000; ++seed) {
@@ -127,28 +121,23 @@ TEST_P(Decoding, RecoversXorRowsExactlyWhenTheRankIsFullAndTheShortfallIsTheirNu
     Trial trial({k, packets, code}, 0.45 * random.uniform(), seed);
 
     const std::uint32_t rank = trial.true_rank();
-    const XorOutcome found = trial.find_shortfall(finder);
-    ASSERT_EQ(found.lost, trial.lost.size()) << seed;
-    if (trial.repair_rows.size() >= trial.lost.size()) {
-      ASSERT_EQ(found.shortfall, k - trial.true_rank(false)) << seed;
-    }
-    ASSERT_TRUE(rank == k || found.shortfall + 2 > found.dense_heard) << seed;
-    ASSERT_TRUE(rank < k || found.shortfall <= found.dense_heard) << seed;
-    ASSERT_EQ(trial.decode(decoder).rank, rank) << seed;
+    const bool needs_dense_rows = trial.true_rank(false) < k;
+    const DecodeWork work = trial.decode(decoder);
+    ASSERT_EQ(work.rank, rank) << seed;
     ASSERT_TRUE(rank < k || trial.is_exact()) << seed;
-    ++ways[rank < k ? 3 : found.shortfall > 0 ? 2 : found.inactive > 0 ? 1 : 0];
+    ++ways[rank < k ? 3 : needs_dense_rows ? 2 : work.inverted > 0 ? 1 : 0];
   }
   EXPECT_GT(std::ranges::min(ways), 50);
 }
 
 TEST_P(Decoding, RecoversXorRowsWithInactiveAndFreeUnknownsOfManyWords) {
   Decoder decoder(kernel());
-  ShortfallFinder finder;
   Trial trial({900, 1700, {.weight = 25, .globals = 320}}, 0.43, 1);
-  const XorOutcome found = trial.find_shortfall(finder);
-  EXPECT_GT(found.shortfall, 64);
-  EXPECT_GT(found.inactive, found.shortfall + 64);
-  ASSERT_EQ(trial.decode(decoder).rank, 900);
+  const std::uint32_t shortfall = 900 - trial.true_rank(false);
+  const DecodeWork work = trial.decode(decoder);
+  EXPECT_GT(shortfall, 64);
+  EXPECT_GT(work.inverted, shortfall + 64);
+  ASSERT_EQ(work.rank, 900);
   EXPECT_TRUE(trial.is_exact());
 }
 
@@ -269,7 +258,7 @@ TEST(CostModel, ForeseesTheDecodersMultiplyAdds) {
       for (std::uint64_t seed = 0; seed < 10; ++seed) {
         Trial trial({250, 360, code}, loss, seed);
         done += trial.decode(decoder).multiply_adds;
-        foreseen += multiply_adds(code, 250, trial.lost.size(), trial.repair_rows.size());
+        foreseen += trial.foreseen().multiply_adds;
       }
       EXPECT_NEAR(foreseen / done, 1, 0.15) << code.density << " at " << loss;
     }
@@ -287,8 +276,7 @@ TEST(CostModel, ForeseesTheShuffledCodesWorkFromTheCountHeard) {
       const DecodeWork work = trial.decode(decoder);
       if (work.rank < 250) continue;
       done += work.multiply_adds;
-      const double heard = 250 - trial.lost.size() + trial.repair_rows.size();
-      foreseen += decode_cost(layer, kPacketBytes, heard).multiply_adds;
+      foreseen += trial.foreseen().multiply_adds;
     }
     EXPECT_NEAR(foreseen / done, 1, 0.15) << loss;
   }
@@ -297,9 +285,10 @@ TEST(CostModel, ForeseesTheShuffledCodesWorkFromTheCountHeard) {
 }
 
 TEST(CostModel, ChargesOnlyVerifyingWithoutLossAndNothingWithTooFewPackets) {
-  EXPECT_GT(decode_ns({}, 250, 0, 100, 1000), 0);
-  EXPECT_EQ(decode_ns({}, 250, 0, 100, 1000), decode_ns({.density = 0.1}, 250, 0, 9, 1000));
-  EXPECT_EQ(decode_ns({}, 250, 10, 9, 1000), 0);
+  EXPECT_GT(decode_cost({250, 350}, 1000, 350).ns, 0);
+  EXPECT_EQ(decode_cost({250, 350}, 1000, 350).ns,
+            decode_cost({250, 259, {.density = 0.1}}, 1000, 259).ns);
+  EXPECT_EQ(decode_cost({250, 350}, 1000, 249).ns, 0);
 }
 
 }  // namespace

@@ -52,16 +52,10 @@ TEST(PacketOrder, IsValidWithXorRowsOnlyWithinTheirLimits) {
 }
 
 TEST(XorRows, HaveEachSourcePacketOnceInARound) {
-  XorRows rows;
-  rows.reset(7, 23, 5);
-  rows.draw_up_to(14);
+  XorColumns rows({.seed = 7, .weight = 5}, 23);
   std::vector<int> uses(24);
   for (std::uint32_t row = 0; row < 15; ++row) {
-    for (const std::uint32_t column : rows.columns_of(row)) {
-      if (++uses[column]; column < 23) {
-        EXPECT_EQ(rows.rows_with(column)[std::size_t{row} / 5 * 23], row);
-      }
-    }
+    for (const std::uint32_t column : rows.of(row)) ++uses[column];
   }
   uses.pop_back();  // The gaps.
   EXPECT_THAT(uses, testing::Each(3));

@@ -1,24 +1,21 @@
 #include "core/coding/rows/xor_columns.h"
 
 #include "core/base/random.h"
+#include "core/coding/rows/rounds.h"
 
 namespace layercast::inline coding {
 
 XorColumns::XorColumns(const RepairParameters& parameters, std::uint32_t columns)
-    : parameters_(parameters) {
-  if (parameters.shuffled) {
-    drawn_.resize(parameters.weight);
-    is_drawn_.resize(columns);
-  } else if (parameters.weight > 0) {
-    rounds_.reset(parameters.seed, columns, parameters.weight);
-  }
-}
+    : parameters_(parameters), is_drawn_(columns) {}
 
 std::span<const std::uint32_t> XorColumns::of(std::uint32_t row) {
-  if (!parameters_.shuffled) {
-    rounds_.draw_up_to(row);
-    return rounds_.columns_of(row);
+  const std::size_t weight = parameters_.weight;
+  if (parameters_.has_rounds()) {
+    while (drawn_.size() <= row * weight)
+      draw_next_round(parameters_.seed, is_drawn_.size(), weight, drawn_);
+    return {&drawn_[row * weight], weight};
   }
+  drawn_.resize(weight);
   // Floyd's sampling (Bentley and Floyd, "A sample of brilliance", 1987).
   Random random(Stream::kShuffledRows, {parameters_.seed, row});
   std::uint8_t* const is_drawn = is_drawn_.data();

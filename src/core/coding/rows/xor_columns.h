@@ -6,7 +6,6 @@
 #include <vector>
 
 #include "core/coding/rows/coefficients.h"
-#include "core/coding/rows/xor_rows.h"
 
 namespace layercast::inline coding {
 
@@ -21,9 +20,8 @@ class XorColumns {
 
  private:
   RepairParameters parameters_;
-  std::vector<std::uint32_t> drawn_;
+  std::vector<std::uint32_t> drawn_;  // One shuffled row, or all rounds so far.
   std::vector<std::uint8_t> is_drawn_;  // By column.
-  XorRows rounds_;
 };
 
 }  // namespace layercast::inline coding
