@@ -1,6 +1,6 @@
 # A sparse code whose odds depend only on a count
 
-This is a prototype's record. The product does not have this code yet.
+This is the code of coding version 4. The times here are a prototype's, and [its decoder](shuffled-decoder.md) has a page of its own.
 
 ## The problem
 
@@ -36,6 +36,30 @@ The law cost 0 to 3 slots more than dense rows in six scenarios, by [the patched
 
 We chose shuffled, together with [cohorts](cohorts.md), which make early decoding needless.
 
+## The proof
+
+Fix the slots that a phone hears, K + x of N. After the shuffle they hold a uniformly random set of the packets. With R = N - K, it lost e sources and heard h dense rows with chance
+
+    Pr(e, h) = C(K, e) C(P, h) C(R - P, e + x - h) / C(N, K + x)
+
+Its first e - h XOR rows leave a nullity of h + d on the e unknowns. A row has an even overlap with a given set of a sources with chance b(a) / 2. Counting null vectors gives M = E[2^d] - 1:
+
+    b(a)    = 2 sum over even i of C(a, i) C(K - a, w - i) / C(K, w)
+    M(e, h) = 2^-e sum over a of C(e, a) b(a)^(e - h) - 1
+
+At nullity s a further row is useless only if it is orthogonal to the null space. Its entries off s pivots then fix it, and they weigh from w - s to w. So that has a chance of at most q(s). V_x(s) bounds
+the failure from nullity s, with x more XOR rows and then the h dense ones:
+
+    q(s)   = min(1, sum for i from w - s to w of C(K - s, i) / C(K, w))
+    V_0(s) = 0 if s = 0;  256^(s - h) / 255 if s <= h;  else 1
+    V_x(s) = q(s) V_(x-1)(s) + (1 - q(s)) V_(x-1)(s - 1)
+
+With g(x) the largest (V_x(h + j) - V_x(h)) / (2^j - 1), V_x(h + d) is at most V_x(h) + g(x) (2^d - 1). So
+
+    failure <= sum over e > 0 and h of Pr(e, h) * (V_(e+x-h)(e) if h > e, else min(1, V_x(h) + M(e, h) g(x)))
+
+Another packet cannot lower the rank, so the bound at x = 64 holds beyond it. `tests/core/coding/shuffled_bound.cpp` evaluates this, and the rule below keeps it under the law.
+
 ## What an independent check of the proof found
 
 Its own encoder and elimination reached at most 0.88 of the law in 20 million trials, from K = 1 to 10,000. No trial needed over 14 spare packets, so the far tail rests on the proof.
@@ -57,6 +81,8 @@ This rule, in unsigned 64-bit integers, kept the bound within 0.82 of the law at
     while (w < 5 || (z > 1 << 20 && w < K / 2)) { z = z * K / N; w++; }
     P = 7 * N / (10 * w) + N * (2 * K + 700) / (K * (K + 50)) + 1
     dense if K < 16 or P >= N - K
+
+A plan is valid only if its w and P are the rule's for its own K and N. So the second and third traps cannot reach the air, and another rule needs another coding version.
 
 ## The roofline of a mean Kestrel phone
 

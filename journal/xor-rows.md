@@ -1,6 +1,6 @@
 # Decoding XOR rows in strips
 
-This follows [groups](code-groups.md), which it replaces. [The order of the rows](xor-order.md) has a
+[The shuffled code](shuffled-decoder.md) has since replaced these rows. They followed [groups](code-groups.md). [The order of the rows](xor-order.md) has a
 page of its own. Times are microseconds for a phone and segment, on one core of an AMD EPYC (32 kB of
 L1 data, 1 MB of L2, GFNI) in a virtual machine whose load was 30 to 150. Equal runs differed by up
 to 10%, and now and then by 30%. AVX2 is the same core with `LAYERCAST_KERNEL=avx2`.
