@@ -17,7 +17,8 @@ HERE = Path(__file__).resolve().parent
 PROGRAM = Path(os.environ.get("LAYERCAST", HERE.parents[1] / "build/layercast")).resolve()
 RUNS = sorted(settings.parent for settings in HERE.glob("*/*/run.json"))
 PLAN_HEAD = struct.Struct("<4xI28xI")  # The format, and how many layers follow.
-PLAN_LAYER = struct.Struct("<19xI5x")  # Its groups.
+# By format, a layer's groups or the weight of its rounds.
+PLAN_LAYERS = {2: struct.Struct("<19xI5x"), 3: struct.Struct("<28xI")}
 # By run, the `multiply_adds` and `dependent` of each replayed layer in groups, as 0.4.0 gave them.
 WORK_IN_GROUPS = json.loads((HERE / "0.3.0/work-in-groups.json").read_text())
 # Those releases left `mode_loss` out of `mean_loss`. Each group's worst seats, then each replay.
@@ -57,15 +58,16 @@ def differences(then: Any, now: Any, path: str = "") -> Iterator[str]:
         yield f"{path} was {str(then)[:200]}, and is {str(now)[:200]}"
 
 
-def layers_in_groups(run: Path, segment: int) -> list[int]:
-    """Their indices. Only plans of format 2 have any."""
+def layers_with(run: Path, segment: int, in_format: int, more_than: int) -> list[int]:
+    """The indices of those whose field in PLAN_LAYERS is higher."""
     with contextlib.closing(sqlite3.connect(f"file:{run}/plans.db?immutable=1", uri=True)) as plans:
         [(plan,)] = plans.execute("SELECT bytes FROM plans WHERE segment = ?", (segment,))
     plan_format, count = PLAN_HEAD.unpack_from(plan)
-    if plan_format != 2:
+    if plan_format != in_format:
         return []
-    layers = PLAN_LAYER.iter_unpack(plan[PLAN_HEAD.size :][: count * PLAN_LAYER.size])
-    return [index for index, (groups,) in enumerate(layers) if groups > 1]
+    layer = PLAN_LAYERS[in_format]
+    layers = layer.iter_unpack(plan[PLAN_HEAD.size :][: count * layer.size])
+    return [index for index, (field,) in enumerate(layers) if field > more_than]
 
 
 def clear_shares(figures: dict[str, Any]) -> None:
@@ -91,8 +93,11 @@ def test_a_stored_run_reads_as_it_did(run: Path) -> None:
                 clear_shares(part["groups"][index])
     work = iter(WORK_IN_GROUPS.get(run.name, []))
     for replay in then["explain"]:
-        grouped = layers_in_groups(run, replay["segment"])
+        grouped = layers_with(run, replay["segment"], in_format=2, more_than=1)
+        in_rounds = layers_with(run, replay["segment"], in_format=3, more_than=0)
         for layer in replay["layers"]:
             if layer["layer"] - 1 in grouped:  # The general decoder does other work.
                 layer["multiply_adds"], layer["dependent"] = next(work)
+            if layer["layer"] - 1 in in_rounds:  # It solves the same rows in another order.
+                layer["multiply_adds"] = pytest.approx(layer["multiply_adds"], rel=0.2)
     assert list(differences(then, readings(PROGRAM, run))) == []
