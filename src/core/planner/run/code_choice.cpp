@@ -126,6 +126,14 @@ class CodeTrials {
     }
   }
 
+  std::optional<CertifiedRun> in_same_packets(const SegmentCodes& codes,
+                                              std::span<const double> allowed) {
+    Policy policy = dense_.policy();
+    policy.codes = {codes};
+    const std::optional<CertifiedRun> found = certified_within(policy, allowed);
+    return keeps_bitrate(found) && riskier_groups(*found).empty() ? found : std::nullopt;
+  }
+
  private:
   bool keeps_bitrate(const std::optional<CertifiedRun>& found) const {
     return found && kbps_of(found->policy()) >= (1 - kMeasuredTolerance) * dense_kbps_;
@@ -154,7 +162,7 @@ class CodeTrials {
 
 }  // namespace
 
-CertifiedRun with_faster_codes(const CertifiedRun& dense) {
+CertifiedRun with_faster_codes(const CertifiedRun& dense, std::span<const double> allowed) {
   const Problem& problem = dense.policy().problem();
   if (problem.scenario().coding.scheme != Scheme::kAuto) return dense;
   std::vector<std::size_t> layers = layers_to_gain(*dense.run);
@@ -164,7 +172,7 @@ CertifiedRun with_faster_codes(const CertifiedRun& dense) {
   CodeTrials trials(dense, layers);
   CertifiedRun best = dense;
   fastest_for_which(layers, [&](const SegmentCodes& codes) {
-    const std::optional<CertifiedRun> found = trials.with(codes);
+    const std::optional<CertifiedRun> found = allowed.empty() ? trials.with(codes) : trials.in_same_packets(codes, allowed);
     if (found) best = *found;
     return found.has_value();
   });

@@ -15,6 +15,7 @@ inline constexpr double kBitrateTolerance = 0.0025;
 inline constexpr double kMeasuredTolerance = 0.85 * kBitrateTolerance;
 
 // It gives `dense` back if the scenario names a code of its own, or if no layer can do better.
-CertifiedRun with_faster_codes(const CertifiedRun& dense);
+// A run from certified_within() comes with the same `allowed`, and keeps its packets.
+CertifiedRun with_faster_codes(const CertifiedRun& dense, std::span<const double> allowed = {});
 
 }  // namespace layercast::inline planner

@@ -121,8 +121,13 @@ const Planner::Memory::Search& Planner::Memory::search(const Progress& progress)
       const std::optional<CertifiedRun> eased = with_eased_promises(given_.budget);
       found.is_best_effort = true;
       found.policy = eased ? eased->policy() : best_effort(budgets().own(), given_.budget);
-      if (may_be_lucky()) found.certified = certified_by_luck(found.policy);
-      if (eased && !found.certified) found.policy = with_faster_codes(*eased).policy();
+      if (may_be_lucky()) found.certified = certified_within(found.policy, allowed(found.policy));
+      if (found.certified) {
+        found.certified = with_faster_codes(*found.certified, allowed(found.policy));
+        found.policy = found.certified->policy();
+      } else if (eased) {
+        found.policy = with_faster_codes(*eased).policy();
+      }
     }
     const SmallestBudget& least = found.budgets.least();
     found.leanest = least.slots() == budgets().least().slots() ? leanest() : least.certified;
@@ -154,10 +159,10 @@ bool Planner::Memory::may_be_lucky() const {
   return given_.coding.packets.empty() && problem_.is_rough() && problem_.classes().size() == 1;
 }
 
-std::optional<CertifiedRun> Planner::Memory::certified_by_luck(const Policy& policy) {
+std::vector<double> Planner::Memory::allowed(const Policy& policy) {
   if (policy.problem().scenario().protect == Protect::kGroup)
-    return certified_within(policy, budgets().own().policy.tables->allowed());
-  return certified_within(policy, std::vector(given_.groups.size(), 1 - given_.plan_for));
+    return budgets().own().policy.tables->allowed();
+  return std::vector(given_.groups.size(), 1 - given_.plan_for);
 }
 
 // Luck is followed down for as long as it lasts. That is worth its time only in few slots.
@@ -168,7 +173,8 @@ const std::optional<CertifiedRun>& Planner::Memory::leanest() {
     while (may_be_lucky() && slots_of(found) > 1U && slots_of(found) <= kFewSlots) {
       const std::uint32_t fewer = found->policy().budget - 1;
       const std::optional<CertifiedRun> eased = with_eased_promises(fewer);
-      auto lucky = certified_by_luck(eased ? eased->policy() : best_effort(budgets().own(), fewer));
+      const Policy tried = eased ? eased->policy() : best_effort(budgets().own(), fewer);
+      std::optional<CertifiedRun> lucky = certified_within(tried, allowed(tried));
       if (!lucky) break;
       found = std::move(lucky);
     }

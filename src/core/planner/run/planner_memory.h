@@ -78,7 +78,8 @@ class Planner::Memory {
   std::optional<CertifiedRun> spend(Budgets& budgets, std::uint32_t budget) const;
   std::optional<CertifiedRun> with_eased_promises(std::uint32_t budget);
   bool may_be_lucky() const;
-  std::optional<CertifiedRun> certified_by_luck(const Policy& policy);
+  // How often each group may fail under a policy that aimed at less.
+  std::vector<double> allowed(const Policy& policy);
   const std::optional<CertifiedRun>& leanest();
 
   Scenario given_;
