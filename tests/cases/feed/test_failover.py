@@ -46,7 +46,9 @@ def test_the_first_tier_may_restart_while_its_children_pause():
     ]
     pauses = [(at, "pause", f"host-{n}", 1.1) for at in TIMES for n in range(9, HOSTS + 1)]
     trials = {"restarts alone": restarts, "pauses alone": pauses, "both": restarts + pauses}
-    options = ["--segments=4", f"--hosts={HOSTS}", *sets(segment_ms=6000, budget=170, plan_ahead=2)]
+    # A shorter deadline would give the feed a head start.
+    long = sets(segment_ms=6000, deadline_ms=6000, budget=170, plan_ahead=2)
+    options = ["--segments=4", f"--hosts={HOSTS}", *long]
     runs = [
         Run(f"run-{n}", CROWD, *options, faults(*struck))
         for n, struck in enumerate(trials.values())

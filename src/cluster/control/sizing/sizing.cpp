@@ -28,7 +28,7 @@ constexpr double kCoresWithOneFree = 16;
 
 // Each store member has an etcd, and there is the operator.
 constexpr double kBackEndProcesses = 2 * kStores + kTowers + kCollectors + 1;
-// Of a host at nice 5, or of its receivers together, beside a process at nice 0: see sched(7).
+// Of a host at nice 5, or of its receivers on a core, beside a process at nice 0: see sched(7).
 constexpr double kHostWeight = 1.0 / 3;
 
 // Hundreds that wake together are not dealt evenly to the cores: see journal/run-sizing.md.
