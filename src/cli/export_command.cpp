@@ -19,12 +19,14 @@ class ExportCommand : public Command {
  public:
   void declare(Options& options) override {
     options.required("DIR", directory_, "The --out of a simulate or a run");
+    options.flag("--hosts", hosts_, "Add a last column with the host that had the phone");
   }
 
   ExitStatus run() override {
     // A reader that has had enough ends this quietly, even if our parent ignored the signal.
     std::signal(SIGPIPE, SIG_DFL);
-    const std::uint64_t unreported = export_outcomes(RunDirectory::open(directory_), write_out);
+    const std::uint64_t unreported =
+        export_outcomes(RunDirectory::open(directory_), write_out, hosts_);
     if (unreported > 0)
       announce("note: there is no row for " + counted(unreported, "unreported outcome"));
     return ExitStatus::kSuccess;
@@ -32,6 +34,7 @@ class ExportCommand : public Command {
 
  private:
   Path directory_;
+  bool hosts_ = false;
 };
 
 const Registration<ExportCommand> kExport("export", "Print every outcome of a stored run as CSV");

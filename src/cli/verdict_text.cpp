@@ -108,9 +108,11 @@ void print_facts(const RunSettings& settings, const Verdict& verdict) {
       {"Outcomes",
        fmt::format("{}: {} for {}", with_commas(all.scheduled()),
                    counted(scenario.phones(), "phone"), counted(scenario.segments, "segment"))},
-      {"Layout", fmt::format("{}, {} per process",
-                             settings.simulated ? "simulated" : counted(settings.hosts, "host"),
-                             counted(settings.assignment().most_phones_per_process(), "phone"))},
+      {"Layout",
+       fmt::format("{}, {} per process",
+                   settings.simulated ? "simulated"
+                                      : counted(settings.hosts - settings.left_out.size(), "host"),
+                   counted(settings.assignment().most_phones_per_process(), "phone"))},
       {"Mean bitrate", with_commas(std::llround(all.mean_kbps())) + " kbit/s"},
       {"Causes", listed(named_counts(verdict.totals.causes))}};
   if (!settings.simulated) add_cluster_facts(facts, verdict);

@@ -227,6 +227,29 @@ class StoredAttachments : public Attachments {
   }
 };
 
+void read_deal(const Setting& document, RunSettings& settings) {
+  if (!document["cards"]) return;
+  std::vector<std::uint32_t> cards;
+  std::uint64_t round = 0;
+  for (const Setting& count : document["cards"].list(settings.hosts)) {
+    round += cards.emplace_back(count.whole(0, kMaxPhones));
+  }
+  if (cards.size() != settings.hosts || round == 0 || round > kMaxPhones) {
+    document["cards"].refuse("is no deal for the run's hosts");
+  }
+  if (document["left_out"]) {
+    for (const Setting& entry : document["left_out"].list(settings.hosts)) {
+      const std::uint32_t host = entry.whole(0, settings.hosts - 1);
+      if (cards[host] > 0) entry.refuse("has phones");
+      if (!settings.left_out.empty() && host <= settings.left_out.back()) {
+        entry.refuse("is out of order");
+      }
+      settings.left_out.push_back(host);
+    }
+  }
+  settings.deal = std::make_shared<const Deal>(std::move(cards));
+}
+
 RunSettings read_settings(const Setting& document) {
   const std::uint32_t format = document["format"].whole(1, std::numeric_limits<unsigned>::max());
   refuse_newer_format("the run's settings", format, kFormat);
@@ -238,6 +261,8 @@ RunSettings read_settings(const Setting& document) {
                        .hosts = document["hosts"].whole(1, kMaxPhones),
                        .receivers_per_host = document["receivers_per_host"].whole(1, kMaxPhones),
                        .planner_hint = document["planner_hint"].text()};
+  read_deal(document, settings);
+  settings.blank = document["blank"] && document["blank"].flag();
   settings.keeps_unjudged_groups =
       !document["keeps_unjudged_groups"] || document["keeps_unjudged_groups"].flag();
   settings.has_head_start = document["has_head_start"] && document["has_head_start"].flag();
@@ -260,7 +285,7 @@ RunSettings read_settings(const Setting& document) {
 }  // namespace
 
 std::string serialize(const RunSettings& settings) {
-  return Json{
+  Json document{
       {"format", kFormat},
       {"id", settings.id},
       {"serial", settings.serial},
@@ -274,8 +299,12 @@ std::string serialize(const RunSettings& settings) {
       {"has_head_start", settings.has_head_start},
       {"hosts", settings.hosts},
       {"receivers_per_host", settings.receivers_per_host},
-      {"planner_hint", settings.planner_hint}}
-      .dump(-1, ' ', false, Json::error_handler_t::replace);  // A file's name need not be UTF-8.
+      {"planner_hint", settings.planner_hint}};
+  if (settings.deal) document["cards"] = settings.deal->cards();
+  if (!settings.left_out.empty()) document["left_out"] = settings.left_out;
+  if (settings.blank) document["blank"] = true;
+  // A file's name need not be UTF-8.
+  return document.dump(-1, ' ', false, Json::error_handler_t::replace);
 }
 
 RunSettings parse_run_settings(std::string_view text) {

@@ -2,30 +2,16 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "core/coding/plan.h"
+#include "core/scenario/phone_assignment.h"
 #include "core/scenario/scenario.h"
 
 namespace layercast::inline scenario {
-
-// How phones are dealt over hosts and receivers, like cards: every host and receiver gets an even
-// share of every group. Hosts and receivers are counted from 0 here.
-struct PhoneAssignment {
-  std::uint32_t phones = 0;
-  std::uint32_t hosts = 1;
-  std::uint32_t receivers_per_host = 1;
-
-  // A host's phones are its seats 0, 1, 2 and on, in the order of their numbers.
-  std::uint32_t seats(std::uint32_t host) const { return (phones + hosts - 1 - host) / hosts; }
-  std::uint32_t phone_at(std::uint32_t host, std::uint32_t seat) const {
-    return seat * hosts + host;
-  }
-  std::uint32_t most_phones_per_process() const {
-    return (seats(0) + receivers_per_host - 1) / receivers_per_host;
-  }
-};
 
 struct RunSettings {
   RunId id = 0;
@@ -43,8 +29,15 @@ struct RunSettings {
   // From Planner::hint(), as text. It spares the towers and the report a search, and changes no
   // plan.
   std::string planner_hint;
+  std::shared_ptr<const Deal> deal;  // As in PhoneAssignment.
+  // The hosts that were away at the start, in order. The deal gives them no phones.
+  std::vector<std::uint32_t> left_out;
+  // It is begun only to take the air from the run before, and is never aired or fetched.
+  bool blank = false;
 
-  PhoneAssignment assignment() const { return {scenario.phones(), hosts, receivers_per_host}; }
+  PhoneAssignment assignment() const {
+    return {scenario.phones(), hosts, receivers_per_host, deal};
+  }
 
   Duration head_start() const {
     return has_head_start ? scenario.times().head_start() : Duration::zero();

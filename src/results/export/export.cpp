@@ -9,6 +9,7 @@
 
 #include "core/scenario/wording.h"
 #include "results/export/csv.h"
+#include "results/format/host_name.h"
 #include "results/format/outcome_code.h"
 #include "results/outcomes/read_ahead.h"
 
@@ -42,10 +43,11 @@ class RowEnds {
 // Hands on rows in blocks, the heading before the first.
 class RowWriter {
  public:
-  explicit RowWriter(const std::function<void(std::string_view text)>& write)
+  RowWriter(const std::function<void(std::string_view text)>& write, bool with_hosts)
       : write_(write), block_(2 * kBlockBytes) {
     constexpr std::string_view kHeading = "segment,phone,group,layer,cause,absent\n";
     end_ = std::ranges::copy(kHeading, block_.data()).out;
+    if (with_hosts) add_column("host");
   }
 
   void start_segment(std::uint32_t segment) {
@@ -54,11 +56,18 @@ class RowWriter {
 
   // A row is far shorter than a block, since a group's name is.
   void add(std::uint32_t phone, const std::string& row_end) {
+    if (end_ > &block_[kBlockBytes]) flush();
     char* out = end_;
     std::ranges::copy(start_, out);  // A copy of a fixed size is much the faster.
     out = std::to_chars(out + start_size_, &block_.back(), phone).ptr;
     end_ = std::ranges::copy(row_end, out).out;
-    if (end_ > &block_[kBlockBytes]) flush();
+  }
+
+  // To the last row.
+  void add_column(std::string_view text) {
+    end_[-1] = ',';
+    end_ = std::ranges::copy(text, end_).out;
+    *end_++ = '\n';
   }
 
   void flush() { write_({block_.data(), std::exchange(end_, block_.data())}); }
@@ -81,11 +90,17 @@ void refuse_damage(const Damage& damage, std::uint64_t unreported) {
 }  // namespace
 
 std::uint64_t export_outcomes(const RunDirectory& run,
-                              const std::function<void(std::string_view text)>& write) {
+                              const std::function<void(std::string_view text)>& write,
+                              bool with_hosts) {
   const Scenario& scenario = run.settings().scenario;
   ReadAhead reader(run, Extent::kWholeRun);
   std::vector<RowEnds> row_ends(scenario.groups.begin(), scenario.groups.end());
-  RowWriter rows(write);
+  const PhoneAssignment assignment = run.settings().assignment();
+  std::vector<std::string> host_names(assignment.hosts);
+  for (std::uint32_t host = 0; host < assignment.hosts && !run.settings().simulated; ++host) {
+    host_names[host] = host_name(host);
+  }
+  RowWriter rows(write, with_hosts);
   std::uint64_t unreported = 0;
 
   for (std::uint32_t segment = 0; segment < scenario.segments; ++segment) {
@@ -95,8 +110,10 @@ std::uint64_t export_outcomes(const RunDirectory& run,
       const Group& group = scenario.groups[index];
       for (std::uint32_t phone = group.first_phone; phone < group.first_phone + group.phones;
            ++phone) {
-        if (const std::optional<Outcome> outcome = outcomes.of_phone(phone)) {
+        const HostSeat place = assignment.seat_of(phone);
+        if (const std::optional<Outcome> outcome = outcomes.at(place)) {
           rows.add(phone, row_ends[index].of(*outcome));
+          if (with_hosts) rows.add_column(host_names[place.host]);
         } else {
           ++unreported;
         }

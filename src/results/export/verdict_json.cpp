@@ -197,6 +197,8 @@ Json verdict_json(const RunSettings& settings, const Verdict& verdict) {
     reason_kinds.push_back(reason.kind);
   }
 
+  Json left_out = Json::array();
+  for (const std::uint32_t host : settings.left_out) left_out.push_back(host_name(host));
   const auto if_known = [&](std::uint64_t restarts) {
     return verdict.knows_restarts ? Json(restarts) : Json();
   };
@@ -213,6 +215,7 @@ Json verdict_json(const RunSettings& settings, const Verdict& verdict) {
             {"phones", scenario.phones()},
             {"segments", scenario.segments},
             {"hosts", settings.hosts},
+            {"hosts_left_out", left_out},
             {"phones_per_process", settings.assignment().most_phones_per_process()},
             {"kernel", verdict.log.kernel},
             {"mean_kbps", totals.all.mean_kbps()},

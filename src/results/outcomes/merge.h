@@ -53,9 +53,9 @@ struct SegmentOutcomes {
   bool of_earlier_release = false;
 
   // Nothing if it is unreported.
-  std::optional<Outcome> of_phone(std::uint32_t phone) const {
-    const std::vector<Outcome>& seats = hosts[phone % hosts.size()].seats;
-    return seats.empty() ? std::nullopt : std::optional(seats[phone / hosts.size()]);
+  std::optional<Outcome> at(HostSeat place) const {
+    const std::vector<Outcome>& seats = hosts[place.host].seats;
+    return seats.empty() ? std::nullopt : std::optional(seats[place.seat]);
   }
 };
 

@@ -13,7 +13,8 @@ static_assert(kMaxGroups * (kTenths + 1) <= UINT16_MAX);
 
 }  // namespace
 
-Bands::Bands(const RunSettings& settings, const ModeMix& mix) : hosts_(settings.hosts) {
+Bands::Bands(const RunSettings& settings, const ModeMix& mix)
+    : assignment_(settings.assignment()), hosts_(settings.hosts) {
   for (std::uint32_t group = 0; group < settings.scenario.groups.size(); ++group) {
     add_group(settings.scenario, group, mix);
   }
@@ -34,7 +35,7 @@ void Bands::add_group(const Scenario& scenario, std::uint32_t index, const ModeM
         first + (place < group.coverage ? std::min(tenth, judged - 1) : judged);
     Band& band = bands_[number];
     band.mean_loss += (mix.mean_loss(group.loss, place) - band.mean_loss) / ++band.phones;
-    hosts_[phone % hosts_.size()].push_back(number);
+    hosts_[assignment_.seat_of(phone).host].push_back(number);
   }
 }
 

@@ -27,6 +27,7 @@ class Bands {
   // For each group: its judged phones in tenths, the best first, and then the rest. Judged phones
   // that are all alike make one band.
   std::span<const Band> all() const { return bands_; }
+  const PhoneAssignment& assignment() const { return assignment_; }
   // The number of each seat's band.
   std::span<const std::uint16_t> of_host(std::uint32_t host) const { return hosts_[host]; }
   const Band& of_seat(std::uint32_t host, std::size_t seat) const {
@@ -36,6 +37,7 @@ class Bands {
  private:
   void add_group(const Scenario& scenario, std::uint32_t index, const ModeMix& mix);
 
+  PhoneAssignment assignment_;
   std::vector<Band> bands_;
   std::vector<std::vector<std::uint16_t>> hosts_;
 };

@@ -56,8 +56,7 @@ void PhoneHistories::add_alike(std::uint32_t host, Outcome outcome) {
 }
 
 PhoneHistory PhoneHistories::of(std::uint32_t phone) const {
-  const std::uint32_t host = phone % hosts_.size();
-  const std::uint32_t seat = phone / hosts_.size();
+  const auto [host, seat] = bands_.assignment().seat_of(phone);
   const OfHost& phones = hosts_[host];
   const Troubles& troubles = phones.troubles[seat];
   return {bands_.of_seat(host, seat), phones.segments - troubles.away, troubles.misses,

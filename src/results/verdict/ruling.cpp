@@ -61,14 +61,16 @@ std::uint64_t misses_in_doubt(const Counts& counts) {
 }
 
 // Of a group's misses in doubt, at most so many may have been on time by a clock that nobody
-// confirmed. Phones are dealt to the hosts in turn.
+// confirmed.
 std::uint64_t most_unconfirmed(const RunSettings& settings, const Group& group,
                                const Verdict& verdict) {
   const auto found = verdict.doubts.find(Doubt::kClock);
   if (found == verdict.doubts.end()) return 0;
-  std::uint64_t batches = 0;
-  for (const auto& [host, segments] : found->second) batches += segments.count();
-  return batches * divide_up(group.phones, settings.hosts);
+  std::uint64_t outcomes = 0;
+  for (const auto& [host, segments] : found->second) {
+    outcomes += segments.count() * settings.assignment().most_among(group.phones, host);
+  }
+  return outcomes;
 }
 
 // The groups that fall short only by their misses in doubt, or else all others that fall short.

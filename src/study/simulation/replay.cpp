@@ -104,9 +104,10 @@ Replay replay(const RunDirectory& run, std::uint32_t phone, std::uint32_t segmen
   }
 
   const SegmentOutcomes outcomes = OutcomeReader(run).read(segment);
+  const HostSeat place = run.settings().assignment().seat_of(phone);
   Replay result{.plan = *plan,
-                .recorded = outcomes.of_phone(phone),
-                .missing_slots = outcomes.hosts[phone % outcomes.hosts.size()].missing_slots};
+                .recorded = outcomes.at(place),
+                .missing_slots = outcomes.hosts[place.host].missing_slots};
   // A host that was down has no list, and its phones are present only as the air was silent.
   if (result.recorded && result.recorded->cause == Cause::kOffAir && result.missing_slots.empty()) {
     result.missing_slots.add({0, scenario.budget});

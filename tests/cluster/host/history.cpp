@@ -343,7 +343,7 @@ void History::judge() {
     const SegmentOutcomes merged =
         merge(settings_, segment, std::move(batches), absences.gaps(), while_down);
     for (std::uint32_t host = 0; host < hosts_.size(); ++host) {
-      const std::optional<Outcome> outcome = outcomes[{host, segment}] = merged.of_phone(host);
+      const std::optional<Outcome> outcome = outcomes[{host, segment}] = merged.at({host, 0});
       if (merged.hosts[host].missing_slots.empty()) continue;
       lacking.emplace(host, segment);
       if (outcome->absent == Absence::kPresent) counted.emplace(host, segment);

@@ -111,6 +111,23 @@ TEST(RunSettings, ShedPeaksIfTheyWereStoredBeforeThatWasAChoice) {
   EXPECT_TRUE(parse_run_settings(serialize(parse_run_settings(older))).scenario.shed_peaks);
 }
 
+TEST(RunSettings, KeepTheirDealUnlessItCannotBeOne) {
+  RunSettings settings = elaborate_settings();
+  settings.hosts = 4;
+  settings.deal = std::make_shared<const Deal>(std::vector<std::uint32_t>{0, 7, 0, 2});
+  settings.left_out = {0, 2};
+  const std::string text = serialize(settings);
+  const RunSettings read = parse_run_settings(text);
+  EXPECT_EQ(read.deal->cards(), settings.deal->cards());
+  EXPECT_EQ(read.left_out, settings.left_out);
+  for (const char* cards : {"[0,0,0,0]", "[0,7,0]", "[0,7,0,2,1]", "[1,7,0,2]"}) {
+    EXPECT_THROW(parse_run_settings(changed(text, "[0,7,0,2]", cards)), BadInput) << cards;
+  }
+  for (const char* hosts : {"t\":[2,0]", "t\":[0,0]", "t\":[0,4]"}) {
+    EXPECT_THROW(parse_run_settings(changed(text, "t\":[0,2]", hosts)), BadInput) << hosts;
+  }
+}
+
 TEST(RunSettings, NameTheVideoFilesWithoutOpeningThem) {
   RunSettings settings = elaborate_settings();
   settings.scenario.video = {.sizes = {{1, 2, 3, 4}, {5, 0, 7, 8}},

@@ -35,7 +35,7 @@ class LostReports : public testing::Test {
     OutcomeReader reader(run.directory());
     const SegmentOutcomes outcomes = reader.read(1);
     damage = reader.damage();
-    return {outcomes.of_phone(0).has_value(), outcomes.of_phone(1).has_value()};
+    return {outcomes.at({0, 0}).has_value(), outcomes.at({1, 0}).has_value()};
   }
 
   static constexpr RunId kRun = 42;
