@@ -18,6 +18,7 @@ install(FILES README.md CHANGELOG.md LICENSE NOTICE DESTINATION ${CMAKE_INSTALL_
 install(FILES ${manual} DESTINATION ${CMAKE_INSTALL_MANDIR}/man1)
 install(FILES packaging/completion.bash RENAME layercast
   DESTINATION ${CMAKE_INSTALL_DATADIR}/bash-completion/completions)
+install(FILES packaging/layercast@.service DESTINATION lib/systemd/system)
 
 # The terms of what is compiled in.
 foreach(package libasio-dev libc6-dev libcli11-dev libsqlitecpp-dev libxxhash-dev

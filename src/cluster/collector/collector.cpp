@@ -34,7 +34,11 @@ class Collector final : public Role {
             Archive::RoomToErase::kKept),
         reviews_(context.loop.every(kReviewPeriod, [this] { review(); })) {}
 
-  RoleStatus status() const override { return {.ready = archive_.is_open() && caught_up_}; }
+  RoleStatus status() const override {
+    RoleStatus status{.ready = archive_.is_open() && caught_up_, .trouble = archive_.trouble()};
+    if (!status.ready && status.trouble.empty()) status.trouble = "it is catching up";
+    return status;
+  }
 
  private:
   void start_over() {

@@ -73,10 +73,17 @@ class Host final : public Role {
             .ready = ready,
             .obstacle = with_limit(obstacle),
             .standstills = standstills_,
-            .most_receivers = run_ ? run_->most_to_restart() : 0};
+            .most_receivers = run_ ? run_->most_to_restart() : 0,
+            .trouble = trouble()};
   }
 
  private:
+  std::string trouble() const {
+    if (!feed_.is_supplied()) return "it has no way to a tower";
+    const std::string on_air = run_ && run_->has_begun() ? run_->obstacle() : "";
+    return on_air.empty() ? reporter_.trouble() : with_limit(on_air);
+  }
+
   void set_up(const RunSettings& settings) {
     if (settings.id != run_id_) remember_unconfirmed(settings);
     if (settings.id != run_id_ && was_long_away()) reporter_.retire_enrolment();
@@ -90,7 +97,8 @@ class Host final : public Role {
     const std::string earlier_failure = std::exchange(set_up_failure_, {});
     const std::uint32_t host = context_.self.index;
     const Scenario& scenario = settings.scenario;
-    only_relays_ = host >= settings.hosts || settings.assignment().seats(host) == 0;
+    only_relays_ =
+        settings.blank || host >= settings.hosts || settings.assignment().seats(host) == 0;
     // A parent with an older run was no guide to this one.
     if (reporter_.is_astray()) watch_.log().note_wait(BootClock::now());
     reporter_.enrol(run_id_, only_relays_ ? 0 : scenario.segments, leeway_in(scenario),

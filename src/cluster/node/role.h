@@ -4,6 +4,7 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 #include <string>
 #include <utility>
 #include <vector>
@@ -45,6 +46,12 @@ struct Standstill {
   Duration to{};
 };
 
+struct RunOnAir {
+  std::string name;
+  std::uint32_t segment = 0;
+  std::uint32_t segments = 0;
+};
+
 struct RoleStatus {
   // The run that a tower or host is set up for.
   RunId run = 0;
@@ -63,6 +70,12 @@ struct RoleStatus {
   // A tower's: its run may be on air, and the store has answered it lately.
   bool on_air = false;
   bool hears_store = false;
+  // Why the node could serve no run now, whichever that were. Empty if it could.
+  std::string trouble;
+  // A tower's, once it knows that its run is on air.
+  std::optional<RunOnAir> run_on_air;
+  // A tower's: its run is blank, so the one before was stopped.
+  bool stopped = false;
 };
 
 class Role {

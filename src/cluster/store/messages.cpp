@@ -17,6 +17,7 @@ std::string serialize(const RunHeader& run) {
   message.set_format(kRunFormat);
   message.set_id(run.id);
   message.set_pieces(run.pieces);
+  message.set_blank(run.blank);
   return message.SerializeAsString();
 }
 
@@ -26,7 +27,7 @@ RunHeader parse_stored_run(std::string_view bytes) {
     throw DamagedFile("the stored run is damaged");
   }
   refuse_newer_format("the stored run", message.format(), kRunFormat);
-  return {message.id(), message.pieces()};
+  return {message.id(), message.pieces(), message.blank()};
 }
 
 std::string serialize(const MemberState& state) {

@@ -18,6 +18,7 @@ inline constexpr const char* kLedgerService = "ledger";
 struct RunHeader {
   RunId id = 0;
   std::uint32_t pieces = 0;
+  bool blank = false;
 };
 
 struct LedgerRequest {

@@ -43,6 +43,7 @@ struct KeptRun {
   bool collected = false;
   // Set once a directory has had it whole: how many other runs have been whole since.
   std::optional<std::size_t> whole_since;
+  bool blank = false;  // As in RunSettings.
 
   bool operator==(const KeptRun&) const = default;
 };

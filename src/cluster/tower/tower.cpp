@@ -45,17 +45,29 @@ class Tower : public Role {
   RoleStatus status() const override {
     const Instant now = BootClock::now();
     const std::string obstacle = plans_.obstacle();
-    return {.run = run_.id(),
-            .ready = plans_.stocked() && transmitter_.primed(),
-            .obstacle = obstacle.empty() ? transmitter_.obstacle() : obstacle,
-            .airing = transmitter_.airing(),
-            .serial = run_.in_doubt() ? 0 : run_.serial(),
-            .highest_serial = highest_serial_,
-            .on_air = run_.under_way(now) || is_finding_the_time(now),
-            .hears_store = now - watcher_.heard_at() < kLinkTimeout};
+    RoleStatus status{.run = run_.id(),
+                      .ready = plans_.stocked() && transmitter_.primed(),
+                      .obstacle = obstacle.empty() ? transmitter_.obstacle() : obstacle,
+                      .airing = transmitter_.airing(),
+                      .serial = run_.in_doubt() ? 0 : run_.serial(),
+                      .highest_serial = highest_serial_,
+                      .on_air = run_.under_way(now) || is_finding_the_time(now),
+                      .hears_store = now - watcher_.heard_at() < kLinkTimeout,
+                      .run_on_air = run_on_air(now),
+                      .stopped = run_.fixed() && run_.fixed()->settings.blank};
+    if (status.run_on_air) status.trouble = status.obstacle;
+    if (!status.hears_store) status.trouble = "it does not hear the store";
+    return status;
   }
 
  private:
+  std::optional<RunOnAir> run_on_air(Instant now) const {
+    if (!run_.under_way(now)) return std::nullopt;
+    const Scenario& scenario = run_.fixed()->settings.scenario;
+    return RunOnAir{scenario.name, run_.fixed()->schedule.segment_of(run_.oldest_useful(now)),
+                    scenario.segments};
+  }
+
   bool is_finding_the_time(Instant now) const {
     return run_.fixed() && !run_.clock() && restored_ == run_.id() && now - started_ < kLead;
   }

@@ -6,15 +6,18 @@
 #include <algorithm>
 #include <functional>
 #include <set>
+#include <tuple>
 
 #include "core/scenario/wording.h"
 
 namespace layercast::inline control {
 namespace {
 
-bool may_leave_the_store(const KeptRun& run) { return run.collected || run.plans_saved; }
+bool may_leave_the_store(const KeptRun& run) {
+  return run.blank || run.collected || run.plans_saved;
+}
 
-bool is_obsolete(const KeptRun& run) { return run.collected && has_expired(run); }
+bool is_obsolete(const KeptRun& run) { return run.blank || (run.collected && has_expired(run)); }
 
 }  // namespace
 
@@ -35,7 +38,7 @@ std::vector<KeptRun> spent(std::vector<KeptRun> runs) {
   for (const KeptRun& run : runs) plans += run.plans;
   std::erase_if(runs, std::not_fn(may_leave_the_store));
   std::ranges::stable_sort(runs, std::greater(), [](const KeptRun& run) {
-    return std::pair(run.collected, run.whole_since);
+    return std::tuple(run.blank, run.collected, run.whole_since);
   });
   std::size_t count = 0;
   while (count < runs.size() && (plans > kMostEarlierPlans || is_obsolete(runs[count]))) {

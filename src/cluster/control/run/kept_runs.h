@@ -24,7 +24,8 @@ bool has_expired(const KeptRun& run);
 // Of the store's list of whole runs, those whose reports the collectors may erase.
 std::vector<RunId> expired(std::vector<RunId> whole);
 
-// Without those that have expired, unless the store has plans of them that nobody has fetched.
+// Without the blank ones. Nor those that have expired, unless the store has plans of them that
+// nobody has fetched.
 std::vector<KeptRun> fetchable(std::vector<KeptRun> runs);
 
 // Those that are to go when another run starts: the ones that are not fetchable, and as many more

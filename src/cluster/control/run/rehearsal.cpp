@@ -125,11 +125,11 @@ class Rehearsal {
     const auto enough = [&] {
       refuse_obstacles();
       const Readiness state = nodes();
-      options_.progress("Nodes ready", state.ready, all);
+      options_.progress(awaiting("Nodes ready", state), state.ready, all);
       return state.enough;
     };
     if (!await(enough, BootClock::now() + options_.patience)) refuse_unready(nodes());
-    if (!await([this] { return all_ready(); }, BootClock::now() + kWaitForSpares)) {
+    if (!await([&] { return enough() && all_ready(); }, BootClock::now() + kWaitForSpares)) {
       options_.announce("Starting although " + nodes().missing + ".");
     }
     options_.progress("Nodes ready", all, all);
@@ -168,7 +168,10 @@ class Rehearsal {
     }
     options_.progress("Segments on air", scenario_.segments, scenario_.segments);
     run_to(times_.block_end(scenario_.segments - 1));
-    if (replaced_) options_.announce("Another run has taken the air, so this one ends here.");
+    if (replaced_) {
+      options_.announce(stopped_ ? "The run was stopped."
+                                 : "Another run has taken the air, so this one ends here.");
+    }
     copy_ = replaced_
                 ? collection.finish(BootClock::now(), kWaitWhenReplaced, stop_, no_progress)
                 : collection.finish(due(), options_.patience, stop_, options_.progress, all_well);
@@ -215,7 +218,7 @@ class Rehearsal {
     Readiness state;
     const auto is_settled = [&] {
       state = readiness(prospects(), id);
-      options_.progress("Nodes that could start", state.ready, all);
+      options_.progress(awaiting("Nodes that could start", state), state.ready, all);
       return state.enough || !state.obstacle.empty() || !another_may_be_on_air();
     };
     const Instant limit = BootClock::now() + options_.patience;
@@ -333,7 +336,10 @@ class Rehearsal {
   }
 
   void saw(const NodeState& before, const NodeState& after) {
-    replaced_ = replaced_ || (serial_ && after.status.serial > *serial_);
+    if (!replaced_ && serial_ && after.status.serial > *serial_) {
+      replaced_ = true;
+      stopped_ = after.status.stopped;
+    }
     // Until the start is fixed, an obstacle ends the run instead.
     if (start_ && is_tower_newly_hindered(before, after, run_.settings().id)) {
       options_.announce(fmt::format("{}: {}.", after.node.name(), after.status.obstacle));
@@ -374,6 +380,7 @@ class Rehearsal {
   Copy copy_;
   std::optional<std::uint64_t> serial_;  // Once the store has the run.
   bool replaced_ = false;
+  bool stopped_ = false;  // What replaced it is blank.
   std::optional<Instant> start_;
   std::optional<StateWriter> writer_;  // While on air.
 };

@@ -19,10 +19,7 @@ bool concerns(const NodeState& state, RunId run) {
 }
 
 std::string obstacle_of(const NodeState& state, RunId run) {
-  if (state.is_misled) {
-    return "it was started with a cluster.toml that other nodes do not share; give it the current "
-           "one, and start it again";
-  }
+  if (state.is_misled) return kMisled;
   return concerns(state, run) ? state.status.obstacle : "";
 }
 
@@ -52,17 +49,34 @@ std::string with_its_like(const NodeState& hindered, std::span<const NodeState> 
 
 }  // namespace
 
+std::uint32_t hosts_needed(const Layout& layout, std::optional<std::uint32_t> chosen) {
+  const std::uint32_t hosts = layout.with_role(RoleKind::kHost).size();
+  if (chosen == 0 || chosen > hosts) {
+    throw BadInput(fmt::format("--min-hosts must be from 1 to this cluster's {}", hosts));
+  }
+  return chosen.value_or(hosts - hosts / 10);
+}
+
+std::string awaiting(std::string_view task, const Readiness& state) {
+  return state.awaited.empty() ? std::string(task)
+                               : fmt::format("{} (waiting for {})", task, state.awaited);
+}
+
 Readiness readiness(std::span<const NodeState> nodes, RunId run) {
   Readiness result{.enough = true};
   std::map<RoleKind, Unready> by_role;
   std::vector<std::string> missing;
+  std::vector<std::string> names;
   for (const NodeState& state : nodes) {
     if (concerns(state, run) && state.status.ready && !state.is_misled) {
       ++result.ready;
       continue;
     }
     const std::string obstacle = obstacle_of(state, run);
-    if (missing.size() < kNodesNamed) missing.push_back(why_missing(state, obstacle));
+    if (missing.size() < kNodesNamed) {
+      missing.push_back(why_missing(state, obstacle));
+      names.push_back(state.node.name());
+    }
     Unready& unready = by_role[state.node.role];
     ++unready.count;
     // A member may be waiting for one that has an obstacle.
@@ -73,8 +87,10 @@ Readiness readiness(std::span<const NodeState> nodes, RunId run) {
   }
   if (const std::size_t unnamed = nodes.size() - result.ready - missing.size(); unnamed > 0) {
     missing.push_back(fmt::format("and {} more", unnamed));
+    names.push_back(missing.back());
   }
   result.missing = fmt::to_string(fmt::join(missing, ", "));
+  result.awaited = fmt::to_string(fmt::join(names, ", "));
   for (const auto& [role, unready] : by_role) {
     // The store shows that it is ready by taking the run.
     if (role != RoleKind::kStore && unready.count > spares_of(role)) result.enough = false;

@@ -2,8 +2,10 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 #include <span>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "cluster/control/status/status.h"
@@ -19,7 +21,15 @@ struct Readiness {
   std::string missing;
   // What waiting will not mend, at a node that the run cannot do without.
   std::string obstacle;
+  // The names alone of those in `missing`.
+  std::string awaited;
 };
+
+// Nine tenths, unless the user chose. Throws BadInput for a choice that the cluster cannot meet.
+std::uint32_t hosts_needed(const Layout& layout, std::optional<std::uint32_t> chosen);
+
+// A task's name for a line of progress, with the nodes that it waits for.
+std::string awaiting(std::string_view task, const Readiness& state);
 
 Readiness readiness(std::span<const NodeState> nodes, RunId run);
 

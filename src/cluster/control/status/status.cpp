@@ -6,6 +6,7 @@
 #include <system_error>
 
 #include "cluster/control/control.pb.h"
+#include "os/machine.h"
 #include "os/random_id.h"
 
 namespace layercast::inline control {
@@ -13,6 +14,7 @@ namespace {
 
 constexpr const char* kService = "status";
 constexpr Duration kBeat = std::chrono::milliseconds(200);
+constexpr std::uint64_t kLeastFreeBytes = 64 << 10;
 
 }  // namespace
 
@@ -30,7 +32,11 @@ StatusService::StatusService(const NodeContext& context, Role& role)
 }
 
 void StatusService::publish() {
-  const RoleStatus status = role_.status();
+  RoleStatus status = role_.status();
+  if (free_disk_space(context_.data_directory) < kLeastFreeBytes) {
+    status.trouble = "its disk is full";
+  }
+  ready_.Set(status.trouble.empty() ? 1 : 0);
   wire::NodeStatus message;
   message.set_start(start_);
   message.set_pid(getpid());
@@ -43,6 +49,14 @@ void StatusService::publish() {
   message.set_hears_store(status.hears_store);
   message.set_ready(status.ready);
   message.set_obstacle(status.obstacle);
+  message.set_trouble(status.trouble);
+  message.set_stopped(status.stopped);
+  if (status.run_on_air) {
+    wire::NodeStatus::RunOnAir& run = *message.mutable_run_on_air();
+    run.set_name(status.run_on_air->name);
+    run.set_segment(status.run_on_air->segment);
+    run.set_segments(status.run_on_air->segments);
+  }
   for (const Range range : status.airing.sent.ranges()) {
     wire::NodeStatus::Slots& slots = *message.add_sent();
     slots.set_begin(range.begin);
@@ -153,6 +167,12 @@ void StatusMonitor::hear(NodeState& state, std::string_view message) {
   now.status.most_receivers = heard.most_receivers();
   now.status.on_air = heard.on_air();
   now.status.hears_store = heard.hears_store();
+  now.status.trouble = heard.trouble();
+  now.status.stopped = heard.stopped();
+  if (heard.has_run_on_air()) {
+    const wire::NodeStatus::RunOnAir& run = heard.run_on_air();
+    now.status.run_on_air = RunOnAir{run.name(), run.segment(), run.segments()};
+  }
   if (heard.places_size() == std::ssize(now.places)) {
     std::copy(heard.places().begin(), heard.places().end(), now.places.begin());
   }
@@ -164,7 +184,7 @@ void StatusMonitor::hear(NodeState& state, std::string_view message) {
 void StatusMonitor::update(NodeState& state, NodeState now) {
   const NodeState before = std::exchange(state, std::move(now));
   if (before.reachable != state.reachable) mark_misled(nodes_, places_);
-  changed_(before, state);
+  if (changed_) changed_(before, state);
 }
 
 }  // namespace layercast::inline control

@@ -33,6 +33,7 @@ class StatusService {
   const Role& role_;
   const std::uint64_t start_;
   const Places places_;
+  Gauge& ready_ = context_.metrics.gauge("ready", "1 while this node could serve a run");
   RunId last_ordered_ = 0;
   TrialResult trial_;
   std::string published_;
@@ -58,6 +59,10 @@ struct NodeState {
   TrialResult trial;
 };
 
+inline constexpr const char* kMisled =
+    "it was started with a cluster.toml that other nodes do not share; give it the current one, "
+    "and start it again";
+
 // Sets `is_misled` of each. The operator may reach the nodes by ways of its own, so its layout is
 // the right one only if a node shares it. Otherwise that of the first node is.
 void mark_misled(std::span<NodeState> nodes, const Places& operators);
@@ -67,7 +72,7 @@ class StatusMonitor {
  public:
   using Changed = std::function<void(const NodeState& before, const NodeState& now)>;
 
-  StatusMonitor(Network& network, const Layout& layout, Changed changed);
+  StatusMonitor(Network& network, const Layout& layout, Changed changed = {});
 
   // In the layout's order.
   const std::vector<NodeState>& nodes() const { return nodes_; }

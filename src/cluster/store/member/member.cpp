@@ -53,7 +53,12 @@ class Member : public Role {
     }
   }
 
-  RoleStatus status() const override { return {.ready = serving_, .obstacle = obstacle_}; }
+  RoleStatus status() const override {
+    const bool waits = !serving_ && obstacle_.empty();
+    return {.ready = serving_,
+            .obstacle = obstacle_,
+            .trouble = waits ? "it waits for the other members" : obstacle_};
+  }
 
  private:
   void begin_incarnation() {
