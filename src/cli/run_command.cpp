@@ -10,16 +10,19 @@
 #include "cli/refusal.h"
 #include "cli/scenario_options.h"
 #include "cli/verdict.h"
+#include "cluster/control/deal/muster.h"
 #include "cluster/control/run/kept_runs.h"
 #include "cluster/control/run/rehearsal.h"
 #include "cluster/control/run/state_writer.h"
 #include "cluster/control/sizing/sizing.h"
+#include "cluster/control/status/readiness.h"
 #include "cluster/layout/loopback.h"
 #include "core/field/kernel.h"
 #include "core/scenario/source.h"
 #include "core/scenario/wording.h"
 #include "os/programs.h"
 #include "os/random_id.h"
+#include "results/verdict/words.h"
 #include "web/live_view.h"
 
 namespace layercast::inline cli {
@@ -56,8 +59,10 @@ class RunCommand : public Command {
     options.optional("--hosts", choice_.hosts, "Hosts on this machine");
     options.optional("--receivers-per-host", choice_.receivers_per_host,
                      "Receiver processes on each host; 40 on a cluster");
-    options.flag("--force", force_, "Run although this machine cannot carry the load");
-    options.flag("--fit", fit_, "Rehearse only as many phones as this machine can carry");
+    options.optional("--min-hosts", min_hosts_,
+                     "On a cluster, go ahead with this many hosts; nine tenths");
+    options.flag("--force", force_, "Run although the machine or cluster cannot carry the load");
+    options.flag("--fit", fit_, "Rehearse only as many phones as the machine or cluster can carry");
     options.optional("--wait", wait_seconds_,
                      "Seconds to wait for the nodes before air time, and for reports after it; 90");
     options.flag("--json", json_, "Print the verdict as JSON");
@@ -87,9 +92,10 @@ class RunCommand : public Command {
     if (!(wait_seconds_ > 0 && wait_seconds_ <= kLongestWaitSeconds)) {
       throw BadInput(fmt::format("--wait must be above 0 and at most {}", kLongestWaitSeconds));
     }
-    if (cluster_ && (choice_.hosts || fit_)) {
-      throw BadInput("--hosts and --fit are for a run on this machine, not with --cluster");
+    if (cluster_ && choice_.hosts) {
+      throw BadInput("--hosts is for a run on this machine, not with --cluster");
     }
+    if (min_hosts_ && !cluster_) throw BadInput("--min-hosts needs --cluster");
   }
 
   ExitStatus run_here(const Scenario& scenario) {
@@ -98,51 +104,81 @@ class RunCommand : public Command {
 
     const Sizing sizing = size_for(this_machine(), planner, choice_);
     if (sizing.phones_that_fit < scenario.phones() && !force_) {
-      return run_smaller(scenario, sizing);
+      return run_here(smaller_crowd(scenario, sizing));
     }
     if (!force_) check_disk(scenario, out_);
     find_program("etcd");  // Its absence is told before anything is written.
     allow_links_to(kStores + kCollectors + 2 * (kTowers + sizing.hosts));  // For status and time.
     const LoopbackLayout ports(sizing.hosts);
-    RunDirectory run = begin(planner, ports.layout(), sizing.receivers_per_host);
+    RunDirectory run = begin(settings_for(planner, ports.layout(), sizing.receivers_per_host));
     RehearsalOptions options = rehearsal_options();
     options.cpu_split = sizing.cpu_split;
     return show(run, [&] { return rehearse_on_this_machine(run, ports.layout(), options); });
   }
 
-  ExitStatus run_smaller(const Scenario& scenario, const Sizing& sizing) {
+  // It refuses instead, unless the user asked for a crowd that fits.
+  Scenario smaller_crowd(const Scenario& scenario, const Sizing& sizing) const {
+    const char* carrier = cluster_ ? "cluster" : "machine";
     // With a margin, so that the advice still holds when the cost is measured again.
     const std::uint32_t phones = round_number(sizing.phones_that_fit * 0.75);
     if (phones < scenario.groups.size()) {
-      throw MachineFailure(fmt::format("this machine cannot carry the run: {}. Use {}, or --force",
-                                       sizing.limit, sizing.remedy));
+      throw MachineFailure(fmt::format("this {} cannot carry the run: {}. Use {}, or --force",
+                                       carrier, sizing.limit, sizing.remedy));
     }
     const std::string problem =
-        fmt::format("this machine cannot carry {} phones: {}", scenario.phones(), sizing.limit);
+        fmt::format("this {} cannot carry {} phones: {}", carrier, scenario.phones(), sizing.limit);
     if (!fit_)
       throw MachineFailure(fmt::format("{}. Use --phones {}, or --force", problem, phones));
 
     announce(fmt::format("Rehearsing {} phones, because {}.", phones, problem));
     ScenarioRequest request = scenario_.request();
     request.phones = phones;
-    return run_here(load_scenario(request).scenario);
+    return load_scenario(request).scenario;
   }
 
   ExitStatus run_on_cluster(const Scenario& scenario) {
     const ClusterDirectory cluster = ClusterDirectory::open(*cluster_);
-    allow_links_to(3 * cluster.layout().nodes.size());  // For status, time and faults.
+    const Layout& layout = cluster.layout();
+    RehearsalOptions options = rehearsal_options();
+    options.spare_hosts =
+        layout.with_role(RoleKind::kHost).size() - hosts_needed(layout, min_hosts_);
+    allow_links_to(3 * layout.nodes.size());  // For status, time and faults.
     refuse_crowded_store(cluster);
-    const Planner planner(scenario);
-    if (refuse_small_budget(planner, json_)) return ExitStatus::kBudgetTooSmall;
+    std::optional<Planner> planner(std::in_place, scenario);
+    if (refuse_small_budget(*planner, json_)) return ExitStatus::kBudgetTooSmall;
 
-    RunDirectory run = begin(planner, cluster.layout(),
-                             choice_.receivers_per_host.value_or(kClusterReceiversPerHost));
-    announce(fmt::format("It is run {:016x} of this cluster.", run.settings().id));
-    return show(run, [&] { return rehearse_on_cluster(run, cluster, rehearsal_options()); });
+    const std::uint32_t receivers = choice_.receivers_per_host.value_or(kClusterReceiversPerHost);
+    RunSettings draft = settings_for(*planner, layout, receivers);
+    std::vector<HostMachine> machines =
+        muster_hosts(cluster, draft, dearest_plan(*planner), options);
+    const double tower =
+        std::ranges::any_of(machines, &HostMachine::towers) ? cores_of_a_tower(*planner) : 0;
+    while (true) {
+      const Dealing dealing = deal_phones(draft.scenario, draft.hosts, receivers, machines, tower);
+      if (dealing.phones_that_fit < draft.scenario.phones() && !force_) {
+        planner.emplace(
+            smaller_crowd(draft.scenario,
+                          {.phones_that_fit = dealing.phones_that_fit,
+                           .limit = dealing.limit,
+                           .remedy = "faster hosts, a smaller spread_ms or a longer deadline_ms"}));
+        if (refuse_small_budget(*planner, json_)) return ExitStatus::kBudgetTooSmall;
+        draft = settings_for(*planner, layout, receivers);
+        continue;
+      }
+      RunDirectory run = begin(dealt(draft, dealing, receivers));
+      announce(fmt::format("It is run {:016x} of this cluster.", run.settings().id));
+      try {
+        return show(run, [&] { return rehearse_on_cluster(run, cluster, options); });
+      } catch (const HostsLost& lost) {
+        announce(fmt::format("Dealing the phones again, since {}.", lost.what()));
+        run.discard();
+        leave_out(lost.hosts, machines);
+      }
+    }
   }
 
-  RunDirectory begin(const Planner& planner, const Layout& layout,
-                     std::uint32_t receivers_per_host) {
+  static RunSettings settings_for(const Planner& planner, const Layout& layout,
+                                  std::uint32_t receivers_per_host) {
     const Scenario& scenario = planner.scenario();  // With the spread settled.
     check_fault_targets(scenario, layout);
     check_store(planner);
@@ -151,12 +187,28 @@ class RunCommand : public Command {
         .scenario = with_video_pinned(scenario),
         .hosts = static_cast<std::uint32_t>(layout.with_role(RoleKind::kHost).size()),
         .planner_hint = planner.hint()};
-    settings.receivers_per_host = std::min(receivers_per_host, settings.assignment().seats(0));
+    settings.receivers_per_host = std::min(receivers_per_host, settings.assignment().most_seats());
+    return settings;
+  }
+
+  static RunSettings dealt(RunSettings settings, const Dealing& dealing,
+                           std::uint32_t receivers_per_host) {
+    settings.id = random_id();
+    settings.deal = dealing.deal;
+    settings.left_out = dealing.left_out;
+    settings.receivers_per_host = std::min(receivers_per_host, settings.assignment().most_seats());
+    return settings;
+  }
+
+  RunDirectory begin(const RunSettings& settings) const {
+    const Scenario& scenario = settings.scenario;
     RunDirectory run = RunDirectory::create(out_, settings);
     announce(fmt::format("Rehearsing {} for {}, on {} of {}.",
                          counted(scenario.segments, "segment"), counted(scenario.phones(), "phone"),
-                         counted(settings.hosts, "host"),
+                         counted(settings.hosts - settings.left_out.size(), "host"),
                          counted(settings.receivers_per_host, "receiver")));
+    if (!settings.left_out.empty())
+      announce("Leaving out " + describe_hosts(settings.left_out) + ".");
     return run;
   }
 
@@ -185,6 +237,7 @@ class RunCommand : public Command {
   Path out_;
   std::optional<Path> cluster_;
   ProcessChoice choice_;
+  std::optional<std::uint32_t> min_hosts_;
   // Runs a load that sizing refuses, which gains up to the slack that sizing keeps. It is off,
   // because an overload is charged to the cell. Turn it on to find a machine's limit. See
   // journal/run-sizing.md and journal/falling-behind.md.

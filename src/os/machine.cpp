@@ -2,6 +2,8 @@
 
 #include <sched.h>
 #include <sys/resource.h>
+#include <sys/stat.h>
+#include <sys/utsname.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -12,6 +14,7 @@
 
 #include "core/base/error.h"
 #include "os/control_groups.h"
+#include "os/process.h"
 
 namespace layercast::inline os {
 namespace {
@@ -68,6 +71,24 @@ std::uint64_t memory_free(const Path& root) {
 }  // namespace
 
 Machine this_machine(const Path& root) { return {cores_allowed(root), memory_free(root)}; }
+
+// Machines that were cloned from one snapshot have one boot's id, but not one name.
+std::uint64_t machine_id() {
+  std::string facts;
+  std::ifstream("/proc/sys/kernel/random/boot_id") >> facts;
+  if (utsname system{}; uname(&system) == 0) facts += static_cast<const char*>(system.nodename);
+  const std::vector<int> cpus = own_cpus();
+  for (const int cpu : cpus) facts += " " + std::to_string(cpu);
+  if (cores_allowed("/") < static_cast<double>(cpus.size())) {
+    for (const char* controller : {"", "cpu"}) {
+      for (const Path& group : control_groups("/", controller)) {
+        struct stat found {};
+        if (stat(group.c_str(), &found) == 0) facts += "/" + std::to_string(found.st_ino);
+      }
+    }
+  }
+  return std::hash<std::string>()(facts);
+}
 
 std::uint64_t free_disk_space(const Path& path) {
   const Path place = std::filesystem::absolute(path);

@@ -18,6 +18,9 @@ struct Machine {
 // Knows both versions of control groups. `root` holds the kernel's `proc` and `sys`.
 Machine this_machine(const Path& root = "/");
 
+// Equal for processes that share their cores: on one machine, with the same CPUs and quota.
+std::uint64_t machine_id();
+
 // The bytes that this process may still write to the disk that holds `path`, or would hold it.
 std::uint64_t free_disk_space(const Path& path);
 

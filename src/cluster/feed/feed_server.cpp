@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <set>
+#include <tuple>
 #include <utility>
 
 #include "cluster/feed/timing.h"
@@ -94,14 +95,21 @@ void FeedServer::accept(std::unique_ptr<Link> link) {
 void FeedServer::assign_seats() {
   const bool seats_are_few = context_.self.role == RoleKind::kTower;
   const Instant now = BootClock::now();
-  std::uint32_t taken = 0;
-  for (const bool silent : {false, true}) {
-    for (const auto& [index, child] : children_) {
-      if ((now - child->link->link().heard_at() > 2 * kSilence) != silent) continue;
-      const bool seated = !index || !seats_are_few || taken++ < kTowerSeats;
-      if (index && seated && !child->seated) child->link->link().allow_datagrams();
-      child->seated = seated;
+  std::vector<std::tuple<bool, std::uint32_t, Child*>> queue;
+  for (const auto& [index, child] : children_) {
+    if (!index) {
+      child->seated = true;
+      continue;
     }
+    const bool silent = now - child->link->link().heard_at() > 2 * kSilence;
+    queue.emplace_back(silent, run_.places().swapped(*index), child.get());
+  }
+  std::ranges::sort(queue);
+  std::uint32_t taken = 0;
+  for (const auto& [silent, place, child] : queue) {
+    const bool seated = !seats_are_few || taken++ < kTowerSeats;
+    if (seated && !child->seated) child->link->link().allow_datagrams();
+    child->seated = seated;
   }
 }
 

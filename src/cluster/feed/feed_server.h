@@ -21,7 +21,7 @@ namespace layercast::inline feed {
 
 class FeedServer {
  public:
-  // A tower feeds only the kTowerSeats hosts of lowest index among those that it hears.
+  // A tower feeds only the kTowerSeats hosts of lowest place among those that it hears.
   // `unsaved` is told twice of each time in which a child's batches reach no collector: see
   // Incarnation::Unsaved.
   using Unsaved = std::function<void(RunId run, std::uint32_t host, Range segments,

@@ -47,13 +47,16 @@ class HostFeed::Relay {
         server_(context, run_, handlers_.child_unsaved),
         time_links_(context, run_),
         awake_(BootClock::now()),
-        uplink_(context.self.index, context.layout.with_role(RoleKind::kHost).size(), awake()) {
+        uplink_(context.self.index, places_.places_for(context.self.index), awake()) {
     beat();
   }
 
   const KnownRun& run() const { return run_; }
   const Uplink& uplink() const { return uplink_; }
   const Heard& heard() const { return heard_; }
+  // Only its parents in the run's tree remember how far its last process got. As after any start,
+  // they get kSilence to answer before it goes on without them.
+  bool is_finding_its_place() const { return moved_at_.has_value(); }
   RangeSet lacking() const { return needs(BootClock::now()).missing; }
   void set_progress(HostProgress progress) {
     if (std::exchange(progress_, progress) != progress) tell_progress();
@@ -85,8 +88,30 @@ class HostFeed::Relay {
     furthest_when_heard_ = 0;
     progress_ = {};
     told_.clear();
+    if (must_move()) moved_at_ = awake();
     beat_after({});
     handlers_.run_began(run_.fixed()->settings);
+  }
+
+  bool must_move() const {
+    const TreePlaces& next = run_.places();
+    const std::uint32_t host = context_.self.index;
+    const auto changes_hands = [&](NodeId id) { return next.swapped(id) != places_.swapped(id); };
+    return changes_hands({RoleKind::kHost, host}) ||
+           next.parents_of(host) != places_.parents_of(host) ||
+           std::ranges::any_of(uplink_.links(), changes_hands);
+  }
+
+  // Not from within a link's handler, since it may close them all.
+  void take_place() {
+    if (places_ == run_.places()) return;
+    const bool moves = must_move();
+    places_ = run_.places();
+    if (!moves) return;
+    const std::uint32_t host = context_.self.index;
+    parents_.clear();
+    uplink_ = Uplink(places_.swapped(host), places_.places_for(host), awake());
+    moved_at_ = awake();
   }
 
   void beat_after(Duration delay) {
@@ -96,6 +121,8 @@ class HostFeed::Relay {
   void beat() {
     const Instant now = BootClock::now();
     awake_.mark(now);
+    take_place();
+    if (moved_at_ && awake() - *moved_at_ >= kSilence) moved_at_.reset();
     for (const auto& [id, parent] : parents_) {
       uplink_.heard_bytes(id, awake_.read(now) - (now - parent.link().heard_at()));
     }
@@ -148,7 +175,7 @@ class HostFeed::Relay {
               told_.erase(id);
               steer();
             }};
-    const Node& node = *context_.layout.find(name_of(id));
+    const Node& node = *context_.layout.find(name_of(places_.swapped(id)));
     std::unique_ptr<Link> link = context_.network.dial(node, kFeedService, {});
     link->allow_datagrams();
     parents_.try_emplace(id, run_, context_.metrics, std::move(link), FeedLink::Peer::kParent,
@@ -179,7 +206,7 @@ class HostFeed::Relay {
       furthest_when_heard_ = uplink_.furthest();
     }
     if (uplink_.source() != before) {
-      spdlog::info("reading from {}", name_of(*uplink_.source()));
+      spdlog::info("reading from {}", name_of(places_.swapped(*uplink_.source())));
       counters_.switches.Increment();
     }
     server_.set_supply(uplink_.supply(), uplink_.on_detour());
@@ -194,6 +221,7 @@ class HostFeed::Relay {
       if (!same_run) heartbeat->held = {};
       std::uint32_t& remembered = remembered_progress_[message.run];
       remembered = std::max(remembered, heartbeat->progress);
+      if (places_ == run_.places()) moved_at_.reset();
       uplink_.heard(from, std::move(*heartbeat), awake());
       steer();
     } else if (auto* bundle = std::get_if<Bundle>(&message.body)) {
@@ -229,6 +257,8 @@ class HostFeed::Relay {
   FeedServer server_;
   TimeLinks time_links_;
   AwakeClock awake_;
+  TreePlaces places_ = run_.places();  // Those that the uplink and the parents go by.
+  std::optional<Instant> moved_at_;
   Uplink uplink_;
   std::map<NodeId, FeedLink> parents_;
   Heard heard_;
@@ -245,9 +275,13 @@ HostFeed::HostFeed(const NodeContext& context, FeedHandlers handlers)
 
 HostFeed::~HostFeed() = default;
 
-bool HostFeed::ready() const { return relay_->run().fixed() && is_supplied(); }
+bool HostFeed::ready() const {
+  return relay_->run().fixed() && !relay_->is_finding_its_place() && is_supplied();
+}
 
-std::optional<RunClock> HostFeed::clock() const { return relay_->run().clock(); }
+std::optional<RunClock> HostFeed::clock() const {
+  return relay_->is_finding_its_place() ? std::nullopt : relay_->run().clock();
+}
 
 std::vector<ClockReading> HostFeed::readings_for(RunId earlier) const {
   return relay_->run().readings_for(earlier, BootClock::now());

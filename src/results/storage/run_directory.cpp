@@ -155,6 +155,12 @@ RunDirectory RunDirectory::open(const Path& path) {
   return {path, std::move(settings), checksummed};
 }
 
+void RunDirectory::discard() {
+  refuse_if_gone();
+  plans_.reset();
+  fs::rename(path_ / kSettingsFile, path_ / kDraftSettingsFile);
+}
+
 void RunDirectory::refuse_if_gone() const {
   try {
     if (open(path_).settings().id == settings_.id) return;

@@ -58,6 +58,9 @@ class RunDirectory {
   // Throws BadInput if `path` holds no run, or one whose settings are damaged or in a newer format.
   static RunDirectory open(const Path& path);
 
+  // Undoes create(), for a run that never went on air. Nothing else may follow it.
+  void discard();
+
   // Throws MachineFailure if the directory was removed, or has since been given to another run.
   void refuse_if_gone() const;
 

@@ -87,10 +87,9 @@ void add_untried(const RunSettings& settings, Verdict& verdict) {
 void add_omissions(const RunSettings& settings, Verdict& verdict) {
   add_untried(settings, verdict);
   if (!settings.left_out.empty()) {
-    RangeSet numbers;
-    for (const std::uint32_t host : settings.left_out) numbers.add(Range::only(host + 1));
-    verdict.notes.push_back(fmt::format(
-        "The run started without {}. The others had all the phones.", describe(numbers, "host")));
+    verdict.notes.push_back(
+        fmt::format("The run started without {}. The others had all the phones.",
+                    describe_hosts(settings.left_out)));
   }
   std::uint64_t outside = 0;
   for (const GroupTally& group : verdict.totals.groups) outside += group.rest.phones;

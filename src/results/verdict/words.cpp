@@ -48,4 +48,10 @@ std::string describe(const RangeSet& numbers, const std::string& noun) {
   return fmt::format("{}{} {}", noun, numbers.count() == 1 ? "" : "s", fmt::join(parts, ", "));
 }
 
+std::string describe_hosts(std::span<const std::uint32_t> hosts) {
+  RangeSet numbers;
+  for (const std::uint32_t host : hosts) numbers.add(Range::only(host + 1));
+  return describe(numbers, "host");
+}
+
 }  // namespace layercast::inline results

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <span>
 #include <string>
 
 #include "core/base/ranges.h"
@@ -28,5 +29,8 @@ std::string exact_percent(double share);
 
 // Such as "segment 4" or "segments 4-9, 12". A long list is cut short.
 std::string describe(const RangeSet& numbers, const std::string& noun);
+
+// Such as "hosts 1-3, 7", for hosts that are counted from 0.
+std::string describe_hosts(std::span<const std::uint32_t> hosts);
 
 }  // namespace layercast::inline results

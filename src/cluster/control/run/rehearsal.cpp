@@ -10,6 +10,7 @@
 #include "cluster/control/run/event_log.h"
 #include "cluster/control/run/kept_runs.h"
 #include "cluster/control/run/state_writer.h"
+#include "cluster/control/run/waiting.h"
 #include "cluster/control/status/readiness.h"
 #include "cluster/control/stop_request.h"
 #include "cluster/control/supervisor/local_nodes.h"
@@ -18,14 +19,13 @@
 #include "cluster/feed/timing.h"
 #include "core/field/kernel.h"
 #include "os/machine.h"
+#include "results/format/compression.h"
 
 namespace layercast::inline control {
 namespace {
 
 using namespace std::chrono_literals;
 
-// How long a run that could start waits for its spare tower, collector and store member.
-constexpr Duration kWaitForSpares = 5s;
 // How long it waits to hear from them before it begins, as which run the second tower holds.
 constexpr Duration kWaitForNews = 1s;
 // How long a run that was replaced waits for the reports that are on their way.
@@ -38,6 +38,14 @@ constexpr std::uint64_t kLeastFreeBytes = 1 << 20;
 // would not vouch for their first slots.
 Duration time_to_synchronise(const RunDirectory& run) {
   return kLead / 2 + kSilence + run.settings().hosts * 4ms;
+}
+
+Layout taking_part(Layout layout, const RunSettings& settings) {
+  std::erase_if(layout.nodes, [&](const Node& node) {
+    return node.role == RoleKind::kHost &&
+           std::ranges::binary_search(settings.left_out, node.index);
+  });
+  return layout;
 }
 
 class Rehearsal {
@@ -55,7 +63,7 @@ class Rehearsal {
         network_(loop_, cluster.keys_of(kOperator)),
         supervisors_(supervised ? std::make_unique<SupervisorLinks>(network_, cluster.layout())
                                 : nullptr),
-        monitor_(network_, cluster.layout(),
+        monitor_(network_, layout_,
                  [this](const NodeState& before, const NodeState& after) { saw(before, after); }) {}
 
   Loop& loop() { return loop_; }
@@ -129,9 +137,14 @@ class Rehearsal {
       return state.enough;
     };
     if (!await(enough, BootClock::now() + options_.patience)) refuse_unready(nodes());
-    if (!await([&] { return enough() && all_ready(); }, BootClock::now() + kWaitForSpares)) {
-      options_.announce("Starting although " + nodes().missing + ".");
+    Stragglers stragglers;
+    await([&] { return (enough() && all_ready()) || stragglers.are_given_up(nodes()); },
+          Instant::max());
+    if (const Readiness state = nodes(); !state.unready_hosts.empty()) {
+      if (!state.enough) refuse_unready(state);
+      throw HostsLost(state.missing, state.unready_hosts);
     }
+    if (!all_ready()) options_.announce("Starting although " + nodes().missing + ".");
     options_.progress("Nodes ready", all, all);
   }
 
@@ -191,15 +204,13 @@ class Rehearsal {
     loop_.run_until([this] { return is_cut_short(); }, time - run_time());
   }
 
-  // Asks `done` every 20 ms, until `limit`.
   bool await(const std::function<bool()>& done, Instant limit) {
-    while (!done()) {
-      if (stop_.made()) throw MachineFailure("interrupted before air time");
+    const auto done_or_replaced = [&] {
+      if (done()) return true;
       refuse_if_replaced();
-      if (BootClock::now() >= limit) return false;
-      loop_.run_until([this] { return stop_.made(); }, 20ms);
-    }
-    return true;
+      return false;
+    };
+    return poll_until(loop_, stop_, done_or_replaced, limit);
   }
 
   // Its own faults may keep its towers from saying so.
@@ -214,10 +225,10 @@ class Rehearsal {
     const RunId other = tower != nullptr ? tower->status.run : kUnknownRun;
     const RunId id = run_.settings().id;
     const std::size_t all = monitor_.nodes().size();
-    monitor_.order_trial({id, serialize(run_.settings()), options_.force});
+    monitor_.order_trial({id, compress(serialize(run_.settings())), options_.force});
     Readiness state;
     const auto is_settled = [&] {
-      state = readiness(prospects(), id);
+      state = readiness(prospects(), id, spare_hosts_);
       options_.progress(awaiting("Nodes that could start", state), state.ready, all);
       return state.enough || !state.obstacle.empty() || !another_may_be_on_air();
     };
@@ -282,8 +293,7 @@ class Rehearsal {
   }
 
   [[noreturn]] void refuse_unready(const Readiness& state) const {
-    throw MachineFailure("the cluster is not ready: " + state.missing + held_fault() +
-                         "; --wait gives it longer");
+    throw not_ready(state, held_fault());
   }
 
   // Nodes sit out a full disk, and the verdict would blame the cell for what that costs.
@@ -292,7 +302,7 @@ class Rehearsal {
     throw MachineFailure(fmt::format("the disk that holds {} is full", run_.path().string()));
   }
 
-  Readiness nodes() const { return readiness(monitor_.nodes(), run_.settings().id); }
+  Readiness nodes() const { return readiness(monitor_.nodes(), run_.settings().id, spare_hosts_); }
 
   void refuse_if_replaced() const {
     if (replaced_) throw MachineFailure("another run has taken the cluster before air time");
@@ -366,13 +376,15 @@ class Rehearsal {
   const SegmentTimes times_ = scenario_.times();
   const ClusterDirectory& cluster_;
   const RehearsalOptions& options_;
+  const Layout layout_ = taking_part(cluster_.layout(), run_.settings());
+  const std::uint32_t spare_hosts_ = options_.spare_hosts - run_.settings().left_out.size();
   Loop loop_;
   const StopRequest stop_{loop_};
   const Subscription disk_checks_ = loop_.every(kDiskCheckPeriod, [this] { refuse_full_disk(); });
   Network network_;
   // Links are dialled in this order, so a node that is ready has had its turn for the others.
   const std::unique_ptr<SupervisorLinks> supervisors_;
-  Timekeeper timekeeper_{loop_, network_, cluster_.layout(), run_.settings().id};
+  Timekeeper timekeeper_{loop_, network_, layout_, run_.settings().id};
   StatusMonitor monitor_;
   StoreClient store_{cluster_.layout(), cluster_.keys_of(kOperator)};
   EventLog events_;

@@ -3,9 +3,12 @@
 
 #include <functional>
 #include <string>
+#include <utility>
+#include <vector>
 
 #include "cluster/control/sizing/cpu_split.h"
 #include "cluster/layout/layout.h"
+#include "core/base/error.h"
 #include "core/base/progress.h"
 #include "os/clock.h"
 #include "results/storage/run_directory.h"
@@ -22,6 +25,16 @@ struct RehearsalOptions {
   bool force = false;
   // For a run on this machine.
   CpuSplit cpu_split;
+  // For a run on a cluster: how many of its hosts may be left out.
+  std::uint32_t spare_hosts = 0;
+};
+
+// Hosts with phones did not get ready, but the run could do without them. It never went on air.
+struct HostsLost : MachineFailure {
+  HostsLost(const std::string& why, std::vector<std::uint32_t> lost)
+      : MachineFailure(why), hosts(std::move(lost)) {}
+
+  std::vector<std::uint32_t> hosts;
 };
 
 // Both leave the outcomes, plans and log in the run's directory. They throw MachineFailure if the

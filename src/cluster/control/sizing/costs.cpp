@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <limits>
 #include <map>
 #include <tuple>
 
@@ -146,6 +147,19 @@ Costs measure_costs(const Machine& machine, const Planner& planner, std::uint32_
           .encoding = measure_encoding_cost(planner),
           .receiver = time_receivers(scenario, encoded, receivers, dearest.phone.cpu),
           .dearest_phone = time_dearest_phone(scenario, encoded)};
+}
+
+Plan dearest_plan(const Planner& planner) {
+  const Scenario& scenario = planner.scenario();
+  const Machine never_busy{std::numeric_limits<std::uint32_t>::max()};
+  const std::uint32_t segment = measure_phone_cost(never_busy, planner).segment;
+  return planner.plan(1, segment, read_layers(scenario, segment));
+}
+
+double cores_of_a_tower(const Planner& planner) {
+  const Duration planning = measure_planning_cost(planner);
+  return to_seconds(planning + measure_encoding_cost(planner)) /
+         to_seconds(planner.scenario().times().frame_length());
 }
 
 }  // namespace layercast::inline control

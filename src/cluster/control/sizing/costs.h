@@ -29,6 +29,12 @@ struct Costs {
 // some are really started.
 Costs measure_costs(const Machine& machine, const Planner& planner, std::uint32_t receivers);
 
+// That of the segment in which phones cost most here.
+Plan dearest_plan(const Planner& planner);
+
+// What one needs here to plan and encode.
+double cores_of_a_tower(const Planner& planner);
+
 // The most bytes that the plan of a dear segment takes in the store.
 std::size_t largest_stored_plan(const Planner& planner);
 

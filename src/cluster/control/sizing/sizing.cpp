@@ -6,6 +6,7 @@
 #include <charconv>
 #include <cmath>
 
+#include "cluster/control/sizing/room.h"
 #include "cluster/feed/protocol/feed_schedule.h"
 #include "cluster/layout/layout.h"
 #include "cluster/receiver/timetable.h"
@@ -134,7 +135,32 @@ std::uint32_t most_receivers(const Machine& machine, const Scenario& scenario,
                      default_receivers_per_host(machine, machine.cores, hosts));
 }
 
+double share_of_most_for_segments(const Scenario& scenario) {
+  return 1 / (1 + scenario.segment_ms / kHalfCostSegmentMs);
+}
+
+double cores_for_a_stream(const Scenario& scenario) {
+  return kHostSecondsPerByte * scenario.budget * slot_stride(scenario.packet_bytes) /
+         to_seconds(scenario.times().frame_length());
+}
+
+// What so many hosts, with so many streams of the feed, need beside their phones.
+double cores_for_hosts(const Scenario& scenario, std::uint32_t hosts, std::uint32_t streams) {
+  const double each = kHostCores + kMostHostCoresForSegments * share_of_most_for_segments(scenario);
+  return hosts * each + streams * cores_for_a_stream(scenario);
+}
+
 }  // namespace
+
+double phones_that_fit(const Scenario& scenario, const MachineSpeed& speed, const HostLoad& load) {
+  // The nodes are there whatever the crowd, and their figures are those of a busy machine.
+  constexpr double kLeastShareLeft = 0.25;
+  if (speed.dearest_phone >= kUsableShare * scenario.times().margin()) return 0;
+  const double overhead = cores_for_hosts(scenario, load.hosts, load.streams) + load.towers_cores +
+                          kFixedCores * load.back_end_nodes / (kStores + kTowers + kCollectors);
+  const double left = std::max(speed.cores - overhead, kLeastShareLeft * speed.cores);
+  return std::min(kUsableShare * std::min<double>(left, load.receivers) / speed.phone.cores, 1e9);
+}
 
 Sizing size_for(const Machine& machine, const Planner& planner, const ProcessChoice& choice) {
   const Scenario& scenario = planner.scenario();
@@ -209,13 +235,14 @@ Sizing size_for(const Machine& machine, const Scenario& scenario, const Costs& c
       std::ceil(receivers / waves_for(scenario, receivers, for_hosts.cores) / for_hosts.cores);
   if (on_a_core * dearest_s >= kUsableShare * margin_s) {
     sizing.limit = fmt::format(
-        "{:.0f} phones of up to {:.1f} ms would share a core, and the deadline leaves them {:.0f} ms",
+        "{:.0f} phones of up to {:.1f} ms would share a core, and the deadline leaves them {:.0f} "
+        "ms",
         on_a_core, dearest_s * 1000, margin_s * 1000);
     sizing.remedy += " or " + wider_margin;
     return sizing;
   }
 
-  const double of_the_most = 1 / (1 + scenario.segment_ms / kHalfCostSegmentMs);
+  const double of_the_most = share_of_most_for_segments(scenario);
   const double to_commit = kMostCoresForSegments * of_the_most;
   const double to_report = sizing.hosts * kMostHostCoresForSegments * of_the_most;
   if (to_commit > kFixedCores && to_commit + to_report >= for_hosts.cores) {
@@ -227,8 +254,8 @@ Sizing size_for(const Machine& machine, const Scenario& scenario, const Costs& c
   }
 
   const double back_end = std::max(kFixedCores, to_commit) + kTowers * (planning + encoding);
-  const double for_bytes = segment_bytes * kHostSecondsPerByte / segment_s;
-  const double hosts = to_report + sizing.hosts * (kHostCores + for_bytes);
+  const double for_bytes = cores_for_a_stream(scenario);
+  const double hosts = cores_for_hosts(scenario, sizing.hosts, sizing.hosts);
   // The store, which is half of the fixed cost, has the cores for restarts.
   const double overhead = back_end - std::min(kFixedCores / 2, for_restarts) + hosts;
   const double usable = kUsableShare * std::max(0.0, for_hosts.cores - overhead);
@@ -259,9 +286,9 @@ Sizing size_for(const Machine& machine, const Scenario& scenario, const Costs& c
   const std::string hint = hint_at_fewer_receivers(scenario, sizing, most, costs.receiver.block,
                                                    kAdvisedShare * usable - needed);
   if (waking >= usable) {
-    sizing.limit =
-        fmt::format("{:.0f} receivers need {:.2f} cores just to wake for each block, and have {:.2f}{}",
-                    receivers, waking, usable, hint);
+    sizing.limit = fmt::format(
+        "{:.0f} receivers need {:.2f} cores just to wake for each block, and have {:.2f}{}",
+        receivers, waking, usable, hint);
     return sizing;
   }
 

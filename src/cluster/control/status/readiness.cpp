@@ -28,9 +28,6 @@ std::string why_missing(const NodeState& state, const std::string& obstacle) {
   return state.node.name() + " is not ready" + (obstacle.empty() ? "" : " (" + obstacle + ")");
 }
 
-// How many nodes of the role a run can do without.
-std::uint32_t spares_of(RoleKind role) { return role == RoleKind::kHost ? 0 : 1; }
-
 // Of one role's nodes.
 struct Unready {
   std::uint32_t count = 0;
@@ -62,13 +59,18 @@ std::string awaiting(std::string_view task, const Readiness& state) {
                                : fmt::format("{} (waiting for {})", task, state.awaited);
 }
 
-Readiness readiness(std::span<const NodeState> nodes, RunId run) {
+bool is_ready_for(const NodeState& state, RunId run) {
+  return concerns(state, run) && state.status.ready && !state.is_misled;
+}
+
+Readiness readiness(std::span<const NodeState> nodes, RunId run, std::uint32_t spare_hosts) {
+  const auto spares_of = [&](RoleKind role) { return role == RoleKind::kHost ? spare_hosts : 1; };
   Readiness result{.enough = true};
   std::map<RoleKind, Unready> by_role;
   std::vector<std::string> missing;
   std::vector<std::string> names;
   for (const NodeState& state : nodes) {
-    if (concerns(state, run) && state.status.ready && !state.is_misled) {
+    if (is_ready_for(state, run)) {
       ++result.ready;
       continue;
     }
@@ -76,6 +78,10 @@ Readiness readiness(std::span<const NodeState> nodes, RunId run) {
     if (missing.size() < kNodesNamed) {
       missing.push_back(why_missing(state, obstacle));
       names.push_back(state.node.name());
+    }
+    if (state.node.role == RoleKind::kHost) {
+      result.unready_hosts.push_back(state.node.index);
+      result.awaited_hosts += obstacle.empty() ? 1 : 0;
     }
     Unready& unready = by_role[state.node.role];
     ++unready.count;

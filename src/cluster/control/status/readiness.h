@@ -15,7 +15,7 @@ namespace layercast::inline control {
 
 struct Readiness {
   std::size_t ready = 0;
-  // Every host, one tower, and the two collectors that an acknowledgement takes.
+  // All hosts but the spare ones, one tower, and the two collectors that an acknowledgement takes.
   bool enough = false;
   // The first few nodes that are not ready, and why, in words. Empty when all are.
   std::string missing;
@@ -23,6 +23,9 @@ struct Readiness {
   std::string obstacle;
   // The names alone of those in `missing`.
   std::string awaited;
+  // The hosts that are not ready, in order, and how many of them may yet be.
+  std::vector<std::uint32_t> unready_hosts;
+  std::uint32_t awaited_hosts = 0;
 };
 
 // Nine tenths, unless the user chose. Throws BadInput for a choice that the cluster cannot meet.
@@ -31,7 +34,9 @@ std::uint32_t hosts_needed(const Layout& layout, std::optional<std::uint32_t> ch
 // A task's name for a line of progress, with the nodes that it waits for.
 std::string awaiting(std::string_view task, const Readiness& state);
 
-Readiness readiness(std::span<const NodeState> nodes, RunId run);
+bool is_ready_for(const NodeState& state, RunId run);
+
+Readiness readiness(std::span<const NodeState> nodes, RunId run, std::uint32_t spare_hosts = 0);
 
 // A tower that had a run on air when it was last heard, or null.
 const NodeState* tower_on_air(std::span<const NodeState> nodes);

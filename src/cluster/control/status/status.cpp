@@ -16,10 +16,38 @@ constexpr const char* kService = "status";
 constexpr Duration kBeat = std::chrono::milliseconds(200);
 constexpr std::uint64_t kLeastFreeBytes = 64 << 10;
 
+std::string serialize(const TrialOrder& order) {
+  wire::TrialOrder message;
+  message.set_run(order.run);
+  message.set_settings(order.settings);
+  message.set_force(order.force);
+  if (order.timing) {
+    wire::TrialOrder::Timing& timing = *message.mutable_timing();
+    timing.set_plan(order.timing->plan);
+    timing.set_phones(order.timing->phones);
+    timing.set_receivers(order.timing->receivers);
+    timing.set_beside_a_run(order.timing->beside_a_run);
+  }
+  return message.SerializeAsString();
+}
+
+TrialOrder order_in(const wire::TrialOrder& message) {
+  TrialOrder order{message.run(), message.settings(), message.force()};
+  if (message.has_timing()) {
+    const wire::TrialOrder::Timing& timing = message.timing();
+    order.timing = {timing.plan(), timing.phones(), timing.receivers(), timing.beside_a_run()};
+  }
+  return order;
+}
+
 }  // namespace
 
 StatusService::StatusService(const NodeContext& context, Role& role)
-    : context_(context), role_(role), start_(random_id()), places_(places_in(context.layout)) {
+    : context_(context),
+      role_(role),
+      start_(random_id()),
+      places_(places_in(context.layout)),
+      machine_(machine_id()) {
   service_ = context.network.serve(kService, [this](std::unique_ptr<Link> link) {
     if (link->peer() != kOperator) return;
     publish();
@@ -74,6 +102,13 @@ void StatusService::publish() {
   trial.set_run(trial_.run);
   trial.set_obstacle(trial_.obstacle);
   trial.set_most_receivers(trial_.most_receivers);
+  if (trial_.speed) {
+    trial.mutable_speed()->set_cores(trial_.speed->cores);
+    trial.mutable_speed()->set_phone_cpu_ns(trial_.speed->phone.cpu.count());
+    trial.mutable_speed()->set_phone_cores(trial_.speed->phone.cores);
+    trial.mutable_speed()->set_dearest_phone_ns(trial_.speed->dearest_phone.count());
+  }
+  message.set_machine(machine_);
 
   links_.remove_if([](const auto& link) { return !link->is_open(); });
   if (std::exchange(published_, message.SerializeAsString()) == published_) return;
@@ -83,7 +118,9 @@ void StatusService::publish() {
 void StatusService::begin_trial(std::string_view message) {
   wire::TrialOrder heard;
   if (!heard.ParseFromArray(message.data(), message.size())) return;
-  if (std::exchange(last_ordered_, heard.run()) == heard.run()) return;
+  const std::pair ordered(heard.run(), heard.has_timing());
+  if (ordered.first == last_ordered_.first && ordered <= last_ordered_) return;
+  last_ordered_ = ordered;
   try {
     if (!worker_) worker_.emplace(context_.loop);
   } catch (const std::system_error& refusal) {
@@ -92,11 +129,12 @@ void StatusService::begin_trial(std::string_view message) {
   }
   const auto result = std::make_shared<TrialResult>();
   worker_->submit(
-      [this, result, order = TrialOrder{heard.run(), heard.settings(), heard.force()}] {
-        *result = try_run(order, context_.self, context_.data_directory);
+      [this, result, order = order_in(heard), cores = last_cores_] {
+        *result = try_run(order, context_.self, context_.data_directory, cores);
       },
       [this, result] {
         trial_ = *result;
+        if (trial_.speed) last_cores_ = trial_.speed->cores;
         publish();
       });
 }
@@ -137,12 +175,12 @@ StatusMonitor::StatusMonitor(Network& network, const Layout& layout, Changed cha
 
 void StatusMonitor::order_trial(const TrialOrder& order) {
   if (!order_.empty()) return;
-  wire::TrialOrder message;
-  message.set_run(order.run);
-  message.set_settings(order.settings);
-  message.set_force(order.force);
-  order_ = message.SerializeAsString();
+  order_ = serialize(order);
   for (std::size_t node = 0; node < nodes_.size(); ++node) send_order(node);
+}
+
+void StatusMonitor::order_once(std::size_t node, const TrialOrder& order) {
+  links_[node]->send(serialize(order));
 }
 
 void StatusMonitor::send_order(std::size_t node) {
@@ -177,6 +215,13 @@ void StatusMonitor::hear(NodeState& state, std::string_view message) {
     std::copy(heard.places().begin(), heard.places().end(), now.places.begin());
   }
   now.trial = {heard.trial().run(), heard.trial().obstacle(), heard.trial().most_receivers()};
+  if (heard.trial().has_speed()) {
+    const wire::NodeStatus::TrialResult::Speed& speed = heard.trial().speed();
+    now.trial.speed = {speed.cores(),
+                       {Duration(speed.phone_cpu_ns()), speed.phone_cores()},
+                       Duration(speed.dearest_phone_ns())};
+  }
+  now.machine = heard.machine();
   now.is_misled = state.is_misled;
   update(state, std::move(now));
 }

@@ -34,7 +34,9 @@ class StatusService {
   const std::uint64_t start_;
   const Places places_;
   Gauge& ready_ = context_.metrics.gauge("ready", "1 while this node could serve a run");
-  RunId last_ordered_ = 0;
+  const std::uint64_t machine_;
+  std::pair<RunId, bool> last_ordered_;  // With whether it was a timing.
+  std::optional<double> last_cores_;
   TrialResult trial_;
   std::string published_;
   std::list<std::unique_ptr<Link>> links_;
@@ -57,6 +59,7 @@ struct NodeState {
   // A node that it must find is elsewhere by its layout than by that of the others.
   bool is_misled = false;
   TrialResult trial;
+  std::uint64_t machine = 0;  // See machine_id().
 };
 
 inline constexpr const char* kMisled =
@@ -80,6 +83,8 @@ class StatusMonitor {
   // To every tower and host, now or once it is reached. An order that stands is not replaced.
   void order_trial(const TrialOrder& order);
   void withdraw_trial() { order_.clear(); }
+  // To one of nodes(), if it is within reach.
+  void order_once(std::size_t node, const TrialOrder& order);
 
  private:
   void hear(NodeState& state, std::string_view message);

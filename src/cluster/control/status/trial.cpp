@@ -1,6 +1,7 @@
 #include "cluster/control/status/trial.h"
 
 #include <fmt/core.h>
+#include <spdlog/spdlog.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -11,6 +12,8 @@
 #include "cluster/feed/timing.h"
 #include "cluster/host/receivers/receiver_pool.h"
 #include "cluster/tower/plans/proposer.h"
+#include "os/machine.h"
+#include "results/format/compression.h"
 
 namespace layercast::inline control {
 namespace {
@@ -46,8 +49,11 @@ std::uint32_t running_receivers() {
 
 // Starts `count` of a host's `wanted` receivers, each with its true number of phones. Returns as
 // ReceiverPool::most_to_restart.
-std::uint32_t start_receivers(RunSettings settings, std::uint32_t wanted, std::uint32_t count) {
-  settings.hosts = std::uint64_t{settings.hosts} * wanted / count;
+std::uint32_t start_receivers(RunSettings settings, std::uint32_t seats, std::uint32_t wanted,
+                              std::uint32_t count) {
+  settings.hosts = std::uint64_t{settings.scenario.phones()} * wanted / seats / count;
+  settings.deal.reset();
+  settings.left_out.clear();
   settings.receivers_per_host = count;
   ReceiverPool pool(settings, 0);
   const Instant limit = BootClock::now() + kTimeToStartReceivers;
@@ -64,25 +70,46 @@ std::uint32_t start_receivers(RunSettings settings, std::uint32_t wanted, std::u
 // A few come first, so that a crowd which will be refused never burdens the run on air.
 std::uint32_t try_receivers(const RunSettings& settings, std::uint32_t host, bool force) {
   if (host >= settings.hosts) return 0;
-  const std::uint32_t wanted =
-      std::min(settings.receivers_per_host, settings.assignment().seats(host));
+  const std::uint32_t seats = settings.assignment().seats(host);
+  const std::uint32_t wanted = std::min(settings.receivers_per_host, seats);
   if (wanted == 0) return 0;
   const std::uint32_t timed = std::min(wanted, kMostReceiversTimed);
-  const std::uint32_t most = start_receivers(settings, wanted, timed);
+  const std::uint32_t most = start_receivers(settings, seats, wanted, timed);
   const std::uint32_t more = wanted - std::min(wanted, running_receivers());
   if (more > timed && (force || most == 0 || wanted <= most)) {
-    start_receivers(settings, wanted, more);
+    start_receivers(settings, seats, wanted, more);
   }
   return most;
 }
 
+MachineSpeed time_machine(const Scenario& scenario, const TimingOrder& order,
+                          std::optional<double> last_cores) {
+  std::optional<double> known_cores;
+  if (order.beside_a_run) known_cores = last_cores.value_or(this_machine().cores);
+  const MachineSpeed speed = measure_speed(scenario, parse_plan(order.plan), order.phones,
+                                           std::max(order.receivers, 1U), known_cores);
+  spdlog::info("this machine gives {:.2f} cores, and a phone needs {:.1f} millionths of one",
+               speed.cores, speed.phone.cores * 1e6);
+  return speed;
+}
+
 }  // namespace
 
-TrialResult try_run(const TrialOrder& order, const Node& self, const Path& data_directory) {
+TrialResult try_run(const TrialOrder& order, const Node& self, const Path& data_directory,
+                    std::optional<double> last_cores) {
   TrialResult result{.run = order.run};
   try {
-    const RunSettings settings = parse_run_settings(order.settings);
-    try_disk(data_directory, order.settings);
+    if (order.settings.empty()) {
+      try_disk(data_directory, self.name());
+      return result;
+    }
+    const std::string text = decompress(order.settings, "the run's settings");
+    const RunSettings settings = parse_run_settings(text);
+    if (order.timing) {
+      result.speed = time_machine(settings.scenario, *order.timing, last_cores);
+      return result;
+    }
+    try_disk(data_directory, text);
     if (self.role == RoleKind::kTower) try_plans(settings);
     if (self.role == RoleKind::kHost) {
       result.most_receivers = try_receivers(settings, self.index, order.force);

@@ -3,28 +3,43 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 
+#include "cluster/control/sizing/room.h"
 #include "cluster/layout/layout.h"
 #include "core/coding/plan.h"
 
 namespace layercast::inline control {
 
-struct TrialOrder {
-  RunId run = 0;
-  std::string settings;  // Serialized.
-  // A host starts its receivers even if it could not restart so many in time.
-  bool force = false;
+// As for measure_speed().
+struct TimingOrder {
+  std::string plan;  // Serialized.
+  std::uint32_t phones = 0;
+  std::uint32_t receivers = 0;
+  bool beside_a_run = false;
 };
 
-// Each as in RoleStatus.
+struct TrialOrder {
+  RunId run = 0;
+  std::string settings;  // Serialized and compressed. Without them, only the disk is tried.
+  // A host starts its receivers even if it could not restart so many in time.
+  bool force = false;
+  // The host times its machine instead.
+  std::optional<TimingOrder> timing;
+};
+
+// The first three as in RoleStatus.
 struct TrialResult {
   RunId run = 0;
   std::string obstacle;
   std::uint32_t most_receivers = 0;
+  std::optional<MachineSpeed> speed;
 };
 
-// It blocks, so it belongs on a worker's thread. Whatever goes wrong is the obstacle.
-TrialResult try_run(const TrialOrder& order, const Node& self, const Path& data_directory);
+// It blocks, so it belongs on a worker's thread. Whatever goes wrong is the obstacle. `last_cores`
+// are those that this host was last found to get.
+TrialResult try_run(const TrialOrder& order, const Node& self, const Path& data_directory,
+                    std::optional<double> last_cores);
 
 }  // namespace layercast::inline control

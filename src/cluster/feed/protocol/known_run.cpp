@@ -75,6 +75,9 @@ void KnownRun::begin(RunSettings settings, std::string signed_text) {
   if (past_starts_.size() > kEarlierRunsKept) past_starts_.pop_front();
   earlier_.clear();
   has_rival_ = false;
+  // A node whose cluster.toml lacks some of the run's hosts could not dial them.
+  const bool reshapes = !settings.left_out.empty() && settings.hosts == hosts_;
+  places_ = reshapes ? TreePlaces(hosts_, settings.left_out) : TreePlaces(hosts_);
   fixed_ = std::make_shared<const FixedRun>(std::move(settings), std::move(signed_text));
   estimate_ = {};
   time_source_at_ = BootClock::now();

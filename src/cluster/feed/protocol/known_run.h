@@ -12,6 +12,7 @@
 
 #include "cluster/feed/clock/clock_estimate.h"
 #include "cluster/feed/protocol/feed_schedule.h"
+#include "cluster/feed/uplink/tree.h"
 #include "cluster/layout/signer.h"
 #include "cluster/node/role.h"
 #include "core/scenario/run_settings.h"
@@ -40,6 +41,8 @@ class KnownRun {
   // Both are 0 until there is a run.
   RunId id() const { return fixed_ ? fixed_->settings.id : 0; }
   std::uint64_t serial() const { return fixed_ ? fixed_->settings.serial : 0; }
+  // The run's, or until there is one, those of the whole cluster.
+  const TreePlaces& places() const { return places_; }
   const std::optional<RunClock>& clock() const { return estimate_.clock(); }
 
   // The first slot of the oldest block that may still be on air. 0 while the time is unknown.
@@ -102,6 +105,8 @@ class KnownRun {
   const bool is_tower_;
   const bool is_host_;
   const std::uint32_t index_;
+  const std::uint32_t hosts_ = layout_.with_role(RoleKind::kHost).size();
+  TreePlaces places_{hosts_};
   Signer signer_;
   Handlers handlers_;
   Counter& contradictions_;
