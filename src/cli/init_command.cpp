@@ -1,5 +1,8 @@
 #include <fmt/core.h>
 
+#include <algorithm>
+#include <array>
+
 #include "cli/command.h"
 #include "cluster/layout/placement.h"
 #include "core/base/files.h"
@@ -16,6 +19,8 @@ class InitCommand : public Command {
     options.required("--collectors", collectors_, "The addresses of the 3 collectors, as A,B,C");
     options.optional("--hosts", hosts_, "The addresses of the hosts, as A,B,...");
     options.optional("--hosts-file", hosts_file_, "Instead of --hosts: a file with one a line");
+    options.optional("--host-count", host_count_,
+                     "Instead of --hosts: a pool of so many, which say where they are");
     options.optional("--port", port_,
                      fmt::format("The first port at each address, where each node takes the next "
                                  "{} (default {})",
@@ -41,9 +46,12 @@ class InitCommand : public Command {
 
  private:
   std::vector<std::string> host_list() const {
-    if (hosts_.has_value() == hosts_file_.has_value()) {
-      throw BadInput("give either --hosts or --hosts-file");
+    if (std::ranges::count(std::array{!hosts_, !hosts_file_, !host_count_}, false) != 1) {
+      throw BadInput("give either --hosts or --hosts-file, or --host-count for a pool");
     }
+    if (host_count_ > kMaxHosts)
+      throw BadInput(fmt::format("--host-count is at most {}", kMaxHosts));
+    if (host_count_) return std::vector<std::string>(*host_count_);
     return hosts_ ? split_addresses(*hosts_) : read_addresses(*hosts_file_);
   }
 
@@ -53,6 +61,7 @@ class InitCommand : public Command {
   std::string collectors_;
   std::optional<std::string> hosts_;
   std::optional<Path> hosts_file_;
+  std::optional<std::uint32_t> host_count_;
   std::uint32_t port_ = kDefaultPort;
 };
 

@@ -10,6 +10,10 @@ class NodeCommand : public Command {
     options.required("CLUSTER", request_.cluster, "The directory that init wrote");
     options.required("NAME", request_.name, "The node to start, such as tower-1 or host-7");
     options.required("--data", request_.data_directory, "The node's own data directory");
+    options.optional("--address", request_.address,
+                     "Where the others reach it, if they cannot tell");
+    options.optional("--port", request_.port,
+                     "Its first port, in place of the one in cluster.toml");
     options.flag("--once", once_, "Be the node itself, with no supervisor to restart it");
     options.flag("--assume-independent", request_.tower.assume_independent,
                  "For a tower: propose plans as if there were no bursts");

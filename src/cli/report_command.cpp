@@ -7,6 +7,7 @@
 #include "cli/progress_line.h"
 #include "cli/table.h"
 #include "cli/verdict.h"
+#include "cluster/control/registry/running_cluster.h"
 #include "cluster/control/run/collection.h"
 #include "cluster/control/run/kept_runs.h"
 #include "cluster/store/serial.h"
@@ -45,11 +46,11 @@ class ReportCommand : public Command {
 
   ExitStatus run() override {
     if ((run_ || list_) && !cluster_) throw BadInput("--run and --list need --cluster");
-    if (list_) return list(ClusterDirectory::open(*cluster_));
+    if (list_) return list(RunningCluster(*cluster_));
     if (!directory_) throw BadInput("DIR is required");
 
     RunDirectory run = cluster_ && !RunDirectory::holds_run(*directory_)
-                           ? begin_copy(ClusterDirectory::open(*cluster_))
+                           ? begin_copy(RunningCluster(*cluster_))
                            : RunDirectory::open(*directory_);
     if (run_ && !names_run(*run_, run.settings().id)) {
       throw BadInput(fmt::format("--run {}: {} holds the run {:016x}; name a new directory", *run_,
@@ -120,7 +121,7 @@ class ReportCommand : public Command {
 
   void collect(RunDirectory& run, const std::set<std::uint32_t>& write_offs) const {
     if (run.settings().simulated) throw BadInput("--cluster: a simulation has no cluster");
-    const ClusterDirectory cluster = ClusterDirectory::open(*cluster_);
+    const RunningCluster cluster(*cluster_);
     const Copy copy = fetch(run, cluster, std::chrono::seconds(wait_seconds_), progress_line());
     if (!write_offs.empty()) run.write_off(write_offs);
     declare_collected(run, copy, cluster, announce);

@@ -11,6 +11,7 @@
 #include "cli/scenario_options.h"
 #include "cli/verdict.h"
 #include "cluster/control/deal/muster.h"
+#include "cluster/control/registry/running_cluster.h"
 #include "cluster/control/run/kept_runs.h"
 #include "cluster/control/run/rehearsal.h"
 #include "cluster/control/run/state_writer.h"
@@ -137,7 +138,7 @@ class RunCommand : public Command {
   }
 
   ExitStatus run_on_cluster(const Scenario& scenario) {
-    const ClusterDirectory cluster = ClusterDirectory::open(*cluster_);
+    const RunningCluster cluster(*cluster_);
     const Layout& layout = cluster.layout();
     RehearsalOptions options = rehearsal_options();
     options.spare_hosts =

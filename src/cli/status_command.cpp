@@ -4,6 +4,7 @@
 
 #include "cli/command.h"
 #include "cli/table.h"
+#include "cluster/control/registry/running_cluster.h"
 #include "cluster/control/status/health.h"
 #include "cluster/control/status/readiness.h"
 #include "cluster/layout/address.h"
@@ -35,7 +36,7 @@ Json health_json(const Health& health) {
   }
   Json nodes = Json::array();
   for (const NodeState& state : health.nodes) {
-    const Node node = state.node;
+    const Node node = state.node.latest();
     const bool is_placed = !node.address.empty();
     nodes.push_back({{"name", node.name()},
                      {"role", name_of(node.role)},
@@ -63,7 +64,7 @@ void print_health(const Health& health) {
   }
   std::vector<Row> rows{{"Node", "Address", "State"}};
   for (const NodeState& state : health.nodes) {
-    const Node node = state.node;
+    const Node node = state.node.latest();
     rows.push_back({node.name(),
                     node.address.empty() ? "-" : with_port(node.address, node.first_port),
                     is_ready(state) ? "ready" : trouble_of(state)});
@@ -79,7 +80,7 @@ class StatusCommand : public Command {
   }
 
   ExitStatus run() override {
-    const ClusterDirectory cluster = ClusterDirectory::open(cluster_);
+    const RunningCluster cluster(cluster_);
     allow_links_to(cluster.layout().nodes.size());
     Health health = check_health(cluster, hosts_needed(cluster.layout(), min_hosts_));
     std::ranges::stable_sort(health.nodes, {}, is_ready);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "cli/command.h"
+#include "cluster/control/registry/running_cluster.h"
 #include "cluster/control/run/stop.h"
 #include "os/machine.h"
 #include "results/export/json.h"
@@ -18,7 +19,7 @@ class StopCommand : public Command {
   }
 
   ExitStatus run() override {
-    const ClusterDirectory cluster = ClusterDirectory::open(cluster_);
+    const RunningCluster cluster(cluster_);
     allow_links_to(cluster.layout().nodes.size());
     const std::optional<RunId> stopped =
         stop_run(cluster, std::chrono::seconds(std::max(wait_seconds_, 1U)));

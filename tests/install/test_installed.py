@@ -104,7 +104,7 @@ def test_the_manual_page_has_the_commands_and_their_options(prefix: Path) -> Non
 
 
 @pytest.mark.parametrize(
-    ("line", "choices"), [("in", ["init"]), ("init --hos", ["--hosts", "--hosts-file"])]
+    ("line", "choices"), [("in", ["init"]), ("init --hos", ["--hosts", "--hosts-file", "--host-count"])]
 )
 def test_bash_completes(prefix: Path, line: str, choices: list[str]) -> None:
     script = f"""

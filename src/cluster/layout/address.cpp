@@ -2,10 +2,14 @@
 
 #include <arpa/inet.h>
 #include <fmt/core.h>
+#include <netdb.h>
+#include <sys/socket.h>
 
 #include <algorithm>
 #include <array>
 #include <cctype>
+
+#include "core/base/files.h"
 
 namespace layercast::inline layout {
 namespace {
@@ -40,6 +44,16 @@ AddressKind kind_of_address(const std::string& address) {
 bool is_loopback(const std::string& address) {
   const std::string machine = machine_at(address);
   return machine.starts_with("127.") && parses_as(AF_INET, machine);
+}
+
+bool is_of_this_machine(const std::string& address) {
+  const addrinfo wanted{.ai_flags = AI_NUMERICHOST, .ai_socktype = SOCK_DGRAM};
+  addrinfo* found = nullptr;
+  if (getaddrinfo(address.c_str(), nullptr, &wanted, &found) != 0) return false;
+  const Descriptor probe(socket(found->ai_family, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  const bool binds = bind(probe.get(), found->ai_addr, found->ai_addrlen) == 0;
+  freeaddrinfo(found);
+  return binds;
 }
 
 std::string canonical_address(const std::string& address) {

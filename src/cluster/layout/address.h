@@ -10,6 +10,8 @@ enum class AddressKind { kMalformed, kHostName, kIpv4, kIpv6 };
 // Judged by the text alone: no name is looked up.
 AddressKind kind_of_address(const std::string& address);
 bool is_loopback(const std::string& address);
+// Whether it is an IP address of one of this machine's interfaces.
+bool is_of_this_machine(const std::string& address);
 
 // The one spelling of an address. `localhost` is 127.0.0.1.
 std::string canonical_address(const std::string& address);

@@ -27,12 +27,15 @@ std::string alternative_names(const std::string& name, const std::string& addres
 
 Owned<EVP_PKEY> new_key() { return own(EVP_PKEY_Q_keygen(nullptr, nullptr, "EC", "P-256")); }
 
+std::string own_authority_of(const std::string& name) { return name + " itself"; }
+
 }  // namespace
 
 Credentials::~Credentials() { OPENSSL_cleanse(private_key.data(), private_key.size()); }
 
-struct Authority::Identity {
-  explicit Identity(const std::string& name) {
+struct Identity {
+  explicit Identity(const std::string& name, Owned<EVP_PKEY> own_key = new_key())
+      : key(std::move(own_key)) {
     X509* draft = certificate.get();
     check(X509_set_version(draft, X509_VERSION_3) == 1);
     check(ASN1_INTEGER_set_uint64(X509_get_serialNumber(draft), random_id()) == 1);
@@ -51,15 +54,34 @@ struct Authority::Identity {
     check(X509_add_ext(certificate.get(), extension.get(), -1) == 1);
   }
 
-  void sign(const Identity& subject) const {
+  void sign(const Identity& subject, EVP_PKEY* with) const {
     X509* draft = subject.certificate.get();
     check(X509_set_issuer_name(draft, X509_get_subject_name(certificate.get())) == 1);
-    check(X509_sign(draft, key.get(), EVP_sha256()) > 0);
+    check(X509_sign(draft, with, EVP_sha256()) > 0);
+  }
+
+  void make_authority(EVP_PKEY* signed_with) const {
+    extend(NID_basic_constraints, "critical,CA:TRUE,pathlen:0");
+    extend(NID_key_usage, "critical,keyCertSign");
+    sign(*this, signed_with);
+  }
+
+  void vouch_for(const Identity& member, const std::string& alternative_names) const {
+    member.extend(NID_basic_constraints, "critical,CA:FALSE");
+    member.extend(NID_key_usage, "critical,digitalSignature");
+    member.extend(NID_ext_key_usage, "serverAuth,clientAuth");
+    member.extend(NID_subject_alt_name, alternative_names);
+    // Strict clients demand both key identifiers (RFC 5280, sections 4.2.1.1 and 4.2.1.2).
+    member.extend(NID_authority_key_identifier, "keyid:always", certificate.get());
+    sign(member, key.get());
+  }
+
+  std::string certificate_text() const {
+    return to_pem([&](BIO* out) { return PEM_write_bio_X509(out, certificate.get()); });
   }
 
   Credentials credentials() const {
-    return {to_pem([&](BIO* out) { return PEM_write_bio_X509(out, certificate.get()); }),
-            to_pem([&](BIO* out) {
+    return {certificate_text(), to_pem([&](BIO* out) {
               return PEM_write_bio_PrivateKey(out, key.get(), nullptr, nullptr, 0, nullptr,
                                               nullptr);
             })};
@@ -71,9 +93,7 @@ struct Authority::Identity {
 
 Authority::Authority(std::uint64_t cluster_id)
     : root_(std::make_unique<Identity>(fmt::format("Layercast cluster {:016x}", cluster_id))) {
-  root_->extend(NID_basic_constraints, "critical,CA:TRUE,pathlen:0");
-  root_->extend(NID_key_usage, "critical,keyCertSign");
-  root_->sign(*root_);
+  root_->make_authority(root_->key.get());
 }
 
 Authority::~Authority() = default;
@@ -82,13 +102,7 @@ std::string Authority::certificate() const { return root_->credentials().certifi
 
 Credentials Authority::issue(const std::string& name, const std::string& address) const {
   const Identity member(name);
-  member.extend(NID_basic_constraints, "critical,CA:FALSE");
-  member.extend(NID_key_usage, "critical,digitalSignature");
-  member.extend(NID_ext_key_usage, "serverAuth,clientAuth");
-  member.extend(NID_subject_alt_name, alternative_names(name, address));
-  // Strict clients demand both key identifiers (RFC 5280, sections 4.2.1.1 and 4.2.1.2).
-  member.extend(NID_authority_key_identifier, "keyid:always", root_->certificate.get());
-  root_->sign(member);
+  root_->vouch_for(member, alternative_names(name, address));
   return member.credentials();
 }
 
@@ -117,6 +131,22 @@ std::string narrow_authority(const Path& authority, NameRule rule,
   check(X509_add_ext(anchor.get(), limits.get(), -1) == 1);
   check(X509_sign(anchor.get(), new_key().get(), EVP_sha256()) > 0);
   return to_pem([&](BIO* out) { return PEM_write_bio_X509(out, anchor.get()); });
+}
+
+std::string issue_to_itself(const std::string& name, const Path& private_key,
+                            const std::string& address) {
+  const Identity member(name, read_private_key(private_key));
+  Identity(own_authority_of(name), read_private_key(private_key))
+      .vouch_for(member, alternative_names(name, address));
+  return member.certificate_text();
+}
+
+// As in narrow_authority(), any key may sign it.
+std::string as_own_authority(const std::string& name, std::string_view certificate) {
+  const Identity anchor(own_authority_of(name),
+                        own(X509_get_pubkey(parse_certificate(certificate).get())));
+  anchor.make_authority(new_key().get());
+  return anchor.certificate_text();
 }
 
 bool is_issued_for(const Path& certificate, const std::string& address) {

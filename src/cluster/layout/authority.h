@@ -20,6 +20,8 @@ struct Credentials {
   std::string private_key;
 };
 
+struct Identity;
+
 class Authority {
  public:
   explicit Authority(std::uint64_t cluster_id);
@@ -33,7 +35,6 @@ class Authority {
   Credentials issue(const std::string& name, const std::string& address) const;
 
  private:
-  struct Identity;
   std::unique_ptr<Identity> root_;
 };
 
@@ -54,6 +55,13 @@ enum class NameRule {
 // follow the rule. That takes no private key.
 std::string narrow_authority(const Path& authority, NameRule rule,
                              std::span<const std::string> names);
+
+// etcd dials a peer only at an address that is in its certificate. So a member that has moved
+// issues itself another, as PEM text, for the same key.
+std::string issue_to_itself(const std::string& name, const Path& private_key,
+                            const std::string& address);
+// The authority that vouches for those, from the PEM text of the member's certificate.
+std::string as_own_authority(const std::string& name, std::string_view certificate);
 
 // Whether the PEM file holds a certificate that was issued for the address.
 bool is_issued_for(const Path& certificate, const std::string& address);

@@ -3,7 +3,10 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <cerrno>
+#include <mutex>
+#include <optional>
 
 #include "cluster/layout/authority.h"
 #include "cluster/layout/layout.h"
@@ -69,8 +72,38 @@ void write_keys(const Path& cluster, const Layout& layout) {
 
 }  // namespace
 
+struct Node::Whereabouts {
+  std::mutex mutex;
+  std::optional<Location> heard;
+};
+
+Node Node::latest() const {
+  Node node = *this;
+  if (!whereabouts) return node;
+  const std::lock_guard lock(whereabouts->mutex);
+  if (whereabouts->heard) {
+    node.address = whereabouts->heard->address;
+    node.first_port = whereabouts->heard->first_port;
+  }
+  return node;
+}
+
+void Node::note_location(const Location& heard) const {
+  const std::lock_guard lock(whereabouts->mutex);
+  whereabouts->heard = heard;
+}
+
 ClusterDirectory::ClusterDirectory(const Path& path, Layout layout)
-    : path_(std::filesystem::absolute(path)), layout_(std::move(layout)) {}
+    : path_(std::filesystem::absolute(path)), layout_(std::move(layout)) {
+  for (Node& node : layout_.nodes) node.whereabouts = std::make_shared<Node::Whereabouts>();
+}
+
+void ClusterDirectory::relocate(const Node& node, const Location& location) {
+  Node& own = *std::ranges::find(layout_.nodes, node);
+  own.address = location.address;
+  own.first_port = location.first_port;
+  validate(layout_);
+}
 
 ClusterDirectory ClusterDirectory::create(const Path& path, const Layout& layout) {
   validate(layout);

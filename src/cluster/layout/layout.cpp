@@ -22,7 +22,8 @@ void validate_count(const Layout& layout, RoleKind role, std::size_t least, std:
 }
 
 void validate_place(const Node& node) {
-  if (kind_of_address(node.address) == AddressKind::kMalformed) {
+  const bool in_pool = node.role == RoleKind::kHost && node.address.empty();
+  if (!in_pool && kind_of_address(node.address) == AddressKind::kMalformed) {
     throw BadInput(fmt::format("the address of {}, \"{}\", is not a host name or an IP address",
                                node.name(), node.address));
   }
@@ -33,6 +34,7 @@ void validate_place(const Node& node) {
 }
 
 void refuse_shared_ports(std::vector<Node> nodes) {
+  std::erase_if(nodes, [](const Node& node) { return node.address.empty(); });
   for (Node& node : nodes) node.address = canonical_address(node.address);
   std::ranges::stable_sort(
       nodes, {}, [](const Node& node) { return std::tie(node.address, node.first_port); });
@@ -76,10 +78,9 @@ void validate(const Layout& layout) {
 std::string listen_address(const Node& node) {
   if (is_loopback(node.address)) return canonical_address(node.address);
   const AddressKind kind = kind_of_address(node.address);
-  // A name may stand for either kind of address, and "::" takes both.
+  // A name, or none, may stand for either kind of address, and "::" takes both.
   const bool has_ipv6 = Descriptor(socket(AF_INET6, SOCK_STREAM | SOCK_CLOEXEC, 0)).get() >= 0;
-  return kind == AddressKind::kIpv6 || (kind == AddressKind::kHostName && has_ipv6) ? "::"
-                                                                                    : "0.0.0.0";
+  return kind == AddressKind::kIpv6 || (kind != AddressKind::kIpv4 && has_ipv6) ? "::" : "0.0.0.0";
 }
 
 }  // namespace layercast::inline layout

@@ -3,6 +3,7 @@
 
 #include <array>
 #include <cstdint>
+#include <memory>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -31,17 +32,35 @@ inline constexpr const char* kOperator = "operator";
 enum class Port : std::uint16_t { kLinks, kSupervisor, kMetrics, kEtcdClient, kEtcdPeer };
 inline constexpr std::uint16_t kPortsPerNode = 5;
 
+struct Location {
+  std::string address;  // Empty if it is not known.
+  std::uint16_t first_port = 0;
+
+  bool operator==(const Location&) const = default;
+};
+
 struct Node {
   RoleKind role = RoleKind::kHost;
   std::uint32_t index = 0;  // From 0, within the role.
-  std::string address;      // A host name or an IP address.
+  std::string address;      // A host name or an IP address. A host of a pool has none.
   std::uint16_t first_port = 0;
+  // All copies of a ClusterDirectory's node share this.
+  struct Whereabouts;
+  std::shared_ptr<Whereabouts> whereabouts;
 
   // Such as "tower-1", for the tower of index 0.
   std::string name() const;
   std::uint16_t port(Port which) const { return first_port + static_cast<std::uint16_t>(which); }
 
-  bool operator==(const Node&) const = default;
+  Location location() const { return {address, first_port}; }
+  // A copy that has the address and port at which the node was last heard to be. Any thread may
+  // call these two.
+  Node latest() const;
+  void note_location(const Location& heard) const;
+
+  bool operator==(const Node& other) const {
+    return role == other.role && index == other.index && location() == other.location();
+  }
 };
 
 struct Layout {
@@ -80,6 +99,8 @@ class ClusterDirectory {
 
   const Path& path() const { return path_; }
   const Layout& layout() const { return layout_; }
+  // For this process alone. Throws BadInput unless the layout stays valid.
+  void relocate(const Node& node, const Location& location);
   // Throws BadInput if they are not there. A machine needs only the keys of its own nodes.
   Keys keys_of(const std::string& name) const;
 

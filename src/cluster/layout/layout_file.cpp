@@ -16,10 +16,10 @@ constexpr unsigned kFormat = 1;
 constexpr int kHexadecimal = 16;
 
 constexpr std::string_view kPreamble =
-    R"(# A Layercast cluster. Every machine needs the same copy of this file.
+    R"(# A Layercast cluster. Every machine needs a copy of this file.
 # A node is named after its place in its list, and listens on {} ports from `port` on.
-# You may move a tower, host or collector to another address. Moving a store, or adding
-# a host, needs new keys: run `layercast init` again.
+# You may move a tower, or any other node: it tells the rest where it is. A host with no
+# address may run anywhere. Adding a host needs new keys: run `layercast init` again.
 format = {}
 id = "{:016x}"
 )";
@@ -69,7 +69,9 @@ void read_nodes(const toml::table& root, RoleKind role, std::vector<Node>& nodes
     if (table == nullptr) throw complaint(entry.source(), "a node needs an `address` and a `port`");
     refuse_unknown_keys(*table, {"address", "port"});
     const auto port = field<std::uint16_t>(*table, "port", "a port number");
-    nodes.push_back({role, index++, field<std::string>(*table, "address", "text"), port});
+    const bool in_pool = role == RoleKind::kHost && !table->contains("address");
+    nodes.push_back(
+        {role, index++, in_pool ? "" : field<std::string>(*table, "address", "text"), port});
   }
 }
 
@@ -89,8 +91,9 @@ std::string to_toml(const Layout& layout) {
   for (const RoleKind role : kRoleKinds) {
     text += fmt::format("\n{} = [\n", list_key(role));
     for (const Node& node : layout.with_role(role)) {
-      text += fmt::format("  {{ address = \"{}\", port = {} }},  # {}\n", node.address,
-                          node.first_port, node.name());
+      const std::string address =
+          node.address.empty() ? "" : fmt::format("address = \"{}\", ", node.address);
+      text += fmt::format("  {{ {}port = {} }},  # {}\n", address, node.first_port, node.name());
     }
     text += "]\n";
   }

@@ -39,12 +39,12 @@ Descriptor claim_block(std::uint32_t first_port) {
   return binds(claim, name) ? std::move(claim) : Descriptor();
 }
 
-bool has_room_for_node(std::uint32_t first_port) {
+bool has_room_for_node(std::uint32_t first_port, in_addr_t interface) {
   for (std::uint32_t port = first_port; port < first_port + kPortsPerNode; ++port) {
     const Descriptor probe = open_socket(AF_INET);
     const int yes = 1;
     setsockopt(probe.get(), SOL_SOCKET, SO_REUSEADDR, &yes, sizeof yes);
-    const sockaddr_in address{AF_INET, htons(port), {htonl(INADDR_LOOPBACK)}};
+    const sockaddr_in address{AF_INET, htons(port), {htonl(interface)}};
     if (!binds(probe, address)) return false;
   }
   return true;
@@ -62,7 +62,7 @@ std::deque<std::uint16_t> claim_ports(std::size_t nodes, std::vector<Descriptor>
     if (!claim) continue;
     claims.push_back(std::move(claim));
     for (std::uint32_t port = block; port < block + kPortsPerBlock; port += kPortsPerNode) {
-      if (has_room_for_node(port)) places.push_back(port);
+      if (has_room_for_node(port, INADDR_LOOPBACK)) places.push_back(port);
     }
   }
   if (places.size() < nodes) {
@@ -73,6 +73,18 @@ std::deque<std::uint16_t> claim_ports(std::size_t nodes, std::vector<Descriptor>
 }
 
 }  // namespace
+
+FreePorts claim_free_ports(std::uint16_t lowest) {
+  for (std::uint32_t port = lowest; port + kPortsPerNode <= UINT16_MAX + 1U;
+       port += kPortsPerNode) {
+    Descriptor claim = claim_block(port);
+    if (claim && has_room_for_node(port, INADDR_ANY)) {
+      return {static_cast<std::uint16_t>(port), std::move(claim)};
+    }
+  }
+  throw MachineFailure(
+      fmt::format("no {} ports in a row are free from {} on", kPortsPerNode, lowest));
+}
 
 LoopbackLayout::LoopbackLayout(std::uint32_t hosts) : layout_{.cluster_id = random_id()} {
   std::deque<std::uint16_t> places =

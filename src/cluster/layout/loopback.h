@@ -8,6 +8,15 @@
 
 namespace layercast::inline layout {
 
+// One node's ports. No other Layercast process picks them while the claim lives.
+struct FreePorts {
+  std::uint16_t first_port = 0;
+  Descriptor claim;
+};
+
+// The first from `lowest` on that are free on every interface. Throws MachineFailure if none are.
+FreePorts claim_free_ports(std::uint16_t lowest);
+
 // A whole cluster on free ports of 127.0.0.1. No other Layercast process picks those ports while
 // this object lives.
 class LoopbackLayout {

@@ -1,4 +1,4 @@
-// OpenSSL's objects with owners, for this part's own use.
+// OpenSSL's objects with owners, for the code that handles keys.
 #pragma once
 
 #include <fmt/core.h>
@@ -10,6 +10,7 @@
 
 #include <memory>
 #include <string>
+#include <string_view>
 
 #include "core/base/files.h"
 
@@ -47,6 +48,19 @@ std::string to_pem(const Write& write) {
   char* text = nullptr;
   const long length = BIO_get_mem_data(stream.get(), &text);
   return {text, static_cast<std::size_t>(length)};
+}
+
+inline Owned<BIO> stream_of(std::string_view text) {
+  return own(BIO_new_mem_buf(text.data(), static_cast<int>(text.size())));
+}
+
+inline Owned<X509> parse_certificate(std::string_view text) {
+  return own(PEM_read_bio_X509(stream_of(text).get(), nullptr, nullptr, nullptr));
+}
+
+inline Owned<EVP_PKEY> read_private_key(const Path& file) {
+  return own(PEM_read_bio_PrivateKey(own(BIO_new_file(file.c_str(), "r")).get(), nullptr, nullptr,
+                                     nullptr));
 }
 
 // Null if the file holds none.

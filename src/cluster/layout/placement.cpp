@@ -96,11 +96,14 @@ Layout place_nodes(const std::map<RoleKind, std::vector<std::string>>& addresses
   for (const bool on_loopback : {true, false}) {
     const std::uint64_t first = unused;
     for (Node& node : layout.nodes) {
-      if (is_loopback(node.address) != on_loopback) continue;
+      if (node.address.empty() || is_loopback(node.address) != on_loopback) continue;
       const std::uint64_t port = first + kPortsPerNode * placed[machine_at(node.address)]++;
       node.first_port = std::min(port, kTooHigh);
       unused = std::max(unused, port + kPortsPerNode);
     }
+  }
+  for (Node& node : layout.nodes) {
+    if (node.address.empty()) node.first_port = std::min(unused, kTooHigh);
   }
   validate(layout);
   return layout;

@@ -19,7 +19,8 @@ std::vector<std::string> split_addresses(std::string_view list);
 std::vector<std::string> read_addresses(const Path& file);
 
 // A new cluster with a node at each address. The nodes of one address, however it is spelt, get
-// successive ports from `first_port` on. Those on loopback share no port with the others. Throws
+// successive ports from `first_port` on. Those on loopback share no port with the others. Hosts
+// with an empty address may turn up anywhere, so theirs begin after all others. Throws
 // BadInput if that is not a valid layout.
 Layout place_nodes(const std::map<RoleKind, std::vector<std::string>>& addresses,
                    std::uint32_t first_port);

@@ -11,10 +11,6 @@ using namespace openssl;
 
 constexpr std::string_view kSignatureMark = "-----BEGIN CMS-----";
 
-Owned<BIO> stream_of(std::string_view text) {
-  return own(BIO_new_mem_buf(text.data(), static_cast<int>(text.size())));
-}
-
 [[noreturn]] void refuse() {
   ERR_clear_error();
   throw BadInput("no node of this cluster has signed it");
@@ -30,8 +26,7 @@ struct Signer::Loaded {
 
 Signer::Signer(const Keys& keys) : keys_(std::make_unique<Loaded>()) {
   keys_->certificate = own(read_certificate(keys.certificate).release());
-  const Owned<BIO> key_file = own(BIO_new_file(keys.private_key.c_str(), "r"));
-  keys_->key = own(PEM_read_bio_PrivateKey(key_file.get(), nullptr, nullptr, nullptr));
+  keys_->key = read_private_key(keys.private_key);
   check(X509_STORE_load_file(keys_->authority.get(), keys.authority.c_str()) == 1);
   // The keys are issued for TLS.
   check(X509_STORE_set_purpose(keys_->authority.get(), X509_PURPOSE_SSL_CLIENT) == 1);

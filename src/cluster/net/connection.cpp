@@ -8,6 +8,7 @@
 #include <bit>
 #include <cstring>
 
+#include "cluster/layout/address.h"
 #include "cluster/net/tls.h"
 #include "core/base/error.h"
 #include "os/tcp.h"
@@ -72,6 +73,16 @@ void Connection::refuse(const std::error_code& reason) {
 void Connection::refuse_version() {
   if (traffic_.other_versions_refused++ == 0) spdlog::error("{}", conflict_);
   close();
+}
+
+std::string Connection::peer_address() const {
+  std::error_code gone;
+  const tcp::endpoint peer = stream_.next_layer().remote_endpoint(gone);
+  return gone ? "" : canonical_address(peer.address().to_string());
+}
+
+std::string Connection::peer_certificate() {
+  return net::peer_certificate(stream_.native_handle());
 }
 
 void Connection::answer() { shake_hands(asio::ssl::stream_base::server); }

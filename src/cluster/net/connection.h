@@ -46,6 +46,9 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void observe(Observer* observer) { observer_ = observer; }
 
   const std::string& peer() const { return peer_; }
+  // See Link for these two. The connection must be secured.
+  std::string peer_address() const;
+  std::string peer_certificate();
   // Why it closed, if the other end runs another version.
   const std::string& conflict() const { return conflict_; }
   bool is_closed() const { return closed_; }

@@ -29,12 +29,10 @@ bool is_connected(const std::shared_ptr<tcp::socket>& socket) {
 
 }  // namespace
 
-Dial::Dial(Loop& loop, AddressBook& addresses, std::string address, std::uint16_t port,
-           Instant since, Done done)
+Dial::Dial(Loop& loop, AddressBook& addresses, Target target, Instant since, Done done)
     : loop_(loop),
       addresses_(addresses),
-      address_(std::move(address)),
-      port_(port),
+      target_(std::move(target)),
       since_(since),
       done_(std::move(done)) {
   begin(first_);
@@ -48,7 +46,8 @@ void Dial::begin(SharedSocket& attempt) {
     if (error || endpoints.empty()) return finish(tcp::socket(loop_.context()));
     connect(weak.lock(), endpoints);
   };
-  addresses_.find(address_, port_, found);
+  const auto [address, port] = target_();
+  addresses_.find(address, port, found);
   timer_ = loop_.after(patience_after(BootClock::now() - since_), [this] { try_again(); });
 }
 

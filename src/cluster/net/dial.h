@@ -9,6 +9,7 @@
 #include <functional>
 #include <memory>
 #include <string>
+#include <utility>
 
 #include "cluster/net/endpoints.h"
 #include "cluster/net/loop.h"
@@ -24,10 +25,12 @@ class Dial {
   // The socket has the eager timer of os/tcp.h. It is closed if the dial was refused.
   using Done = std::function<void(asio::ip::tcp::socket socket)>;
 
+  // An address and a port. It is asked for each attempt, since the other end may move.
+  using Target = std::function<std::pair<std::string, std::uint16_t>()>;
+
   // It goes on until it is destroyed, or the loop calls `done`, which may destroy it. The other end
   // has been wanted `since` then.
-  Dial(Loop& loop, AddressBook& addresses, std::string address, std::uint16_t port, Instant since,
-       Done done);
+  Dial(Loop& loop, AddressBook& addresses, Target target, Instant since, Done done);
   Dial(const Dial&) = delete;
   Dial& operator=(const Dial&) = delete;
 
@@ -43,8 +46,7 @@ class Dial {
 
   Loop& loop_;
   AddressBook& addresses_;
-  const std::string address_;
-  const std::uint16_t port_;
+  const Target target_;
   const Instant since_;
   Done done_;
   SharedSocket first_;

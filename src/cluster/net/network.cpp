@@ -86,6 +86,10 @@ class ConnectedLink : public Link, protected Connection::Observer {
     handlers_ = std::make_shared<LinkHandlers>(std::move(handlers));
   }
   const std::string& peer() const final { return peer_; }
+  std::string peer_address() const final { return open_ ? connection_->peer_address() : ""; }
+  std::string peer_certificate() const final {
+    return open_ ? connection_->peer_certificate() : "";
+  }
   bool is_open() const final { return open_; }
   Instant heard_at() const override { return open_ ? connection_->heard_at() : Instant(); }
   Instant connected_at() const final {
@@ -165,8 +169,10 @@ class DialledLink final : public ConnectedLink {
       : ConnectedLink(node.name()),
         loop_(loop),
         connections_(connections),
-        address_(node.address),
-        port_(node.port(port)),
+        target_([node, port] {
+          const Node latest = node.latest();
+          return std::pair(latest.address, latest.port(port));
+        }),
         service_(std::move(service)) {
     dial_in_turn();
   }
@@ -197,14 +203,15 @@ class DialledLink final : public ConnectedLink {
     tried_at_ = BootClock::now();
     if (successor_.is_open()) return connection().call(std::move(successor_));
     if (connection().is_closed()) return;
-    dial_.emplace(loop_, connections_.addresses(), address_, port_, wanted_since_,
+    if (target_().first.empty()) return drop();
+    dial_.emplace(loop_, connections_.addresses(), target_, wanted_since_,
                   [this](tcp::socket socket) {
                     socket.is_open() ? connection().call(std::move(socket)) : drop();
                   });
   }
 
   void dial_beside() {
-    dial_.emplace(loop_, connections_.addresses(), address_, port_, BootClock::now(),
+    dial_.emplace(loop_, connections_.addresses(), target_, BootClock::now(),
                   [this](tcp::socket socket) {
                     successor_ = std::move(socket);
                     drop();
@@ -263,8 +270,7 @@ class DialledLink final : public ConnectedLink {
 
   Loop& loop_;
   Connections& connections_;
-  std::string address_;
-  std::uint16_t port_;
+  Dial::Target target_;
   std::string service_;
   Instant tried_at_;  // When it was last dialled, or opened.
   Instant wanted_since_ = BootClock::now();

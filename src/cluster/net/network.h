@@ -40,6 +40,9 @@ class Link {
 
   // The name in the other end's certificate.
   virtual const std::string& peer() const = 0;
+  // Its IP address as this end sees it, and its certificate as PEM text. Empty unless it is open.
+  virtual std::string peer_address() const { return {}; }
+  virtual std::string peer_certificate() const { return {}; }
   virtual bool is_open() const = 0;
   // When anything last came. Even an idle link brings something once a second. Long ago if closed.
   virtual Instant heard_at() const = 0;
@@ -94,7 +97,8 @@ class Network {
   // Hands each link that asks for `service` to `accept`. Links for other services are refused.
   [[nodiscard]] Subscription serve(const std::string& service, Acceptor accept);
 
-  // A link that dials the node until it opens, and again whenever it closes.
+  // A link that dials the node, wherever that was last heard to be, until it opens, and again
+  // whenever it closes.
   std::unique_ptr<Link> dial(const Node& node, const std::string& service, LinkHandlers handlers,
                              Port port = Port::kLinks);
 

@@ -6,6 +6,7 @@
 #include <array>
 #include <string_view>
 
+#include "cluster/layout/openssl_objects.h"
 #include "core/base/error.h"
 
 namespace layercast::inline net {
@@ -78,6 +79,11 @@ std::string peer_name(const SSL* session) {
   X509_NAME_get_text_by_NID(X509_get_subject_name(certificate), NID_commonName, name.data(),
                             name.size());
   return name.data();
+}
+
+std::string peer_certificate(const SSL* session) {
+  return openssl::to_pem(
+      [&](BIO* out) { return PEM_write_bio_X509(out, SSL_get0_peer_certificate(session)); });
 }
 
 DatagramKeys export_datagram_keys(SSL* session) {

@@ -24,6 +24,8 @@ std::string version_conflict(const SSL* session);
 
 // The common name in the other end's certificate, after a handshake.
 std::string peer_name(const SSL* session);
+// The whole of it, as PEM text.
+std::string peer_certificate(const SSL* session);
 
 // Keys that only the two ends of this handshake know (RFC 8446, section 7.5).
 DatagramKeys export_datagram_keys(SSL* session);

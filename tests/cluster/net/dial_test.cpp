@@ -17,7 +17,8 @@ using asio::ip::tcp;
 class Dials : public testing::Test {
  protected:
   void start() {
-    dial.emplace(loop, addresses, "127.0.0.1", port, BootClock::now(), [this](tcp::socket socket) {
+    const auto target = [this] { return std::pair("127.0.0.1", port); };
+    dial.emplace(loop, addresses, target, BootClock::now(), [this](tcp::socket socket) {
       dial.reset();
       result = std::move(socket);
     });

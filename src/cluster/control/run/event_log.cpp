@@ -100,8 +100,8 @@ std::string nodes_json(std::span<const NodeState> nodes) {
                     {"role", name_of(state.node.role)},
                     {"pid", state.pid},
                     {"data_dir", state.data_directory},
-                    {"address", state.node.address},
-                    {"metrics_port", state.node.port(Port::kMetrics)}});
+                    {"address", state.node.latest().address},
+                    {"metrics_port", state.node.latest().port(Port::kMetrics)}});
   }
   return json_text(list, 1) + "\n";
 }

@@ -16,6 +16,12 @@ constexpr const char* kService = "status";
 constexpr Duration kBeat = std::chrono::milliseconds(200);
 constexpr std::uint64_t kLeastFreeBytes = 64 << 10;
 
+// With those before its last that it leaves out.
+std::uint32_t hosts_known_to(const Layout& layout) {
+  const std::vector<Node> hosts = layout.with_role(RoleKind::kHost);
+  return hosts.empty() ? 0 : hosts.back().index + 1;
+}
+
 std::string serialize(const TrialOrder& order) {
   wire::TrialOrder message;
   message.set_run(order.run);
@@ -46,7 +52,7 @@ StatusService::StatusService(const NodeContext& context, Role& role)
     : context_(context),
       role_(role),
       start_(random_id()),
-      places_(places_in(context.layout)),
+      hosts_(hosts_known_to(context.layout)),
       machine_(machine_id()) {
   service_ = context.network.serve(kService, [this](std::unique_ptr<Link> link) {
     if (link->peer() != kOperator) return;
@@ -97,7 +103,7 @@ void StatusService::publish() {
     told.set_from_ns(standstill.from.count());
     told.set_to_ns(standstill.to.count());
   }
-  message.mutable_places()->Add(places_.begin(), places_.end());
+  message.set_hosts(hosts_);
   wire::NodeStatus::TrialResult& trial = *message.mutable_trial();
   trial.set_run(trial_.run);
   trial.set_obstacle(trial_.obstacle);
@@ -139,24 +145,8 @@ void StatusService::begin_trial(std::string_view message) {
       });
 }
 
-void mark_misled(std::span<NodeState> nodes, const Places& operators) {
-  for (NodeState& state : nodes) state.is_misled = false;
-  for (std::size_t role = 0; role < operators.size(); ++role) {
-    const auto cares = [&](const NodeState& state) {
-      return state.reachable && must_find(state.node.role, kRoleKinds[role]);
-    };
-    std::optional<std::uint64_t> right;
-    for (const NodeState& state : nodes) {
-      if (cares(state) && (!right || state.places[role] == operators[role])) {
-        right = state.places[role];
-      }
-    }
-    for (NodeState& state : nodes) state.is_misled |= cares(state) && state.places[role] != right;
-  }
-}
-
 StatusMonitor::StatusMonitor(Network& network, const Layout& layout, Changed changed)
-    : changed_(std::move(changed)), places_(places_in(layout)) {
+    : changed_(std::move(changed)), hosts_(hosts_known_to(layout)) {
   for (const Node& node : layout.nodes) nodes_.push_back({.node = node});
   for (NodeState& state : nodes_) {
     const auto opened = [this, node = links_.size()] { send_order(node); };
@@ -211,9 +201,6 @@ void StatusMonitor::hear(NodeState& state, std::string_view message) {
     const wire::NodeStatus::RunOnAir& run = heard.run_on_air();
     now.status.run_on_air = RunOnAir{run.name(), run.segment(), run.segments()};
   }
-  if (heard.places_size() == std::ssize(now.places)) {
-    std::copy(heard.places().begin(), heard.places().end(), now.places.begin());
-  }
   now.trial = {heard.trial().run(), heard.trial().obstacle(), heard.trial().most_receivers()};
   if (heard.trial().has_speed()) {
     const wire::NodeStatus::TrialResult::Speed& speed = heard.trial().speed();
@@ -222,13 +209,12 @@ void StatusMonitor::hear(NodeState& state, std::string_view message) {
                        Duration(speed.dearest_phone_ns())};
   }
   now.machine = heard.machine();
-  now.is_misled = state.is_misled;
+  now.is_misled = heard.hosts() < hosts_;
   update(state, std::move(now));
 }
 
 void StatusMonitor::update(NodeState& state, NodeState now) {
   const NodeState before = std::exchange(state, std::move(now));
-  if (before.reachable != state.reachable) mark_misled(nodes_, places_);
   if (changed_) changed_(before, state);
 }
 

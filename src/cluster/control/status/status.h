@@ -8,7 +8,6 @@
 #include <span>
 #include <vector>
 
-#include "cluster/control/status/places.h"
 #include "cluster/control/status/trial.h"
 #include "cluster/net/worker.h"
 #include "cluster/node/role.h"
@@ -32,7 +31,7 @@ class StatusService {
   const NodeContext& context_;
   const Role& role_;
   const std::uint64_t start_;
-  const Places places_;
+  const std::uint32_t hosts_;
   Gauge& ready_ = context_.metrics.gauge("ready", "1 while this node could serve a run");
   const std::uint64_t machine_;
   std::pair<RunId, bool> last_ordered_;  // With whether it was a timing.
@@ -55,20 +54,15 @@ struct NodeState {
   RoleStatus status;
   // Why it was refused, if it runs another version.
   std::string conflict;
-  Places places{};
-  // A node that it must find is elsewhere by its layout than by that of the others.
+  // Its layout lacks some of the operator's hosts.
   bool is_misled = false;
   TrialResult trial;
   std::uint64_t machine = 0;  // See machine_id().
 };
 
 inline constexpr const char* kMisled =
-    "it was started with a cluster.toml that other nodes do not share; give it the current one, "
-    "and start it again";
-
-// Sets `is_misled` of each. The operator may reach the nodes by ways of its own, so its layout is
-// the right one only if a node shares it. Otherwise that of the first node is.
-void mark_misled(std::span<NodeState> nodes, const Places& operators);
+    "it was started with a cluster.toml that lacks some hosts; give it the current one, and start "
+    "it again";
 
 // The operator's end.
 class StatusMonitor {
@@ -92,7 +86,7 @@ class StatusMonitor {
   void send_order(std::size_t node);
 
   Changed changed_;
-  const Places places_;
+  const std::uint32_t hosts_;
   std::string order_;
   std::vector<NodeState> nodes_;
   std::vector<std::unique_ptr<Link>> links_;

@@ -4,10 +4,16 @@
 #include <spdlog/spdlog.h>
 #include <sys/resource.h>
 
+#include <algorithm>
+
 #include "cluster/collector/collector.h"
+#include "cluster/control/registry/follower.h"
+#include "cluster/control/registry/registry.h"
 #include "cluster/control/status/status.h"
 #include "cluster/control/stop_request.h"
 #include "cluster/host/host.h"
+#include "cluster/layout/address.h"
+#include "cluster/layout/loopback.h"
 #include "cluster/node/data_directory.h"
 #include "cluster/node/metrics_page.h"
 #include "cluster/store/member/member.h"
@@ -50,17 +56,38 @@ const Node& node_named(const ClusterDirectory& cluster, const std::string& name)
   return *node;
 }
 
+Descriptor place_node(ClusterDirectory& cluster, const NodeRequest& request) {
+  const Node& self = node_named(cluster, request.name);
+  if (request.address == "") throw BadInput("--address is empty");
+  Location location{request.address.value_or(self.address), self.first_port};
+  FreePorts ports{static_cast<std::uint16_t>(
+      std::min<std::uint32_t>(request.port.value_or(self.first_port), UINT16_MAX))};
+  if (self.address.empty() && !request.port) ports = claim_free_ports(self.first_port);
+  location.first_port = ports.first_port;
+  // A cluster on loopback is open to no other machine.
+  const std::vector<Node>& nodes = cluster.layout().nodes;
+  const auto is_inside = [](const Node& node) {
+    return node.address.empty() || is_loopback(node.address);
+  };
+  if (location.address.empty() && std::ranges::all_of(nodes, is_inside)) {
+    location.address = nodes.front().address;
+  }
+  if (location != self.location()) cluster.relocate(self, location);
+  return std::move(ports.claim);
+}
+
 void run_node(const NodeRequest& request) {
   // A host answers for its time from here, however long its disk takes.
   const Instant started = BootClock::now();
   std::optional<PauseWatch> pauses{Scenario()};
-  const ClusterDirectory cluster = ClusterDirectory::open(request.cluster);
+  ClusterDirectory cluster = ClusterDirectory::open(request.cluster);
+  const Descriptor ports = place_node(cluster, request);
   const Node& self = node_named(cluster, request.name);
   const Keys keys = cluster.keys_of(request.name);
   const Path data_directory = std::filesystem::absolute(request.data_directory);
   const Descriptor claim = claim_data_directory(data_directory, cluster.layout(), self);
   spdlog::set_default_logger(spdlog::stderr_logger_mt(request.name));
-  allow_links_to(cluster.layout().nodes.size());
+  allow_links_to((self.role == RoleKind::kCollector ? 2 : 1) * cluster.layout().nodes.size());
   if (self.role == RoleKind::kHost) yield_to_towers();
 
   Loop loop;
@@ -69,6 +96,13 @@ void run_node(const NodeRequest& request) {
   const Subscription cut = loop.on_signal(kCutSignal, [&] { network.set_cut(true); });
   const Subscription heal = loop.on_signal(kHealSignal, [&] { network.set_cut(false); });
   network.listen(self);
+  std::optional<Registry> registry;
+  std::optional<RegistryFollower> follower;
+  if (keeps_registry(self.role)) {
+    registry.emplace(loop, network, cluster.layout(), self);
+  } else {
+    follower.emplace(loop, network, cluster.layout(), &self);
+  }
 
   Metrics metrics;
   const NodeContext context{.layout = cluster.layout(),

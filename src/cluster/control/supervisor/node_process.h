@@ -1,6 +1,7 @@
 #pragma once
 
 #include <csignal>
+#include <optional>
 #include <string>
 
 #include "cluster/tower/tower.h"
@@ -16,10 +17,17 @@ struct NodeRequest {
   std::string name;
   Path data_directory;
   TowerOptions tower;
+  // In place of those in the layout.
+  std::optional<std::string> address;
+  std::optional<std::uint32_t> port;
 };
 
 // Throws BadInput if the cluster has no node of that name.
 const Node& node_named(const ClusterDirectory& cluster, const std::string& name);
+
+// Moves the node to where the request says, in this process's layout. A host of a pool takes the
+// first free ports, and keeps them while the result lives.
+Descriptor place_node(ClusterDirectory& cluster, const NodeRequest& request);
 
 // Makes this process the node, until SIGTERM or SIGINT. kCutSignal cuts its network, and
 // kHealSignal heals it.

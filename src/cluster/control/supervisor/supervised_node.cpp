@@ -26,6 +26,8 @@ std::vector<std::string> command_line(const NodeRequest& request) {
   std::vector<std::string> words{"node",   request.cluster,        request.name,
                                  "--data", request.data_directory, "--once"};
   if (request.tower.assume_independent) words.emplace_back("--assume-independent");
+  if (request.address) words.push_back("--address=" + *request.address);
+  if (request.port) words.push_back("--port=" + std::to_string(*request.port));
   return words;
 }
 

@@ -62,9 +62,11 @@ class FaultOrders {
 
 }  // namespace
 
-ExitStatus supervise_node(const NodeRequest& request) {
-  const ClusterDirectory cluster = ClusterDirectory::open(request.cluster);
+ExitStatus supervise_node(NodeRequest request) {
+  ClusterDirectory cluster = ClusterDirectory::open(request.cluster);
+  const Descriptor ports = place_node(cluster, request);
   const Node& self = node_named(cluster, request.name);
+  if (ports) request.port = self.first_port;
   spdlog::set_default_logger(spdlog::stderr_logger_mt(request.name + " supervisor"));
 
   Loop loop;

@@ -15,7 +15,7 @@
 namespace layercast::inline control {
 
 // Makes this process the node's supervisor, until SIGTERM or SIGINT.
-ExitStatus supervise_node(const NodeRequest& request);
+ExitStatus supervise_node(NodeRequest request);
 
 // The operator's links to all supervisors.
 class SupervisorLinks {

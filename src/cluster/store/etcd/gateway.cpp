@@ -8,11 +8,14 @@
 #include <httplib.h>
 #include <openssl/evp.h>
 
+#include <algorithm>
 #include <csignal>
 #include <nlohmann/json.hpp>
+#include <optional>
 
 #include "cluster/layout/address.h"
 #include "cluster/layout/authority.h"
+#include "cluster/layout/openssl_objects.h"
 #include "cluster/store/store.pb.h"
 #include "core/base/bytes.h"
 #include "os/tcp.h"
@@ -100,7 +103,8 @@ std::string etcd_url(const std::string& address, std::uint16_t port) {
 }
 
 std::string peer_url(const Node& node) {
-  return etcd_url(node.address, node.port(Port::kEtcdPeer));
+  const Node latest = node.latest();
+  return etcd_url(latest.address, latest.port(Port::kEtcdPeer));
 }
 
 bool is_held_up(Duration request, Duration round_trip) {
@@ -109,39 +113,19 @@ bool is_held_up(Duration request, Duration round_trip) {
 
 class EtcdGateway::Connection {
  public:
-  Connection(const Node& member, const Keys& keys, Port port)
-      : name_(member.name()),
-        client_(without_final_dot(member.address), member.port(port), keys.certificate,
-                keys.private_key) {
-    if (!client_.is_valid()) throw BadInput("cannot use the key " + keys.private_key.string());
+  Connection(const Node& member, Keys keys, Port port)
+      : member_(member), keys_(std::move(keys)), port_(port) {
     // OpenSSL writes to the socket without MSG_NOSIGNAL.
     static const auto previous_handler [[maybe_unused]] = std::signal(SIGPIPE, SIG_IGN);
-    client_.set_ca_cert_path(keys.authority);
-    client_.enable_server_certificate_verification(true);
-    // The library checks only the address, which other nodes may share.
-    X509_VERIFY_PARAM* wanted = SSL_CTX_get0_param(client_.ssl_context());
-    ensure(X509_VERIFY_PARAM_set1_host(wanted, name_.data(), name_.size()) == 1);
-    if (has_role_mark(keys.certificate)) {
-      const std::string mark = role_mark(name_of(member.role));
-      ensure(X509_VERIFY_PARAM_set1_email(wanted, mark.data(), mark.size()) == 1);
-    }
-    client_.set_keep_alive(true);
-    client_.set_tcp_nodelay(true);
-    client_.set_socket_options(retransmit_eagerly);
-    // A member without a leader then refuses at once, instead of holding the request.
-    client_.set_default_headers({{"Grpc-Metadata-Hasleader", "true"}});
+    aim_at(member.latest());
   }
 
-  void do_without_leader() { client_.set_default_headers({}); }
-
-  void set_patience(Duration patience) {
-    client_.set_connection_timeout(patience);
-    client_.set_read_timeout(patience);
-    client_.set_write_timeout(patience);
-  }
+  void do_without_leader() { needs_leader_ = false; }
+  void set_patience(Duration patience) { patience_ = patience; }
 
   Json call(const std::string& method, const Json& request = Json::object()) {
-    const httplib::Result reply = client_.Post("/v3/" + method, request.dump(), "application/json");
+    const httplib::Result reply =
+        client().Post("/v3/" + method, request.dump(), "application/json");
     if (!reply) fail(fmt::format("no answer ({})", to_string(reply.error())));
     Json answer = Json::parse(reply->body, nullptr, /*allow_exceptions=*/false);
     if (!answer.is_object()) fail(fmt::format("HTTP status {} without JSON", reply->status));
@@ -153,7 +137,7 @@ class EtcdGateway::Connection {
     const httplib::Headers headers{{"X-Etcd-Cluster-ID", fmt::format("{:x}", status.cluster)},
                                    {"X-Server-Version", status.version}};
     const httplib::Result reply =
-        client_.Post("/raft", headers, message.SerializeAsString(), "application/protobuf");
+        client().Post("/raft", headers, message.SerializeAsString(), "application/protobuf");
     if (!reply) fail(fmt::format("no answer ({})", to_string(reply.error())));
     if (reply->status != kHttpNoContent) fail(reply->body);
   }
@@ -163,8 +147,59 @@ class EtcdGateway::Connection {
     throw EtcdFailure(fmt::format("{}: {}", name_, cause));
   }
 
-  std::string name_;
-  httplib::SSLClient client_;
+  httplib::SSLClient& client() {
+    if (const Node latest = member_.latest(); latest != member_) aim_at(latest);
+    if (member_.address.empty()) fail("its address is not known yet");
+    // A member without a leader then refuses at once, instead of holding the request.
+    httplib::Headers headers;
+    if (needs_leader_) headers.emplace("Grpc-Metadata-Hasleader", "true");
+    client_->set_default_headers(std::move(headers));
+    if (patience_) {
+      client_->set_connection_timeout(*patience_);
+      client_->set_read_timeout(*patience_);
+      client_->set_write_timeout(*patience_);
+    }
+    return *client_;
+  }
+
+  void aim_at(const Node& member) {
+    member_ = member;
+    client_.emplace(without_final_dot(member.address), member.port(port_), keys_.certificate,
+                    keys_.private_key);
+    if (!client_->is_valid()) throw BadInput("cannot use the key " + keys_.private_key.string());
+    // The library checks the address, which other nodes may share and this one may have left.
+    client_->enable_server_certificate_verification(false);
+    demand_members_keys(client_->ssl_context());
+    client_->set_keep_alive(true);
+    client_->set_tcp_nodelay(true);
+    client_->set_socket_options(retransmit_eagerly);
+  }
+
+  void demand_members_keys(SSL_CTX* context) const {
+    if (SSL_CTX_load_verify_file(context, keys_.authority.c_str()) != 1) {
+      throw BadInput("cannot use the key file " + keys_.authority.string());
+    }
+    SSL_CTX_set_verify(context, SSL_VERIFY_PEER, nullptr);
+    X509_VERIFY_PARAM* wanted = SSL_CTX_get0_param(context);
+    ensure(X509_VERIFY_PARAM_set1_host(wanted, name_.data(), name_.size()) == 1);
+    if (has_role_mark(keys_.certificate)) {
+      const std::string mark = role_mark(name_of(member_.role));
+      ensure(X509_VERIFY_PARAM_set1_email(wanted, mark.data(), mark.size()) == 1);
+    }
+    if (port_ != Port::kEtcdPeer) return;
+    // A member calls no peer port but its own.
+    const auto itself =
+        openssl::parse_certificate(as_own_authority(name_, read_file(keys_.certificate)));
+    ensure(X509_STORE_add_cert(SSL_CTX_get_cert_store(context), itself.get()) == 1);
+  }
+
+  Node member_;  // Where the client is aimed.
+  const std::string name_ = member_.name();
+  const Keys keys_;
+  const Port port_;
+  bool needs_leader_ = true;
+  std::optional<Duration> patience_;
+  std::optional<httplib::SSLClient> client_;
 };
 
 EtcdGateway::EtcdGateway(const Node& member, const Keys& keys, Port port)
@@ -217,10 +252,16 @@ EtcdGateway::Status EtcdGateway::status() {
           .version = reply.value("version", "")};
 }
 
-std::vector<MemberId> EtcdGateway::identities_of(const Node& node) {
+std::vector<MemberId> EtcdGateway::identities_of(const Node& node, std::span<const Node> members) {
   std::vector<MemberId> identities;
   for (const Json& listed : child(connection_->call("cluster/member/list"), "members")) {
-    if (child(listed, "peerURLs") == Json::array({peer_url(node)})) {
+    const std::string name = listed.value("name", "");
+    const auto is_others = [&](const Node& member) {
+      return member.index != node.index &&
+             child(listed, "peerURLs") == Json::array({peer_url(member)});
+    };
+    // One that never started has no name, and may be at an address that the node has left.
+    if (name.empty() ? std::ranges::none_of(members, is_others) : name == node.name()) {
       identities.push_back(number(listed, "ID"));
     }
   }

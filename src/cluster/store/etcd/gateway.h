@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -69,8 +70,9 @@ class EtcdGateway {
   // etcd answers only once it has applied the log up to its own arrival.
   Status status();
 
-  // The identities under which this member lists `node`. The answer may be stale.
-  std::vector<MemberId> identities_of(const Node& node);
+  // The identities under which this member lists `node`, of the three `members`. The answer may be
+  // stale.
+  std::vector<MemberId> identities_of(const Node& node, std::span<const Node> members);
   MemberId add_learner(const Node& node);
   void promote(MemberId learner);
   void remove(MemberId id);

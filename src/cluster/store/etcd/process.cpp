@@ -8,6 +8,7 @@
 #include <csignal>
 #include <fstream>
 
+#include "cluster/layout/authority.h"
 #include "cluster/store/etcd/access.h"
 #include "cluster/store/etcd/gateway.h"
 #include "os/programs.h"
@@ -26,14 +27,24 @@ std::optional<std::uint64_t> address_space_limit() {
   return limit.rlim_cur;
 }
 
-EtcdFlags security(const Keys& keys, const Path& clients, const Path& peers) {
-  EtcdFlags flags{{"trusted-ca-file", clients}, {"peer-trusted-ca-file", peers}};
+EtcdFlags security(const Keys& keys, const Path& clients, const Path& peers,
+                   const Path& peer_certificate) {
+  EtcdFlags flags{{"trusted-ca-file", clients},
+                  {"peer-trusted-ca-file", peers},
+                  {"cert-file", keys.certificate},
+                  {"peer-cert-file", peer_certificate}};
   for (const std::string side : {"", "peer-"}) {
     flags[side + "client-cert-auth"] = "true";
-    flags[side + "cert-file"] = keys.certificate;
     flags[side + "key-file"] = keys.private_key;
   }
   return flags;
+}
+
+std::string certificate_for_peers(const NodeContext& context) {
+  const Node self = context.self.latest();
+  return self.address.empty() || is_issued_for(context.keys.certificate, self.address)
+             ? read_file(context.keys.certificate)
+             : issue_to_itself(self.name(), context.keys.private_key, self.address);
 }
 
 // Asked until it has answered once, since it takes a start of etcd.
@@ -56,12 +67,12 @@ const std::string& version_of(const Path& program) {
 }
 
 Launch prepare(const NodeContext& context, EtcdFlags flags, const MemoryFile& clients,
-               const MemoryFile& peers) {
+               const MemoryFile& peers, const MemoryFile& certificate) {
   const Path program = find_program("etcd");
   const Path output = context.data_directory / kOutput;
   std::error_code ignored;
   rename(output, earlier(output), ignored);
-  flags.merge(security(context.keys, clients.path(), peers.path()));
+  flags.merge(security(context.keys, clients.path(), peers.path(), certificate.path()));
   flags.merge(tuning_flags(version_of(program)));
   flags["quota-backend-bytes"] = std::to_string(etcd_quota(address_space_limit()));
   flags["data-dir"] = EtcdProcess::files_in(context.data_directory);
@@ -72,7 +83,7 @@ Launch prepare(const NodeContext& context, EtcdFlags flags, const MemoryFile& cl
   Launch launch{.program = program,
                 .log = output,
                 .environment = std::vector<std::string>{"GOMAXPROCS=1", "GOGC=25"},
-                .shared = {clients.descriptor(), peers.descriptor()}};
+                .shared = {clients.descriptor(), peers.descriptor(), certificate.descriptor()}};
   for (const auto& [name, value] : flags) {
     launch.arguments.push_back(fmt::format("--{}={}", name, value));
   }
@@ -144,11 +155,13 @@ EtcdFlags address_flags(const Node& self, Port client, Port peer) {
   };
 }
 
-EtcdProcess::EtcdProcess(const NodeContext& context, EtcdFlags flags)
+EtcdProcess::EtcdProcess(const NodeContext& context, EtcdFlags flags,
+                         const std::string& members_themselves)
     : output_(context.data_directory / kOutput),
       clients_(authority_for_clients(context.layout, context.keys)),
-      peers_(authority_for_peers(context.layout, context.keys)),
-      child_(prepare(context, std::move(flags), clients_, peers_)) {}
+      peers_(authority_for_peers(context.layout, context.keys) + members_themselves),
+      certificate_(certificate_for_peers(context)),
+      child_(prepare(context, std::move(flags), clients_, peers_, certificate_)) {}
 
 EtcdFlags member_flags(const NodeContext& context, const std::string& token, bool bootstrap) {
   ensure(!exists(EtcdProcess::files_in(context.data_directory)));
@@ -156,7 +169,7 @@ EtcdFlags member_flags(const NodeContext& context, const std::string& token, boo
   for (const Node& member : context.layout.with_role(RoleKind::kStore)) {
     members.push_back(member.name() + "=" + peer_url(member));
   }
-  EtcdFlags flags = address_flags(context.self, Port::kEtcdClient, Port::kEtcdPeer);
+  EtcdFlags flags = address_flags(context.self.latest(), Port::kEtcdClient, Port::kEtcdPeer);
   flags["initial-cluster"] = fmt::to_string(fmt::join(members, ","));
   flags["initial-cluster-state"] = bootstrap ? "new" : "existing";
   // etcd derives the identities of the cluster and its first members from this.

@@ -30,7 +30,9 @@ EtcdFlags member_flags(const NodeContext& context, const std::string& token, boo
 // killed with this object.
 class EtcdProcess {
  public:
-  EtcdProcess(const NodeContext& context, EtcdFlags flags);
+  // Its peer port also trusts the `members_themselves`: see as_own_authority().
+  EtcdProcess(const NodeContext& context, EtcdFlags flags,
+              const std::string& members_themselves = "");
 
   // Where it keeps its files.
   static Path files_in(const Path& data_directory) { return data_directory / "etcd-scratch"; }
@@ -53,6 +55,7 @@ class EtcdProcess {
   // Whom each of its ports trusts.
   MemoryFile clients_;
   MemoryFile peers_;
+  MemoryFile certificate_;  // For its peer port.
   Child child_;
   bool frozen_ = false;
 };

@@ -5,7 +5,6 @@
 #include <spdlog/spdlog.h>
 
 #include "cluster/feed/time_witness.h"
-#include "cluster/layout/authority.h"
 #include "cluster/net/worker.h"
 #include "cluster/store/etcd/access.h"
 #include "cluster/store/etcd/process.h"
@@ -206,6 +205,7 @@ class Member : public Role {
   }
 
   void seek_generation() {
+    if (context_.self.latest().address.empty()) return;
     const Members& members = peers_.members();
     me_.config = config_to_sign(members);
     peers_.announce(me_);
@@ -218,7 +218,8 @@ class Member : public Role {
 
   void start_etcd() {
     const std::string token = fmt::format("{:x}", fmt::join(me_.config->incarnations, "-"));
-    etcd_.emplace(context_, member_flags(context_, token, me_.phase == Phase::kBootstrapping));
+    etcd_.emplace(context_, member_flags(context_, token, me_.phase == Phase::kBootstrapping),
+                  peers_.own_authorities());
   }
 
   void bootstrap(const ClusterConfig& config) {
@@ -344,11 +345,6 @@ class Member : public Role {
 }  // namespace
 
 std::unique_ptr<Role> start_store(const NodeContext& context) {
-  if (!is_issued_for(context.keys.certificate, context.self.address)) {
-    throw BadInput(
-        fmt::format("the keys of {} are not for the address {}: run `layercast init` again",
-                    context.self.name(), context.self.address));
-  }
   refuse_ambiguous_keys(context.layout, context.keys);
   find_program("etcd");
   return std::make_unique<Member>(context);

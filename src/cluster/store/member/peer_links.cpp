@@ -1,5 +1,6 @@
 #include "cluster/store/member/peer_links.h"
 
+#include "cluster/layout/authority.h"
 #include "cluster/store/member/ledger_service.h"
 #include "cluster/store/messages.h"
 
@@ -25,11 +26,22 @@ PeerLinks::PeerLinks(const NodeContext& context, const std::function<void()>& ch
       members_[index] = state;
       changed();
     };
+    const auto opened = [this, place = dialled_.size()] {
+      const Link& link = *dialled_[place];
+      certificates_[link.peer()] = link.peer_certificate();
+    };
     dialled_.push_back(context.network.dial(
         peer, kService,
-        {.received = [hear](std::string_view message) { hear(parse_member_state(message)); },
+        {.opened = opened,
+         .received = [hear](std::string_view message) { hear(parse_member_state(message)); },
          .closed = [hear] { hear(std::nullopt); }}));
   }
+}
+
+std::string PeerLinks::own_authorities() const {
+  std::string text;
+  for (const auto& [name, certificate] : certificates_) text += as_own_authority(name, certificate);
+  return text;
 }
 
 void PeerLinks::announce(const MemberState& me) {

@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <list>
+#include <map>
 #include <memory>
 #include <string>
 #include <vector>
@@ -22,12 +23,15 @@ class PeerLinks {
 
   // Our own entry is the last one announced.
   const Members& members() const { return members_; }
+  // Of each other member that it has ever heard: see as_own_authority().
+  std::string own_authorities() const;
 
  private:
   void admit(std::unique_ptr<Link> link);
 
   std::uint32_t self_;
   Members members_;
+  std::map<std::string, std::string> certificates_;  // By name.
   std::vector<std::unique_ptr<Link>> dialled_;
   std::list<std::unique_ptr<Link>> listeners_;
   Subscription service_;

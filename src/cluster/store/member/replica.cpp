@@ -13,9 +13,10 @@ using namespace std::chrono_literals;
 constexpr Duration kPatience = 3s;
 constexpr Duration kPollPeriod = 20ms;
 
-void await_listing(EtcdGateway& other, const Node& node, MemberId id) {
+void await_listing(EtcdGateway& other, const Node& node, std::span<const Node> members,
+                   MemberId id) {
   const Instant deadline = BootClock::now() + kPatience;
-  while (other.identities_of(node) != std::vector{id}) {
+  while (other.identities_of(node, members) != std::vector{id}) {
     if (BootClock::now() > deadline) throw EtcdFailure(other.member().name() + " lags behind");
     std::this_thread::sleep_for(kPollPeriod);
   }
@@ -24,9 +25,9 @@ void await_listing(EtcdGateway& other, const Node& node, MemberId id) {
 }  // namespace
 
 Replica::Replica(const Layout& layout, const Node& self, const Keys& keys, const Path& ledger_file)
-    : own_(self, keys), ledger_(ledger_file) {
+    : members_(layout.with_role(RoleKind::kStore)), own_(self, keys), ledger_(ledger_file) {
   own_.set_patience(kPatience);
-  for (const Node& other : layout.with_role(RoleKind::kStore)) {
+  for (const Node& other : members_) {
     if (other != self) others_.emplace_back(other, keys).set_patience(kPatience);
   }
 }
@@ -34,10 +35,10 @@ Replica::Replica(const Layout& layout, const Node& self, const Keys& keys, const
 void Replica::enrol() {
   // Either will do, since no change commits without both.
   EtcdGateway& voter = others_.front();
-  for (const MemberId dead : voter.identities_of(own_.member())) voter.remove(dead);
+  for (const MemberId dead : voter.identities_of(own_.member(), members_)) voter.remove(dead);
   learner_ = voter.add_learner(own_.member());
   // A new etcd asks any member who it is. One that lagged would name the dead voter.
-  for (EtcdGateway& other : others_) await_listing(other, own_.member(), learner_);
+  for (EtcdGateway& other : others_) await_listing(other, own_.member(), members_, learner_);
 }
 
 Headway Replica::advance(const MemberState& me) {

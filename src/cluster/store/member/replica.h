@@ -46,6 +46,7 @@ class Replica {
   bool seek_promotion();
   bool is_voting();
 
+  std::vector<Node> members_;
   EtcdGateway own_;
   std::vector<EtcdGateway> others_;
   Ledger ledger_;

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "cluster/control/status/health.h"
 #include "cluster/layout/placement.h"
 
 namespace layercast {
@@ -55,7 +56,6 @@ class SoundCluster : public testing::Test {
                                   .serial = 1,
                                   .on_air = is_tower,
                                   .hears_store = is_tower},
-                       .places = places_in(layout),
                        .trial = {kNext}});
     }
   }
@@ -64,16 +64,6 @@ class SoundCluster : public testing::Test {
     return layout.find(name) - layout.nodes.data();
   }
   NodeState& state(const std::string& name) { return nodes[place_of(name)]; }
-
-  Readiness after_moving(const std::string& moved, const std::vector<std::string>& restarted) {
-    Layout edited = layout;
-    edited.nodes[place_of(moved)].address = "elsewhere";
-    std::vector<NodeState> states = nodes;
-    states[place_of(moved)].places = places_in(edited);
-    for (const std::string& name : restarted) states[place_of(name)].places = places_in(edited);
-    mark_misled(states, places_in(edited));
-    return readiness(states, kAired);
-  }
 
   Readiness for_the_next(const std::string& struck = "") const {
     const auto is_struck = [&](const Node& node) { return node.name() == struck; };
@@ -88,21 +78,30 @@ class SoundCluster : public testing::Test {
   std::vector<NodeState> nodes;
 };
 
-TEST_F(SoundCluster, IsNotReadyAfterAMoveUntilAllWhoMustFindTheNodeHaveRestarted) {
-  for (const char* moved : {"tower-1", "host-1", "collector-3"}) {
-    const Readiness stale = after_moving(moved, {"tower-1", "tower-2", "host-1"});
-    EXPECT_FALSE(stale.enough) << moved;
-    EXPECT_THAT(stale.obstacle, testing::StartsWith("host-2: it was started with a cluster.toml"));
-  }
-  const Readiness no_spare = after_moving("tower-1", {"host-1", "host-2"});
-  EXPECT_TRUE(no_spare.enough);
-  EXPECT_THAT(no_spare.missing, testing::StartsWith("tower-2 is not ready (it was started with"));
-  EXPECT_EQ(after_moving("tower-1", {"host-1", "host-2", "tower-2"}).missing, "");
+TEST_F(SoundCluster, DoesWithoutItsSpareHostsAndNamesThem) {
+  state("host-2").reachable = false;
+  EXPECT_FALSE(readiness(nodes, kAired).enough);
+  const Readiness with_spare = readiness(nodes, kAired, 1);
+  EXPECT_TRUE(with_spare.enough);
+  EXPECT_THAT(with_spare.unready_hosts, testing::ElementsAre(1));
+  EXPECT_EQ(awaiting("Nodes ready", with_spare), "Nodes ready (waiting for host-2)");
+
+  state("host-1").is_misled = true;
+  EXPECT_FALSE(readiness(nodes, kAired, 1).enough);
+  EXPECT_EQ(readiness(nodes, kAired, 1).obstacle, "");  // The other may yet come.
+  EXPECT_THAT(readiness(nodes, kAired).obstacle, testing::StartsWith("host-1: it was started"));
 }
 
-TEST_F(SoundCluster, MayBeReachedByTheOperatorAtOtherAddresses) {
-  mark_misled(nodes, Places{});
-  EXPECT_EQ(readiness(nodes, kAired).missing, "");
+TEST_F(SoundCluster, IsHealthyUntilARoleLacksMoreThanItsSpares) {
+  for (const char* spare : {"store-1", "tower-1", "collector-1", "host-1"}) {
+    state(spare).reachable = false;
+  }
+  EXPECT_THAT(obstacles_among(nodes, 1), testing::IsEmpty());
+  for (const std::string role : {"store", "tower", "collector", "host"}) {
+    state(role + "-2").status.trouble = "its disk is full";
+    EXPECT_THAT(obstacles_among(nodes, 1), testing::ElementsAre(testing::HasSubstr(role)));
+    state(role + "-2").status.trouble.clear();
+  }
 }
 
 TEST_F(SoundCluster, StartsWithOneHinderedTowerButNotWithTwo) {

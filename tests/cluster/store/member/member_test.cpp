@@ -366,15 +366,5 @@ TEST(StoreStart, IgnoresEtcdsVariables) {
   EXPECT_EQ(store.commit(0, kFirst), kFirst);
 }
 
-TEST(StoreStart, RefusesKeysForAnotherAddress) {
-  TestCluster cluster;
-  TestNode node(cluster, "store-1");
-  Node moved = node.context.self;
-  moved.address = "127.0.0.2";
-  const NodeContext context{cluster.layout(), moved,        node.context.keys, cluster.root.path(),
-                            cluster.loop,     node.network, node.metrics};
-  EXPECT_THROW(start_store(context), BadInput);
-}
-
 }  // namespace
 }  // namespace layercast

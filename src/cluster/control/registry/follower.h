@@ -1,0 +1,32 @@
+#pragma once
+
+#include <cstddef>
+#include <list>
+#include <vector>
+
+#include "cluster/control/registry/registry_link.h"
+
+namespace layercast::inline control {
+
+// A tower, a host or the operator stays linked to one registry, and takes its word. What it learns
+// shows in Node::latest() of the layout's nodes.
+class RegistryFollower {
+ public:
+  // `self` is null for the operator. That may have ways of its own to the nodes, such as tunnels,
+  // so it keeps to its layout for those that have not moved.
+  RegistryFollower(Loop& loop, Network& network, const Layout& layout, const Node* self);
+
+ private:
+  void tend();
+
+  Loop& loop_;
+  Network& network_;
+  const Layout& layout_;
+  const Node* self_;
+  std::vector<Node> keepers_;  // In the order in which they are tried.
+  std::list<RegistryLink> links_;
+  bool was_linked_ = false;
+  Subscription beats_;
+};
+
+}  // namespace layercast::inline control
