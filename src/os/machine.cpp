@@ -78,12 +78,13 @@ std::uint64_t machine_id() {
   std::ifstream("/proc/sys/kernel/random/boot_id") >> facts;
   if (utsname system{}; uname(&system) == 0) facts += static_cast<const char*>(system.nodename);
   const std::vector<int> cpus = own_cpus();
-  for (const int cpu : cpus) facts += " " + std::to_string(cpu);
+  for (const int cpu : cpus) facts.append(" ").append(std::to_string(cpu));
   if (cores_allowed("/") < static_cast<double>(cpus.size())) {
     for (const char* controller : {"", "cpu"}) {
       for (const Path& group : control_groups("/", controller)) {
         struct stat found {};
-        if (stat(group.c_str(), &found) == 0) facts += "/" + std::to_string(found.st_ino);
+        if (stat(group.c_str(), &found) == 0)
+          facts.append("/").append(std::to_string(found.st_ino));
       }
     }
   }

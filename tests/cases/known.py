@@ -15,6 +15,7 @@ OPEN = {
 
 # Bugs that were found twice: the later ID, and the first.
 FOUND_AGAIN = {
+    "M500b": "M500",
     "R9": "S6",
     "S13": "R11",
     "P1": "R2",

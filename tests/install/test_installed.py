@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import shutil
 import subprocess
 import tempfile
@@ -95,6 +96,30 @@ def test_the_installed_copy_rehearses_kestrel_arena(home: Path, prefix: Path) ->
     assert sum(group["present"] for group in verdict["groups"]) == 400 * 5
 
 
+def test_the_units_commands_start_a_node(home: Path, prefix: Path) -> None:
+    """This test stands in for systemd: it copies the credentials, and fills in the specifiers."""
+    program, cluster = prefix / "bin/layercast", home / "cluster"
+    here = f"127.76.{os.getpid() // 256 % 256}.{os.getpid() % 250 + 1}"
+    counts = {"stores": 3, "towers": 2, "collectors": 3}
+    places = [f"--{role}={','.join(count * [here])}" for role, count in counts.items()]
+    output(program, "init", cluster, *places, "--host-count=1")
+
+    unit = (prefix / "lib/systemd/system/layercast@.service").read_text()
+    specifiers = {"%i": "host-1", "%t": home, "%S": home, "%d": home / "credentials"}
+    for word, meaning in (specifiers | {"/etc/layercast": cluster}).items():
+        unit = unit.replace(word, str(meaning))
+    (home / "credentials").mkdir()
+    for name, source in re.findall("^LoadCredential=(.*):(.*)", unit, re.MULTILINE):
+        shutil.copy(source, home / "credentials" / name)
+    *before, start = map(str.split, re.findall("^ExecStart(?:Pre)?=(.*)", unit, re.MULTILINE))
+    for command in before:
+        output(*command)
+    with subprocess.Popen(start, executable=program, stderr=subprocess.PIPE, text=True) as node:
+        started = node.stderr and any(line.endswith("started\n") for line in node.stderr)
+        node.terminate()
+    assert started and node.returncode == 0
+
+
 def test_the_manual_page_has_the_commands_and_their_options(prefix: Path) -> None:
     manual = output(
         "env", "LC_ALL=C", "man", "--local-file", prefix / "share/man/man1/layercast.1.gz"
@@ -104,7 +129,8 @@ def test_the_manual_page_has_the_commands_and_their_options(prefix: Path) -> Non
 
 
 @pytest.mark.parametrize(
-    ("line", "choices"), [("in", ["init"]), ("init --hos", ["--hosts", "--hosts-file", "--host-count"])]
+    ("line", "choices"),
+    [("in", ["init"]), ("init --hos", ["--hosts", "--hosts-file", "--host-count"])],
 )
 def test_bash_completes(prefix: Path, line: str, choices: list[str]) -> None:
     script = f"""

@@ -161,8 +161,8 @@ def bare_cluster(hosts, **how):
     return Cluster(hosts, supervised=False, **how).start()
 
 
-def behind_link(hosts, rate, back_end="198.18.0.1"):
-    """Its hosts share one machine, which takes in at most `rate`. Enter namespaces first."""
+def far_machine(rate):
+    """A prefix for commands at 198.18.0.2, which takes in at most `rate` from here, 198.18.0.1."""
     far = start(["unshare", "--net", "sleep", "600"])
     while os.readlink(f"/proc/{far.pid}/ns/net") == os.readlink("/proc/self/ns/net"):
         time.sleep(0.01)
@@ -175,8 +175,14 @@ def behind_link(hosts, rate, back_end="198.18.0.1"):
         {inside} ip address add 198.18.0.2/24 dev far
         {inside} ip link set far up"""
     subprocess.run(["sh", "-ec", steps], check=True)
+    return inside.split()
+
+
+def behind_link(hosts, rate, back_end="198.18.0.1"):
+    """Its hosts share one machine, which takes in at most `rate`. Enter namespaces first."""
+    far = far_machine(rate)
     return bare_cluster(
         hosts,
         place=lambda name: "198.18.0.2" if name.startswith("host") else back_end,
-        prefix=lambda name: inside.split() if name.startswith("host") else (),
+        prefix=lambda name: far if name.startswith("host") else (),
     )

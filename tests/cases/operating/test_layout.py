@@ -1,9 +1,10 @@
 """The files and addresses that describe a cluster."""
 
+import re
 import subprocess
 
 from cases.harness.case import CONTROL, PROGRAM, TMP, conclude, enter_namespaces, need, write
-from cases.harness.cluster import FORTY_PHONES, FOUR_PHONES, TOWERS, small_cluster
+from cases.harness.cluster import FORTY_PHONES, FOUR_PHONES, TOWERS, far_machine, small_cluster
 from cases.harness.commands import call
 from cases.harness.tables import record, sum_up
 from cases.marks import case, fault_case
@@ -113,26 +114,38 @@ def test_nodes_listen_on_ipv6():
 
 
 @fault_case("M500")
-def test_nodes_with_a_moved_towers_old_address_are_named():
-    """After a tower has moved, `run` must name the nodes that still have its old address. Once
-    those have restarted, the tower must be a true spare.
-    """
-    HOSTS = ("host-1", "host-2")
+def test_a_moved_tower_is_a_true_spare():
+    """A tower moves, and no other node restarts. It must serve a run alone."""
 
     def place(name):
         return "localhost" if name == "tower-1" else "127.0.0.2"
 
     def trial(cluster):
-        cluster.start().serving().stop("tower-1")
+        cluster.start().serving().stop(*TOWERS)
         file = cluster.path / "cluster.toml"
         file.write_text(file.read_text().replace('"localhost"', '"127.0.0.3"'))
-        cluster.start("tower-1")
-        stale = cluster.run("stale", "--segments=1")
-        if not stale.refused() or "cluster.toml" not in stale.verdict:
-            return False, f"with the old address on the hosts: {stale.verdict}"
-        cluster.stop(*HOSTS, "tower-2")
-        fresh = cluster.start(*HOSTS).run("fresh", "--segments=1")
-        return fresh.goes_on_air(), f"{stale.verdict}. Then, on the moved tower alone: {fresh.said}"
+        run = cluster.start("tower-1").run("run", "--segments=1", "--wait=20").finish()
+        return run.status == 0, f"on the moved tower alone: {run.verdict}"
 
     enter_namespaces()
     conclude(*trial(small_cluster(2, FOUR_PHONES, place=place)))
+
+
+@fault_case("M500b")
+def test_nodes_on_another_machine_need_no_new_layout():
+    """One node of each role starts on another machine than cluster.toml says, and so does a host
+    that has no address there. A run that needs them all must be kept.
+    """
+    MOVED = ("store-1", "tower-1", "collector-1", "host-1", "host-2")
+
+    enter_namespaces()
+    far = far_machine("100mbit")
+    cluster = small_cluster(2, FOUR_PHONES, place=lambda name: "198.18.0.1")
+    file = cluster.path / "cluster.toml"
+    file.write_text(re.sub(r'address = "[^"]*", (.*host-2)', r"\1", file.read_text()))
+    cluster.start(*MOVED, prefix=far).start()
+    run = cluster.run("run", "--segments=10", "--set=plan_ahead=6", "--wait=20")
+    if not run.goes_on_air() or "Starting although" in run.said:
+        conclude(False, run.said)
+    cluster.kill("store-2", "tower-2", "collector-2")
+    conclude(run.finish().status == 0, f"on the nodes that moved: {run.verdict}")

@@ -60,10 +60,14 @@ Descriptor place_node(ClusterDirectory& cluster, const NodeRequest& request) {
   const Node& self = node_named(cluster, request.name);
   if (request.address == "") throw BadInput("--address is empty");
   Location location{request.address.value_or(self.address), self.first_port};
-  FreePorts ports{static_cast<std::uint16_t>(
-      std::min<std::uint32_t>(request.port.value_or(self.first_port), UINT16_MAX))};
-  if (self.address.empty() && !request.port) ports = claim_free_ports(self.first_port);
-  location.first_port = ports.first_port;
+  Descriptor claim;
+  if (request.port) {
+    location.first_port = std::min<std::uint32_t>(*request.port, UINT16_MAX);
+  } else if (self.address.empty()) {
+    FreePorts ports = claim_free_ports(self.first_port);
+    location.first_port = ports.first_port;
+    claim = std::move(ports.claim);
+  }
   // A cluster on loopback is open to no other machine.
   const std::vector<Node>& nodes = cluster.layout().nodes;
   const auto is_inside = [](const Node& node) {
@@ -73,7 +77,7 @@ Descriptor place_node(ClusterDirectory& cluster, const NodeRequest& request) {
     location.address = nodes.front().address;
   }
   if (location != self.location()) cluster.relocate(self, location);
-  return std::move(ports.claim);
+  return claim;
 }
 
 void run_node(const NodeRequest& request) {

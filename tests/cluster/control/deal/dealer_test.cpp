@@ -1,0 +1,88 @@
+#include "cluster/control/deal/dealer.h"
+
+#include <gmock/gmock.h>
+
+namespace layercast {
+namespace {
+
+using namespace std::chrono_literals;
+
+class Dealer : public testing::Test {
+ protected:
+  void add_machines(std::uint32_t count, double cores, double phones_per_core,
+                    std::uint32_t hosts_each = 1) {
+    for (std::uint32_t i = 0; i < count; ++i) {
+      machines.push_back({{cores, {20us, 1 / phones_per_core}}});
+      while (machines.back().hosts.size() < hosts_each) machines.back().hosts.push_back(hosts++);
+    }
+  }
+
+  PhoneAssignment deal(std::uint32_t phones) {
+    const Scenario scenario{
+        .packet_bytes = 1400, .budget = 1000, .groups = {{.name = "all", .phones = phones}}};
+    dealing = deal_phones(scenario, hosts, 40, machines, 0.3);
+    return {phones, hosts, 40, dealing.deal};
+  }
+
+  std::uint32_t hosts = 0;
+  std::vector<HostMachine> machines;
+  Dealing dealing;
+};
+
+TEST_F(Dealer, DealsInProportionToSpeedAndCores) {
+  add_machines(21, 1, 20'000);
+  add_machines(1, 1, 10'000);
+  add_machines(1, 8, 20'000);
+  const PhoneAssignment dealt = deal(250'000);
+  EXPECT_GE(dealing.phones_that_fit, 250'000);
+  EXPECT_NEAR(1.0 * dealt.seats(21) / dealt.seats(20), 0.5, 0.03);
+  EXPECT_NEAR(1.0 * dealt.seats(22) / dealt.seats(20), 8.5, 1);
+}
+
+TEST_F(Dealer, DealsALightCrowdEvenly) {
+  add_machines(5, 1, 10'000);
+  add_machines(5, 4, 20'000);
+  EXPECT_EQ(deal(10'000).deal, nullptr);
+}
+
+TEST_F(Dealer, DealsAnyCrowdEvenlyToHostsThatShareTheirCores) {
+  add_machines(1, 4, 20'000, 72);
+  for (const std::uint32_t phones : {72, 10'000, 30'000, 1'000'000}) {
+    EXPECT_EQ(deal(phones).deal, nullptr) << phones;
+  }
+  EXPECT_LT(dealing.phones_that_fit, 4 * 20'000);
+}
+
+TEST_F(Dealer, SparesRelaysAndTheHostBesideATower) {
+  add_machines(100, 1, 20'000);
+  machines[90].towers = 1;
+  const PhoneAssignment dealt = deal(1'000'000);
+  EXPECT_LT(dealt.seats(0), 0.9 * dealt.seats(99));
+  EXPECT_LT(dealt.seats(90), 0.7 * dealt.seats(99));
+}
+
+TEST_F(Dealer, GivesTheRelayingOfAHostThatIsAwayToItsStandIn) {
+  add_machines(100, 1, 20'000);
+  leave_out(std::array{2U}, machines);
+  const PhoneAssignment dealt = deal(1'000'000);
+  EXPECT_THAT(dealing.left_out, testing::ElementsAre(2));
+  EXPECT_EQ(dealt.seats(2), 0);
+  EXPECT_LT(dealt.seats(99), 0.9 * dealt.seats(98));
+}
+
+TEST_F(Dealer, NeitherOverloadsAWeakHostNorLetsItLimitTheCrowd) {
+  add_machines(9, 1, 100);
+  add_machines(1, 1, 10);
+  for (std::uint32_t phones = 10; phones < 1000; phones += 13) {
+    const PhoneAssignment dealt = deal(phones);
+    const bool accepted = phones <= dealing.phones_that_fit;
+    EXPECT_TRUE(accepted || phones > 400) << phones;
+    for (std::uint32_t host = 0; accepted && host < hosts; ++host) {
+      EXPECT_LE(dealt.seats(host), host < 9 ? 90 : 9) << phones;
+    }
+  }
+  EXPECT_THAT(dealing.limit, testing::HasSubstr("with 10.0 cores"));
+}
+
+}  // namespace
+}  // namespace layercast
