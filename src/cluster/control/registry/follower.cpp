@@ -38,10 +38,11 @@ void RegistryFollower::tend() {
     return;
   }
   if (std::exchange(was_linked_, false)) links_.clear();
-  const auto is_opening = [](const RegistryLink& one) {
-    return BootClock::now() - one.link().connected_at() < kWaitForProcess;
-  };
-  if (links_.size() == keepers_.size() || std::ranges::any_of(links_, is_opening)) return;
+  const Instant now = BootClock::now();
+  const bool is_opening = !links_.empty() && links_.back().link().connected_at() >= dialled_at_ &&
+                          now - dialled_at_ < kWaitForProcess;
+  if (links_.size() == keepers_.size() || is_opening) return;
+  dialled_at_ = now;
   links_.emplace_back(loop_, network_, layout_, self_, keepers_[links_.size()],
                       [this](const RegistryEntry& entry) {
                         const bool keeps_own_way = self_ == nullptr && entry.moves == 0;

@@ -25,6 +25,7 @@ class RegistryFollower {
   const Node* self_;
   std::vector<Node> keepers_;  // In the order in which they are tried.
   std::list<RegistryLink> links_;
+  Instant dialled_at_;  // The last of them.
   bool was_linked_ = false;
   Subscription beats_;
 };
