@@ -13,8 +13,8 @@ A node reads the file once. The running hosts dialled the old address, and readi
 
 ## Fix
 
-A node's status has a digest of each role's addresses. One that differs from the others about a role that it must find is not
-ready. Members must find only members, and collectors only collectors, so a tower's move restarts neither.
+At first a node's status had a digest of each role's addresses. One that differed from the others about a role that it must find was not
+ready. That left M530, and [the registry](../registry.md) has replaced it.
 
 | Option | Why not |
 |---|---|
@@ -25,9 +25,9 @@ ready. Members must find only members, and collectors only collectors, so a towe
 
 ## Cost
 
-After a move, towers and hosts must be restarted before the next run. Case O37 cut a host off by giving it a wrong layout, and
+After a move, towers and hosts had to be restarted before the next run. Case O37 cut a host off by giving it a wrong layout, and
 now refuses its calls instead.
 
 ## Test
 
-`tests/cases`, case M500. `SoundCluster.IsNotReadyAfterAMoveUntilAllWhoMustFindTheNodeHaveRestarted`.
+`tests/cases`, cases M500 and M500b.

@@ -149,3 +149,22 @@ def test_nodes_on_another_machine_need_no_new_layout():
         conclude(False, run.said)
     cluster.kill("store-2", "tower-2", "collector-2")
     conclude(run.finish().status == 0, f"on the nodes that moved: {run.verdict}")
+
+
+@fault_case("M530")
+def test_a_moved_tower_that_comes_late_is_a_true_spare():
+    """A tower comes up at a new address once the run is on air, and then the other dies."""
+
+    def place(name):
+        return "localhost" if name == "tower-1" else "127.0.0.2"
+
+    enter_namespaces()
+    cluster = small_cluster(2, FOUR_PHONES, place=place)
+    cluster.start().serving().stop("tower-1")
+    file = cluster.path / "cluster.toml"
+    file.write_text(file.read_text().replace('"localhost"', '"127.0.0.3"'))
+    run = cluster.run("run", "--segments=10", "--wait=20").on_air()
+    cluster.start("tower-1")
+    run.at(4)
+    cluster.kill("tower-2")
+    conclude(run.result()["verdict"] == "kept", f"on the moved tower alone: {run.verdict}")

@@ -72,10 +72,12 @@ class Muster {
     };
     Stragglers stragglers;
     const auto done = [&] {
-      return enough() && (stragglers.are_given_up(state) || state.awaited_hosts == 0);
+      return enough() && (stragglers.are_given_up(state) || state.awaited_hosts == 0 ||
+                          std::ranges::includes(given_up_, state.unready_hosts));
     };
     poll_until(loop_, stop_, done, BootClock::now() + patience);
     if (!state.enough) throw not_ready(state);
+    given_up_ = state.unready_hosts;
     options_.progress(task, all, all);
   }
 
@@ -159,7 +161,8 @@ class Muster {
   Network network_;
   SupervisorLinks supervisors_;
   StatusMonitor monitor_;
-  std::set<std::size_t> asked_;  // The nodes that have an order to time their machines.
+  std::vector<std::uint32_t> given_up_;  // Nobody waits for these hosts again.
+  std::set<std::size_t> asked_;          // The nodes that have an order to time their machines.
   std::map<std::uint64_t, MachineSpeed> speeds_;
 };
 

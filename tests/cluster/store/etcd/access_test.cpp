@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "cluster/layout/authority.h"
 #include "cluster/layout/openssl_objects.h"
 #include "cluster/layout/placement.h"
 #include "support/temporary_directory.h"
@@ -33,6 +34,25 @@ std::vector<std::string> admitted(const ClusterDirectory& cluster, const std::st
     X509_STORE_CTX_free(check);
   }
   return names;
+}
+
+TEST(EtcdAccess, LetsAMembersKeyAloneVouchForItsNewAddress) {
+  const TemporaryDirectory folder;
+  const auto cluster = ClusterDirectory::create(folder.path(), with_machines("f", "g", "h"));
+  const auto trusted = openssl::own(X509_STORE_new());
+  const std::string anchor =
+      as_own_authority("store-1", read_file(cluster.keys_of("store-1").certificate));
+  X509_STORE_add_cert(trusted.get(), openssl::parse_certificate(anchor).get());
+  for (const std::string signer : {"store-1", "tower-1"}) {
+    write_file(folder / "moved.pem",
+               issue_to_itself("store-1", cluster.keys_of(signer).private_key, "192.0.2.9"));
+    EXPECT_TRUE(is_issued_for(folder / "moved.pem", "192.0.2.9"));
+    const auto certificate = openssl::read_certificate(folder / "moved.pem");
+    X509_STORE_CTX* check = X509_STORE_CTX_new();
+    X509_STORE_CTX_init(check, trusted.get(), certificate.get(), nullptr);
+    EXPECT_EQ(X509_verify_cert(check) == 1, signer == "store-1");
+    X509_STORE_CTX_free(check);
+  }
 }
 
 TEST(EtcdAccess, GoesByRoleWhateverTheMachinesAreCalled) {

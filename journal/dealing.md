@@ -1,0 +1,67 @@
+# Dealing phones to the hosts that are there
+
+## The problem
+
+Release 0.5.0 gave phone P to host P mod N. With one host of 20 dead, `run` gave up after its whole `--wait`, and left an `--out` that
+could not be used again. The slowest relay set the crowd, and overload showed only afterwards, as `missed`.
+
+Commit a9fce7b had a dealer, which was shelved with the rest of that work. Its cards, its swaps in the tree and its lessons are kept. Who
+is timed, when a deal is uneven, and what happens to a host that fails late are new.
+
+## Where the deal is kept
+
+In the run's settings, so whatever finds those has the deal: a restarted host, a fetch, `explain`. A second record would add a state with
+settings and no deal, and a refused run would already have taken the air. So the hosts are mustered before anything is stored.
+
+A host may pass the muster and then fail to get ready. `run` then deals again from the same measurements, and stores that as a new run.
+Its directory could be made only after that, but an `--out` that cannot be written would then end the run on air for nothing. So it is
+made first, and taken back.
+
+The muster has links of its own. That costs the operator two more handshakes for each node, and lets it plan a fitted crowd in between
+with no link timing out.
+
+## The shape of a deal
+
+Stretches of consecutive phones would give one host only the dear group. So hosts take a few cards each, round after round. With n phones
+to a host, √n / 2 cards follow its room to 1 / √n. Cards are rounded up only where there is room.
+
+Most readers that assumed the even deal said `phone % hosts`. One did not: the ruling bounds a group's unconfirmed outcomes by
+its phones over the hosts. On a strong host that bound would have been too low, and called a run `broken` that was only in doubt.
+
+## Who is timed
+
+| Option | Result |
+|---|---|
+| Every host spins on all its cores at once (a9fce7b) | Thirteen equal hosts on two cores got 0.05 to 0.07 cores, and 0 to 678 phones. The deal follows the scheduler's luck. |
+| Divide a machine's cores among the hosts at its address | Wrong once they are pinned, have quotas, or have addresses of their own. |
+| **One host spins for all that share its boot, host name, CPUs and quota** | Those get equal parts. One host alone on a core and three on another got 479, 146, 146 and 146 cards. The 840,000 small phones that `--fit` chose missed nothing. |
+
+An even deal is kept while it leaves every host half of its room. Measurements vary: the same core took 2.0 and then 1.3 millionths of
+itself for a phone, two seconds apart, though with other receivers. Below half load nothing is gained by following that, and a crowd
+of one phone to a process stays one. A share under 2% of a machine is settled by 64 phones, with no spinning.
+
+From a9fce7b's trials on 508 cores: the dearest of three timings counts, since the luckiest of 61 hosts was overrated by most of its
+slack. And all cores are timed together, since a lone thread has a whole physical core, and one host that looked twice as fast missed
+2 million outcomes.
+
+Beside a run on air, the timing runs at idle priority, and the last count of cores stands.
+
+The nodes' own work is charged at the figures of a local run, which are for the worst moment. For 72 hosts on four cores those exceed the
+machine, though such a cluster carries a small crowd well. So phones are always granted a quarter of the cores. That is a judgement, and no measurement.
+
+## The tree without the hosts that are away
+
+| Option | Against |
+|---|---|
+| Leave the holes, and let the search for spares fill them | With the first tier away, the whole match runs on what is meant for an emergency. |
+| Number the rest anew | Nearly every host moves, at three handshakes each. |
+| **Swap each with one of the last** | Only those, and the hosts below them, move. |
+
+A restarted host knows no run, so it dials the parents of its own number. They never heard its last process, and its true parents did. So
+it takes no run time until one of those has answered, or 400 ms have passed. That is the rule of any start: spares are tried only after
+that same silence.
+
+## What it cannot do
+
+- Phones do not move during a run. At a9fce7b, speed that changed on rented machines cost three hosts of 55 some outcomes at the full offer, and none at 79%.
+- A restarted host whose three first candidates were all left out has to search for the run, which begins after 400 ms.

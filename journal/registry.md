@@ -1,0 +1,52 @@
+# Nodes that say where they are
+
+## The problem
+
+Every node read the addresses once, from `cluster.toml`. A tower or collector at a new IP address was of no use until the others had
+restarted, and a member was refused, because its address is in its certificate. Rented hosts have no address until they exist.
+
+## Who knows the addresses
+
+| Option | Against |
+|---|---|
+| Every node watches its `cluster.toml` | Somebody must edit a thousand copies during a fault. |
+| Keep them in the store | Members must find each other before there is a store, and hosts may not read it. |
+| Put them in the run's settings | Those never change, and `status` has no run. |
+| Names in DNS | It works, and still does. Few rented machines have names that follow a role. |
+| **A registry in each member's and collector's memory** | One more idle link for each host and tower, and 30 among the six. |
+
+A link that opened only while a node misses somebody would spare the idle ones. But a collector's death would then cost a thousand handshakes
+at the worst moment.
+
+Every follower hears of every host of a pool, at about 25 bytes each: 25 MB in all for 1,000 hosts, and too much for 20,000. Listed hosts cost nothing.
+
+## Which of two addresses is newer
+
+Clocks need not agree, and a replacement has an empty disk, so the node cannot number its own moves. The registry that hears it does. If
+a stale entry with a higher number turns up, the node hears that too, and says again where it is. Two running processes of one name
+therefore take turns, once a second.
+
+Each copy of a `Node` shares one cell with its latest address, and each attempt of a dial reads it. So no role knows that addresses change.
+
+A follower tries one more registry every 200 ms, and gives one whose machine has answered 700 ms. At first that time ran from
+the latest connection. A collector under a scenario's `cut` takes connections and drops them, so it held its followers for ever. The test of
+a stale registry found that.
+
+## A node's own address
+
+A listed IP address that the machine lacks means a move, or a NAT. Waiting to see whether anybody calls would take seconds, and a leaf host
+gets no calls. Instead the registry says where the link comes from. If that is the machine's own address, no NAT lies between, and it is the one to give.
+
+## A member's certificate
+
+etcd checks a peer's address against its certificate, and has no flag to check a name instead. The authority's key is never stored.
+
+| Option | Against |
+|---|---|
+| Keep the authority's key with the operator | A step by hand, and a key that can make any other. |
+| A second authority, whose key the members share | Existing keys lack it. |
+| Lead etcd's links through a proxy in the member | A paused member would stop an etcd that may still vote. |
+| **Each member's own key vouches for its addresses** | The others must have heard it once before their etcd starts, to know that key. |
+
+A trust anchor is only a name and a public key, so the others make one from the certificate that they see on its link. A dead identity is now found by its name, and not
+by its address.

@@ -1,0 +1,20 @@
+# Stopping a run, and saying who is ready
+
+## Stop
+
+Ctrl-C leaves a run on air, by design, and nothing but another run ended it.
+
+| Option | Against |
+|---|---|
+| Tell the towers | One that is away comes back and sends again. Hosts go on, and report the rest as `off_air`. |
+| A mark in the store, and a new message in the feed | A second way for a run to end, which towers, hosts, supervisors and fetches must all get right. |
+| **Store a blank run** | It needs the store. Without that, the run leaves the air anyway after `plan_ahead`. |
+
+To every node, a stopped run is one that was replaced. The blank run never gets a start. Lists and fetches skip it, and the next run deletes it.
+
+## Ready
+
+A node's old `ready` means ready for its present run. An idle tower has none, and one that lacked the last run's video keeps that obstacle for
+ever. So `status` and the metric ask another question: what would keep this node from any run? A run's own obstacle counts only while it is on air.
+
+`status` orders no trial. A trial has one slot on each node, so a monitor that ran every minute would spoil a `run` that was starting.
