@@ -45,6 +45,9 @@ each bug: who found it, its cause, the fix and what that cost. The README lists 
 | [Damaged ledgers](ledger-damage.md) | Damage or a newer format, and ledgers that disagree |
 | [Falling behind](falling-behind.md) | Which segment a late tower takes next |
 | [Taking the air](taking-the-air.md) | How a new run finds out that it can start, before it ends the one on air |
+| [Dealing](dealing.md) | Starting with the hosts that are there, and how many phones each gets |
+| [The registry](registry.md) | How nodes find one that has moved, and how a member moves with its old keys |
+| [Stopping](stopping.md) | Ending a run with a blank one, and what `status` calls ready |
 | [Fetching runs](fetching-runs.md) | When the cluster may delete a run |
 | [Receivers](receivers.md) | Shared memory, priority and the cost of a process |
 | [Early decoding](early-decoding.md) | When a receiver looks at a block that is still on air |

@@ -36,9 +36,10 @@ CollectorSet collectors_apart_from(const Node& node, const Layout& layout) {
   CollectorSet apart = 0;
   std::set<std::string> machines;
   for (const Node& collector : layout.with_role(RoleKind::kCollector)) {
-    if (collector.address == node.address) continue;
+    const std::string address = collector.latest().address;
+    if (address == node.latest().address) continue;
     apart |= 1U << collector.index;
-    machines.insert(collector.address);
+    machines.insert(address);
   }
   const std::size_t needed = node.role == RoleKind::kTower ? 2 : 1;
   return machines.size() >= needed ? apart : (1U << kCollectors) - 1;
@@ -47,18 +48,25 @@ CollectorSet collectors_apart_from(const Node& node, const Layout& layout) {
 Reporter::Reporter(const NodeContext& context)
     : context_(context),
       writer_(*writer_number(context.self)),
-      apart_(collectors_apart_from(context.self, context.layout)),
       unacknowledged_(context.metrics.gauge("host_reports_unacknowledged",
                                             "Reports that two collectors do not hold yet")),
       progress_(context.loop, context.data_directory / kProgressFile),
       lineage_(writer_, progress_.found()),
       spool_(context.loop, context.data_directory / kSpoolFile, [this] { note_spool_opened(); }),
-      retries_(context.loop.every(kSaveRetry, [this] { save(); })) {
-  for (const Node& tower : context.layout.with_role(RoleKind::kTower)) {
-    witnesses_ &= collectors_apart_from(tower, context.layout);
-  }
+      retries_(context.loop.every(kSaveRetry, [this] {
+        note_machines();
+        save();
+      })) {
+  note_machines();
   dial_collectors();
   submit(lineage_.unfinished());
+}
+
+void Reporter::note_machines() {
+  witnesses_ = apart_ = collectors_apart_from(context_.self, context_.layout);
+  for (const Node& tower : context_.layout.with_role(RoleKind::kTower)) {
+    witnesses_ &= collectors_apart_from(tower, context_.layout);
+  }
 }
 
 void Reporter::enrol(RunId run, std::uint32_t segments, std::uint32_t leeway,

@@ -116,6 +116,8 @@ class Reporter {
   void submit(Report report);
   void submit(const std::optional<Incarnation>& record);
   void note_spool_opened();
+  // Nodes may move, so it is called again and again.
+  void note_machines();
   void dial_collectors();
   CollectorSet storing();
   void save();
@@ -132,8 +134,8 @@ class Reporter {
 
   const NodeContext context_;
   const std::uint32_t writer_;
-  const CollectorSet apart_;
-  CollectorSet witnesses_ = apart_;
+  CollectorSet apart_ = 0;
+  CollectorSet witnesses_ = 0;
   Gauge& unacknowledged_;
   RunId run_ = 0;
   IncarnationId incarnation_ = 0;

@@ -388,5 +388,25 @@ TEST_F(Feed, ATowerSeatsOnlyTheLowestHosts) {
   EXPECT_TRUE(links.back()->is_open());
 }
 
+TEST_F(Feed, ARestartedStandInTakesNoTimeBeforeItsTrueParentsHaveRememberedIt) {
+  std::vector<std::uint32_t> cards(10, 1);
+  cards.front() = 0;
+  settings.hosts = cards.size();
+  settings.deal = std::make_shared<const Deal>(cards);
+  settings.left_out = {0};
+  start(settings.hosts);
+  hosts.front().reset();
+  hosts.back()->feed.set_progress({7});
+  ASSERT_TRUE(wait([&] { return hosts.back()->feed.remembered_progress() == 7; }));
+  pass(kSilence);
+
+  hosts.back().reset();
+  hosts.back() = std::make_unique<ListeningHost>(*cluster, settings.hosts - 1);
+  ASSERT_TRUE(wait([&] { return hosts.back()->feed.clock().has_value(); }));
+  EXPECT_EQ(hosts.back()->feed.remembered_progress(), 7);
+  air({0, 10});
+  expect_each_once({0, 10});
+}
+
 }  // namespace
 }  // namespace layercast
