@@ -36,6 +36,7 @@ class Settings:
         scenario = settings["scenario"]
         self.run: int = settings["id"]
         self.hosts: int = settings["hosts"]
+        self._cards: list[int] | None = settings.get("cards")
         self.receivers_per_host: int = settings["receivers_per_host"]
         self.seed: int = scenario["seed"]
         self.segments: int = scenario["segments"]
@@ -63,8 +64,15 @@ class Settings:
         """The run time from which receivers may have the segment's block."""
         return (segment + 1) * self.segment_s - self.head_start_s
 
-    def phones_of(self, host: int, receiver: int | None = None) -> slice:
+    def hosts_of(self, phones: NDArray[np.int64]) -> NDArray[np.int64]:
+        takers = np.repeat(np.arange(self.hosts), self._cards or 1)
+        return takers[phones % len(takers)]
+
+    def phones_of(self, host: int, receiver: int | None = None) -> slice | NDArray[np.int64]:
         """Phones are dealt like cards over the hosts, and a host's over its receivers."""
+        if self._cards:
+            seats = np.flatnonzero(self.hosts_of(np.arange(self.phones)) == host)
+            return seats if receiver is None else seats[receiver :: self.receivers_per_host]
         if receiver is None:
             return slice(host, None, self.hosts)
         return slice(receiver * self.hosts + host, None, self.hosts * self.receivers_per_host)

@@ -108,7 +108,7 @@ class SegmentCheck:
 
     def _check_cut_off_together(self) -> None:
         """The evidence is the host's, so it holds for all its phones, however they decoded."""
-        hosts = np.arange(len(self._present)) % self._timeline.settings.hosts
+        hosts = self._timeline.settings.hosts_of(np.arange(len(self._present)))
         cut_off = np.isin(hosts, hosts[self._run.absent == Absence.CUT_OFF])
         self._forbid(Rule.ABSENCE, cut_off & self._present & (self._run.cause != Cause.FAILED))
 
@@ -162,7 +162,7 @@ class SegmentCheck:
         if not phones.size:
             return
         phone = int(phones[0])
-        hosts = np.unique(phones % self._timeline.settings.hosts)[:12] + 1
+        hosts = np.unique(self._timeline.settings.hosts_of(phones))[:12] + 1
         self._complain(
             rule,
             f"{phones.size} phones of hosts {hosts}, such as phone {phone} "
