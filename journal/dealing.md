@@ -46,8 +46,8 @@ slack. And all cores are timed together, since a lone thread has a whole physica
 
 Beside a run on air, the timing runs at idle priority, and the last count of cores stands.
 
-The nodes' own work is charged at the figures of a local run, which are for the worst moment. For 72 hosts on four cores those exceed the
-machine, though such a cluster carries a small crowd well. So phones are always granted a quarter of the cores. That is a judgement, and no measurement.
+The nodes' own work is charged at the figures of a local run, which are for a busy machine. For 72 hosts on two cores those exceed the
+machine whatever the crowd, and a refusal could name none that fits. So phones are always granted a quarter of the cores. That is a judgement, and no measurement.
 
 ## The tree without the hosts that are away
 

@@ -31,7 +31,8 @@ def stop_at_work(
     with next(shared_memory(host.pids("host")[0], TABLES)).open("rb") as file:
         tables = np.frombuffer(mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ), np.uint64)
     results = tables.reshape(settings.receivers_per_host, -1)[receiver, STATUS_WORDS:]
-    phones = settings.phones // (settings.hosts * settings.receivers_per_host)
+    seats = settings.phones_of(int(name.removeprefix("host-")) - 1, receiver)
+    phones = len(np.arange(settings.phones)[seats])
 
     def played(segment: int) -> int:
         return int(np.count_nonzero(results >> np.uint64(VALUE_BITS) == segment + 1))
