@@ -29,7 +29,7 @@ endif()
 foreach(folder
     os results study/simulation study/sweep
     cluster/layout cluster/net cluster/node cluster/feed cluster/store
-    cluster/receiver cluster/tower cluster/collector cluster/host cluster/control
+    cluster/receiver cluster/collector cluster/evidence cluster/tower cluster/host cluster/control
     web cli)
   add_subdirectory(src/${folder})
 endforeach()

@@ -7,7 +7,7 @@
 #include <utility>
 
 #include "os/random_id.h"
-#include "results/outcomes/gaps.h"
+#include "results/evidence/gaps.h"
 
 namespace layercast::inline collector {
 namespace {

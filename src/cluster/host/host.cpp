@@ -12,9 +12,9 @@
 #include <utility>
 
 #include "cluster/collector/reporter.h"
+#include "cluster/evidence/feed_failures.h"
 #include "cluster/feed/host_feed.h"
 #include "cluster/feed/timing.h"
-#include "cluster/host/feed_failures.h"
 #include "cluster/host/host_run.h"
 #include "cluster/host/sealing.h"
 #include "core/base/error.h"

@@ -5,7 +5,7 @@
 #include <memory>
 #include <optional>
 
-#include "cluster/host/pause_watch.h"
+#include "cluster/evidence/pause_watch.h"
 #include "cluster/node/role.h"
 
 namespace layercast::inline host {

@@ -9,7 +9,7 @@
 #include "cluster/feed/timing.h"
 #include "cluster/host/sealing.h"
 #include "cluster/receiver/timetable.h"
-#include "results/outcomes/host_clocks.h"
+#include "results/evidence/host_clocks.h"
 
 namespace layercast::inline host {
 namespace {

@@ -8,9 +8,9 @@
 #include <optional>
 #include <vector>
 
+#include "cluster/evidence/contact_watch.h"
 #include "cluster/feed/clock/run_clock.h"
 #include "cluster/host/air_gate.h"
-#include "cluster/host/contact_watch.h"
 #include "cluster/host/receivers/receiver_pool.h"
 #include "cluster/host/seal_log.h"
 #include "cluster/host/timeliness.h"

@@ -1,1 +1,1 @@
-layercast_part(tower USES layercast::feed layercast::store layercast::planner layercast::collector)
+layercast_part(tower USES layercast::feed layercast::store layercast::planner layercast::evidence)

@@ -4,13 +4,13 @@
 #include <optional>
 
 #include "cluster/collector/reporter.h"
+#include "cluster/evidence/send_log.h"
 #include "cluster/feed/feed_server.h"
 #include "cluster/feed/protocol/known_run.h"
 #include "cluster/feed/time_links.h"
 #include "cluster/feed/timing.h"
 #include "cluster/tower/plans/plan_supply.h"
 #include "cluster/tower/run_watcher.h"
-#include "cluster/tower/send_log.h"
 #include "cluster/tower/transmitter.h"
 
 namespace layercast::inline tower {

@@ -8,9 +8,9 @@
 #include <vector>
 
 #include "core/scenario/run_settings.h"
+#include "results/evidence/gaps.h"
+#include "results/evidence/missing_slots.h"
 #include "results/format/batch.h"
-#include "results/outcomes/gaps.h"
-#include "results/outcomes/missing_slots.h"
 
 namespace layercast::inline results {
 

@@ -3,10 +3,10 @@
 #include <algorithm>
 
 #include "core/base/error.h"
+#include "results/evidence/format_1/witness_rule.h"
+#include "results/evidence/format_2/cut_rule.h"
+#include "results/evidence/format_3/excuse_rule.h"
 #include "results/format/envelope.h"
-#include "results/outcomes/format_1/witness_rule.h"
-#include "results/outcomes/format_2/cut_rule.h"
-#include "results/outcomes/format_3/excuse_rule.h"
 
 namespace layercast::inline results {
 

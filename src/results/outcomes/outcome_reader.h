@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "core/base/ranges.h"
-#include "results/outcomes/absences.h"
+#include "results/evidence/absences.h"
 #include "results/outcomes/merge.h"
 #include "results/storage/report_union.h"
 

@@ -7,7 +7,7 @@
 #include "cluster/feed/timing.h"
 #include "cluster/host/sealing.h"
 #include "cluster/receiver/timetable.h"
-#include "results/outcomes/absences.h"
+#include "results/evidence/absences.h"
 #include "results/outcomes/merge.h"
 
 namespace layercast {

@@ -12,11 +12,11 @@
 #include <vector>
 
 #include "cluster/collector/lineage.h"
-#include "cluster/host/contact_log.h"
-#include "cluster/host/feed_failures.h"
-#include "cluster/tower/send_log.h"
+#include "cluster/evidence/contact_log.h"
+#include "cluster/evidence/feed_failures.h"
+#include "cluster/evidence/send_log.h"
 #include "core/scenario/run_settings.h"
-#include "results/outcomes/missing_slots.h"
+#include "results/evidence/missing_slots.h"
 #include "results/storage/report_store.h"
 
 namespace layercast {

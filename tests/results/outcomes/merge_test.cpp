@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include "results/outcomes/missing_slots.h"
+#include "results/evidence/missing_slots.h"
 #include "support/stored_run.h"
 
 namespace layercast {

@@ -7,8 +7,8 @@
 #include "cluster/collector/retention.h"
 #include "cluster/control/run/kept_runs.h"
 #include "os/machine.h"
-#include "results/outcomes/gaps.h"
-#include "results/outcomes/host_clocks.h"
+#include "results/evidence/gaps.h"
+#include "results/evidence/host_clocks.h"
 
 namespace layercast::inline control {
 namespace {

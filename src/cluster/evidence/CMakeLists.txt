@@ -1,0 +1,1 @@
+layercast_part(evidence USES layercast::feed layercast::collector)

@@ -1,0 +1,82 @@
+// Which slots a tower sent, and which of them it can vouch for. It may go on sending into a dead
+// network, so it vouches for a slot only if it heard a store member or a collector shortly before
+// and after it. A tower that is cut off thus excuses nobody.
+//
+// A record also names the collectors that kept answering while its block was on its way: from
+// kSilence after the first slot left, until kShortestCut after the last. A host that got no answer
+// from one of those was cut off. It touches no socket or clock.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <deque>
+#include <map>
+#include <optional>
+
+#include "cluster/collector/reporter.h"
+#include "cluster/feed/protocol/feed_schedule.h"
+#include "cluster/feed/uplink/awake_clock.h"
+#include "results/format/batch.h"
+
+namespace layercast::inline evidence {
+
+class SendLog {
+ public:
+  // Keeps a reference to the schedule. It makes a record of each segment from the first on.
+  SendLog(const FeedSchedule& schedule, Instant now, std::uint32_t first_segment = 0);
+
+  // A block's bundles come in order. `at_most` is the upper bound on the run time.
+  void sent(Range slots, Duration at_most, Instant now);
+
+  // Call it at every beat, and keep asking the collectors until it is done.
+  void note_contact(Instant store_heard_at, const AnswerTimes& answers, Instant now);
+
+  // The record of the oldest segment that is settled, given that no slot below `next_slot` is still
+  // to be sent. Its `storing` has all that kept answering after the last slot, since one that has
+  // just returned stores reports too. The reporter takes out those that did not.
+  std::optional<SendRecord> take_record(SlotNumber next_slot);
+
+  // The run's last record is taken.
+  bool is_done() const { return schedule_.first_slot_of(unrecorded_) >= schedule_.end(); }
+
+ private:
+  struct Sending {
+    Range slots;
+    Instant at;
+  };
+
+  // When a block's slots left.
+  struct Departure {
+    Instant first;
+    Instant last;
+  };
+
+  // A collector's answers.
+  struct Answers {
+    // They have come without a break since then. Nothing during a break.
+    std::optional<Instant> since;
+    Instant last;
+    Instant last_while_awake;
+  };
+
+  void note_answers(const AnswerTimes& answers, Instant now);
+
+  const FeedSchedule& schedule_;
+  // The first segment that has no record, and the first that is not wholly sent or given up.
+  std::uint32_t unrecorded_;
+  std::uint32_t unpassed_;
+  // By segment. For one of which nothing was sent, when it was given up.
+  std::map<std::uint32_t, Departure> departures_;
+  AwakeClock awake_;
+  std::array<Answers, kCollectors> answers_;
+  Instant noted_at_;
+  Instant woke_at_;
+  Instant heard_at_;
+  Duration longest_pause_{};  // Of the brief ones since then.
+  std::deque<Sending> unconfirmed_;
+  RangeSet sent_;
+  RangeSet late_;
+  RangeSet vouched_;
+};
+
+}  // namespace layercast::inline evidence

@@ -1,0 +1,60 @@
+#include "results/evidence/absences.h"
+
+#include <algorithm>
+
+namespace layercast::inline results {
+
+Absences::Absences(const RunSettings& settings, const Holdings& holdings,
+                   std::span<const Incarnation> records)
+    : settings_(settings),
+      gaps_(find_gaps(settings, holdings, records)),
+      accounted_(segments_accounted_for(settings, holdings, records)),
+      forgotten_of_hosts_(find_forgotten(holdings, records).of_hosts),
+      clocks_(settings, holdings, records) {
+  for (const Gaps& gaps : gaps_) {
+    down_.add(gaps.down);
+    down_.add(gaps.in_doubt);
+    down_.add(gaps.unfed);
+    down_.add(gaps.unwatched);
+  }
+  for (const Incarnation& record : records) {
+    if (record.previous) reached_the_dead_.add(record.previous->fed);
+    if (record.mark && record.mark->slow_resume > 0 && record.host < settings.hosts) {
+      slow_resumes_[record.host] = std::max(slow_resumes_[record.host], record.mark->slow_resume);
+    }
+  }
+  for (const auto& [writer, held] : holdings) {
+    const RangeSet segments = held.shared_with(RangeSet({0, settings.scenario.segments}));
+    if (segments.empty()) continue;
+    recorded_ = std::max<std::uint32_t>(recorded_, segments.ranges().back().end);
+  }
+}
+
+WhileDown Absences::weigh(std::uint32_t segment, std::span<Batch> batches,
+                          const Towers& towers) const {
+  for (Batch& batch : batches) clocks_.note_freeze(batch);
+  const auto word_of = [&](std::uint32_t one) {
+    TowersWord said = towers(one);
+    if (forgotten_of_hosts_.contains(one)) said.storing = said.storing_for_towers;
+    return said;
+  };
+  TowersWord word = word_of(segment);
+  word.reached_a_host = reached_the_dead_.contains(segment);
+  word.is_complete = accounted_.contains(segment);
+  const auto is_confirmed = [this](const Batch& batch) { return clocks_.is_confirmed(batch); };
+  if (down_.contains(segment) || !std::ranges::all_of(batches, is_confirmed)) {
+    const std::uint32_t later = witness_of_batches(settings_, segment);
+    TowersWord when_due = word_of(std::min(later + 1, std::max(recorded_, 1U)) - 1);
+    word.storing_when_due = when_due.storing != 0;
+    // A cut that had only just begun does not show in the batch itself.
+    word.deaf_hosts.merge(when_due.deaf_hosts);
+  }
+  const WhileDown while_down = attribute_missing_slots(batches, word, settings_.scenario.budget);
+  for (Batch& batch : batches) {
+    clocks_.demand_confirmation(batch,
+                                word.collectors != 0 && word.deaf_hosts.contains(batch.host));
+  }
+  return while_down;
+}
+
+}  // namespace layercast::inline results

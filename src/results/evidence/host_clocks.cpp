@@ -1,0 +1,134 @@
+#include "results/evidence/host_clocks.h"
+
+#include <algorithm>
+
+namespace layercast::inline results {
+namespace {
+
+// A tower that records a segment which opens so long after a deadline has lived for over a second
+// after that deadline. If the other could hear it, it was asked for the time meanwhile.
+constexpr Duration kDeadlineToRecord = std::chrono::seconds(3);
+
+}  // namespace
+
+std::vector<std::uint32_t> targets_by_seat(const RunSettings& settings, std::uint32_t host) {
+  const Scenario& scenario = settings.scenario;
+  const PhoneAssignment assignment = settings.assignment();
+  std::vector<std::uint32_t> targets(assignment.seats(host));
+  for (std::uint32_t seat = 0; seat < targets.size(); ++seat) {
+    targets[seat] =
+        scenario.groups[scenario.group_of(assignment.phone_at(host, seat))].target_layer;
+  }
+  return targets;
+}
+
+HostClocks::HostClocks(const RunSettings& settings, const Holdings& holdings,
+                       std::span<const Incarnation> records)
+    : settings_(settings) {
+  for (const auto& [writer, held] : holdings) {
+    const std::uint32_t tower = writer.first - kFirstTowerWriter;
+    if (tower < kTowerWriters) recorded_.at(tower).add(held);
+  }
+  for (const Incarnation& record : records) {
+    if (!record.mark && record.previous && record.previous->death == Death::kKilled) {
+      killed_.emplace(record.host, record.previous->id);
+    }
+    if (!record.mark) continue;
+    const Incarnation::Mark& mark = *record.mark;
+    if (!mark.frozen.empty()) frozen_[{record.host, mark.of}].add(mark.frozen);
+    if (mark.reading) readings_[{record.host, mark.boot}].push_back(*mark.reading);
+  }
+  for (auto& [clock, readings] : readings_) std::ranges::sort(readings, {}, &ClockReading::at);
+}
+
+void HostClocks::note_freeze(Batch& batch) const {
+  const auto frozen = frozen_.find({batch.host, batch.incarnation});
+  if (frozen != frozen_.end() && frozen->second.contains(batch.segment)) {
+    batch.mark_frozen(targets_by_seat(settings_, batch.host));
+  }
+}
+
+std::span<const ClockReading> HostClocks::readings_after(const Batch& batch) const {
+  const auto found = readings_.find({batch.host, batch.unconfirmed->boot});
+  if (found == readings_.end()) return {};
+  const std::vector<ClockReading>& all = found->second;
+  return {std::ranges::lower_bound(all, batch.unconfirmed->decoded_by, {}, &ClockReading::at),
+          all.end()};
+}
+
+TowerSet HostClocks::towers_outlasting(std::uint32_t segment) const {
+  const Scenario& scenario = settings_.scenario;
+  const Duration until = scenario.deadline_of(segment) + kDeadlineToRecord + settings_.head_start() - Duration(1);
+  const std::uint64_t later =
+      std::min<std::uint64_t>(until / scenario.times().frame_length(), scenario.segments - 1);
+  TowerSet towers = 0;
+  for (std::uint32_t tower = 0; tower < kTowerWriters; ++tower) {
+    if (recorded_.at(tower).contains(later)) towers |= 1U << tower;
+  }
+  return towers;
+}
+
+bool HostClocks::is_confirmed(const Batch& batch) const {
+  if (!batch.unconfirmed) return true;
+  TowerSet timely_for = batch.unconfirmed->timely_for;
+  const TowerSet needed = towers_outlasting(batch.segment);
+  const auto is_enough = [&] { return timely_for != 0 && (needed & ~timely_for) == 0; };
+  for (const ClockReading& reading : readings_after(batch)) {
+    if (is_enough()) break;
+    timely_for |= reading.shows_timely_for(batch.unconfirmed->decoded_by,
+                                           settings_.scenario.deadline_of(batch.segment));
+  }
+  return is_enough();
+}
+
+// Its phones decoded on time, or else stood still. So to leave out those that reached their
+// target hides no miss.
+Absence HostClocks::what_kept_readings_from(const Batch& batch, bool is_cut_off) const {
+  if (!batch.missing_slots.empty() || !readings_after(batch).empty()) return Absence::kPresent;
+  if (is_cut_off) return Absence::kCutOff;
+  return killed_.contains({batch.host, batch.incarnation}) ? Absence::kDown : Absence::kPresent;
+}
+
+void HostClocks::demand_confirmation(Batch& batch, bool is_cut_off) const {
+  if (is_confirmed(batch)) return;
+  const Absence absence = what_kept_readings_from(batch, is_cut_off);
+  const std::vector<std::uint32_t> targets = targets_by_seat(settings_, batch.host);
+  for (std::size_t seat = 0; seat < batch.outcomes.size(); ++seat) {
+    Outcome& outcome = batch.outcomes[seat];
+    const bool may_be_absent = absence != Absence::kPresent &&
+                               outcome.absent == Absence::kPresent &&
+                               outcome.cause < Cause::kFailed;
+    const bool miss_or_absent = may_be_absent && Batch::fell_short(outcome, targets[seat]);
+    if (may_be_absent && !miss_or_absent) outcome.absent = absence;
+    if (outcome.layer == 0 && !miss_or_absent) continue;
+    const bool present = outcome.absent == Absence::kPresent;
+    outcome = {0, present ? Cause::kInDoubt : Cause::kMissed, outcome.absent};
+    if (present) batch.doubt = Doubt::kClock;
+  }
+  batch.decode_times = batch.latencies = {};
+}
+
+bool awaits_clock_readings(const ReportStore& store, const RunSettings& settings) {
+  std::vector<Incarnation> records;
+  for (const Report& report : store.of_segment(settings.id, kIncarnationRecord)) {
+    records.push_back(std::get<Incarnation>(unseal(report)));
+  }
+  const Holdings holdings = store.holdings(settings.id);
+  const HostClocks clocks(settings, holdings, records);
+  for (const auto& [writer, held] : holdings) {
+    const RangeSet segments = held.shared_with(RangeSet({0, settings.scenario.segments}));
+    if (writer.first >= kFirstTowerWriter || segments.empty()) continue;
+    const Range last = segments.ranges().back();
+    for (auto segment = static_cast<std::uint32_t>(last.end); segment > last.begin;) {
+      const std::optional<Report> report =
+          store.find({settings.id, writer.first, writer.second, --segment});
+      if (!report) break;
+      const Batch batch = std::get<Batch>(unseal(*report));
+      if (!clocks.is_confirmed(batch)) return true;
+      if (std::ranges::any_of(batch.outcomes, [](Outcome one) { return one.layer > 0; })) break;
+    }
+  }
+  return false;
+}
+
+}  // namespace layercast::inline results
