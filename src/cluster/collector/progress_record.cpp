@@ -137,7 +137,7 @@ std::optional<Predecessor> read_progress(const Path& file, const Path& memory_co
     return Predecessor{{std::get<Incarnation>(unseal(record)), head.next_segment,
                         tail.fed_checksum == checksum_of(tail.fed) ? tail.fed : Range()},
                        death_of(head.incarnation, tail, now),
-                       format_of(record) < kReportFormat};
+                       format_of(record) < kOldestFormatOfTodaysRule};
   } catch (const BadInput&) {
     return std::nullopt;
   }

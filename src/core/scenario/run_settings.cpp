@@ -11,7 +11,7 @@ namespace {
 
 using Json = nlohmann::json;
 
-constexpr std::uint32_t kFormat = 3;
+constexpr std::uint32_t kFormat = 4;
 
 constexpr std::array<std::string_view, 3> kAssumptionNames{"none", "frozen", "independent"};
 

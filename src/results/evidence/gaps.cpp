@@ -241,7 +241,7 @@ bool has_last_word_of_a_tower(const ReportStore& store, const RunSettings& setti
   std::vector<Incarnation> records;
   for (const Report& report : store.of_segment(settings.id, kIncarnationRecord)) {
     const Incarnation& record = records.emplace_back(std::get<Incarnation>(unseal(report)));
-    if (format_of(report) < kReportFormat ||
+    if (format_of(report) < kOldestFormatOfTodaysRule ||
         (record.host >= kFirstTowerWriter && record.first_segment >= segments)) {
       return true;
     }

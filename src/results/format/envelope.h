@@ -12,7 +12,9 @@
 
 namespace layercast::inline results {
 
-inline constexpr char kReportFormat = 4;
+inline constexpr char kReportFormat = 5;
+// From this one on, a format only adds claims, and one rule weighs them all.
+inline constexpr char kOldestFormatOfTodaysRule = 4;
 
 Report wrap(const ReportKey& key, std::string_view message);
 

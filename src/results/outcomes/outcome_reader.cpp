@@ -86,7 +86,7 @@ SegmentOutcomes OutcomeReader::read(std::uint32_t segment) {
 
   // A stored run is judged by the rule of the release that made it.
   std::set<int> formats = contents.formats.empty() ? incarnations_formats_ : contents.formats;
-  if (formats.size() > 1) formats.erase(kReportFormat);
+  formats.erase(formats.lower_bound(kOldestFormatOfTodaysRule), formats.end());
   const std::uint32_t budget = settings_.scenario.budget;
   WhileDown while_down;
   if (formats == std::set{1}) {
@@ -108,7 +108,7 @@ SegmentOutcomes OutcomeReader::read(std::uint32_t segment) {
   }
   SegmentOutcomes outcomes =
       merge(settings_, segment, std::move(batches), absences_->gaps(), while_down);
-  outcomes.of_earlier_release = !formats.empty() && !formats.contains(kReportFormat);
+  outcomes.of_earlier_release = !formats.empty();
   for (std::uint32_t host = 0; lacks_evidence && host < settings_.hosts; ++host) {
     if (!evident[host] || contents.lost.contains(host)) outcomes.hosts[host] = {};
   }
