@@ -12,6 +12,7 @@ class Kind(enum.StrEnum):
     FLIP = "flip"  # A kill, and one wrong bit in the header or the schema of each database.
     POWER = "power"  # A kill that also loses unsynced writes.
     WIPE = "wipe"  # A kill, and an empty disk.
+    NOTICE = "notice"  # SIGTERM, and an empty disk once the node has ended.
     REWIND = "rewind"  # A kill, and an old copy of the disk.
     PAUSE = "pause"  # SIGSTOP.
     CUT = "cut"  # No packet passes between the node and its peers.
@@ -27,7 +28,7 @@ class Kind(enum.StrEnum):
     NO_UDP = "no_udp"  # No datagram passes to or from the node.
 
 
-DISK_LOSSES = frozenset({Kind.WIPE, Kind.REWIND, Kind.FLIP})
+DISK_LOSSES = frozenset({Kind.WIPE, Kind.NOTICE, Kind.REWIND, Kind.FLIP})
 KILLS = DISK_LOSSES | {Kind.KILL, Kind.POWER}
 CUTS = frozenset({Kind.CUT, Kind.MUTE, Kind.DEAF})
 HELD_UP = frozenset({Kind.STALL, Kind.SLOW, Kind.COLD})

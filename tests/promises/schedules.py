@@ -1,6 +1,7 @@
 """The schedules of faults that the tests run. Times are seconds of run time."""
 
 import itertools
+import math
 import random
 from collections import Counter
 from dataclasses import dataclass, field, replace
@@ -43,6 +44,8 @@ LATE_SPREAD = ["--set=spread_ms=950"]
 CHANGES = [f"outcomes changed: {cause}" for cause in ("missed", "feed", "off_air", "in_doubt")]
 IN_DOUBT = CHANGES[-1]
 ABSENCES = [f"outcomes absent: {why}" for why in ("down", "paused", "cut_off")]
+GONE = "outcomes absent: gone"
+NEVER = math.inf
 
 
 @dataclass(frozen=True)
@@ -532,6 +535,46 @@ SCHEDULES = {
         must_see=["outcomes unreported"],
         verdict="incomplete",
         hosts=4,
+    ),
+    # A relay's machine vanishes, two hosts are replaced, and one is lost too late for a proof.
+    # In so short a run, their edges are 5% of the outcomes.
+    "hosts_lost_for_good": Schedule(
+        32,
+        on("host-1", Kind.CUT, 1.3, NEVER)
+        + on("host-1", Kind.WIPE, 1.4, NEVER)
+        + on("host-10", Kind.NOTICE, 1.6, 5.6)
+        + on("host-2", Kind.WIPE, 14.6, 25.2)
+        + on("host-3", Kind.NOTICE, 21.5, NEVER)
+        + on("host-11", Kind.WIPE, 30.5, NEVER),
+        must_see=[GONE, IN_DOUBT],
+        must_not_see=[*CHANGES[:-1], "outcomes unreported"],
+        options=["--set=promise=0.9"],
+    ),
+    "zone_lost_for_good": Schedule(
+        24,
+        on(("tower-2", "store-3", "collector-3", "host-3", "host-4"), Kind.KILL, 1.4, NEVER),
+        must_see=[GONE, IN_DOUBT],
+        must_not_see=[*CHANGES[:-1], "outcomes unreported"],
+        verdict="incomplete",
+        hosts=4,
+    ),
+    "hosts_lost_while_the_feed_fails": Schedule(
+        20,
+        on("host-1", Kind.WIPE, 0.4, NEVER)
+        + on(TOWERS, Kind.CUT, 6.3, 14.3, "host")
+        + on("host-2", Kind.NOTICE, 11.5, NEVER),
+        must_see=[GONE, "outcomes changed: feed"],
+        must_not_see=["outcomes unreported"],
+        verdict="broken",
+        hosts=3,
+    ),
+    # The collectors hear it, so it is not gone. Its feed has failed.
+    "replacement_finds_no_feed": Schedule(
+        18,
+        on("host-1", Kind.NOTICE, 1.5, 9.5) + on("host-1", Kind.CUT, 9, NEVER, "tower", "host"),
+        must_see=[GONE, "outcomes unreported"],
+        verdict="incomplete",
+        hosts=3,
     ),
     # Some pauses end between a deadline and the sealing of its batch, 250 ms later.
     "receivers": Schedule(

@@ -15,6 +15,7 @@ const CAUSES = {
   down: ["Absent: down", "The phone's process or host was killed."],
   paused: ["Absent: paused", "The phone's process or host stood still."],
   cut_off: ["Absent: cut off", "The phone's host had no network."],
+  gone: ["Absent: gone", "The phone's host was taken away, and did not come back with its disk."],
   unreported: ["Not reported", "No result has arrived."],
   written_off: ["Written off", "No result arrived, and it counts as a miss."],
 };

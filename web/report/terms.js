@@ -9,8 +9,8 @@ const TERMS = {
   group: "Phones with a similar signal, such as those of one stand.",
   target: "The layer that a group's phones were promised.",
   outcome: "What one phone got of one segment.",
-  absent: "The machine that played the phone was down, paused or cut off. Such an outcome counts " +
-    "neither for nor against the promise.",
+  absent: "The machine that played the phone was down, paused, cut off or gone. Such an outcome " +
+    "counts neither for nor against the promise.",
   loss: "The share of packets that never reach a phone.",
   fade: "A moment of bad signal, in which a phone loses many packets in a row.",
   slot: "The air time of one packet.",

@@ -3,11 +3,14 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <map>
+#include <optional>
 #include <vector>
 
 #include "cluster/collector/exchange.h"
 #include "cluster/collector/reporter.h"
 #include "cluster/collector/retention.h"
+#include "cluster/collector/roll_call.h"
 #include "results/storage/run_directory.h"
 
 namespace layercast::inline collector {
@@ -43,11 +46,13 @@ class Collector final : public Role {
  private:
   void start_over() {
     services_.clear();
+    writers_.clear();
     callers_.clear();
     witnesses_.clear();
     peers_.clear();
     caught_up_ = false;
     started_ = BootClock::now();
+    roll_.emplace(context_);
     serve(kGiveService, &Collector::accept_giver);
     serve(kTakeService, &Collector::accept_taker);
     serve(kWitnessService, &Collector::accept_witness);
@@ -78,7 +83,7 @@ class Collector final : public Role {
       count(answer);
       show_witnesses(answer);
     };
-    callers_.push_back(std::make_unique<Taker>(
+    writers_.emplace(*writer, std::make_unique<Taker>(
         archive_, std::move(link),
         Taker::Options{.host = writer, .answered = answered, .has_expired = has_expired_}));
   }
@@ -116,7 +121,16 @@ class Collector final : public Role {
     }
   }
 
+  // A link that has closed is dropped only once it has been on a roll.
+  void call_the_roll() {
+    RangeSet heard;
+    for (const auto& [writer, link] : writers_) heard.add(Range::only(writer));
+    if (roll_) roll_->call(std::move(heard));
+    std::erase_if(writers_, [](const auto& entry) { return !entry.second->is_open(); });
+  }
+
   void review() {
+    call_the_roll();
     const auto closed = [](const auto& link) { return !link->is_open(); };
     std::erase_if(callers_, closed);
     std::erase_if(witnesses_, closed);
@@ -160,7 +174,9 @@ class Collector final : public Role {
   Instant started_;
   bool caught_up_ = false;
   std::vector<std::unique_ptr<Taker>> peers_;
-  std::vector<std::unique_ptr<Exchange>> callers_;
+  std::multimap<std::uint32_t, std::unique_ptr<Taker>> writers_;
+  std::vector<std::unique_ptr<Giver>> callers_;
+  std::optional<RollCall> roll_;  // Only while writers can get a link.
   std::vector<std::unique_ptr<Link>> witnesses_;
   std::vector<Subscription> services_;
   Subscription reviews_;

@@ -105,6 +105,14 @@ Incarnation Lineage::mark_feed_failure(Incarnation::Mark::FeedFailure failure) c
           .mark = Incarnation::Mark{.of = id_, .feed_failure = failure}};
 }
 
+std::optional<Incarnation> Lineage::mark_end() const {
+  if (!progress_ || progress_->next_segment >= progress_->incarnation.run_segments) return {};
+  return Incarnation{.run = progress_->incarnation.run,
+                     .host = writer_,
+                     .id = random_id(),
+                     .mark = Incarnation::Mark{.end = as_previous()}};
+}
+
 Incarnation Lineage::mark_frozen(Range segments) const {
   return {.run = progress_->incarnation.run,
           .host = writer_,

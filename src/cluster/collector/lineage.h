@@ -60,6 +60,8 @@ class Lineage {
   Incarnation begin(RunId run, std::uint32_t first_segment, std::uint32_t sealed);
   void advance_to(std::uint32_t next_segment);
   void note_fed(Range segments);
+  // See Incarnation::Mark::end. Nothing unless the run is left unfinished.
+  std::optional<Incarnation> mark_end() const;
   Incarnation mark_frozen(Range segments) const;
   Incarnation mark_feed_failure(Incarnation::Mark::FeedFailure failure) const;
 

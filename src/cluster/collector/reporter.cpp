@@ -115,10 +115,28 @@ void Reporter::mark_feed_failure(Incarnation::Mark::FeedFailure failure) {
   submit(lineage_.mark_feed_failure(failure));
 }
 
+void Reporter::say_goodbye() {
+  for (const auto& [key, bytes] : unsaved_) note_progress(key);
+  submit(lineage_.mark_end());
+}
+
+bool Reporter::is_delivering() const {
+  return std::ranges::any_of(sealed_at_, [this](const auto& sealed) {
+    return std::ranges::any_of(collectors_, [&](const auto& one) {
+      return one->is_open() && !one->peer_holds().contains(sealed.first);
+    });
+  });
+}
+
 void Reporter::mark_frozen(Range segments) { submit(lineage_.mark_frozen(segments)); }
 
 void Reporter::mark_slow_resume(std::uint32_t segments) {
   const Incarnation::Mark mark{.of = incarnation_, .slow_resume = segments};
+  submit(Incarnation{.run = run_, .host = writer_, .id = random_id(), .mark = mark});
+}
+
+void Reporter::mark_last_roll(const Roll& roll) {
+  const Incarnation::Mark mark{.of = incarnation_, .last_roll = roll};
   submit(Incarnation{.run = run_, .host = writer_, .id = random_id(), .mark = mark});
 }
 

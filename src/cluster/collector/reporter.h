@@ -60,7 +60,10 @@ class Reporter {
   void begin(RunId run, std::uint32_t first_segment, std::uint32_t sealed = 0);
   void mark();
   void mark_feed_failure(Incarnation::Mark::FeedFailure failure);
+  // This process seals no more batches.
+  void say_goodbye();
   void mark_frozen(Range segments);
+  void mark_last_roll(const Roll& roll);
   void mark_slow_resume(std::uint32_t segments);
   // See Incarnation::Mark. The run may be an earlier one.
   void mark_reading(RunId run, ClockReading reading);
@@ -105,6 +108,9 @@ class Reporter {
 
   // Reports made since construction that two collectors do not hold yet.
   std::size_t unacknowledged() const { return sealed_at_.size(); }
+
+  // Some collector within reach lacks one of those.
+  bool is_delivering() const;
 
   // Some report is only in memory, since the disk has refused it or kept it waiting.
   bool is_bypassing() const { return bypassing_; }

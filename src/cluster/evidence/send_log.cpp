@@ -6,6 +6,12 @@
 #include "cluster/feed/timing.h"
 
 namespace layercast::inline evidence {
+namespace {
+
+// The links of a machine that was lost before it had reported have closed well before this.
+constexpr Duration kLastRoll = std::chrono::milliseconds(5500);
+
+}  // namespace
 
 SendLog::SendLog(const FeedSchedule& schedule, Instant now, std::uint32_t first_segment)
     : schedule_(schedule), unrecorded_(first_segment), unpassed_(first_segment), awake_(now) {
@@ -47,6 +53,23 @@ void SendLog::note_contact(Instant store_heard_at, const AnswerTimes& answers, I
   }
 }
 
+void SendLog::note_roll(std::uint32_t collector, const RangeSet& heard, bool follows, Instant now) {
+  if (is_closed_) return;
+  Rolls& rolls = rolls_.at(collector);
+  rolls.since = follows ? std::min(rolls.since, now) : now;
+  rolls.last = now;
+  rolls.heard.note(heard, now);
+}
+
+Roll SendLog::roll(Instant from, Instant to) const {
+  Roll roll;
+  for (std::size_t i = 0; i < rolls_.size(); ++i) {
+    if (rolls_[i].since <= from + kSilence && rolls_[i].last >= to) roll.collectors |= 1U << i;
+    roll.heard.add(rolls_[i].heard.between(from, Instant::max()));
+  }
+  return roll;
+}
+
 std::optional<SendRecord> SendLog::take_record(SlotNumber next_slot) {
   for (; unpassed_ < schedule_.segment_of(next_slot); ++unpassed_) {
     departures_.try_emplace(unpassed_, Departure{noted_at_, noted_at_});
@@ -80,9 +103,18 @@ std::optional<SendRecord> SendLog::take_record(SlotNumber next_slot) {
   record.late_slots = in_block(vouched_.shared_with(late_));
   record.blind_slots = in_block(sent_.without(vouched_));
   for (RangeSet* slots : {&sent_, &late_, &vouched_}) slots->remove(block);
+  record.children = children_.between(left.first, noted_at_);
+  record.roll = roll(left.first, left.last + kShortestCut - kSilence);
+  children_.forget_before(left.first);
+  for (Rolls& rolls : rolls_) rolls.heard.forget_before(left.first);
   ++unrecorded_;
   departures_.erase(segment);
   return record;
+}
+
+std::optional<Roll> SendLog::take_last_roll(Duration since_last_deadline, Instant now) {
+  if (since_last_deadline < kLastRoll || std::exchange(is_closed_, true)) return std::nullopt;
+  return roll(now - kShortestCut, now - kSilence);
 }
 
 }  // namespace layercast::inline evidence

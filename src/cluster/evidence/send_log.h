@@ -14,6 +14,7 @@
 #include <optional>
 
 #include "cluster/collector/reporter.h"
+#include "cluster/evidence/link_log.h"
 #include "cluster/feed/protocol/feed_schedule.h"
 #include "cluster/feed/uplink/awake_clock.h"
 #include "results/format/batch.h"
@@ -31,10 +32,21 @@ class SendLog {
   // Call it at every beat, and keep asking the collectors until it is done.
   void note_contact(Instant store_heard_at, const AnswerTimes& answers, Instant now);
 
+  // As LinkLog::note(), of the hosts that read from this tower. Call it before take_record().
+  void note_children(const RangeSet& hosts, Instant now) {
+    if (!is_done()) children_.note(hosts, now);
+  }
+
+  // As RollLinks::Called.
+  void note_roll(std::uint32_t collector, const RangeSet& heard, bool follows, Instant now);
+
   // The record of the oldest segment that is settled, given that no slot below `next_slot` is still
   // to be sent. Its `storing` has all that kept answering after the last slot, since one that has
   // just returned stores reports too. The reporter takes out those that did not.
   std::optional<SendRecord> take_record(SlotNumber next_slot);
+
+  // See Incarnation::Mark::last_roll. Once, when its time has come.
+  std::optional<Roll> take_last_roll(Duration since_last_deadline, Instant now);
 
   // The run's last record is taken.
   bool is_done() const { return schedule_.first_slot_of(unrecorded_) >= schedule_.end(); }
@@ -59,6 +71,15 @@ class SendLog {
     Instant last_while_awake;
   };
 
+  // A collector's rolls have come without a break from `since` to `last`.
+  struct Rolls {
+    Instant since = Instant::max();
+    Instant last;
+    LinkLog heard;
+  };
+
+  // Of the time since `from`. Its collectors have told of all of that up to `to`.
+  Roll roll(Instant from, Instant to) const;
   void note_answers(const AnswerTimes& answers, Instant now);
 
   const FeedSchedule& schedule_;
@@ -69,6 +90,9 @@ class SendLog {
   std::map<std::uint32_t, Departure> departures_;
   AwakeClock awake_;
   std::array<Answers, kCollectors> answers_;
+  std::array<Rolls, kCollectors> rolls_;
+  LinkLog children_;
+  bool is_closed_ = false;
   Instant noted_at_;
   Instant woke_at_;
   Instant heard_at_;

@@ -175,7 +175,9 @@ void FeedServer::beat(Instant now) {
   window_.forget_before(oldest);
   const auto is_gone = [](const auto& entry) { return !entry.second->link->link().is_open(); };
   for (const auto& entry : children_) {
-    if (is_gone(entry)) end_unsaved(*entry.second);
+    if (!is_gone(entry)) continue;
+    end_unsaved(*entry.second);
+    if (entry.first) former_children_.add(Range::only(*entry.first));
   }
   std::erase_if(children_, is_gone);
   assign_seats();
@@ -188,6 +190,14 @@ void FeedServer::beat(Instant now) {
     if (now - child->last_heartbeat >= kBeat * 3 / 4) send_heartbeat(*child, now);
   }
   streams_.Set(static_cast<double>(streams));
+}
+
+RangeSet FeedServer::take_children() {
+  RangeSet hosts = std::exchange(former_children_, {});
+  for (const auto& [index, child] : children_) {
+    if (index) hosts.add(Range::only(*index));
+  }
+  return hosts;
 }
 
 void FeedServer::set_supply(Supply supply, bool detour) {

@@ -40,6 +40,9 @@ class FeedServer {
   // Call it at least every kBeat.
   void beat(Instant now);
 
+  // The hosts that have had a link at any time since the last call.
+  RangeSet take_children();
+
   // Children hear of a change at once.
   void set_supply(Supply supply, bool detour = false);
 
@@ -67,6 +70,7 @@ class FeedServer {
   BundleWindow window_;
   // By the host's index. The operator has none, and comes first.
   std::multimap<std::optional<std::uint32_t>, std::unique_ptr<Child>> children_;
+  RangeSet former_children_;
   ChildProgress progress_;
   Subscription service_;
 };

@@ -58,6 +58,7 @@ class HostFeed::Relay {
   // they get kSilence to answer before it goes on without them.
   bool is_finding_its_place() const { return moved_at_.has_value(); }
   RangeSet lacking() const { return needs(BootClock::now()).missing; }
+  RangeSet take_children() { return server_.take_children(); }
   void set_progress(HostProgress progress) {
     if (std::exchange(progress_, progress) != progress) tell_progress();
   }
@@ -304,6 +305,8 @@ const HostFeed::Heard& HostFeed::heard() const { return relay_->heard(); }
 Instant HostFeed::connected_at(RoleKind role) const { return relay_->connected_at(role); }
 
 void HostFeed::ask_time() { relay_->ask_time(); }
+
+RangeSet HostFeed::take_children() { return relay_->take_children(); }
 
 void HostFeed::set_progress(HostProgress progress) { relay_->set_progress(progress); }
 

@@ -67,6 +67,9 @@ class HostFeed {
   // Asks the parents and the operator for the run time now, and not only at the next second.
   void ask_time();
 
+  // As FeedServer's.
+  RangeSet take_children();
+
   // See HostProgress. The parents are told at once.
   void set_progress(HostProgress progress);
   // The furthest that a parent has heard of from this host's processes in the run.

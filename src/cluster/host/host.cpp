@@ -12,7 +12,9 @@
 #include <utility>
 
 #include "cluster/collector/reporter.h"
+#include "cluster/collector/roll_call.h"
 #include "cluster/evidence/feed_failures.h"
+#include "cluster/evidence/link_log.h"
 #include "cluster/feed/host_feed.h"
 #include "cluster/feed/timing.h"
 #include "cluster/host/host_run.h"
@@ -77,6 +79,19 @@ class Host final : public Role {
             .trouble = trouble()};
   }
 
+  void leave() override {
+    is_leaving_ = true;
+    looks_.reset();
+    retry_.reset();
+    if (run_ && run_->has_begun()) {
+      watch_the_feed();
+      reporter_.say_goodbye();
+    }
+    run_.reset();
+  }
+
+  bool has_left() const override { return !reporter_.is_delivering(); }
+
  private:
   std::string trouble() const {
     if (!feed_.is_supplied()) return "it has no way to a tower";
@@ -85,6 +100,7 @@ class Host final : public Role {
   }
 
   void set_up(const RunSettings& settings) {
+    if (is_leaving_) return;
     if (settings.id != run_id_) remember_unconfirmed(settings);
     if (settings.id != run_id_ && was_long_away()) reporter_.retire_enrolment();
     run_.reset();
@@ -104,7 +120,14 @@ class Host final : public Role {
     reporter_.enrol(run_id_, only_relays_ ? 0 : scenario.segments, leeway_in(scenario),
                     settings.serial);
     if (feed_.predates_start()) reporter_.confirm_enrolment();
-    if (only_relays_) return watch_.rest();
+    namings_.reset();
+    roll_.reset();
+    if (only_relays_) {
+      roll_.emplace(context_.network, context_.layout);
+      namings_ =
+          context_.loop.every(kSilence, [this] { roll_->name_children(feed_.take_children()); });
+      return watch_.rest();
+    }
     try {
       run_.emplace(context_.loop, context_.metrics, settings, host, watch_, handlers(scenario),
                    hosts_here());
@@ -177,6 +200,7 @@ class Host final : public Role {
       watch_.sleep_for(kLookPeriod);
     }
     if (run_ && run_->has_begun()) {
+      children_.note(feed_.take_children(), BootClock::now());
       feed_.set_progress({reporter_.next_segment(run_id_), reporter_.unsaved_segments()});
       watch_the_feed();
       if (const auto behind = feed_.leaps().behind_with_a_peer()) run_->take_back(*behind);
@@ -233,6 +257,13 @@ class Host final : public Role {
   // When run time was 0, at the latest.
   Instant origin(Instant now) const { return now - feed_.clock()->at_least(now); }
 
+  RangeSet children_during(Instant sent_from, Duration block_end) {
+    const Instant now = BootClock::now();
+    children_.note(feed_.take_children(), now);
+    children_.forget_before(sent_from);
+    return children_.between(sent_from, origin(now) + block_end);
+  }
+
   void mark(const std::optional<FeedFailures::Failure>& failure) {
     if (failure) reporter_.mark_feed_failure(*failure);
   }
@@ -248,7 +279,8 @@ class Host final : public Role {
             .owes_before = [this](std::uint32_t segment) { reporter_.owe_before(segment); },
             .resumed_slowly = std::bind_front(&Reporter::mark_slow_resume, &reporter_),
             .sealed =
-                [this](Batch batch, Instant sent_from) {
+                [this, times = scenario.times()](Batch batch, Instant sent_from) {
+                  batch.children = children_during(sent_from, times.block_end(batch.segment));
                   batch.collectors_heard = reporter_.heard_since(sent_from);
                   reporter_.report(std::move(batch));
                 },
@@ -261,6 +293,8 @@ class Host final : public Role {
   const NodeContext context_;
   RunId run_id_ = 0;
   bool only_relays_ = false;
+  bool is_leaving_ = false;
+  LinkLog children_;
   std::string set_up_failure_;
   std::vector<Standstill> standstills_;
   // Those whose batches still need a reading of the clock.
@@ -277,6 +311,8 @@ class Host final : public Role {
   Instant hopeful_since_ = BootClock::now();
   Instant hopeful_at_ = hopeful_since_;
   Subscription looks_;
+  std::optional<RollLinks> roll_;  // While it only relays.
+  Subscription namings_;
 };
 
 }  // namespace

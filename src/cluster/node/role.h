@@ -83,6 +83,10 @@ class Role {
   virtual ~Role() = default;
   virtual RoleStatus status() const = 0;
 
+  // The process has been asked to end. The loop runs on for a short while, until the role has left.
+  virtual void leave() {}
+  virtual bool has_left() const { return true; }
+
   // For a change of status that cannot wait until somebody asks.
   void on_urgent_status(std::function<void()> listener) { listener_ = std::move(listener); }
 

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "cluster/collector/reporter.h"
+#include "cluster/collector/roll_call.h"
 #include "cluster/evidence/send_log.h"
 #include "cluster/feed/feed_server.h"
 #include "cluster/feed/protocol/known_run.h"
@@ -34,6 +35,7 @@ class Tower : public Role {
                       .encoded = [this] { wake(); },
                       .sent = std::bind_front(&Tower::note_sent, this)}),
         reporter_(context),
+        rolls_(context.network, context.layout, std::bind_front(&Tower::note_roll, this)),
         watcher_(context, run_, time_links_) {
     server_.set_supply(Supply::kDirect);
     plans_.restore();
@@ -99,8 +101,23 @@ class Tower : public Role {
   void report_sent(Instant now) {
     if (!send_log_->is_done()) reporter_.ask();
     send_log_->note_contact(watcher_.heard_at(), reporter_.answered_at(), now);
+    send_log_->note_children(server_.take_children(), now);
     while (auto record = send_log_->take_record(transmitter_.next_slot()))
       reporter_.report(std::move(*record));
+    if (send_log_->is_done() && run_.clock()) report_last_roll(now);
+  }
+
+  void note_roll(std::uint32_t collector, const RangeSet& heard, bool follows) {
+    if (send_log_) send_log_->note_roll(collector, heard, follows, BootClock::now());
+  }
+
+  void report_last_roll(Instant now) {
+    const RunSettings& settings = run_.fixed()->settings;
+    const Duration end = settings.scenario.deadline_of(settings.scenario.segments - 1);
+    const auto roll = send_log_->take_last_roll(run_.clock()->at_least(now) - end, now);
+    if (roll && roll->collectors != 0 && !RangeSet({0, settings.hosts}).without(roll->heard).empty()) {
+      reporter_.mark_last_roll(*roll);
+    }
   }
 
   void wake() { step_after(Duration::zero()); }
@@ -133,6 +150,7 @@ class Tower : public Role {
   Transmitter transmitter_;
   std::optional<SendLog> send_log_;  // Once the time is known.
   Reporter reporter_;
+  RollLinks rolls_;
   RunWatcher watcher_;
   Subscription timer_;
 };

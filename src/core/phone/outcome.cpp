@@ -11,7 +11,7 @@ std::string_view name_of(Cause cause) {
 }
 
 std::string_view name_of(Absence absence) {
-  constexpr std::array kNames{"", "down", "paused", "cut_off"};
+  constexpr std::array kNames{"", "down", "paused", "cut_off", "gone"};
   return kNames.at(static_cast<std::size_t>(absence));
 }
 

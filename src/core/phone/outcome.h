@@ -18,7 +18,7 @@ enum class Cause : std::uint8_t {
   kInDoubt,  // It may have been absent, and nothing can tell.
 };
 
-enum class Absence : std::uint8_t { kPresent, kDown, kPaused, kCutOff };
+enum class Absence : std::uint8_t { kPresent, kDown, kPaused, kCutOff, kGone };
 
 struct Outcome {
   // The highest layer verified by the deadline, 0 for none.

@@ -81,25 +81,12 @@ struct History {
            std::ranges::none_of(records, began_in_gap) && std::ranges::none_of(marks, marks_gap);
   }
 
-  RangeSet feed_failures_of(IncarnationId id) const {
-    std::map<std::uint32_t, Range> shortest;
-    for (const Incarnation& one : marks) {
-      const auto& failure = one.mark->feed_failure;
-      if (one.mark->of != id || !failure) continue;
-      Range& segments = shortest.try_emplace(failure->number, failure->segments).first->second;
-      segments.end = std::min(segments.end, failure->segments.end);
-    }
-    RangeSet segments;
-    for (const auto& [number, range] : shortest) segments.add(range);
-    return segments;
-  }
-
   // A predecessor's failed feed says nothing of the blocks that began after its death, nor
   // a successor's of those that the predecessor had.
   RangeSet unfed_in(const Incarnation& record, Range gap, const Scenario& scenario) const {
-    RangeSet unfed = feed_failures_of(record.previous->id);
+    RangeSet unfed = feed_failures_of(record.previous->id, marks);
     unfed.remove({first_after_death(scenario, gap.begin), kIncarnationRecord});
-    unfed.add(feed_failures_of(record.id).without(RangeSet(record.previous->fed)));
+    unfed.add(feed_failures_of(record.id, marks).without(RangeSet(record.previous->fed)));
     return unfed.shared_with(RangeSet(gap));
   }
 
@@ -175,6 +162,27 @@ Gaps gaps_in(const History& history, const Scenario& scenario) {
 
 }  // namespace
 
+RangeSet feed_failures_of(IncarnationId id, std::span<const Incarnation> records) {
+  std::map<std::uint32_t, Range> shortest;
+  for (const Incarnation& one : records) {
+    if (!one.mark || one.mark->of != id || !one.mark->feed_failure) continue;
+    const Incarnation::Mark::FeedFailure& failure = *one.mark->feed_failure;
+    Range& segments = shortest.try_emplace(failure.number, failure.segments).first->second;
+    segments.end = std::min(segments.end, failure.segments.end);
+  }
+  RangeSet segments;
+  for (const auto& [number, range] : shortest) segments.add(range);
+  return segments;
+}
+
+std::vector<Incarnation> incarnations_in(const ReportStore& store, RunId run) {
+  std::vector<Incarnation> records;
+  for (const Report& report : store.of_segment(run, kIncarnationRecord)) {
+    records.push_back(std::get<Incarnation>(unseal(report)));
+  }
+  return records;
+}
+
 Forgotten find_forgotten(const Holdings& holdings, std::span<const Incarnation> records) {
   Forgotten forgotten;
   for (const Incarnation& record : records) {
@@ -220,10 +228,7 @@ RangeSet segments_accounted_for(const RunSettings& settings, const Holdings& hol
 std::map<std::uint32_t, RangeSet> unreported_segments(const ReportStore& store,
                                                       const RunSettings& settings) {
   const Holdings holdings = store.holdings(settings.id);
-  std::vector<Incarnation> records;
-  for (const Report& report : store.of_segment(settings.id, kIncarnationRecord)) {
-    records.push_back(std::get<Incarnation>(unseal(report)));
-  }
+  const std::vector<Incarnation> records = incarnations_in(store, settings.id);
   const std::vector<Gaps> gaps = find_gaps(settings, holdings, records);
   std::map<std::uint32_t, RangeSet> unreported;
   for (std::uint32_t host = 0; host < gaps.size(); ++host) {

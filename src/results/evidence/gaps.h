@@ -37,13 +37,19 @@ struct Gaps {
   // ...or may have sealed them, if its disk was rewound or hung. A parent that would know is gone,
   // or the collectors have lost their reports.
   RangeSet unwatched;
-  // All others. A batch may yet come, or may be lost with its disk.
+  // All others. A batch may yet come, or may be lost with its disk: see lost_hosts.h.
   RangeSet unreported;
 };
 
 // For each host. `records` are the incarnations among the holdings.
 std::vector<Gaps> find_gaps(const RunSettings& settings, const Holdings& holdings,
                             std::span<const Incarnation> records);
+
+// By that incarnation's marks: see Incarnation::Mark::FeedFailure.
+RangeSet feed_failures_of(IncarnationId id, std::span<const Incarnation> records);
+
+// With their marks.
+std::vector<Incarnation> incarnations_in(const ReportStore& store, RunId run);
 
 // The segments of which the holdings show all that either tower sent: each tower has a record of
 // it from every incarnation that can have sent any of it, or was down.

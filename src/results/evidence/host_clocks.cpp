@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "results/evidence/gaps.h"
+
 namespace layercast::inline results {
 namespace {
 
@@ -35,6 +37,7 @@ HostClocks::HostClocks(const RunSettings& settings, const Holdings& holdings,
     }
     if (!record.mark) continue;
     const Incarnation::Mark& mark = *record.mark;
+    if (mark.end && mark.end->death == Death::kKilled) killed_.emplace(record.host, mark.end->id);
     if (!mark.frozen.empty()) frozen_[{record.host, mark.of}].add(mark.frozen);
     if (mark.reading) readings_[{record.host, mark.boot}].push_back(*mark.reading);
   }
@@ -109,10 +112,7 @@ void HostClocks::demand_confirmation(Batch& batch, bool is_cut_off) const {
 }
 
 bool awaits_clock_readings(const ReportStore& store, const RunSettings& settings) {
-  std::vector<Incarnation> records;
-  for (const Report& report : store.of_segment(settings.id, kIncarnationRecord)) {
-    records.push_back(std::get<Incarnation>(unseal(report)));
-  }
+  const std::vector<Incarnation> records = incarnations_in(store, settings.id);
   const Holdings holdings = store.holdings(settings.id);
   const HostClocks clocks(settings, holdings, records);
   for (const auto& [writer, held] : holdings) {

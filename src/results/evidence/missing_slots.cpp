@@ -158,6 +158,7 @@ class Witnesses {
 }  // namespace
 
 void TowersWord::add(const SendRecord& record) {
+  sightings.add(record);
   sent.add(record.slots);
   collectors |= record.collectors;
   storing |= record.storing;
@@ -170,6 +171,7 @@ void TowersWord::add(const SendRecord& record) {
 }
 
 void TowersWord::add(const Batch& batch) {
+  sightings.add(batch);
   if (batch.collectors_heard == 0) deaf_hosts.insert(batch.host);
   if (!batch.missing_slots.empty()) return;
   collectors |= batch.collectors_heard;

@@ -8,6 +8,7 @@
 
 #include "core/base/ranges.h"
 #include "core/scenario/run_settings.h"
+#include "results/evidence/sightings.h"
 #include "results/format/batch.h"
 
 namespace layercast::inline results {
@@ -38,6 +39,7 @@ struct TowersWord {
   bool storing_when_due = false;
   // The hosts whose batches name no collector that they heard.
   std::set<std::uint32_t> deaf_hosts;
+  Sightings sightings;
 
   void add(const SendRecord& record);
   void add(const Batch& batch);

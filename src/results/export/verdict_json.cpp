@@ -188,8 +188,11 @@ Json verdict_json(const RunSettings& settings, const Verdict& verdict) {
   for (std::size_t index = 0; index < scenario.groups.size(); ++index) {
     groups.push_back(group_json(scenario, verdict, index));
   }
-  Json silent_hosts = Json::array();
-  for (const auto& [host, segments] : verdict.unreported) silent_hosts.push_back(host_name(host));
+  const auto names_of = [](const std::map<std::uint32_t, RangeSet>& hosts) {
+    Json names = Json::array();
+    for (const auto& [host, segments] : hosts) names.push_back(host_name(host));
+    return names;
+  };
   Json reasons = Json::array();
   Json reason_kinds = Json::array();
   for (const Reason& reason : verdict.reasons) {
@@ -221,7 +224,8 @@ Json verdict_json(const RunSettings& settings, const Verdict& verdict) {
             {"mean_kbps", totals.all.mean_kbps()},
             {"cpu_seconds", verdict.cpu_seconds()},
             {"unreported", totals.all.unreported},
-            {"unreported_hosts", silent_hosts},
+            {"unreported_hosts", names_of(verdict.unreported)},
+            {"hosts_gone", names_of(verdict.gone)},
             {"written_off", totals.all.written_off},
             {"causes", named_json(named_counts<Cause>(totals.causes.by_cause))},
             {"not_sent", totals.causes.not_sent},

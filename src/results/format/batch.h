@@ -1,4 +1,5 @@
-// What hosts and towers report. Nothing here ever changes once it is written.
+// What hosts and towers report. These are claims, and never change once they are written. Rulings
+// works on copies, and gives SegmentOutcomes.
 #pragma once
 
 #include <cstdint>
@@ -32,6 +33,25 @@ enum class Death : std::uint8_t {
   kFailed,
   // By a kill, while the kernel killed some process of the machine for lack of memory.
   kInDoubt,
+};
+
+// A bit for each collector, from the lowest.
+using CollectorSet = std::uint32_t;
+
+// Whom the collectors had links to for some time, as a tower was told.
+struct Roll {
+  // Those that told of all that time.
+  CollectorSet collectors = 0;
+  // The hosts and towers, by their numbers as writers, of which any collector had a link to the
+  // node or to its supervisor.
+  RangeSet heard;
+
+  void add(const Roll& other) {
+    collectors |= other.collectors;
+    heard.add(other.heard);
+  }
+
+  bool operator==(const Roll&) const = default;
 };
 
 // One start of a host or a tower, in one run.
@@ -84,6 +104,12 @@ struct Incarnation {
     // The host or a receiver took at least so many segments to resume, which is too many.
     std::uint32_t slow_resume = 0;
 
+    // The incarnation is over. It says so itself if it is asked to end, and its supervisor does if
+    // it may have died by its own fault.
+    std::optional<Previous> end;
+    // A tower's, of a few seconds after the run. It makes none if every host is on it.
+    std::optional<Roll> last_roll;
+
     bool operator==(const Mark&) const = default;
   };
   std::optional<Mark> mark;
@@ -108,9 +134,6 @@ struct Incarnation {
 
   bool operator==(const Incarnation&) const = default;
 };
-
-// A bit for each collector, from the lowest.
-using CollectorSet = std::uint32_t;
 
 // What a host says kept a segment's missing slots from it, or else those that came too late.
 enum class Excuse : std::uint8_t {
@@ -142,6 +165,8 @@ enum class Doubt : std::uint8_t {
   kNoHost,
   // No reading of the run time shows that the decodes met their deadline.
   kClock,
+  // The host was lost with its reports, and nothing shows that it was gone by then.
+  kLostHost,
 };
 
 // One host's outcomes for one segment.
@@ -151,7 +176,7 @@ struct Batch {
   IncarnationId incarnation = 0;
   std::uint32_t segment = 0;
 
-  // By seat: see PhoneAssignment. A host never writes kOffAir or kCutOff, since it cannot know what
+  // By seat: see PhoneAssignment. A host never writes kOffAir, kCutOff or kGone, since it cannot know what
   // the towers sent. It writes kFeed, and the evidence below. Where slots are missing, its
   // absences are only claims.
   std::vector<Outcome> outcomes;
@@ -208,6 +233,8 @@ struct Batch {
   Histogram feed_delays;
   // From sealing to acknowledgement, for earlier batches acknowledged since the last one.
   Histogram acknowledgement_times;
+  // The hosts that had a link to its feed at any time while the block was on its way.
+  RangeSet children;
 
   // Its outcomes depend on what other nodes say of its slots.
   bool needs_witnesses() const {
@@ -263,6 +290,10 @@ struct SendRecord {
   RangeSet late_slots;
   // The slots that it sent while it heard nobody. It sent no others.
   RangeSet blind_slots;
+  // From when the first slot left until this record: the hosts that had a link to its feed...
+  RangeSet children;
+  // ...and the nodes that had one to a collector.
+  Roll roll;
 
   bool operator==(const SendRecord&) const = default;
 };

@@ -15,7 +15,7 @@
 namespace layercast::inline results {
 
 inline constexpr unsigned kCauses = static_cast<unsigned>(Cause::kInDoubt) + 1;
-inline constexpr unsigned kAbsences = static_cast<unsigned>(Absence::kCutOff) + 1;
+inline constexpr unsigned kAbsences = static_cast<unsigned>(Absence::kGone) + 1;
 inline constexpr unsigned kFirstCauses = 7;
 inline constexpr unsigned kStoredLayers = 17;
 // Every code is below this.

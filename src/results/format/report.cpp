@@ -122,6 +122,30 @@ Excuse unpack_excuse(const wire::SealedBatch& sealed) {
   return up_to(Excuse::kDown, sealed.excuse());
 }
 
+void pack(const Roll& roll, wire::SealedRoll& sealed) {
+  sealed.set_collectors(roll.collectors);
+  *sealed.mutable_heard() = to_stored(roll.heard);
+}
+
+Roll unpack(const wire::SealedRoll& sealed) {
+  return {sealed.collectors(), from_stored(sealed.heard())};
+}
+
+void pack(const Incarnation::Previous& previous, wire::SealedIncarnation::Previous& sealed) {
+  sealed.set_id(previous.id);
+  sealed.set_next_segment(previous.next_segment);
+  sealed.set_death(static_cast<std::uint32_t>(previous.death));
+  sealed.set_fed_begin(previous.fed.begin);
+  sealed.set_fed_end(previous.fed.end);
+}
+
+Incarnation::Previous unpack(const wire::SealedIncarnation::Previous& sealed) {
+  return {sealed.id(),
+          sealed.next_segment(),
+          up_to(Death::kInDoubt, sealed.death()),
+          {sealed.fed_begin(), sealed.fed_end()}};
+}
+
 template <typename Message>
 Message open(const Report& report) {
   Message message;
@@ -157,7 +181,8 @@ Batch unseal_batch(const Report& report) {
           .decode_times = unpack(sealed.decode_times()),
           .latencies = unpack(sealed.latencies()),
           .feed_delays = unpack(sealed.feed_delays()),
-          .acknowledgement_times = unpack(sealed.acknowledgement_times())};
+          .acknowledgement_times = unpack(sealed.acknowledgement_times()),
+          .children = from_stored(sealed.children())};
 }
 
 SendRecord unseal_send_record(const Report& report) {
@@ -171,20 +196,16 @@ SendRecord unseal_send_record(const Report& report) {
           sealed.collectors(),
           sealed.storing(),
           from_stored(sealed.late_slots()),
-          from_stored(sealed.blind_slots())};
+          from_stored(sealed.blind_slots()),
+          from_stored(sealed.children()),
+          unpack(sealed.roll())};
 }
 
 Incarnation unseal_incarnation(const Report& report) {
   const auto sealed = open<wire::SealedIncarnation>(report);
   Incarnation incarnation{report.key.run, report.key.host, report.key.incarnation,
                           sealed.first_segment()};
-  if (sealed.has_previous()) {
-    const auto& previous = sealed.previous();
-    incarnation.previous = {previous.id(),
-                            previous.next_segment(),
-                            up_to(Death::kInDoubt, previous.death()),
-                            {previous.fed_begin(), previous.fed_end()}};
-  }
+  if (sealed.has_previous()) incarnation.previous = unpack(sealed.previous());
   incarnation.run_segments = sealed.run_segments();
   incarnation.leeway = sealed.leeway();
   incarnation.serial = sealed.serial();
@@ -193,6 +214,8 @@ Incarnation unseal_incarnation(const Report& report) {
     require(mark.frozen_begin() <= mark.frozen_end());
     incarnation.mark = {mark.of(), {mark.frozen_begin(), mark.frozen_end()}};
     incarnation.mark->slow_resume = mark.slow_resume();
+    if (mark.has_end()) incarnation.mark->end = unpack(mark.end());
+    if (mark.has_last_roll()) incarnation.mark->last_roll = unpack(mark.last_roll());
     if (mark.has_read_at()) {
       incarnation.mark->reading = {Instant(unpack_time(mark.read_at().ns())),
                                    unpack_time(mark.at_most_ns()), unpack_time(mark.alone_for_ns()),
@@ -242,6 +265,7 @@ Report seal(const Batch& batch) {
   pack(batch.latencies, *sealed.mutable_latencies());
   pack(batch.feed_delays, *sealed.mutable_feed_delays());
   pack(batch.acknowledgement_times, *sealed.mutable_acknowledgement_times());
+  if (!batch.children.empty()) *sealed.mutable_children() = to_stored(batch.children);
   return wrap({batch.run, batch.host, batch.incarnation, batch.segment},
               sealed.SerializeAsString());
 }
@@ -253,6 +277,8 @@ Report seal(const SendRecord& record) {
   sealed.set_storing(record.storing);
   if (!record.late_slots.empty()) *sealed.mutable_late_slots() = to_stored(record.late_slots);
   if (!record.blind_slots.empty()) *sealed.mutable_blind_slots() = to_stored(record.blind_slots);
+  *sealed.mutable_children() = to_stored(record.children);
+  pack(record.roll, *sealed.mutable_roll());
   return wrap({record.run, record.writer, record.incarnation, record.segment},
               sealed.SerializeAsString());
 }
@@ -260,13 +286,7 @@ Report seal(const SendRecord& record) {
 Report seal(const Incarnation& incarnation) {
   wire::SealedIncarnation sealed;
   sealed.set_first_segment(incarnation.first_segment);
-  if (const auto& previous = incarnation.previous) {
-    sealed.mutable_previous()->set_id(previous->id);
-    sealed.mutable_previous()->set_next_segment(previous->next_segment);
-    sealed.mutable_previous()->set_death(static_cast<std::uint32_t>(previous->death));
-    sealed.mutable_previous()->set_fed_begin(previous->fed.begin);
-    sealed.mutable_previous()->set_fed_end(previous->fed.end);
-  }
+  if (incarnation.previous) pack(*incarnation.previous, *sealed.mutable_previous());
   sealed.set_run_segments(incarnation.run_segments);
   sealed.set_leeway(incarnation.leeway);
   sealed.set_serial(incarnation.serial);
@@ -282,6 +302,8 @@ Report seal(const Incarnation& incarnation) {
     sealed.mutable_mark()->set_frozen_begin(mark->frozen.begin);
     sealed.mutable_mark()->set_frozen_end(mark->frozen.end);
     sealed.mutable_mark()->set_slow_resume(mark->slow_resume);
+    if (mark->end) pack(*mark->end, *sealed.mutable_mark()->mutable_end());
+    if (mark->last_roll) pack(*mark->last_roll, *sealed.mutable_mark()->mutable_last_roll());
     if (mark->reading) {
       pack(mark->boot, mark->reading->at, *sealed.mutable_mark()->mutable_read_at());
       sealed.mutable_mark()->set_at_most_ns(mark->reading->at_most.count());

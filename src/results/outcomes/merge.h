@@ -22,6 +22,8 @@ struct HostOutcomes {
   std::uint32_t slowest_resume = 0;
   // Of the seats that are kInDoubt.
   Doubt doubt = Doubt::kNone;
+  // They rest on others' word that the host was lost.
+  bool is_lost = false;
 };
 
 // What the hosts measured beside the outcomes.

@@ -3,9 +3,6 @@
 #include <algorithm>
 
 #include "core/base/error.h"
-#include "results/evidence/format_1/witness_rule.h"
-#include "results/evidence/format_2/cut_rule.h"
-#include "results/evidence/format_3/excuse_rule.h"
 #include "results/format/envelope.h"
 
 namespace layercast::inline results {
@@ -30,16 +27,8 @@ OutcomeReader::Contents OutcomeReader::contents_of(std::uint32_t segment) {
   Contents contents{.lost = found.lost, .is_damaged = found.is_mislisted || !found.lost.empty()};
   for (const Report& report : found.reports) {
     try {
-      auto content = unseal(report);
-      if (report.key.host < kFirstTowerWriter) contents.formats.insert(format_of(report));
-      if (auto* batch = std::get_if<Batch>(&content)) {
-        contents.towers.add(*batch);
-        contents.batches.push_back(std::move(*batch));
-      } else if (const auto* record = std::get_if<SendRecord>(&content)) {
-        contents.towers.add(*record);
-      } else {
-        contents.incarnations.push_back(std::get<Incarnation>(content));
-      }
+      std::visit([&](auto claim) { contents.claims.add(std::move(claim)); }, unseal(report));
+      if (report.key.host < kFirstTowerWriter) contents.claims.formats.insert(format_of(report));
     } catch (const BadInput& refusal) {
       refuse(refusal.what());
     }
@@ -48,24 +37,18 @@ OutcomeReader::Contents OutcomeReader::contents_of(std::uint32_t segment) {
 }
 
 OutcomeReader::OutcomeReader(const RunDirectory& run)
-    : settings_(run.settings()), reports_(run, damage_.unreadable_stores) {
-  const Holdings& holdings = reports_.holdings();
+    : settings_(run.settings()), written_off_(run.written_off()), reports_(run, damage_.unreadable_stores) {
   const Contents records = contents_of(kIncarnationRecord);
   records_damaged_ = records.is_damaged || reports_.may_lack_any();
-  absences_.emplace(settings_, holdings, records.incarnations);
-  incarnations_formats_ = records.formats;
-
-  RangeSet reported;
-  for (const auto& [writer, held] : holdings) {
-    if (writer.first < kFirstTowerWriter) reported.add(held);
-  }
-  reported = reported.shared_with(RangeSet({0, settings_.scenario.segments}));
-  if (!reported.empty()) segments_reported_ = reported.ranges().back().end;
+  rulings_.emplace(settings_, reports_.holdings(), records.claims, [this](std::uint32_t segment) {
+    Contents contents = peek(segment);
+    return contents.is_damaged ? SegmentClaims() : std::move(contents.claims);
+  });
 }
 
 SegmentOutcomes OutcomeReader::read(std::uint32_t segment) {
   Contents contents = contents_of(segment);
-  std::vector<Batch>& batches = contents.batches;
+  std::vector<Batch>& batches = contents.claims.batches;
   std::erase_if(batches, [&](const Batch& batch) {
     if (fits(batch, settings_)) return false;
     refuse("a batch does not fit the run's hosts, phones, layers or slots");
@@ -81,39 +64,17 @@ SegmentOutcomes OutcomeReader::read(std::uint32_t segment) {
   const auto consult = [&](std::uint32_t other) {
     Contents others = peek(other);
     lacks_evidence = lacks_evidence || others.is_damaged;
-    return others;
+    return std::move(others.claims);
   };
 
-  // A stored run is judged by the rule of the release that made it.
-  std::set<int> formats = contents.formats.empty() ? incarnations_formats_ : contents.formats;
-  formats.erase(formats.lower_bound(kOldestFormatOfTodaysRule), formats.end());
-  const std::uint32_t budget = settings_.scenario.budget;
-  WhileDown while_down;
-  if (formats == std::set{1}) {
-    apply_witness_rule(settings_.scenario, batches, [&](std::uint32_t later) {
-      return consult(std::min(later, segments_reported_ - 1)).batches;
-    });
-  } else if (formats.contains(1) || formats.contains(2)) {
-    apply_cut_rule(batches, contents.towers.sent, budget);
-  } else if (formats.contains(3)) {
-    while_down.outcome = apply_excuse_rule(batches, contents.towers, budget);
-  } else {
-    while_down = absences_->weigh(segment, batches, [&](std::uint32_t other) {
-      return other == segment ? contents.towers : consult(other).towers;
-    });
-    // No node knows of it, so its run may have been replaced before then.
-    if (segment >= absences_->segments_recorded() && while_down.doubt == Doubt::kNoTower) {
-      return {.segment = segment, .hosts = std::vector<HostOutcomes>(settings_.hosts)};
+  SegmentOutcomes outcomes = rulings_->on(segment, std::move(contents.claims), consult);
+  for (std::uint32_t index = 0; index < settings_.hosts; ++index) {
+    HostOutcomes& host = outcomes.hosts[index];
+    const bool is_given_up =
+        host.is_lost && host.doubt != Doubt::kNone && written_off_.contains(index);
+    if (is_given_up || (lacks_evidence && (!evident[index] || contents.lost.contains(index)))) {
+      host = {.slowest_resume = host.slowest_resume};
     }
-  }
-  SegmentOutcomes outcomes =
-      merge(settings_, segment, std::move(batches), absences_->gaps(), while_down);
-  outcomes.of_earlier_release = !formats.empty();
-  for (std::uint32_t host = 0; lacks_evidence && host < settings_.hosts; ++host) {
-    if (!evident[host] || contents.lost.contains(host)) outcomes.hosts[host] = {};
-  }
-  for (const auto& [host, segments] : absences_->slow_resumes()) {
-    outcomes.hosts[host].slowest_resume = std::max(outcomes.hosts[host].slowest_resume, segments);
   }
   return outcomes;
 }

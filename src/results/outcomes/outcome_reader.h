@@ -9,8 +9,7 @@
 #include <vector>
 
 #include "core/base/ranges.h"
-#include "results/evidence/absences.h"
-#include "results/outcomes/merge.h"
+#include "results/evidence/rulings.h"
 #include "results/storage/report_union.h"
 
 namespace layercast::inline results {
@@ -27,7 +26,8 @@ struct Damage {
 };
 
 // A store or a copy that cannot be read is passed over. What no other holds is then unreported, and
-// so is every outcome for which it may have been evidence.
+// so is every outcome for which it may have been evidence. So is what is in doubt of a lost host that
+// is written off.
 class OutcomeReader {
  public:
   // Keeps a reference to the directory. Throws BadInput for a store in a newer format.
@@ -36,18 +36,15 @@ class OutcomeReader {
   SegmentOutcomes read(std::uint32_t segment);
 
   // One past the last segment that had a batch when the reader was made.
-  std::uint32_t segments_reported() const { return segments_reported_; }
+  std::uint32_t segments_reported() const { return rulings_->segments_reported(); }
   // The same for a batch or a tower's record.
-  std::uint32_t segments_aired() const { return absences_->segments_recorded(); }
+  std::uint32_t segments_aired() const { return rulings_->segments_recorded(); }
   const Damage& damage() const { return damage_; }
 
  private:
   // What the stores hold under one segment's number, in the order of the keys.
   struct Contents {
-    std::vector<Batch> batches;
-    TowersWord towers;
-    std::vector<Incarnation> incarnations;
-    std::set<int> formats;         // Of all but the towers' records.
+    SegmentClaims claims;
     std::set<std::uint32_t> lost;  // Whose reports were lost to damage.
     bool is_damaged = false;
   };
@@ -57,12 +54,11 @@ class OutcomeReader {
   void refuse(const std::string& why);
 
   const RunSettings& settings_;
+  const std::set<std::uint32_t> written_off_;
   Damage damage_;
   ReportUnion reports_;
   bool records_damaged_ = false;
-  std::optional<Absences> absences_;
-  std::set<int> incarnations_formats_;
-  std::uint32_t segments_reported_ = 0;
+  std::optional<Rulings> rulings_;
 };
 
 }  // namespace layercast::inline results

@@ -80,6 +80,7 @@ std::optional<FaultCosts::Harm> FaultCosts::harm_in(Outcome outcome, const Band&
                                                     const SentLayers& sent) const {
   switch (outcome.absent) {
     case Absence::kDown:
+    case Absence::kGone:
       return kDown;
     case Absence::kPaused:
       return kPaused;

@@ -127,26 +127,32 @@ std::string_view lacking_witness(Doubt doubt) {
       return "a tower sent the block, but no host got it, not even those that listened";
     case Doubt::kClock:
       return "neither the operator nor a tower confirmed the host's clock after the decodes";
+    case Doubt::kLostHost:
+      return "the host was lost with its last reports, and may still have been there";
     case Doubt::kNone:
       break;
   }
   return {};
 }
 
+std::string places(const std::map<std::uint32_t, RangeSet>& segments_by_host) {
+  Sentences parts;
+  for (const auto& [host, segments] : segments_by_host) {
+    if (parts.size() == kHostsListed) {
+      parts.push_back(counted(segments_by_host.size() - kHostsListed, "more host"));
+      break;
+    }
+    parts.push_back(fmt::format("{} in {}", host_name(host), describe(segments, "segment")));
+  }
+  return fmt::format("{}", fmt::join(parts, "; "));
+}
+
 Sentences doubtful_groups(const RunSettings& settings, const Verdict& verdict) {
   Sentences found = shortfalls(settings, verdict, true);
   if (found.empty()) return found;
   for (const auto& [doubt, hosts] : verdict.doubts) {
-    std::vector<std::string> places;
-    for (const auto& [host, segments] : hosts) {
-      if (places.size() == kHostsListed) {
-        places.push_back(counted(hosts.size() - kHostsListed, "more host"));
-        break;
-      }
-      places.push_back(fmt::format("{} in {}", host_name(host), describe(segments, "segment")));
-    }
     found.push_back(
-        fmt::format("In doubt, since {}: {}.", lacking_witness(doubt), fmt::join(places, "; ")));
+        fmt::format("In doubt, since {}: {}.", lacking_witness(doubt), places(hosts)));
   }
   return found;
 }
@@ -212,6 +218,11 @@ Sentences notes_on(const RunSettings& settings, const Verdict& verdict) {
     notes.push_back(fmt::format(
         "Unreported: {}. `layercast report DIR --write-off HOST` counts a host's as not reached.",
         counted(verdict.totals.all.unreported, "outcome")));
+  }
+  if (!verdict.gone.empty()) {
+    notes.push_back(fmt::format(
+        "Lost: {}. If a host returns with its disk, `report --cluster` fetches its own account.",
+        places(verdict.gone)));
   }
   if (verdict.totals.all.written_off > 0) {
     notes.push_back(fmt::format("Written off, and counted as not reached: {}.",

@@ -44,6 +44,7 @@ class Evidence {
       if (host.seats.size() < assignment.seats(index) && !written_off_.contains(index)) {
         verdict_.unreported[index].add(segment);
       }
+      if (host.is_lost) verdict_.gone[index].add(segment);
       if (host.doubt != Doubt::kNone) verdict_.doubts[host.doubt][index].add(segment);
       if (host.slowest_resume > verdict_.slowest_resume) {
         verdict_.slowest_resume = host.slowest_resume;

@@ -49,6 +49,8 @@ struct Verdict {
 
   // The segments that lack a batch, for each host that is not written off.
   std::map<std::uint32_t, RangeSet> unreported;
+  // The hosts that were lost with their reports, and the segments that others account for.
+  std::map<std::uint32_t, RangeSet> gone;
   // The segments that have outcomes in doubt, for each reason and host.
   std::map<Doubt, std::map<std::uint32_t, RangeSet>> doubts;
   // The segments for which two plans were heard, or one that is not the stored one.

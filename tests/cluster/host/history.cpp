@@ -7,8 +7,7 @@
 #include "cluster/feed/timing.h"
 #include "cluster/host/sealing.h"
 #include "cluster/receiver/timetable.h"
-#include "results/evidence/absences.h"
-#include "results/outcomes/merge.h"
+#include "results/format/envelope.h"
 
 namespace layercast {
 namespace {
@@ -25,9 +24,11 @@ RunSettings settings_of(Scenario scenario, std::uint32_t hosts) {
 
 }  // namespace
 
-History::History(const Scenario& scenario, std::uint32_t hosts, std::vector<Breakdown> outages)
+History::History(const Scenario& scenario, std::uint32_t hosts, std::vector<Breakdown> outages,
+                 Duration linger)
     : settings_(settings_of(scenario, hosts)),
       outages_(std::move(outages)),
+      linger_(linger),
       time_(-kLead - 500ms),
       hosts_(hosts) {
   for (std::uint32_t tower = 0; tower < kTowerWriters; ++tower) {
@@ -35,10 +36,21 @@ History::History(const Scenario& scenario, std::uint32_t hosts, std::vector<Brea
     masts_.push_back({SendLog(schedule_, now())});
   }
   Duration end = scenario.deadline_of(scenario.segments);
-  for (const Breakdown& outage : outages_) end = std::max(end, outage.from + outage.length);
+  const Duration first_verdict = scenario.deadline_of(scenario.segments - 1) + kFirstVerdict;
+  for (const Breakdown& outage : outages_) {
+    end = std::max(end, outage.length == kForGood ? first_verdict : outage.from + outage.length);
+  }
   for (; time_ < end + 3s; time_ += kStep) {
     for (std::uint32_t tower = 0; tower < kTowerWriters; ++tower) step_tower(tower);
     for (std::uint32_t host = 0; host < hosts; ++host) step_host(host);
+    call_rolls();
+    if (asks()) {
+      for (const auto& [item, from] : std::exchange(in_a_zone_, {})) deliver(item, from);
+    }
+    if (time_ == first_verdict) {
+      judge();
+      first_outcomes = outcomes;
+    }
   }
   judge();
 }
@@ -95,19 +107,72 @@ void History::step_tower(std::uint32_t index) {
   }
   CollectorSet storing = 0;
   for (std::uint32_t i = 0; i < kCollectors; ++i) {
-    if (asks() && works(kTowerToCollectors) && works(kCollectorRuns, i) &&
+    if (asks() && works(kTowerToCollectors, i) && works(kCollectorRuns, i) &&
         share_a_zone(bit, kFirstCollectorBit + i)) {
-      tower.answers.at(i) = now();
+      const bool follows = now() - std::exchange(tower.answers.at(i), now()) <= 250ms + linger_;
+      tower.log.note_roll(i, std::exchange(tower.unread_rolls.at(i), {}), follows, now());
+      open(collectors_.at(i), kFirstTowerWriter + index);
     }
     if (works(kCollectorStores, i)) storing |= 1U << i;
   }
   tower.log.note_contact(tower.store_heard_at, tower.answers, now());
+  tower.log.note_children(take_linked(tower.links), now());
   while (auto record = tower.log.take_record(tower.next)) {
     record->storing &= storing;
     record->incarnation = 1;
     record->writer = kFirstTowerWriter + index;
-    collect(*record);
+    deliver(*record, bit);
   }
+  const Duration since_the_end = time_ - scenario_.deadline_of(scenario_.segments - 1);
+  if (const auto roll = tower.log.take_last_roll(since_the_end, now())) {
+    const Incarnation::Mark mark{.last_roll = roll};
+    deliver(Incarnation{.run = kRun, .host = kFirstTowerWriter + index, .id = 2, .mark = mark}, bit);
+  }
+}
+
+void History::open(OpenLinks& links, std::uint32_t writer) const { links[writer] = time_ + linger_; }
+
+RangeSet History::take_linked(OpenLinks& links) const {
+  RangeSet linked;
+  for (const auto& [writer, closes] : links) linked.add(Range::only(writer));
+  std::erase_if(links, [this](const auto& link) { return link.second <= time_; });
+  return linked;
+}
+
+void History::call_rolls() {
+  for (std::uint32_t i = 0; i < kCollectors && (time_ + kStep) % 250ms == 0s; ++i) {
+    for (std::uint32_t host = 0; host < hosts_.size(); ++host) {
+      if (!works(kNoSupervisor, host) && reaches(host, i)) open(collectors_.at(i), host);
+    }
+    const RangeSet heard = take_linked(collectors_.at(i));
+    for (Mast& tower : masts_) tower.unread_rolls.at(i).add(heard);
+  }
+}
+
+bool History::reaches(std::uint32_t host, std::uint32_t collector) const {
+  return works(kHostToCollectors | (collector == 0 ? kHostToFirstCollector : 0U), host) &&
+         works(kCollectorRuns, collector) && share_a_zone(host, kFirstCollectorBit + collector);
+}
+
+// Nothing stands for a tower.
+bool History::may_read(std::uint32_t host, std::optional<std::uint32_t> relay) const {
+  if (works(kOtherRelays, host)) return true;
+  std::uint32_t root = 0;
+  while (works(kOtherRelays, root)) ++root;
+  return host == root || relay == root;
+}
+
+void History::end_process(std::uint32_t index) {
+  Host& host = hosts_[index];
+  if (!works(kNoNotice, index) && host.process->unsealed) {
+    submit(*host.process, host.process->lineage.mark_end());
+    save(index);
+  }
+  if (!works(kNoCrash, index) && host.cached && reaches(index, 0)) {
+    const auto mark = Lineage(index, Predecessor{*host.cached, Death::kFailed}).mark_end();
+    if (mark) deliver(*mark, index);
+  }
+  host.process.reset();
 }
 
 void History::step_host(std::uint32_t index) {
@@ -119,7 +184,13 @@ void History::step_host(std::uint32_t index) {
   }
 
   if (!works(kHostHasPower, index)) host.cached = host.synced;
-  if (!works(kDeaths, index)) return host.process.reset();
+  if (!works(kDeaths, index)) {
+    if (host.process) end_process(index);
+    if (works(kMachineStays, index)) return;
+    host.cached = host.synced = std::nullopt;
+    host.spooled.clear();
+    return;
+  }
   if (!host.process) start(index);
   Process& process = *host.process;
   if (!works(kHostRuns, index)) {
@@ -131,6 +202,7 @@ void History::step_host(std::uint32_t index) {
   // On waking, it looks at the clock before it reads.
   process.log.note(now(), kStep, process.heard);
   listen(index);
+  process.children.note(take_linked(process.links), now());
   if (process.unsealed) {
     seal_due(index);
     const RangeSet wanted(
@@ -158,12 +230,12 @@ bool History::listen_to_collectors(std::uint32_t index) {
   Process& process = *hosts_[index].process;
   bool any = false;
   for (std::uint32_t i = 0; i < kCollectors; ++i) {
-    const bool in_reach = works(kHostToCollectors, index) && works(kCollectorRuns, i) &&
-                          share_a_zone(index, kFirstCollectorBit + i);
+    const bool in_reach = reaches(index, i);
     if (!in_reach) process.linked_at.at(i) = now() + kRedial;
     Instant& answered_at = process.heard.collector.at(i);
     if (now() - answered_at > kLongestQuiet) process.answered_since.at(i) = now();
     if (now() >= process.linked_at.at(i) && asks()) answered_at = now() + 1ms;
+    if (now() >= process.linked_at.at(i)) open(collectors_.at(i), index);
     any = any || in_reach;
   }
   return any;
@@ -175,9 +247,10 @@ void History::listen(std::uint32_t index) {
   bool hears_tower = false;
   RangeSet offered;
   for (std::uint32_t tower = 0; tower < kTowerWriters; ++tower) {
-    if (works(kTowerRuns) && works(kHostToTower, index) &&
+    if (works(kTowerRuns) && works(kHostToTower, index) && may_read(index, std::nullopt) &&
         share_a_zone(index, kFirstTowerBit + tower)) {
       hears_tower = true;
+      open(masts_[tower].links, index);
       offered.add(masts_[tower].sent);
     }
   }
@@ -187,10 +260,12 @@ void History::listen(std::uint32_t index) {
   for (std::uint32_t other = 0; other < hosts_.size(); ++other) {
     std::optional<Process>& relay = hosts_[other].process;
     if (other == index || !relay || !works(kHostToRelays, index) ||
-        !works(kHostToRelays | kHostRuns, other) || !share_a_zone(index, other)) {
+        !works(kHostToRelays | kHostRuns, other) || !share_a_zone(index, other) ||
+        !may_read(index, other)) {
       continue;
     }
     hears_relay = true;
+    open(relay->links, index);
     offered.add(relay->held);
     if (relay->unsealed) memories.push_back(&relay->remembered[index]);
   }
@@ -275,7 +350,12 @@ void History::seal_due(std::uint32_t index) {
     for (std::uint32_t i = 0; i < kCollectors; ++i) {
       if (process.answered_since.at(i) <= kOrigin + sent_from) batch.collectors_heard |= 1U << i;
     }
+    batch.children = process.children.between(kOrigin + sent_from,
+                                              kOrigin + scenario_.times().block_end(segment));
     process.log.explain(batch, schedule_, kOrigin, overdue);
+    if (!batch.needs_witnesses() && batch.outcomes[0].absent == Absence::kPresent) {
+      played.emplace(index, segment);
+    }
     process.log.forget_before(kOrigin + schedule_.send_time(schedule_.first_slot_of(segment + 1)));
     process.unsaved.emplace_back(std::move(batch), time_);
   }
@@ -308,7 +388,7 @@ void History::save(std::uint32_t index) {
       const auto* batch = std::get_if<Batch>(&item);
       if (batch != nullptr) process.lineage.advance_to(batch->segment + 1);
       if (takes) host.spooled.push_back(item);
-      if (delivers && !takes) collect(item);
+      if (delivers && !takes) deliver(item, index);
     }
     if (takes) process.unsaved.clear();
     if (!takes && process.feed_failures)
@@ -317,31 +397,34 @@ void History::save(std::uint32_t index) {
   host.cached = process.lineage.progress();
   if (syncs) host.synced = host.cached;
   if (!delivers || !syncs) return;
-  for (const Item& item : std::exchange(host.spooled, {})) collect(item);
+  for (const Item& item : std::exchange(host.spooled, {})) deliver(item, index);
+}
+
+void History::deliver(const Item& item, std::uint32_t from) {
+  if (works(kZoneLink, from)) return collect(item);
+  in_a_zone_.emplace_back(item, from);
 }
 
 void History::collect(const Item& item) {
   if (const auto* batch = std::get_if<Batch>(&item)) {
-    holdings_[{batch->host, batch->incarnation}].add(Range::only(batch->segment));
-    batches_[batch->segment].try_emplace(batch->incarnation, *batch);
-    towers_[batch->segment].add(*batch);
+    RangeSet& held = holdings_[{batch->host, batch->incarnation}];
+    if (!held.contains(batch->segment)) claims_[batch->segment].add(*batch);
+    held.add(Range::only(batch->segment));
   } else if (const auto* record = std::get_if<SendRecord>(&item)) {
     holdings_[{record->writer, record->incarnation}].add(Range::only(record->segment));
-    towers_[record->segment].add(*record);
-  } else if (std::ranges::count(records_, std::get<Incarnation>(item)) == 0) {
-    records_.push_back(std::get<Incarnation>(item));
+    claims_[record->segment].add(*record);
+  } else if (std::ranges::count(records_.incarnations, std::get<Incarnation>(item)) == 0) {
+    records_.add(std::get<Incarnation>(item));
   }
 }
 
 void History::judge() {
-  const Absences absences(settings_, holdings_, records_);
+  lacking = counted = {};
+  records_.formats = {kReportFormat};
+  const auto consult = [this](std::uint32_t segment) { return claims_[segment]; };
+  const Rulings rulings(settings_, holdings_, records_, consult);
   for (std::uint32_t segment = 0; segment < scenario_.segments; ++segment) {
-    std::vector<Batch> batches;
-    for (const auto& [id, batch] : batches_[segment]) batches.push_back(batch);
-    const WhileDown while_down =
-        absences.weigh(segment, batches, [this](std::uint32_t one) { return towers_[one]; });
-    const SegmentOutcomes merged =
-        merge(settings_, segment, std::move(batches), absences.gaps(), while_down);
+    const SegmentOutcomes merged = rulings.on(segment, claims_[segment], consult);
     for (std::uint32_t host = 0; host < hosts_.size(); ++host) {
       const std::optional<Outcome> outcome = outcomes[{host, segment}] = merged.at({host, 0});
       if (merged.hosts[host].missing_slots.empty()) continue;

@@ -14,9 +14,10 @@
 #include "cluster/collector/lineage.h"
 #include "cluster/evidence/contact_log.h"
 #include "cluster/evidence/feed_failures.h"
+#include "cluster/evidence/link_log.h"
 #include "cluster/evidence/send_log.h"
 #include "core/scenario/run_settings.h"
-#include "results/evidence/missing_slots.h"
+#include "results/evidence/rulings.h"
 #include "results/storage/report_store.h"
 
 namespace layercast {
@@ -45,6 +46,12 @@ enum Part : std::uint32_t {
   kReceiverKeepsUp = 1 << 14,  // Its phones' outcomes are late, and stay the same.
   kFeedKeepsUp = 1 << 15,      // It brings a slot every other step, which is half its due.
   kZoneLink = 1 << 16,         // Between those that it strikes and all others.
+  kMachineStays = 1 << 17,     // The host dies, and any successor has an empty disk.
+  kNoNotice = 1 << 18,         // With a death: it says goodbye first.
+  kNoCrash = 1 << 19,          // With a death: by its own fault, as its supervisor tells.
+  kNoSupervisor = 1 << 20,     // Meanwhile it has one, which no fault of its process stops.
+  kOtherRelays = 1 << 21,      // Of those that it strikes, all read from the first alone.
+  kHostToFirstCollector = 1 << 22,
 };
 // For a zone, the numbers of the bits that follow the hosts'.
 inline constexpr std::uint32_t kFirstCollectorBit = 8;
@@ -53,7 +60,11 @@ inline constexpr std::uint32_t kMemberBit = 14;
 // For how long a tower in a zone has plans.
 inline constexpr Duration kPlannedFor = std::chrono::seconds(2);
 inline constexpr std::uint32_t kHostsLinks = kHostToTower | kHostToRelays | kHostToCollectors;
-inline constexpr std::uint32_t kDeaths = kHostLives | kHostHasPower;
+inline constexpr std::uint32_t kDeaths = kHostLives | kHostHasPower | kMachineStays;
+// As the length of a fault.
+inline constexpr Duration kForGood = std::chrono::hours(1);
+// From the last deadline.
+inline constexpr Duration kFirstVerdict = std::chrono::seconds(6);
 
 struct Breakdown {
   std::uint32_t parts = 0;
@@ -69,7 +80,9 @@ using HostSegments = std::set<HostSegment>;
 // Each host has one phone, which needs every slot.
 class History {
  public:
-  History(const Scenario& scenario, std::uint32_t hosts, std::vector<Breakdown> outages);
+  // A link stays open for `linger` after it last worked.
+  History(const Scenario& scenario, std::uint32_t hosts, std::vector<Breakdown> outages,
+          Duration linger = {});
 
   // By the faults alone: whether the host was dead, paused or without feed and witness at any time
   // from `from` to `to`.
@@ -78,6 +91,10 @@ class History {
 
   // Nothing where it is unreported.
   std::map<HostSegment, std::optional<Outcome>> outcomes;
+  // The same at kFirstVerdict, if a fault lasted until then.
+  std::map<HostSegment, std::optional<Outcome>> first_outcomes;
+  // Where a host sealed a whole block and claimed no absence, whatever became of the batch.
+  HostSegments played;
   // Where a batch lacked slots, and of those, where the phone counts against the promise.
   HostSegments lacking;
   HostSegments counted;
@@ -86,6 +103,9 @@ class History {
 
  private:
   using Item = std::variant<Batch, SendRecord, Incarnation>;
+
+  // By writer, when each closes.
+  using OpenLinks = std::map<std::uint32_t, Duration>;
 
   struct Process {
     ContactLog log;
@@ -103,6 +123,8 @@ class History {
     std::deque<std::pair<Item, Duration>> unsaved;
     // What its children have told it.
     std::map<std::uint32_t, std::uint32_t> remembered;
+    OpenLinks links;
+    LinkLog children;
   };
 
   struct Host {
@@ -120,6 +142,8 @@ class History {
     Duration planned_until{};
     Instant store_heard_at;
     AnswerTimes answers{};
+    OpenLinks links;
+    std::array<RangeSet, kCollectors> unread_rolls;
   };
 
   Instant now() const;
@@ -127,6 +151,12 @@ class History {
   bool works(std::uint32_t parts, std::uint32_t which = 0) const;
   bool asks() const;
   void step_tower(std::uint32_t index);
+  void open(OpenLinks& links, std::uint32_t writer) const;
+  RangeSet take_linked(OpenLinks& links) const;
+  void call_rolls();
+  bool reaches(std::uint32_t host, std::uint32_t collector) const;
+  bool may_read(std::uint32_t host, std::optional<std::uint32_t> relay) const;
+  void end_process(std::uint32_t index);
   void step_host(std::uint32_t index);
   void start(std::uint32_t index);
   bool listen_to_collectors(std::uint32_t index);
@@ -137,6 +167,8 @@ class History {
   void submit(Process& process, const std::optional<Incarnation>& record) const;
   void mark(Process& process, const std::optional<FeedFailures::Failure>& failure) const;
   void save(std::uint32_t index);
+  // `from` is the node's bit in a zone.
+  void deliver(const Item& item, std::uint32_t from);
   void collect(const Item& item);
   void judge();
 
@@ -144,17 +176,20 @@ class History {
   const Scenario& scenario_ = settings_.scenario;
   const FeedSchedule schedule_{scenario_};
   const std::vector<Breakdown> outages_;
+  const Duration linger_;
   Duration time_;
 
   std::deque<Mast> masts_;
   std::map<std::uint32_t, std::uint32_t> remembered_;
   std::deque<Host> hosts_;
 
-  // What the collectors hold in the end.
+  std::array<OpenLinks, kCollectors> collectors_;
+  std::vector<std::pair<Item, std::uint32_t>> in_a_zone_;
+
+  // What the operator has got.
   Holdings holdings_;
-  std::vector<Incarnation> records_;
-  std::map<std::uint32_t, std::map<IncarnationId, Batch>> batches_;
-  std::map<std::uint32_t, TowersWord> towers_;
+  SegmentClaims records_;
+  std::map<std::uint32_t, SegmentClaims> claims_;
 };
 
 }  // namespace layercast

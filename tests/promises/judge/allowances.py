@@ -12,6 +12,7 @@ from numpy.typing import NDArray
 
 from promises.faults import CUTS, DISK_LOSSES, HARMLESS, HELD_UP, KILLS, Fault, Kind, Span, index_of
 from promises.judge.links import MENDING_S, TOWERS, Links
+from promises.judge.lost_hosts import Loss, losses, surely_gone
 from promises.judge.timeline import LEAD_S, MOST_DOUBT_S, Timeline, overlap, widened
 
 # A host seals a batch 250 ms after the deadline, and then has to sync it.
@@ -44,6 +45,7 @@ class Excuse(enum.IntFlag):
     DOWN = enum.auto()
     PAUSED = enum.auto()
     CUT_OFF = enum.auto()
+    GONE = enum.auto()
     UNREPORTED = enum.auto()
     UNPROMISED = enum.auto()  # Past the limits of promise 3.
     IN_DOUBT = enum.auto()  # It may have been away, and other faults struck the witnesses.
@@ -52,6 +54,7 @@ class Excuse(enum.IntFlag):
     AWAY = enum.auto()  # What the phone lost must not count against the promised share.
     UNFED = enum.auto()  # The phone must be absent, even if it went on to decode everything.
     DEAD = enum.auto()  # Its host was. Its miss is sure only if the segment may have been off air.
+    PROVED_GONE = enum.auto()  # Its host was lost, and others can account for it.
     NOT_THE_FEED = enum.auto()  # Its host was starved, or no tower sent some of the slots.
     CONVALESCENT = enum.auto()  # A fault ended lately.
 
@@ -63,7 +66,7 @@ class Grant:
     excuse: Excuse
 
 
-ABSENT = Excuse.DOWN | Excuse.PAUSED | Excuse.CUT_OFF
+ABSENT = Excuse.DOWN | Excuse.PAUSED | Excuse.CUT_OFF | Excuse.GONE
 UNPROVEN = Excuse.UNPROMISED | Excuse.IN_DOUBT
 
 
@@ -122,6 +125,8 @@ class Allowances:
             for span in _beyond_the_lead(links.unfed[host]):
                 self._grant_unfed(host, span)
                 self._grant_cut_off(host, span)
+        for loss in losses(timeline, links):
+            self._grant_loss(loss)
 
     def excuses(self, segment: int) -> NDArray[np.uint16]:
         """Each phone's Excuse."""
@@ -268,6 +273,23 @@ class Allowances:
                 since = max(since, kill.start - BYPASS_S)
             first = min(first, self._first_unsealed(kill, since))
             self._grant(kill, range(first, beyond), Excuse.UNREPORTED)
+
+    def _grant_loss(self, loss: Loss) -> None:
+        """Without notice, a host is gone only from blocks that left wholly after it did."""
+        timeline, (start, end) = self._timeline, loss.span
+        as_a_wipe = Fault(loss.node, Kind.WIPE, start, end)
+        beyond = self._rejoined(end)
+        away = range(max(0, self._first_in_turn(as_a_wipe, start)), self._up_again(as_a_wipe))
+        while away and not loss.has_notice and timeline.passage(away[0])[0] < start - STAGGER_S:
+            away = away[1:]
+        sure = surely_gone(loss, away, timeline, self._links) - self.off_air
+        since = self._hindered_since(as_a_wipe, _keeping_reports_back(as_a_wipe))
+        for segment in range(max(0, self._first_unsealed(as_a_wipe, since)), beyond):
+            excuse = Excuse.LOWER | Excuse.UNREPORTED
+            excuse |= Excuse.AWAY | Excuse.PROVED_GONE if segment in sure else UNPROVEN
+            if segment in away and self._fed_hosts(segment):
+                excuse |= Excuse.GONE
+            self._grant(as_a_wipe, range(segment, segment + 1), excuse)
 
     def _may_have_been_unfed(self, kill: Fault, stopped: float, segment: int) -> bool:
         """Whether the feed may have lost the block anyway, just before the kill or after it."""

@@ -36,6 +36,7 @@ class Absence(enum.IntEnum):
     DOWN = 1
     PAUSED = 2
     CUT_OFF = 3
+    GONE = 4
 
 
 @dataclass(frozen=True)
@@ -102,7 +103,7 @@ def _blocks(csv: IO[bytes]) -> Iterator[Numbers]:
         fields = [(text, starts[i::width], ends[i::width]) for i in (0, 1, 3, 4, 5)]
         numbers = [_numbers(*field) for field in fields[:3]]
         causes = _words(*fields[3], [cause.name.lower() for cause in Cause])
-        absences = _words(*fields[4], ["", "down", "paused", "cut_off"])
+        absences = _words(*fields[4], ["", "down", "paused", "cut_off", "gone"])
         yield np.stack([*numbers, causes, absences])
 
 

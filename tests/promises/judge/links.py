@@ -87,6 +87,18 @@ class Links:
             for tower, witness in itertools.product(TOWERS, self._first_tier)
         )
 
+    def surely_on_a_roll(self, host: str, span: Span) -> bool:
+        """Whether no fault came near a tower, a collector and another host that reads from it."""
+        return any(
+            witness != host
+            and self._apart[self._named("tower")][:, self._named(collector)].all()
+            and all(
+                self._undisturbed(one, other, span)
+                for one, other in itertools.combinations((tower, collector, witness), 2)
+            )
+            for tower, collector, witness in itertools.product(TOWERS, COLLECTORS, self._first_tier)
+        )
+
     def surely_speaks(self, witness: str, host: str, span: Span) -> bool:
         """Whether it heard a collector that shares no machine with a tower or with `host`."""
         apart = self._apart[self._named(host, "tower")].all(axis=0)

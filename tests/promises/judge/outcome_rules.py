@@ -19,6 +19,7 @@ EVIDENCE = {
     Absence.DOWN: Excuse.DOWN,
     Absence.PAUSED: Excuse.PAUSED,
     Absence.CUT_OFF: Excuse.CUT_OFF,
+    Absence.GONE: Excuse.GONE,
 }
 
 
@@ -105,6 +106,7 @@ class SegmentCheck:
         self._check_cut_off_together()
         self._count("outcomes unreported", ~self._reported)
         self._forbid_unless(Excuse.UNREPORTED, Rule.DURABLE, ~self._reported)
+        self._forbid(Rule.OWN_FAULT, self._has(Excuse.PROVED_GONE) & ~self._reported)
 
     def _check_cut_off_together(self) -> None:
         """The evidence is the host's, so it holds for all its phones, however they decoded."""

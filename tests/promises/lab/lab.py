@@ -2,6 +2,7 @@
 
 import contextlib
 import itertools
+import math
 import os
 import signal
 import subprocess
@@ -30,6 +31,7 @@ from promises.run_directory import Settings, reports_on_disk
 # As a fault's target: whichever member leads when the fault strikes.
 STORE_LEADER = "store-leader"
 KILL_AGAIN_S = 0.05
+NOTICE_S = 3.0
 HOGS = 150
 FORGED = "datagrams forged"
 DATAGRAM_COUNTERS = "layercast_datagram"
@@ -69,6 +71,7 @@ class Lab:
         self._network = Network(self.cluster.nodes, conditions, home)
         self._hosts_in_turn = itertools.cycle(self.cluster.with_role("host"))
         self._flips = itertools.cycle(FLIPS)
+        self._for_good = contextlib.ExitStack()
         self._forged: list[int] = []
         self.nodes: dict[str, LabNode] = {}
         shim = compile_c("disk_shim", home, "-shared", "-fPIC")
@@ -139,6 +142,9 @@ class Lab:
         if fault.target == STORE_LEADER:
             fault = replace(fault, target=self.store_leader() or "store-1")
         start = now()
+        if math.isinf(fault.end):
+            self._for_good.enter_context(self._effect(fault))
+            return replace(fault, start=start)
         with self._effect(fault):
             time.sleep(max(0.0, fault.end - now()))
             end = now()
@@ -164,12 +170,12 @@ class Lab:
 
     @contextlib.contextmanager
     def _kill(self, node: LabNode, kind: Kind) -> Iterator[None]:
-        with node.killed():
+        with node.killed(NOTICE_S if kind is Kind.NOTICE else 0):
             if kind is Kind.POWER:
                 node.disk.lose_unsynced_writes()
             if node.node.role == "collector":
                 self._log.add(Held(now(), node.node.name, reports_on_disk(node.disk.data), False))
-            if kind is Kind.WIPE:
+            if kind in (Kind.WIPE, Kind.NOTICE):
                 node.disk.wipe()
             elif kind is Kind.REWIND:
                 node.disk.rewind()

@@ -81,10 +81,15 @@ class LabNode:
                 self._start([])
 
     @contextlib.contextmanager
-    def killed(self) -> Iterator[None]:
+    def killed(self, notice_s: float = 0) -> Iterator[None]:
+        """With notice, the node is first asked to end."""
         with self._lock:
             self._held_down += 1
             pids, process, self._process = self.pids(), self._process, None
+        if notice_s and process is not None:
+            process.terminate()
+            with contextlib.suppress(subprocess.TimeoutExpired):
+                process.wait(notice_s)
         send(pids, signal.SIGKILL)
         if process is not None:
             process.wait()

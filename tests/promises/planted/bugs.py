@@ -192,6 +192,13 @@ BUGS = {
             "MissingSlots.AreOffAirWhateverAHostClaimsIfTheRecordsShowThatOneWasNotSent",
         ),
         Bug(
+            "gone-although-heard",
+            "replacement_finds_no_feed",
+            Rule.ABSENCE,
+            "host",
+            "Losses.NorTheTimeInWhichASuccessorCannotReport",
+        ),
+        Bug(
             "dead-collectors-prove-a-cut",
             "feed_cut_with_all_collectors_out",
             Rule.ABSENCE,

@@ -38,6 +38,7 @@ Batch eventful_batch() {
   batch.latencies.add(35ms, 4);
   batch.feed_delays.add(7ms, 2500);
   batch.acknowledgement_times.add(1min);
+  batch.children.add({8, 16});
   return batch;
 }
 
@@ -47,10 +48,17 @@ TEST(Report, ABatchComesBackAsItWasSealed) {
   }
 }
 
-TEST(Report, SoDoesATowersRecord) {
-  const SendRecord record{5,     kFirstTowerWriter + 1, 9,
+TEST(Report, NoHostCanClaimToBeGone) {
+  const Batch batch{.outcomes = {{0, Cause::kMissed, Absence::kGone}}};
+  EXPECT_THROW(unseal(seal(batch)), BadInput);
+}
+
+TEST(Report, ATowersRecordComesBackAsItWasSealed) {
+  SendRecord record{5,     kFirstTowerWriter + 1, 9,
                           40,    RangeSet({3, 2500}),   0b101,
                           0b100, RangeSet({1, 3}),      RangeSet({0, 1})};
+  record.children.add({0, 8});
+  record.roll = {0b011, RangeSet({3, kFirstTowerWriter + 1})};
   EXPECT_EQ(std::get<SendRecord>(unseal(seal(record))), record);
 }
 
@@ -65,6 +73,8 @@ TEST(Report, AnIncarnationComesBackWithOrWithoutItsPredecessor) {
   incarnation.serial = 77;
   incarnation.unsaved = {7, {1, 2}, 4, 0};
   incarnation.mark = {3, {4, 6}, ClockReading{Instant(9s), 8s, 2s, 0b10}};
+  incarnation.mark->end = incarnation.previous;
+  incarnation.mark->last_roll = Roll{0b110, RangeSet({1, 5})};
   EXPECT_EQ(std::get<Incarnation>(unseal(seal(incarnation))), incarnation);
 }
 

@@ -9,6 +9,7 @@
 #include "os/machine.h"
 #include "results/evidence/gaps.h"
 #include "results/evidence/host_clocks.h"
+#include "results/evidence/lost_hosts.h"
 
 namespace layercast::inline control {
 namespace {
@@ -23,6 +24,8 @@ constexpr Duration kPoll = 20ms;
 constexpr Duration kUsualWait = 1s;
 // After a cut, a host's other links may be slower to open than those to the collectors.
 constexpr Duration kWaitForReadings = 2 * kLinkTimeout;
+// A host that others prove gone may only be restarting, and its own word leaves less in doubt.
+constexpr Duration kWaitForTheLost = 2 * kLinkTimeout;
 // Several rounds of the collectors' reconciling.
 constexpr Duration kWaitInVain = 15s;
 
@@ -229,6 +232,7 @@ Copy Collection::await_reports(Instant due, Instant end, const StopRequest& stop
   std::map<std::uint32_t, RangeSet> owed;
   Copy copy;
   Patience patience(mirror_, end);
+  Instant next_inquiry = due + kWaitForTheLost;
   while (!loop_.run_until([&] { return stop.made(); }, kPoll)) {
     const bool is_last_look = patience.has_run_out();
     if (!mirror_.is_open()) {
@@ -255,6 +259,13 @@ Copy Collection::await_reports(Instant due, Instant end, const StopRequest& stop
              (waited <= kWaitForReadings && awaits_clock_readings(*reports, run_.settings()));
     };
     if (copy.whole && !awaits_evidence()) break;
+    if (acknowledged && !owed.empty() && now >= next_inquiry) {
+      if (has_last_word_of_a_tower(*reports, run_.settings()) && !awaits_evidence() &&
+          only_lost_hosts_owe(*reports, run_.settings())) {
+        break;
+      }
+      next_inquiry = BootClock::now() + kUsualWait;
+    }
     if (acknowledged && now - last_hope > kWaitInVain) break;
     if (now - due > kUsualWait) progress(kTask, hosts - owed.size(), hosts);
   }

@@ -36,7 +36,8 @@ class Collection {
 
   // Runs the loop until every report is in and acknowledged, or until `limit` after they are `due`.
   // It goes on for as long as it is copying what the collectors have held all along. Reports that
-  // stay away although all is well went with a disk, and are given up sooner. Throws MachineFailure
+  // stay away although all is well went with a disk, and are given up sooner. So are
+  // those of hosts that others prove gone. Throws MachineFailure
   // if the directory cannot take them. After a stop it only copies plans, and briefly.
   Copy finish(Instant due, Duration limit, const StopRequest& stop, const Progress& progress,
               const AllWell& all_well = cannot_tell);

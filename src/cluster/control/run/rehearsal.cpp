@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <limits>
 
+#include "cluster/collector/roll_call.h"
 #include "cluster/control/run/air_watch.h"
 #include "cluster/control/run/collection.h"
 #include "cluster/control/run/event_log.h"
@@ -63,6 +64,8 @@ class Rehearsal {
         network_(loop_, cluster.keys_of(kOperator)),
         supervisors_(supervised ? std::make_unique<SupervisorLinks>(network_, cluster.layout())
                                 : nullptr),
+        local_hosts_(supervised ? nullptr
+                                : std::make_unique<RollLinks>(network_, cluster.layout())),
         monitor_(network_, layout_,
                  [this](const NodeState& before, const NodeState& after) { saw(before, after); }) {}
 
@@ -385,6 +388,8 @@ class Rehearsal {
   // Links are dialled in this order, so a node that is ready has had its turn for the others.
   const std::unique_ptr<SupervisorLinks> supervisors_;
   Timekeeper timekeeper_{loop_, network_, layout_, run_.settings().id};
+  // This process then supervises the hosts, so none of them can be gone.
+  std::unique_ptr<RollLinks> local_hosts_;
   StatusMonitor monitor_;
   StoreClient store_{cluster_.layout(), cluster_.keys_of(kOperator)};
   EventLog events_;

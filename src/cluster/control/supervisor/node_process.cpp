@@ -23,6 +23,8 @@
 namespace layercast::inline control {
 namespace {
 
+constexpr Duration kTimeToLeave = std::chrono::seconds(2);
+
 // Where nodes share a machine, hosts that all seek new relays at once must not starve the towers.
 // Threads inherit the priority, so this comes before any is made.
 void yield_to_towers() {
@@ -123,6 +125,8 @@ void run_node(const NodeRequest& request) {
   const StatusService status(context, *role);
   spdlog::info("started");
   loop.run();
+  role->leave();
+  if (!role->has_left()) loop.run_until([&] { return role->has_left(); }, kTimeToLeave);
 }
 
 }  // namespace layercast::inline control

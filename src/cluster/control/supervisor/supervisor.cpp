@@ -7,6 +7,7 @@
 
 #include "cluster/control/control.pb.h"
 #include "cluster/control/stop_request.h"
+#include "cluster/control/supervisor/host_ward.h"
 #include "cluster/control/supervisor/supervised_node.h"
 
 namespace layercast::inline control {
@@ -74,8 +75,12 @@ ExitStatus supervise_node(NodeRequest request) {
   Network network(loop, cluster.keys_of(request.name));
   network.listen(self, Port::kSupervisor);
 
+  std::optional<HostWard> ward;
+  if (self.role == RoleKind::kHost) ward.emplace(network, cluster.layout(), request.data_directory);
+
   ExitStatus status = ExitStatus::kSuccess;
   SupervisedNode node(loop, request, {}, [&](const Ending& ending) {
+    if (ward) ward->note_death();
     if (ending.exit_status == static_cast<int>(ExitStatus::kBadInput)) {
       status = ExitStatus::kBadInput;  // The node has said why, and would only say it again.
       loop.stop();
@@ -111,6 +116,7 @@ ExitStatus supervise_node(NodeRequest request) {
     operators.push_back(std::move(link));
   });
   loop.run();
+  if (ward && ward->is_telling()) loop.run_until([&] { return !ward->is_telling(); }, kLinkTimeout);
   return status;
 }
 

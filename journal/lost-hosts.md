@@ -1,0 +1,49 @@
+# Hosts that do not come back
+
+## The problem
+
+Only a host's own disk could prove it absent, and a rented machine takes that disk with it. Four hosts of 200 cost the whole of `--wait`, and then made a sound run `incomplete`,
+or `broken` after a write-off: see [Operating 0.5.0](operating.md) and [M900](bugs/M900-lost-host-is-never-absent.md).
+
+Absence is the easiest way to fake a kept promise. A host whose feed has failed, one that hangs and one that has crashed may all stop reporting too.
+
+## The rule
+
+A dead host and one that is cut off from everybody look alike, but both are absent. So others can prove it, by saying whom they had links to.
+`lost_hosts.h` has the conditions. Only unreported segments are ruled on, so a run in which every host reports is judged as before.
+
+| Who says whom the collectors heard | |
+|---|---|
+| Nobody: a missing batch shows it | A replacement that finds no feed never learns the run, so it has nothing to report. It would be `gone`. |
+| The collectors, in reports of their own | They would need the run time, a lineage and a spool. |
+| **The towers, which the collectors tell** | Chosen. A tower has all three, and makes a record of each segment anyway. |
+
+| Who says whom a relay fed | |
+|---|---|
+| A mark when a link opens or closes | A mark that is still on its way looks like none. |
+| The tree | Hosts take spare relays. |
+| **Each batch** | Chosen. A lacking batch shows as a silent relay. A leaf's batch does not grow. |
+
+Only the chosen ones were built. A link counts for as long as it is open, which is up to 3 s after a machine has vanished. A host that is mute still gets datagrams for that long.
+
+## Where the design on paper was changed
+
+| On paper | Built | Why |
+|---|---|---|
+| Late batches for segments that were proved `gone` count as absent. | A host's own word replaces the ruling. | A pure function cannot know which batch was late. So a host that is starved until its links close would always be excused, although its batches say `missed`. The price is that such batches can turn a `kept` into `broken`, if the host had no supervisor. |
+| The two collectors are in touch with a tower that sent the block. | A host that had the block heard one of them. | A zone that is cut off with a tower and two collectors goes on sending for `plan_ahead`, and hears nobody outside. It would prove any silent host gone. |
+| "It would otherwise have had the block, as today." | Some host must have had it. | Today's rule believes a tower if all hosts are away. A back end that lost its uplink would have every host `gone`. |
+| A silent tower may hold the block until `plan_ahead` after the store last heard it. | Until `plan_ahead` after its last record, and while it is on the roll. | The store keeps no such time, and reports nothing. A tower that reaches the store and no collector can so feed hosts that are `gone`, if they reach no other node. That does not depend on how they decode. |
+| The segments before a successor's first are in doubt. | They are `gone` if nobody saw the host just before them. | A successor's record dates its start. Otherwise every replacement costs three segments, and a goodbye cannot leave none. |
+| Witnesses go on for 5 s after the run. | One last roll, and only if a host is missing. | Those segments are misses either way. The roll only ends the wait. |
+
+Two things were not foreseen. A relay with no phones makes no batches, so it would be a silent relay for ever and block every proof. It puts its children on the roll instead.
+And a local run has no supervisors' processes, so its operator keeps every host on the roll.
+
+A host that is seen again needs no second proof when it is lost again without a report. That would take a second pass over all batches.
+
+## What is left
+
+- A host that is replaced without notice, and before any proof, leaves unreported outcomes as before.
+- With `node --once`, a host that hangs or crashes for good is `gone`.
+- The collectors keep a run with lost hosts until those are written off, since a disk may yet return.

@@ -1,0 +1,33 @@
+// What a host's supervisor tells the collectors, so that neither a host that hangs nor one that
+// crashed for good passes for a machine that was taken away.
+#pragma once
+
+#include <array>
+#include <memory>
+#include <optional>
+
+#include "cluster/collector/roll_call.h"
+#include "results/format/report.h"
+
+namespace layercast::inline control {
+
+class HostWard {
+ public:
+  // The network has the host's keys. Keeps references to it and the layout.
+  HostWard(Network& network, const Layout& layout, const Path& data_directory);
+
+  // Call it when the host's process has ended. If that left a run unfinished, and may have been its
+  // own fault, each collector is told until it has stored that.
+  void note_death();
+  bool is_telling() const;
+
+ private:
+  Network& network_;
+  const Layout& layout_;
+  const Path progress_file_;
+  RollLinks presence_{network_, layout_};
+  std::optional<Incarnation::Previous> told_;
+  std::array<std::unique_ptr<Link>, kCollectors> deliveries_;
+};
+
+}  // namespace layercast::inline control

@@ -1,0 +1,280 @@
+#include "results/evidence/lost_hosts.h"
+
+#include <algorithm>
+#include <array>
+#include <bit>
+#include <set>
+
+namespace layercast::inline results {
+namespace {
+
+using namespace std::chrono_literals;
+
+// No report is acknowledged without one of any two.
+constexpr int kCollectorsForProof = 2;
+// A process ends within 0.75 s of the turn of the first segment that it neither sealed nor owed.
+// Slots leave 2 s before their air time, and its links take a moment to close.
+constexpr Duration kTurnToLastLink = 3250ms;
+// A process answers for every segment that begins this long after its start.
+constexpr Duration kLongestStart = 1500ms;
+// Links outlast a machine by 3 s, slots leave early, and the loss of another host can hold up a
+// proof for as long again.
+constexpr Duration kTimeForProof = 12s;
+
+constexpr WhileDown kGone{{0, Cause::kMissed, Absence::kGone}};
+
+WhileDown in_doubt(Doubt doubt) { return {{0, Cause::kInDoubt}, doubt}; }
+
+// The supervisor of a host that failed is still heard.
+bool is_seen(std::uint32_t host, Death death, const Sightings& seen) {
+  return seen.fed.contains(host) || (death == Death::kKilled && seen.roll.heard.contains(host));
+}
+
+bool is_start(const Incarnation& record) { return !record.mark && !record.unsaved; }
+
+std::vector<Range> cut_at_starts(const RangeSet& segments, std::span<const Incarnation> records) {
+  std::set<std::uint64_t> starts;
+  for (const Incarnation& record : records) {
+    if (is_start(record)) starts.insert(record.first_segment);
+  }
+  std::vector<Range> parts;
+  for (Range rest : segments.ranges()) {
+    for (auto cut = starts.upper_bound(rest.begin); cut != starts.end() && *cut < rest.end; ++cut) {
+      parts.push_back({rest.begin, *cut});
+      rest.begin = *cut;
+    }
+    parts.push_back(rest);
+  }
+  return parts;
+}
+
+// Whether no other process of the host can have been its latest in that segment.
+bool was_latest(IncarnationId id, std::uint64_t segment, std::span<const Incarnation> records) {
+  const auto own = std::ranges::find(records, id, &Incarnation::id);
+  return own != records.end() && std::ranges::none_of(records, [&](const Incarnation& other) {
+           return is_start(other) && other.id != id && own->first_segment <= other.first_segment &&
+                  other.first_segment <= segment;
+         });
+}
+
+class Inquest {
+ public:
+  Inquest(const RunSettings& settings, const Holdings& holdings,
+          std::span<const Incarnation> records, const LostHosts::SightingsOf& sightings_of)
+      : settings_(settings),
+        holdings_(holdings),
+        sightings_of_(sightings_of),
+        towers_accounted_(segments_accounted_for(settings, holdings, records)) {
+    for (const auto& [writer, held] : holdings) {
+      const std::uint32_t tower = writer.first - kFirstTowerWriter;
+      if (tower >= kTowerWriters) continue;
+      recorded_by_.at(tower).add(held);
+      recorded_.add(held);
+    }
+    const PhoneAssignment assignment = settings.assignment();
+    for (std::uint32_t host = 0; host < settings.hosts; ++host) {
+      if (assignment.seats(host) > 0) seated_.add(Range::only(host));
+    }
+    for (const Incarnation& record : records) {
+      if (record.mark && record.mark->last_roll) last_roll_.add(*record.mark->last_roll);
+    }
+  }
+
+  // `own` are the host's records.
+  Silence look_into(std::uint32_t host, Range segments, std::span<const Incarnation> own) {
+    Silence silence{.segments = segments};
+    for (const Incarnation& record : own) {
+      if (record.previous && record.previous->death != Death::kKilled) {
+        note_end(*record.previous, own, silence);
+      }
+      if (record.mark && record.mark->end) note_end(*record.mark->end, own, silence);
+    }
+    if (!silence.lost_from) silence.lost_from = first_proof(host, segments);
+    const bool is_unheard = segments.end == scenario_.segments && is_off_the_last_roll(host);
+    if (!silence.lost_from) {
+      silence.is_final = is_unheard && left_no_time_for_proof(segments);
+      return silence;
+    }
+    for (const Incarnation& record : own) {
+      if (is_start(record) && record.first_segment == segments.end) {
+        note_successor(record, own, silence);
+      }
+    }
+    silence.is_final =
+        silence.is_final || is_unheard || is_unseen_in(segments.end - 1, host, silence);
+    return silence;
+  }
+
+ private:
+  const Sightings& seen_in(std::uint32_t segment) {
+    if (!seen_.contains(segment)) seen_.emplace(segment, sightings_of_(segment));
+    return seen_.at(segment);
+  }
+
+  std::uint64_t frames_in(Duration time) const {
+    return (time + times_.frame_length() - Duration(1)) / times_.frame_length();
+  }
+
+  bool is_unseen_in(std::uint32_t segment, std::uint32_t host, const Silence& silence) {
+    return silence.explained.contains(segment) || !is_seen(host, silence.death, seen_in(segment));
+  }
+
+  void note_end(const Incarnation::Previous& end, std::span<const Incarnation> own,
+                Silence& silence) const {
+    // Its last batches may have got further than its word of them.
+    std::uint32_t next = end.next_segment;
+    const auto held = holdings_.find({own.front().host, end.id});
+    while (held != holdings_.end() && next < scenario_.segments && held->second.contains(next)) {
+      ++next;
+    }
+    if (next < silence.segments.begin || next >= silence.segments.end) return;
+    if (end.death == Death::kKilled && !was_latest(end.id, next, own)) return;
+
+    if (silence.death == Death::kKilled || end.death == Death::kFailed) silence.death = end.death;
+    silence.lost_from = std::max(next, silence.lost_from.value_or(0));
+    const Duration turn_ends = std::min(times_.deadline(next), times_.block_end(next + 1));
+    const Duration last_link = turn_ends + kTurnToLastLink + settings_.head_start();
+    explain({next, frames_in(last_link)}, end.id, own, silence);
+  }
+
+  // Unless the host was unseen just before, another process may have run in between.
+  void note_successor(const Incarnation& start, std::span<const Incarnation> own,
+                      Silence& silence) {
+    silence.is_final = true;
+    const std::uint64_t end = silence.segments.end;
+    const std::uint64_t reach = frames_in(kLongestStart + times_.block_end(0)) + 1;
+    const std::uint64_t first = std::max<std::uint64_t>(end - std::min(end, reach), *silence.lost_from + 1);
+    if (is_unseen_in(first - 1, start.host, silence)) explain({first, end}, start.id, own, silence);
+  }
+
+  static void explain(Range segments, IncarnationId by, std::span<const Incarnation> own,
+                      Silence& silence) {
+    silence.explained.add(segments);
+    silence.unfed.add(feed_failures_of(by, own).shared_with(RangeSet(segments)));
+  }
+
+  std::optional<std::uint32_t> first_proof(std::uint32_t host, Range segments) {
+    const RangeSet recorded = recorded_.shared_with(RangeSet(segments));
+    for (const Range range : recorded.ranges()) {
+      for (auto segment = static_cast<std::uint32_t>(range.begin); segment < range.end; ++segment) {
+        if (proves_gone(host, segment)) return segment;
+      }
+    }
+    return std::nullopt;
+  }
+
+  bool proves_gone(std::uint32_t host, std::uint32_t segment) {
+    const Sightings& seen = seen_in(segment);
+    if (!seen.has_roll()) return false;
+    if (std::popcount(seen.roll.collectors) < kCollectorsForProof) return false;
+    if (is_seen(host, Death::kKilled, seen)) return false;
+    if (!seen.fed.shared_with(seated_).without(seen.reported).empty()) return false;
+    return !may_a_silent_tower_hold(segment, seen);
+  }
+
+  // One that has left the roll can go on for as long as its plans last.
+  bool may_a_silent_tower_hold(std::uint32_t segment, const Sightings& seen) const {
+    if (towers_accounted_.contains(segment)) return false;
+    const std::uint64_t planned = scenario_.plan_ahead + frames_in(kTurnToLastLink);
+    for (std::uint32_t tower = 0; tower < kTowerWriters; ++tower) {
+      const std::uint32_t writer = kFirstTowerWriter + tower;
+      if (seen.reported.contains(writer)) continue;
+      if (seen.roll.heard.contains(writer) || segment < planned ||
+          !recorded_by_.at(tower).shared_with(RangeSet({segment - planned, segment})).empty()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  bool is_off_the_last_roll(std::uint32_t host) const {
+    return std::popcount(last_roll_.collectors) >= kCollectorsForProof &&
+           !last_roll_.heard.contains(host);
+  }
+
+  // If no host has reported the end, it may be the back end that is cut off.
+  bool left_no_time_for_proof(Range segments) {
+    return segments.size() <= frames_in(kTimeForProof + times_.deadline(1)) &&
+           seen_in(segments.end - 1).reached_a_host;
+  }
+
+  const RunSettings& settings_;
+  const Scenario& scenario_ = settings_.scenario;
+  const SegmentTimes times_ = scenario_.times();
+  const Holdings& holdings_;
+  const LostHosts::SightingsOf& sightings_of_;
+  const RangeSet towers_accounted_;
+  std::array<RangeSet, kTowerWriters> recorded_by_;
+  RangeSet recorded_;  // By either tower.
+  RangeSet seated_;    // The others put their children on the roll.
+  Roll last_roll_;
+  std::map<std::uint32_t, Sightings> seen_;
+};
+
+std::optional<WhileDown> outcome_in(const Silence& silence, std::uint32_t host,
+                                    std::uint32_t segment, const Sightings& seen) {
+  const bool is_explained = silence.explained.contains(segment);
+  if (!silence.lost_from || segment < *silence.lost_from ||
+      (!is_explained && is_seen(host, silence.death, seen))) {
+    return silence.is_final ? std::optional(in_doubt(Doubt::kLostHost)) : std::nullopt;
+  }
+  if (silence.death == Death::kFailed) return WhileDown{{0, Cause::kFailed}};
+  if (silence.death == Death::kInDoubt) return in_doubt(Doubt::kMemory);
+  if (silence.unfed.contains(segment)) return in_doubt(Doubt::kFailedFeed);
+  if (!seen.has_roll()) return in_doubt(seen.reached_a_host ? Doubt::kNoCollector : Doubt::kNoHost);
+  return kGone;
+}
+
+}  // namespace
+
+LostHosts::LostHosts(const RunSettings& settings, const Holdings& holdings,
+                     std::span<const Incarnation> records, std::span<const Gaps> gaps,
+                     const SightingsOf& sightings_of) {
+  std::map<std::uint32_t, std::vector<Incarnation>> by_host;
+  for (const Incarnation& record : records) by_host[record.host].push_back(record);
+  Inquest inquest(settings, holdings, records, sightings_of);
+  for (std::uint32_t host = 0; host < gaps.size(); ++host) {
+    for (const Range segments : cut_at_starts(gaps[host].unreported, by_host[host])) {
+      silences_[host].push_back(inquest.look_into(host, segments, by_host[host]));
+    }
+  }
+}
+
+std::optional<WhileDown> LostHosts::rule(std::uint32_t host, std::uint32_t segment,
+                                         const Sightings& seen, WhileDown while_down) const {
+  const auto found = silences_.find(host);
+  // A segment of which no node knows may never have come.
+  if (found == silences_.end() || (seen.reported.empty() && while_down.doubt != Doubt::kNone)) {
+    return std::nullopt;
+  }
+  for (const Silence& silence : found->second) {
+    if (segment < silence.segments.begin || segment >= silence.segments.end) continue;
+    const std::optional<WhileDown> ruled = outcome_in(silence, host, segment, seen);
+    return ruled && while_down.outcome.cause == Cause::kOffAir ? while_down : ruled;
+  }
+  return std::nullopt;
+}
+
+bool LostHosts::are_all_final() const {
+  return std::ranges::all_of(silences_, [](const auto& entry) {
+    return std::ranges::all_of(entry.second, &Silence::is_final);
+  });
+}
+
+bool only_lost_hosts_owe(const ReportStore& store, const RunSettings& settings) {
+  const Holdings holdings = store.holdings(settings.id);
+  const std::vector<Incarnation> records = incarnations_in(store, settings.id);
+  const auto sightings_of = [&](std::uint32_t segment) {
+    Sightings seen;
+    for (const Report& report : store.of_segment(settings.id, segment)) {
+      const auto content = unseal(report);
+      if (const auto* batch = std::get_if<Batch>(&content)) seen.add(*batch);
+      if (const auto* record = std::get_if<SendRecord>(&content)) seen.add(*record);
+    }
+    return seen;
+  };
+  const std::vector<Gaps> gaps = find_gaps(settings, holdings, records);
+  return LostHosts(settings, holdings, records, gaps, sightings_of).are_all_final();
+}
+
+}  // namespace layercast::inline results

@@ -1,0 +1,76 @@
+// Hosts that do not come back with their disks, and so cannot account for themselves.
+//
+// A dead host looks like one that is cut off from everybody, but both are absent. So others can
+// prove it. Only unreported segments are ruled on: a host's own word, whenever it comes, takes the
+// place of all this.
+//
+//   its batches | in doubt | gone . . . . . . . . . . . . . | a successor's batches
+//                          ^ the proof, or its goodbye
+//
+// 1. A segment proves a host gone if
+//    - two collectors called the roll for a tower,
+//    - a host that heard one of them had the whole block,
+//    - no collector had a link to the host or its supervisor,
+//    - no node that reports fed it, and
+//    - no silent node can have held the block.
+// 2. From then on the host is gone wherever nobody has a link to it, if a host had the block
+//    and heard a collector that called the roll.
+// 3. The other segments are misses in doubt, once it is known that no report will come: a successor
+//    has begun, or the host was still gone at the end. In a run's last seconds there is no time for
+//    a proof, and a tower's last roll is enough for that.
+// 4. After a death by its own fault, the host is `failed` wherever nobody fed it.
+//
+// All else stays unreported. journal/lost-hosts.md has the reasons.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "results/evidence/gaps.h"
+#include "results/evidence/missing_slots.h"
+
+namespace layercast::inline results {
+
+// Unreported segments of a host, in a row, with no known start among them.
+struct Silence {
+  Range segments;
+  Death death = Death::kKilled;
+  // The host is known to be lost from this one on.
+  std::optional<std::uint32_t> lost_from;
+  // A link in these was that of a process whose end, or start, is on record.
+  RangeSet explained;
+  // Those of them that a failed feed may have lost anyway.
+  RangeSet unfed;
+  // No report of them is to be expected.
+  bool is_final = false;
+};
+
+class LostHosts {
+ public:
+  using SightingsOf = std::function<Sightings(std::uint32_t segment)>;
+
+  // `gaps` are find_gaps() of the same. It usually asks about a few segments for each lost host.
+  LostHosts(const RunSettings& settings, const Holdings& holdings,
+            std::span<const Incarnation> records, std::span<const Gaps> gaps,
+            const SightingsOf& sightings_of);
+
+  // What becomes of the phones of a host that has not reported the segment. Nothing if they stay
+  // unreported. `while_down` is what a host with a gap gets.
+  std::optional<WhileDown> rule(std::uint32_t host, std::uint32_t segment, const Sightings& seen,
+                                WhileDown while_down) const;
+
+  // No host is still expected to report.
+  bool are_all_final() const;
+
+ private:
+  std::map<std::uint32_t, std::vector<Silence>> silences_;  // By host.
+};
+
+// The same, of a store.
+bool only_lost_hosts_owe(const ReportStore& store, const RunSettings& settings);
+
+}  // namespace layercast::inline results

@@ -1,0 +1,79 @@
+#include "results/evidence/rulings.h"
+
+#include <algorithm>
+
+#include "results/evidence/format_1/witness_rule.h"
+#include "results/evidence/format_2/cut_rule.h"
+#include "results/evidence/format_3/excuse_rule.h"
+#include "results/format/envelope.h"
+
+namespace layercast::inline results {
+namespace {
+
+constexpr int kFirstFormatWithRolls = 5;
+
+}  // namespace
+
+Rulings::Rulings(const RunSettings& settings, const Holdings& holdings, const SegmentClaims& records,
+                 const Consult& consult)
+    : settings_(settings),
+      formats_(records.formats),
+      absences_(settings, holdings, records.incarnations) {
+  if (!formats_.empty() && *formats_.begin() >= kFirstFormatWithRolls) {
+    lost_.emplace(settings, holdings, records.incarnations, absences_.gaps(),
+                  [&](std::uint32_t segment) { return consult(segment).towers.sightings; });
+  }
+  RangeSet reported;
+  for (const auto& [writer, held] : holdings) {
+    if (writer.first < kFirstTowerWriter) reported.add(held);
+  }
+  reported = reported.shared_with(RangeSet({0, settings.scenario.segments}));
+  if (!reported.empty()) segments_reported_ = reported.ranges().back().end;
+}
+
+SegmentOutcomes Rulings::on(std::uint32_t segment, SegmentClaims claims, const Consult& consult) const {
+  std::set<int> earlier = claims.formats.empty() ? formats_ : claims.formats;
+  earlier.erase(earlier.lower_bound(kOldestFormatOfTodaysRule), earlier.end());
+  const std::uint32_t budget = settings_.scenario.budget;
+  WhileDown while_down;
+  if (earlier == std::set{1}) {
+    apply_witness_rule(settings_.scenario, claims.batches, [&](std::uint32_t later) {
+      return consult(std::min(later, segments_reported_ - 1)).batches;
+    });
+  } else if (earlier.contains(1) || earlier.contains(2)) {
+    apply_cut_rule(claims.batches, claims.towers.sent, budget);
+  } else if (earlier.contains(3)) {
+    while_down.outcome = apply_excuse_rule(claims.batches, claims.towers, budget);
+  } else {
+    while_down = absences_.weigh(segment, claims.batches, [&](std::uint32_t other) {
+      return other == segment ? claims.towers : consult(other).towers;
+    });
+    // No node knows of it, so its run may have been replaced before then.
+    if (segment >= absences_.segments_recorded() && while_down.doubt == Doubt::kNoTower) {
+      return {.segment = segment, .hosts = std::vector<HostOutcomes>(settings_.hosts)};
+    }
+  }
+  SegmentOutcomes outcomes =
+      merge(settings_, segment, std::move(claims.batches), absences_.gaps(), while_down);
+  if (lost_) add_lost_hosts(claims.towers.sightings, while_down, outcomes);
+  outcomes.of_earlier_release = !earlier.empty();
+  for (const auto& [host, segments] : absences_.slow_resumes()) {
+    outcomes.hosts[host].slowest_resume = std::max(outcomes.hosts[host].slowest_resume, segments);
+  }
+  return outcomes;
+}
+
+void Rulings::add_lost_hosts(const Sightings& seen, WhileDown while_down,
+                             SegmentOutcomes& outcomes) const {
+  for (std::uint32_t index = 0; index < settings_.hosts; ++index) {
+    HostOutcomes& host = outcomes.hosts[index];
+    if (!host.seats.empty()) continue;
+    const std::optional<WhileDown> ruled = lost_->rule(index, outcomes.segment, seen, while_down);
+    if (!ruled) continue;
+    host.seats.assign(settings_.assignment().seats(index), ruled->outcome);
+    host.doubt = ruled->doubt;
+    host.is_lost = true;
+  }
+}
+
+}  // namespace layercast::inline results
