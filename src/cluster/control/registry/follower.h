@@ -12,8 +12,8 @@ namespace layercast::inline control {
 // shows in Node::latest() of the layout's nodes.
 class RegistryFollower {
  public:
-  // `self` is null for the operator. That may have ways of its own to the nodes, such as tunnels,
-  // so it keeps to its layout for those that have not moved.
+  // `self` is null for a supervisor and for the operator, which may have ways of its own to the
+  // nodes, such as tunnels. So those keep to their layouts for nodes that have not moved.
   RegistryFollower(Loop& loop, Network& network, const Layout& layout, const Node* self);
 
  private:

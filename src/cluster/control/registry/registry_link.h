@@ -23,7 +23,7 @@ class RegistryLink {
   // Never told of a wrong entry about the node itself.
   using Heard = std::function<void(const RegistryEntry& entry)>;
 
-  // `self` is null for the operator.
+  // `self` is null for the operator or a supervisor.
   RegistryLink(Loop& loop, Network& network, const Layout& layout, const Node* self,
                const Node& keeper, Heard heard);
   RegistryLink(const RegistryLink&) = delete;

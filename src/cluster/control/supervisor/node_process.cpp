@@ -93,7 +93,8 @@ void run_node(const NodeRequest& request) {
   const Path data_directory = std::filesystem::absolute(request.data_directory);
   const Descriptor claim = claim_data_directory(data_directory, cluster.layout(), self);
   spdlog::set_default_logger(spdlog::stderr_logger_mt(request.name));
-  allow_links_to((self.role == RoleKind::kCollector ? 2 : 1) * cluster.layout().nodes.size());
+  // A host and its supervisor each report to a collector, and may follow its registry.
+  allow_links_to((self.role == RoleKind::kCollector ? 4 : 1) * cluster.layout().nodes.size());
   if (self.role == RoleKind::kHost) yield_to_towers();
 
   Loop loop;

@@ -6,6 +6,7 @@
 #include <list>
 
 #include "cluster/control/control.pb.h"
+#include "cluster/control/registry/follower.h"
 #include "cluster/control/stop_request.h"
 #include "cluster/control/supervisor/host_ward.h"
 #include "cluster/control/supervisor/supervised_node.h"
@@ -75,8 +76,12 @@ ExitStatus supervise_node(NodeRequest request) {
   Network network(loop, cluster.keys_of(request.name));
   network.listen(self, Port::kSupervisor);
 
+  std::optional<RegistryFollower> follower;
   std::optional<HostWard> ward;
-  if (self.role == RoleKind::kHost) ward.emplace(network, cluster.layout(), request.data_directory);
+  if (self.role == RoleKind::kHost) {
+    follower.emplace(loop, network, cluster.layout(), nullptr);
+    ward.emplace(network, cluster.layout(), request.data_directory);
+  }
 
   ExitStatus status = ExitStatus::kSuccess;
   SupervisedNode node(loop, request, {}, [&](const Ending& ending) {
