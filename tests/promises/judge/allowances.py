@@ -282,14 +282,16 @@ class Allowances:
         away = range(max(0, self._first_in_turn(as_a_wipe, start)), self._up_again(as_a_wipe))
         while away and not loss.has_notice and timeline.passage(away[0])[0] < start - STAGGER_S:
             away = away[1:]
+        can_be_proved = away and timeline.air_time(away[0] + 1) < end + JOINING_S + BYPASS_S
+        if not (can_be_proved or loss.has_notice or end > timeline.deadline(away.stop)):
+            return
         sure = surely_gone(loss, away, timeline, self._links) - self.off_air
         since = self._hindered_since(as_a_wipe, _keeping_reports_back(as_a_wipe))
         for segment in range(max(0, self._first_unsealed(as_a_wipe, since)), beyond):
-            excuse = Excuse.LOWER | Excuse.UNREPORTED
-            excuse |= Excuse.AWAY | Excuse.PROVED_GONE if segment in sure else UNPROVEN
+            excuse = Excuse.AWAY | Excuse.PROVED_GONE if segment in sure else UNPROVEN
             if segment in away and self._fed_hosts(segment):
                 excuse |= Excuse.GONE
-            self._grant(as_a_wipe, range(segment, segment + 1), excuse)
+            self._grant(as_a_wipe, range(segment, segment + 1), Excuse.LOWER | excuse)
 
     def _may_have_been_unfed(self, kill: Fault, stopped: float, segment: int) -> bool:
         """Whether the feed may have lost the block anyway, just before the kill or after it."""
